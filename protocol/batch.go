@@ -1,0 +1,63 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// Batch is a sequence of transactions that spreads and is stored as a unit. It is valid only if every
+// signature in it is. A Batch is immutable.
+type Batch struct {
+	Hash         Hash
+	Encoded      []byte // the version byte, then the transactions with no separators
+	Transactions []Transaction
+}
+
+// EncodeBatch returns the encoding of a batch of encoded transactions.
+func EncodeBatch(transactions [][]byte) []byte {
+	length := 1
+	for _, transaction := range transactions {
+		length += len(transaction)
+	}
+	data := append(make([]byte, 0, length), FormatVersion)
+	for _, transaction := range transactions {
+		data = append(data, transaction...)
+	}
+	return data
+}
+
+// HashBatch returns the hash under which a manifest lists an encoded batch.
+func HashBatch(network Network, data []byte) Hash { return network.Digest("batch", data) }
+
+// ParseBatch decodes data and checks every stateless rule except the signatures.
+// The result aliases data.
+func ParseBatch(network Network, data []byte) (*Batch, error) {
+	if len(data) > MaxBatchBytes {
+		return nil, &codec.LimitError{Field: "batch", Length: len(data), Limit: MaxBatchBytes}
+	}
+	const typicalTransactionBytes = 450
+	batch := &Batch{Encoded: data, Transactions: make([]Transaction, 0, len(data)/typicalTransactionBytes+1)}
+	c := codec.NewDecoder(data)
+	c.Version("batch", FormatVersion)
+	for c.Err() == nil && c.Remaining() > 0 {
+		start := len(data) - c.Remaining()
+		batch.Transactions = append(batch.Transactions, Transaction{})
+		transaction := &batch.Transactions[len(batch.Transactions)-1]
+		transaction.Code(c)
+		if c.Err() == nil {
+			end := len(data) - c.Remaining()
+			transaction.Encoded = data[start:end:end]
+			c.Fail(transaction.validate(network))
+		}
+	}
+	if c.Err() != nil {
+		return nil, fmt.Errorf("decode batch: %w", c.Err())
+	}
+	if len(batch.Transactions) == 0 {
+		return nil, errors.New("batch has no transaction")
+	}
+	batch.Hash = HashBatch(network, data)
+	return batch, nil
+}

@@ -1,0 +1,31 @@
+// Package protocol defines Dovetail's types, their canonical encodings and the digests that are signed.
+//
+// It needs no cgo. Package verify checks signatures and sortition proofs; docs/specification.md
+// describes every byte.
+package protocol
+
+// FormatVersion is the version byte of transactions, batches, headers, snapshots and genesis files.
+const FormatVersion = 1
+
+// Limits that every validator enforces.
+const (
+	MaxReferenceBytes        = 4096
+	MaxTransactionBytes      = 64 << 10
+	MaxTransactionTransfers  = 1024
+	MaxBatchBytes            = 256 << 10
+	MaxBlockBytes            = 32 << 20 // total size of the batches of one manifest
+	MaxManifestBatches       = 1024
+	MaxFirms                 = 1024
+	MaxValidators            = 8192 // validator IDs are below this value
+	MaxBeaconShares          = 512
+	MaxFirmKeys              = 64
+	MaxActions               = 4096
+	MaxNameBytes             = 64
+	MaxAddressBytes          = 255
+	MaxCommitteeStep         = 3
+	MaxCommitteeVotes        = 1024
+	MaxTotalStake            = 1_000_000_000_000_000 // exact in a JavaScript number
+	MaxAccountNumber         = 1<<48 - 1
+	maxGenesisAccountRanges  = 1 << 20
+	maxOperationPayloadBytes = MaxTransactionBytes - 256
+)

@@ -1,0 +1,119 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// Parameters are the consensus constants that genesis fixes.
+type Parameters struct {
+	NetworkName         string `json:"network_name"`
+	RoundIntervalMillis uint32 `json:"round_interval_ms"`
+	EpochRounds         uint32 `json:"epoch_rounds"`
+	ProposerSeats       uint32 `json:"proposer_seats"`
+	CommitteeSeats      uint32 `json:"committee_seats"`
+	CommitteeThreshold  uint32 `json:"committee_threshold"`
+}
+
+// NewParameters returns the default parameters.
+func NewParameters(networkName string) Parameters {
+	return Parameters{
+		NetworkName:         networkName,
+		RoundIntervalMillis: 2000,
+		EpochRounds:         1800,
+		ProposerSeats:       20,
+		CommitteeSeats:      100,
+		CommitteeThreshold:  55,
+	}
+}
+
+// Code implements codec.Message.
+func (p *Parameters) Code(c *codec.Coder) {
+	c.String("network name", &p.NetworkName, MaxNameBytes)
+	codec.Uint32(c, &p.RoundIntervalMillis)
+	codec.Uint32(c, &p.EpochRounds)
+	codec.Uint32(c, &p.ProposerSeats)
+	codec.Uint32(c, &p.CommitteeSeats)
+	codec.Uint32(c, &p.CommitteeThreshold)
+}
+
+// Validate checks each parameter's range.
+func (p *Parameters) Validate() error {
+	for _, bound := range []struct {
+		key              string
+		value, low, high uint32
+	}{
+		{"length of network_name", uint32(len(p.NetworkName)), 1, MaxNameBytes},
+		{"round_interval_ms", p.RoundIntervalMillis, 50, 60_000},
+		{"epoch_rounds", p.EpochRounds, 4, 1_000_000},
+		{"proposer_seats", p.ProposerSeats, 1, 100},
+		{"committee_seats", p.CommitteeSeats, 1, 500},
+		{"committee_threshold", p.CommitteeThreshold, p.CommitteeSeats/2 + 1, p.CommitteeSeats},
+	} {
+		if bound.value < bound.low || bound.value > bound.high {
+			return fmt.Errorf("%s is %d, expected %d to %d", bound.key, bound.value, bound.low, bound.high)
+		}
+	}
+	return nil
+}
+
+// GetEpoch returns the epoch of height. Epoch 0 is heights 1 to EpochRounds, and genesis.
+func (p *Parameters) GetEpoch(height uint64) uint64 {
+	return (max(height, 1) - 1) / uint64(p.EpochRounds)
+}
+
+// GetFirstHeight returns the first height of epoch.
+func (p *Parameters) GetFirstHeight(epoch uint64) uint64 { return epoch*uint64(p.EpochRounds) + 1 }
+
+// GetLastHeight returns the last height of epoch.
+func (p *Parameters) GetLastHeight(epoch uint64) uint64 { return (epoch + 1) * uint64(p.EpochRounds) }
+
+// GetSeedHeight returns the last height of the first half of epoch. Once it is certified, the
+// accumulator is final and validators release their shares of the next epoch's seed.
+func (p *Parameters) GetSeedHeight(epoch uint64) uint64 {
+	return epoch*uint64(p.EpochRounds) + uint64(p.EpochRounds/2)
+}
+
+// maxScheduleLagRounds bounds the number of rounds made up after a stall.
+const maxScheduleLagRounds = 3
+
+// ComputeNextRoundTime returns Header.NextRoundTime for the child of parent with the given timestamp.
+// The schedule advances by one interval a block, so late rounds are made up, but it stays between
+// two intervals before timestamp and two intervals after it.
+func (p *Parameters) ComputeNextRoundTime(parent *Header, timestamp Time) Time {
+	interval := Time(p.RoundIntervalMillis)
+	if parent.Height == 0 {
+		return timestamp + interval
+	}
+	return interval + min(max(parent.NextRoundTime, timestamp-maxScheduleLagRounds*interval), timestamp+interval)
+}
+
+// ComputeSeedAccumulator returns Header.SeedAccumulator for the child of parent, whose proposer has
+// the sortition result proposerResult.
+func (p *Parameters) ComputeSeedAccumulator(network Network, parent *Header, proposerResult Hash) Hash {
+	height := parent.Height + 1
+	epoch := p.GetEpoch(height)
+	previous := parent.SeedAccumulator
+	if height > p.GetSeedHeight(epoch) {
+		return previous
+	}
+	if height == p.GetFirstHeight(epoch) {
+		previous = Hash{}
+	}
+	return network.Digest("seed-accumulator", previous[:], proposerResult[:])
+}
+
+// DigestSeedMessage returns the message that the beacon key of the previous epoch signs for epoch.
+// accumulator is that of the previous epoch's last header. Epoch 0 uses the genesis beacon key and
+// the zero hash.
+func (n Network) DigestSeedMessage(epoch uint64, accumulator Hash) Hash {
+	return n.Digest("seed-message", binary.BigEndian.AppendUint64(nil, epoch), accumulator[:])
+}
+
+// DeriveRoundSeed returns the seed of round from the seed signature of its epoch.
+func (n Network) DeriveRoundSeed(seedSignature BLSSignature, round uint64) Hash {
+	epochSeed := n.Digest("epoch-seed", seedSignature[:])
+	return n.Digest("round-seed", epochSeed[:], binary.BigEndian.AppendUint64(nil, round))
+}

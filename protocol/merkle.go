@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+)
+
+// The entry tree pairs adjacent nodes level by level and promotes an unpaired last node unchanged,
+// which gives the tree shape of RFC 6962.
+
+func hashMerkleNode(network Network, left, right Hash) Hash {
+	return network.Digest("node", left[:], right[:])
+}
+
+// reduceMerkleLevel overwrites the start of level with the next level and returns it.
+func reduceMerkleLevel(network Network, level []Hash) []Hash {
+	for index := 0; index < len(level); index += 2 {
+		if index+1 < len(level) {
+			level[index/2] = hashMerkleNode(network, level[index], level[index+1])
+		} else {
+			level[index/2] = level[index]
+		}
+	}
+	return level[:(len(level)+1)/2]
+}
+
+// ComputeMerkleRoot returns the root over leaves, or the zero hash if there are none.
+func ComputeMerkleRoot(network Network, leaves []Hash) Hash {
+	if len(leaves) == 0 {
+		return Hash{}
+	}
+	level := slices.Clone(leaves)
+	for len(level) > 1 {
+		level = reduceMerkleLevel(network, level)
+	}
+	return level[0]
+}
+
+// ComputeMerklePath returns the siblings of the leaf at index, from the bottom up.
+func ComputeMerklePath(network Network, leaves []Hash, index int) []Hash {
+	path := []Hash{}
+	for level := slices.Clone(leaves); len(level) > 1; level, index = reduceMerkleLevel(network, level), index/2 {
+		if sibling := index ^ 1; sibling < len(level) {
+			path = append(path, level[sibling])
+		}
+	}
+	return path
+}
+
+// VerifyMerklePath checks that leaf is at index among leafCount leaves under root.
+func VerifyMerklePath(network Network, root, leaf Hash, index, leafCount uint32, path []Hash) error {
+	if index >= leafCount {
+		return fmt.Errorf("entry index %d is outside a block of %d entries", index, leafCount)
+	}
+	node, remaining := leaf, path
+	for width := uint64(leafCount); width > 1; width, index = (width+1)/2, index/2 {
+		if uint64(index^1) >= width {
+			continue
+		}
+		if len(remaining) == 0 {
+			return fmt.Errorf("entry path of %d hashes is too short", len(path))
+		}
+		if index%2 == 0 {
+			node = hashMerkleNode(network, node, remaining[0])
+		} else {
+			node = hashMerkleNode(network, remaining[0], node)
+		}
+		remaining = remaining[1:]
+	}
+	if len(remaining) != 0 {
+		return fmt.Errorf("entry path of %d hashes is too long", len(path))
+	}
+	if node != root {
+		return fmt.Errorf("entry path leads to root %s, expected %s", node, root)
+	}
+	return nil
+}

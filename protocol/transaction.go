@@ -1,0 +1,173 @@
+package protocol
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// Errors of transaction decoding, for use with errors.Is.
+var (
+	ErrWrongNetwork    = errors.New("transaction is for another network")
+	ErrInvalidAmount   = errors.New("amount must be from 1 to 9223372036854775807 minor units")
+	ErrInvalidCurrency = errors.New("currency must be three uppercase letters")
+	ErrSameAccount     = errors.New("debit and credit accounts are the same")
+)
+
+// Transfer moves Amount from Debit to Credit.
+type Transfer struct {
+	ID        TransferID `json:"id"`
+	Debit     AccountID  `json:"debit_account"`
+	Credit    AccountID  `json:"credit_account"`
+	Currency  Currency   `json:"currency"`
+	Amount    Amount     `json:"amount"`
+	Reference []byte     `json:"reference,omitempty"`
+}
+
+// Code implements codec.Message.
+func (t *Transfer) Code(c *codec.Coder) {
+	c.Fixed(t.ID[:])
+	codec.Uint64(c, &t.Debit)
+	codec.Uint64(c, &t.Credit)
+	c.Fixed(t.Currency[:])
+	codec.Uint64(c, &t.Amount)
+	codec.Bytes(c, "reference", &t.Reference, MaxReferenceBytes)
+}
+
+// Validate checks the rules that need no ledger state.
+func (t *Transfer) Validate() error {
+	switch {
+	case t.Amount <= 0:
+		return fmt.Errorf("%w, got %d", ErrInvalidAmount, t.Amount)
+	case !t.Currency.IsValid():
+		return fmt.Errorf("%w, got %q", ErrInvalidCurrency, t.Currency.String())
+	case t.Debit == t.Credit:
+		return fmt.Errorf("%w: %s", ErrSameAccount, t.Debit)
+	case len(t.Reference) > MaxReferenceBytes:
+		return &codec.LimitError{Field: "reference", Length: len(t.Reference), Limit: MaxReferenceBytes}
+	}
+	return nil
+}
+
+// Transaction is one or more transfers, or one operation, under one signature of Firm.
+type Transaction struct {
+	NetworkTag [4]byte
+	Firm       FirmID
+	PublicKey  PublicKey // a payment key for Transfers, an administration key for Operation
+	Expiry     Time      // a block with a later timestamp gives the transaction no position
+	Transfers  []Transfer
+	Operation  *Operation // present exactly when Transfers is empty
+	Signature  Signature
+
+	// Encoded is the canonical encoding. Sign, ParseTransaction and ParseBatch set it.
+	Encoded []byte
+}
+
+// Code implements codec.Message.
+func (t *Transaction) Code(c *codec.Coder) {
+	c.Version("transaction", FormatVersion)
+	c.Fixed(t.NetworkTag[:])
+	codec.Uint16(c, &t.Firm)
+	c.Fixed(t.PublicKey[:])
+	codec.Uint64(c, &t.Expiry)
+	codec.List(c, "transfers", &t.Transfers, MaxTransactionTransfers, (*Transfer).Code)
+	if len(t.Transfers) == 0 {
+		if c.IsDecoding() {
+			t.Operation = new(Operation)
+		}
+		if t.Operation != nil {
+			t.Operation.Code(c)
+		}
+	}
+	c.Fixed(t.Signature[:])
+}
+
+// SigningDigest returns the message that Signature covers: all of Encoded before the signature.
+func (t *Transaction) SigningDigest(network Network) Hash {
+	return network.Digest("transaction", t.Encoded[:len(t.Encoded)-len(t.Signature)])
+}
+
+// Sign sets NetworkTag, PublicKey, Signature and Encoded. The signer must hold an Ed25519 key.
+func (t *Transaction) Sign(network Network, signer crypto.Signer) (err error) {
+	if t.PublicKey, err = GetSignerKey(signer); err != nil {
+		return err
+	}
+	t.NetworkTag = network.Tag()
+	t.Encoded = codec.Encode(t)
+	if err := t.validate(network); err != nil {
+		return err
+	}
+	if t.Signature, err = SignDigest(signer, t.SigningDigest(network)); err != nil {
+		return err
+	}
+	copy(t.Encoded[len(t.Encoded)-len(t.Signature):], t.Signature[:])
+	return nil
+}
+
+// EntryCount returns the number of positions that the transaction can take.
+func (t *Transaction) EntryCount() int { return max(len(t.Transfers), 1) }
+
+// EntryKey returns the key of the transfer at index, or of the operation.
+func (t *Transaction) EntryKey(index int) TransferKey {
+	if t.Operation != nil {
+		return TransferKey{Firm: t.Firm, ID: t.Operation.ID}
+	}
+	return TransferKey{Firm: t.Firm, ID: t.Transfers[index].ID}
+}
+
+func (t *Transaction) validate(network Network) error {
+	switch {
+	case len(t.Encoded) > MaxTransactionBytes:
+		return &codec.LimitError{Field: "transaction", Length: len(t.Encoded), Limit: MaxTransactionBytes}
+	case len(t.Transfers) > MaxTransactionTransfers:
+		return &codec.LimitError{Field: "transfers", Length: len(t.Transfers), Limit: MaxTransactionTransfers}
+	case t.NetworkTag != network.Tag():
+		return fmt.Errorf("%w: its genesis hash starts with %x, expected %x", ErrWrongNetwork, t.NetworkTag, network.Tag())
+	case (t.Operation == nil) == (len(t.Transfers) == 0):
+		return errors.New("transaction must have either transfers or one operation")
+	}
+	for index := range t.Transfers {
+		if err := t.Transfers[index].Validate(); err != nil {
+			return fmt.Errorf("transfer %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// ParseTransaction decodes data and checks every stateless rule except the signature.
+// The result aliases data.
+func ParseTransaction(network Network, data []byte) (*Transaction, error) {
+	transaction := &Transaction{Encoded: data}
+	if err := codec.Decode(data, transaction); err != nil {
+		return nil, fmt.Errorf("decode transaction: %w", err)
+	}
+	if err := transaction.validate(network); err != nil {
+		return nil, err
+	}
+	return transaction, nil
+}
+
+// GetSignerKey returns the Ed25519 public key of signer.
+func GetSignerKey(signer crypto.Signer) (PublicKey, error) {
+	key, isEd25519 := signer.Public().(ed25519.PublicKey)
+	if !isEd25519 || len(key) != ed25519.PublicKeySize {
+		return PublicKey{}, fmt.Errorf("signer has a key of type %T, expected ed25519.PublicKey", signer.Public())
+	}
+	return PublicKey(key), nil
+}
+
+// SignDigest returns the pure Ed25519 signature whose message is digest.
+func SignDigest(signer crypto.Signer, digest Hash) (Signature, error) {
+	signature, err := signer.Sign(rand.Reader, digest[:], crypto.Hash(0))
+	if err != nil {
+		return Signature{}, fmt.Errorf("sign digest: %w", err)
+	}
+	if len(signature) != ed25519.SignatureSize {
+		return Signature{}, fmt.Errorf("signer returned %d bytes, expected %d", len(signature), ed25519.SignatureSize)
+	}
+	return Signature(signature), nil
+}
