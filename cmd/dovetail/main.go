@@ -1,0 +1,27 @@
+// Command dovetail runs, governs, uses and verifies a Dovetail settlement ledger.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dovetail-clearing/dovetail/internal/cli"
+)
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "dovetail",
+		Short: "A Byzantine fault-tolerant settlement ledger for a consortium of payment firms",
+		Example: `  # Start a small cluster, send transfers, verify the ledger and stop.
+  dovetail devnet demo`,
+	}
+	root.AddCommand(
+	// One command per line.
+	)
+	return root
+}
+
+func main() {
+	os.Exit(cli.Execute(newRootCommand()))
+}

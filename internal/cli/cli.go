@@ -1,0 +1,100 @@
+// Package cli holds the flags, output and exit handling that all commands share.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+const jsonFlag = "json"
+
+// ExitError selects an exit status other than 1.
+type ExitError struct {
+	Status int
+	Err    error
+}
+
+func (e *ExitError) Error() string { return e.Err.Error() }
+
+func (e *ExitError) Unwrap() error { return e.Err }
+
+// Execute adds --json to root, runs it and returns the exit status. The first SIGINT or SIGTERM
+// cancels the command's context; the second one has its default effect.
+func Execute(root *cobra.Command) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return ExecuteContext(ctx, root)
+}
+
+// ExecuteContext is Execute without signal handling.
+func ExecuteContext(ctx context.Context, root *cobra.Command) int {
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.PersistentFlags().Bool(jsonFlag, false, "print JSON instead of text")
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
+	})
+	rejectUnknownSubcommands(root)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if IsJSON(command) {
+		_ = json.NewEncoder(root.ErrOrStderr()).Encode(map[string]string{"error": err.Error()})
+	} else {
+		fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", root.Name(), err)
+	}
+	if exitErr, hasStatus := errors.AsType[*ExitError](err); hasStatus {
+		return exitErr.Status
+	}
+	return 1
+}
+
+// rejectUnknownSubcommands makes a mistyped subcommand an error. By default cobra prints the help
+// of a command group and exits with status 0, which a script would take for success.
+func rejectUnknownSubcommands(parent *cobra.Command) {
+	for _, command := range parent.Commands() {
+		if command.HasSubCommands() && !command.Runnable() {
+			command.Args = cobra.NoArgs
+			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+		rejectUnknownSubcommands(command)
+	}
+}
+
+// IsJSON reports whether --json is set.
+func IsJSON(command *cobra.Command) bool {
+	flag := command.Flag(jsonFlag)
+	return flag != nil && flag.Value.String() == "true"
+}
+
+// Print writes value as one line of JSON if --json is set, and otherwise calls writeText.
+func Print(command *cobra.Command, value any, writeText func(output io.Writer)) error {
+	if IsJSON(command) {
+		return json.NewEncoder(command.OutOrStdout()).Encode(value)
+	}
+	writeText(command.OutOrStdout())
+	return nil
+}
+
+// Printf is Print with a formatted line as the text form.
+func Printf(command *cobra.Command, value any, format string, arguments ...any) error {
+	return Print(command, value, func(output io.Writer) { fmt.Fprintf(output, format+"\n", arguments...) })
+}
+
+// RequireFlags marks the named flags of command as required.
+func RequireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
