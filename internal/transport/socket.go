@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+)
+
+// MaxDatagram is the largest UDP payload that a Transport sends or accepts.
+const MaxDatagram = 1472
+
+const (
+	// batchPackets is the most packets in one system call.
+	batchPackets = 32
+	// socketBufferBytes is a request; Linux caps it at net.core.rmem_max and net.core.wmem_max.
+	socketBufferBytes = 7 << 20
+)
+
+// Packet is one datagram.
+type Packet struct {
+	// Address is the source of a received packet, or the destination of a sent one.
+	Address netip.AddrPort
+	Data    []byte
+	// ArrivalTime is when the host received the packet, which can be several milliseconds before Read.
+	// Write ignores it.
+	ArrivalTime time.Time
+}
+
+// Socket is a datagram socket. One goroutine calls Read and Wait, another calls Write, and any may
+// call Close. After Close, the other methods return net.ErrClosed.
+type Socket interface {
+	// Read fills a prefix of packets and returns its length, without blocking. The caller supplies each
+	// Data with a capacity of at least MaxDatagram; Read copies into it and sets its length. A busy
+	// Transport calls Read every few milliseconds and never calls Wait.
+	Read(packets []Packet) (int, error)
+	// Wait blocks until Read may return a packet, until deadline, or until Close. The zero deadline
+	// never expires. An expired deadline is no error, and Wait may return early.
+	Wait(deadline time.Time) error
+	// Write sends packets and retains none of their memory. It skips a packet that the host refuses,
+	// and returns the last such error.
+	Write(packets []Packet) error
+	// LocalAddress returns the bound address.
+	LocalAddress() netip.AddrPort
+	Close() error
+}
+
+// NewPackets returns count packets with buffers for Socket.Read.
+func NewPackets(count int) []Packet {
+	packets := make([]Packet, count)
+	storage := make([]byte, count*MaxDatagram)
+	for index := range packets {
+		packets[index].Data = storage[index*MaxDatagram:][:0:MaxDatagram]
+	}
+	return packets
+}
+
+func listenBuffered(address string) (*net.UDPConn, error) {
+	resolved, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := net.ListenUDP("udp", resolved)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+func unmapAddress(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
