@@ -1,0 +1,195 @@
+// Package client is the Go client of a Dovetail validator's HTTP API, and defines the API's JSON types.
+//
+// A Client signs through crypto.Signer, retries the same signed bytes at other validators, never sees
+// the ledger shrink when it changes validator, and tells a definite outcome from an unknown one.
+// It believes the validators in Config.URLs; package verify checks a receipt without that trust.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Defaults of Config.
+const (
+	DefaultExpiry         = 2 * time.Minute
+	DefaultAttemptTimeout = 5 * time.Second
+)
+
+// Config configures a Client. Only URLs is required for reads.
+type Config struct {
+	// URLs are validators' base URLs, in order of preference.
+	URLs []string
+	// Network is the genesis hash. Signing requires it. If it is set, a validator of another network is
+	// never believed.
+	Network protocol.Network
+	// Firm and Signer sign transactions: a payment key for transfers, an administration key for operations.
+	Firm   protocol.FirmID
+	Signer crypto.Signer
+	// AccessKey authenticates the firm at "https" URLs.
+	AccessKey crypto.Signer
+	// RootCAs verifies the validators' certificates. The default is the system's pool.
+	RootCAs *x509.CertPool
+	// HTTPClient, if set, replaces the client built from AccessKey and RootCAs.
+	HTTPClient *http.Client
+	// Expiry is the time from signing until a transaction can no longer take a position.
+	Expiry time.Duration
+	// AttemptTimeout is the time for which one validator may hold a request before the next is tried.
+	AttemptTimeout time.Duration
+	// ReadAttempts bounds the requests for one read. With 0, a read retries until its context ends.
+	ReadAttempts int
+	// MinHeight is the value of Client.MinHeight that an earlier run saved.
+	MinHeight uint64
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config    Config
+	endpoints []Endpoint
+	preferred atomic.Int64 // index in endpoints
+	minHeight atomic.Uint64
+
+	mutex      sync.Mutex
+	unresolved map[protocol.TransferKey]unresolvedID
+	ledgerTime protocol.Time // the latest seen
+	pruneAt    int           // the size of unresolved that triggers the next pruning
+}
+
+// New returns a client. It makes no request.
+func New(config Config) (*Client, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("client.Config.URLs is empty, expected at least one validator URL")
+	}
+	if config.Expiry < 0 || config.AttemptTimeout < 0 {
+		return nil, fmt.Errorf("expiry %s and attempt timeout %s must not be negative", config.Expiry, config.AttemptTimeout)
+	}
+	config.Expiry = cmp.Or(config.Expiry, DefaultExpiry)
+	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, DefaultAttemptTimeout)
+	if config.HTTPClient == nil {
+		tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: config.RootCAs}
+		if config.AccessKey != nil {
+			certificate, err := NewAccessCertificate(config.AccessKey)
+			if err != nil {
+				return nil, err
+			}
+			tlsConfig.Certificates = []tls.Certificate{certificate}
+		}
+		config.HTTPClient = NewHTTPClient(tlsConfig)
+	}
+	c := &Client{config: config, unresolved: make(map[protocol.TransferKey]unresolvedID)}
+	c.minHeight.Store(config.MinHeight)
+	for _, text := range config.URLs {
+		parsed, err := url.Parse(text)
+		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+			return nil, fmt.Errorf("validator URL %q is invalid, expected a form such as http://127.0.0.1:7400", text)
+		}
+		endpoint := Endpoint{URL: strings.TrimRight(text, "/"), HTTPClient: config.HTTPClient}
+		if config.Network != (protocol.Network{}) {
+			endpoint.Network = config.Network.String()
+		}
+		c.endpoints = append(c.endpoints, endpoint)
+	}
+	return c, nil
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.config.HTTPClient.CloseIdleConnections() }
+
+// MinHeight returns the greatest height that the client has seen. Every request carries it.
+func (c *Client) MinHeight() uint64 { return c.minHeight.Load() }
+
+func (c *Client) observeHeight(height uint64) {
+	for {
+		current := c.minHeight.Load()
+		if height <= current || c.minHeight.CompareAndSwap(current, height) {
+			return
+		}
+	}
+}
+
+// failover selects the validator for each attempt of one call.
+type failover struct {
+	client       *Client
+	index        int
+	attemptCount int
+	retryAfter   time.Duration // the longest Retry-After in the current pass over the validators
+}
+
+func (c *Client) startFailover() *failover {
+	return &failover{client: c, index: int(c.preferred.Load())}
+}
+
+func (f *failover) getEndpoint() *Endpoint { return &f.client.endpoints[f.index] }
+
+// hasTriedAll reports whether every validator has had an attempt, counting the current one.
+func (f *failover) hasTriedAll() bool { return f.attemptCount+1 >= len(f.client.endpoints) }
+
+// advance moves to the next validator after a failed attempt, and backs off after each pass over all.
+func (f *failover) advance(ctx context.Context, cause error) error {
+	endpointCount := len(f.client.endpoints)
+	next := (f.index + 1) % endpointCount
+	f.client.preferred.CompareAndSwap(int64(f.index), int64(next))
+	f.index = next
+	f.attemptCount++
+	if problem, isProblem := errors.AsType[*Problem](cause); isProblem {
+		f.retryAfter = max(f.retryAfter, time.Duration(min(problem.RetryAfterSeconds, 30))*time.Second)
+	}
+	if f.attemptCount%endpointCount != 0 {
+		return ctx.Err()
+	}
+	delay := max(f.retryAfter, 25*time.Millisecond<<min(f.attemptCount/endpointCount, 5))
+	f.retryAfter = 0
+	timer := time.NewTimer(delay + rand.N(delay/2))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// isEndpointMisconfigured reports whether err will recur at this validator, although another may succeed.
+func isEndpointMisconfigured(err error) bool {
+	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
+	code := GetCode(err)
+	return isCertificateError || errors.Is(err, http.ErrSchemeMismatch) || code == CodeWrongNetwork || code == CodeUnauthenticated
+}
+
+// retryRead calls attempt until it succeeds, fails for good, or the attempts or ctx end.
+func (c *Client) retryRead(ctx context.Context, attempt func(*Endpoint) error) error {
+	var lastErr error
+	for attempts := c.startFailover(); ; {
+		err := attempt(attempts.getEndpoint())
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		code := GetCode(err)
+		isFinal := code != "" && !code.IsRetryable()
+		if isEndpointMisconfigured(err) {
+			isFinal = attempts.hasTriedAll()
+		}
+		if isFinal || attempts.attemptCount+1 == c.config.ReadAttempts {
+			return err
+		}
+		if err := attempts.advance(ctx, err); err != nil {
+			return fmt.Errorf("%w; last attempt: %w", err, lastErr)
+		}
+	}
+}

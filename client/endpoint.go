@@ -1,0 +1,135 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// maxResponseBytes bounds a response that is decoded as one value.
+const maxResponseBytes = 256 << 20
+
+// Endpoint makes single requests to one validator, with no retry and no state. Most programs need
+// Client instead. An error response is returned as a *Problem.
+type Endpoint struct {
+	// URL is the validator's base URL, such as "http://127.0.0.1:7400".
+	URL        string
+	HTTPClient *http.Client
+	// Network, unless empty, is the genesis hash that every response must carry.
+	Network string
+}
+
+// SubmitOptions are the parameters of POST /v1/transactions.
+type SubmitOptions struct {
+	// Wait is the longest wait for final outcomes. With 0, accepted transfers are StatusPending at once.
+	Wait      time.Duration
+	MinHeight uint64
+}
+
+// Submit posts encoded transactions and calls onOutcome for each transfer as soon as the validator
+// reports it, in any order. A *Problem means that the validator accepted none of them. After any other
+// error, the validator may have accepted those that have no outcome.
+func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options SubmitOptions, onOutcome func(Outcome)) error {
+	body, err := json.Marshal(SubmitRequest{Transactions: transactions})
+	if err != nil {
+		return err
+	}
+	query := url.Values{}
+	setUint(query, "wait_ms", uint64(min(max(options.Wait.Milliseconds(), 0), MaxWaitMillis)))
+	setUint(query, "min_height", options.MinHeight)
+	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, MediaTypeNDJSON, bytes.NewReader(body))
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem && len(problem.Results) > 0 {
+		for _, outcome := range problem.Results {
+			onOutcome(outcome)
+		}
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	for decoder := json.NewDecoder(io.LimitReader(response.Body, maxResponseBytes)); ; {
+		var outcome Outcome
+		if err := decoder.Decode(&outcome); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read outcomes from %s: %w", e.URL, err)
+		}
+		onOutcome(outcome)
+	}
+}
+
+// Get decodes the JSON response for path, such as "/v1/status", into result. query may be nil.
+func (e *Endpoint) Get(ctx context.Context, path string, query url.Values, result any) error {
+	response, err := e.send(ctx, http.MethodGet, path, query, MediaTypeJSON, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err == nil {
+		err = json.Unmarshal(body, result)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s%s: %w", e.URL, path, err)
+	}
+	return nil
+}
+
+// send returns the response only if its status is 2xx.
+func (e *Endpoint) send(ctx context.Context, method, path string, query url.Values, accept string, body io.Reader) (*http.Response, error) {
+	target := e.URL + path
+	if len(query) > 0 {
+		target += "?" + query.Encode()
+	}
+	request, err := http.NewRequestWithContext(ctx, method, target, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Accept", accept)
+	if body != nil {
+		request.Header.Set("Content-Type", MediaTypeJSON)
+	}
+	response, err := e.HTTPClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.checkResponse(response, method); err != nil {
+		response.Body.Close()
+		return nil, err
+	}
+	return response, nil
+}
+
+func (e *Endpoint) checkResponse(response *http.Response, method string) error {
+	if network := response.Header.Get(HeaderNetwork); e.Network != "" && network != "" && network != e.Network {
+		return &Problem{
+			Code: CodeWrongNetwork, Status: CodeWrongNetwork.HTTPStatus(),
+			Detail: fmt.Sprintf("%s has genesis hash %.64s, expected %s", e.URL, network, e.Network),
+		}
+	}
+	if response.StatusCode/100 == 2 {
+		return nil
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	problem := new(Problem)
+	// An error page of a proxy is no Problem: it does not show that the validator accepted nothing.
+	if err != nil || response.Header.Get("Content-Type") != MediaTypeProblem || json.Unmarshal(body, problem) != nil || problem.Code == "" {
+		return fmt.Errorf("%s %s: unexpected response %s: %.200q", method, response.Request.URL, response.Status, body)
+	}
+	return problem
+}
+
+// setUint sets a query parameter whose default is 0.
+func setUint(query url.Values, name string, value uint64) {
+	if value != 0 {
+		query.Set(name, strconv.FormatUint(value, 10))
+	}
+}

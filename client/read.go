@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// responseAllowance is the time, beyond any requested wait, that a validator has for a response.
+const responseAllowance = time.Second
+
+// getJSON reads path with failover. getHeight, unless nil, returns the height that the response showed.
+func getJSON[T any](ctx context.Context, c *Client, path string, query url.Values, getHeight func(*T) uint64) (*T, error) {
+	if query == nil {
+		query = url.Values{}
+	}
+	var result *T
+	timeout := c.config.AttemptTimeout + responseAllowance
+	err := c.retryRead(ctx, func(endpoint *Endpoint) error {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		setUint(query, "min_height", c.MinHeight())
+		result = new(T)
+		err := endpoint.Get(attemptContext, path, query, result)
+		if errors.Is(err, context.DeadlineExceeded) {
+			timeout = min(2*timeout, 5*time.Minute) // a large response on a slow link must complete in the end
+		}
+		return err
+	})
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
+		c.observeHeight(problem.Height)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if getHeight != nil {
+		c.observeHeight(getHeight(result))
+	}
+	return result, nil
+}
+
+// GetStatus returns a validator's head.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return getJSON(ctx, c, "/v1/status", nil, func(status *Status) uint64 { return status.Height })
+}
+
+// GetDiagnosis returns a validator's view of itself and its peers, also while it is catching up.
+func (c *Client) GetDiagnosis(ctx context.Context) (*Diagnosis, error) {
+	return getJSON[Diagnosis](ctx, c, "/v1/diagnosis", nil, nil)
+}
+
+// GetGenesis returns the public genesis, which has no State. If Config.Network is set, it has that hash.
+func (c *Client) GetGenesis(ctx context.Context) (*protocol.Genesis, error) {
+	genesis, err := getJSON[protocol.Genesis](ctx, c, "/v1/genesis", nil, nil)
+	if err == nil && c.config.Network != (protocol.Network{}) && genesis.Hash() != c.config.Network {
+		return nil, fmt.Errorf("validator returned a genesis with hash %s, expected %s", genesis.Hash(), c.config.Network)
+	}
+	return genesis, err
+}
+
+// GetAccount returns an account's current state.
+func (c *Client) GetAccount(ctx context.Context, id protocol.AccountID) (*Account, error) {
+	return getJSON(ctx, c, "/v1/accounts/"+id.String(), nil, func(account *Account) uint64 { return account.Height })
+}
+
+func formatTransferPath(key protocol.TransferKey) string {
+	return fmt.Sprintf("/v1/transfers/%d/%s", key.Firm, key.ID)
+}
+
+// GetTransfer returns the state of a transfer or operation. An ID with no position is CodeNotFound,
+// which does not rule out a later position. It is StatusExpired instead if this client signed the ID,
+// has not reported its outcome yet, and ledger time exceeds the latest expiry that it signed for it.
+func (c *Client) GetTransfer(ctx context.Context, key protocol.TransferKey) (*TransferRecord, error) {
+	record, err := getJSON(ctx, c, formatTransferPath(key), nil, func(record *TransferRecord) uint64 {
+		return max(record.Height, record.Position.Height)
+	})
+	absent := TransferRecord{Firm: key.Firm, ID: key.ID, Status: StatusExpired}
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.Code == CodeNotFound {
+		absent.Height, absent.LedgerTime = problem.Height, problem.LedgerTime
+	} else if err == nil && record.Status == StatusPending {
+		absent.Height, absent.LedgerTime = record.Height, record.LedgerTime
+	}
+	if c.hasExpired(key, absent.LedgerTime) {
+		return &absent, nil
+	}
+	return record, err
+}
+
+// GetReceipt returns the proof of a transfer's position and result. Package verify checks it.
+func (c *Client) GetReceipt(ctx context.Context, key protocol.TransferKey) (*protocol.Receipt, error) {
+	return getJSON(ctx, c, formatTransferPath(key)+"/receipt", nil, func(receipt *protocol.Receipt) uint64 {
+		return receipt.Block.Header.Height
+	})
+}
+
+// GetBlock returns the certified header at height.
+func (c *Client) GetBlock(ctx context.Context, height uint64) (*Block, error) {
+	return getJSON(ctx, c, fmt.Sprintf("/v1/blocks/%d", height), nil, func(block *Block) uint64 { return block.Height })
+}
+
+// GetBlocks returns up to limit consecutive blocks that start at height from, and none if from is above
+// the head. A limit of 0 selects the default.
+func (c *Client) GetBlocks(ctx context.Context, from uint64, limit int) ([]Block, error) {
+	query := url.Values{}
+	setUint(query, "from", from)
+	setUint(query, "limit", uint64(min(limit, MaxPageLength)))
+	page, err := getJSON[BlockPage](ctx, c, "/v1/blocks", query, nil)
+	if err != nil {
+		return nil, err
+	}
+	if len(page.Blocks) > 0 {
+		c.observeHeight(page.Blocks[len(page.Blocks)-1].Height)
+	}
+	return page.Blocks, nil
+}
+
+// GetSnapshot returns the stake snapshot of epoch.
+func (c *Client) GetSnapshot(ctx context.Context, epoch uint64) (*protocol.Snapshot, error) {
+	response, err := getJSON[EpochSnapshot](ctx, c, fmt.Sprintf("/v1/epochs/%d/snapshot", epoch), nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	if response.Snapshot == nil {
+		return nil, fmt.Errorf("response for epoch %d has no snapshot", epoch)
+	}
+	return response.Snapshot, nil
+}
+
+// GetHandoffs returns the handoffs of up to limit consecutive complete epochs that start at fromEpoch.
+func (c *Client) GetHandoffs(ctx context.Context, fromEpoch uint64, limit int) ([]protocol.Handoff, error) {
+	query := url.Values{}
+	setUint(query, "from_epoch", fromEpoch)
+	setUint(query, "limit", uint64(min(limit, MaxPageLength)))
+	page, err := getJSON[HandoffPage](ctx, c, "/v1/handoffs", query, nil)
+	if err != nil {
+		return nil, err
+	}
+	if len(page.Handoffs) > 0 {
+		c.observeHeight(page.Handoffs[len(page.Handoffs)-1].Header.Height)
+	}
+	return page.Handoffs, nil
+}
+
+// GetRegistry returns the firms, their keys and the validators.
+func (c *Client) GetRegistry(ctx context.Context) (*Registry, error) {
+	return getJSON(ctx, c, "/v1/registry", nil, func(registry *Registry) uint64 { return registry.Height })
+}
+
+// GetEvidence returns the proofs of equivocation that a validator holds.
+func (c *Client) GetEvidence(ctx context.Context) ([]Evidence, error) {
+	list, err := getJSON[EvidenceList](ctx, c, "/v1/evidence", nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	return list.Evidence, nil
+}

@@ -1,0 +1,67 @@
+package client
+
+import "github.com/dovetail-clearing/dovetail/protocol"
+
+// Status is the response of GET /v1/status.
+type Status struct {
+	Network     protocol.Network `json:"genesis_hash"`
+	NetworkName string           `json:"network_name"`
+	Height      uint64           `json:"height"`
+	BlockHash   protocol.Hash    `json:"block_hash"`
+	// LedgerTime is the timestamp of the block at Height.
+	LedgerTime protocol.Time `json:"ledger_time_ms"`
+	Epoch      uint64        `json:"epoch"`
+	// Node is shown only to members and the operator.
+	Node *Diagnosis `json:"node,omitempty"`
+}
+
+// Diagnosis is one validator's view of itself and of its peers. GET /v1/diagnosis returns it also while
+// the validator may not show its head. It never reveals a sortition seat.
+type Diagnosis struct {
+	// Validator is nil if none of the node's keys is in the current snapshot.
+	Validator *protocol.ValidatorID `json:"validator,omitempty"`
+	// State names the restart phase, such as "recovering", "catching_up" or "voting".
+	State string `json:"state"`
+	// Round and Period are the consensus position. The API omits Round while the head may not be shown.
+	Round  uint64 `json:"round,omitzero"`
+	Period uint32 `json:"period"`
+	// LagBlocks counts the blocks that are known to be certified and are not applied here.
+	LagBlocks uint64 `json:"lag_blocks"`
+	// BlockAgeMillis is the time since this validator last applied a block, or started.
+	BlockAgeMillis int64 `json:"block_age_ms"`
+	IsAdvancing    bool  `json:"advancing"`
+	// Causes has one sentence for each reason why the ledger or this validator is not advancing.
+	Causes []string `json:"causes,omitempty"`
+
+	TotalStake     uint64 `json:"total_stake"`
+	ReachableStake uint64 `json:"reachable_stake"`
+	// UnreachableFirms has each firm with an unreachable validator, by descending unreachable stake.
+	UnreachableFirms []UnreachableFirm `json:"unreachable_firms,omitempty"`
+	Beacon           BeaconStatus      `json:"beacon"`
+	// PendingChanges is filled by the API from the ledger.
+	PendingChanges []PendingChange        `json:"pending_changes,omitempty"`
+	Equivocators   []protocol.ValidatorID `json:"equivocators,omitempty"`
+
+	PendingTransfers       int   `json:"pending_transfers"`
+	OldestPendingAgeMillis int64 `json:"oldest_pending_age_ms"`
+}
+
+// UnreachableFirm is the part of a firm that does not answer.
+type UnreachableFirm struct {
+	Firm                  protocol.FirmID `json:"firm"`
+	Name                  string          `json:"name"`
+	UnreachableStake      uint64          `json:"unreachable_stake"`
+	UnreachableValidators int             `json:"unreachable_validators"`
+	ValidatorCount        int             `json:"validator_count"`
+}
+
+// BeaconStatus compares the available shares of the beacon key with its threshold.
+type BeaconStatus struct {
+	Threshold   int `json:"threshold"`
+	TotalShares int `json:"total_shares"`
+	// ReachableShares counts the shares of firms that have a reachable validator.
+	ReachableShares int `json:"reachable_shares"`
+	// ReceivedShares counts the valid shares received for the next seed.
+	ReceivedShares int  `json:"received_shares"`
+	HasNextSeed    bool `json:"has_next_seed"`
+}

@@ -1,0 +1,187 @@
+package client
+
+import (
+	"crypto/rand"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Limits of one request.
+const (
+	MaxRequestBytes        = 4 << 20 // the body of POST /v1/transactions
+	MaxRequestTransactions = 4096
+	MaxRequestTransfers    = 16384
+	MaxWaitMillis          = 60_000
+	MaxPageLength          = 1000 // elements in one page of blocks, handoffs or the feed
+)
+
+// Media types and header names.
+const (
+	MediaTypeJSON    = "application/json"
+	MediaTypeProblem = "application/problem+json"
+	MediaTypeNDJSON  = "application/x-ndjson"
+	MediaTypeEvents  = "text/event-stream"
+	MediaTypeCSV     = "text/csv"
+	// HeaderNetwork carries the genesis hash in every response.
+	HeaderNetwork = "Dovetail-Genesis-Hash"
+)
+
+// NewTransferID returns a random version 4 UUID, which is also a valid UETR.
+func NewTransferID() (id protocol.TransferID) {
+	rand.Read(id[:])
+	id[6] = id[6]&0x0f | 0x40
+	id[8] = id[8]&0x3f | 0x80
+	return id
+}
+
+// TransferStatus classifies an Outcome.
+type TransferStatus string
+
+// Transfer statuses.
+const (
+	// StatusSettled is final: the transfer has a certified position and took effect.
+	StatusSettled TransferStatus = "settled"
+	// StatusRejected is final: the transfer has a certified position, and Result says why it had no effect.
+	StatusRejected TransferStatus = "rejected"
+	// StatusExpired means that the signed transaction will never give the transfer a position.
+	StatusExpired TransferStatus = "expired"
+	// StatusRefused means that this submission gives the transfer no position; Code says why.
+	StatusRefused TransferStatus = "refused"
+	// StatusPending means that the outcome is not known yet. It never means saved.
+	StatusPending TransferStatus = "pending"
+)
+
+// SubmitRequest is the body of POST /v1/transactions.
+type SubmitRequest struct {
+	// Transactions are values of protocol.Transaction.Encoded. Their JSON form is base64.
+	Transactions [][]byte `json:"transactions"`
+}
+
+// SubmitResponse has the outcomes of a SubmitRequest, in request order.
+type SubmitResponse struct {
+	Results []Outcome `json:"results"`
+}
+
+// Outcome is what a submission established about one transfer or operation. A transaction that does
+// not decode has a single Outcome.
+type Outcome struct {
+	TransactionIndex int                 `json:"transaction_index"`
+	TransferIndex    int                 `json:"transfer_index"`
+	Firm             protocol.FirmID     `json:"firm"`
+	ID               protocol.TransferID `json:"id"`
+	Status           TransferStatus      `json:"status"`
+	// Result and Position are set for StatusSettled and StatusRejected.
+	Result   protocol.Result   `json:"result,omitzero"`
+	Position protocol.Position `json:"position,omitzero"`
+	// Code and Detail are set for StatusRefused.
+	Code   Code   `json:"code,omitzero"`
+	Detail string `json:"detail,omitzero"`
+	// Height and LedgerTime name the block at which an outcome without a position was determined.
+	Height     uint64        `json:"height,omitzero"`
+	LedgerTime protocol.Time `json:"ledger_time_ms,omitzero"`
+}
+
+// Key returns the ledger-wide key of the transfer.
+func (o *Outcome) Key() protocol.TransferKey { return protocol.TransferKey{Firm: o.Firm, ID: o.ID} }
+
+// HasPosition reports whether a certified block holds the transfer's final result.
+func (o *Outcome) HasPosition() bool { return o.Status == StatusSettled || o.Status == StatusRejected }
+
+// TransferRecord is the response of GET /v1/transfers/{firm}/{id}.
+type TransferRecord struct {
+	Firm protocol.FirmID     `json:"firm"`
+	ID   protocol.TransferID `json:"id"`
+	// Status is StatusSettled, StatusRejected or StatusPending. Client.GetTransfer adds StatusExpired.
+	Status   TransferStatus    `json:"status"`
+	Result   protocol.Result   `json:"result,omitzero"`
+	Position protocol.Position `json:"position,omitzero"`
+	// Timestamp is that of the block at Position.
+	Timestamp protocol.Time `json:"timestamp_ms,omitzero"`
+	// Transfer is nil for an operation, and without a position.
+	Transfer *protocol.Transfer `json:"transfer,omitempty"`
+	// Height and LedgerTime name a block at which the ID had no position.
+	Height     uint64        `json:"height,omitzero"`
+	LedgerTime protocol.Time `json:"ledger_time_ms,omitzero"`
+}
+
+// Account is the state of an account after the block at Height.
+type Account struct {
+	ID          protocol.AccountID `json:"id"`
+	Currency    protocol.Currency  `json:"currency"`
+	Balance     protocol.Amount    `json:"balance"`
+	CreditLimit protocol.Amount    `json:"credit_limit"`
+	Height      uint64             `json:"height"`
+}
+
+// Block is the public part of a certified block.
+type Block struct {
+	Height uint64        `json:"height"`
+	Hash   protocol.Hash `json:"hash"`
+	protocol.CertifiedHeader
+}
+
+// BlockPage is the response of GET /v1/blocks: consecutive blocks, none if from is above the head.
+type BlockPage struct {
+	Blocks []Block `json:"blocks"`
+}
+
+// EpochSnapshot is the response of GET /v1/epochs/{epoch}/snapshot.
+type EpochSnapshot struct {
+	Epoch    uint64             `json:"epoch"`
+	Hash     protocol.Hash      `json:"hash"`
+	Snapshot *protocol.Snapshot `json:"snapshot"`
+}
+
+// HandoffPage is the response of GET /v1/handoffs: one handoff for each of consecutive complete epochs.
+type HandoffPage struct {
+	Handoffs []protocol.Handoff `json:"handoffs"`
+}
+
+// Registry is the members' view of the consortium after the block at Height.
+type Registry struct {
+	Height uint64 `json:"height"`
+	// GovernanceSequence is the Proposal.Sequence that the next proposal needs.
+	GovernanceSequence uint64               `json:"governance_sequence"`
+	NextFirm           protocol.FirmID      `json:"next_firm"`
+	NextValidator      protocol.ValidatorID `json:"next_validator"`
+	Firms              []RegistryFirm       `json:"firms"`
+	// Validators and Beacon include changes that are not in effect yet; PendingChanges lists those.
+	Validators     []RegistryValidator `json:"validators"`
+	Beacon         protocol.BeaconKey  `json:"beacon"`
+	PendingChanges []PendingChange     `json:"pending_changes,omitempty"`
+}
+
+// RegistryFirm is a current member.
+type RegistryFirm struct {
+	protocol.Firm
+	Stake       uint64 `json:"stake"`
+	IsSuspended bool   `json:"suspended"`
+}
+
+// RegistryValidator is a validator with its network address.
+type RegistryValidator struct {
+	protocol.Validator
+	Address string `json:"address"`
+}
+
+// PendingChange is a certified registry change that takes effect at the start of Epoch.
+type PendingChange struct {
+	Epoch       uint64 `json:"epoch"`
+	Description string `json:"description"`
+}
+
+// Evidence proves that a validator signed two conflicting messages.
+type Evidence struct {
+	Validator protocol.ValidatorID `json:"validator"`
+	Round     uint64               `json:"round"`
+	Period    uint32               `json:"period"`
+	// Kind names the message type, such as "priority" or "committee_vote".
+	Kind string `json:"kind"`
+	// Proof is the encoding of both signed messages.
+	Proof []byte `json:"proof"`
+}
+
+// EvidenceList is the response of GET /v1/evidence.
+type EvidenceList struct {
+	Evidence []Evidence `json:"evidence"`
+}
