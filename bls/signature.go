@@ -1,0 +1,95 @@
+package bls
+
+import (
+	"fmt"
+
+	blst "github.com/supranational/blst/bindings/go"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+var negatedGenerator = *new(blst.P2).SubAssign(blst.P2Generator()).ToAffine()
+
+// Signature is a decompressed signature or a sum of them. It is on the curve, but may be outside the
+// subgroup: verification checks that, so an aggregator pays for the check once for each aggregate.
+// A Signature is immutable.
+type Signature struct {
+	point blst.P1Affine
+}
+
+// DecompressSignature decodes encoded and rejects the identity.
+func DecompressSignature(encoded protocol.BLSSignature) (*Signature, error) {
+	signature := new(Signature)
+	if signature.point.Uncompress(encoded[:]) == nil {
+		return nil, fmt.Errorf("%w: not a compressed curve point", ErrInvalidSignature)
+	}
+	if signature.isIdentity() {
+		return nil, fmt.Errorf("%w: point is the identity", ErrInvalidSignature)
+	}
+	return signature, nil
+}
+
+func (s *Signature) isIdentity() bool { return s.point == blst.P1Affine{} }
+
+// Compress returns the signature's encoding.
+func (s *Signature) Compress() protocol.BLSSignature {
+	return protocol.BLSSignature(s.point.Compress())
+}
+
+// SumSignatures returns the aggregate of signatures. The sum of none is the identity, which is invalid.
+func SumSignatures(signatures []*Signature) *Signature {
+	if len(signatures) == 0 {
+		return new(Signature)
+	}
+	points := make([]*blst.P1Affine, len(signatures))
+	for index, signature := range signatures {
+		points[index] = &signature.point
+	}
+	return &Signature{point: *blst.P1AffinesAdd(points).ToAffine()}
+}
+
+// AggregateSignatures decompresses and adds encoded signatures without verifying them. A caller that
+// may have to bisect keeps the results of DecompressSignature and uses SumSignatures instead.
+func AggregateSignatures(encoded []protocol.BLSSignature) (protocol.BLSSignature, error) {
+	if len(encoded) == 0 {
+		return protocol.BLSSignature{}, fmt.Errorf("%w: aggregate has no signature", ErrInvalidSignature)
+	}
+	signatures := make([]*Signature, len(encoded))
+	for index := range encoded {
+		var err error
+		if signatures[index], err = DecompressSignature(encoded[index]); err != nil {
+			return protocol.BLSSignature{}, fmt.Errorf("signature %d: %w", index, err)
+		}
+	}
+	return SumSignatures(signatures).Compress(), nil
+}
+
+// Verify reports whether encoded is a signature on digest under k.
+func (k *PublicKey) Verify(digest protocol.Hash, encoded protocol.BLSSignature) bool {
+	signature, err := DecompressSignature(encoded)
+	return err == nil && k.VerifyDecompressed(digest, signature)
+}
+
+// VerifyDecompressed is Verify for a decompressed signature.
+func (k *PublicKey) VerifyDecompressed(digest protocol.Hash, signature *Signature) bool {
+	return k.verifyInDomain(digest, signature, signatureDomain)
+}
+
+// VerifyPossession reports whether proof is the result of ProvePossession for k and digest.
+func (k *PublicKey) VerifyPossession(digest protocol.Hash, proof protocol.BLSSignature) bool {
+	signature, err := DecompressSignature(proof)
+	return err == nil && k.verifyInDomain(digest, signature, possessionDomain)
+}
+
+// verifyInDomain checks e(H(digest), k) * e(signature, -generator) = 1. Unlike blst's Verify, it
+// shares one Miller loop between the two pairings and starts no goroutine.
+func (k *PublicKey) verifyInDomain(digest protocol.Hash, signature *Signature, domain []byte) bool {
+	if k.isIdentity() || signature.isIdentity() || !signature.point.InG1() {
+		return false
+	}
+	pairing := blst.PairingCtx(true, nil)
+	blst.PairingRawAggregate(pairing, &k.point, blst.HashToG1(digest[:], domain).ToAffine())
+	blst.PairingRawAggregate(pairing, &negatedGenerator, &signature.point)
+	product, one := blst.PairingAsFp12(pairing), blst.Fp12One()
+	return blst.Fp12FinalVerify(&one, product)
+}
