@@ -1,0 +1,131 @@
+package signature
+
+import (
+	cryptorand "crypto/rand"
+	"crypto/sha512"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Item is one signature of a batch.
+type Item struct {
+	Key       protocol.PublicKey
+	Digest    protocol.Hash
+	Signature protocol.Signature
+}
+
+// NewTransactionItem returns the signature of transaction as an Item.
+func NewTransactionItem(network protocol.Network, transaction *protocol.Transaction) Item {
+	return Item{Key: transaction.PublicKey, Digest: transaction.SigningDigest(network), Signature: transaction.Signature}
+}
+
+// VerifyTransactions reports whether every one of transactions has a valid signature.
+func VerifyTransactions(network protocol.Network, transactions []protocol.Transaction) bool {
+	items := make([]Item, len(transactions))
+	for index := range transactions {
+		items[index] = NewTransactionItem(network, &transactions[index])
+	}
+	return VerifyBatch(items)
+}
+
+// VerifyBatch reports whether Verify accepts every one of items. It accepts an invalid batch with
+// probability 2^-128. An empty batch is valid.
+//
+// It checks that 8 * (sum(z*R) + sum(z*k*A) - sum(z*s)*B) is the identity, with a random 128-bit z for
+// each signature. The terms of one key A are merged, so a repeated key costs one multiplication.
+func VerifyBatch(items []Item) bool {
+	if len(items) == 1 {
+		return Verify(items[0].Key, items[0].Digest, items[0].Signature)
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // never fails
+	random := rand.NewChaCha8(seed)
+
+	type commitmentTerm struct {
+		point       curve.EdwardsPoint
+		coefficient scalar.Scalar
+	}
+	var (
+		terms           = make([]commitmentTerm, len(items))
+		points          = make([]*curve.EdwardsPoint, len(items))
+		coefficients    = make([]*scalar.Scalar, len(items))
+		baseCoefficient scalar.Scalar
+		keys            = []*curve.ExpandedEdwardsPoint{expandedBasepoint}
+		keyCoefficients = []*scalar.Scalar{&baseCoefficient}
+		keyIndexes      = make(map[protocol.PublicKey]int, min(len(items), 64))
+	)
+	for index := range items {
+		item, term := &items[index], &terms[index]
+		var response scalar.Scalar
+		if _, err := response.SetCanonicalBytes(item.Signature[32:]); err != nil {
+			return false
+		}
+		if _, err := term.point.SetCompressedY((*curve.CompressedEdwardsY)(item.Signature[:32])); err != nil {
+			return false
+		}
+		keyIndex, isKnown := keyIndexes[item.Key]
+		if !isKnown {
+			key := expandKey(item.Key)
+			if key == nil {
+				return false
+			}
+			keyIndex, keyIndexes[item.Key] = len(keys), len(keys)
+			keys, keyCoefficients = append(keys, key), append(keyCoefficients, scalar.New())
+		}
+
+		// None of these calls can fail: the buffers have the required lengths.
+		var z [scalar.ScalarSize]byte
+		_, _ = random.Read(z[:16])
+		_, _ = term.coefficient.SetBits(z[:])
+		var challenge scalar.Scalar
+		hash := hashChallenge(item)
+		_, _ = challenge.SetBytesModOrderWide(hash[:])
+
+		points[index], coefficients[index] = &term.point, &term.coefficient
+		baseCoefficient.Sub(&baseCoefficient, response.Mul(&response, &term.coefficient))
+		keyCoefficients[keyIndex].Add(keyCoefficients[keyIndex], challenge.Mul(&challenge, &term.coefficient))
+	}
+	var sum curve.EdwardsPoint
+	return sum.ExpandedMultiscalarMulVartime(keyCoefficients, keys, coefficients, points).IsSmallOrder()
+}
+
+var expandedBasepoint = curve.NewExpandedEdwardsPoint(curve.ED25519_BASEPOINT_POINT)
+
+func hashChallenge(item *Item) [sha512.Size]byte {
+	var input [96]byte
+	copy(input[:32], item.Signature[:32])
+	copy(input[32:64], item.Key[:])
+	copy(input[64:], item.Digest[:])
+	return sha512.Sum512(input[:])
+}
+
+// findInvalidGroupSize is the size of the groups that FindInvalid retries. Unlike bisection, one level
+// of groups keeps the worst case, in which every signature is invalid, below twice the cost of
+// single verification.
+const findInvalidGroupSize = 16
+
+// FindInvalid returns the indexes, in ascending order, of the items that Verify rejects. If there are
+// none, it returns nil at the cost of VerifyBatch.
+func FindInvalid(items []Item) []int {
+	if VerifyBatch(items) {
+		return nil
+	}
+	var invalid []int
+	start := 0
+	for group := range slices.Chunk(items, findInvalidGroupSize) {
+		if len(group) == len(items) || !VerifyBatch(group) {
+			for offset, item := range group {
+				if !Verify(item.Key, item.Digest, item.Signature) {
+					invalid = append(invalid, start+offset)
+				}
+			}
+		}
+		start += len(group)
+	}
+	return invalid
+}

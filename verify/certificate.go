@@ -1,0 +1,132 @@
+package verify
+
+import (
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/sortition"
+)
+
+// VerifyAggregate checks that the signers of aggregate signed digest, whatever their stake.
+func VerifyAggregate(set *ValidatorSet, digest protocol.Hash, aggregate *protocol.StakeQuorum) error {
+	stake, err := set.SumStake(aggregate.Signers)
+	if err != nil {
+		return err
+	}
+	if stake == 0 {
+		return ErrInsufficientStake.wrap("aggregate has no signer")
+	}
+	key, err := set.SumVoteKeys(aggregate.Signers)
+	if err != nil {
+		return err
+	}
+	if !key.Verify(digest, aggregate.Signature) {
+		return ErrInvalidAggregate.wrap("signature is not that of the listed signers on digest %s", digest)
+	}
+	return nil
+}
+
+// VerifyStakeQuorum checks that validators with more than two thirds of stake signed digest.
+func VerifyStakeQuorum(set *ValidatorSet, digest protocol.Hash, quorum *protocol.StakeQuorum) error {
+	stake, err := set.SumStake(quorum.Signers)
+	if err != nil {
+		return err
+	}
+	if !protocol.IsStakeQuorum(stake, set.totalStake) {
+		return ErrInsufficientStake.wrap("signers hold stake %d of %d, expected more than two thirds", stake, set.totalStake)
+	}
+	return VerifyAggregate(set, digest, quorum)
+}
+
+// VerifySeats checks the sortition proof of id for draw, and that it gives at least one seat.
+func VerifySeats(parameters *protocol.Parameters, set *ValidatorSet, id protocol.ValidatorID, draw sortition.Draw, proof protocol.VRFProof) (result protocol.Hash, seats uint32, err error) {
+	if draw.Step > protocol.MaxCommitteeStep {
+		return result, 0, newStepError(draw.Step)
+	}
+	validator, err := set.requireMember(id)
+	if err != nil {
+		return result, 0, err
+	}
+	if result, err = sortition.Verify(set.network, validator.Keys.VRF, id, draw, proof); err != nil {
+		return result, 0, ErrInvalidProof.wrap("proof of validator %d does not verify for period %d, step %d and round seed %s", id, draw.Period, draw.Step, draw.RoundSeed)
+	}
+	expectedSeats := parameters.CommitteeSeats
+	if draw.Role == sortition.RoleProposer {
+		expectedSeats = parameters.ProposerSeats
+	}
+	if seats = sortition.CountSeats(result, validator.Stake, set.totalStake, expectedSeats); seats == 0 {
+		return result, 0, ErrNoSeat.wrap("validator %d with stake %d of %d has no seat in period %d, step %d", id, validator.Stake, set.totalStake, draw.Period, draw.Step)
+	}
+	return result, seats, nil
+}
+
+func newStepError(step uint8) error {
+	return ErrInvalidStep.wrap("step is %d, expected 0 to %d", step, protocol.MaxCommitteeStep)
+}
+
+// VerifyCommitteeQuorum checks that quorum has at least the threshold of seats for header, and that each
+// of its votes is valid. It takes the seed from header.
+func VerifyCommitteeQuorum(parameters *protocol.Parameters, set *ValidatorSet, header *protocol.Header, quorum *protocol.CommitteeQuorum) error {
+	if quorum.Step > protocol.MaxCommitteeStep {
+		return newStepError(quorum.Step)
+	}
+	if quorum.Period < header.Period {
+		return ErrInvalidPeriod.wrap("votes are of period %d, before the proposal's period %d", quorum.Period, header.Period)
+	}
+	if len(quorum.Votes) > protocol.MaxCommitteeVotes {
+		return ErrMalformed.wrap("%d votes, above the limit of %d", len(quorum.Votes), protocol.MaxCommitteeVotes)
+	}
+	for index := 1; index < len(quorum.Votes); index++ {
+		if previous, id := quorum.Votes[index-1].Validator, quorum.Votes[index].Validator; id <= previous {
+			return ErrDuplicateSigner.wrap("vote of validator %d follows that of %d, expected strictly ascending order", id, previous)
+		}
+	}
+	draw := sortition.Draw{
+		RoundSeed: set.network.DeriveRoundSeed(header.SeedSignature, header.Height),
+		Period:    quorum.Period,
+		Step:      quorum.Step,
+		Role:      sortition.RoleCommittee,
+	}
+	digest := set.network.DigestCommitteeVote(header.Height, quorum.Period, quorum.Step, header.Parent, header.Hash(set.network))
+	signatures := make([]signature.Item, len(quorum.Votes))
+	var totalSeats uint32
+	for index := range quorum.Votes {
+		vote := &quorum.Votes[index]
+		_, seats, err := VerifySeats(parameters, set, vote.Validator, draw, vote.Proof)
+		if err != nil {
+			return err
+		}
+		totalSeats += seats
+		signatures[index] = signature.Item{Key: set.Get(vote.Validator).Keys.Signing, Digest: digest, Signature: vote.Signature}
+	}
+	if totalSeats < parameters.CommitteeThreshold {
+		return ErrCommitteeThreshold.wrap("votes hold %d seats, expected at least %d", totalSeats, parameters.CommitteeThreshold)
+	}
+	if invalid := signature.FindInvalid(signatures); len(invalid) > 0 {
+		return ErrInvalidVote.wrap("signature of validator %d does not verify", quorum.Votes[invalid[0]].Validator)
+	}
+	return nil
+}
+
+// VerifyCertificate checks that certificate makes header final. set is that of the header's epoch.
+// It does not check the header against its parent; CheckHeader does.
+func VerifyCertificate(parameters *protocol.Parameters, set *ValidatorSet, header *protocol.Header, certificate *protocol.Certificate) error {
+	if err := checkSnapshotHash(set, header); err != nil {
+		return err
+	}
+	if header.Height == 0 {
+		return ErrWrongHeight.wrap("height 0 is genesis, which has no certificate")
+	}
+	if certificate.CommitPeriod < header.Period {
+		return ErrInvalidPeriod.wrap("commit_period is %d, before the proposal's period %d", certificate.CommitPeriod, header.Period)
+	}
+	if err := VerifyCommitteeQuorum(parameters, set, header, &certificate.Committee); err != nil {
+		return fmt.Errorf("committee quorum: %w", err)
+	}
+	digest := set.network.DigestCommit(header.Height, certificate.CommitPeriod, header.Hash(set.network))
+	if err := VerifyStakeQuorum(set, digest, &certificate.Commit); err != nil {
+		return fmt.Errorf("commit quorum: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// CheckGenesis checks every rule of genesis. Proofs of possession, firms and accounts are in State, so
+// a public copy is checked without them. It takes about 1.5 ms of CPU time for each validator: call it
+// when a genesis file is created or adopted, not at every start.
+func CheckGenesis(genesis *protocol.Genesis) error {
+	if genesis.FormatVersion != protocol.FormatVersion {
+		return ErrInvalidGenesis.wrap("%w", &codec.VersionError{Format: "genesis", Actual: genesis.FormatVersion, Expected: protocol.FormatVersion})
+	}
+	if err := genesis.Parameters.Validate(); err != nil {
+		return ErrInvalidGenesis.wrap("%w", err)
+	}
+	if err := CheckSnapshot(&genesis.Snapshot); err != nil {
+		return err
+	}
+	validators := genesis.Snapshot.Validators
+	if lastID := validators[len(validators)-1].ID; int(lastID) != len(validators)-1 {
+		return ErrInvalidGenesis.wrap("%d validators have IDs up to %d, expected consecutive IDs from 0", len(validators), lastID)
+	}
+	if err := CheckBeaconKey(&genesis.Snapshot.Beacon); err != nil {
+		return err
+	}
+	if genesis.State != nil {
+		if err := checkGenesisState(genesis); err != nil {
+			return err
+		}
+	}
+	return checkGenesisValidators(genesis)
+}
+
+// checkGenesisValidators uses every core, and returns the error of the lowest validator ID.
+func checkGenesisValidators(genesis *protocol.Genesis) error {
+	validators := genesis.Snapshot.Validators
+	failures := make([]error, len(validators))
+	workerCount := runtime.GOMAXPROCS(0)
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for index := worker; index < len(validators); index += workerCount {
+				var err error
+				if keys := &validators[index].Keys; genesis.State == nil {
+					err = CheckValidatorKeys(keys)
+				} else {
+					err = CheckRegistration(genesis.Parameters.NetworkName, keys, genesis.State.Registrations[index].Possession)
+				}
+				if err != nil {
+					failures[index] = fmt.Errorf("validator %d: %w", index, err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return cmp.Or(failures...)
+}
+
+func checkGenesisState(genesis *protocol.Genesis) error {
+	state, snapshot := genesis.State, &genesis.Snapshot
+	// Decoding applies every length limit.
+	if err := codec.Decode(codec.Encode(state), new(protocol.GenesisState)); err != nil {
+		return ErrInvalidGenesis.wrap("state: %w", err)
+	}
+	if hash := state.Hash(); hash != genesis.StateHash {
+		return ErrInvalidGenesis.wrap("state has hash %s, but state_hash is %s", hash, genesis.StateHash)
+	}
+	if len(state.Registrations) != len(snapshot.Validators) {
+		return ErrInvalidGenesis.wrap("%d registrations for %d validators", len(state.Registrations), len(snapshot.Validators))
+	}
+	for _, validator := range snapshot.Validators {
+		if int(validator.Firm) >= len(state.Firms) {
+			return ErrInvalidGenesis.wrap("validator %d belongs to unknown firm %d", validator.ID, validator.Firm)
+		}
+	}
+	if firm := slices.Max(snapshot.Beacon.ShareFirms); int(firm) >= len(state.Firms) {
+		return ErrInvalidGenesis.wrap("a beacon share belongs to unknown firm %d", firm)
+	}
+	seen, err := collectValidatorKeys(snapshot)
+	if err != nil {
+		return err
+	}
+	for index := range state.Firms {
+		if err := checkGenesisFirm(&state.Firms[index], index, seen); err != nil {
+			return fmt.Errorf("firm %d: %w", index, err)
+		}
+	}
+	return checkGenesisAccounts(state)
+}
+
+func checkGenesisFirm(firm *protocol.Firm, index int, seen keySet) error {
+	if int(firm.ID) != index {
+		return ErrInvalidGenesis.wrap("ID is %d, expected consecutive IDs from 0", firm.ID)
+	}
+	for _, key := range firm.Keys {
+		if err := cmp.Or(CheckFirmKey(key), seen.insertKey(key.PublicKey[:])); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(firm.Keys, func(key protocol.FirmKey) bool { return key.Role == protocol.RoleAdministration }) {
+		return ErrInvalidGenesis.wrap("no administration key")
+	}
+	return nil
+}
+
+func checkGenesisAccounts(state *protocol.GenesisState) error {
+	var nextFree protocol.AccountID
+	for _, accounts := range state.Accounts {
+		var problem string
+		switch {
+		case int(accounts.First.Firm()) >= len(state.Firms):
+			problem = "belongs to an unknown firm"
+		case accounts.Count == 0 || accounts.First.Number()+uint64(accounts.Count)-1 > protocol.MaxAccountNumber:
+			problem = fmt.Sprintf("is empty or ends above account number %d", uint64(protocol.MaxAccountNumber))
+		case accounts.First < nextFree:
+			problem = "overlaps or precedes the previous range"
+		case !accounts.Currency.IsValid():
+			problem = fmt.Sprintf("has invalid currency %q", accounts.Currency.String())
+		case accounts.Balance < 0 || accounts.CreditLimit < 0:
+			problem = fmt.Sprintf("has balance %d and credit limit %d, expected 0 to %d", accounts.Balance, accounts.CreditLimit, int64(math.MaxInt64))
+		}
+		if problem != "" {
+			return ErrInvalidGenesis.wrap("range of %d accounts from %s %s", accounts.Count, accounts.First, problem)
+		}
+		nextFree = accounts.First + protocol.AccountID(accounts.Count)
+	}
+	return nil
+}
