@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Errors for use with errors.Is.
+var (
+	// ErrNotFound reports an unknown account, entry or batch, or a height or epoch above the head.
+	ErrNotFound = errors.New("not found")
+	// ErrClosed reports a call after Close.
+	ErrClosed = errors.New("ledger is closed")
+	// ErrAlreadyInitialized reports Init on an existing data directory.
+	ErrAlreadyInitialized = errors.New("data directory is already initialized")
+	// ErrStaleExecution reports an execution that does not descend from the head.
+	ErrStaleExecution = errors.New("execution does not descend from the head")
+	// ErrInvalidBlock reports a manifest or timestamp that no valid block has, or a header that differs
+	// from the execution of its block.
+	ErrInvalidBlock = errors.New("invalid block")
+)
+
+// MissingBatchesError lists batches that need AddBatch first.
+type MissingBatchesError struct {
+	Hashes []protocol.Hash
+}
+
+func (e *MissingBatchesError) Error() string {
+	return fmt.Sprintf("%d batches are missing, the first is %s", len(e.Hashes), e.Hashes[0])
+}
+
+// Damage names a stored object that failed its checksum.
+type Damage struct {
+	Height uint64
+	// Batch is the hash of the damaged batch, or zero if the block itself is damaged.
+	Batch protocol.Hash
+}
+
+// IsBlock reports whether the repair is RepairBlock rather than RepairBatch.
+func (d Damage) IsBlock() bool { return d.Batch == protocol.Hash{} }
+
+// DamageError reports a read of a damaged object. The object is then listed by ListDamage.
+type DamageError struct {
+	Damage
+	Cause error
+}
+
+func (e *DamageError) Error() string {
+	if e.IsBlock() {
+		return fmt.Sprintf("stored block %d is damaged: %v", e.Height, e.Cause)
+	}
+	return fmt.Sprintf("stored batch %s of block %d is damaged: %v", e.Batch, e.Height, e.Cause)
+}
+
+func (e *DamageError) Unwrap() error { return e.Cause }

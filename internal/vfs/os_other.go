@@ -1,0 +1,9 @@
+//go:build !linux
+
+package vfs
+
+// Only Linux has system calls for these hints.
+
+func (osFile) StartWriteback(_, _ int64) {}
+
+func (osFile) Discard(_, _ int64) {}
