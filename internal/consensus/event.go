@@ -1,0 +1,60 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Instant is one reading of both clocks.
+type Instant struct {
+	// Monotonic counts from any fixed origin, is not negative and never decreases.
+	Monotonic time.Duration
+	// Wall may be wrong and may jump.
+	Wall protocol.Time
+}
+
+// Event is an input of Core.Handle. Events are passed by value.
+type Event interface{ isEvent() }
+
+// Tick reports that time has passed. An early or redundant Tick is harmless.
+type Tick struct{}
+
+// MessageReceived delivers a peer's message. The driver may drop messages under overload.
+type MessageReceived struct {
+	// From is the sender, authenticated by the transport.
+	From    protocol.ValidatorID
+	Message Message
+	// Size is the encoded length in bytes.
+	Size int
+}
+
+// RecordSaved reports that the last SaveRecord is durable.
+type RecordSaved struct{}
+
+// BlockBuilt answers BuildBlock. The block counts as validated.
+type BlockBuilt struct {
+	Block *protocol.Block
+}
+
+// BlockValidated answers ValidateBlock.
+type BlockValidated struct {
+	Hash protocol.Hash
+	// Err is nil for a valid block. Otherwise the block is invalid for every validator, permanently.
+	Err error
+	// OmitsOverdueBatch reports that the block omits a batch that the censorship rule requires.
+	OmitsOverdueBatch bool
+}
+
+// BlockApplied reports that a block is durable and is the new head. The driver sends it for every
+// height in ascending order, whether the block came from ApplyBlock or from catch-up.
+type BlockApplied struct {
+	Block *protocol.CertifiedBlock
+}
+
+func (Tick) isEvent()            {}
+func (MessageReceived) isEvent() {}
+func (RecordSaved) isEvent()     {}
+func (BlockBuilt) isEvent()      {}
+func (BlockValidated) isEvent()  {}
+func (BlockApplied) isEvent()    {}

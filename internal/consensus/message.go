@@ -1,0 +1,224 @@
+package consensus
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// Kind is the type byte of a message.
+type Kind uint8
+
+// Message kinds. Each is named after its message type.
+const (
+	KindPriority Kind = iota
+	KindProposal
+	KindBody
+	KindCommitteeVote
+	KindCommitteeQuorum
+	KindPrepareVote
+	KindPrepareQuorum
+	KindCommitVote
+	KindCommitQuorum
+	KindTimeoutVote
+	KindTimeoutQuorum
+	KindRequest
+	KindStatusRequest
+	KindStatusReply
+	KindEvidence
+	KindSeedShares
+	KindSeed
+	// KindCount is the number of kinds.
+	KindCount
+)
+
+var messageKinds = [KindCount]struct {
+	name       string
+	newMessage func() Message
+}{
+	KindPriority:        {"priority", func() Message { return new(Priority) }},
+	KindProposal:        {"proposal", func() Message { return new(Proposal) }},
+	KindBody:            {"body", func() Message { return new(Body) }},
+	KindCommitteeVote:   {"committee_vote", func() Message { return new(CommitteeVote) }},
+	KindCommitteeQuorum: {"committee_quorum", func() Message { return new(CommitteeQuorum) }},
+	KindPrepareVote:     {"prepare_vote", func() Message { return new(PrepareVote) }},
+	KindPrepareQuorum:   {"prepare_quorum", func() Message { return new(PrepareQuorum) }},
+	KindCommitVote:      {"commit_vote", func() Message { return new(CommitVote) }},
+	KindCommitQuorum:    {"commit_quorum", func() Message { return new(CommitQuorum) }},
+	KindTimeoutVote:     {"timeout_vote", func() Message { return new(TimeoutVote) }},
+	KindTimeoutQuorum:   {"timeout_quorum", func() Message { return new(TimeoutQuorum) }},
+	KindRequest:         {"request", func() Message { return new(Request) }},
+	KindStatusRequest:   {"status_request", func() Message { return new(StatusRequest) }},
+	KindStatusReply:     {"status_reply", func() Message { return new(StatusReply) }},
+	KindEvidence:        {"evidence", func() Message { return new(Evidence) }},
+	KindSeedShares:      {"seed_shares", func() Message { return new(SeedShares) }},
+	KindSeed:            {"seed", func() Message { return new(Seed) }},
+}
+
+func (k Kind) String() string {
+	if k >= KindCount {
+		return fmt.Sprintf("kind_%d", uint8(k))
+	}
+	return messageKinds[k].name
+}
+
+// Message is a pointer to one of this package's wire messages.
+type Message interface {
+	codec.Message
+	Kind() Kind
+}
+
+// EncodeMessage returns the format version, the kind and the fields of message.
+func EncodeMessage(message Message) []byte {
+	return codec.Append(append(make([]byte, 0, 512), protocol.FormatVersion, byte(message.Kind())), message)
+}
+
+// DecodeMessage is the inverse of EncodeMessage. The result does not alias data.
+func DecodeMessage(data []byte) (Message, error) {
+	var message Message
+	err := codec.Decode(bytes.Clone(data), codec.Func(func(c *codec.Coder) {
+		c.Version("consensus message", protocol.FormatVersion)
+		codeMessage(c, &message, func(kind Kind) bool { return kind < KindCount })
+	}))
+	if err != nil {
+		return nil, fmt.Errorf("decode consensus message: %w", err)
+	}
+	return message, nil
+}
+
+// codeMessage codes the kind and the fields of a message whose kind satisfies isAllowed.
+func codeMessage(c *codec.Coder, message *Message, isAllowed func(Kind) bool) {
+	var kind Kind
+	if !c.IsDecoding() {
+		kind = (*message).Kind()
+	}
+	codec.Uint8(c, &kind)
+	if c.IsDecoding() {
+		if !isAllowed(kind) {
+			c.Fail(fmt.Errorf("unexpected message kind %v", kind))
+			return
+		}
+		*message = messageKinds[kind].newMessage()
+	}
+	(*message).Code(c)
+}
+
+// Position is a period of a round.
+type Position struct {
+	Round  uint64 `json:"round"`
+	Period uint32 `json:"period"`
+}
+
+// IsBefore reports whether p precedes other.
+func (p Position) IsBefore(other Position) bool {
+	return p.Round < other.Round || p.Round == other.Round && p.Period < other.Period
+}
+
+func (p *Position) code(c *codec.Coder) {
+	codec.Uint64(c, &p.Round)
+	codec.Uint32(c, &p.Period)
+}
+
+// Request asks for what the sender lacks. The receiver also answers with a StatusReply if it holds a
+// quorum that advances the sender.
+type Request struct {
+	Position
+	// LockRank describes the sender's lock as in protocol.Network.DigestTimeout.
+	LockRank uint32
+	// Block selects the block. With the zero hash, NeedsCommittee asks for a quorum of Period.
+	Block          protocol.Hash
+	NeedsBody      bool
+	NeedsCommittee bool
+}
+
+// Kind implements Message.
+func (*Request) Kind() Kind { return KindRequest }
+
+// Code implements codec.Message.
+func (m *Request) Code(c *codec.Coder) {
+	m.code(c)
+	codec.Uint32(c, &m.LockRank)
+	m.Block.Code(c)
+	c.Bool(&m.NeedsBody)
+	c.Bool(&m.NeedsCommittee)
+}
+
+// Nonce ties a StatusReply to one process start.
+type Nonce [16]byte
+
+// StatusRequest is step 1 of the restart procedure.
+type StatusRequest struct {
+	Nonce Nonce
+	// IsReaction marks a request caused by the receiver's own request, which must not cause another.
+	IsReaction bool
+}
+
+// Kind implements Message.
+func (*StatusRequest) Kind() Kind { return KindStatusRequest }
+
+// Code implements codec.Message.
+func (m *StatusRequest) Code(c *codec.Coder) {
+	c.Fixed(m.Nonce[:])
+	c.Bool(&m.IsReaction)
+}
+
+// StatusReply holds the sender's position and the quorums that prove it. With the zero Nonce it only
+// helps a lagging peer, and does not count in the restart procedure.
+type StatusReply struct {
+	Nonce Nonce
+	Position
+	// IsRecovering reports that the sender's own disk may still be old.
+	IsRecovering bool
+	Commit       *CommitQuorum
+	Timeout      *TimeoutQuorum
+	Lock         *PrepareQuorum
+}
+
+// Kind implements Message.
+func (*StatusReply) Kind() Kind { return KindStatusReply }
+
+// Code implements codec.Message.
+func (m *StatusReply) Code(c *codec.Coder) {
+	c.Fixed(m.Nonce[:])
+	m.code(c)
+	c.Bool(&m.IsRecovering)
+	codec.Optional(c, &m.Commit, (*CommitQuorum).Code)
+	codec.Optional(c, &m.Timeout, (*TimeoutQuorum).Code)
+	codec.Optional(c, &m.Lock, (*PrepareQuorum).Code)
+}
+
+// SeedShares holds the signatures of the sender's firm's beacon shares, in ascending share order.
+// Without signatures it only asks for the seed.
+type SeedShares struct {
+	Epoch      uint64
+	Signatures []protocol.BLSSignature
+	// IsResend asks a receiver that holds the seed to send it.
+	IsResend bool
+}
+
+// Kind implements Message.
+func (*SeedShares) Kind() Kind { return KindSeedShares }
+
+// Code implements codec.Message.
+func (m *SeedShares) Code(c *codec.Coder) {
+	codec.Uint64(c, &m.Epoch)
+	codec.List(c, "seed shares", &m.Signatures, protocol.MaxBeaconShares, func(signature *protocol.BLSSignature, c *codec.Coder) { c.Fixed(signature[:]) })
+	c.Bool(&m.IsResend)
+}
+
+// Seed holds the threshold signature whose hash is the seed of Epoch.
+type Seed struct {
+	Epoch     uint64
+	Signature protocol.BLSSignature
+}
+
+// Kind implements Message.
+func (*Seed) Kind() Kind { return KindSeed }
+
+// Code implements codec.Message.
+func (m *Seed) Code(c *codec.Coder) {
+	codec.Uint64(c, &m.Epoch)
+	c.Fixed(m.Signature[:])
+}

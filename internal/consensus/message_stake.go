@@ -1,0 +1,155 @@
+package consensus
+
+import (
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// MaxTimeoutAggregates bounds the pairings that one TimeoutQuorum costs.
+const MaxTimeoutAggregates = 32
+
+// BlockVote holds the fields of a PrepareVote or a CommitVote. Only Validator itself may send it.
+type BlockVote struct {
+	Position
+	Block     protocol.Hash
+	Validator protocol.ValidatorID
+	Signature protocol.BLSSignature
+	// IsResend asks a receiver that holds a later quorum to send it.
+	IsResend bool
+}
+
+// Code implements codec.Message.
+func (m *BlockVote) Code(c *codec.Coder) {
+	m.code(c)
+	m.Block.Code(c)
+	codec.Uint16(c, &m.Validator)
+	c.Fixed(m.Signature[:])
+	c.Bool(&m.IsResend)
+}
+
+// PrepareVote is the first stake vote.
+type PrepareVote struct{ BlockVote }
+
+// Kind implements Message.
+func (*PrepareVote) Kind() Kind { return KindPrepareVote }
+
+// Digest returns the message of Signature.
+func (m *PrepareVote) Digest(network protocol.Network) protocol.Hash {
+	return network.DigestPrepare(m.Round, m.Period, m.Block)
+}
+
+// CommitVote is the second stake vote.
+type CommitVote struct{ BlockVote }
+
+// Kind implements Message.
+func (*CommitVote) Kind() Kind { return KindCommitVote }
+
+// Digest returns the message of Signature.
+func (m *CommitVote) Digest(network protocol.Network) protocol.Hash {
+	return network.DigestCommit(m.Round, m.Period, m.Block)
+}
+
+// BlockQuorum holds the fields of a PrepareQuorum or a CommitQuorum.
+type BlockQuorum struct {
+	Position
+	Block  protocol.Hash
+	Quorum protocol.StakeQuorum
+}
+
+// Code implements codec.Message.
+func (m *BlockQuorum) Code(c *codec.Coder) {
+	m.code(c)
+	m.Block.Code(c)
+	m.Quorum.Code(c)
+}
+
+// PrepareQuorum aggregates the prepare votes of more than 2/3 of the stake.
+type PrepareQuorum struct{ BlockQuorum }
+
+// Kind implements Message.
+func (*PrepareQuorum) Kind() Kind { return KindPrepareQuorum }
+
+// GetRank returns the period plus 1, or 0 if m is nil.
+func (m *PrepareQuorum) GetRank() uint32 {
+	if m == nil {
+		return 0
+	}
+	return m.Period + 1
+}
+
+// CommitQuorum aggregates the commit votes of more than 2/3 of the stake.
+type CommitQuorum struct{ BlockQuorum }
+
+// Kind implements Message.
+func (*CommitQuorum) Kind() Kind { return KindCommitQuorum }
+
+// TimeoutVote abandons a period. Only Validator itself may send it.
+type TimeoutVote struct {
+	Position
+	// LockRank is the signed rank of the validator's lock; see PrepareQuorum.GetRank.
+	LockRank  uint32
+	Validator protocol.ValidatorID
+	Signature protocol.BLSSignature
+	// Lock has a rank of at least LockRank.
+	Lock *PrepareQuorum
+}
+
+// Kind implements Message.
+func (*TimeoutVote) Kind() Kind { return KindTimeoutVote }
+
+// Code implements codec.Message.
+func (m *TimeoutVote) Code(c *codec.Coder) {
+	m.code(c)
+	codec.Uint32(c, &m.LockRank)
+	codec.Uint16(c, &m.Validator)
+	c.Fixed(m.Signature[:])
+	codec.Optional(c, &m.Lock, (*PrepareQuorum).Code)
+}
+
+// Digest returns the message of Signature.
+func (m *TimeoutVote) Digest(network protocol.Network) protocol.Hash {
+	return network.DigestTimeout(m.Round, m.Period, m.LockRank)
+}
+
+// TimeoutAggregate aggregates the timeout votes that report one lock rank.
+type TimeoutAggregate struct {
+	LockRank uint32
+	Quorum   protocol.StakeQuorum
+}
+
+// Code implements codec.Message.
+func (a *TimeoutAggregate) Code(c *codec.Coder) {
+	codec.Uint32(c, &a.LockRank)
+	a.Quorum.Code(c)
+}
+
+// TimeoutQuorum aggregates the timeout votes of more than 2/3 of the stake.
+type TimeoutQuorum struct {
+	Position
+	// Aggregates have strictly ascending lock ranks and disjoint signers.
+	Aggregates []TimeoutAggregate
+	// Lock has at least the highest reported rank.
+	Lock *PrepareQuorum
+	// IsPartial marks votes of only 1/3 of the stake or more. They advance nobody, but show that the
+	// period cannot be expected to succeed.
+	IsPartial bool
+}
+
+// Kind implements Message.
+func (*TimeoutQuorum) Kind() Kind { return KindTimeoutQuorum }
+
+// Code implements codec.Message.
+func (m *TimeoutQuorum) Code(c *codec.Coder) {
+	m.code(c)
+	codec.List(c, "timeout aggregates", &m.Aggregates, MaxTimeoutAggregates, (*TimeoutAggregate).Code)
+	codec.Optional(c, &m.Lock, (*PrepareQuorum).Code)
+	c.Bool(&m.IsPartial)
+}
+
+// GetReportedRank returns the highest lock rank that a signer reported.
+func (m *TimeoutQuorum) GetReportedRank() uint32 {
+	if len(m.Aggregates) == 0 {
+		return 0
+	}
+	return m.Aggregates[len(m.Aggregates)-1].LockRank
+}
