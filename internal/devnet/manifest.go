@@ -1,0 +1,56 @@
+package devnet
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// ManifestName is the name of the manifest file in a development network's directory.
+const ManifestName = "devnet.json"
+
+// Manifest describes a running development network. Its paths are absolute.
+type Manifest struct {
+	Genesis    string              `json:"genesis"`
+	Validators []ManifestValidator `json:"validators"`
+}
+
+// ManifestValidator describes one validator process.
+type ManifestValidator struct {
+	APIURL        string `json:"api_url"`
+	PID           int    `json:"pid"`
+	DataDirectory string `json:"data_directory"`
+	// Command starts the validator again.
+	Command []string `json:"command"`
+}
+
+// ReadManifest reads the manifest of the development network in directory.
+func ReadManifest(directory string) (*Manifest, error) {
+	path := filepath.Join(directory, ManifestName)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read development network: %w", err)
+	}
+	manifest := new(Manifest)
+	if err := json.Unmarshal(data, manifest); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return manifest, nil
+}
+
+// ListURLs returns the API URL of each validator.
+func (m *Manifest) ListURLs() []string {
+	urls := make([]string, len(m.Validators))
+	for index, validator := range m.Validators {
+		urls[index] = validator.APIURL
+	}
+	return urls
+}
+
+// GetFirmDirectory returns the directory of a firm's keys in the development network in directory.
+func GetFirmDirectory(directory string, firm protocol.FirmID) string {
+	return filepath.Join(directory, "firms", fmt.Sprint(firm))
+}

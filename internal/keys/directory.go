@@ -1,0 +1,127 @@
+package keys
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	validatorFilePrefix = "validator-"
+	beaconFilePrefix    = "beacon-"
+	keyFileSuffix       = ".key"
+
+	validatorsDirectoryName = "validators"
+)
+
+// Directory is the content of a validator's key directory at the time it was loaded.
+type Directory struct {
+	// Validators has every key set, in file name order. There are several during a rotation.
+	Validators []*Validator
+
+	validatorsByKeys map[protocol.ValidatorKeys]*Validator
+	sharesByBeacon   map[protocol.Hash][]Share
+}
+
+// NewDirectory returns an in-memory directory with the given key sets.
+func NewDirectory(validators ...*Validator) *Directory {
+	directory := &Directory{
+		Validators:       validators,
+		validatorsByKeys: make(map[protocol.ValidatorKeys]*Validator),
+		sharesByBeacon:   make(map[protocol.Hash][]Share),
+	}
+	for _, validator := range validators {
+		directory.validatorsByKeys[validator.Public()] = validator
+	}
+	return directory
+}
+
+// LoadDirectory reads every validator-*.key and beacon-*.key file in path, and ignores other files.
+func LoadDirectory(path string) (*Directory, error) {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return nil, fmt.Errorf("read key directory: %w", err)
+	}
+	directory := NewDirectory()
+	for _, entry := range entries {
+		var add func(data []byte) error
+		switch name := entry.Name(); {
+		case !strings.HasSuffix(name, keyFileSuffix):
+			continue
+		case strings.HasPrefix(name, validatorFilePrefix):
+			add = directory.addValidatorFile
+		case strings.HasPrefix(name, beaconFilePrefix):
+			add = directory.addBeaconFile
+		default:
+			continue
+		}
+		filePath := filepath.Join(path, entry.Name())
+		data, err := readSecretFile(filePath)
+		if err != nil {
+			return nil, err
+		}
+		if err := add(data); err != nil {
+			return nil, fmt.Errorf("key file %s: %w", filePath, err)
+		}
+	}
+	return directory, nil
+}
+
+func (d *Directory) addValidatorFile(data []byte) error {
+	validator, public, err := parseValidator(data)
+	if err == nil && d.validatorsByKeys[public] == nil {
+		d.Validators = append(d.Validators, validator)
+		d.validatorsByKeys[public] = validator
+	}
+	return err
+}
+
+func (d *Directory) addBeaconFile(data []byte) error {
+	beaconHash, shares, err := parseShares(data)
+	if err == nil {
+		d.sharesByBeacon[beaconHash] = shares
+	}
+	return err
+}
+
+// AddShares records the firm's shares of beacon in memory.
+func (d *Directory) AddShares(beacon *protocol.BeaconKey, shares []Share) {
+	d.sharesByBeacon[HashBeaconKey(beacon)] = shares
+}
+
+// Find returns the key set with the given public keys, or nil.
+func (d *Directory) Find(public protocol.ValidatorKeys) *Validator { return d.validatorsByKeys[public] }
+
+// FindShares returns the firm's shares of beacon, or nil. A small firm may hold no share.
+func (d *Directory) FindShares(beacon *protocol.BeaconKey) []Share {
+	return d.sharesByBeacon[HashBeaconKey(beacon)]
+}
+
+// GetValidatorDirectory returns the path of a key directory inside a firm's directory.
+func GetValidatorDirectory(firmDirectory, name string) string {
+	return filepath.Join(firmDirectory, validatorsDirectoryName, name)
+}
+
+// ListValidatorDirectories returns the key directories inside a firm's directory. Numbers are in
+// numeric order.
+func ListValidatorDirectories(firmDirectory string) ([]string, error) {
+	entries, err := os.ReadDir(filepath.Join(firmDirectory, validatorsDirectoryName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return len(a.Name()) - len(b.Name()) })
+	var paths []string
+	for _, entry := range entries {
+		path := GetValidatorDirectory(firmDirectory, entry.Name())
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			paths = append(paths, path)
+		}
+	}
+	return paths, nil
+}

@@ -1,0 +1,117 @@
+package keys
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// File permissions for CreateFile.
+const (
+	SecretMode fs.FileMode = 0o600
+	PublicMode fs.FileMode = 0o644
+)
+
+const (
+	formatVersion      = 1
+	maxSecretFileBytes = 1 << 20
+)
+
+// CreateFile durably creates path with data, and any missing parent directory. It never replaces a
+// file: if path exists, the error matches fs.ErrExist. An interruption leaves path absent or complete.
+func CreateFile(path string, data []byte, mode fs.FileMode) error {
+	directory := filepath.Dir(path)
+	directoryMode := fs.FileMode(0o755)
+	if mode == SecretMode {
+		directoryMode = 0o700
+	}
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
+		return err
+	}
+	temporary, err := os.CreateTemp(directory, ".incomplete-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temporary.Name())
+	_, err = temporary.Write(data)
+	if err := errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	// Unlike rename, link fails if its target exists.
+	if err := os.Link(temporary.Name(), path); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("refusing to overwrite %s: %w", path, fs.ErrExist)
+	} else if err != nil {
+		return err
+	}
+	handle, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// EnsureFile is CreateFile, except that it succeeds if path already contains data. An interrupted
+// command with deterministic output can therefore run again.
+func EnsureFile(path string, data []byte, mode fs.FileMode) error {
+	err := CreateFile(path, data, mode)
+	if errors.Is(err, fs.ErrExist) {
+		if existing, readErr := os.ReadFile(path); readErr == nil && bytes.Equal(existing, data) {
+			return nil
+		}
+	}
+	return err
+}
+
+// EnsureJSON is EnsureFile with the indented JSON form of value.
+func EnsureJSON(path string, value any, mode fs.FileMode) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return EnsureFile(path, append(data, '\n'), mode)
+}
+
+// readSecretFile refuses a file that other users can access. Group read permission is allowed,
+// because service managers deliver credentials that way.
+func readSecretFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read key file: %w", err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Mode().Perm()&0o027 != 0 {
+		return nil, fmt.Errorf("key file %s has mode %04o, which gives other users access; run chmod 600 on it", path, info.Mode().Perm())
+	}
+	return io.ReadAll(io.LimitReader(file, maxSecretFileBytes))
+}
+
+// DecodeJSON decodes one JSON object whose format_version is 1 into value, and rejects unknown
+// fields: a field that is ignored could show a reader something that no signature covers.
+func DecodeJSON(format string, data []byte, value any) error {
+	var envelope struct {
+		FormatVersion uint8 `json:"format_version"`
+	}
+	if err := json.Unmarshal(data, &envelope); err != nil {
+		return fmt.Errorf("decode %s: %w", format, err)
+	}
+	if envelope.FormatVersion != formatVersion {
+		return &codec.VersionError{Format: format, Actual: envelope.FormatVersion, Expected: formatVersion}
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return fmt.Errorf("decode %s: %w", format, err)
+	}
+	return nil
+}

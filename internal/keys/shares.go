@@ -1,0 +1,63 @@
+package keys
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/dovetail-clearing/dovetail/bls"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Share is the beacon share at Index of BeaconKey.ShareFirms.
+type Share struct {
+	Index  int
+	Secret *bls.SecretKey
+}
+
+type sharesFile struct {
+	FormatVersion uint8         `json:"format_version"`
+	BeaconHash    protocol.Hash `json:"beacon_key_hash"`
+	Shares        []storedShare `json:"shares"`
+}
+
+type storedShare struct {
+	Index  uint16                `json:"index"`
+	Public protocol.BLSPublicKey `json:"public"` // detects a damaged secret
+	Secret secret                `json:"secret"`
+}
+
+// HashBeaconKey returns the fingerprint that names a beacon key in key directories and commands.
+func HashBeaconKey(beacon *protocol.BeaconKey) protocol.Hash {
+	return protocol.Network{}.DigestMessage("beacon-key", beacon)
+}
+
+// WriteShares adds a firm's shares of beacon to the key directory, and returns the path of their
+// file. The shares of other beacon keys stay.
+func WriteShares(directory string, beacon *protocol.BeaconKey, shares []Share) (string, error) {
+	file := sharesFile{FormatVersion: formatVersion, BeaconHash: HashBeaconKey(beacon), Shares: []storedShare{}}
+	for _, share := range shares {
+		file.Shares = append(file.Shares, storedShare{Index: uint16(share.Index), Public: share.Secret.PublicKey(), Secret: secret(share.Secret.Bytes())})
+	}
+	path := filepath.Join(directory, fmt.Sprintf("%s%x%s", beaconFilePrefix, file.BeaconHash[:8], keyFileSuffix))
+	return path, EnsureJSON(path, file, SecretMode)
+}
+
+func parseShares(data []byte) (protocol.Hash, []Share, error) {
+	var file sharesFile
+	if err := DecodeJSON("beacon shares", data, &file); err != nil {
+		return protocol.Hash{}, nil, err
+	}
+	var shares []Share
+	for _, stored := range file.Shares {
+		key, err := bls.ParseSecretKey(stored.Secret[:])
+		if err == nil && key.PublicKey() != stored.Public {
+			err = errors.New("the secret does not match the public key")
+		}
+		if err != nil {
+			return protocol.Hash{}, nil, fmt.Errorf("share %d: %w", stored.Index, err)
+		}
+		shares = append(shares, Share{Index: int(stored.Index), Secret: key})
+	}
+	return file.BeaconHash, shares, nil
+}
