@@ -54,3 +54,6 @@ func (m *Manifest) ListURLs() []string {
 func GetFirmDirectory(directory string, firm protocol.FirmID) string {
 	return filepath.Join(directory, "firms", fmt.Sprint(firm))
 }
+
+// GetGenesisPath returns the path of the genesis file of the development network in directory.
+func GetGenesisPath(directory string) string { return filepath.Join(directory, "genesis.json") }
