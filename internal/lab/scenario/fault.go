@@ -1,0 +1,92 @@
+package scenario
+
+// Action is the kind of a fault.
+type Action string
+
+// Actions.
+const (
+	ActionKill           Action = "kill"
+	ActionPowerLoss      Action = "power_loss"
+	ActionPause          Action = "pause"
+	ActionPartition      Action = "partition"
+	ActionWipeDisk       Action = "wipe_disk"
+	ActionRestoreOldDisk Action = "restore_old_disk"
+	ActionCorruptDisk    Action = "corrupt_disk"
+	ActionDiskFull       Action = "disk_full"
+	ActionDegradeNetwork Action = "degrade_network"
+	ActionClockSkew      Action = "clock_skew"
+	ActionByzantine      Action = "byzantine"
+	ActionTwins          Action = "twins"
+	ActionChangeStake    Action = "change_stake"
+)
+
+// Actions lists every action.
+var Actions = []Action{
+	ActionKill, ActionPowerLoss, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk, ActionCorruptDisk,
+	ActionDiskFull, ActionDegradeNetwork, ActionClockSkew, ActionByzantine, ActionTwins, ActionChangeStake,
+}
+
+// IsDishonest reports whether the action makes its targets faulty validators.
+func (a Action) IsDishonest() bool { return a == ActionByzantine || a == ActionTwins }
+
+// Behavior is what the target of ActionByzantine does.
+type Behavior string
+
+// Behaviors.
+const (
+	BehaviorEquivocate   Behavior = "equivocate"
+	BehaviorWithholdBody Behavior = "withhold_body"
+	BehaviorLatePriority Behavior = "late_priority"
+	BehaviorInvalidBlock Behavior = "invalid_block"
+	BehaviorInvalidVotes Behavior = "invalid_votes"
+	BehaviorDropRelay    Behavior = "drop_relay"
+	BehaviorFlood        Behavior = "flood"
+	BehaviorCensor       Behavior = "censor"
+)
+
+// Behaviors lists every behavior.
+var Behaviors = []Behavior{
+	BehaviorEquivocate, BehaviorWithholdBody, BehaviorLatePriority, BehaviorInvalidBlock,
+	BehaviorInvalidVotes, BehaviorDropRelay, BehaviorFlood, BehaviorCensor,
+}
+
+// Values of Target.Role.
+const (
+	RoleProposer = "proposer"
+	RoleIngress  = "ingress"
+)
+
+// Fault is one entry of the fault schedule.
+type Fault struct {
+	At       Seconds `json:"at_s"`
+	Duration Seconds `json:"duration_s"`
+	Action   Action  `json:"action"`
+	Target   Target  `json:"target"`
+	Repeat   int     `json:"repeat,omitzero"`
+	Every    Seconds `json:"every_s,omitzero"`
+
+	OneWay bool    `json:"one_way,omitzero"`
+	Age    Seconds `json:"age_s,omitzero"`
+	LinkOverride
+	Offset   Millis   `json:"offset_ms,omitzero"`
+	Behavior Behavior `json:"behavior,omitzero"`
+	Factor   float64  `json:"factor,omitzero"`
+}
+
+// LinkOverride holds the link properties that ActionDegradeNetwork replaces. Nil keeps the scenario's.
+type LinkOverride struct {
+	Jitter        *Millis  `json:"jitter_ms,omitzero"`
+	LossPercent   *float64 `json:"loss_percent,omitzero"`
+	BandwidthMbit *float64 `json:"bandwidth_mbit_s,omitzero"`
+}
+
+// Target selects validators. Exactly one selector is set.
+type Target struct {
+	StakeShare         float64 `json:"stake_share,omitzero"`
+	SmallestFirmsShare float64 `json:"smallest_firms_share,omitzero"`
+	Firms              []int   `json:"firms,omitzero"`
+	Region             *int    `json:"region,omitzero"`
+	Role               string  `json:"role,omitzero"`
+	Count              int     `json:"count,omitzero"`
+	All                bool    `json:"all,omitzero"`
+}

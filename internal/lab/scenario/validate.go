@@ -1,0 +1,171 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// MaxValidators keeps the peer ports of a run, two for each validator, in one small range.
+	MaxValidators = 3000
+	maxSeconds    = 7 * 24 * 3600
+	maxMillis     = 60_000
+	maxBandwidth  = 1e6
+)
+
+func checkRange[T ~int | ~float64](field string, value, low, high T) error {
+	if value < low || value > high {
+		return fmt.Errorf("%s is %v, expected %v to %v", field, value, low, high)
+	}
+	return nil
+}
+
+func checkChoice[T ~string](field string, value T, choices ...T) error {
+	if !slices.Contains(choices, value) {
+		return fmt.Errorf("%s is %q, expected one of %q", field, value, choices)
+	}
+	return nil
+}
+
+func checkInterval[T ~int | ~float64](field string, bounds []T, low, high T) error {
+	if len(bounds) != 2 {
+		return fmt.Errorf("%s has %d elements, expected [min, max]", field, len(bounds))
+	}
+	return errors.Join(checkRange(field+"[0]", bounds[0], low, high), checkRange(field+"[1]", bounds[1], bounds[0], high))
+}
+
+// Validate checks every field's range, and reports all errors together.
+func (s *Scenario) Validate() error {
+	validators, network, load := &s.Validators, &s.Network, &s.Load
+	errs := []error{
+		checkRange("warmup_s", s.Warmup, 0, maxSeconds),
+		checkRange("validators.count", validators.Count, 1, MaxValidators),
+		checkRange("validators.firm_count", validators.FirmCount, 1, min(validators.Count, protocol.MaxFirms)),
+		checkRange("validators.top_five_share", validators.TopFiveShare, 0, 1),
+		checkChoice("validators.allocation", validators.Allocation, AllocationEqual, AllocationProportional),
+		checkRange("validators.node_stake_sigma", validators.NodeStakeSigma, 0, 5),
+		checkRange("validators.epoch_rounds", validators.EpochRounds, 4, 1_000_000),
+		checkRange("validators.round_interval_ms", validators.RoundInterval, 50, maxMillis),
+		checkRange("network.region_count", network.RegionCount, 1, 256),
+		checkInterval("network.delay_ms", network.Delay, 0, maxMillis),
+		checkRange("network.jitter_ms", network.Jitter, 0, maxMillis),
+		checkRange("network.loss_percent", network.LossPercent, 0, 100),
+		checkRange("network.bandwidth_mbit_s", network.BandwidthMbit, 0, maxBandwidth),
+		checkRange("length of load.phases", len(load.Phases), 1, 1000),
+		checkInterval("load.transfer_bytes", load.TransferBytes, 1, protocol.MaxReferenceBytes+128),
+		checkRange("load.transfers_per_signature", load.TransfersPerSignature, 1, protocol.MaxTransactionTransfers),
+		checkRange("load.account_count", load.AccountCount, 2*max(validators.FirmCount, 1), 50_000_000),
+		checkRange("load.account_zipf", load.AccountZipf, 0, 5),
+		checkRange("load.firm_zipf", load.FirmZipf, 0, 5),
+		checkChoice("load.ingress", load.Ingress, IngressGateway, IngressAny, IngressSingle),
+		checkRange("load.client_timeout_ms", load.ClientTimeout, 10, maxMillis),
+		checkRange("load.expiry_s", load.Expiry, 0.001, maxSeconds),
+		checkRange("load.reads_per_transfer", load.ReadsPerTransfer, 0, 100),
+		checkRange("load.duplicate_percent", load.DuplicatePercent, 0, 100),
+		checkRange("load.conflict_percent", load.ConflictPercent, 0, 100),
+		checkRange("load.overdraft_percent", load.OverdraftPercent, 0, 100),
+		checkRange("load.invalid_percent", load.InvalidPercent, 0, 100),
+	}
+	if len(load.TransferBytes) == 2 {
+		errs = append(errs, checkRange("load.transfers_per_signature times load.transfer_bytes[1]",
+			load.TransfersPerSignature*load.TransferBytes[1], 1, protocol.MaxTransactionBytes))
+	}
+	for index, phase := range load.Phases {
+		errs = append(errs,
+			checkRange(fmt.Sprintf("load.phases[%d].duration_s", index), phase.Duration, 0.001, maxSeconds),
+			checkRange(fmt.Sprintf("load.phases[%d].transfers_per_s", index), phase.TransfersPerS, 0, 1e6))
+	}
+	for index := range s.Faults {
+		if err := s.validateFault(&s.Faults[index]); err != nil {
+			errs = append(errs, fmt.Errorf("faults[%d]: %w", index, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Scenario) validateFault(fault *Fault) error {
+	errs := []error{
+		checkRange("at_s", fault.At, 0, maxSeconds),
+		checkRange("duration_s", fault.Duration, 0, maxSeconds),
+		checkChoice("action", fault.Action, Actions...),
+		checkRange("repeat", fault.Repeat, 0, 10_000),
+		s.validateTarget(&fault.Target),
+	}
+	if fault.Repeat > 1 {
+		errs = append(errs, checkRange("every_s", fault.Every, 0.001, maxSeconds))
+	}
+	for _, extra := range []struct {
+		field             string
+		action            Action
+		isSet, isRequired bool
+	}{
+		{"one_way", ActionPartition, fault.OneWay, false},
+		{"age_s", ActionRestoreOldDisk, fault.Age != 0, true},
+		{"jitter_ms, loss_percent or bandwidth_mbit_s", ActionDegradeNetwork, fault.LinkOverride != LinkOverride{}, true},
+		{"offset_ms", ActionClockSkew, fault.Offset != 0, true},
+		{"behavior", ActionByzantine, fault.Behavior != "", true},
+		{"factor", ActionChangeStake, fault.Factor != 0, true},
+	} {
+		if extra.isSet && fault.Action != extra.action {
+			errs = append(errs, fmt.Errorf("%s is only for action %s", extra.field, extra.action))
+		}
+		if !extra.isSet && extra.isRequired && fault.Action == extra.action {
+			errs = append(errs, fmt.Errorf("action %s needs %s", extra.action, extra.field))
+		}
+	}
+	errs = append(errs, checkRange("age_s", fault.Age, 0, maxSeconds), checkRange("offset_ms", fault.Offset, -1e12, 1e12))
+	if fault.Jitter != nil {
+		errs = append(errs, checkRange("jitter_ms", *fault.Jitter, 0, maxMillis))
+	}
+	if fault.LossPercent != nil {
+		errs = append(errs, checkRange("loss_percent", *fault.LossPercent, 0, 100))
+	}
+	if fault.BandwidthMbit != nil {
+		errs = append(errs, checkRange("bandwidth_mbit_s", *fault.BandwidthMbit, 0, maxBandwidth))
+	}
+	if fault.Behavior != "" {
+		errs = append(errs, checkChoice("behavior", fault.Behavior, Behaviors...))
+	}
+	if fault.Action == ActionChangeStake {
+		errs = append(errs, checkRange("factor", fault.Factor, 0.001, 100), checkRange("duration_s", fault.Duration, 0, 0))
+	}
+	// These actions need their targets before the fault begins.
+	if fault.Target.Role == RoleProposer && (fault.Action.IsDishonest() || fault.Action == ActionRestoreOldDisk || fault.Action == ActionChangeStake) {
+		errs = append(errs, fmt.Errorf("action %s cannot target role %s", fault.Action, RoleProposer))
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Scenario) validateTarget(target *Target) error {
+	selectorCount := 0
+	for _, isSet := range []bool{target.StakeShare != 0, target.SmallestFirmsShare != 0, len(target.Firms) > 0, target.Region != nil, target.Role != "", target.All} {
+		if isSet {
+			selectorCount++
+		}
+	}
+	if selectorCount != 1 {
+		return fmt.Errorf("target has %d selectors, expected one of stake_share, smallest_firms_share, firms, region, role and all", selectorCount)
+	}
+	errs := []error{
+		checkRange("target.stake_share", target.StakeShare, 0, 1),
+		checkRange("target.smallest_firms_share", target.SmallestFirmsShare, 0, 1),
+	}
+	for _, firm := range target.Firms {
+		errs = append(errs, checkRange("element of target.firms", firm, 0, s.Validators.FirmCount-1))
+	}
+	if target.Region != nil {
+		errs = append(errs, checkRange("target.region", *target.Region, 0, s.Network.RegionCount-1))
+	}
+	if target.Role != "" {
+		errs = append(errs, checkChoice("target.role", target.Role, RoleProposer, RoleIngress))
+	}
+	if target.Role == RoleIngress {
+		errs = append(errs, checkRange("target.count", target.Count, 0, s.Validators.Count))
+	} else if target.Count != 0 {
+		errs = append(errs, fmt.Errorf("target.count is only for role %s", RoleIngress))
+	}
+	return errors.Join(errs...)
+}
