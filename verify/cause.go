@@ -39,6 +39,7 @@ const (
 	ErrInsufficientStake  Cause = "insufficient_stake"
 	ErrInvalidAggregate   Cause = "invalid_aggregate_signature"
 	ErrInvalidEntryProof  Cause = "invalid_entry_proof"
+	ErrConflict           Cause = "conflict"
 	ErrMalformed          Cause = "malformed"
 )
 

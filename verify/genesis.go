@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -37,32 +35,16 @@ func CheckGenesis(genesis *protocol.Genesis) error {
 			return err
 		}
 	}
-	return checkGenesisValidators(genesis)
-}
-
-// checkGenesisValidators uses every core, and returns the error of the lowest validator ID.
-func checkGenesisValidators(genesis *protocol.Genesis) error {
-	validators := genesis.Snapshot.Validators
-	failures := make([]error, len(validators))
-	workerCount := runtime.GOMAXPROCS(0)
-	var workers sync.WaitGroup
-	for worker := range workerCount {
-		workers.Go(func() {
-			for index := worker; index < len(validators); index += workerCount {
-				var err error
-				if keys := &validators[index].Keys; genesis.State == nil {
-					err = CheckValidatorKeys(keys)
-				} else {
-					err = CheckRegistration(genesis.Parameters.NetworkName, keys, genesis.State.Registrations[index].Possession)
-				}
-				if err != nil {
-					failures[index] = fmt.Errorf("validator %d: %w", index, err)
-				}
-			}
-		})
+	id, err := findFirstFailure(len(validators), func(id int) error {
+		if genesis.State == nil {
+			return CheckValidatorKeys(&validators[id].Keys)
+		}
+		return CheckRegistration(genesis.Parameters.NetworkName, &validators[id].Keys, genesis.State.Registrations[id].Possession)
+	})
+	if err != nil {
+		return fmt.Errorf("validator %d: %w", id, err)
 	}
-	workers.Wait()
-	return cmp.Or(failures...)
+	return nil
 }
 
 func checkGenesisState(genesis *protocol.Genesis) error {

@@ -51,12 +51,13 @@ func isFirstHeight(parameters *protocol.Parameters, height uint64) bool {
 // Execution determines the rest: ManifestHash, EntryCount, EntriesRoot, StateHash, and NextSnapshotHash
 // at the first height of an epoch.
 func CheckHeader(parameters *protocol.Parameters, parentSet, set *ValidatorSet, parent, header *protocol.Header) error {
+	if err := checkHeight(header, parent.Height+1); err != nil {
+		return err
+	}
 	network := set.network
 	expected := *header
 	inheritFields(network, parameters, parent, &expected)
 	switch {
-	case header.Height != expected.Height:
-		return ErrWrongHeight.wrap("header has height %d, expected %d", header.Height, expected.Height)
 	case header.Parent != expected.Parent:
 		return ErrWrongParent.wrap("parent is %s, expected %s", header.Parent, expected.Parent)
 	case header.Timestamp <= parent.Timestamp || header.Timestamp > MaxTimestamp:
@@ -87,6 +88,13 @@ func CheckHeader(parameters *protocol.Parameters, parentSet, set *ValidatorSet, 
 	}
 	if accumulator := parameters.ComputeSeedAccumulator(network, parent, result); header.SeedAccumulator != accumulator {
 		return ErrWrongAccumulator.wrap("seed_accumulator is %s, expected %s", header.SeedAccumulator, accumulator)
+	}
+	return nil
+}
+
+func checkHeight(header *protocol.Header, expected uint64) error {
+	if header.Height != expected {
+		return ErrWrongHeight.wrap("header has height %d, expected %d", header.Height, expected)
 	}
 	return nil
 }

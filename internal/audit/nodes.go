@@ -1,0 +1,172 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/verify"
+)
+
+// Node is one validator's API. Nothing that it returns is trusted.
+type Node struct {
+	URL string `json:"url"`
+	// Height is the head that the validator reported to VerifyNodes.
+	Height uint64         `json:"height"`
+	Client *client.Client `json:"-"`
+
+	headHash protocol.Hash
+	page     []client.Block
+}
+
+// VerifyNodes verifies the ledger up to the highest head among nodes, and checks that every node shows
+// the same header at each height that it has. One certificate is verified for each distinct header.
+func (a *Auditor) VerifyNodes(ctx context.Context, nodes []*Node) error {
+	if err := runOnNodes(nodes, func(node *Node) error { return a.readHead(ctx, node) }); err != nil {
+		return err
+	}
+	highest := slices.MaxFunc(nodes, func(a, b *Node) int { return cmp.Compare(a.Height, b.Height) })
+	targetHeight := min(highest.Height, a.getLastHeight())
+	for a.Chain.Height() < targetHeight {
+		from := a.Chain.Height() + 1
+		to := min(from+pageLength-1, targetHeight)
+		if err := runOnNodes(nodes, func(node *Node) error { return node.readPage(ctx, from, min(to, node.Height)) }); err != nil {
+			return err
+		}
+		agreedCount, dissenter := findDisagreement(highest, nodes)
+		records, err := a.buildRecords(ctx, highest, highest.page[:agreedCount])
+		if err != nil {
+			return err
+		}
+		if err := a.appendRecords(highest.URL, records, targetHeight); err != nil {
+			return err
+		}
+		if dissenter != nil {
+			return a.explainDisagreement(ctx, agreedCount, highest, dissenter)
+		}
+		for _, node := range nodes {
+			if len(node.page) > 0 && node.Height <= to {
+				if err := node.checkHeadHash(node.page[len(node.page)-1].Header.Hash(a.Chain.Network())); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// runOnNodes calls function for all nodes concurrently. It prefers a verification failure to an error
+// that only shows a node to be unreachable.
+func runOnNodes(nodes []*Node, function func(*Node) error) error {
+	failures := make([]error, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() { failures[index] = function(node) })
+	}
+	calls.Wait()
+	if index := slices.IndexFunc(failures, func(err error) bool { return verify.GetCause(err) != "" }); index >= 0 {
+		return failures[index]
+	}
+	return errors.Join(failures...)
+}
+
+// readHead reads the node's status and, after a resumed run, compares its history with the chain.
+func (a *Auditor) readHead(ctx context.Context, node *Node) error {
+	status, err := node.Client.GetStatus(ctx)
+	if err != nil {
+		return fmt.Errorf("%s: read status: %w", node.URL, err)
+	}
+	if err := a.Chain.CheckFormat(node.URL, protocol.FormatVersion, status.Network); err != nil {
+		return err
+	}
+	node.Height, node.headHash = status.Height, status.BlockHash
+	height := a.Chain.Height()
+	if height == 0 || node.Height < height {
+		return nil
+	}
+	if err := node.readPage(ctx, height, height); err != nil {
+		return err
+	}
+	if err := a.compareHead(node.URL, &node.page[0].CertifiedHeader); err != nil || node.Height > height {
+		return err
+	}
+	return node.checkHeadHash(a.Chain.HeadHash())
+}
+
+func (n *Node) checkHeadHash(verified protocol.Hash) error {
+	if n.headHash != verified {
+		return newFailure(n.URL, n.Height, verify.ErrMalformed, "status has block_hash %s, but the certified block has hash %s", n.headHash, verified)
+	}
+	return nil
+}
+
+// readPage sets page to the blocks that the node returns for the heights from to to, inclusive.
+func (n *Node) readPage(ctx context.Context, from, to uint64) error {
+	n.page = nil
+	for next := from; next <= to; next = from + uint64(len(n.page)) {
+		count := int(to - next + 1)
+		blocks, err := n.Client.GetBlocks(ctx, next, count)
+		if err != nil {
+			return fmt.Errorf("%s: read blocks from height %d: %w", n.URL, next, err)
+		}
+		if len(blocks) == 0 {
+			return newFailure(n.URL, next, verify.ErrWrongHeight, "block is missing, although the node reported height %d", n.Height)
+		}
+		n.page = append(n.page, blocks[:min(len(blocks), count)]...)
+	}
+	return nil
+}
+
+// findDisagreement returns the number of leading blocks of reference's page that no node contradicts,
+// and a node that contradicts the next one, if any.
+func findDisagreement(reference *Node, nodes []*Node) (int, *Node) {
+	for index := range reference.page {
+		for _, node := range nodes {
+			if index < len(node.page) && node.page[index].Header != reference.page[index].Header {
+				return index, node
+			}
+		}
+	}
+	return len(reference.page), nil
+}
+
+// explainDisagreement returns the failure of the node whose block at pageIndex is invalid, or a
+// Conflict if both blocks are valid children of the head.
+func (a *Auditor) explainDisagreement(ctx context.Context, pageIndex int, first, second *Node) error {
+	conflict := new(Conflict)
+	for _, node := range []*Node{first, second} {
+		records, err := a.buildRecords(ctx, node, node.page[pageIndex:pageIndex+1])
+		if err != nil {
+			return err
+		}
+		branch := *a.Chain
+		if err := branch.Append(records...); err != nil {
+			return fmt.Errorf("%s: %w", node.URL, err)
+		}
+		conflict.Blocks = append(conflict.Blocks, ConflictingBlock{Source: node.URL, Hash: branch.HeadHash(), Block: &records[0].CertifiedHeader})
+	}
+	return &verify.BlockError{Height: a.Chain.Height() + 1, Err: conflict}
+}
+
+// buildRecords adds to blocks, which should follow the head, the snapshots that they need.
+func (a *Auditor) buildRecords(ctx context.Context, node *Node, blocks []client.Block) ([]verify.Record, error) {
+	parameters, parent := a.Chain.Parameters(), a.Chain.Head()
+	records := make([]verify.Record, len(blocks))
+	for index := range blocks {
+		record, height := &records[index], a.Chain.Height()+1+uint64(index)
+		record.CertifiedHeader = blocks[index].CertifiedHeader
+		if epoch := parameters.GetEpoch(height); height == parameters.GetFirstHeight(epoch) && parent.NextSnapshotHash != parent.SnapshotHash {
+			var err error
+			if record.Snapshot, err = node.Client.GetSnapshot(ctx, epoch); err != nil {
+				return nil, fmt.Errorf("%s: read the snapshot of epoch %d: %w", node.URL, epoch, err)
+			}
+		}
+		parent = record.Header
+	}
+	return records, nil
+}

@@ -1,0 +1,195 @@
+package verify
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// Record is the public data of one block.
+type Record struct {
+	protocol.CertifiedHeader
+	// Snapshot is that of the block's epoch. It is required if it differs from the parent's.
+	Snapshot *protocol.Snapshot `json:"snapshot,omitempty"`
+}
+
+// BlockError is a verification failure at one height.
+type BlockError struct {
+	Height uint64
+	Err    error
+}
+
+func (e *BlockError) Error() string { return fmt.Sprintf("height %d: %v", e.Height, e.Err) }
+
+func (e *BlockError) Unwrap() error { return e.Err }
+
+// Chain is the verified head of a ledger. A copy of a Chain advances independently.
+type Chain struct {
+	parameters protocol.Parameters
+	head       protocol.Header
+	set        *ValidatorSet // of the head's epoch
+}
+
+// NewChain returns a chain at height 0. It trusts genesis, whose State it does not need.
+func NewChain(genesis *protocol.Genesis) (*Chain, error) {
+	if err := genesis.Parameters.Validate(); err != nil {
+		return nil, ErrInvalidGenesis.wrap("%w", err)
+	}
+	set, err := NewValidatorSet(genesis.Hash(), &genesis.Snapshot, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Chain{parameters: genesis.Parameters, head: genesis.BuildHeader(), set: set}, nil
+}
+
+// Network returns the genesis hash.
+func (c *Chain) Network() protocol.Network { return c.set.network }
+
+// Parameters returns the parameters of genesis.
+func (c *Chain) Parameters() *protocol.Parameters { return &c.parameters }
+
+// Head returns the last verified header.
+func (c *Chain) Head() protocol.Header { return c.head }
+
+// Height returns the height of the head.
+func (c *Chain) Height() uint64 { return c.head.Height }
+
+// HeadHash returns the block hash of the head.
+func (c *Chain) HeadHash() protocol.Hash { return c.head.Hash(c.Network()) }
+
+// Validators returns the validator set of the head's epoch.
+func (c *Chain) Validators() *ValidatorSet { return c.set }
+
+// Append verifies records, which must follow the head consecutively, on all cores. On a failure it
+// returns a *BlockError for the lowest invalid height, and the head is the block before that height.
+func (c *Chain) Append(records ...Record) error {
+	// Headers depend on their parents, but are cheap. Certificates are independent once they are checked.
+	states := make([]Chain, 0, len(records))
+	var headerErr error
+	for state := *c; len(states) < len(records); states = append(states, state) {
+		if headerErr = state.appendHeader(&records[len(states)]); headerErr != nil {
+			break
+		}
+	}
+	failedIndex, err := findFirstFailure(len(states), func(index int) error {
+		return VerifyCertificate(&c.parameters, states[index].set, &records[index].Header, &records[index].Certificate)
+	})
+	if err == nil {
+		err = headerErr
+	}
+	if failedIndex > 0 {
+		*c = states[failedIndex-1]
+	}
+	if err != nil {
+		return &BlockError{Height: c.head.Height + 1, Err: err}
+	}
+	return nil
+}
+
+func (c *Chain) appendHeader(record *Record) error {
+	// A missing block is reported as such, even if the snapshot went missing with it.
+	if err := checkHeight(&record.Header, c.head.Height+1); err != nil {
+		return err
+	}
+	snapshotHash := c.head.SnapshotHash
+	if isFirstHeight(&c.parameters, record.Header.Height) {
+		snapshotHash = c.head.NextSnapshotHash
+	}
+	set, err := selectValidatorSet(c.set, snapshotHash, record.Snapshot)
+	if err != nil {
+		return err
+	}
+	if err := CheckHeader(&c.parameters, c.set, set, &c.head, &record.Header); err != nil {
+		return err
+	}
+	c.head, c.set = record.Header, set
+	return nil
+}
+
+// selectValidatorSet returns the set with the certified hash: that of the untrusted snapshot or, if that
+// is nil, current.
+func selectValidatorSet(current *ValidatorSet, hash protocol.Hash, snapshot *protocol.Snapshot) (*ValidatorSet, error) {
+	if snapshot == nil {
+		if current.hash != hash {
+			return nil, ErrWrongSnapshot.wrap("snapshot %s is missing", hash)
+		}
+		return current, nil
+	}
+	if actual := snapshot.Hash(current.network); actual != hash {
+		return nil, ErrWrongSnapshot.wrap("supplied snapshot has hash %s, expected %s", actual, hash)
+	}
+	return NewValidatorSet(current.network, snapshot, current)
+}
+
+// findFirstFailure runs check for the indexes below count on all cores. It returns the lowest index
+// that failed with its error, or count and nil.
+func findFirstFailure(count int, check func(index int) error) (int, error) {
+	failures := make([]error, count)
+	workerCount := min(runtime.GOMAXPROCS(0), count)
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for index := worker; index < count; index += workerCount {
+				if failures[index] = check(index); failures[index] != nil {
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+	for index, err := range failures {
+		if err != nil {
+			return index, err
+		}
+	}
+	return count, nil
+}
+
+// Checkpoint is the state of a Chain. Like the genesis file it is trusted, so keep it where only the
+// verifier can write.
+type Checkpoint struct {
+	FormatVersion uint8            `json:"format_version"`
+	Network       protocol.Network `json:"genesis_hash"`
+	// BlockHash detects accidental damage to Header.
+	BlockHash protocol.Hash      `json:"block_hash"`
+	Header    protocol.Header    `json:"header"`
+	Snapshot  *protocol.Snapshot `json:"snapshot"`
+}
+
+// BuildCheckpoint returns the state from which Resume continues.
+func (c *Chain) BuildCheckpoint() *Checkpoint {
+	return &Checkpoint{FormatVersion: protocol.FormatVersion, Network: c.Network(), BlockHash: c.HeadHash(), Header: c.head, Snapshot: c.set.snapshot}
+}
+
+// Resume moves the head to checkpoint.
+func (c *Chain) Resume(checkpoint *Checkpoint) error {
+	if err := c.CheckFormat("checkpoint", int(checkpoint.FormatVersion), checkpoint.Network); err != nil {
+		return err
+	}
+	if hash := checkpoint.Header.Hash(c.Network()); hash != checkpoint.BlockHash {
+		return ErrMalformed.wrap("checkpoint header has hash %s, but block_hash is %s", hash, checkpoint.BlockHash)
+	}
+	if checkpoint.Header.Height == 0 && checkpoint.Header != c.head {
+		return ErrMalformed.wrap("checkpoint header at height 0 is not that of genesis")
+	}
+	set, err := selectValidatorSet(c.set, checkpoint.Header.SnapshotHash, checkpoint.Snapshot)
+	if err != nil {
+		return err
+	}
+	c.head, c.set = checkpoint.Header, set
+	return nil
+}
+
+// CheckFormat checks the format version and the genesis hash that a file of the named format declares.
+func (c *Chain) CheckFormat(format string, version int, network protocol.Network) error {
+	if version != protocol.FormatVersion {
+		return ErrMalformed.wrap("%w", &codec.VersionError{Format: format, Actual: uint8(min(max(version, 0), 255)), Expected: protocol.FormatVersion})
+	}
+	if network != c.Network() {
+		return ErrWrongNetwork.wrap("%s has genesis hash %s, expected %s", format, network, c.Network())
+	}
+	return nil
+}
