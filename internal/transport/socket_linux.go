@@ -132,7 +132,7 @@ func (s *udpSocket) Wait(deadline time.Time) error {
 			return true
 		}
 		isArmed = true
-		return s.setEvents(unix.EPOLLIN) != nil
+		return s.setEvents(unix.EPOLLIN) != nil || s.isReadable()
 	})
 	return s.setEvents(0)
 }
@@ -145,6 +145,19 @@ func (s *udpSocket) setEvents(events uint32) error {
 		return net.ErrClosed
 	}
 	return unix.EpollCtl(s.epollDescriptor, unix.EPOLL_CTL_MOD, s.descriptor, &event)
+}
+
+// isReadable polls the private epoll instance. Arming alone raises no notification for a queued packet
+// if the socket is still on the instance's ready list from the previous Wait.
+func (s *udpSocket) isReadable() bool {
+	var event unix.EpollEvent
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if s.isClosed {
+		return true
+	}
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epollDescriptor), uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
+	return count != 0
 }
 
 func (s *udpSocket) transferMessages(systemCall uintptr, headers []mmsghdr) (int, error) {

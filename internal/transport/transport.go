@@ -3,7 +3,14 @@
 package transport
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -17,12 +24,22 @@ const (
 	Consensus Channel = iota
 	Data
 	Fetch
-	ChannelCount = 3
+	// controlChannel carries pings, ahead of the others.
+	controlChannel
 )
+
+// ChannelCount is the number of exported channels.
+const ChannelCount = 3
+
+const queueCount = ChannelCount + 1
+
+func (c Channel) String() string {
+	return [queueCount]string{"consensus", "data", "fetch", "control"}[c]
+}
 
 const (
 	// MaxPayload is the largest message that fits one datagram.
-	MaxPayload = 1447
+	MaxPayload = MaxDatagram - dataHeaderBytes - tagBytes - frameHeaderBytes
 	// MaxMessage is the largest message. One above MaxPayload is lost if any of its fragments is.
 	MaxMessage = 128 << 10
 )
@@ -46,6 +63,10 @@ type Config struct {
 	Network protocol.Network
 	// Keys are this validator's X25519 private keys; there are several during a rotation.
 	Keys [][32]byte
+	// SendBytesPerSecond is the sustained sending rate; 0 selects one that suits a 200 Mbit/s link.
+	SendBytesPerSecond int
+	// LookupHost resolves host names; nil selects the system resolver.
+	LookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -62,50 +83,129 @@ type Messenger interface {
 	Probe(id protocol.ValidatorID)
 }
 
-// PeerStatus describes the link to one peer.
-type PeerStatus struct {
-	IsReachable bool
-	// LastHeard is the time of the latest authenticated packet, or zero.
-	LastHeard time.Time
-	// RoundTrip is the smoothed round-trip time, or 0 if none was measured.
-	RoundTrip time.Duration
+// instant is a monotonic time, counted from Transport.clockOrigin. 0 means never.
+type instant = time.Duration
+
+// Transport is safe for concurrent use. It runs one goroutine each to receive, to send and to resolve
+// host names.
+type Transport struct {
+	socket       Socket
+	network      protocol.Network
+	logger       *slog.Logger
+	lookupHost   func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	clockOrigin  time.Time
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
+	wakeSender   chan struct{}
+	wakeResolver chan struct{}
+
+	mutex     sync.Mutex
+	handlers  [ChannelCount]Handler
+	localKeys []*localKey
+	// listedPeers is the argument of SetPeers, kept for SetKeys.
+	listedPeers []Peer
+	peersByID   []*peer
+	peersByKey  map[protocol.PublicKey]*peer
+	// ring holds the peers in ID order, starting after this validator.
+	ring []*peer
+
+	outbound
+	maintenance
+	reassemblyBytes int
+	stats           Stats
+	channelStats    [queueCount]ChannelStats
 }
 
-// ChannelStats counts one channel's messages, once for each recipient.
-type ChannelStats struct {
-	SentMessages, SentBytes, ReceivedMessages, ReceivedBytes uint64
-	// QueueDrops counts outbound messages that were too large, expired or found their queue full.
-	QueueDrops uint64
-	// RateLimitDrops counts inbound messages and fragments above their sender's rate limit.
-	RateLimitDrops uint64
+var _ Messenger = (*Transport)(nil)
+
+// New starts a Transport that has no peers. On an error the caller still owns config.Socket.
+func New(config Config) (*Transport, error) {
+	t, err := newStopped(config)
+	if err != nil {
+		return nil, err
+	}
+	var ctx context.Context
+	ctx, t.cancel = context.WithCancel(context.Background())
+	t.goroutines.Go(func() { t.runReceiver(ctx) })
+	t.goroutines.Go(func() { t.runSender(ctx) })
+	t.goroutines.Go(func() { t.runResolver(ctx) })
+	return t, nil
 }
 
-// Stats holds cumulative counters. Byte counts outside Channels are whole UDP payloads.
-type Stats struct {
-	Channels                                               [ChannelCount]ChannelStats
-	SentPackets, SentBytes, ReceivedPackets, ReceivedBytes uint64
-	// RejectedPackets counts packets that were malformed, unauthenticated or replayed.
-	RejectedPackets uint64
-	// Handshakes counts derived sessions.
-	Handshakes uint64
-	// ConnectedPeers is the current number of peers with a session.
-	ConnectedPeers int
+func newStopped(config Config) (*Transport, error) {
+	if config.Socket == nil {
+		return nil, errors.New("transport: Config.Socket is nil")
+	}
+	if config.SendBytesPerSecond < 0 {
+		return nil, fmt.Errorf("transport: Config.SendBytesPerSecond is %d, expected 0 or more", config.SendBytesPerSecond)
+	}
+	t := &Transport{
+		socket: config.Socket, network: config.Network, logger: config.Logger, lookupHost: config.LookupHost,
+		// An origin in the past makes the instant 0 older than every timeout.
+		clockOrigin: time.Now().Add(-24 * time.Hour),
+		wakeSender:  make(chan struct{}, 1), wakeResolver: make(chan struct{}, 1),
+	}
+	if t.logger == nil {
+		t.logger = slog.New(slog.DiscardHandler)
+	}
+	if t.lookupHost == nil {
+		t.lookupHost = net.DefaultResolver.LookupNetIP
+	}
+	t.pacer = newPacer(config.SendBytesPerSecond)
+	return t, t.SetKeys(config.Keys)
 }
 
-// Transport is safe for concurrent use.
-type Transport struct{}
+// Close stops the goroutines and closes the socket. No handler runs after it returns.
+func (t *Transport) Close() error {
+	t.cancel()
+	err := t.socket.Close()
+	t.goroutines.Wait()
+	return err
+}
 
-func New(config Config) (*Transport, error)                                               { return &Transport{}, nil }
-func (t *Transport) Close() error                                                         { return nil }
-func (t *Transport) SetPeers(peers []Peer)                                                {}
-func (t *Transport) SetKeys(keys [][32]byte) error                                        { return nil }
-func (t *Transport) Handle(channel Channel, handler Handler)                              {}
-func (t *Transport) Send(channel Channel, to protocol.ValidatorID, message []byte)        {}
-func (t *Transport) Multicast(channel Channel, to []protocol.ValidatorID, message []byte) {}
-func (t *Transport) Broadcast(channel Channel, message []byte)                            {}
-func (t *Transport) ListPeers() []protocol.ValidatorID                                    { return nil }
-func (t *Transport) IsReachable(id protocol.ValidatorID) bool                             { return false }
-func (t *Transport) GetPeerStatus(id protocol.ValidatorID) PeerStatus                     { return PeerStatus{} }
-func (t *Transport) Probe(id protocol.ValidatorID)                                        {}
-func (t *Transport) ProbeSilentPeers(silence time.Duration)                               {}
-func (t *Transport) GetStats() Stats                                                      { return Stats{} }
+func (t *Transport) readClock() instant { return time.Since(t.clockOrigin) }
+
+// Handle sets the handler of channel. Without one, its messages are dropped.
+func (t *Transport) Handle(channel Channel, handler Handler) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.handlers[channel] = handler
+}
+
+// Send queues a copy of message and never blocks. It ignores an unknown ID and this validator's own.
+func (t *Transport) Send(channel Channel, to protocol.ValidatorID, message []byte) {
+	t.Multicast(channel, []protocol.ValidatorID{to}, message)
+}
+
+// Multicast is Send for several peers, in the given order, with one shared copy.
+func (t *Transport) Multicast(channel Channel, to []protocol.ValidatorID, message []byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queued := t.newMessage(message)
+	for _, id := range to {
+		if p := t.findPeer(id); p != nil {
+			t.enqueueMessage(channel, p, queued)
+		}
+	}
+}
+
+// Broadcast is Send for every peer, starting at a random one so that none is always last.
+func (t *Transport) Broadcast(channel Channel, message []byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queued := t.newMessage(message)
+	start := rand.IntN(len(t.ring) + 1)
+	for _, part := range [][]*peer{t.ring[start:], t.ring[:start]} {
+		for _, p := range part {
+			t.enqueueMessage(channel, p, queued)
+		}
+	}
+}
+
+// signalWake wakes the goroutine that receives from wake, without blocking.
+func signalWake(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,183 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+const (
+	wireVersion = 1
+
+	kindInitiation = 1
+	kindResponse   = 2
+	// kindStaleSequence tells an initiator the sequence number that it must exceed.
+	kindStaleSequence = 3
+
+	maxNoiseMessageBytes = 128
+)
+
+// handshakePacket is followed on the wire by its MAC.
+type handshakePacket struct {
+	kind              uint8
+	senderKey         protocol.PublicKey
+	receiverKeyPrefix [8]byte
+	// handshakeID is random for each initiation, and replies repeat it.
+	handshakeID uint64
+	// sequence orders one peer's initiations. It starts from the wall clock but does not depend on it.
+	sequence     uint64
+	noiseMessage []byte
+}
+
+func (h *handshakePacket) Code(c *codec.Coder) {
+	codec.Uint8(c, &h.kind)
+	c.Version("handshake", wireVersion)
+	c.Fixed(h.senderKey[:])
+	c.Fixed(h.receiverKeyPrefix[:])
+	codec.Uint64(c, &h.handshakeID)
+	codec.Uint64(c, &h.sequence)
+	codec.Bytes(c, "Noise message", &h.noiseMessage, maxNoiseMessageBytes)
+}
+
+// initiation is an initiator's state for one pair of keys.
+type initiation struct {
+	keys   *keyPair
+	state  *noise.HandshakeState
+	packet handshakePacket
+}
+
+func (t *Transport) sendHandshake(keys *keyPair, packet handshakePacket, to netip.AddrPort) {
+	packet.senderKey, packet.receiverKeyPrefix = keys.local.public, [8]byte(keys.remote[:])
+	data := codec.Append(make([]byte, 0, 2*maxNoiseMessageBytes), &packet)
+	t.enqueueHandshake(Packet{Address: to, Data: append(data, keys.computeMAC(t.network, data)...)})
+}
+
+func (t *Transport) newInitiation(keys *keyPair, localID sessionID, sequence uint64) (*initiation, error) {
+	state, err := keys.newHandshakeState(t.network, true)
+	if err != nil {
+		return nil, err
+	}
+	message, _, _, err := state.WriteMessage(nil, localID[:])
+	packet := handshakePacket{kind: kindInitiation, handshakeID: rand.Uint64(), sequence: sequence, noiseMessage: message}
+	return &initiation{keys: keys, state: state, packet: packet}, err
+}
+
+func (p *peer) allocateSequence() uint64 {
+	p.sentSequence = max(p.sentSequence+1, uint64(max(time.Now().UnixMicro(), 0)))
+	return p.sentSequence
+}
+
+// receiveHandshake reports whether received is authentic and was acted on.
+func (t *Transport) receiveHandshake(received Packet, now instant) bool {
+	length := len(received.Data) - macBytes
+	var packet handshakePacket
+	if length < 0 || codec.Decode(received.Data[:length], &packet) != nil {
+		return false
+	}
+	p, local := t.peersByKey[packet.senderKey], t.findLocalKey(packet.receiverKeyPrefix[:])
+	if p == nil || local == nil {
+		return false
+	}
+	keys := p.getKeyPair(local, packet.senderKey)
+	if keys.secret == nil || !hmac.Equal(keys.computeMAC(t.network, received.Data[:length]), received.Data[length:]) {
+		return false
+	}
+	if packet.kind == kindInitiation {
+		return t.receiveInitiation(p, keys, &packet, received.Address, now)
+	}
+	sent := p.dialer.findInitiation(keys, packet.handshakeID)
+	switch {
+	case sent == nil:
+		return false
+	case packet.kind == kindResponse:
+		return t.receiveResponse(p, sent, &packet, received.Address, now)
+	case packet.kind == kindStaleSequence && packet.sequence >= sent.packet.sequence && p.handshakeBucket.tryTakeToken(handshakeLimit, now):
+		p.sentSequence = max(p.sentSequence, packet.sequence)
+		sequence := p.allocateSequence()
+		for _, other := range p.dialer.initiations {
+			other.packet.sequence = sequence
+		}
+		t.sendHandshake(keys, sent.packet, p.address)
+		return true
+	}
+	return false
+}
+
+func (t *Transport) receiveInitiation(p *peer, keys *keyPair, packet *handshakePacket, source netip.AddrPort, now instant) bool {
+	isRetransmission := p.pending != nil && p.response.handshakeID == packet.handshakeID
+	if isRetransmission || packet.sequence <= p.receivedSequence {
+		// An initiator that tries several pairs of keys gives them one sequence number.
+		isAlternative := !isRetransmission && p.pending != nil && packet.sequence == p.receivedSequence
+		if isAlternative || !p.replayBucket.tryTakeToken(replayLimit, now) {
+			return false
+		}
+		if isRetransmission {
+			t.sendHandshake(p.pending.keys, *p.response, source)
+		} else {
+			t.sendHandshake(keys, handshakePacket{kind: kindStaleSequence, handshakeID: packet.handshakeID, sequence: p.receivedSequence}, source)
+		}
+		return true
+	}
+	// Of two simultaneous initiations, the one from the lower key proceeds. It is resent, because it may
+	// have left before the peer started. If it cannot succeed, the peer's retransmission is answered.
+	if d := p.dialer; d != nil && len(d.initiations) > 0 && !d.hasIgnoredInitiation && bytes.Compare(keys.local.public[:], keys.remote[:]) < 0 {
+		d.hasIgnoredInitiation = true
+		t.sendInitiations(p)
+		return true
+	}
+	if !p.handshakeBucket.tryTakeToken(handshakeLimit, now) {
+		return false
+	}
+	p.receivedSequence = packet.sequence
+	t.recentResponses++
+	state, err := keys.newHandshakeState(t.network, false)
+	if err != nil {
+		return false
+	}
+	remoteID, _, _, err := state.ReadMessage(nil, packet.noiseMessage)
+	if err != nil || !isSessionID(remoteID) || !bytes.Equal(state.PeerStatic(), keys.remote[:]) {
+		return false
+	}
+	localID := p.allocateSessionID()
+	message, opener, sealer, err := state.WriteMessage(nil, localID[:])
+	if err != nil {
+		return false
+	}
+	t.stats.Handshakes++
+	p.pending = &session{
+		sealer: newAEAD(sealer), opener: newAEAD(opener), localID: localID, remoteID: sessionID(remoteID),
+		address: source, createdAt: now, keys: keys,
+	}
+	p.response = &handshakePacket{kind: kindResponse, handshakeID: packet.handshakeID, noiseMessage: message}
+	t.sendHandshake(keys, *p.response, source)
+	return true
+}
+
+func (t *Transport) receiveResponse(p *peer, sent *initiation, packet *handshakePacket, source netip.AddrPort, now instant) bool {
+	if !p.handshakeBucket.tryTakeToken(handshakeLimit, now) {
+		return false
+	}
+	remoteID, sealer, opener, err := sent.state.ReadMessage(nil, packet.noiseMessage)
+	if err != nil || !isSessionID(remoteID) {
+		p.dialer.initiations = nil
+		return false
+	}
+	t.stats.Handshakes++
+	p.lastHeard = now
+	t.installSession(p, &session{
+		sealer: newAEAD(sealer), opener: newAEAD(opener), localID: p.dialer.localID, remoteID: sessionID(remoteID),
+		address: source, createdAt: now, keys: sent.keys,
+	})
+	// The responder uses the session only after a first packet, and a probe repeats until it is answered.
+	t.startProbe(p, now)
+	return true
+}
+
+func isSessionID(data []byte) bool { return len(data) == sessionIDBytes && data[0]&dataFlag != 0 }

@@ -1,0 +1,203 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// Maintenance runs at most every minMaintenanceInterval, and its timers are rounded up to a multiple
+	// of maintenanceGranularity so that many peers share one wake-up.
+	minMaintenanceInterval = 20 * time.Millisecond
+	maintenanceGranularity = 100 * time.Millisecond
+	// handshakesPerMaintenance bounds new initiations plus responses. An overloaded host runs
+	// maintenance less often, which slows its handshakes to match.
+	handshakesPerMaintenance = 16
+	minInitiations           = 2
+
+	minHandshakeRetry = 200 * time.Millisecond
+	// maxUrgentRetry applies while messages wait for the peer, or its packets cannot be decrypted.
+	maxUrgentRetry = time.Second
+	// The retry interval otherwise grows to retryIntervalPerPeer times the peer count.
+	retryIntervalPerPeer = 15 * time.Millisecond
+	// confirmationTimeout is how long a responder waits before it initiates itself.
+	confirmationTimeout = 1500 * time.Millisecond
+	// initiationLifetime bounds the reuse of an ephemeral key in retransmissions.
+	initiationLifetime = 2 * time.Minute
+	maxKeyPairs        = 16
+
+	// sessionLifetime gives forward secrecy. sessionLifetimeSpread keeps sessions from ending together.
+	sessionLifetime       = 6 * time.Hour
+	sessionLifetimeSpread = time.Hour
+	// sessionOverlap is how long after a handshake a peer may still use another session.
+	sessionOverlap = 10 * time.Second
+)
+
+type maintenance struct {
+	nextMaintenance, lastMaintenance instant
+	nextBackground                   instant
+	probeCursor                      int
+	// recentResponses counts the initiations answered since lastMaintenance.
+	recentResponses int
+}
+
+// dialer exists while this validator needs a new session with the peer.
+type dialer struct {
+	localID              sessionID
+	initiations          []*initiation
+	createdAt, sentAt    instant
+	attemptCount         int
+	isUrgent             bool
+	hasIgnoredInitiation bool
+}
+
+func (d *dialer) findInitiation(keys *keyPair, handshakeID uint64) *initiation {
+	if d != nil {
+		for _, sent := range d.initiations {
+			if sent.keys == keys && sent.packet.handshakeID == handshakeID {
+				return sent
+			}
+		}
+	}
+	return nil
+}
+
+func roundUpMaintenance(due instant) instant {
+	return (due + maintenanceGranularity - 1).Truncate(maintenanceGranularity)
+}
+
+func (t *Transport) scheduleMaintenance(due instant) {
+	if due = max(due, t.lastMaintenance+minMaintenanceInterval); due < t.nextMaintenance {
+		t.nextMaintenance = due
+		signalWake(t.wakeSender)
+	}
+}
+
+// expediteHandshake moves p ahead of the peers that nothing waits for, and caps its retry interval.
+func (t *Transport) expediteHandshake(p *peer) {
+	if p.dialer == nil {
+		p.dialer = &dialer{}
+	}
+	if !p.dialer.isUrgent {
+		p.dialer.isUrgent = true
+		t.scheduleMaintenance(roundUpMaintenance(t.getHandshakeDue(p)))
+	}
+}
+
+func (t *Transport) getHandshakeDue(p *peer) (due instant) {
+	if d := p.dialer; d.attemptCount > 0 {
+		limit := maxUrgentRetry
+		if !d.isUrgent {
+			limit += retryIntervalPerPeer * time.Duration(len(t.ring))
+		}
+		due = d.sentAt + min(minHandshakeRetry<<min(d.attemptCount-1, 16), limit)
+	}
+	if p.pending != nil {
+		due = max(due, p.pending.createdAt+confirmationTimeout)
+	}
+	return due
+}
+
+// runMaintenance serves every timer. It visits peers in ring order, so when all validators start
+// together each initiates to the half that follows it, and the other half has initiated by then.
+func (t *Transport) runMaintenance(now instant) {
+	t.lastMaintenance = now
+	if now >= t.nextBackground {
+		t.nextBackground = roundUpMaintenance(now + backgroundInterval)
+		t.probeNextSilentPeer(now)
+		for _, p := range t.ring {
+			t.expirePeerState(p, now)
+		}
+	}
+	t.nextMaintenance = t.nextBackground
+	budget := max(handshakesPerMaintenance-t.recentResponses, minInitiations)
+	t.recentResponses = 0
+	var deferred []*peer
+	for _, p := range t.ring {
+		if p.probeCount > 0 && now >= p.probeDue {
+			t.continueProbe(p, now)
+		} else if p.probeCount > 0 {
+			t.scheduleMaintenance(roundUpMaintenance(p.probeDue))
+		}
+		switch {
+		case !p.needsHandshake() || !p.address.IsValid():
+		case p.dialer != nil && p.dialer.isUrgent:
+			t.continueHandshake(p, &budget, now)
+		default:
+			deferred = append(deferred, p)
+		}
+	}
+	for _, p := range deferred {
+		t.continueHandshake(p, &budget, now)
+	}
+}
+
+func (t *Transport) expirePeerState(p *peer, now instant) {
+	t.dropPartialMessages(p, now-reassemblyTimeout)
+	if p.current == nil {
+		for channel := range Channel(queueCount) {
+			t.dropExpiredMessages(channel, &p.queues[channel], now)
+		}
+	} else if age := now - p.current.createdAt; age > sessionLifetime && rand.N(sessionLifetimeSpread) < backgroundInterval {
+		p.needsRekey = true
+	}
+}
+
+// continueHandshake sends p's initiations if they are due. A retransmission costs no key agreement.
+func (t *Transport) continueHandshake(p *peer, budget *int, now instant) {
+	if p.dialer == nil {
+		p.dialer = &dialer{}
+	}
+	d := p.dialer
+	if now >= t.getHandshakeDue(p) {
+		if !t.createInitiations(p, budget, now) {
+			t.scheduleMaintenance(now)
+			return
+		}
+		t.sendInitiations(p)
+		d.sentAt, d.isUrgent = now, p.hasQueuedMessages()
+		d.attemptCount++
+	}
+	t.scheduleMaintenance(roundUpMaintenance(t.getHandshakeDue(p)))
+}
+
+// createInitiations reports false if budget does not allow it. The first attempt uses the preferred
+// keys. Retries use every pair, because either side's view of a rotation may be out of date.
+func (t *Transport) createInitiations(p *peer, budget *int, now instant) bool {
+	d := p.dialer
+	if now-d.createdAt > initiationLifetime {
+		d.initiations = nil
+	}
+	pairCount := min(len(t.localKeys)*len(p.keys), maxKeyPairs)
+	if d.attemptCount == 0 {
+		pairCount = min(pairCount, 1)
+	}
+	if len(d.initiations) >= pairCount {
+		return true
+	}
+	if *budget <= 0 {
+		return false
+	}
+	if len(d.initiations) == 0 {
+		d.localID, d.createdAt = p.allocateSessionID(), now
+		p.allocateSequence()
+	}
+	for index := range pairCount {
+		keys := p.getKeyPair(t.localKeys[index/len(p.keys)], p.keys[index%len(p.keys)])
+		if keys.secret == nil || slices.ContainsFunc(d.initiations, func(sent *initiation) bool { return sent.keys == keys }) {
+			continue
+		}
+		*budget--
+		if created, err := t.newInitiation(keys, d.localID, p.sentSequence); err == nil {
+			d.initiations = append(d.initiations, created)
+		}
+	}
+	return true
+}
+
+func (t *Transport) sendInitiations(p *peer) {
+	for _, sent := range p.dialer.initiations {
+		t.sendHandshake(sent.keys, sent.packet, p.address)
+	}
+}

@@ -1,0 +1,216 @@
+package transport
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// peer is guarded by Transport.mutex.
+type peer struct {
+	id protocol.ValidatorID
+	// current sends and receives. previous only receives. pending is a responder's session, which
+	// becomes current with its first packet, so a replayed initiation cannot replace current.
+	current, previous, pending *session
+	queues                     [queueCount]sendQueue
+	inboundBuckets             [queueCount]tokenBucket
+	lastHeard                  instant
+	roundTrip                  time.Duration
+	partialMessages            []*partialMessage
+
+	probeDue       instant
+	probeCount     uint8
+	hasFailedProbe bool
+	needsRekey     bool
+	generation     uint8
+
+	addressText string
+	// address is where initiations go. It is invalid until a host name resolves.
+	address  netip.AddrPort
+	keys     []protocol.PublicKey
+	keyPairs []*keyPair
+
+	dialer *dialer
+	// response is kept for a retransmitted initiation while pending is not nil.
+	response *handshakePacket
+	// sentSequence and receivedSequence are the highest initiation sequence numbers.
+	sentSequence, receivedSequence uint64
+	handshakeBucket, replayBucket  tokenBucket
+}
+
+func (p *peer) isReachable() bool { return p.current != nil && !p.hasFailedProbe }
+
+func (p *peer) needsHandshake() bool { return !p.isReachable() || p.needsRekey }
+
+func (p *peer) markReachable() {
+	p.probeCount, p.hasFailedProbe = 0, false
+	if !p.needsRekey {
+		p.dialer = nil
+	}
+}
+
+func (p *peer) recordRoundTrip(sample time.Duration) {
+	smoothed := cmp.Or(p.roundTrip, sample)
+	p.roundTrip = smoothed + (sample-smoothed)/4
+}
+
+func (p *peer) findSession(id sessionID) *session {
+	for _, candidate := range [...]*session{p.current, p.previous, p.pending} {
+		if candidate != nil && candidate.localID == id {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (p *peer) allocateSessionID() (id sessionID) {
+	binary.BigEndian.PutUint16(id[1:], uint16(p.id))
+	for {
+		p.generation++
+		id[0] = dataFlag | p.generation
+		isDialing := p.dialer != nil && p.dialer.localID == id
+		if !isDialing && p.findSession(id) == nil {
+			return id
+		}
+	}
+}
+
+// installSession makes established the current session and releases the messages that waited for it.
+func (t *Transport) installSession(p *peer, established *session) {
+	p.previous, p.current = p.current, established
+	p.needsRekey = false
+	p.markReachable()
+	for channel := range Channel(queueCount) {
+		t.markQueueReady(channel, p)
+	}
+}
+
+func (t *Transport) findPeer(id protocol.ValidatorID) *peer {
+	if int(id) >= len(t.peersByID) {
+		return nil
+	}
+	return t.peersByID[id]
+}
+
+// ListPeers returns the IDs of all peers, without this validator's own.
+func (t *Transport) ListPeers() []protocol.ValidatorID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	ids := make([]protocol.ValidatorID, len(t.ring))
+	for index, p := range t.ring {
+		ids[index] = p.id
+	}
+	return ids
+}
+
+// SetPeers replaces the set of validators that may connect, and starts connecting to each. An entry
+// with one of this validator's own keys is no peer. Entries with one ID are merged, and the first
+// address wins. A session lasts as long as its keys stay listed.
+func (t *Transport) SetPeers(peers []Peer) {
+	sorted := slices.Clone(peers)
+	slices.SortStableFunc(sorted, func(a, b Peer) int { return cmp.Compare(a.ID, b.ID) })
+	merged := sorted[:0]
+	for _, entry := range sorted {
+		if len(merged) == 0 || merged[len(merged)-1].ID != entry.ID {
+			merged = append(merged, Peer{ID: entry.ID, Address: entry.Address})
+		}
+		last := &merged[len(merged)-1]
+		for _, key := range entry.Keys {
+			if !slices.Contains(last.Keys, key) {
+				last.Keys = append(last.Keys, key)
+			}
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.listedPeers = merged
+	t.rebuildPeers()
+}
+
+func (t *Transport) rebuildPeers() {
+	var peersByID []*peer
+	ring := make([]*peer, 0, len(t.listedPeers))
+	// A validator that is not listed starts at a random peer.
+	ringStart := rand.IntN(len(t.listedPeers) + 1)
+	t.peersByKey = make(map[protocol.PublicKey]*peer, len(t.listedPeers))
+	for _, entry := range t.listedPeers {
+		if t.preferListedKeys(entry.Keys) {
+			ringStart = len(ring)
+			continue
+		}
+		p := t.findPeer(entry.ID)
+		if p == nil {
+			// A random generation makes packets of a session from before a restart unlikely to match.
+			p = &peer{id: entry.ID, generation: uint8(rand.Uint32())}
+		}
+		t.updatePeer(p, entry)
+		for _, key := range entry.Keys {
+			t.peersByKey[key] = p
+		}
+		peersByID = append(peersByID, make([]*peer, int(entry.ID)+1-len(peersByID))...)
+		peersByID[entry.ID] = p
+		ring = append(ring, p)
+	}
+	oldRing := t.ring
+	ringStart = min(ringStart, len(ring))
+	t.peersByID, t.ring = peersByID, slices.Concat(ring[ringStart:], ring[:ringStart])
+	for _, p := range oldRing {
+		if t.findPeer(p.id) == nil {
+			p.current, p.previous, p.pending = nil, nil, nil
+			t.dropPartialMessages(p, t.readClock()+1)
+		}
+	}
+	t.scheduleMaintenance(0)
+}
+
+// preferListedKeys moves the local keys that are in listed to the front, in that order, and reports
+// whether there is one.
+func (t *Transport) preferListedKeys(listed []protocol.PublicKey) (isOwnEntry bool) {
+	for _, public := range slices.Backward(listed) {
+		if key := t.findLocalKey(public[:]); key != nil {
+			t.localKeys = slices.Insert(slices.DeleteFunc(t.localKeys, func(other *localKey) bool { return other == key }), 0, key)
+			isOwnEntry = true
+		}
+	}
+	return isOwnEntry
+}
+
+func (t *Transport) updatePeer(p *peer, entry Peer) {
+	if !slices.Equal(p.keys, entry.Keys) {
+		p.dialer = nil
+	}
+	p.keys = entry.Keys
+	isRevoked := func(pair *keyPair) bool {
+		return !slices.Contains(p.keys, pair.remote) || t.findLocalKey(pair.local.public[:]) == nil
+	}
+	if slices.ContainsFunc(p.keyPairs, isRevoked) {
+		p.keyPairs, p.dialer = slices.DeleteFunc(p.keyPairs, isRevoked), nil
+	}
+	for _, slot := range []**session{&p.current, &p.previous, &p.pending} {
+		if *slot != nil && isRevoked((*slot).keys) {
+			*slot = nil
+		}
+	}
+	if entry.Address != p.addressText {
+		p.addressText = entry.Address
+		if address, err := netip.ParseAddrPort(entry.Address); err == nil {
+			t.setPeerAddress(p, address)
+		} else {
+			p.address = netip.AddrPort{}
+			signalWake(t.wakeResolver)
+		}
+	}
+}
+
+// setPeerAddress keeps the current session, which works until the peer moves, and probes it.
+func (t *Transport) setPeerAddress(p *peer, address netip.AddrPort) {
+	if address = unmapAddress(address); address != p.address {
+		p.address, p.dialer = address, nil
+		t.startProbe(p, t.readClock())
+	}
+}

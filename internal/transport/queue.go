@@ -1,0 +1,164 @@
+package transport
+
+import (
+	"bytes"
+	"time"
+)
+
+const (
+	// maxQueueAge is how long a message may wait for a session or for the pacer.
+	maxQueueAge = 2 * time.Second
+	// maxPeerQueueBytes bounds one channel's queue for one peer.
+	maxPeerQueueBytes = 2 << 20
+	// Above maxChannelQueueBytes for all peers, a message is accepted only by an empty queue.
+	maxChannelQueueBytes = 32 << 20
+	// A peer with no session keeps its newest messages, up to maxWaitingBytes on each channel.
+	maxWaitingBytes = 16 << 10
+	// messageCostBytes is charged for each queued message, so that small ones are bounded too.
+	messageCostBytes    = 128
+	maxQueuedHandshakes = 4096
+)
+
+// fifo is a queue that reuses its storage while it is small.
+type fifo[T any] struct {
+	items []T
+	head  int
+}
+
+func (f *fifo[T]) getLength() int { return len(f.items) - f.head }
+
+func (f *fifo[T]) peekItem() T { return f.items[f.head] }
+
+func (f *fifo[T]) pushItem(item T) {
+	if len(f.items) == cap(f.items) && f.head > len(f.items)/2 {
+		length := copy(f.items, f.items[f.head:])
+		clear(f.items[length:])
+		f.items, f.head = f.items[:length], 0
+	}
+	f.items = append(f.items, item)
+}
+
+func (f *fifo[T]) popItem() T {
+	var zero T
+	item := f.items[f.head]
+	f.items[f.head] = zero
+	if f.head++; f.head == len(f.items) {
+		f.items, f.head = f.items[:0], 0
+	}
+	return item
+}
+
+// outboundMessage is immutable, and shared by the queues of all its recipients.
+type outboundMessage struct {
+	data       []byte
+	enqueuedAt instant
+	messageID  uint16
+}
+
+func (m *outboundMessage) getCost() int32 { return int32(len(m.data) + messageCostBytes) }
+
+// sendQueue holds one channel's messages for one peer.
+type sendQueue struct {
+	fifo[*outboundMessage]
+	queuedBytes int32
+	// nextFragment is the index of the first message's next fragment.
+	nextFragment uint8
+	// isReady means that the peer is in outbound.readyPeers and queuedBytes in outbound.readyBytes.
+	isReady bool
+}
+
+// outbound is guarded by Transport.mutex.
+type outbound struct {
+	// readyPeers are served in round-robin order, one packet at a time, so that a long queue delays
+	// only its own peer.
+	readyPeers    [queueCount]fifo[*peer]
+	readyBytes    [queueCount]int
+	handshakes    fifo[Packet]
+	pacer         pacer
+	nextMessageID uint16
+	sendNonce     nonce
+}
+
+// newMessage returns nil if data exceeds MaxMessage.
+func (t *Transport) newMessage(data []byte) *outboundMessage {
+	if len(data) > MaxMessage {
+		t.logger.Error("message exceeds transport.MaxMessage", "length", len(data), "limit", MaxMessage)
+		return nil
+	}
+	if len(data) > MaxPayload {
+		t.nextMessageID++
+	}
+	return &outboundMessage{data: bytes.Clone(data), enqueuedAt: t.readClock(), messageID: t.nextMessageID}
+}
+
+func (t *Transport) enqueueHandshake(packet Packet) {
+	if t.handshakes.getLength() < maxQueuedHandshakes {
+		t.handshakes.pushItem(packet)
+		signalWake(t.wakeSender)
+	}
+}
+
+func (t *Transport) enqueueMessage(channel Channel, p *peer, message *outboundMessage) {
+	queue := &p.queues[channel]
+	isFull := queue.queuedBytes > maxPeerQueueBytes || queue.isReady && queue.queuedBytes > 0 && t.readyBytes[channel] > maxChannelQueueBytes
+	if message == nil || isFull {
+		t.channelStats[channel].QueueDrops++
+		return
+	}
+	queue.pushItem(message)
+	queue.queuedBytes += message.getCost()
+	if queue.isReady {
+		t.readyBytes[channel] += int(message.getCost())
+	}
+	if p.current != nil {
+		t.markQueueReady(channel, p)
+		return
+	}
+	for queue.queuedBytes > maxWaitingBytes && queue.getLength() > 1 {
+		t.removeFirstMessage(channel, queue)
+		t.channelStats[channel].QueueDrops++
+	}
+	t.expediteHandshake(p)
+}
+
+func (t *Transport) markQueueReady(channel Channel, p *peer) {
+	queue := &p.queues[channel]
+	if queue.isReady || queue.getLength() == 0 {
+		return
+	}
+	queue.isReady = true
+	t.readyBytes[channel] += int(queue.queuedBytes)
+	t.readyPeers[channel].pushItem(p)
+	if t.readyPeers[channel].getLength() == 1 {
+		signalWake(t.wakeSender)
+	}
+}
+
+func (t *Transport) removeFirstMessage(channel Channel, queue *sendQueue) {
+	const maxIdleCapacity = 8
+	cost := queue.popItem().getCost()
+	queue.queuedBytes -= cost
+	queue.nextFragment = 0
+	if queue.isReady {
+		t.readyBytes[channel] -= int(cost)
+	}
+	if queue.getLength() == 0 && cap(queue.items) > maxIdleCapacity {
+		queue.items = nil
+	}
+}
+
+func (t *Transport) dropExpiredMessages(channel Channel, queue *sendQueue, now instant) {
+	for queue.getLength() > 0 && queue.nextFragment == 0 && now-queue.peekItem().enqueuedAt > maxQueueAge {
+		t.removeFirstMessage(channel, queue)
+		t.channelStats[channel].QueueDrops++
+	}
+}
+
+func (p *peer) hasQueuedMessages() bool {
+	for channel := range p.queues {
+		if p.queues[channel].getLength() > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,171 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// pollInterval is the longest that a packet waits in the socket while traffic is dense.
+	pollInterval = 4 * time.Millisecond
+	// arrivalTimeConstant is the time constant of the decaying count of arrivals.
+	arrivalTimeConstant = 4 * pollInterval
+	// minPacketsPerPoll is the density above which polling needs fewer wake-ups than waiting.
+	minPacketsPerPoll = 1.5
+	// socketErrorDelay keeps a persistent socket error from using a whole core.
+	socketErrorDelay = 100 * time.Millisecond
+)
+
+// socketPoller reads a Socket. It wakes for each packet while traffic is sparse, and every
+// pollInterval while it is dense. See journal/socket-polling.md.
+type socketPoller struct {
+	socket       Socket
+	packets      []Packet
+	lastCount    int
+	lastReadTime time.Time
+	arrivalCount float64
+}
+
+// readPackets may return no packet. The result is valid until the next call.
+func (s *socketPoller) readPackets() ([]Packet, error) {
+	switch {
+	case s.lastCount == len(s.packets):
+		runtime.Gosched()
+	case s.lastCount > 0 && s.arrivalCount > minPacketsPerPoll*float64(arrivalTimeConstant/pollInterval):
+		time.Sleep(pollInterval - time.Since(s.lastReadTime))
+	default:
+		if err := s.socket.Wait(time.Time{}); err != nil {
+			return nil, err
+		}
+	}
+	count, err := s.socket.Read(s.packets)
+	now := time.Now()
+	s.arrivalCount = s.arrivalCount*math.Exp(-float64(now.Sub(s.lastReadTime))/float64(arrivalTimeConstant)) + float64(count)
+	s.lastCount, s.lastReadTime = count, now
+	return s.packets[:count], err
+}
+
+// delivery is a message for a handler, which runs without Transport.mutex.
+type delivery struct {
+	handler Handler
+	from    protocol.ValidatorID
+	message []byte
+}
+
+// inbound belongs to the receive goroutine.
+type inbound struct {
+	nonce      nonce
+	deliveries []delivery
+}
+
+func (t *Transport) runReceiver(ctx context.Context) {
+	poller := socketPoller{socket: t.socket, packets: NewPackets(batchPackets)}
+	state := &inbound{}
+	for ctx.Err() == nil {
+		packets, err := poller.readPackets()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			t.logger.Warn("cannot read the peer socket", "error", err)
+			time.Sleep(socketErrorDelay)
+		}
+		for _, packet := range packets {
+			t.receivePacket(state, packet)
+		}
+	}
+}
+
+func (t *Transport) receivePacket(state *inbound, packet Packet) {
+	t.mutex.Lock()
+	now := t.readClock()
+	t.stats.ReceivedPackets++
+	t.stats.ReceivedBytes += uint64(len(packet.Data))
+	var isAccepted bool
+	if len(packet.Data) >= dataHeaderBytes+tagBytes && packet.Data[0]&dataFlag != 0 {
+		isAccepted = t.receiveData(state, packet, now)
+	} else {
+		isAccepted = t.receiveHandshake(packet, now)
+	}
+	if !isAccepted {
+		t.stats.RejectedPackets++
+	}
+	t.mutex.Unlock()
+
+	for _, item := range state.deliveries {
+		item.handler(item.from, item.message)
+	}
+	clear(state.deliveries)
+	state.deliveries = state.deliveries[:0]
+}
+
+func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool {
+	id := sessionID(packet.Data)
+	p := t.findPeer(id.getSender())
+	if p == nil {
+		return false
+	}
+	used := p.findSession(id)
+	if used == nil {
+		// The packet is unauthenticated, so it may only hasten a handshake that is needed anyway.
+		if !p.isReachable() {
+			t.expediteHandshake(p)
+		}
+		return false
+	}
+	plaintext, isAuthentic := used.openPacket(packet, &state.nonce)
+	if !isAuthentic {
+		return false
+	}
+	p.lastHeard = now
+	switch used {
+	case p.pending:
+		p.pending, p.response = nil, nil
+		p.recordRoundTrip(min(now-used.createdAt, maxRoundTrip))
+		t.installSession(p, used)
+	case p.current:
+		p.markReachable()
+		if now-used.createdAt > sessionOverlap {
+			p.previous = nil
+		}
+		if p.pending != nil && now-p.pending.createdAt > sessionOverlap {
+			p.pending, p.response = nil, nil
+		}
+	}
+	return t.receiveFrames(state, p, id, plaintext, now)
+}
+
+func (t *Transport) receiveFrames(state *inbound, p *peer, id sessionID, plaintext []byte, now instant) bool {
+	for len(plaintext) > 0 {
+		received, rest, isValid := cutFrame(plaintext)
+		if !isValid {
+			return false
+		}
+		plaintext = rest
+		channel, message := received.channel, received.data
+		stats := &t.channelStats[channel]
+		if !p.inboundBuckets[channel].tryTakeToken(inboundLimits[channel], now) {
+			stats.RateLimitDrops++
+			continue
+		}
+		if received.isFragment {
+			if message = t.addFragment(p, id, received, now); message == nil {
+				continue
+			}
+		}
+		stats.ReceivedMessages++
+		stats.ReceivedBytes += uint64(len(message))
+		if channel == controlChannel {
+			t.receiveControl(p, message, now)
+		} else if handler := t.handlers[channel]; handler != nil {
+			state.deliveries = append(state.deliveries, delivery{handler, p.id, message})
+		}
+	}
+	return true
+}

@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"time"
+)
+
+// writeErrorLogInterval spaces the log lines about packets that the host refuses.
+const writeErrorLogInterval = time.Minute
+
+var priorityOrder = [queueCount]Channel{controlChannel, Consensus, Data, Fetch}
+
+func (t *Transport) runSender(ctx context.Context) {
+	packets := NewPackets(batchPackets)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var timerDue, lastErrorLog instant
+	for ctx.Err() == nil {
+		count, due := t.buildPackets(packets)
+		if count > 0 {
+			err := t.socket.Write(packets[:count])
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil && t.readClock()-lastErrorLog > writeErrorLogInterval {
+				lastErrorLog = t.readClock()
+				t.logger.Warn("cannot write to the peer socket", "error", err)
+			}
+		}
+		if count == len(packets) {
+			continue
+		}
+		if due != timerDue {
+			timerDue = due
+			timer.Reset(due - t.readClock())
+		}
+		select {
+		case <-ctx.Done():
+		case <-t.wakeSender:
+		case <-timer.C:
+			timerDue = 0
+		}
+	}
+}
+
+// buildPackets fills a prefix of packets in priority order, as far as the pacer allows. It returns
+// the prefix's length, and the time at which more work is due.
+func (t *Transport) buildPackets(packets []Packet) (count int, due instant) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.readClock()
+	if now >= t.nextMaintenance {
+		t.runMaintenance(now)
+	}
+	recordPacket := func() {
+		length := len(packets[count].Data)
+		t.pacer.recordPacket(length, now)
+		t.stats.SentPackets++
+		t.stats.SentBytes += uint64(length)
+		count++
+	}
+	for count < len(packets) && t.handshakes.getLength() > 0 {
+		queued := t.handshakes.popItem()
+		packets[count].Address, packets[count].Data = queued.Address, append(packets[count].Data[:0], queued.Data...)
+		recordPacket()
+	}
+	for _, channel := range priorityOrder {
+		for count < len(packets) && t.readyPeers[channel].getLength() > 0 {
+			if t.pacer.getReadyTime(channel, MaxDatagram) > now {
+				return count, min(t.nextMaintenance, t.pacer.getReadyTime(channel, pacingQuantumBytes))
+			}
+			p := t.readyPeers[channel].popItem()
+			if t.buildDataPacket(p, &packets[count], now) {
+				recordPacket()
+			}
+			if queue := &p.queues[channel]; queue.getLength() > 0 && p.current != nil {
+				t.readyPeers[channel].pushItem(p)
+			} else {
+				queue.isReady = false
+				t.readyBytes[channel] -= int(queue.queuedBytes)
+			}
+		}
+	}
+	return count, t.nextMaintenance
+}
+
+// buildDataPacket coalesces whatever fits from all of p's queues, and reports whether there was any.
+func (t *Transport) buildDataPacket(p *peer, packet *Packet, now instant) bool {
+	if p.current != nil && p.current.isExhausted() {
+		p.current = nil
+	}
+	if p.current == nil {
+		return false
+	}
+	data := packet.Data[:dataHeaderBytes]
+	for _, channel := range priorityOrder {
+		data = t.appendFrames(data, channel, &p.queues[channel], now)
+	}
+	if len(data) == dataHeaderBytes {
+		return false
+	}
+	packet.Address, packet.Data = p.current.address, p.current.sealPacket(data, &t.sendNonce)
+	if p.current.sendCounter >= rekeyPackets {
+		p.needsRekey = true
+	}
+	return true
+}
+
+func (t *Transport) appendFrames(packet []byte, channel Channel, queue *sendQueue, now instant) []byte {
+	for t.dropExpiredMessages(channel, queue, now); queue.getLength() > 0; {
+		message := queue.peekItem()
+		freeBytes := MaxDatagram - tagBytes - frameHeaderBytes - len(packet)
+		if len(message.data) <= MaxPayload {
+			if len(message.data) > freeBytes {
+				break
+			}
+			packet = append(appendFrameHeader(packet, channel, 0, len(message.data)), message.data...)
+		} else {
+			fragment := message.data[int(queue.nextFragment)*fragmentBytes:]
+			fragment = fragment[:min(len(fragment), fragmentBytes)]
+			if fragmentHeaderBytes+len(fragment) > freeBytes {
+				break
+			}
+			fragmentCount := uint8((len(message.data) + fragmentBytes - 1) / fragmentBytes)
+			packet = appendFrameHeader(packet, channel, fragmentFlag, fragmentHeaderBytes+len(fragment))
+			packet = append(binary.BigEndian.AppendUint16(packet, message.messageID), queue.nextFragment, fragmentCount)
+			packet = append(packet, fragment...)
+			if queue.nextFragment++; queue.nextFragment < fragmentCount {
+				break
+			}
+		}
+		t.channelStats[channel].SentMessages++
+		t.channelStats[channel].SentBytes += uint64(len(message.data))
+		t.removeFirstMessage(channel, queue)
+	}
+	return packet
+}

@@ -1,0 +1,118 @@
+package transport
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"math"
+	"net/netip"
+
+	"github.com/flynn/noise"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// dataFlag is set in the first byte of a data packet.
+	dataFlag        = 0x80
+	sessionIDBytes  = 3
+	dataHeaderBytes = sessionIDBytes + 4
+	tagBytes        = 16
+
+	// rekeyPackets keeps the data under one key below the AES-GCM limit of TLS 1.3.
+	rekeyPackets = 1 << 27
+	// replayWindowWords tolerates 1,984 packets of reordering: 300 ms at 9 MB/s from one peer.
+	replayWindowWords = 32
+)
+
+// sessionID starts every data packet. The receiver chooses it: dataFlag with a 7-bit generation, then
+// the sender's validator ID. A sender therefore does not need to know its own ID.
+type sessionID [sessionIDBytes]byte
+
+func (id sessionID) getSender() protocol.ValidatorID {
+	return protocol.ValidatorID(binary.BigEndian.Uint16(id[1:]))
+}
+
+// session holds the result of one handshake.
+type session struct {
+	sealer, opener    cipher.AEAD
+	localID, remoteID sessionID
+	sendCounter       uint32
+	// address follows the source of the newest authenticated packet.
+	address   netip.AddrPort
+	createdAt instant
+	keys      *keyPair
+	window    replayWindow
+}
+
+// newAEAD returns the cipher of state. noise.CipherState itself allocates for every message.
+func newAEAD(state *noise.CipherState) cipher.AEAD {
+	key := state.UnsafeKey()
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // A 32-byte key is always valid.
+	}
+	aead, err := cipher.NewGCM(block)
+	if err != nil {
+		panic(err) // AES has the block size that GCM needs.
+	}
+	return aead
+}
+
+// nonce is Noise's AES-GCM nonce: 32 zero bits and a big-endian 64-bit counter. Callers own one,
+// because an argument of cipher.AEAD escapes to the heap.
+type nonce [12]byte
+
+func (s *session) isExhausted() bool { return s.sendCounter == math.MaxUint32 }
+
+// sealPacket encrypts packet[dataHeaderBytes:] in place, fills the header and appends the tag.
+func (s *session) sealPacket(packet []byte, scratch *nonce) []byte {
+	copy(packet, s.remoteID[:])
+	binary.BigEndian.PutUint32(packet[sessionIDBytes:], s.sendCounter)
+	binary.BigEndian.PutUint32(scratch[8:], s.sendCounter)
+	s.sendCounter++
+	header, plaintext := packet[:dataHeaderBytes], packet[dataHeaderBytes:]
+	return packet[:dataHeaderBytes+len(s.sealer.Seal(plaintext[:0], scratch[:], plaintext, header))]
+}
+
+// openPacket decrypts packet in place. It reports false for a forged or replayed packet.
+func (s *session) openPacket(packet Packet, scratch *nonce) ([]byte, bool) {
+	header, ciphertext := packet.Data[:dataHeaderBytes], packet.Data[dataHeaderBytes:]
+	counter := binary.BigEndian.Uint32(header[sessionIDBytes:])
+	if !s.window.isNew(counter) {
+		return nil, false
+	}
+	binary.BigEndian.PutUint32(scratch[8:], counter)
+	plaintext, err := s.opener.Open(ciphertext[:0], scratch[:], ciphertext, header)
+	if err != nil {
+		return nil, false
+	}
+	if counter >= s.window.highest {
+		s.address = packet.Address
+	}
+	s.window.markSeen(counter)
+	return plaintext, true
+}
+
+// replayWindow is the ring of bit blocks of RFC 6479.
+type replayWindow struct {
+	highest uint32
+	words   [replayWindowWords]uint64
+}
+
+func (w *replayWindow) isNew(counter uint32) bool {
+	if counter > w.highest {
+		return true
+	}
+	return w.highest/64-counter/64 < replayWindowWords && w.words[counter/64%replayWindowWords]&(1<<(counter%64)) == 0
+}
+
+func (w *replayWindow) markSeen(counter uint32) {
+	if counter > w.highest {
+		for step := range min(counter/64-w.highest/64, replayWindowWords) {
+			w.words[(w.highest/64+1+step)%replayWindowWords] = 0
+		}
+		w.highest = counter
+	}
+	w.words[counter/64%replayWindowWords] |= 1 << (counter % 64)
+}

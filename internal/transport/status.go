@@ -1,0 +1,160 @@
+package transport
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// A peer is unreachable after probeAttempts unanswered pings, probeInterval apart.
+	probeAttempts = 5
+	probeInterval = 400 * time.Millisecond
+	// Once a second, one peer that has been silent for backgroundSilence is probed.
+	backgroundInterval = time.Second
+	backgroundSilence  = 5 * time.Second
+	maxRoundTrip       = 10 * time.Second
+
+	controlPing  = 1
+	controlPong  = 2
+	controlBytes = 1 + 8
+)
+
+// PeerStatus describes the link to one peer.
+type PeerStatus struct {
+	IsReachable bool
+	// LastHeard is the time of the latest authenticated packet, or zero.
+	LastHeard time.Time
+	// RoundTrip is the smoothed round-trip time, or 0 if none was measured.
+	RoundTrip time.Duration
+}
+
+// ChannelStats counts one channel's messages, once for each recipient.
+type ChannelStats struct {
+	SentMessages, SentBytes, ReceivedMessages, ReceivedBytes uint64
+	// QueueDrops counts outbound messages that were too large, expired or found their queue full.
+	QueueDrops uint64
+	// RateLimitDrops counts inbound messages and fragments above their sender's rate limit.
+	RateLimitDrops uint64
+}
+
+// Stats holds cumulative counters. Byte counts outside Channels are whole UDP payloads.
+type Stats struct {
+	Channels                                               [ChannelCount]ChannelStats
+	SentPackets, SentBytes, ReceivedPackets, ReceivedBytes uint64
+	// RejectedPackets counts packets that were malformed, unauthenticated or replayed.
+	RejectedPackets uint64
+	// Handshakes counts derived sessions.
+	Handshakes uint64
+	// ConnectedPeers is the current number of peers with a session.
+	ConnectedPeers int
+}
+
+// GetStats returns the counters.
+func (t *Transport) GetStats() Stats {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	stats := t.stats
+	stats.Channels = [ChannelCount]ChannelStats(t.channelStats[:ChannelCount])
+	for _, p := range t.ring {
+		if p.current != nil {
+			stats.ConnectedPeers++
+		}
+	}
+	return stats
+}
+
+// IsReachable reports whether id has a session and has not failed a probe since it was last heard.
+// A peer that died stays reachable until it is probed.
+func (t *Transport) IsReachable(id protocol.ValidatorID) bool { return t.GetPeerStatus(id).IsReachable }
+
+// GetPeerStatus returns the zero value for an unknown id and for this validator's own.
+func (t *Transport) GetPeerStatus(id protocol.ValidatorID) PeerStatus {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.findPeer(id)
+	if p == nil {
+		return PeerStatus{}
+	}
+	status := PeerStatus{IsReachable: p.isReachable(), RoundTrip: p.roundTrip}
+	if p.lastHeard != 0 {
+		status.LastHeard = t.clockOrigin.Add(p.lastHeard)
+	}
+	return status
+}
+
+// Probe pings id. Within about 2 s it is either heard from or unreachable.
+func (t *Transport) Probe(id protocol.ValidatorID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p := t.findPeer(id); p != nil {
+		t.startProbe(p, t.readClock())
+	}
+}
+
+// ProbeSilentPeers probes every peer that has not been heard from for silence.
+func (t *Transport) ProbeSilentPeers(silence time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.readClock()
+	for _, p := range t.ring {
+		if now-p.lastHeard >= silence {
+			t.startProbe(p, now)
+		}
+	}
+}
+
+func (t *Transport) startProbe(p *peer, now instant) {
+	if !p.isReachable() {
+		t.expediteHandshake(p)
+	} else if p.probeCount == 0 {
+		t.continueProbe(p, now)
+	}
+}
+
+// continueProbe sends the next ping, or gives up. A new handshake then follows, because the peer may
+// have lost the session.
+func (t *Transport) continueProbe(p *peer, now instant) {
+	if p.probeCount == probeAttempts {
+		p.probeCount, p.hasFailedProbe = 0, true
+		return
+	}
+	p.probeCount++
+	p.probeDue = now + probeInterval
+	t.scheduleMaintenance(roundUpMaintenance(p.probeDue))
+	t.sendControl(p, controlPing, now, now)
+}
+
+// probeNextSilentPeer advances a cursor over the peers, so its traffic does not grow with their count.
+func (t *Transport) probeNextSilentPeer(now instant) {
+	for range t.ring {
+		t.probeCursor = (t.probeCursor + 1) % len(t.ring)
+		if p := t.ring[t.probeCursor]; p.isReachable() && now-p.lastHeard >= backgroundSilence {
+			t.startProbe(p, now)
+			return
+		}
+	}
+}
+
+func (t *Transport) sendControl(p *peer, kind byte, timestamp, now instant) {
+	data := binary.BigEndian.AppendUint64(append(make([]byte, 0, controlBytes), kind), uint64(timestamp))
+	t.enqueueMessage(controlChannel, p, &outboundMessage{data: data, enqueuedAt: now})
+}
+
+func (t *Transport) receiveControl(p *peer, message []byte, now instant) {
+	if len(message) != controlBytes {
+		return
+	}
+	timestamp := instant(binary.BigEndian.Uint64(message[1:]))
+	switch {
+	case message[0] == controlPing:
+		t.sendControl(p, controlPong, timestamp, now)
+	case message[0] == controlPong && timestamp <= now && timestamp > now-maxRoundTrip:
+		p.recordRoundTrip(now - timestamp)
+		// After simultaneous handshakes the two sides may send on different sessions.
+		if p.current != nil && timestamp >= p.current.createdAt {
+			p.markReachable()
+		}
+	}
+}
