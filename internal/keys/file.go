@@ -22,6 +22,7 @@ const (
 const (
 	formatVersion      = 1
 	maxSecretFileBytes = 1 << 20
+	maxPublicFileBytes = 32 << 20
 )
 
 // CreateFile durably creates path with data, and any missing parent directory. It never replaces a
@@ -114,4 +115,30 @@ func DecodeJSON(format string, data []byte, value any) error {
 		return fmt.Errorf("decode %s: %w", format, err)
 	}
 	return nil
+}
+
+// IgnoredFile is a file from another firm that a command could not use.
+type IgnoredFile struct {
+	Path  string `json:"path"`
+	Cause string `json:"cause"`
+}
+
+// ReadPublicFile reads a file that may come from another firm, and parses it. It accepts only a
+// regular file of bounded size, so that such a firm cannot make the reader block or exhaust memory.
+func ReadPublicFile[T any](path string, parse func(data []byte) (T, error)) (value T, err error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return value, err
+	}
+	if !info.Mode().IsRegular() || info.Size() > maxPublicFileBytes {
+		return value, fmt.Errorf("%s: expected a regular file of at most %d bytes", path, maxPublicFileBytes)
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(data); err != nil {
+		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
 }

@@ -1,0 +1,149 @@
+package dkg
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/drand/kyber"
+	bls12381 "github.com/drand/kyber-bls12381"
+	"github.com/drand/kyber/share"
+	"github.com/flynn/noise"
+
+	"github.com/dovetail-clearing/dovetail/bls"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// group holds the commitments. kyber and blst agree on its generator, its point and scalar encodings,
+// and on evaluating share i at i+1.
+var group = bls12381.NewGroupG2()
+
+// newHandshakeConfig returns the one-way Noise pattern N. Its prologue binds a ciphertext to the
+// ceremony, the dealer and the recipient, so it cannot be copied into another deal.
+func (c *Ceremony) newHandshakeConfig(dealer protocol.FirmID, recipient *Participant) noise.Config {
+	prologue := c.digest("ceremony-shares", dealer, encodeFirm(recipient.Firm))
+	return noise.Config{
+		CipherSuite: noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashSHA256),
+		Pattern:     noise.HandshakeN,
+		Prologue:    prologue[:],
+	}
+}
+
+// encryptShares is deterministic: opening.Randomness is the ephemeral private key.
+func (c *Ceremony) encryptShares(dealer protocol.FirmID, recipient *Participant, opening *Opening) ([]byte, error) {
+	config := c.newHandshakeConfig(dealer, recipient)
+	config.Initiator, config.PeerStatic, config.Random = true, recipient.EncryptionKey[:], bytes.NewReader(opening.Randomness[:])
+	handshake, err := noise.NewHandshakeState(config)
+	if err != nil {
+		return nil, err
+	}
+	ciphertext, _, _, err := handshake.WriteMessage(nil, opening.Plaintext)
+	if err != nil {
+		return nil, fmt.Errorf("encrypt to firm %d: %w", recipient.Firm, err)
+	}
+	return ciphertext, nil
+}
+
+func (c *Ceremony) decryptShares(dealer protocol.FirmID, recipient *Participant, decryptionKey [32]byte, ciphertext []byte) ([]byte, error) {
+	config := c.newHandshakeConfig(dealer, recipient)
+	config.StaticKeypair = noise.DHKey{Private: decryptionKey[:], Public: recipient.EncryptionKey[:]}
+	handshake, err := noise.NewHandshakeState(config)
+	if err != nil {
+		return nil, err
+	}
+	plaintext, _, _, err := handshake.ReadMessage(nil, ciphertext)
+	if err != nil {
+		return nil, fmt.Errorf("decrypt shares: %w", err)
+	}
+	return plaintext, nil
+}
+
+// sharing is a deal whose public part is valid.
+type sharing struct {
+	dealer      protocol.FirmID
+	hash        protocol.Hash
+	polynomial  *share.PubPoly
+	ciphertexts [][]byte
+}
+
+func (c *Ceremony) digestPossession(dealer protocol.FirmID, deal *Deal) protocol.Hash {
+	return c.digest("ceremony-possession", dealer, deal.Commitments[0][:])
+}
+
+// parseDeal makes the checks that need no secret.
+func (c *Ceremony) parseDeal(message *Message) (*sharing, error) {
+	deal := message.Deal
+	if len(deal.Commitments) != c.Allocation.Threshold || len(deal.Ciphertexts) != len(c.Participants) {
+		return nil, fmt.Errorf("the deal has %d commitments and %d ciphertexts, expected %d and %d",
+			len(deal.Commitments), len(deal.Ciphertexts), c.Allocation.Threshold, len(c.Participants))
+	}
+	key, err := bls.ParseThresholdKey(deal.Commitments)
+	if err != nil {
+		return nil, err
+	}
+	if !key.PublicKey().VerifyPossession(c.digestPossession(message.Firm, deal), deal.Possession) {
+		return nil, errors.New("the proof of possession of the deal's secret is invalid")
+	}
+	points := make([]kyber.Point, len(deal.Commitments))
+	for index := range points {
+		points[index] = group.Point()
+		if err := points[index].UnmarshalBinary(deal.Commitments[index][:]); err != nil {
+			return nil, fmt.Errorf("commitment %d: %w", index, err)
+		}
+	}
+	return &sharing{dealer: message.Firm, hash: message.Hash(), polynomial: share.NewPubPoly(group, nil, points), ciphertexts: deal.Ciphertexts}, nil
+}
+
+// parseShares decodes the shares of recipient and checks them against the commitments of deal.
+func (c *Ceremony) parseShares(deal *sharing, recipient protocol.FirmID, plaintext []byte) ([]kyber.Scalar, error) {
+	indexes := c.ListShareIndexes(recipient)
+	if len(plaintext) != len(indexes)*scalarBytes {
+		return nil, fmt.Errorf("the shares have %d bytes, expected %d", len(plaintext), len(indexes)*scalarBytes)
+	}
+	values := make([]kyber.Scalar, len(indexes))
+	for offset, index := range indexes {
+		values[offset] = group.Scalar()
+		if err := values[offset].UnmarshalBinary(plaintext[offset*scalarBytes:][:scalarBytes]); err != nil {
+			return nil, fmt.Errorf("share %d: %w", index, err)
+		}
+		if !deal.polynomial.Check(&share.PriShare{I: index, V: values[offset]}) {
+			return nil, fmt.Errorf("share %d does not match the commitments", index)
+		}
+	}
+	return values, nil
+}
+
+// isValidOpening reports whether deal gave its accuser exactly the valid shares that opening reveals.
+func (c *Ceremony) isValidOpening(deal *sharing, opening *Opening) bool {
+	index, isParticipant := c.findParticipant(opening.Accuser)
+	if !isParticipant {
+		return false
+	}
+	ciphertext, err := c.encryptShares(deal.dealer, &c.Participants[index], opening)
+	if err != nil || !bytes.Equal(ciphertext, deal.ciphertexts[index]) {
+		return false
+	}
+	_, err = c.parseShares(deal, opening.Accuser, opening.Plaintext)
+	return err == nil
+}
+
+func encodeCommitments(polynomial *share.PubPoly) ([]protocol.BLSPublicKey, error) {
+	_, points := polynomial.Info()
+	commitments := make([]protocol.BLSPublicKey, len(points))
+	for index, point := range points {
+		encoded, err := point.MarshalBinary()
+		if err != nil {
+			return nil, err
+		}
+		commitments[index] = protocol.BLSPublicKey(encoded)
+	}
+	return commitments, nil
+}
+
+func convertScalar(value kyber.Scalar) (*bls.SecretKey, error) {
+	encoded, err := value.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	return bls.ParseSecretKey(encoded)
+}

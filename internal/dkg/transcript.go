@@ -1,0 +1,130 @@
+package dkg
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const messageFileSuffix = ".json"
+
+// Transcript is a set of authenticated messages. Its order has no effect on the result.
+type Transcript struct {
+	Ceremony *Ceremony
+	// Ignored lists the files that are not an authentic message. Nobody can be blamed for them.
+	Ignored []keys.IgnoredFile
+
+	messages    []map[protocol.Hash]*Message // by participant index
+	parsedDeals map[protocol.Hash]parsedDeal
+}
+
+type parsedDeal struct {
+	sharing *sharing
+	err     error
+}
+
+// NewTranscript returns an empty transcript of ceremony.
+func NewTranscript(ceremony *Ceremony) *Transcript {
+	transcript := &Transcript{Ceremony: ceremony, parsedDeals: make(map[protocol.Hash]parsedDeal)}
+	for range ceremony.Participants {
+		transcript.messages = append(transcript.messages, make(map[protocol.Hash]*Message))
+	}
+	return transcript
+}
+
+// Add inserts a result of Ceremony.ParseMessage or of a Party.
+func (t *Transcript) Add(message *Message) {
+	if index, isParticipant := t.Ceremony.findParticipant(message.Firm); isParticipant {
+		t.messages[index][message.Hash()] = message
+	}
+}
+
+// ReadTranscript reads the files in directory whose names have the form that WriteMessage gives them.
+func ReadTranscript(ceremony *Ceremony, directory string) (*Transcript, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, fmt.Errorf("read exchange directory: %w", err)
+	}
+	transcript := NewTranscript(ceremony)
+	for _, entry := range entries {
+		kind, _, _ := strings.Cut(entry.Name(), "-")
+		if !slices.Contains(kindNames, kind) || !strings.HasSuffix(entry.Name(), messageFileSuffix) {
+			continue
+		}
+		path := filepath.Join(directory, entry.Name())
+		message, err := keys.ReadPublicFile(path, ceremony.ParseMessage)
+		if err != nil {
+			transcript.Ignored = append(transcript.Ignored, keys.IgnoredFile{Path: path, Cause: err.Error()})
+			continue
+		}
+		transcript.Add(message)
+	}
+	return transcript, nil
+}
+
+// WriteMessage adds message to directory and returns its path. The name includes a digest of the
+// signature, so copies of a directory merge without conflict, and nobody can take the name first.
+func WriteMessage(directory string, message *Message) (string, error) {
+	digest := protocol.Network{}.Digest("file-name", message.Signature[:])
+	path := filepath.Join(directory, fmt.Sprintf("%s-%d-%x%s", message.listKinds()[0], message.Firm, digest[:8], messageFileSuffix))
+	return path, keys.EnsureJSON(path, message, keys.PublicMode)
+}
+
+// hasMessage reports whether a message of the participant at index satisfies isMatch.
+func (t *Transcript) hasMessage(index int, isMatch func(*Message) bool) bool {
+	for _, message := range t.messages[index] {
+		if isMatch(message) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Transcript) parseDeal(hash protocol.Hash, message *Message) (*sharing, error) {
+	parsed, isCached := t.parsedDeals[hash]
+	if !isCached {
+		parsed.sharing, parsed.err = t.Ceremony.parseDeal(message)
+		t.parsedDeals[hash] = parsed
+	}
+	return parsed.sharing, parsed.err
+}
+
+// getOnlyDeal returns the deal of the participant at index, or else the reason why it has none.
+func (t *Transcript) getOnlyDeal(index int) (*sharing, *Finding) {
+	var hashes []protocol.Hash
+	for hash, message := range t.messages[index] {
+		if message.Deal != nil {
+			hashes = append(hashes, hash)
+		}
+	}
+	if len(hashes) == 0 {
+		return nil, t.newFinding(index, FaultNoDeal, "published no deal")
+	}
+	if len(hashes) > 1 {
+		return nil, t.newFinding(index, FaultEquivocation, "signed %d different deals", len(hashes))
+	}
+	deal, err := t.parseDeal(hashes[0], t.messages[index][hashes[0]])
+	if err != nil {
+		return nil, t.newFinding(index, FaultInvalidDeal, "signed an invalid deal: %v", err)
+	}
+	return deal, nil
+}
+
+// tallyReviews returns the stake that has checked deal, and the firms that complained about it.
+func (t *Transcript) tallyReviews(deal protocol.Hash) (reviewedStake uint64, accusers []protocol.FirmID) {
+	for index, participant := range t.Ceremony.Participants {
+		hasComplained := t.hasMessage(index, func(m *Message) bool { return m.Review != nil && slices.Contains(m.Review.Complaints, deal) })
+		if hasComplained {
+			accusers = append(accusers, participant.Firm)
+		}
+		if hasComplained || t.hasMessage(index, func(m *Message) bool { return m.Review != nil && slices.Contains(m.Review.Accepted, deal) }) {
+			reviewedStake += participant.Stake
+		}
+	}
+	return reviewedStake, accusers
+}

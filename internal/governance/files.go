@@ -1,0 +1,188 @@
+// Package governance prepares, explains and collects approvals for changes to the consortium.
+package governance
+
+import (
+	"bytes"
+	"cmp"
+	"crypto"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/dkg"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// ProposalFile is a proposal for one network.
+type ProposalFile struct {
+	FormatVersion uint8             `json:"format_version"`
+	Network       protocol.Network  `json:"genesis_hash"`
+	Proposal      protocol.Proposal `json:"proposal"`
+}
+
+// Digest returns the message that an approval signs.
+func (f *ProposalFile) Digest() protocol.Hash { return f.Proposal.Digest(f.Network) }
+
+// Check verifies that the proposal is within the limits, and that every value in it is signed.
+func (f *ProposalFile) Check() error {
+	var signed protocol.Proposal
+	if err := codec.Decode(codec.Encode(&f.Proposal), &signed); err != nil {
+		return err
+	}
+	if len(signed.Actions) == 0 {
+		return errors.New("the proposal has no action")
+	}
+	for index, action := range f.Proposal.Actions {
+		if !action.Type.NeedsGovernance() {
+			return fmt.Errorf("action %d has type %s, which a firm performs alone", index+1, action.Type)
+		}
+		shownJSON, shownErr := json.Marshal(action)
+		signedJSON, signedErr := json.Marshal(signed.Actions[index])
+		if err := cmp.Or(shownErr, signedErr); err != nil {
+			return err
+		}
+		if !bytes.Equal(shownJSON, signedJSON) {
+			return fmt.Errorf("action %d has a field that type %s does not use, and that an approval would not cover", index+1, action.Type)
+		}
+	}
+	return nil
+}
+
+// ParseProposal decodes and checks a proposal file.
+func ParseProposal(data []byte) (*ProposalFile, error) {
+	file := new(ProposalFile)
+	if err := keys.DecodeJSON("proposal", data, file); err != nil {
+		return nil, err
+	}
+	if err := file.Check(); err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// ApprovalFile is one firm's approval of the proposal with the given digest.
+type ApprovalFile struct {
+	FormatVersion uint8         `json:"format_version"`
+	Digest        protocol.Hash `json:"proposal_digest"`
+	protocol.Approval
+}
+
+// Approve signs the proposal for firm.
+func (f *ProposalFile) Approve(firm protocol.FirmID, administrationKey crypto.Signer) (_ *ApprovalFile, err error) {
+	approval := &ApprovalFile{FormatVersion: protocol.FormatVersion, Digest: f.Digest(), Approval: protocol.Approval{Firm: firm}}
+	if approval.PublicKey, err = protocol.GetSignerKey(administrationKey); err != nil {
+		return nil, err
+	}
+	approval.Signature, err = protocol.SignDigest(administrationKey, approval.Digest)
+	return approval, err
+}
+
+// ParseApproval decodes an approval file, and checks it against the proposal and registry.
+func (f *ProposalFile) ParseApproval(registry *client.Registry, data []byte) (*ApprovalFile, error) {
+	approval := new(ApprovalFile)
+	if err := keys.DecodeJSON("approval", data, approval); err != nil {
+		return nil, err
+	}
+	firm := FindFirm(registry, approval.Firm)
+	switch {
+	case approval.Digest != f.Digest():
+		return nil, fmt.Errorf("firm %d approved proposal %s, expected %s", approval.Firm, approval.Digest, f.Digest())
+	case firm == nil:
+		return nil, fmt.Errorf("firm %d is not a member", approval.Firm)
+	case !slices.Contains(firm.Keys, protocol.FirmKey{Role: protocol.RoleAdministration, PublicKey: approval.PublicKey}):
+		return nil, fmt.Errorf("key %s is not an administration key of firm %d", approval.PublicKey, approval.Firm)
+	case !signature.Verify(approval.PublicKey, approval.Digest, approval.Signature):
+		return nil, fmt.Errorf("the signature of firm %d is invalid", approval.Firm)
+	}
+	return approval, nil
+}
+
+// Tally is the result of checking approval files.
+type Tally struct {
+	Approvals     []protocol.Approval `json:"approvals"` // in strictly ascending firm order
+	ApprovedStake uint64              `json:"approved_stake"`
+	TotalStake    uint64              `json:"total_stake"`
+	Ignored       []keys.IgnoredFile  `json:"ignored"`
+}
+
+// CollectApprovals reads the approval files at paths. An invalid one would make the ledger reject the
+// whole proposal, so it is left out.
+func (f *ProposalFile) CollectApprovals(registry *client.Registry, paths []string) *Tally {
+	tally := &Tally{Approvals: []protocol.Approval{}, Ignored: []keys.IgnoredFile{}}
+	approvals := make(map[protocol.FirmID]protocol.Approval)
+	for _, path := range paths {
+		file, err := keys.ReadPublicFile(path, func(data []byte) (*ApprovalFile, error) { return f.ParseApproval(registry, data) })
+		if err != nil {
+			tally.Ignored = append(tally.Ignored, keys.IgnoredFile{Path: path, Cause: err.Error()})
+			continue
+		}
+		approvals[file.Firm] = file.Approval
+	}
+	for _, firm := range registry.Firms {
+		tally.TotalStake += firm.Stake
+		if approval, hasApproved := approvals[firm.ID]; hasApproved {
+			tally.Approvals = append(tally.Approvals, approval)
+			tally.ApprovedStake += firm.Stake
+		}
+	}
+	return tally
+}
+
+// BeaconKeyFile is the public result of a beacon key replacement.
+type BeaconKeyFile struct {
+	FormatVersion uint8              `json:"format_version"`
+	Beacon        protocol.BeaconKey `json:"beacon"`
+}
+
+// ParseBeaconKey decodes a BeaconKeyFile. Apply checks the key.
+func ParseBeaconKey(data []byte) (protocol.BeaconKey, error) {
+	var file BeaconKeyFile
+	err := keys.DecodeJSON("beacon key", data, &file)
+	return file.Beacon, err
+}
+
+// Plan is the agreed input of a beacon key replacement: the firms and stakes after a proposal.
+type Plan struct {
+	FormatVersion uint8            `json:"format_version"`
+	Network       protocol.Network `json:"genesis_hash"`
+	// Sequence is that of the proposal that will install the key.
+	Sequence uint64 `json:"sequence"`
+	// Attempt distinguishes ceremonies that are otherwise equal, and would give the same key.
+	Attempt      uint32            `json:"attempt"`
+	Participants []dkg.Participant `json:"participants"`
+}
+
+// NewPlan returns the plan for the firms and stakes of registry.
+func NewPlan(network protocol.Network, registry *client.Registry, attempt uint32) *Plan {
+	var firms []protocol.Firm
+	for _, firm := range registry.Firms {
+		firms = append(firms, firm.Firm)
+	}
+	return &Plan{
+		FormatVersion: protocol.FormatVersion, Network: network, Sequence: registry.GovernanceSequence, Attempt: attempt,
+		Participants: dkg.ListParticipants(firms, buildSnapshot(registry).Validators),
+	}
+}
+
+// NewCeremony returns the plan's key generation.
+func (p *Plan) NewCeremony() (*dkg.Ceremony, error) {
+	purpose := p.Network.DigestMessage("beacon-replacement", codec.Func(func(c *codec.Coder) {
+		codec.Uint64(c, &p.Sequence)
+		codec.Uint32(c, &p.Attempt)
+	}))
+	return dkg.NewCeremony(purpose, p.Participants)
+}
+
+// ParsePlan decodes a Plan and returns its key generation.
+func ParsePlan(data []byte) (*dkg.Ceremony, error) {
+	var plan Plan
+	if err := keys.DecodeJSON("beacon plan", data, &plan); err != nil {
+		return nil, err
+	}
+	return plan.NewCeremony()
+}
