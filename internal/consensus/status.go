@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -71,4 +72,64 @@ type Status struct {
 	ClockOffset time.Duration `json:"clock_offset_ns"`
 	Beacon      BeaconStatus  `json:"beacon"`
 	Counters    Counters      `json:"counters"`
+}
+
+// GetStatus returns the state as of the last Handle call.
+func (c *Core) GetStatus() Status {
+	status := Status{
+		Position:        c.current.period.Position,
+		IsVoting:        c.mayVote(c.current),
+		IsDiskEmpty:     c.restart.isDiskEmpty,
+		MayShowHead:     c.MayShowHead(),
+		ProvenHeight:    max(c.lag.provenHeight, c.head.Header.Height),
+		PriorityTimeout: c.timing.getPriorityTimeout(),
+		ClockOffset:     time.Duration(min(max(c.timing.getClockOffset(c.now), -1<<42), 1<<42)) * time.Millisecond,
+		Beacon:          c.getBeaconStatus(),
+		Counters:        c.counters,
+	}
+	status.Phase, status.Reason = c.describePhase(status.Beacon)
+	if status.IsDiskEmpty {
+		status.Reason += "; the data directory began empty, so this validator neither votes nor answers status requests until the others certify a block"
+	}
+	return status
+}
+
+func (c *Core) getBeaconStatus() BeaconStatus {
+	if s := &c.seed; s.collector != nil && s.epoch >= c.current.epoch.number {
+		return BeaconStatus{s.epoch, c.findSeed(s.epoch) != nil, s.signers.GetSnapshot().Beacon.Threshold(), s.collector.GetShareCount()}
+	}
+	return BeaconStatus{Epoch: c.current.epoch.number, HasSeed: true, Threshold: c.current.epoch.GetSnapshot().Beacon.Threshold()}
+}
+
+func (c *Core) describePhase(seed BeaconStatus) (Phase, string) {
+	r, p := c.current, c.current.period
+	switch {
+	case c.lag.provenHeight > r.number || r.decision == nil && !c.isUndecided(r):
+		return PhaseCatchingUp, fmt.Sprintf("height %d is certified, and height %d is applied here", c.lag.provenHeight, c.head.Header.Height)
+	case !c.restart.isComplete:
+		percent := 100.0
+		for _, tally := range c.restart.tallies {
+			if tally.epoch == nil {
+				percent = 0
+			} else {
+				percent = min(percent, 100*float64(tally.stake)/float64(tally.epoch.GetTotalStake()))
+			}
+		}
+		return PhaseRestarting, fmt.Sprintf("status replies cover %.1f%% of stake, and more than 2/3 is required; validators that are unreachable or have an empty data directory do not reply", percent)
+	case r.decision != nil:
+		return PhaseApplying, fmt.Sprintf("block %d is certified, and is being fetched or written", r.number)
+	case r.seedSignature == nil:
+		return PhaseSeed, fmt.Sprintf("the seed of epoch %d needs %d beacon shares, and %d have arrived here", seed.Epoch, seed.Threshold, seed.CollectedShares)
+	case p.timeout.isCast && c.mayVote(r):
+		return PhaseTimedOut, fmt.Sprintf("period %d timed out, and the next one needs timeout votes from more than 2/3 of stake", p.Period)
+	case p.timeout.isCast:
+		return PhaseTimedOut, fmt.Sprintf("after its restart this validator signs only a timeout in period %d; progress needs votes from more than 2/3 of stake", p.Period)
+	case r.hasCurrentLock():
+		return PhaseCommitting, "the block is prepared, and needs commit votes from more than 2/3 of stake"
+	case len(p.quorums) > 0:
+		return PhasePreparing, "the committee has chosen a block, which needs prepare votes from more than 2/3 of stake"
+	case c.now.Monotonic < p.start:
+		return PhaseScheduled, fmt.Sprintf("round %d has not reached its start time", r.number)
+	}
+	return PhaseSelecting, fmt.Sprintf("no proposal has the votes of %d committee seats yet", c.parameters.CommitteeThreshold)
 }

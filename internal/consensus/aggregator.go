@@ -1,0 +1,208 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// votePool holds the stake votes of one type and period that were sent to this validator.
+type votePool struct {
+	// first has each signer's first vote. A later one never replaces it.
+	first       map[protocol.ValidatorID]Message
+	groupsByKey map[groupKey]*voteGroup
+	groups      []*voteGroup
+}
+
+// groupKey is the signed content of a vote: a block, or for a timeout a lock rank.
+type groupKey struct {
+	block    protocol.Hash
+	lockRank uint32
+}
+
+// voteGroup holds the votes on one digest.
+type voteGroup struct {
+	groupKey
+	digest            protocol.Hash
+	verified, pending []pooledVote
+	// stake covers both verified and pending votes.
+	stake uint64
+}
+
+type pooledVote struct {
+	signer    protocol.ValidatorID
+	signature DecodedVote
+}
+
+// addVote stores the unverified first vote of e's sender. It returns nil if the signature is malformed.
+func (c *Core) addVote(pool *votePool, e MessageReceived, key groupKey, signature protocol.BLSSignature) *voteGroup {
+	epoch := c.current.epoch
+	decoded := epoch.DecodeVote(signature)
+	if decoded == nil {
+		c.rejectSigner(e.From)
+		return nil
+	}
+	if pool.first == nil {
+		pool.first, pool.groupsByKey = make(map[protocol.ValidatorID]Message), make(map[groupKey]*voteGroup)
+	}
+	pool.first[e.From] = e.Message
+	group := pool.groupsByKey[key]
+	if group == nil {
+		group = &voteGroup{groupKey: key, digest: e.Message.(signedMessage).Digest(c.network)}
+		pool.groupsByKey[key] = group
+		pool.groups = append(pool.groups, group)
+	}
+	group.pending = append(group.pending, pooledVote{e.From, decoded})
+	group.stake += epoch.getStake(e.From)
+	return group
+}
+
+// rejectSigner ignores signer for the rest of the round. The link authenticated its invalid vote.
+func (c *Core) rejectSigner(signer protocol.ValidatorID) {
+	c.recordFailure(signer)
+	c.failures[signer] = maxFailures
+	c.current.epoch.invalidSigners.Add(signer)
+}
+
+func (c *Core) aggregateVotes(votes []pooledVote) (aggregate protocol.StakeQuorum) {
+	signatures := make([]DecodedVote, len(votes))
+	for index, vote := range votes {
+		aggregate.Signers.Add(vote.signer)
+		signatures[index] = vote.signature
+	}
+	aggregate.Signature = c.current.epoch.AggregateVotes(signatures)
+	return aggregate
+}
+
+// verifyPending moves the valid pending votes of group to verified, and drops the others.
+func (c *Core) verifyPending(group *voteGroup) {
+	if len(group.pending) > 0 {
+		c.bisectVotes(group, group.pending, false)
+		group.pending = nil
+	}
+}
+
+// bisectVotes reports whether votes are valid as a whole. Each verified subset has a valid aggregate and
+// is never divided again, so the sum of all verified votes is valid without another pairing.
+func (c *Core) bisectVotes(group *voteGroup, votes []pooledVote, isKnownInvalid bool) bool {
+	epoch := c.current.epoch
+	if !isKnownInvalid {
+		if aggregate := c.aggregateVotes(votes); epoch.VerifyAggregate(group.digest, &aggregate) {
+			group.verified = append(group.verified, votes...)
+			return true
+		}
+	}
+	if len(votes) == 1 {
+		group.stake -= epoch.getStake(votes[0].signer)
+		c.rejectSigner(votes[0].signer)
+		return false
+	}
+	half := len(votes) / 2
+	isFirstHalfValid := c.bisectVotes(group, votes[:half], false)
+	c.bisectVotes(group, votes[half:], isFirstHalfValid)
+	return false
+}
+
+// isCurrentVote reports whether e is a member's own vote in the current, undecided period.
+func (c *Core) isCurrentVote(e MessageReceived, signer protocol.ValidatorID, position Position) bool {
+	r := c.current
+	switch {
+	case signer != e.From:
+		c.recordFailure(e.From)
+	case r.period.IsBefore(position):
+		c.bufferMessage(e, position)
+	default:
+		return position == r.period.Position && r.decision == nil && r.epoch.getStake(signer) > 0
+	}
+	return false
+}
+
+func (c *Core) handleBlockVote(e MessageReceived, m *BlockVote) {
+	r, isCommit := c.current, e.Message.Kind() == KindCommitVote
+	pool, lockRank := &r.period.prepares, m.Period
+	if isCommit {
+		pool, lockRank = &r.period.commits, m.Period+1
+	}
+	if m.IsResend {
+		c.helpPeer(e.From, m.Position, lockRank)
+	}
+	if !c.isCurrentVote(e, m.Validator, m.Position) {
+		return
+	}
+	if first := pool.first[e.From]; first != nil {
+		if _, block, _ := GetSlot(first); block != m.Block {
+			c.handleEvidence(e.From, &Evidence{first, e.Message})
+		}
+		return
+	}
+	// A signer of an invalid vote would cause a bisection in every round. It is heard again only in a
+	// round that has stalled without it.
+	if !isCommit && r.hasCurrentLock() || r.epoch.invalidSigners.Contains(e.From) && !m.IsResend {
+		return
+	}
+	group := c.addVote(pool, e, groupKey{block: m.Block}, m.Signature)
+	if group == nil || !r.epoch.isQuorum(group.stake) {
+		return
+	}
+	if c.verifyPending(group); !r.epoch.isQuorum(group.stake) {
+		return
+	}
+	r.period.isAggregator = true
+	quorum := BlockQuorum{Position: m.Position, Block: m.Block, Quorum: c.aggregateVotes(group.verified)}
+	if isCommit {
+		c.adoptDecision(e.From, &CommitQuorum{quorum})
+	} else {
+		c.adoptLock(&PrepareQuorum{quorum})
+	}
+}
+
+func (c *Core) handleTimeoutVote(e MessageReceived, m *TimeoutVote) {
+	r := c.current
+	if m.Lock != nil && m.Round == r.number {
+		c.acceptLock(e.From, m.Lock)
+	}
+	c.helpPeer(e.From, m.Position, m.Lock.GetRank())
+	if !c.isCurrentVote(e, m.Validator, m.Position) {
+		return
+	}
+	p, pool := r.period, &r.period.timeouts
+	if m.LockRank > r.lock.GetRank() {
+		c.recordFailure(e.From)
+		return
+	}
+	if pool.first[e.From] != nil || c.addVote(pool, e, groupKey{lockRank: m.LockRank}, m.Signature) == nil {
+		return
+	}
+	isEnough := func(stake uint64) bool {
+		return r.epoch.isQuorum(stake) || !p.hasAnnouncedTimeouts && r.epoch.includesHonestStake(stake)
+	}
+	if _, stake := selectHeaviestGroups(pool); !isEnough(stake) {
+		return
+	}
+	for _, group := range pool.groups {
+		c.verifyPending(group)
+	}
+	groups, stake := selectHeaviestGroups(pool)
+	if !isEnough(stake) {
+		return
+	}
+	quorum := &TimeoutQuorum{Position: p.Position, Lock: r.lock, IsPartial: !r.epoch.isQuorum(stake)}
+	for _, group := range groups {
+		quorum.Aggregates = append(quorum.Aggregates, TimeoutAggregate{group.lockRank, c.aggregateVotes(group.verified)})
+	}
+	slices.SortFunc(quorum.Aggregates, func(a, b TimeoutAggregate) int { return cmp.Compare(a.LockRank, b.LockRank) })
+	p.hasAnnouncedTimeouts = true
+	c.broadcast(quorum, 1)
+	c.adoptTimeoutQuorum(quorum)
+}
+
+// selectHeaviestGroups returns the nonempty groups that fit one TimeoutQuorum, and their stake.
+func selectHeaviestGroups(pool *votePool) (groups []*voteGroup, stake uint64) {
+	slices.SortStableFunc(pool.groups, func(a, b *voteGroup) int { return cmp.Compare(b.stake, a.stake) })
+	count := 0
+	for ; count < min(len(pool.groups), MaxTimeoutAggregates) && pool.groups[count].stake > 0; count++ {
+		stake += pool.groups[count].stake
+	}
+	return pool.groups[:count], stake
+}

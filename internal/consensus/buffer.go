@@ -1,0 +1,86 @@
+package consensus
+
+import (
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// maxBufferedRounds is the distance from the current round beyond which messages are dropped.
+	maxBufferedRounds = 3
+	// Proposals have their own budget, so that large ones cannot displace votes.
+	maxBufferedProposalBytes = 1 << 20
+	maxBufferedVoteBytes     = 2 << 20
+	// maxSenderBytes divides the vote budget, so that one sender cannot use it up.
+	maxSenderBytes = 8 << 10
+	// bufferEntryBytes is the cost of an entry beyond its encoded size.
+	bufferEntryBytes = 128
+)
+
+// messageBuffer holds unverified messages that arrived before their round, period, parent or seed. It is
+// an optimization: whatever it drops is resent or pulled.
+type messageBuffer struct {
+	messages                 []MessageReceived
+	keys                     map[bufferKey]struct{}
+	senderBytes              map[protocol.ValidatorID]int
+	proposalBytes, voteBytes int
+	needsReplay, isReplaying bool
+}
+
+type bufferKey struct {
+	sender protocol.ValidatorID
+	kind   Kind
+	step   uint8
+	round  uint64
+	// isRetry separates period 0 from the later ones, which share one entry.
+	isRetry bool
+}
+
+// bufferMessage keeps e, which belongs to position, unless that is in the past or too far ahead.
+func (c *Core) bufferMessage(e MessageReceived, position Position) {
+	r, b := c.current, &c.buffer
+	if position.IsBefore(r.period.Position) {
+		return
+	}
+	// The next round's proposals normally overlap a prepared round. Anything else that is early means
+	// that the sender holds a quorum that is missing here.
+	isOverlap := position == Position{Round: r.number + 1} && r.lock != nil && e.Message.Kind() <= KindCommitteeVote
+	if r.period.IsBefore(position) && !isOverlap && c.isUndecided(r) {
+		c.inquirePeer(e.From)
+	}
+	key := bufferKey{sender: e.From, kind: e.Message.Kind(), round: position.Round, isRetry: position.Period > 0}
+	if vote, isCommitteeVote := e.Message.(*CommitteeVote); isCommitteeVote {
+		key.step = vote.Step
+	}
+	if _, isDuplicate := b.keys[key]; isDuplicate || position.Round-r.number > maxBufferedRounds {
+		return
+	}
+	if b.keys == nil {
+		b.keys, b.senderBytes = make(map[bufferKey]struct{}), make(map[protocol.ValidatorID]int)
+	}
+	size := e.Size + bufferEntryBytes
+	switch {
+	case key.kind == KindProposal && b.proposalBytes+size <= maxBufferedProposalBytes:
+		b.proposalBytes += size
+	case key.kind != KindProposal && b.voteBytes+size <= maxBufferedVoteBytes && b.senderBytes[e.From]+size <= maxSenderBytes:
+		b.voteBytes += size
+		b.senderBytes[e.From] += size
+	default:
+		return
+	}
+	b.keys[key] = struct{}{}
+	b.messages = append(b.messages, e)
+}
+
+// replayBuffer handles the buffered messages again if the position, parent or seed has changed. Those
+// that are still early return to the buffer.
+func (c *Core) replayBuffer() {
+	if !c.buffer.needsReplay {
+		return
+	}
+	messages := c.buffer.messages
+	c.buffer = messageBuffer{isReplaying: true}
+	for _, e := range messages {
+		c.handleMessage(e)
+	}
+	c.buffer.isReplaying = false
+}

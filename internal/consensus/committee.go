@@ -1,0 +1,245 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/sortition"
+)
+
+// aggregatorSeats is the expected number of a committee's seats that also aggregate stake votes.
+const aggregatorSeats = 12
+
+// committeeStep holds the verified votes of one committee.
+type committeeStep struct {
+	hasDrawn bool
+	votes    map[protocol.ValidatorID]*CommitteeVote
+	tallies  []*tally
+}
+
+// tally holds one step's votes for one block.
+type tally struct {
+	block protocol.Hash
+	seats uint32
+	votes []protocol.CommitteeSignature
+}
+
+// selectsAggregator reports whether any of seats is an aggregator's.
+func (c *Core) selectsAggregator(seats Seats) bool {
+	for index := range seats.Count {
+		digest := c.network.Digest("aggregator", seats.Result[:], binary.BigEndian.AppendUint32(nil, index))
+		if binary.BigEndian.Uint64(digest[:])%uint64(c.parameters.CommitteeSeats) < aggregatorSeats {
+			return true
+		}
+	}
+	return false
+}
+
+// findQuorum returns the period's first committee quorum that counts, or nil.
+func (c *Core) findQuorum(r *round) *CommitteeQuorum {
+	for _, quorum := range r.period.quorums {
+		if c.hasReachedStep(r.period, quorum.Quorum.Step) && !c.isBlockRejected(r, r.ensureBlock(quorum.Block)) {
+			return quorum
+		}
+	}
+	return nil
+}
+
+// advanceCommitteeVotes applies rule 2. A member that has not voted when its own step reaches quorum
+// still adds its vote, because peers may have lost some of the others.
+func (c *Core) advanceCommitteeVotes(r *round, quorum *CommitteeQuorum) {
+	p := r.period
+	if quorum != nil {
+		step := quorum.Quorum.Step
+		for _, candidate := range p.candidates {
+			if !p.steps[step].hasDrawn && candidate.block.hash == quorum.Block && candidate.block.validity == validityValid && r.isJustified(candidate.block) {
+				c.castCommitteeVote(r, step, candidate)
+			}
+		}
+		return
+	}
+	for step := uint8(0); step <= protocol.MaxCommitteeStep && c.hasReached(p.getStepStart(step)); step++ {
+		if p.steps[step].hasDrawn {
+			continue
+		}
+		if choice := c.chooseCandidate(r, step); choice != nil {
+			c.castCommitteeVote(r, step, choice)
+		}
+	}
+}
+
+// chooseCandidate returns the proposal to vote for, or nil. Step 0 waits for the best proposal; later
+// steps take the best validated one.
+func (c *Core) chooseCandidate(r *round, step uint8) *candidate {
+	for _, candidate := range r.period.candidates {
+		block := candidate.block
+		switch {
+		case c.isCandidateRejected(r, candidate) || !r.isJustified(block):
+		case block.validity != validityValid:
+			if step == 0 {
+				return nil
+			}
+		case !block.omitsOverdueBatch || block.prepared != nil || step > 0:
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (c *Core) castCommitteeVote(r *round, step uint8, choice *candidate) {
+	p := r.period
+	p.steps[step].hasDrawn = true
+	proof, seats := r.epoch.DrawSeats(r.buildDraw(sortition.RoleCommittee, p.Period, step))
+	if seats.Count == 0 {
+		return
+	}
+	vote := &CommitteeVote{Priority: *choice.message, Step: step, IsAggregator: c.selectsAggregator(seats)}
+	vote.Validator, vote.Proof = r.epoch.self.ID, proof
+	vote.Signature = r.epoch.Sign(vote.Digest(c.network))
+	c.broadcast(vote, c.timing.getCopyCount())
+	p.isAggregator = p.isAggregator || vote.IsAggregator
+	c.countCommitteeVote(r, vote, seats)
+	c.repeatAdvance()
+}
+
+func (c *Core) handleCommitteeVote(e MessageReceived, m *CommitteeVote) {
+	if e.From != m.Validator || m.Step > protocol.MaxCommitteeStep {
+		c.recordFailure(e.From)
+		return
+	}
+	r := c.routeSelection(e, &m.Priority)
+	if r == nil || r.isApplying || r.epoch.equivocators.Contains(m.Validator) {
+		return
+	}
+	p := r.period
+	if previous := p.steps[m.Step].votes[m.Validator]; previous != nil {
+		if previous.Priority.Block != m.Priority.Block {
+			c.handleEvidence(e.From, &Evidence{previous, m})
+		}
+		return
+	}
+	// After the quorum, a vote matters only if it announces an aggregator.
+	isNeeded := c.findQuorum(r) == nil
+	if !isNeeded && (!m.IsAggregator || slices.Contains(p.aggregators, m.Validator)) {
+		return
+	}
+	seats := r.epoch.VerifySeats(m.Validator, r.buildDraw(sortition.RoleCommittee, p.Period, m.Step), m.Proof)
+	switch {
+	case seats.Count == 0 || m.IsAggregator && !c.selectsAggregator(seats):
+		c.recordFailure(e.From)
+	case !isNeeded:
+		c.addAggregator(r, m.Validator)
+	case !r.epoch.VerifySignature(m.Validator, m.Digest(c.network), m.Signature):
+		c.recordFailure(e.From)
+	case c.acceptPriority(r, e.From, &m.Priority):
+		c.countCommitteeVote(r, m, seats)
+	}
+}
+
+func (c *Core) countCommitteeVote(r *round, vote *CommitteeVote, seats Seats) {
+	p, step := r.period, &r.period.steps[vote.Step]
+	if step.votes == nil {
+		step.votes = make(map[protocol.ValidatorID]*CommitteeVote)
+	}
+	if step.votes[vote.Validator] != nil {
+		return
+	}
+	step.votes[vote.Validator] = vote
+	if vote.IsAggregator {
+		c.addAggregator(r, vote.Validator)
+	}
+	if block := r.findBlock(vote.Priority.Block); block != nil {
+		block.addHolder(vote.Validator)
+	}
+	index := slices.IndexFunc(step.tallies, func(t *tally) bool { return t.block == vote.Priority.Block })
+	if index < 0 {
+		index = len(step.tallies)
+		step.tallies = append(step.tallies, &tally{block: vote.Priority.Block})
+		if vote.Step == 0 && index == 1 && len(p.quorums) == 0 {
+			c.counters.CommitteeSplits++
+		}
+	}
+	t := step.tallies[index]
+	if t.seats >= c.parameters.CommitteeThreshold {
+		return
+	}
+	t.votes = append(t.votes, vote.CommitteeSignature)
+	if t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold {
+		slices.SortFunc(t.votes, func(a, b protocol.CommitteeSignature) int { return int(a.Validator) - int(b.Validator) })
+		quorum := protocol.CommitteeQuorum{Period: p.Period, Step: vote.Step, Votes: t.votes}
+		c.addCommitteeQuorum(r, &CommitteeQuorum{Round: r.number, Parent: r.parentHash, Block: t.block, Quorum: quorum})
+	}
+}
+
+// addAggregator sends a newly heard aggregator the stake vote that it has missed.
+func (c *Core) addAggregator(r *round, id protocol.ValidatorID) {
+	p := r.period
+	if slices.Contains(p.aggregators, id) {
+		return
+	}
+	p.aggregators = append(p.aggregators, id)
+	if p.commit.message != nil {
+		c.send(r.epoch, p.commit.message, id)
+	} else if p.prepare.message != nil {
+		c.send(r.epoch, p.prepare.message, id)
+	}
+}
+
+func (c *Core) addCommitteeQuorum(r *round, m *CommitteeQuorum) {
+	if block := r.ensureBlock(m.Block); block.committee == nil {
+		block.committee = m
+	}
+	p := r.period
+	if m.Quorum.Period != p.Period {
+		return
+	}
+	if len(p.quorums) == 0 {
+		c.counters.QuorumsByStep[m.Quorum.Step]++
+		if len(p.steps[0].tallies) > 1 {
+			c.counters.SplitRepairsByStep[m.Quorum.Step]++
+		}
+	}
+	p.quorums = append(p.quorums, m)
+}
+
+func (c *Core) handleCommitteeQuorum(from protocol.ValidatorID, m *CommitteeQuorum) {
+	r := c.current
+	if m.Round != r.number || m.Parent != r.parentHash || !c.startTimers(r) {
+		return
+	}
+	p := r.period
+	completesCertificate := r.decision != nil && r.decision.Block == m.Block && r.ensureBlock(m.Block).committee == nil
+	isNew := m.Quorum.Period == p.Period && c.findQuorum(r) == nil &&
+		!slices.ContainsFunc(p.quorums, func(known *CommitteeQuorum) bool { return known.Block == m.Block && known.Quorum.Step <= m.Quorum.Step })
+	if !completesCertificate && !isNew {
+		return
+	}
+	if !c.verifyCommitteeQuorum(r, m) {
+		c.recordFailure(from)
+		return
+	}
+	c.addCommitteeQuorum(r, m)
+	r.ensureBlock(m.Block).addHolder(from)
+}
+
+func (c *Core) verifyCommitteeQuorum(r *round, m *CommitteeQuorum) bool {
+	quorum := &m.Quorum
+	if quorum.Step > protocol.MaxCommitteeStep {
+		return false
+	}
+	draw := r.buildDraw(sortition.RoleCommittee, quorum.Period, quorum.Step)
+	digest := c.network.DigestCommitteeVote(m.Round, quorum.Period, quorum.Step, m.Parent, m.Block)
+	var seatCount uint32
+	for index, vote := range quorum.Votes {
+		if index > 0 && vote.Validator <= quorum.Votes[index-1].Validator {
+			return false
+		}
+		seats := r.epoch.VerifySeats(vote.Validator, draw, vote.Proof)
+		if seats.Count == 0 || !r.epoch.VerifySignature(vote.Validator, digest, vote.Signature) {
+			return false
+		}
+		seatCount += seats.Count
+	}
+	return seatCount >= c.parameters.CommitteeThreshold
+}

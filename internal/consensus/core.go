@@ -1,0 +1,230 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Never is the deadline of a Core that waits only for events.
+const Never = time.Duration(math.MaxInt64)
+
+// maxFailures is the number of invalid messages after which a peer is ignored for the rest of the round.
+const maxFailures = 3
+
+// Config holds what a Core needs at process start.
+type Config struct {
+	Network    protocol.Network
+	Parameters protocol.Parameters
+	// Head is the last applied block. At genesis its header is Genesis.BuildHeader.
+	Head *protocol.CertifiedBlock
+	// Record is that of the last durable SaveRecord, or nil.
+	Record []byte
+	// BeganEmpty is true unless genesis initialization created the data directory.
+	BeganEmpty bool
+	// Nonce must be unpredictable and new at every start.
+	Nonce Nonce
+	// GetCryptography is called once for each epoch, from that of the head to the one after that of the
+	// head's child. The head is Head, or the block of the latest BlockApplied. It cannot fail.
+	GetCryptography func(epoch uint64) Cryptography
+}
+
+// Core is one validator's consensus state. It is not safe for concurrent use.
+type Core struct {
+	network         protocol.Network
+	parameters      protocol.Parameters
+	getCryptography func(epoch uint64) Cryptography
+	epochs          []*epochState
+	random          *rand.Rand
+
+	head *protocol.CertifiedBlock
+	// current decides the child of head.
+	current *round
+	// next runs proposals and committee votes on a parent that is prepared or decided, but not applied.
+	next *round
+	// nextParents has each parent on which the round after current has run.
+	nextParents []protocol.Hash
+
+	restart  restartState
+	recorder recorder
+	seed     seedState
+	timing   timing
+	lag      lagState
+	buffer   messageBuffer
+	// failures counts each peer's invalid messages in the current round.
+	failures map[protocol.ValidatorID]int
+	counters Counters
+
+	now      Instant
+	deadline time.Duration
+	actions  []Action
+}
+
+// New returns a Core at the start of the restart procedure. Its first deadline is now.
+func New(config Config, now Instant) (*Core, error) {
+	if config.Nonce == (Nonce{}) {
+		return nil, errors.New("consensus: Config.Nonce is zero, expected fresh random bytes")
+	}
+	saved, err := decodeRecord(config.Record)
+	if err != nil {
+		return nil, err
+	}
+	c := &Core{
+		network:         config.Network,
+		parameters:      config.Parameters,
+		getCryptography: config.GetCryptography,
+		random:          rand.New(rand.NewPCG(binary.BigEndian.Uint64(config.Nonce[:]), binary.BigEndian.Uint64(config.Nonce[8:]))),
+		restart:         newRestartState(config.Nonce, config.BeganEmpty && !saved.HasRecovered),
+		recorder:        recorder{unrestored: saved},
+		timing:          newTiming(time.Duration(config.Parameters.RoundIntervalMillis) * time.Millisecond),
+		failures:        make(map[protocol.ValidatorID]int),
+		now:             now,
+	}
+	c.setHead(config.Head)
+	c.deadline = now.Monotonic
+	return c, nil
+}
+
+// GetDeadline returns the monotonic time of the next Tick, or Never. Every Handle call may change it.
+func (c *Core) GetDeadline() time.Duration { return c.deadline }
+
+// Handle processes event. The returned slice is valid until the next call.
+func (c *Core) Handle(now Instant, event Event) []Action {
+	clear(c.actions)
+	c.now, c.actions = now, c.actions[:0]
+	switch e := event.(type) {
+	case MessageReceived:
+		c.counters.ReceivedMessages[e.Message.Kind()]++
+		c.counters.ReceivedBytes[e.Message.Kind()] += uint64(e.Size)
+		c.handleMessage(e)
+	case RecordSaved:
+		c.handleRecordSaved()
+	case BlockBuilt:
+		c.handleBlockBuilt(e.Block)
+	case BlockValidated:
+		c.handleBlockValidated(e)
+	case BlockApplied:
+		if e.Block.Header.Height == c.current.number {
+			c.setHead(e.Block)
+		}
+	}
+	// A rule's own message can complete a quorum locally, which enables earlier rules again.
+	for c.advance(); c.buffer.needsReplay || c.deadline <= now.Monotonic; c.advance() {
+		c.replayBuffer()
+	}
+	return c.actions
+}
+
+func (c *Core) handleMessage(e MessageReceived) {
+	if c.failures[e.From] >= maxFailures {
+		return
+	}
+	switch m := e.Message.(type) {
+	case *Priority:
+		c.handlePriority(e, m)
+	case *Proposal:
+		c.handleProposal(e, m)
+	case *Body:
+		c.handleBody(e.From, m)
+	case *CommitteeVote:
+		c.handleCommitteeVote(e, m)
+	case *CommitteeQuorum:
+		c.handleCommitteeQuorum(e.From, m)
+	case *PrepareVote:
+		c.handleBlockVote(e, &m.BlockVote)
+	case *CommitVote:
+		c.handleBlockVote(e, &m.BlockVote)
+	case *TimeoutVote:
+		c.handleTimeoutVote(e, m)
+	case *PrepareQuorum:
+		if c.isCurrentRound(e, m.Position) {
+			c.acceptLock(e.From, m)
+		}
+	case *TimeoutQuorum:
+		if c.isCurrentRound(e, m.Position) {
+			c.acceptTimeoutQuorum(e.From, m)
+		}
+	case *CommitQuorum:
+		c.handleCommitQuorum(e, m)
+	case *Request:
+		c.handleRequest(e.From, m)
+	case *StatusRequest:
+		c.handleStatusRequest(e.From, m)
+	case *StatusReply:
+		c.handleStatusReply(e.From, m)
+	case *Evidence:
+		c.handleEvidence(e.From, m)
+	case *SeedShares:
+		c.handleSeedShares(e.From, m)
+	case *Seed:
+		c.acceptSeed(e.From, m)
+	}
+}
+
+// advance applies every rule whose condition holds, and recomputes the deadline. Rules are idempotent.
+func (c *Core) advance() {
+	c.deadline = Never
+	c.advanceRestart()
+	c.advanceSeed()
+	c.advanceSelection(c.current)
+	c.advanceStakeVotes()
+	c.advanceDecision()
+	c.advanceOverlap()
+	c.advanceResend()
+	c.advanceCatchUp()
+	c.saveRecord()
+}
+
+// hasReached reports whether the monotonic time has reached moment, and otherwise schedules a Tick.
+func (c *Core) hasReached(moment time.Duration) bool {
+	if c.now.Monotonic >= moment {
+		return true
+	}
+	c.deadline = min(c.deadline, moment)
+	return false
+}
+
+// setTimer sets *timer to delay from now, and schedules a Tick.
+func (c *Core) setTimer(timer *time.Duration, delay time.Duration) {
+	*timer = c.now.Monotonic + delay
+	c.deadline = min(c.deadline, *timer)
+}
+
+// repeatAdvance makes Handle apply the rules once more before it returns.
+func (c *Core) repeatAdvance() { c.deadline = c.now.Monotonic }
+
+func (c *Core) emit(action Action) { c.actions = append(c.actions, action) }
+
+func (c *Core) broadcast(message Message, copyCount int) {
+	for range copyCount {
+		c.emit(Broadcast{message})
+	}
+}
+
+// send takes ownership of targets. If they include the local validator, it handles message at once.
+func (c *Core) send(epoch *epochState, message Message, targets ...protocol.ValidatorID) {
+	slices.Sort(targets)
+	targets = slices.Compact(targets)
+	index := slices.IndexFunc(targets, epoch.isSelf)
+	if index >= 0 {
+		targets = slices.Delete(targets, index, index+1)
+	}
+	if len(targets) > 0 {
+		c.emit(Send{To: targets, Message: message})
+	}
+	if index >= 0 {
+		c.handleMessage(MessageReceived{From: epoch.self.ID, Message: message})
+		c.repeatAdvance()
+	}
+}
+
+// recordFailure notes that peer sent a message that no honest validator sends.
+func (c *Core) recordFailure(peer protocol.ValidatorID) {
+	c.counters.InvalidMessages++
+	c.failures[peer]++
+}

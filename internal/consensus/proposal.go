@@ -1,0 +1,373 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/sortition"
+)
+
+// Ranks estimate, in thousandths, how many seats have a better priority. The best of a period has a rank
+// above x seats with probability e^-x.
+const (
+	rankUnit = 1000
+	// runnerUpRank is the rank from which a proposer sends no body unless the better proposals fail.
+	runnerUpRank = 5 * rankUnit
+)
+
+// proposerState is the local validator's secret part in a period.
+type proposerState struct {
+	hasDrawn   bool
+	proof      protocol.VRFProof
+	seats      Seats
+	isBuilding bool
+	// candidate is nil until the priority is broadcast.
+	candidate   *candidate
+	hasSentBody bool
+}
+
+// candidate is a verified priority.
+type candidate struct {
+	message  *Priority
+	priority protocol.Hash
+	rank     uint64
+	block    *blockState
+}
+
+// advanceSelection applies rules 1 and 2.
+func (c *Core) advanceSelection(r *round) {
+	if !c.isUndecided(r) || !c.startTimers(r) {
+		return
+	}
+	if r.lock != nil {
+		// Every validator does this, whatever its seats, so the requests reveal none.
+		c.obtainBlock(r, r.ensureBlock(r.lock.Block))
+	}
+	if r.hasCurrentLock() {
+		return
+	}
+	maySign := c.mayVote(r) && !r.period.isMuted
+	quorum := c.findQuorum(r)
+	if quorum == nil {
+		if maySign {
+			c.advanceOwnProposal(r)
+		}
+		c.verifyRunnersUp(r)
+		c.obtainBestProposals(r)
+	} else {
+		c.obtainBlock(r, r.ensureBlock(quorum.Block))
+	}
+	if maySign {
+		c.advanceCommitteeVotes(r, quorum)
+	}
+}
+
+func (c *Core) advanceOwnProposal(r *round) {
+	p, own := r.period, &r.period.proposer
+	if own.candidate != nil || !c.hasReached(p.start) {
+		return
+	}
+	if !own.hasDrawn {
+		own.hasDrawn = true
+		own.proof, own.seats = r.epoch.DrawSeats(r.buildDraw(sortition.RoleProposer, p.Period, 0))
+	}
+	switch {
+	case own.seats.Count == 0:
+	case r.lock != nil:
+		if block := r.ensureBlock(r.lock.Block); block.body != nil {
+			c.propose(r, block)
+		}
+	case !own.isBuilding:
+		own.isBuilding = true
+		c.emit(BuildBlock{
+			Parent:         r.parent,
+			ParentHash:     r.parentHash,
+			Period:         p.Period,
+			Timestamp:      max(c.now.Wall, r.parent.Header.Timestamp+1),
+			Proposer:       r.epoch.self.ID,
+			ProposerProof:  own.proof,
+			ProposerResult: own.seats.Result,
+			SeedSignature:  *r.seedSignature,
+		})
+	}
+}
+
+func (c *Core) handleBlockBuilt(body *protocol.Block) {
+	r := c.findRound(body.Header.Height)
+	if r == nil || r.parentHash != body.Header.Parent || r.period.Period != body.Header.Period {
+		return
+	}
+	if own := &r.period.proposer; own.isBuilding && own.candidate == nil && r.lock == nil && c.isUndecided(r) {
+		block := r.ensureBlock(body.Header.Hash(c.network))
+		block.body, block.validity = body, validityValid
+		c.propose(r, block)
+	}
+}
+
+func (c *Core) propose(r *round, block *blockState) {
+	p, own := r.period, &r.period.proposer
+	message := &Priority{Position: p.Position, Parent: r.parentHash, Block: block.hash, Proposer: r.epoch.self.ID, Proof: own.proof}
+	message.Signature = r.epoch.Sign(message.Digest(c.network))
+	own.candidate = c.addCandidate(r, message, own.seats)
+	if message.IsRunnerUp = own.candidate.rank >= runnerUpRank; message.IsRunnerUp {
+		c.broadcast(message, 1)
+		return
+	}
+	c.broadcast(message, c.timing.getCopyCount())
+	c.broadcastOwnBody(r)
+}
+
+func (c *Core) broadcastOwnBody(r *round) {
+	own := &r.period.proposer
+	own.hasSentBody = true
+	c.broadcast(&Proposal{Priority: *own.candidate.message, Body: r.buildBody(own.candidate.block)}, 1)
+}
+
+func (r *round) buildBody(block *blockState) Body {
+	return Body{Block: *block.body, Timeout: r.period.justification, Lock: block.prepared}
+}
+
+// routeSelection returns the round that priority belongs to. It returns nil, and buffers e if it is
+// early, unless that round's period, parent and seed are the local ones.
+func (c *Core) routeSelection(e MessageReceived, priority *Priority) *round {
+	r := c.findRound(priority.Round)
+	if r != nil && r.period.Position == priority.Position && r.parentHash == priority.Parent && c.startTimers(r) {
+		return r
+	}
+	// The parent of the current round is final, so only the next round's can still change.
+	if r != c.current || r.parentHash == priority.Parent {
+		c.bufferMessage(e, priority.Position)
+	}
+	return nil
+}
+
+func (c *Core) handlePriority(e MessageReceived, m *Priority) {
+	r := c.routeSelection(e, m)
+	if r == nil {
+		return
+	}
+	p := r.period
+	index := slices.IndexFunc(p.runnersUp, func(other *Priority) bool { return other.Proposer == m.Proposer })
+	switch {
+	case !m.IsRunnerUp || e.From != m.Proposer:
+		c.acceptPriority(r, e.From, m)
+	case index < 0 && len(p.runnersUp) < 8*int(c.parameters.ProposerSeats):
+		p.runnersUp = append(p.runnersUp, m)
+	case index < 0:
+		// So many claims are not all genuine. Verification identifies the false ones.
+		c.acceptPriority(r, e.From, m)
+	case p.runnersUp[index].Block != m.Block:
+		c.acceptPriority(r, e.From, p.runnersUp[index])
+		c.acceptPriority(r, e.From, m)
+	}
+}
+
+// acceptPriority verifies m unless it is known, and reports whether it is valid.
+func (c *Core) acceptPriority(r *round, from protocol.ValidatorID, m *Priority) bool {
+	p := r.period
+	var previous *Priority
+	for _, known := range p.candidates {
+		if known.message.Proposer == m.Proposer {
+			previous = known.message
+		}
+	}
+	if previous != nil && (previous.Block == m.Block || r.epoch.equivocators.Contains(m.Proposer)) {
+		return true
+	}
+	seats := r.epoch.VerifySeats(m.Proposer, r.buildDraw(sortition.RoleProposer, p.Period, 0), m.Proof)
+	if seats.Count == 0 || !r.epoch.VerifySignature(m.Proposer, m.Digest(c.network), m.Signature) {
+		c.recordFailure(from)
+		return false
+	}
+	if previous != nil {
+		c.recordEvidence(r.epoch, &Evidence{previous, m})
+	} else {
+		c.addCandidate(r, m, seats)
+	}
+	return true
+}
+
+func (c *Core) addCandidate(r *round, message *Priority, seats Seats) *candidate {
+	p := r.period
+	added := &candidate{message: message, priority: sortition.Priority(c.network, seats.Result, seats.Count), block: r.ensureBlock(message.Block)}
+	added.rank = uint64(binary.BigEndian.Uint32(added.priority[:])) * uint64(c.parameters.ProposerSeats) * rankUnit >> 32
+	added.block.addHolder(message.Proposer)
+	index, _ := slices.BinarySearchFunc(p.candidates, added, func(a, b *candidate) int { return bytes.Compare(a.priority[:], b.priority[:]) })
+	p.candidates = slices.Insert(p.candidates, index, added)
+	if p.Period == 0 && added.rank < runnerUpRank && !c.buffer.isReplaying {
+		c.timing.priorityDelays.add(int64(max(c.now.Monotonic-p.start, 0)))
+	}
+	return added
+}
+
+func (c *Core) handleProposal(e MessageReceived, m *Proposal) {
+	header := &m.Body.Block.Header
+	if r := c.findRound(m.Priority.Round); r != nil {
+		if r == c.current && m.Body.Timeout != nil {
+			c.acceptTimeoutQuorum(e.From, m.Body.Timeout)
+		}
+		if !c.loadSeed(r) {
+			c.acceptSeed(e.From, &Seed{Epoch: r.epoch.number, Signature: header.SeedSignature})
+		}
+	}
+	r := c.routeSelection(e, &m.Priority)
+	if r == nil || !c.acceptPriority(r, e.From, &m.Priority) {
+		return
+	}
+	// A timestamp of the parent's plus 1 ms is a lower bound, not a clock reading.
+	isFresh := !c.buffer.isReplaying && m.Body.Lock == nil && header.Timestamp != r.parent.Header.Timestamp+1
+	if c.handleBody(e.From, &m.Body) && isFresh {
+		c.timing.addClockSample(c.now, header.Timestamp)
+	}
+}
+
+// handleBody stores a body whose hash a priority or a quorum has named, and reports whether it is new.
+func (c *Core) handleBody(from protocol.ValidatorID, m *Body) bool {
+	r := c.findRound(m.Block.Header.Height)
+	if r == nil {
+		return false
+	}
+	if r == c.current && m.Timeout != nil {
+		c.acceptTimeoutQuorum(from, m.Timeout)
+	}
+	if r == c.current && m.Lock != nil {
+		c.acceptLock(from, m.Lock)
+	}
+	block := r.findBlock(m.Block.Header.Hash(c.network))
+	if block == nil || block.body != nil {
+		return false
+	}
+	if m.Block.Manifest.Hash(c.network) != m.Block.Header.ManifestHash {
+		c.recordFailure(from)
+		return false
+	}
+	block.body = &m.Block
+	if m.Block.Header.Parent != r.parentHash {
+		block.validity = validityInvalid
+	}
+	return true
+}
+
+func (c *Core) handleBlockValidated(e BlockValidated) {
+	for _, r := range []*round{c.current, c.next} {
+		if r == nil {
+			continue
+		}
+		if block := r.findBlock(e.Hash); block != nil && block.validity == validityPending {
+			block.validity, block.omitsOverdueBatch = validityValid, e.OmitsOverdueBatch
+			if e.Err != nil {
+				block.validity = validityInvalid
+			}
+		}
+	}
+}
+
+// isJustified reports whether block may be proposed in the period of r, given the quorums seen so far.
+func (r *round) isJustified(block *blockState) bool {
+	p := r.period
+	return p.Period == 0 || p.justification != nil && block.prepared.GetRank() >= p.justification.GetReportedRank()
+}
+
+// isBlockRejected reports whether this validator must not vote for block. The clock rule and the
+// exclusion of equivocators do not apply to a block that has a PrepareQuorum.
+func (c *Core) isBlockRejected(r *round, block *blockState) bool {
+	if block.validity == validityInvalid {
+		return true
+	}
+	if block.body == nil || block.prepared != nil {
+		return false
+	}
+	header := &block.body.Header
+	return header.Period > r.period.Period || r.epoch.equivocators.Contains(header.Proposer) ||
+		header.Timestamp > max(c.now.Wall+MaxClockSkew, r.parent.Header.Timestamp+1)
+}
+
+// isCandidateRejected also requires a new block to name the seat that proposes it. Headers are unsigned,
+// so a proposer could otherwise choose among the revealed proofs for the seed accumulator.
+func (c *Core) isCandidateRejected(r *round, candidate *candidate) bool {
+	block, message := candidate.block, candidate.message
+	if c.isBlockRejected(r, block) {
+		return true
+	}
+	return block.prepared == nil && (r.epoch.equivocators.Contains(message.Proposer) ||
+		block.body != nil && (block.body.Header.Proposer != message.Proposer || block.body.Header.Period != message.Period))
+}
+
+// verifyRunnersUp verifies the deferred priorities if the better ones are absent or unusable.
+func (c *Core) verifyRunnersUp(r *round) {
+	p := r.period
+	if len(p.runnersUp) == 0 || !c.hasReached(p.start+p.timers.priority/2) {
+		return
+	}
+	for _, candidate := range p.candidates {
+		if candidate.rank < runnerUpRank && !c.isCandidateRejected(r, candidate) && r.isJustified(candidate.block) &&
+			(candidate.block.validity == validityValid && !candidate.block.omitsOverdueBatch || !c.hasReached(p.getFallbackTime())) {
+			return
+		}
+	}
+	for _, message := range p.runnersUp {
+		c.acceptPriority(r, message.Proposer, message)
+	}
+	p.runnersUp = nil
+}
+
+// getFallbackTime returns the time from which a worse proposal is made ready for step 1, in case the
+// best one is withheld.
+func (p *period) getFallbackTime() time.Duration { return p.getStepStart(0) + p.timers.step/4 }
+
+// obtainBestProposals pulls and validates proposals in priority order, as far as a committee could need
+// them. It does not depend on the local committee seat.
+func (c *Core) obtainBestProposals(r *round) {
+	p := r.period
+	allowedMissing := 2
+	for step := uint8(1); step <= protocol.MaxCommitteeStep && c.hasReachedStep(p, step); step++ {
+		allowedMissing += 3
+	}
+	for _, candidate := range p.candidates {
+		block := candidate.block
+		if c.isCandidateRejected(r, candidate) {
+			continue
+		}
+		if block.body == nil || !r.isJustified(block) {
+			if c.hasReached(p.start + p.timers.priority/2) {
+				c.pullBlock(r, block, p.timers.priority/2, false)
+			}
+			if allowedMissing--; allowedMissing < 0 || r.isJustified(block) && !c.hasReached(p.getFallbackTime()) {
+				return
+			}
+			continue
+		}
+		// Validation is costly, so a proposal that a better one will probably displace waits for it.
+		if candidate.rank >= rankUnit && !c.hasReached(p.start+p.timers.priority*time.Duration(min(candidate.rank, 2*rankUnit))/(4*rankUnit)) {
+			return
+		}
+		if candidate == p.proposer.candidate && !p.proposer.hasSentBody {
+			c.broadcastOwnBody(r)
+		}
+		c.validateBlock(r, block)
+		if block.validity == validityValid && !block.omitsOverdueBatch ||
+			block.validity == validityPending && !c.hasReached(max(p.getFallbackTime(), block.validationStart+p.timers.step/2)) {
+			return
+		}
+	}
+}
+
+// obtainBlock pulls and validates a block that a quorum has named.
+func (c *Core) obtainBlock(r *round, block *blockState) {
+	if block.body == nil || !r.isJustified(block) && !r.hasCurrentLock() {
+		c.pullBlock(r, block, 0, false)
+	}
+	if block.body != nil {
+		c.validateBlock(r, block)
+	}
+}
+
+func (c *Core) validateBlock(r *round, block *blockState) {
+	if block.validity == validityUnknown {
+		block.validity, block.validationStart = validityPending, c.now.Monotonic
+		c.emit(ValidateBlock{Hash: block.hash, Block: block.body, Parent: r.parent, Holders: slices.Clone(block.holders)})
+	}
+}

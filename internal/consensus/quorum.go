@@ -1,0 +1,168 @@
+package consensus
+
+import (
+	"math"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// maxPeriod keeps period arithmetic from overflowing. Timers make it unreachable.
+const maxPeriod = math.MaxUint32 - 4
+
+// isCurrentRound reports whether position is in the current round, and buffers e if it is early.
+func (c *Core) isCurrentRound(e MessageReceived, position Position) bool {
+	if position.Round > c.current.number {
+		c.bufferMessage(e, position)
+	}
+	return position.Round == c.current.number
+}
+
+func (e *epochState) verifyStakeQuorum(digest protocol.Hash, quorum *protocol.StakeQuorum) bool {
+	return e.isQuorum(e.sumStake(quorum.Signers)) && e.VerifyAggregate(digest, quorum)
+}
+
+// acceptLock verifies and adopts m, unless it adds nothing. It reports false if m is invalid.
+func (c *Core) acceptLock(from protocol.ValidatorID, m *PrepareQuorum) bool {
+	r := c.current
+	if m.Round != r.number || r.decision != nil {
+		return true
+	}
+	// A quorum below the lock can still justify a proposal that is already known.
+	if m.GetRank() <= r.lock.GetRank() {
+		if block := r.findBlock(m.Block); block == nil || m.GetRank() <= block.prepared.GetRank() {
+			return true
+		}
+	}
+	if m.Period > maxPeriod || !r.epoch.verifyStakeQuorum(c.network.DigestPrepare(m.Round, m.Period, m.Block), &m.Quorum) {
+		c.recordFailure(from)
+		return false
+	}
+	c.adoptLock(m)
+	return true
+}
+
+func (c *Core) adoptLock(m *PrepareQuorum) {
+	r := c.current
+	if block := r.ensureBlock(m.Block); m.GetRank() > block.prepared.GetRank() {
+		block.prepared = m
+	}
+	if m.GetRank() <= r.lock.GetRank() {
+		return
+	}
+	r.lock = m
+	if m.Period > r.period.Period {
+		c.enterPeriod(m.Period, nil)
+	}
+	// An aggregator also passes on another's quorum, which a faulty one may have sent only to aggregators.
+	if r.period.isAggregator && r.hasCurrentLock() {
+		c.broadcast(m, 1)
+	}
+}
+
+func (c *Core) handleCommitQuorum(e MessageReceived, m *CommitQuorum) {
+	if m.Round > c.current.number {
+		c.bufferMessage(e, m.Position)
+	}
+	c.acceptCommitQuorum(e.From, m)
+}
+
+func (c *Core) acceptCommitQuorum(from protocol.ValidatorID, m *CommitQuorum) {
+	r := c.current
+	isDecision := m.Round == r.number && r.decision == nil
+	switch {
+	case !isDecision && m.Round <= max(c.lag.provenHeight, r.number):
+	case c.parameters.GetEpoch(m.Round) > c.getLastKnownEpoch():
+		c.reportUnprovenHeight(from, m.Round)
+	case !c.getEpoch(m.Round).verifyStakeQuorum(c.network.DigestCommit(m.Round, m.Period, m.Block), &m.Quorum):
+		c.recordFailure(from)
+	case isDecision:
+		c.adoptDecision(from, m)
+	default:
+		c.raiseProvenHeight(from, m.Round)
+	}
+}
+
+func (c *Core) adoptDecision(from protocol.ValidatorID, m *CommitQuorum) {
+	r := c.current
+	r.decision = m
+	r.ensureBlock(m.Block).addHolder(from)
+	c.counters.Rounds++
+	if m.Period > 0 {
+		c.counters.ExtraPeriodRounds++
+	}
+	if r.period.isAggregator {
+		c.broadcast(m, 1)
+	}
+	c.raiseProvenHeight(from, m.Round)
+}
+
+// acceptTimeoutQuorum verifies and adopts m, unless it adds nothing.
+func (c *Core) acceptTimeoutQuorum(from protocol.ValidatorID, m *TimeoutQuorum) {
+	r, p := c.current, c.current.period
+	if m.Round != r.number || r.decision != nil {
+		return
+	}
+	isUseful := m.Period >= p.Period ||
+		m.Period+1 == p.Period && !r.hasCurrentLock() && m.GetReportedRank() < p.justification.GetReportedRank()
+	if m.IsPartial {
+		isUseful = m.Period == p.Period && !p.timeout.isCast && c.mayTimeOut(r)
+	}
+	if !isUseful {
+		return
+	}
+	if !c.verifyTimeoutQuorum(r.epoch, m) {
+		c.recordFailure(from)
+		return
+	}
+	if m.Lock == nil || c.acceptLock(from, m.Lock) {
+		// The attached lock was not verified if the local one is at least as high, so it is not passed on.
+		adopted := *m
+		adopted.Lock = r.lock
+		c.adoptTimeoutQuorum(&adopted)
+	}
+}
+
+// verifyTimeoutQuorum checks everything but the lock's signature. The structure is checked before any pairing.
+func (c *Core) verifyTimeoutQuorum(epoch *epochState, m *TimeoutQuorum) bool {
+	if m.Period > maxPeriod || len(m.Aggregates) > MaxTimeoutAggregates || m.Lock.GetRank() < m.GetReportedRank() ||
+		m.Lock != nil && (m.Lock.Round != m.Round || m.Lock.Period > m.Period) {
+		return false
+	}
+	var signers protocol.Bitmap
+	for index, aggregate := range m.Aggregates {
+		if len(aggregate.Quorum.Signers) == 0 || index > 0 && aggregate.LockRank <= m.Aggregates[index-1].LockRank {
+			return false
+		}
+		for id := range aggregate.Quorum.Signers.All() {
+			if signers.Contains(id) {
+				return false
+			}
+			signers.Add(id)
+		}
+	}
+	if stake := epoch.sumStake(signers); !epoch.isQuorum(stake) && (!m.IsPartial || !epoch.includesHonestStake(stake)) {
+		return false
+	}
+	for index := range m.Aggregates {
+		aggregate := &m.Aggregates[index]
+		if !epoch.VerifyAggregate(c.network.DigestTimeout(m.Round, m.Period, aggregate.LockRank), &aggregate.Quorum) {
+			return false
+		}
+	}
+	return true
+}
+
+// adoptTimeoutQuorum acts on a verified quorum whose lock has been adopted.
+func (c *Core) adoptTimeoutQuorum(m *TimeoutQuorum) {
+	r := c.current
+	switch {
+	case m.IsPartial:
+		if c.mayTimeOut(r) {
+			c.castTimeout()
+		}
+	case m.Period >= r.period.Period:
+		c.enterPeriod(m.Period+1, m)
+	default:
+		r.period.justification = m
+	}
+}

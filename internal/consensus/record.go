@@ -1,0 +1,140 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// record is what a validator makes durable before it signs a stake vote.
+type record struct {
+	// HasRecovered is false only while the empty-disk rule applies.
+	HasRecovered bool
+	Position
+	// Justification or Lock proves a period above 0. The head's certificate proves the round.
+	Justification            *TimeoutQuorum
+	Lock                     *PrepareQuorum
+	Prepare, Commit, Timeout ownVote
+	Retained                 []retainedBlock
+}
+
+type retainedBlock struct {
+	block     protocol.Block
+	committee CommitteeQuorum
+}
+
+// Code implements codec.Message.
+func (r *record) Code(c *codec.Coder) {
+	c.Version("vote record", protocol.FormatVersion)
+	c.Bool(&r.HasRecovered)
+	r.code(c)
+	codec.Optional(c, &r.Justification, (*TimeoutQuorum).Code)
+	codec.Optional(c, &r.Lock, (*PrepareQuorum).Code)
+	for _, vote := range []*ownVote{&r.Prepare, &r.Commit, &r.Timeout} {
+		c.Bool(&vote.isCast)
+		vote.block.Code(c)
+		codec.Uint32(c, &vote.lockRank)
+	}
+	codec.List(c, "retained blocks", &r.Retained, maxRetainedBlocks, func(retained *retainedBlock, c *codec.Coder) {
+		retained.block.Code(c)
+		retained.committee.Code(c)
+	})
+}
+
+func (r *record) buildSaveAction() SaveRecord {
+	action := SaveRecord{Record: codec.Encode(r)}
+	for index := range r.Retained {
+		action.Retained = append(action.Retained, r.Retained[index].block.Manifest)
+	}
+	return action
+}
+
+func decodeRecord(data []byte) (*record, error) {
+	saved := new(record)
+	if len(data) > 0 {
+		if err := codec.Decode(data, saved); err != nil {
+			return nil, fmt.Errorf("decode vote record: %w", err)
+		}
+	}
+	return saved, nil
+}
+
+// AuthorizeRecovery returns a replacement for the vote record data, which may be nil, that lifts the
+// empty-disk rule. The validator then counts as one on an old disk until it has applied another block:
+// the ledger can fork if such stake and faulty stake together reach 1/3.
+func AuthorizeRecovery(data []byte) (replacement []byte, retained []protocol.Manifest, err error) {
+	saved, err := decodeRecord(data)
+	if err != nil {
+		return nil, nil, err
+	}
+	saved.HasRecovered = true
+	action := saved.buildSaveAction()
+	return action.Record, action.Retained, nil
+}
+
+// recorder orders votes behind the records that contain them.
+type recorder struct {
+	// unrestored is the record found at start, for as long as its round is ahead of the current one. That
+	// happens only if damage has shortened the ledger. Until then the validator must not vote or reply.
+	unrestored                *record
+	isDirty, isSaving         bool
+	unsavedVotes, savingVotes []*ownVote
+}
+
+func (c *Core) saveRecord() {
+	recorder := &c.recorder
+	if !recorder.isDirty || recorder.isSaving || recorder.unrestored != nil {
+		return
+	}
+	recorder.isDirty, recorder.isSaving = false, true
+	recorder.savingVotes, recorder.unsavedVotes = recorder.unsavedVotes, nil
+	r, p := c.current, c.current.period
+	saved := record{
+		HasRecovered:  !c.restart.isDiskEmpty,
+		Position:      p.Position,
+		Justification: p.justification,
+		Lock:          r.lock,
+		Prepare:       p.prepare,
+		Commit:        p.commit,
+		Timeout:       p.timeout,
+	}
+	for _, block := range r.retained {
+		saved.Retained = append(saved.Retained, retainedBlock{*block.body, *block.committee})
+	}
+	c.emit(saved.buildSaveAction())
+}
+
+func (c *Core) handleRecordSaved() {
+	votes := c.recorder.savingVotes
+	c.recorder.isSaving, c.recorder.savingVotes = false, nil
+	for _, vote := range votes {
+		c.signVote(vote)
+	}
+}
+
+// restoreRecord loads the record found at start into its round, once that round is current.
+func (c *Core) restoreRecord() {
+	saved, r := c.recorder.unrestored, c.current
+	if saved == nil || saved.Round > r.number {
+		return
+	}
+	c.recorder.unrestored = nil
+	if saved.Round < r.number {
+		return
+	}
+	if saved.Period > 0 {
+		c.enterPeriod(saved.Period, saved.Justification)
+	}
+	if saved.Lock != nil {
+		c.adoptLock(saved.Lock)
+	}
+	// The timeout is cast again, because the fence permits no other vote in this period.
+	r.period.prepare, r.period.commit = saved.Prepare, saved.Commit
+	for index := range saved.Retained {
+		retained := &saved.Retained[index]
+		block := r.ensureBlock(retained.committee.Block)
+		block.body, block.committee = &retained.block, &retained.committee
+		r.retained = append(r.retained, block)
+	}
+}

@@ -1,0 +1,203 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// restartGrace is the wait for further replies when the quorum needs recovering validators.
+	restartGrace = 1500 * time.Millisecond
+	// Status requests back off between these intervals. A peer that starts later sends its own request,
+	// which is answered with one at once.
+	minStatusInterval = 400 * time.Millisecond
+	maxStatusInterval = 2 * time.Second
+)
+
+// restartState is the procedure that every start runs, because the disk may be a restored backup.
+type restartState struct {
+	nonce       Nonce
+	isDiskEmpty bool
+	isComplete  bool
+	// fence is the position at completion, which no counted reply exceeds.
+	fence Position
+
+	replies map[protocol.ValidatorID]statusReply
+	// tallies count the replies in the snapshots of tallyRound and of the round after it.
+	tallies         [2]replyTally
+	tallyRound      uint64
+	requestAt       time.Duration
+	requestInterval time.Duration
+	// graceEnd is 0 until the replies first form a quorum.
+	graceEnd time.Duration
+}
+
+type statusReply struct {
+	// firstRound is the first local round in which the reply counts: by then its position and lock have
+	// been adopted or superseded. So an unproven claim never moves the fence, and never counts.
+	firstRound   uint64
+	isRecovering bool
+}
+
+type replyTally struct {
+	epoch               *epochState
+	stake, settledStake uint64
+}
+
+func newRestartState(nonce Nonce, isDiskEmpty bool) restartState {
+	return restartState{nonce: nonce, isDiskEmpty: isDiskEmpty, replies: make(map[protocol.ValidatorID]statusReply)}
+}
+
+// MayShowHead reports whether clients may see the head, a balance or the absence of a transfer. Before
+// that, the validator might show less than it showed before its restart. It never becomes false again.
+func (c *Core) MayShowHead() bool {
+	return c.restart.isComplete && c.head.Header.Height >= c.restart.fence.Round
+}
+
+// mayTimeOut reports whether the validator may sign anything in r.
+func (c *Core) mayTimeOut(r *round) bool {
+	return r.epoch.self != nil && c.restart.isComplete && !c.restart.isDiskEmpty && c.recorder.unrestored == nil
+}
+
+// mayVote reports whether the period of r is beyond every period in which the validator may have voted
+// before its restart.
+func (c *Core) mayVote(r *round) bool {
+	fence, position := c.restart.fence, r.period.Position
+	isFenced := position.Round == fence.Round && position.Period <= fence.Period+1 ||
+		position.Round == fence.Round+1 && position.Period == 0
+	return c.mayTimeOut(r) && !isFenced
+}
+
+func (c *Core) handleStatusRequest(from protocol.ValidatorID, m *StatusRequest) {
+	s := &c.restart
+	if !c.chargeResponse(from, statusResponseCost) {
+		return
+	}
+	if !s.isDiskEmpty && c.recorder.unrestored == nil {
+		c.sendStatus(from, m.Nonce)
+	}
+	if !s.isComplete && !m.IsReaction && !c.hasCountedReply(from) {
+		c.send(c.current.epoch, &StatusRequest{Nonce: s.nonce, IsReaction: true}, from)
+	}
+}
+
+func (c *Core) hasCountedReply(peer protocol.ValidatorID) bool {
+	reply, isPresent := c.restart.replies[peer]
+	return isPresent && reply.firstRound <= c.current.number
+}
+
+func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
+	if m.Commit != nil {
+		c.acceptCommitQuorum(from, m.Commit)
+	}
+	if m.Lock != nil {
+		c.acceptLock(from, m.Lock)
+	}
+	if m.Timeout != nil {
+		c.acceptTimeoutQuorum(from, m.Timeout)
+	}
+	s, r := &c.restart, c.current
+	if s.isComplete || m.Nonce != s.nonce || c.hasCountedReply(from) || r.epoch.isSelf(from) {
+		return
+	}
+	reply := statusReply{firstRound: m.Round, isRecovering: m.IsRecovering}
+	if r.period.IsBefore(m.Position) || m.Round == r.number && m.Lock.GetRank() > r.lock.GetRank() {
+		reply.firstRound = max(m.Round, m.Round+1)
+	}
+	// Keeping the earlier of two replies lets a validator that trails a fast ledger complete.
+	if previous, isPresent := s.replies[from]; isPresent && previous.firstRound <= reply.firstRound {
+		return
+	}
+	s.replies[from] = reply
+	if s.tallyRound == r.number {
+		c.countReply(from, reply)
+	}
+}
+
+func (c *Core) countReply(peer protocol.ValidatorID, reply statusReply) {
+	if reply.firstRound > c.current.number {
+		return
+	}
+	for index := range c.restart.tallies {
+		if tally := &c.restart.tallies[index]; !tally.epoch.isSelf(peer) {
+			tally.stake += tally.epoch.getStake(peer)
+			if !reply.isRecovering {
+				tally.settledStake += tally.epoch.getStake(peer)
+			}
+		}
+	}
+}
+
+func (c *Core) recountReplies() {
+	s := &c.restart
+	s.tallyRound = c.current.number
+	for index := range s.tallies {
+		tally := replyTally{epoch: c.getEpoch(s.tallyRound + uint64(index))}
+		if tally.epoch.self != nil && !s.isDiskEmpty {
+			tally.stake = tally.epoch.self.Stake
+		}
+		s.tallies[index] = tally
+	}
+	for peer, reply := range s.replies {
+		c.countReply(peer, reply)
+	}
+}
+
+func (c *Core) advanceRestart() {
+	s := &c.restart
+	if !s.isComplete {
+		if s.tallyRound != c.current.number {
+			c.recountReplies()
+		}
+		if c.hasReplyQuorum() {
+			s.isComplete, s.fence, s.replies, s.tallies = true, c.current.period.Position, nil, [2]replyTally{}
+		} else {
+			c.requestStatus()
+		}
+	}
+	if s.isDiskEmpty && c.MayShowHead() {
+		s.isDiskEmpty, c.recorder.isDirty = false, true
+	}
+}
+
+func (c *Core) hasReplyQuorum() bool {
+	s := &c.restart
+	needsGrace := false
+	for _, tally := range s.tallies {
+		if !tally.epoch.isQuorum(tally.stake) {
+			return false
+		}
+		needsGrace = needsGrace || !tally.epoch.isQuorum(tally.settledStake) && tally.stake < tally.epoch.GetTotalStake()
+	}
+	if needsGrace && s.graceEnd == 0 {
+		s.graceEnd = c.now.Monotonic + restartGrace
+		s.requestAt = min(s.requestAt, c.now.Monotonic+restartGrace/2)
+	}
+	return c.recorder.unrestored == nil && (!needsGrace || c.hasReached(s.graceEnd))
+}
+
+func (c *Core) requestStatus() {
+	s := &c.restart
+	if !c.hasReached(s.requestAt) {
+		return
+	}
+	s.requestInterval = min(max(2*s.requestInterval, minStatusInterval), maxStatusInterval)
+	c.setTimer(&s.requestAt, s.requestInterval)
+	request := &StatusRequest{Nonce: s.nonce}
+	if len(s.replies) == 0 {
+		// The transport may know peers that are in no snapshot known here.
+		c.broadcast(request, 1)
+		return
+	}
+	var targets []protocol.ValidatorID
+	for _, tally := range s.tallies {
+		for _, validator := range tally.epoch.GetSnapshot().Validators {
+			// A reply from a later round is repeated too, because it shows how far catch-up must go.
+			if !c.hasCountedReply(validator.ID) && !tally.epoch.isSelf(validator.ID) {
+				targets = append(targets, validator.ID)
+			}
+		}
+	}
+	c.send(c.current.epoch, request, targets...)
+}

@@ -1,0 +1,256 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/sortition"
+)
+
+// round is the state of one round on one parent.
+type round struct {
+	number     uint64
+	epoch      *epochState
+	parent     *protocol.Block
+	parentHash protocol.Hash
+	// seedSignature is nil until the epoch's seed is known.
+	seedSignature *protocol.BLSSignature
+	seed          protocol.Hash
+
+	period *period
+	blocks []*blockState
+	// retained has the blocks that this validator prepared, oldest first.
+	retained   []*blockState
+	lock       *PrepareQuorum
+	decision   *CommitQuorum
+	isApplying bool
+}
+
+// period is the state of one attempt inside a round.
+type period struct {
+	Position
+	// justification is the quorum for the previous period with the lowest reported lock rank. It is nil in
+	// period 0, and in a period that was entered on its own PrepareQuorum.
+	justification *TimeoutQuorum
+	// isMuted forbids priorities and committee votes, because some may have been signed already.
+	isMuted bool
+
+	// start is a lower bound until hasTimers.
+	start     time.Duration
+	hasTimers bool
+	timers    periodTimers
+	// end is the time of the timeout vote.
+	end      time.Duration
+	resendAt time.Duration
+	route    collectorRoute
+
+	proposer   proposerState
+	candidates []*candidate // best priority first
+	runnersUp  []*Priority  // unverified, each from its own proposer
+
+	steps       [protocol.MaxCommitteeStep + 1]committeeStep
+	quorums     []*CommitteeQuorum
+	aggregators []protocol.ValidatorID
+
+	prepare, commit, timeout           ownVote
+	prepares, commits, timeouts        votePool
+	isAggregator, hasAnnouncedTimeouts bool
+}
+
+type validity uint8
+
+const (
+	validityUnknown validity = iota
+	validityPending
+	validityValid
+	validityInvalid
+)
+
+// blockState is what is known about one block hash. Only a verified priority or quorum creates one.
+type blockState struct {
+	hash              protocol.Hash
+	body              *protocol.Block
+	validity          validity
+	validationStart   time.Duration
+	omitsOverdueBatch bool
+	// prepared is the highest PrepareQuorum seen for this block.
+	prepared  *PrepareQuorum
+	committee *CommitteeQuorum
+	holders   []protocol.ValidatorID
+	pullAt    time.Duration
+	pullCount int
+}
+
+// maxHolders bounds blockState.holders.
+const maxHolders = 8
+
+func (b *blockState) addHolder(id protocol.ValidatorID) {
+	if len(b.holders) < maxHolders && !slices.Contains(b.holders, id) {
+		b.holders = append(b.holders, id)
+	}
+}
+
+func (r *round) findBlock(hash protocol.Hash) *blockState {
+	for _, block := range r.blocks {
+		if block.hash == hash {
+			return block
+		}
+	}
+	return nil
+}
+
+func (r *round) ensureBlock(hash protocol.Hash) *blockState {
+	block := r.findBlock(hash)
+	if block == nil {
+		block = &blockState{hash: hash}
+		r.blocks = append(r.blocks, block)
+	}
+	return block
+}
+
+// hasCurrentLock reports whether the current period has a PrepareQuorum.
+func (r *round) hasCurrentLock() bool { return r.lock != nil && r.lock.Period == r.period.Period }
+
+func (r *round) buildDraw(role sortition.Role, period uint32, step uint8) sortition.Draw {
+	return sortition.Draw{RoundSeed: r.seed, Period: period, Step: step, Role: role}
+}
+
+// findRound returns the current or the next round if it has number, or nil.
+func (c *Core) findRound(number uint64) *round {
+	switch {
+	case number == c.current.number:
+		return c.current
+	case c.next != nil && number == c.next.number:
+		return c.next
+	}
+	return nil
+}
+
+// isUndecided reports whether votes in r can still matter.
+func (c *Core) isUndecided(r *round) bool { return c.lag.provenHeight < r.number }
+
+func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round {
+	r := &round{number: parent.Header.Height + 1, parent: parent, parentHash: parentHash}
+	r.epoch = c.getEpoch(r.number)
+	r.period = &period{
+		Position: Position{Round: r.number},
+		isMuted:  slices.Contains(c.nextParents, parentHash),
+		start:    c.timing.computeRoundStart(c.now, parent.Header.NextRoundTime),
+	}
+	c.buffer.needsReplay = true
+	return r
+}
+
+// setHead enters the round after head.
+func (c *Core) setHead(head *protocol.CertifiedBlock) {
+	previous, hash := c.current, head.Header.Hash(c.network)
+	c.head = head
+	if c.next != nil && c.next.parentHash == hash {
+		c.current = c.next
+	} else {
+		c.current = c.newRound(&head.Block, hash)
+	}
+	p := c.current.period
+	if previous != nil && !previous.isApplying && !p.hasTimers {
+		// Catch-up probably has the next block too, so a proposal now would be wasted.
+		p.start = max(p.start, c.now.Monotonic+c.timing.getPriorityTimeout())
+	}
+	if p.hasTimers {
+		c.startPeriodTimer(p)
+	}
+	c.next, c.nextParents = nil, nil
+	c.epochs = slices.DeleteFunc(c.epochs, func(epoch *epochState) bool { return epoch.number < c.parameters.GetEpoch(head.Header.Height) })
+	clear(c.failures)
+	c.buffer.needsReplay = true
+	c.openSeedCollector()
+	c.restoreRecord()
+}
+
+// enterPeriod moves the current round to a later period.
+func (c *Core) enterPeriod(number uint32, justification *TimeoutQuorum) {
+	r := c.current
+	r.period = &period{Position: Position{r.number, number}, justification: justification, start: c.now.Monotonic}
+	r.blocks = slices.DeleteFunc(r.blocks, func(block *blockState) bool {
+		return block.prepared == nil && !slices.Contains(r.retained, block)
+	})
+	c.buffer.needsReplay = true
+}
+
+// startTimers fixes the timers of r's period once the seed is known, and reports whether it is.
+func (c *Core) startTimers(r *round) bool {
+	p := r.period
+	if !p.hasTimers && c.loadSeed(r) {
+		p.hasTimers = true
+		p.start = max(p.start, c.now.Monotonic)
+		p.timers = c.timing.computeTimers(p.Period)
+		c.startPeriodTimer(p)
+	}
+	return p.hasTimers
+}
+
+// startPeriodTimer runs again when an overlapped round becomes current, because no stake vote was
+// possible before.
+func (c *Core) startPeriodTimer(p *period) {
+	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, c.now.Monotonic+p.timers.step)
+	p.resendAt = max(p.getStepStart(1), c.now.Monotonic)
+}
+
+// extendPeriod gives the stake vote that follows a quorum its full time.
+func (c *Core) extendPeriod(p *period) { c.setTimer(&p.end, p.timers.stakeVote) }
+
+func (p *period) getStepStart(step uint8) time.Duration {
+	return p.start + p.timers.priority + time.Duration(step)*p.timers.step
+}
+
+// hasReachedStep reports whether a quorum of step counts. One of step 0 always does: it cannot exist
+// before most of the committee has reached that step.
+func (c *Core) hasReachedStep(p *period, step uint8) bool {
+	return step == 0 || c.hasReached(p.getStepStart(step))
+}
+
+// advanceOverlap runs the next round on the block that the current round will probably certify.
+func (c *Core) advanceOverlap() {
+	r := c.current
+	var parent *blockState
+	if r.decision != nil {
+		parent = r.findBlock(r.decision.Block)
+	} else if r.lock != nil {
+		parent = r.findBlock(r.lock.Block)
+	}
+	if parent == nil || parent.validity != validityValid {
+		return
+	}
+	if c.next == nil || c.next.parentHash != parent.hash {
+		c.next = c.newRound(parent.body, parent.hash)
+		c.nextParents = append(c.nextParents, parent.hash)
+	}
+	c.advanceSelection(c.next)
+}
+
+// advanceDecision obtains the decided block and a committee quorum for it, and has it applied.
+func (c *Core) advanceDecision() {
+	r := c.current
+	if r.decision == nil || r.isApplying {
+		return
+	}
+	block := r.ensureBlock(r.decision.Block)
+	if block.body != nil && block.committee != nil && block.committee.Quorum.Period < block.body.Header.Period {
+		// Only a committee of faulty seats can vote before the proposal's period, and verifiers reject that.
+		block.committee = nil
+	}
+	if block.body == nil || block.committee == nil {
+		c.pullBlock(r, block, 0, block.committee == nil)
+		return
+	}
+	r.isApplying = true
+	c.setTimer(&c.lag.catchUpAt, applyTimeout)
+	c.emit(ApplyBlock{
+		Hash: block.hash,
+		Block: &protocol.CertifiedBlock{
+			Block:       *block.body,
+			Certificate: protocol.Certificate{Committee: block.committee.Quorum, CommitPeriod: r.decision.Period, Commit: r.decision.Quorum},
+		},
+		Holders: append(c.samplePeers(r.epoch, 2), block.holders...),
+	})
+}

@@ -1,0 +1,144 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// maxRetainedBlocks bounds the prepared blocks of one round in the vote record. Dropping the oldest is
+// safe: once a block has a CommitQuorum, every block prepared later is that block.
+const maxRetainedBlocks = 8
+
+// ownVote is one of the local validator's stake votes in a period.
+type ownVote struct {
+	// isCast means that the vote is final, although it may not be durable and signed yet.
+	isCast   bool
+	block    protocol.Hash
+	lockRank uint32
+	// message is nil until the vote is durable.
+	message Message
+}
+
+// advanceStakeVotes applies rules 3, 4 and 6.
+func (c *Core) advanceStakeVotes() {
+	r, p := c.current, c.current.period
+	if !c.isUndecided(r) || !c.mayTimeOut(r) {
+		return
+	}
+	if !c.mayVote(r) {
+		// A fenced validator cannot help this period succeed, so it need not wait for its timer.
+		c.castTimeout()
+		return
+	}
+	if r.hasCurrentLock() {
+		if !p.commit.isCast && !p.timeout.isCast {
+			p.commit.block = r.lock.Block
+			c.castVote(&p.commit)
+			c.extendPeriod(p)
+		}
+	} else if !p.prepare.isCast && p.hasTimers {
+		c.advancePrepare(r)
+	}
+	if p.hasTimers && !p.timeout.isCast && c.hasReached(p.end) {
+		c.castTimeout()
+	}
+}
+
+func (c *Core) advancePrepare(r *round) {
+	quorum := c.findQuorum(r)
+	if quorum == nil {
+		return
+	}
+	block := r.ensureBlock(quorum.Block)
+	if block.validity != validityValid || !r.isJustified(block) {
+		return
+	}
+	if !slices.Contains(r.retained, block) {
+		r.retained = append(r.retained, block)
+	}
+	if len(r.retained) > maxRetainedBlocks {
+		r.retained = r.retained[1:]
+	}
+	block.committee, r.period.prepare.block = quorum, block.hash
+	c.castVote(&r.period.prepare)
+	c.extendPeriod(r.period)
+}
+
+func (c *Core) castTimeout() {
+	if r, p := c.current, c.current.period; !p.timeout.isCast {
+		p.timeout.lockRank = r.lock.GetRank()
+		c.castVote(&p.timeout)
+	}
+}
+
+// castVote queues vote for signing after the next record is durable.
+func (c *Core) castVote(vote *ownVote) {
+	vote.isCast = true
+	c.recorder.unsavedVotes = append(c.recorder.unsavedVotes, vote)
+	c.recorder.isDirty = true
+}
+
+// signVote signs and sends a durable vote, unless its period has ended.
+func (c *Core) signVote(vote *ownVote) {
+	r, p := c.current, c.current.period
+	if !c.isUndecided(r) || r.epoch.self == nil {
+		return
+	}
+	fields := BlockVote{Position: p.Position, Block: vote.block, Validator: r.epoch.self.ID}
+	targets := slices.Clone(p.aggregators)
+	switch vote {
+	case &p.prepare:
+		message := &PrepareVote{fields}
+		message.Signature = r.epoch.SignVote(message.Digest(c.network))
+		vote.message = message
+	case &p.commit:
+		message := &CommitVote{fields}
+		message.Signature = r.epoch.SignVote(message.Digest(c.network))
+		vote.message = message
+	case &p.timeout:
+		message := &TimeoutVote{Position: p.Position, LockRank: vote.lockRank, Validator: fields.Validator, Lock: r.lock}
+		message.Signature = r.epoch.SignVote(message.Digest(c.network))
+		vote.message, targets = message, nil
+	default:
+		return
+	}
+	if len(targets) == 0 {
+		targets = p.route.takeTargets(r.epoch, p.Position)
+	}
+	c.setTimer(&p.resendAt, c.timing.getResendInterval())
+	c.send(r.epoch, vote.message, targets...)
+}
+
+// advanceResend repeats the latest votes while the round stalls. A validator without any asks peers
+// instead. Either way, a peer that is ahead answers with its quorums.
+func (c *Core) advanceResend() {
+	r, p := c.current, c.current.period
+	if !c.isUndecided(r) || !p.hasTimers && p.timeout.message == nil || !c.hasReached(p.resendAt) {
+		return
+	}
+	c.setTimer(&p.resendAt, c.timing.getResendInterval())
+	var votes []Message
+	if vote, isSigned := p.commit.message.(*CommitVote); isSigned {
+		resent := *vote
+		resent.IsResend = true
+		votes = append(votes, &resent)
+	} else if vote, isSigned := p.prepare.message.(*PrepareVote); isSigned && !r.hasCurrentLock() {
+		resent := *vote
+		resent.IsResend = true
+		votes = append(votes, &resent)
+	}
+	if vote, isSigned := p.timeout.message.(*TimeoutVote); isSigned {
+		resent := *vote
+		resent.Lock = r.lock
+		votes = append(votes, &resent)
+	}
+	if len(votes) == 0 {
+		c.probePeers()
+		return
+	}
+	targets := append(p.route.takeTargets(r.epoch, p.Position), p.aggregators[:min(len(p.aggregators), aggregatorSeats)]...)
+	for _, vote := range votes {
+		c.send(r.epoch, vote, slices.Clone(targets)...)
+	}
+}

@@ -1,0 +1,138 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// MaxClockSkew is how far a new block's timestamp may be ahead of the local clock, in milliseconds.
+const MaxClockSkew protocol.Time = 5000
+
+// journal/consensus-timers.md has the measurements behind these values.
+const (
+	minPriorityTimeout     = 10 * time.Millisecond
+	maxPriorityTimeout     = 1500 * time.Millisecond
+	initialPriorityTimeout = 400 * time.Millisecond
+	minStepTimeout         = 150 * time.Millisecond
+	minStakeVoteTimeout    = 2 * time.Second
+	maxResendInterval      = time.Second
+	// jitterThreshold is the priority timeout above which small broadcasts are sent in several copies.
+	jitterThreshold = 180 * time.Millisecond
+	// The wall clock is trusted if peers' timestamps arrive between these ages, in milliseconds.
+	minTimestampAge, maxTimestampAge = -30, 600
+	// typicalTimestampAge is assumed when the wall clock is not trusted.
+	typicalTimestampAge = 80
+)
+
+// sampleWindow keeps the latest samples. Its quantiles up to 2/3 resist 1/3 of faulty samples.
+type sampleWindow struct {
+	samples  []int64
+	sorted   []int64
+	capacity int
+	count    int
+}
+
+// minSampleCount is the number of samples below which defaults apply.
+const minSampleCount = 5
+
+func (w *sampleWindow) add(sample int64) {
+	if len(w.samples) < w.capacity {
+		w.samples = append(w.samples, sample)
+	} else {
+		evicted := &w.samples[w.count%w.capacity]
+		index, _ := slices.BinarySearch(w.sorted, *evicted)
+		w.sorted = slices.Delete(w.sorted, index, index+1)
+		*evicted = sample
+	}
+	w.count++
+	index, _ := slices.BinarySearch(w.sorted, sample)
+	w.sorted = slices.Insert(w.sorted, index, sample)
+}
+
+func (w *sampleWindow) getPercentile(percent int) int64 {
+	return w.sorted[len(w.sorted)*percent/100]
+}
+
+// timing derives every timer from measured arrival times.
+type timing struct {
+	interval time.Duration
+	// priorityDelays are the arrival times of the best priorities, from the local start of their round.
+	priorityDelays sampleWindow
+	// clockOrigins are proposal timestamps minus the monotonic time of arrival, in milliseconds. They do
+	// not involve the wall clock, so a jump of that clock shows at once.
+	clockOrigins sampleWindow
+}
+
+// periodTimers are fixed on entry to a period.
+type periodTimers struct {
+	priority, step, stakeVote time.Duration
+}
+
+func newTiming(interval time.Duration) timing {
+	return timing{interval: interval, priorityDelays: sampleWindow{capacity: 64}, clockOrigins: sampleWindow{capacity: 31}}
+}
+
+// getPriorityTimeout estimates the time by which nearly every honest priority has arrived. It
+// extrapolates from the lower quantiles, because faulty proposers can place the upper third anywhere.
+func (t *timing) getPriorityTimeout() time.Duration {
+	if t.priorityDelays.count < minSampleCount {
+		return min(initialPriorityTimeout, t.interval/2)
+	}
+	low, high := time.Duration(t.priorityDelays.getPercentile(10)), time.Duration(t.priorityDelays.getPercentile(60))
+	return min(high+(high-low)+minPriorityTimeout, maxPriorityTimeout)
+}
+
+func (t *timing) computeTimers(period uint32) periodTimers {
+	priority := t.getPriorityTimeout()
+	step := max(priority*3/2+50*time.Millisecond, minStepTimeout)
+	timers := periodTimers{priority: priority, step: step, stakeVote: max(4*step, minStakeVoteTimeout)}
+	if period > 0 {
+		// Validators enter a later period up to one message delay apart.
+		timers.priority *= 2
+		growth := time.Duration(min(period, 32))
+		for _, timer := range []*time.Duration{&timers.priority, &timers.step, &timers.stakeVote} {
+			*timer += *timer * growth * growth / 16
+		}
+	}
+	return timers
+}
+
+// getResendInterval exceeds the usual time from a stake vote to its quorum.
+func (t *timing) getResendInterval() time.Duration {
+	return min(3*t.getPriorityTimeout()+100*time.Millisecond, maxResendInterval)
+}
+
+// getCopyCount returns the number of copies of a priority or a committee vote. The first of several
+// independently delayed copies arrives sooner than one.
+func (t *timing) getCopyCount() int {
+	if t.getPriorityTimeout() > jitterThreshold {
+		return 2
+	}
+	return 1
+}
+
+func (t *timing) addClockSample(now Instant, timestamp protocol.Time) {
+	const maxTimestamp = 1 << 48 // keeps the arithmetic from overflowing
+	t.clockOrigins.add(int64(min(max(timestamp, 0), maxTimestamp)) - now.Monotonic.Milliseconds())
+}
+
+// getClockOffset returns the correction, in milliseconds, that aligns the wall clock with the proposers'.
+func (t *timing) getClockOffset(now Instant) int64 {
+	if t.clockOrigins.count < minSampleCount {
+		return 0
+	}
+	age := int64(now.Wall) - now.Monotonic.Milliseconds() - t.clockOrigins.getPercentile(50)
+	if age >= minTimestampAge && age <= maxTimestampAge {
+		return 0
+	}
+	return typicalTimestampAge - age
+}
+
+// computeRoundStart converts the shared schedule to monotonic time. The wait is at most one interval,
+// whatever the local clock or the parent's proposer claims.
+func (t *timing) computeRoundStart(now Instant, scheduled protocol.Time) time.Duration {
+	wait := int64(scheduled-now.Wall) - t.getClockOffset(now)
+	return now.Monotonic + time.Duration(min(max(wait, 0), t.interval.Milliseconds()))*time.Millisecond
+}
