@@ -82,7 +82,11 @@ func (p *peer) allocateSessionID() (id sessionID) {
 
 // installSession makes established the current session and releases the messages that waited for it.
 func (t *Transport) installSession(p *peer, established *session) {
-	p.previous, p.current = p.current, established
+	// After simultaneous handshakes the peer may still send on previous.
+	if p.previous == nil || p.current != nil && max(p.current.lastHeard, p.current.createdAt) >= p.previous.lastHeard {
+		p.previous = p.current
+	}
+	p.current = established
 	p.needsRekey = false
 	p.markReachable()
 	for channel := range Channel(queueCount) {

@@ -123,7 +123,7 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 	if !isAuthentic {
 		return false
 	}
-	p.lastHeard = now
+	p.lastHeard, used.lastHeard = now, now
 	switch used {
 	case p.pending:
 		p.pending, p.response = nil, nil

@@ -41,6 +41,7 @@ type session struct {
 	// address follows the source of the newest authenticated packet.
 	address   netip.AddrPort
 	createdAt instant
+	lastHeard instant
 	keys      *keyPair
 	window    replayWindow
 }

@@ -354,7 +354,8 @@ func TestIdleTrafficDoesNotGrowWithPeerCount(t *testing.T) {
 func TestRekeyLosesNoMessage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := transporttest.NewCluster(t, 2, transporttest.Conditions{Jitter: 300 * time.Millisecond})
-		time.Sleep(time.Second)
+		// Background probes run on the sessions first.
+		time.Sleep(8 * time.Second)
 		before := countHandshakes(cluster)
 		recorders := []*recorder{recordMessages(cluster.Transports[0]), recordMessages(cluster.Transports[1])}
 		cluster.Transports[0].AdvanceCounterToRekey(1)
