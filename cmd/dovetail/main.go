@@ -17,6 +17,7 @@ func newRootCommand() *cobra.Command {
   dovetail devnet demo`,
 	}
 	root.AddCommand(
+		newVerifyCommand(),
 	// One command per line.
 	)
 	return root
