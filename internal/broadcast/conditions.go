@@ -1,0 +1,70 @@
+package broadcast
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	initialSpread = 400 * time.Millisecond
+	maxSpread     = 1500 * time.Millisecond
+	initialEcho   = 400 * time.Millisecond
+	timerMargin   = 30 * time.Millisecond
+
+	// Parity beyond the expected loss lets a receiver skip the slowest shards. That gains little on
+	// steady links and much on jittery ones, so it rises linearly between these points.
+	// journal/erasure-parity.md has the measurements.
+	steadySpread, steadySurplus   = 220 * time.Millisecond, 0.12
+	jitterySpread, jitterySurplus = 480 * time.Millisecond, 0.42
+
+	minDeliveryRatio = 0.25
+)
+
+// conditions are moving averages of what the network does to broadcasts. All but the echo time are
+// measured on every batcher's broadcasts, so a new batcher starts with current values.
+type conditions struct {
+	spread        time.Duration
+	deliveryRatio float64
+	// echo is the time from assigning a shard to receiving it from its relay.
+	echo, echoDeviation time.Duration
+}
+
+func newConditions() conditions {
+	return conditions{spread: initialSpread, deliveryRatio: 1, echo: initialEcho, echoDeviation: initialEcho / 4}
+}
+
+// recordArrivals samples a broadcast whose first-attempt shards have had time to arrive. A sample
+// weighs by its shard count, because a few shards say little.
+func (c *conditions) recordArrivals(a *assembly) {
+	if a.state == stateRefused {
+		return
+	}
+	weight := min(float64(a.shardCount)/128, 0.125)
+	c.deliveryRatio += weight * (float64(a.arrivalCount)/float64(a.shardCount) - c.deliveryRatio)
+	if count := time.Duration(a.arrivalCount); count > 1 {
+		// The range of count uniform samples covers (count-1)/(count+1) of the whole range.
+		sample := min(a.lastArrivalTime.Sub(a.firstArrivalTime)*(count+1)/(count-1), maxSpread)
+		c.spread += time.Duration(weight * float64(sample-c.spread))
+	}
+}
+
+func (c *conditions) recordEcho(sample time.Duration) {
+	c.echoDeviation += ((sample - c.echo).Abs() - c.echoDeviation) / 32
+	c.echo += (sample - c.echo) / 32
+}
+
+func (c *conditions) computeEchoTimeout() time.Duration {
+	return min(c.echo+7*c.echoDeviation/2+timerMargin, maxSpread)
+}
+
+func (c *conditions) computeRepairDelay() time.Duration { return c.spread*9/8 + timerMargin }
+
+// countShards returns the number of shards to send so that dataCount of them arrive early.
+func (c *conditions) countShards(dataCount int) int {
+	jitter := min(max(float64(c.spread-steadySpread)/float64(jitterySpread-steadySpread), 0), 1)
+	surplus := steadySurplus + jitter*(jitterySurplus-steadySurplus)
+	ratio := max(c.deliveryRatio, minDeliveryRatio)
+	// A small broadcast needs more than the proportional surplus to cover three standard deviations of loss.
+	extra := max(surplus*float64(dataCount), 1+3*math.Sqrt(float64(dataCount)*(1-ratio)))
+	return min(int(math.Ceil((float64(dataCount)+extra)/ratio)), dataCount+maxParityShards)
+}

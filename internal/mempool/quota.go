@@ -1,0 +1,182 @@
+package mempool
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// A rate is a byte count that decays with this time constant, so its value is bytes per second.
+	rateTimeConstant = time.Second
+
+	// Limits on the firms that sign transactions.
+	totalByteRate, firmByteRate         = 10e6, 6e6
+	totalPendingBytes, firmPendingBytes = 48e6, 32e6
+	// Limits on the firms that broadcast or advertise batches.
+	scheduledByteRate, unscheduledByteRate = 24e6, 16e6
+
+	// Early submitters keep what they took before the shares shrank, so pending bytes can exceed
+	// totalPendingBytes. Above overloadBytes, only firms far below their share may submit.
+	overloadBytes = 80e6
+	// maxHeldBytes bounds the batches that no proposal requires.
+	maxHeldBytes = 128e6
+	// minBatchCharge is the least that a batch counts against a byte limit, which bounds batch counts.
+	minBatchCharge = 4096
+
+	// Ingress validators see each other's admissions late and overshoot together, so the later checks
+	// allow a multiple of a firm's share. They stop faulty validators, which skip the ingress check.
+	forwardTolerance, unscheduledTolerance, scheduledTolerance = 2, 2, 6
+
+	// stakeWeightShare is the part of the capacity that is weighted by stake. The rest is even.
+	stakeWeightShare = 0.75
+)
+
+// fairShare divides a capacity among firms by weighted max-min fairness. While total usage is below
+// the capacity, only firmLimit applies.
+type fairShare struct {
+	capacity, firmLimit float64
+	usage               []float64 // indexed by firm
+	total               float64
+	level               float64 // the limit for each unit of weight
+}
+
+func newFairShare(capacity, firmLimit float64) fairShare {
+	return fairShare{capacity: capacity, firmLimit: firmLimit, level: math.Inf(1)}
+}
+
+// clampFirm maps the IDs that no registry can have to one counter.
+func clampFirm(firm protocol.FirmID) int { return min(int(firm), protocol.MaxFirms) }
+
+func (s *fairShare) add(firm protocol.FirmID, byteCount int) {
+	index := clampFirm(firm)
+	for len(s.usage) <= index {
+		s.usage = append(s.usage, 0)
+	}
+	s.usage[index] += float64(byteCount)
+	s.total += float64(byteCount)
+}
+
+func (s *fairShare) getUsage(firm protocol.FirmID) float64 {
+	if index := clampFirm(firm); index < len(s.usage) {
+		return s.usage[index]
+	}
+	return 0
+}
+
+func (s *fairShare) scale(factor float64) {
+	for index := range s.usage {
+		s.usage[index] *= factor
+	}
+	s.total *= factor
+}
+
+// quotas measure every firm on the batches that all validators receive, so each validator enforces
+// the same network-wide limits without coordination.
+type quotas struct {
+	weights    map[protocol.FirmID]float64
+	evenWeight float64 // of a firm without stake
+
+	rate, pending          fairShare // by the firm that signed
+	scheduled, unscheduled fairShare // by the firm that broadcast or advertised
+	localRate              float64   // of the transactions submitted here
+	lastUpdateTime         time.Time
+}
+
+func newQuotas(now time.Time) quotas {
+	return quotas{
+		evenWeight:     1,
+		rate:           newFairShare(totalByteRate, firmByteRate),
+		pending:        newFairShare(totalPendingBytes, firmPendingBytes),
+		scheduled:      newFairShare(scheduledByteRate, scheduledByteRate),
+		unscheduled:    newFairShare(unscheduledByteRate, unscheduledByteRate),
+		lastUpdateTime: now,
+	}
+}
+
+func (q *quotas) setWeights(snapshot *protocol.Snapshot) {
+	stakes, totalStake := snapshot.SumFirmStakes(), 0.0
+	for _, stake := range stakes {
+		totalStake += float64(stake)
+	}
+	q.evenWeight = (1 - stakeWeightShare) / float64(max(len(stakes), 1))
+	q.weights = make(map[protocol.FirmID]float64, len(stakes))
+	for firm, stake := range stakes {
+		q.weights[firm] = stakeWeightShare * float64(stake) / totalStake
+	}
+}
+
+func (q *quotas) getWeight(firm protocol.FirmID) float64 { return q.evenWeight + q.weights[firm] }
+
+func (q *quotas) computeLimit(s *fairShare, firm protocol.FirmID) float64 {
+	return min(s.firmLimit, s.level*q.getWeight(firm))
+}
+
+func (q *quotas) isAbove(s *fairShare, firm protocol.FirmID, tolerance float64) bool {
+	return s.getUsage(firm) > tolerance*q.computeLimit(s, firm)
+}
+
+// isSenderAbove reports whether firm's transactions exceed tolerance times either of its shares.
+func (q *quotas) isSenderAbove(firm protocol.FirmID, tolerance float64) bool {
+	return q.isAbove(&q.rate, firm, tolerance) || q.isAbove(&q.pending, firm, tolerance)
+}
+
+// updateLevel finds the level at which the usages, each cut to level times its weight, sum to the capacity.
+func (q *quotas) updateLevel(s *fairShare) {
+	s.level = math.Inf(1)
+	if s.total <= s.capacity {
+		return
+	}
+	type demand struct{ usage, weight float64 }
+	demands, remainingWeight := make([]demand, len(s.usage)), 0.0
+	for firm, usage := range s.usage {
+		demands[firm] = demand{usage, q.getWeight(protocol.FirmID(firm))}
+		remainingWeight += demands[firm].weight
+	}
+	slices.SortFunc(demands, func(a, b demand) int { return cmp.Compare(a.usage*b.weight, b.usage*a.weight) })
+	remaining := s.capacity
+	for _, d := range demands {
+		if level := remaining / remainingWeight; d.usage > level*d.weight {
+			s.level = level
+			return
+		}
+		remaining, remainingWeight = remaining-d.usage, remainingWeight-d.weight
+	}
+}
+
+func (p *Pool) updateQuotas(now time.Time) {
+	q := &p.quotas
+	decay := math.Exp(-float64(now.Sub(q.lastUpdateTime)) / float64(rateTimeConstant))
+	q.lastUpdateTime = now
+	q.localRate *= decay
+	for _, share := range [...]*fairShare{&q.rate, &q.scheduled, &q.unscheduled} {
+		share.scale(decay)
+		q.updateLevel(share)
+	}
+	q.updateLevel(&q.pending)
+}
+
+// checkAdmission allows one request to cross a limit, so that no request is too large to ever pass.
+func (p *Pool) checkAdmission(firm protocol.FirmID) error {
+	q := &p.quotas
+	isFarBelowShare := q.pending.getUsage(firm) < q.getWeight(firm)*totalPendingBytes/2
+	switch {
+	case p.ctx.Err() != nil:
+		return ErrClosed
+	case !p.isMember:
+		return fmt.Errorf("%w: it is not in the current epoch's snapshot, so it cannot spread transactions", ErrOverloaded)
+	case q.isAbove(&q.rate, firm, 1):
+		return fmt.Errorf("%w: firm %d submits %.0f bytes/s, and its share is %.0f",
+			ErrFirmQuota, firm, q.rate.getUsage(firm), q.computeLimit(&q.rate, firm))
+	case q.isAbove(&q.pending, firm, 1):
+		return fmt.Errorf("%w: firm %d has %.0f uncertified bytes, and its share is %.0f",
+			ErrFirmQuota, firm, q.pending.getUsage(firm), q.computeLimit(&q.pending, firm))
+	case q.pending.total > overloadBytes && !isFarBelowShare || p.batches.chargedBytes > maxHeldBytes:
+		return fmt.Errorf("%w: %.0f bytes in %d batches are not yet certified", ErrOverloaded, q.pending.total, len(p.batches.held))
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package mempool
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/transport"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	termDuration   = 8 * time.Second
+	candidateCount = 8
+	// bytesPerBatcher is the network's byte rate for which one more batcher becomes active.
+	bytesPerBatcher = 3e6
+
+	heartbeatInterval = time.Second
+	heartbeatTimeout  = 2500 * time.Millisecond
+)
+
+// schedule is the public order of batchers. Each term has one stake-weighted draw, and the following
+// terms' batchers are its substitutes. They send heartbeats, so a dead one is known before its term.
+type schedule struct {
+	term       uint64
+	candidates []protocol.ValidatorID // distinct, preferred first
+	// scheduled adds the previous term's batcher, for validators that are one block behind.
+	scheduled []protocol.ValidatorID
+}
+
+func newSchedule(network protocol.Network, snapshot *protocol.Snapshot, term uint64) schedule {
+	s, totalStake := schedule{term: term}, uint64(0)
+	for index := range snapshot.Validators {
+		totalStake += snapshot.Validators[index].Stake
+	}
+	if totalStake == 0 {
+		return s
+	}
+	drawBatcher := func(term uint64) protocol.ValidatorID {
+		digest := network.Digest("batcher", binary.BigEndian.AppendUint64(nil, term))
+		point, index := binary.BigEndian.Uint64(digest[:])%totalStake, 0
+		for ; point >= snapshot.Validators[index].Stake; index++ {
+			point -= snapshot.Validators[index].Stake
+		}
+		return snapshot.Validators[index].ID
+	}
+	for offset := range uint64(candidateCount) {
+		if id := drawBatcher(term + offset); !slices.Contains(s.candidates, id) {
+			s.candidates = append(s.candidates, id)
+		}
+	}
+	s.scheduled = append(slices.Clone(s.candidates), drawBatcher(term-1))
+	return s
+}
+
+func (s *schedule) isScheduled(id protocol.ValidatorID) bool { return slices.Contains(s.scheduled, id) }
+
+// computeTerm derives the term from the height, so that validators agree without clocks.
+func (p *Pool) computeTerm() uint64 {
+	return p.height / uint64(max(termDuration/p.config.RoundInterval, 1))
+}
+
+func (p *Pool) sendHeartbeat(now time.Time) {
+	if p.isMember && now.Sub(p.lastHeartbeatTime) >= heartbeatInterval && slices.Contains(p.schedule.candidates, p.self) {
+		p.lastHeartbeatTime = now
+		p.config.Messenger.Broadcast(transport.Data, []byte{kindHeartbeat})
+	}
+}
+
+// selectBatcher returns this validator's choice among the first healthy candidates, or itself.
+func (p *Pool) selectBatcher(now time.Time) protocol.ValidatorID {
+	var storage [candidateCount]protocol.ValidatorID
+	active, activeCount := storage[:0], 1+int(p.quotas.rate.total/bytesPerBatcher)
+	for _, id := range p.schedule.candidates {
+		candidate := p.peers[id]
+		isAlive := now.Sub(candidate.lastHeartbeatTime) < heartbeatTimeout || now.Sub(candidate.lastBatchTime) < heartbeatInterval
+		if id == p.self || isAlive && !now.Before(candidate.suspectedUntil) && !now.Before(candidate.ignoredUntil) {
+			if active = append(active, id); len(active) == activeCount {
+				break
+			}
+		}
+	}
+	if len(active) == 0 || slices.Contains(active, p.self) {
+		return p.self
+	}
+	return active[int(p.self)%len(active)]
+}
