@@ -17,8 +17,12 @@ func newRootCommand() *cobra.Command {
   dovetail devnet demo`,
 	}
 	root.AddCommand(
+		newNodeCommand(),
 		newVerifyCommand(),
-	// One command per line.
+		newKeysCommand(),
+		newGenesisCommand(),
+		newGovernanceCommand(),
+		newFirmCommand(),
 	)
 	return root
 }

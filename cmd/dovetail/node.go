@@ -1,0 +1,97 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/node"
+	"github.com/dovetail-clearing/dovetail/verify"
+)
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "node", Short: "Initialize, run and recover a validator"}
+	command.AddCommand(newNodeInitCommand(), newNodeRunCommand(), newNodeRecoverCommand())
+	return command
+}
+
+// attachNodeConfig adds --config to command, and makes it call run with the file's content.
+func attachNodeConfig(command *cobra.Command, run func(config node.Config) error) *cobra.Command {
+	path := command.Flags().String("config", "", "the validator's configuration `file`")
+	cli.RequireFlags(command, "config")
+	command.Args = cobra.NoArgs
+	command.RunE = func(*cobra.Command, []string) error {
+		config, err := node.ReadConfig(*path)
+		if err != nil {
+			return err
+		}
+		return run(config)
+	}
+	return command
+}
+
+func newNodeInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Check the genesis file and create the data directory, before the network's launch",
+		Long: `Check the genesis file and create the data directory, before the network's launch.
+
+Run it once, and only for keys that have never voted. After a lost disk, or to join a running
+network, use "node run" alone: it creates a directory that catches up before it votes.`,
+		Example: "  dovetail node init --config /etc/dovetail/node.json",
+	}
+	return attachNodeConfig(command, func(config node.Config) error {
+		genesis, err := node.ReadMemberGenesis(config)
+		if err != nil {
+			return err
+		}
+		if err := verify.CheckGenesis(genesis); err != nil {
+			return fmt.Errorf("genesis_file %s: %w", config.GenesisFile, err)
+		}
+		if err := node.Init(config, genesis); err != nil {
+			return err
+		}
+		return cli.Printf(command, map[string]any{"genesis_hash": genesis.Hash(), "data_directory": config.DataDirectory},
+			"Initialized %s for genesis %s.", config.DataDirectory, genesis.Hash())
+	})
+}
+
+func newNodeRunCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "run",
+		Short:   "Run a validator until SIGINT or SIGTERM",
+		Long:    "Run a validator until SIGINT or SIGTERM. Logs go to standard error, one JSON object a line.",
+		Example: "  dovetail node run --config /etc/dovetail/node.json",
+	}
+	return attachNodeConfig(command, func(config node.Config) error {
+		return node.Run(command.Context(), config, node.Options{})
+	})
+}
+
+func newNodeRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Let a validator that lost its disk vote again, when the ledger is halted without it",
+		Long: `Let a validator that lost its disk vote again, when the ledger is halted without it.
+
+A validator with an empty data directory does not vote until the others certify a block. If such
+validators and unreachable ones hold a third of stake, that never happens. This command marks the
+stopped validator's disk as trusted. If a certified block exists that no reachable validator holds,
+the ledger can then fork. Follow "A halted ledger" in docs/operations.md first.`,
+		Example: "  dovetail node recover --config /etc/dovetail/node.json --accept-fork-risk",
+	}
+	isRiskAccepted := command.Flags().Bool("accept-fork-risk", false, "confirm that the members agreed that no later certified block exists")
+	return attachNodeConfig(command, func(config node.Config) error {
+		if !*isRiskAccepted {
+			return errors.New("recovery can fork the ledger; read \"dovetail node recover --help\", then pass --accept-fork-risk")
+		}
+		height, err := node.AuthorizeRecovery(config)
+		if err != nil {
+			return err
+		}
+		return cli.Printf(command, map[string]any{"height": height, "data_directory": config.DataDirectory},
+			"Authorized recovery of %s at height %d. Start the validator again.", config.DataDirectory, height)
+	})
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/api"
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/mempool"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func translatePoolError(err error) error {
+	if errors.Is(err, mempool.ErrFirmQuota) {
+		return api.ErrFirmQuota
+	}
+	return err
+}
+
+// CheckCapacity implements api.Backend.
+func (n *node) CheckCapacity(firm protocol.FirmID, _ int) error {
+	return translatePoolError(n.pool.CheckCapacity(firm))
+}
+
+// Submit implements api.Backend.
+func (n *node) Submit(transaction *protocol.Transaction) error {
+	return translatePoolError(n.pool.Submit(transaction))
+}
+
+// IsPending implements api.Backend.
+func (n *node) IsPending(key protocol.TransferKey) bool { return n.pool.IsPending(key) }
+
+// MayShowHead implements api.Backend.
+func (n *node) MayShowHead() bool {
+	return n.isGateOpen.Load() && n.ledger.Head().Header.Height >= n.initialStoredHeight
+}
+
+// ListEvidence implements api.Backend.
+func (n *node) ListEvidence() ([]client.Evidence, error) {
+	records, err := n.ledger.ListEvidence()
+	if err != nil {
+		return nil, err
+	}
+	proofs := make([]client.Evidence, 0, len(records))
+	for index, record := range records {
+		message, err := consensus.DecodeMessage(record)
+		if err != nil {
+			return nil, fmt.Errorf("evidence record %d: %w", index, err)
+		}
+		evidence, isEvidence := message.(*consensus.Evidence)
+		if !isEvidence {
+			return nil, fmt.Errorf("evidence record %d has kind %s", index, message.Kind())
+		}
+		slot := evidence.GetSlot()
+		proofs = append(proofs, client.Evidence{Validator: slot.Signer, Round: slot.Round, Period: slot.Period, Kind: slot.Kind.String(), Proof: record})
+	}
+	return proofs, nil
+}

@@ -1,0 +1,194 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/transport"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// maxQueuedMessages holds both votes of every validator of a large network at an aggregator.
+	maxQueuedMessages = 4096
+	maxQueuedEvents   = 64
+)
+
+func (n *node) readClocks() consensus.Instant {
+	return consensus.Instant{Monotonic: time.Since(n.startTime), Wall: protocol.Time(n.options.WallClock().UnixMilli())}
+}
+
+func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
+	head := &protocol.CertifiedBlock{Block: protocol.Block{Header: n.ledger.Head().Header}}
+	if height := head.Header.Height; height > 0 {
+		var err error
+		if head, err = n.readOrRepairBlock(ctx, height); err != nil {
+			return nil, err
+		}
+	}
+	votes := n.ledger.LoadVoteRecord()
+	config := consensus.Config{
+		Network:         n.network,
+		Parameters:      *n.parameters,
+		Head:            head,
+		Record:          votes.Record,
+		BeganEmpty:      votes.IsEmpty,
+		GetCryptography: n.getCryptography,
+	}
+	_, _ = rand.Read(config.Nonce[:]) // Read never fails.
+	if n.options.ConfigureConsensus != nil {
+		n.options.ConfigureConsensus(&config)
+	}
+	return consensus.New(config, n.readClocks())
+}
+
+func (n *node) receiveConsensusMessage(from protocol.ValidatorID, data []byte) {
+	message, err := consensus.DecodeMessage(data)
+	if err != nil {
+		n.metrics.droppedMessages.WithLabelValues("malformed").Inc()
+		return
+	}
+	select {
+	case n.messages <- consensus.MessageReceived{From: from, Message: message, Size: len(data)}:
+	default:
+		n.metrics.droppedMessages.WithLabelValues("queue_full").Inc()
+	}
+}
+
+// postEvent delivers the result of an asynchronous action. Unlike a message, it is never dropped.
+func (n *node) postEvent(ctx context.Context, event consensus.Event) {
+	select {
+	case n.events <- event:
+	case <-ctx.Done():
+	}
+}
+
+// runConsensus drives core until ctx ends.
+func (n *node) runConsensus(ctx context.Context, core *consensus.Core) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var event consensus.Event = consensus.Tick{}
+	timerDeadline := time.Duration(-1)
+	for {
+		if err := n.ledger.Err(); err != nil {
+			return err
+		}
+		n.coreMutex.Lock()
+		actions := core.Handle(n.readClocks(), event)
+		deadline, mayShowHead := core.GetDeadline(), core.MayShowHead()
+		n.core = core
+		n.coreMutex.Unlock()
+		n.isGateOpen.Store(mayShowHead)
+		for _, action := range actions {
+			n.performAction(ctx, action)
+		}
+		if deadline != timerDeadline {
+			timerDeadline = deadline
+			timer.Reset(deadline - time.Since(n.startTime))
+		}
+		select {
+		case event = <-n.events:
+			continue
+		default:
+		}
+		select {
+		case event = <-n.events:
+		case event = <-n.messages:
+		case <-timer.C:
+			event, timerDeadline = consensus.Tick{}, -1
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (n *node) performAction(ctx context.Context, action consensus.Action) {
+	switch action := action.(type) {
+	case consensus.Send:
+		n.messenger.Multicast(transport.Consensus, action.To, consensus.EncodeMessage(action.Message))
+		n.observeVote(action.Message)
+	case consensus.Broadcast:
+		n.messenger.Broadcast(transport.Consensus, consensus.EncodeMessage(action.Message))
+	case consensus.CatchUp:
+		if action.IsProven {
+			n.syncer.RaiseTarget(action.Height, action.Peer)
+		} else {
+			n.syncer.AddHint(action.Height, action.Peer)
+		}
+	default:
+		n.tasks.Go(func() error { return n.performSlowAction(ctx, action) })
+	}
+}
+
+// performSlowAction performs an action that waits for the disk, the network or execution. An error
+// stops the validator.
+func (n *node) performSlowAction(ctx context.Context, action consensus.Action) error {
+	switch action := action.(type) {
+	case consensus.SaveRecord:
+		startTime := time.Now()
+		if err := n.ledger.SaveVoteRecord(action.Record, action.Retained...); err != nil {
+			return fmt.Errorf("save vote record: %w", err)
+		}
+		n.metrics.observeTask("save_vote", startTime)
+		n.postEvent(ctx, consensus.RecordSaved{})
+	case consensus.BuildBlock:
+		// A failed build is not logged, because that would reveal the seat. Other candidates propose.
+		if block, err := n.buildBlock(action); err == nil {
+			n.postEvent(ctx, consensus.BlockBuilt{Block: block})
+		}
+	case consensus.ValidateBlock:
+		if verdict, hasVerdict := n.validateBlock(n.candidates.getContext(ctx, action.Block.Header.Height), action); hasVerdict {
+			n.postEvent(ctx, verdict)
+		}
+	case consensus.ApplyBlock:
+		n.observePhase("certified", action.Block.Header.Timestamp)
+		err := n.applyCertifiedBlock(ctx, action)
+		n.observePhase("applied", action.Block.Header.Timestamp)
+		return err
+	case consensus.StoreEvidence:
+		slot := action.Evidence.GetSlot()
+		n.logger.Warn("validator signed conflicting messages", "validator", slot.Signer, "kind", slot.Kind.String(), "round", slot.Round, "period", slot.Period)
+		return n.ledger.SaveEvidence(uint64(slot.Signer), consensus.EncodeMessage(action.Evidence))
+	default:
+		return fmt.Errorf("unknown consensus action %T", action)
+	}
+	return nil
+}
+
+// observeVote records how long after its block's proposal a first stake vote leaves.
+func (n *node) observeVote(message consensus.Message) {
+	var phase string
+	var vote *consensus.BlockVote
+	switch message := message.(type) {
+	case *consensus.PrepareVote:
+		phase, vote = "prepare_sent", &message.BlockVote
+	case *consensus.CommitVote:
+		phase, vote = "commit_sent", &message.BlockVote
+	default:
+		return
+	}
+	if n.observedVotes[phase] == vote.Block {
+		return
+	}
+	n.observedVotes[phase] = vote.Block
+	if execution := n.candidates.getExecution(vote.Block); execution != nil {
+		n.observePhase(phase, execution.Timestamp)
+	}
+}
+
+func (n *node) observePhase(phase string, blockTimestamp protocol.Time) {
+	n.metrics.phases.WithLabelValues(phase).Observe(n.options.WallClock().Sub(time.UnixMilli(int64(blockTimestamp))).Seconds())
+}
+
+// getConsensusStatus reports false until the core has started.
+func (n *node) getConsensusStatus() (consensus.Status, bool) {
+	n.coreMutex.Lock()
+	defer n.coreMutex.Unlock()
+	if n.core == nil {
+		return consensus.Status{}, false
+	}
+	return n.core.GetStatus(), true
+}

@@ -1,0 +1,269 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/mempool"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/verify"
+)
+
+// errSuperseded reports work on a block whose height, or whose parent's, another block has taken.
+var errSuperseded = errors.New("block is superseded")
+
+// executionRetryInterval separates attempts to execute a block whose batches were evicted meanwhile.
+const executionRetryInterval = 20 * time.Millisecond
+
+// candidates holds the executions and the running work of the heights above the head.
+type candidates struct {
+	mutex         sync.Mutex
+	appliedHeight uint64
+	executions    map[protocol.Hash]*ledger.Execution
+	contexts      map[uint64]heightContext
+}
+
+type heightContext struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+func newCandidates() *candidates {
+	return &candidates{executions: make(map[protocol.Hash]*ledger.Execution), contexts: make(map[uint64]heightContext)}
+}
+
+// getContext returns a context that ends with parent, or when height is applied.
+func (c *candidates) getContext(parent context.Context, height uint64) context.Context {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry, exists := c.contexts[height]
+	if !exists {
+		entry.Context, entry.cancel = context.WithCancel(parent)
+		if height <= c.appliedHeight {
+			entry.cancel()
+		} else {
+			c.contexts[height] = entry
+		}
+	}
+	return entry.Context
+}
+
+func (c *candidates) getExecution(hash protocol.Hash) *ledger.Execution {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.executions[hash]
+}
+
+func (c *candidates) addExecution(hash protocol.Hash, execution *ledger.Execution) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if execution.Height > c.appliedHeight {
+		c.executions[hash] = execution
+	}
+}
+
+func (c *candidates) releaseUpTo(height uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.appliedHeight = height
+	for hash, execution := range c.executions {
+		if execution.Height <= height {
+			delete(c.executions, hash)
+		}
+	}
+	for contextHeight, entry := range c.contexts {
+		if contextHeight <= height {
+			entry.cancel()
+			delete(c.contexts, contextHeight)
+		}
+	}
+}
+
+// execute executes the manifest at height on parentHash, which is the head or an executed child of it.
+func (n *node) execute(parentHash protocol.Hash, height uint64, timestamp protocol.Time, manifest protocol.Manifest) (*ledger.Execution, error) {
+	for {
+		head := n.ledger.Head()
+		var parent *ledger.Execution
+		if head.Hash != parentHash {
+			parent = n.candidates.getExecution(parentHash)
+		}
+		var execution *ledger.Execution
+		err := errSuperseded
+		if head.Hash == parentHash || (parent != nil && height > head.Header.Height+1) {
+			execution, err = n.ledger.Execute(parent, timestamp, manifest)
+		}
+		// A concurrent commit changes what a nil parent means, so the result would be of another block.
+		if n.ledger.Head().Hash == head.Hash {
+			return execution, err
+		}
+	}
+}
+
+// buildBlock reveals a proposer seat, so it must cause no packet, log line or metric.
+func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error) {
+	block := &protocol.Block{
+		Header: protocol.Header{
+			Period:        request.Period,
+			Proposer:      request.Proposer,
+			ProposerProof: request.ProposerProof,
+			SeedSignature: request.SeedSignature,
+		},
+		Manifest: n.pool.SelectBatches(request.Parent.Manifest),
+	}
+	if n.options.EditManifest != nil {
+		block.Manifest = n.options.EditManifest(block.Manifest, n.ledger.GetBatch)
+	}
+	execution, err := n.execute(request.ParentHash, request.Parent.Header.Height+1, request.Timestamp, block.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	execution.FillHeader(&block.Header)
+	if err := verify.FillHeader(n.network, n.parameters, &request.Parent.Header, &block.Header); err != nil {
+		return nil, err
+	}
+	n.candidates.addExecution(block.Header.Hash(n.network), execution)
+	return block, nil
+}
+
+// obtainExecution obtains the batches of block and executes it, unless that has been done. It returns
+// once it has a verdict, the block is superseded, or ctx ends.
+func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *protocol.Block, holders []protocol.ValidatorID) (*ledger.Execution, error) {
+	header := &block.Header
+	for {
+		if execution := n.candidates.getExecution(hash); execution != nil {
+			return execution, nil
+		}
+		startTime := time.Now()
+		if err := n.pool.Require(ctx, block.Manifest, holders); err != nil {
+			return nil, err
+		}
+		executionTime := n.metrics.observeTask("obtain_batches", startTime)
+		execution, err := n.execute(header.Parent, header.Height, header.Timestamp, block.Manifest)
+		if err == nil {
+			n.metrics.observeTask("execute", executionTime)
+			if err := execution.CheckHeader(header); err != nil {
+				return nil, err
+			}
+			n.candidates.addExecution(hash, execution)
+			return execution, nil
+		}
+		if _, isMissing := errors.AsType[*ledger.MissingBatchesError](err); !isMissing {
+			return nil, err
+		}
+		if !sleep(ctx, executionRetryInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// validateBlock reports false if it reached no verdict.
+func (n *node) validateBlock(ctx context.Context, request consensus.ValidateBlock) (consensus.BlockValidated, bool) {
+	err := n.sets.checkHeader(&request.Parent.Header, &request.Block.Header)
+	if err == nil {
+		_, err = n.obtainExecution(ctx, request.Hash, request.Block, request.Holders)
+	}
+	switch {
+	case err == nil:
+		return consensus.BlockValidated{
+			Hash:              request.Hash,
+			OmitsOverdueBatch: n.pool.OmitsOverdueBatch(request.Block.Manifest, request.Parent.Manifest),
+		}, true
+	case verify.GetCause(err) != "" || errors.Is(err, ledger.ErrInvalidBlock) || errors.Is(err, mempool.ErrInvalidBatch):
+		n.logger.Warn("proposed block is invalid", "height", request.Block.Header.Height, "proposer", request.Block.Header.Proposer, "error", err)
+		return consensus.BlockValidated{Hash: request.Hash, Err: err}, true
+	case ctx.Err() == nil && !isSuperseded(err):
+		n.logger.Error("block validation failed", "height", request.Block.Header.Height, "error", err)
+	}
+	return consensus.BlockValidated{}, false
+}
+
+func isSuperseded(err error) bool {
+	return errors.Is(err, errSuperseded) || errors.Is(err, ledger.ErrStaleExecution)
+}
+
+// commitBlock commits the certified child of the head, unless its height is applied already.
+func (n *node) commitBlock(ctx context.Context, block *protocol.CertifiedBlock, execution *ledger.Execution) error {
+	n.commitMutex.Lock()
+	defer n.commitMutex.Unlock()
+	height := block.Header.Height
+	if n.ledger.Head().Header.Height >= height {
+		return nil
+	}
+	startTime := time.Now()
+	if err := n.ledger.Commit(block, execution); err != nil {
+		return fmt.Errorf("commit block %d: %w", height, err)
+	}
+	n.lastCommitTime.Store(int64(n.metrics.observeTask("commit", startTime).Sub(n.startTime)))
+	n.pool.OnCommit(&block.Block)
+	n.candidates.releaseUpTo(height)
+	if err := n.updateMembership(); err != nil {
+		return err
+	}
+	n.postEvent(ctx, consensus.BlockApplied{Block: block})
+	n.logger.Debug("block applied", "height", height, "entries", block.Header.EntryCount, "batches", len(block.Manifest), "period", block.Certificate.CommitPeriod)
+	return nil
+}
+
+// applyCertifiedBlock applies a block that consensus decided.
+func (n *node) applyCertifiedBlock(ctx context.Context, request consensus.ApplyBlock) error {
+	height := request.Block.Header.Height
+	// Peers serve a batch by hash only while it is recent; catch-up serves it forever.
+	fallback := time.AfterFunc(time.Second, func() { n.syncer.RaiseTarget(height, request.Holders...) })
+	defer fallback.Stop()
+	heightContext := n.candidates.getContext(ctx, height)
+	execution, err := n.obtainExecution(heightContext, request.Hash, &request.Block.Block, request.Holders)
+	if err != nil {
+		if heightContext.Err() != nil || n.ledger.Head().Header.Height >= height {
+			return nil
+		}
+		return fmt.Errorf("execute certified block %d: %w", height, err)
+	}
+	return n.commitBlock(ctx, request.Block, execution)
+}
+
+// verifyDownloadedBlock checks a block that a peer claims to be the child of the head.
+func (n *node) verifyDownloadedBlock(block *protocol.CertifiedBlock) error {
+	if err := n.sets.checkHeader(&n.ledger.Head().Header, &block.Header); err != nil {
+		return err
+	}
+	if hash := block.Manifest.Hash(n.network); hash != block.Header.ManifestHash {
+		return fmt.Errorf("manifest has hash %s, expected %s", hash, block.Header.ManifestHash)
+	}
+	return n.sets.verifyCertificate(block)
+}
+
+// applyDownloadedBlock applies a verified block. Its certificate covers the signatures of its batches.
+func (n *node) applyDownloadedBlock(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
+	header := &block.Header
+	for ctx.Err() == nil {
+		for _, batch := range batches {
+			if err := n.ledger.AddBatch(batch); err != nil {
+				return err
+			}
+		}
+		execution, err := n.execute(header.Parent, header.Height, header.Timestamp, block.Manifest)
+		if _, isMissing := errors.AsType[*ledger.MissingBatchesError](err); isMissing {
+			continue // The pool evicted a batch after AddBatch.
+		}
+		if err != nil {
+			return fmt.Errorf("execute certified block %d: %w", header.Height, err)
+		}
+		return n.commitBlock(ctx, block, execution)
+	}
+	return ctx.Err()
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

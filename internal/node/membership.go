@@ -1,0 +1,119 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/internal/transport"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// membership is this node's role in the epoch of the next block.
+type membership struct {
+	registry *ledger.Registry
+	// validator is nil for an observer.
+	validator *protocol.Validator
+	// lacksShares reports that the key directory has no share of a beacon key in which the firm has some.
+	lacksShares bool
+}
+
+// reloadKeys reads the key directory again, because a rotation adds files while the validator runs.
+func (n *node) reloadKeys() *keys.Directory {
+	directory, err := keys.LoadDirectory(n.config.KeyDirectory)
+	if err != nil {
+		n.logger.Error("key_directory is unreadable; the keys loaded earlier stay in use", "error", err)
+		return n.keys.Load()
+	}
+	n.keys.Store(directory)
+	return directory
+}
+
+// getCryptography is consensus.Config.GetCryptography.
+func (n *node) getCryptography(epoch uint64) consensus.Cryptography {
+	set, err := n.sets.getForEpoch(epoch)
+	if err != nil {
+		// The registry holds the snapshots that the core asks for, so only a defect leads here.
+		panic(err)
+	}
+	return consensus.NewKeyring(*n.parameters, set, n.reloadKeys())
+}
+
+// updateMembership gives the transport and the pool the registry after the head, if it has changed.
+// The caller holds commitMutex.
+func (n *node) updateMembership() error {
+	head := n.ledger.Head()
+	if previous := n.membership.Load(); previous != nil && previous.registry == head.Registry {
+		return nil
+	}
+	set, err := n.sets.getForHeight(head.Header.Height + 1)
+	if err != nil {
+		return err
+	}
+	directory := n.reloadKeys()
+	current := &membership{registry: head.Registry}
+	var transportKeys [][32]byte
+	for _, secret := range directory.Validators {
+		public := secret.Public()
+		index := slices.IndexFunc(set.Validators(), func(validator protocol.Validator) bool { return validator.Keys == public })
+		if index < 0 || current.validator != nil {
+			transportKeys = append(transportKeys, secret.Transport)
+			continue
+		}
+		transportKeys = slices.Insert(transportKeys, 0, secret.Transport)
+		current.validator = &set.Validators()[index]
+		n.pool.SetValidators(set.Snapshot(), current.validator.ID, signature.NewSigner(secret.Signing))
+	}
+	if current.validator == nil {
+		n.pool.SetValidators(set.Snapshot(), 0, nil)
+	} else {
+		for _, snapshot := range []*protocol.Snapshot{head.Registry.Snapshot, head.Registry.NextSnapshot} {
+			if slices.Contains(snapshot.Beacon.ShareFirms, current.validator.Firm) && directory.FindShares(&snapshot.Beacon) == nil {
+				current.lacksShares = true
+			}
+		}
+	}
+	if err := n.transport.SetKeys(transportKeys); err != nil {
+		return fmt.Errorf("key_directory %s: %w", n.config.KeyDirectory, err)
+	}
+	n.transport.SetPeers(listPeers(head.Registry, n.config.BootstrapPeers))
+	n.membership.Store(current)
+	return nil
+}
+
+// listPeers returns the validators of the current and next snapshot and of the registry, so that a
+// new validator can catch up before its stake counts, and a removed one votes until its stake does not.
+func listPeers(registry *ledger.Registry, bootstrapPeers []BootstrapPeer) []transport.Peer {
+	peers := make([]transport.Peer, len(registry.Validators))
+	addKey := func(id protocol.ValidatorID, key protocol.PublicKey) {
+		if !slices.Contains(peers[id].Keys, key) {
+			peers[id] = transport.Peer{ID: id, Address: registry.Validators[id].Address, Keys: append(peers[id].Keys, key)}
+		}
+	}
+	for _, snapshot := range []*protocol.Snapshot{registry.Snapshot, registry.NextSnapshot} {
+		for _, validator := range snapshot.Validators {
+			addKey(validator.ID, validator.Keys.Transport)
+		}
+	}
+	for _, validator := range registry.Validators {
+		if !validator.IsRemoved {
+			addKey(validator.ID, validator.Keys.Transport)
+		}
+	}
+	for _, bootstrap := range bootstrapPeers {
+		if int(bootstrap.Validator) >= len(peers) {
+			peers = append(peers, make([]transport.Peer, int(bootstrap.Validator)+1-len(peers))...)
+		} else if int(bootstrap.Validator) < len(registry.Validators) && len(peers[bootstrap.Validator].Keys) == 0 {
+			continue // The validator has left.
+		}
+		peer := &peers[bootstrap.Validator]
+		peer.ID, peer.Address = bootstrap.Validator, bootstrap.Address
+		if !slices.Contains(peer.Keys, bootstrap.TransportKey) {
+			peer.Keys = slices.Insert(peer.Keys, 0, bootstrap.TransportKey)
+		}
+	}
+	return slices.DeleteFunc(peers, func(peer transport.Peer) bool { return len(peer.Keys) == 0 })
+}

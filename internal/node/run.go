@@ -1,0 +1,238 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dovetail-clearing/dovetail/internal/api"
+	"github.com/dovetail-clearing/dovetail/internal/catchup"
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/mempool"
+	"github.com/dovetail-clearing/dovetail/internal/transport"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// node is one running validator.
+type node struct {
+	config     Config
+	options    Options
+	logger     *slog.Logger
+	network    protocol.Network
+	parameters *protocol.Parameters
+	startTime  time.Time
+	// initialStoredHeight exceeds the head's height while damage keeps stored blocks from being applied.
+	initialStoredHeight uint64
+
+	ledger     *ledger.Ledger
+	transport  *transport.Transport
+	messenger  transport.Messenger
+	pool       *mempool.Pool
+	syncer     *catchup.Syncer
+	sets       *validatorSets
+	candidates *candidates
+	metrics    *metrics
+	// tasks runs every goroutine of the node. The first error stops the validator.
+	tasks *errgroup.Group
+
+	messages chan consensus.Event
+	events   chan consensus.Event
+	// observedVotes belongs to the consensus goroutine.
+	observedVotes map[string]protocol.Hash
+
+	coreMutex sync.Mutex
+	core      *consensus.Core
+	// commitMutex orders the commits of consensus and catch-up, and their BlockApplied events.
+	commitMutex sync.Mutex
+
+	keys       atomic.Pointer[keys.Directory]
+	membership atomic.Pointer[membership]
+	isGateOpen atomic.Bool
+	// lastCommitTime counts nanoseconds from startTime, and is 0 before the first commit.
+	lastCommitTime atomic.Int64
+}
+
+// Run runs a validator until ctx ends, which is no error, or until it fails. If the data directory does
+// not exist, the validator starts in the empty state.
+func Run(ctx context.Context, config Config, options Options) (err error) {
+	options.setDefaults(&config)
+	genesis, err := ReadMemberGenesis(config)
+	if err != nil {
+		return err
+	}
+	directory, err := keys.LoadDirectory(config.KeyDirectory)
+	if err != nil {
+		return fmt.Errorf("key_directory: %w", err)
+	}
+	store, err := ledger.Open(options.FS, config.DataDirectory, genesis)
+	if err != nil {
+		return fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)
+	}
+	defer func() {
+		if closeErr := store.Close(); err == nil {
+			err = closeErr
+		}
+	}()
+	n := &node{
+		config:              config,
+		options:             options,
+		logger:              options.Logger,
+		network:             store.Network(),
+		parameters:          &genesis.Parameters,
+		startTime:           time.Now(),
+		initialStoredHeight: store.GetStoredHeight(),
+		ledger:              store,
+		sets:                newValidatorSets(store),
+		candidates:          newCandidates(),
+		messages:            make(chan consensus.Event, maxQueuedMessages),
+		events:              make(chan consensus.Event, maxQueuedEvents),
+		observedVotes:       make(map[string]protocol.Hash),
+	}
+	n.keys.Store(directory)
+	n.metrics = newMetrics(n)
+
+	listeners, err := listenAPI(config)
+	defer func() {
+		for _, listener := range listeners {
+			listener.Close()
+		}
+	}()
+	if err != nil {
+		return err
+	}
+	if err := n.openTransport(); err != nil {
+		return err
+	}
+	defer n.transport.Close()
+	fetcher := catchup.NewFetcher(n.messenger)
+	defer fetcher.Close()
+	n.openDataPlane(fetcher)
+	defer n.pool.Close()
+	n.messenger.Handle(transport.Consensus, n.receiveConsensusMessage)
+	if err := n.updateMembership(); err != nil {
+		return err
+	}
+	return n.runTasks(ctx, listeners)
+}
+
+// listenAPI returns the listeners that it opened, also with an error.
+func listenAPI(config Config) ([]net.Listener, error) {
+	listener, err := api.Listen(api.ListenConfig{Address: config.APIAddress, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile})
+	if err != nil {
+		return nil, fmt.Errorf("api_address: %w", err)
+	}
+	listeners := []net.Listener{listener}
+	if config.OperatorAddress == "" {
+		return listeners, nil
+	}
+	if listener, err = api.Listen(api.ListenConfig{Address: config.OperatorAddress}); err != nil {
+		return listeners, fmt.Errorf("operator_address: %w", err)
+	}
+	return append(listeners, listener), nil
+}
+
+func (n *node) openTransport() error {
+	socket, err := transport.ListenUDP(n.config.PeerAddress)
+	if err != nil {
+		return fmt.Errorf("peer_address: %w", err)
+	}
+	if n.options.WrapSocket != nil {
+		socket = n.options.WrapSocket(socket)
+	}
+	config := transport.Config{Socket: socket, Network: n.network, Logger: n.logger}
+	for _, secret := range n.keys.Load().Validators {
+		config.Keys = append(config.Keys, secret.Transport)
+	}
+	if n.transport, err = transport.New(config); err != nil {
+		socket.Close()
+		return fmt.Errorf("key_directory %s: %w", n.config.KeyDirectory, err)
+	}
+	n.messenger = n.transport
+	if n.options.WrapTransport != nil {
+		n.messenger = n.options.WrapTransport(n.transport)
+	}
+	return nil
+}
+
+func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
+	poolConfig := mempool.Config{
+		Network:       n.network,
+		RoundInterval: time.Duration(n.parameters.RoundIntervalMillis) * time.Millisecond,
+		Messenger:     n.messenger,
+		Fetcher:       fetcher,
+		Ledger:        mempool.WrapLedger(n.ledger),
+		Logger:        n.logger,
+	}
+	if n.options.ConfigurePool != nil {
+		n.options.ConfigurePool(&poolConfig)
+	}
+	n.pool = mempool.New(poolConfig)
+	n.syncer = catchup.NewSyncer(catchup.SyncerConfig{
+		Network:   n.network,
+		Fetcher:   fetcher,
+		GetHeight: func() uint64 { return n.ledger.Head().Header.Height },
+		ReadBlock: n.ledger.GetBlock,
+		ReadBatch: n.ledger.ReadBatch,
+		GetLocalBatch: func(hash protocol.Hash) []byte {
+			encoded, _ := n.ledger.GetBatch(hash) // An unreadable batch is downloaded like an absent one.
+			return encoded
+		},
+		VerifyBlock: n.verifyDownloadedBlock,
+		ApplyBlock:  n.applyDownloadedBlock,
+		Logger:      n.logger,
+	})
+	n.syncer.RaiseTarget(n.initialStoredHeight)
+}
+
+func (n *node) runTasks(parent context.Context, listeners []net.Listener) error {
+	server, err := api.New(api.Config{
+		Ledger:     n.ledger,
+		Backend:    n,
+		Registerer: n.metrics.registry,
+		Metrics:    promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{DisableCompression: true}),
+		Logger:     n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	tasks, ctx := errgroup.WithContext(parent)
+	n.tasks = tasks
+	tasks.Go(func() error { return server.Serve(ctx, listeners...) })
+	tasks.Go(func() error { return n.runRepairs(ctx) })
+	tasks.Go(func() error { return n.runMonitor(ctx) })
+	tasks.Go(func() error {
+		select {
+		case <-n.ledger.Failed():
+			return n.ledger.Err()
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	tasks.Go(func() error {
+		core, err := n.newCore(ctx)
+		if err != nil {
+			return fmt.Errorf("start consensus: %w", err)
+		}
+		// Catch-up starts after the core has read the head, so that it reports each later block once.
+		tasks.Go(func() error { return n.syncer.Run(ctx) })
+		return n.runConsensus(ctx, core)
+	})
+	n.logger.Info("validator started", "genesis_hash", n.network, "height", n.ledger.Head().Header.Height,
+		"api_address", listeners[0].Addr().String(), "peer_address", n.config.PeerAddress, "is_disk_empty", n.ledger.LoadVoteRecord().IsEmpty)
+	if err := tasks.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+		n.logger.Error("validator failed", "error", err)
+		return err
+	}
+	n.logger.Info("validator stopped", "height", n.ledger.Head().Header.Height)
+	return nil
+}
