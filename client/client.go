@@ -121,6 +121,13 @@ func (c *Client) observeHeight(height uint64) {
 	}
 }
 
+// preferNext returns the index after failedIndex, and makes later calls start there.
+func (c *Client) preferNext(failedIndex int) int {
+	next := (failedIndex + 1) % len(c.endpoints)
+	c.preferred.CompareAndSwap(int64(failedIndex), int64(next))
+	return next
+}
+
 // failover selects the validator for each attempt of one call.
 type failover struct {
 	client       *Client
@@ -141,9 +148,7 @@ func (f *failover) hasTriedAll() bool { return f.attemptCount+1 >= len(f.client.
 // advance moves to the next validator after a failed attempt, and backs off after each pass over all.
 func (f *failover) advance(ctx context.Context, cause error) error {
 	endpointCount := len(f.client.endpoints)
-	next := (f.index + 1) % endpointCount
-	f.client.preferred.CompareAndSwap(int64(f.index), int64(next))
-	f.index = next
+	f.index = f.client.preferNext(f.index)
 	f.attemptCount++
 	if problem, isProblem := errors.AsType[*Problem](cause); isProblem {
 		f.retryAfter = max(f.retryAfter, time.Duration(min(problem.RetryAfterSeconds, 30))*time.Second)

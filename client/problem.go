@@ -13,15 +13,14 @@ type Code string
 
 // Codes. docs/api.md describes each.
 const (
-	CodeMalformedJSON        Code = "malformed_json"
-	CodeInvalidRequest       Code = "invalid_request"
-	CodeBodyTooLarge         Code = "body_too_large"
-	CodeUnsupportedMediaType Code = "unsupported_media_type"
-	CodeUnknownRoute         Code = "unknown_route"
-	CodeMethodNotAllowed     Code = "method_not_allowed"
-	CodeUnauthenticated      Code = "unauthenticated"
-	CodeForbidden            Code = "forbidden"
-	CodeNotFound             Code = "not_found"
+	CodeMalformedJSON    Code = "malformed_json"
+	CodeInvalidRequest   Code = "invalid_request"
+	CodeBodyTooLarge     Code = "body_too_large"
+	CodeUnknownRoute     Code = "unknown_route"
+	CodeMethodNotAllowed Code = "method_not_allowed"
+	CodeUnauthenticated  Code = "unauthenticated"
+	CodeForbidden        Code = "forbidden"
+	CodeNotFound         Code = "not_found"
 
 	CodeMalformedTransaction Code = "malformed_transaction"
 	CodeUnsupportedVersion   Code = "unsupported_version"
@@ -39,11 +38,12 @@ const (
 	CodeUnknownCreditAccount Code = "unknown_credit_account"
 	CodeCurrencyMismatch     Code = "currency_mismatch"
 
-	CodeRateLimited     Code = "rate_limited"
-	CodeOverloaded      Code = "overloaded"
-	CodeCatchingUp      Code = "catching_up"
-	CodeBehindMinHeight Code = "behind_min_height"
-	CodeUnavailable     Code = "unavailable"
+	CodeRateLimited      Code = "rate_limited"
+	CodeOverloaded       Code = "overloaded"
+	CodeCatchingUp       Code = "catching_up"
+	CodeBehindMinHeight  Code = "behind_min_height"
+	CodeCutoffNotReached Code = "cutoff_not_reached"
+	CodeUnavailable      Code = "unavailable"
 )
 
 // HTTPStatus returns the status of a Problem with this code.
@@ -63,11 +63,9 @@ func (c Code) HTTPStatus() int {
 		return http.StatusConflict
 	case CodeBodyTooLarge, CodeTransactionTooLarge:
 		return http.StatusRequestEntityTooLarge
-	case CodeUnsupportedMediaType:
-		return http.StatusUnsupportedMediaType
 	case CodeRateLimited:
 		return http.StatusTooManyRequests
-	case CodeOverloaded, CodeCatchingUp, CodeBehindMinHeight, CodeUnavailable:
+	case CodeOverloaded, CodeCatchingUp, CodeBehindMinHeight, CodeCutoffNotReached, CodeUnavailable:
 		return http.StatusServiceUnavailable
 	default:
 		return http.StatusUnprocessableEntity

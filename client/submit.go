@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -32,7 +33,8 @@ func (e *OutcomeError) Error() string {
 }
 
 // Send signs one transfer, submits it and waits for its outcome. The error is nil only if the transfer
-// settled. It wraps ErrOutcomeUnknown if ctx ended first; after any other error no money moved.
+// settled. It wraps ErrOutcomeUnknown if ctx ended after a validator may have accepted the transfer;
+// after any other error, this call moved no money.
 // Sending an ID again returns its first result.
 func (c *Client) Send(ctx context.Context, transfer protocol.Transfer) (Outcome, error) {
 	return c.signAndSubmit(ctx, &protocol.Transaction{Transfers: []protocol.Transfer{transfer}})
@@ -126,18 +128,44 @@ func (c *Client) newSubmission(transactions []*protocol.Transaction, earlierAtte
 func (s *submission) run(ctx context.Context) ([]Outcome, error) {
 	attempts := s.client.startFailover()
 	for selected := s.selectUnresolved(); len(selected) > 0; selected = s.selectUnresolved() {
-		cause := s.attempt(ctx, attempts, selected)
-		if cause == nil {
-			continue
+		if ctx.Err() != nil {
+			return s.outcomes, s.abandon(ctx.Err())
 		}
-		if s.lastCause == nil || ctx.Err() == nil {
-			s.lastCause = cause
-		}
-		if err := attempts.advance(ctx, cause); err != nil {
-			return s.outcomes, fmt.Errorf("%w: %w; last attempt: %w", ErrOutcomeUnknown, err, s.lastCause)
+		if cause := s.attempt(ctx, attempts, selected); cause != nil {
+			if s.lastCause == nil || ctx.Err() == nil {
+				s.lastCause = cause
+			}
+			_ = attempts.advance(ctx, cause) // the loop checks ctx
 		}
 	}
 	return s.outcomes, nil
+}
+
+// abandon ends the retries. A transfer that no validator can have accepted is refused, not unknown.
+func (s *submission) abandon(contextErr error) error {
+	cause := contextErr
+	if s.lastCause != nil {
+		cause = fmt.Errorf("%w; last attempt: %w", contextErr, s.lastCause)
+	}
+	var err error
+	for index := range s.outcomes {
+		outcome := &s.outcomes[index]
+		if outcome.Status != StatusPending {
+			continue
+		}
+		if s.client.mayBeAccepted(outcome.Key()) {
+			if err == nil {
+				err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)
+			}
+			continue
+		}
+		outcome.Status, outcome.Code = StatusRefused, cmp.Or(GetCode(cause), CodeUnavailable)
+		outcome.Detail = "no validator accepted the transaction: " + cause.Error()
+		if s.onOutcome != nil {
+			s.onOutcome(*outcome)
+		}
+	}
+	return err
 }
 
 func (s *submission) getOutcomes(transactionIndex int) []Outcome {
@@ -211,8 +239,8 @@ func (s *submission) attempt(ctx context.Context, attempts *failover, selected [
 }
 
 // classifyRequestError reports whether err proves that the validator accepted nothing of the request.
-// A connection error does so only while dialing or in the TLS handshake: the transport sends a POST again on a new
-// connection only if the server declared it unprocessed.
+// A connection error does so only while dialing or in the TLS handshake; the transport repeats a POST
+// on a new connection only if the server declared it unprocessed.
 func classifyRequestError(err error) (code Code, isRefusal bool) {
 	if code := GetCode(err); code != "" {
 		return code, true

@@ -24,6 +24,8 @@ const (
 	MediaTypeCSV     = "text/csv"
 	// HeaderNetwork carries the genesis hash in every response.
 	HeaderNetwork = "Dovetail-Genesis-Hash"
+	// HeaderToHeight carries a statement's last height.
+	HeaderToHeight = "Dovetail-To-Height"
 )
 
 // NewTransferID returns a random version 4 UUID, which is also a valid UETR.
@@ -166,8 +168,10 @@ type RegistryValidator struct {
 
 // PendingChange is a certified registry change that takes effect at the start of Epoch.
 type PendingChange struct {
-	Epoch       uint64 `json:"epoch"`
-	Description string `json:"description"`
+	Epoch       uint64              `json:"epoch"`
+	FirstHeight uint64              `json:"first_height"`
+	Type        protocol.ActionType `json:"type"`
+	Description string              `json:"description"`
 }
 
 // Evidence proves that a validator signed two conflicting messages.

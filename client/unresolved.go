@@ -46,3 +46,12 @@ func (c *Client) hasExpired(key protocol.TransferKey, ledgerTime protocol.Time) 
 	id, isKnown := c.unresolved[key]
 	return isKnown && ledgerTime != 0 && ledgerTime > id.latestExpiry
 }
+
+// mayBeAccepted reports whether an attempt for key may have reached a validator that accepted it. An ID
+// that is no longer tracked got a position through another call.
+func (c *Client) mayBeAccepted(key protocol.TransferKey) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	id, isTracked := c.unresolved[key]
+	return !isTracked || id.acceptedCount > 0
+}

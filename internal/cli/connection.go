@@ -25,12 +25,13 @@ type Connection struct {
 	AccessKeyFile   string
 	RootCAFile      string
 	Timeout         time.Duration
+	MinHeight       uint64
 	// KeyFile is the signing key. AddKeyFlag registers it.
 	KeyFile string
 }
 
-// AddFlags registers --node, --devnet, --genesis, --access-key, --tls-ca and --timeout. The default of
-// --timeout is Timeout's value; 0 means none.
+// AddFlags registers --node, --devnet, --genesis, --access-key, --tls-ca, --min-height and --timeout.
+// The default of --timeout is Timeout's value; 0 means none.
 func (c *Connection) AddFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringSliceVar(&c.URLs, "node", nil, "API `URL` of a validator; repeat it to name alternatives")
@@ -38,6 +39,7 @@ func (c *Connection) AddFlags(command *cobra.Command) {
 	flags.StringVar(&c.GenesisFile, "genesis", "", "genesis `file`; a validator of another network is refused")
 	flags.StringVar(&c.AccessKeyFile, "access-key", "", "`file` with the firm's access key, for https URLs")
 	flags.StringVar(&c.RootCAFile, "tls-ca", "", "PEM `file` with the certificates that validate https URLs (default: the system's)")
+	flags.Uint64Var(&c.MinHeight, "min-height", 0, "use only a validator that has applied this `height`")
 	flags.DurationVar(&c.Timeout, "timeout", c.Timeout, "limit for the whole command; 0 is no limit")
 }
 
@@ -101,7 +103,7 @@ func (c *Connection) BuildConfig() (config client.Config, err error) {
 	if config.URLs, err = c.ListURLs(); err != nil {
 		return config, err
 	}
-	config.ReadAttempts = 2 * len(config.URLs)
+	config.ReadAttempts, config.MinHeight = 2*len(config.URLs), c.MinHeight
 	if c.GenesisFile != "" || c.DevnetDirectory != "" {
 		genesis, err := c.ReadGenesis()
 		if err != nil {

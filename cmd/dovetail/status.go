@@ -1,0 +1,119 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+)
+
+func newStatusCommand() *cobra.Command {
+	connection := cli.Connection{Timeout: defaultReadTimeout}
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show a validator's head, and why the ledger is not advancing",
+		Long: `Show a validator's head and health: reachable stake, unreachable firms, beacon shares, pending registry
+changes and equivocators. If the ledger is not advancing, it says why. Details need operator access or
+an access key.
+
+With several validators, the first that shows its head answers. If none does because it is catching up,
+the details are shown without a height, and the exit status is 1.`,
+		Example: `  dovetail status --devnet net
+  dovetail status --node http://127.0.0.1:7400 --json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := connection.BuildConfig()
+			if err != nil {
+				return err
+			}
+			config.ReadAttempts = len(config.URLs)
+			ledger, err := client.New(config)
+			if err != nil {
+				return err
+			}
+			defer ledger.Close()
+			ctx, cancel := connection.NewContext(command)
+			defer cancel()
+			return printStatus(ctx, command, ledger)
+		},
+	}
+	connection.AddFlags(command)
+	return command
+}
+
+func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Client) error {
+	status, statusErr := ledger.GetStatus(ctx)
+	if statusErr == nil {
+		return cli.Print(command, status, func(output io.Writer) {
+			fmt.Fprintf(output, "network      %s (genesis hash %s)\n", status.NetworkName, status.Network)
+			fmt.Fprintf(output, "height       %d, in epoch %d\nblock hash   %s\n", status.Height, status.Epoch, status.BlockHash)
+			fmt.Fprintf(output, "ledger time  %s\n", paymentcsv.FormatTime(status.LedgerTime))
+			if status.Node != nil {
+				writeDiagnosis(output, status.Node)
+			}
+		})
+	}
+	// The last validator's error need not be catching_up, although another one's was.
+	diagnosis, err := ledger.GetDiagnosis(ctx)
+	if err != nil {
+		return statusErr
+	}
+	err = cli.Print(command, map[string]any{"node": diagnosis}, func(output io.Writer) { writeDiagnosis(output, diagnosis) })
+	return cmp.Or(statusErr, err)
+}
+
+func writeDiagnosis(output io.Writer, node *client.Diagnosis) {
+	formatShare := func(stake uint64) string {
+		return fmt.Sprintf("%.1f%%", 100*float64(stake)/float64(max(node.TotalStake, 1)))
+	}
+	formatAge := func(millis int64) time.Duration {
+		return (time.Duration(millis) * time.Millisecond).Round(100 * time.Millisecond)
+	}
+	if node.Validator != nil {
+		fmt.Fprintf(output, "validator    %d, %s", *node.Validator, node.State)
+	} else {
+		fmt.Fprintf(output, "validator    not in the current snapshot, %s", node.State)
+	}
+	if node.Round != 0 {
+		fmt.Fprintf(output, ", round %d, period %d", node.Round, node.Period)
+	}
+	if node.LagBlocks != 0 {
+		fmt.Fprintf(output, ", %d blocks behind", node.LagBlocks)
+	}
+	progress := "advancing"
+	if !node.IsAdvancing {
+		progress = "NOT ADVANCING"
+	}
+	fmt.Fprintf(output, "\nledger       %s; block age %s\n", progress, formatAge(node.BlockAgeMillis))
+	for _, cause := range node.Causes {
+		fmt.Fprintf(output, "cause        %s\n", cause)
+	}
+	fmt.Fprintf(output, "stake        %s reachable; a block needs more than 2/3\n", formatShare(node.ReachableStake))
+	for _, firm := range node.UnreachableFirms {
+		fmt.Fprintf(output, "unreachable  firm %d %q: %d of %d validators, %s of all stake\n",
+			firm.Firm, firm.Name, firm.UnreachableValidators, firm.ValidatorCount, formatShare(firm.UnreachableStake))
+	}
+	nextSeed := fmt.Sprintf("%d shares of the next seed received", node.Beacon.ReceivedShares)
+	if node.Beacon.HasNextSeed {
+		nextSeed = "the next seed is known"
+	}
+	fmt.Fprintf(output, "beacon       %d of %d shares reachable, threshold %d; %s\n", node.Beacon.ReachableShares, node.Beacon.TotalShares, node.Beacon.Threshold, nextSeed)
+	fmt.Fprintf(output, "transfers    %d pending", node.PendingTransfers)
+	if node.PendingTransfers > 0 {
+		fmt.Fprintf(output, ", the oldest for %s", formatAge(node.OldestPendingAgeMillis))
+	}
+	fmt.Fprintln(output)
+	for _, change := range node.PendingChanges {
+		fmt.Fprintf(output, "pending      from epoch %d (height %d): %s\n", change.Epoch, change.FirstHeight, change.Description)
+	}
+	if len(node.Equivocators) > 0 {
+		fmt.Fprintf(output, "equivocated  validators %v; /v1/evidence has the proofs\n", node.Equivocators)
+	}
+}

@@ -1,0 +1,149 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/verify"
+)
+
+const defaultReadTimeout = 30 * time.Second
+
+func newTransferCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "transfer",
+		Short:   "Send transfers, look them up, prove them and follow them",
+		Example: "  dovetail transfer send --devnet net --from F0-1 --to F1-1 --currency USD --amount 1250",
+	}
+	command.AddCommand(newTransferSendCommand(), newTransferGetCommand(), newTransferReceiptCommand(), newTransferFeedCommand())
+	return command
+}
+
+// runWithClient returns a RunE that calls run with a client that does not sign.
+func runWithClient(connection *cli.Connection, run func(context.Context, *cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		ledger, err := connection.NewClient()
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		ctx, cancel := connection.NewContext(command)
+		defer cancel()
+		return run(ctx, command, ledger, arguments)
+	}
+}
+
+// formatMoney returns an amount in both units, such as "12.50 USD (1250 minor units)".
+func formatMoney(amount protocol.Amount, currency protocol.Currency) string {
+	if major := paymentcsv.FormatMajor(amount, currency); major != "" {
+		return fmt.Sprintf("%s %s (%d minor units)", major, currency, amount)
+	}
+	return fmt.Sprintf("%d minor units of %s", amount, currency)
+}
+
+func addFirmFlag(command *cobra.Command, firm *protocol.FirmID, usage string) {
+	command.Flags().Uint16Var((*uint16)(firm), "firm", 0, usage)
+	cli.RequireFlags(command, "firm")
+}
+
+func newTransferGetCommand() *cobra.Command {
+	connection := cli.Connection{Timeout: defaultReadTimeout}
+	var key protocol.TransferKey
+	command := &cobra.Command{
+		Use:   "get ID",
+		Short: "Show the position and result of a transfer",
+		Long: `Show the position and result of a transfer or an operation.
+
+"pending" never means saved, and not_found does not rule out a later position: that needs a ledger
+time past the expiry of every transaction that was signed for the ID.`,
+		Example: "  dovetail transfer get --devnet net --firm 0 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa",
+		Args:    cobra.ExactArgs(1),
+		RunE: runWithClient(&connection, func(ctx context.Context, command *cobra.Command, ledger *client.Client, arguments []string) error {
+			if err := key.ID.UnmarshalText([]byte(arguments[0])); err != nil {
+				return err
+			}
+			record, err := ledger.GetTransfer(ctx, key)
+			if err != nil {
+				return err
+			}
+			return cli.Print(command, record, func(output io.Writer) { writeTransferRecord(output, record) })
+		}),
+	}
+	connection.AddFlags(command)
+	addFirmFlag(command, &key.Firm, "`ID` of the paying firm: 3 for account F3-1042")
+	return command
+}
+
+func writeTransferRecord(output io.Writer, record *client.TransferRecord) {
+	fmt.Fprintf(output, "id         %s of firm %d\nstatus     %s\n", record.ID, record.Firm, record.Status)
+	if record.Status == client.StatusPending {
+		fmt.Fprintf(output, "position   none at height %d\n", record.Height)
+		return
+	}
+	if record.Status == client.StatusRejected {
+		fmt.Fprintf(output, "result     %s\n", record.Result)
+	}
+	fmt.Fprintf(output, "position   height %d, index %d\n", record.Position.Height, record.Position.Index)
+	fmt.Fprintf(output, "time       %s\n", paymentcsv.FormatTime(record.Timestamp))
+	if transfer := record.Transfer; transfer != nil {
+		fmt.Fprintf(output, "payment    %s from %s to %s\n", formatMoney(transfer.Amount, transfer.Currency), transfer.Debit, transfer.Credit)
+		if len(transfer.Reference) > 0 {
+			fmt.Fprintf(output, "reference  %q\n", transfer.Reference)
+		}
+	}
+}
+
+func newTransferReceiptCommand() *cobra.Command {
+	connection := cli.Connection{Timeout: 5 * time.Minute}
+	var key protocol.TransferKey
+	var outputFile string
+	command := &cobra.Command{
+		Use:   "receipt ID",
+		Short: "Write a receipt that proves a transfer's position and result offline",
+		Long: `Write a receipt that proves a transfer's position and result to anyone who has the genesis file.
+The receipt is verified before it is written. It reveals this transfer and no other.`,
+		Example: `  dovetail transfer receipt --devnet net --firm 0 --output receipt.json 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa
+  dovetail verify receipt --devnet net receipt.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: runWithClient(&connection, func(ctx context.Context, command *cobra.Command, ledger *client.Client, arguments []string) error {
+			genesis, err := connection.ReadGenesis()
+			if err := cmp.Or(err, key.ID.UnmarshalText([]byte(arguments[0]))); err != nil {
+				return err
+			}
+			receipt, err := ledger.GetReceipt(ctx, key)
+			if err != nil {
+				return err
+			}
+			if err := verify.VerifyReceipt(genesis, receipt); err != nil {
+				return fmt.Errorf("the validator returned an invalid receipt: %w", err)
+			}
+			entry := &receipt.Entry
+			if entry.Firm != key.Firm || entry.Transfer.ID != key.ID {
+				return fmt.Errorf("the validator returned the receipt of %s of firm %d", entry.Transfer.ID, entry.Firm)
+			}
+			if outputFile == "" {
+				return json.NewEncoder(command.OutOrStdout()).Encode(receipt)
+			}
+			if err := keys.EnsureJSON(outputFile, receipt, keys.PublicMode); err != nil {
+				return err
+			}
+			summary := map[string]any{"file": outputFile, "result": entry.Result, "position": entry.Position}
+			return cli.Printf(command, summary, "Wrote %s: %s at height %d, index %d.", outputFile, entry.Result, entry.Position.Height, entry.Position.Index)
+		}),
+	}
+	connection.AddFlags(command)
+	addFirmFlag(command, &key.Firm, "`ID` of the paying firm: 3 for account F3-1042")
+	command.Flags().StringVarP(&outputFile, "output", "o", "", "new `file` for the receipt (default: standard output)")
+	return command
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+)
+
+func newTransferFeedCommand() *cobra.Command {
+	var connection cli.Connection
+	var query client.FeedQuery
+	var shouldFollow bool
+	command := &cobra.Command{
+		Use:   "feed",
+		Short: "List a firm's debits and credits in ledger order",
+		Long: `List a firm's debits and credits in ledger order, one on each line, with amounts in minor units.
+
+The first field of a line ("next" with --json) is the cursor that resumes after it, at any validator,
+with no gap and no repetition.`,
+		Example: `  # Everything so far, then each new payment as soon as it is certified.
+  dovetail transfer feed --devnet net --firm 1 --follow
+
+  # Resume after the last line that was processed.
+  dovetail transfer feed --devnet net --firm 1 --cursor 4096 --json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := connection.BuildConfig()
+			if err != nil {
+				return err
+			}
+			ledger, err := client.New(config)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := connection.NewContext(command)
+			defer cancel()
+			output := bufio.NewWriter(command.OutOrStdout())
+			printPage := func(page *client.FeedPage) error {
+				query.Cursor, query.FromHeight = page.Next, 0
+				for index := range page.Movements {
+					if cli.IsJSON(command) {
+						_ = json.NewEncoder(output).Encode(&page.Movements[index]) // Flush returns the error
+					} else {
+						fmt.Fprintf(output, "%-10s %-12s ", page.Movements[index].Next, page.Movements[index].Account)
+						writeMovement(output, &page.Movements[index])
+					}
+				}
+				return output.Flush()
+			}
+			for hasMore := true; hasMore; {
+				page, err := ledger.GetFeed(ctx, query)
+				if err != nil {
+					return err
+				}
+				if err := printPage(page); err != nil {
+					return err
+				}
+				hasMore = page.HasMore
+			}
+			if !shouldFollow {
+				return nil
+			}
+			// The first pages showed that the configuration works; from here on, outages are waited out.
+			config.ReadAttempts, config.MinHeight = 0, ledger.MinHeight()
+			if ledger, err = client.New(config); err == nil {
+				err = ledger.FollowFeed(ctx, query, printPage)
+			}
+			if ctx.Err() == nil {
+				return err
+			}
+			return nil
+		},
+	}
+	connection.AddFlags(command)
+	addFirmFlag(command, &query.Firm, "`ID` of the firm")
+	flags := command.Flags()
+	flags.Uint64Var((*uint64)(&query.Cursor), "cursor", 0, "resume at this `cursor`")
+	flags.Uint64Var(&query.FromHeight, "from-height", 0, "start with the block at this `height`")
+	flags.BoolVarP(&shouldFollow, "follow", "f", false, "keep printing new movements until interrupted")
+	command.MarkFlagsMutuallyExclusive("cursor", "from-height")
+	return command
+}
+
+// writeMovement quotes the reference, which another firm chose and which may hold terminal escapes.
+func writeMovement(output io.Writer, movement *client.Movement) {
+	movementType, counterparty := paymentcsv.DescribeMovement(movement)
+	fmt.Fprintf(output, "%s  %-10s %-9s %+14d %s  balance %-14d", paymentcsv.FormatTime(movement.Timestamp),
+		fmt.Sprintf("%d/%d", movement.Position.Height, movement.Position.Index), movementType, movement.Amount, movement.Currency, movement.Balance)
+	if transfer := movement.Transfer; transfer != nil {
+		fmt.Fprintf(output, " %-10s %s", counterparty, transfer.ID)
+		if len(transfer.Reference) > 0 {
+			fmt.Fprintf(output, " %.60q", transfer.Reference)
+		}
+	}
+	fmt.Fprintln(output)
+}

@@ -1,0 +1,171 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	exitOutcomeUnknown = 5
+	defaultSendTimeout = time.Minute
+)
+
+type sendOptions struct {
+	connection       cli.Connection
+	expiry           time.Duration
+	isDryRun         bool
+	decimalSeparator string
+
+	id, from, to, currency, amount, amountMajor, reference string
+
+	file, batchName, resultsFile string
+}
+
+func newTransferSendCommand() *cobra.Command {
+	var options sendOptions
+	command := &cobra.Command{
+		Use:   "send",
+		Short: "Send one transfer, or a CSV file of transfers, and wait for the final outcome",
+		Long: `Send one transfer, or a CSV file of transfers, and wait for the final outcome.
+
+An ID moves money at most once, so repeating a command with the same --id, or the same file, is safe.
+
+A file has the columns id (a UUID), debit_account, credit_account, currency, amount (minor units) or
+amount_major, and optionally reference. Without an id column, --batch names the payment run and the IDs
+are derived from it. Every row is checked before any is sent. Rows settle in no particular order.
+
+Without --timeout, one transfer is given a minute, and a file as long as it makes progress.
+
+Exit status: 0 if everything settled; 1 if nothing was sent; 4 if a transfer was rejected, refused or
+expired; 5 if an outcome is unknown, in which case run the same command again.`,
+		Example: `  dovetail transfer send --devnet net --from F0-1 --to F1-1 --currency USD --amount 1250
+
+  dovetail transfer send --node https://validator.example:7400 --genesis genesis.json \
+    --access-key access.key --key payment.key --id 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa \
+    --from F3-1042 --to F7-15 --currency EUR --amount-major 12.50 --reference "invoice 2291"
+
+  dovetail transfer send --file payments.csv --batch payroll-2027-01 --dry-run
+  dovetail transfer send --devnet net --file payments.csv --batch payroll-2027-01 --results results.csv`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			switch {
+			case options.decimalSeparator != "" && options.decimalSeparator != "." && options.decimalSeparator != ",":
+				return fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, options.decimalSeparator)
+			case options.expiry <= 0:
+				return fmt.Errorf("--expiry is %s, expected more than 0", options.expiry)
+			case command.Flags().Changed("file"):
+				return options.sendFile(command)
+			}
+			return options.sendTransfer(command)
+		},
+	}
+	options.connection.AddFlags(command)
+	options.connection.AddKeyFlag(command, protocol.RolePayment)
+	flags := command.Flags()
+	flags.StringVar(&options.from, "from", "", "`account` to debit, such as F0-1; its firm signs")
+	flags.StringVar(&options.to, "to", "", "`account` to credit")
+	flags.StringVar(&options.currency, "currency", "", "currency `code` of both accounts, such as USD")
+	flags.StringVar(&options.amount, "amount", "", "`amount` in minor units, such as 1250 for 12.50")
+	flags.StringVar(&options.amountMajor, "amount-major", "", "`amount` in major units, such as 12.50")
+	flags.StringVar(&options.reference, "reference", "", "`text` for the payee; every validator can read it")
+	flags.StringVar(&options.id, "id", "", "`UUID` that makes a retry safe (default: a new random one)")
+	flags.StringVar(&options.file, "file", "", "CSV `file` of transfers")
+	flags.StringVar(&options.batchName, "batch", "", "`name` of this payment run, for a file with no id column; a new name pays again")
+	flags.StringVar(&options.resultsFile, "results", "", "`file` for one result for each row (default: standard output)")
+	flags.StringVar(&options.decimalSeparator, "decimal-separator", "", "`character` before the decimals, \".\" or \",\"; needed only for amounts such as 1,234")
+	flags.DurationVar(&options.expiry, "expiry", client.DefaultExpiry, "time after which a signed transfer can no longer settle")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the input and show what would be sent, without a key or a validator")
+	command.MarkFlagsOneRequired("file", "from")
+	command.MarkFlagsRequiredTogether("from", "to", "currency")
+	command.MarkFlagsMutuallyExclusive("amount", "amount-major", "file")
+	for _, name := range []string{"from", "reference", "id"} {
+		command.MarkFlagsMutuallyExclusive(name, "file")
+	}
+	for _, name := range []string{"batch", "results"} {
+		command.MarkFlagsMutuallyExclusive(name, "from")
+	}
+	return command
+}
+
+func (o *sendOptions) newSigningClient(firm protocol.FirmID) (*client.Client, error) {
+	config, err := o.connection.BuildSigningConfig(firm, protocol.RolePayment)
+	if err != nil {
+		return nil, err
+	}
+	config.Expiry = o.expiry
+	return client.New(config)
+}
+
+func (o *sendOptions) parseTransfer(command *cobra.Command) (transfer protocol.Transfer, err error) {
+	transfer.ID, transfer.Reference = client.NewTransferID(), []byte(o.reference)
+	// An empty --id, as from an unset shell variable, must not silently become a random ID.
+	if command.Flags().Changed("id") {
+		if err := transfer.ID.UnmarshalText([]byte(o.id)); err != nil {
+			return transfer, fmt.Errorf("--id: %w", err)
+		}
+	}
+	if err := transfer.Debit.UnmarshalText([]byte(o.from)); err != nil {
+		return transfer, fmt.Errorf("--from: %w", err)
+	}
+	if err := transfer.Credit.UnmarshalText([]byte(o.to)); err != nil {
+		return transfer, fmt.Errorf("--to: %w", err)
+	}
+	if err := transfer.Currency.UnmarshalText([]byte(strings.ToUpper(o.currency))); err != nil {
+		return transfer, fmt.Errorf("--currency: %s: %w", client.CodeInvalidCurrency, err)
+	}
+	if o.amount == "" && o.amountMajor == "" {
+		return transfer, errors.New("--amount or --amount-major is required")
+	}
+	format := paymentcsv.AmountFormat{IsMajor: o.amountMajor != "", DecimalSeparator: o.decimalSeparator}
+	if transfer.Amount, err = paymentcsv.ParseAmount(o.amount+o.amountMajor, transfer.Currency, format); err != nil {
+		return transfer, fmt.Errorf("%s: %w", client.CodeInvalidAmount, err)
+	}
+	return transfer, transfer.Validate()
+}
+
+func (o *sendOptions) sendTransfer(command *cobra.Command) error {
+	transfer, err := o.parseTransfer(command)
+	if err != nil {
+		return err
+	}
+	payment := fmt.Sprintf("%s from %s to %s", formatMoney(transfer.Amount, transfer.Currency), transfer.Debit, transfer.Credit)
+	if o.isDryRun {
+		return cli.Printf(command, transfer, "Dry run: would send %s.", payment)
+	}
+	ledger, err := o.newSigningClient(transfer.Debit.Firm())
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	if !command.Flags().Changed("timeout") {
+		o.connection.Timeout = defaultSendTimeout
+	}
+	ctx, cancel := o.connection.NewContext(command)
+	defer cancel()
+	if !cli.IsJSON(command) {
+		// The ID is shown first, so that it survives a kill of this process.
+		fmt.Fprintf(command.ErrOrStderr(), "Sending %s with ID %s\n", payment, transfer.ID)
+	}
+	outcome, err := ledger.Send(ctx, transfer)
+	if err == nil {
+		return cli.Printf(command, outcome, "settled at height %d, index %d: ID %s of firm %d", outcome.Position.Height, outcome.Position.Index, outcome.ID, outcome.Firm)
+	}
+	if _, isDefinite := errors.AsType[*client.OutcomeError](err); isDefinite {
+		err = &cli.ExitError{Status: exitTransferNotSettled, Err: err}
+	} else if errors.Is(err, client.ErrOutcomeUnknown) {
+		err = &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; the transfer may still settle, so repeat the command with --id %s", err, transfer.ID)}
+	} else {
+		return err
+	}
+	return cmp.Or(err, cli.Printf(command, outcome, "%s: ID %s of firm %d", outcome.Status, outcome.ID, outcome.Firm))
+}

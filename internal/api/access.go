@@ -1,0 +1,71 @@
+package api
+
+import (
+	"crypto/ed25519"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// caller is the authenticated origin of a request. If neither flag is set, it is the public.
+type caller struct {
+	isOperator bool
+	isMember   bool
+	firm       protocol.FirmID // of a member
+	limits     *callerLimits
+}
+
+func (c *caller) isPublic() bool { return !c.isOperator && !c.isMember }
+
+func (c *caller) mayAccess(firm protocol.FirmID) bool {
+	return c.isOperator || (c.isMember && c.firm == firm)
+}
+
+// requireFirm runs before any lookup, so its answer does not depend on what exists.
+func (c *caller) requireFirm(firm protocol.FirmID) error {
+	if !c.mayAccess(firm) {
+		return newProblem(client.CodeForbidden, "the credential of firm %d gives no access to firm %d", c.firm, firm)
+	}
+	return nil
+}
+
+// identifyCaller consults the current registry, so a revoked key stops working on open connections too.
+func (s *Server) identifyCaller(request *http.Request) caller {
+	if request.TLS == nil {
+		if peer, err := netip.ParseAddrPort(request.RemoteAddr); err == nil && peer.Addr().IsLoopback() {
+			return caller{isOperator: true, limits: &s.limits.operator}
+		}
+	} else if certificates := request.TLS.PeerCertificates; len(certificates) > 0 {
+		if key, isEd25519 := certificates[0].PublicKey.(ed25519.PublicKey); isEd25519 {
+			firm, role, isKnown := s.ledger.Head().Registry.FindKey(protocol.PublicKey(key))
+			if isKnown && role == protocol.RoleAccess {
+				return caller{isMember: true, firm: firm, limits: s.limits.getFirmLimits(firm)}
+			}
+		}
+	}
+	return caller{limits: &s.limits.public}
+}
+
+// checkOrigin refuses requests that borrow the position of a trusted host: those that a web page makes
+// through a browser, directly or by DNS rebinding, and those that a proxy forwards to loopback.
+func checkOrigin(request *http.Request) error {
+	header := request.Header
+	if site := header.Get("Sec-Fetch-Site"); header["Origin"] != nil || (site != "" && site != "none") {
+		return newProblem(client.CodeForbidden, "requests from web pages are refused: the request has an Origin or Sec-Fetch-Site header")
+	}
+	if request.TLS != nil {
+		return nil
+	}
+	if header["Forwarded"] != nil || header["X-Forwarded-For"] != nil {
+		return newProblem(client.CodeForbidden, "the listener without TLS gives operator access and refuses forwarded requests; configure TLS for remote clients")
+	}
+	host := (&url.URL{Host: request.Host}).Hostname()
+	if address, err := netip.ParseAddr(host); (err != nil || !address.IsLoopback()) && !strings.EqualFold(host, "localhost") {
+		return newProblem(client.CodeForbidden, "Host is %.64q, expected localhost or a loopback address on the listener without TLS", host)
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package api
+
+import (
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	maxWait = client.MaxWaitMillis * time.Millisecond
+	// maxHeight keeps arithmetic on heights and epochs from a request far from overflow.
+	maxHeight = 1 << 40
+)
+
+// call is one request and its response.
+type call struct {
+	caller
+	writer      http.ResponseWriter
+	request     *http.Request
+	query       url.Values
+	minHeight   uint64
+	mayShowHead bool
+	// parameterErr is the first error of the parameter getters, which return a zero value after one.
+	parameterErr error
+	hasStarted   bool // the response's status is written
+}
+
+func (c *call) failParameter(format string, arguments ...any) {
+	if c.parameterErr == nil {
+		c.parameterErr = newProblem(client.CodeInvalidRequest, format, arguments...)
+	}
+}
+
+func (c *call) parseUint(name, text string, low, high uint64) uint64 {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || value < low || value > high {
+		c.failParameter("%s is %.40q, expected a whole number from %d to %d", name, text, low, high)
+		return 0
+	}
+	return value
+}
+
+func (c *call) parseText(text string, value encoding.TextUnmarshaler) {
+	if err := value.UnmarshalText([]byte(text)); err != nil {
+		c.failParameter("%v", err)
+	}
+}
+
+func (c *call) getQueryUint(name string, defaultValue, low, high uint64) uint64 {
+	if !c.query.Has(name) {
+		return defaultValue
+	}
+	return c.parseUint(name, c.query.Get(name), low, high)
+}
+
+func (c *call) getWait() time.Duration {
+	return time.Duration(c.getQueryUint("wait_ms", 0, 0, client.MaxWaitMillis)) * time.Millisecond
+}
+
+func (c *call) getLimit(defaultValue uint64) uint64 {
+	return c.getQueryUint("limit", defaultValue, 1, client.MaxPageLength)
+}
+
+func (c *call) getFirm() protocol.FirmID {
+	return protocol.FirmID(c.parseUint("firm", c.request.PathValue("firm"), 0, 1<<16-1))
+}
+
+func (c *call) rejectBoth(first, second string) {
+	if c.query.Has(first) && c.query.Has(second) {
+		c.failParameter("%s and %s exclude each other", first, second)
+	}
+}
+
+// checkParameters returns the first parameter error, and otherwise checks the caller's access to firm.
+func (c *call) checkParameters(firm protocol.FirmID) error {
+	if c.parameterErr != nil {
+		return c.parameterErr
+	}
+	return c.requireFirm(firm)
+}
+
+func (c *call) acceptsMediaType(mediaType string) bool {
+	return strings.Contains(c.request.Header.Get("Accept"), mediaType)
+}
+
+func (c *call) startResponse(status int, mediaType string) {
+	c.writer.Header().Set("Content-Type", mediaType)
+	c.writer.WriteHeader(status)
+	c.hasStarted = true
+}
+
+func (c *call) writeJSON(status int, value any) error {
+	c.startResponse(status, client.MediaTypeJSON)
+	return json.NewEncoder(c.writer).Encode(value)
+}
+
+func (c *call) flush() error { return http.NewResponseController(c.writer).Flush() }
+
+func newProblem(code client.Code, format string, arguments ...any) *client.Problem {
+	return &client.Problem{Code: code, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+func newCatchingUpProblem() *client.Problem {
+	return newProblem(client.CodeCatchingUp, "this validator has not caught up since it started; /v1/diagnosis has details")
+}
+
+// reportAbsence returns the error for something that does not exist at head.
+func (c *call) reportAbsence(head *ledger.Head, format string, arguments ...any) error {
+	if !c.mayShowHead {
+		return newCatchingUpProblem()
+	}
+	problem := newProblem(client.CodeNotFound, format, arguments...)
+	problem.Height, problem.LedgerTime = head.Header.Height, head.Header.Timestamp
+	return problem
+}
+
+// convertError returns err as a problem. The text of an internal error, which may name files and
+// batches, goes only to the log.
+func (s *Server) convertError(c *call, err error) *client.Problem {
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
+		return problem
+	}
+	if damage, isDamage := errors.AsType[*ledger.DamageError](err); isDamage {
+		return newProblem(client.CodeUnavailable, "this validator's copy of block %d is damaged and is being fetched again", damage.Height)
+	}
+	if c.request.Context().Err() == nil && !c.hasStarted {
+		s.logger.Warn("API request failed", "route", c.request.Pattern, "error", err)
+	}
+	return newProblem(client.CodeUnavailable, "this validator cannot read its ledger, or is stopping")
+}
+
+func (s *Server) writeError(c *call, err error) {
+	problem := s.convertError(c, err)
+	if c.hasStarted {
+		// Breaking the stream keeps the client from taking a part of the response for all of it.
+		panic(http.ErrAbortHandler)
+	}
+	if problem.Code != client.CodeNotFound && problem.Results == nil {
+		s.rejections.WithLabelValues(string(problem.Code)).Inc()
+	}
+	problem.Type = "urn:dovetail:problem:" + string(problem.Code)
+	problem.Title = strings.ReplaceAll(string(problem.Code), "_", " ")
+	problem.Status = problem.Code.HTTPStatus()
+	if problem.Code.IsRetryable() {
+		problem.RetryAfterSeconds = 1
+		c.writer.Header().Set("Retry-After", strconv.Itoa(problem.RetryAfterSeconds))
+	}
+	c.startResponse(problem.Status, client.MediaTypeProblem)
+	_ = json.NewEncoder(c.writer).Encode(problem) // the client is gone
+}

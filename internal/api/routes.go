@@ -1,0 +1,170 @@
+package api
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"math"
+	"net/http"
+	"net/url"
+	"runtime/debug"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/client"
+)
+
+//go:embed openapi.json
+var openAPIDocument []byte
+
+// gatePolicy says what a route does while the validator may not show its head.
+type gatePolicy uint8
+
+const (
+	gateAlways    gatePolicy = iota // answers catching_up
+	gateOnAbsence                   // serves immutable data, and answers catching_up instead of not_found
+	gateNever                       // shows nothing of the ledger's head
+)
+
+type route struct {
+	method, path string
+	isPublic     bool
+	gate         gatePolicy
+	// parameters are the query parameters besides min_height.
+	parameters []string
+	handle     func(*Server, *call) error
+}
+
+func listRoutes() []route {
+	const get, post, public, members = http.MethodGet, http.MethodPost, true, false
+	return []route{
+		{post, "/v1/transactions", members, gateAlways, []string{"wait_ms"}, (*Server).submitTransactions},
+		{get, "/v1/transfers/{firm}/{id}", members, gateOnAbsence, []string{"wait_ms"}, (*Server).getTransfer},
+		{get, "/v1/transfers/{firm}/{id}/receipt", members, gateOnAbsence, nil, (*Server).getReceipt},
+		{get, "/v1/accounts/{id}", members, gateAlways, nil, (*Server).getAccount},
+		{get, "/v1/accounts/{id}/statement", members, gateAlways, []string{"from_height", "to_height", "from_time", "to_time", "format"}, (*Server).getStatement},
+		{get, "/v1/firms/{firm}/feed", members, gateAlways, []string{"cursor", "from_height", "limit", "wait_ms"}, (*Server).getFeed},
+		{get, "/v1/registry", members, gateAlways, nil, (*Server).getRegistry},
+		{get, "/v1/evidence", members, gateNever, nil, (*Server).getEvidence},
+		{get, "/v1/diagnosis", members, gateNever, nil, (*Server).getDiagnosis},
+		{get, "/v1/status", public, gateAlways, nil, (*Server).getStatus},
+		{get, "/v1/blocks", public, gateAlways, []string{"from", "limit"}, (*Server).listBlocks},
+		{get, "/v1/blocks/{height}", public, gateOnAbsence, nil, (*Server).getBlock},
+		{get, "/v1/epochs/{epoch}/snapshot", public, gateOnAbsence, nil, (*Server).getSnapshot},
+		{get, "/v1/handoffs", public, gateAlways, []string{"from_epoch", "limit"}, (*Server).listHandoffs},
+		{get, "/v1/genesis", public, gateNever, nil, (*Server).getGenesis},
+		{get, "/v1/openapi.json", public, gateNever, nil, (*Server).getOpenAPI},
+		{get, "/healthz", public, gateNever, nil, (*Server).getHealth},
+		{get, "/readyz", public, gateAlways, nil, (*Server).getReadiness},
+		{get, "/metrics", members, gateNever, nil, (*Server).getMetrics},
+	}
+}
+
+func (s *Server) buildMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	for _, route := range listRoutes() {
+		mux.Handle(route.path, s.wrapHandler(func(c *call) error { return s.serveRoute(&route, c) }))
+	}
+	mux.Handle("/", s.wrapHandler(func(c *call) error {
+		return newProblem(client.CodeUnknownRoute, "no route matches %.100q; /v1/openapi.json lists them", c.request.URL.Path)
+	}))
+	return mux
+}
+
+func (s *Server) wrapHandler(handle func(*call) error) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !s.running.TryRLock() {
+			panic(http.ErrAbortHandler)
+		}
+		defer s.running.RUnlock()
+		defer func() {
+			if cause := recover(); cause != nil {
+				if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
+					s.logger.Error("API handler panicked", "route", request.Pattern, "cause", cause, "stack", string(debug.Stack()))
+				}
+				panic(http.ErrAbortHandler)
+			}
+		}()
+		writer.Header()[client.HeaderNetwork] = s.networkText
+		writer.Header().Set("Cache-Control", "no-store")
+		c := &call{writer: writer, request: request}
+		if err := handle(c); err != nil {
+			s.writeError(c, err)
+		}
+	})
+}
+
+// serveRoute applies the checks that all routes share, cheapest first.
+func (s *Server) serveRoute(route *route, c *call) error {
+	if err := checkOrigin(c.request); err != nil {
+		return err
+	}
+	if c.request.Method != route.method {
+		c.writer.Header().Set("Allow", route.method)
+		return newProblem(client.CodeMethodNotAllowed, "%s takes %s, got %.16s", route.path, route.method, c.request.Method)
+	}
+	// The gate is read before the ledger: a head read afterwards is at least the one that opened it.
+	c.mayShowHead = s.backend.MayShowHead()
+	c.caller = s.identifyCaller(c.request)
+	if !c.limits.requests.tryAcquire(1) {
+		return newProblem(client.CodeRateLimited, "the caller has more than %d concurrent requests", c.limits.requests.limit)
+	}
+	defer c.limits.requests.release(1)
+	if route.method == http.MethodGet && !c.limits.reads.Allow() {
+		return newProblem(client.CodeRateLimited, "the caller exceeds %.0f reads per second", float64(c.limits.reads.Limit()))
+	}
+	// A registry that is behind may hold a revoked access key, or lack a new one.
+	needsCurrentRegistry := !route.isPublic && !c.isOperator && (route.gate != gateNever || c.isPublic())
+	if !c.mayShowHead && (route.gate == gateAlways || needsCurrentRegistry) {
+		return newCatchingUpProblem()
+	}
+	if !route.isPublic && c.isPublic() {
+		return newProblem(client.CodeUnauthenticated, "%s requires a TLS client certificate whose Ed25519 key is a registered access key", route.path)
+	}
+	if err := c.parseQuery(route.parameters); err != nil {
+		return err
+	}
+	if route.method == http.MethodGet {
+		if err := s.waitForHeight(c, c.minHeight); err != nil {
+			return err
+		}
+	}
+	return route.handle(s, c)
+}
+
+func (c *call) parseQuery(parameters []string) (err error) {
+	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
+		return newProblem(client.CodeInvalidRequest, "query: %v", err)
+	}
+	for name, values := range c.query {
+		if name != "min_height" && !slices.Contains(parameters, name) {
+			return newProblem(client.CodeInvalidRequest, "query parameter %.40q is unknown, expected one of %v", name, append([]string{"min_height"}, parameters...))
+		}
+		if len(values) > 1 {
+			return newProblem(client.CodeInvalidRequest, "query parameter %s occurs %d times, expected once", name, len(values))
+		}
+	}
+	c.minHeight = c.getQueryUint("min_height", 0, 0, math.MaxUint64)
+	return c.parameterErr
+}
+
+// waitForHeight waits briefly until the ledger has applied height.
+func (s *Server) waitForHeight(c *call, height uint64) error {
+	if s.ledger.Head().Header.Height >= height {
+		return nil
+	}
+	if !c.mayShowHead {
+		return newCatchingUpProblem()
+	}
+	ctx, cancel := context.WithTimeout(c.request.Context(), minHeightTimeout)
+	defer cancel()
+	if _, err := s.ledger.WaitForHeight(ctx, height); err != nil {
+		return newProblem(client.CodeBehindMinHeight, "this validator has not applied block %d yet", height)
+	}
+	return nil
+}
+
+func (s *Server) getOpenAPI(c *call) error {
+	c.startResponse(http.StatusOK, client.MediaTypeJSON)
+	_, err := c.writer.Write(openAPIDocument)
+	return err
+}

@@ -1,0 +1,142 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// minHeightTimeout bounds the wait for min_height. Validators apply a block within about a second
+	// of each other; after that, another validator is the better choice.
+	minHeightTimeout = time.Second
+	// ioTimeout bounds the reading of a request and the writing of each part of a response.
+	ioTimeout       = 30 * time.Second
+	shutdownTimeout = 2 * time.Second
+)
+
+// Config configures a Server.
+type Config struct {
+	// Genesis defaults to that of Ledger.
+	Genesis *protocol.Genesis
+	Ledger  *ledger.Ledger
+	Backend Backend
+	// Registerer and Metrics, which serves /metrics, are optional.
+	Registerer prometheus.Registerer
+	Metrics    http.Handler
+	Logger     *slog.Logger
+	// FirmRate is the number of transfers, and separately of reads, that one firm may request in a second.
+	// The default is DefaultFirmRate.
+	FirmRate int
+}
+
+// Server serves the API of one validator.
+type Server struct {
+	genesis     protocol.Genesis // public: without State
+	network     protocol.Network
+	networkText []string // the value of client.HeaderNetwork
+	ledger      *ledger.Ledger
+	backend     Backend
+	logger      *slog.Logger
+	mux         *http.ServeMux
+
+	metricsHandler http.Handler
+	rejections     *prometheus.CounterVec
+
+	limits    *limitTable
+	waiters   *waiterTable
+	diagnosis diagnosisCache
+	// verifiers bounds concurrent signature checks, so that clients cannot take every core from consensus.
+	verifiers chan struct{}
+	// running is read-locked by each request, and locked for good when Serve returns.
+	running sync.RWMutex
+}
+
+// New returns a server that serves nothing until Serve.
+func New(config Config) (*Server, error) {
+	genesis := cmp.Or(config.Genesis, config.Ledger.Genesis())
+	s := &Server{
+		genesis:        *genesis,
+		network:        genesis.Hash(),
+		ledger:         config.Ledger,
+		backend:        config.Backend,
+		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		metricsHandler: config.Metrics,
+		rejections: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "dovetail_api_rejections_total",
+			Help: "Refused transfers and failed requests, by error code. Lookups that find nothing do not count.",
+		}, []string{"code"}),
+		limits:    newLimitTable(cmp.Or(config.FirmRate, DefaultFirmRate)),
+		waiters:   newWaiterTable(config.Ledger),
+		verifiers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+	}
+	s.genesis.State = nil
+	s.networkText = []string{s.network.String()}
+	s.mux = s.buildMux()
+	if config.Registerer != nil {
+		waiting := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "dovetail_api_waiting_transfers",
+			Help: "Transfer IDs for whose outcome a request is waiting.",
+		}, func() float64 { return float64(s.waiters.countKeys()) })
+		if err := errors.Join(config.Registerer.Register(s.rejections), config.Registerer.Register(waiting)); err != nil {
+			return nil, fmt.Errorf("register API metrics: %w", err)
+		}
+	}
+	return s, nil
+}
+
+// Serve serves listeners from Listen until ctx ends or one of them fails, and closes them. Requests that
+// wait for an outcome then answer "pending". No request uses the ledger after Serve returns.
+func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{
+		Handler:           s.mux,
+		Protocols:         protocols,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxOperatorRequests, WriteByteTimeout: ioTimeout},
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       ioTimeout,
+		WriteTimeout:      maxWait + ioTimeout,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnState:         newConnectionTable().trackConnection,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug), // any remote host can cause these
+	}
+	var group sync.WaitGroup
+	group.Go(func() { s.waiters.run(ctx) })
+	errs := make([]error, len(listeners))
+	for index, listener := range listeners {
+		group.Go(func() {
+			defer cancel()
+			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+				errs[index] = fmt.Errorf("serve API on %s: %w", listener.Addr(), err)
+			}
+		})
+	}
+	<-ctx.Done()
+	shutdownContext, cancelShutdown := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancelShutdown()
+	if server.Shutdown(shutdownContext) != nil {
+		_ = server.Close()
+	}
+	group.Wait()
+	s.running.Lock()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,359 @@
+package api
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// maxSubmitLagBlocks is how far below min_height a validator may be and still accept transactions at
+// once. Acceptance shows nothing of the ledger, so waiting for min_height would only add latency.
+const maxSubmitLagBlocks = 2
+
+// submission is the state of one POST /v1/transactions.
+type submission struct {
+	*call
+	server *Server
+	// outcomes has one element for each transfer. Those not decided yet are StatusPending.
+	outcomes []client.Outcome
+	// expectations is parallel to outcomes.
+	expectations []expectation
+	subscription *subscription
+	// minHeightErr is the result of the one wait for min_height that a request may make.
+	minHeightErr error
+}
+
+// expectation is what a waiting request keeps of a transfer.
+type expectation struct {
+	contentHash protocol.Hash
+	expiry      protocol.Time
+}
+
+// candidate is a decoded transaction that no check has refused so far.
+type candidate struct {
+	*protocol.Transaction
+	offset int // of its first element in submission.outcomes
+}
+
+func (s *Server) submitTransactions(c *call) error {
+	wait := c.getWait()
+	if c.parameterErr != nil {
+		return c.parameterErr
+	}
+	if err := s.waitForHeight(c, max(c.minHeight, maxSubmitLagBlocks)-maxSubmitLagBlocks); err != nil {
+		return err
+	}
+	b := &submission{call: c, server: s}
+	defer b.unsubscribe()
+	if err := b.acceptRequest(wait > 0); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(b.outcomes, func(o client.Outcome) bool { return o.Status != client.StatusRefused }) {
+		return &client.Problem{Code: b.outcomes[0].Code, Detail: b.outcomes[0].Detail, Results: b.outcomes}
+	}
+	return b.respond(wait)
+}
+
+// acceptRequest reads the body and decides or queues each transaction. After an error, it has queued none.
+// The checks run in ascending order of cost, so an overloaded validator verifies no signature.
+func (b *submission) acceptRequest(willWait bool) error {
+	bodyLength := b.request.ContentLength
+	if bodyLength > client.MaxRequestBytes {
+		return newBodyTooLargeProblem()
+	} else if bodyLength < 0 {
+		bodyLength = client.MaxRequestBytes
+	}
+	if !b.limits.bodyBytes.tryAcquire(int(bodyLength)) {
+		return newProblem(client.CodeOverloaded, "too many request bodies are being processed")
+	}
+	defer b.limits.bodyBytes.release(int(bodyLength))
+	if b.isMember && b.limits.transfers.Tokens() < 1 {
+		return newProblem(client.CodeRateLimited, "firm %d exceeds %.0f transfers per second", b.firm, float64(b.limits.transfers.Limit()))
+	}
+	body, err := b.readBody()
+	var candidates []candidate
+	if err == nil {
+		candidates, err = b.parseBody(body)
+	}
+	// A request is charged after the fact, so one that is larger than the burst is not refused for ever.
+	b.limits.transfers.ReserveN(time.Now(), min(max(len(b.outcomes), 1+len(body)/bytesPerRateToken), b.limits.transfers.Burst()))
+	if err != nil {
+		return err
+	}
+	if candidates, err = b.verifySignatures(b.checkCapacity(candidates)); err != nil {
+		return err
+	}
+	if willWait {
+		if err := b.subscribe(candidates); err != nil {
+			return err
+		}
+	}
+	for _, transaction := range candidates {
+		b.admitTransaction(transaction)
+	}
+	return nil
+}
+
+// bytesPerRateToken makes a large or malformed body count against the firm's rate of transfers.
+const bytesPerRateToken = 1024
+
+func (b *submission) parseBody(body []byte) ([]candidate, error) {
+	encoded, err := decodeSubmitRequest(body)
+	if err != nil {
+		return nil, err
+	}
+	candidates := make([]candidate, 0, len(encoded))
+	b.outcomes = make([]client.Outcome, 0, len(encoded))
+	for transactionIndex, data := range encoded {
+		offset := len(b.outcomes)
+		transaction, err := protocol.ParseTransaction(b.server.network, data)
+		if err != nil {
+			b.outcomes = append(b.outcomes, client.Outcome{TransactionIndex: transactionIndex})
+			b.refuseTransfer(offset, newProblem(classifyParseError(err), "%v", err))
+			continue
+		}
+		if offset+transaction.EntryCount() > client.MaxRequestTransfers {
+			return nil, newProblem(client.CodeBodyTooLarge, "the request has more than %d transfers", client.MaxRequestTransfers)
+		}
+		for index := range transaction.EntryCount() {
+			b.outcomes = append(b.outcomes, client.Outcome{
+				TransactionIndex: transactionIndex, TransferIndex: index,
+				Firm: transaction.Firm, ID: transaction.EntryKey(index).ID, Status: client.StatusPending,
+			})
+		}
+		if err := b.requireFirm(transaction.Firm); err != nil {
+			b.refuseTransaction(candidate{transaction, offset}, err)
+		} else {
+			candidates = append(candidates, candidate{transaction, offset})
+		}
+	}
+	return candidates, nil
+}
+
+func convertBackendError(err error) error {
+	if errors.Is(err, ErrFirmQuota) {
+		return newProblem(client.CodeRateLimited, "%v", err)
+	}
+	return newProblem(client.CodeOverloaded, "%v", err)
+}
+
+func (b *submission) checkCapacity(candidates []candidate) []candidate {
+	firmBytes := make(map[protocol.FirmID]int)
+	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
+		byteCount := firmBytes[transaction.Firm] + len(transaction.Encoded)
+		if err := b.server.backend.CheckCapacity(transaction.Firm, byteCount); err != nil {
+			b.refuseTransaction(transaction, convertBackendError(err))
+			return true
+		}
+		firmBytes[transaction.Firm] = byteCount
+		return false
+	})
+}
+
+// signatureChunkLength is long enough for the full gain of batch verification, and short enough that a
+// large request yields the verifier to others every few milliseconds.
+const signatureChunkLength = 256
+
+func (b *submission) verifySignatures(candidates []candidate) ([]candidate, error) {
+	items := make([]signature.Item, 0, min(len(candidates), signatureChunkLength))
+	for chunk := range slices.Chunk(candidates, signatureChunkLength) {
+		items = items[:0]
+		for _, transaction := range chunk {
+			items = append(items, signature.NewTransactionItem(b.server.network, transaction.Transaction))
+		}
+		select {
+		case b.server.verifiers <- struct{}{}:
+		case <-b.request.Context().Done():
+			return nil, b.request.Context().Err()
+		}
+		invalidIndexes := signature.FindInvalid(items)
+		<-b.server.verifiers
+		for _, index := range invalidIndexes {
+			b.refuseTransaction(chunk[index], newProblem(client.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
+		}
+	}
+	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
+		return b.outcomes[transaction.offset].Status == client.StatusRefused
+	}), nil
+}
+
+func (b *submission) subscribe(candidates []candidate) error {
+	waiters := make([]waiter, 0, len(b.outcomes))
+	b.expectations = make([]expectation, len(b.outcomes))
+	earliestExpiry := protocol.Time(math.MaxInt64)
+	for _, transaction := range candidates {
+		earliestExpiry = min(earliestExpiry, transaction.Expiry)
+		for index := range transaction.EntryCount() {
+			waiters = append(waiters, waiter{key: transaction.EntryKey(index), index: transaction.offset + index})
+			b.expectations[transaction.offset+index] = expectation{transaction.HashEntryContent(b.server.network, index), transaction.Expiry}
+		}
+	}
+	if !b.limits.waiters.tryAcquire(len(waiters)) {
+		return newProblem(client.CodeOverloaded, "too many transfers are waiting for their outcome")
+	}
+	b.subscription = b.server.waiters.subscribe(waiters, earliestExpiry)
+	return nil
+}
+
+func (b *submission) unsubscribe() {
+	if b.subscription != nil {
+		b.server.waiters.unsubscribe(b.subscription)
+		b.limits.waiters.release(len(b.subscription.waiters))
+	}
+}
+
+// admitTransaction decides what the ledger already decides, and queues the transaction if one of its
+// transfers can settle.
+func (b *submission) admitTransaction(transaction candidate) {
+	// The head is read before the lookups, so that an ID that they do not find has no position at it.
+	head := b.server.ledger.Head()
+	if err := b.lookUpResults(transaction); err != nil {
+		b.refuseTransaction(transaction, err)
+		return
+	}
+	outcomes := b.outcomes[transaction.offset:][:transaction.EntryCount()]
+	isExpired := head.Header.Timestamp > transaction.Expiry
+	var refusals []*client.Problem
+	if !isExpired {
+		if refusals = b.checkState(transaction, outcomes, head.Registry); refusals == nil {
+			if err := b.server.backend.Submit(transaction.Transaction); err != nil {
+				b.refuseTransaction(transaction, convertBackendError(err))
+			}
+			return
+		}
+	}
+	if head.Header.Height < b.minHeight && slices.ContainsFunc(outcomes, isPending) {
+		// The client has seen a later state, which may hold the account, the key or the result.
+		if b.minHeightErr == nil {
+			b.minHeightErr = b.server.waitForHeight(b.call, b.minHeight)
+		}
+		if b.minHeightErr != nil {
+			b.refuseTransaction(transaction, b.minHeightErr)
+		} else {
+			b.admitTransaction(transaction)
+		}
+		return
+	}
+	for index := range outcomes {
+		if outcome := &outcomes[index]; isPending(*outcome) {
+			outcome.Height, outcome.LedgerTime = head.Header.Height, head.Header.Timestamp
+			if isExpired {
+				outcome.Status = client.StatusExpired
+			} else {
+				b.refuseTransfer(transaction.offset+index, refusals[index])
+			}
+		}
+	}
+}
+
+func isPending(outcome client.Outcome) bool { return outcome.Status == client.StatusPending }
+
+// lookUpResults comes before the checks of expiry and key, because a retry returns the first result
+// whatever has changed since.
+func (b *submission) lookUpResults(transaction candidate) error {
+	for index := range transaction.EntryCount() {
+		if !isPending(b.outcomes[transaction.offset+index]) {
+			continue
+		}
+		entry, _, err := b.server.ledger.GetEntry(transaction.EntryKey(index))
+		switch {
+		case err == nil:
+			b.applyResult(transaction.offset+index, entry, transaction.HashEntryContent(b.server.network, index))
+		case !errors.Is(err, ledger.ErrNotFound):
+			return err
+		case transaction.Operation == nil && transaction.Transfers[index].Debit.Firm() != transaction.Firm:
+			b.refuseTransfer(transaction.offset+index, newProblem(client.CodeUnauthorizedAccount,
+				"firm %d cannot debit account %s", transaction.Firm, transaction.Transfers[index].Debit))
+		}
+	}
+	return nil
+}
+
+// checkState returns nil if a pending transfer of the transaction can settle, and otherwise the reason
+// for each. One signature covers them all, so if one is queued the others get a certified rejection.
+func (b *submission) checkState(transaction candidate, outcomes []client.Outcome, registry *ledger.Registry) []*client.Problem {
+	if !registry.IsAuthorized(transaction.Transaction) {
+		role := protocol.RolePayment
+		if transaction.Operation != nil {
+			role = protocol.RoleAdministration
+		}
+		problem := newProblem(client.CodeUnauthorizedKey, "key %s is not a current %s key of firm %d", transaction.PublicKey, role, transaction.Firm)
+		return slices.Repeat([]*client.Problem{problem}, len(outcomes))
+	}
+	var refusals []*client.Problem
+	for index := range outcomes {
+		var problem *client.Problem
+		if isPending(outcomes[index]) {
+			if transaction.Operation != nil {
+				return nil
+			}
+			if problem = b.checkAccounts(&transaction.Transfers[index], registry); problem == nil {
+				return nil
+			}
+		}
+		refusals = append(refusals, problem)
+	}
+	return refusals
+}
+
+// checkAccounts leaves accounts that the caller may not read to execution: a refusal leaves no trace,
+// and would let a firm enumerate another firm's accounts unseen.
+func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger.Registry) *client.Problem {
+	for _, side := range []struct {
+		account     protocol.AccountID
+		unknownCode client.Code
+	}{{transfer.Debit, client.CodeUnknownDebitAccount}, {transfer.Credit, client.CodeUnknownCreditAccount}} {
+		if !b.mayAccess(side.account.Firm()) {
+			continue
+		}
+		accounts := registry.FindAccountRange(side.account)
+		if accounts == nil {
+			return newProblem(side.unknownCode, "account %s does not exist", side.account)
+		}
+		if accounts.Currency != transfer.Currency {
+			return newProblem(client.CodeCurrencyMismatch, "account %s holds %s, but the transfer is in %s", side.account, accounts.Currency, transfer.Currency)
+		}
+	}
+	return nil
+}
+
+func getResultStatus(result protocol.Result) client.TransferStatus {
+	if result == protocol.ResultSettled {
+		return client.StatusSettled
+	}
+	return client.StatusRejected
+}
+
+// applyResult decides the outcome at index from the certified entry with its ID.
+func (b *submission) applyResult(index int, certified *ledger.Entry, contentHash protocol.Hash) {
+	outcome := &b.outcomes[index]
+	if certified.ContentHash != contentHash {
+		outcome.Height = certified.Position.Height
+		b.refuseTransfer(index, newProblem(client.CodeIDConflict, "ID %s was used with other content at height %d, index %d, with result %s",
+			outcome.ID, certified.Position.Height, certified.Position.Index, certified.Result))
+		return
+	}
+	outcome.Status, outcome.Result, outcome.Position = getResultStatus(certified.Result), certified.Result, certified.Position
+}
+
+func (b *submission) refuseTransfer(index int, problem *client.Problem) {
+	outcome := &b.outcomes[index]
+	outcome.Status, outcome.Code, outcome.Detail = client.StatusRefused, problem.Code, problem.Detail
+	b.server.rejections.WithLabelValues(string(problem.Code)).Inc()
+}
+
+// refuseTransaction refuses the transfers of the transaction that have no outcome yet.
+func (b *submission) refuseTransaction(transaction candidate, err error) {
+	problem := b.server.convertError(b.call, err)
+	for index := transaction.offset; index < transaction.offset+transaction.EntryCount(); index++ {
+		if isPending(b.outcomes[index]) {
+			b.refuseTransfer(index, problem)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+)
+
+// respond waits for up to wait and writes the outcomes: as NDJSON, each as soon as it is decided, or as
+// one JSON value at the end.
+func (b *submission) respond(wait time.Duration) error {
+	if !b.acceptsMediaType(client.MediaTypeNDJSON) {
+		_ = b.waitForOutcomes(wait, func([]int, bool) error { return nil })
+		status := http.StatusOK
+		if slices.ContainsFunc(b.outcomes, isPending) {
+			status = http.StatusAccepted
+		}
+		return b.writeJSON(status, client.SubmitResponse{Results: b.outcomes})
+	}
+	b.startResponse(http.StatusOK, client.MediaTypeNDJSON)
+	encoder := json.NewEncoder(b.writer)
+	return b.waitForOutcomes(wait, func(indexes []int, isLast bool) error {
+		for _, index := range indexes {
+			if err := encoder.Encode(&b.outcomes[index]); err != nil {
+				return err
+			}
+		}
+		if isLast || len(indexes) == 0 {
+			return nil // the end of the response flushes, in the same packet
+		}
+		return b.flush()
+	})
+}
+
+// waitForOutcomes passes each index of b.outcomes to report once: when it is decided, or at the end.
+func (b *submission) waitForOutcomes(wait time.Duration, report func(indexes []int, isLast bool) error) error {
+	unreported, decided := make([]int, len(b.outcomes)), make([]int, 0, len(b.outcomes))
+	for index := range unreported {
+		unreported[index] = index
+	}
+	if b.subscription == nil {
+		return report(unreported, true)
+	}
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	for canContinue := true; canContinue; canContinue = b.receiveOutcomes(timer) {
+		decided = decided[:0]
+		unreported = slices.DeleteFunc(unreported, func(index int) bool {
+			if isPending(b.outcomes[index]) {
+				return false
+			}
+			decided = append(decided, index)
+			return true
+		})
+		if err := report(decided, len(unreported) == 0); err != nil || len(unreported) == 0 {
+			return err
+		}
+	}
+	return report(unreported, true)
+}
+
+// receiveOutcomes waits for a block that concerns the request and applies it. It returns false if the
+// request must end.
+func (b *submission) receiveOutcomes(timer *time.Timer) bool {
+	select {
+	case <-b.subscription.wake:
+	case <-timer.C:
+		return false
+	case <-b.request.Context().Done():
+		return false
+	}
+	deliveries, progress, hasGap := b.server.waiters.takeDeliveries(b.subscription)
+	for index := range deliveries {
+		if received := &deliveries[index]; isPending(b.outcomes[received.index]) {
+			entry, _, err := b.server.ledger.GetEntry(received.outcome.Key)
+			if err != nil {
+				return false
+			}
+			b.applyResult(received.index, entry, b.expectations[received.index].contentHash)
+		}
+	}
+	if hasGap || progress.timestamp <= b.subscription.earliestExpiry || progress.height < b.minHeight {
+		return !hasGap
+	}
+	for index := range b.outcomes {
+		if outcome := &b.outcomes[index]; isPending(*outcome) && progress.timestamp > b.expectations[index].expiry {
+			outcome.Status, outcome.Height, outcome.LedgerTime = client.StatusExpired, progress.height, progress.timestamp
+		}
+	}
+	return true
+}

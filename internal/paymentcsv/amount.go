@@ -1,0 +1,146 @@
+// Package paymentcsv reads payment files as spreadsheets save them, and writes results and statements
+// that spreadsheets open safely.
+package paymentcsv
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/currency"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// exponentExceptions lists the ISO 4217 currencies whose minor unit is not a hundredth. The rounding
+// data of x/text describes cash use instead, and differs from ISO 4217 for IDR, IQD and others.
+var exponentExceptions = map[int]string{
+	0: "BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF",
+	3: "BHD IQD JOD KWD LYD OMR TND",
+	4: "CLF UYW",
+}
+
+// GetExponent returns the number of decimal places of a currency's minor unit, if ISO 4217 defines one.
+func GetExponent(unit protocol.Currency) (exponent int, isKnown bool) {
+	code := unit.String()
+	for exponent, codes := range exponentExceptions {
+		if strings.Contains(codes, code) {
+			return exponent, true
+		}
+	}
+	_, err := currency.ParseISO(code)
+	return 2, err == nil && (code[0] != 'X' || code == "XCD") // the other X codes are metals and units of account
+}
+
+// FormatMajor returns amount in major units, such as "-12.50", or "" if the exponent is unknown.
+func FormatMajor(amount protocol.Amount, unit protocol.Currency) string {
+	exponent, isKnown := GetExponent(unit)
+	if !isKnown {
+		return ""
+	}
+	text := strconv.FormatInt(int64(amount), 10)
+	if exponent == 0 {
+		return text
+	}
+	digits := strings.TrimPrefix(text, "-")
+	sign := text[:len(text)-len(digits)]
+	digits = strings.Repeat("0", max(0, exponent+1-len(digits))) + digits
+	return sign + digits[:len(digits)-exponent] + "." + digits[len(digits)-exponent:]
+}
+
+// AmountFormat says how to read an amount.
+type AmountFormat struct {
+	// IsMajor selects major units, such as 12.50, instead of minor units, such as 1250.
+	IsMajor bool
+	// DecimalSeparator is "." or ",". If it is empty, only text with a single reading is accepted.
+	DecimalSeparator string
+}
+
+var (
+	// Groups have three digits, or two before the last as in India, and one kind of separator.
+	pointPattern      = compileNumberPattern(`\.`, ",")
+	commaPattern      = compileNumberPattern(",", `\.`)
+	scientificPattern = regexp.MustCompile(`^[0-9.,]+[eE][+-]?[0-9]+$`)
+	spaceReplacer     = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\u2009", " ", "’", "'")
+)
+
+func compileNumberPattern(decimalSeparator, groupSeparator string) *regexp.Regexp {
+	integers := "[0-9]*"
+	for _, separator := range []string{groupSeparator, " ", "'"} {
+		integers += fmt.Sprintf("|[1-9][0-9]{0,2}(?:%[1]s[0-9]{3})+|[1-9][0-9]?(?:%[1]s[0-9]{2})+%[1]s[0-9]{3}", separator)
+	}
+	return regexp.MustCompile("^(" + integers + ")(?:" + decimalSeparator + "([0-9]+))?$")
+}
+
+// splitNumber returns the digits before and after the decimal separator.
+func splitNumber(text, decimalSeparator string) (integer, fraction string, err error) {
+	if strings.Trim(text, "0123456789") == "" {
+		return text, "", nil
+	}
+	var match []string
+	if decimalSeparator != "," {
+		match = pointPattern.FindStringSubmatch(text)
+	}
+	if decimalSeparator != "." {
+		commaMatch := commaPattern.FindStringSubmatch(text)
+		if match != nil && commaMatch != nil && match[2] != commaMatch[2] {
+			return "", "", errors.New("is ambiguous: the separator could mark decimals or thousands; set --decimal-separator, or write the number without grouping")
+		} else if match == nil {
+			match = commaMatch
+		}
+	}
+	switch {
+	case scientificPattern.MatchString(text):
+		return "", "", errors.New("is in scientific notation, in which a spreadsheet may have dropped digits; format the column as a plain number")
+	case match == nil && decimalSeparator != "":
+		return "", "", fmt.Errorf("is not a number with the decimal separator %q", decimalSeparator)
+	case match == nil:
+		return "", "", errors.New("is not a plain number; remove any symbol or text")
+	}
+	return strings.NewReplacer(",", "", ".", "", " ", "", "'", "").Replace(match[1]), match[2], nil
+}
+
+// ParseAmount returns text as a positive number of minor units of unit. It never rounds or guesses.
+func ParseAmount(text string, unit protocol.Currency, format AmountFormat) (protocol.Amount, error) {
+	amount, err := parseMinorUnits(spaceReplacer.Replace(strings.TrimSpace(text)), unit, format)
+	if err != nil {
+		return 0, fmt.Errorf("amount %.40q %w", text, err)
+	}
+	return amount, nil
+}
+
+func parseMinorUnits(text string, unit protocol.Currency, format AmountFormat) (protocol.Amount, error) {
+	if text == "" {
+		return 0, errors.New("is empty")
+	}
+	if strings.ContainsAny(text, "-−(") && !scientificPattern.MatchString(text) {
+		return 0, errors.New("is negative, expected more than 0")
+	}
+	digits, fraction, err := splitNumber(strings.TrimPrefix(text, "+"), format.DecimalSeparator)
+	if err != nil {
+		return 0, err
+	}
+	if format.IsMajor {
+		exponent, isKnown := GetExponent(unit)
+		if !isKnown {
+			return 0, fmt.Errorf("is in major units, but %s has no known ISO 4217 minor unit; give minor units in amount", unit)
+		}
+		if fraction = strings.TrimRight(fraction, "0"); len(fraction) > exponent {
+			return 0, fmt.Errorf("is fractional: %s has %d decimal places", unit, exponent)
+		}
+		digits += fraction + strings.Repeat("0", exponent-len(fraction))
+	} else if fraction != "" {
+		// Also "12.00": its writer most likely means major units.
+		return 0, errors.New("is fractional, expected whole minor units such as cents; for major units use the column amount_major or the flag --amount-major")
+	}
+	value, err := strconv.ParseInt("0"+digits, 10, 64)
+	if err != nil {
+		return 0, errors.New("overflows the limit of 9223372036854775807 minor units")
+	}
+	if value == 0 {
+		return 0, errors.New("is zero, expected more than 0")
+	}
+	return protocol.Amount(value), nil
+}

@@ -1,0 +1,112 @@
+package paymentcsv
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/csv"
+	"io"
+	"regexp"
+	"strconv"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// FormatTime returns a ledger time in RFC 3339 form, in UTC.
+func FormatTime(timestamp protocol.Time) string {
+	return time.UnixMilli(int64(timestamp)).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// formulaPattern matches the start of a formula at the start of a cell, or after a character at which
+// a spreadsheet in another locale would split the cell.
+var formulaPattern = regexp.MustCompile(`(^|[;,])([\s"\pZ]*[=+\-@＝＋－＠])`)
+
+// EscapeText inserts an apostrophe wherever a spreadsheet could take text for a formula.
+func EscapeText(text string) string { return formulaPattern.ReplaceAllString(text, "$1'$2") }
+
+// IsPrintable reports whether reference is UTF-8 without control characters.
+func IsPrintable(reference []byte) bool {
+	return utf8.Valid(reference) && !bytes.ContainsFunc(reference, unicode.IsControl)
+}
+
+// formatReference returns a reference as safe text, if it is printable, and as base64 if that text is
+// not exact. The payer chooses the bytes, and the payee opens the file.
+func formatReference(reference []byte) (text, encoded string) {
+	if IsPrintable(reference) {
+		text = EscapeText(string(reference))
+	}
+	if text != string(reference) {
+		encoded = "base64:" + base64.StdEncoding.EncodeToString(reference) // the prefix hides a leading "+"
+	}
+	return text, encoded
+}
+
+func formatInteger[T ~int | ~int64 | ~uint32 | ~uint64](value T) string {
+	return strconv.FormatInt(int64(value), 10)
+}
+
+// StatementWriter writes a statement: the opening balance, one row for each movement, and the closing
+// balance. A file without that last row is incomplete.
+type StatementWriter struct {
+	writer  *csv.Writer
+	summary client.StatementSummary
+}
+
+// NewStatementWriter writes the header and the opening balance. Their write errors surface later.
+func NewStatementWriter(output io.Writer, summary client.StatementSummary) *StatementWriter {
+	w := &StatementWriter{writer: csv.NewWriter(output), summary: summary}
+	_ = w.writer.Write([]string{
+		"type", "account", "currency", "height", "index", "time", "amount", "balance", "amount_major", "balance_major",
+		"counterparty", "id", "reference", "reference_base64",
+	})
+	_ = w.writeBalance("opening_balance", summary.FromHeight-1, summary.OpeningBalance)
+	return w
+}
+
+func (w *StatementWriter) writeBalance(rowType string, height uint64, balance protocol.Amount) error {
+	return w.writer.Write([]string{
+		rowType, w.summary.Account.String(), w.summary.Currency.String(), formatInteger(height), "", "",
+		"", formatInteger(balance), "", FormatMajor(balance, w.summary.Currency), "", "", "", "",
+	})
+}
+
+// DescribeMovement returns "debit", "credit", "funding" or "defunding", and a transfer's other account.
+func DescribeMovement(movement *client.Movement) (movementType, counterparty string) {
+	switch {
+	case movement.Transfer != nil && movement.Amount < 0:
+		return "debit", movement.Transfer.Credit.String()
+	case movement.Transfer != nil:
+		return "credit", movement.Transfer.Debit.String()
+	case movement.Amount < 0:
+		return "defunding", ""
+	default:
+		return "funding", ""
+	}
+}
+
+// WriteMovement writes one entry.
+func (w *StatementWriter) WriteMovement(movement *client.Movement) error {
+	movementType, counterparty := DescribeMovement(movement)
+	var id, reference, encodedReference string
+	if movement.Transfer != nil {
+		id = movement.Transfer.ID.String()
+		reference, encodedReference = formatReference(movement.Transfer.Reference)
+	}
+	return w.writer.Write([]string{
+		movementType, movement.Account.String(), movement.Currency.String(),
+		formatInteger(movement.Position.Height), formatInteger(movement.Position.Index), FormatTime(movement.Timestamp),
+		formatInteger(movement.Amount), formatInteger(movement.Balance),
+		FormatMajor(movement.Amount, movement.Currency), FormatMajor(movement.Balance, movement.Currency),
+		counterparty, id, reference, encodedReference,
+	})
+}
+
+// Close writes the closing balance and flushes.
+func (w *StatementWriter) Close() error {
+	_ = w.writeBalance("closing_balance", w.summary.ToHeight, w.summary.ClosingBalance)
+	w.writer.Flush()
+	return w.writer.Error()
+}
