@@ -18,6 +18,9 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newNodeCommand(),
+		newTransferCommand(),
+		newAccountCommand(),
+		newStatusCommand(),
 		newVerifyCommand(),
 		newKeysCommand(),
 		newGenesisCommand(),

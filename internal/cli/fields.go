@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode"
 )
 
 // Fields holds a flag value of the form "key=value key=value". Parse stores the first error.
@@ -95,4 +96,14 @@ func WriteTable(output io.Writer, rows []string) {
 		fmt.Fprintln(table, row)
 	}
 	table.Flush()
+}
+
+// Sanitize replaces the characters with which text from another firm could control a terminal.
+func Sanitize(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsPrint(character) {
+			return character
+		}
+		return unicode.ReplacementChar
+	}, text)
 }

@@ -186,3 +186,12 @@ func ParsePlan(data []byte) (*dkg.Ceremony, error) {
 	}
 	return plan.NewCeremony()
 }
+
+// CheckSize verifies that the proposal fits one transaction, with the approvals of firmCount firms.
+func (f *ProposalFile) CheckSize(firmCount int) error {
+	payload := codec.Encode(&protocol.Governance{Proposal: f.Proposal, Approvals: make([]protocol.Approval, firmCount)})
+	if err := dkg.CheckLimits(&protocol.Operation{Payload: payload}, new(protocol.Operation)); err != nil {
+		return fmt.Errorf("the proposal does not fit one transaction with %d approvals; split it: %w", firmCount, err)
+	}
+	return nil
+}

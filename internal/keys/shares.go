@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -60,4 +61,24 @@ func parseShares(data []byte) (protocol.Hash, []Share, error) {
 		shares = append(shares, Share{Index: int(stored.Index), Secret: key})
 	}
 	return file.BeaconHash, shares, nil
+}
+
+// BeaconShares names the shares of one beacon key that a directory holds.
+type BeaconShares struct {
+	BeaconHash protocol.Hash `json:"beacon_key_hash"`
+	Indexes    []int         `json:"indexes"`
+}
+
+// ListShares returns one element for each beacon key, in hash order.
+func (d *Directory) ListShares() []BeaconShares {
+	var beacons []BeaconShares
+	for hash, shares := range d.sharesByBeacon {
+		beacon := BeaconShares{BeaconHash: hash, Indexes: []int{}}
+		for _, share := range shares {
+			beacon.Indexes = append(beacon.Indexes, share.Index)
+		}
+		beacons = append(beacons, beacon)
+	}
+	slices.SortFunc(beacons, func(a, b BeaconShares) int { return slices.Compare(a.BeaconHash[:], b.BeaconHash[:]) })
+	return beacons
 }

@@ -119,3 +119,20 @@ func parseValidator(data []byte) (*Validator, protocol.ValidatorKeys, error) {
 	}
 	return validator, file.Public, nil
 }
+
+type registrationFile struct {
+	FormatVersion uint8 `json:"format_version"`
+	Registration
+}
+
+// WriteRegistration creates a registration file, which holds no secret.
+func WriteRegistration(path string, registration Registration) error {
+	return EnsureJSON(path, registrationFile{formatVersion, registration}, PublicMode)
+}
+
+// ParseRegistration decodes a registration file. It does not check the keys or the proof.
+func ParseRegistration(data []byte) (Registration, error) {
+	var file registrationFile
+	err := DecodeJSON("validator registration", data, &file)
+	return file.Registration, err
+}

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/governance"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/launch"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const actionSyntax = `Each --action is one of the following. Amounts are in minor units.
+
+  admit_firm file=MEMBER_FILE
+  remove_firm firm=ID
+  suspend_firm firm=ID
+  resume_firm firm=ID
+  add_validator firm=ID stake=N address=HOST:PORT file=REGISTRATION_FILE
+  remove_validator validator=ID
+  set_stake validator=ID stake=N
+  set_beacon_key file=BEACON_KEY_FILE
+  fund account=ID currency=XXX amount=N
+  defund account=ID currency=XXX amount=N
+  set_credit_limit account=ID currency=XXX amount=N`
+
+// registryCommandTimeout is the default of --timeout for governance and administration.
+const registryCommandTimeout = time.Minute
+
+func fetchRegistry(command *cobra.Command, connection *cli.Connection) (*client.Registry, error) {
+	ledger, err := connection.NewClient()
+	if err != nil {
+		return nil, err
+	}
+	defer ledger.Close()
+	ctx, cancel := connection.NewContext(command)
+	defer cancel()
+	return ledger.GetRegistry(ctx)
+}
+
+// draftFlags describe changes to a network's current registry.
+type draftFlags struct {
+	connection cli.Connection
+	actions    []string
+}
+
+func (f *draftFlags) addFlags(command *cobra.Command) {
+	f.connection.Timeout = registryCommandTimeout
+	f.connection.AddFlags(command)
+	command.Flags().StringArrayVar(&f.actions, "action", nil, "one `action`; repeat the flag for several")
+}
+
+func (f *draftFlags) buildDraft(command *cobra.Command) (*governance.Draft, protocol.Network, error) {
+	genesis, err := f.connection.ReadGenesis()
+	if err != nil {
+		return nil, protocol.Network{}, err
+	}
+	registry, err := fetchRegistry(command, &f.connection)
+	if err != nil {
+		return nil, protocol.Network{}, err
+	}
+	draft := governance.NewDraft(genesis.Parameters.NetworkName, registry)
+	for _, text := range f.actions {
+		if err := addAction(draft, text); err != nil {
+			return nil, protocol.Network{}, fmt.Errorf("--action %q: %w", text, err)
+		}
+	}
+	return draft, genesis.Hash(), nil
+}
+
+func addAction(draft *governance.Draft, text string) error {
+	action, path, err := parseAction(text)
+	if err != nil {
+		return err
+	}
+	switch action.Type {
+	case protocol.ActionAdmitFirm:
+		member, err := launch.ReadMember(draft.NetworkName, path)
+		if err != nil {
+			return err
+		}
+		return draft.AddMember(member)
+	case protocol.ActionAddValidator:
+		registration, err := keys.ReadPublicFile(path, keys.ParseRegistration)
+		if err != nil {
+			return err
+		}
+		action.Keys, action.Possession = registration.Keys, registration.Possession
+	case protocol.ActionSetBeaconKey:
+		if action.Beacon, err = keys.ReadPublicFile(path, governance.ParseBeaconKey); err != nil {
+			return err
+		}
+	}
+	return draft.Add(action)
+}
+
+// parseAction decodes one line of actionSyntax. path is the value of its file field, if it has one.
+func parseAction(text string) (action protocol.Action, path string, err error) {
+	typeName, fieldText, _ := strings.Cut(strings.TrimSpace(text), " ")
+	if err := action.Type.UnmarshalText([]byte(typeName)); err != nil || !action.Type.NeedsGovernance() {
+		return action, "", fmt.Errorf("%q is not a governance action; --help lists them", typeName)
+	}
+	fields := cli.NewFields(fieldText)
+	switch action.Type {
+	case protocol.ActionAdmitFirm, protocol.ActionSetBeaconKey:
+		fields.Parse("file", &path)
+	case protocol.ActionRemoveFirm, protocol.ActionSuspendFirm, protocol.ActionResumeFirm:
+		fields.Parse("firm", &action.Firm)
+	case protocol.ActionAddValidator:
+		fields.Parse("firm", &action.Firm)
+		fields.Parse("stake", &action.Stake)
+		fields.Parse("address", &action.Address)
+		fields.Parse("file", &path)
+	case protocol.ActionRemoveValidator:
+		fields.Parse("validator", &action.Validator)
+	case protocol.ActionSetStake:
+		fields.Parse("validator", &action.Validator)
+		fields.Parse("stake", &action.Stake)
+	case protocol.ActionFund, protocol.ActionDefund, protocol.ActionSetCreditLimit:
+		fields.Parse("account", &action.Account)
+		fields.Parse("currency", &action.Currency)
+		fields.Parse("amount", &action.Amount)
+	}
+	return action, path, fields.Finish()
+}
