@@ -1,0 +1,73 @@
+# Prometheus alert rules for a validator. docs/operations.md gives the response to each alert.
+groups:
+  - name: dovetail
+    rules:
+      - alert: DovetailLedgerStalled
+        expr: dovetail_block_age_seconds > 10 + 5 * dovetail_round_interval_seconds
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has applied no block for {{ $value | humanizeDuration }}"
+      - alert: DovetailReachableStakeLow
+        expr: dovetail_reachable_stake_ratio < 0.8
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value | humanizePercentage }} of stake; blocks stop at two thirds"
+      - alert: DovetailValidatorLagging
+        expr: dovetail_lag_blocks > 5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} blocks behind"
+      - alert: DovetailValidatorNotReady
+        expr: dovetail_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not finished its restart procedure"
+      - alert: DovetailTransferPendingTooLong
+        expr: dovetail_oldest_pending_transfer_age_seconds > 30
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} holds a transfer that is uncertified after {{ $value | humanizeDuration }}"
+      - alert: DovetailRequestsRejected
+        expr: rate(dovetail_api_rejections_total{code!="not_found"}[5m]) > 10
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} rejects {{ $value | humanize }} requests a second with code {{ $labels.code }}"
+      - alert: DovetailTransfersRejected
+        expr: rate(dovetail_entries_total{result!="settled"}[5m]) > 10
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize }} transfers a second are certified with result {{ $labels.result }}"
+      - alert: DovetailBeaconSharesLow
+        expr: dovetail_beacon_reachable_shares < 1.4 * dovetail_beacon_threshold_shares and dovetail_reachable_stake_ratio < 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value }} beacon shares, close to or under the threshold"
+      - alert: DovetailBeaconSharesMissing
+        expr: dovetail_beacon_shares_missing == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} lacks its firm's shares of the current or next beacon key"
+      - alert: DovetailDiskSpaceLow
+        expr: dovetail_disk_available_bytes / dovetail_disk_size_bytes < 0.1 or predict_linear(dovetail_disk_available_bytes[6h], 3 * 86400) < 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has under 10% of its disk free, or fills it within three days"
+      - alert: DovetailStoredRecordDamaged
+        expr: dovetail_damaged_records > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged records that no peer has replaced"
+      - alert: DovetailEquivocation
+        expr: increase(dovetail_equivocations_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} holds new proof that a validator signed conflicting messages"
