@@ -11,7 +11,7 @@ const (
 	restartGrace = 1500 * time.Millisecond
 	// Status requests back off between these intervals. A peer that starts later sends its own request,
 	// which is answered with one at once.
-	minStatusInterval = 400 * time.Millisecond
+	minStatusInterval = 700 * time.Millisecond
 	maxStatusInterval = 2 * time.Second
 )
 
@@ -77,7 +77,8 @@ func (c *Core) handleStatusRequest(from protocol.ValidatorID, m *StatusRequest) 
 	if !s.isDiskEmpty && c.recorder.unrestored == nil {
 		c.sendStatus(from, m.Nonce)
 	}
-	if !s.isComplete && !m.IsReaction && !c.hasCountedReply(from) {
+	// When all start together, the first request is still in flight, and a retry follows soon anyway.
+	if !s.isComplete && !m.IsReaction && !c.hasCountedReply(from) && s.requestInterval > minStatusInterval {
 		c.send(c.current.epoch, &StatusRequest{Nonce: s.nonce, IsReaction: true}, from)
 	}
 }

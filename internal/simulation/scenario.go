@@ -1,0 +1,153 @@
+// Package simulation runs the production consensus, restart and beacon code in simulated time.
+//
+// A run is a pure function of its Scenario. It injects faults, checks every signed message and applied
+// block against the protocol's invariants, and ends with a healthy phase in which the ledger must resume.
+package simulation
+
+import (
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Scenario describes one run.
+type Scenario struct {
+	Seed       uint64
+	Parameters protocol.Parameters
+	// Stakes has one table for each snapshot, indexed by validator; 0 is a non-member. Epochs 0 and 1 use
+	// the first table and later epochs cycle through all. Keys differ between tables.
+	Stakes    [][]uint64
+	FirmCount int
+	// Behaviors is indexed by validator, and may be shorter than a stake table.
+	Behaviors []Behavior
+	// Links applies until HealAt, and HealthyLinks from then on.
+	Links, HealthyLinks Links
+	Costs               Costs
+	// StartSpread is the time over which the validators first start.
+	StartSpread time.Duration
+	Faults      []Fault
+	// HealAt ends every fault. Faulty validators keep their behavior.
+	HealAt time.Duration
+	// Every honest validator must show HealthyRounds blocks beyond the height at HealAt, within HealthyTimeout.
+	HealthyRounds  uint64
+	HealthyTimeout time.Duration
+	// ManifestLength is the number of batches in a block, at least 1.
+	ManifestLength int
+	// IsEncoded sends each message through its wire encoding, and loses a long one by the datagram.
+	IsEncoded bool
+	// UsesRealCryptography replaces the model, and checks each block with package verify.
+	UsesRealCryptography bool
+}
+
+// Links describes every link, as the network of a lab scenario does.
+type Links struct {
+	MinDelay, MaxDelay, Jitter time.Duration
+	Loss, Duplication          float64
+	// IsOrdered makes a packet wait for the earlier ones on its link, which the data plane keeps busy.
+	IsOrdered bool
+}
+
+// Costs are the mean durations of the driver's slow actions. Each varies uniformly by half its value.
+type Costs struct {
+	Execution, Sync time.Duration
+}
+
+// Behavior is a validator's deviation from the protocol.
+type Behavior uint8
+
+// Behaviors.
+const (
+	Honest         Behavior = iota
+	Silent                  // sends nothing
+	Twins                   // runs as two processes, on opposite sides of each partition
+	Equivocate              // proposes two blocks, and votes for one or the other by recipient
+	IgnoreLock              // proposes new blocks despite a lock, and reports no lock
+	WithholdBody            // sends priorities but no bodies
+	WithholdData            // sends bodies but not their batches
+	LatePriority            // sends its proposal at about the priority timeout
+	InvalidBlock            // proposes blocks that fail validation
+	InvalidVotes            // sends and resends votes and seed shares with wrong signatures
+	SelectiveSend           // sends each message to a random half of its recipients
+	WrongTimestamp          // proposes past, borderline, far-future and maximum timestamps
+	Censor                  // proposes blocks that omit an overdue batch
+	FalseStatus             // claims position 0 or a huge one, and forges quorums
+	behaviorCount
+)
+
+var behaviorNames = [behaviorCount]string{
+	"honest", "silent", "twins", "equivocate", "ignore_lock", "withhold_body", "withhold_data", "late_priority",
+	"invalid_block", "invalid_votes", "selective_send", "wrong_timestamp", "censor", "false_status",
+}
+
+func (b Behavior) String() string { return behaviorNames[b] }
+
+// FaultKind selects what a Fault does.
+type FaultKind uint8
+
+// Fault kinds.
+const (
+	// Crash stops the targets, loses their unsynced writes, and restarts them after Duration.
+	Crash FaultKind = iota
+	// CrashOnSend is a Crash of each target just after its next message of one of Kinds.
+	CrashOnSend
+	// CrashProposer is a Crash of the next proposer with the best priority, just after its first burst.
+	CrashProposer
+	Pause
+	// Partition cuts the targets from the rest.
+	Partition
+	// DropMessages discards the messages of Kinds that are sent to the targets.
+	DropMessages
+	// SkewClock shifts the targets' wall clocks by Offset.
+	SkewClock
+	// Recover restarts the targets after the operator's recovery command.
+	Recover
+	faultKindCount
+)
+
+// DiskFault is what a crash does to the data directory.
+type DiskFault uint8
+
+// Disk faults. Unless Fault.IgnoresBudget is set, one is skipped if it would bring faulty, old and empty
+// stake together to 1/3 of any snapshot.
+const (
+	CurrentDisk DiskFault = iota
+	OldDisk
+	EmptyDisk
+)
+
+// Fault is one entry of a fault schedule.
+type Fault struct {
+	Kind          FaultKind
+	At, Duration  time.Duration
+	Targets       []protocol.ValidatorID
+	Kinds         []consensus.Kind
+	Disk          DiskFault
+	IgnoresBudget bool
+	// IsOneWay makes a Partition drop only what the targets send.
+	IsOneWay bool
+	Offset   time.Duration
+}
+
+// BlockReport describes one certified block.
+type BlockReport struct {
+	Block *protocol.CertifiedBlock
+	// BuiltAt is when the proposer chose the contents. AppliedAt has the time at each honest validator.
+	BuiltAt   time.Duration
+	AppliedAt []time.Duration
+}
+
+// Result is the outcome of a run.
+type Result struct {
+	// Violation is the first broken invariant, or nil.
+	Violation error
+	// Trace is a checksum of every event's time and recipient.
+	Trace  uint64
+	Blocks []BlockReport
+	// Statuses has the final status of each honest validator that is running.
+	Statuses []consensus.Status
+	// Accused has the validators against which an honest one stored evidence.
+	Accused protocol.Bitmap
+	// DiskFaults counts the restarts by their disk fault.
+	DiskFaults [EmptyDisk + 1]int
+}

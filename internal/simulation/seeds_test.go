@@ -1,0 +1,76 @@
+package simulation
+
+import (
+	"flag"
+	"reflect"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed      = flag.Uint64("first-seed", 1, "first seed of TestRandomScenarios")
+	seedCount      = flag.Uint64("seeds", 300, "number of seeds of TestRandomScenarios")
+	validatorCount = flag.Int("validators", 0, "network size of TestRandomScenarios; 0 draws 1 to 13")
+)
+
+// maxReportedSeeds stops a run early once the defect is evident.
+const maxReportedSeeds = 5
+
+func TestRandomScenarios(t *testing.T) {
+	var offset, failureCount, blockCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for failureCount.Load() < maxReportedSeeds {
+				index := offset.Add(1) - 1
+				if index >= *seedCount {
+					return
+				}
+				result := Run(GenerateScenario(*firstSeed+index, *validatorCount))
+				blockCount.Add(uint64(len(result.Blocks)))
+				if result.Violation != nil {
+					failureCount.Add(1)
+					t.Errorf("%v\nreplay with: -run TestRandomScenarios -first-seed %d -seeds 1 -validators %d", result.Violation, *firstSeed+index, *validatorCount)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds from %d: %d certified blocks, %d violations", min(offset.Load(), *seedCount), *firstSeed, blockCount.Load(), failureCount.Load())
+}
+
+func TestRandomScenariosWithRealCryptography(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 4; seed++ {
+		scenario := GenerateScenario(seed, 4)
+		scenario.UsesRealCryptography, scenario.IsEncoded = true, true
+		scenario.Parameters.EpochRounds, scenario.Parameters.RoundIntervalMillis, scenario.HealthyRounds = 4, 2000, 6
+		runScenario(t, scenario)
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	traces := make(map[uint64]bool)
+	for seed := uint64(1); seed <= 20; seed++ {
+		first, second := Run(GenerateScenario(seed, 7)), Run(GenerateScenario(seed, 7))
+		if !reflect.DeepEqual(first, second) {
+			t.Errorf("seed %d has traces %x and %x, expected equal results", seed, first.Trace, second.Trace)
+		}
+		traces[first.Trace] = true
+	}
+	if len(traces) != 20 {
+		t.Errorf("20 seeds have %d distinct traces", len(traces))
+	}
+}
+
+func runScenario(t *testing.T, scenario Scenario) Result {
+	t.Helper()
+	result := Run(scenario)
+	if result.Violation != nil {
+		t.Fatalf("seed %d: %v", scenario.Seed, result.Violation)
+	}
+	return result
+}

@@ -1,0 +1,169 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// startTime is the wall time of simulated time 0.
+const startTime protocol.Time = 1_800_000_000_000
+
+type simulator struct {
+	Scenario
+	network   protocol.Network
+	snapshots []*snapshot
+	genesis   *protocol.CertifiedBlock
+	random    *rand.Rand
+
+	now   time.Duration
+	queue taskQueue
+	// processes has validator i at index i, followed by the second processes of twins.
+	processes    []*process
+	regionDelays [regionCount][regionCount]float64
+	// activeFaults has the faults that act on messages.
+	activeFaults []*activeFault
+	// blocks has every block that was built, by hash.
+	blocks    map[protocol.Hash]*builtBlock
+	adversary adversary
+	checker   checker
+
+	isHealed bool
+	// targetHeight ends the run once no honest validator is below it.
+	targetHeight uint64
+	result       Result
+}
+
+// Run simulates scenario until the healthy phase is complete or an invariant is broken.
+func Run(scenario Scenario) (result Result) {
+	s := &simulator{Scenario: scenario, random: rand.New(rand.NewPCG(scenario.Seed, 3)), blocks: make(map[protocol.Hash]*builtBlock)}
+	if err := s.initialize(); err != nil {
+		return Result{Violation: err}
+	}
+	for s.result.Violation == nil && s.targetHeight != finishedHeight {
+		s.runTask(s.queue.pop())
+	}
+	for _, p := range s.processes {
+		if p.behavior == Honest && p.core != nil {
+			s.result.Statuses = append(s.result.Statuses, p.core.GetStatus())
+		}
+	}
+	return s.result
+}
+
+// finishedHeight is the value of targetHeight that ends a run.
+const finishedHeight = 1<<64 - 1
+
+func (s *simulator) initialize() error {
+	for table := range s.Stakes {
+		created, err := newSnapshot(&s.Scenario, s.network, table)
+		if err != nil {
+			return err
+		}
+		s.snapshots = append(s.snapshots, created)
+	}
+	s.genesis = new(protocol.CertifiedBlock)
+	s.genesis.Header.SnapshotHash, s.genesis.Header.NextSnapshotHash = s.snapshots[0].hash, s.snapshots[0].hash
+	s.drawRegionDelays()
+	for _, id := range s.ListValidators() {
+		s.addProcess(id)
+	}
+	for _, p := range s.processes {
+		if p.behavior == Twins {
+			p.twin = s.addProcess(p.id)
+			p.twin.isSecondTwin = true
+		}
+	}
+	s.initializeChecker()
+	for _, p := range s.processes {
+		s.schedule(drawDuration(s.random, s.StartSpread), p.start)
+	}
+	for _, fault := range s.Faults {
+		s.schedule(fault.At, func() { s.injectFault(fault) })
+	}
+	s.schedule(s.HealAt, s.heal)
+	return nil
+}
+
+func (s *simulator) addProcess(id protocol.ValidatorID) *process {
+	p := &process{simulator: s, id: id, region: s.random.IntN(regionCount)}
+	if int(id) < len(s.Behaviors) {
+		p.behavior = s.Behaviors[id]
+	}
+	s.processes = append(s.processes, p)
+	return p
+}
+
+func (s *simulator) schedule(delay time.Duration, run func()) {
+	s.queue.push(task{at: s.now + delay, run: run})
+}
+
+func (s *simulator) runTask(t task) {
+	s.now = t.at
+	p := t.process
+	switch {
+	case p != nil && p.isPaused:
+		p.deferred = append(p.deferred, t)
+	case t.run != nil:
+		t.run()
+	case p.core != nil:
+		s.result.Trace = mix(s.result.Trace, uint64(t.at)<<16^uint64(p.id)<<5^uint64(t.message.Kind()))
+		p.handle(consensus.MessageReceived{From: t.from, Message: t.message, Size: int(t.size)})
+	}
+}
+
+func (s *simulator) getSnapshotOfEpoch(epoch uint64) *snapshot {
+	return s.snapshots[(max(epoch, 1)-1)%uint64(len(s.snapshots))]
+}
+
+func (s *simulator) getSnapshot(round uint64) *snapshot {
+	return s.getSnapshotOfEpoch(s.Parameters.GetEpoch(round))
+}
+
+func (s *simulator) getHeight() uint64 { return uint64(len(s.result.Blocks)) }
+
+func (s *simulator) getBlock(height uint64) *protocol.CertifiedBlock {
+	if height == 0 {
+		return s.genesis
+	}
+	return s.result.Blocks[height-1].Block
+}
+
+func (s *simulator) reportViolation(format string, arguments ...any) {
+	if s.result.Violation == nil {
+		s.result.Violation = fmt.Errorf("at %v: %w", s.now, fmt.Errorf(format, arguments...))
+	}
+}
+
+// heal ends every fault and starts the healthy phase.
+func (s *simulator) heal() {
+	s.isHealed, s.activeFaults, s.Links = true, nil, s.HealthyLinks
+	s.targetHeight = s.getHeight() + s.HealthyRounds
+	for _, p := range s.processes {
+		p.clockOffset, p.crashTrigger = 0, nil
+		p.resume()
+		if p.generation > 0 {
+			p.start()
+		}
+	}
+	s.checkCompletion()
+}
+
+// checkCompletion polls until the healthy phase has succeeded or timed out.
+func (s *simulator) checkCompletion() {
+	for _, p := range s.processes {
+		if p.behavior != Honest || p.core != nil && p.core.MayShowHead() && p.disk.height >= s.targetHeight {
+			continue
+		}
+		if s.now >= s.HealAt+s.HealthyTimeout && p.core != nil {
+			status := p.core.GetStatus()
+			s.reportViolation("%w: validator %d is in round %d, period %d, expected height %d: %s", ErrNoProgress, p.id, status.Round, status.Period, s.targetHeight, status.Reason)
+		}
+		s.schedule(100*millisecond, s.checkCompletion)
+		return
+	}
+	s.targetHeight = finishedHeight
+}
