@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	// A download ends after this many requests with no reply, or twice as many once it has a chunk.
 	maxUnansweredRequests = 3
 	// A download may use spareRequests plus one for each chunksPerAllowedRequest chunks, which ends one
 	// that a peer feeds slowly.
@@ -80,7 +81,11 @@ func (d *download) isRequestAnswered() bool {
 }
 
 func (d *download) mayRequestAgain() bool {
-	return d.unansweredCount < maxUnansweredRequests && len(d.requests) < spareRequests+len(d.isReceived)/chunksPerAllowedRequest
+	unansweredLimit := maxUnansweredRequests
+	if d.object != nil {
+		unansweredLimit *= 2
+	}
+	return d.unansweredCount < unansweredLimit && len(d.requests) < spareRequests+len(d.isReceived)/chunksPerAllowedRequest
 }
 
 // countMinimumRequests returns the requests that the object needs without loss.

@@ -34,7 +34,7 @@ const (
 	// MaxKeyBytes is the longest object key.
 	MaxKeyBytes = 64
 	// MaxObjectBytes is the largest object. An object is never empty.
-	MaxObjectBytes = 4 << 20
+	MaxObjectBytes = 1 << 20
 )
 
 var (

@@ -108,7 +108,9 @@ func (p *pipeline) scheduleBatches() {
 		bufferBytes += d.bufferBytes
 	}
 	for _, d := range p.blocks {
-		for len(d.unrequested) > 0 && (d.isVerified || !d.isSuspect) {
+		// Until a block has been applied, only a false claim may have started the pipeline.
+		isPlausible := d.isVerified || !d.isSuspect && p.lookahead > minLookahead
+		for len(d.unrequested) > 0 && isPlausible {
 			hasRoom := fetchCount < limit && bufferBytes+fetchCount*p.meanBatchBytes < maxBufferedBytes
 			// Later blocks, whose manifests may be false, cannot starve the verified one.
 			if !hasRoom && (!d.isVerified || d.fetchCount >= limit/2) {
