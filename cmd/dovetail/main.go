@@ -22,6 +22,7 @@ func newRootCommand() *cobra.Command {
 		newAccountCommand(),
 		newStatusCommand(),
 		newVerifyCommand(),
+		newDevnetCommand(),
 		newKeysCommand(),
 		newGenesisCommand(),
 		newGovernanceCommand(),

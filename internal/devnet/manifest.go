@@ -57,3 +57,16 @@ func GetFirmDirectory(directory string, firm protocol.FirmID) string {
 
 // GetGenesisPath returns the path of the genesis file of the development network in directory.
 func GetGenesisPath(directory string) string { return filepath.Join(directory, "genesis.json") }
+
+// Write replaces the manifest in directory atomically, because scripts poll for it.
+func (m *Manifest) Write(directory string) error {
+	data, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(directory, ManifestName)
+	if err := os.WriteFile(path+".tmp", append(data, '\n'), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}

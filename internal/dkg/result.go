@@ -146,7 +146,9 @@ func (t *Transcript) findConfirmedDeals() ([]*sharing, error) {
 	}
 	var deals []*sharing
 	for _, hash := range confirmed {
-		index := slices.IndexFunc(t.messages, func(messages map[protocol.Hash]*Message) bool { return messages[hash] != nil && messages[hash].Deal != nil })
+		index := slices.IndexFunc(t.messages, func(messages map[protocol.Hash]*Message) bool {
+			return messages[hash] != nil && messages[hash].Deal != nil
+		})
 		if index < 0 {
 			return nil, fmt.Errorf("the confirmed result includes deal %s, whose file is missing", hash)
 		}
