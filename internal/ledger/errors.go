@@ -15,6 +15,10 @@ var (
 	ErrClosed = errors.New("ledger is closed")
 	// ErrAlreadyInitialized reports Init on an existing data directory.
 	ErrAlreadyInitialized = errors.New("data directory is already initialized")
+	// ErrWrongGenesis reports a data directory of another network.
+	ErrWrongGenesis = errors.New("data directory belongs to another genesis")
+	// ErrIndexDamaged is the fatal error for damage of derived data. The next Open rebuilds it from the log.
+	ErrIndexDamaged = errors.New("index is damaged, and the next start rebuilds it")
 	// ErrStaleExecution reports an execution that does not descend from the head.
 	ErrStaleExecution = errors.New("execution does not descend from the head")
 	// ErrInvalidBlock reports a manifest or timestamp that no valid block has, or a header that differs
@@ -55,3 +59,8 @@ func (e *DamageError) Error() string {
 }
 
 func (e *DamageError) Unwrap() error { return e.Cause }
+
+func isDamageError(err error) bool {
+	_, isDamage := errors.AsType[*DamageError](err)
+	return isDamage
+}

@@ -1,137 +1,235 @@
-// Package ledger executes blocks and serves the certified history.
+// Package ledger executes blocks, stores them durably and serves the certified history.
+//
+// The log of batches and blocks is the only primary data besides the vote record. Everything else is an
+// index that execution derives from it. docs/results.md has the execution rules, and docs/storage.md
+// the files.
 package ledger
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
 
+	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const maxRevokedKeys = 256
-
-var errPending = errors.New("not implemented yet")
-
-// Ledger is safe for concurrent use.
-type Ledger struct{}
-
-// Execution is the immutable result of Execute.
-type Execution struct {
-	Height                         uint64
-	Timestamp                      protocol.Time
-	Manifest                       protocol.Manifest
-	EntryCount                     uint32
-	EntriesRoot, StateHash         protocol.Hash
-	SnapshotHash, NextSnapshotHash protocol.Hash
-	Registry                       *Registry // after the block
+// limits are sizes that tests reduce. They do not affect results.
+type limits struct {
+	// A checkpoint starts when the active memtable reaches one of these. They bound memory and replay.
+	checkpointRows, checkpointBlocks uint64
+	checkpointBytes                  int
+	segmentBytes                     int64
+	scrubBytesPerSecond              int // 0 disables the scrub
 }
 
-// FillHeader sets Height, Timestamp, ManifestHash, EntryCount, EntriesRoot, StateHash and the snapshot hashes.
-func (e *Execution) FillHeader(header *protocol.Header) {}
-
-// CheckHeader returns ErrInvalidBlock if header differs in a field that FillHeader sets.
-func (e *Execution) CheckHeader(header *protocol.Header) error { return errPending }
-
-// Init creates a data directory that is not in the empty state, or returns ErrAlreadyInitialized.
-func Init(fs vfs.FS, directory string, genesis *protocol.Genesis) error { return errPending }
-
-// Open opens a data directory, and creates one in the empty state if there is none.
-func Open(fs vfs.FS, directory string, genesis *protocol.Genesis) (*Ledger, error) {
-	return nil, errPending
+// newDefaultLimits is random within a quarter, so that validators do not all write at the same height.
+func newDefaultLimits() limits {
+	percent := 75 + rand.Uint64N(26)
+	return limits{
+		checkpointRows:      (128 << 10) * percent / 100,
+		checkpointBlocks:    128 * percent / 100,
+		checkpointBytes:     256 << 20,
+		segmentBytes:        store.DefaultSegmentBytes,
+		scrubBytesPerSecond: 16 << 20,
+	}
 }
-func (l *Ledger) Close() error { return errPending }
 
-// Failed is closed after a fatal storage error, which Err then returns. The validator must stop.
-func (l *Ledger) Failed() <-chan struct{}    { return nil }
-func (l *Ledger) Err() error                 { return nil }
-func (l *Ledger) Genesis() *protocol.Genesis { return nil }
-func (l *Ledger) Network() protocol.Network  { return protocol.Network{} }
-func (l *Ledger) Head() *Head                { return nil }
+// Ledger is an open data directory. It is safe for concurrent use. Values that it returns must not be modified.
+type Ledger struct {
+	genesis   *protocol.Genesis
+	network   protocol.Network
+	limits    limits
+	directory *dataDirectory
+	log       *store.Log
+	index     *index
+	batches   *batchPool
+	damage    damageList
 
-// GetStoredHeight returns the highest committed height. It exceeds the head's only if damage stopped
-// the replay at Open; ordinary catch-up repairs that, and the head must not be shown until then.
-func (l *Ledger) GetStoredHeight() uint64 { return 0 }
+	voteMutex      sync.Mutex
+	votes          *store.Register
+	voteState      VoteState
+	durableBatches map[protocol.Hash]store.Address // those of the last saved record
+
+	// commitMutex serializes commits, repairs and evidence. Its holder may read the fields below mutex without mutex.
+	commitMutex sync.Mutex
+	commits     *store.Register
+	mark        commitMark
+
+	mutex                   sync.RWMutex
+	head                    *Head
+	headChanged             chan struct{}
+	rowCount, batchRowCount uint64
+	// The sorted runs hold every block up to previous.baseHeight, and perhaps those of previous.
+	active, previous *memtable
+	storedHeight     uint64
+	unapplied        storedBlocks
+	resultCounts     [256]uint64
+	recentOutcomes   [3][]Outcome // by distance from the head; nil for blocks not applied by this process
+
+	background       context.Context // ends at Close
+	stopBackground   context.CancelFunc
+	backgroundTasks  sync.WaitGroup
+	checkpointWriter sync.WaitGroup
+	mergeRequests    chan struct{}
+	requestRebuild   sync.Once
+	closeOnce        sync.Once
+
+	failure     context.Context // its cause is the first fatal error
+	markFailure context.CancelCauseFunc
+}
+
+// Open opens a data directory, and creates one in the empty state if there is none. It recovers from torn
+// writes and rebuilds a damaged index. It fails with vfs.ErrLocked, ErrWrongGenesis or a *codec.VersionError
+// for a directory that this process must not use.
+func Open(fileSystem vfs.FS, path string, genesis *protocol.Genesis) (*Ledger, error) {
+	return openWithLimits(fileSystem, path, genesis, newDefaultLimits())
+}
+
+func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits) (*Ledger, error) {
+	l, err := attemptOpen(fileSystem, path, genesis, limits, false)
+	if errors.Is(err, ErrIndexDamaged) {
+		l, err = attemptOpen(fileSystem, path, genesis, limits, true)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open data directory %s: %w", path, err)
+	}
+	if height := l.head.Header.Height; limits.scrubBytesPerSecond > 0 {
+		l.backgroundTasks.Go(func() { l.runScrub(height) })
+	}
+	return l, nil
+}
+
+func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, forcesRebuild bool) (*Ledger, error) {
+	directory, err := openDirectory(fileSystem, path, genesis, false)
+	if err != nil {
+		return nil, err
+	}
+	l := &Ledger{
+		genesis: genesis, network: directory.network, limits: limits, directory: directory,
+		index:         &index{fileSystem: fileSystem, directory: directory.getPath(indexName), secret: directory.secret},
+		batches:       newBatchPool(),
+		damage:        damageList{objects: make(map[Damage]struct{}), found: make(chan struct{}, 1)},
+		headChanged:   make(chan struct{}),
+		mergeRequests: make(chan struct{}, 1),
+	}
+	l.background, l.stopBackground = context.WithCancel(context.Background())
+	l.failure, l.markFailure = context.WithCancelCause(context.Background())
+	if err := l.recoverState(forcesRebuild); err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+// Close waits for writes in progress and releases the directory. It needs no final write, because
+// every Open is a crash recovery.
+func (l *Ledger) Close() (err error) {
+	l.closeOnce.Do(func() {
+		l.stopBackground()
+		l.commitMutex.Lock()
+		defer l.commitMutex.Unlock()
+		l.voteMutex.Lock()
+		defer l.voteMutex.Unlock()
+		l.checkpointWriter.Wait()
+		l.backgroundTasks.Wait()
+		for _, batch := range l.ListPendingBatches() {
+			l.DropBatch(batch.Hash)
+		}
+		err = l.index.Close()
+		if l.log != nil {
+			err = errors.Join(err, l.log.Close())
+		}
+		for _, register := range []*store.Register{l.votes, l.commits} {
+			if register != nil {
+				err = errors.Join(err, register.Close())
+			}
+		}
+		err = errors.Join(err, l.directory.lock.Close())
+	})
+	return err
+}
+
+// Failed is closed after a failed write or sync, or damage of the index. Err then returns the cause, every
+// later write fails, and the validator must stop.
+func (l *Ledger) Failed() <-chan struct{} { return l.failure.Done() }
+
+// Err returns the first fatal error, or nil.
+func (l *Ledger) Err() error { return context.Cause(l.failure) }
+
+// fail records err as fatal, unless the ledger is closed, and returns it.
+func (l *Ledger) fail(err error) error {
+	if l.background.Err() != nil {
+		return fmt.Errorf("%w: %w", ErrClosed, err)
+	}
+	l.markFailure(err)
+	return err
+}
+
+func (l *Ledger) checkWritable() error {
+	if l.background.Err() != nil {
+		return ErrClosed
+	}
+	return l.Err()
+}
+
+// Genesis returns the argument of Open.
+func (l *Ledger) Genesis() *protocol.Genesis { return l.genesis }
+
+// Network returns the genesis hash.
+func (l *Ledger) Network() protocol.Network { return l.network }
+
+// Head returns the latest applied block. Only Commit changes it.
+func (l *Ledger) Head() *Head {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.head
+}
+
+// GetStoredHeight returns the highest height that was committed. It exceeds the head's only if damage stopped
+// the replay at Open. Ordinary catch-up repairs that, and the head must not be shown until then.
+// GetBlock and ReadBatch serve the intact objects up to this height.
+func (l *Ledger) GetStoredHeight() uint64 {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.storedHeight
+}
+
+// WaitForHeight returns the head once it has at least height.
 func (l *Ledger) WaitForHeight(ctx context.Context, height uint64) (*Head, error) {
-	return nil, errPending
-}
-func (l *Ledger) GetStatistics() Statistics { return Statistics{} }
-
-// AddBatch is idempotent. The caller bounds the pending batches; Commit removes those of its block.
-func (l *Ledger) AddBatch(batch *protocol.Batch) error { return errPending }
-func (l *Ledger) DropBatch(hash protocol.Hash)         {}
-
-// HasBatch reports whether the batch is pending or recently certified, so that Execute can use it.
-func (l *Ledger) HasBatch(hash protocol.Hash) bool            { return false }
-func (l *Ledger) GetBatch(hash protocol.Hash) ([]byte, error) { return nil, errPending }
-
-// HasNewTransfer reports whether a pending batch has an entry that would take a position in a child of the head.
-func (l *Ledger) HasNewTransfer(hash protocol.Hash, timestamp protocol.Time) bool { return false }
-
-// ListPendingBatches returns, right after Open, the batches that the vote record retains.
-func (l *Ledger) ListPendingBatches() []*protocol.Batch { return nil }
-
-// Execute executes a child of parent, or of the head if parent is nil.
-func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest protocol.Manifest) (*Execution, error) {
-	return nil, errPending
-}
-func (l *Ledger) Commit(block *protocol.CertifiedBlock, execution *Execution) error {
-	return errPending
+	for {
+		l.mutex.RLock()
+		head, changed := l.head, l.headChanged
+		l.mutex.RUnlock()
+		if head.Header.Height >= height {
+			return head, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-l.background.Done():
+			return nil, ErrClosed
+		}
+	}
 }
 
-// SaveVoteRecord replaces the record and the set of retained batches.
-func (l *Ledger) SaveVoteRecord(record []byte, retained ...protocol.Manifest) error {
-	return errPending
+// GetStatistics returns the current gauges and counters.
+func (l *Ledger) GetStatistics() Statistics {
+	statistics := Statistics{DamagedCount: len(l.ListDamage()), ResultCounts: make(map[protocol.Result]uint64)}
+	for _, batch := range l.ListPendingBatches() {
+		statistics.PendingBatchCount++
+		statistics.PendingBatchBytes += len(batch.Encoded)
+	}
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	for result, count := range &l.resultCounts {
+		if count > 0 {
+			statistics.ResultCounts[protocol.Result(result)] = count
+		}
+	}
+	return statistics
 }
-func (l *Ledger) LoadVoteRecord() VoteState { return VoteState{} }
-
-func (l *Ledger) GetBlock(height uint64) (*protocol.CertifiedBlock, error)    { return nil, errPending }
-func (l *Ledger) ReadBatch(height uint64, hash protocol.Hash) ([]byte, error) { return nil, errPending }
-
-// GetSnapshot knows the epochs up to the one after that of the head's child.
-func (l *Ledger) GetSnapshot(epoch uint64) (*protocol.Snapshot, error) { return nil, errPending }
-
-// GetAccount returns the head at which it read, also with ErrNotFound.
-func (l *Ledger) GetAccount(id protocol.AccountID) (Account, *Head, error) {
-	return Account{}, nil, errPending
-}
-
-// GetEntry returns the head at which it read, also with ErrNotFound.
-func (l *Ledger) GetEntry(key protocol.TransferKey) (*Entry, *Head, error) {
-	return nil, nil, errPending
-}
-func (l *Ledger) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
-	return nil, errPending
-}
-
-// ListOutcomes returns the outcomes of a block's entries in position order.
-func (l *Ledger) ListOutcomes(height uint64) ([]Outcome, error) { return nil, errPending }
-
-// FindHeight returns the highest height with a timestamp of at most timestamp, or 0. The answer is final
-// only if the head's timestamp is at least timestamp.
-func (l *Ledger) FindHeight(timestamp protocol.Time) (uint64, *Head, error) {
-	return 0, nil, errPending
-}
-
-// GetCursor returns the cursor at which the block at height starts; height may be the head's plus 1.
-func (l *Ledger) GetCursor(height uint64) (Cursor, error) { return 0, errPending }
-
-// ReadFeed returns up to limit movements of firm's accounts whose cursor is at least start.
-func (l *Ledger) ReadFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
-	return nil, errPending
-}
-func (l *Ledger) ReadStatement(query StatementQuery) (*Statement, error) { return nil, errPending }
-
-// ListDamage returns damaged objects at or below the head. DamageFound receives a value after each addition.
-func (l *Ledger) ListDamage() []Damage         { return nil }
-func (l *Ledger) DamageFound() <-chan struct{} { return nil }
-
-// RepairBlock checks the header and manifest against the stored hash. The caller verifies the certificate.
-func (l *Ledger) RepairBlock(block *protocol.CertifiedBlock) error { return errPending }
-
-// RepairBatch checks encoded against the block's manifest.
-func (l *Ledger) RepairBatch(height uint64, encoded []byte) error { return errPending }
-
-// SaveEvidence durably stores an opaque record, unless key has one already. The store is bounded.
-func (l *Ledger) SaveEvidence(key uint64, record []byte) error { return errPending }
-func (l *Ledger) ListEvidence() ([][]byte, error)              { return nil, errPending }

@@ -34,15 +34,16 @@ type Outcome struct {
 	Key      protocol.TransferKey
 	Position protocol.Position
 	Result   protocol.Result
+	// ContentHash is as Transaction.HashEntryContent. A submission with another hash is an id_conflict.
+	ContentHash protocol.Hash
 }
 
 // Entry is a certified transfer or operation. Exactly one of Transfer and Operation is set.
 type Entry struct {
 	Outcome
-	Timestamp   protocol.Time // of its block
-	ContentHash protocol.Hash // as Transaction.HashEntryContent; a different hash means id_conflict
-	Transfer    *protocol.Transfer
-	Operation   *protocol.Operation
+	Timestamp protocol.Time // of its block
+	Transfer  *protocol.Transfer
+	Operation *protocol.Operation
 }
 
 // Cursor orders movements. It is the same on every validator, and is not consecutive.

@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// blockRecord is the payload of a block's log record.
+type blockRecord struct {
+	protocol.CertifiedBlock
+	batchAddresses []store.Address // in manifest order
+}
+
+func (r *blockRecord) Code(c *codec.Coder) {
+	r.CertifiedBlock.Code(c)
+	if c.IsDecoding() {
+		r.batchAddresses = make([]store.Address, len(r.Manifest))
+	}
+	for index := range r.batchAddresses {
+		codec.Uint64(c, &r.batchAddresses[index])
+	}
+}
+
+func getBlockLabel(height uint64) store.Label { return store.Label{Kind: recordBlock, ID: height} }
+
+// commitMark is the value of the commit register. It is written after the log is synced, so an invalid
+// block at or below its height is damaged, and one above it is a torn write.
+type commitMark struct {
+	height  uint64
+	address store.Address // of the last record that was appended for a block
+}
+
+func (m *commitMark) Code(c *codec.Coder) {
+	codec.Uint64(c, &m.height)
+	codec.Uint64(c, &m.address)
+}
+
+// Commit makes the child of the head durable, and then visible. The caller has verified the certificate and
+// the header. A block that is not the head's child gives ErrStaleExecution, and a header that differs
+// from execution gives ErrInvalidBlock; every other error is fatal.
+func (l *Ledger) Commit(block *protocol.CertifiedBlock, execution *Execution) error {
+	l.commitMutex.Lock()
+	defer l.commitMutex.Unlock()
+	if err := l.checkWritable(); err != nil {
+		return err
+	}
+	if err := l.checkChild(&block.Block, execution); err != nil {
+		return err
+	}
+	if err := l.commitBlock(block, execution); err != nil {
+		return l.fail(fmt.Errorf("commit block %d: %w", block.Header.Height, err))
+	}
+	return nil
+}
+
+func (l *Ledger) checkChild(block *protocol.Block, execution *Execution) error {
+	if execution.parentStateHash != l.head.Header.StateHash || block.Header.Parent != l.head.Hash {
+		return fmt.Errorf("%w: block %d is not a child of block %d", ErrStaleExecution, block.Header.Height, l.head.Header.Height)
+	}
+	if !slices.Equal(block.Manifest, execution.Manifest) {
+		return fmt.Errorf("%w: block %d has another manifest than its execution", ErrInvalidBlock, block.Header.Height)
+	}
+	return execution.CheckHeader(&block.Header)
+}
+
+func (l *Ledger) commitBlock(block *protocol.CertifiedBlock, execution *Execution) (err error) {
+	record := &blockRecord{CertifiedBlock: *block, batchAddresses: make([]store.Address, len(execution.batches))}
+	for index, batch := range execution.batches {
+		// The batch may have been dropped and added again since the execution.
+		if pending, _ := l.batches.findBatch(batch.Hash); pending != nil {
+			batch = pending
+		}
+		if record.batchAddresses[index], err = batch.appendTo(l.log, true); err != nil {
+			return err
+		}
+	}
+	address, err := l.appendBlockRecord(record)
+	if err != nil {
+		return err
+	}
+	if err := l.applyBlock(record, address, execution); err != nil {
+		return err
+	}
+	return l.writeCommitMark(address)
+}
+
+func (l *Ledger) appendBlockRecord(record *blockRecord) (store.Address, error) {
+	address, err := l.log.Append(getBlockLabel(record.Header.Height), codec.Encode(record))
+	if err != nil {
+		return 0, err
+	}
+	return address, l.log.Sync()
+}
+
+func (l *Ledger) writeCommitMark(address store.Address) error {
+	l.mark = commitMark{height: l.storedHeight, address: max(address, l.mark.address)}
+	return l.commits.Write(&l.mark)
+}
+
+// applyBlock makes a durable block the head. It needs l.commitMutex.
+func (l *Ledger) applyBlock(record *blockRecord, address store.Address, execution *Execution) error {
+	registry := execution.Registry
+	head := &Head{Header: record.Header, Hash: record.Header.Hash(l.network), Registry: registry}
+	row := &blockRow{
+		hash: head.Hash, timestamp: execution.Timestamp, address: address,
+		firstRow: l.rowCount, endRow: l.rowCount + uint64(len(execution.rows)),
+		firstBatchRow: l.batchRowCount, nextSnapshotEpoch: registry.nextSnapshotEpoch,
+	}
+	if registry.nextSnapshotEpoch != l.head.Registry.nextSnapshotEpoch {
+		if err := store.WriteSealedFile(l.index.fileSystem, l.index.getSnapshotPath(registry.nextSnapshotEpoch), registry.NextSnapshot); err != nil {
+			return err
+		}
+	}
+	if err := l.index.writeBlock(row, record, execution); err != nil {
+		return err
+	}
+	l.batches.markCertified(record)
+
+	l.mutex.Lock()
+	l.active.addBlock(execution, row.firstRow)
+	for index := range execution.outcomes {
+		l.resultCounts[execution.outcomes[index].Result]++
+	}
+	copy(l.recentOutcomes[1:], l.recentOutcomes[:])
+	l.recentOutcomes[0] = execution.outcomes
+	l.head, l.rowCount, l.batchRowCount = head, row.endRow, l.batchRowCount+uint64(len(record.Manifest))
+	l.storedHeight = max(l.storedHeight, execution.Height)
+	if execution.Height >= l.unapplied.getLastHeight() {
+		l.unapplied = storedBlocks{}
+	}
+	execution.parent = nil
+	close(l.headChanged)
+	l.headChanged = make(chan struct{})
+	l.mutex.Unlock()
+
+	l.startCheckpointIfDue(address)
+	return nil
+}

@@ -1,0 +1,184 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// GetAccount returns an account and the head at which it read. It returns the head with ErrNotFound too.
+func (l *Ledger) GetAccount(id protocol.AccountID) (Account, *Head, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	accounts := l.head.Registry.FindAccountRange(id)
+	if accounts == nil {
+		return Account{}, l.head, ErrNotFound
+	}
+	stored, err := l.findBalance(id)
+	if err != nil {
+		return Account{}, l.head, err
+	}
+	return Account{ID: id, Currency: accounts.Currency, Balance: stored.resolve(accounts), CreditLimit: l.head.Registry.getCreditLimit(id, accounts)}, l.head, nil
+}
+
+func (l *Ledger) findEntryRow(key protocol.TransferKey) (*entryRow, *Head, error) {
+	l.mutex.RLock()
+	head := l.head
+	rowNumber, exists, err := l.findRowNumber(key)
+	l.mutex.RUnlock()
+	if err != nil {
+		return nil, head, err
+	}
+	if !exists {
+		return nil, head, ErrNotFound
+	}
+	row, err := l.readEntryRow(rowNumber)
+	return row, head, err
+}
+
+// readContent decodes the transfer or operation of row into content.
+func (l *Ledger) readContent(row *entryRow, content codec.Message) error {
+	data, err := l.log.ReadRange(row.content.address, int(row.content.length), row.content.checksum)
+	if err == nil {
+		return codec.Decode(data, content)
+	}
+	if !errors.Is(err, store.ErrDamaged) {
+		return err
+	}
+	record, recordErr := l.readBlockRecord(row.height)
+	if recordErr != nil {
+		return recordErr
+	}
+	damage, closestAddress := Damage{Height: row.height}, store.Address(0)
+	for index, address := range record.batchAddresses {
+		if address < row.content.address && address > closestAddress {
+			damage.Batch, closestAddress = record.Manifest[index], address
+		}
+	}
+	return l.reportDamage(damage, err)
+}
+
+// GetEntry returns the entry with key and the head at which it read. It returns the head with ErrNotFound
+// too. A *DamageError means that the entry exists, but that its content needs repair.
+func (l *Ledger) GetEntry(key protocol.TransferKey) (*Entry, *Head, error) {
+	row, head, err := l.findEntryRow(key)
+	if err != nil {
+		return nil, head, err
+	}
+	entry, err := l.readEntry(row)
+	if err != nil {
+		return nil, head, err
+	}
+	entry.Timestamp = head.Header.Timestamp
+	if row.height != head.Header.Height {
+		block, err := l.readBlockRow(row.height)
+		if err != nil {
+			return nil, head, err
+		}
+		entry.Timestamp = block.timestamp
+	}
+	return entry, head, nil
+}
+
+// readEntry returns the entry of row, without its timestamp.
+func (l *Ledger) readEntry(row *entryRow) (entry *Entry, err error) {
+	entry = &Entry{Outcome: Outcome{Key: row.getKey(), Position: row.getPosition(), Result: row.result}}
+	transaction := protocol.Transaction{Firm: entry.Key.Firm}
+	if row.kind == kindOperation {
+		transaction.Operation = new(protocol.Operation)
+		entry.Operation, err = transaction.Operation, l.readContent(row, transaction.Operation)
+	} else {
+		transaction.Transfers = make([]protocol.Transfer, 1)
+		entry.Transfer, err = &transaction.Transfers[0], l.readContent(row, &transaction.Transfers[0])
+	}
+	if err != nil {
+		return nil, err
+	}
+	entry.ContentHash = transaction.HashEntryContent(l.network, 0)
+	return entry, nil
+}
+
+// readBlockEntries returns the rows of the block at height that have a position.
+func (l *Ledger) readBlockEntries(height uint64) ([]entryRow, error) {
+	if height == 0 || height > l.Head().Header.Height {
+		return nil, fmt.Errorf("block %d: %w", height, ErrNotFound)
+	}
+	block, err := l.readBlockRow(height)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := l.readEntryRows(block.firstRow, block.endRow)
+	return slices.DeleteFunc(rows, func(row entryRow) bool { return !row.isEntry() }), err
+}
+
+// ListOutcomes returns the outcomes of a block's entries in position order. Those of the last few blocks
+// come from memory; for the others it reads each entry.
+func (l *Ledger) ListOutcomes(height uint64) ([]Outcome, error) {
+	l.mutex.RLock()
+	recent, distance := l.recentOutcomes, l.head.Header.Height-height
+	l.mutex.RUnlock()
+	if distance < uint64(len(recent)) && recent[distance] != nil {
+		return recent[distance], nil
+	}
+	rows, err := l.readBlockEntries(height)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make([]Outcome, len(rows))
+	for index := range rows {
+		entry, err := l.readEntry(&rows[index])
+		if err != nil {
+			return nil, err
+		}
+		outcomes[index] = entry.Outcome
+	}
+	return outcomes, nil
+}
+
+// GetEntryProof returns the proof of a transfer against the header of its block. It reads the whole
+// block. An operation has no proof, and gives ErrNotFound.
+func (l *Ledger) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
+	target, _, err := l.findEntryRow(key)
+	if err != nil {
+		return nil, err
+	}
+	if target.kind != kindTransfer {
+		return nil, fmt.Errorf("%w: ID %s is an operation, not a transfer", ErrNotFound, key.ID)
+	}
+	record, err := l.readBlockRecord(target.height)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := l.readBlockEntries(target.height)
+	if err != nil {
+		return nil, err
+	}
+	proof := &protocol.EntryProof{Firm: key.Firm, Position: target.getPosition(), Result: target.result}
+	leaves := make([]protocol.Hash, 0, len(rows))
+	for batchIndex, hash := range record.Manifest {
+		address := record.batchAddresses[batchIndex]
+		batch, err := l.parseStoredBatch(hash, address)
+		if err != nil {
+			return nil, l.reportDamage(Damage{Height: target.height, Batch: hash}, err)
+		}
+		for _, entry := range listEntries(l.network, batch) {
+			// An entry without a position has no row.
+			if len(leaves) == len(rows) || rows[len(leaves)].content.address != address+store.RecordHeaderBytes+entry.content.address {
+				continue
+			}
+			if len(leaves) == int(target.index) {
+				proof.Transfer, proof.Salt = *entry.getTransfer(), entry.transaction.DeriveEntrySalt(l.network, int(entry.index))
+			}
+			leaves = append(leaves, entry.hashLeaf(l.network, rows[len(leaves)].result))
+		}
+	}
+	if len(leaves) != len(rows) {
+		return nil, fmt.Errorf("block %d has %d entry rows, but its batches match %d", target.height, len(rows), len(leaves))
+	}
+	proof.Path = protocol.ComputeMerklePath(l.network, leaves, int(target.index))
+	return proof, nil
+}

@@ -1,0 +1,273 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Execution is the result of executing a block. It is immutable.
+type Execution struct {
+	Height                         uint64
+	Timestamp                      protocol.Time
+	Manifest                       protocol.Manifest
+	EntryCount                     uint32
+	EntriesRoot, StateHash         protocol.Hash
+	SnapshotHash, NextSnapshotHash protocol.Hash
+	Registry                       *Registry // after the block
+
+	manifestHash    protocol.Hash
+	parentStateHash protocol.Hash
+	parent          *Execution // guarded by Ledger.mutex; cleared on commit, so that history is not retained
+	batches         []*preparedBatch
+	rows            []executedRow
+	outcomes        []Outcome
+	keys            map[protocol.TransferKey]struct{}
+	balances        map[protocol.AccountID]protocol.Amount
+}
+
+// executedRow is an entry row whose address is still relative to the payload of its batch.
+type executedRow struct {
+	entryRow
+	batchIndex uint16
+	accounts   [2]protocol.AccountID // by side
+}
+
+// FillHeader sets Height, Timestamp, ManifestHash, EntryCount, EntriesRoot, StateHash and the snapshot hashes.
+func (e *Execution) FillHeader(header *protocol.Header) {
+	header.Height, header.Timestamp, header.ManifestHash = e.Height, e.Timestamp, e.manifestHash
+	header.EntryCount, header.EntriesRoot, header.StateHash = e.EntryCount, e.EntriesRoot, e.StateHash
+	header.SnapshotHash, header.NextSnapshotHash = e.SnapshotHash, e.NextSnapshotHash
+}
+
+// CheckHeader returns ErrInvalidBlock if header differs in a field that FillHeader sets.
+func (e *Execution) CheckHeader(header *protocol.Header) error {
+	for _, field := range []struct {
+		name             string
+		actual, expected any
+	}{
+		{"height", header.Height, e.Height},
+		{"timestamp_ms", header.Timestamp, e.Timestamp},
+		{"manifest_hash", header.ManifestHash, e.manifestHash},
+		{"entry_count", header.EntryCount, e.EntryCount},
+		{"entries_root", header.EntriesRoot, e.EntriesRoot},
+		{"state_hash", header.StateHash, e.StateHash},
+		{"snapshot_hash", header.SnapshotHash, e.SnapshotHash},
+		{"next_snapshot_hash", header.NextSnapshotHash, e.NextSnapshotHash},
+	} {
+		if field.actual != field.expected {
+			return fmt.Errorf("%w: header %d has %s %v, but execution gives %v", ErrInvalidBlock, header.Height, field.name, field.actual, field.expected)
+		}
+	}
+	return nil
+}
+
+// Execute executes a child of parent, or of the head if parent is nil, and changes nothing. parent is the
+// head's execution or descends from the head; otherwise the error is ErrStaleExecution. The other errors
+// are *MissingBatchesError, ErrInvalidBlock and storage failures.
+func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest protocol.Manifest) (*Execution, error) {
+	batches, err := l.collectBatches(manifest)
+	if err != nil {
+		return nil, err
+	}
+	return l.executeBatches(parent, timestamp, batches)
+}
+
+// executor holds the state of one execution in progress, which holds Ledger.mutex for reading.
+type executor struct {
+	*Execution
+	ledger     *Ledger
+	ancestors  []*Execution // the uncommitted ones, newest first
+	leaves     []protocol.Hash
+	changes    []byte // the input of the state hash
+	workByFirm map[protocol.FirmID]int
+	err        error // the first storage error
+}
+
+func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batches []*preparedBatch) (*Execution, error) {
+	entryCount := 0
+	manifest := make(protocol.Manifest, len(batches))
+	for index, batch := range batches {
+		manifest[index], entryCount = batch.Hash, entryCount+len(batch.entries)
+	}
+	x := &executor{
+		Execution: &Execution{
+			Timestamp: timestamp, Manifest: manifest, manifestHash: manifest.Hash(l.network), batches: batches,
+			rows:     make([]executedRow, 0, entryCount),
+			outcomes: make([]Outcome, 0, entryCount),
+			keys:     make(map[protocol.TransferKey]struct{}, entryCount),
+			balances: make(map[protocol.AccountID]protocol.Amount, entryCount),
+		},
+		ledger:     l,
+		leaves:     make([]protocol.Hash, 0, entryCount),
+		changes:    make([]byte, 0, entryCount*2*balanceChangeBytes),
+		workByFirm: make(map[protocol.FirmID]int),
+	}
+	if err := x.executeEntries(parent); err != nil {
+		return nil, err
+	}
+	if epoch := l.genesis.Parameters.GetEpoch(x.Height); x.Height == l.genesis.Parameters.GetLastHeight(epoch) {
+		x.Registry = x.Registry.advanceEpoch(l.network, epoch)
+	}
+	x.EntryCount, x.EntriesRoot = uint32(len(x.leaves)), protocol.ComputeMerkleRoot(l.network, x.leaves)
+	// Only members know the batch hashes, so an outsider cannot test a guess of the changes.
+	prefix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, x.Height), uint64(timestamp))
+	prefix = binary.BigEndian.AppendUint16(prefix, uint16(len(manifest)))
+	for index := range manifest {
+		prefix = append(prefix, manifest[index][:]...)
+	}
+	x.StateHash = l.network.Digest("state", x.parentStateHash[:], x.EntriesRoot[:], prefix, x.changes)
+	return x.Execution, nil
+}
+
+// attachParent sets the fields that follow from parent.
+func (x *executor) attachParent(parent *Execution) error {
+	head := x.ledger.head
+	height, stateHash, timestamp, registry := head.Header.Height, head.Header.StateHash, head.Header.Timestamp, head.Registry
+	if parent != nil {
+		height, stateHash, timestamp, registry = parent.Height, parent.StateHash, parent.Timestamp, parent.Registry
+	}
+	baseStateHash := stateHash
+	for ancestor := parent; ancestor != nil && ancestor.Height > head.Header.Height; ancestor = ancestor.parent {
+		x.ancestors, baseStateHash = append(x.ancestors, ancestor), ancestor.parentStateHash
+	}
+	if baseStateHash != head.Header.StateHash {
+		return fmt.Errorf("%w: parent has height %d, and the head %d", ErrStaleExecution, height, head.Header.Height)
+	}
+	if x.Timestamp <= timestamp {
+		return fmt.Errorf("%w: timestamp %d does not exceed the parent's, %d", ErrInvalidBlock, x.Timestamp, timestamp)
+	}
+	x.parent, x.parentStateHash, x.Height, x.Registry = parent, stateHash, height+1, registry
+	x.SnapshotHash, x.NextSnapshotHash = registry.SnapshotHash, registry.NextSnapshotHash
+	return nil
+}
+
+func (x *executor) executeEntries(parent *Execution) error {
+	x.ledger.mutex.RLock()
+	defer x.ledger.mutex.RUnlock()
+	if err := x.attachParent(parent); err != nil {
+		return err
+	}
+	for batchIndex, batch := range x.batches {
+		prefetched, err := x.ledger.refreshPrefetch(batch)
+		if err != nil {
+			return err
+		}
+		x.executeBatch(uint16(batchIndex), prefetched)
+	}
+	return x.err
+}
+
+func (x *executor) executeBatch(batchIndex uint16, prefetched *prefetch) {
+	batch, recent := x.batches[batchIndex], x.ledger.listMemtablesAfter(prefetched.height)
+	for entryIndex := range batch.entries {
+		entry, stored := &batch.entries[entryIndex], &prefetched.entries[entryIndex]
+		key := entry.getKey()
+		if stored.isDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || recent.hasKey(key) || !x.claimKey(key) {
+			continue
+		}
+		x.rows = append(x.rows, executedRow{batchIndex: batchIndex, entryRow: entryRow{
+			id: key.ID, firms: [2]protocol.FirmID{key.Firm}, index: uint32(len(x.leaves)), content: entry.content,
+		}})
+		rowIndex := len(x.rows) - 1
+		var kind rowKind
+		var result protocol.Result
+		if transfer := entry.getTransfer(); transfer != nil {
+			kind, result = kindTransfer, x.executeTransfer(transfer, recent, stored, &x.rows[rowIndex])
+		} else {
+			kind, result = kindOperation, x.executeOperation(entry.transaction)
+		}
+		x.rows[rowIndex].kind, x.rows[rowIndex].result = kind, result
+		x.outcomes = append(x.outcomes, Outcome{
+			Key: key, Position: protocol.Position{Height: x.Height, Index: uint32(len(x.leaves))}, Result: result, ContentHash: entry.contentHash,
+		})
+		if result == protocol.ResultSettled {
+			x.leaves = append(x.leaves, entry.settledLeaf)
+		} else {
+			x.leaves = append(x.leaves, entry.hashLeaf(x.ledger.network, result))
+		}
+	}
+}
+
+// claimKey gives key a position in this block, unless it has one here or in an uncommitted ancestor.
+func (x *executor) claimKey(key protocol.TransferKey) bool {
+	for _, ancestor := range x.ancestors {
+		if _, exists := ancestor.keys[key]; exists {
+			return false
+		}
+	}
+	countBefore := len(x.keys)
+	x.keys[key] = struct{}{}
+	return len(x.keys) > countBefore
+}
+
+// getBalance returns the current balance of account. stored is its state before the blocks in recent.
+func (x *executor) getBalance(account protocol.AccountID, accounts *protocol.AccountRange, recent memtables, stored storedBalance) protocol.Amount {
+	if balance, exists := x.balances[account]; exists {
+		return balance
+	}
+	for _, ancestor := range x.ancestors {
+		if balance, exists := ancestor.balances[account]; exists {
+			return balance
+		}
+	}
+	if newer := recent.findBalance(account); newer.exists {
+		return newer.amount
+	}
+	return stored.resolve(accounts)
+}
+
+// Tags of the elements of executor.changes.
+const (
+	changeBalance = iota + 1
+	changeOperation
+)
+
+const balanceChangeBytes = 17
+
+func (x *executor) setBalance(account protocol.AccountID, balance protocol.Amount) {
+	x.balances[account] = balance
+	x.changes = binary.BigEndian.AppendUint64(append(x.changes, changeBalance), uint64(account))
+	x.changes = binary.BigEndian.AppendUint64(x.changes, uint64(balance))
+}
+
+// canDebit reports whether balance-amount is at least -creditLimit. amount is positive and creditLimit
+// is not negative, so their difference cannot overflow.
+func canDebit(balance, amount, creditLimit protocol.Amount) bool {
+	return balance >= amount-creditLimit
+}
+
+func canCredit(balance, amount protocol.Amount) bool { return balance <= math.MaxInt64-amount }
+
+func (x *executor) executeTransfer(transfer *protocol.Transfer, recent memtables, stored *prefetchedEntry, row *executedRow) protocol.Result {
+	registry := x.Registry
+	debit, credit := registry.FindAccountRange(transfer.Debit), registry.FindAccountRange(transfer.Credit)
+	switch {
+	case debit == nil:
+		return protocol.ResultUnknownDebitAccount
+	case credit == nil:
+		return protocol.ResultUnknownCreditAccount
+	case !registry.Firms[transfer.Debit.Firm()].canTransfer() || !registry.Firms[transfer.Credit.Firm()].canTransfer():
+		return protocol.ResultFirmSuspended
+	case debit.Currency != transfer.Currency || credit.Currency != transfer.Currency:
+		return protocol.ResultCurrencyMismatch
+	}
+	debitBalance := x.getBalance(transfer.Debit, debit, recent, stored.balances[sideDebit])
+	if !canDebit(debitBalance, transfer.Amount, registry.getCreditLimit(transfer.Debit, debit)) {
+		return protocol.ResultInsufficientFunds
+	}
+	creditBalance := x.getBalance(transfer.Credit, credit, recent, stored.balances[sideCredit])
+	if !canCredit(creditBalance, transfer.Amount) {
+		return protocol.ResultBalanceOverflow
+	}
+	row.accounts = [2]protocol.AccountID{transfer.Debit, transfer.Credit}
+	row.firms[sideCredit] = transfer.Credit.Firm()
+	row.balances = [2]protocol.Amount{debitBalance - transfer.Amount, creditBalance + transfer.Amount}
+	x.setBalance(transfer.Debit, row.balances[sideDebit])
+	x.setBalance(transfer.Credit, row.balances[sideCredit])
+	return protocol.ResultSettled
+}
+
+func (f *Firm) canTransfer() bool { return !f.IsSuspended && !f.IsRemoved }

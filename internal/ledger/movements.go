@@ -1,0 +1,211 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// MaxPageMovements bounds the limit of a page.
+const MaxPageMovements = 10_000
+
+// movementReader reads movements at one head. It holds no lock, so a slow reader never delays a commit.
+type movementReader struct {
+	ledger *Ledger
+	head   *Head
+	// The postings below memoryStart are in the sorted runs, and the others in these slices, oldest first.
+	memoryStart, end Cursor
+	accountPostings  [2][]sortedruns.Record
+	feedPostings     [2][]uint64
+
+	blockHeight uint64
+	blockTime   protocol.Time
+}
+
+func (l *Ledger) newMovementReader(firm protocol.FirmID) *movementReader {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return &movementReader{
+		ledger: l, head: l.head,
+		memoryStart: newCursor(l.previous.baseRow, sideDebit), end: newCursor(l.rowCount, sideDebit),
+		accountPostings: [2][]sortedruns.Record{l.previous.accountPostings, l.active.accountPostings},
+		feedPostings:    [2][]uint64{l.previous.feedPostings[firm], l.active.feedPostings[firm]},
+		blockHeight:     l.head.Header.Height, blockTime: l.head.Header.Timestamp,
+	}
+}
+
+func (r *movementReader) listStoredCursors(key uint64, start, end Cursor, limit int) ([]uint64, error) {
+	cursors, err := r.ledger.index.runs[runsPostings].ListValues(key, uint64(start), uint64(min(end, r.memoryStart)), limit)
+	return cursors, r.ledger.checkIndexError(err)
+}
+
+func (r *movementReader) buildMovement(cursor Cursor, row *entryRow) (Movement, error) {
+	if row.height != r.blockHeight {
+		block, err := r.ledger.readBlockRow(row.height)
+		if err != nil {
+			return Movement{}, err
+		}
+		r.blockHeight, r.blockTime = row.height, block.timestamp
+	}
+	movement := Movement{Cursor: cursor, Position: row.getPosition(), Timestamp: r.blockTime, Balance: row.balances[cursor.getSide()]}
+	if row.kind != kindTransfer {
+		movement.Account, movement.Amount = row.getAdjustment()
+		movement.Currency = r.head.Registry.FindAccountRange(movement.Account).Currency
+		return movement, nil
+	}
+	transfer := new(protocol.Transfer)
+	if err := r.ledger.readContent(row, transfer); err != nil {
+		return Movement{}, err
+	}
+	movement.Transfer, movement.Currency = transfer, transfer.Currency
+	movement.Account, movement.Amount = transfer.Debit, -transfer.Amount
+	if cursor.getSide() == sideCredit {
+		movement.Account, movement.Amount = transfer.Credit, transfer.Amount
+	}
+	return movement, nil
+}
+
+// ReadFeed returns up to limit movements of firm's accounts whose cursor is at least start. Rejected
+// transfers move nothing, and are in no feed.
+func (l *Ledger) ReadFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
+	limit = min(max(limit, 1), MaxPageMovements)
+	reader := l.newMovementReader(firm)
+	// Each chunk has a movement, so one chunk more than limit decides HasMore.
+	chunkEnds, err := reader.listStoredCursors(l.index.hashFeed(firm), start, reader.end, limit+1)
+	if err != nil {
+		return nil, err
+	}
+	for _, postings := range reader.feedPostings {
+		first, _ := slices.BinarySearch(postings, uint64(start))
+		chunkEnds = append(chunkEnds, postings[first:min(len(postings), first+limit+1-len(chunkEnds))]...)
+	}
+	page := &MovementPage{Next: max(start, reader.end), Head: reader.head}
+	cursor := start
+	for _, chunkEnd := range chunkEnds {
+		lastRow := Cursor(chunkEnd).getRowNumber()
+		cursor = max(cursor, newCursor(lastRow-lastRow%feedChunkRows, sideDebit))
+		firstRow := cursor.getRowNumber()
+		rows, err := l.readEntryRows(firstRow, lastRow+1)
+		if err != nil {
+			return nil, err
+		}
+		for ; cursor <= Cursor(chunkEnd); cursor++ {
+			row := &rows[cursor.getRowNumber()-firstRow]
+			if !row.hasMovement(cursor.getSide()) || row.firms[cursor.getSide()] != firm {
+				continue
+			}
+			if len(page.Movements) == limit {
+				page.Next, page.HasMore = cursor, true
+				return page, nil
+			}
+			movement, err := reader.buildMovement(cursor, row)
+			if err != nil {
+				return nil, err
+			}
+			page.Movements = append(page.Movements, movement)
+		}
+	}
+	return page, nil
+}
+
+// slicePostings returns the postings from start to before end.
+func slicePostings(postings []sortedruns.Record, start, end Cursor) []sortedruns.Record {
+	countBefore := func(cursor Cursor) int {
+		return sort.Search(len(postings), func(index int) bool { return postings[index].Value >= uint64(cursor) })
+	}
+	return postings[countBefore(min(start, end)):countBefore(end)]
+}
+
+// findLastCursor returns the cursor of the last movement of account before end.
+func (r *movementReader) findLastCursor(account protocol.AccountID, end Cursor) (uint64, bool, error) {
+	for _, postings := range slices.Backward(r.accountPostings[:]) {
+		for _, posting := range slices.Backward(slicePostings(postings, 0, end)) {
+			if posting.Key == uint64(account) {
+				return posting.Value, true, nil
+			}
+		}
+	}
+	index := r.ledger.index
+	cursor, exists, err := index.runs[runsPostings].FindLastValue(index.hashAccount(account), uint64(min(end, r.memoryStart)))
+	return cursor, exists, r.ledger.checkIndexError(err)
+}
+
+func (r *movementReader) readBalanceBefore(account protocol.AccountID, accounts *protocol.AccountRange, end Cursor) (protocol.Amount, error) {
+	cursor, exists, err := r.findLastCursor(account, end)
+	if err != nil || !exists {
+		return accounts.Balance, err
+	}
+	row, err := r.ledger.readEntryRow(Cursor(cursor).getRowNumber())
+	if err != nil {
+		return 0, err
+	}
+	return row.balances[Cursor(cursor).getSide()], nil
+}
+
+func (r *movementReader) readAccountPage(account protocol.AccountID, start, end Cursor, limit int) (MovementPage, error) {
+	page := MovementPage{Next: max(start, end), Head: r.head}
+	cursors, err := r.listStoredCursors(r.ledger.index.hashAccount(account), start, end, limit+1)
+	if err != nil {
+		return page, err
+	}
+	for _, postings := range r.accountPostings {
+		for _, posting := range slicePostings(postings, start, end) {
+			if len(cursors) > limit {
+				break
+			}
+			if posting.Key == uint64(account) {
+				cursors = append(cursors, posting.Value)
+			}
+		}
+	}
+	if len(cursors) > limit {
+		page.Next, page.HasMore, cursors = Cursor(cursors[limit]), true, cursors[:limit]
+	}
+	page.Movements = make([]Movement, len(cursors))
+	for index, cursor := range cursors {
+		row, err := r.ledger.readEntryRow(Cursor(cursor).getRowNumber())
+		if err != nil {
+			return page, err
+		}
+		if page.Movements[index], err = r.buildMovement(Cursor(cursor), row); err != nil {
+			return page, err
+		}
+	}
+	return page, nil
+}
+
+// ReadStatement returns one page of a statement. An unknown account, or a ToHeight above the head, gives ErrNotFound.
+func (l *Ledger) ReadStatement(query StatementQuery) (*Statement, error) {
+	reader := l.newMovementReader(query.Account.Firm())
+	accounts := reader.head.Registry.FindAccountRange(query.Account)
+	switch {
+	case accounts == nil:
+		return nil, fmt.Errorf("account %s: %w", query.Account, ErrNotFound)
+	case query.ToHeight > reader.head.Header.Height:
+		return nil, fmt.Errorf("block %d: %w", query.ToHeight, ErrNotFound)
+	case query.FromHeight > query.ToHeight+1:
+		return nil, fmt.Errorf("statement starts at height %d, after its end at height %d", query.FromHeight, query.ToHeight)
+	}
+	start, err := l.GetCursor(query.FromHeight)
+	if err != nil {
+		return nil, err
+	}
+	end, err := l.GetCursor(query.ToHeight + 1)
+	if err != nil {
+		return nil, err
+	}
+	statement := &Statement{Currency: accounts.Currency}
+	if statement.OpeningBalance, err = reader.readBalanceBefore(query.Account, accounts, start); err != nil {
+		return nil, err
+	}
+	if statement.ClosingBalance, err = reader.readBalanceBefore(query.Account, accounts, end); err != nil {
+		return nil, err
+	}
+	if statement.MovementPage, err = reader.readAccountPage(query.Account, max(start, query.Start), end, min(max(query.Limit, 1), MaxPageMovements)); err != nil {
+		return nil, err
+	}
+	return statement, nil
+}

@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// The work limit bounds the time that one firm's operations add to a block. A unit is at most about
+// 50 µs. These values are consensus rules.
+const (
+	maxFirmWork   = 1000
+	operationWork = 4
+	approvalWork  = 1
+)
+
+func getActionWork(actionType protocol.ActionType) int {
+	switch actionType {
+	case protocol.ActionAddKey:
+		return 4
+	case protocol.ActionRotateValidatorKeys, protocol.ActionAddValidator, protocol.ActionAdmitFirm:
+		return 50
+	case protocol.ActionSetBeaconKey:
+		return maxFirmWork
+	default:
+		return 1
+	}
+}
+
+// chargeWork adds work to firm's total in this block, and reports whether that is within the limit.
+func (x *executor) chargeWork(firm protocol.FirmID, work int) bool {
+	x.workByFirm[firm] += work
+	return x.workByFirm[firm] <= maxFirmWork
+}
+
+// executeOperation applies all of the transaction's actions, or none.
+func (x *executor) executeOperation(transaction *protocol.Transaction) protocol.Result {
+	if !x.chargeWork(transaction.Firm, operationWork) {
+		return protocol.ResultLimitExceeded
+	}
+	actions, result := x.authorizeOperation(transaction)
+	if result != protocol.ResultSettled {
+		return result
+	}
+	draft := newDraft(x.Registry, x.ledger.genesis.Parameters.NetworkName, transaction.Firm, x.readBalance)
+	if result := draft.applyActions(actions); result != protocol.ResultSettled {
+		return result
+	}
+	if transaction.Operation.Kind == protocol.OperationGovernance {
+		draft.registry.GovernanceSequence++
+	}
+	x.Registry = draft.registry
+	payload := transaction.Operation.Payload
+	x.changes = binary.BigEndian.AppendUint32(append(x.changes, changeOperation), uint32(len(payload)))
+	x.changes = append(x.changes, payload...)
+	for _, change := range draft.adjustments {
+		x.setBalance(change.account, change.balance)
+		x.rows = append(x.rows, newAdjustmentRow(uint32(len(x.leaves)), change))
+	}
+	return protocol.ResultSettled
+}
+
+// readBalance returns the balance of an account that was not prefetched.
+func (x *executor) readBalance(account protocol.AccountID, accounts *protocol.AccountRange) protocol.Amount {
+	stored, err := x.ledger.findBalance(account)
+	if x.err == nil {
+		x.err = err
+	}
+	return x.getBalance(account, accounts, memtables{}, stored)
+}
+
+// authorizeOperation decodes the operation and checks everything except its actions' own rules.
+func (x *executor) authorizeOperation(transaction *protocol.Transaction) ([]protocol.Action, protocol.Result) {
+	var administration protocol.Administration
+	var governance protocol.Governance
+	var actions []protocol.Action
+	operation := transaction.Operation
+	switch {
+	case operation.Kind == protocol.OperationAdministration && codec.Decode(operation.Payload, &administration) == nil:
+		actions = administration.Actions
+	case operation.Kind == protocol.OperationGovernance && codec.Decode(operation.Payload, &governance) == nil:
+		actions = governance.Proposal.Actions
+	default:
+		return nil, protocol.ResultMalformedOperation
+	}
+	isGovernance := operation.Kind == protocol.OperationGovernance
+	if slices.ContainsFunc(actions, func(action protocol.Action) bool { return action.Type.NeedsGovernance() != isGovernance }) {
+		return nil, protocol.ResultActionNotPermitted
+	}
+	if isGovernance {
+		if result := x.checkApprovals(transaction.Firm, &governance); result != protocol.ResultSettled {
+			return nil, result
+		}
+	}
+	work := 0
+	for index := range actions {
+		work += getActionWork(actions[index].Type)
+	}
+	// An approved proposal may exceed the limit. It is still charged, because one firm could otherwise
+	// submit an approved proposal that fails at its last action any number of times.
+	if !x.chargeWork(transaction.Firm, work) && !isGovernance {
+		return nil, protocol.ResultLimitExceeded
+	}
+	return actions, protocol.ResultSettled
+}
+
+func (x *executor) checkApprovals(submitter protocol.FirmID, governance *protocol.Governance) protocol.Result {
+	proposal, approvals := &governance.Proposal, governance.Approvals
+	for index := 1; index < len(approvals); index++ {
+		if approvals[index].Firm <= approvals[index-1].Firm {
+			return protocol.ResultMalformedOperation
+		}
+	}
+	switch {
+	case proposal.Sequence != x.Registry.GovernanceSequence:
+		return protocol.ResultWrongSequence
+	case proposal.Expiry < x.Timestamp:
+		return protocol.ResultProposalExpired
+	case !x.chargeWork(submitter, approvalWork*len(approvals)):
+		return protocol.ResultLimitExceeded
+	}
+	stakes, digest := x.Registry.Snapshot.SumFirmStakes(), proposal.Digest(x.ledger.network)
+	var totalStake, approvedStake uint64
+	for _, stake := range stakes {
+		totalStake += stake
+	}
+	// An invalid approval is ignored, so a firm cannot block a proposal by signing and then revoking its key.
+	for _, approval := range approvals {
+		if x.Registry.HasKey(approval.Firm, protocol.RoleAdministration, approval.PublicKey) && signature.Verify(approval.PublicKey, digest, approval.Signature) {
+			approvedStake += stakes[approval.Firm]
+		}
+	}
+	if !protocol.IsStakeQuorum(approvedStake, totalStake) {
+		return protocol.ResultInsufficientApproval
+	}
+	return protocol.ResultSettled
+}

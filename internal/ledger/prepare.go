@@ -1,0 +1,170 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Lengths of fields in the encodings of package protocol.
+const (
+	batchPrefixBytes    = 1  // the version
+	transferFixedBytes  = 45 // a transfer without its reference
+	operationFixedBytes = 19 // an operation without its payload
+)
+
+// preparedBatch is a batch with the work that does not depend on its block already done.
+type preparedBatch struct {
+	*protocol.Batch
+	entries  []preparedEntry
+	prefetch atomic.Pointer[prefetch]
+
+	storeMutex sync.Mutex
+	address    store.Address // 0 until it is in the log
+	// isPermanent means that a block record may refer to address, so the space is never released.
+	isPermanent bool
+}
+
+type preparedEntry struct {
+	transaction *protocol.Transaction
+	index       int32        // in the transaction
+	content     contentRange // relative to the batch's encoding
+	contentHash protocol.Hash
+	settledLeaf protocol.Hash
+}
+
+// prefetch is the stored state that a batch's entries depend on, as of the block at height. Execution
+// adds the later blocks from the memtables, and so reads no file.
+type prefetch struct {
+	height  uint64
+	entries []prefetchedEntry
+}
+
+type prefetchedEntry struct {
+	balances    [2]storedBalance // by side
+	isDuplicate bool
+}
+
+func (e *preparedEntry) getKey() protocol.TransferKey { return e.transaction.EntryKey(int(e.index)) }
+
+// getTransfer returns nil for an operation.
+func (e *preparedEntry) getTransfer() *protocol.Transfer {
+	if e.transaction.Operation != nil {
+		return nil
+	}
+	return &e.transaction.Transfers[e.index]
+}
+
+// isEligible reports whether the entry is unexpired and authorized.
+func (e *preparedEntry) isEligible(registry *Registry, timestamp protocol.Time) bool {
+	transfer := e.getTransfer()
+	return timestamp <= e.transaction.Expiry && registry.IsAuthorized(e.transaction) &&
+		(transfer == nil || transfer.Debit.Firm() == e.transaction.Firm)
+}
+
+func (e *preparedEntry) hashLeaf(network protocol.Network, result protocol.Result) protocol.Hash {
+	return protocol.HashEntry(network, e.transaction.DeriveEntrySalt(network, int(e.index)), e.contentHash, result)
+}
+
+// listEntries returns the entries of batch, without checksums and leaves.
+func listEntries(network protocol.Network, batch *protocol.Batch) []preparedEntry {
+	entryCount := 0
+	for index := range batch.Transactions {
+		entryCount += batch.Transactions[index].EntryCount()
+	}
+	entries := make([]preparedEntry, 0, entryCount)
+	transactionEnd := batchPrefixBytes
+	for transactionIndex := range batch.Transactions {
+		transaction := &batch.Transactions[transactionIndex]
+		transactionEnd += len(transaction.Encoded)
+		first := len(entries)
+		entries = entries[:first+transaction.EntryCount()]
+		// The entries end where the signature starts.
+		offset := transactionEnd - len(transaction.Signature)
+		for index := transaction.EntryCount() - 1; index >= 0; index-- {
+			entry := &entries[first+index]
+			entry.transaction, entry.index = transaction, int32(index)
+			entry.contentHash = transaction.HashEntryContent(network, index)
+			if transfer := entry.getTransfer(); transfer != nil {
+				entry.content.length = uint16(transferFixedBytes + len(transfer.Reference))
+			} else {
+				entry.content.length = uint16(operationFixedBytes + len(transaction.Operation.Payload))
+			}
+			offset -= int(entry.content.length)
+			entry.content.address = store.Address(offset)
+		}
+	}
+	return entries
+}
+
+func prepareBatch(network protocol.Network, batch *protocol.Batch) *preparedBatch {
+	prepared := &preparedBatch{Batch: batch, entries: listEntries(network, batch)}
+	for index := range prepared.entries {
+		entry := &prepared.entries[index]
+		entry.content.checksum = store.ComputeChecksum(batch.Encoded[entry.content.address:][:entry.content.length])
+		entry.settledLeaf = entry.hashLeaf(network, protocol.ResultSettled)
+	}
+	return prepared
+}
+
+// refreshPrefetch returns a prefetch of batch after which the memtables hold every block. It needs
+// l.mutex for reading.
+func (l *Ledger) refreshPrefetch(batch *preparedBatch) (*prefetch, error) {
+	if current := batch.prefetch.Load(); current != nil && current.height >= l.previous.baseHeight {
+		return current, nil
+	}
+	fresh := &prefetch{height: l.head.Header.Height, entries: make([]prefetchedEntry, len(batch.entries))}
+	for index := range batch.entries {
+		entry, result := &batch.entries[index], &fresh.entries[index]
+		var err error
+		if _, result.isDuplicate, err = l.findRowNumber(entry.getKey()); err != nil {
+			return nil, err
+		}
+		if transfer := entry.getTransfer(); transfer != nil && !result.isDuplicate {
+			for side, account := range [2]protocol.AccountID{transfer.Debit, transfer.Credit} {
+				if result.balances[side], err = l.findBalance(account); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	batch.prefetch.Store(fresh)
+	return fresh, nil
+}
+
+// Kinds of log records.
+const (
+	recordBatch = iota + 1
+	recordBlock
+)
+
+func getBatchLabel(hash protocol.Hash) store.Label {
+	return store.Label{Kind: recordBatch, ID: binary.BigEndian.Uint64(hash[:])}
+}
+
+// appendTo returns the batch's address in log, and appends it first if it has none.
+func (b *preparedBatch) appendTo(log *store.Log, isPermanent bool) (address store.Address, err error) {
+	b.storeMutex.Lock()
+	defer b.storeMutex.Unlock()
+	b.isPermanent = b.isPermanent || isPermanent
+	if b.address == 0 {
+		if address, err = log.Append(getBatchLabel(b.Hash), b.Encoded); err != nil {
+			return 0, err
+		}
+		b.address = address
+	}
+	return b.address, nil
+}
+
+// discardFrom releases the batch's space in log. An execution that still holds it appends it again on commit.
+func (b *preparedBatch) discardFrom(log *store.Log) {
+	b.storeMutex.Lock()
+	defer b.storeMutex.Unlock()
+	if b.address != 0 && !b.isPermanent {
+		log.Discard(b.address, len(b.Encoded))
+		b.address = 0
+	}
+}

@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/dovetail-clearing/dovetail/internal/store"
+)
+
+// recentBlocksAtOpen is the number of blocks whose batches GetBatch finds right after Open.
+const recentBlocksAtOpen = 8
+
+// storedBlocks are the valid block records that Open found above the checkpoint.
+type storedBlocks struct {
+	baseHeight uint64
+	addresses  []store.Address // of the heights above baseHeight; 0 for a damaged record
+	// lowestAddresses[i] is the lowest of addresses[i:]. A repaired record is out of order.
+	lowestAddresses []store.Address
+}
+
+func (s *storedBlocks) getLastHeight() uint64 { return s.baseHeight + uint64(len(s.addresses)) }
+
+func (s *storedBlocks) getAddress(height uint64) store.Address {
+	if height <= s.baseHeight || height > s.getLastHeight() {
+		return 0
+	}
+	return s.addresses[height-s.baseHeight-1]
+}
+
+func (s *storedBlocks) getLowestAddressAbove(height uint64) store.Address {
+	if height >= s.getLastHeight() {
+		return math.MaxUint64
+	}
+	return s.lowestAddresses[height-s.baseHeight]
+}
+
+// scanBlocks finds the last valid record of each height above state.
+func (l *Ledger) scanBlocks(state *checkpoint) (storedBlocks, error) {
+	blocks := storedBlocks{baseHeight: state.header.Height}
+	err := l.log.Scan(state.scanStart, func(address store.Address, label store.Label) error {
+		if label.Kind != recordBlock || label.ID <= blocks.baseHeight {
+			return nil
+		}
+		if _, err := l.log.Read(address, label); errors.Is(err, store.ErrDamaged) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for blocks.getLastHeight() < label.ID {
+			blocks.addresses = append(blocks.addresses, 0)
+		}
+		blocks.addresses[label.ID-blocks.baseHeight-1] = address
+		return nil
+	})
+	blocks.lowestAddresses = make([]store.Address, len(blocks.addresses))
+	lowest := store.Address(math.MaxUint64)
+	for index := len(blocks.addresses) - 1; index >= 0; index-- {
+		if blocks.addresses[index] != 0 {
+			lowest = min(lowest, blocks.addresses[index])
+		}
+		blocks.lowestAddresses[index] = lowest
+	}
+	return blocks, err
+}
+
+// recoverState opens the files and replays the blocks above the checkpoint.
+func (l *Ledger) recoverState(forcesRebuild bool) (err error) {
+	directory := l.directory
+	if l.commits, err = directory.openRegister(commitsName, &l.mark, &commitMark{}); err != nil {
+		return err
+	}
+	state, err := l.loadCheckpoint(forcesRebuild)
+	if err != nil {
+		return err
+	}
+	if err := l.index.open(state); errors.Is(err, store.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrIndexDamaged, err)
+	} else if err != nil {
+		return err
+	}
+	l.log, err = store.OpenLog(directory.fileSystem, directory.getPath(blocksName), directory.secret, max(l.mark.address, state.scanStart), l.limits.segmentBytes)
+	if err != nil {
+		return err
+	}
+	height := state.header.Height
+	l.head = &Head{Header: state.header, Hash: state.header.Hash(l.network), Registry: state.registry}
+	l.rowCount, l.batchRowCount = state.rowCount, state.batchRowCount
+	l.active, l.previous = newMemtable(height, state.rowCount, &memtable{}), newMemtable(height, state.rowCount, &memtable{})
+	if l.unapplied, err = l.scanBlocks(state); err != nil {
+		return err
+	}
+	// Only the last record can be torn, so this also holds if the commit register was lost.
+	l.storedHeight = max(l.mark.height, height, max(l.unapplied.getLastHeight(), 1)-1)
+	if err := l.loadRecentBatches(); err != nil {
+		return err
+	}
+	l.backgroundTasks.Go(l.runMerges)
+	l.requestMerge()
+	if err := l.replayBlocks(); err != nil {
+		return err
+	}
+	clear(l.resultCounts[:])
+	return l.openVotes()
+}
+
+func (l *Ledger) loadRecentBatches() error {
+	headHeight := l.head.Header.Height
+	for height := max(headHeight, recentBlocksAtOpen) - recentBlocksAtOpen + 1; height <= headHeight; height++ {
+		if record, err := l.readBlockRecord(height); err == nil {
+			l.batches.markCertified(record)
+		} else if !isDamageError(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// replayBlocks applies stored blocks up to the first that is torn or damaged. Later blocks stay in the log.
+func (l *Ledger) replayBlocks() error {
+	l.commitMutex.Lock()
+	defer l.commitMutex.Unlock()
+	var lastAddress store.Address
+	for {
+		height := l.head.Header.Height + 1
+		address := l.unapplied.getAddress(height)
+		if address == 0 {
+			break
+		}
+		record, batches, err := l.loadBlock(height, address)
+		if errors.Is(err, store.ErrDamaged) {
+			break
+		}
+		if err == nil {
+			err = l.replayBlock(record, address, batches)
+		}
+		if err != nil {
+			return fmt.Errorf("replay block %d: %w", height, err)
+		}
+		lastAddress = address
+	}
+	if l.storedHeight > l.mark.height {
+		return l.writeCommitMark(lastAddress)
+	}
+	return nil
+}
+
+func (l *Ledger) loadBlock(height uint64, address store.Address) (*blockRecord, []*preparedBatch, error) {
+	record, err := l.readBlockRecordAt(height, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	batches := make([]*preparedBatch, len(record.Manifest))
+	for index, hash := range record.Manifest {
+		if batches[index], err = l.loadBatch(hash, record.batchAddresses[index]); err != nil {
+			return nil, nil, err
+		}
+	}
+	return record, batches, nil
+}
+
+func (l *Ledger) replayBlock(record *blockRecord, address store.Address, batches []*preparedBatch) error {
+	execution, err := l.executeBatches(nil, record.Header.Timestamp, batches)
+	if err != nil {
+		return err
+	}
+	if err := l.checkChild(&record.Block, execution); err != nil {
+		return err
+	}
+	if err := l.applyBlock(record, address, execution); err != nil {
+		return err
+	}
+	return l.Err()
+}

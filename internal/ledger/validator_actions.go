@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/verify"
+)
+
+func (d *draft) copyValidators() {
+	if !d.ownsValidators {
+		d.registry.Validators, d.ownsValidators = slices.Clone(d.registry.Validators), true
+	}
+}
+
+// editValidator returns a writable record of the action's validator, if the signer may change it.
+func (d *draft) editValidator(action *protocol.Action) (*Validator, protocol.Result) {
+	if int(action.Validator) >= len(d.registry.Validators) || d.registry.Validators[action.Validator].IsRemoved {
+		return nil, protocol.ResultUnknownValidator
+	}
+	if !action.Type.NeedsGovernance() && d.registry.Validators[action.Validator].Firm != d.signer {
+		return nil, protocol.ResultActionNotPermitted
+	}
+	d.copyValidators()
+	d.changesSnapshot = d.changesSnapshot || action.Type != protocol.ActionSetAddress
+	return &d.registry.Validators[action.Validator], protocol.ResultSettled
+}
+
+// isValidAddress checks only the form host:port, because name resolution differs between validators.
+func isValidAddress(address string) bool {
+	host, portText, err := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	return err == nil && portErr == nil && host != "" && port != 0 && !strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' })
+}
+
+func (d *draft) setAddress(action *protocol.Action) protocol.Result {
+	validator, result := d.editValidator(action)
+	if validator == nil {
+		return result
+	}
+	if !isValidAddress(action.Address) {
+		return protocol.ResultInvalidAction
+	}
+	validator.Address = action.Address
+	return protocol.ResultSettled
+}
+
+// checkNewKeys checks the action's keys. Each must be unused, unless it stays in its role in current.
+func (d *draft) checkNewKeys(action *protocol.Action, current *protocol.ValidatorKeys) protocol.Result {
+	keys := &action.Keys
+	if err := verify.CheckRegistration(d.networkName, keys, action.Possession); err != nil {
+		return convertVerifyError(err)
+	}
+	if *keys == *current ||
+		keys.Signing != current.Signing && d.registry.isKeyUsed(keys.Signing) ||
+		keys.VRF != current.VRF && d.registry.isKeyUsed(keys.VRF) ||
+		keys.Transport != current.Transport && d.registry.isKeyUsed(keys.Transport) ||
+		keys.BLS != current.BLS && d.registry.hasValidatorKeys(func(other *protocol.ValidatorKeys) bool { return other.BLS == keys.BLS }) {
+		return protocol.ResultDuplicateKey
+	}
+	return protocol.ResultSettled
+}
+
+func (d *draft) rotateValidatorKeys(action *protocol.Action) protocol.Result {
+	validator, result := d.editValidator(action)
+	if validator == nil {
+		return result
+	}
+	if result := d.checkNewKeys(action, &validator.Keys); result != protocol.ResultSettled {
+		return result
+	}
+	validator.Keys = action.Keys
+	return protocol.ResultSettled
+}
+
+func isValidStake(stake uint64) bool { return stake > 0 && stake <= protocol.MaxTotalStake }
+
+func (d *draft) addValidator(action *protocol.Action) protocol.Result {
+	switch {
+	case d.getMember(action.Firm) == nil:
+		return protocol.ResultUnknownFirm
+	case int(action.Validator) != len(d.registry.Validators) || !isValidStake(action.Stake) || !isValidAddress(action.Address):
+		return protocol.ResultInvalidAction
+	case len(d.registry.Validators) >= protocol.MaxValidators:
+		return protocol.ResultLimitExceeded
+	}
+	if result := d.checkNewKeys(action, &protocol.ValidatorKeys{}); result != protocol.ResultSettled {
+		return result
+	}
+	d.copyValidators()
+	d.changesSnapshot = true
+	d.registry.Validators = append(d.registry.Validators, Validator{
+		Validator: protocol.Validator{ID: action.Validator, Firm: action.Firm, Stake: action.Stake, Keys: action.Keys},
+		Address:   action.Address,
+	})
+	return protocol.ResultSettled
+}
+
+func (d *draft) removeValidator(action *protocol.Action) protocol.Result {
+	validator, result := d.editValidator(action)
+	if validator != nil {
+		validator.IsRemoved = true
+	}
+	return result
+}
+
+func (d *draft) setStake(action *protocol.Action) protocol.Result {
+	validator, result := d.editValidator(action)
+	if validator == nil {
+		return result
+	}
+	if !isValidStake(action.Stake) {
+		return protocol.ResultInvalidAction
+	}
+	validator.Stake = action.Stake
+	return protocol.ResultSettled
+}
+
+func (d *draft) setBeaconKey(action *protocol.Action) protocol.Result {
+	if err := verify.CheckBeaconKey(&action.Beacon); err != nil {
+		return convertVerifyError(err)
+	}
+	if slices.ContainsFunc(action.Beacon.ShareFirms, func(firm protocol.FirmID) bool { return d.registry.GetFirm(firm) == nil }) {
+		return protocol.ResultUnknownFirm
+	}
+	d.registry.Beacon, d.changesSnapshot = action.Beacon, true
+	return protocol.ResultSettled
+}

@@ -1,0 +1,249 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+)
+
+const (
+	// RecordHeaderBytes is the distance from a record's address to its payload.
+	RecordHeaderBytes = 32
+	recordTagOffset   = 24
+	// DefaultSegmentBytes is the size at which the log starts a new segment.
+	DefaultSegmentBytes = 256 << 20
+	// Write-back covers whole chunks, so that the page that takes the next append is not written twice.
+	writebackChunkBytes = 256 << 10
+	pageBytes           = 4096
+	scanChunkBytes      = 64 << 10
+)
+
+var recordMagic = []byte{'D', 'V', 'T', 'L', FormatVersion}
+
+// Address locates a byte of the log: the segment number in the high 32 bits, and the offset in the
+// rest. Segments count from 1, so 0 is no address. Addresses are never reused.
+type Address uint64
+
+func newAddress(segment uint32, offset int64) Address { return Address(segment)<<32 | Address(offset) }
+
+func (a Address) getSegment() uint32 { return uint32(a >> 32) }
+
+func (a Address) getOffset() int64 { return int64(uint32(a)) }
+
+func (a Address) String() string {
+	return fmt.Sprintf("%s offset %d", getSegmentName(a.getSegment()), a.getOffset())
+}
+
+// Label says what a record holds. A read states the label that it expects.
+type Label struct {
+	Kind uint8
+	ID   uint64
+}
+
+// Log is a sequence of checksummed records in segment files. It is safe for concurrent use.
+//
+// Each OpenLog continues in a new segment, so nothing is ever truncated or appended after a torn record.
+type Log struct {
+	segments     *segmentSet
+	secret       [32]byte
+	segmentBytes int64
+
+	mutex           sync.Mutex
+	end             Address
+	writebackOffset int64
+	buffer          []byte
+}
+
+// OpenLog opens the log in directory. New records get addresses above used, even if its segment was lost.
+// secret authenticates record headers, so that Scan cannot mistake a client's payload for a record.
+func OpenLog(fileSystem vfs.FS, directory string, secret [32]byte, used Address, segmentBytes int64) (*Log, error) {
+	segments := newSegmentSet(fileSystem, directory)
+	numbers, err := segments.listNumbers()
+	if err != nil {
+		return nil, err
+	}
+	last := used.getSegment()
+	for _, number := range numbers {
+		last = max(last, number)
+	}
+	return &Log{segments: segments, secret: secret, segmentBytes: segmentBytes, end: newAddress(last+1, 0)}, nil
+}
+
+func (l *Log) computeTag(address Address, header []byte) []byte {
+	var input [32 + 8 + recordTagOffset]byte
+	copy(input[:], l.secret[:])
+	binary.BigEndian.PutUint64(input[32:], uint64(address))
+	copy(input[40:], header)
+	digest := sha256.Sum256(input[:])
+	return digest[:RecordHeaderBytes-recordTagOffset]
+}
+
+// writeRecord needs l.mutex. If startsWriteback is set, address must be the end of the log.
+func (l *Log) writeRecord(address Address, label Label, payload []byte, startsWriteback bool) error {
+	record := append(append(l.buffer[:0], recordMagic...), label.Kind, 0, 0)
+	record = binary.BigEndian.AppendUint64(record, label.ID)
+	record = binary.BigEndian.AppendUint32(record, uint32(len(payload)))
+	record = binary.BigEndian.AppendUint32(record, ComputeChecksum(payload))
+	record = append(append(record, l.computeTag(address, record)...), payload...)
+	l.buffer = record
+	return l.segments.writeSegment(address.getSegment(), func(file vfs.File) error {
+		if _, err := file.WriteAt(record, address.getOffset()); err != nil {
+			return fmt.Errorf("write record at %s: %w", address, err)
+		}
+		if chunkEnd := (address.getOffset() + int64(len(record))) &^ (writebackChunkBytes - 1); startsWriteback && chunkEnd > l.writebackOffset {
+			file.StartWriteback(l.writebackOffset, chunkEnd-l.writebackOffset)
+			l.writebackOffset = chunkEnd
+		}
+		return nil
+	})
+}
+
+// Append adds a record, which is durable after the next Sync.
+func (l *Log) Append(label Label, payload []byte) (Address, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.end.getOffset() >= l.segmentBytes {
+		l.end, l.writebackOffset = newAddress(l.end.getSegment()+1, 0), 0
+	}
+	address := l.end
+	l.end += Address(RecordHeaderBytes + len(payload))
+	return address, l.writeRecord(address, label, payload, true)
+}
+
+// Rewrite repairs the record at address. label and payload must be those that were appended.
+func (l *Log) Rewrite(address Address, label Label, payload []byte) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.writeRecord(address, label, payload, false)
+}
+
+// Sync makes every completed Append and Rewrite durable. It makes no system call if they already are.
+func (l *Log) Sync() error { return l.segments.syncAll() }
+
+// Discard releases the whole pages inside the payload of the record at address, which has
+// payloadLength bytes. The header stays, so Scan can still skip the record.
+func (l *Log) Discard(address Address, payloadLength int) {
+	start := address.getOffset() + RecordHeaderBytes
+	start, end := (start+pageBytes-1)&^(pageBytes-1), (start+int64(payloadLength))&^(pageBytes-1)
+	if start < end {
+		_ = l.segments.useSegment(address.getSegment(), func(file vfs.File) error {
+			file.Discard(start, end-start)
+			return nil
+		})
+	}
+}
+
+type recordHeader struct {
+	label            Label
+	length, checksum uint32
+}
+
+func (l *Log) readHeader(file vfs.File, address Address) (recordHeader, error) {
+	header := make([]byte, RecordHeaderBytes)
+	if err := readFull(file, header, address.getOffset()); err != nil {
+		return recordHeader{}, err
+	}
+	if !bytes.HasPrefix(header, recordMagic) || !bytes.Equal(header[recordTagOffset:], l.computeTag(address, header)) {
+		return recordHeader{}, fmt.Errorf("%w: invalid record header", ErrDamaged)
+	}
+	return recordHeader{
+		label:    Label{Kind: header[len(recordMagic)], ID: binary.BigEndian.Uint64(header[8:])},
+		length:   binary.BigEndian.Uint32(header[16:]),
+		checksum: binary.BigEndian.Uint32(header[20:]),
+	}, nil
+}
+
+// Read returns the payload of the record at address, or ErrDamaged.
+func (l *Log) Read(address Address, label Label) ([]byte, error) {
+	var header recordHeader
+	err := l.segments.useSegment(address.getSegment(), func(file vfs.File) (err error) {
+		if header, err = l.readHeader(file, address); err == nil && header.label != label {
+			return fmt.Errorf("%w: record has label %v, expected %v", ErrDamaged, header.label, label)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", address, err)
+	}
+	return l.ReadRange(address+RecordHeaderBytes, int(header.length), header.checksum)
+}
+
+// ReadRange returns length bytes of a payload if they have checksum, or ErrDamaged.
+func (l *Log) ReadRange(address Address, length int, checksum uint32) ([]byte, error) {
+	data := make([]byte, length)
+	err := l.segments.useSegment(address.getSegment(), func(file vfs.File) error { return readFull(file, data, address.getOffset()) })
+	if err == nil && ComputeChecksum(data) != checksum {
+		err = fmt.Errorf("%w: %d bytes fail their checksum", ErrDamaged, length)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", address, err)
+	}
+	return data, nil
+}
+
+// Scan calls visit for each record with a valid header from start on, without reading payloads. It skips
+// damaged and torn regions, so it finds every record after them. What it visits is durable: a killed
+// process may have left records in the page cache only.
+func (l *Log) Scan(start Address, visit func(Address, Label) error) error {
+	numbers, err := l.segments.listNumbers()
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		if number >= start.getSegment() {
+			first := max(start, newAddress(number, 0))
+			if err := l.segments.useSegment(number, func(file vfs.File) error { return l.scanSegment(file, first, visit) }); err != nil {
+				return fmt.Errorf("scan %s: %w", getSegmentName(number), err)
+			}
+		}
+	}
+	return l.segments.fileSystem.SyncDirectory(l.segments.directory)
+}
+
+func (l *Log) scanSegment(file vfs.File, start Address, visit func(Address, Label) error) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	for offset := start.getOffset(); offset+RecordHeaderBytes <= size; {
+		address := newAddress(start.getSegment(), offset)
+		header, err := l.readHeader(file, address)
+		if err == nil {
+			offset, err = offset+RecordHeaderBytes+int64(header.length), visit(address, header.label)
+		} else if errors.Is(err, ErrDamaged) {
+			offset, err = findMagic(file, offset+1, size)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findMagic returns the first offset from offset on at which a header may start, or size.
+func findMagic(file vfs.File, offset, size int64) (int64, error) {
+	buffer := make([]byte, scanChunkBytes)
+	for ; offset < size; offset += int64(scanChunkBytes - len(recordMagic)) {
+		chunk := buffer[:min(scanChunkBytes, size-offset)]
+		if err := readFull(file, chunk, offset); errors.Is(err, ErrDamaged) {
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		if index := bytes.Index(chunk, recordMagic); index >= 0 {
+			return offset + int64(index), nil
+		}
+	}
+	return size, nil
+}
+
+// Close closes the segment files without syncing them.
+func (l *Log) Close() error { return l.segments.closeAll() }

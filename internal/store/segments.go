@@ -1,0 +1,152 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+)
+
+const (
+	segmentSuffix   = ".seg"
+	maxIdleSegments = 32
+)
+
+func getSegmentName(number uint32) string { return fmt.Sprintf("%010d%s", number, segmentSuffix) }
+
+// segmentSet caches the open segment files and tracks which of them need a sync.
+type segmentSet struct {
+	fileSystem vfs.FS
+	directory  string
+
+	// syncMutex makes a caller wait for a sync in progress, which may cover the caller's writes.
+	syncMutex sync.Mutex
+	// syncErr is permanent: after a failed fsync, a second one can succeed without the lost pages.
+	syncErr error
+
+	mutex          sync.Mutex
+	open           map[uint32]*segment // nil after closeAll
+	hasCreatedFile bool
+}
+
+type segment struct {
+	file      vfs.File
+	userCount int
+	isDirty   bool
+}
+
+func newSegmentSet(fileSystem vfs.FS, directory string) *segmentSet {
+	return &segmentSet{fileSystem: fileSystem, directory: directory, open: make(map[uint32]*segment)}
+}
+
+func (s *segmentSet) listNumbers() ([]uint32, error) {
+	names, err := s.fileSystem.ListDirectory(s.directory)
+	var numbers []uint32
+	for _, name := range names {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 32); err == nil && name == getSegmentName(uint32(number)) {
+			numbers = append(numbers, uint32(number))
+		}
+	}
+	return numbers, err
+}
+
+func (s *segmentSet) acquireSegment(number uint32, mayCreate bool) (*segment, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.open == nil {
+		return nil, fs.ErrClosed
+	}
+	if cached := s.open[number]; cached != nil {
+		cached.userCount++
+		return cached, nil
+	}
+	for other, cached := range s.open {
+		if len(s.open) >= maxIdleSegments && cached.userCount == 0 && !cached.isDirty {
+			cached.file.Close()
+			delete(s.open, other)
+		}
+	}
+	path := filepath.Join(s.directory, getSegmentName(number))
+	file, err := s.fileSystem.Open(path)
+	if mayCreate && errors.Is(err, fs.ErrNotExist) {
+		s.hasCreatedFile = true
+		file, err = s.fileSystem.Create(path)
+	} else {
+		err = ClassifyReadError(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.open[number] = &segment{file: file, userCount: 1}
+	return s.open[number], nil
+}
+
+func (s *segmentSet) releaseSegment(used *segment, wasWritten bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	used.userCount--
+	used.isDirty = used.isDirty || wasWritten
+}
+
+func (s *segmentSet) useSegment(number uint32, use func(vfs.File) error) error {
+	used, err := s.acquireSegment(number, false)
+	if err != nil {
+		return err
+	}
+	defer s.releaseSegment(used, false)
+	return use(used.file)
+}
+
+func (s *segmentSet) writeSegment(number uint32, write func(vfs.File) error) error {
+	used, err := s.acquireSegment(number, true)
+	if err != nil {
+		return err
+	}
+	defer s.releaseSegment(used, true)
+	return write(used.file)
+}
+
+func (s *segmentSet) syncAll() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	s.mutex.Lock()
+	var dirty []*segment
+	for _, cached := range s.open {
+		if cached.isDirty {
+			cached.isDirty = false
+			cached.userCount++
+			dirty = append(dirty, cached)
+		}
+	}
+	hasCreatedFile, isClosed := s.hasCreatedFile, s.open == nil
+	s.hasCreatedFile = false
+	s.mutex.Unlock()
+	if isClosed {
+		return fs.ErrClosed
+	}
+	for _, used := range dirty {
+		if s.syncErr == nil {
+			s.syncErr = used.file.Sync()
+		}
+		s.releaseSegment(used, false)
+	}
+	if hasCreatedFile && s.syncErr == nil {
+		s.syncErr = s.fileSystem.SyncDirectory(s.directory)
+	}
+	return s.syncErr
+}
+
+func (s *segmentSet) closeAll() (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, cached := range s.open {
+		err = errors.Join(err, cached.file.Close())
+	}
+	s.open = nil
+	return err
+}

@@ -1,0 +1,71 @@
+package memfs
+
+import (
+	"bytes"
+	"io"
+	"io/fs"
+)
+
+type file struct {
+	fs       *FS
+	path     string
+	node     *node
+	isClosed bool
+}
+
+func (f *file) change(operation string, apply func()) error {
+	return f.fs.change(operation, f.path, func() error {
+		if f.isClosed {
+			return fs.ErrClosed
+		}
+		apply()
+		return nil
+	})
+}
+
+func (f *file) ReadAt(data []byte, offset int64) (int, error) {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	if f.isClosed {
+		return 0, fs.ErrClosed
+	}
+	count := copy(data, f.node.data[min(int(offset), len(f.node.data)):])
+	if count < len(data) {
+		return count, io.EOF
+	}
+	return count, nil
+}
+
+func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
+	err = f.change("write", func() {
+		if missing := int(offset) + len(data) - len(f.node.data); missing > 0 {
+			f.node.data = append(f.node.data, make([]byte, missing)...)
+		}
+		count = copy(f.node.data[offset:], data)
+	})
+	return count, err
+}
+
+func (f *file) Size() (int64, error) {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	return int64(len(f.node.data)), nil
+}
+
+func (f *file) Sync() error {
+	return f.change("sync", func() { f.node.durableData = bytes.Clone(f.node.data) })
+}
+
+func (f *file) StartWriteback(_, _ int64) {}
+
+// Discard zeroes the range, so that a test notices a later read.
+func (f *file) Discard(offset, length int64) {
+	_ = f.change("discard", func() { clear(f.node.data[offset : offset+length]) })
+}
+
+func (f *file) Close() error {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	f.isClosed = true
+	return nil
+}
