@@ -72,12 +72,12 @@ func (s *fetchState) advanceDownload(d *download, now time.Time) {
 	case d.mayRequestAgain():
 		if d.unansweredCount > 0 {
 			d.source.recordSilence()
+			s.fetcher.messenger.Probe(d.source.id)
 		}
 		d.sendRequest(s.fetcher.messenger, now)
 		return
 	default:
 		d.source.avoidFor(timeoutPenalty)
-		s.fetcher.messenger.Probe(d.source.id)
 	}
 	s.removeDownload(d)
 }

@@ -42,6 +42,8 @@ type source struct {
 	meanDuration  time.Duration
 	downloadCount int
 	avoidUntil    time.Time
+	// silentAt is when a request last timed out with no reply.
+	silentAt time.Time
 }
 
 func (s *source) getTimeout() time.Duration { return min(s.peakDelay*5/4+timeoutMargin, maxTimeout) }
@@ -53,7 +55,8 @@ func (s *source) recordDelay(delay time.Duration) {
 // recordSilence lengthens the timeout after a request with no reply, in case the path became slower.
 func (s *source) recordSilence() {
 	// The downloads that time out together count once.
-	if time.Until(s.avoidUntil) < silencePenalty/2 {
+	if time.Since(s.silentAt) > s.getTimeout()/2 {
+		s.silentAt = time.Now()
 		s.recordDelay(s.getTimeout() * 5 / 4)
 		s.avoidFor(silencePenalty)
 	}
@@ -109,8 +112,10 @@ func (t *sourceTable) recordSuccess(successful *source, duration time.Duration) 
 // selectSource returns the first usable hint, or else the best of a random sample, or nil.
 func (t *sourceTable) selectSource(hints []protocol.ValidatorID, now time.Time, isAllowed func(protocol.ValidatorID) bool) *source {
 	for _, id := range hints {
-		if isAllowed(id) && t.messenger.IsReachable(id) && !t.getSource(id).avoidUntil.After(now) {
-			return t.getSource(id)
+		if isAllowed(id) && t.messenger.IsReachable(id) {
+			if _, isUsable := t.estimateCost(t.getSource(id), now); isUsable {
+				return t.getSource(id)
+			}
 		}
 	}
 	if len(t.peers) == 0 || now.Sub(t.listedAt) > peerListLifetime {
@@ -143,8 +148,8 @@ func (t *sourceTable) estimateCost(candidate *source, now time.Time) (cost time.
 	switch {
 	case !status.IsReachable:
 		return cost + 2*time.Hour, false
-	case candidate.avoidUntil.After(now):
-		return cost + time.Hour + candidate.avoidUntil.Sub(now), false
+	case candidate.avoidUntil.After(now) || candidate.silentAt.After(status.LastHeard):
+		return cost + time.Hour + max(candidate.avoidUntil.Sub(now), 0), false
 	case now.Sub(status.LastHeard) > recentContact:
 		return 3 * cost, true
 	}

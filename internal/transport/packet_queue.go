@@ -70,6 +70,12 @@ func (q *PacketQueue) Wait(deadline time.Time) error {
 	return nil
 }
 
+// Sleep implements Socket.
+func (q *PacketQueue) Sleep(duration time.Duration) error {
+	time.Sleep(duration)
+	return nil
+}
+
 // Close implements Socket.
 func (q *PacketQueue) Close() error {
 	q.mutex.Lock()

@@ -82,8 +82,10 @@ func openReader(b *testing.B, strategy string) (readFunc, netip.AddrPort) {
 			_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(socket.(*udpSocket).descriptor), Events: unix.POLLIN}}, nil, nil)
 		case "wait":
 			_ = socket.Wait(time.Time{})
-		case "tick":
+		case "time.Sleep":
 			time.Sleep(pollInterval)
+		case "timerfd":
+			_ = socket.Sleep(pollInterval)
 		}
 		count, err := socket.Read(packets)
 		return packets[:count], err
@@ -94,7 +96,7 @@ func openReader(b *testing.B, strategy string) (readFunc, netip.AddrPort) {
 // -benchtime 1x -cpu 1.
 func BenchmarkSocketPolling(b *testing.B) {
 	for _, rate := range []int{200, 3000} {
-		for _, strategy := range []string{"net.UDPConn", "ppoll", "wait", "tick", "adaptive"} {
+		for _, strategy := range []string{"net.UDPConn", "ppoll", "wait", "time.Sleep", "timerfd", "adaptive"} {
 			b.Run(fmt.Sprintf("%d/%s", rate, strategy), func(b *testing.B) {
 				for b.Loop() {
 					measurePolling(b, strategy, rate)

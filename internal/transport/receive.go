@@ -34,15 +34,17 @@ type socketPoller struct {
 
 // readPackets may return no packet. The result is valid until the next call.
 func (s *socketPoller) readPackets() ([]Packet, error) {
+	var err error
 	switch {
 	case s.lastCount == len(s.packets):
 		runtime.Gosched()
 	case s.lastCount > 0 && s.arrivalCount > minPacketsPerPoll*float64(arrivalTimeConstant/pollInterval):
-		time.Sleep(pollInterval - time.Since(s.lastReadTime))
+		err = s.socket.Sleep(pollInterval - time.Since(s.lastReadTime))
 	default:
-		if err := s.socket.Wait(time.Time{}); err != nil {
-			return nil, err
-		}
+		err = s.socket.Wait(time.Time{})
+	}
+	if err != nil {
+		return nil, err
 	}
 	count, err := s.socket.Read(s.packets)
 	now := time.Now()

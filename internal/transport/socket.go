@@ -27,8 +27,8 @@ type Packet struct {
 	ArrivalTime time.Time
 }
 
-// Socket is a datagram socket. One goroutine calls Read and Wait, another calls Write, and any may
-// call Close. After Close, the other methods return net.ErrClosed.
+// Socket is a datagram socket. One goroutine calls Read, Wait and Sleep, another calls Write, and any
+// may call Close. After Close, the other methods return net.ErrClosed.
 type Socket interface {
 	// Read fills a prefix of packets and returns its length, without blocking. The caller supplies each
 	// Data with a capacity of at least MaxDatagram; Read copies into it and sets its length. A busy
@@ -37,6 +37,9 @@ type Socket interface {
 	// Wait blocks until Read may return a packet, until deadline, or until Close. The zero deadline
 	// never expires. An expired deadline is no error, and Wait may return early.
 	Wait(deadline time.Time) error
+	// Sleep blocks for duration, whatever arrives, and may return early. It costs fewer context switches
+	// than time.Sleep.
+	Sleep(duration time.Duration) error
 	// Write sends packets and retains none of their memory. It skips a packet that the host refuses,
 	// and returns the last such error.
 	Write(packets []Packet) error

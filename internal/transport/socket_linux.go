@@ -38,14 +38,16 @@ type messageVector struct {
 }
 
 // udpSocket keeps its descriptor out of Go's network poller, which would wake a thread for every
-// packet. Only a private epoll instance is in the poller, and it watches the socket only during Wait.
-// Reads and writes never block, so they are raw system calls that do not wake the runtime's monitor
-// thread. See journal/socket-polling.md.
+// packet. Only a private epoll instance is in the poller. It watches a timerfd and, during Wait, the
+// socket. A Go timer or an ordinary system call would also wake the runtime's monitor thread, so
+// neither is used. See journal/socket-polling.md.
 type udpSocket struct {
 	// closeMutex is held for reading around every use of a descriptor number.
 	closeMutex      sync.RWMutex
 	isClosed        bool
 	descriptor      int
+	timerDescriptor int
+	isTimerArmed    bool
 	epollDescriptor int
 	epollFile       *os.File
 	epollConn       syscall.RawConn
@@ -56,7 +58,7 @@ type udpSocket struct {
 
 // ListenUDP binds a Socket to address, a host:port. An empty host accepts IPv4 and IPv6.
 func ListenUDP(address string) (Socket, error) {
-	socket := &udpSocket{descriptor: -1}
+	socket := &udpSocket{descriptor: -1, timerDescriptor: -1}
 	if err := socket.open(address); err != nil {
 		_ = socket.Close()
 		return nil, fmt.Errorf("open peer socket on %q: %w", address, err)
@@ -90,88 +92,41 @@ func (s *udpSocket) open(address string) error {
 	if err = unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
 		return err
 	}
-	if s.epollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
-		return err
-	}
-	// os.NewFile registers only a non-blocking descriptor with the poller.
-	err = unix.SetNonblock(s.epollDescriptor, true)
-	s.epollFile = os.NewFile(uintptr(s.epollDescriptor), "peer socket epoll")
-	if err != nil {
-		return err
-	}
-	if s.epollConn, err = s.epollFile.SyscallConn(); err != nil {
-		return err
-	}
-	return unix.EpollCtl(s.epollDescriptor, unix.EPOLL_CTL_ADD, s.descriptor, &unix.EpollEvent{})
+	return s.openEpoll()
 }
 
 func (s *udpSocket) LocalAddress() netip.AddrPort { return s.localAddress }
 
-func (s *udpSocket) Close() error {
-	var err error
+func (s *udpSocket) Close() (err error) {
 	s.closeMutex.Lock()
 	wasClosed := s.isClosed
 	s.isClosed = true
-	if !wasClosed && s.descriptor >= 0 {
-		err = unix.Close(s.descriptor)
-	}
 	s.closeMutex.Unlock()
-	if !wasClosed && s.epollFile != nil {
+	if wasClosed {
+		return nil
+	}
+	for _, descriptor := range []int{s.descriptor, s.timerDescriptor} {
+		if descriptor >= 0 {
+			err = errors.Join(err, unix.Close(descriptor))
+		}
+	}
+	if s.epollFile != nil {
 		err = errors.Join(err, s.epollFile.Close())
 	}
 	return err
 }
 
-func (s *udpSocket) Wait(deadline time.Time) error {
-	// This fails only on a closed file, which setEvents reports.
-	_ = s.epollFile.SetReadDeadline(deadline)
-	isArmed := false
-	// Arming happens inside Read, which first discards any earlier readiness notification.
-	_ = s.epollConn.Read(func(uintptr) bool {
-		if isArmed {
-			return true
+func (s *udpSocket) transferMessages(systemCall uintptr, headers []mmsghdr) (count int, err error) {
+	err = s.runIfOpen(func() error {
+		result, _, errno := unix.RawSyscall6(systemCall, uintptr(s.descriptor),
+			uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
+		if errno != 0 {
+			return errno
 		}
-		isArmed = true
-		return s.setEvents(unix.EPOLLIN) != nil || s.isReadable()
+		count = int(result)
+		return nil
 	})
-	return s.setEvents(0)
-}
-
-func (s *udpSocket) setEvents(events uint32) error {
-	event := unix.EpollEvent{Events: events}
-	s.closeMutex.RLock()
-	defer s.closeMutex.RUnlock()
-	if s.isClosed {
-		return net.ErrClosed
-	}
-	return unix.EpollCtl(s.epollDescriptor, unix.EPOLL_CTL_MOD, s.descriptor, &event)
-}
-
-// isReadable polls the private epoll instance. Arming alone raises no notification for a queued packet
-// if the socket is still on the instance's ready list from the previous Wait.
-func (s *udpSocket) isReadable() bool {
-	var event unix.EpollEvent
-	s.closeMutex.RLock()
-	defer s.closeMutex.RUnlock()
-	if s.isClosed {
-		return true
-	}
-	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epollDescriptor), uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
-	return count != 0
-}
-
-func (s *udpSocket) transferMessages(systemCall uintptr, headers []mmsghdr) (int, error) {
-	s.closeMutex.RLock()
-	defer s.closeMutex.RUnlock()
-	if s.isClosed {
-		return 0, net.ErrClosed
-	}
-	count, _, errno := unix.RawSyscall6(systemCall, uintptr(s.descriptor),
-		uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
+	return count, err
 }
 
 func (v *messageVector) setMessage(index int, data []byte, addressLength uint32) *unix.Msghdr {

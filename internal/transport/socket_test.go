@@ -85,7 +85,7 @@ func TestWaitEndsOnDeadlineAndOnClose(t *testing.T) {
 		t.Error("a second socket bound the same address")
 	}
 	for _, timeout := range []time.Duration{-time.Second, time.Millisecond} {
-		if err := socket.Wait(time.Now().Add(timeout)); err != nil {
+		if err := errors.Join(socket.Wait(time.Now().Add(timeout)), socket.Sleep(timeout)); err != nil {
 			t.Fatal(err)
 		}
 	}
