@@ -1,0 +1,224 @@
+// Package byzantine turns one of the lab's own validators into a faulty one. An unmodified validator runs
+// inside; the Attacker edits, delays and adds to what it sends, and signs with that validator's keys.
+package byzantine
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/lab/counters"
+	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/mempool"
+	"github.com/dovetail-clearing/dovetail/internal/transport"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	censoredFirm = 0
+	// memoryLength bounds each list of remembered messages.
+	memoryLength = 64
+)
+
+// Config identifies the faulty validator.
+type Config struct {
+	Network protocol.Network
+	Self    protocol.ValidatorID
+	Keys    *keys.Validator
+	// IsSecondTwin makes the validator skip the restart procedure, which no side of a fork attack has
+	// the stake to complete.
+	IsSecondTwin bool
+	Counters     *counters.Set
+}
+
+// Attacker is a transport.Messenger once Wrap has been called.
+type Attacker struct {
+	transport.Messenger
+	config    Config
+	behaviors atomic.Pointer[[]scenario.Behavior]
+
+	// handlerMutex keeps injected messages from entering the handler alongside received ones.
+	handlerMutex     sync.Mutex
+	consensusHandler transport.Handler
+
+	mutex sync.Mutex
+	// priorities, forgeries and dataMessages hold the latest elements, oldest first.
+	priorities   []consensus.Priority
+	forgeries    []forgery
+	dataMessages [][]byte
+	// position is the latest period with a priority, first heard at positionTime. selectionTime is the time
+	// from then to the first committee vote, in the latest period that had one.
+	position      consensus.Position
+	positionTime  time.Time
+	selectionTime time.Duration
+	hasHeardVote  bool
+	isFlooding    bool
+}
+
+// New returns an Attacker that behaves honestly.
+func New(config Config) *Attacker {
+	a := &Attacker{config: config}
+	a.behaviors.Store(new([]scenario.Behavior))
+	return a
+}
+
+// Wrap puts the Attacker in front of messenger.
+func (a *Attacker) Wrap(messenger transport.Messenger) transport.Messenger {
+	a.Messenger = messenger
+	return a
+}
+
+// SetBehaviors replaces the behaviors in force.
+func (a *Attacker) SetBehaviors(behaviors []scenario.Behavior) { a.behaviors.Store(&behaviors) }
+
+func (a *Attacker) has(behavior scenario.Behavior) bool {
+	return slices.Contains(*a.behaviors.Load(), behavior)
+}
+
+// countIf counts one event if condition holds, and returns condition.
+func (a *Attacker) countIf(condition bool, counter counters.Counter) bool {
+	if condition {
+		a.config.Counters.Add(counter, 1)
+	}
+	return condition
+}
+
+// GetPoolHooks returns the data plane's part of the behaviors.
+func (a *Attacker) GetPoolHooks() mempool.Hooks {
+	return mempool.Hooks{
+		DropRelay: func() bool { return a.countIf(a.has(scenario.BehaviorDropRelay), counters.DroppedRelays) },
+		Censor: func(firm protocol.FirmID) bool {
+			return a.countIf(firm == censoredFirm && a.has(scenario.BehaviorCensor), counters.CensoredItems)
+		},
+	}
+}
+
+func remember[T any](list *[]T, element T) {
+	if len(*list) == memoryLength {
+		*list = slices.Delete(*list, 0, 1)
+	}
+	*list = append(*list, element)
+}
+
+// Handle implements transport.Messenger.
+func (a *Attacker) Handle(channel transport.Channel, handler transport.Handler) {
+	if channel == transport.Consensus {
+		a.handlerMutex.Lock()
+		a.consensusHandler = handler
+		a.handlerMutex.Unlock()
+		a.Messenger.Handle(channel, a.receiveConsensusMessage)
+		return
+	}
+	a.Messenger.Handle(channel, func(from protocol.ValidatorID, data []byte) {
+		if channel == transport.Data && a.has(scenario.BehaviorFlood) {
+			a.mutex.Lock()
+			remember(&a.dataMessages, bytes.Clone(data))
+			a.mutex.Unlock()
+		}
+		handler(from, data)
+	})
+}
+
+func (a *Attacker) deliver(from protocol.ValidatorID, data []byte) {
+	a.handlerMutex.Lock()
+	defer a.handlerMutex.Unlock()
+	a.consensusHandler(from, data)
+}
+
+func (a *Attacker) receiveConsensusMessage(from protocol.ValidatorID, data []byte) {
+	if message, err := consensus.DecodeMessage(data); err == nil {
+		a.mutex.Lock()
+		a.observe(from, message)
+		a.mutex.Unlock()
+	}
+	a.deliver(from, data)
+}
+
+func (a *Attacker) observe(from protocol.ValidatorID, message consensus.Message) {
+	if !a.isFlooding && a.has(scenario.BehaviorFlood) {
+		a.isFlooding = true
+		go a.flood()
+	}
+	switch m := message.(type) {
+	case *consensus.Priority:
+		// Other faulty validators flood with far-off rounds.
+		if m.Proposer != from || a.position.Round > 0 && m.Round > a.position.Round+memoryLength {
+			return
+		}
+		if a.position.IsBefore(m.Position) {
+			a.position, a.positionTime, a.hasHeardVote = m.Position, time.Now(), false
+		}
+		remember(&a.priorities, *m)
+	case *consensus.CommitteeVote:
+		if m.Priority.Position == a.position && !a.hasHeardVote {
+			a.selectionTime, a.hasHeardVote = time.Since(a.positionTime), true
+		}
+	case *consensus.Request:
+		for _, forged := range a.forgeries {
+			if m.NeedsBody && forged.proposal.Priority.Block == m.Block {
+				a.transmit([]protocol.ValidatorID{from}, &forged.proposal.Body)
+			}
+		}
+	}
+}
+
+// Send implements transport.Messenger.
+func (a *Attacker) Send(channel transport.Channel, to protocol.ValidatorID, data []byte) {
+	if !a.isIntercepting(channel) || !a.intercept([]protocol.ValidatorID{to}, data) {
+		a.Messenger.Send(channel, to, data)
+	}
+}
+
+// Multicast implements transport.Messenger.
+func (a *Attacker) Multicast(channel transport.Channel, to []protocol.ValidatorID, data []byte) {
+	if !a.isIntercepting(channel) || !a.intercept(slices.Clone(to), data) {
+		a.Messenger.Multicast(channel, to, data)
+	}
+}
+
+// Broadcast implements transport.Messenger.
+func (a *Attacker) Broadcast(channel transport.Channel, data []byte) {
+	if !a.isIntercepting(channel) || !a.intercept(a.ListPeers(), data) {
+		a.Messenger.Broadcast(channel, data)
+	}
+}
+
+func (a *Attacker) isIntercepting(channel transport.Channel) bool {
+	return channel == transport.Consensus && (len(*a.behaviors.Load()) > 0 || a.config.IsSecondTwin)
+}
+
+func (a *Attacker) transmit(to []protocol.ValidatorID, messages ...consensus.Message) {
+	for _, message := range messages {
+		a.Messenger.Multicast(transport.Consensus, to, consensus.EncodeMessage(message))
+	}
+}
+
+// intercept reports whether a behavior took the place of sending data.
+func (a *Attacker) intercept(to []protocol.ValidatorID, data []byte) bool {
+	message, err := consensus.DecodeMessage(data)
+	if err != nil {
+		return false
+	}
+	if request, isRequest := message.(*consensus.StatusRequest); isRequest && a.config.IsSecondTwin {
+		go a.answerOwnStatusRequest(request.Nonce)
+		return true
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.ContainsFunc(*a.behaviors.Load(), func(behavior scenario.Behavior) bool {
+		interceptor := interceptors[behavior]
+		return interceptor != nil && interceptor(a, to, message)
+	})
+}
+
+// answerOwnStatusRequest tells the inner validator that no peer is ahead of its disk.
+func (a *Attacker) answerOwnStatusRequest(nonce consensus.Nonce) {
+	reply := consensus.EncodeMessage(&consensus.StatusReply{Nonce: nonce})
+	for _, peer := range a.ListPeers() {
+		a.deliver(peer, reply)
+	}
+}

@@ -1,0 +1,95 @@
+package byzantine
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/lab/counters"
+	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/internal/transport"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Each flooding validator sends 2,500 messages a second, about as many packets as the peak load causes.
+const (
+	floodInterval   = 20 * time.Millisecond
+	floodMessages   = 10
+	floodRecipients = 5
+)
+
+// flood runs until the behavior ends.
+func (a *Attacker) flood() {
+	for isFlooding := true; isFlooding; time.Sleep(floodInterval) {
+		peers := a.ListPeers()
+		a.mutex.Lock()
+		for range min(len(peers), 1) * floodMessages {
+			channel, data := a.buildFloodMessage()
+			for range floodRecipients {
+				a.Messenger.Send(channel, peers[rand.IntN(len(peers))], data)
+			}
+			a.config.Counters.Add(counters.FloodMessages, floodRecipients)
+		}
+		a.isFlooding = a.has(scenario.BehaviorFlood)
+		isFlooding = a.isFlooding
+		a.mutex.Unlock()
+	}
+}
+
+func drawBytes(count int) []byte {
+	data := make([]byte, count)
+	for index := range data {
+		data[index] = byte(rand.Uint32())
+	}
+	return data
+}
+
+// buildFloodMessage returns a message that costs its receiver memory, a signature check or a response.
+func (a *Attacker) buildFloodMessage() (transport.Channel, []byte) {
+	network, self := a.config.Network, a.config.Self
+	var latest consensus.Priority
+	if len(a.priorities) > 0 {
+		latest = a.priorities[len(a.priorities)-1]
+	}
+	future := consensus.Position{Round: a.position.Round + 1<<(8+rand.IntN(55)) + rand.Uint64N(1000), Period: rand.Uint32()}
+	switch rand.IntN(4) {
+	case 0:
+		future = consensus.Position{Round: a.position.Round + rand.Uint64N(2), Period: 1000 + rand.Uint32N(1000)}
+	case 1:
+		future = consensus.Position{Round: math.MaxUint64, Period: math.MaxUint32}
+	}
+	var message consensus.Message
+	switch kind := rand.IntN(10); {
+	case kind == 0:
+		vote := &consensus.PrepareVote{BlockVote: consensus.BlockVote{Position: future, Validator: self, IsResend: true}}
+		vote.Signature = a.config.Keys.BLS.Sign(vote.Digest(network))
+		message = vote
+	case kind == 1:
+		vote := &consensus.TimeoutVote{Position: future, Validator: self}
+		vote.Signature = a.config.Keys.BLS.Sign(vote.Digest(network))
+		message = vote
+	case kind == 2:
+		// Another validator's proof is a valid encoding, so only a full verification rejects it.
+		vote := &consensus.CommitteeVote{Priority: latest, Step: uint8(rand.IntN(protocol.MaxCommitteeStep + 2)), IsAggregator: true}
+		vote.Validator, vote.Proof, vote.Priority.Period = self, latest.Proof, future.Period*rand.Uint32N(2)
+		vote.Signature = signature.Sign(a.config.Keys.Signing, vote.Digest(network))
+		message = vote
+	case kind == 3:
+		message = &consensus.StatusRequest{Nonce: consensus.Nonce(drawBytes(len(consensus.Nonce{})))}
+	case kind == 4:
+		message = &consensus.Request{Position: latest.Position, Block: latest.Block, NeedsBody: true, NeedsCommittee: true}
+	case kind < 9 && len(a.dataMessages) > 0:
+		// A replayed shard or forward, unchanged or with one wrong bit.
+		data := bytes.Clone(a.dataMessages[rand.IntN(len(a.dataMessages))])
+		if len(data) > 0 && kind%2 == 0 {
+			data[rand.IntN(len(data))] ^= 1 << rand.IntN(8)
+		}
+		return transport.Data, data
+	default:
+		return transport.Channel(rand.IntN(transport.ChannelCount)), drawBytes(1 + rand.IntN(2*transport.MaxPayload))
+	}
+	return transport.Consensus, consensus.EncodeMessage(message)
+}

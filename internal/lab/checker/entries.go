@@ -1,0 +1,181 @@
+package checker
+
+import (
+	"cmp"
+	"math"
+	"runtime"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/internal/lab/plan"
+	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// entryReference says what clients were told is at one position.
+type entryReference struct {
+	// source is 0 for nothing, the index in Items plus 1, or the negated index in operations minus 1.
+	source int32
+	offset uint16
+}
+
+type balanceRead struct {
+	account   protocol.AccountID
+	balance   protocol.Amount
+	height    uint32
+	validator uint16
+}
+
+// payment is one entry of a block, as the replay needs it. It is zero for an operation.
+type payment struct {
+	debit, credit protocol.AccountID
+	amount        protocol.Amount
+	transfer      uint32
+}
+
+// rebuiltBlock is a block's content according to its clients.
+type rebuiltBlock struct {
+	payments     []payment
+	root         protocol.Hash
+	unknownCount int
+	err          error
+}
+
+// checkEntries rebuilds each block from the positions and results that clients got, and compares its
+// Merkle root with the certified header. Equal roots prove that the block holds exactly those entries.
+// It then replays them, to check each result and each balance that a client read.
+func (c *Checker) checkEntries() {
+	references := c.indexPositions()
+	identity := c.Plan.BuildIdentity(c.StartTime)
+	slices.SortFunc(c.balances, func(a, b balanceRead) int { return cmp.Compare(a.height, b.height) })
+	ledger := &replay{checker: c, changes: make(map[protocol.AccountID]protocol.Amount), reads: c.balances}
+	isReplayExact := true
+	windowLength := 4 * runtime.GOMAXPROCS(0) // bounds the memory of a long run
+	for first := 0; first < len(c.Chain); first += windowLength {
+		window := make([]rebuiltBlock, min(windowLength, len(c.Chain)-first))
+		plan.RunParallel(len(window), func(index int) {
+			window[index] = c.rebuildBlock(c.Plan.Workload.NewBuilder(identity), references[first+index])
+		})
+		for index, block := range window {
+			height := uint32(first + index)
+			switch {
+			case block.err != nil:
+				c.report(PromiseRunCompleted, "rebuild block %d: %v", height, block.err)
+			case block.unknownCount > 0:
+				c.report(PromiseMoney, "block %d has %d entries that no response accounts for: repeated, invented or unresolved transfers", height, block.unknownCount)
+			case block.root != c.Chain[height].Header.EntriesRoot:
+				c.report(PromiseStablePosition, "the positions and results reported for block %d give root %s, but its header has %s", height, block.root, c.Chain[height].Header.EntriesRoot)
+			}
+			if isReplayExact = isReplayExact && block.err == nil && block.unknownCount == 0; isReplayExact {
+				ledger.applyBlock(height, block.payments)
+			}
+		}
+	}
+}
+
+// indexPositions returns the references of each verified block.
+func (c *Checker) indexPositions() [][]entryReference {
+	references := make([][]entryReference, len(c.Chain))
+	for height := range references {
+		references[height] = make([]entryReference, c.Chain[height].Header.EntryCount)
+	}
+	unverifiedHeight := uint32(0)
+	assign := func(height, index uint32, reference entryReference) {
+		switch {
+		case int(height) >= len(references):
+			unverifiedHeight = max(unverifiedHeight, height)
+		case int(index) >= len(references[height]):
+			c.report(PromiseStablePosition, "position (%d, %d) was reported, but that block has %d entries", height, index, len(references[height]))
+		case references[height][index].source != 0:
+			c.report(PromiseStablePosition, "position (%d, %d) was reported for two transfers", height, index)
+		default:
+			references[height][index] = reference
+		}
+	}
+	for itemIndex, item := range c.Items {
+		for offset, transfer := range c.Transfers[item.Index:][:item.TransferCount] {
+			if transfer.Result != 0 {
+				assign(transfer.Height, transfer.Index, entryReference{source: int32(itemIndex + 1), offset: uint16(offset)})
+			}
+		}
+	}
+	for index, operation := range c.operations {
+		assign(uint32(operation.Position.Height), operation.Position.Index, entryReference{source: int32(-index - 1)})
+	}
+	if unverifiedHeight > 0 {
+		c.report(PromiseVerifiableChain, "positions were reported up to height %d, but the chain verifies only to height %d", unverifiedHeight, len(c.Chain)-1)
+	}
+	return references
+}
+
+// rebuildBlock may run concurrently for different blocks.
+func (c *Checker) rebuildBlock(builder *workload.Builder, references []entryReference) (block rebuiltBlock) {
+	network := c.Plan.Network
+	leaves := make([]protocol.Hash, len(references))
+	block.payments = make([]payment, len(references))
+	var transaction *protocol.Transaction
+	var source int32
+	for index, reference := range references {
+		var result protocol.Result
+		switch {
+		case reference.source == 0:
+			block.unknownCount++
+			continue
+		case reference.source < 0:
+			operation := c.operations[-reference.source-1]
+			if transaction, block.err = protocol.ParseTransaction(network, operation.Encoded); block.err != nil {
+				return block
+			}
+			result = operation.Result
+		default:
+			item := c.Items[reference.source-1]
+			if reference.source != source {
+				if transaction, block.err = builder.BuildTransaction(item); block.err != nil {
+					return block
+				}
+			}
+			transferIndex, transfer := item.Index+uint32(reference.offset), &transaction.Transfers[reference.offset]
+			block.payments[index] = payment{debit: transfer.Debit, credit: transfer.Credit, amount: transfer.Amount, transfer: transferIndex}
+			c.Transfers[transferIndex].Bytes = uint16(min(len(transaction.Encoded)/len(transaction.Transfers), math.MaxUint16))
+			result = c.Transfers[transferIndex].Result
+		}
+		source = reference.source
+		leaves[index] = protocol.HashEntry(network, transaction.DeriveEntrySalt(network, int(reference.offset)), transaction.HashEntryContent(network, int(reference.offset)), result)
+	}
+	block.root = protocol.ComputeMerkleRoot(network, leaves)
+	return block
+}
+
+// replay is a model ledger in which money can only move.
+type replay struct {
+	checker *Checker
+	changes map[protocol.AccountID]protocol.Amount
+	reads   []balanceRead // not yet compared, by height
+}
+
+func (r *replay) getBalance(account protocol.AccountID) protocol.Amount {
+	return r.checker.Plan.Workload.GetInitialBalance(account) + r.changes[account]
+}
+
+func (r *replay) applyBlock(height uint32, payments []payment) {
+	for _, payment := range payments {
+		if payment.amount == 0 {
+			continue
+		}
+		actual, expected, balance := r.checker.Transfers[payment.transfer].Result, protocol.ResultSettled, r.getBalance(payment.debit)
+		if balance < payment.amount {
+			expected = protocol.ResultInsufficientFunds
+		}
+		if actual != expected {
+			r.checker.report(PromiseMoney, "transfer %d of %d from %s, which holds %d, is %s at height %d, expected %s", payment.transfer, payment.amount, payment.debit, balance, actual, height, expected)
+		}
+		if actual == protocol.ResultSettled {
+			r.changes[payment.debit] -= payment.amount
+			r.changes[payment.credit] += payment.amount
+		}
+	}
+	for ; len(r.reads) > 0 && r.reads[0].height == height; r.reads = r.reads[1:] {
+		if read := r.reads[0]; read.balance != r.getBalance(read.account) {
+			r.checker.report(PromiseMoney, "validator %d showed balance %d for %s at height %d, expected %d", read.validator, read.balance, read.account, height, r.getBalance(read.account))
+		}
+	}
+}

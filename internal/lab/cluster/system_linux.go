@@ -1,0 +1,105 @@
+package cluster
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// ticksPerSecond is USER_HZ, which is 100 on every architecture that Go supports.
+const ticksPerSecond = 100
+
+// buildProcessAttributes gives a child its own process group, so that Ctrl-C reaches only the lab.
+func buildProcessAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+func listCores() (cores []int, err error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, err
+	}
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores, nil
+}
+
+func pinThread(core int) error {
+	var set unix.CPUSet
+	set.Set(core)
+	return unix.SchedSetaffinity(0, &set)
+}
+
+// readText returns "" for a missing file, such as that of a process that has exited.
+func readText(path string) string {
+	data, _ := os.ReadFile(path)
+	return string(data)
+}
+
+// findNumber returns the number after key in text, or 0.
+func findNumber(text, key string) (number uint64) {
+	_, rest, _ := strings.Cut(text, key)
+	_, _ = fmt.Sscan(rest, &number)
+	return number
+}
+
+// readStatFields returns the fields of a stat file from the third, the state, on.
+func readStatFields(path string) []string {
+	text := readText(path)
+	return strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
+}
+
+func readConsumption(pid int) consumption {
+	directory := fmt.Sprint("/proc/", pid)
+	status := readText(directory + "/status")
+	reading := consumption{
+		residentBytes: findNumber(status, "VmRSS:") << 10, maxResidentBytes: findNumber(status, "VmHWM:") << 10,
+		writtenBytes: findNumber(readText(directory+"/io"), "\nwrite_bytes:"),
+	}
+	if fields := readStatFields(directory + "/stat"); len(fields) > 12 {
+		reading.cpuSeconds = float64(findNumber(fields[11], "")+findNumber(fields[12], "")) / ticksPerSecond
+	}
+	return reading
+}
+
+// isProcessStopped reports whether no thread of pid can still change a file.
+func isProcessStopped(pid int) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	for _, path := range paths {
+		if fields := readStatFields(path); len(fields) > 0 && !strings.Contains("TZX", fields[0]) {
+			return false
+		}
+	}
+	return true
+}
+
+// readHostTicks returns the busy and the total time of the cores that the lab may use.
+func readHostTicks() (busy, total uint64) {
+	stat := readText("/proc/stat")
+	cores, _ := listCores()
+	for _, core := range cores {
+		_, line, _ := strings.Cut(stat, fmt.Sprintf("\ncpu%d ", core))
+		var user, nice, system, idle, ioWait, interrupt, softInterrupt, steal uint64
+		_, _ = fmt.Sscan(line, &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &steal)
+		coreBusy := user + nice + system + interrupt + softInterrupt + steal
+		busy, total = busy+coreBusy, total+coreBusy+idle+ioWait
+	}
+	return busy, total
+}
+
+func readAvailableMemory() uint64 {
+	limit, err := strconv.ParseUint(strings.TrimSpace(readText("/sys/fs/cgroup/memory.max")), 10, 64)
+	if err != nil {
+		limit = math.MaxUint64
+	}
+	return min(limit, findNumber(readText("/proc/meminfo"), "MemAvailable:")<<10)
+}

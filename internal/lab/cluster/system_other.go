@@ -1,0 +1,24 @@
+//go:build !linux
+
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"syscall"
+)
+
+// The lab needs Linux for its process accounting and for children that die with it. These definitions
+// keep the module building elsewhere; listCores refuses the run.
+
+func listCores() ([]int, error) {
+	return nil, fmt.Errorf("the lab needs Linux: %w", errors.ErrUnsupported)
+}
+
+func buildProcessAttributes() *syscall.SysProcAttr { return nil }
+func pinThread(int) error                          { return errors.ErrUnsupported }
+func readConsumption(int) consumption              { return consumption{} }
+func isProcessStopped(int) bool                    { return true }
+func readHostTicks() (busy, total uint64)          { return 0, 0 }
+func readAvailableMemory() uint64                  { return math.MaxUint64 }

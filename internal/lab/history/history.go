@@ -1,0 +1,159 @@
+// Package history defines what a run records, and its compact file format.
+package history
+
+import (
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/lab/plan"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Millis is a time in milliseconds from the start of the warm-up.
+type Millis int32
+
+// ToMillis truncates duration.
+func ToMillis(duration time.Duration) Millis { return Millis(duration.Milliseconds()) }
+
+// Header starts a history file.
+type Header struct {
+	FormatVersion int
+	Scenario      []byte // JSON
+	Topology      plan.Topology
+	HostIndex     int
+	Network       protocol.Network
+	StartTime     time.Time
+}
+
+// Status classifies a response, or its absence.
+type Status uint8
+
+// Statuses.
+const (
+	StatusNoAnswer    Status = iota // the connection failed or timed out
+	StatusOK                        // for an Answer: the transfer has a position
+	StatusPending                   // accepted, and not final within the wait
+	StatusAbsent                    // at Height, the transfer has no position or the block does not exist
+	StatusExpired                   // at Height
+	StatusUnavailable               // the validator is catching up or stopping
+	StatusOverloaded
+	StatusBadSignature
+	StatusRefused      // for any other cause
+	StatusWrongContent // the response describes another object than the requested one
+	StatusCount
+)
+
+var statusNames = [StatusCount]string{"no_answer", "ok", "pending", "absent", "expired", "unavailable", "overloaded", "bad_signature", "refused", "wrong_content"}
+
+func (s Status) String() string { return statusNames[min(s, StatusCount-1)] }
+
+// Exchange holds what every request records.
+type Exchange struct {
+	Validator  uint16
+	Start, End Millis
+	Status     Status
+	Height     uint32
+}
+
+// Answer is the response for one transfer to a submission or a lookup.
+type Answer struct {
+	Exchange
+	Transfer uint32 // see workload.Item.Index
+	IsLookup bool
+	// Index and Result belong to StatusOK.
+	Index  uint32
+	Result protocol.Result
+}
+
+// ReadKind is the route of a Read.
+type ReadKind uint8
+
+// Read kinds.
+const (
+	ReadStatus ReadKind = iota
+	ReadBlock
+	ReadAccount
+)
+
+// Read is the response to a request for the head, a block or an account.
+type Read struct {
+	Exchange
+	Kind    ReadKind
+	Hash    []byte // of the block at Height
+	Account protocol.AccountID
+	Balance protocol.Amount
+}
+
+// Operation is a governance transaction of the lab and its certified outcome.
+type Operation struct {
+	Encoded  []byte
+	Position protocol.Position
+	Result   protocol.Result
+}
+
+// Vote is a signed message that its signer sent.
+type Vote struct {
+	Slot  consensus.Slot
+	Block protocol.Hash
+}
+
+// Exit is the end of a validator process that no fault caused.
+type Exit struct {
+	Validator int
+	Time      Millis
+	Detail    string
+}
+
+// Fault is one host's part of a fault occurrence.
+type Fault struct {
+	Index      int // into scenario.Schedule.Occurrences
+	Start, End Millis
+	// Proposer is the target of scenario.RoleProposer.
+	Proposer []int
+	Effects  map[string]uint64
+}
+
+// Usage is what one host's validators consumed in the measured window.
+type Usage struct {
+	ValidatorCount   int
+	Seconds          float64
+	CPUSeconds       float64
+	MaxCPUSeconds    float64
+	MaxResidentBytes uint64
+	WrittenBytes     uint64
+	Packets          map[string]uint64
+	HostCPUPercent   float64
+	LabCPUSeconds    float64
+	// MeanResidentBytes has a sample every ResidentSampleInterval of the window.
+	MeanResidentBytes []uint64
+}
+
+// ResidentSampleInterval is the period of Usage.MeanResidentBytes.
+const ResidentSampleInterval = 5 * time.Second
+
+// Chunk is a part of a history. The checker does not depend on the order of chunks or of their elements.
+type Chunk struct {
+	Answers    []Answer
+	Reads      []Read
+	Blocks     []Block
+	Snapshots  [][]byte // encoded protocol.Snapshot
+	Operations []Operation
+	Votes      []Vote
+	Evidence   []client.Evidence
+	Exits      []Exit
+	Faults     []Fault
+	Usages     []Usage
+	// Metrics holds the validators' counters, summed by series.
+	Metrics map[string]float64
+	// Failures are reasons why the run did not do all that the scenario asks.
+	Failures []string
+	// IsComplete marks the end of a host's load and audit.
+	IsComplete bool
+}
+
+// Block is a certified header as one validator served it.
+type Block struct {
+	Validator int
+	Encoded   []byte // protocol.CertifiedHeader
+}
