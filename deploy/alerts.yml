@@ -32,7 +32,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds a transfer that is uncertified after {{ $value | humanizeDuration }}"
       - alert: DovetailRequestsRejected
-        expr: rate(dovetail_api_rejections_total{code!="not_found"}[5m]) > 10
+        expr: rate(dovetail_api_rejections_total[5m]) > 10
         for: 5m
         labels: { severity: warning }
         annotations:

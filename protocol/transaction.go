@@ -125,6 +125,8 @@ func (t *Transaction) validate(network Network) error {
 		return &codec.LimitError{Field: "transaction", Length: len(t.Encoded), Limit: MaxTransactionBytes}
 	case len(t.Transfers) > MaxTransactionTransfers:
 		return &codec.LimitError{Field: "transfers", Length: len(t.Transfers), Limit: MaxTransactionTransfers}
+	case t.Operation != nil && len(t.Operation.Payload) > maxOperationPayloadBytes:
+		return &codec.LimitError{Field: "operation payload", Length: len(t.Operation.Payload), Limit: maxOperationPayloadBytes}
 	case t.NetworkTag != network.Tag():
 		return fmt.Errorf("%w: its genesis hash starts with %x, expected %x", ErrWrongNetwork, t.NetworkTag, network.Tag())
 	case (t.Operation == nil) == (len(t.Transfers) == 0):
