@@ -197,7 +197,9 @@ func (c *Core) addCandidate(r *round, message *Priority, seats Seats) *candidate
 	added.block.addHolder(message.Proposer)
 	index, _ := slices.BinarySearchFunc(p.candidates, added, func(a, b *candidate) int { return bytes.Compare(a.priority[:], b.priority[:]) })
 	p.candidates = slices.Insert(p.candidates, index, added)
-	if p.Period == 0 && added.rank < runnerUpRank && !c.buffer.isReplaying {
+	// The local priority crosses no link, so it is a sample only for a validator that needs no peer.
+	isRepresentative := !r.epoch.isSelf(message.Proposer) || r.epoch.isQuorum(r.epoch.self.Stake)
+	if p.Period == 0 && added.rank < runnerUpRank && isRepresentative && !c.buffer.isReplaying {
 		c.timing.priorityDelays.add(int64(max(c.now.Monotonic-p.start, 0)))
 	}
 	return added

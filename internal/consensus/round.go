@@ -43,7 +43,9 @@ type period struct {
 	// end is the time of the timeout vote.
 	end      time.Duration
 	resendAt time.Duration
-	route    collectorRoute
+	// resendCount counts the resends since the last new vote.
+	resendCount int
+	route       collectorRoute
 
 	proposer   proposerState
 	candidates []*candidate // best priority first
@@ -192,7 +194,7 @@ func (c *Core) startTimers(r *round) bool {
 // startPeriodTimer runs again when an overlapped round becomes current, because no stake vote was
 // possible before.
 func (c *Core) startPeriodTimer(p *period) {
-	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, c.now.Monotonic+p.timers.step)
+	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, max(p.start, c.now.Monotonic)+p.timers.stakeVote)
 	p.resendAt = max(p.getStepStart(1), c.now.Monotonic)
 }
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -106,6 +107,7 @@ func (c *Core) signVote(vote *ownVote) {
 	if len(targets) == 0 {
 		targets = p.route.takeTargets(r.epoch, p.Position)
 	}
+	p.resendCount = 0
 	c.setTimer(&p.resendAt, c.timing.getResendInterval())
 	c.send(r.epoch, vote.message, targets...)
 }
@@ -117,7 +119,8 @@ func (c *Core) advanceResend() {
 	if !c.isUndecided(r) || !p.hasTimers && p.timeout.message == nil || !c.hasReached(p.resendAt) {
 		return
 	}
-	c.setTimer(&p.resendAt, c.timing.getResendInterval())
+	p.resendCount++
+	c.setTimer(&p.resendAt, min(c.timing.getResendInterval()*time.Duration(1+p.resendCount/2), maxResendInterval))
 	var votes []Message
 	if vote, isSigned := p.commit.message.(*CommitVote); isSigned {
 		resent := *vote

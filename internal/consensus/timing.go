@@ -18,6 +18,8 @@ const (
 	minStepTimeout         = 150 * time.Millisecond
 	minStakeVoteTimeout    = 2 * time.Second
 	maxResendInterval      = time.Second
+	// Timers grow by timerGrowth times the square of the period, up to maxGrowthPeriod.
+	timerGrowth, maxGrowthPeriod = 40 * time.Millisecond, 32
 	// jitterThreshold is the priority timeout above which small broadcasts are sent in several copies.
 	jitterThreshold = 180 * time.Millisecond
 	// The wall clock is trusted if peers' timestamps arrive between these ages, in milliseconds.
@@ -91,10 +93,10 @@ func (t *timing) computeTimers(period uint32) periodTimers {
 	if period > 0 {
 		// Validators enter a later period up to one message delay apart.
 		timers.priority *= 2
-		growth := time.Duration(min(period, 32))
-		for _, timer := range []*time.Duration{&timers.priority, &timers.step, &timers.stakeVote} {
-			*timer += *timer * growth * growth / 16
-		}
+		// Growth is added, not multiplied, so that validators with different measurements converge.
+		count := time.Duration(min(period, maxGrowthPeriod))
+		growth := count * count * timerGrowth
+		timers = periodTimers{timers.priority + growth, timers.step + growth, timers.stakeVote + 4*growth}
 	}
 	return timers
 }
