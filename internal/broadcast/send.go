@@ -110,7 +110,7 @@ func (b *Broadcaster) reassignShards(a *assembly, now time.Time) {
 	for index, relay := range o.relays {
 		if !o.echoed.has(index) {
 			missing = append(missing, index)
-			if b.peers[relay].lastShardTime.Before(o.attemptTime) {
+			if !b.peers[relay].lastShardTime.After(o.attemptTime) {
 				b.peers[relay].hasMissedShard = true
 			}
 		}

@@ -103,7 +103,7 @@ func (p *Pool) computeCutTime() time.Time {
 		return oldest.Add(minBatchWait)
 	}
 	cutTime := oldest.Add(max(min(maxBatchWait, p.config.RoundInterval/8), minBatchWait))
-	if earliest := q.lastCutTime.Add(fallbackBatchInterval); !p.schedule.isScheduled(p.self) && cutTime.Before(earliest) {
+	if earliest := q.lastCutTime.Add(fallbackBatchInterval); !p.schedule.isScheduled(p.self) && !p.ingress.isSelfBatching && cutTime.Before(earliest) {
 		return earliest
 	}
 	return cutTime

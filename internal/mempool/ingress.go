@@ -33,7 +33,7 @@ type submission struct {
 	isUnbatched  bool
 	isInList     bool // it is in ingress.unbatched, which drops batched elements lazily
 	attemptCount int
-	// batcher and sendTime describe the latest attempt; isAwaited is false once that attempt is judged.
+	// batcher and sendTime describe the latest attempt; isAwaited: that batcher owes a batch with it.
 	batcher   protocol.ValidatorID
 	sendTime  time.Time
 	isAwaited bool
@@ -45,6 +45,8 @@ type submission struct {
 type ingress struct {
 	submissions map[uint64]*submission
 	unbatched   []*submission
+
+	isSelfBatching bool
 
 	message       []byte // a forward message under construction
 	messageTarget protocol.ValidatorID
@@ -119,7 +121,13 @@ func (p *Pool) IsPending(key protocol.TransferKey) bool {
 // the batcher's wait would take. A third of the spread estimates the earliest copy's delay.
 func (p *Pool) shouldSkipForwarding() bool {
 	wait := min(minBatchWait+p.network.Spread/3, maxBatchWait)
-	return p.quotas.localRate*wait.Seconds() >= selfBatchBytes
+	// Without hysteresis, a load near the threshold would alternate and fill no batch.
+	threshold := selfBatchBytes
+	if p.ingress.isSelfBatching {
+		threshold = threshold * 2 / 3
+	}
+	p.ingress.isSelfBatching = p.quotas.localRate*wait.Seconds() >= float64(threshold)
+	return p.ingress.isSelfBatching
 }
 
 func (p *Pool) setUnbatched(s *submission, isUnbatched bool) {
@@ -220,7 +228,7 @@ func (p *Pool) computeForwardTimeout() time.Duration {
 	return timeout
 }
 
-// takeOverdueSubmissions suspects the batchers that missed the timeout, and returns the submissions to retry.
+// takeOverdueSubmissions returns the submissions to retry now. The rate quota paces them.
 func (p *Pool) takeOverdueSubmissions(now time.Time) (overdue []*submission) {
 	timeout := p.computeForwardTimeout()
 	retryBudget := int(firmByteRate * busyTickInterval.Seconds() * 2)
@@ -233,10 +241,7 @@ func (p *Pool) takeOverdueSubmissions(now time.Time) (overdue []*submission) {
 		}
 		// An honest batcher drops the transactions of a firm that is far over its share.
 		firm := s.transaction.Firm
-		if batcher := p.peers[s.batcher]; s.isAwaited && batcher != nil && !p.quotas.isSenderAbove(firm, 1) {
-			batcher.suspectedUntil = now.Add(suspicionDuration)
-		}
-		s.isAwaited = false
+		s.isAwaited = s.isAwaited && !p.quotas.isSenderAbove(firm, 1)
 		if retryBudget > 0 && !p.quotas.isAbove(&p.quotas.rate, firm, 1) {
 			retryBudget -= len(s.transaction.Encoded)
 			overdue = append(overdue, s)
@@ -276,6 +281,9 @@ func (p *Pool) retrySubmissions(overdue []*submission) {
 // If that one kept batching, it omitted the transaction, and so might the next.
 func (p *Pool) retrySubmission(s *submission, now time.Time) {
 	previous, batcher := p.peers[s.batcher], p.self
+	if previous != nil && s.isAwaited {
+		previous.suspectedUntil = now.Add(suspicionDuration)
+	}
 	isSilent := previous == nil || now.Sub(previous.lastBatchTime) > now.Sub(s.sendTime)/2
 	if s.attemptCount < maxForwardAttempts && isSilent {
 		batcher = p.selectBatcher(now)
