@@ -65,8 +65,7 @@ type Client struct {
 
 	mutex      sync.Mutex
 	unresolved map[protocol.TransferKey]unresolvedID
-	ledgerTime protocol.Time // the latest seen
-	pruneAt    int           // the size of unresolved that triggers the next pruning
+	pruneAt    int // the size of unresolved that triggers the next pruning
 }
 
 // New returns a client. It makes no request.

@@ -103,7 +103,10 @@ type submission struct {
 	transactions []*protocol.Transaction
 	offsets      []int // outcomes[offsets[i]:offsets[i+1]] belong to transactions[i]
 	outcomes     []Outcome
-	onOutcome    func(Outcome)
+	// acceptedCounts is parallel to outcomes. It repeats this call's part of unresolvedID.acceptedCount,
+	// which a concurrent call for the same ID deletes when it learns the position.
+	acceptedCounts []int
+	onOutcome      func(Outcome)
 	// lastCause is the latest reason why a transfer is still unresolved.
 	lastCause error
 }
@@ -116,6 +119,7 @@ func (c *Client) newSubmission(transactions []*protocol.Transaction, earlierAtte
 		for index := range transaction.EntryCount() {
 			key := transaction.EntryKey(index)
 			c.updateUnresolved(key, transaction.Expiry, earlierAttempts)
+			s.acceptedCounts = append(s.acceptedCounts, earlierAttempts)
 			s.outcomes = append(s.outcomes, Outcome{
 				TransactionIndex: transactionIndex, TransferIndex: index, Firm: key.Firm, ID: key.ID, Status: StatusPending,
 			})
@@ -153,7 +157,7 @@ func (s *submission) abandon(contextErr error) error {
 		if outcome.Status != StatusPending {
 			continue
 		}
-		if s.client.mayBeAccepted(outcome.Key()) {
+		if s.acceptedCounts[index] > 0 || s.client.mayBeAccepted(outcome.Key()) {
 			if err == nil {
 				err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)
 			}
@@ -200,8 +204,9 @@ func (s *submission) attempt(ctx context.Context, attempts *failover, selected [
 	c.mutex.Lock()
 	for requestIndex, index := range selected {
 		encoded[requestIndex] = s.transactions[index].Encoded
-		for _, outcome := range s.getOutcomes(index) {
+		for transferIndex, outcome := range s.getOutcomes(index) {
 			if outcome.Status == StatusPending {
+				s.acceptedCounts[s.offsets[index]+transferIndex]++
 				c.updateUnresolved(outcome.Key(), s.transactions[index].Expiry, 1)
 			}
 		}
@@ -223,7 +228,7 @@ func (s *submission) attempt(ctx context.Context, attempts *failover, selected [
 	})
 	if code, isRefusal := classifyRequestError(err); isRefusal {
 		for _, index := range selected {
-			s.applyReport(index, Outcome{Status: StatusRefused, Code: code, Detail: getDetail(err)}, attempts.hasTriedAll())
+			s.applyReport(index, Outcome{TransferIndex: -1, Status: StatusRefused, Code: code, Detail: getDetail(err)}, attempts.hasTriedAll())
 		}
 	}
 	switch {
@@ -260,24 +265,23 @@ func getDetail(err error) string {
 }
 
 // applyReport applies a validator's report on a transaction, and reports whether it was definite.
-// A refusal without an ID covers every transfer of the transaction.
+// A refusal that names no transfer covers every transfer of the transaction.
 func (s *submission) applyReport(transactionIndex int, report Outcome, hasTriedAll bool) bool {
 	s.client.observeHeight(max(report.Height, report.Position.Height))
-	outcomes := s.getOutcomes(transactionIndex)
-	if report.Status != StatusRefused || report.ID != (protocol.TransferID{}) {
-		if report.TransferIndex < 0 || report.TransferIndex >= len(outcomes) || outcomes[report.TransferIndex].Key() != report.Key() {
-			return false
-		}
-		outcomes = outcomes[report.TransferIndex : report.TransferIndex+1]
+	start, end := s.offsets[transactionIndex], s.offsets[transactionIndex+1]
+	if named := start + report.TransferIndex; named >= start && named < end && s.outcomes[named].Key() == report.Key() {
+		start, end = named, named+1
+	} else if report.Status != StatusRefused || report.ID != (protocol.TransferID{}) {
+		return false
 	}
 	isDefinite := true
-	for index := range outcomes {
-		outcome := &outcomes[index]
+	for index := start; index < end; index++ {
+		outcome := &s.outcomes[index]
 		if outcome.Status != StatusPending {
 			continue
 		}
 		report.TransactionIndex, report.TransferIndex, report.Firm, report.ID = transactionIndex, outcome.TransferIndex, outcome.Firm, outcome.ID
-		if !s.client.resolveID(&report, s.transactions[transactionIndex].Expiry, hasTriedAll) {
+		if !s.resolveReport(index, &report, hasTriedAll) {
 			isDefinite = false
 			continue
 		}
@@ -289,13 +293,12 @@ func (s *submission) applyReport(transactionIndex int, report Outcome, hasTriedA
 	return isDefinite
 }
 
-// resolveID reports whether one attempt's report is the definite outcome of its ID, given every other
-// attempt of this client for that ID.
-func (c *Client) resolveID(report *Outcome, expiry protocol.Time, hasTriedAll bool) bool {
+// resolveReport reports whether one attempt's report is the definite outcome at index, given every other
+// attempt of this client for its ID.
+func (s *submission) resolveReport(index int, report *Outcome, hasTriedAll bool) bool {
+	c, key, expiry := s.client, report.Key(), s.transactions[report.TransactionIndex].Expiry
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	key := report.Key()
-	c.ledgerTime = max(c.ledgerTime, report.LedgerTime)
 	switch {
 	case report.HasPosition(), report.Code == CodeIDConflict:
 		delete(c.unresolved, key)
@@ -305,15 +308,16 @@ func (c *Client) resolveID(report *Outcome, expiry protocol.Time, hasTriedAll bo
 	case report.Status != StatusRefused:
 		return false
 	}
-	id := c.updateUnresolved(key, expiry, -1)
+	s.acceptedCounts[index]--
+	isOnlyAttempt := c.updateUnresolved(key, expiry, -1).acceptedCount == 0 && s.acceptedCounts[index] == 0
 	switch report.Code {
 	case CodeInvalidSignature, CodeInvalidAmount, CodeInvalidCurrency, CodeSameAccount, CodeUnauthorizedAccount,
 		CodeMalformedTransaction, CodeTransactionTooLarge:
 		return true // no validator can ever give these bytes a position
 	case CodeWrongNetwork, CodeUnauthenticated:
-		return id.acceptedCount == 0 && hasTriedAll
+		return isOnlyAttempt && hasTriedAll
 	default:
 		// The refusal depends on one validator's state at one height, so an accepted copy can still settle.
-		return id.acceptedCount == 0 && !report.Code.IsRetryable()
+		return isOnlyAttempt && !report.Code.IsRetryable()
 	}
 }

@@ -2,12 +2,16 @@ package client
 
 import (
 	"maps"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// minPruneSize is the size below which Client.unresolved is never pruned.
-const minPruneSize = 1 << 16
+// Once Client.unresolved exceeds minPruneSize, it loses the IDs that expired more than pruneDelay ago.
+const (
+	minPruneSize = 1 << 16
+	pruneDelay   = 10 * time.Minute
+)
 
 // unresolvedID is what the client knows about an ID that it signed and that has no position.
 type unresolvedID struct {
@@ -25,7 +29,8 @@ func (c *Client) recordTransaction(transaction *protocol.Transaction) {
 		c.updateUnresolved(transaction.EntryKey(index), transaction.Expiry, 0)
 	}
 	if len(c.unresolved) > max(c.pruneAt, minPruneSize) {
-		maps.DeleteFunc(c.unresolved, func(_ protocol.TransferKey, id unresolvedID) bool { return id.latestExpiry < c.ledgerTime })
+		cutoff := protocol.Time(time.Now().Add(-pruneDelay).UnixMilli())
+		maps.DeleteFunc(c.unresolved, func(_ protocol.TransferKey, id unresolvedID) bool { return id.latestExpiry < cutoff })
 		c.pruneAt = 2 * len(c.unresolved)
 	}
 }

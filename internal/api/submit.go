@@ -264,7 +264,7 @@ func (b *submission) lookUpResults(transaction candidate) error {
 		entry, _, err := b.server.ledger.GetEntry(transaction.EntryKey(index))
 		switch {
 		case err == nil:
-			b.applyResult(transaction.offset+index, entry, transaction.HashEntryContent(b.server.network, index))
+			b.applyResult(transaction.offset+index, &entry.Outcome, transaction.HashEntryContent(b.server.network, index))
 		case !errors.Is(err, ledger.ErrNotFound):
 			return err
 		case transaction.Operation == nil && transaction.Transfers[index].Debit.Firm() != transaction.Firm:
@@ -331,7 +331,7 @@ func getResultStatus(result protocol.Result) client.TransferStatus {
 }
 
 // applyResult decides the outcome at index from the certified entry with its ID.
-func (b *submission) applyResult(index int, certified *ledger.Entry, contentHash protocol.Hash) {
+func (b *submission) applyResult(index int, certified *ledger.Outcome, contentHash protocol.Hash) {
 	outcome := &b.outcomes[index]
 	if certified.ContentHash != contentHash {
 		outcome.Height = certified.Position.Height

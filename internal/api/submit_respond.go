@@ -75,11 +75,7 @@ func (b *submission) receiveOutcomes(timer *time.Timer) bool {
 	deliveries, progress, hasGap := b.server.waiters.takeDeliveries(b.subscription)
 	for index := range deliveries {
 		if received := &deliveries[index]; isPending(b.outcomes[received.index]) {
-			entry, _, err := b.server.ledger.GetEntry(received.outcome.Key)
-			if err != nil {
-				return false
-			}
-			b.applyResult(received.index, entry, b.expectations[received.index].contentHash)
+			b.applyResult(received.index, &received.outcome, b.expectations[received.index].contentHash)
 		}
 	}
 	if hasGap || progress.timestamp <= b.subscription.earliestExpiry || progress.height < b.minHeight {
