@@ -25,6 +25,7 @@ type Directory struct {
 	// Validators has every key set, in file name order. There are several during a rotation.
 	Validators []*Validator
 
+	path             string // empty for an in-memory directory
 	validatorsByKeys map[protocol.ValidatorKeys]*Validator
 	sharesByBeacon   map[protocol.Hash][]Share
 }
@@ -49,6 +50,7 @@ func LoadDirectory(path string) (*Directory, error) {
 		return nil, fmt.Errorf("read key directory: %w", err)
 	}
 	directory := NewDirectory()
+	directory.path = path
 	for _, entry := range entries {
 		var add func(data []byte) error
 		switch name := entry.Name(); {
@@ -98,9 +100,21 @@ func (d *Directory) AddShares(beacon *protocol.BeaconKey, shares []Share) {
 // Find returns the key set with the given public keys, or nil.
 func (d *Directory) Find(public protocol.ValidatorKeys) *Validator { return d.validatorsByKeys[public] }
 
-// FindShares returns the firm's shares of beacon, or nil. A small firm may hold no share.
+// FindShares returns the firm's shares of beacon in ascending index order, or nil. A small firm may
+// hold no share. If they were not loaded, it looks for their file again, so that shares that reach a
+// running validator late still sign the seed.
 func (d *Directory) FindShares(beacon *protocol.BeaconKey) []Share {
-	return d.sharesByBeacon[HashBeaconKey(beacon)]
+	hash := HashBeaconKey(beacon)
+	if shares, isLoaded := d.sharesByBeacon[hash]; isLoaded || d.path == "" {
+		return shares
+	}
+	// The next LoadDirectory reports an invalid file.
+	if data, err := readSecretFile(getSharesPath(d.path, hash)); err == nil {
+		if fileHash, shares, err := parseShares(data); err == nil && fileHash == hash {
+			return shares
+		}
+	}
+	return nil
 }
 
 // GetValidatorDirectory returns the path of a key directory inside a firm's directory.

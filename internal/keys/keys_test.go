@@ -65,6 +65,15 @@ func TestDirectoryHoldsOldAndNewKeysDuringRotation(t *testing.T) {
 	}
 }
 
+func TestSharesThatArriveAfterLoadingAreFound(t *testing.T) {
+	path := t.TempDir()
+	directory, err := LoadDirectory(path)
+	requireNoError(t, err)
+	if files := writeTestFiles(t, path, 1); len(directory.FindShares(&files.beacon)) != 2 {
+		t.Error("the new shares were not found")
+	}
+}
+
 func TestKeyFilesArePrivateAndNeverOverwritten(t *testing.T) {
 	files := writeTestFiles(t, filepath.Join(t.TempDir(), "keys"), 1)
 	for path, expected := range map[string]fs.FileMode{files.directory: 0o700, files.validatorPath: 0o600, files.sharesPath: 0o600, files.signerPath: 0o600} {

@@ -33,6 +33,10 @@ func HashBeaconKey(beacon *protocol.BeaconKey) protocol.Hash {
 	return protocol.Network{}.DigestMessage("beacon-key", beacon)
 }
 
+func getSharesPath(directory string, beaconHash protocol.Hash) string {
+	return filepath.Join(directory, fmt.Sprintf("%s%x%s", beaconFilePrefix, beaconHash[:8], keyFileSuffix))
+}
+
 // WriteShares adds a firm's shares of beacon to the key directory, and returns the path of their
 // file. The shares of other beacon keys stay.
 func WriteShares(directory string, beacon *protocol.BeaconKey, shares []Share) (string, error) {
@@ -40,7 +44,7 @@ func WriteShares(directory string, beacon *protocol.BeaconKey, shares []Share) (
 	for _, share := range shares {
 		file.Shares = append(file.Shares, storedShare{Index: uint16(share.Index), Public: share.Secret.PublicKey(), Secret: secret(share.Secret.Bytes())})
 	}
-	path := filepath.Join(directory, fmt.Sprintf("%s%x%s", beaconFilePrefix, file.BeaconHash[:8], keyFileSuffix))
+	path := getSharesPath(directory, file.BeaconHash)
 	return path, EnsureJSON(path, file, SecretMode)
 }
 
@@ -60,6 +64,7 @@ func parseShares(data []byte) (protocol.Hash, []Share, error) {
 		}
 		shares = append(shares, Share{Index: int(stored.Index), Secret: key})
 	}
+	slices.SortFunc(shares, func(a, b Share) int { return a.Index - b.Index })
 	return file.BeaconHash, shares, nil
 }
 

@@ -78,7 +78,7 @@ func (n *node) Diagnose() client.Diagnosis {
 	for _, proof := range evidence {
 		diagnosis.Equivocators = append(diagnosis.Equivocators, proof.Validator)
 	}
-	if current.lacksShares {
+	if n.lacksShares() {
 		diagnosis.Causes = append(diagnosis.Causes, "The key directory lacks this firm's shares of the current or next beacon key.")
 	}
 	if !diagnosis.IsAdvancing || !n.MayShowHead() {

@@ -17,8 +17,14 @@ type membership struct {
 	registry *ledger.Registry
 	// validator is nil for an observer.
 	validator *protocol.Validator
-	// lacksShares reports that the key directory has no share of a beacon key in which the firm has some.
-	lacksShares bool
+}
+
+// lacksShares reports that the key directory has no share of a beacon key in which the firm has some.
+func (n *node) lacksShares() bool {
+	current := n.membership.Load()
+	return current.validator != nil && slices.ContainsFunc([]*protocol.Snapshot{current.registry.Snapshot, current.registry.NextSnapshot}, func(snapshot *protocol.Snapshot) bool {
+		return slices.Contains(snapshot.Beacon.ShareFirms, current.validator.Firm) && n.keys.Load().FindShares(&snapshot.Beacon) == nil
+	})
 }
 
 // reloadKeys reads the key directory again, because a rotation adds files while the validator runs.
@@ -69,12 +75,6 @@ func (n *node) updateMembership() error {
 	}
 	if current.validator == nil {
 		n.pool.SetValidators(set.Snapshot(), 0, nil)
-	} else {
-		for _, snapshot := range []*protocol.Snapshot{head.Registry.Snapshot, head.Registry.NextSnapshot} {
-			if slices.Contains(snapshot.Beacon.ShareFirms, current.validator.Firm) && directory.FindShares(&snapshot.Beacon) == nil {
-				current.lacksShares = true
-			}
-		}
 	}
 	if err := n.transport.SetKeys(transportKeys); err != nil {
 		return fmt.Errorf("key_directory %s: %w", n.config.KeyDirectory, err)
