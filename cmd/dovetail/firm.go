@@ -226,7 +226,7 @@ func newFirmListCommand() *cobra.Command {
 		Example: "  dovetail firm list --devnet devnet",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			registry, err := fetchRegistry(command, &connection)
+			registry, err := queryLedger(command, &connection, (*client.Client).GetRegistry)
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/governance"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
@@ -172,6 +174,24 @@ func newSignProposalCommand() *cobra.Command {
 	return command
 }
 
+func tallyApprovals(command *cobra.Command, connection *cli.Connection, file *governance.ProposalFile, paths []string) (*governance.Tally, error) {
+	genesis, err := connection.ReadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	return queryLedger(command, connection, func(ledger *client.Client, ctx context.Context) (*governance.Tally, error) {
+		registry, err := ledger.GetRegistry(ctx)
+		if err != nil {
+			return nil, err
+		}
+		snapshot, err := ledger.GetSnapshot(ctx, genesis.Parameters.GetEpoch(registry.Height+1))
+		if err != nil {
+			return nil, err
+		}
+		return file.CollectApprovals(registry, snapshot, paths), nil
+	})
+}
+
 func newSubmitProposalCommand() *cobra.Command {
 	var flags operationFlags
 	command := &cobra.Command{
@@ -188,11 +208,10 @@ validators, stake and the beacon key apply from the second next epoch; 'dovetail
 			if err != nil {
 				return err
 			}
-			registry, err := fetchRegistry(command, &flags.connection)
+			tally, err := tallyApprovals(command, &flags.connection, file, arguments[1:])
 			if err != nil {
 				return err
 			}
-			tally := file.CollectApprovals(registry, arguments[1:])
 			writeIgnoredFiles(command.ErrOrStderr(), tally.Ignored)
 			if !protocol.IsStakeQuorum(tally.ApprovedStake, tally.TotalStake) {
 				return fmt.Errorf("the %d valid approvals have stake %d of %d, expected more than two thirds", len(tally.Approvals), tally.ApprovedStake, tally.TotalStake)

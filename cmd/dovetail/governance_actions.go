@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -32,7 +33,8 @@ const actionSyntax = `Each --action is one of the following. Amounts are in mino
 // registryCommandTimeout is the default of --timeout for governance and administration.
 const registryCommandTimeout = time.Minute
 
-func fetchRegistry(command *cobra.Command, connection *cli.Connection) (*client.Registry, error) {
+// queryLedger runs query, which may be a method expression of client.Client, within --timeout.
+func queryLedger[T any](command *cobra.Command, connection *cli.Connection, query func(*client.Client, context.Context) (*T, error)) (*T, error) {
 	ledger, err := connection.NewClient()
 	if err != nil {
 		return nil, err
@@ -40,7 +42,7 @@ func fetchRegistry(command *cobra.Command, connection *cli.Connection) (*client.
 	defer ledger.Close()
 	ctx, cancel := connection.NewContext(command)
 	defer cancel()
-	return ledger.GetRegistry(ctx)
+	return query(ledger, ctx)
 }
 
 // draftFlags describe changes to a network's current registry.
@@ -60,7 +62,7 @@ func (f *draftFlags) buildDraft(command *cobra.Command) (*governance.Draft, prot
 	if err != nil {
 		return nil, protocol.Network{}, err
 	}
-	registry, err := fetchRegistry(command, &f.connection)
+	registry, err := queryLedger(command, &f.connection, (*client.Client).GetRegistry)
 	if err != nil {
 		return nil, protocol.Network{}, err
 	}

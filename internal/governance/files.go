@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -110,9 +111,9 @@ type Tally struct {
 	Ignored       []keys.IgnoredFile  `json:"ignored"`
 }
 
-// CollectApprovals reads the approval files at paths. An invalid one would make the ledger reject the
-// whole proposal, so it is left out.
-func (f *ProposalFile) CollectApprovals(registry *client.Registry, paths []string) *Tally {
+// CollectApprovals reads the approval files at paths. It leaves out invalid ones. As in the ledger, the
+// stakes are those of the current epoch's snapshot, not the registry's pending ones.
+func (f *ProposalFile) CollectApprovals(registry *client.Registry, snapshot *protocol.Snapshot, paths []string) *Tally {
 	tally := &Tally{Approvals: []protocol.Approval{}, Ignored: []keys.IgnoredFile{}}
 	approvals := make(map[protocol.FirmID]protocol.Approval)
 	for _, path := range paths {
@@ -123,11 +124,12 @@ func (f *ProposalFile) CollectApprovals(registry *client.Registry, paths []strin
 		}
 		approvals[file.Firm] = file.Approval
 	}
-	for _, firm := range registry.Firms {
-		tally.TotalStake += firm.Stake
-		if approval, hasApproved := approvals[firm.ID]; hasApproved {
+	stakes := snapshot.SumFirmStakes()
+	for _, firm := range slices.Sorted(maps.Keys(stakes)) {
+		tally.TotalStake += stakes[firm]
+		if approval, hasApproved := approvals[firm]; hasApproved {
 			tally.Approvals = append(tally.Approvals, approval)
-			tally.ApprovedStake += firm.Stake
+			tally.ApprovedStake += stakes[firm]
 		}
 	}
 	return tally

@@ -130,7 +130,7 @@ func TestInvalidAndRepeatedApprovalsAddNoStake(t *testing.T) {
 	addFile(replayed, err)
 	replayed.Digest = file.Digest()
 	addFile(replayed, nil)
-	tally := file.CollectApprovals(registry, paths)
+	tally := file.CollectApprovals(registry, &network.Genesis.Snapshot, paths)
 	if expected := registry.Firms[0].Stake + registry.Firms[2].Stake; tally.ApprovedStake != expected || len(tally.Ignored) != 5 || len(tally.Approvals) != 2 || tally.Approvals[0].Firm != 0 {
 		t.Errorf("tally is %+v, expected stake %d from firms 0 and 2, and 5 ignored files", tally, expected)
 	}
