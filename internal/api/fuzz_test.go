@@ -8,17 +8,24 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+type deadlineRecorder struct{ *httptest.ResponseRecorder }
+
+func (deadlineRecorder) SetWriteDeadline(time.Time) error { return nil }
+
 // serveInProcess serves one operator request without a socket, and checks that it gets a well-formed answer.
-func (f *fixture) serveInProcess(t *testing.T, ctx context.Context, route route, path, query string, body []byte) {
+func (f *fixture) serveInProcess(t *testing.T, route route, path, query string, body []byte) {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond) // cuts every wait short
+	defer cancel()
 	request := httptest.NewRequestWithContext(ctx, route.method, "http://127.0.0.1"+path, bytes.NewReader(body))
 	request.RemoteAddr, request.URL.RawQuery = "127.0.0.1:1", query
-	recorder := httptest.NewRecorder()
+	recorder := deadlineRecorder{httptest.NewRecorder()}
 	f.server.mux.ServeHTTP(recorder, request)
 	if err := validateReply(request, reply{status: recorder.Code, header: recorder.Header(), body: recorder.Body.String()}); err != nil {
 		t.Fatal(err)
@@ -37,7 +44,7 @@ func FuzzSubmitRequest(fuzzer *testing.F) {
 		if isTransaction {
 			body = must(json.Marshal(client.SubmitRequest{Transactions: [][]byte{body}}))
 		}
-		f.serveInProcess(t, t.Context(), listRoutes()[0], "/v1/transactions", "", body)
+		f.serveInProcess(t, listRoutes()[0], "/v1/transactions", "", body)
 		for _, queued := range f.takeQueue(0) {
 			if !signature.VerifyTransaction(f.network, queued) {
 				t.Fatalf("queued a transaction with an invalid signature: %x", queued.Encoded)
@@ -56,10 +63,8 @@ func FuzzQueryParameters(fuzzer *testing.F) {
 			fuzzer.Add(uint8(index), query)
 		}
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel() // no request waits
 	fuzzer.Fuzz(func(t *testing.T, index uint8, query string) {
 		route := routes[int(index)%len(routes)]
-		f.serveInProcess(t, ctx, route, fillPath(route, transfer.ID), query, nil)
+		f.serveInProcess(t, route, fillPath(route, transfer.ID), query, nil)
 	})
 }

@@ -70,9 +70,10 @@ func TestFeedPagesHaveNoGapOrRepetition(t *testing.T) {
 			lastAmount++
 			expectEqual(t, "amount", movement.Amount, lastAmount)
 		}
-		if lastAmount == 20 {
+		switch lastAmount {
+		case 20:
 			f.commitPayments(21, 21, nil)
-		} else if lastAmount == 21 {
+		case 21:
 			return errStop
 		}
 		return nil
