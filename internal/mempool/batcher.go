@@ -188,7 +188,7 @@ func (p *Pool) filterTransactions(taken []queuedTransaction, self protocol.Valid
 	}
 	for _, id := range replayers {
 		if replayer := p.peers[id]; replayer != nil {
-			replayer.auditedUntil = now.Add(faultPenalty)
+			replayer.auditedUntil = now.Add(auditDuration)
 		}
 	}
 	// Another validator's batch may have brought a transaction while it was queued.

@@ -79,6 +79,24 @@ func TestReplayOfCertifiedTransactionsIsDetected(t *testing.T) {
 	})
 }
 
+func TestCopiesOfTransactionsCountAgainstTheirBatcher(t *testing.T) {
+	runCluster(t, clusterOptions{validatorCount: 4, conditions: wanConditions}, func(c *testCluster) {
+		const victim, replayer = 1, 2
+		certified, pending := c.buildTransaction(victim, 50_000), c.buildTransaction(victim, 50_000)
+		c.mustSubmit(victim, certified)
+		c.runRounds(3 * time.Second)
+		c.mustSubmit(victim, pending)
+		time.Sleep(time.Second)
+		receiver := c.validators[0].pool
+		for range 150 {
+			receiver.receiveBroadcast(replayer, c.buildBatch(certified, pending, pending, c.buildTransaction(replayer, 200)).Encoded, nil)
+		}
+		if victimErr, replayerErr := receiver.CheckCapacity(victim), receiver.CheckCapacity(replayer); victimErr != nil || !errors.Is(replayerErr, ErrFirmQuota) {
+			t.Errorf("the signer's firm gets %v and the batcher's firm %v, expected nil and ErrFirmQuota", victimErr, replayerErr)
+		}
+	})
+}
+
 func TestFloodOfOneValidatorIsBoundedAndOthersAreAdmitted(t *testing.T) {
 	for name, byteLimit := range map[string]int{"own key": unscheduledTolerance*firmPendingBytes + 1e6, "unregistered key": 0} {
 		t.Run(name, func(t *testing.T) {

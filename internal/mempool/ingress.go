@@ -253,15 +253,7 @@ func (p *Pool) takeOverdueSubmissions(now time.Time) (overdue []*submission) {
 
 // canTakePosition looks up the ledger, so the caller does not hold the mutex.
 func (p *Pool) canTakePosition(transaction *protocol.Transaction) bool {
-	if transaction.Expiry <= p.config.Ledger.GetHeader().Timestamp || !p.config.Ledger.IsAuthorized(transaction) {
-		return false
-	}
-	for index := range transaction.EntryCount() {
-		if !p.config.Ledger.HasEntry(transaction.EntryKey(index)) {
-			return true
-		}
-	}
-	return false
+	return transaction.Expiry > p.config.Ledger.GetHeader().Timestamp && p.config.Ledger.IsAuthorized(transaction) && !p.hasAllEntries(transaction)
 }
 
 func (p *Pool) retrySubmissions(overdue []*submission) {

@@ -22,6 +22,8 @@ const (
 	idleTickInterval = 250 * time.Millisecond
 	// faultPenalty is how long a validator is ignored after it sent provably invalid data.
 	faultPenalty = 30 * time.Second
+	// auditDuration is shorter, because an honest validator that is a block behind also causes an audit.
+	auditDuration = 10 * time.Second
 )
 
 // peer is what a Pool knows of one validator.
@@ -33,7 +35,7 @@ type peer struct {
 	suspectedUntil time.Time
 	// ignoredUntil: its broadcasts, forwards and advertisements are dropped.
 	ignoredUntil time.Time
-	// auditedUntil: it forwarded a certified transaction, so each of its forwards is looked up.
+	// auditedUntil: it sent a certified transaction, so each transaction from it is looked up.
 	auditedUntil time.Time
 	// unavailableUntil: it did not serve a batch that it advertised.
 	unavailableUntil time.Time

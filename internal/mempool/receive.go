@@ -125,21 +125,24 @@ func (p *Pool) checkSenders(held *heldBatch) error {
 	if held.origin.route == routeBroadcast && p.schedule.isScheduled(held.origin.validator) {
 		tolerance = scheduledTolerance
 	}
-	authorizedBytes, withinQuotaBytes := 0, 0
-	for _, sender := range held.senders {
-		authorizedBytes += sender.byteCount
-		if !p.quotas.isSenderAbove(sender.firm, tolerance) {
-			withinQuotaBytes += sender.byteCount
-		}
-	}
 	switch {
-	case 2*authorizedBytes < held.byteCount && held.byteCount-authorizedBytes > minBatchCharge:
+	case 2*held.unauthorizedBytes > held.byteCount && held.unauthorizedBytes > minBatchCharge:
+		// A small unauthorized batch is no fault: an honest batcher sends one if a key was just revoked.
 		return errUnregistered
-	case 2*withinQuotaBytes < held.byteCount || p.batches.chargedBytes > maxHeldBytes:
-		// This includes a small unauthorized batch, which an honest batcher sends if a key was just revoked.
+	case !p.isMostlyWithinQuota(held, tolerance) || p.batches.chargedBytes > maxHeldBytes:
 		return errOverQuota
 	}
 	return nil
+}
+
+func (p *Pool) isMostlyWithinQuota(held *heldBatch, tolerance float64) bool {
+	byteCount := 0
+	for _, sender := range held.senders {
+		if !p.quotas.isSenderAbove(sender.firm, tolerance) {
+			byteCount += sender.byteCount
+		}
+	}
+	return 2*byteCount >= held.byteCount
 }
 
 // storeBatch gives a valid batch to the ledger and adds it to the table.

@@ -17,7 +17,9 @@ const (
 	stalledBlockBytes = 4 << 20
 	// pulledBatchDelay is how long a pulled batch is advertised before it is proposed.
 	pulledBatchDelay = time.Second
-	minGossipTime    = time.Second
+	// A batch is overdue after a round interval and the time until it is advertised. Late relays can
+	// inflate the latter, so it has an upper bound.
+	minGossipTime, maxGossipTime = time.Second, 1500 * time.Millisecond
 )
 
 // progress tracks whether blocks are certified steadily.
@@ -134,7 +136,7 @@ func (p *Pool) listOverdueBatches(manifest protocol.Manifest, ancestors []protoc
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	deadline := now.Add(-p.config.RoundInterval - max(minGossipTime, p.computeAdvertisementAge()))
+	deadline := now.Add(-p.config.RoundInterval - min(max(minGossipTime, p.computeAdvertisementAge()), maxGossipTime))
 	if p.computeBlockLimit(now) < protocol.MaxBlockBytes || p.progress.steadySince.After(deadline) {
 		return nil
 	}
@@ -154,13 +156,8 @@ func (p *Pool) listOverdueBatches(manifest protocol.Manifest, ancestors []protoc
 			continue
 		}
 		// The proposer may have refused a batch that is near a quota, or whose source it caught cheating.
-		source, withinQuotaBytes := p.peers[held.origin.validator], 0
-		for _, sender := range held.senders {
-			if !p.quotas.isSenderAbove(sender.firm, 0.5) {
-				withinQuotaBytes += sender.byteCount
-			}
-		}
-		if source != nil && !now.Before(source.ignoredUntil) && 2*withinQuotaBytes > held.byteCount &&
+		source := p.peers[held.origin.validator]
+		if source != nil && !now.Before(source.ignoredUntil) && p.isMostlyWithinQuota(held, 0.5) &&
 			!p.quotas.isAbove(p.getSourceShare(held.origin.validator), source.firm, 0.5) {
 			overdue = append(overdue, held.hash)
 		}

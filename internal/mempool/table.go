@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -68,7 +67,9 @@ type heldBatch struct {
 
 	fingerprints []uint64 // in transaction order
 	keyHashes    []uint64
-	senders      []firmBytes
+	// senders are the firms whose quotas the bytes count against; see describeBatch.
+	senders           []firmBytes
+	unauthorizedBytes int
 
 	// isListed: it is within the quotas and has a new transfer, so it is advertised and proposed.
 	isListed      bool
@@ -100,41 +101,11 @@ func (t *batchTable) isKnown(hash protocol.Hash) bool {
 	return t.held[hash] != nil || t.certified.has(hash)
 }
 
-func (p *Pool) describeBatch(batch *protocol.Batch, from origin) *heldBatch {
-	held := &heldBatch{
-		hash:         batch.Hash,
-		byteCount:    len(batch.Encoded),
-		origin:       from,
-		fingerprints: make([]uint64, len(batch.Transactions)),
-		keyHashes:    make([]uint64, 0, len(batch.Transactions)),
-	}
-	for index := range batch.Transactions {
-		transaction := &batch.Transactions[index]
-		held.fingerprints[index] = p.computeFingerprint(transaction.Encoded)
-		for entry := range transaction.EntryCount() {
-			held.keyHashes = append(held.keyHashes, p.hashKey(transaction.EntryKey(entry)))
-		}
-		// An unregistered key can name any firm, and must not use up that firm's quota.
-		if !p.config.Ledger.IsAuthorized(transaction) {
-			continue
-		}
-		position := slices.IndexFunc(held.senders, func(sender firmBytes) bool { return sender.firm == transaction.Firm })
-		if position < 0 {
-			position, held.senders = len(held.senders), append(held.senders, firmBytes{firm: transaction.Firm})
-		}
-		held.senders[position].byteCount += len(transaction.Encoded)
-	}
-	return held
-}
-
 func (p *Pool) insertBatch(held *heldBatch, now time.Time) {
 	t := &p.batches
 	t.arrivalCount++
 	held.arrivalNumber, held.arrivalHeight, held.arrivalTime = t.arrivalCount, p.height, now
 	held.proposableTime = now.Add(p.computeProposalDelay(held.origin.route))
-	if source := p.peers[held.origin.validator]; source != nil {
-		held.firm = source.firm
-	}
 	t.held[held.hash] = held
 	t.byteCount += held.byteCount
 	t.chargedBytes += held.computeCharge()
