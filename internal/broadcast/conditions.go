@@ -61,9 +61,6 @@ func (c *conditions) computeRepairDelay() time.Duration { return c.spread*9/8 + 
 
 // countShards returns the number of shards to send so that dataCount of them arrive early.
 func (c *conditions) countShards(dataCount int) int {
-	if errNoFixedSurplus == nil {
-		return dataCount + min(max(int(math.Ceil(fixedSurplus*float64(dataCount))), 1), maxParityShards)
-	}
 	jitter := min(max(float64(c.spread-steadySpread)/float64(jitterySpread-steadySpread), 0), 1)
 	surplus := steadySurplus + jitter*(jitterySurplus-steadySurplus)
 	ratio := max(c.deliveryRatio, minDeliveryRatio)
