@@ -99,8 +99,6 @@ func (p *Pool) computeCutTime() time.Time {
 	switch {
 	case q.byteCount >= maxBatchBytes:
 		return oldest
-	case ingressBatchWait > 0:
-		return oldest.Add(ingressBatchWait)
 	case q.byteCount >= minBatchBytes:
 		return oldest.Add(minBatchWait)
 	}

@@ -120,9 +120,6 @@ func (p *Pool) IsPending(key protocol.TransferKey) bool {
 // shouldSkipForwarding reports whether local submissions fill a batch in the time that forwarding and
 // the batcher's wait would take. A third of the spread estimates the earliest copy's delay.
 func (p *Pool) shouldSkipForwarding() bool {
-	if ingressBatchWait > 0 {
-		return true
-	}
 	wait := min(minBatchWait+p.network.Spread/3, maxBatchWait)
 	// Without hysteresis, a load near the threshold would alternate and fill no batch.
 	threshold := selfBatchBytes
