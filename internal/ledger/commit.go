@@ -121,22 +121,30 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executio
 	l.batches.markCertified(record)
 
 	l.mutex.Lock()
+	l.publishHead(head, execution.outcomes)
 	l.active.addBlock(execution, row.firstRow)
 	for index := range execution.outcomes {
 		l.resultCounts[execution.outcomes[index].Result]++
 	}
-	copy(l.recentOutcomes[1:], l.recentOutcomes[:])
-	l.recentOutcomes[0] = execution.outcomes
-	l.head, l.rowCount, l.batchRowCount = head, row.endRow, l.batchRowCount+uint64(len(record.Manifest))
+	l.rowCount, l.batchRowCount = row.endRow, l.batchRowCount+uint64(len(record.Manifest))
 	l.storedHeight = max(l.storedHeight, execution.Height)
 	if execution.Height >= l.unapplied.getLastHeight() {
 		l.unapplied = storedBlocks{}
 	}
 	execution.parent = nil
-	close(l.headChanged)
-	l.headChanged = make(chan struct{})
 	l.mutex.Unlock()
 
 	l.startCheckpointIfDue(address)
 	return nil
+}
+
+// publishHead wakes the waiters. It needs l.mutex, which keeps every read of the index waiting until the
+// index has the block too.
+func (l *Ledger) publishHead(head *Head, outcomes []Outcome) {
+	l.headMutex.Lock()
+	defer l.headMutex.Unlock()
+	copy(l.recentOutcomes[1:], l.recentOutcomes[:])
+	l.head, l.recentOutcomes[0] = head, outcomes
+	close(l.headChanged)
+	l.headChanged = make(chan struct{})
 }

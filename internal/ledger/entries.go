@@ -118,9 +118,9 @@ func (l *Ledger) readBlockEntries(height uint64) ([]entryRow, error) {
 // ListOutcomes returns the outcomes of a block's entries in position order. Those of the last few blocks
 // come from memory; for the others it reads each entry.
 func (l *Ledger) ListOutcomes(height uint64) ([]Outcome, error) {
-	l.mutex.RLock()
+	l.headMutex.Lock()
 	recent, distance := l.recentOutcomes, l.head.Header.Height-height
-	l.mutex.RUnlock()
+	l.headMutex.Unlock()
 	if distance < uint64(len(recent)) && recent[distance] != nil {
 		return recent[distance], nil
 	}

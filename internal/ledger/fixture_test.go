@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
@@ -300,5 +301,14 @@ func (f *fixture) commitUntil(height uint64) {
 	f.t.Helper()
 	for f.Head().Header.Height < height {
 		f.commitBatches()
+	}
+}
+
+func waitUntil(t testing.TB, description string, isDone func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !isDone(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
 	}
 }

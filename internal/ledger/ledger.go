@@ -60,15 +60,19 @@ type Ledger struct {
 	mark        commitMark
 
 	mutex                   sync.RWMutex
-	head                    *Head
-	headChanged             chan struct{}
 	rowCount, batchRowCount uint64
 	// The sorted runs hold every block up to previous.baseHeight, and perhaps those of previous.
 	active, previous *memtable
 	storedHeight     uint64
 	unapplied        storedBlocks
 	resultCounts     [256]uint64
-	recentOutcomes   [3][]Outcome // by distance from the head; nil for blocks not applied by this process
+
+	// These fields change under both mutex and headMutex, so that either one is enough to read them. Waiters
+	// take headMutex, and so do not wait while a commit updates the memtable.
+	headMutex      sync.Mutex
+	head           *Head
+	headChanged    chan struct{}
+	recentOutcomes [3][]Outcome // by distance from the head; nil for blocks not applied by this process
 
 	background       context.Context // ends at Close
 	stopBackground   context.CancelFunc
@@ -184,8 +188,8 @@ func (l *Ledger) Network() protocol.Network { return l.network }
 
 // Head returns the latest applied block. Only Commit changes it.
 func (l *Ledger) Head() *Head {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
+	l.headMutex.Lock()
+	defer l.headMutex.Unlock()
 	return l.head
 }
 
@@ -201,9 +205,9 @@ func (l *Ledger) GetStoredHeight() uint64 {
 // WaitForHeight returns the head once it has at least height.
 func (l *Ledger) WaitForHeight(ctx context.Context, height uint64) (*Head, error) {
 	for {
-		l.mutex.RLock()
+		l.headMutex.Lock()
 		head, changed := l.head, l.headChanged
-		l.mutex.RUnlock()
+		l.headMutex.Unlock()
 		if head.Header.Height >= height {
 			return head, nil
 		}

@@ -73,8 +73,11 @@ func (m *model) applyTransfer(entry *Entry) protocol.Result {
 	return protocol.ResultSettled
 }
 
-// applyFunding models the operations of generateTransaction, which fail only for their sequence.
-func (m *model) applyFunding(entry *Entry) protocol.Result {
+// applyOperation models valid administration, and funding that fails only for its sequence.
+func (m *model) applyOperation(entry *Entry) protocol.Result {
+	if entry.Operation.Kind == protocol.OperationAdministration {
+		return protocol.ResultSettled
+	}
 	var governance protocol.Governance
 	if codec.Decode(entry.Operation.Payload, &governance) != nil || governance.Proposal.Sequence != m.sequence {
 		return protocol.ResultWrongSequence
@@ -101,7 +104,7 @@ func (m *model) applyBlock(batches []*protocol.Batch) protocol.Hash {
 					Key: transaction.EntryKey(index), Position: protocol.Position{Height: height, Index: uint32(len(leaves))},
 					ContentHash: transaction.HashEntryContent(m.network, index),
 				}}
-				apply, isAuthorized := m.applyFunding, transaction.PublicKey == keys.GetPublicKey(secrets.Administration)
+				apply, isAuthorized := m.applyOperation, transaction.PublicKey == keys.GetPublicKey(secrets.Administration)
 				if transaction.Operation == nil {
 					entry.Transfer, apply = &transaction.Transfers[index], m.applyTransfer
 					isAuthorized = transaction.PublicKey == keys.GetPublicKey(secrets.Payment) && entry.Transfer.Debit.Firm() == transaction.Firm

@@ -5,7 +5,6 @@
 package sortedruns
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -148,17 +147,12 @@ func (x *Index) createRun(ctx context.Context, inputs []*run, maxRecordCount uin
 	return err
 }
 
-// Add sorts records in place and writes them as the newest run. The file is synced, but not its directory.
+// Add writes records, in any order, as the newest run. The file is synced, but not its directory.
 func (x *Index) Add(records []Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	slices.SortFunc(records, func(left, right Record) int {
-		if left.Key != right.Key {
-			return cmp.Compare(left.Key, right.Key)
-		}
-		return cmp.Compare(left.Value, right.Value)
-	})
+	records = sortRecords(records)
 	return x.createRun(context.Background(), nil, uint64(len(records)), func() (record Record, exists bool, _ error) {
 		if exists = len(records) > 0; exists {
 			record, records = records[0], records[1:]

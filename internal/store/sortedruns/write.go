@@ -1,9 +1,12 @@
 package sortedruns
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
 )
@@ -14,6 +17,36 @@ const (
 	recordsPerSync         = 1 << 20
 	recordsPerContextCheck = 1 << 14
 )
+
+// sortRecords returns a sorted copy. Keys are uniform, so a counting sort on their high bits leaves only
+// a few records in each bucket.
+func sortRecords(records []Record) []Record {
+	bucketBits := max(1, bits.Len(uint(len(records)))-2)
+	offsets := make([]int32, 1<<bucketBits+1)
+	for _, record := range records {
+		offsets[record.Key>>(64-bucketBits)+1]++
+	}
+	for bucket := range 1 << bucketBits {
+		offsets[bucket+1] += offsets[bucket]
+	}
+	sorted := make([]Record, len(records))
+	for _, record := range records {
+		offset := &offsets[record.Key>>(64-bucketBits)]
+		sorted[*offset] = record
+		*offset++
+	}
+	var start int32
+	for _, end := range offsets {
+		slices.SortFunc(sorted[start:end], func(left, right Record) int {
+			if left.Key != right.Key {
+				return cmp.Compare(left.Key, right.Key)
+			}
+			return cmp.Compare(left.Value, right.Value)
+		})
+		start = end
+	}
+	return sorted
+}
 
 // rowWriter writes a table's rows in ascending order.
 type rowWriter struct {
