@@ -19,7 +19,7 @@ type Keyring struct {
 	set        *verify.ValidatorSet
 	self       *protocol.Validator
 	secrets    *keys.Validator
-	shares     []keys.Share
+	directory  *keys.Directory
 	// Parsing validates every commitment, which only a collector of invalid shares needs.
 	getThresholdKey func() (*bls.ThresholdKey, error)
 }
@@ -31,10 +31,9 @@ func NewKeyring(parameters protocol.Parameters, set *verify.ValidatorSet, direct
 	k := &Keyring{
 		parameters:      parameters,
 		set:             set,
-		shares:          slices.Clone(directory.FindShares(beaconKey)),
+		directory:       directory,
 		getThresholdKey: sync.OnceValues(func() (*bls.ThresholdKey, error) { return bls.ParseThresholdKey(beaconKey.Commitments) }),
 	}
-	slices.SortFunc(k.shares, func(a, b keys.Share) int { return a.Index - b.Index })
 	members := set.Validators()
 	for _, secrets := range directory.Validators {
 		public := secrets.Public()
@@ -118,8 +117,10 @@ func (k *Keyring) VerifyAggregate(digest protocol.Hash, aggregate *protocol.Stak
 
 // SignShares implements Cryptography.
 func (k *Keyring) SignShares(digest protocol.Hash) []protocol.BLSSignature {
-	signatures := make([]protocol.BLSSignature, len(k.shares))
-	for index, share := range k.shares {
+	// An operator may add the shares to a running validator, so they are looked up on use.
+	shares := k.directory.FindShares(&k.set.Snapshot().Beacon)
+	signatures := make([]protocol.BLSSignature, len(shares))
+	for index, share := range shares {
 		signatures[index] = share.Secret.Sign(digest)
 	}
 	return signatures

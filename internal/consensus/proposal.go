@@ -219,10 +219,8 @@ func (c *Core) handleProposal(e MessageReceived, m *Proposal) {
 	if r == nil || !c.acceptPriority(r, e.From, &m.Priority) {
 		return
 	}
-	// A timestamp of the parent's plus 1 ms is a lower bound, not a clock reading.
-	isFresh := !c.buffer.isReplaying && m.Body.Lock == nil && header.Timestamp != r.parent.Header.Timestamp+1
-	if c.handleBody(e.From, &m.Body) && isFresh {
-		c.timing.addClockSample(c.now, header.Timestamp)
+	if c.handleBody(e.From, &m.Body) && !c.buffer.isReplaying && m.Body.Lock == nil {
+		c.timing.addClockSample(c.now, header.Timestamp, r.parent.Header.Timestamp)
 	}
 }
 

@@ -14,10 +14,11 @@ type seedState struct {
 	collector *beacon.Collector
 	epoch     uint64
 	// signers is the epoch whose beacon key signs the seed.
-	signers *epochState
-	shares  *SeedShares
-	sendAt  time.Duration
-	route   collectorRoute
+	signers    *epochState
+	signatures []protocol.BLSSignature
+	hasSent    bool
+	sendAt     time.Duration
+	route      collectorRoute
 }
 
 // openSeedCollector starts on the next seed once the head has fixed its message. Releasing a share any
@@ -79,12 +80,12 @@ func (c *Core) advanceSeed() {
 		return
 	}
 	c.setTimer(&s.sendAt, c.timing.getResendInterval())
-	if s.shares != nil {
-		s.shares = &SeedShares{Epoch: s.epoch, Signatures: s.shares.Signatures, IsResend: true}
-	} else if s.shares = (&SeedShares{Epoch: s.epoch}); s.signers.self != nil {
-		s.shares.Signatures = s.collector.SignShares()
+	if len(s.signatures) == 0 && s.signers.self != nil {
+		s.signatures = s.collector.SignShares()
 	}
-	c.send(s.signers, s.shares, s.route.takeTargets(s.signers, Position{Round: s.epoch, Period: math.MaxUint32})...)
+	shares := &SeedShares{Epoch: s.epoch, Signatures: s.signatures, IsResend: s.hasSent}
+	s.hasSent = true
+	c.send(s.signers, shares, s.route.takeTargets(s.signers, Position{Round: s.epoch, Period: math.MaxUint32})...)
 }
 
 func (c *Core) handleSeedShares(from protocol.ValidatorID, m *SeedShares) {

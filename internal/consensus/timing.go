@@ -73,7 +73,7 @@ type periodTimers struct {
 }
 
 func newTiming(interval time.Duration) timing {
-	return timing{interval: interval, priorityDelays: sampleWindow{capacity: 64}, clockOrigins: sampleWindow{capacity: 31}}
+	return timing{interval: interval, priorityDelays: sampleWindow{capacity: 64}, clockOrigins: sampleWindow{capacity: 64}}
 }
 
 // getPriorityTimeout estimates the time by which nearly every honest priority has arrived. It
@@ -115,7 +115,12 @@ func (t *timing) getCopyCount() int {
 	return 1
 }
 
-func (t *timing) addClockSample(now Instant, timestamp protocol.Time) {
+func (t *timing) addClockSample(now Instant, timestamp, parentTimestamp protocol.Time) {
+	// Such a timestamp only bounds the proposer's clock from above. Dropping it would leave just the
+	// samples of fast clocks whenever one of them has moved ledger time ahead.
+	if timestamp == parentTimestamp+1 {
+		timestamp = min(timestamp, now.Wall+protocol.Time(t.getClockOffset(now))-typicalTimestampAge)
+	}
 	const maxTimestamp = 1 << 48 // keeps the arithmetic from overflowing
 	t.clockOrigins.add(int64(min(max(timestamp, 0), maxTimestamp)) - now.Monotonic.Milliseconds())
 }
@@ -125,11 +130,14 @@ func (t *timing) getClockOffset(now Instant) int64 {
 	if t.clockOrigins.count < minSampleCount {
 		return 0
 	}
-	age := int64(now.Wall) - now.Monotonic.Milliseconds() - t.clockOrigins.getPercentile(50)
-	if age >= minTimestampAge && age <= maxTimestampAge {
+	getAge := func(percent int) int64 {
+		return int64(now.Wall) - now.Monotonic.Milliseconds() - t.clockOrigins.getPercentile(percent)
+	}
+	// Overruling the wall clock takes 60% of the samples.
+	if getAge(40) >= minTimestampAge && getAge(60) <= maxTimestampAge {
 		return 0
 	}
-	return typicalTimestampAge - age
+	return typicalTimestampAge - getAge(50)
 }
 
 // computeRoundStart converts the shared schedule to monotonic time. The wait is at most one interval,

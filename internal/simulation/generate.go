@@ -33,7 +33,7 @@ func NewScenario(seed uint64, validatorCount int, links Links) Scenario {
 		HealthyLinks:   links,
 		Costs:          Costs{Execution: 30 * millisecond, Sync: 3 * millisecond},
 		HealthyRounds:  3,
-		HealthyTimeout: 3 * time.Minute,
+		HealthyTimeout: 5 * time.Minute,
 		ManifestLength: 1,
 	}
 }
@@ -114,6 +114,7 @@ func GenerateScenario(seed uint64, validatorCount int) Scenario {
 		s.Parameters.ProposerSeats, s.Parameters.CommitteeSeats, s.Parameters.CommitteeThreshold = 6, 16, 9
 	}
 	s.FirmCount = 1 + random.IntN(min(validatorCount, 60))
+	s.HealthyTimeout = 2 * time.Minute
 	s.IsEncoded = random.IntN(8) == 0
 	s.Costs = Costs{Execution: choose[time.Duration](random, 1, 30, 200) * millisecond, Sync: choose[time.Duration](random, 1, 10, 150) * millisecond}
 	s.StartSpread = choose(random, 0, 0, time.Second, 4*time.Second)

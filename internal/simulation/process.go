@@ -3,6 +3,7 @@ package simulation
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -132,6 +133,11 @@ func (p *process) armTimer() {
 func (p *process) handle(event consensus.Event) {
 	var crash *Fault
 	send := func(message consensus.Message, targets []protocol.ValidatorID) {
+		if p.Log != nil {
+			status := p.core.GetStatus()
+			_, block, _ := consensus.GetSlot(message)
+			fmt.Fprintf(p.Log, "%v validator %d (%v) in %v %s: %v %.4x to %v\n", p.now, p.id, p.behavior, status.Position, status.Phase, message.Kind(), block[:], targets)
+		}
 		if p.behavior == Honest {
 			p.checkMessage(p, message)
 		}

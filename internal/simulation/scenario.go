@@ -5,6 +5,7 @@
 package simulation
 
 import (
+	"io"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
@@ -38,6 +39,8 @@ type Scenario struct {
 	IsEncoded bool
 	// UsesRealCryptography replaces the model, and checks each block with package verify.
 	UsesRealCryptography bool
+	// Log, if not nil, receives a line for each message that a core sends.
+	Log io.Writer
 }
 
 // Links describes every link, as the network of a lab scenario does.

@@ -13,6 +13,7 @@ var (
 	firstSeed      = flag.Uint64("first-seed", 1, "first seed of TestRandomScenarios")
 	seedCount      = flag.Uint64("seeds", 300, "number of seeds of TestRandomScenarios")
 	validatorCount = flag.Int("validators", 0, "network size of TestRandomScenarios; 0 draws 1 to 13")
+	logsMessages   = flag.Bool("log-messages", false, "print the scenario and every message of TestRandomScenarios")
 )
 
 // maxReportedSeeds stops a run early once the defect is evident.
@@ -28,7 +29,12 @@ func TestRandomScenarios(t *testing.T) {
 				if index >= *seedCount {
 					return
 				}
-				result := Run(GenerateScenario(*firstSeed+index, *validatorCount))
+				scenario := GenerateScenario(*firstSeed+index, *validatorCount)
+				if *logsMessages {
+					t.Logf("%+v", scenario)
+					scenario.Log = t.Output()
+				}
+				result := Run(scenario)
 				blockCount.Add(uint64(len(result.Blocks)))
 				if result.Violation != nil {
 					failureCount.Add(1)

@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var runsMutations = flag.Bool("mutations", false, "run TestEveryMutationIsDetected, which takes several minutes")
+
+// mutation removes one safety rule from a source file of package consensus.
+type mutation struct {
+	name, file, original, replacement string
+}
+
+var mutations = []mutation{
+	{"justification", "proposal.go", "return p.Period == 0 || p.justification != nil &&", "return true || p.justification != nil &&"},
+	{"justification_by_any_lock", "proposal.go", ">= p.justification.GetReportedRank()", ">= min(1, p.justification.GetReportedRank())"},
+	{"one_prepare_each_period", "stake_vote.go", "!p.prepare.isCast && p.hasTimers", "(!p.prepare.isCast || p.prepare.message != nil && c.findQuorum(r) != nil && c.findQuorum(r).Block != p.prepare.block && !c.recorder.isSaving) && p.hasTimers"},
+	{"validation_before_prepare", "proposal.go", "if e.Err != nil {", "if false {"},
+	{"no_commit_after_timeout", "stake_vote.go", "!p.commit.isCast && !p.timeout.isCast", "!p.commit.isCast"},
+	{"commit_only_on_current_lock", "round.go", "r.lock != nil && r.lock.Period == r.period.Period", "r.lock != nil"},
+	{"timeout_reports_lock", "stake_vote.go", "p.timeout.lockRank = r.lock.GetRank()", "p.timeout.lockRank = 0 * r.lock.GetRank()"},
+	{"quorum_of_half", "epoch.go", "protocol.IsStakeQuorum(stake, e.GetTotalStake())", "2*stake > e.GetTotalStake()"},
+	{"quorum_of_exactly_two_thirds", "epoch.go", "protocol.IsStakeQuorum(stake, e.GetTotalStake())", "3*stake >= 2*e.GetTotalStake()"},
+	{"stake_of_received_quorum", "quorum.go", "e.isQuorum(e.sumStake(quorum.Signers)) && ", ""},
+	{"aggregate_verification", "aggregator.go", "epoch.VerifyAggregate(group.digest, &aggregate)", "len(aggregate.Signers) > 0"},
+	{"disjoint_timeout_signers", "quorum.go", "if signers.Contains(id) {", "if false {"},
+	{"committee_threshold", "committee.go", "t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold", "t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold-5"},
+	{"step_timer", "round.go", "return step == 0 || c.hasReached(p.getStepStart(step))", "return true"},
+	{"clock_rule", "proposal.go", "c.now.Wall+MaxClockSkew", "c.now.Wall+1000*MaxClockSkew"},
+	{"sync_before_prepare", "stake_vote.go", "c.castVote(&r.period.prepare)", "c.castVote(&r.period.prepare)\nc.signVote(&r.period.prepare)"},
+	{"sync_before_commit", "stake_vote.go", "c.castVote(&p.commit)", "c.castVote(&p.commit)\nc.signVote(&p.commit)"},
+	{"sync_before_timeout", "stake_vote.go", "c.castVote(&p.timeout)", "c.castVote(&p.timeout)\nc.signVote(&p.timeout)"},
+	{"durable_lock", "record.go", "if saved.Lock != nil {", "if saved.Lock != nil && saved.Justification == nil && saved.Period > 0 {"},
+	{"durable_position", "record.go", "if saved.Period > 0 {", "if false {"},
+	{"durable_batches", "record.go", "action.Retained = append(action.Retained, r.Retained[index].block.Manifest)", "_ = index"},
+	{"fence_period_P", "restart.go", "position.Period <= fence.Period+1", "position.Period == fence.Period+1"},
+	{"fence_period_P_plus_1", "restart.go", "position.Period <= fence.Period+1", "position.Period <= fence.Period"},
+	{"fence_next_round", "restart.go", "position.Round == fence.Round+1 && position.Period == 0", "false"},
+	{"reply_quorum", "restart.go", "if !tally.epoch.isQuorum(tally.stake) {", "if !tally.epoch.includesHonestStake(tally.stake) {"},
+	{"reply_quorum_of_next_snapshot", "restart.go", "c.getEpoch(s.tallyRound + uint64(index))", "c.getEpoch(s.tallyRound)"},
+	{"reply_nonce", "restart.go", "m.Nonce != s.nonce || ", ""},
+	{"reply_position_adopted", "restart.go", "if reply.firstRound > c.current.number {", "if false {"},
+	{"grace_interval", "restart.go", "(!needsGrace || c.hasReached(s.graceEnd))", "true"},
+	{"read_gate", "restart.go", "c.restart.isComplete && c.head.Header.Height >= c.restart.fence.Round", "true"},
+	{"read_gate_height", "restart.go", "c.head.Header.Height >= c.restart.fence.Round", "c.head.Header.Height+1 >= c.restart.fence.Round"},
+	{"empty_disk_replies", "restart.go", "if !s.isDiskEmpty && c.recorder.unrestored == nil {", "if c.recorder.unrestored == nil {"},
+	{"empty_disk_votes", "restart.go", "!c.restart.isDiskEmpty && ", ""},
+	{"empty_disk_own_stake", "restart.go", "tally.epoch.self != nil && !s.isDiskEmpty", "tally.epoch.self != nil"},
+	{"seed_release_height", "seed.go", "header.Height < c.parameters.GetSeedHeight(epoch)", "header.Height+1 < c.parameters.GetSeedHeight(epoch)"},
+}
+
+func readMutatedSource(t *testing.T, m mutation) (path, source string) {
+	path, err := filepath.Abs(filepath.Join("..", "consensus", m.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(data), m.original); count != 1 {
+		t.Fatalf("mutation %s matches %s %d times, expected once", m.name, m.file, count)
+	}
+	return path, strings.Replace(string(data), m.original, m.replacement, 1)
+}
+
+func TestMutationsMatchTheSource(t *testing.T) {
+	for _, m := range mutations {
+		readMutatedSource(t, m)
+	}
+}
+
+// TestEveryMutationIsDetected logs, for each mutation, the unit tests and the simulator checks that fail.
+func TestEveryMutationIsDetected(t *testing.T) {
+	if !*runsMutations {
+		t.Skip("pass -mutations to run")
+	}
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			path, source := readMutatedSource(t, m)
+			directory := t.TempDir()
+			mutatedPath, overlayPath := filepath.Join(directory, m.file), filepath.Join(directory, "overlay.json")
+			overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: mutatedPath}})
+			for name, data := range map[string][]byte{mutatedPath: []byte(source), overlayPath: overlay} {
+				if err := os.WriteFile(name, data, 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			unitTests := findFailures(t, `--- FAIL: (\w+)`, overlayPath, "../consensus", "-skip", "Million")
+			violations := findFailures(t, `: at \S+: ([a-z ]+)`, overlayPath, ".", "-run", "TestRandomScenarios$", "-seeds", "2000")
+			if len(unitTests)+len(violations) == 0 {
+				t.Error("the mutation survived")
+			}
+			t.Logf("| %s | %s | %s |", m.name, strings.Join(violations, "; "), strings.Join(unitTests, ", "))
+		})
+	}
+}
+
+// findFailures runs go test with an overlay, and returns the distinct first groups of pattern in its output.
+func findFailures(t *testing.T, pattern, overlayPath string, arguments ...string) (failures []string) {
+	output, err := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-overlay", overlayPath}, arguments...)...).CombinedOutput()
+	for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(output, -1) {
+		failures = append(failures, strings.TrimSuffix(string(match[1]), " at height "))
+	}
+	if err != nil && len(failures) == 0 {
+		t.Fatalf("go test %v failed for another reason: %v\n%.2000s", arguments, err, output)
+	}
+	slices.Sort(failures)
+	return slices.Compact(failures)
+}
