@@ -284,7 +284,7 @@ func (r *run) execute(parent context.Context) {
 	r.logf("auditing")
 	r.driver.Audit(auditContext)
 	r.recorder.Record(func(chunk *history.Chunk) { chunk.IsComplete = ctx.Err() == nil })
-	if isShared {
+	if isShared && r.RunsValidators {
 		r.clock.SleepUntil(ctx, stopTime)
 	}
 }

@@ -1,0 +1,148 @@
+package lab_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/lab"
+	"github.com/dovetail-clearing/dovetail/internal/lab/checker"
+	"github.com/dovetail-clearing/dovetail/internal/lab/child"
+	"github.com/dovetail-clearing/dovetail/internal/lab/history"
+	"github.com/dovetail-clearing/dovetail/internal/lab/labtest"
+	"github.com/dovetail-clearing/dovetail/internal/lab/report"
+	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
+)
+
+func TestMain(m *testing.M) {
+	child.RunIfChild()
+	os.Exit(m.Run())
+}
+
+// checkHistories requires a run with no violation in which every transfer was certified.
+func checkHistories(t *testing.T, directory string) *report.Report {
+	t.Helper()
+	paths, err := history.FindFiles(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checked, err := checker.CheckFiles(paths)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := report.Build(checked)
+	if len(result.Violations) > 0 || result.Transfers.Offered == 0 || result.Transfers.Certified != result.Transfers.Offered {
+		var summary strings.Builder
+		result.WriteSummary(&summary)
+		t.Fatal(summary.String())
+	}
+	return result
+}
+
+func runScenario(t *testing.T, s *scenario.Scenario, options lab.Options) *report.Report {
+	t.Helper()
+	if _, err := lab.Run(t.Context(), s, options); err != nil {
+		t.Fatal(err)
+	}
+	if entries, err := os.ReadDir(options.DataDirectory); err != nil || len(entries) > 0 {
+		t.Errorf("the data directory still has %v, error %v", entries, err)
+	}
+	return checkHistories(t, options.HistoryDirectory)
+}
+
+// requireEffects checks that fault i has a count for effects[i].
+func requireEffects(t *testing.T, result *report.Report, effects ...string) {
+	t.Helper()
+	for index, effect := range effects {
+		if fault := result.Faults[index]; fault.Effects[effect] == 0 {
+			t.Errorf("%s %s has the effects %v, expected %s", fault.Action, fault.Behavior, fault.Effects, effect)
+		}
+	}
+}
+
+func selectFirms(firms ...int) scenario.Target { return scenario.Target{Firms: firms} }
+
+func TestCrashesAndDiskFaults(t *testing.T) {
+	t.Parallel()
+	result := runScenario(t, labtest.NewScenario(t, 8,
+		scenario.Fault{At: 0.5, Duration: 0.5, Action: scenario.ActionWipeDisk, Target: selectFirms(0)},
+		scenario.Fault{At: 1.5, Duration: 0.5, Action: scenario.ActionRestoreOldDisk, Target: selectFirms(1), Age: 1},
+		scenario.Fault{At: 2.5, Duration: 0.5, Action: scenario.ActionCorruptDisk, Target: selectFirms(2)},
+		scenario.Fault{At: 3, Duration: 3, Action: scenario.ActionDiskFull, Target: selectFirms(3)},
+		scenario.Fault{At: 7, Duration: 0.5, Action: scenario.ActionPowerLoss, Target: scenario.Target{All: true}},
+	), labtest.NewOptions(t))
+	requireEffects(t, result, "validators", "validators", "flipped_bytes", "failed_writes", "validators")
+}
+
+func TestNetworkClockAndStakeFaults(t *testing.T) {
+	t.Parallel()
+	options := labtest.NewOptions(t)
+	options.Load.QueriesEachTransfer, options.Load.FeedSubscribers = true, 3
+	result := runScenario(t, labtest.NewScenario(t, 8,
+		scenario.Fault{At: 0, Action: scenario.ActionChangeStake, Target: selectFirms(0), Factor: 2},
+		scenario.Fault{At: 0.5, Duration: 0.5, Action: scenario.ActionKill, Target: scenario.Target{Role: scenario.RoleProposer}},
+		scenario.Fault{At: 2, Duration: 2, Action: scenario.ActionClockSkew, Target: selectFirms(1), Offset: 600_000},
+		scenario.Fault{At: 2, Duration: 2, Action: scenario.ActionDegradeNetwork, Target: selectFirms(2), LinkOverride: scenario.LinkOverride{LossPercent: new(20.0)}},
+		scenario.Fault{At: 4, Duration: 1, Action: scenario.ActionPause, Target: scenario.Target{Role: scenario.RoleIngress}},
+		scenario.Fault{At: 5, Duration: 2, Action: scenario.ActionPartition, Target: selectFirms(3, 4, 5)},
+	), options)
+	requireEffects(t, result, "settled_actions", "validators", "skewed_clock_reads", "degraded_packets", "validators", "partitioned_packets")
+	if result.NodeCounters["lab_feed_bytes"] == 0 || result.ReadCounts["ok"] < result.Transfers.Offered {
+		t.Errorf("feeds gave %v bytes, and reads %v", result.NodeCounters["lab_feed_bytes"], result.ReadCounts)
+	}
+}
+
+func TestFaultyValidators(t *testing.T) {
+	t.Parallel()
+	attack := func(at, duration scenario.Seconds, behavior scenario.Behavior) scenario.Fault {
+		return scenario.Fault{At: at, Duration: duration, Action: scenario.ActionByzantine, Behavior: behavior, Target: scenario.Target{StakeShare: 0.3}}
+	}
+	result := runScenario(t, labtest.NewScenario(t, 10,
+		attack(0, 3, scenario.BehaviorEquivocate), attack(0, 3, scenario.BehaviorCensor), attack(0, 3, scenario.BehaviorDropRelay),
+		attack(3, 3, scenario.BehaviorInvalidVotes), attack(3, 1, scenario.BehaviorFlood),
+		scenario.Fault{At: 6, Duration: 3, Action: scenario.ActionTwins, Target: scenario.Target{StakeShare: 0.3}},
+	), labtest.NewOptions(t))
+	requireEffects(t, result, "conflicting_stake_votes", "censored_items", "dropped_relays", "invalid_votes", "flood_messages", "second_twin_packets")
+	if len(result.Equivocators) == 0 || result.Votes.FaultyConflicts == 0 {
+		t.Errorf("%d equivocators are named, and %d conflicts were on the wire", len(result.Equivocators), result.Votes.FaultyConflicts)
+	}
+}
+
+// Two hosts run their validators and clients as separate commands, and one of them restarts both.
+func TestSeparateHostsWithARestart(t *testing.T) {
+	t.Parallel()
+	s, shared := labtest.NewScenario(t, 4), labtest.NewOptions(t)
+	host := fmt.Sprintf("127.%d.%d.2", 1+rand.IntN(254), rand.IntN(256))
+	shared.Topology.Hosts, shared.StartTime, shared.Drain = []string{host, host}, time.Now().Add(3*time.Second), checker.DrainLimit
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var validators, clients sync.WaitGroup
+	for hostIndex := range 2 {
+		for runsLoad, group := range map[bool]*sync.WaitGroup{false: &validators, true: &clients} {
+			options := shared
+			options.HostIndex, options.RunsLoad, options.RunsValidators, options.DataDirectory = hostIndex, runsLoad, !runsLoad, t.TempDir()
+			group.Go(func() {
+				if hostIndex == 1 {
+					interrupted, cancel := context.WithDeadline(ctx, shared.StartTime.Add(2*time.Second))
+					defer cancel()
+					_, _ = lab.Run(interrupted, s, options)
+				}
+				if _, err := lab.Run(ctx, s, options); err != nil && !errors.Is(err, context.Canceled) {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	clients.Wait()
+	cancel()
+	validators.Wait()
+	if result := checkHistories(t, shared.HistoryDirectory); result.HostCount != 2 {
+		t.Errorf("the report has %d hosts", result.HostCount)
+	}
+}
