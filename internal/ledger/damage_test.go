@@ -209,7 +209,7 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 		return errors.Join(err, checkBlocks(f, blocks), expected.compareHistory(f))
 	}
 	failureCount := 0
-	for index, path := range f.disk.ListFiles(testDirectory + "/index/") {
+	for index, path := range f.disk.Crash(nil).ListFiles(testDirectory + "/index/") {
 		for variant := range 4 {
 			disk := f.disk.Crash(nil)
 			if variant == 0 {
