@@ -1,10 +1,7 @@
 package ledger
 
 import (
-	"net"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -29,19 +26,12 @@ func (d *draft) editValidator(action *protocol.Action) (*Validator, protocol.Res
 	return &d.registry.Validators[action.Validator], protocol.ResultSettled
 }
 
-// isValidAddress checks only the form host:port, because name resolution differs between validators.
-func isValidAddress(address string) bool {
-	host, portText, err := net.SplitHostPort(address)
-	port, portErr := strconv.ParseUint(portText, 10, 16)
-	return err == nil && portErr == nil && host != "" && port != 0 && !strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' })
-}
-
 func (d *draft) setAddress(action *protocol.Action) protocol.Result {
 	validator, result := d.editValidator(action)
 	if validator == nil {
 		return result
 	}
-	if !isValidAddress(action.Address) {
+	if protocol.CheckAddress(action.Address) != nil {
 		return protocol.ResultInvalidAction
 	}
 	validator.Address = action.Address
@@ -82,7 +72,7 @@ func (d *draft) addValidator(action *protocol.Action) protocol.Result {
 	switch {
 	case d.getMember(action.Firm) == nil:
 		return protocol.ResultUnknownFirm
-	case int(action.Validator) != len(d.registry.Validators) || !isValidStake(action.Stake) || !isValidAddress(action.Address):
+	case int(action.Validator) != len(d.registry.Validators) || !isValidStake(action.Stake) || protocol.CheckAddress(action.Address) != nil:
 		return protocol.ResultInvalidAction
 	case len(d.registry.Validators) >= protocol.MaxValidators:
 		return protocol.ResultLimitExceeded
