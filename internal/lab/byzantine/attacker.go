@@ -29,6 +29,8 @@ type Config struct {
 	Network protocol.Network
 	Self    protocol.ValidatorID
 	Keys    *keys.Validator
+	// Snapshot names the relays of flooded batches.
+	Snapshot *protocol.Snapshot
 	// IsSecondTwin makes the validator skip the restart procedure, which no side of a fork attack has
 	// the stake to complete.
 	IsSecondTwin bool

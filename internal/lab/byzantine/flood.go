@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/broadcast"
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/lab/counters"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
@@ -19,11 +20,24 @@ const (
 	floodInterval   = 20 * time.Millisecond
 	floodMessages   = 10
 	floodRecipients = 5
+	// It also broadcasts a batch of about 5 kB in every floodBatchTicks intervals.
+	floodBatchTicks        = 10
+	floodBatchTransactions = 8
+	floodReferenceBytes    = 450
 )
 
 // flood runs until the behavior ends.
 func (a *Attacker) flood() {
-	for isFlooding := true; isFlooding; time.Sleep(floodInterval) {
+	// The Broadcaster only sends, so it never admits or delivers.
+	broadcaster := broadcast.New(broadcast.Config{Network: a.config.Network, Messenger: a.Messenger})
+	defer broadcaster.Close()
+	broadcaster.SetValidators(a.config.Snapshot, a.config.Self, signature.NewSigner(a.config.Keys.Signing))
+	for tick, isFlooding := 0, true; isFlooding; tick++ {
+		time.Sleep(floodInterval)
+		if tick%floodBatchTicks == 0 {
+			batch := a.buildWorthlessBatch()
+			a.countIf(broadcaster.Send(batch, protocol.HashBatch(a.config.Network, batch)) == nil, counters.FloodBatches)
+		}
 		peers := a.ListPeers()
 		a.mutex.Lock()
 		for range min(len(peers), 1) * floodMessages {
@@ -37,6 +51,24 @@ func (a *Attacker) flood() {
 		isFlooding = a.isFlooding
 		a.mutex.Unlock()
 	}
+}
+
+// buildWorthlessBatch returns a valid batch in the name of a random firm, signed with a key that has no
+// authority. It can take bandwidth, quota and block space, and never a position.
+func (a *Attacker) buildWorthlessBatch() []byte {
+	validators := a.config.Snapshot.Validators
+	firm := validators[rand.IntN(len(validators))].Firm
+	var transactions [][]byte
+	for range floodBatchTransactions {
+		transaction := protocol.Transaction{Firm: firm, Expiry: protocol.Time(time.Now().Add(time.Minute).UnixMilli()), Transfers: []protocol.Transfer{{
+			ID: protocol.TransferID(drawBytes(len(protocol.TransferID{}))), Debit: protocol.NewAccountID(firm, 0), Credit: protocol.NewAccountID(firm, 1),
+			Currency: protocol.Currency{'E', 'U', 'R'}, Amount: 1, Reference: drawBytes(floodReferenceBytes),
+		}}}
+		if transaction.Sign(a.config.Network, signature.NewSigner(a.config.Keys.Signing)) == nil {
+			transactions = append(transactions, transaction.Encoded)
+		}
+	}
+	return protocol.EncodeBatch(transactions)
 }
 
 func drawBytes(count int) []byte {

@@ -36,9 +36,8 @@ const (
 
 // Spec is the fixed configuration of a validator process.
 type Spec struct {
-	Node    node.Config
-	Network protocol.Network
-	Shaper  shaper.Config
+	Node   node.Config
+	Shaper shaper.Config
 	// IsFaulty is set for a validator that is dishonest at any time of the run.
 	IsFaulty                  bool
 	CounterFile               string
@@ -160,8 +159,12 @@ func newEnvironment(spec *Spec) (*environment, error) {
 	if err != nil {
 		return nil, err
 	}
+	genesis, err := protocol.ReadGenesis(spec.Node.GenesisFile)
+	if err != nil {
+		return nil, err
+	}
 	e.attacker = byzantine.New(byzantine.Config{
-		Network: spec.Network, Self: protocol.ValidatorID(spec.Shaper.Index), Keys: directory.Validators[0],
+		Network: genesis.Hash(), Snapshot: &genesis.Snapshot, Self: protocol.ValidatorID(spec.Shaper.Index), Keys: directory.Validators[0],
 		IsSecondTwin: spec.Shaper.IsSecondTwin, Counters: e.counters,
 	})
 	return e, nil

@@ -18,6 +18,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/lab/child"
+	"github.com/dovetail-clearing/dovetail/internal/lab/counters"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/lab/shaper"
@@ -86,7 +87,7 @@ func (m *member) buildNodeConfig() node.Config {
 func (m *member) buildSpec(control child.Control) child.Spec {
 	c, layout := m.cluster, m.cluster.plan.Layout
 	spec := child.Spec{
-		Node: m.buildNodeConfig(), Network: c.plan.Network, IsFaulty: c.plan.Schedule.IsFaulty[m.validator], Control: control,
+		Node: m.buildNodeConfig(), IsFaulty: c.plan.Schedule.IsFaulty[m.validator], Control: control,
 		CounterFile: c.getCounterFile(), CounterCount: len(c.counters), CounterSlot: m.slot,
 		ProfilePrefix: filepath.Join(c.config.LogDirectory, m.name+"-"),
 		Shaper: shaper.Config{
@@ -253,6 +254,9 @@ func (m *member) watch(p *process, output io.Reader) {
 		}
 		if vote.Slot.Kind == consensus.KindPriority {
 			m.proposedRound.Store(vote.Slot.Round)
+		}
+		if m.isSecondTwin {
+			c.counters[m.slot].Add(counters.SecondTwinVotes, 1)
 		}
 		c.config.Recorder.Record(func(chunk *history.Chunk) { chunk.Votes = append(chunk.Votes, vote) })
 	}

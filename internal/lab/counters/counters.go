@@ -25,6 +25,7 @@ const (
 	PartitionedPackets
 	DegradedPackets
 	SecondTwinPackets
+	SecondTwinVotes
 	UnsyncedBytesDropped
 	UnsyncedDirectoryChangesDropped
 	FailedWrites
@@ -38,6 +39,7 @@ const (
 	InvalidVotes
 	DroppedRelays
 	FloodMessages
+	FloodBatches
 	CensoredItems
 	count
 
@@ -46,9 +48,9 @@ const (
 
 var names = [count]string{
 	"received_bytes", "received_packets", "sent_bytes", "sent_packets", "lost_packets", "queue_dropped_packets",
-	"partitioned_packets", "degraded_packets", "second_twin_packets", "unsynced_bytes_dropped", "unsynced_directory_changes_dropped",
+	"partitioned_packets", "degraded_packets", "second_twin_packets", "second_twin_votes", "unsynced_bytes_dropped", "unsynced_directory_changes_dropped",
 	"failed_writes", "skewed_clock_reads", "conflicting_proposals", "conflicting_committee_votes", "conflicting_stake_votes",
-	"withheld_bodies", "late_priorities", "invalid_blocks", "invalid_votes", "dropped_relays", "flood_messages", "censored_items",
+	"withheld_bodies", "late_priorities", "invalid_blocks", "invalid_votes", "dropped_relays", "flood_messages", "flood_batches", "censored_items",
 }
 
 func (c Counter) String() string { return names[c] }

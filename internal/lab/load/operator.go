@@ -54,7 +54,7 @@ func (d *Driver) submitOperation(ctx context.Context, transaction *protocol.Tran
 }
 
 // FindProposer returns a round that starts within about one interval after notBefore, and its
-// best-priority proposer. The lab holds every VRF key, and all hosts find the same answer. A minimum
+// best-priority proposer. The lab holds every secret key, and all hosts find the same answer. A minimum
 // round lets the caller skip a round that its proposer missed.
 func (d *Driver) FindProposer(ctx context.Context, notBefore time.Duration, minRound uint64) (round uint64, proposer int, err error) {
 	// Looking two rounds ahead gives the answer before the round starts, even if rounds overlap.
@@ -71,11 +71,21 @@ func (d *Driver) FindProposer(ctx context.Context, notBefore time.Duration, minR
 			history.Sleep(ctx, pollInterval/4)
 			continue
 		}
-		epoch := parameters.GetEpoch(height)
-		if block.Header.Timestamp < earliest || parameters.GetEpoch(height+lookahead) != epoch {
+		if block.Header.Timestamp < earliest {
 			height++
-		} else if snapshot := d.readSnapshot(ctx, validator, epoch); snapshot != nil {
-			return height + lookahead, d.computeBestProposer(snapshot, d.plan.Network.DeriveRoundSeed(block.Header.SeedSignature, height+lookahead)), nil
+			continue
+		}
+		round = height + lookahead
+		epoch, seed := parameters.GetEpoch(height), block.Header.SeedSignature
+		snapshot := d.readSnapshot(ctx, validator, epoch)
+		if snapshot != nil && parameters.GetEpoch(round) != epoch {
+			if seed, err = d.plan.SignSeed(&snapshot.Beacon, epoch+1, block.Header.SeedAccumulator); err != nil {
+				return 0, 0, err
+			}
+			snapshot = d.readSnapshot(ctx, validator, epoch+1)
+		}
+		if snapshot != nil {
+			return round, d.computeBestProposer(snapshot, d.plan.Network.DeriveRoundSeed(seed, round)), nil
 		}
 	}
 	return 0, 0, ctx.Err()

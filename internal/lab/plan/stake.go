@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
@@ -62,4 +63,21 @@ func (p *Plan) WriteKeyDirectory(directory string, validator int) error {
 		}
 	}
 	return nil
+}
+
+// SignSeed returns the seed signature of epoch, as the validators that hold shares of beacon will.
+func (p *Plan) SignSeed(beacon *protocol.BeaconKey, epoch uint64, accumulator protocol.Hash) (protocol.BLSSignature, error) {
+	var signatures []bls.SignatureShare
+	for id, firm := range p.Secrets.Firms {
+		shares := firm.Shares
+		for _, change := range p.StakeChanges {
+			if change.beacon != nil && change.beacon.Commitments[0] == beacon.Commitments[0] {
+				shares = change.shares[protocol.FirmID(id)]
+			}
+		}
+		for _, share := range shares[:min(len(shares), beacon.Threshold()-len(signatures))] {
+			signatures = append(signatures, bls.SignatureShare{Index: share.Index, Signature: share.Secret.Sign(p.Network.DigestSeedMessage(epoch, accumulator))})
+		}
+	}
+	return bls.Recover(signatures)
 }
