@@ -12,7 +12,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
-	"github.com/dovetail-clearing/dovetail/internal/launch"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -180,7 +179,7 @@ func newSetAddressCommand() *cobra.Command {
 		Short:   "Change the address at which peers reach a validator",
 		Example: "  dovetail firm set-address --devnet devnet --firm 1 --validator 1 --address 127.0.0.1:7411",
 	}, func(*operationFlags) ([]protocol.Action, error) {
-		return []protocol.Action{action}, launch.CheckAddress(action.Address)
+		return []protocol.Action{action}, protocol.CheckAddress(action.Address)
 	})
 	addValidatorFlag(command, &action)
 	command.Flags().StringVar(&action.Address, "address", "", "UDP `host:port`")

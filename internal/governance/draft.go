@@ -88,7 +88,7 @@ func (d *Draft) apply(action *protocol.Action) error {
 		registry.Firms = slices.DeleteFunc(registry.Firms, func(firm client.RegistryFirm) bool { return firm.ID == action.Firm })
 		registry.Validators = slices.DeleteFunc(registry.Validators, func(validator client.RegistryValidator) bool { return validator.Firm == action.Firm })
 	case protocol.ActionAddValidator:
-		if err := cmp.Or(d.checkFirm(action.Firm), launch.CheckAddress(action.Address), verify.CheckRegistration(d.NetworkName, &action.Keys, action.Possession)); err != nil {
+		if err := cmp.Or(d.checkFirm(action.Firm), protocol.CheckAddress(action.Address), verify.CheckRegistration(d.NetworkName, &action.Keys, action.Possession)); err != nil {
 			return err
 		}
 		action.Validator = registry.NextValidator

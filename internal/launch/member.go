@@ -7,9 +7,7 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -178,7 +176,7 @@ func (m *Member) checkValidators() error {
 			return fmt.Errorf("validator %d has stake %d, expected at least 1 and a total of at most %d", index, validator.Stake, uint64(protocol.MaxTotalStake))
 		}
 		totalStake += validator.Stake
-		if err := cmp.Or(CheckAddress(validator.Address), verify.CheckRegistration(m.NetworkName, &validator.Keys, validator.Possession)); err != nil {
+		if err := cmp.Or(protocol.CheckAddress(validator.Address), verify.CheckRegistration(m.NetworkName, &validator.Keys, validator.Possession)); err != nil {
 			return fmt.Errorf("validator %d: %w", index, err)
 		}
 	}
@@ -203,16 +201,6 @@ func (m *Member) checkAccounts() error {
 			return fmt.Errorf("the range of %d accounts from number %d %s", accounts.Count, accounts.First, problem)
 		}
 		nextFree = accounts.First + uint64(accounts.Count)
-	}
-	return nil
-}
-
-// CheckAddress checks that address is a peer address: a host and a port from 1 to 65535.
-func CheckAddress(address string) error {
-	host, portText, splitErr := net.SplitHostPort(address)
-	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || portErr != nil || host == "" || port == 0 || !isPrintable(address) {
-		return fmt.Errorf("address %.80q is not of the form host:port", address)
 	}
 	return nil
 }
