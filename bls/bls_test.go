@@ -35,10 +35,6 @@ func TestSignatureVerifiesOnlyForItsKeyDigestAndDomain(t *testing.T) {
 	if !public.Verify(testDigest, signature) || !public.VerifyPossession(testDigest, proof) {
 		t.Fatal("valid signature or proof of possession was rejected")
 	}
-	encodedKey := secret.PublicKey()
-	if !new(blst.P1Affine).VerifyCompressed(signature[:], true, encodedKey[:], true, testDigest[:], signatureDomain) {
-		t.Error("blst's own verification rejects the signature")
-	}
 	for name, isAccepted := range map[string]bool{
 		"other key":          otherPublic.Verify(testDigest, signature),
 		"other digest":       public.Verify(protocol.Hash{9}, signature),
@@ -135,7 +131,11 @@ func TestIdentityAndWrongSubgroupPointsAreRejected(t *testing.T) {
 		t.Fatalf("test signature is not a distinct curve point: %v", err)
 	}
 	for name, signature := range map[string]protocol.BLSSignature{"identity": identitySignature, "wrong subgroup": outsideSignature, "zero bytes": {}} {
-		if public.Verify(testDigest, signature) || thresholdKey.VerifyShare(testDigest, SignatureShare{Signature: signature}) {
+		batch := []Claim{{public, testDigest, secret.Sign(testDigest)}, {public, testDigest, signature}}
+		if !VerifyBatch(batch[:1]) {
+			t.Error("valid batch was rejected")
+		}
+		if VerifyBatch(batch) || public.Verify(testDigest, signature) || thresholdKey.VerifyShare(testDigest, SignatureShare{Signature: signature}) {
 			t.Errorf("signature or share %s was accepted", name)
 		}
 	}
@@ -152,8 +152,8 @@ func TestIdentityAndWrongSubgroupPointsAreRejected(t *testing.T) {
 
 // A second encoding of a seed signature would be a second seed.
 func TestSignatureHasOneEncoding(t *testing.T) {
-	const fieldModulus = "9a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaaf" // p+4, compressed
-	encoded, err := hex.DecodeString(fieldModulus)
+	const unreducedX = "9a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaaf" // p+4, compressed
+	encoded, err := hex.DecodeString(unreducedX)
 	requireNoError(t, err)
 	if _, err := DecompressSignature(protocol.BLSSignature{0: 0x80, 47: 4}); err != nil {
 		t.Fatalf("x = 4 is not on the curve: %v", err)
@@ -232,20 +232,11 @@ func FuzzDecompressPoints(f *testing.F) {
 func BenchmarkVerify(b *testing.B) {
 	secret, public := deriveTestKey(b, 1)
 	signature := secret.Sign(testDigest)
-	b.Run("shared_miller_loop", func(b *testing.B) {
-		for b.Loop() {
-			if !public.Verify(testDigest, signature) {
-				b.Fatal("valid signature was rejected")
-			}
+	for b.Loop() {
+		if !public.Verify(testDigest, signature) {
+			b.Fatal("valid signature was rejected")
 		}
-	})
-	b.Run("blst", func(b *testing.B) {
-		for b.Loop() {
-			if !new(blst.P1Affine).Uncompress(signature[:]).Verify(true, &public.point, false, testDigest[:], signatureDomain) {
-				b.Fatal("valid signature was rejected")
-			}
-		}
-	})
+	}
 }
 
 func BenchmarkAggregate2000Signatures(b *testing.B) {

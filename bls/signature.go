@@ -1,14 +1,13 @@
 package bls
 
 import (
+	"crypto/rand"
 	"fmt"
 
 	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-var negatedGenerator = *new(blst.P2).SubAssign(blst.P2Generator()).ToAffine()
 
 // Signature is a decompressed signature or a sum of them. It is on the curve, but may be outside the
 // subgroup: verification checks that, so an aggregator pays for the check once for each aggregate.
@@ -81,15 +80,38 @@ func (k *PublicKey) VerifyPossession(digest protocol.Hash, proof protocol.BLSSig
 	return err == nil && k.verifyInDomain(digest, signature, possessionDomain)
 }
 
-// verifyInDomain checks e(H(digest), k) * e(signature, -generator) = 1. Unlike blst's Verify, it
-// shares one Miller loop between the two pairings and starts no goroutine.
 func (k *PublicKey) verifyInDomain(digest protocol.Hash, signature *Signature, domain []byte) bool {
-	if k.isIdentity() || signature.isIdentity() || !signature.point.InG1() {
-		return false
+	const checkSignatureSubgroup, checkKeySubgroup = true, false
+	return !k.isIdentity() && !signature.isIdentity() && signature.point.Verify(checkSignatureSubgroup, &k.point, checkKeySubgroup, digest[:], domain)
+}
+
+// Claim states that Signature is a signature on Digest under Key.
+type Claim struct {
+	Key       *PublicKey
+	Digest    protocol.Hash
+	Signature protocol.BLSSignature
+}
+
+// VerifyBatch reports whether Verify accepts every one of claims, at about half the cost. It accepts an
+// invalid batch with probability 2^-128.
+func VerifyBatch(claims []Claim) bool {
+	if len(claims) == 0 {
+		return true
 	}
-	pairing := blst.PairingCtx(true, nil)
-	blst.PairingRawAggregate(pairing, &k.point, blst.HashToG1(digest[:], domain).ToAffine())
-	blst.PairingRawAggregate(pairing, &negatedGenerator, &signature.point)
-	product, one := blst.PairingAsFp12(pairing), blst.Fp12One()
-	return blst.Fp12FinalVerify(&one, product)
+	keys, signatures, messages := make([]*blst.P2Affine, len(claims)), make([]*blst.P1Affine, len(claims)), make([]blst.Message, len(claims))
+	for index := range claims {
+		claim := &claims[index]
+		signature, err := DecompressSignature(claim.Signature)
+		if err != nil || claim.Key.isIdentity() {
+			return false
+		}
+		keys[index], signatures[index], messages[index] = &claim.Key.point, &signature.point, claim.Digest[:]
+	}
+	const coefficientBits = 128
+	drawCoefficient := func(coefficient *blst.Scalar) {
+		var random [SecretKeySize]byte
+		_, _ = rand.Read(random[:coefficientBits/8]) // never fails
+		coefficient.FromLEndian(random[:])
+	}
+	return new(blst.P1Affine).MultipleAggregateVerify(signatures, true, keys, false, messages, signatureDomain, drawCoefficient, coefficientBits)
 }

@@ -3,10 +3,22 @@ package verify
 import (
 	"fmt"
 
+	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/sortition"
 )
+
+// deferredSignatures collects the signatures of several certificates, to be verified in two batches.
+// A function that receives nil instead verifies its signatures at once.
+type deferredSignatures struct {
+	votes      []signature.Item
+	aggregates []bls.Claim
+}
+
+func (d *deferredSignatures) areValid() bool {
+	return signature.VerifyBatch(d.votes) && bls.VerifyBatch(d.aggregates)
+}
 
 // VerifyAggregate checks that the signers of aggregate signed digest, whatever their stake.
 func VerifyAggregate(set *ValidatorSet, digest protocol.Hash, aggregate *protocol.StakeQuorum) error {
@@ -17,11 +29,17 @@ func VerifyAggregate(set *ValidatorSet, digest protocol.Hash, aggregate *protoco
 	if stake == 0 {
 		return ErrInsufficientStake.wrap("aggregate has no signer")
 	}
+	return verifyAggregateSignature(set, digest, aggregate, nil)
+}
+
+func verifyAggregateSignature(set *ValidatorSet, digest protocol.Hash, aggregate *protocol.StakeQuorum, deferred *deferredSignatures) error {
 	key, err := set.SumVoteKeys(aggregate.Signers)
 	if err != nil {
 		return err
 	}
-	if !key.Verify(digest, aggregate.Signature) {
+	if deferred != nil {
+		deferred.aggregates = append(deferred.aggregates, bls.Claim{Key: key, Digest: digest, Signature: aggregate.Signature})
+	} else if !key.Verify(digest, aggregate.Signature) {
 		return ErrInvalidAggregate.wrap("signature is not that of the listed signers on digest %s", digest)
 	}
 	return nil
@@ -29,6 +47,10 @@ func VerifyAggregate(set *ValidatorSet, digest protocol.Hash, aggregate *protoco
 
 // VerifyStakeQuorum checks that validators with more than two thirds of stake signed digest.
 func VerifyStakeQuorum(set *ValidatorSet, digest protocol.Hash, quorum *protocol.StakeQuorum) error {
+	return verifyStakeQuorum(set, digest, quorum, nil)
+}
+
+func verifyStakeQuorum(set *ValidatorSet, digest protocol.Hash, quorum *protocol.StakeQuorum, deferred *deferredSignatures) error {
 	stake, err := set.SumStake(quorum.Signers)
 	if err != nil {
 		return err
@@ -36,7 +58,7 @@ func VerifyStakeQuorum(set *ValidatorSet, digest protocol.Hash, quorum *protocol
 	if !protocol.IsStakeQuorum(stake, set.totalStake) {
 		return ErrInsufficientStake.wrap("signers hold stake %d of %d, expected more than two thirds", stake, set.totalStake)
 	}
-	return VerifyAggregate(set, digest, quorum)
+	return verifyAggregateSignature(set, digest, quorum, deferred)
 }
 
 // VerifySeats checks the sortition proof of id for draw, and that it gives at least one seat.
@@ -68,6 +90,10 @@ func newStepError(step uint8) error {
 // VerifyCommitteeQuorum checks that quorum has at least the threshold of seats for header, and that each
 // of its votes is valid. It takes the seed from header.
 func VerifyCommitteeQuorum(parameters *protocol.Parameters, set *ValidatorSet, header *protocol.Header, quorum *protocol.CommitteeQuorum) error {
+	return verifyCommitteeQuorum(parameters, set, header, quorum, nil)
+}
+
+func verifyCommitteeQuorum(parameters *protocol.Parameters, set *ValidatorSet, header *protocol.Header, quorum *protocol.CommitteeQuorum, deferred *deferredSignatures) error {
 	if quorum.Step > protocol.MaxCommitteeStep {
 		return newStepError(quorum.Step)
 	}
@@ -103,7 +129,9 @@ func VerifyCommitteeQuorum(parameters *protocol.Parameters, set *ValidatorSet, h
 	if totalSeats < parameters.CommitteeThreshold {
 		return ErrCommitteeThreshold.wrap("votes hold %d seats, expected at least %d", totalSeats, parameters.CommitteeThreshold)
 	}
-	if invalid := signature.FindInvalid(signatures); len(invalid) > 0 {
+	if deferred != nil {
+		deferred.votes = append(deferred.votes, signatures...)
+	} else if invalid := signature.FindInvalid(signatures); len(invalid) > 0 {
 		return ErrInvalidVote.wrap("signature of validator %d does not verify", quorum.Votes[invalid[0]].Validator)
 	}
 	return nil
@@ -112,6 +140,10 @@ func VerifyCommitteeQuorum(parameters *protocol.Parameters, set *ValidatorSet, h
 // VerifyCertificate checks that certificate makes header final. set is that of the header's epoch.
 // It does not check the header against its parent; CheckHeader does.
 func VerifyCertificate(parameters *protocol.Parameters, set *ValidatorSet, header *protocol.Header, certificate *protocol.Certificate) error {
+	return verifyCertificate(parameters, set, header, certificate, nil)
+}
+
+func verifyCertificate(parameters *protocol.Parameters, set *ValidatorSet, header *protocol.Header, certificate *protocol.Certificate, deferred *deferredSignatures) error {
 	if err := checkSnapshotHash(set, header); err != nil {
 		return err
 	}
@@ -121,11 +153,11 @@ func VerifyCertificate(parameters *protocol.Parameters, set *ValidatorSet, heade
 	if certificate.CommitPeriod < header.Period {
 		return ErrInvalidPeriod.wrap("commit_period is %d, before the proposal's period %d", certificate.CommitPeriod, header.Period)
 	}
-	if err := VerifyCommitteeQuorum(parameters, set, header, &certificate.Committee); err != nil {
+	if err := verifyCommitteeQuorum(parameters, set, header, &certificate.Committee, deferred); err != nil {
 		return fmt.Errorf("committee quorum: %w", err)
 	}
 	digest := set.network.DigestCommit(header.Height, certificate.CommitPeriod, header.Hash(set.network))
-	if err := VerifyStakeQuorum(set, digest, &certificate.Commit); err != nil {
+	if err := verifyStakeQuorum(set, digest, &certificate.Commit, deferred); err != nil {
 		return fmt.Errorf("commit quorum: %w", err)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -74,9 +75,7 @@ func (c *Chain) Append(records ...Record) error {
 			break
 		}
 	}
-	failedIndex, err := findFirstFailure(len(states), func(index int) error {
-		return VerifyCertificate(&c.parameters, states[index].set, &records[index].Header, &records[index].Certificate)
-	})
+	failedIndex, err := verifyCertificates(states, records)
 	if err == nil {
 		err = headerErr
 	}
@@ -87,6 +86,35 @@ func (c *Chain) Append(records ...Record) error {
 		return &BlockError{Height: c.head.Height + 1, Err: err}
 	}
 	return nil
+}
+
+// maxBatchedCertificates bounds the memory of one worker's batch to a few megabytes.
+const maxBatchedCertificates = 200
+
+// verifyCertificates verifies records[i] with the validator set of states[i]. Like findFirstFailure, it
+// returns the lowest index that failed, or len(states).
+func verifyCertificates(states []Chain, records []Record) (int, error) {
+	verifyAt := func(index int, deferred *deferredSignatures) error {
+		state, record := &states[index], &records[index]
+		return verifyCertificate(&state.parameters, state.set, &record.Header, &record.Certificate, deferred)
+	}
+	batchLength := min(len(states)/runtime.GOMAXPROCS(0)+1, maxBatchedCertificates)
+	failedBatch, _ := findFirstFailure((len(states)+batchLength-1)/batchLength, func(batch int) error {
+		var deferred deferredSignatures
+		for index := batch * batchLength; index < min((batch+1)*batchLength, len(states)); index++ {
+			if err := verifyAt(index, &deferred); err != nil {
+				return err
+			}
+		}
+		if !deferred.areValid() {
+			return errors.New("batch has an invalid signature")
+		}
+		return nil
+	})
+	// A batch does not show which certificate is the first invalid one.
+	start := min(failedBatch*batchLength, len(states))
+	offset, err := findFirstFailure(len(states)-start, func(offset int) error { return verifyAt(start+offset, nil) })
+	return start + offset, err
 }
 
 func (c *Chain) appendHeader(record *Record) error {

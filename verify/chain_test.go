@@ -3,12 +3,13 @@ package verify_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/chaintest"
-	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -85,6 +86,15 @@ func TestChainReportsLowestInvalidHeight(t *testing.T) {
 	}
 }
 
+// Swapping leaves the sum of the signatures unchanged, so only the batch's random coefficients expose it.
+func TestChainRejectsCommitSignaturesSwappedBetweenBlocks(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // one worker, so one batch
+	records := slices.Clone(getSample().Records)
+	first, second := &records[1].Certificate.Commit, &records[2].Certificate.Commit
+	first.Signature, second.Signature = second.Signature, first.Signature
+	requireCause(t, newChain(t, getSample()).Append(records...), verify.ErrInvalidAggregate)
+}
+
 func TestEveryByteOfCertifiedHeaderIsChecked(t *testing.T) {
 	sample := getSample()
 	encoded := codec.Encode(&sample.Records[0].CertifiedHeader)
@@ -154,44 +164,42 @@ func FuzzVerifyReceipt(f *testing.F) {
 	})
 }
 
-// buildLargeLedger returns blocks of 2,000 validators. With equal stake, the committee has the most
-// members, so certificates are largest and slowest to verify.
-func buildLargeLedger(isStakeEqual bool, blockCount int) *chaintest.Ledger {
-	spec := devnet.NewSpec(2000)
-	members := make([]chaintest.Member, len(spec.Validators))
-	for id, validator := range spec.Validators {
-		members[id] = chaintest.Member{ID: protocol.ValidatorID(id), Firm: validator.Firm, Stake: validator.Stake}
-		if isStakeEqual {
-			members[id].Stake = 1
-		}
+// buildLargeLedger returns blocks of 2,000 validators in 60 firms. Equal stake is the worst case: the
+// committee has the most members, so certificates are largest and slowest to verify.
+func buildLargeLedger(blockCount int) *chaintest.Ledger {
+	members := make([]chaintest.Member, 2000)
+	for id := range members {
+		members[id] = chaintest.Member{ID: protocol.ValidatorID(id), Firm: protocol.FirmID(id % 60), Stake: 1}
 	}
 	return chaintest.NewLedger(protocol.NewParameters("large"), chaintest.NewRegistry(1, members)).Extend(blockCount, 2000)
 }
 
 func TestCertificateOf2000ValidatorsIsUnder12kB(t *testing.T) {
-	ledger := buildLargeLedger(true, 1)
+	ledger := buildLargeLedger(1)
 	requireNoError(t, newChain(t, ledger).Append(ledger.Records...))
 	if size := len(codec.Encode(&ledger.Records[0].Certificate)); size >= 12_000 {
 		t.Errorf("certificate has %d bytes", size)
 	}
 }
 
-// BenchmarkChain2000 includes JSON decoding. Run it with -cpu 1 for the rate of one core.
+// BenchmarkChain2000 decodes and verifies one page of dovetail verify. Run it with -cpu 1 for the rate
+// of one core. Signing the 200 blocks takes about a minute and a half.
 func BenchmarkChain2000(b *testing.B) {
-	for _, name := range []string{"skewed_stake", "equal_stake"} {
-		b.Run(name, func(b *testing.B) {
-			// 20 committees have more members than the signature package caches keys.
-			ledger := buildLargeLedger(name == "equal_stake", 21)
-			start := newChain(b, ledger)
-			requireNoError(b, start.Append(ledger.Records[0]))
-			data, err := json.Marshal(ledger.Records[1:])
-			requireNoError(b, err)
+	ledger := buildLargeLedger(201)
+	start := newChain(b, ledger)
+	requireNoError(b, start.Append(ledger.Records[0]))
+	data, err := json.Marshal(ledger.Records[1:])
+	requireNoError(b, err)
+	for _, appendLength := range []int{1, 200} {
+		b.Run(fmt.Sprintf("blocks_per_append=%d", appendLength), func(b *testing.B) {
 			var records []verify.Record
 			for b.Loop() {
 				chain := *start
 				records = nil
 				requireNoError(b, json.Unmarshal(data, &records))
-				requireNoError(b, chain.Append(records...))
+				for page := range slices.Chunk(records, appendLength) {
+					requireNoError(b, chain.Append(page...))
+				}
 			}
 			certificateBytes := 0
 			for index := range records {

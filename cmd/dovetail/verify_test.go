@@ -1,0 +1,126 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/chaintest"
+	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/verify"
+)
+
+// verifyFixture runs dovetail verify against the sample ledger's public genesis file.
+type verifyFixture struct {
+	t         *testing.T
+	sample    *chaintest.Ledger
+	directory string
+}
+
+func newVerifyFixture(t *testing.T) *verifyFixture {
+	fixture := &verifyFixture{t: t, sample: chaintest.NewSampleLedger(), directory: t.TempDir()}
+	fixture.writeJSON("genesis.json", fixture.sample.GetPublicGenesis())
+	return fixture
+}
+
+func (f *verifyFixture) getPath(name string) string { return filepath.Join(f.directory, name) }
+
+func (f *verifyFixture) writeJSON(name string, value any) string {
+	data, err := json.Marshal(value)
+	if err == nil {
+		err = os.WriteFile(f.getPath(name), data, 0o644)
+	}
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return f.getPath(name)
+}
+
+func (f *verifyFixture) startNode(ledger *chaintest.Ledger) string {
+	server := ledger.StartServer(nil)
+	f.t.Cleanup(server.Close)
+	return server.URL
+}
+
+// runCommand requires expectedStatus, and returns standard output followed by standard error.
+func (f *verifyFixture) runCommand(expectedStatus int, arguments ...string) string {
+	f.t.Helper()
+	var output, errorOutput bytes.Buffer
+	root := newRootCommand()
+	root.SetOut(&output)
+	root.SetErr(&errorOutput)
+	root.SetArgs(append(append([]string{"verify"}, arguments...), "--genesis", f.getPath("genesis.json")))
+	if status := cli.ExecuteContext(f.t.Context(), root); status != expectedStatus {
+		f.t.Fatalf("verify %v: exit status %d, expected %d\n%s%s", arguments, status, expectedStatus, &output, &errorOutput)
+	}
+	return output.String() + errorOutput.String()
+}
+
+func (f *verifyFixture) readReport(expectedStatus int, arguments ...string) (report verifyReport) {
+	f.t.Helper()
+	output := f.runCommand(expectedStatus, append(arguments, "--json")...)
+	if err := json.NewDecoder(strings.NewReader(output)).Decode(&report); err != nil {
+		f.t.Fatalf("output %q: %v", output, err)
+	}
+	return report
+}
+
+func (f *verifyFixture) requireText(output string, expected ...string) {
+	f.t.Helper()
+	for _, text := range expected {
+		if !strings.Contains(output, text) {
+			f.t.Errorf("output lacks %q:\n%s", text, output)
+		}
+	}
+}
+
+func TestVerifyResumesExportsAndVerifiesOffline(t *testing.T) {
+	f := newVerifyFixture(t)
+	url, state, first, second := f.startNode(f.sample), f.getPath("state.json"), f.getPath("1.ndjson"), f.getPath("2.ndjson")
+	f.requireText(f.runCommand(0, "--node", url, "--state", state, "--export", first, "--to", "9"), "Verified 9 blocks", "agrees up to height 9")
+	f.requireText(f.runCommand(1, "--node", url, "--state", state, "--export", first), "file exists")
+	if report := f.readReport(0, "--node", url, "--state", state, "--export", second); !report.IsValid || report.Height != 14 || report.BlocksVerified != 5 {
+		t.Errorf("resumed run reported %+v, expected 5 blocks up to height 14", report)
+	}
+	f.requireText(f.runCommand(0, "--node", f.startNode(f.sample.Fork(3)), "--state", state), "Verified 0 blocks", "was not compared")
+
+	head := f.sample.GetHead()
+	if report := f.readReport(0, "--file", first, "--file", second); report.BlockHash != head.Hash(f.sample.Network) || report.BlocksVerified != 14 {
+		t.Errorf("offline run reported %+v, expected all 14 blocks", report)
+	}
+	f.requireText(f.runCommand(exitInvalidData, "--file", second), "height 1: wrong_height")
+	f.requireText(f.runCommand(1, "--file", first, "--to", "10"), "ends at height 9")
+	f.requireText(f.runCommand(exitInvalidData, "--file", state), "not the preamble")
+}
+
+func TestVerifyNamesHeightAndCause(t *testing.T) {
+	f := newVerifyFixture(t)
+	altered := f.sample.Fork(14)
+	altered.Records[6].Certificate.Committee.Step = 4
+	url := f.startNode(altered)
+	f.requireText(f.runCommand(exitInvalidData, "--node", url), "FAILED", "height 7", "invalid_step", url)
+	if report := f.readReport(exitInvalidData, "--node", url); report.IsValid || report.Height != 6 || report.Failure.Height != 7 || report.Failure.Cause != verify.ErrInvalidStep {
+		t.Errorf("report is %+v with failure %+v", report, report.Failure)
+	}
+	report := f.readReport(exitConflict, "--node", f.startNode(f.sample), "--node", f.startNode(f.sample.Fork(4).Extend(1, 1234)))
+	if failure := report.Failure; failure.Height != 5 || len(failure.Conflict.Blocks) != 2 {
+		t.Errorf("failure is %+v, expected two blocks at height 5", failure)
+	}
+}
+
+func TestVerifyReceiptCommand(t *testing.T) {
+	f := newVerifyFixture(t)
+	receipt := f.sample.BuildReceipt(14, 1)
+	path := f.writeJSON("receipt.json", receipt)
+	f.requireText(f.runCommand(0, "receipt", path), "settled", "2500 minor units of EUR from F1-1 to F2-7", "height 14, index 1")
+	f.requireText(f.runCommand(0, "receipt", path, "--json"), `"valid":true`, `"amount":"2500"`)
+
+	receipt.Entry.Transfer.Amount++
+	f.requireText(f.runCommand(exitInvalidData, "receipt", f.writeJSON("receipt.json", receipt), "--json"), `"valid":false`, `"cause":"invalid_entry_proof"`)
+	f.requireText(f.runCommand(exitInvalidData, "receipt", f.getPath("genesis.json")), "malformed")
+	rejected := f.writeJSON("receipt.json", f.sample.BuildReceipt(2, chaintest.RejectedIndex))
+	f.requireText(f.runCommand(exitTransferNotSettled, "receipt", rejected), "The receipt is valid", "insufficient_funds")
+}
