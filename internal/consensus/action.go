@@ -13,8 +13,7 @@ type Send struct {
 	Message Message
 }
 
-// Broadcast transmits Message to every peer, observers included. A repeated Broadcast of one message
-// counters jitter and loss, so each copy needs its own datagram.
+// Broadcast transmits Message to every peer, observers included.
 type Broadcast struct {
 	Message Message
 }

@@ -58,11 +58,10 @@ func (c *Core) addVote(pool *votePool, e MessageReceived, key groupKey, signatur
 	return group
 }
 
-// rejectSigner ignores signer for the rest of the round. The link authenticated its invalid vote.
+// rejectSigner ignores the stake votes of signer, whose link authenticated an invalid one.
 func (c *Core) rejectSigner(signer protocol.ValidatorID) {
 	c.recordFailure(signer)
-	c.failures[signer] = maxFailures
-	c.current.epoch.invalidSigners.Add(signer)
+	c.invalidSigners.Add(signer)
 }
 
 func (c *Core) aggregateVotes(votes []pooledVote) (aggregate protocol.StakeQuorum) {
@@ -113,7 +112,7 @@ func (c *Core) isCurrentVote(e MessageReceived, signer protocol.ValidatorID, pos
 	case r.period.IsBefore(position):
 		c.bufferMessage(e, position)
 	default:
-		return position == r.period.Position && r.decision == nil && r.epoch.getStake(signer) > 0
+		return position == r.period.Position && r.decision == nil && r.epoch.getStake(signer) > 0 && !c.invalidSigners.Contains(signer)
 	}
 	return false
 }
@@ -136,9 +135,7 @@ func (c *Core) handleBlockVote(e MessageReceived, m *BlockVote) {
 		}
 		return
 	}
-	// A signer of an invalid vote would cause a bisection in every round. It is heard again only in a
-	// round that has stalled without it.
-	if !isCommit && r.hasCurrentLock() || r.epoch.invalidSigners.Contains(e.From) && !m.IsResend {
+	if !isCommit && r.hasCurrentLock() {
 		return
 	}
 	group := c.addVote(pool, e, groupKey{block: m.Block}, m.Signature)
@@ -193,7 +190,7 @@ func (c *Core) handleTimeoutVote(e MessageReceived, m *TimeoutVote) {
 	}
 	slices.SortFunc(quorum.Aggregates, func(a, b TimeoutAggregate) int { return cmp.Compare(a.LockRank, b.LockRank) })
 	p.hasAnnouncedTimeouts = true
-	c.broadcast(quorum, 1)
+	c.emit(Broadcast{quorum})
 	c.adoptTimeoutQuorum(quorum)
 }
 

@@ -97,7 +97,7 @@ func (c *Core) castCommitteeVote(r *round, step uint8, choice *candidate) {
 	vote := &CommitteeVote{Priority: *choice.message, Step: step, IsAggregator: c.selectsAggregator(seats)}
 	vote.Validator, vote.Proof = r.epoch.self.ID, proof
 	vote.Signature = r.epoch.Sign(vote.Digest(c.network))
-	c.broadcast(vote, c.timing.getCopyCount())
+	c.broadcastWithCopies(vote)
 	p.isAggregator = p.isAggregator || vote.IsAggregator
 	c.countCommitteeVote(r, vote, seats)
 	c.repeatAdvance()

@@ -14,8 +14,13 @@ import (
 // Never is the deadline of a Core that waits only for events.
 const Never = time.Duration(math.MaxInt64)
 
-// maxFailures is the number of invalid messages after which a peer is ignored for the rest of the round.
-const maxFailures = 3
+const (
+	// maxFailures is the number of invalid messages after which a peer is ignored.
+	maxFailures = 3
+	// failureWindow is the interval at which failures are forgotten. It spans many rounds, so that faulty
+	// validators cannot cause pairings in each, but ends during a stall, so that a repaired one is heard.
+	failureWindow = 30 * time.Second
+)
 
 // Config holds what a Core needs at process start.
 type Config struct {
@@ -56,9 +61,13 @@ type Core struct {
 	timing   timing
 	lag      lagState
 	buffer   messageBuffer
-	// failures counts each peer's invalid messages in the current round.
-	failures map[protocol.ValidatorID]int
-	counters Counters
+	copies   []delayedCopy
+	// failures counts each peer's invalid messages, and invalidSigners has the senders of invalid stake
+	// votes, until failureResetAt.
+	failures       map[protocol.ValidatorID]int
+	invalidSigners protocol.Bitmap
+	failureResetAt time.Duration
+	counters       Counters
 
 	now      Instant
 	deadline time.Duration
@@ -121,6 +130,10 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 }
 
 func (c *Core) handleMessage(e MessageReceived) {
+	if len(c.failures) > 0 && c.now.Monotonic >= c.failureResetAt {
+		clear(c.failures)
+		c.invalidSigners = nil
+	}
 	if c.failures[e.From] >= maxFailures {
 		return
 	}
@@ -177,6 +190,7 @@ func (c *Core) advance() {
 	c.advanceOverlap()
 	c.advanceResend()
 	c.advanceCatchUp()
+	c.advanceCopies()
 	c.saveRecord()
 }
 
@@ -200,10 +214,28 @@ func (c *Core) repeatAdvance() { c.deadline = c.now.Monotonic }
 
 func (c *Core) emit(action Action) { c.actions = append(c.actions, action) }
 
-func (c *Core) broadcast(message Message, copyCount int) {
-	for range copyCount {
-		c.emit(Broadcast{message})
+// delayedCopy is a further copy of a broadcast.
+type delayedCopy struct {
+	at      time.Duration
+	message Message
+}
+
+// broadcastWithCopies spaces the copies out, because the transport would coalesce simultaneous ones.
+func (c *Core) broadcastWithCopies(message Message) {
+	c.emit(Broadcast{message})
+	for index := 1; index < c.timing.getCopyCount(); index++ {
+		c.copies = append(c.copies, delayedCopy{c.now.Monotonic + time.Duration(index)*copySpacing, message})
 	}
+}
+
+func (c *Core) advanceCopies() {
+	c.copies = slices.DeleteFunc(c.copies, func(pending delayedCopy) bool {
+		isDue := c.hasReached(pending.at)
+		if isDue {
+			c.emit(Broadcast{pending.message})
+		}
+		return isDue
+	})
 }
 
 // send takes ownership of targets. If they include the local validator, it handles message at once.
@@ -225,6 +257,9 @@ func (c *Core) send(epoch *epochState, message Message, targets ...protocol.Vali
 
 // recordFailure notes that peer sent a message that no honest validator sends.
 func (c *Core) recordFailure(peer protocol.ValidatorID) {
+	if len(c.failures) == 0 {
+		c.failureResetAt = c.now.Monotonic + failureWindow
+	}
 	c.counters.InvalidMessages++
 	c.failures[peer]++
 }

@@ -22,9 +22,7 @@ type epochState struct {
 	number uint64
 	self   *protocol.Validator
 	// equivocators have signed conflicting messages in this epoch.
-	equivocators protocol.Bitmap
-	// invalidSigners have sent an invalid stake vote in this epoch.
-	invalidSigners  protocol.Bitmap
+	equivocators    protocol.Bitmap
 	cumulativeStake []uint64
 }
 

@@ -175,6 +175,7 @@ func TestMillionDistinctPositionsUseBoundedMemory(t *testing.T) {
 		t.Errorf("the heap grew by %d bytes, expected at most 1 MiB", growth)
 	}
 	f.selectProposal(f.buildProposal(initialWall), math.MaxUint8)
+	f.wait(time.Minute)
 	f.applyBlock()
 	f.selectProposal(f.buildProposal(initialWall), 0)
 	expectSent[*consensus.PrepareVote](f, true, "after the flood")

@@ -18,6 +18,10 @@ const (
 	runnerUpRank = 5 * rankUnit
 )
 
+// maxCensoringBlocks bounds the validations spent on passing over blocks that omit an overdue batch. If
+// the batch has reached no proposer, they all do.
+const maxCensoringBlocks = 4
+
 // proposerState is the local validator's secret part in a period.
 type proposerState struct {
 	hasDrawn   bool
@@ -113,17 +117,17 @@ func (c *Core) propose(r *round, block *blockState) {
 	message.Signature = r.epoch.Sign(message.Digest(c.network))
 	own.candidate = c.addCandidate(r, message, own.seats)
 	if message.IsRunnerUp = own.candidate.rank >= runnerUpRank; message.IsRunnerUp {
-		c.broadcast(message, 1)
+		c.emit(Broadcast{message})
 		return
 	}
-	c.broadcast(message, c.timing.getCopyCount())
+	c.broadcastWithCopies(message)
 	c.broadcastOwnBody(r)
 }
 
 func (c *Core) broadcastOwnBody(r *round) {
 	own := &r.period.proposer
 	own.hasSentBody = true
-	c.broadcast(&Proposal{Priority: *own.candidate.message, Body: r.buildBody(own.candidate.block)}, 1)
+	c.emit(Broadcast{&Proposal{Priority: *own.candidate.message, Body: r.buildBody(own.candidate.block)}})
 }
 
 func (r *round) buildBody(block *blockState) Body {
@@ -196,7 +200,10 @@ func (c *Core) addCandidate(r *round, message *Priority, seats Seats) *candidate
 	added.rank = uint64(binary.BigEndian.Uint32(added.priority[:])) * uint64(c.parameters.ProposerSeats) * rankUnit >> 32
 	added.block.addHolder(message.Proposer)
 	index, _ := slices.BinarySearchFunc(p.candidates, added, func(a, b *candidate) int { return bytes.Compare(a.priority[:], b.priority[:]) })
-	p.candidates = slices.Insert(p.candidates, index, added)
+	if p.candidates = slices.Insert(p.candidates, index, added); len(p.candidates) == 1 {
+		// A backlog makes blocks slow to build and to validate, and another period would only start over.
+		p.end = max(p.end, c.now.Monotonic+p.timers.stakeVote)
+	}
 	// The local priority crosses no link, so it is a sample only for a validator that needs no peer.
 	isRepresentative := !r.epoch.isSelf(message.Proposer) || r.epoch.isQuorum(r.epoch.self.Stake)
 	if p.Period == 0 && added.rank < runnerUpRank && isRepresentative && !c.buffer.isReplaying {
@@ -322,7 +329,7 @@ func (p *period) getFallbackTime() time.Duration { return p.getStepStart(0) + p.
 // them. It does not depend on the local committee seat.
 func (c *Core) obtainBestProposals(r *round) {
 	p := r.period
-	allowedMissing := 2
+	allowedMissing, validationCount := 2, 0
 	for step := uint8(1); step <= protocol.MaxCommitteeStep && c.hasReachedStep(p, step); step++ {
 		allowedMissing += 3
 	}
@@ -348,8 +355,10 @@ func (c *Core) obtainBestProposals(r *round) {
 			c.broadcastOwnBody(r)
 		}
 		c.validateBlock(r, block)
-		if block.validity == validityValid && !block.omitsOverdueBatch ||
-			block.validity == validityPending && !c.hasReached(max(p.getFallbackTime(), block.validationStart+p.timers.step/2)) {
+		// A slow validation may lack a withheld batch or only CPU time, so each further one waits longer.
+		validationCount++
+		if block.validity == validityValid && (!block.omitsOverdueBatch || validationCount > maxCensoringBlocks) ||
+			block.validity == validityPending && !c.hasReached(max(p.getFallbackTime(), block.validationStart+time.Duration(validationCount)*p.timers.step/2)) {
 			return
 		}
 	}

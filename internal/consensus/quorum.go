@@ -55,7 +55,7 @@ func (c *Core) adoptLock(m *PrepareQuorum) {
 	}
 	// An aggregator also passes on another's quorum, which a faulty one may have sent only to aggregators.
 	if r.period.isAggregator && r.hasCurrentLock() {
-		c.broadcast(m, 1)
+		c.emit(Broadcast{m})
 	}
 }
 
@@ -91,7 +91,7 @@ func (c *Core) adoptDecision(from protocol.ValidatorID, m *CommitQuorum) {
 		c.counters.ExtraPeriodRounds++
 	}
 	if r.period.isAggregator {
-		c.broadcast(m, 1)
+		c.emit(Broadcast{m})
 	}
 	c.raiseProvenHeight(from, m.Round)
 }

@@ -188,7 +188,7 @@ func (c *Core) requestStatus() {
 	request := &StatusRequest{Nonce: s.nonce}
 	if len(s.replies) == 0 {
 		// The transport may know peers that are in no snapshot known here.
-		c.broadcast(request, 1)
+		c.emit(Broadcast{request})
 		return
 	}
 	var targets []protocol.ValidatorID

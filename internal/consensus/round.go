@@ -163,7 +163,6 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	}
 	c.next, c.nextParents = nil, nil
 	c.epochs = slices.DeleteFunc(c.epochs, func(epoch *epochState) bool { return epoch.number < c.parameters.GetEpoch(head.Header.Height) })
-	clear(c.failures)
 	c.buffer.needsReplay = true
 	c.openSeedCollector()
 	c.restoreRecord()
@@ -194,7 +193,7 @@ func (c *Core) startTimers(r *round) bool {
 // startPeriodTimer runs again when an overlapped round becomes current, because no stake vote was
 // possible before.
 func (c *Core) startPeriodTimer(p *period) {
-	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, max(p.start, c.now.Monotonic)+p.timers.stakeVote)
+	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, max(p.start+time.Second, c.now.Monotonic)+p.timers.stakeVote)
 	p.resendAt = max(p.getStepStart(1), c.now.Monotonic)
 }
 

@@ -102,7 +102,7 @@ func (c *Core) handleSeedShares(from protocol.ValidatorID, m *SeedShares) {
 		return
 	}
 	if sender := s.signers.GetValidator(from); sender != nil && s.collector.AddShares(sender, m.Signatures) {
-		c.broadcast(&Seed{Epoch: s.epoch, Signature: *s.collector.GetSeed()}, 1)
+		c.emit(Broadcast{&Seed{Epoch: s.epoch, Signature: *s.collector.GetSeed()}})
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 	timerGrowth, maxGrowthPeriod = 40 * time.Millisecond, 32
 	// jitterThreshold is the priority timeout above which small broadcasts are sent in several copies.
 	jitterThreshold = 180 * time.Millisecond
+	copySpacing     = 15 * time.Millisecond
 	// The wall clock is trusted if peers' timestamps arrive between these ages, in milliseconds.
 	minTimestampAge, maxTimestampAge = -30, 600
 	// typicalTimestampAge is assumed when the wall clock is not trusted.

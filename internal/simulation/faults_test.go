@@ -306,3 +306,14 @@ func TestCheckerReportsForkBeyondFaultBound(t *testing.T) {
 		t.Errorf("violation is %v, expected %v", err, ErrFork)
 	}
 }
+
+// After an outage, the first blocks hold the backlog and take far longer than the adapted timers expect.
+func TestSlowBlocksNeedNoExtraPeriod(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(16, 24, WANLinks)
+	scenario.Costs.Execution, scenario.HealthyRounds = time.Second, 12
+	// The restart fence of the first start costs the first two rounds their period 0.
+	if count := countExtraPeriods(runScenario(t, scenario).Blocks[2:]); count > 0 {
+		t.Errorf("%d rounds needed a second period, expected none", count)
+	}
+}

@@ -117,6 +117,7 @@ func GenerateScenario(seed uint64, validatorCount int) Scenario {
 	s.HealthyTimeout = 2 * time.Minute
 	s.IsEncoded = random.IntN(8) == 0
 	s.Costs = Costs{Execution: choose[time.Duration](random, 1, 30, 200) * millisecond, Sync: choose[time.Duration](random, 1, 10, 150) * millisecond}
+	s.Costs.HasLongTail = random.IntN(4) == 0
 	s.StartSpread = choose(random, 0, 0, time.Second, 4*time.Second)
 	s.HealAt = s.StartSpread + 5*time.Second + drawDuration(random, 25*time.Second)
 	if s.Parameters.RoundIntervalMillis == 50 {

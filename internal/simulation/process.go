@@ -109,6 +109,9 @@ func (p *process) runAfter(delay time.Duration, run func()) {
 }
 
 func (p *process) drawCost(mean time.Duration) time.Duration {
+	if p.Costs.HasLongTail {
+		return time.Duration(float64(mean) * p.random.ExpFloat64())
+	}
 	return mean/2 + drawDuration(p.random, mean)
 }
 

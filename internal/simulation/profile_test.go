@@ -26,13 +26,16 @@ func BenchmarkProfiles(b *testing.B) {
 		name           string
 		links          Links
 		intervalMillis uint32
-	}{{"wan", WANLinks, 2000}, {"jitter", JitterLinks, 2000}, {"slow", SlowLinks, 2000}, {"fast", WANLinks, 500}}
+	}{{"wan", WANLinks, 2000}, {"jitter", JitterLinks, 2000}, {"slow", SlowLinks, 2000}, {"fast", WANLinks, 500}, {"loaded", WANLinks, 2000}}
 	for _, profile := range profiles {
 		for behavior := range behaviorCount {
 			b.Run(profile.name+"/"+behavior.String(), func(b *testing.B) {
 				scenario := NewScenario(*firstSeed, max(*validatorCount, 64), profile.links)
 				scenario.Parameters.RoundIntervalMillis = profile.intervalMillis
 				scenario.Parameters.CommitteeSeats, scenario.Parameters.CommitteeThreshold = uint32(*committeeSeats), uint32(*committeeThreshold)
+				if profile.name == "loaded" {
+					scenario.Costs.Execution, scenario.Costs.HasLongTail = 100*millisecond, true
+				}
 				scenario.IsEncoded, scenario.ManifestLength = true, 80
 				scenario.HealthyRounds, scenario.HealthyTimeout = warmupRounds+*profileRounds, time.Hour
 				scenario.SetBehavior(behavior, scenario.SelectStake(0, 0.3)...)

@@ -51,9 +51,11 @@ type Links struct {
 	IsOrdered bool
 }
 
-// Costs are the mean durations of the driver's slow actions. Each varies uniformly by half its value.
+// Costs are the mean durations of the driver's slow actions.
 type Costs struct {
 	Execution, Sync time.Duration
+	// HasLongTail draws them exponentially, as on a loaded host. Otherwise they vary by half their mean.
+	HasLongTail bool
 }
 
 // Behavior is a validator's deviation from the protocol.
