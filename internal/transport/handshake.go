@@ -92,9 +92,9 @@ func (t *Transport) receiveHandshake(received Packet, now instant) bool {
 	if packet.kind == kindInitiation {
 		return t.receiveInitiation(p, keys, &packet, received.Address, now)
 	}
-	sent := p.dialer.findInitiation(keys, packet.handshakeID)
+	sent := p.dialer.findInitiation(keys)
 	switch {
-	case sent == nil:
+	case sent == nil || sent.packet.handshakeID != packet.handshakeID:
 		return false
 	case packet.kind == kindResponse:
 		return t.receiveResponse(p, sent, &packet, received.Address, now)
@@ -104,32 +104,43 @@ func (t *Transport) receiveHandshake(received Packet, now instant) bool {
 		for _, other := range p.dialer.initiations {
 			other.packet.sequence = sequence
 		}
-		t.sendHandshake(keys, sent.packet, p.address)
+		t.sendHandshake(keys, sent.packet, received.Address)
 		return true
 	}
 	return false
 }
 
-func (t *Transport) receiveInitiation(p *peer, keys *keyPair, packet *handshakePacket, source netip.AddrPort, now instant) bool {
-	isRetransmission := p.pending != nil && p.response.handshakeID == packet.handshakeID
-	if isRetransmission || packet.sequence <= p.receivedSequence {
+// findReplyWithoutKeyAgreement reports whether an initiation must not create a session, and returns the
+// packet to send instead, if any.
+func (p *peer) findReplyWithoutKeyAgreement(keys *keyPair, packet *handshakePacket, arrival instant) (reply *handshakePacket, isHandled bool) {
+	// Of two simultaneous initiations, the one from the lower key proceeds. It is resent, because it may
+	// have left before the peer started, or for its old address.
+	if own := p.dialer.findInitiation(keys); own != nil && bytes.Compare(keys.local.public[:], keys.remote[:]) < 0 {
+		p.receivedSequence = max(p.receivedSequence, packet.sequence)
+		return &own.packet, true
+	}
+	isAnswered := p.pending != nil && p.pending.keys == keys && p.response.handshakeID == packet.handshakeID
+	switch {
+	case !isAnswered && packet.sequence > p.receivedSequence:
+		return nil, false
+	case p.pending != nil && arrival < p.pending.createdAt:
+		// This retransmission waited in the socket while the response was sent.
+		return nil, true
+	case isAnswered:
+		return p.response, true
+	case p.pending != nil && p.response.sequence == packet.sequence:
 		// An initiator that tries several pairs of keys gives them one sequence number.
-		isAlternative := !isRetransmission && p.pending != nil && packet.sequence == p.receivedSequence
-		if isAlternative || !p.replayBucket.tryTakeToken(replayLimit, now) {
+		return nil, true
+	}
+	return &handshakePacket{kind: kindStaleSequence, handshakeID: packet.handshakeID, sequence: p.receivedSequence}, true
+}
+
+func (t *Transport) receiveInitiation(p *peer, keys *keyPair, packet *handshakePacket, source netip.AddrPort, now instant) bool {
+	if reply, isHandled := p.findReplyWithoutKeyAgreement(keys, packet, now-t.receiveDelay); isHandled {
+		if reply == nil || !p.replayBucket.tryTakeToken(replayLimit, now) {
 			return false
 		}
-		if isRetransmission {
-			t.sendHandshake(p.pending.keys, *p.response, source)
-		} else {
-			t.sendHandshake(keys, handshakePacket{kind: kindStaleSequence, handshakeID: packet.handshakeID, sequence: p.receivedSequence}, source)
-		}
-		return true
-	}
-	// Of two simultaneous initiations, the one from the lower key proceeds. It is resent, because it may
-	// have left before the peer started. If it cannot succeed, the peer's retransmission is answered.
-	if d := p.dialer; d != nil && len(d.initiations) > 0 && !d.hasIgnoredInitiation && bytes.Compare(keys.local.public[:], keys.remote[:]) < 0 {
-		d.hasIgnoredInitiation = true
-		t.sendInitiations(p)
+		t.sendHandshake(keys, *reply, source)
 		return true
 	}
 	if !p.handshakeBucket.tryTakeToken(handshakeLimit, now) {
@@ -155,7 +166,7 @@ func (t *Transport) receiveInitiation(p *peer, keys *keyPair, packet *handshakeP
 		sealer: newAEAD(sealer), opener: newAEAD(opener), localID: localID, remoteID: sessionID(remoteID),
 		address: source, createdAt: now, keys: keys,
 	}
-	p.response = &handshakePacket{kind: kindResponse, handshakeID: packet.handshakeID, noiseMessage: message}
+	p.response = &handshakePacket{kind: kindResponse, handshakeID: packet.handshakeID, sequence: packet.sequence, noiseMessage: message}
 	t.sendHandshake(keys, *p.response, source)
 	return true
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -14,7 +13,9 @@ const (
 	// handshakesPerMaintenance bounds new initiations plus responses. An overloaded host runs
 	// maintenance less often, which slows its handshakes to match.
 	handshakesPerMaintenance = 16
-	minInitiations           = 2
+	minInitiations           = 1
+	// Above maxReceiveDelay, the packets that wait in the socket are work enough.
+	maxReceiveDelay = 100 * time.Millisecond
 
 	minHandshakeRetry = 200 * time.Millisecond
 	// maxUrgentRetry applies while messages wait for the peer, or its packets cannot be decrypted.
@@ -22,7 +23,10 @@ const (
 	// The retry interval otherwise grows to retryIntervalPerPeer times the peer count.
 	retryIntervalPerPeer = 15 * time.Millisecond
 	// confirmationTimeout is how long a responder waits before it initiates itself.
-	confirmationTimeout = 1500 * time.Millisecond
+	confirmationTimeout = 2 * time.Second
+	// A session that failed a probe is pinged for sessionTimeout before it is replaced, because a slow
+	// peer is not helped by more key agreements. A peer that lost the session initiates by itself.
+	sessionTimeout = 20 * time.Second
 	// initiationLifetime bounds the reuse of an ephemeral key in retransmissions.
 	initiationLifetime = 2 * time.Minute
 	maxKeyPairs        = 16
@@ -40,22 +44,25 @@ type maintenance struct {
 	probeCursor                      int
 	// recentResponses counts the initiations answered since lastMaintenance.
 	recentResponses int
+	// receiveDelay is how long the latest packet waited in the socket. Timeouts are extended by it,
+	// because the awaited reply may be waiting too.
+	receiveDelay time.Duration
+	lastReceive  instant
 }
 
 // dialer exists while this validator needs a new session with the peer.
 type dialer struct {
-	localID              sessionID
-	initiations          []*initiation
-	createdAt, sentAt    instant
-	attemptCount         int
-	isUrgent             bool
-	hasIgnoredInitiation bool
+	localID           sessionID
+	initiations       []*initiation
+	createdAt, sentAt instant
+	attemptCount      int
+	isUrgent          bool
 }
 
-func (d *dialer) findInitiation(keys *keyPair, handshakeID uint64) *initiation {
+func (d *dialer) findInitiation(keys *keyPair) *initiation {
 	if d != nil {
 		for _, sent := range d.initiations {
-			if sent.keys == keys && sent.packet.handshakeID == handshakeID {
+			if sent.keys == keys {
 				return sent
 			}
 		}
@@ -96,13 +103,16 @@ func (t *Transport) getHandshakeDue(p *peer) (due instant) {
 	if p.pending != nil {
 		due = max(due, p.pending.createdAt+confirmationTimeout)
 	}
-	return due
+	return due + 2*t.receiveDelay
 }
 
 // runMaintenance serves every timer. It visits peers in ring order, so when all validators start
 // together each initiates to the half that follows it, and the other half has initiated by then.
 func (t *Transport) runMaintenance(now instant) {
 	t.lastMaintenance = now
+	if now-t.lastReceive > backgroundInterval {
+		t.receiveDelay = 0
+	}
 	if now >= t.nextBackground {
 		t.nextBackground = roundUpMaintenance(now + backgroundInterval)
 		t.probeNextSilentPeer(now)
@@ -112,13 +122,16 @@ func (t *Transport) runMaintenance(now instant) {
 	}
 	t.nextMaintenance = t.nextBackground
 	budget := max(handshakesPerMaintenance-t.recentResponses, minInitiations)
+	if t.receiveDelay > maxReceiveDelay {
+		budget = minInitiations
+	}
 	t.recentResponses = 0
 	var deferred []*peer
 	for _, p := range t.ring {
-		if p.probeCount > 0 && now >= p.probeDue {
+		if due := p.probeDue + 2*t.receiveDelay; p.probeCount > 0 && now >= due {
 			t.continueProbe(p, now)
 		} else if p.probeCount > 0 {
-			t.scheduleMaintenance(roundUpMaintenance(p.probeDue))
+			t.scheduleMaintenance(roundUpMaintenance(due))
 		}
 		switch {
 		case !p.needsHandshake() || !p.address.IsValid():
@@ -144,22 +157,36 @@ func (t *Transport) expirePeerState(p *peer, now instant) {
 	}
 }
 
-// continueHandshake sends p's initiations if they are due. A retransmission costs no key agreement.
+// continueHandshake sends p's initiations, or a ping, if they are due. A retransmission costs no key agreement.
 func (t *Transport) continueHandshake(p *peer, budget *int, now instant) {
 	if p.dialer == nil {
 		p.dialer = &dialer{}
 	}
 	d := p.dialer
 	if now >= t.getHandshakeDue(p) {
-		if !t.createInitiations(p, budget, now) {
-			t.scheduleMaintenance(now)
-			return
+		if p.current == nil || p.needsRekey || p.hasSessionTimedOut(now, t.receiveDelay) {
+			if !t.createInitiations(p, budget, now) {
+				t.scheduleMaintenance(now)
+				return
+			}
+		} else {
+			t.sendControl(p, controlPing, now, now)
 		}
-		t.sendInitiations(p)
-		d.sentAt, d.isUrgent = now, p.hasQueuedMessages()
+		for _, sent := range d.initiations {
+			t.sendHandshake(sent.keys, sent.packet, p.address)
+		}
+		d.sentAt, d.isUrgent = now, p.current == nil && p.hasQueuedMessages()
 		d.attemptCount++
 	}
 	t.scheduleMaintenance(roundUpMaintenance(t.getHandshakeDue(p)))
+}
+
+// hasSessionTimedOut applies to a current session that failed a probe.
+func (p *peer) hasSessionTimedOut(now instant, receiveDelay time.Duration) bool {
+	if p.current.lastHeard == 0 {
+		return now-p.current.createdAt > confirmationTimeout+2*receiveDelay
+	}
+	return now-p.probeDue > sessionTimeout
 }
 
 // createInitiations reports false if budget does not allow it. The first attempt uses the preferred
@@ -185,7 +212,7 @@ func (t *Transport) createInitiations(p *peer, budget *int, now instant) bool {
 	}
 	for index := range pairCount {
 		keys := p.getKeyPair(t.localKeys[index/len(p.keys)], p.keys[index%len(p.keys)])
-		if keys.secret == nil || slices.ContainsFunc(d.initiations, func(sent *initiation) bool { return sent.keys == keys }) {
+		if keys.secret == nil || d.findInitiation(keys) != nil {
 			continue
 		}
 		*budget--
@@ -194,10 +221,4 @@ func (t *Transport) createInitiations(p *peer, budget *int, now instant) bool {
 		}
 	}
 	return true
-}
-
-func (t *Transport) sendInitiations(p *peer) {
-	for _, sent := range p.dialer.initiations {
-		t.sendHandshake(sent.keys, sent.packet, p.address)
-	}
 }

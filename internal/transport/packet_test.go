@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/flynn/noise"
 
@@ -45,6 +46,7 @@ func (m *manualTransport) deliverPackets(receiver *manualTransport) {
 	m.pacer = newPacer(0)
 	count, _ := m.buildPackets(m.packets)
 	for _, packet := range m.packets[:count] {
+		packet.ArrivalTime = time.Now()
 		receiver.receivePacket(&receiver.inbound, packet)
 	}
 }

@@ -87,6 +87,7 @@ func (t *Transport) runReceiver(ctx context.Context) {
 func (t *Transport) receivePacket(state *inbound, packet Packet) {
 	t.mutex.Lock()
 	now := t.readClock()
+	t.lastReceive, t.receiveDelay = now, min(max(now-packet.ArrivalTime.Sub(t.clockOrigin), 0), maxRoundTrip)
 	t.stats.ReceivedPackets++
 	t.stats.ReceivedBytes += uint64(len(packet.Data))
 	var isAccepted bool

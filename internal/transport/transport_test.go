@@ -313,7 +313,7 @@ func TestHostNameIsResolvedAgainAfterThePeerMoves(t *testing.T) {
 			second := startTransport(t, newConfig(network, index, 1), newPeer(0, 99, 0))
 			time.Sleep(time.Second)
 			socketIndex.Store(int32(index))
-			time.Sleep(45 * time.Second)
+			time.Sleep(80 * time.Second)
 			requireExchange(t, first, second, 0, 1, 100*time.Millisecond)
 			_ = second.Close()
 		}
