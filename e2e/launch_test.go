@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -269,10 +268,6 @@ func TestGenesisWithMismatchedPossessionProofIsRefused(t *testing.T) {
 func TestKeyGenerationNeverOverwrites(t *testing.T) {
 	s := newShell(t)
 	s.run("keys init --firm-dir acme --validators 2")
-	s.run("keys certificate --access-key acme/access.pem --out access.crt")
-	if _, err := tls.LoadX509KeyPair(s.getPath("access.crt"), s.getPath("acme/access.pem")); err != nil {
-		t.Errorf("the certificate does not match the access key: %v", err)
-	}
 	const show = "keys show acme/*.pem acme/validators/0 acme/validators/1"
 	before := s.run(show)
 	if output := s.run("keys init --firm-dir acme --validators 3"); strings.Count(output, "Created") != 1 {

@@ -35,11 +35,13 @@ func TestAllValidatorKeysRotateWithoutRestartUnderLoad(t *testing.T) {
 	}
 	n.waitForEpochs(height, 3)
 
-	// The old key is no longer needed, also after a restart, and the restarted validator votes.
+	// A validator that loses its disk and its old key catches up, although every key in genesis is
+	// outdated. Without validator 2, every quorum then needs it.
 	n.killValidator(3)
 	requireNoError(t, os.Remove(fmt.Sprintf("%s/validator-%x.key", n.getKeyDirectory(3), n.genesis.Snapshot.Validators[3].Keys.Signing[:8])))
+	requireNoError(t, os.RemoveAll(n.manifest.Validators[3].DataDirectory))
 	n.restartValidator(3)
-	n.waitForEpochs(n.getStatus(n.urls[0]).Height, 1)
+	n.waitForEpochs(n.getStatus(n.urls[0]).Height, 2)
 	n.stopUsingValidator(2)
 	n.waitForEpochs(n.getStatus(n.urls[0]).Height, 1)
 	finishLoad()

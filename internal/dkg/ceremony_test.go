@@ -23,18 +23,22 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-// testCeremony has seven firms. Any two of firms 4 to 6 hold under a third of the stake.
 type testCeremony struct {
 	testing.TB
 	*Transcript
 	parties []*Party
 }
 
+// newTestCeremony has seven firms, whose stakes are percentages. The last one holds no share.
 func newTestCeremony(t testing.TB, purpose byte) *testCeremony {
+	return newTestCeremonyWithStakes(t, purpose, []uint64{25, 20, 18, 15, 12, 9, 1})
+}
+
+func newTestCeremonyWithStakes(t testing.TB, purpose byte, stakes []uint64) *testCeremony {
 	random := rand.NewChaCha8([32]byte{1})
 	var participants []Participant
 	var validators []*keys.Validator
-	for firm, stake := range []uint64{25, 20, 18, 15, 12, 9, 1} {
+	for firm, stake := range stakes {
 		validator, err := keys.GenerateValidator(random)
 		requireNoError(t, err)
 		validators = append(validators, validator)

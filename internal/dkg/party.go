@@ -96,15 +96,16 @@ func (p *Party) BuildDeal() (*Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	secret, err := convertScalar(polynomial.Secret())
-	if err != nil {
-		return nil, err
-	}
 	deal := new(Deal)
-	if deal.Commitments, err = encodeCommitments(polynomial.Commit(nil)); err != nil {
-		return nil, err
+	for degree, coefficient := range polynomial.Coefficients() {
+		secret, err := convertScalar(coefficient)
+		if err != nil {
+			return nil, err
+		}
+		if deal.Commitments = append(deal.Commitments, secret.PublicKey()); degree == 0 {
+			deal.Possession = secret.ProvePossession(p.ceremony.digestPossession(p.Firm, deal))
+		}
 	}
-	deal.Possession = secret.ProvePossession(p.ceremony.digestPossession(p.Firm, deal))
 	for _, recipient := range p.ceremony.Participants {
 		opening, err := p.buildOpening(polynomial, recipient.Firm)
 		if err != nil {
@@ -120,7 +121,7 @@ func (p *Party) BuildDeal() (*Message, error) {
 }
 
 func (p *Party) openShares(deal *sharing) ([]kyber.Scalar, error) {
-	plaintext, err := p.ceremony.decryptShares(deal.dealer, p.Participant, p.decryptionKey, deal.ciphertexts[p.index])
+	plaintext, err := p.ceremony.decryptShares(deal.dealer, p.Participant, p.decryptionKey, deal.Ciphertexts[p.index])
 	if err != nil {
 		return nil, err
 	}

@@ -184,14 +184,8 @@ func (t *Transcript) combineDeals(deals []*sharing) (_ *Result, err error) {
 		return nil, fmt.Errorf("the qualified deals come from stake %d of %d, expected more than two thirds", dealtStake, ceremony.TotalStake)
 	}
 	result.IsFinal = protocol.IsStakeQuorum(result.ConfirmedStake, ceremony.TotalStake)
-	sum := deals[0].polynomial
-	for _, deal := range deals[1:] {
-		if sum, err = sum.Add(deal.polynomial); err != nil {
-			return nil, err
-		}
-	}
 	result.Beacon.ShareFirms = ceremony.Allocation.ShareFirms
-	if result.Beacon.Commitments, err = encodeCommitments(sum); err != nil {
+	if result.Beacon.Commitments, err = sumCommitments(deals); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(verify.CheckBeaconKey(&result.Beacon), verify.CheckBeaconBounds(&result.Beacon, stakes)); err != nil {

@@ -7,15 +7,14 @@ import (
 
 	"github.com/drand/kyber"
 	bls12381 "github.com/drand/kyber-bls12381"
-	"github.com/drand/kyber/share"
 	"github.com/flynn/noise"
 
 	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// group holds the commitments. kyber and blst agree on its generator, its point and scalar encodings,
-// and on evaluating share i at i+1.
+// group supplies the scalars of kyber's polynomials. Every curve operation uses blst, which is audited
+// and constant-time. Both encode scalars in big-endian order, and evaluate share i at i+1.
 var group = bls12381.NewGroupG2()
 
 // newHandshakeConfig returns the one-way Noise pattern N. Its prologue binds a ciphertext to the
@@ -60,10 +59,10 @@ func (c *Ceremony) decryptShares(dealer protocol.FirmID, recipient *Participant,
 
 // sharing is a deal whose public part is valid.
 type sharing struct {
-	dealer      protocol.FirmID
-	hash        protocol.Hash
-	polynomial  *share.PubPoly
-	ciphertexts [][]byte
+	*Deal
+	dealer protocol.FirmID
+	hash   protocol.Hash
+	key    *bls.ThresholdKey
 }
 
 func (c *Ceremony) digestPossession(dealer protocol.FirmID, deal *Deal) protocol.Hash {
@@ -84,14 +83,7 @@ func (c *Ceremony) parseDeal(message *Message) (*sharing, error) {
 	if !key.PublicKey().VerifyPossession(c.digestPossession(message.Firm, deal), deal.Possession) {
 		return nil, errors.New("the proof of possession of the deal's secret is invalid")
 	}
-	points := make([]kyber.Point, len(deal.Commitments))
-	for index := range points {
-		points[index] = group.Point()
-		if err := points[index].UnmarshalBinary(deal.Commitments[index][:]); err != nil {
-			return nil, fmt.Errorf("commitment %d: %w", index, err)
-		}
-	}
-	return &sharing{dealer: message.Firm, hash: message.Hash(), polynomial: share.NewPubPoly(group, nil, points), ciphertexts: deal.Ciphertexts}, nil
+	return &sharing{Deal: deal, dealer: message.Firm, hash: message.Hash(), key: key}, nil
 }
 
 // parseShares decodes the shares of recipient and checks them against the commitments of deal.
@@ -102,13 +94,15 @@ func (c *Ceremony) parseShares(deal *sharing, recipient protocol.FirmID, plainte
 	}
 	values := make([]kyber.Scalar, len(indexes))
 	for offset, index := range indexes {
-		values[offset] = group.Scalar()
-		if err := values[offset].UnmarshalBinary(plaintext[offset*scalarBytes:][:scalarBytes]); err != nil {
+		encoded := plaintext[offset*scalarBytes:][:scalarBytes]
+		secret, err := bls.ParseSecretKey(encoded)
+		if err != nil {
 			return nil, fmt.Errorf("share %d: %w", index, err)
 		}
-		if !deal.polynomial.Check(&share.PriShare{I: index, V: values[offset]}) {
+		if secret.PublicKey() != deal.key.ComputeShareKey(index).Compress() {
 			return nil, fmt.Errorf("share %d does not match the commitments", index)
 		}
+		values[offset] = group.Scalar().SetBytes(encoded)
 	}
 	return values, nil
 }
@@ -120,24 +114,27 @@ func (c *Ceremony) isValidOpening(deal *sharing, opening *Opening) bool {
 		return false
 	}
 	ciphertext, err := c.encryptShares(deal.dealer, &c.Participants[index], opening)
-	if err != nil || !bytes.Equal(ciphertext, deal.ciphertexts[index]) {
+	if err != nil || !bytes.Equal(ciphertext, deal.Ciphertexts[index]) {
 		return false
 	}
 	_, err = c.parseShares(deal, opening.Accuser, opening.Plaintext)
 	return err == nil
 }
 
-func encodeCommitments(polynomial *share.PubPoly) ([]protocol.BLSPublicKey, error) {
-	_, points := polynomial.Info()
-	commitments := make([]protocol.BLSPublicKey, len(points))
-	for index, point := range points {
-		encoded, err := point.MarshalBinary()
-		if err != nil {
-			return nil, err
+// sumCommitments returns the commitments of the sum of the polynomials of deals.
+func sumCommitments(deals []*sharing) ([]protocol.BLSPublicKey, error) {
+	sums := make([]protocol.BLSPublicKey, len(deals[0].Commitments))
+	terms := make([]*bls.PublicKey, len(deals))
+	for degree := range sums {
+		for index, deal := range deals {
+			var err error
+			if terms[index], err = bls.DecompressPublicKey(deal.Commitments[degree]); err != nil {
+				return nil, err
+			}
 		}
-		commitments[index] = protocol.BLSPublicKey(encoded)
+		sums[degree] = bls.SumPublicKeys(terms).Compress()
 	}
-	return commitments, nil
+	return sums, nil
 }
 
 func convertScalar(value kyber.Scalar) (*bls.SecretKey, error) {
