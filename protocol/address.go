@@ -7,13 +7,12 @@ import (
 	"strings"
 )
 
-// CheckAddress checks that a validator's address is host:port in printable ASCII, with a port from 1
-// to 65535. It resolves no name, because the result would differ between validators.
+// CheckAddress checks that a validator's address is printable ASCII of the form host:port, with a port from
+// 1 to 65535. It is a consensus rule, so it does not resolve the host.
 func CheckAddress(address string) error {
 	host, portText, splitErr := net.SplitHostPort(address)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || portErr != nil || host == "" || port == 0 || len(address) > MaxAddressBytes ||
-		strings.ContainsFunc(address, func(character rune) bool { return character <= ' ' || character > '~' }) {
+	if splitErr != nil || portErr != nil || host == "" || port == 0 || strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return fmt.Errorf("address %.80q is not of the form host:port", address)
 	}
 	return nil
