@@ -12,7 +12,11 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "node", Short: "Initialize, run and recover a validator"}
+	command := &cobra.Command{
+		Use:     "node",
+		Short:   "Initialize, run and recover a validator",
+		Example: "  dovetail node init --config node.json\n  dovetail node run --config node.json",
+	}
 	command.AddCommand(newNodeInitCommand(), newNodeRunCommand(), newNodeRecoverCommand())
 	return command
 }
