@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
@@ -106,6 +107,23 @@ func TestCorruptSyncedRecordIsNeverTheEndOfTheLog(t *testing.T) {
 	}
 }
 
+func TestBlockThatOnlyARestartShowedIsNotTakenForTorn(t *testing.T) {
+	f := newFixture(t, largeLimits)
+	var beforeMark *memfs.FS
+	f.disk.SetHook(func(operation, path string) error {
+		if operation == "write" && strings.Contains(path, commitsName) {
+			beforeMark = f.disk.Kill()
+		}
+		return nil
+	})
+	f.commitRandomBlocks(1)
+	f = openFixture(t, beforeMark, largeLimits)
+	flipByte(f.disk, f.disk.ListFiles(blocksPrefix)[0], 100)
+	if f.reopen(); f.GetStoredHeight() != 1 {
+		t.Fatalf("stored height is %d, expected 1", f.GetStoredHeight())
+	}
+}
+
 func TestRandomDamageIsNeverServedAndIsRepaired(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, smallLimits)
@@ -192,7 +210,10 @@ func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 	flipByte(f.disk, f.disk.ListFiles(blocksPrefix)[0], 100)
 	f.limits.scrubBytesPerSecond = 1 << 30
 	f.reopen()
-	<-f.DamageFound()
+	if height := f.Head().Header.Height; height != 12 {
+		t.Fatalf("height is %d, expected 12, because block 1 is below the checkpoint", height)
+	}
+	waitUntil(t, "the scrub finds damage", func() bool { return len(f.DamageFound()) > 0 })
 	if damaged := f.ListDamage(); !slices.Equal(damaged, []Damage{{Height: 1, Batch: blocks[0].Manifest[0]}}) {
 		t.Fatalf("damage is %v, expected the first batch", damaged)
 	}
