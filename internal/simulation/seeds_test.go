@@ -57,6 +57,12 @@ func TestRandomScenariosWithRealCryptography(t *testing.T) {
 	}
 }
 
+// Larger networks take minutes: run TestRandomScenarios with -validators 2000.
+func TestRandomScenarioWithManyValidators(t *testing.T) {
+	t.Parallel()
+	runScenario(t, GenerateScenario(1, 150))
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	traces := make(map[uint64]bool)
