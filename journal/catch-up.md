@@ -27,6 +27,10 @@ validators on a shared host have 90 MiB each.
 One 40 kB fetch takes a mean of 23 ms at a 10 ms round trip and 770 ms at 160 ms plus 300 ms of jitter each way,
 with 1% loss, for 1.03 and 1.06 received bytes per object byte.
 
+With real processes (the lab, 12 validators on `wan-64.json`'s links at 4,000 transfers/s, host at 99% CPU, one
+run), a wiped validator applied 23 blocks with about 156,000 transfers in 3.9 s from its start: 40,000 transfers/s.
+The p99 during the fault was 2.63 s, against 2.70 s for the whole run.
+
 **What failed.**
 
 - A peer that claimed a huge height and served forged blocks with 1,024 false batch hashes caused 2,612 requests

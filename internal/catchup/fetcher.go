@@ -24,10 +24,6 @@ const (
 	KindCertifiedBatch
 	// KindBatch is a pending or recently certified batch, by hash.
 	KindBatch
-	// KindProposal is a block that may not be certified yet.
-	KindProposal
-	// KindCommitteeQuorum is a committee quorum for a block.
-	KindCommitteeQuorum
 )
 
 const (

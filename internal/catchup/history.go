@@ -28,12 +28,8 @@ func (s *Syncer) serveHistory() {
 		}
 		return nil
 	})
-	isApplied := func(key []byte) bool {
-		height := binary.BigEndian.Uint64(key)
-		return height > 0 && height <= config.GetHeight()
-	}
 	config.Fetcher.Serve(KindCertifiedBlock, func(key []byte) []byte {
-		if len(key) == heightBytes && isApplied(key) {
+		if len(key) == heightBytes {
 			if block, err := config.ReadBlock(binary.BigEndian.Uint64(key)); err == nil {
 				return codec.Encode(block)
 			}
@@ -41,7 +37,7 @@ func (s *Syncer) serveHistory() {
 		return nil
 	})
 	config.Fetcher.Serve(KindCertifiedBatch, func(key []byte) []byte {
-		if len(key) == heightBytes+len(protocol.Hash{}) && isApplied(key) {
+		if len(key) == heightBytes+len(protocol.Hash{}) {
 			if batch, err := config.ReadBatch(binary.BigEndian.Uint64(key), protocol.Hash(key[heightBytes:])); err == nil {
 				return batch
 			}

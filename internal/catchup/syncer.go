@@ -29,7 +29,8 @@ type SyncerConfig struct {
 	Fetcher *Fetcher
 	// GetHeight returns the height of the last applied block.
 	GetHeight func() uint64
-	// ReadBlock and ReadBatch serve peers from the certified history.
+	// ReadBlock and ReadBatch serve peers from the certified history. Their arguments come from peers
+	// unchecked, because a validator that is repairing a gap can serve blocks above its height.
 	ReadBlock func(height uint64) (*protocol.CertifiedBlock, error)
 	ReadBatch func(height uint64, hash protocol.Hash) ([]byte, error)
 	// GetLocalBatch returns an encoded batch that this validator already holds, or nil.

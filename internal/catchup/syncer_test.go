@@ -68,7 +68,12 @@ func (c *chain) newReplica(height int) *replica {
 func (r *replica) newConfig(fetcher *Fetcher) SyncerConfig {
 	return SyncerConfig{
 		Network: testNetwork, Fetcher: fetcher, GetHeight: r.height.Load,
-		ReadBlock:     func(height uint64) (*protocol.CertifiedBlock, error) { return r.blocks[height-1], nil },
+		ReadBlock: func(height uint64) (*protocol.CertifiedBlock, error) {
+			if height == 0 || height > r.height.Load() {
+				return nil, fmt.Errorf("block %d is not stored", height)
+			}
+			return r.blocks[height-1], nil
+		},
 		ReadBatch:     func(_ uint64, hash protocol.Hash) ([]byte, error) { return r.batches[hash], nil },
 		GetLocalBatch: func(protocol.Hash) []byte { return nil },
 		VerifyBlock: func(block *protocol.CertifiedBlock) error {
@@ -296,7 +301,9 @@ func TestRepairSkipsPeersWithAlteredRecords(t *testing.T) {
 }
 
 func FuzzDecodeBlock(f *testing.F) {
-	f.Add(codec.Encode(newChain(f, []int{2}, 1000).blocks[0]))
+	seed := newChain(f, []int{2}, 1000).blocks[0]
+	seed.Certificate.Committee.Votes = seed.Certificate.Committee.Votes[:1]
+	f.Add(codec.Encode(seed))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if block, err := decodeBlock(testNetwork, 1, data); err == nil && !slices.Equal(codec.Encode(block), data) {
 			t.Error("accepted a block that is not in its canonical encoding")

@@ -74,10 +74,10 @@ func newPacer(bytesPerSecond int) pacer {
 	return pacer{sustainedLimit: rateLimit{perSecond: cmp.Or(bytesPerSecond, defaultSendBytesPerSecond), burst: sendBurstBytes}}
 }
 
-// getReadyTime returns when channel may send length bytes. Each channel leaves a part of the burst to
-// those above it, so a vote need not wait for the tokens that bulk data used.
+// getReadyTime returns when channel may send length bytes. Data and Fetch leave a part of the burst
+// unused, so a vote need not wait for the tokens that bulk data used.
 func (p *pacer) getReadyTime(channel Channel, length int) instant {
-	reservedBytes := [queueCount]int{Data: sendBurstBytes / 8, Fetch: sendBurstBytes * 3 / 4}
+	reservedBytes := [queueCount]int{Data: sendBurstBytes / 8, Fetch: sendBurstBytes / 8}
 	return max(p.peak.getReadyTime(p.getPeakLimit(), length), p.sustained.getReadyTime(p.sustainedLimit, reservedBytes[channel]+length))
 }
 

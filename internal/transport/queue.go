@@ -6,18 +6,23 @@ import (
 )
 
 const (
-	// maxQueueAge is how long a message may wait for a session or for the pacer.
-	maxQueueAge = 2 * time.Second
 	// maxPeerQueueBytes bounds one channel's queue for one peer.
 	maxPeerQueueBytes = 2 << 20
-	// Above maxChannelQueueBytes for all peers, a message is accepted only by an empty queue.
-	maxChannelQueueBytes = 32 << 20
 	// A peer with no session keeps its newest messages, up to maxWaitingBytes on each channel.
 	maxWaitingBytes = 16 << 10
 	// messageCostBytes is charged for each queued message, so that small ones are bounded too.
 	messageCostBytes    = 128
 	maxQueuedHandshakes = 4096
 )
+
+// maxQueueAges are how long a message may wait for a session or for the pacer. Bulk data that waited
+// longer has been requested again.
+var maxQueueAges = [queueCount]time.Duration{
+	Consensus: 2 * time.Second, Data: 500 * time.Millisecond, Fetch: time.Second, controlChannel: 2 * time.Second,
+}
+
+// Above maxChannelQueueBytes for all peers, a message is accepted only by an empty queue.
+var maxChannelQueueBytes = [queueCount]int{Consensus: 32 << 20, Data: 12 << 20, Fetch: 8 << 20, controlChannel: 1 << 20}
 
 // fifo is a queue that reuses its storage while it is small.
 type fifo[T any] struct {
@@ -77,6 +82,8 @@ type outbound struct {
 	pacer         pacer
 	nextMessageID uint16
 	sendNonce     nonce
+	// dataLeadBytes is what Data has sent more than Fetch, within one datagram either way.
+	dataLeadBytes int
 }
 
 // newMessage returns nil if data exceeds MaxMessage.
@@ -100,7 +107,7 @@ func (t *Transport) enqueueHandshake(packet Packet) {
 
 func (t *Transport) enqueueMessage(channel Channel, p *peer, message *outboundMessage) {
 	queue := &p.queues[channel]
-	isFull := queue.queuedBytes > maxPeerQueueBytes || queue.isReady && queue.queuedBytes > 0 && t.readyBytes[channel] > maxChannelQueueBytes
+	isFull := queue.queuedBytes > maxPeerQueueBytes || queue.isReady && queue.queuedBytes > 0 && t.readyBytes[channel] > maxChannelQueueBytes[channel]
 	if message == nil || isFull {
 		t.channelStats[channel].QueueDrops++
 		return
@@ -148,7 +155,7 @@ func (t *Transport) removeFirstMessage(channel Channel, queue *sendQueue) {
 }
 
 func (t *Transport) dropExpiredMessages(channel Channel, queue *sendQueue, now instant) {
-	for queue.getLength() > 0 && queue.nextFragment == 0 && now-queue.peekItem().enqueuedAt > maxQueueAge {
+	for queue.getLength() > 0 && queue.nextFragment == 0 && now-queue.peekItem().enqueuedAt > maxQueueAges[channel] {
 		t.removeFirstMessage(channel, queue)
 		t.channelStats[channel].QueueDrops++
 	}

@@ -5,13 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"slices"
 	"time"
 )
 
 // writeErrorLogInterval spaces the log lines about packets that the host refuses.
 const writeErrorLogInterval = time.Minute
-
-var priorityOrder = [queueCount]Channel{controlChannel, Consensus, Data, Fetch}
 
 func (t *Transport) runSender(ctx context.Context) {
 	packets := NewPackets(batchPackets)
@@ -67,24 +66,37 @@ func (t *Transport) buildPackets(packets []Packet) (count int, due instant) {
 		packets[count].Address, packets[count].Data = queued.Address, append(packets[count].Data[:0], queued.Data...)
 		recordPacket()
 	}
-	for _, channel := range priorityOrder {
-		for count < len(packets) && t.readyPeers[channel].getLength() > 0 {
-			if t.pacer.getReadyTime(channel, MaxDatagram) > now {
-				return count, min(t.nextMaintenance, t.pacer.getReadyTime(channel, pacingQuantumBytes))
-			}
-			p := t.readyPeers[channel].popItem()
-			if t.buildDataPacket(p, &packets[count], now) {
-				recordPacket()
-			}
-			if queue := &p.queues[channel]; queue.getLength() > 0 && p.current != nil {
-				t.readyPeers[channel].pushItem(p)
-			} else {
-				queue.isReady = false
-				t.readyBytes[channel] -= int(queue.queuedBytes)
-			}
+	for count < len(packets) {
+		order := t.getChannelOrder()
+		index := slices.IndexFunc(order[:], func(channel Channel) bool { return t.readyPeers[channel].getLength() > 0 })
+		if index < 0 {
+			break
+		}
+		channel := order[index]
+		if t.pacer.getReadyTime(channel, MaxDatagram) > now {
+			return count, min(t.nextMaintenance, t.pacer.getReadyTime(channel, pacingQuantumBytes))
+		}
+		p := t.readyPeers[channel].popItem()
+		if t.buildDataPacket(p, &packets[count], now) {
+			recordPacket()
+		}
+		if queue := &p.queues[channel]; queue.getLength() > 0 && p.current != nil {
+			t.readyPeers[channel].pushItem(p)
+		} else {
+			queue.isReady = false
+			t.readyBytes[channel] -= int(queue.queuedBytes)
 		}
 	}
 	return count, t.nextMaintenance
+}
+
+// getChannelOrder returns the channels by priority. Data and Fetch take turns by bytes, because under
+// overload a round needs the batches of its proposal more than it needs new ones.
+func (t *Transport) getChannelOrder() [queueCount]Channel {
+	if t.dataLeadBytes > 0 {
+		return [queueCount]Channel{controlChannel, Consensus, Fetch, Data}
+	}
+	return [queueCount]Channel{controlChannel, Consensus, Data, Fetch}
 }
 
 // buildDataPacket coalesces whatever fits from all of p's queues, and reports whether there was any.
@@ -96,9 +108,13 @@ func (t *Transport) buildDataPacket(p *peer, packet *Packet, now instant) bool {
 		return false
 	}
 	data := packet.Data[:dataHeaderBytes]
-	for _, channel := range priorityOrder {
+	var frameBytes [queueCount]int
+	for _, channel := range t.getChannelOrder() {
+		length := len(data)
 		data = t.appendFrames(data, channel, &p.queues[channel], now)
+		frameBytes[channel] = len(data) - length
 	}
+	t.dataLeadBytes = min(max(t.dataLeadBytes+frameBytes[Data]-frameBytes[Fetch], -MaxDatagram), MaxDatagram)
 	if len(data) == dataHeaderBytes {
 		return false
 	}

@@ -19,7 +19,7 @@ import (
 // Channel is a class of messages with its own handler, queues and limits.
 type Channel uint8
 
-// Channels, in descending priority.
+// Consensus has strict priority. Data and Fetch share the rest equally while both have a backlog.
 const (
 	Consensus Channel = iota
 	Data

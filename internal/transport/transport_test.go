@@ -403,6 +403,32 @@ func TestVoteOvertakesPacedBulkData(t *testing.T) {
 	})
 }
 
+func TestDataOverloadNeitherStarvesFetchNorBuildsALongBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := transporttest.NewCluster(t, 3, transporttest.Conditions{})
+		time.Sleep(time.Second)
+		sender, payload := cluster.Transports[0], make([]byte, transport.MaxPayload)
+		// Each channel offers more than the whole sending rate.
+		for range 100 {
+			for range 200 {
+				sender.Broadcast(transport.Data, payload)
+				sender.Send(transport.Fetch, 1, payload)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		channels := sender.GetStats().Channels
+		if share := float64(channels[transport.Fetch].SentBytes) / float64(channels[transport.Data].SentBytes); share < 0.8 || share > 1.2 {
+			t.Errorf("Fetch sent %.2f times as much as Data, expected about the same", share)
+		}
+		time.Sleep(510 * time.Millisecond)
+		before := sender.GetStats().Channels[transport.Data].SentMessages
+		time.Sleep(time.Second)
+		if count := sender.GetStats().Channels[transport.Data].SentMessages - before; count > 0 {
+			t.Errorf("sent %d Data messages that had waited over 500 ms", count)
+		}
+	})
+}
+
 func TestFloodingPeerLosesOnlyItsOwnMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := transporttest.NewCluster(t, 3, wanConditions)
