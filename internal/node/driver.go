@@ -39,9 +39,6 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 		GetCryptography: n.getCryptography,
 	}
 	_, _ = rand.Read(config.Nonce[:]) // Read never fails.
-	if n.options.ConfigureConsensus != nil {
-		n.options.ConfigureConsensus(&config)
-	}
 	return consensus.New(config, n.readClocks())
 }
 

@@ -115,9 +115,6 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 		},
 		Manifest: n.pool.SelectBatches(request.Parent.Manifest),
 	}
-	if n.options.EditManifest != nil {
-		block.Manifest = n.options.EditManifest(block.Manifest, n.ledger.GetBatch)
-	}
 	execution, err := n.execute(request.ParentHash, request.Parent.Header.Height+1, request.Timestamp, block.Manifest)
 	if err != nil {
 		return nil, err

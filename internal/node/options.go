@@ -5,14 +5,12 @@ import (
 	"os"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/mempool"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
-	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Options replace a validator's devices and observe its decisions. The zero value is a production
+// Options replace a validator's devices. The zero value is a production
 // validator; the lab sets the fields to shape links, inject disk faults and build faulty validators.
 type Options struct {
 	FS            vfs.FS
@@ -20,12 +18,8 @@ type Options struct {
 	Logger        *slog.Logger
 	WrapSocket    func(transport.Socket) transport.Socket
 	WrapTransport func(transport.Messenger) transport.Messenger
-	// ConfigurePool and ConfigureConsensus edit a component's configuration before it starts.
-	ConfigurePool      func(*mempool.Config)
-	ConfigureConsensus func(*consensus.Config)
-	// EditManifest edits the manifest of a block that this validator proposes. getBatch returns an
-	// encoded batch.
-	EditManifest func(manifest protocol.Manifest, getBatch func(protocol.Hash) ([]byte, error)) protocol.Manifest
+	// ConfigurePool edits the configuration of the mempool before it starts.
+	ConfigurePool func(*mempool.Config)
 }
 
 func (o *Options) setDefaults(config *Config) {
