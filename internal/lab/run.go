@@ -284,7 +284,8 @@ func (r *run) execute(parent context.Context) {
 	r.logf("auditing")
 	r.driver.Audit(auditContext)
 	r.recorder.Record(func(chunk *history.Chunk) { chunk.IsComplete = ctx.Err() == nil })
-	if isShared && r.RunsValidators {
+	// Other hosts may still need this one's votes, or the later blocks that it stores.
+	if isShared && r.RunsValidators || !r.driver.StoresEveryBlock() {
 		r.clock.SleepUntil(ctx, stopTime)
 	}
 }

@@ -73,7 +73,7 @@ func Start(config Config) (_ *Cluster, err error) {
 	if err := errors.Join(os.MkdirAll(config.Directory, 0o700), os.MkdirAll(config.LogDirectory, 0o755)); err != nil {
 		return nil, err
 	}
-	// A power loss of the host can leave this file, like the key files, present and empty.
+	// A power loss of the host can leave this file present and empty.
 	if err := os.RemoveAll(c.getGenesisFile()); err != nil {
 		return nil, err
 	}

@@ -181,6 +181,9 @@ func (d *Driver) storeBlock(validator int, block *protocol.CertifiedHeader) (isN
 	return true
 }
 
+// StoresEveryBlock reports whether the hosts are so few that each records the whole chain.
+func (d *Driver) StoresEveryBlock() bool { return len(d.plan.Hosts) <= blockCopyCount }
+
 // storeChain records this host's share of the blocks as they appear, with any changed snapshot.
 func (d *Driver) storeChain(ctx context.Context) {
 	parameters, hostCount := &d.plan.Genesis.Parameters, uint64(len(d.plan.Hosts))

@@ -6,6 +6,7 @@ import (
 	"html/template"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
@@ -113,14 +114,18 @@ func (r *Report) WriteHTML(output io.Writer) error {
 	plotSeconds := func(name string, getValue func(Second) float64) series {
 		return buildSeries(name, r.Timeline, func(index int, second Second) point { return point{float64(index) + 0.5, getValue(second)} })
 	}
-	// Positions arrive a block at a time, so a rate is meaningful only between two blocks.
-	blockRate := buildSeries("certified, by block", r.Blocks, func(_ int, block Block) point {
-		return point{block.Seconds, 1000 * float64(block.EntryCount) / max(block.Interval, 1)}
+	// Positions arrive a block at a time, so the rate is averaged over two default rounds.
+	certifiedRate := buildSeries("certified, mean of 4 s", slices.Collect(slices.Chunk(r.Timeline, 4)), func(_ int, seconds []Second) point {
+		count := 0
+		for _, second := range seconds {
+			count += second.Completed
+		}
+		return point{float64(seconds[0].Second) + float64(len(seconds))/2, float64(count) / float64(len(seconds))}
 	})
 	charts := []chart{
 		r.buildChart("Latency by scheduled send time (ms)",
 			plotSeconds("p99", func(s Second) float64 { return s.P99 }), plotSeconds("p50", func(s Second) float64 { return s.P50 })),
-		r.buildChart("Throughput (transfers/s)", blockRate, plotSeconds("offered", func(s Second) float64 { return float64(s.Offered) })),
+		r.buildChart("Throughput (transfers/s)", certifiedRate, plotSeconds("offered", func(s Second) float64 { return float64(s.Offered) })),
 		r.buildChart("Block interval (ms)", buildSeries("interval", r.Blocks, func(_ int, block Block) point { return point{block.Seconds, block.Interval} })),
 		r.buildChart("Resident memory of a validator (MiB)", buildSeries("mean", r.Validator.MeanResidentMiBSeries, func(index int, value float64) point {
 			return point{float64(index) * history.ResidentSampleInterval.Seconds(), value}

@@ -19,6 +19,9 @@ const (
 	readBatchPackets = 32
 	// maxSleep bounds the time for which Wait ignores Close.
 	maxSleep = 20 * time.Millisecond
+	// jitterLookaheadDivisor lets at most the fastest twentieth of packets be late, by at most a twentieth
+	// of the jitter. No packet is ever early.
+	jitterLookaheadDivisor = 20
 	// sendAhead is how early a packet may leave the egress queue, which spares short bursts a timer.
 	sendAhead = time.Millisecond
 )
@@ -42,7 +45,8 @@ type Shaper struct {
 	counters   *counters.Set
 	conditions atomic.Pointer[conditions]
 	origin     time.Time
-	minDelay   time.Duration
+	// lookahead is the longest wait during which the socket is not watched.
+	lookahead time.Duration
 
 	// The reading goroutine owns these.
 	random         *rand.Rand
@@ -64,8 +68,9 @@ type Shaper struct {
 // New returns a Shaper with no rules.
 func New(config Config, set *counters.Set) *Shaper {
 	s := &Shaper{
-		config: config, counters: set, origin: time.Now(), minDelay: min(slices.Min(config.Delays), maxSleep),
-		random: rand.New(rand.NewChaCha8(config.Seed)), readBatch: make([]transport.Packet, readBatchPackets),
+		config: config, counters: set, origin: time.Now(),
+		lookahead: min(slices.Min(config.Delays)+config.Network.Jitter.Duration()/jitterLookaheadDivisor, maxSleep),
+		random:    rand.New(rand.NewChaCha8(config.Seed)), readBatch: make([]transport.Packet, readBatchPackets),
 		lastDueTimes: make([]time.Duration, len(config.Delays)),
 	}
 	for index := range s.readBatch {
@@ -166,10 +171,9 @@ func (s *Shaper) Wait(deadline time.Time) error {
 			deadline = s.origin.Add(queue[0].dueTime)
 		}
 	}
-	// No packet that arrives from now on is due within minDelay, so none needs to wake the process.
-	if remaining := time.Until(deadline); !deadline.IsZero() && remaining <= s.minDelay {
-		time.Sleep(remaining)
-		return nil
+	// A packet that arrives from now on is almost never due within lookahead, so none wakes the process.
+	if remaining := time.Until(deadline); !deadline.IsZero() && remaining <= s.lookahead {
+		return s.Sleep(remaining)
 	}
 	return s.Socket.Wait(deadline)
 }

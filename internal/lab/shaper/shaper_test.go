@@ -61,10 +61,12 @@ func (s *testSocket) Read(packets []transport.Packet) (int, error) {
 	return count, nil
 }
 
-func (s *testSocket) Wait(deadline time.Time) error {
-	time.Sleep(time.Until(deadline))
+func (s *testSocket) Sleep(duration time.Duration) error {
+	time.Sleep(duration)
 	return nil
 }
+
+func (s *testSocket) Wait(deadline time.Time) error { return s.Sleep(time.Until(deadline)) }
 
 func newTestNetwork(conditions scenario.Network, rules ...Rule) *testNetwork {
 	network := &testNetwork{queues: make(map[uint16][]transport.Packet)}
