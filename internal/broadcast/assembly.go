@@ -46,10 +46,11 @@ type assembly struct {
 	heldCount     int
 	sources       []protocol.ValidatorID // senders of the held shards
 
-	arrivalCount                      int // of first-attempt shards, also after completion
-	firstArrivalTime, lastArrivalTime time.Time
-	arrived                           indexSet
-	isMeasured                        bool
+	arrivalCount                         int // of first-attempt shards, also after completion
+	firstArrivalTime, lastArrivalTime    time.Time
+	firstQuartileTime, thirdQuartileTime time.Time
+	arrived                              indexSet
+	isMeasured                           bool
 
 	repairCount    int
 	lastRepairTime time.Time
@@ -61,9 +62,6 @@ func (a *assembly) isUnfinished() bool { return a.state == stateCollecting || a.
 
 func (b *Broadcaster) handleShard(from protocol.ValidatorID, message []byte) {
 	kind, sender, now := message[0], &b.peers[from], time.Now()
-	if sender.invalidLimiter != nil && sender.invalidLimiter.TokensAt(now) < 1 {
-		return
-	}
 	s, err := parseShard(message)
 	isAssignment := kind == kindAssign || kind == kindReassign
 	if err != nil || isAssignment && from != s.batcher {
@@ -72,6 +70,9 @@ func (b *Broadcaster) handleShard(from protocol.ValidatorID, message []byte) {
 	}
 	a := b.assemblies[s.broadcastID]
 	switch {
+	case a == nil && sender.invalidLimiter != nil && sender.invalidLimiter.TokensAt(now) < 1:
+		// Only a broadcast's first shard costs a signature check. The sender's other shards stay useful.
+		return
 	case a == nil && !b.canStartAssembly(&s.header, from, now):
 		return
 	case a != nil && (a.state == stateRefused || a.header != s.header):
@@ -125,6 +126,12 @@ func (b *Broadcaster) recordArrival(a *assembly, index int, kind byte, from prot
 	if (kind == kindRelayed || kind == kindAssign) && !a.arrived.has(index) {
 		a.arrived.add(index)
 		a.arrivalCount++
+		if 4*a.arrivalCount >= a.shardCount && a.firstQuartileTime.IsZero() {
+			a.firstQuartileTime = now
+		}
+		if 4*a.arrivalCount > 3*a.shardCount && a.thirdQuartileTime.IsZero() {
+			a.thirdQuartileTime = now
+		}
 		// An assignment takes one hop and says nothing about the spread of two-hop arrivals.
 		if kind == kindRelayed {
 			if a.firstArrivalTime.IsZero() {

@@ -250,9 +250,9 @@ func TestRelaysOfOneFirmAreCapped(t *testing.T) {
 }
 
 func TestParityFollowsJitterAndLoss(t *testing.T) {
-	steady := conditions{spread: 150 * time.Millisecond, deliveryRatio: 1}
-	jittery := conditions{spread: 600 * time.Millisecond, deliveryRatio: 1}
-	lossy := conditions{spread: 150 * time.Millisecond, deliveryRatio: 0.5}
+	steady := conditions{jitter: 50 * time.Millisecond, deliveryRatio: 1}
+	jittery := conditions{jitter: 180 * time.Millisecond, deliveryRatio: 1}
+	lossy := conditions{jitter: 50 * time.Millisecond, deliveryRatio: 0.5}
 	if a, b, c := steady.countShards(80), jittery.countShards(80), lossy.countShards(80); a <= 80 || a > 96 || b <= 104 || b > 128 || c < 170 {
 		t.Errorf("80 data shards give %d, %d and %d shards on steady, jittery and lossy links", a, b, c)
 	}

@@ -47,8 +47,8 @@ type Statistics struct {
 	AbandonedPayloads                                            uint64
 	RelayedShards, ReassignedShards, ServedShards, InvalidShards uint64
 	RepairRequests                                               uint64
-	// Spread is the time from the first to the last shard of a broadcast.
-	Spread time.Duration
+	// Spread and Jitter are as in Status.
+	Spread, Jitter time.Duration
 	// DeliveryRatio is the fraction of a broadcast's shards that arrive without repair.
 	DeliveryRatio float64
 }
@@ -162,6 +162,8 @@ type Status struct {
 	IsDelayed bool
 	// Spread is the time from the first to the last shard of a broadcast.
 	Spread time.Duration
+	// Jitter is the interquartile range of the shards' arrival times, which a few late relays do not change.
+	Jitter time.Duration
 }
 
 // Tick repairs and retires broadcasts.
@@ -185,7 +187,7 @@ func (b *Broadcaster) Tick() (status Status) {
 			b.retireAssembly(a, now)
 		}
 	}
-	status.IsBusy, status.Spread = len(b.assemblies) > 0, b.conditions.spread
+	status.IsBusy, status.Spread, status.Jitter = len(b.assemblies) > 0, b.conditions.spread, b.conditions.jitter
 	return status
 }
 
@@ -207,7 +209,7 @@ func (b *Broadcaster) GetStatistics() Statistics {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	statistics := b.statistics
-	statistics.Spread, statistics.DeliveryRatio = b.conditions.spread, b.conditions.deliveryRatio
+	statistics.Spread, statistics.Jitter, statistics.DeliveryRatio = b.conditions.spread, b.conditions.jitter, b.conditions.deliveryRatio
 	return statistics
 }
 

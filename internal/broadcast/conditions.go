@@ -14,8 +14,8 @@ const (
 	// Parity beyond the expected loss lets a receiver skip the slowest shards. That gains little on
 	// steady links and much on jittery ones, so it rises linearly between these points.
 	// journal/erasure-parity.md has the measurements.
-	steadySpread, steadySurplus   = 220 * time.Millisecond, 0.12
-	jitterySpread, jitterySurplus = 480 * time.Millisecond, 0.42
+	lowJitter, lowJitterSurplus   = 120 * time.Millisecond, 0.10
+	highJitter, highJitterSurplus = 170 * time.Millisecond, 0.52
 
 	minDeliveryRatio = 0.25
 )
@@ -23,14 +23,14 @@ const (
 // conditions are moving averages of what the network does to broadcasts. All but the echo time are
 // measured on every batcher's broadcasts, so a new batcher starts with current values.
 type conditions struct {
-	spread        time.Duration
-	deliveryRatio float64
+	spread, jitter time.Duration
+	deliveryRatio  float64
 	// echo is the time from assigning a shard to receiving it from its relay.
 	echo, echoDeviation time.Duration
 }
 
 func newConditions() conditions {
-	return conditions{spread: initialSpread, deliveryRatio: 1, echo: initialEcho, echoDeviation: initialEcho / 4}
+	return conditions{spread: initialSpread, jitter: (lowJitter + highJitter) / 2, deliveryRatio: 1, echo: initialEcho, echoDeviation: initialEcho / 4}
 }
 
 // recordArrivals samples a broadcast whose first-attempt shards have had time to arrive. A sample
@@ -41,6 +41,10 @@ func (c *conditions) recordArrivals(a *assembly) {
 	}
 	weight := min(float64(a.shardCount)/128, 0.125)
 	c.deliveryRatio += weight * (float64(a.arrivalCount)/float64(a.shardCount) - c.deliveryRatio)
+	if !a.thirdQuartileTime.IsZero() {
+		// A pause of this process stretches one sample, so each may only double the estimate.
+		c.jitter += time.Duration(weight * float64(min(a.thirdQuartileTime.Sub(a.firstQuartileTime), 2*c.jitter+timerMargin)-c.jitter))
+	}
 	if count := time.Duration(a.arrivalCount); count > 1 {
 		// The range of count uniform samples covers (count-1)/(count+1) of the whole range.
 		sample := min(a.lastArrivalTime.Sub(a.firstArrivalTime)*(count+1)/(count-1), maxSpread)
@@ -61,8 +65,8 @@ func (c *conditions) computeRepairDelay() time.Duration { return c.spread*9/8 + 
 
 // countShards returns the number of shards to send so that dataCount of them arrive early.
 func (c *conditions) countShards(dataCount int) int {
-	jitter := min(max(float64(c.spread-steadySpread)/float64(jitterySpread-steadySpread), 0), 1)
-	surplus := steadySurplus + jitter*(jitterySurplus-steadySurplus)
+	fraction := min(max(float64(c.jitter-lowJitter)/float64(highJitter-lowJitter), 0), 1)
+	surplus := lowJitterSurplus + fraction*(highJitterSurplus-lowJitterSurplus)
 	ratio := max(c.deliveryRatio, minDeliveryRatio)
 	// A small broadcast needs more than the proportional surplus to cover three standard deviations of loss.
 	extra := max(surplus*float64(dataCount), 1+3*math.Sqrt(float64(dataCount)*(1-ratio)))

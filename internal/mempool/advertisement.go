@@ -18,10 +18,9 @@ const (
 	advertisementInterval = 240 * time.Millisecond
 	minAdvertisementAge   = 500 * time.Millisecond
 	// maxHeightDistance: further ahead, catch-up brings the batches; further behind, they are certified.
-	maxHeightDistance  = 2
-	maxPulledPeers     = 8
-	pullParallelism    = 4
-	unavailablePenalty = 5 * time.Second
+	maxHeightDistance = 2
+	maxPulledPeers    = 8
+	pullParallelism   = 4
 )
 
 // computeAdvertisementAge returns the age from which a peer without a batch has missed its broadcast.
@@ -62,19 +61,19 @@ func (p *Pool) isWorthPulling(hash protocol.Hash) bool {
 	return !p.batches.isKnown(hash) && !p.batches.discarded.has(hash) && p.waits[hash] == nil
 }
 
-func (p *Pool) handleAdvertisement(from protocol.ValidatorID, encoded []byte, now time.Time) error {
+func (p *Pool) handleAdvertisement(from protocol.ValidatorID, encoded []byte, now time.Time) {
 	var message advertisement
-	if err := codec.Decode(encoded, &message); err != nil {
-		return err
+	if codec.Decode(encoded, &message) != nil {
+		return
 	}
 	advertiser := p.peers[from]
 	if max(message.height, p.height)-min(message.height, p.height) > maxHeightDistance ||
-		advertiser.isBeingPulled || now.Before(advertiser.unavailableUntil) || p.pullCount >= maxPulledPeers {
-		return nil
+		advertiser.isBeingPulled || now.Before(advertiser.advertisementsIgnoredUntil) || p.pullCount >= maxPulledPeers {
+		return
 	}
 	hashes := slices.DeleteFunc(message.hashes, func(hash protocol.Hash) bool { return !p.isWorthPulling(hash) })
 	if len(hashes) == 0 {
-		return nil
+		return
 	}
 	advertiser.isBeingPulled = true
 	p.pullCount++
@@ -95,14 +94,13 @@ func (p *Pool) handleAdvertisement(from protocol.ValidatorID, encoded []byte, no
 		advertiser.isBeingPulled = false
 		p.pullCount--
 	})
-	return nil
 }
 
 // pullBatch fetches an advertised batch, and reports whether to continue with that advertiser.
 func (p *Pool) pullBatch(from protocol.ValidatorID, advertiser *peer, hash protocol.Hash) bool {
 	p.mutex.Lock()
 	now := time.Now()
-	isAllowed, isNeeded := p.canReceiveFrom(from, now) && !now.Before(advertiser.unavailableUntil), p.isWorthPulling(hash)
+	isAllowed, isNeeded := p.canReceiveFrom(from) && !now.Before(advertiser.advertisementsIgnoredUntil), p.isWorthPulling(hash)
 	p.mutex.Unlock()
 	if !isAllowed || !isNeeded {
 		return isAllowed
@@ -121,12 +119,12 @@ func (p *Pool) pullBatch(from protocol.ValidatorID, advertiser *peer, hash proto
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.chargeSource(from, len(encoded))
-	p.recordReceipt(from, err)
+	p.recordReceipt(from, &advertiser.advertisementsIgnoredUntil, err)
 	if errors.Is(err, ErrInvalidBatch) {
 		p.batches.discarded.add(hash)
 	}
 	if fetchErr != nil {
-		advertiser.unavailableUntil = time.Now().Add(unavailablePenalty)
+		advertiser.advertisementsIgnoredUntil = time.Now().Add(faultPenalty)
 	}
 	return fetchErr == nil && err == nil
 }

@@ -3,6 +3,7 @@ package mempool
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -45,14 +46,16 @@ type batchQueue struct {
 	lastCutTime  time.Time
 }
 
-func (p *Pool) handleForward(from protocol.ValidatorID, message []byte, now time.Time) error {
-	if !p.isMember || !p.schedule.isScheduled(p.self) {
-		return nil
+func (p *Pool) handleForward(from protocol.ValidatorID, message []byte, now time.Time) {
+	forwarder := p.peers[from]
+	if !p.isMember || !p.schedule.isScheduled(p.self) || now.Before(forwarder.forwardsIgnoredUntil) {
+		return
 	}
 	for content := message[1:]; len(content) > 0 && p.queue.byteCount < maxQueuedBytes; {
 		encoded, rest, err := splitForward(content)
 		if err != nil {
-			return err
+			p.penalizePeer(from, &forwarder.forwardsIgnoredUntil, err)
+			return
 		}
 		content = rest
 		fingerprint := p.computeFingerprint(encoded)
@@ -61,16 +64,16 @@ func (p *Pool) handleForward(from protocol.ValidatorID, message []byte, now time
 		}
 		transaction, err := protocol.ParseTransaction(p.config.Network, bytes.Clone(encoded))
 		if err != nil {
-			return err
+			p.penalizePeer(from, &forwarder.forwardsIgnoredUntil, err)
+			return
 		}
 		if transaction.Expiry <= p.ledgerTime || !p.config.Ledger.IsAuthorized(transaction) ||
 			p.quotas.isSenderAbove(transaction.Firm, forwardTolerance) || p.isCensored(transaction.Firm) {
 			continue
 		}
-		isAudited := now.Before(p.peers[from].auditedUntil) || rand.IntN(auditSampleInverse) == 0
+		isAudited := now.Before(forwarder.auditedUntil) || rand.IntN(auditSampleInverse) == 0
 		p.enqueueTransaction(queuedTransaction{transaction: transaction, fingerprint: fingerprint, forwarder: from, isAudited: isAudited}, now)
 	}
-	return nil
 }
 
 func (p *Pool) enqueueTransaction(queued queuedTransaction, now time.Time) {
@@ -184,7 +187,9 @@ func (p *Pool) filterTransactions(taken []queuedTransaction, self protocol.Valid
 	now := time.Now()
 	for _, item := range invalid {
 		encodings[itemIndexes[item]] = nil
-		p.penalizePeer(taken[itemIndexes[item]].forwarder, errInvalidSignature, now)
+		if id := taken[itemIndexes[item]].forwarder; p.peers[id] != nil {
+			p.penalizePeer(id, &p.peers[id].forwardsIgnoredUntil, fmt.Errorf("forward: %w", errInvalidSignature))
+		}
 	}
 	for _, id := range replayers {
 		if replayer := p.peers[id]; replayer != nil {

@@ -56,6 +56,21 @@ func TestCopyWithWrongSignatureDoesNotAffectGenuineTransaction(t *testing.T) {
 	})
 }
 
+func TestInvalidForwardDoesNotChangeWhichBatchesAreHeld(t *testing.T) {
+	runCluster(t, clusterOptions{validatorCount: 4, conditions: wanConditions}, func(c *testCluster) {
+		batcher := c.findBatcher(0)
+		faulty := (batcher + 1) % 4
+		c.Transports[faulty].Send(transport.Data, protocol.ValidatorID(batcher), appendForward(nil, corruptSignature(c.buildTransaction(0, 500)).Encoded))
+		time.Sleep(time.Second)
+		batch := c.buildBatch(c.buildTransaction(0, 500))
+		c.broadcastBatch(faulty, batch)
+		time.Sleep(200 * time.Millisecond)
+		if !c.validators[batcher].ledger.HasBatch(batch.Hash) {
+			t.Error("the validator that got an invalid forward refused its sender's valid broadcast")
+		}
+	})
+}
+
 func TestReplayOfCertifiedTransactionsIsDetected(t *testing.T) {
 	runCluster(t, clusterOptions{validatorCount: 4, conditions: wanConditions}, func(c *testCluster) {
 		var certified []*protocol.Transaction

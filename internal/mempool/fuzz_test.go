@@ -48,7 +48,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(codec.Encode(&advertisement{height: 1, hashes: []protocol.Hash{{1}, {2}}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		p.mutex.Lock()
-		p.peers[1].ignoredUntil, p.peers[1].unavailableUntil = time.Time{}, time.Time{}
+		p.peers[1].forwardsIgnoredUntil, p.peers[1].advertisementsIgnoredUntil = time.Time{}, time.Time{}
 		p.mutex.Unlock()
 		p.handleMessage(1, message)
 		var decoded advertisement

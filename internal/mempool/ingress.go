@@ -12,9 +12,9 @@ import (
 const (
 	// forwardCoalescing is the least time between two partly filled forward messages.
 	forwardCoalescing = 2 * time.Millisecond
-	// A forward message is sent twice against loss. Above jitterySpread it is sent three times, because
+	// A forward message is sent twice against loss. Above highJitter it is sent three times, because
 	// the earliest of several copies also cuts the jitter.
-	jitterySpread = 300 * time.Millisecond
+	highJitter = 140 * time.Millisecond
 
 	minForwardTimeout, maxForwardTimeout = 500 * time.Millisecond, 2 * time.Second
 	maxForwardAttempts                   = 2
@@ -118,9 +118,9 @@ func (p *Pool) IsPending(key protocol.TransferKey) bool {
 }
 
 // shouldSkipForwarding reports whether local submissions fill a batch in the time that forwarding and
-// the batcher's wait would take. A third of the spread estimates the earliest copy's delay.
+// the batcher's wait would take. The jitter estimates the earliest copy's delay.
 func (p *Pool) shouldSkipForwarding() bool {
-	wait := min(minBatchWait+p.network.Spread/3, maxBatchWait)
+	wait := min(minBatchWait+p.network.Jitter, maxBatchWait)
 	// Without hysteresis, a load near the threshold would alternate and fill no batch.
 	threshold := selfBatchBytes
 	if p.ingress.isSelfBatching {
@@ -188,7 +188,7 @@ func (p *Pool) flushForward(now time.Time) {
 		return
 	}
 	copyCount := 2
-	if p.network.Spread > jitterySpread {
+	if p.network.Jitter > highJitter {
 		copyCount = 3
 	}
 	for range copyCount {

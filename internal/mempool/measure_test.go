@@ -65,10 +65,10 @@ func TestMeasureSpread(t *testing.T) {
 				c.runRounds(3 * time.Second)
 				getRate := func(position int) float64 { return (after[position] - before[position]) / duration.Seconds() }
 				count := float64(c.validatorCount)
-				t.Logf("p50 %v, p99 %v, %.3f bytes per payload byte, %.0f packets/s, %.1f batches/s, %.2f repairs/s per validator, %.1f retries/s, spread %v",
+				t.Logf("p50 %v, p99 %v, %.3f bytes per payload byte, %.0f packets/s, %.1f batches/s, %.2f repairs/s per validator, %.1f retries/s, spread %v, jitter %v",
 					c.computeSpreadQuantile(0.5, start, end, nil).Round(time.Millisecond), c.computeSpreadQuantile(0.99, start, end, nil).Round(time.Millisecond),
 					getRate(0)/count/float64(*measuredRate*transactionBytes), getRate(1)/count, getRate(2), getRate(3)/count, getRate(4),
-					c.getStatistics(0).Broadcast.Spread.Round(time.Millisecond))
+					c.getStatistics(0).Broadcast.Spread.Round(time.Millisecond), c.getStatistics(0).Broadcast.Jitter.Round(time.Millisecond))
 			})
 		})
 	}

@@ -5,7 +5,6 @@ package mempool
 import (
 	"context"
 	"crypto"
-	"fmt"
 	"hash/maphash"
 	"log/slog"
 	"sync"
@@ -20,10 +19,11 @@ import (
 const (
 	busyTickInterval = 50 * time.Millisecond
 	idleTickInterval = 250 * time.Millisecond
-	// faultPenalty is how long a validator is ignored after it sent provably invalid data.
-	faultPenalty = 30 * time.Second
-	// auditDuration is shorter, because an honest validator that is a block behind also causes an audit.
-	auditDuration = 10 * time.Second
+	// faultPenalty is how long a validator is ignored after it sent provably invalid data. It only has
+	// to bound the wasted checks. A long one would strand the validator's clients after the fault ends.
+	faultPenalty       = 3 * time.Second
+	penaltyLogInterval = time.Minute
+	auditDuration      = 10 * time.Second
 )
 
 // peer is what a Pool knows of one validator.
@@ -33,13 +33,13 @@ type peer struct {
 	lastHeartbeatTime, lastBatchTime time.Time
 	// suspectedUntil: it did not batch a forwarded transaction, so it gets no more.
 	suspectedUntil time.Time
-	// ignoredUntil: its broadcasts, forwards and advertisements are dropped.
-	ignoredUntil time.Time
+	// A penalty covers only the route of the offence. All validators see an invalid broadcast, but only
+	// one sees a forward or a pull. If that one then refused broadcasts, honest validators would hold
+	// different batches, and the censorship rule would fire on honest proposers.
+	broadcastsIgnoredUntil, forwardsIgnoredUntil, advertisementsIgnoredUntil time.Time
 	// auditedUntil: it sent a certified transaction, so each transaction from it is looked up.
-	auditedUntil time.Time
-	// unavailableUntil: it did not serve a batch that it advertised.
-	unavailableUntil time.Time
-	isBeingPulled    bool
+	auditedUntil  time.Time
+	isBeingPulled bool
 }
 
 // Pool is safe for concurrent use.
@@ -201,28 +201,26 @@ func (p *Pool) handleMessage(from protocol.ValidatorID, message []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	sender, now := p.peers[from], time.Now()
-	if len(message) == 0 || sender == nil || now.Before(sender.ignoredUntil) || p.ctx.Err() != nil {
+	if len(message) == 0 || sender == nil || p.ctx.Err() != nil {
 		return
 	}
-	var err error
 	switch message[0] {
 	case kindForward:
-		err = p.handleForward(from, message, now)
+		p.handleForward(from, message, now)
 	case kindHeartbeat:
 		sender.lastHeartbeatTime = now
 	case kindAdvertisement:
-		err = p.handleAdvertisement(from, message, now)
-	}
-	if err != nil {
-		p.penalizePeer(from, fmt.Errorf("message of kind %#x: %w", message[0], err), now)
+		p.handleAdvertisement(from, message, now)
 	}
 }
 
-func (p *Pool) penalizePeer(id protocol.ValidatorID, cause error, now time.Time) {
-	if faulty := p.peers[id]; faulty != nil && id != p.self && !now.Before(faulty.ignoredUntil) {
-		faulty.ignoredUntil = now.Add(faultPenalty)
-		p.config.Logger.Warn("ignoring a validator that sent invalid data", "validator", id, "duration", faultPenalty, "error", cause)
+// penalizePeer extends ignoredUntil, a field of the peer with id.
+func (p *Pool) penalizePeer(id protocol.ValidatorID, ignoredUntil *time.Time, cause error) {
+	now := time.Now()
+	if now.Sub(*ignoredUntil) > penaltyLogInterval {
+		p.config.Logger.Warn("ignoring a validator while it sends invalid data", "validator", id, "error", cause)
 	}
+	*ignoredUntil = now.Add(faultPenalty)
 }
 
 func (p *Pool) isCensored(firm protocol.FirmID) bool {

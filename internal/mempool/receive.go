@@ -32,9 +32,9 @@ func (p *Pool) getSourceShare(validator protocol.ValidatorID) *fairShare {
 	return &p.quotas.unscheduled
 }
 
-func (p *Pool) canReceiveFrom(validator protocol.ValidatorID, now time.Time) bool {
+func (p *Pool) canReceiveFrom(validator protocol.ValidatorID) bool {
 	source := p.peers[validator]
-	return source != nil && !now.Before(source.ignoredUntil) && p.batches.chargedBytes <= maxHeldBytes &&
+	return source != nil && p.batches.chargedBytes <= maxHeldBytes &&
 		!p.quotas.isAbove(p.getSourceShare(validator), source.firm, 1)
 }
 
@@ -47,7 +47,7 @@ func (p *Pool) chargeSource(validator protocol.ValidatorID, byteCount int) {
 func (p *Pool) admitBroadcast(batcher protocol.ValidatorID, length int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.canReceiveFrom(batcher, time.Now()) {
+	if !p.canReceiveFrom(batcher) || time.Now().Before(p.peers[batcher].broadcastsIgnoredUntil) {
 		p.statistics.RefusedBatches++
 		return false
 	}
@@ -63,18 +63,20 @@ func (p *Pool) receiveBroadcast(batcher protocol.ValidatorID, payload []byte, er
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.recordReceipt(batcher, err)
-	if source := p.peers[batcher]; source != nil && err == nil {
-		source.lastBatchTime = time.Now()
+	if source := p.peers[batcher]; source != nil {
+		p.recordReceipt(batcher, &source.broadcastsIgnoredUntil, err)
+		if err == nil {
+			source.lastBatchTime = time.Now()
+		}
 	}
 }
 
 // recordReceipt counts the result of receiveBatch for a batch that source sent unasked or advertised.
-func (p *Pool) recordReceipt(source protocol.ValidatorID, err error) {
+func (p *Pool) recordReceipt(source protocol.ValidatorID, ignoredUntil *time.Time, err error) {
 	switch {
 	case errors.Is(err, ErrInvalidBatch) || errors.Is(err, errUnregistered):
 		p.statistics.InvalidBatches++
-		p.penalizePeer(source, err, time.Now())
+		p.penalizePeer(source, ignoredUntil, err)
 	case err != nil:
 		p.statistics.RefusedBatches++
 	}

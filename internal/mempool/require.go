@@ -96,7 +96,7 @@ func (p *Pool) Require(ctx context.Context, manifest protocol.Manifest, hints []
 	defer context.AfterFunc(p.ctx, func() { cancel(ErrClosed) })()
 	var workers sync.WaitGroup
 	var fetchedBytes, obtainedCount atomic.Int64
-	missingCount := len(missing)
+	missingCount, startTime := len(missing), time.Now()
 	for range min(missingCount, requireParallelism) {
 		workers.Go(func() {
 			for hash := range missing {
@@ -113,6 +113,8 @@ func (p *Pool) Require(ctx context.Context, manifest protocol.Manifest, hints []
 		})
 	}
 	workers.Wait()
+	p.config.Logger.Debug("waited for a manifest's batches", "batches", len(manifest), "missing", missingCount,
+		"obtained", obtainedCount.Load(), "fetched_bytes", fetchedBytes.Load(), "duration", time.Since(startTime), "hints", hints)
 	if obtainedCount.Load() < int64(missingCount) {
 		return context.Cause(ctx)
 	}

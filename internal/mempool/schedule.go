@@ -74,7 +74,7 @@ func (p *Pool) selectBatcher(now time.Time) protocol.ValidatorID {
 	for _, id := range p.schedule.candidates {
 		candidate := p.peers[id]
 		isAlive := now.Sub(candidate.lastHeartbeatTime) < heartbeatTimeout || now.Sub(candidate.lastBatchTime) < heartbeatInterval
-		if id == p.self || isAlive && !now.Before(candidate.suspectedUntil) && !now.Before(candidate.ignoredUntil) {
+		if id == p.self || isAlive && !now.Before(candidate.suspectedUntil) && !now.Before(candidate.broadcastsIgnoredUntil) {
 			if active = append(active, id); len(active) == activeCount {
 				break
 			}

@@ -16,7 +16,7 @@ const (
 	// it. After a partition, the other side must download the whole block within one period.
 	stalledBlockBytes = 4 << 20
 	// pulledBatchDelay is how long a pulled batch is advertised before it is proposed.
-	pulledBatchDelay = time.Second
+	pulledBatchDelay = 500 * time.Millisecond
 	// A batch is overdue after a round interval and the time until it is advertised. Late relays can
 	// inflate the latter, so it has an upper bound.
 	minGossipTime, maxGossipTime = time.Second, 1500 * time.Millisecond
@@ -128,7 +128,11 @@ func (p *Pool) OmitsOverdueBatch(manifest protocol.Manifest, ancestors ...protoc
 	return slices.ContainsFunc(p.listOverdueBatches(manifest, ancestors), func(hash protocol.Hash) bool {
 		// A transfer that expires within the next rounds may already have expired for the proposer.
 		horizon := protocol.Time((stallRounds * p.config.RoundInterval).Milliseconds())
-		return p.config.Ledger.HasNewTransfer(hash, p.config.Ledger.GetHeader().Timestamp+horizon)
+		isOverdue := p.config.Ledger.HasNewTransfer(hash, p.config.Ledger.GetHeader().Timestamp+horizon)
+		if isOverdue {
+			p.config.Logger.Debug("a proposal omits an overdue batch", "batch", hash)
+		}
+		return isOverdue
 	})
 }
 
@@ -157,7 +161,7 @@ func (p *Pool) listOverdueBatches(manifest protocol.Manifest, ancestors []protoc
 		}
 		// The proposer may have refused a batch that is near a quota, or whose source it caught cheating.
 		source := p.peers[held.origin.validator]
-		if source != nil && !now.Before(source.ignoredUntil) && p.isMostlyWithinQuota(held, 0.5) &&
+		if source != nil && !now.Before(source.broadcastsIgnoredUntil) && p.isMostlyWithinQuota(held, 0.5) &&
 			!p.quotas.isAbove(p.getSourceShare(held.origin.validator), source.firm, 0.5) {
 			overdue = append(overdue, held.hash)
 		}
