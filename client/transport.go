@@ -14,7 +14,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// NewHTTPClient returns an HTTP/2 client that multiplexes its requests over one connection to each
+// NewHTTPClient returns an HTTP/2 client that multiplexes its requests over a few connections to each
 // validator. An "http" URL uses HTTP/2 without TLS. tlsConfig may be nil. It ignores proxy variables
 // and follows no redirect, so that signed transactions go only to the configured validators.
 func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
@@ -30,6 +30,8 @@ func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 			TLSHandshakeTimeout: 5 * time.Second,
 			IdleConnTimeout:     90 * time.Second,
 			DisableCompression:  true,
+			// Without a bound, each request of a burst dials its own connection while none has a free stream.
+			MaxConnsPerHost: 40,
 			// Pings close a connection to a host that lost power; new requests would otherwise reuse it.
 			HTTP2: &http.HTTP2Config{SendPingTimeout: 10 * time.Second, PingTimeout: 5 * time.Second},
 		},

@@ -51,8 +51,8 @@ func (o *sendOptions) readPaymentFile(command *cobra.Command) (*paymentcsv.File,
 	if lineErrors, hasLines := errors.AsType[paymentcsv.LineErrors](err); hasLines {
 		if cli.IsJSON(command) {
 			_ = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"invalid_rows": lineErrors})
-		} else {
-			for _, lineError := range lineErrors[1:] { // err has the first
+		} else if len(lineErrors) > 1 {
+			for _, lineError := range lineErrors {
 				fmt.Fprintf(command.ErrOrStderr(), "%s: line %d: %s\n", o.file, lineError.Line, lineError.Message)
 			}
 		}

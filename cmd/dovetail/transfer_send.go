@@ -51,7 +51,7 @@ expired; 5 if an outcome is unknown, in which case run the same command again.`,
 		Example: `  dovetail transfer send --devnet net --from F0-1 --to F1-1 --currency USD --amount 1250
 
   dovetail transfer send --node https://validator.example:7400 --genesis genesis.json \
-    --access-key access.key --key payment.key --id 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa \
+    --access-key access.pem --key payment.pem --id 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa \
     --from F3-1042 --to F7-15 --currency EUR --amount-major 12.50 --reference "invoice 2291"
 
   dovetail transfer send --file payments.csv --batch payroll-2027-01 --dry-run
@@ -159,6 +159,10 @@ func (o *sendOptions) sendTransfer(command *cobra.Command) error {
 	outcome, err := ledger.Send(ctx, transfer)
 	if err == nil {
 		return cli.Printf(command, outcome, "settled at height %d, index %d: ID %s of firm %d", outcome.Position.Height, outcome.Position.Index, outcome.ID, outcome.Firm)
+	}
+	if outcome.Code.IsRetryable() && command.Flags().Changed("id") {
+		// No validator looked the ID up, and an earlier run may have sent it.
+		outcome.Status, outcome.Code, err = client.StatusPending, "", fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, outcome.Detail)
 	}
 	if _, isDefinite := errors.AsType[*client.OutcomeError](err); isDefinite {
 		err = &cli.ExitError{Status: exitTransferNotSettled, Err: err}

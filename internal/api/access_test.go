@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -102,10 +103,30 @@ func TestEachFirmHasItsOwnRateLimits(t *testing.T) {
 		expectEqual(t, "status", f.request(busy, "/v1/accounts/F0-1", nil).status, http.StatusOK)
 	}
 	f.expectProblem(f.request(busy, "/v1/accounts/F0-1", nil), client.CodeRateLimited)
+	expectEqual(t, "health status", f.request(busy, "/healthz", nil).status, http.StatusOK)
 	body := encodeBody(f.sign(farExpiry, f.newTransfer(1), f.newTransfer(1), f.newTransfer(1)))
 	expectEqual(t, "status above the burst", f.request(busy, "/v1/transactions", strings.NewReader(body)).status, http.StatusAccepted)
 	f.expectProblem(f.request(busy, "/v1/transactions", strings.NewReader(body)), client.CodeRateLimited)
 	expectEqual(t, "other firm's status", f.request(quiet, "/v1/accounts/F1-1", nil).status, http.StatusOK)
+}
+
+func TestBurstOfWaitingRequestsStaysWithinTheConnectionLimit(t *testing.T) {
+	f := newFixture(t)
+	member := f.connectTLS(f.secrets.Firms[0].Access)
+	const requestCount = 3 * maxConnectionStreams
+	encoded := listEncodings([]*protocol.Transaction{f.sign(farExpiry, f.newTransfer(1))})
+	errs := make(chan error, requestCount)
+	for range requestCount {
+		go func() {
+			errs <- member.Submit(t.Context(), encoded, client.SubmitOptions{Wait: time.Minute}, func(outcome client.Outcome) {
+				expectEqual(t, "status", outcome.Status, client.StatusSettled)
+			})
+		}()
+	}
+	f.commitBlock(f.takeQueue(requestCount)[0])
+	for range requestCount {
+		f.check(<-errs)
+	}
 }
 
 func TestOperatorListenerRefusesBrowsersAndProxies(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"github.com/dovetail-clearing/dovetail/client"
 )
@@ -98,7 +99,8 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	if err := checkOrigin(c.request); err != nil {
 		return err
 	}
-	if c.request.Method != route.method {
+	// Load balancers probe with HEAD. A route with parameters may stream without end, so it takes none.
+	if isProbe := c.request.Method == http.MethodHead && route.parameters == nil; c.request.Method != route.method && !isProbe {
 		c.writer.Header().Set("Allow", route.method)
 		return newProblem(client.CodeMethodNotAllowed, "%s takes %s, got %.16s", route.path, route.method, c.request.Method)
 	}
@@ -109,7 +111,8 @@ func (s *Server) serveRoute(route *route, c *call) error {
 		return newProblem(client.CodeRateLimited, "the caller has more than %d concurrent requests", c.limits.requests.limit)
 	}
 	defer c.limits.requests.release(1)
-	if route.method == http.MethodGet && !c.limits.reads.Allow() {
+	// Health checks are exempt, so that public readers cannot take a validator out of a load balancer.
+	if route.method == http.MethodGet && strings.HasPrefix(route.path, "/v1/") && !c.limits.reads.Allow() {
 		return newProblem(client.CodeRateLimited, "the caller exceeds %.0f reads per second", float64(c.limits.reads.Limit()))
 	}
 	// A registry that is behind may hold a revoked access key, or lack a new one.

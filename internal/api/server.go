@@ -25,6 +25,9 @@ const (
 	// ioTimeout bounds the reading of a request and the writing of each part of a response.
 	ioTimeout       = 30 * time.Second
 	shutdownTimeout = 2 * time.Second
+	// net/http visits every open stream of a connection for each frame that it writes, so waiting requests
+	// are cheaper on several connections (journal/api-waiting.md).
+	maxConnectionStreams = 500
 )
 
 // Config configures a Server.
@@ -109,7 +112,7 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) error {
 	server := &http.Server{
 		Handler:           s.mux,
 		Protocols:         protocols,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxOperatorRequests, WriteByteTimeout: ioTimeout},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConnectionStreams, WriteByteTimeout: ioTimeout},
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       ioTimeout,
 		WriteTimeout:      maxWait + ioTimeout,

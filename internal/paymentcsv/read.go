@@ -71,6 +71,9 @@ type LineError struct {
 type LineErrors []LineError
 
 func (e LineErrors) Error() string {
+	if len(e) == 1 {
+		return fmt.Sprintf("line %d: %s", e[0].Line, e[0].Message)
+	}
 	return fmt.Sprintf("%d rows are invalid; the first is line %d: %s", len(e), e[0].Line, e[0].Message)
 }
 
