@@ -1,0 +1,175 @@
+import { setTimeout as sleep } from 'node:timers/promises';
+import { checkFormat, defineArray, defineEnum, defineOpenObject, defineOptional, defineString, hash, id, time, u16, u64, type Parsed } from './codec.js';
+import { computeEpoch, type Network } from './network.js';
+import { positionParser, recordParser, resultCodec, snapshotCodec, type ChainRecord } from './structures.js';
+
+const WAIT_MS = 10_000;
+const ATTEMPT_TIMEOUT_MS = WAIT_MS + 5_000;
+const RETRY_DELAY_MS = 200;
+const PAGE_BLOCK_COUNT = 100;
+const RETRYABLE_CODES = new Set(['rate_limited', 'overloaded', 'catching_up', 'behind_min_height', 'unavailable']);
+
+const optionalText = defineOptional(defineString(65_535));
+const outcomeParser = defineOpenObject({
+  firm: u16,
+  id,
+  status: defineEnum(['settled', 'rejected', 'expired', 'refused', 'pending']),
+  result: defineOptional(resultCodec),
+  position: defineOptional(positionParser),
+  code: optionalText,
+  detail: optionalText,
+});
+const submissionParser = defineOpenObject({ results: defineArray(outcomeParser) });
+const problemParser = defineOpenObject({ code: optionalText, detail: optionalText });
+const statusParser = defineOpenObject({ height: u64, block_hash: hash, ledger_time_ms: time });
+const blockPageParser = defineOpenObject({ blocks: defineArray(recordParser) });
+const epochSnapshotParser = defineOpenObject({ snapshot: snapshotCodec });
+
+/** A validator's report on one transfer. Only a receipt proves it. */
+export type Outcome = Parsed<typeof outcomeParser>;
+export type Status = Parsed<typeof statusParser>;
+
+/** An RFC 9457 problem response. */
+export class ApiError extends Error {
+  override readonly name = 'ApiError';
+
+  constructor(
+    readonly status: number,
+    readonly code: string | undefined,
+    detail: string | undefined,
+    readonly retryAfterMs = 0,
+  ) {
+    super(`HTTP ${status} ${code}: ${detail}`);
+  }
+}
+
+/** The transaction may have a position, or may still get one. Submit the same bytes again. */
+export class UnknownOutcomeError extends Error {
+  override readonly name = 'UnknownOutcomeError';
+}
+
+function isDefiniteRefusal(error: unknown): boolean {
+  return error instanceof ApiError && error.status < 500 && error.status !== 429;
+}
+
+/** An HTTP client that retries each request at the next URL until `signal` aborts. */
+export class Client {
+  readonly #network: Network;
+  readonly #urls: readonly string[];
+  #urlIndex = 0;
+  /** The highest height seen, so that a lagging validator never shows a shorter ledger. */
+  #minHeight = 0;
+
+  constructor(network: Network, urls: readonly string[]) {
+    if (urls.length === 0) throw new RangeError('urls must have at least one validator URL');
+    this.#network = network;
+    this.#urls = urls.map((url) => new URL(url).origin);
+  }
+
+  /**
+   * Submits a signed transaction, and returns each transfer's outcome once none is pending.
+   * Throws ApiError if this call queued nothing, and otherwise UnknownOutcomeError.
+   */
+  async submitTransaction(transaction: Uint8Array, signal: AbortSignal): Promise<Outcome[]> {
+    const body = JSON.stringify({ transactions: [Buffer.from(transaction).toString('base64')] });
+    let mayBeQueued = false;
+    try {
+      return await this.#retryRequest(signal, async () => {
+        const wasQueued = mayBeQueued;
+        mayBeQueued = true;
+        const response = await this.#sendRequest('/v1/transactions', { wait_ms: WAIT_MS }, signal, body).catch((error: unknown) => {
+          if (error instanceof ApiError) mayBeQueued = wasQueued;
+          throw error;
+        });
+        const { results } = submissionParser.parse(response, 'response');
+        checkFormat(results.length > 0, 'response.results', 'a nonempty array');
+        for (const { status, code, position, id: transferId } of results) {
+          // One validator's refusal does not cancel an earlier attempt, unless the ID already has another transfer.
+          const isProvisional = status === 'refused' && (RETRYABLE_CODES.has(code ?? '') || (wasQueued && code !== 'id_conflict'));
+          if (status === 'pending' || isProvisional) throw new Error(`transfer ${transferId} has status ${status}, code ${code}`);
+          this.#minHeight = Math.max(this.#minHeight, position?.height ?? 0);
+        }
+        return results;
+      });
+    } catch (cause) {
+      if (!mayBeQueued) throw cause;
+      throw new UnknownOutcomeError(`the transaction has no final outcome: ${String(cause)}`, { cause });
+    }
+  }
+
+  /** Returns the head of a validator that has applied `minHeight`. */
+  async getStatus(signal: AbortSignal, minHeight = 0): Promise<Status> {
+    const response = await this.#getJson('/v1/status', { min_height: Math.max(minHeight, this.#minHeight) }, signal);
+    const status = statusParser.parse(response, 'status');
+    this.#minHeight = Math.max(this.#minHeight, status.height);
+    return status;
+  }
+
+  /** Returns an unverified receipt, for verifyReceipt. */
+  getReceipt(firm: number, transferId: string, signal: AbortSignal): Promise<unknown> {
+    return this.#getJson(`/v1/transfers/${u16.parse(firm, 'firm')}/${id.parse(transferId, 'transferId')}/receipt`, {}, signal);
+  }
+
+  /** Yields the unverified records from `firstHeight` to `lastHeight`, for verifyChain. It waits for blocks above the head. */
+  async *streamRecords(firstHeight: number, lastHeight: number, signal: AbortSignal): AsyncGenerator<ChainRecord> {
+    let snapshotHash = firstHeight === 1 ? this.#network.genesisValidators.hash : undefined;
+    for (let height = firstHeight; height <= lastHeight; ) {
+      const limit = Math.min(PAGE_BLOCK_COUNT, lastHeight - height + 1);
+      const { blocks } = blockPageParser.parse(await this.#getJson('/v1/blocks', { from: height, limit, min_height: height }, signal), 'response');
+      checkFormat(blocks.length >= 1 && blocks.length <= limit, 'response.blocks', `an array of 1 to ${limit} blocks`);
+      for (const record of blocks) {
+        if (record.header.snapshot_hash !== snapshotHash) {
+          const path = `/v1/epochs/${computeEpoch(this.#network, height)}/snapshot`;
+          record.snapshot = epochSnapshotParser.parse(await this.#getJson(path, { min_height: height }, signal), 'response').snapshot;
+          snapshotHash = record.header.snapshot_hash;
+        }
+        yield record;
+        height++;
+      }
+    }
+  }
+
+  #getJson(path: string, query: Record<string, number>, signal: AbortSignal): Promise<unknown> {
+    return this.#retryRequest(signal, () => this.#sendRequest(path, query, signal));
+  }
+
+  /** Repeats `attempt` until it succeeds or is refused. After `signal` aborts, it throws the last attempt's error. */
+  async #retryRequest<T>(signal: AbortSignal, attempt: () => Promise<T>): Promise<T> {
+    signal.throwIfAborted();
+    for (;;) {
+      try {
+        return await attempt();
+      } catch (error) {
+        if (isDefiniteRefusal(error)) throw error;
+        this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
+        const delayMs = Math.max(RETRY_DELAY_MS, error instanceof ApiError ? error.retryAfterMs : 0);
+        await sleep(Math.min(delayMs, ATTEMPT_TIMEOUT_MS), undefined, { signal }).catch(() => Promise.reject(error));
+      }
+    }
+  }
+
+  async #sendRequest(path: string, query: Record<string, number>, signal: AbortSignal, body?: string): Promise<unknown> {
+    const url = new URL(path, this.#urls[this.#urlIndex]);
+    for (const [name, value] of Object.entries({ min_height: this.#minHeight, ...query })) url.searchParams.set(name, String(value));
+    // On Node 20, AbortSignal.any lets the garbage collector remove an AbortSignal.timeout before it fires.
+    const controller = new AbortController();
+    const abortRequest = (): void => controller.abort(signal.reason ?? new Error(`${url} timed out after ${ATTEMPT_TIMEOUT_MS} ms`));
+    const timer = setTimeout(abortRequest, ATTEMPT_TIMEOUT_MS);
+    signal.addEventListener('abort', abortRequest);
+    try {
+      const options = body === undefined ? {} : { method: 'POST', headers: { 'Content-Type': 'application/json' }, body };
+      const response = await fetch(url, { ...options, redirect: 'error', signal: controller.signal });
+      const json: unknown = await response.json();
+      const genesisHash = response.headers.get('Dovetail-Genesis-Hash');
+      if (genesisHash !== this.#network.genesisHash) {
+        throw new Error(`${url.origin} has Dovetail-Genesis-Hash ${genesisHash}, expected ${this.#network.genesisHash}`);
+      }
+      if (response.ok) return json;
+      const { code, detail } = problemParser.parse(json, 'problem');
+      throw new ApiError(response.status, code, detail, 1000 * (Number(response.headers.get('Retry-After')) || 0));
+    } finally {
+      clearTimeout(timer);
+      signal.removeEventListener('abort', abortRequest);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+// The specification's structures. Field names are those of the JSON, and their order is that of the encoding.
+import {
+  account, addVersion, amount, bitmap, currency, defineArray, defineBytes, defineData, defineEnum, defineInteger, defineList,
+  defineObject, defineOpenObject, defineOptional, defineString, defineStruct, formatVersion, hash, id, time, u8, u16, u32, u64, type Parsed,
+} from './codec.js';
+
+const ed25519Key = defineBytes(32);
+const vrfProof = defineBytes(80);
+const blsKey = defineBytes(96);
+const blsSignature = defineBytes(48);
+
+export const parametersCodec = defineStruct({
+  network_name: defineString(64),
+  round_interval_ms: defineInteger(4, 50, 60_000),
+  epoch_rounds: defineInteger(4, 4, 1_000_000),
+  proposer_seats: defineInteger(4, 1, 100),
+  committee_seats: defineInteger(4, 1, 500),
+  committee_threshold: u32,
+});
+export type NetworkParameters = Parsed<typeof parametersCodec>;
+
+export const validatorKeysCodec = defineStruct({
+  signing_key: ed25519Key,
+  vrf_key: ed25519Key,
+  transport_key: defineBytes(32),
+  bls_key: blsKey,
+});
+
+const validatorCodec = defineStruct({ id: u16, firm: u16, stake: u64, keys: validatorKeysCodec });
+export type Validator = Parsed<typeof validatorCodec>;
+
+export const snapshotCodec = addVersion(
+  defineStruct({
+    validators: defineList(validatorCodec, 8192),
+    beacon: defineStruct({ commitments: defineList(blsKey, 512), share_firms: defineList(u16, 512) }),
+  }),
+);
+export type Snapshot = Parsed<typeof snapshotCodec>;
+
+const genesisFields = { format_version: formatVersion, parameters: parametersCodec, snapshot: snapshotCodec, state_hash: hash };
+/** Parsing drops `state`, which only the members' genesis file has. */
+export const genesisCodec = { ...defineStruct(genesisFields), ...defineOpenObject(genesisFields) };
+
+export const transferCodec = defineStruct({
+  id,
+  debit_account: account,
+  credit_account: account,
+  currency,
+  amount,
+  reference: defineData(4096),
+});
+export type Transfer = Parsed<typeof transferCodec>;
+
+/** A transaction's fields before `operation` and `signature`. */
+export const transactionBodyCodec = addVersion(
+  defineStruct({
+    network_tag: defineBytes(4),
+    firm: u16,
+    public_key: ed25519Key,
+    expiry_ms: time,
+    transfers: defineList(transferCodec, 1024),
+  }),
+);
+
+export const resultCodec = defineEnum([
+  'settled', 'insufficient_funds', 'unknown_debit_account', 'unknown_credit_account', 'currency_mismatch', 'balance_overflow',
+  'firm_suspended', 'malformed_operation', 'action_not_permitted', 'insufficient_approval', 'wrong_sequence', 'proposal_expired',
+  'unknown_firm', 'unknown_validator', 'unknown_account', 'unknown_key', 'account_exists', 'duplicate_key', 'invalid_key',
+  'invalid_possession_proof', 'beacon_bound_violated', 'last_administration_key', 'limit_exceeded', 'invalid_action',
+]);
+
+export const headerCodec = addVersion(
+  defineStruct({
+    height: u64,
+    period: u32,
+    parent: hash,
+    timestamp_ms: time,
+    next_round_time_ms: time,
+    proposer: u16,
+    proposer_proof: vrfProof,
+    seed_signature: blsSignature,
+    seed_accumulator: hash,
+    snapshot_hash: hash,
+    next_snapshot_hash: hash,
+    manifest_hash: hash,
+    entry_count: u32,
+    entries_root: hash,
+    state_hash: hash,
+  }),
+);
+export type Header = Parsed<typeof headerCodec>;
+
+const voteCodec = defineStruct({ validator: u16, proof: vrfProof, signature: defineBytes(64) });
+
+export const certificateCodec = defineStruct({
+  committee: defineStruct({ period: u32, step: u8, votes: defineList(voteCodec, 1024) }),
+  commit_period: u32,
+  commit: defineStruct({ signers: bitmap, signature: blsSignature }),
+});
+export type Certificate = Parsed<typeof certificateCodec>;
+
+const blockFields = { header: headerCodec, certificate: certificateCodec };
+const blockParser = defineObject(blockFields);
+export type CertifiedBlock = Parsed<typeof blockParser>;
+
+export const recordParser = defineOpenObject({ ...blockFields, snapshot: defineOptional(snapshotCodec) });
+export type ChainRecord = Parsed<typeof recordParser>;
+
+export const positionParser = defineObject({ height: u64, index: u32 });
+
+const entryParser = defineObject({
+  firm: u16,
+  transfer: transferCodec,
+  position: positionParser,
+  result: resultCodec,
+  salt: hash,
+  path: defineArray(hash),
+});
+export type Entry = Parsed<typeof entryParser>;
+
+export const receiptParser = defineObject({
+  format_version: formatVersion,
+  genesis_hash: hash,
+  handoffs: defineArray(defineObject({ ...blockFields, next_snapshot: defineOptional(snapshotCodec) })),
+  block: blockParser,
+  entry: entryParser,
+});
+export type Receipt = Parsed<typeof receiptParser>;

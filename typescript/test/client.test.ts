@@ -1,0 +1,69 @@
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { createServer, type ServerResponse } from 'node:http';
+import type { AddressInfo } from 'node:net';
+import { text } from 'node:stream/consumers';
+import { test, type TestContext } from 'node:test';
+import { ZERO_HASH } from '../src/digest.js';
+import { Client } from '../src/index.js';
+import { getElement, network } from './fixtures.js';
+
+type Handler = (response: ServerResponse) => void;
+
+const transaction = Uint8Array.of(1, 2, 3);
+const transferKey = { firm: 1, id: '00030000-0000-4000-8000-000000000001' };
+
+function createHandler(status: number, body: object, genesisHash = network.genesisHash): Handler {
+  return (response) => response.writeHead(status, { 'Dovetail-Genesis-Hash': genesisHash }).end(JSON.stringify(body));
+}
+
+const settledBody = { results: [{ ...transferKey, status: 'settled', result: 'settled', position: { height: 7, index: 0 } }] };
+const sendSettled = createHandler(200, settledBody);
+const sendPending = createHandler(202, { results: [{ ...transferKey, status: 'pending' }] });
+const sendRefusal = createHandler(422, { code: 'unauthorized_key', detail: 'the key is revoked' });
+const sendOverloaded = createHandler(503, { code: 'overloaded' });
+const closeConnection: Handler = (response) => response.destroy();
+
+/** Starts a mock validator that answers request i with handlers[i]. */
+async function startServer(context: TestContext, ...handlers: Handler[]): Promise<{ url: string; requests: { path: string; body: string }[] }> {
+  const requests: { path: string; body: string }[] = [];
+  const server = createServer(async (request, response) => {
+    requests.push({ path: request.url ?? '', body: await text(request) });
+    getElement(handlers, requests.length - 1)(response);
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  context.after(() => server.close().closeAllConnections());
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, requests };
+}
+
+test('a submission repeats the same bytes at the next validator until the outcome is final', async (context) => {
+  const first = await startServer(context, closeConnection, sendPending, sendSettled);
+  const second = await startServer(context, sendOverloaded, createHandler(200, settledBody, ZERO_HASH));
+  const outcomes = await new Client(network, [first.url, second.url]).submitTransaction(transaction, context.signal);
+  assert.deepEqual(outcomes.map((outcome) => outcome.status), ['settled']);
+  assert.deepEqual([...first.requests, ...second.requests].map((request) => request.body), Array(5).fill('{"transactions":["AQID"]}'));
+});
+
+test('a refusal is definite if no attempt was queued', async (context) => {
+  const { url } = await startServer(context, sendOverloaded, sendRefusal);
+  await assert.rejects(new Client(network, [url]).submitTransaction(transaction, context.signal), { name: 'ApiError', code: 'unauthorized_key' });
+});
+
+test('a refusal after a lost response is an unknown outcome', async (context) => {
+  const { url } = await startServer(context, closeConnection, sendRefusal);
+  await assert.rejects(new Client(network, [url]).submitTransaction(transaction, context.signal), { name: 'UnknownOutcomeError' });
+});
+
+test('an abort during a submission is an unknown outcome', async (context) => {
+  const controller = new AbortController();
+  const { url } = await startServer(context, () => controller.abort());
+  await assert.rejects(new Client(network, [url]).submitTransaction(transaction, controller.signal), { name: 'UnknownOutcomeError' });
+});
+
+test('a read after an outcome requires its height', async (context) => {
+  const { url, requests } = await startServer(context, sendSettled, createHandler(200, {}));
+  const client = new Client(network, [url]);
+  await client.submitTransaction(transaction, context.signal);
+  await client.getReceipt(transferKey.firm, transferKey.id, context.signal);
+  assert.equal(getElement(requests, 1).path, `/v1/transfers/1/${transferKey.id}/receipt?min_height=7`);
+});
