@@ -24,6 +24,9 @@ const (
 	memoryLength = 64
 )
 
+// Positions holds a position for each kind of message.
+type Positions [consensus.KindCount]consensus.Position
+
 // Config identifies the faulty validator.
 type Config struct {
 	Network protocol.Network
@@ -34,7 +37,10 @@ type Config struct {
 	// IsSecondTwin makes the validator skip the restart procedure, which no side of a fork attack has
 	// the stake to complete.
 	IsSecondTwin bool
-	Counters     *counters.Set
+	// FirstTwinPositions has, for each kind, the last position that the first twin signed before the
+	// partition. The second is silent up to there: a proof against it would exclude it from committees.
+	FirstTwinPositions Positions
+	Counters           *counters.Set
 }
 
 // Attacker is a transport.Messenger once Wrap has been called.
@@ -209,6 +215,9 @@ func (a *Attacker) intercept(to []protocol.ValidatorID, data []byte) bool {
 		go a.answerOwnStatusRequest(request.Nonce)
 		return true
 	}
+	if slot, _, isOwn := GetOwnSlot(message, a.config.Self); isOwn && a.config.IsSecondTwin && !a.config.FirstTwinPositions[slot.Kind].IsBefore(slot.Position) {
+		return true
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return slices.ContainsFunc(*a.behaviors.Load(), func(behavior scenario.Behavior) bool {
@@ -223,4 +232,13 @@ func (a *Attacker) answerOwnStatusRequest(nonce consensus.Nonce) {
 	for _, peer := range a.ListPeers() {
 		a.deliver(peer, reply)
 	}
+}
+
+// GetOwnSlot is consensus.GetSlot for the messages that self signed, a proposal's priority included.
+func GetOwnSlot(message consensus.Message, self protocol.ValidatorID) (slot consensus.Slot, block protocol.Hash, isOwn bool) {
+	if proposal, isProposal := message.(*consensus.Proposal); isProposal {
+		message = &proposal.Priority
+	}
+	slot, block, canConflict := consensus.GetSlot(message)
+	return slot, block, canConflict && slot.Signer == self
 }

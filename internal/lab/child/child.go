@@ -40,6 +40,7 @@ type Spec struct {
 	Shaper shaper.Config
 	// IsFaulty is set for a validator that is dishonest at any time of the run.
 	IsFaulty                  bool
+	FirstTwinPositions        byzantine.Positions
 	CounterFile               string
 	CounterCount, CounterSlot int
 	// UndoDirectory is empty if the scenario has no power loss.
@@ -165,7 +166,7 @@ func newEnvironment(spec *Spec) (*environment, error) {
 	}
 	e.attacker = byzantine.New(byzantine.Config{
 		Network: genesis.Hash(), Snapshot: &genesis.Snapshot, Self: protocol.ValidatorID(spec.Shaper.Index), Keys: directory.Validators[0],
-		IsSecondTwin: spec.Shaper.IsSecondTwin, Counters: e.counters,
+		IsSecondTwin: spec.Shaper.IsSecondTwin, FirstTwinPositions: spec.FirstTwinPositions, Counters: e.counters,
 	})
 	return e, nil
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/lab/byzantine"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -36,11 +37,8 @@ func (r *voteRecorder) record(channel transport.Channel, data []byte) {
 	if err != nil {
 		return
 	}
-	if proposal, isProposal := message.(*consensus.Proposal); isProposal {
-		message = &proposal.Priority
-	}
-	slot, block, canConflict := consensus.GetSlot(message)
-	if !canConflict || slot.Signer != r.self {
+	slot, block, isOwn := byzantine.GetOwnSlot(message, r.self)
+	if !isOwn {
 		return
 	}
 	r.mutex.Lock()

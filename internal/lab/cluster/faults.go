@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/lab/counters"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
@@ -109,7 +110,7 @@ func (c *Cluster) waitForProposer(ctx context.Context, occurrence *scenario.Occu
 			return nil
 		}
 		for deadline := time.Now().Add(revealTimeoutRounds * c.getRoundInterval()); time.Now().Before(deadline) && history.Sleep(ctx, time.Millisecond); {
-			if members[0].proposedRound.Load() == round {
+			if members[0].getSignedPositions()[consensus.KindPriority].Round == round {
 				// No other validator can know of the priority before the shortest link has carried it.
 				occurrence.Start = clock.GetElapsed() + c.plan.Scenario.Network.Delay[0].Duration()
 				occurrence.End, occurrence.Targets = occurrence.Start+occurrence.Duration.Duration(), []int{proposer}

@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/lab/byzantine"
 	"github.com/dovetail-clearing/dovetail/internal/lab/child"
 	"github.com/dovetail-clearing/dovetail/internal/lab/counters"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
@@ -39,8 +39,8 @@ type member struct {
 	slot         int // index among the host's validators
 	name         string
 	isSecondTwin bool
-	// proposedRound is the latest round for which the validator has sent a priority.
-	proposedRound atomic.Uint64
+	// signedPositions has the position of the latest message of each kind that the validator sent.
+	signedPositions atomic.Pointer[byzantine.Positions]
 
 	mutex      sync.Mutex
 	process    *process // nil while down
@@ -60,6 +60,13 @@ type process struct {
 	isPaused   bool
 	isStopping bool
 	exited     chan struct{}
+}
+
+func (m *member) getSignedPositions() byzantine.Positions {
+	if positions := m.signedPositions.Load(); positions != nil {
+		return *positions
+	}
+	return byzantine.Positions{}
 }
 
 func (m *member) getPath(name string) string {
@@ -88,7 +95,8 @@ func (m *member) buildSpec(control child.Control) child.Spec {
 	c, layout := m.cluster, m.cluster.plan.Layout
 	spec := child.Spec{
 		Node: m.buildNodeConfig(), IsFaulty: c.plan.Schedule.IsFaulty[m.validator], Control: control,
-		CounterFile: c.getCounterFile(), CounterCount: len(c.counters), CounterSlot: m.slot,
+		FirstTwinPositions: c.members[m.slot].getSignedPositions(),
+		CounterFile:        c.getCounterFile(), CounterCount: len(c.counters), CounterSlot: m.slot,
 		ProfilePrefix: filepath.Join(c.config.LogDirectory, m.name+"-"),
 		Shaper: shaper.Config{
 			Index: m.validator, IsSecondTwin: m.isSecondTwin, BasePort: c.plan.BasePort, Network: c.plan.Scenario.Network,
@@ -252,9 +260,9 @@ func (m *member) watch(p *process, output io.Reader) {
 		if decoder.Decode(&vote) != nil {
 			break
 		}
-		if vote.Slot.Kind == consensus.KindPriority {
-			m.proposedRound.Store(vote.Slot.Round)
-		}
+		positions := m.getSignedPositions()
+		positions[vote.Slot.Kind] = vote.Slot.Position
+		m.signedPositions.Store(&positions)
 		if m.isSecondTwin {
 			c.counters[m.slot].Add(counters.SecondTwinVotes, 1)
 		}
