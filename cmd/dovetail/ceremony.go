@@ -158,7 +158,7 @@ func (s *ceremonyStep) printReport(command *cobra.Command, report *ceremonyRepor
 		if result := report.Result; result != nil {
 			fmt.Fprintf(output, "The beacon key combines the deals of %d of %d firms; its threshold is %d of %d shares\n",
 				len(result.Dealers), len(s.ceremony.Participants), result.Threshold, result.ShareCount)
-			fmt.Fprintf(output, "Confirmed by %d firms with %s of stake\n", len(result.Confirmers), formatStakeShare(result.ConfirmedStake, result.TotalStake))
+			fmt.Fprintf(output, "Confirmed by %d of %d firms, with %s of stake\n", len(result.Confirmers), len(s.ceremony.Participants), formatStakeShare(result.ConfirmedStake, result.TotalStake))
 			if len(result.Dissenters) > 0 {
 				fmt.Fprintf(output, "Firms %v confirmed another result, so their exchange directories differ from this one\n", result.Dissenters)
 			}
@@ -238,7 +238,7 @@ func (s *ceremonyStep) runFinalize(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	result, content, report, err := s.evaluateTranscript(command, transcript)
+	result, content, _, err := s.evaluateTranscript(command, transcript)
 	if err != nil {
 		return err
 	}
@@ -255,6 +255,11 @@ func (s *ceremonyStep) runFinalize(command *cobra.Command) error {
 		}
 	}
 	message, err := s.party.BuildConfirmation(result)
+	if err != nil {
+		return err
+	}
+	transcript.Add(message)
+	_, _, report, err := s.evaluateTranscript(command, transcript)
 	if err != nil {
 		return err
 	}
