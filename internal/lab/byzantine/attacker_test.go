@@ -80,6 +80,7 @@ func TestProposalAttacksAreCorrectlySigned(t *testing.T) {
 				time.Sleep(wait)
 				synctest.Wait()
 				holdings := slices.Repeat([]byte("-"), 4)
+				messenger.mutex.Lock()
 				for peer, proposal := range messenger.proposals {
 					priority := &proposal.Priority
 					if priority.Block != proposal.Body.Block.Header.Hash(network) || !signature.Verify(validator.Public().Signing, priority.Digest(network), priority.Signature) {
@@ -87,6 +88,7 @@ func TestProposalAttacksAreCorrectlySigned(t *testing.T) {
 					}
 					holdings[peer-1] = map[bool]byte{true: 'o', false: 'f'}[priority.Block == original.Priority.Block]
 				}
+				messenger.mutex.Unlock()
 				if string(holdings) != expected[index] {
 					t.Errorf("%s: peers hold %s at check %d, expected %s", behavior, holdings, index, expected[index])
 				}
