@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/dkg"
@@ -231,7 +232,7 @@ func runLaunch(t *testing.T, stakes []uint64, absent, cheater protocol.FirmID, t
 		if apiAddress := ports.Addresses[len(stakes)+index]; index != int(cheater) {
 			configPaths = append(configPaths, firm.writeNodeConfig("node", "genesis.json", "keys/validators/0", ports.Addresses[index], apiAddress))
 			n.urls = append(n.urls, "http://"+apiAddress)
-			firm.run("node init --config node.config.json")
+			firm.run("node init --config node.config.json --launch-date %s", time.Now().Format(time.DateOnly))
 		}
 	}
 	ports.Release()
@@ -261,7 +262,7 @@ func TestGenesisWithMismatchedPossessionProofIsRefused(t *testing.T) {
 		requireNoError(t, generated.WriteGenesis(s.getPath("%s.json", name)))
 		s.requireFailure("possession", "genesis inspect %s.json", name)
 		addresses := reserveAddresses(t, 2).Addresses
-		s.requireFailure("possession", "node init --config %s", s.writeNodeConfig(name, name+".json", "keys", addresses[0], addresses[1]))
+		s.requireFailure("possession", "node init --launch-date 2027-03-01 --config %s", s.writeNodeConfig(name, name+".json", "keys", addresses[0], addresses[1]))
 	}
 }
 

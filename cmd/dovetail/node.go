@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +16,7 @@ func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "node",
 		Short:   "Initialize, run and recover a validator",
-		Example: "  dovetail node init --config node.json\n  dovetail node run --config node.json",
+		Example: "  dovetail node init --config node.json --launch-date 2027-03-01\n  dovetail node run --config node.json",
 	}
 	command.AddCommand(newNodeInitCommand(), newNodeRunCommand(), newNodeRecoverCommand())
 	return command
@@ -43,10 +44,19 @@ func newNodeInitCommand() *cobra.Command {
 		Long: `Check the genesis file and create the data directory, before the network's launch.
 
 Run it once, and only for keys that have never voted. After a lost disk, or to join a running
-network, use "node run" alone: it creates a directory that catches up before it votes.`,
-		Example: "  dovetail node init --config /etc/dovetail/node.json",
+network, use "node run" alone: it creates a directory that catches up before it votes.
+
+It refuses to run after the launch date, or twice for one key directory. In a script, write the
+date as a constant, so that the script cannot initialize a replacement host.`,
+		Example: "  dovetail node init --config /etc/dovetail/node.json --launch-date 2027-03-01",
 	}
+	launchDateText := command.Flags().String("launch-date", "", "the `date` on which the network first starts, as YYYY-MM-DD")
+	cli.RequireFlags(command, "launch-date")
 	return attachNodeConfig(command, func(config node.Config) error {
+		launchDate, err := time.Parse(time.DateOnly, *launchDateText)
+		if err != nil {
+			return fmt.Errorf("--launch-date is %q, expected YYYY-MM-DD", *launchDateText)
+		}
 		genesis, err := node.ReadMemberGenesis(config)
 		if err != nil {
 			return err
@@ -54,7 +64,7 @@ network, use "node run" alone: it creates a directory that catches up before it 
 		if err := verify.CheckGenesis(genesis); err != nil {
 			return fmt.Errorf("genesis_file %s: %w", config.GenesisFile, err)
 		}
-		if err := node.Init(config, genesis); err != nil {
+		if err := node.InitBeforeLaunch(config, genesis, launchDate, time.Now()); err != nil {
 			return err
 		}
 		return cli.Printf(command, map[string]any{"genesis_hash": genesis.Hash(), "data_directory": config.DataDirectory},
@@ -66,7 +76,7 @@ func newNodeRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "run",
 		Short:   "Run a validator until SIGINT or SIGTERM",
-		Long:    "Run a validator until SIGINT or SIGTERM. Logs go to standard error, one JSON object a line.",
+		Long:    "Run a validator until SIGINT or SIGTERM. Logs go to standard error, one JSON object a line.\nWith --json, so does the error that ends the process.",
 		Example: "  dovetail node run --config /etc/dovetail/node.json",
 	}
 	return attachNodeConfig(command, func(config node.Config) error {

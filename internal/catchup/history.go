@@ -23,7 +23,7 @@ func (s *Syncer) serveHistory() {
 	config := &s.config
 	// A height is served only if it exceeds the requester's own, which is the key.
 	config.Fetcher.Serve(KindHeight, func(key []byte) []byte {
-		if height := config.GetHeight(); len(key) == heightBytes && height > binary.BigEndian.Uint64(key) {
+		if height := config.GetStoredHeight(); len(key) == heightBytes && height > binary.BigEndian.Uint64(key) {
 			return encodeHeight(height)
 		}
 		return nil

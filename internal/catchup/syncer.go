@@ -29,6 +29,9 @@ type SyncerConfig struct {
 	Fetcher *Fetcher
 	// GetHeight returns the height of the last applied block.
 	GetHeight func() uint64
+	// GetStoredHeight returns the height that is advertised to peers. It exceeds GetHeight while a gap
+	// is being repaired. The default is GetHeight.
+	GetStoredHeight func() uint64
 	// ReadBlock and ReadBatch serve peers from the certified history. Their arguments come from peers
 	// unchecked, because a validator that is repairing a gap can serve blocks above its height.
 	ReadBlock func(height uint64) (*protocol.CertifiedBlock, error)
@@ -66,6 +69,9 @@ type Syncer struct {
 func NewSyncer(config SyncerConfig) *Syncer {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.GetStoredHeight == nil {
+		config.GetStoredHeight = config.GetHeight
 	}
 	s := &Syncer{config: config, wake: make(chan struct{}, 1), claims: make(map[protocol.ValidatorID]claim)}
 	s.serveHistory()

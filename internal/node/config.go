@@ -10,6 +10,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -18,6 +21,11 @@ import (
 const (
 	configFormatVersion = 1
 	defaultAPIAddress   = "127.0.0.1:7400"
+	byteOrderMark       = "\uFEFF"
+	// The lower bound refuses a value in Mbit/s or MB/s, at which no vote would leave in time.
+	minSendBytesPerSecond    = 1_000_000
+	maxSendBytesPerSecond    = 10_000_000_000
+	maxFirmRequestsPerSecond = 10_000_000
 )
 
 // Config is the content of a validator's configuration file. Relative paths in the file are relative
@@ -39,7 +47,11 @@ type Config struct {
 	// BootstrapPeers are contacted in addition to the registry's validators. A validator with an empty
 	// disk needs them only if the genesis validators have all changed address or keys.
 	BootstrapPeers []BootstrapPeer `json:"bootstrap_peers,omitempty"`
-	LogLevel       slog.Level      `json:"log_level,omitzero"`
+	// SendBytesPerSecond is the sustained sending rate on the peer network; 0 suits a 200 Mbit/s link.
+	SendBytesPerSecond int `json:"send_bytes_per_second,omitzero"`
+	// FirmRequestsPerSecond is api.Config.FirmRate; 0 selects the default.
+	FirmRequestsPerSecond int        `json:"firm_requests_per_second,omitzero"`
+	LogLevel              slog.Level `json:"log_level,omitzero"`
 }
 
 // BootstrapPeer is a validator's current contact data.
@@ -79,12 +91,13 @@ func ReadConfig(path string) (Config, error) {
 
 // parseConfig decodes one key at a time, so that every error names its key.
 func parseConfig(data []byte) (Config, error) {
+	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
 	var fields map[string]json.RawMessage
 	if err := json.Unmarshal(data, &fields); err != nil {
 		if syntaxErr, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
 			return Config{}, fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntaxErr.Offset], []byte("\n")), err)
 		}
-		return Config{}, err
+		return Config{}, errors.New("line 1: expected a JSON object")
 	}
 	config := Config{APIAddress: defaultAPIAddress}
 	if err := json.Unmarshal(fields["format_version"], &config.FormatVersion); err != nil {
@@ -93,18 +106,48 @@ func parseConfig(data []byte) (Config, error) {
 	if config.FormatVersion != configFormatVersion {
 		return Config{}, &codec.VersionError{Format: "format_version: the file", Actual: config.FormatVersion, Expected: configFormatVersion}
 	}
-	for key, value := range fields {
-		object, err := json.Marshal(map[string]json.RawMessage{key: value})
-		if err == nil {
-			decoder := json.NewDecoder(bytes.NewReader(object))
-			decoder.DisallowUnknownFields()
-			err = decoder.Decode(&config)
+	// fields has lost the order of the keys, and all but the last value of a repeated key.
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	if _, err := decoder.Token(); err != nil {
+		return Config{}, err
+	}
+	var seenKeys []string
+	for decoder.More() {
+		token, err := decoder.Token()
+		if err := errors.Join(err, decoder.Decode(new(json.RawMessage))); err != nil {
+			return Config{}, err
 		}
-		if err != nil {
+		key := token.(string)
+		if slices.Contains(seenKeys, key) {
+			return Config{}, fmt.Errorf("%s: occurs twice", key)
+		}
+		if err := config.setField(key, fields[key]); err != nil {
 			return Config{}, fmt.Errorf("%.64s: %w", key, err)
 		}
+		seenKeys = append(seenKeys, key)
 	}
 	return config, config.validate()
+}
+
+func (c *Config) setField(key string, value json.RawMessage) error {
+	// encoding/json folds case, which would let a second spelling override a key.
+	if strings.ContainsFunc(key, func(r rune) bool { return r != '_' && (r < 'a' || r > 'z') }) {
+		return errors.New("unknown key; keys consist of lowercase letters and underscores")
+	}
+	decoder := json.NewDecoder(bytes.NewReader(fmt.Appendf(nil, "{%q: %s}", key, value)))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(c)
+}
+
+func checkAddress(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return fmt.Errorf("is %q, expected host:port with a port up to 65535", address)
+	}
+	return nil
 }
 
 func (c *Config) validate() error {
@@ -125,14 +168,26 @@ func (c *Config) validate() error {
 			return fmt.Errorf("%s: is required", field.key)
 		}
 		if field.value != "" && field.isAddress {
-			if _, _, err := net.SplitHostPort(field.value); err != nil {
-				return fmt.Errorf("%s: expected host:port: %w", field.key, err)
+			if err := checkAddress(field.value); err != nil {
+				return fmt.Errorf("%s: %w", field.key, err)
 			}
 		}
 	}
+	if rate := int64(c.SendBytesPerSecond); rate != 0 && (rate < minSendBytesPerSecond || rate > maxSendBytesPerSecond) {
+		return fmt.Errorf("send_bytes_per_second: is %d, expected %d to %d", rate, minSendBytesPerSecond, int64(maxSendBytesPerSecond))
+	}
+	if rate := c.FirmRequestsPerSecond; rate < 0 || rate > maxFirmRequestsPerSecond {
+		return fmt.Errorf("firm_requests_per_second: is %d, expected 1 to %d", rate, maxFirmRequestsPerSecond)
+	}
 	for index, peer := range c.BootstrapPeers {
-		if _, _, err := net.SplitHostPort(peer.Address); err != nil {
-			return fmt.Errorf("bootstrap_peers[%d].address: expected host:port: %w", index, err)
+		if err := checkAddress(peer.Address); err != nil {
+			return fmt.Errorf("bootstrap_peers[%d].address: %w", index, err)
+		}
+		if int(peer.Validator) >= protocol.MaxValidators {
+			return fmt.Errorf("bootstrap_peers[%d].validator: is %d, expected less than %d", index, peer.Validator, protocol.MaxValidators)
+		}
+		if peer.TransportKey == (protocol.PublicKey{}) {
+			return fmt.Errorf("bootstrap_peers[%d].transport_key: is required", index)
 		}
 	}
 	return nil

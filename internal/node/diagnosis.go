@@ -83,10 +83,16 @@ func (n *node) Diagnose() client.Diagnosis {
 	}
 	if !diagnosis.IsAdvancing || !n.MayShowHead() {
 		diagnosis.Causes = append(diagnosis.Causes, listStallCauses(&diagnosis)...)
+		if n.isStalled() && !status.IsDiskEmpty && (status.Phase == consensus.PhaseTimedOut || status.Phase == consensus.PhaseRestarting) &&
+			protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
+			diagnosis.Causes = append(diagnosis.Causes, "Enough stake is reachable, but too little of it votes. "+
+				"A validator with an empty data directory is reachable and does not vote; its own status says so.")
+		}
+		if height < n.initialStoredHeight || !isStarted && n.ledger.GetStatistics().DamagedCount > 0 {
+			diagnosis.Causes = append(diagnosis.Causes, "A stored block that the restart needs is damaged, and no peer has supplied it yet.")
+		}
 		if isStarted {
 			diagnosis.Causes = append(diagnosis.Causes, status.Reason)
-		} else {
-			diagnosis.Causes = append(diagnosis.Causes, "The latest stored block is damaged, and no peer has supplied it yet.")
 		}
 	}
 	return diagnosis

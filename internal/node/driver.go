@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
@@ -15,6 +16,8 @@ const (
 	// maxQueuedMessages holds both votes of every validator of a large network at an aggregator.
 	maxQueuedMessages = 4096
 	maxQueuedEvents   = 64
+	// retainedFetchTimeout bounds the time in which a validator signs nothing because its vote record waits for a batch.
+	retainedFetchTimeout = 20 * time.Second
 )
 
 func (n *node) readClocks() consensus.Instant {
@@ -28,6 +31,9 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 		if head, err = n.readOrRepairBlock(ctx, height); err != nil {
 			return nil, err
 		}
+	}
+	if err := n.loadCoreSets(head.Header.Height); err != nil {
+		return nil, err
 	}
 	votes := n.ledger.LoadVoteRecord()
 	config := consensus.Config{
@@ -73,6 +79,11 @@ func (n *node) runConsensus(ctx context.Context, core *consensus.Core) error {
 		if err := n.ledger.Err(); err != nil {
 			return err
 		}
+		if applied, isApplied := event.(consensus.BlockApplied); isApplied {
+			if err := n.loadCoreSets(applied.Block.Header.Height); err != nil {
+				return err
+			}
+		}
 		n.coreMutex.Lock()
 		actions := core.Handle(n.readClocks(), event)
 		deadline, mayShowHead := core.GetDeadline(), core.MayShowHead()
@@ -115,22 +126,59 @@ func (n *node) performAction(ctx context.Context, action consensus.Action) {
 		} else {
 			n.syncer.AddHint(action.Height, action.Peer)
 		}
+	case consensus.SaveRecord:
+		round := n.coreHeight + 1
+		n.tasks.Go(func() error { return n.saveVoteRecord(ctx, round, action) })
 	default:
 		n.tasks.Go(func() error { return n.performSlowAction(ctx, action) })
 	}
+}
+
+// saveVoteRecord saves the record of round.
+func (n *node) saveVoteRecord(ctx context.Context, round uint64, action consensus.SaveRecord) error {
+	startTime := time.Now()
+	err := n.ledger.SaveVoteRecord(action.Record, action.Retained...)
+	if isMissingBatches(err) {
+		retained := n.obtainRetainedBatches(ctx, round, action.Retained)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		err = n.ledger.SaveVoteRecord(action.Record, retained...)
+	}
+	if err != nil {
+		return fmt.Errorf("save vote record of round %d: %w", round, err)
+	}
+	n.metrics.observeTask("save_vote", startTime)
+	n.postEvent(ctx, consensus.RecordSaved{})
+	return nil
+}
+
+// obtainRetainedBatches returns what a vote record must still retain, when some of its batches are missing.
+func (n *node) obtainRetainedBatches(parent context.Context, round uint64, manifests []protocol.Manifest) (retained []protocol.Manifest) {
+	ctx, cancel := context.WithTimeout(n.candidates.getContext(parent, round), retainedFetchTimeout)
+	defer cancel()
+	for _, manifest := range manifests {
+		if n.candidates.hasManifest(manifest) {
+			// The pool evicted a batch after validation, and the record may hold a new prepare vote for
+			// the block. If the batch stays missing, the save fails, and the restart drops the block.
+			_ = n.pool.Require(ctx, manifest, nil)
+		} else {
+			// The block is from before the restart, and a batch was damaged. It gets no new vote without
+			// validation, and a timeout vote must not wait for a batch that may exist nowhere.
+			manifest = slices.DeleteFunc(slices.Clone(manifest), func(hash protocol.Hash) bool { return !n.ledger.HasBatch(hash) })
+		}
+		retained = append(retained, manifest)
+	}
+	if n.ledger.Head().Header.Height >= round {
+		return nil // Blocks are retained only until their round is applied.
+	}
+	return retained
 }
 
 // performSlowAction performs an action that waits for the disk, the network or execution. An error
 // stops the validator.
 func (n *node) performSlowAction(ctx context.Context, action consensus.Action) error {
 	switch action := action.(type) {
-	case consensus.SaveRecord:
-		startTime := time.Now()
-		if err := n.ledger.SaveVoteRecord(action.Record, action.Retained...); err != nil {
-			return fmt.Errorf("save vote record: %w", err)
-		}
-		n.metrics.observeTask("save_vote", startTime)
-		n.postEvent(ctx, consensus.RecordSaved{})
 	case consensus.BuildBlock:
 		// A failed build is not logged, because that would reveal the seat. Other candidates propose.
 		if block, err := n.buildBlock(action); err == nil {

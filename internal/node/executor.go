@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,6 +58,18 @@ func (c *candidates) getExecution(hash protocol.Hash) *ledger.Execution {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.executions[hash]
+}
+
+// hasManifest reports whether this process has executed a block with manifest above the head.
+func (c *candidates) hasManifest(manifest protocol.Manifest) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, execution := range c.executions {
+		if slices.Equal(execution.Manifest, manifest) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *candidates) addExecution(hash protocol.Hash, execution *ledger.Execution) {
@@ -149,7 +162,7 @@ func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *p
 			n.candidates.addExecution(hash, execution)
 			return execution, nil
 		}
-		if _, isMissing := errors.AsType[*ledger.MissingBatchesError](err); !isMissing {
+		if !isMissingBatches(err) {
 			return nil, err
 		}
 		if !sleep(ctx, executionRetryInterval) {
@@ -179,6 +192,11 @@ func (n *node) validateBlock(ctx context.Context, request consensus.ValidateBloc
 	return consensus.BlockValidated{}, false
 }
 
+func isMissingBatches(err error) bool {
+	_, isMissing := errors.AsType[*ledger.MissingBatchesError](err)
+	return isMissing
+}
+
 func isSuperseded(err error) bool {
 	return errors.Is(err, errSuperseded) || errors.Is(err, ledger.ErrStaleExecution)
 }
@@ -199,6 +217,8 @@ func (n *node) commitBlock(ctx context.Context, block *protocol.CertifiedBlock, 
 	n.pool.OnCommit(&block.Block)
 	n.candidates.releaseUpTo(height)
 	if err := n.updateMembership(); err != nil {
+		// The syncer ignores an error for a block that is applied, and the core would never get this block.
+		n.tasks.Go(func() error { return err })
 		return err
 	}
 	n.postEvent(ctx, consensus.BlockApplied{Block: block})
@@ -244,7 +264,8 @@ func (n *node) applyDownloadedBlock(ctx context.Context, block *protocol.Certifi
 			}
 		}
 		execution, err := n.execute(header.Parent, header.Height, header.Timestamp, block.Manifest)
-		if _, isMissing := errors.AsType[*ledger.MissingBatchesError](err); isMissing {
+		if isMissingBatches(err) {
+			sleep(ctx, executionRetryInterval)
 			continue // The pool evicted a batch after AddBatch.
 		}
 		if err != nil {

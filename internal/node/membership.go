@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
@@ -10,6 +11,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/verify"
 )
 
 // membership is this node's role in the epoch of the next block.
@@ -38,14 +40,27 @@ func (n *node) reloadKeys() *keys.Directory {
 	return directory
 }
 
+// loadCoreSets loads the validator sets that the core may ask for once its head is at height. The core
+// cannot handle an error, so an unreadable snapshot must show here.
+func (n *node) loadCoreSets(height uint64) error {
+	firstEpoch, lastEpoch := n.parameters.GetEpoch(height), n.parameters.GetEpoch(height+1)+1
+	maps.DeleteFunc(n.coreSets, func(epoch uint64, _ *verify.ValidatorSet) bool { return epoch < firstEpoch })
+	for epoch := firstEpoch; epoch <= lastEpoch; epoch++ {
+		if n.coreSets[epoch] == nil {
+			set, err := n.sets.getForEpoch(epoch)
+			if err != nil {
+				return err
+			}
+			n.coreSets[epoch] = set
+		}
+	}
+	n.coreHeight = height
+	return nil
+}
+
 // getCryptography is consensus.Config.GetCryptography.
 func (n *node) getCryptography(epoch uint64) consensus.Cryptography {
-	set, err := n.sets.getForEpoch(epoch)
-	if err != nil {
-		// The registry holds the snapshots that the core asks for, so only a defect leads here.
-		panic(err)
-	}
-	return consensus.NewKeyring(*n.parameters, set, n.reloadKeys())
+	return consensus.NewKeyring(*n.parameters, n.coreSets[epoch], n.reloadKeys())
 }
 
 // updateMembership gives the transport and the pool the registry after the head, if it has changed.

@@ -70,8 +70,11 @@ func (n *node) repair(parent context.Context, damage ledger.Damage) (err error) 
 func (n *node) readOrRepairBlock(ctx context.Context, height uint64) (*protocol.CertifiedBlock, error) {
 	for {
 		block, err := n.ledger.GetBlock(height)
-		if _, isDamaged := errors.AsType[*ledger.DamageError](err); !isDamaged || !sleep(ctx, repairRetryInterval/10) {
+		if _, isDamaged := errors.AsType[*ledger.DamageError](err); !isDamaged {
 			return block, err
+		}
+		if !sleep(ctx, repairRetryInterval/10) {
+			return nil, ctx.Err()
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/mempool"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/verify"
 )
 
 // node is one running validator.
@@ -47,7 +48,9 @@ type node struct {
 
 	messages chan consensus.Event
 	events   chan consensus.Event
-	// observedVotes belongs to the consensus goroutine.
+	// observedVotes, coreSets and coreHeight, the height of the core's head, belong to the consensus goroutine.
+	coreSets      map[uint64]*verify.ValidatorSet
+	coreHeight    uint64
 	observedVotes map[string]protocol.Hash
 
 	coreMutex sync.Mutex
@@ -64,7 +67,12 @@ type node struct {
 
 // Run runs a validator until ctx ends, which is no error, or until it fails. If the data directory does
 // not exist, the validator starts in the empty state.
-func Run(ctx context.Context, config Config, options Options) (err error) {
+func Run(ctx context.Context, config Config, options Options) error {
+	return openNode(config, options, func(n *node, listeners []net.Listener) error { return n.runTasks(ctx, listeners) })
+}
+
+// openNode opens a validator's files and sockets, calls use, and closes them.
+func openNode(config Config, options Options, use func(*node, []net.Listener) error) (err error) {
 	options.setDefaults(&config)
 	genesis, err := ReadMemberGenesis(config)
 	if err != nil {
@@ -74,6 +82,8 @@ func Run(ctx context.Context, config Config, options Options) (err error) {
 	if err != nil {
 		return fmt.Errorf("key_directory: %w", err)
 	}
+	// Open logs nothing, and takes long if it must rebuild the index.
+	options.Logger.Info("opening data directory", "data_directory", config.DataDirectory)
 	store, err := ledger.Open(options.FS, config.DataDirectory, genesis)
 	if err != nil {
 		return fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)
@@ -96,6 +106,7 @@ func Run(ctx context.Context, config Config, options Options) (err error) {
 		candidates:          newCandidates(),
 		messages:            make(chan consensus.Event, maxQueuedMessages),
 		events:              make(chan consensus.Event, maxQueuedEvents),
+		coreSets:            make(map[uint64]*verify.ValidatorSet),
 		observedVotes:       make(map[string]protocol.Hash),
 	}
 	n.keys.Store(directory)
@@ -122,7 +133,7 @@ func Run(ctx context.Context, config Config, options Options) (err error) {
 	if err := n.updateMembership(); err != nil {
 		return err
 	}
-	return n.runTasks(ctx, listeners)
+	return use(n, listeners)
 }
 
 // listenAPI returns the listeners that it opened, also with an error.
@@ -134,6 +145,9 @@ func listenAPI(config Config) ([]net.Listener, error) {
 	listeners := []net.Listener{listener}
 	if config.OperatorAddress == "" {
 		return listeners, nil
+	}
+	if address, err := net.ResolveTCPAddr("tcp", config.OperatorAddress); err == nil && !address.IP.IsLoopback() {
+		return listeners, fmt.Errorf("operator_address: is %q, expected a loopback address", config.OperatorAddress)
 	}
 	if listener, err = api.Listen(api.ListenConfig{Address: config.OperatorAddress}); err != nil {
 		return listeners, fmt.Errorf("operator_address: %w", err)
@@ -149,7 +163,7 @@ func (n *node) openTransport() error {
 	if n.options.WrapSocket != nil {
 		socket = n.options.WrapSocket(socket)
 	}
-	config := transport.Config{Socket: socket, Network: n.network, Logger: n.logger}
+	config := transport.Config{Socket: socket, Network: n.network, SendBytesPerSecond: n.config.SendBytesPerSecond, Logger: n.logger}
 	for _, secret := range n.keys.Load().Validators {
 		config.Keys = append(config.Keys, secret.Transport)
 	}
@@ -178,11 +192,12 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 	}
 	n.pool = mempool.New(poolConfig)
 	n.syncer = catchup.NewSyncer(catchup.SyncerConfig{
-		Network:   n.network,
-		Fetcher:   fetcher,
-		GetHeight: func() uint64 { return n.ledger.Head().Header.Height },
-		ReadBlock: n.ledger.GetBlock,
-		ReadBatch: n.ledger.ReadBatch,
+		Network:         n.network,
+		Fetcher:         fetcher,
+		GetHeight:       func() uint64 { return n.ledger.Head().Header.Height },
+		GetStoredHeight: n.ledger.GetStoredHeight,
+		ReadBlock:       n.ledger.GetBlock,
+		ReadBatch:       n.ledger.ReadBatch,
 		GetLocalBatch: func(hash protocol.Hash) []byte {
 			encoded, _ := n.ledger.GetBatch(hash) // An unreadable batch is downloaded like an absent one.
 			return encoded
@@ -198,6 +213,7 @@ func (n *node) runTasks(parent context.Context, listeners []net.Listener) error 
 	server, err := api.New(api.Config{
 		Ledger:     n.ledger,
 		Backend:    n,
+		FirmRate:   n.config.FirmRequestsPerSecond,
 		Registerer: n.metrics.registry,
 		Metrics:    promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{DisableCompression: true}),
 		Logger:     n.logger,
@@ -229,7 +245,7 @@ func (n *node) runTasks(parent context.Context, listeners []net.Listener) error 
 	})
 	n.logger.Info("validator started", "genesis_hash", n.network, "height", n.ledger.Head().Header.Height,
 		"api_address", listeners[0].Addr().String(), "peer_address", n.config.PeerAddress, "is_disk_empty", n.ledger.LoadVoteRecord().IsEmpty)
-	if err := tasks.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+	if err := tasks.Wait(); err != nil && (parent.Err() == nil || !errors.Is(err, parent.Err())) {
 		n.logger.Error("validator failed", "error", err)
 		return err
 	}
