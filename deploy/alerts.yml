@@ -2,6 +2,12 @@
 groups:
   - name: dovetail
     rules:
+      - alert: DovetailValidatorDown
+        expr: up{job="dovetail"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
       - alert: DovetailLedgerStalled
         expr: dovetail_block_age_seconds > 10 + 5 * dovetail_round_interval_seconds
         labels: { severity: critical }
