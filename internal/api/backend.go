@@ -15,9 +15,9 @@ var ErrFirmQuota = errors.New("firm is over its quota")
 
 // Backend is the running validator behind the API. Its methods are called concurrently and must not block.
 type Backend interface {
-	// CheckCapacity returns the error that Submit would return for byteCount more bytes of firm. It
+	// CheckCapacity returns the error that Submit would return for a transaction of firm. It
 	// reserves nothing. The API calls it before it verifies any signature.
-	CheckCapacity(firm protocol.FirmID, byteCount int) error
+	CheckCapacity(firm protocol.FirmID) error
 	// Submit queues a transaction whose signature and key are checked. After an error, this call has
 	// queued nothing. A transaction that is already pending is no error.
 	Submit(transaction *protocol.Transaction) error

@@ -55,7 +55,7 @@ func (b *testBackend) update(change func()) {
 	change()
 }
 
-func (b *testBackend) CheckCapacity(protocol.FirmID, int) (err error) {
+func (b *testBackend) CheckCapacity(protocol.FirmID) (err error) {
 	b.update(func() { err = b.capacityErr })
 	return err
 }

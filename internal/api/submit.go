@@ -144,14 +144,11 @@ func convertBackendError(err error) error {
 }
 
 func (b *submission) checkCapacity(candidates []candidate) []candidate {
-	firmBytes := make(map[protocol.FirmID]int)
 	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
-		byteCount := firmBytes[transaction.Firm] + len(transaction.Encoded)
-		if err := b.server.backend.CheckCapacity(transaction.Firm, byteCount); err != nil {
+		if err := b.server.backend.CheckCapacity(transaction.Firm); err != nil {
 			b.refuseTransaction(transaction, convertBackendError(err))
 			return true
 		}
-		firmBytes[transaction.Firm] = byteCount
 		return false
 	})
 }

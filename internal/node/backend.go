@@ -19,7 +19,7 @@ func translatePoolError(err error) error {
 }
 
 // CheckCapacity implements api.Backend.
-func (n *node) CheckCapacity(firm protocol.FirmID, _ int) error {
+func (n *node) CheckCapacity(firm protocol.FirmID) error {
 	return translatePoolError(n.pool.CheckCapacity(firm))
 }
 
