@@ -41,6 +41,8 @@ type assembly struct {
 	root      node
 	state     assemblyState
 	startTime time.Time
+	// completionTime is when the last needed shard arrived.
+	completionTime time.Time
 
 	held, relayed indexSet
 	heldCount     int
@@ -50,7 +52,7 @@ type assembly struct {
 	firstArrivalTime, lastArrivalTime    time.Time
 	firstQuartileTime, thirdQuartileTime time.Time
 	arrived                              indexSet
-	isMeasured                           bool
+	isMeasured, isLossRecorded           bool
 
 	repairCount    int
 	lastRepairTime time.Time
@@ -98,7 +100,7 @@ func (b *Broadcaster) handleShard(from protocol.ValidatorID, message []byte) {
 			b.relayShard(a, &s, message, now)
 		}
 		if shouldStore {
-			b.storeShard(a, &s, leaf, from)
+			b.storeShard(a, &s, leaf, from, now)
 		}
 	}
 	b.recordArrival(a, s.index, kind, from, now)
@@ -163,6 +165,7 @@ func (b *Broadcaster) startAssembly(h *header, root node, now time.Time) *assemb
 		a.codeword, a.state = newCodeword(*h), stateCollecting
 		a.sources = make([]protocol.ValidatorID, 0, h.countDataShards())
 		batcher.incompleteBytes += h.length
+		b.congestion.addLoad(h.length, now)
 		b.assemblies[h.broadcastID] = a
 	} else {
 		// A record of each refusal would let a flood fill the table. Retirement filters the other shards
@@ -214,7 +217,7 @@ func getRelayedKind(assignmentKind byte) byte {
 	return kindRepair
 }
 
-func (b *Broadcaster) storeShard(a *assembly, s *shard, leaf node, from protocol.ValidatorID) {
+func (b *Broadcaster) storeShard(a *assembly, s *shard, leaf node, from protocol.ValidatorID, now time.Time) {
 	copy(a.getShard(s.index), s.data)
 	a.tree.setLeaf(s.index, leaf)
 	a.held.add(s.index)
@@ -225,7 +228,7 @@ func (b *Broadcaster) storeShard(a *assembly, s *shard, leaf node, from protocol
 	}
 	select {
 	case b.decodeQueue <- a:
-		a.state = stateDecoding
+		a.state, a.completionTime = stateDecoding, now
 	default:
 		b.finishAssembly(a, stateRefused)
 		b.statistics.AbandonedPayloads++
@@ -265,6 +268,7 @@ func (b *Broadcaster) decodeAssembly(a *assembly) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.finishAssembly(a, state)
+	b.congestion.recordDelay(time.Since(a.completionTime))
 	if err == nil {
 		b.statistics.DecodedPayloads++
 	}

@@ -17,7 +17,7 @@ import (
 
 const (
 	maxWorkers        = 4
-	decodeQueueLength = 512
+	decodeQueueLength = 256
 )
 
 // Messenger is the part of the transport that a Broadcaster uses. Neither method may block or retain message.
@@ -51,6 +51,8 @@ type Statistics struct {
 	Spread, Jitter time.Duration
 	// DeliveryRatio is the fraction of a broadcast's shards that arrive without repair.
 	DeliveryRatio float64
+	// Capacity is as in Status.
+	Capacity float64
 }
 
 // peer is what a Broadcaster knows of one validator. It survives snapshot changes.
@@ -87,6 +89,7 @@ type Broadcaster struct {
 	sequence      uint64
 	shardNumber   uint64 // counts received shards, which measures silence independently of load
 	conditions    conditions
+	congestion    congestion
 	statistics    Statistics
 	buffer        []byte // for outgoing messages
 }
@@ -100,6 +103,7 @@ func New(config Config) *Broadcaster {
 		serveLimiter: rate.NewLimiter(servedShardsPerSecond, servedShardsPerSecond/4),
 		assemblies:   make(map[broadcastID]*assembly),
 		conditions:   newConditions(),
+		congestion:   newCongestion(time.Now()),
 	}
 	for range min(runtime.GOMAXPROCS(0), maxWorkers) {
 		b.workers.Go(b.runWorker)
@@ -164,14 +168,26 @@ type Status struct {
 	Spread time.Duration
 	// Jitter is the interquartile range of the shards' arrival times, which a few late relays do not change.
 	Jitter time.Duration
+	// Capacity is the payload rate, in bytes per second, that all batchers together should stay below.
+	// Load is their current rate.
+	Capacity, Load float64
+	// IsEconomizing reports recent congestion: the caller should send less, at the cost of latency.
+	IsEconomizing bool
 }
 
 // Tick repairs and retires broadcasts.
 func (b *Broadcaster) Tick() (status Status) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	now := time.Now()
+	now, queueAge := time.Now(), time.Duration(0)
 	for _, a := range b.assemblies {
+		if a.state == stateDecoding {
+			queueAge = max(queueAge, now.Sub(a.completionTime))
+		}
+		if !a.isLossRecorded && now.After(b.computeOverdueTime(a)) {
+			a.isLossRecorded = true
+			b.congestion.recordLoss(a)
+		}
 		if a.outbound != nil {
 			b.reassignShards(a, now)
 		} else if a.state == stateCollecting {
@@ -187,6 +203,8 @@ func (b *Broadcaster) Tick() (status Status) {
 			b.retireAssembly(a, now)
 		}
 	}
+	b.congestion.update(now, queueAge)
+	status.Capacity, status.Load, status.IsEconomizing = b.congestion.capacity, b.congestion.load, b.congestion.isEconomizing(now)
 	status.IsBusy, status.Spread, status.Jitter = len(b.assemblies) > 0, b.conditions.spread, b.conditions.jitter
 	return status
 }
@@ -210,6 +228,7 @@ func (b *Broadcaster) GetStatistics() Statistics {
 	defer b.mutex.Unlock()
 	statistics := b.statistics
 	statistics.Spread, statistics.Jitter, statistics.DeliveryRatio = b.conditions.spread, b.conditions.jitter, b.conditions.deliveryRatio
+	statistics.Capacity = b.congestion.capacity
 	return statistics
 }
 

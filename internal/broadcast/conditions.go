@@ -17,7 +17,10 @@ const (
 	lowJitter, lowJitterSurplus   = 120 * time.Millisecond, 0.10
 	highJitter, highJitterSurplus = 170 * time.Millisecond, 0.52
 
-	minDeliveryRatio = 0.25
+	// economySurplus and normalDeliveryRatio replace the measurements after congestion.
+	economySurplus, normalDeliveryRatio = 0.3, 0.98
+
+	minDeliveryRatio = 0.4
 )
 
 // conditions are moving averages of what the network does to broadcasts. All but the echo time are
@@ -66,8 +69,11 @@ func (c *conditions) computeRepairDelay() time.Duration { return c.spread*9/8 + 
 // countShards returns the number of shards to send so that dataCount of them arrive early.
 func (c *conditions) countShards(dataCount int) int {
 	fraction := min(max(float64(c.jitter-lowJitter)/float64(highJitter-lowJitter), 0), 1)
-	surplus := lowJitterSurplus + fraction*(highJitterSurplus-lowJitterSurplus)
-	ratio := max(c.deliveryRatio, minDeliveryRatio)
+	return addParity(dataCount, lowJitterSurplus+fraction*(highJitterSurplus-lowJitterSurplus), c.deliveryRatio)
+}
+
+func addParity(dataCount int, surplus, deliveryRatio float64) int {
+	ratio := max(deliveryRatio, minDeliveryRatio)
 	// A small broadcast needs more than the proportional surplus to cover three standard deviations of loss.
 	extra := max(surplus*float64(dataCount), 1+3*math.Sqrt(float64(dataCount)*(1-ratio)))
 	return min(int(math.Ceil((float64(dataCount)+extra)/ratio)), dataCount+maxParityShards)

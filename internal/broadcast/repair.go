@@ -21,15 +21,24 @@ const (
 	peerServedShardsPerSecond = 2000
 )
 
+// computeOverdueTime returns when the first-attempt shards of a should have arrived.
+func (b *Broadcaster) computeOverdueTime(a *assembly) time.Time {
+	// The spread counts from the first two-hop arrival. An assignment can precede that by a whole hop.
+	if a.firstArrivalTime.IsZero() {
+		return a.startTime.Add(max(2*b.conditions.computeRepairDelay(), b.conditions.computeEchoTimeout()))
+	}
+	return a.firstArrivalTime.Add(b.conditions.computeRepairDelay())
+}
+
 // requestRepair pulls the missing data shards of an overdue broadcast from two peers that sent some of it.
 func (b *Broadcaster) requestRepair(a *assembly, now time.Time) {
-	delay := b.conditions.computeRepairDelay()
-	// The spread counts from the first two-hop arrival. An assignment can precede that by a whole hop.
-	due := a.startTime.Add(2 * delay)
-	if !a.firstArrivalTime.IsZero() {
-		due = a.firstArrivalTime.Add(delay)
+	deficit := a.countDataShards() - a.heldCount
+	if now.Before(b.computeOverdueTime(a)) || now.Sub(a.lastRepairTime) < b.conditions.computeRepairDelay()<<a.repairCount/2 {
+		return
 	}
-	if now.Before(due) || now.Sub(a.lastRepairTime) < delay {
+	// Under congestion, the peers probably lack a badly damaged batch too. It is pulled whole later,
+	// under the fetcher's congestion window.
+	if b.congestion.isEconomizing(now) && deficit > max(a.countDataShards()/4, maxDuplicatedRepair) {
 		return
 	}
 	first, second := a.sources[rand.IntN(len(a.sources))], a.sources[rand.IntN(len(a.sources))]
@@ -40,7 +49,6 @@ func (b *Broadcaster) requestRepair(a *assembly, now time.Time) {
 	a.repairCount++
 	a.lastRepairTime = now
 
-	deficit := a.countDataShards() - a.heldCount
 	var requests [2]indexSet
 	for index, count := 0, 0; count < deficit; index++ {
 		if a.held.has(index) {

@@ -9,7 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const maxReassignments = 3
+const maxReassignments = 2
 
 // ErrNotValidator reports a Send by a node that is not in the current snapshot.
 var ErrNotValidator = errors.New("this node is not in the current snapshot")
@@ -35,7 +35,7 @@ func (b *Broadcaster) Send(payload []byte, hash protocol.Hash) error {
 	h := header{
 		broadcastID: broadcastID{b.self, b.sequence},
 		length:      len(payload),
-		shardCount:  b.conditions.countShards(countDataShards(len(payload))),
+		shardCount:  b.countShards(countDataShards(len(payload))),
 		hint:        [hintBytes]byte(hash[:]),
 	}
 	signer, isAlone := b.signer, len(b.relays.order) == 1
@@ -59,6 +59,7 @@ func (b *Broadcaster) Send(payload []byte, hash protocol.Hash) error {
 	a := &assembly{codeword: encoded, root: root, state: stateComplete, startTime: now, isMeasured: isAlone}
 	a.outbound = &outbound{relays: relays, attemptTime: now}
 	b.assemblies[h.broadcastID] = a
+	b.congestion.addLoad(len(payload), now)
 	for index, relay := range relays {
 		b.assignShard(a, kindAssign, index, relay)
 	}
@@ -68,6 +69,14 @@ func (b *Broadcaster) Send(payload []byte, hash protocol.Hash) error {
 	}
 	b.statistics.SentPayloads++
 	return nil
+}
+
+// countShards does not answer congestion with more parity, which would add to it.
+func (b *Broadcaster) countShards(dataCount int) int {
+	if b.congestion.isEconomizing(time.Now()) {
+		return addParity(dataCount, economySurplus, normalDeliveryRatio-b.congestion.baselineLoss)
+	}
+	return b.conditions.countShards(dataCount)
 }
 
 func (b *Broadcaster) assignShard(a *assembly, kind byte, index int, relay protocol.ValidatorID) {
@@ -106,19 +115,22 @@ func (b *Broadcaster) reassignShards(a *assembly, now time.Time) {
 	if o.isFinished || now.Sub(o.attemptTime) < b.conditions.computeEchoTimeout() {
 		return
 	}
+	// Under congestion a miss says nothing about its relay, and fewer relays would each upload more.
+	isEconomizing := b.congestion.isEconomizing(now)
 	var missing []int
 	for index, relay := range o.relays {
 		if !o.echoed.has(index) {
 			missing = append(missing, index)
-			if !b.peers[relay].lastShardTime.After(o.attemptTime) {
+			if !isEconomizing && !b.peers[relay].lastShardTime.After(o.attemptTime) {
 				b.peers[relay].hasMissedShard = true
 			}
 		}
 	}
-	if o.echoCount >= a.countDataShards() || o.reassignments == maxReassignments {
+	if o.echoCount >= a.countDataShards() || o.reassignments >= maxReassignments || isEconomizing && o.reassignments > 0 {
 		o.isFinished, a.parity = true, nil
 		return
 	}
+	b.congestion.addLoad(len(missing)*a.computeShardBytes(), now)
 	o.attemptTime = now
 	o.reassignments++
 	relays, _ := b.selectRelays(len(missing), now)

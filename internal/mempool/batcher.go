@@ -20,6 +20,7 @@ const (
 	// fallbackBatchInterval spaces the small batches of an unscheduled validator, since every ingress
 	// validator may fall back at once.
 	fallbackBatchInterval = 400 * time.Millisecond
+	maxPacingDelay        = 2 * time.Second
 	maxQueuedBytes        = 8 << 20
 	// auditSampleInverse: one in this many forwarded transactions is looked up in the ledger. That
 	// finds a validator that replays certified transactions, at a fraction of the cost.
@@ -41,9 +42,11 @@ type queuedTransaction struct {
 type batchQueue struct {
 	transactions []queuedTransaction
 	byteCount    int
-	// fingerprints also covers the transactions of the batch that is being cut.
-	fingerprints map[uint64]struct{}
+	// fingerprints also covers the transactions of the batch that is being cut. The value becomes false
+	// if another validator's batch brings the transaction while it waits.
+	fingerprints map[uint64]bool
 	lastCutTime  time.Time
+	lastCutBytes int
 }
 
 func (p *Pool) handleForward(from protocol.ValidatorID, message []byte, now time.Time) {
@@ -82,7 +85,7 @@ func (p *Pool) enqueueTransaction(queued queuedTransaction, now time.Time) {
 		return
 	}
 	queued.enqueueTime = now
-	q.fingerprints[queued.fingerprint] = struct{}{}
+	q.fingerprints[queued.fingerprint] = true
 	q.transactions = append(q.transactions, queued)
 	before := q.byteCount
 	q.byteCount += len(queued.transaction.Encoded)
@@ -112,16 +115,35 @@ func (p *Pool) computeCutTime() time.Time {
 	return cutTime
 }
 
+// computePacingDelay keeps this batcher, and all batchers together, below the network's capacity.
+// Flooding validators can raise the load, so it delays a batch only up to maxPacingDelay.
+func (p *Pool) computePacingDelay(now time.Time) time.Duration {
+	q := &p.queue
+	sinceCut := now.Sub(q.lastCutTime)
+	if p.network.IsEconomizing && p.network.Load > p.network.Capacity && sinceCut < maxPacingDelay {
+		return busyTickInterval
+	}
+	return time.Duration(float64(q.lastCutBytes)/p.network.Capacity*float64(time.Second)) - sinceCut
+}
+
 // takeBatch returns the next batch's transactions if it is due, and otherwise the wait, which is 0
 // for an empty queue.
 func (p *Pool) takeBatch() (taken []queuedTransaction, self protocol.ValidatorID, wait time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	q, now := &p.queue, time.Now()
+	q.transactions = slices.DeleteFunc(q.transactions, func(queued queuedTransaction) bool {
+		isNeeded := q.fingerprints[queued.fingerprint]
+		if !isNeeded {
+			delete(q.fingerprints, queued.fingerprint)
+			q.byteCount -= len(queued.transaction.Encoded)
+		}
+		return !isNeeded
+	})
 	if len(q.transactions) == 0 {
 		return nil, p.self, 0
 	}
-	if wait = p.computeCutTime().Sub(now); wait > 0 {
+	if wait = max(p.computeCutTime().Sub(now), p.computePacingDelay(now)); wait > 0 {
 		return nil, p.self, wait
 	}
 	count, byteCount := 0, 0
@@ -131,7 +153,7 @@ func (p *Pool) takeBatch() (taken []queuedTransaction, self protocol.ValidatorID
 	}
 	taken = slices.Clone(q.transactions[:count])
 	q.transactions = slices.Delete(q.transactions, 0, count)
-	q.byteCount, q.lastCutTime = q.byteCount-byteCount, now
+	q.byteCount, q.lastCutTime, q.lastCutBytes = q.byteCount-byteCount, now, byteCount
 	return taken, p.self, 0
 }
 
@@ -194,12 +216,6 @@ func (p *Pool) filterTransactions(taken []queuedTransaction, self protocol.Valid
 	for _, id := range replayers {
 		if replayer := p.peers[id]; replayer != nil {
 			replayer.auditedUntil = now.Add(auditDuration)
-		}
-	}
-	// Another validator's batch may have brought a transaction while it was queued.
-	for index := range taken {
-		if p.batches.fingerprintCounts[taken[index].fingerprint] > 0 {
-			encodings[index] = nil
 		}
 	}
 	return slices.DeleteFunc(encodings, func(encoded []byte) bool { return encoded == nil })

@@ -44,7 +44,7 @@ func newFuzzedPool(f *testing.F) (*Pool, *protocol.Transaction) {
 func FuzzHandleMessage(f *testing.F) {
 	p, transaction := newFuzzedPool(f)
 	f.Add(appendForward(appendForward(nil, transaction.Encoded), corruptSignature(transaction).Encoded))
-	f.Add([]byte{kindHeartbeat})
+	f.Add([]byte{kindHeartbeat, 1})
 	f.Add(codec.Encode(&advertisement{height: 1, hashes: []protocol.Hash{{1}, {2}}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		p.mutex.Lock()

@@ -10,16 +10,21 @@ import (
 )
 
 const (
-	// forwardCoalescing is the least time between two partly filled forward messages.
-	forwardCoalescing = 2 * time.Millisecond
+	// copyInterval separates the copies of a forward message. The transport would otherwise put them
+	// into one datagram, where they share its loss and delay.
+	copyInterval = 4 * time.Millisecond
 	// A forward message is sent twice against loss. Above highJitter it is sent three times, because
 	// the earliest of several copies also cuts the jitter.
 	highJitter = 140 * time.Millisecond
 
 	minForwardTimeout, maxForwardTimeout = 500 * time.Millisecond, 2 * time.Second
 	maxForwardAttempts                   = 2
-	suspicionDuration                    = 30 * time.Second
+	suspicionDuration                    = 10 * time.Second
 	maxRetryDelay                        = 30 * time.Second
+	// economyForwardAttempts replaces maxForwardAttempts after congestion.
+	economyForwardAttempts = 5
+	minBacklogCount        = 8
+	retryShareInverse      = 16
 	// selfBatchBytes is the batch size that justifies a manifest entry of an ingress validator's own.
 	selfBatchBytes = 48 << 10
 )
@@ -42,16 +47,23 @@ type submission struct {
 	firstBatcher protocol.ValidatorID
 }
 
+type forwardCopy struct {
+	batcher        protocol.ValidatorID
+	message        []byte
+	remainingCount int
+	lastSendTime   time.Time
+}
+
 type ingress struct {
 	submissions map[uint64]*submission
 	unbatched   []*submission
 
 	isSelfBatching bool
 
-	message       []byte // a forward message under construction
-	messageTarget protocol.ValidatorID
-	lastFlushTime time.Time
-	isFlushDue    bool // a timer will send message
+	// hasBacklog: many submissions are unbatched after maxForwardTimeout.
+	hasBacklog bool
+	// copies are sent by a timer, which runs while there are any.
+	copies []forwardCopy
 
 	// latency is the moving average of the time from forwarding a transaction to holding its batch.
 	latency, latencyDeviation time.Duration
@@ -164,37 +176,30 @@ func (p *Pool) sendSubmission(s *submission, batcher protocol.ValidatorID, now t
 		return
 	}
 	p.statistics.ForwardedTransactions++
-	in := &p.ingress
-	if in.messageTarget != batcher || len(in.message)+forwardLengthBytes+len(encoded) > transport.MaxPayload {
-		p.flushForward(now)
+	forward := forwardCopy{batcher: batcher, message: appendForward(nil, encoded), remainingCount: 1, lastSendTime: now}
+	if p.network.Jitter > highJitter && !p.shouldSpareBatchers(now) {
+		forward.remainingCount = 2
 	}
-	in.message, in.messageTarget = appendForward(in.message, encoded), batcher
-	if wait := forwardCoalescing - now.Sub(in.lastFlushTime); wait <= 0 {
-		p.flushForward(now)
-	} else if !in.isFlushDue {
-		in.isFlushDue = true
-		time.AfterFunc(wait, func() {
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			in.isFlushDue = false
-			p.flushForward(time.Now())
-		})
+	p.config.Messenger.Send(transport.Data, batcher, forward.message)
+	if p.ingress.copies = append(p.ingress.copies, forward); len(p.ingress.copies) == 1 {
+		time.AfterFunc(copyInterval, p.sendForwardCopies)
 	}
 }
 
-func (p *Pool) flushForward(now time.Time) {
-	in := &p.ingress
-	if len(in.message) == 0 {
-		return
+func (p *Pool) sendForwardCopies() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	in, now := &p.ingress, time.Now()
+	for index := range in.copies {
+		if forward := &in.copies[index]; now.Sub(forward.lastSendTime) >= copyInterval/2 {
+			p.config.Messenger.Send(transport.Data, forward.batcher, forward.message)
+			forward.remainingCount, forward.lastSendTime = forward.remainingCount-1, now
+		}
 	}
-	copyCount := 2
-	if p.network.Jitter > highJitter {
-		copyCount = 3
+	in.copies = slices.DeleteFunc(in.copies, func(forward forwardCopy) bool { return forward.remainingCount == 0 })
+	if len(in.copies) > 0 {
+		time.AfterFunc(copyInterval, p.sendForwardCopies)
 	}
-	for range copyCount {
-		p.config.Messenger.Send(transport.Data, in.messageTarget, in.message)
-	}
-	in.message, in.lastFlushTime = in.message[:0], now
 }
 
 // recordForwardLatency takes a sample from a submission that came back from its first batcher. A sample
@@ -221,6 +226,9 @@ func (p *Pool) computeForwardTimeout() time.Duration {
 		timeout = max(in.latency+4*in.latencyDeviation, 2*p.network.Spread) + maxBatchWait
 		timeout = min(max(timeout, minForwardTimeout), maxForwardTimeout)
 	}
+	if p.network.IsEconomizing {
+		return maxForwardTimeout * 3 / 2
+	}
 	if p.network.IsDelayed {
 		// The transaction may be in the batch that is late. A retry would then only add load.
 		timeout *= 2
@@ -231,10 +239,15 @@ func (p *Pool) computeForwardTimeout() time.Duration {
 // takeOverdueSubmissions returns the submissions to retry now. The rate quota paces them.
 func (p *Pool) takeOverdueSubmissions(now time.Time) (overdue []*submission) {
 	timeout := p.computeForwardTimeout()
-	retryBudget := int(firmByteRate * busyTickInterval.Seconds() * 2)
+	// Every ingress validator may have a backlog, so each retries only a part of the capacity.
+	retryBudget := int(p.network.Capacity * busyTickInterval.Seconds() / retryShareInverse)
+	lateCount := 0
 	p.ingress.unbatched = slices.DeleteFunc(p.ingress.unbatched, func(s *submission) bool {
 		if s.isInList = s.isUnbatched; !s.isUnbatched {
 			return true
+		}
+		if now.Sub(s.submitTime) > maxForwardTimeout {
+			lateCount++
 		}
 		if s.isAwaited && now.Sub(s.sendTime) < timeout || now.Before(s.retryTime) {
 			return false
@@ -242,12 +255,14 @@ func (p *Pool) takeOverdueSubmissions(now time.Time) (overdue []*submission) {
 		// An honest batcher drops the transactions of a firm that is far over its share.
 		firm := s.transaction.Firm
 		s.isAwaited = s.isAwaited && !p.quotas.isSenderAbove(firm, 1)
-		if retryBudget > 0 && !p.quotas.isAbove(&p.quotas.rate, firm, 1) {
+		// A retry counts against the rate before new submissions do, so it cannot starve.
+		if retryBudget > 0 && !p.quotas.isAbove(&p.quotas.rate, firm, forwardTolerance) {
 			retryBudget -= len(s.transaction.Encoded)
 			overdue = append(overdue, s)
 		}
 		return false
 	})
+	p.ingress.hasBacklog = lateCount > minBacklogCount+len(p.ingress.unbatched)/4
 	return overdue
 }
 
@@ -270,17 +285,24 @@ func (p *Pool) retrySubmissions(overdue []*submission) {
 }
 
 // retrySubmission forwards to the next batcher if the last one went silent, which keeps batches large.
-// If that one kept batching, it omitted the transaction, and so might the next.
+// If that one kept batching, it omitted the transaction, and so might the next. After congestion the
+// timeout is probably not the batcher's fault, and a batcher drops a repeat that it already has.
 func (p *Pool) retrySubmission(s *submission, now time.Time) {
 	previous, batcher := p.peers[s.batcher], p.self
-	if previous != nil && s.isAwaited {
-		previous.suspectedUntil = now.Add(suspicionDuration)
-	}
-	isSilent := previous == nil || now.Sub(previous.lastBatchTime) > now.Sub(s.sendTime)/2
-	if s.attemptCount < maxForwardAttempts && isSilent {
-		batcher = p.selectBatcher(now)
+	if p.network.IsEconomizing && s.attemptCount < economyForwardAttempts {
+		if batcher = s.batcher; !p.schedule.isScheduled(batcher) || !p.isBatcherUsable(batcher, now) {
+			batcher = p.selectBatcher(now)
+		}
+	} else {
+		if previous != nil && s.isAwaited {
+			previous.suspectedUntil = now.Add(suspicionDuration)
+		}
+		isSilent := previous == nil || now.Sub(previous.lastBatchTime) > now.Sub(s.sendTime)/2
+		if s.attemptCount < maxForwardAttempts && isSilent {
+			batcher = p.selectBatcher(now)
+		}
 	}
 	p.statistics.RetriedTransactions++
 	p.sendSubmission(s, batcher, now)
-	s.retryTime = now.Add(min(time.Duration(max(s.attemptCount-maxForwardAttempts, 0))*2*time.Second, maxRetryDelay))
+	s.retryTime = now.Add(min(minForwardTimeout/4<<min(s.attemptCount, 8), maxRetryDelay))
 }

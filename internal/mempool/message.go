@@ -13,7 +13,7 @@ import (
 // broadcast has the lower values.
 const (
 	kindForward       = 0x18 // transactions, each after its length in four bytes
-	kindHeartbeat     = 0x19 // no content
+	kindHeartbeat     = 0x19 // one byte: 1 if the sender is economizing after congestion
 	kindAdvertisement = 0x1a // an advertisement
 )
 

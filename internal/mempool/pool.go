@@ -76,10 +76,10 @@ type Pool struct {
 	waits   map[protocol.Hash]*batchWait
 	pins    map[protocol.Hash]pin
 
-	pullCount                            int
-	lastAdvertisementTime, lastSweepTime time.Time
-	lastHeartbeatTime                    time.Time
-	statistics                           Statistics
+	pullCount                                     int
+	lastAdvertisementTime, lastSweepTime          time.Time
+	lastHeartbeatTime, lastCongestedHeartbeatTime time.Time
+	statistics                                    Statistics
 }
 
 // New starts a Pool with the ledger's pending batches. It spreads nothing until SetValidators.
@@ -98,7 +98,7 @@ func New(config Config) *Pool {
 		ledgerTime:  head.Timestamp,
 		progress:    progress{lastCommitTime: now, blockBytes: protocol.MaxBlockBytes, steadySince: now},
 		ingress:     newIngress(),
-		queue:       batchQueue{fingerprints: make(map[uint64]struct{})},
+		queue:       batchQueue{fingerprints: make(map[uint64]bool)},
 		batches:     newBatchTable(),
 		waits:       make(map[protocol.Hash]*batchWait),
 		pins:        make(map[protocol.Hash]pin),
@@ -208,7 +208,7 @@ func (p *Pool) handleMessage(from protocol.ValidatorID, message []byte) {
 	case kindForward:
 		p.handleForward(from, message, now)
 	case kindHeartbeat:
-		sender.lastHeartbeatTime = now
+		p.handleHeartbeat(from, message, now)
 	case kindAdvertisement:
 		p.handleAdvertisement(from, message, now)
 	}
@@ -262,6 +262,7 @@ func (p *Pool) runTimers() {
 		isSweepDue := now.Sub(p.lastSweepTime) >= sweepInterval
 		if isSweepDue {
 			p.lastSweepTime = now
+			p.logCongestion()
 		}
 		p.mutex.Unlock()
 
@@ -274,5 +275,13 @@ func (p *Pool) runTimers() {
 		} else {
 			timer.Reset(idleTickInterval)
 		}
+	}
+}
+
+func (p *Pool) logCongestion() {
+	if p.network.IsEconomizing {
+		p.config.Logger.Debug("the data plane is congested", "capacity", int(p.network.Capacity), "load", int(p.network.Load),
+			"spread_ms", p.network.Spread.Milliseconds(), "rate", int(p.quotas.rate.total), "pending", int(p.quotas.pending.total),
+			"held", p.batches.byteCount, "unbatched", len(p.ingress.unbatched), "queued", p.queue.byteCount)
 	}
 }

@@ -20,6 +20,8 @@ const (
 	// Limits on the firms that broadcast or advertise batches.
 	scheduledByteRate, unscheduledByteRate = 24e6, 16e6
 
+	admittedCapacityShare = 0.9
+
 	// Early submitters keep what they took before the shares shrank, so pending bytes can exceed
 	// totalPendingBytes. Above overloadBytes, only firms far below their share may submit.
 	overloadBytes = 80e6
@@ -43,10 +45,12 @@ type fairShare struct {
 	usage               []float64 // indexed by firm
 	total               float64
 	level               float64 // the limit for each unit of weight
+	// admissionLevel replaces level at ingress, and is lower after congestion.
+	admissionLevel float64
 }
 
 func newFairShare(capacity, firmLimit float64) fairShare {
-	return fairShare{capacity: capacity, firmLimit: firmLimit, level: math.Inf(1)}
+	return fairShare{capacity: capacity, firmLimit: firmLimit, level: math.Inf(1), admissionLevel: math.Inf(1)}
 }
 
 // clampFirm maps the IDs that no registry can have to one counter.
@@ -84,6 +88,7 @@ type quotas struct {
 	rate, pending          fairShare // by the firm that signed
 	scheduled, unscheduled fairShare // by the firm that broadcast or advertised
 	localRate              float64   // of the transactions submitted here
+	admittedPendingBytes   float64
 	lastUpdateTime         time.Time
 }
 
@@ -125,11 +130,14 @@ func (q *quotas) isSenderAbove(firm protocol.FirmID, tolerance float64) bool {
 	return q.isAbove(&q.rate, firm, tolerance) || q.isAbove(&q.pending, firm, tolerance)
 }
 
-// updateLevel finds the level at which the usages, each cut to level times its weight, sum to the capacity.
-func (q *quotas) updateLevel(s *fairShare) {
-	s.level = math.Inf(1)
-	if s.total <= s.capacity {
-		return
+func (q *quotas) computeAdmissionLimit(s *fairShare, firm protocol.FirmID) float64 {
+	return min(s.firmLimit, s.admissionLevel*q.getWeight(firm))
+}
+
+// computeLevel finds the level at which the usages, each cut to level times its weight, sum to capacity.
+func (q *quotas) computeLevel(s *fairShare, capacity float64) float64 {
+	if s.total <= capacity {
+		return math.Inf(1)
 	}
 	type demand struct{ usage, weight float64 }
 	demands, remainingWeight := make([]demand, len(s.usage)), 0.0
@@ -138,14 +146,14 @@ func (q *quotas) updateLevel(s *fairShare) {
 		remainingWeight += demands[firm].weight
 	}
 	slices.SortFunc(demands, func(a, b demand) int { return cmp.Compare(a.usage*b.weight, b.usage*a.weight) })
-	remaining := s.capacity
+	remaining := capacity
 	for _, d := range demands {
 		if level := remaining / remainingWeight; d.usage > level*d.weight {
-			s.level = level
-			return
+			return level
 		}
 		remaining, remainingWeight = remaining-d.usage, remainingWeight-d.weight
 	}
+	return math.Inf(1)
 }
 
 func (p *Pool) updateQuotas(now time.Time) {
@@ -155,26 +163,35 @@ func (p *Pool) updateQuotas(now time.Time) {
 	q.localRate *= decay
 	for _, share := range [...]*fairShare{&q.rate, &q.scheduled, &q.unscheduled} {
 		share.scale(decay)
-		q.updateLevel(share)
+		share.level = q.computeLevel(share, share.capacity)
 	}
-	q.updateLevel(&q.pending)
+	q.pending.level = q.computeLevel(&q.pending, q.pending.capacity)
+
+	// Congestion lowers only what is admitted. If it made receivers refuse batches, which each judges
+	// by its own measurements, the refused ones would have to be sent again.
+	admittedRate := admittedCapacityShare * p.network.Capacity
+	q.admittedPendingBytes = min(totalPendingBytes, admittedRate*(2*p.config.RoundInterval+maxForwardTimeout).Seconds())
+	q.rate.admissionLevel = q.computeLevel(&q.rate, min(totalByteRate, admittedRate))
+	q.pending.admissionLevel = q.computeLevel(&q.pending, q.admittedPendingBytes)
 }
 
 // checkAdmission allows one request to cross a limit, so that no request is too large to ever pass.
 func (p *Pool) checkAdmission(firm protocol.FirmID) error {
 	q := &p.quotas
-	isFarBelowShare := q.pending.getUsage(firm) < q.getWeight(firm)*totalPendingBytes/2
+	isFarBelowShare := q.pending.getUsage(firm) < q.getWeight(firm)*q.admittedPendingBytes/4
 	switch {
 	case p.ctx.Err() != nil:
 		return ErrClosed
 	case !p.isMember:
 		return fmt.Errorf("%w: it is not in the current epoch's snapshot, so it cannot spread transactions", ErrOverloaded)
-	case q.isAbove(&q.rate, firm, 1):
+	case p.network.IsEconomizing && p.ingress.hasBacklog && !isFarBelowShare:
+		return fmt.Errorf("%w: the network carries %.0f bytes/s, and earlier transactions are still waiting", ErrOverloaded, p.network.Capacity)
+	case q.rate.getUsage(firm) > q.computeAdmissionLimit(&q.rate, firm):
 		return fmt.Errorf("%w: firm %d submits %.0f bytes/s, and its share is %.0f",
-			ErrFirmQuota, firm, q.rate.getUsage(firm), q.computeLimit(&q.rate, firm))
-	case q.isAbove(&q.pending, firm, 1):
+			ErrFirmQuota, firm, q.rate.getUsage(firm), q.computeAdmissionLimit(&q.rate, firm))
+	case q.pending.getUsage(firm) > q.computeAdmissionLimit(&q.pending, firm):
 		return fmt.Errorf("%w: firm %d has %.0f uncertified bytes, and its share is %.0f",
-			ErrFirmQuota, firm, q.pending.getUsage(firm), q.computeLimit(&q.pending, firm))
+			ErrFirmQuota, firm, q.pending.getUsage(firm), q.computeAdmissionLimit(&q.pending, firm))
 	case q.pending.total > overloadBytes && !isFarBelowShare || p.batches.chargedBytes > maxHeldBytes:
 		return fmt.Errorf("%w: %.0f bytes in %d batches are not yet certified", ErrOverloaded, q.pending.total, len(p.batches.held))
 	}

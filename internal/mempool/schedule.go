@@ -14,6 +14,8 @@ const (
 	candidateCount = 8
 	// bytesPerBatcher is the network's byte rate for which one more batcher becomes active.
 	bytesPerBatcher = 3e6
+	// economyBatcherCount applies after congestion, because a batcher's own link is the first to fill.
+	economyBatcherCount = 4
 
 	heartbeatInterval = time.Second
 	heartbeatTimeout  = 2500 * time.Millisecond
@@ -63,18 +65,43 @@ func (p *Pool) computeTerm() uint64 {
 func (p *Pool) sendHeartbeat(now time.Time) {
 	if p.isMember && now.Sub(p.lastHeartbeatTime) >= heartbeatInterval && slices.Contains(p.schedule.candidates, p.self) {
 		p.lastHeartbeatTime = now
-		p.config.Messenger.Broadcast(transport.Data, []byte{kindHeartbeat})
+		message := []byte{kindHeartbeat, 0}
+		if p.network.IsEconomizing {
+			message[1] = 1
+		}
+		p.config.Messenger.Broadcast(transport.Data, message)
 	}
+}
+
+func (p *Pool) handleHeartbeat(from protocol.ValidatorID, message []byte, now time.Time) {
+	p.peers[from].lastHeartbeatTime = now
+	if len(message) == 2 && message[1] == 1 && slices.Contains(p.schedule.candidates, from) {
+		p.lastCongestedHeartbeatTime = now
+	}
+}
+
+// shouldSpareBatchers reports whether to use more batchers and fewer copies. That is all that a peer's
+// claim of congestion causes, since the claim may be false.
+func (p *Pool) shouldSpareBatchers(now time.Time) bool {
+	return p.network.IsEconomizing || now.Sub(p.lastCongestedHeartbeatTime) < heartbeatTimeout
+}
+
+// isBatcherUsable requires a scheduled id.
+func (p *Pool) isBatcherUsable(id protocol.ValidatorID, now time.Time) bool {
+	batcher := p.peers[id]
+	isAlive := now.Sub(batcher.lastHeartbeatTime) < heartbeatTimeout || now.Sub(batcher.lastBatchTime) < heartbeatInterval
+	return id == p.self || isAlive && !now.Before(batcher.suspectedUntil) && !now.Before(batcher.broadcastsIgnoredUntil)
 }
 
 // selectBatcher returns this validator's choice among the first healthy candidates, or itself.
 func (p *Pool) selectBatcher(now time.Time) protocol.ValidatorID {
 	var storage [candidateCount]protocol.ValidatorID
 	active, activeCount := storage[:0], 1+int(p.quotas.rate.total/bytesPerBatcher)
+	if p.shouldSpareBatchers(now) {
+		activeCount = max(activeCount, economyBatcherCount)
+	}
 	for _, id := range p.schedule.candidates {
-		candidate := p.peers[id]
-		isAlive := now.Sub(candidate.lastHeartbeatTime) < heartbeatTimeout || now.Sub(candidate.lastBatchTime) < heartbeatInterval
-		if id == p.self || isAlive && !now.Before(candidate.suspectedUntil) && !now.Before(candidate.broadcastsIgnoredUntil) {
+		if p.isBatcherUsable(id, now) {
 			if active = append(active, id); len(active) == activeCount {
 				break
 			}

@@ -12,9 +12,11 @@ const (
 	// The ledger is stalled after this many round intervals without a block, and at least minStall.
 	stallRounds = 3
 	minStall    = 3 * time.Second
-	// stalledBlockBytes limits a proposal during a stall, and the limit doubles with each block after
-	// it. After a partition, the other side must download the whole block within one period.
-	stalledBlockBytes = 4 << 20
+	// stalledBlockBytes limits a proposal at the start of a stall, because the other validators may have
+	// to download the whole block within one period. The limit halves with each further round interval,
+	// down to an empty block. After the stall it grows by blockGrowth with each block.
+	stalledBlockBytes, resumedBlockBytes = 4 << 20, 4 << 20
+	blockGrowth                          = 4
 	// pulledBatchDelay is how long a pulled batch is advertised before it is proposed.
 	pulledBatchDelay = 500 * time.Millisecond
 	// A batch is overdue after a round interval and the time until it is advertised. Late relays can
@@ -30,15 +32,19 @@ type progress struct {
 }
 
 func (p *Pool) computeBlockLimit(now time.Time) int {
-	if now.Sub(p.progress.lastCommitTime) > max(stallRounds*p.config.RoundInterval, minStall) {
-		return stalledBlockBytes
+	limit := p.progress.blockBytes
+	if stall := now.Sub(p.progress.lastCommitTime) - max(stallRounds*p.config.RoundInterval, minStall); stall > 0 {
+		limit = stalledBlockBytes >> (stall / p.config.RoundInterval)
 	}
-	return p.progress.blockBytes
+	if p.network.IsEconomizing {
+		limit = min(limit, max(int(2*p.network.Capacity*p.config.RoundInterval.Seconds()), protocol.MaxBatchBytes))
+	}
+	return limit
 }
 
 func (p *Pool) recordCommit(now time.Time) {
 	if limit := p.computeBlockLimit(now); limit < protocol.MaxBlockBytes {
-		p.progress.blockBytes, p.progress.steadySince = min(2*limit, protocol.MaxBlockBytes), now
+		p.progress.blockBytes, p.progress.steadySince = min(max(blockGrowth*limit, resumedBlockBytes), protocol.MaxBlockBytes), now
 	}
 	p.progress.lastCommitTime = now
 }
@@ -46,7 +52,14 @@ func (p *Pool) recordCommit(now time.Time) {
 // computeProposalDelay returns the time after its arrival at which a batch is probably widely held.
 func (p *Pool) computeProposalDelay(r route) time.Duration {
 	switch {
-	case r == routeBroadcast || len(p.peers) == 1:
+	case len(p.peers) == 1:
+		return 0
+	case p.network.IsEconomizing && (r == routeBroadcast || r == routeLocal):
+		// Some validators will need a repair. It should end before the round depends on it.
+		return 2 * p.network.Spread
+	case p.network.IsEconomizing:
+		return 2*p.network.Spread + pulledBatchDelay
+	case r == routeBroadcast:
 		return 0
 	case r == routeLocal:
 		// The proposal's own hop covers the rest of the batch's two.

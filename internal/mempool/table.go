@@ -128,6 +128,9 @@ func (p *Pool) indexBatch(held *heldBatch, now time.Time) {
 	needsSample := held.origin.route == routeBroadcast
 	for _, fingerprint := range held.fingerprints {
 		p.batches.fingerprintCounts[fingerprint]++
+		if p.queue.fingerprints[fingerprint] {
+			p.queue.fingerprints[fingerprint] = false
+		}
 		s := p.ingress.submissions[fingerprint]
 		if s == nil {
 			continue
