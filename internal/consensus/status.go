@@ -106,6 +106,10 @@ func (c *Core) describePhase(seed BeaconStatus) (Phase, string) {
 	switch {
 	case c.lag.provenHeight > r.number || r.decision == nil && !c.isUndecided(r):
 		return PhaseCatchingUp, fmt.Sprintf("height %d is certified, and height %d is applied here", c.lag.provenHeight, c.head.Header.Height)
+	case c.recorder.unrestored != nil:
+		return PhaseCatchingUp, fmt.Sprintf("this validator has voted in round %d, but its ledger ends at height %d", c.recorder.unrestored.Round, c.head.Header.Height)
+	case !c.restart.isComplete && c.now.Monotonic < c.restart.graceEnd:
+		return PhaseRestarting, fmt.Sprintf("the status replies reach a quorum only with validators that are also recovering, so the others get %v more to reply", restartGrace)
 	case !c.restart.isComplete:
 		percent := 100.0
 		for _, tally := range c.restart.tallies {

@@ -97,7 +97,9 @@ func (t *timing) computeTimers(period uint32) periodTimers {
 		// Growth is added, not multiplied, so that validators with different measurements converge.
 		count := time.Duration(min(period, maxGrowthPeriod))
 		growth := count * count * timerGrowth
-		timers = periodTimers{timers.priority + growth, timers.step + growth, timers.stakeVote + 4*growth}
+		// The priority timeout does not grow: it would delay every recovery, and later steps make up for it.
+		timers.step += growth
+		timers.stakeVote += 4 * growth
 	}
 	return timers
 }

@@ -317,3 +317,27 @@ func TestSlowBlocksNeedNoExtraPeriod(t *testing.T) {
 		t.Errorf("%d rounds needed a second period, expected none", count)
 	}
 }
+
+// Lost proposals first drive the period up. Twins then keep both sides of a partition just short of a quorum.
+func TestHealResumesPromptlyInAnyPeriod(t *testing.T) {
+	t.Parallel()
+	for seed, links := range []Links{JitterLinks, SlowLinks, JitterLinks, SlowLinks} {
+		for _, lossDuration := range []time.Duration{0, 10 * time.Second, 90 * time.Second} {
+			scenario := NewScenario(uint64(seed), 16, links)
+			scenario.Stakes[0] = slices.Repeat([]uint64{1}, 16)
+			ids := scenario.ListValidators()
+			scenario.SetBehavior(Twins, ids[:4]...)
+			scenario.HealAt = steadyTime + lossDuration + time.Minute
+			scenario.Faults = []Fault{
+				{Kind: DropMessages, At: steadyTime, Duration: lossDuration, Targets: ids, Kinds: []consensus.Kind{consensus.KindProposal, consensus.KindBody}},
+				{Kind: Partition, At: steadyTime + lossDuration, Duration: time.Hour, Targets: ids[:10]},
+			}
+			result := runScenario(t, scenario)
+			resumeTime := getResumeTime(result, scenario.HealAt)
+			index := slices.IndexFunc(result.Blocks, func(block BlockReport) bool { return block.AppliedAt[0] > scenario.HealAt })
+			name := fmt.Sprintf("resume time in period %d", result.Blocks[index].Block.Certificate.CommitPeriod)
+			t.Logf("%s is %v", name, resumeTime)
+			expectAtMost(t, name, resumeTime, 6*time.Second)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+# Showing that the consensus tests can fail
+
+## Problem
+
+A simulator that reports no violation proves little unless it reports one when a rule is missing. Random runs almost
+never reach a real fork: of the mutations below, only one forked the ledger within its first five failing seeds.
+
+## Choice
+
+The checker asserts the steps of the safety argument on every signed message, not only the absence of a fork. For
+example, it fails when an honest validator's timeout reports a lock below its own commit, or when it prepares a block
+against a commit quorum that faulty stake *could* complete. Unit tests cover the rules that need an exact adversary.
+
+`TestEveryMutationIsDetected` patches one rule at a time through `go test -overlay`, so production code has no switch.
+It runs the unit tests of `internal/consensus` and 2,000 simulator seeds. All 35 mutations are detected: 26 by the
+simulator, and 9 only by unit tests. The sync of a certified block is the driver's job, and is not mutated here.
+
+| Mutation | Simulator violation | Unit tests |
+| --- | --- | --- |
+| justification | prepare against a possible commit quorum | TestOlderLockDoesNotJustifyProposal, TestOnlyJustifiedProposalIsPrepared |
+| justification_by_any_lock |  | TestOlderLockDoesNotJustifyProposal |
+| one_prepare_each_period | conflicting votes |  |
+| validation_before_prepare | invalid certified block |  |
+| no_commit_after_timeout | timeout below a commit | TestNoCommitAfterTimeout |
+| commit_only_on_current_lock | commit without a prepare quorum | TestEquivocatingProposerIsReportedAndIgnored, TestOnlyJustifiedProposalIsPrepared |
+| timeout_reports_lock | timeout below a commit | TestRestartAdoptsLockFromReplies |
+| quorum_of_half | commit without a prepare quorum; invalid certified block | TestEmptyDiskIsSilentUntilItHasAppliedBlock, TestExactlyTwoThirdsOfStakeIsNoQuorum, TestMalformedTimeoutQuorumIsRejectedBeforeAnyPairing, TestRestartNeedsFreshRepliesFromMoreThanTwoThirds |
+| quorum_of_exactly_two_thirds | commit without a prepare quorum; invalid certified block | TestEmptyDiskIsSilentUntilItHasAppliedBlock, TestExactlyTwoThirdsOfStakeIsNoQuorum, TestRestartNeedsFreshRepliesFromMoreThanTwoThirds |
+| stake_of_received_quorum | no progress | TestExactlyTwoThirdsOfStakeIsNoQuorum |
+| aggregate_verification | invalid certified block; no progress | TestGenuineVoteDoesNotValidateCopyWithOtherSigner, TestResentInvalidVotesCostBoundedPairings, TestValidVotesCostOnePairing |
+| disjoint_timeout_signers |  | TestMalformedTimeoutQuorumIsRejectedBeforeAnyPairing |
+| committee_threshold | invalid certified block |  |
+| step_timer |  | TestLaterStepCountsOnlyAfterItsTimer |
+| clock_rule | invalid certified block | TestFutureTimestampIsNotPrepared |
+| sync_before_prepare | prepare without durable data | TestVotesWaitForDurableRecord |
+| sync_before_commit | fork; status below a vote; timeout below a commit | TestVotesWaitForDurableRecord |
+| sync_before_timeout | conflicting votes; status below a vote | TestVotesWaitForDurableRecord |
+| durable_lock | fork; timeout below a commit | TestRestartKeepsPositionLockAndPreparedBlock |
+| durable_position | status below a vote | TestRestartKeepsPositionLockAndPreparedBlock |
+| durable_batches | prepare without durable data |  |
+| fence_period_P | conflicting votes; timeout below a commit | TestFenceCoversExactlyThePossibleEarlierVotes, TestRecordAheadOfShortenedLedgerSilencesValidator, TestRestartAdoptsLockFromReplies, TestRestartWaitsGraceIntervalForRecoveringQuorum |
+| fence_period_P_plus_1 | conflicting votes | TestFenceCoversExactlyThePossibleEarlierVotes |
+| fence_next_round | conflicting votes | TestFenceCoversExactlyThePossibleEarlierVotes |
+| reply_quorum |  | TestEmptyDiskIsSilentUntilItHasAppliedBlock, TestRestartNeedsFreshRepliesFromMoreThanTwoThirds |
+| reply_quorum_of_next_snapshot |  | TestRestartNeedsQuorumOfNextSnapshot |
+| reply_nonce |  | TestRestartNeedsFreshRepliesFromMoreThanTwoThirds |
+| reply_position_adopted | conflicting votes; shown height decreased | TestRestartNeedsFreshRepliesFromMoreThanTwoThirds |
+| grace_interval |  | TestRestartWaitsGraceIntervalForRecoveringQuorum |
+| read_gate | shown height decreased; status below a vote | TestEmptyDiskIsSilentUntilItHasAppliedBlock, TestHeadIsHiddenUntilFenceRoundIsApplied |
+| read_gate_height | shown height decreased | TestEmptyDiskIsSilentUntilItHasAppliedBlock, TestHeadIsHiddenUntilFenceRoundIsApplied |
+| empty_disk_replies | status below a vote | TestEmptyDiskIsSilentUntilItHasAppliedBlock |
+| empty_disk_votes |  | TestEmptyDiskIsSilentUntilItHasAppliedBlock |
+| empty_disk_own_stake |  | TestEmptyDiskIsSilentUntilItHasAppliedBlock |
+| seed_release_height | early seed share |  |
+
+## Unmutated runs
+
+120,000 seeds from 15,001 certified 1,122,919 blocks with no violation, at 6.6 ms of user CPU time each with `GOGC=1600`.
+Three seeds with 2,000 validators passed in 7 minutes and 5 GiB. The simulator found a liveness defect and a scheduling defect, both described
+in [consensus-timers.md](consensus-timers.md), and no safety defect.

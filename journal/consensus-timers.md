@@ -1,0 +1,66 @@
+# Consensus timers and broadcast copies
+
+## Problem
+
+The priority timeout `T` is on every transfer's critical path. If it is too short, committee members vote
+before the best priority reaches them, and the round needs step 1. Faulty proposers can place a third of the
+arrival samples anywhere, and one default has to suit 5 ms and 400 ms links.
+
+All figures are simulated, from `BenchmarkProfiles` in `internal/simulation`. It models links, loss per datagram,
+30 ms to build or validate a block and 3 ms to sync, but no CPU contention. "Wait" is the p99 from a transfer's
+arrival at the proposers to its block's application, so it excludes the data plane's two or three hops. "Late" has
+30% of stake delaying its proposals by `T/4` to `T`. "Loaded" is the WAN with exponential execution times of mean 100 ms.
+
+## The priority timeout
+
+64 validators, 400 rounds. Each cell is the wait in ms, and the share of rounds that needed step 1.
+
+| Rule for `T` | WAN | WAN, late | Jitter | Jitter, late | Loaded |
+| --- | --- | --- | --- | --- | --- |
+| Fixed 400 ms | 2574, 0% | 2579, 0% | 3153, 0% | 3311, 3.2% | 2578, 0% |
+| p95 + 10 ms | 2288, 0% | 2408, 0.7% | 3058, 0% | 3383, 1.2% | 2540, 1.2% |
+| p60 + 10 ms | 2282, 1.0% | 2301, 6.0% | 3062, 1.8% | 3152, 13.9% | 2425, 8.7% |
+| **2 p60 − p10 + 10 ms** | 2305, 0% | 2347, 3.7% | 3042, 0% | 3222, 1.7% | 2463, 2.9% |
+| The same, raised towards p95 by up to half | 2305, 0% | 2368, 0.2% | 3053, 0% | 3347, 1.6% | 2519, 1.2% |
+
+- p95 follows the attacker: `T` rose from 274 to 558 ms on jittery links.
+- p60 alone has the lowest waits, but nearly every jittery round has a minority vote, and step 1 is common. Each
+  step costs a whole committee's broadcasts and verification, which the simulator does not charge for.
+- The last row was a wrong guess. Real runs on a loaded host showed minority votes in a third of the rounds, and a
+  longer timeout looked like the fix. It halves them and makes the wait worse: a split is cheap, waiting is not.
+
+Over 12 other WAN layouts the chosen rule needed step 1 in 0% of rounds for eight, and at most 4.5%.
+
+## Copies of priorities and committee votes
+
+Jitter profile, 64 validators, 400 rounds, with the last rule of the table above.
+
+| Copies | Wait | Wait, 30% of stake silent | Messages received per round |
+| --- | --- | --- | --- |
+| 1 | 3141 | 4212 (one extra period) | 103 |
+| **2** | 3053 | 3487 | 150 |
+| 3 | 3018 | 3479 | 197 |
+
+The transport coalesces simultaneous messages into one datagram, so the second copy follows after 15 ms.
+
+## Growth with the period
+
+The first version multiplied each timer by `1 + p²/16`. Five of the first 4,795 random seeds never resumed. In the
+two traced to the end, validators had measured very different values of `T`, and the fast ones, with a third of
+stake, ended every period before the slow ones voted. A factor preserves that ratio in every period. Growth is now
+added (`40 ms × p²`), so the timers converge, and a validator no longer samples its own priority, which crosses no
+link. All five seeds then passed.
+
+The priority timeout does not grow, because that would delay every recovery. After a partition, blocks resume in
+1.2 to 1.4 s on jittery links and 2.2 to 2.4 s on slow ones, in periods 1 to 11 alike.
+
+## Wrong clocks
+
+A validator compares its wall clock with proposal timestamps. The first version took the median of 31 samples and
+skipped timestamps equal to the parent's plus 1 ms. With 25% of stake 3 s fast, one fast block made every honest
+timestamp such a bound, so only fast samples remained, and honest validators adopted the wrong clock: the mean
+interval fell to 1.92 s. Such a timestamp now counts as an upper bound, the window is 64, and overruling the clock
+takes 60% of it. The interval is then within 1% of 2 s.
+
+Two effects remain. Consecutive blocks with old timestamps pull the header's schedule back: 25% of stake 10 minutes
+slow gave a mean interval of 1.77 s. At 500 ms rounds, 30% of stake proposing timestamps up to 5 s ahead gave 567 ms.
