@@ -3,7 +3,7 @@
 ## Problem
 
 A simulator that reports no violation proves little unless it reports one when a rule is missing. Random runs almost
-never reach a real fork: of the mutations below, only one forked the ledger within its first five failing seeds.
+never reach a real fork: of the mutations below, only two forked the ledger within its first five failing seeds.
 
 ## Choice
 
@@ -56,5 +56,9 @@ simulator, and 9 only by unit tests. The sync of a certified block is the driver
 ## Unmutated runs
 
 120,000 seeds from 15,001 certified 1,122,919 blocks with no violation, at 6.6 ms of user CPU time each with `GOGC=1600`.
-Three seeds with 2,000 validators passed in 7 minutes and 5 GiB. The simulator found a liveness defect and a scheduling defect, both described
-in [consensus-timers.md](consensus-timers.md), and no safety defect.
+Three seeds with 2,000 validators passed in 7 minutes and 5 GiB.
+
+The simulator found no safety defect. It found two timing defects, described in [consensus-timers.md](consensus-timers.md),
+and one halt, in seed 231,002. A lagging validator verified a commit quorum four rounds ahead, kept only its height, and
+stopped voting in that round. The one validator that had applied the block then lost its disk, so catch-up had no source,
+and the rest were short of a quorum. A validator now keeps the quorum, and decides its round with it on arrival there.

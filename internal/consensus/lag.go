@@ -19,6 +19,7 @@ const (
 type lagState struct {
 	// provenHeight is the highest round with a verified CommitQuorum.
 	provenHeight uint64
+	proof        *CommitQuorum
 	provenPeer   protocol.ValidatorID
 	catchUpAt    time.Duration
 	// nextInquiryAt limits the requests that early messages cause.
@@ -28,12 +29,12 @@ type lagState struct {
 	responseResetAt time.Duration
 }
 
-func (c *Core) raiseProvenHeight(peer protocol.ValidatorID, height uint64) {
-	r := c.current
+func (c *Core) raiseProvenHeight(peer protocol.ValidatorID, proof *CommitQuorum) {
+	r, height := c.current, proof.Round
 	if height <= c.lag.provenHeight {
 		return
 	}
-	c.lag.provenHeight, c.lag.provenPeer = height, peer
+	c.lag.provenHeight, c.lag.proof, c.lag.provenPeer = height, proof, peer
 	if height == r.number || height == r.number+1 && r.isApplying {
 		// The messages of these rounds are probably here already.
 		c.setTimer(&c.lag.catchUpAt, c.timing.getResendInterval())

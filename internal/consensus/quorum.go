@@ -78,7 +78,7 @@ func (c *Core) acceptCommitQuorum(from protocol.ValidatorID, m *CommitQuorum) {
 	case isDecision:
 		c.adoptDecision(from, m)
 	default:
-		c.raiseProvenHeight(from, m.Round)
+		c.raiseProvenHeight(from, m)
 	}
 }
 
@@ -93,7 +93,7 @@ func (c *Core) adoptDecision(from protocol.ValidatorID, m *CommitQuorum) {
 	if r.period.isAggregator {
 		c.emit(Broadcast{m})
 	}
-	c.raiseProvenHeight(from, m.Round)
+	c.raiseProvenHeight(from, m)
 }
 
 // acceptTimeoutQuorum verifies and adopts m, unless it adds nothing.

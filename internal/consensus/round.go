@@ -166,6 +166,10 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	c.buffer.needsReplay = true
 	c.openSeedCollector()
 	c.restoreRecord()
+	// Possibly nobody has applied the proven block, so catch-up alone cannot be relied on to deliver it.
+	if c.lag.provenHeight == c.current.number {
+		c.adoptDecision(c.lag.provenPeer, c.lag.proof)
+	}
 }
 
 // enterPeriod moves the current round to a later period.

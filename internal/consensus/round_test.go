@@ -162,3 +162,21 @@ func TestNothingRevealsSeatBeforeItsBroadcast(t *testing.T) {
 		t.Error("packets or status differ before the first use of a seat")
 	}
 }
+
+// The quorum may be the only copy: its other holders can have lost their disks before applying the block.
+func TestCommitQuorumFromFarAheadDecidesItsRound(t *testing.T) {
+	f := newVotingFixture(t, 9)
+	position, block := consensus.Position{Round: f.getPosition().Round + 10}, protocol.Hash{1}
+	quorum := f.signQuorum(f.config.Network.DigestCommit(position.Round, 0, block), 1, 9)
+	f.receive(1, &consensus.CommitQuorum{BlockQuorum: consensus.BlockQuorum{Position: position, Block: block, Quorum: quorum}})
+	for f.getPosition() != position {
+		f.applyBlock()
+	}
+	f.receive(2, &consensus.Request{Position: position})
+	if replies := listSent[*consensus.StatusReply](f); len(replies) != 1 || replies[0].Commit.Block != block {
+		t.Errorf("replies to a peer in that round are %+v, expected one with the commit quorum", replies)
+	}
+	if !slices.ContainsFunc(listSent[*consensus.Request](f), func(request *consensus.Request) bool { return request.Block == block }) {
+		t.Error("the decided block was not requested")
+	}
+}
