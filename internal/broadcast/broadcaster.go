@@ -184,7 +184,7 @@ func (b *Broadcaster) Tick() (status Status) {
 		if a.state == stateDecoding {
 			queueAge = max(queueAge, now.Sub(a.completionTime))
 		}
-		if !a.isLossRecorded && now.After(b.computeOverdueTime(a)) {
+		if !a.isLossRecorded && now.After(b.computeOverdueTime(a).Add(lossGrace)) {
 			a.isLossRecorded = true
 			b.congestion.recordLoss(a)
 		}

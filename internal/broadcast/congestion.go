@@ -24,6 +24,8 @@ const (
 	congestionLoss = 0.07
 	// congestionDelay is the wait for a worker, or for the CPU, that counts as congestion.
 	congestionDelay = 200 * time.Millisecond
+	// lossGrace keeps a sudden rise of jitter, which the spread follows late, from counting as loss.
+	lossGrace       = 350 * time.Millisecond
 	minSampleShards = 48
 	// The baseline shrinks by baselineDecay in each interval, so that a wrong one does not last.
 	maxBaselineLoss, baselineDecay = 0.5, 0.005

@@ -229,6 +229,42 @@ func TestBurstOfOneFirmDoesNotDelayOthers(t *testing.T) {
 	})
 }
 
+func TestLoadAboveLinkCapacityIsRefusedAndRateRecovers(t *testing.T) {
+	runCluster(t, clusterOptions{validatorCount: 6, firmCount: 24, conditions: wanConditions}, func(c *testCluster) {
+		const linkRate, duration = 1.5e6, 10 * time.Second
+		submit := func() {
+			if index, firm := c.drawConnected(), c.drawZipfFirm(); c.validators[index].pool.CheckCapacity(protocol.FirmID(firm)) == nil {
+				_ = c.submitTransaction(index, c.buildTransaction(firm, 1400))
+			}
+		}
+		measureRates := func(duration time.Duration) (certifiedRate, sentRate float64) {
+			sumSent := func() (byteCount uint64) {
+				for _, member := range c.Transports {
+					byteCount += member.GetStats().SentBytes
+				}
+				return byteCount
+			}
+			certifiedCount, sentBytes := len(c.blockCounts), sumSent()
+			c.runLoad(duration, 1400, submit)
+			return float64(len(c.blockCounts)-certifiedCount) * 1400 / duration.Seconds(), float64(sumSent()-sentBytes) / 6 / duration.Seconds()
+		}
+		limited := wanConditions
+		limited.BytesPerSecond = linkRate
+		c.Network.SetConditions(limited)
+		measureRates(duration)
+		if certifiedRate, sentRate := measureRates(duration); certifiedRate < linkRate/5 || sentRate > 1.25*linkRate {
+			t.Errorf("on links of %.0f bytes/s, %.0f are certified and each validator sends %.0f", linkRate, certifiedRate, sentRate)
+		}
+		c.Network.SetConditions(wanConditions)
+		measureRates(duration)
+		if certifiedRate, _ := measureRates(4 * time.Second); certifiedRate < 1.5e6 {
+			t.Errorf("%.0f bytes/s are certified 10 s after the links recovered, expected the offered 2 MB/s", certifiedRate)
+		}
+		c.runRounds(20 * time.Second)
+		c.checkAllCertified()
+	})
+}
+
 func TestBacklogIsBoundedDuringStallAndDrains(t *testing.T) {
 	runCluster(t, clusterOptions{validatorCount: 2, firmCount: 24, conditions: wanConditions}, func(c *testCluster) {
 		c.isHalted = true

@@ -96,7 +96,7 @@ func New(config Config) *Pool {
 		quotas:      newQuotas(now),
 		height:      head.Height,
 		ledgerTime:  head.Timestamp,
-		progress:    progress{lastCommitTime: now, blockBytes: protocol.MaxBlockBytes, steadySince: now},
+		progress:    progress{lastCommitTime: now, certifiedRate: totalByteRate, blockBytes: protocol.MaxBlockBytes, steadySince: now},
 		ingress:     newIngress(),
 		queue:       batchQueue{fingerprints: make(map[uint64]bool)},
 		batches:     newBatchTable(),
@@ -159,14 +159,16 @@ func (p *Pool) OnCommit(block *protocol.Block) {
 	defer p.mutex.Unlock()
 	now := time.Now()
 	p.height, p.ledgerTime = block.Header.Height, block.Header.Timestamp
-	p.recordCommit(now)
+	byteCount := 0
 	for _, hash := range block.Manifest {
 		p.batches.certified.add(hash)
 		p.signalArrival(hash)
 		if held := p.batches.held[hash]; held != nil {
+			byteCount += held.byteCount
 			p.removeBatch(held, true)
 		}
 	}
+	p.recordCommit(byteCount, now)
 	p.updateQuotas(now)
 	if term := p.computeTerm(); term != p.schedule.term {
 		p.schedule = newSchedule(p.config.Network, p.snapshot, term)

@@ -12,6 +12,7 @@ const (
 	// The ledger is stalled after this many round intervals without a block, and at least minStall.
 	stallRounds = 3
 	minStall    = 3 * time.Second
+	lateMargin  = 500 * time.Millisecond
 	// stalledBlockBytes limits a proposal at the start of a stall, because the other validators may have
 	// to download the whole block within one period. The limit halves with each further round interval,
 	// down to an empty block. After the stall it grows by blockGrowth with each block.
@@ -27,6 +28,7 @@ const (
 // progress tracks whether blocks are certified steadily.
 type progress struct {
 	lastCommitTime time.Time
+	certifiedRate  float64   // in bytes per second, over the latest rounds
 	blockBytes     int       // the current limit for proposals
 	steadySince    time.Time // when blockBytes last reached protocol.MaxBlockBytes
 }
@@ -42,7 +44,13 @@ func (p *Pool) computeBlockLimit(now time.Time) int {
 	return limit
 }
 
-func (p *Pool) recordCommit(now time.Time) {
+func (p *Pool) isLedgerLate(now time.Time) bool {
+	return now.Sub(p.progress.lastCommitTime) > p.config.RoundInterval+max(p.config.RoundInterval/4, lateMargin)
+}
+
+func (p *Pool) recordCommit(byteCount int, now time.Time) {
+	rate := float64(byteCount) / max(now.Sub(p.progress.lastCommitTime), p.config.RoundInterval).Seconds()
+	p.progress.certifiedRate = max(rate, (p.progress.certifiedRate+rate)/2)
 	if limit := p.computeBlockLimit(now); limit < protocol.MaxBlockBytes {
 		p.progress.blockBytes, p.progress.steadySince = min(max(blockGrowth*limit, resumedBlockBytes), protocol.MaxBlockBytes), now
 	}
