@@ -56,6 +56,7 @@ simulator, and 9 only by unit tests. The sync of a certified block is the driver
 ## Unmutated runs
 
 120,000 seeds from 15,001 certified 1,122,919 blocks with no violation, at 6.6 ms of user CPU time each with `GOGC=1600`.
+After the last fix below, 160,000 seeds from 200,001 certified 1,537,047 blocks with no violation.
 Three seeds with 2,000 validators passed in 7 minutes and 5 GiB.
 
 The simulator found no safety defect. It found two timing defects, described in [consensus-timers.md](consensus-timers.md),
