@@ -86,6 +86,7 @@ type testCluster struct {
 
 func runCluster(t *testing.T, options clusterOptions, run func(c *testCluster)) {
 	t.Helper()
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		if options.firmCount == 0 {
 			options.firmCount = options.validatorCount

@@ -22,7 +22,7 @@ const (
 	maxAdvertisedHashes = (transport.MaxPayload - 1 - 8 - 2) / len(protocol.Hash{})
 )
 
-// appendForward adds a transaction to a forward message, which it starts if message is empty.
+// appendForward adds a transaction to a forward message, or starts one if message is empty.
 func appendForward(message, transaction []byte) []byte {
 	if len(message) == 0 {
 		message = append(message, kindForward)

@@ -15,9 +15,8 @@ const (
 	lateMargin  = 500 * time.Millisecond
 	// stalledBlockBytes limits a proposal at the start of a stall, because the other validators may have
 	// to download the whole block within one period. The limit halves with each further round interval,
-	// down to an empty block. After the stall it grows by blockGrowth with each block.
-	stalledBlockBytes, resumedBlockBytes = 4 << 20, 4 << 20
-	blockGrowth                          = 4
+	// down to an empty block. After the stall it doubles with each block.
+	stalledBlockBytes = 4 << 20
 	// pulledBatchDelay is how long a pulled batch is advertised before it is proposed.
 	pulledBatchDelay = 500 * time.Millisecond
 	// A batch is overdue after a round interval and the time until it is advertised. Late relays can
@@ -52,7 +51,7 @@ func (p *Pool) recordCommit(byteCount int, now time.Time) {
 	rate := float64(byteCount) / max(now.Sub(p.progress.lastCommitTime), p.config.RoundInterval).Seconds()
 	p.progress.certifiedRate = max(rate, (p.progress.certifiedRate+rate)/2)
 	if limit := p.computeBlockLimit(now); limit < protocol.MaxBlockBytes {
-		p.progress.blockBytes, p.progress.steadySince = min(max(blockGrowth*limit, resumedBlockBytes), protocol.MaxBlockBytes), now
+		p.progress.blockBytes, p.progress.steadySince = min(max(2*limit, stalledBlockBytes), protocol.MaxBlockBytes), now
 	}
 	p.progress.lastCommitTime = now
 }

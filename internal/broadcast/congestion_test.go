@@ -1,0 +1,78 @@
+package broadcast
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// controlLoop drives a controller with batchers that obey its capacity.
+type controlLoop struct {
+	congestion
+	now time.Time
+}
+
+func newControlLoop() *controlLoop {
+	now := time.Unix(1e9, 0)
+	return &controlLoop{newCongestion(now), now}
+}
+
+// run offers offeredRate from two batchers, and returns the mean rate sent. computeLoss gets that rate.
+func (l *controlLoop) run(duration time.Duration, offeredRate float64, delay time.Duration, computeLoss func(batcher protocol.ValidatorID, rate float64) float64) float64 {
+	const step, shardCount = 50 * time.Millisecond, 100
+	sentBytes := 0.0
+	for range duration / step {
+		l.now = l.now.Add(step)
+		rate := min(offeredRate, l.capacity)
+		sentBytes += rate * step.Seconds()
+		l.addLoad(int(rate*step.Seconds()), l.now)
+		for batcher := range protocol.ValidatorID(2) {
+			a := &assembly{startTime: l.now, arrivalCount: int(shardCount * (1 - computeLoss(batcher, rate)))}
+			a.batcher, a.shardCount = batcher, shardCount
+			l.recordLoss(a)
+		}
+		l.recordDelay(delay)
+		l.update(l.now, 0)
+	}
+	return sentBytes / duration.Seconds()
+}
+
+func computeNormalLoss(protocol.ValidatorID, float64) float64 { return 0.02 }
+
+func TestCapacityFollowsBottleneckAndRecovers(t *testing.T) {
+	const offeredRate, linkRate = 8e6, 2e6
+	l := newControlLoop()
+	computeLoss := func(_ protocol.ValidatorID, rate float64) float64 { return max(1-linkRate/rate, 0) }
+	l.run(5*time.Second, offeredRate, 0, computeLoss)
+	if rate := l.run(time.Minute, offeredRate, 0, computeLoss); rate < 0.7*linkRate || rate > 1.1*linkRate {
+		t.Errorf("the mean rate is %.0f bytes/s, expected 70%% to 110%% of the link's %.0f", rate, linkRate)
+	}
+	if l.run(15*time.Second, offeredRate, 0, computeNormalLoss); l.capacity < offeredRate {
+		t.Errorf("the capacity is %.0f bytes/s 15 s after the bottleneck ended, expected at least %.0f", l.capacity, offeredRate)
+	}
+}
+
+func TestCapacityFallsWhenValidationIsDelayed(t *testing.T) {
+	l := newControlLoop()
+	if l.run(2*time.Second, 8e6, time.Second, computeNormalLoss); l.capacity > 6e6 || !l.isEconomizing(l.now) {
+		t.Errorf("the capacity is %.0f bytes/s, expected economy mode below the load of 8 MB/s", l.capacity)
+	}
+}
+
+func TestLossThatIsNotCongestionKeepsTheRate(t *testing.T) {
+	const offeredRate = 2e6
+	l := newControlLoop()
+	l.run(time.Second, offeredRate, 0, func(protocol.ValidatorID, float64) float64 { return 0.7 })
+	l.run(time.Second, offeredRate, 0, computeNormalLoss)
+	if l.capacity != MaxCapacity {
+		t.Errorf("one second of dead relays lowered the capacity to %.0f bytes/s", l.capacity)
+	}
+	l.run(10*time.Second, offeredRate, 0, func(batcher protocol.ValidatorID, _ float64) float64 { return 0.9 * float64(batcher) })
+	if l.capacity != MaxCapacity {
+		t.Errorf("one batcher's missing shards lowered the capacity to %.0f bytes/s", l.capacity)
+	}
+	if rate := l.run(time.Minute, offeredRate, 0, func(protocol.ValidatorID, float64) float64 { return 0.25 }); rate < 0.6*offeredRate {
+		t.Errorf("the mean rate under constant loss is %.0f bytes/s, expected at least 60%% of %.0f", rate, offeredRate)
+	}
+}
