@@ -59,7 +59,10 @@ func checkGenesisState(genesis *protocol.Genesis) error {
 	if len(state.Registrations) != len(snapshot.Validators) {
 		return ErrInvalidGenesis.wrap("%d registrations for %d validators", len(state.Registrations), len(snapshot.Validators))
 	}
-	for _, validator := range snapshot.Validators {
+	for index, validator := range snapshot.Validators {
+		if err := protocol.CheckAddress(state.Registrations[index].Address); err != nil {
+			return ErrInvalidGenesis.wrap("validator %d: %w", validator.ID, err)
+		}
 		if int(validator.Firm) >= len(state.Firms) {
 			return ErrInvalidGenesis.wrap("validator %d belongs to unknown firm %d", validator.ID, validator.Firm)
 		}
@@ -72,6 +75,10 @@ func checkGenesisState(genesis *protocol.Genesis) error {
 		return err
 	}
 	for index := range state.Firms {
+		name := state.Firms[index].Name
+		if name == "" || slices.ContainsFunc(state.Firms[:index], func(firm protocol.Firm) bool { return firm.Name == name }) {
+			return ErrInvalidGenesis.wrap("firm %d has name %q, expected a nonempty name that no other firm has", index, name)
+		}
 		if err := checkGenesisFirm(&state.Firms[index], index, seen); err != nil {
 			return fmt.Errorf("firm %d: %w", index, err)
 		}

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"crypto/ecdh"
+	"errors"
 	"fmt"
 	"math"
 
@@ -160,8 +161,12 @@ func parseValidatorKeys(keys *protocol.ValidatorKeys) (*bls.PublicKey, error) {
 	return key, nil
 }
 
-// checkTransportKey rejects points of small order, for which X25519 fails with any private key.
+// checkTransportKey rejects points of small order, for which X25519 fails with any private key. It also
+// rejects the top bit, which X25519 ignores: it would give a registered key a second encoding.
 func checkTransportKey(key protocol.PublicKey) error {
+	if key[len(key)-1]&0x80 != 0 {
+		return errors.New("the top bit is set, expected the canonical encoding")
+	}
 	public, err := ecdh.X25519().NewPublicKey(key[:])
 	if err != nil {
 		return err

@@ -6,9 +6,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
@@ -88,8 +91,9 @@ func (t *Transport) resolveAddress(ctx context.Context, addressText string) (net
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
+	addresses = slices.DeleteFunc(slices.Clone(addresses), func(ip netip.Addr) bool { return !protocol.IsValidatorIP(ip) })
 	if len(addresses) == 0 {
-		return netip.AddrPort{}, fmt.Errorf("host %q has no %s address", host, family)
+		return netip.AddrPort{}, fmt.Errorf("host %q has no unicast %s address", host, family)
 	}
 	return netip.AddrPortFrom(addresses[rand.IntN(len(addresses))], uint16(port)), nil
 }
