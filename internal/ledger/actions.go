@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"math"
@@ -10,11 +11,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
-// Limits on what one firm adds to the registry. They are consensus rules.
-const (
-	maxFirmAccountRanges = 16384
-	maxRevokedKeys       = 256
-)
+// maxFirmAccountRanges bounds what one firm adds to the registry. It is a consensus rule.
+const maxFirmAccountRanges = 16384
 
 // adjustment is a change of a balance by funding or defunding.
 type adjustment struct {
@@ -30,18 +28,21 @@ type draft struct {
 	signer      protocol.FirmID
 	readBalance func(protocol.AccountID, *protocol.AccountRange) protocol.Amount
 
-	adjustments []adjustment
-	balances    map[protocol.AccountID]protocol.Amount
+	isKeyRetired func([]byte) bool
+	retiredKeys  [][]byte
+	adjustments  []adjustment
+	balances     map[protocol.AccountID]protocol.Amount
 
-	ownsValidators, ownsCreditLimits bool
-	changesSnapshot                  bool
+	ownsValidators, ownsCreditLimits, ownsAccounts bool
+	changesSnapshot                                bool
 }
 
-func newDraft(base *Registry, networkName string, signer protocol.FirmID, readBalance func(protocol.AccountID, *protocol.AccountRange) protocol.Amount) *draft {
-	registry := *base
-	registry.Firms = slices.Clone(base.Firms)
+func newDraft(x *executor, signer protocol.FirmID) *draft {
+	registry := *x.Registry
+	registry.Firms = slices.Clone(registry.Firms)
 	return &draft{
-		registry: &registry, networkName: networkName, signer: signer, readBalance: readBalance,
+		registry: &registry, networkName: x.ledger.genesis.Parameters.NetworkName, signer: signer,
+		readBalance: x.readBalance, isKeyRetired: x.isKeyRetired,
 		balances: make(map[protocol.AccountID]protocol.Amount),
 	}
 }
@@ -121,56 +122,43 @@ func (d *draft) openAccounts(action *protocol.Action) protocol.Result {
 	firm := &d.registry.Firms[d.signer]
 	added := protocol.AccountRange{First: action.Account, Count: action.Count, Currency: action.Currency}
 	index := countRangesUpTo(firm.Accounts, added.First+protocol.AccountID(added.Count-1))
-	before, after := firm.Accounts[:index], firm.Accounts[index:]
+	firstReplaced := index
 	if index > 0 {
-		previous := before[index-1]
+		previous := firm.Accounts[index-1]
 		end := previous.First + protocol.AccountID(previous.Count)
 		if end > added.First {
 			return protocol.ResultAccountExists
 		}
 		// Accounts opened one by one in order share a range.
 		if end == added.First && previous.Currency == added.Currency && previous.Balance == 0 && previous.CreditLimit == 0 && previous.Count <= math.MaxUint32-added.Count {
-			before, added.First, added.Count = before[:index-1], previous.First, previous.Count+added.Count
+			firstReplaced, added.First, added.Count = index-1, previous.First, previous.Count+added.Count
 		}
 	}
-	if len(before) == index && len(firm.Accounts) >= maxFirmAccountRanges {
+	if firstReplaced == index && len(firm.Accounts) >= maxFirmAccountRanges {
 		return protocol.ResultLimitExceeded
 	}
-	firm.Accounts = slices.Concat(before, []protocol.AccountRange{added}, after)
+	if !d.ownsAccounts {
+		firm.Accounts, d.ownsAccounts = append(make([]protocol.AccountRange, 0, len(firm.Accounts)+1), firm.Accounts...), true
+	}
+	firm.Accounts = slices.Replace(firm.Accounts, firstReplaced, index, added)
 	return protocol.ResultSettled
 }
 
-// hasValidatorKeys reports whether matches accepts the keys of a validator, removed or not, in the
-// registry or in a snapshot that is still to be used.
-func (r *Registry) hasValidatorKeys(matches func(*protocol.ValidatorKeys) bool) bool {
-	for index := range r.Validators {
-		if matches(&r.Validators[index].Keys) {
+// isKeyUsed reports whether an encoded public key of any type is, or ever was, registered in any role.
+func (d *draft) isKeyUsed(key []byte) bool {
+	isEqual := func(other []byte) bool { return bytes.Equal(other, key) }
+	if len(key) == len(protocol.PublicKey{}) {
+		if _, _, exists := d.registry.FindKey(protocol.PublicKey(key)); exists {
 			return true
 		}
 	}
-	for _, snapshot := range []*protocol.Snapshot{r.Snapshot, r.NextSnapshot} {
-		for index := range snapshot.Validators {
-			if matches(&snapshot.Validators[index].Keys) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// isKeyUsed reports whether key is registered in any role, or is among a firm's revoked keys.
-func (r *Registry) isKeyUsed(key protocol.PublicKey) bool {
-	if _, _, exists := r.FindKey(key); exists {
-		return true
-	}
-	for index := range r.Firms {
-		if slices.Contains(r.Firms[index].revokedKeys, key) {
+	// A removed validator keeps its record, so its keys are not retired.
+	for index := range d.registry.Validators {
+		if keys := listValidatorKeys(&d.registry.Validators[index].Keys); slices.ContainsFunc(keys[:], isEqual) {
 			return true
 		}
 	}
-	return r.hasValidatorKeys(func(keys *protocol.ValidatorKeys) bool {
-		return keys.Signing == key || keys.VRF == key || keys.Transport == key
-	})
+	return slices.ContainsFunc(d.retiredKeys, isEqual) || d.isKeyRetired(key)
 }
 
 func (d *draft) addFirmKey(id protocol.FirmID, key protocol.FirmKey) protocol.Result {
@@ -178,7 +166,7 @@ func (d *draft) addFirmKey(id protocol.FirmID, key protocol.FirmKey) protocol.Re
 	switch {
 	case verify.CheckFirmKey(key) != nil:
 		return protocol.ResultInvalidKey
-	case d.registry.isKeyUsed(key.PublicKey):
+	case d.isKeyUsed(key.PublicKey[:]):
 		return protocol.ResultDuplicateKey
 	case len(firm.Keys) >= protocol.MaxFirmKeys:
 		return protocol.ResultLimitExceeded
@@ -187,9 +175,9 @@ func (d *draft) addFirmKey(id protocol.FirmID, key protocol.FirmKey) protocol.Re
 	return protocol.ResultSettled
 }
 
-func (f *Firm) revokeKeyAt(index int) {
-	f.revokedKeys = append(slices.Clip(f.revokedKeys[max(0, len(f.revokedKeys)+1-maxRevokedKeys):]), f.Keys[index].PublicKey)
-	f.Keys = slices.Concat(f.Keys[:index], f.Keys[index+1:])
+func (d *draft) revokeKeyAt(firm *Firm, index int) {
+	d.retiredKeys = append(d.retiredKeys, bytes.Clone(firm.Keys[index].PublicKey[:]))
+	firm.Keys = slices.Concat(firm.Keys[:index], firm.Keys[index+1:])
 }
 
 func (d *draft) revokeKey(action *protocol.Action) protocol.Result {
@@ -198,7 +186,7 @@ func (d *draft) revokeKey(action *protocol.Action) protocol.Result {
 	if index < 0 {
 		return protocol.ResultUnknownKey
 	}
-	firm.revokeKeyAt(index)
+	d.revokeKeyAt(firm, index)
 	return protocol.ResultSettled
 }
 
@@ -228,7 +216,7 @@ func (d *draft) removeFirm(action *protocol.Action) protocol.Result {
 	}
 	firm.IsRemoved = true
 	for len(firm.Keys) > 0 {
-		firm.revokeKeyAt(0)
+		d.revokeKeyAt(firm, 0)
 	}
 	d.copyValidators()
 	for index := range d.registry.Validators {

@@ -26,7 +26,9 @@ type checkpoint struct {
 	rowCount, batchRowCount uint64
 	// scanStart is at or before the record of every later block.
 	scanStart store.Address
-	runs      [runsCount][]sortedruns.RunInfo
+	// highestBatchAddress is the highest address that a block up to header refers to.
+	highestBatchAddress store.Address
+	runs                [runsCount][]sortedruns.RunInfo
 }
 
 func (p *checkpoint) Code(c *codec.Coder) {
@@ -38,6 +40,7 @@ func (p *checkpoint) Code(c *codec.Coder) {
 	codec.Uint64(c, &p.rowCount)
 	codec.Uint64(c, &p.batchRowCount)
 	codec.Uint64(c, &p.scanStart)
+	codec.Uint64(c, &p.highestBatchAddress)
 	for kind := range p.runs {
 		codec.List(c, "runs", &p.runs[kind], math.MaxUint16, (*sortedruns.RunInfo).Code)
 	}
@@ -86,7 +89,7 @@ func (l *Ledger) startCheckpointIfDue(headAddress store.Address) {
 	}
 	state := &checkpoint{
 		header: l.head.Header, registry: l.head.Registry, rowCount: l.rowCount, batchRowCount: l.batchRowCount,
-		scanStart: min(headAddress, l.unapplied.getLowestAddressAbove(height)),
+		scanStart: min(headAddress, l.unapplied.getLowestAddressAbove(height)), highestBatchAddress: l.highestBatchAddress,
 	}
 	frozen, fresh := l.active, newMemtable(height, l.rowCount, l.active)
 	l.mutex.Lock()

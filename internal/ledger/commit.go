@@ -119,6 +119,9 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executio
 		return err
 	}
 	l.batches.markCertified(record)
+	for _, batchAddress := range record.batchAddresses {
+		l.highestBatchAddress = max(l.highestBatchAddress, batchAddress)
+	}
 
 	l.mutex.Lock()
 	l.publishHead(head, execution.outcomes)

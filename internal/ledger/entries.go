@@ -33,7 +33,7 @@ func (l *Ledger) findEntryRow(key protocol.TransferKey) (*entryRow, *Head, error
 	if err != nil {
 		return nil, head, err
 	}
-	if !exists {
+	if !exists || key.Firm == retiredKeyFirm {
 		return nil, head, ErrNotFound
 	}
 	row, err := l.readEntryRow(rowNumber)

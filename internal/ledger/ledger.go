@@ -58,6 +58,8 @@ type Ledger struct {
 	commitMutex sync.Mutex
 	commits     *store.Register
 	mark        commitMark
+	// highestBatchAddress is the highest address that an applied block refers to.
+	highestBatchAddress store.Address
 
 	mutex                   sync.RWMutex
 	rowCount, batchRowCount uint64

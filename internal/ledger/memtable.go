@@ -42,7 +42,7 @@ func (m *memtable) addBlock(execution *Execution, firstRow uint64) {
 	}
 	for index := range execution.rows {
 		row, rowNumber := &execution.rows[index], firstRow+uint64(index)
-		if row.isEntry() {
+		if row.isEntry() || row.kind == kindRetiredKey {
 			m.rowNumbers[row.getKey()] = rowNumber
 		}
 		for side := range 2 {

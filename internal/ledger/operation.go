@@ -15,6 +15,8 @@ const (
 	maxFirmWork   = 1000
 	operationWork = 4
 	approvalWork  = 1
+	// A payload of this many bytes can decode to about 20 KiB of actions.
+	payloadBytesPerWork = 128
 )
 
 func getActionWork(actionType protocol.ActionType) int {
@@ -43,9 +45,11 @@ func (x *executor) executeOperation(transaction *protocol.Transaction) protocol.
 	}
 	actions, result := x.authorizeOperation(transaction)
 	if result != protocol.ResultSettled {
+		// The work of its actions, which covers their decoding, may not have been charged.
+		x.chargeWork(transaction.Firm, len(transaction.Operation.Payload)/payloadBytesPerWork)
 		return result
 	}
-	draft := newDraft(x.Registry, x.ledger.genesis.Parameters.NetworkName, transaction.Firm, x.readBalance)
+	draft := newDraft(x, transaction.Firm)
 	if result := draft.applyActions(actions); result != protocol.ResultSettled {
 		return result
 	}
@@ -56,6 +60,9 @@ func (x *executor) executeOperation(transaction *protocol.Transaction) protocol.
 	payload := transaction.Operation.Payload
 	x.changes = binary.BigEndian.AppendUint32(append(x.changes, changeOperation), uint32(len(payload)))
 	x.changes = append(x.changes, payload...)
+	for _, key := range draft.retiredKeys {
+		x.retireKey(key)
+	}
 	for _, change := range draft.adjustments {
 		x.setBalance(change.account, change.balance)
 		x.rows = append(x.rows, newAdjustmentRow(uint32(len(x.leaves)), change))

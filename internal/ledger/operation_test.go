@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -331,5 +332,54 @@ func TestLargeProposalSettlesButItsFailuresCannotBeRepeated(t *testing.T) {
 	f.requireBalance(newAccount(1, 0), initialBalance+2*maxFirmWork)
 	if page, err := f.ReadFeed(1, 0, MaxPageMovements); err != nil || len(page.Movements) != len(actions) {
 		t.Fatalf("the feed has error %v, expected %d movements", err, len(actions))
+	}
+}
+
+func TestDecodingOfARejectedOperationCountsAsWork(t *testing.T) {
+	f := newFixture(t, smallLimits)
+	actions := slices.Repeat([]protocol.Action{{Type: protocol.ActionSuspendFirm}}, protocol.MaxActions)
+	payload := codec.Encode(&protocol.Administration{Actions: actions})
+	unapproved := codec.Encode(&protocol.Governance{Proposal: f.buildProposal(actions...)})
+	for name, operation := range map[string]protocol.Operation{
+		"not permitted":  {Kind: protocol.OperationAdministration, Payload: payload},
+		"malformed":      {Kind: protocol.OperationAdministration, Payload: payload[:len(payload)-1]},
+		"wrong approval": {Kind: protocol.OperationGovernance, Payload: unapproved},
+	} {
+		var flood []*protocol.Transaction
+		for range 20 {
+			flood = append(flood, f.buildOperation(1, operation.Kind, operation.Payload))
+		}
+		if results := f.commitTransactions(flood...); results[10] != protocol.ResultLimitExceeded {
+			t.Errorf("%s: operation 10 with %d bytes has result %s, expected limit_exceeded", name, len(operation.Payload), results[10])
+		}
+	}
+}
+
+func TestOpeningAccountsCopiesTheRangesOnceForEachOperation(t *testing.T) {
+	f := newFixture(t, largeLimits)
+	const actionCount = maxFirmWork - operationWork
+	nextNumber := uint64(1 << 30)
+	buildOpenings := func() *protocol.Batch {
+		actions := make([]protocol.Action, actionCount)
+		for index := range actions {
+			nextNumber -= 2
+			actions[index] = buildOpening(newAccount(1, nextNumber), 1)
+		}
+		return f.buildBatch(f.buildAdministration(1, actions...))
+	}
+	for range maxFirmAccountRanges/actionCount - 1 {
+		f.commitBatches(buildOpenings())
+	}
+	batch, rangesBefore := buildOpenings(), slices.Clone(f.Head().Registry.Firms[1].Accounts)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	execution, err := f.executeBlock(nil, batch)
+	runtime.ReadMemStats(&after)
+	requireNoError(t, err)
+	if count := len(execution.Registry.Firms[1].Accounts); count != len(rangesBefore)+actionCount || !slices.Equal(f.Head().Registry.Firms[1].Accounts, rangesBefore) {
+		t.Fatalf("the execution has %d ranges, expected %d and an unchanged head", count, len(rangesBefore)+actionCount)
+	}
+	if byteCount := after.TotalAlloc - before.TotalAlloc; byteCount > 16<<20 {
+		t.Errorf("one operation allocated %d bytes, expected under 16 MiB", byteCount)
 	}
 }

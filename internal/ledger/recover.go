@@ -35,10 +35,14 @@ func (s *storedBlocks) getLowestAddressAbove(height uint64) store.Address {
 	return s.lowestAddresses[height-s.baseHeight]
 }
 
-// scanBlocks finds the last valid record of each height above state.
-func (l *Ledger) scanBlocks(state *checkpoint) (storedBlocks, error) {
+// scanBlocks finds the last valid record of each height above state. It adds to orphans each batch record
+// that no block up to state can refer to.
+func (l *Ledger) scanBlocks(state *checkpoint, orphans *orphanCandidates) (storedBlocks, error) {
 	blocks := storedBlocks{baseHeight: state.header.Height}
 	err := l.log.Scan(state.scanStart, func(address store.Address, label store.Label) error {
+		if label.Kind == recordBatch && address > state.highestBatchAddress {
+			orphans.addCandidate(address)
+		}
 		if label.Kind != recordBlock || label.ID <= blocks.baseHeight {
 			return nil
 		}
@@ -85,9 +89,10 @@ func (l *Ledger) recoverState(forcesRebuild bool) (err error) {
 	}
 	height := state.header.Height
 	l.head = &Head{Header: state.header, Hash: state.header.Hash(l.network), Registry: state.registry}
-	l.rowCount, l.batchRowCount = state.rowCount, state.batchRowCount
+	l.rowCount, l.batchRowCount, l.highestBatchAddress = state.rowCount, state.batchRowCount, state.highestBatchAddress
 	l.active, l.previous = newMemtable(height, state.rowCount, &memtable{}), newMemtable(height, state.rowCount, &memtable{})
-	if l.unapplied, err = l.scanBlocks(state); err != nil {
+	var orphans orphanCandidates
+	if l.unapplied, err = l.scanBlocks(state, &orphans); err != nil {
 		return err
 	}
 	// Only the last record can be torn, so this also holds if the commit register was lost.
@@ -97,11 +102,15 @@ func (l *Ledger) recoverState(forcesRebuild bool) (err error) {
 	}
 	l.backgroundTasks.Go(l.runMerges)
 	l.requestMerge()
-	if err := l.replayBlocks(); err != nil {
+	if err := l.replayBlocks(&orphans); err != nil {
 		return err
 	}
 	clear(l.resultCounts[:])
-	return l.openVotes()
+	if err := l.openVotes(); err != nil {
+		return err
+	}
+	l.releaseOrphans(&orphans)
+	return nil
 }
 
 func (l *Ledger) loadRecentBatches() error {
@@ -117,7 +126,7 @@ func (l *Ledger) loadRecentBatches() error {
 }
 
 // replayBlocks applies stored blocks up to the first that is torn or damaged. Later blocks stay in the log.
-func (l *Ledger) replayBlocks() error {
+func (l *Ledger) replayBlocks(orphans *orphanCandidates) error {
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
 	var lastAddress store.Address
@@ -136,6 +145,9 @@ func (l *Ledger) replayBlocks() error {
 		}
 		if err != nil {
 			return fmt.Errorf("replay block %d: %w", height, err)
+		}
+		for _, batchAddress := range record.batchAddresses {
+			delete(orphans.addresses, batchAddress)
 		}
 		lastAddress = address
 	}

@@ -19,8 +19,6 @@ type Firm struct {
 	IsRemoved   bool // a removed firm has no keys
 	// Accounts are ascending and disjoint. Balance and CreditLimit are the initial values.
 	Accounts []protocol.AccountRange
-
-	revokedKeys []protocol.PublicKey // the latest maxRevokedKeys, oldest first
 }
 
 // Validator is a validator's registry record. A removed validator keeps its address, because it
@@ -224,7 +222,6 @@ func (r *Registry) Code(c *codec.Coder) {
 		c.Bool(&firm.IsSuspended)
 		c.Bool(&firm.IsRemoved)
 		codec.List(c, "account ranges", &firm.Accounts, math.MaxInt32, (*protocol.AccountRange).Code)
-		codec.List(c, "revoked keys", &firm.revokedKeys, maxRevokedKeys, func(key *protocol.PublicKey, c *codec.Coder) { c.Fixed(key[:]) })
 	})
 	codec.List(c, "validators", &r.Validators, protocol.MaxValidators, func(validator *Validator, c *codec.Coder) {
 		validator.Code(c)

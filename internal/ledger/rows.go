@@ -35,6 +35,8 @@ const (
 	// The rows of a settled operation's funding and defunding follow its own, and share its position.
 	kindDefunding
 	kindFunding
+	// The rows of the keys that a settled operation retired also follow its own.
+	kindRetiredKey
 )
 
 // contentRange locates the encoding of a transfer or operation, so that it is read without its batch.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -44,14 +45,20 @@ func (d *draft) checkNewKeys(action *protocol.Action, current *protocol.Validato
 	if err := verify.CheckRegistration(d.networkName, keys, action.Possession); err != nil {
 		return convertVerifyError(err)
 	}
-	if *keys == *current ||
-		keys.Signing != current.Signing && d.registry.isKeyUsed(keys.Signing) ||
-		keys.VRF != current.VRF && d.registry.isKeyUsed(keys.VRF) ||
-		keys.Transport != current.Transport && d.registry.isKeyUsed(keys.Transport) ||
-		keys.BLS != current.BLS && d.registry.hasValidatorKeys(func(other *protocol.ValidatorKeys) bool { return other.BLS == keys.BLS }) {
+	if *keys == *current {
 		return protocol.ResultDuplicateKey
 	}
+	currentKeys := listValidatorKeys(current)
+	for role, key := range listValidatorKeys(keys) {
+		if !bytes.Equal(key, currentKeys[role]) && d.isKeyUsed(key) {
+			return protocol.ResultDuplicateKey
+		}
+	}
 	return protocol.ResultSettled
+}
+
+func listValidatorKeys(keys *protocol.ValidatorKeys) [4][]byte {
+	return [4][]byte{keys.Signing[:], keys.VRF[:], keys.Transport[:], keys.BLS[:]}
 }
 
 func (d *draft) rotateValidatorKeys(action *protocol.Action) protocol.Result {
@@ -61,6 +68,12 @@ func (d *draft) rotateValidatorKeys(action *protocol.Action) protocol.Result {
 	}
 	if result := d.checkNewKeys(action, &validator.Keys); result != protocol.ResultSettled {
 		return result
+	}
+	newKeys := listValidatorKeys(&action.Keys)
+	for role, key := range listValidatorKeys(&validator.Keys) {
+		if !bytes.Equal(key, newKeys[role]) {
+			d.retiredKeys = append(d.retiredKeys, bytes.Clone(key))
+		}
 	}
 	validator.Keys = action.Keys
 	return protocol.ResultSettled

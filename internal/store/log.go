@@ -138,6 +138,18 @@ func (l *Log) Discard(address Address, payloadLength int) {
 	}
 }
 
+// DiscardRecord is Discard with the length from the record's header. It ignores an unreadable header.
+func (l *Log) DiscardRecord(address Address) {
+	var header recordHeader
+	err := l.segments.useSegment(address.getSegment(), func(file vfs.File) (err error) {
+		header, err = l.readHeader(file, address)
+		return err
+	})
+	if err == nil {
+		l.Discard(address, int(header.length))
+	}
+}
+
 type recordHeader struct {
 	label            Label
 	length, checksum uint32
