@@ -27,6 +27,8 @@ const (
 	retryShareInverse      = 16
 	// selfBatchBytes is the batch size that justifies a manifest entry of an ingress validator's own.
 	selfBatchBytes = 48 << 10
+
+	maxExemptBytes, maxExemptOperations = 1 << 10, 4
 )
 
 // submission is a transaction that this validator accepted and retries until it is certified or expires.
@@ -59,6 +61,9 @@ type ingress struct {
 	unbatched   []*submission
 
 	isSelfBatching bool
+	// exemptionCounts cover the round interval from exemptionStart.
+	exemptionCounts map[protocol.FirmID]int
+	exemptionStart  time.Time
 
 	// hasBacklog: many submissions are unbatched after maxForwardTimeout.
 	hasBacklog bool
@@ -77,7 +82,8 @@ func (p *Pool) computeFingerprint(encoded []byte) uint64 { return maphash.Bytes(
 
 func (p *Pool) hashKey(key protocol.TransferKey) uint64 { return maphash.Comparable(p.hashSeed, key) }
 
-// CheckCapacity returns the refusal that Submit would return for a transaction of firm. It reserves nothing.
+// CheckCapacity returns the refusal that Submit would return for transfers of firm. It reserves nothing.
+// Submit may still accept an operation.
 func (p *Pool) CheckCapacity(firm protocol.FirmID) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -99,13 +105,14 @@ func (p *Pool) Submit(transaction *protocol.Transaction) error {
 		return nil
 	}
 	isBatched := p.batches.fingerprintCounts[fingerprint] > 0
+	now, isExempt := time.Now(), false
 	if !isBatched {
-		if err := p.checkAdmission(transaction.Firm); err != nil {
+		err := p.checkAdmission(transaction.Firm)
+		if isExempt = err != nil && p.takeExemption(transaction, now); err != nil && !isExempt {
 			p.statistics.RefusedTransactions++
 			return err
 		}
 	}
-	now := time.Now()
 	s := &submission{transaction: transaction, fingerprint: fingerprint, submitTime: now, firstBatcher: p.self}
 	p.ingress.submissions[fingerprint] = s
 	p.statistics.AcceptedTransactions++
@@ -114,11 +121,25 @@ func (p *Pool) Submit(transaction *protocol.Transaction) error {
 	}
 	p.setUnbatched(s, true)
 	p.quotas.localRate += float64(len(transaction.Encoded))
-	if !p.shouldSkipForwarding() {
+	if !p.shouldSkipForwarding() && !isExempt {
 		s.firstBatcher = p.selectBatcher(now)
 	}
 	p.sendSubmission(s, s.firstBatcher, now)
 	return nil
+}
+
+// takeExemption admits a few small operations of a firm in each round whatever its quota. The holder
+// of a stolen payment key could otherwise fill the quota and so block the key's revocation.
+func (p *Pool) takeExemption(transaction *protocol.Transaction, now time.Time) bool {
+	if transaction.Operation == nil || len(transaction.Encoded) > maxExemptBytes || !p.isMember || p.ctx.Err() != nil {
+		return false
+	}
+	in := &p.ingress
+	if now.Sub(in.exemptionStart) >= p.config.RoundInterval {
+		in.exemptionCounts, in.exemptionStart = make(map[protocol.FirmID]int), now
+	}
+	in.exemptionCounts[transaction.Firm]++
+	return in.exemptionCounts[transaction.Firm] <= maxExemptOperations
 }
 
 // IsPending reports whether a submission or a held batch has an entry with key.
