@@ -10,7 +10,10 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"syscall"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 )
 
 // maxResponseBytes bounds a response that is decoded as one value.
@@ -75,7 +78,7 @@ func (e *Endpoint) Get(ctx context.Context, path string, query url.Values, resul
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if err == nil {
-		err = json.Unmarshal(body, result)
+		err = strictjson.UnmarshalResponse(body, result)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s%s: %w", e.URL, path, err)
@@ -99,6 +102,11 @@ func (e *Endpoint) send(ctx context.Context, method, path string, query url.Valu
 	}
 	response, err := e.HTTPClient.Do(request)
 	if err != nil {
+		// A TLS listener closes such a connection without a response, and so does a validator that crashes.
+		isClosed := errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+		if isClosed && request.URL.Scheme == "http" {
+			return nil, fmt.Errorf("%w; the validator closed the connection: if this port uses TLS, the URL is https://%s", err, request.URL.Host)
+		}
 		return nil, err
 	}
 	if err := e.checkResponse(response, method); err != nil {
@@ -121,7 +129,7 @@ func (e *Endpoint) checkResponse(response *http.Response, method string) error {
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	problem := new(Problem)
 	// An error page of a proxy is no Problem: it does not show that the validator accepted nothing.
-	if err != nil || response.Header.Get("Content-Type") != MediaTypeProblem || json.Unmarshal(body, problem) != nil || problem.Code == "" {
+	if err != nil || response.Header.Get("Content-Type") != MediaTypeProblem || strictjson.UnmarshalResponse(body, problem) != nil || problem.Code == "" {
 		return fmt.Errorf("%s %s: unexpected response %s: %.200q", method, response.Request.URL, response.Status, body)
 	}
 	return problem

@@ -1,22 +1,17 @@
 package protocol
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 )
 
 // ParseGenesis decodes a genesis file and checks its version, parameters and state hash.
 // It does not check keys or proofs of possession.
 func ParseGenesis(data []byte) (*Genesis, error) {
 	genesis := new(Genesis)
-	err := json.Unmarshal(data, genesis)
-	if genesis.FormatVersion != FormatVersion && (err == nil || genesis.FormatVersion != 0) {
-		return nil, &codec.VersionError{Format: "genesis", Actual: genesis.FormatVersion, Expected: FormatVersion}
-	}
-	if err != nil {
+	if err := strictjson.UnmarshalFile("genesis", FormatVersion, data, genesis); err != nil {
 		return nil, err
 	}
 	if err := genesis.Parameters.Validate(); err != nil {

@@ -124,3 +124,40 @@ func TestVerifyReceiptCommand(t *testing.T) {
 	rejected := f.writeJSON("receipt.json", f.sample.BuildReceipt(2, chaintest.RejectedIndex))
 	f.requireText(f.runCommand(exitTransferNotSettled, "receipt", rejected), "The receipt is valid", "insufficient_funds")
 }
+
+func TestVerifyRejectsJSONThatOtherParsersReadDifferently(t *testing.T) {
+	f := newVerifyFixture(t)
+	exportPath, statePath := f.getPath("chain.ndjson"), f.getPath("state.json")
+	nodeURL, receiptPath := f.startNode(f.sample), f.writeJSON("receipt.json", f.sample.BuildReceipt(3, chaintest.RejectedIndex))
+	f.runCommand(0, "--node", nodeURL, "--export", exportPath, "--state", statePath)
+	for _, input := range []struct {
+		path, name, falseValue     string
+		arguments                  []string
+		validStatus, invalidStatus int
+	}{
+		{receiptPath, "amount", `"999999"`, []string{"receipt", receiptPath}, exitTransferNotSettled, 2},
+		{receiptPath, "result", `"settled"`, []string{"receipt", receiptPath}, exitTransferNotSettled, 2},
+		{exportPath, "format", `"other"`, []string{"--file", exportPath}, 0, 2},
+		{exportPath, "entry_count", "99", []string{"--file", exportPath}, 0, 2},
+		{statePath, "entry_count", "99", []string{"--node", nodeURL, "--state", statePath}, 0, 1},
+		{f.getPath("genesis.json"), "stake", "99", []string{"--file", exportPath}, 0, 1},
+	} {
+		original, err := os.ReadFile(input.path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		name := `"` + input.name + `":`
+		for _, replacement := range []string{
+			name + input.falseValue + "," + strings.ToUpper(name), name + input.falseValue + "," + name, `"note":"paid",` + name,
+		} {
+			if err := os.WriteFile(input.path, bytes.Replace(original, []byte(name), []byte(replacement), 1), 0o644); err != nil {
+				t.Fatal(err)
+			}
+			f.runCommand(input.invalidStatus, input.arguments...)
+		}
+		if err := os.WriteFile(input.path, original, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		f.runCommand(input.validStatus, input.arguments...)
+	}
+}

@@ -5,10 +5,10 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -37,21 +37,16 @@ func decodeSubmitRequest(body []byte) ([][]byte, error) {
 		return nil, newProblem(client.CodeBodyTooLarge, "the body has more than %d elements", client.MaxRequestTransactions)
 	}
 	var request client.SubmitRequest
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&request)
-	_, isSyntaxError := errors.AsType[*json.SyntaxError](err)
+	err := strictjson.Unmarshal(body, &request)
 	_, isBase64Error := errors.AsType[base64.CorruptInputError](err)
 	const expectedForm = `{"transactions": ["<base64 of a signed transaction>", ...]}`
 	switch {
-	case isSyntaxError, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
-		return nil, newProblem(client.CodeMalformedJSON, "the body is not JSON: %v", err)
+	case err != nil && !json.Valid(body):
+		return nil, newProblem(client.CodeMalformedJSON, "the body is not one JSON value: %.200v", err)
 	case isBase64Error:
 		return nil, newProblem(client.CodeInvalidRequest, "an element of transactions is not standard base64 with padding: %v", err)
 	case err != nil:
 		return nil, newProblem(client.CodeInvalidRequest, "the body is not of the form %s: %.200v", expectedForm, err)
-	case len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0:
-		return nil, newProblem(client.CodeMalformedJSON, "the body has data after the JSON value, at offset %d", decoder.InputOffset())
 	case len(request.Transactions) == 0:
 		return nil, newProblem(client.CodeInvalidRequest, "the body has no transaction, expected %s", expectedForm)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -48,7 +49,7 @@ func (a *Auditor) VerifyExport(ctx context.Context, source string, input io.Read
 	lines := bufio.NewScanner(input)
 	lines.Buffer(nil, maxLineBytes)
 	var preamble exportPreamble
-	if !lines.Scan() || json.Unmarshal(lines.Bytes(), &preamble) != nil || preamble.Format != exportFormat {
+	if !lines.Scan() || strictjson.Unmarshal(lines.Bytes(), &preamble) != nil || preamble.Format != exportFormat {
 		return fmt.Errorf("%s: %w", source, cmp.Or(lines.Err(), fmt.Errorf("%w: line 1 is not the preamble of a %s file", verify.ErrMalformed, exportFormat)))
 	}
 	if err := a.Chain.CheckFormat(source, preamble.FormatVersion, preamble.Network); err != nil {
@@ -63,7 +64,7 @@ func (a *Auditor) VerifyExport(ctx context.Context, source string, input io.Read
 			return err
 		}
 		var record verify.Record
-		if err := json.Unmarshal(lines.Bytes(), &record); err != nil {
+		if err := strictjson.Unmarshal(lines.Bytes(), &record); err != nil {
 			lineErr = fmt.Errorf("line %d: %w", lineNumber, err)
 			break
 		}

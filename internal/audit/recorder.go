@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
@@ -19,7 +20,7 @@ func ResumeFromFile(chain *verify.Chain, path string) error {
 	}
 	var checkpoint verify.Checkpoint
 	if err == nil {
-		err = json.Unmarshal(data, &checkpoint)
+		err = strictjson.Unmarshal(data, &checkpoint)
 	}
 	if err == nil {
 		err = chain.Resume(&checkpoint)

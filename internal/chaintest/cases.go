@@ -96,6 +96,9 @@ var headerCases = []blockCase{
 		d.SelectProposer()
 		d.Header.SnapshotHash = d.parent.SnapshotHash
 	}},
+	{name: "header_names_other_snapshot", height: 3, cause: verify.ErrWrongSnapshot, alterDraft: func(d *Draft) {
+		d.Header.SnapshotHash = d.ledger.GetRegistry(2).Snapshot.Hash(d.ledger.Network)
+	}},
 	{name: "substituted_snapshot", height: 9, cause: verify.ErrWrongSnapshot, alterDraft: func(d *Draft) {
 		d.Registry = NewRegistry(3, []Member{{ID: 0, Stake: 1, KeyVersion: 9}})
 		d.SelectProposer()
@@ -244,6 +247,33 @@ func BuildReceiptCases(sample *Ledger) []ReceiptCase {
 	add("other_network", 3, verify.ErrWrongNetwork, func(r *protocol.Receipt) { r.Network[0] ^= 1 })
 	add("unknown_format_version", 3, verify.ErrMalformed, func(r *protocol.Receipt) { r.FormatVersion++ })
 	add("missing_handoff", 9, verify.ErrWrongHeight, func(r *protocol.Receipt) { r.Handoffs = r.Handoffs[1:] })
+	// The block repeats epoch 0's seed, so it is valid in the epoch that the handoff count implies.
+	add("missing_last_handoff", 5, verify.ErrWrongHeight, func(r *protocol.Receipt) {
+		draft := sample.Fork(4).NewDraft(2000)
+		draft.SetSeed(draft.parent.SeedSignature)
+		r.Block, r.Handoffs = draft.Certify().CertifiedHeader, r.Handoffs[:0]
+	})
+	add("block_at_height_0", 1, verify.ErrWrongHeight, func(r *protocol.Receipt) {
+		draft := sample.Fork(0).NewDraft(0)
+		draft.RoundSeed = sample.Network.DeriveRoundSeed(draft.Header.SeedSignature, 0)
+		draft.SelectProposer()
+		draft.Header.Height = 0
+		r.Block, r.Entry.Position.Height = draft.Certify().CertifiedHeader, 0
+	})
+	// addCertified makes the altered transfer the only entry of a certified block.
+	addCertified := func(name string, cause verify.Cause, alter func(*protocol.Transfer)) {
+		add(name, 3, cause, func(r *protocol.Receipt) {
+			entry, draft := &r.Entry, sample.Fork(2).NewDraft(2000)
+			alter(&entry.Transfer)
+			leaf := protocol.HashEntry(sample.Network, entry.Salt, protocol.HashTransfer(sample.Network, entry.Firm, &entry.Transfer), entry.Result)
+			draft.Header.EntryCount, draft.Header.EntriesRoot = 1, protocol.ComputeMerkleRoot(sample.Network, []protocol.Hash{leaf})
+			r.Block, entry.Position.Index, entry.Path = draft.Certify().CertifiedHeader, 0, []protocol.Hash{}
+		})
+	}
+	addCertified("certified_amount_of_1", "", func(t *protocol.Transfer) { t.Amount = 1 })
+	addCertified("certified_zero_amount", verify.ErrInvalidEntryProof, func(t *protocol.Transfer) { t.Amount = 0 })
+	addCertified("certified_negative_amount", verify.ErrInvalidEntryProof, func(t *protocol.Transfer) { t.Amount = -1 })
+	addCertified("certified_same_account", verify.ErrInvalidEntryProof, func(t *protocol.Transfer) { t.Credit = t.Debit })
 	add("reordered_handoffs", 9, verify.ErrWrongHeight, func(r *protocol.Receipt) { slices.Reverse(r.Handoffs) })
 	add("handoff_before_end_of_epoch", 5, verify.ErrWrongHeight, func(r *protocol.Receipt) { r.Handoffs[0].CertifiedHeader = sample.Records[2].CertifiedHeader })
 	add("handoff_without_snapshot", 9, verify.ErrWrongSnapshot, func(r *protocol.Receipt) { r.Handoffs[1].NextSnapshot = nil })

@@ -10,7 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 )
 
 // File permissions for CreateFile.
@@ -97,24 +97,10 @@ func readSecretFile(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, maxSecretFileBytes))
 }
 
-// DecodeJSON decodes one JSON object whose format_version is 1 into value, and rejects unknown
-// fields: a field that is ignored could show a reader something that no signature covers.
+// DecodeJSON decodes one JSON object whose format_version is 1 into value. It rejects unknown, repeated
+// and wrong-case names: a field that is ignored could show a reader something that no signature covers.
 func DecodeJSON(format string, data []byte, value any) error {
-	var envelope struct {
-		FormatVersion uint8 `json:"format_version"`
-	}
-	if err := json.Unmarshal(data, &envelope); err != nil {
-		return fmt.Errorf("decode %s: %w", format, err)
-	}
-	if envelope.FormatVersion != formatVersion {
-		return &codec.VersionError{Format: format, Actual: envelope.FormatVersion, Expected: formatVersion}
-	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return fmt.Errorf("decode %s: %w", format, err)
-	}
-	return nil
+	return strictjson.UnmarshalFile(format, formatVersion, data, value)
 }
 
 // IgnoredFile is a file from another firm that a command could not use.
