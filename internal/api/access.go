@@ -35,8 +35,9 @@ func (c *caller) requireFirm(firm protocol.FirmID) error {
 
 // identifyCaller consults the current registry, so a revoked key stops working on open connections too.
 func (s *Server) identifyCaller(request *http.Request) caller {
+	peer, _ := netip.ParseAddrPort(request.RemoteAddr) // the zero address is public
 	if request.TLS == nil {
-		if peer, err := netip.ParseAddrPort(request.RemoteAddr); err == nil && peer.Addr().IsLoopback() {
+		if peer.Addr().IsLoopback() {
 			return caller{isOperator: true, limits: &s.limits.operator}
 		}
 	} else if certificates := request.TLS.PeerCertificates; len(certificates) > 0 {
@@ -47,7 +48,15 @@ func (s *Server) identifyCaller(request *http.Request) caller {
 			}
 		}
 	}
-	return caller{limits: &s.limits.public}
+	return caller{limits: s.limits.getHostLimits(peer.Addr())}
+}
+
+// recheckAccess is for streams and long polls, which can outlive the access key that opened them.
+func (s *Server) recheckAccess(c *call, firm protocol.FirmID) error {
+	if current := s.identifyCaller(c.request); !current.mayAccess(firm) {
+		return newProblem(client.CodeUnauthenticated, "the access key was revoked")
+	}
+	return nil
 }
 
 // checkOrigin refuses requests that borrow the position of a trusted host: those that a web page makes

@@ -33,6 +33,7 @@ type call struct {
 	// parameterErr is the first error of the parameter getters, which return a zero value after one.
 	parameterErr error
 	hasStarted   bool // the response's status is written
+	hasStream    bool // the request counts against limits.streams
 }
 
 func (c *call) failParameter(format string, arguments ...any) {

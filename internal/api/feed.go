@@ -47,6 +47,9 @@ func (s *Server) getFeed(c *call) error {
 	if head := s.ledger.Head(); head.Registry.GetFirm(firm) == nil {
 		return c.reportAbsence(head, "firm %d does not exist at height %d", firm, head.Header.Height)
 	}
+	if err := c.acquireStream(); err != nil {
+		return err
+	}
 	if fromHeight > 0 {
 		if err := s.waitForHeight(c, fromHeight-1); err != nil {
 			return err
@@ -91,9 +94,8 @@ func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor client.Cursor, l
 	}
 	// The reader's cursor may come from a validator that is ahead of this one, and must not move back.
 	checkpoint := client.Checkpoint{Next: max(cursor, client.Cursor(page.Next)), Height: page.Head.Header.Height, HasMore: page.HasMore}
-	// A stream or a long poll can outlive the access key that opened it.
-	if current := s.identifyCaller(c.request); !current.mayAccess(firm) {
-		return nil, checkpoint, newProblem(client.CodeUnauthenticated, "the access key was revoked")
+	if err := s.recheckAccess(c, firm); err != nil {
+		return nil, checkpoint, err
 	}
 	return page.Movements, checkpoint, c.chargeReads(len(page.Movements) / movementsPerRead)
 }

@@ -149,7 +149,7 @@ func (f *fixture) writeServerCertificate() ListenConfig {
 	encoded := must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 	f.rootCAs = x509.NewCertPool()
 	f.rootCAs.AddCert(must(x509.ParseCertificate(encoded)))
-	config := ListenConfig{"127.0.0.1:0", filepath.Join(directory, "server.crt"), filepath.Join(directory, "server.key")}
+	config := ListenConfig{Address: "127.0.0.1:0", TLSCertificateFile: filepath.Join(directory, "server.crt"), TLSKeyFile: filepath.Join(directory, "server.key")}
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
 	f.check(errors.Join(os.WriteFile(config.TLSCertificateFile, certificate, 0o600), keys.WriteSigner(config.TLSKeyFile, key)))
 	return config

@@ -1,12 +1,15 @@
 package api
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"sync"
+	"time"
 )
 
 // ListenConfig describes one listener. With TLS it serves members and the public; without, the operator.
@@ -14,6 +17,8 @@ type ListenConfig struct {
 	Address            string
 	TLSCertificateFile string
 	TLSKeyFile         string
+	// Logger reports a failed reload of the two files. The default is slog.Default.
+	Logger *slog.Logger
 }
 
 // Listen opens a listener. It refuses any address but loopback without TLS, before it binds.
@@ -24,14 +29,14 @@ func Listen(config ListenConfig) (net.Listener, error) {
 	}
 	var tlsConfig *tls.Config
 	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
-		if err != nil {
-			return nil, fmt.Errorf("tls_certificate_file and tls_key_file: %w", err)
+		certificates := &certificateLoader{config: config}
+		if err := certificates.load(); err != nil {
+			return nil, err
 		}
 		tlsConfig = &tls.Config{
-			Certificates: []tls.Certificate{certificate},
-			MinVersion:   tls.VersionTLS13,
-			NextProtos:   []string{"h2", "http/1.1"},
+			GetCertificate: certificates.getCertificate,
+			MinVersion:     tls.VersionTLS13,
+			NextProtos:     []string{"h2", "http/1.1"},
 			// The handshake proves possession of the certificate's key. The registry, not a certificate
 			// authority, says whose key it is, and is consulted on every request.
 			ClientAuth: tls.RequestClientCert,
@@ -49,6 +54,40 @@ func Listen(config ListenConfig) (net.Listener, error) {
 	return listener, nil
 }
 
+// certificateReloadInterval is the least time between two reads of the certificate and key files.
+const certificateReloadInterval = 10 * time.Second
+
+// certificateLoader lets an operator renew the certificate without restarting the validator.
+type certificateLoader struct {
+	config ListenConfig
+
+	mutex       sync.Mutex
+	certificate *tls.Certificate
+	loadTime    time.Time
+}
+
+func (l *certificateLoader) load() error {
+	l.loadTime = time.Now()
+	certificate, err := tls.LoadX509KeyPair(l.config.TLSCertificateFile, l.config.TLSKeyFile)
+	if err != nil {
+		return fmt.Errorf("tls_certificate_file and tls_key_file: %w", err)
+	}
+	l.certificate = &certificate
+	return nil
+}
+
+// getCertificate keeps the previous pair while the files are invalid, as they are between the two writes of a renewal.
+func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.loadTime) >= certificateReloadInterval {
+		if err := l.load(); err != nil {
+			cmp.Or(l.config.Logger, slog.Default()).Warn("keeping the previous TLS certificate", "error", err)
+		}
+	}
+	return l.certificate, nil
+}
+
 // Bounds on TLS connections, which anyone can open. They keep file descriptors free for the ledger.
 const (
 	maxTLSConnections        = 4096
@@ -58,11 +97,11 @@ const (
 type connectionTable struct {
 	mutex      sync.Mutex
 	totalCount int
-	hostCounts map[netip.Addr]int
+	hostCounts map[netip.Prefix]int
 }
 
 func newConnectionTable() *connectionTable {
-	return &connectionTable{hostCounts: make(map[netip.Addr]int)}
+	return &connectionTable{hostCounts: make(map[netip.Prefix]int)}
 }
 
 // trackConnection is an http.Server.ConnState that closes the TLS connections above the bounds.
@@ -72,7 +111,7 @@ func (t *connectionTable) trackConnection(connection net.Conn, state http.ConnSt
 	if !isTLS || !isTCP || (state != http.StateNew && state != http.StateClosed) {
 		return
 	}
-	host := address.AddrPort().Addr()
+	host := getHostPrefix(address.AddrPort().Addr())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if state == http.StateClosed {

@@ -107,13 +107,20 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	// The gate is read before the ledger: a head read afterwards is at least the one that opened it.
 	c.mayShowHead = s.backend.MayShowHead()
 	c.caller = s.identifyCaller(c.request)
-	if !c.limits.requests.tryAcquire(1) {
-		return newProblem(client.CodeRateLimited, "the caller has more than %d concurrent requests", c.limits.requests.limit)
+	// Health checks have their own quota and no rate, so that readers cannot take a validator out of a load balancer.
+	requests := &c.limits.requests
+	if route.isPublic && !strings.HasPrefix(route.path, "/v1/") {
+		requests = &c.limits.probes
 	}
-	defer c.limits.requests.release(1)
-	// Health checks are exempt, so that public readers cannot take a validator out of a load balancer.
-	if route.method == http.MethodGet && strings.HasPrefix(route.path, "/v1/") && !c.limits.reads.Allow() {
-		return newProblem(client.CodeRateLimited, "the caller exceeds %.0f reads per second", float64(c.limits.reads.Limit()))
+	if !requests.tryAcquire(1) {
+		return newProblem(client.CodeRateLimited, "too many concurrent requests; the caller's limit is %d", requests.limit)
+	}
+	defer requests.release(1)
+	defer c.releaseStream()
+	if route.method == http.MethodGet && strings.HasPrefix(route.path, "/v1/") {
+		if err := c.limits.checkReadRate(); err != nil {
+			return err
+		}
 	}
 	// A registry that is behind may hold a revoked access key, or lack a new one.
 	needsCurrentRegistry := !route.isPublic && !c.isOperator && (route.gate != gateNever || c.isPublic())

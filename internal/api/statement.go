@@ -25,6 +25,9 @@ func (s *Server) getStatement(c *call) error {
 	if err := s.resolveRange(c, &query); err != nil {
 		return err
 	}
+	if err := c.acquireStream(); err != nil {
+		return err
+	}
 	head := s.ledger.Head()
 	page, err := s.ledger.ReadStatement(query)
 	if errors.Is(err, ledger.ErrNotFound) {
@@ -60,6 +63,9 @@ func (s *Server) visitMovements(c *call, query ledger.StatementQuery, page *ledg
 			}
 		}
 		if err := c.chargeReads(len(page.Movements) / movementsPerRead); err != nil || !page.HasMore {
+			return err
+		}
+		if err := s.recheckAccess(c, query.Account.Firm()); err != nil {
 			return err
 		}
 		query.Start = page.Next

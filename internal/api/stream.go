@@ -33,12 +33,26 @@ func (o *streamOutput) Write(data []byte) (int, error) {
 	return o.call.writer.Write(data)
 }
 
+// acquireStream counts the request against the caller's streams until it ends. A route calls it before it
+// reads a page of history, so that the quota bounds the memory of those pages.
+func (c *call) acquireStream() error {
+	if c.hasStream = c.hasStream || c.limits.streams.tryAcquire(1); !c.hasStream {
+		return newProblem(client.CodeRateLimited, "too many concurrent feeds, statements, receipts and lists; the caller's limit is %d", c.limits.streams.limit)
+	}
+	return nil
+}
+
+func (c *call) releaseStream() {
+	if c.hasStream {
+		c.limits.streams.release(1)
+	}
+}
+
 // writeStream responds with what writeBody writes.
 func (c *call) writeStream(mediaType string, writeBody func(*stream) error) error {
-	if !c.limits.streams.tryAcquire(1) {
-		return newProblem(client.CodeRateLimited, "the caller has more than %d concurrent feeds, statements and lists", c.limits.streams.limit)
+	if err := c.acquireStream(); err != nil {
+		return err
 	}
-	defer c.limits.streams.release(1)
 	output := &stream{call: c, mediaType: mediaType}
 	output.Writer = bufio.NewWriterSize((*streamOutput)(output), streamBufferBytes)
 	if err := writeBody(output); err != nil {
@@ -76,5 +90,10 @@ func (c *call) writeJSONList(fields any, listName string, produceElements func(e
 
 // chargeReads paces a long response at the caller's read rate.
 func (c *call) chargeReads(readCount int) error {
-	return c.limits.reads.WaitN(c.request.Context(), min(readCount, c.limits.reads.Burst()))
+	for limits := c.limits; limits != nil; limits = limits.shared {
+		if err := limits.records.WaitN(c.request.Context(), min(readCount, limits.records.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
 }

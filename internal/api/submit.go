@@ -145,6 +145,10 @@ func convertBackendError(err error) error {
 
 func (b *submission) checkCapacity(candidates []candidate) []candidate {
 	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
+		// Submit decides on an operation, so that a flood with a stolen payment key cannot block its revocation.
+		if transaction.Operation != nil {
+			return false
+		}
 		if err := b.server.backend.CheckCapacity(transaction.Firm); err != nil {
 			b.refuseTransaction(transaction, convertBackendError(err))
 			return true
@@ -331,7 +335,10 @@ func getResultStatus(result protocol.Result) client.TransferStatus {
 func (b *submission) applyResult(index int, certified *ledger.Outcome, contentHash protocol.Hash) {
 	outcome := &b.outcomes[index]
 	if certified.ContentHash != contentHash {
-		outcome.Height = certified.Position.Height
+		// Clients take Height for the head. A conflict is final, so below min_height it holds without one.
+		if head := b.server.ledger.Head(); head.Header.Height >= b.minHeight {
+			outcome.Height, outcome.LedgerTime = head.Header.Height, head.Header.Timestamp
+		}
 		b.refuseTransfer(index, newProblem(client.CodeIDConflict, "ID %s was used with other content at height %d, index %d, with result %s",
 			outcome.ID, certified.Position.Height, certified.Position.Index, certified.Result))
 		return

@@ -61,7 +61,7 @@ func (s *Server) waitForPosition(c *call, key protocol.TransferKey, wait time.Du
 	case <-time.After(wait):
 	case <-c.request.Context().Done():
 	}
-	return nil
+	return s.recheckAccess(c, key.Firm)
 }
 
 func (s *Server) getReceipt(c *call) error {
@@ -77,6 +77,9 @@ func (s *Server) getReceipt(c *call) error {
 		return err
 	case entry.Transfer == nil:
 		return newProblem(client.CodeInvalidRequest, "ID %s is an operation; only transfers have receipts", key.ID)
+	}
+	if err := c.acquireStream(); err != nil {
+		return err
 	}
 	block, err := s.readBlock(entry.Position.Height)
 	if err != nil {
