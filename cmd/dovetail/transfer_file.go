@@ -84,6 +84,11 @@ func (o *sendOptions) sendFile(command *cobra.Command) error {
 		if _, err := ledger.GetStatus(ctx); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
+		if o.batchName != "" {
+			if err := o.registerBatch(ctx, ledger, file.Rows); err != nil {
+				return fmt.Errorf("nothing was sent: %w", err)
+			}
+		}
 	}
 	output := command.OutOrStdout()
 	var resultsFile *os.File

@@ -28,7 +28,8 @@ type sendOptions struct {
 
 	id, from, to, currency, amount, amountMajor, reference string
 
-	file, batchName, resultsFile string
+	file, batchName, resultsFile, batchDirectory string
+	maxNewRows                                   int
 }
 
 func newTransferSendCommand() *cobra.Command {
@@ -42,7 +43,9 @@ An ID moves money at most once, so repeating a command with the same --id, or th
 
 A file has the columns id (a UUID), debit_account, credit_account, currency, amount (minor units) or
 amount_major, and optionally reference. Without an id column, --batch names the payment run and the IDs
-are derived from it. Every row is checked before any is sent. Rows settle in no particular order.
+are derived from it and from each row's accounts, currency and amount. An edited or added row is then a
+new payment, which a later run sends only with --new-rows. Every row is checked before any is sent.
+Rows settle in no particular order.
 
 Without --timeout, one transfer is given a minute, and a file as long as it makes progress.
 
@@ -81,6 +84,8 @@ expired; 5 if an outcome is unknown, in which case run the same command again.`,
 	flags.StringVar(&options.id, "id", "", "`UUID` that makes a retry safe (default: a new random one)")
 	flags.StringVar(&options.file, "file", "", "CSV `file` of transfers")
 	flags.StringVar(&options.batchName, "batch", "", "`name` of this payment run, for a file with no id column; a new name pays again")
+	flags.IntVar(&options.maxNewRows, "new-rows", 0, "confirm that up to this `number` of rows, edited or added since an earlier run of --batch, are new payments")
+	flags.StringVar(&options.batchDirectory, "batch-dir", "", "`directory` that records the IDs of each --batch (default: dovetail/batches in the user's configuration directory)")
 	flags.StringVar(&options.resultsFile, "results", "", "`file` for one result for each row (default: standard output)")
 	flags.StringVar(&options.decimalSeparator, "decimal-separator", "", "`character` before the decimals, \".\" or \",\"; needed only for amounts such as 1,234")
 	flags.DurationVar(&options.expiry, "expiry", client.DefaultExpiry, "time after which a signed transfer can no longer settle")
@@ -91,7 +96,7 @@ expired; 5 if an outcome is unknown, in which case run the same command again.`,
 	for _, name := range []string{"from", "reference", "id"} {
 		command.MarkFlagsMutuallyExclusive(name, "file")
 	}
-	for _, name := range []string{"batch", "results"} {
+	for _, name := range []string{"batch", "results", "new-rows", "batch-dir"} {
 		command.MarkFlagsMutuallyExclusive(name, "from")
 	}
 	return command
@@ -165,6 +170,9 @@ func (o *sendOptions) sendTransfer(command *cobra.Command) error {
 		outcome.Status, outcome.Code, err = client.StatusPending, "", fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, outcome.Detail)
 	}
 	if _, isDefinite := errors.AsType[*client.OutcomeError](err); isDefinite {
+		if command.Flags().Changed("id") && !outcome.HasPosition() && outcome.Code != client.CodeIDConflict {
+			err = fmt.Errorf("%w; keep --id %s for any further attempt, because an earlier run with it may still settle", err, transfer.ID)
+		}
 		err = &cli.ExitError{Status: exitTransferNotSettled, Err: err}
 	} else if errors.Is(err, client.ErrOutcomeUnknown) {
 		err = &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; the transfer may still settle, so repeat the command with --id %s", err, transfer.ID)}

@@ -31,6 +31,7 @@ type paymentFixture struct {
 
 func newPaymentFixture(t *testing.T) *paymentFixture {
 	f := &paymentFixture{t: t, directory: t.TempDir()}
+	t.Setenv("XDG_CONFIG_HOME", f.getPath("configuration"))
 	reservation, err := devnet.ReserveAddresses(1)
 	f.check(err)
 	config := node.Config{
@@ -182,4 +183,28 @@ func TestInterruptedFileIsPaidOnceAfterBeingSavedAgain(t *testing.T) {
 	if spent, settledCount := f.getSpentAmount(), bytes.Count(results, []byte(",settled,")); spent != 10*rowCount || settledCount != rowCount {
 		t.Errorf("%d minor units moved and %d results are settled, expected %d and %d", spent, settledCount, 10*rowCount, rowCount)
 	}
+}
+
+func TestEditedBatchRowIsSentOnlyAfterConfirmation(t *testing.T) {
+	f := newPaymentFixture(t)
+	expectRun := func(amounts []int, flags string, expectedStatus int, expectedSpent protocol.Amount, expectedTexts ...string) {
+		t.Helper()
+		text := "from,to,currency,amount\n"
+		for _, amount := range amounts {
+			text += fmt.Sprintf("F0-1,F1-1,USD,%d\n", amount)
+		}
+		f.check(os.WriteFile(f.getPath("payments.csv"), []byte(text), 0o600))
+		f.expect("transfer send --file DIR/payments.csv --batch january "+flags, expectedStatus, expectedTexts...)
+		if spent := f.getSpentAmount(); spent != expectedSpent {
+			t.Fatalf("%d minor units moved after the rows %v with %q, expected %d", spent, amounts, flags, expectedSpent)
+		}
+	}
+	expectRun([]int{1}, "", 0, 1)
+	expectRun([]int{2}, "", 1, 1, "nothing was sent", "(lines 2)", "--new-rows 1")
+	expectRun([]int{1, 10, 100}, "--new-rows 1", 1, 1, "(lines 3, 4)", "--new-rows 2")
+	expectRun([]int{1, 10, 100}, "--new-rows 2", 0, 111)
+	expectRun([]int{100, 1, 10}, "", 0, 111)
+	// Another directory stands for another machine.
+	expectRun([]int{1, 10, 1000}, "--batch-dir DIR/other", 1, 111, "not recorded on this machine", "(lines 4)")
+	expectRun([]int{1, 10, 100}, "--batch-dir DIR/other", 0, 111)
 }
