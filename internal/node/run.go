@@ -112,7 +112,7 @@ func openNode(config Config, options Options, use func(*node, []net.Listener) er
 	n.keys.Store(directory)
 	n.metrics = newMetrics(n)
 
-	listeners, err := listenAPI(config)
+	listeners, err := listenAPI(config, n.logger)
 	defer func() {
 		for _, listener := range listeners {
 			listener.Close()
@@ -137,8 +137,8 @@ func openNode(config Config, options Options, use func(*node, []net.Listener) er
 }
 
 // listenAPI returns the listeners that it opened, also with an error.
-func listenAPI(config Config) ([]net.Listener, error) {
-	listener, err := api.Listen(api.ListenConfig{Address: config.APIAddress, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile})
+func listenAPI(config Config, logger *slog.Logger) ([]net.Listener, error) {
+	listener, err := api.Listen(api.ListenConfig{Address: config.APIAddress, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile, Logger: logger})
 	if err != nil {
 		return nil, fmt.Errorf("api_address: %w", err)
 	}
