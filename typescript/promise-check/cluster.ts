@@ -1,0 +1,151 @@
+import assert from 'node:assert/strict';
+import { execFileSync, spawn, type ChildProcess } from 'node:child_process';
+import { once } from 'node:events';
+import { closeSync, openSync, readFileSync, rmSync } from 'node:fs';
+import { join, resolve } from 'node:path';
+import { createInterface } from 'node:readline';
+import { parseGenesis, parseSecretKey, type Network } from '../src/index.js';
+import type { History } from './history.js';
+
+const VALIDATOR_COUNT = 7;
+const DEVNET_FLAGS = ['--validators', String(VALIDATOR_COUNT), '--round-interval', '500ms', '--epoch-rounds', '16'];
+const START_ATTEMPT_COUNT = 3;
+const START_TIMEOUT_MS = 120_000;
+const RESTART_DELAY_MS = 500;
+const PARTITION_RULE_PRIORITY = 10;
+
+export interface Validator {
+  readonly index: number;
+  readonly firm: number;
+  readonly url: string;
+  readonly peerPort: number;
+  readonly stakeShare: number;
+  readonly dataDirectory: string;
+  readonly command: readonly string[];
+  isDiskCorrupted: boolean;
+}
+
+function readJson<T>(path: string): T {
+  return JSON.parse(readFileSync(path, 'utf8')) as T;
+}
+
+function runIpCommands(commands: string[]): void {
+  execFileSync('ip', ['-batch', '-'], { input: commands.join('\n') + '\n' });
+}
+
+/** Enables loopback in a new network namespace, and lets partition rules precede the local routing table. */
+export function configureNamespace(): void {
+  runIpCommands(['link set lo up', 'rule add priority 1000 lookup local', 'rule delete priority 0']);
+}
+
+/** Runs `devnet up` until its first block and stops it, because only a parent process learns why a validator ended. */
+async function createDevnet(directory: string): Promise<void> {
+  const binary = process.env['DOVETAIL_BINARY'];
+  assert(binary, 'DOVETAIL_BINARY must be the path of a dovetail executable');
+  // The ports are random, so a start can fail because another process has bound one.
+  for (let attempt = 0; attempt < START_ATTEMPT_COUNT; attempt++) {
+    rmSync(directory, { recursive: true, force: true });
+    const child = spawn(resolve(binary), ['devnet', 'up', '--json', '--dir', directory, ...DEVNET_FLAGS], {
+      stdio: ['ignore', 'pipe', 'inherit'],
+      timeout: START_TIMEOUT_MS,
+    });
+    await once(child, 'spawn');
+    const exited = once(child, 'exit');
+    let isReady = false;
+    for await (const line of createInterface({ input: child.stdout })) {
+      if ((JSON.parse(line) as { event: string }).event !== 'ready') continue;
+      isReady = true;
+      child.kill('SIGTERM');
+    }
+    await exited;
+    if (isReady) return;
+  }
+  throw new Error(`dovetail devnet up exited before it was ready, in ${START_ATTEMPT_COUNT} attempts`);
+}
+
+/** The validator processes of a development network. Like systemd, it restarts one that ends by itself. */
+export class Cluster {
+  readonly genesis: unknown;
+  readonly network: Network;
+  readonly validators: Validator[];
+  readonly exits: History['exits'] = [];
+  readonly #processes = new Map<Validator, ChildProcess>();
+  #partitionRuleCount = 0;
+
+  /** `hasNamespace` is true only in a network namespace that this run created. */
+  static async create(directory: string, hasNamespace: boolean): Promise<Cluster> {
+    await createDevnet(directory);
+    return new Cluster(directory, hasNamespace);
+  }
+
+  private constructor(
+    private readonly directory: string,
+    readonly hasNamespace: boolean,
+  ) {
+    this.genesis = readJson(join(directory, 'genesis.json'));
+    this.network = parseGenesis(this.genesis);
+    const { genesisValidators } = this.network;
+    const { validators } = readJson<{ validators: { api_url: string; data_directory: string; command: string[] }[] }>(join(directory, 'devnet.json'));
+    this.validators = validators.map(({ api_url: url, data_directory: dataDirectory, command }, index) => {
+      const { peer_address: peerAddress } = readJson<{ peer_address: string }>(join(dataDirectory, '../config.json'));
+      const { firm, stake } = genesisValidators.getValidator(index);
+      const stakeShare = stake / Number(genesisValidators.totalStake);
+      return { index, firm, url, dataDirectory, command, stakeShare, peerPort: Number(peerAddress.split(':').at(-1)), isDiskCorrupted: false };
+    });
+  }
+
+  readPaymentKey(firm: number): Uint8Array {
+    return parseSecretKey(readFileSync(join(this.directory, `firms/${firm}/payment.pem`), 'utf8'));
+  }
+
+  readLogTail(validator: Validator, lineCount: number): string {
+    return readFileSync(join(validator.dataDirectory, '../node.log'), 'utf8').trimEnd().split('\n').slice(-lineCount).join('\n');
+  }
+
+  startValidators(validators: readonly Validator[]): void {
+    for (const validator of validators) {
+      const [executable = '', ...args] = validator.command;
+      const log = openSync(join(validator.dataDirectory, '../node.log'), 'a');
+      const child = spawn(executable, args, { stdio: ['ignore', log, log], env: { ...process.env, GOMAXPROCS: '2' } });
+      closeSync(log);
+      this.#processes.set(validator, child);
+      child.once('exit', () => {
+        const isCurrent = (): boolean => this.#processes.get(validator) === child;
+        if (!isCurrent()) return;
+        this.exits.push({ validator: validator.index, isDiskCorrupted: validator.isDiskCorrupted, logTail: this.readLogTail(validator, 3) });
+        setTimeout(() => isCurrent() && this.startValidators([validator]), RESTART_DELAY_MS);
+      });
+    }
+  }
+
+  signalValidators(validators: readonly Validator[], signal: 'SIGSTOP' | 'SIGCONT'): void {
+    for (const validator of validators) this.#processes.get(validator)?.kill(signal);
+  }
+
+  /** Sends SIGKILL to all of `validators` before it waits for any. */
+  async killValidators(validators: readonly Validator[]): Promise<void> {
+    await Promise.all(
+      validators.map(async (validator) => {
+        const child = this.#processes.get(validator);
+        this.#processes.delete(validator);
+        if (child?.kill('SIGKILL')) await once(child, 'exit');
+      }),
+    );
+  }
+
+  /** Blocks peer packets from `side` to the others, and the reverse unless `isOneWay`. Clients still reach everyone. */
+  partitionNetwork(side: readonly Validator[], isOneWay: boolean): void {
+    assert(this.hasNamespace, 'a partition requires a private network namespace');
+    const formatRule = (from: Validator, to: Validator): string =>
+      `rule add priority ${PARTITION_RULE_PRIORITY} ipproto 17 sport ${from.peerPort} dport ${to.peerPort} blackhole`;
+    const others = this.validators.filter((validator) => !side.includes(validator));
+    const rules = side.flatMap((a) => others.flatMap((b) => (isOneWay ? [formatRule(a, b)] : [formatRule(a, b), formatRule(b, a)])));
+    runIpCommands(rules);
+    this.#partitionRuleCount += rules.length;
+  }
+
+  healNetwork(): void {
+    if (this.#partitionRuleCount > 0) runIpCommands(Array<string>(this.#partitionRuleCount).fill(`rule delete priority ${PARTITION_RULE_PRIORITY}`));
+    this.#partitionRuleCount = 0;
+  }
+}

@@ -1,0 +1,126 @@
+// The record of one run. Only the fields that the rules read are declared; bodies are stored whole.
+import type { ChainRecord, Receipt, Transfer } from '../src/index.js';
+
+export const INITIAL_BALANCE = 100_000_000n;
+export const ACCOUNTS_PER_FIRM = 100;
+
+export interface Position {
+  height: number;
+  index: number;
+}
+
+/** One transfer's state, in the response to a submission or lookup. */
+export interface Outcome {
+  transfer_index?: number;
+  status?: string | number;
+  code?: string;
+  result?: string;
+  position?: Position;
+  height?: number;
+  ledger_time_ms?: number;
+  transfer?: Transfer;
+}
+
+export interface Movement {
+  position: Position;
+  timestamp_ms: number;
+  account: string;
+  amount: string;
+  balance: string;
+  transfer: Transfer;
+}
+
+export type Block = ChainRecord & { hash: string };
+
+export interface ResponseBody extends Outcome {
+  results?: Outcome[];
+  block_hash?: string;
+  blocks?: Block[];
+  balance?: string;
+  movements?: Movement[];
+  next?: string;
+  has_more?: boolean;
+  entries?: Movement[];
+  to_height?: number;
+  opening_balance?: string;
+  closing_balance?: string;
+  block?: Receipt['block'];
+  entry?: Receipt['entry'];
+  evidence?: unknown[];
+}
+
+export interface Submission {
+  kind: 'submit';
+  firm: number;
+  expiryMs: number;
+  transfers: Transfer[];
+  /** False if the signature is wrong, or is that of a firm that does not own the debit account. */
+  isAuthorized: boolean;
+  encoded: string;
+}
+
+export type Request =
+  | Submission
+  | { kind: 'lookup' | 'receipt'; firm: number; id: string }
+  | { kind: 'status' | 'evidence' }
+  | { kind: 'account'; account: string }
+  | { kind: 'blocks'; from: number; limit: number }
+  /** `offset` counts the firm's movements that the reader received before `cursor`. */
+  | { kind: 'feed'; firm: number; cursor: string; offset: number }
+  | { kind: 'statement'; account: string; fromHeight: number; toHeight?: number };
+
+export interface Exchange {
+  validator: number;
+  request: Request;
+  minHeight: number;
+  /** Times are from getTimeMs. */
+  startMs: number;
+  endMs: number;
+  /** 0 if no complete response arrived. */
+  httpStatus: number;
+  body: ResponseBody;
+}
+
+export interface Fault {
+  description: string;
+  /** True if no set of connected, running validators had more than two thirds of stake. */
+  preventsQuorum: boolean;
+  startMs: number;
+  endMs: number;
+  /** The time from `endMs` until a validator showed a block with a later timestamp. */
+  resumeMs: number;
+  /** The time from `endMs` until every validator did. */
+  recoveryMs: number;
+}
+
+/** A transfer with a certified position. */
+export interface Entry {
+  firm: number;
+  transfer: Transfer;
+  position: Position;
+  result: string;
+}
+
+export interface History {
+  genesis: unknown;
+  exchanges: Exchange[];
+  faults: Fault[];
+  /** The ends of validator processes that the run did not request. */
+  exits: { validator: number; isDiskCorrupted: boolean; logTail: string }[];
+  /** The chain and each ID's position, read after the last fault and the last expiry. */
+  blocks: Block[];
+  entries: Entry[];
+}
+
+/** Returns milliseconds since 1970, from a monotonic clock. */
+export function getTimeMs(): number {
+  return performance.timeOrigin + performance.now();
+}
+
+export function getFirm(account: string): number {
+  return Number.parseInt(account.slice(1));
+}
+
+export function formatKey(firm: number, id: string): string {
+  return `${firm}/${id}`;
+}

@@ -1,0 +1,91 @@
+// Usage: main.js [--seed TEXT] [--duration SECONDS]. The exit status is 0 if every promise held, and otherwise 1.
+import assert from 'node:assert/strict';
+import { spawn, spawnSync } from 'node:child_process';
+import { randomInt } from 'node:crypto';
+import { once } from 'node:events';
+import { mkdtempSync, readlinkSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { fileURLToPath } from 'node:url';
+import { parseArgs } from 'node:util';
+import { Cluster, configureNamespace } from './cluster.js';
+import { Model } from './model.js';
+import { countResponses, RULES } from './rules.js';
+import { recordHistory } from './run.js';
+
+const MAX_PRINTED_VIOLATIONS = 3;
+
+interface RunOptions {
+  seed: string;
+  durationMs: number;
+  directory: string;
+  /** The supervisor's network namespace, if the worker is to run in another. */
+  parentNamespace?: string;
+}
+
+function getNamespace(): string {
+  return readlinkSync('/proc/self/ns/net');
+}
+
+function removeDirectory(directory: string): void {
+  rmSync(directory, { recursive: true, force: true, maxRetries: 10 });
+}
+
+async function runWorker({ seed, durationMs, directory, parentNamespace }: RunOptions): Promise<number> {
+  // Standard input closes if the supervisor is killed. A shell in another process group outlives the validators.
+  process.stdin.resume().once('end', () => {
+    spawn('sh', ['-c', 'kill -KILL "-$1"; sleep 1; rm -rf "$2"', 'sh', String(process.pid), directory], { detached: true, stdio: 'ignore' });
+  });
+  const hasNamespace = parentNamespace !== undefined && parentNamespace !== getNamespace();
+  if (hasNamespace) configureNamespace();
+  console.log(`seed ${seed}; ${hasNamespace ? 'partitions use a private network namespace' : 'no network namespace is available, so pauses replace partitions'}`);
+
+  const cluster = await Cluster.create(join(directory, 'devnet'), hasNamespace);
+  const history = await recordHistory(cluster, seed, durationMs, ({ description, startMs, endMs, resumeMs, recoveryMs }) => {
+    console.log(`${description}: lasted ${Math.round(endMs - startMs)} ms; new block after ${Math.round(resumeMs)} ms, everywhere after ${Math.round(recoveryMs)} ms`);
+  });
+  console.log([...countResponses(history)].map(([key, count]) => `${key}: ${count}`).sort().join('; '));
+
+  const model = new Model(history);
+  let violationCount = 0;
+  for (const [name, rule] of Object.entries(RULES)) {
+    const violations = [...rule(history, model)];
+    violationCount += violations.length;
+    console.log(violations.length === 0 ? `ok    ${name}` : `FAIL  ${name}: ${violations.length} violations`);
+    for (const violation of violations.slice(0, MAX_PRINTED_VIOLATIONS)) console.log(`      ${violation}`);
+  }
+  const { faults, exchanges, blocks, entries } = history;
+  console.log(`seed ${seed}: ${faults.length} faults, ${exchanges.length} requests, ${blocks.length} blocks, ${entries.length} entries, ${violationCount} violations`);
+  return violationCount === 0 ? 0 : 1;
+}
+
+function canCreateNamespace(): boolean {
+  return spawnSync('unshare', ['--net', 'ip', 'rule', 'add', 'ipproto', '17', 'sport', '1', 'blackhole']).status === 0;
+}
+
+/** Runs the worker in a process group of its own. However the worker ends, it kills that group and deletes the data. */
+async function superviseWorker(seed: string, durationMs: number): Promise<number> {
+  const parentNamespace = canCreateNamespace() ? getNamespace() : undefined;
+  const options: RunOptions = { seed, durationMs, parentNamespace, directory: mkdtempSync(join(tmpdir(), 'dovetail-promises-')) };
+  const command = [process.execPath, fileURLToPath(import.meta.url), '--worker', JSON.stringify(options)];
+  const [executable = '', ...args] = parentNamespace ? ['unshare', '--net', ...command] : command;
+  const worker = spawn(executable, args, { detached: true, stdio: ['pipe', 'inherit', 'inherit'] });
+  for (const signal of ['SIGINT', 'SIGTERM', 'SIGHUP']) process.on(signal, () => worker.kill('SIGKILL'));
+  try {
+    await once(worker, 'exit');
+    return worker.exitCode ?? 1;
+  } finally {
+    try {
+      if (worker.pid) process.kill(-worker.pid, 'SIGKILL');
+    } catch {
+      // The group is already empty.
+    }
+    removeDirectory(options.directory);
+  }
+}
+
+const { values } = parseArgs({ options: { seed: { type: 'string' }, duration: { type: 'string', default: '60' }, worker: { type: 'string' } } });
+if (values.worker) process.exit(await runWorker(JSON.parse(values.worker) as RunOptions));
+const durationSeconds = Number(values.duration);
+assert(durationSeconds >= 10 && durationSeconds <= 600, `--duration is ${values.duration}, expected 10 to 600 seconds`);
+process.exit(await superviseWorker(values.seed ?? String(randomInt(2 ** 31)), 1000 * durationSeconds));

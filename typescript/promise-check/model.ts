@@ -1,0 +1,72 @@
+import { parseGenesis, type Network, type Transfer } from '../src/index.js';
+import { ACCOUNTS_PER_FIRM, formatKey, getFirm, INITIAL_BALANCE, type Entry, type History, type Movement } from './history.js';
+
+export function formatTransfer({ id, debit_account: debit, credit_account: credit, currency, amount, reference }: Transfer): string {
+  return [id, debit, credit, currency, amount, reference].join(' ');
+}
+
+export function formatEntry({ position, result, transfer }: Omit<Entry, 'firm'>): string {
+  return `${position.height}.${position.index} ${result} ${formatTransfer(transfer)}`;
+}
+
+export function formatMovement({ position, timestamp_ms: timestamp, account, amount, balance, transfer }: Movement): string {
+  return `${position.height}.${position.index} ${timestamp} ${account} ${amount} ${balance} ${formatTransfer(transfer)}`;
+}
+
+function getOrCreateList<K, V>(lists: Map<K, V[]>, key: K): V[] {
+  const list = lists.get(key) ?? [];
+  lists.set(key, list);
+  return list;
+}
+
+/** The ledger that results from executing a history's final entries in order, without using their reported results. */
+export class Model {
+  readonly network: Network;
+  readonly orderedEntries: (Entry & { expectedResult: string })[] = [];
+  readonly #entries = new Map<string, Entry>();
+  readonly #accountMovements = new Map<string, Movement[]>();
+  readonly #firmMovements = new Map<number, Movement[]>();
+
+  constructor(private readonly history: History) {
+    this.network = parseGenesis(history.genesis);
+    for (const entry of history.entries.toSorted(({ position: a }, { position: b }) => a.height - b.height || a.index - b.index)) {
+      this.#entries.set(formatKey(entry.firm, entry.transfer.id), entry);
+      this.orderedEntries.push({ ...entry, expectedResult: this.#executeEntry(entry) });
+    }
+  }
+
+  #executeEntry({ transfer, position }: Entry): string {
+    const amount = BigInt(transfer.amount);
+    if (Number(transfer.credit_account.split('-')[1]) >= ACCOUNTS_PER_FIRM) return 'unknown_credit_account';
+    if (this.getBalance(transfer.debit_account, Infinity) < amount) return 'insufficient_funds';
+    for (const [account, change] of [[transfer.debit_account, -amount], [transfer.credit_account, amount]] as const) {
+      const balance = String(this.getBalance(account, Infinity) + change);
+      const movement = { position, timestamp_ms: this.getTimestamp(position.height), account, amount: String(change), balance, transfer };
+      this.getAccountMovements(account).push(movement);
+      this.getFirmMovements(getFirm(account)).push(movement);
+    }
+    return 'settled';
+  }
+
+  getEntry(firm: number, id: string): Entry | undefined {
+    return this.#entries.get(formatKey(firm, id));
+  }
+
+  getAccountMovements(account: string): Movement[] {
+    return getOrCreateList(this.#accountMovements, account);
+  }
+
+  getFirmMovements(firm: number): Movement[] {
+    return getOrCreateList(this.#firmMovements, firm);
+  }
+
+  /** Returns the balance after the block at `height`. */
+  getBalance(account: string, height: number): bigint {
+    return BigInt(this.getAccountMovements(account).findLast(({ position }) => position.height <= height)?.balance ?? INITIAL_BALANCE);
+  }
+
+  /** Returns NaN if the chain has no block at `height`. */
+  getTimestamp(height: number): number {
+    return this.history.blocks[height - 1]?.header.timestamp_ms ?? NaN;
+  }
+}

@@ -1,0 +1,32 @@
+import assert from 'node:assert/strict';
+import { createHash } from 'node:crypto';
+
+/** A deterministic stream of random values for each `seed`. */
+export class Random {
+  #counter = 0;
+
+  constructor(private readonly seed: string) {}
+
+  #drawBytes(): Buffer {
+    return createHash('sha256').update(`${this.seed}/${this.#counter++}`).digest();
+  }
+
+  /** Returns an integer from 0 to `limit` - 1. */
+  drawInteger(limit: number): number {
+    return this.#drawBytes().readUIntBE(0, 6) % limit;
+  }
+
+  drawElement<T>(values: readonly T[]): T {
+    const value = values[this.drawInteger(values.length)];
+    assert(value !== undefined, 'values is empty');
+    return value;
+  }
+
+  drawPermutation<T>(values: readonly T[]): T[] {
+    return values.map((value) => ({ value, rank: this.drawInteger(2 ** 40) })).sort((a, b) => a.rank - b.rank).map(({ value }) => value);
+  }
+
+  drawUuid(): string {
+    return this.#drawBytes().toString('hex', 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');
+  }
+}

@@ -1,0 +1,85 @@
+import { Agent, request as createRequest } from 'node:http';
+import { json as readJsonBody } from 'node:stream/consumers';
+import { setTimeout as sleep } from 'node:timers/promises';
+import type { Validator } from './cluster.js';
+import { getTimeMs, type Exchange, type Request, type ResponseBody } from './history.js';
+
+const REQUEST_TIMEOUT_MS = 8_000;
+const SUBMIT_WAIT_MS = 1_500;
+const POLL_INTERVAL_MS = 50;
+/** Far above any healthy recovery, so that a loaded machine does not fail a run. */
+const PROGRESS_TIMEOUT_MS = 90_000;
+
+function formatPath(request: Request): string {
+  switch (request.kind) {
+    case 'submit':
+      return `transactions?wait_ms=${SUBMIT_WAIT_MS}`;
+    case 'lookup':
+      return `transfers/${request.firm}/${request.id}`;
+    case 'receipt':
+      return `transfers/${request.firm}/${request.id}/receipt`;
+    case 'status':
+    case 'evidence':
+      return request.kind;
+    case 'account':
+      return `accounts/${request.account}`;
+    case 'blocks':
+      return `blocks?from=${request.from}&limit=${request.limit}`;
+    case 'feed':
+      return `firms/${request.firm}/feed?cursor=${request.cursor}`;
+    case 'statement':
+      return `accounts/${request.account}/statement?from_height=${request.fromHeight}${request.toHeight ? `&to_height=${request.toHeight}` : ''}`;
+  }
+}
+
+/** An HTTP client that records every request and response. */
+export class Recorder {
+  readonly exchanges: Exchange[] = [];
+  /** The greatest height that any validator has shown. */
+  maxHeight = 0;
+  readonly #agent = new Agent({ keepAlive: true });
+
+  async sendRequest(validator: Validator, request: Request, minHeight = 0): Promise<Exchange> {
+    const url = new URL(`/v1/${formatPath(request)}`, validator.url);
+    if (minHeight > 0) url.searchParams.set('min_height', String(minHeight));
+    const payload = request.kind === 'submit' ? JSON.stringify({ transactions: [request.encoded] }) : undefined;
+    const startMs = getTimeMs();
+    const [httpStatus, body] = await new Promise<[number, ResponseBody]>((resolve) => {
+      const reportNoResponse = (): void => resolve([0, {}]);
+      const options = { method: payload ? 'POST' : 'GET', agent: this.#agent, timeout: REQUEST_TIMEOUT_MS };
+      const call = createRequest(url, options, (response) => {
+        readJsonBody(response).then((value) => resolve([response.statusCode ?? 0, value as ResponseBody]), reportNoResponse);
+      });
+      call.on('timeout', () => call.destroy()).on('error', reportNoResponse).end(payload);
+    });
+    const exchange = { validator: validator.index, request, minHeight, startMs, endMs: getTimeMs(), httpStatus, body };
+    this.exchanges.push(exchange);
+    this.maxHeight = Math.max(this.maxHeight, body.height ?? 0, ...(body.results ?? []).map(({ position }) => position?.height ?? 0));
+    return exchange;
+  }
+
+  /** Repeats `request` at each of `validators` in turn, and returns the first response that `isExpected` accepts. */
+  async waitForResponse(
+    validators: readonly Validator[],
+    request: Request,
+    minHeight: number,
+    isExpected = (exchange: Exchange): boolean => exchange.httpStatus === 200,
+  ): Promise<Exchange> {
+    for (const deadline = getTimeMs() + PROGRESS_TIMEOUT_MS; ; await sleep(POLL_INTERVAL_MS)) {
+      for (const validator of validators) {
+        const exchange = await this.sendRequest(validator, request, minHeight);
+        if (isExpected(exchange)) return exchange;
+        if (exchange.endMs > deadline) throw new Error(`no progress in ${PROGRESS_TIMEOUT_MS} ms; the last exchange is ${JSON.stringify(exchange)}`);
+      }
+    }
+  }
+
+  /** Returns the first status of one of `validators` whose head has a timestamp after `timeMs`. */
+  waitForLedgerTime(validators: readonly Validator[], timeMs: number): Promise<Exchange> {
+    return this.waitForResponse(validators, { kind: 'status' }, 0, ({ httpStatus, body }) => httpStatus === 200 && (body.ledger_time_ms ?? 0) > timeMs);
+  }
+
+  closeConnections(): void {
+    this.#agent.destroy();
+  }
+}

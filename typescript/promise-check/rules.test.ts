@@ -1,0 +1,148 @@
+// Records one real history, and shows that each rule accepts it and rejects an altered copy.
+import assert from 'node:assert/strict';
+import { mkdtempSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { test } from 'node:test';
+import { Cluster } from './cluster.js';
+import type { Entry, Exchange, History, Outcome, Request, ResponseBody } from './history.js';
+import { Model } from './model.js';
+import { MAX_RESUME_MS, RULES } from './rules.js';
+import { recordHistory } from './run.js';
+
+const DURATION_MS = 10_000;
+const OTHER_HASH = 'ab'.repeat(32);
+
+function requireValue<T>(value: T | undefined): T {
+  assert(value !== undefined, 'the recorded history lacks the value to alter');
+  return value;
+}
+
+function findExchange(history: History, kind: Request['kind'], isSuitable: (body: ResponseBody) => unknown = () => true): Exchange {
+  return requireValue(history.exchanges.find(({ request, httpStatus, body }) => request.kind === kind && httpStatus === 200 && isSuitable(body)));
+}
+
+function findOutcome(history: History, status: string): Outcome {
+  return requireValue(history.exchanges.flatMap(({ body }) => body.results ?? []).find((outcome) => outcome.status === status));
+}
+
+function findEntry(history: History, result: string): Entry {
+  return requireValue(history.entries.find((entry) => entry.result === result));
+}
+
+/** Replaces the response to every submission that contains one settled transfer. */
+function alterSubmissions(history: History, alter: (exchange: Exchange) => unknown): void {
+  const { id } = findEntry(history, 'settled').transfer;
+  history.exchanges.filter(({ request }) => request.kind === 'submit' && request.transfers.some((transfer) => transfer.id === id)).forEach(alter);
+}
+
+function appendExchange(history: History, changes: Partial<Exchange>): void {
+  const last = requireValue(history.exchanges.at(-1));
+  history.exchanges.push({ ...last, startMs: last.endMs + 1, endMs: last.endMs + 2, ...changes });
+}
+
+const findMovements = (history: History) => requireValue(findExchange(history, 'feed', (body) => !body.has_more && body.movements?.[1]).body.movements);
+const findPosition = (history: History) => requireValue(findOutcome(history, 'settled').position);
+const getSecondBlock = (history: History) => requireValue(history.blocks[1]);
+const getFirstFault = (history: History) => requireValue(history.faults[0]);
+
+const ALTERATIONS: { [Name in keyof typeof RULES]: Record<string, (history: History) => unknown> } = {
+  single_chain: {
+    'another head': (history) => (findExchange(history, 'status').body.block_hash = OTHER_HASH),
+    'another header': (history) => (requireValue(findExchange(history, 'blocks', (body) => body.blocks?.[0]).body.blocks?.[0]).header.state_hash = OTHER_HASH),
+    'another ledger time': (history) => (findExchange(history, 'status').body.ledger_time_ms = 1),
+    'a lost last block': (history) => history.blocks.pop(),
+  },
+  certificates: {
+    'the sortition proof of another round': (history) => (getSecondBlock(history).header.proposer_proof = requireValue(history.blocks[0]).header.proposer_proof),
+    'too little commit stake': (history) => (getSecondBlock(history).certificate.commit.signers = '03'),
+  },
+  append_only: {
+    'a lower head': (history) => appendExchange(history, { request: { kind: 'status' }, body: { height: history.blocks.length - 1 } }),
+    'a missing block': (history) => appendExchange(history, { request: { kind: 'blocks', from: history.blocks.length, limit: 1 }, body: { blocks: [] } }),
+  },
+  min_height: {
+    'a stale read': (history) => (findExchange(history, 'account').minHeight = history.blocks.length + 1),
+    'a stale expiry': (history) => (findExchange(history, 'submit', (body) => body.results?.[0]?.status === 'expired').minHeight = history.blocks.length + 1),
+  },
+  finality: {
+    'another position': (history) => findPosition(history).index++,
+    'another result': (history) => Object.assign(findOutcome(history, 'rejected'), { status: 'settled', result: 'settled' }),
+    'a lost acknowledged transfer': (history) => {
+      const { height, index } = findPosition(history);
+      history.entries = history.entries.filter(({ position }) => position.height !== height || position.index !== index);
+    },
+  },
+  absence: {
+    'not_found for a certified transfer': (history) => {
+      const { firm, transfer, position } = findEntry(history, 'settled');
+      appendExchange(history, { request: { kind: 'lookup', firm, id: transfer.id }, httpStatus: 404, body: { code: 'not_found', height: position.height } });
+    },
+  },
+  expiry: { 'an early expiry': (history) => (findOutcome(history, 'expired').height = 1) },
+  id_conflict: { 'a conflict for equal content': (history) => (findOutcome(history, 'settled').code = 'id_conflict') },
+  authorization: {
+    'an amount that nobody signed': (history) => (findEntry(history, 'settled').transfer.amount += '0'),
+    'a settled transfer that was always refused': (history) => alterSubmissions(history, (exchange) => Object.assign(exchange, { httpStatus: 503, body: {} })),
+    'a settled transfer with a wrong signature': (history) => alterSubmissions(history, ({ request }) => Object.assign(request, { isAuthorized: false })),
+    'a settlement after the expiry': (history) => alterSubmissions(history, ({ request }) => Object.assign(request, { expiryMs: 1 })),
+  },
+  execution: {
+    'a double spend': (history) => (findEntry(history, 'insufficient_funds').result = 'settled'),
+    'an entry that no ID accounts for': (history) => getSecondBlock(history).header.entry_count++,
+  },
+  balances: { 'a wrong balance': (history) => (findExchange(history, 'account').body.balance += '1') },
+  feeds: {
+    'a gap': (history) => findMovements(history).shift(),
+    'a repetition': (history) => findMovements(history).unshift(requireValue(findMovements(history)[0])),
+    'a truncated last page': (history) => findMovements(history).pop(),
+  },
+  statements: {
+    'a missing movement': (history) => findExchange(history, 'statement', (body) => body.entries?.[0]).body.entries?.pop(),
+    'a wrong opening balance': (history) => (findExchange(history, 'statement').body.opening_balance += '1'),
+  },
+  receipts: {
+    'an altered amount': (history) => (requireValue(findExchange(history, 'receipt').body.entry).transfer.amount += '1'),
+    'too little commit stake': (history) => (requireValue(findExchange(history, 'receipt').body.block).certificate.commit.signers = '03'),
+  },
+  error_codes: {
+    'an internal error': (history) => appendExchange(history, { httpStatus: 500, body: {} }),
+    'a height with catching_up': (history) => appendExchange(history, { httpStatus: 503, body: { code: 'catching_up', height: 1 } }),
+  },
+  halt: { 'blocks without a quorum': (history) => Object.assign(getFirstFault(history), { preventsQuorum: true, endMs: Infinity }) },
+  resumption: { 'a late resumption': (history) => (getFirstFault(history).resumeMs = MAX_RESUME_MS + 1) },
+  no_equivocation: { 'a proof of equivocation': (history) => (findExchange(history, 'evidence').body.evidence = [{}]) },
+  no_crash: { 'a panic': (history) => history.exits.push({ validator: 0, isDiskCorrupted: true, logTail: 'panic' }) },
+  coverage: { 'no receipt': (history) => (history.exchanges = history.exchanges.filter(({ request }) => request.kind !== 'receipt')) },
+};
+
+// Without a handler, these signals end the process without the 'exit' event that stops the cluster.
+for (const signal of ['SIGINT', 'SIGTERM', 'SIGHUP']) process.once(signal, () => process.exit(1));
+
+async function recordSampleHistory(): Promise<History> {
+  const directory = mkdtempSync(join(tmpdir(), 'dovetail-promises-'));
+  let cluster: Cluster | undefined;
+  process.once('exit', () => {
+    void cluster?.killValidators(cluster.validators);
+    rmSync(directory, { recursive: true, force: true, maxRetries: 10 });
+  });
+  cluster = await Cluster.create(join(directory, 'devnet'), false);
+  return recordHistory(cluster, 'rules', DURATION_MS, () => {});
+}
+
+test('each rule accepts a real history and rejects an altered one', async (context) => {
+  const original = await recordSampleHistory();
+  // A JSON copy shares no objects between the final entries and the responses that they came from.
+  const encoded = JSON.stringify(original);
+  for (const name of Object.keys(RULES) as (keyof typeof RULES)[]) {
+    const listViolations = (history: History): string[] => [...RULES[name](history, new Model(history))];
+    await context.test(`${name} accepts the real history`, () => assert.deepEqual(listViolations(original), []));
+    for (const [description, alter] of Object.entries(ALTERATIONS[name])) {
+      await context.test(`${name} rejects ${description}`, () => {
+        const history = JSON.parse(encoded) as History;
+        alter(history);
+        assert.notDeepEqual(listViolations(history), []);
+      });
+    }
+  }
+});

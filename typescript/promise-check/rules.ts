@@ -1,0 +1,301 @@
+// Each rule yields one message for each violation of a promise in docs/guarantees.md.
+import { hashHeader } from '../src/block.js';
+import { computeDigest } from '../src/digest.js';
+import { createGenesisHead, verifyReceipt, verifyRecord, type Transfer } from '../src/index.js';
+import { computePathRoot } from '../src/receipt.js';
+import { resultCodec } from '../src/structures.js';
+import { hashTransfer } from '../src/transaction.js';
+import { formatKey, getFirm, type Exchange, type History, type Outcome, type Submission } from './history.js';
+import { formatEntry, formatMovement, formatTransfer, type Model } from './model.js';
+
+type Rule = (history: History, model: Model) => Iterable<string>;
+
+const RETRYABLE_CODES = ['rate_limited', 'overloaded', 'catching_up', 'behind_min_height', 'cutoff_not_reached', 'unavailable'];
+/** Verifying all handoffs costs about 0.1 s for each epoch. The other receipts are compared with the verified chain. */
+const FULLY_VERIFIED_RECEIPT_COUNT = 4;
+/** A signal takes effect asynchronously, and a block may be stamped shortly before its round. */
+const FAULT_ONSET_MS = 500;
+/** Far above a healthy restart, so that a loaded machine does not fail a run. The report has the measured times. */
+export const MAX_RESUME_MS = 30_000;
+
+function describeExchange({ validator, request, minHeight, httpStatus, body, startMs }: Exchange): string {
+  const requestText = JSON.stringify({ ...request, encoded: undefined, transfers: undefined });
+  return `validator ${validator} at ${new Date(startMs).toISOString()}, ${requestText}, min_height ${minHeight}: ${httpStatus} ${JSON.stringify(body).slice(0, 400)}`;
+}
+
+interface TransferReport {
+  exchange: Exchange;
+  outcome: Outcome;
+  firm: number;
+  id: string;
+  submitted?: { submission: Submission; transfer: Transfer };
+}
+
+/** Yields what each submission, lookup and receipt request reported about one transfer. */
+function* listReports(history: History): Generator<TransferReport> {
+  for (const exchange of history.exchanges) {
+    const { request, body, httpStatus } = exchange;
+    if (request.kind === 'lookup' || request.kind === 'receipt') yield { exchange, outcome: body.entry ?? body, firm: request.firm, id: request.id };
+    if (request.kind !== 'submit') continue;
+    for (const [index, transfer] of request.transfers.entries()) {
+      const outcome = body.results?.find((result) => result.transfer_index === index) ?? { status: httpStatus >= 400 ? 'refused' : 'unknown' };
+      yield { exchange, outcome, firm: request.firm, id: transfer.id, submitted: { submission: request, transfer } };
+    }
+  }
+}
+
+/** Returns the heights that a response gives as the validator's head. */
+function listHeadHeights({ request, body, httpStatus }: Exchange): number[] {
+  const heights = [body, ...(body.results ?? [])].flatMap(({ height }) => height ?? []);
+  if (httpStatus !== 200) return heights;
+  if (request.kind === 'statement' && request.toHeight === undefined) heights.push(body.to_height ?? 0);
+  const blockCount = body.blocks?.length ?? 0;
+  if (request.kind === 'blocks' && blockCount > 0 && blockCount < request.limit) heights.push(request.from + blockCount - 1);
+  return heights;
+}
+
+/** Returns a height that a response says the head does not exceed, or Infinity. */
+function getHeadBound(exchange: Exchange): number {
+  const { request, body, httpStatus } = exchange;
+  if (request.kind === 'blocks' && httpStatus === 200 && !body.blocks?.length) return request.from - 1;
+  return Math.min(...listHeadHeights(exchange));
+}
+
+/** Returns the greatest height that a response presents as certified. */
+function getShownHeight(exchange: Exchange): number {
+  const { body } = exchange;
+  const items = [body, body.entry, body.movements?.at(-1), ...(body.results ?? [])];
+  const heights = items.map((item) => item?.position?.height ?? 0);
+  return Math.max(...heights, ...listHeadHeights(exchange), body.to_height ?? 0, body.blocks?.at(-1)?.header.height ?? 0);
+}
+
+function* checkSingleChain({ exchanges, blocks }: History, model: Model): Iterable<string> {
+  const hashes = blocks.map(({ header }) => hashHeader(model.network, header));
+  for (const exchange of exchanges) {
+    const { request, body } = exchange;
+    const firstHeight = request.kind === 'blocks' ? request.from : 0;
+    const hasOtherBlock = body.blocks?.some(({ header, hash }, index) => hash !== hashes[firstHeight + index - 1] || hash !== hashHeader(model.network, header));
+    const hasOtherHead = body.block_hash !== undefined && body.block_hash !== hashes[(body.height ?? 0) - 1];
+    const hasOtherTime = [body, ...(body.results ?? [])].some(({ height, ledger_time_ms: time }) => height && time && time !== model.getTimestamp(height));
+    if (hasOtherBlock || hasOtherHead || hasOtherTime) yield `the response differs from the final chain: ${describeExchange(exchange)}`;
+  }
+}
+
+function* checkCertificates({ blocks }: History, { network }: Model): Iterable<string> {
+  try {
+    blocks.reduce((head, block) => verifyRecord(network, head, block), createGenesisHead(network));
+  } catch (error) {
+    yield String(error);
+  }
+}
+
+/** A request that starts after a response of the same validator ended must not see a lower head, also across restarts. */
+function* checkAppendOnly({ exchanges }: History): Iterable<string> {
+  const events = exchanges.flatMap((exchange) => [{ exchange, timeMs: exchange.startMs, isStart: true }, { exchange, timeMs: exchange.endMs, isStart: false }]);
+  const shownHeights = new Map<number, number>();
+  for (const { exchange, isStart } of events.sort((a, b) => a.timeMs - b.timeMs)) {
+    const shownHeight = shownHeights.get(exchange.validator) ?? 0;
+    if (!isStart) shownHeights.set(exchange.validator, Math.max(shownHeight, getShownHeight(exchange)));
+    else if (getHeadBound(exchange) < shownHeight) yield `the validator had shown height ${shownHeight}: ${describeExchange(exchange)}`;
+  }
+}
+
+function* checkMinHeight({ exchanges }: History): Iterable<string> {
+  for (const exchange of exchanges) {
+    const { request, body, minHeight } = exchange;
+    if (RETRYABLE_CODES.includes(body.code ?? '')) continue;
+    // A submission may be accepted early, but never refused from an older state.
+    const isBelow =
+      request.kind === 'submit'
+        ? body.results?.some(({ status, code, height }) => status !== 'pending' && !RETRYABLE_CODES.includes(code ?? '') && (height ?? Infinity) < minHeight)
+        : getHeadBound(exchange) < minHeight;
+    if (isBelow) yield `the response is from below min_height: ${describeExchange(exchange)}`;
+  }
+}
+
+function* checkFinality(history: History, model: Model): Iterable<string> {
+  for (const { exchange, outcome, firm, id, submitted } of listReports(history)) {
+    const { status, position, result = '' } = outcome;
+    if (!position && status !== 'settled' && status !== 'rejected') continue;
+    const entry = model.getEntry(firm, id);
+    const transfer = submitted?.transfer ?? outcome.transfer;
+    const isEqual = entry && position && transfer && formatEntry(entry) === formatEntry({ position, result, transfer });
+    const hasExpectedStatus = exchange.request.kind === 'receipt' || status === (result === 'settled' ? 'settled' : 'rejected');
+    if (!isEqual || !hasExpectedStatus) yield `the final entry of ${id} is ${entry && formatEntry(entry)}: ${describeExchange(exchange)}`;
+  }
+}
+
+function* checkAbsence(history: History, model: Model): Iterable<string> {
+  for (const { exchange, outcome, firm, id } of listReports(history)) {
+    if (outcome.code !== 'not_found' && outcome.status !== 'pending' && outcome.status !== 'expired') continue;
+    const position = model.getEntry(firm, id)?.position;
+    if (position && position.height <= (outcome.height ?? 0)) yield `${id} has a position at height ${position.height}: ${describeExchange(exchange)}`;
+  }
+}
+
+function* checkExpiry(history: History, model: Model): Iterable<string> {
+  for (const { exchange, outcome, submitted } of listReports(history)) {
+    if (outcome.status === 'expired' && !(model.getTimestamp(outcome.height ?? 0) > (submitted?.submission.expiryMs ?? Infinity))) {
+      yield `ledger time is not past the expiry: ${describeExchange(exchange)}`;
+    }
+  }
+}
+
+function* checkConflicts(history: History, model: Model): Iterable<string> {
+  for (const { exchange, outcome, firm, id, submitted } of listReports(history)) {
+    if (outcome.code !== 'id_conflict' || !submitted) continue;
+    const entry = model.getEntry(firm, id);
+    if (!entry || formatTransfer(entry.transfer) === formatTransfer(submitted.transfer)) yield `${id} has no position with other content: ${describeExchange(exchange)}`;
+  }
+}
+
+/** Each entry needs a submission of its content that was authorized, was not refused, and had not expired at its block. */
+function* checkAuthorization(history: History, model: Model): Iterable<string> {
+  const latestExpiries = new Map<string, number>();
+  for (const { outcome, firm, submitted } of listReports(history)) {
+    if (!submitted?.submission.isAuthorized || outcome.status === 'refused') continue;
+    const key = formatKey(firm, formatTransfer(submitted.transfer));
+    latestExpiries.set(key, Math.max(latestExpiries.get(key) ?? 0, submitted.submission.expiryMs));
+  }
+  for (const entry of history.entries) {
+    const expiryMs = latestExpiries.get(formatKey(entry.firm, formatTransfer(entry.transfer))) ?? 0;
+    if (getFirm(entry.transfer.debit_account) !== entry.firm || !(model.getTimestamp(entry.position.height) <= expiryMs)) {
+      yield `the latest expiry of an accepted submission is ${expiryMs} for entry ${formatEntry(entry)}`;
+    }
+  }
+}
+
+/** The entries fill every position of the chain exactly once, so no ID ran twice and nothing else moved money. */
+function* checkExecution({ blocks }: History, { orderedEntries }: Model): Iterable<string> {
+  const expectedPositions = blocks.flatMap(({ header }) => Array.from({ length: header.entry_count }, (_, index) => `${header.height}.${index}`));
+  const positions = orderedEntries.map(({ position }) => `${position.height}.${position.index}`);
+  if (positions.join() !== expectedPositions.join()) yield `the ${positions.length} entries do not fill the chain's ${expectedPositions.length} positions`;
+  for (const entry of orderedEntries) if (entry.result !== entry.expectedResult) yield `expected ${entry.expectedResult} for entry ${formatEntry(entry)}`;
+}
+
+function* checkBalances({ exchanges }: History, model: Model): Iterable<string> {
+  for (const exchange of exchanges) {
+    const { request, body, httpStatus } = exchange;
+    if (request.kind !== 'account' || httpStatus !== 200) continue;
+    const expected = String(model.getBalance(request.account, body.height ?? 0));
+    if (body.balance !== expected) yield `expected balance ${expected}: ${describeExchange(exchange)}`;
+  }
+}
+
+function* checkFeeds({ exchanges }: History, model: Model): Iterable<string> {
+  for (const exchange of exchanges) {
+    const { request, body, httpStatus } = exchange;
+    if (request.kind !== 'feed' || httpStatus !== 200) continue;
+    const movements = body.movements ?? [];
+    const allMovements = model.getFirmMovements(request.firm);
+    const endOffset = request.offset + movements.length;
+    const isEqual = movements.map(formatMovement).join() === allMovements.slice(request.offset, endOffset).map(formatMovement).join();
+    const isTruncated = !body.has_more && (allMovements[endOffset]?.position.height ?? Infinity) <= (body.height ?? 0);
+    if (!isEqual || isTruncated) yield `the page has a gap, a repetition or a wrong movement: ${describeExchange(exchange)}`;
+  }
+}
+
+function* checkStatements({ exchanges }: History, model: Model): Iterable<string> {
+  for (const exchange of exchanges) {
+    const { request, body, httpStatus } = exchange;
+    if (request.kind !== 'statement' || httpStatus !== 200) continue;
+    const { account, fromHeight, toHeight = body.to_height ?? 0 } = request;
+    const movements = model.getAccountMovements(account).filter(({ position }) => position.height >= fromHeight && position.height <= toHeight);
+    const expected = [toHeight, model.getBalance(account, fromHeight - 1), model.getBalance(account, toHeight), ...movements.map(formatMovement)];
+    const actual = [body.to_height, body.opening_balance, body.closing_balance, ...(body.entries ?? []).map(formatMovement)];
+    if (actual.join() !== expected.join()) yield `the statement differs from the model: ${describeExchange(exchange)}`;
+  }
+}
+
+function* checkReceipts({ exchanges, blocks }: History, { network }: Model): Iterable<string> {
+  const receipts = exchanges.filter(({ request, httpStatus }) => request.kind === 'receipt' && httpStatus === 200);
+  for (const [index, exchange] of receipts.entries()) {
+    try {
+      if (index % Math.ceil(receipts.length / FULLY_VERIFIED_RECEIPT_COUNT) === 0) verifyReceipt(network, exchange.body);
+      const { entry, block } = exchange.body;
+      const certified = entry && blocks[entry.position.height - 1];
+      if (!certified || !block || hashHeader(network, block.header) !== certified.hash) throw new Error('the header is not in the final chain');
+      const leaf = computeDigest(network.genesisHash, 'entry', entry.salt, hashTransfer(network, entry.firm, entry.transfer), resultCodec.encode(entry.result));
+      const root = computePathRoot(network, leaf, entry.position.index, block.header.entry_count, entry.path);
+      if (root !== block.header.entries_root) throw new Error('entry.path does not lead to entries_root');
+    } catch (error) {
+      yield `${String(error)}: ${describeExchange(exchange)}`;
+    }
+  }
+}
+
+function* checkErrorCodes({ exchanges }: History): Iterable<string> {
+  for (const exchange of exchanges) {
+    const { request, body, httpStatus } = exchange;
+    const expectedCodes = [...RETRYABLE_CODES];
+    if (request.kind === 'lookup' || request.kind === 'receipt') expectedCodes.push('not_found');
+    if (request.kind === 'submit') expectedCodes.push(...(request.isAuthorized ? ['id_conflict', 'unknown_credit_account'] : ['invalid_signature', 'unauthorized_account']));
+    const codes = [...(httpStatus >= 300 ? [body.code ?? 'none'] : []), ...(body.results ?? []).flatMap(({ code }) => code ?? [])];
+    const leaksHeight = body.code === 'catching_up' && body.height !== undefined;
+    if (leaksHeight || codes.some((code) => !expectedCodes.includes(code))) yield `the error is not documented for this request: ${describeExchange(exchange)}`;
+  }
+}
+
+function* checkHalts({ exchanges, faults }: History, model: Model): Iterable<string> {
+  for (const { description, startMs, endMs } of faults.filter(({ preventsQuorum }) => preventsQuorum)) {
+    const exchange = exchanges.find((candidate) => candidate.endMs < endMs && model.getTimestamp(getShownHeight(candidate)) > startMs + FAULT_ONSET_MS);
+    if (exchange) yield `a block was proposed and certified during "${description}": ${describeExchange(exchange)}`;
+  }
+}
+
+function* checkResumption({ faults }: History): Iterable<string> {
+  for (const { description, resumeMs } of faults) {
+    if (resumeMs > MAX_RESUME_MS) yield `the ledger resumed ${Math.round(resumeMs)} ms after "${description}", expected at most ${MAX_RESUME_MS}`;
+  }
+}
+
+function* checkEquivocation({ exchanges }: History): Iterable<string> {
+  for (const exchange of exchanges) if (exchange.body.evidence?.length) yield `a validator signed conflicting messages: ${describeExchange(exchange)}`;
+}
+
+function* checkExits({ exits }: History): Iterable<string> {
+  for (const { validator, isDiskCorrupted, logTail } of exits) {
+    if (!isDiskCorrupted || !logTail.includes('index is damaged')) yield `validator ${validator} ended by itself: ${logTail}`;
+  }
+}
+
+/** Returns the number of responses of each request kind and status or code, and of each transfer outcome. */
+export function countResponses({ exchanges }: History): Map<string, number> {
+  const counts = new Map<string, number>();
+  for (const { request, body, httpStatus } of exchanges) {
+    const names = body.results?.map(({ code, result, status }) => code ?? result ?? status) ?? [body.code ?? (httpStatus === 0 ? 'no_response' : 'ok')];
+    for (const key of names.map((name) => `${request.kind} ${name}`)) counts.set(key, (counts.get(key) ?? 0) + 1);
+  }
+  return counts;
+}
+
+/** A history without successful responses would satisfy the other rules vacuously. */
+function* checkCoverage(history: History): Iterable<string> {
+  const counts = countResponses(history);
+  const reads = ['status', 'account', 'lookup', 'blocks', 'feed', 'statement', 'receipt'].map((kind) => `${kind} ok`);
+  const outcomes = ['settled', 'insufficient_funds', 'expired', 'id_conflict'].map((name) => `submit ${name}`);
+  for (const key of [...reads, ...outcomes]) if (!counts.has(key)) yield `the history has no response of type "${key}"`;
+}
+
+export const RULES = {
+  single_chain: checkSingleChain,
+  certificates: checkCertificates,
+  append_only: checkAppendOnly,
+  min_height: checkMinHeight,
+  finality: checkFinality,
+  absence: checkAbsence,
+  expiry: checkExpiry,
+  id_conflict: checkConflicts,
+  authorization: checkAuthorization,
+  execution: checkExecution,
+  balances: checkBalances,
+  feeds: checkFeeds,
+  statements: checkStatements,
+  receipts: checkReceipts,
+  error_codes: checkErrorCodes,
+  halt: checkHalts,
+  resumption: checkResumption,
+  no_equivocation: checkEquivocation,
+  no_crash: checkExits,
+  coverage: checkCoverage,
+} satisfies Record<string, Rule>;

@@ -1,0 +1,90 @@
+import { setTimeout as sleep } from 'node:timers/promises';
+import type { Cluster, Validator } from './cluster.js';
+import { FAULT_TYPES, injectFault, saveBackup } from './faults.js';
+import { formatKey, getTimeMs, type Block, type Entry, type Fault, type History, type Submission } from './history.js';
+import { Random } from './random.js';
+import { Recorder } from './recorder.js';
+import { Workload } from './workload.js';
+
+const CONCURRENT_LOOKUPS_PER_VALIDATOR = 2;
+const BLOCK_PAGE_LENGTH = 100;
+
+async function readBlocks(recorder: Recorder, validator: Validator, height: number): Promise<Block[]> {
+  const blocks: Block[] = [];
+  while (blocks.length < height) {
+    const request = { kind: 'blocks', from: blocks.length + 1, limit: Math.min(BLOCK_PAGE_LENGTH, height - blocks.length) } as const;
+    const { body } = await recorder.waitForResponse([validator], request, height, (exchange) => Boolean(exchange.body.blocks?.length));
+    blocks.push(...(body.blocks ?? []));
+  }
+  return blocks;
+}
+
+async function readFeed(recorder: Recorder, validator: Validator, firm: number, height: number): Promise<void> {
+  for (let cursor = '0', offset = 0, hasMore = true; hasMore; ) {
+    const { body } = await recorder.waitForResponse([validator], { kind: 'feed', firm, cursor, offset }, height);
+    cursor = body.next ?? cursor;
+    offset += body.movements?.length ?? 0;
+    hasMore = body.has_more ?? false;
+  }
+}
+
+/** Looks up every ID that was ever signed. */
+async function readEntries(cluster: Cluster, recorder: Recorder, submissions: Submission[], height: number): Promise<Entry[]> {
+  const keys = new Map(submissions.flatMap(({ firm, transfers }) => transfers.map(({ id }) => [formatKey(firm, id), { firm, id }] as const)));
+  const remainingKeys = keys.values();
+  const entries: Entry[] = [];
+  const lookUpKeys = async (validator: Validator): Promise<void> => {
+    for (const key of remainingKeys) {
+      const { body } = await recorder.waitForResponse([validator], { kind: 'lookup', ...key }, height, ({ httpStatus }) => httpStatus === 200 || httpStatus === 404);
+      if (body.position && body.transfer && body.result) entries.push({ firm: key.firm, position: body.position, transfer: body.transfer, result: body.result });
+    }
+  };
+  await Promise.all(cluster.validators.flatMap((validator) => Array.from({ length: CONCURRENT_LOOKUPS_PER_VALIDATOR }, () => lookUpKeys(validator))));
+  return entries;
+}
+
+/** Runs the workload under faults for at least `durationMs`, reads the final state of every validator, and stops them. */
+export async function recordHistory(cluster: Cluster, seed: string, durationMs: number, reportFault: (fault: Fault) => void): Promise<History> {
+  const { validators } = cluster;
+  const recorder = new Recorder();
+  const random = new Random(`${seed}/faults`);
+  const faults: Fault[] = [];
+  let workload: Workload | undefined;
+  try {
+    validators.forEach(saveBackup);
+    cluster.startValidators(validators);
+    await Promise.all(validators.map((validator) => recorder.waitForLedgerTime([validator], getTimeMs())));
+    workload = new Workload(cluster, recorder, seed);
+    for (const deadline = getTimeMs() + durationMs; getTimeMs() < deadline; ) {
+      for (const type of random.drawPermutation(FAULT_TYPES)) {
+        await sleep(300 + random.drawInteger(1_000));
+        const fault = await injectFault(cluster, recorder, type, `${seed}/fault/${faults.length}`);
+        faults.push(fault);
+        reportFault(fault);
+        if (getTimeMs() >= deadline) break;
+      }
+    }
+    await workload.stop();
+
+    // After the last expiry, no ID can get a position any more.
+    const lastExpiryMs = workload.submissions.reduce((latest, { expiryMs }) => Math.max(latest, expiryMs), 0);
+    await recorder.waitForLedgerTime(validators, lastExpiryMs);
+    const entries = await readEntries(cluster, recorder, workload.submissions, recorder.maxHeight);
+    await Promise.all(
+      validators.map(async (validator) => {
+        await readBlocks(recorder, validator, recorder.maxHeight);
+        for (const { firm } of validators) await readFeed(recorder, validator, firm, recorder.maxHeight);
+        await recorder.waitForResponse([validator], { kind: 'evidence' }, 0);
+      }),
+    );
+    const blocks = await readBlocks(recorder, random.drawElement(validators), recorder.maxHeight);
+    return { genesis: cluster.genesis, exchanges: recorder.exchanges, faults, exits: cluster.exits, blocks, entries };
+  } catch (error) {
+    for (const validator of validators) console.error(`log of validator ${validator.index}:\n${cluster.readLogTail(validator, 8)}`);
+    throw error;
+  } finally {
+    await cluster.killValidators(validators);
+    await workload?.stop();
+    recorder.closeConnections();
+  }
+}
