@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/chaintest"
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -154,7 +155,7 @@ func FuzzVerifyReceipt(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var receipt protocol.Receipt
-		if json.Unmarshal(data, &receipt) != nil || verify.VerifyReceipt(sample.Genesis, &receipt) != nil {
+		if strictjson.Unmarshal(data, &receipt) != nil || verify.VerifyReceipt(sample.Genesis, &receipt) != nil {
 			return
 		}
 		genuine := sample.BuildReceipt(receipt.Entry.Position.Height, int(receipt.Entry.Position.Index)).Entry
@@ -196,7 +197,7 @@ func BenchmarkChain2000(b *testing.B) {
 			for b.Loop() {
 				chain := *start
 				records = nil
-				requireNoError(b, json.Unmarshal(data, &records))
+				requireNoError(b, strictjson.Unmarshal(data, &records))
 				for page := range slices.Chunk(records, appendLength) {
 					requireNoError(b, chain.Append(page...))
 				}

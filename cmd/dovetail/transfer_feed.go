@@ -2,7 +2,9 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
@@ -54,15 +56,8 @@ with no gap and no repetition.`,
 				}
 				return output.Flush()
 			}
-			for hasMore := true; hasMore; {
-				page, err := ledger.GetFeed(ctx, query)
-				if err != nil {
-					return err
-				}
-				if err := printPage(page); err != nil {
-					return err
-				}
-				hasMore = page.HasMore
+			if err := readFeedToHead(ctx, ledger, query, printPage); err != nil {
+				return err
 			}
 			if !shouldFollow {
 				return nil
@@ -86,6 +81,22 @@ with no gap and no repetition.`,
 	flags.BoolVarP(&shouldFollow, "follow", "f", false, "keep printing new movements until interrupted")
 	command.MarkFlagsMutuallyExclusive("cursor", "from-height")
 	return command
+}
+
+// readFeedToHead calls onPage for each page up to the head. It requests the next page meanwhile.
+func readFeedToHead(ctx context.Context, ledger *client.Client, query client.FeedQuery, onPage func(*client.FeedPage) error) error {
+	page, err := ledger.GetFeed(ctx, query)
+	for err == nil && page.HasMore {
+		current, handled := page, make(chan error, 1)
+		go func() { handled <- onPage(current) }()
+		query.Cursor, query.FromHeight = page.Next, 0
+		page, err = ledger.GetFeed(ctx, query)
+		err = errors.Join(err, <-handled)
+	}
+	if err != nil {
+		return err
+	}
+	return onPage(page)
 }
 
 // writeMovement quotes the reference, which another firm chose and which may hold terminal escapes.

@@ -178,6 +178,9 @@ func TestInterruptedFileIsPaidOnceAfterBeingSavedAgain(t *testing.T) {
 	}
 	writeFile("\ufeffFrom;To;Currency;Amount major\r\n", "F0-1;F1-%d;USD;0,1\r\n", "")
 	f.expect(send, 0, fmt.Sprintf("%d rows: %[1]d settled", rowCount))
+	if lineCount := strings.Count(f.expect("transfer feed --firm 1", 0), "\n"); lineCount != rowCount {
+		t.Errorf("the payee's feed has %d lines, expected %d", lineCount, rowCount)
+	}
 	results, err := os.ReadFile(f.getPath("results.csv"))
 	f.check(err)
 	if spent, settledCount := f.getSpentAmount(), bytes.Count(results, []byte(",settled,")); spent != 10*rowCount || settledCount != rowCount {

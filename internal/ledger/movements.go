@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // MaxPageMovements bounds the limit of a page.
@@ -84,24 +85,30 @@ func (l *Ledger) ReadFeed(firm protocol.FirmID, start Cursor, limit int) (*Movem
 	}
 	page := &MovementPage{Next: max(start, reader.end), Head: reader.head}
 	cursor := start
+	var chunk []byte
+	var row entryRow
 	for _, chunkEnd := range chunkEnds {
 		lastRow := Cursor(chunkEnd).getRowNumber()
 		cursor = max(cursor, newCursor(lastRow-lastRow%feedChunkRows, sideDebit))
 		firstRow := cursor.getRowNumber()
-		rows, err := l.readEntryRows(firstRow, lastRow+1)
-		if err != nil {
-			return nil, err
+		chunkBytes := int(lastRow+1-firstRow) * entryRowBytes
+		chunk = slices.Grow(chunk[:0], chunkBytes)[:chunkBytes]
+		if err := l.index.entries.Read(firstRow, chunk); err != nil {
+			return nil, l.checkIndexError(err)
 		}
 		for ; cursor <= Cursor(chunkEnd); cursor++ {
-			row := &rows[cursor.getRowNumber()-firstRow]
-			if !row.hasMovement(cursor.getSide()) || row.firms[cursor.getSide()] != firm {
+			encodedRow := chunk[(cursor.getRowNumber()-firstRow)*entryRowBytes:]
+			if getEncodedFirm(encodedRow, cursor.getSide()) != firm {
+				continue
+			}
+			if row.Code(codec.NewDecoder(encodedRow)); !row.hasMovement(cursor.getSide()) {
 				continue
 			}
 			if len(page.Movements) == limit {
 				page.Next, page.HasMore = cursor, true
 				return page, nil
 			}
-			movement, err := reader.buildMovement(cursor, row)
+			movement, err := reader.buildMovement(cursor, &row)
 			if err != nil {
 				return nil, err
 			}

@@ -107,6 +107,14 @@ func (r *entryRow) Code(c *codec.Coder) {
 	codec.Uint32(c, &r.content.checksum)
 }
 
+// entryRowFirmOffsets are the offsets of entryRow.firms in the encoding.
+var entryRowFirmOffsets = [2]int{26, 36}
+
+// getEncodedFirm lets a feed skip the rows of other firms, which are most, without decoding them.
+func getEncodedFirm(encodedRow []byte, side int) protocol.FirmID {
+	return protocol.FirmID(binary.BigEndian.Uint16(encodedRow[entryRowFirmOffsets[side]:]))
+}
+
 // blockRow is a row of the block table. Its row number is the height minus 1.
 type blockRow struct {
 	hash              protocol.Hash

@@ -1,0 +1,40 @@
+// Command interfacebench builds a ledger of a given size on one validator, and times the API's routes and
+// the dovetail commands on it. docs/performance-interfaces.md has its usage and results.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+type options struct {
+	executable, directory, nameFilter string
+	transferCount                     int
+	seed                              uint64
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.executable, "dovetail", "./dovetail", "`path` of the dovetail program")
+	flag.StringVar(&o.directory, "dir", "", "`directory` of the development network")
+	flag.IntVar(&o.transferCount, "transfers", 1000, "`number` of transfers; the same for build and measure")
+	flag.Uint64Var(&o.seed, "seed", 1, "`seed` of the IDs, accounts and ranges that measure reads")
+	flag.StringVar(&o.nameFilter, "only", "", "measure only the operations whose name contains this `text`")
+	flag.Parse()
+	run := map[string]func(context.Context, *options) error{"build": buildLedger, "measure": measureLedger}[flag.Arg(0)]
+	if run == nil || o.directory == "" || o.transferCount < 1 {
+		fmt.Fprintln(os.Stderr, "usage: interfacebench -dovetail PATH -dir DIRECTORY -transfers N [-seed N] [-only TEXT] build|measure")
+		os.Exit(2)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, &o)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "interfacebench:", err)
+		os.Exit(1)
+	}
+}
