@@ -1,6 +1,6 @@
 # Code review
 
-A line-by-line reading against the design, by a reader who wrote none of the code. It covered consensus, the
+A line-by-line reading against the protocol, by a model that wrote none of the code. It covered consensus, the
 beacon, the node's driver, the ledger's write path, the store, the transport's handshake and sessions, catch-up,
 key generation, launch and governance files, `bls`, `sortition`, `protocol`, and the receiving side of the
 data plane. It did not cover the API, the client, the commands, key files or the lab.

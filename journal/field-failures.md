@@ -2,7 +2,7 @@
 
 Each row is a published defect of another ledger or consensus library. The mapping was made by a model that wrote none of
 the validator. It read the bodies of the tests whose names left doubt, and mapped the others by name. The last column
-says what a required test asked for and no test does in one piece.
+names the cases that no single test covers.
 
 | # | Fault | Tests | Not covered |
 | --- | --- | --- | --- |

@@ -16,7 +16,7 @@ func newAccountCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "account",
 		Short:   "Show an account's balance or statement",
-		Example: "  dovetail account get --devnet net F0-1",
+		Example: "  dovetail account get --devnet devnet F0-1",
 	}
 	command.AddCommand(newAccountGetCommand(), newAccountStatementCommand())
 	return command
@@ -27,7 +27,7 @@ func newAccountGetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "get ACCOUNT",
 		Short:   "Show an account's balance and credit limit",
-		Example: "  dovetail account get --devnet net F0-1",
+		Example: "  dovetail account get --devnet devnet F0-1",
 		Args:    cobra.ExactArgs(1),
 		RunE: runWithClient(&connection, func(ctx context.Context, command *cobra.Command, ledger *client.Client, arguments []string) error {
 			var id protocol.AccountID
@@ -57,9 +57,9 @@ func newAccountStatementCommand() *cobra.Command {
 Both heights and --from-time are included, and --to-time is excluded, so consecutive days do not overlap.
 A time is in RFC 3339 form, or is a date, which stands for 00:00 UTC. Times are ledger time, so every
 validator gives the same statement. The default range is from genesis to the head.`,
-		Example: `  dovetail account statement --devnet net F0-1
-  dovetail account statement --devnet net F0-1 --from-height 100 --to-height 200 --json
-  dovetail account statement --devnet net F0-1 --from-time 2027-01-01 --to-time 2027-02-01 > january.csv`,
+		Example: `  dovetail account statement --devnet devnet F0-1
+  dovetail account statement --devnet devnet F0-1 --from-height 100 --to-height 200 --json
+  dovetail account statement --devnet devnet F0-1 --from-time 2027-01-01 --to-time 2027-02-01 > january.csv`,
 		Args: cobra.ExactArgs(1),
 		RunE: runWithClient(&connection, func(ctx context.Context, command *cobra.Command, ledger *client.Client, arguments []string) error {
 			if err := query.Account.UnmarshalText([]byte(arguments[0])); err != nil {

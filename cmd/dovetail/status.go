@@ -25,7 +25,7 @@ an access key.
 
 With several validators, the first that shows its head answers. If none does because it is catching up,
 the details are shown without a height, and the exit status is 1.`,
-		Example: `  dovetail status --devnet net
+		Example: `  dovetail status --devnet devnet
   dovetail status --node http://127.0.0.1:7400 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -24,7 +24,7 @@ func newTransferCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "transfer",
 		Short:   "Send transfers, look them up, prove them and follow them",
-		Example: "  dovetail transfer send --devnet net --from F0-1 --to F1-1 --currency USD --amount 1250",
+		Example: "  dovetail transfer send --devnet devnet --from F0-1 --to F1-1 --currency USD --amount 1250",
 	}
 	command.AddCommand(newTransferSendCommand(), newTransferGetCommand(), newTransferReceiptCommand(), newTransferFeedCommand())
 	return command
@@ -67,7 +67,7 @@ func newTransferGetCommand() *cobra.Command {
 
 "pending" never means saved, and not_found does not rule out a later position: that needs a ledger
 time past the expiry of every transaction that was signed for the ID.`,
-		Example: "  dovetail transfer get --devnet net --firm 0 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa",
+		Example: "  dovetail transfer get --devnet devnet --firm 0 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa",
 		Args:    cobra.ExactArgs(1),
 		RunE: runWithClient(&connection, func(ctx context.Context, command *cobra.Command, ledger *client.Client, arguments []string) error {
 			if err := key.ID.UnmarshalText([]byte(arguments[0])); err != nil {
@@ -113,8 +113,8 @@ func newTransferReceiptCommand() *cobra.Command {
 		Short: "Write a receipt that proves a transfer's position and result offline",
 		Long: `Write a receipt that proves a transfer's position and result to anyone who has the genesis file.
 The receipt is verified before it is written. It reveals this transfer and no other.`,
-		Example: `  dovetail transfer receipt --devnet net --firm 0 --output receipt.json 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa
-  dovetail verify receipt --devnet net receipt.json`,
+		Example: `  dovetail transfer receipt --devnet devnet --firm 0 --output receipt.json 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa
+  dovetail verify receipt --devnet devnet receipt.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: runWithClient(&connection, func(ctx context.Context, command *cobra.Command, ledger *client.Client, arguments []string) error {
 			genesis, err := connection.ReadGenesis()

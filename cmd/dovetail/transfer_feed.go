@@ -27,10 +27,10 @@ func newTransferFeedCommand() *cobra.Command {
 The first field of a line ("next" with --json) is the cursor that resumes after it, at any validator,
 with no gap and no repetition.`,
 		Example: `  # Everything so far, then each new payment as soon as it is certified.
-  dovetail transfer feed --devnet net --firm 1 --follow
+  dovetail transfer feed --devnet devnet --firm 1 --follow
 
   # Resume after the last line that was processed.
-  dovetail transfer feed --devnet net --firm 1 --cursor 4096 --json`,
+  dovetail transfer feed --devnet devnet --firm 1 --cursor 4096 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := connection.BuildConfig()

@@ -51,14 +51,14 @@ Without --timeout, one transfer is given a minute, and a file as long as it make
 
 Exit status: 0 if everything settled; 1 if nothing was sent; 4 if a transfer was rejected, refused or
 expired; 5 if an outcome is unknown, in which case run the same command again.`,
-		Example: `  dovetail transfer send --devnet net --from F0-1 --to F1-1 --currency USD --amount 1250
+		Example: `  dovetail transfer send --devnet devnet --from F0-1 --to F1-1 --currency USD --amount 1250
 
   dovetail transfer send --node https://validator.example:7400 --genesis genesis.json \
     --access-key access.pem --key payment.pem --id 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa \
     --from F3-1042 --to F7-15 --currency EUR --amount-major 12.50 --reference "invoice 2291"
 
   dovetail transfer send --file payments.csv --batch payroll-2027-01 --dry-run
-  dovetail transfer send --devnet net --file payments.csv --batch payroll-2027-01 --results results.csv`,
+  dovetail transfer send --devnet devnet --file payments.csv --batch payroll-2027-01 --results results.csv`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			switch {
