@@ -87,12 +87,8 @@ func newStepError(step uint8) error {
 	return ErrInvalidStep.wrap("step is %d, expected 0 to %d", step, protocol.MaxCommitteeStep)
 }
 
-// VerifyCommitteeQuorum checks that quorum has at least the threshold of seats for header, and that each
+// verifyCommitteeQuorum checks that quorum has at least the threshold of seats for header, and that each
 // of its votes is valid. It takes the seed from header.
-func VerifyCommitteeQuorum(parameters *protocol.Parameters, set *ValidatorSet, header *protocol.Header, quorum *protocol.CommitteeQuorum) error {
-	return verifyCommitteeQuorum(parameters, set, header, quorum, nil)
-}
-
 func verifyCommitteeQuorum(parameters *protocol.Parameters, set *ValidatorSet, header *protocol.Header, quorum *protocol.CommitteeQuorum, deferred *deferredSignatures) error {
 	if quorum.Step > protocol.MaxCommitteeStep {
 		return newStepError(quorum.Step)

@@ -51,7 +51,7 @@ func TestChainFollowsStakeKeyAndBeaconChanges(t *testing.T) {
 	sample := getSample()
 	chain := newChain(t, sample)
 	requireNoError(t, chain.Append(sample.Records...))
-	if chain.Head() != sample.GetHead() || chain.Validators().Get(5) != nil || chain.Validators().GetStake(9) != 600 {
+	if chain.Head() != sample.GetHead() || chain.Validators().Get(5) != nil || chain.Validators().Get(9).Stake != 600 {
 		t.Errorf("chain ended at height %d with the wrong head or validator set", chain.Height())
 	}
 }

@@ -94,14 +94,6 @@ func (s *ValidatorSet) Get(id protocol.ValidatorID) *protocol.Validator {
 	return &s.snapshot.Validators[s.indexes[id]]
 }
 
-// GetStake returns the stake of id, or 0 if it is not a member.
-func (s *ValidatorSet) GetStake(id protocol.ValidatorID) uint64 {
-	if validator := s.Get(id); validator != nil {
-		return validator.Stake
-	}
-	return 0
-}
-
 func (s *ValidatorSet) requireMember(id protocol.ValidatorID) (*protocol.Validator, error) {
 	if validator := s.Get(id); validator != nil {
 		return validator, nil

@@ -56,9 +56,6 @@ func (c *Connection) NewContext(command *cobra.Command) (context.Context, contex
 	return context.WithTimeout(command.Context(), c.Timeout)
 }
 
-// HasNodes reports whether --node or --devnet is set.
-func (c *Connection) HasNodes() bool { return len(c.URLs) > 0 || c.DevnetDirectory != "" }
-
 // ListURLs returns the values of --node, or else the URLs of --devnet.
 func (c *Connection) ListURLs() ([]string, error) {
 	switch {

@@ -97,8 +97,8 @@ func (c *candidates) releaseUpTo(height uint64) {
 	}
 }
 
-// execute executes the manifest at height on parentHash, which is the head or an executed child of it.
-func (n *node) execute(parentHash protocol.Hash, height uint64, timestamp protocol.Time, manifest protocol.Manifest) (*ledger.Execution, error) {
+// executeBlock executes the manifest at height on parentHash, which is the head or an executed child of it.
+func (n *node) executeBlock(parentHash protocol.Hash, height uint64, timestamp protocol.Time, manifest protocol.Manifest) (*ledger.Execution, error) {
 	for {
 		head := n.ledger.Head()
 		var parent *ledger.Execution
@@ -128,7 +128,7 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 		},
 		Manifest: n.pool.SelectBatches(request.Parent.Manifest),
 	}
-	execution, err := n.execute(request.ParentHash, request.Parent.Header.Height+1, request.Timestamp, block.Manifest)
+	execution, err := n.executeBlock(request.ParentHash, request.Parent.Header.Height+1, request.Timestamp, block.Manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +153,7 @@ func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *p
 			return nil, err
 		}
 		executionTime := n.metrics.observeTask("obtain_batches", startTime)
-		execution, err := n.execute(header.Parent, header.Height, header.Timestamp, block.Manifest)
+		execution, err := n.executeBlock(header.Parent, header.Height, header.Timestamp, block.Manifest)
 		if err == nil {
 			n.metrics.observeTask("execute", executionTime)
 			if err := execution.CheckHeader(header); err != nil {
@@ -263,7 +263,7 @@ func (n *node) applyDownloadedBlock(ctx context.Context, block *protocol.Certifi
 				return err
 			}
 		}
-		execution, err := n.execute(header.Parent, header.Height, header.Timestamp, block.Manifest)
+		execution, err := n.executeBlock(header.Parent, header.Height, header.Timestamp, block.Manifest)
 		if isMissingBatches(err) {
 			sleep(ctx, executionRetryInterval)
 			continue // The pool evicted a batch after AddBatch.

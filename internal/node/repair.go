@@ -24,7 +24,7 @@ func (n *node) runRepairs(ctx context.Context) error {
 		var repairs errgroup.Group
 		repairs.SetLimit(maxConcurrentRepairs)
 		for _, damage := range n.ledger.ListDamage() {
-			repairs.Go(func() error { return n.repair(ctx, damage) })
+			repairs.Go(func() error { return n.repairDamage(ctx, damage) })
 		}
 		var retry <-chan time.Time
 		if repairs.Wait() != nil {
@@ -39,7 +39,7 @@ func (n *node) runRepairs(ctx context.Context) error {
 	}
 }
 
-func (n *node) repair(parent context.Context, damage ledger.Damage) (err error) {
+func (n *node) repairDamage(parent context.Context, damage ledger.Damage) (err error) {
 	ctx, cancel := context.WithTimeout(parent, repairTimeout)
 	defer cancel()
 	if damage.IsBlock() {

@@ -37,8 +37,8 @@ const (
 	domainSeed
 )
 
-// mix combines two words with the SplitMix64 finalizer.
-func mix(a, b uint64) uint64 {
+// mixBits combines two words with the SplitMix64 finalizer.
+func mixBits(a, b uint64) uint64 {
 	x := (a^a>>29)*0x9e3779b97f4a7c15 + b*0xd1342543de82ef95 + 1
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
@@ -48,7 +48,7 @@ func mix(a, b uint64) uint64 {
 func readWord(data []byte) uint64 { return binary.BigEndian.Uint64(data) }
 
 func (m *model) computeTag(domain uint64, signer protocol.ValidatorID, word uint64) uint64 {
-	return mix(mix(m.secret, domain|uint64(signer)), word)
+	return mixBits(mixBits(m.secret, domain|uint64(signer)), word)
 }
 
 func encodeTag(tag uint64) (signature protocol.BLSSignature) {
@@ -68,7 +68,7 @@ func (m *model) GetValidator(id protocol.ValidatorID) *protocol.Validator {
 }
 
 func (m *model) evaluateDraw(id protocol.ValidatorID, draw sortition.Draw) (proof protocol.VRFProof, seats consensus.Seats) {
-	tag := m.computeTag(domainDraw, id, mix(readWord(draw.RoundSeed[:]), uint64(draw.Period)<<16|uint64(draw.Step)<<8|uint64(draw.Role)))
+	tag := m.computeTag(domainDraw, id, mixBits(readWord(draw.RoundSeed[:]), uint64(draw.Period)<<16|uint64(draw.Step)<<8|uint64(draw.Role)))
 	binary.BigEndian.PutUint64(proof[:], tag)
 	binary.BigEndian.PutUint64(seats.Result[:], tag)
 	expectedSeats := m.parameters.CommitteeSeats

@@ -33,7 +33,7 @@ func (s *simulator) drawDelay(from, to *process) time.Duration {
 	jitter := s.random.Float64() * links.Jitter.Seconds()
 	if links.IsOrdered {
 		// The wait for the slowest earlier packet, which is the same for all packets sent at one instant.
-		uniform := float64(1+mix(uint64(s.now), uint64(from.id)<<16|uint64(to.id))>>11) / (1 << 53)
+		uniform := float64(1+mixBits(uint64(s.now), uint64(from.id)<<16|uint64(to.id))>>11) / (1 << 53)
 		jitter = max(jitter, links.Jitter.Seconds()-math.Sqrt(-2*links.Jitter.Seconds()*math.Log(uniform)/backgroundRate))
 	}
 	return 50*time.Microsecond + links.MinDelay + time.Duration(s.regionDelays[from.region][to.region]*float64(links.MaxDelay-links.MinDelay)+jitter*float64(time.Second))

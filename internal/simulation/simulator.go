@@ -110,7 +110,7 @@ func (s *simulator) runTask(t task) {
 	case t.run != nil:
 		t.run()
 	case p.core != nil:
-		s.result.Trace = mix(s.result.Trace, uint64(t.at)<<16^uint64(p.id)<<5^uint64(t.message.Kind()))
+		s.result.Trace = mixBits(s.result.Trace, uint64(t.at)<<16^uint64(p.id)<<5^uint64(t.message.Kind()))
 		p.handle(consensus.MessageReceived{From: t.from, Message: t.message, Size: int(t.size)})
 	}
 }

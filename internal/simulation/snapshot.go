@@ -47,7 +47,7 @@ func newSnapshot(scenario *Scenario, network protocol.Network, table int) (*snap
 		}
 	}
 	s.Beacon.Commitments = make([]protocol.BLSPublicKey, shareCount/3+1)
-	secret := mix(scenario.Seed, uint64(table))
+	secret := mixBits(scenario.Seed, uint64(table))
 	if scenario.UsesRealCryptography {
 		return s, s.createKeys(scenario.Parameters, network, secret)
 	}

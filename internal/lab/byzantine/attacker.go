@@ -83,7 +83,7 @@ func (a *Attacker) Wrap(messenger transport.Messenger) transport.Messenger {
 // SetBehaviors replaces the behaviors in force.
 func (a *Attacker) SetBehaviors(behaviors []scenario.Behavior) { a.behaviors.Store(&behaviors) }
 
-func (a *Attacker) has(behavior scenario.Behavior) bool {
+func (a *Attacker) hasBehavior(behavior scenario.Behavior) bool {
 	return slices.Contains(*a.behaviors.Load(), behavior)
 }
 
@@ -98,9 +98,9 @@ func (a *Attacker) countIf(condition bool, counter counters.Counter) bool {
 // GetPoolHooks returns the data plane's part of the behaviors.
 func (a *Attacker) GetPoolHooks() mempool.Hooks {
 	return mempool.Hooks{
-		DropRelay: func() bool { return a.countIf(a.has(scenario.BehaviorDropRelay), counters.DroppedRelays) },
+		DropRelay: func() bool { return a.countIf(a.hasBehavior(scenario.BehaviorDropRelay), counters.DroppedRelays) },
 		Censor: func(firm protocol.FirmID) bool {
-			return a.countIf(firm == censoredFirm && a.has(scenario.BehaviorCensor), counters.CensoredItems)
+			return a.countIf(firm == censoredFirm && a.hasBehavior(scenario.BehaviorCensor), counters.CensoredItems)
 		},
 	}
 }
@@ -122,7 +122,7 @@ func (a *Attacker) Handle(channel transport.Channel, handler transport.Handler) 
 		return
 	}
 	a.Messenger.Handle(channel, func(from protocol.ValidatorID, data []byte) {
-		if channel == transport.Data && a.has(scenario.BehaviorFlood) {
+		if channel == transport.Data && a.hasBehavior(scenario.BehaviorFlood) {
 			a.mutex.Lock()
 			remember(&a.dataMessages, bytes.Clone(data))
 			a.mutex.Unlock()
@@ -147,7 +147,7 @@ func (a *Attacker) receiveConsensusMessage(from protocol.ValidatorID, data []byt
 }
 
 func (a *Attacker) observe(from protocol.ValidatorID, message consensus.Message) {
-	if !a.isFlooding && a.has(scenario.BehaviorFlood) {
+	if !a.isFlooding && a.hasBehavior(scenario.BehaviorFlood) {
 		a.isFlooding = true
 		go a.flood()
 	}
@@ -205,7 +205,7 @@ func (a *Attacker) transmit(to []protocol.ValidatorID, messages ...consensus.Mes
 	}
 }
 
-// intercept reports whether a behavior took the place of sending data.
+// intercept reports whether a behavior replaced the sending of data.
 func (a *Attacker) intercept(to []protocol.ValidatorID, data []byte) bool {
 	message, err := consensus.DecodeMessage(data)
 	if err != nil {

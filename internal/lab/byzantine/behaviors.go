@@ -15,7 +15,7 @@ import (
 // invalidVoteCopies makes an aggregator that does not remember invalid signers bisect repeatedly.
 const invalidVoteCopies = 3
 
-// An interceptor reports whether it took the place of sending message. It runs with the mutex held.
+// An interceptor reports whether it replaced the sending of message. It runs with the mutex held.
 var interceptors = map[scenario.Behavior]func(a *Attacker, to []protocol.ValidatorID, message consensus.Message) bool{
 	scenario.BehaviorEquivocate:   (*Attacker).equivocate,
 	scenario.BehaviorWithholdBody: (*Attacker).withholdBody,

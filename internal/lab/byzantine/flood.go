@@ -47,7 +47,7 @@ func (a *Attacker) flood() {
 			}
 			a.config.Counters.Add(counters.FloodMessages, floodRecipients)
 		}
-		a.isFlooding = a.has(scenario.BehaviorFlood)
+		a.isFlooding = a.hasBehavior(scenario.BehaviorFlood)
 		isFlooding = a.isFlooding
 		a.mutex.Unlock()
 	}

@@ -29,7 +29,7 @@ func (c *Checker) checkChain() {
 	for index := range blocks {
 		header := &blocks[index].Header
 		if errs[index] != nil {
-			c.report(PromiseVerifiableChain, "block %d from validator %d: %v", header.Height, c.blocks[index].Validator, errs[index])
+			c.reportViolation(PromiseVerifiableChain, "block %d from validator %d: %v", header.Height, c.blocks[index].Validator, errs[index])
 			continue
 		}
 		c.observeHash(uint32(header.Height), header.Hash(network), c.blocks[index].Validator)
@@ -42,7 +42,7 @@ func (c *Checker) checkChain() {
 	for block := byHeight[1]; block != nil; block = byHeight[block.Header.Height+1] {
 		parent := &c.Chain[len(c.Chain)-1].Header
 		if err := verify.CheckHeader(parameters, sets[parent.SnapshotHash], sets[block.Header.SnapshotHash], parent, &block.Header); err != nil {
-			c.report(PromiseVerifiableChain, "block %d: %v", block.Header.Height, err)
+			c.reportViolation(PromiseVerifiableChain, "block %d: %v", block.Header.Height, err)
 			return
 		}
 		c.Chain = append(c.Chain, *block)
@@ -60,7 +60,7 @@ func (c *Checker) buildValidatorSets() map[protocol.Hash]*verify.ValidatorSet {
 			previous, err = verify.NewValidatorSet(c.Plan.Network, snapshot, previous)
 		}
 		if err != nil {
-			c.report(PromiseVerifiableChain, "snapshot: %v", err)
+			c.reportViolation(PromiseVerifiableChain, "snapshot: %v", err)
 			continue
 		}
 		sets[previous.Hash()] = previous

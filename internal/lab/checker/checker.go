@@ -124,7 +124,7 @@ func New(p *plan.Plan, startTime time.Time) *Checker {
 	return c
 }
 
-func (c *Checker) report(promise Promise, format string, arguments ...any) {
+func (c *Checker) reportViolation(promise Promise, format string, arguments ...any) {
 	if c.violationCounts[promise]++; c.violationCounts[promise] <= maxDetails {
 		c.Violations = append(c.Violations, Violation{Promise: promise, Detail: fmt.Sprintf(format, arguments...)})
 	}
@@ -142,10 +142,10 @@ func (c *Checker) Add(hostIndex int, chunk *history.Chunk) {
 		c.addVote(vote)
 	}
 	for _, exit := range chunk.Exits {
-		c.report(PromiseNoExit, "validator %d exited at %d ms: %s", exit.Validator, exit.Time, exit.Detail)
+		c.reportViolation(PromiseNoExit, "validator %d exited at %d ms: %s", exit.Validator, exit.Time, exit.Detail)
 	}
 	for _, failure := range chunk.Failures {
-		c.report(PromiseRunCompleted, "host %d: %s", hostIndex, failure)
+		c.reportViolation(PromiseRunCompleted, "host %d: %s", hostIndex, failure)
 	}
 	for series, value := range chunk.Metrics {
 		c.Metrics[series] += value
@@ -160,7 +160,7 @@ func (c *Checker) Add(hostIndex int, chunk *history.Chunk) {
 func (c *Checker) Finish() {
 	for hostIndex, isComplete := range c.isHostComplete {
 		if !isComplete {
-			c.report(PromiseRunCompleted, "the history of host %d is missing or ends early", hostIndex)
+			c.reportViolation(PromiseRunCompleted, "the history of host %d is missing or ends early", hostIndex)
 		}
 	}
 	c.checkChain()

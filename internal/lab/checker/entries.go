@@ -59,11 +59,11 @@ func (c *Checker) checkEntries() {
 			height := uint32(first + index)
 			switch {
 			case block.err != nil:
-				c.report(PromiseRunCompleted, "rebuild block %d: %v", height, block.err)
+				c.reportViolation(PromiseRunCompleted, "rebuild block %d: %v", height, block.err)
 			case block.unknownCount > 0:
-				c.report(PromiseMoney, "block %d has %d entries that no response accounts for: repeated, invented or unresolved transfers", height, block.unknownCount)
+				c.reportViolation(PromiseMoney, "block %d has %d entries that no response accounts for: repeated, invented or unresolved transfers", height, block.unknownCount)
 			case block.root != c.Chain[height].Header.EntriesRoot:
-				c.report(PromiseStablePosition, "the positions and results reported for block %d give root %s, but its header has %s", height, block.root, c.Chain[height].Header.EntriesRoot)
+				c.reportViolation(PromiseStablePosition, "the positions and results reported for block %d give root %s, but its header has %s", height, block.root, c.Chain[height].Header.EntriesRoot)
 			}
 			if isReplayExact = isReplayExact && block.err == nil && block.unknownCount == 0; isReplayExact {
 				ledger.applyBlock(height, block.payments)
@@ -84,9 +84,9 @@ func (c *Checker) indexPositions() [][]entryReference {
 		case int(height) >= len(references):
 			unverifiedHeight = max(unverifiedHeight, height)
 		case int(index) >= len(references[height]):
-			c.report(PromiseStablePosition, "position (%d, %d) was reported, but that block has %d entries", height, index, len(references[height]))
+			c.reportViolation(PromiseStablePosition, "position (%d, %d) was reported, but that block has %d entries", height, index, len(references[height]))
 		case references[height][index].source != 0:
-			c.report(PromiseStablePosition, "position (%d, %d) was reported for two transfers", height, index)
+			c.reportViolation(PromiseStablePosition, "position (%d, %d) was reported for two transfers", height, index)
 		default:
 			references[height][index] = reference
 		}
@@ -102,7 +102,7 @@ func (c *Checker) indexPositions() [][]entryReference {
 		assign(uint32(operation.Position.Height), operation.Position.Index, entryReference{source: int32(-index - 1)})
 	}
 	if unverifiedHeight > 0 {
-		c.report(PromiseVerifiableChain, "positions were reported up to height %d, but the chain verifies only to height %d", unverifiedHeight, len(c.Chain)-1)
+		c.reportViolation(PromiseVerifiableChain, "positions were reported up to height %d, but the chain verifies only to height %d", unverifiedHeight, len(c.Chain)-1)
 	}
 	return references
 }
@@ -166,7 +166,7 @@ func (r *replay) applyBlock(height uint32, payments []payment) {
 			expected = protocol.ResultInsufficientFunds
 		}
 		if actual != expected {
-			r.checker.report(PromiseMoney, "transfer %d of %d from %s, which holds %d, is %s at height %d, expected %s", payment.transfer, payment.amount, payment.debit, balance, actual, height, expected)
+			r.checker.reportViolation(PromiseMoney, "transfer %d of %d from %s, which holds %d, is %s at height %d, expected %s", payment.transfer, payment.amount, payment.debit, balance, actual, height, expected)
 		}
 		if actual == protocol.ResultSettled {
 			r.changes[payment.debit] -= payment.amount
@@ -175,7 +175,7 @@ func (r *replay) applyBlock(height uint32, payments []payment) {
 	}
 	for ; len(r.reads) > 0 && r.reads[0].height == height; r.reads = r.reads[1:] {
 		if read := r.reads[0]; read.balance != r.getBalance(read.account) {
-			r.checker.report(PromiseMoney, "validator %d showed balance %d for %s at height %d, expected %d", read.validator, read.balance, read.account, height, r.getBalance(read.account))
+			r.checker.reportViolation(PromiseMoney, "validator %d showed balance %d for %s at height %d, expected %d", read.validator, read.balance, read.account, height, r.getBalance(read.account))
 		}
 	}
 }

@@ -10,7 +10,7 @@ func (c *Checker) addAnswer(answer *history.Answer) {
 		return
 	}
 	if int(answer.Transfer) >= len(c.Transfers) {
-		c.report(PromiseRunCompleted, "history names transfer %d, but the workload has %d", answer.Transfer, len(c.Transfers))
+		c.reportViolation(PromiseRunCompleted, "history names transfer %d, but the workload has %d", answer.Transfer, len(c.Transfers))
 		return
 	}
 	transfer := &c.Transfers[answer.Transfer]
@@ -34,19 +34,19 @@ func (c *Checker) addAnswer(answer *history.Answer) {
 		}
 		transfer.IsExpired = transfer.IsExpired || answer.End <= c.deadline
 	case history.StatusWrongContent:
-		c.report(PromiseStablePosition, "validator %d showed other content for transfer %d", answer.Validator, answer.Transfer)
+		c.reportViolation(PromiseStablePosition, "validator %d showed other content for transfer %d", answer.Validator, answer.Transfer)
 	}
 }
 
 func (c *Checker) addPosition(transfer *Transfer, answer *history.Answer) {
 	switch {
 	case answer.Result == 0 || answer.Height == 0:
-		c.report(PromiseStablePosition, "validator %d reported transfer %d as final without a position or a result", answer.Validator, answer.Transfer)
+		c.reportViolation(PromiseStablePosition, "validator %d reported transfer %d as final without a position or a result", answer.Validator, answer.Transfer)
 		return
 	case transfer.Result == 0:
 		transfer.Height, transfer.Index, transfer.Result = answer.Height, answer.Index, answer.Result
 	case transfer.Height != answer.Height || transfer.Index != answer.Index || transfer.Result != answer.Result:
-		c.report(PromiseStablePosition, "transfer %d is %s at (%d, %d), but validator %d showed %s at (%d, %d)",
+		c.reportViolation(PromiseStablePosition, "transfer %d is %s at (%d, %d), but validator %d showed %s at (%d, %d)",
 			answer.Transfer, transfer.Result, transfer.Height, transfer.Index, answer.Validator, answer.Result, answer.Height, answer.Index)
 	}
 	if !answer.IsLookup && answer.End <= c.deadline && (!transfer.IsCertified || answer.End < transfer.CertifiedTime) {
@@ -63,25 +63,25 @@ func (c *Checker) checkTransfers() {
 			hasPosition := transfer.Result != 0
 			if item.Kind == workload.KindInvalid {
 				if hasPosition {
-					c.report(PromiseSignature, "transfer %d has a bad signature, but got a position at height %d", index, transfer.Height)
+					c.reportViolation(PromiseSignature, "transfer %d has a bad signature, but got a position at height %d", index, transfer.Height)
 				}
 				continue
 			}
 			if hasPosition && transfer.absentHeight >= transfer.Height {
-				c.report(PromiseStablePosition, "transfer %d is at height %d, but a validator at height %d did not have it", index, transfer.Height, transfer.absentHeight)
+				c.reportViolation(PromiseStablePosition, "transfer %d is at height %d, but a validator at height %d did not have it", index, transfer.Height, transfer.absentHeight)
 			}
 			if hasPosition && transfer.expiredHeight > 0 {
-				c.report(PromiseExpiry, "transfer %d was reported expired, but is %s at height %d", index, transfer.Result, transfer.Height)
+				c.reportViolation(PromiseExpiry, "transfer %d was reported expired, but is %s at height %d", index, transfer.Result, transfer.Height)
 			}
 			expiry := builder.GetExpiry(item)
 			if transfer.expiredHeight > 0 && int(transfer.expiredHeight) < len(c.Chain) && c.Chain[transfer.expiredHeight].Header.Timestamp <= expiry {
-				c.report(PromiseExpiry, "transfer %d was reported expired at height %d, whose time is not past the expiry %d", index, transfer.expiredHeight, expiry)
+				c.reportViolation(PromiseExpiry, "transfer %d was reported expired at height %d, whose time is not past the expiry %d", index, transfer.expiredHeight, expiry)
 			}
 			if hasPosition && int(transfer.Height) < len(c.Chain) && c.Chain[transfer.Height].Header.Timestamp > expiry {
-				c.report(PromiseExpiry, "transfer %d is at height %d, whose time is past the expiry %d", index, transfer.Height, expiry)
+				c.reportViolation(PromiseExpiry, "transfer %d is at height %d, whose time is past the expiry %d", index, transfer.Height, expiry)
 			}
 			if !transfer.IsCertified && !transfer.IsExpired {
-				c.report(PromiseResolved, "transfer %d, scheduled at %d ms for validator %d, has no outcome; the last response was %s", index, item.Time.Milliseconds(), item.Validator, transfer.lastStatus)
+				c.reportViolation(PromiseResolved, "transfer %d, scheduled at %d ms for validator %d, has no outcome; the last response was %s", index, item.Time.Milliseconds(), item.Validator, transfer.lastStatus)
 			}
 		}
 	}

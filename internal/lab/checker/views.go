@@ -36,7 +36,7 @@ func (c *Checker) observeHeight(exchange *history.Exchange, isHead bool) {
 func (c *Checker) isWellFormed(exchange *history.Exchange) bool {
 	isWellFormed := int(exchange.Validator) < len(c.views) && exchange.Status < history.StatusCount && exchange.Height < maxHeight
 	if !isWellFormed {
-		c.report(PromiseRunCompleted, "history has the malformed record %+v", *exchange)
+		c.reportViolation(PromiseRunCompleted, "history has the malformed record %+v", *exchange)
 	}
 	return isWellFormed
 }
@@ -48,9 +48,9 @@ func (c *Checker) addRead(read *history.Read) {
 	c.ReadCounts[read.Status]++
 	switch {
 	case read.Status == history.StatusWrongContent:
-		c.report(PromiseAppendOnly, "validator %d, at height %d or above, served a wrong block or none at %d ms", read.Validator, read.Height, read.End)
+		c.reportViolation(PromiseAppendOnly, "validator %d, at height %d or above, served a wrong block or none at %d ms", read.Validator, read.Height, read.End)
 	case read.Status == history.StatusAbsent && read.Kind == history.ReadAccount:
-		c.report(PromiseMoney, "validator %d does not know account %s at height %d", read.Validator, read.Account, read.Height)
+		c.reportViolation(PromiseMoney, "validator %d does not know account %s at height %d", read.Validator, read.Account, read.Height)
 	case read.Status == history.StatusAbsent:
 		c.observeHeight(&read.Exchange, true)
 	case read.Status != history.StatusOK:
@@ -73,7 +73,7 @@ func (c *Checker) observeHash(height uint32, hash protocol.Hash, validator int) 
 		return
 	}
 	for otherHash, otherValidator := range c.hashes[height] {
-		c.report(PromiseOneBlockPerHeight, "at height %d, validator %d showed block %s and validator %d showed block %s", height, otherValidator, otherHash, validator, hash)
+		c.reportViolation(PromiseOneBlockPerHeight, "at height %d, validator %d showed block %s and validator %d showed block %s", height, otherValidator, otherHash, validator, hash)
 	}
 	c.hashes[height][hash] = validator
 }
@@ -87,7 +87,7 @@ func (c *Checker) checkViews() {
 		for _, height := range slices.Backward(slices.Sorted(maps.Keys(views))) {
 			view := views[height]
 			if view.lastHeadStart >= laterEnd {
-				c.report(PromiseAppendOnly, "validator %d showed height %d by %d ms, and height %d to a request sent at %d ms", validator, laterHeight, laterEnd, height, view.lastHeadStart)
+				c.reportViolation(PromiseAppendOnly, "validator %d showed height %d by %d ms, and height %d to a request sent at %d ms", validator, laterHeight, laterEnd, height, view.lastHeadStart)
 			}
 			if view.firstEnd < laterEnd {
 				laterHeight, laterEnd = height, view.firstEnd
@@ -111,7 +111,7 @@ func (c *Checker) checkViews() {
 			}
 		}
 		if int(shownHeight) < target && !c.Plan.Schedule.IsFaulty[validator] {
-			c.report(PromiseCaughtUp, "validator %d showed at most height %d, expected %d within %s after the load and the faults", validator, shownHeight, target, DrainLimit)
+			c.reportViolation(PromiseCaughtUp, "validator %d showed at most height %d, expected %d within %s after the load and the faults", validator, shownHeight, target, DrainLimit)
 		}
 	}
 }

@@ -43,7 +43,7 @@ func (c *Checker) addVote(vote history.Vote) {
 		c.FaultyConflictCount++
 		return
 	}
-	c.report(PromiseHonestVotes, "validator %d signed a %v for blocks %s and %s in round %d, period %d, step %d", slot.Signer, slot.Kind, first.hash, vote.Block, slot.Round, slot.Period, slot.Step)
+	c.reportViolation(PromiseHonestVotes, "validator %d signed a %v for blocks %s and %s in round %d, period %d, step %d", slot.Signer, slot.Kind, first.hash, vote.Block, slot.Round, slot.Period, slot.Step)
 }
 
 // HasSplitVote reports whether the committee of period 0, step 0 of round voted for several blocks.
@@ -52,11 +52,11 @@ func (c *Checker) HasSplitVote(round uint64) bool { return c.committeeChoices[ro
 func (c *Checker) checkEvidence() {
 	for _, evidence := range c.evidence {
 		if err := c.verifyEvidence(evidence); err != nil {
-			c.report(PromiseEvidence, "the proof against validator %d is invalid: %v", evidence.Validator, err)
+			c.reportViolation(PromiseEvidence, "the proof against validator %d is invalid: %v", evidence.Validator, err)
 			continue
 		}
 		if !c.isFaulty(evidence.Validator) {
-			c.report(PromiseHonestVotes, "a valid proof shows that validator %d signed two conflicting %s messages in round %d", evidence.Validator, evidence.Kind, evidence.Round)
+			c.reportViolation(PromiseHonestVotes, "a valid proof shows that validator %d signed two conflicting %s messages in round %d", evidence.Validator, evidence.Kind, evidence.Round)
 		}
 		c.Equivocators = append(c.Equivocators, Equivocator{Validator: int(evidence.Validator), Kind: evidence.Kind, Round: evidence.Round, Period: evidence.Period, Proof: evidence.Proof})
 	}

@@ -78,8 +78,8 @@ func (r *Report) buildChart(title string, allSeries ...series) chart {
 	}
 	yStep := chooseTickStep(yLimit, 5)
 	yLimit = yStep * math.Ceil(yLimit/yStep)
-	scaleX := func(x float64) float64 { return round(plotLeft+plotWidth*min(max(x/xLimit, 0), 1), 1) }
-	scaleY := func(y float64) float64 { return round(plotTop+plotHeight*(1-min(y/yLimit, 1)), 1) }
+	scaleX := func(x float64) float64 { return roundToDigits(plotLeft+plotWidth*min(max(x/xLimit, 0), 1), 1) }
+	scaleY := func(y float64) float64 { return roundToDigits(plotTop+plotHeight*(1-min(y/yLimit, 1)), 1) }
 	c := chart{Title: title, Series: allSeries}
 	for index, s := range allSeries {
 		var path strings.Builder

@@ -24,7 +24,7 @@ var phaseNames = []string{"sent_to_proposed", "proposed_to_certified", "certifie
 
 func toMillis(duration time.Duration) float64 { return duration.Seconds() * 1000 }
 
-func round(value float64, digits int) float64 {
+func roundToDigits(value float64, digits int) float64 {
 	if value == infinity {
 		return value
 	}
@@ -40,7 +40,7 @@ func (s samples) getQuantile(quantile float64) float64 {
 		return 0
 	}
 	slices.Sort(s)
-	return round(min(float64(s[int(math.Ceil(quantile*float64(len(s))))-1]), infinity), 1)
+	return roundToDigits(min(float64(s[int(math.Ceil(quantile*float64(len(s))))-1]), infinity), 1)
 }
 
 func (s samples) summarize() Quantiles {
@@ -133,5 +133,5 @@ func (b *builder) addLatency() {
 		r.Phases[name] = phases[phase].summarize()
 	}
 	r.Latency.P99OutsideFaults = outsideFaults.getQuantile(0.99)
-	r.CertifiedPerS = round(float64(r.Transfers.Certified)/(b.end-b.start).Seconds(), 1)
+	r.CertifiedPerS = roundToDigits(float64(r.Transfers.Certified)/(b.end-b.start).Seconds(), 1)
 }

@@ -18,10 +18,10 @@ func (b *builder) addResources() {
 	for _, usage := range b.Usages {
 		cores += usage.CPUSeconds / usage.Seconds
 		writtenBytes += float64(usage.WrittenBytes)
-		resources.CPUCoresMax = max(resources.CPUCoresMax, round(usage.MaxCPUSeconds/usage.Seconds, 4))
-		resources.ResidentMiBMax = max(resources.ResidentMiBMax, round(float64(usage.MaxResidentBytes)/mebibyte, 1))
-		r.HostCPUPercent = max(r.HostCPUPercent, round(usage.HostCPUPercent, 1))
-		r.LabCPUCores = max(r.LabCPUCores, round(usage.LabCPUSeconds/usage.Seconds, 2))
+		resources.CPUCoresMax = max(resources.CPUCoresMax, roundToDigits(usage.MaxCPUSeconds/usage.Seconds, 4))
+		resources.ResidentMiBMax = max(resources.ResidentMiBMax, roundToDigits(float64(usage.MaxResidentBytes)/mebibyte, 1))
+		r.HostCPUPercent = max(r.HostCPUPercent, roundToDigits(usage.HostCPUPercent, 1))
+		r.LabCPUCores = max(r.LabCPUCores, roundToDigits(usage.LabCPUSeconds/usage.Seconds, 2))
 		for name, count := range usage.Packets {
 			r.Packets[name] += count
 		}
@@ -30,22 +30,22 @@ func (b *builder) addResources() {
 				resources.MeanResidentMiBSeries = append(resources.MeanResidentMiBSeries, 0)
 			}
 			value := &resources.MeanResidentMiBSeries[index]
-			*value = round(*value+float64(residentBytes)/mebibyte*float64(usage.ValidatorCount)/validatorCount, 3)
+			*value = roundToDigits(*value+float64(residentBytes)/mebibyte*float64(usage.ValidatorCount)/validatorCount, 3)
 		}
 	}
 	if validatorCount > 0 {
-		resources.CPUCoresMean = round(cores/validatorCount, 4)
+		resources.CPUCoresMean = roundToDigits(cores/validatorCount, 4)
 	}
 	if payloadBytes := validatorCount * b.payloadBytes; payloadBytes > 0 {
-		resources.ReceivedPerPayload = round(float64(r.Packets[counters.ReceivedBytes.String()])/payloadBytes, 3)
-		resources.WrittenPerPayload = round(writtenBytes/payloadBytes, 3)
+		resources.ReceivedPerPayload = roundToDigits(float64(r.Packets[counters.ReceivedBytes.String()])/payloadBytes, 3)
+		resources.WrittenPerPayload = roundToDigits(writtenBytes/payloadBytes, 3)
 	}
 	r.NodeCounters, r.NodeMeans = b.Metrics, make(map[string]float64)
 	for series, sum := range b.Metrics {
 		name, _, _ := strings.Cut(series, "{")
 		if base, isSum := strings.CutSuffix(name, "_sum"); isSum {
 			if labels := series[len(name):]; b.Metrics[base+"_count"+labels] > 0 {
-				r.NodeMeans[base+labels] = round(sum/b.Metrics[base+"_count"+labels], 6)
+				r.NodeMeans[base+labels] = roundToDigits(sum/b.Metrics[base+"_count"+labels], 6)
 			}
 		}
 	}

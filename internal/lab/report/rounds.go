@@ -35,7 +35,7 @@ func (b *builder) addRounds() {
 	rounds := &b.report.Rounds
 	rounds.Count, rounds.MaxInterval = max(limit-first, 0), b.computeMaxInterval(start, end)
 	if rounds.Count > 1 {
-		rounds.MeanInterval = round(float64(b.FirstSeen[limit-1]-b.FirstSeen[first])/float64(rounds.Count-1), 1)
+		rounds.MeanInterval = roundToDigits(float64(b.FirstSeen[limit-1]-b.FirstSeen[first])/float64(rounds.Count-1), 1)
 	}
 	b.report.Blocks = []Block{}
 	extraPeriodCount := 0
@@ -57,7 +57,7 @@ func (b *builder) addRounds() {
 		rounds.CountByStep[block.Step]++
 		b.report.Blocks = append(b.report.Blocks, block)
 	}
-	rounds.ExtraPeriodPercent = round(100*float64(extraPeriodCount)/float64(max(rounds.Count, 1)), 2)
+	rounds.ExtraPeriodPercent = roundToDigits(100*float64(extraPeriodCount)/float64(max(rounds.Count, 1)), 2)
 }
 
 // addFaults merges the hosts' records of each occurrence.
@@ -79,7 +79,7 @@ func (b *builder) addFaults() {
 			}
 		}
 		fault.StartSeconds, fault.EndSeconds = b.toWindowSeconds(start), b.toWindowSeconds(end)
-		fault.StakeShare, fault.ValidatorCount = round(b.Plan.Layout.GetStakeShare(targets), 4), len(targets)
+		fault.StakeShare, fault.ValidatorCount = roundToDigits(b.Plan.Layout.GetStakeShare(targets), 4), len(targets)
 		all, firms, worstP99 := b.measureFirms(time.Duration(start)*time.Millisecond, time.Duration(end)*time.Millisecond)
 		fault.P99, fault.WorstFirmP99, fault.FirstFirmP99 = all.getQuantile(0.99), worstP99, firms[0].P99
 		fault.MaxInterval, fault.ResumeMillis = b.computeMaxInterval(start, end), infinity

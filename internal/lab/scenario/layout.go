@@ -36,7 +36,7 @@ func (s *Scenario) BuildLayout() *Layout {
 		for index := range weights {
 			weights[index] = math.Exp(s.Validators.NodeStakeSigma * stakeRandom.NormFloat64())
 		}
-		for _, share := range normalize(weights) {
+		for _, share := range normalizeWeights(weights) {
 			stake := max(1, uint64(math.Round(share*firmShares[firm]*nominalTotalStake)))
 			layout.FirmValidators[firm] = append(layout.FirmValidators[firm], len(layout.Validators))
 			layout.Validators = append(layout.Validators, Validator{Firm: firm, Stake: stake, Region: regionRandom.IntN(s.Network.RegionCount)})
@@ -48,7 +48,7 @@ func (s *Scenario) BuildLayout() *Layout {
 	return layout
 }
 
-func normalize(weights []float64) []float64 {
+func normalizeWeights(weights []float64) []float64 {
 	total := 0.0
 	for _, weight := range weights {
 		total += weight
@@ -65,7 +65,7 @@ func ComputeZipfShares(count int, exponent float64) []float64 {
 	for index := range weights {
 		weights[index] = math.Pow(float64(index+1), -exponent)
 	}
-	return normalize(weights)
+	return normalizeWeights(weights)
 }
 
 // computeFirmShares finds by bisection the power law whose first five ranks hold topFiveShare.

@@ -77,9 +77,9 @@ func New(s *scenario.Scenario, layout *scenario.Layout) *Workload {
 	perSignature := 1 / float64(load.TransfersPerSignature)
 	w := &Workload{
 		scenario: s, layout: layout, seed: s.DeriveSeed("transfers"),
-		firmThresholds:    accumulate(scenario.ComputeZipfShares(firmCount, load.FirmZipf)),
-		accountThresholds: accumulate(scenario.ComputeZipfShares(load.AccountCount/firmCount, load.AccountZipf)),
-		kindThresholds: accumulate([]float64{
+		firmThresholds:    accumulateWeights(scenario.ComputeZipfShares(firmCount, load.FirmZipf)),
+		accountThresholds: accumulateWeights(scenario.ComputeZipfShares(load.AccountCount/firmCount, load.AccountZipf)),
+		kindThresholds: accumulateWeights([]float64{
 			KindPlain: perSignature, KindDuplicate: perSignature * load.DuplicatePercent / 100, KindConflict: load.ConflictPercent / 100,
 			KindOverdraft: load.OverdraftPercent / 100, KindInvalid: load.InvalidPercent / 100,
 		}),
@@ -97,7 +97,7 @@ func New(s *scenario.Scenario, layout *scenario.Layout) *Workload {
 	return w
 }
 
-func accumulate(weights []float64) []float64 {
+func accumulateWeights(weights []float64) []float64 {
 	for index := 1; index < len(weights); index++ {
 		weights[index] += weights[index-1]
 	}

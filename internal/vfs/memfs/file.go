@@ -13,8 +13,8 @@ type file struct {
 	isClosed bool
 }
 
-func (f *file) change(operation string, apply func()) error {
-	return f.fs.change(operation, f.path, func() error {
+func (f *file) applyChange(operation string, apply func()) error {
+	return f.fs.applyChange(operation, f.path, func() error {
 		if f.isClosed {
 			return fs.ErrClosed
 		}
@@ -37,7 +37,7 @@ func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
-	err = f.change("write", func() {
+	err = f.applyChange("write", func() {
 		if missing := int(offset) + len(data) - len(f.node.data); missing > 0 {
 			f.node.data = append(f.node.data, make([]byte, missing)...)
 		}
@@ -53,14 +53,14 @@ func (f *file) Size() (int64, error) {
 }
 
 func (f *file) Sync() error {
-	return f.change("sync", func() { f.node.durableData = bytes.Clone(f.node.data) })
+	return f.applyChange("sync", func() { f.node.durableData = bytes.Clone(f.node.data) })
 }
 
 func (f *file) StartWriteback(_, _ int64) {}
 
 // Discard zeroes the range, so that a test notices a later read.
 func (f *file) Discard(offset, length int64) {
-	_ = f.change("discard", func() { clear(f.node.data[offset : offset+length]) })
+	_ = f.applyChange("discard", func() { clear(f.node.data[offset : offset+length]) })
 }
 
 func (f *file) Close() error {

@@ -48,8 +48,8 @@ func (f *FS) SetHook(hook Hook) {
 	f.hook = hook
 }
 
-// change runs the hook, and then apply under the lock.
-func (f *FS) change(operation, path string, apply func() error) (err error) {
+// applyChange runs the hook, and then apply under the lock.
+func (f *FS) applyChange(operation, path string, apply func() error) (err error) {
 	f.mutex.Lock()
 	hook := f.hook
 	f.mutex.Unlock()
@@ -127,7 +127,7 @@ func (f *FS) hasDirectory(path string) bool {
 // Create implements vfs.FS.
 func (f *FS) Create(path string) (vfs.File, error) {
 	opened := &file{fs: f, path: path}
-	err := f.change("create", path, func() error {
+	err := f.applyChange("create", path, func() error {
 		if !f.hasDirectory(filepath.Dir(path)) {
 			return fs.ErrNotExist
 		}
@@ -156,7 +156,7 @@ func (f *FS) Open(path string) (vfs.File, error) {
 
 // Rename implements vfs.FS.
 func (f *FS) Rename(oldPath, newPath string) error {
-	return f.change("rename", newPath, func() error {
+	return f.applyChange("rename", newPath, func() error {
 		if f.names[oldPath] == nil {
 			return fs.ErrNotExist
 		}
@@ -168,7 +168,7 @@ func (f *FS) Rename(oldPath, newPath string) error {
 
 // Remove implements vfs.FS.
 func (f *FS) Remove(path string) error {
-	return f.change("remove", path, func() error {
+	return f.applyChange("remove", path, func() error {
 		if f.names[path] == nil {
 			return fs.ErrNotExist
 		}
@@ -179,7 +179,7 @@ func (f *FS) Remove(path string) error {
 
 // MakeDirectory implements vfs.FS.
 func (f *FS) MakeDirectory(path string) error {
-	return f.change("make_directory", path, func() error {
+	return f.applyChange("make_directory", path, func() error {
 		for missing := path; missing != "." && !f.hasDirectory(missing); missing = filepath.Dir(missing) {
 			f.names[missing] = &node{isDirectory: true}
 		}
@@ -206,7 +206,7 @@ func (f *FS) ListDirectory(path string) ([]string, error) {
 
 // SyncDirectory implements vfs.FS.
 func (f *FS) SyncDirectory(path string) error {
-	return f.change("sync_directory", path, func() error {
+	return f.applyChange("sync_directory", path, func() error {
 		maps.DeleteFunc(f.durableNames, func(child string, _ *node) bool { return filepath.Dir(child) == path })
 		for child, target := range f.names {
 			if filepath.Dir(child) == path {
