@@ -43,6 +43,19 @@ Jitter profile, 64 validators, 400 rounds, with the last rule of the table above
 
 The transport coalesces simultaneous messages into one datagram, so the second copy follows after 15 ms.
 
+## Copies of prepares and commits
+
+The first `reference-1000` run had a p99 of 4,035 ms, with 350 ms from prepare to commit and 330 ms from commit to
+certified. An aggregator waits for the vote at the two-thirds quantile of the jitter, and the earlier of two copies
+moves that to the 0.42 quantile. Simulated alone with `BenchmarkProfiles`, 60 rounds, one seed:
+
+| Profile | Wait, one copy | Wait, two copies | Messages received per round |
+| --- | --- | --- | --- |
+| Jitter | 3048 | 2938 | 151, then 169 |
+| Slow links | 3598 | 3553 | 158, then 178 |
+
+journal/scale-runs.md has the result on real validators.
+
 ## Growth with the period
 
 The first version multiplied each timer by `1 + p²/16`. Five of the first 4,795 random seeds never resumed. In the

@@ -180,9 +180,9 @@ func (c *Core) addAggregator(r *round, id protocol.ValidatorID) {
 	}
 	p.aggregators = append(p.aggregators, id)
 	if p.commit.message != nil {
-		c.send(r.epoch, p.commit.message, id)
+		c.sendToAggregators(r.epoch, p.commit.message, id)
 	} else if p.prepare.message != nil {
-		c.send(r.epoch, p.prepare.message, id)
+		c.sendToAggregators(r.epoch, p.prepare.message, id)
 	}
 }
 

@@ -214,25 +214,39 @@ func (c *Core) repeatAdvance() { c.deadline = c.now.Monotonic }
 
 func (c *Core) emit(action Action) { c.actions = append(c.actions, action) }
 
-// delayedCopy is a further copy of a broadcast.
+// delayedCopy is a further copy of a Broadcast or a Send.
 type delayedCopy struct {
-	at      time.Duration
-	message Message
+	at     time.Duration
+	action Action
 }
 
-// broadcastWithCopies spaces the copies out, because the transport would coalesce simultaneous ones.
+// scheduleCopies spaces the copies out, because the transport would coalesce simultaneous ones.
+func (c *Core) scheduleCopies(action Action) {
+	for index := 1; index < c.timing.getCopyCount(); index++ {
+		c.copies = append(c.copies, delayedCopy{c.now.Monotonic + time.Duration(index)*copySpacing, action})
+		c.deadline = min(c.deadline, c.now.Monotonic+copySpacing)
+	}
+}
+
 func (c *Core) broadcastWithCopies(message Message) {
 	c.emit(Broadcast{message})
-	for index := 1; index < c.timing.getCopyCount(); index++ {
-		c.copies = append(c.copies, delayedCopy{c.now.Monotonic + time.Duration(index)*copySpacing, message})
+	c.scheduleCopies(Broadcast{message})
+}
+
+// sendToAggregators sends a stake vote. A quorum waits for the slowest of two thirds of the votes, so
+// copies shorten it more than any other hop.
+func (c *Core) sendToAggregators(epoch *epochState, vote Message, aggregators ...protocol.ValidatorID) {
+	if peers := slices.DeleteFunc(slices.Clone(aggregators), epoch.isSelf); len(peers) > 0 {
+		c.scheduleCopies(Send{To: peers, Message: vote})
 	}
+	c.send(epoch, vote, aggregators...)
 }
 
 func (c *Core) advanceCopies() {
 	c.copies = slices.DeleteFunc(c.copies, func(pending delayedCopy) bool {
 		isDue := c.hasReached(pending.at)
 		if isDue {
-			c.emit(Broadcast{pending.message})
+			c.emit(pending.action)
 		}
 		return isDue
 	})

@@ -104,12 +104,13 @@ func (c *Core) signVote(vote *ownVote) {
 	default:
 		return
 	}
-	if len(targets) == 0 {
-		targets = p.route.takeTargets(r.epoch, p.Position)
-	}
 	p.resendCount = 0
 	c.setTimer(&p.resendAt, c.timing.getResendInterval())
-	c.send(r.epoch, vote.message, targets...)
+	if len(targets) == 0 {
+		c.send(r.epoch, vote.message, p.route.takeTargets(r.epoch, p.Position)...)
+	} else {
+		c.sendToAggregators(r.epoch, vote.message, targets...)
+	}
 }
 
 // advanceResend repeats the latest votes while the round stalls. A validator without any asks peers

@@ -109,8 +109,8 @@ func (t *timing) getResendInterval() time.Duration {
 	return min(3*t.getPriorityTimeout()+100*time.Millisecond, maxResendInterval)
 }
 
-// getCopyCount returns the number of copies of a priority or a committee vote. The first of several
-// independently delayed copies arrives sooner than one.
+// getCopyCount returns the number of copies of a priority, a committee vote, a prepare or a commit. The
+// first of several independently delayed copies arrives sooner than one.
 func (t *timing) getCopyCount() int {
 	if t.getPriorityTimeout() > jitterThreshold {
 		return 2
