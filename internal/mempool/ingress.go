@@ -310,11 +310,17 @@ func (p *Pool) retrySubmissions(overdue []*submission) {
 // timeout is probably not the batcher's fault, and a batcher drops a repeat that it already has.
 func (p *Pool) retrySubmission(s *submission, now time.Time) {
 	previous, batcher := p.peers[s.batcher], p.self
-	if p.network.IsEconomizing && s.attemptCount < economyForwardAttempts {
+	switch {
+	case p.network.IsEconomizing && s.attemptCount < economyForwardAttempts:
 		if batcher = s.batcher; !p.schedule.isScheduled(batcher) || !p.isBatcherUsable(batcher, now) {
 			batcher = p.selectBatcher(now)
 		}
-	} else {
+	case p.isLightIngress() && s.attemptCount < candidateCount:
+		if previous != nil && s.isAwaited {
+			previous.suspectedUntil = now.Add(suspicionDuration)
+		}
+		batcher = p.schedule.getNextCandidate(s.batcher)
+	default:
 		if previous != nil && s.isAwaited {
 			previous.suspectedUntil = now.Add(suspicionDuration)
 		}

@@ -17,6 +17,11 @@ const (
 	// economyBatcherCount applies after congestion, because a batcher's own link is the first to fill.
 	economyBatcherCount = 4
 
+	// A network carries the small batches of maxSelfBatcherCount validators at once. At the peak load,
+	// only about twice as many can each receive lightIngressByteRate.
+	maxSelfBatcherCount  = 128
+	lightIngressByteRate = 8 << 10
+
 	heartbeatInterval = time.Second
 	heartbeatTimeout  = 2500 * time.Millisecond
 )
@@ -107,8 +112,23 @@ func (p *Pool) selectBatcher(now time.Time) protocol.ValidatorID {
 			}
 		}
 	}
+	if len(active) == 0 && p.isLightIngress() {
+		return p.schedule.candidates[int(p.self)%len(p.schedule.candidates)]
+	}
 	if len(active) == 0 || slices.Contains(active, p.self) {
 		return p.self
 	}
 	return active[int(p.self)%len(active)]
+}
+
+// isLightIngress reports whether this validator may be one of many that each hold only a few
+// transactions. Every broadcast costs every validator a signature check and several packets, so their
+// own batches would cost the square of the validator count. They try every candidate first.
+func (p *Pool) isLightIngress() bool {
+	return len(p.peers) > maxSelfBatcherCount && p.quotas.localRate < lightIngressByteRate
+}
+
+// getNextCandidate returns the candidate after id, or the first one if id is none.
+func (s *schedule) getNextCandidate(id protocol.ValidatorID) protocol.ValidatorID {
+	return s.candidates[(slices.Index(s.candidates, id)+1)%len(s.candidates)]
 }
