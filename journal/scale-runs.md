@@ -1,0 +1,68 @@
+# Runs at 1,000 and 2,000 validators
+
+docs/performance.md has the current figures. Each run below was made once.
+
+## Roofline
+
+The network floor is 3.73 s with jitter. Local work on a round's critical path was estimated at 5 ms of execution for
+the proposer and again for the others, 10 ms for 55 committee votes, 5 ms for two aggregates and four fsyncs: about
+35 ms. A validator's steady load is 4,000 signatures/s at 12 to 20 µs (0.05 to 0.08 core), 2,700 datagrams/s at about
+15 µs (0.04 core) and 6 µs for each transfer in the ledger (0.025 core). So only hops can move the p99.
+
+## reference-1000
+
+| Commit | p99 | Prepare sent, commit sent, certified (mean ms after the proposal) |
+| --- | --- | --- |
+| 22aa8dc | 4,035 ms | 585, 939, 1,269 |
+| 597d672 | 3,926 ms | 585, 883, 1,154 |
+
+The gain is that of sending prepares and commits twice (44d0675); the simulator had predicted 110 ms. The other change
+between the two commits only affects retries, of which the runs had about 100. `reference-1000-failure`, `wan-64` and
+`partition-64` were measured at 22aa8dc, on links where copies are not sent; the other one-host runs and
+`reference-2000` at 44d0675.
+
+The first multi-host attempt, 64 validators on eight 4-core machines, halted at its first loaded block. The tunnels
+took 1.5 of the 4 cores, loss raised parity, repair and retries, and those raised the loss. data-plane-congestion.md
+has the fix. Later runs used 8 cores for 8 validators, and the busiest still reached 73%.
+
+## reference-2000: 6.25 s against 4.2 s
+
+The first ten seconds of the window had a p99 of 6 to 16 s. The warm-up began 23 s after the processes started, so two
+million handshakes may not have ended; that is a guess. The rest stayed between 4.0 and 5.9 s, so it misses too.
+Prepares left at 927 ms against 585 at 1,000 validators, and 6.5 million messages were dropped from send queues against
+18,000. A full datagram to 2,000 peers is 2.9 MB, the pacer's burst is 3 MiB, and it refills at 23 MB/s: a proposer's
+priority, its copy and a body of three datagrams cannot leave in under 250 ms. Not tried yet: a burst that scales with
+the peer count, short batch IDs in the body, and a longer wait before the warm-up.
+
+## thousand-one-host
+
+At 00a4d92 and 22aa8dc the ledger stopped within one block of the load's start, with every core busy. A system profile at
+22aa8dc had 21% in sending, 21% in decoding batches, 14% in checking batchers' signatures and 6% in advertisements. So
+the time went to very many tiny batches. Once heartbeats and batches are late, each of 1,000 ingress validators batches
+its own one or two transactions, and each such broadcast costs all 1,000 a signature check and several packets.
+597d672 makes lightly loaded validators try every candidate batcher first. In the unit test that cuts 40 broadcasters
+to at most 8.
+
+With it the ledger no longer halts, but the scenario still fails: 13,715 of 24,196 transfers certified, a mean interval
+of 8.9 s, 99% host CPU and 139 MiB. The same profile had 10% in page faults and 8% in Go's sysmon thread. Not tried
+yet: fewer committee vote copies under CPU pressure, cheaper advertisements, a smaller heap, and coarser shaper wake-ups.
+
+## partition-64: slow drain
+
+Blocks resumed 0.6 s after healing, but the 265,000 waiting transfers grew to 523,000 by the end of the load, and drained
+in the 35 s after it. The validators answered 7.7 million refusals, 15% of rounds needed a second period, and obtaining
+a proposal's batches took 742 ms on average. Draining in 30 s needs 13,000 transfers/s, or about 40 cores for 64
+validators, and the host has 32; but throughput below the offered 4,000/s is the congestion control's doing. No fix was
+tried. A run on 8 hosts, to separate the two causes, could not be checked because half of its histories were lost.
+
+## byzantine-120: one miss in three runs
+
+| Commit | Longest gap under `flood` | p99 under `flood` | p99 under `censor`, worst firm |
+| --- | --- | --- | --- |
+| 2281bf3, before congestion control | 2.6 s | 8.5 s | 5.9 s for all firms |
+| 22aa8dc | 2.8 s | 9.6 s | 6.7 s |
+| 597d672 | 10.5 s | 15.4 s | 9.8 s |
+
+None had a violation. `censor` starts 4 s after `flood` ends, and congestion control economizes for 15 s, so the two
+misses probably have one cause. The p99 under `drop_relay` also rose from 3.8 s to about 9 s when congestion control
+arrived, which suggests that faulty relays' loss is taken for congestion. This has not been profiled or fixed.
