@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
@@ -103,9 +103,11 @@ func (e *Endpoint) send(ctx context.Context, method, path string, query url.Valu
 	response, err := e.HTTPClient.Do(request)
 	if err != nil {
 		// A TLS listener closes such a connection without a response, and so does a validator that crashes.
-		isClosed := errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
-		if isClosed && request.URL.Scheme == "http" {
-			return nil, fmt.Errorf("%w; the validator closed the connection: if this port uses TLS, the URL is https://%s", err, request.URL.Host)
+		// net/http reports that with several errors, some unexported, so the other causes are excluded instead.
+		operationErr, isOperationError := errors.AsType[*net.OpError](err)
+		isDialError := isOperationError && operationErr.Op == "dial"
+		if !isDialError && ctx.Err() == nil && request.URL.Scheme == "http" {
+			return nil, fmt.Errorf("%w; the connection ended without a response: if this port uses TLS, the URL is https://%s", err, request.URL.Host)
 		}
 		return nil, err
 	}

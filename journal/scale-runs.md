@@ -44,7 +44,8 @@ its own one or two transactions, and each such broadcast costs all 1,000 a signa
 to at most 8.
 
 With it the ledger no longer halts, but the scenario still fails: 13,715 of 24,196 transfers certified, a mean interval
-of 8.9 s, 99% host CPU and 139 MiB. The same profile had 10% in page faults and 8% in Go's sysmon thread. Not tried
+of 8.9 s, 99% host CPU and 139 MiB. The checker also lists block entries that no response accounts for, as it must when
+transfers stay unresolved; so that run does not establish conservation. The same profile had 10% in page faults and 8% in Go's sysmon thread. Not tried
 yet: fewer committee vote copies under CPU pressure, cheaper advertisements, a smaller heap, and coarser shaper wake-ups.
 
 ## partition-64: slow drain
