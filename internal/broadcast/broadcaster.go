@@ -20,10 +20,11 @@ const (
 	decodeQueueLength = 256
 )
 
-// Messenger is the part of the transport that a Broadcaster uses. Neither method may block or retain message.
+// Messenger is the part of the transport that a Broadcaster uses. No method may block or retain message.
 type Messenger interface {
 	Send(channel transport.Channel, to protocol.ValidatorID, message []byte)
 	Broadcast(channel transport.Channel, message []byte)
+	GetPacketCounts() transport.PacketCounts
 }
 
 // Config configures a Broadcaster.
@@ -203,7 +204,7 @@ func (b *Broadcaster) Tick() (status Status) {
 			b.retireAssembly(a, now)
 		}
 	}
-	b.congestion.update(now, queueAge)
+	b.congestion.update(now, queueAge, b.config.Messenger.GetPacketCounts())
 	status.Capacity, status.Load, status.IsEconomizing = b.congestion.capacity, b.congestion.load, b.congestion.isEconomizing(now)
 	status.IsBusy, status.Spread, status.Jitter = len(b.assemblies) > 0, b.conditions.spread, b.conditions.jitter
 	return status

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -14,8 +15,7 @@ const (
 	minDecrease = 0.95
 
 	controlInterval = 500 * time.Millisecond
-	// A first decrease needs this many congested intervals in a row. The loss from relays that just
-	// died ends sooner, because batchers stop using them.
+	// A first decrease needs this many congested intervals in a row.
 	congestedIntervalCount = 3
 	// economyDuration is how long after a decrease validators save bytes at the cost of latency.
 	economyDuration = 15 * time.Second
@@ -27,6 +27,10 @@ const (
 	// lossGrace keeps a sudden rise of jitter, which the spread follows late, from counting as loss.
 	lossGrace       = 350 * time.Millisecond
 	minSampleShards = 48
+	// packetLossIntervals covers the time from sending a shard to counting it as lost.
+	packetLossIntervals = 3
+	// shardHopCount is the number of packets that must arrive for a shard to arrive.
+	shardHopCount = 2
 	// The baseline shrinks by baselineDecay in each interval, so that a wrong one does not last.
 	maxBaselineLoss, baselineDecay = 0.5, 0.005
 )
@@ -43,12 +47,14 @@ type congestion struct {
 
 	intervalStart time.Time
 	samples       map[protocol.ValidatorID]lossSample
+	// packetCounts are those at the start of the last packetLossIntervals intervals, oldest first.
+	packetCounts [packetLossIntervals]transport.PacketCounts
 	// minDelay is the interval's shortest time from a broadcast's last needed shard to its delivery.
 	minDelay       time.Duration
 	congestedCount int
 	decreaseTime   time.Time
 
-	// baselineLoss is loss that a lower load does not cure, such as that of faulty relays.
+	// baselineLoss is loss that a lower load does not cure, such as that of a damaged link.
 	baselineLoss float64
 	// episodeLoad and episodeLoss are those at the first of consecutive decreases, or 0.
 	episodeLoad, episodeLoss float64
@@ -107,13 +113,17 @@ func (c *congestion) takeLoss() (loss float64, isKnown bool) {
 }
 
 // update runs one control step if it is due. queueAge is that of the oldest undelivered complete broadcast.
-func (c *congestion) update(now time.Time, queueAge time.Duration) {
+func (c *congestion) update(now time.Time, queueAge time.Duration, packetCounts transport.PacketCounts) {
 	c.addLoad(0, now)
 	elapsed := now.Sub(c.intervalStart)
 	if elapsed < controlInterval {
 		return
 	}
 	loss, isLossKnown := c.takeLoss()
+	// Dead and faulty relays also lose shards, but only the links lose packets.
+	loss = min(loss, shardHopCount*packetCounts.ComputeLoss(c.packetCounts[0]))
+	copy(c.packetCounts[:], c.packetCounts[1:])
+	c.packetCounts[packetLossIntervals-1] = packetCounts
 	if c.minDelay < 0 {
 		c.minDelay = queueAge
 	}

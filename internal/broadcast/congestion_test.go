@@ -4,18 +4,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // controlLoop drives a controller with batchers that obey its capacity.
 type controlLoop struct {
 	congestion
-	now time.Time
+	now     time.Time
+	packets transport.PacketCounts
+	// areLinksLossless attributes all missing shards to their relays.
+	areLinksLossless bool
 }
 
 func newControlLoop() *controlLoop {
 	now := time.Unix(1e9, 0)
-	return &controlLoop{newCongestion(now), now}
+	return &controlLoop{congestion: newCongestion(now), now: now}
 }
 
 // run offers offeredRate from two batchers, and returns the mean rate sent. computeLoss gets that rate.
@@ -31,9 +35,15 @@ func (l *controlLoop) run(duration time.Duration, offeredRate float64, delay tim
 			a := &assembly{startTime: l.now, arrivalCount: int(shardCount * (1 - computeLoss(batcher, rate)))}
 			a.batcher, a.shardCount = batcher, shardCount
 			l.recordLoss(a)
+			l.packets.Received += uint64(a.arrivalCount)
+			if l.areLinksLossless {
+				l.packets.Expected += uint64(a.arrivalCount)
+			} else {
+				l.packets.Expected += shardCount
+			}
 		}
 		l.recordDelay(delay)
-		l.update(l.now, 0)
+		l.update(l.now, 0, l.packets)
 	}
 	return sentBytes / duration.Seconds()
 }
@@ -74,5 +84,14 @@ func TestLossThatIsNotCongestionKeepsTheRate(t *testing.T) {
 	}
 	if rate := l.run(time.Minute, offeredRate, 0, func(protocol.ValidatorID, float64) float64 { return 0.25 }); rate < 0.6*offeredRate {
 		t.Errorf("the mean rate under constant loss is %.0f bytes/s, expected at least 60%% of %.0f", rate, offeredRate)
+	}
+}
+
+func TestShardsThatRelaysWithholdAreNotCongestion(t *testing.T) {
+	l := newControlLoop()
+	l.areLinksLossless = true
+	l.run(10*time.Second, 2e6, 0, func(protocol.ValidatorID, float64) float64 { return 0.35 })
+	if l.capacity != MaxCapacity {
+		t.Errorf("withheld shards lowered the capacity to %.0f bytes/s", l.capacity)
 	}
 }

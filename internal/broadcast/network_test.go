@@ -178,3 +178,5 @@ func generatePayload(length int) []byte {
 	_, _ = rand.NewChaCha8([32]byte{byte(length), byte(length >> 8)}).Read(payload)
 	return payload
 }
+
+func (testMessenger) GetPacketCounts() transport.PacketCounts { return transport.PacketCounts{} }

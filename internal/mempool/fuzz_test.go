@@ -68,3 +68,5 @@ func FuzzReceiveBatch(f *testing.F) {
 		}
 	})
 }
+
+func (disconnectedPeers) GetPacketCounts() transport.PacketCounts { return transport.PacketCounts{} }

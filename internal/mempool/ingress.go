@@ -307,27 +307,21 @@ func (p *Pool) retrySubmissions(overdue []*submission) {
 
 // retrySubmission forwards to the next batcher if the last one went silent, which keeps batches large.
 // If that one kept batching, it omitted the transaction, and so might the next. After congestion the
-// timeout is probably not the batcher's fault, and a batcher drops a repeat that it already has.
+// first timeout is probably not the batcher's fault, and a batcher drops a repeat that it already has.
 func (p *Pool) retrySubmission(s *submission, now time.Time) {
 	previous, batcher := p.peers[s.batcher], p.self
+	isCongested := p.network.IsEconomizing && s.attemptCount < economyForwardAttempts
+	if previous != nil && s.isAwaited && !isCongested {
+		previous.suspectedUntil = now.Add(suspicionDuration)
+	}
+	isSilent := previous == nil || now.Sub(previous.lastBatchTime) > now.Sub(s.sendTime)/2
 	switch {
-	case p.network.IsEconomizing && s.attemptCount < economyForwardAttempts:
-		if batcher = s.batcher; !p.schedule.isScheduled(batcher) || !p.isBatcherUsable(batcher, now) {
-			batcher = p.selectBatcher(now)
-		}
-	case p.isLightIngress() && s.attemptCount < candidateCount:
-		if previous != nil && s.isAwaited {
-			previous.suspectedUntil = now.Add(suspicionDuration)
-		}
-		batcher = p.schedule.getNextCandidate(s.batcher)
-	default:
-		if previous != nil && s.isAwaited {
-			previous.suspectedUntil = now.Add(suspicionDuration)
-		}
-		isSilent := previous == nil || now.Sub(previous.lastBatchTime) > now.Sub(s.sendTime)/2
-		if s.attemptCount < maxForwardAttempts && isSilent {
-			batcher = p.selectBatcher(now)
-		}
+	case isCongested && s.attemptCount == 1 && p.schedule.isScheduled(s.batcher) && p.isBatcherUsable(s.batcher, now):
+		batcher = s.batcher
+	case isCongested, p.isLightIngress() && s.attemptCount < candidateCount:
+		batcher = p.selectNextCandidate(s.batcher, now)
+	case isSilent && s.attemptCount < maxForwardAttempts:
+		batcher = p.selectBatcher(now)
 	}
 	p.statistics.RetriedTransactions++
 	p.sendSubmission(s, batcher, now)

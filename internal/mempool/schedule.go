@@ -128,7 +128,15 @@ func (p *Pool) isLightIngress() bool {
 	return len(p.peers) > maxSelfBatcherCount && p.quotas.localRate < lightIngressByteRate
 }
 
-// getNextCandidate returns the candidate after id, or the first one if id is none.
-func (s *schedule) getNextCandidate(id protocol.ValidatorID) protocol.ValidatorID {
-	return s.candidates[(slices.Index(s.candidates, id)+1)%len(s.candidates)]
+// selectNextCandidate returns the first usable candidate after previous, or else the next one. It
+// starts at the first if previous is no candidate.
+func (p *Pool) selectNextCandidate(previous protocol.ValidatorID, now time.Time) protocol.ValidatorID {
+	candidates := p.schedule.candidates
+	start := slices.Index(candidates, previous) + 1
+	for offset := range candidates {
+		if id := candidates[(start+offset)%len(candidates)]; id != previous && p.isBatcherUsable(id, now) {
+			return id
+		}
+	}
+	return candidates[start%len(candidates)]
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/broadcast"
 	"github.com/dovetail-clearing/dovetail/internal/transport/transporttest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -279,6 +280,22 @@ func TestRequireRejectsInvalidAndUnavailableBatches(t *testing.T) {
 		}
 		if err := c.requireBatches(0, protocol.Manifest{{9}}, 3); err == nil || errors.Is(err, ErrInvalidBatch) {
 			t.Errorf("Require of a batch that no one holds returned %v, expected a timeout", err)
+		}
+	})
+}
+
+func TestRelaysThatDropShardsCauseNoRefusal(t *testing.T) {
+	runCluster(t, clusterOptions{validatorCount: 60, conditions: lossyConditions}, func(c *testCluster) {
+		submit := func() { c.mustSubmit(c.drawConnected(), c.buildTransaction(c.drawZipfFirm(), 8000)) }
+		c.runLoad(2*time.Second, 30, submit)
+		for _, v := range c.validators[:20] {
+			v.isDropping.Store(true)
+		}
+		c.runLoad(4*time.Second, 30, submit)
+		for index := range c.validators {
+			if capacity := c.getStatistics(index).Broadcast.Capacity; capacity != broadcast.MaxCapacity {
+				t.Fatalf("validator %d lowered its capacity to %.0f bytes/s", index, capacity)
+			}
 		}
 	})
 }

@@ -122,10 +122,12 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 		}
 		return false
 	}
+	previousHighest := used.window.highest
 	plaintext, isAuthentic := used.openPacket(packet, &state.nonce)
 	if !isAuthentic {
 		return false
 	}
+	t.packetCounts.recordPacket(used.window.highest-previousHighest, now-used.lastHeard)
 	p.lastHeard, used.lastHeard = now, now
 	switch used {
 	case p.pending:

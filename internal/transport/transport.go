@@ -81,6 +81,7 @@ type Messenger interface {
 	IsReachable(id protocol.ValidatorID) bool
 	GetPeerStatus(id protocol.ValidatorID) PeerStatus
 	Probe(id protocol.ValidatorID)
+	GetPacketCounts() PacketCounts
 }
 
 // instant is a monotonic time, counted from Transport.clockOrigin. 0 means never.
@@ -113,6 +114,7 @@ type Transport struct {
 	maintenance
 	reassemblyBytes int
 	stats           Stats
+	packetCounts    PacketCounts
 	channelStats    [queueCount]ChannelStats
 }
 
