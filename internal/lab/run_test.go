@@ -146,3 +146,12 @@ func TestSeparateHostsWithARestart(t *testing.T) {
 		t.Errorf("the report has %d hosts", result.HostCount)
 	}
 }
+
+func TestBurstIsSubmittedAndReported(t *testing.T) {
+	t.Parallel()
+	s := labtest.NewScenario(t, 1)
+	s.Load.Phases[0].Burst = scenario.Burst{Firm: 3, TransfersPerS: 400}
+	if burst := runScenario(t, s, labtest.NewOptions(t)).LoadPhases[0].Burst; burst.Offered < 300 || burst.OtherFirmsP99 == 0 {
+		t.Errorf("burst is %+v, expected about 400 transfers and a p99 of the other firms", burst)
+	}
+}

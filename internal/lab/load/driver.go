@@ -41,6 +41,8 @@ type Driver struct {
 	validators []int
 	endpoints  map[int]*client.Endpoint
 	timeout    time.Duration
+	// submitters has one element for the firms without a burst, then one for each other firm.
+	submitters []*submitter
 
 	// Start sets these.
 	clock    history.Clock
@@ -52,9 +54,9 @@ type Driver struct {
 	height atomic.Uint64
 	// isResolved marks the transfers that an earlier process of this host finished.
 	isResolved map[uint32]bool
-	// unresolvedCount counts valid transactions without an outcome, plus 1 until all have been sent.
+	// unresolvedCount counts valid transactions without an outcome, plus 1 for each submitter that
+	// has more to send.
 	unresolvedCount  atomic.Int64
-	submitQueue      submitQueue
 	samples          itemSamples
 	nextStoredHeight atomic.Uint64
 	storedBlocks     sync.Map // by the hash of the encoded certified header
@@ -64,14 +66,21 @@ type Driver struct {
 func NewDriver(p *plan.Plan, hostIndex int, options Options, recorder *history.Recorder) *Driver {
 	d := &Driver{
 		plan: p, hostIndex: hostIndex, options: options, recorder: recorder, validators: p.ListValidators(hostIndex),
-		endpoints: make(map[int]*client.Endpoint), timeout: p.Scenario.Load.ClientTimeout.Duration(), isResolved: make(map[uint32]bool),
-		submitQueue: submitQueue{signal: make(chan struct{}, 1)},
+		timeout: p.Scenario.Load.ClientTimeout.Duration(), isResolved: make(map[uint32]bool),
 	}
+	d.endpoints = d.newEndpoints()
+	d.submitters = d.newSubmitters()
+	return d
+}
+
+// newEndpoints returns clients of the host's validators that share no connection with any other.
+func (d *Driver) newEndpoints() map[int]*client.Endpoint {
+	endpoints := make(map[int]*client.Endpoint)
 	for _, validator := range d.validators {
 		// A client for each validator keeps one connection pool's lock from serializing all requests.
-		d.endpoints[validator] = &client.Endpoint{URL: p.GetAPIURL(validator), HTTPClient: client.NewHTTPClient(nil), Network: p.Network.String()}
+		endpoints[validator] = &client.Endpoint{URL: d.plan.GetAPIURL(validator), HTTPClient: client.NewHTTPClient(nil), Network: d.plan.Network.String()}
 	}
-	return d
+	return endpoints
 }
 
 // Resume takes a chunk of an earlier process of this host, whose finished transfers are not sent again.
@@ -99,9 +108,11 @@ func (d *Driver) CountReadyValidators(ctx context.Context, height uint64) (ready
 func (d *Driver) Start(ctx context.Context, startTime time.Time) {
 	d.clock, d.identity = history.NewClock(startTime), d.plan.BuildIdentity(startTime)
 	d.builders.New = func() any { return d.plan.Workload.NewBuilder(d.identity) }
-	d.unresolvedCount.Store(1)
-	d.group.Go(func() { d.scheduleTransactions(ctx) })
-	d.group.Go(func() { d.dispatchSubmissions(ctx) })
+	d.unresolvedCount.Store(int64(len(d.submitters)))
+	for _, sender := range d.submitters {
+		d.group.Go(func() { d.scheduleTransactions(ctx, sender) })
+		d.group.Go(func() { d.dispatchSubmissions(ctx, sender) })
+	}
 	d.group.Go(func() { d.scheduleReads(ctx) })
 	d.group.Go(func() { d.storeChain(ctx) })
 	for range headWatcherCount {
@@ -115,8 +126,10 @@ func (d *Driver) Start(ctx context.Context, startTime time.Time) {
 // Wait returns once the context of Start has ended and every request is recorded.
 func (d *Driver) Wait() {
 	d.group.Wait()
-	for _, endpoint := range d.endpoints {
-		endpoint.HTTPClient.CloseIdleConnections()
+	for _, sender := range d.submitters {
+		for _, endpoint := range sender.endpoints {
+			endpoint.HTTPClient.CloseIdleConnections()
+		}
 	}
 }
 

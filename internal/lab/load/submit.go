@@ -52,6 +52,31 @@ func (q *submitQueue) push(list *[]*submission, submissions ...*submission) {
 	}
 }
 
+// submitter is the signing pipeline, queue, requests and connections that some firms share.
+type submitter struct {
+	hasFirm   []bool
+	queue     submitQueue
+	endpoints map[int]*client.Endpoint
+}
+
+// newSubmitters gives each firm with a burst its own submitter, so that it delays no other firm inside the lab.
+func (d *Driver) newSubmitters() []*submitter {
+	firmCount := d.plan.Scenario.Validators.FirmCount
+	newSubmitter := func(hasFirm []bool, endpoints map[int]*client.Endpoint) *submitter {
+		return &submitter{hasFirm: hasFirm, queue: submitQueue{signal: make(chan struct{}, 1)}, endpoints: endpoints}
+	}
+	shared := newSubmitter(slices.Repeat([]bool{true}, firmCount), d.endpoints)
+	submitters := []*submitter{shared}
+	for _, phase := range d.plan.Scenario.Load.Phases {
+		if firm := phase.Burst.Firm; phase.Burst.TransfersPerS > 0 && shared.hasFirm[firm] {
+			separate := newSubmitter(make([]bool, firmCount), d.newEndpoints())
+			shared.hasFirm[firm], separate.hasFirm[firm] = false, true
+			submitters = append(submitters, separate)
+		}
+	}
+	return submitters
+}
+
 // listLocalSubmissions returns the first attempts of item that go to this host.
 func (d *Driver) listLocalSubmissions(item workload.Item) (submissions []*submission) {
 	isResolved := len(d.isResolved) > 0
@@ -71,7 +96,7 @@ func (d *Driver) listLocalSubmissions(item workload.Item) (submissions []*submis
 }
 
 // signTransactions signs groups in parallel, and sends their futures in order of time.
-func (d *Driver) signTransactions(ctx context.Context, futures chan<- chan []*submission) {
+func (d *Driver) signTransactions(ctx context.Context, sender *submitter, futures chan<- chan []*submission) {
 	defer close(futures)
 	startGroup := func(group []*submission) {
 		future := make(chan []*submission, 1)
@@ -94,6 +119,9 @@ func (d *Driver) signTransactions(ctx context.Context, futures chan<- chan []*su
 	}
 	var group []*submission
 	for item := range d.plan.Workload.Items() {
+		if !sender.hasFirm[item.Firm] {
+			continue
+		}
 		if group = append(group, d.listLocalSubmissions(item)...); len(group) >= signGroupItems {
 			if startGroup(group); ctx.Err() != nil {
 				return
@@ -104,9 +132,9 @@ func (d *Driver) signTransactions(ctx context.Context, futures chan<- chan []*su
 	startGroup(group)
 }
 
-func (d *Driver) scheduleTransactions(ctx context.Context) {
+func (d *Driver) scheduleTransactions(ctx context.Context, sender *submitter) {
 	futures := make(chan chan []*submission, signAheadGroups)
-	d.group.Go(func() { d.signTransactions(ctx, futures) })
+	d.group.Go(func() { d.signTransactions(ctx, sender, futures) })
 	for future := range futures {
 		for _, s := range <-future {
 			if !d.clock.SleepUntil(ctx, s.item.Time) {
@@ -116,14 +144,14 @@ func (d *Driver) scheduleTransactions(ctx context.Context) {
 				d.unresolvedCount.Add(1)
 			}
 			d.samples.add(s.item)
-			d.submitQueue.push(&d.submitQueue.first, s)
+			sender.queue.push(&sender.queue.first, s)
 		}
 	}
 	d.unresolvedCount.Add(-1)
 }
 
-func (d *Driver) dispatchSubmissions(ctx context.Context) {
-	queue := &d.submitQueue
+func (d *Driver) dispatchSubmissions(ctx context.Context, sender *submitter) {
+	queue := &sender.queue
 	for history.Sleep(ctx, dispatchInterval) {
 		select {
 		case <-queue.signal:
@@ -154,7 +182,7 @@ func (d *Driver) dispatchSubmissions(ctx context.Context) {
 			for len(submissions) > 0 {
 				request := submissions[:countRequestSubmissions(submissions)]
 				submissions = submissions[len(request):]
-				d.group.Go(func() { d.submit(ctx, request) })
+				d.group.Go(func() { d.submit(ctx, sender, request) })
 			}
 		}
 	}
@@ -170,7 +198,7 @@ func countRequestSubmissions(submissions []*submission) (count int) {
 }
 
 // submit makes one attempt for submissions, which all name one validator.
-func (d *Driver) submit(ctx context.Context, submissions []*submission) {
+func (d *Driver) submit(ctx context.Context, sender *submitter, submissions []*submission) {
 	validator := submissions[0].validator
 	encoded, offsets := make([][]byte, len(submissions)), make([]int, len(submissions)+1)
 	for index, s := range submissions {
@@ -180,7 +208,7 @@ func (d *Driver) submit(ctx context.Context, submissions []*submission) {
 	attemptContext, cancel := context.WithTimeout(ctx, d.timeout+responseAllowance)
 	defer cancel()
 	exchange := d.beginExchange(validator)
-	err := d.endpoints[validator].Submit(attemptContext, encoded, client.SubmitOptions{Wait: d.timeout}, func(outcome client.Outcome) {
+	err := sender.endpoints[validator].Submit(attemptContext, encoded, client.SubmitOptions{Wait: d.timeout}, func(outcome client.Outcome) {
 		index, offset := outcome.TransactionIndex, outcome.TransferIndex
 		if index < 0 || index >= len(submissions) || offset < 0 || offsets[index]+offset >= offsets[index+1] {
 			d.recorder.RecordFailure("validator %d reported on transfer %d of transaction %d, which the request does not have", validator, offset, index)
@@ -214,7 +242,7 @@ func (d *Driver) submit(ctx context.Context, submissions []*submission) {
 	}
 	d.recorder.Record(func(chunk *history.Chunk) { chunk.Answers = append(chunk.Answers, answers...) })
 	for delay, list := range retries {
-		time.AfterFunc(delay/2+rand.N(delay/2+1), func() { d.submitQueue.push(&d.submitQueue.retries, list...) })
+		time.AfterFunc(delay/2+rand.N(delay/2+1), func() { sender.queue.push(&sender.queue.retries, list...) })
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/lab/checker"
+	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
 )
@@ -18,6 +19,8 @@ const (
 	// A fault's influence on latency is taken to reach this far before its start and after its end.
 	faultMarginBefore = 5 * time.Second
 	faultMarginAfter  = 30 * time.Second
+	// recoveredP99 is the p99, in milliseconds, under which latency counts as recovered from a fault.
+	recoveredP99 = 3000
 )
 
 var phaseNames = []string{"sent_to_proposed", "proposed_to_certified", "certified_to_answered"}
@@ -134,4 +137,50 @@ func (b *builder) addLatency() {
 	}
 	r.Latency.P99OutsideFaults = outsideFaults.getQuantile(0.99)
 	r.CertifiedPerS = roundToDigits(float64(r.Transfers.Certified)/(b.end-b.start).Seconds(), 1)
+}
+
+// addRecoveryTimes examines the timeline from each fault's end until the next fault's influence begins.
+// Recovery is infinite if that leaves no second, or if the last one is still slow.
+func (b *builder) addRecoveryTimes() {
+	r := b.report
+	for index := range r.Faults {
+		fault, limit := &r.Faults[index], len(r.Timeline)
+		for _, other := range r.Faults {
+			if other.StartSeconds > fault.EndSeconds {
+				limit = min(limit, int(other.StartSeconds-faultMarginBefore.Seconds()))
+			}
+		}
+		second := limit
+		for second > int(fault.EndSeconds) && r.Timeline[second-1].P99 < recoveredP99 {
+			second--
+		}
+		fault.RecoveryMillis = infinity
+		if second < limit {
+			fault.RecoveryMillis = math.Round(1000 * max(float64(second)-fault.EndSeconds, 0))
+		}
+	}
+}
+
+func (b *builder) addLoadPhases() {
+	for start, phase := range b.Plan.Scenario.Phases() {
+		end := start + phase.Duration.Duration()
+		startMillis, endMillis := history.ToMillis(start), history.ToMillis(end)
+		all, firms, _ := b.measureFirms(start, end)
+		result := LoadPhase{
+			StartSeconds: b.toWindowSeconds(startMillis), EndSeconds: b.toWindowSeconds(endMillis), Offered: len(all), P99: all.getQuantile(0.99),
+			MeanInterval: b.computeMeanInterval(startMillis, endMillis), MaxInterval: b.computeMaxInterval(startMillis, endMillis),
+		}
+		if burstFirm := phase.Burst.Firm; phase.Burst.TransfersPerS > 0 {
+			var others samples
+			result.Burst = &Burst{Firm: firms[burstFirm]}
+			b.visitTransfers(start, end, func(item *workload.Item, _ *checker.Transfer, latency float32) {
+				if int(item.Firm) != burstFirm {
+					others = append(others, latency)
+					result.Burst.WorstOtherFirmP99 = max(result.Burst.WorstOtherFirmP99, firms[item.Firm].P99)
+				}
+			})
+			result.Burst.OtherFirmsP99 = others.getQuantile(0.99)
+		}
+		b.report.LoadPhases = append(b.report.LoadPhases, result)
+	}
 }

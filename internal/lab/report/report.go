@@ -13,14 +13,15 @@ import (
 
 // Report is the result of one run.
 type Report struct {
-	Scenario      string              `json:"scenario"`
-	Seed          int64               `json:"seed"`
-	StartTime     time.Time           `json:"start_time"`
-	HostCount     int                 `json:"host_count"`
-	Violations    []checker.Violation `json:"violations"`
-	Transfers     TransferCounts      `json:"transfers"`
-	CertifiedPerS float64             `json:"certified_per_s"`
-	Latency       Latency             `json:"latency_ms"`
+	Scenario       string              `json:"scenario"`
+	Seed           int64               `json:"seed"`
+	StartTime      time.Time           `json:"start_time"`
+	ValidatorCount int                 `json:"validator_count"`
+	HostCount      int                 `json:"host_count"`
+	Violations     []checker.Violation `json:"violations"`
+	Transfers      TransferCounts      `json:"transfers"`
+	CertifiedPerS  float64             `json:"certified_per_s"`
+	Latency        Latency             `json:"latency_ms"`
 	// Phases splits the latency of certified transfers.
 	Phases           map[string]Quantiles  `json:"phases_ms"`
 	Rounds           Rounds                `json:"rounds"`
@@ -28,6 +29,7 @@ type Report struct {
 	Validator        Resources             `json:"validator"`
 	HostCPUPercent   float64               `json:"host_cpu_percent"`
 	LabCPUCores      float64               `json:"lab_cpu_cores"`
+	LoadPhases       []LoadPhase           `json:"load_phases"`
 	Faults           []Fault               `json:"faults"`
 	Votes            Votes                 `json:"votes"`
 	Equivocators     []checker.Equivocator `json:"equivocators"`
@@ -107,6 +109,24 @@ type Block struct {
 	Step       uint8   `json:"step"`
 }
 
+// LoadPhase describes the transfers scheduled, and the blocks first seen, in one phase of the load.
+type LoadPhase struct {
+	StartSeconds float64 `json:"start_s"`
+	EndSeconds   float64 `json:"end_s"`
+	Offered      int     `json:"offered"`
+	P99          float64 `json:"p99_ms"`
+	MeanInterval float64 `json:"mean_interval_ms"`
+	MaxInterval  float64 `json:"max_interval_ms"`
+	Burst        *Burst  `json:"burst,omitempty"`
+}
+
+// Burst compares the firm that sent a phase's burst with the other firms.
+type Burst struct {
+	Firm
+	OtherFirmsP99     float64 `json:"other_firms_p99_ms"`
+	WorstOtherFirmP99 float64 `json:"worst_other_firm_p99_ms"`
+}
+
 // Fault is one fault occurrence.
 type Fault struct {
 	Action         scenario.Action   `json:"action"`
@@ -120,6 +140,8 @@ type Fault struct {
 	FirstFirmP99   float64           `json:"firm_0_p99_ms"`
 	MaxInterval    float64           `json:"max_interval_ms"`
 	ResumeMillis   float64           `json:"resume_ms"`
+	// RecoveryMillis is the time from the end until the p99 of each second stays under recoveredP99.
+	RecoveryMillis float64 `json:"recovery_ms"`
 	// LateBlockCount counts the blocks first seen from 1 s after the start to the end.
 	LateBlockCount int               `json:"blocks_after_first_second"`
 	Effects        map[string]uint64 `json:"effects"`
@@ -154,13 +176,15 @@ type builder struct {
 func Build(c *checker.Checker) *Report {
 	s := c.Plan.Scenario
 	b := &builder{Checker: c, start: s.Warmup.Duration(), end: s.GetLoadEnd(), report: &Report{
-		Scenario: s.Name, Seed: s.Seed, StartTime: c.StartTime.UTC(), HostCount: len(c.Plan.Hosts), Violations: c.Violations,
+		Scenario: s.Name, Seed: s.Seed, StartTime: c.StartTime.UTC(), HostCount: len(c.Plan.Hosts), ValidatorCount: s.Validators.Count, Violations: c.Violations,
 		Votes: Votes{Recorded: c.VoteCount, FaultyConflicts: c.FaultyConflictCount}, Equivocators: append([]checker.Equivocator{}, c.Equivocators...),
 		SubmissionCounts: nameStatuses(c.SubmissionCounts), ReadCounts: nameStatuses(c.ReadCounts),
 	}}
 	b.addFaults()
 	b.addLatency()
+	b.addRecoveryTimes()
 	b.addRounds()
+	b.addLoadPhases()
 	b.addResources()
 	return b.report
 }
@@ -197,9 +221,14 @@ func (r *Report) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "validator  %.3f cores, %.0f MiB, %.2f bytes received and %.2f written per payload byte\n",
 		r.Validator.CPUCoresMean, r.Validator.ResidentMiBMax, r.Validator.ReceivedPerPayload, r.Validator.WrittenPerPayload)
 	fmt.Fprintf(output, "host       %.0f%% CPU; the lab used %.2f cores\n", r.HostCPUPercent, r.LabCPUCores)
+	for _, phase := range r.LoadPhases {
+		if len(r.LoadPhases) > 1 || phase.Burst != nil {
+			fmt.Fprintf(output, "phase      %g to %g s: %s\n", phase.StartSeconds, phase.EndSeconds, phase.FormatFigures())
+		}
+	}
 	for _, fault := range r.Faults {
-		fmt.Fprintf(output, "fault      %s at %.1f s, %.1f%% of stake: p99 %s, max interval %s, resumed in %s %v\n",
-			fault.formatName(), fault.StartSeconds, 100*fault.StakeShare, formatMillis(fault.P99), formatMillis(fault.MaxInterval), formatMillis(fault.ResumeMillis), fault.Effects)
+		fmt.Fprintf(output, "fault      %s at %.1f s, %.1f%% of stake: p99 %s, max interval %s, resumed in %s, recovered in %s %v\n",
+			fault.formatName(), fault.StartSeconds, 100*fault.StakeShare, formatMillis(fault.P99), formatMillis(fault.MaxInterval), formatMillis(fault.ResumeMillis), formatMillis(fault.RecoveryMillis), fault.Effects)
 	}
 	if len(r.Equivocators) > 0 {
 		fmt.Fprintf(output, "evidence   %d equivocators are named with a valid proof\n", len(r.Equivocators))
@@ -210,6 +239,15 @@ func (r *Report) WriteSummary(output io.Writer) {
 	if len(r.Violations) == 0 {
 		fmt.Fprintln(output, "no violation")
 	}
+}
+
+// FormatFigures returns the phase's figures as one line.
+func (p LoadPhase) FormatFigures() string {
+	text := fmt.Sprintf("%d offered, p99 %s, mean interval %s, max %s", p.Offered, formatMillis(p.P99), formatMillis(p.MeanInterval), formatMillis(p.MaxInterval))
+	if burst := p.Burst; burst != nil {
+		text += fmt.Sprintf("; p99 of firm %d %s, of the other firms %s", burst.Firm.Firm, formatMillis(burst.P99), formatMillis(burst.OtherFirmsP99))
+	}
+	return text
 }
 
 func (f *Fault) formatName() string {

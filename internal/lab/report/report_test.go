@@ -11,18 +11,22 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/lab/plan"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // newOutageRun returns a run with a block each second, except during a fault from 10 s to 14 s of the
-// measured window. A transfer is certified by the next block.
-func newOutageRun(t *testing.T) *checker.Checker {
+// measured window. A transfer is certified by the next block. The load lasts 60 s; phases may replace it.
+func newOutageRun(t *testing.T, phases ...scenario.Phase) *checker.Checker {
 	s, err := scenario.Parse([]byte(`{
 		"name": "<outage>", "warmup_s": 2, "validators": {"count": 4, "firm_count": 4, "epoch_rounds": 10},
 		"load": {"phases": [{"duration_s": 60, "transfers_per_s": 100}], "transfer_bytes": [500, 500], "account_count": 8},
 		"faults": [{"at_s": 10, "duration_s": 4, "action": "pause", "target": {"firms": [0, 1]}}]}`))
 	if err != nil {
 		t.Fatal(err)
+	}
+	if len(phases) > 0 {
+		s.Load.Phases = phases
 	}
 	p, err := plan.New(s, plan.Topology{Hosts: []string{"127.0.0.1"}, BasePort: 10000})
 	if err != nil {
@@ -101,5 +105,36 @@ func TestUncertifiedTransfersAreInfinitelySlow(t *testing.T) {
 		if count := strings.Count(html.String(), text); count != expectedCount {
 			t.Errorf("the page has %q %d times, expected %d", text, count, expectedCount)
 		}
+	}
+}
+
+// delayTransfers adds 3 s to the latency of the transfers that isDelayed selects.
+func delayTransfers(c *checker.Checker, isDelayed func(workload.Item) bool) {
+	for _, item := range c.Items {
+		if isDelayed(item) {
+			c.Transfers[item.Index].CertifiedTime += 3000
+		}
+	}
+}
+
+func TestRecoveryEndsWithTheLastSlowSecond(t *testing.T) {
+	for slowSecond, expected := range map[time.Duration]float64{5: 0, 14: 1000, 40: 27_000, 59: infinity} {
+		c := newOutageRun(t)
+		delayTransfers(c, func(item workload.Item) bool { return item.Time/time.Second-2 == slowSecond })
+		if actual := Build(c).Faults[0].RecoveryMillis; actual != expected {
+			t.Errorf("recovery_ms is %v if second %d is slow, expected %v", actual, slowSecond, expected)
+		}
+	}
+}
+
+func TestBurstSeparatesItsFirmFromTheOthers(t *testing.T) {
+	c := newOutageRun(t, scenario.Phase{Duration: 30, TransfersPerS: 100}, scenario.Phase{Duration: 30, TransfersPerS: 100, Burst: scenario.Burst{Firm: 2, TransfersPerS: 500}})
+	delayTransfers(c, func(item workload.Item) bool { return item.Firm == 2 })
+	phases := Build(c).LoadPhases
+	if len(phases) != 2 || phases[0].Burst != nil || phases[0].MaxInterval != 5000 || phases[1].StartSeconds != 30 || phases[1].MeanInterval != 1000 {
+		t.Fatalf("load_phases is %+v", phases)
+	}
+	if burst := phases[1].Burst; burst.Firm.Firm != 2 || burst.P99 < 3900 || burst.OtherFirmsP99 < 900 || burst.WorstOtherFirmP99 < 900 || burst.WorstOtherFirmP99 > 1000 {
+		t.Errorf("burst is %+v, expected a p99 of about 4 s for firm 2 and 1 s for the others", burst)
 	}
 }

@@ -25,6 +25,16 @@ func (b *builder) computeMaxInterval(start, end history.Millis) (longest float64
 	return longest
 }
 
+// computeMeanInterval returns the mean interval between the blocks first seen from start to end, or 0 if
+// there are fewer than two.
+func (b *builder) computeMeanInterval(start, end history.Millis) float64 {
+	first, last := b.findBlockAfter(start), min(b.findBlockAfter(end), len(b.Chain))-1
+	if last <= first {
+		return 0
+	}
+	return roundToDigits(float64(b.FirstSeen[last]-b.FirstSeen[first])/float64(last-first), 1)
+}
+
 func (b *builder) toWindowSeconds(time history.Millis) float64 {
 	return float64(time-history.ToMillis(b.start)) / 1000
 }
@@ -34,9 +44,7 @@ func (b *builder) addRounds() {
 	first, limit := b.findBlockAfter(start), min(b.findBlockAfter(end), len(b.Chain))
 	rounds := &b.report.Rounds
 	rounds.Count, rounds.MaxInterval = max(limit-first, 0), b.computeMaxInterval(start, end)
-	if rounds.Count > 1 {
-		rounds.MeanInterval = roundToDigits(float64(b.FirstSeen[limit-1]-b.FirstSeen[first])/float64(rounds.Count-1), 1)
-	}
+	rounds.MeanInterval = b.computeMeanInterval(start, end)
 	b.report.Blocks = []Block{}
 	extraPeriodCount := 0
 	for height := first; height < limit; height++ {

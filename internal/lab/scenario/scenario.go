@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -74,6 +75,13 @@ type Network struct {
 type Phase struct {
 	Duration      Seconds `json:"duration_s"`
 	TransfersPerS float64 `json:"transfers_per_s"`
+	Burst         Burst   `json:"burst,omitzero"`
+}
+
+// Burst is load that one firm sends in addition to its share of a phase.
+type Burst struct {
+	Firm          int     `json:"firm"`
+	TransfersPerS float64 `json:"transfers_per_s"` // 0 is no burst
 }
 
 // Load describes the clients.
@@ -150,6 +158,19 @@ func (s *Scenario) GetLoadEnd() time.Duration {
 	return end
 }
 
+// Phases yields each load phase with its start time.
+func (s *Scenario) Phases() iter.Seq2[time.Duration, Phase] {
+	return func(yield func(time.Duration, Phase) bool) {
+		start := s.Warmup.Duration()
+		for _, phase := range s.Load.Phases {
+			if !yield(start, phase) {
+				return
+			}
+			start += phase.Duration.Duration()
+		}
+	}
+}
+
 // EstimatePayloadBytes returns the expected encoded size of all offered transfers, and their highest
 // rate in bytes a second.
 func (s *Scenario) EstimatePayloadBytes() (total, peakRate float64) {
@@ -158,8 +179,9 @@ func (s *Scenario) EstimatePayloadBytes() (total, peakRate float64) {
 	meanBytes := float64(load.TransferBytes[0]+load.TransferBytes[1]) / 2 * (1 + extraPercent/100)
 	total = float64(s.Warmup) * load.Phases[0].TransfersPerS * meanBytes
 	for _, phase := range load.Phases {
-		total += float64(phase.Duration) * phase.TransfersPerS * meanBytes
-		peakRate = max(peakRate, phase.TransfersPerS*meanBytes)
+		rate := (phase.TransfersPerS + phase.Burst.TransfersPerS) * meanBytes
+		total += float64(phase.Duration) * rate
+		peakRate = max(peakRate, rate)
 	}
 	return total, peakRate
 }

@@ -76,7 +76,9 @@ func (s *Scenario) Validate() error {
 	for index, phase := range load.Phases {
 		errs = append(errs,
 			checkRange(fmt.Sprintf("load.phases[%d].duration_s", index), phase.Duration, 0.001, maxSeconds),
-			checkRange(fmt.Sprintf("load.phases[%d].transfers_per_s", index), phase.TransfersPerS, 0, 1e6))
+			checkRange(fmt.Sprintf("load.phases[%d].transfers_per_s", index), phase.TransfersPerS, 0, 1e6),
+			checkRange(fmt.Sprintf("load.phases[%d].burst.firm", index), phase.Burst.Firm, 0, max(validators.FirmCount-1, 0)),
+			checkRange(fmt.Sprintf("load.phases[%d].burst.transfers_per_s", index), phase.Burst.TransfersPerS, 0, 1e6))
 	}
 	for index := range s.Faults {
 		if err := s.validateFault(&s.Faults[index]); err != nil {

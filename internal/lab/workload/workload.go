@@ -5,8 +5,6 @@ package workload
 import (
 	"crypto"
 	"encoding/binary"
-	"iter"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -108,61 +106,6 @@ func accumulateWeights(weights []float64) []float64 {
 func drawIndex(random *rand.Rand, thresholds []float64) int {
 	index, _ := slices.BinarySearch(thresholds, random.Float64()*thresholds[len(thresholds)-1])
 	return index
-}
-
-// Arrivals yields the times of a Poisson process whose rate is factor times that of the current phase.
-func Arrivals(s *scenario.Scenario, random *rand.Rand, factor float64) iter.Seq[time.Duration] {
-	return func(yield func(time.Duration) bool) {
-		start := time.Duration(0)
-		warmup := scenario.Phase{Duration: s.Warmup, TransfersPerS: s.Load.Phases[0].TransfersPerS}
-		for _, phase := range append([]scenario.Phase{warmup}, s.Load.Phases...) {
-			rate := phase.TransfersPerS * factor
-			for elapsed := 0.0; rate > 0; {
-				elapsed += -math.Log1p(-random.Float64()) / rate
-				if elapsed >= float64(phase.Duration) {
-					break
-				}
-				if !yield(start + scenario.Seconds(elapsed).Duration()) {
-					return
-				}
-			}
-			start += phase.Duration.Duration()
-		}
-	}
-}
-
-// Items yields every transaction in order of time. It signs nothing.
-func (w *Workload) Items() iter.Seq[Item] {
-	return func(yield func(Item) bool) {
-		random := w.scenario.NewRandom("arrivals")
-		validatorCount := len(w.layout.Validators)
-		conflictCounts := make([]uint32, len(w.conflictCounts))
-		index := uint32(0)
-		for arrival := range Arrivals(w.scenario, random, w.arrivalsPerTransfer) {
-			firm := drawIndex(random, w.firmThresholds)
-			validator := random.IntN(validatorCount)
-			if w.layout.Gateways != nil {
-				validator = w.layout.Gateways[firm][random.IntN(len(w.layout.Gateways[firm]))]
-			}
-			item := Item{Time: arrival, Index: index, TransferCount: 1, Firm: uint16(firm), Validator: uint16(validator), Kind: Kind(drawIndex(random, w.kindThresholds))}
-			item.SecondValidator = uint16((validator + 1 + random.IntN(max(validatorCount-1, 1))) % validatorCount)
-			switch item.Kind {
-			case KindPlain, KindDuplicate:
-				item.TransferCount = uint16(w.scenario.Load.TransfersPerSignature)
-			case KindConflict:
-				item.conflictAccount = conflictCounts[firm]
-				conflictCounts[firm]++
-				if !yield(item) {
-					return
-				}
-				item.Index, item.Validator = index+1, item.SecondValidator
-			}
-			if !yield(item) {
-				return
-			}
-			index = item.Index + uint32(item.TransferCount)
-		}
-	}
 }
 
 // GetAccountRanges returns the genesis accounts: each firm's share of account_count, followed by one

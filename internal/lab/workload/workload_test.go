@@ -50,6 +50,33 @@ func TestRatesFollowThePhasesAndPercentages(t *testing.T) {
 	}
 }
 
+func TestBurstAddsOneFirmsTransfersAndMovesNoOther(t *testing.T) {
+	w, _ := newTestWorkload(t, 4)
+	regularItems := slices.Collect(w.Items())
+	w.scenario.Load.Phases[2].Burst = scenario.Burst{Firm: 7, TransfersPerS: 9000}
+	var previous Item
+	burstCount := 0.0
+	for item := range New(w.scenario, w.layout).Items() {
+		if item.Time < previous.Time || item.Index != previous.Index+uint32(previous.TransferCount) {
+			t.Fatalf("item %+v follows %+v", item, previous)
+		}
+		previous = item
+		if len(regularItems) > 0 {
+			if item.Index = regularItems[0].Index; item == regularItems[0] {
+				regularItems = regularItems[1:]
+				continue
+			}
+		}
+		if item.Firm != 7 || item.Time < 25*time.Second || !slices.Contains(w.layout.Gateways[7], int(item.Validator)) {
+			t.Fatalf("item %+v is neither a regular one nor part of the burst", item)
+		}
+		burstCount += float64(item.TransferCount)
+	}
+	if len(regularItems) > 0 || math.Abs(burstCount-90_000) > 3000 {
+		t.Errorf("%d regular items are missing, and the burst has %v transfers, expected about 90000", len(regularItems), burstCount)
+	}
+}
+
 func TestTransactionsAreReproducibleAndHaveTheirSize(t *testing.T) {
 	for _, transfersPerSignature := range []int{1, 4} {
 		w, identity := newTestWorkload(t, transfersPerSignature)
