@@ -9,22 +9,16 @@ import (
 
 	blst "github.com/supranational/blst/bindings/go"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 var testDigest = protocol.Hash{1, 2, 3}
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func deriveTestKey(t testing.TB, index int) (*SecretKey, *PublicKey) {
 	secret := DeriveKey([32]byte{byte(index), byte(index >> 8)})
 	public, err := ParsePublicKey(secret.PublicKey())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return secret, public
 }
 
@@ -50,7 +44,7 @@ func TestSignatureVerifiesOnlyForItsKeyDigestAndDomain(t *testing.T) {
 func TestParseSecretKey(t *testing.T) {
 	secret, _ := deriveTestKey(t, 1)
 	parsed, err := ParseSecretKey(secret.Bytes())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if parsed.PublicKey() != secret.PublicKey() {
 		t.Error("key changed in a round trip")
 	}
@@ -69,7 +63,7 @@ func TestAggregateVerifiesOnlyForItsSigners(t *testing.T) {
 		keys, signatures = append(keys, public), append(signatures, secret.Sign(testDigest))
 	}
 	aggregate, err := AggregateSignatures(signatures[:30])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	total := SumPublicKeys(keys)
 	if !SumPublicKeys(keys[:30]).Verify(testDigest, aggregate) || !total.Subtract(SumPublicKeys(keys[30:])).Verify(testDigest, aggregate) {
 		t.Error("valid aggregate was rejected")
@@ -125,7 +119,7 @@ func TestIdentityAndWrongSubgroupPointsAreRejected(t *testing.T) {
 	}
 
 	thresholdKey, err := ParseThresholdKey([]protocol.BLSPublicKey{secret.PublicKey()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	outsideSignature := addTorsion(t, secret.Sign(testDigest))
 	if _, err := DecompressSignature(outsideSignature); err != nil || outsideSignature == secret.Sign(testDigest) {
 		t.Fatalf("test signature is not a distinct curve point: %v", err)
@@ -154,7 +148,7 @@ func TestIdentityAndWrongSubgroupPointsAreRejected(t *testing.T) {
 func TestSignatureHasOneEncoding(t *testing.T) {
 	const unreducedX = "9a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaaf" // p+4, compressed
 	encoded, err := hex.DecodeString(unreducedX)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := DecompressSignature(protocol.BLSSignature{0: 0x80, 47: 4}); err != nil {
 		t.Fatalf("x = 4 is not on the curve: %v", err)
 	}
@@ -165,9 +159,9 @@ func TestSignatureHasOneEncoding(t *testing.T) {
 
 func dealTestShares(t testing.TB, threshold, shareCount int) (*ThresholdKey, []SignatureShare) {
 	commitments, secrets, err := Deal(rand.NewChaCha8([32]byte{7}), threshold, shareCount)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	key, err := ParseThresholdKey(commitments)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	shares := make([]SignatureShare, shareCount)
 	for index, secret := range secrets {
 		shares[index] = SignatureShare{Index: index, Signature: secret.Sign(testDigest)}
@@ -181,7 +175,7 @@ func TestEverySubsetOfSharesRecoversTheSameSignature(t *testing.T) {
 		threshold := size[0]
 		key, shares := dealTestShares(t, threshold, size[1])
 		expected, err := Recover(shares)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !key.PublicKey().Verify(testDigest, expected) || !key.VerifyShare(testDigest, shares[len(shares)-1]) {
 			t.Fatalf("%v: recovered signature or last share is invalid", size)
 		}
@@ -246,6 +240,6 @@ func BenchmarkAggregate2000Signatures(b *testing.B) {
 	}
 	for b.Loop() {
 		_, err := AggregateSignatures(signatures)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }

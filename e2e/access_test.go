@@ -17,17 +17,18 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/node"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 )
 
 // writeServerCertificate writes server.crt and server.key for 127.0.0.1, and returns a pool that trusts them.
 func writeServerCertificate(s *shell) *x509.CertPool {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	requireNoError(s, err)
+	require.NoError(s, err)
 	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
-	requireNoError(s, errors.Join(certificateErr, keyErr,
+	require.NoError(s, errors.Join(certificateErr, keyErr,
 		keys.CreateFile(s.getPath("server.crt"), certificatePEM, keys.PublicMode),
 		keys.CreateFile(s.getPath("server.key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), keys.SecretMode)))
 	pool := x509.NewCertPool()
@@ -42,9 +43,9 @@ func TestAccessKeyAuthenticatesOverTLSUntilItIsRevoked(t *testing.T) {
 	validator := n.manifest.Validators[3]
 	configPath := validator.Command[len(validator.Command)-1]
 	config, err := node.ReadConfig(configPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config.TLSCertificateFile, config.TLSKeyFile = n.getPath("server.crt"), n.getPath("server.key")
-	requireNoError(t, node.WriteConfig(configPath, config))
+	require.NoError(t, node.WriteConfig(configPath, config))
 	n.stopUsingValidator(3)
 	n.restartValidator(3)
 
@@ -60,17 +61,17 @@ func TestAccessKeyAuthenticatesOverTLSUntilItIsRevoked(t *testing.T) {
 	// Any HTTPS client can use the certificate file.
 	n.run("keys certificate --access-key net/firms/1/access.pem --out access.crt")
 	certificate, err := tls.LoadX509KeyPair(n.getPath("access.crt"), n.getPath("net/firms/1/access.pem"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{certificate}}}}
 	defer httpClient.CloseIdleConnections()
 	endpoint := client.Endpoint{URL: url, HTTPClient: httpClient}
-	requireNoError(t, endpoint.Get(newContext(t), "/v1/accounts/F1-0", nil, new(client.Account)))
+	require.NoError(t, endpoint.Get(newContext(t), "/v1/accounts/F1-0", nil, new(client.Account)))
 
 	n.run("keys generate access-2.pem")
 	var rotation client.Outcome
 	n.runJSON(&rotation, "firm rotate-key --firm 1 --key net/firms/1/administration.pem --role access --old net/firms/1/access.pem --new access-2.pem --devnet net --node %s", n.urls[0])
 	_, err = n.newClient(client.Config{URLs: []string{url}, RootCAs: roots, MinHeight: rotation.Position.Height}).GetStatus(newContext(t))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.run("account get F1-0 %s --access-key access-2.pem", anonymous)
 	// The connection is still open, so the validator must check the key on each request.
 	if err := endpoint.Get(newContext(t), "/v1/accounts/F1-0", nil, new(client.Account)); client.GetCode(err) != client.CodeUnauthenticated {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -24,7 +25,7 @@ func (n *network) stopUp(signal syscall.Signal) {
 		n.Fatalf("devnet up ended with %s, expected status 0", state)
 	}
 	written, err := devnet.ReadManifest(n.getPath("net"))
-	requireNoError(n, err)
+	require.NoError(n, err)
 	for id, validator := range written.Validators {
 		if isRunning(validator.PID) {
 			n.Fatalf("validator %d outlived devnet up", id)
@@ -53,7 +54,7 @@ func TestDevnetSurvivesKillAndResumesSameLedger(t *testing.T) {
 	n.killValidator(1)
 	outcomes[2] = n.sendTransfer(2, 3)
 	head, urls := n.getStatus(n.urls[2]), n.urls
-	requireNoError(t, syscall.Kill(n.manifest.Validators[3].PID, syscall.SIGSTOP))
+	require.NoError(t, syscall.Kill(n.manifest.Validators[3].PID, syscall.SIGSTOP))
 	restarted.Stop(stepTimeout)
 	n.stopUp(syscall.SIGTERM)
 
@@ -92,11 +93,11 @@ func TestDevnetReportsTakenPortAndLeavesNoProcess(t *testing.T) {
 	n := startDevnet(t, 2)
 	n.stopUp(syscall.SIGTERM)
 	listener, err := net.Listen("tcp", strings.TrimPrefix(n.urls[1], "http://"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	n.requireFailure("address already in use", "devnet up --dir net")
 	written, err := devnet.ReadManifest(n.getPath("net"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if isRunning(written.Validators[0].PID) {
 		t.Error("validator 0 outlived the failed start")
 	}
@@ -104,7 +105,7 @@ func TestDevnetReportsTakenPortAndLeavesNoProcess(t *testing.T) {
 
 func TestDevnetKeepsUnrelatedFiles(t *testing.T) {
 	s := newShell(t)
-	requireNoError(t, os.MkdirAll(s.getPath("validators/notes"), 0o755))
+	require.NoError(t, os.MkdirAll(s.getPath("validators/notes"), 0o755))
 	s.requireFailure("not a development network", "devnet up --dir .")
 	s.requireFailure("--validators is 0", "devnet up --dir net --validators 0")
 	if _, err := os.Stat(s.getPath("validators/notes")); err != nil {
@@ -118,7 +119,7 @@ func TestDemoShowsEveryRoundAndVerifies(t *testing.T) {
 	command := s.buildCommand("devnet demo --round-interval 250ms --json")
 	command.Env, command.Stderr = append(os.Environ(), "TMPDIR="+s.directory), t.Output()
 	output, err := command.Output()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var shownHeight, verifiedHeight uint64
 	var settledCount, certifiedCount int
 	for line := range strings.Lines(string(output)) {
@@ -131,7 +132,7 @@ func TestDemoShowsEveryRoundAndVerifies(t *testing.T) {
 			Settled       int
 			TransferCount int `json:"transfer_count"`
 		}
-		requireNoError(t, json.Unmarshal([]byte(line), &event))
+		require.NoError(t, json.Unmarshal([]byte(line), &event))
 		settledCount, certifiedCount = settledCount+event.Settled, certifiedCount+event.TransferCount
 		switch event.Event {
 		case "started":

@@ -10,6 +10,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/governance"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -47,7 +48,7 @@ func (n *network) getBoundarySnapshots(height uint64) (before, after *protocol.S
 	for _, url := range n.urls {
 		for offset, expected := range snapshots {
 			snapshot, err := n.newReader(url).GetSnapshot(newContext(n), n.genesis.Parameters.GetEpoch(height)+1+uint64(offset))
-			requireNoError(n, err)
+			require.NoError(n, err)
 			if snapshots[offset] = snapshot; expected != nil && snapshot.Hash(n.genesis.Hash()) != expected.Hash(n.genesis.Hash()) {
 				n.Fatalf("%s shows another snapshot than %s", url, n.urls[0])
 			}
@@ -176,7 +177,7 @@ func TestRegistrationAndRotationRejectBadPossessionProof(t *testing.T) {
 	n.run("keys validator --key-dir spare --network other --out foreign.json")
 	valid, validErr := keys.ReadPublicFile(n.getPath("valid.json"), keys.ParseRegistration)
 	foreign, foreignErr := keys.ReadPublicFile(n.getPath("foreign.json"), keys.ParseRegistration)
-	requireNoError(t, errors.Join(validErr, foreignErr))
+	require.NoError(t, errors.Join(validErr, foreignErr))
 	address := reserveAddresses(t, 1).Addresses[0]
 	n.requireFailure("possession", "firm rotate-validator-keys --devnet net --firm 0 --validator 0 --registration foreign.json")
 	n.requireFailure("possession", "governance propose --devnet net --out refused.json --action 'add_validator firm=0 stake=1 address=%s file=foreign.json'", address)
@@ -193,7 +194,7 @@ func TestRegistrationAndRotationRejectBadPossessionProof(t *testing.T) {
 		payload := &protocol.Governance{Proposal: file.Proposal}
 		for firm := range protocol.FirmID(3) {
 			approval, err := file.Approve(firm, n.readSigner(firm, protocol.RoleAdministration))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			payload.Approvals = append(payload.Approvals, approval.Approval)
 		}
 		return send(protocol.OperationGovernance, payload)

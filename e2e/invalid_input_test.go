@@ -10,6 +10,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -24,22 +25,22 @@ func (n *network) encodeTransfer(genesisHash protocol.Network, transfer protocol
 	transaction.Encoded = codec.Encode(transaction)
 	var err error
 	transaction.Signature, err = protocol.SignDigest(signer, transaction.SigningDigest(genesisHash))
-	requireNoError(n, err)
+	require.NoError(n, err)
 	return codec.Encode(transaction)
 }
 
 func (n *network) postTransactions(body []byte) (status int, problem client.Problem) {
 	n.Helper()
 	request, err := http.NewRequestWithContext(newContext(n), http.MethodPost, n.urls[0]+"/v1/transactions", bytes.NewReader(body))
-	requireNoError(n, err)
+	require.NoError(n, err)
 	request.Header.Set("Content-Type", client.MediaTypeJSON)
 	httpClient := client.NewHTTPClient(nil)
 	defer httpClient.CloseIdleConnections()
 	response, err := httpClient.Do(request)
-	requireNoError(n, err)
+	require.NoError(n, err)
 	defer response.Body.Close()
 	if response.Header.Get("Content-Type") == client.MediaTypeProblem {
-		requireNoError(n, json.NewDecoder(response.Body).Decode(&problem))
+		require.NoError(n, json.NewDecoder(response.Body).Decode(&problem))
 	}
 	return response.StatusCode, problem
 }
@@ -50,7 +51,7 @@ func TestInvalidInputGetsSpecificErrorAndChangesNothing(t *testing.T) {
 	valid := newTransfer(0, 1, 5)
 	buildBody := func(transaction []byte) []byte {
 		body, err := json.Marshal(client.SubmitRequest{Transactions: [][]byte{transaction}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return body
 	}
 	buildAltered := func(alter func(transfer *protocol.Transfer)) []byte {
@@ -103,7 +104,7 @@ func TestInvalidInputGetsSpecificErrorAndChangesNothing(t *testing.T) {
 		t.Fatalf("the valid transfer got status %d and problem %+v", status, problem)
 	}
 	outcome, err := n.newSigningClient(0, protocol.RolePayment).Send(newContext(t), valid)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.requirePositions(outcome)
 	for _, url := range n.urls {
 		if debit, credit := n.getBalance(url, valid.Debit), n.getBalance(url, valid.Credit); debit != devnet.InitialBalance-5 || credit != devnet.InitialBalance+5 {

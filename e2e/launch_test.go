@@ -20,6 +20,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/dkg"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/launch"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -54,7 +55,7 @@ func runEach(firms []*shell, buildLine func(index int) string) []string {
 		})
 	}
 	workers.Wait()
-	requireNoError(firms[0], errors.Join(failures...))
+	require.NoError(firms[0], errors.Join(failures...))
 	return outputs
 }
 
@@ -62,17 +63,17 @@ func runEach(firms []*shell, buildLine func(index int) string) []string {
 func (c *consortium) distribute(name string) {
 	files := make(map[string][]byte)
 	for _, firm := range c.firms {
-		requireNoError(c, os.MkdirAll(firm.getPath("%s", name), 0o755))
+		require.NoError(c, os.MkdirAll(firm.getPath("%s", name), 0o755))
 		entries, err := os.ReadDir(firm.getPath("%s", name))
-		requireNoError(c, err)
+		require.NoError(c, err)
 		for _, entry := range entries {
 			files[entry.Name()], err = os.ReadFile(firm.getPath("%s/%s", name, entry.Name()))
-			requireNoError(c, err)
+			require.NoError(c, err)
 		}
 	}
 	for _, firm := range c.firms {
 		for fileName, data := range files {
-			requireNoError(c, os.WriteFile(firm.getPath("%s/%s", name, fileName), data, 0o644))
+			require.NoError(c, os.WriteFile(firm.getPath("%s/%s", name, fileName), data, 0o644))
 		}
 	}
 }
@@ -83,7 +84,7 @@ func (c *consortium) runStep(firms []*shell, step string) []ceremonyReport {
 	for index, output := range runEach(firms, func(int) string {
 		return "genesis " + step + " --members members.json --firm-dir keys --exchange exchange --json"
 	}) {
-		requireNoError(c, json.Unmarshal([]byte(output), &reports[index]))
+		require.NoError(c, json.Unmarshal([]byte(output), &reports[index]))
 	}
 	c.distribute("exchange")
 	return reports
@@ -92,20 +93,20 @@ func (c *consortium) runStep(firms []*shell, step string) []ceremonyReport {
 // publishBadDeal makes firm deal a ciphertext that firm 0 cannot decrypt.
 func publishBadDeal(firm *shell) {
 	list, err := keys.ReadPublicFile(firm.getPath("members.json"), launch.ParseMemberList)
-	requireNoError(firm, err)
+	require.NoError(firm, err)
 	ceremony, ceremonyErr := list.NewCeremony()
 	signer, signerErr := keys.ReadSigner(firm.getPath("keys/administration.pem"))
 	directory, directoryErr := keys.LoadDirectory(firm.getPath("keys/validators/0"))
-	requireNoError(firm, errors.Join(ceremonyErr, signerErr, directoryErr))
+	require.NoError(firm, errors.Join(ceremonyErr, signerErr, directoryErr))
 	party, err := dkg.NewParty(ceremony, signer, directory.Validators)
-	requireNoError(firm, err)
+	require.NoError(firm, err)
 	message, err := party.BuildDeal()
-	requireNoError(firm, err)
+	require.NoError(firm, err)
 	message.Deal.Ciphertexts[0][40] ^= 1
 	message, err = party.Sign(*message)
-	requireNoError(firm, err)
+	require.NoError(firm, err)
 	_, err = dkg.WriteMessage(firm.getPath("exchange"), message)
-	requireNoError(firm, err)
+	require.NoError(firm, err)
 }
 
 // publishRogueMember adds a correctly signed member file whose BLS key has no proof of possession.
@@ -114,10 +115,10 @@ func publishRogueMember(s *shell, destination string) {
 	s.run("genesis member --firm-dir rogue --network launch --name Rogue --validator 'address=127.0.0.1:7401 stake=1' --out rogue.json")
 	member, memberErr := launch.ReadMember("launch", s.getPath("rogue.json"))
 	signer, signerErr := keys.ReadSigner(s.getPath("rogue/administration.pem"))
-	requireNoError(s, errors.Join(memberErr, signerErr))
+	require.NoError(s, errors.Join(memberErr, signerErr))
 	member.Validators[0].Possession = protocol.BLSSignature{}
-	requireNoError(s, member.Sign(signer))
-	requireNoError(s, keys.EnsureJSON(destination, member, keys.PublicMode))
+	require.NoError(s, member.Sign(signer))
+	require.NoError(s, keys.EnsureJSON(destination, member, keys.PublicMode))
 }
 
 // requirePrivateSecrets checks the mode of each of firm's key files, and that none of their secrets is
@@ -128,18 +129,18 @@ func requirePrivateSecrets(firm *shell) {
 		paths, _ := filepath.Glob(firm.getPath("%s", pattern))
 		for _, path := range paths {
 			data, err := os.ReadFile(path)
-			requireNoError(firm, err)
+			require.NoError(firm, err)
 			shared = append(shared, data...)
 		}
 	}
 	secretPattern, secretCount := regexp.MustCompile(`(?:secret": "|KEY-----\n)([^"\n]{64})`), 0
-	requireNoError(firm, filepath.WalkDir(firm.getPath("keys"), func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(firm, filepath.WalkDir(firm.getPath("keys"), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
 		info, statErr := entry.Info()
 		data, readErr := os.ReadFile(path)
-		requireNoError(firm, errors.Join(statErr, readErr))
+		require.NoError(firm, errors.Join(statErr, readErr))
 		if info.Mode().Perm() != 0o600 {
 			firm.Errorf("%s has mode %s, expected 0600", path, info.Mode())
 		}
@@ -244,7 +245,7 @@ func runLaunch(t *testing.T, stakes []uint64, absent, cheater protocol.FirmID, t
 	n.requirePositions(outcome)
 	n.verifyLedger()
 	public, err := os.ReadFile(c.getPath("public.json"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if regexp.MustCompile(`127\.0\.0\.1|Firm 0|USD`).Match(public) {
 		t.Error("the public genesis file has an address, a name or an account")
 	}
@@ -253,13 +254,13 @@ func runLaunch(t *testing.T, stakes []uint64, absent, cheater protocol.FirmID, t
 func TestGenesisWithMismatchedPossessionProofIsRefused(t *testing.T) {
 	s := newShell(t)
 	generated, err := devnet.Generate(devnet.NewSpec(4))
-	requireNoError(t, errors.Join(err, generated.WriteGenesis(s.getPath("valid.json")), generated.WriteKeyDirectory(s.getPath("keys"), 0)))
+	require.NoError(t, errors.Join(err, generated.WriteGenesis(s.getPath("valid.json")), generated.WriteKeyDirectory(s.getPath("keys"), 0)))
 	s.run("genesis inspect valid.json")
 	state := generated.Genesis.State
 	for name, proof := range map[string]protocol.BLSSignature{"missing": {}, "mismatched": state.Registrations[1].Possession} {
 		state.Registrations[2].Possession = proof
 		generated.Genesis.StateHash = state.Hash()
-		requireNoError(t, generated.WriteGenesis(s.getPath("%s.json", name)))
+		require.NoError(t, generated.WriteGenesis(s.getPath("%s.json", name)))
 		s.requireFailure("possession", "genesis inspect %s.json", name)
 		addresses := reserveAddresses(t, 2).Addresses
 		s.requireFailure("possession", "node init --launch-date 2027-03-01 --config %s", s.writeNodeConfig(name, name+".json", "keys", addresses[0], addresses[1]))

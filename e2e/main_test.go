@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 )
 
 var (
@@ -46,7 +47,7 @@ func TestMain(m *testing.M) {
 // TestEveryCommandHasHelpWithExample also reads the program's sources, which makes go test discard its
 // cached result for this package when they change.
 func TestEveryCommandHasHelpWithExample(t *testing.T) {
-	requireNoError(t, filepath.WalkDir("../cmd/dovetail", func(path string, _ fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir("../cmd/dovetail", func(path string, _ fs.DirEntry, err error) error {
 		if err == nil {
 			_, err = os.Stat(path)
 		}
@@ -68,13 +69,6 @@ func TestEveryCommandHasHelpWithExample(t *testing.T) {
 	}
 	if commandCount < 30 {
 		t.Errorf("found %d commands, expected at least 30", commandCount)
-	}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -124,7 +118,7 @@ func (s *shell) buildCommand(format string, arguments ...any) *exec.Cmd {
 				continue
 			}
 			matches, err := fs.Glob(os.DirFS(s.directory), word)
-			requireNoError(s, err)
+			require.NoError(s, err)
 			words = append(words, matches...)
 		}
 	}
@@ -157,7 +151,7 @@ func (s *shell) run(format string, arguments ...any) string {
 // runJSON decodes the output of a command that must succeed into result.
 func (s *shell) runJSON(result any, format string, arguments ...any) {
 	s.Helper()
-	requireNoError(s, json.Unmarshal([]byte(s.run(format+" --json", arguments...)), result))
+	require.NoError(s, json.Unmarshal([]byte(s.run(format+" --json", arguments...)), result))
 }
 
 // requireFailure runs a command that must fail, with expected in its output.
@@ -174,12 +168,12 @@ func (s *shell) requireFailure(expected, format string, arguments ...any) {
 func copyFiles(t testing.TB, pattern, destination string) {
 	t.Helper()
 	paths, err := filepath.Glob(pattern)
-	requireNoError(t, err)
-	requireNoError(t, os.MkdirAll(destination, 0o700))
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(destination, 0o700))
 	for _, path := range paths {
 		info, statErr := os.Stat(path)
 		data, readErr := os.ReadFile(path)
-		requireNoError(t, errors.Join(statErr, readErr))
-		requireNoError(t, keys.EnsureFile(filepath.Join(destination, filepath.Base(path)), data, info.Mode()))
+		require.NoError(t, errors.Join(statErr, readErr))
+		require.NoError(t, keys.EnsureFile(filepath.Join(destination, filepath.Base(path)), data, info.Mode()))
 	}
 }

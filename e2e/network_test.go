@@ -18,6 +18,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/devnet/cluster"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/node"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -43,7 +44,7 @@ type network struct {
 func (s *shell) startProcess(logName string, arguments ...string) *cluster.Process {
 	s.Helper()
 	process, err := cluster.StartProcess(arguments, s.getPath("%s.log", logName))
-	requireNoError(s, err)
+	require.NoError(s, err)
 	s.Cleanup(func() { process.Stop(stepTimeout) })
 	return process
 }
@@ -85,7 +86,7 @@ func startDevnet(t *testing.T, validatorCount int) *network {
 func (n *network) runUp(flags string) {
 	n.Helper()
 	if n.up != nil {
-		requireNoError(n, os.Remove(n.up.LogPath))
+		require.NoError(n, os.Remove(n.up.LogPath))
 	}
 	n.up = n.startProcess("up", append([]string{*binary, "devnet", "up", "--dir", n.getPath("net")}, strings.Fields(flags)...)...)
 	waitUntil(n, func() error {
@@ -99,10 +100,10 @@ func (n *network) runUp(flags string) {
 	})
 	var err error
 	n.manifest, err = devnet.ReadManifest(n.getPath("net"))
-	requireNoError(n, err)
+	require.NoError(n, err)
 	n.genesisPath, n.urls = n.manifest.Genesis, n.manifest.ListURLs()
 	n.genesis, err = protocol.ReadGenesis(n.genesisPath)
-	requireNoError(n, err)
+	require.NoError(n, err)
 }
 
 // waitForExit returns once the process pid has ended. An orphan may stay a zombie in a container.
@@ -125,7 +126,7 @@ func isRunning(pid int) bool {
 
 func (n *network) killValidator(id int) {
 	n.Helper()
-	requireNoError(n, syscall.Kill(n.manifest.Validators[id].PID, syscall.SIGKILL))
+	require.NoError(n, syscall.Kill(n.manifest.Validators[id].PID, syscall.SIGKILL))
 	waitForExit(n, n.manifest.Validators[id].PID)
 }
 
@@ -140,7 +141,7 @@ func (n *network) restartValidator(id int) *cluster.Process {
 // writeNodeConfig writes the configuration of a validator with a new data directory.
 func (s *shell) writeNodeConfig(name, genesisPath, keyDirectory, peerAddress, apiAddress string) string {
 	path := s.getPath("%s.config.json", name)
-	requireNoError(s, node.WriteConfig(path, node.Config{
+	require.NoError(s, node.WriteConfig(path, node.Config{
 		GenesisFile: genesisPath, KeyDirectory: keyDirectory, DataDirectory: name + "-data", PeerAddress: peerAddress, APIAddress: apiAddress,
 	}))
 	return path
@@ -148,7 +149,7 @@ func (s *shell) writeNodeConfig(name, genesisPath, keyDirectory, peerAddress, ap
 
 func reserveAddresses(t testing.TB, count int) *devnet.Reservation {
 	reservation, err := devnet.ReserveAddresses(count)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(reservation.Release)
 	return reservation
 }
@@ -159,7 +160,7 @@ func (n *network) newClient(config client.Config) *client.Client {
 		config.URLs = slices.Clone(n.urls)
 	}
 	ledger, err := client.New(config)
-	requireNoError(n, err)
+	require.NoError(n, err)
 	n.Cleanup(ledger.Close)
 	return ledger
 }
@@ -171,7 +172,7 @@ func (n *network) newReader(url string) *client.Client {
 func (n *network) readSigner(firm protocol.FirmID, role protocol.KeyRole) ed25519.PrivateKey {
 	n.Helper()
 	key, err := keys.ReadSigner(keys.GetSignerPath(n.getFirmDirectory(firm), role))
-	requireNoError(n, err)
+	require.NoError(n, err)
 	return key
 }
 
@@ -182,7 +183,7 @@ func (n *network) newSigningClient(firm protocol.FirmID, role protocol.KeyRole) 
 func (n *network) getStatus(url string) *client.Status {
 	n.Helper()
 	status, err := n.newReader(url).GetStatus(newContext(n))
-	requireNoError(n, err)
+	require.NoError(n, err)
 	return status
 }
 
@@ -220,7 +221,7 @@ func newTransfer(payer, payee protocol.FirmID, amount protocol.Amount) protocol.
 func (n *network) sendTransfer(payer, payee protocol.FirmID) client.Outcome {
 	n.Helper()
 	outcome, err := n.newSigningClient(payer, protocol.RolePayment).Send(newContext(n), newTransfer(payer, payee, 1))
-	requireNoError(n, err)
+	require.NoError(n, err)
 	return outcome
 }
 
@@ -245,7 +246,7 @@ func (n *network) requirePositions(outcomes ...client.Outcome) {
 func (n *network) getBalance(url string, account protocol.AccountID) protocol.Amount {
 	n.Helper()
 	state, err := n.newReader(url).GetAccount(newContext(n), account)
-	requireNoError(n, err)
+	require.NoError(n, err)
 	return state.Balance
 }
 

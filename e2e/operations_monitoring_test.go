@@ -21,6 +21,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/devnet/cluster"
 	"github.com/dovetail-clearing/dovetail/internal/node"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -69,7 +70,7 @@ func (s *shell) scrapeMetrics(url string) map[string]float64 {
 	samples := make(map[string]float64)
 	for _, match := range regexp.MustCompile(`(?m)^(dovetail_.*) (\S+)$`).FindAllStringSubmatch(body, -1) {
 		value, err := strconv.ParseFloat(match[2], 64)
-		requireNoError(s, err)
+		require.NoError(s, err)
 		samples[match[1]] = value
 	}
 	return samples
@@ -78,7 +79,7 @@ func (s *shell) scrapeMetrics(url string) map[string]float64 {
 func readText(t testing.TB, path string) string {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(data)
 }
 
@@ -196,8 +197,8 @@ func TestSeatHolderHasSameSeriesLogMessagesAndFieldsAsSeatlessValidator(t *testi
 		spec.Validators[index].Address = ports.Addresses[index]
 	}
 	generated, err := devnet.Generate(spec)
-	requireNoError(t, err)
-	requireNoError(t, generated.WriteGenesis(n.getPath("genesis.json")))
+	require.NoError(t, err)
+	require.NoError(t, generated.WriteGenesis(n.getPath("genesis.json")))
 	n.genesis = generated.Genesis
 	ports.Release()
 	var processes []*cluster.Process
@@ -205,7 +206,7 @@ func TestSeatHolderHasSameSeriesLogMessagesAndFieldsAsSeatlessValidator(t *testi
 		name := fmt.Sprint("node-", id)
 		path := n.writeNodeConfig(name, "genesis.json", name+"-keys", ports.Addresses[id], ports.Addresses[validatorCount+id])
 		config := editConfig(t, path, func(config *node.Config) { config.LogLevel = slog.LevelDebug })
-		requireNoError(t, errors.Join(generated.WriteKeyDirectory(config.KeyDirectory, protocol.ValidatorID(id)), node.Init(config, n.genesis)))
+		require.NoError(t, errors.Join(generated.WriteKeyDirectory(config.KeyDirectory, protocol.ValidatorID(id)), node.Init(config, n.genesis)))
 		processes = append(processes, n.startProcess(name, *binary, "node", "run", "--config", path))
 		n.urls = append(n.urls, "http://"+config.APIAddress)
 	}
@@ -242,8 +243,8 @@ func TestSeatHolderHasSameSeriesLogMessagesAndFieldsAsSeatlessValidator(t *testi
 func editConfig(t testing.TB, path string, edit func(*node.Config)) node.Config {
 	t.Helper()
 	config, err := node.ReadConfig(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	edit(&config)
-	requireNoError(t, node.WriteConfig(path, config))
+	require.NoError(t, node.WriteConfig(path, config))
 	return config
 }

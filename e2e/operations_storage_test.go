@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/node"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -23,13 +24,13 @@ func (n *network) getConfigPath(id int) string {
 
 func (n *network) listSegments(id int) []string {
 	paths, err := filepath.Glob(n.manifest.Validators[id].DataDirectory + "/blocks/*.seg")
-	requireNoError(n, err)
+	require.NoError(n, err)
 	return paths
 }
 
 func (n *network) signalValidators(signal syscall.Signal, ids ...int) {
 	for _, id := range ids {
-		requireNoError(n, syscall.Kill(n.manifest.Validators[id].PID, signal))
+		require.NoError(n, syscall.Kill(n.manifest.Validators[id].PID, signal))
 	}
 }
 
@@ -40,14 +41,14 @@ func (n *network) corruptLog(id int, content []byte) {
 	for _, path := range n.listSegments(id) {
 		data := []byte(readText(n, path))
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		requireNoError(n, err)
+		require.NoError(n, err)
 		for offset := bytes.Index(data, content); offset >= 0; offset = bytes.Index(data, content) {
 			data[offset] ^= 1
 			_, err := file.WriteAt(data[offset:offset+1], int64(offset))
-			requireNoError(n, err)
+			require.NoError(n, err)
 			count++
 		}
-		requireNoError(n, file.Close())
+		require.NoError(n, file.Close())
 	}
 	if count == 0 {
 		n.Fatalf("the log of validator %d does not contain %x", id, content)
@@ -58,9 +59,9 @@ func TestSecondProcessOnDataDirectoryIsRefused(t *testing.T) {
 	t.Parallel()
 	n := startDevnet(t, 1)
 	config, err := node.ReadConfig(n.getConfigPath(0))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config.PeerAddress, config.APIAddress = "127.0.0.1:0", "127.0.0.1:0"
-	requireNoError(t, node.WriteConfig(n.getPath("second.json"), config))
+	require.NoError(t, node.WriteConfig(n.getPath("second.json"), config))
 	for _, command := range []string{"run", "recover --accept-fork-risk"} {
 		n.requireFailure("locked by another process", "node %s --config second.json", command)
 	}
@@ -95,7 +96,7 @@ func TestFullDiskStopsValidatorWithCause(t *testing.T) {
 	if line := process.ReadLogTail(1); process.GetState().ExitCode() != 1 || !strings.Contains(line, "no space left on device") || !strings.Contains(line, disk) {
 		t.Fatalf("%s with %q, expected status 1 with the path and the cause", process.GetState(), line)
 	}
-	requireNoError(t, os.Remove(disk+"/filler"))
+	require.NoError(t, os.Remove(disk+"/filler"))
 	n.restartValidator(3)
 	n.requirePositions(outcome, n.sendTransfer(1, 0))
 }
@@ -113,7 +114,7 @@ func TestTornFinalWriteRecoversUnaided(t *testing.T) {
 	n.killValidator(3)
 	segments := n.listSegments(3)
 	last := segments[len(segments)-1]
-	requireNoError(t, errors.Join(os.Truncate(last, int64(len(strings.TrimRight(readText(t, last), "\x00"))-100)),
+	require.NoError(t, errors.Join(os.Truncate(last, int64(len(strings.TrimRight(readText(t, last), "\x00"))-100)),
 		os.Remove(directory+"/commits.0"), os.Remove(directory+"/commits.1")))
 	copyFiles(t, n.getPath("registers/*"), directory)
 
@@ -134,10 +135,10 @@ func TestDamagedRecordIsNeverServedAndIsFetchedAgain(t *testing.T) {
 	transfer := newTransfer(0, 1, 1)
 	transfer.Reference = []byte("invoice 2027-0001")
 	outcome, err := n.newSigningClient(0, protocol.RolePayment).Send(newContext(t), transfer)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.waitForEpochs(outcome.Position.Height, 2)
 	block, err := n.newReader(n.urls[3]).GetBlock(newContext(t), outcome.Position.Height)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, transferBody := n.fetchURL(fmt.Sprintf("%s/v1/transfers/0/%s", n.urls[3], transfer.ID))
 	// A replacement's certificate may have other signers, so only the block's header is compared.
 	expectedTexts := map[string]string{
@@ -184,7 +185,7 @@ func TestLedgerHaltedByEmptyDisksSaysWhyAndResumesAfterRecovery(t *testing.T) {
 	n.killValidator(2)
 	n.killValidator(3)
 	for id := 2; id <= 3; id++ {
-		requireNoError(t, os.RemoveAll(n.manifest.Validators[id].DataDirectory))
+		require.NoError(t, os.RemoveAll(n.manifest.Validators[id].DataDirectory))
 		n.requireFailure("has no ledger", "node recover --config %s --accept-fork-risk", n.getConfigPath(id))
 		n.requireFailure("has passed", "node init --config %s --launch-date 2020-01-01", n.getConfigPath(id))
 		n.restartValidator(id)

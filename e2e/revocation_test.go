@@ -7,6 +7,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -23,7 +24,7 @@ func TestRevocationIsCertifiedInTheNextBlock(t *testing.T) {
 		operation := protocol.Operation{Kind: protocol.OperationAdministration, Payload: payload}
 		_, _ = rand.Read(operation.ID[:]) // Read never fails.
 		outcome, err := administrator.SendOperation(newContext(n), operation)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if outcome.Status != client.StatusSettled {
 			t.Fatalf("%s has outcome %+v, expected settled", actionType, outcome)
 		}
@@ -33,7 +34,7 @@ func TestRevocationIsCertifiedInTheNextBlock(t *testing.T) {
 	var roundCounts []uint64
 	for range 8 {
 		secret, err := keys.GenerateSigner(rand.Reader)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		key := protocol.FirmKey{Role: protocol.RolePayment, PublicKey: keys.GetPublicKey(secret)}
 		addedHeight := sendAction(protocol.ActionAddKey, key)
 		roundCount := sendAction(protocol.ActionRevokeKey, key) - addedHeight

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -38,8 +39,8 @@ func TestAllValidatorKeysRotateWithoutRestartUnderLoad(t *testing.T) {
 	// A validator that loses its disk and its old key catches up, although every key in genesis is
 	// outdated. Without validator 2, every quorum then needs it.
 	n.killValidator(3)
-	requireNoError(t, os.Remove(fmt.Sprintf("%s/validator-%x.key", n.getKeyDirectory(3), n.genesis.Snapshot.Validators[3].Keys.Signing[:8])))
-	requireNoError(t, os.RemoveAll(n.manifest.Validators[3].DataDirectory))
+	require.NoError(t, os.Remove(fmt.Sprintf("%s/validator-%x.key", n.getKeyDirectory(3), n.genesis.Snapshot.Validators[3].Keys.Signing[:8])))
+	require.NoError(t, os.RemoveAll(n.manifest.Validators[3].DataDirectory))
 	n.restartValidator(3)
 	n.waitForEpochs(n.getStatus(n.urls[0]).Height, 2)
 	n.stopUsingValidator(2)
@@ -56,7 +57,7 @@ func TestRevokedPaymentKeySettlesNothingAfterItsRevocation(t *testing.T) {
 	n.run("keys generate payment-2.pem")
 	n.administer(2, "add-key --role payment --new payment-2.pem")
 	newKey, err := keys.ReadSigner(n.getPath("payment-2.pem"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	newKeyLoad := n.startLoad(n.newClient(client.Config{Firm: 2, Signer: newKey}), 2, 3, 2)
 	n.sendTransfer(2, 3)
 
@@ -107,7 +108,7 @@ func TestInterruptedShareDistributionLeavesOldSharesWorking(t *testing.T) {
 		duration := time.Since(start)
 		for firm := protocol.FirmID(1); firm < 4; firm++ {
 			command := n.buildCommand("%s", n.buildBeaconStep(step, n.getFirmDirectory(firm)))
-			requireNoError(t, command.Start())
+			require.NoError(t, command.Start())
 			time.Sleep(time.Duration(random.Float64() * float64(duration)))
 			_, _ = command.Process.Kill(), command.Wait() // The step may have ended already.
 		}
@@ -129,7 +130,7 @@ func TestInterruptedShareDistributionLeavesOldSharesWorking(t *testing.T) {
 
 	// The last step is interrupted too: the key is installed before any validator has its shares.
 	for id := range 4 {
-		requireNoError(t, os.Rename(fmt.Sprintf("%s/beacon-%x.key", n.getKeyDirectory(id), status.Result.Hash[:8]), n.getPath("withheld-%d", id)))
+		require.NoError(t, os.Rename(fmt.Sprintf("%s/beacon-%x.key", n.getKeyDirectory(id), status.Result.Hash[:8]), n.getPath("withheld-%d", id)))
 		n.killValidator(id)
 		n.restartValidator(id)
 	}

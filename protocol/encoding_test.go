@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
@@ -19,19 +20,12 @@ var (
 	testKey     = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func buildTransfer() Transfer {
 	return Transfer{ID: TransferID{1}, Debit: NewAccountID(3, 1), Credit: NewAccountID(4, 2), Currency: Currency{'E', 'U', 'R'}, Amount: 5, Reference: []byte("invoice")}
 }
 
 func signTransaction(t testing.TB, transaction Transaction) *Transaction {
-	requireNoError(t, transaction.Sign(testNetwork, testKey))
+	require.NoError(t, transaction.Sign(testNetwork, testKey))
 	return &transaction
 }
 
@@ -209,7 +203,7 @@ var textCases = []struct {
 func TestTextForms(t *testing.T) {
 	for _, test := range textCases {
 		value := test.newValue()
-		requireNoError(t, value.UnmarshalText([]byte(test.valid)))
+		require.NoError(t, value.UnmarshalText([]byte(test.valid)))
 		if text, _ := value.MarshalText(); string(text) != test.valid {
 			t.Errorf("%T %q became %q", value, test.valid, text)
 		}
@@ -243,9 +237,9 @@ func TestParseGenesis(t *testing.T) {
 	state := &GenesisState{Firms: []Firm{{Name: "first"}}}
 	genesis := Genesis{FormatVersion: FormatVersion, Parameters: NewParameters("test"), StateHash: state.Hash(), State: state}
 	data, err := json.Marshal(genesis)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	parsed, err := ParseGenesis(data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if parsed.State = nil; parsed.Hash() != genesis.Hash() {
 		t.Error("the public copy has another hash")
 	}

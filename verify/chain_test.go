@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/chaintest"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -17,13 +18,6 @@ import (
 )
 
 var getSample = sync.OnceValue(chaintest.NewSampleLedger)
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // requireCause requires err to have the expected cause, or to be nil if that is empty.
 func requireCause(t testing.TB, err error, expected verify.Cause) {
@@ -35,22 +29,22 @@ func requireCause(t testing.TB, err error, expected verify.Cause) {
 
 func newChain(t testing.TB, ledger *chaintest.Ledger) *verify.Chain {
 	chain, err := verify.NewChain(ledger.GetPublicGenesis())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return chain
 }
 
 // copyThroughJSON returns a deep copy of value.
 func copyThroughJSON[T any](t testing.TB, value T) (result T) {
 	data, err := json.Marshal(value)
-	requireNoError(t, err)
-	requireNoError(t, json.Unmarshal(data, &result))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &result))
 	return result
 }
 
 func TestChainFollowsStakeKeyAndBeaconChanges(t *testing.T) {
 	sample := getSample()
 	chain := newChain(t, sample)
-	requireNoError(t, chain.Append(sample.Records...))
+	require.NoError(t, chain.Append(sample.Records...))
 	if chain.Head() != sample.GetHead() || chain.Validators().Get(5) != nil || chain.Validators().Get(9).Stake != 600 {
 		t.Errorf("chain ended at height %d with the wrong head or validator set", chain.Height())
 	}
@@ -69,7 +63,7 @@ func TestChainRejectsForgeries(t *testing.T) {
 			if blockErr, _ := errors.AsType[*verify.BlockError](err); blockErr.Height != chainCase.Height || chain.Height() != chainCase.Height-1 {
 				t.Errorf("failure at height %d with the head at %d, expected a failure at %d", blockErr.Height, chain.Height(), chainCase.Height)
 			}
-			requireNoError(t, chain.Append(sample.Records[chain.Height()]))
+			require.NoError(t, chain.Append(sample.Records[chain.Height()]))
 		})
 	}
 }
@@ -116,8 +110,8 @@ func TestChainResumesFromEveryHeight(t *testing.T) {
 	for _, record := range sample.Records {
 		checkpoint := copyThroughJSON(t, chain.BuildCheckpoint())
 		chain = newChain(t, sample)
-		requireNoError(t, chain.Resume(checkpoint))
-		requireNoError(t, chain.Append(record))
+		require.NoError(t, chain.Resume(checkpoint))
+		require.NoError(t, chain.Append(record))
 	}
 	for cause, damage := range map[verify.Cause]func(*verify.Checkpoint){
 		verify.ErrWrongNetwork:  func(c *verify.Checkpoint) { c.Network[0] ^= 1 },
@@ -142,7 +136,7 @@ func TestReceiptRejectsForgeries(t *testing.T) {
 func TestReceiptVerifiesAtEveryHeight(t *testing.T) {
 	sample := getSample()
 	for index := range sample.Records {
-		requireNoError(t, verify.VerifyReceipt(sample.GetPublicGenesis(), sample.BuildReceipt(uint64(index+1), index%chaintest.EntryCount)))
+		require.NoError(t, verify.VerifyReceipt(sample.GetPublicGenesis(), sample.BuildReceipt(uint64(index+1), index%chaintest.EntryCount)))
 	}
 }
 
@@ -150,7 +144,7 @@ func FuzzVerifyReceipt(f *testing.F) {
 	sample := getSample()
 	for _, height := range []uint64{1, 9} {
 		data, err := json.Marshal(sample.BuildReceipt(height, 1))
-		requireNoError(f, err)
+		require.NoError(f, err)
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -177,7 +171,7 @@ func buildLargeLedger(blockCount int) *chaintest.Ledger {
 
 func TestCertificateOf2000ValidatorsIsUnder12kB(t *testing.T) {
 	ledger := buildLargeLedger(1)
-	requireNoError(t, newChain(t, ledger).Append(ledger.Records...))
+	require.NoError(t, newChain(t, ledger).Append(ledger.Records...))
 	if size := len(codec.Encode(&ledger.Records[0].Certificate)); size >= 12_000 {
 		t.Errorf("certificate has %d bytes", size)
 	}
@@ -188,18 +182,18 @@ func TestCertificateOf2000ValidatorsIsUnder12kB(t *testing.T) {
 func BenchmarkChain2000(b *testing.B) {
 	ledger := buildLargeLedger(201)
 	start := newChain(b, ledger)
-	requireNoError(b, start.Append(ledger.Records[0]))
+	require.NoError(b, start.Append(ledger.Records[0]))
 	data, err := json.Marshal(ledger.Records[1:])
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for _, appendLength := range []int{1, 200} {
 		b.Run(fmt.Sprintf("blocks_per_append=%d", appendLength), func(b *testing.B) {
 			var records []verify.Record
 			for b.Loop() {
 				chain := *start
 				records = nil
-				requireNoError(b, strictjson.Unmarshal(data, &records))
+				require.NoError(b, strictjson.Unmarshal(data, &records))
 				for page := range slices.Chunk(records, appendLength) {
-					requireNoError(b, chain.Append(page...))
+					require.NoError(b, chain.Append(page...))
 				}
 			}
 			certificateBytes := 0

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/internal/chaintest"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -52,11 +53,11 @@ func TestGenesisRejectsRogueKeyThatForgesQuorum(t *testing.T) {
 	genesis := copyThroughJSON(t, getSample().Genesis)
 	secret := bls.DeriveKey([32]byte{1})
 	rogueKey, err := bls.ParsePublicKey(secret.PublicKey())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	quorum := protocol.StakeQuorum{Signature: secret.Sign(protocol.Hash{1})}
 	for id := range protocol.ValidatorID(6) {
 		key, err := bls.ParsePublicKey(genesis.Snapshot.Validators[id].Keys.BLS)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		rogueKey = rogueKey.Subtract(key)
 		quorum.Signers.Add(id)
 	}
@@ -68,8 +69,8 @@ func TestGenesisRejectsRogueKeyThatForgesQuorum(t *testing.T) {
 
 	// The key does forge a quorum, so only the check at registration prevents it.
 	set, err := verify.NewValidatorSet(genesis.Hash(), &genesis.Snapshot, nil)
-	requireNoError(t, err)
-	requireNoError(t, verify.VerifyStakeQuorum(set, protocol.Hash{1}, &quorum))
+	require.NoError(t, err)
+	require.NoError(t, verify.VerifyStakeQuorum(set, protocol.Hash{1}, &quorum))
 	requireCause(t, verify.CheckGenesis(genesis), verify.ErrInvalidPossession)
 }
 
@@ -152,13 +153,13 @@ func TestBeaconBoundsMatchExhaustiveSearch(t *testing.T) {
 func TestAggregateVerifiesForEverySubsetAfterKeyRotation(t *testing.T) {
 	sample, digest := getSample(), protocol.Hash{1}
 	previous, err := verify.NewValidatorSet(sample.Network, sample.GetRegistry(1).Snapshot, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	everyone := sample.GetRegistry(1).SignAggregate(digest, 0, 1, 2, 3, 4, 5, 6)
-	requireNoError(t, verify.VerifyStakeQuorum(previous, digest, &everyone))
+	require.NoError(t, verify.VerifyStakeQuorum(previous, digest, &everyone))
 
 	registry := sample.GetRegistry(2)
 	set, err := verify.NewValidatorSet(sample.Network, registry.Snapshot, previous)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for subset := 1; subset < 1<<set.Len(); subset++ {
 		var signers []protocol.ValidatorID
 		for index, validator := range set.Validators() {
@@ -167,7 +168,7 @@ func TestAggregateVerifiesForEverySubsetAfterKeyRotation(t *testing.T) {
 			}
 		}
 		aggregate := registry.SignAggregate(digest, signers...)
-		requireNoError(t, verify.VerifyAggregate(set, digest, &aggregate))
+		require.NoError(t, verify.VerifyAggregate(set, digest, &aggregate))
 	}
 	requireCause(t, verify.VerifyAggregate(set, digest, &protocol.StakeQuorum{Signature: protocol.BLSSignature{0xc0}}), verify.ErrInsufficientStake)
 }
@@ -189,12 +190,12 @@ func TestOutsideVerifierFollowsZIP215(t *testing.T) {
 func FuzzCheckGenesis(f *testing.F) {
 	registry := chaintest.NewRegistry(1, []chaintest.Member{{Stake: 1}})
 	data, err := json.Marshal(registry.BuildGenesis(protocol.NewParameters("fuzz")))
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if genesis, err := protocol.ParseGenesis(data); err == nil && verify.CheckGenesis(genesis) == nil {
 			_, err = verify.NewChain(genesis)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	})
 }

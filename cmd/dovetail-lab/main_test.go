@@ -11,12 +11,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/lab/child"
 	"github.com/dovetail-clearing/dovetail/internal/lab/labtest"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 )
 
 // runMainVariable makes the test executable behave as the command.
@@ -118,27 +118,18 @@ func TestSignalLeavesNoProcessAndNoData(t *testing.T) {
 				}
 				return count
 			}
-			waitUntil(t, "a validator is paused", func() bool { return countInState("T") == 1 })
+			require.WaitUntil(t, "a validator is paused", func() bool { return countInState("T") == 1 })
 			if err := command.Process.Signal(signal); err != nil {
 				t.Fatal(err)
 			}
 			if command.Wait() == nil {
 				t.Error("an interrupted run has status 0")
 			}
-			waitUntil(t, "every child and file is gone", func() bool {
+			require.WaitUntil(t, "every child and file is gone", func() bool {
 				entries, _ := os.ReadDir(directory)
 				return countInState("RSDT") == 0 && len(entries) == 0
 			})
 		})
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
 	}
 }
 

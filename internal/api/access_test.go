@@ -12,6 +12,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -52,7 +53,7 @@ func TestOnlyPublicRoutesWorkWithoutAnAccessKey(t *testing.T) {
 
 func TestCertificateWithoutItsPrivateKeyIsRefused(t *testing.T) {
 	f := newFixture(t)
-	certificate := must(client.NewAccessCertificate(f.secrets.Firms[0].Access))
+	certificate := require.Value(client.NewAccessCertificate(f.secrets.Firms[0].Access))
 	certificate.PrivateKey = f.secrets.Firms[1].Access
 	endpoint := client.Endpoint{URL: f.tlsURL, HTTPClient: client.NewHTTPClient(&tls.Config{RootCAs: f.rootCAs, Certificates: []tls.Certificate{certificate}})}
 	if err := endpoint.Get(t.Context(), "/v1/accounts/F0-1", nil, new(client.Account)); err == nil {

@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func getCPUTime() time.Duration {
 	var usage syscall.Rusage
-	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.Value(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -38,7 +39,7 @@ func BenchmarkSubmitAndWait(b *testing.B) {
 				startCPU := getCPUTime()
 				for chunk := range slices.Chunk(listEncodings(transactions), requestLength) {
 					requests.Go(func() {
-						must(0, f.operator.Submit(b.Context(), chunk, client.SubmitOptions{Wait: time.Minute}, func(outcome client.Outcome) {
+						require.Value(0, f.operator.Submit(b.Context(), chunk, client.SubmitOptions{Wait: time.Minute}, func(outcome client.Outcome) {
 							expectEqual(b, "status", outcome.Status, client.StatusSettled)
 						}))
 					})

@@ -28,6 +28,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -107,26 +108,19 @@ type fixture struct {
 	lastID   uint64
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newFixture(t testing.TB, changes ...func(*Config)) *fixture {
 	spec := devnet.NewSpec(4)
 	spec.Seed, spec.Parameters.EpochRounds = 1, 4
-	f := &fixture{t: t, secrets: must(devnet.Generate(spec)), backend: new(testBackend)}
+	f := &fixture{t: t, secrets: require.Value(devnet.Generate(spec)), backend: new(testBackend)}
 	f.network = f.secrets.Genesis.Hash()
-	f.ledger = must(ledger.Open(memfs.New(), "/data", f.secrets.Genesis))
+	f.ledger = require.Value(ledger.Open(memfs.New(), "/data", f.secrets.Genesis))
 	registry := prometheus.NewRegistry()
 	config := Config{Ledger: f.ledger, Backend: f.backend, Registerer: registry, Metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{})}
 	for _, change := range changes {
 		change(&config)
 	}
-	f.server = must(New(config))
-	operatorListener, tlsListener := must(Listen(ListenConfig{Address: "127.0.0.1:0"})), must(Listen(f.writeServerCertificate()))
+	f.server = require.Value(New(config))
+	operatorListener, tlsListener := require.Value(Listen(ListenConfig{Address: "127.0.0.1:0"})), require.Value(Listen(f.writeServerCertificate()))
 	f.operator = client.Endpoint{URL: "http://" + operatorListener.Addr().String(), HTTPClient: client.NewHTTPClient(nil)}
 	f.tlsURL = "https://" + tlsListener.Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -144,11 +138,11 @@ func newFixture(t testing.TB, changes ...func(*Config)) *fixture {
 }
 
 func (f *fixture) writeServerCertificate() ListenConfig {
-	key, directory := must(keys.GenerateSigner(rand.Reader)), f.t.TempDir()
+	key, directory := require.Value(keys.GenerateSigner(rand.Reader)), f.t.TempDir()
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
-	encoded := must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
+	encoded := require.Value(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 	f.rootCAs = x509.NewCertPool()
-	f.rootCAs.AddCert(must(x509.ParseCertificate(encoded)))
+	f.rootCAs.AddCert(require.Value(x509.ParseCertificate(encoded)))
 	config := ListenConfig{Address: "127.0.0.1:0", TLSCertificateFile: filepath.Join(directory, "server.crt"), TLSKeyFile: filepath.Join(directory, "server.key")}
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
 	f.check(errors.Join(os.WriteFile(config.TLSCertificateFile, certificate, 0o600), keys.WriteSigner(config.TLSKeyFile, key)))
@@ -166,7 +160,7 @@ func (f *fixture) check(err error) {
 func (f *fixture) connectTLS(accessKey ed25519.PrivateKey) *client.Endpoint {
 	config := &tls.Config{RootCAs: f.rootCAs}
 	if accessKey != nil {
-		config.Certificates = []tls.Certificate{must(client.NewAccessCertificate(accessKey))}
+		config.Certificates = []tls.Certificate{require.Value(client.NewAccessCertificate(accessKey))}
 	}
 	endpoint := &client.Endpoint{URL: f.tlsURL, HTTPClient: client.NewHTTPClient(config)}
 	f.t.Cleanup(endpoint.HTTPClient.CloseIdleConnections)
@@ -174,7 +168,7 @@ func (f *fixture) connectTLS(accessKey ed25519.PrivateKey) *client.Endpoint {
 }
 
 func (f *fixture) newClient() *client.Client {
-	return must(client.New(client.Config{
+	return require.Value(client.New(client.Config{
 		URLs: []string{f.operator.URL}, HTTPClient: f.operator.HTTPClient, Network: f.network, Signer: f.secrets.Firms[0].Payment,
 		Expiry: 100 * 365 * 24 * time.Hour, ReadAttempts: 1, AttemptTimeout: time.Minute,
 	}))
@@ -218,31 +212,22 @@ func (f *fixture) signRevocation(role protocol.KeyRole, key ed25519.PrivateKey) 
 func (f *fixture) commitBlock(transactions ...*protocol.Transaction) {
 	block := new(protocol.CertifiedBlock)
 	for chunk := range slices.Chunk(transactions, 50) {
-		batch := must(protocol.ParseBatch(f.network, protocol.EncodeBatch(listEncodings(chunk))))
+		batch := require.Value(protocol.ParseBatch(f.network, protocol.EncodeBatch(listEncodings(chunk))))
 		f.check(f.ledger.AddBatch(batch))
 		block.Manifest = append(block.Manifest, batch.Hash)
 	}
 	head := f.ledger.Head()
-	execution := must(f.ledger.Execute(nil, startTime+protocol.Time(head.Header.Height+1)*blockInterval, block.Manifest))
+	execution := require.Value(f.ledger.Execute(nil, startTime+protocol.Time(head.Header.Height+1)*blockInterval, block.Manifest))
 	execution.FillHeader(&block.Header)
 	block.Header.Parent = head.Hash
 	block.Certificate.Committee.Votes = make([]protocol.CommitteeSignature, 1)
 	f.check(f.ledger.Commit(block, execution))
 }
 
-func (f *fixture) waitUntil(description string, isMet func() bool) {
-	f.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isMet(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
-
 // takeQueue waits until at least count transactions are queued, and removes all of them.
 func (f *fixture) takeQueue(count int) (queue []*protocol.Transaction) {
 	f.t.Helper()
-	f.waitUntil("the transactions are queued", func() bool {
+	require.WaitUntil(f.t, "the transactions are queued", func() bool {
 		f.backend.update(func() { queue, f.backend.queue = append(queue, f.backend.queue...), nil })
 		return len(queue) >= count
 	})
@@ -257,7 +242,7 @@ func listEncodings(transactions []*protocol.Transaction) (encoded [][]byte) {
 }
 
 func encodeBody(transactions ...*protocol.Transaction) string {
-	return string(must(json.Marshal(client.SubmitRequest{Transactions: listEncodings(transactions)})))
+	return string(require.Value(json.Marshal(client.SubmitRequest{Transactions: listEncodings(transactions)})))
 }
 
 // startSubmit posts transactions with a wait, and returns the channel of their outcomes.
@@ -285,7 +270,7 @@ func (f *fixture) request(endpoint *client.Endpoint, path string, body io.Reader
 	if body != nil {
 		method = http.MethodPost
 	}
-	request := must(http.NewRequest(method, endpoint.URL+path, body))
+	request := require.Value(http.NewRequest(method, endpoint.URL+path, body))
 	for pair := range slices.Chunk(headers, 2) {
 		if request.Header.Set(pair[0], pair[1]); pair[0] == "Host" {
 			request.Host = pair[1]
@@ -294,7 +279,7 @@ func (f *fixture) request(endpoint *client.Endpoint, path string, body io.Reader
 	response, err := endpoint.HTTPClient.Do(request)
 	f.check(err)
 	defer response.Body.Close()
-	result := reply{status: response.StatusCode, header: response.Header, body: string(must(io.ReadAll(response.Body)))}
+	result := reply{status: response.StatusCode, header: response.Header, body: string(require.Value(io.ReadAll(response.Body)))}
 	if result.status >= 400 {
 		f.check(json.Unmarshal([]byte(result.body), &result.problem))
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -42,7 +43,7 @@ func FuzzSubmitRequest(fuzzer *testing.F) {
 		f.t = t
 		defer func() { f.t = fuzzer }()
 		if isTransaction {
-			body = must(json.Marshal(client.SubmitRequest{Transactions: [][]byte{body}}))
+			body = require.Value(json.Marshal(client.SubmitRequest{Transactions: [][]byte{body}}))
 		}
 		f.serveInProcess(t, listRoutes()[0], "/v1/transactions", "", body)
 		for _, queued := range f.takeQueue(0) {

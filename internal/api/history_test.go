@@ -13,6 +13,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -34,7 +35,7 @@ type eventReader struct {
 }
 
 func (f *fixture) openEvents(endpoint *client.Endpoint, path, lastEventID string) *eventReader {
-	request := must(http.NewRequestWithContext(f.t.Context(), http.MethodGet, endpoint.URL+path, nil))
+	request := require.Value(http.NewRequestWithContext(f.t.Context(), http.MethodGet, endpoint.URL+path, nil))
 	request.Header.Set("Accept", client.MediaTypeEvents)
 	request.Header.Set("Last-Event-ID", lastEventID)
 	response, err := endpoint.HTTPClient.Do(request) //nolint:bodyclose // the test's context ends it
@@ -52,7 +53,7 @@ func (r *eventReader) readMovement() *client.Movement {
 			event = value
 		case field == "data" && event == client.EventMovement:
 			movement := new(client.Movement)
-			return must(movement, json.Unmarshal([]byte(value), movement))
+			return require.Value(movement, json.Unmarshal([]byte(value), movement))
 		}
 	}
 	return nil

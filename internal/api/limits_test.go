@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 )
 
 func TestPublicHostsHaveSeparateLimitsUnderASharedOne(t *testing.T) {
@@ -81,7 +82,7 @@ func TestRenewedCertificateIsLoadedOnceBothFilesMatch(t *testing.T) {
 	isOriginalAfterRename := func(from, to string) bool {
 		f.check(os.Rename(from, to))
 		loader.loadTime = time.Time{}
-		return bytes.Equal(must(loader.getCertificate(nil)).Certificate[0], original)
+		return bytes.Equal(require.Value(loader.getCertificate(nil)).Certificate[0], original)
 	}
 	expectEqual(t, "original is served while the key is old", isOriginalAfterRename(renewed.TLSCertificateFile, loader.config.TLSCertificateFile), true)
 	expectEqual(t, "original is served after the renewal", isOriginalAfterRename(renewed.TLSKeyFile, loader.config.TLSKeyFile), false)

@@ -15,14 +15,15 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-var loadDocument = sync.OnceValue(func() *openapi3.T { return must(openapi3.NewLoader().LoadFromData(openAPIDocument)) })
+var loadDocument = sync.OnceValue(func() *openapi3.T { return require.Value(openapi3.NewLoader().LoadFromData(openAPIDocument)) })
 
 var loadRouter = sync.OnceValue(func() routers.Router {
 	openapi3filter.RegisterBodyDecoder("application/x-ndjson", openapi3filter.PlainBodyDecoder)
-	return must(legacy.NewRouter(loadDocument())) // also validates the document
+	return require.Value(legacy.NewRouter(loadDocument())) // also validates the document
 })
 
 // validateReply checks a response against the document, whose schemas allow no undocumented field.
@@ -90,7 +91,7 @@ func TestEveryRouteAnswersAsDocumented(t *testing.T) {
 }
 
 func TestValidationRejectsAnUndocumentedResponse(t *testing.T) {
-	request := must(http.NewRequest(http.MethodGet, "http://127.0.0.1/v1/accounts/F0-1", nil))
+	request := require.Value(http.NewRequest(http.MethodGet, "http://127.0.0.1/v1/accounts/F0-1", nil))
 	const valid = `{"id":"F0-1","currency":"USD","balance":"1","credit_limit":"0","height":1}`
 	for body, isValid := range map[string]bool{
 		valid: true, strings.Replace(valid, `"1"`, `1`, 1): false, strings.Replace(valid, `{`, `{"extra":1,`, 1): false,

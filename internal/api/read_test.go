@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -68,7 +69,7 @@ func TestTransferLookupGoesFromAbsentThroughPendingToSettled(t *testing.T) {
 	var record client.TransferRecord
 	errs := make(chan error)
 	go func() { errs <- f.operator.Get(t.Context(), path+"?wait_ms=60000", nil, &record) }()
-	f.waitUntil("the lookup waits", func() bool { return f.server.waiters.countKeys() == 1 })
+	require.WaitUntil(f.t, "the lookup waits", func() bool { return f.server.waiters.countKeys() == 1 })
 	f.commitBlock(f.takeQueue(1)...)
 	f.check(<-errs)
 	expectEqual(t, "position", record.Position, protocol.Position{Height: 2})
@@ -84,15 +85,15 @@ func TestBlocksHandoffsAndReceipts(t *testing.T) {
 	transfer := f.newTransfer(3)
 	f.commitBlock(f.sign(farExpiry, f.newTransfer(1), transfer, f.newTransfer(2)))
 
-	blocks := must(ledger.GetBlocks(t.Context(), 7, 10))
+	blocks := require.Value(ledger.GetBlocks(t.Context(), 7, 10))
 	expectEqual(t, "block count", len(blocks), 3)
 	expectEqual(t, "last hash", blocks[2].Hash, f.ledger.Head().Hash)
-	expectEqual(t, "blocks above the head", len(must(ledger.GetBlocks(t.Context(), 10, 0))), 0)
-	expectEqual(t, "handoff height", must(ledger.GetHandoffs(t.Context(), 1, 0))[0].Header.Height, 8)
-	expectEqual(t, "snapshot hash", must(ledger.GetSnapshot(t.Context(), 2)).Hash(f.network), blocks[2].Header.SnapshotHash)
-	expectEqual(t, "public genesis state", must(ledger.GetGenesis(t.Context())).State, nil)
+	expectEqual(t, "blocks above the head", len(require.Value(ledger.GetBlocks(t.Context(), 10, 0))), 0)
+	expectEqual(t, "handoff height", require.Value(ledger.GetHandoffs(t.Context(), 1, 0))[0].Header.Height, 8)
+	expectEqual(t, "snapshot hash", require.Value(ledger.GetSnapshot(t.Context(), 2)).Hash(f.network), blocks[2].Header.SnapshotHash)
+	expectEqual(t, "public genesis state", require.Value(ledger.GetGenesis(t.Context())).State, nil)
 
-	receipt := must(ledger.GetReceipt(t.Context(), protocol.TransferKey{ID: transfer.ID}))
+	receipt := require.Value(ledger.GetReceipt(t.Context(), protocol.TransferKey{ID: transfer.ID}))
 	expectEqual(t, "handoff count", len(receipt.Handoffs), 2)
 	leaf := protocol.HashEntry(f.network, receipt.Entry.Salt, protocol.HashTransfer(f.network, 0, &transfer), protocol.ResultSettled)
 	f.check(protocol.VerifyMerklePath(f.network, receipt.Block.Header.EntriesRoot, leaf, 1, 3, receipt.Entry.Path))

@@ -8,6 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/chaintest"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -75,7 +76,7 @@ func TestSmallOrderAndNonCanonicalVectorsAgreeAtIngressAloneAndTogether(t *testi
 	}
 	queue := f.takeQueue(acceptedCount)
 	expectEqual(t, "queued transactions", len(queue), acceptedCount)
-	batch := must(protocol.ParseBatch(f.network, protocol.EncodeBatch(listEncodings(queue))))
+	batch := require.Value(protocol.ParseBatch(f.network, protocol.EncodeBatch(listEncodings(queue))))
 	expectEqual(t, "validity of the queued transactions as a batch", signature.VerifyTransactions(f.network, batch.Transactions), true)
 
 	f.commitBlock(queue...)

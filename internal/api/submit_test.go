@@ -14,6 +14,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -158,7 +159,7 @@ func TestCommitDuringSubmissionIsNeverMissedOrReportedExpired(t *testing.T) {
 		f.commitBlock()
 		expectEqual(t, "position", (<-outcomes).Position, protocol.Position{Height: height})
 	}
-	f.waitUntil("the quotas are released", func() bool {
+	require.WaitUntil(f.t, "the quotas are released", func() bool {
 		limits := &f.server.limits.operator
 		return limits.waiters.used.Load() == 0 && limits.bodyBytes.used.Load() == 0 && limits.requests.used.Load() == 0
 	})
@@ -210,6 +211,6 @@ func TestClientSendsTransfersAndOperations(t *testing.T) {
 		f.check(<-errs)
 	}
 	expectEqual(t, "min_height", ledger.MinHeight(), 2)
-	expectEqual(t, "balance", must(ledger.GetAccount(t.Context(), transfer.Credit)).Balance, devnet.InitialBalance+7)
-	expectEqual(t, "keys of firm 0", len(must(ledger.GetRegistry(t.Context())).Firms[0].Keys), 2)
+	expectEqual(t, "balance", require.Value(ledger.GetAccount(t.Context(), transfer.Credit)).Balance, devnet.InitialBalance+7)
+	expectEqual(t, "keys of firm 0", len(require.Value(ledger.GetRegistry(t.Context())).Firms[0].Keys), 2)
 }

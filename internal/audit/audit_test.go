@@ -11,17 +11,11 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/audit"
 	"github.com/dovetail-clearing/dovetail/internal/chaintest"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
 var getSample = sync.OnceValue(chaintest.NewSampleLedger)
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireFailure(t *testing.T, err error, cause verify.Cause, height uint64, source string) {
 	t.Helper()
@@ -34,8 +28,8 @@ func requireFailure(t *testing.T, err error, cause verify.Cause, height uint64, 
 // newAuditor returns an auditor that has verified the sample up to height.
 func newAuditor(t testing.TB, height int) *audit.Auditor {
 	chain, err := verify.NewChain(getSample().GetPublicGenesis())
-	requireNoError(t, err)
-	requireNoError(t, chain.Append(getSample().Records[:height]...))
+	require.NoError(t, err)
+	require.NoError(t, chain.Append(getSample().Records[:height]...))
 	return &audit.Auditor{Chain: chain}
 }
 
@@ -43,7 +37,7 @@ func startNode(t *testing.T, ledger *chaintest.Ledger, alterStatus func(*client.
 	server := ledger.StartServer(alterStatus)
 	t.Cleanup(server.Close)
 	nodeClient, err := client.New(client.Config{URLs: []string{server.URL}, ReadAttempts: 3})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(nodeClient.Close)
 	return &audit.Node{URL: server.URL, Client: nodeClient}
 }
@@ -60,9 +54,9 @@ func TestNodesAtDifferentHeightsAgreeAcrossPages(t *testing.T) {
 		reported = append(reported, records...)
 		return nil
 	}
-	requireNoError(t, auditor.VerifyNodes(t.Context(), nodes))
+	require.NoError(t, auditor.VerifyNodes(t.Context(), nodes))
 	offline := newAuditor(t, 0)
-	requireNoError(t, offline.VerifyExport(t.Context(), "export", bytes.NewReader(encodeExport(t, reported))))
+	require.NoError(t, offline.VerifyExport(t.Context(), "export", bytes.NewReader(encodeExport(t, reported))))
 	if auditor.Chain.Head() != long.GetHead() || offline.Chain.Head() != long.GetHead() {
 		t.Errorf("verified %d blocks from the nodes and %d from the export, expected 214", auditor.Chain.Height(), offline.Chain.Height())
 	}
@@ -113,8 +107,8 @@ func TestFalseStatusIsReported(t *testing.T) {
 
 func encodeExport(t testing.TB, records []verify.Record) []byte {
 	var buffer bytes.Buffer
-	requireNoError(t, audit.WriteExportPreamble(&buffer, getSample().Network))
-	requireNoError(t, audit.WriteExportRecords(&buffer, records))
+	require.NoError(t, audit.WriteExportPreamble(&buffer, getSample().Network))
+	require.NoError(t, audit.WriteExportRecords(&buffer, records))
 	return buffer.Bytes()
 }
 

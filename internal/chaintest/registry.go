@@ -12,16 +12,9 @@ import (
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/bls"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// requireValue panics on err, which can only be a bug in a fixture.
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // DeriveKey returns the Ed25519 key whose seed is the SHA-256 of label.
 func DeriveKey(label string) ed25519.PrivateKey {
@@ -48,7 +41,7 @@ func DeriveSecrets(label string) *Secrets {
 		VRF:     DeriveKey(label + " vrf"),
 		BLS:     bls.DeriveKey(sha256.Sum256([]byte(label + " bls"))),
 	}
-	transport := requireValue(ecdh.X25519().NewPrivateKey(DeriveKey(label + " transport").Seed()))
+	transport := require.Value(ecdh.X25519().NewPrivateKey(DeriveKey(label + " transport").Seed()))
 	secrets.Public = protocol.ValidatorKeys{
 		Signing:   GetPublicKey(secrets.Signing),
 		VRF:       GetPublicKey(secrets.VRF),
@@ -108,7 +101,7 @@ func (r *Registry) SignWithBeacon(digest protocol.Hash) protocol.BLSSignature {
 	for index := range shares {
 		shares[index] = bls.SignatureShare{Index: index, Signature: r.shares[index].Sign(digest)}
 	}
-	return requireValue(bls.Recover(shares))
+	return require.Value(bls.Recover(shares))
 }
 
 // SignAggregate returns the aggregate of one signature on digest for each element of signers.
@@ -118,7 +111,7 @@ func (r *Registry) SignAggregate(digest protocol.Hash, signers ...protocol.Valid
 		quorum.Signers.Add(id)
 		signatures = append(signatures, r.Secrets[id].BLS.Sign(digest))
 	}
-	quorum.Signature = requireValue(bls.AggregateSignatures(signatures))
+	quorum.Signature = require.Value(bls.AggregateSignatures(signatures))
 	return quorum
 }
 

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 )
 
 // serverPageLength is short, so that readers must handle pages with fewer blocks than they requested.
@@ -30,14 +31,14 @@ func (l *Ledger) StartServer(alterStatus func(*client.Status)) *httptest.Server 
 	})
 	handle("GET /v1/blocks", func(request *http.Request) any {
 		var page client.BlockPage
-		from := requireValue(strconv.Atoi(request.FormValue("from")))
+		from := require.Value(strconv.Atoi(request.FormValue("from")))
 		for _, record := range l.Records[min(from-1, len(l.Records)):min(from-1+serverPageLength, len(l.Records))] {
 			page.Blocks = append(page.Blocks, client.Block{Height: record.Header.Height, Hash: record.Header.Hash(l.Network), CertifiedHeader: record.CertifiedHeader})
 		}
 		return page
 	})
 	handle("GET /v1/epochs/{epoch}/snapshot", func(request *http.Request) any {
-		epoch := requireValue(strconv.ParseUint(request.PathValue("epoch"), 10, 64))
+		epoch := require.Value(strconv.ParseUint(request.PathValue("epoch"), 10, 64))
 		return client.EpochSnapshot{Epoch: epoch, Snapshot: l.GetRegistry(epoch).Snapshot}
 	})
 	server := httptest.NewUnstartedServer(mux)

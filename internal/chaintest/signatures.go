@@ -9,6 +9,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -34,7 +35,7 @@ var SmallOrderEncodings = decodePoints(
 
 func decodePoints(texts ...string) (points []protocol.PublicKey) {
 	for _, text := range texts {
-		points = append(points, protocol.PublicKey(requireValue(hex.DecodeString(text))))
+		points = append(points, protocol.PublicKey(require.Value(hex.DecodeString(text))))
 	}
 	return points
 }
@@ -55,12 +56,12 @@ func BuildSignatureCases(keyLabel string, digest protocol.Hash) []SignatureCase 
 	expanded := sha512.Sum512(key.Seed())
 	expanded[0] &= 248
 	expanded[31] = expanded[31]&127 | 64
-	secret := requireValue(scalar.NewFromBytesModOrder(expanded[:32]))
+	secret := require.Value(scalar.NewFromBytesModOrder(expanded[:32]))
 	signWithCommitment := func(commitment [32]byte, nonce *scalar.Scalar) (result protocol.Signature) {
 		hash := sha512.Sum512(slices.Concat(commitment[:], publicKey[:], digest[:]))
-		response := requireValue(scalar.NewFromBytesModOrderWide(hash[:]))
+		response := require.Value(scalar.NewFromBytesModOrderWide(hash[:]))
 		copy(result[:32], commitment[:])
-		copy(result[32:], requireValue(response.Add(response.Mul(response, secret), nonce).MarshalBinary()))
+		copy(result[32:], require.Value(response.Add(response.Mul(response, secret), nonce).MarshalBinary()))
 		return result
 	}
 
@@ -78,7 +79,7 @@ func BuildSignatureCases(keyLabel string, digest protocol.Hash) []SignatureCase 
 	add("wrong_s", false, signWithCommitment([32]byte(ordinary[:32]), scalar.One()))
 
 	unreduced, carry := ordinary, 0
-	for index, orderByte := range requireValue(scalar.BASEPOINT_ORDER.MarshalBinary()) {
+	for index, orderByte := range require.Value(scalar.BASEPOINT_ORDER.MarshalBinary()) {
 		carry += int(unreduced[32+index]) + int(orderByte)
 		unreduced[32+index], carry = byte(carry), carry>>8
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/sortition"
@@ -36,7 +37,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if !bytes.Equal(actual, requireValue(os.ReadFile(vectorsPath))) {
+	if !bytes.Equal(actual, require.Value(os.ReadFile(vectorsPath))) {
 		t.Fatalf("%s differs from what the code produces. If the protocol change is intended, update docs/specification.md and run: go test ./internal/chaintest -update", vectorsPath)
 	}
 }
@@ -49,7 +50,7 @@ func TestPublishedCasesHaveTheirStatedOutcome(t *testing.T) {
 		ChainCases   []ChainCase   `json:"chain_cases"`
 		ReceiptCases []ReceiptCase `json:"receipt_cases"`
 	}
-	if err := json.Unmarshal(requireValue(os.ReadFile(vectorsPath)), &vectors); err != nil || len(vectors.ChainCases) == 0 || len(vectors.ReceiptCases) == 0 {
+	if err := json.Unmarshal(require.Value(os.ReadFile(vectorsPath)), &vectors); err != nil || len(vectors.ChainCases) == 0 || len(vectors.ReceiptCases) == 0 {
 		t.Fatalf("no cases in %s: %v", vectorsPath, err)
 	}
 	checkOutcome := func(name string, err error, expected verify.Cause) {
@@ -58,7 +59,7 @@ func TestPublishedCasesHaveTheirStatedOutcome(t *testing.T) {
 		}
 	}
 	for _, chainCase := range append(vectors.ChainCases, ChainCase{Name: "chain", Records: vectors.Chain}) {
-		chain := requireValue(verify.NewChain(vectors.Genesis.Public))
+		chain := require.Value(verify.NewChain(vectors.Genesis.Public))
 		checkOutcome(chainCase.Name, chain.Append(slices.Concat(vectors.Chain[:chainCase.PrefixLength], chainCase.Records)...), chainCase.Cause)
 	}
 	for _, receiptCase := range vectors.ReceiptCases {
@@ -75,7 +76,7 @@ type section struct {
 func formatVectors(sections []section) []byte {
 	var texts [][]byte
 	for _, section := range sections {
-		text := requireValue(json.Marshal(section.value))
+		text := require.Value(json.Marshal(section.value))
 		var elements []json.RawMessage
 		if json.Unmarshal(text, &elements) == nil {
 			lines := make([][]byte, len(elements))
@@ -149,7 +150,7 @@ func buildTransactionVectors(sample *Ledger) (vectors []object) {
 	digest := governance.Proposal.Digest(network)
 	for firm := range protocol.FirmID(4) {
 		key := DeriveFirmKey(firm, protocol.RoleAdministration)
-		governance.Approvals = append(governance.Approvals, protocol.Approval{Firm: firm, PublicKey: GetPublicKey(key), Signature: requireValue(protocol.SignDigest(key, digest))})
+		governance.Approvals = append(governance.Approvals, protocol.Approval{Firm: firm, PublicKey: GetPublicKey(key), Signature: require.Value(protocol.SignDigest(key, digest))})
 	}
 	addOperation("governance", protocol.OperationGovernance, governance, object{"proposal_digest": digest})
 	return vectors
@@ -226,7 +227,7 @@ func buildSortitionVectors(sample *Ledger) (vectors []object) {
 		vectors = append(vectors, object{
 			"validator": validator.ID, "secret_seed": hex.EncodeToString(key.Seed()), "vrf_key": validator.Keys.VRF,
 			"round_seed": roundSeed, "period": draw.Period, "step": draw.Step, "role": draw.Role,
-			"alpha": draw.Digest(network), "proof": proof, "beta": hex.EncodeToString(requireValue(ecvrf.ProofToHash(proof[:]))), "result": result,
+			"alpha": draw.Digest(network), "proof": proof, "beta": hex.EncodeToString(require.Value(ecvrf.ProofToHash(proof[:]))), "result": result,
 			"stake": validator.Stake, "total_stake": registry.TotalStake, "expected_seats": expectedSeats,
 			"seats": seats, "priority": sortition.Priority(network, result, seats),
 		})
@@ -244,7 +245,7 @@ func buildChainDigests(sample *Ledger) (vectors []object) {
 			"height": height, "header_encoded": encodeHex(header), "hash": hash, "certificate_encoded": encodeHex(&record.Certificate),
 			"seed_message":          network.DigestSeedMessage(epoch, sample.Fork(parameters.GetFirstHeight(epoch)-1).GetHead().SeedAccumulator),
 			"round_seed":            network.DeriveRoundSeed(header.SeedSignature, height),
-			"proposer_result":       requireValue(sortition.ExtractResult(network, header.Proposer, header.ProposerProof)),
+			"proposer_result":       require.Value(sortition.ExtractResult(network, header.Proposer, header.ProposerProof)),
 			"committee_vote_digest": network.DigestCommitteeVote(height, committee.Period, committee.Step, header.Parent, hash),
 			"commit_digest":         network.DigestCommit(height, record.Certificate.CommitPeriod, hash),
 		})

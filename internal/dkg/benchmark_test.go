@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -25,7 +26,7 @@ func BenchmarkLargestOfSixtyFirms(b *testing.B) {
 		for b.Loop() {
 			var err error
 			message, err = c.parties[0].BuildDeal()
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 		b.ReportMetric(float64(len(codec.Encode(message))), "bytes")
 		b.ReportMetric(float64(len(c.Ceremony.ListShareIndexes(0))), "own-shares")
@@ -35,7 +36,7 @@ func BenchmarkLargestOfSixtyFirms(b *testing.B) {
 		for b.Loop() {
 			c.parsedDeals = make(map[protocol.Hash]parsedDeal)
 			_, _, err := c.parties[0].BuildReview(c.Transcript)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	})
 }

@@ -13,15 +13,9 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 type testCeremony struct {
 	testing.TB
@@ -40,7 +34,7 @@ func newTestCeremonyWithStakes(t testing.TB, purpose byte, stakes []uint64) *tes
 	var validators []*keys.Validator
 	for firm, stake := range stakes {
 		validator, err := keys.GenerateValidator(random)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		validators = append(validators, validator)
 		participants = append(participants, Participant{
 			Firm: protocol.FirmID(firm), Name: fmt.Sprint("firm-", firm), Stake: stake,
@@ -48,11 +42,11 @@ func newTestCeremonyWithStakes(t testing.TB, purpose byte, stakes []uint64) *tes
 		})
 	}
 	ceremony, err := NewCeremony(protocol.Hash{purpose}, participants)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c := &testCeremony{TB: t, Transcript: NewTranscript(ceremony)}
 	for _, validator := range validators {
 		party, err := NewParty(ceremony, validator.Signing, []*keys.Validator{validator})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		c.parties = append(c.parties, party)
 	}
 	return c
@@ -61,19 +55,19 @@ func newTestCeremonyWithStakes(t testing.TB, purpose byte, stakes []uint64) *tes
 // publish passes message through its file encoding.
 func (c *testCeremony) publish(message *Message, err error) {
 	c.Helper()
-	if requireNoError(c, err); message == nil {
+	if require.NoError(c, err); message == nil {
 		return
 	}
 	data, err := json.Marshal(message)
-	requireNoError(c, err)
+	require.NoError(c, err)
 	parsed, err := c.Ceremony.ParseMessage(data)
-	requireNoError(c, err)
+	require.NoError(c, err)
 	c.Add(parsed)
 }
 
 func (c *testCeremony) publishAlteredDeal(firm int, alter func(deal *Deal)) {
 	message, err := c.parties[firm].BuildDeal()
-	requireNoError(c, err)
+	require.NoError(c, err)
 	alter(message.Deal)
 	c.publish(c.parties[firm].Sign(*message))
 }
@@ -104,12 +98,12 @@ func (c *testCeremony) getDealHash(firm int) protocol.Hash {
 func (c *testCeremony) requireUsableKey(result *Result) {
 	c.Helper()
 	key, err := bls.ParseThresholdKey(result.Beacon.Commitments)
-	requireNoError(c, err)
+	require.NoError(c, err)
 	digest := protocol.Hash{7}
 	var signatures []bls.SignatureShare
 	for _, party := range c.parties {
 		shares, err := party.ComputeShares(result)
-		requireNoError(c, err)
+		require.NoError(c, err)
 		for _, share := range shares {
 			signature := bls.SignatureShare{Index: share.Index, Signature: share.Secret.Sign(digest)}
 			if signatures = append(signatures, signature); !key.VerifyShare(digest, signature) {
@@ -132,14 +126,14 @@ func TestFaultyFirmIsNamedAndDoesNotBlock(t *testing.T) {
 	// sendWrongShare gives firm 1 a correctly encrypted share that is not on the polynomial.
 	sendWrongShare := func(c *testCeremony) *Opening {
 		polynomial, err := c.parties[faulty].derivePolynomial()
-		requireNoError(c, err)
+		require.NoError(c, err)
 		opening, err := c.parties[faulty].buildOpening(polynomial, 1)
-		requireNoError(c, err)
+		require.NoError(c, err)
 		opening.Plaintext[scalarBytes-1] ^= 1
 		c.publishAlteredDeal(faulty, func(deal *Deal) {
 			deal.Ciphertexts[1], err = c.Ceremony.encryptShares(faulty, c.parties[1].Participant, opening)
 		})
-		requireNoError(c, err)
+		require.NoError(c, err)
 		return opening
 	}
 	publishOpening := func(c *testCeremony, opening *Opening) {
@@ -182,7 +176,7 @@ func TestFaultyFirmIsNamedAndDoesNotBlock(t *testing.T) {
 			test.misbehave(c)
 			c.runReviewsAndAnswers(honestFirms...)
 			result, findings, err := c.Evaluate()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if !slices.ContainsFunc(findings, func(finding Finding) bool { return finding.Fault == test.expected }) ||
 				slices.ContainsFunc(findings, func(finding Finding) bool { return finding.Firm != faulty }) {
 				t.Errorf("findings are %v, expected %s, and only about firm %d", findings, test.expected, faulty)
@@ -229,14 +223,14 @@ func TestLateMessagesDoNotChangeConfirmedResult(t *testing.T) {
 		c.runDeals(0, 1, 2, 3, 4, 5, 6)
 		c.runReviewsAndAnswers(honestFirms...)
 		first, _, err := c.Evaluate()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, party := range c.parties[:confirmerCount] {
 			c.publish(party.BuildConfirmation(first))
 		}
 		c.publish(c.parties[4].Sign(Message{Review: &Review{Complaints: []protocol.Hash{c.getDealHash(5)}}}))
 		c.publishAlteredDeal(4, func(deal *Deal) { deal.Ciphertexts[0] = nil })
 		second, _, err := c.Evaluate()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if isSame := slices.Equal(first.Beacon.Commitments, second.Beacon.Commitments); isSame != expectedFinal || second.IsFinal != expectedFinal {
 			t.Errorf("%d confirmations: same key %t, final %t, expected %t", confirmerCount, isSame, second.IsFinal, expectedFinal)
 		}
@@ -249,7 +243,7 @@ func TestLateMessagesDoNotChangeConfirmedResult(t *testing.T) {
 func TestRepeatedStepGivesSameDealAndAnotherCeremonyAnotherSecret(t *testing.T) {
 	buildDeal := func(purpose byte) *Message {
 		message, err := newTestCeremony(t, purpose).parties[0].BuildDeal()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return message
 	}
 	first, repeated, other := buildDeal(1), buildDeal(1), buildDeal(2)
@@ -261,11 +255,11 @@ func TestRepeatedStepGivesSameDealAndAnotherCeremonyAnotherSecret(t *testing.T) 
 func TestUnauthenticFilesAreIgnoredAndBlameNobody(t *testing.T) {
 	c, directory := newTestCeremony(t, 1), t.TempDir()
 	genuine, err := c.parties[0].BuildDeal()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = WriteMessage(directory, genuine)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	otherCeremony, err := newTestCeremony(t, 2).parties[0].BuildDeal()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	altered, impersonated := *genuine, *genuine
 	altered.Deal = otherCeremony.Deal
 	impersonated.Firm = 1
@@ -273,11 +267,11 @@ func TestUnauthenticFilesAreIgnoredAndBlameNobody(t *testing.T) {
 		"signature is invalid": altered, "not an administration key": impersonated, "for ceremony": otherCeremony,
 		"format version 2": Message{FormatVersion: 2}, "exactly one": Message{FormatVersion: 1},
 	} {
-		requireNoError(t, keys.EnsureJSON(filepath.Join(directory, "deal-"+cause+".json"), content, keys.PublicMode))
+		require.NoError(t, keys.EnsureJSON(filepath.Join(directory, "deal-"+cause+".json"), content, keys.PublicMode))
 	}
-	requireNoError(t, os.Mkdir(filepath.Join(directory, "deal-regular file.json"), 0o755))
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "deal-regular file.json"), 0o755))
 	transcript, err := ReadTranscript(c.Ceremony, directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if deal, finding := transcript.getOnlyDeal(0); deal == nil || len(transcript.Ignored) != 6 {
 		t.Fatalf("finding %v and %d ignored files, expected none and 6", finding, len(transcript.Ignored))
 	}
@@ -296,11 +290,11 @@ func FuzzCeremonyMessage(f *testing.F) {
 	honest.runDeals(honestFirms...)
 	honest.runReviewsAndAnswers(honestFirms...)
 	deal, err := honest.parties[4].BuildDeal()
-	requireNoError(f, err)
+	require.NoError(f, err)
 	hashes := []protocol.Hash{honest.getDealHash(0)}
 	for _, message := range []*Message{deal, {Review: &Review{Complaints: hashes}}, {Answer: &Answer{Openings: []Opening{{Accuser: 1}}}}, {Confirmation: &Confirmation{Deals: hashes}}} {
 		data, err := json.Marshal(message)
-		requireNoError(f, err)
+		require.NoError(f, err)
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

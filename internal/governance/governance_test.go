@@ -15,23 +15,17 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/launch"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newTestRegistry(t testing.TB) (*devnet.Network, *client.Registry) {
 	spec := devnet.NewSpec(4)
 	spec.Seed = 1
 	network, err := devnet.Generate(spec)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	snapshot := &network.Genesis.Snapshot
 	registry := &client.Registry{NextFirm: 4, NextValidator: 4, Beacon: snapshot.Beacon}
 	for _, firm := range network.Genesis.State.Firms {
@@ -67,7 +61,7 @@ func newCompleteProposal(network *devnet.Network) *ProposalFile {
 func TestDescriptionShowsEverySignedByte(t *testing.T) {
 	network, _ := newTestRegistry(t)
 	file := newCompleteProposal(network)
-	requireNoError(t, file.Check())
+	require.NoError(t, file.Check())
 	describeWithoutDigest := func(file *ProposalFile) string {
 		var text strings.Builder
 		file.Describe(&text)
@@ -116,9 +110,9 @@ func TestInvalidAndRepeatedApprovalsAddNoStake(t *testing.T) {
 	earlier.Proposal.Sequence--
 	var paths []string
 	addFile := func(approval *ApprovalFile, err error) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		paths = append(paths, filepath.Join(t.TempDir(), fmt.Sprint(len(paths))))
-		requireNoError(t, keys.EnsureJSON(paths[len(paths)-1], approval, keys.PublicMode))
+		require.NoError(t, keys.EnsureJSON(paths[len(paths)-1], approval, keys.PublicMode))
 	}
 	addFile(file.Approve(2, network.Firms[2].Administration))
 	addFile(file.Approve(0, network.Firms[0].Administration))
@@ -139,15 +133,15 @@ func TestInvalidAndRepeatedApprovalsAddNoStake(t *testing.T) {
 func TestDraftAssignsIDsAndFindsBrokenBeaconBounds(t *testing.T) {
 	_, registry := newTestRegistry(t)
 	validator, err := keys.GenerateValidator(rand.NewChaCha8([32]byte{}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	draft := NewDraft("devnet", registry)
 	member := &launch.Member{Name: "Acme", Validators: []launch.Validator{{Stake: 3_000_000, Address: "127.0.0.1:7401", Registration: validator.BuildRegistration("other")}}}
 	if err := NewDraft("devnet", registry).AddMember(member); !errors.Is(err, verify.ErrInvalidPossession) {
 		t.Errorf("a proof of possession for another network gave %v", err)
 	}
 	member.Validators[0].Registration = validator.BuildRegistration("devnet")
-	requireNoError(t, draft.AddMember(member))
-	requireNoError(t, draft.Add(protocol.Action{Type: protocol.ActionRemoveFirm, Firm: 1}))
+	require.NoError(t, draft.AddMember(member))
+	require.NoError(t, draft.Add(protocol.Action{Type: protocol.ActionRemoveFirm, Firm: 1}))
 	if added := draft.Actions[1]; draft.Actions[0].Firm != 4 || added.Firm != 4 || added.Validator != 4 || len(registry.Firms) != 4 || registry.Firms[1].ID != 1 {
 		t.Errorf("actions are %+v, expected firm 4 with validator 4, and an unchanged source registry", draft.Actions)
 	}
@@ -158,7 +152,7 @@ func TestDraftAssignsIDsAndFindsBrokenBeaconBounds(t *testing.T) {
 		t.Errorf("a large new firm without shares gave %v, expected a beacon bound error", err)
 	}
 	ceremony, err := NewPlan(protocol.Network{}, &draft.Registry, 1).NewCeremony()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(ceremony.ListShareIndexes(1)) != 0 || len(ceremony.ListShareIndexes(4)) == 0 {
 		t.Errorf("planned shares are %v, expected none for firm 1 and some for firm 4", ceremony.Allocation.ShareFirms)
 	}
@@ -168,10 +162,10 @@ func FuzzGovernanceFile(f *testing.F) {
 	network, registry := newTestRegistry(f)
 	proposal := newCompleteProposal(network)
 	approval, err := proposal.Approve(0, network.Firms[0].Administration)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	for _, seed := range []any{proposal, approval, NewPlan(proposal.Network, registry, 1), BeaconKeyFile{1, registry.Beacon}} {
 		data, err := json.Marshal(seed)
-		requireNoError(f, err)
+		require.NoError(f, err)
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

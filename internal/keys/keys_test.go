@@ -11,15 +11,9 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/bls"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 type testFiles struct {
 	directory, validatorPath, sharesPath, signerPath string
@@ -33,15 +27,15 @@ func writeTestFiles(t testing.TB, directory string, seed byte) testFiles {
 	files := testFiles{directory: directory, signerPath: filepath.Join(directory, string('a'+seed)+".pem")}
 	var err error
 	files.validator, err = GenerateValidator(random)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	files.validatorPath, err = WriteValidator(directory, files.validator)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	commitments, secrets, err := bls.Deal(random, 2, 3)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	files.beacon = protocol.BeaconKey{Commitments: commitments, ShareFirms: []protocol.FirmID{0, 1, 1}}
 	files.sharesPath, err = WriteShares(directory, &files.beacon, []Share{{1, secrets[1]}, {2, secrets[2]}})
-	requireNoError(t, err)
-	requireNoError(t, WriteSigner(files.signerPath, files.validator.Signing))
+	require.NoError(t, err)
+	require.NoError(t, WriteSigner(files.signerPath, files.validator.Signing))
 	return files
 }
 
@@ -49,9 +43,9 @@ func TestDirectoryHoldsOldAndNewKeysDuringRotation(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "keys")
 	generations := []testFiles{writeTestFiles(t, path, 1), writeTestFiles(t, path, 2)}
 	// What an interrupted write leaves.
-	requireNoError(t, os.WriteFile(filepath.Join(path, ".incomplete-1"), []byte("{"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(path, ".incomplete-1"), []byte("{"), 0o600))
 	directory, err := LoadDirectory(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, files := range generations {
 		if found := directory.Find(files.validator.Public()); found == nil || !bytes.Equal(found.BLS.Bytes(), files.validator.BLS.Bytes()) {
 			t.Errorf("key set %d was not loaded", index)
@@ -68,7 +62,7 @@ func TestDirectoryHoldsOldAndNewKeysDuringRotation(t *testing.T) {
 func TestSharesThatArriveAfterLoadingAreFound(t *testing.T) {
 	path := t.TempDir()
 	directory, err := LoadDirectory(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if files := writeTestFiles(t, path, 1); len(directory.FindShares(&files.beacon)) != 2 {
 		t.Error("the new shares were not found")
 	}
@@ -78,7 +72,7 @@ func TestKeyFilesArePrivateAndNeverOverwritten(t *testing.T) {
 	files := writeTestFiles(t, filepath.Join(t.TempDir(), "keys"), 1)
 	for path, expected := range map[string]fs.FileMode{files.directory: 0o700, files.validatorPath: 0o600, files.sharesPath: 0o600, files.signerPath: 0o600} {
 		info, err := os.Stat(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if info.Mode().Perm() != expected {
 			t.Errorf("%s has mode %o, expected %o", path, info.Mode().Perm(), expected)
 		}
@@ -100,7 +94,7 @@ func TestKeyFilesArePrivateAndNeverOverwritten(t *testing.T) {
 
 func TestKeyFileThatOthersCanReadIsRefused(t *testing.T) {
 	files := writeTestFiles(t, t.TempDir(), 1)
-	requireNoError(t, errors.Join(os.Chmod(files.signerPath, 0o644), os.Chmod(files.validatorPath, 0o604)))
+	require.NoError(t, errors.Join(os.Chmod(files.signerPath, 0o644), os.Chmod(files.validatorPath, 0o604)))
 	_, signerErr := ReadSigner(files.signerPath)
 	_, directoryErr := LoadDirectory(files.directory)
 	for _, err := range []error{signerErr, directoryErr} {
@@ -118,9 +112,9 @@ func TestDamagedSecretIsDetected(t *testing.T) {
 			path = files.sharesPath
 		}
 		data, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		copy(data[bytes.Index(data, []byte(`"`+field+`"`))+len(field)+25:], "00000000")
-		requireNoError(t, os.WriteFile(path, data, 0o600))
+		require.NoError(t, os.WriteFile(path, data, 0o600))
 		if _, err := LoadDirectory(files.directory); err == nil || !strings.Contains(err.Error(), path) {
 			t.Errorf("damaged %s gave %v, expected an error that names the file", field, err)
 		}
@@ -130,10 +124,10 @@ func TestDamagedSecretIsDetected(t *testing.T) {
 func FuzzParseKeyFile(f *testing.F) {
 	files := writeTestFiles(f, f.TempDir(), 1)
 	registrationPath := filepath.Join(files.directory, "registration.json")
-	requireNoError(f, WriteRegistration(registrationPath, files.validator.BuildRegistration("test")))
+	require.NoError(f, WriteRegistration(registrationPath, files.validator.BuildRegistration("test")))
 	for _, path := range []string{files.validatorPath, files.sharesPath, files.signerPath, registrationPath} {
 		data, err := os.ReadFile(path)
-		requireNoError(f, err)
+		require.NoError(f, err)
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

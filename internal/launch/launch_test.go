@@ -13,18 +13,12 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
 const testNetworkName = "test"
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 type testFirm struct {
 	Member
@@ -35,16 +29,16 @@ type testFirm struct {
 func newTestFirm(t testing.TB, seed byte) *testFirm {
 	random := rand.NewChaCha8([32]byte{seed})
 	signer, err := keys.GenerateSigner(random)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	validator, err := keys.GenerateValidator(random)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	firm := &testFirm{signer: signer, validator: validator, Member: Member{
 		NetworkName: testNetworkName, Name: fmt.Sprint("firm-", seed),
 		Keys:       []protocol.FirmKey{{Role: protocol.RoleAdministration, PublicKey: keys.GetPublicKey(signer)}},
 		Validators: []Validator{{Stake: 10 + uint64(seed), Address: "127.0.0.1:7401", Registration: validator.BuildRegistration(testNetworkName)}},
 		Accounts:   []Accounts{{First: 5, Count: 2, Currency: devnet.Currency, Balance: 100}},
 	}}
-	requireNoError(t, firm.Sign(signer))
+	require.NoError(t, firm.Sign(signer))
 	return firm
 }
 
@@ -52,7 +46,7 @@ func assembleFirms(t testing.TB, firms ...*testFirm) (*MemberList, []keys.Ignore
 	var paths []string
 	for _, firm := range firms {
 		path := filepath.Join(t.TempDir(), "member.json")
-		requireNoError(t, keys.EnsureJSON(path, &firm.Member, keys.PublicMode))
+		require.NoError(t, keys.EnsureJSON(path, &firm.Member, keys.PublicMode))
 		paths = append(paths, path)
 	}
 	return Assemble(protocol.NewParameters(testNetworkName), paths)
@@ -61,16 +55,16 @@ func assembleFirms(t testing.TB, firms ...*testFirm) (*MemberList, []keys.Ignore
 func requireValidGenesis(t *testing.T, list *MemberList) {
 	t.Helper()
 	beacon, _, err := devnet.DealBeaconKey(list.BuildGenesis(protocol.BeaconKey{}).Snapshot.SumFirmStakes(), rand.NewChaCha8([32]byte{}))
-	requireNoError(t, err)
-	requireNoError(t, verify.CheckGenesis(list.BuildGenesis(beacon)))
+	require.NoError(t, err)
+	require.NoError(t, verify.CheckGenesis(list.BuildGenesis(beacon)))
 }
 
 func TestListDoesNotDependOnOrderOrRepeatedFiles(t *testing.T) {
 	a, b, c := newTestFirm(t, 1), newTestFirm(t, 2), newTestFirm(t, 3)
 	first, _, err := assembleFirms(t, a, b, c)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	second, _, err := assembleFirms(t, c, a, b, a)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if first.Hash() != second.Hash() {
 		t.Errorf("list hashes are %s and %s, expected equal", first.Hash(), second.Hash())
 	}
@@ -106,9 +100,9 @@ func TestInvalidMemberFileIsNamedAndLeftOut(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			faulty := newTestFirm(t, 2)
 			test.alter(faulty)
-			requireNoError(t, faulty.Sign(faulty.signer))
+			require.NoError(t, faulty.Sign(faulty.signer))
 			list, excluded, err := assembleFirms(t, newTestFirm(t, 1), faulty, newTestFirm(t, 3))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if len(list.Members) != 2 || len(excluded) != 1 {
 				t.Fatalf("%d members and excluded files %v, expected 2 and one", len(list.Members), excluded)
 			}
@@ -117,7 +111,7 @@ func TestInvalidMemberFileIsNamedAndLeftOut(t *testing.T) {
 			}
 			list.Members = slices.Insert(list.Members, 1, faulty.Member)
 			data, err := json.Marshal(list)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if _, err := ParseMemberList(data); err == nil {
 				t.Error("a member list that contains the invalid file was accepted")
 			}
@@ -128,7 +122,7 @@ func TestInvalidMemberFileIsNamedAndLeftOut(t *testing.T) {
 func TestCopiedKeyNamesBothFirms(t *testing.T) {
 	owner, copier := newTestFirm(t, 1), newTestFirm(t, 2)
 	copier.Validators = owner.Validators
-	requireNoError(t, copier.Sign(copier.signer))
+	require.NoError(t, copier.Sign(copier.signer))
 	if _, _, err := assembleFirms(t, owner, copier); !errors.Is(err, verify.ErrDuplicateKey) || !strings.Contains(err.Error(), `"firm-1" and "firm-2"`) {
 		t.Errorf("got %v, expected a duplicate key of firm-1 and firm-2", err)
 	}
@@ -138,10 +132,10 @@ func TestCopiedKeyNamesBothFirms(t *testing.T) {
 func FuzzMemberFile(f *testing.F) {
 	firm := newTestFirm(f, 1)
 	list, _, err := assembleFirms(f, firm)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	for _, seed := range []any{firm.Member, list} {
 		data, err := json.Marshal(seed)
-		requireNoError(f, err)
+		require.NoError(f, err)
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

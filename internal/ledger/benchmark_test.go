@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -77,7 +78,7 @@ func generateBenchmarkNetwork(b *testing.B) *devnet.Network {
 		spec.Accounts[index].Count = uint32(*accountCountFlag / benchmarkFirmCount)
 	}
 	network, err := devnet.Generate(spec)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return network
 }
 
@@ -120,30 +121,30 @@ func BenchmarkRound(b *testing.B) {
 		watch.measureStep("add", func() {
 			for _, batch := range batches {
 				payloadBytes += len(batch.Encoded)
-				requireNoError(b, f.AddBatch(batch))
+				require.NoError(b, f.AddBatch(batch))
 			}
 		})
 		var execution *Execution
 		watch.measureStep("execute", func() {
 			var err error
 			execution, err = f.executeBlock(nil, batches...)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		})
-		watch.measureStep("prepare-vote", func() { requireNoError(b, f.SaveVoteRecord(voteRecord, execution.Manifest)) })
-		watch.measureStep("commit-vote", func() { requireNoError(b, f.SaveVoteRecord(voteRecord, execution.Manifest)) })
+		watch.measureStep("prepare-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, execution.Manifest)) })
+		watch.measureStep("commit-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, execution.Manifest)) })
 		committed := make(chan error)
 		watch.measureStep("commit", func() {
 			watch.measureStep("visible", func() {
 				go func() { committed <- f.Commit(f.buildBlock(execution), execution) }()
 				_, _ = f.WaitForHeight(b.Context(), execution.Height)
 			})
-			requireNoError(b, <-committed)
+			require.NoError(b, <-committed)
 		})
 	}
 	b.ReportMetric(float64((readCPUTime()-excludedCPU).Nanoseconds())/1000/float64(b.N**blockTransfersFlag), "cpu-µs/transfer")
 	b.ReportMetric((readWrittenBytes()-writtenBefore)/float64(payloadBytes), "written/payload")
 	b.ReportMetric(readLiveHeapMiB(), "live-heap-MiB")
-	requireNoError(b, f.Close())
+	require.NoError(b, f.Close())
 	watch.measureStep("restart", func() { f = openFixtureAt(b, vfs.OS{}, path, network, limits) })
 	measureReads(b, f, watch, keys)
 	watch.reportMetrics(b)
@@ -154,7 +155,7 @@ func measureReads(b *testing.B, f *fixture, watch stopwatch, keys []protocol.Tra
 	for range 99 {
 		firm, height := protocol.FirmID(f.random.IntN(benchmarkFirmCount)), 1+f.random.Uint64N(headHeight)
 		cursor, err := f.GetCursor(height)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		account := newAccount(firm, f.random.Uint64N(uint64(*accountCountFlag/benchmarkFirmCount)))
 		for name, read := range map[string]func(){
 			"entry":     func() { _, _, err = f.GetEntry(keys[height-1]) },
@@ -164,7 +165,7 @@ func measureReads(b *testing.B, f *fixture, watch stopwatch, keys []protocol.Tra
 			"statement": func() { _, err = f.ReadStatement(StatementQuery{Account: account, ToHeight: headHeight, Limit: 100}) },
 		} {
 			watch.measureStep(name, read)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -55,7 +56,7 @@ func encodeVote(number int) []byte {
 func (s *crashScenario) saveVote(f *fixture, batches []*protocol.Batch) {
 	s.retained = append(s.retained, batches)
 	number := len(s.retained) - 1
-	requireNoError(f.t, f.SaveVoteRecord(encodeVote(number), getManifest(batches)))
+	require.NoError(f.t, f.SaveVoteRecord(encodeVote(number), getManifest(batches)))
 	s.updatePromises(func(p *promises) { p.voteNumber = number })
 }
 
@@ -73,7 +74,7 @@ func runCrashScenario(t *testing.T, takeImages func(*memfs.FS) []*memfs.FS) *cra
 		}
 		return nil
 	})
-	requireNoError(t, Init(disk, testDirectory, getTestNetwork().Genesis))
+	require.NoError(t, Init(disk, testDirectory, getTestNetwork().Genesis))
 	s.updatePromises(func(p *promises) { p.isInitialized = true })
 	limits := smallLimits
 	limits.checkpointBlocks = 2
@@ -84,33 +85,33 @@ func runCrashScenario(t *testing.T, takeImages func(*memfs.FS) []*memfs.FS) *cra
 		if height == 2 {
 			batches = append(batches, f.buildBatch(f.buildAdministration(1, buildRotation(1, generateValidator(f)))))
 		}
-		requireNoError(t, f.AddBatch(loser))
+		require.NoError(t, f.AddBatch(loser))
 		if height%4 == 1 {
 			s.saveVote(f, []*protocol.Batch{loser})
 		}
 		f.DropBatch(loser.Hash)
 		execution, err := f.executeBlock(nil, batches...)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		// Every third block arrives by catch-up, without votes.
 		if height%3 != 0 {
 			s.saveVote(f, batches)
 			s.saveVote(f, batches)
 		}
 		s.blocks = append(s.blocks, testBlock{f.buildBlock(execution), batches})
-		requireNoError(t, f.Commit(s.blocks[height-1].CertifiedBlock, execution))
+		require.NoError(t, f.Commit(s.blocks[height-1].CertifiedBlock, execution))
 		if height == 5 {
-			requireNoError(t, f.SaveEvidence(7, []byte("proof")))
+			require.NoError(t, f.SaveEvidence(7, []byte("proof")))
 			s.updatePromises(func(p *promises) { p.evidenceCount = 1 })
 		}
 		// The waits put checkpoints and a merge inside the scenario on a loaded machine too.
 		f.checkpointWriter.Wait()
 		if height == 8 {
-			waitUntil(t, "a merge starts", func() bool {
+			require.WaitUntil(t, "a merge starts", func() bool {
 				return len(disk.ListFiles(testDirectory+"/index/balances-")) > runOptions[runsBalances].FanIn
 			})
 		}
 	}
-	requireNoError(t, f.Close())
+	require.NoError(t, f.Close())
 	return s
 }
 
@@ -192,7 +193,7 @@ func TestPowerLossAtEveryOperationKeepsAcknowledgedData(t *testing.T) {
 		if index%10 == 0 {
 			f := openFixture(t, image.disk, smallLimits)
 			f.catchUp(s.blocks)
-			requireNoError(t, errors.Join(checkBlocks(f, s.blocks), f.Close()))
+			require.NoError(t, errors.Join(checkBlocks(f, s.blocks), f.Close()))
 		}
 	}
 }
@@ -253,7 +254,7 @@ func TestFullDiskOrFailedSyncIsFatalAndNamesTheCause(t *testing.T) {
 			t.Fatalf("after operation %d failed, the height is %d, expected at least %d and a vote record", failingIndex, height, committedHeight)
 		}
 		f.catchUp(blocks)
-		requireNoError(t, checkBlocks(f, blocks))
+		require.NoError(t, checkBlocks(f, blocks))
 	}
 }
 
@@ -269,11 +270,11 @@ func TestRoundNeedsFiveSyncs(t *testing.T) {
 	for range 2 {
 		syncCount = 0
 		execution, err := f.executeBlock(nil, f.buildRandomBatch(10, 4000), f.buildRandomBatch(1, 0))
-		requireNoError(t, err)
-		requireNoError(t, f.SaveVoteRecord([]byte("prepare"), execution.Manifest))
-		requireNoError(t, f.AddBatch(f.buildRandomBatch(10, 4000)))
-		requireNoError(t, f.SaveVoteRecord([]byte("commit"), execution.Manifest))
-		requireNoError(t, f.Commit(f.buildBlock(execution), execution))
+		require.NoError(t, err)
+		require.NoError(t, f.SaveVoteRecord([]byte("prepare"), execution.Manifest))
+		require.NoError(t, f.AddBatch(f.buildRandomBatch(10, 4000)))
+		require.NoError(t, f.SaveVoteRecord([]byte("commit"), execution.Manifest))
+		require.NoError(t, f.Commit(f.buildBlock(execution), execution))
 	}
 	if syncCount != 5 {
 		t.Fatalf("a round made %d syncs, expected 5", syncCount)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
@@ -29,7 +30,7 @@ func flipByte(disk *memfs.FS, path string, offset int) {
 
 func getFileSize(t *testing.T, disk *memfs.FS, path string) int {
 	data, err := vfs.ReadFile(disk, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return len(data)
 }
 
@@ -41,9 +42,9 @@ func repairDamage(f *fixture, blocks []testBlock) {
 			// Another validator's certificate has another length.
 			replacement := *block.CertifiedBlock
 			replacement.Certificate.Committee.Votes = make([]protocol.CommitteeSignature, 3)
-			requireNoError(f.t, f.RepairBlock(&replacement))
+			require.NoError(f.t, f.RepairBlock(&replacement))
 		} else {
-			requireNoError(f.t, f.RepairBatch(damage.Height, block.batches[slices.Index(block.Manifest, damage.Batch)].Encoded))
+			require.NoError(f.t, f.RepairBatch(damage.Height, block.batches[slices.Index(block.Manifest, damage.Batch)].Encoded))
 		}
 	}
 }
@@ -77,7 +78,7 @@ func TestLastRecordTruncatedAtEveryOffsetRecoversUnaided(t *testing.T) {
 		}
 		recovered.catchUp(blocks)
 		recovered.reopen()
-		requireNoError(t, errors.Join(checkBlocks(recovered, blocks), recovered.Close()))
+		require.NoError(t, errors.Join(checkBlocks(recovered, blocks), recovered.Close()))
 	}
 }
 
@@ -103,7 +104,7 @@ func TestCorruptSyncedRecordIsNeverTheEndOfTheLog(t *testing.T) {
 				t.Fatalf("offset %d in block %d: reading block %d gives error %v", offset, damagedIndex+1, index+1, err)
 			}
 		}
-		requireNoError(t, recovered.Close())
+		require.NoError(t, recovered.Close())
 	}
 }
 
@@ -128,7 +129,7 @@ func TestRandomDamageIsNeverServedAndIsRepaired(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, smallLimits)
 	blocks := f.commitRandomBlocks(14)
-	requireNoError(t, f.Close())
+	require.NoError(t, f.Close())
 	expected := buildModel(blocks)
 	for seed := range uint64(40) {
 		random, disk := rand.New(rand.NewPCG(seed, 0)), f.disk.Crash(nil)
@@ -140,9 +141,9 @@ func TestRandomDamageIsNeverServedAndIsRepaired(t *testing.T) {
 		case 1:
 			disk.Damage(victim, func(data []byte) []byte { return data[:len(data)/2] })
 		case 2:
-			requireNoError(t, disk.Remove(victim))
+			require.NoError(t, disk.Remove(victim))
 		case 3:
-			requireNoError(t, disk.Remove(testDirectory+"/index/"+checkpointName))
+			require.NoError(t, disk.Remove(testDirectory+"/index/"+checkpointName))
 		}
 		recovered := openFixture(t, disk, smallLimits)
 		if height := recovered.GetStoredHeight(); height != 14 {
@@ -160,10 +161,10 @@ func TestRandomDamageIsNeverServedAndIsRepaired(t *testing.T) {
 		scrubAll(recovered)
 		repairDamage(recovered, blocks)
 		recovered.reopen()
-		requireNoError(t, errors.Join(checkBlocks(recovered, blocks), expected.compareHistory(recovered), recovered.Close()))
+		require.NoError(t, errors.Join(checkBlocks(recovered, blocks), expected.compareHistory(recovered), recovered.Close()))
 		// The repaired log alone is enough to rebuild the index.
-		requireNoError(t, recovered.disk.Remove(testDirectory+"/index/"+checkpointName))
-		requireNoError(t, checkBlocks(openFixture(t, recovered.disk, smallLimits), blocks))
+		require.NoError(t, recovered.disk.Remove(testDirectory+"/index/"+checkpointName))
+		require.NoError(t, checkBlocks(openFixture(t, recovered.disk, smallLimits), blocks))
 	}
 }
 
@@ -172,9 +173,9 @@ func TestEachRepairIsDurable(t *testing.T) {
 	blocks := f.commitRandomBlocks(3)
 	f.reopen()
 	record, err := f.readBlockRecord(1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	row, err := f.readBlockRow(1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, address := range []store.Address{record.batchAddresses[0], row.address} {
 		flipByte(f.disk, f.disk.ListFiles(blocksPrefix)[0], int(uint32(address))+store.RecordHeaderBytes)
 		scrubAll(f)
@@ -183,7 +184,7 @@ func TestEachRepairIsDurable(t *testing.T) {
 		}
 		repairDamage(f, blocks)
 		f.reopen()
-		requireNoError(t, checkBlocks(f, blocks))
+		require.NoError(t, checkBlocks(f, blocks))
 	}
 }
 
@@ -201,7 +202,7 @@ func TestRepairRefusesOtherContent(t *testing.T) {
 	if err := f.RepairBatch(1, blocks[1].batches[0].Encoded); !errors.Is(err, ErrNotFound) {
 		t.Errorf("RepairBatch gives %v, expected ErrNotFound", err)
 	}
-	requireNoError(t, errors.Join(checkBlocks(f, blocks), f.Err()))
+	require.NoError(t, errors.Join(checkBlocks(f, blocks), f.Err()))
 }
 
 func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
@@ -213,7 +214,7 @@ func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 	if height := f.Head().Header.Height; height != 12 {
 		t.Fatalf("height is %d, expected 12, because block 1 is below the checkpoint", height)
 	}
-	waitUntil(t, "the scrub finds damage", func() bool { return len(f.DamageFound()) > 0 })
+	require.WaitUntil(t, "the scrub finds damage", func() bool { return len(f.DamageFound()) > 0 })
 	if damaged := f.ListDamage(); !slices.Equal(damaged, []Damage{{Height: 1, Batch: blocks[0].Manifest[0]}}) {
 		t.Fatalf("damage is %v, expected the first batch", damaged)
 	}
@@ -223,7 +224,7 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, smallLimits)
 	blocks := append([]testBlock{f.commitBatches(f.buildBatch(f.buildAdministration(1, buildRotation(1, generateValidator(f)))))}, f.commitRandomBlocks(16)...)
-	requireNoError(t, f.Close())
+	require.NoError(t, f.Close())
 	expected := buildModel(blocks)
 	check := func(f *fixture) error {
 		_, err := f.GetSnapshot(2)
@@ -234,7 +235,7 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 		for variant := range 4 {
 			disk := f.disk.Crash(nil)
 			if variant == 0 {
-				requireNoError(t, disk.Remove(path))
+				require.NoError(t, disk.Remove(path))
 			} else {
 				flipByte(disk, path, 7919*(index+1)*variant)
 			}
@@ -244,7 +245,7 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 					t.Fatalf("damage of %s gives error %v, expected ErrIndexDamaged", path, err)
 				}
 				recovered.reopen()
-				requireNoError(t, check(recovered))
+				require.NoError(t, check(recovered))
 			}
 		}
 	}
@@ -257,9 +258,9 @@ func TestPowerLossDuringRebuildRecovers(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, smallLimits)
 	blocks := f.commitRandomBlocks(7)
-	requireNoError(t, f.Close())
+	require.NoError(t, f.Close())
 	flipByte(f.disk, testDirectory+"/index/entries", 0)
-	requireNoError(t, vfs.ReplaceFile(f.disk, testDirectory+"/index/"+rebuildMarkerName, nil))
+	require.NoError(t, vfs.ReplaceFile(f.disk, testDirectory+"/index/"+rebuildMarkerName, nil))
 	images := make(chan *memfs.FS, 10_000)
 	f.disk.SetHook(func(string, string) error {
 		for seed := range uint64(3) {
@@ -267,12 +268,12 @@ func TestPowerLossDuringRebuildRecovers(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, openFixture(t, f.disk, smallLimits).Close())
+	require.NoError(t, openFixture(t, f.disk, smallLimits).Close())
 	close(images)
 	for disk := range images {
 		recovered, err := openStrictly(t, disk)
-		requireNoError(t, err)
-		requireNoError(t, errors.Join(checkBlocks(recovered, blocks), recovered.Close()))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(checkBlocks(recovered, blocks), recovered.Close()))
 	}
 }
 
@@ -280,7 +281,7 @@ func TestDamagedVoteRecordGivesTheEmptyStateAndNeverAnOlderVote(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeLimits)
 	for number := 1; number <= 3; number++ {
-		requireNoError(t, f.SaveVoteRecord(encodeVote(number)))
+		require.NoError(t, f.SaveVoteRecord(encodeVote(number)))
 	}
 	emptyCount := 0
 	for _, path := range f.disk.ListFiles(testDirectory + "/" + votesName) {
@@ -301,7 +302,7 @@ func TestDamagedVoteRecordGivesTheEmptyStateAndNeverAnOlderVote(t *testing.T) {
 			if state.IsEmpty != (state.Record == nil) || !state.IsEmpty && !bytes.Equal(state.Record, encodeVote(3)) {
 				t.Fatalf("damage at offset %d of %s gives %+v", offset, path, state)
 			}
-			requireNoError(t, recovered.Close())
+			require.NoError(t, recovered.Close())
 		}
 	}
 	if emptyCount == 0 {
@@ -312,15 +313,15 @@ func TestDamagedVoteRecordGivesTheEmptyStateAndNeverAnOlderVote(t *testing.T) {
 func TestDamagedRetainedBatchDoesNotBlockLaterVotes(t *testing.T) {
 	f := newFixture(t, largeLimits)
 	batch := f.buildRandomBatch(3, 0)
-	requireNoError(t, f.AddBatch(batch))
-	requireNoError(t, f.SaveVoteRecord([]byte{1}, protocol.Manifest{batch.Hash}))
+	require.NoError(t, f.AddBatch(batch))
+	require.NoError(t, f.SaveVoteRecord([]byte{1}, protocol.Manifest{batch.Hash}))
 	flipByte(f.disk, f.disk.ListFiles(blocksPrefix)[0], 100)
 	f.reopen()
 	if f.HasBatch(batch.Hash) {
 		t.Fatal("the damaged batch is held")
 	}
-	requireNoError(t, f.SaveVoteRecord([]byte{2}, protocol.Manifest{batch.Hash}))
-	requireNoError(t, checkBlocks(f, []testBlock{f.commitBatches(batch)}))
+	require.NoError(t, f.SaveVoteRecord([]byte{2}, protocol.Manifest{batch.Hash}))
+	require.NoError(t, checkBlocks(f, []testBlock{f.commitBatches(batch)}))
 }
 
 func TestDamagedCommitRegisterOrIdentityCopyLosesNothing(t *testing.T) {
@@ -330,7 +331,7 @@ func TestDamagedCommitRegisterOrIdentityCopyLosesNothing(t *testing.T) {
 		flipByte(f.disk, testDirectory+"/"+name, 9)
 	}
 	f.reopen()
-	requireNoError(t, checkBlocks(f, blocks))
+	require.NoError(t, checkBlocks(f, blocks))
 }
 
 func TestUnusableDirectoryIsRefused(t *testing.T) {
@@ -340,7 +341,7 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 	if _, err := Open(vfs.OS{}, path, genesis); !errors.Is(err, vfs.ErrLocked) {
 		t.Errorf("a second Open gives %v, expected ErrLocked", err)
 	}
-	requireNoError(t, first.Close())
+	require.NoError(t, first.Close())
 	if err := Init(vfs.OS{}, path, genesis); !errors.Is(err, ErrAlreadyInitialized) {
 		t.Errorf("Init gives %v, expected ErrAlreadyInitialized", err)
 	}
@@ -354,12 +355,12 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 	}
 	future := []byte{store.FormatVersion + 1, 0, 0}
 	future = binary.BigEndian.AppendUint32(future, store.ComputeChecksum(future))
-	requireNoError(t, vfs.ReplaceFile(vfs.OS{}, path+"/"+identityName, bytes.Repeat(future, 2)))
+	require.NoError(t, vfs.ReplaceFile(vfs.OS{}, path+"/"+identityName, bytes.Repeat(future, 2)))
 	var versionErr *codec.VersionError
 	if _, err := Open(vfs.OS{}, path, genesis); !errors.As(err, &versionErr) {
 		t.Errorf("a later version gives %v, expected a VersionError", err)
 	}
-	requireNoError(t, vfs.OS{}.Remove(path+"/"+identityName))
+	require.NoError(t, vfs.OS{}.Remove(path+"/"+identityName))
 	if err := Init(vfs.OS{}, path, genesis); err == nil {
 		t.Error("Init accepted a directory with blocks")
 	}

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -29,7 +30,7 @@ func TestRejectedTransferKeepsItsResultAfterFunding(t *testing.T) {
 		f.requireNoPosition(f.buildPayment(transfer, conflicting))
 		f.commitBatches(f.buildBatch(f.buildPayment(f.newTransfer(newAccount(3, 0), newAccount(4, 0), 1))))
 		entry, _, err := f.GetEntry(protocol.TransferKey{Firm: 1, ID: transfer.ID})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if entry.Result != protocol.ResultInsufficientFunds || entry.Position != (protocol.Position{Height: 1}) ||
 			entry.ContentHash != protocol.HashTransfer(f.network, 1, &transfer) || entry.ContentHash == protocol.HashTransfer(f.network, 1, &conflicting) {
 			t.Fatalf("entry is %+v, expected the first result and content", entry)
@@ -47,7 +48,7 @@ func TestIDsWithOneHashStayDistinct(t *testing.T) {
 	f.checkpointWriter.Wait()
 	transfer := f.newTransfer(newAccount(1, 0), newAccount(2, 0), 1)
 	collision := sortedruns.Record{Key: f.index.hashTransferKey(protocol.TransferKey{Firm: 1, ID: transfer.ID}), Value: 3}
-	requireNoError(t, f.index.runs[runsIDs].Add([]sortedruns.Record{collision}))
+	require.NoError(t, f.index.runs[runsIDs].Add([]sortedruns.Record{collision}))
 	if results := f.commitTransactions(f.buildPayment(transfer)); len(results) != 1 {
 		t.Fatal("a transfer was taken for a duplicate of another with the same hash")
 	}
@@ -99,7 +100,7 @@ func TestStateHashDependsOnSecretBatchHashes(t *testing.T) {
 	expired := protocol.Transaction{Firm: 1, Expiry: 1, Transfers: []protocol.Transfer{f.newTransfer(newAccount(1, 0), newAccount(2, 0), 1)}}
 	first, firstErr := f.executeBlock(nil, f.buildBatch(f.finishTransaction(expired, f.secrets.Firms[1].Payment)))
 	second, secondErr := f.executeBlock(nil, f.buildBatch(f.finishTransaction(expired, f.secrets.Firms[1].Payment)))
-	requireNoError(t, errors.Join(firstErr, secondErr))
+	require.NoError(t, errors.Join(firstErr, secondErr))
 	if first.EntryCount != 0 || first.StateHash == second.StateHash {
 		t.Fatalf("blocks with %d entries and different batches have state hashes %s and %s", first.EntryCount, first.StateHash, second.StateHash)
 	}
@@ -109,7 +110,7 @@ func TestInvalidOrStaleBlockIsRefusedWithoutFailure(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	batch, absent := f.buildRandomBatch(2, 0), f.buildRandomBatch(2, 0)
 	loser, err := f.executeBlock(nil, batch)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	loserBlock := f.buildBlock(loser)
 	altered := *loserBlock
 	altered.Header.EntriesRoot[0]++
@@ -140,14 +141,14 @@ func TestInvalidOrStaleBlockIsRefusedWithoutFailure(t *testing.T) {
 	}
 	_, err = f.executeBlock(nil, oversized...)
 	requireError("oversized block", err, ErrInvalidBlock)
-	requireNoError(t, f.Err())
+	require.NoError(t, f.Err())
 }
 
 func TestHasNewTransferIgnoresCertifiedAndExpiredEntries(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	transaction := f.finishTransaction(protocol.Transaction{Firm: 1, Expiry: 5000, Transfers: []protocol.Transfer{f.newTransfer(newAccount(1, 0), newAccount(2, 0), 1)}}, f.secrets.Firms[1].Payment)
 	batch := f.buildBatch(transaction)
-	requireNoError(t, f.AddBatch(batch))
+	require.NoError(t, f.AddBatch(batch))
 	if !f.HasNewTransfer(batch.Hash, 5000) || f.HasNewTransfer(batch.Hash, 5001) {
 		t.Error("the transfer must be new exactly until its expiry")
 	}
@@ -162,27 +163,27 @@ func TestDroppedBatchReleasesItsSpaceUnlessRetainedOrCertified(t *testing.T) {
 	batch := f.buildRandomBatch(20, 4000)
 	isOnDisk := func() bool {
 		data, err := vfs.ReadFile(f.disk, f.disk.ListFiles(blocksPrefix)[0])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return bytes.Contains(data, batch.Encoded[40_000:41_000])
 	}
 	execution, err := f.executeBlock(nil, batch)
-	requireNoError(t, err)
-	requireNoError(t, f.SaveVoteRecord([]byte{1}, execution.Manifest))
+	require.NoError(t, err)
+	require.NoError(t, f.SaveVoteRecord([]byte{1}, execution.Manifest))
 	if f.DropBatch(batch.Hash); !f.HasBatch(batch.Hash) || !isOnDisk() {
 		t.Fatal("a retained batch was dropped")
 	}
-	if requireNoError(t, f.SaveVoteRecord([]byte{2})); f.HasBatch(batch.Hash) || isOnDisk() {
+	if require.NoError(t, f.SaveVoteRecord([]byte{2})); f.HasBatch(batch.Hash) || isOnDisk() {
 		t.Fatal("the batch was not dropped after the vote record released it")
 	}
 	block := testBlock{f.buildBlock(execution), []*protocol.Batch{batch}}
-	requireNoError(t, f.Commit(block.CertifiedBlock, execution))
-	requireNoError(t, f.SaveVoteRecord([]byte{3}, execution.Manifest))
+	require.NoError(t, f.Commit(block.CertifiedBlock, execution))
+	require.NoError(t, f.SaveVoteRecord([]byte{3}, execution.Manifest))
 	// After a restart, a retained batch of an old block is pending again, at the address that the block uses.
 	f.commitUntil(2 * recentBlocksAtOpen)
 	f.limits = smallLimits
 	f.reopen()
 	f.reopen()
-	requireNoError(t, f.SaveVoteRecord([]byte{4}))
+	require.NoError(t, f.SaveVoteRecord([]byte{4}))
 	if len(f.ListPendingBatches()) != 1 {
 		t.Fatal("the retained batch is not pending")
 	}
@@ -232,7 +233,7 @@ func TestReadsDuringCommitsAreConsistentAtOneHeight(t *testing.T) {
 
 func TestEvidenceKeepsTheFirstRecordOfEachKey(t *testing.T) {
 	f := newFixture(t, smallLimits)
-	requireNoError(t, errors.Join(f.SaveEvidence(2, []byte("b")), f.SaveEvidence(1, []byte("a")), f.SaveEvidence(2, []byte("c"))))
+	require.NoError(t, errors.Join(f.SaveEvidence(2, []byte("b")), f.SaveEvidence(1, []byte("a")), f.SaveEvidence(2, []byte("c"))))
 	f.reopen()
 	if records, err := f.ListEvidence(); err != nil || string(bytes.Join(records, nil)) != "ab" {
 		t.Fatalf("records are %q with error %v, expected a and b", records, err)

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
@@ -65,13 +65,6 @@ var pound = protocol.Currency{'G', 'B', 'P'}
 
 var newAccount = protocol.NewAccountID
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // fixture is an open ledger with the secrets of its network.
 type fixture struct {
 	*Ledger
@@ -84,7 +77,7 @@ type fixture struct {
 
 func newFixture(t testing.TB, limits limits) *fixture {
 	disk := memfs.New()
-	requireNoError(t, Init(disk, testDirectory, getTestNetwork().Genesis))
+	require.NoError(t, Init(disk, testDirectory, getTestNetwork().Genesis))
 	return openFixture(t, disk, limits)
 }
 
@@ -98,7 +91,7 @@ func openFixture(t testing.TB, disk *memfs.FS, limits limits) *fixture {
 func openFixtureAt(t testing.TB, fileSystem vfs.FS, path string, secrets *devnet.Network, limits limits) *fixture {
 	t.Helper()
 	ledger, err := openWithLimits(fileSystem, path, secrets.Genesis, limits)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { ledger.Close() })
 	f := &fixture{Ledger: ledger, t: t, secrets: secrets}
 	f.setSeed(ledger.Head().Header.Height)
@@ -115,7 +108,7 @@ func (f *fixture) setSeed(seed uint64) {
 // reopen closes the ledger, cuts the power and opens the directory again.
 func (f *fixture) reopen() {
 	f.t.Helper()
-	requireNoError(f.t, f.Close())
+	require.NoError(f.t, f.Close())
 	reopened := openFixture(f.t, f.disk.Crash(nil), f.limits)
 	f.Ledger, f.disk = reopened.Ledger, reopened.disk
 }
@@ -185,7 +178,7 @@ func (f *fixture) buildBatch(transactions ...*protocol.Transaction) *protocol.Ba
 		encoded[index] = transaction.Encoded
 	}
 	batch, err := protocol.ParseBatch(f.network, protocol.EncodeBatch(encoded))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return batch
 }
 
@@ -240,9 +233,9 @@ func (f *fixture) buildBlock(execution *Execution) *protocol.CertifiedBlock {
 func (f *fixture) commitBatches(batches ...*protocol.Batch) testBlock {
 	f.t.Helper()
 	execution, err := f.executeBlock(nil, batches...)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	block := f.buildBlock(execution)
-	requireNoError(f.t, f.Commit(block, execution))
+	require.NoError(f.t, f.Commit(block, execution))
 	return testBlock{block, batches}
 }
 
@@ -260,8 +253,8 @@ func (f *fixture) catchUp(blocks []testBlock) {
 	f.t.Helper()
 	for _, block := range blocks[f.Head().Header.Height:] {
 		execution, err := f.executeBlock(nil, block.batches...)
-		requireNoError(f.t, err)
-		requireNoError(f.t, f.Commit(block.CertifiedBlock, execution))
+		require.NoError(f.t, err)
+		require.NoError(f.t, f.Commit(block.CertifiedBlock, execution))
 	}
 }
 
@@ -269,7 +262,7 @@ func (f *fixture) catchUp(blocks []testBlock) {
 func (f *fixture) commitTransactions(transactions ...*protocol.Transaction) (results []protocol.Result) {
 	f.t.Helper()
 	outcomes, err := f.ListOutcomes(f.commitBatches(f.buildBatch(transactions...)).Header.Height)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	for _, outcome := range outcomes {
 		results = append(results, outcome.Result)
 	}
@@ -301,14 +294,5 @@ func (f *fixture) commitUntil(height uint64) {
 	f.t.Helper()
 	for f.Head().Header.Height < height {
 		f.commitBatches()
-	}
-}
-
-func waitUntil(t testing.TB, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !isDone(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
 	}
 }

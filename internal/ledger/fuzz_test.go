@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -24,7 +25,7 @@ func FuzzStoredFormats(f *testing.F) {
 	ledger := newFixture(f, smallLimits)
 	ledger.commitTransactions(ledger.buildGovernance(buildAdjustment(protocol.ActionSetCreditLimit, newAccount(1, 0), 5)))
 	record, err := ledger.readBlockRecord(1)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(uint8(0), codec.Encode(&checkpoint{registry: ledger.Head().Registry}))
 	f.Add(uint8(1), codec.Encode(record))
 	for index := 2; index < len(formats); index++ {
@@ -65,9 +66,9 @@ func FuzzOperation(f *testing.F) {
 		batch := ledger.buildBatch(ledger.buildOperation(1, protocol.OperationKind(kind), payload))
 		defer ledger.DropBatch(batch.Hash)
 		execution, err := ledger.executeBlock(nil, batch)
-		requireNoError(t, err)
-		requireNoError(t, verify.CheckSnapshot(execution.Registry.BuildSnapshot()))
-		requireNoError(t, codec.Decode(codec.Encode(execution.Registry), new(Registry)))
+		require.NoError(t, err)
+		require.NoError(t, verify.CheckSnapshot(execution.Registry.BuildSnapshot()))
+		require.NoError(t, codec.Decode(codec.Encode(execution.Registry), new(Registry)))
 		if !bytes.Equal(base, codec.Encode(ledger.Head().Registry)) {
 			t.Fatal("execution changed the head's registry")
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -68,7 +69,7 @@ func measureIDIndex(b *testing.B, addKeys func(first uint64, keys []protocol.Tra
 // It has no entry table, so it derives a candidate's key where the ledger reads one 64-byte row.
 func BenchmarkDuplicateLookup(b *testing.B) {
 	runs, err := sortedruns.Open(vfs.OS{}, b.TempDir(), runOptions[runsIDs], nil)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer runs.Close()
 	var hasher index
 	addKeys := func(first uint64, keys []protocol.TransferKey) {
@@ -76,10 +77,10 @@ func BenchmarkDuplicateLookup(b *testing.B) {
 		for index, key := range keys {
 			records[index] = sortedruns.Record{Key: hasher.hashTransferKey(key), Value: first + uint64(index)}
 		}
-		requireNoError(b, runs.Add(records))
-		requireNoError(b, runs.Merge(context.Background()))
+		require.NoError(b, runs.Add(records))
+		require.NoError(b, runs.Merge(context.Background()))
 		_, removeObsolete := runs.ListRuns()
-		requireNoError(b, removeObsolete())
+		require.NoError(b, removeObsolete())
 	}
 	measureIDIndex(b, addKeys, func(keys []protocol.TransferKey) (foundCount int) {
 		for _, key := range keys {

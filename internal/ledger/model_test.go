@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -331,7 +332,7 @@ func (w *workload) generateBatch() *protocol.Batch {
 // selectBatches returns up to 3 batches. Some arrived many blocks ago, or are already certified.
 func (w *workload) selectBatches(earlier *[]*protocol.Batch) (batches []*protocol.Batch) {
 	held := w.generateBatch()
-	requireNoError(w.t, w.AddBatch(held))
+	require.NoError(w.t, w.AddBatch(held))
 	*earlier = append(*earlier, held)
 	for range w.random.IntN(4) {
 		batch := (*earlier)[len(*earlier)-1-w.random.IntN(min(12, len(*earlier)))]
@@ -356,29 +357,29 @@ func runModelTest(t *testing.T, seed uint64, limits limits, stepCount int) (*fix
 		var parent *Execution
 		for range 1 + f.random.IntN(3) {
 			_, err := f.executeBlock(parent, w.selectBatches(&earlier)...)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			batches := w.selectBatches(&earlier)
 			parent, err = f.executeBlock(parent, batches...)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if root := expected.applyBlock(batches); parent.EntriesRoot != root {
 				t.Fatalf("block %d has entries root %s, expected %s", parent.Height, parent.EntriesRoot, root)
 			}
 			if chain = append(chain, parent); f.random.IntN(2) == 0 {
-				requireNoError(t, f.Commit(f.buildBlock(chain[0]), chain[0]))
+				require.NoError(t, f.Commit(f.buildBlock(chain[0]), chain[0]))
 				chain = chain[1:]
 			}
 		}
 		f.DropBatch(earlier[len(earlier)-1].Hash)
 		for _, execution := range chain {
-			requireNoError(t, f.Commit(f.buildBlock(execution), execution))
+			require.NoError(t, f.Commit(f.buildBlock(execution), execution))
 		}
 		if f.random.IntN(12) == 0 {
 			f.reopen()
-			requireNoError(t, expected.compareState(f))
+			require.NoError(t, expected.compareState(f))
 		}
 	}
-	requireNoError(t, expected.compareState(f))
-	requireNoError(t, expected.compareHistory(f))
+	require.NoError(t, expected.compareState(f))
+	require.NoError(t, expected.compareHistory(f))
 	return f, expected
 }
 
@@ -387,7 +388,7 @@ func TestLedgerMatchesModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			t.Parallel()
 			f, _ := runModelTest(t, seed, []limits{smallLimits, smallLimits, largeLimits}[seed%3], 35)
-			requireNoError(t, f.Err())
+			require.NoError(t, f.Err())
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -18,13 +19,13 @@ import (
 
 func generateValidator(f *fixture) *keys.Validator {
 	validator, err := keys.GenerateValidator(f.source)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return validator
 }
 
 func generateFirmKey(f *fixture, role protocol.KeyRole) (ed25519.PrivateKey, protocol.FirmKey) {
 	key, err := keys.GenerateSigner(f.source)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return key, protocol.FirmKey{Role: role, PublicKey: keys.GetPublicKey(key)}
 }
 
@@ -45,7 +46,7 @@ func buildAddition(firm protocol.FirmID, stake uint64, validator *keys.Validator
 
 func buildBeaconChange(f *fixture, stakes map[protocol.FirmID]uint64) protocol.Action {
 	beacon, _, err := devnet.DealBeaconKey(stakes, f.source)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return protocol.Action{Type: protocol.ActionSetBeaconKey, Beacon: beacon}
 }
 
@@ -253,7 +254,7 @@ func TestRegistryChangeReachesTheSnapshotTwoEpochsLater(t *testing.T) {
 		block, blockErr := f.GetBlock(height)
 		current, currentErr := f.GetSnapshot(epoch)
 		next, nextErr := f.GetSnapshot(epoch + 1)
-		requireNoError(t, errors.Join(blockErr, currentErr, nextErr))
+		require.NoError(t, errors.Join(blockErr, currentErr, nextErr))
 		if block.Header.SnapshotHash != current.Hash(f.network) || block.Header.NextSnapshotHash != next.Hash(f.network) {
 			t.Errorf("header %d does not commit to the snapshots of epochs %d and %d", height, epoch, epoch+1)
 		}
@@ -375,7 +376,7 @@ func TestOpeningAccountsCopiesTheRangesOnceForEachOperation(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	execution, err := f.executeBlock(nil, batch)
 	runtime.ReadMemStats(&after)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if count := len(execution.Registry.Firms[1].Accounts); count != len(rangesBefore)+actionCount || !slices.Equal(f.Head().Registry.Firms[1].Accounts, rangesBefore) {
 		t.Fatalf("the execution has %d ranges, expected %d and an unchanged head", count, len(rangesBefore)+actionCount)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -12,7 +13,7 @@ import (
 func isBatchOnDisk(f *fixture, batch *protocol.Batch) bool {
 	return slices.ContainsFunc(f.disk.ListFiles(blocksPrefix), func(path string) bool {
 		data, err := vfs.ReadFile(f.disk, path)
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		return bytes.Contains(data, batch.Encoded[40_000:41_000])
 	})
 }
@@ -25,11 +26,11 @@ func TestBatchPendingAtACrashReleasesItsSpace(t *testing.T) {
 			blocks = append(blocks, f.commitBatches(f.buildRandomBatch(20, 4000)))
 		}
 		early, retained, late := f.buildRandomBatch(20, 4000), f.buildRandomBatch(20, 4000), f.buildRandomBatch(20, 4000)
-		requireNoError(t, f.AddBatch(early))
+		require.NoError(t, f.AddBatch(early))
 		blocks = append(blocks, f.commitBatches(f.buildRandomBatch(20, 4000)))
-		requireNoError(t, f.AddBatch(retained))
-		requireNoError(t, f.AddBatch(late))
-		requireNoError(t, f.SaveVoteRecord([]byte{1}, protocol.Manifest{retained.Hash}))
+		require.NoError(t, f.AddBatch(retained))
+		require.NoError(t, f.AddBatch(late))
+		require.NoError(t, f.SaveVoteRecord([]byte{1}, protocol.Manifest{retained.Hash}))
 		f.checkpointWriter.Wait()
 
 		f = openFixture(t, f.disk.Kill(), limits)
@@ -39,11 +40,11 @@ func TestBatchPendingAtACrashReleasesItsSpace(t *testing.T) {
 		if !isBatchOnDisk(f, retained) {
 			t.Error("the retained batch was released")
 		}
-		requireNoError(t, f.SaveVoteRecord([]byte{2}))
+		require.NoError(t, f.SaveVoteRecord([]byte{2}))
 		if f.DropBatch(retained.Hash); isBatchOnDisk(f, retained) {
 			t.Error("the batch is on disk after the vote record released it")
 		}
-		requireNoError(t, checkBlocks(f, blocks))
+		require.NoError(t, checkBlocks(f, blocks))
 	}
 }
 

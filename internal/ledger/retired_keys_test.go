@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -59,16 +60,16 @@ func TestRetiredKeyIsVisibleBeforeItsBlockIsCommitted(t *testing.T) {
 	add, revoke := buildKeyAction(protocol.ActionAddKey, key), buildKeyAction(protocol.ActionRevokeKey, key)
 	// The first operation is rejected, so it must not retire the key.
 	parent, err := f.executeBlock(nil, f.buildBatch(f.buildAdministration(1, add, revoke, add), f.buildAdministration(1, add, revoke), f.buildAdministration(2, add)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	child, err := f.executeBlock(parent, f.buildBatch(f.buildAdministration(3, add)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	outcomes := append(parent.outcomes[:3:3], child.outcomes...)
 	for index, expected := range []protocol.Result{protocol.ResultDuplicateKey, protocol.ResultSettled, protocol.ResultDuplicateKey, protocol.ResultDuplicateKey} {
 		if actual := outcomes[index].Result; actual != expected {
 			t.Errorf("operation %d has result %s, expected %s", index, actual, expected)
 		}
 	}
-	requireNoError(t, f.Commit(f.buildBlock(parent), parent))
+	require.NoError(t, f.Commit(f.buildBlock(parent), parent))
 	if _, _, err := f.GetEntry(getRetiredKeyID(f.network, key.PublicKey[:])); !errors.Is(err, ErrNotFound) {
 		t.Errorf("the lookup of a retired key as an entry has error %v, expected %v", err, ErrNotFound)
 	}

@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/require"
 )
 
 const minimalConfig = `{
@@ -66,7 +68,7 @@ func TestConfigWithByteOrderMarkAndCRLFIsRead(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "node.json")
 	text := addField(`"log_level": "debug", "send_bytes_per_second": 100000000`)
-	requireNoError(t, os.WriteFile(path, []byte(byteOrderMark+strings.ReplaceAll(text, "\n", "\r\n")), 0o644))
+	require.NoError(t, os.WriteFile(path, []byte(byteOrderMark+strings.ReplaceAll(text, "\n", "\r\n")), 0o644))
 	expected := Config{
 		FormatVersion: 1, GenesisFile: filepath.Join(directory, "genesis.json"), KeyDirectory: filepath.Join(directory, "keys"), DataDirectory: "/var/lib/data",
 		PeerAddress: "127.0.0.1:7401", APIAddress: defaultAPIAddress, LogLevel: slog.LevelDebug, SendBytesPerSecond: 100_000_000,
@@ -78,7 +80,7 @@ func TestConfigWithByteOrderMarkAndCRLFIsRead(t *testing.T) {
 
 func TestDeployedConfigIsValid(t *testing.T) {
 	_, err := ReadConfig("../../deploy/node.json")
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func FuzzParseConfig(f *testing.F) {
@@ -93,9 +95,9 @@ func FuzzParseConfig(f *testing.F) {
 			return
 		}
 		encoded, err := json.Marshal(config)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		reparsed, err := parseConfig(encoded)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if reencoded, _ := json.Marshal(reparsed); string(reencoded) != string(encoded) {
 			t.Errorf("%s became %s", encoded, reencoded)
 		}

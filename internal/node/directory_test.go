@@ -15,15 +15,9 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireErrorText(t testing.TB, err error, expected ...string) {
 	t.Helper()
@@ -37,20 +31,20 @@ func requireErrorText(t testing.TB, err error, expected ...string) {
 // writeValidator writes the genesis file and the keys of validator 0 of a new network.
 func writeValidator(t testing.TB, validatorCount int) (Config, *devnet.Network) {
 	reservation, err := devnet.ReserveAddresses(validatorCount)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(reservation.Release)
 	spec := devnet.NewSpec(validatorCount)
 	for index := range spec.Validators {
 		spec.Validators[index].Address = reservation.Addresses[index]
 	}
 	network, err := devnet.Generate(spec)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	directory := t.TempDir()
 	config := Config{
 		GenesisFile: filepath.Join(directory, "genesis.json"), KeyDirectory: filepath.Join(directory, "keys"), DataDirectory: filepath.Join(directory, "data"),
 		PeerAddress: "127.0.0.1:0", APIAddress: "127.0.0.1:0",
 	}
-	requireNoError(t, errors.Join(network.WriteGenesis(config.GenesisFile), network.WriteKeyDirectory(config.KeyDirectory, 0)))
+	require.NoError(t, errors.Join(network.WriteGenesis(config.GenesisFile), network.WriteKeyDirectory(config.KeyDirectory, 0)))
 	return config, network
 }
 
@@ -63,7 +57,7 @@ func startAndStop(config Config) error {
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	config, network := writeValidator(t, 1)
-	requireNoError(t, Init(config, network.Genesis))
+	require.NoError(t, Init(config, network.Genesis))
 	editJSON := func(data []byte) []byte {
 		return regexp.MustCompile(`"format_version": *1`).ReplaceAll(data, []byte(`"format_version": 2`))
 	}
@@ -81,19 +75,19 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 		{"data_directory", config.DataDirectory + "/identity", editIdentity},
 	} {
 		paths, err := filepath.Glob(test.pattern)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		original, err := os.ReadFile(paths[0])
-		requireNoError(t, errors.Join(err, os.WriteFile(paths[0], test.edit(original), 0)))
+		require.NoError(t, errors.Join(err, os.WriteFile(paths[0], test.edit(original), 0)))
 		requireErrorText(t, startAndStop(config), test.key, filepath.Base(paths[0]), "unknown format version 2; this release reads version 1")
-		requireNoError(t, os.WriteFile(paths[0], original, 0))
-		requireNoError(t, startAndStop(config))
+		require.NoError(t, os.WriteFile(paths[0], original, 0))
+		require.NoError(t, startAndStop(config))
 	}
 }
 
 func TestStartErrorNamesItsKey(t *testing.T) {
 	valid, _ := writeValidator(t, 1)
 	other, _ := writeValidator(t, 1)
-	requireNoError(t, errors.Join(startAndStop(valid), startAndStop(other)))
+	require.NoError(t, errors.Join(startAndStop(valid), startAndStop(other)))
 	for key, edit := range map[string]func(*Config){
 		"genesis_file":         func(c *Config) { c.GenesisFile += ".absent" },
 		"key_directory":        func(c *Config) { c.KeyDirectory = t.TempDir() },
@@ -124,9 +118,9 @@ func TestInitRefusesKeysThatMayHaveVoted(t *testing.T) {
 	unusable := config
 	unusable.DataDirectory = config.GenesisFile
 	requireErrorText(t, initialize(unusable, 0), "data_directory")
-	requireNoError(t, initialize(config, 23))
+	require.NoError(t, initialize(config, 23))
 
-	requireNoError(t, os.RemoveAll(config.DataDirectory))
+	require.NoError(t, os.RemoveAll(config.DataDirectory))
 	requireErrorText(t, initialize(config, 23), "initialized before")
 	_, err := AuthorizeRecovery(config)
 	requireErrorText(t, err, "has no ledger")

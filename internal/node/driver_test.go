@@ -16,6 +16,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/sortition"
@@ -24,11 +25,11 @@ import (
 // inspectNode calls inspect with an open validator whose consensus and API do not run.
 func inspectNode(t *testing.T, options Options, inspect func(n *node)) {
 	config, network := writeValidator(t, 4)
-	requireNoError(t, Init(config, network.Genesis))
+	require.NoError(t, Init(config, network.Genesis))
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	requireNoError(t, openNode(config, options, func(n *node, _ []net.Listener) error {
+	require.NoError(t, openNode(config, options, func(n *node, _ []net.Listener) error {
 		inspect(n)
 		return nil
 	}))
@@ -67,7 +68,7 @@ func TestBuildingBlockChangesNoMetricLogMessageOrDiagnosis(t *testing.T) {
 			diagnosis.BlockAgeMillis, diagnosis.Validator = 0, nil
 			outputs := fmt.Sprintf("%+v\n%d messages\n%s", diagnosis, messenger.messageCount.Load(), &log)
 			families, err := n.metrics.registry.Gather()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, family := range families {
 				// The clock, the handshakes and other processes move the excluded metrics.
 				name, isOwn := strings.CutPrefix(family.GetName(), "dovetail_")
@@ -84,12 +85,12 @@ func TestBuildingBlockChangesNoMetricLogMessageOrDiagnosis(t *testing.T) {
 		superseded.ParentHash[0] ^= 1
 		before := captureOutputs()
 		for _, request := range []consensus.BuildBlock{valid, superseded} {
-			requireNoError(t, n.performSlowAction(t.Context(), request))
+			require.NoError(t, n.performSlowAction(t.Context(), request))
 			if after := captureOutputs(); after != before || len(n.events) != 1 {
 				t.Fatalf("%d blocks built, expected 1; outputs before:\n%s\nafter:\n%s", len(n.events), before, after)
 			}
 		}
-		requireNoError(t, n.saveVoteRecord(t.Context(), 1, consensus.SaveRecord{}))
+		require.NoError(t, n.saveVoteRecord(t.Context(), 1, consensus.SaveRecord{}))
 		if captureOutputs() == before {
 			t.Error("the comparison misses an action that is measured")
 		}
@@ -99,13 +100,13 @@ func TestBuildingBlockChangesNoMetricLogMessageOrDiagnosis(t *testing.T) {
 func TestUnavailableSnapshotIsError(t *testing.T) {
 	inspectNode(t, Options{}, func(n *node) {
 		core, err := n.newCore(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		block := new(protocol.CertifiedBlock)
 		block.Header.Height = n.parameters.GetFirstHeight(5)
 		n.events <- consensus.BlockApplied{Block: block}
 		n.tasks = new(errgroup.Group)
 		requireErrorText(t, n.runConsensus(t.Context(), core), "load snapshot of epoch 5")
-		requireNoError(t, n.tasks.Wait())
+		require.NoError(t, n.tasks.Wait())
 	})
 }
 

@@ -9,17 +9,11 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 type blob []byte
 
@@ -44,9 +38,9 @@ func visitCrashes(disk *memfs.FS, visit func(*memfs.FS)) {
 
 func TestRegisterHasTheOldOrNewValueAfterATornWrite(t *testing.T) {
 	disk, acknowledged := memfs.New(), newBlob(0, 1)
-	requireNoError(t, CreateRegister(disk, "/r", acknowledged))
+	require.NoError(t, CreateRegister(disk, "/r", acknowledged))
 	register, err := OpenRegister(disk, "/r", new(blob))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var next *blob
 	visitCrashes(disk, func(crashed *memfs.FS) {
 		var actual blob
@@ -63,11 +57,11 @@ func TestRegisterHasTheOldOrNewValueAfterATornWrite(t *testing.T) {
 			}
 			return nil
 		})
-		requireNoError(t, reopened.Write(retry))
+		require.NoError(t, reopened.Write(retry))
 	})
 	for index, length := range []int{10, 483, 484, 2000, 900, 0, 5000, 5000, 5000} {
 		next = newBlob(byte(index+1), length)
-		requireNoError(t, register.Write(next))
+		require.NoError(t, register.Write(next))
 		acknowledged = next
 	}
 }
@@ -75,11 +69,11 @@ func TestRegisterHasTheOldOrNewValueAfterATornWrite(t *testing.T) {
 func TestInterruptedRecreationNeverGivesAnOlderValue(t *testing.T) {
 	for writeCount := range 2 {
 		disk := memfs.New()
-		requireNoError(t, CreateRegister(disk, "/r", newBlob(1, 1)))
+		require.NoError(t, CreateRegister(disk, "/r", newBlob(1, 1)))
 		register, err := OpenRegister(disk, "/r", new(blob))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for range 2 + writeCount {
-			requireNoError(t, register.Write(newBlob(1, 1)))
+			require.NoError(t, register.Write(newBlob(1, 1)))
 		}
 		disk.Damage(getSlotPath("/r", int(register.sequence%2)), func([]byte) []byte { return nil })
 		visitCrashes(disk, func(crashed *memfs.FS) {
@@ -88,20 +82,20 @@ func TestInterruptedRecreationNeverGivesAnOlderValue(t *testing.T) {
 				t.Fatalf("value is %v with error %v, expected the new value or ErrDamaged", actual, err)
 			}
 		})
-		requireNoError(t, CreateRegister(disk, "/r", newBlob(2, 1)))
+		require.NoError(t, CreateRegister(disk, "/r", newBlob(2, 1)))
 		_, err = OpenRegister(disk.Crash(nil), "/r", new(blob))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
 func openTestLog(t testing.TB, disk vfs.FS, secret byte) *Log {
 	log, err := OpenLog(disk, "/", [32]byte{secret}, 0, 1000)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return log
 }
 
 func scanIDs(t testing.TB, log *Log) (ids []uint64) {
-	requireNoError(t, log.Scan(0, func(_ Address, label Label) error {
+	require.NoError(t, log.Scan(0, func(_ Address, label Label) error {
 		ids = append(ids, label.ID)
 		return nil
 	}))
@@ -111,13 +105,13 @@ func scanIDs(t testing.TB, log *Log) (ids []uint64) {
 func TestScanDoesNotTakeAPayloadForARecord(t *testing.T) {
 	// The payload is a record for its own address, made without the secret.
 	forgerDisk, disk := memfs.New(), memfs.New()
-	requireNoError(t, openTestLog(t, forgerDisk, 2).Rewrite(newAddress(1, RecordHeaderBytes), Label{ID: 666}, []byte("forged")))
+	require.NoError(t, openTestLog(t, forgerDisk, 2).Rewrite(newAddress(1, RecordHeaderBytes), Label{ID: 666}, []byte("forged")))
 	forged, err := vfs.ReadFile(forgerDisk, "/"+getSegmentName(1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	log := openTestLog(t, disk, 1)
 	for id, payload := range [][]byte{forged[RecordHeaderBytes:], []byte("genuine")} {
 		_, err := log.Append(Label{ID: uint64(id)}, payload)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	disk.Damage("/"+getSegmentName(1), func(data []byte) []byte { data[0]++; return data })
 	if ids := scanIDs(t, log); !slices.Equal(ids, []uint64{1}) {
@@ -130,7 +124,7 @@ func TestLogKeepsABoundedNumberOfSegmentsOpen(t *testing.T) {
 	var addresses []Address
 	for id := range uint64(3 * maxIdleSegments) {
 		address, err := log.Append(Label{ID: id}, *newBlob(byte(id), 1000))
-		requireNoError(t, errors.Join(err, log.Sync()))
+		require.NoError(t, errors.Join(err, log.Sync()))
 		addresses = append(addresses, address)
 	}
 	for id, address := range addresses {
@@ -150,7 +144,7 @@ func TestFailedSyncIsNotRetried(t *testing.T) {
 	disk := memfs.New()
 	log := openTestLog(t, disk, 1)
 	_, err := log.Append(Label{}, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	disk.SetHook(func(string, string) error { return syscall.EIO })
 	firstErr := log.Sync()
 	disk.SetHook(nil)
@@ -162,9 +156,9 @@ func TestFailedSyncIsNotRetried(t *testing.T) {
 func TestTableDetectsZeroedAndMisdirectedRows(t *testing.T) {
 	disk := memfs.New()
 	file, err := disk.Create("/t")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	table := Table{File: file, Name: "t", RowBytes: 16}
-	requireNoError(t, table.Write(0, make([]byte, 3*16)))
+	require.NoError(t, table.Write(0, make([]byte, 3*16)))
 	disk.Damage("/t", func(data []byte) []byte {
 		copy(data[16:32], data[32:])
 		clear(data[:16])
@@ -190,16 +184,16 @@ func FuzzUnseal(f *testing.F) {
 // FuzzOpenRegister gives each sector a valid checksum, so that the input reaches the tags.
 func FuzzOpenRegister(f *testing.F) {
 	disk := memfs.New()
-	requireNoError(f, CreateRegister(disk, "/r", newBlob(1, 600)))
+	require.NoError(f, CreateRegister(disk, "/r", newBlob(1, 600)))
 	valid, err := vfs.ReadFile(disk, "/r.1")
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(valid, valid)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		disk := memfs.New()
 		for index, data := range [][]byte{first, second} {
 			file, err := disk.Create(getSlotPath("/r", index))
-			requireNoError(t, err)
-			requireNoError(t, (&Table{File: file, RowBytes: sectorBytes}).Write(0, bytes.Clone(data[:len(data)-len(data)%sectorBytes])))
+			require.NoError(t, err)
+			require.NoError(t, (&Table{File: file, RowBytes: sectorBytes}).Write(0, bytes.Clone(data[:len(data)-len(data)%sectorBytes])))
 		}
 		if _, err := OpenRegister(disk, "/r", new(blob)); err != nil && !errors.Is(err, ErrDamaged) && !strings.Contains(err.Error(), "version") {
 			t.Fatalf("error is %v, expected damage or an unknown version", err)
@@ -216,7 +210,7 @@ func FuzzScanLog(f *testing.F) {
 		log := openTestLog(t, disk, 1)
 		for id := range uint64(recordCount) {
 			_, err := log.Append(Label{ID: id}, *newBlob(byte(id), recordBytes-RecordHeaderBytes))
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		start := int(offset) % (recordCount * recordBytes)
 		disk.Damage("/"+getSegmentName(1), func(data []byte) []byte { copy(data[start:], damage); return data })

@@ -9,21 +9,15 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openIndex(t testing.TB, disk *memfs.FS, options Options, runs []RunInfo) *Index {
 	options.Name = "test"
 	index, err := Open(disk, "/", options, runs)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return index
 }
 
@@ -31,7 +25,7 @@ func openIndex(t testing.TB, disk *memfs.FS, options Options, runs []RunInfo) *I
 func reopenIndex(t *testing.T, index *Index) *Index {
 	runs, removeObsolete := index.ListRuns()
 	disk := index.fileSystem.(*memfs.FS)
-	requireNoError(t, errors.Join(removeObsolete(), disk.SyncDirectory("/"), index.Close()))
+	require.NoError(t, errors.Join(removeObsolete(), disk.SyncDirectory("/"), index.Close()))
 	if files := disk.ListFiles("/"); len(files) != len(runs) {
 		t.Fatalf("files are %v, expected %d", files, len(runs))
 	}
@@ -39,7 +33,7 @@ func reopenIndex(t *testing.T, index *Index) *Index {
 }
 
 func findAll(t *testing.T, index *Index, key uint64) (values []uint64) {
-	requireNoError(t, index.Find(key, func(value uint64) bool {
+	require.NoError(t, index.Find(key, func(value uint64) bool {
 		values = append(values, value)
 		return true
 	}))
@@ -67,8 +61,8 @@ func TestMultimapMatchesModel(t *testing.T) {
 				records[slot], expected[key] = Record{key, nextValue}, append(expected[key], nextValue)
 				nextValue++
 			}
-			if requireNoError(t, index.Add(records)); step%7 < 2 {
-				requireNoError(t, index.Merge(context.Background()))
+			if require.NoError(t, index.Add(records)); step%7 < 2 {
+				require.NoError(t, index.Merge(context.Background()))
 				index = reopenIndex(t, index)
 			}
 		}
@@ -107,7 +101,7 @@ func TestMapKeepsTheNewestValue(t *testing.T) {
 			expected[keys[slot]] = random.Uint64()
 			records = append(records, Record{keys[slot], expected[keys[slot]]})
 		}
-		requireNoError(t, errors.Join(index.Add(records), index.Merge(context.Background())))
+		require.NoError(t, errors.Join(index.Add(records), index.Merge(context.Background())))
 		for key, value := range expected {
 			if actual := findAll(t, index, key); actual[0] != value || step == 16 && len(actual) != 1 {
 				t.Fatalf("key %d has values %v after step %d, expected %d first", key, actual, step, value)
@@ -130,7 +124,7 @@ func TestFilterRejectsMostAbsentKeysAndALargeRunSyncsInParts(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, index.Add(records))
+	require.NoError(t, index.Add(records))
 	passCount := 0
 	for range 100_000 {
 		if passes, _ := new(reader).mayContain(index.runs[0], random.Uint64()); passes {
@@ -148,8 +142,8 @@ func FuzzReadRun(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte, recordCount uint16, key uint64) {
 		disk := memfs.New()
 		file, err := disk.Create("/test-0000000001.run")
-		requireNoError(t, err)
-		requireNoError(t, (&store.Table{File: file, RowBytes: pageBytes}).Write(0, bytes.Clone(data[:len(data)-len(data)%pageBytes])))
+		require.NoError(t, err)
+		require.NoError(t, (&store.Table{File: file, RowBytes: pageBytes}).Write(0, bytes.Clone(data[:len(data)-len(data)%pageBytes])))
 		index := openIndex(t, disk, Options{FanIn: 2}, []RunInfo{{ID: 1, RecordCount: uint64(recordCount), MaxValue: math.MaxUint64}})
 		_, listErr := index.ListValues(key, 0, math.MaxUint64, 100)
 		_, _, lastErr := index.FindLastValue(key, key)
