@@ -124,10 +124,7 @@ func (l *MemberList) BuildGenesis(beacon protocol.BeaconKey) *protocol.Genesis {
 			state.Registrations = append(state.Registrations, protocol.Registration{Address: validator.Address, Possession: validator.Possession})
 		}
 		for _, accounts := range member.Accounts {
-			state.Accounts = append(state.Accounts, protocol.AccountRange{
-				First: protocol.NewAccountID(firm, accounts.First), Count: accounts.Count,
-				Currency: accounts.Currency, Balance: accounts.Balance, CreditLimit: accounts.CreditLimit,
-			})
+			state.Accounts = append(state.Accounts, accounts.buildRange(protocol.NewAccountID(firm, accounts.First)))
 		}
 	}
 	genesis.StateHash = state.Hash()

@@ -45,12 +45,14 @@ type Accounts struct {
 	CreditLimit protocol.Amount   `json:"credit_limit"`
 }
 
-func (a *Accounts) code(c *codec.Coder) {
-	codec.Uint64(c, &a.First)
-	codec.Uint32(c, &a.Count)
-	c.Fixed(a.Currency[:])
-	codec.Uint64(c, &a.Balance)
-	codec.Uint64(c, &a.CreditLimit)
+func (a *Accounts) buildRange(first protocol.AccountID) protocol.AccountRange {
+	return protocol.AccountRange{First: first, Count: a.Count, Currency: a.Currency, Balance: a.Balance, CreditLimit: a.CreditLimit}
+}
+
+// encode writes the range with the number in place of the account ID.
+func (a *Accounts) encode(c *codec.Coder) {
+	accountRange := a.buildRange(protocol.AccountID(a.First))
+	accountRange.Code(c)
 }
 
 // Member is the content of a member file. It holds no secret. Stakes and balances are the firm's
@@ -66,14 +68,14 @@ type Member struct {
 	Signature protocol.Signature `json:"signature"`
 }
 
-// Code implements codec.Message for the signed fields.
+// Code implements codec.Message for the signed fields. It only encodes: member files are JSON.
 func (m *Member) Code(c *codec.Coder) {
 	c.Version("member file", protocol.FormatVersion)
 	c.String("network name", &m.NetworkName, protocol.MaxNameBytes)
 	c.String("firm name", &m.Name, protocol.MaxNameBytes)
 	codec.List(c, "firm keys", &m.Keys, protocol.MaxFirmKeys, (*protocol.FirmKey).Code)
 	codec.List(c, "validators", &m.Validators, protocol.MaxValidators, (*Validator).code)
-	codec.List(c, "account ranges", &m.Accounts, maxMemberAccountRanges, (*Accounts).code)
+	codec.List(c, "account ranges", &m.Accounts, maxMemberAccountRanges, (*Accounts).encode)
 }
 
 // Hash returns the digest that Signature covers.
