@@ -113,7 +113,7 @@ func newTransferReceiptCommand() *cobra.Command {
 		Short: "Write a receipt that proves a transfer's position and result offline",
 		Long: `Write a receipt that proves a transfer's position and result to anyone who has the genesis file.
 The receipt is verified before it is written. It reveals this transfer and no other.`,
-		Example: `  dovetail transfer receipt --devnet devnet --firm 0 --output receipt.json 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa
+		Example: `  dovetail transfer receipt --devnet devnet --firm 0 --out receipt.json 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa
   dovetail verify receipt --devnet devnet receipt.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: runWithClient(&connection, func(ctx context.Context, command *cobra.Command, ledger *client.Client, arguments []string) error {
@@ -144,6 +144,6 @@ The receipt is verified before it is written. It reveals this transfer and no ot
 	}
 	connection.AddFlags(command)
 	addFirmFlag(command, &key.Firm, "`ID` of the paying firm: 3 for account F3-1042")
-	command.Flags().StringVarP(&outputFile, "output", "o", "", "new `file` for the receipt (default: standard output)")
+	command.Flags().StringVar(&outputFile, "out", "", "new `file` for the receipt (default: standard output)")
 	return command
 }

@@ -127,7 +127,7 @@ func TestPaymentCommands(t *testing.T) {
 	f.expect("account get F0-1", 0, "99998750")
 	f.expect("transfer get --firm 0 "+id, 0, "settled", `"invoice"`)
 	f.expect("transfer get --firm 1 "+id, 1, "not_found")
-	f.expect("transfer receipt --firm 0 --output DIR/receipt.json "+id, 0, "settled")
+	f.expect("transfer receipt --firm 0 --out DIR/receipt.json "+id, 0, "settled")
 	f.expect("verify receipt DIR/receipt.json", 0, id)
 	f.expect("account statement F1-1", 0, "credit,F1-1,USD", "closing_balance")
 	f.expect("account statement F1-1 --json --from-time 2020-01-01", 0, `"closing_balance":"100001250"`)

@@ -71,7 +71,7 @@ var commandOperations = []operation{
 	{"`account get`", "account get {account}", "{account}"},
 	{"`account statement`, a payer, 20 blocks", "account statement {account} --from-height {start} --to-height {height}", "{id}"},
 	{"`transfer get`", "transfer get --firm {firm} {id}", "settled"},
-	{"`transfer receipt`", "transfer receipt --firm {firm} --output {scratch}/{sample}.json {id}", "settled"},
+	{"`transfer receipt`", "transfer receipt --firm {firm} --out {scratch}/{sample}.json {id}", "settled"},
 	{"`verify receipt`", "verify receipt {scratch}/0.json", "is valid"},
 	{"`transfer feed`, firm 30, all history", "transfer feed --json --firm 30", "\"F30-"},
 	{"`verify`, all history", "verify --json", `"valid":true`},
