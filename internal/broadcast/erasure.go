@@ -14,7 +14,7 @@ import (
 var ErrNotCodeword = errors.New("shards under one Merkle root are not one codeword")
 
 // dataCountStep is the multiple to which all-zero shards, which are never sent, pad the data shards.
-// With the parity count rounded to a power of two, 64 encoders serve every shape and reuse their buffers.
+// With the parity count rounded to a power of two, 64 encoders serve every shape.
 const dataCountStep = 16
 
 var (
@@ -60,7 +60,8 @@ func getEncoder(dataCount, parityCount int) (reedsolomon.Encoder, error) {
 		return encoder.(reedsolomon.Encoder), nil
 	}
 	// The inversion cache would grow with every loss pattern.
-	encoder, err := reedsolomon.New(dataCount, parityCount, reedsolomon.WithLeopardGF(true), reedsolomon.WithInversionCache(false))
+	encoder, err := reedsolomon.New(dataCount, parityCount, reedsolomon.WithLeopardGF(true), reedsolomon.WithInversionCache(false),
+		reedsolomon.WithWorkAllocator(sharedWorkAllocator))
 	if err != nil {
 		return nil, fmt.Errorf("create a Reed-Solomon encoder for %d+%d shards: %w", dataCount, parityCount, err)
 	}
