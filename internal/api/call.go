@@ -32,8 +32,10 @@ type call struct {
 	mayShowHead bool
 	// parameterErr is the first error of the parameter getters, which return a zero value after one.
 	parameterErr error
-	hasStarted   bool // the response's status is written
-	hasStream    bool // the request counts against limits.streams
+	// firmRefusal is the refusal by the firm's limits that moved the request to its host's reserve, or nil.
+	firmRefusal error
+	hasStarted  bool // the response's status is written
+	hasStream   bool // the request counts against limits.streams
 }
 
 func (c *call) failParameter(format string, arguments ...any) {

@@ -61,6 +61,7 @@ type callerLimits struct {
 	reads, transfers *rate.Limiter
 	records          *rate.Limiter // paces long responses
 	shared           *callerLimits // of a public host: its rates also count against these
+	reserve          *callerLimits // of a public host: for the operations of members that connect from it
 	requests         quota
 	probes           quota // health checks
 	streams          quota // requests that hold a page of history
@@ -98,8 +99,11 @@ func (l *callerLimits) checkReadRate() error {
 // isIdle reports whether new limits would be equivalent.
 func (l *callerLimits) isIdle() bool {
 	return l.requests.used.Load() == 0 && l.probes.used.Load() == 0 &&
-		l.reads.Tokens() >= float64(l.reads.Burst()) && l.records.Tokens() >= float64(l.records.Burst())
+		isFull(l.reads) && isFull(l.records) &&
+		l.reserve.requests.used.Load() == 0 && l.reserve.waiters.used.Load() == 0 && isFull(l.reserve.transfers)
 }
+
+func isFull(limiter *rate.Limiter) bool { return limiter.Tokens() >= float64(limiter.Burst()) }
 
 // getHostPrefix returns the addresses that count as one host. An IPv6 host usually controls a whole /64.
 func getHostPrefix(address netip.Addr) netip.Prefix {
@@ -160,7 +164,7 @@ func (t *limitTable) getHostLimits(address netip.Addr) *callerLimits {
 	}
 	if t.hosts[host] == nil {
 		t.hosts[host] = &callerLimits{
-			reads: newLimiter(hostRate), records: newLimiter(hostRate), shared: &t.public,
+			reads: newLimiter(hostRate), records: newLimiter(hostRate), shared: &t.public, reserve: newReserveLimits(),
 			requests: quota{limit: maxHostRequests, parent: &t.public.requests},
 			probes:   quota{limit: maxHostRequests},
 			streams:  quota{limit: maxHostStreams, parent: &t.public.streams},

@@ -107,13 +107,19 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	// The gate is read before the ledger: a head read afterwards is at least the one that opened it.
 	c.mayShowHead = s.backend.MayShowHead()
 	c.caller = s.identifyCaller(c.request)
-	// Health checks have their own quota and no rate, so that readers cannot take a validator out of a load balancer.
-	requests := &c.limits.requests
-	if route.isPublic && !strings.HasPrefix(route.path, "/v1/") {
-		requests = &c.limits.probes
-	}
-	if !requests.tryAcquire(1) {
-		return newProblem(client.CodeRateLimited, "too many concurrent requests; the caller's limit is %d", requests.limit)
+	var requests *quota
+	err := s.acquireLimit(c, func(limits *callerLimits) error {
+		// Health checks have their own quota and no rate, so that readers cannot take a validator out of a load balancer.
+		if requests = &limits.requests; route.isPublic && !strings.HasPrefix(route.path, "/v1/") {
+			requests = &limits.probes
+		}
+		if !requests.tryAcquire(1) {
+			return newProblem(client.CodeRateLimited, "too many concurrent requests; the caller's limit is %d", requests.limit)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	defer requests.release(1)
 	defer c.releaseStream()

@@ -69,17 +69,27 @@ func (b *submission) acceptRequest(willWait bool) error {
 	} else if bodyLength < 0 {
 		bodyLength = client.MaxRequestBytes
 	}
-	if !b.limits.bodyBytes.tryAcquire(int(bodyLength)) {
-		return newProblem(client.CodeOverloaded, "too many request bodies are being processed")
+	err := b.server.acquireLimit(b.call, func(limits *callerLimits) error {
+		if b.isMember && limits.transfers.Tokens() < 1 {
+			return newProblem(client.CodeRateLimited, "firm %d exceeds %.0f transfers per second", b.firm, float64(limits.transfers.Limit()))
+		}
+		if !limits.bodyBytes.tryAcquire(int(bodyLength)) {
+			return newProblem(client.CodeOverloaded, "too many request bodies are being processed")
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	defer b.limits.bodyBytes.release(int(bodyLength))
-	if b.isMember && b.limits.transfers.Tokens() < 1 {
-		return newProblem(client.CodeRateLimited, "firm %d exceeds %.0f transfers per second", b.firm, float64(b.limits.transfers.Limit()))
-	}
 	body, err := b.readBody()
 	var candidates []candidate
 	if err == nil {
 		candidates, err = b.parseBody(body)
+	}
+	// This precedes the charge, so that refused payments leave the reserve's rate to operations.
+	if refusal := b.checkReserveUse(candidates); refusal != nil {
+		return refusal
 	}
 	// A request is charged after the fact, so one that is larger than the burst is not refused for ever.
 	b.limits.transfers.ReserveN(time.Now(), min(max(len(b.outcomes), 1+len(body)/bytesPerRateToken), b.limits.transfers.Burst()))
@@ -195,8 +205,17 @@ func (b *submission) subscribe(candidates []candidate) error {
 			b.expectations[transaction.offset+index] = expectation{transaction.HashEntryContent(b.server.network, index), transaction.Expiry}
 		}
 	}
-	if !b.limits.waiters.tryAcquire(len(waiters)) {
-		return newProblem(client.CodeOverloaded, "too many transfers are waiting for their outcome")
+	err := b.server.acquireLimit(b.call, func(limits *callerLimits) error {
+		if err := b.checkReserveUse(candidates); err != nil && len(candidates) > 0 {
+			return err
+		}
+		if !limits.waiters.tryAcquire(len(waiters)) {
+			return newProblem(client.CodeOverloaded, "too many transfers are waiting for their outcome")
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	b.subscription = b.server.waiters.subscribe(waiters, earliestExpiry)
 	return nil
