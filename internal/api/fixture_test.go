@@ -113,7 +113,7 @@ func newFixture(t testing.TB, changes ...func(*Config)) *fixture {
 	spec.Seed, spec.Parameters.EpochRounds = 1, 4
 	f := &fixture{t: t, secrets: require.Value(devnet.Generate(spec)), backend: new(testBackend)}
 	f.network = f.secrets.Genesis.Hash()
-	f.ledger = require.Value(ledger.Open(memfs.New(), "/data", f.secrets.Genesis))
+	f.ledger = require.Value(ledger.Open(memfs.New(), "/data", f.secrets.Genesis, nil))
 	registry := prometheus.NewRegistry()
 	config := Config{Ledger: f.ledger, Backend: f.backend, Registerer: registry, Metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{})}
 	for _, change := range changes {

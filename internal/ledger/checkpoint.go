@@ -91,12 +91,13 @@ func (l *Ledger) startCheckpointIfDue(headAddress store.Address) {
 		header: l.head.Header, registry: l.head.Registry, rowCount: l.rowCount, batchRowCount: l.batchRowCount,
 		scanStart: min(headAddress, l.unapplied.getLowestAddressAbove(height)), highestBatchAddress: l.highestBatchAddress,
 	}
+	pending := l.buildPendingList(state)
 	frozen, fresh := l.active, newMemtable(height, l.rowCount, l.active)
 	l.mutex.Lock()
 	l.previous, l.active = frozen, fresh
 	l.mutex.Unlock()
 	l.checkpointWriter.Go(func() {
-		if err := l.writeCheckpoint(state, frozen); err != nil {
+		if err := l.writeCheckpoint(state, frozen, pending); err != nil {
 			_ = l.fail(fmt.Errorf("write checkpoint at height %d: %w", height, l.checkIndexError(err)))
 			return
 		}
@@ -104,8 +105,11 @@ func (l *Ledger) startCheckpointIfDue(headAddress store.Address) {
 	})
 }
 
-func (l *Ledger) writeCheckpoint(state *checkpoint, frozen *memtable) error {
+func (l *Ledger) writeCheckpoint(state *checkpoint, frozen *memtable, pending *pendingList) error {
 	x := l.index
+	if err := l.writePendingList(pending); err != nil {
+		return err
+	}
 	if err := x.writeMemtable(frozen); err != nil {
 		return err
 	}

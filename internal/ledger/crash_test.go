@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -122,7 +123,7 @@ func openStrictly(t *testing.T, disk *memfs.FS) (*fixture, error) {
 			return nil, err
 		}
 	}
-	ledger, err := attemptOpen(disk, testDirectory, getTestNetwork().Genesis, smallLimits, false)
+	ledger, err := attemptOpen(disk, testDirectory, getTestNetwork().Genesis, smallLimits, slog.New(slog.DiscardHandler), false)
 	f := &fixture{Ledger: ledger, t: t, secrets: getTestNetwork(), disk: disk}
 	f.setSeed(1)
 	return f, err

@@ -338,7 +338,7 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 	genesis, path := getTestNetwork().Genesis, t.TempDir()
 	first := openFixtureAt(t, vfs.OS{}, path, getTestNetwork(), smallLimits)
 	first.commitRandomBlocks(1)
-	if _, err := Open(vfs.OS{}, path, genesis); !errors.Is(err, vfs.ErrLocked) {
+	if _, err := Open(vfs.OS{}, path, genesis, nil); !errors.Is(err, vfs.ErrLocked) {
 		t.Errorf("a second Open gives %v, expected ErrLocked", err)
 	}
 	require.NoError(t, first.Close())
@@ -347,17 +347,17 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 	}
 	other, public := *genesis, *genesis
 	other.Parameters.NetworkName, public.State = "other", nil
-	if _, err := Open(vfs.OS{}, path, &other); !errors.Is(err, ErrWrongGenesis) {
+	if _, err := Open(vfs.OS{}, path, &other, nil); !errors.Is(err, ErrWrongGenesis) {
 		t.Errorf("another genesis gives %v, expected ErrWrongGenesis", err)
 	}
-	if _, err := Open(vfs.OS{}, path, &public); err == nil {
+	if _, err := Open(vfs.OS{}, path, &public, nil); err == nil {
 		t.Error("the public genesis was accepted")
 	}
 	future := []byte{store.FormatVersion + 1, 0, 0}
 	future = binary.BigEndian.AppendUint32(future, store.ComputeChecksum(future))
 	require.NoError(t, vfs.ReplaceFile(vfs.OS{}, path+"/"+identityName, bytes.Repeat(future, 2)))
 	var versionErr *codec.VersionError
-	if _, err := Open(vfs.OS{}, path, genesis); !errors.As(err, &versionErr) {
+	if _, err := Open(vfs.OS{}, path, genesis, nil); !errors.As(err, &versionErr) {
 		t.Errorf("a later version gives %v, expected a VersionError", err)
 	}
 	require.NoError(t, vfs.OS{}.Remove(path+"/"+identityName))

@@ -35,6 +35,17 @@ type executedRow struct {
 	accounts   [2]protocol.AccountID // by side
 }
 
+// executionBytesPerEntry is the memory of an entry in an Execution and in its decoded, prepared batch.
+const executionBytesPerEntry = 512
+
+// EstimateBytes returns about how much memory e keeps reachable, with its batches and without its parent.
+func (e *Execution) EstimateBytes() (byteCount int) {
+	for _, batch := range e.batches {
+		byteCount += len(batch.Encoded) + len(batch.entries)*executionBytesPerEntry
+	}
+	return byteCount
+}
+
 // FillHeader sets Height, Timestamp, ManifestHash, EntryCount, EntriesRoot, StateHash and the snapshot hashes.
 func (e *Execution) FillHeader(header *protocol.Header) {
 	header.Height, header.Timestamp, header.ManifestHash = e.Height, e.Timestamp, e.manifestHash

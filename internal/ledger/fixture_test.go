@@ -90,7 +90,7 @@ func openFixture(t testing.TB, disk *memfs.FS, limits limits) *fixture {
 
 func openFixtureAt(t testing.TB, fileSystem vfs.FS, path string, secrets *devnet.Network, limits limits) *fixture {
 	t.Helper()
-	ledger, err := openWithLimits(fileSystem, path, secrets.Genesis, limits)
+	ledger, err := openWithLimits(fileSystem, path, secrets.Genesis, limits, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { ledger.Close() })
 	f := &fixture{Ledger: ledger, t: t, secrets: secrets}

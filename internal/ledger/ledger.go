@@ -6,9 +6,11 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 
@@ -90,15 +92,17 @@ type Ledger struct {
 
 // Open opens a data directory, and creates one in the empty state if there is none. It recovers from torn
 // writes and rebuilds a damaged index. It fails with vfs.ErrLocked, ErrWrongGenesis or a *codec.VersionError
-// for a directory that this process must not use.
-func Open(fileSystem vfs.FS, path string, genesis *protocol.Genesis) (*Ledger, error) {
-	return openWithLimits(fileSystem, path, genesis, newDefaultLimits())
+// for a directory that this process must not use. logger, which may be nil, gets the progress of a rebuild.
+func Open(fileSystem vfs.FS, path string, genesis *protocol.Genesis, logger *slog.Logger) (*Ledger, error) {
+	return openWithLimits(fileSystem, path, genesis, newDefaultLimits(), logger)
 }
 
-func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits) (*Ledger, error) {
-	l, err := attemptOpen(fileSystem, path, genesis, limits, false)
+func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger) (*Ledger, error) {
+	logger = cmp.Or(logger, slog.New(slog.DiscardHandler))
+	l, err := attemptOpen(fileSystem, path, genesis, limits, logger, false)
 	if errors.Is(err, ErrIndexDamaged) {
-		l, err = attemptOpen(fileSystem, path, genesis, limits, true)
+		logger.Warn("index is damaged", "error", err)
+		l, err = attemptOpen(fileSystem, path, genesis, limits, logger, true)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", path, err)
@@ -109,7 +113,7 @@ func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, l
 	return l, nil
 }
 
-func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, forcesRebuild bool) (*Ledger, error) {
+func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger, forcesRebuild bool) (*Ledger, error) {
 	directory, err := openDirectory(fileSystem, path, genesis, false)
 	if err != nil {
 		return nil, err
@@ -124,7 +128,7 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 	}
 	l.background, l.stopBackground = context.WithCancel(context.Background())
 	l.failure, l.markFailure = context.WithCancelCause(context.Background())
-	if err := l.recoverState(forcesRebuild); err != nil {
+	if err := l.recoverState(logger, forcesRebuild); err != nil {
 		l.Close()
 		return nil, err
 	}

@@ -1,7 +1,14 @@
 package ledger
 
 import (
+	"errors"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+
 	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // maxOrphanCandidates bounds the memory of a rebuild, which scans the whole log. The latest records are kept.
@@ -10,18 +17,66 @@ const maxOrphanCandidates = 1 << 16
 // orphanCandidates are the batch records that Open found and that no applied block refers to.
 type orphanCandidates struct {
 	addresses map[store.Address]struct{}
-	order     []store.Address // ascending
+	order     []store.Address // oldest first
 }
 
 func (o *orphanCandidates) addCandidate(address store.Address) {
-	if o.addresses == nil {
-		o.addresses = make(map[store.Address]struct{})
-	}
 	if len(o.order) == maxOrphanCandidates {
 		delete(o.addresses, o.order[0])
 		o.order = o.order[1:]
 	}
 	o.addresses[address], o.order = struct{}{}, append(o.order, address)
+}
+
+const pendingListName = "pending"
+
+// pendingList has the records of the batches that were pending at a checkpoint, and that the scan from
+// that checkpoint does not find. No block up to height refers to them.
+type pendingList struct {
+	height    uint64
+	addresses []store.Address
+}
+
+func (p *pendingList) Code(c *codec.Coder) {
+	codec.Uint64(c, &p.height)
+	codec.List(c, "pending batches", &p.addresses, math.MaxInt32, func(address *store.Address, c *codec.Coder) { codec.Uint64(c, address) })
+}
+
+// buildPendingList needs l.commitMutex, and the checkpoint of the head.
+func (l *Ledger) buildPendingList(state *checkpoint) *pendingList {
+	l.batches.mutex.Lock()
+	batches := slices.Collect(maps.Values(l.batches.pending))
+	l.batches.mutex.Unlock()
+	list := &pendingList{height: state.header.Height}
+	for _, batch := range batches {
+		if address := batch.getReleasableAddress(); address != 0 && address < max(state.scanStart, state.highestBatchAddress) {
+			list.addresses = append(list.addresses, address)
+		}
+	}
+	return list
+}
+
+// writePendingList leaves the previous file if list is empty. Its height makes it obsolete.
+func (l *Ledger) writePendingList(list *pendingList) error {
+	if len(list.addresses) == 0 {
+		return nil
+	}
+	return store.WriteSealedFile(l.index.fileSystem, filepath.Join(l.index.directory, pendingListName), list)
+}
+
+// loadPendingList adds the stored list to orphans, unless a block that the replay from checkpointHeight
+// does not visit may refer to its records. A missing or damaged list only costs disk space.
+func (l *Ledger) loadPendingList(checkpointHeight uint64, orphans *orphanCandidates) error {
+	var list pendingList
+	if err := store.ReadSealedFile(l.index.fileSystem, filepath.Join(l.index.directory, pendingListName), &list); errors.Is(err, store.ErrDamaged) {
+		return nil
+	} else if err != nil || list.height < checkpointHeight {
+		return err
+	}
+	for _, address := range list.addresses {
+		orphans.addCandidate(address)
+	}
+	return nil
 }
 
 // releaseOrphans releases the space of the batches that were pending when the previous process ended.

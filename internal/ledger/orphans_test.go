@@ -59,3 +59,27 @@ func TestBatchOfADamagedBlockIsNotReleased(t *testing.T) {
 		t.Fatalf("the head has height %d, expected 0 and both batches on disk", f.Head().Header.Height)
 	}
 }
+
+func TestBatchPendingAtACheckpointAndACrashReleasesItsSpace(t *testing.T) {
+	f := newFixture(t, smallLimits)
+	orphan, certifiedLater := f.buildRandomBatch(20, 4000), f.buildRandomBatch(20, 4000)
+	require.NoError(t, f.AddBatch(orphan))
+	require.NoError(t, f.AddBatch(certifiedLater))
+	var blocks []testBlock
+	commitToCheckpoint := func() {
+		for baseHeight := f.active.baseHeight; f.active.baseHeight == baseHeight; {
+			blocks = append(blocks, f.commitBatches(f.buildRandomBatch(20, 4000)))
+		}
+		f.checkpointWriter.Wait()
+	}
+	commitToCheckpoint()
+	blocks = append(blocks, f.commitBatches(certifiedLater))
+	// The first restart replays the block of a listed batch. The second has a newer checkpoint than the list.
+	for range 2 {
+		if f = openFixture(t, f.disk.Kill(), smallLimits); isBatchOnDisk(f, orphan) {
+			t.Error("a batch that no block or vote refers to is still on disk")
+		}
+		require.NoError(t, checkBlocks(f, blocks))
+		commitToCheckpoint()
+	}
+}

@@ -159,6 +159,16 @@ func (b *preparedBatch) appendTo(log *store.Log, isPermanent bool) (address stor
 	return b.address, nil
 }
 
+// getReleasableAddress returns 0 if the batch is not in the log, or a block record may refer to it.
+func (b *preparedBatch) getReleasableAddress() store.Address {
+	b.storeMutex.Lock()
+	defer b.storeMutex.Unlock()
+	if b.isPermanent {
+		return 0
+	}
+	return b.address
+}
+
 // discardFrom releases the batch's space in log. An execution that still holds it appends it again on commit.
 func (b *preparedBatch) discardFrom(log *store.Log) {
 	b.storeMutex.Lock()

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
@@ -69,7 +70,7 @@ func (l *Ledger) scanBlocks(state *checkpoint, orphans *orphanCandidates) (store
 }
 
 // recoverState opens the files and replays the blocks above the checkpoint.
-func (l *Ledger) recoverState(forcesRebuild bool) (err error) {
+func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err error) {
 	directory := l.directory
 	if l.commits, err = directory.openRegister(commitsName, &l.mark, &commitMark{}); err != nil {
 		return err
@@ -91,7 +92,11 @@ func (l *Ledger) recoverState(forcesRebuild bool) (err error) {
 	l.head = &Head{Header: state.header, Hash: state.header.Hash(l.network), Registry: state.registry}
 	l.rowCount, l.batchRowCount, l.highestBatchAddress = state.rowCount, state.batchRowCount, state.highestBatchAddress
 	l.active, l.previous = newMemtable(height, state.rowCount, &memtable{}), newMemtable(height, state.rowCount, &memtable{})
-	var orphans orphanCandidates
+	progress := l.startRebuildLog(logger)
+	orphans := orphanCandidates{addresses: make(map[store.Address]struct{})}
+	if err := l.loadPendingList(height, &orphans); err != nil {
+		return err
+	}
 	if l.unapplied, err = l.scanBlocks(state, &orphans); err != nil {
 		return err
 	}
@@ -102,9 +107,10 @@ func (l *Ledger) recoverState(forcesRebuild bool) (err error) {
 	}
 	l.backgroundTasks.Go(l.runMerges)
 	l.requestMerge()
-	if err := l.replayBlocks(&orphans); err != nil {
+	if err := l.replayBlocks(&orphans, progress); err != nil {
 		return err
 	}
+	progress.logEnd()
 	clear(l.resultCounts[:])
 	if err := l.openVotes(); err != nil {
 		return err
@@ -126,7 +132,7 @@ func (l *Ledger) loadRecentBatches() error {
 }
 
 // replayBlocks applies stored blocks up to the first that is torn or damaged. Later blocks stay in the log.
-func (l *Ledger) replayBlocks(orphans *orphanCandidates) error {
+func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) error {
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
 	var lastAddress store.Address
@@ -150,6 +156,7 @@ func (l *Ledger) replayBlocks(orphans *orphanCandidates) error {
 			delete(orphans.addresses, batchAddress)
 		}
 		lastAddress = address
+		progress.logProgress()
 	}
 	if l.storedHeight > l.mark.height {
 		return l.writeCommitMark(lastAddress)

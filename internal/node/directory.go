@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,7 +88,7 @@ func AuthorizeRecovery(config Config) (height uint64, err error) {
 	} else if len(entries) == 0 {
 		return 0, fmt.Errorf(`data_directory %s: has no ledger; first let "dovetail node run" fetch the blocks that peers hold`, config.DataDirectory)
 	}
-	store, err := ledger.Open(vfs.OS{}, config.DataDirectory, genesis)
+	store, err := ledger.Open(vfs.OS{}, config.DataDirectory, genesis, slog.Default())
 	if err != nil {
 		return 0, fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)
 	}

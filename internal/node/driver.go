@@ -13,9 +13,7 @@ import (
 )
 
 const (
-	// maxQueuedMessages holds both votes of every validator of a large network at an aggregator.
-	maxQueuedMessages = 4096
-	maxQueuedEvents   = 64
+	maxQueuedEvents = 64
 	// retainedFetchTimeout bounds the time in which a validator signs nothing because its vote record waits for a batch.
 	retainedFetchTimeout = 20 * time.Second
 )
@@ -49,16 +47,16 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 }
 
 func (n *node) receiveConsensusMessage(from protocol.ValidatorID, data []byte) {
-	message, err := consensus.DecodeMessage(data)
-	if err != nil {
-		n.metrics.droppedMessages.WithLabelValues("malformed").Inc()
+	if cause := n.messages.findDropCause(from, time.Since(n.startTime)); cause != "" {
+		n.metrics.droppedMessages.WithLabelValues(cause).Inc()
 		return
 	}
-	select {
-	case n.messages <- consensus.MessageReceived{From: from, Message: message, Size: len(data)}:
-	default:
-		n.metrics.droppedMessages.WithLabelValues("queue_full").Inc()
+	message, err := consensus.DecodeMessage(data)
+	if err != nil {
+		n.metrics.droppedMessages.WithLabelValues(dropMalformed).Inc()
+		return
 	}
+	n.messages.pushMessage(consensus.MessageReceived{From: from, Message: message, Size: len(data)})
 }
 
 // postEvent delivers the result of an asynchronous action. Unlike a message, it is never dropped.
@@ -90,6 +88,11 @@ func (n *node) runConsensus(ctx context.Context, core *consensus.Core) error {
 		n.core = core
 		n.coreMutex.Unlock()
 		n.isGateOpen.Store(mayShowHead)
+		if received, isMessage := event.(consensus.MessageReceived); isMessage {
+			if until := core.GetIgnoredUntil(received.From); until > 0 {
+				n.messages.ignoreSender(received.From, until)
+			}
+		}
 		for _, action := range actions {
 			n.performAction(ctx, action)
 		}
@@ -104,7 +107,8 @@ func (n *node) runConsensus(ctx context.Context, core *consensus.Core) error {
 		}
 		select {
 		case event = <-n.events:
-		case event = <-n.messages:
+		case <-n.messages.ready:
+			event = n.messages.popMessage()
 		case <-timer.C:
 			event, timerDeadline = consensus.Tick{}, -1
 		case <-ctx.Done():
@@ -180,10 +184,7 @@ func (n *node) obtainRetainedBatches(parent context.Context, round uint64, manif
 func (n *node) performSlowAction(ctx context.Context, action consensus.Action) error {
 	switch action := action.(type) {
 	case consensus.BuildBlock:
-		// A failed build is not logged, because that would reveal the seat. Other candidates propose.
-		if block, err := n.buildBlock(action); err == nil {
-			n.postEvent(ctx, consensus.BlockBuilt{Block: block})
-		}
+		n.performBuild(ctx, action, time.Now().Add(maxBuildDuration))
 	case consensus.ValidateBlock:
 		if verdict, hasVerdict := n.validateBlock(n.candidates.getContext(ctx, action.Block.Header.Height), action); hasVerdict {
 			n.postEvent(ctx, verdict)
@@ -203,6 +204,14 @@ func (n *node) performSlowAction(ctx context.Context, action consensus.Action) e
 	return nil
 }
 
+// performBuild gives the core a block that is built before deadline. A failed or late build is not logged,
+// because that would reveal the seat. Other candidates propose.
+func (n *node) performBuild(ctx context.Context, request consensus.BuildBlock, deadline time.Time) {
+	if block, err := n.buildBlock(request); err == nil && time.Now().Before(deadline) {
+		n.postEvent(ctx, consensus.BlockBuilt{Block: block})
+	}
+}
+
 // observeVote records how long after its block's proposal a first stake vote leaves.
 func (n *node) observeVote(message consensus.Message) {
 	var phase string
@@ -219,8 +228,8 @@ func (n *node) observeVote(message consensus.Message) {
 		return
 	}
 	n.observedVotes[phase] = vote.Block
-	if execution := n.candidates.getExecution(vote.Block); execution != nil {
-		n.observePhase(phase, execution.Timestamp)
+	if block, isExecuted := n.candidates.findBlock(vote.Block); isExecuted {
+		n.observePhase(phase, block.timestamp)
 	}
 }
 

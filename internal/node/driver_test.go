@@ -6,33 +6,46 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
+	"github.com/dovetail-clearing/dovetail/internal/transport/transporttest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/sortition"
 )
 
 // inspectNode calls inspect with an open validator whose consensus and API do not run.
-func inspectNode(t *testing.T, options Options, inspect func(n *node)) {
+func inspectNode(t *testing.T, options Options, inspect func(*node, *devnet.Network)) {
 	config, network := writeValidator(t, 4)
 	require.NoError(t, Init(config, network.Genesis))
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	require.NoError(t, openNode(config, options, func(n *node, _ []net.Listener) error {
-		inspect(n)
+		inspect(n, network)
 		return nil
 	}))
+}
+
+// signPayment returns a transaction of firm 0 whose ID is number.
+func signPayment(t *testing.T, n *node, network *devnet.Network, number byte) *protocol.Transaction {
+	transaction := &protocol.Transaction{Expiry: math.MaxInt64, Transfers: []protocol.Transfer{{
+		ID: protocol.TransferID{number}, Debit: protocol.NewAccountID(0, 0), Credit: protocol.NewAccountID(1, 0), Currency: devnet.Currency, Amount: 1,
+	}}}
+	require.NoError(t, transaction.Sign(n.network, network.Firms[0].Payment))
+	return transaction
 }
 
 // countingMessenger counts messages instead of sending them.
@@ -53,32 +66,43 @@ func (m *countingMessenger) Broadcast(transport.Channel, []byte) { m.messageCoun
 
 // BuildBlock is the only action that a seat causes before its holder's first broadcast.
 func TestBuildingBlockChangesNoMetricLogMessageOrDiagnosis(t *testing.T) {
+	// The clock stands still during a build, so every difference is the build's.
+	synctest.Test(t, checkBuildChangesNoOutput)
+}
+
+func checkBuildChangesNoOutput(t *testing.T) {
 	var log bytes.Buffer
 	messenger := new(countingMessenger)
 	options := Options{
 		Logger: slog.New(slog.NewJSONHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug})),
+		WrapSocket: func(socket transport.Socket) transport.Socket {
+			socket.Close()
+			return transporttest.NewNetwork(transporttest.Conditions{}).Listen(0)
+		},
 		WrapTransport: func(inner transport.Messenger) transport.Messenger {
 			messenger.Messenger = inner
 			return messenger
 		},
 	}
-	inspectNode(t, options, func(n *node) {
+	inspectNode(t, options, func(n *node, network *devnet.Network) {
 		captureOutputs := func() string {
 			diagnosis := n.Diagnose()
-			diagnosis.BlockAgeMillis, diagnosis.Validator = 0, nil
+			diagnosis.Validator = nil
 			outputs := fmt.Sprintf("%+v\n%d messages\n%s", diagnosis, messenger.messageCount.Load(), &log)
-			families, err := n.metrics.registry.Gather()
+			families, err := n.metrics.getGatherer().Gather()
 			require.NoError(t, err)
 			for _, family := range families {
-				// The clock, the handshakes and other processes move the excluded metrics.
-				name, isOwn := strings.CutPrefix(family.GetName(), "dovetail_")
-				if isOwn && name != "block_age_seconds" && !strings.HasPrefix(name, "disk_") && !strings.HasPrefix(name, "udp_") {
+				// Other processes move the disk's metrics.
+				if !strings.HasPrefix(family.GetName(), "dovetail_disk_") {
 					outputs += fmt.Sprintln(family)
 				}
 			}
 			return outputs
 		}
 		head := n.ledger.Head()
+		require.NoError(t, n.pool.Submit(signPayment(t, n, network, 1)))
+		require.WaitUntil(t, "the payment is in a proposable batch", func() bool { return len(n.pool.SelectBatches()) > 0 })
+		synctest.Wait()
 		valid := consensus.BuildBlock{Parent: &protocol.Block{Header: head.Header}, ParentHash: head.Hash, Timestamp: head.Header.Timestamp + 1}
 		valid.ProposerProof, _ = consensus.NewKeyring(*n.parameters, n.sets.latest, n.keys.Load()).DrawSeats(sortition.Draw{Role: sortition.RoleProposer})
 		superseded := valid
@@ -90,6 +114,12 @@ func TestBuildingBlockChangesNoMetricLogMessageOrDiagnosis(t *testing.T) {
 				t.Fatalf("%d blocks built, expected 1; outputs before:\n%s\nafter:\n%s", len(n.events), before, after)
 			}
 		}
+		if n.performBuild(t.Context(), valid, time.Now()); len(n.events) != 1 {
+			t.Error("a block that was built after its deadline reached the core")
+		}
+		if !strings.Contains(before, "go_memstats_alloc_bytes_total") || !strings.Contains(before, "process_cpu_seconds_total") {
+			t.Error("the comparison misses the resource metrics")
+		}
 		require.NoError(t, n.saveVoteRecord(t.Context(), 1, consensus.SaveRecord{}))
 		if captureOutputs() == before {
 			t.Error("the comparison misses an action that is measured")
@@ -98,7 +128,7 @@ func TestBuildingBlockChangesNoMetricLogMessageOrDiagnosis(t *testing.T) {
 }
 
 func TestUnavailableSnapshotIsError(t *testing.T) {
-	inspectNode(t, Options{}, func(n *node) {
+	inspectNode(t, Options{}, func(n *node, _ *devnet.Network) {
 		core, err := n.newCore(t.Context())
 		require.NoError(t, err)
 		block := new(protocol.CertifiedBlock)
@@ -111,7 +141,7 @@ func TestUnavailableSnapshotIsError(t *testing.T) {
 }
 
 func TestVoteRecordWaitsOnlyForMissingBatchOfValidatedUnappliedBlock(t *testing.T) {
-	inspectNode(t, Options{}, func(n *node) {
+	inspectNode(t, Options{}, func(n *node, _ *devnet.Network) {
 		manifest := protocol.Manifest{{1}}
 		requireSave := func(ctx context.Context, round uint64, record string, expectedErr error) {
 			t.Helper()
@@ -123,7 +153,7 @@ func TestVoteRecordWaitsOnlyForMissingBatchOfValidatedUnappliedBlock(t *testing.
 			}
 		}
 		requireSave(t.Context(), 1, "block from before the restart", nil)
-		n.candidates.addExecution(protocol.Hash{2}, &ledger.Execution{Height: 1, Manifest: manifest})
+		n.candidates.addExecution(protocol.Hash{2}, protocol.Hash{}, &ledger.Execution{Height: 1, Manifest: manifest})
 		requireSave(t.Context(), 0, "applied round", nil)
 		n.candidates.contexts[1].cancel()
 		delete(n.candidates.contexts, 1)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
@@ -21,93 +19,13 @@ var errSuperseded = errors.New("block is superseded")
 // executionRetryInterval separates attempts to execute a block whose batches were evicted meanwhile.
 const executionRetryInterval = 20 * time.Millisecond
 
-// candidates holds the executions and the running work of the heights above the head.
-type candidates struct {
-	mutex         sync.Mutex
-	appliedHeight uint64
-	executions    map[protocol.Hash]*ledger.Execution
-	contexts      map[uint64]heightContext
-}
-
-type heightContext struct {
-	context.Context
-	cancel context.CancelFunc
-}
-
-func newCandidates() *candidates {
-	return &candidates{executions: make(map[protocol.Hash]*ledger.Execution), contexts: make(map[uint64]heightContext)}
-}
-
-// getContext returns a context that ends with parent, or when height is applied.
-func (c *candidates) getContext(parent context.Context, height uint64) context.Context {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	entry, exists := c.contexts[height]
-	if !exists {
-		entry.Context, entry.cancel = context.WithCancel(parent)
-		if height <= c.appliedHeight {
-			entry.cancel()
-		} else {
-			c.contexts[height] = entry
-		}
-	}
-	return entry.Context
-}
-
-func (c *candidates) getExecution(hash protocol.Hash) *ledger.Execution {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.executions[hash]
-}
-
-// hasManifest reports whether this process has executed a block with manifest above the head.
-func (c *candidates) hasManifest(manifest protocol.Manifest) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, execution := range c.executions {
-		if slices.Equal(execution.Manifest, manifest) {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *candidates) addExecution(hash protocol.Hash, execution *ledger.Execution) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if execution.Height > c.appliedHeight {
-		c.executions[hash] = execution
-	}
-}
-
-func (c *candidates) releaseUpTo(height uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.appliedHeight = height
-	for hash, execution := range c.executions {
-		if execution.Height <= height {
-			delete(c.executions, hash)
-		}
-	}
-	for contextHeight, entry := range c.contexts {
-		if contextHeight <= height {
-			entry.cancel()
-			delete(c.contexts, contextHeight)
-		}
-	}
-}
-
 // executeBlock executes the manifest at height on parentHash, which is the head or an executed child of it.
 func (n *node) executeBlock(parentHash protocol.Hash, height uint64, timestamp protocol.Time, manifest protocol.Manifest) (*ledger.Execution, error) {
 	for {
 		head := n.ledger.Head()
-		var parent *ledger.Execution
-		if head.Hash != parentHash {
-			parent = n.candidates.getExecution(parentHash)
-		}
 		var execution *ledger.Execution
-		err := errSuperseded
-		if head.Hash == parentHash || (parent != nil && height > head.Header.Height+1) {
+		parent, err := n.obtainParentExecution(head, parentHash, height)
+		if err == nil {
 			execution, err = n.ledger.Execute(parent, timestamp, manifest)
 		}
 		// A concurrent commit changes what a nil parent means, so the result would be of another block.
@@ -115,6 +33,26 @@ func (n *node) executeBlock(parentHash protocol.Hash, height uint64, timestamp p
 			return execution, err
 		}
 	}
+}
+
+// obtainParentExecution returns nil if parentHash is head. It repeats an execution that was evicted, with
+// the batches that the ledger holds: a download would reveal the seat of buildBlock.
+func (n *node) obtainParentExecution(head *ledger.Head, parentHash protocol.Hash, childHeight uint64) (*ledger.Execution, error) {
+	if head.Hash == parentHash {
+		return nil, nil
+	}
+	parent, isExecuted := n.candidates.findBlock(parentHash)
+	if !isExecuted || childHeight <= head.Header.Height+1 {
+		return nil, errSuperseded
+	}
+	if parent.execution != nil {
+		return parent.execution, nil
+	}
+	execution, err := n.executeBlock(parent.parentHash, parent.height, parent.timestamp, parent.manifest)
+	if err == nil {
+		n.candidates.addExecution(parentHash, parent.parentHash, execution)
+	}
+	return execution, err
 }
 
 // buildBlock reveals a proposer seat, so it must cause no packet, log line or metric.
@@ -136,7 +74,7 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 	if err := verify.FillHeader(n.network, n.parameters, &request.Parent.Header, &block.Header); err != nil {
 		return nil, err
 	}
-	n.candidates.addExecution(block.Header.Hash(n.network), execution)
+	n.candidates.addExecution(block.Header.Hash(n.network), request.ParentHash, execution)
 	return block, nil
 }
 
@@ -145,8 +83,8 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *protocol.Block, holders []protocol.ValidatorID) (*ledger.Execution, error) {
 	header := &block.Header
 	for {
-		if execution := n.candidates.getExecution(hash); execution != nil {
-			return execution, nil
+		if executed, _ := n.candidates.findBlock(hash); executed.execution != nil {
+			return executed.execution, nil
 		}
 		startTime := time.Now()
 		if err := n.pool.Require(ctx, block.Manifest, holders); err != nil {
@@ -159,7 +97,7 @@ func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *p
 			if err := execution.CheckHeader(header); err != nil {
 				return nil, err
 			}
-			n.candidates.addExecution(hash, execution)
+			n.candidates.addExecution(hash, header.Parent, execution)
 			return execution, nil
 		}
 		if !isMissingBatches(err) {

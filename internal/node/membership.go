@@ -95,6 +95,7 @@ func (n *node) updateMembership() error {
 		return fmt.Errorf("key_directory %s: %w", n.config.KeyDirectory, err)
 	}
 	n.transport.SetPeers(listPeers(head.Registry, n.config.BootstrapPeers))
+	n.messages.setStakes(set.Validators())
 	n.membership.Store(current)
 	return nil
 }

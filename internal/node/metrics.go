@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sys/unix"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
@@ -15,6 +14,7 @@ import (
 // metrics holds the instruments that are updated as events occur. No metric depends on a secret seat.
 type metrics struct {
 	registry        *prometheus.Registry
+	resources       *resourceSampler
 	tasks           *prometheus.HistogramVec
 	phases          *prometheus.HistogramVec
 	droppedMessages *prometheus.CounterVec
@@ -22,7 +22,8 @@ type metrics struct {
 
 func newMetrics(n *node) *metrics {
 	m := &metrics{
-		registry: prometheus.NewRegistry(),
+		registry:  prometheus.NewRegistry(),
+		resources: newResourceSampler(),
 		tasks: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "dovetail_task_seconds", Help: "Duration of local work on a round's critical path.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
@@ -35,9 +36,13 @@ func newMetrics(n *node) *metrics {
 			Name: "dovetail_consensus_dropped_messages_total", Help: "Consensus messages dropped before processing.",
 		}, []string{"cause"}),
 	}
-	m.registry.MustRegister(m.tasks, m.phases, m.droppedMessages, stateCollector{n},
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(m.tasks, m.phases, m.droppedMessages, stateCollector{n})
 	return m
+}
+
+// getGatherer returns the source of /metrics.
+func (m *metrics) getGatherer() prometheus.Gatherer {
+	return prometheus.Gatherers{m.registry, m.resources}
 }
 
 // observeTask records a task that began at startTime, and returns the current time.

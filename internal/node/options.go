@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"net"
 	"os"
 	"time"
 
@@ -18,6 +19,8 @@ type Options struct {
 	Logger        *slog.Logger
 	WrapSocket    func(transport.Socket) transport.Socket
 	WrapTransport func(transport.Messenger) transport.Messenger
+	// WrapListener applies to the listener of Config.APIAddress.
+	WrapListener func(net.Listener) net.Listener
 	// ConfigurePool edits the configuration of the mempool before it starts.
 	ConfigurePool func(*mempool.Config)
 }

@@ -46,7 +46,7 @@ type node struct {
 	// tasks runs every goroutine of the node. The first error stops the validator.
 	tasks *errgroup.Group
 
-	messages chan consensus.Event
+	messages *messageQueue
 	events   chan consensus.Event
 	// observedVotes, coreSets and coreHeight, the height of the core's head, belong to the consensus goroutine.
 	coreSets      map[uint64]*verify.ValidatorSet
@@ -82,9 +82,8 @@ func openNode(config Config, options Options, use func(*node, []net.Listener) er
 	if err != nil {
 		return fmt.Errorf("key_directory: %w", err)
 	}
-	// Open logs nothing, and takes long if it must rebuild the index.
 	options.Logger.Info("opening data directory", "data_directory", config.DataDirectory)
-	store, err := ledger.Open(options.FS, config.DataDirectory, genesis)
+	store, err := ledger.Open(options.FS, config.DataDirectory, genesis, options.Logger)
 	if err != nil {
 		return fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)
 	}
@@ -104,7 +103,7 @@ func openNode(config Config, options Options, use func(*node, []net.Listener) er
 		ledger:              store,
 		sets:                newValidatorSets(store),
 		candidates:          newCandidates(),
-		messages:            make(chan consensus.Event, maxQueuedMessages),
+		messages:            newMessageQueue(),
 		events:              make(chan consensus.Event, maxQueuedEvents),
 		coreSets:            make(map[uint64]*verify.ValidatorSet),
 		observedVotes:       make(map[string]protocol.Hash),
@@ -120,6 +119,9 @@ func openNode(config Config, options Options, use func(*node, []net.Listener) er
 	}()
 	if err != nil {
 		return err
+	}
+	if options.WrapListener != nil {
+		listeners[0] = options.WrapListener(listeners[0])
 	}
 	if err := n.openTransport(); err != nil {
 		return err
@@ -215,7 +217,7 @@ func (n *node) runTasks(parent context.Context, listeners []net.Listener) error 
 		Backend:    n,
 		FirmRate:   n.config.FirmRequestsPerSecond,
 		Registerer: n.metrics.registry,
-		Metrics:    promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{DisableCompression: true}),
+		Metrics:    promhttp.HandlerFor(n.metrics.getGatherer(), promhttp.HandlerOpts{DisableCompression: true}),
 		Logger:     n.logger,
 	})
 	if err != nil {
@@ -226,6 +228,7 @@ func (n *node) runTasks(parent context.Context, listeners []net.Listener) error 
 	tasks.Go(func() error { return server.Serve(ctx, listeners...) })
 	tasks.Go(func() error { return n.runRepairs(ctx) })
 	tasks.Go(func() error { return n.runMonitor(ctx) })
+	tasks.Go(func() error { return n.metrics.resources.run(ctx) })
 	tasks.Go(func() error {
 		select {
 		case <-n.ledger.Failed():

@@ -1,0 +1,173 @@
+package node
+
+import (
+	"container/heap"
+	"sync"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// A message costs one unit, and one more for each costUnitBytes of its encoding.
+	costUnitBytes = 1 << 10
+	// A sender may queue baseBacklogCost, which holds its messages of a few rounds, plus its weight's share
+	// of weightedBacklogCost. Its last message may exceed that.
+	baseBacklogCost, weightedBacklogCost = 64, 4096
+	// evenWeightShare is the weight that is divided evenly, so that a peer without stake is served too.
+	evenWeightShare = 0.1
+)
+
+// Label values of dovetail_consensus_dropped_messages_total.
+const (
+	dropMalformed     = "malformed"
+	dropQueueFull     = "queue_full"
+	dropSenderIgnored = "sender_ignored"
+)
+
+// messageQueue holds the consensus messages that the core has not handled yet. Each sender has its own
+// capacity, and a backlog is served by start-time fair queueing, weighted by stake. Senders that flood
+// thus lose only their own messages, and get about their stake's share of the core, whatever their number.
+type messageQueue struct {
+	// ready has an element while a message may be queued.
+	ready chan struct{}
+
+	mutex      sync.Mutex
+	senders    []senderState // by validator ID
+	evenWeight float64
+	messages   messageHeap
+	// virtualTime is the start tag of the last message served. It returns to 0, and busyPeriod increases,
+	// whenever the queue drains, so earlier traffic does not count against a sender.
+	virtualTime  float64
+	busyPeriod   uint64
+	arrivalCount uint64
+}
+
+type senderState struct {
+	stakeWeight  float64
+	backlogCost  int
+	finishTag    float64 // of its last message, if that arrived in busyPeriod
+	busyPeriod   uint64
+	ignoredUntil time.Duration
+}
+
+type queuedMessage struct {
+	event         consensus.MessageReceived
+	startTag      float64
+	arrivalNumber uint64
+}
+
+func newMessageQueue() *messageQueue {
+	return &messageQueue{ready: make(chan struct{}, 1), evenWeight: evenWeightShare}
+}
+
+func computeMessageCost(size int) int { return 1 + size/costUnitBytes }
+
+// getSender needs q.mutex. The transport authenticates id, so it is below protocol.MaxValidators.
+func (q *messageQueue) getSender(id protocol.ValidatorID) *senderState {
+	if missingCount := int(id) + 1 - len(q.senders); missingCount > 0 {
+		q.senders = append(q.senders, make([]senderState, missingCount)...)
+	}
+	return &q.senders[id]
+}
+
+// setStakes replaces the senders' weights with those of validators.
+func (q *messageQueue) setStakes(validators []protocol.Validator) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var totalStake uint64
+	for index := range validators {
+		totalStake += validators[index].Stake
+	}
+	for index := range q.senders {
+		q.senders[index].stakeWeight = 0
+	}
+	for index := range validators {
+		q.getSender(validators[index].ID).stakeWeight = (1 - evenWeightShare) * float64(validators[index].Stake) / float64(totalStake)
+	}
+	q.evenWeight = evenWeightShare / float64(len(validators))
+}
+
+// ignoreSender makes findDropCause refuse the messages of id before the monotonic time until.
+func (q *messageQueue) ignoreSender(id protocol.ValidatorID, until time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.getSender(id).ignoredUntil = until
+}
+
+// findDropCause returns why a message of id must be dropped at the monotonic time now, or "". It is
+// separate from pushMessage, so that a dropped message is not decoded.
+func (q *messageQueue) findDropCause(id protocol.ValidatorID, now time.Duration) string {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch sender := q.getSender(id); {
+	case now < sender.ignoredUntil:
+		return dropSenderIgnored
+	case sender.backlogCost >= baseBacklogCost+int(sender.stakeWeight*weightedBacklogCost):
+		return dropQueueFull
+	}
+	return ""
+}
+
+// pushMessage queues a message for which findDropCause returned "".
+func (q *messageQueue) pushMessage(event consensus.MessageReceived) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	sender, cost, startTag := q.getSender(event.From), computeMessageCost(event.Size), q.virtualTime
+	if sender.busyPeriod == q.busyPeriod {
+		startTag = max(startTag, sender.finishTag)
+	}
+	sender.finishTag, sender.busyPeriod = startTag+float64(cost)/(sender.stakeWeight+q.evenWeight), q.busyPeriod
+	sender.backlogCost += cost
+	q.arrivalCount++
+	heap.Push(&q.messages, &queuedMessage{event, startTag, q.arrivalCount})
+	q.signalReady()
+}
+
+// popMessage returns the next message. Its one caller has received from q.ready.
+func (q *messageQueue) popMessage() consensus.MessageReceived {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	next := heap.Pop(&q.messages).(*queuedMessage)
+	q.senders[next.event.From].backlogCost -= computeMessageCost(next.event.Size)
+	if q.virtualTime = next.startTag; len(q.messages) > 0 {
+		q.signalReady()
+		return next.event
+	}
+	q.virtualTime = 0
+	q.busyPeriod++
+	// A push since the caller's receive may have signalled the message that is returned now.
+	select {
+	case <-q.ready:
+	default:
+	}
+	return next.event
+}
+
+func (q *messageQueue) signalReady() {
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
+}
+
+// messageHeap implements heap.Interface. Equal start tags are served in arrival order.
+type messageHeap []*queuedMessage
+
+func (h messageHeap) Len() int { return len(h) }
+
+func (h messageHeap) Less(i, j int) bool {
+	return h[i].startTag < h[j].startTag || h[i].startTag == h[j].startTag && h[i].arrivalNumber < h[j].arrivalNumber
+}
+
+func (h messageHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+
+func (h *messageHeap) Push(message any) { *h = append(*h, message.(*queuedMessage)) }
+
+func (h *messageHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
+	return last
+}
