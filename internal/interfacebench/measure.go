@@ -1,16 +1,13 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -91,7 +88,7 @@ type measurement struct {
 
 // measureLedger prints a Markdown table. The operations that send transfers come last, and stay in the ledger.
 func measureLedger(ctx context.Context, o *options) error {
-	fmt.Println("| Operation | Samples | Median ms | Maximum ms | Median bytes |\n| --- | --- | --- | --- | --- |")
+	printHeader()
 	var network *cluster.Cluster
 	var durations []time.Duration
 	m := &measurement{options: o, random: rand.New(rand.NewPCG(o.seed, 0))}
@@ -103,7 +100,7 @@ func measureLedger(ctx context.Context, o *options) error {
 		if network, err = cluster.Start(o.directory, o.executable, buildSpec()); err != nil {
 			return err
 		}
-		err = waitForStatus(ctx, network, httpClient)
+		err = waitForResponse(ctx, network.Processes[0], httpClient, network.Manifest.Validators[0].APIURL+"/v1/status")
 		durations = append(durations, time.Since(start))
 		if err != nil || index < startCount-1 {
 			network.Stop()
@@ -126,58 +123,33 @@ func measureLedger(ctx context.Context, o *options) error {
 	if err := m.writePaymentFile(); err != nil {
 		return err
 	}
-	err = m.timeOperations(ctx, routeOperations, func(path string) ([]byte, error) {
+	err = m.timeOutputs(ctx, routeOperations, func(path string) ([]byte, error) {
 		return readURL(ctx, httpClient, network.Manifest.Validators[0].APIURL+path)
 	})
 	if err != nil {
 		return err
 	}
-	err = m.timeOperations(ctx, submitOperations, func(number string) ([]byte, error) { return m.submitTransfer(ctx, httpClient, number) })
+	if err := m.timeEventStreams(ctx, httpClient); err != nil {
+		return err
+	}
+	err = m.timeOutputs(ctx, submitOperations, func(numberText string) ([]byte, error) {
+		// Text that is no number stands for a copy of the first transfer with a new ID.
+		number, err := strconv.Atoi(numberText)
+		transfer := deriveTransfer(number)
+		if err != nil {
+			transfer.ID = client.NewTransferID()
+		}
+		return m.submitTransfer(ctx, httpClient, transfer)
+	})
 	if err != nil {
 		return err
 	}
-	return m.timeOperations(ctx, commandOperations, func(commandLine string) ([]byte, error) {
+	return m.timeOutputs(ctx, commandOperations, func(commandLine string) ([]byte, error) {
 		return exec.CommandContext(ctx, o.executable, append(strings.Split(commandLine, "\x00"), "--devnet", o.directory)...).CombinedOutput()
 	})
 }
 
-// waitForStatus polls more often than Cluster.WaitUntilReady, whose interval would hide the start-up time.
-func waitForStatus(ctx context.Context, network *cluster.Cluster, httpClient *http.Client) error {
-	for {
-		if _, err := readURL(ctx, httpClient, network.Manifest.Validators[0].APIURL+"/v1/status"); err == nil || ctx.Err() != nil {
-			return err
-		}
-		select {
-		case <-network.Processes[0].Exited:
-			return fmt.Errorf("the validator exited: %s", network.Processes[0].ReadLogTail(3))
-		case <-time.After(2 * time.Millisecond):
-		}
-	}
-}
-
-func readURL(ctx context.Context, httpClient *http.Client, url string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := httpClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: status is %s, expected 200", url, response.Status)
-	}
-	return io.ReadAll(response.Body)
-}
-
-// submitTransfer sends the transfer with the given number again, or a copy of the first with a new ID.
-func (m *measurement) submitTransfer(ctx context.Context, httpClient *http.Client, numberText string) ([]byte, error) {
-	number, err := strconv.Atoi(numberText)
-	transfer := deriveTransfer(number)
-	if err != nil {
-		transfer.ID = client.NewTransferID()
-	}
+func (m *measurement) submitTransfer(ctx context.Context, httpClient *http.Client, transfer protocol.Transfer) (_ []byte, err error) {
 	connection := cli.Connection{DevnetDirectory: m.directory}
 	config := client.Config{URLs: m.manifest.ListURLs(), Network: m.network, Firm: transfer.Debit.Firm(), HTTPClient: httpClient}
 	if config.Signer, err = connection.ReadSigner(config.Firm, protocol.RolePayment); err != nil {
@@ -208,22 +180,26 @@ func (m *measurement) drawPlaceholders(ctx context.Context, sampleIndex int) (*s
 		return nil, err
 	}
 	height, otherFirm := record.Position.Height, protocol.FirmID(m.random.IntN(firmCount))
-	var pairs []string
-	for name, value := range map[string]any{
+	return newPlaceholders(map[string]any{
 		"firm": transfer.Debit.Firm(), "id": transfer.ID, "account": transfer.Debit, "payee": transfer.Credit,
 		"amount": int64(transfer.Amount), "reference": string(transfer.Reference),
 		"height": height, "start": max(height, rangeBlocks) - rangeBlocks + 1,
 		"start_time": paymentcsv.FormatTime(record.Timestamp - rangeBlocks*roundIntervalMillis), "end_time": paymentcsv.FormatTime(record.Timestamp + 1),
 		"other_firm": otherFirm, "other_account": protocol.NewAccountID(otherFirm, m.random.Uint64N(accountsPerFirm)),
 		"scratch": m.scratchDirectory, "sample": sampleIndex, "number": number,
-	} {
-		pairs = append(pairs, "{"+name+"}", fmt.Sprint(value))
-	}
-	return strings.NewReplacer(pairs...), nil
+	}), nil
+}
+
+// timeOutputs is timeOperations for a run that returns its whole output.
+func (m *measurement) timeOutputs(ctx context.Context, operations []operation, run func(string) ([]byte, error)) error {
+	return m.timeOperations(ctx, operations, func(input, expected string) (int, error) {
+		output, err := run(input)
+		return len(output), checkOutput(strings.ReplaceAll(input, "\x00", " "), output, err, expected)
+	})
 }
 
 // timeOperations passes run the words of each template, separated by NUL, because a value may contain a space.
-func (m *measurement) timeOperations(ctx context.Context, operations []operation, run func(string) ([]byte, error)) error {
+func (m *measurement) timeOperations(ctx context.Context, operations []operation, run func(input, expected string) (byteCount int, err error)) error {
 	for _, operation := range operations {
 		if !strings.Contains(operation.name, m.nameFilter) {
 			continue
@@ -236,23 +212,13 @@ func (m *measurement) timeOperations(ctx context.Context, operations []operation
 				return err
 			}
 			start := time.Now()
-			output, err := run(placeholders.Replace(strings.ReplaceAll(operation.template, " ", "\x00")))
-			durations, byteCounts = append(durations, time.Since(start)), append(byteCounts, len(output))
+			byteCount, err := run(placeholders.Replace(strings.ReplaceAll(operation.template, " ", "\x00")), placeholders.Replace(operation.expected))
+			durations, byteCounts = append(durations, time.Since(start)), append(byteCounts, byteCount)
 			if err != nil {
-				return fmt.Errorf("%s: %w: %.300s", operation.name, err, output)
-			}
-			if expected := placeholders.Replace(operation.expected); !bytes.Contains(output, []byte(expected)) {
-				return fmt.Errorf("%s: the output lacks %q: %.300s", operation.name, expected, output)
+				return err
 			}
 		}
 		printRow(operation.name, durations, byteCounts)
 	}
 	return nil
-}
-
-func printRow(name string, durations []time.Duration, byteCounts []int) {
-	slices.Sort(durations)
-	slices.Sort(byteCounts)
-	fmt.Printf("| %s | %d | %.2f | %.2f | %d |\n", name, len(durations),
-		durations[len(durations)/2].Seconds()*1000, slices.Max(durations).Seconds()*1000, byteCounts[len(byteCounts)/2])
 }
