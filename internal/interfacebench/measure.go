@@ -36,6 +36,7 @@ var routeOperations = []operation{
 	{"status", "/v1/status", "block_hash"},
 	{"transfer", "/v1/transfers/{firm}/{id}", `"amount":"{amount}"`},
 	{"receipt", "/v1/transfers/{firm}/{id}/receipt", "{id}"},
+	{"receipt, among 2,000 consecutive transfers", "/v1/transfers/{nearby_key}/receipt", "salt"},
 	{"account", "/v1/accounts/{account}", "balance"},
 	{"statement of a random account, 20 blocks by height", "/v1/accounts/{other_account}/statement?from_height={start}&to_height={height}", "closing_balance"},
 	{"statement of a random account, all history", "/v1/accounts/{other_account}/statement", "closing_balance"},
@@ -180,6 +181,7 @@ func (m *measurement) drawPlaceholders(ctx context.Context, sampleIndex int) (*s
 		return nil, err
 	}
 	height, otherFirm := record.Position.Height, protocol.FirmID(m.random.IntN(firmCount))
+	nearby := deriveTransfer(m.transferCount/2 + number%min(2000, (m.transferCount+1)/2))
 	return newPlaceholders(map[string]any{
 		"firm": transfer.Debit.Firm(), "id": transfer.ID, "account": transfer.Debit, "payee": transfer.Credit,
 		"amount": int64(transfer.Amount), "reference": string(transfer.Reference),
@@ -187,6 +189,7 @@ func (m *measurement) drawPlaceholders(ctx context.Context, sampleIndex int) (*s
 		"start_time": paymentcsv.FormatTime(record.Timestamp - rangeBlocks*roundIntervalMillis), "end_time": paymentcsv.FormatTime(record.Timestamp + 1),
 		"other_firm": otherFirm, "other_account": protocol.NewAccountID(otherFirm, m.random.Uint64N(accountsPerFirm)),
 		"scratch": m.scratchDirectory, "sample": sampleIndex, "number": number,
+		"nearby_key": fmt.Sprintf("%d/%s", nearby.Debit.Firm(), nearby.ID),
 	}), nil
 }
 
