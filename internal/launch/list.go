@@ -29,17 +29,33 @@ func Assemble(parameters protocol.Parameters, paths []string) (*MemberList, []ke
 	}
 	list := &MemberList{FormatVersion: protocol.FormatVersion, Parameters: parameters}
 	excluded := []keys.IgnoredFile{}
-	for _, path := range paths {
-		member, err := ReadMember(parameters.NetworkName, path)
+	members := make([]*Member, len(paths))
+	failures := runChecks(len(paths), func(index int) (err error) {
+		members[index], err = ReadMember(parameters.NetworkName, paths[index])
+		return err
+	})
+	for index, err := range failures {
 		if err != nil {
-			excluded = append(excluded, keys.IgnoredFile{Path: path, Cause: err.Error()})
+			excluded = append(excluded, keys.IgnoredFile{Path: paths[index], Cause: err.Error()})
 			continue
 		}
-		list.Members = append(list.Members, *member)
+		list.Members = append(list.Members, *members[index])
 	}
 	slices.SortFunc(list.Members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	list.Members = slices.CompactFunc(list.Members, func(a, b Member) bool { return a.Hash() == b.Hash() })
 	return list, excluded, list.checkCombination()
+}
+
+// runChecks returns the result of check for each index below count. It runs them in parallel, because
+// each validator's proof of possession takes over a millisecond.
+func runChecks(count int, check func(index int) error) []error {
+	failures := make([]error, count)
+	var checks sync.WaitGroup
+	for index := range count {
+		checks.Go(func() { failures[index] = check(index) })
+	}
+	checks.Wait()
+	return failures
 }
 
 // ReadMember reads the file at path with ParseMember.
@@ -56,12 +72,7 @@ func ParseMemberList(data []byte) (*MemberList, error) {
 	if err := cmp.Or(list.Parameters.Validate(), list.checkCombination()); err != nil {
 		return nil, err
 	}
-	failures := make([]error, len(list.Members))
-	var checks sync.WaitGroup
-	for index := range list.Members {
-		checks.Go(func() { failures[index] = list.Members[index].Check(list.Parameters.NetworkName) })
-	}
-	checks.Wait()
+	failures := runChecks(len(list.Members), func(index int) error { return list.Members[index].Check(list.Parameters.NetworkName) })
 	if err := cmp.Or(failures...); err != nil {
 		return nil, err
 	}

@@ -49,10 +49,12 @@ func (a *Accounts) buildRange(first protocol.AccountID) protocol.AccountRange {
 	return protocol.AccountRange{First: first, Count: a.Count, Currency: a.Currency, Balance: a.Balance, CreditLimit: a.CreditLimit}
 }
 
-// encode writes the range with the number in place of the account ID.
-func (a *Accounts) encode(c *codec.Coder) {
-	accountRange := a.buildRange(protocol.AccountID(a.First))
-	accountRange.Code(c)
+// code uses the layout of protocol.AccountRange, with the number in place of the account ID.
+func (a *Accounts) code(c *codec.Coder) {
+	r := a.buildRange(protocol.AccountID(a.First))
+	if r.Code(c); c.IsDecoding() {
+		*a = Accounts{First: uint64(r.First), Count: r.Count, Currency: r.Currency, Balance: r.Balance, CreditLimit: r.CreditLimit}
+	}
 }
 
 // Member is the content of a member file. It holds no secret. Stakes and balances are the firm's
@@ -68,14 +70,14 @@ type Member struct {
 	Signature protocol.Signature `json:"signature"`
 }
 
-// Code implements codec.Message for the signed fields. It only encodes: member files are JSON.
+// Code implements codec.Message for the signed fields.
 func (m *Member) Code(c *codec.Coder) {
 	c.Version("member file", protocol.FormatVersion)
 	c.String("network name", &m.NetworkName, protocol.MaxNameBytes)
 	c.String("firm name", &m.Name, protocol.MaxNameBytes)
 	codec.List(c, "firm keys", &m.Keys, protocol.MaxFirmKeys, (*protocol.FirmKey).Code)
 	codec.List(c, "validators", &m.Validators, protocol.MaxValidators, (*Validator).code)
-	codec.List(c, "account ranges", &m.Accounts, maxMemberAccountRanges, (*Accounts).encode)
+	codec.List(c, "account ranges", &m.Accounts, maxMemberAccountRanges, (*Accounts).code)
 }
 
 // Hash returns the digest that Signature covers.
