@@ -36,15 +36,33 @@ func ComputeMerkleRoot(network Network, leaves []Hash) Hash {
 	return level[0]
 }
 
-// ComputeMerklePath returns the siblings of the leaf at index, from the bottom up.
-func ComputeMerklePath(network Network, leaves []Hash, index int) []Hash {
+// MerkleTree holds every level below the root, from the leaves up.
+type MerkleTree [][]Hash
+
+// NewMerkleTree returns the tree over leaves, which it keeps.
+func NewMerkleTree(network Network, leaves []Hash) (tree MerkleTree) {
+	scratch := slices.Clone(leaves)
+	for level := leaves; len(level) > 1; level = slices.Clone(scratch) {
+		tree, scratch = append(tree, level), reduceMerkleLevel(network, scratch)
+	}
+	return tree
+}
+
+// GetPath returns the siblings of the leaf at index, from the bottom up.
+func (t MerkleTree) GetPath(index int) []Hash {
 	path := []Hash{}
-	for level := slices.Clone(leaves); len(level) > 1; level, index = reduceMerkleLevel(network, level), index/2 {
+	for _, level := range t {
 		if sibling := index ^ 1; sibling < len(level) {
 			path = append(path, level[sibling])
 		}
+		index /= 2
 	}
 	return path
+}
+
+// ComputeMerklePath returns the path of one leaf.
+func ComputeMerklePath(network Network, leaves []Hash, index int) []Hash {
+	return NewMerkleTree(network, leaves).GetPath(index)
 }
 
 // VerifyMerklePath checks that leaf is at index among leafCount leaves under root.

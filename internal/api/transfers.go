@@ -85,9 +85,11 @@ func (s *Server) getReceipt(c *call) error {
 	if err != nil {
 		return err
 	}
-	// A proof hashes its whole block, which costs about one read for every 10 entries.
-	if err := c.chargeReads(int(block.Header.EntryCount / 10)); err != nil {
-		return err
+	// The first proof of a block hashes all of it, which costs about one read for every 10 entries.
+	if !s.ledger.HasCachedProofs(block.Height) {
+		if err := c.chargeReads(int(block.Header.EntryCount / 10)); err != nil {
+			return err
+		}
 	}
 	proof, err := s.ledger.GetEntryProof(key)
 	if err != nil {

@@ -42,14 +42,15 @@ func newDefaultLimits() limits {
 
 // Ledger is an open data directory. It is safe for concurrent use. Values that it returns must not be modified.
 type Ledger struct {
-	genesis   *protocol.Genesis
-	network   protocol.Network
-	limits    limits
-	directory *dataDirectory
-	log       *store.Log
-	index     *index
-	batches   *batchPool
-	damage    damageList
+	genesis    *protocol.Genesis
+	network    protocol.Network
+	limits     limits
+	directory  *dataDirectory
+	log        *store.Log
+	index      *index
+	batches    *batchPool
+	damage     damageList
+	entryTrees entryTreeCache
 
 	voteMutex      sync.Mutex
 	votes          *store.Register

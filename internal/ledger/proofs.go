@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// A cached entry takes 96 bytes, so the cache holds 12 MiB at most. That is 16 blocks at the peak load.
+const (
+	maxCachedTrees       = 16
+	maxCachedTreeEntries = 128 << 10
+)
+
+// entryTree has what the proofs of one block need, by entry index. It never changes.
+type entryTree struct {
+	height uint64
+	salts  []protocol.Hash
+	merkle protocol.MerkleTree
+}
+
+// entryTreeCache keeps the latest built trees, because a firm asks for many receipts of one block.
+type entryTreeCache struct {
+	mutex      sync.Mutex
+	trees      []*entryTree // oldest first
+	entryCount int
+}
+
+func (c *entryTreeCache) findLocked(height uint64) *entryTree {
+	if index := slices.IndexFunc(c.trees, func(tree *entryTree) bool { return tree.height == height }); index >= 0 {
+		return c.trees[index]
+	}
+	return nil
+}
+
+func (c *entryTreeCache) find(height uint64) *entryTree {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.findLocked(height)
+}
+
+func (c *entryTreeCache) add(tree *entryTree) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(tree.salts) > maxCachedTreeEntries || c.findLocked(tree.height) != nil {
+		return
+	}
+	c.trees, c.entryCount = append(c.trees, tree), c.entryCount+len(tree.salts)
+	for len(c.trees) > maxCachedTrees || c.entryCount > maxCachedTreeEntries {
+		c.entryCount -= len(c.trees[0].salts)
+		c.trees = slices.Delete(c.trees, 0, 1)
+	}
+}
+
+// HasCachedProofs reports whether GetEntryProof would now answer for the block at height without reading all of it.
+func (l *Ledger) HasCachedProofs(height uint64) bool { return l.entryTrees.find(height) != nil }
+
+// GetEntryProof returns the proof of a transfer against the header of its block. It reads the whole
+// block, unless its tree is cached. An operation has no proof, and gives ErrNotFound.
+func (l *Ledger) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
+	target, _, err := l.findEntryRow(key)
+	if err != nil {
+		return nil, err
+	}
+	if target.kind != kindTransfer {
+		return nil, fmt.Errorf("%w: ID %s is an operation, not a transfer", ErrNotFound, key.ID)
+	}
+	tree := l.entryTrees.find(target.height)
+	if tree == nil {
+		if tree, err = l.buildEntryTree(target.height); err != nil {
+			return nil, err
+		}
+		l.entryTrees.add(tree)
+	}
+	proof := &protocol.EntryProof{
+		Firm: key.Firm, Position: target.getPosition(), Result: target.result,
+		Salt: tree.salts[target.index], Path: tree.merkle.GetPath(int(target.index)),
+	}
+	if err := l.readContent(target, &proof.Transfer); err != nil {
+		return nil, err
+	}
+	return proof, nil
+}
+
+func (l *Ledger) buildEntryTree(height uint64) (*entryTree, error) {
+	record, err := l.readBlockRecord(height)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := l.readBlockEntries(height)
+	if err != nil {
+		return nil, err
+	}
+	salts, leaves := make([]protocol.Hash, 0, len(rows)), make([]protocol.Hash, 0, len(rows))
+	for batchIndex, hash := range record.Manifest {
+		address := record.batchAddresses[batchIndex]
+		batch, err := l.parseStoredBatch(hash, address)
+		if err != nil {
+			return nil, l.reportDamage(Damage{Height: height, Batch: hash}, err)
+		}
+		for _, entry := range listEntries(l.network, batch) {
+			// An entry without a position has no row.
+			if len(leaves) == len(rows) || rows[len(leaves)].content.address != address+store.RecordHeaderBytes+entry.content.address {
+				continue
+			}
+			salt := entry.transaction.DeriveEntrySalt(l.network, int(entry.index))
+			salts, leaves = append(salts, salt), append(leaves, protocol.HashEntry(l.network, salt, entry.contentHash, rows[len(leaves)].result))
+		}
+	}
+	if len(leaves) != len(rows) {
+		return nil, fmt.Errorf("block %d has %d entry rows, but its batches match %d", height, len(rows), len(leaves))
+	}
+	return &entryTree{height: height, salts: salts, merkle: protocol.NewMerkleTree(l.network, leaves)}, nil
+}
