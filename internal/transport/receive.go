@@ -3,55 +3,14 @@ package transport
 import (
 	"context"
 	"errors"
-	"math"
 	"net"
-	"runtime"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	// pollInterval is the longest that a packet waits in the socket while traffic is dense.
-	pollInterval = 4 * time.Millisecond
-	// arrivalTimeConstant is the time constant of the decaying count of arrivals.
-	arrivalTimeConstant = 4 * pollInterval
-	// minPacketsPerPoll is the density above which polling needs fewer wake-ups than waiting.
-	minPacketsPerPoll = 1.5
-	// socketErrorDelay keeps a persistent socket error from using a whole core.
-	socketErrorDelay = 100 * time.Millisecond
-)
-
-// socketPoller reads a Socket. It wakes for each packet while traffic is sparse, and every
-// pollInterval while it is dense. See journal/socket-polling.md.
-type socketPoller struct {
-	socket       Socket
-	packets      []Packet
-	lastCount    int
-	lastReadTime time.Time
-	arrivalCount float64
-}
-
-// readPackets may return no packet. The result is valid until the next call.
-func (s *socketPoller) readPackets() ([]Packet, error) {
-	var err error
-	switch {
-	case s.lastCount == len(s.packets):
-		runtime.Gosched()
-	case s.lastCount > 0 && s.arrivalCount > minPacketsPerPoll*float64(arrivalTimeConstant/pollInterval):
-		err = s.socket.Sleep(pollInterval - time.Since(s.lastReadTime))
-	default:
-		err = s.socket.Wait(time.Time{})
-	}
-	if err != nil {
-		return nil, err
-	}
-	count, err := s.socket.Read(s.packets)
-	now := time.Now()
-	s.arrivalCount = s.arrivalCount*math.Exp(-float64(now.Sub(s.lastReadTime))/float64(arrivalTimeConstant)) + float64(count)
-	s.lastCount, s.lastReadTime = count, now
-	return s.packets[:count], err
-}
+// socketErrorDelay keeps a persistent socket error from using a whole core.
+const socketErrorDelay = 100 * time.Millisecond
 
 // delivery is a message for a handler, which runs without Transport.mutex.
 type delivery struct {
