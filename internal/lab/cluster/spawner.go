@@ -6,13 +6,23 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"time"
 )
 
-// defaultMaxProcs covers a validator's bursts of signature checks. More threads would only spin.
-const defaultMaxProcs = 4
+const (
+	// defaultMaxProcs covers a validator's bursts of signature checks. More threads would only spin.
+	defaultMaxProcs = 4
+	// From minBatchScheduledPerCore validators on each core, context switches take a large part of the
+	// CPU. A waking thread then preempts no other, and timers may expire late, by timerSlackPerValidator
+	// for each validator of the core. See journal/one-host-efficiency.md.
+	minBatchScheduledPerCore = 8
+	timerSlackPerValidator   = 250 * time.Microsecond
+	maxTimerSlack            = 8 * time.Millisecond
+	batchTimeSlice           = 20 * time.Millisecond
+)
 
-// spawner starts every process from one thread. A child inherits that thread's core affinity before it
-// creates threads of its own, and the kernel kills it when that thread ends.
+// spawner starts every process from one thread. A child inherits that thread's core affinity and
+// scheduling policy before it creates threads of its own, and the kernel kills it when that thread ends.
 type spawner struct {
 	requests chan func()
 	maxProcs int
@@ -36,6 +46,9 @@ func newSpawner(validatorCount, maxProcs int) (*spawner, error) {
 	}
 	go func() {
 		runtime.LockOSThread() // never unlocked, so no other goroutine inherits the affinity
+		if perCore := validatorCount / len(cores); len(s.pinnedCores) > 0 && perCore >= minBatchScheduledPerCore {
+			setBatchScheduling(batchTimeSlice, min(time.Duration(perCore)*timerSlackPerValidator, maxTimerSlack))
+		}
 		for request := range s.requests {
 			request()
 		}

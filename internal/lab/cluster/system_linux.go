@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,6 +38,16 @@ func pinThread(core int) error {
 	var set unix.CPUSet
 	set.Set(core)
 	return unix.SchedSetaffinity(0, &set)
+}
+
+// setBatchScheduling applies to the calling thread. A refusal only costs CPU time, so it is ignored.
+// Linux before 6.12 ignores timeSlice.
+func setBatchScheduling(timeSlice, timerSlack time.Duration) {
+	if attributes, err := unix.SchedGetAttr(0, 0); err == nil {
+		attributes.Policy, attributes.Runtime = unix.SCHED_BATCH, uint64(timeSlice)
+		_ = unix.SchedSetAttr(0, attributes, 0)
+	}
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
 }
 
 // readText returns "" for a missing file, such as that of a process that has exited.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"syscall"
+	"time"
 )
 
 // The lab needs Linux for its process accounting and for children that die with it. These definitions
@@ -18,6 +19,7 @@ func listCores() ([]int, error) {
 
 func buildProcessAttributes() *syscall.SysProcAttr { return nil }
 func pinThread(int) error                          { return errors.ErrUnsupported }
+func setBatchScheduling(_, _ time.Duration)        {}
 func readConsumption(int) consumption              { return consumption{} }
 func isProcessStopped(int) bool                    { return true }
 func readHostTicks() (busy, total uint64)          { return 0, 0 }
