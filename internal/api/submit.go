@@ -159,12 +159,22 @@ func (b *submission) checkCapacity(candidates []candidate) []candidate {
 		if transaction.Operation != nil {
 			return false
 		}
-		if err := b.server.backend.CheckCapacity(transaction.Firm); err != nil {
+		if err := b.server.backend.CheckCapacity(transaction.Firm); err != nil && !b.isRetry(transaction) {
 			b.refuseTransaction(transaction, convertBackendError(err))
 			return true
 		}
 		return false
 	})
+}
+
+// isRetry reports whether the first transfer is pending or has a position. Its result needs no capacity.
+func (b *submission) isRetry(transaction candidate) bool {
+	key := transaction.EntryKey(0)
+	if b.server.backend.IsPending(key) {
+		return true
+	}
+	_, _, err := b.server.ledger.GetEntry(key)
+	return err == nil
 }
 
 // signatureChunkLength is long enough for the full gain of batch verification, and short enough that a

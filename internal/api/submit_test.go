@@ -179,6 +179,16 @@ func TestOverloadIsRefusedBeforeSignatureChecks(t *testing.T) {
 	expectEqual(t, "queued transactions", len(f.takeQueue(0)), 0)
 }
 
+func TestRetryGetsItsResultDuringOverload(t *testing.T) {
+	f := newFixture(t)
+	transaction := f.sign(farExpiry, f.newTransfer(1))
+	expectEqual(t, "status", f.post("", transaction).status, http.StatusAccepted)
+	f.backend.update(func() { f.backend.capacityErr = ErrFirmQuota })
+	expectEqual(t, "status while pending", f.post("", transaction).status, http.StatusAccepted)
+	f.commitBlock(f.takeQueue(2)[0])
+	expectEqual(t, "status once certified", (<-f.startSubmit(transaction)).Status, client.StatusSettled)
+}
+
 func TestLaggingValidatorAcceptsButDoesNotRefuseFromOldState(t *testing.T) {
 	f := newFixture(t)
 	expectEqual(t, "status", f.post("?min_height=1", f.sign(farExpiry, f.newTransfer(1))).status, http.StatusAccepted)
