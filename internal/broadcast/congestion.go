@@ -12,7 +12,8 @@ const (
 	// MaxCapacity is Status.Capacity without congestion, in payload bytes per second.
 	MaxCapacity = 24e6
 	minCapacity = 256e3
-	minDecrease = 0.95
+	// A decrease leaves at most minDecrease of the capacity, and at least maxDecrease of the load.
+	minDecrease, maxDecrease = 0.95, 0.3
 
 	controlInterval = 500 * time.Millisecond
 	// A first decrease needs this many congested intervals in a row.
@@ -163,9 +164,11 @@ func (c *congestion) update(now time.Time, queueAge time.Duration, packetCounts 
 	}
 	factor := 0.75
 	if isLossy {
-		factor = min(max(1-loss+c.baselineLoss, 0.3), 0.8)
+		factor = min(max(1-loss+c.baselineLoss, maxDecrease), 0.8)
 	}
 	// The decrease starts from the load, which every validator sees alike, so their capacities converge.
-	c.capacity, c.decreaseTime = max(min(c.capacity*minDecrease, c.load*factor), minCapacity), now
+	// If the load does not follow, only this validator's link is congested, and a lower capacity cures nothing.
+	floor := max(min(c.load*maxDecrease, c.capacity), minCapacity)
+	c.capacity, c.decreaseTime = max(min(c.capacity*minDecrease, c.load*factor), floor), now
 	clear(c.samples)
 }

@@ -15,6 +15,8 @@ type controlLoop struct {
 	packets transport.PacketCounts
 	// areLinksLossless attributes all missing shards to their relays.
 	areLinksLossless bool
+	// isLocal means that the batchers do not see the congestion, and ignore the capacity.
+	isLocal bool
 }
 
 func newControlLoop() *controlLoop {
@@ -28,7 +30,10 @@ func (l *controlLoop) run(duration time.Duration, offeredRate float64, delay tim
 	sentBytes := 0.0
 	for range duration / step {
 		l.now = l.now.Add(step)
-		rate := min(offeredRate, l.capacity)
+		rate := offeredRate
+		if !l.isLocal {
+			rate = min(rate, l.capacity)
+		}
 		sentBytes += rate * step.Seconds()
 		l.addLoad(int(rate*step.Seconds()), l.now)
 		for batcher := range protocol.ValidatorID(2) {
@@ -93,5 +98,14 @@ func TestShardsThatRelaysWithholdAreNotCongestion(t *testing.T) {
 	l.run(10*time.Second, 2e6, 0, func(protocol.ValidatorID, float64) float64 { return 0.35 })
 	if l.capacity != MaxCapacity {
 		t.Errorf("withheld shards lowered the capacity to %.0f bytes/s", l.capacity)
+	}
+}
+
+func TestLossOnOneLinkDoesNotDrainTheCapacity(t *testing.T) {
+	const offeredRate = 2e6
+	l := newControlLoop()
+	l.isLocal = true
+	if l.run(time.Minute, offeredRate, 0, func(protocol.ValidatorID, float64) float64 { return 0.15 }); l.capacity < offeredRate/4 {
+		t.Errorf("the capacity is %.0f bytes/s under a load of %.0f, expected at least a quarter of it", l.capacity, offeredRate)
 	}
 }

@@ -70,11 +70,12 @@ type Pool struct {
 	ledgerTime protocol.Time
 	progress   progress
 
-	ingress ingress
-	queue   batchQueue
-	batches batchTable
-	waits   map[protocol.Hash]*batchWait
-	pins    map[protocol.Hash]pin
+	ingress     ingress
+	queue       batchQueue
+	batches     batchTable
+	validations validationQueue
+	waits       map[protocol.Hash]*batchWait
+	pins        map[protocol.Hash]pin
 
 	pullCount                                     int
 	lastAdvertisementTime, lastSweepTime          time.Time
@@ -96,7 +97,7 @@ func New(config Config) *Pool {
 		quotas:      newQuotas(now),
 		height:      head.Height,
 		ledgerTime:  head.Timestamp,
-		progress:    progress{lastCommitTime: now, certifiedRate: totalByteRate, blockBytes: protocol.MaxBlockBytes, steadySince: now},
+		progress:    newProgress(now),
 		ingress:     newIngress(),
 		queue:       batchQueue{fingerprints: make(map[uint64]bool)},
 		batches:     newBatchTable(),
@@ -168,7 +169,7 @@ func (p *Pool) OnCommit(block *protocol.Block) {
 			p.removeBatch(held, true)
 		}
 	}
-	p.recordCommit(byteCount, now)
+	p.recordCommit(&block.Header, byteCount, now)
 	p.updateQuotas(now)
 	if term := p.computeTerm(); term != p.schedule.term {
 		p.schedule = newSchedule(p.config.Network, p.snapshot, term)
@@ -281,8 +282,8 @@ func (p *Pool) runTimers() {
 }
 
 func (p *Pool) logCongestion() {
-	if p.network.IsEconomizing {
-		p.config.Logger.Debug("the data plane is congested", "capacity", int(p.network.Capacity), "load", int(p.network.Load),
+	if p.network.IsEconomizing || p.progress.admittedRate < totalByteRate {
+		p.config.Logger.Debug("the data plane is congested", "admitted", int(p.progress.admittedRate), "capacity", int(p.network.Capacity), "load", int(p.network.Load),
 			"spread_ms", p.network.Spread.Milliseconds(), "rate", int(p.quotas.rate.total), "pending", int(p.quotas.pending.total),
 			"held", p.batches.byteCount, "unbatched", len(p.ingress.unbatched), "queued", p.queue.byteCount)
 	}

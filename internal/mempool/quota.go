@@ -21,8 +21,6 @@ const (
 	scheduledByteRate, unscheduledByteRate = 24e6, 16e6
 
 	admittedCapacityShare = 0.9
-	// While a block is late, the admitted rate may not grow far beyond the rate that was last certified.
-	provenRateMargin, minLateByteRate = 1.5, 3e6
 
 	// Early submitters keep what they took before the shares shrank, so pending bytes can exceed
 	// totalPendingBytes. Above overloadBytes, only firms far below their share may submit.
@@ -171,14 +169,9 @@ func (p *Pool) updateQuotas(now time.Time) {
 
 	// Congestion lowers only what is admitted. If it made receivers refuse batches, which each judges
 	// by its own measurements, the refused ones would have to be sent again.
-	windowRate := admittedCapacityShare * p.network.Capacity
-	admittedRate := windowRate
-	if p.isLedgerLate(now) {
-		// The round may be late because the load outgrew the CPUs, which no loss or queue need show yet.
-		admittedRate = min(admittedRate, max(provenRateMargin*p.progress.certifiedRate, minLateByteRate))
-	}
-	q.admittedPendingBytes = min(totalPendingBytes, windowRate*(2*p.config.RoundInterval+maxForwardTimeout).Seconds())
-	q.rate.admissionLevel = q.computeLevel(&q.rate, min(totalByteRate, admittedRate))
+	admittedRate := min(admittedCapacityShare*p.network.Capacity, p.computeAdmittedRate(now))
+	q.admittedPendingBytes = min(totalPendingBytes, admittedRate*(2*p.config.RoundInterval+maxForwardTimeout).Seconds())
+	q.rate.admissionLevel = q.computeLevel(&q.rate, admittedRate)
 	q.pending.admissionLevel = q.computeLevel(&q.pending, q.admittedPendingBytes)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -89,6 +90,10 @@ func (p *Pool) receiveBatch(encoded []byte, from origin) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidBatch, err)
 	}
+	p.startValidation(batch.Hash, from.route)
+	defer p.finishValidation()
+	// Goroutines that hand over to each other share a time slice, which would keep the others waiting.
+	runtime.Gosched()
 	held := p.describeBatch(batch, from)
 	isVerified := make([]bool, len(batch.Transactions))
 

@@ -9,52 +9,12 @@ import (
 )
 
 const (
-	// The ledger is stalled after this many round intervals without a block, and at least minStall.
-	stallRounds = 3
-	minStall    = 3 * time.Second
-	lateMargin  = 500 * time.Millisecond
-	// stalledBlockBytes limits a proposal at the start of a stall, because the other validators may have
-	// to download the whole block within one period. The limit halves with each further round interval,
-	// down to an empty block. After the stall it doubles with each block.
-	stalledBlockBytes = 4 << 20
 	// pulledBatchDelay is how long a pulled batch is advertised before it is proposed.
 	pulledBatchDelay = 500 * time.Millisecond
 	// A batch is overdue after a round interval and the time until it is advertised. Late relays can
 	// inflate the latter, so it has an upper bound.
 	minGossipTime, maxGossipTime = time.Second, 1500 * time.Millisecond
 )
-
-// progress tracks whether blocks are certified steadily.
-type progress struct {
-	lastCommitTime time.Time
-	certifiedRate  float64   // in bytes per second, over the latest rounds
-	blockBytes     int       // the current limit for proposals
-	steadySince    time.Time // when blockBytes last reached protocol.MaxBlockBytes
-}
-
-func (p *Pool) computeBlockLimit(now time.Time) int {
-	limit := p.progress.blockBytes
-	if stall := now.Sub(p.progress.lastCommitTime) - max(stallRounds*p.config.RoundInterval, minStall); stall > 0 {
-		limit = stalledBlockBytes >> (stall / p.config.RoundInterval)
-	}
-	if p.network.IsEconomizing {
-		limit = min(limit, max(int(2*p.network.Capacity*p.config.RoundInterval.Seconds()), protocol.MaxBatchBytes))
-	}
-	return limit
-}
-
-func (p *Pool) isLedgerLate(now time.Time) bool {
-	return now.Sub(p.progress.lastCommitTime) > p.config.RoundInterval+max(p.config.RoundInterval/4, lateMargin)
-}
-
-func (p *Pool) recordCommit(byteCount int, now time.Time) {
-	rate := float64(byteCount) / max(now.Sub(p.progress.lastCommitTime), p.config.RoundInterval).Seconds()
-	p.progress.certifiedRate = max(rate, (p.progress.certifiedRate+rate)/2)
-	if limit := p.computeBlockLimit(now); limit < protocol.MaxBlockBytes {
-		p.progress.blockBytes, p.progress.steadySince = min(max(2*limit, stalledBlockBytes), protocol.MaxBlockBytes), now
-	}
-	p.progress.lastCommitTime = now
-}
 
 // computeProposalDelay returns the time after its arrival at which a batch is probably widely held.
 func (p *Pool) computeProposalDelay(r route) time.Duration {

@@ -86,7 +86,7 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 	if !isAuthentic {
 		return false
 	}
-	t.packetCounts.recordPacket(used.window.highest-previousHighest, now-used.lastHeard)
+	t.packetCounts.recordPacket(used.window.highest-previousHighest, now-used.lastHeard, t.receiveDelay)
 	p.lastHeard, used.lastHeard = now, now
 	switch used {
 	case p.pending:

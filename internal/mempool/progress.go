@@ -1,0 +1,114 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// journal/backlog-drain.md has the measurements behind these values.
+const (
+	// The ledger is stalled after this many round intervals without a block, and at least minStall.
+	stallRounds = 3
+	minStall    = 3 * time.Second
+	lateMargin  = 500 * time.Millisecond
+	// stalledBlockBytes limits a proposal at the start of a stall, because the other validators may have
+	// to download the whole block within one period. The limit halves with each further round interval,
+	// down to an empty block. After the stall it doubles with each round that is not slow.
+	stalledBlockBytes = 4 << 20
+
+	// A round is slow if it takes half as long again as the usual one, and at least slowMargin longer. The
+	// usual duration is a percentile that a third of proposers cannot lower with wrong timestamps.
+	slowMargin                          = 400 * time.Millisecond
+	durationSamples, durationPercentile = 64, 40
+
+	// minAdmittedRate is 1.5 times the peak load, so slow rounds alone never cause a refusal of that load.
+	minAdmittedRate = 3e6
+	// While a block is late, the admitted rate is at most provenRateMargin times the last certified rate.
+	provenRateMargin = 1.5
+	// The admitted rate shrinks by rateDecrease with each slow round after the first in a row. With the
+	// nth other round in a row it grows by n times rateIncrease.
+	rateDecrease, rateIncrease = 0.8, 0.1
+)
+
+// progress derives the block limit and the admitted rate from how long rounds take. Every validator sees
+// nearly the same durations. A local signal would not do, because refused clients retry elsewhere, so the
+// least loaded validator would set the rate.
+type progress struct {
+	lastCommitTime time.Time
+	certifiedRate  float64   // in bytes per second, over the latest rounds
+	admittedRate   float64   // in bytes per second
+	blockBytes     int       // the current limit for proposals
+	steadySince    time.Time // when blockBytes last reached protocol.MaxBlockBytes
+
+	// durations are the latest times from a block's timestamp to its commit, oldest first.
+	durations []time.Duration
+	// slowCount and normalCount count the latest rounds of one kind. One of them is 0.
+	slowCount, normalCount int
+}
+
+func newProgress(now time.Time) progress {
+	return progress{lastCommitTime: now, certifiedRate: totalByteRate, admittedRate: totalByteRate, blockBytes: protocol.MaxBlockBytes, steadySince: now}
+}
+
+// recordDuration updates slowCount and normalCount.
+func (g *progress) recordDuration(duration time.Duration) {
+	g.durations = append(g.durations[max(len(g.durations)+1-durationSamples, 0):], duration)
+	usual := slices.Sorted(slices.Values(g.durations))[len(g.durations)*durationPercentile/100]
+	if duration > usual+max(usual/2, slowMargin) {
+		g.slowCount, g.normalCount = g.slowCount+1, 0
+	} else {
+		g.slowCount, g.normalCount = 0, g.normalCount+1
+	}
+}
+
+func (p *Pool) computeBlockLimit(now time.Time) int {
+	limit := p.progress.blockBytes
+	if stall := now.Sub(p.progress.lastCommitTime) - max(stallRounds*p.config.RoundInterval, minStall); stall > 0 {
+		limit = stalledBlockBytes >> (stall / p.config.RoundInterval)
+	}
+	if p.network.IsEconomizing {
+		limit = min(limit, max(int(2*p.network.Capacity*p.config.RoundInterval.Seconds()), stalledBlockBytes))
+	}
+	return limit
+}
+
+// computeAdmittedRate returns the network-wide rate of new transactions, in bytes per second, that the
+// rounds are expected to carry.
+func (p *Pool) computeAdmittedRate(now time.Time) float64 {
+	g := &p.progress
+	if now.Sub(g.lastCommitTime) > p.config.RoundInterval+max(p.config.RoundInterval/4, lateMargin) {
+		// The block may be late because the load outgrew the CPUs, which no loss or queue need show yet.
+		return min(g.admittedRate, max(provenRateMargin*g.certifiedRate, minAdmittedRate))
+	}
+	return g.admittedRate
+}
+
+func (p *Pool) recordCommit(header *protocol.Header, byteCount int, now time.Time) {
+	g := &p.progress
+	g.recordDuration(now.Sub(time.UnixMilli(int64(header.Timestamp))))
+
+	if rate := p.computeAdmittedRate(now); rate < g.admittedRate {
+		g.admittedRate, g.normalCount = rate, 0
+	}
+	if g.slowCount > 1 {
+		g.admittedRate = rateDecrease * min(g.admittedRate, max(p.quotas.rate.total, provenRateMargin*g.certifiedRate))
+	}
+	g.admittedRate = min(max(g.admittedRate*(1+rateIncrease*float64(g.normalCount)), minAdmittedRate), totalByteRate)
+
+	rate := float64(byteCount) / max(now.Sub(g.lastCommitTime), p.config.RoundInterval).Seconds()
+	g.certifiedRate = max(rate, (g.certifiedRate+rate)/2)
+	if limit := p.computeBlockLimit(now); limit < protocol.MaxBlockBytes {
+		if g.slowCount == 0 {
+			limit *= 2
+		}
+		// A block must hold more than one round admits, or a backlog would never shrink.
+		admittedBytes := int(provenRateMargin * g.admittedRate * p.config.RoundInterval.Seconds())
+		if g.blockBytes < protocol.MaxBlockBytes {
+			limit = max(limit, admittedBytes)
+		}
+		g.blockBytes, g.steadySince = min(max(limit, stalledBlockBytes), protocol.MaxBlockBytes), now
+	}
+	g.lastCommitTime = now
+}
