@@ -61,8 +61,8 @@ type Server struct {
 	limits    *limitTable
 	waiters   *waiterTable
 	diagnosis diagnosisCache
-	// verifiers bounds concurrent signature checks, so that clients cannot take every core from consensus.
-	verifiers chan struct{}
+	// workers bounds concurrent parsing and signature checks, so that clients cannot take every core from consensus.
+	workers chan struct{}
 	// running is read-locked by each request, and locked for good when Serve returns.
 	running sync.RWMutex
 }
@@ -81,9 +81,9 @@ func New(config Config) (*Server, error) {
 			Name: "dovetail_api_rejections_total",
 			Help: "Refused transfers and failed requests, by error code. Lookups that find nothing do not count.",
 		}, []string{"code"}),
-		limits:    newLimitTable(cmp.Or(config.FirmRate, DefaultFirmRate)),
-		waiters:   newWaiterTable(config.Ledger),
-		verifiers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		limits:  newLimitTable(cmp.Or(config.FirmRate, DefaultFirmRate)),
+		waiters: newWaiterTable(config.Ledger),
+		workers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 	s.genesis.State = nil
 	s.networkText = []string{s.network.String()}

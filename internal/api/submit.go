@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -85,7 +86,11 @@ func (b *submission) acceptRequest(willWait bool) error {
 	body, err := b.readBody()
 	var candidates []candidate
 	if err == nil {
-		candidates, err = b.parseBody(body)
+		err = b.runOnWorker(func() (err error) {
+			candidates, err = b.parseBody(body)
+			candidates = b.checkCapacity(candidates)
+			return err
+		})
 	}
 	// This precedes the charge, so that refused payments leave the reserve's rate to operations.
 	if refusal := b.checkReserveUse(candidates); refusal != nil {
@@ -96,7 +101,7 @@ func (b *submission) acceptRequest(willWait bool) error {
 	if err != nil {
 		return err
 	}
-	if candidates, err = b.verifySignatures(b.checkCapacity(candidates)); err != nil {
+	if candidates, err = b.verifySignatures(candidates); err != nil {
 		return err
 	}
 	if willWait {
@@ -108,6 +113,19 @@ func (b *submission) acceptRequest(willWait bool) error {
 		b.admitTransaction(transaction)
 	}
 	return nil
+}
+
+// runOnWorker runs work once one of the server's workers is free.
+func (b *submission) runOnWorker(work func() error) error {
+	select {
+	case b.server.workers <- struct{}{}:
+	case <-b.request.Context().Done():
+		return b.request.Context().Err()
+	}
+	defer func() { <-b.server.workers }()
+	// Without this, short requests would never find the workers busy, and all would run ahead of consensus.
+	runtime.Gosched()
+	return work()
 }
 
 // bytesPerRateToken makes a large or malformed body count against the firm's rate of transfers.
@@ -178,7 +196,7 @@ func (b *submission) isRetry(transaction candidate) bool {
 }
 
 // signatureChunkLength is long enough for the full gain of batch verification, and short enough that a
-// large request yields the verifier to others every few milliseconds.
+// large request yields the worker to others every few milliseconds.
 const signatureChunkLength = 256
 
 func (b *submission) verifySignatures(candidates []candidate) ([]candidate, error) {
@@ -188,15 +206,14 @@ func (b *submission) verifySignatures(candidates []candidate) ([]candidate, erro
 		for _, transaction := range chunk {
 			items = append(items, signature.NewTransactionItem(b.server.network, transaction.Transaction))
 		}
-		select {
-		case b.server.verifiers <- struct{}{}:
-		case <-b.request.Context().Done():
-			return nil, b.request.Context().Err()
-		}
-		invalidIndexes := signature.FindInvalid(items)
-		<-b.server.verifiers
-		for _, index := range invalidIndexes {
-			b.refuseTransaction(chunk[index], newProblem(client.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
+		err := b.runOnWorker(func() error {
+			for _, index := range signature.FindInvalid(items) {
+				b.refuseTransaction(chunk[index], newProblem(client.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
