@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -151,22 +152,24 @@ func (c *testCluster) sendPayload(payload []byte) {
 }
 
 // signShards returns the shard messages of validator 0. modify is optional, and runs before the tree is built.
-func (c *testCluster) signShards(kind byte, sequence uint64, payload []byte, parityCount int, modify func(*codeword)) (messages [][]byte) {
+func (c *testCluster) signShards(kind byte, sequence uint64, payload []byte, parityCount int, modify func(*codeword)) [][]byte {
+	return buildSignedShards(testNetwork, c.signers[0], kind, sequence, payload, parityCount, modify)
+}
+
+func buildSignedShards(network protocol.Network, signer crypto.Signer, kind byte, sequence uint64, payload []byte, parityCount int, modify func(*codeword)) (messages [][]byte) {
 	h := header{broadcastID: broadcastID{0, sequence}, length: len(payload), shardCount: countDataShards(len(payload)) + parityCount}
-	encoded, root, err := encodePayload(testNetwork, h, payload)
+	encoded, root, err := encodePayload(network, h, payload)
 	if err != nil {
-		c.t.Fatal(err)
+		panic(err)
 	}
 	if modify != nil {
 		modify(&encoded)
 		for index := range h.shardCount {
-			encoded.tree.setLeaf(index, hashLeaf(testNetwork, &h, index, encoded.getShard(index)))
+			encoded.tree.setLeaf(index, hashLeaf(network, &h, index, encoded.getShard(index)))
 		}
-		root = encoded.tree.computeRoot(testNetwork, h.broadcastID)
+		root = encoded.tree.computeRoot(network, h.broadcastID)
 	}
-	if encoded.signature, err = protocol.SignDigest(c.signers[0], h.computeDigest(testNetwork, root)); err != nil {
-		c.t.Fatal(err)
-	}
+	encoded.signature = require.Value(protocol.SignDigest(signer, h.computeDigest(network, root)))
 	for index := range h.shardCount {
 		messages = append(messages, encoded.appendShard(nil, kind, index))
 	}
