@@ -120,7 +120,12 @@ func (n *node) runConsensus(ctx context.Context, core *consensus.Core) error {
 func (n *node) performAction(ctx context.Context, action consensus.Action) {
 	switch action := action.(type) {
 	case consensus.Send:
-		n.messenger.Multicast(transport.Consensus, action.To, consensus.EncodeMessage(action.Message))
+		data := consensus.EncodeMessage(action.Message)
+		if isResponse(action) && !n.responses.allowResponse(action.To[0], n.messages.getWeight(action.To[0]), len(data), time.Now()) {
+			n.metrics.droppedMessages.WithLabelValues(dropResponseLimit).Inc()
+			return
+		}
+		n.messenger.Multicast(transport.Consensus, action.To, data)
 		n.observeVote(action.Message)
 	case consensus.Broadcast:
 		n.messenger.Broadcast(transport.Consensus, consensus.EncodeMessage(action.Message))

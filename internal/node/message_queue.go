@@ -24,6 +24,7 @@ const (
 	dropMalformed     = "malformed"
 	dropQueueFull     = "queue_full"
 	dropSenderIgnored = "sender_ignored"
+	dropResponseLimit = "response_limit"
 )
 
 // messageQueue holds the consensus messages that the core has not handled yet. Each sender has its own
@@ -87,6 +88,13 @@ func (q *messageQueue) setStakes(validators []protocol.Validator) {
 		q.getSender(validators[index].ID).stakeWeight = (1 - evenWeightShare) * float64(validators[index].Stake) / float64(totalStake)
 	}
 	q.evenWeight = evenWeightShare / float64(len(validators))
+}
+
+// getWeight returns the share of id in resources that peers compete for. The validators' weights sum to 1.
+func (q *messageQueue) getWeight(id protocol.ValidatorID) float64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.getSender(id).stakeWeight + q.evenWeight
 }
 
 // ignoreSender makes findDropCause refuse the messages of id before the monotonic time until.

@@ -33,7 +33,7 @@ func newMetrics(n *node) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.05, 1.5, 14),
 		}, []string{"phase"}),
 		droppedMessages: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "dovetail_consensus_dropped_messages_total", Help: "Consensus messages dropped before processing.",
+			Name: "dovetail_consensus_dropped_messages_total", Help: "Consensus messages dropped before processing, and responses dropped before sending.",
 		}, []string{"cause"}),
 	}
 	m.registry.MustRegister(m.tasks, m.phases, m.droppedMessages, stateCollector{n})

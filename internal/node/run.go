@@ -48,9 +48,10 @@ type node struct {
 
 	messages *messageQueue
 	events   chan consensus.Event
-	// observedVotes, coreSets and coreHeight, the height of the core's head, belong to the consensus goroutine.
+	// responses, observedVotes, coreSets and coreHeight, the height of the core's head, belong to the consensus goroutine.
 	coreSets      map[uint64]*verify.ValidatorSet
 	coreHeight    uint64
+	responses     responseLimiter
 	observedVotes map[string]protocol.Hash
 
 	coreMutex sync.Mutex
@@ -104,6 +105,7 @@ func openNode(config Config, options Options, use func(*node, []net.Listener) er
 		sets:                newValidatorSets(store),
 		candidates:          newCandidates(),
 		messages:            newMessageQueue(),
+		responses:           newResponseLimiter(),
 		events:              make(chan consensus.Event, maxQueuedEvents),
 		coreSets:            make(map[uint64]*verify.ValidatorSet),
 		observedVotes:       make(map[string]protocol.Hash),
