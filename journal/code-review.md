@@ -29,20 +29,50 @@ Each test failed before its fix.
 Retired keys could also have stayed in the registry. That is simpler, but one firm can retire about 200 keys in
 each block, and the registry is in memory and in every checkpoint.
 
+## Fixed later
+
+Each test fails with its fix removed.
+
+| Defect | Fix | Test |
+| --- | --- | --- |
+| The `go_` and `process_` metrics showed the building of a block before its proposal. | They are served 15 to 30 s late, and a build of over 10 s is given up. | `TestBuildingBlockChangesNoMetricLogMessageOrDiagnosis`, `TestServedResourceSampleIsOlderThanAnyBuildAndIsRenewed` |
+| Many small validators could fill the one consensus queue. | A bounded queue for each sender, served by start-time fair queueing, weighted by stake. | `TestFloodOfManySmallValidatorsNeitherDisplacesNorDelaysVotes`, `TestBacklogIsServedByStakeAndSize` |
+| A message of a peer that the core ignores was still decoded and queued, and ran every rule. | It is dropped on arrival. | `TestMessagesOfAnIgnoredSenderAreDroppedBeforeDecoding` |
+| The limit on responses was the same for each peer: 700 small validators could request 49 MB/s of committee quorums, twice the link. | A shared limit, and above it one for each peer by stake. | `TestRequestsOfManySmallValidatorsCannotFillTheLink` |
+| Every validated proposal's execution stayed in memory until its height was applied. | A cache of 128 MiB. An evicted execution is repeated when its block is certified or gets a child. | `TestExecutionsAboveTheLimitAreFreedAndRepeatedOnDemand` |
+| A thief with an access key could exhaust the firm's API limits, and so delay the revocation. | Small operations fall back to a reserve of their source host. | `TestRevocationIsAcceptedWhileAStolenAccessKeyExhaustsTheFirmsLimits` |
+| A batch that was pending both at the last checkpoint and at a crash kept its space. | Each checkpoint lists such batches in an optional file. | `TestBatchPendingAtACheckpointAndACrashReleasesItsSpace` |
+
+The options below were rejected by reasoning, and were not built.
+
+- **Metrics.** A sample at each block's application looks independent of the seat, but the next round overlaps, and its build
+  can already be running. Skipping the sample during a build reveals the seat by the skip. Waiting for a later block before
+  serving it freezes the memory metrics during a stall, when operators need them.
+- **Queue.** Charging each sender its measured CPU time would charge one honest voter for the pairing that its vote
+  completes. Costly invalid messages are already limited to three for each peer in 30 s, so a message is charged by its size.
+- **Revocation.** Limits for each access key do not help, because the thief has the firm's own key. A reserve for each firm
+  can be exhausted with forged operations. The source host is the one thing that the thief does not share.
+- **Orphans.** Scanning the log from the oldest pending batch needs no file, but must then find every block that refers to a
+  scanned batch. Damaged and repaired block records make that unreliable, and a mistake erases certified data.
+
+An execution of 655,360 minimal transfers and its batches measured 319 MiB of heap. The cache's estimate for it is 348 MiB.
+
 ## Open
 
-Only the first has a test. The others come from reading.
+[guarantees.md](../docs/guarantees.md#what-faulty-members-can-still-do) states the first five for users, and `api.md` and
+`storage.md` the last two. Only the first has a test.
 
 - **Copied keys.** A firm can register a public key that it saw in a proposal or a pending operation, and that
   change then fails. The operation is signed, and removing the firm ends it
   (`TestCopiedKeyFailsAnAdmissionUntilItsCopierIsRemoved`). A full fix needs a proof of possession, bound to the
   firm, for every key, and an X25519 key cannot sign one.
-- **Limits that ignore stake.** The work limit is for each firm, and the message limit for each peer, in front of
-  one shared consensus queue. Many small firms together can slow blocks or displace votes.
-- **Large proposals.** A faulty proposer's block of 32 MiB holds about 745,000 minimal transfers. Each validated
-  proposal's execution stays in memory until its height is applied.
+- **The work limit ignores stake.** It decides the result `limit_exceeded`, which headers commit to, so a change would make
+  stored chains invalid. Each faulty firm can add about 50 ms to a block.
+- **The transport's message limit ignores stake.** Decryption precedes the fair queue, and the queue divides the
+  consensus goroutine's time without capping it.
+- **Large proposals.** The latest two executions and their parents stay in memory whatever their size, and the pool keeps
+  each proposal's batches for up to 30 s.
 - **Traffic to third parties.** A firm can still register any unicast or loopback address, which then receives
   handshakes. A member that can forge its source address can also redirect its own sessions.
-- **Rate limit.** The API's limit for a firm applies before it reads the request, so a thief who also has an
-  access key can delay a revocation.
-- **Orphaned batches.** A batch that was pending both at the last checkpoint and at a crash keeps its space.
+- **TLS connections.** Sixteen hosts can take all 4,096 connections of one validator, without a credential.
+- **Orphaned batches.** They keep their space if the start after the crash is interrupted or finds a damaged block.
