@@ -2,6 +2,7 @@
 package devnet
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	cryptorand "crypto/rand"
 	"encoding/binary"
@@ -9,13 +10,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/internal/dkg"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -108,22 +108,15 @@ func (n *Network) generateValidators(spec *Spec, seed protocol.Hash) error {
 	n.Validators = make([]*keys.Validator, count)
 	n.Genesis.Snapshot.Validators = make([]protocol.Validator, count)
 	n.Genesis.State.Registrations = make([]protocol.Registration, count)
-	workerErrors := make([]error, runtime.GOMAXPROCS(0))
-	var workers sync.WaitGroup
-	for worker := range workerErrors {
-		workers.Go(func() {
-			for index := worker; index < count; index += len(workerErrors) {
-				if n.Validators[index], workerErrors[worker] = keys.GenerateValidator(newRandom(seed, "validator", index)); workerErrors[worker] != nil {
-					return
-				}
-				validator, registration := spec.Validators[index], n.Validators[index].BuildRegistration(spec.Parameters.NetworkName)
-				n.Genesis.Snapshot.Validators[index] = protocol.Validator{ID: protocol.ValidatorID(index), Firm: validator.Firm, Stake: validator.Stake, Keys: registration.Keys}
-				n.Genesis.State.Registrations[index] = protocol.Registration{Address: validator.Address, Possession: registration.Possession}
-			}
-		})
-	}
-	workers.Wait()
-	return errors.Join(workerErrors...)
+	return cmp.Or(parallel.CollectErrors(count, func(index int) (err error) {
+		if n.Validators[index], err = keys.GenerateValidator(newRandom(seed, "validator", index)); err != nil {
+			return err
+		}
+		validator, registration := spec.Validators[index], n.Validators[index].BuildRegistration(spec.Parameters.NetworkName)
+		n.Genesis.Snapshot.Validators[index] = protocol.Validator{ID: protocol.ValidatorID(index), Firm: validator.Firm, Stake: validator.Stake, Keys: registration.Keys}
+		n.Genesis.State.Registrations[index] = protocol.Registration{Address: validator.Address, Possession: registration.Possession}
+		return nil
+	})...)
 }
 
 func (n *Network) generateFirms(spec *Spec, seed protocol.Hash) error {

@@ -11,16 +11,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/devnet/cluster"
 	"github.com/dovetail-clearing/dovetail/internal/node"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 )
 
 const (
@@ -256,17 +255,12 @@ func (c *consortium) timeSteps(ctx context.Context, steps []step) error {
 			durations, byteCounts = append(durations, time.Since(start)), append(byteCounts, len(output))
 		}
 		printRow("`"+strings.TrimSpace(commandName.FindString(s.template))+"`", durations, byteCounts)
-		var group sync.WaitGroup
-		errs, slots := make([]error, count), make(chan struct{}, runtime.GOMAXPROCS(0))
-		for firm := timedFirmCount; firm < count; firm++ {
-			slots <- struct{}{}
-			group.Go(func() {
-				_, errs[firm] = c.runStep(ctx, s, firm)
-				<-slots
-			})
-		}
-		if group.Wait(); errors.Join(errs...) != nil {
-			return errors.Join(errs...)
+		errs := parallel.CollectErrors(count-len(durations), func(index int) error {
+			_, err := c.runStep(ctx, s, len(durations)+index)
+			return err
+		})
+		if err := errors.Join(errs...); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/dkg"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -30,7 +30,7 @@ func Assemble(parameters protocol.Parameters, paths []string) (*MemberList, []ke
 	list := &MemberList{FormatVersion: protocol.FormatVersion, Parameters: parameters}
 	excluded := []keys.IgnoredFile{}
 	members := make([]*Member, len(paths))
-	failures := runChecks(len(paths), func(index int) (err error) {
+	failures := parallel.CollectErrors(len(paths), func(index int) (err error) {
 		members[index], err = ReadMember(parameters.NetworkName, paths[index])
 		return err
 	})
@@ -44,18 +44,6 @@ func Assemble(parameters protocol.Parameters, paths []string) (*MemberList, []ke
 	slices.SortFunc(list.Members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	list.Members = slices.CompactFunc(list.Members, func(a, b Member) bool { return a.Hash() == b.Hash() })
 	return list, excluded, list.checkCombination()
-}
-
-// runChecks returns the result of check for each index below count. It runs them in parallel, because
-// each validator's proof of possession takes over a millisecond.
-func runChecks(count int, check func(index int) error) []error {
-	failures := make([]error, count)
-	var checks sync.WaitGroup
-	for index := range count {
-		checks.Go(func() { failures[index] = check(index) })
-	}
-	checks.Wait()
-	return failures
 }
 
 // ReadMember reads the file at path with ParseMember.
@@ -72,7 +60,7 @@ func ParseMemberList(data []byte) (*MemberList, error) {
 	if err := cmp.Or(list.Parameters.Validate(), list.checkCombination()); err != nil {
 		return nil, err
 	}
-	failures := runChecks(len(list.Members), func(index int) error { return list.Members[index].Check(list.Parameters.NetworkName) })
+	failures := parallel.CollectErrors(len(list.Members), func(index int) error { return list.Members[index].Check(list.Parameters.NetworkName) })
 	if err := cmp.Or(failures...); err != nil {
 		return nil, err
 	}

@@ -3,7 +3,7 @@ package checker
 import (
 	"fmt"
 
-	"github.com/dovetail-clearing/dovetail/internal/lab/plan"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -14,7 +14,7 @@ func (c *Checker) checkChain() {
 	network, parameters := c.Plan.Network, &c.Plan.Genesis.Parameters
 	sets := c.buildValidatorSets()
 	blocks, errs := make([]protocol.CertifiedHeader, len(c.blocks)), make([]error, len(c.blocks))
-	plan.RunParallel(len(blocks), func(index int) {
+	parallel.Run(len(blocks), func(index int) {
 		block := &blocks[index]
 		if errs[index] = codec.Decode(c.blocks[index].Encoded, block); errs[index] != nil {
 			return

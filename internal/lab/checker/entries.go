@@ -6,8 +6,8 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/dovetail-clearing/dovetail/internal/lab/plan"
 	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -52,7 +52,7 @@ func (c *Checker) checkEntries() {
 	windowLength := 4 * runtime.GOMAXPROCS(0) // bounds the memory of a long run
 	for first := 0; first < len(c.Chain); first += windowLength {
 		window := make([]rebuiltBlock, min(windowLength, len(c.Chain)-first))
-		plan.RunParallel(len(window), func(index int) {
+		parallel.Run(len(window), func(index int) {
 			window[index] = c.rebuildBlock(c.Plan.Workload.NewBuilder(identity), references[first+index])
 		})
 		for index, block := range window {

@@ -22,6 +22,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/lab/plan"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/node"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 )
 
 // Config configures a Cluster.
@@ -103,7 +104,7 @@ func Start(config Config) (_ *Cluster, err error) {
 // runOnMembers calls action for members in parallel, each with its mutex held, and returns one error.
 func runOnMembers(members []*member, action func(*member) error) error {
 	var failure atomic.Pointer[error]
-	plan.RunParallel(len(members), func(index int) {
+	parallel.Run(len(members), func(index int) {
 		m := members[index]
 		m.mutex.Lock()
 		defer m.mutex.Unlock()

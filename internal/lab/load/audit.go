@@ -13,8 +13,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
-	"github.com/dovetail-clearing/dovetail/internal/lab/plan"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -34,7 +34,7 @@ func (d *Driver) Audit(ctx context.Context) {
 	var certificateBudget atomic.Int64
 	certificateBudget.Store(int64(max(1, auditCertificateCount/len(d.plan.Hosts))))
 	var evidenceOwners sync.Map
-	plan.RunParallel(len(d.validators), func(index int) {
+	parallel.Run(len(d.validators), func(index int) {
 		validator := d.validators[index]
 		if height == 0 || d.readStatus(ctx, validator, height, d.timeout) == 0 {
 			return

@@ -16,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/lab/plan"
 	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 )
 
 const (
@@ -95,7 +96,7 @@ func (d *Driver) Resume(chunk *history.Chunk) {
 // CountReadyValidators returns how many of the host's validators show height or more, and their total.
 func (d *Driver) CountReadyValidators(ctx context.Context, height uint64) (readyCount, total int) {
 	var count atomic.Int64
-	plan.RunParallel(len(d.validators), func(index int) {
+	parallel.Run(len(d.validators), func(index int) {
 		var status client.Status
 		if d.get(ctx, d.validators[index], "/v1/status", nil, &status, setupTimeout) == nil && status.Height >= height {
 			count.Add(1)

@@ -7,10 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
-	"runtime"
 	"strconv"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
@@ -104,18 +101,4 @@ func (p *Plan) BuildIdentity(startTime time.Time) *workload.Identity {
 		identity.PaymentKeys[index] = signature.NewSigner(firm.Payment)
 	}
 	return identity
-}
-
-// RunParallel calls work for each index below count, on a few goroutines for each core.
-func RunParallel(count int, work func(index int)) {
-	var next atomic.Int64
-	var group sync.WaitGroup
-	for range min(count, max(8, runtime.GOMAXPROCS(0))) {
-		group.Go(func() {
-			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
-				work(index)
-			}
-		})
-	}
-	group.Wait()
 }
