@@ -242,6 +242,15 @@ func (c *Core) sendToAggregators(epoch *epochState, vote Message, aggregators ..
 	c.send(epoch, vote, aggregators...)
 }
 
+// cancelVoteCopies drops the copies of stake votes when their round is applied, because a prepare promises
+// batches that are retained only until then.
+func (c *Core) cancelVoteCopies() {
+	c.copies = slices.DeleteFunc(c.copies, func(pending delayedCopy) bool {
+		_, isStakeVote := pending.action.(Send)
+		return isStakeVote
+	})
+}
+
 func (c *Core) advanceCopies() {
 	c.copies = slices.DeleteFunc(c.copies, func(pending delayedCopy) bool {
 		isDue := c.hasReached(pending.at)

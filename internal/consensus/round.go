@@ -156,12 +156,13 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	p := c.current.period
 	if previous != nil && !previous.isApplying && !p.hasTimers {
 		// Catch-up probably has the next block too, so a proposal now would be wasted.
-		p.start = max(p.start, c.now.Monotonic+c.timing.getPriorityTimeout())
+		p.start = max(p.start, c.now.Monotonic+c.timing.getMessageDelay())
 	}
 	if p.hasTimers {
 		c.startPeriodTimer(p)
 	}
 	c.next, c.nextParents = nil, nil
+	c.cancelVoteCopies()
 	c.epochs = slices.DeleteFunc(c.epochs, func(epoch *epochState) bool { return epoch.number < c.parameters.GetEpoch(head.Header.Height) })
 	c.buffer.needsReplay = true
 	c.openSeedCollector()

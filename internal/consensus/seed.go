@@ -41,7 +41,7 @@ func (c *Core) openSeedCollector() {
 		epoch:     epoch,
 		signers:   signers,
 		// The delay lets the collectors apply the same block first.
-		sendAt: c.now.Monotonic + c.timing.getPriorityTimeout()/2,
+		sendAt: c.now.Monotonic + c.timing.getMessageDelay()/2,
 	}
 }
 

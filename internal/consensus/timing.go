@@ -20,7 +20,7 @@ const (
 	maxResendInterval      = time.Second
 	// Timers grow by timerGrowth times the square of the period, up to maxGrowthPeriod.
 	timerGrowth, maxGrowthPeriod = 40 * time.Millisecond, 32
-	// jitterThreshold is the priority timeout above which small broadcasts are sent in several copies.
+	// jitterThreshold is the message delay above which small broadcasts are sent in several copies.
 	jitterThreshold = 180 * time.Millisecond
 	copySpacing     = 15 * time.Millisecond
 	// The wall clock is trusted if peers' timestamps arrive between these ages, in milliseconds.
@@ -77,23 +77,30 @@ func newTiming(interval time.Duration) timing {
 	return timing{interval: interval, priorityDelays: sampleWindow{capacity: 64}, clockOrigins: sampleWindow{capacity: 64}}
 }
 
-// getPriorityTimeout estimates the time by which nearly every honest priority has arrived. It
-// extrapolates from the lower quantiles, because faulty proposers can place the upper third anywhere.
-func (t *timing) getPriorityTimeout() time.Duration {
+// getPriorityTimeout estimates the time by which most of a committee has the best priority. The rest
+// only splits the vote, which costs less than waiting for it.
+func (t *timing) getPriorityTimeout() time.Duration { return t.estimateArrival(50) }
+
+// getMessageDelay estimates the time by which nearly every honest priority has arrived.
+func (t *timing) getMessageDelay() time.Duration { return t.estimateArrival(100) }
+
+// estimateArrival adds rangePercent of the range from p10 to p60 to p60. It extrapolates from the lower
+// quantiles, because faulty proposers can place the upper third anywhere.
+func (t *timing) estimateArrival(rangePercent time.Duration) time.Duration {
 	if t.priorityDelays.count < minSampleCount {
 		return min(initialPriorityTimeout, t.interval/2)
 	}
 	low, high := time.Duration(t.priorityDelays.getPercentile(10)), time.Duration(t.priorityDelays.getPercentile(60))
-	return min(high+(high-low)+minPriorityTimeout, maxPriorityTimeout)
+	return min(high+(high-low)*rangePercent/100+minPriorityTimeout, maxPriorityTimeout)
 }
 
 func (t *timing) computeTimers(period uint32) periodTimers {
-	priority := t.getPriorityTimeout()
-	step := max(priority*3/2+50*time.Millisecond, minStepTimeout)
-	timers := periodTimers{priority: priority, step: step, stakeVote: max(4*step, minStakeVoteTimeout)}
+	delay := t.getMessageDelay()
+	step := max(delay*3/2+50*time.Millisecond, minStepTimeout)
+	timers := periodTimers{priority: t.getPriorityTimeout(), step: step, stakeVote: max(4*step, minStakeVoteTimeout)}
 	if period > 0 {
 		// Validators enter a later period up to one message delay apart.
-		timers.priority *= 2
+		timers.priority = 2 * delay
 		// Growth is added, not multiplied, so that validators with different measurements converge.
 		count := time.Duration(min(period, maxGrowthPeriod))
 		growth := count * count * timerGrowth
@@ -106,13 +113,13 @@ func (t *timing) computeTimers(period uint32) periodTimers {
 
 // getResendInterval exceeds the usual time from a stake vote to its quorum.
 func (t *timing) getResendInterval() time.Duration {
-	return min(3*t.getPriorityTimeout()+100*time.Millisecond, maxResendInterval)
+	return min(3*t.getMessageDelay()+100*time.Millisecond, maxResendInterval)
 }
 
 // getCopyCount returns the number of copies of a priority, a committee vote, a prepare or a commit. The
 // first of several independently delayed copies arrives sooner than one.
 func (t *timing) getCopyCount() int {
-	if t.getPriorityTimeout() > jitterThreshold {
+	if t.getMessageDelay() > jitterThreshold {
 		return 2
 	}
 	return 1

@@ -57,6 +57,12 @@ func TestRandomScenariosWithRealCryptography(t *testing.T) {
 	}
 }
 
+// In this run a validator applies another block less than 15 ms after it sent a prepare.
+func TestNoPrepareIsCopiedAfterItsRoundIsApplied(t *testing.T) {
+	t.Parallel()
+	runScenario(t, GenerateScenario(16113, 0))
+}
+
 // Larger networks take minutes: run TestRandomScenarios with -validators 2000.
 func TestRandomScenarioWithManyValidators(t *testing.T) {
 	t.Parallel()
