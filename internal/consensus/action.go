@@ -18,6 +18,11 @@ type Broadcast struct {
 	Message Message
 }
 
+// FollowsStakeOrder reports whether a Broadcast of message should reach the most stake first. Otherwise
+// the order should be random: every validator's clients wait for a CommitQuorum, and each peer then comes
+// early at one of the aggregators.
+func FollowsStakeOrder(message Message) bool { return message.Kind() != KindCommitQuorum }
+
 // SaveRecord atomically replaces the vote record. The driver makes Record and the batches of Retained
 // durable, keeps those batches until the next SaveRecord or until their round is applied, and then
 // sends RecordSaved. At most one SaveRecord is outstanding. If the write fails, the driver must stop.

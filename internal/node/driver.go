@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"time"
 
@@ -128,7 +129,7 @@ func (n *node) performAction(ctx context.Context, action consensus.Action) {
 		n.messenger.Multicast(transport.Consensus, action.To, data)
 		n.observeVote(action.Message)
 	case consensus.Broadcast:
-		n.messenger.Broadcast(transport.Consensus, consensus.EncodeMessage(action.Message))
+		n.broadcastMessage(action.Message)
 	case consensus.CatchUp:
 		if action.IsProven {
 			n.syncer.RaiseTarget(action.Height, action.Peer)
@@ -141,6 +142,17 @@ func (n *node) performAction(ctx context.Context, action consensus.Action) {
 	default:
 		n.tasks.Go(func() error { return n.performSlowAction(ctx, action) })
 	}
+}
+
+func (n *node) broadcastMessage(message consensus.Message) {
+	data := consensus.EncodeMessage(message)
+	if consensus.FollowsStakeOrder(message) {
+		n.messenger.Broadcast(transport.Consensus, data)
+		return
+	}
+	peers := n.messenger.ListPeers()
+	mathrand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	n.messenger.Multicast(transport.Consensus, peers, data)
 }
 
 // saveVoteRecord saves the record of round.

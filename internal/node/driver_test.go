@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -160,5 +161,47 @@ func TestVoteRecordWaitsOnlyForMissingBatchOfValidatedUnappliedBlock(t *testing.
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		defer cancel()
 		requireSave(ctx, 1, "validated block", context.DeadlineExceeded)
+	})
+}
+
+// orderMessenger records the recipients of each Multicast.
+type orderMessenger struct {
+	transport.Messenger
+	peers          []protocol.ValidatorID
+	orders         [][]protocol.ValidatorID
+	broadcastCount int
+}
+
+func (m *orderMessenger) ListPeers() []protocol.ValidatorID { return slices.Clone(m.peers) }
+
+func (m *orderMessenger) Multicast(_ transport.Channel, to []protocol.ValidatorID, _ []byte) {
+	m.orders = append(m.orders, to)
+}
+
+func (m *orderMessenger) Broadcast(transport.Channel, []byte) { m.broadcastCount++ }
+
+func TestOnlyCommitQuorumsLeaveInRandomOrder(t *testing.T) {
+	messenger := new(orderMessenger)
+	for id := range protocol.ValidatorID(100) {
+		messenger.peers = append(messenger.peers, id)
+	}
+	n := &node{messenger: messenger}
+	for _, message := range []consensus.Message{&consensus.PrepareQuorum{}, &consensus.CommitQuorum{}, &consensus.CommitQuorum{}} {
+		n.broadcastMessage(message)
+	}
+	orders := messenger.orders
+	if messenger.broadcastCount != 1 || len(orders) != 2 || slices.Equal(orders[0], orders[1]) || !slices.Equal(slices.Sorted(slices.Values(orders[0])), messenger.peers) {
+		t.Errorf("sent %d broadcasts and multicasts to %v, expected 1 and two different permutations of the peers", messenger.broadcastCount, orders)
+	}
+}
+
+func TestPeersCarryTheirStake(t *testing.T) {
+	inspectNode(t, Options{}, func(n *node, _ *devnet.Network) {
+		registry := n.ledger.Head().Registry
+		for index, peer := range listPeers(registry, nil) {
+			if expected := registry.Snapshot.Validators[index].Stake; peer.Stake != expected {
+				t.Errorf("peer %d has stake %d, expected %d", peer.ID, peer.Stake, expected)
+			}
+		}
 	})
 }

@@ -119,6 +119,9 @@ func listPeers(registry *ledger.Registry, bootstrapPeers []BootstrapPeer) []tran
 			addKey(validator.ID, validator.Keys.Transport)
 		}
 	}
+	for _, validator := range registry.Snapshot.Validators {
+		peers[validator.ID].Stake = validator.Stake
+	}
 	for _, bootstrap := range bootstrapPeers {
 		if int(bootstrap.Validator) >= len(peers) {
 			peers = append(peers, make([]transport.Peer, int(bootstrap.Validator)+1-len(peers))...)

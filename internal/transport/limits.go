@@ -58,34 +58,38 @@ const (
 	// sendBurstBytes holds a full datagram for each of 2,000 peers, and fits the 5 MB that a 200 Mbit/s
 	// link queues in 200 ms.
 	sendBurstBytes = 3 << 20
+	// bulkBurstBytes is the part of the burst that Data and Fetch may use. A larger one would wait in the
+	// queue of a slow or shared link, where votes cannot overtake it. See journal/fan-out.md.
+	bulkBurstBytes = 256 << 10
 	// pacingQuantumBytes is the least that the sender waits for, which bounds its wake-ups.
 	pacingQuantumBytes = 128 << 10
 	// packetHeaderBytes counts IPv6 and UDP headers.
 	packetHeaderBytes = 48
 )
 
-// pacer keeps the sender below a peak rate and a sustained rate.
-type pacer struct {
+// Pacer keeps a sender below a peak rate and a sustained rate. Its times count from any fixed origin.
+type Pacer struct {
 	sustainedLimit  rateLimit
 	peak, sustained tokenBucket
 }
 
-func newPacer(bytesPerSecond int) pacer {
-	return pacer{sustainedLimit: rateLimit{perSecond: cmp.Or(bytesPerSecond, defaultSendBytesPerSecond), burst: sendBurstBytes}}
+// NewPacer returns a Pacer for Config.SendBytesPerSecond.
+func NewPacer(bytesPerSecond int) Pacer {
+	return Pacer{sustainedLimit: rateLimit{perSecond: cmp.Or(bytesPerSecond, defaultSendBytesPerSecond), burst: sendBurstBytes}}
 }
 
-// getReadyTime returns when channel may send length bytes. Data and Fetch leave a part of the burst
-// unused, so a vote need not wait for the tokens that bulk data used.
-func (p *pacer) getReadyTime(channel Channel, length int) instant {
-	reservedBytes := [queueCount]int{Data: sendBurstBytes / 8, Fetch: sendBurstBytes / 8}
+// GetReadyTime returns when channel may send length bytes.
+func (p *Pacer) GetReadyTime(channel Channel, length int) instant {
+	reservedBytes := [queueCount]int{Data: sendBurstBytes - bulkBurstBytes, Fetch: sendBurstBytes - bulkBurstBytes}
 	return max(p.peak.getReadyTime(p.getPeakLimit(), length), p.sustained.getReadyTime(p.sustainedLimit, reservedBytes[channel]+length))
 }
 
-func (p *pacer) getPeakLimit() rateLimit {
+func (p *Pacer) getPeakLimit() rateLimit {
 	return rateLimit{perSecond: max(peakLimit.perSecond, p.sustainedLimit.perSecond), burst: peakLimit.burst}
 }
 
-func (p *pacer) recordPacket(length int, now instant) {
+// RecordPacket counts a packet with a UDP payload of length bytes.
+func (p *Pacer) RecordPacket(length int, now instant) {
 	p.peak.takeTokens(p.getPeakLimit(), length+packetHeaderBytes, now)
 	p.sustained.takeTokens(p.sustainedLimit, length+packetHeaderBytes, now)
 }

@@ -18,6 +18,7 @@ import (
 // manualTransport has no goroutines; the test moves its packets.
 type manualTransport struct {
 	*Transport
+	address netip.AddrPort
 	inbound inbound
 	packets []Packet
 }
@@ -28,25 +29,32 @@ func newManualTransport(t testing.TB, id int, peers []Peer) *manualTransport {
 		t.Fatal(err)
 	}
 	stopped.SetPeers(peers)
-	return &manualTransport{Transport: stopped, packets: NewPackets(4)}
+	return &manualTransport{Transport: stopped, address: getTestAddress(id), packets: NewPackets(4)}
 }
 
 type unusedSocket struct{ Socket }
 
 func derivePrivateKey(id int) [32]byte { return [32]byte{1: byte(id), 2: byte(id >> 8), 3: 1} }
 
+// firstTestPort plus its ID is the port of a peer of listTestPeers.
+const firstTestPort = 1
+
+func getTestAddress(id int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(firstTestPort+id))
+}
+
 func listTestPeers(count int) (peers []Peer) {
 	for id := range count {
-		peers = append(peers, Peer{ID: protocol.ValidatorID(id), Address: "127.0.0.1:1", Keys: []protocol.PublicKey{DerivePublicKey(derivePrivateKey(id))}})
+		peers = append(peers, Peer{ID: protocol.ValidatorID(id), Address: getTestAddress(id).String(), Keys: []protocol.PublicKey{DerivePublicKey(derivePrivateKey(id))}})
 	}
 	return peers
 }
 
 func (m *manualTransport) deliverPackets(receiver *manualTransport) {
-	m.pacer = newPacer(0)
+	m.pacer = NewPacer(0)
 	count, _ := m.buildPackets(m.packets)
 	for _, packet := range m.packets[:count] {
-		packet.ArrivalTime = time.Now()
+		packet.Address, packet.ArrivalTime = m.address, time.Now()
 		receiver.receivePacket(&receiver.inbound, packet)
 	}
 }

@@ -13,7 +13,8 @@ import (
 
 // peer is guarded by Transport.mutex.
 type peer struct {
-	id protocol.ValidatorID
+	id    protocol.ValidatorID
+	stake uint64
 	// current sends and receives. previous only receives. pending is a responder's session, which
 	// becomes current with its first packet, so a replayed initiation cannot replace current.
 	current, previous, pending *session
@@ -42,6 +43,9 @@ type peer struct {
 	sentSequence, receivedSequence uint64
 	handshakeBucket, replayBucket  tokenBucket
 }
+
+// compareStakes orders peers by descending stake.
+func compareStakes(a, b *peer) int { return cmp.Compare(b.stake, a.stake) }
 
 func (p *peer) isReachable() bool { return p.current != nil && !p.hasFailedProbe }
 
@@ -114,14 +118,14 @@ func (t *Transport) ListPeers() []protocol.ValidatorID {
 
 // SetPeers replaces the set of validators that may connect, and starts connecting to each. An entry
 // with one of this validator's own keys is no peer. Entries with one ID are merged, and the first
-// address wins. A session lasts as long as its keys stay listed.
+// address and stake win. A session lasts as long as its keys stay listed.
 func (t *Transport) SetPeers(peers []Peer) {
 	sorted := slices.Clone(peers)
 	slices.SortStableFunc(sorted, func(a, b Peer) int { return cmp.Compare(a.ID, b.ID) })
 	merged := sorted[:0]
 	for _, entry := range sorted {
 		if len(merged) == 0 || merged[len(merged)-1].ID != entry.ID {
-			merged = append(merged, Peer{ID: entry.ID, Address: entry.Address})
+			merged = append(merged, Peer{ID: entry.ID, Address: entry.Address, Stake: entry.Stake})
 		}
 		last := &merged[len(merged)-1]
 		for _, key := range entry.Keys {
@@ -163,6 +167,7 @@ func (t *Transport) rebuildPeers() {
 	oldRing := t.ring
 	ringStart = min(ringStart, len(ring))
 	t.peersByID, t.ring = peersByID, slices.Concat(ring[ringStart:], ring[:ringStart])
+	t.peersByStake = slices.SortedStableFunc(slices.Values(t.ring), compareStakes)
 	for _, p := range oldRing {
 		if t.findPeer(p.id) == nil {
 			p.current, p.previous, p.pending = nil, nil, nil
@@ -188,7 +193,7 @@ func (t *Transport) updatePeer(p *peer, entry Peer) {
 	if !slices.Equal(p.keys, entry.Keys) {
 		p.dialer = nil
 	}
-	p.keys = entry.Keys
+	p.keys, p.stake = entry.Keys, entry.Stake
 	isRevoked := func(pair *keyPair) bool {
 		return !slices.Contains(p.keys, pair.remote) || t.findLocalKey(pair.local.public[:]) == nil
 	}

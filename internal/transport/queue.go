@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"slices"
 	"time"
 )
 
@@ -13,6 +14,8 @@ const (
 	// messageCostBytes is charged for each queued message, so that small ones are bounded too.
 	messageCostBytes    = 128
 	maxQueuedHandshakes = 4096
+	// Above longBroadcastPeers ready peers, a turn on the Data channel is over 8 ms away at the default rate.
+	longBroadcastPeers = 128
 )
 
 // maxQueueAges are how long a message may wait for a session or for the pacer. Bulk data that waited
@@ -33,6 +36,10 @@ type fifo[T any] struct {
 func (f *fifo[T]) getLength() int { return len(f.items) - f.head }
 
 func (f *fifo[T]) peekItem() T { return f.items[f.head] }
+
+func (f *fifo[T]) sortItems(compare func(a, b T) int) {
+	slices.SortStableFunc(f.items[f.head:], compare)
+}
 
 func (f *fifo[T]) pushItem(item T) {
 	if len(f.items) == cap(f.items) && f.head > len(f.items)/2 {
@@ -70,18 +77,25 @@ type sendQueue struct {
 	nextFragment uint8
 	// isReady means that the peer is in outbound.readyPeers and queuedBytes in outbound.readyBytes.
 	isReady bool
+	// isDirect means that the peer is in outbound.directPeers.
+	isDirect bool
 }
 
 // outbound is guarded by Transport.mutex.
 type outbound struct {
-	// readyPeers are served in round-robin order, one packet at a time, so that a long queue delays
-	// only its own peer.
+	// readyPeers are served in round-robin order, so that a long queue delays only its own peer.
 	readyPeers    [queueCount]fifo[*peer]
 	readyBytes    [queueCount]int
 	handshakes    fifo[Packet]
-	pacer         pacer
+	pacer         Pacer
 	nextMessageID uint16
 	sendNonce     nonce
+	// directPeers got a Data message of their own during a long broadcast. They stay in readyPeers, and
+	// also get every other Data packet, so that forwards and shard assignments do not wait for a relayed shard.
+	directPeers  fifo[*peer]
+	isDirectTurn bool
+	// turnPackets counts the packets of the first peer of readyPeers[Consensus] in its current turn.
+	turnPackets int
 	// dataLeadBytes is what Data has sent more than Fetch, within one datagram either way.
 	dataLeadBytes int
 }
@@ -138,6 +152,15 @@ func (t *Transport) markQueueReady(channel Channel, p *peer) {
 	t.readyPeers[channel].pushItem(p)
 	if t.readyPeers[channel].getLength() == 1 {
 		signalWake(t.wakeSender)
+	}
+}
+
+// expediteData adds p to directPeers if its Data queue would otherwise wait for a long broadcast.
+func (t *Transport) expediteData(p *peer) {
+	queue := &p.queues[Data]
+	if !queue.isDirect && queue.getLength() > 0 && p.current != nil && t.readyPeers[Data].getLength() > longBroadcastPeers {
+		queue.isDirect = true
+		t.directPeers.pushItem(p)
 	}
 }
 

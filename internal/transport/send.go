@@ -9,8 +9,13 @@ import (
 	"time"
 )
 
-// writeErrorLogInterval spaces the log lines about packets that the host refuses.
-const writeErrorLogInterval = time.Minute
+const (
+	// writeErrorLogInterval spaces the log lines about packets that the host refuses.
+	writeErrorLogInterval = time.Minute
+	// ConsensusTurnPackets is a peer's turn on the Consensus channel. It holds a priority and a proposal, so
+	// that the first peers have both while the last have neither. A turn on other channels is one packet.
+	ConsensusTurnPackets = 4
+)
 
 func (t *Transport) runSender(ctx context.Context) {
 	packets := NewPackets(batchPackets)
@@ -56,7 +61,7 @@ func (t *Transport) buildPackets(packets []Packet) (count int, due instant) {
 	}
 	recordPacket := func() {
 		length := len(packets[count].Data)
-		t.pacer.recordPacket(length, now)
+		t.pacer.RecordPacket(length, now)
 		t.stats.SentPackets++
 		t.stats.SentBytes += uint64(length)
 		count++
@@ -73,21 +78,49 @@ func (t *Transport) buildPackets(packets []Packet) (count int, due instant) {
 			break
 		}
 		channel := order[index]
-		if t.pacer.getReadyTime(channel, MaxDatagram) > now {
-			return count, min(t.nextMaintenance, t.pacer.getReadyTime(channel, pacingQuantumBytes))
+		if t.pacer.GetReadyTime(channel, MaxDatagram) > now {
+			return count, min(t.nextMaintenance, t.pacer.GetReadyTime(channel, pacingQuantumBytes))
 		}
-		p := t.readyPeers[channel].popItem()
-		if t.buildDataPacket(p, &packets[count], now) {
+		if t.buildNextPacket(channel, &packets[count], now) {
 			recordPacket()
-		}
-		if queue := &p.queues[channel]; queue.getLength() > 0 && p.current != nil {
-			t.readyPeers[channel].pushItem(p)
-		} else {
-			queue.isReady = false
-			t.readyBytes[channel] -= int(queue.queuedBytes)
 		}
 	}
 	return count, t.nextMaintenance
+}
+
+// buildNextPacket serves the peer whose turn it is on channel, and reports whether it had anything to send.
+func (t *Transport) buildNextPacket(channel Channel, packet *Packet, now instant) (isBuilt bool) {
+	if channel == Data {
+		if t.isDirectTurn = !t.isDirectTurn && t.directPeers.getLength() > 0; t.isDirectTurn {
+			p := t.directPeers.popItem()
+			isBuilt, p.queues[Data].isDirect = t.buildDataPacket(p, packet, now), false
+			t.expediteData(p)
+			return isBuilt
+		}
+	}
+	isBuilt = t.buildDataPacket(t.readyPeers[channel].peekItem(), packet, now)
+	t.advanceTurn(channel)
+	return isBuilt
+}
+
+// advanceTurn counts a packet of the first ready peer of channel, and ends its turn if that is due.
+func (t *Transport) advanceTurn(channel Channel) {
+	p := t.readyPeers[channel].peekItem()
+	queue := &p.queues[channel]
+	hasMore := queue.getLength() > 0 && p.current != nil
+	if channel == Consensus {
+		if t.turnPackets++; hasMore && t.turnPackets < ConsensusTurnPackets {
+			return
+		}
+		t.turnPackets = 0
+	}
+	t.readyPeers[channel].popItem()
+	if hasMore {
+		t.readyPeers[channel].pushItem(p)
+	} else {
+		queue.isReady = false
+		t.readyBytes[channel] -= int(queue.queuedBytes)
+	}
 }
 
 // getChannelOrder returns the channels by priority. Data and Fetch take turns by bytes, because under

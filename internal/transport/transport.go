@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -54,6 +53,8 @@ type Peer struct {
 	Address string
 	// Keys are the acceptable transport keys, preferred first.
 	Keys []protocol.PublicKey
+	// Stake orders the recipients of a broadcast.
+	Stake uint64
 }
 
 // Config configures a Transport.
@@ -109,6 +110,8 @@ type Transport struct {
 	peersByKey  map[protocol.PublicKey]*peer
 	// ring holds the peers in ID order, starting after this validator.
 	ring []*peer
+	// peersByStake holds them by descending stake, and otherwise in ring order.
+	peersByStake []*peer
 
 	outbound
 	maintenance
@@ -153,7 +156,7 @@ func newStopped(config Config) (*Transport, error) {
 	if t.lookupHost == nil {
 		t.lookupHost = net.DefaultResolver.LookupNetIP
 	}
-	t.pacer = newPacer(config.SendBytesPerSecond)
+	t.pacer = NewPacer(config.SendBytesPerSecond)
 	return t, t.SetKeys(config.Keys)
 }
 
@@ -187,20 +190,26 @@ func (t *Transport) Multicast(channel Channel, to []protocol.ValidatorID, messag
 	for _, id := range to {
 		if p := t.findPeer(id); p != nil {
 			t.enqueueMessage(channel, p, queued)
+			if channel == Data {
+				t.expediteData(p)
+			}
 		}
 	}
 }
 
-// Broadcast is Send for every peer, starting at a random one so that none is always last.
+// Broadcast is Send for every peer, by descending stake. Seats and quorums follow stake, so a round need
+// not wait for the end of a long broadcast.
 func (t *Transport) Broadcast(channel Channel, message []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	queued := t.newMessage(message)
-	start := rand.IntN(len(t.ring) + 1)
-	for _, part := range [][]*peer{t.ring[start:], t.ring[:start]} {
-		for _, p := range part {
-			t.enqueueMessage(channel, p, queued)
-		}
+	for _, p := range t.peersByStake {
+		t.enqueueMessage(channel, p, queued)
+	}
+	// The peers that an unfinished broadcast has served would otherwise come last in this one. Bulk data
+	// keeps its turns, because its overload must not starve the small validators.
+	if channel == Consensus {
+		t.readyPeers[channel].sortItems(compareStakes)
 	}
 }
 
