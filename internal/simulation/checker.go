@@ -175,7 +175,7 @@ func (s *simulator) checkCertificate(block *protocol.CertifiedBlock) {
 			return
 		}
 	} else {
-		s.result.Blocks = append(s.result.Blocks, BlockReport{Block: block, BuiltAt: s.blocks[hash].builtAt})
+		s.result.Blocks = append(s.result.Blocks, BlockReport{Block: block, BuiltAt: s.blocks[hash].builtAt, SpreadTime: s.blocks[hash].spreadTime})
 	}
 	if err := s.verifyBlock(block, hash); err != nil {
 		s.reportViolation("%w at height %d: %w", ErrInvalidCertificate, header.Height, err)

@@ -36,6 +36,9 @@ func (s *simulator) drawDelay(from, to *process) time.Duration {
 		uniform := float64(1+mixBits(uint64(s.now), uint64(from.id)<<16|uint64(to.id))>>11) / (1 << 53)
 		jitter = max(jitter, links.Jitter.Seconds()-math.Sqrt(-2*links.Jitter.Seconds()*math.Log(uniform)/backgroundRate))
 	}
+	if s.RegionDelays != nil {
+		return s.RegionDelays[from.region][to.region] + time.Duration(jitter*float64(time.Second))
+	}
 	return 50*time.Microsecond + links.MinDelay + time.Duration(s.regionDelays[from.region][to.region]*float64(links.MaxDelay-links.MinDelay)+jitter*float64(time.Second))
 }
 
@@ -77,6 +80,10 @@ func (s *simulator) transmit(from *process, message consensus.Message, targets [
 			return
 		}
 		message, size = decoded, len(data)
+	}
+	if from.hasHostCosts() {
+		from.runAfter(delay+from.getBacklog(), func() { from.enqueueMessage(message, size, targets) })
+		return
 	}
 	loss := 1 - math.Pow(1-s.Links.Loss, float64(1+size/datagramBytes))
 	deliver := func(to *process) {

@@ -25,7 +25,7 @@ type disk struct {
 // builtBlock is a block with the facts that validation would find.
 type builtBlock struct {
 	protocol.Block
-	builtAt                                  time.Duration
+	builtAt, spreadTime                      time.Duration
 	builder                                  *process
 	isInvalid, isWithheld, omitsOverdueBatch bool
 }
@@ -38,6 +38,8 @@ type process struct {
 	region       int
 	twin         *process
 	isSecondTwin bool
+	// uplink is nil without Scenario.Hosts.
+	uplink *uplink
 
 	disk disk
 	// backups has every earlier state of disk.
@@ -95,7 +97,11 @@ func (p *process) getCryptography(epoch uint64) consensus.Cryptography {
 	if epoch < p.Parameters.GetEpoch(p.disk.height) || epoch > p.Parameters.GetEpoch(p.disk.height+1)+1 {
 		p.reportViolation("%w: validator %d at height %d asked for epoch %d", ErrContract, p.id, p.disk.height, epoch)
 	}
-	return observedCryptography{p.getSnapshotOfEpoch(epoch).cryptography[p.id], p, epoch}
+	cryptography := p.getSnapshotOfEpoch(epoch).cryptography[p.id]
+	if p.uplink != nil {
+		cryptography = timedCryptography{cryptography, p}
+	}
+	return observedCryptography{cryptography, p, epoch}
 }
 
 // runAfter calls run after delay, unless the process crashes first.
@@ -112,7 +118,7 @@ func (p *process) drawCost(mean time.Duration) time.Duration {
 	if p.Costs.HasLongTail {
 		return time.Duration(float64(mean) * p.random.ExpFloat64())
 	}
-	return mean/2 + drawDuration(p.random, mean)
+	return p.getBacklog() + mean/2 + drawDuration(p.random, mean)
 }
 
 func (p *process) armTimer() {
@@ -200,7 +206,7 @@ func (p *process) writeRecord(action *consensus.SaveRecord) {
 
 func (p *process) buildBlock(request consensus.BuildBlock) *builtBlock {
 	parent := &request.Parent.Header
-	block := &builtBlock{builtAt: p.now, builder: p}
+	block := &builtBlock{builtAt: p.now, spreadTime: p.drawSpreadTime(), builder: p}
 	block.Manifest = make(protocol.Manifest, p.ManifestLength)
 	binary.BigEndian.PutUint64(block.Manifest[0][:], p.random.Uint64())
 	block.Header = protocol.Header{

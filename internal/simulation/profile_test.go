@@ -55,7 +55,7 @@ func reportProfile(b *testing.B, result Result, height uint64) {
 	for index, block := range blocks[1:] {
 		for _, appliedAt := range block.AppliedAt {
 			latencies = append(latencies, appliedAt-block.BuiltAt)
-			for arrival := blocks[index].BuiltAt; arrival < block.BuiltAt; arrival += 20 * millisecond {
+			for arrival := blocks[index].BuiltAt - blocks[index].SpreadTime; arrival < block.BuiltAt-block.SpreadTime; arrival += 20 * millisecond {
 				waits = append(waits, appliedAt-arrival)
 			}
 		}
@@ -66,6 +66,7 @@ func reportProfile(b *testing.B, result Result, height uint64) {
 	b.ReportMetric(0, "ns/op")
 	report("round-p50-ms", latencies[len(latencies)/2])
 	report("round-p99-ms", latencies[len(latencies)*99/100])
+	report("wait-p50-ms", waits[len(waits)/2])
 	report("wait-p99-ms", waits[len(waits)*99/100])
 	report("interval-ms", getMeanInterval(blocks))
 	report("gap-ms", getMaxGap(blocks))

@@ -24,7 +24,12 @@ type Scenario struct {
 	Behaviors []Behavior
 	// Links applies until HealAt, and HealthyLinks from then on.
 	Links, HealthyLinks Links
-	Costs               Costs
+	// Regions, indexed by validator, and RegionDelays replace the random ones of Links if they are not nil.
+	Regions      []int
+	RegionDelays [][]time.Duration
+	Costs        Costs
+	// Hosts, if not nil, adds the time that validators take to send and to handle messages.
+	Hosts *Hosts
 	// StartSpread is the time over which the validators first start.
 	StartSpread time.Duration
 	Faults      []Fault
@@ -140,6 +145,9 @@ type BlockReport struct {
 	// BuiltAt is when the proposer chose the contents. AppliedAt has the time at each honest validator.
 	BuiltAt   time.Duration
 	AppliedAt []time.Duration
+	// SpreadTime is a sample of the time from a transfer's submission to its arrival at the proposer. It is
+	// 0 without Scenario.Hosts.
+	SpreadTime time.Duration
 }
 
 // Result is the outcome of a run.

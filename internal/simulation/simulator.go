@@ -30,6 +30,9 @@ type simulator struct {
 	blocks    map[protocol.Hash]*builtBlock
 	adversary adversary
 	checker   checker
+	// broadcastOrder and recentShards are used only with Scenario.Hosts.
+	broadcastOrder []protocol.ValidatorID
+	recentShards   []*relayedShard
 
 	isHealed bool
 	// targetHeight ends the run once no honest validator is below it.
@@ -77,6 +80,7 @@ func (s *simulator) initialize() error {
 			p.twin.isSecondTwin = true
 		}
 	}
+	s.initializeHosts()
 	s.initializeChecker()
 	for _, p := range s.processes {
 		s.schedule(drawDuration(s.random, s.StartSpread), p.start)
@@ -90,6 +94,9 @@ func (s *simulator) initialize() error {
 
 func (s *simulator) addProcess(id protocol.ValidatorID) *process {
 	p := &process{simulator: s, id: id, region: s.random.IntN(regionCount)}
+	if s.Regions != nil {
+		p.region = s.Regions[id]
+	}
 	if int(id) < len(s.Behaviors) {
 		p.behavior = s.Behaviors[id]
 	}
@@ -111,6 +118,7 @@ func (s *simulator) runTask(t task) {
 		t.run()
 	case p.core != nil:
 		s.result.Trace = mixBits(s.result.Trace, uint64(t.at)<<16^uint64(p.id)<<5^uint64(t.message.Kind()))
+		p.chargeReceivedPacket()
 		p.handle(consensus.MessageReceived{From: t.from, Message: t.message, Size: int(t.size)})
 	}
 }
