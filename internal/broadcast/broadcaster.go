@@ -165,6 +165,8 @@ type Status struct {
 	IsBusy bool
 	// IsDelayed reports that a broadcast is overdue: it needs repair or waits for a worker.
 	IsDelayed bool
+	// BacklogBytes is the size of the complete broadcasts that wait for Deliver to return.
+	BacklogBytes int
 	// Spread is the time from the first to the last shard of a broadcast.
 	Spread time.Duration
 	// Jitter is the interquartile range of the shards' arrival times, which a few late relays do not change.
@@ -184,6 +186,7 @@ func (b *Broadcaster) Tick() (status Status) {
 	for _, a := range b.assemblies {
 		if a.state == stateDecoding {
 			queueAge = max(queueAge, now.Sub(a.completionTime))
+			status.BacklogBytes += a.length
 		}
 		if !a.isLossRecorded && now.After(b.computeOverdueTime(a).Add(lossGrace)) {
 			a.isLossRecorded = true

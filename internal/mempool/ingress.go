@@ -82,18 +82,6 @@ func (p *Pool) computeFingerprint(encoded []byte) uint64 { return maphash.Bytes(
 
 func (p *Pool) hashKey(key protocol.TransferKey) uint64 { return maphash.Comparable(p.hashSeed, key) }
 
-// CheckCapacity returns the refusal that Submit would return for transfers of firm. It reserves nothing.
-// Submit may still accept an operation.
-func (p *Pool) CheckCapacity(firm protocol.FirmID) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	err := p.checkAdmission(firm)
-	if err != nil {
-		p.statistics.RefusedTransactions++
-	}
-	return err
-}
-
 // Submit accepts a transaction whose signature and key the caller has checked, and retains it. It does
 // not block. It returns ErrFirmQuota, ErrOverloaded or ErrClosed if it accepted nothing. A transaction
 // that is already pending is no error.

@@ -95,6 +95,10 @@ func (p *Pool) recordCommit(header *protocol.Header, byteCount int, now time.Tim
 	if g.slowCount > 1 {
 		g.admittedRate = rateDecrease * min(g.admittedRate, max(p.quotas.rate.total, provenRateMargin*g.certifiedRate))
 	}
+	// A round that leaves a backlog shows nothing of the rate at which transactions can spread.
+	if p.quotas.pending.total > p.quotas.admittedPendingBytes/2 {
+		g.normalCount = 0
+	}
 	g.admittedRate = min(max(g.admittedRate*(1+rateIncrease*float64(g.normalCount)), minAdmittedRate), totalByteRate)
 
 	rate := float64(byteCount) / max(now.Sub(g.lastCommitTime), p.config.RoundInterval).Seconds()

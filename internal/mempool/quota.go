@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -89,17 +88,20 @@ type quotas struct {
 	scheduled, unscheduled fairShare // by the firm that broadcast or advertised
 	localRate              float64   // of the transactions submitted here
 	admittedPendingBytes   float64
-	lastUpdateTime         time.Time
+	// admittedFractions has the firms that were recently over a share.
+	admittedFractions map[protocol.FirmID]float64
+	lastUpdateTime    time.Time
 }
 
 func newQuotas(now time.Time) quotas {
 	return quotas{
-		evenWeight:     1,
-		rate:           newFairShare(totalByteRate, firmByteRate),
-		pending:        newFairShare(totalPendingBytes, firmPendingBytes),
-		scheduled:      newFairShare(scheduledByteRate, scheduledByteRate),
-		unscheduled:    newFairShare(unscheduledByteRate, unscheduledByteRate),
-		lastUpdateTime: now,
+		evenWeight:        1,
+		admittedFractions: make(map[protocol.FirmID]float64),
+		rate:              newFairShare(totalByteRate, firmByteRate),
+		pending:           newFairShare(totalPendingBytes, firmPendingBytes),
+		scheduled:         newFairShare(scheduledByteRate, scheduledByteRate),
+		unscheduled:       newFairShare(unscheduledByteRate, unscheduledByteRate),
+		lastUpdateTime:    now,
 	}
 }
 
@@ -158,7 +160,8 @@ func (q *quotas) computeLevel(s *fairShare, capacity float64) float64 {
 
 func (p *Pool) updateQuotas(now time.Time) {
 	q := &p.quotas
-	decay := math.Exp(-float64(now.Sub(q.lastUpdateTime)) / float64(rateTimeConstant))
+	elapsed := now.Sub(q.lastUpdateTime)
+	decay := math.Exp(-float64(elapsed) / float64(rateTimeConstant))
 	q.lastUpdateTime = now
 	q.localRate *= decay
 	for _, share := range [...]*fairShare{&q.rate, &q.scheduled, &q.unscheduled} {
@@ -173,27 +176,5 @@ func (p *Pool) updateQuotas(now time.Time) {
 	q.admittedPendingBytes = min(totalPendingBytes, admittedRate*(2*p.config.RoundInterval+maxForwardTimeout).Seconds())
 	q.rate.admissionLevel = q.computeLevel(&q.rate, admittedRate)
 	q.pending.admissionLevel = q.computeLevel(&q.pending, q.admittedPendingBytes)
-}
-
-// checkAdmission allows one request to cross a limit, so that no request is too large to ever pass.
-func (p *Pool) checkAdmission(firm protocol.FirmID) error {
-	q := &p.quotas
-	isFarBelowShare := q.pending.getUsage(firm) < q.getWeight(firm)*q.admittedPendingBytes/4
-	switch {
-	case p.ctx.Err() != nil:
-		return ErrClosed
-	case !p.isMember:
-		return fmt.Errorf("%w: it is not in the current epoch's snapshot, so it cannot spread transactions", ErrOverloaded)
-	case p.network.IsEconomizing && p.ingress.hasBacklog && !isFarBelowShare:
-		return fmt.Errorf("%w: the network carries %.0f bytes/s, and earlier transactions are still waiting", ErrOverloaded, p.network.Capacity)
-	case q.rate.getUsage(firm) > q.computeAdmissionLimit(&q.rate, firm):
-		return fmt.Errorf("%w: firm %d submits %.0f bytes/s, and its share is %.0f",
-			ErrFirmQuota, firm, q.rate.getUsage(firm), q.computeAdmissionLimit(&q.rate, firm))
-	case q.pending.getUsage(firm) > q.computeAdmissionLimit(&q.pending, firm):
-		return fmt.Errorf("%w: firm %d has %.0f uncertified bytes, and its share is %.0f",
-			ErrFirmQuota, firm, q.pending.getUsage(firm), q.computeAdmissionLimit(&q.pending, firm))
-	case q.pending.total > overloadBytes && !isFarBelowShare || p.batches.chargedBytes > maxHeldBytes:
-		return fmt.Errorf("%w: %.0f bytes in %d batches are not yet certified", ErrOverloaded, q.pending.total, len(p.batches.held))
-	}
-	return nil
+	q.updateAdmittedFractions(elapsed)
 }
