@@ -258,6 +258,21 @@ func TestParityFollowsJitterAndLoss(t *testing.T) {
 	}
 }
 
+func TestOneLateShardDoesNotStretchTheSpread(t *testing.T) {
+	c, start := newConditions(), time.Unix(1e9, 0)
+	a := &assembly{
+		arrivalCount: 32, firstArrivalTime: start, lastArrivalTime: start.Add(maxSpread),
+		firstQuartileTime: start.Add(10 * time.Millisecond), thirdQuartileTime: start.Add(50 * time.Millisecond),
+	}
+	a.shardCount = a.arrivalCount
+	for range 100 {
+		c.recordArrivals(a)
+	}
+	if c.spread > 300*time.Millisecond {
+		t.Errorf("the spread is %v with a jitter of %v, expected at most 300 ms", c.spread, c.jitter)
+	}
+}
+
 func FuzzHandleMessage(f *testing.F) {
 	c := newTestCluster(f, listFirms(3))
 	for _, message := range c.signShards(kindAssign, 1, generatePayload(2000), 2, nil) {

@@ -10,6 +10,9 @@ const (
 	maxSpread     = 1500 * time.Millisecond
 	initialEcho   = 400 * time.Millisecond
 	timerMargin   = 30 * time.Millisecond
+	// A few late or replayed shards stretch the range of arrival times but not the jitter. So the spread is
+	// at most spreadPerJitter times the jitter, plus regionSpread for a few distant relays.
+	spreadPerJitter, regionSpread = 3, 160 * time.Millisecond
 
 	// Parity beyond the expected loss lets a receiver skip the slowest shards. That gains little on
 	// steady links and much on jittery ones, so it rises linearly between these points.
@@ -48,9 +51,10 @@ func (c *conditions) recordArrivals(a *assembly) {
 		// A pause of this process stretches one sample, so each may only double the estimate.
 		c.jitter += time.Duration(weight * float64(min(a.thirdQuartileTime.Sub(a.firstQuartileTime), 2*c.jitter+timerMargin)-c.jitter))
 	}
-	if count := time.Duration(a.arrivalCount); count > 1 {
+	// The range of a few shards is noise, which a batcher that withholds the others could inject.
+	if count := time.Duration(a.arrivalCount); count > 1 && 2*a.arrivalCount > a.shardCount {
 		// The range of count uniform samples covers (count-1)/(count+1) of the whole range.
-		sample := min(a.lastArrivalTime.Sub(a.firstArrivalTime)*(count+1)/(count-1), maxSpread)
+		sample := min(a.lastArrivalTime.Sub(a.firstArrivalTime)*(count+1)/(count-1), maxSpread, spreadPerJitter*c.jitter+regionSpread)
 		c.spread += time.Duration(weight * float64(sample-c.spread))
 	}
 }

@@ -14,7 +14,9 @@ import (
 // fraction falls exponentially while it is over a share, and otherwise rises, at these rates per second.
 const (
 	fractionDecrease, fractionIncrease = 1.2, 0.4
-	minAdmittedFraction                = 0.1
+	// idleFractionIncrease replaces fractionIncrease while under idleRateShare of the admitted rate is used.
+	idleFractionIncrease, idleRateShare = 1.2, 0.4
+	minAdmittedFraction                 = 0.1
 )
 
 // maxBacklogBytes bounds the batches that wait for validation, which no quota counts yet.
@@ -24,7 +26,11 @@ func (q *quotas) isAboveAdmissionLimit(s *fairShare, firm protocol.FirmID) bool 
 	return s.getUsage(firm) > q.computeAdmissionLimit(s, firm)
 }
 
-func (q *quotas) updateAdmittedFractions(elapsed time.Duration) {
+func (q *quotas) updateAdmittedFractions(elapsed time.Duration, admittedRate float64) {
+	increase := fractionIncrease
+	if q.rate.total < idleRateShare*min(admittedRate, firmByteRate) {
+		increase = idleFractionIncrease
+	}
 	for index := range q.rate.usage {
 		firm := protocol.FirmID(index)
 		fraction, isLimited := q.admittedFractions[firm]
@@ -34,7 +40,7 @@ func (q *quotas) updateAdmittedFractions(elapsed time.Duration) {
 		if q.isAboveAdmissionLimit(&q.rate, firm) || q.isAboveAdmissionLimit(&q.pending, firm) {
 			q.admittedFractions[firm] = max(fraction*math.Exp(-fractionDecrease*elapsed.Seconds()), minAdmittedFraction)
 		} else if isLimited {
-			if q.admittedFractions[firm] = fraction * math.Exp(fractionIncrease*elapsed.Seconds()); q.admittedFractions[firm] >= 1 {
+			if q.admittedFractions[firm] = fraction * math.Exp(increase*elapsed.Seconds()); q.admittedFractions[firm] >= 1 {
 				delete(q.admittedFractions, firm)
 			}
 		}
@@ -76,7 +82,7 @@ func (p *Pool) checkAdmission(firm protocol.FirmID) error {
 	case q.isAboveAdmissionLimit(&q.pending, firm):
 		return fmt.Errorf("%w: firm %d has %.0f uncertified bytes, and its share is %.0f",
 			ErrFirmQuota, firm, q.pending.getUsage(firm), q.computeAdmissionLimit(&q.pending, firm))
-	case q.pending.total > overloadBytes && !isFarBelowShare || p.batches.chargedBytes > maxHeldBytes:
+	case q.pending.total > overloadFactor*q.admittedPendingBytes && !isFarBelowShare || p.batches.chargedBytes > maxHeldBytes:
 		return fmt.Errorf("%w: %.0f bytes in %d batches are not yet certified", ErrOverloaded, q.pending.total, len(p.batches.held))
 	}
 	return nil

@@ -22,8 +22,8 @@ const (
 	admittedCapacityShare = 0.9
 
 	// Early submitters keep what they took before the shares shrank, so pending bytes can exceed
-	// totalPendingBytes. Above overloadBytes, only firms far below their share may submit.
-	overloadBytes = 80e6
+	// their limit. Above overloadFactor times the limit, only firms far below their share may submit.
+	overloadFactor = 1.25
 	// maxHeldBytes bounds the batches that no proposal requires.
 	maxHeldBytes = 128e6
 	// minBatchCharge is the least that a batch counts against a byte limit, which bounds batch counts.
@@ -176,5 +176,5 @@ func (p *Pool) updateQuotas(now time.Time) {
 	q.admittedPendingBytes = min(totalPendingBytes, admittedRate*(2*p.config.RoundInterval+maxForwardTimeout).Seconds())
 	q.rate.admissionLevel = q.computeLevel(&q.rate, admittedRate)
 	q.pending.admissionLevel = q.computeLevel(&q.pending, q.admittedPendingBytes)
-	q.updateAdmittedFractions(elapsed)
+	q.updateAdmittedFractions(elapsed, admittedRate)
 }
