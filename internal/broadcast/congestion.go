@@ -144,7 +144,7 @@ func (c *congestion) update(now time.Time, queueAge time.Duration, packetCounts 
 				// A capacity that the load has not approached is untested.
 				limit = min(limit, max(c.capacity, 1.5*c.load))
 			}
-			c.capacity = min(c.capacity*math.Exp(min(0.04+0.008*quiet*quiet, 1)*elapsed.Seconds()), limit)
+			c.capacity = min(c.capacity*math.Exp(min(0.04+0.01*quiet*quiet, 1)*elapsed.Seconds()), limit)
 		}
 		return
 	}

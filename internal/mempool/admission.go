@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -14,9 +15,9 @@ import (
 // fraction falls exponentially while it is over a share, and otherwise rises, at these rates per second.
 const (
 	fractionDecrease, fractionIncrease = 1.2, 0.4
-	// idleFractionIncrease replaces fractionIncrease while under idleRateShare of the admitted rate is used.
-	idleFractionIncrease, idleRateShare = 1.2, 0.4
-	minAdmittedFraction                 = 0.1
+	// recoveryIncrease replaces fractionIncrease once the firm has been under its shares for recoveryDelay.
+	recoveryIncrease, recoveryDelay = 2, 2500 * time.Millisecond
+	minAdmittedFraction             = 0.1
 )
 
 // maxBacklogBytes bounds the batches that wait for validation, which no quota counts yet.
@@ -26,23 +27,28 @@ func (q *quotas) isAboveAdmissionLimit(s *fairShare, firm protocol.FirmID) bool 
 	return s.getUsage(firm) > q.computeAdmissionLimit(s, firm)
 }
 
-func (q *quotas) updateAdmittedFractions(elapsed time.Duration, admittedRate float64) {
-	increase := fractionIncrease
-	if q.rate.total < idleRateShare*min(admittedRate, firmByteRate) {
-		increase = idleFractionIncrease
-	}
+// throttle limits a firm that was recently over a share.
+type throttle struct {
+	admittedFraction float64
+	lastExcessTime   time.Time
+}
+
+func (q *quotas) updateThrottles(now time.Time, elapsed time.Duration) {
 	for index := range q.rate.usage {
 		firm := protocol.FirmID(index)
-		fraction, isLimited := q.admittedFractions[firm]
-		if !isLimited {
-			fraction = 1
+		t, isThrottled := q.throttles[firm]
+		change := fractionIncrease
+		switch {
+		case q.isAboveAdmissionLimit(&q.rate, firm) || q.isAboveAdmissionLimit(&q.pending, firm):
+			t, change = throttle{cmp.Or(t.admittedFraction, 1), now}, -fractionDecrease
+		case !isThrottled:
+			continue
+		case now.Sub(t.lastExcessTime) > recoveryDelay:
+			change = recoveryIncrease
 		}
-		if q.isAboveAdmissionLimit(&q.rate, firm) || q.isAboveAdmissionLimit(&q.pending, firm) {
-			q.admittedFractions[firm] = max(fraction*math.Exp(-fractionDecrease*elapsed.Seconds()), minAdmittedFraction)
-		} else if isLimited {
-			if q.admittedFractions[firm] = fraction * math.Exp(increase*elapsed.Seconds()); q.admittedFractions[firm] >= 1 {
-				delete(q.admittedFractions, firm)
-			}
+		t.admittedFraction = max(t.admittedFraction*math.Exp(change*elapsed.Seconds()), minAdmittedFraction)
+		if q.throttles[firm] = t; t.admittedFraction >= 1 {
+			delete(q.throttles, firm)
 		}
 	}
 }
@@ -54,8 +60,8 @@ func (p *Pool) CheckCapacity(firm protocol.FirmID) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	err := p.checkAdmission(firm)
-	if fraction, isLimited := p.quotas.admittedFractions[firm]; err == nil && isLimited && rand.Float64() > fraction {
-		err = fmt.Errorf("%w: firm %d was recently over its share, so %.0f%% of its transactions are admitted", ErrFirmQuota, firm, 100*fraction)
+	if t, isThrottled := p.quotas.throttles[firm]; err == nil && isThrottled && rand.Float64() > t.admittedFraction {
+		err = fmt.Errorf("%w: firm %d was recently over its share, so %.0f%% of its transactions are admitted", ErrFirmQuota, firm, 100*t.admittedFraction)
 	}
 	if err != nil {
 		p.statistics.RefusedTransactions++

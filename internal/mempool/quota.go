@@ -88,20 +88,19 @@ type quotas struct {
 	scheduled, unscheduled fairShare // by the firm that broadcast or advertised
 	localRate              float64   // of the transactions submitted here
 	admittedPendingBytes   float64
-	// admittedFractions has the firms that were recently over a share.
-	admittedFractions map[protocol.FirmID]float64
-	lastUpdateTime    time.Time
+	throttles              map[protocol.FirmID]throttle
+	lastUpdateTime         time.Time
 }
 
 func newQuotas(now time.Time) quotas {
 	return quotas{
-		evenWeight:        1,
-		admittedFractions: make(map[protocol.FirmID]float64),
-		rate:              newFairShare(totalByteRate, firmByteRate),
-		pending:           newFairShare(totalPendingBytes, firmPendingBytes),
-		scheduled:         newFairShare(scheduledByteRate, scheduledByteRate),
-		unscheduled:       newFairShare(unscheduledByteRate, unscheduledByteRate),
-		lastUpdateTime:    now,
+		evenWeight:     1,
+		throttles:      make(map[protocol.FirmID]throttle),
+		rate:           newFairShare(totalByteRate, firmByteRate),
+		pending:        newFairShare(totalPendingBytes, firmPendingBytes),
+		scheduled:      newFairShare(scheduledByteRate, scheduledByteRate),
+		unscheduled:    newFairShare(unscheduledByteRate, unscheduledByteRate),
+		lastUpdateTime: now,
 	}
 }
 
@@ -176,5 +175,5 @@ func (p *Pool) updateQuotas(now time.Time) {
 	q.admittedPendingBytes = min(totalPendingBytes, admittedRate*(2*p.config.RoundInterval+maxForwardTimeout).Seconds())
 	q.rate.admissionLevel = q.computeLevel(&q.rate, admittedRate)
 	q.pending.admissionLevel = q.computeLevel(&q.pending, q.admittedPendingBytes)
-	q.updateAdmittedFractions(elapsed, admittedRate)
+	q.updateThrottles(now, elapsed)
 }
