@@ -20,9 +20,6 @@ const (
 	minAdmittedFraction             = 0.1
 )
 
-// maxBacklogBytes bounds the batches that wait for validation, which no quota counts yet.
-const maxBacklogBytes = 2 << 20
-
 func (q *quotas) isAboveAdmissionLimit(s *fairShare, firm protocol.FirmID) bool {
 	return s.getUsage(firm) > q.computeAdmissionLimit(s, firm)
 }
@@ -80,15 +77,13 @@ func (p *Pool) checkAdmission(firm protocol.FirmID) error {
 		return fmt.Errorf("%w: it is not in the current epoch's snapshot, so it cannot spread transactions", ErrOverloaded)
 	case p.network.IsEconomizing && p.ingress.hasBacklog && !isFarBelowShare:
 		return fmt.Errorf("%w: the network carries %.0f bytes/s, and earlier transactions are still waiting", ErrOverloaded, p.network.Capacity)
-	case p.network.BacklogBytes > maxBacklogBytes && !isFarBelowShare:
-		return fmt.Errorf("%w: %d bytes of batches wait for the CPU", ErrOverloaded, p.network.BacklogBytes)
 	case q.isAboveAdmissionLimit(&q.rate, firm):
 		return fmt.Errorf("%w: firm %d submits %.0f bytes/s, and its share is %.0f",
 			ErrFirmQuota, firm, q.rate.getUsage(firm), q.computeAdmissionLimit(&q.rate, firm))
 	case q.isAboveAdmissionLimit(&q.pending, firm):
 		return fmt.Errorf("%w: firm %d has %.0f uncertified bytes, and its share is %.0f",
 			ErrFirmQuota, firm, q.pending.getUsage(firm), q.computeAdmissionLimit(&q.pending, firm))
-	case q.pending.total > overloadFactor*q.admittedPendingBytes && !isFarBelowShare || p.batches.chargedBytes > maxHeldBytes:
+	case q.isOverloaded && !isFarBelowShare || p.batches.chargedBytes > maxHeldBytes:
 		return fmt.Errorf("%w: %.0f bytes in %d batches are not yet certified", ErrOverloaded, q.pending.total, len(p.batches.held))
 	}
 	return nil

@@ -46,17 +46,25 @@ func TestAdmissionDoesNotOvershootWhenUsageIsSeenLate(t *testing.T) {
 	}
 }
 
-func TestValidationBacklogRefusesOnlyBusyFirms(t *testing.T) {
+func TestBacklogOfOneFirmRefusesOnlyThatFirm(t *testing.T) {
+	const heavyFirm, otherFirm = 0, 1
 	now := time.Now()
 	p := newAdmissionPool(t, now)
 	p.quotas.evenWeight = 0.1
-	p.quotas.pending.add(0, 2e6)
-	p.updateQuotas(now)
-	if err := p.CheckCapacity(0); err != nil {
-		t.Fatalf("the busy firm got %v without a backlog", err)
+	p.quotas.rate.add(heavyFirm, 5e6)
+	p.quotas.rate.add(otherFirm, 1e6)
+	p.quotas.pending.add(otherFirm, 4e6)
+	checkAdmission := func(cause string, expected error) {
+		p.updateQuotas(now)
+		if heavyErr, otherErr := p.checkAdmission(heavyFirm), p.checkAdmission(otherFirm); !errors.Is(heavyErr, expected) || otherErr != nil {
+			t.Errorf("%s, the heavy firm got %v and the other %v, expected %v and nil", cause, heavyErr, otherErr, expected)
+		}
 	}
+	checkAdmission("without a backlog", nil)
 	p.network.BacklogBytes = 2 * maxBacklogBytes
-	if busyErr, idleErr := p.CheckCapacity(0), p.CheckCapacity(1); !errors.Is(busyErr, ErrOverloaded) || idleErr != nil {
-		t.Errorf("the busy firm got %v and the idle one %v, expected ErrOverloaded and nil", busyErr, idleErr)
-	}
+	checkAdmission("with batches that wait for the CPU", ErrFirmQuota)
+	p.network.BacklogBytes, p.progress.admittedRate = 0, minAdmittedRate
+	p.quotas.rate.scale(0)
+	p.quotas.pending.add(heavyFirm, 30e6)
+	checkAdmission("with uncertified transactions above the limit", ErrFirmQuota)
 }

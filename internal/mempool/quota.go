@@ -22,8 +22,11 @@ const (
 	admittedCapacityShare = 0.9
 
 	// Early submitters keep what they took before the shares shrank, so pending bytes can exceed
-	// their limit. Above overloadFactor times the limit, only firms far below their share may submit.
-	overloadFactor = 1.25
+	// their limit. Above overloadFactor times the limit, without the largest firm's, only firms far below
+	// their share may submit.
+	overloadFactor = 1.1
+	// Batches that wait for validation count in no quota yet. Above maxBacklogBytes, the rate halves.
+	maxBacklogBytes = 2 << 20
 	// maxHeldBytes bounds the batches that no proposal requires.
 	maxHeldBytes = 128e6
 	// minBatchCharge is the least that a batch counts against a byte limit, which bounds batch counts.
@@ -88,6 +91,7 @@ type quotas struct {
 	scheduled, unscheduled fairShare // by the firm that broadcast or advertised
 	localRate              float64   // of the transactions submitted here
 	admittedPendingBytes   float64
+	isOverloaded           bool
 	throttles              map[protocol.FirmID]throttle
 	lastUpdateTime         time.Time
 }
@@ -173,6 +177,11 @@ func (p *Pool) updateQuotas(now time.Time) {
 	// by its own measurements, the refused ones would have to be sent again.
 	admittedRate := min(admittedCapacityShare*p.network.Capacity, p.computeAdmittedRate(now))
 	q.admittedPendingBytes = min(totalPendingBytes, admittedRate*(2*p.config.RoundInterval+maxForwardTimeout).Seconds())
+	// One firm's excess is no reason to refuse the others.
+	q.isOverloaded = len(q.pending.usage) > 0 && q.pending.total-slices.Max(q.pending.usage) > overloadFactor*q.admittedPendingBytes
+	if p.network.BacklogBytes > maxBacklogBytes {
+		admittedRate = min(admittedRate, max(q.rate.total/2, minAdmittedRate))
+	}
 	q.rate.admissionLevel = q.computeLevel(&q.rate, admittedRate)
 	q.pending.admissionLevel = q.computeLevel(&q.pending, q.admittedPendingBytes)
 	q.updateThrottles(now, elapsed)
