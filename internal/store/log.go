@@ -19,8 +19,11 @@ const (
 	DefaultSegmentBytes = 256 << 20
 	// Write-back covers whole chunks, so that the page that takes the next append is not written twice.
 	writebackChunkBytes = 256 << 10
-	pageBytes           = 4096
-	scanChunkBytes      = 64 << 10
+	// Write-back starts once minWritebackBytes await a Sync. Less is synced in a few milliseconds, and Linux
+	// throttles write-back so that it can hold up every fsync of the disk; see journal/one-host-efficiency.md.
+	minWritebackBytes = 768 << 10
+	pageBytes         = 4096
+	scanChunkBytes    = 64 << 10
 )
 
 var recordMagic = []byte{'D', 'V', 'T', 'L', FormatVersion}
@@ -56,6 +59,7 @@ type Log struct {
 	mutex           sync.Mutex
 	end             Address
 	writebackOffset int64
+	unsyncedBytes   int
 	buffer          []byte
 }
 
@@ -112,7 +116,8 @@ func (l *Log) Append(label Label, payload []byte) (Address, error) {
 	}
 	address := l.end
 	l.end += Address(RecordHeaderBytes + len(payload))
-	return address, l.writeRecord(address, label, payload, true)
+	l.unsyncedBytes += RecordHeaderBytes + len(payload)
+	return address, l.writeRecord(address, label, payload, l.unsyncedBytes >= minWritebackBytes)
 }
 
 // Rewrite repairs the record at address. label and payload must be those that were appended.
@@ -123,7 +128,12 @@ func (l *Log) Rewrite(address Address, label Label, payload []byte) error {
 }
 
 // Sync makes every completed Append and Rewrite durable. It makes no system call if they already are.
-func (l *Log) Sync() error { return l.segments.syncAll() }
+func (l *Log) Sync() error {
+	l.mutex.Lock()
+	l.unsyncedBytes = 0
+	l.mutex.Unlock()
+	return l.segments.syncAll()
+}
 
 // Discard releases the whole pages inside the payload of the record at address, which has
 // payloadLength bytes. The header stays, so Scan can still skip the record.
