@@ -31,7 +31,39 @@ costs about as much for each byte as a statement (24 and 26 ms for each MB). One
 remaining scan, but add 32 bytes of index to each transfer on the commit path. It was not built.
 
 **Receipt.** It hashes its block, here 14,000 entries, so it does not grow with the history. Stored leaves would add 32 bytes to
-each transfer, and a cache helps only repeated requests for one block. Neither was built.
+each transfer, and a cache helps only repeated requests for one block. Neither was built at first.
+
+That underrated the cache. A firm that keeps a receipt for each transfer asks for thousands of one block, so the cost for each block
+was quadratic. The ledger now keeps the salts and Merkle levels of 16 blocks, 96 bytes for each entry and 12 MiB at most. Three
+alternating runs (`-only receipt`, seeds 21 to 23), median ms on a shared machine:
+
+| Version | Among 2,000 consecutive transfers | Random transfer |
+| --- | --- | --- |
+| Before | 13.1, 12.8, 11.7 | 18.6, 19.7, 17.2 |
+| Cached trees | 0.58, 0.58, 0.56 | 19.0, 17.7, 16.4 |
+
+A block's first receipt still hashes the block. Hashing it on several cores was not tried: it saves no CPU, and takes cores from
+consensus.
+
+## Event stream, launch and administration
+
+Every path of the OpenAPI document and every command now has a row, except `help` and `completion`.
+
+**Event stream.** The first event takes 2 ms, and a live event arrives with the payer's outcome. The busiest firm's history,
+688 MB, takes 10.6 s. That is as fast for each byte as the other reads, so nothing was changed.
+
+**`genesis assemble`** had the worst gap: 2.9 s for 2,000 validators against about 30 ms for 4. It checked one member file after
+another, although the commands that read its output checked the same proofs in parallel. Three alternating runs:
+
+| Version | Seconds | CPU-seconds |
+| --- | --- | --- |
+| Before | 2.43, 2.43, 2.66 | 3.2, 3.1, 3.5 |
+| Files in parallel | 0.31, 0.29, 0.32 | 3.6, 3.6, 3.7 |
+
+`genesis finalize`, 1.7 s, is now the slowest offline command. A firm runs it once, so it was left.
+
+**Most validators down.** With 8 of 2,000 validators running, rounds kept their 250 ms (229 blocks in 59 s), but a transfer or an
+operation took 0.7 to 5 s instead of one or two rounds. The cause was not investigated.
 
 ## Strict JSON
 
