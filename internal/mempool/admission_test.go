@@ -63,7 +63,9 @@ func TestBacklogOfOneFirmRefusesOnlyThatFirm(t *testing.T) {
 	checkAdmission("without a backlog", nil)
 	p.network.BacklogBytes = 2 * maxBacklogBytes
 	checkAdmission("with batches that wait for the CPU", ErrFirmQuota)
-	p.network.BacklogBytes, p.progress.admittedRate = 0, minAdmittedRate
+	p.network.BacklogBytes, p.network.Spread, p.progress.usualSpread = 0, time.Second, 100*time.Millisecond
+	checkAdmission("with late relays", ErrFirmQuota)
+	p.network.Spread, p.progress.admittedRate = 0, minAdmittedRate
 	p.quotas.rate.scale(0)
 	p.quotas.pending.add(heavyFirm, 30e6)
 	checkAdmission("with uncertified transactions above the limit", ErrFirmQuota)

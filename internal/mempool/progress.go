@@ -18,10 +18,12 @@ const (
 	// down to an empty block. After the stall it doubles with each round that is not slow.
 	stalledBlockBytes = 4 << 20
 
-	// A round is slow if it takes half as long again as the usual one, and at least slowMargin longer. The
-	// usual duration is a percentile that a third of proposers cannot lower with wrong timestamps.
-	slowMargin                          = 400 * time.Millisecond
-	durationSamples, durationPercentile = 64, 40
+	// A round is slow if it takes half as long again as the usual one, and at least slowMargin longer.
+	slowMargin                     = 400 * time.Millisecond
+	windowSamples, usualPercentile = 64, 40
+
+	// These limit the batches that wait for validation, and the spread beyond twice the usual one.
+	maxBacklogBytes, spreadMargin = 2 << 20, 300 * time.Millisecond
 
 	// minAdmittedRate is 1.5 times the peak load, so slow rounds alone never cause a refusal of that load.
 	minAdmittedRate = 3e6
@@ -42,21 +44,29 @@ type progress struct {
 	blockBytes     int       // the current limit for proposals
 	steadySince    time.Time // when blockBytes last reached protocol.MaxBlockBytes
 
-	// durations are the latest times from a block's timestamp to its commit, oldest first.
-	durations []time.Duration
+	// durations are the times from a block's timestamp to its commit.
+	durations, spreads durationWindow
+	usualSpread        time.Duration
 	// slowCount and normalCount count the latest rounds of one kind. One of them is 0.
 	slowCount, normalCount int
 }
 
 func newProgress(now time.Time) progress {
-	return progress{lastCommitTime: now, certifiedRate: totalByteRate, admittedRate: totalByteRate, blockBytes: protocol.MaxBlockBytes, steadySince: now}
+	return progress{lastCommitTime: now, certifiedRate: totalByteRate, admittedRate: totalByteRate, blockBytes: protocol.MaxBlockBytes, steadySince: now, usualSpread: maxGossipTime}
+}
+
+// durationWindow holds one sample for each of the latest rounds, oldest first.
+type durationWindow []time.Duration
+
+// addSample returns the usual value, which a third of the samples cannot move far.
+func (w *durationWindow) addSample(sample time.Duration) time.Duration {
+	*w = append((*w)[max(len(*w)+1-windowSamples, 0):], sample)
+	return slices.Sorted(slices.Values(*w))[len(*w)*usualPercentile/100]
 }
 
 // recordDuration updates slowCount and normalCount.
 func (g *progress) recordDuration(duration time.Duration) {
-	g.durations = append(g.durations[max(len(g.durations)+1-durationSamples, 0):], duration)
-	usual := slices.Sorted(slices.Values(g.durations))[len(g.durations)*durationPercentile/100]
-	if duration > usual+max(usual/2, slowMargin) {
+	if usual := g.durations.addSample(duration); duration > usual+max(usual/2, slowMargin) {
 		g.slowCount, g.normalCount = g.slowCount+1, 0
 	} else {
 		g.slowCount, g.normalCount = 0, g.normalCount+1
@@ -85,9 +95,16 @@ func (p *Pool) computeAdmittedRate(now time.Time) float64 {
 	return g.admittedRate
 }
 
+// isSaturated reports whether this validator's CPU, or the relays', falls behind the load. That shows
+// seconds before a slow round does.
+func (p *Pool) isSaturated() bool {
+	return p.network.BacklogBytes > maxBacklogBytes || p.network.Spread > 2*p.progress.usualSpread+spreadMargin
+}
+
 func (p *Pool) recordCommit(header *protocol.Header, byteCount int, now time.Time) {
 	g := &p.progress
 	g.recordDuration(now.Sub(time.UnixMilli(int64(header.Timestamp))))
+	g.usualSpread = g.spreads.addSample(p.network.Spread)
 
 	if rate := p.computeAdmittedRate(now); rate < g.admittedRate {
 		g.admittedRate, g.normalCount = rate, 0
@@ -96,7 +113,7 @@ func (p *Pool) recordCommit(header *protocol.Header, byteCount int, now time.Tim
 		g.admittedRate = rateDecrease * min(g.admittedRate, max(p.quotas.rate.total, provenRateMargin*g.certifiedRate))
 	}
 	// A round that leaves a backlog shows nothing of the rate at which transactions can spread.
-	if p.quotas.pending.total > p.quotas.admittedPendingBytes/2 {
+	if p.quotas.pending.total > p.quotas.admittedPendingBytes/2 || p.isSaturated() {
 		g.normalCount = 0
 	}
 	g.admittedRate = min(max(g.admittedRate*(1+rateIncrease*float64(g.normalCount)), minAdmittedRate), totalByteRate)

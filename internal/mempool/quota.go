@@ -25,8 +25,6 @@ const (
 	// their limit. Above overloadFactor times the limit, without the largest firm's, only firms far below
 	// their share may submit.
 	overloadFactor = 1.1
-	// Batches that wait for validation count in no quota yet. Above maxBacklogBytes, the rate halves.
-	maxBacklogBytes = 2 << 20
 	// maxHeldBytes bounds the batches that no proposal requires.
 	maxHeldBytes = 128e6
 	// minBatchCharge is the least that a batch counts against a byte limit, which bounds batch counts.
@@ -179,7 +177,7 @@ func (p *Pool) updateQuotas(now time.Time) {
 	q.admittedPendingBytes = min(totalPendingBytes, admittedRate*(2*p.config.RoundInterval+maxForwardTimeout).Seconds())
 	// One firm's excess is no reason to refuse the others.
 	q.isOverloaded = len(q.pending.usage) > 0 && q.pending.total-slices.Max(q.pending.usage) > overloadFactor*q.admittedPendingBytes
-	if p.network.BacklogBytes > maxBacklogBytes {
+	if p.isSaturated() {
 		admittedRate = min(admittedRate, max(q.rate.total/2, minAdmittedRate))
 	}
 	q.rate.admissionLevel = q.computeLevel(&q.rate, admittedRate)
