@@ -31,6 +31,10 @@ With real processes (the lab, 12 validators on `wan-64.json`'s links at 4,000 tr
 run), a wiped validator applied 23 blocks with about 156,000 transfers in 3.9 s from its start: 40,000 transfers/s.
 The p99 during the fault was 2.63 s, against 2.70 s for the whole run.
 
+With 24 validators on an otherwise light host (fd9e072, one run), a validator that was wiped after 100 s of that load
+applied 55 blocks with about 400,000 transfers in 3.5 s: 115,000 transfers/s. The p99 of each second's transfers was at
+most 2.36 s in the six seconds from the wipe, and at most 2.48 s in the twenty before it.
+
 **What failed.**
 
 - A peer that claimed a huge height and served forged blocks with 1,024 false batch hashes caused 2,612 requests

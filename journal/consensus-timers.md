@@ -29,7 +29,8 @@ arrival at the proposers to its block's application, so it excludes the data pla
 - The last row was a wrong guess. Real runs on a loaded host showed minority votes in a third of the rounds, and a
   longer timeout looked like the fix. It halves them and makes the wait worse: a split is cheap, waiting is not.
 
-Over 12 other WAN layouts the chosen rule needed step 1 in 0% of rounds for eight, and at most 4.5%.
+Over 12 other WAN layouts the chosen rule needed step 1 in 0% of rounds for eight, and at most 4.5%. Step 0 now starts
+halfway between that rule and p60; see fan-out.md.
 
 ## Copies of priorities and committee votes
 
