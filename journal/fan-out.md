@@ -40,7 +40,7 @@ the last bold one, unless it says otherwise.
 | **Four consensus packets in a peer's turn** † | 3,276 | 18 |
 | **256 KiB of the burst for bulk data** † | 3,178 | 98 |
 | The same, in the final model, where it was 3,375 before | 3,156 | |
-| Copies only to and from the largest validators | 3,111 | 45 in the wait and none in the round; 27% fewer messages |
+| Copies only to and from the largest validators | 3,111 | 45 in the wait and none in the round; 29% fewer messages |
 | A proposal of one datagram (20 batch hashes) | 3,049 | 107 |
 | **A new consensus broadcast restarts from the largest stake** | 3,177 | none |
 | **Priority timeout of `1.5 p60 − 0.5 p10`** | 3,126 | 51 |
