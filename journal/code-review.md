@@ -55,6 +55,17 @@ The options below were rejected by reasoning, and were not built.
 - **Orphans.** Scanning the log from the oldest pending batch needs no file, but must then find every block that refers to a
   scanned batch. Damaged and repaired block records make that unreliable, and a mistake erases certified data.
 
+The `flood` behavior of `byzantine-120.json` ran alone for 28 s, on one shared 32-core host, in the order after, before,
+before, after. "Before" is f4c23f9. "After" is 62b8c0a, which has the fair queue and the early drop, and no response limit.
+
+| | Longest gap | p99 | CPU for each validator | Dropped before decoding |
+| --- | --- | --- | --- | --- |
+| Before | 25.4 s, 8.6 s | 37.6 s, 11.5 s | 0.146, 0.128 cores | 0 |
+| After | 5.9 s, 2.9 s | 10.1 s, 6.7 s | 0.132, 0.136 cores | 1.2 and 1.3 million messages |
+
+The gaps are shorter, but two runs each do not establish that, and the 25.4 s run overlapped a compilation. The old queue
+never overflowed in these runs, and the guess that the early drop would save measurable CPU time was wrong.
+
 An execution of 655,360 minimal transfers and its batches measured 319 MiB of heap. The cache's estimate for it is 348 MiB.
 
 ## Open
