@@ -17,6 +17,7 @@ const (
 	// otherwise. The longer wait keeps packets full and their rate low at a light load.
 	minBatchWait, maxBatchWait   = 50 * time.Millisecond, 150 * time.Millisecond
 	minBatchBytes, maxBatchBytes = 32 << 10, 128 << 10
+	lightNetworkBatchWait        = 250 * time.Millisecond
 	// fallbackBatchInterval spaces the small batches of an unscheduled validator, since every ingress
 	// validator may fall back at once.
 	fallbackBatchInterval = 400 * time.Millisecond
@@ -108,7 +109,11 @@ func (p *Pool) computeCutTime() time.Time {
 	case q.byteCount >= minBatchBytes:
 		return oldest.Add(minBatchWait)
 	}
-	cutTime := oldest.Add(max(min(maxBatchWait, p.config.RoundInterval/8), minBatchWait))
+	wait := maxBatchWait
+	if p.isLightNetwork() {
+		wait = lightNetworkBatchWait
+	}
+	cutTime := oldest.Add(max(min(wait, p.config.RoundInterval/8), minBatchWait))
 	if earliest := q.lastCutTime.Add(fallbackBatchInterval); !p.schedule.isScheduled(p.self) && !p.ingress.isSelfBatching && cutTime.Before(earliest) {
 		return earliest
 	}

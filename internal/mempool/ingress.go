@@ -23,8 +23,10 @@ const (
 	maxRetryDelay                        = 30 * time.Second
 	// economyForwardAttempts replaces maxForwardAttempts after congestion.
 	economyForwardAttempts = 5
-	minBacklogCount        = 8
-	retryShareInverse      = 16
+	// lightRepeatDuration is how long a light ingress validator retries at a batcher that is alive.
+	lightRepeatDuration = 3 * time.Second
+	minBacklogCount     = 8
+	retryShareInverse   = 16
 	// selfBatchBytes is the batch size that justifies a manifest entry of an ingress validator's own.
 	selfBatchBytes = 48 << 10
 
@@ -299,12 +301,15 @@ func (p *Pool) retrySubmissions(overdue []*submission) {
 func (p *Pool) retrySubmission(s *submission, now time.Time) {
 	previous, batcher := p.peers[s.batcher], p.self
 	isCongested := p.network.IsEconomizing && s.attemptCount < economyForwardAttempts
-	if previous != nil && s.isAwaited && !isCongested {
+	// In a large network, one slow second would send hundreds of retries to other batchers, whose
+	// duplicates slow every validator further. A live batcher drops a repeat that it already has.
+	isRepeated := p.isLightIngress() && now.Sub(s.submitTime) < lightRepeatDuration && p.wasBatcherHeard(s, now)
+	if previous != nil && s.isAwaited && !isCongested && !isRepeated {
 		previous.suspectedUntil = now.Add(suspicionDuration)
 	}
 	isSilent := previous == nil || now.Sub(previous.lastBatchTime) > now.Sub(s.sendTime)/2
 	switch {
-	case isCongested && s.attemptCount == 1 && p.schedule.isScheduled(s.batcher) && p.isBatcherUsable(s.batcher, now):
+	case isRepeated, isCongested && s.attemptCount == 1 && p.schedule.isScheduled(s.batcher) && p.isBatcherUsable(s.batcher, now):
 		batcher = s.batcher
 	case isCongested, p.isLightIngress() && s.attemptCount < candidateCount:
 		batcher = p.selectNextCandidate(s.batcher, now)
@@ -314,4 +319,11 @@ func (p *Pool) retrySubmission(s *submission, now time.Time) {
 	p.statistics.RetriedTransactions++
 	p.sendSubmission(s, batcher, now)
 	s.retryTime = now.Add(min(minForwardTimeout/4<<min(s.attemptCount, 8), maxRetryDelay))
+}
+
+// wasBatcherHeard reports whether the batcher of s is still scheduled, and has sent a batch or a heartbeat
+// in the second half of the wait.
+func (p *Pool) wasBatcherHeard(s *submission, now time.Time) bool {
+	batcher, midpoint := p.peers[s.batcher], now.Add(-now.Sub(s.sendTime)/2)
+	return batcher != nil && p.schedule.isScheduled(s.batcher) && (batcher.lastBatchTime.After(midpoint) || batcher.lastHeartbeatTime.After(midpoint))
 }

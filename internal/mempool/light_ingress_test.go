@@ -31,3 +31,41 @@ func TestManyLightIngressValidatorsDoNotAllBroadcast(t *testing.T) {
 		}
 	})
 }
+
+func TestLightNetworkKeepsOneBatcherAndLargeBatches(t *testing.T) {
+	const validatorCount, loadDuration = maxSelfBatcherCount + 2, 4 * time.Second
+	runCluster(t, clusterOptions{validatorCount: validatorCount, firmCount: 10, conditions: wanConditions}, func(c *testCluster) {
+		c.isHalted = true
+		c.runRounds(2 * time.Second)
+		for _, validator := range c.validators {
+			validator.pool.mutex.Lock()
+			validator.pool.lastCongestedHeartbeatTime = time.Now().Add(loadDuration)
+			validator.pool.mutex.Unlock()
+		}
+		c.runLoad(loadDuration, 50, c.submitAnywhere)
+		var batchCount uint64
+		for index := range validatorCount {
+			batchCount += c.getStatistics(index).Broadcast.SentPayloads
+		}
+		if limit := uint64(loadDuration / lightNetworkBatchWait); batchCount == 0 || batchCount > limit {
+			t.Errorf("%d batches were broadcast, expected 1 to %d", batchCount, limit)
+		}
+	})
+}
+
+func TestLightIngressRetriesFirstAtALiveBatcher(t *testing.T) {
+	runCluster(t, clusterOptions{validatorCount: maxSelfBatcherCount + 2, firmCount: 10, conditions: wanConditions}, func(c *testCluster) {
+		c.isHalted = true
+		c.runRounds(2 * time.Second)
+		ingress, batcher := c.findUnscheduled(), c.findBatcher(0)
+		// The batcher drops the first attempt only, as if it had been lost.
+		c.validators[batcher].isCensoring.Store(true)
+		c.mustSubmit(ingress, c.buildTransaction(0, 500))
+		c.runRounds(time.Second)
+		c.validators[batcher].isCensoring.Store(false)
+		c.runRounds(2 * time.Second)
+		if count := c.getStatistics(batcher).Broadcast.SentPayloads; count != 1 || c.findBatcher(ingress) != batcher {
+			t.Errorf("batcher %d sent %d batches and the ingress validator uses %d, expected 1 batch and no change", batcher, count, c.findBatcher(ingress))
+		}
+	})
+}

@@ -21,6 +21,7 @@ const (
 	// only about twice as many can each receive lightIngressByteRate.
 	maxSelfBatcherCount  = 128
 	lightIngressByteRate = 8 << 10
+	lightNetworkByteRate = 256 << 10
 
 	heartbeatInterval = time.Second
 	heartbeatTimeout  = 2500 * time.Millisecond
@@ -102,7 +103,7 @@ func (p *Pool) isBatcherUsable(id protocol.ValidatorID, now time.Time) bool {
 func (p *Pool) selectBatcher(now time.Time) protocol.ValidatorID {
 	var storage [candidateCount]protocol.ValidatorID
 	active, activeCount := storage[:0], 1+int(p.quotas.rate.total/bytesPerBatcher)
-	if p.shouldSpareBatchers(now) {
+	if p.shouldSpareBatchers(now) && !p.isLightNetwork() {
 		activeCount = max(activeCount, economyBatcherCount)
 	}
 	for _, id := range p.schedule.candidates {
@@ -126,6 +127,12 @@ func (p *Pool) selectBatcher(now time.Time) protocol.ValidatorID {
 // own batches would cost the square of the validator count. They try every candidate first.
 func (p *Pool) isLightIngress() bool {
 	return len(p.peers) > maxSelfBatcherCount && p.quotas.localRate < lightIngressByteRate
+}
+
+// isLightNetwork reports whether many validators share a load that one batcher carries with ease. Their
+// CPU time then follows the number of batches more than the bytes.
+func (p *Pool) isLightNetwork() bool {
+	return len(p.peers) > maxSelfBatcherCount && p.quotas.rate.total < lightNetworkByteRate
 }
 
 // selectNextCandidate returns the first usable candidate after previous, or else the next one. It
