@@ -11,11 +11,16 @@ import (
 // aggregatorSeats is the expected number of a committee's seats that also aggregate stake votes.
 const aggregatorSeats = 12
 
-// committeeStep holds the verified votes of one committee.
+// committeeStep holds the votes of one committee.
 type committeeStep struct {
 	hasDrawn bool
 	votes    map[protocol.ValidatorID]*CommitteeVote
 	tallies  []*tally
+	// deferred holds unverified votes, at most one of each member; see deferCommitteeVote.
+	deferred []*CommitteeVote
+	// isSplit means that a vote named another block than firstVote before the quorum.
+	firstVote *CommitteeVote
+	isSplit   bool
 }
 
 // tally holds one step's votes for one block.
@@ -97,7 +102,12 @@ func (c *Core) castCommitteeVote(r *round, step uint8, choice *candidate) {
 	vote := &CommitteeVote{Priority: *choice.message, Step: step, IsAggregator: c.selectsAggregator(seats)}
 	vote.Validator, vote.Proof = r.epoch.self.ID, proof
 	vote.Signature = r.epoch.Sign(vote.Digest(c.network))
-	c.broadcastWithCopies(vote)
+	if c.timing.isContended() {
+		// Committee votes are most of a round's packets, so their copies would cost more time than they save.
+		c.emit(Broadcast{vote})
+	} else {
+		c.broadcastWithCopies(vote)
+	}
 	p.isAggregator = p.isAggregator || vote.IsAggregator
 	c.countCommitteeVote(r, vote, seats)
 	c.repeatAdvance()
@@ -112,10 +122,17 @@ func (c *Core) handleCommitteeVote(e MessageReceived, m *CommitteeVote) {
 	if r == nil || r.isApplying || r.epoch.equivocators.Contains(m.Validator) {
 		return
 	}
+	if !c.deferCommitteeVote(r, m) {
+		c.acceptCommitteeVote(r, m)
+	}
+}
+
+// acceptCommitteeVote verifies and counts m, which its signer sent, unless it adds nothing.
+func (c *Core) acceptCommitteeVote(r *round, m *CommitteeVote) {
 	p := r.period
 	if previous := p.steps[m.Step].votes[m.Validator]; previous != nil {
 		if previous.Priority.Block != m.Priority.Block {
-			c.handleEvidence(e.From, &Evidence{previous, m})
+			c.handleEvidence(m.Validator, &Evidence{previous, m})
 		}
 		return
 	}
@@ -127,12 +144,12 @@ func (c *Core) handleCommitteeVote(e MessageReceived, m *CommitteeVote) {
 	seats := r.epoch.VerifySeats(m.Validator, r.buildDraw(sortition.RoleCommittee, p.Period, m.Step), m.Proof)
 	switch {
 	case seats.Count == 0 || m.IsAggregator && !c.selectsAggregator(seats):
-		c.recordFailure(e.From)
+		c.recordFailure(m.Validator)
 	case !isNeeded:
 		c.addAggregator(r, m.Validator)
 	case !r.epoch.VerifySignature(m.Validator, m.Digest(c.network), m.Signature):
-		c.recordFailure(e.From)
-	case c.acceptPriority(r, e.From, &m.Priority):
+		c.recordFailure(m.Validator)
+	case c.acceptPriority(r, m.Validator, &m.Priority):
 		c.countCommitteeVote(r, m, seats)
 	}
 }
@@ -146,6 +163,7 @@ func (c *Core) countCommitteeVote(r *round, vote *CommitteeVote, seats Seats) {
 		return
 	}
 	step.votes[vote.Validator] = vote
+	c.recordSplit(p, vote)
 	if vote.IsAggregator {
 		c.addAggregator(r, vote.Validator)
 	}
@@ -156,9 +174,6 @@ func (c *Core) countCommitteeVote(r *round, vote *CommitteeVote, seats Seats) {
 	if index < 0 {
 		index = len(step.tallies)
 		step.tallies = append(step.tallies, &tally{block: vote.Priority.Block})
-		if vote.Step == 0 && index == 1 && len(p.quorums) == 0 {
-			c.counters.CommitteeSplits++
-		}
 	}
 	t := step.tallies[index]
 	if t.seats >= c.parameters.CommitteeThreshold {
@@ -169,6 +184,18 @@ func (c *Core) countCommitteeVote(r *round, vote *CommitteeVote, seats Seats) {
 		slices.SortFunc(t.votes, func(a, b protocol.CommitteeSignature) int { return int(a.Validator) - int(b.Validator) })
 		quorum := protocol.CommitteeQuorum{Period: p.Period, Step: vote.Step, Votes: t.votes}
 		c.addCommitteeQuorum(r, &CommitteeQuorum{Round: r.number, Parent: r.parentHash, Block: t.block, Quorum: quorum})
+	}
+}
+
+// recordSplit counts the periods whose step 0 votes name several blocks.
+func (c *Core) recordSplit(p *period, vote *CommitteeVote) {
+	switch step := &p.steps[0]; {
+	case vote.Step > 0 || step.isSplit || len(p.quorums) > 0:
+	case step.firstVote == nil:
+		step.firstVote = vote
+	case step.firstVote.Priority.Block != vote.Priority.Block:
+		step.isSplit = true
+		c.counters.CommitteeSplits++
 	}
 }
 
@@ -196,7 +223,7 @@ func (c *Core) addCommitteeQuorum(r *round, m *CommitteeQuorum) {
 	}
 	if len(p.quorums) == 0 {
 		c.counters.QuorumsByStep[m.Quorum.Step]++
-		if len(p.steps[0].tallies) > 1 {
+		if p.steps[0].isSplit {
 			c.counters.SplitRepairsByStep[m.Quorum.Step]++
 		}
 	}

@@ -105,6 +105,9 @@ func (c *Core) GetDeadline() time.Duration { return c.deadline }
 // Handle processes event. The returned slice is valid until the next call.
 func (c *Core) Handle(now Instant, event Event) []Action {
 	clear(c.actions)
+	if c.deadline <= now.Monotonic {
+		c.timing.timerDelays.add(int64(now.Monotonic - c.deadline))
+	}
 	c.now, c.actions = now, c.actions[:0]
 	switch e := event.(type) {
 	case MessageReceived:

@@ -30,6 +30,8 @@ type fixture struct {
 	// defersSaves leaves SaveRecord unanswered.
 	defersSaves  bool
 	pairingCount int
+	// proofCount counts the verified sortition proofs.
+	proofCount int
 	// hasNoSeats hides every seat of validator 0.
 	hasNoSeats bool
 }
@@ -42,6 +44,11 @@ type fixtureCryptography struct {
 func (c fixtureCryptography) VerifyAggregate(digest protocol.Hash, aggregate *protocol.StakeQuorum) bool {
 	c.fixture.pairingCount++
 	return c.Cryptography.VerifyAggregate(digest, aggregate)
+}
+
+func (c fixtureCryptography) VerifySeats(id protocol.ValidatorID, draw sortition.Draw, proof protocol.VRFProof) consensus.Seats {
+	c.fixture.proofCount++
+	return c.Cryptography.VerifySeats(id, draw, proof)
 }
 
 func (c fixtureCryptography) DrawSeats(draw sortition.Draw) (protocol.VRFProof, consensus.Seats) {
@@ -220,8 +227,13 @@ func (f *fixture) drawSeats(id int, role sortition.Role, step uint8) (protocol.V
 
 // buildProposal returns a new block from the first peer with a seat in the current period.
 func (f *fixture) buildProposal(timestamp protocol.Time) *consensus.Proposal {
+	return f.buildProposalFrom(1, timestamp)
+}
+
+// buildProposalFrom is buildProposal for the peers from firstID on.
+func (f *fixture) buildProposalFrom(firstID int, timestamp protocol.Time) *consensus.Proposal {
 	network, position := f.config.Network, f.getPosition()
-	for id := 1; id < len(f.keys); id++ {
+	for id := firstID; id < len(f.keys); id++ {
 		if proof, seats := f.drawSeats(id, sortition.RoleProposer, 0); seats.Count > 0 {
 			header := protocol.Header{
 				Height: position.Round, Period: position.Period, Parent: f.config.Head.Header.Hash(network), Timestamp: timestamp,

@@ -43,6 +43,8 @@ type candidate struct {
 
 // advanceSelection applies rules 1 and 2.
 func (c *Core) advanceSelection(r *round) {
+	// A decided round still needs a committee quorum for its certificate.
+	c.verifyDeferredVotes(r)
 	if !c.isUndecided(r) || !c.startTimers(r) {
 		return
 	}

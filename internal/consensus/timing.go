@@ -23,6 +23,8 @@ const (
 	// jitterThreshold is the message delay above which small broadcasts are sent in several copies.
 	jitterThreshold = 180 * time.Millisecond
 	copySpacing     = 15 * time.Millisecond
+	// contendedTimerDelay is the median lateness of timers from which the CPU counts as contended.
+	contendedTimerDelay = 5 * time.Millisecond
 	// The wall clock is trusted if peers' timestamps arrive between these ages, in milliseconds.
 	minTimestampAge, maxTimestampAge = -30, 600
 	// typicalTimestampAge is assumed when the wall clock is not trusted.
@@ -66,6 +68,8 @@ type timing struct {
 	// clockOrigins are proposal timestamps minus the monotonic time of arrival, in milliseconds. They do
 	// not involve the wall clock, so a jump of that clock shows at once.
 	clockOrigins sampleWindow
+	// timerDelays are the times from a deadline to the event that found it expired.
+	timerDelays sampleWindow
 }
 
 // periodTimers are fixed on entry to a period.
@@ -74,7 +78,7 @@ type periodTimers struct {
 }
 
 func newTiming(interval time.Duration) timing {
-	return timing{interval: interval, priorityDelays: sampleWindow{capacity: 64}, clockOrigins: sampleWindow{capacity: 64}}
+	return timing{interval: interval, priorityDelays: sampleWindow{capacity: 64}, clockOrigins: sampleWindow{capacity: 64}, timerDelays: sampleWindow{capacity: 32}}
 }
 
 // getPriorityTimeout estimates the time by which most of a committee has the best priority. The rest
@@ -123,6 +127,11 @@ func (t *timing) getCopyCount() int {
 		return 2
 	}
 	return 1
+}
+
+// isContended reports whether this process usually waits for the CPU.
+func (t *timing) isContended() bool {
+	return t.timerDelays.count >= minSampleCount && time.Duration(t.timerDelays.getPercentile(50)) >= contendedTimerDelay
 }
 
 func (t *timing) addClockSample(now Instant, timestamp, parentTimestamp protocol.Time) {
