@@ -16,3 +16,16 @@ func TestOnlyTheFirstPriorityTimeoutIsBelowTheMessageDelay(t *testing.T) {
 		t.Errorf("timers are %+v and %+v with %d copies, expected priority timeouts of 180 and 460 ms, a first step of 395 ms and 2 copies", first, second, measured.getCopyCount())
 	}
 }
+
+func TestStepTimeoutDoublesWhileTimersAreLate(t *testing.T) {
+	measured := newTiming(2 * time.Second)
+	normal := measured.computeTimers(0)
+	for delay, expectedFactor := range map[time.Duration]time.Duration{time.Millisecond: 1, 2 * contendedTimerDelay: 2} {
+		for range measured.timerDelays.capacity {
+			measured.timerDelays.add(int64(delay))
+		}
+		if timers := measured.computeTimers(0); timers.step != expectedFactor*normal.step || timers.priority != normal.priority {
+			t.Errorf("timers are %+v when they run %s late, expected %+v with %d times the step timeout", timers, delay, normal, expectedFactor)
+		}
+	}
+}
