@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -295,6 +296,30 @@ func TestFullBlockIsSharedAmongSourceFirms(t *testing.T) {
 		}
 		if manifest := p.SelectBatches(); len(manifest) != protocol.MaxManifestBatches || manifest[len(manifest)-1] != last.Hash {
 			t.Errorf("the manifest has %d batches, expected %d that end with the second firm's only one", len(manifest), protocol.MaxManifestBatches)
+		}
+	})
+}
+
+func TestValidatorWithLossyLinkKeepsAdmitting(t *testing.T) {
+	runCluster(t, clusterOptions{validatorCount: 6, firmCount: 24, conditions: wanConditions}, func(c *testCluster) {
+		lossy := c.findUnscheduled()
+		var packetCount atomic.Int64
+		c.Network.SetFilter(func(_, to int, _ []byte) bool { return to != lossy || packetCount.Add(1)%7 != 0 })
+		submit := func() {
+			_ = c.submitTransaction((lossy+1+c.random.IntN(5))%6, c.buildTransaction(c.drawZipfFirm(), 8000))
+		}
+		c.runLoad(14*time.Second, 80, submit)
+		if capacity := c.getStatistics(lossy).Broadcast.Capacity; capacity > 80*8000 {
+			t.Fatalf("the capacity is %.0f bytes/s, expected less than the load", capacity)
+		}
+		refusedCount := 0
+		c.runLoad(2*time.Second, 80, func() {
+			if submit(); c.validators[lossy].pool.CheckCapacity(0) != nil {
+				refusedCount++
+			}
+		})
+		if refusedCount > 0 {
+			t.Errorf("the validator refused %d transactions although the network carries the whole load", refusedCount)
 		}
 	})
 }

@@ -80,7 +80,10 @@ type Pool struct {
 	pullCount                                     int
 	lastAdvertisementTime, lastSweepTime          time.Time
 	lastHeartbeatTime, lastCongestedHeartbeatTime time.Time
-	statistics                                    Statistics
+	lastNormalHeartbeatTime                       time.Time
+	// lastUndisputedTime is when the heartbeats last did not contradict this validator's view of congestion.
+	lastUndisputedTime time.Time
+	statistics         Statistics
 }
 
 // New starts a Pool with the ledger's pending batches. It spreads nothing until SetValidators.
@@ -256,7 +259,7 @@ func (p *Pool) runTimers() {
 
 		p.mutex.Lock()
 		now := time.Now()
-		p.network = status
+		p.network = p.discountLocalCongestion(status, now)
 		p.updateQuotas(now)
 		p.sendHeartbeat(now)
 		p.sendAdvertisement(now)

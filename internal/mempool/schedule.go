@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/broadcast"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -23,8 +24,9 @@ const (
 	lightIngressByteRate = 8 << 10
 	lightNetworkByteRate = 256 << 10
 
-	heartbeatInterval = time.Second
-	heartbeatTimeout  = 2500 * time.Millisecond
+	heartbeatInterval    = time.Second
+	heartbeatTimeout     = 2500 * time.Millisecond
+	localCongestionDelay = 3 * time.Second
 )
 
 // schedule is the public order of batchers. Each term has one stake-weighted draw, and the following
@@ -81,9 +83,25 @@ func (p *Pool) sendHeartbeat(now time.Time) {
 
 func (p *Pool) handleHeartbeat(from protocol.ValidatorID, message []byte, now time.Time) {
 	p.peers[from].lastHeartbeatTime = now
-	if len(message) == 2 && message[1] == 1 && slices.Contains(p.schedule.candidates, from) {
+	switch {
+	case len(message) != 2 || !slices.Contains(p.schedule.candidates, from):
+	case message[1] == 1:
 		p.lastCongestedHeartbeatTime = now
+	default:
+		p.lastNormalHeartbeatTime = now
 	}
+}
+
+// discountLocalCongestion removes the congestion from status once the candidates' heartbeats have denied it
+// for localCongestionDelay. Only this validator's link then loses packets, and refusing clients cures nothing.
+func (p *Pool) discountLocalCongestion(status broadcast.Status, now time.Time) broadcast.Status {
+	isDenied := now.Sub(p.lastNormalHeartbeatTime) < heartbeatTimeout && now.Sub(p.lastCongestedHeartbeatTime) > heartbeatTimeout
+	if !status.IsEconomizing || !isDenied {
+		p.lastUndisputedTime = now
+	} else if now.Sub(p.lastUndisputedTime) > localCongestionDelay {
+		status.Capacity, status.IsEconomizing = broadcast.MaxCapacity, false
+	}
+	return status
 }
 
 // shouldSpareBatchers reports whether to use more batchers and fewer copies. That is all that a peer's
