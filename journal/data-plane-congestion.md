@@ -52,3 +52,29 @@ needs as its signal.
 
 Throughput under a bandwidth limit is about 28% of the link rate, where the overhead alone would allow about 60%.
 Detection takes 2 to 6 s, and the overshoot in that time causes the remaining gaps.
+
+## Faulty relays were taken for congestion
+
+In `byzantine-120`, all 120 validators entered economy mode within 2 s of `drop_relay`, at a quarter of the peak load.
+Shards that 35% of the relays withheld looked like loss, the capacity fell below the load, and refused clients backed off.
+Economy mode also kept a censored transaction at its batcher for five attempts. Shard loss now counts only as far as the
+sessions' packet counters confirm it, and a retry moves on after the second attempt.
+
+| The last three behaviors of `byzantine-120` on one host, p99 | `drop_relay` | `flood`, longest gap | `censor` |
+| --- | --- | --- | --- |
+| 772ae2f, two runs | 8.2, 9.0 s | 3.0, 3.4 s | 11.2, 5.6 s |
+| With the packet counters | 4.2 s | 6.3 s | 5.6 s |
+
+- The counters hid CPU starvation at first, because a starved receiver's packets are late and not lost. A packet that
+  waited over 100 ms in the socket now counts as lost.
+- Under `flood` the measured spread doubled, and with it every repair timer. Replayed shards and the few shards of refused
+  broadcasts stretch the range of arrival times, so the spread is now bounded by the interquartile range.
+- A loss test for each peer, weighted by stake, would also resist validators that skip counters. It was not built: at 1,000
+  validators a peer sends three packets a second, too few to tell loss from reordering.
+
+## One lossy link
+
+A validator with 10% loss on its own link refused 2,024 submissions in 40 s while the network was healthy. A floor of 30%
+of the load under its capacity did not help. Ignoring a capacity far below the certified rate did, but then the test with
+limited links sent 1.7 times the link rate. The validator now ignores its estimate while no candidate's heartbeat
+confirms it, and the same run has no refusal.
