@@ -1,0 +1,5 @@
+//go:build !linux
+
+package faultfs
+
+func runWithWakePreemption(sync func() error) error { return sync() }
