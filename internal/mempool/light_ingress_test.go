@@ -3,6 +3,9 @@ package mempool
 import (
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/broadcast"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestManyLightIngressValidatorsDoNotAllBroadcast(t *testing.T) {
@@ -68,4 +71,17 @@ func TestLightIngressRetriesFirstAtALiveBatcher(t *testing.T) {
 			t.Errorf("batcher %d sent %d batches and the ingress validator uses %d, expected 1 batch and no change", batcher, count, c.findBatcher(ingress))
 		}
 	})
+}
+
+func TestEconomyModeDelaysNoProposalInALightNetwork(t *testing.T) {
+	p := &Pool{peers: make(map[protocol.ValidatorID]*peer), network: broadcast.Status{IsEconomizing: true, Spread: time.Second}}
+	for id := range protocol.ValidatorID(maxSelfBatcherCount + 1) {
+		p.peers[id] = &peer{}
+	}
+	for byteRate, expected := range map[float64]time.Duration{lightNetworkByteRate / 2: 0, 2 * lightNetworkByteRate: 2 * time.Second} {
+		p.quotas.rate.total = byteRate
+		if delay := p.computeProposalDelay(routeBroadcast); delay != expected {
+			t.Errorf("delay is %s at %.0f bytes/s, expected %s", delay, byteRate, expected)
+		}
+	}
 }

@@ -18,13 +18,15 @@ const (
 
 // computeProposalDelay returns the time after its arrival at which a batch is probably widely held.
 func (p *Pool) computeProposalDelay(r route) time.Duration {
+	// A light load is not what delays a validator, and its batches need no repair.
+	expectsRepair := p.network.IsEconomizing && !p.isLightNetwork()
 	switch {
 	case len(p.peers) == 1:
 		return 0
-	case p.network.IsEconomizing && (r == routeBroadcast || r == routeLocal):
+	case expectsRepair && (r == routeBroadcast || r == routeLocal):
 		// Some validators will need a repair. It should end before the round depends on it.
 		return 2 * p.network.Spread
-	case p.network.IsEconomizing:
+	case expectsRepair:
 		return 2*p.network.Spread + pulledBatchDelay
 	case r == routeBroadcast:
 		return 0
