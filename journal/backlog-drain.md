@@ -53,3 +53,5 @@ The figure is the transfers still waiting 34 s after healing, of 194,000 at heal
   instead of 0.18 in `wan-64`, so the lab still pins them.
 - Not built: serving new transfers before old ones. It would meet the target on one host, but only by starving the
   transfers that are closest to their expiry.
+- The fraction was first a random choice. After a burst it then refused a firm's normal load for about 2 s, and the
+  ten-times-peak test of complete validators failed 9 times in 16. As a ratio of decaying counts it passed 16 of 16.

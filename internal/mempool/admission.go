@@ -1,10 +1,8 @@
 package mempool
 
 import (
-	"cmp"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -28,36 +26,51 @@ func (q *quotas) isAboveAdmissionLimit(s *fairShare, firm protocol.FirmID) bool 
 type throttle struct {
 	admittedFraction float64
 	lastExcessTime   time.Time
+	// offeredCount and admittedCount count local transactions, and decay like a rate. When the firm's burst
+	// ends, they leave room for its normal load at once, which a random choice would not.
+	offeredCount, admittedCount float64
 }
 
-func (q *quotas) updateThrottles(now time.Time, elapsed time.Duration) {
+func (t *throttle) admitTransaction() bool {
+	t.offeredCount++
+	if t.admittedCount >= t.admittedFraction*t.offeredCount {
+		return false
+	}
+	t.admittedCount++
+	return true
+}
+
+func (q *quotas) updateThrottles(now time.Time, elapsed time.Duration, decay float64) {
 	for index := range q.rate.usage {
 		firm := protocol.FirmID(index)
-		t, isThrottled := q.throttles[firm]
-		change := fractionIncrease
+		t, change := q.throttles[firm], fractionIncrease
 		switch {
 		case q.isAboveAdmissionLimit(&q.rate, firm) || q.isAboveAdmissionLimit(&q.pending, firm):
-			t, change = throttle{cmp.Or(t.admittedFraction, 1), now}, -fractionDecrease
-		case !isThrottled:
+			if t == nil {
+				t = &throttle{admittedFraction: 1}
+				q.throttles[firm] = t
+			}
+			t.lastExcessTime, change = now, -fractionDecrease
+		case t == nil:
 			continue
 		case now.Sub(t.lastExcessTime) > recoveryDelay:
 			change = recoveryIncrease
 		}
-		t.admittedFraction = max(t.admittedFraction*math.Exp(change*elapsed.Seconds()), minAdmittedFraction)
-		if q.throttles[firm] = t; t.admittedFraction >= 1 {
+		t.offeredCount, t.admittedCount = t.offeredCount*decay, t.admittedCount*decay
+		if t.admittedFraction = max(t.admittedFraction*math.Exp(change*elapsed.Seconds()), minAdmittedFraction); t.admittedFraction >= 1 {
 			delete(q.throttles, firm)
 		}
 	}
 }
 
 // CheckCapacity returns the refusal that Submit would return for transfers of firm. If firm was recently
-// over its share, it also refuses a random part of its calls. It reserves nothing. Submit may still accept
+// over its share, it also refuses a part of its calls. It reserves nothing. Submit may still accept
 // an operation.
 func (p *Pool) CheckCapacity(firm protocol.FirmID) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	err := p.checkAdmission(firm)
-	if t, isThrottled := p.quotas.throttles[firm]; err == nil && isThrottled && rand.Float64() > t.admittedFraction {
+	if t := p.quotas.throttles[firm]; err == nil && t != nil && !t.admitTransaction() {
 		err = fmt.Errorf("%w: firm %d was recently over its share, so %.0f%% of its transactions are admitted", ErrFirmQuota, firm, 100*t.admittedFraction)
 	}
 	if err != nil {

@@ -90,14 +90,14 @@ type quotas struct {
 	localRate              float64   // of the transactions submitted here
 	admittedPendingBytes   float64
 	isOverloaded           bool
-	throttles              map[protocol.FirmID]throttle
+	throttles              map[protocol.FirmID]*throttle
 	lastUpdateTime         time.Time
 }
 
 func newQuotas(now time.Time) quotas {
 	return quotas{
 		evenWeight:     1,
-		throttles:      make(map[protocol.FirmID]throttle),
+		throttles:      make(map[protocol.FirmID]*throttle),
 		rate:           newFairShare(totalByteRate, firmByteRate),
 		pending:        newFairShare(totalPendingBytes, firmPendingBytes),
 		scheduled:      newFairShare(scheduledByteRate, scheduledByteRate),
@@ -182,5 +182,5 @@ func (p *Pool) updateQuotas(now time.Time) {
 	}
 	q.rate.admissionLevel = q.computeLevel(&q.rate, admittedRate)
 	q.pending.admissionLevel = q.computeLevel(&q.pending, q.admittedPendingBytes)
-	q.updateThrottles(now, elapsed)
+	q.updateThrottles(now, elapsed, decay)
 }
