@@ -1,11 +1,11 @@
 import assert from 'node:assert/strict';
 import { execFileSync, spawn, type ChildProcess } from 'node:child_process';
 import { once } from 'node:events';
-import { closeSync, openSync, readFileSync, rmSync } from 'node:fs';
+import { closeSync, openSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { join, resolve } from 'node:path';
 import { createInterface } from 'node:readline';
 import { parseGenesis, parseSecretKey, type Network } from '../src/index.js';
-import type { History } from './history.js';
+import { getTimeMs, type History } from './history.js';
 
 const VALIDATOR_COUNT = 7;
 const DEVNET_FLAGS = ['--validators', String(VALIDATOR_COUNT), '--round-interval', '500ms', '--epoch-rounds', '16'];
@@ -13,6 +13,9 @@ const START_ATTEMPT_COUNT = 3;
 const START_TIMEOUT_MS = 120_000;
 const RESTART_DELAY_MS = 500;
 const PARTITION_RULE_PRIORITY = 10;
+const TLS_HOST = '127.0.0.3';
+
+type KeyRole = 'payment' | 'administration' | 'access';
 
 export interface Validator {
   readonly index: number;
@@ -63,11 +66,25 @@ async function createDevnet(directory: string): Promise<void> {
   throw new Error(`dovetail devnet up exited before it was ready, in ${START_ATTEMPT_COUNT} attempts`);
 }
 
+/** Adds a TLS listener whose rate limit a few requests exhaust. The listener without TLS keeps its address, and has no limit. */
+function enableTls({ dataDirectory, url }: Validator): { url: string; certificate: Buffer } {
+  const [configPath = '', keyPath = '', certificatePath = ''] = ['config.json', 'tls.key', 'tls.crt'].map((name) => join(dataDirectory, '..', name));
+  const subject = ['-subj', '/CN=validator', '-addext', `subjectAltName=IP:${TLS_HOST}`];
+  execFileSync('openssl', ['req', '-x509', '-newkey', 'ed25519', '-nodes', '-keyout', keyPath, '-out', certificatePath, ...subject], { stdio: 'pipe' });
+  const { host, port } = new URL(url);
+  const changes = { api_address: `${TLS_HOST}:${port}`, operator_address: host, tls_key_file: keyPath, tls_certificate_file: certificatePath, firm_requests_per_second: 1 };
+  writeFileSync(configPath, JSON.stringify({ ...readJson<object>(configPath), ...changes }));
+  return { url: `https://${changes.api_address}`, certificate: readFileSync(certificatePath) };
+}
+
 /** The validator processes of a development network. Like systemd, it restarts one that ends by itself. */
 export class Cluster {
   readonly genesis: unknown;
   readonly network: Network;
   readonly validators: Validator[];
+  /** Belongs to the first validator. */
+  readonly tlsListener: ReturnType<typeof enableTls>;
+  readonly starts: History['starts'] = [];
   readonly exits: History['exits'] = [];
   readonly #processes = new Map<Validator, ChildProcess>();
   #partitionRuleCount = 0;
@@ -92,10 +109,16 @@ export class Cluster {
       const stakeShare = stake / Number(genesisValidators.totalStake);
       return { index, firm, url, dataDirectory, command, stakeShare, peerPort: Number(peerAddress.split(':').at(-1)), isDiskCorrupted: false };
     });
+    assert(this.validators[0]);
+    this.tlsListener = enableTls(this.validators[0]);
   }
 
-  readPaymentKey(firm: number): Uint8Array {
-    return parseSecretKey(readFileSync(join(this.directory, `firms/${firm}/payment.pem`), 'utf8'));
+  getKeyPath(firm: number, role: KeyRole): string {
+    return join(this.directory, `firms/${firm}/${role}.pem`);
+  }
+
+  readKey(firm: number, role: KeyRole): Uint8Array {
+    return parseSecretKey(readFileSync(this.getKeyPath(firm, role), 'utf8'));
   }
 
   readLogTail(validator: Validator, lineCount: number): string {
@@ -106,6 +129,7 @@ export class Cluster {
     for (const validator of validators) {
       const [executable = '', ...args] = validator.command;
       const log = openSync(join(validator.dataDirectory, '../node.log'), 'a');
+      this.starts.push({ validator: validator.index, timeMs: getTimeMs() });
       const child = spawn(executable, args, { stdio: ['ignore', log, log], env: { ...process.env, GOMAXPROCS: '2' } });
       closeSync(log);
       this.#processes.set(validator, child);

@@ -3,6 +3,9 @@ import type { ChainRecord, Receipt, Transfer } from '../src/index.js';
 
 export const INITIAL_BALANCE = 100_000_000n;
 export const ACCOUNTS_PER_FIRM = 100;
+/** The one firm that exceeds its quota, and whose access key is revoked. */
+export const FLOODING_FIRM = 1;
+export const REVOCATION_ID = '00000000-0000-0000-0000-000000000001';
 
 export interface Position {
   height: number;
@@ -47,6 +50,8 @@ export interface ResponseBody extends Outcome {
   block?: Receipt['block'];
   entry?: Receipt['entry'];
   evidence?: unknown[];
+  /** A hash of the `go_` and `process_` lines of /metrics. */
+  resourceSample?: string;
 }
 
 export interface Submission {
@@ -57,12 +62,13 @@ export interface Submission {
   /** False if the signature is wrong, or is that of a firm that does not own the debit account. */
   isAuthorized: boolean;
   encoded: string;
+  waitMs?: number;
 }
 
 export type Request =
   | Submission
   | { kind: 'lookup' | 'receipt'; firm: number; id: string }
-  | { kind: 'status' | 'evidence' }
+  | { kind: 'status' | 'evidence' | 'metrics' }
   | { kind: 'account'; account: string }
   | { kind: 'blocks'; from: number; limit: number }
   /** `offset` counts the firm's movements that the reader received before `cursor`. */
@@ -78,8 +84,15 @@ export interface Exchange {
   endMs: number;
   /** 0 if no complete response arrived. */
   httpStatus: number;
+  retryAfter?: string;
   body: ResponseBody;
 }
+
+export type AccessStep = Pick<Exchange, 'httpStatus' | 'body'>;
+/** The responses over TLS, and the final lookup of the revocation. */
+export type AccessSteps = {
+  [Name in 'thiefBeforeRevocation' | 'revocation' | 'thiefAfterRevocation' | 'revocationLookup' | 'thiefAtEnd' | 'ownReceipt' | 'foreignReceipt' | 'publicReceipt']?: AccessStep;
+};
 
 export interface Fault {
   description: string;
@@ -105,6 +118,9 @@ export interface History {
   genesis: unknown;
   exchanges: Exchange[];
   faults: Fault[];
+  accessSteps: AccessSteps;
+  /** The starts of validator processes, in order. */
+  starts: { validator: number; timeMs: number }[];
   /** The ends of validator processes that the run did not request. */
   exits: { validator: number; isDiskCorrupted: boolean; logTail: string }[];
   /** The chain and each ID's position, read after the last fault and the last expiry. */

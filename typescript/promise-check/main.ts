@@ -44,9 +44,9 @@ async function runWorker({ seed, durationMs, directory, parentNamespace }: RunOp
   const history = await recordHistory(cluster, seed, durationMs, ({ description, startMs, endMs, resumeMs, recoveryMs }) => {
     console.log(`${description}: lasted ${Math.round(endMs - startMs)} ms; new block after ${Math.round(resumeMs)} ms, everywhere after ${Math.round(recoveryMs)} ms`);
   });
-  console.log([...countResponses(history)].map(([key, count]) => `${key}: ${count}`).sort().join('; '));
-
   const model = new Model(history);
+  console.log([...countResponses(history, model)].map(([key, count]) => `${key}: ${count}`).sort().join('; '));
+
   let violationCount = 0;
   for (const [name, rule] of Object.entries(RULES)) {
     const violations = [...rule(history, model)];

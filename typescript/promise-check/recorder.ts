@@ -1,5 +1,6 @@
+import { createHash } from 'node:crypto';
 import { Agent, request as createRequest } from 'node:http';
-import { json as readJsonBody } from 'node:stream/consumers';
+import { text as readText } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Validator } from './cluster.js';
 import { getTimeMs, type Exchange, type Request, type ResponseBody } from './history.js';
@@ -13,7 +14,7 @@ const PROGRESS_TIMEOUT_MS = 90_000;
 function formatPath(request: Request): string {
   switch (request.kind) {
     case 'submit':
-      return `transactions?wait_ms=${SUBMIT_WAIT_MS}`;
+      return `transactions?wait_ms=${request.waitMs ?? SUBMIT_WAIT_MS}`;
     case 'lookup':
       return `transfers/${request.firm}/${request.id}`;
     case 'receipt':
@@ -21,6 +22,8 @@ function formatPath(request: Request): string {
     case 'status':
     case 'evidence':
       return request.kind;
+    case 'metrics':
+      return '../metrics';
     case 'account':
       return `accounts/${request.account}`;
     case 'blocks':
@@ -30,6 +33,12 @@ function formatPath(request: Request): string {
     case 'statement':
       return `accounts/${request.account}/statement?from_height=${request.fromHeight}${request.toHeight ? `&to_height=${request.toHeight}` : ''}`;
   }
+}
+
+function parseBody(request: Request, httpStatus: number, text: string): ResponseBody {
+  if (request.kind !== 'metrics' || httpStatus !== 200) return JSON.parse(text) as ResponseBody;
+  const lines = text.match(/^(go|process)_.*$/gm);
+  return lines ? { resourceSample: createHash('sha256').update(lines.join()).digest('hex') } : {};
 }
 
 /** An HTTP client that records every request and response. */
@@ -44,15 +53,18 @@ export class Recorder {
     if (minHeight > 0) url.searchParams.set('min_height', String(minHeight));
     const payload = request.kind === 'submit' ? JSON.stringify({ transactions: [request.encoded] }) : undefined;
     const startMs = getTimeMs();
-    const [httpStatus, body] = await new Promise<[number, ResponseBody]>((resolve) => {
+    const [httpStatus, body, retryAfter] = await new Promise<[number, ResponseBody, string?]>((resolve) => {
       const reportNoResponse = (): void => resolve([0, {}]);
       const options = { method: payload ? 'POST' : 'GET', agent: this.#agent, timeout: REQUEST_TIMEOUT_MS };
       const call = createRequest(url, options, (response) => {
-        readJsonBody(response).then((value) => resolve([response.statusCode ?? 0, value as ResponseBody]), reportNoResponse);
+        const { statusCode = 0, headers } = response;
+        readText(response)
+          .then((text) => resolve([statusCode, parseBody(request, statusCode, text), headers['retry-after']]))
+          .catch(reportNoResponse);
       });
       call.on('timeout', () => call.destroy()).on('error', reportNoResponse).end(payload);
     });
-    const exchange = { validator: validator.index, request, minHeight, startMs, endMs: getTimeMs(), httpStatus, body };
+    const exchange = { validator: validator.index, request, minHeight, startMs, endMs: getTimeMs(), httpStatus, retryAfter, body };
     this.exchanges.push(exchange);
     this.maxHeight = Math.max(this.maxHeight, body.height ?? 0, ...(body.results ?? []).map(({ position }) => position?.height ?? 0));
     return exchange;

@@ -5,9 +5,9 @@ import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test } from 'node:test';
 import { Cluster } from './cluster.js';
-import type { Entry, Exchange, History, Outcome, Request, ResponseBody } from './history.js';
+import type { AccessSteps, Entry, Exchange, History, Outcome, Request, ResponseBody } from './history.js';
 import { Model } from './model.js';
-import { MAX_RESUME_MS, RULES } from './rules.js';
+import { listRetries, MAX_RESUME_MS, RULES } from './rules.js';
 import { recordHistory } from './run.js';
 
 const DURATION_MS = 10_000;
@@ -41,6 +41,16 @@ function appendExchange(history: History, changes: Partial<Exchange>): void {
   history.exchanges.push({ ...last, startMs: last.endMs + 1, endMs: last.endMs + 2, ...changes });
 }
 
+function refuseRetry(history: History, state: string): void {
+  const { exchange } = requireValue([...listRetries(history, new Model(history))].find((retry) => retry.state === state));
+  exchange.body = { results: [{ status: 'refused', code: 'rate_limited' }] };
+}
+
+function copyAccessStep({ accessSteps }: History, source: keyof AccessSteps, destination: keyof AccessSteps): void {
+  accessSteps[destination] = accessSteps[source];
+}
+
+const findRefusal = (history: History) => requireValue(history.exchanges.find(({ body }) => body.code === 'rate_limited'));
 const findMovements = (history: History) => requireValue(findExchange(history, 'feed', (body) => !body.has_more && body.movements?.[1]).body.movements);
 const findPosition = (history: History) => requireValue(findOutcome(history, 'settled').position);
 const getSecondBlock = (history: History) => requireValue(history.blocks[1]);
@@ -109,6 +119,24 @@ const ALTERATIONS: { [Name in keyof typeof RULES]: Record<string, (history: Hist
     'an internal error': (history) => appendExchange(history, { httpStatus: 500, body: {} }),
     'a height with catching_up': (history) => appendExchange(history, { httpStatus: 503, body: { code: 'catching_up', height: 1 } }),
   },
+  retry: {
+    'a refused retry of a certified transaction': (history) => refuseRetry(history, 'certified'),
+    'a refused retry of a pending transaction': (history) => refuseRetry(history, 'pending'),
+  },
+  overload: {
+    'a refusal of another firm': (history) => Object.assign(findRefusal(history).request, { firm: 0 }),
+    'a refusal without Retry-After': (history) => delete findRefusal(history).retryAfter,
+    'a refusal with a final status': (history) => (findRefusal(history).httpStatus = 422),
+  },
+  revocation: {
+    'a refused revocation': (history) => copyAccessStep(history, 'thiefBeforeRevocation', 'revocation'),
+    'a revoked key that still authenticates': (history) => copyAccessStep(history, 'thiefBeforeRevocation', 'thiefAtEnd'),
+  },
+  receipt_access: {
+    'a receipt for another firm': (history) => copyAccessStep(history, 'ownReceipt', 'foreignReceipt'),
+    'a receipt for the public': (history) => copyAccessStep(history, 'ownReceipt', 'publicReceipt'),
+  },
+  resource_metrics: { 'a current sample': (history) => (findExchange(history, 'metrics').body.resourceSample = OTHER_HASH) },
   halt: { 'blocks without a quorum': (history) => Object.assign(getFirstFault(history), { preventsQuorum: true, endMs: Infinity }) },
   resumption: { 'a late resumption': (history) => (getFirstFault(history).resumeMs = MAX_RESUME_MS + 1) },
   no_equivocation: { 'a proof of equivocation': (history) => (findExchange(history, 'evidence').body.evidence = [{}]) },

@@ -5,18 +5,21 @@ import { createGenesisHead, verifyReceipt, verifyRecord, type Transfer } from '.
 import { computePathRoot } from '../src/receipt.js';
 import { resultCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
-import { formatKey, getFirm, type Exchange, type History, type Outcome, type Submission } from './history.js';
+import { FLOODING_FIRM, formatKey, getFirm, REVOCATION_ID, type AccessSteps, type Exchange, type History, type Outcome, type Submission } from './history.js';
 import { formatEntry, formatMovement, formatTransfer, type Model } from './model.js';
 
 type Rule = (history: History, model: Model) => Iterable<string>;
 
-const RETRYABLE_CODES = ['rate_limited', 'overloaded', 'catching_up', 'behind_min_height', 'cutoff_not_reached', 'unavailable'];
+const OVERLOAD_CODES = ['rate_limited', 'overloaded'];
+const RETRYABLE_CODES = [...OVERLOAD_CODES, 'catching_up', 'behind_min_height', 'cutoff_not_reached', 'unavailable'];
 /** Verifying all handoffs costs about 0.1 s for each epoch. The other receipts are compared with the verified chain. */
 const FULLY_VERIFIED_RECEIPT_COUNT = 4;
 /** A signal takes effect asynchronously, and a block may be stamped shortly before its round. */
 const FAULT_ONSET_MS = 500;
 /** Far above a healthy restart, so that a loaded machine does not fail a run. The report has the measured times. */
 export const MAX_RESUME_MS = 30_000;
+/** Both the interval between samples of the `go_` and `process_` metrics, and the time until one is served. */
+const RESOURCE_SAMPLE_DELAY_MS = 15_000;
 
 function describeExchange({ validator, request, minHeight, httpStatus, body, startMs }: Exchange): string {
   const requestText = JSON.stringify({ ...request, encoded: undefined, transfers: undefined });
@@ -35,7 +38,7 @@ interface TransferReport {
 function* listReports(history: History): Generator<TransferReport> {
   for (const exchange of history.exchanges) {
     const { request, body, httpStatus } = exchange;
-    if (request.kind === 'lookup' || request.kind === 'receipt') yield { exchange, outcome: body.entry ?? body, firm: request.firm, id: request.id };
+    if ((request.kind === 'lookup' || request.kind === 'receipt') && request.id !== REVOCATION_ID) yield { exchange, outcome: body.entry ?? body, firm: request.firm, id: request.id };
     if (request.kind !== 'submit') continue;
     for (const [index, transfer] of request.transfers.entries()) {
       const outcome = body.results?.find((result) => result.transfer_index === index) ?? { status: httpStatus >= 400 ? 'refused' : 'unknown' };
@@ -89,14 +92,21 @@ function* checkCertificates({ blocks }: History, { network }: Model): Iterable<s
   }
 }
 
-/** A request that starts after a response of the same validator ended must not see a lower head, also across restarts. */
-function* checkAppendOnly({ exchanges }: History): Iterable<string> {
+/** Yields each exchange with the greatest height that its validator had shown before the request started. */
+function* listShownHeights({ exchanges }: History): Generator<[Exchange, number]> {
   const events = exchanges.flatMap((exchange) => [{ exchange, timeMs: exchange.startMs, isStart: true }, { exchange, timeMs: exchange.endMs, isStart: false }]);
   const shownHeights = new Map<number, number>();
   for (const { exchange, isStart } of events.sort((a, b) => a.timeMs - b.timeMs)) {
     const shownHeight = shownHeights.get(exchange.validator) ?? 0;
-    if (!isStart) shownHeights.set(exchange.validator, Math.max(shownHeight, getShownHeight(exchange)));
-    else if (getHeadBound(exchange) < shownHeight) yield `the validator had shown height ${shownHeight}: ${describeExchange(exchange)}`;
+    if (isStart) yield [exchange, shownHeight];
+    else shownHeights.set(exchange.validator, Math.max(shownHeight, getShownHeight(exchange)));
+  }
+}
+
+/** A request that starts after a response of the same validator ended must not see a lower head, also across restarts. */
+function* checkAppendOnly(history: History): Iterable<string> {
+  for (const [exchange, shownHeight] of listShownHeights(history)) {
+    if (getHeadBound(exchange) < shownHeight) yield `the validator had shown height ${shownHeight}: ${describeExchange(exchange)}`;
   }
 }
 
@@ -166,9 +176,12 @@ function* checkAuthorization(history: History, model: Model): Iterable<string> {
 }
 
 /** The entries fill every position of the chain exactly once, so no ID ran twice and nothing else moved money. */
-function* checkExecution({ blocks }: History, { orderedEntries }: Model): Iterable<string> {
+function* checkExecution({ blocks, accessSteps }: History, { orderedEntries }: Model): Iterable<string> {
   const expectedPositions = blocks.flatMap(({ header }) => Array.from({ length: header.entry_count }, (_, index) => `${header.height}.${index}`));
-  const positions = orderedEntries.map(({ position }) => `${position.height}.${position.index}`);
+  const positions = [...orderedEntries, accessSteps.revocationLookup?.body]
+    .flatMap((entry) => entry?.position ?? [])
+    .sort((a, b) => a.height - b.height || a.index - b.index)
+    .map(({ height, index }) => `${height}.${index}`);
   if (positions.join() !== expectedPositions.join()) yield `the ${positions.length} entries do not fill the chain's ${expectedPositions.length} positions`;
   for (const entry of orderedEntries) if (entry.result !== entry.expectedResult) yield `expected ${entry.expectedResult} for entry ${formatEntry(entry)}`;
 }
@@ -236,6 +249,89 @@ function* checkErrorCodes({ exchanges }: History): Iterable<string> {
   }
 }
 
+function isRefusedForOverload({ body }: Exchange): boolean {
+  return [body, ...(body.results ?? [])].some(({ code }) => OVERLOAD_CODES.includes(code ?? ''));
+}
+
+/** Returns the start of the process that answered, or undefined if one started during the exchange. */
+function findProcessStart({ starts }: History, { validator, startMs, endMs }: Exchange): History['starts'][number] | undefined {
+  const start = starts.findLast((candidate) => candidate.validator === validator && candidate.timeMs < endMs);
+  return start && start.timeMs < startMs ? start : undefined;
+}
+
+/** Yields the submissions whose transfers all had a position that the validator had shown, or whose bytes its process had accepted. */
+export function* listRetries(history: History, model: Model): Generator<{ exchange: Exchange; state: 'certified' | 'pending' }> {
+  const acceptances = new Map<string, Exchange>();
+  for (const [exchange, shownHeight] of listShownHeights(history)) {
+    const { request, validator, body, startMs, endMs } = exchange;
+    if (request.kind !== 'submit' || !request.isAuthorized || !body.results) continue;
+    // The signature ends the encoding.
+    const key = `${validator}/${request.encoded.slice(-80)}`;
+    const acceptance = acceptances.get(key);
+    const start = findProcessStart(history, exchange);
+    if (request.transfers.every(({ id }) => (model.getEntry(request.firm, id)?.position.height ?? Infinity) <= shownHeight)) {
+      yield { exchange, state: 'certified' };
+    } else if (acceptance && start && start.timeMs < acceptance.startMs && acceptance.endMs < startMs && endMs < request.expiryMs) {
+      yield { exchange, state: 'pending' };
+    }
+    if (!acceptance && body.results.every(({ status }) => status === 'pending')) acceptances.set(key, exchange);
+  }
+}
+
+function* checkRetries(history: History, model: Model): Iterable<string> {
+  for (const { exchange, state } of listRetries(history, model)) {
+    if (isRefusedForOverload(exchange)) yield `the retry of a ${state} transaction was refused: ${describeExchange(exchange)}`;
+  }
+}
+
+/** `authorization` checks that a refused submission gets no position. */
+function* checkOverload({ exchanges }: History): Iterable<string> {
+  for (const exchange of exchanges.filter(isRefusedForOverload)) {
+    const { request, body, httpStatus, retryAfter } = exchange;
+    if (request.kind !== 'submit' || request.firm !== FLOODING_FIRM) yield `a caller within its quota was refused: ${describeExchange(exchange)}`;
+    if (OVERLOAD_CODES.includes(body.code ?? '') && (httpStatus !== (body.code === 'rate_limited' ? 429 : 503) || !(Number(retryAfter) > 0))) {
+      yield `the refusal has Retry-After ${retryAfter}: ${describeExchange(exchange)}`;
+    }
+  }
+}
+
+/** `expected` has the acceptable values of each step's code, status or result. */
+function* checkAccessSteps(steps: AccessSteps, expected: { [Name in keyof AccessSteps]: string[] }): Iterable<string> {
+  for (const [name, values] of Object.entries(expected)) {
+    const body = steps[name as keyof AccessSteps]?.body;
+    const actual = body?.code ?? body?.results?.[0]?.status ?? body?.result ?? (body?.entry && 'receipt');
+    if (!values.includes(String(actual))) yield `${name} is ${JSON.stringify(body)?.slice(0, 400)}, expected ${values.join(' or ')}`;
+  }
+}
+
+function checkRevocation({ accessSteps }: History): Iterable<string> {
+  return checkAccessSteps(accessSteps, {
+    thiefBeforeRevocation: ['rate_limited'],
+    revocation: ['pending'],
+    thiefAfterRevocation: ['rate_limited', 'unauthenticated'],
+    revocationLookup: ['settled'],
+    thiefAtEnd: ['unauthenticated'],
+  });
+}
+
+function checkReceiptAccess({ accessSteps }: History): Iterable<string> {
+  return checkAccessSteps(accessSteps, { ownReceipt: ['receipt'], foreignReceipt: ['forbidden'], publicReceipt: ['unauthenticated'] });
+}
+
+/** A process serves the sample from its start until the next one is old enough, and then a new one at each interval. */
+function* checkResourceMetrics(history: History): Iterable<string> {
+  const samples = new Map<unknown, Set<string>>();
+  for (const exchange of history.exchanges) {
+    const { resourceSample } = exchange.body;
+    const start = resourceSample && findProcessStart(history, exchange);
+    if (!start) continue;
+    const seen = (samples.get(start) ?? new Set<string>()).add(resourceSample);
+    samples.set(start, seen);
+    const ageMs = Math.round(exchange.endMs - start.timeMs);
+    if (seen.size > Math.max(1, ageMs / RESOURCE_SAMPLE_DELAY_MS)) yield `the process served ${seen.size} samples in ${ageMs} ms: ${describeExchange(exchange)}`;
+  }
+}
+
 function* checkHalts({ exchanges, faults }: History, model: Model): Iterable<string> {
   for (const { description, startMs, endMs } of faults.filter(({ preventsQuorum }) => preventsQuorum)) {
     const exchange = exchanges.find((candidate) => candidate.endMs < endMs && model.getTimestamp(getShownHeight(candidate)) > startMs + FAULT_ONSET_MS);
@@ -259,22 +355,24 @@ function* checkExits({ exits }: History): Iterable<string> {
   }
 }
 
-/** Returns the number of responses of each request kind and status or code, and of each transfer outcome. */
-export function countResponses({ exchanges }: History): Map<string, number> {
+/** Returns the number of responses of each request kind and status or code, of each transfer outcome, and of the flooding firm's retries. */
+export function countResponses(history: History, model: Model): Map<string, number> {
   const counts = new Map<string, number>();
-  for (const { request, body, httpStatus } of exchanges) {
+  const countKey = (key: string): unknown => counts.set(key, (counts.get(key) ?? 0) + 1);
+  for (const { exchange: { request }, state } of listRetries(history, model)) if (request.kind === 'submit' && request.firm === FLOODING_FIRM) countKey(`retry ${state}`);
+  for (const { request, body, httpStatus } of history.exchanges) {
     const names = body.results?.map(({ code, result, status }) => code ?? result ?? status) ?? [body.code ?? (httpStatus === 0 ? 'no_response' : 'ok')];
-    for (const key of names.map((name) => `${request.kind} ${name}`)) counts.set(key, (counts.get(key) ?? 0) + 1);
+    for (const name of names) countKey(`${request.kind} ${name}`);
   }
   return counts;
 }
 
 /** A history without successful responses would satisfy the other rules vacuously. */
-function* checkCoverage(history: History): Iterable<string> {
-  const counts = countResponses(history);
-  const reads = ['status', 'account', 'lookup', 'blocks', 'feed', 'statement', 'receipt'].map((kind) => `${kind} ok`);
-  const outcomes = ['settled', 'insufficient_funds', 'expired', 'id_conflict'].map((name) => `submit ${name}`);
-  for (const key of [...reads, ...outcomes]) if (!counts.has(key)) yield `the history has no response of type "${key}"`;
+function* checkCoverage(history: History, model: Model): Iterable<string> {
+  const counts = countResponses(history, model);
+  const reads = ['status', 'account', 'lookup', 'blocks', 'feed', 'statement', 'receipt', 'metrics'].map((kind) => `${kind} ok`);
+  const outcomes = ['settled', 'insufficient_funds', 'expired', 'id_conflict', 'rate_limited'].map((name) => `submit ${name}`);
+  for (const key of [...reads, ...outcomes, 'retry certified', 'retry pending']) if (!counts.has(key)) yield `the history has no response of type "${key}"`;
 }
 
 export const RULES = {
@@ -293,6 +391,11 @@ export const RULES = {
   statements: checkStatements,
   receipts: checkReceipts,
   error_codes: checkErrorCodes,
+  retry: checkRetries,
+  overload: checkOverload,
+  revocation: checkRevocation,
+  receipt_access: checkReceiptAccess,
+  resource_metrics: checkResourceMetrics,
   halt: checkHalts,
   resumption: checkResumption,
   no_equivocation: checkEquivocation,

@@ -1,13 +1,22 @@
 import { setTimeout as sleep } from 'node:timers/promises';
+import { AccessClient } from './access.js';
 import type { Cluster, Validator } from './cluster.js';
 import { FAULT_TYPES, injectFault, saveBackup } from './faults.js';
-import { formatKey, getTimeMs, type Block, type Entry, type Fault, type History, type Submission } from './history.js';
+import { runDuringFlood } from './flood.js';
+import { FLOODING_FIRM, formatKey, getTimeMs, REVOCATION_ID, type Block, type Entry, type Exchange, type Fault, type History, type Submission } from './history.js';
 import { Random } from './random.js';
 import { Recorder } from './recorder.js';
 import { Workload } from './workload.js';
 
 const CONCURRENT_LOOKUPS_PER_VALIDATOR = 2;
 const BLOCK_PAGE_LENGTH = 100;
+/** Lets some transfers be certified before the first flood retries them. */
+const WARMUP_MS = 2_000;
+const FAULTS_PER_FLOOD = 6;
+
+function isLookupFinal({ httpStatus }: Exchange): boolean {
+  return httpStatus === 200 || httpStatus === 404;
+}
 
 async function readBlocks(recorder: Recorder, validator: Validator, height: number): Promise<Block[]> {
   const blocks: Block[] = [];
@@ -35,7 +44,7 @@ async function readEntries(cluster: Cluster, recorder: Recorder, submissions: Su
   const entries: Entry[] = [];
   const lookUpKeys = async (validator: Validator): Promise<void> => {
     for (const key of remainingKeys) {
-      const { body } = await recorder.waitForResponse([validator], { kind: 'lookup', ...key }, height, ({ httpStatus }) => httpStatus === 200 || httpStatus === 404);
+      const { body } = await recorder.waitForResponse([validator], { kind: 'lookup', ...key }, height, isLookupFinal);
       if (body.position && body.transfer && body.result) entries.push({ firm: key.firm, position: body.position, transfer: body.transfer, result: body.result });
     }
   };
@@ -55,10 +64,20 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     cluster.startValidators(validators);
     await Promise.all(validators.map((validator) => recorder.waitForLedgerTime([validator], getTimeMs())));
     workload = new Workload(cluster, recorder, seed);
+    const access = new AccessClient(cluster);
+    await sleep(WARMUP_MS);
+    await runDuringFlood(cluster, recorder, workload, `${seed}/flood`, () => access.revokeAccessKey());
+    // The lookup waits for the block, because a kill could lose a pending revocation.
+    const revocationLookup = { kind: 'lookup', firm: FLOODING_FIRM, id: REVOCATION_ID } as const;
+    if (access.steps.revocation?.httpStatus === 202) await recorder.waitForResponse(validators, revocationLookup, 0, ({ body }) => body.position !== undefined);
     for (const deadline = getTimeMs() + durationMs; getTimeMs() < deadline; ) {
       for (const type of random.drawPermutation(FAULT_TYPES)) {
         await sleep(300 + random.drawInteger(1_000));
-        const fault = await injectFault(cluster, recorder, type, `${seed}/fault/${faults.length}`);
+        const faultSeed = `${seed}/fault/${faults.length}`;
+        const applyFault = (): Promise<Fault> => injectFault(cluster, recorder, type, faultSeed);
+        const hasFlood = faults.length % FAULTS_PER_FLOOD === FAULTS_PER_FLOOD / 2;
+        const fault = await (hasFlood ? runDuringFlood(cluster, recorder, workload, `${faultSeed}/flood`, applyFault) : applyFault());
+        if (hasFlood) fault.description += '; flood';
         faults.push(fault);
         reportFault(fault);
         if (getTimeMs() >= deadline) break;
@@ -77,8 +96,11 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
         await recorder.waitForResponse([validator], { kind: 'evidence' }, 0);
       }),
     );
+    await access.checkFinalAccess(random.drawElement(entries.filter(({ firm }) => firm !== FLOODING_FIRM)), recorder.maxHeight);
+    access.steps.revocationLookup = await recorder.waitForResponse(validators, revocationLookup, recorder.maxHeight, isLookupFinal);
     const blocks = await readBlocks(recorder, random.drawElement(validators), recorder.maxHeight);
-    return { genesis: cluster.genesis, exchanges: recorder.exchanges, faults, exits: cluster.exits, blocks, entries };
+    const { genesis, starts, exits } = cluster;
+    return { genesis, exchanges: recorder.exchanges, faults, accessSteps: access.steps, starts, exits, blocks, entries };
   } catch (error) {
     for (const validator of validators) console.error(`log of validator ${validator.index}:\n${cluster.readLogTail(validator, 8)}`);
     throw error;

@@ -29,7 +29,7 @@ export class Workload {
     seed: string,
   ) {
     this.#random = new Random(`${seed}/workload`);
-    this.#paymentKeys = cluster.validators.map(({ firm }) => cluster.readPaymentKey(firm));
+    this.#paymentKeys = cluster.validators.map(({ firm }) => cluster.readKey(firm, 'payment'));
     this.#loops = [
       this.#repeatAction(PAYMENT_INTERVAL_MS, () => this.#startPayment()),
       ...cluster.validators.map((validator) => this.#repeatAction(READ_INTERVAL_MS, () => this.#sendRead(validator))),
@@ -67,14 +67,14 @@ export class Workload {
     return { id: this.#random.drawUuid(), debit_account: debit, credit_account: credit, currency: 'USD', amount, reference };
   }
 
-  #signTransfers(firm: number, transfers: Transfer[], lifetimeMs = EXPIRY_MS): Submission {
+  signTransfers(firm: number, transfers: Transfer[], lifetimeMs = EXPIRY_MS): Submission {
     const expiryMs = Math.floor(getTimeMs()) + lifetimeMs;
     const bytes = signTransaction(this.cluster.network, this.#paymentKeys[firm] ?? new Uint8Array(), { firm, expiryMs, transfers });
     return { kind: 'submit', firm, expiryMs, transfers, isAuthorized: true, encoded: Buffer.from(bytes).toString('base64') };
   }
 
   /** Sends the same bytes to random validators until no outcome is pending or unknown. */
-  async #submitUntilFinal(submission: Submission): Promise<void> {
+  async submitUntilFinal(submission: Submission): Promise<void> {
     this.submissions.push(submission);
     do {
       const { httpStatus } = await this.recorder.sendRequest(this.#drawValidator(), submission, this.#drawMinHeight());
@@ -93,14 +93,14 @@ export class Workload {
     const { firm } = this.#drawValidator();
     const first = this.#drawTransfer(firm);
     const transfers = [first, ...Array.from({ length: this.#random.drawInteger(12) }, () => this.#drawTransfer(firm))];
-    const submitTransfers = (values: Transfer[], lifetimeMs?: number): Promise<void> => this.#submitUntilFinal(this.#signTransfers(firm, values, lifetimeMs));
+    const submitTransfers = (values: Transfer[], lifetimeMs?: number): Promise<void> => this.submitUntilFinal(this.signTransfers(firm, values, lifetimeMs));
     const variants = ['duplicate', 'new_expiry', 'id_conflict', 'double_spend', 'short_expiry', 'late_retry', 'unknown_payee', 'unauthorized'] as const;
     switch (this.#random.drawInteger(2) === 0 ? this.#random.drawElement(variants) : 'plain') {
       case 'plain':
         return submitTransfers(transfers);
       case 'duplicate': {
-        const submission = this.#signTransfers(firm, transfers);
-        return Promise.all([submission, submission, submission].map((copy) => this.#submitUntilFinal(copy)));
+        const submission = this.signTransfers(firm, transfers);
+        return Promise.all([submission, submission, submission].map((copy) => this.submitUntilFinal(copy)));
       }
       case 'new_expiry':
         return Promise.all([submitTransfers(transfers, 400), submitTransfers(transfers.toReversed())]);
@@ -117,17 +117,17 @@ export class Workload {
       case 'late_retry': {
         const earlier = this.submissions.length > 0 ? this.#random.drawElement(this.submissions) : undefined;
         if (!earlier?.isAuthorized) return undefined;
-        return Promise.all([this.#submitUntilFinal(earlier), this.#submitUntilFinal(this.#signTransfers(earlier.firm, earlier.transfers))]);
+        return Promise.all([this.submitUntilFinal(earlier), this.submitUntilFinal(this.signTransfers(earlier.firm, earlier.transfers))]);
       }
       case 'unknown_payee':
         return submitTransfers([...transfers.slice(1), { ...first, credit_account: `F0-${ACCOUNTS_PER_FIRM}` }]);
       case 'unauthorized': {
         const otherFirm = (firm + 1) % this.#paymentKeys.length;
-        const signed = this.#signTransfers(firm, transfers);
+        const signed = this.signTransfers(firm, transfers);
         const bytes = Buffer.from(signed.encoded, 'base64');
         bytes.writeUInt8(bytes.readUInt8(bytes.length - 20) ^ 1, bytes.length - 20);
-        const invalid = [{ ...signed, encoded: bytes.toString('base64') }, this.#signTransfers(otherFirm, [first])];
-        return Promise.all(invalid.map((submission) => this.#submitUntilFinal({ ...submission, isAuthorized: false })));
+        const invalid = [{ ...signed, encoded: bytes.toString('base64') }, this.signTransfers(otherFirm, [first])];
+        return Promise.all(invalid.map((submission) => this.submitUntilFinal({ ...submission, isAuthorized: false })));
       }
     }
   }
@@ -137,7 +137,7 @@ export class Workload {
     const account = this.#drawAccount(this.#drawValidator().firm);
     const height = Math.max(1, this.recorder.maxHeight + 1 - random.drawInteger(random.drawElement([3, this.recorder.maxHeight + 1])));
     const kind = random.drawElement(['status', 'status', 'account', 'account', 'lookup', 'lookup', 'lookup', 'blocks', 'statement', 'receipt'] as const);
-    if (kind === 'status' || this.submissions.length === 0) return { kind: 'status' };
+    if (kind === 'status' || this.submissions.length === 0) return { kind: random.drawInteger(8) === 0 ? 'metrics' : 'status' };
     if (kind === 'account') return { kind, account };
     if (kind === 'blocks') return { kind, from: height, limit: 2 };
     if (kind === 'statement') return { kind, account, fromHeight: height, toHeight: height + 3 < this.recorder.maxHeight ? height + 3 : undefined };
@@ -146,8 +146,13 @@ export class Workload {
     return { kind: random.drawInteger(5) === 0 ? kind : 'lookup', firm, id: random.drawElement(transfers).id };
   }
 
-  #sendRead(validator: Validator): Promise<unknown> {
-    return this.recorder.sendRequest(validator, this.#drawRead(), this.#drawMinHeight());
+  async #sendRead(validator: Validator): Promise<void> {
+    const request = this.#drawRead();
+    const { httpStatus } = await this.recorder.sendRequest(validator, request, request.kind === 'metrics' ? 0 : this.#drawMinHeight());
+    if (request.kind !== 'receipt' || httpStatus !== 200) return;
+    // Another transfer of the transaction is usually in the same block, whose tree is now cached.
+    const transfers = this.submissions.findLast((submission) => submission.transfers.some(({ id }) => id === request.id))?.transfers ?? [];
+    await this.recorder.sendRequest(validator, { ...request, id: this.#random.drawElement(transfers).id });
   }
 
   /** Reads each page of the feed from another validator. */

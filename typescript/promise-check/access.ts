@@ -1,0 +1,86 @@
+// The requests over TLS: a revocation while the firm's rate limit is exhausted, and requests for a cached receipt.
+import { execFileSync } from 'node:child_process';
+import { readFileSync } from 'node:fs';
+import { request as createRequest } from 'node:https';
+import { json as readJsonBody } from 'node:stream/consumers';
+import { ed25519 } from '@noble/curves/ed25519.js';
+import { hexToBytes } from '@noble/hashes/utils.js';
+import { defineData, id as idCodec, u8, u16 } from '../src/codec.js';
+import { computeDigest } from '../src/digest.js';
+import { transactionBodyCodec } from '../src/structures.js';
+import type { Cluster } from './cluster.js';
+import { FLOODING_FIRM, getTimeMs, REVOCATION_ID, type AccessStep, type AccessSteps, type Entry, type ResponseBody } from './history.js';
+
+const THIEF_ADDRESS = '127.0.0.1';
+const OWNER_ADDRESS = '127.0.0.2';
+const OPERATION_ADMINISTRATION = 1;
+const ACTION_REVOKE_KEY = 3;
+const ROLE_ACCESS = 3;
+const EXPIRY_MS = 60_000;
+/** One firm's burst is two requests. */
+const EXHAUSTING_REQUEST_COUNT = 4;
+
+function signRevocation(cluster: Cluster): string {
+  const secretKey = cluster.readKey(FLOODING_FIRM, 'administration');
+  const { genesisHash } = cluster.network;
+  const revokedKey = ed25519.getPublicKey(cluster.readKey(FLOODING_FIRM, 'access'));
+  const payload = Buffer.concat([u16.encode(1), u8.encode(ACTION_REVOKE_KEY), u8.encode(ROLE_ACCESS), revokedKey]);
+  const publicKey = Buffer.from(ed25519.getPublicKey(secretKey)).toString('hex');
+  const fields = { network_tag: genesisHash.slice(0, 8), firm: FLOODING_FIRM, public_key: publicKey, expiry_ms: Math.floor(getTimeMs()) + EXPIRY_MS, transfers: [] };
+  const body = Buffer.concat([
+    transactionBodyCodec.encode(fields),
+    idCodec.encode(REVOCATION_ID),
+    u8.encode(OPERATION_ADMINISTRATION),
+    defineData(payload.length).encode(payload.toString('base64')),
+  ]);
+  return Buffer.concat([body, ed25519.sign(hexToBytes(computeDigest(genesisHash, 'transaction', body)), secretKey)]).toString('base64');
+}
+
+/** A client of the TLS listener of the first validator. */
+export class AccessClient {
+  readonly steps: AccessSteps = {};
+  readonly #credentials: { key: Buffer; cert: Buffer }[];
+  readonly #revocation: string;
+
+  constructor(private readonly cluster: Cluster) {
+    this.#revocation = signRevocation(cluster);
+    this.#credentials = cluster.validators.map(({ firm }) => {
+      const keyPath = cluster.getKeyPath(firm, 'access');
+      return { key: readFileSync(keyPath), cert: execFileSync('openssl', ['req', '-x509', '-key', keyPath, '-subj', '/CN=firm']) };
+    });
+  }
+
+  /** Uses the access key of `firm`, or none if it is undefined. */
+  #sendRequest(firm: number | undefined, path: string, transaction?: string, localAddress = THIEF_ADDRESS): Promise<AccessStep> {
+    const { url, certificate } = this.cluster.tlsListener;
+    const options = { ...(firm === undefined ? {} : this.#credentials[firm]), ca: certificate, localAddress, method: transaction ? 'POST' : 'GET' };
+    return new Promise((resolve, reject) => {
+      const call = createRequest(new URL(`/v1/${path}`, url), options, (response) => {
+        readJsonBody(response).then((body) => resolve({ httpStatus: response.statusCode ?? 0, body: body as ResponseBody }), reject);
+      });
+      call.on('error', reject).end(transaction && JSON.stringify({ transactions: [transaction] }));
+    });
+  }
+
+  /** Malformed transactions count against the rate limit too. */
+  #sendAsThief(): Promise<AccessStep> {
+    return this.#sendRequest(FLOODING_FIRM, 'transactions', Buffer.alloc(2_048).toString('base64'));
+  }
+
+  /** Revokes the access key of FLOODING_FIRM between two submissions that its rate limit should refuse. */
+  async revokeAccessKey(): Promise<void> {
+    for (let count = 0; count < EXHAUSTING_REQUEST_COUNT; count++) this.steps.thiefBeforeRevocation = await this.#sendAsThief();
+    this.steps.revocation = await this.#sendRequest(FLOODING_FIRM, 'transactions', this.#revocation, OWNER_ADDRESS);
+    this.steps.thiefAfterRevocation = await this.#sendAsThief();
+  }
+
+  /** The owner's request caches the block's tree, so the later ones would be served from the cache. */
+  async checkFinalAccess({ firm, transfer }: Entry, height: number): Promise<void> {
+    const path = `transfers/${firm}/${transfer.id}/receipt?min_height=${height}`;
+    const otherFirm = this.cluster.validators.find((validator) => ![firm, FLOODING_FIRM].includes(validator.firm))?.firm;
+    this.steps.ownReceipt = await this.#sendRequest(firm, path);
+    this.steps.foreignReceipt = await this.#sendRequest(otherFirm, path);
+    this.steps.publicReceipt = await this.#sendRequest(undefined, path);
+    this.steps.thiefAtEnd = await this.#sendAsThief();
+  }
+}

@@ -1,0 +1,53 @@
+import { setImmediate as yieldToEventLoop, setTimeout as sleep } from 'node:timers/promises';
+import type { Cluster } from './cluster.js';
+import { FLOODING_FIRM, getTimeMs, INITIAL_BALANCE, type Submission } from './history.js';
+import { Random } from './random.js';
+import type { Recorder } from './recorder.js';
+import type { Workload } from './workload.js';
+
+// 62 kB every 5 ms is twice the quota of one firm.
+const TRANSFERS_PER_TRANSACTION = 15;
+const REFERENCE = Buffer.alloc(4_096).toString('base64');
+const SEND_INTERVAL_MS = 5;
+const TRANSACTION_COUNT = 400;
+const EXPIRY_MS = 12_000;
+
+/** The amounts exceed all money, so the transfers get positions and add nothing to feeds or statements. */
+async function signFlood(workload: Workload, random: Random): Promise<Submission[]> {
+  const fields = { debit_account: `F${FLOODING_FIRM}-0`, credit_account: `F${FLOODING_FIRM}-1`, currency: 'USD', amount: String(INITIAL_BALANCE ** 2n), reference: REFERENCE };
+  const submissions: Submission[] = [];
+  while (submissions.length < TRANSACTION_COUNT) {
+    const transfers = Array.from({ length: TRANSFERS_PER_TRANSACTION }, () => ({ id: random.drawUuid(), ...fields }));
+    submissions.push(workload.signTransfers(FLOODING_FIRM, transfers, EXPIRY_MS));
+    await yieldToEventLoop();
+  }
+  return submissions;
+}
+
+/** Exceeds the quota of FLOODING_FIRM, and calls `action` when half of the transactions are sent. */
+export async function runDuringFlood<T>(cluster: Cluster, recorder: Recorder, workload: Workload, seed: string, action: () => Promise<T>): Promise<T> {
+  const random = new Random(seed);
+  const earlier = workload.submissions.filter(({ firm, isAuthorized }) => firm === FLOODING_FIRM && isAuthorized);
+  const submissions = await signFlood(workload, random);
+  const requests: Promise<unknown>[] = [];
+  const sendTransaction = async (submission: Submission, isRetried: boolean): Promise<void> => {
+    workload.submissions.push(submission);
+    const validator = random.drawElement(cluster.validators);
+    const { httpStatus } = await recorder.sendRequest(validator, { ...submission, waitMs: 0 });
+    if (httpStatus === 202) await sleep(100).then(() => recorder.sendRequest(validator, { ...submission, waitMs: 0 }));
+    // Without a retry, a refused transaction must never get a position.
+    if (isRetried) await workload.submitUntilFinal(submission);
+  };
+  const sendHalf = async (half: Submission[]): Promise<void> => {
+    const startMs = getTimeMs();
+    for (const [index, submission] of half.entries()) {
+      await sleep(Math.max(0, startMs + index * SEND_INTERVAL_MS - getTimeMs()));
+      requests.push(sendTransaction(submission, index % 8 === 0));
+      if (index % 4 === 0 && earlier.length > 0) requests.push(recorder.sendRequest(random.drawElement(cluster.validators), random.drawElement(earlier)));
+    }
+  };
+  await sendHalf(submissions.splice(0, TRANSACTION_COUNT / 2));
+  const [result] = await Promise.all([action(), sendHalf(submissions)]);
+  await Promise.all(requests);
+  return result;
+}
