@@ -48,6 +48,8 @@ type testBackend struct {
 	isGated     bool
 	capacityErr error
 	lagBlocks   uint64
+	// interceptSubmit, if not nil, runs instead of Submit.
+	interceptSubmit func() error
 }
 
 func (b *testBackend) update(change func()) {
@@ -61,9 +63,15 @@ func (b *testBackend) CheckCapacity(protocol.FirmID) (err error) {
 	return err
 }
 
-func (b *testBackend) Submit(transaction *protocol.Transaction) error {
-	b.update(func() { b.queue = append(b.queue, transaction) })
-	return nil
+func (b *testBackend) Submit(transaction *protocol.Transaction) (err error) {
+	b.update(func() {
+		if b.interceptSubmit != nil {
+			err = b.interceptSubmit()
+		} else {
+			b.queue = append(b.queue, transaction)
+		}
+	})
+	return err
 }
 
 func (b *testBackend) IsPending(key protocol.TransferKey) (isQueued bool) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"runtime"
@@ -270,7 +271,8 @@ func (b *submission) admitTransaction(transaction candidate) {
 	if !isExpired {
 		if refusals = b.checkState(transaction, outcomes, head.Registry); refusals == nil {
 			if err := b.server.backend.Submit(transaction.Transaction); err != nil {
-				b.refuseTransaction(transaction, convertBackendError(err))
+				// The backend refuses a retry whose block was committed since the first lookup.
+				b.refuseTransaction(transaction, cmp.Or(b.lookUpResults(transaction), convertBackendError(err)))
 			}
 			return
 		}

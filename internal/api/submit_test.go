@@ -189,6 +189,21 @@ func TestRetryGetsItsResultDuringOverload(t *testing.T) {
 	expectEqual(t, "status once certified", (<-f.startSubmit(transaction)).Status, client.StatusSettled)
 }
 
+// The pool accepts a repeat only until its block is committed, which can happen after the lookup of results.
+func TestRetryGetsItsResultIfItsBlockIsCommittedDuringOverload(t *testing.T) {
+	f := newFixture(t)
+	transaction := f.sign(farExpiry, f.newTransfer(1))
+	expectEqual(t, "status", f.post("", transaction).status, http.StatusAccepted)
+	f.backend.update(func() {
+		f.backend.capacityErr = ErrFirmQuota
+		f.backend.interceptSubmit = func() error {
+			f.commitBlock(transaction)
+			return ErrFirmQuota
+		}
+	})
+	expectEqual(t, "status of the retry", (<-f.startSubmit(transaction)).Status, client.StatusSettled)
+}
+
 func TestLaggingValidatorAcceptsButDoesNotRefuseFromOldState(t *testing.T) {
 	f := newFixture(t)
 	expectEqual(t, "status", f.post("?min_height=1", f.sign(farExpiry, f.newTransfer(1))).status, http.StatusAccepted)
