@@ -100,12 +100,13 @@ func (t *timing) estimateArrival(rangePercent time.Duration) time.Duration {
 
 func (t *timing) computeTimers(period uint32) periodTimers {
 	delay := t.getMessageDelay()
-	step := max(delay*3/2+50*time.Millisecond, minStepTimeout)
+	priority, step := t.getPriorityTimeout(), max(delay*3/2+50*time.Millisecond, minStepTimeout)
 	if t.isContended() {
-		// The votes of step 0 are probably waiting for the CPU, and those of another step would delay them more.
-		step *= 2
+		// The best proposer may be waiting for the CPU too. So may the votes of step 0, which those of
+		// another step would delay further.
+		priority, step = delay*3/2, 2*step
 	}
-	timers := periodTimers{priority: t.getPriorityTimeout(), step: step, stakeVote: max(4*step, minStakeVoteTimeout)}
+	timers := periodTimers{priority: priority, step: step, stakeVote: max(4*step, minStakeVoteTimeout)}
 	if period > 0 {
 		// Validators enter a later period up to one message delay apart.
 		timers.priority = 2 * delay

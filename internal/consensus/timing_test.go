@@ -17,15 +17,16 @@ func TestOnlyTheFirstPriorityTimeoutIsBelowTheMessageDelay(t *testing.T) {
 	}
 }
 
-func TestStepTimeoutDoublesWhileTimersAreLate(t *testing.T) {
+func TestTimeoutsGrowWhileTimersAreLate(t *testing.T) {
 	measured := newTiming(2 * time.Second)
 	normal := measured.computeTimers(0)
-	for delay, expectedFactor := range map[time.Duration]time.Duration{time.Millisecond: 1, 2 * contendedTimerDelay: 2} {
+	contended := periodTimers{priority: normal.priority * 3 / 2, step: 2 * normal.step, stakeVote: 2 * normal.stakeVote}
+	for delay, expected := range map[time.Duration]periodTimers{time.Millisecond: normal, 2 * contendedTimerDelay: contended} {
 		for range measured.timerDelays.capacity {
 			measured.timerDelays.add(int64(delay))
 		}
-		if timers := measured.computeTimers(0); timers.step != expectedFactor*normal.step || timers.priority != normal.priority {
-			t.Errorf("timers are %+v when they run %s late, expected %+v with %d times the step timeout", timers, delay, normal, expectedFactor)
+		if timers := measured.computeTimers(0); timers != expected {
+			t.Errorf("timers are %+v when they run %s late, expected %+v", timers, delay, expected)
 		}
 	}
 }
