@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// maxLossSilence separates loss from an outage: counters that a longer silence skipped are not counted.
@@ -25,10 +28,11 @@ func (c *PacketCounts) recordPacket(advance uint32, silence, receiveDelay time.D
 	}
 }
 
-// ComputeLoss returns the fraction of the packets since earlier that have not arrived.
+// ComputeLoss returns the fraction of the packets since earlier that have not arrived. Under reordering
+// the number still in flight varies by about the square root of their count, so that many do not count.
 func (c PacketCounts) ComputeLoss(earlier PacketCounts) float64 {
 	expected, received := float64(c.Expected-earlier.Expected), float64(c.Received-earlier.Received)
-	return max(expected-received, 0) / max(expected, 1)
+	return max(expected-received-math.Sqrt(expected), 0) / max(expected, 1)
 }
 
 // GetPacketCounts returns the current counts.

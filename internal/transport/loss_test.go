@@ -24,13 +24,13 @@ func TestPacketCountsShowLossButNeitherReorderingNorAnOutage(t *testing.T) {
 		for _, test := range []struct {
 			lossRates []float64
 			expected  float64
-		}{{[]float64{0}, 0}, {[]float64{0.2}, 0.2}, {[]float64{1, 0}, 0}} {
+		}{{[]float64{0}, 0}, {[]float64{0.2}, 0.18}, {[]float64{1, 0}, 0}} {
 			before := cluster.Transports[1].GetPacketCounts()
 			for _, lossRate := range test.lossRates {
 				sendPackets(lossRate)
 			}
 			if actual := cluster.Transports[1].GetPacketCounts().ComputeLoss(before); math.Abs(actual-test.expected) > 0.04 {
-				t.Errorf("loss rates %v gave a loss of %.3f, expected %.1f", test.lossRates, actual, test.expected)
+				t.Errorf("loss rates %v gave a loss of %.3f, expected %.2f", test.lossRates, actual, test.expected)
 			}
 		}
 	})
