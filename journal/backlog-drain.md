@@ -55,3 +55,7 @@ The figure is the transfers still waiting 34 s after healing, of 194,000 at heal
   transfers that are closest to their expiry.
 - The fraction was first a random choice. After a burst it then refused a firm's normal load for about 2 s, and the
   ten-times-peak test of complete validators failed 9 times in 16. As a ratio of decaying counts it passed 16 of 16.
+- In the full scenario the rate rose to 7.2 MB/s, the host saturated, and retries raised the broadcast load to 13.7 MB/s
+  for one 11 s gap. Commit 09329a6 answered saturation with economy mode and rose by at most 20% a round. With 12 validators
+  it left 119,000, 27,000, 190,000 and 98,000 waiting, against 106,000, 22,000, 95,000 and 55,000 in alternating runs on the
+  same four machines, so it was removed. It was not run with 64 validators.

@@ -78,3 +78,8 @@ A validator with 10% loss on its own link refused 2,024 submissions in 40 s whil
 of the load under its capacity did not help. Ignoring a capacity far below the certified rate did, but then the test with
 limited links sent 1.7 times the link rate. The validator now ignores its estimate while no candidate's heartbeat
 confirms it, and the same run has no refusal.
+
+## Noise in the packet counters
+
+The test of withholding relays failed in one of four runs: at a light load, the packets still in flight made one of 60
+validators see 3.5% loss. The estimate now discounts the square root of the packet count, and the test passed 64 of 64.
