@@ -41,12 +41,33 @@ scheduler, 5 in its monitor thread and 18 in the transport. With load it collaps
 | Slack 8 ms, slice 20 ms and poll 40 ms, together | Model | 86% | 77% |
 | Poll interval that follows contention | Model | 89%, p99 4.56 s | 79%, 4.31 s |
 | One copy of a committee vote under contention | Model, votes received in a round | 142 | 69 |
-| No write-back below 768 KiB | 1,000 validators | Ledger stopped for 45 s and more | No stop under load |
-| One batcher and 250 ms batches at light load; retries at a live batcher; lazy minority votes | Overloaded model | 521 batches, 187 retries | 159 and 98 |
+| No write-back below 768 KiB | 1,000 validators | Ledger stopped for 45 s and more | No stop under load; shorter stalls remain |
+| One batcher and 250 ms batches at light load; lazy minority votes | Overloaded model | 521 batches, 187 retries | 159 and 98 |
 | Doubled step timeout under contention | Model with 300 validators | p99 10.5 s | 6.1 and 9.0 s |
 | The last two rows together | 1,000 validators | p99 8.6 s, 91% CPU, 599 batches in 40 s | 4.53 s, 75%, 241 in 60 s |
+| An fsync leaves `SCHED_BATCH` | Model, six pairs of runs, mean time to save a vote | 47 to 102 ms | 14 to 51 ms |
 
-The changes inside one row were not measured separately. The last comparison also differs in its warm-up, 10 against 20 s.
+The changes inside one row were not measured separately. The 1,000-validator comparisons also differ in their warm-up and in
+other work on the host. The fsync change did not move the model's p99 consistently, and one run with it had 10.7 s.
+Repeating a forward at a live batcher is part of all rows from the batch row on; alone, its gain was within the noise.
+
+## Full runs
+
+One run each, in order. All had no violation, certified every transfer, and used 73% to 76% of the CPU and 60 to 64 MiB.
+
+| Version | p99 | Mean interval | Cause of the tail |
+| --- | --- | --- | --- |
+| Without the fsync change | 4.91 s | 1,948 ms | An fsync queue at start-up, whose lost rounds were made up inside the window |
+| With it | 5.59 s | 2,003 ms | Four blocks left out about 1.3 s of batches, which matches economy mode's proposal delay |
+| No such delay in a light network | 8.29 s | 1,998 ms | Four rounds needed step 1, near the ends of epochs; builds ran on the host too |
+| Priority timeout of 1.5 message delays under contention | **4.68 s** | 1,999 ms | |
+| The same, seed 4711 | **4.65 s** | 2,000 ms | |
+
+The longer priority timeout costs about 150 ms in every round, and cut the rounds with split votes from 60 of 60 to 0 and 1. A
+round that needs step 1 is followed by rounds without a pause, which saturate the CPU and split again.
+`wan-64` with all changes had a p99 of 2.45 s, 0.18 cores and 198 MiB, against 2.49 s, 0.18 and 217 before.
+
+## Reasons
 
 **Work buffers.** The Leopard codec requests 32 KiB for each of up to 256 work buffers, for shards of 1,216 bytes, and each
 encoder kept its own in a `sync.Pool`. They were 70% of the live heap, and were allocated again after collections. A first
@@ -65,7 +86,8 @@ delay and stretches its interval, so a host with spare CPU is not affected. A fi
 waited in `rq_qos_wait`, Linux's write-back throttle. It hands a few tokens to its waiters in order, and a waiter holds its
 token until it gets the CPU, so once a queue exists the disk does about 1,000 writes/s of the 10,000 needed. The long stalls began
 when every log first crossed a write-back chunk, so `sync_file_range` is the probable trigger: lowering the chunk to 64 KiB,
-to shorten the prepare's fsync, moved the stall forward to the seventh empty block.
+to shorten the prepare's fsync, moved the stall forward to about the seventh empty block. The queue still forms
+for up to 20 s during the handshakes at start-up, and a starved low-priority process that writes to the disk can prolong it.
 
 **Committee votes.** A split vote made every validator verify the minority's votes too, and late votes started step 1,
 whose votes made them later still. Neither change touches a rule of the protocol: a vote counts only after the same checks, and
@@ -85,7 +107,8 @@ kept the host saturated.
 - A 16 MiB heap ballast, touched at start: garbage collection fell from 1.7% to 0.3%, page faults rose from 0.5% to 2.6%.
 - A 125 ms pool tick with 280 ms batches, at a healthy load: within the noise.
 
-Not built: batch verification of committee signatures (about 2.5% of the CPU by the profile), and a faster ECVRF, which
+Not built: batch verification of committee signatures (about 2.5% of the CPU by the profile), caching the parsed
+beacon shares that each new epoch reads again (about 5 ms), and a faster ECVRF, which
 would be a primitive of our own.
 
 ## A trap in measuring

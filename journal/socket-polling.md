@@ -31,7 +31,8 @@ adaptive rows do nearly the same work at that rate, so compare their context swi
 - Ticks lose at 200/s and waits lose at 3,000/s.
 
 **Choice.** Wait for each packet, unless a decaying count of arrivals predicts more than 1.5 packets in 4 ms; then
-tick. That costs about 2 ms a hop at full load, and a sixth of the CPU of `net.UDPConn`.
+tick. That costs about 2 ms a hop at full load, and a sixth of the CPU of `net.UDPConn`. On a contended CPU the
+interval grows; see [one-host-efficiency.md](one-host-efficiency.md).
 
 **Trap.** Re-arming a level-triggered descriptor with `EPOLL_CTL_MOD` notifies the outer poller only if the
 descriptor is not still on the inner ready list. `Wait` therefore polls the inner instance once after arming;
