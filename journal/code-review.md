@@ -68,6 +68,28 @@ never overflowed in these runs, and the guess that the early drop would save mea
 
 An execution of 655,360 minimal transfers and its batches measured 319 MiB of heap. The cache's estimate for it is 348 MiB.
 
+## Second review
+
+Another model that wrote none of the code read the changes to the validator since 772ae2f: consensus timers and deferred
+committee votes, the fair queue, the execution cache, write-back, the list of pending batches, the receipt cache, the API's
+workers and reserve, the transport's send order and poller, and the data plane's admission. It skipped the lab, the
+simulator and the benchmarks. It found no way to fork, sign twice, lose data, deadlock or leak a permit, and one defect.
+
+| Defect | Fix | Test |
+| --- | --- | --- |
+| A retry got `rate_limited` instead of its result, if its firm was over its quota and its block was committed between the lookup of results and the pool's `Submit`. | A refusal by the pool repeats the lookup. | `TestRetryGetsItsResultIfItsBlockIsCommittedDuringOverload` |
+
+`data-plane.md` also promised a result to every retry of a pending transfer. The pool recognizes only the same bytes, so a
+new signature can be refused, and the page now says so.
+
+No test was weakened. The one rewritten bound, in `TestBacklogIsBoundedDuringStallAndDrains`, fell from 80 MB to 72 MB. The
+shared `WaitUntil` has a timeout of two minutes where two packages had one, which is a deadline and not an expectation.
+
+**Stored data.** The 772ae2f binary certified 12,000 transfers on 4 validators, which were killed above height 171, after a
+checkpoint. With the binary of 985fba7, each served the same 171 blocks, 400 balances, 3,000 sampled results and 60 receipts,
+rebuilt no index, and certified further transfers. No test opened stored files of an earlier build, so
+`TestDataDirectoryOfFirstReleaseOpensUnchanged` now opens a directory that 772ae2f wrote.
+
 ## Open
 
 [guarantees.md](../docs/guarantees.md#what-faulty-members-can-still-do) states the first five for users, and `api.md` and
