@@ -14,7 +14,7 @@ JSON types and the TypeScript verifier. [docs/guarantees.md](../docs/guarantees.
 | How to partition? | `ip rule ... blackhole` by UDP port, in a private network namespace | nftables was not installed. The sender gets an error instead of silent loss, which the lab's shaper covers |
 | Who starts the validators? | The check, after `devnet up` has created the network | Only a parent sees an unrequested exit, which the `no_crash` rule needs |
 | How to clean up? | A supervisor kills the worker's process group. The worker does it if the supervisor dies | After SIGTERM and after SIGKILL of the supervisor, no process and no directory remained |
-| Which histories are altered? | Copies of a real 10 s run, with 37 alterations for the 20 rules | A synthetic history has no valid certificates, and would encode the checker's own assumptions |
+| Which histories are altered? | Copies of a real 10 s run, with 47 alterations for the 25 rules | A synthetic history has no valid certificates, and would encode the checker's own assumptions |
 
 ## Runs
 
@@ -44,7 +44,45 @@ Exempting that code in the checker was the other option, but every client would 
 the head's height, or none if the head is below `min_height`. `detail` still has the entry's position.
 `TestIDConflictNeverShowsHeightBelowHeadOrMinHeight` is the regression test.
 
+## Second check, at 1129dce
+
+Another model that wrote none of the validator compared the README and the documents with the rules. Five promises that a
+client can observe had no rule.
+
+| Promise | Rule | At 772ae2f |
+| --- | --- | --- |
+| The retry of a certified or pending transaction gets its result during overload | `retry` | **180** violations |
+| Overload is a refusal with `Retry-After`, and only of the firm that is over its quota | `overload` | 0 |
+| A revocation from another host passes an exhausted rate limit, and the key stays revoked | `revocation` | **3** |
+| A cached receipt goes only to its firm | `receipt_access` | 0; that build has no cache |
+| The `go_` and `process_` metrics, which would show a seat, are not current | `resource_metrics` | **131** |
+
+The last column is one 25 s run with seed 100, of the build that precedes those features. It shows that three rules find
+the real defects. The other two fail only on altered histories.
+
+Two older rules got new input. Seven in eight refused flood transactions are never sent again, so `authorization` shows that a
+refusal queues nothing. Each receipt is followed by another of the same transaction at the same validator, so `receipts`
+verifies paths from the cache.
+
+A flood has 400 transactions of 62 kB, because the quotas count bytes and one Node thread cannot sign 20,000 small ones a
+second. Its amounts exceed every balance, so the feeds that all validators are asked for stay small.
+
+Each seed was drawn at random and run once, for 60 s, with three floods. Together the runs had all 15 fault types.
+
+| Seed | Faults | Requests | Blocks | Entries | Transfers refused by quota | Retries of the flooding firm | Resumed: median, max | Everywhere: max | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 204928 | 14 | 77,921 | 136 | 25,414 | 5,024 | 1,008 | 0.48 s, 2.3 s | 3.9 s | 0 |
+| 537836 | 13 | 76,521 | 140 | 26,713 | 5,367 | 1,011 | 0.29 s, 2.3 s | 3.8 s | 0 |
+| 227508 | 13 | 76,032 | 136 | 26,585 | 6,545 | 1,123 | 0.49 s, 2.4 s | 4.4 s | 0 |
+
+Every resumption above 2 s followed a kill of all validators with damaged disks, or a pause of all of them. The one broken
+promise of this round was found by [reading](code-review.md#second-review), and fixed before these runs. The two recorded
+histories of a build that still had it did not show it, because a commit must fall between two adjacent calls.
+
 ## Not checked
 
 Faults do not overlap, except for those combined in one fault type. A killed process keeps its unsynced writes, so this is no
-test of power loss. All validators are honest, and there is no governance, stream, TLS or link delay.
+test of power loss. All validators are honest, and there is no governance, stream or link delay. TLS covers only the
+revocation and the receipts, and neither runs during a fault. Only one firm floods, so every refusal was `rate_limited` and
+none `overloaded`. `resource_metrics` counts the distinct samples of a process, and does not measure their age. That no
+`dovetail_` metric, log line or packet reveals a seat rests on the Go tests.
