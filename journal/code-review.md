@@ -86,7 +86,7 @@ No test was weakened. The one rewritten bound, in `TestBacklogIsBoundedDuringSta
 shared `WaitUntil` has a timeout of two minutes where two packages had one, which is a deadline and not an expectation.
 
 **Stored data.** The 772ae2f binary certified 12,000 transfers on 4 validators, which were killed above height 171, after a
-checkpoint. With the binary of 985fba7, each served the same 171 blocks, 400 balances, 3,000 sampled results and 60 receipts,
+checkpoint. With the binary of 1129dce, each served the same 171 blocks, 400 balances, 3,000 sampled results and 60 receipts,
 rebuilt no index, and certified further transfers. No test opened stored files of an earlier build, so
 `TestDataDirectoryOfFirstReleaseOpensUnchanged` now opens a directory that 772ae2f wrote.
 
