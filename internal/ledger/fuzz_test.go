@@ -21,6 +21,7 @@ func FuzzStoredFormats(f *testing.F) {
 		func() codec.Message { return new(commitMark) },
 		func() codec.Message { return new(identity) },
 		func() codec.Message { return new(evidenceRecord) },
+		func() codec.Message { return new(pendingList) },
 	}
 	ledger := newFixture(f, smallLimits)
 	ledger.commitTransactions(ledger.buildGovernance(buildAdjustment(protocol.ActionSetCreditLimit, newAccount(1, 0), 5)))
