@@ -30,3 +30,22 @@ clients saw before the replacement was not checked.
 All 34 targets ran for 10 minutes each at a1fe68f, and all 36 at 91003cf, with no failing input. The first attempt
 stalled in input minimization; `-fuzzminimizetime 20x` cures that. In the second run three targets exited with
 `context deadline exceeded` at the time limit itself, with no input recorded. CI runs `smoke.json` with the race detector.
+
+## At 1129dce
+
+- Seeds 1 to 1,000,000 certified 9,724,400 blocks with no violation. Generated seeds 201 to 221 had no violation and no
+  unresolved transfer. `FuzzStoredFormats` gained the list of pending batches; the other decoders did not change.
+- `byzantine-120` ran five times:
+
+| Where | Seed | Longest gap under a behavior | Censored firm's p99 | Violations |
+| --- | --- | --- | --- | --- |
+| One host | 109 | 3.3 s | 5.5 s | none |
+| 8 machines, 12 s drain | 109 | 2.9 s | 6.6 s | 18 transfers unresolved at the end of the drain |
+| 8 machines, 12 s drain | 509 | 3.2 s | 6.2 s | 9 transfers, likewise |
+| 8 machines, 60 s drain | 109 | 2.9 s | 5.8 s | none |
+| 8 machines, 60 s drain | 509 | 2.6 s | 7.3 s | none |
+
+The scenario allows 60 s. The 12 s drain was chosen to save machine time, and the two runs were repeated with the default.
+They show a real weakness that has no target: for 20 s after the twins' partition heals, rounds take 5 to 8 s. Each half
+probably has to pull hundreds of small batches from the other, 32 at a time, under 300 ms of jitter. A limit on the batch
+count of a proposal after a stall is the next thing to try.

@@ -1,6 +1,6 @@
 # Runs at 1,000 and 2,000 validators
 
-docs/performance.md has the current figures. Each run below was made once.
+docs/performance.md has the current figures. Each run below was made once. The last section has the runs after the fixes.
 
 ## Roofline
 
@@ -67,3 +67,26 @@ tried. A run on 8 hosts, to separate the two causes, could not be checked becaus
 None had a violation. `censor` starts 4 s after `flood` ends, and congestion control economizes for 15 s, so the two
 misses probably have one cause. The p99 under `drop_relay` also rose from 3.8 s to about 9 s when congestion control
 arrived, which suggests that faulty relays' loss is taken for congestion. This has not been profiled or fixed.
+
+## After the fixes
+
+| Scenario | Before | 1129dce | Where the changes are recorded |
+| --- | --- | --- | --- |
+| `reference-1000`, 125 machines | 3,926 ms | 3,729 ms | fan-out.md, whose model predicted 3,796 |
+| `reference-2000` | 6,250 ms on 225 machines | 4,021 ms on 250, with 70 s before the warm-up | fan-out.md: 4,114 |
+| `reference-1000-failure`, away from its faults | 2,760 ms on 125 machines | 2,607 ms on 167 | fan-out.md: 2,529, and 75 ms optimistic |
+| The same, worst firm over the whole run | 111 s | 35 s, against 31 s for all | data-plane-congestion.md |
+| `thousand-one-host` | 43% unresolved | 4,627 ms | one-host-efficiency.md |
+| `partition-64` on 16 machines | not checked | under 3 s 24 s after healing | backlog-drain.md |
+| 16 validators on two machines | 21.7 s | 3,627 and 3,539 ms | The cause of the first figure was never found |
+
+Two of these comparisons also changed the number of machines, so they do not isolate the code's gain. The 2.4 million
+consensus messages that `reference-2000` still dropped from send queues cost no round; they are probably from start-up.
+
+## One hour
+
+`hour-8` at 772ae2f certified all 14,561,272 transfers. Mean resident memory rose steadily from 225 to 301 MiB. A heap
+profile after 11 million transfers showed one part that follows history: the ID index's filters, 21 MB of a 24 MiB budget,
+which the garbage collector doubles. That budget fills in almost exactly an hour. With 8 MiB, a single validator's memory
+over 11 million transfers went from 315 to 323 MiB, against 310 to 346. The smaller budget costs a few more page-cache
+reads for each new ID; the lookup figures at 10 and 100 million IDs in id-index.md are from before it.
