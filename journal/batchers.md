@@ -43,3 +43,17 @@ forwarding takes. The other design is in commit 210bc3f (`DOVETAIL_INGRESS_BATCH
   but only by the validator that saw it. Honest validators then held different batches, and the flooders'
   own clients were stranded. With 16 validators, the censored firm's p99 right after a flood was 20 s. With
   a 3 s penalty on the route of the offence, it was 5.5 s (a shorter scenario with the same seed).
+
+## A batcher that dies with its substitutes
+
+One run of `peak-failure-64` at 1129dce had a p99 of 4.6 s during the kill, against 4.0 s; a repeat had 2.8 s. The schedule
+follows the genesis hash, so each run kills other candidates. In the bad run 12,503 transactions were retried and missed
+two proposals, which fits a dead batcher followed by a dead substitute whose last heartbeat was still fresh. That run
+kept no logs. After a timeout, ingress validators now prefer the candidates that they have heard since the failure.
+
+| Longest time to spread, in virtual time | 1 dead candidate | 2 | 3 |
+| --- | --- | --- | --- |
+| Before, three runs | 0.75 to 0.95 s | 1.59 to 1.73 s | 1.79 to 1.87 s |
+| After | at most 1.47 s in 288 runs of all three | | |
+
+What remains is one timeout, which doubles while dead relays delay a broadcast.

@@ -63,6 +63,8 @@ type ingress struct {
 	unbatched   []*submission
 
 	isSelfBatching bool
+	// failureTime is a time at which the latest silent batcher had already failed.
+	failureTime time.Time
 	// exemptionCounts cover the round interval from exemptionStart.
 	exemptionCounts map[protocol.FirmID]int
 	exemptionStart  time.Time
@@ -314,6 +316,7 @@ func (p *Pool) retrySubmission(s *submission, now time.Time) {
 	case isCongested, p.isLightIngress() && s.attemptCount < candidateCount:
 		batcher = p.selectNextCandidate(s.batcher, now)
 	case isSilent && s.attemptCount < maxForwardAttempts:
+		p.ingress.failureTime = now.Add(-now.Sub(s.sendTime) / 2)
 		batcher = p.selectBatcher(now)
 	}
 	p.statistics.RetriedTransactions++

@@ -124,8 +124,14 @@ func (p *Pool) selectBatcher(now time.Time) protocol.ValidatorID {
 	if p.shouldSpareBatchers(now) && !p.isLightNetwork() {
 		activeCount = max(activeCount, economyBatcherCount)
 	}
+	// What stopped a batcher may have stopped its substitutes, so those heard since then come first.
+	isKnownAlive := func(id protocol.ValidatorID) bool {
+		isHeard := id == p.self || p.peers[id].lastHeartbeatTime.After(p.ingress.failureTime) || p.peers[id].lastBatchTime.After(p.ingress.failureTime)
+		return isHeard && p.isBatcherUsable(id, now)
+	}
+	isAnyKnownAlive := slices.ContainsFunc(p.schedule.candidates, isKnownAlive)
 	for _, id := range p.schedule.candidates {
-		if p.isBatcherUsable(id, now) {
+		if isKnownAlive(id) || !isAnyKnownAlive && p.isBatcherUsable(id, now) {
 			if active = append(active, id); len(active) == activeCount {
 				break
 			}
