@@ -103,3 +103,9 @@ time. The run's logs were not kept, so this is not established.
 A catch-up that also slows at 30 ms of queueing or 4% loss was built and dropped. In virtual time it cut other traffic's
 queueing on an 80 Mbit/s link from 117 to 73 ms, for 10% of its rate. With five validators catching up behind one link, a
 sixth lost 0.3% of its packets without it and 0.2% with it.
+
+## Small networks
+
+The 256 KiB burst raised the other firms' p99 in `TestBurstOfOneFirmDoesNotDelayOthers` from 214-246 ms to 386-404 ms, at
+its limit of 400, in 18 runs each. With four validators, one batches much of a sudden load. Up to 32 peers, bulk data now
+gets 2 MiB of the burst.

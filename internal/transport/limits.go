@@ -61,6 +61,8 @@ const (
 	// bulkBurstBytes is the part of the burst that Data and Fetch may use. A larger one would wait in the
 	// queue of a slow or shared link, where votes cannot overtake it. See journal/fan-out.md.
 	bulkBurstBytes = 256 << 10
+	// Up to maxSmallNetworkPeers, one validator can batch much of a sudden load, and needs a larger burst.
+	maxSmallNetworkPeers, smallNetworkBulkBurstBytes = 32, 2 << 20
 	// pacingQuantumBytes is the least that the sender waits for, which bounds its wake-ups.
 	pacingQuantumBytes = 128 << 10
 	// packetHeaderBytes counts IPv6 and UDP headers.
@@ -71,6 +73,7 @@ const (
 type Pacer struct {
 	sustainedLimit  rateLimit
 	peak, sustained tokenBucket
+	isNetworkSmall  bool
 }
 
 // NewPacer returns a Pacer for Config.SendBytesPerSecond.
@@ -80,7 +83,11 @@ func NewPacer(bytesPerSecond int) Pacer {
 
 // GetReadyTime returns when channel may send length bytes.
 func (p *Pacer) GetReadyTime(channel Channel, length int) instant {
-	reservedBytes := [queueCount]int{Data: sendBurstBytes - bulkBurstBytes, Fetch: sendBurstBytes - bulkBurstBytes}
+	bulkBytes := bulkBurstBytes
+	if p.isNetworkSmall {
+		bulkBytes = smallNetworkBulkBurstBytes
+	}
+	reservedBytes := [queueCount]int{Data: sendBurstBytes - bulkBytes, Fetch: sendBurstBytes - bulkBytes}
 	return max(p.peak.getReadyTime(p.getPeakLimit(), length), p.sustained.getReadyTime(p.sustainedLimit, reservedBytes[channel]+length))
 }
 
