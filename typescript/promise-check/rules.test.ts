@@ -158,16 +158,24 @@ async function recordSampleHistory(): Promise<History> {
   return recordHistory(cluster, 'rules', DURATION_MS, () => {});
 }
 
+/**
+ * Unlike structuredClone, it shares no object between the final entries and the responses that they came from.
+ * Unlike JSON, it shares strings: those of a flood exceed the longest string.
+ */
+function copyTree(value: unknown): unknown {
+  if (Array.isArray(value)) return value.map(copyTree);
+  if (value === null || typeof value !== 'object') return value;
+  return Object.fromEntries(Object.entries(value).map(([key, member]) => [key, copyTree(member)]));
+}
+
 test('each rule accepts a real history and rejects an altered one', async (context) => {
   const original = await recordSampleHistory();
-  // A JSON copy shares no objects between the final entries and the responses that they came from.
-  const encoded = JSON.stringify(original);
   for (const name of Object.keys(RULES) as (keyof typeof RULES)[]) {
     const listViolations = (history: History): string[] => [...RULES[name](history, new Model(history))];
     await context.test(`${name} accepts the real history`, () => assert.deepEqual(listViolations(original), []));
     for (const [description, alter] of Object.entries(ALTERATIONS[name])) {
       await context.test(`${name} rejects ${description}`, () => {
-        const history = JSON.parse(encoded) as History;
+        const history = copyTree(original) as History;
         alter(history);
         assert.notDeepEqual(listViolations(history), []);
       });
