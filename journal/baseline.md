@@ -75,3 +75,16 @@ This machine ran other heavy jobs at the same time.
 | `jitter-64` | Collapsed: 134,519 of 480,078 certified |
 
 The collapse led to the congestion control of `eff4a33`.
+
+## 1129dce against the baseline
+
+The same method, three alternating runs each. All 18 runs certified every transfer with no violation.
+
+| Scenario | p99 of `b24a1ed` | p99 of `1129dce` | Median cores | Median MiB |
+| --- | --- | --- | --- | --- |
+| `wan-64` | 2,506, 2,471, 2,464 | 2,442, 2,460, 2,469 | 0.200, 0.180 | 210, 172 |
+| `jitter-64` | 4,073, 4,031, 4,032 | 3,650, 3,645, 3,658 | 0.211, 0.197 | 239, 200 |
+| `peak-failure-64`, during the kill | 2,968, 2,904, 3,325 | 2,982, 2,722, 3,054 | 0.191, 0.173 | 277, 229 |
+
+Only `jitter-64` gains in latency, by 9.5%, and it receives 6.6% more bytes for that. `wan-64` was already within 4% of
+its floor. The baseline's first `peak-failure-64` run waited 217 s for its physical CPUs.
