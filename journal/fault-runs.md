@@ -49,3 +49,5 @@ The scenario allows 60 s. The 12 s drain was chosen to save machine time, and th
 They show a real weakness that has no target: for 20 s after the twins' partition heals, rounds take 5 to 8 s. Each half
 probably has to pull hundreds of small batches from the other, 32 at a time, under 300 ms of jitter. A limit on the batch
 count of a proposal after a stall is the next thing to try.
+
+One more run on one host at 633acef had no violation, a longest gap of 2.9 s under a behavior, and 5.9 s for the censored firm.
