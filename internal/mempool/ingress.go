@@ -51,6 +51,11 @@ type submission struct {
 	firstBatcher protocol.ValidatorID
 }
 
+// computeWaitMidpoint returns the time halfway between the latest attempt and now.
+func (s *submission) computeWaitMidpoint(now time.Time) time.Time {
+	return now.Add(-now.Sub(s.sendTime) / 2)
+}
+
 type forwardCopy struct {
 	batcher        protocol.ValidatorID
 	message        []byte
@@ -309,14 +314,14 @@ func (p *Pool) retrySubmission(s *submission, now time.Time) {
 	if previous != nil && s.isAwaited && !isCongested && !isRepeated {
 		previous.suspectedUntil = now.Add(suspicionDuration)
 	}
-	isSilent := previous == nil || now.Sub(previous.lastBatchTime) > now.Sub(s.sendTime)/2
+	isSilent := previous == nil || previous.lastBatchTime.Before(s.computeWaitMidpoint(now))
 	switch {
 	case isRepeated, isCongested && s.attemptCount == 1 && p.schedule.isScheduled(s.batcher) && p.isBatcherUsable(s.batcher, now):
 		batcher = s.batcher
 	case isCongested, p.isLightIngress() && s.attemptCount < candidateCount:
 		batcher = p.selectNextCandidate(s.batcher, now)
 	case isSilent && s.attemptCount < maxForwardAttempts:
-		p.ingress.failureTime = now.Add(-now.Sub(s.sendTime) / 2)
+		p.ingress.failureTime = s.computeWaitMidpoint(now)
 		batcher = p.selectBatcher(now)
 	}
 	p.statistics.RetriedTransactions++
@@ -327,6 +332,6 @@ func (p *Pool) retrySubmission(s *submission, now time.Time) {
 // wasBatcherHeard reports whether the batcher of s is still scheduled, and has sent a batch or a heartbeat
 // in the second half of the wait.
 func (p *Pool) wasBatcherHeard(s *submission, now time.Time) bool {
-	batcher, midpoint := p.peers[s.batcher], now.Add(-now.Sub(s.sendTime)/2)
-	return batcher != nil && p.schedule.isScheduled(s.batcher) && (batcher.lastBatchTime.After(midpoint) || batcher.lastHeartbeatTime.After(midpoint))
+	batcher := p.peers[s.batcher]
+	return batcher != nil && p.schedule.isScheduled(s.batcher) && batcher.wasHeardAfter(s.computeWaitMidpoint(now))
 }

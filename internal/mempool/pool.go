@@ -42,6 +42,11 @@ type peer struct {
 	isBeingPulled bool
 }
 
+// wasHeardAfter reports whether a batch or a heartbeat of the peer arrived after start.
+func (p *peer) wasHeardAfter(start time.Time) bool {
+	return p.lastBatchTime.After(start) || p.lastHeartbeatTime.After(start)
+}
+
 // Pool is safe for concurrent use.
 type Pool struct {
 	config      Config

@@ -126,8 +126,7 @@ func (p *Pool) selectBatcher(now time.Time) protocol.ValidatorID {
 	}
 	// What stopped a batcher may have stopped its substitutes, so those heard since then come first.
 	isKnownAlive := func(id protocol.ValidatorID) bool {
-		isHeard := id == p.self || p.peers[id].lastHeartbeatTime.After(p.ingress.failureTime) || p.peers[id].lastBatchTime.After(p.ingress.failureTime)
-		return isHeard && p.isBatcherUsable(id, now)
+		return (id == p.self || p.peers[id].wasHeardAfter(p.ingress.failureTime)) && p.isBatcherUsable(id, now)
 	}
 	isAnyKnownAlive := slices.ContainsFunc(p.schedule.candidates, isKnownAlive)
 	for _, id := range p.schedule.candidates {
