@@ -209,7 +209,7 @@ func (c *Core) addCandidate(r *round, message *Priority, seats Seats) *candidate
 	// The local priority crosses no link, so it is a sample only for a validator that needs no peer.
 	isRepresentative := !r.epoch.isSelf(message.Proposer) || r.epoch.isQuorum(r.epoch.self.Stake)
 	if p.Period == 0 && added.rank < runnerUpRank && isRepresentative && !c.buffer.isReplaying {
-		c.timing.priorityDelays.add(int64(max(c.now.Monotonic-p.start, 0)))
+		c.timing.priorityDelays.Add(max(c.now.Monotonic-p.start, 0))
 	}
 	return added
 }

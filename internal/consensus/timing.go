@@ -1,9 +1,9 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/percentile"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -31,45 +31,22 @@ const (
 	typicalTimestampAge = 80
 )
 
-// sampleWindow keeps the latest samples. Its quantiles up to 2/3 resist 1/3 of faulty samples.
-type sampleWindow struct {
-	samples  []int64
-	sorted   []int64
-	capacity int
-	count    int
-}
-
-// minSampleCount is the number of samples below which defaults apply.
-const minSampleCount = 5
-
-func (w *sampleWindow) add(sample int64) {
-	if len(w.samples) < w.capacity {
-		w.samples = append(w.samples, sample)
-	} else {
-		evicted := &w.samples[w.count%w.capacity]
-		index, _ := slices.BinarySearch(w.sorted, *evicted)
-		w.sorted = slices.Delete(w.sorted, index, index+1)
-		*evicted = sample
-	}
-	w.count++
-	index, _ := slices.BinarySearch(w.sorted, sample)
-	w.sorted = slices.Insert(w.sorted, index, sample)
-}
-
-func (w *sampleWindow) getPercentile(percent int) int64 {
-	return w.sorted[len(w.sorted)*percent/100]
-}
+const (
+	// minSampleCount is the number of samples below which defaults apply.
+	minSampleCount                          = 5
+	roundSampleCount, timerDelaySampleCount = 64, 32
+)
 
 // timing derives every timer from measured arrival times.
 type timing struct {
 	interval time.Duration
 	// priorityDelays are the arrival times of the best priorities, from the local start of their round.
-	priorityDelays sampleWindow
+	priorityDelays percentile.Window[time.Duration]
 	// clockOrigins are proposal timestamps minus the monotonic time of arrival, in milliseconds. They do
 	// not involve the wall clock, so a jump of that clock shows at once.
-	clockOrigins sampleWindow
+	clockOrigins percentile.Window[int64]
 	// timerDelays are the times from a deadline to the event that found it expired.
-	timerDelays sampleWindow
+	timerDelays percentile.Window[time.Duration]
 }
 
 // periodTimers are fixed on entry to a period.
@@ -78,7 +55,12 @@ type periodTimers struct {
 }
 
 func newTiming(interval time.Duration) timing {
-	return timing{interval: interval, priorityDelays: sampleWindow{capacity: 64}, clockOrigins: sampleWindow{capacity: 64}, timerDelays: sampleWindow{capacity: 32}}
+	return timing{
+		interval:       interval,
+		priorityDelays: percentile.NewWindow[time.Duration](roundSampleCount),
+		clockOrigins:   percentile.NewWindow[int64](roundSampleCount),
+		timerDelays:    percentile.NewWindow[time.Duration](timerDelaySampleCount),
+	}
 }
 
 // getPriorityTimeout estimates the time by which most of a committee has the best priority. The rest
@@ -91,10 +73,10 @@ func (t *timing) getMessageDelay() time.Duration { return t.estimateArrival(100)
 // estimateArrival adds rangePercent of the range from p10 to p60 to p60. It extrapolates from the lower
 // quantiles, because faulty proposers can place the upper third anywhere.
 func (t *timing) estimateArrival(rangePercent time.Duration) time.Duration {
-	if t.priorityDelays.count < minSampleCount {
+	if t.priorityDelays.Len() < minSampleCount {
 		return min(initialPriorityTimeout, t.interval/2)
 	}
-	low, high := time.Duration(t.priorityDelays.getPercentile(10)), time.Duration(t.priorityDelays.getPercentile(60))
+	low, high := t.priorityDelays.Get(10), t.priorityDelays.Get(60)
 	return min(high+(high-low)*rangePercent/100+minPriorityTimeout, maxPriorityTimeout)
 }
 
@@ -136,7 +118,7 @@ func (t *timing) getCopyCount() int {
 
 // isContended reports whether this process usually waits for the CPU.
 func (t *timing) isContended() bool {
-	return t.timerDelays.count >= minSampleCount && time.Duration(t.timerDelays.getPercentile(50)) >= contendedTimerDelay
+	return t.timerDelays.Len() >= minSampleCount && t.timerDelays.Get(50) >= contendedTimerDelay
 }
 
 func (t *timing) addClockSample(now Instant, timestamp, parentTimestamp protocol.Time) {
@@ -146,16 +128,16 @@ func (t *timing) addClockSample(now Instant, timestamp, parentTimestamp protocol
 		timestamp = min(timestamp, now.Wall+protocol.Time(t.getClockOffset(now))-typicalTimestampAge)
 	}
 	const maxTimestamp = 1 << 48 // keeps the arithmetic from overflowing
-	t.clockOrigins.add(int64(min(max(timestamp, 0), maxTimestamp)) - now.Monotonic.Milliseconds())
+	t.clockOrigins.Add(int64(min(max(timestamp, 0), maxTimestamp)) - now.Monotonic.Milliseconds())
 }
 
 // getClockOffset returns the correction, in milliseconds, that aligns the wall clock with the proposers'.
 func (t *timing) getClockOffset(now Instant) int64 {
-	if t.clockOrigins.count < minSampleCount {
+	if t.clockOrigins.Len() < minSampleCount {
 		return 0
 	}
 	getAge := func(percent int) int64 {
-		return int64(now.Wall) - now.Monotonic.Milliseconds() - t.clockOrigins.getPercentile(percent)
+		return int64(now.Wall) - now.Monotonic.Milliseconds() - t.clockOrigins.Get(percent)
 	}
 	// Overruling the wall clock takes 60% of the samples.
 	if getAge(40) >= minTimestampAge && getAge(60) <= maxTimestampAge {

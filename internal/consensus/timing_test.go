@@ -8,7 +8,7 @@ import (
 func TestOnlyTheFirstPriorityTimeoutIsBelowTheMessageDelay(t *testing.T) {
 	measured := newTiming(2 * time.Second)
 	for sample := range 50 {
-		measured.priorityDelays.add(int64(time.Duration(sample) * 4 * time.Millisecond))
+		measured.priorityDelays.Add(time.Duration(sample) * 4 * time.Millisecond)
 	}
 	// p10 is 20 ms and p60 is 120 ms, so the message delay is 230 ms.
 	first, second := measured.computeTimers(0), measured.computeTimers(1)
@@ -22,8 +22,8 @@ func TestTimeoutsGrowWhileTimersAreLate(t *testing.T) {
 	normal := measured.computeTimers(0)
 	contended := periodTimers{priority: normal.priority * 3 / 2, step: 2 * normal.step, stakeVote: 2 * normal.stakeVote}
 	for delay, expected := range map[time.Duration]periodTimers{time.Millisecond: normal, 2 * contendedTimerDelay: contended} {
-		for range measured.timerDelays.capacity {
-			measured.timerDelays.add(int64(delay))
+		for range timerDelaySampleCount {
+			measured.timerDelays.Add(delay)
 		}
 		if timers := measured.computeTimers(0); timers != expected {
 			t.Errorf("timers are %+v when they run %s late, expected %+v", timers, delay, expected)

@@ -1,9 +1,9 @@
 package mempool
 
 import (
-	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/percentile"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -45,28 +45,29 @@ type progress struct {
 	steadySince    time.Time // when blockBytes last reached protocol.MaxBlockBytes
 
 	// durations are the times from a block's timestamp to its commit.
-	durations, spreads durationWindow
+	durations, spreads percentile.Window[time.Duration]
 	usualSpread        time.Duration
 	// slowCount and normalCount count the latest rounds of one kind. One of them is 0.
 	slowCount, normalCount int
 }
 
 func newProgress(now time.Time) progress {
-	return progress{lastCommitTime: now, certifiedRate: totalByteRate, admittedRate: totalByteRate, blockBytes: protocol.MaxBlockBytes, steadySince: now, usualSpread: maxGossipTime}
-}
-
-// durationWindow holds one sample for each of the latest rounds, oldest first.
-type durationWindow []time.Duration
-
-// addSample returns the usual value, which a third of the samples cannot move far.
-func (w *durationWindow) addSample(sample time.Duration) time.Duration {
-	*w = append((*w)[max(len(*w)+1-windowSamples, 0):], sample)
-	return slices.Sorted(slices.Values(*w))[len(*w)*usualPercentile/100]
+	return progress{
+		lastCommitTime: now,
+		certifiedRate:  totalByteRate,
+		admittedRate:   totalByteRate,
+		blockBytes:     protocol.MaxBlockBytes,
+		steadySince:    now,
+		durations:      percentile.NewWindow[time.Duration](windowSamples),
+		spreads:        percentile.NewWindow[time.Duration](windowSamples),
+		usualSpread:    maxGossipTime,
+	}
 }
 
 // recordDuration updates slowCount and normalCount.
 func (g *progress) recordDuration(duration time.Duration) {
-	if usual := g.durations.addSample(duration); duration > usual+max(usual/2, slowMargin) {
+	g.durations.Add(duration)
+	if usual := g.durations.Get(usualPercentile); duration > usual+max(usual/2, slowMargin) {
 		g.slowCount, g.normalCount = g.slowCount+1, 0
 	} else {
 		g.slowCount, g.normalCount = 0, g.normalCount+1
@@ -104,7 +105,8 @@ func (p *Pool) isSaturated() bool {
 func (p *Pool) recordCommit(header *protocol.Header, byteCount int, now time.Time) {
 	g := &p.progress
 	g.recordDuration(now.Sub(time.UnixMilli(int64(header.Timestamp))))
-	g.usualSpread = g.spreads.addSample(p.network.Spread)
+	g.spreads.Add(p.network.Spread)
+	g.usualSpread = g.spreads.Get(usualPercentile)
 
 	if rate := p.computeAdmittedRate(now); rate < g.admittedRate {
 		g.admittedRate, g.normalCount = rate, 0

@@ -120,22 +120,19 @@ func (p *Pool) isBatcherUsable(id protocol.ValidatorID, now time.Time) bool {
 // selectBatcher returns this validator's choice among the first healthy candidates, or itself.
 func (p *Pool) selectBatcher(now time.Time) protocol.ValidatorID {
 	var storage [candidateCount]protocol.ValidatorID
-	active, activeCount := storage[:0], 1+int(p.quotas.rate.total/bytesPerBatcher)
+	active := slices.DeleteFunc(append(storage[:0], p.schedule.candidates...), func(id protocol.ValidatorID) bool { return !p.isBatcherUsable(id, now) })
+	// What stopped a batcher may have stopped its substitutes, so those heard since then come first.
+	isKnownAlive := func(id protocol.ValidatorID) bool {
+		return id == p.self || p.peers[id].wasHeardAfter(p.ingress.failureTime)
+	}
+	if slices.ContainsFunc(active, isKnownAlive) {
+		active = slices.DeleteFunc(active, func(id protocol.ValidatorID) bool { return !isKnownAlive(id) })
+	}
+	activeCount := 1 + int(p.quotas.rate.total/bytesPerBatcher)
 	if p.shouldSpareBatchers(now) && !p.isLightNetwork() {
 		activeCount = max(activeCount, economyBatcherCount)
 	}
-	// What stopped a batcher may have stopped its substitutes, so those heard since then come first.
-	isKnownAlive := func(id protocol.ValidatorID) bool {
-		return (id == p.self || p.peers[id].wasHeardAfter(p.ingress.failureTime)) && p.isBatcherUsable(id, now)
-	}
-	isAnyKnownAlive := slices.ContainsFunc(p.schedule.candidates, isKnownAlive)
-	for _, id := range p.schedule.candidates {
-		if isKnownAlive(id) || !isAnyKnownAlive && p.isBatcherUsable(id, now) {
-			if active = append(active, id); len(active) == activeCount {
-				break
-			}
-		}
-	}
+	active = active[:min(len(active), activeCount)]
 	if len(active) == 0 && p.isLightIngress() {
 		return p.schedule.candidates[int(p.self)%len(p.schedule.candidates)]
 	}
