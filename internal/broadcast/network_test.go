@@ -39,6 +39,8 @@ type testCluster struct {
 	broadcasters []*Broadcaster
 	// isLost is optional.
 	isLost func(packet) bool
+	// packetCounts are those of every validator.
+	packetCounts transport.PacketCounts
 
 	mutex      sync.Mutex
 	inFlight   []packet
@@ -182,4 +184,4 @@ func generatePayload(length int) []byte {
 	return payload
 }
 
-func (testMessenger) GetPacketCounts() transport.PacketCounts { return transport.PacketCounts{} }
+func (m testMessenger) GetPacketCounts() transport.PacketCounts { return m.cluster.packetCounts }
