@@ -241,29 +241,6 @@ func TestBatcherAvoidsDeadRelaysAndUsesThemAfterRecovery(t *testing.T) {
 	})
 }
 
-func TestBatcherReassignsNoShardWhileItsOwnReceiverIsLate(t *testing.T) {
-	runCluster(t, 12, func(c *testCluster) {
-		reassignedCount := 0
-		c.isLost = func(p packet) bool {
-			if p.data[0] == kindReassign {
-				reassignedCount++
-			}
-			return p.to == 0
-		}
-		c.sendPayload(generatePayload(60_000))
-		for range maxSpread / hopDelay {
-			c.packetCounts.Late++
-			c.advanceTime(hopDelay)
-		}
-		if reassignedCount != 0 {
-			t.Errorf("%d shards were reassigned while packets were late, expected 0", reassignedCount)
-		}
-		if c.advanceTime(2 * lateReceiverDuration); reassignedCount == 0 {
-			t.Error("no shard was reassigned after the receiver caught up without the echoes")
-		}
-	})
-}
-
 func TestRelaysOfOneFirmAreCapped(t *testing.T) {
 	firms := append(listFirms(12), slices.Repeat([]protocol.FirmID{11}, 60)...)
 	relays, _ := newTestCluster(t, firms).broadcasters[0].selectRelays(80, time.Now())

@@ -91,11 +91,8 @@ type Broadcaster struct {
 	shardNumber   uint64 // counts received shards, which measures silence independently of load
 	conditions    conditions
 	congestion    congestion
-	// latePacketTime is when transport.PacketCounts.Late last rose, to latePacketCount.
-	latePacketTime  time.Time
-	latePacketCount uint64
-	statistics      Statistics
-	buffer          []byte // for outgoing messages
+	statistics    Statistics
+	buffer        []byte // for outgoing messages
 }
 
 // New starts a Broadcaster, which ignores all messages until SetValidators.
@@ -186,10 +183,6 @@ func (b *Broadcaster) Tick() (status Status) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now, queueAge := time.Now(), time.Duration(0)
-	packetCounts := b.config.Messenger.GetPacketCounts()
-	if packetCounts.Late > b.latePacketCount {
-		b.latePacketCount, b.latePacketTime = packetCounts.Late, now
-	}
 	for _, a := range b.assemblies {
 		if a.state == stateDecoding {
 			queueAge = max(queueAge, now.Sub(a.completionTime))
@@ -214,7 +207,7 @@ func (b *Broadcaster) Tick() (status Status) {
 			b.retireAssembly(a, now)
 		}
 	}
-	b.congestion.update(now, queueAge, packetCounts)
+	b.congestion.update(now, queueAge, b.config.Messenger.GetPacketCounts())
 	status.Capacity, status.Load, status.IsEconomizing = b.congestion.capacity, b.congestion.load, b.congestion.isEconomizing(now)
 	status.IsBusy, status.Spread, status.Jitter = len(b.assemblies) > 0, b.conditions.spread, b.conditions.jitter
 	return status

@@ -39,8 +39,6 @@ type testCluster struct {
 	broadcasters []*Broadcaster
 	// isLost is optional.
 	isLost func(packet) bool
-	// packetCounts are those of every validator.
-	packetCounts transport.PacketCounts
 
 	mutex      sync.Mutex
 	inFlight   []packet
@@ -184,4 +182,4 @@ func generatePayload(length int) []byte {
 	return payload
 }
 
-func (m testMessenger) GetPacketCounts() transport.PacketCounts { return m.cluster.packetCounts }
+func (testMessenger) GetPacketCounts() transport.PacketCounts { return transport.PacketCounts{} }

@@ -9,11 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	maxReassignments = 2
-	// lateReceiverDuration is how long after a late packet this validator's receiver counts as behind.
-	lateReceiverDuration = 250 * time.Millisecond
-)
+const maxReassignments = 2
 
 // ErrNotValidator reports a Send by a node that is not in the current snapshot.
 var ErrNotValidator = errors.New("this node is not in the current snapshot")
@@ -117,10 +113,6 @@ func (b *Broadcaster) recordEcho(a *assembly, index int, kind byte, from protoco
 func (b *Broadcaster) reassignShards(a *assembly, now time.Time) {
 	o := a.outbound
 	if o.isFinished || now.Sub(o.attemptTime) < b.conditions.computeEchoTimeout() {
-		return
-	}
-	// The echoes may be waiting in this validator's own socket. Sending again would delay them further.
-	if now.Sub(b.latePacketTime) < lateReceiverDuration && o.echoCount < a.countDataShards() {
 		return
 	}
 	// Under congestion a miss says nothing about its relay, and fewer relays would each upload more.

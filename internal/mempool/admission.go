@@ -88,7 +88,7 @@ func (p *Pool) checkAdmission(firm protocol.FirmID) error {
 		return ErrClosed
 	case !p.isMember:
 		return fmt.Errorf("%w: it is not in the current epoch's snapshot, so it cannot spread transactions", ErrOverloaded)
-	case (p.network.IsEconomizing || p.isSaturated()) && p.ingress.hasBacklog && !isFarBelowShare:
+	case p.network.IsEconomizing && p.ingress.hasBacklog && !isFarBelowShare:
 		return fmt.Errorf("%w: the network carries %.0f bytes/s, and earlier transactions are still waiting", ErrOverloaded, p.network.Capacity)
 	case q.isAboveAdmissionLimit(&q.rate, firm):
 		return fmt.Errorf("%w: firm %d submits %.0f bytes/s, and its share is %.0f",

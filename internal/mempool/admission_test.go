@@ -70,19 +70,3 @@ func TestBacklogOfOneFirmRefusesOnlyThatFirm(t *testing.T) {
 	p.quotas.pending.add(heavyFirm, 30e6)
 	checkAdmission("with uncertified transactions above the limit", ErrFirmQuota)
 }
-
-func TestSaturatedValidatorRefusesWhileItsSubmissionsWait(t *testing.T) {
-	const heavyFirm, lightFirm = 0, 1
-	now := time.Now()
-	p := newAdmissionPool(t, now)
-	p.quotas.evenWeight = 0.1
-	p.quotas.pending.add(heavyFirm, 4e6)
-	p.ingress.hasBacklog = true
-	for spread, expected := range map[time.Duration]error{0: nil, time.Hour: ErrOverloaded} {
-		p.network.Spread = spread
-		p.updateQuotas(now)
-		if heavyErr, lightErr := p.checkAdmission(heavyFirm), p.checkAdmission(lightFirm); !errors.Is(heavyErr, expected) || lightErr != nil {
-			t.Errorf("at a spread of %s, the heavy firm got %v and the light one %v, expected %v and nil", spread, heavyErr, lightErr, expected)
-		}
-	}
-}

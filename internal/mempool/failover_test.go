@@ -33,29 +33,3 @@ func TestDeadSubstitutesCostNoSecondTimeout(t *testing.T) {
 		})
 	}
 }
-
-func TestSaturatedIngressRepeatsAtALiveBatcherForALimitedTime(t *testing.T) {
-	runCluster(t, clusterOptions{validatorCount: 12, conditions: wanConditions}, func(c *testCluster) {
-		c.isHalted = true // keeps the candidates and the usual spread fixed
-		c.runRounds(2 * time.Second)
-		ingress := c.findUnscheduled()
-		p := c.validators[ingress].pool
-		p.mutex.Lock()
-		p.progress.usualSpread = -time.Hour
-		p.mutex.Unlock()
-		c.validators[c.findBatcher(ingress)].isCensoring.Store(true)
-		c.mustSubmit(ingress, c.buildTransaction(0, 500))
-		countBatches := func() (count uint64) {
-			for index := range c.validators {
-				count += c.getStatistics(index).Broadcast.SentPayloads
-			}
-			return count
-		}
-		if c.runRounds(saturatedRepeatDuration - time.Second); countBatches() != 0 {
-			t.Errorf("%d batches were sent within saturatedRepeatDuration, expected 0", countBatches())
-		}
-		if c.runRounds(saturatedRepeatDuration); countBatches() != 1 {
-			t.Errorf("%d batches were sent after saturatedRepeatDuration, expected 1", countBatches())
-		}
-	})
-}

@@ -23,10 +23,10 @@ const (
 	maxRetryDelay                        = 30 * time.Second
 	// economyForwardAttempts replaces maxForwardAttempts after congestion.
 	economyForwardAttempts = 5
-	// These are how long a light ingress validator, and a saturated one, retry at a batcher that is alive.
-	lightRepeatDuration, saturatedRepeatDuration = 3 * time.Second, 8 * time.Second
-	minBacklogCount                              = 8
-	retryShareInverse                            = 16
+	// lightRepeatDuration is how long a light ingress validator retries at a batcher that is alive.
+	lightRepeatDuration = 3 * time.Second
+	minBacklogCount     = 8
+	retryShareInverse   = 16
 	// selfBatchBytes is the batch size that justifies a manifest entry of an ingress validator's own.
 	selfBatchBytes = 48 << 10
 
@@ -308,7 +308,9 @@ func (p *Pool) retrySubmissions(overdue []*submission) {
 func (p *Pool) retrySubmission(s *submission, now time.Time) {
 	previous, batcher := p.peers[s.batcher], p.self
 	isCongested := p.network.IsEconomizing && s.attemptCount < economyForwardAttempts
-	isRepeated := now.Sub(s.submitTime) < p.getRepeatDuration() && p.wasBatcherHeard(s, now)
+	// In a large network, one slow second would send hundreds of retries to other batchers, whose
+	// duplicates slow every validator further. A live batcher drops a repeat that it already has.
+	isRepeated := p.isLightIngress() && now.Sub(s.submitTime) < lightRepeatDuration && p.wasBatcherHeard(s, now)
 	if previous != nil && s.isAwaited && !isCongested && !isRepeated {
 		previous.suspectedUntil = now.Add(suspicionDuration)
 	}
@@ -325,19 +327,6 @@ func (p *Pool) retrySubmission(s *submission, now time.Time) {
 	p.statistics.RetriedTransactions++
 	p.sendSubmission(s, batcher, now)
 	s.retryTime = now.Add(min(minForwardTimeout/4<<min(s.attemptCount, 8), maxRetryDelay))
-}
-
-// getRepeatDuration returns how long after its submission a transaction is retried at a live batcher, which
-// drops a repeat that it already has. In a large or saturated network, one slow second would otherwise make
-// hundreds of small, duplicate batches that slow every validator further.
-func (p *Pool) getRepeatDuration() time.Duration {
-	switch {
-	case p.isSaturated():
-		return saturatedRepeatDuration
-	case p.isLightIngress():
-		return lightRepeatDuration
-	}
-	return 0
 }
 
 // wasBatcherHeard reports whether the batcher of s is still scheduled, and has sent a batch or a heartbeat

@@ -30,8 +30,7 @@ const (
 	// While a block is late, the admitted rate is at most provenRateMargin times the last certified rate.
 	provenRateMargin = 1.5
 	// The admitted rate shrinks by rateDecrease with each slow round after the first in a row. With the
-	// nth other round in a row it grows by n times rateIncrease, up to maxIncreaseCount times.
-	maxIncreaseCount           = 2
+	// nth other round in a row it grows by n times rateIncrease.
 	rateDecrease, rateIncrease = 0.8, 0.1
 )
 
@@ -119,7 +118,7 @@ func (p *Pool) recordCommit(header *protocol.Header, byteCount int, now time.Tim
 	if p.quotas.pending.total > p.quotas.admittedPendingBytes/2 || p.isSaturated() {
 		g.normalCount = 0
 	}
-	g.admittedRate = min(max(g.admittedRate*(1+rateIncrease*float64(min(g.normalCount, maxIncreaseCount))), minAdmittedRate), totalByteRate)
+	g.admittedRate = min(max(g.admittedRate*(1+rateIncrease*float64(g.normalCount)), minAdmittedRate), totalByteRate)
 
 	rate := float64(byteCount) / max(now.Sub(g.lastCommitTime), p.config.RoundInterval).Seconds()
 	g.certifiedRate = max(rate, (g.certifiedRate+rate)/2)

@@ -14,9 +14,8 @@ const (
 )
 
 // PacketCounts measure the loss of the links, from the counters of all peers' authenticated packets. A peer
-// that is dead, or sends less than it should, causes none. Late counts those that are lost only
-// by lossyReceiveDelay. All counts are cumulative.
-type PacketCounts struct{ Expected, Received, Late uint64 }
+// that is dead, or sends less than it should, causes none. Both counts are cumulative.
+type PacketCounts struct{ Expected, Received uint64 }
 
 // recordPacket counts a packet that raised its session's highest counter by advance, after silence.
 func (c *PacketCounts) recordPacket(advance uint32, silence, receiveDelay time.Duration) {
@@ -26,8 +25,6 @@ func (c *PacketCounts) recordPacket(advance uint32, silence, receiveDelay time.D
 	c.Expected += uint64(advance)
 	if receiveDelay <= lossyReceiveDelay {
 		c.Received++
-	} else {
-		c.Late++
 	}
 }
 
