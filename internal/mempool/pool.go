@@ -265,6 +265,7 @@ func (p *Pool) runTimers() {
 		p.mutex.Lock()
 		now := time.Now()
 		p.network = p.discountLocalCongestion(status, now)
+		p.economizeWhileSaturated(now)
 		p.updateQuotas(now)
 		p.sendHeartbeat(now)
 		p.sendAdvertisement(now)

@@ -24,13 +24,15 @@ const (
 
 	// These limit the batches that wait for validation, and the spread beyond twice the usual one.
 	maxBacklogBytes, spreadMargin = 2 << 20, 300 * time.Millisecond
+	saturationEconomyDuration     = 3 * time.Second
 
 	// minAdmittedRate is 1.5 times the peak load, so slow rounds alone never cause a refusal of that load.
 	minAdmittedRate = 3e6
 	// While a block is late, the admitted rate is at most provenRateMargin times the last certified rate.
 	provenRateMargin = 1.5
 	// The admitted rate shrinks by rateDecrease with each slow round after the first in a row. With the
-	// nth other round in a row it grows by n times rateIncrease.
+	// nth other round in a row it grows by n times rateIncrease, up to maxIncreaseCount times.
+	maxIncreaseCount           = 2
 	rateDecrease, rateIncrease = 0.8, 0.1
 )
 
@@ -46,6 +48,7 @@ type progress struct {
 
 	// durations are the times from a block's timestamp to its commit.
 	durations, spreads percentile.Window[time.Duration]
+	lastSaturationTime time.Time
 	usualSpread        time.Duration
 	// slowCount and normalCount count the latest rounds of one kind. One of them is 0.
 	slowCount, normalCount int
@@ -102,6 +105,15 @@ func (p *Pool) isSaturated() bool {
 	return p.network.BacklogBytes > maxBacklogBytes || p.network.Spread > 2*p.progress.usualSpread+spreadMargin
 }
 
+// economizeWhileSaturated enters economy mode while a load above minAdmittedRate saturates the CPUs. The
+// usual retries would then broadcast each late transaction again.
+func (p *Pool) economizeWhileSaturated(now time.Time) {
+	if p.isSaturated() && p.network.Load > minAdmittedRate {
+		p.progress.lastSaturationTime = now
+	}
+	p.network.IsEconomizing = p.network.IsEconomizing || now.Sub(p.progress.lastSaturationTime) < saturationEconomyDuration
+}
+
 func (p *Pool) recordCommit(header *protocol.Header, byteCount int, now time.Time) {
 	g := &p.progress
 	g.recordDuration(now.Sub(time.UnixMilli(int64(header.Timestamp))))
@@ -111,14 +123,14 @@ func (p *Pool) recordCommit(header *protocol.Header, byteCount int, now time.Tim
 	if rate := p.computeAdmittedRate(now); rate < g.admittedRate {
 		g.admittedRate, g.normalCount = rate, 0
 	}
-	if g.slowCount > 1 {
+	if g.slowCount > 1 || p.isSaturated() {
 		g.admittedRate = rateDecrease * min(g.admittedRate, max(p.quotas.rate.total, provenRateMargin*g.certifiedRate))
 	}
 	// A round that leaves a backlog shows nothing of the rate at which transactions can spread.
 	if p.quotas.pending.total > p.quotas.admittedPendingBytes/2 || p.isSaturated() {
 		g.normalCount = 0
 	}
-	g.admittedRate = min(max(g.admittedRate*(1+rateIncrease*float64(g.normalCount)), minAdmittedRate), totalByteRate)
+	g.admittedRate = min(max(g.admittedRate*(1+rateIncrease*float64(min(g.normalCount, maxIncreaseCount))), minAdmittedRate), totalByteRate)
 
 	rate := float64(byteCount) / max(now.Sub(g.lastCommitTime), p.config.RoundInterval).Seconds()
 	g.certifiedRate = max(rate, (g.certifiedRate+rate)/2)

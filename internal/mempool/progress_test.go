@@ -35,8 +35,8 @@ func TestAdmittedRateFollowsRoundDurations(t *testing.T) {
 	if rate := runRounds(10, testRoundInterval, slow, 2e6); rate != minAdmittedRate {
 		t.Errorf("the rate is %.0f after many slow rounds, expected %.0f", rate, minAdmittedRate)
 	}
-	if rate := runRounds(6, testRoundInterval, usual, 2e6); rate != totalByteRate {
-		t.Errorf("the rate is %.0f after six usual rounds, expected %.0f", rate, totalByteRate)
+	if rate := runRounds(8, testRoundInterval, usual, 2e6); rate != totalByteRate {
+		t.Errorf("the rate is %.0f after eight usual rounds, expected %.0f", rate, totalByteRate)
 	}
 	if rate := runRounds(1, time.Minute, usual, 0); rate > 2*2e6 {
 		t.Errorf("the rate is %.0f after a stall, expected under twice the 2 MB/s from before it", rate)
@@ -69,4 +69,15 @@ func TestRequiredBatchIsValidatedFirstAndAdvertisedBatchLast(t *testing.T) {
 			t.Errorf("the order is %v, expected %v", order, expected)
 		}
 	})
+}
+
+func TestSaturationAboveThePeakLoadStartsEconomyMode(t *testing.T) {
+	now := time.Now()
+	for load, expected := range map[float64]bool{minAdmittedRate / 2: false, 2 * minAdmittedRate: true} {
+		p := newAdmissionPool(t, now)
+		p.network.Load, p.network.BacklogBytes = load, 2*maxBacklogBytes
+		if p.economizeWhileSaturated(now); p.network.IsEconomizing != expected {
+			t.Errorf("IsEconomizing is %t at %.0f bytes/s, expected %t", p.network.IsEconomizing, load, expected)
+		}
+	}
 }
