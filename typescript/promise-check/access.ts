@@ -4,16 +4,13 @@ import { readFileSync } from 'node:fs';
 import { request as createRequest } from 'node:https';
 import { json as readJsonBody } from 'node:stream/consumers';
 import { ed25519 } from '@noble/curves/ed25519.js';
-import { hexToBytes } from '@noble/hashes/utils.js';
-import { defineData, id as idCodec, u8, u16 } from '../src/codec.js';
-import { computeDigest } from '../src/digest.js';
-import { transactionBodyCodec } from '../src/structures.js';
+import { u8, u16 } from '../src/codec.js';
 import type { Cluster } from './cluster.js';
 import { FLOODING_FIRM, getTimeMs, REVOCATION_ID, type AccessStep, type AccessSteps, type Entry, type ResponseBody } from './history.js';
+import { signOperation } from './operations.js';
 
 const THIEF_ADDRESS = '127.0.0.1';
 const OWNER_ADDRESS = '127.0.0.2';
-const OPERATION_ADMINISTRATION = 1;
 const ACTION_REVOKE_KEY = 3;
 const ROLE_ACCESS = 3;
 const EXPIRY_MS = 60_000;
@@ -21,19 +18,9 @@ const EXPIRY_MS = 60_000;
 const EXHAUSTING_REQUEST_COUNT = 4;
 
 function signRevocation(cluster: Cluster): string {
-  const secretKey = cluster.readKey(FLOODING_FIRM, 'administration');
-  const { genesisHash } = cluster.network;
   const revokedKey = ed25519.getPublicKey(cluster.readKey(FLOODING_FIRM, 'access'));
   const payload = Buffer.concat([u16.encode(1), u8.encode(ACTION_REVOKE_KEY), u8.encode(ROLE_ACCESS), revokedKey]);
-  const publicKey = Buffer.from(ed25519.getPublicKey(secretKey)).toString('hex');
-  const fields = { network_tag: genesisHash.slice(0, 8), firm: FLOODING_FIRM, public_key: publicKey, expiry_ms: Math.floor(getTimeMs()) + EXPIRY_MS, transfers: [] };
-  const body = Buffer.concat([
-    transactionBodyCodec.encode(fields),
-    idCodec.encode(REVOCATION_ID),
-    u8.encode(OPERATION_ADMINISTRATION),
-    defineData(payload.length).encode(payload.toString('base64')),
-  ]);
-  return Buffer.concat([body, ed25519.sign(hexToBytes(computeDigest(genesisHash, 'transaction', body)), secretKey)]).toString('base64');
+  return signOperation(cluster, { firm: FLOODING_FIRM, id: REVOCATION_ID, kind: 'administration', expiryMs: Math.floor(getTimeMs()) + EXPIRY_MS, payload });
 }
 
 /** A client of the TLS listener of the first validator. */

@@ -32,6 +32,12 @@ function readJson<T>(path: string): T {
   return JSON.parse(readFileSync(path, 'utf8')) as T;
 }
 
+export function getBinaryPath(): string {
+  const binary = process.env['DOVETAIL_BINARY'];
+  assert(binary, 'DOVETAIL_BINARY must be the path of a dovetail executable');
+  return resolve(binary);
+}
+
 function runIpCommands(commands: string[]): void {
   execFileSync('ip', ['-batch', '-'], { input: commands.join('\n') + '\n' });
 }
@@ -43,12 +49,10 @@ export function configureNamespace(): void {
 
 /** Runs `devnet up` until its first block and stops it, because only a parent process learns why a validator ended. */
 async function createDevnet(directory: string): Promise<void> {
-  const binary = process.env['DOVETAIL_BINARY'];
-  assert(binary, 'DOVETAIL_BINARY must be the path of a dovetail executable');
   // The ports are random, so a start can fail because another process has bound one.
   for (let attempt = 0; attempt < START_ATTEMPT_COUNT; attempt++) {
     rmSync(directory, { recursive: true, force: true });
-    const child = spawn(resolve(binary), ['devnet', 'up', '--json', '--dir', directory, ...DEVNET_FLAGS], {
+    const child = spawn(getBinaryPath(), ['devnet', 'up', '--json', '--dir', directory, ...DEVNET_FLAGS], {
       stdio: ['ignore', 'pipe', 'inherit'],
       timeout: START_TIMEOUT_MS,
     });
@@ -96,7 +100,7 @@ export class Cluster {
   }
 
   private constructor(
-    private readonly directory: string,
+    readonly directory: string,
     readonly hasNamespace: boolean,
   ) {
     this.genesis = readJson(join(directory, 'genesis.json'));

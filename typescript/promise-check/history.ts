@@ -30,7 +30,14 @@ export interface Movement {
   account: string;
   amount: string;
   balance: string;
-  transfer: Transfer;
+  /** Absent for funding. */
+  transfer?: Transfer;
+}
+
+export interface Checkpoint {
+  height: number;
+  /** The number of movements that preceded it on its connection. */
+  movementCount: number;
 }
 
 export type Block = ChainRecord & { hash: string };
@@ -39,8 +46,10 @@ export interface ResponseBody extends Outcome {
   results?: Outcome[];
   block_hash?: string;
   blocks?: Block[];
+  snapshot?: Block['snapshot'];
   balance?: string;
   movements?: Movement[];
+  checkpoints?: Checkpoint[];
   next?: string;
   has_more?: boolean;
   entries?: Movement[];
@@ -68,11 +77,15 @@ export interface Submission {
 export type Request =
   | Submission
   | { kind: 'lookup' | 'receipt'; firm: number; id: string }
+  | { kind: 'operation'; firm: number; id: string; encoded: string }
+  | { kind: 'operation_lookup'; firm: number; id: string }
   | { kind: 'status' | 'evidence' | 'metrics' }
+  | { kind: 'snapshot'; epoch: number }
   | { kind: 'account'; account: string }
   | { kind: 'blocks'; from: number; limit: number }
   /** `offset` counts the firm's movements that the reader received before `cursor`. */
   | { kind: 'feed'; firm: number; cursor: string; offset: number }
+  | { kind: 'stream'; firm: number; lastEventId?: string; offset: number }
   | { kind: 'statement'; account: string; fromHeight: number; toHeight?: number };
 
 export interface Exchange {
@@ -114,6 +127,54 @@ export interface Entry {
   result: string;
 }
 
+export type FileRow = Omit<Transfer, 'id'> & { id?: string };
+export type RowResult = Transfer & { line: number; status: string; code?: string; position?: Position };
+
+/** One process of `dovetail transfer send --file`. */
+export interface FileRun {
+  /** In the order of this run's copy of the file. */
+  rows: FileRow[];
+  startMs: number;
+  /** Nothing that this process signed has a later expiry. */
+  expiryMs: number;
+  /** The signal that was sent, unless the process ended first. */
+  interruption?: string;
+  /** A signal's name if that ended the process. */
+  exitStatus: number | string | null;
+  results: RowResult[];
+  errorOutput: string;
+}
+
+export interface PaymentFile {
+  /** The reference of every row, and the batch name. */
+  name: string;
+  firm: number;
+  rows: FileRow[];
+  dryRun?: FileRun;
+  runs: FileRun[];
+}
+
+/** Funds `account` with `amount`, and sets the stake of `validator`. */
+export interface Proposal {
+  sequence: number;
+  expiryMs: number;
+  account: string;
+  amount: string;
+  validator: number;
+  stake: number;
+}
+
+/** A governance operation. `position` and `result` are from its final lookup. */
+export interface Operation {
+  firm: number;
+  id: string;
+  expiryMs: number;
+  proposal: Proposal;
+  approvals: { firm: number; isValid: boolean }[];
+  position?: Position;
+  result?: string;
+}
+
 export interface History {
   genesis: unknown;
   exchanges: Exchange[];
@@ -126,6 +187,8 @@ export interface History {
   /** The chain and each ID's position, read after the last fault and the last expiry. */
   blocks: Block[];
   entries: Entry[];
+  operations: Operation[];
+  paymentFiles: PaymentFile[];
 }
 
 /** Returns milliseconds since 1970, from a monotonic clock. */

@@ -1,5 +1,6 @@
-import { parseGenesis, type Network, type Transfer } from '../src/index.js';
-import { ACCOUNTS_PER_FIRM, formatKey, getFirm, INITIAL_BALANCE, type Entry, type History, type Movement } from './history.js';
+import { computeEpoch, parseGenesis, type Network, type Transfer } from '../src/index.js';
+import type { Snapshot } from '../src/structures.js';
+import { ACCOUNTS_PER_FIRM, formatKey, getFirm, INITIAL_BALANCE, type Entry, type History, type Movement, type Operation, type Position } from './history.js';
 
 export function formatTransfer({ id, debit_account: debit, credit_account: credit, currency, amount, reference }: Transfer): string {
   return [id, debit, credit, currency, amount, reference].join(' ');
@@ -10,7 +11,7 @@ export function formatEntry({ position, result, transfer }: Omit<Entry, 'firm'>)
 }
 
 export function formatMovement({ position, timestamp_ms: timestamp, account, amount, balance, transfer }: Movement): string {
-  return `${position.height}.${position.index} ${timestamp} ${account} ${amount} ${balance} ${formatTransfer(transfer)}`;
+  return `${position.height}.${position.index} ${timestamp} ${account} ${amount} ${balance} ${transfer ? formatTransfer(transfer) : 'funding'}`;
 }
 
 function getOrCreateList<K, V>(lists: Map<K, V[]>, key: K): V[] {
@@ -19,17 +20,23 @@ function getOrCreateList<K, V>(lists: Map<K, V[]>, key: K): V[] {
   return list;
 }
 
-/** The ledger that results from executing a history's final entries in order, without using their reported results. */
+/** The ledger that results from executing a history's final entries and operations in order, without using their reported results. */
 export class Model {
   readonly network: Network;
   readonly orderedEntries: (Entry & { expectedResult: string })[] = [];
+  readonly orderedOperations: (Operation & { position: Position; expectedResult: string })[] = [];
   readonly #entries = new Map<string, Entry>();
   readonly #accountMovements = new Map<string, Movement[]>();
   readonly #firmMovements = new Map<number, Movement[]>();
 
   constructor(private readonly history: History) {
     this.network = parseGenesis(history.genesis);
-    for (const entry of history.entries.toSorted(({ position: a }, { position: b }) => a.height - b.height || a.index - b.index)) {
+    const operations = history.operations.flatMap(({ position, ...operation }) => (position ? { ...operation, position } : []));
+    for (const entry of [...history.entries, ...operations].sort(({ position: a }, { position: b }) => a.height - b.height || a.index - b.index)) {
+      if ('proposal' in entry) {
+        this.orderedOperations.push({ ...entry, expectedResult: this.#executeOperation(entry, entry.position) });
+        continue;
+      }
       this.#entries.set(formatKey(entry.firm, entry.transfer.id), entry);
       this.orderedEntries.push({ ...entry, expectedResult: this.#executeEntry(entry) });
     }
@@ -39,13 +46,39 @@ export class Model {
     const amount = BigInt(transfer.amount);
     if (Number(transfer.credit_account.split('-')[1]) >= ACCOUNTS_PER_FIRM) return 'unknown_credit_account';
     if (this.getBalance(transfer.debit_account, Infinity) < amount) return 'insufficient_funds';
-    for (const [account, change] of [[transfer.debit_account, -amount], [transfer.credit_account, amount]] as const) {
-      const balance = String(this.getBalance(account, Infinity) + change);
-      const movement = { position, timestamp_ms: this.getTimestamp(position.height), account, amount: String(change), balance, transfer };
-      this.getAccountMovements(account).push(movement);
-      this.getFirmMovements(getFirm(account)).push(movement);
-    }
+    this.#addMovement(position, transfer.debit_account, -amount, transfer);
+    this.#addMovement(position, transfer.credit_account, amount, transfer);
     return 'settled';
+  }
+
+  #executeOperation({ proposal, approvals }: Operation, position: Position): string {
+    if (new Set(approvals.map(({ firm }) => firm)).size < approvals.length) return 'malformed_operation';
+    if (proposal.sequence !== this.orderedOperations.filter(({ expectedResult }) => expectedResult === 'settled').length) return 'wrong_sequence';
+    if (this.getTimestamp(position.height) > proposal.expiryMs) return 'proposal_expired';
+    let [approvedStake, totalStake] = [0, 0];
+    for (const [validator, stake] of this.getStakes(position.height).entries()) {
+      totalStake += stake;
+      if (approvals.some(({ firm, isValid }) => isValid && firm === this.network.genesisValidators.getValidator(validator).firm)) approvedStake += stake;
+    }
+    if (3 * approvedStake <= 2 * totalStake) return 'insufficient_approval';
+    this.#addMovement(position, proposal.account, BigInt(proposal.amount));
+    return 'settled';
+  }
+
+  #addMovement(position: Position, account: string, change: bigint, transfer?: Transfer): void {
+    const balance = String(this.getBalance(account, Infinity) + change);
+    const movement = { position, timestamp_ms: this.getTimestamp(position.height), account, amount: String(change), balance, transfer };
+    this.getAccountMovements(account).push(movement);
+    this.getFirmMovements(getFirm(account)).push(movement);
+  }
+
+  /** Returns the stakes, by validator ID, in the snapshot of the block at `height`. */
+  getStakes(height: number): number[] {
+    const stakes = (this.history.genesis as { snapshot: Snapshot }).snapshot.validators.map(({ stake }) => stake);
+    for (const { proposal, position, expectedResult } of this.orderedOperations) {
+      if (expectedResult === 'settled' && computeEpoch(this.network, position.height) + 2 <= computeEpoch(this.network, height)) stakes[proposal.validator] = proposal.stake;
+    }
+    return stakes;
   }
 
   getEntry(firm: number, id: string): Entry | undefined {

@@ -11,11 +11,16 @@ const POLL_INTERVAL_MS = 50;
 /** Far above any healthy recovery, so that a loaded machine does not fail a run. */
 const PROGRESS_TIMEOUT_MS = 90_000;
 
-function formatPath(request: Request): string {
+export type UnaryRequest = Exclude<Request, { kind: 'stream' }>;
+
+function formatPath(request: UnaryRequest): string {
   switch (request.kind) {
     case 'submit':
       return `transactions?wait_ms=${request.waitMs ?? SUBMIT_WAIT_MS}`;
+    case 'operation':
+      return `transactions?wait_ms=${SUBMIT_WAIT_MS}`;
     case 'lookup':
+    case 'operation_lookup':
       return `transfers/${request.firm}/${request.id}`;
     case 'receipt':
       return `transfers/${request.firm}/${request.id}/receipt`;
@@ -24,6 +29,8 @@ function formatPath(request: Request): string {
       return request.kind;
     case 'metrics':
       return '../metrics';
+    case 'snapshot':
+      return `epochs/${request.epoch}/snapshot`;
     case 'account':
       return `accounts/${request.account}`;
     case 'blocks':
@@ -48,10 +55,10 @@ export class Recorder {
   maxHeight = 0;
   readonly #agent = new Agent({ keepAlive: true });
 
-  async sendRequest(validator: Validator, request: Request, minHeight = 0): Promise<Exchange> {
+  async sendRequest(validator: Validator, request: UnaryRequest, minHeight = 0): Promise<Exchange> {
     const url = new URL(`/v1/${formatPath(request)}`, validator.url);
     if (minHeight > 0) url.searchParams.set('min_height', String(minHeight));
-    const payload = request.kind === 'submit' ? JSON.stringify({ transactions: [request.encoded] }) : undefined;
+    const payload = 'encoded' in request ? JSON.stringify({ transactions: [request.encoded] }) : undefined;
     const startMs = getTimeMs();
     const [httpStatus, body, retryAfter] = await new Promise<[number, ResponseBody, string?]>((resolve) => {
       const reportNoResponse = (): void => resolve([0, {}]);
@@ -64,16 +71,20 @@ export class Recorder {
       });
       call.on('timeout', () => call.destroy()).on('error', reportNoResponse).end(payload);
     });
-    const exchange = { validator: validator.index, request, minHeight, startMs, endMs: getTimeMs(), httpStatus, retryAfter, body };
+    return this.recordExchange({ validator: validator.index, request, minHeight, startMs, endMs: getTimeMs(), httpStatus, retryAfter, body });
+  }
+
+  recordExchange(exchange: Exchange): Exchange {
+    const { body } = exchange;
     this.exchanges.push(exchange);
-    this.maxHeight = Math.max(this.maxHeight, body.height ?? 0, ...(body.results ?? []).map(({ position }) => position?.height ?? 0));
+    this.maxHeight = Math.max(this.maxHeight, body.height ?? 0, body.checkpoints?.at(-1)?.height ?? 0, body.movements?.at(-1)?.position.height ?? 0, ...(body.results ?? []).map(({ position }) => position?.height ?? 0));
     return exchange;
   }
 
   /** Repeats `request` at each of `validators` in turn, and returns the first response that `isExpected` accepts. */
   async waitForResponse(
     validators: readonly Validator[],
-    request: Request,
+    request: UnaryRequest,
     minHeight: number,
     isExpected = (exchange: Exchange): boolean => exchange.httpStatus === 200,
   ): Promise<Exchange> {

@@ -1,11 +1,12 @@
 // Records one real history, and shows that each rule accepts it and rejects an altered copy.
 import assert from 'node:assert/strict';
+import { randomUUID } from 'node:crypto';
 import { mkdtempSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test } from 'node:test';
 import { Cluster } from './cluster.js';
-import type { AccessSteps, Entry, Exchange, History, Outcome, Request, ResponseBody } from './history.js';
+import type { AccessSteps, Entry, Exchange, FileRun, History, Movement, Operation, Outcome, Request, ResponseBody } from './history.js';
 import { Model } from './model.js';
 import { listRetries, MAX_RESUME_MS, RULES } from './rules.js';
 import { recordHistory } from './run.js';
@@ -23,11 +24,15 @@ function findExchange(history: History, kind: Request['kind'], isSuitable: (body
 }
 
 function findOutcome(history: History, status: string): Outcome {
-  return requireValue(history.exchanges.flatMap(({ body }) => body.results ?? []).find((outcome) => outcome.status === status));
+  return requireValue(history.exchanges.flatMap(({ request, body }) => (request.kind === 'submit' && body.results) || []).find((outcome) => outcome.status === status));
+}
+
+function isFileEntry({ transfer }: Entry): boolean {
+  return Buffer.from(transfer.reference, 'base64').toString().startsWith('file-');
 }
 
 function findEntry(history: History, result: string): Entry {
-  return requireValue(history.entries.find((entry) => entry.result === result));
+  return requireValue(history.entries.find((entry) => entry.result === result && !isFileEntry(entry)));
 }
 
 /** Replaces the response to every submission that contains one settled transfer. */
@@ -53,6 +58,10 @@ function copyAccessStep({ accessSteps }: History, source: keyof AccessSteps, des
 const findRefusal = (history: History) => requireValue(history.exchanges.find(({ body }) => body.code === 'rate_limited'));
 const findMovements = (history: History) => requireValue(findExchange(history, 'feed', (body) => !body.has_more && body.movements?.[1]).body.movements);
 const findPosition = (history: History) => requireValue(findOutcome(history, 'settled').position);
+const findStreamMovements = (history: History): Movement[] => requireValue(findExchange(history, 'stream', (body) => body.movements?.[1]).body.movements);
+const findFileEntry = (history: History): Entry => requireValue(history.entries.find(isFileEntry));
+const getLastFileRun = (history: History): FileRun => requireValue(history.paymentFiles[0]?.runs.at(-1));
+const findOperation = (history: History, result: string): Operation => requireValue(history.operations.find((operation) => operation.result === result));
 const getSecondBlock = (history: History) => requireValue(history.blocks[1]);
 const getFirstFault = (history: History) => requireValue(history.faults[0]);
 
@@ -106,6 +115,36 @@ const ALTERATIONS: { [Name in keyof typeof RULES]: Record<string, (history: Hist
     'a gap': (history) => findMovements(history).shift(),
     'a repetition': (history) => findMovements(history).unshift(requireValue(findMovements(history)[0])),
     'a truncated last page': (history) => findMovements(history).pop(),
+  },
+  streams: {
+    'a gap': (history) => findStreamMovements(history).shift(),
+    'a repetition': (history) => findStreamMovements(history).unshift(requireValue(findStreamMovements(history)[0])),
+    'a checkpoint before a movement of its height': (history) => {
+      const { body } = findExchange(history, 'stream', ({ movements }) => movements?.[0]);
+      body.checkpoints = [{ height: requireValue(body.movements?.[0]).position.height, movementCount: 0 }];
+    },
+    'a lost last movement': (history) => requireValue(history.exchanges.findLast(({ request, body }) => request.kind === 'stream' && body.movements?.[0])).body.movements?.pop(),
+  },
+  payment_files: {
+    'a row that is paid under a second ID': (history) => {
+      const entry = findFileEntry(history);
+      history.entries.push({ ...entry, transfer: { ...entry.transfer, id: randomUUID() } });
+    },
+    'a row without a result': (history) => getLastFileRun(history).results.pop(),
+    'results in another order': (history) => getLastFileRun(history).results.reverse(),
+    'a result with another position': (history) => requireValue(getLastFileRun(history).results[0]?.position).index++,
+    'a wrong exit status': (history) => (getLastFileRun(history).exitStatus = 5),
+  },
+  governance: {
+    'a settlement without a quorum': (history) => findOperation(history, 'settled').approvals.splice(0, 2),
+    'a settlement with invalid approvals': (history) => findOperation(history, 'settled').approvals.forEach((approval) => (approval.isValid = false)),
+    'a replayed proposal': (history) => {
+      const operation = findOperation(history, 'wrong_sequence');
+      operation.result = 'settled';
+      history.exchanges = history.exchanges.filter(({ request }) => request.kind !== 'operation' || request.id !== operation.id);
+    },
+    'a lost acknowledged operation': (history) => delete findOperation(history, 'insufficient_approval').position,
+    'a stake that no proposal set': (history) => requireValue(history.blocks.findLast(({ snapshot }) => snapshot)?.snapshot?.validators[0]).stake++,
   },
   statements: {
     'a missing movement': (history) => findExchange(history, 'statement', (body) => body.entries?.[0]).body.entries?.pop(),

@@ -5,7 +5,7 @@ import { createGenesisHead, verifyReceipt, verifyRecord, type Transfer } from '.
 import { computePathRoot } from '../src/receipt.js';
 import { resultCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
-import { FLOODING_FIRM, formatKey, getFirm, REVOCATION_ID, type AccessSteps, type Exchange, type History, type Outcome, type Submission } from './history.js';
+import { FLOODING_FIRM, formatKey, getFirm, REVOCATION_ID, type AccessSteps, type Exchange, type FileRow, type FileRun, type History, type Outcome, type PaymentFile, type Submission } from './history.js';
 import { formatEntry, formatMovement, formatTransfer, type Model } from './model.js';
 
 type Rule = (history: History, model: Model) => Iterable<string>;
@@ -49,7 +49,7 @@ function* listReports(history: History): Generator<TransferReport> {
 
 /** Returns the heights that a response gives as the validator's head. */
 function listHeadHeights({ request, body, httpStatus }: Exchange): number[] {
-  const heights = [body, ...(body.results ?? [])].flatMap(({ height }) => height ?? []);
+  const heights = [body, ...(body.results ?? []), ...(body.checkpoints ?? [])].flatMap(({ height }) => height ?? []);
   if (httpStatus !== 200) return heights;
   if (request.kind === 'statement' && request.toHeight === undefined) heights.push(body.to_height ?? 0);
   const blockCount = body.blocks?.length ?? 0;
@@ -167,6 +167,9 @@ function* checkAuthorization(history: History, model: Model): Iterable<string> {
     const key = formatKey(firm, formatTransfer(submitted.transfer));
     latestExpiries.set(key, Math.max(latestExpiries.get(key) ?? 0, submitted.submission.expiryMs));
   }
+  for (const { firm, dryRun, runs } of history.paymentFiles) {
+    for (const row of dryRun?.results ?? []) latestExpiries.set(formatKey(firm, formatTransfer(row)), runs.at(-1)?.expiryMs ?? 0);
+  }
   for (const entry of history.entries) {
     const expiryMs = latestExpiries.get(formatKey(entry.firm, formatTransfer(entry.transfer))) ?? 0;
     if (getFirm(entry.transfer.debit_account) !== entry.firm || !(model.getTimestamp(entry.position.height) <= expiryMs)) {
@@ -176,9 +179,9 @@ function* checkAuthorization(history: History, model: Model): Iterable<string> {
 }
 
 /** The entries fill every position of the chain exactly once, so no ID ran twice and nothing else moved money. */
-function* checkExecution({ blocks, accessSteps }: History, { orderedEntries }: Model): Iterable<string> {
+function* checkExecution({ blocks, accessSteps }: History, { orderedEntries, orderedOperations }: Model): Iterable<string> {
   const expectedPositions = blocks.flatMap(({ header }) => Array.from({ length: header.entry_count }, (_, index) => `${header.height}.${index}`));
-  const positions = [...orderedEntries, accessSteps.revocationLookup?.body]
+  const positions = [...orderedEntries, ...orderedOperations, accessSteps.revocationLookup?.body]
     .flatMap((entry) => entry?.position ?? [])
     .sort((a, b) => a.height - b.height || a.index - b.index)
     .map(({ height, index }) => `${height}.${index}`);
@@ -205,6 +208,93 @@ function* checkFeeds({ exchanges }: History, model: Model): Iterable<string> {
     const isEqual = movements.map(formatMovement).join() === allMovements.slice(request.offset, endOffset).map(formatMovement).join();
     const isTruncated = !body.has_more && (allMovements[endOffset]?.position.height ?? Infinity) <= (body.height ?? 0);
     if (!isEqual || isTruncated) yield `the page has a gap, a repetition or a wrong movement: ${describeExchange(exchange)}`;
+  }
+}
+
+/** One reader's connections, at any validators, together deliver each movement once, and none later than a checkpoint of its height. */
+function* checkStreams({ exchanges }: History, model: Model): Iterable<string> {
+  const receivedCounts = new Map<number, number>();
+  for (const exchange of exchanges) {
+    const { request, body: { movements = [], checkpoints = [] } } = exchange;
+    if (request.kind !== 'stream') continue;
+    const allMovements = model.getFirmMovements(request.firm);
+    const endOffset = request.offset + movements.length;
+    receivedCounts.set(request.firm, endOffset);
+    if (movements.map(formatMovement).join() !== allMovements.slice(request.offset, endOffset).map(formatMovement).join()) {
+      yield `the stream has a gap, a repetition or a wrong movement: ${describeExchange(exchange)}`;
+    }
+    for (const [index, { height, movementCount }] of checkpoints.entries()) {
+      const isEarly = (allMovements[request.offset + movementCount]?.position.height ?? Infinity) <= height;
+      if (isEarly || height < (checkpoints[index - 1]?.height ?? 0)) yield `the checkpoint at height ${height} is out of order: ${describeExchange(exchange)}`;
+    }
+  }
+  for (const [firm, receivedCount] of receivedCounts) {
+    const { length } = model.getFirmMovements(firm);
+    if (receivedCount !== length) yield `the stream of firm ${firm} ended after ${receivedCount} movements, expected ${length}`;
+  }
+}
+
+function formatRow(row: FileRow): string {
+  return formatTransfer({ ...row, id: '' });
+}
+
+/** Yields the differences between one run's output and the ledger. */
+function* checkFileRun({ firm }: PaymentFile, { rows, results, exitStatus, interruption, errorOutput }: FileRun, model: Model): Iterable<string> {
+  const statuses = results.map(({ status }) => status);
+  if (exitStatus === 1) {
+    // Only unreachable validators and a signal are valid causes: the file is valid, and no row is new.
+    if (results.length > 0 || !errorOutput.includes('nothing was sent') || errorOutput.includes('--new-rows')) yield `exit status 1 with ${errorOutput}`;
+  } else if (exitStatus !== interruption) {
+    const expectedStatus = statuses.includes('pending') ? 5 : statuses.every((status) => status === 'settled') ? 0 : 4;
+    if (exitStatus !== expectedStatus) yield `exit status ${exitStatus}, expected ${expectedStatus}: ${errorOutput}`;
+    if (results.length !== rows.length) yield `${results.length} results for ${rows.length} rows`;
+  }
+  if (new Set(results.map(({ id }) => id)).size < results.length) yield 'two rows have one ID';
+  for (const [index, result] of results.entries()) {
+    const { id, line, status, code = 'settled', position } = result;
+    const row = rows[index];
+    const entry = model.getEntry(firm, id);
+    const isOfRow = row && line === index + 2 && formatRow(row) === formatRow(result) && (row.id ?? id) === id;
+    const isOfLedger = position
+      ? entry && formatEntry(entry) === formatEntry({ position, result: code, transfer: result }) && status === (code === 'settled' ? 'settled' : 'rejected')
+      : status === 'pending' || status === 'expired';
+    if (!isOfRow || !isOfLedger) yield `the result is ${JSON.stringify(result)}, the row ${JSON.stringify(row)} and the entry ${entry && formatEntry(entry)}`;
+  }
+}
+
+/** Rows are matched with entries by content, so a row that is paid under two IDs is a violation. `execution` finds an ID that no run reported. */
+function* checkPaymentFiles({ paymentFiles, entries }: History, model: Model): Iterable<string> {
+  for (const file of paymentFiles) {
+    const { name, rows, runs } = file;
+    const paidRows = entries.filter(({ transfer }) => transfer.reference === rows[0]?.reference).map(({ transfer }) => formatRow(transfer));
+    if (paidRows.sort().join() !== rows.map(formatRow).sort().join()) yield `the ${paidRows.length} entries of ${name} are not its ${rows.length} rows`;
+    if (runs.at(-1)?.results.filter(({ position }) => position).length !== rows.length) yield `the last of ${runs.length} runs of ${name} has rows without a position`;
+    for (const [index, run] of runs.entries()) for (const message of checkFileRun(file, run, model)) yield `run ${index} of ${name}: ${message}`;
+  }
+}
+
+/** The model funds accounts only for operations that it expects to settle, so the rules for balances and feeds check the amounts. */
+function* checkGovernance({ exchanges, operations, blocks }: History, model: Model): Iterable<string> {
+  for (const operation of model.orderedOperations) {
+    const { result, expectedResult, position, expiryMs } = operation;
+    if (result !== expectedResult || !(model.getTimestamp(position.height) <= expiryMs)) yield `the result or time is wrong: ${JSON.stringify(operation)}`;
+  }
+  for (const exchange of exchanges) {
+    const { request, body } = exchange;
+    const outcome = body.results?.[0];
+    if (request.kind !== 'operation' || !outcome || outcome.status === 'refused') continue;
+    const { position, result } = operations.find(({ id }) => id === request.id) ?? {};
+    const isConsistent =
+      outcome.status === 'pending'
+        ? (position?.height ?? Infinity) > (outcome.height ?? 0)
+        : JSON.stringify([outcome.position, outcome.result]) === JSON.stringify([position, result]) && (outcome.status === 'settled') === (result === 'settled');
+    if (!isConsistent) yield `the final result is ${result} at ${JSON.stringify(position)}: ${describeExchange(exchange)}`;
+  }
+  // `certificates` checks that each snapshot is the one that the headers name.
+  let stakes = model.getStakes(0);
+  for (const { header: { height }, snapshot } of blocks) {
+    stakes = snapshot?.validators.map(({ stake }) => stake) ?? stakes;
+    if (stakes.join() !== model.getStakes(height).join()) yield `the stakes at height ${height} are ${stakes.join()}, expected ${model.getStakes(height).join()}`;
   }
 }
 
@@ -241,7 +331,7 @@ function* checkErrorCodes({ exchanges }: History): Iterable<string> {
   for (const exchange of exchanges) {
     const { request, body, httpStatus } = exchange;
     const expectedCodes = [...RETRYABLE_CODES];
-    if (request.kind === 'lookup' || request.kind === 'receipt') expectedCodes.push('not_found');
+    if (request.kind === 'lookup' || request.kind === 'receipt' || request.kind === 'operation_lookup') expectedCodes.push('not_found');
     if (request.kind === 'submit') expectedCodes.push(...(request.isAuthorized ? ['id_conflict', 'unknown_credit_account'] : ['invalid_signature', 'unauthorized_account']));
     const codes = [...(httpStatus >= 300 ? [body.code ?? 'none'] : []), ...(body.results ?? []).flatMap(({ code }) => code ?? [])];
     const leaksHeight = body.code === 'catching_up' && body.height !== undefined;
@@ -355,7 +445,7 @@ function* checkExits({ exits }: History): Iterable<string> {
   }
 }
 
-/** Returns the number of responses of each request kind and status or code, of each transfer outcome, and of the flooding firm's retries. */
+/** Returns the number of responses of each request kind and status or code, of each outcome, of the flooding firm's retries, and of payment runs. */
 export function countResponses(history: History, model: Model): Map<string, number> {
   const counts = new Map<string, number>();
   const countKey = (key: string): unknown => counts.set(key, (counts.get(key) ?? 0) + 1);
@@ -364,15 +454,25 @@ export function countResponses(history: History, model: Model): Map<string, numb
     const names = body.results?.map(({ code, result, status }) => code ?? result ?? status) ?? [body.code ?? (httpStatus === 0 ? 'no_response' : 'ok')];
     for (const name of names) countKey(`${request.kind} ${name}`);
   }
+  for (const { firm, runs } of history.paymentFiles) {
+    for (const { exitStatus } of runs) countKey(`file_run ${exitStatus}`);
+    const { results = [], startMs = 0 } = runs.find(({ interruption }) => !interruption) ?? {};
+    for (const { id } of results) countKey(`file_row ${model.getTimestamp(model.getEntry(firm, id)?.position.height ?? 0) < startMs ? 'certified' : 'open'}_at_rerun`);
+  }
+  for (const { snapshot } of history.blocks) if (snapshot) countKey('stake_change');
   return counts;
 }
 
 /** A history without successful responses would satisfy the other rules vacuously. */
 function* checkCoverage(history: History, model: Model): Iterable<string> {
   const counts = countResponses(history, model);
-  const reads = ['status', 'account', 'lookup', 'blocks', 'feed', 'statement', 'receipt', 'metrics'].map((kind) => `${kind} ok`);
+  const reads = ['status', 'account', 'lookup', 'blocks', 'feed', 'stream', 'statement', 'receipt', 'metrics'].map((kind) => `${kind} ok`);
   const outcomes = ['settled', 'insufficient_funds', 'expired', 'id_conflict', 'rate_limited'].map((name) => `submit ${name}`);
-  for (const key of [...reads, ...outcomes, 'retry certified', 'retry pending']) if (!counts.has(key)) yield `the history has no response of type "${key}"`;
+  const operations = ['settled', 'insufficient_approval', 'wrong_sequence', 'malformed_operation'].map((name) => `operation ${name}`);
+  for (const key of [...reads, ...outcomes, ...operations, 'retry certified', 'retry pending', 'stake_change']) {
+    if (!counts.has(key)) yield `the history has no response of type "${key}"`;
+  }
+  if (!counts.has('file_run SIGKILL') && !counts.has('file_run 5')) yield 'no run of a payment file was interrupted';
 }
 
 export const RULES = {
@@ -388,6 +488,9 @@ export const RULES = {
   execution: checkExecution,
   balances: checkBalances,
   feeds: checkFeeds,
+  streams: checkStreams,
+  payment_files: checkPaymentFiles,
+  governance: checkGovernance,
   statements: checkStatements,
   receipts: checkReceipts,
   error_codes: checkErrorCodes,

@@ -1,11 +1,15 @@
 import { setTimeout as sleep } from 'node:timers/promises';
+import { computeEpoch } from '../src/index.js';
 import { AccessClient } from './access.js';
 import type { Cluster, Validator } from './cluster.js';
 import { FAULT_TYPES, injectFault, saveBackup } from './faults.js';
 import { runDuringFlood } from './flood.js';
-import { FLOODING_FIRM, formatKey, getTimeMs, REVOCATION_ID, type Block, type Entry, type Exchange, type Fault, type History, type Submission } from './history.js';
+import { GovernanceClient } from './governance.js';
+import { FLOODING_FIRM, formatKey, getTimeMs, REVOCATION_ID, type Block, type Entry, type Exchange, type Fault, type History, type PaymentFile, type Submission } from './history.js';
+import { FilePayer } from './payment-files.js';
 import { Random } from './random.js';
 import { Recorder } from './recorder.js';
+import { StreamReader } from './streams.js';
 import { Workload } from './workload.js';
 
 const CONCURRENT_LOOKUPS_PER_VALIDATOR = 2;
@@ -28,6 +32,18 @@ async function readBlocks(recorder: Recorder, validator: Validator, height: numb
   return blocks;
 }
 
+/** Adds the snapshot to each block whose snapshot differs from its parent's. */
+async function attachSnapshots({ network, validators }: Cluster, recorder: Recorder, blocks: Block[]): Promise<Block[]> {
+  const records: Block[] = [];
+  for (const block of blocks) {
+    const { height, snapshot_hash: snapshotHash } = block.header;
+    const isChanged = snapshotHash !== (records.at(-1)?.header.snapshot_hash ?? network.genesisValidators.hash);
+    const response = isChanged ? await recorder.waitForResponse(validators, { kind: 'snapshot', epoch: computeEpoch(network, height) }, height) : undefined;
+    records.push(response ? { ...block, snapshot: response.body.snapshot } : block);
+  }
+  return records;
+}
+
 async function readFeed(recorder: Recorder, validator: Validator, firm: number, height: number): Promise<void> {
   for (let cursor = '0', offset = 0, hasMore = true; hasMore; ) {
     const { body } = await recorder.waitForResponse([validator], { kind: 'feed', firm, cursor, offset }, height);
@@ -38,8 +54,9 @@ async function readFeed(recorder: Recorder, validator: Validator, firm: number, 
 }
 
 /** Looks up every ID that was ever signed. */
-async function readEntries(cluster: Cluster, recorder: Recorder, submissions: Submission[], height: number): Promise<Entry[]> {
-  const keys = new Map(submissions.flatMap(({ firm, transfers }) => transfers.map(({ id }) => [formatKey(firm, id), { firm, id }] as const)));
+async function readEntries(cluster: Cluster, recorder: Recorder, submissions: Submission[], files: PaymentFile[], height: number): Promise<Entry[]> {
+  const fileTransfers = files.map(({ firm, dryRun, runs }) => ({ firm, transfers: [dryRun, ...runs].flatMap((run) => run?.results ?? []) }));
+  const keys = new Map([...submissions, ...fileTransfers].flatMap(({ firm, transfers }) => transfers.map(({ id }) => [formatKey(firm, id), { firm, id }] as const)));
   const remainingKeys = keys.values();
   const entries: Entry[] = [];
   const lookUpKeys = async (validator: Validator): Promise<void> => {
@@ -58,12 +75,23 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
   const recorder = new Recorder();
   const random = new Random(`${seed}/faults`);
   const faults: Fault[] = [];
+  const streamReaders = validators.map(({ firm }) => new StreamReader(cluster, recorder, firm, seed));
+  const filePayer = new FilePayer(cluster, seed);
+  const governance = new GovernanceClient(cluster, recorder, seed);
+  const clientController = new AbortController();
+  let clientLoops: Promise<void>[] = [];
   let workload: Workload | undefined;
+  const stopClients = async (): Promise<void> => {
+    clientController.abort();
+    await Promise.all([workload?.stop(), ...clientLoops]);
+  };
   try {
     validators.forEach(saveBackup);
     cluster.startValidators(validators);
     await Promise.all(validators.map((validator) => recorder.waitForLedgerTime([validator], getTimeMs())));
     workload = new Workload(cluster, recorder, seed);
+    const { signal } = clientController;
+    clientLoops = [...streamReaders.map((reader) => reader.followFeed(signal)), filePayer.payFiles(signal), governance.submitProposals(signal)];
     const access = new AccessClient(cluster);
     await sleep(WARMUP_MS);
     await runDuringFlood(cluster, recorder, workload, `${seed}/flood`, () => access.revokeAccessKey());
@@ -83,12 +111,21 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
         if (getTimeMs() >= deadline) break;
       }
     }
-    await workload.stop();
+    await stopClients();
+    await filePayer.completeLastFile();
+    const { files: paymentFiles } = filePayer;
+    const { operations } = governance;
 
     // After the last expiry, no ID can get a position any more.
-    const lastExpiryMs = workload.submissions.reduce((latest, { expiryMs }) => Math.max(latest, expiryMs), 0);
+    const lastExpiryMs = [...workload.submissions, ...operations, ...paymentFiles.flatMap(({ runs }) => runs)].reduce((latest, { expiryMs }) => Math.max(latest, expiryMs), 0);
     await recorder.waitForLedgerTime(validators, lastExpiryMs);
-    const entries = await readEntries(cluster, recorder, workload.submissions, recorder.maxHeight);
+    const entries = await readEntries(cluster, recorder, workload.submissions, paymentFiles, recorder.maxHeight);
+    for (const operation of operations) {
+      const request = { kind: 'operation_lookup', firm: operation.firm, id: operation.id } as const;
+      const { body } = await recorder.waitForResponse(random.drawPermutation(validators), request, recorder.maxHeight, isLookupFinal);
+      Object.assign(operation, { position: body.position, result: body.result });
+    }
+    await Promise.all(streamReaders.map((reader) => reader.readToHeight(recorder.maxHeight)));
     await Promise.all(
       validators.map(async (validator) => {
         await readBlocks(recorder, validator, recorder.maxHeight);
@@ -98,15 +135,15 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     );
     await access.checkFinalAccess(random.drawElement(entries.filter(({ firm }) => firm !== FLOODING_FIRM)), recorder.maxHeight);
     access.steps.revocationLookup = await recorder.waitForResponse(validators, revocationLookup, recorder.maxHeight, isLookupFinal);
-    const blocks = await readBlocks(recorder, random.drawElement(validators), recorder.maxHeight);
+    const blocks = await attachSnapshots(cluster, recorder, await readBlocks(recorder, random.drawElement(validators), recorder.maxHeight));
     const { genesis, starts, exits } = cluster;
-    return { genesis, exchanges: recorder.exchanges, faults, accessSteps: access.steps, starts, exits, blocks, entries };
+    return { genesis, exchanges: recorder.exchanges, faults, accessSteps: access.steps, starts, exits, blocks, entries, operations, paymentFiles };
   } catch (error) {
     for (const validator of validators) console.error(`log of validator ${validator.index}:\n${cluster.readLogTail(validator, 8)}`);
     throw error;
   } finally {
     await cluster.killValidators(validators);
-    await workload?.stop();
+    await stopClients();
     recorder.closeConnections();
   }
 }

@@ -1,9 +1,9 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { signTransaction, type Transfer } from '../src/index.js';
 import type { Cluster, Validator } from './cluster.js';
-import { ACCOUNTS_PER_FIRM, getTimeMs, INITIAL_BALANCE, type Request, type Submission } from './history.js';
+import { ACCOUNTS_PER_FIRM, getTimeMs, INITIAL_BALANCE, type Submission } from './history.js';
 import { Random } from './random.js';
-import type { Recorder } from './recorder.js';
+import type { Recorder, UnaryRequest } from './recorder.js';
 
 const PAYMENT_INTERVAL_MS = 20;
 const READ_INTERVAL_MS = 25;
@@ -12,7 +12,7 @@ const RETRY_DELAY_MS = 200;
 const EXPIRY_MS = 6_000;
 const MAX_CONCURRENT_PAYMENTS = 400;
 /** Few accounts, so that many results depend on the order of execution. */
-const ACTIVE_ACCOUNTS_PER_FIRM = 6;
+export const ACTIVE_ACCOUNTS_PER_FIRM = 6;
 
 /** Submits transfers and reads from every validator until `stop` is called. */
 export class Workload {
@@ -132,7 +132,7 @@ export class Workload {
     }
   }
 
-  #drawRead(): Request {
+  #drawRead(): UnaryRequest {
     const random = this.#random;
     const account = this.#drawAccount(this.#drawValidator().firm);
     const height = Math.max(1, this.recorder.maxHeight + 1 - random.drawInteger(random.drawElement([3, this.recorder.maxHeight + 1])));

@@ -1,0 +1,119 @@
+import { setTimeout as sleep } from 'node:timers/promises';
+import { ed25519 } from '@noble/curves/ed25519.js';
+import { hexToBytes } from '@noble/hashes/utils.js';
+import { u16 } from '../src/codec.js';
+import { computeDigest } from '../src/digest.js';
+import { proposalCodec } from '../test/member-structures.js';
+import type { Cluster, Validator } from './cluster.js';
+import { FLOODING_FIRM, getTimeMs, INITIAL_BALANCE, type Operation, type Proposal } from './history.js';
+import { signOperation } from './operations.js';
+import { Random } from './random.js';
+import type { Recorder } from './recorder.js';
+import { ACTIVE_ACCOUNTS_PER_FIRM } from './workload.js';
+
+const EXPIRY_MS = 6_000;
+const PROPOSAL_LIFETIME_MS = 600_000;
+const RETRY_DELAY_MS = 200;
+/** Changes this small move no set of validators across a third of stake, so each fault keeps its scope. */
+const MAX_STAKE_INCREASE = 100;
+
+/** `signedProposal` and `role` make the approval invalid. */
+interface Approval {
+  firm: number;
+  signedProposal?: Proposal;
+  role?: 'payment';
+}
+
+function encodeProposal({ sequence, expiryMs, account, amount, validator, stake }: Proposal): Uint8Array {
+  const actions = [{ type: 'fund', account, currency: 'USD', amount }, { type: 'set_stake', validator, stake }];
+  return proposalCodec.encode(proposalCodec.parse({ sequence, expiry_ms: expiryMs, description: 'promise check', actions }, 'proposal'));
+}
+
+/** Submits proposals that fund an account and change a stake: with and without a quorum, concurrently, and again after they applied. */
+export class GovernanceClient {
+  readonly operations: Operation[] = [];
+  readonly #random: Random;
+  readonly #settledProposals: Proposal[] = [];
+
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly recorder: Recorder,
+    seed: string,
+  ) {
+    this.#random = new Random(`${seed}/governance`);
+  }
+
+  async submitProposals(signal: AbortSignal): Promise<void> {
+    const everyone = this.cluster.validators.map(({ firm }) => ({ firm }));
+    while (!signal.aborted) {
+      const [proposal, rival] = [this.#drawProposal(), this.#drawProposal()];
+      const { belowQuorum, others } = this.#drawApprovers();
+      const quorum = [...belowQuorum, this.#random.drawElement(others)];
+      const submitAll = (attempts: [Proposal, Approval[]][]): Promise<unknown> => Promise.all(attempts.map((attempt) => this.#submitUntilFinal(...attempt, signal)));
+      // These precede the valid ones, whose settlement would turn each result into wrong_sequence.
+      await submitAll([
+        [proposal, belowQuorum],
+        [proposal, [...belowQuorum, ...belowQuorum]],
+        [proposal, [...belowQuorum, ...others.map(({ firm }) => ({ firm, signedProposal: rival }))]],
+        [proposal, [...belowQuorum, ...others.map(({ firm }) => ({ firm, role: 'payment' as const }))]],
+        [{ ...proposal, expiryMs: proposal.expiryMs - PROPOSAL_LIFETIME_MS - EXPIRY_MS }, everyone],
+        ...this.#settledProposals.slice(-1).flatMap((settled): [Proposal, Approval[]][] => [
+          [settled, everyone],
+          [{ ...settled, sequence: proposal.sequence }, everyone.map(({ firm }) => ({ firm, signedProposal: settled }))],
+        ]),
+      ]);
+      await submitAll([[proposal, quorum], [proposal, quorum], [rival, quorum]]);
+    }
+  }
+
+  #drawValidator(): Validator {
+    return this.#random.drawElement(this.cluster.validators);
+  }
+
+  #drawProposal(): Proposal {
+    const { index: validator } = this.#drawValidator();
+    return {
+      sequence: this.#settledProposals.length,
+      expiryMs: Math.floor(getTimeMs()) + PROPOSAL_LIFETIME_MS,
+      account: `F${this.#drawValidator().firm}-${this.#random.drawInteger(ACTIVE_ACCOUNTS_PER_FIRM)}`,
+      amount: String(1 + this.#random.drawInteger(Number(INITIAL_BALANCE))),
+      validator,
+      stake: this.cluster.network.genesisValidators.getValidator(validator).stake + 1 + this.#random.drawInteger(MAX_STAKE_INCREASE),
+    };
+  }
+
+  /** `belowQuorum` has at most two thirds of stake, and more than that with any one of `others`. */
+  #drawApprovers(): { belowQuorum: Approval[]; others: Approval[] } {
+    const belowQuorum: Approval[] = [];
+    const others: Approval[] = [];
+    let approvedShare = 0;
+    for (const { firm, stakeShare } of this.#random.drawPermutation(this.cluster.validators)) {
+      const isBelowQuorum = approvedShare + stakeShare <= 2 / 3;
+      (isBelowQuorum ? belowQuorum : others).push({ firm });
+      if (isBelowQuorum) approvedShare += stakeShare;
+    }
+    return { belowQuorum, others };
+  }
+
+  #encodeApproval(proposal: Proposal, { firm, signedProposal = proposal, role }: Approval): Uint8Array {
+    const secretKey = this.cluster.readKey(firm, role ?? 'administration');
+    const digest = computeDigest(this.cluster.network.genesisHash, 'governance', encodeProposal(signedProposal));
+    return Buffer.concat([u16.encode(firm), ed25519.getPublicKey(secretKey), ed25519.sign(hexToBytes(digest), secretKey)]);
+  }
+
+  /** Signs a new operation of a random firm, and sends its bytes to random validators until the outcome is final. */
+  async #submitUntilFinal(proposal: Proposal, unsortedApprovals: Approval[], signal: AbortSignal): Promise<void> {
+    const approvals = unsortedApprovals.toSorted((a, b) => a.firm - b.firm);
+    const { firm } = this.#random.drawElement(this.cluster.validators.filter((validator) => validator.firm !== FLOODING_FIRM));
+    const fields = { firm, id: this.#random.drawUuid(), expiryMs: Math.floor(getTimeMs()) + EXPIRY_MS };
+    const payload = Buffer.concat([encodeProposal(proposal), u16.encode(approvals.length), ...approvals.map((approval) => this.#encodeApproval(proposal, approval))]);
+    const request = { kind: 'operation', firm, id: fields.id, encoded: signOperation(this.cluster, { ...fields, kind: 'governance', payload }) } as const;
+    this.operations.push({ ...fields, proposal, approvals: approvals.map((approval) => ({ firm: approval.firm, isValid: !approval.signedProposal && !approval.role })) });
+    do {
+      const { httpStatus, body } = await this.recorder.sendRequest(this.#drawValidator(), request);
+      if (body.results?.[0]?.status === 'settled') this.#settledProposals.push(proposal);
+      if (httpStatus === 200 || (httpStatus >= 400 && httpStatus < 429)) return;
+      await sleep(RETRY_DELAY_MS);
+    } while (!signal.aborted);
+  }
+}

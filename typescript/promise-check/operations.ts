@@ -1,0 +1,30 @@
+import { ed25519 } from '@noble/curves/ed25519.js';
+import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
+import { defineData, id as idCodec, u8 } from '../src/codec.js';
+import { computeDigest } from '../src/digest.js';
+import { transactionBodyCodec } from '../src/structures.js';
+import type { Cluster } from './cluster.js';
+
+const OPERATION_KINDS = { administration: 1, governance: 2 };
+
+interface OperationFields {
+  firm: number;
+  id: string;
+  kind: keyof typeof OPERATION_KINDS;
+  expiryMs: number;
+  payload: Uint8Array;
+}
+
+/** Returns a transaction in base64, signed with the administration key of `firm`. */
+export function signOperation(cluster: Cluster, { firm, id, kind, expiryMs, payload }: OperationFields): string {
+  const secretKey = cluster.readKey(firm, 'administration');
+  const { genesisHash } = cluster.network;
+  const fields = { network_tag: genesisHash.slice(0, 8), firm, public_key: bytesToHex(ed25519.getPublicKey(secretKey)), expiry_ms: expiryMs, transfers: [] };
+  const body = Buffer.concat([
+    transactionBodyCodec.encode(fields),
+    idCodec.encode(id),
+    u8.encode(OPERATION_KINDS[kind]),
+    defineData(payload.length).encode(Buffer.from(payload).toString('base64')),
+  ]);
+  return Buffer.concat([body, ed25519.sign(hexToBytes(computeDigest(genesisHash, 'transaction', body)), secretKey)]).toString('base64');
+}
