@@ -1,4 +1,3 @@
-import { setTimeout as sleep } from 'node:timers/promises';
 import { ed25519 } from '@noble/curves/ed25519.js';
 import { hexToBytes } from '@noble/hashes/utils.js';
 import { u16 } from '../src/codec.js';
@@ -6,14 +5,13 @@ import { computeDigest } from '../src/digest.js';
 import { proposalCodec } from '../test/member-structures.js';
 import type { Cluster, Validator } from './cluster.js';
 import { FLOODING_FIRM, getTimeMs, INITIAL_BALANCE, type Operation, type Proposal } from './history.js';
-import { signOperation } from './operations.js';
+import { signOperation, submitOperation } from './operations.js';
 import { Random } from './random.js';
 import type { Recorder } from './recorder.js';
 import { ACTIVE_ACCOUNTS_PER_FIRM } from './workload.js';
 
 const EXPIRY_MS = 6_000;
 const PROPOSAL_LIFETIME_MS = 600_000;
-const RETRY_DELAY_MS = 200;
 /** Changes this small move no set of validators across a third of stake, so each fault keeps its scope. */
 const MAX_STAKE_INCREASE = 100;
 
@@ -109,11 +107,6 @@ export class GovernanceClient {
     const payload = Buffer.concat([encodeProposal(proposal), u16.encode(approvals.length), ...approvals.map((approval) => this.#encodeApproval(proposal, approval))]);
     const request = { kind: 'operation', firm, id: fields.id, encoded: signOperation(this.cluster, { ...fields, kind: 'governance', payload }) } as const;
     this.operations.push({ ...fields, proposal, approvals: approvals.map((approval) => ({ firm: approval.firm, isValid: !approval.signedProposal && !approval.role })) });
-    do {
-      const { httpStatus, body } = await this.recorder.sendRequest(this.#drawValidator(), request);
-      if (body.results?.[0]?.status === 'settled') this.#settledProposals.push(proposal);
-      if (httpStatus === 200 || (httpStatus >= 400 && httpStatus < 429)) return;
-      await sleep(RETRY_DELAY_MS);
-    } while (!signal.aborted);
+    if ((await submitOperation(this.cluster, this.recorder, this.#random, request, signal)) === 'settled') this.#settledProposals.push(proposal);
   }
 }

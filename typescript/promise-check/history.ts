@@ -70,6 +70,8 @@ export interface Submission {
   transfers: Transfer[];
   /** False if the signature is wrong, or is that of a firm that does not own the debit account. */
   isAuthorized: boolean;
+  /** True if the key is that of a KeyRotation. */
+  hasTemporaryKey?: boolean;
   encoded: string;
   waitMs?: number;
 }
@@ -164,15 +166,26 @@ export interface Proposal {
   stake: number;
 }
 
-/** A governance operation. `position` and `result` are from its final lookup. */
-export interface Operation {
+/** `position` and `result` are from the final lookup. */
+export interface OperationRecord {
   firm: number;
   id: string;
   expiryMs: number;
-  proposal: Proposal;
-  approvals: { firm: number; isValid: boolean }[];
   position?: Position;
   result?: string;
+}
+
+/** A governance operation. */
+export interface Operation extends OperationRecord {
+  proposal: Proposal;
+  approvals: { firm: number; isValid: boolean }[];
+}
+
+export interface KeyRotation {
+  /** The addition of a payment key, and its revocation if the addition settled. */
+  operations: OperationRecord[];
+  /** Everything that the key signed. */
+  submissions: Submission[];
 }
 
 export interface History {
@@ -189,6 +202,7 @@ export interface History {
   entries: Entry[];
   operations: Operation[];
   paymentFiles: PaymentFile[];
+  keyRotations: KeyRotation[];
 }
 
 /** Returns milliseconds since 1970, from a monotonic clock. */
@@ -198,6 +212,10 @@ export function getTimeMs(): number {
 
 export function getFirm(account: string): number {
   return Number.parseInt(account.slice(1));
+}
+
+export function comparePositions(a: Position, b: Position): number {
+  return a.height - b.height || a.index - b.index;
 }
 
 export function formatKey(firm: number, id: string): string {

@@ -1,6 +1,6 @@
 import { computeEpoch, parseGenesis, type Network, type Transfer } from '../src/index.js';
 import type { Snapshot } from '../src/structures.js';
-import { ACCOUNTS_PER_FIRM, formatKey, getFirm, INITIAL_BALANCE, type Entry, type History, type Movement, type Operation, type Position } from './history.js';
+import { ACCOUNTS_PER_FIRM, comparePositions, formatKey, getFirm, INITIAL_BALANCE, type Entry, type History, type Movement, type Operation, type Position } from './history.js';
 
 export function formatTransfer({ id, debit_account: debit, credit_account: credit, currency, amount, reference }: Transfer): string {
   return [id, debit, credit, currency, amount, reference].join(' ');
@@ -32,7 +32,7 @@ export class Model {
   constructor(private readonly history: History) {
     this.network = parseGenesis(history.genesis);
     const operations = history.operations.flatMap(({ position, ...operation }) => (position ? { ...operation, position } : []));
-    for (const entry of [...history.entries, ...operations].sort(({ position: a }, { position: b }) => a.height - b.height || a.index - b.index)) {
+    for (const entry of [...history.entries, ...operations].sort(({ position: a }, { position: b }) => comparePositions(a, b))) {
       if ('proposal' in entry) {
         this.orderedOperations.push({ ...entry, expectedResult: this.#executeOperation(entry, entry.position) });
         continue;

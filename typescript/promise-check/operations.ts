@@ -1,11 +1,16 @@
+import { setTimeout as sleep } from 'node:timers/promises';
 import { ed25519 } from '@noble/curves/ed25519.js';
 import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
 import { defineData, id as idCodec, u8 } from '../src/codec.js';
 import { computeDigest } from '../src/digest.js';
 import { transactionBodyCodec } from '../src/structures.js';
 import type { Cluster } from './cluster.js';
+import type { Request } from './history.js';
+import type { Random } from './random.js';
+import type { Recorder } from './recorder.js';
 
 const OPERATION_KINDS = { administration: 1, governance: 2 };
+const RETRY_DELAY_MS = 200;
 
 interface OperationFields {
   firm: number;
@@ -27,4 +32,14 @@ export function signOperation(cluster: Cluster, { firm, id, kind, expiryMs, payl
     defineData(payload.length).encode(Buffer.from(payload).toString('base64')),
   ]);
   return Buffer.concat([body, ed25519.sign(hexToBytes(computeDigest(genesisHash, 'transaction', body)), secretKey)]).toString('base64');
+}
+
+/** Sends the same bytes to random validators, and returns the final status. Returns undefined if `signal` aborts before there is one. */
+export async function submitOperation(cluster: Cluster, recorder: Recorder, random: Random, request: Request & { kind: 'operation' }, signal: AbortSignal): Promise<string | undefined> {
+  do {
+    const { httpStatus, body } = await recorder.sendRequest(random.drawElement(cluster.validators), request);
+    if (httpStatus === 200 || (httpStatus >= 400 && httpStatus < 429)) return String(body.results?.[0]?.status);
+    await sleep(RETRY_DELAY_MS);
+  } while (!signal.aborted);
+  return undefined;
 }

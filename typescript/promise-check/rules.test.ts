@@ -6,7 +6,7 @@ import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test } from 'node:test';
 import { Cluster } from './cluster.js';
-import type { AccessSteps, Entry, Exchange, FileRun, History, Movement, Operation, Outcome, Request, ResponseBody } from './history.js';
+import type { AccessSteps, Entry, Exchange, FileRun, History, KeyRotation, Movement, Operation, Outcome, Request, ResponseBody } from './history.js';
 import { Model } from './model.js';
 import { listRetries, MAX_RESUME_MS, RULES } from './rules.js';
 import { recordHistory } from './run.js';
@@ -62,6 +62,7 @@ const findStreamMovements = (history: History): Movement[] => requireValue(findE
 const findFileEntry = (history: History): Entry => requireValue(history.entries.find(isFileEntry));
 const getLastFileRun = (history: History): FileRun => requireValue(history.paymentFiles[0]?.runs.at(-1));
 const findOperation = (history: History, result: string): Operation => requireValue(history.operations.find((operation) => operation.result === result));
+const findRotation = (history: History): KeyRotation => requireValue(history.keyRotations.find(({ operations }) => operations[1]?.position));
 const getSecondBlock = (history: History) => requireValue(history.blocks[1]);
 const getFirstFault = (history: History) => requireValue(history.faults[0]);
 
@@ -145,6 +146,19 @@ const ALTERATIONS: { [Name in keyof typeof RULES]: Record<string, (history: Hist
     },
     'a lost acknowledged operation': (history) => delete findOperation(history, 'insufficient_approval').position,
     'a stake that no proposal set': (history) => requireValue(history.blocks.findLast(({ snapshot }) => snapshot)?.snapshot?.validators[0]).stake++,
+  },
+  payment_keys: {
+    'a transfer after the revocation': (history) => {
+      const { operations, submissions } = findRotation(history);
+      const { firm, transfers } = requireValue(submissions.at(-1));
+      const { height, index } = requireValue(operations[1]?.position);
+      history.entries.push({ firm, transfer: requireValue(transfers[0]), position: { height, index: index + 1 }, result: 'settled' });
+    },
+    'a lost acknowledged revocation': (history) => delete requireValue(findRotation(history).operations[1]).position,
+    'a refusal of a current key': (history) => {
+      const { operations, submissions } = findRotation(history);
+      appendExchange(history, { request: requireValue(submissions[0]), httpStatus: 403, body: { code: 'unauthorized_key', height: operations[0]?.position?.height } });
+    },
   },
   statements: {
     'a missing movement': (history) => findExchange(history, 'statement', (body) => body.entries?.[0]).body.entries?.pop(),

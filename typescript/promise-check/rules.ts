@@ -5,7 +5,7 @@ import { createGenesisHead, verifyReceipt, verifyRecord, type Transfer } from '.
 import { computePathRoot } from '../src/receipt.js';
 import { resultCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
-import { FLOODING_FIRM, formatKey, getFirm, REVOCATION_ID, type AccessSteps, type Exchange, type FileRow, type FileRun, type History, type Outcome, type PaymentFile, type Submission } from './history.js';
+import { comparePositions, FLOODING_FIRM, formatKey, getFirm, REVOCATION_ID, type AccessSteps, type Exchange, type FileRow, type FileRun, type History, type OperationRecord, type Outcome, type PaymentFile, type Submission } from './history.js';
 import { formatEntry, formatMovement, formatTransfer, type Model } from './model.js';
 
 type Rule = (history: History, model: Model) => Iterable<string>;
@@ -179,11 +179,11 @@ function* checkAuthorization(history: History, model: Model): Iterable<string> {
 }
 
 /** The entries fill every position of the chain exactly once, so no ID ran twice and nothing else moved money. */
-function* checkExecution({ blocks, accessSteps }: History, { orderedEntries, orderedOperations }: Model): Iterable<string> {
+function* checkExecution({ blocks, accessSteps, keyRotations }: History, { orderedEntries, orderedOperations }: Model): Iterable<string> {
   const expectedPositions = blocks.flatMap(({ header }) => Array.from({ length: header.entry_count }, (_, index) => `${header.height}.${index}`));
-  const positions = [...orderedEntries, ...orderedOperations, accessSteps.revocationLookup?.body]
+  const positions = [...orderedEntries, ...orderedOperations, ...keyRotations.flatMap(({ operations }) => operations), accessSteps.revocationLookup?.body]
     .flatMap((entry) => entry?.position ?? [])
-    .sort((a, b) => a.height - b.height || a.index - b.index)
+    .sort(comparePositions)
     .map(({ height, index }) => `${height}.${index}`);
   if (positions.join() !== expectedPositions.join()) yield `the ${positions.length} entries do not fill the chain's ${expectedPositions.length} positions`;
   for (const entry of orderedEntries) if (entry.result !== entry.expectedResult) yield `expected ${entry.expectedResult} for entry ${formatEntry(entry)}`;
@@ -273,22 +273,48 @@ function* checkPaymentFiles({ paymentFiles, entries }: History, model: Model): I
   }
 }
 
-/** The model funds accounts only for operations that it expects to settle, so the rules for balances and feeds check the amounts. */
-function* checkGovernance({ exchanges, operations, blocks }: History, model: Model): Iterable<string> {
-  for (const operation of model.orderedOperations) {
-    const { result, expectedResult, position, expiryMs } = operation;
-    if (result !== expectedResult || !(model.getTimestamp(position.height) <= expiryMs)) yield `the result or time is wrong: ${JSON.stringify(operation)}`;
-  }
+/** Compares each response to a submission of one of `operations` with the final lookup. */
+function* checkOperationOutcomes(exchanges: Exchange[], operations: OperationRecord[]): Iterable<string> {
   for (const exchange of exchanges) {
     const { request, body } = exchange;
     const outcome = body.results?.[0];
     if (request.kind !== 'operation' || !outcome || outcome.status === 'refused') continue;
-    const { position, result } = operations.find(({ id }) => id === request.id) ?? {};
+    const operation = operations.find(({ id }) => id === request.id);
+    if (!operation) continue;
+    const { position, result } = operation;
     const isConsistent =
       outcome.status === 'pending'
         ? (position?.height ?? Infinity) > (outcome.height ?? 0)
         : JSON.stringify([outcome.position, outcome.result]) === JSON.stringify([position, result]) && (outcome.status === 'settled') === (result === 'settled');
     if (!isConsistent) yield `the final result is ${result} at ${JSON.stringify(position)}: ${describeExchange(exchange)}`;
+  }
+}
+
+/** A payment key's transfers have positions only between its addition and its revocation, and it is refused only outside that range. */
+function* checkPaymentKeys({ exchanges, keyRotations }: History, model: Model): Iterable<string> {
+  yield* checkOperationOutcomes(exchanges, keyRotations.flatMap(({ operations }) => operations));
+  const refusals = new Map(exchanges.flatMap((exchange) => (exchange.request.kind === 'submit' && exchange.body.code === 'unauthorized_key' ? [[exchange.request.encoded, exchange]] : [])));
+  for (const { operations, submissions } of keyRotations) {
+    for (const operation of operations) if (operation.position && operation.result !== 'settled') yield `a valid key change was rejected: ${JSON.stringify(operation)}`;
+    const [addition, revocation] = operations.map(({ position }) => position);
+    for (const { firm, transfers, encoded } of submissions) {
+      for (const entry of transfers.flatMap(({ id }) => model.getEntry(firm, id) ?? [])) {
+        const isKeyCurrent = addition && comparePositions(addition, entry.position) < 0 && (!revocation || comparePositions(entry.position, revocation) < 0);
+        if (!isKeyCurrent) yield `the key of entry ${formatEntry(entry)} was current only between ${JSON.stringify(operations)}`;
+      }
+      const refusal = refusals.get(encoded);
+      const height = refusal ? getHeadBound(refusal) : 0;
+      if (refusal && height >= (addition?.height ?? Infinity) && height < (revocation?.height ?? Infinity)) yield `a current key was refused: ${describeExchange(refusal)}`;
+    }
+  }
+}
+
+/** The model funds accounts only for operations that it expects to settle, so the rules for balances and feeds check the amounts. */
+function* checkGovernance({ exchanges, operations, blocks }: History, model: Model): Iterable<string> {
+  yield* checkOperationOutcomes(exchanges, operations);
+  for (const operation of model.orderedOperations) {
+    const { result, expectedResult, position, expiryMs } = operation;
+    if (result !== expectedResult || !(model.getTimestamp(position.height) <= expiryMs)) yield `the result or time is wrong: ${JSON.stringify(operation)}`;
   }
   // `certificates` checks that each snapshot is the one that the headers name.
   let stakes = model.getStakes(0);
@@ -333,6 +359,7 @@ function* checkErrorCodes({ exchanges }: History): Iterable<string> {
     const expectedCodes = [...RETRYABLE_CODES];
     if (request.kind === 'lookup' || request.kind === 'receipt' || request.kind === 'operation_lookup') expectedCodes.push('not_found');
     if (request.kind === 'submit') expectedCodes.push(...(request.isAuthorized ? ['id_conflict', 'unknown_credit_account'] : ['invalid_signature', 'unauthorized_account']));
+    if (request.kind === 'submit' && request.hasTemporaryKey) expectedCodes.push('unauthorized_key');
     const codes = [...(httpStatus >= 300 ? [body.code ?? 'none'] : []), ...(body.results ?? []).flatMap(({ code }) => code ?? [])];
     const leaksHeight = body.code === 'catching_up' && body.height !== undefined;
     if (leaksHeight || codes.some((code) => !expectedCodes.includes(code))) yield `the error is not documented for this request: ${describeExchange(exchange)}`;
@@ -459,6 +486,11 @@ export function countResponses(history: History, model: Model): Map<string, numb
     const { results = [], startMs = 0 } = runs.find(({ interruption }) => !interruption) ?? {};
     for (const { id } of results) countKey(`file_row ${model.getTimestamp(model.getEntry(firm, id)?.position.height ?? 0) < startMs ? 'certified' : 'open'}_at_rerun`);
   }
+  for (const { operations } of history.keyRotations) if (operations[1]?.position) countKey('key_revocation');
+  for (const { request, body } of history.exchanges) {
+    if (request.kind !== 'submit' || !request.hasTemporaryKey || body.results?.[0]?.status !== 'pending') continue;
+    countKey(`temporary_key ${request.transfers.some(({ id }) => model.getEntry(request.firm, id)) ? 'certified' : 'dropped'}`);
+  }
   for (const { snapshot } of history.blocks) if (snapshot) countKey('stake_change');
   return counts;
 }
@@ -467,9 +499,9 @@ export function countResponses(history: History, model: Model): Map<string, numb
 function* checkCoverage(history: History, model: Model): Iterable<string> {
   const counts = countResponses(history, model);
   const reads = ['status', 'account', 'lookup', 'blocks', 'feed', 'stream', 'statement', 'receipt', 'metrics'].map((kind) => `${kind} ok`);
-  const outcomes = ['settled', 'insufficient_funds', 'expired', 'id_conflict', 'rate_limited'].map((name) => `submit ${name}`);
+  const outcomes = ['settled', 'insufficient_funds', 'expired', 'id_conflict', 'rate_limited', 'unauthorized_key'].map((name) => `submit ${name}`);
   const operations = ['settled', 'insufficient_approval', 'wrong_sequence', 'malformed_operation'].map((name) => `operation ${name}`);
-  for (const key of [...reads, ...outcomes, ...operations, 'retry certified', 'retry pending', 'stake_change']) {
+  for (const key of [...reads, ...outcomes, ...operations, 'retry certified', 'retry pending', 'stake_change', 'key_revocation', 'temporary_key certified']) {
     if (!counts.has(key)) yield `the history has no response of type "${key}"`;
   }
   if (!counts.has('file_run SIGKILL') && !counts.has('file_run 5')) yield 'no run of a payment file was interrupted';
@@ -491,6 +523,7 @@ export const RULES = {
   streams: checkStreams,
   payment_files: checkPaymentFiles,
   governance: checkGovernance,
+  payment_keys: checkPaymentKeys,
   statements: checkStatements,
   receipts: checkReceipts,
   error_codes: checkErrorCodes,

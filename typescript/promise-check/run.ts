@@ -6,6 +6,7 @@ import { FAULT_TYPES, injectFault, saveBackup } from './faults.js';
 import { runDuringFlood } from './flood.js';
 import { GovernanceClient } from './governance.js';
 import { FLOODING_FIRM, formatKey, getTimeMs, REVOCATION_ID, type Block, type Entry, type Exchange, type Fault, type History, type PaymentFile, type Submission } from './history.js';
+import { KeyRotator } from './key-rotation.js';
 import { FilePayer } from './payment-files.js';
 import { Random } from './random.js';
 import { Recorder } from './recorder.js';
@@ -78,6 +79,7 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
   const streamReaders = validators.map(({ firm }) => new StreamReader(cluster, recorder, firm, seed));
   const filePayer = new FilePayer(cluster, seed);
   const governance = new GovernanceClient(cluster, recorder, seed);
+  const keyRotator = new KeyRotator(cluster, recorder, seed);
   const clientController = new AbortController();
   let clientLoops: Promise<void>[] = [];
   let workload: Workload | undefined;
@@ -91,7 +93,7 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     await Promise.all(validators.map((validator) => recorder.waitForLedgerTime([validator], getTimeMs())));
     workload = new Workload(cluster, recorder, seed);
     const { signal } = clientController;
-    clientLoops = [...streamReaders.map((reader) => reader.followFeed(signal)), filePayer.payFiles(signal), governance.submitProposals(signal)];
+    clientLoops = [...streamReaders.map((reader) => reader.followFeed(signal)), filePayer.payFiles(signal), governance.submitProposals(signal), keyRotator.rotateKeys(signal)];
     const access = new AccessClient(cluster);
     await sleep(WARMUP_MS);
     await runDuringFlood(cluster, recorder, workload, `${seed}/flood`, () => access.revokeAccessKey());
@@ -115,12 +117,15 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     await filePayer.completeLastFile();
     const { files: paymentFiles } = filePayer;
     const { operations } = governance;
+    const { rotations: keyRotations } = keyRotator;
+    const submissions = [...workload.submissions, ...keyRotations.flatMap((rotation) => rotation.submissions)];
+    const allOperations = [...operations, ...keyRotations.flatMap((rotation) => rotation.operations)];
 
     // After the last expiry, no ID can get a position any more.
-    const lastExpiryMs = [...workload.submissions, ...operations, ...paymentFiles.flatMap(({ runs }) => runs)].reduce((latest, { expiryMs }) => Math.max(latest, expiryMs), 0);
+    const lastExpiryMs = [...submissions, ...allOperations, ...paymentFiles.flatMap(({ runs }) => runs)].reduce((latest, { expiryMs }) => Math.max(latest, expiryMs), 0);
     await recorder.waitForLedgerTime(validators, lastExpiryMs);
-    const entries = await readEntries(cluster, recorder, workload.submissions, paymentFiles, recorder.maxHeight);
-    for (const operation of operations) {
+    const entries = await readEntries(cluster, recorder, submissions, paymentFiles, recorder.maxHeight);
+    for (const operation of allOperations) {
       const request = { kind: 'operation_lookup', firm: operation.firm, id: operation.id } as const;
       const { body } = await recorder.waitForResponse(random.drawPermutation(validators), request, recorder.maxHeight, isLookupFinal);
       Object.assign(operation, { position: body.position, result: body.result });
@@ -137,7 +142,7 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     access.steps.revocationLookup = await recorder.waitForResponse(validators, revocationLookup, recorder.maxHeight, isLookupFinal);
     const blocks = await attachSnapshots(cluster, recorder, await readBlocks(recorder, random.drawElement(validators), recorder.maxHeight));
     const { genesis, starts, exits } = cluster;
-    return { genesis, exchanges: recorder.exchanges, faults, accessSteps: access.steps, starts, exits, blocks, entries, operations, paymentFiles };
+    return { genesis, exchanges: recorder.exchanges, faults, accessSteps: access.steps, starts, exits, blocks, entries, operations, paymentFiles, keyRotations };
   } catch (error) {
     for (const validator of validators) console.error(`log of validator ${validator.index}:\n${cluster.readLogTail(validator, 8)}`);
     throw error;
