@@ -87,7 +87,7 @@ export type Request =
   | { kind: 'blocks'; from: number; limit: number }
   /** `offset` counts the firm's movements that the reader received before `cursor`. */
   | { kind: 'feed'; firm: number; cursor: string; offset: number }
-  | { kind: 'stream'; firm: number; lastEventId?: string; offset: number }
+  | { kind: 'stream'; firm: number; lastEventId?: string }
   | { kind: 'statement'; account: string; fromHeight: number; toHeight?: number };
 
 export interface Exchange {

@@ -11,6 +11,7 @@ import type { Recorder } from './recorder.js';
 const ACTION_ADD_KEY = 2;
 const ACTION_REVOKE_KEY = 3;
 const ROLE_PAYMENT = 1;
+const REFERENCE = Buffer.from('temporary key').toString('base64');
 const EXPIRY_MS = 6_000;
 const TRANSFER_INTERVAL_MS = 50;
 const TRANSFERS_BEFORE_REVOCATION = 4;
@@ -61,7 +62,7 @@ export class KeyRotator {
   }
 
   #signTransfer(firm: number, secretKey: Uint8Array): Submission {
-    const transfers = [{ id: this.#random.drawUuid(), debit_account: `F${firm}-0`, credit_account: `F${firm}-1`, currency: 'USD', amount: '1', reference: '' }];
+    const transfers = [{ id: this.#random.drawUuid(), debit_account: `F${firm}-0`, credit_account: `F${firm}-1`, currency: 'USD', amount: '1', reference: REFERENCE }];
     const expiryMs = Math.floor(getTimeMs()) + EXPIRY_MS;
     const encoded = Buffer.from(signTransaction(this.cluster.network, secretKey, { firm, expiryMs, transfers })).toString('base64');
     return { kind: 'submit', firm, expiryMs, transfers, isAuthorized: true, hasTemporaryKey: true, encoded, waitMs: 0 };

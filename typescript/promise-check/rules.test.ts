@@ -41,8 +41,9 @@ function alterSubmissions(history: History, alter: (exchange: Exchange) => unkno
   history.exchanges.filter(({ request }) => request.kind === 'submit' && request.transfers.some((transfer) => transfer.id === id)).forEach(alter);
 }
 
+/** Appends an exchange with the validator that served the final chain. */
 function appendExchange(history: History, changes: Partial<Exchange>): void {
-  const last = requireValue(history.exchanges.at(-1));
+  const last = requireValue(history.exchanges.findLast(({ request }) => request.kind === 'blocks'));
   history.exchanges.push({ ...last, startMs: last.endMs + 1, endMs: last.endMs + 2, ...changes });
 }
 

@@ -218,13 +218,14 @@ function* checkStreams({ exchanges }: History, model: Model): Iterable<string> {
     const { request, body: { movements = [], checkpoints = [] } } = exchange;
     if (request.kind !== 'stream') continue;
     const allMovements = model.getFirmMovements(request.firm);
-    const endOffset = request.offset + movements.length;
+    const offset = receivedCounts.get(request.firm) ?? 0;
+    const endOffset = offset + movements.length;
     receivedCounts.set(request.firm, endOffset);
-    if (movements.map(formatMovement).join() !== allMovements.slice(request.offset, endOffset).map(formatMovement).join()) {
+    if (movements.map(formatMovement).join() !== allMovements.slice(offset, endOffset).map(formatMovement).join()) {
       yield `the stream has a gap, a repetition or a wrong movement: ${describeExchange(exchange)}`;
     }
     for (const [index, { height, movementCount }] of checkpoints.entries()) {
-      const isEarly = (allMovements[request.offset + movementCount]?.position.height ?? Infinity) <= height;
+      const isEarly = (allMovements[offset + movementCount]?.position.height ?? Infinity) <= height;
       if (isEarly || height < (checkpoints[index - 1]?.height ?? 0)) yield `the checkpoint at height ${height} is out of order: ${describeExchange(exchange)}`;
     }
   }

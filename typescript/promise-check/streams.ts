@@ -15,7 +15,6 @@ const FINAL_CONNECTION_COUNT = 30;
 export class StreamReader {
   readonly #random: Random;
   #lastEventId: string | undefined;
-  #offset = 0;
 
   constructor(
     private readonly cluster: Cluster,
@@ -47,7 +46,7 @@ export class StreamReader {
   /** Records one connection as one exchange. Returns true if `isComplete` ended it. */
   async #readConnection(minHeight: number, isComplete: (eventCount: number, checkpoint?: Checkpoint) => boolean): Promise<boolean> {
     const validator: Validator = this.#random.drawElement(this.cluster.validators);
-    const request = { kind: 'stream', firm: this.firm, lastEventId: this.#lastEventId, offset: this.#offset } as const;
+    const request = { kind: 'stream', firm: this.firm, lastEventId: this.#lastEventId } as const;
     const url = new URL(`/v1/firms/${this.firm}/feed${minHeight > 0 ? `?min_height=${minHeight}` : ''}`, validator.url);
     const headers = { Accept: 'text/event-stream', ...(request.lastEventId === undefined ? {} : { 'Last-Event-ID': request.lastEventId }) };
     const movements: Movement[] = [];
@@ -88,7 +87,6 @@ export class StreamReader {
       }
       call.on('error', closeConnection);
     });
-    this.#offset += movements.length;
     this.recorder.recordExchange({ validator: validator.index, request, minHeight, startMs, endMs: getTimeMs(), ...response });
     return wasCompleted;
   }
