@@ -219,7 +219,9 @@ async function recordSampleHistory(): Promise<History> {
 function copyTree(value: unknown): unknown {
   if (Array.isArray(value)) return value.map(copyTree);
   if (value === null || typeof value !== 'object') return value;
-  return Object.fromEntries(Object.entries(value).map(([key, member]) => [key, copyTree(member)]));
+  const copy: Record<string, unknown> = { ...value };
+  for (const key in copy) copy[key] = copyTree(copy[key]);
+  return copy;
 }
 
 test('each rule accepts a real history and rejects an altered one', async (context) => {
