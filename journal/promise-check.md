@@ -14,7 +14,7 @@ JSON types and the TypeScript verifier. [docs/guarantees.md](../docs/guarantees.
 | How to partition? | `ip rule ... blackhole` by UDP port, in a private network namespace | nftables was not installed. The sender gets an error instead of silent loss, which the lab's shaper covers |
 | Who starts the validators? | The check, after `devnet up` has created the network | Only a parent sees an unrequested exit, which the `no_crash` rule needs |
 | How to clean up? | A supervisor kills the worker's process group. The worker does it if the supervisor dies | After SIGTERM and after SIGKILL of the supervisor, no process and no directory remained |
-| Which histories are altered? | Copies of a real 10 s run, with 47 alterations for the 25 rules | A synthetic history has no valid certificates, and would encode the checker's own assumptions |
+| Which histories are altered? | Copies of a real 10 s run, with at least one alteration for each of the 29 rules | A synthetic history has no valid certificates, and would encode the checker's own assumptions |
 
 ## Runs
 
@@ -79,10 +79,53 @@ Every resumption above 2 s followed a kill of all validators with damaged disks,
 promise of this round was found by [reading](code-review.md#second-review), and fixed before these runs. The two recorded
 histories of a build that still had it did not show it, because a commit must fall between two adjacent calls.
 
+## Third check, at 6f6d9ba
+
+A third model that wrote none of the validator compared the documents with the rules. Four promises about money rested on Go
+tests alone. Their clients now run through every fault. The last column sums the three runs below.
+
+| Promise | Rule | Input |
+| --- | --- | --- |
+| An event stream resumes at any validator with no gap or repetition | `streams` | 1,314 connections |
+| An interrupted payment file pays each row once, and has one result for each | `payment_files` | 99 killed runs, and 51 that ended with unknown outcomes. When the first uninterrupted run of their file started, 15,738 rows were in a block and 9,911 were not |
+| Funding and stake changes need over two thirds, count once, and reach the snapshot two epochs later | `governance` | 628 `insufficient_approval`, 466 `wrong_sequence`, 32 changed snapshots |
+| Nothing that a payment key signed settles after its revocation | `payment_keys` | 131 revocations; 817 accepted transfers got no position, by a revocation or a fault |
+
+The model now executes funding, so `balances`, `feeds` and `statements` cover it, and `certificates` and `receipts` cross stake
+changes. A stake changes by at most 100 of 4.9 million, because the fault injector selects its targets by genesis stake.
+
+Each seed was drawn at random and run once, for 90 s, and each run had all 15 fault types. The three ran in parallel with
+`test:live`, and the load average was 25 at their start.
+
+| Seed | Faults | Requests | Blocks | Entries | Resumed: median, max | Everywhere: max | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 117928 | 17 | 117,026 | 201 | 39,578 | 0.46 s, 4.7 s | 5.1 s | 0 |
+| 437936 | 18 | 107,778 | 210 | 45,527 | 0.52 s, 3.2 s | 4.8 s | 0 |
+| 432821 | 19 | 115,634 | 211 | 44,946 | 0.56 s, 3.3 s | 4.7 s | 0 |
+
+The slowest resumption, 4.7 s or about nine rounds, followed a kill of all validators with two restored disks. It includes the
+processes' start. Earlier checks saw at most 2.9 s; whether the load or the build causes the difference was not measured.
+
+The runs during development used 6bcab6d. Every failure was a mistake in the check:
+
+| Run | Result | Cause |
+| --- | --- | --- |
+| Seed 1, for 60, 15 and 10 s | Stopped at a time limit in the final lookups | `--batch` refused amounts of 17 digits, and the check looked up the error line as a row. It now requires a successful dry run |
+| Seed 1 for 60 s, and `test:live` | `certificates`, `governance` and `coverage` failed | The check did not fetch changed snapshots, which blocks do not contain |
+| Seed 1 for 60 s | 0 violations | |
+| `test:live` | One alteration threw | The API omits an empty reference |
+| `test:live` | `streams` accepted a history without one movement | The rule trusted the reader's offset, which hid a loss at the end of a connection. It now counts the movements itself |
+| `test:live`, and again on 6f6d9ba | Passed | |
+
 ## Not checked
 
 Faults do not overlap, except for those combined in one fault type. A killed process keeps its unsynced writes, so this is no
-test of power loss. All validators are honest, and there is no governance, stream or link delay. TLS covers only the
-revocation and the receipts, and neither runs during a fault. Only one firm floods, so every refusal was `rate_limited` and
-none `overloaded`. `resource_metrics` counts the distinct samples of a process, and does not measure their age. That no
-`dovetail_` metric, log line or packet reveals a seat rests on the Go tests.
+test of power loss. All validators are honest, and there is no link delay or clock skew. Governance covers only `fund` and small
+`set_stake` changes: not membership, credit limits, suspension, validator keys or the beacon key, and no change moves a set of
+firms across the quorum. Payment files are never edited or saved in another format. The time between checkpoints, stalled
+readers, NDJSON outcomes, CSV statements and time ranges have no rule, nor do `node recover`, a full disk or an upgrade.
+
+TLS covers only the revocation and the receipts, and neither runs during a fault. Only one firm floods, so every refusal was
+`rate_limited` and none `overloaded`. `resource_metrics` counts the distinct samples of a process, and does not measure their age.
+That no `dovetail_` metric, log line or packet reveals a seat, and that seats follow stake and seeds cannot be steered, rests on
+the Go tests.
