@@ -58,4 +58,34 @@ The figure is the transfers still waiting 34 s after healing, of 194,000 at heal
 - In the full scenario the rate rose to 7.2 MB/s, the host saturated, and retries raised the broadcast load to 13.7 MB/s
   for one 11 s gap. Commit 09329a6 answered saturation with economy mode and rose by at most 20% a round. With 12 validators
   it left 119,000, 27,000, 190,000 and 98,000 waiting, against 106,000, 22,000, 95,000 and 55,000 in alternating runs on the
-  same four machines, so it was removed. It was not run with 64 validators.
+  same four machines, so it was removed. That was a mistake: see below.
+
+## With 64 validators
+
+The full scenario, on a 32-core host. "Recovered" is the time from healing to a p99 under 3 s; the load ends after 70 s.
+The first two rows alternated on one machine. The others ran on a second, whose speed varied, so they compare only roughly.
+
+| Version | Recovered | Longest gap after healing | Retried transactions |
+| --- | --- | --- | --- |
+| 31d4965 | over 70, over 70 and 69 s | 9.0, 7.6 and 14.1 s | 62,000 to 131,000 |
+| With 09329a6 again (6f6d9ba) | 55, 53 and 46 s | 3.7, 4.2 and 3.7 s | 12,000 to 20,000 |
+| 6bcab6d, which behaves as 31d4965 | over 70, 49 and over 70 s | 12.4, 3.0 and 7.3 s | 67,000 in the first |
+| 31d4965, and a saturated ingress validator repeats at a live batcher for 8 s | over 70 s | 14.8 s | 221,000 |
+| b902169: that, refusals while submissions wait, a 20% ramp, and no reassignment while the batcher's socket is late | over 70 and 68 s | 4.1 and 4.2 s | 116,000 and 57,000 |
+
+Debug logs of the gaps showed three feedback loops:
+
+1. After a timeout every ingress validator batched its own transactions. One block had 741 batches for 23,000 transfers, and
+   the spread stayed at 1.4 s with the load at 1.5 MB/s.
+2. Repeating at the batcher removed those batches, but not the gap. The two batchers had half a core each and fell 6 s behind.
+   About 1,200 transactions waited at each of the 62 others, which is 37 MB that no quota saw.
+3. A starved batcher read its echoes late and sent its shards again, so it measured 9 to 15 MB/s where the others saw 4.
+
+Economy mode already answers the first two, with refusals, four batchers and a longer timeout. So 6f6d9ba is kept, and b902169 is
+removed in the next commit. Its rule against the third loop was not measured alone, or on top of economy mode.
+
+The costs: with 12 validators on 8 cores it drained more slowly, as above. In one run each, the other firms' p99 in `burst-24` rose from
+2.57 to 2.71 s, and the p99 of `overload-24` from 25 to 29 s. `headroom-24` had 2.69 to 2.77 s against 2.70 to 3.32 s, in three alternating runs.
+
+The target stays missed on one host. The CPU is 85 to 100% busy during the drain, and a validator's profile is flat: 37% signature
+checks, 14% system calls, 10% storing batches, 7% SHA-256 and 6% execution.

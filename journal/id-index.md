@@ -43,3 +43,14 @@ each filter that exceeds the memory budget costs a `pread`. At the peak rate thi
 ledger needs, though on arrival and not on the round's critical path. Not tried: a fan-in of 2 for large runs,
 which would trade writes for fewer reads; and mapping the filters, whose pages would count as resident memory
 that grows with history.
+
+## The cost of the smaller filter budget
+
+Three alternating runs of each commit, with `GOMAXPROCS=2`:
+
+| Filters in the process | Absent ID among 10 million | Among 100 million | Peak memory at 100 million |
+| --- | --- | --- | --- |
+| 24 MiB (772ae2f) | 0.56 to 0.68 µs | 6.3 to 9.2 µs | 69 to 70 MiB |
+| 8 MiB (6f6d9ba) | 1.6 to 1.9 µs | 9.1 to 9.9 µs | 42 to 43 MiB |
+
+At 4,000 transfers/s that is up to 0.01 core more, for 27 MiB less.
