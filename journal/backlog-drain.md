@@ -69,6 +69,7 @@ The first two rows alternated on one machine. The others ran on a second, whose 
 | --- | --- | --- | --- |
 | 31d4965 | over 70, over 70 and 69 s | 9.0, 7.6 and 14.1 s | 62,000 to 131,000 |
 | With 09329a6 again (6f6d9ba) | 55, 53 and 46 s | 3.7, 4.2 and 3.7 s | 12,000 to 20,000 |
+| 6f6d9ba, while other virtual machines took CPU time | over 70 s | 13.8 s | |
 | 6bcab6d, which behaves as 31d4965 | over 70, 49 and over 70 s | 12.4, 3.0 and 7.3 s | 67,000 in the first |
 | 31d4965, and a saturated ingress validator repeats at a live batcher for 8 s | over 70 s | 14.8 s | 221,000 |
 | b902169: that, refusals while submissions wait, a 20% ramp, and no reassignment while the batcher's socket is late | over 70 and 68 s | 4.1 and 4.2 s | 116,000 and 57,000 |
@@ -85,7 +86,7 @@ Economy mode already answers the first two, with refusals, four batchers and a l
 removed in the next commit. Its rule against the third loop was not measured alone, or on top of economy mode.
 
 The costs: with 12 validators on 8 cores it drained more slowly, as above. In one run each, the other firms' p99 in `burst-24` rose from
-2.57 to 2.71 s, and the p99 of `overload-24` from 25 to 29 s. `headroom-24` had 2.69 to 2.77 s against 2.70 to 3.32 s, in three alternating runs.
+2.57 to 2.70 s, and the p99 of `overload-24` from 25 to 30 s. `headroom-24` had 2.69 to 2.77 s against 2.70 to 3.32 s, in three alternating runs.
 
 The target stays missed on one host. The CPU is 85 to 100% busy during the drain, and a validator's profile is flat: 37% signature
 checks, 14% system calls, 10% storing batches, 7% SHA-256 and 6% execution.

@@ -90,3 +90,27 @@ profile after 11 million transfers showed one part that follows history: the ID 
 which the garbage collector doubles. That budget fills in almost exactly an hour. With 8 MiB, a single validator's memory
 over 11 million transfers went from 315 to 323 MiB, against 310 to 346. The smaller budget costs a few more page-cache
 reads for each new ID; the lookup figures at 10 and 100 million IDs in id-index.md are from before it.
+
+## Every one-host scenario at 6f6d9ba
+
+The first pass ran while other virtual machines took CPU time from the host. The sign was a `host_cpu_percent` far above the processes'
+own sum: 97% against 60% in `fast-rounds-64`. `/proc/stat` showed 5,500 s of steal time in 13 minutes. The runs that it hurt were
+repeated once, with steal time logged and under 2%. The figures are the overall p99.
+
+| Scenario | First pass (host CPU) | Second pass (host CPU) |
+| --- | --- | --- |
+| `wan-64`; with queries and subscribers | 2.52 s (53%); 2.63 s (56%) | 2.50 s (45%); 2.53 s (46%) |
+| `slow-links-64` | 30.2 s (86%) | 4.55 s (47%) |
+| `fast-rounds-64` | 123 s and **31 unresolved transfers** (97%) | 1.04 s (47%) |
+| `peak-failure-64` | 4.28 s (81%) | 2.85 s (47%) |
+| `headroom-24` | 93 s (90%) | 2.95 s (76%) |
+| `thousand-one-host` | 10.3 s (92%) | 5.43 s (79%) |
+
+`jitter-64`, `crashes-120`, `byzantine-120`, `burst-24`, `overload-24` and `smoke` ran once. `partition-64` is in backlog-drain.md.
+
+A regression could have hidden in that noise, so two of them alternated with older commits on another host. `headroom-24` is in
+backlog-drain.md. `thousand-one-host` had 5.81, 4.88 and 4.59 s at 633acef, and 5.46, 4.50 and 4.55 s at 6f6d9ba; in the first pair the vCPUs
+waited 99 and 74 s for their host. Its p99 follows the CPU's speed, and the target has no margin for a host that is 10% slower.
+Whether older commits degrade less on a starved host was not measured.
+
+Catch-up with 24 validators ran at 107,000 to 136,000 transfers/s at fd9e072, and 114,000 to 133,000 at 6f6d9ba.
