@@ -91,6 +91,10 @@ which the garbage collector doubles. That budget fills in almost exactly an hour
 over 11 million transfers went from 315 to 323 MiB, against 310 to 346. The smaller budget costs a few more page-cache
 reads for each new ID; the lookup figures at 10 and 100 million IDs in id-index.md are from before it.
 
+At 6f6d9ba the full hour ran with 4 validators, because 8 did not fit the disk, and killed firm 3. It certified all 14,561,272 transfers.
+Mean memory in each five minutes was 153, 160, 165, 171, 172, 173, 163, 162, 167, 172, 175 and 172 MiB, and the largest process had 241 MiB. The
+p99.99 was 2.50 s, against 4.75 s with 8 validators on four hosts at 772ae2f. CI ran on the host's other 16 vCPUs from minute 23 to 31.
+
 ## Every one-host scenario at 6f6d9ba
 
 The first pass ran while other virtual machines took CPU time from the host. The sign was a `host_cpu_percent` far above the processes'
