@@ -3,23 +3,18 @@ import { execFileSync } from 'node:child_process';
 import { readFileSync } from 'node:fs';
 import { request as createRequest } from 'node:https';
 import { json as readJsonBody } from 'node:stream/consumers';
-import { ed25519 } from '@noble/curves/ed25519.js';
-import { u8, u16 } from '../src/codec.js';
 import type { Cluster } from './cluster.js';
 import { FLOODING_FIRM, getTimeMs, REVOCATION_ID, type AccessStep, type AccessSteps, type Entry, type ResponseBody } from './history.js';
-import { signOperation } from './operations.js';
+import { encodeKeyChange, signOperation } from './operations.js';
 
 const THIEF_ADDRESS = '127.0.0.1';
 const OWNER_ADDRESS = '127.0.0.2';
-const ACTION_REVOKE_KEY = 3;
-const ROLE_ACCESS = 3;
 const EXPIRY_MS = 60_000;
 /** One firm's burst is two requests. */
 const EXHAUSTING_REQUEST_COUNT = 4;
 
 function signRevocation(cluster: Cluster): string {
-  const revokedKey = ed25519.getPublicKey(cluster.readKey(FLOODING_FIRM, 'access'));
-  const payload = Buffer.concat([u16.encode(1), u8.encode(ACTION_REVOKE_KEY), u8.encode(ROLE_ACCESS), revokedKey]);
+  const payload = encodeKeyChange('revoke', 'access', cluster.readKey(FLOODING_FIRM, 'access'));
   return signOperation(cluster, { firm: FLOODING_FIRM, id: REVOCATION_ID, kind: 'administration', expiryMs: Math.floor(getTimeMs()) + EXPIRY_MS, payload });
 }
 

@@ -5,7 +5,7 @@ import { closeSync, openSync, readFileSync, rmSync, writeFileSync } from 'node:f
 import { join, resolve } from 'node:path';
 import { createInterface } from 'node:readline';
 import { parseGenesis, parseSecretKey, type Network } from '../src/index.js';
-import { getTimeMs, type History } from './history.js';
+import { FLOODING_FIRM, getTimeMs, type History } from './history.js';
 
 const VALIDATOR_COUNT = 7;
 const DEVNET_FLAGS = ['--validators', String(VALIDATOR_COUNT), '--round-interval', '500ms', '--epoch-rounds', '16'];
@@ -115,6 +115,10 @@ export class Cluster {
     });
     assert(this.validators[0]);
     this.tlsListener = enableTls(this.validators[0]);
+  }
+
+  listNonFloodingFirms(): number[] {
+    return this.validators.map(({ firm }) => firm).filter((firm) => firm !== FLOODING_FIRM);
   }
 
   getKeyPath(firm: number, role: KeyRole): string {

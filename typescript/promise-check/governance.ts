@@ -4,7 +4,7 @@ import { u16 } from '../src/codec.js';
 import { computeDigest } from '../src/digest.js';
 import { proposalCodec } from '../test/member-structures.js';
 import type { Cluster, Validator } from './cluster.js';
-import { FLOODING_FIRM, getTimeMs, INITIAL_BALANCE, type Operation, type Proposal } from './history.js';
+import { getTimeMs, INITIAL_BALANCE, type Operation, type Proposal } from './history.js';
 import { signOperation, submitOperation } from './operations.js';
 import { Random } from './random.js';
 import type { Recorder } from './recorder.js';
@@ -102,7 +102,7 @@ export class GovernanceClient {
   /** Signs a new operation of a random firm, and sends its bytes to random validators until the outcome is final. */
   async #submitUntilFinal(proposal: Proposal, unsortedApprovals: Approval[], signal: AbortSignal): Promise<void> {
     const approvals = unsortedApprovals.toSorted((a, b) => a.firm - b.firm);
-    const { firm } = this.#random.drawElement(this.cluster.validators.filter((validator) => validator.firm !== FLOODING_FIRM));
+    const firm = this.#random.drawElement(this.cluster.listNonFloodingFirms());
     const fields = { firm, id: this.#random.drawUuid(), expiryMs: Math.floor(getTimeMs()) + EXPIRY_MS };
     const payload = Buffer.concat([encodeProposal(proposal), u16.encode(approvals.length), ...approvals.map((approval) => this.#encodeApproval(proposal, approval))]);
     const request = { kind: 'operation', firm, id: fields.id, encoded: signOperation(this.cluster, { ...fields, kind: 'governance', payload }) } as const;

@@ -1,16 +1,12 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { ed25519 } from '@noble/curves/ed25519.js';
-import { u8, u16 } from '../src/codec.js';
 import { signTransaction } from '../src/index.js';
 import type { Cluster } from './cluster.js';
-import { FLOODING_FIRM, getTimeMs, type KeyRotation, type OperationRecord, type Submission } from './history.js';
-import { signOperation, submitOperation } from './operations.js';
+import { getTimeMs, type KeyRotation, type OperationRecord, type Submission } from './history.js';
+import { encodeKeyChange, signOperation, submitOperation, type KeyAction } from './operations.js';
 import { Random } from './random.js';
 import type { Recorder } from './recorder.js';
 
-const ACTION_ADD_KEY = 2;
-const ACTION_REVOKE_KEY = 3;
-const ROLE_PAYMENT = 1;
 const REFERENCE = Buffer.from('temporary key').toString('base64');
 const EXPIRY_MS = 6_000;
 const TRANSFER_INTERVAL_MS = 50;
@@ -32,14 +28,14 @@ export class KeyRotator {
 
   async rotateKeys(signal: AbortSignal): Promise<void> {
     while (!signal.aborted) {
-      const { firm } = this.#random.drawElement(this.cluster.validators.filter((validator) => validator.firm !== FLOODING_FIRM));
+      const firm = this.#random.drawElement(this.cluster.listNonFloodingFirms());
       const secretKey = ed25519.utils.randomSecretKey();
       const rotation: KeyRotation = { operations: [], submissions: [] };
       this.rotations.push(rotation);
-      const changeKey = (action: number): Promise<string | undefined> => {
+      const changeKey = (action: KeyAction): Promise<string | undefined> => {
         const operation: OperationRecord = { firm, id: this.#random.drawUuid(), expiryMs: Math.floor(getTimeMs()) + EXPIRY_MS };
         rotation.operations.push(operation);
-        const payload = Buffer.concat([u16.encode(1), u8.encode(action), u8.encode(ROLE_PAYMENT), ed25519.getPublicKey(secretKey)]);
+        const payload = encodeKeyChange(action, 'payment', secretKey);
         const encoded = signOperation(this.cluster, { ...operation, kind: 'administration', payload });
         return submitOperation(this.cluster, this.recorder, this.#random, { kind: 'operation', firm, id: operation.id, encoded }, signal);
       };
@@ -51,10 +47,10 @@ export class KeyRotator {
         return sleep(TRANSFER_INTERVAL_MS);
       };
 
-      if ((await changeKey(ACTION_ADD_KEY)) !== 'settled') continue;
+      if ((await changeKey('add')) !== 'settled') continue;
       for (let count = 0; count < TRANSFERS_BEFORE_REVOCATION; count++) await sendTransfer();
       let isRevocationOpen = true;
-      requests.push(changeKey(ACTION_REVOKE_KEY).then(() => (isRevocationOpen = false)));
+      requests.push(changeKey('revoke').then(() => (isRevocationOpen = false)));
       while (isRevocationOpen) await sendTransfer();
       for (let count = 0; count < TRANSFERS_AFTER_REVOCATION; count++) await sendTransfer();
       await Promise.all(requests);

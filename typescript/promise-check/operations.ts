@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { ed25519 } from '@noble/curves/ed25519.js';
 import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
-import { defineData, id as idCodec, u8 } from '../src/codec.js';
+import { defineData, id as idCodec, u8, u16 } from '../src/codec.js';
 import { computeDigest } from '../src/digest.js';
 import { transactionBodyCodec } from '../src/structures.js';
 import type { Cluster } from './cluster.js';
@@ -10,6 +10,8 @@ import type { Random } from './random.js';
 import type { Recorder } from './recorder.js';
 
 const OPERATION_KINDS = { administration: 1, governance: 2 };
+const KEY_ACTIONS = { add: 2, revoke: 3 };
+const KEY_ROLES = { payment: 1, access: 3 };
 const RETRY_DELAY_MS = 200;
 
 interface OperationFields {
@@ -18,6 +20,13 @@ interface OperationFields {
   kind: keyof typeof OPERATION_KINDS;
   expiryMs: number;
   payload: Uint8Array;
+}
+
+export type KeyAction = keyof typeof KEY_ACTIONS;
+
+/** Returns the payload of an administration operation that adds or revokes the public key of `secretKey`. */
+export function encodeKeyChange(action: KeyAction, role: keyof typeof KEY_ROLES, secretKey: Uint8Array): Uint8Array {
+  return Buffer.concat([u16.encode(1), u8.encode(KEY_ACTIONS[action]), u8.encode(KEY_ROLES[role]), ed25519.getPublicKey(secretKey)]);
 }
 
 /** Returns a transaction in base64, signed with the administration key of `firm`. */

@@ -6,7 +6,7 @@ import { join } from 'node:path';
 import { text as readText } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { getBinaryPath, type Cluster } from './cluster.js';
-import { FLOODING_FIRM, getTimeMs, type FileRow, type FileRun, type PaymentFile, type RowResult } from './history.js';
+import { getTimeMs, type FileRow, type FileRun, type PaymentFile, type RowResult } from './history.js';
 import { Random } from './random.js';
 import { ACTIVE_ACCOUNTS_PER_FIRM } from './workload.js';
 
@@ -62,7 +62,7 @@ export class FilePayer {
     const random = this.#random;
     const name = `file-${this.files.length}`;
     const firms = this.cluster.validators.map(({ firm }) => firm);
-    const firm = random.drawElement(firms.filter((candidate) => candidate !== FLOODING_FIRM));
+    const firm = random.drawElement(this.cluster.listNonFloodingFirms());
     const drawAccount = (owner: number): string => `F${owner}-${random.drawInteger(ACTIVE_ACCOUNTS_PER_FIRM)}`;
     const rows: FileRow[] = [];
     for (const rowCount = random.drawElement(ROW_COUNTS); rows.length < rowCount; ) {
