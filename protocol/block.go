@@ -6,7 +6,9 @@ import (
 
 // Header is the public part of a block. It reveals no payment data and no network address.
 type Header struct {
-	Height uint64 `json:"height"`
+	// Version selects the block's rules, and the other fields. The JSON form omits version 1.
+	Version Version `json:"version,omitzero"`
+	Height  uint64  `json:"height"`
 	// Period is the period of the first proposal of this block, which ProposerProof is for.
 	Period uint32 `json:"period"`
 	// Parent is the hash of the previous header, or the genesis hash at height 1.
@@ -31,7 +33,8 @@ type Header struct {
 
 // Code implements codec.Message.
 func (h *Header) Code(c *codec.Coder) {
-	c.Version("header", FormatVersion)
+	h.Version.Code(c)
+	c.Fail(h.Version.CheckSupported())
 	codec.Uint64(c, &h.Height)
 	codec.Uint32(c, &h.Period)
 	c.Fixed(h.Parent[:])

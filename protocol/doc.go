@@ -4,7 +4,8 @@
 // describes every byte.
 package protocol
 
-// FormatVersion is the version byte of transactions, batches, headers, snapshots and genesis files.
+// FormatVersion is the version byte of transactions, batches, snapshots and genesis files. It is not the
+// protocol Version, which headers carry.
 const FormatVersion = 1
 
 // Limits that every validator enforces.

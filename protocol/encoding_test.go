@@ -32,6 +32,10 @@ func signTransaction(t testing.TB, transaction Transaction) *Transaction {
 // fillFields sets everything reachable from value to distinct nonzero values, with two elements in each slice.
 func fillFields(value reflect.Value, counter *uint64) {
 	*counter = *counter%250 + 1
+	if version, isVersion := value.Addr().Interface().(*Version); isVersion {
+		*version = GetLatestVersion()
+		return
+	}
 	switch value.Kind() {
 	case reflect.Struct:
 		for index := range value.NumField() {

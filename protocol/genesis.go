@@ -90,6 +90,9 @@ type GenesisState struct {
 	// Registrations has one element for each validator of Genesis.Snapshot, in the same order.
 	Registrations []Registration `json:"registrations"`
 	Accounts      []AccountRange `json:"accounts"` // ascending and disjoint
+	// ProtocolVersion is the version of height 1. Version 1 is omitted from both encodings. It is here, and not
+	// in Genesis, so that a client derives the genesis hash from the public file in one way for all versions.
+	ProtocolVersion Version `json:"protocol_version,omitzero"`
 }
 
 // Code implements codec.Message.
@@ -98,6 +101,13 @@ func (s *GenesisState) Code(c *codec.Coder) {
 	codec.List(c, "firms", &s.Firms, MaxFirms, (*Firm).Code)
 	codec.List(c, "registrations", &s.Registrations, MaxValidators, (*Registration).Code)
 	codec.List(c, "account ranges", &s.Accounts, maxGenesisAccountRanges, (*AccountRange).Code)
+	isPresent := s.ProtocolVersion != Version1
+	if c.IsDecoding() {
+		isPresent = c.Remaining() > 0
+	}
+	if isPresent {
+		s.ProtocolVersion.Code(c)
+	}
 }
 
 // Hash returns the value of Genesis.StateHash.

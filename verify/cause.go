@@ -23,6 +23,8 @@ const (
 	ErrBeaconBound        Cause = "beacon_bound_violated"
 	ErrWrongNetwork       Cause = "wrong_network"
 	ErrWrongHeight        Cause = "wrong_height"
+	ErrUnsupportedVersion Cause = "unsupported_version"
+	ErrWrongVersion       Cause = "wrong_version"
 	ErrWrongParent        Cause = "wrong_parent"
 	ErrInvalidTimestamp   Cause = "invalid_timestamp"
 	ErrWrongSnapshot      Cause = "wrong_snapshot"

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dovetail-clearing/dovetail/bls"
@@ -140,7 +141,7 @@ func VerifyCertificate(parameters *protocol.Parameters, set *ValidatorSet, heade
 }
 
 func verifyCertificate(parameters *protocol.Parameters, set *ValidatorSet, header *protocol.Header, certificate *protocol.Certificate, deferred *deferredSignatures) error {
-	if err := checkSnapshotHash(set, header); err != nil {
+	if err := cmp.Or(checkHeaderFormat(header), checkSnapshotHash(set, header)); err != nil {
 		return err
 	}
 	if header.Height == 0 {

@@ -197,6 +197,9 @@ func (c *Chain) Resume(checkpoint *Checkpoint) error {
 	if err := c.CheckFormat("checkpoint", int(checkpoint.FormatVersion), checkpoint.Network); err != nil {
 		return err
 	}
+	if err := checkHeaderFormat(&checkpoint.Header); err != nil {
+		return err
+	}
 	if hash := checkpoint.Header.Hash(c.Network()); hash != checkpoint.BlockHash {
 		return ErrMalformed.wrap("checkpoint header has hash %s, but block_hash is %s", hash, checkpoint.BlockHash)
 	}

@@ -49,6 +49,9 @@ func CheckGenesis(genesis *protocol.Genesis) error {
 
 func checkGenesisState(genesis *protocol.Genesis) error {
 	state, snapshot := genesis.State, &genesis.Snapshot
+	if err := state.ProtocolVersion.CheckSupported(); err != nil {
+		return ErrUnsupportedVersion.wrap("state: %w", err)
+	}
 	// Decoding applies every length limit.
 	if err := codec.Decode(codec.Encode(state), new(protocol.GenesisState)); err != nil {
 		return ErrInvalidGenesis.wrap("state: %w", err)

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dovetail-clearing/dovetail/bls"
@@ -13,14 +14,17 @@ import (
 const MaxTimestamp protocol.Time = 253_402_300_799_999
 
 // FillHeader sets the fields of header that follow from parent: Height, Parent, NextRoundTime,
-// SeedAccumulator and SnapshotHash, and inside an epoch also SeedSignature and NextSnapshotHash.
+// SeedAccumulator and SnapshotHash, and inside an epoch also Version, SeedSignature and NextSnapshotHash.
 //
 // The caller has set Timestamp, Proposer and ProposerProof. At the first height of an epoch it also sets
-// SeedSignature and, except at height 1, NextSnapshotHash.
+// Version, SeedSignature and, except at height 1, NextSnapshotHash.
 func FillHeader(network protocol.Network, parameters *protocol.Parameters, parent, header *protocol.Header) error {
 	result, err := sortition.ExtractResult(network, header.Proposer, header.ProposerProof)
 	if err != nil {
 		return ErrInvalidProof.wrap("proof of proposer %d does not decode", header.Proposer)
+	}
+	if !isFirstHeight(parameters, parent.Height+1) {
+		header.Version = parent.Version
 	}
 	inheritFields(network, parameters, parent, header)
 	header.SeedAccumulator = parameters.ComputeSeedAccumulator(network, parent, result)
@@ -48,10 +52,10 @@ func isFirstHeight(parameters *protocol.Parameters, height uint64) bool {
 // CheckHeader checks every rule of header that needs no execution. parent is trusted; at height 1 it is
 // Genesis.BuildHeader. parentSet and set belong to the epochs of parent and header.
 //
-// Execution determines the rest: ManifestHash, EntryCount, EntriesRoot, StateHash, and NextSnapshotHash
-// at the first height of an epoch.
+// Execution determines the rest: ManifestHash, EntryCount, EntriesRoot, StateHash, and Version and
+// NextSnapshotHash at the first height of an epoch.
 func CheckHeader(parameters *protocol.Parameters, parentSet, set *ValidatorSet, parent, header *protocol.Header) error {
-	if err := checkHeight(header, parent.Height+1); err != nil {
+	if err := cmp.Or(checkHeight(header, parent.Height+1), checkVersionOrder(parameters, parent, header), checkHeaderFormat(header)); err != nil {
 		return err
 	}
 	network := set.network

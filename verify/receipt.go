@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"cmp"
+
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -39,6 +41,12 @@ func VerifyReceipt(genesis *protocol.Genesis, receipt *protocol.Receipt) error {
 	next.block = &receipt.Block
 	blocks = append(blocks, next)
 
+	for epoch := 1; epoch < len(blocks); epoch++ {
+		later := &blocks[epoch].block.Header
+		if err := checkVersionOrder(parameters, &blocks[epoch-1].block.Header, later); err != nil {
+			return &BlockError{Height: later.Height, Err: err}
+		}
+	}
 	if epoch, err := findFirstFailure(len(blocks), func(epoch int) error { return blocks[epoch].verify(parameters) }); err != nil {
 		return &BlockError{Height: blocks[epoch].block.Header.Height, Err: err}
 	}
@@ -59,7 +67,7 @@ type epochBlock struct {
 // verify checks every rule of the block that does not need its parent.
 func (b *epochBlock) verify(parameters *protocol.Parameters) error {
 	header := &b.block.Header
-	if err := checkSnapshotHash(b.set, header); err != nil {
+	if err := cmp.Or(checkHeaderFormat(header), checkSnapshotHash(b.set, header)); err != nil {
 		return err
 	}
 	if err := VerifySeed(b.seedSigningSet, parameters.GetEpoch(header.Height), b.seedAccumulator, header.SeedSignature); err != nil {

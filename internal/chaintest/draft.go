@@ -33,6 +33,7 @@ func (l *Ledger) NewDraft(gap protocol.Time) *Draft {
 	epoch := draft.parameters.GetEpoch(height)
 	draft.Registry = l.GetRegistry(epoch)
 	draft.Header = protocol.Header{
+		Version:          l.Schedule.GetVersion(epoch),
 		Height:           height,
 		Timestamp:        max(draft.parent.Timestamp, firstTimestamp) + gap,
 		NextSnapshotHash: l.GetRegistry(epoch + 1).Snapshot.Hash(l.Network),

@@ -21,7 +21,9 @@ type Ledger struct {
 	Genesis *protocol.Genesis
 	Network protocol.Network
 	// Records[i] is the block at height i+1.
-	Records    []verify.Record
+	Records []verify.Record
+	// Schedule gives the version of each new block.
+	Schedule   protocol.VersionSchedule
 	registries []*Registry
 }
 

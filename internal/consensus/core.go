@@ -37,6 +37,8 @@ type Config struct {
 	// GetCryptography is called once for each epoch, from that of the head to the one after that of the
 	// head's child. The head is Head, or the block of the latest BlockApplied. It cannot fail.
 	GetCryptography func(epoch uint64) Cryptography
+	// GetVersion returns the protocol version of an epoch. It is called together with GetCryptography.
+	GetVersion func(epoch uint64) protocol.Version
 }
 
 // Core is one validator's consensus state. It is not safe for concurrent use.
@@ -44,6 +46,7 @@ type Core struct {
 	network         protocol.Network
 	parameters      protocol.Parameters
 	getCryptography func(epoch uint64) Cryptography
+	getVersion      func(epoch uint64) protocol.Version
 	epochs          []*epochState
 	random          *rand.Rand
 
@@ -87,6 +90,7 @@ func New(config Config, now Instant) (*Core, error) {
 		network:         config.Network,
 		parameters:      config.Parameters,
 		getCryptography: config.GetCryptography,
+		getVersion:      config.GetVersion,
 		random:          rand.New(rand.NewPCG(binary.BigEndian.Uint64(config.Nonce[:]), binary.BigEndian.Uint64(config.Nonce[8:]))),
 		restart:         newRestartState(config.Nonce, config.BeganEmpty && !saved.HasRecovered),
 		recorder:        recorder{unrestored: saved},

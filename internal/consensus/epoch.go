@@ -20,6 +20,7 @@ const (
 type epochState struct {
 	Cryptography
 	number uint64
+	rules  *protocol.Rules
 	self   *protocol.Validator
 	// equivocators have signed conflicting messages in this epoch.
 	equivocators    protocol.Bitmap
@@ -35,7 +36,7 @@ func (c *Core) getEpoch(round uint64) *epochState {
 		}
 	}
 	cryptography := c.getCryptography(number)
-	epoch := &epochState{Cryptography: cryptography, number: number, self: cryptography.GetSelf()}
+	epoch := &epochState{Cryptography: cryptography, number: number, rules: c.getVersion(number).Rules(), self: cryptography.GetSelf()}
 	c.epochs = append(c.epochs, epoch)
 	return epoch
 }

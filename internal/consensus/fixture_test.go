@@ -76,6 +76,7 @@ func newFixture(t testing.TB, validatorCount int) *fixture {
 		Parameters:      protocol.NewParameters("test"),
 		Head:            &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Height: initialHeight, Timestamp: initialWall - 1}}},
 		Nonce:           testNonce,
+		GetVersion:      func(uint64) protocol.Version { return protocol.GetLatestVersion() },
 		GetCryptography: func(uint64) consensus.Cryptography { return fixtureCryptography{f.keys[0], f} },
 	}
 	return f

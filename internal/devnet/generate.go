@@ -28,6 +28,7 @@ type ValidatorSpec struct {
 
 // Spec describes a development network.
 type Spec struct {
+	ProtocolVersion protocol.Version // of height 1
 	// Seed makes every key reproducible, and therefore public. With 0, the keys are random.
 	Seed       uint64
 	Parameters protocol.Parameters
@@ -61,7 +62,7 @@ func Generate(spec Spec) (*Network, error) {
 	if binary.BigEndian.PutUint64(seed[:], spec.Seed); spec.Seed == 0 {
 		cryptorand.Read(seed[:])
 	}
-	state := &protocol.GenesisState{Salt: deriveSeed(seed, "salt", 0), Accounts: slices.Clone(spec.Accounts)}
+	state := &protocol.GenesisState{Salt: deriveSeed(seed, "salt", 0), Accounts: slices.Clone(spec.Accounts), ProtocolVersion: spec.ProtocolVersion}
 	genesis := &protocol.Genesis{FormatVersion: protocol.FormatVersion, Parameters: spec.Parameters, State: state}
 	network := &Network{Genesis: genesis}
 	if err := errors.Join(network.generateValidators(&spec, seed), network.generateFirms(&spec, seed)); err != nil {

@@ -25,7 +25,7 @@ const (
 // skewed stake. From 4 validators on, each validator and each firm has under a third of the stake.
 // The addresses are placeholders on loopback.
 func NewSpec(validatorCount int) Spec {
-	spec := Spec{Parameters: protocol.NewParameters("devnet"), FirmCount: min(max(validatorCount, minDefaultFirms), maxDefaultFirms)}
+	spec := Spec{ProtocolVersion: protocol.GetLatestVersion(), Parameters: protocol.NewParameters("devnet"), FirmCount: min(max(validatorCount, minDefaultFirms), maxDefaultFirms)}
 	for index := range validatorCount {
 		firm := index % spec.FirmCount
 		spec.Validators = append(spec.Validators, ValidatorSpec{

@@ -16,9 +16,10 @@ import (
 
 // MemberList is a genesis without its beacon key. A member's index is its firm ID.
 type MemberList struct {
-	FormatVersion uint8               `json:"format_version"`
-	Parameters    protocol.Parameters `json:"parameters"`
-	Members       []Member            `json:"members"` // in strictly ascending name order
+	FormatVersion   uint8               `json:"format_version"`
+	ProtocolVersion protocol.Version    `json:"protocol_version,omitzero"`
+	Parameters      protocol.Parameters `json:"parameters"`
+	Members         []Member            `json:"members"` // in strictly ascending name order
 }
 
 // Assemble builds the member list from the member files at paths, in any order. It leaves out each
@@ -27,7 +28,7 @@ func Assemble(parameters protocol.Parameters, paths []string) (*MemberList, []ke
 	if err := parameters.Validate(); err != nil {
 		return nil, nil, err
 	}
-	list := &MemberList{FormatVersion: protocol.FormatVersion, Parameters: parameters}
+	list := &MemberList{FormatVersion: protocol.FormatVersion, ProtocolVersion: protocol.GetLatestVersion(), Parameters: parameters}
 	excluded := []keys.IgnoredFile{}
 	members := make([]*Member, len(paths))
 	failures := parallel.CollectErrors(len(paths), func(index int) (err error) {
@@ -57,7 +58,7 @@ func ParseMemberList(data []byte) (*MemberList, error) {
 	if err := keys.DecodeJSON("member list", data, list); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(list.Parameters.Validate(), list.checkCombination()); err != nil {
+	if err := cmp.Or(list.ProtocolVersion.CheckSupported(), list.Parameters.Validate(), list.checkCombination()); err != nil {
 		return nil, err
 	}
 	failures := parallel.CollectErrors(len(list.Members), func(index int) error { return list.Members[index].Check(list.Parameters.NetworkName) })
@@ -104,6 +105,9 @@ func (l *MemberList) Hash() protocol.Hash {
 		hash := l.Members[index].Hash()
 		parts = append(parts, hash[:])
 	}
+	if l.ProtocolVersion != protocol.Version1 {
+		parts = append(parts, codec.Encode(&l.ProtocolVersion))
+	}
 	return protocol.NewPreGenesisNetwork(l.Parameters.NetworkName).Digest("member-list", parts...)
 }
 
@@ -111,7 +115,7 @@ func (l *MemberList) Hash() protocol.Hash {
 func (l *MemberList) BuildGenesis(beacon protocol.BeaconKey) *protocol.Genesis {
 	listHash := l.Hash()
 	// Outsiders never see the firms' keys, so they cannot guess a hash of them.
-	state := &protocol.GenesisState{Salt: protocol.Network{}.Digest("genesis-salt", listHash[:]), Accounts: []protocol.AccountRange{}}
+	state := &protocol.GenesisState{Salt: protocol.Network{}.Digest("genesis-salt", listHash[:]), Accounts: []protocol.AccountRange{}, ProtocolVersion: l.ProtocolVersion}
 	genesis := &protocol.Genesis{FormatVersion: protocol.FormatVersion, Parameters: l.Parameters, State: state}
 	genesis.Snapshot.Beacon = beacon
 	for index, member := range l.Members {

@@ -24,6 +24,7 @@ type adjustment struct {
 // dropping the draft undoes the operation.
 type draft struct {
 	registry    *Registry
+	rules       *protocol.Rules
 	networkName string
 	signer      protocol.FirmID
 	readBalance func(protocol.AccountID, *protocol.AccountRange) protocol.Amount
@@ -41,7 +42,7 @@ func newDraft(x *executor, signer protocol.FirmID) *draft {
 	registry := *x.Registry
 	registry.Firms = slices.Clone(registry.Firms)
 	return &draft{
-		registry: &registry, networkName: x.ledger.genesis.Parameters.NetworkName, signer: signer,
+		registry: &registry, rules: x.rules, networkName: x.ledger.genesis.Parameters.NetworkName, signer: signer,
 		readBalance: x.readBalance, isKeyRetired: x.isKeyRetired,
 		balances: make(map[protocol.AccountID]protocol.Amount),
 	}

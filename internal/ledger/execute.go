@@ -10,6 +10,7 @@ import (
 
 // Execution is the result of executing a block. It is immutable.
 type Execution struct {
+	Version                        protocol.Version
 	Height                         uint64
 	Timestamp                      protocol.Time
 	Manifest                       protocol.Manifest
@@ -46,9 +47,9 @@ func (e *Execution) EstimateBytes() (byteCount int) {
 	return byteCount
 }
 
-// FillHeader sets Height, Timestamp, ManifestHash, EntryCount, EntriesRoot, StateHash and the snapshot hashes.
+// FillHeader sets Version, Height, Timestamp, ManifestHash, EntryCount, EntriesRoot, StateHash and the snapshot hashes.
 func (e *Execution) FillHeader(header *protocol.Header) {
-	header.Height, header.Timestamp, header.ManifestHash = e.Height, e.Timestamp, e.manifestHash
+	header.Version, header.Height, header.Timestamp, header.ManifestHash = e.Version, e.Height, e.Timestamp, e.manifestHash
 	header.EntryCount, header.EntriesRoot, header.StateHash = e.EntryCount, e.EntriesRoot, e.StateHash
 	header.SnapshotHash, header.NextSnapshotHash = e.SnapshotHash, e.NextSnapshotHash
 }
@@ -59,6 +60,7 @@ func (e *Execution) CheckHeader(header *protocol.Header) error {
 		name             string
 		actual, expected any
 	}{
+		{"version", header.Version, e.Version},
 		{"height", header.Height, e.Height},
 		{"timestamp_ms", header.Timestamp, e.Timestamp},
 		{"manifest_hash", header.ManifestHash, e.manifestHash},
@@ -77,7 +79,7 @@ func (e *Execution) CheckHeader(header *protocol.Header) error {
 
 // Execute executes a child of parent, or of the head if parent is nil, and changes nothing. parent is the
 // head's execution or descends from the head; otherwise the error is ErrStaleExecution. The other errors
-// are *MissingBatchesError, ErrInvalidBlock and storage failures.
+// are *MissingBatchesError, ErrInvalidBlock, protocol.ErrUnsupportedVersion and storage failures.
 func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest protocol.Manifest) (*Execution, error) {
 	batches, err := l.collectBatches(manifest)
 	if err != nil {
@@ -90,7 +92,8 @@ func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest pr
 type executor struct {
 	*Execution
 	ledger     *Ledger
-	ancestors  []*Execution // the uncommitted ones, newest first
+	rules      *protocol.Rules // of this block
+	ancestors  []*Execution    // the uncommitted ones, newest first
 	leaves     []protocol.Hash
 	changes    []byte // the input of the state hash
 	workByFirm map[protocol.FirmID]int
@@ -152,7 +155,8 @@ func (x *executor) attachParent(parent *Execution) error {
 	}
 	x.parent, x.parentStateHash, x.Height, x.Registry = parent, stateHash, height+1, registry
 	x.SnapshotHash, x.NextSnapshotHash = registry.SnapshotHash, registry.NextSnapshotHash
-	return nil
+	x.Version, x.rules = registry.Version, registry.Version.Rules()
+	return x.Version.CheckSupported()
 }
 
 func (x *executor) executeEntries(parent *Execution) error {

@@ -43,18 +43,21 @@ func (x *executor) executeOperation(transaction *protocol.Transaction) protocol.
 	if !x.chargeWork(transaction.Firm, operationWork) {
 		return protocol.ResultLimitExceeded
 	}
-	actions, result := x.authorizeOperation(transaction)
+	proposal, result := x.authorizeOperation(transaction)
 	if result != protocol.ResultSettled {
 		// The work of its actions, which covers their decoding, may not have been charged.
 		x.chargeWork(transaction.Firm, len(transaction.Operation.Payload)/payloadBytesPerWork)
 		return result
 	}
 	draft := newDraft(x, transaction.Firm)
-	if result := draft.applyActions(actions); result != protocol.ResultSettled {
+	if result := draft.applyActions(proposal.Actions); result != protocol.ResultSettled {
 		return result
 	}
 	if transaction.Operation.Kind == protocol.OperationGovernance {
 		draft.registry.GovernanceSequence++
+		if upgrade, isUpgrade := proposal.FindUpgrade(x.ledger.network); isUpgrade {
+			draft.registry.Schedule = draft.registry.Schedule.AddUpgrade(upgrade, x.ledger.genesis.Parameters.GetEpoch(x.Height))
+		}
 	}
 	x.Registry = draft.registry
 	payload := transaction.Operation.Payload
@@ -79,18 +82,21 @@ func (x *executor) readBalance(account protocol.AccountID, accounts *protocol.Ac
 	return x.getBalance(account, accounts, memtables{}, stored)
 }
 
-// authorizeOperation decodes the operation and checks everything except its actions' own rules.
-func (x *executor) authorizeOperation(transaction *protocol.Transaction) ([]protocol.Action, protocol.Result) {
+// authorizeOperation decodes the operation and checks everything except its actions' own rules. For a firm's
+// own administration, the returned proposal has only Actions.
+func (x *executor) authorizeOperation(transaction *protocol.Transaction) (*protocol.Proposal, protocol.Result) {
 	var administration protocol.Administration
 	var governance protocol.Governance
-	var actions []protocol.Action
 	operation := transaction.Operation
 	switch {
 	case operation.Kind == protocol.OperationAdministration && codec.Decode(operation.Payload, &administration) == nil:
-		actions = administration.Actions
+		governance.Proposal.Actions = administration.Actions
 	case operation.Kind == protocol.OperationGovernance && codec.Decode(operation.Payload, &governance) == nil:
-		actions = governance.Proposal.Actions
 	default:
+		return nil, protocol.ResultMalformedOperation
+	}
+	actions := governance.Proposal.Actions
+	if slices.ContainsFunc(actions, func(action protocol.Action) bool { return action.Type > x.rules.LastActionType }) {
 		return nil, protocol.ResultMalformedOperation
 	}
 	isGovernance := operation.Kind == protocol.OperationGovernance
@@ -111,7 +117,7 @@ func (x *executor) authorizeOperation(transaction *protocol.Transaction) ([]prot
 	if !x.chargeWork(transaction.Firm, work) && !isGovernance {
 		return nil, protocol.ResultLimitExceeded
 	}
-	return actions, protocol.ResultSettled
+	return &governance.Proposal, protocol.ResultSettled
 }
 
 func (x *executor) checkApprovals(submitter protocol.FirmID, governance *protocol.Governance) protocol.Result {

@@ -38,6 +38,10 @@ type Registry struct {
 	// GovernanceSequence is the Proposal.Sequence of the next proposal.
 	GovernanceSequence uint64
 
+	// Version is the protocol version of the following block, which this release may not support.
+	Version  protocol.Version
+	Schedule protocol.VersionSchedule
+
 	// Snapshot is that of the epoch of the following block, and NextSnapshot that of the epoch after it.
 	// Equal consecutive snapshots share one pointer.
 	Snapshot, NextSnapshot         *protocol.Snapshot
@@ -58,6 +62,7 @@ func newGenesisRegistry(genesis *protocol.Genesis) (*Registry, error) {
 	}
 	hash := genesis.Snapshot.Hash(genesis.Hash())
 	registry := &Registry{
+		Version: state.ProtocolVersion, Schedule: protocol.VersionSchedule{Initial: state.ProtocolVersion},
 		Beacon:   genesis.Snapshot.Beacon,
 		Snapshot: &genesis.Snapshot, NextSnapshot: &genesis.Snapshot,
 		SnapshotHash: hash, NextSnapshotHash: hash,
@@ -158,10 +163,12 @@ func isSameBeacon(left, right *protocol.BeaconKey) bool {
 func (r *Registry) advanceEpoch(network protocol.Network, epoch uint64) *Registry {
 	snapshot := r.BuildSnapshot()
 	isChanged := !slices.Equal(snapshot.Validators, r.NextSnapshot.Validators) || !isSameBeacon(&snapshot.Beacon, &r.NextSnapshot.Beacon)
-	if !isChanged && r.SnapshotHash == r.NextSnapshotHash {
+	version := r.Schedule.GetVersion(epoch + 1)
+	if !isChanged && r.SnapshotHash == r.NextSnapshotHash && version == r.Version {
 		return r
 	}
 	next := *r
+	next.Version = version
 	next.Snapshot, next.SnapshotHash = r.NextSnapshot, r.NextSnapshotHash
 	if isChanged {
 		next.NextSnapshot, next.NextSnapshotHash, next.nextSnapshotEpoch = snapshot, snapshot.Hash(network), epoch+2
@@ -212,11 +219,18 @@ func appendChanges(changes []PendingChange, epoch uint64, before, after *protoco
 	return changes
 }
 
-const registryVersion = 1
+// Formats of a stored registry. Only the latest is written.
+const (
+	firstRegistryFormat  = 1
+	latestRegistryFormat = 2
+)
 
 // Code implements codec.Message.
 func (r *Registry) Code(c *codec.Coder) {
-	c.Version("registry", registryVersion)
+	format := uint8(latestRegistryFormat)
+	if codec.Uint8(c, &format); format < firstRegistryFormat || format > latestRegistryFormat {
+		c.Fail(&codec.VersionError{Format: "registry", Actual: format, Expected: latestRegistryFormat})
+	}
 	codec.List(c, "firms", &r.Firms, protocol.MaxFirms, func(firm *Firm, c *codec.Coder) {
 		firm.Code(c)
 		c.Bool(&firm.IsSuspended)
@@ -251,4 +265,9 @@ func (r *Registry) Code(c *codec.Coder) {
 			r.creditLimits[*account] = limit
 		}
 	})
+	if format == firstRegistryFormat {
+		return // The zero values of the remaining fields are those of protocol version 1.
+	}
+	r.Version.Code(c)
+	r.Schedule.Code(c)
 }

@@ -42,6 +42,7 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 		Record:          votes.Record,
 		BeganEmpty:      votes.IsEmpty,
 		GetCryptography: n.getCryptography,
+		GetVersion:      func(epoch uint64) protocol.Version { return n.ledger.Head().Registry.Schedule.GetVersion(epoch) },
 	}
 	_, _ = rand.Read(config.Nonce[:]) // Read never fails.
 	return consensus.New(config, n.readClocks())

@@ -81,6 +81,7 @@ func (p *process) start() {
 		Head:            p.getBlock(p.disk.height),
 		Record:          p.disk.record,
 		BeganEmpty:      p.disk.beganEmpty,
+		GetVersion:      p.getVersionOfEpoch,
 		GetCryptography: p.getCryptography,
 	}
 	binary.BigEndian.PutUint64(config.Nonce[:], p.random.Uint64()|1)
@@ -210,6 +211,7 @@ func (p *process) buildBlock(request consensus.BuildBlock) *builtBlock {
 	block.Manifest = make(protocol.Manifest, p.ManifestLength)
 	binary.BigEndian.PutUint64(block.Manifest[0][:], p.random.Uint64())
 	block.Header = protocol.Header{
+		Version:          p.getVersionOfEpoch(p.Parameters.GetEpoch(parent.Height + 1)),
 		Height:           parent.Height + 1,
 		Period:           request.Period,
 		Parent:           request.ParentHash,

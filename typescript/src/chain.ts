@@ -2,13 +2,14 @@ import { hashHeader, verifyCertificate, verifyProposer, verifySeed } from './blo
 import { computeDigest, ZERO_HASH } from './digest.js';
 import { checkRule, verifyAtHeight } from './errors.js';
 import { selectValidatorSet, type Network, type ValidatorSet } from './network.js';
+import { verifyVersionOrder } from './rules.js';
 import { recordParser, type ChainRecord, type Header } from './structures.js';
 
 const MAX_TIMESTAMP_MS = 253_402_300_799_999;
 
 type ParentHeader = Pick<
   Header,
-  'height' | 'timestamp_ms' | 'next_round_time_ms' | 'seed_signature' | 'seed_accumulator' | 'next_snapshot_hash'
+  'version' | 'height' | 'timestamp_ms' | 'next_round_time_ms' | 'seed_signature' | 'seed_accumulator' | 'next_snapshot_hash'
 >;
 
 /** The last verified block, or the genesis at height 0. */
@@ -54,6 +55,7 @@ function verifyParsedRecord(network: Network, head: ChainHead, record: ChainReco
   checkRule(header.height === parent.height + 1, 'wrong_height', `the header has height ${header.height}`);
   const expectedHash = startsEpoch ? parent.next_snapshot_hash : head.validators.hash;
   const validators = selectValidatorSet(network, head.validators, record.snapshot, expectedHash);
+  if (parent.height > 0) verifyVersionOrder(parent, header, startsEpoch);
   checkRule(header.parent === head.blockHash, 'wrong_parent', `parent is ${header.parent}, expected ${head.blockHash}`);
   verifyTimes(network, parent, header);
   checkRule(header.snapshot_hash === expectedHash, 'wrong_snapshot', `snapshot_hash is ${header.snapshot_hash}, expected ${expectedHash}`);

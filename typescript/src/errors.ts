@@ -3,6 +3,8 @@ export type FailureCode =
   | 'malformed'
   | 'wrong_network'
   | 'wrong_height'
+  | 'unsupported_version'
+  | 'wrong_version'
   | 'wrong_parent'
   | 'wrong_snapshot'
   | 'wrong_accumulator'

@@ -2,6 +2,7 @@ import { verifyCertificate, verifyProposer, verifySeed } from './block.js';
 import { computeDigest, ZERO_HASH } from './digest.js';
 import { checkRule, verifyAtHeight } from './errors.js';
 import { computeEpoch, selectValidatorSet, type Network } from './network.js';
+import { verifyVersionOrder } from './rules.js';
 import { receiptParser, resultCodec, type Entry, type Header, type Receipt } from './structures.js';
 import { hashTransfer, obeysTransferLimits } from './transaction.js';
 
@@ -51,6 +52,11 @@ function verifyBlocks(network: Network, receipt: Receipt): void {
     return { block: { header, certificate: handoff.certificate }, validators };
   });
   epochs.push({ block: receipt.block, validators: lastValidators });
+
+  for (const [epoch, { header: earlier }] of receipt.handoffs.entries()) {
+    const { header } = receipt.handoffs[epoch + 1] ?? receipt.block;
+    verifyAtHeight(header.height, () => verifyVersionOrder(earlier, header, true));
+  }
 
   let previous = { validators: network.genesisValidators, accumulator: ZERO_HASH };
   for (const { block, validators } of epochs) {

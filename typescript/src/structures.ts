@@ -1,8 +1,9 @@
 // The specification's structures. Field names are those of the JSON, and their order is that of the encoding.
 import {
   account, addVersion, amount, bitmap, currency, defineArray, defineBytes, defineData, defineEnum, defineInteger, defineList,
-  defineObject, defineOpenObject, defineOptional, defineString, defineStruct, formatVersion, hash, id, time, u8, u16, u32, u64, type Parsed,
+  defineObject, defineOpenObject, defineOptional, defineString, defineStruct, formatVersion, hash, id, time, u8, u16, u32, u64, type Codec, type Parsed,
 } from './codec.js';
+import { getRules, getVersion, type VersionedHeader } from './rules.js';
 
 const ed25519Key = defineBytes(32);
 const vrfProof = defineBytes(80);
@@ -69,26 +70,45 @@ export const resultCodec = defineEnum([
   'invalid_possession_proof', 'beacon_bound_violated', 'last_administration_key', 'limit_exceeded', 'invalid_action',
 ]);
 
-export const headerCodec = addVersion(
-  defineStruct({
-    height: u64,
-    period: u32,
-    parent: hash,
-    timestamp_ms: time,
-    next_round_time_ms: time,
-    proposer: u16,
-    proposer_proof: vrfProof,
-    seed_signature: blsSignature,
-    seed_accumulator: hash,
-    snapshot_hash: hash,
-    next_snapshot_hash: hash,
-    manifest_hash: hash,
-    entry_count: u32,
-    entries_root: hash,
-    state_hash: hash,
-  }),
-);
-export type Header = Parsed<typeof headerCodec>;
+const version1HeaderFields = {
+  height: u64,
+  period: u32,
+  parent: hash,
+  timestamp_ms: time,
+  next_round_time_ms: time,
+  proposer: u16,
+  proposer_proof: vrfProof,
+  seed_signature: blsSignature,
+  seed_accumulator: hash,
+  snapshot_hash: hash,
+  next_snapshot_hash: hash,
+  manifest_hash: hash,
+  entry_count: u32,
+  entries_root: hash,
+  state_hash: hash,
+};
+const version2HeaderFields = { ...version1HeaderFields };
+
+const version1HeaderCodec = defineStruct(version1HeaderFields);
+const version2HeaderCodec = defineStruct(version2HeaderFields);
+const versionParser = defineOpenObject({ version: defineOptional(defineInteger(1, 1, 0xff)) });
+
+export type Header = VersionedHeader & Parsed<typeof version1HeaderCodec> & Partial<Parsed<typeof version2HeaderCodec>>;
+
+/** Returns the codec of the fields that follow `version`. */
+function selectHeaderCodec(header: VersionedHeader): Codec<Header> {
+  return getRules(header).version === 1 ? version1HeaderCodec : version2HeaderCodec;
+}
+
+export const headerCodec: Codec<Header> = {
+  parse(value, path) {
+    const { version } = versionParser.parse(value, path);
+    const fields = Object.fromEntries(Object.entries(value as object).filter(([name]) => name !== 'version'));
+    const header = selectHeaderCodec({ version }).parse(fields, path);
+    return version === undefined ? header : { version, ...header };
+  },
+  encode: (header) => Buffer.concat([u8.encode(getVersion(header)), selectHeaderCodec(header).encode(header)]),
+};
 
 const voteCodec = defineStruct({ validator: u16, proof: vrfProof, signature: defineBytes(64) });
 

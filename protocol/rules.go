@@ -1,0 +1,19 @@
+package protocol
+
+// Rules has every difference between protocol versions. Other code tests these fields, and never compares
+// version numbers. A block is executed and verified under the rules of its own version forever, so a
+// released row never changes. docs/specification.md describes each difference.
+type Rules struct {
+	// LastActionType is the highest action type. An operation with a higher one is malformed.
+	LastActionType ActionType
+}
+
+// rulesByVersion has the rules of version 1 first.
+var rulesByVersion = []Rules{
+	{
+		LastActionType: ActionResumeFirm,
+	},
+	{
+		LastActionType: ActionType(len(actionTypeNames)),
+	},
+}

@@ -1,0 +1,33 @@
+// The differences between protocol versions that a verifier sees. Comments such as V1 are the specification's rule numbers.
+import { checkRule } from './errors.js';
+
+export interface Rules {
+  readonly version: number;
+}
+
+const RULES_BY_VERSION: readonly Rules[] = [
+  { version: 1 },
+  { version: 2 },
+];
+
+/** The JSON form of a header omits version 1. */
+export interface VersionedHeader {
+  readonly version?: number | undefined;
+}
+
+export function getVersion(header: VersionedHeader): number {
+  return header.version ?? 1;
+}
+
+/** V1. */
+export function getRules(header: VersionedHeader): Rules {
+  const rules = RULES_BY_VERSION[getVersion(header) - 1];
+  checkRule(rules !== undefined, 'unsupported_version', `version is ${getVersion(header)}, but this verifier supports versions 1 to ${RULES_BY_VERSION.length}`);
+  return rules;
+}
+
+/** V2. `earlier` is a block of the epoch of `header` or, if `startsEpoch`, of the previous one. */
+export function verifyVersionOrder(earlier: VersionedHeader, header: VersionedHeader, startsEpoch: boolean): void {
+  const step = getVersion(header) - getVersion(earlier);
+  checkRule(step === 0 || (startsEpoch && step === 1), 'wrong_version', `version ${getVersion(header)} follows version ${getVersion(earlier)}`);
+}
