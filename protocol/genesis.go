@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"errors"
+
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
@@ -105,8 +107,11 @@ func (s *GenesisState) Code(c *codec.Coder) {
 	if c.IsDecoding() {
 		isPresent = c.Remaining() > 0
 	}
-	if isPresent {
-		s.ProtocolVersion.Code(c)
+	if !isPresent {
+		return
+	}
+	if s.ProtocolVersion.Code(c); s.ProtocolVersion == Version1 {
+		c.Fail(errors.New("protocol version 1 is encoded, expected it to be omitted"))
 	}
 }
 
