@@ -9,6 +9,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -77,6 +78,9 @@ func (n *node) Diagnose() client.Diagnosis {
 	}
 	for _, proof := range evidence {
 		diagnosis.Equivocators = append(diagnosis.Equivocators, proof.Validator)
+	}
+	if count := n.transport.GetStats().UnusablePathPeers; count > 0 {
+		diagnosis.Causes = append(diagnosis.Causes, fmt.Sprintf("The path MTU to %d of the validators is below %d bytes: small packets reach them, and blocks and transfers do not.", count, transport.MinPathMTU))
 	}
 	if n.lacksShares() {
 		diagnosis.Causes = append(diagnosis.Causes, "The key directory lacks this firm's shares of the current or next beacon key.")

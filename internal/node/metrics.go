@@ -134,6 +134,8 @@ func (c stateCollector) collectConsensus(sink metricSink) {
 func (c stateCollector) collectTransport(sink metricSink) {
 	statistics := c.node.transport.GetStats()
 	sink.addGauge("peers_connected", "Peers with a session.", float64(statistics.ConnectedPeers))
+	sink.addGauge("peers_reduced_mtu", "Reachable peers whose path drops full-size datagrams.", float64(statistics.ReducedPathPeers))
+	sink.addGauge("peers_unusable_mtu", "Reachable peers whose path MTU is below 1,280 bytes.", float64(statistics.UnusablePathPeers))
 	sink.addCounter("udp_received_bytes", "UDP payload bytes received.", statistics.ReceivedBytes)
 	sink.addCounter("udp_sent_bytes", "UDP payload bytes sent.", statistics.SentBytes)
 	sink.addCounter("udp_received_packets", "Datagrams received.", statistics.ReceivedPackets)

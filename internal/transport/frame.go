@@ -8,20 +8,29 @@ import (
 )
 
 const (
-	// A frame header holds the channel in 2 bits, 2 reserved bits, fragmentFlag and an 11-bit length.
+	// A frame header holds the channel in 2 bits, 2 packet flags, fragmentFlag and an 11-bit length.
 	frameHeaderBytes = 2
 	channelShift     = 14
-	reservedBits     = 3 << 12
 	fragmentFlag     = 1 << 11
 	lengthMask       = fragmentFlag - 1
 
-	// A fragment starts with the message ID (2 bytes), its index and the fragment count.
-	fragmentHeaderBytes = 4
-	fragmentBytes       = MaxPayload - fragmentHeaderBytes
-	maxFragments        = (MaxMessage + fragmentBytes - 1) / fragmentBytes
+	// The packet flags are in the first byte of a packet's first frame. fullSizeFlag reports that a datagram
+	// of MaxDatagram bytes arrived, and unheardFlag that no packet has arrived since a probe failed.
+	fullSizeFlag = 1 << 5
+	unheardFlag  = 1 << 4
+	// paddingByte ends the frames. No header starts with it, because a control frame is never a fragment.
+	paddingByte = 0xff
+
+	packetOverheadBytes = dataHeaderBytes + frameHeaderBytes + tagBytes
+
+	// A fragment starts with the message ID (4 bytes), its index and the fragment count.
+	fragmentHeaderBytes  = 6
+	fragmentBytes        = MaxPayload - fragmentHeaderBytes
+	reducedFragmentBytes = reducedDatagram - packetOverheadBytes - fragmentHeaderBytes
+	maxFragments         = (MaxMessage + reducedFragmentBytes - 1) / reducedFragmentBytes
 
 	reassemblyTimeout      = 2 * time.Second
-	maxPartialMessages     = 64
+	maxPartialMessages     = 1024
 	maxPeerReassemblyBytes = 1 << 20
 	// Above maxReassemblyBytes in total, each peer keeps only minPeerReassemblyBytes.
 	maxReassemblyBytes     = 16 << 20
@@ -39,6 +48,14 @@ func appendFrameHeader(packet []byte, channel Channel, flags uint16, length int)
 	return binary.BigEndian.AppendUint16(packet, uint16(channel)<<channelShift|flags|uint16(length))
 }
 
+// padPacket extends an unsealed packet so that its datagram has at least datagramBytes.
+func padPacket(packet []byte, datagramBytes int) []byte {
+	if paddingBytes := datagramBytes - tagBytes - len(packet); paddingBytes > 0 {
+		packet = append(append(packet, paddingByte), make([]byte, paddingBytes-1)...)
+	}
+	return packet
+}
+
 // cutFrame splits the first frame from plaintext.
 func cutFrame(plaintext []byte) (first frame, rest []byte, isValid bool) {
 	if len(plaintext) < frameHeaderBytes {
@@ -46,7 +63,7 @@ func cutFrame(plaintext []byte) (first frame, rest []byte, isValid bool) {
 	}
 	header := binary.BigEndian.Uint16(plaintext)
 	end := frameHeaderBytes + int(header&lengthMask)
-	if end > len(plaintext) || header&reservedBits != 0 {
+	if end > len(plaintext) {
 		return frame{}, nil, false
 	}
 	first = frame{channel: Channel(header >> channelShift), isFragment: header&fragmentFlag != 0, data: plaintext[frameHeaderBytes:end:end]}
@@ -57,7 +74,7 @@ func cutFrame(plaintext []byte) (first frame, rest []byte, isValid bool) {
 type partialKey struct {
 	session       sessionID
 	channel       Channel
-	messageID     uint16
+	messageID     uint32
 	fragmentCount uint8
 }
 
@@ -75,10 +92,9 @@ func (t *Transport) addFragment(p *peer, session sessionID, fragment frame, now 
 	if len(fragment.data) <= fragmentHeaderBytes {
 		return nil
 	}
-	key := partialKey{session, fragment.channel, binary.BigEndian.Uint16(fragment.data), fragment.data[3]}
-	index, count, data := int(fragment.data[2]), int(key.fragmentCount), fragment.data[fragmentHeaderBytes:]
-	isLast := index == count-1
-	if count < 2 || count > maxFragments || index >= count || index*fragmentBytes+len(data) > MaxMessage || !isLast && len(data) != fragmentBytes {
+	key := partialKey{session, fragment.channel, binary.BigEndian.Uint32(fragment.data), fragment.data[5]}
+	index, count, data := int(fragment.data[4]), int(key.fragmentCount), fragment.data[fragmentHeaderBytes:]
+	if count < 2 || count > maxFragments || index >= count {
 		return nil
 	}
 	partialIndex := slices.IndexFunc(p.partialMessages, func(partial *partialMessage) bool { return partial.key == key })
@@ -94,10 +110,14 @@ func (t *Transport) addFragment(p *peer, session sessionID, fragment frame, now 
 	}
 	partial.fragments[index] = bytes.Clone(data)
 	partial.memoryBytes += addedBytes
+	p.reassemblyBytes += addedBytes
 	t.reassemblyBytes += addedBytes
 	if partial.missingCount--; partial.missingCount == 0 {
 		t.removePartialMessage(p, partialIndex)
-		return bytes.Join(partial.fragments, nil)
+		if message := bytes.Join(partial.fragments, nil); len(message) <= MaxMessage {
+			return message
+		}
+		return nil
 	}
 	for t.exceedsReassemblyLimit(p) {
 		t.removePartialMessage(p, 0)
@@ -106,15 +126,12 @@ func (t *Transport) addFragment(p *peer, session sessionID, fragment frame, now 
 }
 
 func (t *Transport) exceedsReassemblyLimit(p *peer) bool {
-	peerBytes := 0
-	for _, partial := range p.partialMessages {
-		peerBytes += partial.memoryBytes
-	}
-	return len(p.partialMessages) > maxPartialMessages || peerBytes > maxPeerReassemblyBytes ||
-		t.reassemblyBytes > maxReassemblyBytes && peerBytes > minPeerReassemblyBytes
+	return len(p.partialMessages) > maxPartialMessages || p.reassemblyBytes > maxPeerReassemblyBytes ||
+		t.reassemblyBytes > maxReassemblyBytes && p.reassemblyBytes > minPeerReassemblyBytes
 }
 
 func (t *Transport) removePartialMessage(p *peer, index int) {
+	p.reassemblyBytes -= p.partialMessages[index].memoryBytes
 	t.reassemblyBytes -= p.partialMessages[index].memoryBytes
 	p.partialMessages = slices.Delete(p.partialMessages, index, index+1)
 }

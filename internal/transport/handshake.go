@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	wireVersion = 1
+	wireVersion = 2
 
 	kindInitiation = 1
 	kindResponse   = 2
@@ -56,7 +56,15 @@ type initiation struct {
 func (t *Transport) sendHandshake(keys *keyPair, packet handshakePacket, to netip.AddrPort) {
 	packet.senderKey, packet.receiverKeyPrefix = keys.local.public, [8]byte(keys.remote[:])
 	data := codec.Append(make([]byte, 0, 2*maxNoiseMessageBytes), &packet)
-	t.enqueueHandshake(Packet{Address: to, Data: append(data, keys.computeMAC(t.network, data)...)})
+	t.enqueuePacket(Packet{Address: to, Data: append(data, keys.computeMAC(t.network, data)...)})
+}
+
+// sendReply sends packet to source and to p's registered address, because either may receive nothing.
+func (t *Transport) sendReply(p *peer, keys *keyPair, packet handshakePacket, source netip.AddrPort) {
+	t.sendHandshake(keys, packet, source)
+	if p.address.IsValid() && p.address != source {
+		t.sendHandshake(keys, packet, p.address)
+	}
 }
 
 func (t *Transport) newInitiation(keys *keyPair, localID sessionID, sequence uint64) (*initiation, error) {
@@ -104,7 +112,7 @@ func (t *Transport) receiveHandshake(received Packet, now instant) bool {
 		for _, other := range p.dialer.initiations {
 			other.packet.sequence = sequence
 		}
-		t.sendHandshake(keys, sent.packet, received.Address)
+		t.sendReply(p, keys, sent.packet, received.Address)
 		return true
 	}
 	return false
@@ -140,7 +148,7 @@ func (t *Transport) receiveInitiation(p *peer, keys *keyPair, packet *handshakeP
 		if reply == nil || !p.replayBucket.tryTakeToken(replayLimit, now) {
 			return false
 		}
-		t.sendHandshake(keys, *reply, source)
+		t.sendReply(p, keys, *reply, source)
 		return true
 	}
 	if !p.handshakeBucket.tryTakeToken(handshakeLimit, now) {
@@ -164,10 +172,10 @@ func (t *Transport) receiveInitiation(p *peer, keys *keyPair, packet *handshakeP
 	t.stats.Handshakes++
 	p.pending = &session{
 		sealer: newAEAD(sealer), opener: newAEAD(opener), localID: localID, remoteID: sessionID(remoteID),
-		address: source, createdAt: now, keys: keys,
+		address: p.getInitialAddress(source), createdAt: now, keys: keys,
 	}
 	p.response = &handshakePacket{kind: kindResponse, handshakeID: packet.handshakeID, sequence: packet.sequence, noiseMessage: message}
-	t.sendHandshake(keys, *p.response, source)
+	t.sendReply(p, keys, *p.response, source)
 	return true
 }
 
@@ -184,10 +192,11 @@ func (t *Transport) receiveResponse(p *peer, sent *initiation, packet *handshake
 	p.lastHeard = now
 	t.installSession(p, &session{
 		sealer: newAEAD(sealer), opener: newAEAD(opener), localID: p.dialer.localID, remoteID: sessionID(remoteID),
-		address: source, createdAt: now, keys: sent.keys,
+		address: p.getInitialAddress(source), createdAt: now, keys: sent.keys,
 	})
 	// The responder uses the session only after a first packet, and a probe repeats until it is answered.
 	t.startProbe(p, now)
+	t.checkSource(p, source, now)
 	return true
 }
 

@@ -41,7 +41,9 @@ const (
 type maintenance struct {
 	nextMaintenance, lastMaintenance instant
 	nextBackground                   instant
-	probeCursor                      int
+	probeCursor, pathCursor          int
+	// recentReductions counts the paths that were found reduced since the last backgroundInterval.
+	recentReductions int
 	// recentResponses counts the initiations answered since lastMaintenance.
 	recentResponses int
 	// receiveDelay is how long the latest packet waited in the socket. Timeouts are extended by it,
@@ -116,6 +118,7 @@ func (t *Transport) runMaintenance(now instant) {
 	if now >= t.nextBackground {
 		t.nextBackground = roundUpMaintenance(now + backgroundInterval)
 		t.probeNextSilentPeer(now)
+		t.checkDuePaths(now)
 		for _, p := range t.ring {
 			t.expirePeerState(p, now)
 		}

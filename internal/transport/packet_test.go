@@ -107,7 +107,7 @@ func TestPacketsInteroperateWithTheStandardNoiseSuite(t *testing.T) {
 	initiator := newManualTransport(t, 0, peers)
 	initiator.runMaintenance(initiator.readClock())
 	sent := initiator.findPeer(1).dialer.initiations[0]
-	private, prologue := derivePrivateKey(1), protocol.Network{}.Digest("transport-prologue", []byte{1})
+	private, prologue := derivePrivateKey(1), protocol.Network{}.Digest("transport-prologue", []byte{2})
 	responder, err := noise.NewHandshakeState(noise.Config{
 		CipherSuite: noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256), Pattern: noise.HandshakeIK,
 		Prologue: prologue[:], StaticKeypair: noise.DHKey{Private: private[:], Public: peers[1].Keys[0][:]},
@@ -119,7 +119,7 @@ func TestPacketsInteroperateWithTheStandardNoiseSuite(t *testing.T) {
 		t.Fatal(err)
 	}
 	response, opener, _, _ := responder.WriteMessage(nil, []byte{dataFlag, 0, 0})
-	if !initiator.receiveResponse(initiator.findPeer(1), sent, &handshakePacket{noiseMessage: response}, netip.AddrPort{}, initiator.readClock()) {
+	if !initiator.receiveResponse(initiator.findPeer(1), sent, &handshakePacket{noiseMessage: response}, getTestAddress(1), initiator.readClock()) {
 		t.Fatal("the response was rejected")
 	}
 	for range 2 {
@@ -130,8 +130,8 @@ func TestPacketsInteroperateWithTheStandardNoiseSuite(t *testing.T) {
 	}
 }
 
-func newFragment(messageID uint16, index, count uint8) frame {
-	data := append(binary.BigEndian.AppendUint16(nil, messageID), index, count)
+func newFragment(messageID uint32, index, count uint8) frame {
+	data := append(binary.BigEndian.AppendUint32(nil, messageID), index, count)
 	return frame{channel: Data, isFragment: true, data: append(data, make([]byte, fragmentBytes)...)}
 }
 
@@ -142,7 +142,7 @@ func TestIncompleteMessagesAreBoundedAndDoNotEvictOtherPeers(t *testing.T) {
 	receiver.addFragment(honest, sessionID{}, newFragment(1, 0, 2), now)
 	for _, flooder := range receiver.ring[1:] {
 		for index := range 1000 {
-			receiver.addFragment(flooder, sessionID{}, newFragment(uint16(index/80), uint8(index%80), 90), now)
+			receiver.addFragment(flooder, sessionID{}, newFragment(uint32(index/80), uint8(index%80), 90), now)
 		}
 	}
 	if limit := maxReassemblyBytes + peerCount*minPeerReassemblyBytes; receiver.reassemblyBytes > limit {

@@ -23,6 +23,8 @@ type peer struct {
 	lastHeard                  instant
 	roundTrip                  time.Duration
 	partialMessages            []*partialMessage
+	reassemblyBytes            int
+	path                       path
 
 	probeDue       instant
 	probeCount     uint8
@@ -32,9 +34,11 @@ type peer struct {
 
 	addressText string
 	// address is where initiations go. It is invalid until a host name resolves.
-	address  netip.AddrPort
-	keys     []protocol.PublicKey
-	keyPairs []*keyPair
+	address netip.AddrPort
+	// lookupCount counts the lookups of a host name since the peer was last reachable.
+	lookupCount int
+	keys        []protocol.PublicKey
+	keyPairs    []*keyPair
 
 	dialer *dialer
 	// response is kept for a retransmitted initiation while pending is not nil.
@@ -49,10 +53,18 @@ func compareStakes(a, b *peer) int { return cmp.Compare(b.stake, a.stake) }
 
 func (p *peer) isReachable() bool { return p.current != nil && !p.hasFailedProbe }
 
+// isUnheard reports that no packet has arrived since a probe failed.
+func (p *peer) isUnheard() bool { return p.hasFailedProbe && p.lastHeard < p.probeDue }
+
+// getInitialAddress returns where a new session sends, given the source of its handshake.
+func (p *peer) getInitialAddress(source netip.AddrPort) netip.AddrPort {
+	return cmp.Or(p.address, source)
+}
+
 func (p *peer) needsHandshake() bool { return !p.isReachable() || p.needsRekey }
 
 func (p *peer) markReachable() {
-	p.probeCount, p.hasFailedProbe = 0, false
+	p.probeCount, p.hasFailedProbe, p.lookupCount = 0, false, 0
 	if !p.needsRekey {
 		p.dialer = nil
 	}
@@ -211,7 +223,7 @@ func (t *Transport) updatePeer(p *peer, entry Peer) {
 		if address, err := netip.ParseAddrPort(entry.Address); err == nil {
 			t.setPeerAddress(p, address)
 		} else {
-			p.address = netip.AddrPort{}
+			p.address, p.lookupCount = netip.AddrPort{}, 0
 			signalWake(t.wakeResolver)
 		}
 	}

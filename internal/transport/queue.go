@@ -12,8 +12,8 @@ const (
 	// A peer with no session keeps its newest messages, up to maxWaitingBytes on each channel.
 	maxWaitingBytes = 16 << 10
 	// messageCostBytes is charged for each queued message, so that small ones are bounded too.
-	messageCostBytes    = 128
-	maxQueuedHandshakes = 4096
+	messageCostBytes   = 128
+	maxFinishedPackets = 4096
 	// Above longBroadcastPeers ready peers, a turn on the Data channel is over 8 ms away at the default rate.
 	longBroadcastPeers = 128
 )
@@ -64,7 +64,7 @@ func (f *fifo[T]) popItem() T {
 type outboundMessage struct {
 	data       []byte
 	enqueuedAt instant
-	messageID  uint16
+	messageID  uint32
 }
 
 func (m *outboundMessage) getCost() int32 { return int32(len(m.data) + messageCostBytes) }
@@ -86,9 +86,9 @@ type outbound struct {
 	// readyPeers are served in round-robin order, so that a long queue delays only its own peer.
 	readyPeers    [queueCount]fifo[*peer]
 	readyBytes    [queueCount]int
-	handshakes    fifo[Packet]
+	packets       fifo[Packet]
 	pacer         Pacer
-	nextMessageID uint16
+	nextMessageID uint32
 	sendNonce     nonce
 	// directPeers got a Data message of their own during a long broadcast. They stay in readyPeers, and
 	// also get every other Data packet, so that forwards and shard assignments do not wait for a relayed shard.
@@ -106,15 +106,14 @@ func (t *Transport) newMessage(data []byte) *outboundMessage {
 		t.logger.Error("message exceeds transport.MaxMessage", "length", len(data), "limit", MaxMessage)
 		return nil
 	}
-	if len(data) > MaxPayload {
-		t.nextMessageID++
-	}
+	t.nextMessageID++
 	return &outboundMessage{data: bytes.Clone(data), enqueuedAt: t.readClock(), messageID: t.nextMessageID}
 }
 
-func (t *Transport) enqueueHandshake(packet Packet) {
-	if t.handshakes.getLength() < maxQueuedHandshakes {
-		t.handshakes.pushItem(packet)
+// enqueuePacket queues a finished handshake or ping, ahead of every channel.
+func (t *Transport) enqueuePacket(packet Packet) {
+	if t.packets.getLength() < maxFinishedPackets {
+		t.packets.pushItem(packet)
 		signalWake(t.wakeSender)
 	}
 }

@@ -83,7 +83,7 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 	}
 	previousHighest := used.window.highest
 	plaintext, isAuthentic := used.openPacket(packet, &state.nonce)
-	if !isAuthentic {
+	if !isAuthentic || len(plaintext) == 0 {
 		return false
 	}
 	t.packetCounts.recordPacket(used.window.highest-previousHighest, now-used.lastHeard, t.receiveDelay)
@@ -94,7 +94,11 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 		p.recordRoundTrip(min(now-used.createdAt, maxRoundTrip))
 		t.installSession(p, used)
 	case p.current:
-		p.markReachable()
+		if plaintext[0]&unheardFlag == 0 {
+			p.markReachable()
+		} else {
+			t.startProbe(p, now)
+		}
 		if now-used.createdAt > sessionOverlap {
 			p.previous = nil
 		}
@@ -102,11 +106,25 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 			p.pending, p.response = nil, nil
 		}
 	}
+	if p.current != nil {
+		t.observePath(p, packet, plaintext, now)
+	}
 	return t.receiveFrames(state, p, id, plaintext, now)
 }
 
+// observePath uses the size, source and flags of an authentic packet.
+func (t *Transport) observePath(p *peer, packet Packet, plaintext []byte, now instant) {
+	if plaintext[0]&fullSizeFlag != 0 {
+		t.confirmFullPath(p, now)
+	}
+	if len(packet.Data) == MaxDatagram {
+		p.path.mustConfirm = true
+	}
+	t.checkSource(p, packet.Address, now)
+}
+
 func (t *Transport) receiveFrames(state *inbound, p *peer, id sessionID, plaintext []byte, now instant) bool {
-	for len(plaintext) > 0 {
+	for len(plaintext) > 0 && plaintext[0] != paddingByte {
 		received, rest, isValid := cutFrame(plaintext)
 		if !isValid {
 			return false

@@ -16,7 +16,7 @@ func TestHostNameCannotResolveToARefusedAddress(t *testing.T) {
 		transport := &Transport{socket: unboundSocket{}, lookupHost: func(context.Context, string, string) ([]netip.Addr, error) {
 			return []netip.Addr{netip.MustParseAddr(text)}, nil
 		}}
-		if _, err := transport.resolveAddress(t.Context(), "validator.example:7000"); (err == nil) != isValid {
+		if _, err := transport.resolveAddress(t.Context(), lookup{addressText: "validator.example:7000"}); (err == nil) != isValid {
 			t.Errorf("a name that resolves to %s gives error %v, expected validity %t", text, err, isValid)
 		}
 	}

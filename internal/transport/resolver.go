@@ -3,13 +3,14 @@ package transport
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -19,11 +20,21 @@ const (
 	maxResolveInterval = 30 * time.Second
 	lookupTimeout      = 5 * time.Second
 	concurrentLookups  = 16
+	// lookupsPerAddress is how many lookups return one address of a host before the next is tried.
+	lookupsPerAddress      = 2
+	lookupErrorLogInterval = time.Minute
 )
+
+// lookup is one host:port to resolve. attemptIndex selects among the host's addresses.
+type lookup struct {
+	addressText  string
+	attemptIndex int
+}
 
 // runResolver resolves new host names at once, and those of unreachable peers periodically.
 func (t *Transport) runResolver(ctx context.Context) {
 	interval := maxResolveInterval
+	failureLog := rate.Sometimes{Interval: lookupErrorLogInterval}
 	for {
 		select {
 		case <-ctx.Done():
@@ -35,18 +46,20 @@ func (t *Transport) runResolver(ctx context.Context) {
 		}
 		var lookups sync.WaitGroup
 		semaphore := make(chan struct{}, concurrentLookups)
-		for p, addressText := range t.listUnresolvedPeers() {
+		for p, pending := range t.startLookups() {
 			semaphore <- struct{}{}
 			lookups.Go(func() {
 				defer func() { <-semaphore }()
-				address, err := t.resolveAddress(ctx, addressText)
+				address, err := t.resolveAddress(ctx, pending)
 				if err != nil {
-					t.logger.Debug("cannot resolve a peer's address", "validator", p.id, "address", addressText, "error", err)
+					failureLog.Do(func() {
+						t.logger.Warn("cannot resolve a peer's address", "validator", p.id, "address", pending.addressText, "error", err)
+					})
 					return
 				}
 				t.mutex.Lock()
 				defer t.mutex.Unlock()
-				if p.addressText == addressText {
+				if p.addressText == pending.addressText {
 					t.setPeerAddress(p, address)
 				}
 			})
@@ -55,23 +68,25 @@ func (t *Transport) runResolver(ctx context.Context) {
 	}
 }
 
-func (t *Transport) listUnresolvedPeers() map[*peer]string {
+func (t *Transport) startLookups() map[*peer]lookup {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	unresolved := make(map[*peer]string)
+	unresolved := make(map[*peer]lookup)
 	for _, p := range t.ring {
 		if !p.address.IsValid() || !p.isReachable() {
 			if _, err := netip.ParseAddrPort(p.addressText); err != nil {
-				unresolved[p] = p.addressText
+				unresolved[p] = lookup{p.addressText, p.lookupCount / lookupsPerAddress}
+				p.lookupCount++
 			}
 		}
 	}
 	return unresolved
 }
 
-// resolveAddress returns a random address of the host, so that repeated lookups try each.
-func (t *Transport) resolveAddress(ctx context.Context, addressText string) (netip.AddrPort, error) {
-	host, portText, err := net.SplitHostPort(addressText)
+// resolveAddress returns the host's addresses in turn. IPv4 comes first, because Ethernet carries a datagram
+// of MaxDatagram bytes only with its shorter header.
+func (t *Transport) resolveAddress(ctx context.Context, pending lookup) (netip.AddrPort, error) {
+	host, portText, err := net.SplitHostPort(pending.addressText)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
@@ -95,5 +110,6 @@ func (t *Transport) resolveAddress(ctx context.Context, addressText string) (net
 	if len(addresses) == 0 {
 		return netip.AddrPort{}, fmt.Errorf("host %q has no unicast %s address", host, family)
 	}
-	return netip.AddrPortFrom(addresses[rand.IntN(len(addresses))], uint16(port)), nil
+	slices.SortFunc(addresses, func(a, b netip.Addr) int { return a.Unmap().Compare(b.Unmap()) })
+	return netip.AddrPortFrom(addresses[pending.attemptIndex%len(addresses)], uint16(port)), nil
 }

@@ -66,8 +66,8 @@ func (t *Transport) buildPackets(packets []Packet) (count int, due instant) {
 		t.stats.SentBytes += uint64(length)
 		count++
 	}
-	for count < len(packets) && t.handshakes.getLength() > 0 {
-		queued := t.handshakes.popItem()
+	for count < len(packets) && t.packets.getLength() > 0 {
+		queued := t.packets.popItem()
 		packets[count].Address, packets[count].Data = queued.Address, append(packets[count].Data[:0], queued.Data...)
 		recordPacket()
 	}
@@ -144,38 +144,53 @@ func (t *Transport) buildDataPacket(p *peer, packet *Packet, now instant) bool {
 	var frameBytes [queueCount]int
 	for _, channel := range t.getChannelOrder() {
 		length := len(data)
-		data = t.appendFrames(data, channel, &p.queues[channel], now)
+		data = t.appendFrames(data, p, channel, now)
 		frameBytes[channel] = len(data) - length
 	}
 	t.dataLeadBytes = min(max(t.dataLeadBytes+frameBytes[Data]-frameBytes[Fetch], -MaxDatagram), MaxDatagram)
 	if len(data) == dataHeaderBytes {
 		return false
 	}
-	packet.Address, packet.Data = p.current.address, p.current.sealPacket(data, &t.sendNonce)
-	if p.current.sendCounter >= rekeyPackets {
-		p.needsRekey = true
-	}
+	packet.Address, packet.Data = p.current.address, t.sealFrames(p, p.path.padForConfirmation(data, now))
 	return true
 }
 
-func (t *Transport) appendFrames(packet []byte, channel Channel, queue *sendQueue, now instant) []byte {
+// sealFrames sets the packet flags and encrypts packet for p's current session.
+func (t *Transport) sealFrames(p *peer, packet []byte) []byte {
+	if p.path.mustConfirm {
+		packet[dataHeaderBytes] |= fullSizeFlag
+		p.path.mustConfirm = false
+	}
+	if p.isUnheard() {
+		packet[dataHeaderBytes] |= unheardFlag
+	}
+	if p.current.sendCounter >= rekeyPackets {
+		p.needsRekey = true
+	}
+	return p.current.sealPacket(packet, &t.sendNonce)
+}
+
+func (t *Transport) appendFrames(packet []byte, p *peer, channel Channel, now instant) []byte {
+	queue, maxDatagram := &p.queues[channel], p.path.getMaxDatagram()
+	maxPayload := maxDatagram - packetOverheadBytes
+	maxFragment := maxPayload - fragmentHeaderBytes
 	for t.dropExpiredMessages(channel, queue, now); queue.getLength() > 0; {
 		message := queue.peekItem()
-		freeBytes := MaxDatagram - tagBytes - frameHeaderBytes - len(packet)
-		if len(message.data) <= MaxPayload {
+		freeBytes := maxDatagram - tagBytes - frameHeaderBytes - len(packet)
+		if len(message.data) <= maxPayload {
 			if len(message.data) > freeBytes {
 				break
 			}
 			packet = append(appendFrameHeader(packet, channel, 0, len(message.data)), message.data...)
 		} else {
-			fragment := message.data[int(queue.nextFragment)*fragmentBytes:]
-			fragment = fragment[:min(len(fragment), fragmentBytes)]
+			fragment := message.data[int(queue.nextFragment)*maxFragment:]
+			fragment = fragment[:min(len(fragment), maxFragment)]
 			if fragmentHeaderBytes+len(fragment) > freeBytes {
 				break
 			}
-			fragmentCount := uint8((len(message.data) + fragmentBytes - 1) / fragmentBytes)
+			fragmentCount := uint8((len(message.data) + maxFragment - 1) / maxFragment)
 			packet = appendFrameHeader(packet, channel, fragmentFlag, fragmentHeaderBytes+len(fragment))
-			packet = append(binary.BigEndian.AppendUint16(packet, message.messageID), queue.nextFragment, fragmentCount)
+			packet = append(binary.BigEndian.AppendUint32(packet, message.messageID), queue.nextFragment, fragmentCount)
 			packet = append(packet, fragment...)
 			if queue.nextFragment++; queue.nextFragment < fragmentCount {
 				break

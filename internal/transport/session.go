@@ -38,12 +38,13 @@ type session struct {
 	sealer, opener    cipher.AEAD
 	localID, remoteID sessionID
 	sendCounter       uint32
-	// address follows the source of the newest authenticated packet.
-	address   netip.AddrPort
-	createdAt instant
-	lastHeard instant
-	keys      *keyPair
-	window    replayWindow
+	// address is the peer's registered address, or the latest source address that answered a ping.
+	address      netip.AddrPort
+	addressCheck addressCheck
+	createdAt    instant
+	lastHeard    instant
+	keys         *keyPair
+	window       replayWindow
 }
 
 // newAEAD returns the cipher of state. noise.CipherState itself allocates for every message.
@@ -87,9 +88,6 @@ func (s *session) openPacket(packet Packet, scratch *nonce) ([]byte, bool) {
 	plaintext, err := s.opener.Open(ciphertext[:0], scratch[:], ciphertext, header)
 	if err != nil {
 		return nil, false
-	}
-	if counter >= s.window.highest {
-		s.address = packet.Address
 	}
 	s.window.markSeen(counter)
 	return plaintext, true

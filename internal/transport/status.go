@@ -16,9 +16,11 @@ const (
 	backgroundSilence  = 5 * time.Second
 	maxRoundTrip       = 10 * time.Second
 
-	controlPing  = 1
-	controlPong  = 2
-	controlBytes = 1 + 8
+	controlPing = 1
+	controlPong = 2
+	// controlLimitPing is a ping whose sender has lost a padded probe.
+	controlLimitPing = 3
+	controlBytes     = 1 + 8
 )
 
 // PeerStatus describes the link to one peer.
@@ -49,6 +51,9 @@ type Stats struct {
 	Handshakes uint64
 	// ConnectedPeers is the current number of peers with a session.
 	ConnectedPeers int
+	// ReducedPathPeers is the current number of reachable peers whose path drops datagrams of MaxDatagram
+	// bytes. UnusablePathPeers counts those whose path MTU is below MinPathMTU.
+	ReducedPathPeers, UnusablePathPeers int
 }
 
 // GetStats returns the counters.
@@ -60,6 +65,12 @@ func (t *Transport) GetStats() Stats {
 	for _, p := range t.ring {
 		if p.current != nil {
 			stats.ConnectedPeers++
+		}
+		if p.isReachable() && p.path.isReduced() {
+			stats.ReducedPathPeers++
+		}
+		if p.isReachable() && p.path.isUnusable() {
+			stats.UnusablePathPeers++
 		}
 	}
 	return stats
@@ -137,8 +148,12 @@ func (t *Transport) probeNextSilentPeer(now instant) {
 	}
 }
 
+func appendControl(buffer []byte, kind byte, timestamp instant) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, kind), uint64(timestamp))
+}
+
 func (t *Transport) sendControl(p *peer, kind byte, timestamp, now instant) {
-	data := binary.BigEndian.AppendUint64(append(make([]byte, 0, controlBytes), kind), uint64(timestamp))
+	data := appendControl(make([]byte, 0, controlBytes), kind, timestamp)
 	t.enqueueMessage(controlChannel, p, &outboundMessage{data: data, enqueuedAt: now})
 }
 
@@ -150,11 +165,22 @@ func (t *Transport) receiveControl(p *peer, message []byte, now instant) {
 	switch {
 	case message[0] == controlPing:
 		t.sendControl(p, controlPong, timestamp, now)
+	case message[0] == controlLimitPing:
+		t.sendControl(p, controlPong, timestamp, now)
+		t.checkReversePath(p, now)
 	case message[0] == controlPong && timestamp <= now && timestamp > now-maxRoundTrip:
 		p.recordRoundTrip(now - timestamp)
+		if p.current == nil {
+			return
+		}
 		// After simultaneous handshakes the two sides may send on different sessions.
-		if p.current != nil && timestamp >= p.current.createdAt {
+		if timestamp >= p.current.createdAt {
 			p.markReachable()
 		}
+		if check := &p.current.addressCheck; timestamp == check.pingedAt {
+			p.current.address = check.source
+			*check = addressCheck{}
+		}
+		t.receivePathPong(p, timestamp, now)
 	}
 }

@@ -37,8 +37,8 @@ func (c Channel) String() string {
 }
 
 const (
-	// MaxPayload is the largest message that fits one datagram.
-	MaxPayload = MaxDatagram - dataHeaderBytes - tagBytes - frameHeaderBytes
+	// MaxPayload is the largest message that fits one datagram, on a path with the full MTU.
+	MaxPayload = MaxDatagram - packetOverheadBytes
 	// MaxMessage is the largest message. One above MaxPayload is lost if any of its fragments is.
 	MaxMessage = 128 << 10
 )

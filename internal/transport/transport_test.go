@@ -110,7 +110,7 @@ func TestMessagesOfEverySizeSurviveReordering(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := transporttest.NewCluster(t, 2, transporttest.Conditions{Jitter: 300 * time.Millisecond})
 		received := recordMessages(cluster.Transports[1])
-		lengths := []int{0, 1, transport.MaxPayload - 1, transport.MaxPayload, transport.MaxPayload + 1, 2886, 2887, 50_000, transport.MaxMessage}
+		lengths := []int{0, 1, transport.MaxPayload - 1, transport.MaxPayload, transport.MaxPayload + 1, 2882, 2883, 50_000, transport.MaxMessage}
 		for _, length := range append(lengths, transport.MaxMessage+1) {
 			cluster.Transports[0].Multicast(transport.Data, []protocol.ValidatorID{0, 1, 9999}, newRandomBytes(length))
 		}
