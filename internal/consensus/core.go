@@ -119,7 +119,7 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 		c.counters.ReceivedBytes[e.Message.Kind()] += uint64(e.Size)
 		c.handleMessage(e)
 	case RecordSaved:
-		c.handleRecordSaved()
+		c.handleRecordSaved(e)
 	case BlockBuilt:
 		c.handleBlockBuilt(e.Block)
 	case BlockValidated:

@@ -30,7 +30,11 @@ type MessageReceived struct {
 }
 
 // RecordSaved reports that the last SaveRecord is durable.
-type RecordSaved struct{}
+type RecordSaved struct {
+	// IncompleteManifests has the hash of each retained manifest of which the driver has lost a batch. A prepare
+	// vote for such a block is not sent, and the block is validated again.
+	IncompleteManifests []protocol.Hash
+}
 
 // BlockBuilt answers BuildBlock. The block counts as validated.
 type BlockBuilt struct {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -105,9 +106,21 @@ func (c *Core) saveRecord() {
 	c.emit(saved.buildSaveAction())
 }
 
-func (c *Core) handleRecordSaved() {
+func (c *Core) handleRecordSaved(e RecordSaved) {
 	votes := c.recorder.savingVotes
 	c.recorder.isSaving, c.recorder.savingVotes = false, nil
+	r := c.current
+	for _, block := range r.retained {
+		if !slices.Contains(e.IncompleteManifests, block.body.Header.ManifestHash) {
+			continue
+		}
+		if block.validity == validityValid {
+			block.validity = validityUnknown
+		}
+		if prepare := &r.period.prepare; prepare.block == block.hash {
+			votes = slices.DeleteFunc(votes, func(vote *ownVote) bool { return vote == prepare })
+		}
+	}
 	for _, vote := range votes {
 		c.signVote(vote)
 	}

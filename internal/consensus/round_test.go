@@ -28,6 +28,32 @@ func TestVotesWaitForDurableRecord(t *testing.T) {
 	expectSent[*consensus.TimeoutVote](f, true, "after its record")
 }
 
+func TestLostBatchCancelsOnlyThePrepareVoteOfItsBlock(t *testing.T) {
+	for _, isOwnBlock := range []bool{true, false} {
+		f := newVotingFixture(t, 9)
+		f.defersSaves = true
+		proposal := f.buildProposal(initialWall)
+		f.selectProposal(proposal, 0)
+		f.takeActions()
+		incomplete := protocol.Hash{1}
+		if isOwnBlock {
+			incomplete = proposal.Body.Block.Header.ManifestHash
+		}
+		f.handle(consensus.RecordSaved{IncompleteManifests: []protocol.Hash{incomplete}})
+		isRevalidated := slices.ContainsFunc(f.actions, func(action consensus.Action) bool {
+			_, isValidation := action.(consensus.ValidateBlock)
+			return isValidation
+		})
+		if isRevalidated != isOwnBlock {
+			t.Errorf("a second validation is %t, expected %t", isRevalidated, isOwnBlock)
+		}
+		expectSent[*consensus.PrepareVote](f, !isOwnBlock, "after a record with an incomplete manifest")
+		f.wait(time.Minute)
+		f.handle(consensus.RecordSaved{IncompleteManifests: []protocol.Hash{incomplete}})
+		expectSent[*consensus.TimeoutVote](f, true, "after a record with an incomplete manifest")
+	}
+}
+
 func TestNoCommitAfterTimeout(t *testing.T) {
 	f := newVotingFixture(t, 9)
 	f.wait(time.Minute)

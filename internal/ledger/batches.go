@@ -3,77 +3,14 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	// A smaller batch is written only when a vote or a block needs it: the file system releases whole
-	// pages, so most of its space could not be given back.
-	minEagerWriteBytes = 16 << 10
-	// maxRecentBatches bounds the certified batches that can be found without their height.
-	maxRecentBatches = 2048
-)
-
-// batchPool holds the batches that a manifest may list.
-type batchPool struct {
-	mutex   sync.Mutex
-	pending map[protocol.Hash]*preparedBatch
-	// retained has the batches of the vote record. deferredDrops are dropped once they leave it.
-	retained      map[protocol.Hash]store.Address
-	deferredDrops map[protocol.Hash]struct{}
-
-	recent      map[protocol.Hash]recentBatch
-	recentOrder []protocol.Hash // oldest first
-}
-
-type recentBatch struct {
-	height  uint64
-	address store.Address
-}
-
-func newBatchPool() *batchPool {
-	return &batchPool{
-		pending:       make(map[protocol.Hash]*preparedBatch),
-		retained:      make(map[protocol.Hash]store.Address),
-		deferredDrops: make(map[protocol.Hash]struct{}),
-		recent:        make(map[protocol.Hash]recentBatch),
-	}
-}
-
-func (p *batchPool) findBatch(hash protocol.Hash) (*preparedBatch, recentBatch) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.pending[hash], p.recent[hash]
-}
-
-// keepIfHeld reports whether the pool holds the batch, and cancels a deferred drop. It needs p.mutex.
-func (p *batchPool) keepIfHeld(hash protocol.Hash) bool {
-	delete(p.deferredDrops, hash)
-	return p.pending[hash] != nil || p.recent[hash].address != 0
-}
-
-// markCertified moves the batches of a block from pending to recent.
-func (p *batchPool) markCertified(record *blockRecord) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for index, hash := range record.Manifest {
-		delete(p.pending, hash)
-		delete(p.deferredDrops, hash)
-		p.recent[hash] = recentBatch{height: record.Header.Height, address: record.batchAddresses[index]}
-		p.recentOrder = append(p.recentOrder, hash)
-	}
-	for len(p.recentOrder) > maxRecentBatches {
-		if hash := p.recentOrder[0]; p.recent[hash].height < record.Header.Height {
-			delete(p.recent, hash)
-		}
-		p.recentOrder = p.recentOrder[1:]
-	}
-}
+// A smaller batch is written only when a vote or a block needs it: the file system releases whole pages, so
+// most of its space could not be given back.
+const minEagerWriteBytes = 16 << 10
 
 // AddBatch hashes the entries of a batch with valid signatures, looks up their IDs and accounts, and starts
 // to write it. It is idempotent. The caller bounds the pending batches; Commit removes those of its block.
@@ -81,11 +18,7 @@ func (l *Ledger) AddBatch(batch *protocol.Batch) error {
 	if err := l.checkWritable(); err != nil {
 		return err
 	}
-	pool := l.batches
-	pool.mutex.Lock()
-	isHeld := pool.keepIfHeld(batch.Hash)
-	pool.mutex.Unlock()
-	if isHeld {
+	if held := l.batches.findBatch(batch.Hash); held.isPendingOrCertified() {
 		return nil
 	}
 	prepared := prepareBatch(l.network, batch)
@@ -95,64 +28,71 @@ func (l *Ledger) AddBatch(batch *protocol.Batch) error {
 	if err != nil {
 		return err
 	}
-	if len(batch.Encoded) >= minEagerWriteBytes {
-		if _, err := prepared.appendTo(l.log, false); err != nil {
-			return l.fail(fmt.Errorf("store batch %s: %w", batch.Hash, err))
+	if record := l.batches.addPending(prepared); record != nil && len(batch.Encoded) >= minEagerWriteBytes {
+		if _, err := record.writeTo(l.log); err != nil {
+			return l.fail(err)
 		}
-	}
-	pool.mutex.Lock()
-	if isHeld = pool.keepIfHeld(batch.Hash); !isHeld {
-		pool.pending[batch.Hash] = prepared
-	}
-	pool.mutex.Unlock()
-	if isHeld {
-		prepared.discardFrom(l.log)
 	}
 	return nil
 }
 
-// DropBatch removes a pending batch and releases its disk space. For a batch that the vote record
-// retains, it takes effect when a later record no longer does.
+// DropBatch ends a batch's pending state and frees its memory. A batch that RetainBatches or the vote record
+// lists stays available from the disk. The space of any other is released.
 func (l *Ledger) DropBatch(hash protocol.Hash) {
-	pool := l.batches
-	pool.mutex.Lock()
-	batch := pool.pending[hash]
-	if _, isRetained := pool.retained[hash]; isRetained && batch != nil {
-		pool.deferredDrops[hash], batch = struct{}{}, nil
-	} else {
-		delete(pool.pending, hash)
-	}
-	pool.mutex.Unlock()
-	if batch != nil {
-		batch.discardFrom(l.log)
-	}
-}
-
-// HasBatch reports whether the batch is pending or recently certified, so that Execute can use it.
-func (l *Ledger) HasBatch(hash protocol.Hash) bool {
-	pending, recent := l.batches.findBatch(hash)
-	return pending != nil || recent.address != 0
-}
-
-// GetBatch returns the encoding of a pending or recently certified batch, ErrNotFound or a *DamageError.
-func (l *Ledger) GetBatch(hash protocol.Hash) ([]byte, error) {
-	pending, recent := l.batches.findBatch(hash)
+	record, isRetained := l.batches.dropPending(hash)
 	switch {
-	case pending != nil:
-		return pending.Encoded, nil
-	case recent.address == 0:
+	case record == nil:
+	case !isRetained:
+		record.discardFrom(l.log)
+	case l.checkWritable() == nil:
+		if _, err := record.writeTo(l.log); err != nil {
+			_ = l.fail(err)
+		}
+	}
+}
+
+// RetainBatches keeps the batches of manifest until the block at height is applied, including those that
+// arrive later. Only damage can remove one before that. It reports whether all are held, or height is applied.
+func (l *Ledger) RetainBatches(height uint64, manifest protocol.Manifest) (isComplete bool) {
+	return l.batches.retainManifest(height, manifest)
+}
+
+// HasBatch reports whether the batch is pending, retained or recently certified, so that Execute can use it.
+func (l *Ledger) HasBatch(hash protocol.Hash) bool { return l.batches.findBatch(hash).record != nil }
+
+// GetBatch returns the encoding of a batch for which HasBatch holds, ErrNotFound or a *DamageError.
+func (l *Ledger) GetBatch(hash protocol.Hash) ([]byte, error) {
+	held := l.batches.findBatch(hash)
+	switch {
+	case held.pending != nil:
+		return held.pending.Encoded, nil
+	case held.record == nil:
 		return nil, fmt.Errorf("batch %s: %w", hash, ErrNotFound)
 	}
-	return l.readBatchAt(recent.height, hash, recent.address)
+	encoded, err := held.record.readFrom(l.log)
+	return encoded, l.reportRecordDamage(held.record, err)
 }
 
-// ListPendingBatches returns the pending batches. Right after Open they are those that the vote record retains.
-func (l *Ledger) ListPendingBatches() []*protocol.Batch {
-	l.batches.mutex.Lock()
-	defer l.batches.mutex.Unlock()
-	var batches []*protocol.Batch
-	for _, batch := range l.batches.pending {
-		batches = append(batches, batch.Batch)
+// reportRecordDamage returns err unless it is damage. The batch then counts as missing, and the result is a
+// *DamageError for a certified batch, and ErrNotFound for any other.
+func (l *Ledger) reportRecordDamage(record *batchRecord, err error) error {
+	if !errors.Is(err, store.ErrDamaged) {
+		return err
+	}
+	l.batches.forgetRecord(record)
+	if record.certifiedHeight == 0 {
+		return fmt.Errorf("batch %s: %w: %w", record.hash, ErrNotFound, err)
+	}
+	return l.reportDamage(Damage{Height: record.certifiedHeight, Batch: record.hash}, err)
+}
+
+// ListPendingBatches returns the pending batches. Right after Open they are the latest that the vote record
+// retains, up to the size of one block.
+func (l *Ledger) ListPendingBatches() (batches []*protocol.Batch) {
+	for _, held := range l.batches.listBatches() {
+		if held.pending != nil {
+			batches = append(batches, held.pending.Batch)
+		}
 	}
 	return batches
 }
@@ -160,7 +100,7 @@ func (l *Ledger) ListPendingBatches() []*protocol.Batch {
 // HasNewTransfer reports whether a pending batch has an entry that would take a position in a child of
 // the head with the given timestamp.
 func (l *Ledger) HasNewTransfer(hash protocol.Hash, timestamp protocol.Time) bool {
-	batch, _ := l.batches.findBatch(hash)
+	batch := l.batches.findBatch(hash).pending
 	if batch == nil {
 		return false
 	}
@@ -180,28 +120,25 @@ func (l *Ledger) HasNewTransfer(hash protocol.Hash, timestamp protocol.Time) boo
 	return false
 }
 
-// parseStoredBatch reads a batch from the log, or returns store.ErrDamaged.
-func (l *Ledger) parseStoredBatch(hash protocol.Hash, address store.Address) (*protocol.Batch, error) {
-	encoded, err := l.log.Read(address, getBatchLabel(hash))
+// parseStoredBatch reads the batch of record, or returns store.ErrDamaged.
+func (l *Ledger) parseStoredBatch(record *batchRecord) (*protocol.Batch, error) {
+	encoded, err := record.readFrom(l.log)
 	if err != nil {
 		return nil, err
 	}
 	batch, err := protocol.ParseBatch(l.network, encoded)
-	if err != nil || batch.Hash != hash {
-		return nil, fmt.Errorf("%w: the record at %s is not batch %s", store.ErrDamaged, address, hash)
+	if err != nil || batch.Hash != record.hash {
+		return nil, fmt.Errorf("%w: the record of batch %s has other content", store.ErrDamaged, record.hash)
 	}
 	return batch, nil
 }
 
-// loadBatch prepares a batch that is in the log, and that a block record may refer to.
-func (l *Ledger) loadBatch(hash protocol.Hash, address store.Address) (*preparedBatch, error) {
-	batch, err := l.parseStoredBatch(hash, address)
+func (l *Ledger) loadBatch(record *batchRecord) (*preparedBatch, error) {
+	batch, err := l.parseStoredBatch(record)
 	if err != nil {
 		return nil, err
 	}
-	prepared := prepareBatch(l.network, batch)
-	prepared.address, prepared.isPermanent = address, true
-	return prepared, nil
+	return prepareBatch(l.network, batch), nil
 }
 
 func (l *Ledger) collectBatches(manifest protocol.Manifest) ([]*preparedBatch, error) {
@@ -235,55 +172,13 @@ func (l *Ledger) collectBatches(manifest protocol.Manifest) ([]*preparedBatch, e
 
 // findOrLoadBatch returns nil if the batch needs AddBatch.
 func (l *Ledger) findOrLoadBatch(hash protocol.Hash) (*preparedBatch, error) {
-	pending, recent := l.batches.findBatch(hash)
-	if pending != nil || recent.address == 0 {
-		return pending, nil
+	held := l.batches.findBatch(hash)
+	if held.pending != nil || held.record == nil {
+		return held.pending, nil
 	}
-	batch, err := l.loadBatch(hash, recent.address)
-	if errors.Is(err, store.ErrDamaged) {
-		_ = l.reportDamage(Damage{Height: recent.height, Batch: hash}, err)
+	batch, err := l.loadBatch(held.record)
+	if err = l.reportRecordDamage(held.record, err); errors.Is(err, store.ErrDamaged) {
 		return nil, nil
 	}
 	return batch, err
-}
-
-// retainBatches adds the batches of manifests to the retained set, and returns those that are pending.
-// A batch that is already retained may be absent, because damage at start-up must not block later votes.
-func (p *batchPool) retainBatches(manifests []protocol.Manifest) (map[protocol.Hash]store.Address, []*preparedBatch, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	addresses := make(map[protocol.Hash]store.Address)
-	var pending []*preparedBatch
-	var missing []protocol.Hash
-	for _, hash := range slices.Concat(manifests...) {
-		address, wasRetained := p.retained[hash]
-		if batch := p.pending[hash]; batch != nil {
-			pending = append(pending, batch)
-		} else if recent := p.recent[hash]; recent.address != 0 {
-			address = recent.address
-		} else if !wasRetained {
-			missing = append(missing, hash)
-		}
-		addresses[hash] = address
-	}
-	if missing != nil {
-		return nil, nil, &MissingBatchesError{Hashes: missing}
-	}
-	maps.Copy(p.retained, addresses)
-	return addresses, pending, nil
-}
-
-// replaceRetained sets the retained set, and returns the batches whose deferred drop took effect.
-func (p *batchPool) replaceRetained(addresses map[protocol.Hash]store.Address) (dropped []*preparedBatch) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.retained = addresses
-	for hash := range p.deferredDrops {
-		if _, isRetained := addresses[hash]; !isRetained {
-			dropped = append(dropped, p.pending[hash])
-			delete(p.pending, hash)
-			delete(p.deferredDrops, hash)
-		}
-	}
-	return dropped
 }

@@ -69,12 +69,9 @@ func (l *Ledger) checkChild(block *protocol.Block, execution *Execution) error {
 
 func (l *Ledger) commitBlock(block *protocol.CertifiedBlock, execution *Execution) (err error) {
 	record := &blockRecord{CertifiedBlock: *block, batchAddresses: make([]store.Address, len(execution.batches))}
-	for index, batch := range execution.batches {
-		// The batch may have been dropped and added again since the execution.
-		if pending, _ := l.batches.findBatch(batch.Hash); pending != nil {
-			batch = pending
-		}
-		if record.batchAddresses[index], err = batch.appendTo(l.log, true); err != nil {
+	for index, stored := range l.batches.claimRecords(block.Header.Height, execution.batches) {
+		stored.setPermanent(true)
+		if record.batchAddresses[index], err = stored.writeTo(l.log); err != nil {
 			return err
 		}
 	}
@@ -118,7 +115,7 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executio
 	if err := l.index.writeBlock(row, record, execution); err != nil {
 		return err
 	}
-	l.batches.markCertified(record)
+	released := l.batches.markCertified(record)
 	for _, batchAddress := range record.batchAddresses {
 		l.highestBatchAddress = max(l.highestBatchAddress, batchAddress)
 	}
@@ -137,6 +134,7 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executio
 	execution.parent = nil
 	l.mutex.Unlock()
 
+	l.discardRecords(released)
 	l.startCheckpointIfDue(address)
 	return nil
 }

@@ -62,11 +62,9 @@ func (l *Ledger) reportDamage(damage Damage, err error) error {
 	if damage.Height <= l.Head().Header.Height {
 		l.damage.addObject(damage)
 	}
-	if !damage.IsBlock() {
-		// HasBatch must now be false, so that a proposal that lists the batch makes it be fetched.
-		l.batches.mutex.Lock()
-		delete(l.batches.recent, damage.Batch)
-		l.batches.mutex.Unlock()
+	// HasBatch must now be false, so that a proposal that lists the batch makes it be fetched.
+	if record := l.batches.findBatch(damage.Batch).record; record != nil && record.certifiedHeight != 0 {
+		l.batches.forgetRecord(record)
 	}
 	return &DamageError{Damage: damage, Cause: err}
 }

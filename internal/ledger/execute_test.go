@@ -132,9 +132,6 @@ func TestInvalidOrStaleBlockIsRefusedWithoutFailure(t *testing.T) {
 	if _, err = f.Execute(nil, 5000, protocol.Manifest{batch.Hash, absent.Hash}); !errors.As(err, &missing) || !slices.Equal(missing.Hashes, []protocol.Hash{absent.Hash}) {
 		t.Errorf("a missing batch gives %v", err)
 	}
-	if err = f.SaveVoteRecord([]byte{1}, protocol.Manifest{absent.Hash}); !errors.As(err, &missing) || f.LoadVoteRecord().Record != nil {
-		t.Errorf("a vote for a missing batch gives %v", err)
-	}
 	var oversized []*protocol.Batch
 	for byteCount := 0; byteCount <= protocol.MaxBlockBytes; byteCount += len(oversized[0].Encoded) {
 		oversized = append(oversized, f.buildRandomBatch(60, protocol.MaxReferenceBytes))

@@ -48,7 +48,7 @@ type Ledger struct {
 	directory  *dataDirectory
 	log        *store.Log
 	index      *index
-	batches    *batchPool
+	batches    *batchTable
 	damage     damageList
 	entryTrees entryTreeCache
 
@@ -122,7 +122,7 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 	l := &Ledger{
 		genesis: genesis, network: directory.network, limits: limits, directory: directory,
 		index:         &index{fileSystem: fileSystem, directory: directory.getPath(indexName), secret: directory.secret},
-		batches:       newBatchPool(),
+		batches:       newBatchTable(),
 		damage:        damageList{objects: make(map[Damage]struct{}), found: make(chan struct{}, 1)},
 		headChanged:   make(chan struct{}),
 		mergeRequests: make(chan struct{}, 1),
@@ -147,8 +147,10 @@ func (l *Ledger) Close() (err error) {
 		defer l.voteMutex.Unlock()
 		l.checkpointWriter.Wait()
 		l.backgroundTasks.Wait()
-		for _, batch := range l.ListPendingBatches() {
-			l.DropBatch(batch.Hash)
+		for _, held := range l.batches.listBatches() {
+			if held.record != nil && !held.isInVoteRecord {
+				held.record.discardFrom(l.log)
+			}
 		}
 		err = l.index.Close()
 		if l.log != nil {

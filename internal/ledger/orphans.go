@@ -2,10 +2,8 @@ package ledger
 
 import (
 	"errors"
-	"maps"
 	"math"
 	"path/filepath"
-	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -44,12 +42,12 @@ func (p *pendingList) Code(c *codec.Coder) {
 
 // buildPendingList needs l.commitMutex, and the checkpoint of the head.
 func (l *Ledger) buildPendingList(state *checkpoint) *pendingList {
-	l.batches.mutex.Lock()
-	batches := slices.Collect(maps.Values(l.batches.pending))
-	l.batches.mutex.Unlock()
 	list := &pendingList{height: state.header.Height}
-	for _, batch := range batches {
-		if address := batch.getReleasableAddress(); address != 0 && address < max(state.scanStart, state.highestBatchAddress) {
+	for _, held := range l.batches.listBatches() {
+		if held.record == nil {
+			continue
+		}
+		if address := held.record.getReleasableAddress(); address != 0 && address < max(state.scanStart, state.highestBatchAddress) {
 			list.addresses = append(list.addresses, address)
 		}
 	}
@@ -86,9 +84,13 @@ func (l *Ledger) releaseOrphans(orphans *orphanCandidates) {
 	if height := l.head.Header.Height; height < l.storedHeight || height < l.unapplied.getLastHeight() {
 		return
 	}
-	for hash, address := range l.batches.retained {
-		if _, isOrphan := orphans.addresses[address]; isOrphan && l.batches.pending[hash] != nil {
-			l.batches.pending[hash].isPermanent = false
+	for _, held := range l.batches.listBatches() {
+		if held.record == nil {
+			continue
+		}
+		address := held.record.address
+		if _, isOrphan := orphans.addresses[address]; isOrphan && held.record.certifiedHeight == 0 {
+			held.record.setPermanent(false)
 		}
 		delete(orphans.addresses, address)
 	}

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
-	"sync"
 	"sync/atomic"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
@@ -21,11 +19,6 @@ type preparedBatch struct {
 	*protocol.Batch
 	entries  []preparedEntry
 	prefetch atomic.Pointer[prefetch]
-
-	storeMutex sync.Mutex
-	address    store.Address // 0 until it is in the log
-	// isPermanent means that a block record may refer to address, so the space is never released.
-	isPermanent bool
 }
 
 type preparedEntry struct {
@@ -133,48 +126,4 @@ func (l *Ledger) refreshPrefetch(batch *preparedBatch) (*prefetch, error) {
 	}
 	batch.prefetch.Store(fresh)
 	return fresh, nil
-}
-
-// Kinds of log records.
-const (
-	recordBatch = iota + 1
-	recordBlock
-)
-
-func getBatchLabel(hash protocol.Hash) store.Label {
-	return store.Label{Kind: recordBatch, ID: binary.BigEndian.Uint64(hash[:])}
-}
-
-// appendTo returns the batch's address in log, and appends it first if it has none.
-func (b *preparedBatch) appendTo(log *store.Log, isPermanent bool) (address store.Address, err error) {
-	b.storeMutex.Lock()
-	defer b.storeMutex.Unlock()
-	b.isPermanent = b.isPermanent || isPermanent
-	if b.address == 0 {
-		if address, err = log.Append(getBatchLabel(b.Hash), b.Encoded); err != nil {
-			return 0, err
-		}
-		b.address = address
-	}
-	return b.address, nil
-}
-
-// getReleasableAddress returns 0 if the batch is not in the log, or a block record may refer to it.
-func (b *preparedBatch) getReleasableAddress() store.Address {
-	b.storeMutex.Lock()
-	defer b.storeMutex.Unlock()
-	if b.isPermanent {
-		return 0
-	}
-	return b.address
-}
-
-// discardFrom releases the batch's space in log. An execution that still holds it appends it again on commit.
-func (b *preparedBatch) discardFrom(log *store.Log) {
-	b.storeMutex.Lock()
-	defer b.storeMutex.Unlock()
-	if b.address != 0 && !b.isPermanent {
-		log.Discard(b.address, len(b.Encoded))
-		b.address = 0
-	}
 }

@@ -97,7 +97,7 @@ func (l *Ledger) buildEntryTree(height uint64) (*entryTree, error) {
 	salts, leaves := make([]protocol.Hash, 0, len(rows)), make([]protocol.Hash, 0, len(rows))
 	for batchIndex, hash := range record.Manifest {
 		address := record.batchAddresses[batchIndex]
-		batch, err := l.parseStoredBatch(hash, address)
+		batch, err := l.parseStoredBatch(&batchRecord{hash: hash, address: address})
 		if err != nil {
 			return nil, l.reportDamage(Damage{Height: height, Batch: hash}, err)
 		}

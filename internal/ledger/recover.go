@@ -171,7 +171,7 @@ func (l *Ledger) loadBlock(height uint64, address store.Address) (*blockRecord, 
 	}
 	batches := make([]*preparedBatch, len(record.Manifest))
 	for index, hash := range record.Manifest {
-		if batches[index], err = l.loadBatch(hash, record.batchAddresses[index]); err != nil {
+		if batches[index], err = l.loadBatch(&batchRecord{hash: hash, address: record.batchAddresses[index]}); err != nil {
 			return nil, nil, err
 		}
 	}

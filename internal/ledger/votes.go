@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -40,17 +40,25 @@ func (l *Ledger) openVotes() error {
 		return err
 	}
 	l.voteState = file.VoteState
-	for _, retained := range file.retained {
-		l.batches.retained[retained.hash] = retained.address
+	pendingBytes := 0
+	for _, retained := range slices.Backward(file.retained) {
 		if l.HasBatch(retained.hash) {
+			l.batches.restoreVoteBatch(retained.hash, nil, nil)
 			continue
 		}
-		// A damaged batch is left out. If its block is certified, it is fetched like any missing batch.
-		if batch, err := l.loadBatch(retained.hash, retained.address); err == nil {
-			l.batches.pending[retained.hash] = batch
-		} else if !errors.Is(err, store.ErrDamaged) {
+		// An older block may refer to the record, until releaseOrphans shows that none does.
+		record := &batchRecord{hash: retained.hash, address: retained.address, isPermanent: true}
+		batch, err := l.parseStoredBatch(record)
+		if errors.Is(err, store.ErrDamaged) {
+			continue // If its block is validated or certified, it is fetched like any missing batch.
+		} else if err != nil {
 			return err
 		}
+		var pending *preparedBatch
+		if pendingBytes += len(batch.Encoded); pendingBytes <= protocol.MaxBlockBytes {
+			pending = prepareBatch(l.network, batch)
+		}
+		l.batches.restoreVoteBatch(retained.hash, record, pending)
 	}
 	return nil
 }
@@ -62,47 +70,43 @@ func (l *Ledger) LoadVoteRecord() VoteState {
 	return l.voteState
 }
 
-// SaveVoteRecord makes the batches of retained durable, and then replaces the vote record. The batches stay
-// available, across restarts, until a later call omits them. After any error the caller must not send the
-// vote; only a *MissingBatchesError, which changes nothing, is not fatal.
+// SaveVoteRecord makes the held batches of retained durable, and then replaces the vote record. The batches stay
+// available, across restarts, until a later call omits them. A missing batch is left out, so a vote that
+// needs a block's batches must follow a RetainBatches that reported them complete. Every error is fatal.
 func (l *Ledger) SaveVoteRecord(record []byte, retained ...protocol.Manifest) error {
 	l.voteMutex.Lock()
 	defer l.voteMutex.Unlock()
 	if err := l.checkWritable(); err != nil {
 		return err
 	}
-	addresses, pending, err := l.batches.retainBatches(retained)
-	if err != nil {
-		return err
-	}
+	records, isListed := l.batches.addToVoteRecord(retained)
 	file := voteFile{VoteState: VoteState{Record: bytes.Clone(record)}}
-	if err := l.writeVoteFile(&file, addresses, pending); err != nil {
+	if err := l.writeVoteFile(&file, records); err != nil {
 		return l.fail(fmt.Errorf("save vote record: %w", err))
 	}
 	l.voteState = file.VoteState
-	for _, batch := range l.batches.replaceRetained(addresses) {
-		batch.discardFrom(l.log)
-	}
+	l.discardRecords(l.batches.limitVoteRecord(isListed))
 	return nil
 }
 
-func (l *Ledger) writeVoteFile(file *voteFile, addresses map[protocol.Hash]store.Address, pending []*preparedBatch) (err error) {
-	for _, batch := range pending {
-		if addresses[batch.Hash], err = batch.appendTo(l.log, false); err != nil {
-			return err
-		}
-	}
+func (l *Ledger) writeVoteFile(file *voteFile, records []*batchRecord) error {
 	// The batches of the previous record are durable, so a commit vote or a timeout needs one fsync.
 	needsLogSync := false
-	for hash, address := range addresses {
-		needsLogSync = needsLogSync || l.durableBatches[hash] != address
-		file.retained = append(file.retained, retainedBatch{hash: hash, address: address})
+	addresses := make(map[protocol.Hash]store.Address, len(records))
+	for _, record := range records {
+		address, err := record.writeTo(l.log)
+		if err != nil {
+			return err
+		}
+		addresses[record.hash] = address
+		needsLogSync = needsLogSync || l.durableBatches[record.hash] != address
+		file.retained = append(file.retained, retainedBatch{hash: record.hash, address: address})
 	}
 	if needsLogSync {
 		if err := l.log.Sync(); err != nil {
 			return err
 		}
 	}
-	l.durableBatches = maps.Clone(addresses)
+	l.durableBatches = addresses
 	return l.votes.Write(file)
 }

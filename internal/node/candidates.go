@@ -77,18 +77,6 @@ func (c *candidates) findBlock(hash protocol.Hash) (executedBlock, bool) {
 	return *block, true
 }
 
-// hasManifest reports whether this process has executed a block with manifest above the head.
-func (c *candidates) hasManifest(manifest protocol.Manifest) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, block := range c.blocks {
-		if slices.Equal(block.manifest, manifest) {
-			return true
-		}
-	}
-	return false
-}
-
 // addExecution stores the execution of a child of parentHash, and evicts the least recently used ones.
 func (c *candidates) addExecution(hash, parentHash protocol.Hash, execution *ledger.Execution) {
 	c.mutex.Lock()

@@ -46,9 +46,8 @@ func TestExecutionsAboveTheLimitAreFreedAndRepeatedOnDemand(t *testing.T) {
 		if live := slices.DeleteFunc(executions, func(execution weak.Pointer[ledger.Execution]) bool { return execution.Value() == nil }); len(live) != keptCount {
 			t.Fatalf("%d executions are in memory, expected %d", len(live), keptCount)
 		}
-		if !n.candidates.hasManifest(first.Manifest) {
-			t.Error("the evicted block no longer counts as validated")
-		}
+		// The repetition must not depend on the pool, which may drop a batch at any time.
+		n.ledger.DropBatch(first.Manifest[0])
 		child, _ := proposeBlock(100, firstHash, firstExecution)
 		executeProposal(child)
 

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	mathrand "math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
@@ -13,11 +12,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	maxQueuedEvents = 64
-	// retainedFetchTimeout bounds the time in which a validator signs nothing because its vote record waits for a batch.
-	retainedFetchTimeout = 20 * time.Second
-)
+const maxQueuedEvents = 64
 
 func (n *node) readClocks() consensus.Instant {
 	return consensus.Instant{Monotonic: time.Since(n.startTime), Wall: protocol.Time(n.options.WallClock().UnixMilli())}
@@ -156,45 +151,22 @@ func (n *node) broadcastMessage(message consensus.Message) {
 	n.messenger.Multicast(transport.Consensus, peers, data)
 }
 
-// saveVoteRecord saves the record of round.
+// saveVoteRecord saves the record of round. It never waits for a batch: a timeout vote needs none, and the core
+// cancels a prepare vote whose block lost one to damage.
 func (n *node) saveVoteRecord(ctx context.Context, round uint64, action consensus.SaveRecord) error {
 	startTime := time.Now()
-	err := n.ledger.SaveVoteRecord(action.Record, action.Retained...)
-	if isMissingBatches(err) {
-		retained := n.obtainRetainedBatches(ctx, round, action.Retained)
-		if ctx.Err() != nil {
-			return ctx.Err()
+	var saved consensus.RecordSaved
+	for _, manifest := range action.Retained {
+		if !n.ledger.RetainBatches(round, manifest) {
+			saved.IncompleteManifests = append(saved.IncompleteManifests, manifest.Hash(n.network))
 		}
-		err = n.ledger.SaveVoteRecord(action.Record, retained...)
 	}
-	if err != nil {
+	if err := n.ledger.SaveVoteRecord(action.Record, action.Retained...); err != nil {
 		return fmt.Errorf("save vote record of round %d: %w", round, err)
 	}
 	n.metrics.observeTask("save_vote", startTime)
-	n.postEvent(ctx, consensus.RecordSaved{})
+	n.postEvent(ctx, saved)
 	return nil
-}
-
-// obtainRetainedBatches returns what a vote record must still retain, when some of its batches are missing.
-func (n *node) obtainRetainedBatches(parent context.Context, round uint64, manifests []protocol.Manifest) (retained []protocol.Manifest) {
-	ctx, cancel := context.WithTimeout(n.candidates.getContext(parent, round), retainedFetchTimeout)
-	defer cancel()
-	for _, manifest := range manifests {
-		if n.candidates.hasManifest(manifest) {
-			// The pool evicted a batch after validation, and the record may hold a new prepare vote for
-			// the block. If the batch stays missing, the save fails, and the restart drops the block.
-			_ = n.pool.Require(ctx, manifest, nil)
-		} else {
-			// The block is from before the restart, and a batch was damaged. It gets no new vote without
-			// validation, and a timeout vote must not wait for a batch that may exist nowhere.
-			manifest = slices.DeleteFunc(slices.Clone(manifest), func(hash protocol.Hash) bool { return !n.ledger.HasBatch(hash) })
-		}
-		retained = append(retained, manifest)
-	}
-	if n.ledger.Head().Header.Height >= round {
-		return nil // Blocks are retained only until their round is applied.
-	}
-	return retained
 }
 
 // performSlowAction performs an action that waits for the disk, the network or execution. An error
@@ -215,7 +187,10 @@ func (n *node) performSlowAction(ctx context.Context, action consensus.Action) e
 	case consensus.StoreEvidence:
 		slot := action.Evidence.GetSlot()
 		n.logger.Warn("validator signed conflicting messages", "validator", slot.Signer, "kind", slot.Kind.String(), "round", slot.Round, "period", slot.Period)
-		return n.ledger.SaveEvidence(uint64(slot.Signer), consensus.EncodeMessage(action.Evidence))
+		// The signer chooses the content, so a refusal must not stop the validator. A failed write does, through the ledger.
+		if err := n.ledger.SaveEvidence(uint64(slot.Signer), consensus.EncodeMessage(action.Evidence)); err != nil {
+			n.logger.Error("evidence not stored", "validator", slot.Signer, "error", err)
+		}
 	default:
 		return fmt.Errorf("unknown consensus action %T", action)
 	}

@@ -2,8 +2,6 @@ package node
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -19,7 +17,6 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
-	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/internal/transport/transporttest"
@@ -141,26 +138,17 @@ func TestUnavailableSnapshotIsError(t *testing.T) {
 	})
 }
 
-func TestVoteRecordWaitsOnlyForMissingBatchOfValidatedUnappliedBlock(t *testing.T) {
+func TestVoteRecordWithMissingBatchIsSavedAndNamesItsManifest(t *testing.T) {
 	inspectNode(t, Options{}, func(n *node, _ *devnet.Network) {
-		manifest := protocol.Manifest{{1}}
-		requireSave := func(ctx context.Context, round uint64, record string, expectedErr error) {
-			t.Helper()
-			eventCount := len(n.events)
-			err := n.saveVoteRecord(ctx, round, consensus.SaveRecord{Record: []byte(record), Retained: []protocol.Manifest{manifest}})
-			isSaved, isAcknowledged := string(n.ledger.LoadVoteRecord().Record) == record, len(n.events) > eventCount
-			if !errors.Is(err, expectedErr) || isSaved != (err == nil) || isAcknowledged != isSaved {
-				t.Fatalf("%s: error %v, saved %t, acknowledged %t; expected error %v", record, err, isSaved, isAcknowledged, expectedErr)
-			}
+		incomplete := protocol.Manifest{{1}}
+		require.NoError(t, n.saveVoteRecord(t.Context(), 1, consensus.SaveRecord{Record: []byte("vote"), Retained: []protocol.Manifest{nil, incomplete}}))
+		saved := (<-n.events).(consensus.RecordSaved)
+		if expected := []protocol.Hash{incomplete.Hash(n.network)}; !slices.Equal(saved.IncompleteManifests, expected) {
+			t.Errorf("incomplete manifests are %v, expected %v", saved.IncompleteManifests, expected)
 		}
-		requireSave(t.Context(), 1, "block from before the restart", nil)
-		n.candidates.addExecution(protocol.Hash{2}, protocol.Hash{}, &ledger.Execution{Height: 1, Manifest: manifest})
-		requireSave(t.Context(), 0, "applied round", nil)
-		n.candidates.contexts[1].cancel()
-		delete(n.candidates.contexts, 1)
-		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		defer cancel()
-		requireSave(ctx, 1, "validated block", context.DeadlineExceeded)
+		if record := n.ledger.LoadVoteRecord().Record; string(record) != "vote" {
+			t.Errorf("the vote record is %q, expected \"vote\"", record)
+		}
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 // errSuperseded reports work on a block whose height, or whose parent's, another block has taken.
 var errSuperseded = errors.New("block is superseded")
 
-// executionRetryInterval separates attempts to execute a block whose batches were evicted meanwhile.
+// executionRetryInterval separates attempts to execute a block after a stored batch proved damaged.
 const executionRetryInterval = 20 * time.Millisecond
 
 // executeBlock executes the manifest at height on parentHash, which is the head or an executed child of it.
@@ -66,7 +66,9 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 		},
 		Manifest: n.pool.SelectBatches(request.Parent.Manifest),
 	}
-	execution, err := n.executeBlock(request.ParentHash, request.Parent.Header.Height+1, request.Timestamp, block.Manifest)
+	height := request.Parent.Header.Height + 1
+	n.ledger.RetainBatches(height, block.Manifest)
+	execution, err := n.executeBlock(request.ParentHash, height, request.Timestamp, block.Manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +85,9 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *protocol.Block, holders []protocol.ValidatorID) (*ledger.Execution, error) {
 	header := &block.Header
 	for {
-		if executed, _ := n.candidates.findBlock(hash); executed.execution != nil {
+		// The retention precedes the download, so the pool can drop no batch between its arrival and the execution.
+		isComplete := n.ledger.RetainBatches(header.Height, block.Manifest)
+		if executed, _ := n.candidates.findBlock(hash); executed.execution != nil && isComplete {
 			return executed.execution, nil
 		}
 		startTime := time.Now()
@@ -195,6 +199,7 @@ func (n *node) verifyDownloadedBlock(block *protocol.CertifiedBlock) error {
 // applyDownloadedBlock applies a verified block. Its certificate covers the signatures of its batches.
 func (n *node) applyDownloadedBlock(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
 	header := &block.Header
+	n.ledger.RetainBatches(header.Height, block.Manifest)
 	for ctx.Err() == nil {
 		for _, batch := range batches {
 			if err := n.ledger.AddBatch(batch); err != nil {
@@ -204,7 +209,7 @@ func (n *node) applyDownloadedBlock(ctx context.Context, block *protocol.Certifi
 		execution, err := n.executeBlock(header.Parent, header.Height, header.Timestamp, block.Manifest)
 		if isMissingBatches(err) {
 			sleep(ctx, executionRetryInterval)
-			continue // The pool evicted a batch after AddBatch.
+			continue // A stored copy proved damaged, so AddBatch now replaces it.
 		}
 		if err != nil {
 			return fmt.Errorf("execute certified block %d: %w", header.Height, err)

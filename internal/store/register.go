@@ -18,7 +18,7 @@ const (
 	sectorTagBytes  = 16
 	sectorDataBytes = sectorBytes - sectorTagBytes - ChecksumBytes
 	// MaxRegisterBytes bounds the encoding of a register's value.
-	MaxRegisterBytes = 16 << 20
+	MaxRegisterBytes = 1 << 30
 )
 
 // Register holds one value, which Write replaces with one fsync. It is not safe for concurrent use.
