@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"math"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/beacon"
@@ -85,7 +84,7 @@ func (c *Core) advanceSeed() {
 	}
 	shares := &SeedShares{Epoch: s.epoch, Signatures: s.signatures, IsResend: s.hasSent}
 	s.hasSent = true
-	c.send(s.signers, shares, s.route.takeTargets(s.signers, Position{Round: s.epoch, Period: math.MaxUint32})...)
+	c.send(s.signers, shares, s.route.takeTargets(s.signers, GetSeedPosition(s.epoch))...)
 }
 
 func (c *Core) handleSeedShares(from protocol.ValidatorID, m *SeedShares) {

@@ -121,7 +121,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (historyPat
 	if r.plan, err = plan.New(s, r.Topology); err != nil {
 		return "", err
 	}
-	r.driver = load.NewDriver(r.plan, r.HostIndex, r.Load, r.recorder)
+	if r.driver, err = load.NewDriver(r.plan, r.HostIndex, r.Load, r.recorder); err != nil {
+		return "", err
+	}
 	if r.RunsValidators && r.RunsLoad {
 		var remove func() error
 		if r.DataDirectory, remove, err = cluster.CreateTemporaryDirectory(r.DataDirectory); err != nil {
@@ -303,7 +305,10 @@ func (r *run) applyFaults(ctx context.Context) {
 	defer group.Wait()
 	for _, occurrence := range r.plan.Schedule.Occurrences {
 		if occurrence.Action != scenario.ActionChangeStake {
-			group.Go(func() { r.recordFaultError(&occurrence, r.cluster.ApplyFault(ctx, occurrence, r.driver.FindProposer)) })
+			group.Go(func() {
+				r.recordFaultError(&occurrence, r.cluster.ApplyFault(ctx, &occurrence, r.driver.FindProposer))
+				r.driver.WatchCatchUp(ctx, occurrence.Targets)
+			})
 		}
 	}
 	for sequence, change := range r.plan.StakeChanges {

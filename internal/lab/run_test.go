@@ -155,3 +155,45 @@ func TestBurstIsSubmittedAndReported(t *testing.T) {
 		t.Errorf("burst is %+v, expected about 400 transfers and a p99 of the other firms", burst)
 	}
 }
+
+func TestLibraryClientsFailOverAndAreRecorded(t *testing.T) {
+	t.Parallel()
+	s := labtest.NewScenario(t, 3,
+		scenario.Fault{At: 0.5, Duration: 1.5, Action: scenario.ActionKill, Target: selectFirms(0)},
+		scenario.Fault{At: 2, Duration: 1, Action: scenario.ActionDegradeNetwork, Target: selectFirms(1), LinkOverride: scenario.LinkOverride{MaxPacketBytes: new(300)}})
+	s.Load.Client, s.Load.Ingress = scenario.ClientLibrary, scenario.IngressGateway
+	// Without these, every request is one of the library.
+	s.Load.DuplicatePercent, s.Load.ConflictPercent = 0, 0
+	result := runScenario(t, s, labtest.NewOptions(t))
+	requireEffects(t, result, "validators", "oversized_packets")
+	if counts := result.SubmissionCounts; counts["ok"] < result.Transfers.Offered || counts["no_answer"] == 0 || counts["bad_signature"] == 0 {
+		t.Errorf("the responses are %v for %d transfers, expected positions, broken connections and bad signatures", counts, result.Transfers.Offered)
+	}
+	if catchUp := result.Faults[0].CatchUpMillis; catchUp <= 0 || catchUp > float64(checker.DrainLimit.Milliseconds()) {
+		t.Errorf("catch_up_ms is %v after a kill", catchUp)
+	}
+}
+
+func TestRoleAttackFirmLinksAndLibraryOnTwoHosts(t *testing.T) {
+	t.Parallel()
+	s := labtest.NewScenario(t, 6, scenario.Fault{At: 0.5, Duration: 5, Action: scenario.ActionPauseRoles, Target: scenario.Target{StakeShare: 0.3}, Reaction: 50})
+	s.Validators.Count, s.Validators.FirmCount, s.Network.FirmBandwidthMbit, s.Load.Client = 8, 4, 50, scenario.ClientLibrary
+	shared, host := labtest.NewOptions(t), fmt.Sprintf("127.%d.%d.3", 1+rand.IntN(254), rand.IntN(256))
+	shared.Topology.Hosts, shared.StartTime, shared.Drain = []string{host, host}, time.Now().Add(5*time.Second), 15*time.Second
+	var group sync.WaitGroup
+	for hostIndex := range 2 {
+		options := shared
+		options.HostIndex = hostIndex
+		group.Go(func() {
+			if _, err := lab.Run(t.Context(), s, options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+	result := checkHistories(t, shared.HistoryDirectory)
+	requireEffects(t, result, "batcher_freezes")
+	if fault := result.Faults[0]; fault.StakeShare < 0.25 || fault.ValidatorCount < 2 {
+		t.Errorf("the attacker froze %d validators and %v of the stake at once, expected at least 2 and 0.25", fault.ValidatorCount, fault.StakeShare)
+	}
+}

@@ -33,6 +33,7 @@ const (
 	PromiseNoExit            Promise = "no_unexpected_exit"
 	PromiseResolved          Promise = "transfers_resolve"
 	PromiseCaughtUp          Promise = "validators_catch_up"
+	PromiseRecovery          Promise = "latency_recovers" // package report applies it
 	PromiseRunCompleted      Promise = "run_completed"
 )
 
@@ -53,6 +54,8 @@ type Violation struct {
 type Transfer struct {
 	// CertifiedTime is when a submission first returned the position, if IsCertified.
 	CertifiedTime history.Millis
+	// SentTime is the start of the first submission, if IsSent.
+	SentTime      history.Millis
 	Height, Index uint32
 	absentHeight  uint32
 	expiredHeight uint32
@@ -61,7 +64,14 @@ type Transfer struct {
 	Result protocol.Result // 0 without a position
 	// IsCertified and IsExpired count only answers within DrainLimit.
 	IsCertified, IsExpired bool
+	IsSent                 bool
 	lastStatus             history.Status
+}
+
+// Head is a height that a validator showed as its head, in a response that ended at Time.
+type Head struct {
+	Time   history.Millis
+	Height uint32
 }
 
 // Equivocator is a validator that the cluster named, with a proof that verifies.
@@ -83,7 +93,9 @@ type Checker struct {
 	// Chain has the verified blocks; Chain[0] stands for genesis.
 	Chain []protocol.CertifiedHeader
 	// FirstSeen has the earliest time at which a client saw each height or a later one.
-	FirstSeen    []history.Millis
+	FirstSeen []history.Millis
+	// Heads has, for each validator, the responses to the requests for its status.
+	Heads        [][]Head
 	Violations   []Violation
 	Equivocators []Equivocator
 	// FaultyConflictCount counts the slots in which a faulty validator sent two signed blocks.
@@ -113,7 +125,7 @@ type Checker struct {
 func New(p *plan.Plan, startTime time.Time) *Checker {
 	c := &Checker{
 		Plan: p, StartTime: startTime, Items: slices.Collect(p.Workload.Items()), Transfers: make([]Transfer, p.Workload.TransferCount),
-		Violations: []Violation{}, Metrics: make(map[string]float64),
+		Heads: make([][]Head, len(p.Layout.Validators)), Violations: []Violation{}, Metrics: make(map[string]float64),
 		deadline: history.ToMillis(p.Schedule.End + DrainLimit), violationCounts: make(map[Promise]int),
 		views: make([]map[uint32]*heightView, len(p.Layout.Validators)), hashes: make(map[uint32]map[protocol.Hash]int),
 		votes: make(map[consensus.Slot]signedBlock), committeeChoices: make(map[uint64]signedBlock), isHostComplete: make([]bool, len(p.Hosts)),

@@ -17,25 +17,40 @@ func (c *Checker) addAnswer(answer *history.Answer) {
 	if answer.IsLookup {
 		c.ReadCounts[answer.Status]++
 	} else {
-		c.SubmissionCounts[answer.Status]++
 		transfer.lastStatus = answer.Status
+		if !transfer.IsSent || answer.Start < transfer.SentTime {
+			transfer.IsSent, transfer.SentTime = true, answer.Start
+		}
+	}
+	if !answer.IsLookup && !answer.IsLibraryResult {
+		c.SubmissionCounts[answer.Status]++
+	}
+	observeHeight := func(isHead bool) {
+		if !answer.IsLibraryResult {
+			c.observeHeight(&answer.Exchange, isHead)
+		}
 	}
 	switch answer.Status {
 	case history.StatusOK:
-		c.observeHeight(&answer.Exchange, false)
+		observeHeight(false)
 		c.addPosition(transfer, answer)
 	case history.StatusAbsent:
-		c.observeHeight(&answer.Exchange, true)
+		observeHeight(true)
 		transfer.absentHeight = max(transfer.absentHeight, answer.Height)
 	case history.StatusExpired:
-		c.observeHeight(&answer.Exchange, false)
+		observeHeight(false)
 		if transfer.expiredHeight == 0 || answer.Height < transfer.expiredHeight {
 			transfer.expiredHeight = max(answer.Height, 1)
 		}
-		transfer.IsExpired = transfer.IsExpired || answer.End <= c.deadline
+		transfer.IsExpired = transfer.IsExpired || c.isOutcome(answer)
 	case history.StatusWrongContent:
 		c.reportViolation(PromiseStablePosition, "validator %d showed other content for transfer %d", answer.Validator, answer.Transfer)
 	}
+}
+
+// isOutcome reports whether the final answer reached the program that sent the transfer within DrainLimit.
+func (c *Checker) isOutcome(answer *history.Answer) bool {
+	return !answer.IsLookup && !answer.IsIntermediate && answer.End <= c.deadline
 }
 
 func (c *Checker) addPosition(transfer *Transfer, answer *history.Answer) {
@@ -49,7 +64,7 @@ func (c *Checker) addPosition(transfer *Transfer, answer *history.Answer) {
 		c.reportViolation(PromiseStablePosition, "transfer %d is %s at (%d, %d), but validator %d showed %s at (%d, %d)",
 			answer.Transfer, transfer.Result, transfer.Height, transfer.Index, answer.Validator, answer.Result, answer.Height, answer.Index)
 	}
-	if !answer.IsLookup && answer.End <= c.deadline && (!transfer.IsCertified || answer.End < transfer.CertifiedTime) {
+	if c.isOutcome(answer) && (!transfer.IsCertified || answer.End < transfer.CertifiedTime) {
 		transfer.IsCertified, transfer.CertifiedTime = true, answer.End
 	}
 }

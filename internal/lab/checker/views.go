@@ -47,6 +47,7 @@ func (c *Checker) addRead(read *history.Read) {
 	}
 	c.ReadCounts[read.Status]++
 	switch {
+	case read.Kind == history.ReadOther:
 	case read.Status == history.StatusWrongContent:
 		c.reportViolation(PromiseAppendOnly, "validator %d, at height %d or above, served a wrong block or none at %d ms", read.Validator, read.Height, read.End)
 	case read.Status == history.StatusAbsent && read.Kind == history.ReadAccount:
@@ -59,6 +60,9 @@ func (c *Checker) addRead(read *history.Read) {
 		c.balances = append(c.balances, balanceRead{account: read.Account, balance: read.Balance, height: read.Height, validator: read.Validator})
 	default:
 		c.observeHeight(&read.Exchange, read.Kind == history.ReadStatus)
+		if read.Kind == history.ReadStatus {
+			c.Heads[read.Validator] = append(c.Heads[read.Validator], Head{Time: read.End, Height: read.Height})
+		}
 		var hash protocol.Hash
 		copy(hash[:], read.Hash)
 		c.observeHash(read.Height, hash, int(read.Validator))

@@ -16,6 +16,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/lab/byzantine"
 	"github.com/dovetail-clearing/dovetail/internal/lab/counters"
 	"github.com/dovetail-clearing/dovetail/internal/lab/faultfs"
+	"github.com/dovetail-clearing/dovetail/internal/lab/history"
+	"github.com/dovetail-clearing/dovetail/internal/lab/roles"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/lab/shaper"
 	"github.com/dovetail-clearing/dovetail/internal/mempool"
@@ -27,7 +29,7 @@ import (
 // The first argument of the lab's executable selects one of these roles instead of a command.
 const (
 	// ValidatorArgument runs a validator. Its input is a Spec and then Control values, and its output is
-	// history.Vote values, all as JSON.
+	// Event values, all as JSON.
 	ValidatorArgument = "child-validator"
 	// CleanerArgument deletes the directory that its input names once that input ends, which removes a
 	// run's data even after SIGKILL of the lab.
@@ -43,11 +45,23 @@ type Spec struct {
 	FirstTwinPositions        byzantine.Positions
 	CounterFile               string
 	CounterCount, CounterSlot int
+	// FirmLinkFile has a shaper.FirmLink for each of FirmCount firms.
+	FirmLinkFile string
+	FirmCount    int
+	// ReportsRoles adds what the validator's broadcasts reveal to its output, and ReportsPeerRoles what
+	// those of its peers do.
+	ReportsRoles, ReportsPeerRoles bool
 	// UndoDirectory is empty if the scenario has no power loss.
 	UndoDirectory string
 	// ProfilePrefix starts the paths of the profiles.
 	ProfilePrefix string
 	Control       Control
+}
+
+// Event is one value of a validator's output. One field is set.
+type Event struct {
+	Vote        *history.Vote      `json:",omitzero"`
+	Observation *roles.Observation `json:",omitzero"`
 }
 
 // Control is the part of a validator's environment that faults change. Each value replaces the last.
@@ -100,6 +114,7 @@ type environment struct {
 	shaper      *shaper.Shaper
 	fs          *faultfs.FS
 	attacker    *byzantine.Attacker // nil for an honest validator
+	tap         *roles.Tap          // nil without Spec.ReportsRoles
 	profiler    profiler
 	counters    *counters.Set
 	clockOffset atomic.Int64
@@ -133,6 +148,9 @@ func runValidator() error {
 		if e.attacker != nil {
 			messenger = e.attacker.Wrap(messenger)
 		}
+		if e.tap != nil {
+			e.tap.Messenger, messenger = messenger, e.tap
+		}
 		return messenger
 	}
 	if e.attacker != nil {
@@ -147,12 +165,21 @@ func exitWithError(err error) {
 }
 
 func newEnvironment(spec *Spec) (*environment, error) {
-	sets, err := counters.Map(spec.CounterFile, spec.CounterCount)
+	sets, err := counters.Map[counters.Set](spec.CounterFile, spec.CounterCount)
 	if err != nil {
 		return nil, err
 	}
 	e := &environment{counters: &sets[spec.CounterSlot], profiler: profiler{prefix: spec.ProfilePrefix}}
-	e.shaper = shaper.New(spec.Shaper, e.counters)
+	firmLinks, err := counters.Map[shaper.FirmLink](spec.FirmLinkFile, spec.FirmCount)
+	if err != nil {
+		return nil, err
+	}
+	e.shaper = shaper.New(spec.Shaper, e.counters, &firmLinks[spec.Shaper.Firms[spec.Shaper.Index]])
+	if spec.ReportsRoles {
+		if e.tap, err = newRoleTap(spec); err != nil {
+			return nil, err
+		}
+	}
 	if e.fs, err = faultfs.New(spec.UndoDirectory, e.counters); err != nil || !spec.IsFaulty {
 		return e, err
 	}

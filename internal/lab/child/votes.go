@@ -45,7 +45,7 @@ func (r *voteRecorder) record(channel transport.Channel, data []byte) {
 	defer r.mutex.Unlock()
 	if vote := (history.Vote{Slot: slot, Block: block}); vote != r.latest[slot.Kind] {
 		r.latest[slot.Kind] = vote
-		if err := r.output.Encode(vote); err != nil {
+		if err := r.output.Encode(Event{Vote: &vote}); err != nil {
 			exitWithError(fmt.Errorf("record vote: %w", err))
 		}
 	}

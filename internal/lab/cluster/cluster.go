@@ -20,6 +20,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/lab/counters"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/lab/plan"
+	"github.com/dovetail-clearing/dovetail/internal/lab/roles"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/node"
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
@@ -50,6 +51,7 @@ type Cluster struct {
 	config     Config
 	plan       *plan.Plan
 	executable string
+	cores      coreSets
 	spawner    *spawner
 	counters   []counters.Set
 	members    []*member
@@ -57,11 +59,12 @@ type Cluster struct {
 	failure    chan error
 
 	// mutex guards the fields below. It may be taken while a member's mutex is held.
-	mutex       sync.Mutex
-	active      []*scenario.Occurrence
-	secondTwins []*member
-	isProfiling bool
-	isClosed    bool
+	mutex         sync.Mutex
+	active        []*scenario.Occurrence
+	secondTwins   []*member
+	roleAttackers []*roles.Attacker
+	isProfiling   bool
+	isClosed      bool
 }
 
 // Start prepares the directories and starts every validator.
@@ -81,12 +84,16 @@ func Start(config Config) (_ *Cluster, err error) {
 	if err := c.plan.Secrets.WriteGenesis(c.getGenesisFile()); err != nil {
 		return nil, err
 	}
-	if c.counters, err = counters.Map(c.getCounterFile(), len(validators)); err != nil {
+	if c.counters, err = counters.Map[counters.Set](c.getCounterFile(), len(validators)); err != nil {
 		return nil, err
 	}
-	if c.spawner, err = newSpawner(len(validators), config.MaxProcs); err != nil {
+	if c.cores, err = divideCores(c.plan.Scenario.Validators.CPUCores); err != nil {
 		return nil, err
 	}
+	if err := c.cores.confineLab(); err != nil {
+		return nil, err
+	}
+	c.spawner = newSpawner(c.cores, len(validators), config.MaxProcs)
 	for slot, validator := range validators {
 		c.members = append(c.members, &member{cluster: c, validator: validator, slot: slot, name: fmt.Sprint("validator-", validator)})
 	}
@@ -122,6 +129,8 @@ func (c *Cluster) getGenesisFile() string { return filepath.Join(c.config.Direct
 
 func (c *Cluster) getCounterFile() string { return filepath.Join(c.config.Directory, "counters") }
 
+func (c *Cluster) getFirmLinkFile() string { return filepath.Join(c.config.Directory, "firm-links") }
+
 func (m *member) initialize() error {
 	c, config := m.cluster, m.buildNodeConfig()
 	if err := c.plan.WriteKeyDirectory(config.KeyDirectory, m.validator); err != nil {
@@ -148,8 +157,8 @@ func (c *Cluster) listProcessOwners() []*member {
 // findMembers returns those of validators that this host runs.
 func (c *Cluster) findMembers(validators []int) (members []*member) {
 	for _, validator := range validators {
-		if c.plan.GetHostIndex(validator) == c.config.HostIndex {
-			members = append(members, c.members[validator/len(c.plan.Hosts)])
+		if slot, isLocal := slices.BinarySearchFunc(c.members, validator, func(m *member, target int) int { return m.validator - target }); isLocal {
+			members = append(members, c.members[slot])
 		}
 	}
 	return members
@@ -164,6 +173,9 @@ func (c *Cluster) Close() {
 	_ = runOnMembers(members, func(m *member) error { m.kill(); return nil })
 	_ = runOnMembers(members, func(m *member) error { m.waitForExit(); return nil })
 	c.spawner.close()
+	if err := c.cores.releaseLab(); err != nil {
+		c.config.Recorder.RecordFailure("%v", err)
+	}
 }
 
 // CreateTemporaryDirectory creates a directory in parent, and a process that deletes it when remove is

@@ -30,13 +30,17 @@ const (
 type ProposerFinder func(ctx context.Context, notBefore time.Duration, minRound uint64) (round uint64, proposer int, err error)
 
 // ApplyFault waits for the time of occurrence, applies this host's part of it, undoes it and records it.
-func (c *Cluster) ApplyFault(ctx context.Context, occurrence scenario.Occurrence, findProposer ProposerFinder) error {
+// It sets the targets of an occurrence whose targets the running ledger decides.
+func (c *Cluster) ApplyFault(ctx context.Context, occurrence *scenario.Occurrence, findProposer ProposerFinder) error {
+	if occurrence.Action == scenario.ActionPauseRoles {
+		return c.pauseRoles(ctx, occurrence)
+	}
 	clock, record := c.clock.Load(), history.Fault{Index: occurrence.Index, Effects: make(map[string]uint64)}
-	if err := c.copyDisks(ctx, &occurrence); err != nil {
+	if err := c.copyDisks(ctx, occurrence); err != nil {
 		return err
 	}
 	if occurrence.Target.Role == scenario.RoleProposer {
-		if err := c.waitForProposer(ctx, &occurrence, findProposer); err != nil || len(occurrence.Targets) == 0 {
+		if err := c.waitForProposer(ctx, occurrence, findProposer); err != nil || len(occurrence.Targets) == 0 {
 			return err
 		}
 		record.Proposer = occurrence.Targets
@@ -46,7 +50,7 @@ func (c *Cluster) ApplyFault(ctx context.Context, occurrence scenario.Occurrence
 	}
 	before, targets := counters.Sum(c.counters), c.findMembers(occurrence.Targets)
 	record.Start, record.Effects["validators"] = clock.GetMillis(), uint64(len(targets))
-	if err := c.beginFault(&occurrence, targets, record.Effects); err != nil {
+	if err := c.beginFault(occurrence, targets, record.Effects); err != nil {
 		return err
 	}
 	if !clock.SleepUntil(ctx, occurrence.End) {
@@ -59,7 +63,7 @@ func (c *Cluster) ApplyFault(ctx context.Context, occurrence scenario.Occurrence
 			record.Effects[counter.String()] = after[counter] - before[counter]
 		}
 	}
-	err := c.endFault(&occurrence, targets)
+	err := c.endFault(occurrence, targets)
 	c.config.Recorder.Record(func(chunk *history.Chunk) { chunk.Faults = append(chunk.Faults, record) })
 	return err
 }

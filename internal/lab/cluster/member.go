@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -57,6 +58,7 @@ type process struct {
 	// controls holds the latest Control that is not written yet. A paused process reads none.
 	controls   chan child.Control
 	control    child.Control
+	cores      []int
 	isPaused   bool
 	isStopping bool
 	exited     chan struct{}
@@ -97,6 +99,8 @@ func (m *member) buildSpec(control child.Control) child.Spec {
 		Node: m.buildNodeConfig(), IsFaulty: c.plan.Schedule.IsFaulty[m.validator], Control: control,
 		FirstTwinPositions: c.members[m.slot].getSignedPositions(),
 		CounterFile:        c.getCounterFile(), CounterCount: len(c.counters), CounterSlot: m.slot,
+		FirmLinkFile: c.getFirmLinkFile(), FirmCount: len(layout.FirmValidators),
+		ReportsRoles: c.plan.Schedule.HasAction(scenario.ActionPauseRoles), ReportsPeerRoles: len(c.plan.Hosts) > 1,
 		ProfilePrefix: filepath.Join(c.config.LogDirectory, m.name+"-"),
 		Shaper: shaper.Config{
 			Index: m.validator, IsSecondTwin: m.isSecondTwin, BasePort: c.plan.BasePort, Network: c.plan.Scenario.Network,
@@ -105,6 +109,7 @@ func (m *member) buildSpec(control child.Control) child.Spec {
 	}
 	for _, peer := range layout.Validators {
 		spec.Shaper.Delays = append(spec.Shaper.Delays, layout.RegionDelays[layout.Validators[m.validator].Region][peer.Region])
+		spec.Shaper.Firms = append(spec.Shaper.Firms, peer.Firm)
 	}
 	if c.plan.Schedule.HasAction(scenario.ActionPowerLoss) {
 		spec.UndoDirectory = m.getPath("undo")
@@ -116,6 +121,7 @@ func (m *member) buildSpec(control child.Control) child.Spec {
 type desiredState struct {
 	control          child.Control
 	isDown, isPaused bool
+	coreLimit        int // 0 is no limit
 }
 
 func (m *member) computeDesiredState() (state desiredState) {
@@ -136,7 +142,9 @@ func (m *member) computeDesiredState() (state desiredState) {
 			state.control.ClockOffset += fault.Offset.Duration()
 		case action == scenario.ActionDiskFull:
 			state.control.IsDiskFull = true
-		case action == scenario.ActionPause:
+		case action == scenario.ActionLimitCPU:
+			state.coreLimit = min(cmp.Or(state.coreLimit, fault.Cores), fault.Cores)
+		case action == scenario.ActionPause || action == scenario.ActionPauseRoles:
 			state.isPaused = true
 		default:
 			state.isDown = true
@@ -154,11 +162,12 @@ func (m *member) reconcile() error {
 		m.waitForExit()
 		return m.reconcile()
 	}
+	cores := m.cluster.spawner.selectCores(m.slot, state.coreLimit)
 	switch {
 	case p == nil && (state.isDown || state.isPaused || state.control.IsDiskFull || m.hasFailed):
 		return nil
 	case p == nil:
-		return m.start(state.control)
+		return m.start(state.control, cores)
 	case p.isStopping:
 		return nil
 	case state.isDown && !state.control.LosesPower:
@@ -181,6 +190,10 @@ func (m *member) reconcile() error {
 	}
 	if p.isPaused != state.isPaused {
 		p.setPaused(state.isPaused)
+	}
+	if !slices.Equal(p.cores, cores) {
+		p.cores = cores
+		return setProcessCores(p.command.Process.Pid, cores)
 	}
 	return nil
 }
@@ -217,20 +230,20 @@ func (m *member) waitForExit() {
 	}
 }
 
-func (m *member) start(control child.Control) error {
+func (m *member) start(control child.Control, cores []int) error {
 	log, err := os.OpenFile(m.getLogFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	p := &process{command: exec.Command(m.cluster.executable, child.ValidatorArgument, m.name), controls: make(chan child.Control, 1), control: control, exited: make(chan struct{})}
+	p := &process{command: exec.Command(m.cluster.executable, child.ValidatorArgument, m.name), controls: make(chan child.Control, 1), control: control, cores: cores, exited: make(chan struct{})}
 	p.command.Stderr = log
 	input, inputErr := p.command.StdinPipe()
 	output, outputErr := p.command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
 		return err
 	}
-	if err := m.cluster.spawner.start(p.command, m.slot); err != nil {
+	if err := m.cluster.spawner.start(p.command, cores); err != nil {
 		return fmt.Errorf("start process: %w", err)
 	}
 	m.process = p
@@ -252,14 +265,19 @@ func (p *process) writeControls(input io.Writer, spec child.Spec) {
 	}
 }
 
-// watch records the votes of p until it exits, and then the exit if no fault caused it.
+// watch handles the events of p until it exits, and then the exit if no fault caused it.
 func (m *member) watch(p *process, output io.Reader) {
 	c := m.cluster
 	for decoder := json.NewDecoder(output); ; {
-		var vote history.Vote
-		if decoder.Decode(&vote) != nil {
+		var event child.Event
+		if decoder.Decode(&event) != nil {
 			break
 		}
+		if event.Observation != nil {
+			c.informRoleAttackers(*event.Observation)
+			continue
+		}
+		vote := *event.Vote
 		positions := m.getSignedPositions()
 		positions[vote.Slot.Kind] = vote.Slot.Position
 		m.signedPositions.Store(&positions)

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"runtime"
@@ -10,7 +9,8 @@ import (
 )
 
 const (
-	// defaultMaxProcs covers a validator's bursts of signature checks. More threads would only spin.
+	// defaultMaxProcs covers a validator's bursts of signature checks. More threads would only spin,
+	// unless the validator has that many cores to itself.
 	defaultMaxProcs = 4
 	// From minBatchScheduledPerCore validators on each core, context switches take a large part of the
 	// CPU. A waking thread then preempts no other, and timers may expire late, by timerSlackPerValidator
@@ -26,45 +26,52 @@ const (
 type spawner struct {
 	requests chan func()
 	maxProcs int
-	// pinnedCores is empty if processes are not pinned.
-	pinnedCores []int
+	cores    []int
+	// isPinning gives each process one of cores, instead of all.
+	isPinning bool
 }
 
-func newSpawner(validatorCount, maxProcs int) (*spawner, error) {
-	s := &spawner{requests: make(chan func()), maxProcs: maxProcs}
-	cores, err := listCores()
+func newSpawner(cores coreSets, validatorCount, maxProcs int) *spawner {
+	s := &spawner{requests: make(chan func()), maxProcs: maxProcs, cores: cores.validators}
 	switch {
-	case err != nil:
-		return nil, fmt.Errorf("list the usable cores: %w", err)
 	case maxProcs > 0:
-	case validatorCount > len(cores):
-		// Waking an idle core costs more than handling a packet. The shuffle spreads several labs.
-		rand.Shuffle(len(cores), func(i, j int) { cores[i], cores[j] = cores[j], cores[i] })
-		s.maxProcs, s.pinnedCores = 1, cores
+	case validatorCount > len(s.cores):
+		// Waking an idle core costs more than handling a packet. But under validators.cpu_cores, the
+		// capacity of those cores is under test, and pinning would leave one idle while another is full.
+		s.maxProcs, s.isPinning = 1, len(cores.clients) == 0
 	default:
-		s.maxProcs = min(len(cores), defaultMaxProcs)
+		s.maxProcs = min(len(s.cores), max(defaultMaxProcs, len(s.cores)/validatorCount))
 	}
 	go func() {
 		runtime.LockOSThread() // never unlocked, so no other goroutine inherits the affinity
-		if perCore := validatorCount / len(cores); len(s.pinnedCores) > 0 && perCore >= minBatchScheduledPerCore {
+		if perCore := validatorCount / len(s.cores); s.isPinning && perCore >= minBatchScheduledPerCore {
 			setBatchScheduling(batchTimeSlice, min(time.Duration(perCore)*timerSlackPerValidator, maxTimerSlack))
 		}
 		for request := range s.requests {
 			request()
 		}
 	}()
-	return s, nil
+	return s
 }
 
-func (s *spawner) start(command *exec.Cmd, slot int) error {
+// selectCores returns the cores of the validator in slot. All validators with a coreLimit above 0 share
+// the same first cores.
+func (s *spawner) selectCores(slot, coreLimit int) []int {
+	switch {
+	case coreLimit > 0 && coreLimit < len(s.cores):
+		return s.cores[:coreLimit]
+	case s.isPinning:
+		return []int{s.cores[slot%len(s.cores)]}
+	}
+	return s.cores
+}
+
+func (s *spawner) start(command *exec.Cmd, cores []int) error {
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", s.maxProcs))
 	command.SysProcAttr = buildProcessAttributes()
 	result := make(chan error)
 	s.requests <- func() {
-		var err error
-		if len(s.pinnedCores) > 0 {
-			err = pinThread(s.pinnedCores[slot%len(s.pinnedCores)])
-		}
+		err := setThreadCores(cores)
 		if err == nil {
 			err = command.Start()
 		}

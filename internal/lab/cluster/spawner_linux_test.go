@@ -10,13 +10,14 @@ import (
 )
 
 func readChildTimerSlack(t *testing.T, validatorCount int) time.Duration {
-	s, err := newSpawner(validatorCount, 0)
+	cores, err := divideCores(0)
 	require.NoError(t, err)
+	s := newSpawner(cores, validatorCount, 0)
 	defer s.close()
 	var output strings.Builder
 	command := exec.Command("cat", "/proc/self/timerslack_ns")
 	command.Stdout = &output
-	require.NoError(t, s.start(command, 0))
+	require.NoError(t, s.start(command, s.selectCores(0, 0)))
 	if err := command.Wait(); err != nil {
 		t.Skipf("this kernel does not report the timer slack: %v", err)
 	}
@@ -32,5 +33,13 @@ func TestOnlyOvercommittedCoresGetTimerSlack(t *testing.T) {
 	}
 	if slack := readChildTimerSlack(t, 2*len(cores)); slack >= 2*timerSlackPerValidator {
 		t.Errorf("timer slack is %s with two validators on each core, expected the default", slack)
+	}
+}
+
+func TestValidatorCoresMustLeaveOneForTheClients(t *testing.T) {
+	cores, err := listCores()
+	require.NoError(t, err)
+	if _, err := divideCores(len(cores)); err == nil || !strings.Contains(err.Error(), "validators.cpu_cores") {
+		t.Errorf("error is %v, expected one that names validators.cpu_cores", err)
 	}
 }

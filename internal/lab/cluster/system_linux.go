@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -34,10 +35,33 @@ func listCores() (cores []int, err error) {
 	return cores, nil
 }
 
-func pinThread(core int) error {
+func buildCPUSet(cores []int) *unix.CPUSet {
 	var set unix.CPUSet
-	set.Set(core)
-	return unix.SchedSetaffinity(0, &set)
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return &set
+}
+
+// setThreadCores applies to the calling thread.
+func setThreadCores(cores []int) error { return unix.SchedSetaffinity(0, buildCPUSet(cores)) }
+
+// setProcessCores applies to every thread of pid. A thread that has not been moved yet can create
+// another, so it repeats until a pass finds no new thread.
+func setProcessCores(pid int, cores []int) error {
+	set, isMoved := buildCPUSet(cores), make(map[int]bool)
+	for movedCount := -1; movedCount < len(isMoved); {
+		movedCount = len(isMoved)
+		entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // fails only after an exit
+		for _, entry := range entries {
+			thread := int(findNumber(entry.Name(), ""))
+			if err := unix.SchedSetaffinity(thread, set); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+			isMoved[thread] = true
+		}
+	}
+	return nil
 }
 
 // setBatchScheduling applies to the calling thread. A refusal only costs CPU time, so it is ignored.
@@ -93,10 +117,9 @@ func isProcessStopped(pid int) bool {
 	return true
 }
 
-// readHostTicks returns the busy and the total time of the cores that the lab may use.
-func readHostTicks() (busy, total uint64) {
+// readHostTicks returns the busy and the total time of cores.
+func readHostTicks(cores []int) (busy, total uint64) {
 	stat := readText("/proc/stat")
-	cores, _ := listCores()
 	for _, core := range cores {
 		_, line, _ := strings.Cut(stat, fmt.Sprintf("\ncpu%d ", core))
 		var user, nice, system, idle, ioWait, interrupt, softInterrupt, steal uint64

@@ -18,9 +18,10 @@ func listCores() ([]int, error) {
 }
 
 func buildProcessAttributes() *syscall.SysProcAttr { return nil }
-func pinThread(int) error                          { return errors.ErrUnsupported }
+func setProcessCores(int, []int) error             { return errors.ErrUnsupported }
+func setThreadCores([]int) error                   { return errors.ErrUnsupported }
 func setBatchScheduling(_, _ time.Duration)        {}
 func readConsumption(int) consumption              { return consumption{} }
 func isProcessStopped(int) bool                    { return true }
-func readHostTicks() (busy, total uint64)          { return 0, 0 }
+func readHostTicks([]int) (busy, total uint64)     { return 0, 0 }
 func readAvailableMemory() uint64                  { return math.MaxUint64 }

@@ -71,7 +71,7 @@ func (c *Cluster) MeasureUsage(ctx context.Context) {
 	defer c.setProfiling(false)
 	usage := history.Usage{ValidatorCount: len(c.members), Seconds: (end - start).Seconds(), Packets: make(map[string]uint64)}
 	firstCounts, firstLab := counters.Sum(c.counters), readConsumption(os.Getpid())
-	firstBusy, firstTotal := readHostTicks()
+	firstBusy, firstTotal := readHostTicks(c.cores.all)
 	first := c.measureMembers()
 	last := first
 	for sampleTime := start; sampleTime < end; {
@@ -96,7 +96,7 @@ func (c *Cluster) MeasureUsage(ctx context.Context) {
 		usage.WrittenBytes += last[index].writtenBytes - min(first[index].writtenBytes, last[index].writtenBytes)
 		usage.MaxResidentBytes = max(usage.MaxResidentBytes, last[index].maxResidentBytes)
 	}
-	lastBusy, lastTotal := readHostTicks()
+	lastBusy, lastTotal := readHostTicks(c.cores.all)
 	usage.HostCPUPercent = 100 * float64(lastBusy-firstBusy) / float64(max(lastTotal-firstTotal, 1))
 	usage.LabCPUSeconds = readConsumption(os.Getpid()).cpuSeconds - firstLab.cpuSeconds
 	c.config.Recorder.Record(func(chunk *history.Chunk) { chunk.Usages = append(chunk.Usages, usage) })

@@ -22,8 +22,10 @@ const (
 	SentPackets
 	LostPackets
 	QueueDroppedPackets
+	FirmLinkDroppedPackets
 	PartitionedPackets
 	DegradedPackets
+	OversizedPackets
 	SecondTwinPackets
 	SecondTwinVotes
 	UnsyncedBytesDropped
@@ -47,8 +49,8 @@ const (
 )
 
 var names = [count]string{
-	"received_bytes", "received_packets", "sent_bytes", "sent_packets", "lost_packets", "queue_dropped_packets",
-	"partitioned_packets", "degraded_packets", "second_twin_packets", "second_twin_votes", "unsynced_bytes_dropped", "unsynced_directory_changes_dropped",
+	"received_bytes", "received_packets", "sent_bytes", "sent_packets", "lost_packets", "queue_dropped_packets", "firm_link_dropped_packets",
+	"partitioned_packets", "degraded_packets", "oversized_packets", "second_twin_packets", "second_twin_votes", "unsynced_bytes_dropped", "unsynced_directory_changes_dropped",
 	"failed_writes", "skewed_clock_reads", "conflicting_proposals", "conflicting_committee_votes", "conflicting_stake_votes",
 	"withheld_bodies", "late_priorities", "invalid_blocks", "invalid_votes", "dropped_relays", "flood_messages", "flood_batches", "censored_items",
 }
@@ -74,15 +76,15 @@ func Sum(sets []Set) (totals Totals) {
 	return totals
 }
 
-// Map maps setCount sets in the file at path, which it creates if needed. The mapping lasts as long as
-// the process.
-func Map(path string, setCount int) ([]Set, error) {
+// Map maps length values of T, which must hold no pointer, in the file at path. It creates the file if
+// needed. The mapping lasts as long as the process.
+func Map[T any](path string, length int) ([]T, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	size := setCount * int(unsafe.Sizeof(Set{}))
+	size := length * int(unsafe.Sizeof(*new(T)))
 	if err := file.Truncate(int64(size)); err != nil {
 		return nil, err
 	}
@@ -90,5 +92,5 @@ func Map(path string, setCount int) ([]Set, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
-	return unsafe.Slice((*Set)(unsafe.Pointer(&memory[0])), setCount), nil
+	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), length), nil
 }

@@ -35,8 +35,10 @@ func packAnswers(answers []Answer) (columns [columnCount][]int64) {
 	var previous [columnCount]int64
 	for _, a := range answers {
 		row := [columnCount]int64{int64(a.Validator), int64(a.Start), int64(a.End), int64(a.Status), int64(a.Height), int64(a.Transfer), int64(a.Index), int64(a.Result)}
-		if a.IsLookup {
-			row[8] = 1
+		for bit, isSet := range [...]bool{a.IsLookup, a.IsIntermediate, a.IsLibraryResult} {
+			if isSet {
+				row[8] |= 1 << bit
+			}
 		}
 		for column := range columns {
 			columns[column] = append(columns[column], row[column]-previous[column])
@@ -60,7 +62,8 @@ func unpackAnswers(columns [columnCount][]int64) ([]Answer, error) {
 		}
 		answers[index] = Answer{
 			Exchange: Exchange{Validator: uint16(row[0]), Start: Millis(row[1]), End: Millis(row[2]), Status: Status(row[3]), Height: uint32(row[4])},
-			Transfer: uint32(row[5]), Index: uint32(row[6]), Result: protocol.Result(row[7]), IsLookup: row[8] != 0,
+			Transfer: uint32(row[5]), Index: uint32(row[6]), Result: protocol.Result(row[7]),
+			IsLookup: row[8]&1 != 0, IsIntermediate: row[8]&2 != 0, IsLibraryResult: row[8]&4 != 0,
 		}
 	}
 	return answers, nil

@@ -2,6 +2,7 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -61,6 +62,9 @@ type Answer struct {
 	Exchange
 	Transfer uint32 // see workload.Item.Index
 	IsLookup bool
+	// IsIntermediate marks a response to the client library, which decides whether it is the outcome.
+	// IsLibraryResult marks the outcome that the library then returned; its Validator has no meaning.
+	IsIntermediate, IsLibraryResult bool
 	// Index and Result belong to StatusOK.
 	Index  uint32
 	Result protocol.Result
@@ -74,6 +78,7 @@ const (
 	ReadStatus ReadKind = iota
 	ReadBlock
 	ReadAccount
+	ReadOther // any other request of the client library; only its status is recorded
 )
 
 // Read is the response to a request for the head, a block or an account.
@@ -111,7 +116,24 @@ type Fault struct {
 	Start, End Millis
 	// Proposer is the target of scenario.RoleProposer.
 	Proposer []int
-	Effects  map[string]uint64
+	// Freezes are those of scenario.ActionPauseRoles.
+	Freezes []Freeze
+	Effects map[string]uint64
+}
+
+// Freeze is a time in which one validator was paused without a break.
+type Freeze struct {
+	Validator  int
+	Start, End Millis
+}
+
+// ListFrozenValidators returns each validator of freezes once, in ascending order.
+func ListFrozenValidators(freezes []Freeze) (validators []int) {
+	for _, freeze := range freezes {
+		validators = append(validators, freeze.Validator)
+	}
+	slices.Sort(validators)
+	return slices.Compact(validators)
 }
 
 // Usage is what one host's validators consumed in the measured window.

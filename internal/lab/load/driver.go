@@ -5,6 +5,7 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/url"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/lab/plan"
+	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 )
@@ -44,6 +46,8 @@ type Driver struct {
 	timeout    time.Duration
 	// submitters has one element for the firms without a burst, then one for each other firm.
 	submitters []*submitter
+	// libraries has an element for each firm, or is nil unless the scenario has scenario.ClientLibrary.
+	libraries []*library
 
 	// Start sets these.
 	clock    history.Clock
@@ -64,14 +68,24 @@ type Driver struct {
 }
 
 // NewDriver returns the clients of host hostIndex.
-func NewDriver(p *plan.Plan, hostIndex int, options Options, recorder *history.Recorder) *Driver {
+func NewDriver(p *plan.Plan, hostIndex int, options Options, recorder *history.Recorder) (*Driver, error) {
 	d := &Driver{
 		plan: p, hostIndex: hostIndex, options: options, recorder: recorder, validators: p.ListValidators(hostIndex),
 		timeout: p.Scenario.Load.ClientTimeout.Duration(), isResolved: make(map[uint32]bool),
 	}
 	d.endpoints = d.newEndpoints()
 	d.submitters = d.newSubmitters()
-	return d
+	if p.Scenario.Load.Client != scenario.ClientLibrary {
+		return d, nil
+	}
+	for firm := range p.Layout.FirmValidators {
+		firmLibrary, err := d.newLibrary(firm)
+		if err != nil {
+			return nil, fmt.Errorf("create the client of firm %d: %w", firm, err)
+		}
+		d.libraries = append(d.libraries, firmLibrary)
+	}
+	return d, nil
 }
 
 // newEndpoints returns clients of the host's validators that share no connection with any other.
@@ -87,7 +101,7 @@ func (d *Driver) newEndpoints() map[int]*client.Endpoint {
 // Resume takes a chunk of an earlier process of this host, whose finished transfers are not sent again.
 func (d *Driver) Resume(chunk *history.Chunk) {
 	for _, answer := range chunk.Answers {
-		if !answer.IsLookup && isFinal(answer.Status) {
+		if !answer.IsLookup && !answer.IsIntermediate && isFinal(answer.Status) {
 			d.isResolved[answer.Transfer] = true
 		}
 	}
@@ -127,6 +141,9 @@ func (d *Driver) Start(ctx context.Context, startTime time.Time) {
 // Wait returns once the context of Start has ended and every request is recorded.
 func (d *Driver) Wait() {
 	d.group.Wait()
+	for _, firmLibrary := range d.libraries {
+		firmLibrary.client.Close()
+	}
 	for _, sender := range d.submitters {
 		for _, endpoint := range sender.endpoints {
 			endpoint.HTTPClient.CloseIdleConnections()

@@ -59,6 +59,10 @@ func (d *Driver) recordRead(read history.Read) {
 	d.recorder.Record(func(chunk *history.Chunk) { chunk.Reads = append(chunk.Reads, read) })
 }
 
+func (d *Driver) recordAnswers(answers ...history.Answer) {
+	d.recorder.Record(func(chunk *history.Chunk) { chunk.Answers = append(chunk.Answers, answers...) })
+}
+
 // scheduleReads sends no min_height, which would hide a validator whose height went back.
 func (d *Driver) scheduleReads(ctx context.Context) {
 	s := d.plan.Scenario
@@ -101,7 +105,11 @@ func (d *Driver) buildTransfer(item workload.Item, offset int) protocol.Transfer
 
 // readStatus returns the validator's height, or 0 if it showed none.
 func (d *Driver) readStatus(ctx context.Context, validator int, minHeight uint64, timeout time.Duration) uint64 {
-	var status client.Status
+	return d.readHead(ctx, validator, minHeight, timeout).Height
+}
+
+// readHead returns the zero Status if the validator showed none.
+func (d *Driver) readHead(ctx context.Context, validator int, minHeight uint64, timeout time.Duration) (status client.Status) {
 	exchange := d.beginExchange(validator)
 	err := d.get(ctx, validator, "/v1/status", buildMinHeightQuery(minHeight), &status, timeout)
 	read := history.Read{Kind: history.ReadStatus, Exchange: d.finishExchange(exchange, status.Height, err)}
@@ -109,7 +117,7 @@ func (d *Driver) readStatus(ctx context.Context, validator int, minHeight uint64
 		read.Hash = status.BlockHash[:]
 	}
 	d.recordRead(read)
-	return status.Height
+	return status
 }
 
 func (d *Driver) readAccount(ctx context.Context, validator int, id protocol.AccountID) {
@@ -140,24 +148,41 @@ func (d *Driver) readBlock(ctx context.Context, validator int, height uint64) *p
 }
 
 func (d *Driver) readTransfer(ctx context.Context, validator int, item workload.Item, offset int) history.Status {
-	expected, firm := d.buildTransfer(item, offset), protocol.FirmID(item.Firm)
+	expected := expectedTransfer{Transfer: new(d.buildTransfer(item, offset)), firm: protocol.FirmID(item.Firm), index: item.Index + uint32(offset)}
 	var record client.TransferRecord
 	exchange := d.beginExchange(validator)
-	err := d.get(ctx, validator, fmt.Sprintf("/v1/transfers/%d/%s", firm, expected.ID), nil, &record, d.timeout)
+	err := d.get(ctx, validator, expected.formatPath(), nil, &record, d.timeout)
+	return d.recordLookup(exchange, expected, &record, err)
+}
+
+// expectedTransfer is a transfer of the workload, with its index among all transfers.
+type expectedTransfer struct {
+	*protocol.Transfer
+	firm  protocol.FirmID
+	index uint32
+}
+
+func (t expectedTransfer) formatPath() string {
+	return fmt.Sprintf("/v1/transfers/%d/%s", t.firm, t.ID)
+}
+
+// recordLookup records the response to a lookup of expected, which is record or err.
+func (d *Driver) recordLookup(exchange history.Exchange, expected expectedTransfer, record *client.TransferRecord, err error) history.Status {
+	firm := expected.firm
 	answer := history.Answer{
 		Exchange: d.finishExchange(exchange, max(record.Height, record.Position.Height), err),
-		Transfer: item.Index + uint32(offset), IsLookup: true, Index: record.Position.Index, Result: record.Result,
+		Transfer: expected.index, IsLookup: true, Index: record.Position.Index, Result: record.Result,
 	}
 	switch {
 	case err != nil:
 	case record.Status == client.StatusPending:
 		answer.Status = history.StatusAbsent
-	case record.Transfer == nil || protocol.HashTransfer(d.plan.Network, firm, record.Transfer) != protocol.HashTransfer(d.plan.Network, firm, &expected):
+	case record.Transfer == nil || protocol.HashTransfer(d.plan.Network, firm, record.Transfer) != protocol.HashTransfer(d.plan.Network, firm, expected.Transfer):
 		answer.Status = history.StatusWrongContent
 	default:
 		answer.Height = uint32(record.Position.Height)
 	}
-	d.recorder.Record(func(chunk *history.Chunk) { chunk.Answers = append(chunk.Answers, answer) })
+	d.recordAnswers(answer)
 	return answer.Status
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
@@ -29,9 +30,12 @@ const (
 
 // submission is one client's attempts to get the outcome of one transaction.
 type submission struct {
-	item      workload.Item
-	encoded   []byte
-	validator int // of the next or the last attempt
+	item    workload.Item
+	encoded []byte
+	// usesLibrary sends transaction through its firm's client library, which selects the validators.
+	usesLibrary bool
+	transaction *protocol.Transaction // nil without usesLibrary
+	validator   int                   // of the next or the last attempt
 	// failureCount and overloadCount count the attempts that ended early, since the last that did not.
 	failureCount, overloadCount int
 }
@@ -87,7 +91,9 @@ func (d *Driver) listLocalSubmissions(item workload.Item) (submissions []*submis
 		return nil
 	}
 	if d.plan.GetHostIndex(int(item.Validator)) == d.hostIndex {
-		submissions = append(submissions, &submission{item: item, validator: int(item.Validator)})
+		// The second of a conflicting pair, like the copy of a duplicate, must reach a validator of its own.
+		isSecondOfPair := item.Kind == workload.KindConflict && item.Validator == item.SecondValidator
+		submissions = append(submissions, &submission{item: item, validator: int(item.Validator), usesLibrary: d.libraries != nil && !isSecondOfPair})
 	}
 	if item.Kind == workload.KindDuplicate && d.plan.GetHostIndex(int(item.SecondValidator)) == d.hostIndex {
 		submissions = append(submissions, &submission{item: item, validator: int(item.SecondValidator)})
@@ -106,6 +112,8 @@ func (d *Driver) signTransactions(ctx context.Context, sender *submitter, future
 			for _, s := range group {
 				if transaction, err := builder.BuildTransaction(s.item); err != nil {
 					d.recorder.RecordFailure("sign transfer %d: %v", s.item.Index, err)
+				} else if s.usesLibrary {
+					s.transaction = transaction
 				} else {
 					s.encoded = transaction.Encoded
 				}
@@ -144,7 +152,11 @@ func (d *Driver) scheduleTransactions(ctx context.Context, sender *submitter) {
 				d.unresolvedCount.Add(1)
 			}
 			d.samples.add(s.item)
-			sender.queue.push(&sender.queue.first, s)
+			if s.transaction != nil {
+				d.group.Go(func() { d.libraries[s.item.Firm].submit(ctx, s) })
+			} else {
+				sender.queue.push(&sender.queue.first, s)
+			}
 		}
 	}
 	d.unresolvedCount.Add(-1)
@@ -240,7 +252,7 @@ func (d *Driver) submit(ctx context.Context, sender *submitter, submissions []*s
 			d.finishSubmission(ctx, s)
 		}
 	}
-	d.recorder.Record(func(chunk *history.Chunk) { chunk.Answers = append(chunk.Answers, answers...) })
+	d.recordAnswers(answers...)
 	for delay, list := range retries {
 		time.AfterFunc(delay/2+rand.N(delay/2+1), func() { sender.queue.push(&sender.queue.retries, list...) })
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"time"
 
@@ -17,14 +18,11 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Topology assigns validator i to Hosts[i % len(Hosts)], with port BasePort+i.
+// Topology lists the hosts of a run. Validator i has port BasePort+i.
 type Topology struct {
 	Hosts    []string
 	BasePort int
 }
-
-// GetHostIndex returns the host that runs validator.
-func (t *Topology) GetHostIndex(validator int) int { return validator % len(t.Hosts) }
 
 // FormatAddress returns the host:port of the process with index on host.
 func (t *Topology) FormatAddress(host string, index int) string {
@@ -43,6 +41,7 @@ type Plan struct {
 	Network  protocol.Network
 	// StakeChanges has one element for each change_stake occurrence, in order.
 	StakeChanges []StakeChange
+	hostIndexes  []int // by validator
 }
 
 // New derives the plan of s.
@@ -54,6 +53,9 @@ func New(s *scenario.Scenario, topology Topology) (*Plan, error) {
 		return nil, fmt.Errorf("base port is %d, expected 1025 to %d", topology.BasePort, maxPort)
 	}
 	p := &Plan{Topology: topology, Scenario: s, Layout: s.BuildLayout()}
+	if err := p.assignHosts(); err != nil {
+		return nil, err
+	}
 	p.Schedule, p.Workload = s.BuildSchedule(p.Layout), workload.New(s, p.Layout)
 	seed := s.DeriveSeed("keys")
 	spec := devnet.Spec{ProtocolVersion: protocol.GetLatestVersion(), Seed: binary.BigEndian.Uint64(seed[:]) | 1, Parameters: protocol.NewParameters("lab"), Accounts: p.Workload.GetAccountRanges()}
@@ -70,10 +72,39 @@ func New(s *scenario.Scenario, topology Topology) (*Plan, error) {
 	return p, p.planStakeChanges()
 }
 
+// assignHosts puts validator i on host i modulo the host count. A firm's link is state in shared memory,
+// so with such links each whole firm goes to the host that has the fewest validators so far.
+func (p *Plan) assignHosts() error {
+	p.hostIndexes = make([]int, len(p.Layout.Validators))
+	if p.Scenario.Network.FirmBandwidthMbit == 0 {
+		for validator := range p.hostIndexes {
+			p.hostIndexes[validator] = validator % len(p.Hosts)
+		}
+		return nil
+	}
+	if firmCount := len(p.Layout.FirmValidators); len(p.Hosts) > firmCount {
+		return fmt.Errorf("there are %d hosts, expected at most validators.firm_count (%d): with network.firm_bandwidth_mbit_s, one host runs all validators of a firm", len(p.Hosts), firmCount)
+	}
+	validatorCounts := make([]int, len(p.Hosts))
+	for _, validators := range p.Layout.FirmValidators {
+		hostIndex := slices.Index(validatorCounts, slices.Min(validatorCounts))
+		validatorCounts[hostIndex] += len(validators)
+		for _, validator := range validators {
+			p.hostIndexes[validator] = hostIndex
+		}
+	}
+	return nil
+}
+
+// GetHostIndex returns the host that runs validator.
+func (p *Plan) GetHostIndex(validator int) int { return p.hostIndexes[validator] }
+
 // ListValidators returns the validators that host hostIndex runs.
 func (p *Plan) ListValidators(hostIndex int) (validators []int) {
-	for validator := hostIndex; validator < len(p.Layout.Validators); validator += len(p.Hosts) {
-		validators = append(validators, validator)
+	for validator, index := range p.hostIndexes {
+		if index == hostIndex {
+			validators = append(validators, validator)
+		}
 	}
 	return validators
 }

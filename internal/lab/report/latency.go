@@ -95,7 +95,7 @@ func (b *builder) addLatency() {
 
 	r.Timeline = make([]Second, int(math.Ceil((b.end - b.start).Seconds())))
 	bySecond, phases := make([]samples, len(r.Timeline)), make([]samples, len(phaseNames))
-	var outsideFaults samples
+	var outsideFaults, sendDelays samples
 	b.visitTransfers(0, b.end, func(item *workload.Item, transfer *checker.Transfer, latency float32) {
 		if offset := float64(transfer.CertifiedTime) - toMillis(b.start); transfer.IsCertified && offset >= 0 && int(offset/1000) < len(r.Timeline) {
 			r.Timeline[int(offset/1000)].Completed++
@@ -107,6 +107,9 @@ func (b *builder) addLatency() {
 		bySecond[second] = append(bySecond[second], latency)
 		if !b.isNearFault(item.Time) {
 			outsideFaults = append(outsideFaults, latency)
+		}
+		if transfer.IsSent {
+			sendDelays = append(sendDelays, float32(transfer.SentTime-history.ToMillis(item.Time)))
 		}
 		r.Transfers.Offered++
 		switch {
@@ -136,6 +139,7 @@ func (b *builder) addLatency() {
 		r.Phases[name] = phases[phase].summarize()
 	}
 	r.Latency.P99OutsideFaults = outsideFaults.getQuantile(0.99)
+	r.LabSendDelay = sendDelays.summarize()
 	r.CertifiedPerS = roundToDigits(float64(r.Transfers.Certified)/(b.end-b.start).Seconds(), 1)
 }
 
@@ -170,6 +174,13 @@ func (b *builder) addLoadPhases() {
 			StartSeconds: b.toWindowSeconds(startMillis), EndSeconds: b.toWindowSeconds(endMillis), Offered: len(all), P99: all.getQuantile(0.99),
 			MeanInterval: b.computeMeanInterval(startMillis, endMillis), MaxInterval: b.computeMaxInterval(startMillis, endMillis),
 		}
+		completedCount := 0
+		b.visitTransfers(0, end, func(_ *workload.Item, transfer *checker.Transfer, _ float32) {
+			if transfer.IsCertified && transfer.CertifiedTime >= startMillis && transfer.CertifiedTime < endMillis {
+				completedCount++
+			}
+		})
+		result.CompletedPerS = roundToDigits(float64(completedCount)/float64(phase.Duration), 1)
 		if burstFirm := phase.Burst.Firm; phase.Burst.TransfersPerS > 0 {
 			var others samples
 			result.Burst = &Burst{Firm: firms[burstFirm]}

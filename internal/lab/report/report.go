@@ -29,6 +29,7 @@ type Report struct {
 	Validator        Resources             `json:"validator"`
 	HostCPUPercent   float64               `json:"host_cpu_percent"`
 	LabCPUCores      float64               `json:"lab_cpu_cores"`
+	LabSendDelay     Quantiles             `json:"lab_send_delay_ms"`
 	LoadPhases       []LoadPhase           `json:"load_phases"`
 	Faults           []Fault               `json:"faults"`
 	Votes            Votes                 `json:"votes"`
@@ -65,6 +66,8 @@ type Latency struct {
 	P9999            float64 `json:"p9999"`
 	WorstFirmP99     float64 `json:"worst_firm_p99"`
 	P99OutsideFaults float64 `json:"p99_outside_faults"`
+	UsualP99         float64 `json:"usual_p99"`
+	FinalP99         float64 `json:"final_p99"`
 }
 
 // Firm is the latency of one sending firm.
@@ -111,13 +114,14 @@ type Block struct {
 
 // LoadPhase describes the transfers scheduled, and the blocks first seen, in one phase of the load.
 type LoadPhase struct {
-	StartSeconds float64 `json:"start_s"`
-	EndSeconds   float64 `json:"end_s"`
-	Offered      int     `json:"offered"`
-	P99          float64 `json:"p99_ms"`
-	MeanInterval float64 `json:"mean_interval_ms"`
-	MaxInterval  float64 `json:"max_interval_ms"`
-	Burst        *Burst  `json:"burst,omitempty"`
+	StartSeconds  float64 `json:"start_s"`
+	EndSeconds    float64 `json:"end_s"`
+	Offered       int     `json:"offered"`
+	P99           float64 `json:"p99_ms"`
+	CompletedPerS float64 `json:"completed_per_s"`
+	MeanInterval  float64 `json:"mean_interval_ms"`
+	MaxInterval   float64 `json:"max_interval_ms"`
+	Burst         *Burst  `json:"burst,omitempty"`
 }
 
 // Burst compares the firm that sent a phase's burst with the other firms.
@@ -142,6 +146,10 @@ type Fault struct {
 	ResumeMillis   float64           `json:"resume_ms"`
 	// RecoveryMillis is the time from the end until the p99 of each second stays under recoveredP99.
 	RecoveryMillis float64 `json:"recovery_ms"`
+	DrainMillis    float64 `json:"drain_ms"`
+	CatchUpMillis  float64 `json:"catch_up_ms"`
+	// MaxTransferGap is the longest time after the end without a block that holds transfers.
+	MaxTransferGap float64 `json:"max_transfer_gap_ms"`
 	// LateBlockCount counts the blocks first seen from 1 s after the start to the end.
 	LateBlockCount int               `json:"blocks_after_first_second"`
 	Effects        map[string]uint64 `json:"effects"`
@@ -183,6 +191,8 @@ func Build(c *checker.Checker) *Report {
 	b.addFaults()
 	b.addLatency()
 	b.addRecoveryTimes()
+	b.addDrainTimes()
+	b.addFinalLatency()
 	b.addRounds()
 	b.addLoadPhases()
 	b.addResources()
@@ -220,7 +230,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 		r.Rounds.Count, formatMillis(r.Rounds.MeanInterval), formatMillis(r.Rounds.MaxInterval), r.Rounds.ExtraPeriodPercent, r.Rounds.CountByStep, r.Rounds.SplitVoteCount)
 	fmt.Fprintf(output, "validator  %.3f cores, %.0f MiB, %.2f bytes received and %.2f written per payload byte\n",
 		r.Validator.CPUCoresMean, r.Validator.ResidentMiBMax, r.Validator.ReceivedPerPayload, r.Validator.WrittenPerPayload)
-	fmt.Fprintf(output, "host       %.0f%% CPU; the lab used %.2f cores\n", r.HostCPUPercent, r.LabCPUCores)
+	fmt.Fprintf(output, "host       %.0f%% CPU; the lab used %.2f cores, and its p99 send delay was %s\n", r.HostCPUPercent, r.LabCPUCores, formatMillis(r.LabSendDelay.P99))
 	for _, phase := range r.LoadPhases {
 		if len(r.LoadPhases) > 1 || phase.Burst != nil {
 			fmt.Fprintf(output, "phase      %g to %g s: %s\n", phase.StartSeconds, phase.EndSeconds, phase.FormatFigures())
@@ -229,6 +239,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 	for _, fault := range r.Faults {
 		fmt.Fprintf(output, "fault      %s at %.1f s, %.1f%% of stake: p99 %s, max interval %s, resumed in %s, recovered in %s %v\n",
 			fault.formatName(), fault.StartSeconds, 100*fault.StakeShare, formatMillis(fault.P99), formatMillis(fault.MaxInterval), formatMillis(fault.ResumeMillis), formatMillis(fault.RecoveryMillis), fault.Effects)
+		fmt.Fprintf(output, "  drained in %s, targets caught up in %s, longest gap between blocks with transfers %s\n",
+			formatMillis(fault.DrainMillis), formatMillis(fault.CatchUpMillis), formatMillis(fault.MaxTransferGap))
 	}
 	if len(r.Equivocators) > 0 {
 		fmt.Fprintf(output, "evidence   %d equivocators are named with a valid proof\n", len(r.Equivocators))
@@ -243,7 +255,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 
 // FormatFigures returns the phase's figures as one line.
 func (p LoadPhase) FormatFigures() string {
-	text := fmt.Sprintf("%d offered, p99 %s, mean interval %s, max %s", p.Offered, formatMillis(p.P99), formatMillis(p.MeanInterval), formatMillis(p.MaxInterval))
+	text := fmt.Sprintf("%d offered, %.0f/s completed, p99 %s, mean interval %s, max %s", p.Offered, p.CompletedPerS, formatMillis(p.P99), formatMillis(p.MeanInterval), formatMillis(p.MaxInterval))
 	if burst := p.Burst; burst != nil {
 		text += fmt.Sprintf("; p99 of firm %d %s, of the other firms %s", burst.Firm.Firm, formatMillis(burst.P99), formatMillis(burst.OtherFirmsP99))
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
+	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -74,6 +75,7 @@ func (b *builder) addFaults() {
 	for _, occurrence := range b.Plan.Schedule.Occurrences {
 		fault := Fault{Action: occurrence.Action, Behavior: occurrence.Behavior, Effects: make(map[string]uint64)}
 		start, end, targets := history.ToMillis(occurrence.Start), history.ToMillis(occurrence.End), occurrence.Targets
+		var freezes []history.Freeze
 		for _, record := range b.Faults {
 			if record.Index != occurrence.Index {
 				continue
@@ -81,13 +83,20 @@ func (b *builder) addFaults() {
 			if len(record.Proposer) > 0 {
 				start, targets = record.Start, record.Proposer
 			}
-			end = max(end, record.End)
+			end, freezes = max(end, record.End), append(freezes, record.Freezes...)
 			for name, count := range record.Effects {
 				fault.Effects[name] += count
 			}
 		}
 		fault.StartSeconds, fault.EndSeconds = b.toWindowSeconds(start), b.toWindowSeconds(end)
-		fault.StakeShare, fault.ValidatorCount = roundToDigits(b.Plan.Layout.GetStakeShare(targets), 4), len(targets)
+		stakeShare := b.Plan.Layout.GetStakeShare(targets)
+		if occurrence.Action == scenario.ActionPauseRoles {
+			targets, stakeShare = history.ListFrozenValidators(freezes), b.computePeakFrozenShare(freezes)
+		}
+		fault.StakeShare, fault.ValidatorCount = roundToDigits(stakeShare, 4), len(targets)
+		if occurrence.Action != scenario.ActionChangeStake {
+			fault.CatchUpMillis = b.computeCatchUp(targets, end)
+		}
 		all, firms, worstP99 := b.measureFirms(time.Duration(start)*time.Millisecond, time.Duration(end)*time.Millisecond)
 		fault.P99, fault.WorstFirmP99, fault.FirstFirmP99 = all.getQuantile(0.99), worstP99, firms[0].P99
 		fault.MaxInterval, fault.ResumeMillis = b.computeMaxInterval(start, end), infinity

@@ -14,6 +14,8 @@ const (
 	ActionCorruptDisk    Action = "corrupt_disk"
 	ActionDiskFull       Action = "disk_full"
 	ActionDegradeNetwork Action = "degrade_network"
+	ActionLimitCPU       Action = "limit_cpu"
+	ActionPauseRoles     Action = "pause_roles"
 	ActionClockSkew      Action = "clock_skew"
 	ActionByzantine      Action = "byzantine"
 	ActionTwins          Action = "twins"
@@ -23,7 +25,7 @@ const (
 // Actions lists every action.
 var Actions = []Action{
 	ActionKill, ActionPowerLoss, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk, ActionCorruptDisk,
-	ActionDiskFull, ActionDegradeNetwork, ActionClockSkew, ActionByzantine, ActionTwins, ActionChangeStake,
+	ActionDiskFull, ActionDegradeNetwork, ActionLimitCPU, ActionPauseRoles, ActionClockSkew, ActionByzantine, ActionTwins, ActionChangeStake,
 }
 
 // IsDishonest reports whether the action makes its targets faulty validators.
@@ -71,13 +73,16 @@ type Fault struct {
 	Offset   Millis   `json:"offset_ms,omitzero"`
 	Behavior Behavior `json:"behavior,omitzero"`
 	Factor   float64  `json:"factor,omitzero"`
+	Cores    int      `json:"cores,omitzero"`
+	Reaction Millis   `json:"reaction_ms,omitzero"`
 }
 
 // LinkOverride holds the link properties that ActionDegradeNetwork replaces. Nil keeps the scenario's.
 type LinkOverride struct {
-	Jitter        *Millis  `json:"jitter_ms,omitzero"`
-	LossPercent   *float64 `json:"loss_percent,omitzero"`
-	BandwidthMbit *float64 `json:"bandwidth_mbit_s,omitzero"`
+	Jitter         *Millis  `json:"jitter_ms,omitzero"`
+	LossPercent    *float64 `json:"loss_percent,omitzero"`
+	BandwidthMbit  *float64 `json:"bandwidth_mbit_s,omitzero"`
+	MaxPacketBytes *int     `json:"max_packet_bytes,omitzero"`
 }
 
 // Target selects validators. Exactly one selector is set.

@@ -43,6 +43,11 @@ func (s *Scenario) BuildLayout() *Layout {
 			layout.TotalStake += stake
 		}
 	}
+	if s.Network.FirmBandwidthMbit > 0 {
+		for index, validator := range layout.Validators {
+			layout.Validators[index].Region = layout.Validators[layout.FirmValidators[validator.Firm][0]].Region
+		}
+	}
 	layout.RegionDelays = s.drawRegionDelays()
 	layout.Gateways = s.drawGateways(layout)
 	return layout

@@ -24,6 +24,8 @@ type Scenario struct {
 	Network     Network    `json:"network"`
 	Load        Load       `json:"load"`
 	Faults      []Fault    `json:"faults"`
+	// RequiresRecovery makes it a violation if the load ends above its usual latency.
+	RequiresRecovery bool `json:"requires_recovery,omitzero"`
 }
 
 // Seconds and Millis are durations in the units of the file.
@@ -40,7 +42,7 @@ func (m Millis) Duration() time.Duration {
 	return time.Duration(float64(m) * float64(time.Millisecond))
 }
 
-// Values of Validators.Allocation and Load.Ingress.
+// Values of Validators.Allocation, Load.Ingress and Load.Client.
 const (
 	AllocationEqual        = "equal"
 	AllocationProportional = "proportional"
@@ -48,6 +50,10 @@ const (
 	IngressGateway = "gateway"
 	IngressAny     = "any"
 	IngressSingle  = "single"
+
+	ClientBasic     = "basic"
+	ClientLibrary   = "library"
+	ClientConnector = "connector"
 )
 
 // Validators describes the validator set.
@@ -59,16 +65,18 @@ type Validators struct {
 	NodeStakeSigma float64 `json:"node_stake_sigma"`
 	EpochRounds    int     `json:"epoch_rounds"`
 	RoundInterval  Millis  `json:"round_interval_ms"`
+	CPUCores       int     `json:"cpu_cores,omitzero"` // 0 is no limit
 }
 
 // Network describes the links between validators.
 type Network struct {
-	RegionCount   int      `json:"region_count"`
-	Delay         []Millis `json:"delay_ms"`
-	Jitter        Millis   `json:"jitter_ms"`
-	Reorder       bool     `json:"reorder"`
-	LossPercent   float64  `json:"loss_percent"`
-	BandwidthMbit float64  `json:"bandwidth_mbit_s"` // 0 is no cap
+	RegionCount       int      `json:"region_count"`
+	Delay             []Millis `json:"delay_ms"`
+	Jitter            Millis   `json:"jitter_ms"`
+	Reorder           bool     `json:"reorder"`
+	LossPercent       float64  `json:"loss_percent"`
+	BandwidthMbit     float64  `json:"bandwidth_mbit_s"`               // 0 is no cap
+	FirmBandwidthMbit float64  `json:"firm_bandwidth_mbit_s,omitzero"` // 0 is no cap
 }
 
 // Phase is a period of constant offered load.
@@ -93,6 +101,7 @@ type Load struct {
 	AccountZipf           float64 `json:"account_zipf"`
 	FirmZipf              float64 `json:"firm_zipf"`
 	Ingress               string  `json:"ingress"`
+	Client                string  `json:"client"`
 	ClientTimeout         Millis  `json:"client_timeout_ms"`
 	Expiry                Seconds `json:"expiry_s"`
 	ReadsPerTransfer      float64 `json:"reads_per_transfer"`
@@ -106,7 +115,7 @@ func newWithDefaults() *Scenario {
 	return &Scenario{
 		Validators: Validators{Allocation: AllocationEqual, RoundInterval: 2000},
 		Network:    Network{RegionCount: 1, Delay: []Millis{0, 0}},
-		Load:       Load{TransfersPerSignature: 1, Ingress: IngressGateway, ClientTimeout: 5000, Expiry: 300, ReadsPerTransfer: 0.1},
+		Load:       Load{TransfersPerSignature: 1, Ingress: IngressGateway, Client: ClientBasic, ClientTimeout: 5000, Expiry: 300, ReadsPerTransfer: 0.1},
 	}
 }
 
@@ -156,6 +165,16 @@ func (s *Scenario) GetLoadEnd() time.Duration {
 		end += phase.Duration.Duration()
 	}
 	return end
+}
+
+// GetFirstDisturbance returns the start of the first fault, or the end of the first phase if that is
+// earlier. It counts from the end of the warm-up.
+func (s *Scenario) GetFirstDisturbance() Seconds {
+	first := s.Load.Phases[0].Duration
+	for _, fault := range s.Faults {
+		first = min(first, fault.At)
+	}
+	return first
 }
 
 // Phases yields each load phase with its start time.

@@ -54,6 +54,12 @@ func TestParseNamesTheWrongField(t *testing.T) {
 		{`"kill"`, `"byzantine"`, "action byzantine needs behavior"},
 		{`"kill"`, `"kill", "one_way": true`, "one_way is only for action partition"},
 		{`"kill"`, `"kill", "repeat": 2`, "every_s is 0"},
+		{`"any"`, `"any", "client": "connector"`, `load.client is "connector", which this release of the lab does not support`},
+		{`"any"`, `"any", "client": "go"`, `load.client is "go"`},
+		{`"count": 16`, `"count": 16, "cpu_cores": -1`, "validators.cpu_cores is -1"},
+		{`"kill"`, `"limit_cpu"`, "action limit_cpu needs cores"},
+		{`"kill"`, `"kill", "reaction_ms": 5`, "reaction_ms is only for action pause_roles"},
+		{`"kill"`, `"degrade_network", "max_packet_bytes": 0`, "max_packet_bytes is 0"},
 		{`"stake_share"`, `"all": true, "stake_share"`, "target has 2 selectors"},
 	} {
 		_, err := Parse([]byte(strings.Replace(string(data), test.old, test.new, 1)))
@@ -125,6 +131,7 @@ func TestIngressRoleSelectsTheBusiestGateways(t *testing.T) {
 
 func TestGeneratedScenariosAreValidAndWithinTheFaultBounds(t *testing.T) {
 	seenActions := make(map[Action]bool)
+	overloadCount, firmLinkCount := 0, 0
 	for seed := range int64(500) {
 		encoded, _ := json.Marshal(Generate(seed))
 		scenario, err := Parse(encoded)
@@ -132,9 +139,18 @@ func TestGeneratedScenariosAreValidAndWithinTheFaultBounds(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		layout := scenario.BuildLayout()
+		if phases := scenario.Load.Phases; len(phases) > 1 && phases[1].TransfersPerS == 40_000 {
+			overloadCount++
+		}
+		if scenario.Network.FirmBandwidthMbit > 0 {
+			firmLinkCount++
+		}
 		var unsafe []int
 		for _, occurrence := range scenario.BuildSchedule(layout).Occurrences {
 			seenActions[occurrence.Action] = true
+			if !scenario.RequiresRecovery || occurrence.End+recoveryDuration.Duration() > scenario.GetLoadEnd() {
+				t.Errorf("seed %d: no recovery is checked after the fault that ends at %v", seed, occurrence.End)
+			}
 			if occurrence.Action.IsDishonest() || slices.Contains([]Action{ActionWipeDisk, ActionRestoreOldDisk, ActionCorruptDisk}, occurrence.Action) {
 				unsafe = append(unsafe, occurrence.Targets...)
 			}
@@ -144,8 +160,25 @@ func TestGeneratedScenariosAreValidAndWithinTheFaultBounds(t *testing.T) {
 			t.Errorf("seed %d: faulty stake and lost disks hold %v", seed, share)
 		}
 	}
+	if overloadCount < 100 || firmLinkCount < 100 {
+		t.Errorf("%d scenarios have an overload and %d have firm links, expected about a third each", overloadCount, firmLinkCount)
+	}
 	if len(seenActions) != len(Actions) {
 		t.Errorf("generated only %v", seenActions)
+	}
+}
+
+func TestFirmWithASharedLinkIsInOneRegion(t *testing.T) {
+	layout := readScenario(t, "site-restart-48.json").BuildLayout()
+	regionsByFirm, regions := make(map[int]int), make(map[int]bool)
+	for index, validator := range layout.Validators {
+		if region, isKnown := regionsByFirm[validator.Firm]; isKnown && region != validator.Region {
+			t.Errorf("validator %d is in region %d, and its firm in %d", index, validator.Region, region)
+		}
+		regionsByFirm[validator.Firm], regions[validator.Region] = validator.Region, true
+	}
+	if len(regions) < 2 {
+		t.Errorf("all firms are in the regions %v", regions)
 	}
 }
 

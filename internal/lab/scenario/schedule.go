@@ -13,7 +13,8 @@ type Occurrence struct {
 	Fault
 	Index      int
 	Start, End time.Duration
-	// Targets is in ascending order. It is empty for RoleProposer, which only the running ledger decides.
+	// Targets is in ascending order. It is empty for RoleProposer and ActionPauseRoles, whose targets only
+	// the running ledger decides.
 	Targets []int
 	// SecondSide holds, for ActionTwins, the other validators that hear each target's second process.
 	SecondSide []int
@@ -41,7 +42,9 @@ func (s *Scenario) BuildSchedule(layout *Layout) *Schedule {
 			if fault.Action.IsDishonest() && fault.Target.StakeShare > 0 {
 				order = faultyOrder
 			}
-			occurrence.Targets = s.selectTargets(layout, fault.Target, order)
+			if fault.Action != ActionPauseRoles {
+				occurrence.Targets = s.selectTargets(layout, fault.Target, order)
+			}
 			slices.Sort(occurrence.Targets)
 			if fault.Action == ActionTwins {
 				occurrence.SecondSide = layout.drawSecondSide(occurrence.Targets, random)
@@ -63,6 +66,11 @@ func (s *Scenario) BuildSchedule(layout *Layout) *Schedule {
 // HasAction reports whether any occurrence has action.
 func (s *Schedule) HasAction(action Action) bool {
 	return slices.ContainsFunc(s.Occurrences, func(occurrence Occurrence) bool { return occurrence.Action == action })
+}
+
+// IsTargeted reports whether any occurrence names validator in advance.
+func (s *Schedule) IsTargeted(validator int) bool {
+	return slices.ContainsFunc(s.Occurrences, func(occurrence Occurrence) bool { return slices.Contains(occurrence.Targets, validator) })
 }
 
 // drawFaultyValidators makes the one draw of all dishonest faults, at the largest share that any has.

@@ -14,6 +14,10 @@ const (
 	maxSeconds    = 7 * 24 * 3600
 	maxMillis     = 60_000
 	maxBandwidth  = 1e6
+	maxCores      = 1024
+	// minUndisturbedSeconds leaves a second that ends 5 s before the first disturbance, for the usual latency.
+	minUndisturbedSeconds = 6
+	maxPacketBytes        = 65_535
 )
 
 func checkRange[T ~int | ~float64](field string, value, low, high T) error {
@@ -37,6 +41,13 @@ func checkInterval[T ~int | ~float64](field string, bounds []T, low, high T) err
 	return errors.Join(checkRange(field+"[0]", bounds[0], low, high), checkRange(field+"[1]", bounds[1], bounds[0], high))
 }
 
+func checkClient(client string) error {
+	if client == ClientConnector {
+		return fmt.Errorf("load.client is %q, which this release of the lab does not support; use %q or %q", client, ClientBasic, ClientLibrary)
+	}
+	return checkChoice("load.client", client, ClientBasic, ClientLibrary)
+}
+
 // Validate checks every field's range, and reports all errors together.
 func (s *Scenario) Validate() error {
 	validators, network, load := &s.Validators, &s.Network, &s.Load
@@ -49,11 +60,13 @@ func (s *Scenario) Validate() error {
 		checkRange("validators.node_stake_sigma", validators.NodeStakeSigma, 0, 5),
 		checkRange("validators.epoch_rounds", validators.EpochRounds, 4, 1_000_000),
 		checkRange("validators.round_interval_ms", validators.RoundInterval, 50, maxMillis),
+		checkRange("validators.cpu_cores", validators.CPUCores, 0, maxCores),
 		checkRange("network.region_count", network.RegionCount, 1, 256),
 		checkInterval("network.delay_ms", network.Delay, 0, maxMillis),
 		checkRange("network.jitter_ms", network.Jitter, 0, maxMillis),
 		checkRange("network.loss_percent", network.LossPercent, 0, 100),
 		checkRange("network.bandwidth_mbit_s", network.BandwidthMbit, 0, maxBandwidth),
+		checkRange("network.firm_bandwidth_mbit_s", network.FirmBandwidthMbit, 0, maxBandwidth),
 		checkRange("length of load.phases", len(load.Phases), 1, 1000),
 		checkInterval("load.transfer_bytes", load.TransferBytes, 1, protocol.MaxReferenceBytes+128),
 		checkRange("load.transfers_per_signature", load.TransfersPerSignature, 1, protocol.MaxTransactionTransfers),
@@ -61,6 +74,7 @@ func (s *Scenario) Validate() error {
 		checkRange("load.account_zipf", load.AccountZipf, 0, 5),
 		checkRange("load.firm_zipf", load.FirmZipf, 0, 5),
 		checkChoice("load.ingress", load.Ingress, IngressGateway, IngressAny, IngressSingle),
+		checkClient(load.Client),
 		checkRange("load.client_timeout_ms", load.ClientTimeout, 10, maxMillis),
 		checkRange("load.expiry_s", load.Expiry, 0.001, maxSeconds),
 		checkRange("load.reads_per_transfer", load.ReadsPerTransfer, 0, 100),
@@ -85,6 +99,9 @@ func (s *Scenario) Validate() error {
 			errs = append(errs, fmt.Errorf("faults[%d]: %w", index, err))
 		}
 	}
+	if s.RequiresRecovery && len(load.Phases) > 0 {
+		errs = append(errs, checkRange("with requires_recovery, the start of the first fault or second phase", s.GetFirstDisturbance(), minUndisturbedSeconds, maxSeconds))
+	}
 	return errors.Join(errs...)
 }
 
@@ -106,7 +123,9 @@ func (s *Scenario) validateFault(fault *Fault) error {
 	}{
 		{"one_way", ActionPartition, fault.OneWay, false},
 		{"age_s", ActionRestoreOldDisk, fault.Age != 0, true},
-		{"jitter_ms, loss_percent or bandwidth_mbit_s", ActionDegradeNetwork, fault.LinkOverride != LinkOverride{}, true},
+		{"jitter_ms, loss_percent, bandwidth_mbit_s or max_packet_bytes", ActionDegradeNetwork, fault.LinkOverride != LinkOverride{}, true},
+		{"cores", ActionLimitCPU, fault.Cores != 0, true},
+		{"reaction_ms", ActionPauseRoles, fault.Reaction != 0, false},
 		{"offset_ms", ActionClockSkew, fault.Offset != 0, true},
 		{"behavior", ActionByzantine, fault.Behavior != "", true},
 		{"factor", ActionChangeStake, fault.Factor != 0, true},
@@ -119,6 +138,13 @@ func (s *Scenario) validateFault(fault *Fault) error {
 		}
 	}
 	errs = append(errs, checkRange("age_s", fault.Age, 0, maxSeconds), checkRange("offset_ms", fault.Offset, -1e12, 1e12))
+	errs = append(errs, checkRange("cores", fault.Cores, 0, maxCores), checkRange("reaction_ms", fault.Reaction, 0, maxMillis))
+	if fault.Action == ActionPauseRoles && fault.Target.StakeShare == 0 {
+		errs = append(errs, fmt.Errorf("action %s needs target.stake_share, which bounds the frozen stake", ActionPauseRoles))
+	}
+	if fault.MaxPacketBytes != nil {
+		errs = append(errs, checkRange("max_packet_bytes", *fault.MaxPacketBytes, 1, maxPacketBytes))
+	}
 	if fault.Jitter != nil {
 		errs = append(errs, checkRange("jitter_ms", *fault.Jitter, 0, maxMillis))
 	}

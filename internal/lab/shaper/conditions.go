@@ -19,6 +19,7 @@ type Rule struct {
 type link struct {
 	delay, jitter     time.Duration
 	lossRate          float64
+	maxPacketBytes    int // 0 is no limit
 	isDegraded        bool
 	dropsSent         bool
 	dropsReceived     bool
@@ -82,6 +83,9 @@ func (l *link) applyOverride(override scenario.LinkOverride) {
 	l.isDegraded = true
 	if override.Jitter != nil {
 		l.jitter = override.Jitter.Duration()
+	}
+	if override.MaxPacketBytes != nil {
+		l.maxPacketBytes = *override.MaxPacketBytes
 	}
 	if override.LossPercent != nil {
 		l.lossRate = *override.LossPercent / 100

@@ -20,6 +20,8 @@ type heldPacket struct {
 	dueTime time.Duration
 	address netip.AddrPort
 	data    []byte
+	// awaitsFirmLink is set if the packet enters the firm's link at dueTime.
+	awaitsFirmLink bool
 }
 
 // packetHeap is a binary min-heap on dueTime. Unlike container/heap, it allocates nothing per packet.

@@ -34,6 +34,7 @@ type Config struct {
 	// BasePort+len(Delays)+i, so a port identifies a process.
 	BasePort int
 	Delays   []time.Duration // one-way, by peer
+	Firms    []int           // by peer
 	Network  scenario.Network
 	Seed     [32]byte
 }
@@ -43,6 +44,7 @@ type Shaper struct {
 	transport.Socket
 	config     Config
 	counters   *counters.Set
+	firmLink   *FirmLink
 	conditions atomic.Pointer[conditions]
 	origin     time.Time
 	// lookahead is the longest wait during which the socket is not watched.
@@ -66,9 +68,9 @@ type Shaper struct {
 }
 
 // New returns a Shaper with no rules.
-func New(config Config, set *counters.Set) *Shaper {
+func New(config Config, set *counters.Set, firmLink *FirmLink) *Shaper {
 	s := &Shaper{
-		config: config, counters: set, origin: time.Now(),
+		config: config, counters: set, firmLink: firmLink, origin: time.Now(),
 		lookahead: min(slices.Min(config.Delays)+config.Network.Jitter.Duration()/jitterLookaheadDivisor, maxSleep),
 		random:    rand.New(rand.NewChaCha8(config.Seed)), readBatch: make([]transport.Packet, readBatchPackets),
 		lastDueTimes: make([]time.Duration, len(config.Delays)),
@@ -107,6 +109,10 @@ func (s *Shaper) Read(packets []transport.Packet) (int, error) {
 	now := time.Since(s.origin)
 	for s.inFlight.hasDuePacket(now) {
 		packet, isAdmitted := s.inFlight.pop(), false
+		if packet.awaitsFirmLink {
+			s.passFirmLink(&s.firmLink.ingress, now, packet, &s.inFlight, &s.receiveBuffers)
+			continue
+		}
 		if len(s.ingressQueue) < maxHeldPackets {
 			packet.dueTime, isAdmitted = s.ingressCap.admit(packet.dueTime, len(packet.data), current.byteTime)
 		}
@@ -144,6 +150,9 @@ func (s *Shaper) holdPacket(current *conditions, packet *transport.Packet) {
 	case link.dropsReceived || isFromSecondTwin != link.reachesSecondTwin:
 		s.counters.Add(counters.PartitionedPackets, 1)
 		return
+	case link.maxPacketBytes > 0 && len(packet.Data) > link.maxPacketBytes:
+		s.counters.Add(counters.OversizedPackets, 1)
+		return
 	case link.lossRate > 0 && s.random.Float64() < link.lossRate:
 		s.counters.Add(counters.LostPackets, 1)
 		return
@@ -160,7 +169,7 @@ func (s *Shaper) holdPacket(current *conditions, packet *transport.Packet) {
 		dueTime = max(dueTime, s.lastDueTimes[peer]+1)
 		s.lastDueTimes[peer] = dueTime
 	}
-	s.inFlight.push(heldPacket{dueTime: dueTime, address: netip.AddrPortFrom(packet.Address.Addr(), uint16(s.config.BasePort+peer)), data: packet.Data})
+	s.inFlight.push(heldPacket{dueTime: dueTime, address: netip.AddrPortFrom(packet.Address.Addr(), uint16(s.config.BasePort+peer)), data: packet.Data, awaitsFirmLink: s.config.crossesFirmLink(peer)})
 	packet.Data = s.receiveBuffers.get()
 }
 
@@ -183,7 +192,7 @@ func (s *Shaper) Write(packets []transport.Packet) error {
 	current := s.conditions.Load()
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
-	now, wasQueueEmpty, byteCount := time.Since(s.origin), len(s.egressQueue) == 0, 0
+	now, byteCount := time.Since(s.origin), 0
 	s.writeBatch = s.writeBatch[:0]
 	for _, packet := range packets {
 		byteCount += len(packet.Data)
@@ -195,42 +204,48 @@ func (s *Shaper) Write(packets []transport.Packet) error {
 		if current.links[peer].reachesSecondTwin {
 			packet.Address = netip.AddrPortFrom(packet.Address.Addr(), packet.Address.Port()+uint16(len(current.links)))
 		}
+		crossesFirmLink := s.config.crossesFirmLink(peer)
 		switch {
 		case !isAdmitted || len(s.egressQueue) >= maxHeldPackets:
 			s.counters.Add(counters.QueueDroppedPackets, 1)
 		case current.links[peer].dropsSent:
 			s.counters.Add(counters.PartitionedPackets, 1)
-		case len(s.egressQueue) == 0 && dueTime <= now+sendAhead:
+		case len(s.egressQueue) == 0 && dueTime <= now+sendAhead && !crossesFirmLink:
 			s.writeBatch = append(s.writeBatch, packet)
 		default:
-			s.egressQueue.push(heldPacket{dueTime: dueTime, address: packet.Address, data: append(s.sendBuffers.get(), packet.Data...)})
+			s.egressQueue.push(heldPacket{dueTime: dueTime, address: packet.Address, data: append(s.sendBuffers.get(), packet.Data...), awaitsFirmLink: crossesFirmLink})
 		}
 	}
 	s.counters.Add(counters.SentPackets, len(packets))
 	s.counters.Add(counters.SentBytes, byteCount)
-	if wasQueueEmpty && len(s.egressQueue) > 0 {
-		s.egressTimer.Reset(s.egressQueue[0].dueTime - now)
-	}
-	err := s.Socket.Write(s.writeBatch)
-	clear(s.writeBatch)
-	return err
+	return s.flushWriteBatch(now)
 }
 
 func (s *Shaper) drainEgressQueue() {
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
-	now := time.Since(s.origin)
 	s.writeBatch = s.writeBatch[:0]
-	for s.egressQueue.hasDuePacket(now + sendAhead) {
-		packet := s.egressQueue.pop()
-		s.writeBatch = append(s.writeBatch, transport.Packet{Address: packet.address, Data: packet.data})
-	}
 	// A refused packet is a lost packet, and the sender's next Write reports a closed socket.
-	_ = s.Socket.Write(s.writeBatch)
-	for _, packet := range s.writeBatch {
+	_ = s.flushWriteBatch(time.Since(s.origin))
+}
+
+// flushWriteBatch writes writeBatch and the queued packets that are due. It requires sendMutex.
+func (s *Shaper) flushWriteBatch(now time.Duration) error {
+	unqueuedCount := len(s.writeBatch)
+	for s.egressQueue.hasDuePacket(now + sendAhead) {
+		if packet := s.egressQueue.pop(); packet.awaitsFirmLink {
+			s.passFirmLink(&s.firmLink.egress, now, packet, &s.egressQueue, &s.sendBuffers)
+		} else {
+			s.writeBatch = append(s.writeBatch, transport.Packet{Address: packet.address, Data: packet.data})
+		}
+	}
+	err := s.Socket.Write(s.writeBatch)
+	for _, packet := range s.writeBatch[unqueuedCount:] {
 		s.sendBuffers.put(packet.Data)
 	}
+	clear(s.writeBatch)
 	if len(s.egressQueue) > 0 {
 		s.egressTimer.Reset(s.egressQueue[0].dueTime - time.Since(s.origin))
 	}
+	return err
 }

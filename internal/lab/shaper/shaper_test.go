@@ -70,9 +70,10 @@ func (s *testSocket) Wait(deadline time.Time) error { return s.Sleep(time.Until(
 
 func newTestNetwork(conditions scenario.Network, rules ...Rule) *testNetwork {
 	network := &testNetwork{queues: make(map[uint16][]transport.Packet)}
+	firms, firmLinks := []int{0, 0, 1, 2}, make([]FirmLink, 3)
 	for index := range 2 * validatorCount {
-		config := Config{Index: index % validatorCount, IsSecondTwin: index >= validatorCount, BasePort: basePort, Delays: slices.Repeat([]time.Duration{linkDelay}, validatorCount), Network: conditions}
-		shaper := New(config, new(counters.Set))
+		config := Config{Index: index % validatorCount, IsSecondTwin: index >= validatorCount, BasePort: basePort, Delays: slices.Repeat([]time.Duration{linkDelay}, validatorCount), Firms: firms, Network: conditions}
+		shaper := New(config, new(counters.Set), &firmLinks[firms[config.Index]])
 		shaper.Wrap(&testSocket{network: network, address: getAddress(index)})
 		shaper.SetRules(rules)
 		network.shapers = append(network.shapers, shaper)
@@ -143,6 +144,51 @@ func TestBandwidthCapQueuesAndDropsInEachDirection(t *testing.T) {
 	}
 }
 
+// Validators 0 and 1 belong to one firm. At 10 Mbit/s, a queue of 200 ms holds about 200 packets.
+func TestFirmLinkIsSharedAndSparesTrafficInsideTheFirm(t *testing.T) {
+	for name, test := range map[string]struct {
+		flows                [][2]int
+		burstCount, expected int
+	}{
+		"egress": {[][2]int{{0, 2}, {1, 3}}, 1, 200},
+		// Both senders' links are full for 300 ms, in which the receivers' link passes 300 packets and queues 200.
+		"ingress": {[][2]int{{2, 0}, {3, 1}}, 2, 500},
+		"inside":  {[][2]int{{0, 1}, {1, 0}}, 1, 300},
+		"duplex":  {[][2]int{{0, 2}, {3, 1}}, 1, 300},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := newTestNetwork(scenario.Network{FirmBandwidthMbit: 10})
+			var group sync.WaitGroup
+			counts := make([]int, len(test.flows))
+			for index, flow := range test.flows {
+				group.Go(func() { counts[index] = len(network.receive(flow[1])) })
+			}
+			for range test.burstCount {
+				for _, flow := range test.flows {
+					network.send(flow[0], flow[1], 150)
+				}
+				time.Sleep(150 * time.Millisecond)
+			}
+			group.Wait()
+			if count := counts[0] + counts[1]; math.Abs(float64(count-test.expected)) > 5 {
+				t.Errorf("%s: %v packets arrived, expected %d in all", name, counts, test.expected)
+			}
+		})
+	}
+}
+
+func TestOversizedPacketsAreDroppedOnTheTargetsLinks(t *testing.T) {
+	for _, test := range []struct{ from, to, maxBytes, expected int }{{0, 1, 1249, 0}, {1, 0, 1249, 0}, {0, 1, 1250, 10}, {1, 2, 1249, 10}} {
+		synctest.Test(t, func(t *testing.T) {
+			network := newTestNetwork(scenario.Network{}, Rule{Action: scenario.ActionDegradeNetwork, Targets: []int{0}, Override: scenario.LinkOverride{MaxPacketBytes: &test.maxBytes}})
+			network.send(test.from, test.to, 10)
+			if count := len(network.receive(test.to)); count != test.expected {
+				t.Errorf("%+v: %d packets arrived", test, count)
+			}
+		})
+	}
+}
+
 func TestRulesCutTheExpectedLinks(t *testing.T) {
 	partition := Rule{Action: scenario.ActionPartition, Targets: []int{0, 1}}
 	oneWay := Rule{Action: scenario.ActionPartition, Targets: []int{0, 1}, OneWay: true}
@@ -186,7 +232,7 @@ func (s *endlessSocket) Read(packets []transport.Packet) (int, error) {
 }
 
 func BenchmarkReadTwelvePackets(b *testing.B) {
-	shaper := New(Config{BasePort: basePort, Delays: make([]time.Duration, validatorCount), Network: scenario.Network{Jitter: 0.3, Reorder: true, LossPercent: 1}}, new(counters.Set))
+	shaper := New(Config{BasePort: basePort, Delays: make([]time.Duration, validatorCount), Network: scenario.Network{Jitter: 0.3, Reorder: true, LossPercent: 1}}, new(counters.Set), nil)
 	shaper.Wrap(new(endlessSocket))
 	packets := transport.NewPackets(64)
 	for b.Loop() {
