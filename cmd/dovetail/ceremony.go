@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -51,6 +52,7 @@ type ceremonyStep struct {
 	ceremonyKind
 	inputFile, exchangeDirectory, outputFile string
 	firm                                     firmDirectoryFlags
+	absentFirms                              []uint
 
 	*ceremonyInput
 	party          *dkg.Party
@@ -90,8 +92,11 @@ func newCeremonyCommands(kind ceremonyKind) []*cobra.Command {
 	finalize.Flags().StringVar(&finalizeStep.outputFile, "out", "", kind.outputName+" `file` to create")
 	finalize.Example += " --out result.json"
 	cli.RequireFlags(finalize, "out")
-	status, _ := newStep("status", "Name absent and cheating firms, and show who confirmed the "+kind.outputName+" hash",
-		"The exit status is 0 only when firms with more than two thirds of stake have confirmed.", false, (*ceremonyStep).runStatus)
+	status, statusStep := newStep("status", "Name absent and cheating firms, and show who confirmed the "+kind.outputName+" hash",
+		"The exit status is 0 only when firms with more than two thirds of stake have confirmed, and enough firms\nhave valid shares to sign seeds whichever firms are faulty.", false, (*ceremonyStep).runStatus)
+	for command, step := range map[*cobra.Command]*ceremonyStep{finalize: finalizeStep, status: statusStep} {
+		command.Flags().UintSliceVar(&step.absentFirms, "absent", nil, "`IDs` of firms that stopped taking part; with the faulty ones, they must hold under a third of stake")
+	}
 	return []*cobra.Command{deal, review, answer, finalize, status}
 }
 
@@ -118,6 +123,20 @@ func (s *ceremonyStep) load(isForFirm bool) (err error) {
 	return err
 }
 
+func (s *ceremonyStep) readTranscript() (*dkg.Transcript, error) {
+	transcript, err := dkg.ReadTranscript(s.ceremony, s.exchangeDirectory)
+	if err != nil {
+		return nil, err
+	}
+	for _, firm := range s.absentFirms {
+		if !slices.ContainsFunc(s.ceremony.Participants, func(participant dkg.Participant) bool { return uint(participant.Firm) == firm }) {
+			return nil, fmt.Errorf("--absent: firm %d is not a participant", firm)
+		}
+		transcript.AbsentFirms = append(transcript.AbsentFirms, protocol.FirmID(firm))
+	}
+	return transcript, nil
+}
+
 // ceremonyReport is the output of every step. Each step sets the fields that it knows.
 type ceremonyReport struct {
 	CeremonyHash protocol.Hash      `json:"ceremony_hash"`
@@ -137,6 +156,7 @@ type ceremonyResult struct {
 	Dealers        []protocol.FirmID `json:"dealers"`
 	Confirmers     []protocol.FirmID `json:"confirmed_by"`
 	Dissenters     []protocol.FirmID `json:"confirmed_another_result"`
+	Unverified     []protocol.FirmID `json:"unverified_firms"`
 	ConfirmedStake uint64            `json:"confirmed_stake"`
 	TotalStake     uint64            `json:"total_stake"`
 	IsFinal        bool              `json:"final"`
@@ -162,6 +182,9 @@ func (s *ceremonyStep) printReport(command *cobra.Command, report *ceremonyRepor
 			if len(result.Dissenters) > 0 {
 				fmt.Fprintf(output, "Firms %v confirmed another result, so their exchange directories differ from this one\n", result.Dissenters)
 			}
+			if len(result.Unverified) > 0 {
+				fmt.Fprintf(output, "Firms %v have not shown that they hold valid shares\n", result.Unverified)
+			}
 			fmt.Fprintf(output, "The %s hash is %s\n", s.outputName, result.Hash)
 		}
 	})
@@ -183,7 +206,7 @@ func (s *ceremonyStep) runDeal(command *cobra.Command) error {
 }
 
 func (s *ceremonyStep) runReview(command *cobra.Command) error {
-	transcript, err := dkg.ReadTranscript(s.ceremony, s.exchangeDirectory)
+	transcript, err := s.readTranscript()
 	if err != nil {
 		return err
 	}
@@ -200,7 +223,7 @@ func (s *ceremonyStep) runReview(command *cobra.Command) error {
 }
 
 func (s *ceremonyStep) runAnswer(command *cobra.Command) error {
-	transcript, err := dkg.ReadTranscript(s.ceremony, s.exchangeDirectory)
+	transcript, err := s.readTranscript()
 	if err != nil {
 		return err
 	}
@@ -225,7 +248,7 @@ func (s *ceremonyStep) evaluateTranscript(command *cobra.Command, transcript *dk
 	}
 	report.Result = &ceremonyResult{
 		Threshold: result.Beacon.Threshold(), ShareCount: len(result.Beacon.ShareFirms), Dealers: result.Dealers,
-		Confirmers: result.Confirmers, Dissenters: result.Dissenters,
+		Confirmers: result.Confirmers, Dissenters: result.Dissenters, Unverified: result.Unverified,
 		ConfirmedStake: result.ConfirmedStake, TotalStake: s.ceremony.TotalStake, IsFinal: result.IsFinal,
 	}
 	content, report.Result.Hash, err = s.buildOutput(result.Beacon)
@@ -234,7 +257,7 @@ func (s *ceremonyStep) evaluateTranscript(command *cobra.Command, transcript *dk
 
 // runFinalize confirms last, so a confirmation means that the firm's shares are on disk.
 func (s *ceremonyStep) runFinalize(command *cobra.Command) error {
-	transcript, err := dkg.ReadTranscript(s.ceremony, s.exchangeDirectory)
+	transcript, err := s.readTranscript()
 	if err != nil {
 		return err
 	}
@@ -242,6 +265,7 @@ func (s *ceremonyStep) runFinalize(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	// The output comes first: a firm without valid shares still needs the genesis file.
 	if err := keys.EnsureJSON(s.outputFile, content, keys.PublicMode); err != nil {
 		return err
 	}
@@ -268,7 +292,7 @@ func (s *ceremonyStep) runFinalize(command *cobra.Command) error {
 }
 
 func (s *ceremonyStep) runStatus(command *cobra.Command) error {
-	transcript, err := dkg.ReadTranscript(s.ceremony, s.exchangeDirectory)
+	transcript, err := s.readTranscript()
 	if err != nil {
 		return err
 	}
@@ -278,6 +302,10 @@ func (s *ceremonyStep) runStatus(command *cobra.Command) error {
 	}
 	if err := s.printReport(command, report); err != nil || result.IsFinal {
 		return err
+	}
+	if protocol.IsStakeQuorum(result.ConfirmedStake, s.ceremony.TotalStake) {
+		return fmt.Errorf("the result is not final: if firms %v have no valid shares, faulty firms could halt the ledger; "+
+			"they must run review and finalize, and if they have stopped taking part, name them with --absent", result.Unverified)
 	}
 	return fmt.Errorf("the result is not final: stake %d of %d has confirmed it, expected more than two thirds", result.ConfirmedStake, s.ceremony.TotalStake)
 }

@@ -189,7 +189,7 @@ func (p *Party) ComputeShares(result *Result) ([]keys.Share, error) {
 	for _, deal := range result.deals {
 		values, err := p.openShares(deal)
 		if err != nil {
-			return nil, fmt.Errorf("firm %d dealt invalid shares to firm %d, which must publish its review before the others finalize: %w", deal.dealer, p.Firm, err)
+			return nil, fmt.Errorf("firm %d dealt invalid shares to firm %d, which must run review and send that file to every firm: %w", deal.dealer, p.Firm, err)
 		}
 		for offset, value := range values {
 			sums[offset].Add(sums[offset], value)

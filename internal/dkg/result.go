@@ -2,7 +2,6 @@ package dkg
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -46,8 +45,11 @@ type Result struct {
 	// Confirmers are the firms that confirmed this result, and Dissenters those that confirmed only others.
 	Confirmers, Dissenters []protocol.FirmID
 	ConfirmedStake         uint64
-	// IsFinal is set once more than two thirds of stake has confirmed. No later deal, review or answer
-	// changes a final result.
+	// Unverified are the firms that have neither accepted every deal nor confirmed, and are not known to
+	// be absent or cheating. They may lack valid shares.
+	Unverified []protocol.FirmID
+	// IsFinal is set once more than two thirds of stake has confirmed, and the key stays usable without
+	// the Unverified firms, whichever firms are faulty.
 	IsFinal bool
 
 	deals []*sharing
@@ -57,14 +59,14 @@ type Result struct {
 // more than two thirds of stake qualify.
 func (t *Transcript) Evaluate() (*Result, []Finding, error) {
 	deals, findings := t.qualifyDeals()
-	confirmed, err := t.findConfirmedDeals()
+	confirmed, err := t.findConfirmedDeals(findings)
 	if err != nil {
 		return nil, findings, err
 	}
 	if confirmed != nil {
 		deals = confirmed
 	}
-	result, err := t.combineDeals(deals)
+	result, err := t.combineDeals(deals, findings)
 	return result, findings, err
 }
 
@@ -117,51 +119,7 @@ func (t *Transcript) checkReviews(index int, deal *sharing, findings *[]Finding)
 	return exclusion
 }
 
-func (t *Transcript) hasConfirmed(index int, deals []protocol.Hash) bool {
-	return t.hasMessage(index, func(m *Message) bool { return m.Confirmation != nil && slices.Equal(m.Confirmation.Deals, deals) })
-}
-
-// findConfirmedDeals returns the deals that more than two thirds of stake has confirmed, or nil.
-func (t *Transcript) findConfirmedDeals() ([]*sharing, error) {
-	var confirmed []protocol.Hash
-	for _, messages := range t.messages {
-		for _, message := range messages {
-			if message.Confirmation == nil || slices.Equal(message.Confirmation.Deals, confirmed) {
-				continue
-			}
-			var stake uint64
-			for index, participant := range t.Ceremony.Participants {
-				if t.hasConfirmed(index, message.Confirmation.Deals) {
-					stake += participant.Stake
-				}
-			}
-			if !protocol.IsStakeQuorum(stake, t.Ceremony.TotalStake) {
-				continue
-			}
-			if confirmed != nil {
-				return nil, errors.New("more than two thirds of stake confirmed each of two different results; start a new ceremony")
-			}
-			confirmed = message.Confirmation.Deals
-		}
-	}
-	var deals []*sharing
-	for _, hash := range confirmed {
-		index := slices.IndexFunc(t.messages, func(messages map[protocol.Hash]*Message) bool {
-			return messages[hash] != nil && messages[hash].Deal != nil
-		})
-		if index < 0 {
-			return nil, fmt.Errorf("the confirmed result includes deal %s, whose file is missing", hash)
-		}
-		deal, err := t.parseDeal(hash, t.messages[index][hash])
-		if err != nil {
-			return nil, fmt.Errorf("confirmed deal %s: %w", hash, err)
-		}
-		deals = append(deals, deal)
-	}
-	return deals, nil
-}
-
-func (t *Transcript) combineDeals(deals []*sharing) (_ *Result, err error) {
+func (t *Transcript) combineDeals(deals []*sharing, findings []Finding) (_ *Result, err error) {
 	ceremony := t.Ceremony
 	result := &Result{deals: deals, Confirmers: []protocol.FirmID{}, Dissenters: []protocol.FirmID{}}
 	stakes := make(map[protocol.FirmID]uint64)
@@ -183,7 +141,9 @@ func (t *Transcript) combineDeals(deals []*sharing) (_ *Result, err error) {
 	if !protocol.IsStakeQuorum(dealtStake, ceremony.TotalStake) {
 		return nil, fmt.Errorf("the qualified deals come from stake %d of %d, expected more than two thirds", dealtStake, ceremony.TotalStake)
 	}
-	result.IsFinal = protocol.IsStakeQuorum(result.ConfirmedStake, ceremony.TotalStake)
+	var isUsable bool
+	result.Unverified, isUsable = t.assessShareHolders(deals, findings)
+	result.IsFinal = isUsable && protocol.IsStakeQuorum(result.ConfirmedStake, ceremony.TotalStake)
 	result.Beacon.ShareFirms = ceremony.Allocation.ShareFirms
 	if result.Beacon.Commitments, err = sumCommitments(deals); err != nil {
 		return nil, err

@@ -2,22 +2,29 @@ package dkg
 
 import (
 	"fmt"
-	"os"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const messageFileSuffix = ".json"
+const (
+	messageFileSuffix = ".json"
+	// maxTranscriptBytes bounds the signed files that are held in memory. Those of sixty firms take about 2 MB.
+	maxTranscriptBytes = 256 << 20
+)
 
 // Transcript is a set of authenticated messages. Its order has no effect on the result.
 type Transcript struct {
 	Ceremony *Ceremony
 	// Ignored lists the files that are not an authentic message. Nobody can be blamed for them.
 	Ignored []keys.IgnoredFile
+	// AbsentFirms are declared by the user to have stopped taking part. They count as faulty stake.
+	AbsentFirms []protocol.FirmID
 
 	messages    []map[protocol.Hash]*Message // by participant index
 	parsedDeals map[protocol.Hash]parsedDeal
@@ -46,21 +53,31 @@ func (t *Transcript) Add(message *Message) {
 
 // ReadTranscript reads the files in directory whose names have the form that WriteMessage gives them.
 func ReadTranscript(ceremony *Ceremony, directory string) (*Transcript, error) {
-	entries, err := os.ReadDir(directory)
+	entries, err := inputfile.ListDirectory(directory)
 	if err != nil {
 		return nil, fmt.Errorf("read exchange directory: %w", err)
 	}
 	transcript := NewTranscript(ceremony)
+	bytesByFirm, totalBytes := make(map[protocol.FirmID]int), 0
 	for _, entry := range entries {
 		kind, _, _ := strings.Cut(entry.Name(), "-")
 		if !slices.Contains(kindNames, kind) || !strings.HasSuffix(entry.Name(), messageFileSuffix) {
 			continue
 		}
 		path := filepath.Join(directory, entry.Name())
-		message, err := keys.ReadPublicFile(path, ceremony.ParseMessage)
+		var fileBytes int
+		message, err := keys.ReadPublicFile(path, func(data []byte) (*Message, error) {
+			fileBytes = len(data)
+			return ceremony.ParseMessage(data)
+		})
 		if err != nil {
 			transcript.Ignored = append(transcript.Ignored, keys.IgnoredFile{Path: path, Cause: err.Error()})
 			continue
+		}
+		bytesByFirm[message.Firm] += fileBytes
+		if totalBytes += fileBytes; totalBytes > maxTranscriptBytes {
+			largest := slices.MaxFunc(slices.Sorted(maps.Keys(bytesByFirm)), func(a, b protocol.FirmID) int { return bytesByFirm[a] - bytesByFirm[b] })
+			return nil, fmt.Errorf("%s exceeds the limit of %d bytes of signed files; firm %d signed %d of them", directory, maxTranscriptBytes, largest, bytesByFirm[largest])
 		}
 		transcript.Add(message)
 	}
@@ -122,7 +139,7 @@ func (t *Transcript) tallyReviews(deal protocol.Hash) (reviewedStake uint64, acc
 		if hasComplained {
 			accusers = append(accusers, participant.Firm)
 		}
-		if hasComplained || t.hasMessage(index, func(m *Message) bool { return m.Review != nil && slices.Contains(m.Review.Accepted, deal) }) {
+		if hasComplained || t.hasAccepted(index, deal) {
 			reviewedStake += participant.Stake
 		}
 	}

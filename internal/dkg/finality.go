@@ -1,0 +1,142 @@
+package dkg
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// provenFaults are those that the firm's own signed messages prove. Delayed files can cause the others.
+var provenFaults = []Fault{FaultEquivocation, FaultInvalidDeal, FaultInvalidShares, FaultFalseComplaint}
+
+func (t *Transcript) hasConfirmed(index int, deals []protocol.Hash) bool {
+	return t.hasMessage(index, func(m *Message) bool { return m.Confirmation != nil && slices.Equal(m.Confirmation.Deals, deals) })
+}
+
+func (t *Transcript) hasAccepted(index int, deal protocol.Hash) bool {
+	return t.hasMessage(index, func(m *Message) bool { return m.Review != nil && slices.Contains(m.Review.Accepted, deal) })
+}
+
+// hasVerifiedShares reports whether the participant at index has stated that its shares of all deals are valid.
+func (t *Transcript) hasVerifiedShares(index int, deals []protocol.Hash) bool {
+	if t.hasConfirmed(index, deals) {
+		return true
+	}
+	return !slices.ContainsFunc(deals, func(deal protocol.Hash) bool { return !t.hasAccepted(index, deal) })
+}
+
+// isAbsent reports whether the participant at index is declared absent, or has neither a review nor one of deals.
+func (t *Transcript) isAbsent(index int, deals []*sharing) bool {
+	firm := t.Ceremony.Participants[index].Firm
+	if slices.Contains(t.AbsentFirms, firm) {
+		return true
+	}
+	if t.hasMessage(index, func(m *Message) bool { return m.Review != nil }) {
+		return false
+	}
+	return !slices.ContainsFunc(deals, func(deal *sharing) bool { return deal.dealer == firm })
+}
+
+// assessShareHolders reports whether the firms that have verified their shares of deals keep the threshold
+// without any set of them that could be faulty. Absent firms and proven cheaters use up part of the third of
+// stake that may be faulty. Confirmations alone are not enough: half of their stake may be faulty, and the
+// threshold is half of all shares.
+func (t *Transcript) assessShareHolders(deals []*sharing, findings []Finding) (unverified []protocol.FirmID, isUsable bool) {
+	hashes := listHashes(deals)
+	unverified = []protocol.FirmID{}
+	var holderStakes []uint64
+	var holderShareCounts []int
+	var faultyStake uint64
+	spareShareCount := -t.Ceremony.Allocation.Threshold
+	for index, participant := range t.Ceremony.Participants {
+		hasCheated := slices.ContainsFunc(findings, func(finding Finding) bool {
+			return finding.Firm == participant.Firm && slices.Contains(provenFaults, finding.Fault)
+		})
+		switch {
+		case hasCheated:
+			faultyStake += participant.Stake
+		case t.hasVerifiedShares(index, hashes):
+			shareCount := len(t.Ceremony.ListShareIndexes(participant.Firm))
+			holderStakes, holderShareCounts = append(holderStakes, participant.Stake), append(holderShareCounts, shareCount)
+			spareShareCount += shareCount
+		case t.isAbsent(index, deals):
+			faultyStake += participant.Stake
+		default:
+			unverified = append(unverified, participant.Firm)
+		}
+	}
+	if spareShareCount < 0 {
+		return unverified, false
+	}
+	blockingStake := computeMinimumStake(holderStakes, holderShareCounts, spareShareCount+1)
+	return unverified, 3*(faultyStake+blockingStake) >= t.Ceremony.TotalStake
+}
+
+// listConfirmedResults returns each list of deals that more than two thirds of stake has confirmed.
+func (t *Transcript) listConfirmedResults() (results [][]protocol.Hash) {
+	for _, messages := range t.messages {
+		for _, message := range messages {
+			if message.Confirmation == nil {
+				continue
+			}
+			deals := message.Confirmation.Deals
+			if slices.ContainsFunc(results, func(known []protocol.Hash) bool { return slices.Equal(known, deals) }) {
+				continue
+			}
+			var stake uint64
+			for index, participant := range t.Ceremony.Participants {
+				if t.hasConfirmed(index, deals) {
+					stake += participant.Stake
+				}
+			}
+			if protocol.IsStakeQuorum(stake, t.Ceremony.TotalStake) {
+				results = append(results, deals)
+			}
+		}
+	}
+	return results
+}
+
+// findConfirmedDeals returns the deals that more than two thirds of stake has confirmed, or nil. A late
+// complaint that its dealer has not refuted voids the confirmations, unless the key is usable regardless.
+func (t *Transcript) findConfirmedDeals(findings []Finding) (confirmed []*sharing, _ error) {
+	for _, hashes := range t.listConfirmedResults() {
+		deals, err := t.resolveDeals(hashes)
+		if err != nil {
+			return nil, err
+		}
+		_, isUsable := t.assessShareHolders(deals, findings)
+		if !isUsable && slices.ContainsFunc(deals, t.isDisputed) {
+			continue
+		}
+		if confirmed != nil {
+			return nil, errors.New("more than two thirds of stake confirmed each of two different results; start a new ceremony")
+		}
+		confirmed = deals
+	}
+	return confirmed, nil
+}
+
+func (t *Transcript) isDisputed(deal *sharing) bool {
+	index, _ := t.Ceremony.findParticipant(deal.dealer)
+	return t.checkReviews(index, deal, new([]Finding)) != nil
+}
+
+func (t *Transcript) resolveDeals(hashes []protocol.Hash) (deals []*sharing, _ error) {
+	for _, hash := range hashes {
+		index := slices.IndexFunc(t.messages, func(messages map[protocol.Hash]*Message) bool {
+			return messages[hash] != nil && messages[hash].Deal != nil
+		})
+		if index < 0 {
+			return nil, fmt.Errorf("the confirmed result includes deal %s, whose file is missing", hash)
+		}
+		deal, err := t.parseDeal(hash, t.messages[index][hash])
+		if err != nil {
+			return nil, fmt.Errorf("confirmed deal %s: %w", hash, err)
+		}
+		deals = append(deals, deal)
+	}
+	return deals, nil
+}
