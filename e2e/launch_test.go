@@ -191,9 +191,15 @@ func runLaunch(t *testing.T, stakes []uint64, absent, cheater protocol.FirmID, t
 	})
 	publishRogueMember(c.shell, c.firms[0].getPath("members/rogue.json"))
 	c.distribute("members")
-	outputs := runEach(c.firms, func(int) string { return "genesis assemble --network launch --out members.json members/* " + timing })
-	if len(slices.Compact(outputs)) != 1 || !regexp.MustCompile(`"Rogue".*possession`).MatchString(outputs[0]) {
-		t.Fatalf("expected one member list that names and omits Rogue, got:\n%s", outputs[0])
+	c.firms[0].requireFailure(`firm "Rogue": validator 0: invalid_possession_proof`, "genesis assemble --network launch --out refused.json members/*")
+	if _, err := os.Stat(c.firms[0].getPath("refused.json")); err == nil {
+		t.Fatal("a member list was written despite an invalid member file")
+	}
+	outputs := runEach(c.firms, func(int) string {
+		return "genesis assemble --network launch --out members.json members/[0-9]* " + timing
+	})
+	if len(slices.Compact(outputs)) != 1 {
+		t.Fatalf("expected one member list, got:\n%s", outputs)
 	}
 
 	publishBadDeal(c.firms[cheater])

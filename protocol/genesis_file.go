@@ -2,8 +2,8 @@ package protocol
 
 import (
 	"fmt"
-	"os"
 
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 )
 
@@ -25,7 +25,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 
 // ReadGenesis reads the file at path with ParseGenesis.
 func ReadGenesis(path string) (*Genesis, error) {
-	data, err := os.ReadFile(path)
+	data, err := inputfile.Read(path, inputfile.MaxDocumentBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read genesis file: %w", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/lab/report"
 )
 
@@ -22,7 +23,7 @@ func newPlotCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, paths []string) error {
 			reports := make([]*report.Report, len(paths))
 			for index, path := range paths {
-				data, err := os.ReadFile(path)
+				data, err := inputfile.Read(path, inputfile.MaxDocumentBytes)
 				if err != nil {
 					return err
 				}

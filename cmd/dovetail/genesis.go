@@ -175,17 +175,16 @@ func newGenesisAssembleCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "assemble MEMBER_FILE...",
 		Short: "Check the member files and write the member list",
-		Long: `Check the member files and write the member list. An invalid file is named and left out. Firm IDs
-follow the order of names, so every firm gets the same list from the same files.
+		Long: `Check the member files and write the member list. If a file is invalid, it is named and no list is
+written. Firm IDs follow the order of names, so every firm gets the same list from the same files.
 
 Stakes and opening balances are each firm's own claims. Compare them with the consortium's agreement,
 and compare the list's hash with the other firms, before you deal.`,
 		Example: "  dovetail genesis assemble --network clearing --out members.json members/*.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			list, excluded, err := launch.Assemble(timing.apply(protocol.NewParameters(networkName)), paths)
+			list, err := launch.Assemble(timing.apply(protocol.NewParameters(networkName)), paths)
 			if err != nil {
-				writeIgnoredFiles(command.ErrOrStderr(), excluded)
 				return err
 			}
 			if err := keys.EnsureJSON(outputFile, list, keys.PublicMode); err != nil {
@@ -195,10 +194,9 @@ and compare the list's hash with the other firms, before you deal.`,
 			for index := range summary.Firms {
 				summary.Firms[index].MemberHash = list.Members[index].Hash()
 			}
-			report := map[string]any{"path": outputFile, "member_list_hash": list.Hash(), "firms": summary.Firms, "ignored": excluded}
+			report := map[string]any{"path": outputFile, "member_list_hash": list.Hash(), "firms": summary.Firms}
 			return cli.Print(command, report, func(output io.Writer) {
 				summary.writeText(output)
-				writeIgnoredFiles(output, excluded)
 				fmt.Fprintf(output, "Wrote %s\nMember list hash: %s\n", outputFile, list.Hash())
 			})
 		},

@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -76,10 +78,12 @@ func newNodeRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "run",
 		Short:   "Run a validator until SIGINT or SIGTERM",
-		Long:    "Run a validator until SIGINT or SIGTERM. Logs go to standard error, one JSON object a line.\nWith --json, so does the error that ends the process.",
+		Long:    "Run a validator until SIGINT or SIGTERM. Logs go to standard error, one JSON object a line.\nWith --json, so does the error that ends the process. SIGHUP and a closed log do not stop it.",
 		Example: "  dovetail node run --config /etc/dovetail/node.json",
 	}
 	return attachNodeConfig(command, func(config node.Config) error {
+		// A closed terminal or log socket must not stop a validator. Without SIGPIPE, a log write only fails.
+		signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 		return node.Run(command.Context(), config, node.Options{})
 	})
 }

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -42,7 +42,7 @@ receipt is invalid; 4 if it is valid and proves that the transfer was rejected.`
 			if err != nil {
 				return err
 			}
-			data, err := os.ReadFile(arguments[0])
+			data, err := inputfile.Read(arguments[0], inputfile.MaxReceiptBytes)
 			if err != nil {
 				return err
 			}

@@ -10,6 +10,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 )
 
 // ListenConfig describes one listener. With TLS it serves members and the public; without, the operator.
@@ -68,8 +70,10 @@ type certificateLoader struct {
 
 func (l *certificateLoader) load() error {
 	l.loadTime = time.Now()
-	certificate, err := tls.LoadX509KeyPair(l.config.TLSCertificateFile, l.config.TLSKeyFile)
-	if err != nil {
+	chainPEM, chainErr := inputfile.Read(l.config.TLSCertificateFile, inputfile.MaxSettingsBytes)
+	keyPEM, keyErr := inputfile.Read(l.config.TLSKeyFile, inputfile.MaxSettingsBytes)
+	certificate, err := tls.X509KeyPair(chainPEM, keyPEM)
+	if err := cmp.Or(chainErr, keyErr, err); err != nil {
 		return fmt.Errorf("tls_certificate_file and tls_key_file: %w", err)
 	}
 	l.certificate = &certificate

@@ -64,7 +64,7 @@ func (a *Auditor) VerifyExport(ctx context.Context, source string, input io.Read
 			return err
 		}
 		var record verify.Record
-		if err := strictjson.Unmarshal(lines.Bytes(), &record); err != nil {
+		if err := strictjson.UnmarshalBounded(lines.Bytes(), &record); err != nil {
 			lineErr = fmt.Errorf("line %d: %w", lineNumber, err)
 			break
 		}

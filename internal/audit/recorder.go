@@ -8,19 +8,20 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
 // ResumeFromFile moves chain to the checkpoint in the state file at path, if that file exists.
 func ResumeFromFile(chain *verify.Chain, path string) error {
-	data, err := os.ReadFile(path)
+	data, err := inputfile.Read(path, inputfile.MaxDocumentBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	var checkpoint verify.Checkpoint
 	if err == nil {
-		err = strictjson.Unmarshal(data, &checkpoint)
+		err = strictjson.UnmarshalBounded(data, &checkpoint)
 	}
 	if err == nil {
 		err = chain.Resume(&checkpoint)

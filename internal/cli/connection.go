@@ -6,13 +6,13 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -114,7 +114,7 @@ func (c *Connection) BuildConfig() (config client.Config, err error) {
 		}
 	}
 	if c.RootCAFile != "" {
-		certificates, err := os.ReadFile(c.RootCAFile)
+		certificates, err := inputfile.Read(c.RootCAFile, inputfile.MaxSettingsBytes)
 		if err != nil {
 			return config, fmt.Errorf("--tls-ca: %w", err)
 		}

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -30,12 +32,12 @@ type ManifestValidator struct {
 // ReadManifest reads the manifest of the development network in directory.
 func ReadManifest(directory string) (*Manifest, error) {
 	path := filepath.Join(directory, ManifestName)
-	data, err := os.ReadFile(path)
+	data, err := inputfile.Read(path, inputfile.MaxDocumentBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read development network: %w", err)
 	}
 	manifest := new(Manifest)
-	if err := json.Unmarshal(data, manifest); err != nil {
+	if err := strictjson.UnmarshalBounded(data, manifest); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return manifest, nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -45,7 +46,7 @@ func NewDirectory(validators ...*Validator) *Directory {
 
 // LoadDirectory reads every validator-*.key and beacon-*.key file in path, and ignores other files.
 func LoadDirectory(path string) (*Directory, error) {
-	entries, err := os.ReadDir(path)
+	entries, err := inputfile.ListDirectory(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key directory: %w", err)
 	}
@@ -125,7 +126,7 @@ func GetValidatorDirectory(firmDirectory, name string) string {
 // ListValidatorDirectories returns the key directories inside a firm's directory. Numbers are in
 // numeric order.
 func ListValidatorDirectories(firmDirectory string) ([]string, error) {
-	entries, err := os.ReadDir(filepath.Join(firmDirectory, validatorsDirectoryName))
+	entries, err := inputfile.ListDirectory(filepath.Join(firmDirectory, validatorsDirectoryName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

@@ -2,14 +2,16 @@ package keys
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 )
 
@@ -19,11 +21,7 @@ const (
 	PublicMode fs.FileMode = 0o644
 )
 
-const (
-	formatVersion      = 1
-	maxSecretFileBytes = 1 << 20
-	maxPublicFileBytes = 32 << 20
-)
+const formatVersion = 1
 
 // CreateFile durably creates path with data, and any missing parent directory. It never replaces a
 // file: if path exists, the error matches fs.ErrExist. An interruption leaves path absent or complete.
@@ -36,26 +34,44 @@ func CreateFile(path string, data []byte, mode fs.FileMode) error {
 	if err := os.MkdirAll(directory, directoryMode); err != nil {
 		return err
 	}
-	temporary, err := os.CreateTemp(directory, ".incomplete-*")
+	temporary, err := os.OpenFile(filepath.Join(directory, ".incomplete-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(temporary.Name())
+	if mode == SecretMode {
+		// A file system without permissions, such as FAT, takes the mode from its mount options.
+		if err := checkSecretMode(temporary); err != nil {
+			return errors.Join(fmt.Errorf("the file system of %s cannot keep a key private: %w", path, err), temporary.Close())
+		}
+	}
 	_, err = temporary.Write(data)
-	if err := errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err != nil {
+	if err := errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	// Unlike rename, link fails if its target exists.
-	if err := os.Link(temporary.Name(), path); errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("refusing to overwrite %s: %w", path, fs.ErrExist)
-	} else if err != nil {
-		return err
-	}
-	handle, err := os.Open(directory)
+	return renameWithoutReplacing(temporary.Name(), path)
+}
+
+// renameWithoutReplacing excludes other callers with a lock on the directory, because FAT has no hard
+// links and NFS has no RENAME_NOREPLACE.
+func renameWithoutReplacing(source, destination string) error {
+	directory, err := os.Open(filepath.Dir(destination))
 	if err != nil {
 		return err
 	}
-	return errors.Join(handle.Sync(), handle.Close())
+	defer directory.Close()
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", directory.Name(), err)
+	}
+	if _, err := os.Lstat(destination); err == nil {
+		return fmt.Errorf("refusing to overwrite %s: %w", destination, fs.ErrExist)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(source, destination); err != nil {
+		return err
+	}
+	return directory.Sync()
 }
 
 // EnsureFile is CreateFile, except that it succeeds if path already contains data. An interrupted
@@ -63,7 +79,7 @@ func CreateFile(path string, data []byte, mode fs.FileMode) error {
 func EnsureFile(path string, data []byte, mode fs.FileMode) error {
 	err := CreateFile(path, data, mode)
 	if errors.Is(err, fs.ErrExist) {
-		if existing, readErr := os.ReadFile(path); readErr == nil && bytes.Equal(existing, data) {
+		if existing, readErr := inputfile.Read(path, int64(len(data))); readErr == nil && bytes.Equal(existing, data) {
 			return nil
 		}
 	}
@@ -79,22 +95,29 @@ func EnsureJSON(path string, value any, mode fs.FileMode) error {
 	return EnsureFile(path, append(data, '\n'), mode)
 }
 
-// readSecretFile refuses a file that other users can access. Group read permission is allowed,
+// checkSecretMode refuses a file that other users can access. Group read permission is allowed,
 // because service managers deliver credentials that way.
+func checkSecretMode(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Mode().Perm()&0o027 != 0 {
+		return fmt.Errorf("key file %s has mode %04o, which gives other users access", file.Name(), info.Mode().Perm())
+	}
+	return nil
+}
+
 func readSecretFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
+	if err := checkSecretMode(file); err != nil {
+		return nil, fmt.Errorf("%w; run chmod 600 on it", err)
 	}
-	if info.Mode().Perm()&0o027 != 0 {
-		return nil, fmt.Errorf("key file %s has mode %04o, which gives other users access; run chmod 600 on it", path, info.Mode().Perm())
-	}
-	return io.ReadAll(io.LimitReader(file, maxSecretFileBytes))
+	return inputfile.ReadOpened(file, inputfile.MaxSettingsBytes)
 }
 
 // DecodeJSON decodes one JSON object whose format_version is 1 into value. It rejects unknown, repeated
@@ -116,10 +139,10 @@ func ReadPublicFile[T any](path string, parse func(data []byte) (T, error)) (val
 	if err != nil {
 		return value, err
 	}
-	if !info.Mode().IsRegular() || info.Size() > maxPublicFileBytes {
-		return value, fmt.Errorf("%s: expected a regular file of at most %d bytes", path, maxPublicFileBytes)
+	if !info.Mode().IsRegular() {
+		return value, fmt.Errorf("%s: expected a regular file", path)
 	}
-	data, err := os.ReadFile(path)
+	data, err := inputfile.Read(path, inputfile.MaxDocumentBytes)
 	if err != nil {
 		return value, err
 	}

@@ -42,7 +42,7 @@ func newTestFirm(t testing.TB, seed byte) *testFirm {
 	return firm
 }
 
-func assembleFirms(t testing.TB, firms ...*testFirm) (*MemberList, []keys.IgnoredFile, error) {
+func assembleFirms(t testing.TB, firms ...*testFirm) (*MemberList, error) {
 	var paths []string
 	for _, firm := range firms {
 		path := filepath.Join(t.TempDir(), "member.json")
@@ -61,9 +61,9 @@ func requireValidGenesis(t *testing.T, list *MemberList) {
 
 func TestListDoesNotDependOnOrderOrRepeatedFiles(t *testing.T) {
 	a, b, c := newTestFirm(t, 1), newTestFirm(t, 2), newTestFirm(t, 3)
-	first, _, err := assembleFirms(t, a, b, c)
+	first, err := assembleFirms(t, a, b, c)
 	require.NoError(t, err)
-	second, _, err := assembleFirms(t, c, a, b, a)
+	second, err := assembleFirms(t, c, a, b, a)
 	require.NoError(t, err)
 	if first.Hash() != second.Hash() {
 		t.Errorf("list hashes are %s and %s, expected equal", first.Hash(), second.Hash())
@@ -74,7 +74,7 @@ func TestListDoesNotDependOnOrderOrRepeatedFiles(t *testing.T) {
 	}
 }
 
-func TestInvalidMemberFileIsNamedAndLeftOut(t *testing.T) {
+func TestInvalidMemberFileIsNamedAndGivesNoList(t *testing.T) {
 	other := newTestFirm(t, 9)
 	for _, test := range []struct {
 		name, expected string
@@ -101,14 +101,11 @@ func TestInvalidMemberFileIsNamedAndLeftOut(t *testing.T) {
 			faulty := newTestFirm(t, 2)
 			test.alter(faulty)
 			require.NoError(t, faulty.Sign(faulty.signer))
-			list, excluded, err := assembleFirms(t, newTestFirm(t, 1), faulty, newTestFirm(t, 3))
-			require.NoError(t, err)
-			if len(list.Members) != 2 || len(excluded) != 1 {
-				t.Fatalf("%d members and excluded files %v, expected 2 and one", len(list.Members), excluded)
+			_, err := assembleFirms(t, newTestFirm(t, 1), faulty, newTestFirm(t, 3))
+			if _, cause, _ := strings.Cut(fmt.Sprint(err), "member.json"); !strings.Contains(cause, "firm-2") || !strings.Contains(cause, test.expected) {
+				t.Errorf("error is %v, expected firm-2 and %q", err, test.expected)
 			}
-			if cause := strings.TrimPrefix(excluded[0].Cause, excluded[0].Path); !strings.Contains(cause, "firm-2") || !strings.Contains(cause, test.expected) {
-				t.Errorf("cause is %q, expected firm-2 and %q", cause, test.expected)
-			}
+			list := require.Value(assembleFirms(t, newTestFirm(t, 1), newTestFirm(t, 3)))
 			list.Members = slices.Insert(list.Members, 1, faulty.Member)
 			data, err := json.Marshal(list)
 			require.NoError(t, err)
@@ -123,7 +120,7 @@ func TestCopiedKeyNamesBothFirms(t *testing.T) {
 	owner, copier := newTestFirm(t, 1), newTestFirm(t, 2)
 	copier.Validators = owner.Validators
 	require.NoError(t, copier.Sign(copier.signer))
-	if _, _, err := assembleFirms(t, owner, copier); !errors.Is(err, verify.ErrDuplicateKey) || !strings.Contains(err.Error(), `"firm-1" and "firm-2"`) {
+	if _, err := assembleFirms(t, owner, copier); !errors.Is(err, verify.ErrDuplicateKey) || !strings.Contains(err.Error(), `"firm-1" and "firm-2"`) {
 		t.Errorf("got %v, expected a duplicate key of firm-1 and firm-2", err)
 	}
 }
@@ -131,7 +128,7 @@ func TestCopiedKeyNamesBothFirms(t *testing.T) {
 // FuzzMemberFile signs each input, as its firm could. An accepted member must give a valid genesis.
 func FuzzMemberFile(f *testing.F) {
 	firm := newTestFirm(f, 1)
-	list, _, err := assembleFirms(f, firm)
+	list, err := assembleFirms(f, firm)
 	require.NoError(f, err)
 	for _, seed := range []any{firm.Member, list} {
 		data, err := json.Marshal(seed)

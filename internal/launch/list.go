@@ -2,6 +2,7 @@ package launch
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,29 +23,26 @@ type MemberList struct {
 	Members         []Member            `json:"members"` // in strictly ascending name order
 }
 
-// Assemble builds the member list from the member files at paths, in any order. It leaves out each
-// invalid file, and returns it with the cause.
-func Assemble(parameters protocol.Parameters, paths []string) (*MemberList, []keys.IgnoredFile, error) {
+// Assemble builds the member list from the member files at paths, in any order. Its error names each
+// invalid file.
+func Assemble(parameters protocol.Parameters, paths []string) (*MemberList, error) {
 	if err := parameters.Validate(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	list := &MemberList{FormatVersion: protocol.FormatVersion, ProtocolVersion: protocol.GetLatestVersion(), Parameters: parameters}
-	excluded := []keys.IgnoredFile{}
-	members := make([]*Member, len(paths))
-	failures := parallel.CollectErrors(len(paths), func(index int) (err error) {
-		members[index], err = ReadMember(parameters.NetworkName, paths[index])
+	list := &MemberList{FormatVersion: protocol.FormatVersion, ProtocolVersion: protocol.GetLatestVersion(), Parameters: parameters, Members: make([]Member, len(paths))}
+	failures := parallel.CollectErrors(len(paths), func(index int) error {
+		member, err := ReadMember(parameters.NetworkName, paths[index])
+		if err == nil {
+			list.Members[index] = *member
+		}
 		return err
 	})
-	for index, err := range failures {
-		if err != nil {
-			excluded = append(excluded, keys.IgnoredFile{Path: paths[index], Cause: err.Error()})
-			continue
-		}
-		list.Members = append(list.Members, *members[index])
+	if err := errors.Join(failures...); err != nil {
+		return nil, fmt.Errorf("correct or leave out these member files:\n%w", err)
 	}
 	slices.SortFunc(list.Members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	list.Members = slices.CompactFunc(list.Members, func(a, b Member) bool { return a.Hash() == b.Hash() })
-	return list, excluded, list.checkCombination()
+	return list, list.checkCombination()
 }
 
 // ReadMember reads the file at path with ParseMember.

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -21,6 +22,7 @@ import (
 const (
 	configFormatVersion = 1
 	defaultAPIAddress   = "127.0.0.1:7400"
+	maxConfigValueBytes = 4096
 	byteOrderMark       = "\uFEFF"
 	// The lower bound refuses a value in Mbit/s or MB/s, at which no vote would leave in time.
 	minSendBytesPerSecond    = 1_000_000
@@ -73,7 +75,7 @@ func WriteConfig(path string, config Config) error {
 
 // ReadConfig reads and validates the configuration file at path.
 func ReadConfig(path string) (Config, error) {
-	data, err := os.ReadFile(path)
+	data, err := inputfile.Read(path, inputfile.MaxSettingsBytes)
 	if err != nil {
 		return Config{}, fmt.Errorf("read configuration: %w", err)
 	}
@@ -145,7 +147,7 @@ func checkAddress(address string) error {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
 	if err != nil {
-		return fmt.Errorf("is %q, expected host:port with a port up to 65535", address)
+		return fmt.Errorf("is %.300q, expected host:port with a port up to 65535", address)
 	}
 	return nil
 }
@@ -167,6 +169,9 @@ func (c *Config) validate() error {
 		if field.value == "" && field.isRequired {
 			return fmt.Errorf("%s: is required", field.key)
 		}
+		if len(field.value) > maxConfigValueBytes {
+			return fmt.Errorf("%s: exceeds the limit of %d bytes", field.key, maxConfigValueBytes)
+		}
 		if field.value != "" && field.isAddress {
 			if err := checkAddress(field.value); err != nil {
 				return fmt.Errorf("%s: %w", field.key, err)
@@ -178,6 +183,9 @@ func (c *Config) validate() error {
 	}
 	if rate := c.FirmRequestsPerSecond; rate < 0 || rate > maxFirmRequestsPerSecond {
 		return fmt.Errorf("firm_requests_per_second: is %d, expected 1 to %d", rate, maxFirmRequestsPerSecond)
+	}
+	if count := len(c.BootstrapPeers); count > protocol.MaxValidators {
+		return fmt.Errorf("bootstrap_peers: has %d elements, expected at most %d", count, protocol.MaxValidators)
 	}
 	for index, peer := range c.BootstrapPeers {
 		if err := checkAddress(peer.Address); err != nil {

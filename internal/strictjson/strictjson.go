@@ -25,7 +25,7 @@ func UnmarshalResponse(data []byte, value any) error {
 	return describeError(json.Unmarshal(data, value))
 }
 
-// UnmarshalFile is Unmarshal for an object whose format_version must be expectedVersion. It checks the
+// UnmarshalFile is UnmarshalBounded for an object whose format_version must be expectedVersion. It checks the
 // version first, because another version may have other fields.
 func UnmarshalFile(format string, expectedVersion uint8, data []byte, value any) error {
 	var envelope struct {
@@ -36,7 +36,7 @@ func UnmarshalFile(format string, expectedVersion uint8, data []byte, value any)
 		return &codec.VersionError{Format: format, Actual: envelope.FormatVersion, Expected: expectedVersion}
 	}
 	if err == nil {
-		err = Unmarshal(data, value)
+		err = UnmarshalBounded(data, value)
 	}
 	if err != nil {
 		return fmt.Errorf("decode %s: %w", format, err)

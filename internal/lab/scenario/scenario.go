@@ -10,8 +10,9 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"os"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 )
 
 // Scenario is the content of a scenario file.
@@ -135,7 +136,7 @@ func Parse(data []byte) (*Scenario, error) {
 
 // Read parses the scenario file at path.
 func Read(path string) (*Scenario, error) {
-	data, err := os.ReadFile(path)
+	data, err := inputfile.Read(path, inputfile.MaxSettingsBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
