@@ -218,6 +218,48 @@ func TestPowerLossAfterKillKeepsWhatTheRestartShowed(t *testing.T) {
 	}
 }
 
+// After a failed sync the page cache still shows the data, and the next process's sync succeeds without writing it.
+func TestPowerLossAfterFailedSyncKeepsWhatTheRestartShowed(t *testing.T) {
+	t.Parallel()
+	blocks := newFixture(t, smallLimits).commitRandomBlocks(3)
+	s := &crashScenario{blocks: blocks, retained: [][]*protocol.Batch{nil}}
+	for _, block := range blocks {
+		s.retained = append(s.retained, block.batches)
+	}
+	for failingIndex := int64(1); ; failingIndex++ {
+		f := newFixture(t, smallLimits)
+		var syncCount atomic.Int64
+		f.disk.SetHook(func(operation, _ string) error {
+			if operation == "sync" && syncCount.Add(1) == failingIndex {
+				return syscall.EIO
+			}
+			return nil
+		})
+		acknowledged := promises{isInitialized: true}
+		for index, block := range blocks {
+			execution, err := f.executeBlock(nil, block.batches...)
+			if err != nil || f.SaveVoteRecord(encodeVote(index+1), block.Manifest) != nil {
+				break
+			}
+			if acknowledged.voteNumber++; f.Commit(block.CertifiedBlock, execution) != nil {
+				break
+			}
+			acknowledged.shownHeight++
+		}
+		if f.checkpointWriter.Wait(); syncCount.Load() < failingIndex {
+			return
+		}
+		disk := f.disk.Kill()
+		shown, err := s.checkRecovery(t, disk, acknowledged)
+		if err == nil {
+			_, err = s.checkRecovery(t, disk.Crash(nil), shown)
+		}
+		if err != nil {
+			t.Errorf("after sync %d failed: %v", failingIndex, err)
+		}
+	}
+}
+
 func TestFullDiskOrFailedSyncIsFatalAndNamesTheCause(t *testing.T) {
 	t.Parallel()
 	blocks := newFixture(t, smallLimits).commitRandomBlocks(5)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,7 +15,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 const blocksPrefix = testDirectory + "/blocks/"
@@ -353,12 +353,11 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 	if _, err := Open(vfs.OS{}, path, &public, nil); err == nil {
 		t.Error("the public genesis was accepted")
 	}
-	future := []byte{store.FormatVersion + 1, 0, 0}
+	future := []byte{StorageVersion + 1, 0, 0}
 	future = binary.BigEndian.AppendUint32(future, store.ComputeChecksum(future))
 	require.NoError(t, vfs.ReplaceFile(vfs.OS{}, path+"/"+identityName, bytes.Repeat(future, 2)))
-	var versionErr *codec.VersionError
-	if _, err := Open(vfs.OS{}, path, genesis, nil); !errors.As(err, &versionErr) {
-		t.Errorf("a later version gives %v, expected a VersionError", err)
+	if _, err := Open(vfs.OS{}, path, genesis, nil); !errors.Is(err, ErrNewerStorage) || !strings.Contains(err.Error(), fmt.Sprint("storage version ", StorageVersion+1)) {
+		t.Errorf("a later version gives %v, expected ErrNewerStorage with that version", err)
 	}
 	require.NoError(t, vfs.OS{}.Remove(path+"/"+identityName))
 	if err := Init(vfs.OS{}, path, genesis); err == nil {

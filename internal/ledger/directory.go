@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -25,17 +24,6 @@ const (
 	indexName    = "index"
 	evidenceName = "evidence"
 )
-
-// identity is written last when a data directory is created, and never changes.
-type identity struct {
-	network protocol.Network
-	secret  [32]byte
-}
-
-func (i *identity) Code(c *codec.Coder) {
-	c.Fixed(i.network[:])
-	c.Fixed(i.secret[:])
-}
 
 // dataDirectory is a locked data directory.
 type dataDirectory struct {
@@ -78,11 +66,7 @@ func (d *dataDirectory) loadOrCreate(network protocol.Network, initializes bool)
 	case initializes:
 		return ErrAlreadyInitialized
 	}
-	// The file holds two copies, because the log cannot be read without the secret.
-	if err = store.Unseal(identityName, data[:len(data)/2], &d.identity); errors.Is(err, store.ErrDamaged) {
-		err = store.Unseal(identityName, data[len(data)/2:], &d.identity)
-	}
-	if err != nil {
+	if err := d.decodeFile(data); err != nil {
 		return err
 	}
 	if d.network != network {
@@ -120,7 +104,7 @@ func (d *dataDirectory) create(network protocol.Network, initializes bool) error
 	}
 	d.network = network
 	rand.Read(d.secret[:])
-	return vfs.ReplaceFile(d.fileSystem, d.getPath(identityName), bytes.Repeat(store.Seal(&d.identity), 2))
+	return d.writeIdentity()
 }
 
 // openRegister decodes the register into value. It replaces a damaged register by one with fallback.

@@ -17,8 +17,10 @@ var (
 	ErrAlreadyInitialized = errors.New("data directory is already initialized")
 	// ErrWrongGenesis reports a data directory of another network.
 	ErrWrongGenesis = errors.New("data directory belongs to another genesis")
+	// ErrNewerStorage reports a data directory that a later release has created or migrated.
+	ErrNewerStorage = errors.New("data directory belongs to a later release")
 	// ErrIndexDamaged is the fatal error for damage of derived data. The next Open rebuilds it from the log.
-	ErrIndexDamaged = errors.New("index is damaged, and the next start rebuilds it")
+	ErrIndexDamaged = errors.New("index is damaged, and must be rebuilt")
 	// ErrStaleExecution reports an execution that does not descend from the head.
 	ErrStaleExecution = errors.New("execution does not descend from the head")
 	// ErrInvalidBlock reports a manifest or timestamp that no valid block has, or a header that differs

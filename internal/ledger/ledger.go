@@ -91,8 +91,8 @@ type Ledger struct {
 	markFailure context.CancelCauseFunc
 }
 
-// Open opens a data directory, and creates one in the empty state if there is none. It recovers from torn
-// writes and rebuilds a damaged index. It fails with vfs.ErrLocked, ErrWrongGenesis or a *codec.VersionError
+// Open opens a data directory, and creates one in the empty state if there is none. It migrates an earlier
+// storage version, recovers from torn writes and rebuilds a damaged index. It fails with vfs.ErrLocked, ErrWrongGenesis or ErrNewerStorage
 // for a directory that this process must not use. logger, which may be nil, gets the progress of a rebuild.
 func Open(fileSystem vfs.FS, path string, genesis *protocol.Genesis, logger *slog.Logger) (*Ledger, error) {
 	return openWithLimits(fileSystem, path, genesis, newDefaultLimits(), logger)

@@ -7,10 +7,14 @@ import (
 	"math"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // recentBlocksAtOpen is the number of blocks whose batches GetBatch finds right after Open.
 const recentBlocksAtOpen = 8
+
+// maxSnapshotsAtOpen keeps the time of Open independent of the ledger's age.
+const maxSnapshotsAtOpen = 256
 
 // storedBlocks are the valid block records that Open found above the checkpoint.
 type storedBlocks struct {
@@ -72,6 +76,9 @@ func (l *Ledger) scanBlocks(state *checkpoint, orphans *orphanCandidates) (store
 // recoverState opens the files and replays the blocks above the checkpoint.
 func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err error) {
 	directory := l.directory
+	if err := directory.migrateStorage(logger); err != nil {
+		return err
+	}
 	if l.commits, err = directory.openRegister(commitsName, &l.mark, &commitMark{}); err != nil {
 		return err
 	}
@@ -92,6 +99,9 @@ func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err erro
 	l.head = &Head{Header: state.header, Hash: state.header.Hash(l.network), Registry: state.registry}
 	l.rowCount, l.batchRowCount, l.highestBatchAddress = state.rowCount, state.batchRowCount, state.highestBatchAddress
 	l.active, l.previous = newMemtable(height, state.rowCount, &memtable{}), newMemtable(height, state.rowCount, &memtable{})
+	if err := l.checkSnapshotFiles(); err != nil {
+		return err
+	}
 	progress := l.startRebuildLog(logger)
 	orphans := orphanCandidates{addresses: make(map[store.Address]struct{})}
 	if err := l.loadPendingList(height, &orphans); err != nil {
@@ -116,6 +126,23 @@ func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err erro
 		return err
 	}
 	l.releaseOrphans(&orphans)
+	return nil
+}
+
+// checkSnapshotFiles reads the files of the latest distinct snapshots, so that their damage shows at Open.
+func (l *Ledger) checkSnapshotFiles() error {
+	epoch := l.head.Registry.nextSnapshotEpoch
+	for count := 0; epoch > 0 && count < maxSnapshotsAtOpen; count++ {
+		if err := store.ReadSealedFile(l.index.fileSystem, l.index.getSnapshotPath(epoch), new(protocol.Snapshot)); err != nil {
+			return l.checkIndexError(err)
+		}
+		// The last block of epoch-2 fixed this snapshot, so its parent's row names the previous one.
+		row, err := l.readBlockRow(l.genesis.Parameters.GetLastHeight(epoch-2) - 1)
+		if err != nil {
+			return err
+		}
+		epoch = row.nextSnapshotEpoch
+	}
 	return nil
 }
 
@@ -145,6 +172,11 @@ func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) e
 		record, batches, err := l.loadBlock(height, address)
 		if errors.Is(err, store.ErrDamaged) {
 			break
+		}
+		// The commit register follows a successful sync, so only a block beyond it can be in the page cache alone.
+		isBeyondMark := height > l.mark.height || address > l.mark.address
+		if err == nil && isBeyondMark {
+			err = l.refreshBlock(record, address)
 		}
 		if err == nil {
 			err = l.replayBlock(record, address, batches)
@@ -176,6 +208,19 @@ func (l *Ledger) loadBlock(height uint64, address store.Address) (*blockRecord, 
 		}
 	}
 	return record, batches, nil
+}
+
+// refreshBlock makes a stored block and its batches durable.
+func (l *Ledger) refreshBlock(record *blockRecord, address store.Address) error {
+	for index, hash := range record.Manifest {
+		if err := l.log.Refresh(record.batchAddresses[index], getBatchLabel(hash)); err != nil {
+			return err
+		}
+	}
+	if err := l.log.Refresh(address, getBlockLabel(record.Header.Height)); err != nil {
+		return err
+	}
+	return l.log.Sync()
 }
 
 func (l *Ledger) replayBlock(record *blockRecord, address store.Address, batches []*preparedBatch) error {

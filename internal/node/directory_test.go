@@ -3,20 +3,26 @@ package node
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 func requireErrorText(t testing.TB, err error, expected ...string) {
@@ -55,15 +61,45 @@ func startAndStop(config Config) error {
 	return Run(ctx, config, Options{Logger: slog.New(slog.DiscardHandler)})
 }
 
+func TestDataDirectoryOfLaterReleaseIsRefused(t *testing.T) {
+	config, network := writeValidator(t, 1)
+	require.NoError(t, Init(config, network.Genesis))
+	identity := store.SealWithVersion(ledger.StorageVersion+1, codec.Func(func(*codec.Coder) {}))
+	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, "identity"), bytes.Repeat(identity, 2), 0))
+	requireErrorText(t, startAndStop(config), "data_directory", "belongs to a later release", fmt.Sprint("storage version ", ledger.StorageVersion+1))
+}
+
+func TestIndexDamageWhileRunningIsRebuiltWithoutAnExit(t *testing.T) {
+	config, network := writeValidator(t, 1)
+	require.NoError(t, Init(config, network.Genesis))
+	var address atomic.Value
+	options := Options{Logger: slog.New(slog.DiscardHandler), WrapListener: func(listener net.Listener) net.Listener {
+		address.Store(listener.Addr().String())
+		return listener
+	}}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- Run(ctx, config, options) }()
+	isBlockServed := func() bool {
+		endpoint := client.Endpoint{URL: fmt.Sprint("http://", address.Load()), HTTPClient: http.DefaultClient}
+		return address.Load() != nil && endpoint.Get(ctx, "/v1/blocks/1", nil, new(client.Block)) == nil
+	}
+	require.WaitUntil(t, "block 1 is served", isBlockServed)
+	require.NoError(t, os.Truncate(filepath.Join(config.DataDirectory, "index", "blocks"), 0))
+	if isBlockServed() {
+		t.Fatal("block 1 is served from a truncated index")
+	}
+	require.WaitUntil(t, "block 1 is served again", isBlockServed)
+	cancel()
+	require.NoError(t, <-result)
+}
+
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	config, network := writeValidator(t, 1)
 	require.NoError(t, Init(config, network.Genesis))
 	editJSON := func(data []byte) []byte {
 		return regexp.MustCompile(`"format_version": *1`).ReplaceAll(data, []byte(`"format_version": 2`))
-	}
-	editIdentity := func(data []byte) []byte {
-		sealed := append([]byte{2}, data[1:len(data)/2-store.ChecksumBytes]...)
-		return bytes.Repeat(binary.BigEndian.AppendUint32(sealed, store.ComputeChecksum(sealed)), 2)
 	}
 	for _, test := range []struct {
 		key, pattern string
@@ -72,7 +108,6 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 		{"genesis_file", config.GenesisFile, editJSON},
 		{"key_directory", config.KeyDirectory + "/validator-*.key", editJSON},
 		{"key_directory", config.KeyDirectory + "/beacon-*.key", editJSON},
-		{"data_directory", config.DataDirectory + "/identity", editIdentity},
 	} {
 		paths, err := filepath.Glob(test.pattern)
 		require.NoError(t, err)

@@ -69,7 +69,18 @@ type node struct {
 // Run runs a validator until ctx ends, which is no error, or until it fails. If the data directory does
 // not exist, the validator starts in the empty state.
 func Run(ctx context.Context, config Config, options Options) error {
-	return openNode(config, options, func(n *node, listeners []net.Listener) error { return n.runTasks(ctx, listeners) })
+	for {
+		isIndexDamaged := false
+		err := openNode(config, options, func(n *node, listeners []net.Listener) error {
+			err := n.runTasks(ctx, listeners)
+			isIndexDamaged = errors.Is(n.ledger.Err(), ledger.ErrIndexDamaged)
+			return err
+		})
+		// The index derives from the log, and opening the data directory again rebuilds it.
+		if !isIndexDamaged || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 // openNode opens a validator's files and sockets, calls use, and closes them.

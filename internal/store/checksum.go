@@ -16,7 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-// FormatVersion is the version of every format in a data directory.
+// FormatVersion is the version of log records and sealed values.
 const FormatVersion = 1
 
 // ChecksumBytes is the length of a checksum.
@@ -47,21 +47,33 @@ func readFull(file vfs.File, data []byte, offset int64) error {
 }
 
 // Seal returns the format version, the encoding of message and a checksum of both.
-func Seal(message codec.Message) []byte {
-	data := codec.Append([]byte{FormatVersion}, message)
+func Seal(message codec.Message) []byte { return SealWithVersion(FormatVersion, message) }
+
+// SealWithVersion is Seal for a value whose versions have their own numbers.
+func SealWithVersion(version uint8, message codec.Message) []byte {
+	data := codec.Append([]byte{version}, message)
 	return binary.BigEndian.AppendUint32(data, ComputeChecksum(data))
+}
+
+// CheckSeal returns the version and the encoded message of a sealed value, or ErrDamaged.
+func CheckSeal(name string, data []byte) (version uint8, content []byte, err error) {
+	end := len(data) - ChecksumBytes
+	if end < 1 || binary.BigEndian.Uint32(data[end:]) != ComputeChecksum(data[:end]) {
+		return 0, nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, name)
+	}
+	return data[0], data[1:end], nil
 }
 
 // Unseal is the inverse of Seal. It returns ErrDamaged or a *codec.VersionError that starts with name.
 func Unseal(name string, data []byte, message codec.Message) error {
-	end := len(data) - ChecksumBytes
-	if end < 1 || binary.BigEndian.Uint32(data[end:]) != ComputeChecksum(data[:end]) {
-		return fmt.Errorf("%w: %s fails its checksum", ErrDamaged, name)
+	version, content, err := CheckSeal(name, data)
+	if err != nil {
+		return err
 	}
-	if data[0] != FormatVersion {
-		return &codec.VersionError{Format: name, Actual: data[0], Expected: FormatVersion}
+	if version != FormatVersion {
+		return &codec.VersionError{Format: name, Actual: version, Expected: FormatVersion}
 	}
-	if err := codec.Decode(data[1:end], message); err != nil {
+	if err := codec.Decode(content, message); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
 	}
 	return nil

@@ -127,6 +127,16 @@ func (l *Log) Rewrite(address Address, label Label, payload []byte) error {
 	return l.writeRecord(address, label, payload, false)
 }
 
+// Refresh writes the valid record at address again, so that the next Sync makes it durable even if an
+// earlier process failed to sync it. Linux then keeps its pages in the cache, and marks them clean.
+func (l *Log) Refresh(address Address, label Label) error {
+	payload, err := l.Read(address, label)
+	if err != nil {
+		return err
+	}
+	return l.Rewrite(address, label, payload)
+}
+
 // Sync makes every completed Append and Rewrite durable. It makes no system call if they already are.
 func (l *Log) Sync() error {
 	l.mutex.Lock()
@@ -209,8 +219,8 @@ func (l *Log) ReadRange(address Address, length int, checksum uint32) ([]byte, e
 }
 
 // Scan calls visit for each record with a valid header from start on, without reading payloads. It skips
-// damaged and torn regions, so it finds every record after them. What it visits is durable: a killed
-// process may have left records in the page cache only.
+// damaged and torn regions, so it finds every record after them. It syncs what it visits, because a killed
+// process may have left records in the page cache only. A record whose sync failed also needs Refresh.
 func (l *Log) Scan(start Address, visit func(Address, Label) error) error {
 	numbers, err := l.segments.listNumbers()
 	if err != nil {

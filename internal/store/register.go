@@ -66,7 +66,7 @@ func CreateRegister(fileSystem vfs.FS, path string, value codec.Message) error {
 }
 
 // OpenRegister decodes the current value into value. It returns ErrDamaged if the last acknowledged
-// value may be lost, and never an earlier value.
+// value may be lost, and never an earlier value. The value is durable, even if its write had failed.
 func OpenRegister(fileSystem vfs.FS, path string, value codec.Message) (*Register, error) {
 	register := new(Register)
 	if err := register.load(fileSystem, path, value); err != nil {
@@ -84,11 +84,10 @@ func (r *Register) load(fileSystem vfs.FS, path string, value codec.Message) err
 			return ClassifyReadError(err)
 		}
 		r.slots[index].Table = Table{File: file, Name: getSlotPath(path, index), RowBytes: sectorBytes}
-		// A killed process may have left a write in the page cache only.
-		if err := file.Sync(); err != nil {
+		if contents[index], err = r.slots[index].readValue(); err != nil {
 			return err
 		}
-		if contents[index], err = r.slots[index].readValue(); err != nil {
+		if err := r.slots[index].rewriteSectors(); err != nil {
 			return err
 		}
 	}
@@ -137,6 +136,16 @@ func (s *registerSlot) readValue() (content slotContent, err error) {
 			content.sealed = append(content.sealed, sector[sectorTagBytes:][:min(sectorDataBytes, length-len(content.sealed))]...)
 		}
 	}
+}
+
+// rewriteSectors makes the valid sectors durable. A sync alone would not: after a failed one, Linux keeps
+// the pages in its cache and marks them clean.
+func (s *registerSlot) rewriteSectors() error {
+	sectors := make([]byte, s.sectorCount*sectorBytes)
+	if err := s.Read(0, sectors); err != nil {
+		return err
+	}
+	return s.writeSectors(0, sectors)
 }
 
 func (s *registerSlot) writeValue(sequence uint64, sealed []byte) error {

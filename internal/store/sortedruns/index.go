@@ -61,7 +61,12 @@ func (x *Index) openRuns(runs []RunInfo) error {
 		if err != nil {
 			return store.ClassifyReadError(err)
 		}
-		x.runs, x.lastID, isListed[path] = append(x.runs, newRun(info, file, path)), max(x.lastID, info.ID), true
+		opened := newRun(info, file, path)
+		x.runs, x.lastID, isListed[path] = append(x.runs, opened), max(x.lastID, info.ID), true
+		// The last page ends the file, so this finds any truncation.
+		if err := opened.pages.Read(info.countPages()-1, make([]byte, pageBytes)); err != nil {
+			return err
+		}
 	}
 	names, err := x.fileSystem.ListDirectory(x.directory)
 	if err != nil {

@@ -1,7 +1,6 @@
 package memfs
 
 import (
-	"bytes"
 	"io"
 	"io/fs"
 )
@@ -42,6 +41,9 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 			f.node.data = append(f.node.data, make([]byte, missing)...)
 		}
 		count = copy(f.node.data[offset:], data)
+		for start := int(offset) &^ (sectorBytes - 1); start < int(offset)+count; start += sectorBytes {
+			delete(f.node.lostOffsets, start)
+		}
 	})
 	return count, err
 }
@@ -53,7 +55,28 @@ func (f *file) Size() (int64, error) {
 }
 
 func (f *file) Sync() error {
-	return f.applyChange("sync", func() { f.node.durableData = bytes.Clone(f.node.data) })
+	err := f.applyChange("sync", func() {
+		synced := make([]byte, len(f.node.data))
+		copy(synced, f.node.durableData)
+		for offset := 0; offset < len(synced); offset += sectorBytes {
+			f.node.copySector(synced, offset)
+		}
+		f.node.durableData = synced
+	})
+	if err != nil {
+		f.markSectorsLost()
+	}
+	return err
+}
+
+// markSectorsLost marks every sector, which has no effect on one that is durable.
+func (f *file) markSectorsLost() {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	f.node.lostOffsets = make(map[int]bool)
+	for offset := 0; offset < len(f.node.data); offset += sectorBytes {
+		f.node.lostOffsets[offset] = true
+	}
 }
 
 func (f *file) StartWriteback(_, _ int64) {}

@@ -1,5 +1,6 @@
 // Package memfs is an in-memory vfs.FS for tests. It models a disk with a volatile cache: a crash keeps what
-// was synced, and any subset of the other sectors and directory changes.
+// was synced, and any subset of the other sectors and directory changes. As on Linux with ext4, a failed sync
+// marks the unsynced sectors clean: reads still show them, but they reach the disk only if they are written again.
 package memfs
 
 import (
@@ -34,6 +35,15 @@ type FS struct {
 type node struct {
 	isDirectory       bool
 	data, durableData []byte
+	// lostOffsets has the start of each sector that a failed sync marked clean.
+	lostOffsets map[int]bool
+}
+
+// copySector copies the cached sector at offset to target, unless it is lost.
+func (n *node) copySector(target []byte, offset int) {
+	if !n.lostOffsets[offset] {
+		copy(target[offset:], n.data[offset:min(offset+sectorBytes, len(n.data))])
+	}
 }
 
 // New returns an empty file system.
@@ -76,7 +86,7 @@ func (f *FS) Kill() *FS {
 	copyNames := func(target, source map[string]*node) {
 		for path, original := range source {
 			if copies[original] == nil {
-				copies[original] = &node{original.isDirectory, bytes.Clone(original.data), original.durableData}
+				copies[original] = &node{original.isDirectory, bytes.Clone(original.data), original.durableData, maps.Clone(original.lostOffsets)}
 			}
 			target[path] = copies[original]
 		}
@@ -111,10 +121,10 @@ func (f *FS) Crash(random *rand.Rand) *FS {
 		copy(data, source.durableData)
 		for offset := 0; offset < min(length, len(source.data)); offset += sectorBytes {
 			if survives() {
-				copy(data[offset:], source.data[offset:min(offset+sectorBytes, len(source.data))])
+				source.copySector(data, offset)
 			}
 		}
-		result.names[path] = &node{source.isDirectory, data, bytes.Clone(data)}
+		result.names[path] = &node{isDirectory: source.isDirectory, data: data, durableData: bytes.Clone(data)}
 	}
 	result.durableNames = maps.Clone(result.names)
 	return result
@@ -135,7 +145,7 @@ func (f *FS) Create(path string) (vfs.File, error) {
 			f.names[path] = new(node)
 		}
 		opened.node = f.names[path]
-		opened.node.data = nil
+		opened.node.data, opened.node.lostOffsets = nil, nil
 		return nil
 	})
 	if err != nil {
