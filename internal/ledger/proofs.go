@@ -9,7 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// A cached entry takes 96 bytes, so the cache holds 12 MiB at most. That is 16 blocks at the peak load.
+// A cached entry takes 96 bytes, so the cache holds 12 MiB, which is 16 blocks at the peak load, or one larger block.
 const (
 	maxCachedTrees       = 16
 	maxCachedTreeEntries = 128 << 10
@@ -45,11 +45,11 @@ func (c *entryTreeCache) find(height uint64) *entryTree {
 func (c *entryTreeCache) add(tree *entryTree) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(tree.salts) > maxCachedTreeEntries || c.findLocked(tree.height) != nil {
+	if c.findLocked(tree.height) != nil {
 		return
 	}
 	c.trees, c.entryCount = append(c.trees, tree), c.entryCount+len(tree.salts)
-	for len(c.trees) > maxCachedTrees || c.entryCount > maxCachedTreeEntries {
+	for len(c.trees) > maxCachedTrees || c.entryCount > maxCachedTreeEntries && len(c.trees) > 1 {
 		c.entryCount -= len(c.trees[0].salts)
 		c.trees = slices.Delete(c.trees, 0, 1)
 	}

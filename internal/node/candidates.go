@@ -15,10 +15,15 @@ const (
 	maxExecutionBytes = 128 << 20
 	// minKeptExecutions are kept whatever their size: a block and its child.
 	minKeptExecutions = 2
+	// maxRunningExecutions bounds the memory of proposals that all wait for one withheld batch, once it arrives.
+	maxRunningExecutions = 2
 )
 
 // candidates holds the executed blocks and the running work of the heights above the head.
 type candidates struct {
+	// executionSlots has an element for each running execution of a peer's block.
+	executionSlots chan struct{}
+
 	mutex         sync.Mutex
 	appliedHeight uint64
 	blocks        map[protocol.Hash]*executedBlock
@@ -44,7 +49,10 @@ type heightContext struct {
 }
 
 func newCandidates() *candidates {
-	return &candidates{blocks: make(map[protocol.Hash]*executedBlock), maxCacheBytes: maxExecutionBytes, contexts: make(map[uint64]heightContext)}
+	return &candidates{
+		executionSlots: make(chan struct{}, maxRunningExecutions),
+		blocks:         make(map[protocol.Hash]*executedBlock), maxCacheBytes: maxExecutionBytes, contexts: make(map[uint64]heightContext),
+	}
 }
 
 // getContext returns a context that ends with parent, or when height is applied.

@@ -95,7 +95,7 @@ func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *p
 			return nil, err
 		}
 		executionTime := n.metrics.observeTask("obtain_batches", startTime)
-		execution, err := n.executeBlock(header.Parent, header.Height, header.Timestamp, block.Manifest)
+		execution, err := n.executeInSlot(ctx, block)
 		if err == nil {
 			n.metrics.observeTask("execute", executionTime)
 			if err := execution.CheckHeader(header); err != nil {
@@ -111,6 +111,17 @@ func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *p
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// executeInSlot waits only for other executions, which never wait for the network.
+func (n *node) executeInSlot(ctx context.Context, block *protocol.Block) (*ledger.Execution, error) {
+	select {
+	case n.candidates.executionSlots <- struct{}{}:
+		defer func() { <-n.candidates.executionSlots }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	return n.executeBlock(block.Header.Parent, block.Header.Height, block.Header.Timestamp, block.Manifest)
 }
 
 // validateBlock reports false if it reached no verdict.

@@ -1,9 +1,14 @@
 package node
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"math"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
@@ -60,5 +65,33 @@ func TestValidatedBlockKeepsItsBatchesUntilItIsApplied(t *testing.T) {
 			t.Error("the validated block lost a batch")
 		}
 		applyBlock(child)
+	})
+}
+
+func TestExecutionOfAProposalWaitsForASlot(t *testing.T) {
+	inspectNode(t, Options{}, func(n *node, _ *devnet.Network) {
+		head := n.ledger.Head()
+		block := &protocol.Block{Header: protocol.Header{Parent: head.Hash}}
+		require.Value(n.ledger.Execute(nil, head.Header.Timestamp+1, nil)).FillHeader(&block.Header)
+		for range maxRunningExecutions {
+			n.candidates.executionSlots <- struct{}{}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		defer cancel()
+		if _, err := n.obtainExecution(ctx, protocol.Hash{1}, block, nil); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("without a free slot the error is %v, expected a timeout", err)
+		}
+		<-n.candidates.executionSlots
+		for number := range byte(2) {
+			require.Value(n.obtainExecution(t.Context(), protocol.Hash{number}, block, nil))
+		}
+	})
+}
+
+func TestRefusedEvidenceDoesNotStopTheValidator(t *testing.T) {
+	inspectNode(t, Options{}, func(n *node, _ *devnet.Network) {
+		require.NoError(t, os.Remove(filepath.Join(n.config.DataDirectory, "evidence")))
+		evidence := &consensus.Evidence{First: new(consensus.PrepareVote), Second: new(consensus.PrepareVote)}
+		require.NoError(t, errors.Join(n.performSlowAction(t.Context(), consensus.StoreEvidence{Evidence: evidence}), n.ledger.Err()))
 	})
 }
