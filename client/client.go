@@ -7,13 +7,11 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -52,6 +50,11 @@ type Config struct {
 	AttemptTimeout time.Duration
 	// ReadAttempts bounds the requests for one read. With 0, a read retries until its context ends.
 	ReadAttempts int
+	// AllowStale lets a read fall back to a validator that is removed, cut off or far behind.
+	AllowStale bool
+	// OnStaleRead, unless nil, is called before a read returns an answer that may not be current: no validator
+	// has a recent block. headAge is the age of the latest block at url.
+	OnStaleRead func(url string, headAge time.Duration)
 	// MinHeight is the value of Client.MinHeight that an earlier run saved.
 	MinHeight uint64
 }
@@ -116,84 +119,6 @@ func (c *Client) observeHeight(height uint64) {
 		current := c.minHeight.Load()
 		if height <= current || c.minHeight.CompareAndSwap(current, height) {
 			return
-		}
-	}
-}
-
-// preferNext returns the index after failedIndex, and makes later calls start there.
-func (c *Client) preferNext(failedIndex int) int {
-	next := (failedIndex + 1) % len(c.endpoints)
-	c.preferred.CompareAndSwap(int64(failedIndex), int64(next))
-	return next
-}
-
-// failover selects the validator for each attempt of one call.
-type failover struct {
-	client       *Client
-	index        int
-	attemptCount int
-	retryAfter   time.Duration // the longest Retry-After in the current pass over the validators
-}
-
-func (c *Client) startFailover() *failover {
-	return &failover{client: c, index: int(c.preferred.Load())}
-}
-
-func (f *failover) getEndpoint() *Endpoint { return &f.client.endpoints[f.index] }
-
-// hasTriedAll reports whether every validator has had an attempt, counting the current one.
-func (f *failover) hasTriedAll() bool { return f.attemptCount+1 >= len(f.client.endpoints) }
-
-// advance moves to the next validator after a failed attempt, and backs off after each pass over all.
-func (f *failover) advance(ctx context.Context, cause error) error {
-	endpointCount := len(f.client.endpoints)
-	f.index = f.client.preferNext(f.index)
-	f.attemptCount++
-	if problem, isProblem := errors.AsType[*Problem](cause); isProblem {
-		f.retryAfter = max(f.retryAfter, time.Duration(min(problem.RetryAfterSeconds, 30))*time.Second)
-	}
-	if f.attemptCount%endpointCount != 0 {
-		return ctx.Err()
-	}
-	delay := max(f.retryAfter, 25*time.Millisecond<<min(f.attemptCount/endpointCount, 5))
-	f.retryAfter = 0
-	timer := time.NewTimer(delay + rand.N(delay/2))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
-// isEndpointMisconfigured reports whether err will recur at this validator, although another may succeed.
-func isEndpointMisconfigured(err error) bool {
-	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
-	code := GetCode(err)
-	return isCertificateError || errors.Is(err, http.ErrSchemeMismatch) || code == CodeWrongNetwork || code == CodeUnauthenticated
-}
-
-// retryRead calls attempt until it succeeds, fails for good, or the attempts or ctx end.
-func (c *Client) retryRead(ctx context.Context, attempt func(*Endpoint) error) error {
-	var lastErr error
-	for attempts := c.startFailover(); ; {
-		err := attempt(attempts.getEndpoint())
-		if err == nil {
-			return nil
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		code := GetCode(err)
-		isFinal := code != "" && !code.IsRetryable()
-		if isEndpointMisconfigured(err) {
-			isFinal = attempts.hasTriedAll()
-		}
-		if isFinal || attempts.attemptCount+1 == c.config.ReadAttempts {
-			return err
-		}
-		if err := attempts.advance(ctx, err); err != nil {
-			return fmt.Errorf("%w; last attempt: %w", err, lastErr)
 		}
 	}
 }

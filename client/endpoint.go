@@ -47,7 +47,7 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 	query := url.Values{}
 	setUint(query, "wait_ms", uint64(min(max(options.Wait.Milliseconds(), 0), MaxWaitMillis)))
 	setUint(query, "min_height", options.MinHeight)
-	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, MediaTypeNDJSON, bytes.NewReader(body))
+	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, http.Header{"Accept": {MediaTypeNDJSON}, "Content-Type": {MediaTypeJSON}}, bytes.NewReader(body))
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && len(problem.Results) > 0 {
 		for _, outcome := range problem.Results {
 			onOutcome(outcome)
@@ -71,23 +71,31 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 
 // Get decodes the JSON response for path, such as "/v1/status", into result. query may be nil.
 func (e *Endpoint) Get(ctx context.Context, path string, query url.Values, result any) error {
-	response, err := e.send(ctx, http.MethodGet, path, query, MediaTypeJSON, nil)
+	response, err := e.get(ctx, path, query, MediaTypeJSON)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	return decodeResponse(response, result)
+}
+
+func decodeResponse(response *http.Response, result any) error {
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if err == nil {
 		err = strictjson.UnmarshalResponse(body, result)
 	}
 	if err != nil {
-		return fmt.Errorf("read %s%s: %w", e.URL, path, err)
+		return fmt.Errorf("read %s: %w", response.Request.URL, err)
 	}
 	return nil
 }
 
+func (e *Endpoint) get(ctx context.Context, path string, query url.Values, accept string) (*http.Response, error) {
+	return e.send(ctx, http.MethodGet, path, query, http.Header{"Accept": {accept}}, nil)
+}
+
 // send returns the response only if its status is 2xx.
-func (e *Endpoint) send(ctx context.Context, method, path string, query url.Values, accept string, body io.Reader) (*http.Response, error) {
+func (e *Endpoint) send(ctx context.Context, method, path string, query url.Values, header http.Header, body io.Reader) (*http.Response, error) {
 	target := e.URL + path
 	if len(query) > 0 {
 		target += "?" + query.Encode()
@@ -96,10 +104,7 @@ func (e *Endpoint) send(ctx context.Context, method, path string, query url.Valu
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Accept", accept)
-	if body != nil {
-		request.Header.Set("Content-Type", MediaTypeJSON)
-	}
+	request.Header = header
 	response, err := e.HTTPClient.Do(request)
 	if err != nil {
 		// A TLS listener closes such a connection without a response, and so does a validator that crashes.

@@ -84,17 +84,7 @@ func (c *Client) GetStatement(ctx context.Context, statement StatementQuery) (*S
 func (c *Client) WriteStatement(ctx context.Context, statement StatementQuery, mediaType string, output io.Writer) error {
 	path, query := statement.buildRequest()
 	var copyErr error
-	err := c.retryRead(ctx, func(endpoint *Endpoint) error {
-		attemptContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		headerTimer := time.AfterFunc(c.config.AttemptTimeout+responseAllowance, cancel)
-		setUint(query, "min_height", c.MinHeight())
-		response, err := endpoint.send(attemptContext, http.MethodGet, path, query, mediaType, nil)
-		headerTimer.Stop()
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
+	request := read{client: c, path: path, query: query, mediaType: mediaType, isStreamed: true, consume: func(response *http.Response) error {
 		var toHeight uint64
 		if _, err := fmt.Sscan(response.Header.Get(HeaderToHeight), &toHeight); err != nil {
 			return fmt.Errorf("response header %s: %w", HeaderToHeight, err)
@@ -102,7 +92,8 @@ func (c *Client) WriteStatement(ctx context.Context, statement StatementQuery, m
 		c.observeHeight(toHeight)
 		_, copyErr = io.Copy(output, response.Body)
 		return nil
-	})
+	}}
+	err := request.run(ctx)
 	if copyErr != nil {
 		return fmt.Errorf("statement is incomplete: %w", copyErr)
 	}

@@ -49,6 +49,8 @@ type Checkpoint struct {
 	Height uint64 `json:"height"`
 	// HasMore is false if no movement follows Next up to Height.
 	HasMore bool `json:"has_more"`
+	// StaleMillis is as in Status.
+	StaleMillis int64 `json:"stale_ms,omitzero"`
 }
 
 // FeedPage has all of a firm's movements from the requested cursor up to Next.
@@ -61,6 +63,7 @@ type FeedPage struct {
 const (
 	EventMovement   = "movement"   // the data is a Movement
 	EventCheckpoint = "checkpoint" // the data is a Checkpoint
+	EventProblem    = "problem"    // the data is a retryable Problem, and the stream ends
 )
 
 // StatementSummary is a Statement without its entries.

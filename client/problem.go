@@ -21,6 +21,7 @@ const (
 	CodeUnauthenticated  Code = "unauthenticated"
 	CodeForbidden        Code = "forbidden"
 	CodeNotFound         Code = "not_found"
+	CodeUnknownCursor    Code = "unknown_cursor"
 
 	CodeMalformedTransaction Code = "malformed_transaction"
 	CodeUnsupportedVersion   Code = "unsupported_version"
@@ -87,9 +88,13 @@ type Problem struct {
 	Code   Code   `json:"code"`
 	// RetryAfterSeconds repeats the Retry-After header of a retryable problem.
 	RetryAfterSeconds int `json:"retry_after_s,omitzero"`
+	// RetryAfterMillis is that delay before rounding, if the validator has an estimate.
+	RetryAfterMillis int64 `json:"retry_after_ms,omitzero"`
 	// Height and LedgerTime name the block at which CodeNotFound holds.
 	Height     uint64        `json:"height,omitzero"`
 	LedgerTime protocol.Time `json:"ledger_time_ms,omitzero"`
+	// StaleMillis is as in Status, for CodeNotFound.
+	StaleMillis int64 `json:"stale_ms,omitzero"`
 	// Results is set when every transfer of a submission was refused. Code is that of the first.
 	Results []Outcome `json:"results,omitempty"`
 }

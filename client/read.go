@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"time"
 
@@ -19,18 +20,11 @@ func getJSON[T any](ctx context.Context, c *Client, path string, query url.Value
 		query = url.Values{}
 	}
 	var result *T
-	timeout := c.config.AttemptTimeout + responseAllowance
-	err := c.retryRead(ctx, func(endpoint *Endpoint) error {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		setUint(query, "min_height", c.MinHeight())
+	request := read{client: c, path: path, query: query, mediaType: MediaTypeJSON, consume: func(response *http.Response) error {
 		result = new(T)
-		err := endpoint.Get(attemptContext, path, query, result)
-		if errors.Is(err, context.DeadlineExceeded) {
-			timeout = min(2*timeout, 5*time.Minute) // a large response on a slow link must complete in the end
-		}
-		return err
-	})
+		return decodeResponse(response, result)
+	}}
+	err := request.run(ctx)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
 		c.observeHeight(problem.Height)
 	}

@@ -11,8 +11,17 @@ type Status struct {
 	// LedgerTime is the timestamp of the block at Height.
 	LedgerTime protocol.Time `json:"ledger_time_ms"`
 	Epoch      uint64        `json:"epoch"`
+	// StaleMillis is the age of the block at Height if the validator's head may not be current, and otherwise 0.
+	StaleMillis int64 `json:"stale_ms,omitzero"`
 	// Node is shown only to members and the operator.
 	Node *Diagnosis `json:"node,omitempty"`
+}
+
+// Health is the response of GET /healthz and GET /readyz.
+type Health struct {
+	Status string `json:"status"`
+	// Height is the validator's head. Only /readyz has it.
+	Height uint64 `json:"height,omitzero"`
 }
 
 // Diagnosis is one validator's view of itself and of its peers. GET /v1/diagnosis returns it also while

@@ -24,6 +24,8 @@ const (
 	MediaTypeCSV     = "text/csv"
 	// HeaderNetwork carries the genesis hash in every response.
 	HeaderNetwork = "Dovetail-Genesis-Hash"
+	// HeaderStale carries the age in milliseconds of the validator's head, only if that may not be current.
+	HeaderStale = "Dovetail-Stale-Ms"
 	// HeaderToHeight carries a statement's last height.
 	HeaderToHeight = "Dovetail-To-Height"
 )
@@ -75,9 +77,11 @@ type Outcome struct {
 	// Result and Position are set for StatusSettled and StatusRejected.
 	Result   protocol.Result   `json:"result,omitzero"`
 	Position protocol.Position `json:"position,omitzero"`
-	// Code and Detail are set for StatusRefused.
+	// Code and Detail are set for StatusRefused, and for StatusPending if the validator cannot deliver.
 	Code   Code   `json:"code,omitzero"`
 	Detail string `json:"detail,omitzero"`
+	// RetryAfterMillis is as in Problem.
+	RetryAfterMillis int64 `json:"retry_after_ms,omitzero"`
 	// Height and LedgerTime name the block at which an outcome without a position was determined.
 	Height     uint64        `json:"height,omitzero"`
 	LedgerTime protocol.Time `json:"ledger_time_ms,omitzero"`
@@ -113,6 +117,8 @@ type Account struct {
 	Balance     protocol.Amount    `json:"balance"`
 	CreditLimit protocol.Amount    `json:"credit_limit"`
 	Height      uint64             `json:"height"`
+	// StaleMillis is as in Status.
+	StaleMillis int64 `json:"stale_ms,omitzero"`
 }
 
 // Block is the public part of a certified block.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -94,6 +95,16 @@ func TestFirmJoinsFirmLeavesAndBeaconKeyIsReplacedUnderLoad(t *testing.T) {
 	if !slices.Equal(listValidatorIDs(before), []protocol.ValidatorID{0, 1, 2, 3}) || keys.HashBeaconKey(&before.Beacon) == beaconHash ||
 		!slices.Equal(listValidatorIDs(after), []protocol.ValidatorID{0, 1, 2, 4}) || keys.HashBeaconKey(&after.Beacon) != beaconHash {
 		t.Fatalf("validators are %v and then %v, expected the change and the new key at exactly that boundary", listValidatorIDs(before), listValidatorIDs(after))
+	}
+
+	removedURL := n.manifest.Validators[3].APIURL
+	n.waitForResponse(removedURL+"/readyz", http.StatusServiceUnavailable, "not current")
+	n.requireFailure("not current", "account get F0-0 --node %s", removedURL)
+	var stale, current client.Account
+	n.runJSON(&stale, "account get F0-0 --node %s --allow-stale", removedURL)
+	n.runJSON(&current, "account get F0-0 --node %s --node %s --allow-stale", removedURL, n.urls[0])
+	if stale.StaleMillis == 0 || current.StaleMillis != 0 {
+		t.Errorf("the removed validator gives %+v, and with an alternative %+v; expected only the first to be stale", stale, current)
 	}
 
 	// Without validators 3 and 2, every quorum needs the newcomer.

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,8 +39,12 @@ func newAccountGetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cli.Printf(command, account, "account       %s\nbalance       %s\ncredit limit  %s\nheight        %d",
-				account.ID, formatMoney(account.Balance, account.Currency), formatMoney(account.CreditLimit, account.Currency), account.Height)
+			height := strconv.FormatUint(account.Height, 10)
+			if account.StaleMillis > 0 {
+				height += fmt.Sprintf(" (NOT CURRENT: this block is %s old)", formatAge(account.StaleMillis))
+			}
+			return cli.Printf(command, account, "account       %s\nbalance       %s\ncredit limit  %s\nheight        %s",
+				account.ID, formatMoney(account.Balance, account.Currency), formatMoney(account.CreditLimit, account.Currency), height)
 		}),
 	}
 	connection.AddFlags(command)

@@ -15,7 +15,7 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
-	connection := cli.Connection{Timeout: defaultReadTimeout}
+	connection := cli.Connection{Timeout: defaultReadTimeout, AllowStale: true}
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show a validator's head, and why the ledger is not advancing",
@@ -23,8 +23,8 @@ func newStatusCommand() *cobra.Command {
 changes and equivocators. If the ledger is not advancing, it says why. Details need operator access or
 an access key.
 
-With several validators, the first that shows its head answers. If none does because it is catching up,
-the details are shown without a height, and the exit status is 1.`,
+With several validators, the first that is current answers, or else the one with the latest block. If all
+are catching up, the details are shown without a height, and the exit status is 1.`,
 		Example: `  dovetail status --devnet devnet
   dovetail status --node http://127.0.0.1:7400 --json`,
 		Args: cobra.NoArgs,
@@ -69,12 +69,13 @@ func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Cli
 	return cmp.Or(statusErr, err)
 }
 
+func formatAge(millis int64) time.Duration {
+	return (time.Duration(millis) * time.Millisecond).Round(100 * time.Millisecond)
+}
+
 func writeDiagnosis(output io.Writer, node *client.Diagnosis) {
 	formatShare := func(stake uint64) string {
 		return fmt.Sprintf("%.1f%%", 100*float64(stake)/float64(max(node.TotalStake, 1)))
-	}
-	formatAge := func(millis int64) time.Duration {
-		return (time.Duration(millis) * time.Millisecond).Round(100 * time.Millisecond)
 	}
 	if node.Validator != nil {
 		fmt.Fprintf(output, "validator    %d, %s", *node.Validator, node.State)

@@ -159,7 +159,7 @@ func (o *verifyOptions) connectNodes() ([]*audit.Node, error) {
 	var nodes []*audit.Node
 	for _, url := range config.URLs {
 		const readAttempts = 6 // about two seconds of backoff
-		nodeClient, err := client.New(client.Config{URLs: []string{url}, AccessKey: config.AccessKey, RootCAs: config.RootCAs, ReadAttempts: readAttempts})
+		nodeClient, err := client.New(client.Config{URLs: []string{url}, AccessKey: config.AccessKey, RootCAs: config.RootCAs, ReadAttempts: readAttempts, AllowStale: true})
 		if err != nil {
 			return nil, err
 		}

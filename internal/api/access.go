@@ -2,7 +2,6 @@ package api
 
 import (
 	"crypto/ed25519"
-	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
@@ -34,13 +33,12 @@ func (c *caller) requireFirm(firm protocol.FirmID) error {
 }
 
 // identifyCaller consults the current registry, so a revoked key stops working on open connections too.
-func (s *Server) identifyCaller(request *http.Request) caller {
-	peer, _ := netip.ParseAddrPort(request.RemoteAddr) // the zero address is public
-	if request.TLS == nil {
-		if peer.Addr().IsLoopback() {
+func (s *Server) identifyCaller(origin *connection) caller {
+	if origin.tls == nil {
+		if origin.address.IsLoopback() {
 			return caller{isOperator: true, limits: &s.limits.operator}
 		}
-	} else if certificates := request.TLS.PeerCertificates; len(certificates) > 0 {
+	} else if certificates := origin.tls.ConnectionState().PeerCertificates; len(certificates) > 0 {
 		if key, isEd25519 := certificates[0].PublicKey.(ed25519.PublicKey); isEd25519 {
 			firm, role, isKnown := s.ledger.Head().Registry.FindKey(protocol.PublicKey(key))
 			if isKnown && role == protocol.RoleAccess {
@@ -48,12 +46,12 @@ func (s *Server) identifyCaller(request *http.Request) caller {
 			}
 		}
 	}
-	return caller{limits: s.limits.getHostLimits(peer.Addr())}
+	return caller{limits: s.limits.getHostLimits(origin.address)}
 }
 
 // recheckAccess is for streams and long polls, which can outlive the access key that opened them.
 func (s *Server) recheckAccess(c *call, firm protocol.FirmID) error {
-	if current := s.identifyCaller(c.request); !current.mayAccess(firm) {
+	if current := s.identifyCaller(c.connection); !current.mayAccess(firm) {
 		return newProblem(client.CodeUnauthenticated, "the access key was revoked")
 	}
 	return nil
@@ -61,18 +59,18 @@ func (s *Server) recheckAccess(c *call, firm protocol.FirmID) error {
 
 // checkOrigin refuses requests that borrow the position of a trusted host: those that a web page makes
 // through a browser, directly or by DNS rebinding, and those that a proxy forwards to loopback.
-func checkOrigin(request *http.Request) error {
-	header := request.Header
+func (c *call) checkOrigin() error {
+	header := c.request.Header
 	if site := header.Get("Sec-Fetch-Site"); header["Origin"] != nil || (site != "" && site != "none") {
 		return newProblem(client.CodeForbidden, "requests from web pages are refused: the request has an Origin or Sec-Fetch-Site header")
 	}
-	if request.TLS != nil {
+	if c.connection.tls != nil {
 		return nil
 	}
 	if header["Forwarded"] != nil || header["X-Forwarded-For"] != nil {
 		return newProblem(client.CodeForbidden, "the listener without TLS gives operator access and refuses forwarded requests; configure TLS for remote clients")
 	}
-	host := (&url.URL{Host: request.Host}).Hostname()
+	host := (&url.URL{Host: c.request.Host}).Hostname()
 	if address, err := netip.ParseAddr(host); (err != nil || !address.IsLoopback()) && !strings.EqualFold(host, "localhost") {
 		return newProblem(client.CodeForbidden, "Host is %.64q, expected localhost or a loopback address on the listener without TLS", host)
 	}

@@ -4,6 +4,7 @@ package api
 
 import (
 	"errors"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -13,6 +14,25 @@ import (
 // Any other error means that the validator as a whole is overloaded (status 503).
 var ErrFirmQuota = errors.New("firm is over its quota")
 
+// RetryDelayer is optionally implemented by an error of Backend, or by one that it wraps. Clients are
+// told to wait for RetryDelay instead of the default of one second.
+type RetryDelayer interface {
+	error
+	RetryDelay() time.Duration
+}
+
+// Freshness says whether a validator's head is the ledger's.
+type Freshness struct {
+	HeadAge time.Duration
+	// IsStalled reports that HeadAge is too high for an advancing ledger. Responses then state it.
+	IsStalled bool
+	// IsBehind reports that a later block is known to be certified.
+	IsBehind bool
+	// Err is the reason why the ledger may be advancing without this validator, or nil. The API then
+	// shows the head only to requests with allow_stale.
+	Err error
+}
+
 // Backend is the running validator behind the API. Its methods are called concurrently and must not block.
 type Backend interface {
 	// CheckCapacity returns the error that Submit would return for a transaction of firm. It
@@ -21,11 +41,17 @@ type Backend interface {
 	// Submit queues a transaction whose signature and key are checked. After an error, this call has
 	// queued nothing. A transaction that is already pending is no error.
 	Submit(transaction *protocol.Transaction) error
+	// CheckDelivery returns the reason why another validator would get a transaction certified sooner.
+	// The API then refuses new submissions and ends the waiting ones, within deliveryCheckInterval.
+	// It returns nil while the whole ledger is halted, because clients then have no alternative.
+	CheckDelivery() error
 	// IsPending reports whether the validator holds a transaction for key that is in no certified block.
 	IsPending(key protocol.TransferKey) bool
 	// MayShowHead is the read gate: false from the start until the ledger shows every block that this
 	// validator may have shown before its restart.
 	MayShowHead() bool
+	// GetFreshness is called for every request while MayShowHead is true.
+	GetFreshness() Freshness
 	// Diagnose returns the node's details. The API caches the result briefly.
 	Diagnose() client.Diagnosis
 	// ListEvidence returns the stored proofs of equivocation.

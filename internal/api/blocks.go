@@ -45,7 +45,11 @@ func (s *Server) listBlocks(c *call) error {
 	if c.parameterErr != nil {
 		return c.parameterErr
 	}
+	if err := s.acquireStream(c); err != nil {
+		return err
+	}
 	last := min(from+limit-1, s.ledger.Head().Header.Height)
+	c.showsHead = last < from+limit-1
 	return c.writeJSONList(struct{}{}, "blocks", func(emit func(any) error) error {
 		for height := from; height <= last; height++ {
 			block, err := s.readBlock(height)
@@ -85,6 +89,9 @@ func (s *Server) listHandoffs(c *call) error {
 	from, limit := c.getQueryUint("from_epoch", 0, 0, maxHeight), c.getLimit(defaultBlockPageLength)
 	if c.parameterErr != nil {
 		return c.parameterErr
+	}
+	if err := s.acquireStream(c); err != nil {
+		return err
 	}
 	completeEpochCount := s.genesis.Parameters.GetEpoch(s.ledger.Head().Header.Height + 1)
 	return s.writeHandoffs(c, struct{}{}, from, min(from+limit, completeEpochCount))

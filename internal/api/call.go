@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -29,12 +31,21 @@ type call struct {
 	request     *http.Request
 	query       url.Values
 	minHeight   uint64
-	mayShowHead bool
+	connection  *connection
+	allowsStale bool
+	// gateErr is the reason why the request may not see the head, or nil.
+	gateErr error
+	// staleMillis is the age of the head if that may not be current, and otherwise 0.
+	staleMillis int64
+	// showsHead reports that the response would be different if the ledger had later blocks.
+	showsHead bool
+	worker    workerLease
 	// parameterErr is the first error of the parameter getters, which return a zero value after one.
 	parameterErr error
 	// firmRefusal is the refusal by the firm's limits that moved the request to its host's reserve, or nil.
 	firmRefusal error
 	hasStarted  bool // the response's status is written
+	hasReadBody bool
 	hasStream   bool // the request counts against limits.streams
 }
 
@@ -92,12 +103,19 @@ func (c *call) checkParameters(firm protocol.FirmID) error {
 	return c.requireFirm(firm)
 }
 
-func (c *call) acceptsMediaType(mediaType string) bool {
-	return strings.Contains(c.request.Header.Get("Accept"), mediaType)
+func (c *call) getQueryBool(name string) bool {
+	text := cmp.Or(c.query.Get(name), "false")
+	if text != "true" && text != "false" {
+		c.failParameter("%s is %.40q, expected true or false", name, text)
+	}
+	return text == "true"
 }
 
 func (c *call) startResponse(status int, mediaType string) {
 	c.writer.Header().Set("Content-Type", mediaType)
+	if c.showsHead && c.staleMillis > 0 {
+		c.writer.Header().Set(client.HeaderStale, strconv.FormatInt(c.staleMillis, 10))
+	}
 	c.writer.WriteHeader(status)
 	c.hasStarted = true
 }
@@ -113,17 +131,14 @@ func newProblem(code client.Code, format string, arguments ...any) *client.Probl
 	return &client.Problem{Code: code, Detail: fmt.Sprintf(format, arguments...)}
 }
 
-func newCatchingUpProblem() *client.Problem {
-	return newProblem(client.CodeCatchingUp, "this validator has not caught up since it started; /v1/diagnosis has details")
-}
-
 // reportAbsence returns the error for something that does not exist at head.
 func (c *call) reportAbsence(head *ledger.Head, format string, arguments ...any) error {
-	if !c.mayShowHead {
-		return newCatchingUpProblem()
+	if c.gateErr != nil {
+		return c.gateErr
 	}
 	problem := newProblem(client.CodeNotFound, format, arguments...)
 	problem.Height, problem.LedgerTime = head.Header.Height, head.Header.Timestamp
+	problem.StaleMillis, c.showsHead = c.staleMillis, true
 	return problem
 }
 
@@ -144,7 +159,8 @@ func (s *Server) convertError(c *call, err error) *client.Problem {
 
 func (s *Server) writeError(c *call, err error) {
 	problem := s.convertError(c, err)
-	if c.hasStarted {
+	isEventSourceRetry := c.isEventStream() && problem.Code.IsRetryable()
+	if c.hasStarted && !isEventSourceRetry {
 		// Breaking the stream keeps the client from taking a part of the response for all of it.
 		panic(http.ErrAbortHandler)
 	}
@@ -154,10 +170,42 @@ func (s *Server) writeError(c *call, err error) {
 	problem.Type = "urn:dovetail:problem:" + string(problem.Code)
 	problem.Title = strings.ReplaceAll(string(problem.Code), "_", " ")
 	problem.Status = problem.Code.HTTPStatus()
+	header := c.writer.Header()
 	if problem.Code.IsRetryable() {
-		problem.RetryAfterSeconds = 1
-		c.writer.Header().Set("Retry-After", strconv.Itoa(problem.RetryAfterSeconds))
+		problem.RetryAfterSeconds = max(int((problem.RetryAfterMillis+999)/1000), 1)
+		header.Set("Retry-After", strconv.Itoa(problem.RetryAfterSeconds))
+	}
+	if problem.Status == http.StatusUnauthorized {
+		header.Set("WWW-Authenticate", `TLS-Client-Certificate realm="dovetail"`)
+	}
+	body, _ := json.Marshal(problem) // a Problem always encodes
+	if isEventSourceRetry {
+		c.writeRetryEvent(problem.RetryAfterSeconds, body)
+		return
+	}
+	header.Set("Content-Length", strconv.Itoa(len(body)+1))
+	hasUnreadBody := c.request.ProtoMajor == 1 && c.request.ContentLength != 0 && !c.hasReadBody
+	if hasUnreadBody {
+		header.Set("Connection", "close")
+		_ = http.NewResponseController(c.writer).EnableFullDuplex() // HTTP/1 supports it
 	}
 	c.startResponse(problem.Status, client.MediaTypeProblem)
-	_ = json.NewEncoder(c.writer).Encode(problem) // the client is gone
+	_, _ = c.writer.Write(append(body, '\n')) // the client is gone
+	if hasUnreadBody {
+		c.discardBody()
+	}
+}
+
+// Most HTTP/1 clients read no response until they have written the whole request, and closing the
+// connection before that gives them a broken pipe instead of the problem.
+const (
+	maxDiscardedBytes = 16 * client.MaxRequestBytes
+	discardTimeout    = 5 * time.Second
+)
+
+// discardBody sends the response, and then reads the rest of the request.
+func (c *call) discardBody() {
+	if errors.Join(c.flush(), http.NewResponseController(c.writer).SetReadDeadline(time.Now().Add(discardTimeout))) == nil {
+		_, _ = io.CopyN(io.Discard, c.request.Body, maxDiscardedBytes) // the connection closes in any case
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -13,6 +14,7 @@ import (
 )
 
 const (
+	feedPath = "/v1/firms/{firm}/feed"
 	// historyPageLength bounds the movements that a stream holds while its reader is slow.
 	historyPageLength = 256
 	// checkpointInterval keeps an event stream alive while no block is certified.
@@ -47,9 +49,6 @@ func (s *Server) getFeed(c *call) error {
 	if head := s.ledger.Head(); head.Registry.GetFirm(firm) == nil {
 		return c.reportAbsence(head, "firm %d does not exist at height %d", firm, head.Header.Height)
 	}
-	if err := c.acquireStream(); err != nil {
-		return err
-	}
 	if fromHeight > 0 {
 		if err := s.waitForHeight(c, fromHeight-1); err != nil {
 			return err
@@ -59,9 +58,21 @@ func (s *Server) getFeed(c *call) error {
 			return err
 		}
 		cursor = client.Cursor(start)
+	} else if err := s.waitForCursor(c, cursor); err != nil {
+		return err
 	}
-	if c.acceptsMediaType(client.MediaTypeEvents) {
-		return c.writeStream(client.MediaTypeEvents, func(output *stream) error { return s.writeFeedEvents(c, output, firm, cursor) })
+	if err := s.acquireStream(c); err != nil {
+		return err
+	}
+	if c.isEventStream() {
+		return c.writeStream(client.MediaTypeEvents, func(output *stream) error {
+			err := s.writeFeedEvents(c, output, firm, cursor)
+			if c.hasStarted {
+				// The buffer may hold the end of an event whose start is sent.
+				err = errors.Join(err, output.Flush())
+			}
+			return err
+		})
 	}
 	ctx, cancel := context.WithTimeout(c.request.Context(), wait)
 	defer cancel()
@@ -71,11 +82,13 @@ func (s *Server) getFeed(c *call) error {
 			return err
 		}
 		if len(movements) == 0 && !checkpoint.HasMore && ctx.Err() == nil {
-			if _, err := s.ledger.WaitForHeight(ctx, checkpoint.Height+1); err == nil {
-				cursor = checkpoint.Next
-				continue
+			if err := s.waitForNextBlock(ctx, c, checkpoint.Height); err != nil {
+				return err
 			}
+			cursor = checkpoint.Next
+			continue
 		}
+		c.showsHead = !checkpoint.HasMore
 		return c.writeJSONList(checkpoint, "movements", func(emit func(any) error) error {
 			for index := range movements {
 				if err := emit(convertMovement(&movements[index])); err != nil {
@@ -87,13 +100,58 @@ func (s *Server) getFeed(c *call) error {
 	}
 }
 
+// waitForCursor refuses a cursor beyond the end of the ledger, from which the feed would skip movements.
+// It waits briefly for a block that another validator applied first.
+func (s *Server) waitForCursor(c *call, cursor client.Cursor) error {
+	arrivalTime := protocol.Time(s.wallClock().UnixMilli())
+	ctx, cancel := context.WithTimeout(c.request.Context(), minHeightTimeout)
+	defer cancel()
+	for head := s.ledger.Head(); ; {
+		end, err := s.ledger.GetCursor(head.Header.Height + 1)
+		if err != nil || cursor <= client.Cursor(end) {
+			return err
+		}
+		// A block that was proposed after the request arrived cannot be the cursor's origin.
+		if head, err = s.ledger.WaitForHeight(ctx, head.Header.Height+1); err == nil && head.Header.Timestamp <= arrivalTime {
+			continue
+		}
+		if s.backend.GetFreshness().IsBehind {
+			return newProblem(client.CodeBehindMinHeight, "this validator is behind, and has not reached cursor %s", cursor)
+		}
+		return newProblem(client.CodeUnknownCursor, "cursor %s is beyond the end of this ledger's feed at cursor %d; it may be from another network", cursor, end)
+	}
+}
+
+// waitForNextBlock returns nil once a block follows height or ctx ends, unless the gate has closed meanwhile.
+func (s *Server) waitForNextBlock(ctx context.Context, c *call, height uint64) error {
+	return c.runBlocking(func() error {
+		if _, err := s.ledger.WaitForHeight(ctx, height+1); errors.Is(err, ledger.ErrClosed) {
+			return err
+		}
+		s.updateGate(c)
+		return c.gateErr
+	})
+}
+
+func (c *call) isEventStream() bool {
+	return c.request.Pattern == feedPath && c.prefersMediaType(client.MediaTypeEvents)
+}
+
+// writeRetryEvent ends an event stream with a retryable problem. A standard EventSource reconnects after
+// a stream that ends, but never after a status other than 200.
+func (c *call) writeRetryEvent(retryAfterSeconds int, problem []byte) {
+	if !c.hasStarted {
+		c.startResponse(http.StatusOK, client.MediaTypeEvents)
+	}
+	fmt.Fprintf(c.writer, "retry: %d\nevent: %s\ndata: %s\n\n", 1000*retryAfterSeconds, client.EventProblem, problem)
+}
+
 func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor client.Cursor, limit int) ([]ledger.Movement, client.Checkpoint, error) {
 	page, err := s.ledger.ReadFeed(firm, ledger.Cursor(cursor), limit)
 	if err != nil {
 		return nil, client.Checkpoint{}, err
 	}
-	// The reader's cursor may come from a validator that is ahead of this one, and must not move back.
-	checkpoint := client.Checkpoint{Next: max(cursor, client.Cursor(page.Next)), Height: page.Head.Header.Height, HasMore: page.HasMore}
+	checkpoint := client.Checkpoint{Next: client.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
 	if err := s.recheckAccess(c, firm); err != nil {
 		return nil, checkpoint, err
 	}
@@ -120,13 +178,13 @@ func (s *Server) writeFeedEvents(c *call, output *stream, firm protocol.FirmID, 
 		if cursor = checkpoint.Next; checkpoint.HasMore {
 			continue
 		}
-		if err := errors.Join(writeEvent(client.EventCheckpoint, cursor, checkpoint), output.Flush(), c.flush()); err != nil {
+		if err := errors.Join(writeEvent(client.EventCheckpoint, cursor, checkpoint), output.Flush(), c.runBlocking(c.flush)); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(c.request.Context(), checkpointInterval)
-		_, err = s.ledger.WaitForHeight(ctx, checkpoint.Height+1)
+		err = s.waitForNextBlock(ctx, c, checkpoint.Height)
 		cancel()
-		if errors.Is(err, ledger.ErrClosed) {
+		if err != nil {
 			return err
 		}
 	}

@@ -47,7 +47,8 @@ type testBackend struct {
 	queue       []*protocol.Transaction
 	isGated     bool
 	capacityErr error
-	lagBlocks   uint64
+	deliveryErr error
+	freshness   Freshness
 	// interceptSubmit, if not nil, runs instead of Submit.
 	interceptSubmit func() error
 }
@@ -61,6 +62,16 @@ func (b *testBackend) update(change func()) {
 func (b *testBackend) CheckCapacity(protocol.FirmID) (err error) {
 	b.update(func() { err = b.capacityErr })
 	return err
+}
+
+func (b *testBackend) CheckDelivery() (err error) {
+	b.update(func() { err = b.deliveryErr })
+	return err
+}
+
+func (b *testBackend) GetFreshness() (freshness Freshness) {
+	b.update(func() { freshness = b.freshness })
+	return freshness
 }
 
 func (b *testBackend) Submit(transaction *protocol.Transaction) (err error) {
@@ -89,7 +100,7 @@ func (b *testBackend) MayShowHead() (isOpen bool) {
 func (b *testBackend) Diagnose() (diagnosis client.Diagnosis) {
 	b.update(func() {
 		diagnosis = client.Diagnosis{
-			Validator: new(protocol.ValidatorID(0)), State: "voting", Round: 7, LagBlocks: b.lagBlocks, Causes: []string{"firm 1 is unreachable"},
+			Validator: new(protocol.ValidatorID(0)), State: "voting", Round: 7, Causes: []string{"firm 1 is unreachable"},
 			UnreachableFirms: []client.UnreachableFirm{{Firm: 1, Name: "one"}}, Equivocators: []protocol.ValidatorID{2},
 		}
 	})
@@ -128,6 +139,7 @@ func newFixture(t testing.TB, changes ...func(*Config)) *fixture {
 		change(&config)
 	}
 	f.server = require.Value(New(config))
+	f.server.submitWorkers.queueTimeout, f.server.historyWorkers.queueTimeout = time.Minute, time.Minute // the machine may be busy
 	operatorListener, tlsListener := require.Value(Listen(ListenConfig{Address: "127.0.0.1:0"})), require.Value(Listen(f.writeServerCertificate()))
 	f.operator = client.Endpoint{URL: "http://" + operatorListener.Addr().String(), HTTPClient: client.NewHTTPClient(nil)}
 	f.tlsURL = "https://" + tlsListener.Addr().String()

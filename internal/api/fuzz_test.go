@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -27,7 +28,7 @@ func (f *fixture) serveInProcess(t *testing.T, route route, path, query string, 
 	request := httptest.NewRequestWithContext(ctx, route.method, "http://127.0.0.1"+path, bytes.NewReader(body))
 	request.RemoteAddr, request.URL.RawQuery = "127.0.0.1:1", query
 	recorder := deadlineRecorder{httptest.NewRecorder()}
-	f.server.mux.ServeHTTP(recorder, request)
+	f.server.mux.ServeHTTP(recorder, request.WithContext(context.WithValue(request.Context(), connectionKey{}, &connection{address: netip.IPv6Loopback()})))
 	if err := validateReply(request, reply{status: recorder.Code, header: recorder.Header(), body: recorder.Body.String()}); err != nil {
 		t.Fatal(err)
 	}

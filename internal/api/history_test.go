@@ -82,7 +82,6 @@ func TestFeedPagesHaveNoGapOrRepetition(t *testing.T) {
 	expectEqual(t, "error", err, errStop)
 	expectEqual(t, "payer's first amount", decodeReply[client.FeedPage](f, f.get("/v1/firms/0/feed?from_height=2")).Movements[0].Amount, -11)
 	expectEqual(t, "other firm's movements", len(decodeReply[client.FeedPage](f, f.get("/v1/firms/2/feed?wait_ms=1")).Movements), 0)
-	expectEqual(t, "cursor from a validator that is ahead", decodeReply[client.FeedPage](f, f.get("/v1/firms/1/feed?cursor=9000000")).Next, 9000000)
 }
 
 func TestEventStreamResumesAndFollows(t *testing.T) {

@@ -1,10 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,46 +13,66 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// DefaultFirmRate is the default of Config.FirmRate.
-const DefaultFirmRate = 10_000
-
 const (
 	// The limits of callers without a credential: for each source host, and for all together.
 	hostRate, publicRate               = 500, 2000 // reads in a second
 	maxHostRequests, maxPublicRequests = 64, 512
 	maxHostStreams, maxPublicStreams   = 16, 128
-	maxHosts                           = maxTLSConnections
+	maxHosts                           = 4096
 	hostPruneInterval                  = time.Second
 
-	maxFirmRequests     = 8192
-	maxOperatorRequests = 16384
-	maxFirmStreams      = 64
-	maxOperatorStreams  = 1024
-	maxFirmBodyBytes    = 4 * client.MaxRequestBytes
-	maxTotalBodyBytes   = 16 * client.MaxRequestBytes
-	maxFirmWaiters      = 1 << 16
-	maxTotalWaiters     = 1 << 18
+	defaultFirmTransferRate = 200_000
+	defaultFirmReadRate     = 10_000
+	maxFirmRequests         = 8192
+	maxOperatorRequests     = 16384
+	maxFirmStreams          = 64
+	maxOperatorStreams      = 1024
+	// Each firm, and the operator, is guaranteed the memory of one request of the maximum size. It takes
+	// more from a shared pool.
+	maxFirmBodyBytes   = 4 * client.MaxRequestBytes
+	maxSharedBodyBytes = 16 * client.MaxRequestBytes
+	maxFirmWaiters     = 1 << 18
+	maxSharedWaiters   = 1 << 19
 )
 
-// quota bounds the concurrent use of a resource. It also counts against its parent, if any.
+// quota bounds the concurrent use of a resource. The use above guaranteed also counts against its parent, if any.
 type quota struct {
-	used   atomic.Int64
-	limit  int64
-	parent *quota
+	limit, guaranteed int
+	parent            *quota
+
+	mutex sync.Mutex
+	used  int
 }
 
+// getBorrowed returns the part of used that counts against the parent.
+func (q *quota) getBorrowed(used int) int { return max(used-q.guaranteed, 0) }
+
 func (q *quota) tryAcquire(amount int) bool {
-	if q.used.Add(int64(amount)) <= q.limit && (q.parent == nil || q.parent.tryAcquire(amount)) {
-		return true
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.used+amount > q.limit {
+		return false
 	}
-	q.used.Add(-int64(amount))
-	return false
+	if q.parent != nil && !q.parent.tryAcquire(q.getBorrowed(q.used+amount)-q.getBorrowed(q.used)) {
+		return false
+	}
+	q.used += amount
+	return true
 }
 
 func (q *quota) release(amount int) {
-	for ; q != nil; q = q.parent {
-		q.used.Add(-int64(amount))
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.parent != nil {
+		q.parent.release(q.getBorrowed(q.used) - q.getBorrowed(q.used-amount))
 	}
+	q.used -= amount
+}
+
+func (q *quota) isUnused() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.used == 0
 }
 
 // callerLimits are the limits of one firm, of the operator, or of one public host. The rates are separate,
@@ -61,17 +81,21 @@ type callerLimits struct {
 	reads, transfers *rate.Limiter
 	records          *rate.Limiter // paces long responses
 	shared           *callerLimits // of a public host: its rates also count against these
-	reserve          *callerLimits // of a public host: for the operations of members that connect from it
 	requests         quota
 	probes           quota // health checks
 	streams          quota // requests that hold a page of history
 	bodyBytes        quota
 	waiters          quota
+	// submitQueue and historyQueue belong to the server's worker pools.
+	submitQueue, historyQueue workQueue
+	// reserves, of a public host, are for the operations of members that connect from it. The table's mutex guards the map.
+	reserves map[protocol.FirmID]*callerLimits
 }
 
 type limitTable struct {
-	firmRate         int
-	public, operator callerLimits
+	firmRate                       int
+	public, operator               callerLimits
+	sharedBodyBytes, sharedWaiters quota
 
 	mutex sync.Mutex
 	firms map[protocol.FirmID]*callerLimits // only firms in the registry
@@ -98,9 +122,12 @@ func (l *callerLimits) checkReadRate() error {
 
 // isIdle reports whether new limits would be equivalent.
 func (l *callerLimits) isIdle() bool {
-	return l.requests.used.Load() == 0 && l.probes.used.Load() == 0 &&
-		isFull(l.reads) && isFull(l.records) &&
-		l.reserve.requests.used.Load() == 0 && l.reserve.waiters.used.Load() == 0 && isFull(l.reserve.transfers)
+	for _, reserve := range l.reserves {
+		if !reserve.requests.isUnused() || !reserve.waiters.isUnused() || !isFull(reserve.transfers) {
+			return false
+		}
+	}
+	return l.requests.isUnused() && l.probes.isUnused() && isFull(l.reads) && isFull(l.records)
 }
 
 func isFull(limiter *rate.Limiter) bool { return limiter.Tokens() >= float64(limiter.Burst()) }
@@ -113,10 +140,12 @@ func getHostPrefix(address netip.Addr) netip.Prefix {
 
 func newLimitTable(firmRate int) *limitTable {
 	unlimited := rate.NewLimiter(rate.Inf, 0)
-	return &limitTable{
-		firmRate: firmRate,
-		firms:    make(map[protocol.FirmID]*callerLimits),
-		hosts:    make(map[netip.Prefix]*callerLimits),
+	t := &limitTable{
+		sharedBodyBytes: quota{limit: maxSharedBodyBytes},
+		sharedWaiters:   quota{limit: maxSharedWaiters},
+		firmRate:        firmRate,
+		firms:           make(map[protocol.FirmID]*callerLimits),
+		hosts:           make(map[netip.Prefix]*callerLimits),
 		public: callerLimits{
 			reads: newLimiter(publicRate), records: newLimiter(publicRate),
 			requests: quota{limit: maxPublicRequests},
@@ -124,13 +153,18 @@ func newLimitTable(firmRate int) *limitTable {
 		},
 		operator: callerLimits{
 			reads: unlimited, transfers: unlimited, records: unlimited,
-			probes:    quota{limit: maxHostRequests},
-			requests:  quota{limit: maxOperatorRequests},
-			streams:   quota{limit: maxOperatorStreams},
-			bodyBytes: quota{limit: maxTotalBodyBytes},
-			waiters:   quota{limit: maxTotalWaiters},
+			probes:   quota{limit: maxHostRequests},
+			requests: quota{limit: maxOperatorRequests},
+			streams:  quota{limit: maxOperatorStreams},
 		},
 	}
+	t.setMemoryQuotas(&t.operator, maxSharedBodyBytes, maxSharedWaiters)
+	return t
+}
+
+func (t *limitTable) setMemoryQuotas(limits *callerLimits, maxBodyBytes, maxWaiters int) {
+	limits.bodyBytes = quota{limit: maxBodyBytes, guaranteed: client.MaxRequestBytes, parent: &t.sharedBodyBytes}
+	limits.waiters = quota{limit: maxWaiters, guaranteed: client.MaxRequestTransfers, parent: &t.sharedWaiters}
 }
 
 func (t *limitTable) getFirmLimits(firm protocol.FirmID) *callerLimits {
@@ -138,14 +172,14 @@ func (t *limitTable) getFirmLimits(firm protocol.FirmID) *callerLimits {
 	defer t.mutex.Unlock()
 	limits := t.firms[firm]
 	if limits == nil {
+		readRate := cmp.Or(t.firmRate, defaultFirmReadRate)
 		limits = &callerLimits{
-			reads: newLimiter(t.firmRate), transfers: newLimiter(t.firmRate), records: newLimiter(t.firmRate),
-			probes:    quota{limit: maxHostRequests},
-			requests:  quota{limit: maxFirmRequests},
-			streams:   quota{limit: maxFirmStreams},
-			bodyBytes: quota{limit: maxFirmBodyBytes, parent: &t.operator.bodyBytes},
-			waiters:   quota{limit: maxFirmWaiters, parent: &t.operator.waiters},
+			reads: newLimiter(readRate), records: newLimiter(readRate), transfers: newLimiter(cmp.Or(t.firmRate, defaultFirmTransferRate)),
+			probes:   quota{limit: maxHostRequests},
+			requests: quota{limit: maxFirmRequests},
+			streams:  quota{limit: maxFirmStreams},
 		}
+		t.setMemoryQuotas(limits, maxFirmBodyBytes, maxFirmWaiters)
 		t.firms[firm] = limits
 	}
 	return limits
@@ -164,7 +198,7 @@ func (t *limitTable) getHostLimits(address netip.Addr) *callerLimits {
 	}
 	if t.hosts[host] == nil {
 		t.hosts[host] = &callerLimits{
-			reads: newLimiter(hostRate), records: newLimiter(hostRate), shared: &t.public, reserve: newReserveLimits(),
+			reads: newLimiter(hostRate), records: newLimiter(hostRate), shared: &t.public, reserves: make(map[protocol.FirmID]*callerLimits),
 			requests: quota{limit: maxHostRequests, parent: &t.public.requests},
 			probes:   quota{limit: maxHostRequests},
 			streams:  quota{limit: maxHostStreams, parent: &t.public.streams},

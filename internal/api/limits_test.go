@@ -14,7 +14,7 @@ import (
 )
 
 func TestPublicHostsHaveSeparateLimitsUnderASharedOne(t *testing.T) {
-	table := newLimitTable(DefaultFirmRate)
+	table := newLimitTable(0)
 	table.lastPruneTime = time.Now().Add(time.Hour)
 	getLimits := func(address string) *callerLimits { return table.getHostLimits(netip.MustParseAddr(address)) }
 	expectEqual(t, "a /64 is one host", getLimits("2001:db8::1") == getLimits("2001:db8::2"), true)
@@ -27,7 +27,7 @@ func TestPublicHostsHaveSeparateLimitsUnderASharedOne(t *testing.T) {
 }
 
 func TestHostTableIsBoundedAndKeepsActiveHosts(t *testing.T) {
-	table, address := newLimitTable(DefaultFirmRate), netip.MustParseAddr("198.18.0.0")
+	table, address := newLimitTable(0), netip.MustParseAddr("198.18.0.0")
 	activeAddress, active := address, table.getHostLimits(address)
 	active.requests.tryAcquire(1)
 	table.lastPruneTime = time.Now().Add(time.Hour)

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -23,8 +22,15 @@ type ListenConfig struct {
 	Logger *slog.Logger
 }
 
+// Listener is a TCP listener and the access that it gives.
+type Listener struct {
+	net.Listener
+	// tlsConfig is nil for the operator's listener.
+	tlsConfig *tls.Config
+}
+
 // Listen opens a listener. It refuses any address but loopback without TLS, before it binds.
-func Listen(config ListenConfig) (net.Listener, error) {
+func Listen(config ListenConfig) (*Listener, error) {
 	address, err := net.ResolveTCPAddr("tcp", config.Address)
 	if err != nil {
 		return nil, fmt.Errorf("API address %q: %w", config.Address, err)
@@ -50,10 +56,15 @@ func Listen(config ListenConfig) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("API address %q: %w", config.Address, err)
 	}
-	if tlsConfig != nil {
-		return tls.NewListener(listener, tlsConfig), nil
+	return &Listener{Listener: listener, tlsConfig: tlsConfig}, nil
+}
+
+// serve runs server on the listener. Exactly the connections of a TLS listener reach it as *tls.Conn.
+func (l *Listener) serve(server *http.Server) error {
+	if l.tlsConfig == nil {
+		return server.Serve(l.Listener)
 	}
-	return listener, nil
+	return server.Serve(tls.NewListener(l.Listener, l.tlsConfig))
 }
 
 // certificateReloadInterval is the least time between two reads of the certificate and key files.
@@ -90,44 +101,4 @@ func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certifica
 		}
 	}
 	return l.certificate, nil
-}
-
-// Bounds on TLS connections, which anyone can open. They keep file descriptors free for the ledger.
-const (
-	maxTLSConnections        = 4096
-	maxTLSConnectionsPerHost = 256
-)
-
-type connectionTable struct {
-	mutex      sync.Mutex
-	totalCount int
-	hostCounts map[netip.Prefix]int
-}
-
-func newConnectionTable() *connectionTable {
-	return &connectionTable{hostCounts: make(map[netip.Prefix]int)}
-}
-
-// trackConnection is an http.Server.ConnState that closes the TLS connections above the bounds.
-func (t *connectionTable) trackConnection(connection net.Conn, state http.ConnState) {
-	tlsConnection, isTLS := connection.(*tls.Conn)
-	address, isTCP := connection.RemoteAddr().(*net.TCPAddr)
-	if !isTLS || !isTCP || (state != http.StateNew && state != http.StateClosed) {
-		return
-	}
-	host := getHostPrefix(address.AddrPort().Addr())
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if state == http.StateClosed {
-		t.totalCount--
-		if t.hostCounts[host]--; t.hostCounts[host] == 0 {
-			delete(t.hostCounts, host)
-		}
-		return
-	}
-	t.totalCount++
-	t.hostCounts[host]++
-	if t.totalCount > maxTLSConnections || t.hostCounts[host] > maxTLSConnectionsPerHost {
-		_ = tlsConnection.NetConn().Close()
-	}
 }

@@ -54,7 +54,7 @@ func TestDocumentListsExactlyTheRoutes(t *testing.T) {
 				documented = append(documented, parameter.Value.Name)
 			}
 		}
-		expectEqual(t, "parameters of "+route.path, fmt.Sprint(documented), fmt.Sprint(append(route.parameters, "min_height")))
+		expectEqual(t, "parameters of "+route.path, fmt.Sprint(documented), fmt.Sprint(route.listParameters()))
 		expectEqual(t, "public tag of "+route.path, slices.Contains(operation.Tags, "public"), route.isPublic)
 	}
 }

@@ -124,12 +124,6 @@ func TestInvalidReadsNameTheirCause(t *testing.T) {
 	}
 }
 
-func TestReadinessNeedsASmallLag(t *testing.T) {
-	f := newFixture(t)
-	f.backend.update(func() { f.backend.lagBlocks = maxReadyLagBlocks + 1 })
-	f.expectProblem(f.get("/readyz"), client.CodeCatchingUp)
-}
-
 func TestHTTP1IsServed(t *testing.T) {
 	f := newFixture(t)
 	endpoint := &client.Endpoint{URL: f.operator.URL, HTTPClient: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}

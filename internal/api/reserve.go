@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // A thief with an access key can exhaust its firm's limits, but not the reserve of another source host.
@@ -14,6 +16,22 @@ const (
 	reserveRate         = 10 // operations in a second
 	maxReserveWaiters   = 256
 )
+
+// getReserveLimits returns firm's reserve at a source host. Firms share a host behind a load balancer.
+func (t *limitTable) getReserveLimits(address netip.Addr, firm protocol.FirmID) *callerLimits {
+	host := t.getHostLimits(address)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if host.reserves[firm] == nil {
+		host.reserves[firm] = newReserveLimits()
+	}
+	return host.reserves[firm]
+}
+
+// hasSmallBody reports whether the request may be one that the reserve admits.
+func (c *call) hasSmallBody() bool {
+	return c.request.ContentLength >= 0 && c.request.ContentLength <= maxReserveBodyBytes
+}
 
 func newReserveLimits() *callerLimits {
 	return &callerLimits{
@@ -31,10 +49,8 @@ func (s *Server) acquireLimit(c *call, acquire func(*callerLimits) error) error 
 	if err == nil {
 		return nil
 	}
-	length := c.request.ContentLength
-	if c.firmRefusal == nil && c.isMember && c.request.Method == http.MethodPost && length >= 0 && length <= maxReserveBodyBytes {
-		peer, _ := netip.ParseAddrPort(c.request.RemoteAddr)
-		c.firmRefusal, c.limits = err, s.limits.getHostLimits(peer.Addr()).reserve
+	if c.firmRefusal == nil && c.isMember && c.request.Method == http.MethodPost && c.hasSmallBody() {
+		c.firmRefusal, c.limits = err, s.limits.getReserveLimits(c.connection.address, c.firm)
 		if acquire(c.limits) == nil {
 			return nil
 		}

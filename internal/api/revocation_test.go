@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -33,8 +34,9 @@ func TestRevocationIsAcceptedWhileAStolenAccessKeyExhaustsTheFirmsLimits(t *test
 				return f.request(member, "/v1/transactions?wait_ms=1", strings.NewReader(encodeBody(transactions...)))
 			}
 			limit.exhaust(table.getFirmLimits(0))
-			table.getHostLimits(netip.MustParseAddr("192.0.2.1")).reserve.requests.tryAcquire(maxReserveRequests)
-			reserve := table.getHostLimits(netip.MustParseAddr("127.0.0.1")).reserve
+			table.getReserveLimits(netip.MustParseAddr("192.0.2.1"), 0).requests.tryAcquire(maxReserveRequests)
+			table.getReserveLimits(netip.MustParseAddr("127.0.0.1"), 1).requests.tryAcquire(maxReserveRequests)
+			reserve := table.getReserveLimits(netip.MustParseAddr("127.0.0.1"), 0)
 			reserve.transfers.SetLimit(1e-9) // no token returns
 
 			revocation := f.signRevocation(protocol.RoleAccess, f.secrets.Firms[0].Access)
@@ -45,7 +47,7 @@ func TestRevocationIsAcceptedWhileAStolenAccessKeyExhaustsTheFirmsLimits(t *test
 			expectEqual(t, "queued transaction count", len(f.takeQueue(0)), 1)
 
 			reserve.transfers.SetBurst(0)
-			reserve.waiters.tryAcquire(maxReserveWaiters - int(reserve.waiters.used.Load()))
+			require.WaitUntil(t, "the reserve is full", func() bool { return reserve.waiters.tryAcquire(maxReserveWaiters) })
 			f.expectProblem(post(revocation), limit.expectedCode)
 		})
 	}

@@ -17,22 +17,20 @@ import (
 //go:embed openapi.json
 var openAPIDocument []byte
 
-// gatePolicy says what a route does while the validator may not show its head.
-type gatePolicy uint8
-
-const (
-	gateAlways    gatePolicy = iota // answers catching_up
-	gateOnAbsence                   // serves immutable data, and answers catching_up instead of not_found
-	gateNever                       // shows nothing of the ledger's head
-)
-
 type route struct {
 	method, path string
 	isPublic     bool
 	gate         gatePolicy
-	// parameters are the query parameters besides min_height.
+	// parameters are the query parameters besides those that listParameters adds.
 	parameters []string
 	handle     func(*Server, *call) error
+}
+
+func (r *route) listParameters() []string {
+	if r.method == http.MethodGet && r.gate != gateNever && strings.HasPrefix(r.path, "/v1/") {
+		return slices.Concat(r.parameters, []string{"allow_stale", "min_height"})
+	}
+	return slices.Concat(r.parameters, []string{"min_height"})
 }
 
 func listRoutes() []route {
@@ -43,7 +41,7 @@ func listRoutes() []route {
 		{get, "/v1/transfers/{firm}/{id}/receipt", members, gateOnAbsence, nil, (*Server).getReceipt},
 		{get, "/v1/accounts/{id}", members, gateAlways, nil, (*Server).getAccount},
 		{get, "/v1/accounts/{id}/statement", members, gateAlways, []string{"from_height", "to_height", "from_time", "to_time", "format"}, (*Server).getStatement},
-		{get, "/v1/firms/{firm}/feed", members, gateAlways, []string{"cursor", "from_height", "limit", "wait_ms"}, (*Server).getFeed},
+		{get, feedPath, members, gateAlways, []string{"cursor", "from_height", "limit", "wait_ms"}, (*Server).getFeed},
 		{get, "/v1/registry", members, gateAlways, nil, (*Server).getRegistry},
 		{get, "/v1/evidence", members, gateNever, nil, (*Server).getEvidence},
 		{get, "/v1/diagnosis", members, gateNever, nil, (*Server).getDiagnosis},
@@ -87,7 +85,7 @@ func (s *Server) wrapHandler(handle func(*call) error) http.Handler {
 		}()
 		writer.Header()[client.HeaderNetwork] = s.networkText
 		writer.Header().Set("Cache-Control", "no-store")
-		c := &call{writer: writer, request: request}
+		c := &call{writer: writer, request: request, connection: getConnection(request)}
 		if err := handle(c); err != nil {
 			s.writeError(c, err)
 		}
@@ -96,7 +94,7 @@ func (s *Server) wrapHandler(handle func(*call) error) http.Handler {
 
 // serveRoute applies the checks that all routes share, cheapest first.
 func (s *Server) serveRoute(route *route, c *call) error {
-	if err := checkOrigin(c.request); err != nil {
+	if err := c.checkOrigin(); err != nil {
 		return err
 	}
 	// Load balancers probe with HEAD. A route with parameters may stream without end, so it takes none.
@@ -104,9 +102,12 @@ func (s *Server) serveRoute(route *route, c *call) error {
 		c.writer.Header().Set("Allow", route.method)
 		return newProblem(client.CodeMethodNotAllowed, "%s takes %s, got %.16s", route.path, route.method, c.request.Method)
 	}
-	// The gate is read before the ledger: a head read afterwards is at least the one that opened it.
-	c.mayShowHead = s.backend.MayShowHead()
-	c.caller = s.identifyCaller(c.request)
+	parameterErr := c.parseQuery(route.listParameters())
+	s.updateGate(c)
+	c.showsHead = route.gate == gateAlways
+	if c.caller = s.identifyCaller(c.connection); c.isMember {
+		s.connections.assignToFirm(c.connection, c.firm)
+	}
 	var requests *quota
 	err := s.acquireLimit(c, func(limits *callerLimits) error {
 		// Health checks have their own quota and no rate, so that readers cannot take a validator out of a load balancer.
@@ -123,21 +124,20 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	}
 	defer requests.release(1)
 	defer c.releaseStream()
+	defer c.worker.release()
 	if route.method == http.MethodGet && strings.HasPrefix(route.path, "/v1/") {
 		if err := c.limits.checkReadRate(); err != nil {
 			return err
 		}
 	}
-	// A registry that is behind may hold a revoked access key, or lack a new one.
-	needsCurrentRegistry := !route.isPublic && !c.isOperator && (route.gate != gateNever || c.isPublic())
-	if !c.mayShowHead && (route.gate == gateAlways || needsCurrentRegistry) {
-		return newCatchingUpProblem()
+	if err := c.checkGate(route); err != nil {
+		return err
 	}
 	if !route.isPublic && c.isPublic() {
 		return newProblem(client.CodeUnauthenticated, "%s requires a TLS client certificate whose Ed25519 key is a registered access key", route.path)
 	}
-	if err := c.parseQuery(route.parameters); err != nil {
-		return err
+	if parameterErr != nil {
+		return parameterErr
 	}
 	if route.method == http.MethodGet {
 		if err := s.waitForHeight(c, c.minHeight); err != nil {
@@ -152,14 +152,14 @@ func (c *call) parseQuery(parameters []string) (err error) {
 		return newProblem(client.CodeInvalidRequest, "query: %v", err)
 	}
 	for name, values := range c.query {
-		if name != "min_height" && !slices.Contains(parameters, name) {
-			return newProblem(client.CodeInvalidRequest, "query parameter %.40q is unknown, expected one of %v", name, append([]string{"min_height"}, parameters...))
+		if !slices.Contains(parameters, name) {
+			return newProblem(client.CodeInvalidRequest, "query parameter %.40q is unknown, expected one of %v", name, parameters)
 		}
 		if len(values) > 1 {
 			return newProblem(client.CodeInvalidRequest, "query parameter %s occurs %d times, expected once", name, len(values))
 		}
 	}
-	c.minHeight = c.getQueryUint("min_height", 0, 0, math.MaxUint64)
+	c.minHeight, c.allowsStale = c.getQueryUint("min_height", 0, 0, math.MaxUint64), c.getQueryBool("allow_stale")
 	return c.parameterErr
 }
 
@@ -168,8 +168,8 @@ func (s *Server) waitForHeight(c *call, height uint64) error {
 	if s.ledger.Head().Header.Height >= height {
 		return nil
 	}
-	if !c.mayShowHead {
-		return newCatchingUpProblem()
+	if c.gateErr != nil {
+		return c.gateErr
 	}
 	ctx, cancel := context.WithTimeout(c.request.Context(), minHeightTimeout)
 	defer cancel()

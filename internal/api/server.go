@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
@@ -41,8 +40,10 @@ type Config struct {
 	Metrics    http.Handler
 	Logger     *slog.Logger
 	// FirmRate is the number of transfers, and separately of reads, that one firm may request in a second.
-	// The default is DefaultFirmRate.
+	// The defaults are defaultFirmTransferRate and defaultFirmReadRate.
 	FirmRate int
+	// WallClock defaults to time.Now.
+	WallClock func() time.Time
 }
 
 // Server serves the API of one validator.
@@ -54,15 +55,17 @@ type Server struct {
 	backend     Backend
 	logger      *slog.Logger
 	mux         *http.ServeMux
+	wallClock   func() time.Time
 
 	metricsHandler http.Handler
 	rejections     *prometheus.CounterVec
 
-	limits    *limitTable
-	waiters   *waiterTable
-	diagnosis diagnosisCache
-	// workers bounds concurrent parsing and signature checks, so that clients cannot take every core from consensus.
-	workers chan struct{}
+	limits      *limitTable
+	waiters     *waiterTable
+	diagnosis   diagnosisCache
+	connections *connectionTable
+	// submitWorkers parse transactions and check signatures. historyWorkers read and encode history.
+	submitWorkers, historyWorkers *workerPool
 	// running is read-locked by each request, and locked for good when Serve returns.
 	running sync.RWMutex
 }
@@ -70,7 +73,12 @@ type Server struct {
 // New returns a server that serves nothing until Serve.
 func New(config Config) (*Server, error) {
 	genesis := cmp.Or(config.Genesis, config.Ledger.Genesis())
+	descriptorLimit, err := readDescriptorLimit()
+	if err != nil {
+		return nil, err
+	}
 	s := &Server{
+		wallClock:      config.WallClock,
 		genesis:        *genesis,
 		network:        genesis.Hash(),
 		ledger:         config.Ledger,
@@ -81,10 +89,15 @@ func New(config Config) (*Server, error) {
 			Name: "dovetail_api_rejections_total",
 			Help: "Refused transfers and failed requests, by error code. Lookups that find nothing do not count.",
 		}, []string{"code"}),
-		limits:  newLimitTable(cmp.Or(config.FirmRate, DefaultFirmRate)),
-		waiters: newWaiterTable(config.Ledger),
-		workers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		limits:         newLimitTable(config.FirmRate),
+		waiters:        newWaiterTable(config.Ledger),
+		submitWorkers:  newWorkerPool(submitQueueTimeout),
+		historyWorkers: newWorkerPool(historyQueueTimeout),
 	}
+	if s.wallClock == nil {
+		s.wallClock = time.Now
+	}
+	s.connections = newConnectionTable(descriptorLimit, s.logger)
 	s.genesis.State = nil
 	s.networkText = []string{s.network.String()}
 	s.mux = s.buildMux()
@@ -93,8 +106,10 @@ func New(config Config) (*Server, error) {
 			Name: "dovetail_api_waiting_transfers",
 			Help: "Transfer IDs for whose outcome a request is waiting.",
 		}, func() float64 { return float64(s.waiters.countKeys()) })
-		if err := errors.Join(config.Registerer.Register(s.rejections), config.Registerer.Register(waiting)); err != nil {
-			return nil, fmt.Errorf("register API metrics: %w", err)
+		for _, collector := range []prometheus.Collector{s.rejections, waiting, s.connections.openCounts, s.connections.closedCounts} {
+			if err := config.Registerer.Register(collector); err != nil {
+				return nil, fmt.Errorf("register API metrics: %w", err)
+			}
 		}
 	}
 	return s, nil
@@ -102,7 +117,7 @@ func New(config Config) (*Server, error) {
 
 // Serve serves listeners from Listen until ctx ends or one of them fails, and closes them. Requests that
 // wait for an outcome then answer "pending". No request uses the ledger after Serve returns.
-func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) error {
+func (s *Server) Serve(ctx context.Context, listeners ...*Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	protocols := new(http.Protocols)
@@ -119,16 +134,18 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) error {
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnState:         newConnectionTable().trackConnection,
+		ConnContext:       s.connections.addConnection,
+		ConnState:         s.connections.updateState,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug), // any remote host can cause these
 	}
 	var group sync.WaitGroup
 	group.Go(func() { s.waiters.run(ctx) })
+	group.Go(func() { s.waiters.watchDelivery(ctx, s.backend.CheckDelivery) })
 	errs := make([]error, len(listeners))
 	for index, listener := range listeners {
 		group.Go(func() {
 			defer cancel()
-			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			if err := listener.serve(server); !errors.Is(err, http.ErrServerClosed) {
 				errs[index] = fmt.Errorf("serve API on %s: %w", listener.Addr(), err)
 			}
 		})

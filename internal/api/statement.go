@@ -25,7 +25,7 @@ func (s *Server) getStatement(c *call) error {
 	if err := s.resolveRange(c, &query); err != nil {
 		return err
 	}
-	if err := c.acquireStream(); err != nil {
+	if err := s.acquireStream(c); err != nil {
 		return err
 	}
 	head := s.ledger.Head()
@@ -40,7 +40,7 @@ func (s *Server) getStatement(c *call) error {
 		OpeningBalance: page.OpeningBalance, ClosingBalance: page.ClosingBalance,
 	}
 	c.writer.Header().Set(client.HeaderToHeight, strconv.FormatUint(query.ToHeight, 10))
-	if format == "csv" || (format == "" && c.acceptsMediaType(client.MediaTypeCSV)) {
+	if format == "csv" || (format == "" && c.prefersMediaType(client.MediaTypeCSV)) {
 		return c.writeStream(client.MediaTypeCSV+"; charset=utf-8", func(output *stream) error {
 			writer := paymentcsv.NewStatementWriter(output, summary)
 			if err := s.visitMovements(c, query, page, writer.WriteMovement); err != nil {
@@ -99,6 +99,7 @@ func (s *Server) resolveRange(c *call, query *ledger.StatementQuery) error {
 	} else if !c.query.Has("to_height") {
 		toHeight = s.ledger.Head().Header.Height
 	}
+	c.showsHead = !c.query.Has("to_time") && !c.query.Has("to_height")
 	if toHeight < heightBefore {
 		return newProblem(client.CodeInvalidRequest, "the range starts at height %d, after its end at height %d", heightBefore+1, toHeight)
 	}

@@ -11,30 +11,37 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	// diagnosisLifetime keeps status polling cheap: a diagnosis visits every validator.
-	diagnosisLifetime = 500 * time.Millisecond
-	maxReadyLagBlocks = 5
-)
+// diagnosisLifetime keeps status polling cheap: a diagnosis visits every validator.
+const diagnosisLifetime = 500 * time.Millisecond
 
 type diagnosisCache struct {
-	mutex       sync.Mutex
-	value       client.Diagnosis
-	mayShowHead bool
-	expiry      time.Time
+	mutex sync.Mutex
+	value client.Diagnosis
+	// head is nil if value is from a time when the head could not be shown.
+	head   *ledger.Head
+	expiry time.Time
 }
 
-func (s *Server) readDiagnosis(c *call) client.Diagnosis {
+// readDiagnosis returns a diagnosis whose round follows the current head, or that has no round.
+func (s *Server) readDiagnosis() client.Diagnosis {
 	cache := &s.diagnosis
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if now := time.Now(); now.After(cache.expiry) || cache.mayShowHead != c.mayShowHead {
-		cache.value, cache.mayShowHead, cache.expiry = s.backend.Diagnose(), c.mayShowHead, now.Add(diagnosisLifetime)
-		if c.mayShowHead {
-			cache.value.PendingChanges = s.listPendingChanges(s.ledger.Head())
-		} else {
-			cache.value.Round = 0 // it would tell the head
-		}
+	var head *ledger.Head
+	if s.backend.MayShowHead() {
+		head = s.ledger.Head()
+	}
+	if time.Now().Before(cache.expiry) && cache.head == head {
+		return cache.value
+	}
+	cache.value, cache.head, cache.expiry = s.backend.Diagnose(), head, time.Now().Add(diagnosisLifetime)
+	if head == nil {
+		cache.value.Round = 0 // it would tell the head
+		return cache.value
+	}
+	cache.value.PendingChanges = s.listPendingChanges(head)
+	if cache.value.Round <= head.Header.Height { // consensus learns of a block after the ledger
+		cache.value.Round, cache.value.Period = head.Header.Height+1, 0
 	}
 	return cache.value
 }
@@ -44,36 +51,36 @@ func (s *Server) getStatus(c *call) error {
 	status := client.Status{
 		Network: s.network, NetworkName: s.genesis.Parameters.NetworkName,
 		Height: head.Header.Height, BlockHash: head.Hash, LedgerTime: head.Header.Timestamp,
-		Epoch: s.genesis.Parameters.GetEpoch(head.Header.Height),
+		Epoch: s.genesis.Parameters.GetEpoch(head.Header.Height), StaleMillis: c.staleMillis,
 	}
 	if !c.isPublic() {
-		status.Node = new(s.readDiagnosis(c))
+		status.Node = new(s.readDiagnosis())
 	}
 	return c.writeJSON(http.StatusOK, &status)
 }
 
-func (s *Server) getDiagnosis(c *call) error { return c.writeJSON(http.StatusOK, s.readDiagnosis(c)) }
+func (s *Server) getDiagnosis(c *call) error { return c.writeJSON(http.StatusOK, s.readDiagnosis()) }
 
-func (c *call) writeOK() error { return c.writeJSON(http.StatusOK, map[string]string{"status": "ok"}) }
-
-func (s *Server) getHealth(c *call) error {
+func (s *Server) writeHealth(c *call, height uint64) error {
 	if s.ledger.Err() != nil {
 		return newProblem(client.CodeUnavailable, "the validator's storage has failed")
 	}
-	return c.writeOK()
+	return c.writeJSON(http.StatusOK, client.Health{Status: "ok", Height: height})
 }
+
+func (s *Server) getHealth(c *call) error { return s.writeHealth(c, 0) }
 
 // getReadiness ignores a halt of the whole ledger: every validator can still serve reads then.
 func (s *Server) getReadiness(c *call) error {
-	if lag := s.readDiagnosis(c).LagBlocks; lag > maxReadyLagBlocks {
-		return newProblem(client.CodeCatchingUp, "this validator is %d blocks behind, above the limit of %d", lag, maxReadyLagBlocks)
+	if err := s.checkDelivery(); err != nil {
+		return err
 	}
-	return s.getHealth(c)
+	return s.writeHealth(c, s.ledger.Head().Header.Height)
 }
 
 func (s *Server) getMetrics(c *call) error {
 	if !c.isOperator {
-		self, validators := s.readDiagnosis(c).Validator, s.ledger.Head().Registry.Validators
+		self, validators := s.readDiagnosis().Validator, s.ledger.Head().Registry.Validators
 		if self == nil || int(*self) >= len(validators) || validators[*self].Firm != c.firm {
 			return newProblem(client.CodeForbidden, "only the firm that runs this validator may read its metrics")
 		}

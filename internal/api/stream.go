@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"time"
@@ -26,20 +27,33 @@ func (o *streamOutput) Write(data []byte) (int, error) {
 	if !o.call.hasStarted {
 		o.call.startResponse(http.StatusOK, o.mediaType)
 	}
-	// A reader that stalls loses its connection; it holds no lock in the meantime.
-	if err := http.NewResponseController(o.call.writer).SetWriteDeadline(time.Now().Add(ioTimeout)); err != nil {
-		return 0, err
-	}
-	return o.call.writer.Write(data)
+	var count int
+	err := o.call.runBlocking(func() (err error) {
+		// A reader that stalls loses its connection; it holds no lock or worker in the meantime.
+		if err = http.NewResponseController(o.call.writer).SetWriteDeadline(time.Now().Add(ioTimeout)); err == nil {
+			count, err = o.call.writer.Write(data)
+		}
+		return err
+	})
+	return count, err
 }
 
-// acquireStream counts the request against the caller's streams until it ends. A route calls it before it
-// reads a page of history, so that the quota bounds the memory of those pages.
-func (c *call) acquireStream() error {
-	if c.hasStream = c.hasStream || c.limits.streams.tryAcquire(1); !c.hasStream {
+// runBlocking calls wait without the request's worker.
+func (c *call) runBlocking(wait func() error) error {
+	return c.worker.runBlocking(c.request.Context(), wait)
+}
+
+// acquireStream counts the request against the caller's streams, and gives it a history worker, until it
+// ends. A route calls it before it reads a page of history, and afterwards waits only in runBlocking.
+func (s *Server) acquireStream(c *call) error {
+	queue := &cmp.Or(c.limits.shared, c.limits).historyQueue
+	if err := s.historyWorkers.checkQueue(queue); err != nil {
+		return err
+	}
+	if c.hasStream = c.limits.streams.tryAcquire(1); !c.hasStream {
 		return newProblem(client.CodeRateLimited, "too many concurrent feeds, statements, receipts and lists; the caller's limit is %d", c.limits.streams.limit)
 	}
-	return nil
+	return c.worker.acquire(c.request.Context(), s.historyWorkers, queue)
 }
 
 func (c *call) releaseStream() {
@@ -48,16 +62,14 @@ func (c *call) releaseStream() {
 	}
 }
 
-// writeStream responds with what writeBody writes.
+// writeStream responds with what writeBody writes. It follows acquireStream.
 func (c *call) writeStream(mediaType string, writeBody func(*stream) error) error {
-	if err := c.acquireStream(); err != nil {
-		return err
-	}
 	output := &stream{call: c, mediaType: mediaType}
 	output.Writer = bufio.NewWriterSize((*streamOutput)(output), streamBufferBytes)
 	if err := writeBody(output); err != nil {
 		return err
 	}
+	c.worker.release()
 	return output.Flush()
 }
 
@@ -91,7 +103,11 @@ func (c *call) writeJSONList(fields any, listName string, produceElements func(e
 // chargeReads paces a long response at the caller's read rate.
 func (c *call) chargeReads(readCount int) error {
 	for limits := c.limits; limits != nil; limits = limits.shared {
-		if err := limits.records.WaitN(c.request.Context(), min(readCount, limits.records.Burst())); err != nil {
+		tokenCount := min(readCount, limits.records.Burst())
+		if limits.records.AllowN(time.Now(), tokenCount) {
+			continue
+		}
+		if err := c.runBlocking(func() error { return limits.records.WaitN(c.request.Context(), tokenCount) }); err != nil {
 			return err
 		}
 	}

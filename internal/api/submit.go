@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
@@ -29,6 +28,9 @@ type submission struct {
 	subscription *subscription
 	// minHeightErr is the result of the one wait for min_height that a request may make.
 	minHeightErr error
+	// bodyBytes is the amount that the request holds of bodyQuota.
+	bodyBytes int
+	bodyQuota *quota
 }
 
 // expectation is what a waiting request keeps of a transfer.
@@ -41,12 +43,17 @@ type expectation struct {
 type candidate struct {
 	*protocol.Transaction
 	offset int // of its first element in submission.outcomes
+	// capacityErr, unless nil, makes the transaction a lookup: its signature is not checked, and it is not queued.
+	capacityErr error
 }
 
 func (s *Server) submitTransactions(c *call) error {
 	wait := c.getWait()
 	if c.parameterErr != nil {
 		return c.parameterErr
+	}
+	if err := s.checkEntry(c); err != nil {
+		return err
 	}
 	if err := s.waitForHeight(c, max(c.minHeight, maxSubmitLagBlocks)-maxSubmitLagBlocks); err != nil {
 		return err
@@ -57,7 +64,8 @@ func (s *Server) submitTransactions(c *call) error {
 		return err
 	}
 	if !slices.ContainsFunc(b.outcomes, func(o client.Outcome) bool { return o.Status != client.StatusRefused }) {
-		return &client.Problem{Code: b.outcomes[0].Code, Detail: b.outcomes[0].Detail, Results: b.outcomes}
+		first := &b.outcomes[0]
+		return &client.Problem{Code: first.Code, Detail: first.Detail, RetryAfterMillis: first.RetryAfterMillis, Results: b.outcomes}
 	}
 	return b.respond(wait)
 }
@@ -65,34 +73,16 @@ func (s *Server) submitTransactions(c *call) error {
 // acceptRequest reads the body and decides or queues each transaction. After an error, it has queued none.
 // The checks run in ascending order of cost, so an overloaded validator verifies no signature.
 func (b *submission) acceptRequest(willWait bool) error {
-	bodyLength := b.request.ContentLength
-	if bodyLength > client.MaxRequestBytes {
-		return newBodyTooLargeProblem()
-	} else if bodyLength < 0 {
-		bodyLength = client.MaxRequestBytes
-	}
-	err := b.server.acquireLimit(b.call, func(limits *callerLimits) error {
-		if b.isMember && limits.transfers.Tokens() < 1 {
-			return newProblem(client.CodeRateLimited, "firm %d exceeds %.0f transfers per second", b.firm, float64(limits.transfers.Limit()))
-		}
-		if !limits.bodyBytes.tryAcquire(int(bodyLength)) {
-			return newProblem(client.CodeOverloaded, "too many request bodies are being processed")
-		}
-		return nil
-	})
+	defer b.releaseBody()
+	body, err := b.readBody()
 	if err != nil {
 		return err
 	}
-	defer b.limits.bodyBytes.release(int(bodyLength))
-	body, err := b.readBody()
-	var candidates []candidate
-	if err == nil {
-		err = b.runOnWorker(func() (err error) {
-			candidates, err = b.parseBody(body)
-			candidates = b.checkCapacity(candidates)
-			return err
-		})
+	if err := b.worker.acquire(b.request.Context(), b.server.submitWorkers, &b.limits.submitQueue); err != nil {
+		return err
 	}
+	candidates, err := b.parseBody(body)
+	candidates = b.checkCapacity(candidates)
 	// This precedes the charge, so that refused payments leave the reserve's rate to operations.
 	if refusal := b.checkReserveUse(candidates); refusal != nil {
 		return refusal
@@ -105,6 +95,7 @@ func (b *submission) acceptRequest(willWait bool) error {
 	if candidates, err = b.verifySignatures(candidates); err != nil {
 		return err
 	}
+	b.worker.release()
 	if willWait {
 		if err := b.subscribe(candidates); err != nil {
 			return err
@@ -114,19 +105,6 @@ func (b *submission) acceptRequest(willWait bool) error {
 		b.admitTransaction(transaction)
 	}
 	return nil
-}
-
-// runOnWorker runs work once one of the server's workers is free.
-func (b *submission) runOnWorker(work func() error) error {
-	select {
-	case b.server.workers <- struct{}{}:
-	case <-b.request.Context().Done():
-		return b.request.Context().Err()
-	}
-	defer func() { <-b.server.workers }()
-	// Without this, short requests would never find the workers busy, and all would run ahead of consensus.
-	runtime.Gosched()
-	return work()
 }
 
 // bytesPerRateToken makes a large or malformed body count against the firm's rate of transfers.
@@ -157,64 +135,33 @@ func (b *submission) parseBody(body []byte) ([]candidate, error) {
 			})
 		}
 		if err := b.requireFirm(transaction.Firm); err != nil {
-			b.refuseTransaction(candidate{transaction, offset}, err)
+			b.refuseTransaction(candidate{Transaction: transaction, offset: offset}, err)
 		} else {
-			candidates = append(candidates, candidate{transaction, offset})
+			candidates = append(candidates, candidate{Transaction: transaction, offset: offset})
 		}
 	}
 	return candidates, nil
 }
 
-func convertBackendError(err error) error {
-	if errors.Is(err, ErrFirmQuota) {
-		return newProblem(client.CodeRateLimited, "%v", err)
-	}
-	return newProblem(client.CodeOverloaded, "%v", err)
-}
-
-func (b *submission) checkCapacity(candidates []candidate) []candidate {
-	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
-		// Submit decides on an operation, so that a flood with a stolen payment key cannot block its revocation.
-		if transaction.Operation != nil {
-			return false
-		}
-		if err := b.server.backend.CheckCapacity(transaction.Firm); err != nil && !b.isRetry(transaction) {
-			b.refuseTransaction(transaction, convertBackendError(err))
-			return true
-		}
-		return false
-	})
-}
-
-// isRetry reports whether the first transfer is pending or has a position. Its result needs no capacity.
-func (b *submission) isRetry(transaction candidate) bool {
-	key := transaction.EntryKey(0)
-	if b.server.backend.IsPending(key) {
-		return true
-	}
-	_, _, err := b.server.ledger.GetEntry(key)
-	return err == nil
-}
-
 // signatureChunkLength is long enough for the full gain of batch verification, and short enough that a
-// large request yields the worker to others every few milliseconds.
-const signatureChunkLength = 256
+// large request yields the worker to others about every 10 ms.
+const signatureChunkLength = 1024
 
 func (b *submission) verifySignatures(candidates []candidate) ([]candidate, error) {
-	items := make([]signature.Item, 0, min(len(candidates), signatureChunkLength))
-	for chunk := range slices.Chunk(candidates, signatureChunkLength) {
+	unverified := slices.DeleteFunc(slices.Clone(candidates), func(transaction candidate) bool { return transaction.capacityErr != nil })
+	items := make([]signature.Item, 0, min(len(unverified), signatureChunkLength))
+	for chunk := range slices.Chunk(unverified, signatureChunkLength) {
+		if len(items) > 0 {
+			if err := b.worker.yield(b.request.Context()); err != nil {
+				return nil, err
+			}
+		}
 		items = items[:0]
 		for _, transaction := range chunk {
 			items = append(items, signature.NewTransactionItem(b.server.network, transaction.Transaction))
 		}
-		err := b.runOnWorker(func() error {
-			for _, index := range signature.FindInvalid(items) {
-				b.refuseTransaction(chunk[index], newProblem(client.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
+		for _, index := range signature.FindInvalid(items) {
+			b.refuseTransaction(chunk[index], newProblem(client.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
 		}
 	}
 	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
@@ -261,6 +208,8 @@ func (b *submission) unsubscribe() {
 func (b *submission) admitTransaction(transaction candidate) {
 	// The head is read before the lookups, so that an ID that they do not find has no position at it.
 	head := b.server.ledger.Head()
+	// In the other order, a commit between the two reads would hide the transaction from both.
+	isQueued := transaction.capacityErr != nil && b.server.backend.IsPending(transaction.EntryKey(0))
 	if err := b.lookUpResults(transaction); err != nil {
 		b.refuseTransaction(transaction, err)
 		return
@@ -269,6 +218,12 @@ func (b *submission) admitTransaction(transaction candidate) {
 	isExpired := head.Header.Timestamp > transaction.Expiry
 	var refusals []*client.Problem
 	if !isExpired {
+		if transaction.capacityErr != nil {
+			if !isQueued {
+				b.refuseTransaction(transaction, transaction.capacityErr)
+			}
+			return
+		}
 		if refusals = b.checkState(transaction, outcomes, head.Registry); refusals == nil {
 			if err := b.server.backend.Submit(transaction.Transaction); err != nil {
 				// The backend refuses a retry whose block was committed since the first lookup.
@@ -397,6 +352,7 @@ func (b *submission) applyResult(index int, certified *ledger.Outcome, contentHa
 func (b *submission) refuseTransfer(index int, problem *client.Problem) {
 	outcome := &b.outcomes[index]
 	outcome.Status, outcome.Code, outcome.Detail = client.StatusRefused, problem.Code, problem.Detail
+	outcome.RetryAfterMillis = problem.RetryAfterMillis
 	b.server.rejections.WithLabelValues(string(problem.Code)).Inc()
 }
 

@@ -5,7 +5,8 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"net/http"
+	"io"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
@@ -17,17 +18,64 @@ func newBodyTooLargeProblem() *client.Problem {
 	return newProblem(client.CodeBodyTooLarge, "the body exceeds %d bytes; send fewer transactions in each request", client.MaxRequestBytes)
 }
 
-func (c *call) readBody() ([]byte, error) {
-	var body bytes.Buffer
-	body.Grow(int(max(c.request.ContentLength, 0)) + bytes.MinRead)
-	_, err := body.ReadFrom(http.MaxBytesReader(c.writer, c.request.Body, client.MaxRequestBytes))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, newBodyTooLargeProblem()
+// initialBodyBytes is the first buffer for a body of unknown length.
+const initialBodyBytes = 4 << 10
+
+// readBody charges the body's memory to the caller until releaseBody. A body of unknown length is
+// charged as it arrives.
+func (b *submission) readBody() ([]byte, error) {
+	var body []byte
+	capacity := int(b.request.ContentLength)
+	if capacity < 0 {
+		capacity = initialBodyBytes
 	}
-	if err != nil {
-		return nil, newProblem(client.CodeUnavailable, "the body did not arrive: %v", err)
+	for {
+		if err := b.acquireBodyBytes(capacity); err != nil {
+			return nil, err
+		}
+		// The spare byte shows whether the body continues.
+		body = slices.Grow(body, capacity+1-len(body))
+		count, err := readUntilFull(b.request.Body, body[len(body):capacity+1])
+		body = body[:len(body)+count]
+		switch {
+		case len(body) > client.MaxRequestBytes:
+			return nil, newBodyTooLargeProblem()
+		case errors.Is(err, io.EOF):
+			b.hasReadBody = true
+			return body, nil
+		case err != nil:
+			return nil, newProblem(client.CodeUnavailable, "the body did not arrive: %v", err)
+		}
+		capacity = min(2*capacity, client.MaxRequestBytes)
 	}
-	return body.Bytes(), nil
+}
+
+// readUntilFull is io.ReadFull, but returns the reader's own error: that function reports both the end
+// of a short body and a truncated body as io.ErrUnexpectedEOF.
+func readUntilFull(reader io.Reader, buffer []byte) (count int, err error) {
+	for count < len(buffer) && err == nil {
+		var readCount int
+		readCount, err = reader.Read(buffer[count:])
+		count += readCount
+	}
+	return count, err
+}
+
+// acquireBodyBytes raises the request's charge to byteCount.
+func (b *submission) acquireBodyBytes(byteCount int) error {
+	return b.server.acquireLimit(b.call, func(limits *callerLimits) error {
+		if !limits.bodyBytes.tryAcquire(byteCount - b.bodyBytes) {
+			return newProblem(client.CodeOverloaded, "too many request bodies are being processed")
+		}
+		b.bodyBytes, b.bodyQuota = byteCount, &limits.bodyBytes
+		return nil
+	})
+}
+
+func (b *submission) releaseBody() {
+	if b.bodyQuota != nil {
+		b.bodyQuota.release(b.bodyBytes)
+	}
 }
 
 // decodeSubmitRequest returns the encoded transactions of a request body.

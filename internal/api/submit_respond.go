@@ -12,7 +12,7 @@ import (
 // respond waits for up to wait and writes the outcomes: as NDJSON, each as soon as it is decided, or as
 // one JSON value at the end.
 func (b *submission) respond(wait time.Duration) error {
-	if !b.acceptsMediaType(client.MediaTypeNDJSON) {
+	if !b.prefersMediaType(client.MediaTypeNDJSON) {
 		_ = b.waitForOutcomes(wait, func([]int, bool) error { return nil })
 		status := http.StatusOK
 		if slices.ContainsFunc(b.outcomes, isPending) {
@@ -72,11 +72,21 @@ func (b *submission) receiveOutcomes(timer *time.Timer) bool {
 	case <-b.request.Context().Done():
 		return false
 	}
-	deliveries, progress, hasGap := b.server.waiters.takeDeliveries(b.subscription)
+	deliveries, progress, hasGap, deliveryErr := b.server.waiters.takeDeliveries(b.subscription)
 	for index := range deliveries {
 		if received := &deliveries[index]; isPending(b.outcomes[received.index]) {
 			b.applyResult(received.index, &received.outcome, b.expectations[received.index].contentHash)
 		}
+	}
+	if deliveryErr != nil {
+		// The transactions are queued and may still settle, which a refusal would deny.
+		problem := newDeliveryProblem(deliveryErr)
+		for index := range b.outcomes {
+			if outcome := &b.outcomes[index]; isPending(*outcome) {
+				outcome.Code, outcome.Detail = problem.Code, problem.Detail
+			}
+		}
+		return false
 	}
 	if hasGap || progress.timestamp <= b.subscription.earliestExpiry || progress.height < b.minHeight {
 		return !hasGap

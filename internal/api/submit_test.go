@@ -161,7 +161,7 @@ func TestCommitDuringSubmissionIsNeverMissedOrReportedExpired(t *testing.T) {
 	}
 	require.WaitUntil(f.t, "the quotas are released", func() bool {
 		limits := &f.server.limits.operator
-		return limits.waiters.used.Load() == 0 && limits.bodyBytes.used.Load() == 0 && limits.requests.used.Load() == 0
+		return limits.waiters.isUnused() && limits.bodyBytes.isUnused() && limits.requests.isUnused()
 	})
 }
 
@@ -174,7 +174,7 @@ func TestOverloadIsRefusedBeforeSignatureChecks(t *testing.T) {
 		f.expectProblem(f.post("", forged), code)
 	}
 	f.backend.update(func() { f.backend.capacityErr = nil })
-	f.server.limits.operator.waiters.used.Store(maxTotalWaiters)
+	f.server.limits.operator.waiters.tryAcquire(maxSharedWaiters)
 	f.expectProblem(f.post("?wait_ms=1", f.sign(farExpiry, f.newTransfer(1))), client.CodeOverloaded)
 	expectEqual(t, "queued transactions", len(f.takeQueue(0)), 0)
 }
@@ -185,7 +185,7 @@ func TestRetryGetsItsResultDuringOverload(t *testing.T) {
 	expectEqual(t, "status", f.post("", transaction).status, http.StatusAccepted)
 	f.backend.update(func() { f.backend.capacityErr = ErrFirmQuota })
 	expectEqual(t, "status while pending", f.post("", transaction).status, http.StatusAccepted)
-	f.commitBlock(f.takeQueue(2)[0])
+	f.commitBlock(f.takeQueue(1)[0])
 	expectEqual(t, "status once certified", (<-f.startSubmit(transaction)).Status, client.StatusSettled)
 }
 
@@ -195,7 +195,6 @@ func TestRetryGetsItsResultIfItsBlockIsCommittedDuringOverload(t *testing.T) {
 	transaction := f.sign(farExpiry, f.newTransfer(1))
 	expectEqual(t, "status", f.post("", transaction).status, http.StatusAccepted)
 	f.backend.update(func() {
-		f.backend.capacityErr = ErrFirmQuota
 		f.backend.interceptSubmit = func() error {
 			f.commitBlock(transaction)
 			return ErrFirmQuota

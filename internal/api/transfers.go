@@ -26,7 +26,7 @@ func (s *Server) getTransfer(c *call) error {
 	if err := c.checkParameters(key.Firm); err != nil {
 		return err
 	}
-	if wait > 0 && c.mayShowHead {
+	if wait > 0 && c.gateErr == nil {
 		if err := s.waitForPosition(c, key, wait); err != nil {
 			return err
 		}
@@ -41,7 +41,8 @@ func (s *Server) getTransfer(c *call) error {
 		record.Timestamp, record.Transfer = entry.Timestamp, entry.Transfer
 	case !errors.Is(err, ledger.ErrNotFound):
 		return err
-	case isQueued && c.mayShowHead:
+	case isQueued && c.gateErr == nil:
+		c.showsHead = true
 		record.Status, record.Height, record.LedgerTime = client.StatusPending, head.Header.Height, head.Header.Timestamp
 	default:
 		return c.reportUnknownID(head, key)
@@ -49,7 +50,7 @@ func (s *Server) getTransfer(c *call) error {
 	return c.writeJSON(http.StatusOK, &record)
 }
 
-// waitForPosition returns once key has a position, or after wait.
+// waitForPosition returns once key has a position, once the validator cannot deliver, or after wait.
 func (s *Server) waitForPosition(c *call, key protocol.TransferKey, wait time.Duration) error {
 	subscription := s.waiters.subscribe([]waiter{{key: key}}, math.MaxInt64)
 	defer s.waiters.unsubscribe(subscription)
@@ -61,6 +62,7 @@ func (s *Server) waitForPosition(c *call, key protocol.TransferKey, wait time.Du
 	case <-time.After(wait):
 	case <-c.request.Context().Done():
 	}
+	s.updateGate(c)
 	return s.recheckAccess(c, key.Firm)
 }
 
@@ -78,7 +80,7 @@ func (s *Server) getReceipt(c *call) error {
 	case entry.Transfer == nil:
 		return newProblem(client.CodeInvalidRequest, "ID %s is an operation; only transfers have receipts", key.ID)
 	}
-	if err := c.acquireStream(); err != nil {
+	if err := s.acquireStream(c); err != nil {
 		return err
 	}
 	block, err := s.readBlock(entry.Position.Height)
@@ -124,5 +126,6 @@ func (s *Server) getAccount(c *call) error {
 	}
 	return c.writeJSON(http.StatusOK, client.Account{
 		ID: id, Currency: account.Currency, Balance: account.Balance, CreditLimit: account.CreditLimit, Height: head.Header.Height,
+		StaleMillis: c.staleMillis,
 	})
 }

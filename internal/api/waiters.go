@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -21,6 +22,8 @@ type waiterTable struct {
 	subscriptions map[*subscription]struct{}
 	// progress is the last processed block.
 	progress blockTime
+	// subscribed tells watchDelivery that the table may have subscriptions.
+	subscribed chan struct{}
 }
 
 type blockTime struct {
@@ -53,11 +56,13 @@ type subscription struct {
 	deliveries []delivery
 	// hasGap reports that a block could not be read, so that the absence of a delivery proves nothing.
 	hasGap bool
+	// deliveryErr is an error of Backend.CheckDelivery.
+	deliveryErr error
 }
 
-func (s *subscription) signal() {
+func sendSignal(channel chan<- struct{}) {
 	select {
-	case s.wake <- struct{}{}:
+	case channel <- struct{}{}:
 	default:
 	}
 }
@@ -65,6 +70,7 @@ func (s *subscription) signal() {
 func newWaiterTable(source *ledger.Ledger) *waiterTable {
 	return &waiterTable{
 		ledger:        source,
+		subscribed:    make(chan struct{}, 1),
 		waiters:       make(map[protocol.TransferKey]*waiter),
 		subscriptions: make(map[*subscription]struct{}),
 		progress:      getBlockTime(&source.Head().Header),
@@ -81,6 +87,7 @@ func (t *waiterTable) subscribe(waiters []waiter, earliestExpiry protocol.Time) 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.subscriptions[s] = struct{}{}
+	sendSignal(t.subscribed)
 	for index := range waiters {
 		added := &waiters[index]
 		added.subscription, added.next = s, t.waiters[added.key]
@@ -117,11 +124,11 @@ func (t *waiterTable) unsubscribe(s *subscription) {
 
 // takeDeliveries returns the new outcomes. Unless hasGap is set, a key of the subscription that had no
 // position when it was looked up, and has no delivery, has none up to progress.
-func (t *waiterTable) takeDeliveries(s *subscription) (deliveries []delivery, progress blockTime, hasGap bool) {
+func (t *waiterTable) takeDeliveries(s *subscription) (deliveries []delivery, progress blockTime, hasGap bool, deliveryErr error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	deliveries, s.deliveries = s.deliveries, nil
-	return deliveries, t.progress, s.hasGap
+	return deliveries, t.progress, s.hasGap, s.deliveryErr
 }
 
 func (t *waiterTable) countKeys() int {
@@ -178,7 +185,42 @@ func (t *waiterTable) deliverBlock(progress blockTime, outcomes []ledger.Outcome
 	for s := range t.subscriptions {
 		s.hasGap = s.hasGap || isUnreadable
 		if len(s.deliveries) > 0 || s.hasGap || progress.timestamp > s.earliestExpiry {
-			s.signal()
+			sendSignal(s.wake)
 		}
+	}
+}
+
+// deliveryCheckInterval bounds the time for which requests wait at a validator that cannot deliver.
+const deliveryCheckInterval = 100 * time.Millisecond
+
+// watchDelivery wakes every subscription while checkDelivery fails, until ctx ends. It is idle without subscriptions.
+func (t *waiterTable) watchDelivery(ctx context.Context, checkDelivery func() error) {
+	for {
+		select {
+		case <-t.subscribed:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case <-time.After(deliveryCheckInterval):
+		case <-ctx.Done():
+			return
+		}
+		t.reportDelivery(checkDelivery())
+	}
+}
+
+func (t *waiterTable) reportDelivery(err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.subscriptions) > 0 {
+		sendSignal(t.subscribed)
+	}
+	if err == nil {
+		return
+	}
+	for s := range t.subscriptions {
+		s.deliveryErr = err
+		sendSignal(s.wake)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,13 +27,17 @@ type Connection struct {
 	RootCAFile      string
 	Timeout         time.Duration
 	MinHeight       uint64
+	AllowStale      bool
 	// KeyFile is the signing key. AddKeyFlag registers it.
 	KeyFile string
+
+	command *cobra.Command
 }
 
-// AddFlags registers --node, --devnet, --genesis, --access-key, --tls-ca, --min-height and --timeout.
-// The default of --timeout is Timeout's value; 0 means none.
+// AddFlags registers --node, --devnet, --genesis, --access-key, --tls-ca, --min-height, --allow-stale
+// and --timeout. The default of --timeout is Timeout's value; 0 means none.
 func (c *Connection) AddFlags(command *cobra.Command) {
+	c.command = command
 	flags := command.Flags()
 	flags.StringSliceVar(&c.URLs, "node", nil, "API `URL` of a validator; repeat it to name alternatives")
 	flags.StringVar(&c.DevnetDirectory, "devnet", "", "`directory` of a development network, which supplies the defaults of --node, --genesis and --key")
@@ -40,6 +45,7 @@ func (c *Connection) AddFlags(command *cobra.Command) {
 	flags.StringVar(&c.AccessKeyFile, "access-key", "", "`file` with the firm's access key, for https URLs")
 	flags.StringVar(&c.RootCAFile, "tls-ca", "", "PEM `file` with the certificates that validate https URLs (default: the system's)")
 	flags.Uint64Var(&c.MinHeight, "min-height", 0, "use only a validator that has applied this `height`")
+	flags.BoolVar(&c.AllowStale, "allow-stale", c.AllowStale, "if no validator is current, read from one that is removed, cut off or far behind")
 	flags.DurationVar(&c.Timeout, "timeout", c.Timeout, "limit for the whole command; 0 is no limit")
 }
 
@@ -101,6 +107,7 @@ func (c *Connection) BuildConfig() (config client.Config, err error) {
 		return config, err
 	}
 	config.ReadAttempts, config.MinHeight = 2*len(config.URLs), c.MinHeight
+	config.AllowStale, config.OnStaleRead = c.AllowStale, c.newStaleReporter()
 	if c.GenesisFile != "" || c.DevnetDirectory != "" {
 		genesis, err := c.ReadGenesis()
 		if err != nil {
@@ -146,4 +153,14 @@ func (c *Connection) NewClient() (*client.Client, error) {
 		return nil, err
 	}
 	return client.New(config)
+}
+
+// newStaleReporter returns a client.Config.OnStaleRead that writes one line to standard error.
+func (c *Connection) newStaleReporter() func(string, time.Duration) {
+	var once sync.Once
+	return func(url string, headAge time.Duration) {
+		once.Do(func() {
+			c.command.PrintErrf("NOT CURRENT: no validator has a recent block. This answer is from %s, whose latest block is %s old.\n", url, headAge.Round(time.Second))
+		})
+	}
 }

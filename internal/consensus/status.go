@@ -58,7 +58,7 @@ type BeaconStatus struct {
 type Status struct {
 	Position
 	Phase Phase `json:"phase"`
-	// Reason explains Phase in one sentence.
+	// Reason explains Phase in one sentence. It names no height, round or epoch, so it may be shown before MayShowHead.
 	Reason string `json:"reason"`
 	// IsVoting is false for an observer, and until the restart procedure permits every vote.
 	IsVoting bool `json:"is_voting"`
@@ -105,9 +105,9 @@ func (c *Core) describePhase(seed BeaconStatus) (Phase, string) {
 	r, p := c.current, c.current.period
 	switch {
 	case c.lag.provenHeight > r.number || r.decision == nil && !c.isUndecided(r):
-		return PhaseCatchingUp, fmt.Sprintf("height %d is certified, and height %d is applied here", c.lag.provenHeight, c.head.Header.Height)
+		return PhaseCatchingUp, "later blocks are certified, and are not applied here yet"
 	case c.recorder.unrestored != nil:
-		return PhaseCatchingUp, fmt.Sprintf("this validator has voted in round %d, but its ledger ends at height %d", c.recorder.unrestored.Round, c.head.Header.Height)
+		return PhaseCatchingUp, "this validator has voted in a round beyond the end of its ledger"
 	case !c.restart.isComplete && c.now.Monotonic < c.restart.graceEnd:
 		return PhaseRestarting, fmt.Sprintf("the status replies reach a quorum only with validators that are also recovering, so the others get %v more to reply", restartGrace)
 	case !c.restart.isComplete:
@@ -121,9 +121,9 @@ func (c *Core) describePhase(seed BeaconStatus) (Phase, string) {
 		}
 		return PhaseRestarting, fmt.Sprintf("status replies cover %.1f%% of stake, and more than 2/3 is required; validators that are unreachable or have an empty data directory do not reply", percent)
 	case r.decision != nil:
-		return PhaseApplying, fmt.Sprintf("block %d is certified, and is being fetched or written", r.number)
+		return PhaseApplying, "the next block is certified, and is being fetched or written"
 	case r.seedSignature == nil:
-		return PhaseSeed, fmt.Sprintf("the seed of epoch %d needs %d beacon shares, and %d have arrived here", seed.Epoch, seed.Threshold, seed.CollectedShares)
+		return PhaseSeed, fmt.Sprintf("the epoch's seed needs %d beacon shares, and %d have arrived here", seed.Threshold, seed.CollectedShares)
 	case p.timeout.isCast && c.mayVote(r):
 		return PhaseTimedOut, fmt.Sprintf("period %d timed out, and the next one needs timeout votes from more than 2/3 of stake", p.Period)
 	case p.timeout.isCast:
@@ -133,7 +133,7 @@ func (c *Core) describePhase(seed BeaconStatus) (Phase, string) {
 	case len(p.quorums) > 0:
 		return PhasePreparing, "the committee has chosen a block, which needs prepare votes from more than 2/3 of stake"
 	case c.now.Monotonic < p.start:
-		return PhaseScheduled, fmt.Sprintf("round %d has not reached its start time", r.number)
+		return PhaseScheduled, "the round has not reached its start time"
 	}
 	return PhaseSelecting, fmt.Sprintf("no proposal has the votes of %d committee seats yet", c.parameters.CommitteeThreshold)
 }

@@ -29,20 +29,29 @@ func (n *node) getBlockAge() time.Duration {
 	return time.Since(n.startTime) - time.Duration(n.lastCommitTime.Load())
 }
 
-func (n *node) isStalled() bool {
-	return n.getBlockAge() > max(minStallTime, stallRoundCount*time.Duration(n.parameters.RoundIntervalMillis)*time.Millisecond)
+func (n *node) getStallTime() time.Duration {
+	return max(minStallTime, stallRoundCount*time.Duration(n.parameters.RoundIntervalMillis)*time.Millisecond)
 }
+
+func (n *node) isStalled() bool { return n.getBlockAge() > n.getStallTime() }
 
 // runMonitor keeps reachability current, and logs why the ledger is stalled, until ctx ends.
 func (n *node) runMonitor(ctx context.Context) error {
 	var lastLogTime time.Time
 	for sleep(ctx, monitorInterval) {
 		peerCount := time.Duration(len(n.membership.Load().registry.Snapshot.Validators))
+		status, _ := n.getConsensusStatus()
+		n.clockOffset.Store(int64(status.ClockOffset))
 		if !n.isStalled() {
+			n.isCutOff.Store(false)
 			n.transport.ProbeSilentPeers(max(minProbeSilence, peerCount*probeSpacing))
 			continue
 		}
 		n.transport.ProbeSilentPeers(max(monitorInterval, peerCount*stalledProbeSpacing))
+		// Unless the unreachable validators are a quorum, every new block has a signer that would report it.
+		var reachability client.Diagnosis
+		n.measureReachability(n.membership.Load(), &reachability)
+		n.isCutOff.Store(protocol.IsStakeQuorum(reachability.TotalStake-reachability.ReachableStake, reachability.TotalStake))
 		if time.Since(lastLogTime) > stallLogInterval {
 			lastLogTime = time.Now()
 			n.logger.Warn("ledger is not advancing", "block_age", n.getBlockAge().Round(time.Millisecond).String(), "causes", n.Diagnose().Causes)
@@ -63,7 +72,7 @@ func (n *node) Diagnose() client.Diagnosis {
 		Period:                 status.Period,
 		LagBlocks:              max(height, status.ProvenHeight, n.syncer.GetTarget(), n.ledger.GetStoredHeight()) - height,
 		BlockAgeMillis:         n.getBlockAge().Milliseconds(),
-		IsAdvancing:            n.lastCommitTime.Load() != 0 && !n.isStalled(),
+		IsAdvancing:            n.lastCommitTime.Load() != 0 && !n.isStalled() && !current.hasLeft,
 		Beacon:                 client.BeaconStatus{ReceivedShares: status.Beacon.CollectedShares, HasNextSeed: status.Beacon.HasSeed},
 		PendingTransfers:       pool.PendingSubmissionCount,
 		OldestPendingAgeMillis: pool.OldestPendingAge.Milliseconds(),
@@ -81,6 +90,9 @@ func (n *node) Diagnose() client.Diagnosis {
 	}
 	if count := n.transport.GetStats().UnusablePathPeers; count > 0 {
 		diagnosis.Causes = append(diagnosis.Causes, fmt.Sprintf("The path MTU to %d of the validators is below %d bytes: small packets reach them, and blocks and transfers do not.", count, transport.MinPathMTU))
+	}
+	if err := n.GetFreshness().Err; err != nil {
+		diagnosis.Causes = append(diagnosis.Causes, "This validator is not current: "+err.Error()+".")
 	}
 	if n.lacksShares() {
 		diagnosis.Causes = append(diagnosis.Causes, "The key directory lacks this firm's shares of the current or next beacon key.")

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dovetail-clearing/dovetail/internal/api"
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/require"
@@ -31,7 +31,7 @@ func inspectNode(t *testing.T, options Options, inspect func(*node, *devnet.Netw
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	require.NoError(t, openNode(config, options, func(n *node, _ []net.Listener) error {
+	require.NoError(t, openNode(config, options, func(n *node, _ []*api.Listener) error {
 		inspect(n, network)
 		return nil
 	}))

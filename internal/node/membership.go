@@ -19,6 +19,10 @@ type membership struct {
 	registry *ledger.Registry
 	// validator is nil for an observer.
 	validator *protocol.Validator
+	// isPeer reports that other validators accept one of this node's transport keys.
+	isPeer bool
+	// hasLeft reports that they did at an earlier height of this run, and do not now.
+	hasLeft bool
 }
 
 // lacksShares reports that the key directory has no share of a beacon key in which the firm has some.
@@ -67,7 +71,8 @@ func (n *node) getCryptography(epoch uint64) consensus.Cryptography {
 // The caller holds commitMutex.
 func (n *node) updateMembership() error {
 	head := n.ledger.Head()
-	if previous := n.membership.Load(); previous != nil && previous.registry == head.Registry {
+	previous := n.membership.Load()
+	if previous != nil && previous.registry == head.Registry {
 		return nil
 	}
 	set, err := n.sets.getForHeight(head.Header.Height + 1)
@@ -94,7 +99,15 @@ func (n *node) updateMembership() error {
 	if err := n.transport.SetKeys(transportKeys); err != nil {
 		return fmt.Errorf("key_directory %s: %w", n.config.KeyDirectory, err)
 	}
-	n.transport.SetPeers(listPeers(head.Registry, n.config.BootstrapPeers))
+	peers := listPeers(head.Registry, n.config.BootstrapPeers)
+	n.transport.SetPeers(peers)
+	current.isPeer = slices.ContainsFunc(directory.Validators, func(secret *keys.Validator) bool {
+		transportKey := secret.Public().Transport
+		return slices.ContainsFunc(peers, func(peer transport.Peer) bool { return slices.Contains(peer.Keys, transportKey) })
+	})
+	if previous != nil && !current.isPeer {
+		current.hasLeft = previous.isPeer || previous.hasLeft
+	}
 	n.messages.setStakes(set.Validators())
 	n.membership.Store(current)
 	return nil

@@ -62,6 +62,9 @@ type node struct {
 	keys       atomic.Pointer[keys.Directory]
 	membership atomic.Pointer[membership]
 	isGateOpen atomic.Bool
+	// isCutOff and clockOffset, in nanoseconds, are the monitor's inputs to GetFreshness.
+	isCutOff    atomic.Bool
+	clockOffset atomic.Int64
 	// lastCommitTime counts nanoseconds from startTime, and is 0 before the first commit.
 	lastCommitTime atomic.Int64
 }
@@ -71,7 +74,7 @@ type node struct {
 func Run(ctx context.Context, config Config, options Options) error {
 	for {
 		isIndexDamaged := false
-		err := openNode(config, options, func(n *node, listeners []net.Listener) error {
+		err := openNode(config, options, func(n *node, listeners []*api.Listener) error {
 			err := n.runTasks(ctx, listeners)
 			isIndexDamaged = errors.Is(n.ledger.Err(), ledger.ErrIndexDamaged)
 			return err
@@ -84,7 +87,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 }
 
 // openNode opens a validator's files and sockets, calls use, and closes them.
-func openNode(config Config, options Options, use func(*node, []net.Listener) error) (err error) {
+func openNode(config Config, options Options, use func(*node, []*api.Listener) error) (err error) {
 	options.setDefaults(&config)
 	genesis, err := ReadMemberGenesis(config)
 	if err != nil {
@@ -134,7 +137,7 @@ func openNode(config Config, options Options, use func(*node, []net.Listener) er
 		return err
 	}
 	if options.WrapListener != nil {
-		listeners[0] = options.WrapListener(listeners[0])
+		listeners[0].Listener = options.WrapListener(listeners[0].Listener)
 	}
 	if err := n.openTransport(); err != nil {
 		return err
@@ -152,12 +155,12 @@ func openNode(config Config, options Options, use func(*node, []net.Listener) er
 }
 
 // listenAPI returns the listeners that it opened, also with an error.
-func listenAPI(config Config, logger *slog.Logger) ([]net.Listener, error) {
+func listenAPI(config Config, logger *slog.Logger) ([]*api.Listener, error) {
 	listener, err := api.Listen(api.ListenConfig{Address: config.APIAddress, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile, Logger: logger})
 	if err != nil {
 		return nil, fmt.Errorf("api_address: %w", err)
 	}
-	listeners := []net.Listener{listener}
+	listeners := []*api.Listener{listener}
 	if config.OperatorAddress == "" {
 		return listeners, nil
 	}
@@ -224,10 +227,11 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 	n.syncer.RaiseTarget(n.initialStoredHeight)
 }
 
-func (n *node) runTasks(parent context.Context, listeners []net.Listener) error {
+func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error {
 	server, err := api.New(api.Config{
 		Ledger:     n.ledger,
 		Backend:    n,
+		WallClock:  n.options.WallClock,
 		FirmRate:   n.config.FirmRequestsPerSecond,
 		Registerer: n.metrics.registry,
 		Metrics:    promhttp.HandlerFor(n.metrics.getGatherer(), promhttp.HandlerOpts{DisableCompression: true}),

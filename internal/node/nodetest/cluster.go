@@ -137,7 +137,7 @@ func (c *Cluster) ListValidators(excluded ...protocol.ValidatorID) (ids []protoc
 
 // GetStatus returns the zero Status while the validator shows no head.
 func (c *Cluster) GetStatus(id protocol.ValidatorID) (status client.Status) {
-	_ = c.Endpoints[id].Get(context.Background(), "/v1/status", nil, &status)
+	_ = c.Endpoints[id].Get(context.Background(), "/v1/status?allow_stale=true", nil, &status)
 	return status
 }
 

@@ -1,0 +1,40 @@
+package api
+
+import "github.com/dovetail-clearing/dovetail/client"
+
+// gatePolicy says what a route does while the validator may not show its head.
+type gatePolicy uint8
+
+const (
+	gateAlways    gatePolicy = iota // answers with the gate's problem
+	gateOnAbsence                   // serves immutable data, and answers with the gate's problem instead of not_found
+	gateNever                       // shows nothing of the ledger's head
+)
+
+// updateGate sets c.gateErr and c.staleMillis. It precedes the reads of the ledger, so that a head
+// read afterwards is at least the one that opened the gate.
+func (s *Server) updateGate(c *call) {
+	c.gateErr, c.staleMillis = nil, 0
+	if !s.backend.MayShowHead() {
+		c.gateErr = newProblem(client.CodeCatchingUp, "this validator has not caught up since it started; /v1/diagnosis has details")
+		return
+	}
+	freshness := s.backend.GetFreshness()
+	if freshness.Err != nil && !c.allowsStale {
+		c.gateErr = newProblem(client.CodeUnavailable, "this validator's ledger is not current: %v; use another validator", freshness.Err)
+		return
+	}
+	if freshness.IsStalled || freshness.Err != nil {
+		c.staleMillis = max(freshness.HeadAge.Milliseconds(), 1)
+	}
+}
+
+// checkGate returns c.gateErr if the route needs an open gate for this caller.
+func (c *call) checkGate(route *route) error {
+	// A registry that is behind may hold a revoked access key, or lack a new one.
+	needsCurrentRegistry := !route.isPublic && !c.isOperator && (route.gate != gateNever || c.isPublic())
+	if route.gate == gateAlways || needsCurrentRegistry {
+		return c.gateErr
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// checkEntry makes the refusals of a submission that need no byte of its body.
+func (s *Server) checkEntry(c *call) error {
+	if c.request.ContentLength > client.MaxRequestBytes {
+		return newBodyTooLargeProblem()
+	}
+	if err := s.checkDelivery(); err != nil {
+		return err
+	}
+	// A small body may be a key revocation or the retry of a certified transfer, and costs less to
+	// decode than its request did to receive. The operator's requests may be for any firm.
+	if c.isMember && c.request.ContentLength > maxReserveBodyBytes {
+		if err := s.backend.CheckCapacity(c.firm); err != nil {
+			return convertBackendError(err)
+		}
+	}
+	return s.acquireLimit(c, func(limits *callerLimits) error {
+		if c.isMember && limits.transfers.Tokens() < 1 {
+			return newProblem(client.CodeRateLimited, "firm %d exceeds %.0f transfers per second", c.firm, float64(limits.transfers.Limit()))
+		}
+		return s.submitWorkers.checkQueue(&limits.submitQueue)
+	})
+}
+
+func (s *Server) checkDelivery() error {
+	if err := s.backend.CheckDelivery(); err != nil {
+		return newDeliveryProblem(err)
+	}
+	return nil
+}
+
+func newDeliveryProblem(cause error) *client.Problem {
+	return newProblem(client.CodeUnavailable, "this validator cannot deliver transactions: %v; use another validator", cause)
+}
+
+func convertBackendError(err error) error {
+	problem := &client.Problem{Code: client.CodeOverloaded, Detail: err.Error()}
+	if errors.Is(err, ErrFirmQuota) {
+		problem.Code = client.CodeRateLimited
+	}
+	if delayer, hasDelay := errors.AsType[RetryDelayer](err); hasDelay {
+		problem.RetryAfterMillis = max(delayer.RetryDelay().Milliseconds(), 1)
+	}
+	return problem
+}
+
+// checkCapacity refuses the candidates for which the backend has no capacity, except those whose
+// outcome needs none.
+func (b *submission) checkCapacity(candidates []candidate) []candidate {
+	refusals := make(map[protocol.FirmID]error)
+	for index := range candidates {
+		transaction := &candidates[index]
+		// Submit decides on an operation, so that a flood with a stolen payment key cannot block its revocation.
+		if transaction.Operation != nil {
+			continue
+		}
+		if refusals[transaction.Firm] == nil {
+			if err := b.server.backend.CheckCapacity(transaction.Firm); err != nil {
+				refusals[transaction.Firm] = convertBackendError(err)
+			}
+		}
+		transaction.capacityErr = refusals[transaction.Firm]
+	}
+	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
+		if transaction.capacityErr == nil || b.needsNoCapacity(transaction) {
+			return false
+		}
+		b.refuseTransaction(transaction, transaction.capacityErr)
+		return true
+	})
+}
+
+// needsNoCapacity reports whether the first transfer is expired, is pending or has a position.
+func (b *submission) needsNoCapacity(transaction candidate) bool {
+	key := transaction.EntryKey(0)
+	if b.server.backend.IsPending(key) {
+		return true
+	}
+	_, head, err := b.server.ledger.GetEntry(key)
+	return err == nil || head.Header.Timestamp > transaction.Expiry
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/api"
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+)
+
+// maxCurrentLagBlocks is the lag up to which a validator that applies blocks counts as current.
+const maxCurrentLagBlocks = 5
+
+var (
+	errNotRegistered = errors.New("none of its keys is in the registry any more, so its peers send it no blocks")
+	errCutOff        = errors.New("it receives no blocks, and cannot reach validators with over two thirds of stake, which may be certifying some")
+)
+
+// GetFreshness implements api.Backend.
+func (n *node) GetFreshness() api.Freshness {
+	header := &n.ledger.Head().Header
+	// A block that was applied a moment ago is old if it came from the disk or from catch-up.
+	consortiumTime := n.options.WallClock().Add(time.Duration(n.clockOffset.Load()))
+	timestampAge := consortiumTime.Sub(time.UnixMilli(int64(header.Timestamp + consensus.MaxClockSkew)))
+	freshness := api.Freshness{HeadAge: max(n.getBlockAge(), timestampAge)}
+	freshness.IsStalled = freshness.HeadAge > n.getStallTime()
+	lagBlocks := max(n.syncer.GetTarget(), header.Height) - header.Height
+	freshness.IsBehind = lagBlocks > 0
+	switch {
+	case n.membership.Load().hasLeft:
+		freshness.Err = errNotRegistered
+	case lagBlocks > maxCurrentLagBlocks:
+		freshness.Err = fmt.Errorf("it is %d blocks behind, above the limit of %d", lagBlocks, maxCurrentLagBlocks)
+	case n.isStalled() && n.isCutOff.Load():
+		freshness.Err = errCutOff
+	}
+	return freshness
+}
+
+// CheckDelivery implements api.Backend.
+func (n *node) CheckDelivery() error { return n.GetFreshness().Err }
