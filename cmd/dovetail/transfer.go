@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/big"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,10 +47,7 @@ func runWithClient(connection *cli.Connection, run func(context.Context, *cobra.
 
 // formatMoney returns an amount in both units, such as "12.50 USD (1250 minor units)".
 func formatMoney(amount protocol.Amount, currency protocol.Currency) string {
-	if major := paymentcsv.FormatMajor(amount, currency); major != "" {
-		return fmt.Sprintf("%s %s (%d minor units)", major, currency, amount)
-	}
-	return fmt.Sprintf("%d minor units of %s", amount, currency)
+	return paymentcsv.FormatMoney(big.NewInt(int64(amount)), currency)
 }
 
 func addFirmFlag(command *cobra.Command, firm *protocol.FirmID, usage string) {

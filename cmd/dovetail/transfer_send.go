@@ -12,11 +12,13 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/paymentrun"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
 	exitOutcomeUnknown = 5
+	exitAlreadyPaid    = 6
 	defaultSendTimeout = time.Minute
 )
 
@@ -28,8 +30,9 @@ type sendOptions struct {
 
 	id, from, to, currency, amount, amountMajor, reference string
 
-	file, batchName, resultsFile, batchDirectory string
-	maxNewRows                                   int
+	file, resultsFile string
+	fileOptions       paymentcsv.Options
+	runOptions        paymentrun.Options
 }
 
 func newTransferSendCommand() *cobra.Command {
@@ -41,16 +44,16 @@ func newTransferSendCommand() *cobra.Command {
 
 An ID moves money at most once, so repeating a command with the same --id, or the same file, is safe.
 
-A file has the columns id (a UUID), debit_account, credit_account, currency, amount (minor units) or
-amount_major, and optionally reference. Without an id column, --batch names the payment run and the IDs
-are derived from it and from each row's accounts, currency and amount. An edited or added row is then a
-new payment, which a later run sends only with --new-rows. Every row is checked before any is sent.
+A file has the columns debit_account, credit_account, currency, amount_major (12.50) or amount_minor
+(1250), and optionally id and reference. Unless each id is a UUID, --batch names the payment run.
+Every row is checked, and compared with the payments of earlier runs, before any is sent.
 Rows settle in no particular order.
 
 Without --timeout, one transfer is given a minute, and a file as long as it makes progress.
 
 Exit status: 0 if everything settled; 1 if nothing was sent; 4 if a transfer was rejected, refused or
-expired; 5 if an outcome is unknown, in which case run the same command again.`,
+expired; 5 if an outcome is unknown, in which case run the same command again; 6 if earlier runs had
+already paid every row of the file, so that this run paid nothing.`,
 		Example: `  dovetail transfer send --devnet devnet --from F0-1 --to F1-1 --currency USD --amount 1250
 
   dovetail transfer send --node https://validator.example:7400 --genesis genesis.json \
@@ -66,6 +69,8 @@ expired; 5 if an outcome is unknown, in which case run the same command again.`,
 				return fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, options.decimalSeparator)
 			case options.expiry <= 0:
 				return fmt.Errorf("--expiry is %s, expected more than 0", options.expiry)
+			case command.Flags().Changed("control-count") && options.fileOptions.ControlCount <= 0:
+				return fmt.Errorf("--control-count is %d, expected more than 0", options.fileOptions.ControlCount)
 			case command.Flags().Changed("file"):
 				return options.sendFile(command)
 			}
@@ -83,20 +88,25 @@ expired; 5 if an outcome is unknown, in which case run the same command again.`,
 	flags.StringVar(&options.reference, "reference", "", "`text` for the payee; every validator can read it")
 	flags.StringVar(&options.id, "id", "", "`UUID` that makes a retry safe (default: a new random one)")
 	flags.StringVar(&options.file, "file", "", "CSV `file` of transfers")
-	flags.StringVar(&options.batchName, "batch", "", "`name` of this payment run, for a file with no id column; a new name pays again")
-	flags.IntVar(&options.maxNewRows, "new-rows", 0, "confirm that up to this `number` of rows, edited or added since an earlier run of --batch, are new payments")
-	flags.StringVar(&options.batchDirectory, "batch-dir", "", "`directory` that records the IDs of each --batch (default: dovetail/batches in the user's configuration directory)")
+	flags.StringVar(&options.fileOptions.BatchName, "batch", "", "`name` of this payment run, for a file without UUIDs; a new name pays again")
+	flags.IntVar(&options.runOptions.MaxNewRows, "new-rows", 0, "confirm that up to this `number` of rows, edited or added since an earlier run of --batch, are new payments")
+	flags.StringVar(&options.runOptions.RecordDirectory, "batch-dir", "", "`directory` that records the IDs of each --batch (default: dovetail/batches in the user's configuration directory)")
+	flags.BoolVar(&options.runOptions.ShouldRetryRejected, "retry-rejected", false, "send the rows that an earlier run got rejected again, such as after insufficient_funds")
+	flags.StringVar(&options.fileOptions.Encoding, "encoding", "utf-8", "`name` of the file's character encoding, such as windows-1252")
+	flags.StringArrayVar(&options.fileOptions.IgnoredColumns, "ignore-column", nil, "`name` of a column that has no effect on the payments; repeat it for others")
+	flags.IntVar(&options.fileOptions.ControlCount, "control-count", 0, "expected `number` of rows")
+	flags.StringArrayVar(&options.fileOptions.ControlTotals, "control-total", nil, "expected `sum` in the unit of the amount column; for several currencies, repeat it as USD=1250.00")
 	flags.StringVar(&options.resultsFile, "results", "", "`file` for one result for each row (default: standard output)")
 	flags.StringVar(&options.decimalSeparator, "decimal-separator", "", "`character` before the decimals, \".\" or \",\"; needed only for amounts such as 1,234")
 	flags.DurationVar(&options.expiry, "expiry", client.DefaultExpiry, "time after which a signed transfer can no longer settle")
-	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the input and show what would be sent, without a key or a validator")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the input and show what would be sent, without a key; given a validator, also check a file against earlier runs and balances")
 	command.MarkFlagsOneRequired("file", "from")
 	command.MarkFlagsRequiredTogether("from", "to", "currency")
 	command.MarkFlagsMutuallyExclusive("amount", "amount-major", "file")
 	for _, name := range []string{"from", "reference", "id"} {
 		command.MarkFlagsMutuallyExclusive(name, "file")
 	}
-	for _, name := range []string{"batch", "results", "new-rows", "batch-dir"} {
+	for _, name := range []string{"batch", "results", "new-rows", "batch-dir", "retry-rejected", "encoding", "ignore-column", "control-count", "control-total"} {
 		command.MarkFlagsMutuallyExclusive(name, "from")
 	}
 	return command

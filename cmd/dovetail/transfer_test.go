@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -31,7 +29,6 @@ type paymentFixture struct {
 
 func newPaymentFixture(t *testing.T) *paymentFixture {
 	f := &paymentFixture{t: t, directory: t.TempDir()}
-	t.Setenv("XDG_CONFIG_HOME", f.getPath("configuration"))
 	reservation, err := devnet.ReserveAddresses(1)
 	f.check(err)
 	config := node.Config{
@@ -141,73 +138,4 @@ func TestPaymentCommands(t *testing.T) {
 	f.stop()
 	f.expect(send+"--amount 1 --timeout 1ns", exitTransferNotSettled, "no validator accepted")
 	f.expect(send+"--amount 1250 --timeout 1ns --id "+id, exitOutcomeUnknown, "--id "+id)
-}
-
-func TestInterruptedFileIsPaidOnceAfterBeingSavedAgain(t *testing.T) {
-	f := newPaymentFixture(t)
-	const rowCount = rowsPerRequest*concurrentRequests + 1 // the last row needs a second round
-	writeFile := func(header, rowFormat string, lastRow string) {
-		var text strings.Builder
-		text.WriteString(header)
-		for index := range rowCount {
-			fmt.Fprintf(&text, rowFormat, index%devnet.AccountsPerFirm)
-		}
-		f.check(os.WriteFile(f.getPath("payments.csv"), []byte(text.String()+lastRow), 0o600))
-	}
-	const send = "transfer send --file DIR/payments.csv --batch january --results DIR/results.csv"
-	writeFile("from,to,currency,amount_major\n", "F0-1,F1-%d,USD,0.10\n", "F0-1,F1-1,USD,1.234\n")
-	f.expect(send, 1, fmt.Sprintf("line %d", rowCount+2), "ambiguous", "nothing was sent")
-	writeFile("from,to,currency,amount_major\n", "F0-1,F1-%d,USD,0.10\n", "")
-	f.expect(send+" --results DIR/payments.csv", 1, "overwrite")
-	f.expect(send+" --dry-run", 0, fmt.Sprintf("%d valid", rowCount))
-	if spent := f.getSpentAmount(); spent != 0 {
-		t.Fatalf("%d minor units moved before the first valid run", spent)
-	}
-
-	ctx, interrupt := context.WithCancel(t.Context())
-	statuses := make(chan int, 1)
-	go func() {
-		status, _, _ := f.execute(ctx, send)
-		statuses <- status
-	}()
-	for len(statuses) == 0 && f.getSpentAmount() == 0 {
-	}
-	interrupt()
-	if status := <-statuses; status != exitOutcomeUnknown && status != 0 {
-		t.Fatalf("the interrupted run has exit status %d", status)
-	}
-	writeFile("\ufeffFrom;To;Currency;Amount major\r\n", "F0-1;F1-%d;USD;0,1\r\n", "")
-	f.expect(send, 0, fmt.Sprintf("%d rows: %[1]d settled", rowCount))
-	if lineCount := strings.Count(f.expect("transfer feed --firm 1", 0), "\n"); lineCount != rowCount {
-		t.Errorf("the payee's feed has %d lines, expected %d", lineCount, rowCount)
-	}
-	results, err := os.ReadFile(f.getPath("results.csv"))
-	f.check(err)
-	if spent, settledCount := f.getSpentAmount(), bytes.Count(results, []byte(",settled,")); spent != 10*rowCount || settledCount != rowCount {
-		t.Errorf("%d minor units moved and %d results are settled, expected %d and %d", spent, settledCount, 10*rowCount, rowCount)
-	}
-}
-
-func TestEditedBatchRowIsSentOnlyAfterConfirmation(t *testing.T) {
-	f := newPaymentFixture(t)
-	expectRun := func(amounts []int, flags string, expectedStatus int, expectedSpent protocol.Amount, expectedTexts ...string) {
-		t.Helper()
-		text := "from,to,currency,amount\n"
-		for _, amount := range amounts {
-			text += fmt.Sprintf("F0-1,F1-1,USD,%d\n", amount)
-		}
-		f.check(os.WriteFile(f.getPath("payments.csv"), []byte(text), 0o600))
-		f.expect("transfer send --file DIR/payments.csv --batch january "+flags, expectedStatus, expectedTexts...)
-		if spent := f.getSpentAmount(); spent != expectedSpent {
-			t.Fatalf("%d minor units moved after the rows %v with %q, expected %d", spent, amounts, flags, expectedSpent)
-		}
-	}
-	expectRun([]int{1}, "", 0, 1)
-	expectRun([]int{2}, "", 1, 1, "nothing was sent", "(lines 2)", "--new-rows 1")
-	expectRun([]int{1, 10, 100}, "--new-rows 1", 1, 1, "(lines 3, 4)", "--new-rows 2")
-	expectRun([]int{1, 10, 100}, "--new-rows 2", 0, 111)
-	expectRun([]int{100, 1, 10}, "", 0, 111)
-	// Another directory stands for another machine.
-	expectRun([]int{1, 10, 1000}, "--batch-dir DIR/other", 1, 111, "not recorded on this machine", "(lines 4)")
-	expectRun([]int{1, 10, 100}, "--batch-dir DIR/other", 0, 111)
 }

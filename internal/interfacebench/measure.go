@@ -165,7 +165,7 @@ func (m *measurement) submitTransfer(ctx context.Context, httpClient *http.Clien
 }
 
 func (m *measurement) writePaymentFile() error {
-	text := []byte("from,to,currency,amount\n")
+	text := []byte("from,to,currency,amount_minor\n")
 	for range fileRowCount {
 		text = fmt.Appendf(text, "F1-%d,F2-%d,USD,1\n", m.random.IntN(accountsPerFirm), m.random.IntN(accountsPerFirm))
 	}

@@ -3,35 +3,22 @@
 package paymentcsv
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
 
-	"golang.org/x/text/currency"
+	"github.com/bojanz/currency"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// exponentExceptions lists the ISO 4217 currencies whose minor unit is not a hundredth. The rounding
-// data of x/text describes cash use instead, and differs from ISO 4217 for IDR, IQD and others.
-var exponentExceptions = map[int]string{
-	0: "BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF",
-	3: "BHD IQD JOD KWD LYD OMR TND",
-	4: "CLF UYW",
-}
-
-// GetExponent returns the number of decimal places of a currency's minor unit, if ISO 4217 defines one.
+// GetExponent returns the number of decimal places of a currency's minor unit, if the current ISO 4217 list defines one.
 func GetExponent(unit protocol.Currency) (exponent int, isKnown bool) {
-	code := unit.String()
-	for exponent, codes := range exponentExceptions {
-		if strings.Contains(codes, code) {
-			return exponent, true
-		}
-	}
-	_, err := currency.ParseISO(code)
-	return 2, err == nil && (code[0] != 'X' || code == "XCD") // the other X codes are metals and units of account
+	digits, isKnown := currency.GetDigits(unit.String())
+	return int(digits), isKnown
 }
 
 // FormatMajor returns amount in major units, such as "-12.50", or "" if the exponent is unknown.
@@ -64,6 +51,7 @@ var (
 	commaPattern      = compileNumberPattern(",", `\.`)
 	scientificPattern = regexp.MustCompile(`^[0-9.,]+[eE][+-]?[0-9]+$`)
 	spaceReplacer     = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\u2009", " ", "’", "'")
+	groupRemover      = strings.NewReplacer(",", "", ".", "", " ", "", "'", "")
 )
 
 func compileNumberPattern(decimalSeparator, groupSeparator string) *regexp.Regexp {
@@ -74,10 +62,20 @@ func compileNumberPattern(decimalSeparator, groupSeparator string) *regexp.Regex
 	return regexp.MustCompile("^(" + integers + ")(?:" + decimalSeparator + "([0-9]+))?$")
 }
 
+// isDigits reports whether text has no character other than ASCII digits.
+func isDigits(text string) bool { return strings.Trim(text, "0123456789") == "" }
+
 // splitNumber returns the digits before and after the decimal separator.
 func splitNumber(text, decimalSeparator string) (integer, fraction string, err error) {
-	if strings.Trim(text, "0123456789") == "" {
+	if isDigits(text) {
 		return text, "", nil
+	}
+	// The usual form needs no pattern: one or two digits after a separator cannot be a group.
+	if index := strings.LastIndexAny(text, cmp.Or(decimalSeparator, ".,")); index >= 0 {
+		integer, fraction = text[:index], text[index+1:]
+		if len(fraction) >= 1 && len(fraction) <= 2 && isDigits(integer+fraction) {
+			return integer, fraction, nil
+		}
 	}
 	var match []string
 	if decimalSeparator != "," {
@@ -99,7 +97,7 @@ func splitNumber(text, decimalSeparator string) (integer, fraction string, err e
 	case match == nil:
 		return "", "", errors.New("is not a plain number; remove any symbol or text")
 	}
-	return strings.NewReplacer(",", "", ".", "", " ", "", "'", "").Replace(match[1]), match[2], nil
+	return groupRemover.Replace(match[1]), match[2], nil
 }
 
 // ParseAmount returns text as a positive number of minor units of unit. It never rounds or guesses.
@@ -125,7 +123,7 @@ func parseMinorUnits(text string, unit protocol.Currency, format AmountFormat) (
 	if format.IsMajor {
 		exponent, isKnown := GetExponent(unit)
 		if !isKnown {
-			return 0, fmt.Errorf("is in major units, but %s has no known ISO 4217 minor unit; give minor units in amount", unit)
+			return 0, fmt.Errorf("is in major units, but %s has no known ISO 4217 minor unit; give minor units in the column amount_minor or the flag --amount", unit)
 		}
 		if fraction = strings.TrimRight(fraction, "0"); len(fraction) > exponent {
 			return 0, fmt.Errorf("is fractional: %s has %d decimal places", unit, exponent)

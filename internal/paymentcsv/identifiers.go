@@ -2,34 +2,133 @@ package paymentcsv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-// deriveIDs gives each row an ID that survives saving the file in a spreadsheet: the hash of batchName,
-// the parsed accounts, currency and amount, and a counter among the rows that share those.
-//
-// The file's bytes and the row order take no part. Neither does the reference, which a spreadsheet may
-// rewrite ("007" to "7"): a changed reference then gives id_conflict instead of a second payment. It only
-// orders the counter, so that sorting the file does not exchange the IDs of two rows.
-func deriveIDs(rows []Row, batchName string) {
-	transfers := make([]*protocol.Transfer, len(rows))
-	for index := range rows {
-		transfers[index] = &rows[index].Transfer
+const (
+	maxKeyBytes = 256
+	// alternativeSampleRows rows from the start of a file, and as many spread over it, give ListAlternativeIDs its result.
+	alternativeSampleRows = 2048
+)
+
+// A change to any derivation in this file would pay earlier files again.
+func deriveID(tag string, parts ...[]byte) protocol.TransferID {
+	digest := protocol.Network{}.Digest(tag, parts...)
+	id := protocol.TransferID(digest[:16])
+	// The version and variant bits of a UETR.
+	id[6] = id[6]&0x0f | 0x40
+	id[8] = id[8]&0x3f | 0x80
+	return id
+}
+
+// DeriveSlotID returns the ID of payment number counter among those of a batch that have the accounts, currency and amount of
+// transfer. The reference takes no part, so the rows find their earlier payments even after a spreadsheet rewrote it.
+func DeriveSlotID(batchName string, transfer *protocol.Transfer, counter int) protocol.TransferID {
+	fields := codec.Encode(&protocol.Transfer{Debit: transfer.Debit, Credit: transfer.Credit, Currency: transfer.Currency, Amount: transfer.Amount})
+	return deriveID("payment-file-id", fields, binary.BigEndian.AppendUint32(nil, uint32(counter)), []byte(batchName))
+}
+
+// DeriveRetryID returns the ID of the attempt that follows the certified rejection of rejectedID.
+func DeriveRetryID(rejectedID protocol.TransferID) protocol.TransferID {
+	return deriveID("payment-file-retry", rejectedID[:])
+}
+
+// assignSlotIDs sets Groups, and the ID that each row has in the first run of its batch.
+func (f *File) assignSlotIDs() {
+	type groupKey struct {
+		debit, credit protocol.AccountID
+		currency      protocol.Currency
+		amount        protocol.Amount
 	}
-	slices.SortStableFunc(transfers, func(left, right *protocol.Transfer) int { return bytes.Compare(left.Reference, right.Reference) })
-	counters := make(map[string]uint32, len(rows))
-	for _, transfer := range transfers {
-		fields := codec.Encode(&protocol.Transfer{Debit: transfer.Debit, Credit: transfer.Credit, Currency: transfer.Currency, Amount: transfer.Amount})
-		counter := counters[string(fields)]
-		counters[string(fields)]++
-		digest := protocol.Network{}.Digest("payment-file-id", fields, binary.BigEndian.AppendUint32(nil, counter), []byte(batchName))
-		transfer.ID = protocol.TransferID(digest[:16])
-		// The version and variant bits of a UETR.
-		transfer.ID[6] = transfer.ID[6]&0x0f | 0x40
-		transfer.ID[8] = transfer.ID[8]&0x3f | 0x80
+	groupIndexes := make(map[groupKey]int, len(f.Rows))
+	for index := range f.Rows {
+		transfer := &f.Rows[index].Transfer
+		key := groupKey{transfer.Debit, transfer.Credit, transfer.Currency, transfer.Amount}
+		if groupIndex, exists := groupIndexes[key]; exists {
+			f.Groups[groupIndex] = append(f.Groups[groupIndex], index)
+		} else {
+			groupIndexes[key] = len(f.Groups)
+			f.Groups = append(f.Groups, []int{index})
+		}
 	}
+	parallel.Run(len(f.Groups), func(groupIndex int) {
+		group := f.Groups[groupIndex]
+		slices.SortFunc(group, func(left, right int) int {
+			return cmp.Or(bytes.Compare(f.Rows[left].Transfer.Reference, f.Rows[right].Transfer.Reference), left-right)
+		})
+		for counter, index := range group {
+			transfer := &f.Rows[index].Transfer
+			transfer.ID = DeriveSlotID(f.BatchName, transfer, counter)
+		}
+	})
+}
+
+// ListAlternativeIDs returns, for a sample of rows, the IDs that the batch has if it was run with another header: without
+// the id column, or with the amounts in the other unit. If one of them is settled, the file's own IDs would pay again.
+func (f *File) ListAlternativeIDs() (ids []protocol.TransferID) {
+	if f.BatchName == "" {
+		return nil
+	}
+	for index := 0; index < len(f.Rows); index++ {
+		transfer := f.Rows[index].Transfer
+		if f.Groups == nil {
+			ids = append(ids, DeriveSlotID(f.BatchName, &transfer, 0))
+		}
+		exponent, _ := GetExponent(transfer.Currency)
+		if scale := protocol.Amount(math.Pow10(exponent)); !f.hasMajorUnits {
+			transfer.Amount *= scale
+		} else if transfer.Amount%scale == 0 {
+			transfer.Amount /= scale
+		}
+		if transfer.Amount != f.Rows[index].Transfer.Amount {
+			ids = append(ids, DeriveSlotID(f.BatchName, &transfer, 0))
+		}
+		if index >= alternativeSampleRows {
+			index += len(f.Rows) / alternativeSampleRows
+		}
+	}
+	slices.SortFunc(ids, func(left, right protocol.TransferID) int { return bytes.Compare(left[:], right[:]) })
+	return slices.Compact(ids)
+}
+
+// convertibleKeyPattern matches text that a spreadsheet may convert to a number, a date or a time.
+var convertibleKeyPattern = regexp.MustCompile(`^(?:[^\pL]*|[0-9.,]+e[+-]?[0-9]+|[^\pL]*(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(?:uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[^\pL]*)$`)
+
+// parseID returns the UUID in text, or else the ID that the batch derives from text as a key.
+func (p *parser) parseID(text string) (id protocol.TransferID, err error) {
+	if id.UnmarshalText([]byte(strings.Trim(text, "{}"))) == nil && id != (protocol.TransferID{}) {
+		return id, nil
+	}
+	key := strings.ToLower(text)
+	isNumber := isDigits(key)
+	if isNumber {
+		key = strings.TrimLeft(key, "0")
+	}
+	switch {
+	case text == "":
+		return id, errors.New("id is empty")
+	case p.hasEndToEndIDs:
+		return id, fmt.Errorf("the end-to-end ID %.40q is not a UUID, so it cannot reach the payee as the transfer's ID; rename the column to reference to send it, or to id to identify the row only", text)
+	case p.options.BatchName == "":
+		return id, fmt.Errorf("id %.40q is not a UUID other than zero; name the payment run with --batch to use other ids", text)
+	case len(text) > maxKeyBytes:
+		return id, fmt.Errorf("id has %d bytes, above the limit of %d", len(text), maxKeyBytes)
+	case strings.ContainsRune(text, utf8.RuneError):
+		return id, newEncodingError("id")
+	case isNumber && len(key) > maxSpreadsheetDigits, !isNumber && convertibleKeyPattern.MatchString(key):
+		return id, fmt.Errorf("a spreadsheet could convert id %.40q to another number or a date, which would pay the row again; give the ids a prefix such as P-", text)
+	}
+	return deriveID("payment-file-key", binary.BigEndian.AppendUint32(nil, uint32(len(key))), []byte(key), []byte(p.options.BatchName)), nil
 }

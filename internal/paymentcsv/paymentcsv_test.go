@@ -25,6 +25,8 @@ func TestParseAmount(t *testing.T) {
 		{"9223372036854775807", "USD", minor, "9223372036854775807"},
 		{"12.5", "USD", major, "1250"}, {"12,50", "EUR", major, "1250"}, {"1,234.50", "USD", major, "123450"}, {"1.234,50", "EUR", major, "123450"},
 		{".5", "USD", major, "50"}, {"0.500", "KWD", major, "500"}, {"1234.000", "JPY", major, "1234"}, {"7", "IDR", major, "700"},
+		{"1.50", "MRU", major, "150"}, {"1.50", "VES", major, "150"}, {"1.50", "ZWG", major, "150"}, {"1.50", "XCG", major, "150"}, {"1.5", "IQD", major, "1500"},
+		{"5", "ITL", major, "no known ISO 4217"},
 		{"1,234", "KWD", AmountFormat{true, ","}, "1234"}, {"1,234", "KWD", AmountFormat{true, "."}, "1234000"},
 		{"1,234", "USD", minor, "ambiguous"}, {"1.234", "USD", major, "ambiguous"}, {"1.000", "KWD", major, "ambiguous"},
 		{"1.5", "USD", minor, "fractional"}, {"12.00", "USD", minor, "fractional"}, {"0.001", "USD", major, "fractional"}, {"1.5", "JPY", major, "fractional"},
@@ -92,8 +94,8 @@ func TestSpreadsheetFormsGiveTheSameTransfersAndIDs(t *testing.T) {
 		"UTF-16":           utf16,
 		"title and blanks": "Payments \"January\",,,,\n\n" + cleanFile + ",,,,\n\n",
 		"German, re-sorted": "sep=;\nReference;Note;Amount (major);Currency;Credit Account;Debit Account\n;x;3;eur;f2-9;F0-2\n" +
-			"007;;1.234,5;EUR;F1-1;F0-1\nMüller, invoice 7;;1 234,50; EUR ;F1-1;F0-1",
-		"minor units and tabs": "from\tto\tcurrency\tamount\treference\nF0-1\tF1-1\tEUR\t123450\tMüller, invoice 7\nF0-1\tF1-1\tEUR\t123450\t007\nF0-2\tF2-9\tEUR\t300\n",
+			"007;;1.234,5;EUR;F1-1;F0-1\nMüller, invoice 7;;1 234,50; EUR ;F1-1;F0-1\n;Total;2.472,00\n",
+		"minor units and tabs": "from\tto\tcurrency\tamount_minor\treference\nF0-1\tF1-1\tEUR\t123450\tMüller, invoice 7\nF0-1\tF1-1\tEUR\t123450\t007\nF0-2\tF2-9\tEUR\t300\n",
 	} {
 		if actual := readTransfers(t, text, "run"); !maps.Equal(actual, expected) {
 			t.Errorf("%s: transfers are %v, expected %v", name, actual, expected)
@@ -122,12 +124,12 @@ func TestEveryBadRowIsReportedByLine(t *testing.T) {
 		{id(4) + ",F0-1,F0-1,USD,5,", "are the same"},
 		{id(5) + ",F3-1,F1-1,USD,5,", "signed by one firm"},
 		{id(6) + ",F0-1,F1-1,US,5,", "three uppercase letters"},
-		{id(7) + ",F0-1,F1-1,USD,5,M\xfcller", "not valid UTF-8"},
+		{id(7) + ",F0-1,F1-1,USD,5,M\xfcller", "--encoding windows-1252"},
 		{id(8) + ",F0-1,F1-1,USD,5," + strings.Repeat("x", protocol.MaxReferenceBytes+1), "above the limit"},
 		{id(9) + `,F0-1,F1-1,USD,5,6" pipe`, "bare"},
-		{"Total,,,,50,", "debit_account"},
+		{"Subtotal,,,,50,", "debit_account"},
 	}
-	text := "Title\nid,debit_account,credit_account,currency,amount,reference\n"
+	text := "Title\nid,debit_account,credit_account,currency,amount_minor,reference\n"
 	for _, row := range rows {
 		text += row.text + "\n"
 	}
@@ -147,13 +149,12 @@ func TestUnusableFilesNameTheCause(t *testing.T) {
 	for _, test := range []struct{ text, batchName, expected string }{
 		{"", "run", "no header"},
 		{cleanFile, "", "--batch"},
-		{"id," + cleanFile, "run", "no effect"},
-		{"amount," + cleanFile, "run", "exactly one"},
+		{"amount," + cleanFile, "run", "both give the amount"},
 		{"From," + cleanFile, "run", "both give debit_account"},
 		{"F0-1,F1-1,EUR,1,\n" + cleanFile, "run", "above the header"},
 		{"from,to,amount\n", "run", "no currency"},
-		{"from,to,currency,amount\n", "run", "no row"},
-		{"from,to,currency,amount\nF0-1,F1-1,USD,1234567890123456\n", "run", "more than 15 digits"},
+		{"from,to,currency,amount_minor\n", "run", "no row"},
+		{"from,to,currency,amount_minor\nF0-1,F1-1,USD,1234567890123456\n", "run", "more than 15 digits"},
 	} {
 		if _, err := Read(strings.NewReader(test.text), Options{BatchName: test.batchName}); !strings.Contains(fmt.Sprint(err), test.expected) {
 			t.Errorf("Read(%q) returned %v, expected an error with %q", test.text, err, test.expected)
@@ -173,7 +174,7 @@ func TestReferencesCannotBecomeFormulas(t *testing.T) {
 
 func FuzzRead(f *testing.F) {
 	f.Add(cleanFile, "run")
-	f.Add("sep=;\r\nid;from;to;currency;amount\r\n6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa;F0-1;F1-1;USD;\"1 234\"\r\n", "")
+	f.Add("sep=;\r\nid;from;to;currency;amount_minor\r\n6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa;F0-1;F1-1;USD;\"1 234\"\r\n", "")
 	f.Fuzz(func(t *testing.T, text, batchName string) {
 		file, err := Read(strings.NewReader(text), Options{BatchName: batchName})
 		if err != nil {

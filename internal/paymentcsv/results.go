@@ -1,43 +1,107 @@
 package paymentcsv
 
 import (
+	"bufio"
 	"encoding/csv"
+	"encoding/json"
 	"io"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// StatusValid is the status of a row in a dry run.
+// StatusValid is the status of a row that a dry run would send.
 const StatusValid client.TransferStatus = "valid"
 
 // Result is the outcome of one row.
 type Result struct {
-	Line int `json:"line"`
-	protocol.Transfer
 	Status client.TransferStatus `json:"status"`
-	// Code is the result of a row with a position, or the code of a refusal.
+	// Code is the result of a rejected row, or the code of a refusal.
 	Code     string            `json:"code,omitzero"`
 	Position protocol.Position `json:"position,omitzero"`
 	Detail   string            `json:"detail,omitzero"`
+	// IsEarlier is true if the row had Position before this run sent anything.
+	IsEarlier bool `json:"-"`
 }
 
-// WriteResults writes a header and one row for each result.
-func WriteResults(output io.Writer, results []Result) error {
-	writer := csv.NewWriter(output)
-	// Error returns the first write error.
-	_ = writer.Write([]string{"line", "id", "debit_account", "credit_account", "currency", "amount", "status", "code", "height", "index", "detail"})
+// formatRun returns the run that gave the row its position: "this", "earlier", or "" without a position.
+func (r *Result) formatRun() string {
+	switch {
+	case r.IsEarlier:
+		return "earlier"
+	case r.Position.Height != 0:
+		return "this"
+	}
+	return ""
+}
+
+var resultColumns = []string{"line", "id", "debit_account", "credit_account", "currency", "amount", "status", "code", "height", "index", "detail", "run", "reference"}
+
+// listResultColumns returns resultColumns and then CopiedColumns, renamed where a name is empty or repeated.
+func (f *File) listResultColumns() []string {
+	names := slices.Clone(resultColumns)
+	for index, name := range f.CopiedColumns {
+		if name = strings.TrimSpace(name); name == "" {
+			name = "column_" + strconv.Itoa(index+1)
+		}
+		for slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(other, name) }) {
+			name = "input_" + name
+		}
+		names = append(names, name)
+	}
+	return names
+}
+
+// WriteResults writes a header and one CSV row for each element of results, which is parallel to Rows.
+func (f *File) WriteResults(output io.Writer, results []Result) error {
+	writer := csv.NewWriter(bufio.NewWriterSize(output, 1<<16))
+	cells := appendEscaped(nil, f.listResultColumns()...)
+	_ = writer.Write(cells) // Error returns the first write error
 	for index := range results {
-		result := &results[index]
+		row, result := &f.Rows[index], &results[index]
 		var height, positionIndex string
 		if result.Position.Height != 0 {
 			height, positionIndex = formatInteger(result.Position.Height), formatInteger(result.Position.Index)
 		}
-		_ = writer.Write([]string{
-			formatInteger(result.Line), result.ID.String(), result.Debit.String(), result.Credit.String(), result.Currency.String(),
-			formatInteger(result.Amount), string(result.Status), EscapeText(result.Code), height, positionIndex, EscapeText(result.Detail),
-		})
+		transfer := &row.Transfer
+		cells = append(cells[:0], formatInteger(row.Line), transfer.ID.String(), transfer.Debit.String(), transfer.Credit.String(),
+			transfer.Currency.String(), formatInteger(transfer.Amount), string(result.Status))
+		cells = appendEscaped(cells, result.Code, height, positionIndex, result.Detail, result.formatRun(), string(transfer.Reference))
+		cells = appendEscaped(cells, row.CopiedCells...)
+		_ = writer.Write(cells)
 	}
 	writer.Flush()
 	return writer.Error()
+}
+
+func appendEscaped(cells []string, texts ...string) []string {
+	for _, text := range texts {
+		cells = append(cells, EscapeText(text))
+	}
+	return cells
+}
+
+// WriteJSONResults is WriteResults with one JSON object on each line.
+func (f *File) WriteJSONResults(output io.Writer, results []Result) error {
+	buffered := bufio.NewWriterSize(output, 1<<16)
+	encoder := json.NewEncoder(buffered)
+	names := f.listResultColumns()[len(resultColumns):]
+	columns := make(map[string]string, len(names))
+	for index := range results {
+		row := &f.Rows[index]
+		for cellIndex, name := range names {
+			columns[name] = row.CopiedCells[cellIndex]
+		}
+		_ = encoder.Encode(struct { // Flush returns the error
+			Line int `json:"line"`
+			*protocol.Transfer
+			*Result
+			Run     string            `json:"run,omitzero"`
+			Columns map[string]string `json:"columns,omitempty"`
+		}{row.Line, &row.Transfer, &results[index], results[index].formatRun(), columns})
+	}
+	return buffered.Flush()
 }

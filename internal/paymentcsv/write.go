@@ -7,6 +7,7 @@ import (
 	"io"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -20,12 +21,19 @@ func FormatTime(timestamp protocol.Time) string {
 	return time.UnixMilli(int64(timestamp)).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
+const formulaCharacters = "-=+@＝＋－＠"
+
 // formulaPattern matches the start of a formula at the start of a cell, or after a character at which
 // a spreadsheet in another locale would split the cell.
-var formulaPattern = regexp.MustCompile(`(^|[;,])([\s"\pZ]*[=+\-@＝＋－＠])`)
+var formulaPattern = regexp.MustCompile(`(^|[;,])([\s"\pZ]*[` + formulaCharacters + `])`)
 
 // EscapeText inserts an apostrophe wherever a spreadsheet could take text for a formula.
-func EscapeText(text string) string { return formulaPattern.ReplaceAllString(text, "$1'$2") }
+func EscapeText(text string) string {
+	if !strings.ContainsAny(text, formulaCharacters) {
+		return text
+	}
+	return formulaPattern.ReplaceAllString(text, "$1'$2")
+}
 
 // IsPrintable reports whether reference is UTF-8 without control characters.
 func IsPrintable(reference []byte) bool {

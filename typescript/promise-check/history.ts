@@ -130,7 +130,7 @@ export interface Entry {
 }
 
 export type FileRow = Omit<Transfer, 'id'> & { id?: string };
-export type RowResult = Transfer & { line: number; status: string; code?: string; position?: Position };
+export type RowResult = Transfer & { line: number; status: string; code?: string; position?: Position; run?: string };
 
 /** One process of `dovetail transfer send --file`. */
 export interface FileRun {

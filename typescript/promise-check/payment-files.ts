@@ -10,8 +10,8 @@ import { getTimeMs, type FileRow, type FileRun, type PaymentFile, type RowResult
 import { Random } from './random.js';
 import { ACTIVE_ACCOUNTS_PER_FIRM } from './workload.js';
 
-/** The command sends 500 rows in one request, so a kill can fall between two requests of the larger file. */
-const ROW_COUNTS = [40, 40, 600];
+/** One signature covers at most 1,024 rows, so each order of the larger file puts its rows in other transactions. */
+const ROW_COUNTS = [40, 40, 40, 40, 1_100];
 const INTERRUPTED_RUN_COUNT = 2;
 const MAX_SIGNAL_DELAY_MS = 400;
 const RUN_INTERVAL_MS = 1_000;
@@ -83,12 +83,13 @@ export class FilePayer {
     const hasIds = rows[0]?.id !== undefined;
     const path = join(directory, 'payments.csv');
     const lines = rows.map((row) => [row.debit_account, row.credit_account, row.currency, row.amount, name, ...(hasIds ? [row.id] : [])].join());
-    writeFileSync(path, [`debit_account,credit_account,currency,amount,reference${hasIds ? ',id' : ''}`, ...lines, ''].join('\n'));
+    writeFileSync(path, [`debit_account,credit_account,currency,amount_minor,reference${hasIds ? ',id' : ''}`, ...lines, ''].join('\n'));
     const args = [
       ...['transfer', 'send', '--json', '--file', path, '--expiry', `${EXPIRY_MS}ms`, ...flags],
       ...['--genesis', join(directory, 'genesis.json'), '--key', this.cluster.getKeyPath(firm, 'payment')],
       ...(hasIds ? [] : ['--batch', name, '--batch-dir', join(directory, 'batches')]),
-      ...this.#random.drawPermutation(validators).flatMap(({ url }) => ['--node', url]),
+      // With a validator, a dry run would refuse the excessive amounts.
+      ...this.#random.drawPermutation(flags.includes('--dry-run') ? [] : validators).flatMap(({ url }) => ['--node', url]),
     ];
     const startMs = getTimeMs();
     const child = spawn(getBinaryPath(), args, { stdio: ['ignore', 'pipe', 'pipe'], env: { ...process.env, GOMAXPROCS: '2' } });

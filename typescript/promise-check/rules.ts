@@ -246,7 +246,8 @@ function* checkFileRun({ firm }: PaymentFile, { rows, results, exitStatus, inter
     // Only unreachable validators and a signal are valid causes: the file is valid, and no row is new.
     if (results.length > 0 || !errorOutput.includes('nothing was sent') || errorOutput.includes('--new-rows')) yield `exit status 1 with ${errorOutput}`;
   } else if (exitStatus !== interruption) {
-    const expectedStatus = statuses.includes('pending') ? 5 : statuses.every((status) => status === 'settled') ? 0 : 4;
+    const settledStatus = results.every(({ run }) => run === 'earlier') ? 6 : 0;
+    const expectedStatus = statuses.includes('pending') ? 5 : statuses.every((status) => status === 'settled') ? settledStatus : 4;
     if (exitStatus !== expectedStatus) yield `exit status ${exitStatus}, expected ${expectedStatus}: ${errorOutput}`;
     if (results.length !== rows.length) yield `${results.length} results for ${rows.length} rows`;
   }

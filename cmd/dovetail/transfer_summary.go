@@ -1,0 +1,94 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+type fileSummary struct {
+	RowCount int                           `json:"rows"`
+	Counts   map[client.TransferStatus]int `json:"counts"`
+	// PaidNowCount and PaidEarlierCount divide the settled rows.
+	PaidNowCount     int `json:"paid_by_this_run"`
+	PaidEarlierCount int `json:"paid_by_earlier_runs"`
+	// Totals has the sum of the rows that this run paid, or that a dry run would send, in minor units by currency.
+	Totals map[string]string `json:"totals"`
+	// EarlierTotals has the sum of the rows that earlier runs paid.
+	EarlierTotals map[string]string `json:"earlier_totals"`
+
+	totals, earlierTotals paymentcsv.Totals
+}
+
+func summarizeResults(rows []paymentcsv.Row, results []paymentcsv.Result) *fileSummary {
+	s := &fileSummary{RowCount: len(rows), Counts: make(map[client.TransferStatus]int), totals: make(paymentcsv.Totals), earlierTotals: make(paymentcsv.Totals)}
+	for index := range results {
+		result, transfer := &results[index], &rows[index].Transfer
+		s.Counts[result.Status]++
+		switch {
+		case result.Status == client.StatusSettled && result.IsEarlier:
+			s.PaidEarlierCount++
+			s.earlierTotals.Add(transfer)
+		case result.Status == client.StatusSettled:
+			s.PaidNowCount++
+			s.totals.Add(transfer)
+		case result.Status == paymentcsv.StatusValid:
+			s.totals.Add(transfer)
+		}
+	}
+	s.Totals, s.EarlierTotals = formatTotals(s.totals), formatTotals(s.earlierTotals)
+	return s
+}
+
+func formatTotals(totals paymentcsv.Totals) map[string]string {
+	texts := make(map[string]string)
+	for currency, total := range totals {
+		texts[currency.String()] = total.String()
+	}
+	return texts
+}
+
+func (s *fileSummary) writeText(output io.Writer) {
+	var counts []string
+	for _, status := range slices.Sorted(maps.Keys(s.Counts)) {
+		text := fmt.Sprintf("%d %s", s.Counts[status], status)
+		if status == client.StatusSettled && s.PaidEarlierCount > 0 {
+			text += fmt.Sprintf(" (%d by this run, %d by earlier runs)", s.PaidNowCount, s.PaidEarlierCount)
+		}
+		counts = append(counts, text)
+	}
+	fmt.Fprintf(output, "%d rows: %s\n", s.RowCount, strings.Join(counts, ", "))
+	writeTotals(output, "total", s.totals)
+	writeTotals(output, "paid by earlier runs", s.earlierTotals)
+}
+
+func writeTotals(output io.Writer, label string, totals paymentcsv.Totals) {
+	for _, currency := range slices.SortedFunc(maps.Keys(totals), func(left, right protocol.Currency) int { return slices.Compare(left[:], right[:]) }) {
+		fmt.Fprintf(output, "%s: %s\n", label, paymentcsv.FormatMoney(totals[currency], currency))
+	}
+}
+
+// getExitError returns nil if every row is paid or valid, and this run has at least one of them.
+func (s *fileSummary) getExitError(sendErr error) error {
+	unpaidCount := s.RowCount - s.Counts[client.StatusSettled] - s.Counts[paymentcsv.StatusValid]
+	switch {
+	case s.Counts[client.StatusPending] > 0:
+		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%d rows have no outcome (%w); %s", s.Counts[client.StatusPending], sendErr, rerunAdvice)}
+	case unpaidCount > 0:
+		err := fmt.Errorf("%d of %d rows did not settle; their results say why", unpaidCount, s.RowCount)
+		if s.Counts[client.StatusRejected] > 0 {
+			err = fmt.Errorf("%w. After correcting the cause, add --retry-rejected to pay only the unpaid rows", err)
+		}
+		return &cli.ExitError{Status: exitTransferNotSettled, Err: err}
+	case s.PaidEarlierCount == s.RowCount:
+		return &cli.ExitError{Status: exitAlreadyPaid, Err: fmt.Errorf("this run paid nothing: earlier runs already paid all %d rows. New payments need a new --batch name or new UUIDs", s.RowCount)}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package paymentcsv
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// maxTotalRows allows a Total row for every currency.
+const maxTotalRows = 1000
+
+var totalLabelPattern = regexp.MustCompile(`(?i)^\s*(grand |control )?(totals?|sum|summe|gesamt)\b`)
+
+// totalRow is a row that states the sum of a currency's rows. Its currency may be empty.
+type totalRow struct {
+	line             int
+	currency, amount string
+}
+
+func isTotalRow(cells []string) bool {
+	return countAccounts(cells) == 0 && slices.ContainsFunc(cells, totalLabelPattern.MatchString)
+}
+
+func (p *parser) addTotalRow(line int, cells []string) error {
+	if len(p.totalRows) == maxTotalRows {
+		return fmt.Errorf("the file exceeds the limit of %d Total rows", maxTotalRows)
+	}
+	currency := p.getCell(cells, roleCurrency)
+	if totalLabelPattern.MatchString(currency) {
+		currency = ""
+	}
+	p.totalRows = append(p.totalRows, totalRow{line, currency, p.getCell(cells, roleAmount)})
+	return nil
+}
+
+// Totals has sums of minor units by currency. A sum can exceed 63 bits.
+type Totals map[protocol.Currency]*big.Int
+
+// Add adds the amount of transfer.
+func (t Totals) Add(transfer *protocol.Transfer) {
+	total := t[transfer.Currency]
+	if total == nil {
+		total = new(big.Int)
+		t[transfer.Currency] = total
+	}
+	total.Add(total, big.NewInt(int64(transfer.Amount)))
+}
+
+// FormatMoney returns minor units of currency in both units, such as "12.50 USD (1250 minor units)".
+func FormatMoney(amount *big.Int, currency protocol.Currency) string {
+	if major := FormatMajor(protocol.Amount(amount.Int64()), currency); major != "" && amount.IsInt64() {
+		return fmt.Sprintf("%s %s (%s minor units)", major, currency, amount)
+	}
+	return fmt.Sprintf("%s minor units of %s", amount, currency)
+}
+
+// checkControls compares the rows with the stated count and totals, and then reports the ambiguities that no total rules out.
+func (p *parser) checkControls() error {
+	if count := p.options.ControlCount; count != 0 && count != len(p.rows) {
+		return fmt.Errorf("the file has %d rows, the last on line %d, but --control-count is %d", len(p.rows), p.rows[len(p.rows)-1].Line, count)
+	}
+	totals := make(Totals)
+	for index := range p.rows {
+		totals.Add(&p.rows[index].Transfer)
+	}
+	unconfirmed := maps.Clone(totals)
+	for _, control := range p.options.ControlTotals {
+		currencyText, amountText, hasCurrency := strings.Cut(control, "=")
+		if !hasCurrency {
+			currencyText, amountText = "", control
+		}
+		currency, err := p.compareTotal(totals, currencyText, amountText)
+		if err != nil {
+			return fmt.Errorf("--control-total %.40s: %w", control, err)
+		}
+		delete(unconfirmed, currency)
+	}
+	for _, row := range p.totalRows {
+		currency, err := p.compareTotal(totals, row.currency, row.amount)
+		if err != nil {
+			return LineErrors{{row.line, "the Total row: " + err.Error()}}
+		}
+		delete(unconfirmed, currency)
+	}
+	var lineErrors LineErrors
+	for currency := range unconfirmed {
+		if len(p.options.ControlTotals) > 0 {
+			return fmt.Errorf("the file has rows in %s, but no --control-total %[1]s=AMOUNT", currency)
+		}
+		lineErrors = append(lineErrors, p.ambiguities[currency]...)
+	}
+	return lineErrors.Truncate()
+}
+
+// compareTotal returns the currency whose sum equals amountText. currencyText may be empty if totals has one currency.
+func (p *parser) compareTotal(totals Totals, currencyText, amountText string) (protocol.Currency, error) {
+	currency := p.rows[0].Transfer.Currency
+	if currencyText != "" {
+		if err := currency.UnmarshalText([]byte(strings.ToUpper(currencyText))); err != nil {
+			return currency, err
+		}
+	} else if len(totals) > 1 {
+		return currency, errors.New("the file has several currencies, so each total must name its currency")
+	}
+	expected, err := ParseAmount(amountText, currency, p.amountFormat)
+	if err != nil {
+		return currency, err
+	}
+	actual := totals[currency]
+	if actual == nil {
+		return currency, fmt.Errorf("the file has no row in %s", currency)
+	}
+	if stated := big.NewInt(int64(expected)); actual.Cmp(stated) != 0 {
+		return currency, fmt.Errorf("the rows up to line %d add up to %s, expected %s", p.rows[len(p.rows)-1].Line, FormatMoney(actual, currency), FormatMoney(stated, currency))
+	}
+	return currency, nil
+}

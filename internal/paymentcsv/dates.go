@@ -1,0 +1,84 @@
+package paymentcsv
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+var (
+	// dateLayouts apply after each run of separators has become one space.
+	dateLayouts = []string{
+		"2006 1 2", "2 1 2006", "1 2 2006", "2 Jan 2006", "2 January 2006", "Jan 2 2006", "January 2 2006",
+	}
+	// shortDateLayouts also match text that is not a date, such as a sort code, so they apply only to a payment date.
+	shortDateLayouts = []string{"20060102", "2 1 06", "1 2 06", "2 Jan 06"}
+	clockLayouts     = []string{"15:04", "15:04:05", "3:04 PM", "3:04:05 PM"}
+	clockPattern     = regexp.MustCompile(`[ T]([0-9]{1,2}:[0-9:.]+(?: [AP]M)?)$`)
+)
+
+// listDateReadings returns every time that text can mean: 01/02/2027 has two.
+func listDateReadings(text string, isPaymentDate bool, location *time.Location) (readings []time.Time) {
+	if timestamp, err := time.Parse(time.RFC3339, text); err == nil {
+		return []time.Time{timestamp}
+	}
+	layouts, clocks, clockText := dateLayouts, []string{""}, ""
+	if isPaymentDate {
+		if days, err := strconv.Atoi(text); err == nil && len(text) == 5 { // a spreadsheet's serial date
+			return []time.Time{time.Date(1899, time.December, 30+days, 0, 0, 0, 0, location)}
+		}
+		layouts = slices.Concat(dateLayouts, shortDateLayouts)
+	}
+	if match := clockPattern.FindStringSubmatch(text); match != nil {
+		text, clocks, clockText = strings.TrimSuffix(text, match[0]), clockLayouts, match[1]
+	}
+	hasDayFirst := strings.Contains(text, ".")
+	text = strings.Join(strings.FieldsFunc(text, isSeparator), " ") + "|" + clockText
+	for _, layout := range layouts {
+		if hasDayFirst && strings.HasPrefix(layout, "1 2") {
+			continue
+		}
+		for _, clock := range clocks {
+			if reading, err := time.ParseInLocation(layout+"|"+clock, text, location); err == nil {
+				readings = append(readings, reading)
+			}
+		}
+	}
+	return readings
+}
+
+// mayContainDate is a fast filter for the cells of other columns: a date has a year such as 2027, and at least one separator.
+func mayContainDate(text string) bool {
+	return len(text) <= len(time.RFC3339Nano) && strings.Contains(text, "20") && strings.ContainsAny(text, "-/. ")
+}
+
+// checkDates refuses a row whose payment date is not due. The ledger pays at once, and a payment date may be in a column
+// of any name or language, so a future date in any other column is refused too.
+func (p *parser) checkDates(cells []string) error {
+	for index, cell := range cells {
+		isPaymentDate := p.roles[index] == roleDate
+		if !isPaymentDate && p.roles[index] != roleOther {
+			continue
+		}
+		text := strings.TrimSpace(cell)
+		if text == "" || text == p.checkedDates[index] {
+			continue
+		}
+		if !isPaymentDate && !mayContainDate(text) {
+			continue
+		}
+		readings := listDateReadings(text, isPaymentDate, p.options.Now.Location())
+		if isPaymentDate && len(readings) == 0 {
+			return fmt.Errorf("%.40q in the column %.40q is not a date; write it as YYYY-MM-DD", text, p.header[index])
+		}
+		if future := slices.IndexFunc(readings, p.options.Now.Before); future >= 0 {
+			return fmt.Errorf("%.40q in the column %.40q can mean %s, but the row would be paid now; run the file when it is due, write a past date as YYYY-MM-DD, or pass --ignore-column %.40[2]q",
+				text, p.header[index], readings[future].Format("2 January 2006 15:04"))
+		}
+		p.checkedDates[index] = text
+	}
+	return nil
+}

@@ -1,0 +1,191 @@
+package paymentcsv
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// role is the meaning of a column.
+type role int
+
+const (
+	roleOther role = iota // copied to the results, and checked for future dates
+	roleIgnored
+	roleID
+	roleDebit
+	roleCredit
+	roleCurrency
+	roleAmount
+	roleReference
+	roleDate
+	roleCount
+)
+
+var roleNames = [roleCount]string{
+	roleID: "id", roleDebit: "debit_account", roleCredit: "credit_account", roleCurrency: "currency",
+	roleAmount: "the amount", roleReference: "reference", roleDate: "payment_date",
+}
+
+// rolesByName is indexed by the result of normalizeName.
+var rolesByName = map[string]role{
+	"id": roleID, "uetr": roleID, "transferid": roleID, "endtoendid": roleID, "endtoendidentification": roleID, "e2eid": roleID,
+	"debitaccount": roleDebit, "from": roleDebit,
+	"creditaccount": roleCredit, "to": roleCredit,
+	"currency": roleCurrency,
+	"amount":   roleAmount, "amountminor": roleAmount, "amountmajor": roleAmount,
+	"reference": roleReference, "paymentreference": roleReference, "remittanceinformation": roleReference,
+	"paymentdate": roleDate, "paydate": roleDate, "valuedate": roleDate, "executiondate": roleDate,
+	"requestedexecutiondate": roleDate, "settlementdate": roleDate, "date": roleDate,
+}
+
+var (
+	// instructionPattern matches the words of a column that may change whether, when or how much a row pays.
+	instructionPattern = regexp.MustCompile(`\b(amount|amt|fees?|charges?|status|hold|skip|cancell?(ed)?|approv(ed|al)|paid|schedule[d]?|frequency|recurring|direction|rate|end ?to ?end|e2e)\b`)
+	// remittancePattern matches the words of a column that may be meant for the payee.
+	remittancePattern = regexp.MustCompile(`\b(ref|reference|referenz|remittance|memo|message|narrative|description|details|purpose|verwendungszweck)\b`)
+	wordStartPattern  = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
+)
+
+// layout is the meaning of a file's columns.
+type layout struct {
+	delimiter  rune
+	headerLine int
+	header     []string
+	roles      []role
+	// indexes has the column of each role, or -1.
+	indexes [roleCount]int
+	// copiedIndexes lists the columns that the results repeat as text.
+	copiedIndexes []int
+}
+
+func newReader(input io.Reader, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(input)
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+	return reader
+}
+
+func isSeparator(character rune) bool {
+	return !unicode.IsLetter(character) && !unicode.IsDigit(character)
+}
+
+// splitWords returns the words of a column name in lowercase: "Payment_RefNo." has payment, ref and no.
+func splitWords(name string) []string {
+	return strings.FieldsFunc(strings.ToLower(wordStartPattern.ReplaceAllString(name, "$1 $2")), isSeparator)
+}
+
+func normalizeName(name string) string { return strings.Join(splitWords(name), "") }
+
+func countAccounts(cells []string) (count int) {
+	for _, cell := range cells {
+		if new(protocol.AccountID).UnmarshalText([]byte(strings.TrimSpace(cell))) == nil {
+			count++
+		}
+	}
+	return count
+}
+
+// readHeader returns the layout of the first line that names both account columns, under any delimiter.
+func readHeader(lines *lineReader, ignoredColumns []string) (*layout, error) {
+	paymentLine := 0
+	for lines.number <= maxTitleLines {
+		lines.rowBytes = 0
+		if err := lines.readLine(); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		for _, delimiter := range ",;\t|" {
+			cells, _ := newReader(bytes.NewReader(lines.text), delimiter).Read() // a title need not be valid CSV
+			if paymentLine == 0 && countAccounts(cells) >= 2 {
+				paymentLine = lines.number
+			}
+			columns := &layout{delimiter: delimiter, headerLine: lines.number, header: cells}
+			for _, cell := range cells {
+				columns.roles = append(columns.roles, rolesByName[normalizeName(cell)])
+			}
+			if !slices.Contains(columns.roles, roleDebit) || !slices.Contains(columns.roles, roleCredit) {
+				continue
+			}
+			if paymentLine != 0 {
+				return nil, fmt.Errorf("line %d has a payment, but is above the header on line %d", paymentLine, lines.number)
+			}
+			if err := columns.indexColumns(ignoredColumns); err != nil {
+				return nil, fmt.Errorf("line %d: %w", lines.number, err)
+			}
+			return columns, nil
+		}
+	}
+	return nil, fmt.Errorf("no header in the first %d lines; expected a CSV file with the columns debit_account, credit_account, currency, and amount_major or amount_minor", maxTitleLines+1)
+}
+
+func (l *layout) indexColumns(ignoredColumns []string) error {
+	if len(l.header) > maxColumns {
+		return fmt.Errorf("the header has %d columns, above the limit of %d", len(l.header), maxColumns)
+	}
+	for index := range l.indexes {
+		l.indexes[index] = -1
+	}
+	for index, name := range l.header {
+		if slices.ContainsFunc(ignoredColumns, func(ignored string) bool { return normalizeName(ignored) == normalizeName(name) }) {
+			l.roles[index] = roleIgnored
+		}
+		columnRole := l.roles[index]
+		if previous := l.indexes[columnRole]; previous >= 0 && columnRole > roleIgnored {
+			return fmt.Errorf("the columns %.40q and %.40q both give %s; remove one, or pass --ignore-column %.40[2]q", l.header[previous], name, roleNames[columnRole])
+		}
+		l.indexes[columnRole] = index
+		if slices.Contains([]role{roleOther, roleIgnored, roleDate}, columnRole) {
+			l.copiedIndexes = append(l.copiedIndexes, index)
+		}
+	}
+	switch {
+	case !l.hasColumn(roleCurrency):
+		return errors.New("the header has no currency column")
+	case !l.hasColumn(roleAmount):
+		return errors.New("the header has no column amount_major (such as 12.50) or amount_minor (such as 1250 for 12.50)")
+	case l.getName(roleAmount) == "amount":
+		return fmt.Errorf("the column %q does not state its unit; rename it to amount_major if 2500 means 2,500.00, or to amount_minor if it means 25.00", l.header[l.indexes[roleAmount]])
+	}
+	return l.checkOtherColumns()
+}
+
+// checkOtherColumns refuses a column whose name suggests that its author expects it to have an effect.
+func (l *layout) checkOtherColumns() error {
+	for index, name := range l.header {
+		if l.roles[index] != roleOther {
+			continue
+		}
+		words := strings.Join(splitWords(name), " ")
+		if instructionPattern.MatchString(words) {
+			return fmt.Errorf("the column %.40q may be a payment instruction, but would have no effect; to pay every row regardless, pass --ignore-column %.40[1]q", name)
+		}
+		if !l.hasColumn(roleReference) && remittancePattern.MatchString(words) {
+			return fmt.Errorf("the column %.40q would not reach the payee; rename it to reference, or pass --ignore-column %.40[1]q", name)
+		}
+	}
+	return nil
+}
+
+func (l *layout) hasColumn(columnRole role) bool { return l.indexes[columnRole] >= 0 }
+
+// getName returns the normalized name of the column with columnRole, or "".
+func (l *layout) getName(columnRole role) string {
+	return normalizeName(l.getCell(l.header, columnRole))
+}
+
+// getCell returns the cell of the column with columnRole, or "" if the header or the row has none.
+func (l *layout) getCell(cells []string, columnRole role) string {
+	if index := l.indexes[columnRole]; index >= 0 && index < len(cells) {
+		return strings.TrimSpace(cells[index])
+	}
+	return ""
+}

@@ -1,0 +1,109 @@
+package paymentrun
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const maxRunStateBytes = 4096
+
+// batchRecord is what one machine knows about the latest run of a batch. It finds edits that the ledger cannot: a row
+// whose accounts or amount changed has another ID. An unchanged file is safe without it.
+type batchRecord struct {
+	// ids has the slot ID of each row. It is stored in a text file, one on each line.
+	ids map[protocol.TransferID]bool
+	// state is nil if the run left none.
+	state *runState
+}
+
+// runState says whether transfers of a run can still settle.
+type runState struct {
+	// Digest covers the slot ID and the content of every row.
+	Digest    protocol.Hash `json:"digest"`
+	StartTime time.Time     `json:"start_time"`
+	Expiry    time.Duration `json:"expiry_ns"`
+	// IsComplete is true once every row has a definite outcome.
+	IsComplete bool `json:"complete"`
+}
+
+func (r *Run) getRecordPath(extension string) string {
+	name := fmt.Sprintf("%d-%s%s", r.firm, r.options.Client.Network.Digest("payment-batch-record", []byte(r.file.BatchName)), extension)
+	return filepath.Join(r.options.RecordDirectory, name)
+}
+
+func (r *Run) readRecord() (record batchRecord, err error) {
+	record.ids = make(map[protocol.TransferID]bool)
+	readIDs := func(input io.Reader) error {
+		scanner := bufio.NewScanner(input)
+		for lineCount := 0; scanner.Scan(); lineCount++ {
+			if lineCount == paymentcsv.MaxRows {
+				return fmt.Errorf("the record exceeds the limit of %d IDs", paymentcsv.MaxRows)
+			}
+			var id protocol.TransferID
+			if err := id.UnmarshalText(scanner.Bytes()); err != nil {
+				return err
+			}
+			record.ids[id] = true
+		}
+		return scanner.Err()
+	}
+	readState := func(input io.Reader) error {
+		return json.NewDecoder(io.LimitReader(input, maxRunStateBytes)).Decode(&record.state)
+	}
+	err = errors.Join(readOptionalFile(r.getRecordPath(".ids"), readIDs), readOptionalFile(r.getRecordPath(".json"), readState))
+	return record, err
+}
+
+func readOptionalFile(path string, read func(io.Reader) error) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("--batch-dir: %w", err)
+	}
+	defer file.Close()
+	if err := read(file); err != nil {
+		return fmt.Errorf("--batch-dir: %s: %w", path, err)
+	}
+	return nil
+}
+
+func (r *Run) writeRecordedIDs() error {
+	return replaceFile(r.getRecordPath(".ids"), func(output *bufio.Writer) {
+		for _, rowSlot := range r.slots {
+			_, _ = output.WriteString(rowSlot.id.String() + "\n")
+		}
+	})
+}
+
+func (r *Run) writeRunState(state runState) error {
+	return replaceFile(r.getRecordPath(".json"), func(output *bufio.Writer) { _ = json.NewEncoder(output).Encode(state) })
+}
+
+// replaceFile replaces path atomically with what write produces. The flush reports any error of write.
+func replaceFile(path string, write func(*bufio.Writer)) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return fmt.Errorf("--batch-dir: %w", err)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "*.tmp")
+	if err != nil {
+		return fmt.Errorf("--batch-dir: %w", err)
+	}
+	defer os.Remove(file.Name())
+	output := bufio.NewWriterSize(file, 1<<16)
+	write(output)
+	if err := errors.Join(output.Flush(), file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("--batch-dir: %w", err)
+	}
+	return os.Rename(file.Name(), path)
+}
