@@ -17,11 +17,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-const (
-	maxKeyBytes = 256
-	// alternativeSampleRows rows from the start of a file, and as many spread over it, give ListAlternativeIDs its result.
-	alternativeSampleRows = 2048
-)
+const maxKeyBytes = 256
 
 // A change to any derivation in this file would pay earlier files again.
 func deriveID(tag string, parts ...[]byte) protocol.TransferID {
@@ -45,8 +41,8 @@ func DeriveRetryID(rejectedID protocol.TransferID) protocol.TransferID {
 	return deriveID("payment-file-retry", rejectedID[:])
 }
 
-// assignSlotIDs sets Groups, and the ID that each row has in the first run of its batch.
-func (f *File) assignSlotIDs() {
+// groupRows returns the indexes of the rows with equal accounts, currency and amount.
+func (f *File) groupRows() (groups [][]int) {
 	type groupKey struct {
 		debit, credit protocol.AccountID
 		currency      protocol.Currency
@@ -57,12 +53,18 @@ func (f *File) assignSlotIDs() {
 		transfer := &f.Rows[index].Transfer
 		key := groupKey{transfer.Debit, transfer.Credit, transfer.Currency, transfer.Amount}
 		if groupIndex, exists := groupIndexes[key]; exists {
-			f.Groups[groupIndex] = append(f.Groups[groupIndex], index)
+			groups[groupIndex] = append(groups[groupIndex], index)
 		} else {
-			groupIndexes[key] = len(f.Groups)
-			f.Groups = append(f.Groups, []int{index})
+			groupIndexes[key] = len(groups)
+			groups = append(groups, []int{index})
 		}
 	}
+	return groups
+}
+
+// assignSlotIDs sets Groups, and the ID that each row has in the first run of its batch.
+func (f *File) assignSlotIDs() {
+	f.Groups = f.groupRows()
 	parallel.Run(len(f.Groups), func(groupIndex int) {
 		group := f.Groups[groupIndex]
 		slices.SortFunc(group, func(left, right int) int {
@@ -75,32 +77,33 @@ func (f *File) assignSlotIDs() {
 	})
 }
 
-// ListAlternativeIDs returns, for a sample of rows, the IDs that the batch has if it was run with another header: without
-// the id column, or with the amounts in the other unit. If one of them is settled, the file's own IDs would pay again.
+// ListAlternativeIDs returns the IDs that the batch has if it was run with another header: without the id column, or with
+// the same numbers as minor units. If one of them is settled, the file's own IDs would pay its row again.
 func (f *File) ListAlternativeIDs() (ids []protocol.TransferID) {
 	if f.BatchName == "" {
 		return nil
 	}
-	for index := 0; index < len(f.Rows); index++ {
-		transfer := f.Rows[index].Transfer
+	groups := f.Groups
+	if groups == nil {
+		groups = f.groupRows()
+	}
+	for _, group := range groups {
+		transfer := f.Rows[group[0]].Transfer
+		appendSlotIDs := func() {
+			for counter := range group {
+				ids = append(ids, DeriveSlotID(f.BatchName, &transfer, counter))
+			}
+		}
 		if f.Groups == nil {
-			ids = append(ids, DeriveSlotID(f.BatchName, &transfer, 0))
+			appendSlotIDs()
 		}
 		exponent, _ := GetExponent(transfer.Currency)
-		if scale := protocol.Amount(math.Pow10(exponent)); !f.hasMajorUnits {
-			transfer.Amount *= scale
-		} else if transfer.Amount%scale == 0 {
+		if scale := protocol.Amount(math.Pow10(exponent)); f.hasMajorUnits && scale > 1 && transfer.Amount%scale == 0 {
 			transfer.Amount /= scale
-		}
-		if transfer.Amount != f.Rows[index].Transfer.Amount {
-			ids = append(ids, DeriveSlotID(f.BatchName, &transfer, 0))
-		}
-		if index >= alternativeSampleRows {
-			index += len(f.Rows) / alternativeSampleRows
+			appendSlotIDs()
 		}
 	}
-	slices.SortFunc(ids, func(left, right protocol.TransferID) int { return bytes.Compare(left[:], right[:]) })
-	return slices.Compact(ids)
+	return ids
 }
 
 // convertibleKeyPattern matches text that a spreadsheet may convert to a number, a date or a time.

@@ -141,7 +141,7 @@ func retryWhileRateLimited[T any](ctx context.Context, read func() (T, error)) (
 // findSettledEntry returns a settled attempt that started with one of ids, or nil.
 func (r *Run) findSettledEntry(ctx context.Context, ids []protocol.TransferID) (*entry, error) {
 	// The chunks grow, because each ID with a position needs a request of its own, and the first usually decides.
-	for chunkLength := concurrentReads; len(ids) > 0; chunkLength *= 2 {
+	for chunkLength := concurrentReads; len(ids) > 0; chunkLength = min(8*chunkLength, maxWindow*rowsPerRequest) {
 		transfers := make([]*protocol.Transfer, min(chunkLength, len(ids)))
 		for index := range transfers {
 			transfers[index] = copyWithID(&r.file.Rows[0].Transfer, ids[index])

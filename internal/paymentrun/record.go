@@ -2,20 +2,24 @@ package paymentrun
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const maxRunStateBytes = 4096
+const (
+	recordLineBytes     = 37 // a UUID and a line break
+	maxRecordedIDsBytes = recordLineBytes * paymentcsv.MaxRows
+)
 
 // batchRecord is what one machine knows about the latest run of a batch. It finds edits that the ledger cannot: a row
 // whose accounts or amount changed has another ID. An unchanged file is safe without it.
@@ -42,40 +46,26 @@ func (r *Run) getRecordPath(extension string) string {
 }
 
 func (r *Run) readRecord() (record batchRecord, err error) {
-	record.ids = make(map[protocol.TransferID]bool)
-	readIDs := func(input io.Reader) error {
-		scanner := bufio.NewScanner(input)
-		for lineCount := 0; scanner.Scan(); lineCount++ {
-			if lineCount == paymentcsv.MaxRows {
-				return fmt.Errorf("the record exceeds the limit of %d IDs", paymentcsv.MaxRows)
-			}
-			var id protocol.TransferID
-			if err := id.UnmarshalText(scanner.Bytes()); err != nil {
-				return err
-			}
-			record.ids[id] = true
+	idsPath, statePath := r.getRecordPath(".ids"), r.getRecordPath(".json")
+	text, err := inputfile.Read(idsPath, maxRecordedIDsBytes)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return record, fmt.Errorf("--batch-dir: %w", err)
+	}
+	record.ids = make(map[protocol.TransferID]bool, len(text)/recordLineBytes)
+	for field := range bytes.FieldsSeq(text) {
+		var id protocol.TransferID
+		if err := id.UnmarshalText(field); err != nil {
+			return record, fmt.Errorf("--batch-dir: %s: %w", idsPath, err)
 		}
-		return scanner.Err()
+		record.ids[id] = true
 	}
-	readState := func(input io.Reader) error {
-		return json.NewDecoder(io.LimitReader(input, maxRunStateBytes)).Decode(&record.state)
+	if text, err = inputfile.Read(statePath, inputfile.MaxSettingsBytes); err == nil {
+		err = json.Unmarshal(text, &record.state)
 	}
-	err = errors.Join(readOptionalFile(r.getRecordPath(".ids"), readIDs), readOptionalFile(r.getRecordPath(".json"), readState))
-	return record, err
-}
-
-func readOptionalFile(path string, read func(io.Reader) error) error {
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("--batch-dir: %w", err)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return record, fmt.Errorf("--batch-dir: %s: %w", statePath, err)
 	}
-	defer file.Close()
-	if err := read(file); err != nil {
-		return fmt.Errorf("--batch-dir: %s: %w", path, err)
-	}
-	return nil
+	return record, nil
 }
 
 func (r *Run) writeRecordedIDs() error {
