@@ -50,9 +50,17 @@ type Diagnosis struct {
 	// PendingChanges is filled by the API from the ledger.
 	PendingChanges []PendingChange        `json:"pending_changes,omitempty"`
 	Equivocators   []protocol.ValidatorID `json:"equivocators,omitempty"`
+	Fork           *Fork                  `json:"fork,omitempty"`
 
 	PendingTransfers       int   `json:"pending_transfers"`
 	OldestPendingAgeMillis int64 `json:"oldest_pending_age_ms"`
+}
+
+// Fork proves that two different blocks are certified at Height: the validator's own, and a peer's.
+type Fork struct {
+	Height uint64 `json:"height"`
+	Local  Block  `json:"local"`
+	Other  Block  `json:"other"`
 }
 
 // UnreachableFirm is the part of a firm that does not answer.

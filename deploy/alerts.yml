@@ -77,3 +77,8 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} holds new proof that a validator signed conflicting messages"
+      - alert: DovetailLedgerForked
+        expr: dovetail_fork_height > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} holds proof of two certified blocks at height {{ $value | printf \"%.0f\" }}"

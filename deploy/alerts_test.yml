@@ -169,3 +169,14 @@ tests:
         exp_alerts:
           - exp_labels: { instance: v0, severity: critical }
             exp_annotations: { summary: "v0 holds new proof that a validator signed conflicting messages" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'dovetail_fork_height{instance="v0"}', values: 0x10 12345678x9 }
+    alert_rule_test:
+      - { alertname: DovetailLedgerForked, eval_time: 5m, exp_alerts: [] }
+      - alertname: DovetailLedgerForked
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: v0, severity: critical }
+            exp_annotations: { summary: "v0 holds proof of two certified blocks at height 12345678" }

@@ -87,8 +87,7 @@ func TestRevokedPaymentKeySettlesNothingAfterItsRevocation(t *testing.T) {
 func (n *network) waitForBeaconStatus(isExpected func(status client.BeaconStatus) bool) {
 	n.Helper()
 	waitUntil(n, func() error {
-		var status client.Status
-		if n.runJSON(&status, "status --node %s", n.urls[0]); !isExpected(status.Node.Beacon) {
+		if status := n.getStatus(n.urls[0]); !isExpected(status.Node.Beacon) {
 			return fmt.Errorf("beacon status is %+v", status.Node.Beacon)
 		}
 		return nil

@@ -24,7 +24,10 @@ changes and equivocators. If the ledger is not advancing, it says why. Details n
 an access key.
 
 With several validators, the first that is current answers, or else the one with the latest block. If all
-are catching up, the details are shown without a height, and the exit status is 1.`,
+are catching up, the details are shown without a height.
+
+Exit status: 0 if the ledger advances; 1 if it does not, or no validator shows its head; 3 if the
+validator holds proof of a fork.`,
 		Example: `  dovetail status --devnet devnet
   dovetail status --node http://127.0.0.1:7400 --json`,
 		Args: cobra.NoArgs,
@@ -51,7 +54,7 @@ are catching up, the details are shown without a height, and the exit status is 
 func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Client) error {
 	status, statusErr := ledger.GetStatus(ctx)
 	if statusErr == nil {
-		return cli.Print(command, status, func(output io.Writer) {
+		err := cli.Print(command, status, func(output io.Writer) {
 			fmt.Fprintf(output, "network      %s (genesis hash %s)\n", status.NetworkName, status.Network)
 			fmt.Fprintf(output, "height       %d, in epoch %d\nblock hash   %s\n", status.Height, status.Epoch, status.BlockHash)
 			fmt.Fprintf(output, "ledger time  %s\n", paymentcsv.FormatTime(status.LedgerTime))
@@ -59,6 +62,7 @@ func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Cli
 				writeDiagnosis(output, status.Node)
 			}
 		})
+		return cmp.Or(checkNoFork(status.Node), checkAdvancing(status), err)
 	}
 	// The last validator's error need not be catching_up, although another one's was.
 	diagnosis, err := ledger.GetDiagnosis(ctx)
@@ -66,7 +70,21 @@ func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Cli
 		return statusErr
 	}
 	err = cli.Print(command, map[string]any{"node": diagnosis}, func(output io.Writer) { writeDiagnosis(output, diagnosis) })
-	return cmp.Or(statusErr, err)
+	return cmp.Or(checkNoFork(diagnosis), statusErr, err)
+}
+
+func checkNoFork(node *client.Diagnosis) error {
+	if node == nil || node.Fork == nil {
+		return nil
+	}
+	return &cli.ExitError{Status: exitConflict, Err: fmt.Errorf("the ledger has forked at height %d; --json shows the proof", node.Fork.Height)}
+}
+
+func checkAdvancing(status *client.Status) error {
+	if status.StaleMillis > 0 {
+		return fmt.Errorf("the ledger is not advancing here: its head at height %d is %s old", status.Height, formatAge(status.StaleMillis))
+	}
+	return nil
 }
 
 func formatAge(millis int64) time.Duration {

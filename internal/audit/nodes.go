@@ -22,21 +22,36 @@ type Node struct {
 
 	headHash protocol.Hash
 	page     []client.Block
+	// statusErr is set if the validator answers but shows no head. It still serves single blocks, and
+	// Height is the last one that it has served.
+	statusErr error
+	// isExhausted means that a validator that shows no head has served all its blocks.
+	isExhausted bool
 }
 
 // VerifyNodes verifies the ledger up to the highest head among nodes, and checks that every node shows
 // the same header at each height that it has. One certificate is verified for each distinct header.
+// A node that shows no head is compared too, and its error is returned unless there is a worse one.
 func (a *Auditor) VerifyNodes(ctx context.Context, nodes []*Node) error {
 	if err := runOnNodes(nodes, func(node *Node) error { return a.readHead(ctx, node) }); err != nil {
 		return err
 	}
-	highest := slices.MaxFunc(nodes, func(a, b *Node) int { return cmp.Compare(a.Height, b.Height) })
+	nodesWithHead := slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool { return node.statusErr != nil })
+	if len(nodesWithHead) == 0 {
+		return joinStatusErrors(nodes)
+	}
+	highest := slices.MaxFunc(nodesWithHead, func(a, b *Node) int { return cmp.Compare(a.Height, b.Height) })
 	targetHeight := min(highest.Height, a.getLastHeight())
 	for a.Chain.Height() < targetHeight {
 		from := a.Chain.Height() + 1
 		to := min(from+pageLength-1, targetHeight)
-		if err := runOnNodes(nodes, func(node *Node) error { return node.readPage(ctx, from, min(to, node.Height)) }); err != nil {
+		if err := runOnNodes(nodesWithHead, func(node *Node) error { return node.readPage(ctx, from, min(to, node.Height)) }); err != nil {
 			return err
+		}
+		for _, node := range nodes {
+			if node.statusErr != nil {
+				node.readDifferingBlocks(ctx, from, highest.page)
+			}
 		}
 		agreedCount, dissenter := findDisagreement(highest, nodes)
 		records, err := a.buildRecords(ctx, highest, highest.page[:agreedCount])
@@ -49,7 +64,7 @@ func (a *Auditor) VerifyNodes(ctx context.Context, nodes []*Node) error {
 		if dissenter != nil {
 			return a.explainDisagreement(ctx, agreedCount, highest, dissenter)
 		}
-		for _, node := range nodes {
+		for _, node := range nodesWithHead {
 			if len(node.page) > 0 && node.Height <= to {
 				if err := node.checkHeadHash(node.page[len(node.page)-1].Header.Hash(a.Chain.Network())); err != nil {
 					return err
@@ -57,7 +72,14 @@ func (a *Auditor) VerifyNodes(ctx context.Context, nodes []*Node) error {
 			}
 		}
 	}
-	return nil
+	return joinStatusErrors(nodes)
+}
+
+func joinStatusErrors(nodes []*Node) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, node.statusErr)
+	}
+	return err
 }
 
 // runOnNodes calls function for all nodes concurrently. It prefers a verification failure to an error
@@ -79,7 +101,12 @@ func runOnNodes(nodes []*Node, function func(*Node) error) error {
 func (a *Auditor) readHead(ctx context.Context, node *Node) error {
 	status, err := node.Client.GetStatus(ctx)
 	if err != nil {
-		return fmt.Errorf("%s: read status: %w", node.URL, err)
+		err = fmt.Errorf("%s: read status: %w", node.URL, err)
+		if _, hasAnswered := errors.AsType[*client.Problem](err); !hasAnswered {
+			return err
+		}
+		node.statusErr = err
+		return a.compareStoredHead(ctx, node)
 	}
 	if err := a.Chain.CheckFormat(node.URL, protocol.FormatVersion, status.Network); err != nil {
 		return err
@@ -96,6 +123,48 @@ func (a *Auditor) readHead(ctx context.Context, node *Node) error {
 		return err
 	}
 	return node.checkHeadHash(a.Chain.HeadHash())
+}
+
+// compareStoredHead compares the chain of a resumed run with a node that shows no head.
+func (a *Auditor) compareStoredHead(ctx context.Context, node *Node) error {
+	if a.Chain.Height() == 0 {
+		return nil
+	}
+	if block := node.readBlock(ctx, a.Chain.Height()); block != nil {
+		return a.compareHead(node.URL, &block.CertifiedHeader)
+	}
+	return nil
+}
+
+// readBlock returns nil if the node does not serve the block at height.
+func (n *Node) readBlock(ctx context.Context, height uint64) *client.Block {
+	block, _ := n.Client.GetBlock(ctx, height)
+	if block != nil {
+		n.Height = max(n.Height, height)
+	}
+	return block
+}
+
+// readDifferingBlocks is readPage for a node that shows no head, for the heights of reference, which starts
+// at from. Each block takes a request, so page stays empty if the last blocks are equal.
+func (n *Node) readDifferingBlocks(ctx context.Context, from uint64, reference []client.Block) {
+	if n.page = nil; n.isExhausted {
+		return
+	}
+	lastIndex := len(reference) - 1
+	if last := n.readBlock(ctx, from+uint64(lastIndex)); last != nil && last.Header == reference[lastIndex].Header {
+		return
+	}
+	for index := range reference {
+		block := n.readBlock(ctx, from+uint64(index))
+		if block == nil {
+			n.isExhausted = true
+			return
+		}
+		if n.page = append(n.page, *block); block.Header != reference[index].Header {
+			return
+		}
+	}
 }
 
 func (n *Node) checkHeadHash(verified protocol.Hash) error {

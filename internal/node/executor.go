@@ -199,6 +199,9 @@ func (n *node) applyCertifiedBlock(ctx context.Context, request consensus.ApplyB
 // verifyDownloadedBlock checks a block that a peer claims to be the child of the head.
 func (n *node) verifyDownloadedBlock(block *protocol.CertifiedBlock) error {
 	if err := n.sets.checkHeader(&n.ledger.Head().Header, &block.Header); err != nil {
+		if errors.Is(err, verify.ErrWrongParent) {
+			n.hasSeenOtherParent.Store(true)
+		}
 		return err
 	}
 	if hash := block.Manifest.Hash(n.network); hash != block.Header.ManifestHash {

@@ -13,6 +13,7 @@ import (
 const maxCurrentLagBlocks = 5
 
 var (
+	errForked        = errors.New("a peer has certified another history")
 	errNotRegistered = errors.New("none of its keys is in the registry any more, so its peers send it no blocks")
 	errCutOff        = errors.New("it receives no blocks, and cannot reach validators with over two thirds of stake, which may be certifying some")
 )
@@ -28,6 +29,8 @@ func (n *node) GetFreshness() api.Freshness {
 	lagBlocks := max(n.syncer.GetTarget(), header.Height) - header.Height
 	freshness.IsBehind = lagBlocks > 0
 	switch {
+	case n.fork.Load() != nil:
+		freshness.Err = errForked
 	case n.membership.Load().hasLeft:
 		freshness.Err = errNotRegistered
 	case lagBlocks > maxCurrentLagBlocks:

@@ -106,6 +106,7 @@ func (c stateCollector) collectHealth(sink metricSink) {
 	sink.addGauge("beacon_reachable_shares", "Beacon shares of firms with a reachable validator.", float64(diagnosis.Beacon.ReachableShares))
 	sink.addGauge("beacon_threshold_shares", "Beacon shares that a seed needs.", float64(diagnosis.Beacon.Threshold))
 	sink.addFlag("beacon_shares_missing", "1 if the key directory lacks the firm's beacon shares.", c.node.lacksShares())
+	sink.addGauge("fork_height", "Lowest known height with two certified blocks; 0 if there is none.", float64(c.node.getForkHeight()))
 	sink.addGauge("equivocators", "Validators against which proof of equivocation is stored.", float64(len(diagnosis.Equivocators)))
 	sink.addGauge("pending_transfers", "Transfers accepted here and not yet certified.", float64(diagnosis.PendingTransfers))
 	sink.addGauge("oldest_pending_transfer_age_seconds", "Age of the oldest transfer accepted here and not yet certified.", float64(diagnosis.OldestPendingAgeMillis)/1000)

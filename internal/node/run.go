@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/api"
 	"github.com/dovetail-clearing/dovetail/internal/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
@@ -67,6 +68,9 @@ type node struct {
 	clockOffset atomic.Int64
 	// lastCommitTime counts nanoseconds from startTime, and is 0 before the first commit.
 	lastCommitTime atomic.Int64
+
+	hasSeenOtherParent atomic.Bool
+	fork               atomic.Pointer[client.Fork]
 }
 
 // Run runs a validator until ctx ends, which is no error, or until it fails. If the data directory does
@@ -244,6 +248,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	n.tasks = tasks
 	tasks.Go(func() error { return server.Serve(ctx, listeners...) })
 	tasks.Go(func() error { return n.runRepairs(ctx) })
+	tasks.Go(func() error { return n.runForkDetection(ctx) })
 	tasks.Go(func() error { return n.runMonitor(ctx) })
 	tasks.Go(func() error { return n.metrics.resources.run(ctx) })
 	tasks.Go(func() error {
