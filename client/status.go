@@ -13,6 +13,8 @@ type Status struct {
 	Epoch      uint64        `json:"epoch"`
 	// StaleMillis is the age of the block at Height if the validator's head may not be current, and otherwise 0.
 	StaleMillis int64 `json:"stale_ms,omitzero"`
+	// ProtocolVersion is that of the block at Height.
+	ProtocolVersion protocol.Version `json:"protocol_version"`
 	// Node is shown only to members and the operator.
 	Node *Diagnosis `json:"node,omitempty"`
 }

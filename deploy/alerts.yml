@@ -19,6 +19,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} reaches {{ $value | humanizePercentage }} of stake; blocks stop at two thirds"
+      - alert: DovetailUpgradeRequired
+        expr: dovetail_upgrade_required == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} lacks a scheduled protocol version, and stops within two epochs"
       - alert: DovetailValidatorLagging
         expr: dovetail_lag_blocks > 5
         for: 2m

@@ -152,6 +152,16 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'dovetail_upgrade_required{instance="v0"}', values: 0x10 1x9 }
+    alert_rule_test:
+      - alertname: DovetailUpgradeRequired
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { instance: v0, severity: critical }
+            exp_annotations: { summary: "v0 lacks a scheduled protocol version, and stops within two epochs" }
+
+  - interval: 1m
+    input_series:
       - { series: 'dovetail_damaged_records{instance="v0"}', values: 2x20 }
     alert_rule_test:
       - alertname: DovetailStoredRecordDamaged

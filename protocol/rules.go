@@ -6,14 +6,18 @@ package protocol
 type Rules struct {
 	// LastActionType is the highest action type. An operation with a higher one is malformed.
 	LastActionType ActionType
+	// ConsensusMessageFormat is the first byte of the consensus messages that a validator sends.
+	ConsensusMessageFormat uint8
 }
 
 // rulesByVersion has the rules of version 1 first.
 var rulesByVersion = []Rules{
 	{
-		LastActionType: ActionResumeFirm,
+		LastActionType:         ActionResumeFirm,
+		ConsensusMessageFormat: 1,
 	},
 	{
-		LastActionType: ActionType(len(actionTypeNames)),
+		LastActionType:         ActionType(len(actionTypeNames)),
+		ConsensusMessageFormat: 1,
 	},
 }

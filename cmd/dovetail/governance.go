@@ -21,8 +21,8 @@ import (
 func newGovernanceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "governance",
-		Short: "Change members, stake, the beacon key, funding and credit limits",
-		Long:  "Change members, stake, the beacon key, funding and credit limits. A proposal needs the approval of\nfirms with more than two thirds of stake.",
+		Short: "Change members, stake, the beacon key, funding, credit limits and the protocol version",
+		Long:  "Change members, stake, the beacon key, funding, credit limits and the protocol version. A proposal\nneeds the approval of firms with more than two thirds of stake.",
 		Example: `  dovetail governance propose --devnet devnet --out proposal.json \
       --action 'fund account=F1-0 currency=USD amount=250000'
   dovetail governance inspect proposal.json
@@ -31,7 +31,7 @@ func newGovernanceCommand() *cobra.Command {
   done
   dovetail governance submit proposal.json approval-*.json --devnet devnet --firm 0`,
 	}
-	command.AddCommand(newProposeCommand(), newInspectProposalCommand(), newSignProposalCommand(), newSubmitProposalCommand(), newBeaconCommand())
+	command.AddCommand(newProposeCommand(), newProposeActivationCommand(), newInspectProposalCommand(), newSignProposalCommand(), newSubmitProposalCommand(), newBeaconCommand())
 	return command
 }
 
@@ -45,10 +45,42 @@ func printProposal(command *cobra.Command, file *governance.ProposalFile, writte
 	})
 }
 
+// proposalFlags describe a proposal file to write.
+type proposalFlags struct {
+	validity   time.Duration
+	outputFile string
+}
+
+func (f *proposalFlags) addFlags(command *cobra.Command) {
+	command.Flags().DurationVar(&f.validity, "valid-for", 7*24*time.Hour, "time until the proposal expires")
+	command.Flags().StringVar(&f.outputFile, "out", "", "proposal `file` to create")
+	cli.RequireFlags(command, "out")
+}
+
+func (f *proposalFlags) writeProposal(command *cobra.Command, network protocol.Network, draft *governance.Draft, description string) error {
+	if f.validity <= 0 {
+		return fmt.Errorf("--valid-for is %s, expected a positive duration", f.validity)
+	}
+	file := &governance.ProposalFile{FormatVersion: protocol.FormatVersion, Network: network, Proposal: protocol.Proposal{
+		Sequence: draft.Registry.GovernanceSequence, Expiry: protocol.Time(time.Now().Add(f.validity).UnixMilli()),
+		Description: description, Actions: draft.Actions,
+	}}
+	if err := file.Check(); err != nil {
+		return err
+	}
+	if err := file.CheckSize(len(draft.Registry.Firms)); err != nil {
+		return err
+	}
+	if err := keys.EnsureJSON(f.outputFile, file, keys.PublicMode); err != nil {
+		return err
+	}
+	return printProposal(command, file, f.outputFile)
+}
+
 func newProposeCommand() *cobra.Command {
 	var flags draftFlags
-	var description, outputFile string
-	var validity time.Duration
+	var output proposalFlags
+	var description string
 	command := &cobra.Command{
 		Use:   "propose",
 		Short: "Write a proposal file",
@@ -70,30 +102,13 @@ another proposal is applied.
 			} else if err != nil {
 				return err
 			}
-			if validity <= 0 {
-				return fmt.Errorf("--valid-for is %s, expected a positive duration", validity)
-			}
-			file := &governance.ProposalFile{FormatVersion: protocol.FormatVersion, Network: network, Proposal: protocol.Proposal{
-				Sequence: draft.Registry.GovernanceSequence, Expiry: protocol.Time(time.Now().Add(validity).UnixMilli()),
-				Description: description, Actions: draft.Actions,
-			}}
-			if err := file.Check(); err != nil {
-				return err
-			}
-			if err := file.CheckSize(len(draft.Registry.Firms)); err != nil {
-				return err
-			}
-			if err := keys.EnsureJSON(outputFile, file, keys.PublicMode); err != nil {
-				return err
-			}
-			return printProposal(command, file, outputFile)
+			return output.writeProposal(command, network, draft, description)
 		},
 	}
 	flags.addFlags(command)
 	command.Flags().StringVar(&description, "description", "", "`text` that approvers see and sign")
-	command.Flags().DurationVar(&validity, "valid-for", 7*24*time.Hour, "time until the proposal expires")
-	command.Flags().StringVar(&outputFile, "out", "", "proposal `file` to create")
-	cli.RequireFlags(command, "action", "out")
+	output.addFlags(command)
+	cli.RequireFlags(command, "action")
 	return command
 }
 
@@ -206,6 +221,9 @@ validators, stake and the beacon key apply from the second next epoch; 'dovetail
 		RunE: func(command *cobra.Command, arguments []string) error {
 			file, err := readProposal(&flags.connection, arguments[0])
 			if err != nil {
+				return err
+			}
+			if err := checkActivation(command, &flags.connection, file); err != nil {
 				return err
 			}
 			tally, err := tallyApprovals(command, &flags.connection, file, arguments[1:])

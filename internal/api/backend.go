@@ -54,6 +54,8 @@ type Backend interface {
 	GetFreshness() Freshness
 	// Diagnose returns the node's details. The API caches the result briefly.
 	Diagnose() client.Diagnosis
+	// ReportVersions returns the protocol version and the releases of the validators.
+	ReportVersions() client.Versions
 	// ListEvidence returns the stored proofs of equivocation.
 	ListEvidence() ([]client.Evidence, error)
 }

@@ -97,6 +97,14 @@ func (b *testBackend) MayShowHead() (isOpen bool) {
 	return isOpen
 }
 
+func (b *testBackend) ReportVersions() client.Versions {
+	return client.Versions{
+		Pending:      &client.PendingActivation{Activation: protocol.Activation{Upgrade: protocol.Upgrade{Version: protocol.Version2}}},
+		Releases:     []client.ReleaseGroup{{Validators: []protocol.ValidatorID{0}}},
+		UnreadyFirms: []client.UnreadyFirm{{Validators: []protocol.ValidatorID{1}}},
+	}
+}
+
 func (b *testBackend) Diagnose() (diagnosis client.Diagnosis) {
 	b.update(func() {
 		diagnosis = client.Diagnosis{

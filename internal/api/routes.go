@@ -45,6 +45,7 @@ func listRoutes() []route {
 		{get, "/v1/registry", members, gateAlways, nil, (*Server).getRegistry},
 		{get, "/v1/evidence", members, gateNever, nil, (*Server).getEvidence},
 		{get, "/v1/diagnosis", members, gateNever, nil, (*Server).getDiagnosis},
+		{get, "/v1/versions", members, gateNever, nil, (*Server).getVersions},
 		{get, "/v1/status", public, gateAlways, nil, (*Server).getStatus},
 		{get, "/v1/blocks", public, gateAlways, []string{"from", "limit"}, (*Server).listBlocks},
 		{get, "/v1/blocks/{height}", public, gateOnAbsence, nil, (*Server).getBlock},

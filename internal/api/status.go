@@ -51,7 +51,7 @@ func (s *Server) getStatus(c *call) error {
 	status := client.Status{
 		Network: s.network, NetworkName: s.genesis.Parameters.NetworkName,
 		Height: head.Header.Height, BlockHash: head.Hash, LedgerTime: head.Header.Timestamp,
-		Epoch: s.genesis.Parameters.GetEpoch(head.Header.Height), StaleMillis: c.staleMillis,
+		Epoch: s.genesis.Parameters.GetEpoch(head.Header.Height), StaleMillis: c.staleMillis, ProtocolVersion: head.Header.Version,
 	}
 	if !c.isPublic() {
 		status.Node = new(s.readDiagnosis())
@@ -60,6 +60,13 @@ func (s *Server) getStatus(c *call) error {
 }
 
 func (s *Server) getDiagnosis(c *call) error { return c.writeJSON(http.StatusOK, s.readDiagnosis()) }
+
+func (s *Server) getVersions(c *call) error {
+	if err := c.chargeReads(len(s.ledger.Head().Registry.Validators) / validatorsPerRead); err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, s.backend.ReportVersions())
+}
 
 func (s *Server) writeHealth(c *call, height uint64) error {
 	if s.ledger.Err() != nil {

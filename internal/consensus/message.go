@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -68,24 +67,6 @@ func (k Kind) String() string {
 type Message interface {
 	codec.Message
 	Kind() Kind
-}
-
-// EncodeMessage returns the format version, the kind and the fields of message.
-func EncodeMessage(message Message) []byte {
-	return codec.Append(append(make([]byte, 0, 512), protocol.FormatVersion, byte(message.Kind())), message)
-}
-
-// DecodeMessage is the inverse of EncodeMessage. The result does not alias data.
-func DecodeMessage(data []byte) (Message, error) {
-	var message Message
-	err := codec.Decode(bytes.Clone(data), codec.Func(func(c *codec.Coder) {
-		c.Version("consensus message", protocol.FormatVersion)
-		codeMessage(c, &message, func(kind Kind) bool { return kind < KindCount })
-	}))
-	if err != nil {
-		return nil, fmt.Errorf("decode consensus message: %w", err)
-	}
-	return message, nil
 }
 
 // codeMessage codes the kind and the fields of a message whose kind satisfies isAllowed.

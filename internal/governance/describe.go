@@ -17,6 +17,9 @@ func (f *ProposalFile) Describe(output io.Writer) {
 	fmt.Fprintf(output, "Sequence:    %d\n", proposal.Sequence)
 	fmt.Fprintf(output, "Expires:     %s\n", time.UnixMilli(int64(proposal.Expiry)).UTC().Format(time.RFC3339Nano))
 	fmt.Fprintf(output, "Description: %q\n", proposal.Description)
+	if upgrade, isUpgrade := proposal.FindUpgrade(f.Network); isUpgrade {
+		fmt.Fprintf(output, "  1. Activate protocol version %s; a validator that lacks it stops and asks for release %s\n", upgrade.Version, upgrade.Release)
+	}
 	for index := range proposal.Actions {
 		fmt.Fprintf(output, "%3d. %s\n", index+1, describeAction(&proposal.Actions[index]))
 	}

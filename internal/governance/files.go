@@ -35,7 +35,7 @@ func (f *ProposalFile) Check() error {
 	if err := codec.Decode(codec.Encode(&f.Proposal), &signed); err != nil {
 		return err
 	}
-	if len(signed.Actions) == 0 {
+	if _, isUpgrade := signed.FindUpgrade(f.Network); len(signed.Actions) == 0 && !isUpgrade {
 		return errors.New("the proposal has no action")
 	}
 	for index, action := range f.Proposal.Actions {

@@ -59,6 +59,8 @@ func (l *Ledger) loadCheckpoint(forcesRebuild bool) (*checkpoint, error) {
 		if err := store.ReadSealedFile(fileSystem, filepath.Join(directory, checkpointName), state); err == nil {
 			// A killed process may have renamed it without a sync, and the files of its predecessor are about to be removed.
 			return state, fileSystem.SyncDirectory(directory)
+		} else if errors.Is(err, protocol.ErrUnsupportedVersion) {
+			return nil, fmt.Errorf("a later release has written blocks here; install it again: %w", protocol.ErrUnsupportedVersion)
 		} else if !errors.Is(err, store.ErrDamaged) {
 			return nil, err
 		}

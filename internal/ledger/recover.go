@@ -169,6 +169,9 @@ func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) e
 		if address == 0 {
 			break
 		}
+		if err := l.CheckVersion(l.head); err != nil {
+			return err
+		}
 		record, batches, err := l.loadBlock(height, address)
 		if errors.Is(err, store.ErrDamaged) {
 			break

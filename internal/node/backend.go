@@ -33,7 +33,7 @@ func (n *node) IsPending(key protocol.TransferKey) bool { return n.pool.IsPendin
 
 // MayShowHead implements api.Backend.
 func (n *node) MayShowHead() bool {
-	return n.isGateOpen.Load() && n.ledger.Head().Header.Height >= n.initialStoredHeight
+	return n.isGateOpen.Load() && n.ledger.Head().Registry.Version.IsSupported() && n.ledger.Head().Header.Height >= n.initialStoredHeight
 }
 
 // ListEvidence implements api.Backend.

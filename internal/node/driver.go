@@ -117,7 +117,7 @@ func (n *node) runConsensus(ctx context.Context, core *consensus.Core) error {
 func (n *node) performAction(ctx context.Context, action consensus.Action) {
 	switch action := action.(type) {
 	case consensus.Send:
-		data := consensus.EncodeMessage(action.Message)
+		data := n.encodeMessage(action.Message)
 		if isResponse(action) && !n.responses.allowResponse(action.To[0], n.messages.getWeight(action.To[0]), len(data), time.Now()) {
 			n.metrics.droppedMessages.WithLabelValues(dropResponseLimit).Inc()
 			return
@@ -140,8 +140,12 @@ func (n *node) performAction(ctx context.Context, action consensus.Action) {
 	}
 }
 
+func (n *node) encodeMessage(message consensus.Message) []byte {
+	return consensus.EncodeMessageUnder(n.membership.Load().registry.Version.Rules(), message)
+}
+
 func (n *node) broadcastMessage(message consensus.Message) {
-	data := consensus.EncodeMessage(message)
+	data := n.encodeMessage(message)
 	if consensus.FollowsStakeOrder(message) {
 		n.messenger.Broadcast(transport.Consensus, data)
 		return

@@ -68,12 +68,15 @@ func (n *node) getCryptography(epoch uint64) consensus.Cryptography {
 }
 
 // updateMembership gives the transport and the pool the registry after the head, if it has changed.
-// The caller holds commitMutex.
+// It fails if this release lacks the protocol version of the next block. The caller holds commitMutex.
 func (n *node) updateMembership() error {
 	head := n.ledger.Head()
 	previous := n.membership.Load()
 	if previous != nil && previous.registry == head.Registry {
 		return nil
+	}
+	if err := n.checkVersion(head); err != nil {
+		return err
 	}
 	set, err := n.sets.getForHeight(head.Header.Height + 1)
 	if err != nil {

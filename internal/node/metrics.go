@@ -62,6 +62,7 @@ func (stateCollector) Describe(chan<- *prometheus.Desc) {}
 func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	sink := metricSink(output)
 	c.collectHealth(sink)
+	c.collectVersions(sink)
 	c.collectConsensus(sink)
 	c.collectTransport(sink)
 	c.collectStorage(sink)
@@ -70,7 +71,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 
 type metricSink chan<- prometheus.Metric
 
-// add sends one sample. label is empty, or a label's name and value.
+// add sends one sample. label has the labels' names, and then their values.
 func (s metricSink) add(valueType prometheus.ValueType, name, help string, value float64, label ...string) {
 	half := len(label) / 2
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("dovetail_"+name, help, label[:half], nil), valueType, value, label[half:]...)

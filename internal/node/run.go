@@ -20,8 +20,10 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/mempool"
+	"github.com/dovetail-clearing/dovetail/internal/release"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
@@ -186,6 +188,7 @@ func (n *node) openTransport() error {
 		socket = n.options.WrapSocket(socket)
 	}
 	config := transport.Config{Socket: socket, Network: n.network, SendBytesPerSecond: n.config.SendBytesPerSecond, Logger: n.logger}
+	config.Announcement = codec.Encode(new(release.GetAnnouncement()))
 	for _, secret := range n.keys.Load().Validators {
 		config.Keys = append(config.Keys, secret.Transport)
 	}
@@ -268,7 +271,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 		tasks.Go(func() error { return n.syncer.Run(ctx) })
 		return n.runConsensus(ctx, core)
 	})
-	n.logger.Info("validator started", "genesis_hash", n.network, "height", n.ledger.Head().Header.Height,
+	n.logger.Info("validator started", "release", release.GetName(), "genesis_hash", n.network, "height", n.ledger.Head().Header.Height,
 		"api_address", listeners[0].Addr().String(), "peer_address", n.config.PeerAddress, "is_disk_empty", n.ledger.LoadVoteRecord().IsEmpty)
 	if err := tasks.Wait(); err != nil && (parent.Err() == nil || !errors.Is(err, parent.Err())) {
 		n.logger.Error("validator failed", "error", err)

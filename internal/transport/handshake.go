@@ -21,7 +21,9 @@ const (
 	// kindStaleSequence tells an initiator the sequence number that it must exceed.
 	kindStaleSequence = 3
 
-	maxNoiseMessageBytes = 128
+	// MaxAnnouncementBytes bounds Config.Announcement.
+	MaxAnnouncementBytes = 128
+	maxNoiseMessageBytes = 128 + MaxAnnouncementBytes
 )
 
 // handshakePacket is followed on the wire by its MAC.
@@ -72,7 +74,7 @@ func (t *Transport) newInitiation(keys *keyPair, localID sessionID, sequence uin
 	if err != nil {
 		return nil, err
 	}
-	message, _, _, err := state.WriteMessage(nil, localID[:])
+	message, _, _, err := state.WriteMessage(nil, append(localID[:], t.announcement...))
 	packet := handshakePacket{kind: kindInitiation, handshakeID: rand.Uint64(), sequence: sequence, noiseMessage: message}
 	return &initiation{keys: keys, state: state, packet: packet}, err
 }
@@ -160,19 +162,19 @@ func (t *Transport) receiveInitiation(p *peer, keys *keyPair, packet *handshakeP
 	if err != nil {
 		return false
 	}
-	remoteID, _, _, err := state.ReadMessage(nil, packet.noiseMessage)
-	if err != nil || !isSessionID(remoteID) || !bytes.Equal(state.PeerStatic(), keys.remote[:]) {
+	payload, _, _, err := state.ReadMessage(nil, packet.noiseMessage)
+	if err != nil || !startsWithSessionID(payload) || !bytes.Equal(state.PeerStatic(), keys.remote[:]) {
 		return false
 	}
 	localID := p.allocateSessionID()
-	message, opener, sealer, err := state.WriteMessage(nil, localID[:])
+	message, opener, sealer, err := state.WriteMessage(nil, append(localID[:], t.announcement...))
 	if err != nil {
 		return false
 	}
 	t.stats.Handshakes++
 	p.pending = &session{
-		sealer: newAEAD(sealer), opener: newAEAD(opener), localID: localID, remoteID: sessionID(remoteID),
-		address: p.getInitialAddress(source), createdAt: now, keys: keys,
+		sealer: newAEAD(sealer), opener: newAEAD(opener), localID: localID, remoteID: sessionID(payload),
+		address: p.getInitialAddress(source), createdAt: now, keys: keys, announcement: string(payload[sessionIDBytes:]),
 	}
 	p.response = &handshakePacket{kind: kindResponse, handshakeID: packet.handshakeID, sequence: packet.sequence, noiseMessage: message}
 	t.sendReply(p, keys, *p.response, source)
@@ -183,16 +185,16 @@ func (t *Transport) receiveResponse(p *peer, sent *initiation, packet *handshake
 	if !p.handshakeBucket.tryTakeToken(handshakeLimit, now) {
 		return false
 	}
-	remoteID, sealer, opener, err := sent.state.ReadMessage(nil, packet.noiseMessage)
-	if err != nil || !isSessionID(remoteID) {
+	payload, sealer, opener, err := sent.state.ReadMessage(nil, packet.noiseMessage)
+	if err != nil || !startsWithSessionID(payload) {
 		p.dialer.initiations = nil
 		return false
 	}
 	t.stats.Handshakes++
 	p.lastHeard = now
 	t.installSession(p, &session{
-		sealer: newAEAD(sealer), opener: newAEAD(opener), localID: p.dialer.localID, remoteID: sessionID(remoteID),
-		address: p.getInitialAddress(source), createdAt: now, keys: sent.keys,
+		sealer: newAEAD(sealer), opener: newAEAD(opener), localID: p.dialer.localID, remoteID: sessionID(payload),
+		address: p.getInitialAddress(source), createdAt: now, keys: sent.keys, announcement: string(payload[sessionIDBytes:]),
 	})
 	// The responder uses the session only after a first packet, and a probe repeats until it is answered.
 	t.startProbe(p, now)
@@ -200,4 +202,6 @@ func (t *Transport) receiveResponse(p *peer, sent *initiation, packet *handshake
 	return true
 }
 
-func isSessionID(data []byte) bool { return len(data) == sessionIDBytes && data[0]&dataFlag != 0 }
+func startsWithSessionID(data []byte) bool {
+	return len(data) >= sessionIDBytes && data[0]&dataFlag != 0
+}

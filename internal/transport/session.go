@@ -44,6 +44,7 @@ type session struct {
 	createdAt    instant
 	lastHeard    instant
 	keys         *keyPair
+	announcement string
 	window       replayWindow
 }
 

@@ -30,6 +30,8 @@ type PeerStatus struct {
 	LastHeard time.Time
 	// RoundTrip is the smoothed round-trip time, or 0 if none was measured.
 	RoundTrip time.Duration
+	// Announcement is the peer's Config.Announcement in the current session.
+	Announcement string
 }
 
 // ChannelStats counts one channel's messages, once for each recipient.
@@ -89,6 +91,9 @@ func (t *Transport) GetPeerStatus(id protocol.ValidatorID) PeerStatus {
 		return PeerStatus{}
 	}
 	status := PeerStatus{IsReachable: p.isReachable(), RoundTrip: p.roundTrip}
+	if p.current != nil {
+		status.Announcement = p.current.announcement
+	}
 	if p.lastHeard != 0 {
 		status.LastHeard = t.clockOrigin.Add(p.lastHeard)
 	}

@@ -68,6 +68,8 @@ type Config struct {
 	SendBytesPerSecond int
 	// LookupHost resolves host names; nil selects the system resolver.
 	LookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	// Announcement has up to MaxAnnouncementBytes, and is sent in every handshake.
+	Announcement []byte
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -94,6 +96,7 @@ type Transport struct {
 	socket       Socket
 	network      protocol.Network
 	logger       *slog.Logger
+	announcement []byte
 	lookupHost   func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	clockOrigin  time.Time
 	cancel       context.CancelFunc
@@ -144,8 +147,11 @@ func newStopped(config Config) (*Transport, error) {
 	if config.SendBytesPerSecond < 0 {
 		return nil, fmt.Errorf("transport: Config.SendBytesPerSecond is %d, expected 0 or more", config.SendBytesPerSecond)
 	}
+	if len(config.Announcement) > MaxAnnouncementBytes {
+		return nil, fmt.Errorf("transport: Config.Announcement has %d bytes, above the limit of %d", len(config.Announcement), MaxAnnouncementBytes)
+	}
 	t := &Transport{
-		socket: config.Socket, network: config.Network, logger: config.Logger, lookupHost: config.LookupHost,
+		socket: config.Socket, network: config.Network, logger: config.Logger, announcement: config.Announcement, lookupHost: config.LookupHost,
 		// An origin in the past makes the instant 0 older than every timeout.
 		clockOrigin: time.Now().Add(-24 * time.Hour),
 		wakeSender:  make(chan struct{}, 1), wakeResolver: make(chan struct{}, 1),

@@ -1,0 +1,16 @@
+package ledger
+
+import (
+	"fmt"
+)
+
+// CheckVersion returns protocol.ErrUnsupportedVersion, with the release to install, if this one cannot execute
+// the child of head.
+func (l *Ledger) CheckVersion(head *Head) error {
+	err := head.Registry.Version.CheckSupported()
+	if err == nil {
+		return nil
+	}
+	activation := head.Registry.Schedule.GetActivation(l.genesis.Parameters.GetEpoch(head.Header.Height + 1))
+	return fmt.Errorf("blocks from height %d need release %s or later; install it and start the validator again: %w", head.Header.Height+1, activation.Release, err)
+}

@@ -1,0 +1,23 @@
+package release
+
+import (
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+func TestAnnouncementOfLaterReleaseIsRead(t *testing.T) {
+	expected := GetAnnouncement()
+	expected.LatestVersion = expected.LatestVersion.Next()
+	if actual, err := ParseAnnouncement(append(codec.Encode(&expected), "a later field"...)); err != nil || actual != expected {
+		t.Errorf("announcement is %+v with error %v, expected %+v", actual, err, expected)
+	}
+}
+
+func TestInvalidAnnouncementIsRejected(t *testing.T) {
+	for _, data := range [][]byte{nil, {0, 0, 1, 'v'}, {2, 0, 2, 'v'}, codec.Encode(&Announcement{}), codec.Encode(&Announcement{Name: "v1\x1b[2J"})} {
+		if announcement, err := ParseAnnouncement(data); err == nil {
+			t.Errorf("%q gives %+v, expected an error", data, announcement)
+		}
+	}
+}

@@ -1,0 +1,5 @@
+//go:build testversion
+
+package release
+
+func init() { nameSuffix = "+testversion" }
