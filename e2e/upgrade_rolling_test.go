@@ -35,17 +35,6 @@ func (n *network) waitUntilVoting(id int) {
 	})
 }
 
-// waitForStatusText returns once 'dovetail status' of the first running validator prints expected.
-func (n *network) waitForStatusText(expected string) {
-	n.Helper()
-	waitUntil(n, func() error {
-		if output, err := n.execute("status --node %s", n.urls[0]); !strings.Contains(output, expected) {
-			return fmt.Errorf("status has no %q: %w\n%s", expected, err, output)
-		}
-		return nil
-	})
-}
-
 // prepareActivation writes the proposal that activates version with its approvals, and returns the submit command.
 func (n *network) prepareActivation(version protocol.Version, approvers ...protocol.FirmID) string {
 	n.Helper()
@@ -87,18 +76,18 @@ func TestRollingUpgradeActivatesNextVersion(t *testing.T) {
 		outcomes = append(outcomes, n.sendTransfer(0, 1))
 	}
 	readyLine := fmt.Sprintf("%q, up to version %s: validators 0-6, 84.", nextRelease, nextVersion)
-	n.waitForStatusText(readyLine)
-	n.waitForStatusText("not ready    firm 7 ")
+	n.waitForStatusText(n.urls[0], readyLine)
+	n.waitForStatusText(n.urls[0], "not ready    firm 7 ")
 	submit := n.prepareActivation(nextVersion, approvers...)
 
 	// A rollback between the proposal and its submission removes the safe quorum again.
 	n.replaceRelease(6, *binary)
 	n.waitUntilVoting(6)
-	n.waitForStatusText("validators 6-8, ")
+	n.waitForStatusText(n.urls[0], "validators 6-8, ")
 	n.requireFailure("a safe quorum needs 80%", "%s --node %s", submit, n.urls[0])
 	n.replaceRelease(6, nextProgram)
 	n.waitUntilVoting(6)
-	n.waitForStatusText(readyLine)
+	n.waitForStatusText(n.urls[0], readyLine)
 
 	running := n.replaceRelease(runningID, *binary)
 	n.waitUntilVoting(runningID)

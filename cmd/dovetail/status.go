@@ -20,7 +20,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show a validator's head, and why the ledger is not advancing",
 		Long: `Show a validator's head and health: reachable stake, unreachable firms, beacon shares, pending registry
-changes and equivocators. If the ledger is not advancing, it says why. Details need operator access or
+changes, equivocators and releases. If the ledger is not advancing, it says why. Details need operator access or
 an access key.
 
 With several validators, the first that is current answers, or else the one with the latest block. If all
@@ -54,13 +54,21 @@ validator holds proof of a fork.`,
 func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Client) error {
 	status, statusErr := ledger.GetStatus(ctx)
 	if statusErr == nil {
-		err := cli.Print(command, status, func(output io.Writer) {
+		report := struct {
+			*client.Status
+			Versions *client.Versions `json:"versions,omitempty"`
+		}{Status: status}
+		if status.Node != nil {
+			report.Versions, _ = ledger.GetVersions(ctx) // The first release lacks this route.
+		}
+		err := cli.Print(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "network      %s (genesis hash %s)\n", status.NetworkName, status.Network)
 			fmt.Fprintf(output, "height       %d, in epoch %d\nblock hash   %s\n", status.Height, status.Epoch, status.BlockHash)
 			fmt.Fprintf(output, "ledger time  %s\n", paymentcsv.FormatTime(status.LedgerTime))
 			if status.Node != nil {
 				writeDiagnosis(output, status.Node)
 			}
+			writeVersions(output, report.Versions)
 		})
 		return cmp.Or(checkNoFork(status.Node), checkAdvancing(status), err)
 	}
@@ -69,7 +77,11 @@ func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Cli
 	if err != nil {
 		return statusErr
 	}
-	err = cli.Print(command, map[string]any{"node": diagnosis}, func(output io.Writer) { writeDiagnosis(output, diagnosis) })
+	versions, _ := ledger.GetVersions(ctx)
+	err = cli.Print(command, map[string]any{"node": diagnosis, "versions": versions}, func(output io.Writer) {
+		writeDiagnosis(output, diagnosis)
+		writeVersions(output, versions)
+	})
 	return cmp.Or(checkNoFork(diagnosis), statusErr, err)
 }
 

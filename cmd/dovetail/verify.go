@@ -201,6 +201,9 @@ func classifyVerifyError(err error) (*verifyFailure, error) {
 	if conflict, isConflict := errors.AsType[*audit.Conflict](err); isConflict {
 		failure.Conflict, status = conflict, exitConflict
 	}
+	if cause == verify.ErrUnsupportedVersion {
+		return failure, err // The data may be valid, so verification is only incomplete.
+	}
 	return failure, &cli.ExitError{Status: status, Err: err}
 }
 

@@ -29,7 +29,7 @@ func TestReadGateHidesHeadBalancesAndAbsence(t *testing.T) {
 		f.expectProblem(actual, client.CodeCatchingUp)
 		expectEqual(t, "height in "+actual.body, strings.Contains(actual.body, "height"), false)
 	}
-	for _, path := range []string{"/healthz", "/metrics", "/v1/blocks/1", "/v1/transfers/0/" + settled.ID.String()} {
+	for _, path := range []string{"/healthz", "/metrics", "/v1/versions", "/v1/blocks/1", "/v1/transfers/0/" + settled.ID.String()} {
 		expectEqual(t, "status of "+path, f.get(path).status, http.StatusOK)
 	}
 	diagnosis := decodeReply[client.Diagnosis](f, f.get("/v1/diagnosis"))

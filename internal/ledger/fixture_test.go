@@ -109,8 +109,8 @@ func (f *fixture) setSeed(seed uint64) {
 func (f *fixture) reopen() {
 	f.t.Helper()
 	require.NoError(f.t, f.Close())
-	reopened := openFixture(f.t, f.disk.Crash(nil), f.limits)
-	f.Ledger, f.disk = reopened.Ledger, reopened.disk
+	f.disk = f.disk.Crash(nil)
+	f.Ledger = openFixtureAt(f.t, f.disk, testDirectory, f.secrets, f.limits).Ledger
 }
 
 func (f *fixture) newID() (id protocol.TransferID) {
