@@ -55,7 +55,7 @@ func isFirstHeight(parameters *protocol.Parameters, height uint64) bool {
 // Execution determines the rest: ManifestHash, EntryCount, EntriesRoot, StateHash, and Version and
 // NextSnapshotHash at the first height of an epoch.
 func CheckHeader(parameters *protocol.Parameters, parentSet, set *ValidatorSet, parent, header *protocol.Header) error {
-	if err := cmp.Or(checkHeight(header, parent.Height+1), checkVersionOrder(parameters, parent, header), checkHeaderFormat(header)); err != nil {
+	if err := cmp.Or(checkHeight(header, parent.Height+1), checkVersion(parameters, parent, header)); err != nil {
 		return err
 	}
 	network := set.network

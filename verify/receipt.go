@@ -1,8 +1,6 @@
 package verify
 
 import (
-	"cmp"
-
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -41,11 +39,13 @@ func VerifyReceipt(genesis *protocol.Genesis, receipt *protocol.Receipt) error {
 	next.block = &receipt.Block
 	blocks = append(blocks, next)
 
-	for epoch := 1; epoch < len(blocks); epoch++ {
+	earlier := &chain.head
+	for epoch := range blocks {
 		later := &blocks[epoch].block.Header
-		if err := checkVersionOrder(parameters, &blocks[epoch-1].block.Header, later); err != nil {
+		if err := checkVersion(parameters, earlier, later); err != nil {
 			return &BlockError{Height: later.Height, Err: err}
 		}
+		earlier = later
 	}
 	if epoch, err := findFirstFailure(len(blocks), func(epoch int) error { return blocks[epoch].verify(parameters) }); err != nil {
 		return &BlockError{Height: blocks[epoch].block.Header.Height, Err: err}
@@ -67,7 +67,7 @@ type epochBlock struct {
 // verify checks every rule of the block that does not need its parent.
 func (b *epochBlock) verify(parameters *protocol.Parameters) error {
 	header := &b.block.Header
-	if err := cmp.Or(checkHeaderFormat(header), checkSnapshotHash(b.set, header)); err != nil {
+	if err := checkSnapshotHash(b.set, header); err != nil {
 		return err
 	}
 	if err := VerifySeed(b.seedSigningSet, parameters.GetEpoch(header.Height), b.seedAccumulator, header.SeedSignature); err != nil {

@@ -18,9 +18,12 @@ func checkHeaderFormat(header *protocol.Header) error {
 	return nil
 }
 
-// checkVersionOrder checks header against earlier, a header of the same or the previous epoch. The public
-// genesis does not name the first version, and proposals are not public, so the certificate vouches for the rest.
-func checkVersionOrder(parameters *protocol.Parameters, earlier, header *protocol.Header) error {
+// checkVersion is checkHeaderFormat, and checks header against earlier, a header of the same or the previous epoch.
+// Neither the first version nor proposals are public, so the certificate vouches for the rest.
+func checkVersion(parameters *protocol.Parameters, earlier, header *protocol.Header) error {
+	if err := checkHeaderFormat(header); err != nil {
+		return err
+	}
 	if earlier.Height == 0 || header.Version == earlier.Version {
 		return nil
 	}

@@ -202,7 +202,11 @@ func BuildChainCases(sample *Ledger) []ChainCase {
 		{Name: "repeated_block", PrefixLength: 2, Height: 3, Cause: verify.ErrWrongHeight, Records: sample.Records[1:2]},
 		{Name: "missing_snapshot", PrefixLength: 8, Height: 9, Cause: verify.ErrWrongSnapshot, Records: []verify.Record{withoutSnapshot}},
 	}
-	for _, block := range slices.Concat(headerCases, certificateCases) {
+	return append(cases, buildChainCases(sample, slices.Concat(headerCases, certificateCases))...)
+}
+
+func buildChainCases(sample *Ledger, blocks []blockCase) (cases []ChainCase) {
+	for _, block := range blocks {
 		chainCase := ChainCase{Name: block.name, PrefixLength: block.height - 1, Cause: block.cause, Records: []verify.Record{block.buildRecord(sample)}}
 		if block.cause != "" {
 			chainCase.Height = block.height
@@ -213,8 +217,12 @@ func BuildChainCases(sample *Ledger) []ChainCase {
 }
 
 // BuildBlockReceiptCases returns a receipt for each block of BuildChainCases that needs no parent.
-func BuildBlockReceiptCases(sample *Ledger) (cases []ReceiptCase) {
-	for _, block := range slices.Concat(headerCases, certificateCases) {
+func BuildBlockReceiptCases(sample *Ledger) []ReceiptCase {
+	return buildBlockReceiptCases(sample, slices.Concat(headerCases, certificateCases))
+}
+
+func buildBlockReceiptCases(sample *Ledger, blocks []blockCase) (cases []ReceiptCase) {
+	for _, block := range blocks {
 		if !block.needsParent {
 			fork := sample.Fork(block.height - 1)
 			fork.Append(block.buildRecord(sample))

@@ -31,7 +31,7 @@ func encodeHex(message codec.Message) string { return hex.EncodeToString(codec.E
 
 // TestVectorsAreCurrent fails on any change to an encoding, digest or rule that the vectors cover.
 func TestVectorsAreCurrent(t *testing.T) {
-	actual := formatVectors(buildVectors(NewSampleLedger()))
+	actual := formatVectors(append(buildVectors(NewSampleLedger()), buildUpgradeVectors(NewUpgradedLedger())...))
 	if *shouldUpdate {
 		if err := os.WriteFile(vectorsPath, actual, 0o644); err != nil {
 			t.Fatal(err)
@@ -49,10 +49,17 @@ func TestPublishedCasesHaveTheirStatedOutcome(t *testing.T) {
 		Chain        []verify.Record
 		ChainCases   []ChainCase   `json:"chain_cases"`
 		ReceiptCases []ReceiptCase `json:"receipt_cases"`
+
+		UpgradeChain        []verify.Record `json:"upgrade_chain"`
+		UpgradeChainCases   []ChainCase     `json:"upgrade_chain_cases"`
+		UpgradeReceiptCases []ReceiptCase   `json:"upgrade_receipt_cases"`
 	}
 	if err := json.Unmarshal(require.Value(os.ReadFile(vectorsPath)), &vectors); err != nil || len(vectors.ChainCases) == 0 || len(vectors.ReceiptCases) == 0 {
 		t.Fatalf("no cases in %s: %v", vectorsPath, err)
 	}
+	vectors.Chain = append(vectors.Chain, vectors.UpgradeChain...)
+	vectors.ChainCases = append(vectors.ChainCases, vectors.UpgradeChainCases...)
+	vectors.ReceiptCases = append(vectors.ReceiptCases, vectors.UpgradeReceiptCases...)
 	checkOutcome := func(name string, err error, expected verify.Cause) {
 		if verify.GetCause(err) != expected || (err == nil) != (expected == "") {
 			t.Errorf("%s: error is %v, expected cause %q", name, err, expected)
@@ -107,9 +114,23 @@ func buildVectors(sample *Ledger) []section {
 		{"seat_counts", buildSeatVectors()},
 		{"sortition", buildSortitionVectors(sample)},
 		{"chain", sample.Records},
-		{"chain_digests", buildChainDigests(sample)},
+		{"chain_digests", buildChainDigests(sample, 1, 6, 9)},
 		{"chain_cases", BuildChainCases(sample)},
 		{"receipt_cases", slices.Concat(BuildReceiptCases(sample), BuildBlockReceiptCases(sample))},
+	}
+}
+
+func buildUpgradeVectors(upgraded *Ledger) []section {
+	state, upgrade := *upgraded.Genesis.State, protocol.Upgrade{Version: protocol.Version2, Release: "v2.0.0"}
+	state.ProtocolVersion = protocol.Version2
+	return []section{
+		{"upgrade", object{
+			"version": upgrade.Version, "release": upgrade.Release, "description": upgrade.Describe(upgraded.Network), "state_hash": state.Hash(),
+		}},
+		{"upgrade_chain", upgraded.Records[14:]},
+		{"upgrade_chain_digests", buildChainDigests(upgraded, 17, 22)},
+		{"upgrade_chain_cases", BuildUpgradeChainCases(upgraded)},
+		{"upgrade_receipt_cases", BuildUpgradeReceiptCases(upgraded)},
 	}
 }
 
@@ -235,9 +256,9 @@ func buildSortitionVectors(sample *Ledger) (vectors []object) {
 	return vectors
 }
 
-func buildChainDigests(sample *Ledger) (vectors []object) {
+func buildChainDigests(sample *Ledger, heights ...uint64) (vectors []object) {
 	network, parameters := sample.Network, &sample.Genesis.Parameters
-	for _, height := range []uint64{1, 6, 9} {
+	for _, height := range heights {
 		record := &sample.Records[height-1]
 		header, committee, epoch := &record.Header, &record.Certificate.Committee, parameters.GetEpoch(height)
 		hash := header.Hash(network)

@@ -11,7 +11,7 @@ import (
 func buildVersions(readyStake uint64) *client.Versions {
 	return &client.Versions{
 		TotalStake: 10_000, ReadyStake: readyStake,
-		Releases: []client.ReleaseGroup{{Release: "v1.0.0"}, {Release: "v2.1.0", LatestVersion: protocol.Version2}, {Release: "v2.0.0", LatestVersion: protocol.Version2}},
+		Releases:     []client.ReleaseGroup{{Release: "v1.0.0"}, {Release: "v2.1.0", LatestVersion: protocol.Version2}, {Release: "v2.0.0", LatestVersion: protocol.Version2}},
 		UnreadyFirms: []client.UnreadyFirm{{Firm: 3, Name: "Acme", Stake: 10_000 - readyStake, Validators: []protocol.ValidatorID{1, 4, 5, 6, 9, 10}}},
 	}
 }

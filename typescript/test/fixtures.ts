@@ -33,6 +33,11 @@ interface Vectors {
   })[];
   chain_cases: { name: string; prefix_length: number; records: unknown[]; height?: number; cause?: FailureCode }[];
   receipt_cases: { name: string; receipt: Receipt; cause?: FailureCode }[];
+  upgrade: TextFields<'description' | 'release' | 'state_hash'> & { version: number };
+  upgrade_chain: Vectors['chain'];
+  upgrade_chain_digests: Vectors['chain_digests'];
+  upgrade_chain_cases: Vectors['chain_cases'];
+  upgrade_receipt_cases: Vectors['receipt_cases'];
 }
 
 // The path is relative to the compiled file in dist/test.

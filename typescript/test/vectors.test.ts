@@ -4,7 +4,7 @@ import { bls12_381 } from '@noble/curves/bls12-381.js';
 import { ed25519 } from '@noble/curves/ed25519.js';
 import { bytesToHex, hexToBytes, utf8ToBytes } from '@noble/hashes/utils.js';
 import { computeCommitDigest, computeSeedMessage, computeVoteDigest, hashHeader, verifyProposer } from '../src/block.js';
-import { u16, u32, type Codec } from '../src/codec.js';
+import { u8, u16, u32, type Codec } from '../src/codec.js';
 import { computeDigest, ZERO_HASH } from '../src/digest.js';
 import { computeEpoch, createGenesisHead, signTransaction, verifyChain, verifyReceipt, verifyRecord, type FailureCode } from '../src/index.js';
 import { computePathRoot } from '../src/receipt.js';
@@ -21,12 +21,19 @@ function encodeJson<T>(codec: Codec<T>, json: unknown): string {
   return bytesToHex(codec.encode(codec.parse(json, 'vector')));
 }
 
+const chain = [...vectors.chain, ...vectors.upgrade_chain];
+const chainCases = [...vectors.chain_cases, ...vectors.upgrade_chain_cases];
+const receiptCases = [...vectors.receipt_cases, ...vectors.upgrade_receipt_cases];
+
 /** heads[h] is the head at height h. */
 const heads = [createGenesisHead(network)];
-for (const record of vectors.chain) heads.push(verifyRecord(network, getElement(heads, -1), record));
+for (const record of chain) heads.push(verifyRecord(network, getElement(heads, -1), record));
 
 test('every section of the vector file is nonempty and has a test', () => {
-  const testedSections = ['bls', 'chain', 'chain_cases', 'chain_digests', 'ed25519', 'genesis', 'merkle', 'receipt_cases', 'seat_counts', 'sortition', 'transactions'];
+  const testedSections = [
+    'bls', 'chain', 'chain_cases', 'chain_digests', 'ed25519', 'genesis', 'merkle', 'receipt_cases', 'seat_counts', 'sortition', 'transactions',
+    'upgrade', 'upgrade_chain', 'upgrade_chain_cases', 'upgrade_chain_digests', 'upgrade_receipt_cases',
+  ];
   assert.deepEqual(Object.keys(vectors).sort(), testedSections);
   for (const [name, section] of Object.entries(vectors)) assert(Object.keys(section as object).length > 0, `${name} is empty`);
 });
@@ -48,6 +55,13 @@ test('genesis', () => {
     const proof = getElement(registrations, index).possession_proof;
     assert(verifyBls([decodeBlsKey(keys.bls_key)], digest, proof, 'BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_'));
   }
+});
+
+test('upgrade', () => {
+  const { version, release, description, state_hash: stateHash } = vectors.upgrade;
+  const sentence = `Activate protocol version ${version}, supported by release ${release}.`;
+  assert.equal(`${sentence} Check: ${computeDigest(genesisHash, 'activate-version', utf8ToBytes(sentence))}`, description);
+  assert.equal(computeDigest(ZERO_HASH, 'genesis-state', vectors.genesis.state_encoded, u8.encode(version)), stateHash);
 });
 
 function checkOperationVector(vector: TransactionVector, operation: NonNullable<TransactionVector['operation']>): void {
@@ -123,14 +137,15 @@ test('sortition', () => {
 });
 
 test('chain', async () => {
-  const head = await verifyChain(network, vectors.chain);
-  assert.equal(head.header.height, vectors.chain.length);
+  const head = await verifyChain(network, chain);
+  assert.equal(head.header.height, chain.length);
+  assert.equal(head.header.version, 2);
   assert.notEqual(head.validators.hash, network.genesisValidators.hash);
 });
 
 test('chain_digests', () => {
-  for (const vector of vectors.chain_digests) {
-    const record = getElement(vectors.chain, vector.height - 1);
+  for (const vector of [...vectors.chain_digests, ...vectors.upgrade_chain_digests]) {
+    const record = getElement(chain, vector.height - 1);
     const epoch = computeEpoch(network, vector.height);
     const accumulator = getElement(heads, epoch * network.parameters.epoch_rounds).header.seed_accumulator;
     const actual = {
@@ -148,7 +163,7 @@ test('chain_digests', () => {
   }
 });
 
-for (const { name, prefix_length: prefixLength, records, height, cause } of vectors.chain_cases) {
+for (const { name, prefix_length: prefixLength, records, height, cause } of chainCases) {
   test(`chain_cases: ${name}`, async () => {
     const verification = verifyChain(network, records, getElement(heads, prefixLength));
     if (cause) await assert.rejects(verification, { name: 'VerificationError', code: cause, height });
@@ -156,7 +171,7 @@ for (const { name, prefix_length: prefixLength, records, height, cause } of vect
   });
 }
 
-for (const { name, receipt, cause } of vectors.receipt_cases) {
+for (const { name, receipt, cause } of receiptCases) {
   test(`receipt_cases: ${name}`, () => {
     if (cause) assert.throws(() => verifyReceipt(network, receipt), { name: 'VerificationError', code: cause });
     else assert.deepEqual(verifyReceipt(network, receipt).position, receipt.entry.position);
@@ -181,11 +196,14 @@ const requiredForgeries: Record<string, FailureCode> = {
   altered_result: 'invalid_entry_proof',
   missing_block: 'wrong_height',
   reordered_blocks: 'wrong_height',
+  version_raised_inside_epoch: 'wrong_version',
+  version_lowered_in_next_epoch: 'wrong_version',
+  unsupported_version: 'unsupported_version',
 };
 
 test('the vector file has each required forgery, with its cause', () => {
   for (const [name, cause] of Object.entries(requiredForgeries)) {
-    const causes = [...vectors.chain_cases, ...vectors.receipt_cases].filter((vector) => vector.name === name).map((vector) => vector.cause);
+    const causes = [...chainCases, ...receiptCases].filter((vector) => vector.name === name).map((vector) => vector.cause);
     assert.deepEqual([...new Set(causes)], [cause], name);
   }
 });

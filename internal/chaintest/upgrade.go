@@ -1,0 +1,44 @@
+package chaintest
+
+import (
+	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/verify"
+)
+
+// NewUpgradedLedger returns the blocks of NewSampleLedger and 8 more. Heights from 17 have protocol version 2.
+func NewUpgradedLedger() *Ledger {
+	ledger := NewSampleLedger()
+	ledger.Schedule = ledger.Schedule.AddUpgrade(protocol.Upgrade{Version: protocol.Version2}, 2)
+	return ledger.Extend(8, 2000)
+}
+
+func setVersion(version protocol.Version) func(*Draft) {
+	return func(d *Draft) { d.Header.Version = version }
+}
+
+// upgradeCases replace a block of NewUpgradedLedger. Those at heights from 17 test the rules of version 2.
+var upgradeCases = []blockCase{
+	{name: "version_2_at_height_1", height: 1, alterDraft: setVersion(protocol.Version2)},
+	{name: "version_raised_inside_epoch", height: 15, cause: verify.ErrWrongVersion, needsParent: true, alterDraft: setVersion(protocol.Version2)},
+	{name: "version_lowered_inside_epoch", height: 18, cause: verify.ErrWrongVersion, needsParent: true, alterDraft: setVersion(protocol.Version1)},
+	{name: "version_lowered_in_next_epoch", height: 21, cause: verify.ErrWrongVersion, alterDraft: setVersion(protocol.Version1)},
+	{name: "unsupported_version", height: 21, cause: verify.ErrUnsupportedVersion, alterDraft: setVersion(require.Value(protocol.ParseVersion("255")))},
+	{name: "version_removed_from_certified_header", height: 17, cause: verify.ErrInvalidVote, alterRecord: func(_ *Draft, r *verify.Record) {
+		r.Header.Version = protocol.Version1
+	}},
+}
+
+// BuildUpgradeChainCases returns chains that differ from upgraded, the result of NewUpgradedLedger.
+func BuildUpgradeChainCases(upgraded *Ledger) []ChainCase {
+	return buildChainCases(upgraded, upgradeCases)
+}
+
+// BuildUpgradeReceiptCases returns valid receipts across the activation, and one for each block of
+// BuildUpgradeChainCases that needs no parent.
+func BuildUpgradeReceiptCases(upgraded *Ledger) []ReceiptCase {
+	return append([]ReceiptCase{
+		{Name: "first_block_of_version_2", Receipt: upgraded.BuildReceipt(17, 1)},
+		{Name: "handoffs_of_both_versions", Receipt: upgraded.BuildReceipt(22, RejectedIndex)},
+	}, buildBlockReceiptCases(upgraded, upgradeCases)...)
+}
