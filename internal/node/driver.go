@@ -37,7 +37,7 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 		Record:          votes.Record,
 		BeganEmpty:      votes.IsEmpty,
 		GetCryptography: n.getCryptography,
-		GetVersion:      func(epoch uint64) protocol.Version { return n.ledger.Head().Registry.Schedule.GetVersion(epoch) },
+		GetVersion:      n.getVersion,
 	}
 	_, _ = rand.Read(config.Nonce[:]) // Read never fails.
 	return consensus.New(config, n.readClocks())
@@ -141,7 +141,7 @@ func (n *node) performAction(ctx context.Context, action consensus.Action) {
 }
 
 func (n *node) encodeMessage(message consensus.Message) []byte {
-	return consensus.EncodeMessageUnder(n.membership.Load().registry.Version.Rules(), message)
+	return consensus.EncodeMessageUnder(n.coreVersion.Rules(), message)
 }
 
 func (n *node) broadcastMessage(message consensus.Message) {

@@ -17,7 +17,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/api"
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
-	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/internal/transport/transporttest"
@@ -175,7 +174,6 @@ func TestOnlyCommitQuorumsLeaveInRandomOrder(t *testing.T) {
 		messenger.peers = append(messenger.peers, id)
 	}
 	n := &node{messenger: messenger}
-	n.membership.Store(&membership{registry: new(ledger.Registry)})
 	for _, message := range []consensus.Message{&consensus.PrepareQuorum{}, &consensus.CommitQuorum{}, &consensus.CommitQuorum{}} {
 		n.broadcastMessage(message)
 	}

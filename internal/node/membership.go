@@ -58,8 +58,13 @@ func (n *node) loadCoreSets(height uint64) error {
 			n.coreSets[epoch] = set
 		}
 	}
-	n.coreHeight = height
+	n.coreHeight, n.coreVersion = height, n.getVersion(lastEpoch-1)
 	return nil
+}
+
+// getVersion is consensus.Config.GetVersion.
+func (n *node) getVersion(epoch uint64) protocol.Version {
+	return n.ledger.Head().Registry.Schedule.GetVersion(epoch)
 }
 
 // getCryptography is consensus.Config.GetCryptography.

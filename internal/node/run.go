@@ -51,9 +51,10 @@ type node struct {
 
 	messages *messageQueue
 	events   chan consensus.Event
-	// responses, observedVotes, coreSets and coreHeight, the height of the core's head, belong to the consensus goroutine.
+	// responses, observedVotes, coreSets, coreHeight (of the core's head) and coreVersion (of its round) belong to the consensus goroutine.
 	coreSets      map[uint64]*verify.ValidatorSet
 	coreHeight    uint64
+	coreVersion   protocol.Version
 	responses     responseLimiter
 	observedVotes map[string]protocol.Hash
 
