@@ -1,7 +1,8 @@
 // Package client is the Go client of a Dovetail validator's HTTP API, and defines the API's JSON types.
 //
-// A Client signs through crypto.Signer, retries the same signed bytes at other validators, never sees
-// the ledger shrink when it changes validator, and tells a definite outcome from an unknown one.
+// A Client signs through crypto.Signer, joins concurrent submissions, sends the same signed bytes to
+// another validator when one fails or is late, never sees the ledger shrink when it changes validator,
+// and tells a definite outcome from an unknown one.
 // It believes the validators in Config.URLs; package verify checks a receipt without that trust.
 package client
 
@@ -14,6 +15,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,6 +34,11 @@ const (
 type Config struct {
 	// URLs are validators' base URLs, in order of preference.
 	URLs []string
+	// FallbackURLs are validators of other firms. Transfers go there while no validator of URLs works. Their
+	// answers count only once Verifier has checked them or a validator of URLs has confirmed them.
+	FallbackURLs []string
+	// Verifier is required with FallbackURLs: new(verify.BlockVerifier).
+	Verifier Verifier
 	// Network is the genesis hash. Signing requires it. If it is set, a validator of another network is
 	// never believed.
 	Network protocol.Network
@@ -46,7 +53,7 @@ type Config struct {
 	HTTPClient *http.Client
 	// Expiry is the time from signing until a transaction can no longer take a position.
 	Expiry time.Duration
-	// AttemptTimeout is the time for which one validator may hold a request before the next is tried.
+	// AttemptTimeout is the time after which the client gives up on a validator that does not answer.
 	AttemptTimeout time.Duration
 	// ReadAttempts bounds the requests for one read. With 0, a read retries until its context ends.
 	ReadAttempts int
@@ -68,7 +75,10 @@ type Client struct {
 
 	mutex      sync.Mutex
 	unresolved map[protocol.TransferKey]unresolvedID
-	pruneAt    int // the size of unresolved that triggers the next pruning
+	// Operations have their own dispatcher, so that a key revocation never waits behind payments.
+	transfers, operations *dispatcher
+	confirmer             confirmer
+	pruneAt               int // the size of unresolved that triggers the next pruning
 }
 
 // New returns a client. It makes no request.
@@ -78,6 +88,9 @@ func New(config Config) (*Client, error) {
 	}
 	if config.Expiry < 0 || config.AttemptTimeout < 0 {
 		return nil, fmt.Errorf("expiry %s and attempt timeout %s must not be negative", config.Expiry, config.AttemptTimeout)
+	}
+	if len(config.FallbackURLs) > 0 && (config.Verifier == nil || config.Network == protocol.Network{}) {
+		return nil, errors.New("client.Config.FallbackURLs requires Network and Verifier, such as new(verify.BlockVerifier)")
 	}
 	config.Expiry = cmp.Or(config.Expiry, DefaultExpiry)
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, DefaultAttemptTimeout)
@@ -94,7 +107,8 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, unresolved: make(map[protocol.TransferKey]unresolvedID)}
 	c.minHeight.Store(config.MinHeight)
-	for _, text := range config.URLs {
+	var endpoints []Endpoint
+	for _, text := range slices.Concat(config.URLs, config.FallbackURLs) {
 		parsed, err := url.Parse(text)
 		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
 			return nil, fmt.Errorf("validator URL %q is invalid, expected a form such as http://127.0.0.1:7400", text)
@@ -103,8 +117,10 @@ func New(config Config) (*Client, error) {
 		if config.Network != (protocol.Network{}) {
 			endpoint.Network = config.Network.String()
 		}
-		c.endpoints = append(c.endpoints, endpoint)
+		endpoints = append(endpoints, endpoint)
 	}
+	c.endpoints, c.confirmer.client = endpoints[:len(config.URLs)], c
+	c.transfers, c.operations = newDispatcher(c, endpoints[len(config.URLs):]), newDispatcher(c, nil)
 	return c, nil
 }
 

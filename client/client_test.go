@@ -42,6 +42,10 @@ func (s *script) newClient(t *testing.T, validatorCount int) *client.Client {
 	config := client.Config{Network: testNetwork, Signer: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	for index := range validatorCount {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/readyz" {
+				answerJSON(client.Health{})(writer, request)
+				return
+			}
 			var body client.SubmitRequest
 			_ = json.NewDecoder(request.Body).Decode(&body) // a GET has none
 			s.mutex.Lock()

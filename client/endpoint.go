@@ -1,9 +1,9 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"strconv"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 )
@@ -34,6 +36,10 @@ type SubmitOptions struct {
 	// Wait is the longest wait for final outcomes. With 0, accepted transfers are StatusPending at once.
 	Wait      time.Duration
 	MinHeight uint64
+	// OnAcknowledge, unless nil, is called once the validator has queued every transfer without an outcome.
+	OnAcknowledge func()
+	// WithProofs requests Outcome.Proof.
+	WithProofs bool
 }
 
 // Submit posts encoded transactions and calls onOutcome for each transfer as soon as the validator
@@ -47,7 +53,14 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 	query := url.Values{}
 	setUint(query, "wait_ms", uint64(min(max(options.Wait.Milliseconds(), 0), MaxWaitMillis)))
 	setUint(query, "min_height", options.MinHeight)
-	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, http.Header{"Accept": {MediaTypeNDJSON}, "Content-Type": {MediaTypeJSON}}, bytes.NewReader(body))
+	header := http.Header{"Accept": {MediaTypeNDJSON}, "Content-Type": {MediaTypeJSON}}
+	if options.OnAcknowledge != nil {
+		header.Add("Prefer", PreferAcknowledgment)
+	}
+	if options.WithProofs {
+		header.Add("Prefer", PreferProofs)
+	}
+	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, header, bytes.NewReader(body))
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && len(problem.Results) > 0 {
 		for _, outcome := range problem.Results {
 			onOutcome(outcome)
@@ -58,15 +71,24 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 		return err
 	}
 	defer response.Body.Close()
-	for decoder := json.NewDecoder(io.LimitReader(response.Body, maxResponseBytes)); ; {
+	lines := bufio.NewScanner(io.LimitReader(response.Body, maxResponseBytes))
+	for lines.Scan() {
+		if len(lines.Bytes()) == 0 {
+			if options.OnAcknowledge != nil {
+				options.OnAcknowledge()
+			}
+			continue
+		}
 		var outcome Outcome
-		if err := decoder.Decode(&outcome); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
+		if err := strictjson.UnmarshalResponse(lines.Bytes(), &outcome); err != nil {
 			return fmt.Errorf("read outcomes from %s: %w", e.URL, err)
 		}
 		onOutcome(outcome)
 	}
+	if err := lines.Err(); err != nil {
+		return fmt.Errorf("read outcomes from %s: %w", e.URL, err)
+	}
+	return nil
 }
 
 // Get decodes the JSON response for path, such as "/v1/status", into result. query may be nil.

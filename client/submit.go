@@ -3,11 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
-	"net"
-	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -86,39 +83,51 @@ func (c *Client) sign(transaction *protocol.Transaction) error {
 // Submit sends signed transactions that no other process has sent, and retries the same bytes at other
 // validators until every transfer has a definite outcome or ctx ends. It returns one Outcome for each
 // transfer, in order. onOutcome, unless nil, receives each definite outcome as soon as it is known.
+// Concurrent calls share requests, and the transactions of one call get positions in any order.
 // The only error wraps ErrOutcomeUnknown, and the transfers concerned are StatusPending.
 func (c *Client) Submit(ctx context.Context, transactions []*protocol.Transaction, onOutcome func(Outcome)) ([]Outcome, error) {
-	return c.newSubmission(transactions, 0, onOutcome).run(ctx)
+	return c.newSubmission(transactions, 0).run(ctx, onOutcome)
 }
 
 // Resubmit is Submit for transactions that may have been sent before, such as those that a restarted
 // program finds in its outbox. It accepts no refusal that an earlier attempt could contradict.
 func (c *Client) Resubmit(ctx context.Context, transactions []*protocol.Transaction, onOutcome func(Outcome)) ([]Outcome, error) {
-	return c.newSubmission(transactions, 1, onOutcome).run(ctx)
+	return c.newSubmission(transactions, 1).run(ctx, onOutcome)
 }
 
-// submission is the state of one call of Submit.
+// submission is the state of one call of Submit. Client.mutex guards it.
 type submission struct {
 	client       *Client
+	dispatcher   *dispatcher
 	transactions []*protocol.Transaction
-	offsets      []int // outcomes[offsets[i]:offsets[i+1]] belong to transactions[i]
+	items        []item // parallel to transactions
+	offsets      []int  // outcomes[offsets[i]:offsets[i+1]] belong to transactions[i]
 	outcomes     []Outcome
 	// acceptedCounts is parallel to outcomes. It repeats this call's part of unresolvedID.acceptedCount,
 	// which a concurrent call for the same ID deletes when it learns the position.
 	acceptedCounts []int
-	onOutcome      func(Outcome)
+	// unsent has the items that wait in the dispatcher's queue.
+	unsent []*item
+	// decided has the indexes of the outcomes that are definite and that the caller has not seen.
+	decided     []int
+	wake        chan struct{}
+	isAbandoned bool
 	// lastCause is the latest reason why a transfer is still unresolved.
 	lastCause error
 }
 
-func (c *Client) newSubmission(transactions []*protocol.Transaction, earlierAttempts int, onOutcome func(Outcome)) *submission {
-	s := &submission{client: c, transactions: transactions, offsets: []int{0}, onOutcome: onOutcome}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (c *Client) newSubmission(transactions []*protocol.Transaction, earlierAttempts int) *submission {
+	s := &submission{
+		client: c, dispatcher: c.transfers, transactions: transactions,
+		items: make([]item, len(transactions)), offsets: []int{0}, wake: make(chan struct{}, 1),
+	}
 	for transactionIndex, transaction := range transactions {
+		if transaction.Operation != nil {
+			s.dispatcher = c.operations
+		}
+		s.items[transactionIndex] = item{submission: s, index: transactionIndex, pendingCount: transaction.EntryCount()}
 		for index := range transaction.EntryCount() {
 			key := transaction.EntryKey(index)
-			c.updateUnresolved(key, transaction.Expiry, earlierAttempts)
 			s.acceptedCounts = append(s.acceptedCounts, earlierAttempts)
 			s.outcomes = append(s.outcomes, Outcome{
 				TransactionIndex: transactionIndex, TransferIndex: index, Firm: key.Firm, ID: key.ID, Status: StatusPending,
@@ -126,179 +135,123 @@ func (c *Client) newSubmission(transactions []*protocol.Transaction, earlierAtte
 		}
 		s.offsets = append(s.offsets, len(s.outcomes))
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range s.outcomes {
+		c.updateUnresolved(s.outcomes[index].Key(), transactions[s.outcomes[index].TransactionIndex].Expiry, earlierAttempts)
+	}
 	return s
 }
 
-func (s *submission) run(ctx context.Context) ([]Outcome, error) {
-	attempts := s.client.startFailover()
-	for selected := s.selectUnresolved(); len(selected) > 0; selected = s.selectUnresolved() {
-		if ctx.Err() != nil {
-			return s.outcomes, s.abandon(ctx.Err())
+// run calls onOutcome on the caller's goroutine, so a slow callback delays no other call.
+func (s *submission) run(ctx context.Context, onOutcome func(Outcome)) (_ []Outcome, err error) {
+	c := s.client
+	c.mutex.Lock()
+	if ctx.Err() == nil {
+		s.dispatcher.addSubmission(s)
+	} else {
+		err = s.abandon(ctx.Err())
+	}
+	isAbandoned := s.isAbandoned
+	c.mutex.Unlock()
+	for pendingCount := len(s.outcomes); pendingCount > 0; {
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
 		}
-		if cause := s.attempt(ctx, attempts, selected); cause != nil {
-			if s.lastCause == nil || ctx.Err() == nil {
-				s.lastCause = cause
+		c.mutex.Lock()
+		if ctx.Err() != nil && !isAbandoned {
+			for index := range s.items {
+				if !s.items[index].isDone() {
+					s.dispatcher.finishItem(&s.items[index], nil)
+				}
 			}
-			_ = attempts.advance(ctx, cause) // the loop checks ctx
+			err, isAbandoned = s.abandon(ctx.Err()), true
+		}
+		decided := s.decided
+		s.decided = nil
+		c.mutex.Unlock()
+		if onOutcome != nil {
+			for _, index := range decided {
+				onOutcome(s.outcomes[index]) // a definite outcome never changes
+			}
+		}
+		if pendingCount -= len(decided); isAbandoned {
+			break
 		}
 	}
-	return s.outcomes, nil
+	return s.outcomes, err
 }
 
 // abandon ends the retries. A transfer that no validator can have accepted is refused, not unknown.
 func (s *submission) abandon(contextErr error) error {
+	s.isAbandoned = true
 	cause := contextErr
-	if s.lastCause != nil {
-		cause = fmt.Errorf("%w; last attempt: %w", contextErr, s.lastCause)
+	if lastCause := cmp.Or(s.lastCause, s.dispatcher.lastCause); lastCause != nil {
+		cause = fmt.Errorf("%w; last attempt: %w", contextErr, lastCause)
 	}
-	var err error
-	for index := range s.outcomes {
+	code, detail, isUnknown := cmp.Or(GetCode(cause), CodeUnavailable), "no validator accepted the transaction: "+cause.Error(), false
+	for index := range s.items {
+		if !s.refuseUnaccepted(&s.items[index], code, detail) {
+			isUnknown = true
+		}
+	}
+	if isUnknown {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)
+	}
+	return nil
+}
+
+// refuseUnaccepted refuses the item's transfers that no validator can have accepted, and reports whether none remains pending.
+func (s *submission) refuseUnaccepted(refused *item, code Code, detail string) bool {
+	for index := s.offsets[refused.index]; index < s.offsets[refused.index+1]; index++ {
 		outcome := &s.outcomes[index]
-		if outcome.Status != StatusPending {
-			continue
-		}
-		if s.acceptedCounts[index] > 0 || s.client.mayBeAccepted(outcome.Key()) {
-			if err == nil {
-				err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)
-			}
-			continue
-		}
-		outcome.Status, outcome.Code = StatusRefused, cmp.Or(GetCode(cause), CodeUnavailable)
-		outcome.Detail = "no validator accepted the transaction: " + cause.Error()
-		if s.onOutcome != nil {
-			s.onOutcome(*outcome)
+		if outcome.Status == StatusPending && s.acceptedCounts[index] == 0 && !s.client.mayBeAccepted(outcome.Key()) {
+			s.decideOutcome(index, Outcome{Status: StatusRefused, Code: code, Detail: detail})
 		}
 	}
-	return err
+	return refused.pendingCount == 0
 }
 
-func (s *submission) getOutcomes(transactionIndex int) []Outcome {
-	return s.outcomes[s.offsets[transactionIndex]:s.offsets[transactionIndex+1]]
+func (s *submission) decideOutcome(index int, report Outcome) {
+	outcome := &s.outcomes[index]
+	report.TransactionIndex, report.TransferIndex, report.Firm, report.ID = outcome.TransactionIndex, outcome.TransferIndex, outcome.Firm, outcome.ID
+	*outcome = report
+	s.items[outcome.TransactionIndex].pendingCount--
+	s.decided = append(s.decided, index)
+	sendSignal(s.wake)
 }
 
-func (s *submission) isUnresolved(transactionIndex int) bool {
-	return slices.ContainsFunc(s.getOutcomes(transactionIndex), func(o Outcome) bool { return o.Status == StatusPending })
-}
-
-// selectUnresolved returns the indexes of as many unresolved transactions as fit one request.
-func (s *submission) selectUnresolved() (selected []int) {
-	byteCount, transferCount := len(`{"transactions":[]}`), 0
-	for index, transaction := range s.transactions {
-		if !s.isUnresolved(index) {
-			continue
+// recordAttempt notes that a validator may accept the item.
+func (s *submission) recordAttempt(sent *item) {
+	for index := s.offsets[sent.index]; index < s.offsets[sent.index+1]; index++ {
+		if outcome := &s.outcomes[index]; outcome.Status == StatusPending {
+			s.acceptedCounts[index]++
+			s.client.updateUnresolved(outcome.Key(), s.transactions[sent.index].Expiry, 1)
 		}
-		byteCount += base64.StdEncoding.EncodedLen(len(transaction.Encoded)) + len(`"",`)
-		transferCount += transaction.EntryCount()
-		if len(selected) > 0 && (byteCount > MaxRequestBytes || transferCount > MaxRequestTransfers || len(selected) == MaxRequestTransactions) {
-			break
-		}
-		selected = append(selected, index)
-	}
-	return selected
-}
-
-// attempt sends the selected transactions to one validator. It returns nil if all are resolved.
-func (s *submission) attempt(ctx context.Context, attempts *failover, selected []int) error {
-	c := s.client
-	encoded := make([][]byte, len(selected))
-	c.mutex.Lock()
-	for requestIndex, index := range selected {
-		encoded[requestIndex] = s.transactions[index].Encoded
-		for transferIndex, outcome := range s.getOutcomes(index) {
-			if outcome.Status == StatusPending {
-				s.acceptedCounts[s.offsets[index]+transferIndex]++
-				c.updateUnresolved(outcome.Key(), s.transactions[index].Expiry, 1)
-			}
-		}
-	}
-	c.mutex.Unlock()
-
-	attemptContext, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout+responseAllowance)
-	defer cancel()
-	endpoint := attempts.getEndpoint()
-	var cause error
-	options := SubmitOptions{Wait: c.config.AttemptTimeout, MinHeight: c.MinHeight()}
-	err := endpoint.Submit(attemptContext, encoded, options, func(report Outcome) {
-		if report.TransactionIndex < 0 || report.TransactionIndex >= len(selected) {
-			return
-		}
-		if !s.applyReport(selected[report.TransactionIndex], report, attempts.hasTriedAll()) && report.Status == StatusRefused {
-			cause = &Problem{Code: report.Code, Status: report.Code.HTTPStatus(), Detail: report.Detail, RetryAfterSeconds: 1}
-		}
-	})
-	if code, isRefusal := classifyRequestError(err); isRefusal {
-		for _, index := range selected {
-			s.applyReport(index, Outcome{TransferIndex: -1, Status: StatusRefused, Code: code, Detail: getDetail(err)}, attempts.hasTriedAll())
-		}
-	}
-	switch {
-	case !slices.ContainsFunc(selected, s.isUnresolved):
-		return nil
-	case err != nil:
-		return err
-	case cause != nil:
-		return cause
-	default:
-		return fmt.Errorf("%s reported no final outcome within %s", endpoint.URL, c.config.AttemptTimeout)
 	}
 }
 
-// classifyRequestError reports whether err proves that the validator accepted nothing of the request.
-// A connection error does so only while dialing or in the TLS handshake; the transport repeats a POST
-// on a new connection only if the server declared it unprocessed.
-func classifyRequestError(err error) (code Code, isRefusal bool) {
-	if code := GetCode(err); code != "" {
-		return code, true
-	}
-	if isEndpointMisconfigured(err) {
-		return CodeUnauthenticated, true
-	}
-	networkErr, isNetworkErr := errors.AsType[*net.OpError](err)
-	return CodeUnavailable, isNetworkErr && networkErr.Op == "dial"
-}
-
-func getDetail(err error) string {
-	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
-		return problem.Detail
-	}
-	return err.Error()
-}
-
-// applyReport applies a validator's report on a transaction, and reports whether it was definite.
-// A refusal that names no transfer covers every transfer of the transaction.
-func (s *submission) applyReport(transactionIndex int, report Outcome, hasTriedAll bool) bool {
+// applyReport applies a trusted report on the item. A refusal that names no transfer covers all of them.
+func (s *submission) applyReport(reported *item, report *Outcome) {
 	s.client.observeHeight(max(report.Height, report.Position.Height))
-	start, end := s.offsets[transactionIndex], s.offsets[transactionIndex+1]
+	start, end := s.offsets[reported.index], s.offsets[reported.index+1]
 	if named := start + report.TransferIndex; named >= start && named < end && s.outcomes[named].Key() == report.Key() {
 		start, end = named, named+1
 	} else if report.Status != StatusRefused || report.ID != (protocol.TransferID{}) {
-		return false
+		return
 	}
-	isDefinite := true
 	for index := start; index < end; index++ {
-		outcome := &s.outcomes[index]
-		if outcome.Status != StatusPending {
-			continue
-		}
-		report.TransactionIndex, report.TransferIndex, report.Firm, report.ID = transactionIndex, outcome.TransferIndex, outcome.Firm, outcome.ID
-		if !s.resolveReport(index, &report, hasTriedAll) {
-			isDefinite = false
-			continue
-		}
-		*outcome = report
-		if s.onOutcome != nil {
-			s.onOutcome(report)
+		if s.outcomes[index].Status == StatusPending && s.resolveReport(index, report) {
+			s.decideOutcome(index, *report)
 		}
 	}
-	return isDefinite
 }
 
 // resolveReport reports whether one attempt's report is the definite outcome at index, given every other
 // attempt of this client for its ID.
-func (s *submission) resolveReport(index int, report *Outcome, hasTriedAll bool) bool {
-	c, key, expiry := s.client, report.Key(), s.transactions[report.TransactionIndex].Expiry
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (s *submission) resolveReport(index int, report *Outcome) bool {
+	c, key, expiry := s.client, s.outcomes[index].Key(), s.transactions[s.outcomes[index].TransactionIndex].Expiry
 	switch {
 	case report.HasPosition(), report.Code == CodeIDConflict:
 		delete(c.unresolved, key)
@@ -315,7 +268,8 @@ func (s *submission) resolveReport(index int, report *Outcome, hasTriedAll bool)
 		CodeMalformedTransaction, CodeTransactionTooLarge:
 		return true // no validator can ever give these bytes a position
 	case CodeWrongNetwork, CodeUnauthenticated:
-		return isOnlyAttempt && hasTriedAll
+		// For a whole request, another validator may differ, and dispatcher.refuseQueuedItems decides.
+		return isOnlyAttempt && report.TransferIndex >= 0
 	default:
 		// The refusal depends on one validator's state at one height, so an accepted copy can still settle.
 		return isOnlyAttempt && !report.Code.IsRetryable()

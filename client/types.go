@@ -30,6 +30,14 @@ const (
 	HeaderToHeight = "Dovetail-To-Height"
 )
 
+// Tokens of the Prefer header of a submission with MediaTypeNDJSON.
+const (
+	// PreferAcknowledgment asks for an empty line once every transfer is queued or has its outcome.
+	PreferAcknowledgment = "acknowledgment"
+	// PreferProofs asks for Outcome.Proof.
+	PreferProofs = "proofs"
+)
+
 // NewTransferID returns a random version 4 UUID, which is also a valid UETR.
 func NewTransferID() (id protocol.TransferID) {
 	rand.Read(id[:])
@@ -85,6 +93,22 @@ type Outcome struct {
 	// Height and LedgerTime name the block at which an outcome without a position was determined.
 	Height     uint64        `json:"height,omitzero"`
 	LedgerTime protocol.Time `json:"ledger_time_ms,omitzero"`
+	// Proof is set for a transfer with a position, if the request had PreferProofs.
+	Proof *OutcomeProof `json:"proof,omitzero"`
+}
+
+// OutcomeProof has the fields of a protocol.EntryProof that the submitter lacks.
+type OutcomeProof struct {
+	Salt protocol.Hash   `json:"salt"`
+	Path []protocol.Hash `json:"path"`
+}
+
+// GetResultStatus returns the status of a transfer that was certified with result.
+func GetResultStatus(result protocol.Result) TransferStatus {
+	if result == protocol.ResultSettled {
+		return StatusSettled
+	}
+	return StatusRejected
 }
 
 // Key returns the ledger-wide key of the transfer.

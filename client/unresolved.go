@@ -53,10 +53,8 @@ func (c *Client) hasExpired(key protocol.TransferKey, ledgerTime protocol.Time) 
 }
 
 // mayBeAccepted reports whether an attempt for key may have reached a validator that accepted it. An ID
-// that is no longer tracked got a position through another call.
+// that is no longer tracked got a position through another call. It requires c.mutex.
 func (c *Client) mayBeAccepted(key protocol.TransferKey) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	id, isTracked := c.unresolved[key]
 	return !isTracked || id.acceptedCount > 0
 }

@@ -327,13 +327,6 @@ func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger
 	return nil
 }
 
-func getResultStatus(result protocol.Result) client.TransferStatus {
-	if result == protocol.ResultSettled {
-		return client.StatusSettled
-	}
-	return client.StatusRejected
-}
-
 // applyResult decides the outcome at index from the certified entry with its ID.
 func (b *submission) applyResult(index int, certified *ledger.Outcome, contentHash protocol.Hash) {
 	outcome := &b.outcomes[index]
@@ -346,7 +339,7 @@ func (b *submission) applyResult(index int, certified *ledger.Outcome, contentHa
 			outcome.ID, certified.Position.Height, certified.Position.Index, certified.Result))
 		return
 	}
-	outcome.Status, outcome.Result, outcome.Position = getResultStatus(certified.Result), certified.Result, certified.Position
+	outcome.Status, outcome.Result, outcome.Position = client.GetResultStatus(certified.Result), certified.Result, certified.Position
 }
 
 func (b *submission) refuseTransfer(index int, problem *client.Problem) {

@@ -1,10 +1,13 @@
 package api
 
 import (
-	"encoding/json"
+	"bytes"
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/dovetail-clearing/dovetail/client"
 )
@@ -21,18 +24,60 @@ func (b *submission) respond(wait time.Duration) error {
 		return b.writeJSON(status, client.SubmitResponse{Results: b.outcomes})
 	}
 	b.startResponse(http.StatusOK, client.MediaTypeNDJSON)
-	encoder := json.NewEncoder(b.writer)
+	needsAcknowledgment, needsProofs := b.hasPreference(client.PreferAcknowledgment), b.hasPreference(client.PreferProofs)
 	return b.waitForOutcomes(wait, func(indexes []int, isLast bool) error {
+		if needsProofs {
+			b.addProofs(indexes)
+		}
+		lines := bytes.NewBuffer(make([]byte, 0, len(indexes)*typicalOutcomeBytes+1))
+		encoder := jsontext.NewEncoder(lines, jsontext.AllowInvalidUTF8(true))
 		for _, index := range indexes {
-			if err := encoder.Encode(&b.outcomes[index]); err != nil {
+			if err := json.MarshalEncode(encoder, &b.outcomes[index]); err != nil {
 				return err
 			}
+			b.outcomes[index].Proof = nil
 		}
-		if isLast || len(indexes) == 0 {
-			return nil // the end of the response flushes, in the same packet
+		if needsAcknowledgment {
+			lines.WriteByte('\n')
+			needsAcknowledgment = false
+		}
+		if lines.Len() == 0 {
+			return nil
+		}
+		if _, err := b.writer.Write(lines.Bytes()); err != nil || isLast {
+			return err // the end of the response flushes, in the same packet
 		}
 		return b.flush()
 	})
+}
+
+// typicalOutcomeBytes is the length of a settled outcome's line.
+const typicalOutcomeBytes = 192
+
+// addProofs adds the proof to each certified transfer at indexes. An outcome is right without one, so
+// an overloaded or damaged validator omits it.
+func (b *submission) addProofs(indexes []int) {
+	if !slices.ContainsFunc(indexes, func(index int) bool { return b.outcomes[index].HasPosition() }) {
+		return
+	}
+	ctx := b.request.Context()
+	if b.worker.acquire(ctx, b.server.historyWorkers, &b.limits.historyQueue) != nil {
+		return
+	}
+	defer b.worker.release()
+	for _, index := range indexes {
+		outcome := &b.outcomes[index]
+		if !outcome.HasPosition() {
+			continue
+		}
+		// The first proof of a block hashes all of it.
+		if !b.server.ledger.HasCachedProofs(outcome.Position.Height) && b.worker.yield(ctx) != nil {
+			return
+		}
+		if proof, err := b.server.ledger.GetEntryProof(outcome.Key()); err == nil {
+			outcome.Proof = &client.OutcomeProof{Salt: proof.Salt, Path: proof.Path}
+		}
+	}
 }
 
 // waitForOutcomes passes each index of b.outcomes to report once: when it is decided, or at the end.

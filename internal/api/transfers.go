@@ -37,7 +37,7 @@ func (s *Server) getTransfer(c *call) error {
 	record := client.TransferRecord{Firm: key.Firm, ID: key.ID}
 	switch {
 	case err == nil:
-		record.Status, record.Result, record.Position = getResultStatus(entry.Result), entry.Result, entry.Position
+		record.Status, record.Result, record.Position = client.GetResultStatus(entry.Result), entry.Result, entry.Position
 		record.Timestamp, record.Transfer = entry.Timestamp, entry.Transfer
 	case !errors.Is(err, ledger.ErrNotFound):
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/verify"
 )
 
 // fallbackCount validators of other firms follow those that the ingress mode selects.
@@ -62,7 +63,8 @@ func (d *Driver) newLibrary(firm int) (_ *library, err error) {
 		ingress, fallbacks = d.validators[:1], nil
 	}
 	l.client, err = client.New(client.Config{
-		URLs: append(registerURLs(ingress), registerURLs(fallbacks)...), Network: d.plan.Network, Firm: protocol.FirmID(firm), HTTPClient: httpClient,
+		URLs: registerURLs(ingress), FallbackURLs: registerURLs(fallbacks), Verifier: new(verify.BlockVerifier),
+		Network: d.plan.Network, Firm: protocol.FirmID(firm), HTTPClient: httpClient,
 	})
 	return l, err
 }

@@ -1,0 +1,259 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// submitWait is long so that a halt causes few repeated requests. Probes, not this wait, detect a failure.
+const submitWait = 45 * time.Second
+
+// errNotAwaited cancels a request whose transactions all have an outcome from elsewhere, or no caller.
+var errNotAwaited = errors.New("no call waits for the request")
+
+// attempt is one POST /v1/transactions.
+type attempt struct {
+	dispatcher *dispatcher
+	validator  *validator
+	element    *list.Element // in validator.attempts
+	cancel     context.CancelCauseFunc
+
+	items []*item
+	// unreportedCounts is parallel to items, and counts the transfers that the validator has not reported.
+	unreportedCounts         []int
+	byteCount, transferCount int
+	// awaitedCount counts the items that list this attempt.
+	awaitedCount int
+
+	sendTime time.Time
+	// progressTime is that of the latest certified outcome in this request, or in an earlier one that has ended.
+	progressTime           time.Time
+	isAcknowledged, isLate bool
+	// hasFailed reports an answer that paused the validator.
+	hasFailed bool
+}
+
+func newAttempt(d *dispatcher, v *validator) *attempt { return &attempt{dispatcher: d, validator: v} }
+
+// tryAddItem returns false if the request is full.
+func (a *attempt) tryAddItem(added *item) bool {
+	s := added.submission
+	byteCount, transferCount := len(added.getEncoded()), s.transactions[added.index].EntryCount()
+	isFull := a.byteCount+byteCount > a.validator.getAllowedBytes() || a.transferCount+transferCount > MaxRequestTransfers || len(a.items) == MaxRequestTransactions
+	if isFull && len(a.items) > 0 {
+		return false
+	}
+	a.items, a.unreportedCounts = append(a.items, added), append(a.unreportedCounts, transferCount)
+	a.byteCount += byteCount
+	a.transferCount += transferCount
+	a.awaitedCount++
+	added.attempts = append(added.attempts, a)
+	s.recordAttempt(added)
+	return true
+}
+
+// start sends the request, unless it is empty.
+func (a *attempt) start(now time.Time) {
+	if len(a.items) == 0 {
+		return
+	}
+	v, c := a.validator, a.dispatcher.client
+	var ctx context.Context
+	ctx, a.cancel = context.WithCancelCause(context.Background())
+	a.sendTime, a.element = now, v.attempts.PushBack(a)
+	v.unacknowledgedBytes += a.byteCount
+	go func() {
+		defer a.cancel(nil)
+		ctx, cancel := context.WithTimeout(ctx, submitWait+c.config.AttemptTimeout)
+		defer cancel()
+		encoded := make([][]byte, len(a.items))
+		for index, sent := range a.items {
+			encoded[index] = sent.getEncoded()
+		}
+		options := SubmitOptions{Wait: submitWait, MinHeight: c.MinHeight(), OnAcknowledge: a.handleAcknowledgment, WithProofs: v.isFallback}
+		err := v.Submit(ctx, encoded, options, func(report Outcome) { a.handleReport(ctx, &report) })
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		a.finish(err)
+	}()
+}
+
+func (a *attempt) handleAcknowledgment() {
+	a.dispatcher.client.mutex.Lock()
+	defer a.dispatcher.client.mutex.Unlock()
+	a.validator.lastAnswerTime = time.Now()
+	a.releaseWindow()
+}
+
+func (a *attempt) releaseWindow() {
+	if a.isAcknowledged {
+		return
+	}
+	v := a.validator
+	wasFull := v.getAllowedBytes() == 0
+	a.isAcknowledged = true
+	v.unacknowledgedBytes -= a.byteCount
+	// A request that was sent before a pause says nothing about the validator's state after it.
+	if !a.hasFailed && !a.sendTime.Before(v.resumeTime) {
+		v.recordAcceptance(a.byteCount)
+	}
+	if wasFull {
+		sendSignal(a.dispatcher.wake)
+	}
+}
+
+func (a *attempt) handleReport(ctx context.Context, report *Outcome) {
+	index, v, c := report.TransactionIndex, a.validator, a.dispatcher.client
+	if index < 0 || index >= len(a.items) {
+		return
+	}
+	reported := a.items[index]
+	isTrusted := !v.isFallback || c.confirmer.verifyOutcome(ctx, &v.Endpoint, reported.submission.transactions[reported.index], report)
+	report.Proof = nil
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if v.lastAnswerTime = now; isTrusted && report.HasPosition() {
+		a.progressTime, v.lastOutcomeTime = now, now
+		a.dispatcher.hedgeBudget = min(a.dispatcher.hedgeBudget+hedgeCredit, maxHedgeBudget)
+	}
+	a.applyReport(index, report, isTrusted, now)
+}
+
+// applyReport applies a report on one transfer of items[index], or a refusal of all of them.
+func (a *attempt) applyReport(index int, report *Outcome, isTrusted bool, now time.Time) {
+	reported := a.items[index]
+	if !slices.Contains(reported.attempts, a) {
+		return
+	}
+	s := reported.submission
+	if isTrusted {
+		s.applyReport(reported, report)
+	}
+	if reported.isDone() {
+		a.dispatcher.finishItem(reported, a)
+		return
+	}
+	if a.unreportedCounts[index]--; report.ID == (protocol.TransferID{}) {
+		a.unreportedCounts[index] = 0
+	}
+	switch {
+	case report.Code.IsRetryable():
+		s.lastCause = &Problem{Code: report.Code, Status: report.Code.HTTPStatus(), Detail: report.Detail, RetryAfterSeconds: 1, RetryAfterMillis: report.RetryAfterMillis}
+		a.recordFailure(now, s.lastCause)
+	case report.Status == StatusPending:
+		s.lastCause = fmt.Errorf("%s reported no final outcome", a.validator.URL)
+		if now.Sub(a.sendTime) < submitWait/2 { // the validator is stopping
+			a.recordFailure(now, s.lastCause)
+		}
+	case !isTrusted:
+		reported.needsOwnValidator = true
+		s.lastCause = fmt.Errorf("%s reported %s without a valid proof, and no validator of Config.URLs has confirmed it", a.validator.URL, report.Status)
+	case report.Status == StatusRefused:
+		s.lastCause = &Problem{Code: report.Code, Status: report.Code.HTTPStatus(), Detail: report.Detail}
+	}
+	if a.unreportedCounts[index] == 0 {
+		a.releaseItem(reported, report.Code.IsRetryable() || report.Status == StatusPending, now)
+	}
+}
+
+// recordFailure pauses a validator that lacks capacity, and avoids one that failed otherwise.
+func (a *attempt) recordFailure(now time.Time, cause error) {
+	if a.hasFailed {
+		return
+	}
+	a.hasFailed = true
+	if code := GetCode(cause); code == CodeOverloaded || code == CodeRateLimited {
+		a.validator.pause(now, getRetryDelay(cause))
+		a.dispatcher.lastCause = cause
+	} else {
+		a.dispatcher.recordFailure(a.validator, now, cause)
+	}
+	sendSignal(a.dispatcher.wake)
+}
+
+// releaseItem removes an unresolved item from the attempt. If that was its last, it returns to the queue,
+// where the validators' windows pace it, or else is deferred.
+func (a *attempt) releaseItem(released *item, shouldEnqueue bool, now time.Time) {
+	a.awaitedCount--
+	released.attempts = slices.DeleteFunc(released.attempts, func(open *attempt) bool { return open == a })
+	switch {
+	case len(released.attempts) > 0:
+	case shouldEnqueue && !released.needsOwnValidator:
+		a.dispatcher.enqueueItem(released)
+		sendSignal(a.dispatcher.wake)
+	default:
+		a.dispatcher.deferItem(released, a.validator, now)
+	}
+}
+
+// finish ends the attempt with the error of its request.
+func (a *attempt) finish(err error) {
+	d, v, now := a.dispatcher, a.validator, time.Now()
+	code, isRefusal := classifyRequestError(err)
+	isValidatorFailure := !isRefusal || code.IsRetryable() || isEndpointMisconfigured(err)
+	if err == nil && a.awaitedCount > 0 {
+		err = fmt.Errorf("the response of %s lacks an outcome", v.URL)
+	}
+	if errors.Is(err, errNotAwaited) {
+		a.hasFailed = true // it shows no acceptance
+	} else if err != nil && isValidatorFailure {
+		a.recordFailure(now, err)
+	}
+	for index, unresolved := range a.items {
+		if !slices.Contains(unresolved.attempts, a) {
+			continue
+		}
+		refusal := &Outcome{TransferIndex: -1, Status: StatusRefused, Code: code, Detail: getDetail(err)}
+		if !isValidatorFailure {
+			a.applyReport(index, refusal, !v.isFallback, now)
+			continue
+		}
+		if isRefusal && (!v.isFallback || GetCode(err) == "") {
+			unresolved.submission.applyReport(unresolved, refusal) // never definite: it undoes recordAttempt
+		}
+		unresolved.submission.lastCause = err
+		a.releaseItem(unresolved, true, now)
+	}
+	a.releaseWindow()
+	if next := a.element.Next(); next != nil {
+		successor := next.Value.(*attempt)
+		successor.progressTime = getLater(successor.progressTime, a.progressTime)
+	}
+	v.attempts.Remove(a.element)
+	if isEndpointMisconfigured(err) {
+		v.isMisconfigured = true
+		d.refuseQueuedItems(code, err)
+	}
+}
+
+// classifyRequestError reports whether err proves that the validator accepted nothing of the request.
+// A connection error does so only while dialing or in the TLS handshake; the transport repeats a POST
+// on a new connection only if the server declared it unprocessed.
+func classifyRequestError(err error) (code Code, isRefusal bool) {
+	if code := GetCode(err); code != "" {
+		return code, true
+	}
+	if isEndpointMisconfigured(err) {
+		return CodeUnauthenticated, true
+	}
+	networkErr, isNetworkErr := errors.AsType[*net.OpError](err)
+	return CodeUnavailable, isNetworkErr && networkErr.Op == "dial"
+}
+
+func getDetail(err error) string {
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
+		return problem.Detail
+	}
+	return err.Error()
+}

@@ -1,0 +1,230 @@
+package client
+
+import (
+	"container/list"
+	"slices"
+	"time"
+)
+
+const (
+	// Transactions wait for others to share their request: joinDelayPerTransaction for each one that
+	// is unresolved, which follows the load, and at most maxJoinDelay since the previous request.
+	joinDelayPerTransaction = 8 * time.Microsecond
+	maxJoinDelay            = 40 * time.Millisecond
+	// A request of fullRequestBytes gains nothing by waiting.
+	fullRequestBytes = 256 << 10
+	// maxJoinedBytes lets a validator check a large submission on several cores.
+	maxJoinedBytes = 1 << 20
+	// turnLength is the number of transactions that one call adds to a request before the next call's turn.
+	turnLength = 256
+)
+
+// dispatcher sends the transactions of all calls. It joins them into requests, selects the validator, and
+// retries. Client.mutex guards it and every submission, item, attempt and validator.
+type dispatcher struct {
+	client *Client
+	// validators are those of Config.URLs, followed by any of Config.FallbackURLs.
+	validators []*validator
+	wake       chan struct{}
+	isRunning  bool
+	// itemCount counts the items that are not done.
+	itemCount int
+	// queue has each *submission with unsent items, and queuedBytes their size.
+	queue       list.List
+	queuedBytes int
+	// deferred has the items that need a certain validator or a delay.
+	deferred     []*item
+	lastSendTime time.Time
+	// lastCause is the latest failure of a validator.
+	lastCause error
+
+	hedgeBudget float64
+	blocks      blockClock
+}
+
+// item is one transaction of a submission. Unless it is done, it is either unsent, deferred or in attempts.
+type item struct {
+	submission *submission
+	index      int
+	// pendingCount counts its transfers without a definite outcome.
+	pendingCount int
+	attempts     []*attempt
+
+	isDeferred bool
+	deferCount int
+	retryTime  time.Time
+	// lastValidator gave the answer that deferred the item.
+	lastValidator *validator
+	// needsOwnValidator is set after an answer from another firm's validator that could not be verified.
+	needsOwnValidator bool
+}
+
+func (i *item) isDone() bool { return i.pendingCount == 0 || i.submission.isAbandoned }
+
+func (i *item) getEncoded() []byte { return i.submission.transactions[i.index].Encoded }
+
+func newDispatcher(c *Client, fallbacks []Endpoint) *dispatcher {
+	d := &dispatcher{client: c, wake: make(chan struct{}, 1), hedgeBudget: initialHedgeBudget}
+	for index, endpoint := range slices.Concat(c.endpoints, fallbacks) {
+		d.validators = append(d.validators, &validator{Endpoint: endpoint, index: index, isFallback: index >= len(c.endpoints), window: maxWindowBytes})
+	}
+	return d
+}
+
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (d *dispatcher) addSubmission(s *submission) {
+	// Under load the dispatcher waits for the join delay, and a call that does not end it need not wake it.
+	wasEmpty := d.queue.Len() == 0
+	for index := range s.items {
+		if added := &s.items[index]; !added.isDone() {
+			d.itemCount++
+			d.enqueueItem(added)
+		}
+	}
+	if !d.isRunning {
+		d.isRunning = true
+		go d.run()
+	} else if wasEmpty || d.queuedBytes >= fullRequestBytes {
+		sendSignal(d.wake)
+	}
+}
+
+func (d *dispatcher) enqueueItem(unsent *item) {
+	s := unsent.submission
+	if len(s.unsent) == 0 {
+		d.queue.PushBack(s)
+	}
+	s.unsent = append(s.unsent, unsent)
+	d.queuedBytes += len(unsent.getEncoded())
+}
+
+// finishItem follows the change that made an item done. It cancels the requests that only waited for it.
+func (d *dispatcher) finishItem(done *item, reporter *attempt) {
+	for _, open := range done.attempts {
+		if open.awaitedCount--; open.awaitedCount == 0 && open != reporter {
+			open.cancel(errNotAwaited)
+		}
+	}
+	done.attempts = nil
+	if d.itemCount--; d.itemCount == 0 {
+		sendSignal(d.wake)
+	}
+}
+
+// run sends requests and probes until every item is done.
+func (d *dispatcher) run() {
+	timer := time.NewTimer(checkInterval)
+	defer timer.Stop()
+	for checkTime := time.Now().Add(checkInterval); ; {
+		d.client.mutex.Lock()
+		if d.itemCount == 0 {
+			d.isRunning, d.deferred, d.queuedBytes = false, nil, 0
+			d.queue.Init()
+			d.client.mutex.Unlock()
+			return
+		}
+		now := time.Now()
+		if !now.Before(checkTime) {
+			checkTime = now.Add(checkInterval)
+			d.checkValidators(now)
+		}
+		d.sendAssignedItems(now)
+		wakeTime := d.sendQueuedItems(now)
+		d.client.mutex.Unlock()
+		if wakeTime.IsZero() || wakeTime.After(checkTime) {
+			wakeTime = checkTime
+		}
+		timer.Reset(time.Until(wakeTime))
+		select {
+		case <-timer.C:
+		case <-d.wake:
+		}
+	}
+}
+
+// selectValidator returns the validator for the next request, or nil. It considers the best class of
+// those that isExcluded leaves, so a pause never sends load to a worse class. Within the class it takes the
+// first from startIndex on that is not paused, or else the one whose pause ends first.
+func (d *dispatcher) selectValidator(now time.Time, startIndex int, isExcluded func(*validator) bool) (selected *validator) {
+	for offset := range d.validators {
+		candidate := d.validators[(startIndex+offset)%len(d.validators)]
+		switch {
+		case candidate.isSilent(now), isExcluded != nil && isExcluded(candidate):
+		case selected == nil, candidate.getClass(now) < selected.getClass(now):
+			selected = candidate
+		case candidate.getClass(now) == selected.getClass(now) && selected.isPaused(now) && candidate.resumeTime.Before(selected.resumeTime):
+			selected = candidate
+		}
+	}
+	return selected
+}
+
+func (d *dispatcher) getPreferredIndex() int { return int(d.client.preferred.Load()) }
+
+// sendQueuedItems returns the time at which it can send more, or the zero time if that takes an event.
+func (d *dispatcher) sendQueuedItems(now time.Time) time.Time {
+	for d.queue.Len() > 0 {
+		target := d.selectValidator(now, d.getPreferredIndex(), nil)
+		switch {
+		case target == nil || target.getAllowedBytes() == 0:
+			return time.Time{}
+		case target.isPaused(now):
+			return target.resumeTime
+		}
+		sendTime := d.lastSendTime.Add(min(time.Duration(d.itemCount)*joinDelayPerTransaction, maxJoinDelay))
+		if now.Before(sendTime) && d.queuedBytes < min(fullRequestBytes, target.getAllowedBytes()) {
+			return sendTime
+		}
+		request := newAttempt(d, target)
+		for d.queue.Len() > 0 && d.takeTurn(request) {
+		}
+		d.lastSendTime = now
+		request.start(now)
+	}
+	return time.Time{}
+}
+
+// takeTurn moves items of the first queued submission to request, and reports whether that may have room for more.
+func (d *dispatcher) takeTurn(request *attempt) bool {
+	front := d.queue.Front()
+	s := front.Value.(*submission)
+	for range turnLength {
+		next := s.unsent[0]
+		if !next.isDone() && !request.tryAddItem(next) {
+			return false
+		}
+		d.queuedBytes -= len(next.getEncoded())
+		if s.unsent = s.unsent[1:]; len(s.unsent) == 0 {
+			d.queue.Remove(front)
+			return true
+		}
+	}
+	d.queue.MoveToBack(front)
+	return true
+}
+
+// refuseQueuedItems ends the calls of a client whose own validators all fail by configuration, as with
+// another network or an unknown access key.
+func (d *dispatcher) refuseQueuedItems(code Code, cause error) {
+	own := d.validators[:len(d.client.endpoints)]
+	if slices.ContainsFunc(own, func(v *validator) bool { return !v.isMisconfigured }) {
+		return
+	}
+	for _, v := range own {
+		v.isMisconfigured = false
+	}
+	for element := d.queue.Front(); element != nil; element = element.Next() {
+		s := element.Value.(*submission)
+		for _, unsent := range s.unsent {
+			if !unsent.isDone() && s.refuseUnaccepted(unsent, code, getDetail(cause)) {
+				d.finishItem(unsent, nil)
+			}
+		}
+	}
+}
