@@ -181,6 +181,11 @@ type Registry struct {
 	Validators     []RegistryValidator `json:"validators"`
 	Beacon         protocol.BeaconKey  `json:"beacon"`
 	PendingChanges []PendingChange     `json:"pending_changes,omitempty"`
+	// ProtocolVersion and BlockLimits are those of the next block.
+	ProtocolVersion protocol.Version     `json:"protocol_version"`
+	BlockLimits     protocol.BlockLimits `json:"block_limits"`
+	// FutureBlockLimits include changes that are not in effect yet.
+	FutureBlockLimits protocol.BlockLimits `json:"future_block_limits"`
 }
 
 // RegistryFirm is a current member.

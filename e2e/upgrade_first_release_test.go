@@ -128,6 +128,9 @@ func TestFirstReleaseNetworkRestartsAndActivatesVersion2(t *testing.T) {
 	n.requireRecordedResponses()
 	n.waitForStatusText(n.urls[0], "version 1; 100.0% of stake is ready for version 2")
 
+	const limitChange = "--action 'set_block_limits bytes=2000000 batch_count=500'"
+	n.requireFailure("version 1, which lacks this action", "governance propose %s --out limits.json %s", n.getNodeFlags(), limitChange)
+
 	var activation client.Outcome
 	n.runJSON(&activation, "%s --node %s", n.prepareActivation(protocol.Version2, 0, 1, 2), n.urls[0])
 	n.waitForEpochs(activation.Position.Height, 3)
@@ -140,6 +143,8 @@ func TestFirstReleaseNetworkRestartsAndActivatesVersion2(t *testing.T) {
 		}
 	}
 
+	limitHeight := n.govern("limits", limitChange, 0, 1, 2)
+
 	// An index rebuild, and then a sync from an empty disk, each execute both versions.
 	for id, removedPath := range []string{"data/index", "data"} {
 		n.killValidator(id)
@@ -149,6 +154,10 @@ func TestFirstReleaseNetworkRestartsAndActivatesVersion2(t *testing.T) {
 	}
 	if log := require.Value(os.ReadFile(n.getPath("restarted-0.log"))); !strings.Contains(string(log), "index rebuild finished") {
 		t.Errorf("validator 0 did not rebuild its index:\n%s", log)
+	}
+	n.waitForEpochs(limitHeight, 2)
+	if limits := require.Value(n.newReader(n.urls[1]).GetRegistry(newContext(t))).BlockLimits; limits != (protocol.BlockLimits{Bytes: 2_000_000, BatchCount: 500}) {
+		t.Errorf("block limits are %+v, expected those of the proposal", limits)
 	}
 	later := n.sendTransfer(1, 0)
 	finishLoad()

@@ -30,12 +30,16 @@ const (
 	ActionSetCreditLimit  // Account, Currency, Amount
 	ActionSuspendFirm     // Firm
 	ActionResumeFirm      // Firm
+
+	// From protocol version 2.
+	ActionSetBlockLimits // BlockLimits; governance
 )
 
 var actionTypeNames = []string{
 	"open_accounts", "add_key", "revoke_key", "set_address", "rotate_validator_keys",
 	"admit_firm", "remove_firm", "add_validator", "remove_validator", "set_stake", "set_beacon_key",
 	"fund", "defund", "set_credit_limit", "suspend_firm", "resume_firm",
+	"set_block_limits",
 }
 
 // NeedsGovernance reports whether the action belongs in a Proposal rather than an Administration.
@@ -68,6 +72,8 @@ type Action struct {
 	Count      uint32        `json:"count,omitzero"`
 	Currency   Currency      `json:"currency,omitzero"`
 	Amount     Amount        `json:"amount,omitzero"`
+
+	BlockLimits BlockLimits `json:"block_limits,omitzero"`
 }
 
 // Code implements codec.Message.
@@ -111,6 +117,8 @@ func (a *Action) Code(c *codec.Coder) {
 		codec.Uint64(c, &a.Account)
 		c.Fixed(a.Currency[:])
 		codec.Uint64(c, &a.Amount)
+	case ActionSetBlockLimits:
+		a.BlockLimits.Code(c)
 	default:
 		c.Fail(fmt.Errorf("unknown action type %d", uint8(a.Type)))
 	}

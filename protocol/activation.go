@@ -56,8 +56,9 @@ type Activation struct {
 	Epoch uint64 `json:"epoch"`
 }
 
-// activationDelayEpochs is also the delay of a stake change, so an epoch's version is fixed with its snapshot.
-const activationDelayEpochs = 2
+// ChangeDelayEpochs after it settles, a change of the version or of the block limits applies. A stake change has the
+// same delay, so all are fixed with an epoch's snapshot.
+const ChangeDelayEpochs = 2
 
 // VersionSchedule gives the protocol version of each epoch. It is immutable. The zero value is version 1 forever.
 type VersionSchedule struct {
@@ -90,7 +91,7 @@ func (s *VersionSchedule) AddUpgrade(upgrade Upgrade, epoch uint64) VersionSched
 	if _, isPending := s.FindPending(epoch); isPending || upgrade.Version != s.GetVersion(epoch).Next() {
 		return *s
 	}
-	activation := Activation{Upgrade: upgrade, Epoch: epoch + activationDelayEpochs}
+	activation := Activation{Upgrade: upgrade, Epoch: epoch + ChangeDelayEpochs}
 	return VersionSchedule{Initial: s.Initial, Activations: append(slices.Clip(s.Activations), activation)}
 }
 

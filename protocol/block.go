@@ -65,7 +65,7 @@ type Manifest []Hash
 
 // Code implements codec.Message.
 func (m *Manifest) Code(c *codec.Coder) {
-	codec.List(c, "manifest", (*[]Hash)(m), MaxManifestBatches, (*Hash).Code)
+	codec.List(c, "manifest", (*[]Hash)(m), HighestBlockBatchCount, (*Hash).Code)
 }
 
 // Hash returns the value of Header.ManifestHash.

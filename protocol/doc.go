@@ -14,8 +14,8 @@ const (
 	MaxTransactionBytes      = 64 << 10
 	MaxTransactionTransfers  = 1024
 	MaxBatchBytes            = 256 << 10
-	MaxBlockBytes            = 32 << 20 // total size of the batches of one manifest
-	MaxManifestBatches       = 1024
+	MaxBlockBytes            = 32 << 20 // BlockLimits.Bytes of protocol version 1
+	MaxManifestBatches       = 1024     // BlockLimits.BatchCount of protocol version 1
 	MaxFirms                 = 1024
 	MaxValidators            = 8192 // validator IDs are below this value
 	MaxBeaconShares          = 512

@@ -8,16 +8,20 @@ type Rules struct {
 	LastActionType ActionType
 	// ConsensusMessageFormat is the first byte of the consensus messages that a validator sends.
 	ConsensusMessageFormat uint8
+	// DefaultBlockLimits apply until governance sets others.
+	DefaultBlockLimits BlockLimits
 }
 
 // rulesByVersion has the rules of version 1 first.
 var rulesByVersion = []Rules{
 	{
 		LastActionType:         ActionResumeFirm,
+		DefaultBlockLimits:     BlockLimits{Bytes: MaxBlockBytes, BatchCount: MaxManifestBatches},
 		ConsensusMessageFormat: 1,
 	},
 	{
 		LastActionType:         ActionType(len(actionTypeNames)),
+		DefaultBlockLimits:     BlockLimits{Bytes: 160 << 20, BatchCount: 2048}, // 2 s of 150,000 transfers/s of 500 bytes
 		ConsensusMessageFormat: 1,
 	},
 }

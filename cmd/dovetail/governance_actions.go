@@ -26,6 +26,7 @@ const actionSyntax = `Each --action is one of the following. Amounts are in mino
   remove_validator validator=ID
   set_stake validator=ID stake=N
   set_beacon_key file=BEACON_KEY_FILE
+  set_block_limits bytes=N batch_count=N
   fund account=ID currency=XXX amount=N
   defund account=ID currency=XXX amount=N
   set_credit_limit account=ID currency=XXX amount=N`
@@ -123,6 +124,9 @@ func parseAction(text string) (action protocol.Action, path string, err error) {
 	case protocol.ActionSetStake:
 		fields.Parse("validator", &action.Validator)
 		fields.Parse("stake", &action.Stake)
+	case protocol.ActionSetBlockLimits:
+		fields.Parse("bytes", &action.BlockLimits.Bytes)
+		fields.Parse("batch_count", &action.BlockLimits.BatchCount)
 	case protocol.ActionFund, protocol.ActionDefund, protocol.ActionSetCreditLimit:
 		fields.Parse("account", &action.Account)
 		fields.Parse("currency", &action.Currency)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 	"time"
@@ -116,7 +117,8 @@ func (s *Server) getRegistry(c *call) error {
 	registry := client.Registry{
 		Height: head.Header.Height, GovernanceSequence: source.GovernanceSequence,
 		NextFirm: protocol.FirmID(len(source.Firms)), NextValidator: protocol.ValidatorID(len(source.Validators)),
-		Beacon: source.Beacon, PendingChanges: s.listPendingChanges(head),
+		Beacon: source.Beacon, PendingChanges: s.listPendingChanges(head), ProtocolVersion: source.Version,
+		BlockLimits: source.GetBlockLimits(s.genesis.Parameters.GetEpoch(head.Header.Height + 1)), FutureBlockLimits: source.GetBlockLimits(math.MaxUint64),
 	}
 	stakes := make(map[protocol.FirmID]uint64)
 	for _, validator := range source.Validators {

@@ -58,6 +58,8 @@ func describeAction(action *protocol.Action) string {
 		return fmt.Sprintf("Set the credit limit of account %s to %s", action.Account, money)
 	case protocol.ActionSuspendFirm:
 		return fmt.Sprintf("Suspend firm %d", action.Firm)
+	case protocol.ActionSetBlockLimits:
+		return fmt.Sprintf("Limit a block to %d bytes in %d batches", action.BlockLimits.Bytes, action.BlockLimits.BatchCount)
 	case protocol.ActionResumeFirm:
 		return fmt.Sprintf("Resume firm %d", action.Firm)
 	default:

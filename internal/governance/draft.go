@@ -44,6 +44,9 @@ func buildSnapshot(registry *client.Registry) *protocol.Snapshot {
 
 // Add appends action. It sets the ID of a new firm or validator.
 func (d *Draft) Add(action protocol.Action) error {
+	if version := d.Registry.ProtocolVersion; action.Type > version.Rules().LastActionType {
+		return fmt.Errorf("%s: the network runs protocol version %s, which lacks this action; see 'dovetail governance propose-activation --help'", action.Type, version)
+	}
 	if err := d.apply(&action); err != nil {
 		return fmt.Errorf("%s: %w", action.Type, err)
 	}
@@ -110,6 +113,8 @@ func (d *Draft) apply(action *protocol.Action) error {
 		if action.Amount < 0 || action.Amount == 0 && action.Type != protocol.ActionSetCreditLimit {
 			return fmt.Errorf("%w, got %d", protocol.ErrInvalidAmount, action.Amount)
 		}
+	case protocol.ActionSetBlockLimits:
+		return action.BlockLimits.Validate()
 	case protocol.ActionSuspendFirm, protocol.ActionResumeFirm:
 		return d.checkFirm(action.Firm)
 	}

@@ -25,6 +25,7 @@ type adjustment struct {
 type draft struct {
 	registry    *Registry
 	rules       *protocol.Rules
+	epoch       uint64 // of the block
 	networkName string
 	signer      protocol.FirmID
 	readBalance func(protocol.AccountID, *protocol.AccountRange) protocol.Amount
@@ -42,7 +43,8 @@ func newDraft(x *executor, signer protocol.FirmID) *draft {
 	registry := *x.Registry
 	registry.Firms = slices.Clone(registry.Firms)
 	return &draft{
-		registry: &registry, rules: x.rules, networkName: x.ledger.genesis.Parameters.NetworkName, signer: signer,
+		registry: &registry, rules: x.rules, epoch: x.ledger.genesis.Parameters.GetEpoch(x.Height),
+		networkName: x.ledger.genesis.Parameters.NetworkName, signer: signer,
 		readBalance: x.readBalance, isKeyRetired: x.isKeyRetired,
 		balances: make(map[protocol.AccountID]protocol.Amount),
 	}
@@ -65,6 +67,7 @@ var actionFunctions = map[protocol.ActionType]func(*draft, *protocol.Action) pro
 	protocol.ActionSetCreditLimit:      (*draft).setCreditLimit,
 	protocol.ActionSuspendFirm:         (*draft).setSuspension,
 	protocol.ActionResumeFirm:          (*draft).setSuspension,
+	protocol.ActionSetBlockLimits:      (*draft).setBlockLimits,
 }
 
 // applyActions returns the result of the first action that fails. The rules on the whole registry apply

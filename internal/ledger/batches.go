@@ -141,9 +141,9 @@ func (l *Ledger) loadBatch(record *batchRecord) (*preparedBatch, error) {
 	return prepareBatch(l.network, batch), nil
 }
 
-func (l *Ledger) collectBatches(manifest protocol.Manifest) ([]*preparedBatch, error) {
-	if len(manifest) > protocol.MaxManifestBatches {
-		return nil, fmt.Errorf("%w: manifest has %d batches, above the limit of %d", ErrInvalidBlock, len(manifest), protocol.MaxManifestBatches)
+func (l *Ledger) collectBatches(manifest protocol.Manifest, limits protocol.BlockLimits) ([]*preparedBatch, error) {
+	if len(manifest) > int(limits.BatchCount) {
+		return nil, fmt.Errorf("%w: manifest has %d batches, above the limit of %d", ErrInvalidBlock, len(manifest), limits.BatchCount)
 	}
 	batches := make([]*preparedBatch, len(manifest))
 	isListed := make(map[protocol.Hash]bool, len(manifest))
@@ -160,8 +160,8 @@ func (l *Ledger) collectBatches(manifest protocol.Manifest) ([]*preparedBatch, e
 		}
 		if batches[index] = batch; batch == nil {
 			missing = append(missing, hash)
-		} else if byteCount += len(batch.Encoded); byteCount > protocol.MaxBlockBytes {
-			return nil, fmt.Errorf("%w: batches exceed the limit of %d bytes", ErrInvalidBlock, protocol.MaxBlockBytes)
+		} else if byteCount += len(batch.Encoded); byteCount > int(limits.Bytes) {
+			return nil, fmt.Errorf("%w: batches exceed the limit of %d bytes", ErrInvalidBlock, limits.Bytes)
 		}
 	}
 	if missing != nil {

@@ -81,7 +81,7 @@ func (e *Execution) CheckHeader(header *protocol.Header) error {
 // head's execution or descends from the head; otherwise the error is ErrStaleExecution. The other errors
 // are *MissingBatchesError, ErrInvalidBlock, protocol.ErrUnsupportedVersion and storage failures.
 func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest protocol.Manifest) (*Execution, error) {
-	batches, err := l.collectBatches(manifest)
+	batches, err := l.collectBatches(manifest, l.getChildLimits(parent))
 	if err != nil {
 		return nil, err
 	}

@@ -132,8 +132,10 @@ func TestInvalidOrStaleBlockIsRefusedWithoutFailure(t *testing.T) {
 	if _, err = f.Execute(nil, 5000, protocol.Manifest{batch.Hash, absent.Hash}); !errors.As(err, &missing) || !slices.Equal(missing.Hashes, []protocol.Hash{absent.Hash}) {
 		t.Errorf("a missing batch gives %v", err)
 	}
+	f.requireResult(protocol.ResultSettled, f.buildGovernance(buildLimitChange(protocol.LowestBlockBytes, 1024)))
+	f.commitUntil(2 * testEpochRounds)
 	var oversized []*protocol.Batch
-	for byteCount := 0; byteCount <= protocol.MaxBlockBytes; byteCount += len(oversized[0].Encoded) {
+	for byteCount := 0; byteCount <= protocol.LowestBlockBytes; byteCount += len(oversized[0].Encoded) {
 		oversized = append(oversized, f.buildRandomBatch(60, protocol.MaxReferenceBytes))
 	}
 	_, err = f.executeBlock(nil, oversized...)

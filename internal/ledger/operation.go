@@ -56,7 +56,7 @@ func (x *executor) executeOperation(transaction *protocol.Transaction) protocol.
 	if transaction.Operation.Kind == protocol.OperationGovernance {
 		draft.registry.GovernanceSequence++
 		if upgrade, isUpgrade := proposal.FindUpgrade(x.ledger.network); isUpgrade {
-			draft.registry.Schedule = draft.registry.Schedule.AddUpgrade(upgrade, x.ledger.genesis.Parameters.GetEpoch(x.Height))
+			draft.registry.Schedule = draft.registry.Schedule.AddUpgrade(upgrade, draft.epoch)
 		}
 	}
 	x.Registry = draft.registry

@@ -39,8 +39,9 @@ type Registry struct {
 	GovernanceSequence uint64
 
 	// Version is the protocol version of the following block, which this release may not support.
-	Version  protocol.Version
-	Schedule protocol.VersionSchedule
+	Version           protocol.Version
+	Schedule          protocol.VersionSchedule
+	blockLimitChanges []blockLimitChange // in ascending epoch order
 
 	// Snapshot is that of the epoch of the following block, and NextSnapshot that of the epoch after it.
 	// Equal consecutive snapshots share one pointer.
@@ -270,4 +271,5 @@ func (r *Registry) Code(c *codec.Coder) {
 	}
 	r.Version.Code(c)
 	r.Schedule.Code(c)
+	codec.List(c, "block limit changes", &r.blockLimitChanges, maxBlockLimitChanges, (*blockLimitChange).Code)
 }

@@ -52,7 +52,7 @@ type entryRow struct {
 	balances [2]protocol.Amount  // by side, after the entry
 	content  contentRange
 	height   uint64 // stored in 40 bits
-	index    uint32 // stored in 24 bits, which exceeds what MaxBlockBytes allows
+	index    uint32 // stored in 24 bits, which exceeds what protocol.HighestBlockBytes allows
 	firms    [2]protocol.FirmID
 	kind     rowKind
 	result   protocol.Result
