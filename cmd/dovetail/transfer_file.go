@@ -54,7 +54,7 @@ func (o *sendOptions) reportRefusal(command *cobra.Command, err error) error {
 	return fmt.Errorf("nothing was sent: %s: %w", o.file, err)
 }
 
-func (o *sendOptions) prepareRun(ctx context.Context, command *cobra.Command, file *paymentcsv.File) (run *paymentrun.Run, err error) {
+func (o *sendOptions) newRun(command *cobra.Command, file *paymentcsv.File) (run *paymentrun.Run, err error) {
 	options := o.runOptions
 	options.IsDryRun, options.Progress = o.isDryRun, command.ErrOrStderr()
 	if o.isDryRun {
@@ -76,7 +76,7 @@ func (o *sendOptions) prepareRun(ctx context.Context, command *cobra.Command, fi
 		}
 		options.RecordDirectory = filepath.Join(directory, "dovetail", "batches")
 	}
-	return paymentrun.Prepare(ctx, file, options)
+	return paymentrun.New(file, options)
 }
 
 // checkFile returns the results of a dry run. With a validator, it also checks earlier runs and balances.
@@ -85,8 +85,12 @@ func (o *sendOptions) checkFile(ctx context.Context, command *cobra.Command, fil
 		fmt.Fprintln(command.ErrOrStderr(), "Earlier runs and balances are not checked without --node or --devnet.")
 		return slices.Repeat([]paymentcsv.Result{{Status: paymentcsv.StatusValid}}, len(file.Rows)), nil
 	}
-	run, err := o.prepareRun(ctx, command, file)
+	run, err := o.newRun(command, file)
 	if err != nil {
+		return nil, err
+	}
+	defer run.Close()
+	if err := run.Prepare(ctx); err != nil {
 		return nil, err
 	}
 	if err := run.CheckFunds(ctx); err != nil {
@@ -111,8 +115,9 @@ func (o *sendOptions) sendFile(command *cobra.Command) error {
 	var results []paymentcsv.Result
 	if o.isDryRun {
 		results, err = o.checkFile(ctx, command, file)
-	} else {
-		run, err = o.prepareRun(ctx, command, file)
+	} else if run, err = o.newRun(command, file); err == nil {
+		defer run.Close()
+		err = run.Prepare(ctx)
 	}
 	if err != nil {
 		return o.reportRefusal(command, err)

@@ -385,3 +385,16 @@ func TestRejectedRowIsPaidAfterItsCorrection(t *testing.T) {
 	f.expect(send+" --retry-rejected", 0)
 	f.expectPaid("a", "b")
 }
+
+func TestEditedRowWaitsForItsRetryInFlight(t *testing.T) {
+	t.Parallel()
+	f := newPaymentFixture(t)
+	const format = minorHeader + "F0-1,F1-1,USD,%d,rent\n"
+	f.writePaymentFile(fmt.Sprintf(format, devnet.InitialBalance+1))
+	f.expect(sendJanuary, exitTransferNotSettled)
+	f.interruptRun(sendJanuary + " --retry-rejected --expiry 1h")
+	f.expect(sendJanuary, exitTransferNotSettled)
+	f.writePaymentFile(fmt.Sprintf(format, 1000))
+	f.expect(sendJanuary+" --new-rows 1 --timeout 2s", 1, "nothing was sent")
+	f.expectPaid()
+}

@@ -63,7 +63,9 @@ func compileNumberPattern(decimalSeparator, groupSeparator string) *regexp.Regex
 }
 
 // isDigits reports whether text has no character other than ASCII digits.
-func isDigits(text string) bool { return strings.Trim(text, "0123456789") == "" }
+func isDigits(text string) bool {
+	return !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
+}
 
 // splitNumber returns the digits before and after the decimal separator.
 func splitNumber(text, decimalSeparator string) (integer, fraction string, err error) {
@@ -73,7 +75,7 @@ func splitNumber(text, decimalSeparator string) (integer, fraction string, err e
 	// The usual form needs no pattern: one or two digits after a separator cannot be a group.
 	if index := strings.LastIndexAny(text, cmp.Or(decimalSeparator, ".,")); index >= 0 {
 		integer, fraction = text[:index], text[index+1:]
-		if len(fraction) >= 1 && len(fraction) <= 2 && isDigits(integer+fraction) {
+		if len(fraction) >= 1 && len(fraction) <= 2 && isDigits(integer) && isDigits(fraction) {
 			return integer, fraction, nil
 		}
 	}

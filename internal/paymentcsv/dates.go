@@ -14,19 +14,21 @@ var (
 	dateLayouts = []string{
 		"2006 1 2", "2 1 2006", "1 2 2006", "2 Jan 2006", "2 January 2006", "Jan 2 2006", "January 2 2006",
 	}
-	// shortDateLayouts also match text that is not a date, such as a sort code, so they apply only to a payment date.
+	// shortDateLayouts also match text that is not a date, such as a sort code, so they apply only where a name announces a date.
 	shortDateLayouts = []string{"20060102", "2 1 06", "1 2 06", "2 Jan 06"}
 	clockLayouts     = []string{"15:04", "15:04:05", "3:04 PM", "3:04:05 PM"}
+	dateNamePattern  = regexp.MustCompile(`\b(date|datum|fecha|due|when)\b`)
+	titleDatePattern = regexp.MustCompile(`(?i)\b(?:payment|pay|value|execution|settlement)[ _]?date\W+(.*\w)`)
 	clockPattern     = regexp.MustCompile(`[ T]([0-9]{1,2}:[0-9:.]+(?: [AP]M)?)$`)
 )
 
 // listDateReadings returns every time that text can mean: 01/02/2027 has two.
-func listDateReadings(text string, isPaymentDate bool, location *time.Location) (readings []time.Time) {
+func listDateReadings(text string, isDateExpected bool, location *time.Location) (readings []time.Time) {
 	if timestamp, err := time.Parse(time.RFC3339, text); err == nil {
 		return []time.Time{timestamp}
 	}
 	layouts, clocks, clockText := dateLayouts, []string{""}, ""
-	if isPaymentDate {
+	if isDateExpected {
 		if days, err := strconv.Atoi(text); err == nil && len(text) == 5 { // a spreadsheet's serial date
 			return []time.Time{time.Date(1899, time.December, 30+days, 0, 0, 0, 0, location)}
 		}
@@ -50,9 +52,12 @@ func listDateReadings(text string, isPaymentDate bool, location *time.Location) 
 	return readings
 }
 
-// mayContainDate is a fast filter for the cells of other columns: a date has a year such as 2027, and at least one separator.
+// mayContainDate is a fast filter for the cells of other columns: a date has a year such as 2027, a month and a day.
 func mayContainDate(text string) bool {
-	return len(text) <= len(time.RFC3339Nano) && strings.Contains(text, "20") && strings.ContainsAny(text, "-/. ")
+	if len(text) > len(time.RFC3339Nano) || !strings.Contains(text, "20") {
+		return false
+	}
+	return len(strings.FieldsFunc(text, isSeparator)) >= 3
 }
 
 // checkDates refuses a row whose payment date is not due. The ledger pays at once, and a payment date may be in a column
@@ -67,10 +72,11 @@ func (p *parser) checkDates(cells []string) error {
 		if text == "" || text == p.checkedDates[index] {
 			continue
 		}
-		if !isPaymentDate && !mayContainDate(text) {
+		isDateExpected := isPaymentDate || p.hasDateName[index]
+		if !isDateExpected && !mayContainDate(text) {
 			continue
 		}
-		readings := listDateReadings(text, isPaymentDate, p.options.Now.Location())
+		readings := listDateReadings(text, isDateExpected, p.options.Now.Location())
 		if isPaymentDate && len(readings) == 0 {
 			return fmt.Errorf("%.40q in the column %.40q is not a date; write it as YYYY-MM-DD", text, p.header[index])
 		}
@@ -81,4 +87,13 @@ func (p *parser) checkDates(cells []string) error {
 		p.checkedDates[index] = text
 	}
 	return nil
+}
+
+// checkTitleDate refuses a line above the header that states a future payment date for the whole file.
+func checkTitleDate(line []byte, now time.Time) error {
+	match := titleDatePattern.FindSubmatch(line)
+	if match == nil || !slices.ContainsFunc(listDateReadings(string(match[1]), true, now.Location()), now.Before) {
+		return nil
+	}
+	return fmt.Errorf("%.60q can mean a future date, but the rows would be paid now; run the file when it is due, or write a past date as YYYY-MM-DD", match[0])
 }

@@ -65,6 +65,8 @@ type layout struct {
 	indexes [roleCount]int
 	// copiedIndexes lists the columns that the results repeat as text.
 	copiedIndexes []int
+	// hasDateName is parallel to header.
+	hasDateName []bool
 }
 
 func newReader(input io.Reader, delimiter rune) *csv.Reader {
@@ -94,7 +96,7 @@ func countAccounts(cells []string) (count int) {
 }
 
 // readHeader returns the layout of the first line that names both account columns, under any delimiter.
-func readHeader(lines *lineReader, ignoredColumns []string) (*layout, error) {
+func readHeader(lines *lineReader, options Options) (*layout, error) {
 	paymentLine := 0
 	for lines.number <= maxTitleLines {
 		lines.rowBytes = 0
@@ -118,10 +120,13 @@ func readHeader(lines *lineReader, ignoredColumns []string) (*layout, error) {
 			if paymentLine != 0 {
 				return nil, fmt.Errorf("line %d has a payment, but is above the header on line %d", paymentLine, lines.number)
 			}
-			if err := columns.indexColumns(ignoredColumns); err != nil {
+			if err := columns.indexColumns(options.IgnoredColumns); err != nil {
 				return nil, fmt.Errorf("line %d: %w", lines.number, err)
 			}
 			return columns, nil
+		}
+		if err := checkTitleDate(lines.text, options.Now); err != nil {
+			return nil, fmt.Errorf("line %d: %w", lines.number, err)
 		}
 	}
 	return nil, fmt.Errorf("no header in the first %d lines; expected a CSV file with the columns debit_account, credit_account, currency, and amount_major or amount_minor", maxTitleLines+1)
@@ -138,6 +143,7 @@ func (l *layout) indexColumns(ignoredColumns []string) error {
 		if slices.ContainsFunc(ignoredColumns, func(ignored string) bool { return normalizeName(ignored) == normalizeName(name) }) {
 			l.roles[index] = roleIgnored
 		}
+		l.hasDateName = append(l.hasDateName, dateNamePattern.MatchString(strings.Join(splitWords(name), " ")))
 		columnRole := l.roles[index]
 		if previous := l.indexes[columnRole]; previous >= 0 && columnRole > roleIgnored {
 			return fmt.Errorf("the columns %.40q and %.40q both give %s; remove one, or pass --ignore-column %.40[2]q", l.header[previous], name, roleNames[columnRole])

@@ -109,7 +109,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	columns, err := readHeader(lines, options.IgnoredColumns)
+	columns, err := readHeader(lines, options)
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +203,7 @@ func (p *parser) addRow(line int, cells []string) error {
 	return nil
 }
 
-// copyCells returns the cells that the results repeat. An id that is not a UUID is one of them.
+// copyCells returns the cells that the results repeat. With a batch name, the id is one of them, because it may be a key.
 func (p *parser) copyCells(cells []string) (copied []string) {
 	for _, index := range p.copiedIndexes {
 		if index < len(cells) {

@@ -126,6 +126,9 @@ func TestColumnsHaveAnEffectOrAreRefused(t *testing.T) {
 		{withColumn("Payment Date", "soon"), Options{}, "is not a date"},
 		{withColumn("Ausführungstag", "31.01.2027"), Options{}, "31 January 2027"},
 		{withColumn("Contract end", "2030-01-31"), Options{IgnoredColumns: []string{"Contract end"}}, "rows 100 ;"},
+		{withColumn("Due (DD/MM/YY)", "31/01/27"), Options{}, "31 January 2027"},
+		{"Payment Date:,2027-01-31,,\n" + withColumn("Name", "Ann"), Options{}, "line 1: \"Payment Date:,2027-01-31\" can mean a future date"},
+		{"Payment Date:,2027-01-08,,\n" + withColumn("Name", "Ann"), Options{}, "rows 100 ;"},
 		{withColumn("Sort code", "20-03-45"), Options{}, "rows 100 ;"},
 	})
 	for _, date := range []string{

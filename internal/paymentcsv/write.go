@@ -21,16 +21,14 @@ func FormatTime(timestamp protocol.Time) string {
 	return time.UnixMilli(int64(timestamp)).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
-const formulaCharacters = "-=+@＝＋－＠"
-
 // formulaPattern matches the start of a formula at the start of a cell, or after a character at which
 // a spreadsheet in another locale would split the cell.
-var formulaPattern = regexp.MustCompile(`(^|[;,])([\s"\pZ]*[` + formulaCharacters + `])`)
+var formulaPattern = regexp.MustCompile(`(^|[;,])([\s"\pZ]*[=+\-@＝＋－＠])`)
 
 // EscapeText inserts an apostrophe wherever a spreadsheet could take text for a formula.
 func EscapeText(text string) string {
-	if !strings.ContainsAny(text, formulaCharacters) {
-		return text
+	if first, _ := utf8.DecodeRuneInString(text); text == "" || !isSeparator(first) && !strings.ContainsAny(text, ";,") {
+		return text // the usual cell, for which the pattern would double the time to write a result
 	}
 	return formulaPattern.ReplaceAllString(text, "$1'$2")
 }

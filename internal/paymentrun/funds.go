@@ -16,7 +16,6 @@ import (
 // CheckFunds returns paymentcsv.LineErrors with the first pending row that each debit account cannot pay. It counts no credit
 // from the file itself, because rows settle in no particular order.
 func (r *Run) CheckFunds(ctx context.Context) error {
-	defer r.reader.Close()
 	rowsByAccount := make(map[protocol.AccountID][]*paymentcsv.Row)
 	for index, result := range r.Results {
 		if row := &r.file.Rows[index]; isPending(result) {

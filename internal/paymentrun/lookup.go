@@ -65,14 +65,24 @@ func (r *Run) lookUpAttempts(ctx context.Context, transfers []*protocol.Transfer
 func (r *Run) lookUpEntries(ctx context.Context, transfers []*protocol.Transfer) ([]*entry, error) {
 	entries, hasConflict := make([]*entry, len(transfers)), make([]bool, len(transfers))
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentLookups)
-	for start := 0; start < len(transfers) && groupContext.Err() == nil; start += rowsPerRequest {
-		end := min(start+rowsPerRequest, len(transfers))
-		group.Go(func() error {
-			return r.lookUpChunk(groupContext, transfers[start:end], entries[start:end], hasConflict[start:end])
+	for worker := 0; worker < concurrentLookups && worker*rowsPerRequest < len(transfers); worker++ {
+		group.Go(func() (err error) {
+			// A client tracks every ID that it submits under one lock, so further workers have their own.
+			reader := r.reader
+			if worker > 0 {
+				if reader, err = r.newClient(); err != nil {
+					return err
+				}
+				defer reader.Close()
+			}
+			for start := worker * rowsPerRequest; start < len(transfers) && err == nil; start += concurrentLookups * rowsPerRequest {
+				end := min(start+rowsPerRequest, len(transfers))
+				err = r.lookUpChunk(groupContext, reader, transfers[start:end], entries[start:end], hasConflict[start:end])
+			}
+			return err
 		})
 	}
-	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("look up earlier payments: %w", err)
 	}
 	group, groupContext = errgroup.WithContext(ctx)
@@ -88,7 +98,7 @@ func (r *Run) lookUpEntries(ctx context.Context, transfers []*protocol.Transfer)
 	return entries, cmp.Or(group.Wait(), ctx.Err())
 }
 
-func (r *Run) lookUpChunk(ctx context.Context, transfers []*protocol.Transfer, entries []*entry, hasConflict []bool) error {
+func (r *Run) lookUpChunk(ctx context.Context, reader *client.Client, transfers []*protocol.Transfer, entries []*entry, hasConflict []bool) error {
 	var transactions []*protocol.Transaction
 	for _, packed := range packTransfers(transfers) {
 		transaction := &protocol.Transaction{Firm: r.firm, Expiry: 1, Transfers: packed}
@@ -99,7 +109,7 @@ func (r *Run) lookUpChunk(ctx context.Context, transfers []*protocol.Transfer, e
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.options.Client.Expiry+stallAllowance)
 	defer cancel()
-	outcomes, err := r.reader.Submit(ctx, transactions, nil)
+	outcomes, err := reader.Submit(ctx, transactions, nil)
 	if err != nil {
 		return err
 	}

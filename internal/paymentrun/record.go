@@ -36,7 +36,7 @@ type runState struct {
 	Digest    protocol.Hash `json:"digest"`
 	StartTime time.Time     `json:"start_time"`
 	Expiry    time.Duration `json:"expiry_ns"`
-	// IsComplete is true once every row has a definite outcome.
+	// IsComplete is true once no row can be in flight.
 	IsComplete bool `json:"complete"`
 }
 

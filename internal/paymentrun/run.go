@@ -3,7 +3,6 @@
 package paymentrun
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -42,42 +41,75 @@ type Run struct {
 	// slots is parallel to the file's rows.
 	slots  []slot
 	digest protocol.Hash
-	state  runState
+	// previousState is that of the batch's previous run on this machine, or nil.
+	previousState *runState
 }
 
-// Prepare looks up every row, and sets its ID and its result so far. It sends no payment.
-func Prepare(ctx context.Context, file *paymentcsv.File, options Options) (*Run, error) {
+// New returns a Run of file, which must be closed. It makes no request.
+func New(file *paymentcsv.File, options Options) (*Run, error) {
 	reader, err := client.New(options.Client)
 	if err != nil {
 		return nil, err
 	}
-	defer reader.Close()
-	r := &Run{file: file, options: options, firm: file.Rows[0].Transfer.Debit.Firm(), reader: reader}
+	return &Run{file: file, options: options, firm: file.Rows[0].Transfer.Debit.Firm(), reader: reader}, nil
+}
+
+// Close releases the connections.
+func (r *Run) Close() { r.reader.Close() }
+
+// newClient returns a client that accepts no older state than the lookups so far have shown.
+func (r *Run) newClient() (*client.Client, error) {
+	config := r.options.Client
+	config.MinHeight = r.reader.MinHeight()
+	return client.New(config)
+}
+
+// Prepare looks up every row, and sets its ID and its result so far. It sends no payment.
+func (r *Run) Prepare(ctx context.Context) error {
 	for {
 		ledgerTime, err := r.getLedgerTime(ctx)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		deadline, err := r.reconcile(ctx)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if options.IsDryRun || ledgerTime.After(deadline) {
+		if r.options.IsDryRun || ledgerTime.After(deadline) {
 			break
 		}
 		if err := r.waitForLedgerTime(ctx, deadline); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	r.initializeResults()
-	if options.IsDryRun || file.BatchName == "" {
-		return r, nil
+	if r.options.IsDryRun || r.file.BatchName == "" {
+		return nil
 	}
-	r.state = runState{Digest: r.digest, StartTime: time.Now(), Expiry: options.Client.Expiry}
-	if err := r.writeRunState(r.state); err != nil {
-		return nil, err
+	state := runState{Digest: r.digest, StartTime: time.Now(), Expiry: r.options.Client.Expiry}
+	if r.isResumed() {
+		state.Expiry = max(state.Expiry, r.previousState.Expiry)
 	}
-	return r, r.writeRecordedIDs()
+	if err := r.writeRunState(state); err != nil {
+		return err
+	}
+	return r.writeRecordedIDs()
+}
+
+// isResumed reports whether an incomplete run of the same rows preceded this one. Its transfers may still be in flight.
+func (r *Run) isResumed() bool {
+	return r.previousState != nil && !r.previousState.IsComplete && r.previousState.Digest == r.digest
+}
+
+// mayBeInFlight reports whether a transfer of this run, or of the run that it resumes, may still settle the row of result.
+func (r *Run) mayBeInFlight(result paymentcsv.Result) bool {
+	if !r.isResumed() {
+		return isPending(result)
+	}
+	if result.Status == client.StatusRejected {
+		return result.IsEarlier // the resumed run may have sent its retry
+	}
+	return result.Status != client.StatusSettled
 }
 
 // reconcile sets slots and digest. They are safe to send only if the ledger's time was after inFlightDeadline before the call.
@@ -90,6 +122,7 @@ func (r *Run) reconcile(ctx context.Context) (inFlightDeadline time.Time, err er
 	if err != nil {
 		return inFlightDeadline, err
 	}
+	r.previousState = record.state
 	if err := r.checkRemovedRows(ctx, record); err != nil {
 		return inFlightDeadline, err
 	}
@@ -132,18 +165,15 @@ func isPending(result paymentcsv.Result) bool { return result.Status == client.S
 
 // Send sends the pending rows and sets each result that it can. It returns the cause if rows remain pending.
 func (r *Run) Send(ctx context.Context) error {
-	config := r.options.Client
-	config.MinHeight = r.reader.MinHeight()
-	r.reader, r.slots = nil, nil // they hold memory for each row
-	signer, err := client.New(config)
+	signer, err := r.newClient()
 	if err != nil {
 		return err
 	}
 	defer signer.Close()
+	r.slots, r.file.Groups = nil, nil // they hold memory for each row
 	err = r.sendRows(ctx, signer)
-	if r.file.BatchName != "" && !slices.ContainsFunc(r.Results, isPending) {
-		r.state.IsComplete = true
-		_ = r.writeRunState(r.state) // without it, the next run of a changed file waits for this run's expiry
+	if r.file.BatchName != "" && !slices.ContainsFunc(r.Results, r.mayBeInFlight) {
+		_ = r.writeRunState(runState{IsComplete: true}) // without it, the next run of a changed file waits for this run's expiry
 	}
-	return cmp.Or(err, ctx.Err())
+	return err
 }

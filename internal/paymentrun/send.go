@@ -16,8 +16,9 @@ import (
 const (
 	rowsPerRequest = 4096
 	// The window is the number of requests in flight. It triples in each round in which the ledger keeps up, and shrinks
-	// otherwise, so that rows are not signed long before a block can hold them. Its maximum is 2.5 s at 100,000 rows/s.
-	minWindow, initialWindow, maxWindow = 1, 8, 64
+	// otherwise, so that rows are not signed long before a block can hold them. Its maximum leaves a quarter of
+	// the transfers that may wait at one validator to the firm's other clients.
+	minWindow, initialWindow, maxWindow = 1, 8, 48
 	// stallAllowance is the time after its expiry by which a running ledger has decided a transfer.
 	stallAllowance   = 30 * time.Second
 	progressInterval = 2 * time.Second
