@@ -4,125 +4,235 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/transport"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
-	// A download ends after this many requests with no reply, or twice as many once it has a chunk.
-	maxUnansweredRequests = 3
-	// A download may use spareRequests plus one for each chunksPerAllowedRequest chunks, which ends one
-	// that a peer feeds slowly.
-	spareRequests           = 8
-	chunksPerAllowedRequest = 16
+	// A request asks for a quarter of the window, and at least segmentChunks.
+	segmentChunks = 32
+	// minFirstChunks is the least that is requested of an object whose size is unknown.
+	minFirstChunks = 8
+	// A download may use spareRequests plus two for each segment, which ends one that a peer feeds slowly.
+	spareRequests = 8
 )
 
 type downloadState uint8
 
 const (
-	downloadActive downloadState = iota
-	downloadComplete
-	downloadRefused
-	downloadMalformed
+	// downloadRequested has one request outstanding.
+	downloadRequested downloadState = iota
+	// downloadQueued is in lane.continuations.
+	downloadQueued
+	// downloadSilent got no reply in time. It sends no further request unless one arrives late.
+	downloadSilent
+	downloadRemoved
 )
 
-type sentRequest struct {
-	sentAt time.Time
-	// Chunks below repeatedBelow had been requested before.
-	repeatedBelow int
-}
-
-// download is the transfer of one object from one peer, with one request outstanding. It is guarded by
-// Fetcher.mutex, except that object is immutable once the download is complete.
+// download is the transfer of one object from one peer.
 type download struct {
-	id                     uint32
-	source                 *source
-	request                *Request
-	wake                   chan struct{}
-	startedAt, completedAt time.Time
-	state                  downloadState
+	id          uint32
+	fetch       *fetch
+	source      *source
+	lane        *lane
+	requestType messageType
+	state       downloadState
+	startedAt   Instant
+	// duration is the time for each segment, once the download is complete.
+	duration time.Duration
 
-	// object is nil until the first chunk gives its size.
-	object       []byte
-	isReceived   []bool
-	missingCount int
-	lostCount    int
+	// chunks is nil until the first one gives objectBytes.
+	chunks                    [][]byte
+	objectBytes, missingCount int
 
-	requests []sentRequest
-	// requestedBelow is the end of the latest request's range.
-	requestedBelow int
-	// unansweredCount counts the requests since the last new chunk.
-	unansweredCount int
+	// sentTimes has the time of each request. The other fields describe the latest one.
+	sentTimes   []Instant
+	mask        chunkMask
+	lastChunkAt Instant
+	// awaitedCount chunks are reserved in the window, and receivedCount have arrived.
+	awaitedCount, receivedCount int
 }
 
-// sendRequest asks for the missing chunks among the chunksPerRequest that start at the first one.
-func (d *download) sendRequest(messenger transport.Messenger, now time.Time) {
-	request := message{messageType: typeRequest, downloadID: d.id, requestIndex: uint8(len(d.requests)), kind: d.request.Kind, key: d.request.Key}
-	first := max(slices.Index(d.isReceived, false), 0)
-	request.chunkIndex = uint16(first)
-	for bit := range chunksPerRequest {
-		if index := first + bit; index >= len(d.isReceived) || !d.isReceived[index] {
-			request.chunkMask |= 1 << bit
+func (d *download) countSegments() int { return max((len(d.chunks)+segmentChunks-1)/segmentChunks, 1) }
+
+func (d *download) getSentTime() Instant { return d.sentTimes[len(d.sentTimes)-1] }
+
+// getDeadline returns when the missing chunks count as lost. Arriving chunks extend it, up to double.
+func (d *download) getDeadline() Instant {
+	if d.state != downloadRequested {
+		return Never
+	}
+	timeout := d.source.getTimeout()
+	return min(max(d.getSentTime()+timeout, d.lastChunkAt+timeout/8), d.getSentTime()+2*timeout)
+}
+
+func (d *download) setAwaitedCount(count int) {
+	d.lane.window.inFlightBytes += (count - d.awaitedCount) * chunkBytes
+	d.awaitedCount = count
+}
+
+func (c *Core) startDownload(f *fetch, from *source, l *lane, requestType messageType) {
+	index := slices.IndexFunc(f.downloads, func(d *download) bool { return d.source == from })
+	if index < 0 && len(f.downloads) == maxDownloads {
+		index = slices.IndexFunc(f.downloads, func(d *download) bool { return d.state == downloadSilent })
+	}
+	if index >= 0 {
+		c.removeDownload(f.downloads[index])
+	}
+	c.lastDownloadID++
+	d := &download{id: c.lastDownloadID, fetch: f, source: from, lane: l, requestType: requestType, startedAt: c.now}
+	c.downloads[d.id], f.downloads = d, append(f.downloads, d)
+	f.attemptCount++
+	from.downloadCount++
+	c.sendRequest(d)
+}
+
+func (c *Core) removeDownload(d *download) {
+	d.setAwaitedCount(0)
+	d.state, d.chunks = downloadRemoved, nil
+	d.source.downloadCount--
+	delete(c.downloads, d.id)
+	d.fetch.downloads = slices.DeleteFunc(d.fetch.downloads, func(other *download) bool { return other == d })
+}
+
+func (c *Core) removeDownloads(f *fetch) {
+	for len(f.downloads) > 0 {
+		c.removeDownload(f.downloads[0])
+	}
+}
+
+// sendRequest asks for the first missing chunks, and reserves them in the window.
+func (c *Core) sendRequest(d *download) {
+	request, window := &d.fetch.request, &d.lane.window
+	count := min(max(window.limitBytes/4/chunkBytes, segmentChunks), countChunks(request.MaxBytes))
+	expectedCount := d.missingCount
+	if d.chunks == nil {
+		expectedCount = countChunks(c.getMeanBytes(request.Kind))
+		count = min(count, max(2*expectedCount, minFirstChunks))
+	} else {
+		count = min(count, d.missingCount)
+	}
+	d.mask = nil
+	for index, addedCount := 0, 0; addedCount < count; index++ {
+		if d.chunks == nil || d.chunks[index] == nil {
+			d.mask.addChunk(index)
+			addedCount++
 		}
 	}
-	d.requests = append(d.requests, sentRequest{sentAt: now, repeatedBelow: d.requestedBelow})
-	d.requestedBelow = first + chunksPerRequest
-	d.unansweredCount++
-	messenger.Send(transport.Fetch, d.source.id, codec.Encode(&request))
+	window.recordRequest(count*chunkBytes, min(count, expectedCount)*chunkBytes, c.now)
+	d.state, d.awaitedCount, d.receivedCount = downloadRequested, count, 0
+	c.statistics.SentRequests++
+	if d.fetch.batch != nil && d.lane == c.remoteLane {
+		c.remoteActiveAt = c.now
+	}
+	c.emitAction(Send{d.source.id, &Message{
+		messageType: d.requestType, downloadID: d.id, requestIndex: uint8(len(d.sentTimes)), kind: request.Kind, key: request.Key, data: d.mask,
+	}})
+	d.sentTimes = append(d.sentTimes, c.now)
 }
 
-func (d *download) getDeadline() time.Time {
-	return d.requests[len(d.requests)-1].sentAt.Add(d.source.getTimeout())
+// expireRequest ends the outstanding request of d at its deadline.
+func (c *Core) expireRequest(d *download) {
+	if d.source.repliedAt <= d.getSentTime() && d.source.recordSilence(c.now) {
+		c.emitAction(Probe{d.source.id})
+	}
+	if d.chunks != nil {
+		c.finishRequest(d)
+		return
+	}
+	d.setAwaitedCount(0)
+	d.state = downloadSilent
+	c.recordFailure(d.fetch, d.source.id)
 }
 
-// isRequestAnswered reports whether every requested chunk has arrived.
-func (d *download) isRequestAnswered() bool {
-	return d.object != nil && !slices.Contains(d.isReceived[:min(d.requestedBelow, len(d.isReceived))], false)
+// finishRequest releases the request's part of the window, and queues the next one if chunks are missing.
+func (c *Core) finishRequest(d *download) {
+	if d.receivedCount > 0 {
+		d.source.peakDelay -= max(d.source.peakDelay-(d.lastChunkAt-d.getSentTime()), 0) / 16
+		d.lane.window.recordChunks(d.getSentTime(), d.receivedCount+d.awaitedCount, d.awaitedCount, c.now)
+	}
+	d.setAwaitedCount(0)
+	switch {
+	case d.missingCount == 0:
+		c.checkDownload(d)
+	case len(d.sentTimes) < spareRequests+2*d.countSegments():
+		d.state, d.lane.continuations = downloadQueued, append(d.lane.continuations, d)
+	default:
+		c.abandonDownload(d, timeoutPenalty)
+	}
 }
 
-func (d *download) mayRequestAgain() bool {
-	unansweredLimit := maxUnansweredRequests
-	if d.object != nil {
-		unansweredLimit *= 2
-	}
-	return d.unansweredCount < unansweredLimit && len(d.requests) < spareRequests+len(d.isReceived)/chunksPerAllowedRequest
+func (c *Core) abandonDownload(d *download, penalty time.Duration) {
+	d.source.avoidUntil = max(d.source.avoidUntil, c.now+penalty)
+	c.removeDownload(d)
+	c.recordFailure(d.fetch, d.source.id)
 }
 
-// countMinimumRequests returns the requests that the object needs without loss.
-func (d *download) countMinimumRequests() int {
-	return max((len(d.isReceived)+chunksPerRequest-1)/chunksPerRequest, 1)
+func (c *Core) receiveReply(from protocol.ValidatorID, reply *Message) {
+	d := c.downloads[reply.downloadID]
+	if d == nil || d.source.id != from || int(reply.requestIndex) >= len(d.sentTimes) {
+		return
+	}
+	d.source.repliedAt = c.now
+	switch {
+	case reply.messageType == typeChunk:
+		c.receiveChunk(d, reply)
+	case reply.messageType == typeDeferral && d.requestType == typeDelegation:
+		c.removeDownload(d)
+		d.fetch.attemptCount--
+		d.fetch.retryAt = c.now + delegationPollInterval
+	default:
+		c.recordRefusal(d)
+		c.abandonDownload(d, 0)
+	}
+	if d.state != downloadRequested {
+		c.scheduleFetch(d.fetch)
+	}
 }
 
-// receiveReply reports whether the download now needs its Fetch call to act.
-func (d *download) receiveReply(reply *message, now time.Time) bool {
-	if d.state != downloadActive || int(reply.requestIndex) >= len(d.requests) {
-		return false
+// setObjectBytes takes the size from the first chunk. A silent download becomes active again.
+func (c *Core) setObjectBytes(d *download, objectBytes int) {
+	d.objectBytes, d.missingCount = objectBytes, countChunks(objectBytes)
+	d.chunks = make([][]byte, d.missingCount)
+	count := 0
+	for count < d.missingCount && d.mask.hasChunk(count) {
+		count++
 	}
-	if reply.messageType != typeChunk {
-		d.state = downloadRefused
-		return true
+	d.setAwaitedCount(count)
+	d.state = downloadRequested
+}
+
+func (c *Core) receiveChunk(d *download, chunk *Message) {
+	objectBytes, index, wasSilent := int(chunk.objectBytes), int(chunk.chunkIndex), d.state == downloadSilent
+	if d.chunks == nil && objectBytes > 0 && objectBytes <= d.fetch.request.MaxBytes {
+		c.setObjectBytes(d, objectBytes)
 	}
-	objectBytes, index := int(reply.objectBytes), int(reply.chunkIndex)
-	if d.object == nil && objectBytes > 0 && objectBytes <= d.request.MaxBytes {
-		d.missingCount = countChunks(objectBytes)
-		d.object, d.isReceived = make([]byte, objectBytes), make([]bool, d.missingCount)
+	if objectBytes != d.objectBytes || index >= len(d.chunks) || len(chunk.data) != getChunkLength(objectBytes, index) {
+		c.abandonDownload(d, invalidPenalty)
+		return
 	}
-	if objectBytes != len(d.object) || index >= len(d.isReceived) || len(reply.data) != len(sliceChunk(d.object, index)) {
-		d.state = downloadMalformed
-		return true
+	if c.findSibling(d.source.id) != nil {
+		c.statistics.SiblingBytes += uint64(len(chunk.data))
+	} else {
+		c.statistics.RemoteBytes += uint64(len(chunk.data))
 	}
-	if d.isReceived[index] {
-		return false
+	sentAt := d.sentTimes[chunk.requestIndex]
+	d.source.recordDelay(c.now - sentAt)
+	if d.chunks[index] != nil {
+		return
 	}
-	copy(sliceChunk(d.object, index), reply.data)
-	d.isReceived[index], d.unansweredCount = true, 0
-	request := d.requests[reply.requestIndex]
-	d.source.recordDelay(now.Sub(request.sentAt))
-	if index < request.repeatedBelow {
-		d.lostCount++
+	d.chunks[index], d.lastChunkAt = chunk.data, c.now
+	d.missingCount--
+	if d.state == downloadRequested && d.mask.hasChunk(index) {
+		if d.receivedCount == 0 {
+			d.lane.window.recordRoundTrip(sentAt, d.source.getBaseRoundTrip(d.lane.window.jitter), d.mask.hasChunk(index-1), c.now)
+			d.source.recordRoundTrip(c.now-sentAt, c.now)
+		}
+		d.receivedCount++
+		d.setAwaitedCount(d.awaitedCount - 1)
 	}
-	if d.missingCount--; d.missingCount == 0 {
-		d.state, d.completedAt = downloadComplete, now
+	if d.missingCount == 0 || d.state == downloadRequested && d.awaitedCount == 0 {
+		c.finishRequest(d)
+	} else if wasSilent {
+		c.scheduleFetch(d.fetch)
 	}
-	return d.isRequestAnswered()
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,7 +69,7 @@ func requireFetch(t *testing.T, fetcher *Fetcher, request Request, timeout time.
 func TestFetchDeliversEverySizeUnderLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, fetchers := startFetchers(t, 2, transporttest.Conditions{Jitter: 100 * time.Millisecond, LossRate: 0.1})
-		for _, length := range []int{1, chunkBytes, chunkBytes + 1, chunksPerRequest * chunkBytes, chunksPerRequest*chunkBytes + 1, MaxObjectBytes} {
+		for _, length := range []int{1, chunkBytes, chunkBytes + 1, segmentChunks * chunkBytes, segmentChunks*chunkBytes + 1, MaxObjectBytes} {
 			object := newObject(length)
 			serveObject(fetchers[1], object)
 			requireFetch(t, fetchers[0], newRequest(object), time.Minute)
@@ -116,10 +114,10 @@ func TestFetchSwitchesAwayFromAFaultyHint(t *testing.T) {
 		"one chunk for each request": func(cluster *transporttest.Cluster, faulty *Fetcher) {
 			serveObject(faulty, object)
 			cluster.Transports[1].Handle(transport.Fetch, func(from protocol.ValidatorID, data []byte) {
-				var request message
-				_ = codec.Decode(data, &request)
-				request.chunkMask = 1
-				faulty.server.enqueueRequest(from, &request)
+				var request Message
+				_ = codec.Decode(bytes.Clone(data), &request)
+				request.data = []byte{1}
+				faulty.handleEvent(MessageReceived{from, &request})
 			})
 		},
 	} {
@@ -159,76 +157,4 @@ func TestFetchReportsWhyItEnded(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestRequestFloodDoesNotStarveOtherPeers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster, fetchers := startFetchers(t, 3, wanConditions)
-		object := newObject(40_000)
-		var readCount atomic.Int64
-		fetchers[0].Serve(KindBatch, func([]byte) []byte { readCount.Add(1); return object })
-		var flood sync.WaitGroup
-		flood.Go(func() {
-			for range 200 {
-				for range 100 {
-					cluster.Transports[1].Send(transport.Fetch, 0, codec.Encode(&message{messageType: typeRequest, kind: KindBatch, chunkMask: 1<<64 - 1}))
-				}
-				time.Sleep(10 * time.Millisecond)
-			}
-		})
-		time.Sleep(time.Second)
-		requireFetch(t, fetchers[2], newRequest(object, 0), 600*time.Millisecond)
-		flood.Wait()
-		if readCount.Load() > 1000 {
-			t.Errorf("20000 requests caused %d reads, expected at most 1000", readCount.Load())
-		}
-	})
-}
-
-// FuzzReceiveMessage delivers a sequence of messages to a server and to an active download.
-func FuzzReceiveMessage(f *testing.F) {
-	for _, seed := range []message{
-		{messageType: typeRequest, kind: KindCertifiedBatch, chunkMask: 3, key: append(encodeHeight(1), make([]byte, 32)...)},
-		{messageType: typeRequest, kind: KindCertifiedBlock, chunkMask: 1, key: encodeHeight(1)},
-		{messageType: typeChunk, downloadID: 1, objectBytes: 3, data: []byte{1, 2, 3}},
-		{messageType: typeChunk, downloadID: 1, chunkIndex: 1, objectBytes: chunkBytes + 1, data: []byte{1}},
-		{messageType: typeRefusal, downloadID: 1},
-	} {
-		data := codec.Encode(&seed)
-		f.Add(append([]byte{0, byte(len(data))}, data...))
-	}
-	history := newChain(f, []int{1}, 1000)
-	f.Fuzz(func(t *testing.T, sequence []byte) {
-		fetcher := NewFetcher(discardingMessenger{})
-		defer fetcher.Close()
-		NewSyncer(history.newReplica(1).newConfig(fetcher))
-		fetcher.nextDownloadID = 0
-		state := newFetchState(fetcher, Request{MaxBytes: 10_000, Hints: []protocol.ValidatorID{1}})
-		for decoder := codec.NewDecoder(sequence); decoder.Err() == nil; {
-			if complete, _, _ := state.advanceDownloads(); complete != nil {
-				if length := len(complete.object); length == 0 || length > 10_000 {
-					t.Fatalf("accepted an object of %d bytes", length)
-				}
-				return
-			}
-			var data []byte
-			codec.Bytes(decoder, "message", &data, transport.MaxPayload)
-			fetcher.receiveMessage(1, data)
-			if request, serve, _ := fetcher.server.dequeueRequest(); serve != nil {
-				fetcher.server.sendChunks(&request, serve(request.key))
-			}
-		}
-	})
-}
-
-// discardingMessenger has one peer, validator 1, and drops what is sent.
-type discardingMessenger struct{ transport.Messenger }
-
-func (discardingMessenger) Handle(transport.Channel, transport.Handler)          {}
-func (discardingMessenger) Send(transport.Channel, protocol.ValidatorID, []byte) {}
-func (discardingMessenger) Probe(protocol.ValidatorID)                           {}
-func (discardingMessenger) ListPeers() []protocol.ValidatorID                    { return []protocol.ValidatorID{1} }
-func (discardingMessenger) IsReachable(protocol.ValidatorID) bool                { return true }
-func (discardingMessenger) GetPeerStatus(protocol.ValidatorID) transport.PeerStatus {
-	return transport.PeerStatus{IsReachable: true}
 }

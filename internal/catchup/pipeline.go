@@ -1,11 +1,7 @@
 package catchup
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -15,22 +11,22 @@ const (
 	// The number of blocks downloaded at once grows with each applied one, so a false claim costs little.
 	minLookahead = 2
 	maxLookahead = 128
-	// maxBufferedBytes bounds the batches downloaded ahead. The next block to apply is exempt.
-	maxBufferedBytes = 32 << 20
+	// provenLookahead is the least for heights up to the target.
+	provenLookahead = 8
 	// unprovenAttempts bounds the peers asked for an object that may not exist.
 	unprovenAttempts = 8
 	// maxInvalidBlocks bounds the invalid blocks fetched for a height that is only claimed.
 	maxInvalidBlocks = 8
 	// invalidBlockDelay spaces further fetches for a proven height.
 	invalidBlockDelay = 200 * time.Millisecond
+	// progressInterval is how often downloads are compared with a height that consensus also advances.
+	progressInterval = 200 * time.Millisecond
 )
 
 // blockDownload is one height in the pipeline.
 type blockDownload struct {
 	height uint64
-	// ctx ends when the download is discarded.
-	ctx    context.Context
-	cancel context.CancelFunc
+	fetch  *fetch
 	// block is nil until it arrives from source.
 	block      *protocol.CertifiedBlock
 	source     protocol.ValidatorID
@@ -38,225 +34,205 @@ type blockDownload struct {
 	// isSuspect means that a batch was unavailable, so the manifest may be false.
 	isSuspect    bool
 	invalidCount int
-
-	batches []*protocol.Batch
-	// unrequested holds the manifest indexes that are neither held nor being fetched.
-	unrequested                           []int
-	missingCount, fetchCount, bufferBytes int
+	// entries is a prefix of the manifest. The first heldCount of them have their batch.
+	entries   []*batchEntry
+	heldCount int
 }
 
-// pipeline belongs to the goroutine of Syncer.Run. Blocks and batches are downloaded before their
-// certificates can be checked, because a block's snapshot and parent come from the blocks before it.
+// pipeline downloads blocks and batches before their certificates can be checked, because a block's
+// snapshot and parent come from the blocks before it.
 type pipeline struct {
-	syncer  *Syncer
-	ctx     context.Context
-	tasks   sync.WaitGroup
-	results chan func()
-	err     error
+	isStarted, isPipelineChanged bool
+	roundInterval                time.Duration
+	pipelineDeadline             Instant
+	progressDue, pollDue         Instant
+	polledHeight                 uint64
 
 	// blocks has consecutive heights, from the one after the last applied.
 	blocks    []*blockDownload
 	lookahead int
+	// headSince is when blocks[0] was verified, and remoteActiveAt when another firm was last asked for a batch.
+	headSince, remoteActiveAt Instant
 	// verifiedSources holds the source of the last valid block, if any.
 	verifiedSources []protocol.ValidatorID
-	meanBatchBytes  int
-	// isApplying is true while VerifyBlock or ApplyBlock runs.
-	isApplying, isPolling bool
+	// busyBlock awaits BlockVerified or BlockApplied.
+	busyBlock *blockDownload
 }
 
-// startTask runs task on a new goroutine, and the function that it returns on the pipeline's.
-func (p *pipeline) startTask(task func() (handleResult func())) {
-	p.tasks.Go(func() {
-		select {
-		case p.results <- task():
-		case <-p.ctx.Done():
-		}
-	})
+func newPipeline() pipeline {
+	return pipeline{lookahead: minLookahead, pipelineDeadline: Never, pollDue: Never}
 }
 
-func (p *pipeline) scheduleTasks() {
-	appliedHeight := p.syncer.config.GetHeight()
-	for len(p.blocks) > 0 && p.blocks[0].height <= appliedHeight {
-		p.blocks[0].cancel()
-		p.blocks = slices.Delete(p.blocks, 0, 1)
-	}
-	lastHeight := max(p.syncer.GetTarget(), p.syncer.getHighestClaim())
-	if lastHeight <= appliedHeight {
-		p.lookahead = minLookahead
-	}
-	for len(p.blocks) < p.lookahead && appliedHeight+uint64(len(p.blocks)) < lastHeight {
-		p.blocks = append(p.blocks, p.startBlock(appliedHeight+uint64(len(p.blocks))+1, 0))
-	}
-	if len(p.blocks) == 0 {
+func (c *Core) startPipeline(roundInterval time.Duration) {
+	c.isStarted, c.isPipelineChanged, c.roundInterval = true, true, roundInterval
+	c.pollDue, c.polledHeight = c.now+pollInterval, c.config.Host.GetHeight()
+}
+
+func (c *Core) advancePipeline() {
+	if !c.isPipelineChanged && c.now < c.pipelineDeadline {
 		return
 	}
-	if head := p.blocks[0]; head.block != nil && !p.isApplying {
-		if !head.isVerified {
-			p.verifyBlock(head)
-		} else if head.missingCount == 0 {
-			p.applyBlock(head)
+	c.isPipelineChanged = false
+	appliedHeight := c.config.Host.GetHeight()
+	if c.now >= c.pollDue {
+		if appliedHeight == c.polledHeight {
+			c.pollHeights()
+		}
+		c.pollDue, c.polledHeight = c.now+pollInterval, appliedHeight
+	}
+	if c.isStarted {
+		c.startBlocks(appliedHeight)
+		c.advanceHead()
+		c.startBatches()
+	}
+	if c.now >= c.progressDue {
+		c.progressDue = c.now + progressInterval
+		c.expireDelegatedEntries()
+		if len(c.blocks) > 0 && c.blocks[0].isVerified {
+			c.excludeSlowSiblings(c.blocks[0])
 		}
 	}
-	p.scheduleBatches()
-}
-
-func (p *pipeline) scheduleBatches() {
-	limit := p.syncer.config.Fetcher.getConcurrencyLimit()
-	fetchCount, bufferBytes := 0, 0
-	for _, d := range p.blocks {
-		fetchCount += d.fetchCount
-		bufferBytes += d.bufferBytes
-	}
-	for _, d := range p.blocks {
-		// Until a block has been applied, only a false claim may have started the pipeline.
-		isPlausible := d.isVerified || !d.isSuspect && p.lookahead > minLookahead
-		for len(d.unrequested) > 0 && isPlausible {
-			hasRoom := fetchCount < limit && bufferBytes+fetchCount*p.meanBatchBytes < maxBufferedBytes
-			// Later blocks, whose manifests may be false, cannot starve the verified one.
-			if !hasRoom && (!d.isVerified || d.fetchCount >= limit/2) {
-				return
-			}
-			p.startBatch(d)
-			fetchCount++
-		}
+	c.pipelineDeadline = c.pollDue
+	if len(c.blocks) > 0 || len(c.delegatedEntries) > 0 {
+		c.querySiblings()
+		c.pipelineDeadline = min(c.pollDue, c.progressDue)
 	}
 }
 
-func (p *pipeline) startBlock(height uint64, invalidCount int) *blockDownload {
+func (c *Core) startBlocks(appliedHeight uint64) {
+	if len(c.blocks) == 0 {
+		c.remoteActiveAt = c.now
+	}
+	for len(c.blocks) > 0 && c.blocks[0].height <= appliedHeight {
+		c.releaseBlock(c.blocks[0])
+		c.blocks = slices.Delete(c.blocks, 0, 1)
+	}
+	lastHeight := max(c.target, c.highestClaim)
+	if lastHeight <= appliedHeight {
+		c.lookahead = minLookahead
+	}
+	lastHeight = min(lastHeight, max(appliedHeight+uint64(c.lookahead), min(appliedHeight+provenLookahead, c.target)))
+	for height := appliedHeight + uint64(len(c.blocks)) + 1; height <= lastHeight; height++ {
+		c.blocks = append(c.blocks, c.startBlock(height, 0))
+	}
+}
+
+func (c *Core) startBlock(height uint64, invalidCount int) *blockDownload {
 	d := &blockDownload{height: height, invalidCount: invalidCount}
-	d.ctx, d.cancel = context.WithCancel(p.ctx)
-	request := Request{Hints: slices.Concat(p.verifiedSources, p.syncer.listHints(height)), IsUrgent: p.lookahead == minLookahead}
-	if height > p.syncer.GetTarget() {
-		request.MaxAttempts = unprovenAttempts
+	d.fetch = &fetch{request: newBlockRequest(height), block: d, height: height}
+	d.fetch.request.Hints = slices.Concat(c.verifiedSources, c.listHints(height))
+	if height > c.target {
+		d.fetch.request.MaxAttempts = unprovenAttempts
 	}
-	p.startTask(func() func() {
-		if invalidCount >= maxInvalidBlocks {
-			time.Sleep(invalidBlockDelay)
-		}
-		block, source, err := p.syncer.fetchBlock(d.ctx, height, request, nil)
-		return func() {
-			switch {
-			case d.ctx.Err() != nil:
-			case errors.Is(err, ErrClosed):
-				p.err = err
-			case err != nil:
-				p.syncer.rejectClaims(height, request.Hints)
-				p.discardFrom(d)
-			default:
-				d.block, d.source = block, source
-				d.batches, d.missingCount = make([]*protocol.Batch, len(block.Manifest)), len(block.Manifest)
-				for index := range block.Manifest {
-					d.unrequested = append(d.unrequested, index)
-				}
-			}
-		}
-	})
+	if invalidCount >= maxInvalidBlocks {
+		d.fetch.retryAt = c.now + invalidBlockDelay
+	}
+	c.startFetch(d.fetch)
 	return d
 }
 
-// discardFrom removes first and the blocks after it.
-func (p *pipeline) discardFrom(first *blockDownload) {
-	p.blocks = slices.DeleteFunc(p.blocks, func(d *blockDownload) bool {
-		if d.height >= first.height {
-			d.cancel()
-		}
-		return d.height >= first.height
-	})
-	p.lookahead = max(len(p.blocks), minLookahead)
-}
-
-func (p *pipeline) startBatch(d *blockDownload) {
-	index := d.unrequested[0]
-	d.unrequested = d.unrequested[1:]
-	d.fetchCount++
-	hash, maxAttempts := d.block.Manifest[index], unprovenAttempts
-	if d.isVerified {
-		maxAttempts = 0
+func (c *Core) releaseBlock(d *blockDownload) {
+	c.endFetch(d.fetch)
+	for _, entry := range d.entries {
+		c.removeEntry(entry)
 	}
-	p.startTask(func() func() {
-		config := &p.syncer.config
-		batch, err := decodeBatch(config.Network, hash, config.GetLocalBatch(hash))
-		if err != nil {
-			batch, err = p.syncer.fetchBatch(d.ctx, d.height, hash, maxAttempts)
-		}
-		return func() {
-			d.fetchCount--
-			switch {
-			case errors.Is(err, ErrClosed):
-				p.err = err
-			case err != nil:
-				d.isSuspect, d.unrequested = true, append(d.unrequested, index)
-			default:
-				d.batches[index] = batch
-				d.missingCount--
-				d.bufferBytes += len(batch.Encoded)
-				p.meanBatchBytes += (len(batch.Encoded) - p.meanBatchBytes) / 8
+	d.entries = nil
+}
+
+func (c *Core) receiveBlock(d *blockDownload, block *protocol.CertifiedBlock, from protocol.ValidatorID) {
+	d.block, d.source, c.isPipelineChanged = block, from, true
+}
+
+// failBlock rejects the claims of d's height, and removes d and the blocks after it.
+func (c *Core) failBlock(d *blockDownload) {
+	c.rejectClaims(d.height, d.fetch.request.Hints)
+	index := slices.Index(c.blocks, d)
+	for _, later := range c.blocks[index:] {
+		c.releaseBlock(later)
+	}
+	c.blocks = slices.Delete(c.blocks, index, len(c.blocks))
+	c.lookahead, c.isPipelineChanged = max(len(c.blocks), minLookahead), true
+}
+
+// startBatches adds entries in height order, as far as the buffer allows.
+func (c *Core) startBatches() {
+	for _, d := range c.blocks {
+		// Above the target, and until a block has been applied, only a false claim may have started the pipeline.
+		isExpected := d.height <= c.target || c.lookahead > minLookahead
+		isPlausible := d.isVerified || d.block != nil && isExpected && !d.isSuspect
+		for isPlausible && len(d.entries) < len(d.block.Manifest) {
+			if !d.isVerified && c.pipelineBytes >= c.getBufferBytes() {
+				return
 			}
+			d.entries = append(d.entries, c.addEntry(batchKey{d.height, d.block.Manifest[len(d.entries)]}, d))
 		}
-	})
+	}
 }
 
-// startCallback runs callback for the first block, and handleResult unless consensus overtook it.
-func (p *pipeline) startCallback(d *blockDownload, callback func() error, handleResult func(error)) {
-	p.isApplying = true
-	p.startTask(func() func() {
-		err := callback()
-		return func() {
-			p.isApplying = false
-			if err == nil || d.ctx.Err() == nil && p.syncer.config.GetHeight() < d.height {
-				handleResult(err)
-			}
-		}
-	})
-}
-
-func (p *pipeline) verifyBlock(d *blockDownload) {
-	config := &p.syncer.config
-	p.startCallback(d, func() error { return config.VerifyBlock(d.block) }, func(err error) {
-		if err == nil {
-			d.isVerified, p.verifiedSources = true, []protocol.ValidatorID{d.source}
-			p.syncer.RaiseTarget(d.height)
-			return
-		}
-		config.Logger.Warn("peer served an invalid block", "validator", d.source, "height", d.height, "error", err)
-		config.Fetcher.penalizePeer(d.source)
-		if d.invalidCount >= maxInvalidBlocks && d.height > p.syncer.GetTarget() {
-			p.syncer.rejectClaims(d.height, p.syncer.listHints(d.height))
-			p.discardFrom(d)
-		}
-		for index, other := range p.blocks {
-			if other.block != nil && other.source == d.source {
-				other.cancel()
-				p.blocks[index] = p.startBlock(other.height, other.invalidCount+1)
-			}
-		}
-	})
-}
-
-func (p *pipeline) applyBlock(d *blockDownload) {
-	config := &p.syncer.config
-	p.startCallback(d, func() error { return config.ApplyBlock(p.ctx, d.block, d.batches) }, func(err error) {
-		if err != nil {
-			p.err = fmt.Errorf("apply block %d: %w", d.height, err)
-			return
-		}
-		p.lookahead = min(p.lookahead+2, maxLookahead)
-		// Peers have advanced during a download that only a claim started.
-		if d.height == p.syncer.getHighestClaim() {
-			p.pollHeight()
-		}
-	})
-}
-
-func (p *pipeline) pollHeight() {
-	if p.isPolling {
+// advanceHead verifies or applies the first block.
+func (c *Core) advanceHead() {
+	if len(c.blocks) == 0 || c.blocks[0].block == nil || c.busyBlock != nil {
 		return
 	}
-	p.isPolling = true
-	p.startTask(func() func() {
-		if height, source, err := p.syncer.fetchHigherHeight(p.ctx, p.syncer.config.GetHeight()); err == nil {
-			p.syncer.AddHint(height, source)
+	head := c.blocks[0]
+	if !head.isVerified {
+		c.busyBlock = head
+		c.emitAction(VerifyBlock{head.block, head.source})
+		return
+	}
+	for head.heldCount < len(head.entries) && head.entries[head.heldCount].batch != nil {
+		head.heldCount++
+	}
+	if head.heldCount < len(head.block.Manifest) {
+		return
+	}
+	batches, blockBytes := make([]*protocol.Batch, len(head.entries)), 0
+	for index, entry := range head.entries {
+		batches[index] = entry.batch
+		blockBytes += len(entry.batch.Encoded)
+	}
+	c.busyBlock = head
+	c.meanBlockBytes += (blockBytes - c.meanBlockBytes) / 4
+	c.emitAction(ApplyBlock{head.block, batches})
+}
+
+func (c *Core) finishVerification(isValid bool) {
+	d := c.busyBlock
+	c.busyBlock, c.isPipelineChanged = nil, true
+	// A block that consensus overtook fails verification through no fault of its source.
+	if !slices.Contains(c.blocks, d) || c.config.Host.GetHeight() >= d.height {
+		return
+	}
+	if !isValid {
+		c.rejectBlock(d)
+		return
+	}
+	d.isVerified, c.headSince, c.verifiedSources = true, c.now, []protocol.ValidatorID{d.source}
+	c.raiseTarget(d.height, nil)
+	for _, entry := range d.entries {
+		c.fetchEntry(entry)
+	}
+}
+
+// rejectBlock fetches again every block that came from the source of invalid.
+func (c *Core) rejectBlock(invalid *blockDownload) {
+	c.getSource(invalid.source).avoidUntil = c.now + invalidPenalty
+	if invalid.invalidCount >= maxInvalidBlocks && invalid.height > c.target {
+		c.failBlock(invalid)
+	}
+	for index, d := range c.blocks {
+		if d.block != nil && d.source == invalid.source {
+			c.releaseBlock(d)
+			c.blocks[index] = c.startBlock(d.height, d.invalidCount+1)
 		}
-		return func() { p.isPolling = false }
-	})
+	}
+}
+
+func (c *Core) finishApplication() {
+	// Peers have advanced during a download that only a claim started.
+	if c.busyBlock.height == c.highestClaim {
+		c.pollHeights()
+	}
+	c.busyBlock, c.isPipelineChanged = nil, true
+	c.lookahead = min(c.lookahead+2, maxLookahead)
 }

@@ -1,159 +1,151 @@
 package catchup
 
 import (
-	"bytes"
-	"context"
-	"sync"
+	"cmp"
+	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 const (
-	serverWorkers = 2
-	// serveBytesPerSecond is shared by all peers. A request costs the bytes sent, requestCostBytes, and
-	// the object's size over readCostDivisor.
-	serveBytesPerSecond = 16 << 20
-	serveBurstBytes     = 2 << 20
-	requestCostBytes    = 2 << 10
-	readCostDivisor     = 4
-
-	maxPeerRequests = 256
-	// Above maxQueuedRequests in total, each peer may queue only minPeerRequests.
-	maxQueuedRequests = 4096
-	minPeerRequests   = 4
-	// maxRequestAge is the wait after which the requester has asked again or elsewhere.
-	maxRequestAge = time.Second
+	maxFirmRequests = 1024
+	// maxRequestAge is the wait after which a request is refused, because its sender is asking elsewhere.
+	maxRequestAge = 500 * time.Millisecond
+	// No object is read while maxQueuedBytes wait in the transport, which is checked each backlogInterval.
+	maxQueuedBytes  = 1 << 20
+	backlogInterval = 2 * time.Millisecond
+	// A request costs its firm the bytes sent, requestCostBytes, and the object's size over readCostDivisor.
+	requestCostBytes = 2 << 10
+	readCostDivisor  = 4
 )
 
-// ServeFunc returns the object under key, or nil. It runs on a worker goroutine and may read the disk.
-// It must check the key's length, and must not modify the object later.
-type ServeFunc = func(key []byte) []byte
-
 type queuedRequest struct {
-	message
-	from       protocol.ValidatorID
-	receivedAt time.Time
+	*Message
+	from     protocol.ValidatorID
+	firm     *firmQueue
+	deadline Instant
 }
 
-// server answers peers in round-robin order, one request at a time.
+// firmQueue holds the requests of one firm's validators.
+type firmQueue struct {
+	requests []queuedRequest
+	// servedBytes is the firm's virtual time in start-time fair queueing.
+	servedBytes int64
+}
+
+// server divides its reads and its share of the link equally between the firms that have requests.
+// It keeps no state between the requests of a download.
 type server struct {
-	messenger transport.Messenger
-	limiter   *rate.Limiter
-	wake      chan struct{}
-
-	mutex       sync.Mutex
-	serveFuncs  map[Kind]ServeFunc
-	queues      map[protocol.ValidatorID][]queuedRequest
-	readyPeers  []protocol.ValidatorID
-	queuedCount int
+	// firmQueues has a negative key for each peer of an unknown firm.
+	firmQueues map[int]*firmQueue
+	// readyFirms have a request.
+	readyFirms     []*firmQueue
+	virtualTime    int64
+	reads          map[TaskID]queuedRequest
+	serverDeadline Instant
+	// unsentBytes counts the chunks among the current actions.
+	unsentBytes int
 }
 
-func newServer(messenger transport.Messenger) *server {
-	return &server{
-		messenger:  messenger,
-		limiter:    rate.NewLimiter(serveBytesPerSecond, serveBurstBytes),
-		wake:       make(chan struct{}, serverWorkers),
-		serveFuncs: make(map[Kind]ServeFunc),
-		queues:     make(map[protocol.ValidatorID][]queuedRequest),
+func newServer() server {
+	return server{firmQueues: make(map[int]*firmQueue), reads: make(map[TaskID]queuedRequest), serverDeadline: Never}
+}
+
+func (c *Core) receiveRequest(from protocol.ValidatorID, request *Message) {
+	if request.messageType == typeDelegation && c.deferDelegation(from, request) {
+		c.emitAction(Send{from, request.newReply(typeDeferral)})
+		return
 	}
-}
-
-// Serve sets the source of the objects of kind that peers may fetch.
-func (f *Fetcher) Serve(kind Kind, serve ServeFunc) {
-	f.server.mutex.Lock()
-	defer f.server.mutex.Unlock()
-	f.server.serveFuncs[kind] = serve
-}
-
-func (s *server) enqueueRequest(from protocol.ValidatorID, request *message) {
-	s.mutex.Lock()
-	queue := s.queues[from]
-	isFull := len(queue) >= maxPeerRequests || s.queuedCount >= maxQueuedRequests && len(queue) >= minPeerRequests
-	if !isFull {
-		if len(queue) == 0 {
-			s.readyPeers = append(s.readyPeers, from)
-		}
-		request.key = bytes.Clone(request.key)
-		s.queues[from] = append(queue, queuedRequest{*request, from, time.Now()})
-		s.queuedCount++
+	firmKey := -1 - int(from)
+	if int(from) < len(c.firms) {
+		firmKey = int(c.firms[from])
 	}
-	s.mutex.Unlock()
-	if isFull {
-		s.refuseRequest(from, request)
-	} else {
-		signalWake(s.wake)
+	if c.firmQueues[firmKey] == nil {
+		c.firmQueues[firmKey] = &firmQueue{}
 	}
+	firm := c.firmQueues[firmKey]
+	queued := queuedRequest{request, from, firm, c.now + maxRequestAge}
+	if len(firm.requests) >= maxFirmRequests {
+		c.refuseRequest(queued)
+		return
+	}
+	if len(firm.requests) == 0 {
+		firm.servedBytes, c.readyFirms = max(firm.servedBytes, c.virtualTime), append(c.readyFirms, firm)
+	}
+	firm.requests = append(firm.requests, queued)
 }
 
-func (s *server) dequeueRequest() (request queuedRequest, serve ServeFunc, isFound bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.readyPeers) == 0 {
-		return request, nil, false
-	}
-	from := s.readyPeers[0]
-	s.readyPeers = s.readyPeers[1:]
-	queue := s.queues[from]
-	if len(queue) == 1 {
-		delete(s.queues, from)
-	} else {
-		s.queues[from], s.readyPeers = queue[1:], append(s.readyPeers, from)
-	}
-	s.queuedCount--
-	return queue[0], s.serveFuncs[queue[0].kind], true
+func (c *Core) refuseRequest(request queuedRequest) {
+	c.statistics.SentRefusals++
+	c.emitAction(Send{request.from, request.newReply(typeRefusal)})
 }
 
-func (s *server) refuseRequest(from protocol.ValidatorID, request *message) {
-	refusal := message{messageType: typeRefusal, downloadID: request.downloadID, requestIndex: request.requestIndex}
-	s.messenger.Send(transport.Fetch, from, codec.Encode(&refusal))
+func (s *server) dequeueRequest(firm *firmQueue) queuedRequest {
+	request := firm.requests[0]
+	firm.requests[0], firm.requests = queuedRequest{}, firm.requests[1:]
+	if len(firm.requests) == 0 {
+		s.readyFirms = slices.DeleteFunc(s.readyFirms, func(other *firmQueue) bool { return other == firm })
+	}
+	return request
 }
 
-func (s *server) runWorker(ctx context.Context) {
-	for ctx.Err() == nil {
-		request, serve, isFound := s.dequeueRequest()
-		if !isFound {
-			select {
-			case <-ctx.Done():
-			case <-s.wake:
-			}
+// serveRequests starts as many requests as the reads and the link allow.
+func (c *Core) serveRequests() {
+	c.serverDeadline = Never
+	for len(c.readyFirms) > 0 {
+		firm := slices.MinFunc(c.readyFirms, func(a, b *firmQueue) int { return cmp.Compare(a.servedBytes, b.servedBytes) })
+		if firm.requests[0].deadline <= c.now {
+			c.refuseRequest(c.dequeueRequest(firm))
 			continue
 		}
-		var object []byte
-		if serve != nil && time.Since(request.receivedAt) < maxRequestAge {
-			object = serve(request.key)
+		if len(c.reads) >= c.config.MaxReads {
+			c.serverDeadline = firm.requests[0].deadline
+			break
 		}
-		cost := requestCostBytes + len(object)/readCostDivisor + s.sendChunks(&request, object)
-		// WaitN fails only when ctx ends.
-		_ = s.limiter.WaitN(ctx, min(cost, serveBurstBytes))
+		if c.unsentBytes+c.config.Host.GetQueuedBytes() >= maxQueuedBytes {
+			c.serverDeadline = c.now + backlogInterval
+			break
+		}
+		c.virtualTime = firm.servedBytes
+		firm.servedBytes += requestCostBytes
+		c.startRead(c.dequeueRequest(firm))
 	}
+	c.unsentBytes = 0
 }
 
-func (s *server) sendChunks(request *queuedRequest, object []byte) (sentBytes int) {
-	if len(object) == 0 || len(object) > MaxObjectBytes {
-		s.refuseRequest(request.from, &request.message)
-		return 0
+// startRead answers from memory for a batch that was downloaded ahead.
+func (c *Core) startRead(request queuedRequest) {
+	if entry := c.findEntry(request.key); request.kind == KindCertifiedBatch && entry != nil && entry.batch != nil {
+		c.sendChunks(request, entry.batch.Encoded)
+		return
 	}
-	chunk := message{messageType: typeChunk, downloadID: request.downloadID, requestIndex: request.requestIndex, objectBytes: uint32(len(object))}
-	for bit := range chunksPerRequest {
-		index := int(request.chunkIndex) + bit
-		if chunk.data = sliceChunk(object, index); len(chunk.data) > 0 && request.chunkMask&(1<<bit) != 0 {
-			chunk.chunkIndex = uint16(index)
-			s.messenger.Send(transport.Fetch, request.from, codec.Append(make([]byte, 0, chunkHeaderBytes+len(chunk.data)), &chunk))
+	task := c.allocateTask()
+	c.reads[task] = request
+	c.emitAction(ReadObject{task, request.kind, request.key})
+}
+
+func (c *Core) finishRead(event ObjectRead) {
+	request := c.reads[event.Task]
+	delete(c.reads, event.Task)
+	c.sendChunks(request, event.Data)
+}
+
+func (c *Core) sendChunks(request queuedRequest, object []byte) {
+	if len(object) == 0 || len(object) > MaxObjectBytes {
+		c.refuseRequest(request)
+		return
+	}
+	sentBytes := 0
+	for index := range countChunks(len(object)) {
+		if chunkMask(request.data).hasChunk(index) {
+			chunk := request.newReply(typeChunk)
+			chunk.chunkIndex, chunk.objectBytes = uint16(index), uint32(len(object))
+			chunk.data = object[index*chunkBytes:][:getChunkLength(len(object), index)]
+			c.emitAction(Send{request.from, chunk})
 			sentBytes += len(chunk.data)
 		}
 	}
-	return sentBytes
-}
-
-// signalWake wakes a goroutine that receives from wake, without blocking.
-func signalWake(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
+	c.unsentBytes += sentBytes
+	request.firm.servedBytes += int64(sentBytes + len(object)/readCostDivisor)
 }

@@ -1,11 +1,11 @@
 package catchup
 
 import (
-	"math/rand/v2"
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -14,23 +14,42 @@ const (
 	maxTimeout    = 2 * time.Second
 	// defaultRoundTrip stands in until the transport has measured one.
 	defaultRoundTrip = 300 * time.Millisecond
-	minHedgeDelay    = 100 * time.Millisecond
 	maxDuration      = 5 * time.Second
+	// baseLifetime is how long a peer's base round trip counts.
+	baseLifetime = time.Minute
 
 	// These penalties are how long a peer is asked only if no other is available.
-	silencePenalty = time.Second
 	timeoutPenalty = 10 * time.Second
 	invalidPenalty = time.Minute
 
-	// A source is the best of sampleSize random peers without a penalty, among at most maxSampleDraws.
-	sampleSize     = 4
-	maxSampleDraws = 32
+	// A source is the best of sampleSize peers that delivered recently and sampleSize random usable ones,
+	// among at most maxSampleDraws.
+	sampleSize       = 2
+	maxSampleDraws   = 32
+	maxRecentSources = 16
 	// downloadsPerDuration is the number of concurrent downloads that doubles a peer's expected duration.
 	downloadsPerDuration = 4
+	// A hint with maxHintDownloads leaves further fetches to other peers.
+	maxHintDownloads = 4
 	// recentContact is the silence after which a peer is more likely to be dead.
 	recentContact    = 10 * time.Second
 	peerListLifetime = time.Second
+
+	// A refusal takes peerRefusalCost from the budget of its peer and flow, and flowRefusalCost from that of its
+	// flow. A budget refills in real time, and holds refusalBudgetSize.
+	peerRefusalCost   = 100 * time.Millisecond
+	flowRefusalCost   = 20 * time.Millisecond
+	refusalBudgetSize = 500 * time.Millisecond
 )
+
+// refusalBudget is a token bucket that stores when it is full again.
+type refusalBudget Instant
+
+func (b refusalBudget) isExhausted(now Instant) bool { return Instant(b)-now > refusalBudgetSize }
+
+func (b refusalBudget) addCost(cost time.Duration, now Instant) refusalBudget {
+	return refusalBudget(min(max(Instant(b), now)+cost, now+2*refusalBudgetSize))
+}
 
 // source is what is known about one peer as a server.
 type source struct {
@@ -38,12 +57,15 @@ type source struct {
 	// peakDelay is a decaying maximum of the delay from a request to each of its chunks. A mean and
 	// variance would underestimate it, because the chunks of one request share that request's delay.
 	peakDelay time.Duration
-	// meanDuration is the smoothed duration of a download of one request.
+	// initialRoundTrip is the transport's, and minRoundTrip the lowest delay to a first chunk. They count until baseExpiry.
+	initialRoundTrip, minRoundTrip time.Duration
+	baseExpiry                     Instant
+	// meanDuration is the smoothed duration of a download of one segment.
 	meanDuration  time.Duration
 	downloadCount int
-	avoidUntil    time.Time
-	// silentAt is when a request last timed out with no reply.
-	silentAt time.Time
+	avoidUntil    Instant
+	// silentAt is when a request last timed out with no reply to any.
+	repliedAt, silentAt Instant
 }
 
 func (s *source) getTimeout() time.Duration { return min(s.peakDelay*5/4+timeoutMargin, maxTimeout) }
@@ -52,105 +74,171 @@ func (s *source) recordDelay(delay time.Duration) {
 	s.peakDelay = min(max(s.peakDelay, delay), maxTimeout)
 }
 
-// recordSilence lengthens the timeout after a request with no reply, in case the path became slower.
-func (s *source) recordSilence() {
-	// The downloads that time out together count once.
-	if time.Since(s.silentAt) > s.getTimeout()/2 {
-		s.silentAt = time.Now()
-		s.recordDelay(s.getTimeout() * 5 / 4)
-		s.avoidFor(silencePenalty)
+// getBaseRoundTrip returns the usual delay to a first chunk without a queue.
+func (s *source) getBaseRoundTrip(jitter time.Duration) time.Duration {
+	return min(s.initialRoundTrip, s.minRoundTrip+2*jitter)
+}
+
+func (s *source) recordRoundTrip(sample time.Duration, now Instant) {
+	if now > s.baseExpiry {
+		s.initialRoundTrip, s.minRoundTrip = maxTimeout, sample
 	}
+	if sample <= s.minRoundTrip {
+		s.minRoundTrip, s.baseExpiry = sample, now+baseLifetime
+	}
+}
+
+// recordSilence lengthens the timeout after a request with no reply, in case the path became slower.
+// The requests that time out together count once, and it reports whether this one counted.
+func (s *source) recordSilence(now Instant) bool {
+	if s.silentAt != 0 && now-s.silentAt <= s.getTimeout()/2 {
+		return false
+	}
+	s.silentAt = now
+	s.recordDelay(s.getTimeout() * 5 / 4)
+	return true
 }
 
 func (s *source) recordDuration(duration time.Duration) {
 	s.meanDuration += (min(duration, maxDuration) - s.meanDuration) / 4
 }
 
-func (s *source) avoidFor(penalty time.Duration) {
-	if until := time.Now().Add(penalty); until.After(s.avoidUntil) {
-		s.avoidUntil = until
-	}
+// flowSources is what is known about the holders of one flow's objects. The nonexistent objects of one flow
+// therefore do not hold back another.
+type flowSources struct {
+	// recent delivered an object and have not refused one since.
+	recent      []*source
+	budget      refusalBudget
+	peerBudgets map[protocol.ValidatorID]refusalBudget
 }
 
-// sourceTable has at most one entry for each validator ID. It is guarded by Fetcher.mutex.
+// sourceTable has at most one entry for each validator ID.
 type sourceTable struct {
-	messenger transport.Messenger
-	sources   map[protocol.ValidatorID]*source
-	peers     []protocol.ValidatorID
-	listedAt  time.Time
-	// meanDuration is source.meanDuration over the successful downloads from all peers.
-	meanDuration time.Duration
+	sources       map[protocol.ValidatorID]*source
+	sourcesByFlow map[flowID]*flowSources
+	peers         []protocol.ValidatorID
+	peersExpiry   Instant
 }
 
-func newSourceTable(messenger transport.Messenger) sourceTable {
-	return sourceTable{messenger: messenger, sources: make(map[protocol.ValidatorID]*source), meanDuration: defaultRoundTrip}
+func newSourceTable() sourceTable {
+	return sourceTable{sources: make(map[protocol.ValidatorID]*source), sourcesByFlow: make(map[flowID]*flowSources)}
 }
 
-func (t *sourceTable) getSource(id protocol.ValidatorID) *source {
-	found := t.sources[id]
+// getSource creates the entry of id on first use.
+func (c *Core) getSource(id protocol.ValidatorID) *source {
+	found := c.sources[id]
 	if found == nil {
-		roundTrip := t.messenger.GetPeerStatus(id).RoundTrip
-		if roundTrip == 0 {
-			roundTrip = defaultRoundTrip
+		roundTrip := min(cmp.Or(c.config.Host.GetPeerStatus(id).RoundTrip, defaultRoundTrip), maxTimeout)
+		found = &source{
+			id: id, peakDelay: roundTrip*3/2 + 3*targetQueueDelay, meanDuration: roundTrip + timeoutMargin,
+			initialRoundTrip: roundTrip, minRoundTrip: roundTrip, baseExpiry: c.now + baseLifetime,
 		}
-		roundTrip = min(roundTrip, maxTimeout)
-		found = &source{id: id, peakDelay: roundTrip*3/2 + timeoutMargin, meanDuration: roundTrip + timeoutMargin}
-		t.sources[id] = found
+		c.sources[id] = found
 	}
 	return found
 }
 
-// getHedgeDelay returns how long one request may take before another peer is asked as well.
-func (t *sourceTable) getHedgeDelay() time.Duration { return max(3*t.meanDuration, minHedgeDelay) }
-
-func (t *sourceTable) recordSuccess(successful *source, duration time.Duration) {
-	successful.recordDuration(duration)
-	successful.peakDelay -= max(successful.peakDelay-duration, 0) / 16
-	t.meanDuration += (min(duration, maxTimeout) - t.meanDuration) / 16
+// getFlowSources creates the entry of f's flow on first use.
+func (t *sourceTable) getFlowSources(f *fetch) *flowSources {
+	id := f.getFlowID()
+	if t.sourcesByFlow[id] == nil {
+		t.sourcesByFlow[id] = &flowSources{peerBudgets: make(map[protocol.ValidatorID]refusalBudget)}
+	}
+	return t.sourcesByFlow[id]
 }
 
-// selectSource returns the first usable hint, or else the best of a random sample, or nil.
-func (t *sourceTable) selectSource(hints []protocol.ValidatorID, now time.Time, isAllowed func(protocol.ValidatorID) bool) *source {
-	for _, id := range hints {
-		if isAllowed(id) && t.messenger.IsReachable(id) {
-			if _, isUsable := t.estimateCost(t.getSource(id), now); isUsable {
-				return t.getSource(id)
-			}
+func (c *Core) recordSuccess(complete *download) {
+	successful, l := complete.source, complete.lane
+	successful.recordDuration(complete.duration)
+	l.meanDuration += (min(complete.duration, maxTimeout) - l.meanDuration) / 16
+	known := c.getFlowSources(complete.fetch)
+	if l == c.remoteLane && !slices.Contains(known.recent, successful) {
+		known.recent = append(known.recent[max(len(known.recent)+1-maxRecentSources, 0):], successful)
+	}
+}
+
+// recordRefusal charges the budgets. The peer may be behind or overloaded, or the object may not exist.
+func (c *Core) recordRefusal(d *download) {
+	c.statistics.ReceivedRefusals++
+	d.fetch.wasRefused = true
+	d.source.recordDuration(3 * d.source.meanDuration)
+	known := c.getFlowSources(d.fetch)
+	known.recent = slices.DeleteFunc(known.recent, func(other *source) bool { return other == d.source })
+	known.budget = known.budget.addCost(flowRefusalCost, c.now)
+	maps.DeleteFunc(known.peerBudgets, func(_ protocol.ValidatorID, budget refusalBudget) bool { return Instant(budget) <= c.now })
+	known.peerBudgets[d.source.id] = known.peerBudgets[d.source.id].addCost(peerRefusalCost, c.now)
+}
+
+// sourceChoice keeps the candidate with the lowest cost.
+type sourceChoice struct {
+	best *source
+	cost time.Duration
+}
+
+func (s *sourceChoice) addCandidate(candidate *source, cost time.Duration) {
+	if s.best == nil || cost < s.cost {
+		s.best, s.cost = candidate, cost
+	}
+}
+
+// selectSource returns the first usable hint, or else the best of a sample, or nil. A fetch that has been
+// refused asks no peer whose budget is exhausted, and no random peer while that of its flow is.
+func (c *Core) selectSource(f *fetch) *source {
+	known := c.getFlowSources(f)
+	var choice sourceChoice
+	considerPeer := func(id protocol.ValidatorID) (isUsable bool) {
+		isExhausted := known.peerBudgets[id].isExhausted(c.now)
+		if f.isDownloadingFrom(id) || isExhausted && f.wasRefused {
+			return false
+		}
+		cost, isUsable := c.estimateCost(c.getSource(id))
+		if isExhausted || !f.mayAsk(id, c.now) {
+			cost, isUsable = cost+time.Hour/2, false
+		}
+		choice.addCandidate(c.getSource(id), cost)
+		return isUsable
+	}
+	for _, id := range f.request.Hints {
+		if c.config.Host.GetPeerStatus(id).IsReachable && considerPeer(id) && c.getSource(id).downloadCount < maxHintDownloads {
+			return c.getSource(id)
 		}
 	}
-	if len(t.peers) == 0 || now.Sub(t.listedAt) > peerListLifetime {
-		t.peers, t.listedAt = slices.Clone(t.messenger.ListPeers()), now
+	hasUsable := false
+	for range min(sampleSize, len(known.recent)) {
+		hasUsable = considerPeer(known.recent[c.config.Random.IntN(len(known.recent))].id) || hasUsable
 	}
-	var best *source
-	var bestCost time.Duration
-	for draw, usableCount := 0, 0; draw < min(len(t.peers), maxSampleDraws) && usableCount < sampleSize; draw++ {
-		index := draw + rand.IntN(len(t.peers)-draw)
-		t.peers[draw], t.peers[index] = t.peers[index], t.peers[draw]
-		if !isAllowed(t.peers[draw]) {
-			continue
-		}
-		candidate := t.getSource(t.peers[draw])
-		cost, isUsable := t.estimateCost(candidate, now)
-		if isUsable {
-			usableCount++
-		}
-		if best == nil || cost < bestCost {
-			best, bestCost = candidate, cost
+	if !known.budget.isExhausted(c.now) || !f.wasRefused && !hasUsable {
+		c.drawPeers(sampleSize, considerPeer)
+	}
+	return choice.best
+}
+
+// drawPeers offers distinct random peers until accept has returned true count times.
+func (c *Core) drawPeers(count int, accept func(protocol.ValidatorID) bool) {
+	if len(c.peers) == 0 || c.now >= c.peersExpiry {
+		c.peers, c.peersExpiry = append(c.peers[:0], c.config.Host.ListPeers()...), c.now+peerListLifetime
+	}
+	for draw := 0; draw < min(len(c.peers), maxSampleDraws) && count > 0; draw++ {
+		index := draw + c.config.Random.IntN(len(c.peers)-draw)
+		c.peers[draw], c.peers[index] = c.peers[index], c.peers[draw]
+		if accept(c.peers[draw]) {
+			count--
 		}
 	}
-	return best
 }
 
 // estimateCost ranks every usable source ahead of every other.
-func (t *sourceTable) estimateCost(candidate *source, now time.Time) (cost time.Duration, isUsable bool) {
-	status := t.messenger.GetPeerStatus(candidate.id)
+func (c *Core) estimateCost(candidate *source) (cost time.Duration, isUsable bool) {
+	status := c.config.Host.GetPeerStatus(candidate.id)
 	cost = candidate.meanDuration * time.Duration(downloadsPerDuration+candidate.downloadCount)
 	switch {
 	case !status.IsReachable:
 		return cost + 2*time.Hour, false
-	case candidate.avoidUntil.After(now) || candidate.silentAt.After(status.LastHeard):
-		return cost + time.Hour + max(candidate.avoidUntil.Sub(now), 0), false
-	case now.Sub(status.LastHeard) > recentContact:
+	case candidate.avoidUntil > c.now:
+		return cost + time.Hour + candidate.avoidUntil - c.now, false
+	case candidate.silentAt > candidate.repliedAt && status.Silence >= c.now-candidate.silentAt:
+		return cost + time.Hour, false
+	case status.Silence > recentContact:
 		return 3 * cost, true
 	}
 	return cost, true

@@ -2,23 +2,13 @@ package catchup
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
-)
-
-const (
-	// A peer's height is polled each pollInterval in which the local height did not change.
-	pollInterval = 3 * time.Second
-	pollAttempts = 3
-	// progressInterval is how often downloads are compared with a height that consensus also advances.
-	progressInterval = 200 * time.Millisecond
-	// claimPenalty is how long a peer's claims are ignored after one led to no block.
-	claimPenalty = 10 * time.Second
-	maxHints     = 4
 )
 
 // SyncerConfig connects a Syncer to the local ledger. VerifyBlock and ApplyBlock are called one at a
@@ -27,7 +17,9 @@ const (
 type SyncerConfig struct {
 	Network protocol.Network
 	Fetcher *Fetcher
-	// GetHeight returns the height of the last applied block.
+	// RoundInterval is the time between two blocks.
+	RoundInterval time.Duration
+	// GetHeight returns the height of the last applied block, without blocking.
 	GetHeight func() uint64
 	// GetStoredHeight returns the height that is advertised to peers. It exceeds GetHeight while a gap
 	// is being repaired. The default is GetHeight.
@@ -46,23 +38,13 @@ type SyncerConfig struct {
 	Logger *slog.Logger
 }
 
-// claim is a height that a peer reported without proof.
-type claim struct {
-	height      uint64
-	ignoreUntil time.Time
-}
-
-// Syncer downloads certified blocks and applies them in order. It is safe for concurrent use.
+// Syncer connects the block pipeline of a Fetcher's Core to the ledger. It is safe for concurrent use.
 type Syncer struct {
 	config SyncerConfig
-	wake   chan struct{}
-
-	mutex       sync.Mutex
-	target      uint64
-	targetHints []protocol.ValidatorID
-	claims      map[protocol.ValidatorID]claim
-	// highestClaim caches the maximum over claims.
-	highestClaim uint64
+	// blockActions holds the one outstanding VerifyBlock or ApplyBlock.
+	blockActions chan Action
+	// storedHeight caches GetStoredHeight, which may wait for a commit.
+	storedHeight atomic.Uint64
 }
 
 // NewSyncer starts serving the certified history through config.Fetcher.
@@ -73,115 +55,70 @@ func NewSyncer(config SyncerConfig) *Syncer {
 	if config.GetStoredHeight == nil {
 		config.GetStoredHeight = config.GetHeight
 	}
-	s := &Syncer{config: config, wake: make(chan struct{}, 1), claims: make(map[protocol.ValidatorID]claim)}
-	s.serveHistory()
+	s := &Syncer{config: config, blockActions: make(chan Action, 1)}
+	s.storedHeight.Store(config.GetStoredHeight())
+	config.Fetcher.Serve(KindCertifiedBlock, s.serveBlock)
+	config.Fetcher.Serve(KindCertifiedBatch, s.serveBatch)
+	config.Fetcher.mutex.Lock()
+	defer config.Fetcher.mutex.Unlock()
+	config.Fetcher.syncer = s
 	return s
 }
 
 // RaiseTarget records that a verified quorum proves the block at height. The Syncer does not stop
 // asking until it is applied. hints are peers that probably hold it.
 func (s *Syncer) RaiseTarget(height uint64, hints ...protocol.ValidatorID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if height > s.target {
-		s.target, s.targetHints = height, slices.Clone(hints[:min(len(hints), maxHints)])
-		signalWake(s.wake)
-	}
+	s.config.Fetcher.handleEvent(TargetRaised{height, slices.Clone(hints)})
 }
 
 // AddHint records that peer claims to hold the block at height. A claim causes a bounded number of
 // requests, and never moves the target.
 func (s *Syncer) AddHint(height uint64, peer protocol.ValidatorID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if known := s.claims[peer]; height > known.height && !known.ignoreUntil.After(time.Now()) {
-		s.claims[peer] = claim{height: height}
-		if height > s.highestClaim {
-			s.highestClaim = height
-			signalWake(s.wake)
-		}
-	}
+	s.config.Fetcher.handleEvent(HeightClaimed{height, peer})
 }
 
 // GetTarget returns the highest height that RaiseTarget or a verified block has proved.
 func (s *Syncer) GetTarget() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.target
-}
-
-func (s *Syncer) getHighestClaim() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.highestClaim
-}
-
-// listHints returns a few peers that are said to hold the block at height.
-func (s *Syncer) listHints(height uint64) (hints []protocol.ValidatorID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if height <= s.target {
-		hints = slices.Clone(s.targetHints)
-	}
-	for peer, known := range s.claims {
-		if len(hints) >= maxHints {
-			break
-		}
-		if known.height >= height {
-			hints = append(hints, peer)
-		}
-	}
-	return hints
-}
-
-// rejectClaims lowers every claim below height, because the block at height could not be fetched. Only
-// the peers that were asked are penalized, so a false claim cannot silence a true one.
-func (s *Syncer) rejectClaims(height uint64, asked []protocol.ValidatorID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.highestClaim = min(s.highestClaim, height-1)
-	for peer, known := range s.claims {
-		if known.height >= height {
-			known.height = height - 1
-			if slices.Contains(asked, peer) {
-				known.ignoreUntil = time.Now().Add(claimPenalty)
-			}
-			s.claims[peer] = known
-		}
-	}
+	s.config.Fetcher.mutex.Lock()
+	defer s.config.Fetcher.mutex.Unlock()
+	return s.config.Fetcher.core.GetTarget()
 }
 
 // Run catches up whenever the validator is behind. It returns nil when ctx ends, or else the first
 // error of ApplyBlock. No VerifyBlock or ApplyBlock runs after it returns.
 func (s *Syncer) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	p := &pipeline{syncer: s, ctx: ctx, results: make(chan func()), lookahead: minLookahead, meanBatchBytes: protocol.MaxBatchBytes / 4}
-	defer p.tasks.Wait()
-	defer cancel()
-	pollTicker := time.NewTicker(pollInterval)
-	defer pollTicker.Stop()
-	progressTimer := time.NewTimer(progressInterval)
-	defer progressTimer.Stop()
-	polledHeight := s.config.GetHeight()
-	for p.err == nil {
-		p.scheduleTasks()
-		if len(p.blocks) > 0 {
-			progressTimer.Reset(progressInterval)
-		}
+	fetcher := s.config.Fetcher
+	fetcher.handleEvent(SyncStarted{s.config.RoundInterval})
+	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-			return nil
-		case handleResult := <-p.results:
-			handleResult()
-		case <-s.wake:
-		case <-progressTimer.C:
-		case <-pollTicker.C:
-			height := s.config.GetHeight()
-			if height == polledHeight {
-				p.pollHeight()
+		case <-fetcher.closed:
+			return ErrClosed
+		case action := <-s.blockActions:
+			if err := s.performBlockAction(ctx, action); err != nil && ctx.Err() == nil {
+				return err
 			}
-			polledHeight = height
 		}
 	}
-	return p.err
+	return nil
+}
+
+func (s *Syncer) performBlockAction(ctx context.Context, action Action) error {
+	config := &s.config
+	switch action := action.(type) {
+	case VerifyBlock:
+		height, err := action.Block.Header.Height, config.VerifyBlock(action.Block)
+		if err != nil && config.GetHeight() < height {
+			config.Logger.Warn("peer served an invalid block", "validator", action.Source, "height", height, "error", err)
+		}
+		config.Fetcher.handleEvent(BlockVerified{IsValid: err == nil})
+	case ApplyBlock:
+		height, err := action.Block.Header.Height, config.ApplyBlock(ctx, action.Block, action.Batches)
+		if err != nil && config.GetHeight() < height {
+			return fmt.Errorf("apply block %d: %w", height, err)
+		}
+		s.storedHeight.Store(config.GetStoredHeight())
+		config.Fetcher.handleEvent(BlockApplied{})
+	}
+	return nil
 }

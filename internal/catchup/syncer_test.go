@@ -67,7 +67,7 @@ func (c *chain) newReplica(height int) *replica {
 
 func (r *replica) newConfig(fetcher *Fetcher) SyncerConfig {
 	return SyncerConfig{
-		Network: testNetwork, Fetcher: fetcher, GetHeight: r.height.Load,
+		Network: testNetwork, Fetcher: fetcher, RoundInterval: 2 * time.Second, GetHeight: r.height.Load,
 		ReadBlock: func(height uint64) (*protocol.CertifiedBlock, error) {
 			if height == 0 || height > r.height.Load() {
 				return nil, fmt.Errorf("block %d is not stored", height)
@@ -195,8 +195,8 @@ func TestDownloadsStopWhileApplyingIsBlocked(t *testing.T) {
 		}
 		f.startSyncer(t).RaiseTarget(uint64(len(history.blocks)))
 		time.Sleep(50 * time.Second)
-		if received := f.Transports[0].GetStats().ReceivedBytes; received > maxBufferedBytes*5/4 {
-			t.Errorf("received %d bytes, expected about %d", received, maxBufferedBytes)
+		if received := f.Transports[0].GetStats().ReceivedBytes; received > minBufferBytes*5/4 {
+			t.Errorf("received %d bytes, expected about %d", received, minBufferBytes)
 		}
 		f.waitUntilCaughtUp(t)
 	})
@@ -209,7 +209,7 @@ func TestFalseHeightClaimNeitherMovesTheTargetNorStopsCatchUp(t *testing.T) {
 		"stalls":           func(f *syncFixture) { f.Transports[1].Handle(transport.Fetch, nil) },
 		"disconnects":      func(f *syncFixture) { _ = f.Transports[1].Close() },
 		"forges blocks": func(f *syncFixture) {
-			f.fetchers[1].Serve(KindHeight, func([]byte) []byte { return encodeHeight(math.MaxUint64) })
+			f.fetchers[1].syncer.storedHeight.Store(math.MaxUint64)
 			f.fetchers[1].Serve(KindCertifiedBlock, func(key []byte) []byte {
 				forged := protocol.CertifiedBlock{Block: protocol.Block{Manifest: make(protocol.Manifest, protocol.MaxManifestBatches)}}
 				forged.Header = protocol.Header{Height: binary.BigEndian.Uint64(key), ManifestHash: forged.Manifest.Hash(testNetwork)}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
@@ -116,9 +117,27 @@ func (n *node) updateMembership() error {
 	if previous != nil && !current.isPeer {
 		current.hasLeft = previous.isPeer || previous.hasLeft
 	}
+	n.fetcher.SetFirms(listFirms(head.Registry, current.validator))
 	n.messages.setStakes(set.Validators())
 	n.membership.Store(current)
 	return nil
+}
+
+// listFirms returns the firm of each registered validator, and the siblings of self unless that is nil.
+func listFirms(registry *ledger.Registry, self *protocol.Validator) (firms catchup.FirmsChanged) {
+	for _, validator := range registry.Validators {
+		firms.Firms = append(firms.Firms, validator.Firm)
+	}
+	if self == nil {
+		return firms
+	}
+	firms.Self = self.ID
+	for _, validator := range registry.Snapshot.Validators {
+		if validator.Firm == self.Firm && validator.ID != self.ID {
+			firms.Siblings = append(firms.Siblings, validator.ID)
+		}
+	}
+	return firms
 }
 
 // listPeers returns the validators of the current and next snapshot and of the registry, so that a

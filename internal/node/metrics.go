@@ -65,6 +65,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	c.collectVersions(sink)
 	c.collectConsensus(sink)
 	c.collectTransport(sink)
+	c.collectFetcher(sink)
 	c.collectStorage(sink)
 	c.collectPool(sink)
 }
@@ -150,6 +151,16 @@ func (c stateCollector) collectTransport(sink metricSink) {
 		sink.addCounter("channel_queue_drops", "Outbound messages dropped.", counters.QueueDrops, "channel", name)
 		sink.addCounter("channel_rate_limit_drops", "Inbound messages above their sender's rate limit.", counters.RateLimitDrops, "channel", name)
 	}
+}
+
+func (c stateCollector) collectFetcher(sink metricSink) {
+	statistics := c.node.fetcher.GetStatistics()
+	sink.addGauge("fetch_window_bytes", "Congestion window of downloads from other firms.", float64(statistics.WindowBytes))
+	sink.addCounter("fetch_received_bytes", "Object bytes downloaded.", statistics.RemoteBytes, "source", "other_firm")
+	sink.addCounter("fetch_received_bytes", "Object bytes downloaded.", statistics.SiblingBytes, "source", "own_firm")
+	sink.addCounter("fetch_sent_requests", "Download requests sent.", statistics.SentRequests)
+	sink.addCounter("fetch_received_refusals", "Download requests that peers refused.", statistics.ReceivedRefusals)
+	sink.addCounter("fetch_sent_refusals", "Peers' download requests that this validator refused.", statistics.SentRefusals)
 }
 
 func (c stateCollector) collectStorage(sink metricSink) {

@@ -42,6 +42,7 @@ type node struct {
 	transport  *transport.Transport
 	messenger  transport.Messenger
 	pool       *mempool.Pool
+	fetcher    *catchup.Fetcher
 	syncer     *catchup.Syncer
 	sets       *validatorSets
 	candidates *candidates
@@ -150,9 +151,9 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 		return err
 	}
 	defer n.transport.Close()
-	fetcher := catchup.NewFetcher(n.messenger)
-	defer fetcher.Close()
-	n.openDataPlane(fetcher)
+	n.fetcher = catchup.NewFetcher(n.messenger)
+	defer n.fetcher.Close()
+	n.openDataPlane(n.fetcher)
 	defer n.pool.Close()
 	n.messenger.Handle(transport.Consensus, n.receiveConsensusMessage)
 	if err := n.updateMembership(); err != nil {
@@ -220,6 +221,7 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 	n.syncer = catchup.NewSyncer(catchup.SyncerConfig{
 		Network:         n.network,
 		Fetcher:         fetcher,
+		RoundInterval:   time.Duration(n.parameters.RoundIntervalMillis) * time.Millisecond,
 		GetHeight:       func() uint64 { return n.ledger.Head().Header.Height },
 		GetStoredHeight: n.ledger.GetStoredHeight,
 		ReadBlock:       n.ledger.GetBlock,

@@ -85,6 +85,7 @@ type Messenger interface {
 	GetPeerStatus(id protocol.ValidatorID) PeerStatus
 	Probe(id protocol.ValidatorID)
 	GetPacketCounts() PacketCounts
+	GetQueuedBytes(channel Channel) int
 }
 
 // instant is a monotonic time, counted from Transport.clockOrigin. 0 means never.
@@ -217,6 +218,13 @@ func (t *Transport) Broadcast(channel Channel, message []byte) {
 	if channel == Consensus {
 		t.readyPeers[channel].sortItems(compareStakes)
 	}
+}
+
+// GetQueuedBytes returns the size of the messages that wait on channel for peers with a session.
+func (t *Transport) GetQueuedBytes(channel Channel) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.readyBytes[channel]
 }
 
 // signalWake wakes the goroutine that receives from wake, without blocking.

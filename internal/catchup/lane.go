@@ -1,0 +1,112 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const minHedgeDelay = 100 * time.Millisecond
+
+// flowID groups the fetches that share one turn and one budget of refusals: the history, the required
+// objects of one kind and first hint, or the other objects of one kind.
+type flowID struct {
+	kind      Kind
+	priority  Priority
+	firstHint protocol.ValidatorID
+}
+
+func (f *fetch) getFlowID() flowID {
+	if f.isHistory() {
+		return flowID{}
+	}
+	id := flowID{kind: f.request.Kind, priority: f.request.Priority}
+	if id.priority == PriorityRequired && len(f.request.Hints) > 0 {
+		id.firstHint = f.request.Hints[0]
+	}
+	return id
+}
+
+// flow holds waiting fetches, by ascending height and then by age.
+type flow struct {
+	id      flowID
+	fetches fetchHeap
+}
+
+// lane is a congestion window with the requests that wait for it. Siblings and other peers have one each,
+// because a firm's link to the others does not carry the traffic between its own validators.
+type lane struct {
+	window congestionWindow
+	// continuations are downloads that need a further request. They go first.
+	continuations []*download
+	// flows take turns within each priority.
+	flows [priorityCount][]*flow
+	// meanDuration is source.meanDuration over the successful downloads from all peers.
+	meanDuration time.Duration
+}
+
+func newLane() *lane { return &lane{window: newCongestionWindow(), meanDuration: defaultRoundTrip} }
+
+// getHedgeDelay returns how long a download of one segment may take before another peer is asked as well.
+func (l *lane) getHedgeDelay() time.Duration { return max(3*l.meanDuration, minHedgeDelay) }
+
+func (l *lane) hasWaitingRequests() bool {
+	return len(l.continuations) > 0 || len(l.flows[PriorityRequired]) > 0 || len(l.flows[PriorityBackground]) > 0
+}
+
+func (l *lane) getDeadline() Instant {
+	if !l.hasWaitingRequests() {
+		return Never
+	}
+	return l.window.getReadyTime()
+}
+
+func (l *lane) enqueueFetch(f *fetch) {
+	id := f.getFlowID()
+	flows := &l.flows[f.request.Priority]
+	index := slices.IndexFunc(*flows, func(other *flow) bool { return other.id == id })
+	if index < 0 {
+		index, *flows = len(*flows), append(*flows, &flow{id: id})
+	}
+	(*flows)[index].fetches.pushFetch(int64(f.height), f)
+	f.isQueued = true
+}
+
+// dequeueFetch needs a waiting fetch.
+func (l *lane) dequeueFetch() *fetch {
+	flows := &l.flows[PriorityRequired]
+	if len(*flows) == 0 {
+		flows = &l.flows[PriorityBackground]
+	}
+	first := (*flows)[0]
+	f := first.fetches.popFetch().fetch
+	if *flows = slices.Delete(*flows, 0, 1); len(first.fetches) > 0 {
+		*flows = append(*flows, first)
+	}
+	f.isQueued = false
+	return f
+}
+
+// sendRequests fills both windows. A fetch can move from either lane to the other.
+func (c *Core) sendRequests() {
+	for c.siblingLane.getDeadline() <= c.now || c.remoteLane.getDeadline() <= c.now {
+		c.fillWindow(c.siblingLane)
+		c.fillWindow(c.remoteLane)
+	}
+}
+
+func (c *Core) fillWindow(l *lane) {
+	for l.getDeadline() <= c.now {
+		if len(l.continuations) == 0 {
+			c.startAttempt(l.dequeueFetch(), l)
+			continue
+		}
+		d := l.continuations[0]
+		l.continuations[0], l.continuations = nil, l.continuations[1:]
+		if d.state == downloadQueued {
+			c.sendRequest(d)
+			c.scheduleFetch(d.fetch)
+		}
+	}
+}
