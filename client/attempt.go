@@ -54,7 +54,7 @@ func (a *attempt) tryAddItem(added *item) bool {
 	a.byteCount += byteCount
 	a.transferCount += transferCount
 	a.awaitedCount++
-	added.attempts = append(added.attempts, a)
+	added.attempts, added.lastAttempt = append(added.attempts, a), a
 	s.recordAttempt(added)
 	return true
 }
@@ -123,7 +123,7 @@ func (a *attempt) handleReport(ctx context.Context, report *Outcome) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	if v.lastAnswerTime = now; isTrusted && report.HasPosition() {
+	if v.lastAnswerTime = now; isTrusted && report.HasPosition() && reported.lastAttempt == a {
 		a.progressTime, v.lastOutcomeTime = now, now
 		a.dispatcher.hedgeBudget = min(a.dispatcher.hedgeBudget+hedgeCredit, maxHedgeBudget)
 	}

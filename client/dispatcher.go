@@ -48,7 +48,9 @@ type item struct {
 	index      int
 	// pendingCount counts its transfers without a definite outcome.
 	pendingCount int
-	attempts     []*attempt
+	// attempts are the open ones. Only lastAttempt gets the credit for an outcome, which every validator reports.
+	attempts    []*attempt
+	lastAttempt *attempt
 
 	isDeferred bool
 	deferCount int

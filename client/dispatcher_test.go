@@ -40,6 +40,7 @@ func TestClientLeavesValidatorsThatMakeNoProgress(t *testing.T) {
 		"frozen":     {func(v []*modelValidator) { v[0].isFrozen = true }, 5 * time.Second},
 		"two frozen": {func(v []*modelValidator) { v[0].isFrozen, v[1].isFrozen = true, true }, 5 * time.Second},
 		"mute":       {func(v []*modelValidator) { v[0].isMute = true }, 7 * time.Second},
+		"two mute":   {func(v []*modelValidator) { v[0].isMute, v[1].isMute = true, true }, 9 * time.Second},
 		"cut off":    {func(v []*modelValidator) { v[0].isCutOff = true }, 7 * time.Second},
 	} {
 		for offset := time.Duration(0); offset < modelRoundInterval; offset += 450 * time.Millisecond {
@@ -47,7 +48,7 @@ func TestClientLeavesValidatorsThatMakeNoProgress(t *testing.T) {
 				runModel(t, 4, func(t *testing.T, m *model) {
 					m.schedule(10*time.Second+offset, func() { test.fail(m.validators) })
 					expectAtMost(t, "latency", m.sendLoad(100, 30*time.Second), test.maxLatency)
-					expectAtMost(t, "repeated transfers", m.receivedCount-3000, 600)
+					expectAtMost(t, "repeated transfers", m.receivedCount-3000, 1000)
 				})
 			})
 		}

@@ -81,6 +81,7 @@ func (d *dispatcher) checkValidators(now time.Time) {
 // markLateAttempts reports whether a request has had no progress for lateAge.
 func (d *dispatcher) markLateAttempts(v *validator, now time.Time) (isWaitingLong bool) {
 	hasFailed := v.isDown || v.isSilent(now)
+	v.isUndelivering = false
 	if v.height >= d.blocks.latestHeight {
 		v.currentTime = now
 	}
@@ -94,9 +95,11 @@ func (d *dispatcher) markLateAttempts(v *validator, now time.Time) (isWaitingLon
 		isWaitingLong = isWaitingLong || isOld
 		isSkipped := !mayStillApply && d.blocks.hasSkipped(request.sendTime, progressTime)
 		isOverdue := isSkipped || (isOld && !request.isAcknowledged)
-		if isOverdue && d.blocks.checkedBlockTime.Sub(v.lastOutcomeTime) > blockSpread {
-			// The validator delivers nothing, so its later requests will be overdue too.
-			hasFailed = true
+		if isSkipped && !hasFailed && d.blocks.checkedBlockTime.Sub(v.lastOutcomeTime) > blockSpread {
+			// Its later requests will be overdue too.
+			hasFailed, v.isUndelivering = true, true
+			d.markSlow(v, now)
+		} else if isOld && !request.isAcknowledged {
 			d.markSlow(v, now)
 		}
 		request.isLate = hasFailed || isOverdue
@@ -132,13 +135,25 @@ func (d *dispatcher) assignHedges(now time.Time) {
 				if !late.needsHedge() || late.attempts[0] != request {
 					continue
 				}
-				if target := d.selectValidator(now, d.getPreferredIndex(), late.excludesValidator); target != nil && !target.isDown {
+				if target := d.selectHedgeTarget(now, late, v); target != nil && !target.isDown {
 					target.assigned = append(target.assigned, late)
 					remainingCount--
 				}
 			}
 		}
 	}
+}
+
+// selectHedgeTarget prefers another firm's validator if source delivers nothing: the firm's others may
+// share its network, and a probe would not show that.
+func (d *dispatcher) selectHedgeTarget(now time.Time, late *item, source *validator) *validator {
+	if source.isUndelivering {
+		isExcluded := func(v *validator) bool { return !v.isFallback || !v.isHealthy(now) || late.excludesValidator(v) }
+		if target := d.selectValidator(now, 0, isExcluded); target != nil {
+			return target
+		}
+	}
+	return d.selectValidator(now, d.getPreferredIndex(), late.excludesValidator)
 }
 
 // deferItem schedules the next attempt after an answer of v that settles nothing and is no failure of v.

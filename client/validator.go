@@ -13,6 +13,8 @@ const (
 	minSilence = 400 * time.Millisecond
 	// slowPeriod is the time for which other validators are preferred after a failure.
 	slowPeriod = 5 * time.Second
+	// undeliveredPeriod replaces it for a validator that answers and delivers nothing, whose recovery no probe shows.
+	undeliveredPeriod = 30 * time.Second
 
 	// The window bounds the bytes that a validator has neither accepted nor refused. After a refusal or
 	// failure it holds one transaction. Acceptance raises it to restartWindowBytes, and then doubles it
@@ -37,7 +39,9 @@ type validator struct {
 	failureCount                int
 	// isDown is set from a failure until the validator accepts a request or reports that it is ready.
 	isDown, isMisconfigured bool
-	slowUntil               time.Time
+	// isUndelivering reports that its requests are overdue, and that the latest block had nothing from it.
+	isUndelivering bool
+	slowUntil      time.Time
 
 	lastAnswerTime, lastOutcomeTime time.Time
 	probeTime                       time.Time // zero if no probe is open
@@ -96,7 +100,11 @@ func (d *dispatcher) recordFailure(v *validator, now time.Time, cause error) {
 }
 
 func (d *dispatcher) markSlow(v *validator, now time.Time) {
-	if v.slowUntil = now.Add(slowPeriod); !v.isFallback {
+	period := slowPeriod
+	if v.isUndelivering {
+		period = undeliveredPeriod
+	}
+	if v.slowUntil = getLater(v.slowUntil, now.Add(period)); !v.isFallback {
 		d.client.preferNext(v.index)
 	}
 }
