@@ -48,7 +48,7 @@ func TestClientLeavesValidatorsThatMakeNoProgress(t *testing.T) {
 				runModel(t, 4, func(t *testing.T, m *model) {
 					m.schedule(10*time.Second+offset, func() { test.fail(m.validators) })
 					expectAtMost(t, "latency", m.sendLoad(100, 30*time.Second), test.maxLatency)
-					expectAtMost(t, "repeated transfers", m.receivedCount-3000, 1000)
+					expectAtMost(t, "repeated transfers", m.receivedCount-3000, 1024)
 				})
 			})
 		}

@@ -19,7 +19,9 @@ const (
 	historyPageLength = 256
 	// checkpointInterval keeps an event stream alive while no block is certified.
 	checkpointInterval = 10 * time.Second
-	movementsPerRead   = 10
+	// cursorTimeout covers the next block at the default round interval.
+	cursorTimeout    = 4 * time.Second
+	movementsPerRead = 10
 )
 
 func convertMovement(movement *ledger.Movement) *client.Movement {
@@ -101,24 +103,23 @@ func (s *Server) getFeed(c *call) error {
 }
 
 // waitForCursor refuses a cursor beyond the end of the ledger, from which the feed would skip movements.
-// It waits briefly for a block that another validator applied first.
+// The cursor may be from a validator that is ahead, so only a block that was proposed after the request
+// arrived, and so cannot be the cursor's origin, makes the refusal final.
 func (s *Server) waitForCursor(c *call, cursor client.Cursor) error {
 	arrivalTime := protocol.Time(s.wallClock().UnixMilli())
-	ctx, cancel := context.WithTimeout(c.request.Context(), minHeightTimeout)
+	ctx, cancel := context.WithTimeout(c.request.Context(), cursorTimeout)
 	defer cancel()
 	for head := s.ledger.Head(); ; {
 		end, err := s.ledger.GetCursor(head.Header.Height + 1)
 		if err != nil || cursor <= client.Cursor(end) {
 			return err
 		}
-		// A block that was proposed after the request arrived cannot be the cursor's origin.
-		if head, err = s.ledger.WaitForHeight(ctx, head.Header.Height+1); err == nil && head.Header.Timestamp <= arrivalTime {
-			continue
+		if head, err = s.ledger.WaitForHeight(ctx, head.Header.Height+1); err != nil {
+			return newProblem(client.CodeBehindMinHeight, "cursor %s is beyond the end of this validator's feed at cursor %d", cursor, end)
 		}
-		if s.backend.GetFreshness().IsBehind {
-			return newProblem(client.CodeBehindMinHeight, "this validator is behind, and has not reached cursor %s", cursor)
+		if head.Header.Timestamp > arrivalTime && !s.backend.GetFreshness().IsBehind {
+			return newProblem(client.CodeUnknownCursor, "cursor %s is beyond the end of this ledger's feed at cursor %d; it may be from another network", cursor, end)
 		}
-		return newProblem(client.CodeUnknownCursor, "cursor %s is beyond the end of this ledger's feed at cursor %d; it may be from another network", cursor, end)
 	}
 }
 

@@ -106,17 +106,34 @@ func TestEventSourceGetsRetryableErrorsAsEvents(t *testing.T) {
 }
 
 func TestFeedRefusesACursorBeyondItsEnd(t *testing.T) {
+	t.Parallel()
+	// Blocks 1 to 3 are proposed before each request, and later ones after it.
+	arrivals := make(chan struct{}, 1)
 	f := newFixture(t, func(config *Config) {
-		config.WallClock = func() time.Time { return time.UnixMilli(int64(startTime + 2*blockInterval)) }
+		config.WallClock = func() time.Time {
+			sendSignal(arrivals)
+			return time.UnixMilli(int64(startTime + 3*blockInterval))
+		}
 	})
-	f.commitPayments(1, 1, nil)
-	err := f.newClient().FollowFeed(t.Context(), client.FeedQuery{Firm: 1, Cursor: 60}, func(*client.FeedPage) error { return io.EOF })
-	expectEqual(t, "code", client.GetCode(err), client.CodeUnknownCursor)
-	f.setFreshness(Freshness{IsBehind: true})
-	f.expectProblem(f.get("/v1/firms/1/feed?cursor=60"), client.CodeBehindMinHeight)
-	f.setFreshness(Freshness{})
-	f.commitPayments(1, 40, nil)
-	expectEqual(t, "movements once the ledger has the cursor", len(decodeReply[client.FeedPage](f, f.get("/v1/firms/1/feed?cursor=60")).Movements), 11)
+	readFeed := func(cursor client.Cursor, commitBlocks func()) client.Code {
+		errs := make(chan error)
+		go func() {
+			_, err := f.newClient().GetFeed(t.Context(), client.FeedQuery{Firm: 1, Cursor: cursor})
+			errs <- err
+		}()
+		<-arrivals
+		commitBlocks()
+		return client.GetCode(<-errs)
+	}
+	expectEqual(t, "code for a cursor from a validator that is ahead", readFeed(4, func() {
+		f.commitBlock()
+		f.commitPayments(1, 2, nil)
+	}), "")
+	expectEqual(t, "code without a later block", readFeed(60, func() { f.commitBlock() }), client.CodeBehindMinHeight)
+	expectEqual(t, "code after a later block", readFeed(60, func() {
+		f.commitBlock()
+		f.commitBlock()
+	}), client.CodeUnknownCursor)
 }
 
 func TestStatusNeverHasARoundBelowItsHeight(t *testing.T) {
