@@ -37,6 +37,8 @@ func (f *runFlags) register(command *cobra.Command) {
 		flags.StringVar(&f.LogDirectory, "log-directory", "", "keep the validators' logs and profiles in this `directory`")
 		flags.TextVar(&f.LogLevel, "log-level", f.LogLevel, "the validators' log `level`: debug, info, warn or error")
 		flags.IntSliceVar(&f.ProfiledValidators, "profile", nil, "write CPU, heap and goroutine profiles of these `validators`")
+		flags.StringSliceVar(&f.MetricPrefixes, "sample-metrics", nil, "write the metrics with these name `prefixes` to the log directory once a second")
+		flags.IntSliceVar(&f.SampledValidators, "sample-validators", nil, "the `validators` of --sample-metrics (default: the first of each host)")
 		flags.IntVar(&f.MaxProcs, "max-procs", 0, "each validator's GOMAXPROCS, without core pinning (default: by the number of cores)")
 	}
 	if f.RunsLoad {

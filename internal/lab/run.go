@@ -13,13 +13,16 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/lab/checker"
 	"github.com/dovetail-clearing/dovetail/internal/lab/cluster"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/lab/load"
+	"github.com/dovetail-clearing/dovetail/internal/lab/metrics"
 	"github.com/dovetail-clearing/dovetail/internal/lab/plan"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -59,8 +62,12 @@ type Options struct {
 	LogDirectory       string
 	LogLevel           slog.Level
 	ProfiledValidators []int
-	MaxProcs           int
-	Load               load.Options
+	// MetricPrefixes selects the series that are sampled into LogDirectory, at SampledValidators. Without
+	// those, each host samples its first validator.
+	MetricPrefixes    []string
+	SampledValidators []int
+	MaxProcs          int
+	Load              load.Options
 	// Progress receives a line for each stage.
 	Progress io.Writer
 }
@@ -82,10 +89,14 @@ func (o *Options) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("--drain is %s, expected at most %s", o.Drain, checker.DrainLimit)
 	case len(o.ProfiledValidators) > 0 && o.LogDirectory == "":
 		return errors.New("--profile needs --log-directory")
+	case len(o.MetricPrefixes) > 0 && o.LogDirectory == "":
+		return errors.New("--sample-metrics needs --log-directory")
+	case len(o.SampledValidators) > 0 && len(o.MetricPrefixes) == 0:
+		return errors.New("--sample-validators needs --sample-metrics")
 	}
-	for _, validator := range o.ProfiledValidators {
+	for _, validator := range slices.Concat(o.ProfiledValidators, o.SampledValidators) {
 		if validator < 0 || validator >= s.Validators.Count {
-			return fmt.Errorf("--profile names validator %d, expected 0 to %d", validator, s.Validators.Count-1)
+			return fmt.Errorf("--profile or --sample-validators names validator %d, expected 0 to %d", validator, s.Validators.Count-1)
 		}
 	}
 	return nil
@@ -266,6 +277,9 @@ func (r *run) execute(parent context.Context) {
 	if r.RunsValidators {
 		r.cluster.SetClock(r.clock)
 		background.Go(func() { r.cluster.MeasureUsage(ctx) })
+		for _, validator := range r.listSampledValidators() {
+			background.Go(func() { r.sampleMetrics(ctx, validator) })
+		}
 	}
 	if !r.RunsLoad {
 		r.clock.SleepUntil(ctx, stopTime+auditTimeout/4)
@@ -289,6 +303,26 @@ func (r *run) execute(parent context.Context) {
 	// Other hosts may still need this one's votes, or the later blocks that it stores.
 	if isShared && r.RunsValidators || !r.driver.StoresEveryBlock() {
 		r.clock.SleepUntil(ctx, stopTime)
+	}
+}
+
+func (r *run) listSampledValidators() []int {
+	local := r.plan.ListValidators(r.HostIndex)
+	switch {
+	case len(r.MetricPrefixes) == 0:
+		return nil
+	case len(r.SampledValidators) == 0:
+		return local[:1]
+	}
+	return slices.DeleteFunc(local, func(validator int) bool { return !slices.Contains(r.SampledValidators, validator) })
+}
+
+func (r *run) sampleMetrics(ctx context.Context, validator int) {
+	endpoint := &client.Endpoint{URL: r.plan.GetAPIURL(validator), HTTPClient: client.NewHTTPClient(nil)}
+	defer endpoint.HTTPClient.CloseIdleConnections()
+	sampler := metrics.Sampler{Endpoint: endpoint, Prefixes: r.MetricPrefixes, Clock: r.clock, Warmup: r.plan.Scenario.Warmup.Duration()}
+	if err := sampler.WriteFile(ctx, filepath.Join(r.LogDirectory, fmt.Sprintf("validator-%d-metrics.csv.gz", validator))); err != nil {
+		r.recorder.RecordFailure("sample the metrics of validator %d: %v", validator, err)
 	}
 }
 

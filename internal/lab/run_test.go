@@ -1,11 +1,14 @@
 package lab_test
 
 import (
+	"compress/gzip"
 	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -18,6 +21,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/lab/labtest"
 	"github.com/dovetail-clearing/dovetail/internal/lab/report"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/require"
 )
 
 func TestMain(m *testing.M) {
@@ -195,5 +199,33 @@ func TestRoleAttackFirmLinksAndLibraryOnTwoHosts(t *testing.T) {
 	requireEffects(t, result, "batcher_freezes")
 	if fault := result.Faults[0]; fault.StakeShare < 0.25 || fault.ValidatorCount < 2 {
 		t.Errorf("the attacker froze %d validators and %v of the stake at once, expected at least 2 and 0.25", fault.ValidatorCount, fault.StakeShare)
+	}
+}
+
+func TestMetricsAreSampledEachSecond(t *testing.T) {
+	t.Parallel()
+	options := labtest.NewOptions(t)
+	options.LogDirectory, options.MetricPrefixes, options.SampledValidators = t.TempDir(), []string{"dovetail_api_"}, []int{2}
+	runScenario(t, labtest.NewScenario(t, 5, scenario.Fault{At: 2.5, Duration: 2, Action: scenario.ActionKill, Target: selectFirms(2)}), options)
+	file, err := os.Open(filepath.Join(options.LogDirectory, "validator-2-metrics.csv.gz"))
+	require.NoError(t, err)
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	rows, err := csv.NewReader(decompressor).ReadAll()
+	require.NoError(t, err)
+	seconds, wasDown := make(map[string]bool), false
+	for _, row := range rows[1:] {
+		switch {
+		case row[1] == "up":
+			wasDown = wasDown || row[2] == "0"
+		case strings.HasPrefix(row[1], options.MetricPrefixes[0]):
+			seconds[row[0]] = true
+		default:
+			t.Errorf("the file has the row %v", row)
+		}
+	}
+	if len(seconds) < 2 || !wasDown {
+		t.Errorf("the file has samples of the seconds %v, and shows the kill: %t", seconds, wasDown)
 	}
 }

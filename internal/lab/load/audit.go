@@ -1,18 +1,17 @@
 package load
 
 import (
-	"bufio"
 	"context"
+	"maps"
 	"math/rand/v2"
-	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
+	"github.com/dovetail-clearing/dovetail/internal/lab/metrics"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -125,38 +124,21 @@ func (d *Driver) collectEvidence(ctx context.Context, validator int, owners *syn
 func (d *Driver) scrapeMetrics(ctx context.Context, validator int) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	endpoint := d.endpoints[validator]
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint.URL+"/metrics", nil)
-	if err != nil {
-		return
-	}
-	response, err := endpoint.HTTPClient.Do(request)
-	if err != nil {
-		return
-	}
-	defer response.Body.Close()
-	metrics := make(map[string]float64)
-	for scanner := bufio.NewScanner(response.Body); scanner.Scan(); {
-		line := scanner.Text()
-		separator := strings.LastIndexByte(line, ' ')
-		if !strings.HasPrefix(line, "dovetail_") || separator < 0 {
-			continue
-		}
-		name, _, _ := strings.Cut(line[:separator], "{")
-		value, err := strconv.ParseFloat(line[separator+1:], 64)
-		if err == nil && value != 0 && (strings.HasSuffix(name, "_total") || strings.HasSuffix(name, "_sum") || strings.HasSuffix(name, "_count")) {
-			metrics[line[:separator]] = value
-		}
-	}
-	d.recordMetrics(metrics)
+	values, _ := metrics.Scrape(ctx, d.endpoints[validator], "dovetail_") // no promise depends on metrics
+	maps.DeleteFunc(values, func(series string, value float64) bool {
+		name, _, _ := strings.Cut(series, "{")
+		isCumulative := strings.HasSuffix(name, "_total") || strings.HasSuffix(name, "_sum") || strings.HasSuffix(name, "_count")
+		return value == 0 || !isCumulative
+	})
+	d.recordMetrics(values)
 }
 
-func (d *Driver) recordMetrics(metrics map[string]float64) {
+func (d *Driver) recordMetrics(values map[string]float64) {
 	d.recorder.Record(func(chunk *history.Chunk) {
 		if chunk.Metrics == nil {
 			chunk.Metrics = make(map[string]float64)
 		}
-		for series, value := range metrics {
+		for series, value := range values {
 			chunk.Metrics[series] += value
 		}
 	})
