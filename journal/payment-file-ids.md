@@ -15,25 +15,89 @@ deduplicates by ID, so each row needs an ID that such a save cannot change.
 | The parsed row, with its reference | The same, for references; and next month's identical payroll is silently not paid. |
 | A batch name, the parsed accounts, currency and amount, and a counter | The user edits one of those fields, or changes the name. |
 
-The last is built: its failures need a deliberate edit. The counter follows the order of the references, not of the rows.
-Otherwise sorting the file would exchange the IDs of two equal payments, and the wrong one would be paid.
+The first release (d6fd23a) built the last, and gave out the counters in the order of the references. That was the wrong guess:
+it kept the *set* of IDs stable, but not the row that each ID belongs to. Appending `EMP-100` to `EMP-200` and `EMP-300` paid
+`EMP-300` twice (A1), and stripping the zeros of 100,000 references paid 7,298 twice (A2).
 
-The unit is in the column's name (`amount` or `amount_major`), not in a flag, because a flag that differs between two runs
-would change every ID.
+## Options for A1 and A2
 
-## Measurements
+| Option | Verdict |
+| --- | --- |
+| Put the reference in the ID | Fixes A1. In A2 every ID changes, so another machine sees a first run and pays everything again. Old files need a second scheme. |
+| The same, with one row of each group under its old ID | Finds a rewritten reference only if that one row has it. |
+| Require a key column | Refuses every payroll through one omnibus account, and old files still need their IDs. Built as an option. |
+| A manifest on the ledger, as a rejected transfer | One lookup, and a true compare-and-set. But a payment key has no entry that is sure to be queued and sure to move no money, it costs a round, and old runs have none. |
+| Keep the IDs as slots, and ask the ledger which row holds each | Built. The slots of a group can be enumerated, so every paid reference is found from any machine, and old files need no second scheme. |
 
-Four validators with 2 s rounds on one heavily loaded host, one run each, 100,000 rows with one signature each:
+A run looks up every slot. A row takes the slot that holds its reference, the other rows take the free slots, and a settled slot
+that matches no row stops the run. A started group is also searched beyond its row count, because rows may have been deleted.
 
-| Run | Time | Result |
-| --- | --- | --- |
-| Dry run | 1.1 s | |
-| Killed after 3 s; then interrupted after 5 s | | 48,000 settled |
-| Shuffled, with semicolons, decimal commas, BOM and CRLF | 14.0 s | 100,000 settled |
-| The original again | 2.6 s | The debited accounts lost exactly the file's total. |
+The lookup is a submission of expired transactions, which the API answers with the first result, `id_conflict` or `expired`: 4,096
+IDs in a request, with no new route, also at validators of d6fd23a. One GET for each row would take 100 s for a million rows at the
+read limit. A sample of 200 rows, as before, misses edits.
 
-The rate is set by the window of 16,000 rows, which is one block's worth here.
+### Rows in flight
 
-Two sample files were each rewritten in 67 spreadsheet and typing variants. None changed an account or an amount silently.
-Scientific notation and `123450.0` in minor units are refused on purpose. Decomposed accents and no-break spaces in a
-reference are sent as written, because the payee may match on its bytes.
+A lookup cannot see a row that a killed run left in flight. If the new file gives that row another slot, both settle. So the
+record keeps a digest of the last run's slots and whether it completed, and a run with another digest waits until ledger time is
+past that run's expiry. Without the record it waits if the ledger shows an earlier run and two unsent rows could exchange slots.
+With the wait disabled, `TestChangedFileWaitsForRowsInFlight` fails in both cases. Asking for `pending` was rejected: it covers one
+validator's queue.
+
+What remains, for a file without `id` that was changed and is run without the record: an edited account or amount is only a
+`--new-rows` question; if no row of the new file is certified yet, the run counts as the first; a row deleted while others are in
+flight can shift a single remaining row; and the wait assumes that both runs use the same `--expiry`. Keys have none of these cases.
+
+### Retries
+
+A rejection is final, so `H(rejected ID)` is safe as the next ID, and every machine derives the same one. A lookup follows the chain.
+This also made shared signatures acceptable: a bad row in a shared transaction is rejected instead of refused, which uses up its ID.
+
+### Files of d6fd23a
+
+The unit is in the column's name, not in a flag, because a flag that differs between two runs would change every ID. Refusing a bare
+`amount` (A5) invites the rename to `amount_major` for a file that was paid in minor units, and honoring `End To End Id` (A6) gives a
+paid file new IDs. So a batch without any certified row also looks up the IDs of those two other readings. That doubles the lookups
+of a first run with keys or with whole amounts. A sample was tried first, and dropped: it can miss a run that paid few rows.
+
+With the real binary and its validators: 100,000 equal payments were killed with 32,000 paid. The file without zeros was refused in
+4.8 s, with and without the record. The original then paid the other 68,000, and the payee's feed had each reference once.
+
+## Ambiguous text (A3, A4, A6)
+
+| Option | Verdict |
+| --- | --- |
+| Require a control total | The only check of a cut at a line end, but it breaks every existing file. It is optional, and it lifts the two refusals below. |
+| Refuse a last line without a line break | Built, unless the last cell cannot change the transfer. |
+| Refuse rows with fewer fields than the header | Does not find `2,500.00`, whose row has exactly enough. A row that is valid in both readings is refused instead. |
+| Refuse line breaks in quotes | References may have them. An absorbed row always brings two accounts, so that is the test. |
+| Refuse every unknown column | Complete, but every file with a name column would need a flag. Future dates are found by content, in any language; other instructions only by English names. |
+
+`github.com/bojanz/currency` replaced `x/text/currency` and our table of exceptions (G1): it is generated from ISO's list, and its 26
+exceptions equal ours. `moov-io/iso4217` gives metals 0 decimal places.
+
+Two sample files were rewritten in 139 spreadsheet and typing variants. None changed an account or an amount silently. Scientific
+notation, `123450.0` in minor units and an unterminated last amount are refused on purpose. Decomposed accents in a reference are sent
+as written, because the payee may match on its bytes.
+
+## Speed
+
+One million rows with 6 columns, 4 validators with 2 s rounds and no other traffic, all on one shared host with a load average of 14
+to 75, one run each. The times are therefore upper bounds.
+
+| Run | Time | CPU of the command | Peak memory |
+| --- | --- | --- | --- |
+| d6fd23a, dry run without a validator | 10.6 s | 12.2 s | 0.50 GB |
+| Dry run without a validator | 6.4 s | 7.3 s | 0.62 GB |
+| Dry run with all lookups | 8.5 s | 16.8 s | 0.70 GB |
+| Payment, first version | 27.2 s | 50.2 s | 0.95 GB |
+| Payment | 26.1 s | 27.1 s | 0.85 GB |
+| Rerun of the paid file | 12.7 s | 16.1 s | 0.78 GB |
+
+d6fd23a paid 8,000 rows/s, with one signature each and 16,000 rows in flight. Now 1,024 rows share a signature, and the window grows
+from 32,768 to 196,608 rows while requests complete within 5 s.
+
+In the first version's profile, decoding outcomes took 16 s of CPU, the client's map of unresolved IDs 6 s, reading the file 3.7 s and
+writing results 2.5 s. The second payment row has the client's new decoder, one client for each lookup worker, and a fast path around
+the formula pattern (1.0 s in that profile); the first two were not measured apart. Each row still has two JSON outcomes, so the next
+step is a compact outcome format for whole transactions.
