@@ -1,11 +1,16 @@
 package node_test
 
 import (
+	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/node"
 	"github.com/dovetail-clearing/dovetail/internal/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -45,6 +50,31 @@ func TestOnlyAValidatorWithRecentBlocksPassesForCurrent(t *testing.T) {
 		time.Sleep(5 * nodetest.RoundInterval)
 		for _, id := range c.ListValidators() {
 			expectState(id, "current")
+		}
+	})
+}
+
+// fetchBlocker keeps its validator from downloading blocks.
+type fetchBlocker struct{ transport.Messenger }
+
+func (b fetchBlocker) Send(channel transport.Channel, to protocol.ValidatorID, data []byte) {
+	if channel != transport.Fetch {
+		b.Messenger.Send(channel, to, data)
+	}
+}
+
+func TestDiagnosisShowsNoHeightAfterTheDiskIsLost(t *testing.T) {
+	t.Parallel()
+	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
+		c.Replace(3, func(_ protocol.ValidatorID, options *node.Options) {
+			options.WrapTransport = func(inner transport.Messenger) transport.Messenger { return fetchBlocker{inner} }
+		})
+		time.Sleep(3 * time.Second)
+		var diagnosis client.Diagnosis
+		require.NoError(t, c.Endpoints[3].Get(t.Context(), "/v1/diagnosis", nil, &diagnosis))
+		hasPosition := regexp.MustCompile(`(height|block|round|epoch) \d`).MatchString(fmt.Sprint(diagnosis.Causes))
+		if diagnosis.State != "catching_up" || diagnosis.Round != 0 || hasPosition {
+			t.Errorf("the diagnosis is %+v, expected catching_up with no height, round or epoch", diagnosis)
 		}
 	})
 }
