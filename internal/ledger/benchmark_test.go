@@ -21,6 +21,8 @@ import (
 var (
 	accountCountFlag   = flag.Int("accounts", 100_000, "accounts in BenchmarkRound")
 	blockTransfersFlag = flag.Int("block-transfers", 8000, "transfers in each block of BenchmarkRound")
+	backlogBlocksFlag  = flag.Int("backlog-blocks", 1, "blocks that BenchmarkRound commits between a batch's arrival and its execution")
+	measuresReadsFlag  = flag.Bool("reads", true, "also time the reads in BenchmarkRound")
 )
 
 const (
@@ -86,6 +88,8 @@ func generateBenchmarkNetwork(b *testing.B) *devnet.Network {
 func (f *fixture) buildZipfBatches() (batches []*protocol.Batch) {
 	firms := rand.NewZipf(f.random, 1.01, 1, benchmarkFirmCount-1)
 	numbers := rand.NewZipf(f.random, 1.1, 1, uint64(*accountCountFlag/benchmarkFirmCount-1))
+	reference := make([]byte, benchmarkReferenceBytes)
+	_, _ = f.source.Read(reference)
 	batchCount := max(benchmarkBatchesPerBlock, *blockTransfersFlag/400)
 	for range batchCount {
 		transactions := make([]*protocol.Transaction, *blockTransfersFlag/batchCount)
@@ -93,8 +97,7 @@ func (f *fixture) buildZipfBatches() (batches []*protocol.Batch) {
 			firm := protocol.FirmID(firms.Uint64())
 			otherFirm := (firm + 1 + protocol.FirmID(f.random.IntN(benchmarkFirmCount-1))) % benchmarkFirmCount
 			transfer := f.newTransfer(newAccount(firm, numbers.Uint64()), newAccount(otherFirm, numbers.Uint64()), 1)
-			transfer.Reference = make([]byte, benchmarkReferenceBytes)
-			_, _ = f.source.Read(transfer.Reference)
+			transfer.Reference = reference
 			transactions[index] = f.buildPayment(transfer)
 		}
 		batches = append(batches, f.buildBatch(transactions...))
@@ -112,23 +115,32 @@ func BenchmarkRound(b *testing.B) {
 	var keys []protocol.TransferKey
 	var payloadBytes int
 	writtenBefore, excludedCPU := readWrittenBytes(), readCPUTime()
+	var backlog [][]*protocol.Batch
 	for b.Loop() {
-		// The wall time, because a merge may use the processor meanwhile.
-		start := time.Now()
-		batches := f.buildZipfBatches()
-		excludedCPU += time.Since(start)
+		for len(backlog) <= *backlogBlocksFlag {
+			// The wall time, because a merge may use the processor meanwhile.
+			start := time.Now()
+			arrived := f.buildZipfBatches()
+			excludedCPU += time.Since(start)
+			watch.measureStep("add", func() {
+				for _, batch := range arrived {
+					payloadBytes += len(batch.Encoded)
+					require.NoError(b, f.AddBatch(batch))
+				}
+			})
+			backlog = append(backlog, arrived)
+		}
+		batches := backlog[0]
+		backlog = slices.Delete(backlog, 0, 1)
 		keys = append(keys, batches[0].Transactions[0].EntryKey(0))
-		watch.measureStep("add", func() {
-			for _, batch := range batches {
-				payloadBytes += len(batch.Encoded)
-				require.NoError(b, f.AddBatch(batch))
-			}
-		})
 		var execution *Execution
 		watch.measureStep("execute", func() {
-			var err error
-			execution, err = f.executeBlock(nil, batches...)
-			require.NoError(b, err)
+			// This bypasses the limits of a block, so that any size can be measured.
+			prepared := make([]*preparedBatch, len(batches))
+			for index, batch := range batches {
+				prepared[index] = f.batches.findBatch(batch.Hash).pending
+			}
+			execution = require.Value(f.executeBatches(nil, getTimestamp(f.Head().Header.Height+1), prepared))
 		})
 		watch.measureStep("prepare-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, execution.Manifest)) })
 		watch.measureStep("commit-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, execution.Manifest)) })
@@ -143,10 +155,13 @@ func BenchmarkRound(b *testing.B) {
 	}
 	b.ReportMetric(float64((readCPUTime()-excludedCPU).Nanoseconds())/1000/float64(b.N**blockTransfersFlag), "cpu-µs/transfer")
 	b.ReportMetric((readWrittenBytes()-writtenBefore)/float64(payloadBytes), "written/payload")
+	b.Logf("state hash %s", f.Head().Header.StateHash)
 	b.ReportMetric(readLiveHeapMiB(), "live-heap-MiB")
 	require.NoError(b, f.Close())
 	watch.measureStep("restart", func() { f = openFixtureAt(b, vfs.OS{}, path, network, limits) })
-	measureReads(b, f, watch, keys)
+	if *measuresReadsFlag {
+		measureReads(b, f, watch, keys)
+	}
 	watch.reportMetrics(b)
 }
 
