@@ -125,7 +125,7 @@ func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batc
 	if epoch := l.genesis.Parameters.GetEpoch(x.Height); x.Height == l.genesis.Parameters.GetLastHeight(epoch) {
 		x.Registry = x.Registry.advanceEpoch(l.network, epoch)
 	}
-	x.EntryCount, x.EntriesRoot = uint32(len(x.leaves)), protocol.ComputeMerkleRoot(l.network, x.leaves)
+	x.EntryCount, x.EntriesRoot = uint32(len(x.leaves)), computeEntriesRoot(l.network, x.leaves)
 	// Only members know the batch hashes, so an outsider cannot test a guess of the changes.
 	prefix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, x.Height), uint64(timestamp))
 	prefix = binary.BigEndian.AppendUint16(prefix, uint16(len(manifest)))
@@ -134,6 +134,16 @@ func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batc
 	}
 	x.StateHash = l.network.Digest("state", x.parentStateHash[:], x.EntriesRoot[:], prefix, x.changes)
 	return x.Execution, nil
+}
+
+// computeEntriesRoot is protocol.ComputeMerkleRoot on all cores.
+func computeEntriesRoot(network protocol.Network, leaves []protocol.Hash) protocol.Hash {
+	roots := make([]protocol.Hash, (len(leaves)+chunkEntries-1)/chunkEntries)
+	_ = runInParallel(len(leaves), chunkEntries, func(start, end int) error {
+		roots[start/chunkEntries] = protocol.ComputeMerkleRoot(network, leaves[start:end])
+		return nil
+	})
+	return protocol.ComputeMerkleRoot(network, roots)
 }
 
 // attachParent sets the fields that follow from parent.
@@ -165,11 +175,11 @@ func (x *executor) executeEntries(parent *Execution) error {
 	if err := x.attachParent(parent); err != nil {
 		return err
 	}
-	for batchIndex, batch := range x.batches {
-		prefetched, err := x.ledger.refreshPrefetch(batch)
-		if err != nil {
-			return err
-		}
+	prefetches, err := x.ledger.refreshPrefetches(x.batches)
+	if err != nil {
+		return err
+	}
+	for batchIndex, prefetched := range prefetches {
 		x.executeBatch(uint16(batchIndex), prefetched)
 	}
 	return x.err

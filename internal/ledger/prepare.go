@@ -103,10 +103,33 @@ func prepareBatch(network protocol.Network, batch *protocol.Batch) *preparedBatc
 	return prepared
 }
 
+// findPrefetch returns nil if the memtables lack a block after the prefetch of batch. It needs l.mutex for reading.
+func (l *Ledger) findPrefetch(batch *preparedBatch) *prefetch {
+	if current := batch.prefetch.Load(); current != nil && current.height >= l.previous.baseHeight {
+		return current
+	}
+	return nil
+}
+
+// refreshPrefetches is refreshPrefetch for each batch, on all cores: every prefetch of a backlog is outdated.
+func (l *Ledger) refreshPrefetches(batches []*preparedBatch) ([]*prefetch, error) {
+	prefetches := make([]*prefetch, len(batches))
+	var outdated []int
+	for index, batch := range batches {
+		if prefetches[index] = l.findPrefetch(batch); prefetches[index] == nil {
+			outdated = append(outdated, index)
+		}
+	}
+	return prefetches, runInParallel(len(outdated), 1, func(start, _ int) (err error) {
+		prefetches[outdated[start]], err = l.refreshPrefetch(batches[outdated[start]])
+		return err
+	})
+}
+
 // refreshPrefetch returns a prefetch of batch after which the memtables hold every block. It needs
 // l.mutex for reading.
 func (l *Ledger) refreshPrefetch(batch *preparedBatch) (*prefetch, error) {
-	if current := batch.prefetch.Load(); current != nil && current.height >= l.previous.baseHeight {
+	if current := l.findPrefetch(batch); current != nil {
 		return current, nil
 	}
 	fresh := &prefetch{height: l.head.Header.Height, entries: make([]prefetchedEntry, len(batch.entries))}
