@@ -21,7 +21,7 @@ func (l *Ledger) AddBatch(batch *protocol.Batch) error {
 	if held := l.batches.findBatch(batch.Hash); held.isPendingOrCertified() {
 		return nil
 	}
-	prepared := prepareBatch(l.network, batch)
+	prepared := l.prepareBatch(batch)
 	l.mutex.RLock()
 	_, err := l.refreshPrefetch(prepared)
 	l.mutex.RUnlock()
@@ -113,7 +113,7 @@ func (l *Ledger) HasNewTransfer(hash protocol.Hash, timestamp protocol.Time) boo
 	recent := l.listMemtablesAfter(prefetched.height)
 	for index := range batch.entries {
 		entry := &batch.entries[index]
-		if !prefetched.entries[index].isDuplicate && entry.isEligible(l.head.Registry, timestamp) && !recent.hasKey(entry.getKey()) {
+		if !prefetched.entries[index].isDuplicate && entry.isEligible(l.head.Registry, timestamp) && !recent.hasKey(entry.keyHash, entry.getKey()) {
 			return true
 		}
 	}
@@ -138,7 +138,7 @@ func (l *Ledger) loadBatch(record *batchRecord) (*preparedBatch, error) {
 	if err != nil {
 		return nil, err
 	}
-	return prepareBatch(l.network, batch), nil
+	return l.prepareBatch(batch), nil
 }
 
 func (l *Ledger) collectBatches(manifest protocol.Manifest, limits protocol.BlockLimits) ([]*preparedBatch, error) {

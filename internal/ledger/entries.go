@@ -28,7 +28,7 @@ func (l *Ledger) GetAccount(id protocol.AccountID) (Account, *Head, error) {
 func (l *Ledger) findEntryRow(key protocol.TransferKey) (*entryRow, *Head, error) {
 	l.mutex.RLock()
 	head := l.head
-	rowNumber, exists, err := l.findRowNumber(key)
+	rowNumber, exists, err := l.findRowNumber(l.index.hashTransferKey(key), key)
 	l.mutex.RUnlock()
 	if err != nil {
 		return nil, head, err

@@ -25,8 +25,8 @@ type Execution struct {
 	batches         []*preparedBatch
 	rows            []executedRow
 	outcomes        []Outcome
-	keys            map[protocol.TransferKey]struct{}
-	balances        map[protocol.AccountID]protocol.Amount
+	keys            keyTable // to the index in rows
+	balances        balanceTable
 }
 
 // executedRow is an entry row whose address is still relative to the payload of its batch.
@@ -111,8 +111,8 @@ func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batc
 			Timestamp: timestamp, Manifest: manifest, manifestHash: manifest.Hash(l.network), batches: batches,
 			rows:     make([]executedRow, 0, entryCount),
 			outcomes: make([]Outcome, 0, entryCount),
-			keys:     make(map[protocol.TransferKey]struct{}, entryCount),
-			balances: make(map[protocol.AccountID]protocol.Amount, entryCount),
+			keys:     newHashTable[protocol.TransferKey, uint64](entryCount),
+			balances: newHashTable[protocol.AccountID, protocol.Amount](entryCount),
 		},
 		ledger:     l,
 		leaves:     make([]protocol.Hash, 0, entryCount),
@@ -190,7 +190,7 @@ func (x *executor) executeBatch(batchIndex uint16, prefetched *prefetch) {
 	for entryIndex := range batch.entries {
 		entry, stored := &batch.entries[entryIndex], &prefetched.entries[entryIndex]
 		key := entry.getKey()
-		if stored.isDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || recent.hasKey(key) || !x.claimKey(key) {
+		if stored.isDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || recent.hasKey(entry.keyHash, key) || !x.claimKey(entry.keyHash, key) {
 			continue
 		}
 		x.rows = append(x.rows, executedRow{batchIndex: batchIndex, entryRow: entryRow{
@@ -216,29 +216,39 @@ func (x *executor) executeBatch(batchIndex uint16, prefetched *prefetch) {
 	}
 }
 
-// claimKey gives key a position in this block, unless it has one here or in an uncommitted ancestor.
-func (x *executor) claimKey(key protocol.TransferKey) bool {
+func (x *executor) hasAncestorWithKey(hash uint64, key protocol.TransferKey) bool {
 	for _, ancestor := range x.ancestors {
-		if _, exists := ancestor.keys[key]; exists {
-			return false
+		if _, exists := ancestor.keys.findValue(hash, key); exists {
+			return true
 		}
 	}
-	countBefore := len(x.keys)
-	x.keys[key] = struct{}{}
-	return len(x.keys) > countBefore
+	return false
+}
+
+// claimKey gives key the next row of this block, unless it has one here or in an uncommitted ancestor.
+func (x *executor) claimKey(hash uint64, key protocol.TransferKey) bool {
+	if x.hasAncestorWithKey(hash, key) {
+		return false
+	}
+	rowIndex, isNew := x.keys.ensureValue(hash, key)
+	if isNew {
+		*rowIndex = uint64(len(x.rows))
+	}
+	return isNew
 }
 
 // getBalance returns the current balance of account. stored is its state before the blocks in recent.
 func (x *executor) getBalance(account protocol.AccountID, accounts *protocol.AccountRange, recent memtables, stored storedBalance) protocol.Amount {
-	if balance, exists := x.balances[account]; exists {
+	hash := x.ledger.index.hashAccount(account)
+	if balance, exists := x.balances.findValue(hash, account); exists {
 		return balance
 	}
 	for _, ancestor := range x.ancestors {
-		if balance, exists := ancestor.balances[account]; exists {
+		if balance, exists := ancestor.balances.findValue(hash, account); exists {
 			return balance
 		}
 	}
-	if newer := recent.findBalance(account); newer.exists {
+	if newer := recent.findBalance(hash, account); newer.exists {
 		return newer.amount
 	}
 	return stored.resolve(accounts)
@@ -253,7 +263,7 @@ const (
 const balanceChangeBytes = 17
 
 func (x *executor) setBalance(account protocol.AccountID, balance protocol.Amount) {
-	x.balances[account] = balance
+	x.balances.setValue(x.ledger.index.hashAccount(account), account, balance)
 	x.changes = binary.BigEndian.AppendUint64(append(x.changes, changeBalance), uint64(account))
 	x.changes = binary.BigEndian.AppendUint64(x.changes, uint64(balance))
 }

@@ -73,7 +73,7 @@ func FuzzOperation(f *testing.F) {
 		if !bytes.Equal(base, codec.Encode(ledger.Head().Registry)) {
 			t.Fatal("execution changed the head's registry")
 		}
-		if result := execution.outcomes[0].Result; result != protocol.ResultSettled && (execution.Registry != ledger.Head().Registry || len(execution.balances) > 0) {
+		if result := execution.outcomes[0].Result; result != protocol.ResultSettled && (execution.Registry != ledger.Head().Registry || len(execution.balances.entries) > 0) {
 			t.Fatalf("an operation with result %s changed the state", result)
 		}
 	})

@@ -119,8 +119,8 @@ func (x *index) hashFeed(firm protocol.FirmID) uint64 {
 }
 
 // findRowNumber compares each candidate's row, because different keys can have one hash.
-func (x *index) findRowNumber(key protocol.TransferKey) (rowNumber uint64, exists bool, err error) {
-	findErr := x.runs[runsIDs].Find(x.hashTransferKey(key), func(candidate uint64) bool {
+func (x *index) findRowNumber(hash uint64, key protocol.TransferKey) (rowNumber uint64, exists bool, err error) {
+	findErr := x.runs[runsIDs].Find(hash, func(candidate uint64) bool {
 		var rows []entryRow
 		rows, err = readRows[entryRow](&x.entries, candidate, candidate+1)
 		rowNumber, exists = candidate, err == nil && rows[0].getKey() == key
@@ -129,8 +129,8 @@ func (x *index) findRowNumber(key protocol.TransferKey) (rowNumber uint64, exist
 	return rowNumber, exists, errors.Join(findErr, err)
 }
 
-func (x *index) findBalance(account protocol.AccountID) (balance storedBalance, err error) {
-	err = x.runs[runsBalances].Find(x.hashAccount(account), func(value uint64) bool {
+func (x *index) findBalance(accountHash uint64) (balance storedBalance, err error) {
+	err = x.runs[runsBalances].Find(accountHash, func(value uint64) bool {
 		balance = storedBalance{amount: protocol.Amount(value), exists: true}
 		return false
 	})
@@ -183,15 +183,15 @@ func (x *index) writeMemtable(table *memtable) error {
 		return err
 	}
 	records = records[:0]
-	for key, rowNumber := range table.rowNumbers {
-		records = append(records, sortedruns.Record{Key: x.hashTransferKey(key), Value: rowNumber})
+	for _, entry := range table.rowNumbers.entries {
+		records = append(records, sortedruns.Record{Key: entry.hash, Value: entry.value})
 	}
 	if err := x.runs[runsIDs].Add(records); err != nil {
 		return err
 	}
 	records = records[:0]
-	for account, balance := range table.balances {
-		records = append(records, sortedruns.Record{Key: x.hashAccount(account), Value: uint64(balance)})
+	for _, entry := range table.balances.entries {
+		records = append(records, sortedruns.Record{Key: entry.hash, Value: uint64(entry.value)})
 	}
 	return x.runs[runsBalances].Add(records)
 }

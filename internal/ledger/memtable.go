@@ -9,14 +9,20 @@ import (
 // which it has a movement, which costs a small fraction of a posting for each transfer.
 const feedChunkRows = 512
 
+// The hashes of these tables are index.hashTransferKey and index.hashAccount.
+type (
+	keyTable     = hashTable[protocol.TransferKey, uint64]
+	balanceTable = hashTable[protocol.AccountID, protocol.Amount]
+)
+
 // memtable holds the index records of the blocks above baseHeight, until a checkpoint writes them.
 type memtable struct {
 	baseHeight uint64
 	baseRow    uint64
 	byteCount  int // of the blocks' batches
 
-	rowNumbers map[protocol.TransferKey]uint64
-	balances   map[protocol.AccountID]protocol.Amount
+	rowNumbers keyTable
+	balances   balanceTable
 	// The postings only grow, so a reader may keep a slice of them after it unlocks.
 	accountPostings []sortedruns.Record          // account ID and cursor, in cursor order
 	feedPostings    map[protocol.FirmID][]uint64 // the last cursor of each chunk, ascending
@@ -26,8 +32,8 @@ type memtable struct {
 func newMemtable(baseHeight, baseRow uint64, predecessor *memtable) *memtable {
 	return &memtable{
 		baseHeight: baseHeight, baseRow: baseRow,
-		rowNumbers:      make(map[protocol.TransferKey]uint64, len(predecessor.rowNumbers)),
-		balances:        make(map[protocol.AccountID]protocol.Amount, len(predecessor.balances)),
+		rowNumbers:      newHashTable[protocol.TransferKey, uint64](len(predecessor.rowNumbers.entries) * 9 / 8),
+		balances:        newHashTable[protocol.AccountID, protocol.Amount](len(predecessor.balances.entries) * 9 / 8),
 		accountPostings: make([]sortedruns.Record, 0, len(predecessor.accountPostings)*9/8),
 		feedPostings:    make(map[protocol.FirmID][]uint64),
 	}
@@ -37,14 +43,14 @@ func (m *memtable) addBlock(execution *Execution, firstRow uint64) {
 	for _, batch := range execution.batches {
 		m.byteCount += len(batch.Encoded)
 	}
-	for account, balance := range execution.balances {
-		m.balances[account] = balance
+	for _, entry := range execution.balances.entries {
+		m.balances.setValue(entry.hash, entry.key, entry.value)
+	}
+	for _, entry := range execution.keys.entries {
+		m.rowNumbers.setValue(entry.hash, entry.key, firstRow+entry.value)
 	}
 	for index := range execution.rows {
 		row, rowNumber := &execution.rows[index], firstRow+uint64(index)
-		if row.isEntry() || row.kind == kindRetiredKey {
-			m.rowNumbers[row.getKey()] = rowNumber
-		}
 		for side := range 2 {
 			if !row.hasMovement(side) {
 				continue
@@ -89,23 +95,23 @@ func (l *Ledger) listMemtablesAfter(height uint64) memtables {
 	}
 }
 
-func (tables memtables) findRowNumber(key protocol.TransferKey) (uint64, bool) {
+func (tables memtables) findRowNumber(hash uint64, key protocol.TransferKey) (uint64, bool) {
 	for _, table := range tables {
-		if rowNumber, exists := table.rowNumbers[key]; exists {
+		if rowNumber, exists := table.rowNumbers.findValue(hash, key); exists {
 			return rowNumber, true
 		}
 	}
 	return 0, false
 }
 
-func (tables memtables) hasKey(key protocol.TransferKey) bool {
-	_, exists := tables.findRowNumber(key)
+func (tables memtables) hasKey(hash uint64, key protocol.TransferKey) bool {
+	_, exists := tables.findRowNumber(hash, key)
 	return exists
 }
 
-func (tables memtables) findBalance(account protocol.AccountID) storedBalance {
+func (tables memtables) findBalance(hash uint64, account protocol.AccountID) storedBalance {
 	for _, table := range tables {
-		if amount, exists := table.balances[account]; exists {
+		if amount, exists := table.balances.findValue(hash, account); exists {
 			return storedBalance{amount: amount, exists: true}
 		}
 	}
@@ -113,19 +119,20 @@ func (tables memtables) findBalance(account protocol.AccountID) storedBalance {
 }
 
 // findRowNumber looks key up at the head. It needs l.mutex for reading.
-func (l *Ledger) findRowNumber(key protocol.TransferKey) (uint64, bool, error) {
-	if rowNumber, exists := (memtables{l.active, l.previous}).findRowNumber(key); exists || l.previous.baseRow == 0 {
+func (l *Ledger) findRowNumber(hash uint64, key protocol.TransferKey) (uint64, bool, error) {
+	if rowNumber, exists := (memtables{l.active, l.previous}).findRowNumber(hash, key); exists || l.previous.baseRow == 0 {
 		return rowNumber, exists, nil
 	}
-	rowNumber, exists, err := l.index.findRowNumber(key)
+	rowNumber, exists, err := l.index.findRowNumber(hash, key)
 	return rowNumber, exists, l.checkIndexError(err)
 }
 
 // findBalance looks account up at the head. It needs l.mutex for reading.
 func (l *Ledger) findBalance(account protocol.AccountID) (storedBalance, error) {
-	if balance := (memtables{l.active, l.previous}).findBalance(account); balance.exists || l.previous.baseRow == 0 {
+	hash := l.index.hashAccount(account)
+	if balance := (memtables{l.active, l.previous}).findBalance(hash, account); balance.exists || l.previous.baseRow == 0 {
 		return balance, nil
 	}
-	balance, err := l.index.findBalance(account)
+	balance, err := l.index.findBalance(hash)
 	return balance, l.checkIndexError(err)
 }

@@ -27,6 +27,7 @@ type preparedEntry struct {
 	content     contentRange // relative to the batch's encoding
 	contentHash protocol.Hash
 	settledLeaf protocol.Hash
+	keyHash     uint64
 }
 
 // prefetch is the stored state that a batch's entries depend on, as of the block at height. Execution
@@ -62,7 +63,7 @@ func (e *preparedEntry) hashLeaf(network protocol.Network, result protocol.Resul
 	return protocol.HashEntry(network, e.transaction.DeriveEntrySalt(network, int(e.index)), e.contentHash, result)
 }
 
-// listEntries returns the entries of batch, without checksums and leaves.
+// listEntries returns the entries of batch, without checksums, leaves and key hashes.
 func listEntries(network protocol.Network, batch *protocol.Batch) []preparedEntry {
 	entryCount := 0
 	for index := range batch.Transactions {
@@ -93,12 +94,13 @@ func listEntries(network protocol.Network, batch *protocol.Batch) []preparedEntr
 	return entries
 }
 
-func prepareBatch(network protocol.Network, batch *protocol.Batch) *preparedBatch {
-	prepared := &preparedBatch{Batch: batch, entries: listEntries(network, batch)}
+func (l *Ledger) prepareBatch(batch *protocol.Batch) *preparedBatch {
+	prepared := &preparedBatch{Batch: batch, entries: listEntries(l.network, batch)}
 	for index := range prepared.entries {
 		entry := &prepared.entries[index]
 		entry.content.checksum = store.ComputeChecksum(batch.Encoded[entry.content.address:][:entry.content.length])
-		entry.settledLeaf = entry.hashLeaf(network, protocol.ResultSettled)
+		entry.settledLeaf = entry.hashLeaf(l.network, protocol.ResultSettled)
+		entry.keyHash = l.index.hashTransferKey(entry.getKey())
 	}
 	return prepared
 }
@@ -136,7 +138,7 @@ func (l *Ledger) refreshPrefetch(batch *preparedBatch) (*prefetch, error) {
 	for index := range batch.entries {
 		entry, result := &batch.entries[index], &fresh.entries[index]
 		var err error
-		if _, result.isDuplicate, err = l.findRowNumber(entry.getKey()); err != nil {
+		if _, result.isDuplicate, err = l.findRowNumber(entry.keyHash, entry.getKey()); err != nil {
 			return nil, err
 		}
 		if transfer := entry.getTransfer(); transfer != nil && !result.isDuplicate {

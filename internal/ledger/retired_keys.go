@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"slices"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -20,14 +19,11 @@ func getRetiredKeyID(network protocol.Network, key []byte) protocol.TransferKey 
 // isKeyRetired reports whether an earlier operation retired key.
 func (x *executor) isKeyRetired(key []byte) bool {
 	id := getRetiredKeyID(x.ledger.network, key)
-	hasID := func(execution *Execution) bool {
-		_, exists := execution.keys[id]
-		return exists
-	}
-	if hasID(x.Execution) || slices.ContainsFunc(x.ancestors, hasID) {
+	hash := x.ledger.index.hashTransferKey(id)
+	if _, exists := x.keys.findValue(hash, id); exists || x.hasAncestorWithKey(hash, id) {
 		return true
 	}
-	_, exists, err := x.ledger.findRowNumber(id)
+	_, exists, err := x.ledger.findRowNumber(hash, id)
 	if x.err == nil {
 		x.err = err
 	}
@@ -37,7 +33,7 @@ func (x *executor) isKeyRetired(key []byte) bool {
 // retireKey adds the row of key to the operation in progress.
 func (x *executor) retireKey(key []byte) {
 	id := getRetiredKeyID(x.ledger.network, key)
-	x.keys[id] = struct{}{}
+	x.keys.setValue(x.ledger.index.hashTransferKey(id), id, uint64(len(x.rows)))
 	x.rows = append(x.rows, executedRow{entryRow: entryRow{
 		id: id.ID, firms: [2]protocol.FirmID{id.Firm}, index: uint32(len(x.leaves)), kind: kindRetiredKey, result: protocol.ResultSettled,
 	}})

@@ -56,7 +56,7 @@ func (l *Ledger) openVotes() error {
 		}
 		var pending *preparedBatch
 		if pendingBytes += len(batch.Encoded); pendingBytes <= protocol.MaxBlockBytes {
-			pending = prepareBatch(l.network, batch)
+			pending = l.prepareBatch(batch)
 		}
 		l.batches.restoreVoteBatch(retained.hash, record, pending)
 	}
