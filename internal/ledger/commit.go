@@ -123,6 +123,7 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executio
 	l.mutex.Lock()
 	l.publishHead(head, execution.outcomes)
 	l.active.addBlock(execution, row.firstRow)
+	l.balanceCache.addBlock(&execution.balances)
 	for index := range execution.outcomes {
 		l.resultCounts[execution.outcomes[index].Result]++
 	}

@@ -68,6 +68,7 @@ type Ledger struct {
 	rowCount, batchRowCount uint64
 	// The sorted runs hold every block up to previous.baseHeight, and perhaps those of previous.
 	active, previous *memtable
+	balanceCache     balanceCache
 	storedHeight     uint64
 	unapplied        storedBlocks
 	resultCounts     [256]uint64

@@ -130,6 +130,9 @@ func (l *Ledger) findRowNumber(hash uint64, key protocol.TransferKey) (uint64, b
 // findBalance looks account up at the head. It needs l.mutex for reading.
 func (l *Ledger) findBalance(account protocol.AccountID) (storedBalance, error) {
 	hash := l.index.hashAccount(account)
+	if balance := l.balanceCache.findBalance(hash); balance.exists {
+		return balance, nil
+	}
 	if balance := (memtables{l.active, l.previous}).findBalance(hash, account); balance.exists || l.previous.baseRow == 0 {
 		return balance, nil
 	}
