@@ -37,6 +37,19 @@ func (c *balanceCache) findBalance(hash uint64) storedBalance {
 	return storedBalance{}
 }
 
+// warmSlots is as hashTable.warmSlots.
+//
+//go:noinline
+func (c *balanceCache) warmSlots(hashes []uint64) (sum uint64) {
+	if len(c.slots) == 0 {
+		return 0
+	}
+	for _, hash := range hashes {
+		sum += c.getSlot(hash).hash
+	}
+	return sum
+}
+
 // addBlock must see every block, or a slot would keep an earlier balance.
 func (c *balanceCache) addBlock(changes *balanceTable) {
 	if slotCount := min(maxBalanceCacheSlots, 1<<bits.Len(uint(slotsPerChangedAccount*len(changes.entries)))); slotCount > len(c.slots) {

@@ -113,7 +113,7 @@ func (l *Ledger) HasNewTransfer(hash protocol.Hash, timestamp protocol.Time) boo
 	recent := l.listMemtablesAfter(prefetched.height)
 	for index := range batch.entries {
 		entry := &batch.entries[index]
-		if !prefetched.entries[index].isDuplicate && entry.isEligible(l.head.Registry, timestamp) && !recent.hasKey(entry.keyHash, entry.getKey()) {
+		if !prefetched.entries[index].isDuplicate && entry.isEligible(l.head.Registry, timestamp) && !recent.hasKey(batch.keyHashes[index], entry.getKey()) {
 			return true
 		}
 	}

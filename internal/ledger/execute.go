@@ -185,12 +185,28 @@ func (x *executor) executeEntries(parent *Execution) error {
 	return x.err
 }
 
+// warmTables calls warmSlots for each table that the execution of batch reads.
+func (x *executor) warmTables(batch *preparedBatch, recent memtables) {
+	warm := func(keys *keyTable, balances *balanceTable) {
+		keys.warmSlots(batch.keyHashes)
+		balances.warmSlots(batch.accountHashes)
+	}
+	warm(&x.keys, &x.balances)
+	for _, ancestor := range x.ancestors {
+		warm(&ancestor.keys, &ancestor.balances)
+	}
+	for _, table := range recent {
+		warm(&table.rowNumbers, &table.balances)
+	}
+}
+
 func (x *executor) executeBatch(batchIndex uint16, prefetched *prefetch) {
 	batch, recent := x.batches[batchIndex], x.ledger.listMemtablesAfter(prefetched.height)
+	x.warmTables(batch, recent)
 	for entryIndex := range batch.entries {
 		entry, stored := &batch.entries[entryIndex], &prefetched.entries[entryIndex]
-		key := entry.getKey()
-		if stored.isDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || recent.hasKey(entry.keyHash, key) || !x.claimKey(entry.keyHash, key) {
+		key, keyHash := entry.getKey(), batch.keyHashes[entryIndex]
+		if stored.isDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || recent.hasKey(keyHash, key) || !x.claimKey(keyHash, key) {
 			continue
 		}
 		x.rows = append(x.rows, executedRow{batchIndex: batchIndex, entryRow: entryRow{

@@ -69,3 +69,21 @@ func (t *hashTable[Key, Value]) growSlots() {
 		*t.findSlot(entry.hash, entry.key) = entry.hash&^slotIndexMask | uint64(index+1)
 	}
 }
+
+// warmSlots loads the memory that lookups of hashes will read. These loads do not depend on each other, so the
+// processor overlaps their cache misses, which it cannot do for the lookups. The result only keeps the compiler
+// from removing the loads.
+//
+//go:noinline
+func (t *hashTable[Key, Value]) warmSlots(hashes []uint64) (sum uint64) {
+	mask := uint64(len(t.slots) - 1)
+	for _, hash := range hashes {
+		sum += t.slots[hash&mask]
+	}
+	for _, hash := range hashes {
+		if slot := t.slots[hash&mask]; slot != 0 && (slot^hash)&^slotIndexMask == 0 {
+			sum += t.entries[slot&slotIndexMask-1].hash
+		}
+	}
+	return sum
+}

@@ -17,8 +17,10 @@ const (
 // preparedBatch is a batch with the work that does not depend on its block already done.
 type preparedBatch struct {
 	*protocol.Batch
-	entries  []preparedEntry
-	prefetch atomic.Pointer[prefetch]
+	entries []preparedEntry
+	// keyHashes is by entry, and accountHashes has both accounts of each transfer.
+	keyHashes, accountHashes []uint64
+	prefetch                 atomic.Pointer[prefetch]
 }
 
 type preparedEntry struct {
@@ -27,7 +29,6 @@ type preparedEntry struct {
 	content     contentRange // relative to the batch's encoding
 	contentHash protocol.Hash
 	settledLeaf protocol.Hash
-	keyHash     uint64
 }
 
 // prefetch is the stored state that a batch's entries depend on, as of the block at height. Execution
@@ -63,7 +64,7 @@ func (e *preparedEntry) hashLeaf(network protocol.Network, result protocol.Resul
 	return protocol.HashEntry(network, e.transaction.DeriveEntrySalt(network, int(e.index)), e.contentHash, result)
 }
 
-// listEntries returns the entries of batch, without checksums, leaves and key hashes.
+// listEntries returns the entries of batch, without checksums and leaves.
 func listEntries(network protocol.Network, batch *protocol.Batch) []preparedEntry {
 	entryCount := 0
 	for index := range batch.Transactions {
@@ -96,11 +97,15 @@ func listEntries(network protocol.Network, batch *protocol.Batch) []preparedEntr
 
 func (l *Ledger) prepareBatch(batch *protocol.Batch) *preparedBatch {
 	prepared := &preparedBatch{Batch: batch, entries: listEntries(l.network, batch)}
+	prepared.keyHashes, prepared.accountHashes = make([]uint64, len(prepared.entries)), make([]uint64, 0, 2*len(prepared.entries))
 	for index := range prepared.entries {
 		entry := &prepared.entries[index]
 		entry.content.checksum = store.ComputeChecksum(batch.Encoded[entry.content.address:][:entry.content.length])
 		entry.settledLeaf = entry.hashLeaf(l.network, protocol.ResultSettled)
-		entry.keyHash = l.index.hashTransferKey(entry.getKey())
+		prepared.keyHashes[index] = l.index.hashTransferKey(entry.getKey())
+		if transfer := entry.getTransfer(); transfer != nil {
+			prepared.accountHashes = append(prepared.accountHashes, l.index.hashAccount(transfer.Debit), l.index.hashAccount(transfer.Credit))
+		}
 	}
 	return prepared
 }
@@ -135,10 +140,14 @@ func (l *Ledger) refreshPrefetch(batch *preparedBatch) (*prefetch, error) {
 		return current, nil
 	}
 	fresh := &prefetch{height: l.head.Header.Height, entries: make([]prefetchedEntry, len(batch.entries))}
+	l.active.rowNumbers.warmSlots(batch.keyHashes)
+	l.previous.rowNumbers.warmSlots(batch.keyHashes)
+	l.index.runs[runsIDs].WarmFilters(batch.keyHashes)
+	l.balanceCache.warmSlots(batch.accountHashes)
 	for index := range batch.entries {
 		entry, result := &batch.entries[index], &fresh.entries[index]
 		var err error
-		if _, result.isDuplicate, err = l.findRowNumber(entry.keyHash, entry.getKey()); err != nil {
+		if _, result.isDuplicate, err = l.findRowNumber(batch.keyHashes[index], entry.getKey()); err != nil {
 			return nil, err
 		}
 		if transfer := entry.getTransfer(); transfer != nil && !result.isDuplicate {

@@ -229,6 +229,22 @@ func (x *Index) Find(key uint64, visit func(value uint64) bool) error {
 	return nil
 }
 
+// WarmFilters loads the resident filter blocks that Find will read for keys, so that their cache misses overlap.
+// The result only keeps the compiler from removing the loads.
+func (x *Index) WarmFilters(keys []uint64) (sum byte) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, source := range x.runs {
+		if source.residentFilter == nil {
+			continue
+		}
+		for _, key := range keys {
+			sum += source.residentFilter[source.getFilterBlock(key)*filterBlockBytes]
+		}
+	}
+	return sum
+}
+
 // ListValues returns the lowest limit values of key from start to before end. It needs the values of
 // each Add to exceed all earlier ones.
 func (x *Index) ListValues(key, start, end uint64, limit int) (values []uint64, err error) {
