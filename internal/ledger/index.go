@@ -145,15 +145,17 @@ func (x *index) writeBlockRow(height uint64, row *blockRow) error {
 
 // writeBlock writes the table rows of a block, without syncing them.
 func (x *index) writeBlock(row *blockRow, record *blockRecord, execution *Execution) error {
-	var stored entryRow
-	err := writeRows(&x.entries, row.firstRow, len(execution.rows), func(index int) codec.Message {
-		executed := &execution.rows[index]
-		stored = executed.entryRow
-		stored.height = execution.Height
-		if stored.isEntry() {
-			stored.content.address += record.batchAddresses[executed.batchIndex] + store.RecordHeaderBytes
-		}
-		return &stored
+	err := runInParallel(len(execution.rows), chunkEntries, func(start, end int) error {
+		var stored entryRow
+		return writeRows(&x.entries, row.firstRow+uint64(start), end-start, func(index int) codec.Message {
+			executed := &execution.rows[start+index]
+			stored = executed.entryRow
+			stored.height = execution.Height
+			if stored.isEntry() {
+				stored.content.address += record.batchAddresses[executed.batchIndex] + store.RecordHeaderBytes
+			}
+			return &stored
+		})
 	})
 	if err != nil {
 		return err

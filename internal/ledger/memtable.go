@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"sync"
+
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -43,12 +45,19 @@ func (m *memtable) addBlock(execution *Execution, firstRow uint64) {
 	for _, batch := range execution.batches {
 		m.byteCount += len(batch.Encoded)
 	}
-	for _, entry := range execution.balances.entries {
-		m.balances.setValue(entry.hash, entry.key, entry.value)
-	}
-	for _, entry := range execution.keys.entries {
-		m.rowNumbers.setValue(entry.hash, entry.key, firstRow+entry.value)
-	}
+	// The parts share no memory, and every read of the ledger waits for them.
+	var parts sync.WaitGroup
+	defer parts.Wait()
+	parts.Go(func() {
+		for _, entry := range execution.balances.entries {
+			m.balances.setValue(entry.hash, entry.key, entry.value)
+		}
+	})
+	parts.Go(func() {
+		for _, entry := range execution.keys.entries {
+			m.rowNumbers.setValue(entry.hash, entry.key, firstRow+entry.value)
+		}
+	})
 	for index := range execution.rows {
 		row, rowNumber := &execution.rows[index], firstRow+uint64(index)
 		for side := range 2 {
