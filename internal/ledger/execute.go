@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -46,6 +47,8 @@ func (e *Execution) EstimateBytes() (byteCount int) {
 	}
 	return byteCount
 }
+
+func (e *Execution) getChanges() blockChanges { return blockChanges{&e.keys, &e.balances} }
 
 // FillHeader sets Version, Height, Timestamp, ManifestHash, EntryCount, EntriesRoot, StateHash and the snapshot hashes.
 func (e *Execution) FillHeader(header *protocol.Header) {
@@ -93,7 +96,7 @@ type executor struct {
 	*Execution
 	ledger     *Ledger
 	rules      *protocol.Rules // of this block
-	ancestors  []*Execution    // the uncommitted ones, newest first
+	ancestors  overlay         // the uncommitted ones, newest first
 	leaves     []protocol.Hash
 	changes    []byte // the input of the state hash
 	workByFirm map[protocol.FirmID]int
@@ -155,7 +158,7 @@ func (x *executor) attachParent(parent *Execution) error {
 	}
 	baseStateHash := stateHash
 	for ancestor := parent; ancestor != nil && ancestor.Height > head.Header.Height; ancestor = ancestor.parent {
-		x.ancestors, baseStateHash = append(x.ancestors, ancestor), ancestor.parentStateHash
+		x.ancestors, baseStateHash = append(x.ancestors, ancestor.getChanges()), ancestor.parentStateHash
 	}
 	if baseStateHash != head.Header.StateHash {
 		return fmt.Errorf("%w: parent has height %d, and the head %d", ErrStaleExecution, height, head.Header.Height)
@@ -175,38 +178,37 @@ func (x *executor) executeEntries(parent *Execution) error {
 	if err := x.attachParent(parent); err != nil {
 		return err
 	}
-	prefetches, err := x.ledger.refreshPrefetches(x.batches)
+	states, err := x.resolveBatches()
 	if err != nil {
 		return err
 	}
-	for batchIndex, prefetched := range prefetches {
-		x.executeBatch(uint16(batchIndex), prefetched)
+	for batchIndex, state := range states {
+		x.executeBatch(uint16(batchIndex), state)
 	}
 	return x.err
 }
 
-// warmTables calls warmSlots for each table that the execution of batch reads.
-func (x *executor) warmTables(batch *preparedBatch, recent memtables) {
-	warm := func(keys *keyTable, balances *balanceTable) {
-		keys.warmSlots(batch.keyHashes)
-		balances.warmSlots(batch.accountHashes)
-	}
-	warm(&x.keys, &x.balances)
-	for _, ancestor := range x.ancestors {
-		warm(&ancestor.keys, &ancestor.balances)
-	}
-	for _, table := range recent {
-		warm(&table.rowNumbers, &table.balances)
-	}
+// resolveBatches returns the state of each batch's entries after the parent block. This is most of an
+// execution's memory reads, and all of its file reads, so it uses all cores.
+func (x *executor) resolveBatches() ([][]prefetchedEntry, error) {
+	states := make([][]prefetchedEntry, len(x.batches))
+	return states, runInParallel(len(x.batches), 1, func(index, _ int) error {
+		prefetched, err := x.ledger.refreshPrefetch(x.batches[index])
+		if err == nil {
+			states[index] = slices.Concat(x.ancestors, x.ledger.listMemtablesAfter(prefetched.height)).applyTo(x.batches[index], prefetched.entries)
+		}
+		return err
+	})
 }
 
-func (x *executor) executeBatch(batchIndex uint16, prefetched *prefetch) {
-	batch, recent := x.batches[batchIndex], x.ledger.listMemtablesAfter(prefetched.height)
-	x.warmTables(batch, recent)
+func (x *executor) executeBatch(batchIndex uint16, state []prefetchedEntry) {
+	batch := x.batches[batchIndex]
+	batch.warmTransfers()
+	overlay{x.getChanges()}.warmSlots(batch)
 	for entryIndex := range batch.entries {
-		entry, stored := &batch.entries[entryIndex], &prefetched.entries[entryIndex]
-		key, keyHash := entry.getKey(), batch.keyHashes[entryIndex]
-		if stored.isDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || recent.hasKey(keyHash, key) || !x.claimKey(keyHash, key) {
+		entry, stored := &batch.entries[entryIndex], &state[entryIndex]
+		key := entry.getKey()
+		if stored.isDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || !x.claimKey(batch.keyHashes[entryIndex], key) {
 			continue
 		}
 		x.rows = append(x.rows, executedRow{batchIndex: batchIndex, entryRow: entryRow{
@@ -216,7 +218,7 @@ func (x *executor) executeBatch(batchIndex uint16, prefetched *prefetch) {
 		var kind rowKind
 		var result protocol.Result
 		if transfer := entry.getTransfer(); transfer != nil {
-			kind, result = kindTransfer, x.executeTransfer(transfer, recent, stored, &x.rows[rowIndex])
+			kind, result = kindTransfer, x.executeTransfer(transfer, stored, &x.rows[rowIndex])
 		} else {
 			kind, result = kindOperation, x.executeOperation(entry.transaction)
 		}
@@ -232,20 +234,8 @@ func (x *executor) executeBatch(batchIndex uint16, prefetched *prefetch) {
 	}
 }
 
-func (x *executor) hasAncestorWithKey(hash uint64, key protocol.TransferKey) bool {
-	for _, ancestor := range x.ancestors {
-		if _, exists := ancestor.keys.findValue(hash, key); exists {
-			return true
-		}
-	}
-	return false
-}
-
-// claimKey gives key the next row of this block, unless it has one here or in an uncommitted ancestor.
+// claimKey gives key the next row of this block, unless it has one.
 func (x *executor) claimKey(hash uint64, key protocol.TransferKey) bool {
-	if x.hasAncestorWithKey(hash, key) {
-		return false
-	}
 	rowIndex, isNew := x.keys.ensureValue(hash, key)
 	if isNew {
 		*rowIndex = uint64(len(x.rows))
@@ -253,19 +243,10 @@ func (x *executor) claimKey(hash uint64, key protocol.TransferKey) bool {
 	return isNew
 }
 
-// getBalance returns the current balance of account. stored is its state before the blocks in recent.
-func (x *executor) getBalance(account protocol.AccountID, accounts *protocol.AccountRange, recent memtables, stored storedBalance) protocol.Amount {
-	hash := x.ledger.index.hashAccount(account)
-	if balance, exists := x.balances.findValue(hash, account); exists {
+// getBalance returns the current balance of account. stored is its state after the parent block.
+func (x *executor) getBalance(account protocol.AccountID, accounts *protocol.AccountRange, stored storedBalance) protocol.Amount {
+	if balance, exists := x.balances.findValue(x.ledger.index.hashAccount(account), account); exists {
 		return balance
-	}
-	for _, ancestor := range x.ancestors {
-		if balance, exists := ancestor.balances.findValue(hash, account); exists {
-			return balance
-		}
-	}
-	if newer := recent.findBalance(hash, account); newer.exists {
-		return newer.amount
 	}
 	return stored.resolve(accounts)
 }
@@ -292,7 +273,7 @@ func canDebit(balance, amount, creditLimit protocol.Amount) bool {
 
 func canCredit(balance, amount protocol.Amount) bool { return balance <= math.MaxInt64-amount }
 
-func (x *executor) executeTransfer(transfer *protocol.Transfer, recent memtables, stored *prefetchedEntry, row *executedRow) protocol.Result {
+func (x *executor) executeTransfer(transfer *protocol.Transfer, stored *prefetchedEntry, row *executedRow) protocol.Result {
 	registry := x.Registry
 	debit, credit := registry.FindAccountRange(transfer.Debit), registry.FindAccountRange(transfer.Credit)
 	switch {
@@ -305,11 +286,11 @@ func (x *executor) executeTransfer(transfer *protocol.Transfer, recent memtables
 	case debit.Currency != transfer.Currency || credit.Currency != transfer.Currency:
 		return protocol.ResultCurrencyMismatch
 	}
-	debitBalance := x.getBalance(transfer.Debit, debit, recent, stored.balances[sideDebit])
+	debitBalance := x.getBalance(transfer.Debit, debit, stored.balances[sideDebit])
 	if !canDebit(debitBalance, transfer.Amount, registry.getCreditLimit(transfer.Debit, debit)) {
 		return protocol.ResultInsufficientFunds
 	}
-	creditBalance := x.getBalance(transfer.Credit, credit, recent, stored.balances[sideCredit])
+	creditBalance := x.getBalance(transfer.Credit, credit, stored.balances[sideCredit])
 	if !canCredit(creditBalance, transfer.Amount) {
 		return protocol.ResultBalanceOverflow
 	}

@@ -89,47 +89,23 @@ func (b storedBalance) resolve(accounts *protocol.AccountRange) protocol.Amount 
 	return accounts.Balance
 }
 
-// memtables are listed newest first.
-type memtables []*memtable
+func (m *memtable) getChanges() blockChanges { return blockChanges{&m.rowNumbers, &m.balances} }
 
 // listMemtablesAfter returns the memtables with blocks above height. It needs l.mutex for reading.
-func (l *Ledger) listMemtablesAfter(height uint64) memtables {
+func (l *Ledger) listMemtablesAfter(height uint64) overlay {
 	switch {
 	case height >= l.head.Header.Height:
 		return nil
 	case height >= l.active.baseHeight:
-		return memtables{l.active}
+		return overlay{l.active.getChanges()}
 	default:
-		return memtables{l.active, l.previous}
+		return overlay{l.active.getChanges(), l.previous.getChanges()}
 	}
-}
-
-func (tables memtables) findRowNumber(hash uint64, key protocol.TransferKey) (uint64, bool) {
-	for _, table := range tables {
-		if rowNumber, exists := table.rowNumbers.findValue(hash, key); exists {
-			return rowNumber, true
-		}
-	}
-	return 0, false
-}
-
-func (tables memtables) hasKey(hash uint64, key protocol.TransferKey) bool {
-	_, exists := tables.findRowNumber(hash, key)
-	return exists
-}
-
-func (tables memtables) findBalance(hash uint64, account protocol.AccountID) storedBalance {
-	for _, table := range tables {
-		if amount, exists := table.balances.findValue(hash, account); exists {
-			return storedBalance{amount: amount, exists: true}
-		}
-	}
-	return storedBalance{}
 }
 
 // findRowNumber looks key up at the head. It needs l.mutex for reading.
 func (l *Ledger) findRowNumber(hash uint64, key protocol.TransferKey) (uint64, bool, error) {
-	if rowNumber, exists := (memtables{l.active, l.previous}).findRowNumber(hash, key); exists || l.previous.baseRow == 0 {
+	if rowNumber, exists := (overlay{l.active.getChanges(), l.previous.getChanges()}).findKey(hash, key); exists || l.previous.baseRow == 0 {
 		return rowNumber, exists, nil
 	}
 	rowNumber, exists, err := l.index.findRowNumber(hash, key)
@@ -142,7 +118,7 @@ func (l *Ledger) findBalance(account protocol.AccountID) (storedBalance, error) 
 	if balance := l.balanceCache.findBalance(hash); balance.exists {
 		return balance, nil
 	}
-	if balance := (memtables{l.active, l.previous}).findBalance(hash, account); balance.exists || l.previous.baseRow == 0 {
+	if balance := (overlay{l.active.getChanges(), l.previous.getChanges()}).findBalance(hash, account, storedBalance{}); balance.exists || l.previous.baseRow == 0 {
 		return balance, nil
 	}
 	balance, err := l.index.findBalance(hash)

@@ -79,7 +79,7 @@ func (x *executor) readBalance(account protocol.AccountID, accounts *protocol.Ac
 	if x.err == nil {
 		x.err = err
 	}
-	return x.getBalance(account, accounts, memtables{}, stored)
+	return x.getBalance(account, accounts, x.ancestors.findBalance(x.ledger.index.hashAccount(account), account, stored))
 }
 
 // authorizeOperation decodes the operation and checks everything except its actions' own rules. For a firm's

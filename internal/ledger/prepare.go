@@ -18,7 +18,7 @@ const (
 type preparedBatch struct {
 	*protocol.Batch
 	entries []preparedEntry
-	// keyHashes is by entry, and accountHashes has both accounts of each transfer.
+	// keyHashes is by entry, and accountHashes has both sides of each entry, with 0 for an operation.
 	keyHashes, accountHashes []uint64
 	prefetch                 atomic.Pointer[prefetch]
 }
@@ -95,48 +95,38 @@ func listEntries(network protocol.Network, batch *protocol.Batch) []preparedEntr
 	return entries
 }
 
+// warmTransfers is as hashTable.warmSlots, for the transfers, which each transaction allocates separately.
+//
+//go:noinline
+func (b *preparedBatch) warmTransfers() (sum uint64) {
+	for index := range b.Transactions {
+		if transfers := b.Transactions[index].Transfers; len(transfers) > 0 {
+			sum += uint64(transfers[0].ID[0]) + uint64(transfers[0].Amount)
+		}
+	}
+	return sum
+}
+
 func (l *Ledger) prepareBatch(batch *protocol.Batch) *preparedBatch {
 	prepared := &preparedBatch{Batch: batch, entries: listEntries(l.network, batch)}
-	prepared.keyHashes, prepared.accountHashes = make([]uint64, len(prepared.entries)), make([]uint64, 0, 2*len(prepared.entries))
+	prepared.keyHashes, prepared.accountHashes = make([]uint64, len(prepared.entries)), make([]uint64, 2*len(prepared.entries))
 	for index := range prepared.entries {
 		entry := &prepared.entries[index]
 		entry.content.checksum = store.ComputeChecksum(batch.Encoded[entry.content.address:][:entry.content.length])
 		entry.settledLeaf = entry.hashLeaf(l.network, protocol.ResultSettled)
 		prepared.keyHashes[index] = l.index.hashTransferKey(entry.getKey())
 		if transfer := entry.getTransfer(); transfer != nil {
-			prepared.accountHashes = append(prepared.accountHashes, l.index.hashAccount(transfer.Debit), l.index.hashAccount(transfer.Credit))
+			prepared.accountHashes[2*index+sideDebit] = l.index.hashAccount(transfer.Debit)
+			prepared.accountHashes[2*index+sideCredit] = l.index.hashAccount(transfer.Credit)
 		}
 	}
 	return prepared
 }
 
-// findPrefetch returns nil if the memtables lack a block after the prefetch of batch. It needs l.mutex for reading.
-func (l *Ledger) findPrefetch(batch *preparedBatch) *prefetch {
-	if current := batch.prefetch.Load(); current != nil && current.height >= l.previous.baseHeight {
-		return current
-	}
-	return nil
-}
-
-// refreshPrefetches is refreshPrefetch for each batch, on all cores: every prefetch of a backlog is outdated.
-func (l *Ledger) refreshPrefetches(batches []*preparedBatch) ([]*prefetch, error) {
-	prefetches := make([]*prefetch, len(batches))
-	var outdated []int
-	for index, batch := range batches {
-		if prefetches[index] = l.findPrefetch(batch); prefetches[index] == nil {
-			outdated = append(outdated, index)
-		}
-	}
-	return prefetches, runInParallel(len(outdated), 1, func(start, _ int) (err error) {
-		prefetches[outdated[start]], err = l.refreshPrefetch(batches[outdated[start]])
-		return err
-	})
-}
-
 // refreshPrefetch returns a prefetch of batch after which the memtables hold every block. It needs
 // l.mutex for reading.
 func (l *Ledger) refreshPrefetch(batch *preparedBatch) (*prefetch, error) {
-	if current := l.findPrefetch(batch); current != nil {
+	if current := batch.prefetch.Load(); current != nil && current.height >= l.previous.baseHeight {
 		return current, nil
 	}
 	fresh := &prefetch{height: l.head.Header.Height, entries: make([]prefetchedEntry, len(batch.entries))}

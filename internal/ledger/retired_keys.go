@@ -20,7 +20,7 @@ func getRetiredKeyID(network protocol.Network, key []byte) protocol.TransferKey 
 func (x *executor) isKeyRetired(key []byte) bool {
 	id := getRetiredKeyID(x.ledger.network, key)
 	hash := x.ledger.index.hashTransferKey(id)
-	if _, exists := x.keys.findValue(hash, id); exists || x.hasAncestorWithKey(hash, id) {
+	if _, exists := x.keys.findValue(hash, id); exists || x.ancestors.hasKey(hash, id) {
 		return true
 	}
 	_, exists, err := x.ledger.findRowNumber(hash, id)
