@@ -172,9 +172,9 @@ func (x *index) writeBlock(row *blockRow, record *blockRecord, execution *Execut
 // writeMemtable adds one run to each sorted-run index.
 func (x *index) writeMemtable(table *memtable) error {
 	var records []sortedruns.Record
-	for firm, cursors := range table.feedPostings {
+	for firm, cursors := range &table.feedPostings {
 		for _, cursor := range cursors {
-			records = append(records, sortedruns.Record{Key: x.hashFeed(firm), Value: cursor})
+			records = append(records, sortedruns.Record{Key: x.hashFeed(protocol.FirmID(firm)), Value: cursor})
 		}
 	}
 	records = slices.Grow(records, len(table.accountPostings))

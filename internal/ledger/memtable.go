@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
@@ -26,8 +27,8 @@ type memtable struct {
 	rowNumbers keyTable
 	balances   balanceTable
 	// The postings only grow, so a reader may keep a slice of them after it unlocks.
-	accountPostings []sortedruns.Record          // account ID and cursor, in cursor order
-	feedPostings    map[protocol.FirmID][]uint64 // the last cursor of each chunk, ascending
+	accountPostings []sortedruns.Record         // account ID and cursor, in cursor order
+	feedPostings    [protocol.MaxFirms][]uint64 // by firm: the last cursor of each chunk, ascending
 }
 
 // newMemtable takes its initial capacity from its predecessor, to avoid rehashing during commits.
@@ -37,7 +38,20 @@ func newMemtable(baseHeight, baseRow uint64, predecessor *memtable) *memtable {
 		rowNumbers:      newHashTable[protocol.TransferKey, uint64](len(predecessor.rowNumbers.entries) * 9 / 8),
 		balances:        newHashTable[protocol.AccountID, protocol.Amount](len(predecessor.balances.entries) * 9 / 8),
 		accountPostings: make([]sortedruns.Record, 0, len(predecessor.accountPostings)*9/8),
-		feedPostings:    make(map[protocol.FirmID][]uint64),
+	}
+}
+
+// mergeTable sets each key of source in target, to its value plus offset.
+func mergeTable[Key comparable, Value ~uint64 | ~int64](target, source *hashTable[Key, Value], offset Value) {
+	var hashes [256]uint64
+	for chunk := range slices.Chunk(source.entries, len(hashes)) {
+		for index := range chunk {
+			hashes[index] = chunk[index].hash
+		}
+		target.warmSlots(hashes[:len(chunk)])
+		for index := range chunk {
+			target.setValue(chunk[index].hash, chunk[index].key, chunk[index].value+offset)
+		}
 	}
 }
 
@@ -48,16 +62,8 @@ func (m *memtable) addBlock(execution *Execution, firstRow uint64) {
 	// The parts share no memory, and every read of the ledger waits for them.
 	var parts sync.WaitGroup
 	defer parts.Wait()
-	parts.Go(func() {
-		for _, entry := range execution.balances.entries {
-			m.balances.setValue(entry.hash, entry.key, entry.value)
-		}
-	})
-	parts.Go(func() {
-		for _, entry := range execution.keys.entries {
-			m.rowNumbers.setValue(entry.hash, entry.key, firstRow+entry.value)
-		}
-	})
+	parts.Go(func() { mergeTable(&m.balances, &execution.balances, 0) })
+	parts.Go(func() { mergeTable(&m.rowNumbers, &execution.keys, firstRow) })
 	for index := range execution.rows {
 		row, rowNumber := &execution.rows[index], firstRow+uint64(index)
 		for side := range 2 {
@@ -87,6 +93,14 @@ func (b storedBalance) resolve(accounts *protocol.AccountRange) protocol.Amount 
 		return b.amount
 	}
 	return accounts.Balance
+}
+
+// getFeedPostings accepts any firm that a request names.
+func (m *memtable) getFeedPostings(firm protocol.FirmID) []uint64 {
+	if int(firm) >= len(m.feedPostings) {
+		return nil
+	}
+	return m.feedPostings[firm]
 }
 
 func (m *memtable) getChanges() blockChanges { return blockChanges{&m.rowNumbers, &m.balances} }

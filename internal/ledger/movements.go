@@ -33,7 +33,7 @@ func (l *Ledger) newMovementReader(firm protocol.FirmID) *movementReader {
 		ledger: l, head: l.head,
 		memoryStart: newCursor(l.previous.baseRow, sideDebit), end: newCursor(l.rowCount, sideDebit),
 		accountPostings: [2][]sortedruns.Record{l.previous.accountPostings, l.active.accountPostings},
-		feedPostings:    [2][]uint64{l.previous.feedPostings[firm], l.active.feedPostings[firm]},
+		feedPostings:    [2][]uint64{l.previous.getFeedPostings(firm), l.active.getFeedPostings(firm)},
 		blockHeight:     l.head.Header.Height, blockTime: l.head.Header.Timestamp,
 	}
 }
