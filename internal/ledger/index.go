@@ -28,7 +28,7 @@ const (
 
 // Every transfer reads the first two, so they keep few runs. Postings merge rarely, to save writes.
 var runOptions = [runsCount]sortedruns.Options{
-	runsIDs:      {Name: "ids", FanIn: 4, FilterMemoryBytes: 8 << 20},
+	runsIDs:      {Name: "ids", FanIn: 4, FilterMemoryBytes: 64 << 20},
 	runsBalances: {Name: "balances", FanIn: 4, FilterMemoryBytes: 16 << 20, KeepsNewest: true},
 	runsPostings: {Name: "postings", FanIn: 16},
 }
