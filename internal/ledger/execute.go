@@ -38,7 +38,7 @@ type executedRow struct {
 }
 
 // executionBytesPerEntry is the memory of an entry in an Execution and in its decoded, prepared batch.
-const executionBytesPerEntry = 512
+const executionBytesPerEntry = 704
 
 // EstimateBytes returns about how much memory e keeps reachable, with its batches and without its parent.
 func (e *Execution) EstimateBytes() (byteCount int) {
