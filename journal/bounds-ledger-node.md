@@ -20,7 +20,7 @@ set and the vote record. None covered the time from validation to the vote.
 The 20 s refetch in the vote's path and the deferred drops are gone. The node-level test is
 `TestValidatedBlockKeepsItsBatchesUntilItIsApplied`.
 
-The lists below were made by reading. "Faulty" means under a third of stake. **Fixed** marks what failed the check.
+The lists below were made by reading. Sizes are for the block limits of version 1 unless a row says otherwise. "Faulty" means under a third of stake. **Fixed** marks what failed the check.
 
 ## Bounds, caches and evictions
 
@@ -28,7 +28,7 @@ The lists below were made by reading. "Faulty" means under a third of stake. **F
 | --- | --- |
 | Recently certified batches, 2,048 | **Fixed.** Eviction ends only one reference. A listed batch stays until its height is applied |
 | `DropBatch` by the pool | **Fixed**, in the same way |
-| Batches of the vote record in memory | **Fixed.** They could not be dropped, at 32 MiB for each retained block. They are now on disk, and start-up loads at most one block's worth |
+| Batches of the vote record in memory | **Fixed.** They could not be dropped, at 32 MiB for each retained block. They are now on disk, and start-up loads at most 32 MiB |
 | Retained batches | No batch data is in memory. A validated proposal costs its manifest and its table rows, an estimated 200 KB at most, and up to 32 MiB of disk, until its height is applied. Only the period timers limit the proposals of one height, so this is a bound on the rate, not a constant |
 | Disk of dropped batches | Up to 8 KiB of each stays allocated, because only whole pages are released. That is 8 MiB for a proposal, a quarter of what its proposer could have certified |
 | Vote record, 16 MiB | **Fixed:** 1 GiB. A retained block takes at most 33 KB, 41 KB of addresses and its committee quorum, so the old limit was about 200 blocks, and the new one about 10,000 |
@@ -36,10 +36,11 @@ The lists below were made by reading. "Faulty" means under a third of stake. **F
 | Running executions | **Fixed:** 2. Proposals that all waited for one withheld batch ran at once on its arrival, at up to 380 MB each. A slot is never held across a network wait |
 | Validations that wait for a batch | They end with their height, and delay no other |
 | Block limits: batch count and bytes | An invalid block for every validator alike. `collectBatches` stops loading at the limit |
-| Row fields: 24-bit index, 16-bit batch index and content length | 32 MiB hold 745,000 entries of 45 bytes, a manifest 1,024 batches, and a transaction 64 KiB |
+| Entries of a block | **Fixed.** The 160 MiB of version 2 held 3.7 million transfers of 45 bytes, an estimated 1.9 GB in one execution. The limit is now 1,048,576 at that size, and a proposer trims its manifest to it. Two running and two kept executions of that size still take about 2 GB |
+| Row fields: 24-bit index, 16-bit batch index and content length | A block holds at most 3.4 million entries and 3,072 batches, and a transaction 64 KiB |
 | Operation work, keys, account ranges, firms, validators | The operation is rejected with `limit_exceeded`, below the checkpoint's decoding limits. The time that many firms add together is a rule of the protocol (F3) |
 | Memtables, two generations | The older leaves only after its runs exist. A prefetch older than both is repeated |
-| Resident filters, 24 MiB; open segments, 32 | Read from the file, or opened again. A segment that is in use or unsynced is never closed |
+| Resident filters, 80 MiB; balance cache, 16 MiB; open segments, 32 | Read from the file, or opened again. A segment that is in use or unsynced is never closed |
 | Index hashes | Keyed with the directory's secret, and a match is compared with its row |
 | Outcomes of the last 3 blocks | Older ones are read from the index |
 | Entry trees, 16 or 131,072 entries | Rebuilt on demand. **Fixed:** a larger block was never cached, so each receipt read all of it |

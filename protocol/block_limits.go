@@ -27,6 +27,14 @@ func (l *BlockLimits) Code(c *codec.Coder) {
 	codec.Uint32(c, &l.BatchCount)
 }
 
+// GetMaxEntries returns the limit on the transfers and operations in a block's batches. An entry takes about 500
+// bytes of memory in an execution and as few as 45 in a batch, so Bytes alone would let one proposal take gigabytes.
+// No block of version 1 can reach the limit.
+func (l BlockLimits) GetMaxEntries() int {
+	const bytesPerEntry, lowestLimit = 160, 1 << 20
+	return max(int(l.Bytes/bytesPerEntry), lowestLimit)
+}
+
 // Validate checks the range of each limit.
 func (l *BlockLimits) Validate() error {
 	if l.Bytes < LowestBlockBytes || l.Bytes > HighestBlockBytes {

@@ -87,7 +87,7 @@ func (l *Ledger) reportRecordDamage(record *batchRecord, err error) error {
 }
 
 // ListPendingBatches returns the pending batches. Right after Open they are the latest that the vote record
-// retains, up to the size of one block.
+// retains, up to 32 MiB.
 func (l *Ledger) ListPendingBatches() (batches []*protocol.Batch) {
 	for _, held := range l.batches.listBatches() {
 		if held.pending != nil {
@@ -141,6 +141,21 @@ func (l *Ledger) loadBatch(record *batchRecord) (*preparedBatch, error) {
 	return l.prepareBatch(batch), nil
 }
 
+// TrimManifest returns the longest prefix of manifest that is within the entry limit of the block at height.
+func (l *Ledger) TrimManifest(height uint64, manifest protocol.Manifest) protocol.Manifest {
+	remainingCount := l.GetBlockLimits(height).GetMaxEntries()
+	for index, hash := range manifest {
+		entryCount := protocol.MaxBatchBytes / operationFixedBytes // bounds a batch that is only on disk
+		if pending := l.batches.findBatch(hash).pending; pending != nil {
+			entryCount = len(pending.entries)
+		}
+		if remainingCount -= entryCount; remainingCount < 0 {
+			return manifest[:index]
+		}
+	}
+	return manifest
+}
+
 func (l *Ledger) collectBatches(manifest protocol.Manifest, limits protocol.BlockLimits) ([]*preparedBatch, error) {
 	if len(manifest) > int(limits.BatchCount) {
 		return nil, fmt.Errorf("%w: manifest has %d batches, above the limit of %d", ErrInvalidBlock, len(manifest), limits.BatchCount)
@@ -148,7 +163,7 @@ func (l *Ledger) collectBatches(manifest protocol.Manifest, limits protocol.Bloc
 	batches := make([]*preparedBatch, len(manifest))
 	isListed := make(map[protocol.Hash]bool, len(manifest))
 	var missing []protocol.Hash
-	byteCount := 0
+	byteCount, entryCount := 0, 0
 	for index, hash := range manifest {
 		if isListed[hash] {
 			return nil, fmt.Errorf("%w: manifest lists batch %s twice", ErrInvalidBlock, hash)
@@ -160,7 +175,12 @@ func (l *Ledger) collectBatches(manifest protocol.Manifest, limits protocol.Bloc
 		}
 		if batches[index] = batch; batch == nil {
 			missing = append(missing, hash)
-		} else if byteCount += len(batch.Encoded); byteCount > int(limits.Bytes) {
+			continue
+		}
+		if entryCount += len(batch.entries); entryCount > limits.GetMaxEntries() {
+			return nil, fmt.Errorf("%w: batches exceed the limit of %d entries", ErrInvalidBlock, limits.GetMaxEntries())
+		}
+		if byteCount += len(batch.Encoded); byteCount > int(limits.Bytes) {
 			return nil, fmt.Errorf("%w: batches exceed the limit of %d bytes", ErrInvalidBlock, limits.Bytes)
 		}
 	}

@@ -106,3 +106,26 @@ func TestVoteRecordOfManyBlocksLoadsOneBlockIntoMemory(t *testing.T) {
 		f.requireBatch(batch)
 	}
 }
+
+func TestManifestAboveTheEntryLimitIsInvalidAndTrimmed(t *testing.T) {
+	f := newFixture(t, largeLimits)
+	limits := f.GetBlockLimits(1)
+	if version1Limits := protocol.Version1.Rules().DefaultBlockLimits; int(version1Limits.Bytes)/transferFixedBytes > version1Limits.GetMaxEntries() {
+		t.Error("a block of version 1 can reach the entry limit")
+	}
+	// The batches share their entries, because only the count matters.
+	entries := make([]preparedEntry, 4096)
+	var manifest protocol.Manifest
+	for index := range limits.GetMaxEntries()/len(entries) + 1 {
+		hash := protocol.Hash{byte(index), byte(index >> 8), 1}
+		f.batches.addPending(&preparedBatch{Batch: &protocol.Batch{Hash: hash}, entries: entries})
+		manifest = append(manifest, hash)
+	}
+	if _, err := f.Execute(nil, 1000, manifest); !errors.Is(err, ErrInvalidBlock) {
+		t.Errorf("execution gives error %v, expected ErrInvalidBlock", err)
+	}
+	trimmed := f.TrimManifest(1, manifest)
+	if _, err := f.collectBatches(trimmed, limits); err != nil || len(trimmed) != len(manifest)-1 {
+		t.Errorf("%d batches remain and give error %v, expected %d valid ones", len(trimmed), err, len(manifest)-1)
+	}
+}

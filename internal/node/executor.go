@@ -67,6 +67,7 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 		Manifest: n.pool.SelectBatches(request.Parent.Manifest),
 	}
 	height := request.Parent.Header.Height + 1
+	block.Manifest = n.ledger.TrimManifest(height, block.Manifest)
 	n.ledger.RetainBatches(height, block.Manifest)
 	execution, err := n.executeBlock(request.ParentHash, height, request.Timestamp, block.Manifest)
 	if err != nil {
