@@ -83,4 +83,7 @@ type BeaconStatus struct {
 	// ReceivedShares counts the valid shares received for the next seed.
 	ReceivedShares int  `json:"received_shares"`
 	HasNextSeed    bool `json:"has_next_seed"`
+	// KeyHash names the key that signs the next seed, and IsAbandoned says that this validator has given it up.
+	KeyHash     protocol.Hash `json:"key_hash,omitzero"`
+	IsAbandoned bool          `json:"abandoned,omitzero"`
 }

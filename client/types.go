@@ -140,6 +140,7 @@ type Account struct {
 	Currency    protocol.Currency  `json:"currency"`
 	Balance     protocol.Amount    `json:"balance"`
 	CreditLimit protocol.Amount    `json:"credit_limit"`
+	IsClosed    bool               `json:"closed,omitzero"`
 	Height      uint64             `json:"height"`
 	// StaleMillis is as in Status.
 	StaleMillis int64 `json:"stale_ms,omitzero"`

@@ -211,7 +211,7 @@ func TestRegistrationAndRotationRejectBadPossessionProof(t *testing.T) {
 		return send(protocol.OperationGovernance, payload)
 	}
 	for name, registration := range map[string]keys.Registration{
-		"missing": {Keys: valid.Keys}, "of another key": {Keys: valid.Keys, Possession: n.genesis.State.Registrations[1].Possession}, "for another network": foreign,
+		"missing": {Keys: valid.Keys}, "of another key": {Keys: valid.Keys, Possession: n.genesis.State.Registrations[1].Possession}, "for another network": foreign.Registration,
 	} {
 		rotation := &protocol.Administration{Actions: []protocol.Action{{Type: protocol.ActionRotateValidatorKeys, Keys: registration.Keys, Possession: registration.Possession}}}
 		for _, result := range []protocol.Result{register(registration), send(protocol.OperationAdministration, rotation)} {
@@ -220,7 +220,7 @@ func TestRegistrationAndRotationRejectBadPossessionProof(t *testing.T) {
 			}
 		}
 	}
-	if result := register(valid); result != protocol.ResultSettled {
+	if result := register(valid.Registration); result != protocol.ResultSettled {
 		t.Errorf("the valid proof gave %s", result)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -19,14 +20,14 @@ func TestRevocationIsCertifiedInTheNextBlock(t *testing.T) {
 	n.getFirmDirectory = func(firm protocol.FirmID) string { return devnet.GetFirmDirectory(n.getPath("net"), firm) }
 	n.runUp("--validators 4 --round-interval 1s")
 	administrator := n.newSigningClient(2, protocol.RoleAdministration)
-	sendAction := func(actionType protocol.ActionType, key protocol.FirmKey) (height uint64) {
-		payload := codec.Encode(&protocol.Administration{Actions: []protocol.Action{{Type: actionType, Key: key}}})
+	sendAction := func(action protocol.Action) (height uint64) {
+		payload := codec.Encode(&protocol.Administration{Actions: []protocol.Action{action}})
 		operation := protocol.Operation{Kind: protocol.OperationAdministration, Payload: payload}
 		_, _ = rand.Read(operation.ID[:]) // Read never fails.
 		outcome, err := administrator.SendOperation(newContext(n), operation)
 		require.NoError(t, err)
 		if outcome.Status != client.StatusSettled {
-			t.Fatalf("%s has outcome %+v, expected settled", actionType, outcome)
+			t.Fatalf("%s has outcome %+v, expected settled", action.Type, outcome)
 		}
 		return outcome.Position.Height
 	}
@@ -36,8 +37,8 @@ func TestRevocationIsCertifiedInTheNextBlock(t *testing.T) {
 		secret, err := keys.GenerateSigner(rand.Reader)
 		require.NoError(t, err)
 		key := protocol.FirmKey{Role: protocol.RolePayment, PublicKey: keys.GetPublicKey(secret)}
-		addedHeight := sendAction(protocol.ActionAddKey, key)
-		roundCount := sendAction(protocol.ActionRevokeKey, key) - addedHeight
+		addedHeight := sendAction(protocol.Action{Type: protocol.ActionAddProvenKey, Key: key, KeyProof: signature.Sign(secret, n.genesis.Hash().DigestKeyPossession(2, key))})
+		roundCount := sendAction(protocol.Action{Type: protocol.ActionRevokeKey, Key: key}) - addedHeight
 		if roundCount == 1 {
 			return
 		}

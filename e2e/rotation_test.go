@@ -27,7 +27,8 @@ func TestAllValidatorKeysRotateWithoutRestartUnderLoad(t *testing.T) {
 		n.run("keys validator --key-dir %s --network devnet --out registration-%d.json", n.getKeyDirectory(id), id)
 		height = n.administer(protocol.FirmID(id), "rotate-validator-keys --validator %[1]d --registration registration-%[1]d.json", id).Position.Height
 	}
-	n.requireFailure("action_not_permitted", "firm rotate-validator-keys --devnet net --firm 0 --validator 1 --registration registration-0.json")
+	n.run("keys validator --key-dir %s --network devnet --out foreign.json", n.getKeyDirectory(1))
+	n.requireFailure("action_not_permitted", "firm rotate-validator-keys --devnet net --firm 0 --validator 1 --registration foreign.json")
 	_, after := n.getBoundarySnapshots(height)
 	for id, validator := range after.Validators {
 		if registration, err := keys.ReadPublicFile(n.getPath("registration-%d.json", id), keys.ParseRegistration); err != nil || validator.Keys != registration.Keys {
@@ -128,13 +129,15 @@ func TestInterruptedShareDistributionLeavesOldSharesWorking(t *testing.T) {
 	})
 
 	// The last step is interrupted too: the key is installed before any validator has its shares.
+	submission := n.prepareProposal("replacement", "--action 'set_beacon_key file=beacon.json'", 0, 1, 2)
 	for id := range 4 {
 		require.NoError(t, os.Rename(fmt.Sprintf("%s/beacon-%x.key", n.getKeyDirectory(id), status.Result.Hash[:8]), n.getPath("withheld-%d", id)))
 		n.killValidator(id)
 		n.restartValidator(id)
 	}
-	height := n.govern("replacement", "--action 'set_beacon_key file=beacon.json'", 0, 1, 2)
-	lastHeight := n.genesis.Parameters.GetLastHeight(n.genesis.Parameters.GetEpoch(height) + 2)
+	var outcome client.Outcome
+	n.runJSON(&outcome, "%s", submission)
+	lastHeight := n.genesis.Parameters.GetLastHeight(n.genesis.Parameters.GetEpoch(outcome.Position.Height) + 2)
 	n.waitForHeight(lastHeight, n.urls...)
 	n.waitForBeaconStatus(func(beacon client.BeaconStatus) bool { return !beacon.HasNextSeed && beacon.ReceivedShares == 0 })
 	for firm := range protocol.FirmID(4) {

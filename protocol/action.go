@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -32,7 +33,10 @@ const (
 	ActionResumeFirm      // Firm
 
 	// From protocol version 2.
-	ActionSetBlockLimits // BlockLimits; governance
+	ActionSetBlockLimits       // BlockLimits; governance
+	ActionAddProvenKey         // Key, KeyProof
+	ActionReplaceValidatorKeys // Validator, Keys, Rotation
+	ActionCloseAccounts        // Account (the first), Count
 )
 
 var actionTypeNames = []string{
@@ -40,10 +44,11 @@ var actionTypeNames = []string{
 	"admit_firm", "remove_firm", "add_validator", "remove_validator", "set_stake", "set_beacon_key",
 	"fund", "defund", "set_credit_limit", "suspend_firm", "resume_firm",
 	"set_block_limits",
+	"add_proven_key", "replace_validator_keys", "close_accounts",
 }
 
 // NeedsGovernance reports whether the action belongs in a Proposal rather than an Administration.
-func (t ActionType) NeedsGovernance() bool { return t >= ActionAdmitFirm }
+func (t ActionType) NeedsGovernance() bool { return t >= ActionAdmitFirm && t <= ActionSetBlockLimits }
 
 func (t ActionType) String() string { return formatEnum(actionTypeNames, t) }
 
@@ -57,21 +62,23 @@ func (t *ActionType) UnmarshalText(text []byte) error {
 
 // Action is one step of an operation. Only the fields that Type uses are encoded and signed.
 type Action struct {
-	Type       ActionType    `json:"type"`
-	Firm       FirmID        `json:"firm,omitzero"`
-	Name       string        `json:"name,omitzero"`
-	FirmKeys   []FirmKey     `json:"firm_keys,omitzero"`
-	Key        FirmKey       `json:"key,omitzero"`
-	Validator  ValidatorID   `json:"validator,omitzero"`
-	Stake      uint64        `json:"stake,omitzero"`
-	Keys       ValidatorKeys `json:"keys,omitzero"`
-	Possession BLSSignature  `json:"possession_proof,omitzero"`
-	Address    string        `json:"address,omitzero"`
-	Beacon     BeaconKey     `json:"beacon,omitzero"`
-	Account    AccountID     `json:"account,omitzero"`
-	Count      uint32        `json:"count,omitzero"`
-	Currency   Currency      `json:"currency,omitzero"`
-	Amount     Amount        `json:"amount,omitzero"`
+	Type       ActionType     `json:"type"`
+	Firm       FirmID         `json:"firm,omitzero"`
+	Name       string         `json:"name,omitzero"`
+	FirmKeys   []FirmKey      `json:"firm_keys,omitzero"`
+	Key        FirmKey        `json:"key,omitzero"`
+	KeyProof   Signature      `json:"key_proof,omitzero"`
+	Validator  ValidatorID    `json:"validator,omitzero"`
+	Stake      uint64         `json:"stake,omitzero"`
+	Keys       ValidatorKeys  `json:"keys,omitzero"`
+	Possession BLSSignature   `json:"possession_proof,omitzero"`
+	Rotation   *RotationProof `json:"rotation_proof,omitzero"`
+	Address    string         `json:"address,omitzero"`
+	Beacon     BeaconKey      `json:"beacon,omitzero"`
+	Account    AccountID      `json:"account,omitzero"`
+	Count      uint32         `json:"count,omitzero"`
+	Currency   Currency       `json:"currency,omitzero"`
+	Amount     Amount         `json:"amount,omitzero"`
 
 	BlockLimits BlockLimits `json:"block_limits,omitzero"`
 }
@@ -119,6 +126,19 @@ func (a *Action) Code(c *codec.Coder) {
 		codec.Uint64(c, &a.Amount)
 	case ActionSetBlockLimits:
 		a.BlockLimits.Code(c)
+	case ActionAddProvenKey:
+		a.Key.Code(c)
+		c.Fixed(a.KeyProof[:])
+	case ActionReplaceValidatorKeys:
+		codec.Uint16(c, &a.Validator)
+		a.Keys.Code(c)
+		proof := cmp.Or(a.Rotation, new(RotationProof))
+		if proof.Code(c); c.IsDecoding() {
+			a.Rotation = proof
+		}
+	case ActionCloseAccounts:
+		codec.Uint64(c, &a.Account)
+		codec.Uint32(c, &a.Count)
 	default:
 		c.Fail(fmt.Errorf("unknown action type %d", uint8(a.Type)))
 	}

@@ -37,6 +37,9 @@ func fillFields(value reflect.Value, counter *uint64) {
 		return
 	}
 	switch value.Kind() {
+	case reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		fillFields(value.Elem(), counter)
 	case reflect.Struct:
 		for index := range value.NumField() {
 			fillFields(value.Field(index), counter)

@@ -43,6 +43,7 @@ const (
 	ResultLastAdministrationKey
 	ResultLimitExceeded
 	ResultInvalidAction
+	ResultAccountNotEmpty
 )
 
 var resultNames = []string{
@@ -50,7 +51,7 @@ var resultNames = []string{
 	"balance_overflow", "firm_suspended", "malformed_operation", "action_not_permitted", "insufficient_approval",
 	"wrong_sequence", "proposal_expired", "unknown_firm", "unknown_validator", "unknown_account", "unknown_key",
 	"account_exists", "duplicate_key", "invalid_key", "invalid_possession_proof", "beacon_bound_violated",
-	"last_administration_key", "limit_exceeded", "invalid_action",
+	"last_administration_key", "limit_exceeded", "invalid_action", "account_not_empty",
 }
 
 // formatEnum returns the name of an enumeration value; values count from 1.

@@ -112,6 +112,15 @@ func (n Network) DigestSeedMessage(epoch uint64, accumulator Hash) Hash {
 	return n.Digest("seed-message", binary.BigEndian.AppendUint64(nil, epoch), accumulator[:])
 }
 
+// DeriveFallbackSeed returns the value that takes the place of epoch's seed signature if the beacon key is
+// lost. previous is the seed signature of the epoch before, or zero for epoch 0. It omits the accumulator, so
+// no proposer can affect it. Its first byte is 0, so it is never a BLS signature.
+func (n Network) DeriveFallbackSeed(epoch uint64, previous BLSSignature) (seed BLSSignature) {
+	digest := n.Digest("fallback-seed", binary.BigEndian.AppendUint64(nil, epoch), previous[:])
+	copy(seed[len(seed)-len(digest):], digest[:])
+	return seed
+}
+
 // DeriveRoundSeed returns the seed of round from the seed signature of its epoch.
 func (n Network) DeriveRoundSeed(seedSignature BLSSignature, round uint64) Hash {
 	epochSeed := n.Digest("epoch-seed", seedSignature[:])

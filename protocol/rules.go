@@ -10,6 +10,18 @@ type Rules struct {
 	ConsensusMessageFormat uint8
 	// DefaultBlockLimits apply until governance sets others.
 	DefaultBlockLimits BlockLimits
+	// RequiresKeyProofs rejects add_key and rotate_validator_keys, which can register a key of another firm.
+	RequiresKeyProofs bool
+	// In one block, a firm's operations may use FirmWork units, and its stake's share of SharedWork.
+	FirmWork   int
+	SharedWork uint64
+	// ExemptsProposalsFromWorkLimit lets the approvals of a proposal exceed the limit, as its actions may. In
+	// exchange, an approved proposal runs at most once in a block.
+	ExemptsProposalsFromWorkLimit bool
+	// BoundsCommitteePeriod requires a certificate's committee period to be at most its commit period.
+	BoundsCommitteePeriod bool
+	// AllowsFallbackSeed lets an epoch have the seed of Network.DeriveFallbackSeed.
+	AllowsFallbackSeed bool
 }
 
 // rulesByVersion has the rules of version 1 first.
@@ -18,10 +30,17 @@ var rulesByVersion = []Rules{
 		LastActionType:         ActionResumeFirm,
 		DefaultBlockLimits:     BlockLimits{Bytes: MaxBlockBytes, BatchCount: MaxManifestBatches},
 		ConsensusMessageFormat: 1,
+		FirmWork:               1000,
 	},
 	{
-		LastActionType:         ActionType(len(actionTypeNames)),
-		DefaultBlockLimits:     BlockLimits{Bytes: 160 << 20, BatchCount: 2048}, // 2 s of 150,000 transfers/s of 500 bytes
-		ConsensusMessageFormat: 1,
+		LastActionType:                ActionType(len(actionTypeNames)),
+		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: 2048}, // 2 s of 150,000 transfers/s of 500 bytes
+		ConsensusMessageFormat:        1,
+		RequiresKeyProofs:             true,
+		FirmWork:                      64,
+		SharedWork:                    1000,
+		ExemptsProposalsFromWorkLimit: true,
+		BoundsCommitteePeriod:         true,
+		AllowsFallbackSeed:            true,
 	},
 }

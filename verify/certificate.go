@@ -150,6 +150,10 @@ func verifyCertificate(parameters *protocol.Parameters, set *ValidatorSet, heade
 	if certificate.CommitPeriod < header.Period {
 		return ErrInvalidPeriod.wrap("commit_period is %d, before the proposal's period %d", certificate.CommitPeriod, header.Period)
 	}
+	// Each period has other committees, so faulty stake could otherwise search for one in which it has the threshold.
+	if header.Version.Rules().BoundsCommitteePeriod && certificate.Committee.Period > certificate.CommitPeriod {
+		return ErrInvalidPeriod.wrap("committee votes are of period %d, after commit_period %d", certificate.Committee.Period, certificate.CommitPeriod)
+	}
 	if err := verifyCommitteeQuorum(parameters, set, header, &certificate.Committee, deferred); err != nil {
 		return fmt.Errorf("committee quorum: %w", err)
 	}

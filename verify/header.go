@@ -82,7 +82,7 @@ func CheckHeader(parameters *protocol.Parameters, parentSet, set *ValidatorSet, 
 		if err := checkSnapshotHash(parentSet, parent); err != nil {
 			return fmt.Errorf("parent: %w", err)
 		}
-		if err := VerifySeed(parentSet, parameters.GetEpoch(header.Height), parent.SeedAccumulator, header.SeedSignature); err != nil {
+		if err := verifyEpochSeed(parameters, parentSet, parent, header); err != nil {
 			return err
 		}
 	}
@@ -110,7 +110,18 @@ func checkSnapshotHash(set *ValidatorSet, header *protocol.Header) error {
 	return nil
 }
 
-// VerifySeed checks the seed signature of epoch. signingSet and accumulator are those of the previous
+// verifyEpochSeed checks that header has the beacon's seed or the fallback seed. previous and previousSet are the
+// last header and the set of the epoch before; for epoch 0 they are those of genesis. The header's certificate
+// shows that a stake quorum has given up the beacon key.
+func verifyEpochSeed(parameters *protocol.Parameters, previousSet *ValidatorSet, previous, header *protocol.Header) error {
+	epoch := parameters.GetEpoch(header.Height)
+	if header.Version.Rules().AllowsFallbackSeed && header.SeedSignature == previousSet.network.DeriveFallbackSeed(epoch, previous.SeedSignature) {
+		return nil
+	}
+	return VerifySeed(previousSet, epoch, previous.SeedAccumulator, header.SeedSignature)
+}
+
+// VerifySeed checks the beacon's seed signature of epoch. signingSet and accumulator are those of the previous
 // epoch's last header; for epoch 0 they are the genesis set and the zero hash.
 func VerifySeed(signingSet *ValidatorSet, epoch uint64, accumulator protocol.Hash, seedSignature protocol.BLSSignature) error {
 	key, err := bls.ParsePublicKey(signingSet.snapshot.Beacon.Commitments[0])

@@ -21,7 +21,7 @@ func VerifyReceipt(genesis *protocol.Genesis, receipt *protocol.Receipt) error {
 
 	// blocks[e] is a block of epoch e.
 	blocks := make([]epochBlock, 0, len(receipt.Handoffs)+1)
-	next := epochBlock{set: chain.set, seedSigningSet: chain.set}
+	next := epochBlock{set: chain.set, seedSigningSet: chain.set, previous: &chain.head}
 	for epoch := range receipt.Handoffs {
 		handoff := &receipt.Handoffs[epoch]
 		height := parameters.GetLastHeight(uint64(epoch))
@@ -34,7 +34,7 @@ func VerifyReceipt(genesis *protocol.Genesis, receipt *protocol.Receipt) error {
 		}
 		next.block = &handoff.CertifiedHeader
 		blocks = append(blocks, next)
-		next = epochBlock{set: set, seedSigningSet: next.set, seedAccumulator: handoff.Header.SeedAccumulator}
+		next = epochBlock{set: set, seedSigningSet: next.set, previous: &handoff.Header}
 	}
 	next.block = &receipt.Block
 	blocks = append(blocks, next)
@@ -58,10 +58,10 @@ func VerifyReceipt(genesis *protocol.Genesis, receipt *protocol.Receipt) error {
 
 // epochBlock is a block with what the previous epoch's handoff says about its epoch.
 type epochBlock struct {
-	block           *protocol.CertifiedHeader
-	set             *ValidatorSet
-	seedSigningSet  *ValidatorSet
-	seedAccumulator protocol.Hash
+	block          *protocol.CertifiedHeader
+	set            *ValidatorSet
+	seedSigningSet *ValidatorSet
+	previous       *protocol.Header // the last of the epoch before
 }
 
 // verify checks every rule of the block that does not need its parent.
@@ -70,7 +70,7 @@ func (b *epochBlock) verify(parameters *protocol.Parameters) error {
 	if err := checkSnapshotHash(b.set, header); err != nil {
 		return err
 	}
-	if err := VerifySeed(b.seedSigningSet, parameters.GetEpoch(header.Height), b.seedAccumulator, header.SeedSignature); err != nil {
+	if err := verifyEpochSeed(parameters, b.seedSigningSet, b.previous, header); err != nil {
 		return err
 	}
 	if _, _, err := VerifyProposer(parameters, b.set, header); err != nil {

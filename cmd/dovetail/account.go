@@ -39,12 +39,16 @@ func newAccountGetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			name := account.ID.String()
+			if account.IsClosed {
+				name += " (closed)"
+			}
 			height := strconv.FormatUint(account.Height, 10)
 			if account.StaleMillis > 0 {
 				height += fmt.Sprintf(" (NOT CURRENT: this block is %s old)", formatAge(account.StaleMillis))
 			}
 			return cli.Printf(command, account, "account       %s\nbalance       %s\ncredit limit  %s\nheight        %s",
-				account.ID, formatMoney(account.Balance, account.Currency), formatMoney(account.CreditLimit, account.Currency), height)
+				name, formatMoney(account.Balance, account.Currency), formatMoney(account.CreditLimit, account.Currency), height)
 		}),
 	}
 	connection.AddFlags(command)

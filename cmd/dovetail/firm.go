@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding"
 	"errors"
 	"fmt"
@@ -11,10 +12,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
-	"github.com/dovetail-clearing/dovetail/verify"
 )
 
 func newFirmCommand() *cobra.Command {
@@ -25,7 +24,7 @@ func newFirmCommand() *cobra.Command {
 		Example: `  dovetail firm list --devnet devnet
   dovetail firm open-accounts --devnet devnet --firm 1 --first 500 --count 10 --currency EUR`,
 	}
-	command.AddCommand(newFirmListCommand(), newOpenAccountsCommand(), newSetAddressCommand(), newRotateValidatorKeysCommand())
+	command.AddCommand(newFirmListCommand(), newOpenAccountsCommand(), newCloseAccountsCommand(), newSetAddressCommand(), newRotateValidatorKeysCommand())
 	command.AddCommand(newFirmKeyCommands()...)
 	return command
 }
@@ -70,7 +69,41 @@ func (f *operationFlags) sendOperation(command *cobra.Command, kind protocol.Ope
 	if !outcome.HasPosition() {
 		return err
 	}
-	return cmp.Or(cli.Printf(command, outcome, "Operation %s: %s at height %d, index %d", f.id, outcome.Result, outcome.Position.Height, outcome.Position.Index), err)
+	return cmp.Or(printOperationOutcome(command, &outcome), err)
+}
+
+func (f *operationFlags) sendActions(command *cobra.Command, actions ...protocol.Action) error {
+	return f.sendOperation(command, protocol.OperationAdministration, codec.Encode(&protocol.Administration{Actions: actions}))
+}
+
+func printOperationOutcome(command *cobra.Command, outcome *client.Outcome) error {
+	return cli.Printf(command, outcome, "Operation %s: %s at height %d, index %d", outcome.ID, outcome.Result, outcome.Position.Height, outcome.Position.Index)
+}
+
+// printEarlierOutcome answers a repeated command whose operation cannot be built again, because it has settled.
+func (f *operationFlags) printEarlierOutcome(command *cobra.Command) error {
+	record, err := queryLedger(command, &f.connection, func(ledger *client.Client, ctx context.Context) (*client.TransferRecord, error) {
+		return ledger.GetTransfer(ctx, protocol.TransferKey{Firm: protocol.FirmID(f.firm), ID: f.id})
+	})
+	if err != nil {
+		return fmt.Errorf("the change is in the registry already, but not by operation %s: %w", f.id, err)
+	}
+	if record.Status != client.StatusSettled || record.Transfer != nil {
+		return fmt.Errorf("the change is in the registry already, but %s is not a settled operation", f.id)
+	}
+	return printOperationOutcome(command, &client.Outcome{Firm: record.Firm, ID: record.ID, Status: record.Status, Result: record.Result, Position: record.Position})
+}
+
+// queryRules returns the rules of the next block.
+func queryRules(command *cobra.Command, connection *cli.Connection) (*protocol.Rules, error) {
+	versions, err := queryLedger(command, connection, (*client.Client).GetVersions)
+	if err != nil {
+		return nil, err
+	}
+	if err := versions.Active.CheckSupported(); err != nil {
+		return nil, err
+	}
+	return versions.Active.Rules(), nil
 }
 
 // newAdministrationCommand completes command with the flags and the submission of buildActions' result.
@@ -83,92 +116,13 @@ func newAdministrationCommand(command *cobra.Command, buildActions func(flags *o
 		if err != nil {
 			return err
 		}
-		return flags.sendOperation(command, protocol.OperationAdministration, codec.Encode(&protocol.Administration{Actions: actions}))
+		return flags.sendActions(command, actions...)
 	}
 	return command
 }
 
-func newOpenAccountsCommand() *cobra.Command {
-	action := protocol.Action{Type: protocol.ActionOpenAccounts}
-	var first uint64
-	command := newAdministrationCommand(&cobra.Command{
-		Use:     "open-accounts",
-		Short:   "Open consecutive accounts, with no balance and no credit",
-		Example: "  # Opens F1-500 to F1-509.\n  dovetail firm open-accounts --devnet devnet --firm 1 --first 500 --count 10 --currency EUR",
-	}, func(flags *operationFlags) ([]protocol.Action, error) {
-		if first > protocol.MaxAccountNumber {
-			return nil, fmt.Errorf("--first is %d, expected at most %d", first, uint64(protocol.MaxAccountNumber))
-		}
-		action.Account = protocol.NewAccountID(protocol.FirmID(flags.firm), first)
-		return []protocol.Action{action}, nil
-	})
-	command.Flags().Uint64Var(&first, "first", 0, "`number` of the first account inside the firm")
-	command.Flags().Uint32Var(&action.Count, "count", 1, "number of accounts")
-	addTextFlag(command, "currency", &action.Currency, "three-letter currency `code`")
-	cli.RequireFlags(command, "first", "currency")
-	return command
-}
-
-// publicKeyFlag accepts a public key, so that the private key can stay in an HSM, or a key file.
-type publicKeyFlag struct{ protocol.PublicKey }
-
-func (f *publicKeyFlag) UnmarshalText(text []byte) error {
-	if f.PublicKey.UnmarshalText(text) == nil {
-		return nil
-	}
-	key, err := keys.ReadSigner(string(text))
-	if err != nil {
-		return fmt.Errorf("expected 64 hexadecimal digits or a key file: %w", err)
-	}
-	f.PublicKey = keys.GetPublicKey(key)
-	return nil
-}
-
-func newFirmKeyCommands() []*cobra.Command {
-	type keyFlag struct {
-		name       string
-		actionType protocol.ActionType
-	}
-	newCommand := func(command *cobra.Command, keyFlags ...keyFlag) *cobra.Command {
-		var role protocol.KeyRole
-		values := make([]publicKeyFlag, len(keyFlags))
-		addTextFlag(command, "role", &role, "the key's `role`: payment, administration or access")
-		cli.RequireFlags(command, "role")
-		for index, flag := range keyFlags {
-			addTextFlag(command, flag.name, &values[index], "the "+flag.name+" `key`: a public key in hexadecimal, or a key file")
-			cli.RequireFlags(command, flag.name)
-		}
-		return newAdministrationCommand(command, func(*operationFlags) (actions []protocol.Action, _ error) {
-			for index, flag := range keyFlags {
-				actions = append(actions, protocol.Action{Type: flag.actionType, Key: protocol.FirmKey{Role: role, PublicKey: values[index].PublicKey}})
-			}
-			return actions, nil
-		})
-	}
-	addKey, revokeKey := keyFlag{"new", protocol.ActionAddKey}, keyFlag{"old", protocol.ActionRevokeKey}
-	return []*cobra.Command{
-		newCommand(&cobra.Command{
-			Use:     "add-key",
-			Short:   "Register one more payment, administration or access key",
-			Long:    "Register one more key. To rotate without downtime, add the new key, move the clients to it, and then\nrevoke the old key.",
-			Example: "  dovetail keys generate payment-2.pem\n  dovetail firm add-key --devnet devnet --firm 1 --role payment --new payment-2.pem",
-		}, addKey),
-		newCommand(&cobra.Command{
-			Use:     "revoke-key",
-			Short:   "Revoke a key",
-			Long:    "Revoke a key. Nothing that it signed takes a position after the revocation's, including transactions\nthat are already pending. A firm cannot revoke its last administration key.",
-			Example: "  dovetail firm revoke-key --devnet devnet --firm 1 --role payment --old devnet/firms/1/payment.pem",
-		}, revokeKey),
-		newCommand(&cobra.Command{
-			Use:     "rotate-key",
-			Short:   "Add a key and revoke another in one operation",
-			Example: "  dovetail firm rotate-key --devnet devnet --firm 1 --role payment \\\n      --old devnet/firms/1/payment.pem --new payment-2.pem",
-		}, addKey, revokeKey),
-	}
-}
-
-func addValidatorFlag(command *cobra.Command, action *protocol.Action) {
-	command.Flags().Uint16Var((*uint16)(&action.Validator), "validator", 0, "`ID` of one of the firm's validators")
+func addValidatorFlag(command *cobra.Command, validator *protocol.ValidatorID) {
+	command.Flags().Uint16Var((*uint16)(validator), "validator", 0, "`ID` of one of the firm's validators")
 	cli.RequireFlags(command, "validator")
 }
 
@@ -181,38 +135,9 @@ func newSetAddressCommand() *cobra.Command {
 	}, func(*operationFlags) ([]protocol.Action, error) {
 		return []protocol.Action{action}, protocol.CheckAddress(action.Address)
 	})
-	addValidatorFlag(command, &action)
+	addValidatorFlag(command, &action.Validator)
 	command.Flags().StringVar(&action.Address, "address", "", "UDP `host:port`")
 	cli.RequireFlags(command, "address")
-	return command
-}
-
-func newRotateValidatorKeysCommand() *cobra.Command {
-	action := protocol.Action{Type: protocol.ActionRotateValidatorKeys}
-	var registrationFile string
-	command := newAdministrationCommand(&cobra.Command{
-		Use:   "rotate-validator-keys",
-		Short: "Replace a validator's keys, without stopping it",
-		Long: `Replace a validator's keys from the second next epoch. First add the new key set to the validator's
-key directory: the running validator finds it there. Keep the old key file until the change is no
-longer pending in 'dovetail status'.`,
-		Example: `  dovetail keys validator --key-dir devnet/firms/1/validators/1 --network devnet --out registration.json
-  dovetail firm rotate-validator-keys --devnet devnet --firm 1 --validator 1 --registration registration.json`,
-	}, func(flags *operationFlags) ([]protocol.Action, error) {
-		genesis, err := flags.connection.ReadGenesis()
-		if err != nil {
-			return nil, err
-		}
-		registration, err := keys.ReadPublicFile(registrationFile, keys.ParseRegistration)
-		if err != nil {
-			return nil, err
-		}
-		action.Keys, action.Possession = registration.Keys, registration.Possession
-		return []protocol.Action{action}, verify.CheckRegistration(genesis.Parameters.NetworkName, &registration.Keys, registration.Possession)
-	})
-	addValidatorFlag(command, &action)
-	command.Flags().StringVar(&registrationFile, "registration", "", "registration `file`, from 'dovetail keys validator'")
-	cli.RequireFlags(command, "registration")
 	return command
 }
 

@@ -56,6 +56,7 @@ func newGenesisMemberCommand() *cobra.Command {
 	var firm firmDirectoryFlags
 	var member launch.Member
 	var validators, accounts []string
+	var currencies currencyFlags
 	var outputFile string
 	command := &cobra.Command{
 		Use:   "member",
@@ -79,7 +80,7 @@ func newGenesisMemberCommand() *cobra.Command {
 			if member.Validators, err = buildMemberValidators(firm.directory, member.NetworkName, validators); err != nil {
 				return err
 			}
-			if member.Accounts, err = parseMemberAccounts(accounts); err != nil {
+			if member.Accounts, err = parseMemberAccounts(accounts, &currencies); err != nil {
 				return err
 			}
 			signer, err := keys.ReadSigner(firm.getKeyPath(protocol.RoleAdministration))
@@ -97,6 +98,7 @@ func newGenesisMemberCommand() *cobra.Command {
 		},
 	}
 	firm.addFlags(command)
+	currencies.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&member.NetworkName, "network", "", "network `name`")
 	flags.StringVar(&member.Name, "name", "", "the firm's `name`")
@@ -135,7 +137,7 @@ func buildMemberValidators(firmDirectory, networkName string, flagValues []strin
 	return validators, nil
 }
 
-func parseMemberAccounts(flagValues []string) ([]launch.Accounts, error) {
+func parseMemberAccounts(flagValues []string, currencies *currencyFlags) ([]launch.Accounts, error) {
 	ranges := make([]launch.Accounts, len(flagValues))
 	for index, text := range flagValues {
 		fields := cli.NewFields(text)
@@ -144,7 +146,7 @@ func parseMemberAccounts(flagValues []string) ([]launch.Accounts, error) {
 		fields.Parse("currency", &ranges[index].Currency)
 		fields.ParseOptional("balance", &ranges[index].Balance)
 		fields.ParseOptional("credit_limit", &ranges[index].CreditLimit)
-		if err := fields.Finish(); err != nil {
+		if err := cmp.Or(fields.Finish(), currencies.checkCurrency(ranges[index].Currency)); err != nil {
 			return nil, fmt.Errorf("--accounts %q: %w", text, err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -149,10 +150,11 @@ func newSignProposalCommand() *cobra.Command {
 	var connection cli.Connection
 	var firm uint16
 	var expectedDigest protocol.Hash
-	var outputFile string
+	var firmDirectory, outputFile string
 	command := &cobra.Command{
 		Use:   "sign PROPOSAL_FILE",
 		Short: "Approve a proposal, offline",
+		Long:  "Approve a proposal, offline. A proposal that installs a beacon key is signed only if the firm's\ndirectory has its shares of that key.",
 		Example: `  dovetail governance sign proposal.json --genesis genesis.json --firm 3 \
       --key acme/administration.pem --out approval-3.json`,
 		Args: cobra.ExactArgs(1),
@@ -166,6 +168,12 @@ func newSignProposalCommand() *cobra.Command {
 			}
 			signer, err := connection.ReadSigner(protocol.FirmID(firm), protocol.RoleAdministration)
 			if err != nil {
+				return err
+			}
+			if firmDirectory == "" {
+				firmDirectory = filepath.Dir(connection.GetKeyPath(protocol.FirmID(firm), protocol.RoleAdministration))
+			}
+			if err := file.CheckBeaconShares(protocol.FirmID(firm), firmDirectory); err != nil {
 				return err
 			}
 			approval, err := file.Approve(protocol.FirmID(firm), signer)
@@ -182,6 +190,7 @@ func newSignProposalCommand() *cobra.Command {
 	flags.StringVar(&connection.GenesisFile, "genesis", "", "genesis `file`; a proposal for another network is refused")
 	flags.StringVar(&connection.DevnetDirectory, "devnet", "", "`directory` of a development network, which supplies the defaults of --genesis and --key")
 	connection.AddKeyFlag(command, protocol.RoleAdministration)
+	flags.StringVar(&firmDirectory, "firm-dir", "", "the firm's private `directory`, with its beacon shares (default: that of --key)")
 	flags.Uint16Var(&firm, "firm", 0, "the approving firm's `ID`")
 	addTextFlag(command, "digest", &expectedDigest, "sign only if the proposal has this `digest`, from 'dovetail governance inspect'")
 	flags.StringVar(&outputFile, "out", "", "approval `file` to create")

@@ -93,6 +93,9 @@ func addAction(draft *governance.Draft, text string) error {
 		if err != nil {
 			return err
 		}
+		if owner := governance.FindReplacedValidator(&draft.Registry, registration); owner != nil {
+			return fmt.Errorf("%s is for the key directory of validator %d; a new validator needs its own", path, owner.ID)
+		}
 		action.Keys, action.Possession = registration.Keys, registration.Possession
 	case protocol.ActionSetBeaconKey:
 		if action.Beacon, err = keys.ReadPublicFile(path, governance.ParseBeaconKey); err != nil {

@@ -88,22 +88,30 @@ func createSigner(path string) (ed25519.PrivateKey, error) {
 	return key, keys.WriteSigner(path, key)
 }
 
-func createValidator(keyDirectory string) (*keys.Validator, error) {
-	validator, err := keys.GenerateValidator(rand.Reader)
-	if err != nil {
+// listSigningKeys returns those of the key sets in keyDirectory, which need not exist.
+func listSigningKeys(keyDirectory string) (signingKeys []protocol.PublicKey, _ error) {
+	directory, err := keys.LoadDirectory(keyDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
-	_, err = keys.WriteValidator(keyDirectory, validator)
-	return validator, err
+	for _, validator := range directory.Validators {
+		signingKeys = append(signingKeys, keys.GetPublicKey(validator.Signing))
+	}
+	return signingKeys, nil
 }
 
 // ensureValidator creates a key set in keyDirectory unless it has one.
 func ensureValidator(keyDirectory string) (isCreated bool, err error) {
-	directory, err := keys.LoadDirectory(keyDirectory)
-	if err == nil && len(directory.Validators) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if signingKeys, err := listSigningKeys(keyDirectory); err != nil || len(signingKeys) > 0 {
 		return false, err
 	}
-	_, err = createValidator(keyDirectory)
+	validator, err := keys.GenerateValidator(rand.Reader)
+	if err != nil {
+		return false, err
+	}
+	_, err = keys.WriteValidator(keyDirectory, validator)
 	return true, err
 }
 
@@ -172,24 +180,35 @@ func newKeysGenerateCommand() *cobra.Command {
 
 func newKeysValidatorCommand() *cobra.Command {
 	var keyDirectory, networkName, outputFile string
+	var lostKey protocol.PublicKey
 	command := &cobra.Command{
 		Use:   "validator",
 		Short: "Add a key set to a validator's key directory, and write its registration file",
 		Long: `Add a key set to a validator's key directory, next to any that it has. The registration file holds
 the public keys and their proof of possession. 'dovetail governance propose' needs it for a new
-validator, and 'dovetail firm rotate-validator-keys' for a rotation.`,
+validator, and 'dovetail firm rotate-validator-keys' for a rotation. It names each key set in the
+directory, and can rotate only the validator that has one of those.`,
 		Example: "  dovetail keys validator --key-dir acme/validators/3 --network clearing --out registration.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if _, err := os.Lstat(outputFile); err == nil {
 				return fmt.Errorf("refusing to overwrite %s: %w", outputFile, fs.ErrExist)
 			}
-			validator, err := createValidator(keyDirectory)
+			replaced, err := listSigningKeys(keyDirectory)
 			if err != nil {
 				return err
 			}
-			registration := validator.BuildRegistration(networkName)
-			if err := keys.WriteRegistration(outputFile, registration); err != nil {
+			if command.Flags().Changed("replaces") {
+				replaced = append(replaced, lostKey)
+			}
+			validator, registration, err := keys.GenerateRegistration(rand.Reader, networkName, replaced...)
+			if err != nil {
+				return err
+			}
+			if _, err := keys.WriteValidator(keyDirectory, validator); err != nil {
+				return err
+			}
+			if err := keys.EnsureJSON(outputFile, registration, keys.PublicMode); err != nil {
 				return err
 			}
 			return cli.Printf(command, registration, "Added a key set with signing key %s to %s\nWrote %s", registration.Keys.Signing, keyDirectory, outputFile)
@@ -198,6 +217,7 @@ validator, and 'dovetail firm rotate-validator-keys' for a rotation.`,
 	command.Flags().StringVar(&keyDirectory, "key-dir", "", "the validator's key `directory`")
 	command.Flags().StringVar(&networkName, "network", "", "network `name`, as in the genesis file")
 	command.Flags().StringVar(&outputFile, "out", "", "registration `file` to create")
+	addTextFlag(command, "replaces", &lostKey, "registered signing `key` of the validator, if the directory lacks its current key set")
 	cli.RequireFlags(command, "key-dir", "network", "out")
 	return command
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/node"
+	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
@@ -20,7 +22,7 @@ func newNodeCommand() *cobra.Command {
 		Short:   "Initialize, run and recover a validator",
 		Example: "  dovetail node init --config node.json --launch-date 2027-03-01\n  dovetail node run --config node.json",
 	}
-	command.AddCommand(newNodeInitCommand(), newNodeRunCommand(), newNodeRecoverCommand())
+	command.AddCommand(newNodeInitCommand(), newNodeRunCommand(), newNodeRecoverCommand(), newNodeAbandonBeaconKeyCommand())
 	return command
 }
 
@@ -111,5 +113,32 @@ the ledger can then fork. Follow "A halted ledger" in docs/operations.md first.`
 		}
 		return cli.Printf(command, map[string]any{"height": height, "data_directory": config.DataDirectory},
 			"Authorized recovery of %s at height %d. Start the validator again.", config.DataDirectory, height)
+	})
+}
+
+func newNodeAbandonBeaconKeyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "abandon-beacon-key",
+		Short: "Use fallback seeds instead of a beacon key whose shares are lost",
+		Long: `Use fallback seeds instead of a beacon key whose shares are lost. The validator may be running.
+
+From then on it signs no share with that key, and votes only for blocks with the fallback seed. The ledger
+resumes once validators with over two thirds of stake have done so. Fallback seeds are predictable, so
+replace the key at once. Follow "A lost beacon key" in docs/consortium.md first.`,
+		Example: "  dovetail node abandon-beacon-key --config /etc/dovetail/node.json --beacon-key HASH",
+	}
+	var beaconHash protocol.Hash
+	addTextFlag(command, "beacon-key", &beaconHash, "the key's `hash`, from 'dovetail status'")
+	cli.RequireFlags(command, "beacon-key")
+	return attachNodeConfig(command, func(config node.Config) error {
+		// Creating the record would otherwise create a mistyped directory.
+		if _, err := keys.LoadDirectory(config.KeyDirectory); err != nil {
+			return fmt.Errorf("key_directory: %w", err)
+		}
+		path, err := keys.AbandonBeaconKey(config.KeyDirectory, beaconHash)
+		if err != nil {
+			return err
+		}
+		return cli.Printf(command, map[string]any{"path": path}, "Wrote %s. 'dovetail status' shows whether the validator uses the fallback seed.", path)
 	})
 }

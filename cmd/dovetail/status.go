@@ -135,6 +135,9 @@ func writeDiagnosis(output io.Writer, node *client.Diagnosis) {
 	if node.Beacon.HasNextSeed {
 		nextSeed = "the next seed is known"
 	}
+	if node.Beacon.IsAbandoned {
+		nextSeed += "; this validator has ABANDONED the key"
+	}
 	fmt.Fprintf(output, "beacon       %d of %d shares reachable, threshold %d; %s\n", node.Beacon.ReachableShares, node.Beacon.TotalShares, node.Beacon.Threshold, nextSeed)
 	fmt.Fprintf(output, "transfers    %d pending", node.PendingTransfers)
 	if node.PendingTransfers > 0 {

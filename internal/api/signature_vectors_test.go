@@ -24,7 +24,8 @@ type ingressVector struct {
 // registerPaymentKey gives firm 0 the payment key that chaintest derives from label.
 func (f *fixture) registerPaymentKey(label string) {
 	key := protocol.FirmKey{Role: protocol.RolePayment, PublicKey: keys.GetPublicKey(chaintest.DeriveKey(label))}
-	payload := codec.Encode(&protocol.Administration{Actions: []protocol.Action{{Type: protocol.ActionAddKey, Key: key}}})
+	proof := require.Value(protocol.SignDigest(chaintest.DeriveKey(label), f.network.DigestKeyPossession(0, key)))
+	payload := codec.Encode(&protocol.Administration{Actions: []protocol.Action{{Type: protocol.ActionAddProvenKey, Key: key, KeyProof: proof}}})
 	operation := &protocol.Operation{ID: f.newID(), Kind: protocol.OperationAdministration, Payload: payload}
 	f.commitBlock(f.signUnchecked(&protocol.Transaction{Expiry: farExpiry, Operation: operation}, f.secrets.Firms[0].Administration))
 }

@@ -316,9 +316,9 @@ func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger
 		if !b.mayAccess(side.account.Firm()) {
 			continue
 		}
-		accounts := registry.FindAccountRange(side.account)
+		accounts := registry.FindOpenAccountRange(side.account)
 		if accounts == nil {
-			return newProblem(side.unknownCode, "account %s does not exist", side.account)
+			return newProblem(side.unknownCode, "account %s does not exist, or is closed", side.account)
 		}
 		if accounts.Currency != transfer.Currency {
 			return newProblem(client.CodeCurrencyMismatch, "account %s holds %s, but the transfer is in %s", side.account, accounts.Currency, transfer.Currency)

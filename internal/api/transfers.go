@@ -126,6 +126,6 @@ func (s *Server) getAccount(c *call) error {
 	}
 	return c.writeJSON(http.StatusOK, client.Account{
 		ID: id, Currency: account.Currency, Balance: account.Balance, CreditLimit: account.CreditLimit, Height: head.Header.Height,
-		StaleMillis: c.staleMillis,
+		IsClosed: account.IsClosed, StaleMillis: c.staleMillis,
 	})
 }

@@ -17,6 +17,17 @@ func setVersion(version protocol.Version) func(*Draft) {
 	return func(d *Draft) { d.Header.Version = version }
 }
 
+func setPeriods(committeePeriod, commitPeriod uint32) func(*Draft, *verify.Record) {
+	return func(d *Draft, r *verify.Record) {
+		r.Certificate.Committee, r.Certificate.CommitPeriod = buildQuorum(committeePeriod, 0, d.CollectVotes(committeePeriod, 0)), commitPeriod
+		r.Certificate.Commit = d.Registry.SignAggregate(d.ledger.Network.DigestCommit(d.Header.Height, commitPeriod, d.Hash()), 1, 2, 3, 4)
+	}
+}
+
+func setFallbackSeed(epoch uint64) func(*Draft) {
+	return func(d *Draft) { d.SetSeed(d.ledger.Network.DeriveFallbackSeed(epoch, d.parent.SeedSignature)) }
+}
+
 // upgradeCases replace a block of NewUpgradedLedger. Those at heights from 17 test the rules of version 2.
 var upgradeCases = []blockCase{
 	{name: "version_2_at_height_1", height: 1, alterDraft: setVersion(protocol.Version2)},
@@ -27,6 +38,14 @@ var upgradeCases = []blockCase{
 	{name: "version_removed_from_certified_header", height: 17, cause: verify.ErrInvalidVote, alterRecord: func(_ *Draft, r *verify.Record) {
 		r.Header.Version = protocol.Version1
 	}},
+	{name: "committee_after_commit_in_version_1", height: 15, alterRecord: setPeriods(1, 0)},
+	{name: "committee_after_commit", height: 18, cause: verify.ErrInvalidPeriod, alterRecord: setPeriods(1, 0)},
+	{name: "committee_in_commit_period", height: 18, alterRecord: setPeriods(2, 2)},
+	{name: "committee_before_commit", height: 18, alterRecord: setPeriods(1, 2)},
+	{name: "fallback_seed_in_version_1", height: 13, cause: verify.ErrInvalidSeed, alterDraft: setFallbackSeed(3)},
+	{name: "fallback_seed", height: 17, alterDraft: setFallbackSeed(4)},
+	{name: "fallback_seed_of_other_epoch", height: 17, cause: verify.ErrInvalidSeed, alterDraft: setFallbackSeed(5)},
+	{name: "fallback_seed_inside_epoch", height: 18, cause: verify.ErrInvalidSeed, alterDraft: setFallbackSeed(4)},
 }
 
 // BuildUpgradeChainCases returns chains that differ from upgraded, the result of NewUpgradedLedger.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"flag"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
 
+	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -120,6 +122,25 @@ func buildVectors(sample *Ledger) []section {
 	}
 }
 
+func buildUpgradeActionVectors(upgraded *Ledger) []object {
+	secret, networkName := DeriveKey("second payment key"), upgraded.Genesis.Parameters.NetworkName
+	key := protocol.FirmKey{Role: protocol.RolePayment, PublicKey: GetPublicKey(secret)}
+	keyDigest := upgraded.Network.DigestKeyPossession(1, key)
+	addition := &protocol.Action{Type: protocol.ActionAddProvenKey, Key: key, KeyProof: require.Value(protocol.SignDigest(secret, keyDigest))}
+	replaced := upgraded.Genesis.Snapshot.Validators[1].Keys.Signing
+	_, file, err := keys.GenerateRegistration(rand.NewChaCha8([32]byte{}), networkName, replaced)
+	if err != nil {
+		panic(err)
+	}
+	replacement := &protocol.Action{Type: protocol.ActionReplaceValidatorKeys, Validator: 1, Keys: file.Keys, Rotation: file.FindRotation(replaced)}
+	closure := &protocol.Action{Type: protocol.ActionCloseAccounts, Account: protocol.NewAccountID(1, 100), Count: 20}
+	return []object{
+		{"firm": 1, "action": addition, "encoded": encodeHex(addition), "digest": keyDigest},
+		{"firm": 1, "action": replacement, "encoded": encodeHex(replacement), "digest": file.Keys.DigestRotation(networkName, replaced)},
+		{"firm": 1, "action": closure, "encoded": encodeHex(closure)},
+	}
+}
+
 func buildUpgradeVectors(upgraded *Ledger) []section {
 	state, upgrade := *upgraded.Genesis.State, protocol.Upgrade{Version: protocol.Version2, Release: "v2.0.0"}
 	state.ProtocolVersion = protocol.Version2
@@ -127,6 +148,7 @@ func buildUpgradeVectors(upgraded *Ledger) []section {
 		{"upgrade", object{
 			"version": upgrade.Version, "release": upgrade.Release, "description": upgrade.Describe(upgraded.Network), "state_hash": state.Hash(),
 		}},
+		{"upgrade_actions", buildUpgradeActionVectors(upgraded)},
 		{"upgrade_chain", upgraded.Records[14:]},
 		{"upgrade_chain_digests", buildChainDigests(upgraded, 17, 22)},
 		{"upgrade_chain_cases", BuildUpgradeChainCases(upgraded)},

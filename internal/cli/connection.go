@@ -88,14 +88,19 @@ func (c *Connection) ReadGenesis() (*protocol.Genesis, error) {
 	return nil, errors.New("--genesis or --devnet is required")
 }
 
-// ReadSigner reads the key of --key, or else firm's key for role in --devnet.
+// GetKeyPath returns the value of --key, or else the path of firm's key for role in --devnet, or else "".
+func (c *Connection) GetKeyPath(firm protocol.FirmID, role protocol.KeyRole) string {
+	if c.KeyFile != "" || c.DevnetDirectory == "" {
+		return c.KeyFile
+	}
+	return keys.GetSignerPath(devnet.GetFirmDirectory(c.DevnetDirectory, firm), role)
+}
+
+// ReadSigner reads the key at GetKeyPath.
 func (c *Connection) ReadSigner(firm protocol.FirmID, role protocol.KeyRole) (crypto.Signer, error) {
-	path := c.KeyFile
+	path := c.GetKeyPath(firm, role)
 	if path == "" {
-		if c.DevnetDirectory == "" {
-			return nil, fmt.Errorf("--key is required: the file with firm %d's %s key", firm, role)
-		}
-		path = keys.GetSignerPath(devnet.GetFirmDirectory(c.DevnetDirectory, firm), role)
+		return nil, fmt.Errorf("--key is required: the file with firm %d's %s key", firm, role)
 	}
 	return keys.ReadSigner(path)
 }

@@ -236,7 +236,7 @@ func (c *Core) handleCommitteeQuorum(from protocol.ValidatorID, m *CommitteeQuor
 		return
 	}
 	p := r.period
-	completesCertificate := r.decision != nil && r.decision.Block == m.Block && r.ensureBlock(m.Block).committee == nil
+	completesCertificate := r.decision != nil && r.decision.Block == m.Block && r.ensureBlock(m.Block).committee == nil && !r.isAfterDecision(m)
 	isNew := m.Quorum.Period == p.Period && c.findQuorum(r) == nil &&
 		!slices.ContainsFunc(p.quorums, func(known *CommitteeQuorum) bool { return known.Block == m.Block && known.Quorum.Step <= m.Quorum.Step })
 	if !completesCertificate && !isNew {

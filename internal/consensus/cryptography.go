@@ -28,6 +28,8 @@ type Cryptography interface {
 	GetTotalStake() uint64
 	// GetSelf returns the member whose secret keys are held, or nil for an observer.
 	GetSelf() *protocol.Validator
+	// IsBeaconKeyAbandoned reports whether the operator has declared the shares of the snapshot's beacon key lost.
+	IsBeaconKeyAbandoned() bool
 
 	DrawSeats(draw sortition.Draw) (protocol.VRFProof, Seats)
 	// VerifySeats returns no seats if proof is invalid.

@@ -238,7 +238,8 @@ func (f *fixture) buildProposalFrom(firstID int, timestamp protocol.Time) *conse
 		if proof, seats := f.drawSeats(id, sortition.RoleProposer, 0); seats.Count > 0 {
 			header := protocol.Header{
 				Height: position.Round, Period: position.Period, Parent: f.config.Head.Header.Hash(network), Timestamp: timestamp,
-				Proposer: protocol.ValidatorID(id), ProposerProof: proof, ManifestHash: protocol.Manifest(nil).Hash(network),
+				SeedSignature: f.config.Head.Header.SeedSignature,
+				Proposer:      protocol.ValidatorID(id), ProposerProof: proof, ManifestHash: protocol.Manifest(nil).Hash(network),
 			}
 			priority := consensus.Priority{Position: position, Parent: header.Parent, Block: header.Hash(network), Proposer: header.Proposer, Proof: proof}
 			priority.Signature = f.keys[id].Sign(priority.Digest(network))

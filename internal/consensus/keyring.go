@@ -57,6 +57,11 @@ func (k *Keyring) GetTotalStake() uint64 { return k.set.TotalStake() }
 // GetSelf implements Cryptography.
 func (k *Keyring) GetSelf() *protocol.Validator { return k.self }
 
+// IsBeaconKeyAbandoned implements Cryptography.
+func (k *Keyring) IsBeaconKeyAbandoned() bool {
+	return k.directory.IsBeaconKeyAbandoned(&k.set.Snapshot().Beacon)
+}
+
 // DrawSeats implements Cryptography.
 func (k *Keyring) DrawSeats(draw sortition.Draw) (protocol.VRFProof, Seats) {
 	proof, result := sortition.Prove(k.set.Network(), k.secrets.VRF, k.self.ID, draw)

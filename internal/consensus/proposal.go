@@ -283,7 +283,7 @@ func (r *round) isJustified(block *blockState) bool {
 // isBlockRejected reports whether this validator must not vote for block. The clock rule and the
 // exclusion of equivocators do not apply to a block that has a PrepareQuorum.
 func (c *Core) isBlockRejected(r *round, block *blockState) bool {
-	if block.validity == validityInvalid {
+	if block.validity == validityInvalid || r.hasOtherSeed(block) {
 		return true
 	}
 	if block.body == nil || block.prepared != nil {

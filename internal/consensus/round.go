@@ -234,6 +234,11 @@ func (c *Core) advanceOverlap() {
 	c.advanceSelection(c.next)
 }
 
+// isAfterDecision reports whether the period of committee is too late for a certificate with r.decision.
+func (r *round) isAfterDecision(committee *CommitteeQuorum) bool {
+	return r.epoch.rules.BoundsCommitteePeriod && committee.Quorum.Period > r.decision.Period
+}
+
 // advanceDecision obtains the decided block and a committee quorum for it, and has it applied.
 func (c *Core) advanceDecision() {
 	r := c.current
@@ -244,6 +249,13 @@ func (c *Core) advanceDecision() {
 	if block.body != nil && block.committee != nil && block.committee.Quorum.Period < block.body.Header.Period {
 		// Only a committee of faulty seats can vote before the proposal's period, and verifiers reject that.
 		block.committee = nil
+	}
+	if block.committee != nil && r.isAfterDecision(block.committee) {
+		// The validators that prepared the block in the decision's period retain an earlier quorum.
+		block.committee = nil
+	}
+	if r.hasOtherSeed(block) {
+		return // Catch-up obtains the certificate.
 	}
 	if block.body == nil || block.committee == nil {
 		c.pullBlock(r, block, 0, block.committee == nil)

@@ -18,6 +18,9 @@ type seedState struct {
 	hasSent    bool
 	sendAt     time.Duration
 	route      collectorRoute
+	// fallback is nil if the epoch's version has no fallback seed.
+	fallback     *protocol.BLSSignature
+	usesFallback bool
 }
 
 // openSeedCollector starts on the next seed once the head has fixed its message. Releasing a share any
@@ -40,8 +43,10 @@ func (c *Core) openSeedCollector() {
 		epoch:     epoch,
 		signers:   signers,
 		// The delay lets the collectors apply the same block first.
-		sendAt: c.now.Monotonic + c.timing.getMessageDelay()/2,
+		sendAt:   c.now.Monotonic + c.timing.getMessageDelay()/2,
+		fallback: c.deriveFallbackSeed(epoch),
 	}
+	c.seed.updateAbandonment()
 }
 
 // findSeed returns the seed signature of epoch, or nil.
@@ -49,10 +54,13 @@ func (c *Core) findSeed(epoch uint64) *protocol.BLSSignature {
 	if header := &c.head.Header; header.Height > 0 && c.parameters.GetEpoch(header.Height) == epoch {
 		return &header.SeedSignature
 	}
-	if c.seed.collector != nil && c.seed.epoch == epoch {
-		return c.seed.collector.GetSeed()
+	if c.seed.collector == nil || c.seed.epoch != epoch {
+		return nil
 	}
-	return nil
+	if c.seed.usesFallback {
+		return c.seed.fallback
+	}
+	return c.seed.collector.GetSeed()
 }
 
 // loadSeed reports whether the seed of r is known.
@@ -79,6 +87,10 @@ func (c *Core) advanceSeed() {
 		return
 	}
 	c.setTimer(&s.sendAt, c.timing.getResendInterval())
+	if s.updateAbandonment(); s.usesFallback {
+		c.repeatAdvance()
+		return
+	}
 	if len(s.signatures) == 0 && s.signers.self != nil {
 		s.signatures = s.collector.SignShares()
 	}
@@ -106,7 +118,13 @@ func (c *Core) handleSeedShares(from protocol.ValidatorID, m *SeedShares) {
 }
 
 func (c *Core) acceptSeed(from protocol.ValidatorID, m *Seed) {
-	if s := &c.seed; s.collector != nil && m.Epoch == s.epoch && !s.collector.AddSeed(m.Signature) {
+	s := &c.seed
+	if s.collector == nil || m.Epoch != s.epoch {
+		return
+	}
+	// A peer that has abandoned the beacon key is not at fault, and is not followed.
+	isFallback := s.fallback != nil && m.Signature == *s.fallback
+	if !isFallback && !s.collector.AddSeed(m.Signature) {
 		c.recordFailure(from)
 	}
 }

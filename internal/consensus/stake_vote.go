@@ -56,12 +56,13 @@ func (c *Core) advancePrepare(r *round) {
 		return
 	}
 	if !slices.Contains(r.retained, block) {
+		block.committee = quorum
 		r.retained = append(r.retained, block)
 	}
 	if len(r.retained) > maxRetainedBlocks {
 		r.retained = r.retained[1:]
 	}
-	block.committee, r.period.prepare.block = quorum, block.hash
+	r.period.prepare.block = block.hash
 	c.castVote(&r.period.prepare)
 	c.extendPeriod(r.period)
 }

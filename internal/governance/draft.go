@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/launch"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -30,6 +31,16 @@ func NewDraft(networkName string, registry *client.Registry) *Draft {
 func FindFirm(registry *client.Registry, id protocol.FirmID) *client.RegistryFirm {
 	if index := slices.IndexFunc(registry.Firms, func(firm client.RegistryFirm) bool { return firm.ID == id }); index >= 0 {
 		return &registry.Firms[index]
+	}
+	return nil
+}
+
+// FindReplacedValidator returns the registered validator whose keys registration replaces, or nil.
+func FindReplacedValidator(registry *client.Registry, registration *keys.RegistrationFile) *client.RegistryValidator {
+	for index := range registry.Validators {
+		if registration.FindRotation(registry.Validators[index].Keys.Signing) != nil {
+			return &registry.Validators[index]
+		}
 	}
 	return nil
 }

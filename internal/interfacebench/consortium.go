@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -82,7 +80,8 @@ var administrationSteps = []step{
 	{timedFirms, "firm list {network}", "{name}"},
 	{timedFirms, "firm open-accounts {network} {signer} --first 20000 --count 10000 --currency EUR", "height"},
 	{timedFirms, "firm add-key {network} {signer} --role payment --new {firm}/second.pem", "height"},
-	{timedFirms, "firm rotate-key {network} {signer} --role payment --old {firm}/payment.pem --new {new_key}", "height"},
+	{timedFirms, "keys generate {firm}/third.pem", "public key"},
+	{timedFirms, "firm rotate-key {network} {signer} --role payment --old {firm}/payment.pem --new {firm}/third.pem", "height"},
 	{timedFirms, "firm revoke-key {network} {signer} --role payment --old {firm}/second.pem", "height"},
 	{timedFirms, "firm set-address {network} {signer} --validator {validator} --address {address}", "height"},
 	{timedFirms, "governance beacon plan {network} --out {firm}/plan.json", "plan.json"},
@@ -206,10 +205,9 @@ func (c *consortium) buildPlaceholders(firm int) *strings.Replacer {
 	for index, address := range addresses {
 		fmt.Fprintf(&validators, " --validator address=%s+stake=%d", address, stakes[index])
 	}
-	newKey, _, _ := ed25519.GenerateKey(nil) // the system's random source never fails
 	return newPlaceholders(map[string]any{
 		"firm": firm, "name": fmt.Sprintf("Firm%03d", firm), "date": time.Now().Format(time.DateOnly), "id": deriveTransfer(firm).ID,
-		"new_key": hex.EncodeToString(newKey), "validator": first, "address": addresses[0], "validator_count": end - first, "validators": validators.String(),
+		"validator": first, "address": addresses[0], "validator_count": end - first, "validators": validators.String(),
 		"launch":  fmt.Sprintf("--members 0/members.json --exchange launch --firm-dir %d", firm),
 		"beacon":  fmt.Sprintf("--plan 0/plan.json --exchange beacon --firm-dir %d", firm),
 		"network": "--genesis 0/genesis.json --node " + c.getURL(0),

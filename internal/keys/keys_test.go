@@ -124,7 +124,8 @@ func TestDamagedSecretIsDetected(t *testing.T) {
 func FuzzParseKeyFile(f *testing.F) {
 	files := writeTestFiles(f, f.TempDir(), 1)
 	registrationPath := filepath.Join(files.directory, "registration.json")
-	require.NoError(f, WriteRegistration(registrationPath, files.validator.BuildRegistration("test")))
+	_, registration, err := GenerateRegistration(rand.NewChaCha8([32]byte{}), "test", files.validator.Public().Signing)
+	require.NoError(f, errors.Join(err, EnsureJSON(registrationPath, registration, PublicMode)))
 	for _, path := range []string{files.validatorPath, files.sharesPath, files.signerPath, registrationPath} {
 		data, err := os.ReadFile(path)
 		require.NoError(f, err)

@@ -73,18 +73,6 @@ func (v *Validator) Public() protocol.ValidatorKeys {
 	}
 }
 
-// Registration is the public data that registers a key set.
-type Registration struct {
-	Keys       protocol.ValidatorKeys `json:"keys"`
-	Possession protocol.BLSSignature  `json:"possession_proof"`
-}
-
-// BuildRegistration returns the public keys and their proof of possession for networkName.
-func (v *Validator) BuildRegistration(networkName string) Registration {
-	public := v.Public()
-	return Registration{Keys: public, Possession: v.BLS.ProvePossession(public.DigestPossession(networkName))}
-}
-
 // WriteValidator adds validator to the key directory, and returns the path of its file.
 func WriteValidator(directory string, validator *Validator) (string, error) {
 	file := validatorFile{
@@ -118,21 +106,4 @@ func parseValidator(data []byte) (*Validator, protocol.ValidatorKeys, error) {
 		return nil, file.Public, fmt.Errorf("the secrets do not match the public keys with signing key %s", file.Public.Signing)
 	}
 	return validator, file.Public, nil
-}
-
-type registrationFile struct {
-	FormatVersion uint8 `json:"format_version"`
-	Registration
-}
-
-// WriteRegistration creates a registration file, which holds no secret.
-func WriteRegistration(path string, registration Registration) error {
-	return EnsureJSON(path, registrationFile{formatVersion, registration}, PublicMode)
-}
-
-// ParseRegistration decodes a registration file. It does not check the keys or the proof.
-func ParseRegistration(data []byte) (Registration, error) {
-	var file registrationFile
-	err := DecodeJSON("validator registration", data, &file)
-	return file.Registration, err
 }

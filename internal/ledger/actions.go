@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -26,6 +27,7 @@ type draft struct {
 	registry    *Registry
 	rules       *protocol.Rules
 	epoch       uint64 // of the block
+	network     protocol.Network
 	networkName string
 	signer      protocol.FirmID
 	readBalance func(protocol.AccountID, *protocol.AccountRange) protocol.Amount
@@ -35,8 +37,8 @@ type draft struct {
 	adjustments  []adjustment
 	balances     map[protocol.AccountID]protocol.Amount
 
-	ownsValidators, ownsCreditLimits, ownsAccounts bool
-	changesSnapshot                                bool
+	ownsValidators, ownsCreditLimits, ownsAccounts, ownsClosedAccounts bool
+	changesSnapshot                                                    bool
 }
 
 func newDraft(x *executor, signer protocol.FirmID) *draft {
@@ -44,30 +46,33 @@ func newDraft(x *executor, signer protocol.FirmID) *draft {
 	registry.Firms = slices.Clone(registry.Firms)
 	return &draft{
 		registry: &registry, rules: x.rules, epoch: x.ledger.genesis.Parameters.GetEpoch(x.Height),
-		networkName: x.ledger.genesis.Parameters.NetworkName, signer: signer,
+		network: x.ledger.network, networkName: x.ledger.genesis.Parameters.NetworkName, signer: signer,
 		readBalance: x.readBalance, isKeyRetired: x.isKeyRetired,
 		balances: make(map[protocol.AccountID]protocol.Amount),
 	}
 }
 
 var actionFunctions = map[protocol.ActionType]func(*draft, *protocol.Action) protocol.Result{
-	protocol.ActionOpenAccounts:        (*draft).openAccounts,
-	protocol.ActionAddKey:              func(d *draft, a *protocol.Action) protocol.Result { return d.addFirmKey(d.signer, a.Key) },
-	protocol.ActionRevokeKey:           (*draft).revokeKey,
-	protocol.ActionSetAddress:          (*draft).setAddress,
-	protocol.ActionRotateValidatorKeys: (*draft).rotateValidatorKeys,
-	protocol.ActionAdmitFirm:           (*draft).admitFirm,
-	protocol.ActionRemoveFirm:          (*draft).removeFirm,
-	protocol.ActionAddValidator:        (*draft).addValidator,
-	protocol.ActionRemoveValidator:     (*draft).removeValidator,
-	protocol.ActionSetStake:            (*draft).setStake,
-	protocol.ActionSetBeaconKey:        (*draft).setBeaconKey,
-	protocol.ActionFund:                (*draft).adjustBalance,
-	protocol.ActionDefund:              (*draft).adjustBalance,
-	protocol.ActionSetCreditLimit:      (*draft).setCreditLimit,
-	protocol.ActionSuspendFirm:         (*draft).setSuspension,
-	protocol.ActionResumeFirm:          (*draft).setSuspension,
-	protocol.ActionSetBlockLimits:      (*draft).setBlockLimits,
+	protocol.ActionOpenAccounts:         (*draft).openAccounts,
+	protocol.ActionAddKey:               (*draft).addUnprovenKey,
+	protocol.ActionRevokeKey:            (*draft).revokeKey,
+	protocol.ActionSetAddress:           (*draft).setAddress,
+	protocol.ActionRotateValidatorKeys:  (*draft).rotateValidatorKeys,
+	protocol.ActionAdmitFirm:            (*draft).admitFirm,
+	protocol.ActionRemoveFirm:           (*draft).removeFirm,
+	protocol.ActionAddValidator:         (*draft).addValidator,
+	protocol.ActionRemoveValidator:      (*draft).removeValidator,
+	protocol.ActionSetStake:             (*draft).setStake,
+	protocol.ActionSetBeaconKey:         (*draft).setBeaconKey,
+	protocol.ActionFund:                 (*draft).adjustBalance,
+	protocol.ActionDefund:               (*draft).adjustBalance,
+	protocol.ActionSetCreditLimit:       (*draft).setCreditLimit,
+	protocol.ActionSuspendFirm:          (*draft).setSuspension,
+	protocol.ActionResumeFirm:           (*draft).setSuspension,
+	protocol.ActionSetBlockLimits:       (*draft).setBlockLimits,
+	protocol.ActionAddProvenKey:         (*draft).addProvenKey,
+	protocol.ActionReplaceValidatorKeys: (*draft).rotateValidatorKeys,
+	protocol.ActionCloseAccounts:        (*draft).closeAccounts,
 }
 
 // applyActions returns the result of the first action that fails. The rules on the whole registry apply
@@ -116,11 +121,22 @@ func (d *draft) getMember(id protocol.FirmID) *Firm {
 	return nil
 }
 
-func (d *draft) openAccounts(action *protocol.Action) protocol.Result {
+// checkOwnRange checks that the action's accounts are at least one, and all the signer's.
+func (d *draft) checkOwnRange(action *protocol.Action) protocol.Result {
 	if action.Account.Firm() != d.signer {
 		return protocol.ResultActionNotPermitted
 	}
-	if action.Count == 0 || action.Account.Number()+uint64(action.Count)-1 > protocol.MaxAccountNumber || !action.Currency.IsValid() {
+	if action.Count == 0 || action.Account.Number()+uint64(action.Count)-1 > protocol.MaxAccountNumber {
+		return protocol.ResultInvalidAction
+	}
+	return protocol.ResultSettled
+}
+
+func (d *draft) openAccounts(action *protocol.Action) protocol.Result {
+	if result := d.checkOwnRange(action); result != protocol.ResultSettled {
+		return result
+	}
+	if !action.Currency.IsValid() {
 		return protocol.ResultInvalidAction
 	}
 	firm := &d.registry.Firms[d.signer]
@@ -163,6 +179,20 @@ func (d *draft) isKeyUsed(key []byte) bool {
 		}
 	}
 	return slices.ContainsFunc(d.retiredKeys, isEqual) || d.isKeyRetired(key)
+}
+
+func (d *draft) addUnprovenKey(action *protocol.Action) protocol.Result {
+	if d.rules.RequiresKeyProofs {
+		return protocol.ResultInvalidPossessionProof
+	}
+	return d.addFirmKey(d.signer, action.Key)
+}
+
+func (d *draft) addProvenKey(action *protocol.Action) protocol.Result {
+	if !signature.Verify(action.Key.PublicKey, d.network.DigestKeyPossession(d.signer, action.Key), action.KeyProof) {
+		return protocol.ResultInvalidPossessionProof
+	}
+	return d.addFirmKey(d.signer, action.Key)
 }
 
 func (d *draft) addFirmKey(id protocol.FirmID, key protocol.FirmKey) protocol.Result {
@@ -242,7 +272,7 @@ func (d *draft) setSuspension(action *protocol.Action) protocol.Result {
 
 // findAccount returns the range of the action's account, if the account exists in the action's currency.
 func (d *draft) findAccount(action *protocol.Action) (*protocol.AccountRange, protocol.Result) {
-	accounts := d.registry.FindAccountRange(action.Account)
+	accounts := d.registry.FindOpenAccountRange(action.Account)
 	switch {
 	case accounts == nil:
 		return nil, protocol.ResultUnknownAccount

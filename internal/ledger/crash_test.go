@@ -84,7 +84,7 @@ func runCrashScenario(t *testing.T, takeImages func(*memfs.FS) []*memfs.FS) *cra
 	for height := 1; height <= 12; height++ {
 		loser, batches := f.buildRandomBatch(5, 4000), []*protocol.Batch{f.buildRandomBatch(5, 4000), f.buildRandomBatch(3, 10)}
 		if height == 2 {
-			batches = append(batches, f.buildBatch(f.buildAdministration(1, buildRotation(1, generateValidator(f)))))
+			batches = append(batches, f.buildBatch(f.buildValidRotation(1)))
 		}
 		require.NoError(t, f.AddBatch(loser))
 		if height%4 == 1 {

@@ -223,7 +223,7 @@ func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 func TestDamagedIndexIsRebuilt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, smallLimits)
-	blocks := append([]testBlock{f.commitBatches(f.buildBatch(f.buildAdministration(1, buildRotation(1, generateValidator(f)))))}, f.commitRandomBlocks(16)...)
+	blocks := append([]testBlock{f.commitBatches(f.buildBatch(f.buildValidRotation(1)))}, f.commitRandomBlocks(16)...)
 	require.NoError(t, f.Close())
 	expected := buildModel(blocks)
 	check := func(f *fixture) error {

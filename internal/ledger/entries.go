@@ -22,7 +22,10 @@ func (l *Ledger) GetAccount(id protocol.AccountID) (Account, *Head, error) {
 	if err != nil {
 		return Account{}, l.head, err
 	}
-	return Account{ID: id, Currency: accounts.Currency, Balance: stored.resolve(accounts), CreditLimit: l.head.Registry.getCreditLimit(id, accounts)}, l.head, nil
+	return Account{
+		ID: id, Currency: accounts.Currency, Balance: stored.resolve(accounts),
+		CreditLimit: l.head.Registry.getCreditLimit(id, accounts), IsClosed: l.head.Registry.IsAccountClosed(id),
+	}, l.head, nil
 }
 
 func (l *Ledger) findEntryRow(key protocol.TransferKey) (*entryRow, *Head, error) {

@@ -94,13 +94,13 @@ func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest pr
 // executor holds the state of one execution in progress, which holds Ledger.mutex for reading.
 type executor struct {
 	*Execution
-	ledger     *Ledger
-	rules      *protocol.Rules // of this block
-	ancestors  overlay         // the uncommitted ones, newest first
-	leaves     []protocol.Hash
-	changes    []byte // the input of the state hash
-	workByFirm map[protocol.FirmID]int
-	err        error // the first storage error
+	ledger    *Ledger
+	rules     *protocol.Rules // of this block
+	ancestors overlay         // the uncommitted ones, newest first
+	leaves    []protocol.Hash
+	changes   []byte     // the input of the state hash
+	work      *workMeter // nil before the first operation
+	err       error      // the first storage error
 }
 
 func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batches []*preparedBatch) (*Execution, error) {
@@ -117,10 +117,9 @@ func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batc
 			keys:     newHashTable[protocol.TransferKey, uint64](entryCount),
 			balances: newHashTable[protocol.AccountID, protocol.Amount](entryCount),
 		},
-		ledger:     l,
-		leaves:     make([]protocol.Hash, 0, entryCount),
-		changes:    make([]byte, 0, entryCount*2*balanceChangeBytes),
-		workByFirm: make(map[protocol.FirmID]int),
+		ledger:  l,
+		leaves:  make([]protocol.Hash, 0, entryCount),
+		changes: make([]byte, 0, entryCount*2*balanceChangeBytes),
 	}
 	if err := x.executeEntries(parent); err != nil {
 		return nil, err
@@ -275,7 +274,7 @@ func canCredit(balance, amount protocol.Amount) bool { return balance <= math.Ma
 
 func (x *executor) executeTransfer(transfer *protocol.Transfer, stored *prefetchedEntry, row *executedRow) protocol.Result {
 	registry := x.Registry
-	debit, credit := registry.FindAccountRange(transfer.Debit), registry.FindAccountRange(transfer.Credit)
+	debit, credit := registry.FindOpenAccountRange(transfer.Debit), registry.FindOpenAccountRange(transfer.Credit)
 	switch {
 	case debit == nil:
 		return protocol.ResultUnknownDebitAccount

@@ -63,6 +63,8 @@ func executeEveryResult(t *testing.T, limits limits, restarts bool) protocol.Has
 	for _, rejection := range listRejections(f) {
 		transactions = append(transactions, rejection.transaction)
 	}
+	transactions = append(transactions,
+		f.buildAdministration(1, f.buildProvenAddition(1, protocol.RoleAccess, f.secrets.Firms[2].Payment)), f.buildAdministration(1, buildClosure(newAccount(1, 0), 1)))
 	transactions = append(transactions, f.buildGovernance(protocol.Action{Type: protocol.ActionSuspendFirm, Firm: 5}), f.buildPayment(f.newTransfer(newAccount(5, 0), newAccount(1, 0), 1)))
 	var results []protocol.Result
 	for index, transaction := range transactions {
@@ -72,7 +74,7 @@ func executeEveryResult(t *testing.T, limits limits, restarts bool) protocol.Has
 		}
 	}
 	f.commitRandomBlocks(12)
-	for result := protocol.ResultSettled; result <= protocol.ResultInvalidAction; result++ {
+	for result := protocol.ResultSettled; result <= protocol.ResultAccountNotEmpty; result++ {
 		if !slices.Contains(results, result) {
 			t.Errorf("no entry has result %s", result)
 		}

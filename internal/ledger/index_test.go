@@ -13,7 +13,7 @@ func TestTruncatedOrMissingIndexFileIsRebuiltBeforeOpenReturns(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	var blocks []testBlock
 	for range 3 {
-		blocks = append(blocks, f.commitBatches(f.buildBatch(f.buildAdministration(1, buildRotation(1, generateValidator(f))))))
+		blocks = append(blocks, f.commitBatches(f.buildBatch(f.buildValidRotation(1))))
 		blocks = append(blocks, f.commitRandomBlocks(testEpochRounds-1)...)
 	}
 	blocks = append(blocks, f.commitRandomBlocks(2*testEpochRounds+1)...)

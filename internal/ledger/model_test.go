@@ -35,7 +35,7 @@ func newModel() *model {
 	for _, accounts := range genesis.State.Accounts {
 		for offset := range protocol.AccountID(accounts.Count) {
 			id := accounts.First + offset
-			m.accounts[id], m.initial[id] = &Account{id, accounts.Currency, accounts.Balance, accounts.CreditLimit}, accounts.Balance
+			m.accounts[id], m.initial[id] = &Account{ID: id, Currency: accounts.Currency, Balance: accounts.Balance, CreditLimit: accounts.CreditLimit}, accounts.Balance
 		}
 	}
 	return m

@@ -9,44 +9,18 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-// The work limit bounds the time that one firm's operations add to a block. A unit is at most about
-// 50 µs. These values are consensus rules.
-const (
-	maxFirmWork   = 1000
-	operationWork = 4
-	approvalWork  = 1
-	// A payload of this many bytes can decode to about 20 KiB of actions.
-	payloadBytesPerWork = 128
-)
-
-func getActionWork(actionType protocol.ActionType) int {
-	switch actionType {
-	case protocol.ActionAddKey:
-		return 4
-	case protocol.ActionRotateValidatorKeys, protocol.ActionAddValidator, protocol.ActionAdmitFirm:
-		return 50
-	case protocol.ActionSetBeaconKey:
-		return maxFirmWork
-	default:
-		return 1
-	}
-}
-
-// chargeWork adds work to firm's total in this block, and reports whether that is within the limit.
-func (x *executor) chargeWork(firm protocol.FirmID, work int) bool {
-	x.workByFirm[firm] += work
-	return x.workByFirm[firm] <= maxFirmWork
-}
-
 // executeOperation applies all of the transaction's actions, or none.
 func (x *executor) executeOperation(transaction *protocol.Transaction) protocol.Result {
-	if !x.chargeWork(transaction.Firm, operationWork) {
+	if x.work == nil {
+		x.work = newWorkMeter(x.rules, x.Registry.Snapshot)
+	}
+	if x.work.charge(transaction.Firm, operationWork); x.work.isExceeded(transaction.Firm) {
 		return protocol.ResultLimitExceeded
 	}
 	proposal, result := x.authorizeOperation(transaction)
 	if result != protocol.ResultSettled {
 		// The work of its actions, which covers their decoding, may not have been charged.
-		x.chargeWork(transaction.Firm, len(transaction.Operation.Payload)/payloadBytesPerWork)
+		x.work.charge(transaction.Firm, len(transaction.Operation.Payload)/payloadBytesPerWork)
 		return result
 	}
 	draft := newDraft(x, transaction.Firm)
@@ -104,23 +78,24 @@ func (x *executor) authorizeOperation(transaction *protocol.Transaction) (*proto
 		return nil, protocol.ResultActionNotPermitted
 	}
 	if isGovernance {
-		if result := x.checkApprovals(transaction.Firm, &governance); result != protocol.ResultSettled {
+		if result := x.admitProposal(transaction.Firm, &governance); result != protocol.ResultSettled {
 			return nil, result
 		}
 	}
 	work := 0
 	for index := range actions {
-		work += getActionWork(actions[index].Type)
+		work += getActionWork(&actions[index])
 	}
 	// An approved proposal may exceed the limit. It is still charged, because one firm could otherwise
 	// submit an approved proposal that fails at its last action any number of times.
-	if !x.chargeWork(transaction.Firm, work) && !isGovernance {
+	if x.work.charge(transaction.Firm, work); x.work.isExceeded(transaction.Firm) && !isGovernance {
 		return nil, protocol.ResultLimitExceeded
 	}
 	return &governance.Proposal, protocol.ResultSettled
 }
 
-func (x *executor) checkApprovals(submitter protocol.FirmID, governance *protocol.Governance) protocol.Result {
+// admitProposal checks and charges the approvals, and records an approved proposal as executed.
+func (x *executor) admitProposal(submitter protocol.FirmID, governance *protocol.Governance) protocol.Result {
 	proposal, approvals := &governance.Proposal, governance.Approvals
 	for index := 1; index < len(approvals); index++ {
 		if approvals[index].Firm <= approvals[index-1].Firm {
@@ -132,22 +107,27 @@ func (x *executor) checkApprovals(submitter protocol.FirmID, governance *protoco
 		return protocol.ResultWrongSequence
 	case proposal.Expiry < x.Timestamp:
 		return protocol.ResultProposalExpired
-	case !x.chargeWork(submitter, approvalWork*len(approvals)):
+	}
+	x.work.charge(submitter, approvalWork*len(approvals))
+	digest := proposal.Digest(x.ledger.network)
+	isRefused := x.work.isExceeded(submitter)
+	if x.rules.ExemptsProposalsFromWorkLimit {
+		// Many firms could otherwise each submit one approved proposal that fails at its last action.
+		isRefused = x.work.executedProposals[digest]
+	}
+	if isRefused {
 		return protocol.ResultLimitExceeded
 	}
-	stakes, digest := x.Registry.Snapshot.SumFirmStakes(), proposal.Digest(x.ledger.network)
-	var totalStake, approvedStake uint64
-	for _, stake := range stakes {
-		totalStake += stake
-	}
+	var approvedStake uint64
 	// An invalid approval is ignored, so a firm cannot block a proposal by signing and then revoking its key.
 	for _, approval := range approvals {
 		if x.Registry.HasKey(approval.Firm, protocol.RoleAdministration, approval.PublicKey) && signature.Verify(approval.PublicKey, digest, approval.Signature) {
-			approvedStake += stakes[approval.Firm]
+			approvedStake += x.work.stakeByFirm[approval.Firm]
 		}
 	}
-	if !protocol.IsStakeQuorum(approvedStake, totalStake) {
+	if !protocol.IsStakeQuorum(approvedStake, x.work.totalStake) {
 		return protocol.ResultInsufficientApproval
 	}
+	x.work.executedProposals[digest] = true
 	return protocol.ResultSettled
 }

@@ -17,6 +17,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
+// maxFirmWork is the work limit of protocol version 1.
+const maxFirmWork = 1000
+
 func generateValidator(f *fixture) *keys.Validator {
 	validator, err := keys.GenerateValidator(f.source)
 	require.NoError(f.t, err)
@@ -149,10 +152,30 @@ func listRejections(f *fixture) []rejection {
 	}
 }
 
+// hasUnprovenKey reports whether transaction has an action that protocol version 2 replaces.
+func hasUnprovenKey(transaction *protocol.Transaction) bool {
+	var administration protocol.Administration
+	if transaction.Operation == nil || codec.Decode(transaction.Operation.Payload, &administration) != nil {
+		return false
+	}
+	return slices.ContainsFunc(administration.Actions, func(action protocol.Action) bool {
+		return action.Type == protocol.ActionAddKey || action.Type == protocol.ActionRotateValidatorKeys
+	})
+}
+
 func TestRejectedEntryChangesNothing(t *testing.T) {
-	f := newFixture(t, smallLimits)
+	for _, version := range []protocol.Version{protocol.Version1, protocol.Version2} {
+		t.Run(version.String(), func(t *testing.T) { checkRejections(t, version) })
+	}
+}
+
+func checkRejections(t *testing.T, version protocol.Version) {
+	f := newFixtureOfVersion(t, version, smallLimits)
 	before := codec.Encode(f.Head().Registry)
 	for _, rejection := range listRejections(f) {
+		if version.Rules().RequiresKeyProofs && hasUnprovenKey(rejection.transaction) {
+			continue
+		}
 		if results := f.commitTransactions(rejection.transaction); !slices.Equal(results, []protocol.Result{rejection.expected}) {
 			t.Errorf("%s gives %v, expected %v", rejection.name, results, rejection.expected)
 		}
@@ -169,7 +192,7 @@ func TestRejectedEntryChangesNothing(t *testing.T) {
 }
 
 func TestRegistrationAndRotationRejectMissingOrMismatchedPossessionProof(t *testing.T) {
-	f := newFixture(t, smallLimits)
+	f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
 	added, rotated := generateValidator(f), generateValidator(f)
 	stakes := f.genesis.Snapshot.SumFirmStakes()
 	stakes[1]++
@@ -216,11 +239,11 @@ func TestApprovalCannotBeReplayed(t *testing.T) {
 
 func TestKeyRevocationAppliesInsideTheBlock(t *testing.T) {
 	f := newFixture(t, smallLimits)
-	newSecret, newKey := generateFirmKey(f, protocol.RolePayment)
+	newSecret, _ := generateFirmKey(f, protocol.RolePayment)
 	before, after := f.newTransfer(newAccount(1, 0), newAccount(2, 0), 1), f.newTransfer(newAccount(1, 0), newAccount(2, 0), 10)
 	rotation := f.buildAdministration(1,
 		protocol.Action{Type: protocol.ActionRevokeKey, Key: getFirmKey(protocol.RolePayment, f.secrets.Firms[1].Payment)},
-		protocol.Action{Type: protocol.ActionAddKey, Key: newKey})
+		f.buildProvenAddition(1, protocol.RolePayment, newSecret))
 	if results := f.commitTransactions(f.buildPayment(before), rotation, f.buildPayment(after)); len(results) != 2 {
 		t.Fatalf("results are %v, expected none for the revoked key", results)
 	}
@@ -237,7 +260,7 @@ func TestRegistryChangeReachesTheSnapshotTwoEpochsLater(t *testing.T) {
 	f.requireResult(protocol.ResultSettled, f.buildGovernance(protocol.Action{Type: protocol.ActionSetStake, Validator: 5, Stake: 9000}, buildBeaconChange(f, stakes)))
 	// Approvals count the stake in force, in which firms 0 to 4 still hold five sixths.
 	f.requireResult(protocol.ResultSettled, f.buildGovernance())
-	f.requireResult(protocol.ResultSettled, f.buildAdministration(2, buildRotation(2, generateValidator(f))))
+	f.requireResult(protocol.ResultSettled, f.buildValidRotation(2))
 	var changes []string
 	for _, change := range f.Head().Registry.ListPendingChanges(1) {
 		changes = append(changes, fmt.Sprint(change.Epoch, change.Type, change.Validator.ID))
@@ -309,7 +332,7 @@ func TestFirmIsAdmittedSuspendedAndRemoved(t *testing.T) {
 }
 
 func TestOneFirmsOperationsHaveAWorkLimitInEachBlock(t *testing.T) {
-	f := newFixture(t, smallLimits)
+	f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
 	invalid := protocol.Action{Type: protocol.ActionRotateValidatorKeys, Validator: 1, Keys: generateValidator(f).Public()}
 	var flood []*protocol.Transaction
 	for range 500 {
@@ -357,7 +380,7 @@ func TestDecodingOfARejectedOperationCountsAsWork(t *testing.T) {
 }
 
 func TestOpeningAccountsCopiesTheRangesOnceForEachOperation(t *testing.T) {
-	f := newFixture(t, largeLimits)
+	f := newFixtureOfVersion(t, protocol.Version1, largeLimits)
 	const actionCount = maxFirmWork - operationWork
 	nextNumber := uint64(1 << 30)
 	buildOpenings := func() *protocol.Batch {

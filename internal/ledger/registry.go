@@ -19,6 +19,8 @@ type Firm struct {
 	IsRemoved   bool // a removed firm has no keys
 	// Accounts are ascending and disjoint. Balance and CreditLimit are the initial values.
 	Accounts []protocol.AccountRange
+	// closedAccounts are ascending, and neither overlap nor adjoin.
+	closedAccounts []accountInterval
 }
 
 // Validator is a validator's registry record. A removed validator keeps its address, because it
@@ -272,4 +274,7 @@ func (r *Registry) Code(c *codec.Coder) {
 	r.Version.Code(c)
 	r.Schedule.Code(c)
 	codec.List(c, "block limit changes", &r.blockLimitChanges, maxBlockLimitChanges, (*blockLimitChange).Code)
+	for index := range r.Firms {
+		codec.List(c, "closed accounts", &r.Firms[index].closedAccounts, maxFirmAccountRanges, (*accountInterval).code)
+	}
 }

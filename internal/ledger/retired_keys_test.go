@@ -13,7 +13,7 @@ func buildKeyAction(actionType protocol.ActionType, key protocol.FirmKey) protoc
 }
 
 func TestRevokedKeyIsNeverRegisteredAgain(t *testing.T) {
-	f := newFixture(t, smallLimits)
+	f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
 	revoked := getFirmKey(protocol.RolePayment, f.secrets.Firms[1].Payment)
 	f.requireResult(protocol.ResultSettled, f.buildAdministration(1, buildKeyAction(protocol.ActionRevokeKey, revoked)))
 	for range 5 {
@@ -31,7 +31,7 @@ func TestRevokedKeyIsNeverRegisteredAgain(t *testing.T) {
 }
 
 func TestReplacedValidatorKeyIsNeverRegisteredAgain(t *testing.T) {
-	f := newFixture(t, smallLimits)
+	f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
 	replaced := generateValidator(f)
 	f.requireResult(protocol.ResultSettled, f.buildAdministration(1, buildRotation(1, replaced)))
 	f.requireResult(protocol.ResultSettled, f.buildAdministration(1, buildRotation(1, generateValidator(f))))
@@ -55,7 +55,7 @@ func TestReplacedValidatorKeyIsNeverRegisteredAgain(t *testing.T) {
 }
 
 func TestRetiredKeyIsVisibleBeforeItsBlockIsCommitted(t *testing.T) {
-	f := newFixture(t, smallLimits)
+	f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
 	_, key := generateFirmKey(f, protocol.RolePayment)
 	add, revoke := buildKeyAction(protocol.ActionAddKey, key), buildKeyAction(protocol.ActionRevokeKey, key)
 	// The first operation is rejected, so it must not retire the key.
@@ -76,7 +76,7 @@ func TestRetiredKeyIsVisibleBeforeItsBlockIsCommitted(t *testing.T) {
 }
 
 func TestCopiedKeyFailsAnAdmissionUntilItsCopierIsRemoved(t *testing.T) {
-	f := newFixture(t, smallLimits)
+	f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
 	buildAdmission := func(key protocol.FirmKey) *protocol.Transaction {
 		return f.buildGovernance(protocol.Action{Type: protocol.ActionAdmitFirm, Firm: testFirmCount, Name: "newcomer", FirmKeys: []protocol.FirmKey{key}})
 	}

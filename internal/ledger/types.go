@@ -27,6 +27,7 @@ type Account struct {
 	Currency    protocol.Currency
 	Balance     protocol.Amount
 	CreditLimit protocol.Amount
+	IsClosed    bool
 }
 
 // Outcome is the position and result of an entry.

@@ -39,10 +39,21 @@ func (d *draft) setAddress(action *protocol.Action) protocol.Result {
 	return protocol.ResultSettled
 }
 
+func (d *draft) checkPossession(action *protocol.Action, current *protocol.ValidatorKeys) error {
+	switch {
+	case action.Type == protocol.ActionReplaceValidatorKeys:
+		return verify.CheckRotation(d.networkName, current.Signing, &action.Keys, action.Rotation)
+	case action.Type == protocol.ActionRotateValidatorKeys && d.rules.RequiresKeyProofs:
+		return verify.ErrInvalidPossession
+	default:
+		return verify.CheckRegistration(d.networkName, &action.Keys, action.Possession)
+	}
+}
+
 // checkNewKeys checks the action's keys. Each must be unused, unless it stays in its role in current.
 func (d *draft) checkNewKeys(action *protocol.Action, current *protocol.ValidatorKeys) protocol.Result {
 	keys := &action.Keys
-	if err := verify.CheckRegistration(d.networkName, keys, action.Possession); err != nil {
+	if err := d.checkPossession(action, current); err != nil {
 		return convertVerifyError(err)
 	}
 	if *keys == *current {

@@ -111,6 +111,7 @@ func (n *node) Diagnose() client.Diagnosis {
 			diagnosis.Causes = append(diagnosis.Causes, status.Reason)
 		}
 	}
+	n.describeBeaconKey(&diagnosis)
 	n.describeFork(&diagnosis)
 	return diagnosis
 }

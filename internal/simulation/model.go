@@ -171,6 +171,8 @@ func (m *model) RecoverSeed(shares []bls.SignatureShare) (protocol.BLSSignature,
 	return encodeTag(m.computeTag(domainSeed, 0, word)), nil
 }
 
+func (m *model) IsBeaconKeyAbandoned() bool { return false }
+
 func (m *model) VerifySeed(digest protocol.Hash, signature protocol.BLSSignature) bool {
 	return signature == encodeTag(m.computeTag(domainSeed, 0, readWord(digest[:])))
 }

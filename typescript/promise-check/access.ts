@@ -14,7 +14,7 @@ const EXPIRY_MS = 60_000;
 const EXHAUSTING_REQUEST_COUNT = 4;
 
 function signRevocation(cluster: Cluster): string {
-  const payload = encodeKeyChange('revoke', 'access', cluster.readKey(FLOODING_FIRM, 'access'));
+  const payload = encodeKeyChange(cluster, FLOODING_FIRM, 'revoke', 'access', cluster.readKey(FLOODING_FIRM, 'access'));
   return signOperation(cluster, { firm: FLOODING_FIRM, id: REVOCATION_ID, kind: 'administration', expiryMs: Math.floor(getTimeMs()) + EXPIRY_MS, payload });
 }
 

@@ -35,7 +35,7 @@ export class KeyRotator {
       const changeKey = (action: KeyAction): Promise<string | undefined> => {
         const operation: OperationRecord = { firm, id: this.#random.drawUuid(), expiryMs: Math.floor(getTimeMs()) + EXPIRY_MS };
         rotation.operations.push(operation);
-        const payload = encodeKeyChange(action, 'payment', secretKey);
+        const payload = encodeKeyChange(this.cluster, firm, action, 'payment', secretKey);
         const encoded = signOperation(this.cluster, { ...operation, kind: 'administration', payload });
         return submitOperation(this.cluster, this.recorder, this.#random, { kind: 'operation', firm, id: operation.id, encoded }, signal);
       };

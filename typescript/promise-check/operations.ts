@@ -10,7 +10,7 @@ import type { Random } from './random.js';
 import type { Recorder } from './recorder.js';
 
 const OPERATION_KINDS = { administration: 1, governance: 2 };
-const KEY_ACTIONS = { add: 2, revoke: 3 };
+const KEY_ACTIONS = { add: 18, revoke: 3 };
 const KEY_ROLES = { payment: 1, access: 3 };
 const RETRY_DELAY_MS = 200;
 
@@ -25,8 +25,11 @@ interface OperationFields {
 export type KeyAction = keyof typeof KEY_ACTIONS;
 
 /** Returns the payload of an administration operation that adds or revokes the public key of `secretKey`. */
-export function encodeKeyChange(action: KeyAction, role: keyof typeof KEY_ROLES, secretKey: Uint8Array): Uint8Array {
-  return Buffer.concat([u16.encode(1), u8.encode(KEY_ACTIONS[action]), u8.encode(KEY_ROLES[role]), ed25519.getPublicKey(secretKey)]);
+export function encodeKeyChange(cluster: Cluster, firm: number, action: KeyAction, role: keyof typeof KEY_ROLES, secretKey: Uint8Array): Uint8Array {
+  const key = Buffer.concat([u8.encode(KEY_ROLES[role]), ed25519.getPublicKey(secretKey)]);
+  const digest = computeDigest(cluster.network.genesisHash, 'key-possession', u16.encode(firm), key);
+  const proof = action === 'add' ? [ed25519.sign(hexToBytes(digest), secretKey)] : [];
+  return Buffer.concat([u16.encode(1), u8.encode(KEY_ACTIONS[action]), key, ...proof]);
 }
 
 /** Returns a transaction in base64, signed with the administration key of `firm`. */

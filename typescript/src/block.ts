@@ -1,8 +1,9 @@
 // The rules that chains and receipts share. Comments such as C1 and H9 are the specification's rule numbers.
 import { listBitmapIds, u8, u32, u64 } from './codec.js';
-import { computeDigest } from './digest.js';
+import { computeDigest, ZERO_HASH } from './digest.js';
 import { checkRule } from './errors.js';
 import { computeEpoch, sumStake, type Network, type ValidatorSet } from './network.js';
+import { getRules } from './rules.js';
 import { decodeBlsKey, verifyBls, verifyEd25519 } from './signatures.js';
 import { COMMITTEE_ROLE, computeRoundSeed, PROPOSER_ROLE, verifySeats } from './sortition.js';
 import { headerCodec, type CertifiedBlock, type Header } from './structures.js';
@@ -25,10 +26,20 @@ export function computeCommitDigest(network: Network, { header, certificate }: C
   return computeDigest(network.genesisHash, 'commit', ...payload);
 }
 
-/** H8 and R6. `previousValidators` and `accumulator` are those of the previous epoch's last block. */
-export function verifySeed(network: Network, header: Header, previousValidators: ValidatorSet, accumulator: string): void {
+/** The fields of the previous epoch's last header from which a seed follows. */
+export type SeedInputs = Pick<Header, 'seed_accumulator' | 'seed_signature'>;
+
+export const GENESIS_SEED_INPUTS: SeedInputs = { seed_accumulator: ZERO_HASH, seed_signature: '00'.repeat(48) };
+
+export function computeFallbackSeed(network: Network, epoch: number, previousSeedSignature: string): string {
+  return '00'.repeat(16) + computeDigest(network.genesisHash, 'fallback-seed', u64.encode(epoch), previousSeedSignature);
+}
+
+/** H8 and R6. `previousValidators` and `previous` are those of the previous epoch's last block. */
+export function verifySeed(network: Network, header: Header, previousValidators: ValidatorSet, previous: SeedInputs): void {
   const epoch = computeEpoch(network, header.height);
-  const isValid = verifyBls([decodeBlsKey(previousValidators.beaconKey)], computeSeedMessage(network, epoch, accumulator), header.seed_signature);
+  if (getRules(header).allowsFallbackSeed && header.seed_signature === computeFallbackSeed(network, epoch, previous.seed_signature)) return;
+  const isValid = verifyBls([decodeBlsKey(previousValidators.beaconKey)], computeSeedMessage(network, epoch, previous.seed_accumulator), header.seed_signature);
   checkRule(isValid, 'invalid_seed', `seed_signature is not the beacon's signature for epoch ${epoch}`);
 }
 
@@ -38,10 +49,14 @@ export function verifyProposer(network: Network, validators: ValidatorSet, heade
   return verifySeats(network, validators, header.proposer, draw, header.proposer_proof).result;
 }
 
-/** C1 to C10. */
+/** C1 to C11. */
 export function verifyCertificate(network: Network, validators: ValidatorSet, block: CertifiedBlock): void {
   const { header, certificate } = block;
   checkRule(certificate.commit_period >= header.period, 'invalid_period', `commit_period ${certificate.commit_period} is below period ${header.period}`);
+  if (getRules(header).boundsCommitteePeriod) {
+    const { period } = certificate.committee;
+    checkRule(period <= certificate.commit_period, 'invalid_period', `committee.period ${period} is above commit_period ${certificate.commit_period}`);
+  }
   verifyCommitteeQuorum(network, validators, block);
   verifyStakeQuorum(network, validators, block);
 }

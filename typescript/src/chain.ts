@@ -1,4 +1,4 @@
-import { hashHeader, verifyCertificate, verifyProposer, verifySeed } from './block.js';
+import { GENESIS_SEED_INPUTS, hashHeader, verifyCertificate, verifyProposer, verifySeed } from './block.js';
 import { computeDigest, ZERO_HASH } from './digest.js';
 import { checkRule, verifyAtHeight } from './errors.js';
 import { selectValidatorSet, type Network, type ValidatorSet } from './network.js';
@@ -24,8 +24,7 @@ export function createGenesisHead({ genesisHash, genesisValidators }: Network): 
     height: 0,
     timestamp_ms: 0,
     next_round_time_ms: 0,
-    seed_signature: '',
-    seed_accumulator: ZERO_HASH,
+    ...GENESIS_SEED_INPUTS,
     next_snapshot_hash: genesisValidators.hash,
   };
   return { blockHash: genesisHash, header, validators: genesisValidators };
@@ -65,7 +64,7 @@ function verifyParsedRecord(network: Network, head: ChainHead, record: ChainReco
     `next_snapshot_hash is ${header.next_snapshot_hash}, expected ${parent.next_snapshot_hash}`,
   );
 
-  if (startsEpoch) verifySeed(network, header, head.validators, parent.seed_accumulator);
+  if (startsEpoch) verifySeed(network, header, head.validators, parent);
   else checkRule(header.seed_signature === parent.seed_signature, 'invalid_seed', 'seed_signature changed inside an epoch');
 
   const result = verifyProposer(network, validators, header);

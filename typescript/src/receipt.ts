@@ -1,5 +1,5 @@
-import { verifyCertificate, verifyProposer, verifySeed } from './block.js';
-import { computeDigest, ZERO_HASH } from './digest.js';
+import { GENESIS_SEED_INPUTS, verifyCertificate, verifyProposer, verifySeed } from './block.js';
+import { computeDigest } from './digest.js';
 import { checkRule, verifyAtHeight } from './errors.js';
 import { computeEpoch, selectValidatorSet, type Network } from './network.js';
 import { verifyVersionOrder } from './rules.js';
@@ -58,17 +58,17 @@ function verifyBlocks(network: Network, receipt: Receipt): void {
     verifyAtHeight(header.height, () => verifyVersionOrder(earlier, header, true));
   }
 
-  let previous = { validators: network.genesisValidators, accumulator: ZERO_HASH };
+  let previous = { validators: network.genesisValidators, header: GENESIS_SEED_INPUTS };
   for (const { block, validators } of epochs) {
     const { header } = block;
     verifyAtHeight(header.height, () => {
       checkRule(header.snapshot_hash === validators.hash, 'wrong_snapshot', `snapshot_hash is ${header.snapshot_hash}, expected ${validators.hash}`);
-      verifySeed(network, header, previous.validators, previous.accumulator);
+      verifySeed(network, header, previous.validators, previous.header);
       verifyProposer(network, validators, header);
       checkRule(header.height >= 1, 'wrong_height', 'heights count from 1');
       verifyCertificate(network, validators, block);
     });
-    previous = { validators, accumulator: header.seed_accumulator };
+    previous = { validators, header };
   }
 }
 

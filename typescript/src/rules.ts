@@ -3,11 +3,15 @@ import { checkRule } from './errors.js';
 
 export interface Rules {
   readonly version: number;
+  /** C11. */
+  readonly boundsCommitteePeriod: boolean;
+  /** H8 and R6. */
+  readonly allowsFallbackSeed: boolean;
 }
 
 const RULES_BY_VERSION: readonly Rules[] = [
-  { version: 1 },
-  { version: 2 },
+  { version: 1, boundsCommitteePeriod: false, allowsFallbackSeed: false },
+  { version: 2, boundsCommitteePeriod: true, allowsFallbackSeed: true },
 ];
 
 /** The JSON form of a header omits version 1. */

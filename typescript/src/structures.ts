@@ -68,6 +68,7 @@ export const resultCodec = defineEnum([
   'firm_suspended', 'malformed_operation', 'action_not_permitted', 'insufficient_approval', 'wrong_sequence', 'proposal_expired',
   'unknown_firm', 'unknown_validator', 'unknown_account', 'unknown_key', 'account_exists', 'duplicate_key', 'invalid_key',
   'invalid_possession_proof', 'beacon_bound_violated', 'last_administration_key', 'limit_exceeded', 'invalid_action',
+  'account_not_empty',
 ]);
 
 const version1HeaderFields = {

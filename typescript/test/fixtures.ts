@@ -34,6 +34,7 @@ interface Vectors {
   chain_cases: { name: string; prefix_length: number; records: unknown[]; height?: number; cause?: FailureCode }[];
   receipt_cases: { name: string; receipt: Receipt; cause?: FailureCode }[];
   upgrade: TextFields<'description' | 'release' | 'state_hash'> & { version: number };
+  upgrade_actions: { firm: number; action: Record<string, unknown>; encoded: string; digest?: string }[];
   upgrade_chain: Vectors['chain'];
   upgrade_chain_digests: Vectors['chain_digests'];
   upgrade_chain_cases: Vectors['chain_cases'];

@@ -3,8 +3,9 @@ import assert from 'node:assert/strict';
 import {
   account, amount, currency, defineBytes, defineData, defineEnum, defineList, defineString, defineStruct, hash, id, time, u8, u16, u32, u64, type Codec,
 } from '../src/codec.js';
+import { validatorKeysCodec } from '../src/structures.js';
 
-const firmKey = defineStruct({ role: defineEnum(['payment', 'administration', 'access']), public_key: defineBytes(32) });
+export const firmKey = defineStruct({ role: defineEnum(['payment', 'administration', 'access']), public_key: defineBytes(32) });
 
 export const stateCodec = defineStruct({
   salt: hash,
@@ -13,14 +14,21 @@ export const stateCodec = defineStruct({
   accounts: defineList(defineStruct({ first: account, count: u32, currency, balance: amount, credit_limit: amount }), 2 ** 20, u32),
 });
 
+export const rotationProof = defineStruct({
+  signing_proof: defineBytes(64), vrf_proof: defineBytes(64), transport_signer: defineBytes(32), transport_proof: defineBytes(64), bls_proof: defineBytes(48),
+});
+
 const actionTypes: Record<string, [number, Codec<unknown>]> = {
   open_accounts: [1, defineStruct({ account, count: u32, currency })],
   add_key: [2, defineStruct({ key: firmKey })],
   set_stake: [10, defineStruct({ validator: u16, stake: u64 })],
   fund: [12, defineStruct({ account, currency, amount })],
+  add_proven_key: [18, defineStruct({ key: firmKey, key_proof: defineBytes(64) })],
+  replace_validator_keys: [19, defineStruct({ validator: u16, keys: validatorKeysCodec, rotation_proof: rotationProof })],
+  close_accounts: [20, defineStruct({ account, count: u32 })],
 };
 
-const action: Codec<Uint8Array> = {
+export const action: Codec<Uint8Array> = {
   parse(value, path) {
     const { type, ...fieldValues } = value as { type: string };
     const [typeNumber, fields] = actionTypes[type] ?? assert.fail(`${path} has the undefined action type ${type}`);

@@ -13,7 +13,7 @@ import { computeAlpha, computeRoundSeed, countSeats, verifySeats } from '../src/
 import { certificateCodec, headerCodec, parametersCodec, snapshotCodec, transactionBodyCodec, transferCodec, validatorKeysCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
 import { flipBit, getElement, network, vectors, type TransactionVector } from './fixtures.js';
-import { administrationCodec, governanceCodec, operationCodec, proposalCodec, stateCodec } from './member-structures.js';
+import { action, administrationCodec, firmKey, governanceCodec, operationCodec, proposalCodec, rotationProof, stateCodec } from './member-structures.js';
 
 const { genesisHash } = network;
 
@@ -32,7 +32,7 @@ for (const record of chain) heads.push(verifyRecord(network, getElement(heads, -
 test('every section of the vector file is nonempty and has a test', () => {
   const testedSections = [
     'bls', 'chain', 'chain_cases', 'chain_digests', 'ed25519', 'genesis', 'merkle', 'receipt_cases', 'seat_counts', 'sortition', 'transactions',
-    'upgrade', 'upgrade_chain', 'upgrade_chain_cases', 'upgrade_chain_digests', 'upgrade_receipt_cases',
+    'upgrade', 'upgrade_actions', 'upgrade_chain', 'upgrade_chain_cases', 'upgrade_chain_digests', 'upgrade_receipt_cases',
   ];
   assert.deepEqual(Object.keys(vectors).sort(), testedSections);
   for (const [name, section] of Object.entries(vectors)) assert(Object.keys(section as object).length > 0, `${name} is empty`);
@@ -55,6 +55,27 @@ test('genesis', () => {
     const proof = getElement(registrations, index).possession_proof;
     assert(verifyBls([decodeBlsKey(keys.bls_key)], digest, proof, 'BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_'));
   }
+});
+
+test('upgrade_actions', () => {
+  for (const vector of vectors.upgrade_actions) assert.equal(encodeJson(action, vector.action), vector.encoded);
+
+  const addition = getElement(vectors.upgrade_actions, 0);
+  const key = firmKey.parse(addition.action['key'], 'key');
+  const keyDigest = computeDigest(genesisHash, 'key-possession', u16.encode(addition.firm), firmKey.encode(key));
+  assert.equal(keyDigest, addition.digest);
+  assert.ok(verifyEd25519(key.public_key, keyDigest, String(addition.action['key_proof'])));
+
+  const replacement = getElement(vectors.upgrade_actions, 1);
+  const keys = validatorKeysCodec.parse(replacement.action['keys'], 'keys');
+  const proof = rotationProof.parse(replacement.action['rotation_proof'], 'rotation_proof');
+  const replacedKey = network.genesisValidators.getValidator(1).keys.signing_key;
+  const digest = computeDigest(vectors.genesis.pre_genesis_hash, 'rotation', replacedKey, validatorKeysCodec.encode(keys));
+  assert.equal(digest, replacement.digest);
+  assert.ok(verifyEd25519(keys.signing_key, digest, proof.signing_proof));
+  assert.ok(verifyEd25519(keys.vrf_key, digest, proof.vrf_proof));
+  assert.ok(verifyEd25519(proof.transport_signer, digest, proof.transport_proof));
+  assert.equal(bytesToHex(ed25519.utils.toMontgomery(hexToBytes(proof.transport_signer))), keys.transport_key);
 });
 
 test('upgrade', () => {
@@ -199,6 +220,8 @@ const requiredForgeries: Record<string, FailureCode> = {
   version_raised_inside_epoch: 'wrong_version',
   version_lowered_in_next_epoch: 'wrong_version',
   unsupported_version: 'unsupported_version',
+  committee_after_commit: 'invalid_period',
+  fallback_seed_in_version_1: 'invalid_seed',
 };
 
 test('the vector file has each required forgery, with its cause', () => {
