@@ -56,8 +56,8 @@ Every valid transfer got an outcome and no promise was violated, except in `capa
 - The old code misses the target of every scenario that has one.
 - `capacity-4` violates `transfers_resolve`: 3,658,138 transfers had no outcome 60 s after the load.
 - In `overload-8`, 246,401 transfers expired. The basic client got no answer to 1.8 million attempts. The 55 s after
-  the overload completed 2,697/s, so the two cores carry at least that.
-- `site-restart-48` caught up only 7 s after the load had ended. Under load, the firm did not reach the head.
+  the overload completed 2,697/s. That includes late answers, so it is no measure of the two cores' capacity.
+- In `site-restart-48`, the last of the restarted validators caught up 7 s after the load had ended.
 - The library run of `recovery-24` is the least clean. That client makes one HTTP request for each call, the lab used
   9.6 cores, and its p99 send delay was 1.1 s. I did not profile how those cores divide between the client and its
   recording. The two `recovery-24` runs together also waited 343 core-seconds for the physical host, against under 12 for the others.
