@@ -91,7 +91,8 @@ func (v *validator) pause(now time.Time, delay time.Duration) {
 
 // recordFailure makes submissions and reads prefer other validators.
 func (d *dispatcher) recordFailure(v *validator, now time.Time, cause error) {
-	if !v.isPaused(now) {
+	// The failures of one pause count once. A pause after an overload refusal has counted none.
+	if !v.isPaused(now) || v.failureCount == 0 {
 		v.failureCount++
 	}
 	v.pause(now, max(minPause<<min(v.failureCount-1, 8), getRetryDelay(cause)))
