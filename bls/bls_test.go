@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -241,5 +242,33 @@ func BenchmarkAggregate2000Signatures(b *testing.B) {
 	for b.Loop() {
 		_, err := AggregateSignatures(signatures)
 		require.NoError(b, err)
+	}
+}
+
+// Verifiers add and subtract keys in any order, so a partial sum can be the identity or a doubling.
+func TestRelatedKeysLeaveAnAggregateValid(t *testing.T) {
+	related, independent, digest := DeriveKey([32]byte{1}), DeriveKey([32]byte{2}), protocol.Hash{3}
+	aggregate := func(secrets ...*SecretKey) (*PublicKey, protocol.BLSSignature) {
+		var keys []*PublicKey
+		var signatures []protocol.BLSSignature
+		for _, secret := range secrets {
+			keys, signatures = append(keys, require.Value(ParsePublicKey(secret.PublicKey()))), append(signatures, secret.Sign(digest))
+		}
+		return SumPublicKeys(keys), require.Value(AggregateSignatures(signatures))
+	}
+	identity, identitySignature := aggregate(related, related.Negate())
+	if !identity.isIdentity() || identity.Verify(digest, identitySignature) {
+		t.Error("a key and its negation must add up to the identity, under which nothing verifies")
+	}
+	// The library adds long lists by another algorithm than short ones.
+	for _, repeatCount := range []int{1, 40} {
+		for _, pair := range [][]*SecretKey{{related, related.Negate()}, {related, related}} {
+			for index := range 3 {
+				key, signature := aggregate(slices.Insert(slices.Repeat(pair, repeatCount), index, independent)...)
+				if !key.Verify(digest, signature) || !key.Subtract(identity).Verify(digest, signature) {
+					t.Errorf("the aggregate of %d related pairs and a key at index %d is invalid", repeatCount, index)
+				}
+			}
+		}
 	}
 }

@@ -60,6 +60,13 @@ func ParseSecretKey(data []byte) (*SecretKey, error) {
 // Bytes returns the encoding that ParseSecretKey reads.
 func (k *SecretKey) Bytes() []byte { return k.scalar.Serialize() }
 
+// Negate returns the key whose signatures cancel those of k in an aggregate. Anyone can register such a
+// pair, so tests use it to show that the pair does no harm.
+func (k *SecretKey) Negate() *SecretKey {
+	negated, _ := new(blst.Scalar).Sub(&k.scalar) // reports false only for a zero result
+	return &SecretKey{scalar: *negated}
+}
+
 // PublicKey computes the compressed public key.
 func (k *SecretKey) PublicKey() protocol.BLSPublicKey {
 	return protocol.BLSPublicKey(new(blst.P2Affine).From(&k.scalar).Compress())

@@ -34,6 +34,8 @@ type SaveRecord struct {
 // BuildBlock asks for a new child of Parent, answered by BlockBuilt. The driver may drop the request
 // if it fails, or once the height is applied.
 //
+// The driver passes the batches that it selects through LimitManifest.
+//
 // The request reveals a secret proposer seat: it must cause no packet, log line or metric.
 type BuildBlock struct {
 	// Parent is the head, or a child of the head that the driver has built or validated.

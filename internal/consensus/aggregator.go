@@ -9,7 +9,7 @@ import (
 
 // votePool holds the stake votes of one type and period that were sent to this validator.
 type votePool struct {
-	// first has each signer's first vote. A later one never replaces it.
+	// first has each signer's first vote. Only a timeout with a higher lock rank replaces it.
 	first       map[protocol.ValidatorID]Message
 	groupsByKey map[groupKey]*voteGroup
 	groups      []*voteGroup
@@ -58,6 +58,24 @@ func (c *Core) addVote(pool *votePool, e MessageReceived, key groupKey, signatur
 	return group
 }
 
+// removeVote takes the vote of signer out of group. A verified subset is valid only as a whole, so all
+// remaining votes become pending again.
+func (c *Core) removeVote(group *voteGroup, signer protocol.ValidatorID) {
+	votes := slices.Concat(group.verified, group.pending)
+	if index := slices.IndexFunc(votes, func(vote pooledVote) bool { return vote.signer == signer }); index >= 0 {
+		group.verified, group.pending = nil, slices.Delete(votes, index, index+1)
+		group.stake -= c.current.epoch.getStake(signer)
+	}
+}
+
+// rejectVotes takes the stake of votes out of group, and rejects their signers.
+func (c *Core) rejectVotes(group *voteGroup, votes []pooledVote) {
+	for _, vote := range votes {
+		group.stake -= c.current.epoch.getStake(vote.signer)
+		c.rejectSigner(vote.signer)
+	}
+}
+
 // rejectSigner ignores the stake votes of signer, whose link authenticated an invalid one.
 func (c *Core) rejectSigner(signer protocol.ValidatorID) {
 	c.recordFailure(signer)
@@ -74,16 +92,28 @@ func (c *Core) aggregateVotes(votes []pooledVote) (aggregate protocol.StakeQuoru
 	return aggregate
 }
 
-// verifyPending moves the valid pending votes of group to verified, and drops the others.
+// verifyPending moves the valid pending votes of group to verified, and drops the others. Afterwards the
+// aggregate of the verified votes, if there are any, is valid.
 func (c *Core) verifyPending(group *voteGroup) {
-	if len(group.pending) > 0 {
-		c.bisectVotes(group, group.pending, false)
-		group.pending = nil
+	if len(group.pending) == 0 {
+		return
+	}
+	pending := group.pending
+	group.pending = nil
+	isOneSubset := c.bisectVotes(group, pending, false) && len(group.verified) == len(pending)
+	if isOneSubset || len(group.verified) == 0 {
+		return
+	}
+	// Valid subsets add up to the identity, which no verifier accepts, if their keys cancel. Every key has a
+	// proof of possession, so no honest validator's key is among them.
+	if c.current.epoch.DecodeVote(c.aggregateVotes(group.verified).Signature) == nil {
+		c.rejectVotes(group, group.verified)
+		group.verified = nil
 	}
 }
 
 // bisectVotes reports whether votes are valid as a whole. Each verified subset has a valid aggregate and
-// is never divided again, so the sum of all verified votes is valid without another pairing.
+// is never divided again, so the sum of all verified votes needs no further pairing.
 func (c *Core) bisectVotes(group *voteGroup, votes []pooledVote, isKnownInvalid bool) bool {
 	epoch := c.current.epoch
 	if !isKnownInvalid {
@@ -93,8 +123,7 @@ func (c *Core) bisectVotes(group *voteGroup, votes []pooledVote, isKnownInvalid 
 		}
 	}
 	if len(votes) == 1 {
-		group.stake -= epoch.getStake(votes[0].signer)
-		c.rejectSigner(votes[0].signer)
+		c.rejectVotes(group, votes)
 		return false
 	}
 	half := len(votes) / 2
@@ -150,7 +179,7 @@ func (c *Core) handleBlockVote(e MessageReceived, m *BlockVote) {
 	if isCommit {
 		c.adoptDecision(e.From, &CommitQuorum{quorum})
 	} else {
-		c.adoptLock(&PrepareQuorum{quorum})
+		c.offerLock(e.From, &PrepareQuorum{quorum})
 	}
 }
 
@@ -164,11 +193,22 @@ func (c *Core) handleTimeoutVote(e MessageReceived, m *TimeoutVote) {
 		return
 	}
 	p, pool := r.period, &r.period.timeouts
-	if m.LockRank > r.lock.GetRank() {
+	if m.LockRank > m.Lock.GetRank() {
 		c.recordFailure(e.From)
 		return
 	}
-	if pool.first[e.From] != nil || c.addVote(pool, e, groupKey{lockRank: m.LockRank}, m.Signature) == nil {
+	if m.LockRank > r.lock.GetRank() {
+		// The lock is invalid, or waits for its body.
+		return
+	}
+	if first, isPresent := pool.first[e.From].(*TimeoutVote); isPresent {
+		// Each replacement costs a pairing, so a signer gets one for each rise of the local lock.
+		if m.LockRank <= first.LockRank || m.LockRank < r.lock.GetRank() {
+			return
+		}
+		c.removeVote(pool.groupsByKey[groupKey{lockRank: first.LockRank}], e.From)
+	}
+	if c.addVote(pool, e, groupKey{lockRank: m.LockRank}, m.Signature) == nil {
 		return
 	}
 	isEnough := func(stake uint64) bool {

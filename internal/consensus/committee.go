@@ -70,6 +70,10 @@ func (c *Core) advanceCommitteeVotes(r *round, quorum *CommitteeQuorum) {
 		}
 		if choice := c.chooseCandidate(r, step); choice != nil {
 			c.castCommitteeVote(r, step, choice)
+			if p.Period > 0 && step == protocol.MaxCommitteeStep {
+				// A block is validated, so only the votes of the last committee are left to wait for.
+				p.end = min(p.end, c.now.Monotonic+2*p.timers.step)
+			}
 		}
 	}
 }

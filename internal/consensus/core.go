@@ -62,6 +62,8 @@ type Core struct {
 	recorder recorder
 	seed     seedState
 	timing   timing
+	prober   prober
+	clock    clock
 	lag      lagState
 	buffer   messageBuffer
 	copies   []delayedCopy
@@ -72,6 +74,7 @@ type Core struct {
 	failureResetAt time.Duration
 	counters       Counters
 
+	// now has the trusted time of clock as Wall.
 	now      Instant
 	deadline time.Duration
 	actions  []Action
@@ -96,8 +99,11 @@ func New(config Config, now Instant) (*Core, error) {
 		recorder:        recorder{unrestored: saved},
 		timing:          newTiming(time.Duration(config.Parameters.RoundIntervalMillis) * time.Millisecond),
 		failures:        make(map[protocol.ValidatorID]int),
+		clock:           newClock(now),
 		now:             now,
 	}
+	// Validators begin at different peers, so that none gets every first probe.
+	c.prober.nextIndex = c.random.IntN(math.MaxUint16)
 	c.setHead(config.Head)
 	c.deadline = now.Monotonic
 	return c, nil
@@ -112,7 +118,7 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	if c.deadline <= now.Monotonic {
 		c.timing.timerDelays.Add(now.Monotonic - c.deadline)
 	}
-	c.now, c.actions = now, c.actions[:0]
+	c.now, c.actions = c.clock.update(now), c.actions[:0]
 	switch e := event.(type) {
 	case MessageReceived:
 		c.counters.ReceivedMessages[e.Message.Kind()]++

@@ -39,7 +39,7 @@ type Cryptography interface {
 	VerifySignature(id protocol.ValidatorID, digest protocol.Hash, signature protocol.Signature) bool
 
 	SignVote(digest protocol.Hash) protocol.BLSSignature
-	// DecodeVote returns nil if signature is malformed.
+	// DecodeVote returns nil if signature is malformed or the identity.
 	DecodeVote(signature protocol.BLSSignature) DecodedVote
 	AggregateVotes(votes []DecodedVote) protocol.BLSSignature
 	// VerifyAggregate reports whether the signers of aggregate signed digest, whatever their stake.

@@ -84,9 +84,13 @@ func newFixture(t testing.TB, validatorCount int) *fixture {
 
 // newVotingFixture returns a fixture whose core is past its restart fence, at the start of a round.
 func newVotingFixture(t testing.TB, validatorCount int) *fixture {
-	f := newFixture(t, validatorCount)
-	f.start()
-	f.replyFrom(1, validatorCount, consensus.StatusReply{})
+	return newVotingFixtureWithKeys(t, newModel(t, slices.Repeat([]uint64{1}, validatorCount)))
+}
+
+func newVotingFixtureWithKeys(t testing.TB, keys []consensus.Cryptography) *fixture {
+	f := newFixture(t, len(keys))
+	f.keys = keys
+	f.restart()
 	f.applyBlock()
 	f.applyBlock()
 	f.takeActions()
@@ -168,7 +172,7 @@ func expectSent[M consensus.Message](f *fixture, isExpected bool, occasion strin
 
 // replyFrom delivers reply, with the core's nonce, from the validators from first to end-1.
 func (f *fixture) replyFrom(first, end int, reply consensus.StatusReply) {
-	reply.Nonce = testNonce
+	reply.Nonce, reply.Time = testNonce, f.readClocks().Wall
 	for id := first; id < end; id++ {
 		f.receive(id, &reply)
 	}

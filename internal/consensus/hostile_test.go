@@ -19,7 +19,9 @@ func TestMalformedTimeoutQuorumIsRejectedBeforeAnyPairing(t *testing.T) {
 	for rank := range consensus.MaxTimeoutAggregates + 1 {
 		oneForEachRank = append(oneForEachRank, f.buildAggregate(period, uint32(rank), rank, rank+1))
 	}
-	lock := f.buildLock(period, protocol.Hash{1})
+	proposal := f.buildProposal(initialWall)
+	f.receive(1, proposal)
+	lock := f.buildLock(period, proposal.Priority.Block)
 	position := lock.Position
 	for name, quorum := range map[string]*consensus.TimeoutQuorum{
 		"overlapping signers": {Lock: lock, Aggregates: []consensus.TimeoutAggregate{f.buildAggregate(period, 0, 1, 30), f.buildAggregate(period, 1, 29, 40)}},

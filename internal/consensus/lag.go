@@ -164,7 +164,7 @@ func (c *Core) helpPeer(peer protocol.ValidatorID, position Position, lockRank u
 
 func (c *Core) sendStatus(peer protocol.ValidatorID, nonce Nonce) {
 	r, head := c.current, c.head
-	reply := &StatusReply{Nonce: nonce, Position: r.period.Position, IsRecovering: !c.MayShowHead(), Timeout: r.period.justification, Lock: r.lock}
+	reply := &StatusReply{Nonce: nonce, Position: r.period.Position, IsRecovering: !c.MayShowHead(), Time: c.now.Wall, Timeout: r.period.justification, Lock: r.lock}
 	if head.Header.Height > 0 {
 		position := Position{head.Header.Height, head.Certificate.CommitPeriod}
 		reply.Commit = &CommitQuorum{BlockQuorum{position, r.parentHash, head.Certificate.Commit}}

@@ -132,7 +132,7 @@ type Nonce [16]byte
 // StatusRequest is step 1 of the restart procedure.
 type StatusRequest struct {
 	Nonce Nonce
-	// IsReaction marks a request caused by the receiver's own request, which must not cause another.
+	// IsReaction marks a probe, or a request caused by the receiver's own. Neither may cause another request.
 	IsReaction bool
 }
 
@@ -152,9 +152,11 @@ type StatusReply struct {
 	Position
 	// IsRecovering reports that the sender's own disk may still be old.
 	IsRecovering bool
-	Commit       *CommitQuorum
-	Timeout      *TimeoutQuorum
-	Lock         *PrepareQuorum
+	// Time is the sender's trusted time.
+	Time    protocol.Time
+	Commit  *CommitQuorum
+	Timeout *TimeoutQuorum
+	Lock    *PrepareQuorum
 }
 
 // Kind implements Message.
@@ -165,6 +167,7 @@ func (m *StatusReply) Code(c *codec.Coder) {
 	c.Fixed(m.Nonce[:])
 	m.code(c)
 	c.Bool(&m.IsRecovering)
+	codec.Uint64(c, &m.Time)
 	codec.Optional(c, &m.Commit, (*CommitQuorum).Code)
 	codec.Optional(c, &m.Timeout, (*TimeoutQuorum).Code)
 	codec.Optional(c, &m.Lock, (*PrepareQuorum).Code)

@@ -204,12 +204,12 @@ func (c *Core) addCandidate(r *round, message *Priority, seats Seats) *candidate
 	index, _ := slices.BinarySearchFunc(p.candidates, added, func(a, b *candidate) int { return bytes.Compare(a.priority[:], b.priority[:]) })
 	if p.candidates = slices.Insert(p.candidates, index, added); len(p.candidates) == 1 {
 		// A backlog makes blocks slow to build and to validate, and another period would only start over.
-		p.end = max(p.end, c.now.Monotonic+p.timers.stakeVote)
+		p.end = max(p.end, c.now.Monotonic+p.timers.validation)
 	}
 	// The local priority crosses no link, so it is a sample only for a validator that needs no peer.
 	isRepresentative := !r.epoch.isSelf(message.Proposer) || r.epoch.isQuorum(r.epoch.self.Stake)
 	if p.Period == 0 && added.rank < runnerUpRank && isRepresentative && !c.buffer.isReplaying {
-		c.timing.priorityDelays.Add(max(c.now.Monotonic-p.start, 0))
+		c.timing.addPriorityDelay(c.now.Monotonic - p.start)
 	}
 	return added
 }
@@ -239,23 +239,37 @@ func (c *Core) handleBody(from protocol.ValidatorID, m *Body) bool {
 	if r == nil {
 		return false
 	}
-	if r == c.current && m.Timeout != nil {
-		c.acceptTimeoutQuorum(from, m.Timeout)
+	// A lock may wait for the body, and the body may be unknown until a quorum of m names it.
+	isNew := c.storeBody(r, from, &m.Block)
+	if r != c.current {
+		return isNew
 	}
-	if r == c.current && m.Lock != nil {
+	if m.Lock != nil {
 		c.acceptLock(from, m.Lock)
 	}
-	block := r.findBlock(m.Block.Header.Hash(c.network))
+	if m.Timeout != nil {
+		c.acceptTimeoutQuorum(from, m.Timeout)
+	}
+	return isNew || c.storeBody(r, from, &m.Block)
+}
+
+func (c *Core) storeBody(r *round, from protocol.ValidatorID, body *protocol.Block) bool {
+	block := r.findBlock(body.Header.Hash(c.network))
 	if block == nil || block.body != nil {
 		return false
 	}
-	if m.Block.Manifest.Hash(c.network) != m.Block.Header.ManifestHash {
+	if body.Manifest.Hash(c.network) != body.Header.ManifestHash {
 		c.recordFailure(from)
 		return false
 	}
-	block.body = &m.Block
-	if m.Block.Header.Parent != r.parentHash {
+	block.body = body
+	if body.Header.Parent != r.parentHash {
 		block.validity = validityInvalid
+	}
+	if block.prepared.GetRank() > r.lock.GetRank() && r.decision == nil {
+		c.adoptLock(block.prepared)
+		// Status replies with this lock did not count, so they are requested again.
+		c.restart.requestAt = 0
 	}
 	return true
 }
@@ -266,7 +280,7 @@ func (c *Core) handleBlockValidated(e BlockValidated) {
 			continue
 		}
 		if block := r.findBlock(e.Hash); block != nil && block.validity == validityPending {
-			block.validity, block.omitsOverdueBatch = validityValid, e.OmitsOverdueBatch
+			block.validity, block.omitsOverdueBatch = validityValid, e.OmitsOverdueBatch && block.body.Header.Period < firstReducedPeriod
 			if e.Err != nil {
 				block.validity = validityInvalid
 			}
@@ -280,8 +294,8 @@ func (r *round) isJustified(block *blockState) bool {
 	return p.Period == 0 || p.justification != nil && block.prepared.GetRank() >= p.justification.GetReportedRank()
 }
 
-// isBlockRejected reports whether this validator must not vote for block. The clock rule and the
-// exclusion of equivocators do not apply to a block that has a PrepareQuorum.
+// isBlockRejected reports whether this validator must not vote for block. Only invalidity excludes a
+// block that has a PrepareQuorum.
 func (c *Core) isBlockRejected(r *round, block *blockState) bool {
 	if block.validity == validityInvalid || r.hasOtherSeed(block) {
 		return true
@@ -289,9 +303,12 @@ func (c *Core) isBlockRejected(r *round, block *blockState) bool {
 	if block.body == nil || block.prepared != nil {
 		return false
 	}
+	if r.period.Period >= firstEmptyPeriod && !block.isEmpty() {
+		return true
+	}
 	header := &block.body.Header
 	return header.Period > r.period.Period || r.epoch.equivocators.Contains(header.Proposer) ||
-		header.Timestamp > max(c.now.Wall+MaxClockSkew, r.parent.Header.Timestamp+1)
+		header.Timestamp > max(c.clock.getLatestTimestamp(c.now.Monotonic), r.parent.Header.Timestamp+1)
 }
 
 // isCandidateRejected also requires a new block to name the seat that proposes it. Headers are unsigned,

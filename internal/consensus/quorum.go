@@ -21,24 +21,42 @@ func (e *epochState) verifyStakeQuorum(digest protocol.Hash, quorum *protocol.St
 	return e.isQuorum(e.sumStake(quorum.Signers)) && e.VerifyAggregate(digest, quorum)
 }
 
-// acceptLock verifies and adopts m, unless it adds nothing. It reports false if m is invalid.
-func (c *Core) acceptLock(from protocol.ValidatorID, m *PrepareQuorum) bool {
+// acceptLock verifies m and offers it as the lock, unless it adds nothing.
+func (c *Core) acceptLock(from protocol.ValidatorID, m *PrepareQuorum) {
 	r := c.current
 	if m.Round != r.number || r.decision != nil {
-		return true
+		return
 	}
-	// A quorum below the lock can still justify a proposal that is already known.
-	if m.GetRank() <= r.lock.GetRank() {
-		if block := r.findBlock(m.Block); block == nil || m.GetRank() <= block.prepared.GetRank() {
-			return true
+	block := r.findBlock(m.Block)
+	switch {
+	case block != nil && m.GetRank() <= block.prepared.GetRank():
+		if block.prepared.GetRank() > r.lock.GetRank() {
+			c.offerLock(from, block.prepared)
 		}
-	}
-	if m.Period > maxPeriod || !r.epoch.verifyStakeQuorum(c.network.DigestPrepare(m.Round, m.Period, m.Block), &m.Quorum) {
+	case block == nil && m.GetRank() <= r.lock.GetRank():
+		// A quorum below the lock matters only to justify a proposal that is already known.
+	case m.Period > maxPeriod || !r.epoch.verifyStakeQuorum(c.network.DigestPrepare(m.Round, m.Period, m.Block), &m.Quorum):
 		c.recordFailure(from)
-		return false
+	default:
+		c.offerLock(from, m)
 	}
-	c.adoptLock(m)
-	return true
+}
+
+// offerLock adopts the verified quorum m, or asks holder for the body without which it is no lock. An honest
+// holder has that body, and repeats its message until the period ends.
+func (c *Core) offerLock(holder protocol.ValidatorID, m *PrepareQuorum) {
+	r := c.current
+	block := r.ensureBlock(m.Block)
+	if m.GetRank() > block.prepared.GetRank() {
+		block.prepared = m
+	}
+	if block.isLockable() {
+		c.adoptLock(m)
+		return
+	}
+	request := c.buildRequest(r)
+	request.Block, request.NeedsBody = m.Block, true
+	c.send(r.epoch, request, holder)
 }
 
 func (c *Core) adoptLock(m *PrepareQuorum) {
@@ -110,20 +128,31 @@ func (c *Core) acceptTimeoutQuorum(from protocol.ValidatorID, m *TimeoutQuorum) 
 	if !isUseful {
 		return
 	}
-	if !c.verifyTimeoutQuorum(r.epoch, m) {
+	if !r.epoch.isTimeoutQuorumWellFormed(m) {
 		c.recordFailure(from)
 		return
 	}
-	if m.Lock == nil || c.acceptLock(from, m.Lock) {
-		// The attached lock was not verified if the local one is at least as high, so it is not passed on.
-		adopted := *m
-		adopted.Lock = r.lock
-		c.adoptTimeoutQuorum(&adopted)
+	if m.Lock != nil {
+		c.acceptLock(from, m.Lock)
 	}
+	if r.lock.GetRank() < m.GetReportedRank() {
+		return
+	}
+	for index := range m.Aggregates {
+		aggregate := &m.Aggregates[index]
+		if !r.epoch.VerifyAggregate(c.network.DigestTimeout(m.Round, m.Period, aggregate.LockRank), &aggregate.Quorum) {
+			c.recordFailure(from)
+			return
+		}
+	}
+	// The attached lock was not verified if the local one is at least as high, so it is not passed on.
+	adopted := *m
+	adopted.Lock = r.lock
+	c.adoptTimeoutQuorum(&adopted)
 }
 
-// verifyTimeoutQuorum checks everything but the lock's signature. The structure is checked before any pairing.
-func (c *Core) verifyTimeoutQuorum(epoch *epochState, m *TimeoutQuorum) bool {
+// isTimeoutQuorumWellFormed checks everything but the signatures.
+func (e *epochState) isTimeoutQuorumWellFormed(m *TimeoutQuorum) bool {
 	if m.Period > maxPeriod || len(m.Aggregates) > MaxTimeoutAggregates || m.Lock.GetRank() < m.GetReportedRank() ||
 		m.Lock != nil && (m.Lock.Round != m.Round || m.Lock.Period > m.Period) {
 		return false
@@ -140,16 +169,8 @@ func (c *Core) verifyTimeoutQuorum(epoch *epochState, m *TimeoutQuorum) bool {
 			signers.Add(id)
 		}
 	}
-	if stake := epoch.sumStake(signers); !epoch.isQuorum(stake) && (!m.IsPartial || !epoch.includesHonestStake(stake)) {
-		return false
-	}
-	for index := range m.Aggregates {
-		aggregate := &m.Aggregates[index]
-		if !epoch.VerifyAggregate(c.network.DigestTimeout(m.Round, m.Period, aggregate.LockRank), &aggregate.Quorum) {
-			return false
-		}
-	}
-	return true
+	stake := e.sumStake(signers)
+	return e.isQuorum(stake) || m.IsPartial && e.includesHonestStake(stake)
 }
 
 // adoptTimeoutQuorum acts on a verified quorum whose lock has been adopted.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -21,7 +22,8 @@ type record struct {
 }
 
 type retainedBlock struct {
-	block     protocol.Block
+	block protocol.Block
+	// committee has no votes if the block is only locked, and not prepared.
 	committee CommitteeQuorum
 }
 
@@ -80,6 +82,7 @@ type recorder struct {
 	// happens only if damage has shortened the ledger. Until then the validator must not vote or reply.
 	unrestored                *record
 	isDirty, isSaving         bool
+	saveStart                 time.Duration
 	unsavedVotes, savingVotes []*ownVote
 }
 
@@ -88,7 +91,7 @@ func (c *Core) saveRecord() {
 	if !recorder.isDirty || recorder.isSaving || recorder.unrestored != nil {
 		return
 	}
-	recorder.isDirty, recorder.isSaving = false, true
+	recorder.isDirty, recorder.isSaving, recorder.saveStart = false, true, c.now.Monotonic
 	recorder.savingVotes, recorder.unsavedVotes = recorder.unsavedVotes, nil
 	r, p := c.current, c.current.period
 	saved := record{
@@ -99,9 +102,7 @@ func (c *Core) saveRecord() {
 		Prepare:       p.prepare,
 		Commit:        p.commit,
 		Timeout:       p.timeout,
-	}
-	for _, block := range r.retained {
-		saved.Retained = append(saved.Retained, retainedBlock{*block.body, *block.committee})
+		Retained:      r.listRecordedBlocks(),
 	}
 	c.emit(saved.buildSaveAction())
 }
@@ -109,6 +110,7 @@ func (c *Core) saveRecord() {
 func (c *Core) handleRecordSaved(e RecordSaved) {
 	votes := c.recorder.savingVotes
 	c.recorder.isSaving, c.recorder.savingVotes = false, nil
+	c.timing.saveDurations.Add(c.now.Monotonic - c.recorder.saveStart)
 	r := c.current
 	for _, block := range r.retained {
 		if !slices.Contains(e.IncompleteManifests, block.body.Header.ManifestHash) {
@@ -147,7 +149,10 @@ func (c *Core) restoreRecord() {
 	for index := range saved.Retained {
 		retained := &saved.Retained[index]
 		block := r.ensureBlock(retained.committee.Block)
-		block.body, block.committee = &retained.block, &retained.committee
-		r.retained = append(r.retained, block)
+		block.body = &retained.block
+		if len(retained.committee.Quorum.Votes) > 0 {
+			block.committee = &retained.committee
+			r.retained = append(r.retained, block)
+		}
 	}
 }

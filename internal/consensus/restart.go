@@ -13,6 +13,8 @@ const (
 	// which is answered with one at once.
 	minStatusInterval = 700 * time.Millisecond
 	maxStatusInterval = 2 * time.Second
+	// statusIntervalPerPeer shortens the interval once few replies are missing: the ledger may wait for them.
+	statusIntervalPerPeer = 10 * time.Millisecond
 )
 
 // restartState is the procedure that every start runs, because the disk may be a restored backup.
@@ -31,6 +33,7 @@ type restartState struct {
 	requestInterval time.Duration
 	// graceEnd is 0 until the replies first form a quorum.
 	graceEnd time.Duration
+	dissent  clockDissent
 }
 
 type statusReply struct {
@@ -89,6 +92,8 @@ func (c *Core) hasCountedReply(peer protocol.ValidatorID) bool {
 }
 
 func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
+	c.prober.addReply(from, m.Nonce, c.now.Monotonic)
+	c.clock.addPeerTime(from, m.Time, c.now.Monotonic)
 	if m.Commit != nil {
 		c.acceptCommitQuorum(from, m.Commit)
 	}
@@ -102,6 +107,7 @@ func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
 	if s.isComplete || m.Nonce != s.nonce || c.hasCountedReply(from) || r.epoch.isSelf(from) {
 		return
 	}
+	c.recordClockDissent(from, m.Time)
 	reply := statusReply{firstRound: m.Round, isRecovering: m.IsRecovering}
 	if r.period.IsBefore(m.Position) || m.Round == r.number && m.Lock.GetRank() > r.lock.GetRank() {
 		reply.firstRound = max(m.Round, m.Round+1)
@@ -153,6 +159,7 @@ func (c *Core) advanceRestart() {
 		}
 		if c.hasReplyQuorum() {
 			s.isComplete, s.fence, s.replies, s.tallies = true, c.current.period.Position, nil, [2]replyTally{}
+			c.applyClockDissent()
 		} else {
 			c.requestStatus()
 		}
@@ -200,5 +207,6 @@ func (c *Core) requestStatus() {
 			}
 		}
 	}
+	c.setTimer(&s.requestAt, min(s.requestInterval, max(time.Duration(len(targets))*statusIntervalPerPeer, minStatusInterval/2)))
 	c.send(c.current.epoch, request, targets...)
 }

@@ -20,7 +20,7 @@ type round struct {
 
 	period *period
 	blocks []*blockState
-	// retained has the blocks that this validator prepared, oldest first.
+	// retained has blocks that this validator prepared, oldest first; see retainBlock.
 	retained   []*blockState
 	lock       *PrepareQuorum
 	decision   *CommitQuorum
@@ -147,7 +147,7 @@ func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round
 // setHead enters the round after head.
 func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	previous, hash := c.current, head.Header.Hash(c.network)
-	c.head = head
+	c.head, c.clock.ledgerOrigin = head, computeOrigin(head.Header.Timestamp, c.now.Monotonic)
 	if c.next != nil && c.next.parentHash == hash {
 		c.current = c.next
 	} else {
@@ -161,7 +161,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	if p.hasTimers {
 		c.startPeriodTimer(p)
 	}
-	c.next, c.nextParents = nil, nil
+	c.next, c.nextParents, c.prober = nil, nil, prober{nextIndex: c.prober.nextIndex}
 	c.cancelVoteCopies()
 	c.epochs = slices.DeleteFunc(c.epochs, func(epoch *epochState) bool { return epoch.number < c.parameters.GetEpoch(head.Header.Height) })
 	c.buffer.needsReplay = true
@@ -177,9 +177,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 func (c *Core) enterPeriod(number uint32, justification *TimeoutQuorum) {
 	r := c.current
 	r.period = &period{Position: Position{r.number, number}, justification: justification, start: c.now.Monotonic}
-	r.blocks = slices.DeleteFunc(r.blocks, func(block *blockState) bool {
-		return block.prepared == nil && !slices.Contains(r.retained, block)
-	})
+	r.releaseBlocks()
 	c.buffer.needsReplay = true
 }
 
@@ -189,8 +187,13 @@ func (c *Core) startTimers(r *round) bool {
 	if !p.hasTimers && c.loadSeed(r) {
 		p.hasTimers = true
 		p.start = max(p.start, c.now.Monotonic)
-		p.timers = c.timing.computeTimers(p.Period)
+		var roundTrip time.Duration
+		if p.Period > 0 && c.mayTimeOut(r) {
+			roundTrip = c.restartProbe(r.epoch)
+		}
+		p.timers = c.timing.computeTimers(p.Period, roundTrip)
 		c.startPeriodTimer(p)
+		c.clock.updatePeerOrigin(r.epoch, c.now.Monotonic)
 	}
 	return p.hasTimers
 }
@@ -198,7 +201,7 @@ func (c *Core) startTimers(r *round) bool {
 // startPeriodTimer runs again when an overlapped round becomes current, because no stake vote was
 // possible before.
 func (c *Core) startPeriodTimer(p *period) {
-	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, max(p.start+time.Second, c.now.Monotonic)+p.timers.stakeVote)
+	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, max(p.start+time.Second, c.now.Monotonic)+p.timers.validation)
 	p.resendAt = max(p.getStepStart(1), c.now.Monotonic)
 }
 

@@ -95,8 +95,13 @@ func (c *Core) advanceSeed() {
 		s.signatures = s.collector.SignShares()
 	}
 	shares := &SeedShares{Epoch: s.epoch, Signatures: s.signatures, IsResend: s.hasSent}
+	targets := s.route.takeTargets(s.signers, GetSeedPosition(s.epoch))
+	if s.hasSent {
+		// A faulty collector may have shown the seed only to validators that are no collectors.
+		targets = append(targets, c.samplePeers(s.signers, 1)...)
+	}
 	s.hasSent = true
-	c.send(s.signers, shares, s.route.takeTargets(s.signers, GetSeedPosition(s.epoch))...)
+	c.send(s.signers, shares, targets...)
 }
 
 func (c *Core) handleSeedShares(from protocol.ValidatorID, m *SeedShares) {

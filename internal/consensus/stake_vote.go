@@ -7,10 +7,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// maxRetainedBlocks bounds the prepared blocks of one round in the vote record. Dropping the oldest is
-// safe: once a block has a CommitQuorum, every block prepared later is that block.
-const maxRetainedBlocks = 8
-
 // ownVote is one of the local validator's stake votes in a period.
 type ownVote struct {
 	// isCast means that the vote is final, although it may not be durable and signed yet.
@@ -41,7 +37,7 @@ func (c *Core) advanceStakeVotes() {
 	} else if !p.prepare.isCast && p.hasTimers {
 		c.advancePrepare(r)
 	}
-	if p.hasTimers && !p.timeout.isCast && c.hasReached(p.end) {
+	if p.timeout.isCast || p.hasTimers && c.hasReached(p.end) {
 		c.castTimeout()
 	}
 }
@@ -57,19 +53,21 @@ func (c *Core) advancePrepare(r *round) {
 	}
 	if !slices.Contains(r.retained, block) {
 		block.committee = quorum
-		r.retained = append(r.retained, block)
 	}
-	if len(r.retained) > maxRetainedBlocks {
-		r.retained = r.retained[1:]
-	}
+	r.retainBlock(block)
 	r.period.prepare.block = block.hash
 	c.castVote(&r.period.prepare)
 	c.extendPeriod(r.period)
 }
 
+// castTimeout casts the period's timeout, and casts it again when the lock has risen. Honest validators thus
+// converge on one lock rank, however many withheld quorums they were shown: a TimeoutQuorum holds only
+// MaxTimeoutAggregates ranks.
 func (c *Core) castTimeout() {
-	if r, p := c.current, c.current.period; !p.timeout.isCast {
-		p.timeout.lockRank = r.lock.GetRank()
+	r, p := c.current, c.current.period
+	isOutdated := p.timeout.message != nil && p.timeout.lockRank < r.lock.GetRank()
+	if !p.timeout.isCast || isOutdated {
+		p.timeout.lockRank, p.timeout.message = r.lock.GetRank(), nil
 		c.castVote(&p.timeout)
 	}
 }
@@ -143,6 +141,8 @@ func (c *Core) advanceResend() {
 		return
 	}
 	targets := append(p.route.takeTargets(r.epoch, p.Position), p.aggregators[:min(len(p.aggregators), aggregatorSeats)]...)
+	// Faulty stake may have shown a quorum only to validators that are no collectors.
+	targets = append(targets, c.samplePeers(r.epoch, 1)...)
 	for _, vote := range votes {
 		c.send(r.epoch, vote, slices.Clone(targets)...)
 	}

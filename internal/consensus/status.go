@@ -68,7 +68,7 @@ type Status struct {
 	// ProvenHeight is the highest height known to be certified.
 	ProvenHeight    uint64        `json:"proven_height"`
 	PriorityTimeout time.Duration `json:"priority_timeout_ns"`
-	// ClockOffset is the correction applied to the wall clock for scheduling; 0 if it agrees with peers.
+	// ClockOffset is the correction applied to the wall clock; 0 if it agrees with peers.
 	ClockOffset time.Duration `json:"clock_offset_ns"`
 	Beacon      BeaconStatus  `json:"beacon"`
 	Counters    Counters      `json:"counters"`
@@ -83,7 +83,7 @@ func (c *Core) GetStatus() Status {
 		MayShowHead:     c.MayShowHead(),
 		ProvenHeight:    max(c.lag.provenHeight, c.head.Header.Height),
 		PriorityTimeout: c.timing.getPriorityTimeout(),
-		ClockOffset:     time.Duration(min(max(c.timing.getClockOffset(c.now), -1<<42), 1<<42)) * time.Millisecond,
+		ClockOffset:     time.Duration(min(max(c.clock.getCorrection()+c.timing.getClockOffset(c.now), -1<<42), 1<<42)) * time.Millisecond,
 		Beacon:          c.getBeaconStatus(),
 		Counters:        c.counters,
 	}

@@ -7,19 +7,16 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// MaxClockSkew is how far a new block's timestamp may be ahead of the local clock, in milliseconds.
-const MaxClockSkew protocol.Time = 5000
-
 // journal/consensus-timers.md has the measurements behind these values.
 const (
 	minPriorityTimeout     = 10 * time.Millisecond
 	maxPriorityTimeout     = 1500 * time.Millisecond
 	initialPriorityTimeout = 400 * time.Millisecond
 	minStepTimeout         = 150 * time.Millisecond
-	minStakeVoteTimeout    = 2 * time.Second
+	minValidationTimeout   = 2 * time.Second
 	maxResendInterval      = time.Second
-	// Timers grow by timerGrowth times the square of the period, up to maxGrowthPeriod.
-	timerGrowth, maxGrowthPeriod = 40 * time.Millisecond, 32
+	// After period 0, the message delay is half the probed round trip, within these bounds.
+	minProbedDelay, maxProbedDelay = 200 * time.Millisecond, 10 * time.Second
 	// jitterThreshold is the message delay above which small broadcasts are sent in several copies.
 	jitterThreshold = 180 * time.Millisecond
 	copySpacing     = 15 * time.Millisecond
@@ -35,6 +32,8 @@ const (
 	// minSampleCount is the number of samples below which defaults apply.
 	minSampleCount                          = 5
 	roundSampleCount, timerDelaySampleCount = 64, 32
+	// saveSampleCount is small, because only the shortest sample counts: one stalled write lengthens no timer.
+	saveSampleCount = 2
 )
 
 // timing derives every timer from measured arrival times.
@@ -47,11 +46,15 @@ type timing struct {
 	clockOrigins percentile.Window[int64]
 	// timerDelays are the times from a deadline to the event that found it expired.
 	timerDelays percentile.Window[time.Duration]
+	// saveDurations are the times from a SaveRecord to its RecordSaved.
+	saveDurations percentile.Window[time.Duration]
 }
 
 // periodTimers are fixed on entry to a period.
 type periodTimers struct {
 	priority, step, stakeVote time.Duration
+	// validation is the time from the first priority until the period may end without a committee quorum.
+	validation time.Duration
 }
 
 func newTiming(interval time.Duration) timing {
@@ -60,6 +63,14 @@ func newTiming(interval time.Duration) timing {
 		priorityDelays: percentile.NewWindow[time.Duration](roundSampleCount),
 		clockOrigins:   percentile.NewWindow[int64](roundSampleCount),
 		timerDelays:    percentile.NewWindow[time.Duration](timerDelaySampleCount),
+		saveDurations:  percentile.NewWindow[time.Duration](saveSampleCount),
+	}
+}
+
+// addPriorityDelay drops a delay that no timer could cover. It shows a pause or an outage, and not the network.
+func (t *timing) addPriorityDelay(delay time.Duration) {
+	if delay <= 2*maxPriorityTimeout {
+		t.priorityDelays.Add(max(delay, 0))
 	}
 }
 
@@ -80,24 +91,31 @@ func (t *timing) estimateArrival(rangePercent time.Duration) time.Duration {
 	return min(high+(high-low)*rangePercent/100+minPriorityTimeout, maxPriorityTimeout)
 }
 
-func (t *timing) computeTimers(period uint32) periodTimers {
+// computeTimers never lengthens a timer because of the period's number: faulty stake can make any number of
+// periods fail, and would then decide how long the recovery takes. roundTrip is that of the previous periods.
+func (t *timing) computeTimers(period uint32, roundTrip time.Duration) periodTimers {
 	delay := t.getMessageDelay()
+	if period > 0 {
+		// The arrival times of earlier rounds may be what made period 0 fail, and differ between validators.
+		delay = min(max(roundTrip/2, minProbedDelay), maxProbedDelay)
+	}
 	priority, step := t.getPriorityTimeout(), max(delay*3/2+50*time.Millisecond, minStepTimeout)
 	if t.isContended() {
 		// The best proposer may be waiting for the CPU too. So may the votes of step 0, which those of
 		// another step would delay further.
 		priority, step = delay*3/2, 2*step
 	}
-	timers := periodTimers{priority: priority, step: step, stakeVote: max(4*step, minStakeVoteTimeout)}
+	timers := periodTimers{priority: priority, step: step, validation: max(4*step, minValidationTimeout)}
+	timers.stakeVote = timers.validation
 	if period > 0 {
 		// Validators enter a later period up to one message delay apart.
 		timers.priority = 2 * delay
-		// Growth is added, not multiplied, so that validators with different measurements converge.
-		count := time.Duration(min(period, maxGrowthPeriod))
-		growth := count * count * timerGrowth
-		// The priority timeout does not grow: it would delay every recovery, and later steps make up for it.
-		timers.step += growth
-		timers.stakeVote += 4 * growth
+		// A restarted validator's fence can make two periods fail, and a recovery waits for both.
+		timers.stakeVote = 4 * step
+		if t.saveDurations.Len() > 0 {
+			// A stake vote leaves only once it is durable, here and at validators with slower disks.
+			timers.stakeVote += 4 * t.saveDurations.Get(0)
+		}
 	}
 	return timers
 }
@@ -127,8 +145,7 @@ func (t *timing) addClockSample(now Instant, timestamp, parentTimestamp protocol
 	if timestamp == parentTimestamp+1 {
 		timestamp = min(timestamp, now.Wall+protocol.Time(t.getClockOffset(now))-typicalTimestampAge)
 	}
-	const maxTimestamp = 1 << 48 // keeps the arithmetic from overflowing
-	t.clockOrigins.Add(int64(min(max(timestamp, 0), maxTimestamp)) - now.Monotonic.Milliseconds())
+	t.clockOrigins.Add(int64(computeOrigin(timestamp, now.Monotonic)))
 }
 
 // getClockOffset returns the correction, in milliseconds, that aligns the wall clock with the proposers'.

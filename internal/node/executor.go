@@ -64,7 +64,7 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 			ProposerProof: request.ProposerProof,
 			SeedSignature: request.SeedSignature,
 		},
-		Manifest: n.pool.SelectBatches(request.Parent.Manifest),
+		Manifest: request.LimitManifest(n.pool.SelectBatches(request.Parent.Manifest)),
 	}
 	height := request.Parent.Header.Height + 1
 	block.Manifest = n.ledger.TrimManifest(height, block.Manifest)

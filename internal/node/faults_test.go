@@ -143,25 +143,23 @@ func TestFaultyProposersTimestampsExpireNoTransferEarly(t *testing.T) {
 	// A payment with safeLifetime has two rounds in which no permitted timestamp expires it.
 	const safeLifetime = maxSkew + 2*nodetest.RoundInterval
 	faulty := []protocol.ValidatorID{1, 2} // 32.6% of stake
-	var faultyClock atomic.Pointer[func() time.Time]
-	faultyClock.Store(new(time.Now))
-	nodetest.Run(t, validatorCount, func(id protocol.ValidatorID, options *node.Options) {
-		if slices.Contains(faulty, id) {
-			options.WallClock = func() time.Time { return (*faultyClock.Load())() }
-		}
-	}, func(t *testing.T, c *nodetest.Cluster) {
-		earlyBlockCount, expiredCount := 0, 0
-		for _, phase := range []struct {
-			name      string
-			readClock func() time.Time
-		}{
-			{"past", func() time.Time { return time.Now().Add(-time.Hour) }},
-			{"within the skew", func() time.Time { return time.Now().Add(maxSkew - 100*time.Millisecond) }},
-			{"beyond the skew", func() time.Time { return time.Now().Add(2 * maxSkew) }},
-			{"far future", func() time.Time { return time.Now().AddDate(100, 0, 0) }},
-			{"maximum", func() time.Time { return time.UnixMilli(math.MaxInt64) }},
-		} {
-			faultyClock.Store(&phase.readClock)
+	earlyBlockCount, expiredCount := 0, 0
+	for _, phase := range []struct {
+		name      string
+		readClock func() time.Time
+	}{
+		{"past", func() time.Time { return time.Now().Add(-time.Hour) }},
+		{"within the skew", func() time.Time { return time.Now().Add(maxSkew - 100*time.Millisecond) }},
+		{"beyond the skew", func() time.Time { return time.Now().Add(2 * maxSkew) }},
+		{"far future", func() time.Time { return time.Now().AddDate(100, 0, 0) }},
+		{"maximum", func() time.Time { return time.UnixMilli(math.MaxInt64) }},
+	} {
+		// The clocks are wrong from the start, because a running validator does not follow a jump.
+		nodetest.Run(t, validatorCount, func(id protocol.ValidatorID, options *node.Options) {
+			if slices.Contains(faulty, id) {
+				options.WallClock = phase.readClock
+			}
+		}, func(t *testing.T, c *nodetest.Cluster) {
 			load := nodetest.Load{
 				Duration: 20 * time.Second, Interval: 197 * time.Millisecond, Validators: c.ListValidators(faulty...),
 				Lifetimes: []time.Duration{safeLifetime, time.Second, maxSkew, safeLifetime, 3 * time.Second, 6 * time.Second, safeLifetime},
@@ -189,11 +187,11 @@ func TestFaultyProposersTimestampsExpireNoTransferEarly(t *testing.T) {
 						phase.name, expiryTime.Sub(payment.SubmitTime), expiryTime.Sub(payment.EndTime), payment.Outcome)
 				}
 			}
-		}
-		if t.Logf("%d blocks were ahead of the clock, and %d payments expired", earlyBlockCount, expiredCount); earlyBlockCount == 0 || expiredCount == 0 {
-			t.Error("expected some of each")
-		}
-	})
+		})
+	}
+	if t.Logf("%d blocks were ahead of the clock, and %d payments expired", earlyBlockCount, expiredCount); earlyBlockCount == 0 || expiredCount == 0 {
+		t.Error("expected some of each")
+	}
 }
 
 func TestLedgerResumesAndDrainsAfterMinutesOfPartitionUnderLoad(t *testing.T) {

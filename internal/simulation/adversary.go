@@ -14,6 +14,7 @@ import (
 type adversary struct {
 	// variants has the two proposals of an equivocation, under the block hash of each.
 	variants map[variantKey]*[2]*consensus.Proposal
+	stall    stallState
 }
 
 type variantKey struct {
@@ -38,6 +39,11 @@ func (p *process) sendWithBehavior(message consensus.Message, targets []protocol
 	switch p.behavior {
 	case Silent:
 		return
+	case Stall:
+		if p.isStalling() {
+			p.sendWhileStalling(message, targets)
+			return
+		}
 	case WithholdBody:
 		if kind == consensus.KindProposal || kind == consensus.KindBody {
 			return
@@ -56,6 +62,9 @@ func (p *process) sendWithBehavior(message consensus.Message, targets []protocol
 	case FalseStatus:
 		message = p.falsifyStatus(message)
 	case IgnoreLock:
+		if kind == consensus.KindEvidence {
+			return // Its core knows the priority that it never sent, and would accuse itself.
+		}
 		message = p.ignoreLock(message)
 	case Equivocate:
 		for side := range 2 {
@@ -198,7 +207,7 @@ func (p *process) falsifyStatus(message consensus.Message) consensus.Message {
 	if !isStatus {
 		return message
 	}
-	reply := &consensus.StatusReply{Nonce: m.Nonce}
+	reply := &consensus.StatusReply{Nonce: m.Nonce, Time: choose(p.random, 0, m.Time+3_600_000, math.MinInt64, math.MaxInt64)}
 	if reply.Round = choose(p.random, 0, 0, m.Round+1, m.Round+100, math.MaxUint64); reply.Round > 0 {
 		reply.Commit = &consensus.CommitQuorum{BlockQuorum: consensus.BlockQuorum{Position: consensus.Position{Round: reply.Round - 1}}}
 		reply.Commit.Quorum.Signers.Add(p.id)

@@ -25,6 +25,8 @@ var (
 	ErrEarlyShare         = errors.New("early seed share")
 	ErrFalseAccusation    = errors.New("evidence against an honest validator")
 	ErrNoProgress         = errors.New("no progress")
+	ErrSlowResumption     = errors.New("slow resumption")
+	ErrIgnoredPeer        = errors.New("honest validator ignored")
 	ErrContract           = errors.New("driver contract broken")
 )
 
@@ -227,6 +229,16 @@ func (s *simulator) checkShownHeight(p *process) {
 		s.reportViolation("%w: validator %d shows height %d after height %d", ErrShrunkLedger, p.id, p.disk.height, history.shownHeight)
 	}
 	history.shownHeight = p.disk.height
+}
+
+// checkIgnoredPeer fails if an honest validator has found several messages of another one invalid.
+func (s *simulator) checkIgnoredPeer(p *process, peer protocol.ValidatorID) {
+	if p.behavior != Honest || p.core == nil || s.checker.faulty.Contains(peer) {
+		return
+	}
+	if p.core.GetIgnoredUntil(peer) > 0 {
+		s.reportViolation("%w: validator %d ignores validator %d", ErrIgnoredPeer, p.id, peer)
+	}
 }
 
 func (s *simulator) checkEvidence(p *process, evidence *consensus.Evidence) {

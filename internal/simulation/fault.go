@@ -19,6 +19,10 @@ func (s *simulator) injectFault(fault Fault) {
 	if s.isHealed {
 		return
 	}
+	if fault.Kind == RevealQuorum {
+		s.revealQuorums(&fault)
+		return
+	}
 	if fault.Kind == Partition || fault.Kind == DropMessages || fault.Kind == CrashProposer {
 		active := &activeFault{Fault: fault}
 		for _, id := range fault.Targets {
@@ -99,13 +103,17 @@ func (p *process) resume() {
 	p.deferred = nil
 }
 
+func (p *process) stop() {
+	p.core, p.isPaused, p.deferred = nil, false, nil
+	p.generation++
+}
+
 // crash stops the process, applies fault's disk fault and schedules the restart.
 func (p *process) crash(fault *Fault) {
 	if p.core == nil {
 		return
 	}
-	p.core, p.isPaused, p.deferred = nil, false, nil
-	p.generation++
+	p.stop()
 	if p.unsyncedRecord != nil && p.random.IntN(2) == 0 {
 		p.writeRecord(p.unsyncedRecord)
 	}

@@ -102,7 +102,7 @@ func TestKillingRevealedProposerLeavesNoGap(t *testing.T) {
 
 func TestFaultyBehaviorsLeaveNoLongGap(t *testing.T) {
 	t.Parallel()
-	for behavior := Honest + 1; behavior < behaviorCount; behavior++ {
+	for behavior := Honest + 1; behavior < Stall; behavior++ {
 		t.Run(behavior.String(), func(t *testing.T) {
 			scenario := NewScenario(4, 24, JitterLinks)
 			scenario.HealthyRounds = 30

@@ -153,7 +153,7 @@ func (s *Scenario) drawSnapshots(random *rand.Rand) {
 
 func (s *Scenario) drawBehaviors(random *rand.Rand) {
 	drawBehavior := func() Behavior {
-		return choose(random, Twins, Equivocate, IgnoreLock, Behavior(1+random.IntN(int(behaviorCount)-1)), Behavior(1+random.IntN(int(behaviorCount)-1)))
+		return choose(random, Twins, Equivocate, IgnoreLock, Behavior(1+random.IntN(int(Stall)-1)), Behavior(1+random.IntN(int(Stall)-1)))
 	}
 	common, isMixed := drawBehavior(), random.IntN(3) == 0
 	for _, id := range s.SelectStake(random.Uint64(), choose(random, 0, 0.17, 1.0/3, 1.0/3)) {

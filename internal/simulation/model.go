@@ -12,7 +12,8 @@ import (
 )
 
 // model stands in for the cryptography with keyed 64-bit checksums. It keeps what the protocol relies on:
-// signatures are unique and bound to signer, snapshot and digest; votes add up; seats are Poisson; and a
+// signatures are unique and bound to signer, snapshot and digest; votes add up, those of negated keys to an
+// invalid identity; seats are Poisson; and a
 // seed needs a threshold of valid shares. It is unforgeable only because no simulated validator signs
 // with another's model.
 type model struct {
@@ -22,7 +23,7 @@ type model struct {
 	id         protocol.ValidatorID
 }
 
-// NewModel returns the model of the cryptography for each validator of the scenario's first snapshot.
+// NewModel returns the cryptography of each validator of the scenario's first snapshot.
 func NewModel(scenario *Scenario) ([]consensus.Cryptography, error) {
 	s, err := newSnapshot(scenario, protocol.Network{}, 0)
 	return s.cryptography, err
@@ -108,12 +109,19 @@ func (m *model) VerifySignature(id protocol.ValidatorID, digest protocol.Hash, s
 	return m.GetValidator(id) != nil && signature == m.computeSignature(id, digest)
 }
 
+func (m *model) computeVote(id protocol.ValidatorID, digest protocol.Hash) uint64 {
+	if original, isNegated := m.snapshot.negatedKeys[id]; isNegated {
+		return -m.computeVote(original, digest)
+	}
+	return m.computeTag(domainVote, id, readWord(digest[:]))
+}
+
 func (m *model) SignVote(digest protocol.Hash) protocol.BLSSignature {
-	return encodeTag(m.computeTag(domainVote, m.id, readWord(digest[:])))
+	return encodeTag(m.computeVote(m.id, digest))
 }
 
 func (m *model) DecodeVote(signature protocol.BLSSignature) consensus.DecodedVote {
-	if tag := readWord(signature[:]); signature == encodeTag(tag) {
+	if tag := readWord(signature[:]); tag != 0 && signature == encodeTag(tag) {
 		return tag
 	}
 	return nil
@@ -133,9 +141,9 @@ func (m *model) VerifyAggregate(digest protocol.Hash, aggregate *protocol.StakeQ
 		if m.GetValidator(id) == nil {
 			return false
 		}
-		sum += m.computeTag(domainVote, id, readWord(digest[:]))
+		sum += m.computeVote(id, digest)
 	}
-	return len(aggregate.Signers) > 0 && aggregate.Signature == encodeTag(sum)
+	return sum != 0 && aggregate.Signature == encodeTag(sum)
 }
 
 // computeShare embeds the digest's word, because RecoverSeed is not given the digest.

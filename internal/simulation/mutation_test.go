@@ -14,7 +14,7 @@ import (
 
 var runsMutations = flag.Bool("mutations", false, "run TestEveryMutationIsDetected, which takes several minutes")
 
-// mutation removes one safety rule from a source file of package consensus.
+// mutation removes one rule from a source file of package consensus.
 type mutation struct {
 	name, file, original, replacement string
 }
@@ -26,7 +26,7 @@ var mutations = []mutation{
 	{"validation_before_prepare", "proposal.go", "if e.Err != nil {", "if false {"},
 	{"no_commit_after_timeout", "stake_vote.go", "!p.commit.isCast && !p.timeout.isCast", "!p.commit.isCast"},
 	{"commit_only_on_current_lock", "round.go", "r.lock != nil && r.lock.Period == r.period.Period", "r.lock != nil"},
-	{"timeout_reports_lock", "stake_vote.go", "p.timeout.lockRank = r.lock.GetRank()", "p.timeout.lockRank = 0 * r.lock.GetRank()"},
+	{"timeout_reports_lock", "stake_vote.go", "p.timeout.message = r.lock.GetRank(), nil", "p.timeout.message = 0, nil"},
 	{"quorum_of_half", "epoch.go", "protocol.IsStakeQuorum(stake, e.GetTotalStake())", "2*stake > e.GetTotalStake()"},
 	{"quorum_of_exactly_two_thirds", "epoch.go", "protocol.IsStakeQuorum(stake, e.GetTotalStake())", "3*stake >= 2*e.GetTotalStake()"},
 	{"stake_of_received_quorum", "quorum.go", "e.isQuorum(e.sumStake(quorum.Signers)) && ", ""},
@@ -34,7 +34,7 @@ var mutations = []mutation{
 	{"disjoint_timeout_signers", "quorum.go", "if signers.Contains(id) {", "if false {"},
 	{"committee_threshold", "committee.go", "t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold", "t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold-5"},
 	{"step_timer", "round.go", "return step == 0 || c.hasReached(p.getStepStart(step))", "return true"},
-	{"clock_rule", "proposal.go", "c.now.Wall+MaxClockSkew", "c.now.Wall+1000*MaxClockSkew"},
+	{"clock_rule", "clock.go", ") + MaxClockSkew", ") + 1000*MaxClockSkew"},
 	{"sync_before_prepare", "stake_vote.go", "c.castVote(&r.period.prepare)", "c.castVote(&r.period.prepare)\nc.signVote(&r.period.prepare)"},
 	{"sync_before_commit", "stake_vote.go", "c.castVote(&p.commit)", "c.castVote(&p.commit)\nc.signVote(&p.commit)"},
 	{"sync_before_timeout", "stake_vote.go", "c.castVote(&p.timeout)", "c.castVote(&p.timeout)\nc.signVote(&p.timeout)"},
@@ -57,6 +57,19 @@ var mutations = []mutation{
 	{"seed_release_height", "seed.go", "header.Height < c.parameters.GetSeedHeight(epoch)", "header.Height+1 < c.parameters.GetSeedHeight(epoch)"},
 }
 
+// progressMutations each remove one rule without which faulty stake under 1/3 halts the ledger.
+var progressMutations = []mutation{
+	{"cancelling_keys", "aggregator.go", "isOneSubset || len(group.verified) == 0", "isOneSubset || true"},
+	{"first_blocks_retained", "retention.go", "append(r.retained[:min(len(r.retained), firstEmptyPeriod)], block)", "append(r.retained[max(len(r.retained)+1-firstEmptyPeriod, 0):], block)"},
+	{"late_blocks_empty", "proposal.go", "r.period.Period >= firstEmptyPeriod && !block.isEmpty()", "false"},
+	{"lock_needs_body", "retention.go", "b.prepared.Period < firstEmptyPeriod || b.body != nil", "true"},
+	{"durable_locked_body", "retention.go", "block.isEmpty() && !slices.Contains(r.retained, block)", "false"},
+	{"timers_ignore_period", "timing.go", "timers.stakeVote = 4 * step", "timers.step += time.Duration(min(period*period, 1024)) * 40 * time.Millisecond\ntimers.stakeVote = 4 * timers.step"},
+	{"timeout_follows_lock", "stake_vote.go", "!p.timeout.isCast || isOutdated", "!p.timeout.isCast || isOutdated && false"},
+	{"resend_to_random_peer", "stake_vote.go", "c.samplePeers(r.epoch, 1)", "c.samplePeers(r.epoch, 0)"},
+	{"seed_request_to_random_peer", "seed.go", "c.samplePeers(s.signers, 1)", "c.samplePeers(s.signers, 0)"},
+}
+
 func readMutatedSource(t *testing.T, m mutation) (path, source string) {
 	path, err := filepath.Abs(filepath.Join("..", "consensus", m.file))
 	if err != nil {
@@ -73,7 +86,7 @@ func readMutatedSource(t *testing.T, m mutation) (path, source string) {
 }
 
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range mutations {
+	for _, m := range slices.Concat(mutations, progressMutations) {
 		readMutatedSource(t, m)
 	}
 }
@@ -83,6 +96,11 @@ func TestEveryMutationIsDetected(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("pass -mutations to run")
 	}
+	t.Run("safety", func(t *testing.T) { runMutations(t, mutations, "TestRandomScenarios$") })
+	t.Run("progress", func(t *testing.T) { runMutations(t, progressMutations, "TestRandomStalls$") })
+}
+
+func runMutations(t *testing.T, mutations []mutation, seedTestPattern string) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			path, source := readMutatedSource(t, m)
@@ -95,7 +113,7 @@ func TestEveryMutationIsDetected(t *testing.T) {
 				}
 			}
 			unitTests := findFailures(t, `--- FAIL: (\w+)`, overlayPath, "../consensus", "-skip", "Million")
-			violations := findFailures(t, `: at \S+: ([a-z ]+)`, overlayPath, ".", "-run", "TestRandomScenarios$", "-seeds", "2000")
+			violations := findFailures(t, `: at \S+: ([a-z ]+)`, overlayPath, ".", "-run", seedTestPattern, "-seeds", "2000")
 			if len(unitTests)+len(violations) == 0 {
 				t.Error("the mutation survived")
 			}

@@ -30,6 +30,14 @@ type builtBlock struct {
 	isInvalid, isWithheld, omitsOverdueBatch bool
 }
 
+// getBatchKey returns the first batch of manifest, which stands for all. It is zero for an empty manifest.
+func getBatchKey(manifest protocol.Manifest) protocol.Hash {
+	if len(manifest) == 0 {
+		return protocol.Hash{}
+	}
+	return manifest[0]
+}
+
 // process is a consensus driver with a simulated disk, data plane and catch-up.
 type process struct {
 	*simulator
@@ -122,6 +130,10 @@ func (p *process) drawCost(mean time.Duration) time.Duration {
 	return p.getBacklog() + mean/2 + drawDuration(p.random, mean)
 }
 
+func (p *process) drawExecutionCost(block *builtBlock) time.Duration {
+	return p.drawCost(p.Costs.Execution * time.Duration(len(block.Manifest)) / time.Duration(p.ManifestLength))
+}
+
 func (p *process) armTimer() {
 	deadline := p.core.GetDeadline()
 	if deadline >= p.timerAt {
@@ -150,6 +162,7 @@ func (p *process) handle(event consensus.Event) {
 		}
 		if p.behavior == Honest {
 			p.checkMessage(p, message)
+			p.observeVote(message)
 		}
 		p.sendWithBehavior(message, targets)
 		if crash == nil {
@@ -166,7 +179,7 @@ func (p *process) handle(event consensus.Event) {
 			p.saveRecord(&a)
 		case consensus.BuildBlock:
 			block := p.buildBlock(a)
-			p.runAfter(p.drawCost(p.Costs.Execution), func() { p.handle(consensus.BlockBuilt{Block: &block.Block}) })
+			p.runAfter(p.drawExecutionCost(block), func() { p.handle(consensus.BlockBuilt{Block: &block.Block}) })
 		case consensus.ValidateBlock:
 			p.validateBlock(a)
 		case consensus.ApplyBlock:
@@ -210,6 +223,9 @@ func (p *process) buildBlock(request consensus.BuildBlock) *builtBlock {
 	block := &builtBlock{builtAt: p.now, spreadTime: p.drawSpreadTime(), builder: p}
 	block.Manifest = make(protocol.Manifest, p.ManifestLength)
 	binary.BigEndian.PutUint64(block.Manifest[0][:], p.random.Uint64())
+	if p.behavior == Honest || request.Period%2 == 0 {
+		block.Manifest = request.LimitManifest(block.Manifest)
+	}
 	block.Header = protocol.Header{
 		Version:          p.getVersionOfEpoch(p.Parameters.GetEpoch(parent.Height + 1)),
 		Height:           parent.Height + 1,
@@ -233,7 +249,7 @@ func (p *process) buildBlock(request consensus.BuildBlock) *builtBlock {
 func (p *process) registerBlock(block *builtBlock) protocol.Hash {
 	hash := block.Header.Hash(p.network)
 	p.blocks[hash] = block
-	p.heldBatches[block.Manifest[0]] = true
+	p.heldBatches[getBatchKey(block.Manifest)] = true
 	return hash
 }
 
@@ -246,13 +262,16 @@ func (p *process) validateBlock(request consensus.ValidateBlock) {
 	if block.isInvalid {
 		verdict.Err = errors.New("state hash differs")
 	}
-	p.obtainBatches(block, func() { p.runAfter(p.drawCost(p.Costs.Execution), func() { p.handle(verdict) }) })
+	p.obtainBatches(block, func() { p.runAfter(p.drawExecutionCost(block), func() { p.handle(verdict) }) })
 }
 
 func (p *process) hasDurableBatches(block *builtBlock) bool {
-	height := block.Header.Height
-	return height <= p.disk.height && p.getBlock(height).Manifest[0] == block.Manifest[0] ||
-		slices.ContainsFunc(p.disk.retained, func(manifest protocol.Manifest) bool { return manifest[0] == block.Manifest[0] })
+	height, key := block.Header.Height, getBatchKey(block.Manifest)
+	if len(block.Manifest) == 0 {
+		return true
+	}
+	return height <= p.disk.height && getBatchKey(p.getBlock(height).Manifest) == key ||
+		slices.ContainsFunc(p.disk.retained, func(manifest protocol.Manifest) bool { return getBatchKey(manifest) == key })
 }
 
 // obtainBatches calls done once p holds the batches of block, unless its height is applied first. The data
@@ -261,16 +280,16 @@ func (p *process) obtainBatches(block *builtBlock, done func()) {
 	if block.Header.Height <= p.disk.height {
 		return
 	}
-	isAvailable := p.now < block.builtAt+time.Second && !block.isWithheld || p.heldBatches[block.Manifest[0]] || p.hasDurableBatches(block) ||
+	isAvailable := p.now < block.builtAt+time.Second && !block.isWithheld || p.heldBatches[getBatchKey(block.Manifest)] || p.hasDurableBatches(block) ||
 		slices.ContainsFunc(p.processes, func(peer *process) bool {
-			return peer.behavior == Honest && p.canFetch(p, peer) && (peer.heldBatches[block.Manifest[0]] || peer.hasDurableBatches(block)) ||
-				peer == block.builder && p.canFetch(p, peer) && !block.isWithheld && peer.heldBatches[block.Manifest[0]]
+			return peer.behavior == Honest && p.canFetch(p, peer) && (peer.heldBatches[getBatchKey(block.Manifest)] || peer.hasDurableBatches(block)) ||
+				peer == block.builder && p.canFetch(p, peer) && !block.isWithheld && peer.heldBatches[getBatchKey(block.Manifest)]
 		})
 	if !isAvailable {
 		p.runAfter(fetchRetryInterval, func() { p.obtainBatches(block, done) })
 		return
 	}
-	p.heldBatches[block.Manifest[0]] = true
+	p.heldBatches[getBatchKey(block.Manifest)] = true
 	done()
 }
 
@@ -280,6 +299,9 @@ func (p *process) applyBlock(block *protocol.CertifiedBlock, done func()) {
 			p.disk.height = height
 			p.backups = append(p.backups, p.disk)
 			if report := &p.result.Blocks[height-1]; p.behavior == Honest {
+				if len(report.AppliedAt) == 0 {
+					p.progressAt = p.now
+				}
 				report.AppliedAt = append(report.AppliedAt, p.now)
 			}
 			p.handle(consensus.BlockApplied{Block: block})

@@ -33,12 +33,18 @@ type Scenario struct {
 	// StartSpread is the time over which the validators first start.
 	StartSpread time.Duration
 	Faults      []Fault
-	// HealAt ends every fault. Faulty validators keep their behavior.
+	// StallAt, if not 0, is when validators with behavior Stall begin to deviate.
+	StallAt time.Duration
+	// HasRelatedKeys gives every second faulty validator the negation of the previous one's vote key.
+	HasRelatedKeys bool
+	// HealAt ends every fault. Faulty validators keep their behavior, but those with behavior Stall stop.
 	HealAt time.Duration
+	// MaxHealthyGap, if not 0, bounds the time from HealAt to the next block, and between later blocks.
+	MaxHealthyGap time.Duration
 	// Every honest validator must show HealthyRounds blocks beyond the height at HealAt, within HealthyTimeout.
 	HealthyRounds  uint64
 	HealthyTimeout time.Duration
-	// ManifestLength is the number of batches in a block, at least 1.
+	// ManifestLength is the number of batches in a full block, at least 1.
 	ManifestLength int
 	// IsEncoded sends each message through its wire encoding, and loses a long one by the datagram.
 	IsEncoded bool
@@ -81,13 +87,14 @@ const (
 	SelectiveSend           // sends each message to a random half of its recipients
 	WrongTimestamp          // proposes past, borderline, far-future and maximum timestamps
 	Censor                  // proposes blocks that omit an overdue batch
-	FalseStatus             // claims position 0 or a huge one, and forges quorums
+	FalseStatus             // claims position 0 or a huge one and a wrong time, and forges quorums
+	Stall                   // signs timeouts, but completes the other quorums in secret; see GenerateStallScenario
 	behaviorCount
 )
 
 var behaviorNames = [behaviorCount]string{
 	"honest", "silent", "twins", "equivocate", "ignore_lock", "withhold_body", "withhold_data", "late_priority",
-	"invalid_block", "invalid_votes", "selective_send", "wrong_timestamp", "censor", "false_status",
+	"invalid_block", "invalid_votes", "selective_send", "wrong_timestamp", "censor", "false_status", "stall",
 }
 
 func (b Behavior) String() string { return behaviorNames[b] }
@@ -112,7 +119,24 @@ const (
 	SkewClock
 	// Recover restarts the targets after the operator's recovery command.
 	Recover
+	// RevealQuorum sends the targets a quorum that the validators with behavior Stall have withheld.
+	RevealQuorum
 	faultKindCount
+)
+
+// Reveal selects the quorum of a RevealQuorum fault.
+type Reveal uint8
+
+// Reveals.
+const (
+	OldestLock Reveal = iota
+	RandomLock
+	NewestLock
+	// DistinctLocks sends each target the prepare quorum of another period.
+	DistinctLocks
+	// CommitQuorum falls back to NewestLock while no commit quorum is possible.
+	CommitQuorum
+	revealCount
 )
 
 // DiskFault is what a crash does to the data directory.
@@ -137,6 +161,9 @@ type Fault struct {
 	// IsOneWay makes a Partition drop only what the targets send.
 	IsOneWay bool
 	Offset   time.Duration
+	Reveal   Reveal
+	// RevealsBody adds the block to a revealed prepare quorum.
+	RevealsBody bool
 }
 
 // BlockReport describes one certified block.

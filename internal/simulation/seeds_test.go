@@ -10,16 +10,20 @@ import (
 )
 
 var (
-	firstSeed      = flag.Uint64("first-seed", 1, "first seed of TestRandomScenarios")
-	seedCount      = flag.Uint64("seeds", 300, "number of seeds of TestRandomScenarios")
-	validatorCount = flag.Int("validators", 0, "network size of TestRandomScenarios; 0 draws 1 to 13")
-	logsMessages   = flag.Bool("log-messages", false, "print the scenario and every message of TestRandomScenarios")
+	firstSeed      = flag.Uint64("first-seed", 1, "first seed of TestRandomScenarios and TestRandomStalls")
+	seedCount      = flag.Uint64("seeds", 300, "number of seeds of TestRandomScenarios and TestRandomStalls")
+	validatorCount = flag.Int("validators", 0, "network size of TestRandomScenarios and TestRandomStalls; 0 draws a small one")
+	logsMessages   = flag.Bool("log-messages", false, "print the scenario and every message of TestRandomScenarios and TestRandomStalls")
 )
 
 // maxReportedSeeds stops a run early once the defect is evident.
 const maxReportedSeeds = 5
 
-func TestRandomScenarios(t *testing.T) {
+func TestRandomScenarios(t *testing.T) { runSeeds(t, GenerateScenario) }
+
+func TestRandomStalls(t *testing.T) { runSeeds(t, GenerateStallScenario) }
+
+func runSeeds(t *testing.T, generateScenario func(seed uint64, validatorCount int) Scenario) {
 	var offset, failureCount, blockCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -29,7 +33,7 @@ func TestRandomScenarios(t *testing.T) {
 				if index >= *seedCount {
 					return
 				}
-				scenario := GenerateScenario(*firstSeed+index, *validatorCount)
+				scenario := generateScenario(*firstSeed+index, *validatorCount)
 				if *logsMessages {
 					t.Logf("%+v", scenario)
 					scenario.Log = t.Output()
@@ -38,7 +42,7 @@ func TestRandomScenarios(t *testing.T) {
 				blockCount.Add(uint64(len(result.Blocks)))
 				if result.Violation != nil {
 					failureCount.Add(1)
-					t.Errorf("%v\nreplay with: -run TestRandomScenarios -first-seed %d -seeds 1 -validators %d", result.Violation, *firstSeed+index, *validatorCount)
+					t.Errorf("%v\nreplay with: -run '%s$' -first-seed %d -seeds 1 -validators %d", result.Violation, t.Name(), *firstSeed+index, *validatorCount)
 				}
 			}
 		})

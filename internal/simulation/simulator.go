@@ -35,6 +35,8 @@ type simulator struct {
 	recentShards   []*relayedShard
 
 	isHealed bool
+	// progressAt is HealAt or the first application of the latest block, whichever is later.
+	progressAt time.Duration
 	// targetHeight ends the run once no honest validator is below it.
 	targetHeight uint64
 	result       Result
@@ -116,10 +118,11 @@ func (s *simulator) runTask(t task) {
 		p.deferred = append(p.deferred, t)
 	case t.run != nil:
 		t.run()
-	case p.core != nil:
+	case p.core != nil && !p.isHiddenFromCore(t.message):
 		s.result.Trace = mixBits(s.result.Trace, uint64(t.at)<<16^uint64(p.id)<<5^uint64(t.message.Kind()))
 		p.chargeReceivedPacket()
 		p.handle(consensus.MessageReceived{From: t.from, Message: t.message, Size: int(t.size)})
+		s.checkIgnoredPeer(p, t.from)
 	}
 }
 
@@ -149,11 +152,13 @@ func (s *simulator) reportViolation(format string, arguments ...any) {
 // heal ends every fault and starts the healthy phase.
 func (s *simulator) heal() {
 	s.isHealed, s.activeFaults, s.Links = true, nil, s.HealthyLinks
-	s.targetHeight = s.getHeight() + s.HealthyRounds
+	s.targetHeight, s.progressAt = s.getHeight()+s.HealthyRounds, s.now
 	for _, p := range s.processes {
 		p.clockOffset, p.crashTrigger = 0, nil
 		p.resume()
-		if p.generation > 0 {
+		if p.behavior == Stall {
+			p.stop()
+		} else if p.generation > 0 {
 			p.start()
 		}
 	}
@@ -169,6 +174,10 @@ func (s *simulator) checkCompletion() {
 		if s.now >= s.HealAt+s.HealthyTimeout && p.core != nil {
 			status := p.core.GetStatus()
 			s.reportViolation("%w: validator %d is in round %d, period %d, expected height %d: %s", ErrNoProgress, p.id, status.Round, status.Period, s.targetHeight, status.Reason)
+		}
+		if s.MaxHealthyGap > 0 && s.now >= s.progressAt+s.MaxHealthyGap && p.core != nil {
+			status := p.core.GetStatus()
+			s.reportViolation("%w: no block for %v; validator %d is in round %d, period %d: %s", ErrSlowResumption, s.MaxHealthyGap, p.id, status.Round, status.Period, status.Reason)
 		}
 		s.schedule(100*millisecond, s.checkCompletion)
 		return

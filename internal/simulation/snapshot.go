@@ -21,6 +21,8 @@ type snapshot struct {
 	members []*protocol.Validator
 	// cryptography is indexed by validator.
 	cryptography []consensus.Cryptography
+	// negatedKeys maps a validator to the one whose vote key it negates.
+	negatedKeys map[protocol.ValidatorID]protocol.ValidatorID
 	// set is nil with the model of the cryptography.
 	set *verify.ValidatorSet
 }
@@ -47,6 +49,7 @@ func newSnapshot(scenario *Scenario, network protocol.Network, table int) (*snap
 		}
 	}
 	s.Beacon.Commitments = make([]protocol.BLSPublicKey, shareCount/3+1)
+	s.negatedKeys = pairFaultyValidators(scenario)
 	secret := mixBits(scenario.Seed, uint64(table))
 	if scenario.UsesRealCryptography {
 		return s, s.createKeys(scenario.Parameters, network, secret)
@@ -56,6 +59,24 @@ func newSnapshot(scenario *Scenario, network protocol.Network, table int) (*snap
 		s.cryptography = append(s.cryptography, &model{snapshot: s, parameters: &scenario.Parameters, secret: secret, id: protocol.ValidatorID(id)})
 	}
 	return s, nil
+}
+
+// pairFaultyValidators returns the value of snapshot.negatedKeys.
+func pairFaultyValidators(scenario *Scenario) map[protocol.ValidatorID]protocol.ValidatorID {
+	if !scenario.HasRelatedKeys {
+		return nil
+	}
+	pairs := make(map[protocol.ValidatorID]protocol.ValidatorID)
+	var faulty []protocol.ValidatorID
+	for id, behavior := range scenario.Behaviors {
+		if behavior != Honest {
+			faulty = append(faulty, protocol.ValidatorID(id))
+		}
+	}
+	for index := 1; index < len(faulty); index += 2 {
+		pairs[faulty[index]] = faulty[index-1]
+	}
+	return pairs
 }
 
 func (s *snapshot) createKeys(parameters protocol.Parameters, network protocol.Network, secret uint64) error {
@@ -72,6 +93,9 @@ func (s *snapshot) createKeys(parameters protocol.Parameters, network protocol.N
 		secrets, err := keys.GenerateValidator(random)
 		if err != nil {
 			return fmt.Errorf("generate keys of validator %d: %w", id, err)
+		}
+		if original, isNegated := s.negatedKeys[protocol.ValidatorID(id)]; isNegated {
+			secrets.BLS = directories[original].Validators[0].BLS.Negate()
 		}
 		directories[id] = keys.NewDirectory(secrets)
 		if member == nil {

@@ -1,0 +1,135 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Ledger time never decreases, so one block with a future timestamp expires transfers until real time has
+// caught up. See journal/ledger-time.md.
+const (
+	// MaxClockSkew is how far a new block's timestamp may be ahead of the local clock, in milliseconds.
+	MaxClockSkew protocol.Time = 5000
+	// maxClockStep is the largest jump of the wall clock that is followed at once, in milliseconds.
+	maxClockStep protocol.Time = 1000
+	// clockHoldDuration is the time for which a larger jump must persist, and for which peers' clocks count.
+	clockHoldDuration = 5 * time.Minute
+	// maxPeerLead bounds how far peers' clocks widen MaxClockSkew, in milliseconds. With MaxClockSkew it is
+	// half of a client's default expiry.
+	maxPeerLead protocol.Time = 55_000
+	// dissentDivisor is the inverse of the share of stake whose earlier clocks make a start distrust its own.
+	dissentDivisor = 10
+	// maxPeerTime keeps the arithmetic on peers' times from overflowing.
+	maxPeerTime = 1 << 48
+)
+
+// clock derives the time that consensus uses from the monotonic clock, and follows the wall clock only where
+// that is plausible. An origin is a clock's reading at monotonic time 0.
+type clock struct {
+	origin protocol.Time
+	// wallOrigin has been within maxClockStep of its present value since wallStableAt.
+	wallOrigin   protocol.Time
+	wallStableAt time.Duration
+	// ledgerOrigin extrapolates the head's timestamp.
+	ledgerOrigin protocol.Time
+	// leadingPeers has the peers whose clock was ahead in their latest StatusReply, and peerOrigin is a clock
+	// that an honest one of them has reached, or 0.
+	leadingPeers map[protocol.ValidatorID]peerClock
+	peerOrigin   protocol.Time
+}
+
+type peerClock struct {
+	origin protocol.Time
+	expiry time.Duration
+}
+
+func computeOrigin(reading protocol.Time, monotonic time.Duration) protocol.Time {
+	return min(max(reading, 0), maxPeerTime) - protocol.Time(monotonic.Milliseconds())
+}
+
+func computeDistance(a, b protocol.Time) protocol.Time { return max(a-b, b-a) }
+
+func newClock(now Instant) clock {
+	origin := computeOrigin(now.Wall, now.Monotonic)
+	return clock{origin: origin, wallOrigin: origin, wallStableAt: now.Monotonic, leadingPeers: make(map[protocol.ValidatorID]peerClock)}
+}
+
+// update takes a new reading, and returns it with the trusted time as Wall.
+func (c *clock) update(now Instant) Instant {
+	observed := computeOrigin(now.Wall, now.Monotonic)
+	if computeDistance(observed, c.wallOrigin) > maxClockStep {
+		c.wallStableAt = now.Monotonic
+	}
+	c.wallOrigin = observed
+	switch {
+	case computeDistance(observed, c.origin) <= maxClockStep:
+		c.origin = observed
+	case computeDistance(observed, c.ledgerOrigin) < computeDistance(c.origin, c.ledgerOrigin):
+		// The jump corrects a clock that disagreed with the ledger.
+		c.origin = observed
+	case now.Monotonic >= c.wallStableAt+clockHoldDuration:
+		c.origin = observed
+	}
+	return Instant{Monotonic: now.Monotonic, Wall: c.origin + protocol.Time(now.Monotonic.Milliseconds())}
+}
+
+// getCorrection returns the trusted time minus the wall clock, in milliseconds.
+func (c *clock) getCorrection() int64 { return int64(c.origin - c.wallOrigin) }
+
+// getLatestTimestamp returns the latest timestamp of a new block that the validator votes for. Peers' clocks
+// count, so that slow clocks of over 1/3 of stake do not block the proposals of the rest.
+func (c *clock) getLatestTimestamp(monotonic time.Duration) protocol.Time {
+	origin := min(max(c.origin, c.peerOrigin), c.origin+maxPeerLead)
+	return origin + protocol.Time(monotonic.Milliseconds()) + MaxClockSkew
+}
+
+func (c *clock) addPeerTime(peer protocol.ValidatorID, peerTime protocol.Time, monotonic time.Duration) {
+	if origin := computeOrigin(peerTime, monotonic); origin > c.origin+maxClockStep {
+		c.leadingPeers[peer] = peerClock{origin: origin, expiry: monotonic + clockHoldDuration}
+	} else {
+		delete(c.leadingPeers, peer)
+	}
+}
+
+func (c *clock) updatePeerOrigin(epoch *epochState, monotonic time.Duration) {
+	origins := make(map[protocol.ValidatorID]protocol.Time)
+	for id, peer := range c.leadingPeers {
+		if monotonic < peer.expiry {
+			origins[id] = peer.origin
+		} else {
+			delete(c.leadingPeers, id)
+		}
+	}
+	c.peerOrigin = findHonestValue(epoch, origins)
+}
+
+// clockDissent counts the peers whose clock is far behind the local one during the restart procedure. A new
+// process has no earlier reading that could show a jump.
+type clockDissent struct {
+	peers protocol.Bitmap
+	// origin is the latest of their clocks.
+	origin protocol.Time
+}
+
+func (c *Core) recordClockDissent(peer protocol.ValidatorID, peerTime protocol.Time) {
+	dissent, origin := &c.restart.dissent, computeOrigin(peerTime, c.now.Monotonic)
+	if origin < c.clock.origin-maxPeerLead && !dissent.peers.Contains(peer) {
+		dissent.peers.Add(peer)
+		dissent.origin = max(dissent.origin, origin)
+	}
+}
+
+// applyClockDissent treats the wall clock as one that has just jumped, if enough stake contradicts it. On a
+// running ledger with correct time, the next update undoes that, because the wall clock is nearer to the ledger.
+func (c *Core) applyClockDissent() {
+	dissent, epoch := &c.restart.dissent, c.current.epoch
+	if dissentDivisor*epoch.sumStake(dissent.peers) < epoch.GetTotalStake() {
+		return
+	}
+	if c.head.Header.Height == 0 || c.clock.origin-c.clock.ledgerOrigin <= maxPeerLead {
+		return
+	}
+	c.clock.origin, c.clock.wallStableAt = max(dissent.origin, c.clock.ledgerOrigin), c.now.Monotonic
+	c.now.Wall = c.clock.origin + protocol.Time(c.now.Monotonic.Milliseconds())
+}

@@ -1,0 +1,67 @@
+package consensus
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// maxProbedPeers bounds the requests of one period. Successive periods rotate through a larger network.
+const maxProbedPeers = 128
+
+// prober measures round trips in the periods above 0 of the current round. A probe is a StatusRequest whose
+// nonce is key and the time of sending, so a reply counts even if it takes several periods.
+type prober struct {
+	key uint64
+	// nextIndex is the index in the snapshot at which the next probe begins.
+	nextIndex int
+	// roundTrips has each peer's latest result. It is nil before the round's first probe.
+	roundTrips map[protocol.ValidatorID]time.Duration
+	// previous is the round trip that the period before found.
+	previous time.Duration
+}
+
+// findHonestValue returns the highest value that validators with at least 1/3 of stake reach, or 0. Faulty
+// stake cannot raise it above the value of every honest validator.
+func findHonestValue[T ~int64](epoch *epochState, values map[protocol.ValidatorID]T) T {
+	var stake uint64
+	for _, id := range slices.SortedFunc(maps.Keys(values), func(a, b protocol.ValidatorID) int { return cmp.Compare(values[b], values[a]) }) {
+		if stake += epoch.getStake(id); epoch.includesHonestStake(stake) {
+			return values[id]
+		}
+	}
+	return 0
+}
+
+// restartProbe sends the probe of a new period, and returns the lower round trip of the last two: a peer that
+// resumes after a pause answers late once.
+func (c *Core) restartProbe(epoch *epochState) time.Duration {
+	p, validators := &c.prober, epoch.GetSnapshot().Validators
+	if p.roundTrips == nil {
+		p.key, p.roundTrips = c.random.Uint64()|1, make(map[protocol.ValidatorID]time.Duration)
+	}
+	request := &StatusRequest{IsReaction: true}
+	binary.BigEndian.PutUint64(request.Nonce[:], p.key)
+	binary.BigEndian.PutUint64(request.Nonce[8:], uint64(c.now.Monotonic))
+	var targets []protocol.ValidatorID
+	for range min(len(validators), maxProbedPeers) {
+		if id := validators[p.nextIndex%len(validators)].ID; !epoch.isSelf(id) {
+			targets = append(targets, id)
+		}
+		p.nextIndex++
+	}
+	c.send(epoch, request, targets...)
+	previous := p.previous
+	p.previous = findHonestValue(epoch, p.roundTrips)
+	return min(previous, p.previous)
+}
+
+func (p *prober) addReply(from protocol.ValidatorID, nonce Nonce, now time.Duration) {
+	if p.roundTrips != nil && binary.BigEndian.Uint64(nonce[:]) == p.key {
+		p.roundTrips[from] = now - time.Duration(binary.BigEndian.Uint64(nonce[8:]))
+	}
+}
