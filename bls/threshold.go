@@ -116,25 +116,17 @@ func Deal(random io.Reader, threshold, shareCount int) (commitments []protocol.B
 	if threshold < 1 || threshold > shareCount || shareCount > protocol.MaxBeaconShares {
 		return nil, nil, fmt.Errorf("threshold is %d of %d shares, expected 1 <= threshold <= shares <= %d", threshold, shareCount, protocol.MaxBeaconShares)
 	}
-	coefficients := make([]*big.Int, threshold)
-	for index := range coefficients {
-		coefficient, err := GenerateKey(random)
-		if err != nil {
+	polynomial := make(Polynomial, threshold)
+	for degree := range polynomial {
+		if polynomial[degree], err = GenerateKey(random); err != nil {
 			return nil, nil, err
 		}
-		coefficients[index] = new(big.Int).SetBytes(coefficient.Bytes())
-		commitments = append(commitments, coefficient.PublicKey())
 	}
-	for index := range shareCount {
-		value, x := new(big.Int), big.NewInt(int64(index+1))
-		for _, coefficient := range slices.Backward(coefficients) {
-			value.Add(value.Mul(value, x), coefficient)
-		}
-		share, err := ParseSecretKey(value.Mod(value, groupOrder).FillBytes(make([]byte, SecretKeySize)))
-		if err != nil {
+	shares = make([]*SecretKey, shareCount)
+	for index := range shares {
+		if shares[index], err = polynomial.ComputeShare(index); err != nil {
 			return nil, nil, err
 		}
-		shares = append(shares, share)
 	}
-	return commitments, shares, nil
+	return polynomial.Commit(), shares, nil
 }

@@ -26,6 +26,9 @@ kyber's curve backend multiplies by `big.Int` and is not constant-time, and usin
 commitment twice. kyber now supplies only the polynomial and its scalars. The second option is in the commit
 "Add member lists, dealerless key generation and governance files".
 
+blst's scalars later replaced kyber's too, which removed the archived `kilic/bls12-381` and the last secret arithmetic on
+`big.Int`. A test pins the hash of a deal, because a firm that repeated a step with other bytes would equivocate.
+
 ## Decisions, and the attack behind each
 
 - **No stored ceremony state.** The polynomial and the encryption randomness derive by HKDF from the firm's

@@ -318,3 +318,11 @@ func FuzzCeremonyMessage(f *testing.F) {
 		}
 	})
 }
+
+// A firm that repeats a step with another release must not sign a second deal.
+func TestDealIsThatOfTheFirstRelease(t *testing.T) {
+	const expected = "5adb535d1e2dd0177f0ebc28797fdd9c4a3175ceab52f35f6cc4f1f9046f1f9f"
+	if actual := require.Value(newTestCeremony(t, 1).parties[0].BuildDeal()).Hash().String(); actual != expected {
+		t.Errorf("the deal has hash %s, expected %s", actual, expected)
+	}
+}

@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/drand/kyber"
-	"github.com/drand/kyber/share"
-
+	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -51,31 +49,33 @@ func (p *Party) deriveSecret(purpose string, index, length int) ([]byte, error) 
 	return hkdf.Key(sha256.New, p.decryptionKey[:], p.ceremony.Hash[:], fmt.Sprintf("dovetail ceremony %s %d", purpose, index), length)
 }
 
-func (p *Party) derivePolynomial() (*share.PriPoly, error) {
-	coefficients := make([]kyber.Scalar, p.ceremony.Allocation.Threshold)
-	for index := range coefficients {
+func (p *Party) derivePolynomial() (bls.Polynomial, error) {
+	polynomial := make(bls.Polynomial, p.ceremony.Allocation.Threshold)
+	for degree := range polynomial {
 		// Twice the scalar's size makes the bias of the modular reduction negligible.
-		secret, err := p.deriveSecret("coefficient", index, 2*scalarBytes)
+		secret, err := p.deriveSecret("coefficient", degree, 2*scalarBytes)
 		if err != nil {
 			return nil, err
 		}
-		coefficients[index] = group.Scalar().SetBytes(secret)
+		if polynomial[degree], err = bls.ReduceSecretKey(secret); err != nil {
+			return nil, err
+		}
 	}
-	return share.CoefficientsToPriPoly(group, coefficients), nil
+	return polynomial, nil
 }
 
-func (p *Party) buildOpening(polynomial *share.PriPoly, recipient protocol.FirmID) (*Opening, error) {
+func (p *Party) buildOpening(polynomial bls.Polynomial, recipient protocol.FirmID) (*Opening, error) {
 	randomness, err := p.deriveSecret("encryption", int(recipient), len(protocol.Hash{}))
 	if err != nil {
 		return nil, err
 	}
 	opening := &Opening{Accuser: recipient, Randomness: protocol.Hash(randomness), Plaintext: []byte{}}
 	for _, index := range p.ceremony.ListShareIndexes(recipient) {
-		encoded, err := polynomial.Eval(index).V.MarshalBinary()
+		share, err := polynomial.ComputeShare(index)
 		if err != nil {
 			return nil, err
 		}
-		opening.Plaintext = append(opening.Plaintext, encoded...)
+		opening.Plaintext = append(opening.Plaintext, share.Bytes()...)
 	}
 	return opening, nil
 }
@@ -96,16 +96,8 @@ func (p *Party) BuildDeal() (*Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	deal := new(Deal)
-	for degree, coefficient := range polynomial.Coefficients() {
-		secret, err := convertScalar(coefficient)
-		if err != nil {
-			return nil, err
-		}
-		if deal.Commitments = append(deal.Commitments, secret.PublicKey()); degree == 0 {
-			deal.Possession = secret.ProvePossession(p.ceremony.digestPossession(p.Firm, deal))
-		}
-	}
+	deal := &Deal{Commitments: polynomial.Commit()}
+	deal.Possession = polynomial[0].ProvePossession(p.ceremony.digestPossession(p.Firm, deal))
 	for _, recipient := range p.ceremony.Participants {
 		opening, err := p.buildOpening(polynomial, recipient.Firm)
 		if err != nil {
@@ -120,7 +112,7 @@ func (p *Party) BuildDeal() (*Message, error) {
 	return p.Sign(Message{Deal: deal})
 }
 
-func (p *Party) openShares(deal *sharing) ([]kyber.Scalar, error) {
+func (p *Party) openShares(deal *sharing) ([]*bls.SecretKey, error) {
 	plaintext, err := p.ceremony.decryptShares(deal.dealer, p.Participant, p.decryptionKey, deal.Ciphertexts[p.index])
 	if err != nil {
 		return nil, err
@@ -182,22 +174,19 @@ func (p *Party) BuildConfirmation(result *Result) (*Message, error) {
 // ComputeShares returns the firm's shares of the key of result.
 func (p *Party) ComputeShares(result *Result) ([]keys.Share, error) {
 	indexes := p.ceremony.ListShareIndexes(p.Firm)
-	sums := make([]kyber.Scalar, len(indexes))
-	for offset := range sums {
-		sums[offset] = group.Scalar().Zero()
-	}
+	terms := make([][]*bls.SecretKey, len(indexes))
 	for _, deal := range result.deals {
 		values, err := p.openShares(deal)
 		if err != nil {
 			return nil, fmt.Errorf("firm %d dealt invalid shares to firm %d, which must run review and send that file to every firm: %w", deal.dealer, p.Firm, err)
 		}
 		for offset, value := range values {
-			sums[offset].Add(sums[offset], value)
+			terms[offset] = append(terms[offset], value)
 		}
 	}
 	shares := make([]keys.Share, len(indexes))
 	for offset, index := range indexes {
-		secret, err := convertScalar(sums[offset])
+		secret, err := bls.SumSecretKeys(terms[offset])
 		if err != nil {
 			return nil, fmt.Errorf("share %d: %w", index, err)
 		}

@@ -5,17 +5,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/drand/kyber"
-	bls12381 "github.com/drand/kyber-bls12381"
 	"github.com/flynn/noise"
 
 	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// group supplies the scalars of kyber's polynomials. Every curve operation uses blst, which is audited
-// and constant-time. Both encode scalars in big-endian order, and evaluate share i at i+1.
-var group = bls12381.NewGroupG2()
 
 // newHandshakeConfig returns the one-way Noise pattern N. Its prologue binds a ciphertext to the
 // ceremony, the dealer and the recipient, so it cannot be copied into another deal.
@@ -87,22 +81,21 @@ func (c *Ceremony) parseDeal(message *Message) (*sharing, error) {
 }
 
 // parseShares decodes the shares of recipient and checks them against the commitments of deal.
-func (c *Ceremony) parseShares(deal *sharing, recipient protocol.FirmID, plaintext []byte) ([]kyber.Scalar, error) {
+func (c *Ceremony) parseShares(deal *sharing, recipient protocol.FirmID, plaintext []byte) ([]*bls.SecretKey, error) {
 	indexes := c.ListShareIndexes(recipient)
 	if len(plaintext) != len(indexes)*scalarBytes {
 		return nil, fmt.Errorf("the shares have %d bytes, expected %d", len(plaintext), len(indexes)*scalarBytes)
 	}
-	values := make([]kyber.Scalar, len(indexes))
+	values := make([]*bls.SecretKey, len(indexes))
 	for offset, index := range indexes {
-		encoded := plaintext[offset*scalarBytes:][:scalarBytes]
-		secret, err := bls.ParseSecretKey(encoded)
+		secret, err := bls.ParseSecretKey(plaintext[offset*scalarBytes:][:scalarBytes])
 		if err != nil {
 			return nil, fmt.Errorf("share %d: %w", index, err)
 		}
 		if secret.PublicKey() != deal.key.ComputeShareKey(index).Compress() {
 			return nil, fmt.Errorf("share %d does not match the commitments", index)
 		}
-		values[offset] = group.Scalar().SetBytes(encoded)
+		values[offset] = secret
 	}
 	return values, nil
 }
@@ -135,12 +128,4 @@ func sumCommitments(deals []*sharing) ([]protocol.BLSPublicKey, error) {
 		sums[degree] = bls.SumPublicKeys(terms).Compress()
 	}
 	return sums, nil
-}
-
-func convertScalar(value kyber.Scalar) (*bls.SecretKey, error) {
-	encoded, err := value.MarshalBinary()
-	if err != nil {
-		return nil, err
-	}
-	return bls.ParseSecretKey(encoded)
 }
