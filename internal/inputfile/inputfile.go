@@ -3,7 +3,6 @@
 package inputfile
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -47,17 +46,14 @@ func ReadOpened(file *os.File, maxBytes int64) ([]byte, error) {
 		return nil, limitErr
 	}
 	// A pipe or a device reports size 0, and a regular file can grow.
-	buffer := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
-	if _, err := buffer.ReadFrom(io.LimitReader(file, maxBytes)); err != nil {
+	data, err := io.ReadAll(io.LimitReader(file, maxBytes+1))
+	if err != nil {
 		return nil, err
 	}
-	// Probing for the excess byte outside buffer avoids doubling a full buffer.
-	if _, err := io.ReadFull(file, make([]byte, 1)); err == nil {
+	if int64(len(data)) > maxBytes {
 		return nil, limitErr
-	} else if !errors.Is(err, io.EOF) {
-		return nil, err
 	}
-	return buffer.Bytes(), nil
+	return data, nil
 }
 
 // ListDirectory returns the entries of the directory at path in name order. It fails above MaxDirectoryEntries.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -83,7 +84,7 @@ func AuthorizeRecovery(config Config) (height uint64, err error) {
 		return 0, err
 	}
 	// Open would create the directory, and the validator would vote without having tried to catch up.
-	if entries, err := os.ReadDir(config.DataDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if entries, err := inputfile.ListDirectory(config.DataDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, fmt.Errorf("data_directory: %w", err)
 	} else if len(entries) == 0 {
 		return 0, fmt.Errorf(`data_directory %s: has no ledger; first let "dovetail node run" fetch the blocks that peers hold`, config.DataDirectory)

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -70,9 +71,21 @@ func (p *Process) Stop(gracePeriod time.Duration) {
 	<-p.Exited
 }
 
+// maxLogTailBytes bounds ReadLogTail, because a log grows for as long as its network runs.
+const maxLogTailBytes = 1 << 20
+
 // ReadLogTail returns the last lineCount lines of the log.
 func (p *Process) ReadLogTail(lineCount int) string {
-	data, err := os.ReadFile(p.LogPath)
+	log, err := os.Open(p.LogPath)
+	if err != nil {
+		return err.Error()
+	}
+	defer log.Close()
+	size, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err.Error()
+	}
+	data, err := io.ReadAll(io.NewSectionReader(log, max(size-maxLogTailBytes, 0), maxLogTailBytes))
 	if err != nil {
 		return err.Error()
 	}
