@@ -33,6 +33,7 @@ func TestEveryInputFileHasALimit(t *testing.T) {
 		"status --devnet net",
 		"status --node https://127.0.0.1:1 --tls-ca large",
 		"verify --genesis genesis.json --file genesis.json --state large",
+		"verify --genesis genesis.json --file large",
 		"verify receipt --genesis genesis.json large",
 	} {
 		s.requireFailure("exceeds the limit of", "%s", line)

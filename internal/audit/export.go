@@ -49,7 +49,10 @@ func (a *Auditor) VerifyExport(ctx context.Context, source string, input io.Read
 	lines := bufio.NewScanner(input)
 	lines.Buffer(nil, maxLineBytes)
 	var preamble exportPreamble
-	if !lines.Scan() || strictjson.Unmarshal(lines.Bytes(), &preamble) != nil || preamble.Format != exportFormat {
+	if !lines.Scan() && errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return fmt.Errorf("%s: %w: line 1 exceeds the limit of %d bytes", source, verify.ErrMalformed, maxLineBytes)
+	}
+	if strictjson.Unmarshal(lines.Bytes(), &preamble) != nil || preamble.Format != exportFormat {
 		return fmt.Errorf("%s: %w", source, cmp.Or(lines.Err(), fmt.Errorf("%w: line 1 is not the preamble of a %s file", verify.ErrMalformed, exportFormat)))
 	}
 	if err := a.Chain.CheckFormat(source, preamble.FormatVersion, preamble.Network); err != nil {

@@ -54,8 +54,15 @@ func (f *ProposalFile) Check() error {
 	return nil
 }
 
+// maxProposalFileBytes holds the JSON form of any proposal that fits a transaction. It is below the limit of
+// other files, because an Action takes the most memory of any element.
+const maxProposalFileBytes = 4 << 20
+
 // ParseProposal decodes and checks a proposal file.
 func ParseProposal(data []byte) (*ProposalFile, error) {
+	if len(data) > maxProposalFileBytes {
+		return nil, fmt.Errorf("the proposal exceeds the limit of %d bytes", maxProposalFileBytes)
+	}
 	file := new(ProposalFile)
 	if err := keys.DecodeJSON("proposal", data, file); err != nil {
 		return nil, err
