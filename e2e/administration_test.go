@@ -67,3 +67,14 @@ func TestMistypedCurrencyIsRefusedAndAccountsCanBeClosed(t *testing.T) {
 	n.run("transfer send --devnet net --from F0-0 --to F1-619 --currency USD --amount 1")
 	n.administer(1, "open-accounts --first 700 --currency XAU --unlisted-currency")
 }
+
+func TestKeyCommandsWorkUnderProtocolVersion1(t *testing.T) {
+	t.Parallel()
+	n := restartFirstReleaseNetwork(t)
+	n.run("keys generate hsm.pem")
+	n.administer(1, "add-key --role payment --new %s", keys.GetPublicKey(require.Value(keys.ReadSigner(n.getPath("hsm.pem")))))
+	n.run("keys validator --key-dir %s --network devnet --out rotation.json", n.getKeyDirectory(1))
+	n.requireFailure("is for validator 1", "firm rotate-validator-keys --devnet net --firm 2 --validator 2 --registration rotation.json")
+	n.administer(1, "rotate-validator-keys --validator 1 --registration rotation.json")
+	n.requireFailure("activate version 2", "firm close-accounts --devnet net --firm 1 --first 0")
+}
