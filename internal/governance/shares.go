@@ -9,7 +9,7 @@ import (
 )
 
 // CheckBeaconShares verifies that firmDirectory has firm's shares of each beacon key that the proposal
-// installs. The approving firms reach the threshold, so an approved key can then sign seeds.
+// installs, so that honest firms never approve a key whose shares they have lost or never had.
 func (f *ProposalFile) CheckBeaconShares(firm protocol.FirmID, firmDirectory string) error {
 	for index := range f.Proposal.Actions {
 		beacon := &f.Proposal.Actions[index].Beacon
