@@ -49,7 +49,7 @@ type Config struct {
 	// BootstrapPeers are contacted in addition to the registry's validators. A validator with an empty
 	// disk needs them only if the genesis validators have all changed address or keys.
 	BootstrapPeers []BootstrapPeer `json:"bootstrap_peers,omitempty"`
-	// SendBytesPerSecond is the sustained sending rate on the peer network; 0 suits a 200 Mbit/s link.
+	// SendBytesPerSecond fixes the sustained sending rate on the peer network; 0 lets it follow the link.
 	SendBytesPerSecond int `json:"send_bytes_per_second,omitzero"`
 	// FirmRequestsPerSecond is api.Config.FirmRate; 0 selects the default.
 	FirmRequestsPerSecond int        `json:"firm_requests_per_second,omitzero"`

@@ -139,6 +139,7 @@ func (c stateCollector) collectTransport(sink metricSink) {
 	sink.addGauge("peers_connected", "Peers with a session.", float64(statistics.ConnectedPeers))
 	sink.addGauge("peers_reduced_mtu", "Reachable peers whose path drops full-size datagrams.", float64(statistics.ReducedPathPeers))
 	sink.addGauge("peers_unusable_mtu", "Reachable peers whose path MTU is below 1,280 bytes.", float64(statistics.UnusablePathPeers))
+	sink.addGauge("send_rate_limit_bytes", "Current limit of the sending rate to peers, in bytes a second.", float64(statistics.SendBytesPerSecond))
 	sink.addCounter("udp_received_bytes", "UDP payload bytes received.", statistics.ReceivedBytes)
 	sink.addCounter("udp_sent_bytes", "UDP payload bytes sent.", statistics.SentBytes)
 	sink.addCounter("udp_received_packets", "Datagrams received.", statistics.ReceivedPackets)

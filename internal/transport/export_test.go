@@ -13,3 +13,10 @@ func (t *Transport) AdvanceCounterToRekey(id protocol.ValidatorID) {
 	defer t.mutex.Unlock()
 	t.findPeer(id).current.sendCounter = rekeyPackets
 }
+
+// FixSendRate has the effect of Config.SendBytesPerSecond with the current rate.
+func (t *Transport) FixSendRate() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.rate.isFixed = true
+}

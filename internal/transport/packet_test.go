@@ -195,7 +195,7 @@ func FuzzReceiveFrames(f *testing.F) {
 		fragments = append(appendFrameHeader(fragments, Data, fragmentFlag, MaxPayload), newFragment(1, index, 2).data...)
 	}
 	f.Add(fragments)
-	f.Add(append(appendFrameHeader(nil, controlChannel, 0, controlBytes), controlPong, 0, 0, 0, 0, 0, 0, 0, 1))
+	f.Add(appendControl(appendFrameHeader(nil, controlChannel, 0, controlBytes), controlPong, 1, 1))
 	f.Fuzz(func(t *testing.T, plaintext []byte) {
 		receiver := newManualTransport(t, 0, peers)
 		receiver.Handle(Data, func(protocol.ValidatorID, []byte) {})
@@ -230,7 +230,6 @@ func BenchmarkMessage(b *testing.B) {
 	message := make([]byte, MaxPayload)
 	b.ReportAllocs()
 	for b.Loop() {
-		receiver.ring[0].inboundBuckets[Data] = tokenBucket{}
 		sender.Send(Data, 1, message)
 		sender.deliverPackets(receiver)
 	}

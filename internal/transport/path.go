@@ -169,6 +169,6 @@ func (t *Transport) sendPing(p *peer, address netip.AddrPort, kind byte, timesta
 		return
 	}
 	packet := make([]byte, dataHeaderBytes, max(datagramBytes, dataHeaderBytes+frameHeaderBytes+controlBytes+tagBytes))
-	packet = appendControl(appendFrameHeader(packet, controlChannel, 0, controlBytes), kind, timestamp)
+	packet = appendControl(appendFrameHeader(packet, controlChannel, 0, controlBytes), kind, timestamp, 0)
 	t.enqueuePacket(Packet{Address: address, Data: t.sealFrames(p, padPacket(packet, datagramBytes))})
 }

@@ -180,7 +180,6 @@ func (t *Transport) rebuildPeers() {
 	ringStart = min(ringStart, len(ring))
 	t.peersByID, t.ring = peersByID, slices.Concat(ring[ringStart:], ring[:ringStart])
 	t.peersByStake = slices.SortedStableFunc(slices.Values(t.ring), compareStakes)
-	t.pacer.isNetworkSmall = len(t.ring) <= maxSmallNetworkPeers
 	for _, p := range oldRing {
 		if t.findPeer(p.id) == nil {
 			p.current, p.previous, p.pending = nil, nil, nil

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxPeerQueueBytes bounds one channel's queue for one peer.
-	maxPeerQueueBytes = 2 << 20
+	// One channel's queue for one peer holds its share of the channel's limit, and at least minPeerQueueBytes.
+	minPeerQueueBytes = 2 << 20
 	// A peer with no session keeps its newest messages, up to maxWaitingBytes on each channel.
 	maxWaitingBytes = 16 << 10
 	// messageCostBytes is charged for each queued message, so that small ones are bounded too.
@@ -24,8 +24,15 @@ var maxQueueAges = [queueCount]time.Duration{
 	Consensus: 2 * time.Second, Data: 500 * time.Millisecond, Fetch: time.Second, controlChannel: 2 * time.Second,
 }
 
-// Above maxChannelQueueBytes for all peers, a message is accepted only by an empty queue.
-var maxChannelQueueBytes = [queueCount]int{Consensus: 32 << 20, Data: 12 << 20, Fetch: 8 << 20, controlChannel: 1 << 20}
+// isQueueFull reports whether queue must refuse a message. Above the limit of a channel, only empty queues
+// accept one. For Data, that limit is a second of sending.
+func (t *Transport) isQueueFull(channel Channel, queue *sendQueue) bool {
+	limit := [queueCount]int{Consensus: 32 << 20, Data: min(t.pacer.bytesPerSecond, 512<<20), Fetch: 8 << 20, controlChannel: 1 << 20}[channel]
+	if int(queue.queuedBytes) > max(limit/len(t.ring), minPeerQueueBytes) {
+		return true
+	}
+	return queue.isReady && queue.queuedBytes > 0 && t.readyBytes[channel] > limit
+}
 
 // fifo is a queue that reuses its storage while it is small.
 type fifo[T any] struct {
@@ -88,6 +95,7 @@ type outbound struct {
 	readyBytes    [queueCount]int
 	packets       fifo[Packet]
 	pacer         Pacer
+	rate          rateControl
 	nextMessageID uint32
 	sendNonce     nonce
 	// directPeers got a Data message of their own during a long broadcast. They stay in readyPeers, and
@@ -120,8 +128,7 @@ func (t *Transport) enqueuePacket(packet Packet) {
 
 func (t *Transport) enqueueMessage(channel Channel, p *peer, message *outboundMessage) {
 	queue := &p.queues[channel]
-	isFull := queue.queuedBytes > maxPeerQueueBytes || queue.isReady && queue.queuedBytes > 0 && t.readyBytes[channel] > maxChannelQueueBytes[channel]
-	if message == nil || isFull {
+	if message == nil || t.isQueueFull(channel, queue) {
 		t.channelStats[channel].QueueDrops++
 		return
 	}

@@ -132,7 +132,7 @@ func (t *Transport) receiveFrames(state *inbound, p *peer, id sessionID, plainte
 		plaintext = rest
 		channel, message := received.channel, received.data
 		stats := &t.channelStats[channel]
-		if !p.inboundBuckets[channel].tryTakeToken(inboundLimits[channel], now) {
+		if received.isRateLimited() && !p.inboundBuckets[channel].tryTakeToken(inboundLimits[channel], now) {
 			stats.RateLimitDrops++
 			continue
 		}

@@ -59,6 +59,7 @@ func (t *Transport) buildPackets(packets []Packet) (count int, due instant) {
 	if now >= t.nextMaintenance {
 		t.runMaintenance(now)
 	}
+	t.advanceRateRound(now)
 	recordPacket := func() {
 		length := len(packets[count].Data)
 		t.pacer.RecordPacket(length, now)

@@ -41,6 +41,7 @@ type session struct {
 	// address is the peer's registered address, or the latest source address that answered a ping.
 	address      netip.AddrPort
 	addressCheck addressCheck
+	lowestDelay  lowestDelay
 	createdAt    instant
 	lastHeard    instant
 	keys         *keyPair

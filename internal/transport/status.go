@@ -20,7 +20,7 @@ const (
 	controlPong = 2
 	// controlLimitPing is a ping whose sender has lost a padded probe.
 	controlLimitPing = 3
-	controlBytes     = 1 + 8
+	controlBytes     = 1 + 8 + 8
 )
 
 // PeerStatus describes the link to one peer.
@@ -51,6 +51,8 @@ type Stats struct {
 	RejectedPackets uint64
 	// Handshakes counts derived sessions.
 	Handshakes uint64
+	// SendBytesPerSecond is the current limit of the sustained sending rate.
+	SendBytesPerSecond int
 	// ConnectedPeers is the current number of peers with a session.
 	ConnectedPeers int
 	// ReducedPathPeers is the current number of reachable peers whose path drops datagrams of MaxDatagram
@@ -63,6 +65,7 @@ func (t *Transport) GetStats() Stats {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	stats := t.stats
+	stats.SendBytesPerSecond = t.pacer.bytesPerSecond
 	stats.Channels = [ChannelCount]ChannelStats(t.channelStats[:ChannelCount])
 	for _, p := range t.ring {
 		if p.current != nil {
@@ -153,12 +156,13 @@ func (t *Transport) probeNextSilentPeer(now instant) {
 	}
 }
 
-func appendControl(buffer []byte, kind byte, timestamp instant) []byte {
-	return binary.BigEndian.AppendUint64(append(buffer, kind), uint64(timestamp))
+func appendControl(buffer []byte, kind byte, timestamp, arrival instant) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(buffer, kind), uint64(timestamp)), uint64(arrival))
 }
 
+// sendControl sends a ping, or the pong to the packet that is being received.
 func (t *Transport) sendControl(p *peer, kind byte, timestamp, now instant) {
-	data := appendControl(make([]byte, 0, controlBytes), kind, timestamp)
+	data := appendControl(make([]byte, 0, controlBytes), kind, timestamp, now-t.receiveDelay)
 	t.enqueueMessage(controlChannel, p, &outboundMessage{data: data, enqueuedAt: now})
 }
 
@@ -166,7 +170,7 @@ func (t *Transport) receiveControl(p *peer, message []byte, now instant) {
 	if len(message) != controlBytes {
 		return
 	}
-	timestamp := instant(binary.BigEndian.Uint64(message[1:]))
+	timestamp, arrival := instant(binary.BigEndian.Uint64(message[1:])), instant(binary.BigEndian.Uint64(message[9:]))
 	switch {
 	case message[0] == controlPing:
 		t.sendControl(p, controlPong, timestamp, now)
@@ -174,18 +178,24 @@ func (t *Transport) receiveControl(p *peer, message []byte, now instant) {
 		t.sendControl(p, controlPong, timestamp, now)
 		t.checkReversePath(p, now)
 	case message[0] == controlPong && timestamp <= now && timestamp > now-maxRoundTrip:
-		p.recordRoundTrip(now - timestamp)
-		if p.current == nil {
-			return
-		}
-		// After simultaneous handshakes the two sides may send on different sessions.
-		if timestamp >= p.current.createdAt {
-			p.markReachable()
-		}
-		if check := &p.current.addressCheck; timestamp == check.pingedAt {
-			p.current.address = check.source
-			*check = addressCheck{}
-		}
-		t.receivePathPong(p, timestamp, now)
+		t.receivePong(p, timestamp, arrival, now)
 	}
+}
+
+// receivePong takes the answer to the ping of timestamp, which reached p at arrival by p's clock.
+func (t *Transport) receivePong(p *peer, timestamp, arrival, now instant) {
+	p.recordRoundTrip(now - timestamp)
+	if p.current == nil {
+		return
+	}
+	// After simultaneous handshakes the two sides may send on different sessions.
+	if timestamp >= p.current.createdAt {
+		p.markReachable()
+	}
+	if check := &p.current.addressCheck; timestamp == check.pingedAt {
+		p.current.address = check.source
+		*check = addressCheck{}
+	}
+	t.receivePathPong(p, timestamp, now)
+	t.receiveRatePong(timestamp, p.current.lowestDelay.recordDelay(arrival-timestamp, now), now)
 }

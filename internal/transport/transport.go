@@ -64,7 +64,7 @@ type Config struct {
 	Network protocol.Network
 	// Keys are this validator's X25519 private keys; there are several during a rotation.
 	Keys [][32]byte
-	// SendBytesPerSecond is the sustained sending rate; 0 selects one that suits a 200 Mbit/s link.
+	// SendBytesPerSecond fixes the sustained sending rate; 0 lets it follow the demand and the link.
 	SendBytesPerSecond int
 	// LookupHost resolves host names; nil selects the system resolver.
 	LookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
@@ -163,7 +163,7 @@ func newStopped(config Config) (*Transport, error) {
 	if t.lookupHost == nil {
 		t.lookupHost = net.DefaultResolver.LookupNetIP
 	}
-	t.pacer = NewPacer(config.SendBytesPerSecond)
+	t.pacer, t.rate.isFixed = NewPacer(config.SendBytesPerSecond), config.SendBytesPerSecond != 0
 	return t, t.SetKeys(config.Keys)
 }
 

@@ -380,6 +380,7 @@ func TestVoteOvertakesPacedBulkData(t *testing.T) {
 		cluster := transporttest.NewCluster(t, 9, transporttest.Conditions{BytesPerSecond: 25_000_000})
 		time.Sleep(time.Second)
 		sender, received := cluster.Transports[0], recordMessages(cluster.Transports[1])
+		sender.FixSendRate()
 		start, payload := time.Now(), make([]byte, transport.MaxPayload)
 		for range 5000 {
 			sender.Broadcast(transport.Data, payload)
@@ -408,6 +409,7 @@ func TestDataOverloadNeitherStarvesFetchNorBuildsALongBacklog(t *testing.T) {
 		cluster := transporttest.NewCluster(t, 3, transporttest.Conditions{})
 		time.Sleep(time.Second)
 		sender, payload := cluster.Transports[0], make([]byte, transport.MaxPayload)
+		sender.FixSendRate()
 		// Each channel offers more than the whole sending rate.
 		for range 100 {
 			for range 200 {

@@ -20,6 +20,8 @@ type Conditions struct {
 	LossRate float64
 	// BytesPerSecond caps what each socket receives, behind a 200 ms tail-drop queue; 0 is unlimited.
 	BytesPerSecond int
+	// SendBytesPerSecond is the same cap on what each socket sends.
+	SendBytesPerSecond int
 }
 
 const linkQueueDuration = 200 * time.Millisecond
@@ -73,8 +75,24 @@ type socket struct {
 	*transport.PacketQueue
 	network *Network
 	index   int
-	// linkIdleTime is when the inbound link's queue is empty. Network.mutex guards it.
-	linkIdleTime time.Time
+	// Network.mutex guards the links.
+	inbound, outbound link
+}
+
+// link is a rate limit behind a tail-drop queue.
+type link struct{ idleTime time.Time }
+
+// admitPacket returns the time until the packet has passed. A bytesPerSecond of 0 is unlimited.
+func (l *link) admitPacket(length, bytesPerSecond int, now time.Time) (queueDelay time.Duration, isAdmitted bool) {
+	if bytesPerSecond == 0 {
+		return 0, true
+	}
+	queueDelay = max(l.idleTime.Sub(now), 0) + time.Duration(length)*time.Second/time.Duration(bytesPerSecond)
+	if queueDelay > linkQueueDuration {
+		return 0, false
+	}
+	l.idleTime = now.Add(queueDelay)
+	return queueDelay, true
 }
 
 func (s *socket) LocalAddress() netip.AddrPort { return GetAddress(s.index) }
@@ -90,13 +108,15 @@ func (s *socket) Write(packets []transport.Packet) error {
 			continue
 		}
 		delay := n.conditions.Delay + time.Duration(n.random.Int64N(int64(n.conditions.Jitter)+1))
-		if rate := n.conditions.BytesPerSecond; rate > 0 {
-			queueDelay := max(target.linkIdleTime.Sub(now), 0) + time.Duration(len(packet.Data))*time.Second/time.Duration(rate)
-			if queueDelay > linkQueueDuration {
-				continue
-			}
-			target.linkIdleTime, delay = now.Add(queueDelay), delay+queueDelay
+		sendDelay, isSent := s.outbound.admitPacket(len(packet.Data), n.conditions.SendBytesPerSecond, now)
+		if !isSent {
+			continue
 		}
+		receiveDelay, isReceived := target.inbound.admitPacket(len(packet.Data), n.conditions.BytesPerSecond, now)
+		if !isReceived {
+			continue
+		}
+		delay += sendDelay + receiveDelay
 		packet.Address, packet.ArrivalTime = s.LocalAddress(), now.Add(delay)
 		if delay == 0 {
 			target.Push(packet)
