@@ -59,7 +59,7 @@ func TestDataBroadcastFollowsStakeAndKeepsTurns(t *testing.T) {
 	sender.Broadcast(Data, shard)
 	sender.expectRecipients(t, 3, 1)
 	sender.Broadcast(Data, shard)
-	sender.expectRecipients(t, 4, 2, 3, 1, 4, 2)
+	sender.expectRecipients(t, 4, 4, 2, 2, 3, 1)
 }
 
 func TestDataForOnePeerOvertakesALongBroadcast(t *testing.T) {

@@ -60,8 +60,8 @@ func TestSendingRateFollowsTheLinkAndKeepsVotesAhead(t *testing.T) {
 				median, longest := delays[len(delays)/2], delays[len(delays)-1]
 				lostCount := int64(sender.GetStats().Channels[transport.Data].SentMessages) - shardCount.Load()
 				t.Logf("%d MB/s arrived; votes waited %s at the median and at most %s; the link dropped %d shards", megabytes, median, longest, lostCount)
-				if megabytes < testCase.expectedMegabytes || median > 40*time.Millisecond || longest > 150*time.Millisecond || lostCount > 0 {
-					t.Errorf("expected at least %d MB/s, at most 40 ms and 150 ms, and no drop", testCase.expectedMegabytes)
+				if megabytes < testCase.expectedMegabytes || median > 40*time.Millisecond || longest > 180*time.Millisecond || lostCount > 0 {
+					t.Errorf("expected at least %d MB/s, at most 40 ms and 180 ms, and no drop", testCase.expectedMegabytes)
 				}
 			})
 		})

@@ -102,8 +102,8 @@ type outbound struct {
 	// also get every other Data packet, so that forwards and shard assignments do not wait for a relayed shard.
 	directPeers  fifo[*peer]
 	isDirectTurn bool
-	// turnPackets counts the packets of the first peer of readyPeers[Consensus] in its current turn.
-	turnPackets int
+	// turnPackets counts the packets of the first of each channel's readyPeers in its current turn.
+	turnPackets [queueCount]int
 	// dataLeadBytes is what Data has sent more than Fetch, within one datagram either way.
 	dataLeadBytes int
 }

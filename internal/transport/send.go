@@ -13,8 +13,10 @@ const (
 	// writeErrorLogInterval spaces the log lines about packets that the host refuses.
 	writeErrorLogInterval = time.Minute
 	// ConsensusTurnPackets is a peer's turn on the Consensus channel. It holds a priority and a proposal, so
-	// that the first peers have both while the last have neither. A turn on other channels is one packet.
+	// that the first peers have both while the last have neither.
 	ConsensusTurnPackets = 4
+	// bulkTurnPackets is the turn on other channels. The socket sends consecutive packets for one peer as one.
+	bulkTurnPackets = 16
 )
 
 func (t *Transport) runSender(ctx context.Context) {
@@ -109,12 +111,14 @@ func (t *Transport) advanceTurn(channel Channel) {
 	p := t.readyPeers[channel].peekItem()
 	queue := &p.queues[channel]
 	hasMore := queue.getLength() > 0 && p.current != nil
+	turnLimit := bulkTurnPackets
 	if channel == Consensus {
-		if t.turnPackets++; hasMore && t.turnPackets < ConsensusTurnPackets {
-			return
-		}
-		t.turnPackets = 0
+		turnLimit = ConsensusTurnPackets
 	}
+	if t.turnPackets[channel]++; hasMore && t.turnPackets[channel] < turnLimit {
+		return
+	}
+	t.turnPackets[channel] = 0
 	t.readyPeers[channel].popItem()
 	if hasMore {
 		t.readyPeers[channel].pushItem(p)

@@ -9,14 +9,10 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// sendBufferTimeout bounds the wait for space in a full send buffer.
-const sendBufferTimeout = 50 * time.Millisecond
 
 // mmsghdr is struct mmsghdr of recvmmsg(2).
 type mmsghdr struct {
@@ -24,25 +20,12 @@ type mmsghdr struct {
 	length uint32
 }
 
-type timestampControl struct {
-	header unix.Cmsghdr
-	time   unix.Timespec
-}
-
-// messageVector holds the arguments of one recvmmsg or sendmmsg call.
-type messageVector struct {
-	headers    [batchPackets]mmsghdr
-	buffers    [batchPackets]unix.Iovec
-	addresses  [batchPackets][unix.SizeofSockaddrInet6]byte
-	timestamps [batchPackets]timestampControl
-}
-
 // udpSocket keeps its descriptor out of Go's network poller, which would wake a thread for every
 // packet. Only a private epoll instance is in the poller. It watches a timerfd and, during Wait, the
 // socket. A Go timer or an ordinary system call would also wake the runtime's monitor thread, so
 // neither is used. See journal/socket-polling.md.
 type udpSocket struct {
-	// closeMutex is held for reading around every use of a descriptor number.
+	// closeMutex is held for reading around every use of a descriptor number or of reads.storage.
 	closeMutex      sync.RWMutex
 	isClosed        bool
 	descriptor      int
@@ -53,7 +36,8 @@ type udpSocket struct {
 	epollConn       syscall.RawConn
 	isIPv6          bool
 	localAddress    netip.AddrPort
-	reads, writes   messageVector
+	reads           readVector
+	writes          writeVector
 }
 
 // ListenUDP binds a Socket to address, a host:port. An empty host accepts IPv4 and IPv6.
@@ -92,6 +76,12 @@ func (s *udpSocket) open(address string) error {
 	if err = unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
 		return err
 	}
+	if err = unix.SetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_GRO, 1); err != nil {
+		return fmt.Errorf("enable UDP_GRO, which needs Linux 5.0: %w", err)
+	}
+	if s.reads.storage, err = unix.Mmap(-1, 0, batchPackets*maxMessageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
+		return err
+	}
 	return s.openEpoll()
 }
 
@@ -110,102 +100,22 @@ func (s *udpSocket) Close() (err error) {
 			err = errors.Join(err, unix.Close(descriptor))
 		}
 	}
+	if s.reads.storage != nil {
+		err = errors.Join(err, unix.Munmap(s.reads.storage))
+	}
 	if s.epollFile != nil {
 		err = errors.Join(err, s.epollFile.Close())
 	}
 	return err
 }
 
-func (s *udpSocket) transferMessages(systemCall uintptr, headers []mmsghdr) (count int, err error) {
-	err = s.runIfOpen(func() error {
-		result, _, errno := unix.RawSyscall6(systemCall, uintptr(s.descriptor),
-			uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
-		if errno != 0 {
-			return errno
-		}
-		count = int(result)
-		return nil
-	})
-	return count, err
-}
-
-func (v *messageVector) setMessage(index int, data []byte, addressLength uint32) *unix.Msghdr {
-	v.buffers[index].Base = unsafe.SliceData(data)
-	v.buffers[index].SetLen(len(data))
-	header := &v.headers[index].header
-	header.Name, header.Namelen = &v.addresses[index][0], addressLength
-	header.Iov = &v.buffers[index]
-	header.SetIovlen(1)
-	return header
-}
-
-func (s *udpSocket) Read(packets []Packet) (int, error) {
-	total := 0
-	for total < len(packets) {
-		count, err := s.readVector(packets[total:min(len(packets), total+batchPackets)])
-		total += count
-		if err != nil || count < batchPackets {
-			return total, err
-		}
+// transferMessages runs inside runIfOpen.
+func (s *udpSocket) transferMessages(systemCall uintptr, headers []mmsghdr) (int, error) {
+	count, _, errno := unix.RawSyscall6(systemCall, uintptr(s.descriptor), uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
+	if errno != 0 {
+		return 0, errno
 	}
-	return total, nil
-}
-
-func (s *udpSocket) readVector(packets []Packet) (int, error) {
-	vector := &s.reads
-	for index := range packets {
-		header := vector.setMessage(index, packets[index].Data[:MaxDatagram], unix.SizeofSockaddrInet6)
-		header.Control = (*byte)(unsafe.Pointer(&vector.timestamps[index]))
-		header.SetControllen(int(unsafe.Sizeof(timestampControl{})))
-	}
-	count, err := s.transferMessages(unix.SYS_RECVMMSG, vector.headers[:len(packets)])
-	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
-		return 0, nil
-	}
-	now := time.Now()
-	for index := range count {
-		packet, message := &packets[index], &vector.headers[index]
-		packet.Data = packet.Data[:message.length]
-		if message.header.Flags&unix.MSG_TRUNC != 0 {
-			packet.Data = packet.Data[:0]
-		}
-		packet.Address = decodeSocketAddress(&vector.addresses[index])
-		packet.ArrivalTime = now
-		if message.header.Controllen > 0 {
-			// Subtracting the age keeps the monotonic reading of now.
-			age := time.Duration(now.UnixNano() - vector.timestamps[index].time.Nano())
-			packet.ArrivalTime = now.Add(-max(age, 0))
-		}
-	}
-	return count, err
-}
-
-func (s *udpSocket) Write(packets []Packet) error {
-	var lastErr error
-	for len(packets) > 0 {
-		count := min(len(packets), batchPackets)
-		for index, packet := range packets[:count] {
-			s.writes.setMessage(index, packet.Data, s.encodeSocketAddress(&s.writes.addresses[index], packet.Address))
-		}
-		var waited time.Duration
-		for index := 0; index < count; {
-			sent, err := s.transferMessages(unix.SYS_SENDMMSG, s.writes.headers[index:count])
-			switch {
-			case err == nil:
-				index += sent
-			case errors.Is(err, net.ErrClosed):
-				return err
-			case errors.Is(err, unix.EAGAIN) && waited < sendBufferTimeout:
-				time.Sleep(time.Millisecond)
-				waited += time.Millisecond
-			default:
-				lastErr = fmt.Errorf("send to %s: %w", packets[index].Address, err)
-				index++
-			}
-		}
-		packets = packets[count:]
-	}
-	return lastErr
+	return int(count), nil
 }
 
 // encodeSocketAddress writes a struct sockaddr_in or sockaddr_in6 and returns its length.

@@ -37,6 +37,9 @@ func (s *udpSocket) Wait(deadline time.Time) error {
 		timeout = max(time.Until(deadline), 1)
 	}
 	err := s.parkGoroutine(func() (bool, error) {
+		if s.reads.hasPackets() {
+			return false, nil
+		}
 		if err := s.setTimer(timeout); err != nil {
 			return false, err
 		}
