@@ -1,8 +1,8 @@
 package transport
 
 import (
-	"bytes"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -67,11 +67,28 @@ func (f *fifo[T]) popItem() T {
 	return item
 }
 
-// outboundMessage is immutable, and shared by the queues of all its recipients.
+// outboundMessage is shared by the queues of all its recipients.
 type outboundMessage struct {
 	data       []byte
 	enqueuedAt instant
 	messageID  uint32
+	// referenceCount counts the queues, and the call that is filling them.
+	referenceCount int32
+}
+
+// packetMessages recycles the messages of about one packet, which are almost all of the traffic.
+var packetMessages = sync.Pool{New: func() any { return &outboundMessage{data: make([]byte, 0, MaxPayload)} }}
+
+func isPacketSized(data []byte) bool { return len(data) > MaxPayload/2 && len(data) <= MaxPayload }
+
+// releaseReference ignores nil.
+func (m *outboundMessage) releaseReference() {
+	if m == nil {
+		return
+	}
+	if m.referenceCount--; m.referenceCount == 0 && isPacketSized(m.data) {
+		packetMessages.Put(m)
+	}
 }
 
 func (m *outboundMessage) getCost() int32 { return int32(len(m.data) + messageCostBytes) }
@@ -108,14 +125,21 @@ type outbound struct {
 	dataLeadBytes int
 }
 
-// newMessage returns nil if data exceeds MaxMessage.
+// newMessage returns a copy with one reference, or nil if data exceeds MaxMessage.
 func (t *Transport) newMessage(data []byte) *outboundMessage {
 	if len(data) > MaxMessage {
 		t.logger.Error("message exceeds transport.MaxMessage", "length", len(data), "limit", MaxMessage)
 		return nil
 	}
 	t.nextMessageID++
-	return &outboundMessage{data: bytes.Clone(data), enqueuedAt: t.readClock(), messageID: t.nextMessageID}
+	var message *outboundMessage
+	if isPacketSized(data) {
+		message = packetMessages.Get().(*outboundMessage)
+	} else {
+		message = new(outboundMessage)
+	}
+	*message = outboundMessage{data: append(message.data[:0], data...), enqueuedAt: t.readClock(), messageID: t.nextMessageID, referenceCount: 1}
+	return message
 }
 
 // enqueuePacket queues a finished handshake or ping, ahead of every channel.
@@ -132,6 +156,7 @@ func (t *Transport) enqueueMessage(channel Channel, p *peer, message *outboundMe
 		t.channelStats[channel].QueueDrops++
 		return
 	}
+	message.referenceCount++
 	queue.pushItem(message)
 	queue.queuedBytes += message.getCost()
 	if queue.isReady {
@@ -171,8 +196,10 @@ func (t *Transport) expediteData(p *peer) {
 }
 
 func (t *Transport) removeFirstMessage(channel Channel, queue *sendQueue) {
-	const maxIdleCapacity = 8
-	cost := queue.popItem().getCost()
+	const maxIdleCapacity = 4 * bulkTurnPackets
+	message := queue.popItem()
+	cost := message.getCost()
+	message.releaseReference()
 	queue.queuedBytes -= cost
 	queue.nextFragment = 0
 	if queue.isReady {

@@ -194,6 +194,7 @@ func (t *Transport) Multicast(channel Channel, to []protocol.ValidatorID, messag
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	queued := t.newMessage(message)
+	defer queued.releaseReference()
 	for _, id := range to {
 		if p := t.findPeer(id); p != nil {
 			t.enqueueMessage(channel, p, queued)
@@ -210,6 +211,7 @@ func (t *Transport) Broadcast(channel Channel, message []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	queued := t.newMessage(message)
+	defer queued.releaseReference()
 	for _, p := range t.peersByStake {
 		t.enqueueMessage(channel, p, queued)
 	}
