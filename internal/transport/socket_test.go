@@ -3,11 +3,14 @@ package transport_test
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/internal/transport/transporttest"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -96,5 +99,40 @@ func TestWaitEndsOnDeadlineAndOnClose(t *testing.T) {
 	}
 	if _, readErr := socket.Read(transport.NewPackets(1)); !errors.Is(err, net.ErrClosed) || !errors.Is(readErr, net.ErrClosed) {
 		t.Errorf("Wait returned %v and Read %v, expected net.ErrClosed", err, readErr)
+	}
+}
+
+func TestPacketsKeepTheirBoundariesThroughSegmentationOffload(t *testing.T) {
+	sender, receivers := listenLoopback(t, "127.0.0.1:0"), []transport.Socket{listenLoopback(t, "127.0.0.1:0"), listenLoopback(t, "127.0.0.1:0")}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 100 {
+		var sent []transport.Packet
+		expected := make([][][]byte, len(receivers))
+		for len(sent) < 40 {
+			receiverIndex, length := random.IntN(len(receivers)), []int{0, 1, 700, transport.MaxDatagram}[random.IntN(4)]
+			for range 1 + random.IntN(12) {
+				data := bytes.Repeat([]byte{byte(len(sent))}, length)
+				sent = append(sent, transport.Packet{Address: receivers[receiverIndex].LocalAddress(), Data: data})
+				expected[receiverIndex] = append(expected[receiverIndex], data)
+			}
+		}
+		require.NoError(t, sender.Write(sent))
+		for index, receiver := range receivers {
+			// Short reads leave a part of a message in the Socket, which Wait must notice.
+			var actual [][]byte
+			for deadline := time.Now().Add(time.Minute); len(actual) < len(expected[index]); {
+				packets := transport.NewPackets(3)
+				require.NoError(t, receiver.Wait(deadline))
+				for _, packet := range packets[:require.Value(receiver.Read(packets))] {
+					actual = append(actual, packet.Data)
+				}
+				if time.Now().After(deadline) {
+					t.Fatalf("%d of %d packets arrived in time", len(actual), len(expected[index]))
+				}
+			}
+			if !slices.EqualFunc(actual, expected[index], bytes.Equal) {
+				t.Fatal("the received packets differ from the sent ones")
+			}
+		}
 	}
 }
