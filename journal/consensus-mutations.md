@@ -35,8 +35,8 @@ simulator, and 9 only by unit tests. The sync of a certified block is the driver
 | sync_before_prepare | prepare without durable data | TestVotesWaitForDurableRecord |
 | sync_before_commit | fork; status below a vote; timeout below a commit | TestVotesWaitForDurableRecord |
 | sync_before_timeout | conflicting votes; status below a vote | TestVotesWaitForDurableRecord |
-| durable_lock | fork; timeout below a commit | TestRestartKeepsPositionLockAndPreparedBlock |
-| durable_position | status below a vote | TestRestartKeepsPositionLockAndPreparedBlock |
+| durable_lock | fork; timeout below a commit | TestRestartKeepsPeriodLockAndPreparedBlock |
+| durable_position | status below a vote | TestRestartKeepsPeriodLockAndPreparedBlock |
 | durable_batches | prepare without durable data |  |
 | fence_period_P | conflicting votes; timeout below a commit | TestFenceCoversExactlyThePossibleEarlierVotes, TestRecordAheadOfShortenedLedgerSilencesValidator, TestRestartAdoptsLockFromReplies, TestRestartWaitsGraceIntervalForRecoveringQuorum |
 | fence_period_P_plus_1 | conflicting votes | TestFenceCoversExactlyThePossibleEarlierVotes |

@@ -19,7 +19,7 @@ names the cases that no single test covers.
 | 11 | The BLS identity point verifies | `TestIdentityAndWrongSubgroupPointsAreRejected` (keys, signatures, seed shares, empty aggregate) | |
 | 12 | A timeout certificate counts a signer twice, or has unlimited aggregates | `TestMalformedTimeoutQuorumIsRejectedBeforeAnyPairing`, `TestCommitteeMemberCountsOnce` | |
 | 13 | Each resent invalid vote costs a bisection, or replaces a valid vote | `TestResentInvalidVotesCostBoundedPairings` (32 of 100 validators) | |
-| 14 | Votes for future rounds allocate without limit | `TestMillionDistinctPositionsUseBoundedMemory` | |
+| 14 | Votes for future rounds allocate without limit | `TestMillionDistinctRoundPeriodsUseBoundedMemory` | |
 | 15 | Subsets of one root's shards decode differently | `TestShardsThatAreNotOneCodewordAreRejectedBySubsets`, `TestRoundsContinueWhileEveryValidatorRejectsItsSubsetOfANonCodeword` (added) | |
 | 16 | A shard's index is not bound to its Merkle proof | `TestShardUnderAnotherIndexIsNeitherStoredNorRelayed` | |
 | 17 | A forged copy poisons the signature cache | `TestShardCopyWithWrongSignatureOrSignerIsIgnored`, `TestForgedCopyDoesNotDisplaceGenuineVote`, `TestGenuineVoteDoesNotValidateCopyWithOtherSigner`, `TestCopyWithWrongSignatureDoesNotAffectGenuineTransaction` | |

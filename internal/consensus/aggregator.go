@@ -132,16 +132,17 @@ func (c *Core) bisectVotes(group *voteGroup, votes []pooledVote, isKnownInvalid 
 	return false
 }
 
-// isCurrentVote reports whether e is a member's own vote in the current, undecided period.
-func (c *Core) isCurrentVote(e MessageReceived, signer protocol.ValidatorID, position Position) bool {
+// admitVote buffers an early vote and records a forged one. It reports whether e is a member's own vote in the
+// current, undecided period.
+func (c *Core) admitVote(e MessageReceived, signer protocol.ValidatorID, roundPeriod RoundPeriod) bool {
 	r := c.current
 	switch {
 	case signer != e.From:
 		c.recordFailure(e.From)
-	case r.period.IsBefore(position):
-		c.bufferMessage(e, position)
+	case r.period.IsBefore(roundPeriod):
+		c.bufferMessage(e, roundPeriod)
 	default:
-		return position == r.period.Position && r.decision == nil && r.epoch.getStake(signer) > 0 && !c.invalidSigners.Contains(signer)
+		return roundPeriod == r.period.RoundPeriod && r.decision == nil && r.epoch.getStake(signer) > 0 && !c.invalidSigners.Contains(signer)
 	}
 	return false
 }
@@ -153,9 +154,9 @@ func (c *Core) handleBlockVote(e MessageReceived, m *BlockVote) {
 		pool, lockRank = &r.period.commits, m.Period+1
 	}
 	if m.IsResend {
-		c.helpPeer(e.From, m.Position, lockRank)
+		c.helpPeer(e.From, m.RoundPeriod, lockRank)
 	}
-	if !c.isCurrentVote(e, m.Validator, m.Position) {
+	if !c.admitVote(e, m.Validator, m.RoundPeriod) {
 		return
 	}
 	if first := pool.first[e.From]; first != nil {
@@ -175,7 +176,7 @@ func (c *Core) handleBlockVote(e MessageReceived, m *BlockVote) {
 		return
 	}
 	r.period.isAggregator = true
-	quorum := BlockQuorum{Position: m.Position, Block: m.Block, Quorum: c.aggregateVotes(group.verified)}
+	quorum := BlockQuorum{RoundPeriod: m.RoundPeriod, Block: m.Block, Quorum: c.aggregateVotes(group.verified)}
 	if isCommit {
 		c.adoptDecision(e.From, &CommitQuorum{quorum})
 	} else {
@@ -188,8 +189,8 @@ func (c *Core) handleTimeoutVote(e MessageReceived, m *TimeoutVote) {
 	if m.Lock != nil && m.Round == r.number {
 		c.acceptLock(e.From, m.Lock)
 	}
-	c.helpPeer(e.From, m.Position, m.Lock.GetRank())
-	if !c.isCurrentVote(e, m.Validator, m.Position) {
+	c.helpPeer(e.From, m.RoundPeriod, m.Lock.GetRank())
+	if !c.admitVote(e, m.Validator, m.RoundPeriod) {
 		return
 	}
 	p, pool := r.period, &r.period.timeouts
@@ -224,7 +225,7 @@ func (c *Core) handleTimeoutVote(e MessageReceived, m *TimeoutVote) {
 	if !isEnough(stake) {
 		return
 	}
-	quorum := &TimeoutQuorum{Position: p.Position, Lock: r.lock, IsPartial: !r.epoch.isQuorum(stake)}
+	quorum := &TimeoutQuorum{RoundPeriod: p.RoundPeriod, Lock: r.lock, IsPartial: !r.epoch.isQuorum(stake)}
 	for _, group := range groups {
 		quorum.Aggregates = append(quorum.Aggregates, TimeoutAggregate{group.lockRank, c.aggregateVotes(group.verified)})
 	}

@@ -35,23 +35,23 @@ type bufferKey struct {
 	isRetry bool
 }
 
-// bufferMessage keeps e, which belongs to position, unless that is in the past or too far ahead.
-func (c *Core) bufferMessage(e MessageReceived, position Position) {
+// bufferMessage keeps e, which belongs to roundPeriod, unless that is in the past or too far ahead.
+func (c *Core) bufferMessage(e MessageReceived, roundPeriod RoundPeriod) {
 	r, b := c.current, &c.buffer
-	if position.IsBefore(r.period.Position) {
+	if roundPeriod.IsBefore(r.period.RoundPeriod) {
 		return
 	}
 	// The next round's proposals normally overlap a prepared round. Anything else that is early means
 	// that the sender holds a quorum that is missing here.
-	isOverlap := position == Position{Round: r.number + 1} && r.lock != nil && e.Message.Kind() <= KindCommitteeVote
-	if r.period.IsBefore(position) && !isOverlap && c.isUndecided(r) {
+	isOverlap := roundPeriod == RoundPeriod{Round: r.number + 1} && r.lock != nil && e.Message.Kind() <= KindCommitteeVote
+	if r.period.IsBefore(roundPeriod) && !isOverlap && c.isUndecided(r) {
 		c.inquirePeer(e.From)
 	}
-	key := bufferKey{sender: e.From, kind: e.Message.Kind(), round: position.Round, isRetry: position.Period > 0}
+	key := bufferKey{sender: e.From, kind: e.Message.Kind(), round: roundPeriod.Round, isRetry: roundPeriod.Period > 0}
 	if vote, isCommitteeVote := e.Message.(*CommitteeVote); isCommitteeVote {
 		key.step = vote.Step
 	}
-	if _, isDuplicate := b.keys[key]; isDuplicate || position.Round-r.number > maxBufferedRounds {
+	if _, isDuplicate := b.keys[key]; isDuplicate || roundPeriod.Round-r.number > maxBufferedRounds {
 		return
 	}
 	if b.keys == nil {
@@ -71,7 +71,7 @@ func (c *Core) bufferMessage(e MessageReceived, position Position) {
 	b.messages = append(b.messages, e)
 }
 
-// replayBuffer handles the buffered messages again if the position, parent or seed has changed. Those
+// replayBuffer handles the buffered messages again if the round-period, parent or seed has changed. Those
 // that are still early return to the buffer.
 func (c *Core) replayBuffer() {
 	if !c.buffer.needsReplay {

@@ -44,7 +44,7 @@ func (c *Core) selectsAggregator(seats Seats) bool {
 // findQuorum returns the period's first committee quorum that counts, or nil.
 func (c *Core) findQuorum(r *round) *CommitteeQuorum {
 	for _, quorum := range r.period.quorums {
-		if c.hasReachedStep(r.period, quorum.Quorum.Step) && !c.isBlockRejected(r, r.ensureBlock(quorum.Block)) {
+		if c.hasReachedStep(r.period, quorum.Quorum.Step) && !c.isBlockRejected(r, r.findBlock(quorum.Block)) {
 			return quorum
 		}
 	}
@@ -64,7 +64,7 @@ func (c *Core) advanceCommitteeVotes(r *round, quorum *CommitteeQuorum) {
 		}
 		return
 	}
-	for step := uint8(0); step <= protocol.MaxCommitteeStep && c.hasReached(p.getStepStart(step)); step++ {
+	for step := uint8(0); step <= protocol.MaxCommitteeStep && c.pollTimer(p.getStepStart(step)); step++ {
 		if p.steps[step].hasDrawn {
 			continue
 		}

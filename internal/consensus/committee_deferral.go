@@ -44,7 +44,7 @@ func (c *Core) verifyDeferredVotes(r *round) {
 		if len(step.deferred) == 0 || r.isApplying || c.findQuorum(r) != nil {
 			continue
 		}
-		hasEnded, seatCounts := c.hasReached(p.getStepStart(number+1)), c.estimateSeats(r, step)
+		hasEnded, seatCounts := c.pollTimer(p.getStepStart(number+1)), c.estimateSeats(r, step)
 		votes := step.deferred
 		step.deferred = nil
 		for _, vote := range votes {

@@ -139,6 +139,7 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	for c.advance(); c.buffer.needsReplay || c.deadline <= now.Monotonic; c.advance() {
 		c.replayBuffer()
 	}
+	c.assertInvariants()
 	return c.actions
 }
 
@@ -168,11 +169,11 @@ func (c *Core) handleMessage(e MessageReceived) {
 	case *TimeoutVote:
 		c.handleTimeoutVote(e, m)
 	case *PrepareQuorum:
-		if c.isCurrentRound(e, m.Position) {
+		if c.admitQuorum(e, m.RoundPeriod) {
 			c.acceptLock(e.From, m)
 		}
 	case *TimeoutQuorum:
-		if c.isCurrentRound(e, m.Position) {
+		if c.admitQuorum(e, m.RoundPeriod) {
 			c.acceptTimeoutQuorum(e.From, m)
 		}
 	case *CommitQuorum:
@@ -207,13 +208,19 @@ func (c *Core) advance() {
 	c.saveRecord()
 }
 
-// hasReached reports whether the monotonic time has reached moment, and otherwise schedules a Tick.
-func (c *Core) hasReached(moment time.Duration) bool {
-	if c.now.Monotonic >= moment {
-		return true
+func (c *Core) hasReached(moment time.Duration) bool { return c.now.Monotonic >= moment }
+
+// scheduleTick makes the rules run again at moment, unless that has passed.
+func (c *Core) scheduleTick(moment time.Duration) {
+	if !c.hasReached(moment) {
+		c.deadline = min(c.deadline, moment)
 	}
-	c.deadline = min(c.deadline, moment)
-	return false
+}
+
+// pollTimer schedules a Tick at moment, and reports whether the rule that waits for it may run now.
+func (c *Core) pollTimer(moment time.Duration) (isDue bool) {
+	c.scheduleTick(moment)
+	return c.hasReached(moment)
 }
 
 // setTimer sets *timer to delay from now, and schedules a Tick.
@@ -266,7 +273,7 @@ func (c *Core) cancelVoteCopies() {
 
 func (c *Core) advanceCopies() {
 	c.copies = slices.DeleteFunc(c.copies, func(pending delayedCopy) bool {
-		isDue := c.hasReached(pending.at)
+		isDue := c.pollTimer(pending.at)
 		if isDue {
 			c.emit(pending.action)
 		}

@@ -81,11 +81,11 @@ func (e *epochState) sampleValidator(random *rand.Rand) *protocol.Validator {
 	return &validators[index]
 }
 
-// listCollectors returns a prefix of the public stake-weighted permutation for position. The prefix has
+// listCollectors returns a prefix of the public stake-weighted permutation for roundPeriod. The prefix has
 // at least 1/3 of the stake, so no smaller set can block it.
-func (e *epochState) listCollectors(position Position) []protocol.ValidatorID {
+func (e *epochState) listCollectors(roundPeriod RoundPeriod) []protocol.ValidatorID {
 	validators := e.GetSnapshot().Validators
-	random := rand.New(rand.NewPCG(position.Round, uint64(position.Period)))
+	random := rand.New(rand.NewPCG(roundPeriod.Round, uint64(roundPeriod.Period)))
 	var collectors []protocol.ValidatorID
 	var chosen protocol.Bitmap
 	var stake uint64
@@ -112,9 +112,9 @@ type collectorRoute struct {
 	windowSize int
 }
 
-func (r *collectorRoute) takeTargets(epoch *epochState, position Position) []protocol.ValidatorID {
+func (r *collectorRoute) takeTargets(epoch *epochState, roundPeriod RoundPeriod) []protocol.ValidatorID {
 	if r.collectors == nil {
-		r.collectors = epoch.listCollectors(position)
+		r.collectors = epoch.listCollectors(roundPeriod)
 	}
 	fixedCount := min(fixedCollectorCount, len(r.collectors))
 	targets := slices.Clone(r.collectors[:fixedCount])

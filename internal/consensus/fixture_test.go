@@ -178,7 +178,7 @@ func (f *fixture) replyFrom(first, end int, reply consensus.StatusReply) {
 	}
 }
 
-func (f *fixture) getPosition() consensus.Position { return f.core.GetStatus().Position }
+func (f *fixture) getRoundPeriod() consensus.RoundPeriod { return f.core.GetStatus().RoundPeriod }
 
 func (f *fixture) applyBlock() {
 	head := *f.config.Head
@@ -200,34 +200,34 @@ func (f *fixture) signQuorum(digest protocol.Hash, first, end int) (quorum proto
 
 // buildLock returns a quorum of every validator but 0 in the current round.
 func (f *fixture) buildLock(period uint32, block protocol.Hash) *consensus.PrepareQuorum {
-	round := f.getPosition().Round
+	round := f.getRoundPeriod().Round
 	quorum := f.signQuorum(f.config.Network.DigestPrepare(round, period, block), 1, len(f.keys))
-	return &consensus.PrepareQuorum{BlockQuorum: consensus.BlockQuorum{Position: consensus.Position{Round: round, Period: period}, Block: block, Quorum: quorum}}
+	return &consensus.PrepareQuorum{BlockQuorum: consensus.BlockQuorum{RoundPeriod: consensus.RoundPeriod{Round: round, Period: period}, Block: block, Quorum: quorum}}
 }
 
 func (f *fixture) buildAggregate(period, lockRank uint32, first, end int) consensus.TimeoutAggregate {
-	return consensus.TimeoutAggregate{LockRank: lockRank, Quorum: f.signQuorum(f.config.Network.DigestTimeout(f.getPosition().Round, period, lockRank), first, end)}
+	return consensus.TimeoutAggregate{LockRank: lockRank, Quorum: f.signQuorum(f.config.Network.DigestTimeout(f.getRoundPeriod().Round, period, lockRank), first, end)}
 }
 
 // buildTimeoutQuorum returns a quorum in which every validator but 0 reports lock, which may be nil.
 func (f *fixture) buildTimeoutQuorum(period uint32, lock *consensus.PrepareQuorum) *consensus.TimeoutQuorum {
 	return &consensus.TimeoutQuorum{
-		Position:   consensus.Position{Round: f.getPosition().Round, Period: period},
-		Aggregates: []consensus.TimeoutAggregate{f.buildAggregate(period, lock.GetRank(), 1, len(f.keys))},
-		Lock:       lock,
+		RoundPeriod: consensus.RoundPeriod{Round: f.getRoundPeriod().Round, Period: period},
+		Aggregates:  []consensus.TimeoutAggregate{f.buildAggregate(period, lock.GetRank(), 1, len(f.keys))},
+		Lock:        lock,
 	}
 }
 
 func (f *fixture) buildPrepareVote(id int, block protocol.Hash) *consensus.PrepareVote {
-	vote := &consensus.PrepareVote{BlockVote: consensus.BlockVote{Position: f.getPosition(), Block: block, Validator: protocol.ValidatorID(id)}}
+	vote := &consensus.PrepareVote{BlockVote: consensus.BlockVote{RoundPeriod: f.getRoundPeriod(), Block: block, Validator: protocol.ValidatorID(id)}}
 	vote.Signature = f.keys[id].SignVote(vote.Digest(f.config.Network))
 	return vote
 }
 
 func (f *fixture) drawSeats(id int, role sortition.Role, step uint8) (protocol.VRFProof, consensus.Seats) {
-	position := f.getPosition()
-	seed := f.config.Network.DeriveRoundSeed(f.config.Head.Header.SeedSignature, position.Round)
-	return f.keys[id].DrawSeats(sortition.Draw{RoundSeed: seed, Period: position.Period, Step: step, Role: role})
+	roundPeriod := f.getRoundPeriod()
+	seed := f.config.Network.DeriveRoundSeed(f.config.Head.Header.SeedSignature, roundPeriod.Round)
+	return f.keys[id].DrawSeats(sortition.Draw{RoundSeed: seed, Period: roundPeriod.Period, Step: step, Role: role})
 }
 
 // buildProposal returns a new block from the first peer with a seat in the current period.
@@ -237,15 +237,15 @@ func (f *fixture) buildProposal(timestamp protocol.Time) *consensus.Proposal {
 
 // buildProposalFrom is buildProposal for the peers from firstID on.
 func (f *fixture) buildProposalFrom(firstID int, timestamp protocol.Time) *consensus.Proposal {
-	network, position := f.config.Network, f.getPosition()
+	network, roundPeriod := f.config.Network, f.getRoundPeriod()
 	for id := firstID; id < len(f.keys); id++ {
 		if proof, seats := f.drawSeats(id, sortition.RoleProposer, 0); seats.Count > 0 {
 			header := protocol.Header{
-				Height: position.Round, Period: position.Period, Parent: f.config.Head.Header.Hash(network), Timestamp: timestamp,
+				Height: roundPeriod.Round, Period: roundPeriod.Period, Parent: f.config.Head.Header.Hash(network), Timestamp: timestamp,
 				SeedSignature: f.config.Head.Header.SeedSignature,
 				Proposer:      protocol.ValidatorID(id), ProposerProof: proof, ManifestHash: protocol.Manifest(nil).Hash(network),
 			}
-			priority := consensus.Priority{Position: position, Parent: header.Parent, Block: header.Hash(network), Proposer: header.Proposer, Proof: proof}
+			priority := consensus.Priority{RoundPeriod: roundPeriod, Parent: header.Parent, Block: header.Hash(network), Proposer: header.Proposer, Proof: proof}
 			priority.Signature = f.keys[id].Sign(priority.Digest(network))
 			return &consensus.Proposal{Priority: priority, Body: consensus.Body{Block: protocol.Block{Header: header}}}
 		}

@@ -22,7 +22,7 @@ func TestMalformedTimeoutQuorumIsRejectedBeforeAnyPairing(t *testing.T) {
 	proposal := f.buildProposal(initialWall)
 	f.receive(1, proposal)
 	lock := f.buildLock(period, proposal.Priority.Block)
-	position := lock.Position
+	roundPeriod := lock.RoundPeriod
 	for name, quorum := range map[string]*consensus.TimeoutQuorum{
 		"overlapping signers": {Lock: lock, Aggregates: []consensus.TimeoutAggregate{f.buildAggregate(period, 0, 1, 30), f.buildAggregate(period, 1, 29, 40)}},
 		"repeated lock rank":  {Aggregates: []consensus.TimeoutAggregate{f.buildAggregate(period, 0, 1, 20), f.buildAggregate(period, 0, 20, 40)}},
@@ -32,14 +32,14 @@ func TestMalformedTimeoutQuorumIsRejectedBeforeAnyPairing(t *testing.T) {
 		"insufficient stake":  {Aggregates: []consensus.TimeoutAggregate{f.buildAggregate(period, 0, 1, 27)}},
 	} {
 		f := newVotingFixture(t, 40)
-		quorum.Position, f.pairingCount = position, 0
+		quorum.RoundPeriod, f.pairingCount = roundPeriod, 0
 		f.receive(1, quorum)
-		if f.getPosition().Period != 0 || f.pairingCount != 0 {
-			t.Errorf("%s: period is %d after %d pairings, expected 0 and 0", name, f.getPosition().Period, f.pairingCount)
+		if f.getRoundPeriod().Period != 0 || f.pairingCount != 0 {
+			t.Errorf("%s: period is %d after %d pairings, expected 0 and 0", name, f.getRoundPeriod().Period, f.pairingCount)
 		}
 	}
-	f.receive(1, &consensus.TimeoutQuorum{Position: position, Lock: lock, Aggregates: oneForEachRank[:consensus.MaxTimeoutAggregates]})
-	if actual := f.getPosition().Period; actual != period+1 {
+	f.receive(1, &consensus.TimeoutQuorum{RoundPeriod: roundPeriod, Lock: lock, Aggregates: oneForEachRank[:consensus.MaxTimeoutAggregates]})
+	if actual := f.getRoundPeriod().Period; actual != period+1 {
 		t.Errorf("period is %d after a valid quorum, expected %d", actual, period+1)
 	}
 }
@@ -147,16 +147,16 @@ func measureHeap() int64 {
 	return int64(statistics.HeapAlloc)
 }
 
-func TestMillionDistinctPositionsUseBoundedMemory(t *testing.T) {
+func TestMillionDistinctRoundPeriodsUseBoundedMemory(t *testing.T) {
 	f := newVotingFixture(t, 9)
-	round := f.getPosition().Round
+	round := f.getRoundPeriod().Round
 	heapBefore := measureHeap()
 	for index := range uint64(1_000_000) {
-		position := consensus.Position{
+		roundPeriod := consensus.RoundPeriod{
 			Round:  [...]uint64{round, round + 1, round + index, math.MaxUint64 - index/16}[index%4],
 			Period: [...]uint32{uint32(index), math.MaxUint32 - uint32(index/16), 1}[index%3],
 		}
-		fields := consensus.BlockVote{Position: position, Validator: 1}
+		fields := consensus.BlockVote{RoundPeriod: roundPeriod, Validator: 1}
 		var message consensus.Message
 		switch index % 5 {
 		case 0:
@@ -164,11 +164,11 @@ func TestMillionDistinctPositionsUseBoundedMemory(t *testing.T) {
 		case 1:
 			message = &consensus.CommitVote{BlockVote: fields}
 		case 2:
-			message = &consensus.TimeoutVote{Position: position, Validator: 1}
+			message = &consensus.TimeoutVote{RoundPeriod: roundPeriod, Validator: 1}
 		case 3:
-			message = &consensus.Request{Position: position, NeedsBody: true}
+			message = &consensus.Request{RoundPeriod: roundPeriod, NeedsBody: true}
 		case 4:
-			vote := &consensus.CommitteeVote{Priority: consensus.Priority{Position: position}, Step: uint8(index / 7 % 4)}
+			vote := &consensus.CommitteeVote{Priority: consensus.Priority{RoundPeriod: roundPeriod}, Step: uint8(index / 7 % 4)}
 			vote.Validator, message = 1, vote
 		}
 		f.core.Handle(f.readClocks(), consensus.MessageReceived{From: 1, Message: message, Size: 100})
@@ -187,15 +187,15 @@ func TestMillionDistinctPositionsUseBoundedMemory(t *testing.T) {
 func FuzzMessage(f *testing.F) {
 	source := newVotingFixture(f, 4)
 	proposal := source.buildProposal(initialWall)
-	hash, position := proposal.Priority.Block, source.getPosition()
+	hash, roundPeriod := proposal.Priority.Block, source.getRoundPeriod()
 	lock, prepare, committeeVote := source.buildLock(0, hash), source.buildPrepareVote(1, hash), source.buildCommitteeVotes(proposal, 0)[0]
 	timeout := source.buildTimeoutQuorum(0, lock)
 	for _, message := range []consensus.Message{
 		&proposal.Priority, proposal, &consensus.Body{Block: proposal.Body.Block, Timeout: timeout, Lock: lock}, committeeVote,
-		&consensus.CommitteeQuorum{Round: position.Round, Parent: proposal.Priority.Parent, Quorum: protocol.CommitteeQuorum{Votes: []protocol.CommitteeSignature{committeeVote.CommitteeSignature}}},
+		&consensus.CommitteeQuorum{Round: roundPeriod.Round, Parent: proposal.Priority.Parent, Quorum: protocol.CommitteeQuorum{Votes: []protocol.CommitteeSignature{committeeVote.CommitteeSignature}}},
 		prepare, lock, &consensus.CommitVote{BlockVote: prepare.BlockVote}, &consensus.CommitQuorum{BlockQuorum: lock.BlockQuorum},
-		&consensus.TimeoutVote{Position: position, Validator: 1, LockRank: 1, Lock: lock}, timeout,
-		&consensus.Request{Position: position, Block: hash, NeedsBody: true}, &consensus.StatusRequest{},
+		&consensus.TimeoutVote{RoundPeriod: roundPeriod, Validator: 1, LockRank: 1, Lock: lock}, timeout,
+		&consensus.Request{RoundPeriod: roundPeriod, Block: hash, NeedsBody: true}, &consensus.StatusRequest{},
 		&consensus.StatusReply{Timeout: timeout, Lock: lock}, &consensus.Evidence{First: prepare, Second: source.buildPrepareVote(1, protocol.Hash{})},
 		&consensus.SeedShares{Signatures: make([]protocol.BLSSignature, 2)}, &consensus.Seed{},
 	} {

@@ -44,7 +44,7 @@ func (c *Core) raiseProvenHeight(peer protocol.ValidatorID, proof *CommitQuorum)
 }
 
 func (c *Core) advanceCatchUp() {
-	if !c.isUndecided(c.current) && c.hasReached(c.lag.catchUpAt) {
+	if !c.isUndecided(c.current) && c.pollTimer(c.lag.catchUpAt) {
 		c.setTimer(&c.lag.catchUpAt, maxResendInterval)
 		c.emit(CatchUp{Height: c.lag.provenHeight, IsProven: true, Peer: c.lag.provenPeer})
 	}
@@ -72,7 +72,7 @@ func (c *Core) chargeResponse(peer protocol.ValidatorID, cost int) bool {
 }
 
 func (c *Core) buildRequest(r *round) *Request {
-	return &Request{Position: r.period.Position, LockRank: r.lock.GetRank()}
+	return &Request{RoundPeriod: r.period.RoundPeriod, LockRank: r.lock.GetRank()}
 }
 
 // inquirePeer asks a peer that seems to be ahead for its quorums.
@@ -96,7 +96,7 @@ func (c *Core) pullBlock(r *round, block *blockState, initialDelay time.Duration
 	if block.pullAt == 0 {
 		block.pullAt = c.now.Monotonic + initialDelay
 	}
-	if !c.hasReached(block.pullAt) {
+	if !c.pollTimer(block.pullAt) {
 		return
 	}
 	c.setTimer(&block.pullAt, c.timing.getResendInterval()/2)
@@ -119,7 +119,7 @@ func (c *Core) handleRequest(from protocol.ValidatorID, m *Request) {
 	if c.current.epoch.isSelf(from) {
 		return
 	}
-	c.helpPeer(from, m.Position, m.LockRank)
+	c.helpPeer(from, m.RoundPeriod, m.LockRank)
 	if m.Round > c.current.number+1 {
 		c.inquirePeer(from)
 	}
@@ -140,7 +140,7 @@ func (c *Core) findRequested(m *Request) (body *Body, committee *CommitteeQuorum
 	if r == nil {
 		return nil, nil
 	}
-	if m.Block == (protocol.Hash{}) && r.period.Position == m.Position {
+	if m.Block == (protocol.Hash{}) && r.period.RoundPeriod == m.RoundPeriod {
 		return nil, c.findQuorum(r)
 	}
 	block := r.findBlock(m.Block)
@@ -153,10 +153,10 @@ func (c *Core) findRequested(m *Request) (body *Body, committee *CommitteeQuorum
 	return body, block.committee
 }
 
-// helpPeer sends the local quorums to a peer at position with a lock of lockRank, if they advance it.
-func (c *Core) helpPeer(peer protocol.ValidatorID, position Position, lockRank uint32) {
+// helpPeer sends the local quorums to a peer at roundPeriod with a lock of lockRank, if they advance it.
+func (c *Core) helpPeer(peer protocol.ValidatorID, roundPeriod RoundPeriod, lockRank uint32) {
 	r := c.current
-	isAhead := position.IsBefore(r.period.Position) || position.Round == r.number && (r.decision != nil || lockRank < r.lock.GetRank())
+	isAhead := roundPeriod.IsBefore(r.period.RoundPeriod) || roundPeriod.Round == r.number && (r.decision != nil || lockRank < r.lock.GetRank())
 	if isAhead && c.chargeResponse(peer, statusResponseCost) {
 		c.sendStatus(peer, Nonce{})
 	}
@@ -164,10 +164,10 @@ func (c *Core) helpPeer(peer protocol.ValidatorID, position Position, lockRank u
 
 func (c *Core) sendStatus(peer protocol.ValidatorID, nonce Nonce) {
 	r, head := c.current, c.head
-	reply := &StatusReply{Nonce: nonce, Position: r.period.Position, IsRecovering: !c.MayShowHead(), Time: c.now.Wall, Timeout: r.period.justification, Lock: r.lock}
+	reply := &StatusReply{Nonce: nonce, RoundPeriod: r.period.RoundPeriod, IsRecovering: !c.MayShowHead(), Time: c.now.Wall, Timeout: r.period.justification, Lock: r.lock}
 	if head.Header.Height > 0 {
-		position := Position{head.Header.Height, head.Certificate.CommitPeriod}
-		reply.Commit = &CommitQuorum{BlockQuorum{position, r.parentHash, head.Certificate.Commit}}
+		roundPeriod := RoundPeriod{head.Header.Height, head.Certificate.CommitPeriod}
+		reply.Commit = &CommitQuorum{BlockQuorum{roundPeriod, r.parentHash, head.Certificate.Commit}}
 	}
 	if r.decision != nil {
 		reply.Commit = r.decision

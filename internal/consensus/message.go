@@ -86,18 +86,18 @@ func codeMessage(c *codec.Coder, message *Message, isAllowed func(Kind) bool) {
 	(*message).Code(c)
 }
 
-// Position is a period of a round.
-type Position struct {
+// RoundPeriod is a period of a round.
+type RoundPeriod struct {
 	Round  uint64 `json:"round"`
 	Period uint32 `json:"period"`
 }
 
 // IsBefore reports whether p precedes other.
-func (p Position) IsBefore(other Position) bool {
+func (p RoundPeriod) IsBefore(other RoundPeriod) bool {
 	return p.Round < other.Round || p.Round == other.Round && p.Period < other.Period
 }
 
-func (p *Position) code(c *codec.Coder) {
+func (p *RoundPeriod) code(c *codec.Coder) {
 	codec.Uint64(c, &p.Round)
 	codec.Uint32(c, &p.Period)
 }
@@ -105,7 +105,7 @@ func (p *Position) code(c *codec.Coder) {
 // Request asks for what the sender lacks. The receiver also answers with a StatusReply if it holds a
 // quorum that advances the sender.
 type Request struct {
-	Position
+	RoundPeriod
 	// LockRank describes the sender's lock as in protocol.Network.DigestTimeout.
 	LockRank uint32
 	// Block selects the block. With the zero hash, NeedsCommittee asks for a quorum of Period.
@@ -145,11 +145,11 @@ func (m *StatusRequest) Code(c *codec.Coder) {
 	c.Bool(&m.IsReaction)
 }
 
-// StatusReply holds the sender's position and the quorums that prove it. With the zero Nonce it only
+// StatusReply holds the sender's round-period and the quorums that prove it. With the zero Nonce it only
 // helps a lagging peer, and does not count in the restart procedure.
 type StatusReply struct {
 	Nonce Nonce
-	Position
+	RoundPeriod
 	// IsRecovering reports that the sender's own disk may still be old.
 	IsRecovering bool
 	// Time is the sender's trusted time.

@@ -29,7 +29,7 @@ func (m *Evidence) Code(c *codec.Coder) {
 type Slot struct {
 	Signer protocol.ValidatorID
 	Kind   Kind
-	Position
+	RoundPeriod
 	Step   uint8
 	Parent protocol.Hash
 }
@@ -39,13 +39,13 @@ type Slot struct {
 func GetSlot(message Message) (slot Slot, block protocol.Hash, canConflict bool) {
 	switch m := message.(type) {
 	case *Priority:
-		return Slot{m.Proposer, KindPriority, m.Position, 0, m.Parent}, m.Block, true
+		return Slot{m.Proposer, KindPriority, m.RoundPeriod, 0, m.Parent}, m.Block, true
 	case *CommitteeVote:
-		return Slot{m.Validator, KindCommitteeVote, m.Priority.Position, m.Step, m.Priority.Parent}, m.Priority.Block, true
+		return Slot{m.Validator, KindCommitteeVote, m.Priority.RoundPeriod, m.Step, m.Priority.Parent}, m.Priority.Block, true
 	case *PrepareVote:
-		return Slot{Signer: m.Validator, Kind: KindPrepareVote, Position: m.Position}, m.Block, true
+		return Slot{Signer: m.Validator, Kind: KindPrepareVote, RoundPeriod: m.RoundPeriod}, m.Block, true
 	case *CommitVote:
-		return Slot{Signer: m.Validator, Kind: KindCommitVote, Position: m.Position}, m.Block, true
+		return Slot{Signer: m.Validator, Kind: KindCommitVote, RoundPeriod: m.RoundPeriod}, m.Block, true
 	}
 	return Slot{}, protocol.Hash{}, false
 }

@@ -7,7 +7,7 @@ import (
 
 // Priority announces a proposer seat and the block proposed with it.
 type Priority struct {
-	Position
+	RoundPeriod
 	Parent    protocol.Hash
 	Block     protocol.Hash
 	Proposer  protocol.ValidatorID

@@ -10,7 +10,7 @@ const MaxTimeoutAggregates = 32
 
 // BlockVote holds the fields of a PrepareVote or a CommitVote. Only Validator itself may send it.
 type BlockVote struct {
-	Position
+	RoundPeriod
 	Block     protocol.Hash
 	Validator protocol.ValidatorID
 	Signature protocol.BLSSignature
@@ -51,7 +51,7 @@ func (m *CommitVote) Digest(network protocol.Network) protocol.Hash {
 
 // BlockQuorum holds the fields of a PrepareQuorum or a CommitQuorum.
 type BlockQuorum struct {
-	Position
+	RoundPeriod
 	Block  protocol.Hash
 	Quorum protocol.StakeQuorum
 }
@@ -85,7 +85,7 @@ func (*CommitQuorum) Kind() Kind { return KindCommitQuorum }
 
 // TimeoutVote abandons a period. Only Validator itself may send it.
 type TimeoutVote struct {
-	Position
+	RoundPeriod
 	// LockRank is the signed rank of the validator's lock; see PrepareQuorum.GetRank.
 	LockRank  uint32
 	Validator protocol.ValidatorID
@@ -125,7 +125,7 @@ func (a *TimeoutAggregate) Code(c *codec.Coder) {
 
 // TimeoutQuorum aggregates the timeout votes of more than 2/3 of the stake.
 type TimeoutQuorum struct {
-	Position
+	RoundPeriod
 	// Aggregates have strictly ascending lock ranks and disjoint signers.
 	Aggregates []TimeoutAggregate
 	// Lock has at least the highest reported rank.

@@ -13,7 +13,7 @@ import (
 const firstEmptyPeriod = 8
 
 func (f *fixture) buildTimeoutVote(id int, lock *consensus.PrepareQuorum) *consensus.TimeoutVote {
-	vote := &consensus.TimeoutVote{Position: f.getPosition(), LockRank: lock.GetRank(), Validator: protocol.ValidatorID(id), Lock: lock}
+	vote := &consensus.TimeoutVote{RoundPeriod: f.getRoundPeriod(), LockRank: lock.GetRank(), Validator: protocol.ValidatorID(id), Lock: lock}
 	vote.Signature = f.keys[id].SignVote(vote.Digest(f.config.Network))
 	return vote
 }
@@ -51,7 +51,7 @@ func (f *fixture) restart() {
 func (f *fixture) isBodyServed(block protocol.Hash) bool {
 	f.now += time.Second // renews the response budget
 	f.takeActions()
-	f.receive(2, &consensus.Request{Position: f.getPosition(), Block: block, NeedsBody: true})
+	f.receive(2, &consensus.Request{RoundPeriod: f.getRoundPeriod(), Block: block, NeedsBody: true})
 	return len(listSent[*consensus.Body](f)) > 0
 }
 
@@ -195,13 +195,13 @@ func TestTimeoutQuorumFormsAfterMoreLockRanksThanItHolds(t *testing.T) {
 		lock = f.buildLock(uint32(id), proposal.Priority.Block)
 		f.receive(id, f.buildTimeoutVote(id, lock))
 	}
-	if actual := f.getPosition().Period; actual != period {
+	if actual := f.getRoundPeriod().Period; actual != period {
 		t.Fatalf("period is %d with a lock rank for each validator, expected %d", actual, period)
 	}
 	for id := 1; id < validatorCount/2; id++ {
 		f.receive(id, f.buildTimeoutVote(id, lock))
 	}
-	if actual := f.getPosition().Period; actual != period+1 {
+	if actual := f.getRoundPeriod().Period; actual != period+1 {
 		t.Errorf("period is %d after the repeated timeouts, expected %d", actual, period+1)
 	}
 }
@@ -264,7 +264,7 @@ func TestOnlyOneThirdOfStakeWidensTheClockRule(t *testing.T) {
 func TestRecordIsSavedAfterDecisionDiscardsCommitteeQuorum(t *testing.T) {
 	f := newVotingFixture(t, 9)
 	proposal := f.buildProposal(initialWall)
-	block, position := proposal.Priority.Block, f.getPosition()
+	block, roundPeriod := proposal.Priority.Block, f.getRoundPeriod()
 	f.receive(1, f.buildTimeoutQuorum(0, f.buildLock(0, block)))
 	again := f.buildProposal(initialWall)
 	again.Priority.Block, again.Body = block, proposal.Body
@@ -272,8 +272,8 @@ func TestRecordIsSavedAfterDecisionDiscardsCommitteeQuorum(t *testing.T) {
 	f.defersSaves = true
 	f.selectProposal(again, 0)
 	f.wait(time.Minute) // The timeout waits for the record of the prepare vote.
-	quorum := f.signQuorum(f.config.Network.DigestCommit(position.Round, 0, block), 1, 9)
-	f.receive(1, &consensus.CommitQuorum{BlockQuorum: consensus.BlockQuorum{Position: position, Block: block, Quorum: quorum}})
+	quorum := f.signQuorum(f.config.Network.DigestCommit(roundPeriod.Round, 0, block), 1, 9)
+	f.receive(1, &consensus.CommitQuorum{BlockQuorum: consensus.BlockQuorum{RoundPeriod: roundPeriod, Block: block, Quorum: quorum}})
 	f.takeActions()
 	f.handle(consensus.RecordSaved{})
 	if !slices.ContainsFunc(f.actions, func(action consensus.Action) bool {

@@ -58,6 +58,9 @@ func (c *Core) advanceSelection(r *round) {
 	maySign := c.mayVote(r) && !r.period.isMuted
 	quorum := c.findQuorum(r)
 	if quorum == nil {
+		for _, early := range r.period.quorums {
+			c.scheduleTick(r.period.getStepStart(early.Quorum.Step))
+		}
 		if maySign {
 			c.advanceOwnProposal(r)
 		}
@@ -73,7 +76,7 @@ func (c *Core) advanceSelection(r *round) {
 
 func (c *Core) advanceOwnProposal(r *round) {
 	p, own := r.period, &r.period.proposer
-	if own.candidate != nil || !c.hasReached(p.start) {
+	if own.candidate != nil || !c.pollTimer(p.start) {
 		return
 	}
 	if !own.hasDrawn {
@@ -115,7 +118,7 @@ func (c *Core) handleBlockBuilt(body *protocol.Block) {
 
 func (c *Core) propose(r *round, block *blockState) {
 	p, own := r.period, &r.period.proposer
-	message := &Priority{Position: p.Position, Parent: r.parentHash, Block: block.hash, Proposer: r.epoch.self.ID, Proof: own.proof}
+	message := &Priority{RoundPeriod: p.RoundPeriod, Parent: r.parentHash, Block: block.hash, Proposer: r.epoch.self.ID, Proof: own.proof}
 	message.Signature = r.epoch.Sign(message.Digest(c.network))
 	own.candidate = c.addCandidate(r, message, own.seats)
 	if message.IsRunnerUp = own.candidate.rank >= runnerUpRank; message.IsRunnerUp {
@@ -140,12 +143,12 @@ func (r *round) buildBody(block *blockState) Body {
 // early, unless that round's period, parent and seed are the local ones.
 func (c *Core) routeSelection(e MessageReceived, priority *Priority) *round {
 	r := c.findRound(priority.Round)
-	if r != nil && r.period.Position == priority.Position && r.parentHash == priority.Parent && c.startTimers(r) {
+	if r != nil && r.period.RoundPeriod == priority.RoundPeriod && r.parentHash == priority.Parent && c.startTimers(r) {
 		return r
 	}
 	// The parent of the current round is final, so only the next round's can still change.
 	if r != c.current || r.parentHash == priority.Parent {
-		c.bufferMessage(e, priority.Position)
+		c.bufferMessage(e, priority.RoundPeriod)
 	}
 	return nil
 }
@@ -307,8 +310,10 @@ func (c *Core) isBlockRejected(r *round, block *blockState) bool {
 		return true
 	}
 	header := &block.body.Header
-	return header.Period > r.period.Period || r.epoch.equivocators.Contains(header.Proposer) ||
-		header.Timestamp > max(c.clock.getLatestTimestamp(c.now.Monotonic), r.parent.Header.Timestamp+1)
+	if header.Period > r.period.Period || r.epoch.equivocators.Contains(header.Proposer) {
+		return true
+	}
+	return header.Timestamp > max(c.clock.getLatestTimestamp(c.now.Monotonic), r.parent.Header.Timestamp+1)
 }
 
 // isCandidateRejected also requires a new block to name the seat that proposes it. Headers are unsigned,
@@ -325,12 +330,15 @@ func (c *Core) isCandidateRejected(r *round, candidate *candidate) bool {
 // verifyRunnersUp verifies the deferred priorities if the better ones are absent or unusable.
 func (c *Core) verifyRunnersUp(r *round) {
 	p := r.period
-	if len(p.runnersUp) == 0 || !c.hasReached(p.start+p.timers.priority/2) {
+	if len(p.runnersUp) == 0 || !c.pollTimer(p.start+p.timers.priority/2) {
 		return
 	}
 	for _, candidate := range p.candidates {
-		if candidate.rank < runnerUpRank && !c.isCandidateRejected(r, candidate) && r.isJustified(candidate.block) &&
-			(candidate.block.validity == validityValid && !candidate.block.omitsOverdueBatch || !c.hasReached(p.getFallbackTime())) {
+		if candidate.rank >= runnerUpRank || c.isCandidateRejected(r, candidate) || !r.isJustified(candidate.block) {
+			continue
+		}
+		isUsable := candidate.block.validity == validityValid && !candidate.block.omitsOverdueBatch
+		if isUsable || !c.pollTimer(p.getFallbackTime()) {
 			return
 		}
 	}
@@ -349,7 +357,7 @@ func (p *period) getFallbackTime() time.Duration { return p.getStepStart(0) + p.
 func (c *Core) obtainBestProposals(r *round) {
 	p := r.period
 	allowedMissing, validationCount := 2, 0
-	for step := uint8(1); step <= protocol.MaxCommitteeStep && c.hasReachedStep(p, step); step++ {
+	for step := uint8(1); step <= protocol.MaxCommitteeStep && c.pollTimer(p.getStepStart(step)); step++ {
 		allowedMissing += 3
 	}
 	for _, candidate := range p.candidates {
@@ -358,16 +366,16 @@ func (c *Core) obtainBestProposals(r *round) {
 			continue
 		}
 		if block.body == nil || !r.isJustified(block) {
-			if c.hasReached(p.start + p.timers.priority/2) {
+			if c.pollTimer(p.start + p.timers.priority/2) {
 				c.pullBlock(r, block, p.timers.priority/2, false)
 			}
-			if allowedMissing--; allowedMissing < 0 || r.isJustified(block) && !c.hasReached(p.getFallbackTime()) {
+			if allowedMissing--; allowedMissing < 0 || r.isJustified(block) && !c.pollTimer(p.getFallbackTime()) {
 				return
 			}
 			continue
 		}
 		// Validation is costly, so a proposal that a better one will probably displace waits for it.
-		if candidate.rank >= rankUnit && !c.hasReached(p.start+p.timers.priority*time.Duration(min(candidate.rank, 2*rankUnit))/(4*rankUnit)) {
+		if candidate.rank >= rankUnit && !c.pollTimer(p.start+p.timers.priority*time.Duration(min(candidate.rank, 2*rankUnit))/(4*rankUnit)) {
 			return
 		}
 		if candidate == p.proposer.candidate && !p.proposer.hasSentBody {
@@ -376,8 +384,12 @@ func (c *Core) obtainBestProposals(r *round) {
 		c.validateBlock(r, block)
 		// A slow validation may lack a withheld batch or only CPU time, so each further one waits longer.
 		validationCount++
-		if block.validity == validityValid && (!block.omitsOverdueBatch || validationCount > maxCensoringBlocks) ||
-			block.validity == validityPending && !c.hasReached(max(p.getFallbackTime(), block.validationStart+time.Duration(validationCount)*p.timers.step/2)) {
+		isAcceptable := !block.omitsOverdueBatch || validationCount > maxCensoringBlocks
+		if block.validity == validityValid && isAcceptable {
+			return
+		}
+		nextValidationAt := max(p.getFallbackTime(), block.validationStart+time.Duration(validationCount)*p.timers.step/2)
+		if block.validity == validityPending && !c.pollTimer(nextValidationAt) {
 			return
 		}
 	}

@@ -21,11 +21,13 @@ func (p publicSnapshot) GetTotalStake() (stake uint64) {
 	return stake
 }
 
-// GetSeedPosition returns the position that selects the collectors of the seed of epoch.
-func GetSeedPosition(epoch uint64) Position { return Position{Round: epoch, Period: math.MaxUint32} }
+// GetSeedRoundPeriod returns the round-period that selects the collectors of the seed of epoch.
+func GetSeedRoundPeriod(epoch uint64) RoundPeriod {
+	return RoundPeriod{Round: epoch, Period: math.MaxUint32}
+}
 
 // ListFixedCollectors returns the validators that receive the first send of each message for the
-// collectors of position. Anyone who has snapshot can compute them.
-func ListFixedCollectors(snapshot *protocol.Snapshot, position Position) []protocol.ValidatorID {
-	return new(collectorRoute).takeTargets(&epochState{Cryptography: publicSnapshot{snapshot: snapshot}}, position)
+// collectors of roundPeriod. Anyone who has snapshot can compute them.
+func ListFixedCollectors(snapshot *protocol.Snapshot, roundPeriod RoundPeriod) []protocol.ValidatorID {
+	return new(collectorRoute).takeTargets(&epochState{Cryptography: publicSnapshot{snapshot: snapshot}}, roundPeriod)
 }

@@ -9,12 +9,12 @@ import (
 // maxPeriod keeps period arithmetic from overflowing. Timers make it unreachable.
 const maxPeriod = math.MaxUint32 - 4
 
-// isCurrentRound reports whether position is in the current round, and buffers e if it is early.
-func (c *Core) isCurrentRound(e MessageReceived, position Position) bool {
-	if position.Round > c.current.number {
-		c.bufferMessage(e, position)
+// admitQuorum buffers e if it is early, and reports whether roundPeriod is in the current round.
+func (c *Core) admitQuorum(e MessageReceived, roundPeriod RoundPeriod) bool {
+	if roundPeriod.Round > c.current.number {
+		c.bufferMessage(e, roundPeriod)
 	}
-	return position.Round == c.current.number
+	return roundPeriod.Round == c.current.number
 }
 
 func (e *epochState) verifyStakeQuorum(digest protocol.Hash, quorum *protocol.StakeQuorum) bool {
@@ -79,7 +79,7 @@ func (c *Core) adoptLock(m *PrepareQuorum) {
 
 func (c *Core) handleCommitQuorum(e MessageReceived, m *CommitQuorum) {
 	if m.Round > c.current.number {
-		c.bufferMessage(e, m.Position)
+		c.bufferMessage(e, m.RoundPeriod)
 	}
 	c.acceptCommitQuorum(e.From, m)
 }
@@ -153,8 +153,10 @@ func (c *Core) acceptTimeoutQuorum(from protocol.ValidatorID, m *TimeoutQuorum) 
 
 // isTimeoutQuorumWellFormed checks everything but the signatures.
 func (e *epochState) isTimeoutQuorumWellFormed(m *TimeoutQuorum) bool {
-	if m.Period > maxPeriod || len(m.Aggregates) > MaxTimeoutAggregates || m.Lock.GetRank() < m.GetReportedRank() ||
-		m.Lock != nil && (m.Lock.Round != m.Round || m.Lock.Period > m.Period) {
+	if m.Period > maxPeriod || len(m.Aggregates) > MaxTimeoutAggregates {
+		return false
+	}
+	if checkLock(m.RoundPeriod, m, m.Lock, new(ownVote)) != nil {
 		return false
 	}
 	var signers protocol.Bitmap

@@ -13,7 +13,7 @@ import (
 type record struct {
 	// HasRecovered is false only while the empty-disk rule applies.
 	HasRecovered bool
-	Position
+	RoundPeriod
 	// Justification or Lock proves a period above 0. The head's certificate proves the round.
 	Justification            *TimeoutQuorum
 	Lock                     *PrepareQuorum
@@ -60,6 +60,9 @@ func decodeRecord(data []byte) (*record, error) {
 			return nil, fmt.Errorf("decode vote record: %w", err)
 		}
 	}
+	if err := checkLock(saved.RoundPeriod, saved.Justification, saved.Lock, &saved.Commit); err != nil {
+		return nil, fmt.Errorf("vote record is inconsistent: %w", err)
+	}
 	return saved, nil
 }
 
@@ -96,7 +99,7 @@ func (c *Core) saveRecord() {
 	r, p := c.current, c.current.period
 	saved := record{
 		HasRecovered:  !c.restart.isDiskEmpty,
-		Position:      p.Position,
+		RoundPeriod:   p.RoundPeriod,
 		Justification: p.justification,
 		Lock:          r.lock,
 		Prepare:       p.prepare,
@@ -152,7 +155,7 @@ func (c *Core) restoreRecord() {
 		block.body = &retained.block
 		if len(retained.committee.Quorum.Votes) > 0 {
 			block.committee = &retained.committee
-			r.retained = append(r.retained, block)
+			r.retainBlock(block)
 		}
 	}
 }

@@ -22,8 +22,8 @@ type restartState struct {
 	nonce       Nonce
 	isDiskEmpty bool
 	isComplete  bool
-	// fence is the position at completion, which no counted reply exceeds.
-	fence Position
+	// fence is the round-period at completion, which no counted reply exceeds.
+	fence RoundPeriod
 
 	replies map[protocol.ValidatorID]statusReply
 	// tallies count the replies in the snapshots of tallyRound and of the round after it.
@@ -37,7 +37,7 @@ type restartState struct {
 }
 
 type statusReply struct {
-	// firstRound is the first local round in which the reply counts: by then its position and lock have
+	// firstRound is the first local round in which the reply counts: by then its round-period and lock have
 	// been adopted or superseded. So an unproven claim never moves the fence, and never counts.
 	firstRound   uint64
 	isRecovering bool
@@ -66,9 +66,9 @@ func (c *Core) mayTimeOut(r *round) bool {
 // mayVote reports whether the period of r is beyond every period in which the validator may have voted
 // before its restart.
 func (c *Core) mayVote(r *round) bool {
-	fence, position := c.restart.fence, r.period.Position
-	isFenced := position.Round == fence.Round && position.Period <= fence.Period+1 ||
-		position.Round == fence.Round+1 && position.Period == 0
+	fence, roundPeriod := c.restart.fence, r.period.RoundPeriod
+	isFenced := roundPeriod.Round == fence.Round && roundPeriod.Period <= fence.Period+1 ||
+		roundPeriod.Round == fence.Round+1 && roundPeriod.Period == 0
 	return c.mayTimeOut(r) && !isFenced
 }
 
@@ -109,7 +109,7 @@ func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
 	}
 	c.recordClockDissent(from, m.Time)
 	reply := statusReply{firstRound: m.Round, isRecovering: m.IsRecovering}
-	if r.period.IsBefore(m.Position) || m.Round == r.number && m.Lock.GetRank() > r.lock.GetRank() {
+	if r.period.IsBefore(m.RoundPeriod) || m.Round == r.number && m.Lock.GetRank() > r.lock.GetRank() {
 		reply.firstRound = max(m.Round, m.Round+1)
 	}
 	// Keeping the earlier of two replies lets a validator that trails a fast ledger complete.
@@ -157,8 +157,8 @@ func (c *Core) advanceRestart() {
 		if s.tallyRound != c.current.number {
 			c.recountReplies()
 		}
-		if c.hasReplyQuorum() {
-			s.isComplete, s.fence, s.replies, s.tallies = true, c.current.period.Position, nil, [2]replyTally{}
+		if c.pollReplyQuorum() {
+			s.isComplete, s.fence, s.replies, s.tallies = true, c.current.period.RoundPeriod, nil, [2]replyTally{}
 			c.applyClockDissent()
 		} else {
 			c.requestStatus()
@@ -169,7 +169,8 @@ func (c *Core) advanceRestart() {
 	}
 }
 
-func (c *Core) hasReplyQuorum() bool {
+// pollReplyQuorum starts the grace interval when the replies need one, and reports whether they suffice now.
+func (c *Core) pollReplyQuorum() bool {
 	s := &c.restart
 	needsGrace := false
 	for _, tally := range s.tallies {
@@ -182,20 +183,23 @@ func (c *Core) hasReplyQuorum() bool {
 		s.graceEnd = c.now.Monotonic + restartGrace
 		s.requestAt = min(s.requestAt, c.now.Monotonic+restartGrace/2)
 	}
-	return c.recorder.unrestored == nil && (!needsGrace || c.hasReached(s.graceEnd))
+	return c.recorder.unrestored == nil && (!needsGrace || c.pollTimer(s.graceEnd))
 }
 
 func (c *Core) requestStatus() {
 	s := &c.restart
-	if !c.hasReached(s.requestAt) {
+	if !c.pollTimer(s.requestAt) {
 		return
 	}
 	s.requestInterval = min(max(2*s.requestInterval, minStatusInterval), maxStatusInterval)
-	c.setTimer(&s.requestAt, s.requestInterval)
+	scheduleRequest := func(peerCount int) {
+		c.setTimer(&s.requestAt, min(s.requestInterval, max(time.Duration(peerCount)*statusIntervalPerPeer, minStatusInterval/2)))
+	}
 	request := &StatusRequest{Nonce: s.nonce}
 	if len(s.replies) == 0 {
 		// The transport may know peers that are in no snapshot known here.
 		c.emit(Broadcast{request})
+		scheduleRequest(len(c.current.epoch.GetSnapshot().Validators))
 		return
 	}
 	var targets []protocol.ValidatorID
@@ -207,6 +211,6 @@ func (c *Core) requestStatus() {
 			}
 		}
 	}
-	c.setTimer(&s.requestAt, min(s.requestInterval, max(time.Duration(len(targets))*statusIntervalPerPeer, minStatusInterval/2)))
+	scheduleRequest(len(targets))
 	c.send(c.current.epoch, request, targets...)
 }

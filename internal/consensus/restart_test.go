@@ -17,23 +17,23 @@ func (f *fixture) expectRestarted(isExpected bool, occasion string) {
 func TestFenceCoversExactlyThePossibleEarlierVotes(t *testing.T) {
 	f := newFixture(t, 9)
 	f.start()
-	round := f.getPosition().Round
-	f.replyFrom(1, 9, consensus.StatusReply{Position: consensus.Position{Round: round, Period: 2}, Timeout: f.buildTimeoutQuorum(1, nil)})
+	round := f.getRoundPeriod().Round
+	f.replyFrom(1, 9, consensus.StatusReply{RoundPeriod: consensus.RoundPeriod{Round: round, Period: 2}, Timeout: f.buildTimeoutQuorum(1, nil)})
 	for _, test := range []struct {
-		position consensus.Position
-		mayVote  bool
+		roundPeriod consensus.RoundPeriod
+		mayVote     bool
 	}{
-		{consensus.Position{Round: round, Period: 2}, false},
-		{consensus.Position{Round: round, Period: 3}, false},
-		{consensus.Position{Round: round, Period: 4}, true},
-		{consensus.Position{Round: round + 1}, false},
-		{consensus.Position{Round: round + 1, Period: 1}, true},
-		{consensus.Position{Round: round + 2}, true},
+		{consensus.RoundPeriod{Round: round, Period: 2}, false},
+		{consensus.RoundPeriod{Round: round, Period: 3}, false},
+		{consensus.RoundPeriod{Round: round, Period: 4}, true},
+		{consensus.RoundPeriod{Round: round + 1}, false},
+		{consensus.RoundPeriod{Round: round + 1, Period: 1}, true},
+		{consensus.RoundPeriod{Round: round + 2}, true},
 	} {
-		if f.getPosition().Round < test.position.Round {
+		if f.getRoundPeriod().Round < test.roundPeriod.Round {
 			f.applyBlock()
-		} else if f.getPosition() != test.position {
-			f.receive(1, f.buildTimeoutQuorum(test.position.Period-1, nil))
+		} else if f.getRoundPeriod() != test.roundPeriod {
+			f.receive(1, f.buildTimeoutQuorum(test.roundPeriod.Period-1, nil))
 		}
 		f.selectProposal(f.buildProposal(initialWall), 0)
 		expectSent[*consensus.PrepareVote](f, test.mayVote, "near the fence")
@@ -48,9 +48,9 @@ func TestRestartNeedsFreshRepliesFromMoreThanTwoThirds(t *testing.T) {
 	f.replyFrom(1, 6, consensus.StatusReply{})
 	f.replyFrom(1, 6, consensus.StatusReply{})
 	f.receive(6, &consensus.StatusReply{Nonce: consensus.Nonce{2}})
-	f.replyFrom(7, 9, consensus.StatusReply{Position: consensus.Position{Round: initialHeight + 1, Period: 5}})
+	f.replyFrom(7, 9, consensus.StatusReply{RoundPeriod: consensus.RoundPeriod{Round: initialHeight + 1, Period: 5}})
 	f.wait(time.Minute)
-	f.expectRestarted(false, "with 6 of 9, a stale nonce and two unproven positions")
+	f.expectRestarted(false, "with 6 of 9, a stale nonce and two unproven round-periods")
 	f.replyFrom(6, 7, consensus.StatusReply{})
 	f.wait(time.Minute)
 	f.expectRestarted(true, "with 7 of 9")
@@ -83,26 +83,26 @@ func TestRestartWaitsGraceIntervalForRecoveringQuorum(t *testing.T) {
 func TestRestartAdoptsLockFromReplies(t *testing.T) {
 	f := newFixture(t, 9)
 	f.start()
-	f.replyFrom(1, 9, consensus.StatusReply{Position: f.getPosition(), Lock: f.buildLock(0, protocol.Hash{1})})
+	f.replyFrom(1, 9, consensus.StatusReply{RoundPeriod: f.getRoundPeriod(), Lock: f.buildLock(0, protocol.Hash{1})})
 	if votes := listSent[*consensus.TimeoutVote](f); len(votes) == 0 || votes[0].LockRank != 1 {
 		t.Errorf("timeouts are %+v, expected one with lock rank 1", votes)
 	}
 }
 
-func TestRestartKeepsPositionLockAndPreparedBlock(t *testing.T) {
+func TestRestartKeepsPeriodLockAndPreparedBlock(t *testing.T) {
 	f := newVotingFixture(t, 9)
 	f.receive(1, f.buildTimeoutQuorum(0, nil))
 	proposal := f.buildProposal(initialWall)
 	f.selectProposal(proposal, 0)
 	f.receive(1, f.buildLock(1, proposal.Priority.Block))
-	position := f.getPosition()
+	roundPeriod := f.getRoundPeriod()
 
 	f.start()
 	f.receive(1, &consensus.StatusRequest{Nonce: consensus.Nonce{7}})
-	if reply := listSent[*consensus.StatusReply](f)[0]; reply.Position != position || reply.Lock.GetRank() != 2 || reply.Timeout == nil {
-		t.Errorf("status is %+v, expected position %+v with its quorum and a lock of rank 2", reply, position)
+	if reply := listSent[*consensus.StatusReply](f)[0]; reply.RoundPeriod != roundPeriod || reply.Lock.GetRank() != 2 || reply.Timeout == nil {
+		t.Errorf("status is %+v, expected round-period %+v with its quorum and a lock of rank 2", reply, roundPeriod)
 	}
-	f.receive(1, &consensus.Request{Position: position, Block: proposal.Priority.Block, NeedsBody: true, NeedsCommittee: true})
+	f.receive(1, &consensus.Request{RoundPeriod: roundPeriod, Block: proposal.Priority.Block, NeedsBody: true, NeedsCommittee: true})
 	expectSent[*consensus.Body](f, true, "for a block prepared before the restart")
 	expectSent[*consensus.CommitteeQuorum](f, true, "for a block prepared before the restart")
 }
@@ -114,10 +114,10 @@ func TestRecordAheadOfShortenedLedgerSilencesValidator(t *testing.T) {
 	f.start()
 	f.replyFrom(1, 9, consensus.StatusReply{})
 	f.receive(1, &consensus.StatusRequest{Nonce: consensus.Nonce{7}})
-	expectSent[*consensus.StatusReply](f, false, "below the recorded position")
-	f.expectRestarted(false, "below the recorded position")
+	expectSent[*consensus.StatusReply](f, false, "below the recorded round-period")
+	f.expectRestarted(false, "below the recorded round-period")
 	f.applyBlock()
-	f.expectRestarted(true, "at the recorded position")
+	f.expectRestarted(true, "at the recorded round-period")
 }
 
 func TestHeadIsHiddenUntilFenceRoundIsApplied(t *testing.T) {

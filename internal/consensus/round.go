@@ -29,7 +29,7 @@ type round struct {
 
 // period is the state of one attempt inside a round.
 type period struct {
-	Position
+	RoundPeriod
 	// justification is the quorum for the previous period with the lowest reported lock rank. It is nil in
 	// period 0, and in a period that was entered on its own PrepareQuorum.
 	justification *TimeoutQuorum
@@ -136,9 +136,9 @@ func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round
 	r := &round{number: parent.Header.Height + 1, parent: parent, parentHash: parentHash}
 	r.epoch = c.getEpoch(r.number)
 	r.period = &period{
-		Position: Position{Round: r.number},
-		isMuted:  slices.Contains(c.nextParents, parentHash),
-		start:    c.timing.computeRoundStart(c.now, parent.Header.NextRoundTime),
+		RoundPeriod: RoundPeriod{Round: r.number},
+		isMuted:     slices.Contains(c.nextParents, parentHash),
+		start:       c.timing.computeRoundStart(c.now, parent.Header.NextRoundTime),
 	}
 	c.buffer.needsReplay = true
 	return r
@@ -176,7 +176,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 // enterPeriod moves the current round to a later period.
 func (c *Core) enterPeriod(number uint32, justification *TimeoutQuorum) {
 	r := c.current
-	r.period = &period{Position: Position{r.number, number}, justification: justification, start: c.now.Monotonic}
+	r.period = &period{RoundPeriod: RoundPeriod{r.number, number}, justification: justification, start: c.now.Monotonic}
 	r.releaseBlocks()
 	c.buffer.needsReplay = true
 }

@@ -169,7 +169,7 @@ func TestNothingRevealsSeatBeforeItsBroadcast(t *testing.T) {
 		// The body is withheld, so the committee cannot vote yet, and the core has to ask for it.
 		for range 100 {
 			f.wait(10 * time.Millisecond)
-			f.receive(2, &consensus.Request{Position: f.getPosition(), NeedsCommittee: true})
+			f.receive(2, &consensus.Request{RoundPeriod: f.getRoundPeriod(), NeedsCommittee: true})
 			visible := slices.DeleteFunc(f.takeActions(), func(action consensus.Action) bool {
 				_, isBuild := action.(consensus.BuildBlock)
 				return isBuild
@@ -192,13 +192,13 @@ func TestNothingRevealsSeatBeforeItsBroadcast(t *testing.T) {
 // The quorum may be the only copy: its other holders can have lost their disks before applying the block.
 func TestCommitQuorumFromFarAheadDecidesItsRound(t *testing.T) {
 	f := newVotingFixture(t, 9)
-	position, block := consensus.Position{Round: f.getPosition().Round + 10}, protocol.Hash{1}
-	quorum := f.signQuorum(f.config.Network.DigestCommit(position.Round, 0, block), 1, 9)
-	f.receive(1, &consensus.CommitQuorum{BlockQuorum: consensus.BlockQuorum{Position: position, Block: block, Quorum: quorum}})
-	for f.getPosition() != position {
+	roundPeriod, block := consensus.RoundPeriod{Round: f.getRoundPeriod().Round + 10}, protocol.Hash{1}
+	quorum := f.signQuorum(f.config.Network.DigestCommit(roundPeriod.Round, 0, block), 1, 9)
+	f.receive(1, &consensus.CommitQuorum{BlockQuorum: consensus.BlockQuorum{RoundPeriod: roundPeriod, Block: block, Quorum: quorum}})
+	for f.getRoundPeriod() != roundPeriod {
 		f.applyBlock()
 	}
-	f.receive(2, &consensus.Request{Position: position})
+	f.receive(2, &consensus.Request{RoundPeriod: roundPeriod})
 	if replies := listSent[*consensus.StatusReply](f); len(replies) != 1 || replies[0].Commit.Block != block {
 		t.Errorf("replies to a peer in that round are %+v, expected one with the commit quorum", replies)
 	}

@@ -83,7 +83,7 @@ func (c *Core) loadSeed(r *round) bool {
 // advanceSeed sends the local shares until the seed is known.
 func (c *Core) advanceSeed() {
 	s := &c.seed
-	if s.collector == nil || c.findSeed(s.epoch) != nil || c.lag.provenHeight > c.current.number || !c.hasReached(s.sendAt) {
+	if s.collector == nil || c.findSeed(s.epoch) != nil || c.lag.provenHeight > c.current.number || !c.pollTimer(s.sendAt) {
 		return
 	}
 	c.setTimer(&s.sendAt, c.timing.getResendInterval())
@@ -95,7 +95,7 @@ func (c *Core) advanceSeed() {
 		s.signatures = s.collector.SignShares()
 	}
 	shares := &SeedShares{Epoch: s.epoch, Signatures: s.signatures, IsResend: s.hasSent}
-	targets := s.route.takeTargets(s.signers, GetSeedPosition(s.epoch))
+	targets := s.route.takeTargets(s.signers, GetSeedRoundPeriod(s.epoch))
 	if s.hasSent {
 		// A faulty collector may have shown the seed only to validators that are no collectors.
 		targets = append(targets, c.samplePeers(s.signers, 1)...)
@@ -111,7 +111,7 @@ func (c *Core) handleSeedShares(from protocol.ValidatorID, m *SeedShares) {
 			c.send(c.current.epoch, &Seed{Epoch: m.Epoch, Signature: *seed}, from)
 		}
 		if c.head.Header.Height > 0 && m.Epoch <= c.parameters.GetEpoch(c.head.Header.Height) {
-			c.helpPeer(from, Position{}, 0)
+			c.helpPeer(from, RoundPeriod{}, 0)
 		}
 	}
 	if s.collector == nil || m.Epoch != s.epoch || c.findSeed(m.Epoch) != nil {

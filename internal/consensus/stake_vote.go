@@ -37,7 +37,7 @@ func (c *Core) advanceStakeVotes() {
 	} else if !p.prepare.isCast && p.hasTimers {
 		c.advancePrepare(r)
 	}
-	if p.timeout.isCast || p.hasTimers && c.hasReached(p.end) {
+	if p.timeout.isCast || p.hasTimers && c.pollTimer(p.end) {
 		c.castTimeout()
 	}
 }
@@ -85,7 +85,7 @@ func (c *Core) signVote(vote *ownVote) {
 	if !c.isUndecided(r) || r.epoch.self == nil {
 		return
 	}
-	fields := BlockVote{Position: p.Position, Block: vote.block, Validator: r.epoch.self.ID}
+	fields := BlockVote{RoundPeriod: p.RoundPeriod, Block: vote.block, Validator: r.epoch.self.ID}
 	targets := slices.Clone(p.aggregators)
 	switch vote {
 	case &p.prepare:
@@ -97,7 +97,7 @@ func (c *Core) signVote(vote *ownVote) {
 		message.Signature = r.epoch.SignVote(message.Digest(c.network))
 		vote.message = message
 	case &p.timeout:
-		message := &TimeoutVote{Position: p.Position, LockRank: vote.lockRank, Validator: fields.Validator, Lock: r.lock}
+		message := &TimeoutVote{RoundPeriod: p.RoundPeriod, LockRank: vote.lockRank, Validator: fields.Validator, Lock: r.lock}
 		message.Signature = r.epoch.SignVote(message.Digest(c.network))
 		vote.message, targets = message, nil
 	default:
@@ -106,7 +106,7 @@ func (c *Core) signVote(vote *ownVote) {
 	p.resendCount = 0
 	c.setTimer(&p.resendAt, c.timing.getResendInterval())
 	if len(targets) == 0 {
-		c.send(r.epoch, vote.message, p.route.takeTargets(r.epoch, p.Position)...)
+		c.send(r.epoch, vote.message, p.route.takeTargets(r.epoch, p.RoundPeriod)...)
 	} else {
 		c.sendToAggregators(r.epoch, vote.message, targets...)
 	}
@@ -116,7 +116,11 @@ func (c *Core) signVote(vote *ownVote) {
 // instead. Either way, a peer that is ahead answers with its quorums.
 func (c *Core) advanceResend() {
 	r, p := c.current, c.current.period
-	if !c.isUndecided(r) || !p.hasTimers && p.timeout.message == nil || !c.hasReached(p.resendAt) {
+	hasStarted := p.hasTimers || p.timeout.message != nil
+	if !c.isUndecided(r) || !hasStarted {
+		return
+	}
+	if !c.pollTimer(p.resendAt) {
 		return
 	}
 	p.resendCount++
@@ -140,7 +144,7 @@ func (c *Core) advanceResend() {
 		c.probePeers()
 		return
 	}
-	targets := append(p.route.takeTargets(r.epoch, p.Position), p.aggregators[:min(len(p.aggregators), aggregatorSeats)]...)
+	targets := append(p.route.takeTargets(r.epoch, p.RoundPeriod), p.aggregators[:min(len(p.aggregators), aggregatorSeats)]...)
 	// Faulty stake may have shown a quorum only to validators that are no collectors.
 	targets = append(targets, c.samplePeers(r.epoch, 1)...)
 	for _, vote := range votes {

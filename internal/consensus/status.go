@@ -56,7 +56,7 @@ type BeaconStatus struct {
 
 // Status is a report for operators. It reveals no seat.
 type Status struct {
-	Position
+	RoundPeriod
 	Phase Phase `json:"phase"`
 	// Reason explains Phase in one sentence. It names no height, round or epoch, so it may be shown before MayShowHead.
 	Reason string `json:"reason"`
@@ -77,7 +77,7 @@ type Status struct {
 // GetStatus returns the state as of the last Handle call.
 func (c *Core) GetStatus() Status {
 	status := Status{
-		Position:        c.current.period.Position,
+		RoundPeriod:     c.current.period.RoundPeriod,
 		IsVoting:        c.mayVote(c.current),
 		IsDiskEmpty:     c.restart.isDiskEmpty,
 		MayShowHead:     c.MayShowHead(),

@@ -32,6 +32,8 @@ const (
 	// minSampleCount is the number of samples below which defaults apply.
 	minSampleCount                          = 5
 	roundSampleCount, timerDelaySampleCount = 64, 32
+	// minDelaySampleCount spans several rounds, because one disturbed round makes all of its priorities late.
+	minDelaySampleCount = 16
 	// saveSampleCount is small, because only the shortest sample counts: one stalled write lengthens no timer.
 	saveSampleCount = 2
 )
@@ -84,7 +86,7 @@ func (t *timing) getMessageDelay() time.Duration { return t.estimateArrival(100)
 // estimateArrival adds rangePercent of the range from p10 to p60 to p60. It extrapolates from the lower
 // quantiles, because faulty proposers can place the upper third anywhere.
 func (t *timing) estimateArrival(rangePercent time.Duration) time.Duration {
-	if t.priorityDelays.Len() < minSampleCount {
+	if t.priorityDelays.Len() < minDelaySampleCount {
 		return min(initialPriorityTimeout, t.interval/2)
 	}
 	low, high := t.priorityDelays.Get(10), t.priorityDelays.Get(60)

@@ -41,11 +41,11 @@ func (f *fixture) findAppliedBlock() *protocol.CertifiedBlock {
 }
 
 func (f *fixture) buildCommitteeQuorum(proposal *consensus.Proposal) *consensus.CommitteeQuorum {
-	position := f.getPosition()
-	quorum := &consensus.CommitteeQuorum{Round: position.Round, Parent: proposal.Priority.Parent, Block: proposal.Priority.Block}
-	quorum.Quorum.Period = position.Period
+	roundPeriod := f.getRoundPeriod()
+	quorum := &consensus.CommitteeQuorum{Round: roundPeriod.Round, Parent: proposal.Priority.Parent, Block: proposal.Priority.Block}
+	quorum.Quorum.Period = roundPeriod.Period
 	current := *proposal
-	current.Priority.Position = position
+	current.Priority.RoundPeriod = roundPeriod
 	for _, vote := range f.buildCommitteeVotes(&current, 0) {
 		quorum.Quorum.Votes = append(quorum.Quorum.Votes, vote.CommitteeSignature)
 	}
@@ -53,9 +53,9 @@ func (f *fixture) buildCommitteeQuorum(proposal *consensus.Proposal) *consensus.
 }
 
 func (f *fixture) buildDecision(period uint32, block protocol.Hash) *consensus.CommitQuorum {
-	position := consensus.Position{Round: f.getPosition().Round, Period: period}
-	quorum := f.signQuorum(f.config.Network.DigestCommit(position.Round, period, block), 1, len(f.keys))
-	return &consensus.CommitQuorum{BlockQuorum: consensus.BlockQuorum{Position: position, Block: block, Quorum: quorum}}
+	roundPeriod := consensus.RoundPeriod{Round: f.getRoundPeriod().Round, Period: period}
+	quorum := f.signQuorum(f.config.Network.DigestCommit(roundPeriod.Round, period, block), 1, len(f.keys))
+	return &consensus.CommitQuorum{BlockQuorum: consensus.BlockQuorum{RoundPeriod: roundPeriod, Block: block, Quorum: quorum}}
 }
 
 func TestCertificateHasNoCommitteeAfterItsCommitFromVersion2(t *testing.T) {

@@ -163,7 +163,7 @@ func (p *process) ignoreLock(message consensus.Message) consensus.Message {
 			return message
 		}
 	case *consensus.TimeoutVote:
-		vote := &consensus.TimeoutVote{Position: m.Position, Validator: m.Validator}
+		vote := &consensus.TimeoutVote{RoundPeriod: m.RoundPeriod, Validator: m.Validator}
 		vote.Signature = p.getKeys(vote.Round).SignVote(vote.Digest(p.network))
 		return vote
 	}
@@ -209,7 +209,7 @@ func (p *process) falsifyStatus(message consensus.Message) consensus.Message {
 	}
 	reply := &consensus.StatusReply{Nonce: m.Nonce, Time: choose(p.random, 0, m.Time+3_600_000, math.MinInt64, math.MaxInt64)}
 	if reply.Round = choose(p.random, 0, 0, m.Round+1, m.Round+100, math.MaxUint64); reply.Round > 0 {
-		reply.Commit = &consensus.CommitQuorum{BlockQuorum: consensus.BlockQuorum{Position: consensus.Position{Round: reply.Round - 1}}}
+		reply.Commit = &consensus.CommitQuorum{BlockQuorum: consensus.BlockQuorum{RoundPeriod: consensus.RoundPeriod{Round: reply.Round - 1}}}
 		reply.Commit.Quorum.Signers.Add(p.id)
 		if keys := p.getKeys(reply.Commit.Round); keys.GetSelf() != nil {
 			reply.Commit.Quorum.Signature = keys.SignVote(p.network.DigestCommit(reply.Commit.Round, 0, protocol.Hash{}))

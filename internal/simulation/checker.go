@@ -13,21 +13,22 @@ import (
 // A violation wraps one of these. Most are steps of the safety argument: they fail far more often than
 // the fork that they would eventually permit.
 var (
-	ErrFork               = errors.New("fork")
-	ErrInvalidCertificate = errors.New("invalid certified block")
-	ErrConflictingVotes   = errors.New("conflicting votes")
-	ErrUnsafePrepare      = errors.New("prepare against a possible commit quorum")
-	ErrUnsupportedCommit  = errors.New("commit without a prepare quorum")
-	ErrHiddenLock         = errors.New("timeout below a commit")
-	ErrUnretainedBlock    = errors.New("prepare without durable data")
-	ErrForgottenPosition  = errors.New("status below a vote")
-	ErrShrunkLedger       = errors.New("shown height decreased")
-	ErrEarlyShare         = errors.New("early seed share")
-	ErrFalseAccusation    = errors.New("evidence against an honest validator")
-	ErrNoProgress         = errors.New("no progress")
-	ErrSlowResumption     = errors.New("slow resumption")
-	ErrIgnoredPeer        = errors.New("honest validator ignored")
-	ErrContract           = errors.New("driver contract broken")
+	ErrFork                 = errors.New("fork")
+	ErrInvalidCertificate   = errors.New("invalid certified block")
+	ErrConflictingVotes     = errors.New("conflicting votes")
+	ErrUnsafePrepare        = errors.New("prepare against a possible commit quorum")
+	ErrUnsupportedCommit    = errors.New("commit without a prepare quorum")
+	ErrUnsupportedVote      = errors.New("vote without the protocol version")
+	ErrHiddenLock           = errors.New("timeout below a commit")
+	ErrUnretainedBlock      = errors.New("prepare without durable data")
+	ErrForgottenRoundPeriod = errors.New("status below a vote")
+	ErrShrunkLedger         = errors.New("shown height decreased")
+	ErrEarlyShare           = errors.New("early seed share")
+	ErrFalseAccusation      = errors.New("evidence against an honest validator")
+	ErrNoProgress           = errors.New("no progress")
+	ErrSlowResumption       = errors.New("slow resumption")
+	ErrIgnoredPeer          = errors.New("honest validator ignored")
+	ErrContract             = errors.New("driver contract broken")
 )
 
 // checker holds what honest validators have signed and shown, across their restarts.
@@ -49,12 +50,12 @@ type signerSet struct {
 
 type validatorHistory struct {
 	shownHeight uint64
-	// votePosition is the highest position of any stake vote.
-	votePosition consensus.Position
+	// voteRoundPeriod is the highest round-period of any stake vote.
+	voteRoundPeriod consensus.RoundPeriod
 	// commit and timeout are the latest ones that the disk must remember.
 	commit  *consensus.CommitVote
 	timeout *consensus.TimeoutVote
-	// hasOldDisk excuses a forgotten position until the validator has recovered.
+	// hasOldDisk excuses a forgotten round-period until the validator has recovered.
 	hasOldDisk bool
 }
 
@@ -94,7 +95,7 @@ func (s *simulator) initializeChecker() {
 	}
 }
 
-// noteOldDisk counts p as faulty, as far as locks and positions go, until it has recovered.
+// noteOldDisk counts p as faulty, as far as locks and round-periods go, until it has recovered.
 func (s *simulator) noteOldDisk(p *process) {
 	history := &s.checker.validators[p.id]
 	p.hasLostVotes, history.hasOldDisk, history.commit = true, true, nil
@@ -114,50 +115,53 @@ func (s *simulator) checkMessage(p *process, message consensus.Message) {
 			s.reportViolation("%w: validator %d signed two blocks in %+v", ErrConflictingVotes, p.id, slot)
 		}
 		s.checker.slots[slot] = block
+		if p.lacksVersion(slot.Round) {
+			s.reportViolation("%w: validator %d in %+v", ErrUnsupportedVote, p.id, slot)
+		}
 	}
-	var position consensus.Position
+	var roundPeriod consensus.RoundPeriod
 	switch m := message.(type) {
 	case *consensus.PrepareVote:
-		position = m.Position
+		roundPeriod = m.RoundPeriod
 		s.checkPrepare(p, m)
 	case *consensus.CommitVote:
-		position, history.commit = m.Position, m
+		roundPeriod, history.commit = m.RoundPeriod, m
 		s.checkCommit(p, m)
 	case *consensus.TimeoutVote:
-		position, history.timeout = m.Position, m
+		roundPeriod, history.timeout = m.RoundPeriod, m
 	case *consensus.StatusReply:
 		history.hasOldDisk = history.hasOldDisk && p.hasLostVotes
-		if m.Nonce != (consensus.Nonce{}) && m.IsBefore(history.votePosition) && !history.hasOldDisk {
-			s.reportViolation("%w: validator %d reports %+v after a vote in %+v", ErrForgottenPosition, p.id, m.Position, history.votePosition)
+		if m.Nonce != (consensus.Nonce{}) && m.IsBefore(history.voteRoundPeriod) && !history.hasOldDisk {
+			s.reportViolation("%w: validator %d reports %+v after a vote in %+v", ErrForgottenRoundPeriod, p.id, m.RoundPeriod, history.voteRoundPeriod)
 		}
 	case *consensus.SeedShares:
 		if m.Epoch > 0 && len(m.Signatures) > 0 && s.getHeight() < s.Parameters.GetSeedHeight(m.Epoch-1) {
 			s.reportViolation("%w: validator %d released shares for epoch %d at height %d", ErrEarlyShare, p.id, m.Epoch, s.getHeight())
 		}
 	}
-	if history.votePosition.IsBefore(position) {
-		history.votePosition = position
+	if history.voteRoundPeriod.IsBefore(roundPeriod) {
+		history.voteRoundPeriod = roundPeriod
 	}
 	if commit, timeout := history.commit, history.timeout; commit != nil && timeout != nil &&
 		timeout.Round == commit.Round && timeout.Period >= commit.Period && timeout.LockRank <= commit.Period {
-		s.reportViolation("%w: validator %d committed in %+v, and reports lock rank %d in period %d", ErrHiddenLock, p.id, commit.Position, timeout.LockRank, timeout.Period)
+		s.reportViolation("%w: validator %d committed in %+v, and reports lock rank %d in period %d", ErrHiddenLock, p.id, commit.RoundPeriod, timeout.LockRank, timeout.Period)
 	}
 }
 
 func (s *simulator) checkPrepare(p *process, m *consensus.PrepareVote) {
 	if commit, isPresent := s.checker.committable[m.Round]; isPresent && commit.Period < m.Period && commit.Block != m.Block {
-		s.reportViolation("%w: validator %d prepares another block in %+v than that of period %d", ErrUnsafePrepare, p.id, m.Position, commit.Period)
+		s.reportViolation("%w: validator %d prepares another block in %+v than that of period %d", ErrUnsafePrepare, p.id, m.RoundPeriod, commit.Period)
 	}
 	if block := s.blocks[m.Block]; block.isInvalid {
-		s.reportViolation("%w: validator %d prepares an invalid block in %+v", ErrInvalidCertificate, p.id, m.Position)
+		s.reportViolation("%w: validator %d prepares an invalid block in %+v", ErrInvalidCertificate, p.id, m.RoundPeriod)
 	} else if !p.hasDurableBatches(block) {
-		s.reportViolation("%w: validator %d in %+v", ErrUnretainedBlock, p.id, m.Position)
+		s.reportViolation("%w: validator %d in %+v", ErrUnretainedBlock, p.id, m.RoundPeriod)
 	}
 }
 
 func (s *simulator) checkCommit(p *process, m *consensus.CommitVote) {
 	if !s.canFormQuorum(m.Round, s.network.DigestPrepare(m.Round, m.Period, m.Block)) {
-		s.reportViolation("%w: validator %d in %+v", ErrUnsupportedCommit, p.id, m.Position)
+		s.reportViolation("%w: validator %d in %+v", ErrUnsupportedCommit, p.id, m.RoundPeriod)
 	}
 	if earlier, isPresent := s.checker.committable[m.Round]; (!isPresent || m.Period < earlier.Period) && s.canFormQuorum(m.Round, m.Digest(s.network)) {
 		s.checker.committable[m.Round] = m.BlockVote
@@ -193,6 +197,10 @@ func (s *simulator) verifyBlock(block *protocol.CertifiedBlock, hash protocol.Ha
 		return errors.New("the block is invalid")
 	case header.Timestamp <= parent.Timestamp || header.Timestamp > max(latestClock+consensus.MaxClockSkew, parent.Timestamp+1):
 		return errors.New("the timestamp is out of bounds")
+	case header.Version != s.getVersion(header.Height):
+		return errors.New("the protocol version is not that of the epoch")
+	case header.Version.Rules().BoundsCommitteePeriod && certificate.Committee.Period > certificate.CommitPeriod:
+		return errors.New("the committee quorum is later than the commit quorum")
 	case snapshot.set != nil:
 		return errors.Join(
 			verify.CheckHeader(&s.Parameters, s.getSnapshot(parent.Height).set, snapshot.set, parent, header),

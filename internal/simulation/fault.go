@@ -38,6 +38,8 @@ func (s *simulator) injectFault(fault Fault) {
 		switch p := s.processes[id]; fault.Kind {
 		case Crash:
 			p.crash(&fault)
+		case Upgrade:
+			p.upgrade(fault.Duration)
 		case CrashOnSend:
 			p.crashTrigger = &fault
 		case Pause:

@@ -133,6 +133,7 @@ func GenerateScenario(seed uint64, validatorCount int) Scenario {
 	for range random.IntN(14) {
 		s.Faults = append(s.Faults, s.drawFault(random))
 	}
+	s.drawActivation(random)
 	return s
 }
 

@@ -51,6 +51,7 @@ func GenerateStallScenario(seed uint64, validatorCount int) Scenario {
 	if len(reachable) > 0 {
 		s.drawStallFaults(random, reachable)
 	}
+	s.ActivationEpoch = choose[uint64](random, 0, 0, 1, 2)
 	return s
 }
 

@@ -41,14 +41,14 @@ var mutations = []mutation{
 	{"durable_lock", "record.go", "if saved.Lock != nil {", "if saved.Lock != nil && saved.Justification == nil && saved.Period > 0 {"},
 	{"durable_position", "record.go", "if saved.Period > 0 {", "if false {"},
 	{"durable_batches", "record.go", "action.Retained = append(action.Retained, r.Retained[index].block.Manifest)", "_ = index"},
-	{"fence_period_P", "restart.go", "position.Period <= fence.Period+1", "position.Period == fence.Period+1"},
-	{"fence_period_P_plus_1", "restart.go", "position.Period <= fence.Period+1", "position.Period <= fence.Period"},
-	{"fence_next_round", "restart.go", "position.Round == fence.Round+1 && position.Period == 0", "false"},
+	{"fence_period_P", "restart.go", "roundPeriod.Period <= fence.Period+1", "roundPeriod.Period == fence.Period+1"},
+	{"fence_period_P_plus_1", "restart.go", "roundPeriod.Period <= fence.Period+1", "roundPeriod.Period <= fence.Period"},
+	{"fence_next_round", "restart.go", "roundPeriod.Round == fence.Round+1 && roundPeriod.Period == 0", "false"},
 	{"reply_quorum", "restart.go", "if !tally.epoch.isQuorum(tally.stake) {", "if !tally.epoch.includesHonestStake(tally.stake) {"},
 	{"reply_quorum_of_next_snapshot", "restart.go", "c.getEpoch(s.tallyRound + uint64(index))", "c.getEpoch(s.tallyRound)"},
 	{"reply_nonce", "restart.go", "m.Nonce != s.nonce || ", ""},
 	{"reply_position_adopted", "restart.go", "if reply.firstRound > c.current.number {", "if false {"},
-	{"grace_interval", "restart.go", "(!needsGrace || c.hasReached(s.graceEnd))", "true"},
+	{"grace_interval", "restart.go", "(!needsGrace || c.pollTimer(s.graceEnd))", "true"},
 	{"read_gate", "restart.go", "c.restart.isComplete && c.head.Header.Height >= c.restart.fence.Round", "true"},
 	{"read_gate_height", "restart.go", "c.head.Header.Height >= c.restart.fence.Round", "c.head.Header.Height+1 >= c.restart.fence.Round"},
 	{"empty_disk_replies", "restart.go", "if !s.isDiskEmpty && c.recorder.unrestored == nil {", "if c.recorder.unrestored == nil {"},
@@ -113,7 +113,7 @@ func runMutations(t *testing.T, mutations []mutation, seedTestPattern string) {
 				}
 			}
 			unitTests := findFailures(t, `--- FAIL: (\w+)`, overlayPath, "../consensus", "-skip", "Million")
-			violations := findFailures(t, `: at \S+: ([a-z ]+)`, overlayPath, ".", "-run", seedTestPattern, "-seeds", "2000")
+			violations := findFailures(t, `(?:: at \S+|panic: consensus): ([a-z ]+)`, overlayPath, ".", "-run", seedTestPattern, "-seeds", "2000")
 			if len(unitTests)+len(violations) == 0 {
 				t.Error("the mutation survived")
 			}

@@ -54,6 +54,7 @@ type process struct {
 	backups []disk
 	// hasLostVotes is true from an old or empty disk until the validator has durably recovered.
 	hasLostVotes bool
+	isOutdated   bool
 	clockOffset  time.Duration
 	crashTrigger *Fault
 	isPaused     bool
@@ -79,7 +80,9 @@ func (p *process) start() {
 	if p.core != nil {
 		return
 	}
-	p.generation++
+	if p.generation++; p.lacksVersion(p.disk.height + 1) {
+		return
+	}
 	p.timerAt, p.unsyncedRecord, p.catchUpHeight, p.isCatchingUp = consensus.Never, nil, 0, false
 	p.heldBatches = make(map[protocol.Hash]bool)
 	p.backups = append(p.backups, p.disk)
@@ -158,7 +161,7 @@ func (p *process) handle(event consensus.Event) {
 		if p.Log != nil {
 			status := p.core.GetStatus()
 			_, block, _ := consensus.GetSlot(message)
-			fmt.Fprintf(p.Log, "%v validator %d (%v) in %v %s: %v %.4x to %v\n", p.now, p.id, p.behavior, status.Position, status.Phase, message.Kind(), block[:], targets)
+			fmt.Fprintf(p.Log, "%v validator %d (%v) in %v %s: %v %.4x to %v\n", p.now, p.id, p.behavior, status.RoundPeriod, status.Phase, message.Kind(), block[:], targets)
 		}
 		if p.behavior == Honest {
 			p.checkMessage(p, message)
@@ -178,6 +181,9 @@ func (p *process) handle(event consensus.Event) {
 		case consensus.SaveRecord:
 			p.saveRecord(&a)
 		case consensus.BuildBlock:
+			if p.lacksVersion(a.Parent.Header.Height + 1) {
+				continue
+			}
 			block := p.buildBlock(a)
 			p.runAfter(p.drawExecutionCost(block), func() { p.handle(consensus.BlockBuilt{Block: &block.Block}) })
 		case consensus.ValidateBlock:
@@ -227,7 +233,7 @@ func (p *process) buildBlock(request consensus.BuildBlock) *builtBlock {
 		block.Manifest = request.LimitManifest(block.Manifest)
 	}
 	block.Header = protocol.Header{
-		Version:          p.getVersionOfEpoch(p.Parameters.GetEpoch(parent.Height + 1)),
+		Version:          p.getVersion(parent.Height + 1),
 		Height:           parent.Height + 1,
 		Period:           request.Period,
 		Parent:           request.ParentHash,
@@ -261,6 +267,8 @@ func (p *process) validateBlock(request consensus.ValidateBlock) {
 	verdict := consensus.BlockValidated{Hash: request.Hash, OmitsOverdueBatch: block.omitsOverdueBatch}
 	if block.isInvalid {
 		verdict.Err = errors.New("state hash differs")
+	} else if p.lacksVersion(block.Header.Height) {
+		verdict.Err = protocol.ErrUnsupportedVersion
 	}
 	p.obtainBatches(block, func() { p.runAfter(p.drawExecutionCost(block), func() { p.handle(verdict) }) })
 }
@@ -303,6 +311,10 @@ func (p *process) applyBlock(block *protocol.CertifiedBlock, done func()) {
 					p.progressAt = p.now
 				}
 				report.AppliedAt = append(report.AppliedAt, p.now)
+			}
+			if p.lacksVersion(height + 1) {
+				p.stop()
+				return
 			}
 			p.handle(consensus.BlockApplied{Block: block})
 		}

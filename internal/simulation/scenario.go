@@ -20,6 +20,10 @@ type Scenario struct {
 	// the first table and later epochs cycle through all. Keys differ between tables.
 	Stakes    [][]uint64
 	FirmCount int
+	// ActivationEpoch is the first epoch of the latest protocol version. The epochs before it have version 1.
+	ActivationEpoch uint64
+	// Outdated validators run a release without the latest version, until an Upgrade fault or HealAt.
+	Outdated []protocol.ValidatorID
 	// Behaviors is indexed by validator, and may be shorter than a stake table.
 	Behaviors []Behavior
 	// Links applies until HealAt, and HealthyLinks from then on.
@@ -87,7 +91,7 @@ const (
 	SelectiveSend           // sends each message to a random half of its recipients
 	WrongTimestamp          // proposes past, borderline, far-future and maximum timestamps
 	Censor                  // proposes blocks that omit an overdue batch
-	FalseStatus             // claims position 0 or a huge one and a wrong time, and forges quorums
+	FalseStatus             // claims roundPeriod 0 or a huge one and a wrong time, and forges quorums
 	Stall                   // signs timeouts, but completes the other quorums in secret; see GenerateStallScenario
 	behaviorCount
 )
@@ -119,6 +123,8 @@ const (
 	SkewClock
 	// Recover restarts the targets after the operator's recovery command.
 	Recover
+	// Upgrade is a Crash after which the targets have the latest protocol version.
+	Upgrade
 	// RevealQuorum sends the targets a quorum that the validators with behavior Stall have withheld.
 	RevealQuorum
 	faultKindCount

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
@@ -71,6 +72,7 @@ func (s *simulator) initialize() error {
 		s.snapshots = append(s.snapshots, created)
 	}
 	s.genesis = new(protocol.CertifiedBlock)
+	s.genesis.Header.Version = s.getVersion(0)
 	s.genesis.Header.SnapshotHash, s.genesis.Header.NextSnapshotHash = s.snapshots[0].hash, s.snapshots[0].hash
 	s.drawRegionDelays()
 	for _, id := range s.ListValidators() {
@@ -95,7 +97,7 @@ func (s *simulator) initialize() error {
 }
 
 func (s *simulator) addProcess(id protocol.ValidatorID) *process {
-	p := &process{simulator: s, id: id, region: s.random.IntN(regionCount)}
+	p := &process{simulator: s, id: id, region: s.random.IntN(regionCount), isOutdated: slices.Contains(s.Outdated, id)}
 	if s.Regions != nil {
 		p.region = s.Regions[id]
 	}
@@ -154,7 +156,7 @@ func (s *simulator) heal() {
 	s.isHealed, s.activeFaults, s.Links = true, nil, s.HealthyLinks
 	s.targetHeight, s.progressAt = s.getHeight()+s.HealthyRounds, s.now
 	for _, p := range s.processes {
-		p.clockOffset, p.crashTrigger = 0, nil
+		p.clockOffset, p.crashTrigger, p.isOutdated = 0, nil, false
 		p.resume()
 		if p.behavior == Stall {
 			p.stop()

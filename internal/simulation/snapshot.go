@@ -136,5 +136,3 @@ func (s *snapshot) sumStake(ids protocol.Bitmap) (stake uint64) {
 
 // isQuorum does not call the production rule, so that a mutation of that rule is detected.
 func (s *snapshot) isQuorum(stake uint64) bool { return stake > s.totalStake*2/3 }
-
-func (s *simulator) getVersionOfEpoch(uint64) protocol.Version { return protocol.GetLatestVersion() }

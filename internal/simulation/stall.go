@@ -49,13 +49,13 @@ func (s *simulator) listStallers(round uint64) (stallers []*process) {
 	return stallers
 }
 
-// drawForPeriod returns a random word that all faulty validators share in position.
-func (s *simulator) drawForPeriod(position consensus.Position) uint64 {
-	return mixBits(mixBits(s.Seed, position.Round), uint64(position.Period))
+// drawForPeriod returns a random word that all faulty validators share in roundPeriod.
+func (s *simulator) drawForPeriod(roundPeriod consensus.RoundPeriod) uint64 {
+	return mixBits(mixBits(s.Seed, roundPeriod.Round), uint64(roundPeriod.Period))
 }
 
-func (s *simulator) getTimeoutTactic(position consensus.Position) timeoutTactic {
-	return timeoutTactic(s.drawForPeriod(position) % uint64(timeoutTacticCount))
+func (s *simulator) getTimeoutTactic(roundPeriod consensus.RoundPeriod) timeoutTactic {
+	return timeoutTactic(s.drawForPeriod(roundPeriod) % uint64(timeoutTacticCount))
 }
 
 // sendWhileStalling withholds the votes that would complete a block's quorum.
@@ -63,7 +63,7 @@ func (p *process) sendWhileStalling(message consensus.Message, targets []protoco
 	switch m := message.(type) {
 	case *consensus.PrepareVote, *consensus.PrepareQuorum, *consensus.CommitVote, *consensus.CommitQuorum:
 	case *consensus.CommitteeVote:
-		if p.drawForPeriod(m.Priority.Position)>>8%4 > 0 {
+		if p.drawForPeriod(m.Priority.RoundPeriod)>>8%4 > 0 {
 			p.transmit(p, m, targets, 0)
 		}
 	case *consensus.Seed:
@@ -79,12 +79,12 @@ func (p *process) sendWhileStalling(message consensus.Message, targets []protoco
 }
 
 func (p *process) sendStallingTimeout(m *consensus.TimeoutVote, targets []protocol.ValidatorID) {
-	switch p.getTimeoutTactic(m.Position) {
+	switch p.getTimeoutTactic(m.RoundPeriod) {
 	case sendTimeouts:
 		p.transmit(p, m, targets, 0)
 	case cancelTimeouts:
 		vote := *m
-		vote.LockRank = uint32(p.drawForPeriod(m.Position)>>16) % max(m.LockRank, 1)
+		vote.LockRank = uint32(p.drawForPeriod(m.RoundPeriod)>>16) % max(m.LockRank, 1)
 		vote.Signature = p.getKeys(vote.Round).SignVote(vote.Digest(p.network))
 		p.transmit(p, &vote, targets, drawDuration(p.random, 500*millisecond))
 	}
@@ -116,7 +116,7 @@ func (s *simulator) observeVote(message consensus.Message) {
 			stall.commit = &consensus.CommitQuorum{BlockQuorum: *quorum}
 		}
 	case *consensus.TimeoutVote:
-		if s.getTimeoutTactic(m.Position) == hideTimeouts {
+		if s.getTimeoutTactic(m.RoundPeriod) == hideTimeouts {
 			s.revealTimeoutQuorum(m)
 		}
 	}
@@ -173,7 +173,7 @@ func (s *simulator) completeBlockQuorum(vote *consensus.BlockVote, digest protoc
 	if set.isComplete = s.isQuorumWithStallers(vote.Round, s.getSnapshot(vote.Round).sumStake(set.signers)); !set.isComplete {
 		return nil
 	}
-	return &consensus.BlockQuorum{Position: vote.Position, Block: vote.Block, Quorum: s.aggregateWithStallers(vote.Round, digest, set, s.listStallers(vote.Round))}
+	return &consensus.BlockQuorum{RoundPeriod: vote.RoundPeriod, Block: vote.Block, Quorum: s.aggregateWithStallers(vote.Round, digest, set, s.listStallers(vote.Round))}
 }
 
 // revealTimeoutQuorum completes the honest timeouts that report the same lock rank as m. The faulty votes
@@ -187,7 +187,7 @@ func (s *simulator) revealTimeoutQuorum(m *consensus.TimeoutVote) {
 	if !s.isQuorumWithStallers(m.Round, s.getSnapshot(m.Round).sumStake(set.signers)) {
 		return
 	}
-	quorum := &consensus.TimeoutQuorum{Position: m.Position, Lock: m.Lock}
+	quorum := &consensus.TimeoutQuorum{RoundPeriod: m.RoundPeriod, Lock: m.Lock}
 	lock := s.selectLock(RandomLock, 0)
 	if lock.GetRank() > m.LockRank && lock.Period <= m.Period && s.random.IntN(4) == 0 {
 		faultyDigest := s.network.DigestTimeout(m.Round, m.Period, lock.GetRank())

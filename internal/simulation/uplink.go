@@ -66,10 +66,10 @@ func (p *process) drawSpreadTime() time.Duration {
 		return 0
 	}
 	ingress, batcher := p.processes[p.random.IntN(len(p.processes))], p.processes[p.random.IntN(len(p.processes))]
-	position := slices.Index(p.broadcastOrder, p.id)
+	roundPeriod := slices.Index(p.broadcastOrder, p.id)
 	var delays []time.Duration
 	for _, shard := range p.recentShards {
-		delays = append(delays, p.drawDelay(batcher, shard.relay)+shard.departures[position/shardPackets]-shard.assignedAt+p.drawDelay(shard.relay, p))
+		delays = append(delays, p.drawDelay(batcher, shard.relay)+shard.departures[roundPeriod/shardPackets]-shard.assignedAt+p.drawDelay(shard.relay, p))
 	}
 	slices.Sort(delays)
 	const meanBatchWait = 40 * millisecond

@@ -24,8 +24,8 @@ const (
 	memoryLength = 64
 )
 
-// Positions holds a position for each kind of message.
-type Positions [consensus.KindCount]consensus.Position
+// RoundPeriods holds a round-period for each kind of message.
+type RoundPeriods [consensus.KindCount]consensus.RoundPeriod
 
 // Config identifies the faulty validator.
 type Config struct {
@@ -37,10 +37,10 @@ type Config struct {
 	// IsSecondTwin makes the validator skip the restart procedure, which no side of a fork attack has
 	// the stake to complete.
 	IsSecondTwin bool
-	// FirstTwinPositions has, for each kind, the last position that the first twin signed before the
+	// FirstTwinRoundPeriods has, for each kind, the last round-period that the first twin signed before the
 	// partition. The second is silent up to there: a proof against it would exclude it from committees.
-	FirstTwinPositions Positions
-	Counters           *counters.Set
+	FirstTwinRoundPeriods RoundPeriods
+	Counters              *counters.Set
 }
 
 // Attacker is a transport.Messenger once Wrap has been called.
@@ -58,13 +58,13 @@ type Attacker struct {
 	priorities   []consensus.Priority
 	forgeries    []forgery
 	dataMessages [][]byte
-	// position is the latest period with a priority, first heard at positionTime. selectionTime is the time
+	// round-period is the latest period with a priority, first heard at roundPeriodTime. selectionTime is the time
 	// from then to the first committee vote, in the latest period that had one.
-	position      consensus.Position
-	positionTime  time.Time
-	selectionTime time.Duration
-	hasHeardVote  bool
-	isFlooding    bool
+	roundPeriod     consensus.RoundPeriod
+	roundPeriodTime time.Time
+	selectionTime   time.Duration
+	hasHeardVote    bool
+	isFlooding      bool
 }
 
 // New returns an Attacker that behaves honestly.
@@ -154,16 +154,16 @@ func (a *Attacker) observe(from protocol.ValidatorID, message consensus.Message)
 	switch m := message.(type) {
 	case *consensus.Priority:
 		// Other faulty validators flood with far-off rounds.
-		if m.Proposer != from || a.position.Round > 0 && m.Round > a.position.Round+memoryLength {
+		if m.Proposer != from || a.roundPeriod.Round > 0 && m.Round > a.roundPeriod.Round+memoryLength {
 			return
 		}
-		if a.position.IsBefore(m.Position) {
-			a.position, a.positionTime, a.hasHeardVote = m.Position, time.Now(), false
+		if a.roundPeriod.IsBefore(m.RoundPeriod) {
+			a.roundPeriod, a.roundPeriodTime, a.hasHeardVote = m.RoundPeriod, time.Now(), false
 		}
 		remember(&a.priorities, *m)
 	case *consensus.CommitteeVote:
-		if m.Priority.Position == a.position && !a.hasHeardVote {
-			a.selectionTime, a.hasHeardVote = time.Since(a.positionTime), true
+		if m.Priority.RoundPeriod == a.roundPeriod && !a.hasHeardVote {
+			a.selectionTime, a.hasHeardVote = time.Since(a.roundPeriodTime), true
 		}
 	case *consensus.Request:
 		for _, forged := range a.forgeries {
@@ -215,7 +215,7 @@ func (a *Attacker) intercept(to []protocol.ValidatorID, data []byte) bool {
 		go a.answerOwnStatusRequest(request.Nonce)
 		return true
 	}
-	if slot, _, isOwn := GetOwnSlot(message, a.config.Self); isOwn && a.config.IsSecondTwin && !a.config.FirstTwinPositions[slot.Kind].IsBefore(slot.Position) {
+	if slot, _, isOwn := GetOwnSlot(message, a.config.Self); isOwn && a.config.IsSecondTwin && !a.config.FirstTwinRoundPeriods[slot.Kind].IsBefore(slot.RoundPeriod) {
 		return true
 	}
 	a.mutex.Lock()

@@ -52,7 +52,7 @@ func TestProposalAttacksAreCorrectlySigned(t *testing.T) {
 		t.Fatal(err)
 	}
 	var network protocol.Network
-	original := &consensus.Proposal{Priority: consensus.Priority{Position: consensus.Position{Round: 3}}}
+	original := &consensus.Proposal{Priority: consensus.Priority{RoundPeriod: consensus.RoundPeriod{Round: 3}}}
 	original.Body.Block.Header.Height = 3
 	original.Priority.Block = original.Body.Block.Header.Hash(network)
 	original.Priority.Signature = signature.Sign(validator.Signing, original.Priority.Digest(network))
@@ -70,7 +70,7 @@ func TestProposalAttacksAreCorrectlySigned(t *testing.T) {
 			attacker := New(Config{Network: network, Keys: validator, Counters: new(counters.Set)})
 			attacker.Wrap(messenger).Handle(transport.Consensus, func(protocol.ValidatorID, []byte) {})
 			attacker.SetBehaviors([]scenario.Behavior{behavior})
-			earlier := consensus.Priority{Position: consensus.Position{Round: 2}, Proposer: 1}
+			earlier := consensus.Priority{RoundPeriod: consensus.RoundPeriod{Round: 2}, Proposer: 1}
 			messenger.handler(1, consensus.EncodeMessage(&earlier))
 			time.Sleep(selectionTime)
 			messenger.handler(1, consensus.EncodeMessage(&consensus.CommitteeVote{Priority: earlier}))

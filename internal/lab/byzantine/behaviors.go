@@ -68,7 +68,7 @@ func (a *Attacker) redirectVote(original *consensus.CommitteeVote, priority cons
 // block of the same proposer.
 func (a *Attacker) findRival(priority *consensus.Priority) (rival consensus.Priority, exists bool) {
 	for _, other := range a.priorities {
-		if other.Position == priority.Position && other.Parent == priority.Parent && other.Block != priority.Block && (!exists || other.Proposer == priority.Proposer) {
+		if other.RoundPeriod == priority.RoundPeriod && other.Parent == priority.Parent && other.Block != priority.Block && (!exists || other.Proposer == priority.Proposer) {
 			rival, exists = other, true
 		}
 	}

@@ -54,7 +54,7 @@ func (a *Attacker) flood() {
 }
 
 // buildWorthlessBatch returns a valid batch in the name of a random firm, signed with a key that has no
-// authority. It can take bandwidth, quota and block space, and never a position.
+// authority. It can take bandwidth, quota and block space, and never a round-period.
 func (a *Attacker) buildWorthlessBatch() []byte {
 	validators := a.config.Snapshot.Validators
 	firm := validators[rand.IntN(len(validators))].Firm
@@ -86,21 +86,21 @@ func (a *Attacker) buildFloodMessage() (transport.Channel, []byte) {
 	if len(a.priorities) > 0 {
 		latest = a.priorities[len(a.priorities)-1]
 	}
-	future := consensus.Position{Round: a.position.Round + 1<<(8+rand.IntN(55)) + rand.Uint64N(1000), Period: rand.Uint32()}
+	future := consensus.RoundPeriod{Round: a.roundPeriod.Round + 1<<(8+rand.IntN(55)) + rand.Uint64N(1000), Period: rand.Uint32()}
 	switch rand.IntN(4) {
 	case 0:
-		future = consensus.Position{Round: a.position.Round + rand.Uint64N(2), Period: 1000 + rand.Uint32N(1000)}
+		future = consensus.RoundPeriod{Round: a.roundPeriod.Round + rand.Uint64N(2), Period: 1000 + rand.Uint32N(1000)}
 	case 1:
-		future = consensus.Position{Round: math.MaxUint64, Period: math.MaxUint32}
+		future = consensus.RoundPeriod{Round: math.MaxUint64, Period: math.MaxUint32}
 	}
 	var message consensus.Message
 	switch kind := rand.IntN(10); {
 	case kind == 0:
-		vote := &consensus.PrepareVote{BlockVote: consensus.BlockVote{Position: future, Validator: self, IsResend: true}}
+		vote := &consensus.PrepareVote{BlockVote: consensus.BlockVote{RoundPeriod: future, Validator: self, IsResend: true}}
 		vote.Signature = a.config.Keys.BLS.Sign(vote.Digest(network))
 		message = vote
 	case kind == 1:
-		vote := &consensus.TimeoutVote{Position: future, Validator: self}
+		vote := &consensus.TimeoutVote{RoundPeriod: future, Validator: self}
 		vote.Signature = a.config.Keys.BLS.Sign(vote.Digest(network))
 		message = vote
 	case kind == 2:
@@ -112,7 +112,7 @@ func (a *Attacker) buildFloodMessage() (transport.Channel, []byte) {
 	case kind == 3:
 		message = &consensus.StatusRequest{Nonce: consensus.Nonce(drawBytes(len(consensus.Nonce{})))}
 	case kind == 4:
-		message = &consensus.Request{Position: latest.Position, Block: latest.Block, NeedsBody: true, NeedsCommittee: true}
+		message = &consensus.Request{RoundPeriod: latest.RoundPeriod, Block: latest.Block, NeedsBody: true, NeedsCommittee: true}
 	case kind < 9 && len(a.dataMessages) > 0:
 		// A replayed shard or forward, unchanged or with one wrong bit.
 		data := bytes.Clone(a.dataMessages[rand.IntN(len(a.dataMessages))])

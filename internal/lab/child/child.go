@@ -42,7 +42,7 @@ type Spec struct {
 	Shaper shaper.Config
 	// IsFaulty is set for a validator that is dishonest at any time of the run.
 	IsFaulty                  bool
-	FirstTwinPositions        byzantine.Positions
+	FirstTwinRoundPeriods     byzantine.RoundPeriods
 	CounterFile               string
 	CounterCount, CounterSlot int
 	// FirmLinkFile has a shaper.FirmLink for each of FirmCount firms.
@@ -193,7 +193,7 @@ func newEnvironment(spec *Spec) (*environment, error) {
 	}
 	e.attacker = byzantine.New(byzantine.Config{
 		Network: genesis.Hash(), Snapshot: &genesis.Snapshot, Self: protocol.ValidatorID(spec.Shaper.Index), Keys: directory.Validators[0],
-		IsSecondTwin: spec.Shaper.IsSecondTwin, FirstTwinPositions: spec.FirstTwinPositions, Counters: e.counters,
+		IsSecondTwin: spec.Shaper.IsSecondTwin, FirstTwinRoundPeriods: spec.FirstTwinRoundPeriods, Counters: e.counters,
 	})
 	return e, nil
 }

@@ -41,7 +41,7 @@ type member struct {
 	name         string
 	isSecondTwin bool
 	// signedPositions has the position of the latest message of each kind that the validator sent.
-	signedPositions atomic.Pointer[byzantine.Positions]
+	signedPositions atomic.Pointer[byzantine.RoundPeriods]
 
 	mutex      sync.Mutex
 	process    *process // nil while down
@@ -64,11 +64,11 @@ type process struct {
 	exited     chan struct{}
 }
 
-func (m *member) getSignedPositions() byzantine.Positions {
+func (m *member) getSignedPositions() byzantine.RoundPeriods {
 	if positions := m.signedPositions.Load(); positions != nil {
 		return *positions
 	}
-	return byzantine.Positions{}
+	return byzantine.RoundPeriods{}
 }
 
 func (m *member) getPath(name string) string {
@@ -97,8 +97,8 @@ func (m *member) buildSpec(control child.Control) child.Spec {
 	c, layout := m.cluster, m.cluster.plan.Layout
 	spec := child.Spec{
 		Node: m.buildNodeConfig(), IsFaulty: c.plan.Schedule.IsFaulty[m.validator], Control: control,
-		FirstTwinPositions: c.members[m.slot].getSignedPositions(),
-		CounterFile:        c.getCounterFile(), CounterCount: len(c.counters), CounterSlot: m.slot,
+		FirstTwinRoundPeriods: c.members[m.slot].getSignedPositions(),
+		CounterFile:           c.getCounterFile(), CounterCount: len(c.counters), CounterSlot: m.slot,
 		FirmLinkFile: c.getFirmLinkFile(), FirmCount: len(layout.FirmValidators),
 		ReportsRoles: c.plan.Schedule.HasAction(scenario.ActionPauseRoles), ReportsPeerRoles: len(c.plan.Hosts) > 1,
 		ProfilePrefix: filepath.Join(c.config.LogDirectory, m.name+"-"),
@@ -279,7 +279,7 @@ func (m *member) watch(p *process, output io.Reader) {
 		}
 		vote := *event.Vote
 		positions := m.getSignedPositions()
-		positions[vote.Slot.Kind] = vote.Slot.Position
+		positions[vote.Slot.Kind] = vote.Slot.RoundPeriod
 		m.signedPositions.Store(&positions)
 		if m.isSecondTwin {
 			c.counters[m.slot].Add(counters.SecondTwinVotes, 1)

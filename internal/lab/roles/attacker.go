@@ -86,16 +86,16 @@ func (a *Attacker) applyObservations(now time.Duration) {
 
 func (a *Attacker) enterRound(round uint64) {
 	a.round, a.scheduled = round, a.batchers.ListScheduled(round)
-	addCollectors := func(position consensus.Position, roleRound uint64) {
-		for _, id := range consensus.ListFixedCollectors(&a.genesis.Snapshot, position) {
+	addCollectors := func(roundPeriod consensus.RoundPeriod, roleRound uint64) {
+		for _, id := range consensus.ListFixedCollectors(&a.genesis.Snapshot, roundPeriod) {
 			a.scheduled = append(a.scheduled, Role{Validator: id, Kind: KindCollector, FirstRound: roleRound, LastRound: roleRound})
 		}
 	}
 	parameters := &a.genesis.Parameters
 	for later := round; later < round+collectorRoundCount; later++ {
-		addCollectors(consensus.Position{Round: later}, later)
+		addCollectors(consensus.RoundPeriod{Round: later}, later)
 		if epoch := parameters.GetEpoch(later); later == parameters.GetSeedHeight(epoch)+1 {
-			addCollectors(consensus.GetSeedPosition(epoch+1), later)
+			addCollectors(consensus.GetSeedRoundPeriod(epoch+1), later)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func TestSoonestBatchersAreFrozenForFourSeconds(t *testing.T) {
 
 func TestAnnouncedBatcherDisplacesACollectorAfterTheReactionTime(t *testing.T) {
 	a := newTestAttacker()
-	collectors := slices.Sorted(slices.Values(consensus.ListFixedCollectors(&a.genesis.Snapshot, consensus.Position{Round: 1})))
+	collectors := slices.Sorted(slices.Values(consensus.ListFixedCollectors(&a.genesis.Snapshot, consensus.RoundPeriod{Round: 1})))
 	requireFrozen(t, a, 0, collectors[0], collectors[1])
 	a.Observe(time.Second, Observation{Role: &Role{Validator: 99, Kind: KindBatcher}})
 	requireFrozen(t, a, time.Second+reaction-1, collectors[0], collectors[1])
