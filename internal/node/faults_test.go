@@ -143,23 +143,30 @@ func TestFaultyProposersTimestampsExpireNoTransferEarly(t *testing.T) {
 	// A payment with safeLifetime has two rounds in which no permitted timestamp expires it.
 	const safeLifetime = maxSkew + 2*nodetest.RoundInterval
 	faulty := []protocol.ValidatorID{1, 2} // 32.6% of stake
+	const warmUp = 40 * time.Second
 	earlyBlockCount, expiredCount := 0, 0
 	for _, phase := range []struct {
 		name      string
-		readClock func() time.Time
+		readClock func(elapsed time.Duration) time.Time
 	}{
-		{"past", func() time.Time { return time.Now().Add(-time.Hour) }},
-		{"within the skew", func() time.Time { return time.Now().Add(maxSkew - 100*time.Millisecond) }},
-		{"beyond the skew", func() time.Time { return time.Now().Add(2 * maxSkew) }},
-		{"far future", func() time.Time { return time.Now().AddDate(100, 0, 0) }},
-		{"maximum", func() time.Time { return time.UnixMilli(math.MaxInt64) }},
+		{"past", func(time.Duration) time.Time { return time.Now().Add(-time.Hour) }},
+		// This clock drifts ahead during warmUp, so that its validators have learned the schedule and propose on time.
+		{"within the skew", func(elapsed time.Duration) time.Time {
+			return time.Now().Add(min(max(elapsed-warmUp/2, 0)/4, maxSkew-100*time.Millisecond))
+		}},
+		{"beyond the skew", func(time.Duration) time.Time { return time.Now().Add(2 * maxSkew) }},
+		{"far future", func(time.Duration) time.Time { return time.Now().AddDate(100, 0, 0) }},
+		{"maximum", func(time.Duration) time.Time { return time.UnixMilli(math.MaxInt64) }},
 	} {
-		// The clocks are wrong from the start, because a running validator does not follow a jump.
+		// Each phase has its own cluster, because a running validator does not follow a jump of its clock.
 		nodetest.Run(t, validatorCount, func(id protocol.ValidatorID, options *node.Options) {
-			if slices.Contains(faulty, id) {
-				options.WallClock = phase.readClock
+			if startTime := time.Now(); slices.Contains(faulty, id) {
+				options.WallClock = func() time.Time { return phase.readClock(time.Since(startTime)) }
 			}
 		}, func(t *testing.T, c *nodetest.Cluster) {
+			if phase.name == "within the skew" {
+				time.Sleep(warmUp)
+			}
 			load := nodetest.Load{
 				Duration: 20 * time.Second, Interval: 197 * time.Millisecond, Validators: c.ListValidators(faulty...),
 				Lifetimes: []time.Duration{safeLifetime, time.Second, maxSkew, safeLifetime, 3 * time.Second, 6 * time.Second, safeLifetime},
