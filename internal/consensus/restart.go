@@ -22,7 +22,8 @@ type restartState struct {
 	nonce       Nonce
 	isDiskEmpty bool
 	isComplete  bool
-	// fence is the round-period at completion, which no counted reply exceeds.
+	// fence is the round-period in which the last reply was counted, so no counted reply exceeds it. A period
+	// that begins during the grace interval does not move it.
 	fence RoundPeriod
 
 	replies map[protocol.ValidatorID]statusReply
@@ -126,6 +127,7 @@ func (c *Core) countReply(peer protocol.ValidatorID, reply statusReply) {
 	if reply.firstRound > c.current.number {
 		return
 	}
+	c.restart.fence = c.current.period.RoundPeriod
 	for index := range c.restart.tallies {
 		if tally := &c.restart.tallies[index]; !tally.epoch.isSelf(peer) {
 			tally.stake += tally.epoch.getStake(peer)
@@ -138,7 +140,7 @@ func (c *Core) countReply(peer protocol.ValidatorID, reply statusReply) {
 
 func (c *Core) recountReplies() {
 	s := &c.restart
-	s.tallyRound = c.current.number
+	s.tallyRound, s.fence = c.current.number, c.current.period.RoundPeriod
 	for index := range s.tallies {
 		tally := replyTally{epoch: c.getEpoch(s.tallyRound + uint64(index))}
 		if tally.epoch.self != nil && !s.isDiskEmpty {
@@ -158,7 +160,7 @@ func (c *Core) advanceRestart() {
 			c.recountReplies()
 		}
 		if c.pollReplyQuorum() {
-			s.isComplete, s.fence, s.replies, s.tallies = true, c.current.period.RoundPeriod, nil, [2]replyTally{}
+			s.isComplete, s.replies, s.tallies = true, nil, [2]replyTally{}
 			c.applyClockDissent()
 		} else {
 			c.requestStatus()

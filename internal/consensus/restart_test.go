@@ -162,3 +162,19 @@ func TestEmptyDiskIsSilentUntilItHasAppliedBlock(t *testing.T) {
 	f.replyFrom(1, 9, consensus.StatusReply{})
 	expectActive(true, "after a restart of the recovered validator")
 }
+
+func TestOnlyRepliesMoveTheFenceDuringTheGraceInterval(t *testing.T) {
+	for _, hasLaterReply := range []bool{false, true} {
+		f := newFixture(t, 9)
+		f.start()
+		f.replyFrom(1, 7, consensus.StatusReply{IsRecovering: true})
+		f.receive(1, f.buildTimeoutQuorum(1, nil))
+		if hasLaterReply {
+			f.replyFrom(7, 8, consensus.StatusReply{RoundPeriod: f.getRoundPeriod(), IsRecovering: true})
+		}
+		f.wait(2 * time.Second)
+		if isVoting := f.core.GetStatus().IsVoting; isVoting == hasLaterReply {
+			t.Errorf("voting in period 2 is %t, expected %t", isVoting, !hasLaterReply)
+		}
+	}
+}

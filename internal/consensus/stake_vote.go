@@ -141,6 +141,10 @@ func (c *Core) advanceResend() {
 		votes = append(votes, &resent)
 	}
 	if len(votes) == 0 {
+		if p.Period > 0 {
+			// The others' stake vote timeout is short, and may be waiting for this validator.
+			c.setTimer(&p.resendAt, min(p.timers.step, maxResendInterval))
+		}
 		c.probePeers()
 		return
 	}

@@ -44,6 +44,7 @@ var mutations = []mutation{
 	{"fence_period_P", "restart.go", "roundPeriod.Period <= fence.Period+1", "roundPeriod.Period == fence.Period+1"},
 	{"fence_period_P_plus_1", "restart.go", "roundPeriod.Period <= fence.Period+1", "roundPeriod.Period <= fence.Period"},
 	{"fence_next_round", "restart.go", "roundPeriod.Round == fence.Round+1 && roundPeriod.Period == 0", "false"},
+	{"fence_follows_replies", "restart.go", "c.restart.fence = c.current.period.RoundPeriod", ""},
 	{"reply_quorum", "restart.go", "if !tally.epoch.isQuorum(tally.stake) {", "if !tally.epoch.includesHonestStake(tally.stake) {"},
 	{"reply_quorum_of_next_snapshot", "restart.go", "c.getEpoch(s.tallyRound + uint64(index))", "c.getEpoch(s.tallyRound)"},
 	{"reply_nonce", "restart.go", "m.Nonce != s.nonce || ", ""},
