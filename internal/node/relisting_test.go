@@ -106,7 +106,7 @@ func (p *relistingProposer) proposeChild(parentHash protocol.Hash) {
 	if verify.FillHeader(network, &genesis.Parameters, &parent.Header, header) != nil {
 		return
 	}
-	priority := consensus.Priority{Position: consensus.Position{Round: height}, Parent: parentHash, Block: header.Hash(network), Proposer: p.id, Proof: proof}
+	priority := consensus.Priority{RoundPeriod: consensus.RoundPeriod{Round: height}, Parent: parentHash, Block: header.Hash(network), Proposer: p.id, Proof: proof}
 	priority.Signature = signature.Sign(secrets.Signing, priority.Digest(network))
 	p.proposalHeight = height
 	p.Messenger.Broadcast(transport.Consensus, consensus.EncodeMessage(&consensus.Proposal{Priority: priority, Body: consensus.Body{Block: block}}))
