@@ -10,6 +10,8 @@ const (
 	minWindowBytes     = 32 << 10
 	initialWindowBytes = 384 << 10
 	maxWindowBytes     = 64 << 20
+	// initialRate, in bytes a second, raises the initial window on a long path. It is a sixth of the slowest link.
+	initialRate = 4e6
 	// A window that was not used for windowLifetime starts again.
 	windowLifetime = 10 * time.Second
 	// pacingBurstBytes may be requested at once. The rest of a window is spread over a round trip.
@@ -131,6 +133,9 @@ func (w *congestionWindow) recordChunks(sentAt Instant, chunkCount, lostCount in
 func (w *congestionWindow) recordRoundTrip(sentAt Instant, baseRoundTrip time.Duration, isReordered bool, now Instant) {
 	if sentAt < w.decreasedAt {
 		return
+	}
+	if w.decreasedAt == 0 {
+		w.limitBytes = max(w.limitBytes, int(initialRate*min(baseRoundTrip, now-sentAt, maxTimeout).Seconds()))
 	}
 	if len(w.delays) == 0 {
 		w.measuredFrom, w.reorderedCount = now, 0

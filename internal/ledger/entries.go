@@ -87,6 +87,12 @@ func (l *Ledger) GetEntry(key protocol.TransferKey) (*Entry, *Head, error) {
 	return entry, head, nil
 }
 
+// HasEntry reports whether key has a position. It reads no transaction, and reports false after a read error.
+func (l *Ledger) HasEntry(key protocol.TransferKey) bool {
+	_, _, err := l.findEntryRow(key)
+	return err == nil
+}
+
 // readEntry returns the entry of row, without its timestamp.
 func (l *Ledger) readEntry(row *entryRow) (entry *Entry, err error) {
 	entry = &Entry{Outcome: Outcome{Key: row.getKey(), Position: row.getPosition(), Result: row.result}}

@@ -1,135 +1,109 @@
-// Package mempool spreads submitted transactions to every validator as batches, and keeps the batches
-// until a block certifies them. docs/data-plane.md describes the protocol and its limits.
+// Package mempool runs a dataplane.Core in a validator: it gives the core its clock, messages and workers, and
+// performs its actions on the transport, the fetcher and the ledger.
 package mempool
 
 import (
 	"context"
-	"crypto"
+	"crypto/ed25519"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
 	"hash/maphash"
 	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/broadcast"
 	"github.com/dovetail-clearing/dovetail/internal/catchup"
+	"github.com/dovetail-clearing/dovetail/internal/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	busyTickInterval = 50 * time.Millisecond
-	idleTickInterval = 250 * time.Millisecond
-	// faultPenalty is how long a validator is ignored after it sent provably invalid data. It only has
-	// to bound the wasted checks. A long one would strand the validator's clients after the fault ends.
-	faultPenalty       = 3 * time.Second
-	penaltyLogInterval = time.Minute
-	auditDuration      = 10 * time.Second
-)
+// ErrClosed reports a call after Close.
+var ErrClosed = errors.New("mempool is closed")
 
-// peer is what a Pool knows of one validator.
-type peer struct {
-	firm protocol.FirmID
-
-	lastHeartbeatTime, lastBatchTime time.Time
-	// suspectedUntil: it did not batch a forwarded transaction, so it gets no more.
-	suspectedUntil time.Time
-	// A penalty covers only the route of the offence. All validators see an invalid broadcast, but only
-	// one sees a forward or a pull. If that one then refused broadcasts, honest validators would hold
-	// different batches, and the censorship rule would fire on honest proposers.
-	broadcastsIgnoredUntil, forwardsIgnoredUntil, advertisementsIgnoredUntil time.Time
-	// auditedUntil: it sent a certified transaction, so each transaction from it is looked up.
-	auditedUntil  time.Time
-	isBeingPulled bool
+// Config configures a Pool. The Pool owns the Data channel of Messenger, and serves catchup.KindBatch.
+type Config struct {
+	Messenger transport.Messenger
+	Fetcher   *catchup.Fetcher
+	Ledger    *ledger.Ledger
+	// GetLag returns the number of blocks that are proven to be certified above the head.
+	GetLag func() uint64
+	Logger *slog.Logger
 }
 
-// wasHeardAfter reports whether a batch or a heartbeat of the peer arrived after start.
-func (p *peer) wasHeardAfter(start time.Time) bool {
-	return p.lastBatchTime.After(start) || p.lastHeartbeatTime.After(start)
+// Identity is this node's part in a snapshot.
+type Identity struct {
+	ID                 protocol.ValidatorID
+	SigningKey, VRFKey ed25519.PrivateKey
 }
 
 // Pool is safe for concurrent use.
 type Pool struct {
-	config      Config
-	broadcaster *broadcast.Broadcaster
-	hashSeed    maphash.Seed
-	ctx         context.Context
-	cancel      context.CancelFunc
-	goroutines  sync.WaitGroup
-	batcherWake chan struct{}
+	config    Config
+	network   protocol.Network
+	hashSeed  maphash.Seed
+	startTime time.Time
 
-	// evictionMutex keeps the ledger's pending batches consistent with batches and pins: eviction
-	// holds it exclusively. It is taken before mutex.
-	evictionMutex sync.RWMutex
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// jobs never blocks, because the core starts no more jobs than it has workers.
+	jobs        chan dataplane.Action
+	identity    atomic.Pointer[Identity]
+	deliveryErr atomic.Pointer[error]
 
-	// The broadcaster calls the Pool under its own lock, so it is never called under mutex.
-	mutex    sync.Mutex
-	self     protocol.ValidatorID
-	isMember bool
-	snapshot *protocol.Snapshot
-	peers    map[protocol.ValidatorID]*peer // the current snapshot's validators
-	schedule schedule
-	quotas   quotas
-	network  broadcast.Status
+	// decoder and received belong to the transport's receive goroutine.
+	decoder  dataplane.Decoder
+	received dataplane.MessageReceived
 
-	height     uint64
-	ledgerTime protocol.Time
-	progress   progress
-
-	ingress     ingress
-	queue       batchQueue
-	batches     batchTable
-	validations validationQueue
-	waits       map[protocol.Hash]*batchWait
-	pins        map[protocol.Hash]pin
-
-	pullCount                                     int
-	lastAdvertisementTime, lastSweepTime          time.Time
-	lastHeartbeatTime, lastCongestedHeartbeatTime time.Time
-	lastNormalHeartbeatTime                       time.Time
-	// lastUndisputedTime is when the heartbeats last did not contradict this validator's view of congestion.
-	lastUndisputedTime time.Time
-	statistics         Statistics
+	mutex sync.Mutex
+	core  *dataplane.Core
+	timer *time.Timer
+	// timerDeadline is that of timer, by the core's clock.
+	timerDeadline time.Duration
+	sendBuffer    []byte
+	fetches       map[protocol.Hash]*fetch
+	waiters       map[protocol.Hash][]chan<- dataplane.BatchResolved
+	ticketSeeds   map[uint64]protocol.Hash
+	refusedCount  uint64
 }
 
 // New starts a Pool with the ledger's pending batches. It spreads nothing until SetValidators.
 func New(config Config) *Pool {
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
-	}
-	head, now := config.Ledger.GetHeader(), time.Now()
+	workerCount := runtime.GOMAXPROCS(0)
 	p := &Pool{
-		config:      config,
-		hashSeed:    maphash.MakeSeed(),
-		batcherWake: make(chan struct{}, 1),
-		snapshot:    &protocol.Snapshot{},
-		quotas:      newQuotas(now),
-		height:      head.Height,
-		ledgerTime:  head.Timestamp,
-		progress:    newProgress(now),
-		ingress:     newIngress(),
-		queue:       batchQueue{fingerprints: make(map[uint64]bool)},
-		batches:     newBatchTable(),
-		waits:       make(map[protocol.Hash]*batchWait),
-		pins:        make(map[protocol.Hash]pin),
+		config: config, network: config.Ledger.Network(), hashSeed: maphash.MakeSeed(), startTime: time.Now(),
+		jobs: make(chan dataplane.Action, workerCount), timer: time.NewTimer(0),
+		fetches: make(map[protocol.Hash]*fetch), waiters: make(map[protocol.Hash][]chan<- dataplane.BatchResolved), ticketSeeds: make(map[uint64]protocol.Hash),
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.broadcaster = broadcast.New(broadcast.Config{
-		Network:   config.Network,
-		Messenger: config.Messenger,
-		Admit:     p.admitBroadcast,
-		Deliver:   p.receiveBroadcast,
-		DropShard: p.shouldDropShard,
-	})
-	p.network = p.broadcaster.Tick()
-	for _, batch := range config.Ledger.ListPendingBatches() {
-		held := p.describeBatch(batch, origin{})
-		held.isListed = true
-		p.insertBatch(held, now)
+	p.decoder.ParseTransaction = p.parseForwardedTransaction
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // Read never fails.
+	coreConfig := dataplane.Config{
+		Environment: (*environment)(p), RoundInterval: p.getRoundInterval(), WorkerCount: workerCount,
+		// No batcher sends a batch each microsecond, so this keeps sequence numbers increasing across restarts.
+		FirstSequence: uint64(p.startTime.UnixMicro()),
+		Head:          p.describeBlock(&protocol.Block{Header: config.Ledger.Head().Header}),
+		Random:        rand.New(rand.NewChaCha8(seed)),
 	}
+	for _, batch := range config.Ledger.ListPendingBatches() {
+		coreConfig.Batches = append(coreConfig.Batches, p.describeBatch(batch))
+	}
+	p.core = dataplane.New(coreConfig, 0)
+	p.deliveryErr.Store(new(error))
 	config.Fetcher.Serve(catchup.KindBatch, p.serveBatch)
-	config.Messenger.Handle(transport.Data, p.handleMessage)
-	p.goroutines.Go(p.runTimers)
-	p.goroutines.Go(p.runBatcher)
+	config.Messenger.Handle(transport.Data, p.receiveMessage)
+	p.goroutines.Go(p.runTimer)
+	for range workerCount {
+		p.goroutines.Go(p.runWorker)
+	}
 	return p
 }
 
@@ -138,162 +112,138 @@ func (p *Pool) Close() {
 	p.mutex.Lock()
 	p.cancel()
 	p.mutex.Unlock()
-	p.broadcaster.Close()
 	p.goroutines.Wait()
 }
 
-// SetValidators sets the snapshot of the current epoch. signer holds this validator's signing key in
-// snapshot. It is nil if self is not in snapshot; such a node only receives.
-func (p *Pool) SetValidators(snapshot *protocol.Snapshot, self protocol.ValidatorID, signer crypto.Signer) {
-	p.broadcaster.SetValidators(snapshot, self, signer)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	peers := make(map[protocol.ValidatorID]*peer, len(snapshot.Validators))
-	for index := range snapshot.Validators {
-		validator := &snapshot.Validators[index]
-		if peers[validator.ID] = p.peers[validator.ID]; peers[validator.ID] == nil {
-			peers[validator.ID] = &peer{firm: validator.Firm}
-		}
-	}
-	p.snapshot, p.peers, p.self = snapshot, peers, self
-	p.isMember = signer != nil && peers[self] != nil
-	p.quotas.setWeights(snapshot)
-	p.schedule = newSchedule(p.config.Network, snapshot, p.computeTerm())
+func (p *Pool) getRoundInterval() time.Duration {
+	return time.Duration(p.config.Ledger.Genesis().Parameters.RoundIntervalMillis) * time.Millisecond
 }
 
-// OnCommit releases the batches of block. The caller calls it for every block, in order, after the
-// ledger has committed it; that includes the blocks of a catch-up.
+func (p *Pool) readClock() time.Duration { return time.Since(p.startTime) }
+
+// SetValidators sets the snapshot of the current epoch. identity is nil for a node that is not in it.
+func (p *Pool) SetValidators(snapshot *protocol.Snapshot, identity *Identity) {
+	event := dataplane.ValidatorsChanged{Snapshot: snapshot}
+	if identity != nil {
+		p.identity.Store(identity)
+		event.Self, event.IsMember = identity.ID, true
+	}
+	p.postEvent(event)
+}
+
+// OnCommit releases the batches of block. The caller calls it for every block, in order, after the ledger has
+// committed it; that includes the blocks of a catch-up.
 func (p *Pool) OnCommit(block *protocol.Block) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := time.Now()
-	p.height, p.ledgerTime = block.Header.Height, block.Header.Timestamp
-	byteCount := 0
-	for _, hash := range block.Manifest {
-		p.batches.certified.add(hash)
-		p.signalArrival(hash)
-		if held := p.batches.held[hash]; held != nil {
-			byteCount += held.byteCount
-			p.removeBatch(held, true)
-		}
+	p.postEvent(dataplane.LagChanged{BlockCount: p.config.GetLag()})
+	p.postEvent(p.describeBlock(block))
+}
+
+func (p *Pool) describeBlock(block *protocol.Block) dataplane.BlockApplied {
+	// A proposal on a parent that is only prepared is two blocks above the head.
+	next, second := p.config.Ledger.GetBlockLimits(block.Header.Height+1), p.config.Ledger.GetBlockLimits(block.Header.Height+2)
+	return dataplane.BlockApplied{
+		Height: block.Header.Height, Timestamp: block.Header.Timestamp, Manifest: block.Manifest,
+		NextLimits: dataplane.BlockLimits{ByteCount: int(min(next.Bytes, second.Bytes)), BatchCount: int(min(next.BatchCount, second.BatchCount))},
 	}
-	p.recordCommit(&block.Header, byteCount, now)
-	p.updateQuotas(now)
-	if term := p.computeTerm(); term != p.schedule.term {
-		p.schedule = newSchedule(p.config.Network, p.snapshot, term)
-	}
+}
+
+// Statistics are those of the core, and the submissions that were refused.
+type Statistics struct {
+	dataplane.Statistics
+	RefusedTransactions uint64
 }
 
 // GetStatistics returns the current statistics.
 func (p *Pool) GetStatistics() Statistics {
-	broadcastStatistics := p.broadcaster.GetStatistics()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	statistics, now := p.statistics, time.Now()
-	statistics.Broadcast = broadcastStatistics
-	statistics.PendingBatchCount, statistics.PendingBatchBytes = len(p.batches.held), p.batches.byteCount
-	statistics.PendingSubmissionCount = len(p.ingress.submissions)
-	for _, held := range p.batches.held {
-		statistics.OldestPendingAge = max(statistics.OldestPendingAge, now.Sub(held.arrivalTime))
-	}
-	for _, s := range p.ingress.unbatched {
-		if s.isUnbatched {
-			statistics.OldestPendingAge = max(statistics.OldestPendingAge, now.Sub(s.submitTime))
-		}
-	}
-	return statistics
+	return Statistics{p.core.GetStatistics(), p.refusedCount}
 }
 
-func (p *Pool) handleMessage(from protocol.ValidatorID, message []byte) {
-	if broadcast.IsMessage(message) {
-		p.broadcaster.HandleMessage(from, message)
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	sender, now := p.peers[from], time.Now()
-	if len(message) == 0 || sender == nil || p.ctx.Err() != nil {
-		return
-	}
-	switch message[0] {
-	case kindForward:
-		p.handleForward(from, message, now)
-	case kindHeartbeat:
-		p.handleHeartbeat(from, message, now)
-	case kindAdvertisement:
-		p.handleAdvertisement(from, message, now)
+func (p *Pool) receiveMessage(from protocol.ValidatorID, data []byte) {
+	if message, err := p.decoder.Decode(data); err == nil {
+		p.received = dataplane.MessageReceived{From: from, Message: message}
+		p.postEvent(&p.received)
 	}
 }
 
-// penalizePeer extends ignoredUntil, a field of the peer with id.
-func (p *Pool) penalizePeer(id protocol.ValidatorID, ignoredUntil *time.Time, cause error) {
-	now := time.Now()
-	if now.Sub(*ignoredUntil) > penaltyLogInterval {
-		p.config.Logger.Warn("ignoring a validator while it sends invalid data", "validator", id, "error", cause)
-	}
-	*ignoredUntil = now.Add(faultPenalty)
-}
-
-func (p *Pool) isCensored(firm protocol.FirmID) bool {
-	return p.config.Hooks.Censor != nil && p.config.Hooks.Censor(firm)
-}
-
-func (p *Pool) isDroppingRelay() bool {
-	return p.config.Hooks.DropRelay != nil && p.config.Hooks.DropRelay()
-}
-
-func (p *Pool) shouldDropShard(batcher protocol.ValidatorID) bool {
-	if p.config.Hooks.Censor == nil {
-		return p.isDroppingRelay()
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.isDroppingRelay() || p.peers[batcher] != nil && p.isCensored(p.peers[batcher].firm)
-}
-
-func (p *Pool) runTimers() {
-	timer := time.NewTimer(busyTickInterval)
-	defer timer.Stop()
+func (p *Pool) runTimer() {
 	for {
 		select {
 		case <-p.ctx.Done():
 			return
-		case <-timer.C:
+		case <-p.timer.C:
 		}
-		status := p.broadcaster.Tick()
-
+		lag := dataplane.LagChanged{BlockCount: p.config.GetLag()}
 		p.mutex.Lock()
-		now := time.Now()
-		p.network = p.discountLocalCongestion(status, now)
-		p.economizeWhileSaturated(now)
-		p.updateQuotas(now)
-		p.sendHeartbeat(now)
-		p.sendAdvertisement(now)
-		overdue := p.takeOverdueSubmissions(now)
-		isBusy := status.IsBusy || len(p.ingress.unbatched) > 0
-		isSweepDue := now.Sub(p.lastSweepTime) >= sweepInterval
-		if isSweepDue {
-			p.lastSweepTime = now
-			p.logCongestion()
+		p.handleEvent(lag)
+		p.timerDeadline = time.Duration(1<<63 - 1)
+		p.handleEvent(dataplane.Tick{})
+		if err := p.core.CheckDelivery(p.readClock()); err != nil || *p.deliveryErr.Load() != nil {
+			p.deliveryErr.Store(new(err))
 		}
 		p.mutex.Unlock()
-
-		p.retrySubmissions(overdue)
-		if isSweepDue {
-			p.evictBatches(now)
-		}
-		if isBusy {
-			timer.Reset(busyTickInterval)
-		} else {
-			timer.Reset(idleTickInterval)
-		}
 	}
 }
 
-func (p *Pool) logCongestion() {
-	if p.network.IsEconomizing || p.progress.admittedRate < totalByteRate {
-		p.config.Logger.Debug("the data plane is congested", "admitted", int(p.progress.admittedRate), "capacity", int(p.network.Capacity), "load", int(p.network.Load),
-			"spread_ms", p.network.Spread.Milliseconds(), "rate", int(p.quotas.rate.total), "pending", int(p.quotas.pending.total),
-			"held", p.batches.byteCount, "unbatched", len(p.ingress.unbatched), "queued", p.queue.byteCount)
+func (p *Pool) postEvent(event dataplane.Event) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.handleEvent(event)
+}
+
+// handleEvent needs p.mutex.
+func (p *Pool) handleEvent(event dataplane.Event) {
+	if p.ctx.Err() != nil {
+		return
 	}
+	now := p.readClock()
+	for _, action := range p.core.Handle(now, event) {
+		p.performAction(action)
+	}
+	if deadline := p.core.GetDeadline(); deadline < p.timerDeadline {
+		p.timerDeadline = deadline
+		p.timer.Reset(deadline - now)
+	}
+}
+
+func (p *Pool) performAction(action dataplane.Action) {
+	switch action := action.(type) {
+	case dataplane.Send:
+		p.sendBuffer = dataplane.AppendMessage(p.sendBuffer[:0], action.Message)
+		p.config.Messenger.Send(transport.Data, action.To, p.sendBuffer)
+	case dataplane.Broadcast:
+		p.broadcastMessage(action)
+	case *dataplane.BuildBatch, *dataplane.ValidateBatch:
+		p.jobs <- action
+	case dataplane.FetchBatch:
+		p.startFetch(action)
+	case dataplane.CancelFetch:
+		p.cancelFetch(action.Hash)
+	case dataplane.BatchResolved:
+		p.notifyWaiters(action)
+	case dataplane.CheckBatches:
+		p.goroutines.Go(func() {
+			p.postEvent(dataplane.BatchesChecked{Obsolete: slices.DeleteFunc(action.Hashes, p.hasNewTransfer)})
+		})
+	case dataplane.DropBatch:
+		p.goroutines.Go(func() { p.config.Ledger.DropBatch(action.Hash) })
+	case dataplane.ReportInvalidData:
+		p.config.Logger.Warn("ignoring a validator while it sends invalid data", "validator", action.Validator, "error", action.Err)
+	default:
+		panic(fmt.Sprintf("mempool: unknown action %T", action))
+	}
+}
+
+func (p *Pool) broadcastMessage(action dataplane.Broadcast) {
+	p.sendBuffer = dataplane.AppendMessage(p.sendBuffer[:0], action.Message)
+	if len(action.Excluded) == 0 {
+		p.config.Messenger.Broadcast(transport.Data, p.sendBuffer)
+		return
+	}
+	recipients := slices.DeleteFunc(p.config.Messenger.ListPeers(), func(id protocol.ValidatorID) bool {
+		_, isExcluded := slices.BinarySearch(action.Excluded, id)
+		return isExcluded
+	})
+	p.config.Messenger.Multicast(transport.Data, recipients, p.sendBuffer)
 }

@@ -7,12 +7,12 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/api"
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
-	"github.com/dovetail-clearing/dovetail/internal/mempool"
+	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func translatePoolError(err error) error {
-	if errors.Is(err, mempool.ErrFirmQuota) {
+	if errors.Is(err, dataplane.ErrFirmQuota) {
 		return api.ErrFirmQuota
 	}
 	return err

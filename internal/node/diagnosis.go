@@ -74,7 +74,7 @@ func (n *node) Diagnose() client.Diagnosis {
 		BlockAgeMillis:         n.getBlockAge().Milliseconds(),
 		IsAdvancing:            n.lastCommitTime.Load() != 0 && !n.isStalled() && !current.hasLeft,
 		Beacon:                 client.BeaconStatus{ReceivedShares: status.Beacon.CollectedShares, HasNextSeed: status.Beacon.HasSeed},
-		PendingTransfers:       pool.PendingSubmissionCount,
+		PendingTransfers:       pool.SubmissionCount,
 		OldestPendingAgeMillis: pool.OldestPendingAge.Milliseconds(),
 	}
 	if current.validator != nil {

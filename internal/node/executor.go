@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
-	"github.com/dovetail-clearing/dovetail/internal/mempool"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -64,7 +64,7 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 			ProposerProof: request.ProposerProof,
 			SeedSignature: request.SeedSignature,
 		},
-		Manifest: request.LimitManifest(n.pool.SelectBatches(request.Parent.Manifest)),
+		Manifest: request.LimitManifest(n.batchSource.SelectBatches(request.Parent.Manifest)),
 	}
 	height := request.Parent.Header.Height + 1
 	block.Manifest = n.ledger.TrimManifest(height, block.Manifest)
@@ -92,7 +92,7 @@ func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *p
 			return executed.execution, nil
 		}
 		startTime := time.Now()
-		if err := n.pool.Require(ctx, block.Manifest, holders); err != nil {
+		if err := n.pool.Require(ctx, block, holders); err != nil {
 			return nil, err
 		}
 		executionTime := n.metrics.observeTask("obtain_batches", startTime)
@@ -135,9 +135,9 @@ func (n *node) validateBlock(ctx context.Context, request consensus.ValidateBloc
 	case err == nil:
 		return consensus.BlockValidated{
 			Hash:              request.Hash,
-			OmitsOverdueBatch: n.pool.OmitsOverdueBatch(request.Block.Manifest, request.Parent.Manifest),
+			OmitsOverdueBatch: n.pool.OmitsOverdueBatch(request.Block, request.Parent.Manifest),
 		}, true
-	case verify.GetCause(err) != "" || errors.Is(err, ledger.ErrInvalidBlock) || errors.Is(err, mempool.ErrInvalidBatch):
+	case verify.GetCause(err) != "" || errors.Is(err, ledger.ErrInvalidBlock) || errors.Is(err, dataplane.ErrInvalidBatch):
 		n.logger.Warn("proposed block is invalid", "height", request.Block.Header.Height, "proposer", request.Block.Header.Proposer, "error", err)
 		return consensus.BlockValidated{Hash: request.Hash, Err: err}, true
 	case ctx.Err() == nil && !isSuperseded(err):

@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/broadcast"
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/node"
 	"github.com/dovetail-clearing/dovetail/internal/node/nodetest"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
+	"github.com/dovetail-clearing/dovetail/internal/transport/transporttest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -42,7 +43,7 @@ type roleObserver struct {
 
 func (o *roleObserver) Send(channel transport.Channel, to protocol.ValidatorID, data []byte) {
 	o.Messenger.Send(channel, to, data)
-	if channel == transport.Data && broadcast.IsMessage(data) {
+	if channel == transport.Data && dataplane.Kind(data[0]) == dataplane.KindAssigned {
 		o.lastBatchTime.Store(time.Now().UnixNano())
 		o.reportRole("batcher")
 	}
@@ -50,7 +51,7 @@ func (o *roleObserver) Send(channel transport.Channel, to protocol.ValidatorID, 
 
 func (o *roleObserver) Broadcast(channel transport.Channel, data []byte) {
 	o.Messenger.Broadcast(channel, data)
-	if channel == transport.Data && broadcast.IsMessage(data) && time.Since(time.Unix(0, o.lastBatchTime.Load())) > time.Second {
+	if channel == transport.Data && dataplane.Kind(data[0]) == dataplane.KindRelayed && time.Since(time.Unix(0, o.lastBatchTime.Load())) > time.Second {
 		o.reportRole("relay")
 	}
 	if message, _ := consensus.DecodeMessage(data); channel == transport.Consensus {
@@ -101,6 +102,8 @@ func readLiveHeapBytes() int64 {
 func TestRoundsKeepTheirIntervalAndMemoryIsBoundedAtTenTimesPeakLoad(t *testing.T) {
 	const validatorCount, maxValidatorHeapBytes = 4, 100 << 20
 	nodetest.Run(t, validatorCount, nil, func(t *testing.T, c *nodetest.Cluster) {
+		// Capacity follows the links, and these carry under half of the overload.
+		c.Links.SetConditions(transporttest.Conditions{Delay: 25 * time.Millisecond, Jitter: 5 * time.Millisecond, BytesPerSecond: 12_500_000})
 		baseline := measureLatency(t, c, 8*time.Second, c.ListValidators())
 		initialHeapBytes := readLiveHeapBytes()
 		// The peak load is 2 MB/s. Large transactions offer 20 MB/s for little CPU time.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -26,7 +27,7 @@ func (n *node) GetFreshness() api.Freshness {
 	timestampAge := consortiumTime.Sub(time.UnixMilli(int64(header.Timestamp + consensus.MaxClockSkew)))
 	freshness := api.Freshness{HeadAge: max(n.getBlockAge(), timestampAge)}
 	freshness.IsStalled = freshness.HeadAge > n.getStallTime()
-	lagBlocks := max(n.syncer.GetTarget(), header.Height) - header.Height
+	lagBlocks := n.getLagBlocks()
 	freshness.IsBehind = lagBlocks > 0
 	switch {
 	case n.fork.Load() != nil:
@@ -42,4 +43,10 @@ func (n *node) GetFreshness() api.Freshness {
 }
 
 // CheckDelivery implements api.Backend.
-func (n *node) CheckDelivery() error { return n.GetFreshness().Err }
+func (n *node) CheckDelivery() error { return cmp.Or(n.GetFreshness().Err, n.pool.CheckDelivery()) }
+
+// getLagBlocks returns the number of blocks that are proven to be certified above the head.
+func (n *node) getLagBlocks() uint64 {
+	height := n.ledger.Head().Header.Height
+	return max(n.syncer.GetTarget(), height) - height
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
-	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/internal/mempool"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -100,10 +100,10 @@ func (n *node) updateMembership() error {
 		}
 		transportKeys = slices.Insert(transportKeys, 0, secret.Transport)
 		current.validator = &set.Validators()[index]
-		n.pool.SetValidators(set.Snapshot(), current.validator.ID, signature.NewSigner(secret.Signing))
+		n.pool.SetValidators(set.Snapshot(), &mempool.Identity{ID: current.validator.ID, SigningKey: secret.Signing, VRFKey: secret.VRF})
 	}
 	if current.validator == nil {
-		n.pool.SetValidators(set.Snapshot(), 0, nil)
+		n.pool.SetValidators(set.Snapshot(), nil)
 	}
 	if err := n.transport.SetKeys(transportKeys); err != nil {
 		return fmt.Errorf("key_directory %s: %w", n.config.KeyDirectory, err)

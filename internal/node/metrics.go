@@ -67,7 +67,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	c.collectTransport(sink)
 	c.collectFetcher(sink)
 	c.collectStorage(sink)
-	c.collectPool(sink)
+	c.collectDataPlane(sink)
 }
 
 type metricSink chan<- prometheus.Metric
@@ -176,23 +176,4 @@ func (c stateCollector) collectStorage(sink metricSink) {
 		sink.addGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(disk.Bavail)*float64(disk.Bsize))
 		sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(disk.Blocks)*float64(disk.Bsize))
 	}
-}
-
-func (c stateCollector) collectPool(sink metricSink) {
-	statistics := c.node.pool.GetStatistics()
-	for event, count := range map[string]uint64{
-		"accepted": statistics.AcceptedTransactions, "refused": statistics.RefusedTransactions,
-		"forwarded": statistics.ForwardedTransactions, "retried": statistics.RetriedTransactions,
-	} {
-		sink.addCounter("mempool_transactions", "Transactions submitted here, by event.", count, "event", event)
-	}
-	for event, count := range map[string]uint64{
-		"sent": statistics.Broadcast.SentPayloads, "decoded": statistics.Broadcast.DecodedPayloads, "abandoned": statistics.Broadcast.AbandonedPayloads,
-		"refused": statistics.RefusedBatches, "invalid": statistics.InvalidBatches, "fetched": statistics.FetchedBatches, "evicted": statistics.EvictedBatches,
-	} {
-		sink.addCounter("mempool_batches", "Batches, by event.", count, "event", event)
-	}
-	sink.addCounter("shard_repair_requests", "Requests sent for missing shards.", statistics.Broadcast.RepairRequests)
-	sink.addCounter("invalid_shards", "Shards that failed verification.", statistics.Broadcast.InvalidShards)
-	sink.addGauge("shard_delivery_ratio", "Share of shards that arrive without repair.", statistics.Broadcast.DeliveryRatio)
 }

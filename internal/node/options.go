@@ -6,9 +6,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/mempool"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // Options replace a validator's devices. The zero value is a production
@@ -20,9 +20,14 @@ type Options struct {
 	WrapSocket    func(transport.Socket) transport.Socket
 	WrapTransport func(transport.Messenger) transport.Messenger
 	// WrapListener applies to the listener of Config.APIAddress.
-	WrapListener func(net.Listener) net.Listener
-	// ConfigurePool edits the configuration of the mempool before it starts.
-	ConfigurePool func(*mempool.Config)
+	WrapListener    func(net.Listener) net.Listener
+	WrapBatchSource func(BatchSource) BatchSource
+}
+
+// BatchSource gives a proposer its batches.
+type BatchSource interface {
+	SelectBatches(ancestors ...protocol.Manifest) protocol.Manifest
+	ReadBatch(hash protocol.Hash) []byte
 }
 
 func (o *Options) setDefaults(config *Config) {

@@ -38,15 +38,16 @@ type node struct {
 	// initialStoredHeight exceeds the head's height while damage keeps stored blocks from being applied.
 	initialStoredHeight uint64
 
-	ledger     *ledger.Ledger
-	transport  *transport.Transport
-	messenger  transport.Messenger
-	pool       *mempool.Pool
-	fetcher    *catchup.Fetcher
-	syncer     *catchup.Syncer
-	sets       *validatorSets
-	candidates *candidates
-	metrics    *metrics
+	ledger      *ledger.Ledger
+	transport   *transport.Transport
+	messenger   transport.Messenger
+	pool        *mempool.Pool
+	batchSource BatchSource
+	fetcher     *catchup.Fetcher
+	syncer      *catchup.Syncer
+	sets        *validatorSets
+	candidates  *candidates
+	metrics     *metrics
 	// tasks runs every goroutine of the node. The first error stops the validator.
 	tasks *errgroup.Group
 
@@ -206,18 +207,6 @@ func (n *node) openTransport() error {
 }
 
 func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
-	poolConfig := mempool.Config{
-		Network:       n.network,
-		RoundInterval: time.Duration(n.parameters.RoundIntervalMillis) * time.Millisecond,
-		Messenger:     n.messenger,
-		Fetcher:       fetcher,
-		Ledger:        mempool.WrapLedger(n.ledger),
-		Logger:        n.logger,
-	}
-	if n.options.ConfigurePool != nil {
-		n.options.ConfigurePool(&poolConfig)
-	}
-	n.pool = mempool.New(poolConfig)
 	n.syncer = catchup.NewSyncer(catchup.SyncerConfig{
 		Network:         n.network,
 		Fetcher:         fetcher,
@@ -226,15 +215,17 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 		GetStoredHeight: n.ledger.GetStoredHeight,
 		ReadBlock:       n.ledger.GetBlock,
 		ReadBatch:       n.ledger.ReadBatch,
-		GetLocalBatch: func(hash protocol.Hash) []byte {
-			encoded, _ := n.ledger.GetBatch(hash) // An unreadable batch is downloaded like an absent one.
-			return encoded
-		},
-		VerifyBlock: n.verifyDownloadedBlock,
-		ApplyBlock:  n.applyDownloadedBlock,
-		Logger:      n.logger,
+		GetLocalBatch:   func(hash protocol.Hash) []byte { return n.pool.ReadBatch(hash) },
+		VerifyBlock:     n.verifyDownloadedBlock,
+		ApplyBlock:      n.applyDownloadedBlock,
+		Logger:          n.logger,
 	})
 	n.syncer.RaiseTarget(n.initialStoredHeight)
+	n.pool = mempool.New(mempool.Config{Messenger: n.messenger, Fetcher: fetcher, Ledger: n.ledger, GetLag: n.getLagBlocks, Logger: n.logger})
+	n.batchSource = n.pool
+	if n.options.WrapBatchSource != nil {
+		n.batchSource = n.options.WrapBatchSource(n.pool)
+	}
 }
 
 func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error {

@@ -13,7 +13,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/lab/counters"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
-	"github.com/dovetail-clearing/dovetail/internal/mempool"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -95,16 +94,6 @@ func (a *Attacker) countIf(condition bool, counter counters.Counter) bool {
 	return condition
 }
 
-// GetPoolHooks returns the data plane's part of the behaviors.
-func (a *Attacker) GetPoolHooks() mempool.Hooks {
-	return mempool.Hooks{
-		DropRelay: func() bool { return a.countIf(a.hasBehavior(scenario.BehaviorDropRelay), counters.DroppedRelays) },
-		Censor: func(firm protocol.FirmID) bool {
-			return a.countIf(firm == censoredFirm && a.hasBehavior(scenario.BehaviorCensor), counters.CensoredItems)
-		},
-	}
-}
-
 func remember[T any](list *[]T, element T) {
 	if len(*list) == memoryLength {
 		*list = slices.Delete(*list, 0, 1)
@@ -126,6 +115,9 @@ func (a *Attacker) Handle(channel transport.Channel, handler transport.Handler) 
 			a.mutex.Lock()
 			remember(&a.dataMessages, bytes.Clone(data))
 			a.mutex.Unlock()
+		}
+		if channel == transport.Data && a.hasBehavior(scenario.BehaviorCensor) {
+			data = a.censorForward(data)
 		}
 		handler(from, data)
 	})
@@ -176,6 +168,9 @@ func (a *Attacker) observe(from protocol.ValidatorID, message consensus.Message)
 
 // Send implements transport.Messenger.
 func (a *Attacker) Send(channel transport.Channel, to protocol.ValidatorID, data []byte) {
+	if a.withholdsData(channel, data) {
+		return
+	}
 	if !a.isIntercepting(channel) || !a.intercept([]protocol.ValidatorID{to}, data) {
 		a.Messenger.Send(channel, to, data)
 	}
@@ -183,6 +178,9 @@ func (a *Attacker) Send(channel transport.Channel, to protocol.ValidatorID, data
 
 // Multicast implements transport.Messenger.
 func (a *Attacker) Multicast(channel transport.Channel, to []protocol.ValidatorID, data []byte) {
+	if a.withholdsData(channel, data) {
+		return
+	}
 	if !a.isIntercepting(channel) || !a.intercept(slices.Clone(to), data) {
 		a.Messenger.Multicast(channel, to, data)
 	}
@@ -190,6 +188,9 @@ func (a *Attacker) Multicast(channel transport.Channel, to []protocol.ValidatorI
 
 // Broadcast implements transport.Messenger.
 func (a *Attacker) Broadcast(channel transport.Channel, data []byte) {
+	if a.withholdsData(channel, data) {
+		return
+	}
 	if !a.isIntercepting(channel) || !a.intercept(a.ListPeers(), data) {
 		a.Messenger.Broadcast(channel, data)
 	}

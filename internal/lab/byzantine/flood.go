@@ -2,12 +2,15 @@ package byzantine
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/broadcast"
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/erasure"
 	"github.com/dovetail-clearing/dovetail/internal/lab/counters"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
@@ -28,15 +31,10 @@ const (
 
 // flood runs until the behavior ends.
 func (a *Attacker) flood() {
-	// The Broadcaster only sends, so it never admits or delivers.
-	broadcaster := broadcast.New(broadcast.Config{Network: a.config.Network, Messenger: a.Messenger})
-	defer broadcaster.Close()
-	broadcaster.SetValidators(a.config.Snapshot, a.config.Self, signature.NewSigner(a.config.Keys.Signing))
 	for tick, isFlooding := 0, true; isFlooding; tick++ {
 		time.Sleep(floodInterval)
 		if tick%floodBatchTicks == 0 {
-			batch := a.buildWorthlessBatch()
-			a.countIf(broadcaster.Send(batch, protocol.HashBatch(a.config.Network, batch)) == nil, counters.FloodBatches)
+			a.countIf(BroadcastBatch(a.Messenger, a.config.Network, a.config.Self, a.config.Keys.Signing, a.buildWorthlessBatch()) == nil, counters.FloodBatches)
 		}
 		peers := a.ListPeers()
 		a.mutex.Lock()
@@ -52,6 +50,28 @@ func (a *Attacker) flood() {
 		a.mutex.Unlock()
 	}
 }
+
+// BroadcastBatch sends batch through random relays, in the name of self and outside any window.
+func BroadcastBatch(messenger transport.Messenger, network protocol.Network, self protocol.ValidatorID, key ed25519.PrivateKey, batch []byte) error {
+	header := erasure.Header{
+		ID:         erasure.ID{Batcher: self, Sequence: uint64(time.Now().UnixMicro()) + floodSequence.Add(1)},
+		ShardCount: erasure.CountDataShards(len(batch)) + 2,
+		HashPrefix: dataplane.GetHashPrefix(protocol.HashBatch(network, batch)),
+	}
+	codeword, err := erasure.Encode(network, header, batch, signature.NewSigner(key))
+	peers := messenger.ListPeers()
+	if err != nil || len(peers) == 0 {
+		return err
+	}
+	for index := range header.ShardCount {
+		message := &dataplane.ShardMessage{Kind: dataplane.KindAssigned, Shard: codeword.GetShard(index)}
+		messenger.Send(transport.Data, peers[rand.IntN(len(peers))], dataplane.AppendMessage(nil, message))
+	}
+	return nil
+}
+
+// floodSequence separates the sequence numbers of batches that are sent in one microsecond.
+var floodSequence atomic.Uint64
 
 // buildWorthlessBatch returns a valid batch in the name of a random firm, signed with a key that has no
 // authority. It can take bandwidth, quota and block space, and never a round-period.

@@ -20,7 +20,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/lab/roles"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/lab/shaper"
-	"github.com/dovetail-clearing/dovetail/internal/mempool"
 	"github.com/dovetail-clearing/dovetail/internal/node"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -154,7 +153,7 @@ func runValidator() error {
 		return messenger
 	}
 	if e.attacker != nil {
-		options.ConfigurePool = func(config *mempool.Config) { config.Hooks = e.attacker.GetPoolHooks() }
+		options.WrapBatchSource = e.attacker.WrapBatchSource
 	}
 	return node.Run(ctx, spec.Node, options)
 }
@@ -176,9 +175,7 @@ func newEnvironment(spec *Spec) (*environment, error) {
 	}
 	e.shaper = shaper.New(spec.Shaper, e.counters, &firmLinks[spec.Shaper.Firms[spec.Shaper.Index]])
 	if spec.ReportsRoles {
-		if e.tap, err = newRoleTap(spec); err != nil {
-			return nil, err
-		}
+		e.tap = newRoleTap(spec)
 	}
 	if e.fs, err = faultfs.New(spec.UndoDirectory, e.counters); err != nil || !spec.IsFaulty {
 		return e, err

@@ -10,18 +10,14 @@ import (
 )
 
 // newRoleTap returns a Tap that writes each observation to the process's output.
-func newRoleTap(spec *Spec) (*roles.Tap, error) {
-	genesis, err := protocol.ReadGenesis(spec.Node.GenesisFile)
-	if err != nil {
-		return nil, err
-	}
+func newRoleTap(spec *Spec) *roles.Tap {
 	return &roles.Tap{
-		Self: protocol.ValidatorID(spec.Shaper.Index), Batchers: roles.NewBatcherSource(genesis), ReadsReceived: spec.ReportsPeerRoles,
+		Self: protocol.ValidatorID(spec.Shaper.Index), Batchers: roles.SecretBatchers{}, ReadsReceived: spec.ReportsPeerRoles,
 		Report: func(observation roles.Observation) {
 			// An Encoder makes one Write for each value, and a File serializes concurrent writes.
 			if err := json.NewEncoder(os.Stdout).Encode(Event{Observation: &observation}); err != nil {
 				exitWithError(fmt.Errorf("report a role: %w", err))
 			}
 		},
-	}, nil
+	}
 }

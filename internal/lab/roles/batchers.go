@@ -1,9 +1,7 @@
 package roles
 
 import (
-	"encoding/binary"
-	"time"
-
+	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -16,41 +14,14 @@ type BatcherSource interface {
 	DecodeAnnouncement(sender protocol.ValidatorID, message []byte) (role Role, isAnnouncement bool)
 }
 
-// NewBatcherSource returns the BatcherSource of the validators' data plane.
-func NewBatcherSource(genesis *protocol.Genesis) BatcherSource {
-	roundInterval := time.Duration(genesis.Parameters.RoundIntervalMillis) * time.Millisecond
-	return &publicSchedule{network: genesis.Hash(), snapshot: &genesis.Snapshot, termRounds: uint64(max(termDuration/roundInterval, 1))}
-}
+// SecretBatchers is the BatcherSource of the validators' data plane, whose batchers are known only from
+// their heartbeats.
+type SecretBatchers struct{}
 
-const (
-	termDuration  = 8 * time.Second
-	kindHeartbeat = 0x19
-	// scheduledTermCount terms hold more stake than an attack within the fault bounds can freeze.
-	scheduledTermCount = 256
-)
+// ListScheduled implements BatcherSource.
+func (SecretBatchers) ListScheduled(uint64) []Role { return nil }
 
-// publicSchedule has one stake-weighted draw for each term. The next terms' batchers broadcast heartbeats.
-type publicSchedule struct {
-	network    protocol.Network
-	snapshot   *protocol.Snapshot
-	termRounds uint64
-}
-
-func (s *publicSchedule) ListScheduled(round uint64) (batchers []Role) {
-	validators, totalStake := s.snapshot.Validators, sumStake(s.snapshot)
-	// The term follows from the height, which is one below the round.
-	firstTerm := (max(round, 1) - 1) / s.termRounds
-	for term := firstTerm; term < firstTerm+scheduledTermCount; term++ {
-		digest := s.network.Digest("batcher", binary.BigEndian.AppendUint64(nil, term))
-		point, index := binary.BigEndian.Uint64(digest[:])%totalStake, 0
-		for ; point >= validators[index].Stake; index++ {
-			point -= validators[index].Stake
-		}
-		batchers = append(batchers, Role{Validator: validators[index].ID, Kind: KindBatcher, FirstRound: term*s.termRounds + 1, LastRound: (term + 1) * s.termRounds})
-	}
-	return batchers
-}
-
-func (s *publicSchedule) DecodeAnnouncement(sender protocol.ValidatorID, message []byte) (Role, bool) {
-	return Role{Validator: sender, Kind: KindBatcher}, len(message) == 2 && message[0] == kindHeartbeat
+// DecodeAnnouncement implements BatcherSource.
+func (SecretBatchers) DecodeAnnouncement(sender protocol.ValidatorID, message []byte) (Role, bool) {
+	return Role{Validator: sender, Kind: KindBatcher}, len(message) > 0 && dataplane.Kind(message[0]) == dataplane.KindHeartbeat
 }

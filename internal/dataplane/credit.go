@@ -1,0 +1,130 @@
+package dataplane
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// A batcher divides its window among the ingress validators as credit: the bytes that each may have forwarded
+// and not yet seen in a batch. A backlog therefore waits at the ingress validators, which can refuse more.
+const (
+	// creditWindows leaves half a window of transactions queued at the batchers, so that the window can grow.
+	creditWindows = 1.5
+	// Without a grant, each ingress validator has an equal part of defaultCreditBytes, or minDefaultCredit.
+	defaultCreditBytes, minDefaultCredit = 2 << 20, 16 << 10
+	// grantInterval also separates the demands of an ingress validator that has no credit left.
+	grantInterval = 200 * time.Millisecond
+	// A demand or a grant lasts demandLifetime.
+	demandLifetime = 2 * time.Second
+)
+
+// forwarderState is what a batcher knows of an ingress validator.
+type forwarderState struct {
+	demand     int
+	demandTime time.Duration
+	isListed   bool // it is in batcher.forwarders
+}
+
+func (c *Core) computeDefaultCredit() int {
+	return max(defaultCreditBytes/max(c.countValidators(), 1), minDefaultCredit)
+}
+
+// computeCreditBudget covers all lanes, because an ingress validator has one credit for them all.
+// It shrinks by what is queued beyond the window, because early forwarders keep what they took.
+func (c *Core) computeCreditBudget() float64 {
+	size := c.computeWindow()
+	excess := max(float64(c.batcher.queue.totalCost*c.countLanes())-size, 0)
+	return max(creditWindows*size-2*excess, minWindowBytes)
+}
+
+func (c *Core) recordDemand(forwarder *peer, demand int) {
+	if forwarder.asForwarder == nil {
+		forwarder.asForwarder = new(forwarderState)
+	}
+	state, b := forwarder.asForwarder, &c.batcher
+	state.demand = demand
+	if demand < c.computeDefaultCredit()/2 {
+		return
+	}
+	state.demandTime = c.now
+	if !state.isListed {
+		if len(b.forwarders) == 0 {
+			// The first grant waits until the other ingress validators have stated their demands.
+			b.nextGrantTime = c.now + c.getBaseDelay()/3
+		}
+		state.isListed, b.forwarders = true, append(b.forwarders, forwarder)
+	}
+}
+
+// grantCredit gives firms weighted max-min fair shares of the budget, and divides a firm's share among its
+// validators by their demands.
+func (c *Core) grantCredit() {
+	b := &c.batcher
+	if len(b.forwarders) == 0 || c.now < b.nextGrantTime {
+		return
+	}
+	b.nextGrantTime = c.now + grantInterval
+	b.forwarders = slices.DeleteFunc(b.forwarders, func(p *peer) bool {
+		p.asForwarder.isListed = p.firm != nil && c.now-p.asForwarder.demandTime < demandLifetime/4
+		return !p.asForwarder.isListed
+	})
+	var firms []*firm
+	demands := make(map[*firm]float64)
+	for _, p := range b.forwarders {
+		if demands[p.firm] == 0 {
+			firms = append(firms, p.firm)
+		}
+		demands[p.firm] += float64(max(p.asForwarder.demand, 1))
+	}
+	budget := c.computeCreditBudget()
+	level := computeFairLevel(firms, demands, budget)
+	for _, p := range b.forwarders {
+		share := min(level*p.firm.weight, budget) * float64(p.asForwarder.demand) / demands[p.firm]
+		c.sendMessage(p, &Credit{ByteCount: uint32(min(max(share, 1), math.MaxUint32))})
+	}
+}
+
+// computeFairLevel returns the level at which the demands, each cut to level times its firm's weight, add up
+// to budget. It returns +Inf if they all fit.
+func computeFairLevel(firms []*firm, demands map[*firm]float64, budget float64) float64 {
+	slices.SortStableFunc(firms, func(a, b *firm) int { return cmp.Compare(demands[a]/a.weight, demands[b]/b.weight) })
+	weight := 0.0
+	for _, f := range firms {
+		weight += f.weight
+	}
+	for _, f := range firms {
+		if level := budget / weight; demands[f] > level*f.weight {
+			return level
+		}
+		budget, weight = budget-demands[f], weight-f.weight
+	}
+	return math.Inf(1)
+}
+
+// handleCredit takes the smallest current grant of a lane, because the slowest lane would collect any excess.
+func (c *Core) handleCredit(sender *peer, credit *Credit) {
+	c.recordReply(sender)
+	if credit.ByteCount == 0 || !c.isElected(sender) {
+		return
+	}
+	sender.asBatcher.grant, sender.asBatcher.grantTime = int(credit.ByteCount), c.now
+	in := &c.ingress
+	in.credit, in.creditTime = math.MaxInt, c.now
+	for index, p := range c.election.batchers {
+		if index < c.countLanes() && c.now-p.asBatcher.grantTime < 2*grantInterval {
+			in.credit = min(in.credit, p.asBatcher.grant)
+		}
+	}
+	if in.credit == math.MaxInt {
+		in.credit = int(credit.ByteCount)
+	}
+}
+
+func (c *Core) getCredit() int {
+	if c.now-c.ingress.creditTime < demandLifetime {
+		return c.ingress.credit
+	}
+	return c.computeDefaultCredit()
+}

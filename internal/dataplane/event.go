@@ -1,0 +1,129 @@
+package dataplane
+
+import (
+	"encoding/binary"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Entry identifies one transfer or operation by keyed hashes, which are private to a validator.
+type Entry struct {
+	KeyHash uint64
+	// Fingerprint covers the whole transaction with its signature. Only a transaction's first entry has one.
+	Fingerprint uint64
+}
+
+// Transaction is what a Core knows of a transaction. It is immutable.
+type Transaction struct {
+	Entry
+	// FurtherKeyHashes are those of the entries after the first.
+	FurtherKeyHashes []uint64
+	// LaneKey is a hash of the first entry's ID that is the same on every validator.
+	LaneKey     uint32
+	Firm        protocol.FirmID
+	IsOperation bool
+	Expiry      protocol.Time
+	ByteCount   int
+	// Body is nil in the simulator.
+	Body *protocol.Transaction
+}
+
+// Batch is what a Core knows of a valid batch, whose bytes the ledger holds.
+type Batch struct {
+	Hash      protocol.Hash
+	ByteCount int
+	Entries   []Entry
+}
+
+// GetHashPrefix returns the short name of a batch in shard headers and acknowledgments.
+func GetHashPrefix(hash protocol.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
+
+// Event is an input of Core.Handle.
+type Event interface{ isEvent() }
+
+// Tick reports that Core.GetDeadline has passed.
+type Tick struct{}
+
+// MessageReceived carries a message of an authenticated peer. The Core retains neither.
+type MessageReceived struct {
+	From    protocol.ValidatorID
+	Message Message
+}
+
+// TransactionSubmitted carries a transaction with a valid signature that Core.CheckAdmission accepted. The
+// Core retries it until it is certified or can take no position.
+type TransactionSubmitted struct{ Transaction *Transaction }
+
+// BatchBuilt answers BuildBatch. Batch and Codeword are nil if no transaction remained, or after an error.
+type BatchBuilt struct {
+	Job      *BuildBatch
+	Batch    *Batch
+	Codeword Codeword
+	// InvalidForwarders sent a transaction with an invalid signature.
+	InvalidForwarders []protocol.ValidatorID
+}
+
+// BatchValidated answers ValidateBatch. Batch is nil exactly if Err is not.
+type BatchValidated struct {
+	Job   *ValidateBatch
+	Batch *Batch
+	// HasNewTransfer reports that an entry of the batch can take a position.
+	HasNewTransfer bool
+	Err            error
+}
+
+// BatchFetched answers FetchBatch, unless CancelFetch came first.
+type BatchFetched struct {
+	Hash protocol.Hash
+	// ByteCount is 0 if no peer delivered the batch.
+	ByteCount int
+	Encoded   []byte
+}
+
+// BatchesChecked answers CheckBatches with the batches that have no new transfer.
+type BatchesChecked struct{ Obsolete []protocol.Hash }
+
+// BatchRequired reports that a proposal or certified block lists a batch that the ledger lacks. It is
+// obtained whatever the limits, and BatchResolved follows. Each BatchRequired needs a BatchReleased.
+type BatchRequired struct {
+	Hash    protocol.Hash
+	Holders []protocol.ValidatorID
+}
+
+// BatchReleased ends one BatchRequired.
+type BatchReleased struct{ Hash protocol.Hash }
+
+// BlockApplied reports each block after the ledger has committed it, in order.
+type BlockApplied struct {
+	Height    uint64
+	Timestamp protocol.Time
+	Manifest  protocol.Manifest
+	// NextLimits are those of the following block.
+	NextLimits BlockLimits
+}
+
+// BlockLimits bound the batches of one manifest.
+type BlockLimits struct{ ByteCount, BatchCount int }
+
+// ValidatorsChanged sets the snapshot of the current epoch. A node that is no member only receives.
+type ValidatorsChanged struct {
+	Snapshot *protocol.Snapshot
+	Self     protocol.ValidatorID
+	IsMember bool
+}
+
+// LagChanged reports how many blocks are proven to be certified above the head.
+type LagChanged struct{ BlockCount uint64 }
+
+func (Tick) isEvent()                 {}
+func (*MessageReceived) isEvent()     {}
+func (TransactionSubmitted) isEvent() {}
+func (BatchBuilt) isEvent()           {}
+func (BatchValidated) isEvent()       {}
+func (BatchFetched) isEvent()         {}
+func (BatchesChecked) isEvent()       {}
+func (BatchRequired) isEvent()        {}
+func (BatchReleased) isEvent()        {}
+func (BlockApplied) isEvent()         {}
+func (ValidatorsChanged) isEvent()    {}
+func (LagChanged) isEvent()           {}

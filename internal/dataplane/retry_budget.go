@@ -1,0 +1,32 @@
+package dataplane
+
+// The retry budget bounds every retransmission that this validator causes: repeated forwards, reassigned
+// shards, shard repair and pulls of advertised batches. Only what a proposal requires is exempt.
+const (
+	// retryShare is the budget's rate, as a part of the payload rate.
+	retryShare = 0.25
+	// retryBurstSeconds of the payload rate cover the window that a partition interrupts.
+	retryBurstSeconds = 4
+)
+
+func (c *Core) computeRetryLimit() rateLimit {
+	rate := max(c.getUsualRate(), c.ledger.load)
+	return rateLimit{rate: retryShare * rate, burst: retryBurstSeconds * rate}
+}
+
+// takeRetryBudget reports whether a retransmission of byteCount may be caused now, and charges it if so.
+func (c *Core) takeRetryBudget(byteCount int) bool {
+	limit := c.computeRetryLimit()
+	// What was spent at a higher load is no debt at a lower one.
+	c.retryBudget.usedCount = min(c.retryBudget.usedCount, limit.burst+maxBatchBytes)
+	if !c.retryBudget.tryCharge(c.now, limit, byteCount) {
+		c.counters.DeferredRetries++
+		return false
+	}
+	c.counters.RetriedBytes += uint64(byteCount)
+	return true
+}
+
+func (c *Core) refundRetryBudget(byteCount int) {
+	c.retryBudget.charge(c.now, c.computeRetryLimit(), -byteCount)
+}

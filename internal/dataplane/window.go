@@ -1,0 +1,322 @@
+package dataplane
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/percentile"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// The window bounds the bytes that all batchers have broadcast and that neither a quorum of stake has
+// acknowledged nor a block has certified. Its one signal is the quorum delay, from a broadcast to its quorum,
+// which covers the queues of links and of CPUs alike. The window is what the quorum takes in the base delay
+// plus queueTarget. journal/data-plane-window.md has the measurements.
+const (
+	// queueTarget keeps CPUs busy, and is about 130 ms for each of a broadcast's three hops.
+	queueTarget = 400 * time.Millisecond
+	// One link's buffer may hold less than that. So as the shard loss rises from toleratedLoss to twice that, the
+	// target falls to lossyQueueTarget, and it takes lossMemory to return. Loss without a queue shrinks nothing.
+	toleratedLoss, lossyQueueTarget, lossMemory = 0.025, 100 * time.Millisecond, time.Minute
+	// minWindowBytes is too little to build a queue, so the delays that it gives are the base delay.
+	minWindowBytes = 512 << 10
+	// Until a queue shows, the window holds at least headroomFactor times the usual load.
+	headroomFactor = 2
+	// A queue counts as congestion for congestionMemory target delays.
+	congestionMemory = 4
+	// The size reaches a new target within 1/adjustmentSpeed of a quorum delay, which averages out the noise.
+	adjustmentSpeed = 4
+	pacingGain      = 1.25
+	// Other batchers' broadcasts leave a batcher at least minLaneShare of its lane's part of the window.
+	minLaneShare = 0.25
+
+	initialBaseDelay, maxBaseDelay = time.Second, 1500 * time.Millisecond
+	// stallDelay: a longer quorum delay spans a partition or a pause, and says nothing of the capacity.
+	stallDelay = 5 * time.Second
+	// A new batcher starts from the median base delay that batchers reported at reportedDelayCount blocks.
+	reportedDelayCount = 15
+)
+
+// flight is one of this validator's batches inside the window.
+type flight struct {
+	hashPrefix uint64
+	byteCount  int
+	// sendTime is never while the batch is being built.
+	sendTime time.Duration
+	// flightBytes is all batchers' bytes in flight with this batch, and windowBytes their window at that time.
+	flightBytes int
+	windowBytes float64
+	// wasLimited reports that a full batch waited behind it.
+	wasLimited bool
+
+	acknowledgers stakeSet
+}
+
+// stakeSet sums the stake of distinct validators.
+type stakeSet struct {
+	bits  [protocol.MaxValidators / 64]uint64
+	stake uint64
+}
+
+func (s *stakeSet) add(p *peer) {
+	if word, bit := p.id/64, uint64(1)<<(p.id%64); s.bits[word]&bit == 0 {
+		s.bits[word] |= bit
+		s.stake += p.validator.Stake
+	}
+}
+
+type window struct {
+	flights     []*flight
+	flightBytes int
+	// foreignBytes is what other batchers have broadcast within the last quorum delay.
+	foreignBytes int
+	// size is in bytes; see Core.computeWindow.
+	size  float64
+	pacer tokenBucket
+
+	// These are 0 at the start of a turn as batcher. unloadedDelay is the moving average of the quorum delay of
+	// batches that the window did not hold back, and probedDelay the lowest since the window was at its minimum.
+	latestDelay, unloadedDelay, probedDelay time.Duration
+	reportedDelays                          percentile.Window[time.Duration]
+
+	// responders have acknowledged anything since lastQuorumTime. While isQuorumSilent, the window is at its
+	// minimum, so that a partition strands little, and the size is kept for the time after it.
+	responders     stakeSet
+	lastQuorumTime time.Duration
+	isQuorumSilent bool
+
+	// lossEndTime is when the queue target is back at its maximum.
+	lossEndTime time.Duration
+
+	lastSendTime                                   time.Duration
+	lastCongestionTime, lastReportedCongestionTime time.Duration
+}
+
+func newWindow() window {
+	return window{
+		reportedDelays: percentile.NewWindow[time.Duration](reportedDelayCount),
+		lossEndTime:    longAgo, lastSendTime: longAgo, lastCongestionTime: longAgo, lastReportedCongestionTime: longAgo,
+	}
+}
+
+// getBaseDelay returns the time of three hops without queueing, from which every timeout derives. It rises only
+// with the median report, or at the smallest window, so that a growing queue does not become the base.
+func (c *Core) getBaseDelay() time.Duration {
+	w := &c.window
+	if w.probedDelay > 0 {
+		return w.probedDelay
+	}
+	if w.reportedDelays.Len() == 0 {
+		return cmp.Or(w.unloadedDelay, initialBaseDelay)
+	}
+	return w.reportedDelays.Get(50)
+}
+
+func (c *Core) computeTargetDelay() time.Duration { return c.getBaseDelay() + queueTarget }
+
+func (c *Core) computeQueueTarget() time.Duration {
+	return queueTarget - scaleDuration(queueTarget-lossyQueueTarget, float64(max(c.window.lossEndTime-c.now, 0))/float64(lossMemory))
+}
+
+func (c *Core) isCongested() bool {
+	return c.now-max(c.window.lastCongestionTime, c.window.lastReportedCongestionTime) < congestionMemory*c.computeTargetDelay()
+}
+
+func (c *Core) getQuorumDelay() time.Duration { return max(c.window.latestDelay, c.getBaseDelay()) }
+
+// computeWindow returns the window of all batchers together.
+func (c *Core) computeWindow() float64 {
+	size := max(c.window.size, minWindowBytes)
+	if c.isCongested() {
+		return size
+	}
+	return max(size, headroomFactor*c.getUsualRate()*c.computeTargetDelay().Seconds())
+}
+
+// computeOwnWindow leaves room for a predecessor that still empties its queue.
+func (c *Core) computeOwnWindow() float64 {
+	if c.window.isQuorumSilent {
+		return minWindowBytes
+	}
+	size := c.computeWindow()
+	laneSize := size / float64(c.countLanes())
+	return min(max(size-float64(c.window.foreignBytes), minLaneShare*laneSize), laneSize)
+}
+
+func (c *Core) isWindowFull() bool { return float64(c.window.flightBytes) >= c.computeOwnWindow() }
+
+func (c *Core) computePacingLimit() rateLimit {
+	return rateLimit{rate: pacingGain * c.computeOwnWindow() / c.getQuorumDelay().Seconds(), burst: 2 * maxBatchBytes}
+}
+
+// maintainWindow lets a validator that is not sending follow the window of those that are: in equilibrium, that
+// is the load times the target delay.
+func (c *Core) maintainWindow() {
+	w := &c.window
+	if c.isHalted() {
+		// The latest loss is that of a partition, and would slow the drain after it.
+		c.conditions.deliveryRatio, w.lossEndTime = 1, longAgo
+	}
+	w.lossEndTime = max(w.lossEndTime, c.now+scaleDuration(lossMemory, min((1-c.conditions.deliveryRatio)/toleratedLoss-1, 1)))
+	w.foreignBytes = 0
+	for _, a := range slices.Backward(c.reception.assemblies) {
+		if c.now-a.startTime > c.getQuorumDelay() {
+			break
+		}
+		if a.outbound == nil {
+			w.foreignBytes += a.Length
+		}
+	}
+	if len(w.flights) > 0 && c.now-max(w.flights[0].sendTime, w.lastQuorumTime) > c.getQuorumDelay()+queueTarget {
+		w.isQuorumSilent = true
+	}
+	if len(w.flights) > 0 || !c.batcher.queue.isEmpty() || c.now-w.lastSendTime < c.computeTargetDelay() {
+		return
+	}
+	w.probedDelay, w.latestDelay, w.size = 0, 0, c.computeLoad()*(c.getBaseDelay()+c.computeQueueTarget()).Seconds()
+	if !c.isElected(c.self) {
+		w.unloadedDelay = 0
+	}
+}
+
+// sampleReportedDelay takes one sample for each block, so that a faulty batcher weighs by its time in office.
+func (c *Core) sampleReportedDelay() {
+	if len(c.election.batchers) == 0 {
+		return
+	}
+	first := c.election.batchers[0]
+	delay := first.asBatcher.report.BaseDelay
+	if first == c.self {
+		delay = c.window.unloadedDelay
+	}
+	if delay > 0 {
+		c.window.reportedDelays.Add(min(delay, maxBaseDelay))
+	}
+}
+
+func (c *Core) buildReport() Report {
+	return Report{
+		BaseDelay:   c.window.unloadedDelay,
+		QueueAge:    max(c.now-c.getOldestUnsentTime(), 0),
+		IsCongested: c.now-c.window.lastCongestionTime < c.computeTargetDelay(),
+	}
+}
+
+// openFlight reserves byteCount of the window for a batch that is about to be built.
+func (c *Core) openFlight(byteCount int, wasLimited bool) *flight {
+	w := &c.window
+	w.pacer.charge(c.now, c.computePacingLimit(), byteCount)
+	w.flightBytes += byteCount
+	f := &flight{byteCount: byteCount, sendTime: never, flightBytes: w.flightBytes + w.foreignBytes, windowBytes: c.computeWindow(), wasLimited: wasLimited}
+	w.flights, w.lastSendTime = append(w.flights, f), c.now
+	return f
+}
+
+func (c *Core) startFlight(f *flight, batch *Batch) {
+	c.window.flightBytes += batch.ByteCount - f.byteCount
+	f.hashPrefix, f.byteCount, f.sendTime = GetHashPrefix(batch.Hash), batch.ByteCount, c.now
+	c.handleAcknowledgment(c.self, &Acknowledgment{HashPrefixes: []uint64{f.hashPrefix}})
+}
+
+// releaseFlights removes the flights for which isReleased is true.
+func (c *Core) releaseFlights(isReleased func(*flight) bool) {
+	c.window.flights = slices.DeleteFunc(c.window.flights, func(f *flight) bool {
+		if !isReleased(f) {
+			return false
+		}
+		c.window.flightBytes -= f.byteCount
+		return true
+	})
+}
+
+func (c *Core) releaseCertifiedFlights(manifest protocol.Manifest) {
+	if len(c.window.flights) == 0 {
+		return
+	}
+	isCertified := make(map[uint64]bool, len(manifest))
+	for _, hash := range manifest {
+		isCertified[GetHashPrefix(hash)] = true
+	}
+	c.releaseFlights(func(f *flight) bool { return f.sendTime != never && isCertified[f.hashPrefix] })
+}
+
+func (c *Core) handleAcknowledgment(sender *peer, acknowledgment *Acknowledgment) {
+	c.recordReply(sender)
+	w := &c.window
+	if w.responders.add(sender); c.self != nil {
+		w.responders.add(c.self)
+	}
+	if c.isQuorum(w.responders.stake) {
+		w.responders, w.lastQuorumTime, w.isQuorumSilent = stakeSet{}, c.now, false
+	}
+	c.releaseFlights(func(f *flight) bool {
+		if f.sendTime == never || !slices.Contains(acknowledgment.HashPrefixes, f.hashPrefix) {
+			return false
+		}
+		if f.acknowledgers.add(sender); !c.isQuorum(f.acknowledgers.stake) {
+			return false
+		}
+		if delay := max(c.now-f.sendTime, time.Millisecond); delay < stallDelay {
+			c.measureDelay(f, delay)
+			c.adjustWindow(f, delay)
+		}
+		return true
+	})
+}
+
+// measureDelay takes the quorum delay of f as a sample.
+func (c *Core) measureDelay(f *flight, delay time.Duration) {
+	w := &c.window
+	w.latestDelay = delay
+	isSmallest, sample := f.flightBytes <= minWindowBytes+maxBatchBytes, min(delay, maxBaseDelay)
+	if f.wasLimited && f.windowBytes <= minWindowBytes && isSmallest {
+		// If the smallest window does not shorten the delay, the path has changed.
+		w.probedDelay, w.unloadedDelay = sample, sample
+	}
+	w.probedDelay = min(w.probedDelay, sample)
+	if !f.wasLimited && !c.isCongested() {
+		w.unloadedDelay = cmp.Or(w.unloadedDelay, sample)
+		w.unloadedDelay += (sample - w.unloadedDelay) / 8
+	}
+	queueDelay := delay - c.getBaseDelay()
+	if !isSmallest && (queueDelay > queueTarget || f.wasLimited && queueDelay > c.computeQueueTarget()/2) {
+		w.lastCongestionTime = c.now
+	}
+}
+
+// adjustWindow scales the window by the target delay over the measured one. Until a queue shows, a window that
+// holds batches back grows by headroomFactor in each quorum delay.
+func (c *Core) adjustWindow(f *flight, delay time.Duration) {
+	size, gain := c.computeWindow(), min(float64(c.getBaseDelay()+c.computeQueueTarget())/float64(delay), headroomFactor)
+	if !c.isCongested() {
+		gain = headroomFactor
+	}
+	target := gain * float64(f.flightBytes)
+	if gain > 1 && f.wasLimited {
+		// Another lane may have left its part unused.
+		target = max(target, min(gain*f.windowBytes, headroomFactor*target))
+	} else if gain > 1 {
+		target = max(target, min(size, headroomFactor*target))
+	}
+	weight := min(adjustmentSpeed*float64(f.byteCount*c.countLanes())/float64(f.flightBytes), 1)
+	c.window.size = size + weight*(target-size)
+}
+
+// buildProbe returns what a heartbeat asks every validator to acknowledge, or nil. That reopens the window after
+// lost acknowledgments, restarts and partitions.
+func (c *Core) buildProbe() *Acknowledgment {
+	if !c.isWindowFull() {
+		return nil
+	}
+	probe, deadline := new(Acknowledgment), c.now-c.computeTargetDelay()
+	for _, f := range c.window.flights {
+		if f.sendTime < deadline && len(probe.HashPrefixes) < maxListedPrefixes {
+			probe.HashPrefixes = append(probe.HashPrefixes, f.hashPrefix)
+		}
+	}
+	if len(probe.HashPrefixes) == 0 && !c.window.isQuorumSilent {
+		return nil
+	}
+	return probe
+}
