@@ -194,6 +194,8 @@ type RegistryFirm struct {
 	protocol.Firm
 	Stake       uint64 `json:"stake"`
 	IsSuspended bool   `json:"suspended"`
+	// EncryptionKey is the X25519 key to which connectors encrypt customer data, or zero.
+	EncryptionKey protocol.PublicKey `json:"encryption_key,omitzero"`
 }
 
 // RegistryValidator is a validator with its network address.

@@ -37,6 +37,7 @@ const (
 	ActionAddProvenKey         // Key, KeyProof
 	ActionReplaceValidatorKeys // Validator, Keys, Rotation
 	ActionCloseAccounts        // Account (the first), Count
+	ActionSetEncryptionKey     // EncryptionKey
 )
 
 var actionTypeNames = []string{
@@ -45,6 +46,7 @@ var actionTypeNames = []string{
 	"fund", "defund", "set_credit_limit", "suspend_firm", "resume_firm",
 	"set_block_limits",
 	"add_proven_key", "replace_validator_keys", "close_accounts",
+	"set_encryption_key",
 }
 
 // NeedsGovernance reports whether the action belongs in a Proposal rather than an Administration.
@@ -81,6 +83,8 @@ type Action struct {
 	Amount     Amount         `json:"amount,omitzero"`
 
 	BlockLimits BlockLimits `json:"block_limits,omitzero"`
+	// EncryptionKey is an X25519 key.
+	EncryptionKey PublicKey `json:"encryption_key,omitzero"`
 }
 
 // Code implements codec.Message.
@@ -139,6 +143,8 @@ func (a *Action) Code(c *codec.Coder) {
 	case ActionCloseAccounts:
 		codec.Uint64(c, &a.Account)
 		codec.Uint32(c, &a.Count)
+	case ActionSetEncryptionKey:
+		c.Fixed(a.EncryptionKey[:])
 	default:
 		c.Fail(fmt.Errorf("unknown action type %d", uint8(a.Type)))
 	}

@@ -24,7 +24,7 @@ func newFirmCommand() *cobra.Command {
 		Example: `  dovetail firm list --devnet devnet
   dovetail firm open-accounts --devnet devnet --firm 1 --first 500 --count 10 --currency EUR`,
 	}
-	command.AddCommand(newFirmListCommand(), newOpenAccountsCommand(), newCloseAccountsCommand(), newSetAddressCommand(), newRotateValidatorKeysCommand())
+	command.AddCommand(newFirmListCommand(), newOpenAccountsCommand(), newCloseAccountsCommand(), newSetAddressCommand(), newSetEncryptionKeyCommand(), newRotateValidatorKeysCommand())
 	command.AddCommand(newFirmKeyCommands()...)
 	return command
 }
@@ -170,6 +170,9 @@ func writeRegistry(output io.Writer, registry *client.Registry) {
 		fmt.Fprintln(output)
 		for _, key := range firm.Keys {
 			fmt.Fprintf(output, "  %-14s %s\n", key.Role, key.PublicKey)
+		}
+		if firm.EncryptionKey != (protocol.PublicKey{}) {
+			fmt.Fprintf(output, "  %-14s %s\n", "encryption", firm.EncryptionKey)
 		}
 		for _, validator := range registry.Validators {
 			if validator.Firm == firm.ID {

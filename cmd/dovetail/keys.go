@@ -27,7 +27,7 @@ func newKeysCommand() *cobra.Command {
 		Example: `  dovetail keys init --firm-dir acme --validators 3
   dovetail keys show acme/payment.pem`,
 	}
-	command.AddCommand(newKeysInitCommand(), newKeysGenerateCommand(), newKeysValidatorCommand(), newKeysShowCommand(), newKeysCertificateCommand())
+	command.AddCommand(newKeysInitCommand(), newKeysGenerateCommand(), newKeysEncryptionCommand(), newKeysValidatorCommand(), newKeysShowCommand(), newKeysCertificateCommand())
 	return command
 }
 

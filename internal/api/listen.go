@@ -59,8 +59,8 @@ func Listen(config ListenConfig) (*Listener, error) {
 	return &Listener{Listener: listener, tlsConfig: tlsConfig}, nil
 }
 
-// serve runs server on the listener. Exactly the connections of a TLS listener reach it as *tls.Conn.
-func (l *Listener) serve(server *http.Server) error {
+// Serve runs server on the listener. Exactly the connections of a TLS listener reach it as *tls.Conn.
+func (l *Listener) Serve(server *http.Server) error {
 	if l.tlsConfig == nil {
 		return server.Serve(l.Listener)
 	}

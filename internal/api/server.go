@@ -145,7 +145,7 @@ func (s *Server) Serve(ctx context.Context, listeners ...*Listener) error {
 	for index, listener := range listeners {
 		group.Go(func() {
 			defer cancel()
-			if err := listener.serve(server); !errors.Is(err, http.ErrServerClosed) {
+			if err := listener.Serve(server); !errors.Is(err, http.ErrServerClosed) {
 				errs[index] = fmt.Errorf("serve API on %s: %w", listener.Addr(), err)
 			}
 		})

@@ -129,7 +129,9 @@ func (s *Server) getRegistry(c *call) error {
 	}
 	for _, firm := range source.Firms {
 		if !firm.IsRemoved {
-			registry.Firms = append(registry.Firms, client.RegistryFirm{Firm: firm.Firm, Stake: stakes[firm.ID], IsSuspended: firm.IsSuspended})
+			registry.Firms = append(registry.Firms, client.RegistryFirm{
+				Firm: firm.Firm, Stake: stakes[firm.ID], IsSuspended: firm.IsSuspended, EncryptionKey: firm.EncryptionKey,
+			})
 		}
 	}
 	return c.writeJSON(http.StatusOK, &registry)

@@ -65,7 +65,7 @@ func LoadDirectory(path string) (*Directory, error) {
 			continue
 		}
 		filePath := filepath.Join(path, entry.Name())
-		data, err := readSecretFile(filePath)
+		data, err := ReadSecretFile(filePath)
 		if err != nil {
 			return nil, err
 		}
@@ -110,7 +110,7 @@ func (d *Directory) FindShares(beacon *protocol.BeaconKey) []Share {
 		return shares
 	}
 	// The next LoadDirectory reports an invalid file.
-	if data, err := readSecretFile(getSharesPath(d.path, hash)); err == nil {
+	if data, err := ReadSecretFile(getSharesPath(d.path, hash)); err == nil {
 		if fileHash, shares, err := parseShares(data); err == nil && fileHash == hash {
 			return shares
 		}

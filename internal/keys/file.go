@@ -108,7 +108,8 @@ func checkSecretMode(file *os.File) error {
 	return nil
 }
 
-func readSecretFile(path string) ([]byte, error) {
+// ReadSecretFile reads a key or token file, unless other users can access it.
+func ReadSecretFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)

@@ -54,7 +54,7 @@ func TestExactlyOneConcurrentCreationSucceedsWithoutHardLinks(t *testing.T) {
 		})
 	}
 	creators.Wait()
-	data, err := readSecretFile(path)
+	data, err := ReadSecretFile(path)
 	require.NoError(t, err)
 	if entries := require.Value(os.ReadDir(filepath.Dir(path))); successCount.Load() != 1 || int32(data[0]) != winner.Load() || len(entries) != 1 {
 		t.Errorf("%d creations succeeded, with content %v and files %v, expected one with content %d", successCount.Load(), data, entries, winner.Load())

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
@@ -136,7 +137,7 @@ func FuzzParseKeyFile(f *testing.F) {
 			t.Error("accepted secrets that do not match their public keys")
 		}
 		_, _, _ = parseShares(data)
-		_, _ = parseSigner(data)
+		_, _ = parsePrivateKey[ed25519.PrivateKey](data, "Ed25519")
 		_, _ = ParseRegistration(data)
 	})
 }

@@ -29,7 +29,9 @@ func GetPublicKey(key ed25519.PrivateKey) protocol.PublicKey {
 }
 
 // WriteSigner creates a firm's key file at path, in PKCS #8 PEM form. It never replaces another key.
-func WriteSigner(path string, key ed25519.PrivateKey) error {
+func WriteSigner(path string, key ed25519.PrivateKey) error { return writePrivateKey(path, key) }
+
+func writePrivateKey(path string, key any) error {
 	encoded, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return err
@@ -39,29 +41,32 @@ func WriteSigner(path string, key ed25519.PrivateKey) error {
 
 // ReadSigner reads a firm's Ed25519 key from the PKCS #8 PEM file at path.
 func ReadSigner(path string) (ed25519.PrivateKey, error) {
-	data, err := readSecretFile(path)
+	return readPrivateKey[ed25519.PrivateKey](path, "Ed25519")
+}
+
+func readPrivateKey[T any](path, algorithm string) (key T, err error) {
+	data, err := ReadSecretFile(path)
 	if err != nil {
-		return nil, err
+		return key, err
 	}
-	key, err := parseSigner(data)
-	if err != nil {
-		return nil, fmt.Errorf("key file %s: %w", path, err)
+	if key, err = parsePrivateKey[T](data, algorithm); err != nil {
+		return key, fmt.Errorf("key file %s: %w", path, err)
 	}
 	return key, nil
 }
 
-func parseSigner(data []byte) (ed25519.PrivateKey, error) {
+func parsePrivateKey[T any](data []byte, algorithm string) (key T, err error) {
 	block, _ := pem.Decode(data)
 	if block == nil || block.Type != privateKeyPEMType {
-		return nil, errors.New("expected a PEM block of type " + privateKeyPEMType)
+		return key, errors.New("expected a PEM block of type " + privateKeyPEMType)
 	}
 	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	if err != nil {
-		return nil, err
+		return key, err
 	}
-	key, isEd25519 := parsed.(ed25519.PrivateKey)
-	if !isEd25519 {
-		return nil, fmt.Errorf("key has type %T, expected Ed25519", parsed)
+	key, hasType := parsed.(T)
+	if !hasType {
+		return key, fmt.Errorf("key has type %T, expected %s", parsed, algorithm)
 	}
 	return key, nil
 }

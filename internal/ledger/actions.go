@@ -73,6 +73,7 @@ var actionFunctions = map[protocol.ActionType]func(*draft, *protocol.Action) pro
 	protocol.ActionAddProvenKey:         (*draft).addProvenKey,
 	protocol.ActionReplaceValidatorKeys: (*draft).rotateValidatorKeys,
 	protocol.ActionCloseAccounts:        (*draft).closeAccounts,
+	protocol.ActionSetEncryptionKey:     (*draft).setEncryptionKey,
 }
 
 // applyActions returns the result of the first action that fails. The rules on the whole registry apply

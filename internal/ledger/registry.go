@@ -21,6 +21,8 @@ type Firm struct {
 	Accounts []protocol.AccountRange
 	// closedAccounts are ascending, and neither overlap nor adjoin.
 	closedAccounts []accountInterval
+	// EncryptionKey is the X25519 key for customer data, or zero.
+	EncryptionKey protocol.PublicKey
 }
 
 // Validator is a validator's registry record. A removed validator keeps its address, because it
@@ -276,5 +278,6 @@ func (r *Registry) Code(c *codec.Coder) {
 	codec.List(c, "block limit changes", &r.blockLimitChanges, maxBlockLimitChanges, (*blockLimitChange).Code)
 	for index := range r.Firms {
 		codec.List(c, "closed accounts", &r.Firms[index].closedAccounts, maxFirmAccountRanges, (*accountInterval).code)
+		c.Fixed(r.Firms[index].EncryptionKey[:])
 	}
 }

@@ -15,7 +15,7 @@ const (
 
 func getActionWork(action *protocol.Action) int {
 	switch action.Type {
-	case protocol.ActionAddKey:
+	case protocol.ActionAddKey, protocol.ActionSetEncryptionKey:
 		return 4
 	case protocol.ActionAddProvenKey:
 		return 6

@@ -26,6 +26,7 @@ const actionTypes: Record<string, [number, Codec<unknown>]> = {
   add_proven_key: [18, defineStruct({ key: firmKey, key_proof: defineBytes(64) })],
   replace_validator_keys: [19, defineStruct({ validator: u16, keys: validatorKeysCodec, rotation_proof: rotationProof })],
   close_accounts: [20, defineStruct({ account, count: u32 })],
+  set_encryption_key: [21, defineStruct({ encryption_key: defineBytes(32) })],
 };
 
 export const action: Codec<Uint8Array> = {
