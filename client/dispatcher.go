@@ -9,7 +9,7 @@ import (
 const (
 	// Transactions wait for others to share their request: joinDelayPerTransaction for each one that
 	// is unresolved, which follows the load, and at most maxJoinDelay since the previous request.
-	joinDelayPerTransaction = 8 * time.Microsecond
+	joinDelayPerTransaction = 25 * time.Microsecond
 	maxJoinDelay            = 40 * time.Millisecond
 	// A request of fullRequestBytes gains nothing by waiting.
 	fullRequestBytes = 256 << 10

@@ -23,7 +23,7 @@ func TestConcurrentCallsShareRequests(t *testing.T) {
 	for _, test := range []struct {
 		ratePerSecond, maxRequestsPerSecond int
 		maxDelay                            time.Duration
-	}{{100, 100, 2 * time.Millisecond}, {4000, 50, 40 * time.Millisecond}} {
+	}{{100, 100, 2 * time.Millisecond}, {4000, 35, 40 * time.Millisecond}} {
 		runModel(t, 2, func(t *testing.T, m *model) {
 			expectAtMost(t, "latency", m.sendLoad(test.ratePerSecond, 10*time.Second), usualMaxLatency+test.maxDelay)
 			expectAtMost(t, "request rate", m.requestCount/10, test.maxRequestsPerSecond)
