@@ -248,7 +248,7 @@ func classifyRequestError(err error) (code Code, isRefusal bool) {
 		return CodeUnauthenticated, true
 	}
 	networkErr, isNetworkErr := errors.AsType[*net.OpError](err)
-	return CodeUnavailable, isNetworkErr && networkErr.Op == "dial"
+	return CodeUnavailable, isNetworkErr && (networkErr.Op == "dial" || networkErr.Op == "proxyconnect")
 }
 
 func getDetail(err error) string {

@@ -9,14 +9,15 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // NewHTTPClient returns an HTTP/2 client that multiplexes its requests over a few connections to each
-// validator. An "http" URL uses HTTP/2 without TLS. tlsConfig may be nil. It ignores proxy variables
-// and follows no redirect, so that signed transactions go only to the configured validators.
+// validator. An "http" URL uses HTTP/2 without TLS. tlsConfig may be nil. An "https" URL is tunneled
+// as HTTPS_PROXY and NO_PROXY say. It follows no redirect, so that only the configured validators can read a request.
 func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
@@ -25,6 +26,7 @@ func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
 			Protocols:           protocols,
+			Proxy:               selectProxy,
 			TLSClientConfig:     tlsConfig,
 			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 			TLSHandshakeTimeout: 5 * time.Second,
@@ -36,6 +38,14 @@ func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 			HTTP2: &http.HTTP2Config{SendPingTimeout: 10 * time.Second, PingTimeout: 5 * time.Second},
 		},
 	}
+}
+
+// selectProxy ignores HTTP_PROXY, because the listener without TLS refuses forwarded requests.
+func selectProxy(request *http.Request) (proxy *url.URL, err error) {
+	if request.URL.Scheme == "https" {
+		proxy, err = http.ProxyFromEnvironment(request)
+	}
+	return proxy, err
 }
 
 // NewAccessCertificate returns a self-signed TLS client certificate for a firm's access key.

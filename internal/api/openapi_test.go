@@ -23,7 +23,9 @@ var loadDocument = sync.OnceValue(func() *openapi3.T { return require.Value(open
 
 var loadRouter = sync.OnceValue(func() routers.Router {
 	openapi3filter.RegisterBodyDecoder("application/x-ndjson", openapi3filter.PlainBodyDecoder)
-	return require.Value(legacy.NewRouter(loadDocument())) // also validates the document
+	document := *loadDocument()
+	document.Servers = nil // the fixture has random ports
+	return require.Value(legacy.NewRouter(&document))
 })
 
 // validateReply checks a response against the document, whose schemas allow no undocumented field.
@@ -40,6 +42,7 @@ func validateReply(request *http.Request, actual reply) error {
 }
 
 func TestDocumentListsExactlyTheRoutes(t *testing.T) {
+	require.NoError(t, loadDocument().Validate(t.Context()))
 	paths := loadDocument().Paths
 	expectEqual(t, "path count", paths.Len(), len(listRoutes()))
 	for _, route := range listRoutes() {
@@ -56,6 +59,7 @@ func TestDocumentListsExactlyTheRoutes(t *testing.T) {
 		}
 		expectEqual(t, "parameters of "+route.path, fmt.Sprint(documented), fmt.Sprint(route.listParameters()))
 		expectEqual(t, "public tag of "+route.path, slices.Contains(operation.Tags, "public"), route.isPublic)
+		expectEqual(t, "absence of security for "+route.path, operation.Security == nil, route.isPublic)
 	}
 }
 

@@ -17,9 +17,9 @@ func (s *Server) checkEntry(c *call) error {
 		return err
 	}
 	// A small body may be a key revocation or the retry of a certified transfer, and costs less to
-	// decode than its request did to receive. The operator's requests may be for any firm.
-	if c.isMember && c.request.ContentLength > maxReserveBodyBytes {
-		if err := s.backend.CheckCapacity(c.firm); err != nil {
+	// decode than its request did to receive.
+	if c.request.ContentLength > maxReserveBodyBytes {
+		if err := s.checkCallerCapacity(c); err != nil {
 			return convertBackendError(err)
 		}
 	}
@@ -29,6 +29,23 @@ func (s *Server) checkEntry(c *call) error {
 		}
 		return s.submitWorkers.checkQueue(&limits.submitQueue)
 	})
+}
+
+// checkCallerCapacity returns an error of the backend unless a firm for which the caller may submit has capacity.
+func (s *Server) checkCallerCapacity(c *call) (err error) {
+	if c.isMember {
+		return s.backend.CheckCapacity(c.firm)
+	}
+	firms := s.ledger.Head().Registry.Firms
+	for index := range firms {
+		if firms[index].IsRemoved {
+			continue
+		}
+		if err = s.backend.CheckCapacity(firms[index].ID); err == nil {
+			return nil
+		}
+	}
+	return err
 }
 
 func (s *Server) checkDelivery() error {

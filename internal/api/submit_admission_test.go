@@ -54,6 +54,7 @@ func TestExcessIsRefusedBeforeItsBodyArrives(t *testing.T) {
 	}
 	f.backend.update(func() { f.backend.capacityErr = ErrFirmQuota })
 	expectEqual(t, "status without capacity", readStatus(), "HTTP/1.1 429")
+	f.expectProblem(f.request(&f.operator, "/v1/transactions", strings.NewReader(strings.Repeat("x", 100000))), client.CodeRateLimited)
 	f.backend.update(func() { f.backend.capacityErr = nil })
 
 	pool, queue := f.server.submitWorkers, &f.server.limits.getFirmLimits(0).submitQueue
