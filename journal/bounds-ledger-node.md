@@ -31,7 +31,7 @@ The lists below were made by reading. Sizes are for the block limits of version 
 | Batches of the vote record in memory | **Fixed.** They could not be dropped, at 32 MiB for each retained block. They are now on disk, and start-up loads at most 32 MiB |
 | Retained batches | No batch data is in memory. A validated proposal costs its manifest and its table rows, an estimated 200 KB at most, and up to 32 MiB of disk, until its height is applied. Only the period timers limit the proposals of one height, so this is a bound on the rate, not a constant |
 | Disk of dropped batches | Up to 8 KiB of each stays allocated, because only whole pages are released. That is 8 MiB for a proposal, a quarter of what its proposer could have certified |
-| Vote record, 16 MiB | **Fixed:** 1 GiB. A retained block takes at most 33 KB, 41 KB of addresses and its committee quorum, so the old limit was about 200 blocks, and the new one about 10,000 |
+| Vote record, 16 MiB | **Fixed:** 1 GiB. A retained block takes at most 33 KB, 41 KB of addresses and its committee quorum, so the old limit was about 200 blocks, and the new one about 10,000. Consensus now retains at most 9 blocks with batches |
 | Executions in memory, 128 MiB and at least 2 | Yes, harmlessly. An evicted execution is repeated from retained batches. Before, the pool could have dropped them |
 | Running executions | **Fixed:** 2. Proposals that all waited for one withheld batch ran at once on its arrival, at up to 380 MB each. A slot is never held across a network wait |
 | Validations that wait for a batch | They end with their height, and delay no other |
