@@ -21,6 +21,9 @@ type prober struct {
 	nextIndex int
 	// roundTrips has each peer's latest result. It is nil before the round's first probe.
 	roundTrips map[protocol.ValidatorID]time.Duration
+	// unanswered has the recipients of the latest probe that have sent no reply since sentAt.
+	unanswered map[protocol.ValidatorID]bool
+	sentAt     time.Duration
 	// previous is the round trip that the period before found.
 	previous time.Duration
 }
@@ -44,6 +47,13 @@ func (c *Core) restartProbe(epoch *epochState) time.Duration {
 	if p.roundTrips == nil {
 		p.key, p.roundTrips = c.random.Uint64()|1, make(map[protocol.ValidatorID]time.Duration)
 	}
+	for id := range p.unanswered {
+		if c.now.Monotonic-p.sentAt >= p.roundTrips[id] {
+			delete(p.roundTrips, id) // Its reply is overdue, so its earlier result says nothing about the present.
+		}
+	}
+	previous := p.previous
+	p.previous, p.sentAt, p.unanswered = findHonestValue(epoch, p.roundTrips), c.now.Monotonic, make(map[protocol.ValidatorID]bool)
 	request := &StatusRequest{IsReaction: true}
 	binary.BigEndian.PutUint64(request.Nonce[:], p.key)
 	binary.BigEndian.PutUint64(request.Nonce[8:], uint64(c.now.Monotonic))
@@ -51,17 +61,17 @@ func (c *Core) restartProbe(epoch *epochState) time.Duration {
 	for range min(len(validators), maxProbedPeers) {
 		if id := validators[p.nextIndex%len(validators)].ID; !epoch.isSelf(id) {
 			targets = append(targets, id)
+			p.unanswered[id] = true
 		}
 		p.nextIndex++
 	}
 	c.send(epoch, request, targets...)
-	previous := p.previous
-	p.previous = findHonestValue(epoch, p.roundTrips)
 	return min(previous, p.previous)
 }
 
 func (p *prober) addReply(from protocol.ValidatorID, nonce Nonce, now time.Duration) {
 	if p.roundTrips != nil && binary.BigEndian.Uint64(nonce[:]) == p.key {
+		delete(p.unanswered, from)
 		p.roundTrips[from] = now - time.Duration(binary.BigEndian.Uint64(nonce[8:]))
 	}
 }

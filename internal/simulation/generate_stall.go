@@ -97,13 +97,16 @@ func (s *Scenario) drawStallFaults(random *rand.Rand, reachable []protocol.Valid
 	endingAt := max(s.StallAt, s.HealAt-drawDuration(random, 8*time.Second))
 	if random.IntN(3) == 0 {
 		// The honest validators cannot tell each other what the last reveals showed them.
-		kinds := make([]consensus.Kind, consensus.KindCount)
-		for index := range kinds {
-			kinds[index] = consensus.Kind(index)
-		}
-		s.Faults = append(s.Faults, Fault{Kind: DropMessages, At: endingAt, Duration: s.HealAt, Targets: s.ListValidators(), Kinds: kinds})
+		s.Faults = append(s.Faults, Fault{Kind: DropMessages, At: endingAt, Duration: s.HealAt, Targets: s.ListValidators(), Kinds: listMessageKinds()})
 	}
 	for range random.IntN(4) {
 		s.Faults = append(s.Faults, drawFault(endingAt+drawDuration(random, s.HealAt-endingAt)))
 	}
+}
+
+func listMessageKinds() (kinds []consensus.Kind) {
+	for kind := range consensus.KindCount {
+		kinds = append(kinds, kind)
+	}
+	return kinds
 }

@@ -76,3 +76,20 @@ func TestLedgerAdaptsToSlowNetworkDiskAndExecution(t *testing.T) {
 		})
 	}
 }
+
+// Every honest validator is needed, and each reports another lock rank in the last period of the stall.
+func TestLedgerResumesAfterMoreLockRanksThanOneTimeoutQuorumHolds(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 52, WANLinks)
+	ids := scenario.ListValidators()
+	scenario.Stakes[0] = slices.Repeat([]uint64{1}, len(ids))
+	scenario.SetBehavior(Stall, ids[35:]...)
+	scenario.StallAt, scenario.HealAt, scenario.MaxHealthyGap = steadyTime, 4*time.Minute, maxResumeTime
+	revealAt := scenario.HealAt - 6*time.Second
+	scenario.Faults = []Fault{
+		{Kind: Partition, At: steadyTime, Duration: time.Hour, Targets: ids[:1]},
+		{Kind: DropMessages, At: revealAt - 300*millisecond, Duration: time.Hour, Targets: ids, Kinds: listMessageKinds()},
+		{Kind: RevealQuorum, At: revealAt, Targets: ids[1:35], Reveal: DistinctLocks, RevealsBody: true},
+	}
+	runScenario(t, scenario)
+}
