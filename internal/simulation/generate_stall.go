@@ -36,7 +36,7 @@ func GenerateStallScenario(seed uint64, validatorCount int) Scenario {
 	s.Parameters.EpochRounds = choose[uint32](random, 4, 5, 8, 1000)
 	s.Stakes[0] = drawStakes(random, validatorCount, choose(random, 0, 0, 0.3, 0.7))
 	s.FirmCount = 1 + random.IntN(min(validatorCount, 60))
-	s.IsEncoded, s.HasRelatedKeys = random.IntN(8) == 0, random.IntN(2) == 0
+	s.IsEncoded, s.HasRelatedKeys, s.ReportsWithheldLocks = random.IntN(8) == 0, random.IntN(2) == 0, random.IntN(2) == 0
 	s.Costs = Costs{Execution: choose[time.Duration](random, 1, 30) * millisecond, Sync: choose[time.Duration](random, 1, 10) * millisecond}
 	s.StallAt = 5*time.Second + drawDuration(random, 10*time.Second)
 	s.HealAt = s.StallAt + time.Duration(periodCount)*typicalPeriodDuration + drawDuration(random, typicalPeriodDuration)

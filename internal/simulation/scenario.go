@@ -39,6 +39,8 @@ type Scenario struct {
 	Faults      []Fault
 	// StallAt, if not 0, is when validators with behavior Stall begin to deviate.
 	StallAt time.Duration
+	// ReportsWithheldLocks lets those validators also reveal prepare quorums inside timeout quorums.
+	ReportsWithheldLocks bool
 	// HasRelatedKeys gives every second faulty validator the negation of the previous one's vote key.
 	HasRelatedKeys bool
 	// HealAt ends every fault. Faulty validators keep their behavior, but those with behavior Stall stop.

@@ -189,7 +189,8 @@ func (s *simulator) revealTimeoutQuorum(m *consensus.TimeoutVote) {
 	}
 	quorum := &consensus.TimeoutQuorum{RoundPeriod: m.RoundPeriod, Lock: m.Lock}
 	lock := s.selectLock(RandomLock, 0)
-	if lock.GetRank() > m.LockRank && lock.Period <= m.Period && s.random.IntN(4) == 0 {
+	isReportable := lock.GetRank() > m.LockRank && lock.Period <= m.Period
+	if isReportable && s.ReportsWithheldLocks && s.random.IntN(4) == 0 {
 		faultyDigest := s.network.DigestTimeout(m.Round, m.Period, lock.GetRank())
 		quorum.Lock, quorum.Aggregates = lock, []consensus.TimeoutAggregate{
 			{LockRank: m.LockRank, Quorum: s.aggregateWithStallers(m.Round, digest, set, nil)},

@@ -84,7 +84,7 @@ func TestLedgerResumesAfterMoreLockRanksThanOneTimeoutQuorumHolds(t *testing.T) 
 	ids := scenario.ListValidators()
 	scenario.Stakes[0] = slices.Repeat([]uint64{1}, len(ids))
 	scenario.SetBehavior(Stall, ids[35:]...)
-	scenario.StallAt, scenario.HealAt, scenario.MaxHealthyGap = steadyTime, 4*time.Minute, maxResumeTime
+	scenario.StallAt, scenario.HealAt, scenario.MaxHealthyGap = steadyTime, 151*time.Second, maxResumeTime
 	revealAt := scenario.HealAt - 6*time.Second
 	scenario.Faults = []Fault{
 		{Kind: Partition, At: steadyTime, Duration: time.Hour, Targets: ids[:1]},
