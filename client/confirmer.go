@@ -105,7 +105,7 @@ func (f *confirmer) verifyOutcome(ctx context.Context, endpoint *Endpoint, trans
 	}
 	header := f.fetchHeader(ctx, endpoint, report.Position.Height)
 	proof := &protocol.EntryProof{
-		Firm: transaction.Firm, Transfer: transaction.Transfers[index], Position: report.Position, Result: report.Result,
+		Firm: transaction.EntryKey(index).Firm, Transfer: transaction.Transfers[index], Position: report.Position, Result: report.Result,
 		Salt: report.Proof.Salt, Path: report.Proof.Path,
 	}
 	if header == nil || f.client.config.Verifier.VerifyEntry(f.client.config.Network, header, proof) != nil {

@@ -25,10 +25,7 @@ type FeedQuery struct {
 
 // GetFeed returns one page of a firm's debits and credits.
 func (c *Client) GetFeed(ctx context.Context, feed FeedQuery) (*FeedPage, error) {
-	query := url.Values{}
-	setUint(query, "cursor", uint64(feed.Cursor))
-	setUint(query, "from_height", feed.FromHeight)
-	setUint(query, "limit", uint64(min(feed.Limit, MaxPageLength)))
+	query := (&ListQuery{Cursor: feed.Cursor, FromHeight: feed.FromHeight, Limit: feed.Limit}).buildValues()
 	setUint(query, "wait_ms", uint64(min(min(feed.Wait, c.config.AttemptTimeout).Milliseconds(), MaxWaitMillis)))
 	return getJSON(ctx, c, fmt.Sprintf("/v1/firms/%d/feed", feed.Firm), query, func(page *FeedPage) uint64 { return page.Height })
 }

@@ -26,7 +26,7 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Movement is one debit or credit of one account, from a settled transfer or from governance.
+// Movement is one debit or credit of one account, from a settled transfer, a settlement agent or governance.
 type Movement struct {
 	// Next resumes the feed after this movement.
 	Next      Cursor             `json:"next"`
@@ -40,6 +40,16 @@ type Movement struct {
 	Balance protocol.Amount `json:"balance"`
 	// Transfer is nil for funding and defunding. Its ID belongs to the firm of its debit account.
 	Transfer *protocol.Transfer `json:"transfer,omitempty"`
+	// Funding is set for the funding and defunding of a settlement agent.
+	Funding *Funding `json:"funding,omitempty"`
+}
+
+// Funding names a settlement agent's transfer.
+type Funding struct {
+	// Firm is the agent, to which ID belongs.
+	Firm      protocol.FirmID     `json:"firm"`
+	ID        protocol.TransferID `json:"id"`
+	Reference []byte              `json:"reference,omitempty"`
 }
 
 // Checkpoint says that a reader has every movement before Next.

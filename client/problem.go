@@ -33,6 +33,7 @@ const (
 	CodeSameAccount          Code = "same_account"
 	CodeUnauthorizedAccount  Code = "unauthorized_account"
 	CodeIDConflict           Code = "id_conflict"
+	CodeGroupConflict        Code = "group_conflict"
 
 	CodeUnauthorizedKey      Code = "unauthorized_key"
 	CodeUnknownDebitAccount  Code = "unknown_debit_account"
@@ -60,7 +61,7 @@ func (c Code) HTTPStatus() int {
 		return http.StatusNotFound
 	case CodeMethodNotAllowed:
 		return http.StatusMethodNotAllowed
-	case CodeIDConflict:
+	case CodeIDConflict, CodeGroupConflict:
 		return http.StatusConflict
 	case CodeBodyTooLarge, CodeTransactionTooLarge:
 		return http.StatusRequestEntityTooLarge

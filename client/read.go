@@ -67,7 +67,8 @@ func formatTransferPath(key protocol.TransferKey) string {
 
 // GetTransfer returns the state of a transfer or operation. An ID with no position is CodeNotFound,
 // which does not rule out a later position. It is StatusExpired instead if this client signed the ID
-// and ledger time exceeds the latest expiry that it signed for it.
+// and ledger time exceeds the latest expiry that it signed for it. Another firm's ID is CodeForbidden unless it
+// settled and moved money of this firm.
 func (c *Client) GetTransfer(ctx context.Context, key protocol.TransferKey) (*TransferRecord, error) {
 	record, err := getJSON(ctx, c, formatTransferPath(key), nil, func(record *TransferRecord) uint64 {
 		return max(record.Height, record.Position.Height)

@@ -32,7 +32,7 @@ func (e *OutcomeError) Error() string {
 // Send signs one transfer, submits it and waits for its outcome. The error is nil only if the transfer
 // settled. It wraps ErrOutcomeUnknown if ctx ended after a validator may have accepted the transfer;
 // after any other error, this call moved no money.
-// Sending an ID again returns its first result.
+// Sending an ID again returns its first result. A settlement agent sends protocol.NewFunding and NewDefunding.
 func (c *Client) Send(ctx context.Context, transfer protocol.Transfer) (Outcome, error) {
 	return c.signAndSubmit(ctx, &protocol.Transaction{Transfers: []protocol.Transfer{transfer}})
 }
@@ -46,6 +46,10 @@ func (c *Client) signAndSubmit(ctx context.Context, transaction *protocol.Transa
 	if err := c.sign(transaction); err != nil {
 		return Outcome{}, err
 	}
+	return c.submitOne(ctx, transaction)
+}
+
+func (c *Client) submitOne(ctx context.Context, transaction *protocol.Transaction) (Outcome, error) {
 	outcomes, err := c.Submit(ctx, []*protocol.Transaction{transaction}, nil)
 	if err == nil && outcomes[0].Status != StatusSettled {
 		err = &OutcomeError{Outcome: outcomes[0]}
@@ -62,12 +66,22 @@ func (c *Client) Sign(transfers ...protocol.Transfer) (*protocol.Transaction, er
 	return transaction, nil
 }
 
-func (c *Client) sign(transaction *protocol.Transaction) error {
+func (c *Client) checkSigner() error {
 	if c.config.Signer == nil || c.config.Network == (protocol.Network{}) {
 		return errors.New("signing requires client.Config.Signer and client.Config.Network")
 	}
-	transaction.Firm = c.config.Firm
-	transaction.Expiry = protocol.Time(time.Now().Add(c.config.Expiry).UnixMilli())
+	return nil
+}
+
+func (c *Client) sign(transaction *protocol.Transaction) error {
+	return c.signWithExpiry(transaction, protocol.Time(time.Now().Add(c.config.Expiry).UnixMilli()))
+}
+
+func (c *Client) signWithExpiry(transaction *protocol.Transaction, expiry protocol.Time) error {
+	if err := c.checkSigner(); err != nil {
+		return err
+	}
+	transaction.Firm, transaction.Expiry = c.config.Firm, expiry
 	for index := range transaction.Transfers {
 		if transaction.Transfers[index].ID == (protocol.TransferID{}) {
 			return fmt.Errorf("transfer %d has the zero ID; store an ID from NewTransferID before sending", index)
@@ -265,7 +279,7 @@ func (s *submission) resolveReport(index int, report *Outcome) bool {
 	isOnlyAttempt := c.updateUnresolved(key, expiry, -1).acceptedCount == 0 && s.acceptedCounts[index] == 0
 	switch report.Code {
 	case CodeInvalidSignature, CodeInvalidAmount, CodeInvalidCurrency, CodeSameAccount, CodeUnauthorizedAccount,
-		CodeMalformedTransaction, CodeTransactionTooLarge:
+		CodeMalformedTransaction, CodeTransactionTooLarge, CodeGroupConflict:
 		return true // no validator can ever give these bytes a position
 	case CodeWrongNetwork, CodeUnauthenticated:
 		// For a whole request, another validator may differ, and dispatcher.refuseQueuedItems decides.

@@ -179,9 +179,10 @@ type Registry struct {
 	NextValidator      protocol.ValidatorID `json:"next_validator"`
 	Firms              []RegistryFirm       `json:"firms"`
 	// Validators and Beacon include changes that are not in effect yet; PendingChanges lists those.
-	Validators     []RegistryValidator `json:"validators"`
-	Beacon         protocol.BeaconKey  `json:"beacon"`
-	PendingChanges []PendingChange     `json:"pending_changes,omitempty"`
+	Validators       []RegistryValidator        `json:"validators"`
+	Beacon           protocol.BeaconKey         `json:"beacon"`
+	PendingChanges   []PendingChange            `json:"pending_changes,omitempty"`
+	SettlementAgents []protocol.SettlementAgent `json:"settlement_agents,omitempty"`
 	// ProtocolVersion and BlockLimits are those of the next block.
 	ProtocolVersion protocol.Version     `json:"protocol_version"`
 	BlockLimits     protocol.BlockLimits `json:"block_limits"`

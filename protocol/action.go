@@ -33,11 +33,13 @@ const (
 	ActionResumeFirm      // Firm
 
 	// From protocol version 2.
-	ActionSetBlockLimits       // BlockLimits; governance
-	ActionAddProvenKey         // Key, KeyProof
-	ActionReplaceValidatorKeys // Validator, Keys, Rotation
-	ActionCloseAccounts        // Account (the first), Count
-	ActionSetEncryptionKey     // EncryptionKey
+	ActionSetBlockLimits        // BlockLimits; governance
+	ActionAddProvenKey          // Key, KeyProof
+	ActionReplaceValidatorKeys  // Validator, Keys, Rotation
+	ActionCloseAccounts         // Account (the first), Count
+	ActionSetEncryptionKey      // EncryptionKey
+	ActionSetSettlementAgent    // Agent; governance
+	ActionRemoveSettlementAgent // Currency; governance
 )
 
 var actionTypeNames = []string{
@@ -47,10 +49,13 @@ var actionTypeNames = []string{
 	"set_block_limits",
 	"add_proven_key", "replace_validator_keys", "close_accounts",
 	"set_encryption_key",
+	"set_settlement_agent", "remove_settlement_agent",
 }
 
 // NeedsGovernance reports whether the action belongs in a Proposal rather than an Administration.
-func (t ActionType) NeedsGovernance() bool { return t >= ActionAdmitFirm && t <= ActionSetBlockLimits }
+func (t ActionType) NeedsGovernance() bool {
+	return t >= ActionAdmitFirm && t <= ActionSetBlockLimits || t == ActionSetSettlementAgent || t == ActionRemoveSettlementAgent
+}
 
 func (t ActionType) String() string { return formatEnum(actionTypeNames, t) }
 
@@ -84,7 +89,8 @@ type Action struct {
 
 	BlockLimits BlockLimits `json:"block_limits,omitzero"`
 	// EncryptionKey is an X25519 key.
-	EncryptionKey PublicKey `json:"encryption_key,omitzero"`
+	EncryptionKey PublicKey        `json:"encryption_key,omitzero"`
+	Agent         *SettlementAgent `json:"agent,omitzero"`
 }
 
 // Code implements codec.Message.
@@ -145,6 +151,13 @@ func (a *Action) Code(c *codec.Coder) {
 		codec.Uint32(c, &a.Count)
 	case ActionSetEncryptionKey:
 		c.Fixed(a.EncryptionKey[:])
+	case ActionSetSettlementAgent:
+		agent := cmp.Or(a.Agent, new(SettlementAgent))
+		if agent.Code(c); c.IsDecoding() {
+			a.Agent = agent
+		}
+	case ActionRemoveSettlementAgent:
+		c.Fixed(a.Currency[:])
 	default:
 		c.Fail(fmt.Errorf("unknown action type %d", uint8(a.Type)))
 	}

@@ -8,6 +8,9 @@ package protocol
 // protocol Version, which headers carry.
 const FormatVersion = 1
 
+// ExtendedFormatVersion is the version byte of a transaction whose transfers are not plain.
+const ExtendedFormatVersion = 2
+
 // Limits that every validator enforces.
 const (
 	MaxReferenceBytes        = 4096

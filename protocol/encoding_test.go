@@ -62,10 +62,21 @@ func fillFields(value reflect.Value, counter *uint64) {
 
 // buildMessages returns a value of each type that peers, clients or the disk supply.
 func buildMessages() []codec.Message {
-	messages := []codec.Message{new(CertifiedBlock), new(CertifiedHeader), new(Snapshot), new(Parameters), new(GenesisState), new(Transfer), new(Operation), new(Approval)}
+	messages := []codec.Message{new(CertifiedBlock), new(CertifiedHeader), new(Snapshot), new(Parameters), new(GenesisState), new(Operation), new(Approval), new(SettlementAgent)}
 	var counter uint64
 	for _, message := range messages {
 		fillFields(reflect.ValueOf(message).Elem(), &counter)
+	}
+	for kind := range TransferKind(len(transferKindNames) + 1) {
+		proof := new(OriginalProof)
+		fillFields(reflect.ValueOf(proof).Elem(), &counter)
+		if proof.Transfer.Kind = kind; kind != TransferReturn {
+			proof.Transfer.ReturnOf = nil
+		}
+		if kind != TransferLeg {
+			proof.Transfer.Group = nil
+		}
+		messages = append(messages, proof)
 	}
 	var actions []Action
 	for actionType := range ActionType(len(actionTypeNames)) {
@@ -161,6 +172,9 @@ func FuzzParseBatch(f *testing.F) {
 	transfers := signTransaction(f, Transaction{Transfers: []Transfer{buildTransfer(), buildTransfer()}})
 	operation := signTransaction(f, Transaction{Operation: &Operation{Kind: OperationAdministration, Payload: []byte{0, 0}}})
 	f.Add(EncodeBatch([][]byte{transfers.Encoded}))
+	for _, transaction := range []Transaction{buildReturnTransaction(), buildGroupTransaction(f), buildFundingTransaction()} {
+		f.Add(EncodeBatch([][]byte{signTransaction(f, transaction).Encoded}))
+	}
 	f.Add(EncodeBatch([][]byte{operation.Encoded, transfers.Encoded}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		batch, err := ParseBatch(testNetwork, data)
@@ -203,6 +217,7 @@ var textCases = []struct {
 	{func() textValue { return new(Bitmap) }, "4702", []string{"4700", "4", strings.Repeat("01", MaxValidators/8+1)}},
 	{func() textValue { return new(Hash) }, strings.Repeat("ab", 32), []string{"", strings.Repeat("ab", 33)}},
 	{func() textValue { return new(Result) }, "invalid_action", []string{"", "unknown_0", "Settled"}},
+	{func() textValue { return new(TransferKind) }, "defunding", []string{"", "Leg"}},
 	{func() textValue { return new(KeyRole) }, "access", []string{"root"}},
 	{func() textValue { return new(ActionType) }, "resume_firm", []string{"1"}},
 }

@@ -44,6 +44,10 @@ const (
 	ResultLimitExceeded
 	ResultInvalidAction
 	ResultAccountNotEmpty
+	ResultUnknownOriginal
+	ResultReturnExceedsOriginal
+	ResultGroupRejected
+	ResultAgentLimitExceeded
 )
 
 var resultNames = []string{
@@ -52,6 +56,7 @@ var resultNames = []string{
 	"wrong_sequence", "proposal_expired", "unknown_firm", "unknown_validator", "unknown_account", "unknown_key",
 	"account_exists", "duplicate_key", "invalid_key", "invalid_possession_proof", "beacon_bound_violated",
 	"last_administration_key", "limit_exceeded", "invalid_action", "account_not_empty",
+	"unknown_original", "return_exceeds_original", "group_rejected", "agent_limit_exceeded",
 }
 
 // formatEnum returns the name of an enumeration value; values count from 1.
@@ -82,6 +87,10 @@ func (r *Result) UnmarshalText(text []byte) error { return parseEnum("result", r
 // HashTransfer returns the content hash of a transfer of firm. It covers the payment fields and not the
 // key, expiry or signature, so a re-signed retry has the same hash.
 func HashTransfer(network Network, firm FirmID, transfer *Transfer) Hash {
+	if transfer.Kind != TransferPlain {
+		extended := ExtendedTransfer(*transfer) // a copy, so that a plain transfer does not escape to the heap
+		return network.Digest("extended-transfer", binary.BigEndian.AppendUint16(nil, uint16(firm)), codec.Encode(&extended))
+	}
 	var storage [47]byte
 	fields := binary.BigEndian.AppendUint16(storage[:0], uint16(firm))
 	fields = append(fields, transfer.ID[:]...)
@@ -98,7 +107,7 @@ func (t *Transaction) HashEntryContent(network Network, index int) Hash {
 	if t.Operation != nil {
 		return network.Digest("operation", binary.BigEndian.AppendUint16(nil, uint16(t.Firm)), codec.Encode(t.Operation))
 	}
-	return HashTransfer(network, t.Firm, &t.Transfers[index])
+	return HashTransfer(network, t.EntryKey(index).Firm, &t.Transfers[index])
 }
 
 // DeriveEntrySalt returns the salt of the entry at index. It derives from the signature, which

@@ -22,6 +22,9 @@ type Rules struct {
 	BoundsCommitteePeriod bool
 	// AllowsFallbackSeed lets an epoch have the seed of Network.DeriveFallbackSeed.
 	AllowsFallbackSeed bool
+	// AllowsExtendedTransfers gives positions to returns, groups, funding and defunding. Without it they are
+	// skipped, like a transaction with an unknown key, and their batch stays valid.
+	AllowsExtendedTransfers bool
 }
 
 // rulesByVersion has the rules of version 1 first.
@@ -42,5 +45,6 @@ var rulesByVersion = []Rules{
 		ExemptsProposalsFromWorkLimit: true,
 		BoundsCommitteePeriod:         true,
 		AllowsFallbackSeed:            true,
+		AllowsExtendedTransfers:       true,
 	},
 }

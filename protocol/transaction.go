@@ -20,15 +20,20 @@ var (
 
 // Transfer moves Amount from Debit to Credit.
 type Transfer struct {
-	ID        TransferID `json:"id"`
-	Debit     AccountID  `json:"debit_account"`
-	Credit    AccountID  `json:"credit_account"`
-	Currency  Currency   `json:"currency"`
-	Amount    Amount     `json:"amount"`
-	Reference []byte     `json:"reference,omitempty"`
+	ID       TransferID `json:"id"`
+	Debit    AccountID  `json:"debit_account"`
+	Credit   AccountID  `json:"credit_account"`
+	Currency Currency   `json:"currency"`
+	// Kind follows Currency, whose padding it fills.
+	Kind      TransferKind `json:"kind,omitzero"`
+	Amount    Amount       `json:"amount"`
+	Reference []byte       `json:"reference,omitempty"`
+	// ReturnOf is the ID of a return's original, which belongs to the firm of Credit.
+	ReturnOf *TransferID `json:"return_of,omitempty"`
+	Group    *GroupLink  `json:"group,omitempty"`
 }
 
-// Code implements codec.Message.
+// Code implements codec.Message for the fields of a plain transfer. ExtendedTransfer codes all of them.
 func (t *Transfer) Code(c *codec.Coder) {
 	c.Fixed(t.ID[:])
 	codec.Uint64(c, &t.Debit)
@@ -50,18 +55,19 @@ func (t *Transfer) Validate() error {
 	case len(t.Reference) > MaxReferenceBytes:
 		return &codec.LimitError{Field: "reference", Length: len(t.Reference), Limit: MaxReferenceBytes}
 	}
-	return nil
+	return t.validateKind()
 }
 
 // Transaction is one or more transfers, or one operation, under one signature of Firm.
 type Transaction struct {
-	NetworkTag [4]byte
-	Firm       FirmID
-	PublicKey  PublicKey // a payment key for Transfers, an administration key for Operation
-	Expiry     Time      // a block with a later timestamp gives the transaction no position
-	Transfers  []Transfer
-	Operation  *Operation // present exactly when Transfers is empty
-	Signature  Signature
+	NetworkTag  [4]byte
+	Firm        FirmID
+	PublicKey   PublicKey // a payment key for Transfers, an administration key for Operation
+	Expiry      Time      // a block with a later timestamp gives the transaction no position
+	Transfers   []Transfer
+	Operation   *Operation   // present exactly when Transfers is empty
+	Attachments *Attachments // for returns and legs
+	Signature   Signature
 
 	// Encoded is the canonical encoding. Sign, ParseTransaction and ParseBatch set it.
 	Encoded []byte
@@ -69,11 +75,22 @@ type Transaction struct {
 
 // Code implements codec.Message.
 func (t *Transaction) Code(c *codec.Coder) {
-	c.Version("transaction", FormatVersion)
+	format := uint8(FormatVersion)
+	if t.GetKind() != TransferPlain {
+		format = ExtendedFormatVersion
+	}
+	if codec.Uint8(c, &format); format != FormatVersion && format != ExtendedFormatVersion {
+		c.Fail(&codec.VersionError{Format: "transaction", Actual: format, Expected: ExtendedFormatVersion})
+	}
 	c.Fixed(t.NetworkTag[:])
 	codec.Uint16(c, &t.Firm)
 	c.Fixed(t.PublicKey[:])
 	codec.Uint64(c, &t.Expiry)
+	if format == ExtendedFormatVersion {
+		t.codeExtendedBody(c)
+		c.Fixed(t.Signature[:])
+		return
+	}
 	codec.List(c, "transfers", &t.Transfers, MaxTransactionTransfers, (*Transfer).Code)
 	if len(t.Transfers) == 0 {
 		if c.IsDecoding() {
@@ -116,7 +133,11 @@ func (t *Transaction) EntryKey(index int) TransferKey {
 	if t.Operation != nil {
 		return TransferKey{Firm: t.Firm, ID: t.Operation.ID}
 	}
-	return TransferKey{Firm: t.Firm, ID: t.Transfers[index].ID}
+	transfer := &t.Transfers[index]
+	if transfer.Kind == TransferLeg {
+		return TransferKey{Firm: transfer.Debit.Firm(), ID: transfer.ID}
+	}
+	return TransferKey{Firm: t.Firm, ID: transfer.ID}
 }
 
 func (t *Transaction) validate(network Network) error {
@@ -137,7 +158,7 @@ func (t *Transaction) validate(network Network) error {
 			return fmt.Errorf("transfer %d: %w", index, err)
 		}
 	}
-	return nil
+	return t.validateKinds(network)
 }
 
 // ParseTransaction decodes data and checks every stateless rule except the signature.

@@ -29,7 +29,9 @@ const actionSyntax = `Each --action is one of the following. Amounts are in mino
   set_block_limits bytes=N batch_count=N
   fund account=ID currency=XXX amount=N
   defund account=ID currency=XXX amount=N
-  set_credit_limit account=ID currency=XXX amount=N`
+  set_credit_limit account=ID currency=XXX amount=N
+  set_settlement_agent currency=XXX firm=ID key=PAYMENT_PUBLIC_KEY max_amount=N daily_limit=N
+  remove_settlement_agent currency=XXX`
 
 // registryCommandTimeout is the default of --timeout for governance and administration.
 const registryCommandTimeout = time.Minute
@@ -127,6 +129,15 @@ func parseAction(text string) (action protocol.Action, path string, err error) {
 	case protocol.ActionSetStake:
 		fields.Parse("validator", &action.Validator)
 		fields.Parse("stake", &action.Stake)
+	case protocol.ActionSetSettlementAgent:
+		action.Agent = new(protocol.SettlementAgent)
+		fields.Parse("currency", &action.Agent.Currency)
+		fields.Parse("firm", &action.Agent.Firm)
+		fields.Parse("key", &action.Agent.PublicKey)
+		fields.Parse("max_amount", &action.Agent.MaxAmount)
+		fields.Parse("daily_limit", &action.Agent.DailyLimit)
+	case protocol.ActionRemoveSettlementAgent:
+		fields.Parse("currency", &action.Currency)
 	case protocol.ActionSetBlockLimits:
 		fields.Parse("bytes", &action.BlockLimits.Bytes)
 		fields.Parse("batch_count", &action.BlockLimits.BatchCount)

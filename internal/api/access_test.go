@@ -65,11 +65,13 @@ func TestFirmLearnsNothingAboutAnotherFirm(t *testing.T) {
 	f := newFixture(t)
 	transaction := f.sign(farExpiry, f.newTransfer(1))
 	f.commitBlock(transaction)
-	owner, other := f.connectTLS(f.secrets.Firms[0].Access), f.connectTLS(f.secrets.Firms[1].Access)
+	owner, other := f.connectTLS(f.secrets.Firms[0].Access), f.connectTLS(f.secrets.Firms[2].Access)
 	existing, absent := "/v1/transfers/0/"+transaction.Transfers[0].ID.String(), "/v1/transfers/0/"+f.newID().String()
 	for existingPath, absentPath := range map[string]string{
 		existing: absent, existing + "/receipt": absent + "/receipt", "/v1/accounts/F0-1": "/v1/accounts/F0-999",
 		"/v1/accounts/F0-1/statement": "/v1/accounts/F0-999/statement", "/v1/firms/0/feed": "/v1/firms/0/feed?from_height=99", "/metrics": "/metrics",
+		existing + "/proof": absent + "/proof", existing + "/returned": absent + "/returned", "/v1/firms/0/accounts": "/v1/firms/0/accounts?from=999",
+		"/v1/firms/0/rejections": "/v1/firms/0/rejections?from_height=99", "/v1/firms/0/report": "/v1/firms/0/report?to_height=99",
 	} {
 		expectEqual(t, "owner's status for "+existingPath, f.request(owner, existingPath, nil).status, http.StatusOK)
 		actual := f.request(other, existingPath, nil)

@@ -25,42 +25,68 @@ const (
 )
 
 func convertMovement(movement *ledger.Movement) *client.Movement {
-	return &client.Movement{
+	converted := &client.Movement{
 		Next: client.Cursor(movement.Cursor + 1), Position: movement.Position, Timestamp: movement.Timestamp,
 		Account: movement.Account, Currency: movement.Currency, Amount: movement.Amount, Balance: movement.Balance,
 		Transfer: movement.Transfer,
 	}
+	if transfer := movement.AgentTransfer; transfer != nil {
+		converted.Funding = &client.Funding{Firm: movement.AgentFirm, ID: transfer.ID, Reference: transfer.Reference}
+	}
+	return converted
 }
 
-// getFeed reads the feed from the ledger, never from a queue. So it has no gap, resumes at any validator,
-// and costs the ledger nothing while its reader stalls.
-func (s *Server) getFeed(c *call) error {
-	firm, limit, wait := c.getFirm(), int(c.getLimit(client.MaxPageLength)), c.getWait()
-	fromHeight := c.getQueryUint("from_height", 0, 1, maxHeight)
+// listStart is where a request starts a feed or a list: at fromHeight, or at cursor if that is 0.
+type listStart struct {
+	cursor     client.Cursor
+	fromHeight uint64
+}
+
+func (c *call) getListStart() (start listStart) {
+	start.fromHeight = c.getQueryUint("from_height", 0, 1, maxHeight)
 	c.rejectBoth("cursor", "from_height")
-	var cursor client.Cursor
 	if lastEventID := c.request.Header.Get("Last-Event-ID"); lastEventID != "" {
-		c.parseText(lastEventID, &cursor)
-		fromHeight = 0
+		c.parseText(lastEventID, &start.cursor)
+		start.fromHeight = 0
 	} else if c.query.Has("cursor") {
-		c.parseText(c.query.Get("cursor"), &cursor)
+		c.parseText(c.query.Get("cursor"), &start.cursor)
 	}
+	return start
+}
+
+// resolveStart returns the cursor of start, once this validator has reached it.
+func (s *Server) resolveStart(c *call, start listStart) (client.Cursor, error) {
+	if start.fromHeight == 0 {
+		return start.cursor, s.waitForCursor(c, start.cursor)
+	}
+	if err := s.waitForHeight(c, start.fromHeight-1); err != nil {
+		return 0, err
+	}
+	cursor, err := s.ledger.GetCursor(start.fromHeight)
+	return client.Cursor(cursor), err
+}
+
+// checkFirm checks the parameters, the caller's access to firm, and that firm exists.
+func (s *Server) checkFirm(c *call, firm protocol.FirmID) error {
 	if err := c.checkParameters(firm); err != nil {
 		return err
 	}
 	if head := s.ledger.Head(); head.Registry.GetFirm(firm) == nil {
 		return c.reportAbsence(head, "firm %d does not exist at height %d", firm, head.Header.Height)
 	}
-	if fromHeight > 0 {
-		if err := s.waitForHeight(c, fromHeight-1); err != nil {
-			return err
-		}
-		start, err := s.ledger.GetCursor(fromHeight)
-		if err != nil {
-			return err
-		}
-		cursor = client.Cursor(start)
-	} else if err := s.waitForCursor(c, cursor); err != nil {
+	return nil
+}
+
+// getFeed reads the feed from the ledger, never from a queue. So it has no gap, resumes at any validator,
+// and costs the ledger nothing while its reader stalls.
+func (s *Server) getFeed(c *call) error {
+	firm, limit, wait := c.getFirm(), int(c.getLimit(client.MaxPageLength)), c.getWait()
+	start := c.getListStart()
+	if err := s.checkFirm(c, firm); err != nil {
+		return err
+	}
+	cursor, err := s.resolveStart(c, start)
+	if err != nil {
 		return err
 	}
 	if err := s.acquireStream(c); err != nil {

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -26,6 +27,8 @@ type submission struct {
 	// expectations is parallel to outcomes.
 	expectations []expectation
 	subscription *subscription
+	// groups has the legs of each group.
+	groups []outcomeRange
 	// minHeightErr is the result of the one wait for min_height that a request may make.
 	minHeightErr error
 	// bodyBytes is the amount that the request holds of bodyQuota.
@@ -129,10 +132,13 @@ func (b *submission) parseBody(body []byte) ([]candidate, error) {
 			return nil, newProblem(client.CodeBodyTooLarge, "the request has more than %d transfers", client.MaxRequestTransfers)
 		}
 		for index := range transaction.EntryCount() {
+			key := transaction.EntryKey(index)
 			b.outcomes = append(b.outcomes, client.Outcome{
-				TransactionIndex: transactionIndex, TransferIndex: index,
-				Firm: transaction.Firm, ID: transaction.EntryKey(index).ID, Status: client.StatusPending,
+				TransactionIndex: transactionIndex, TransferIndex: index, Firm: key.Firm, ID: key.ID, Status: client.StatusPending,
 			})
+		}
+		if transaction.GetKind() == protocol.TransferLeg {
+			b.groups = append(b.groups, outcomeRange{offset, len(b.outcomes)})
 		}
 		if err := b.requireFirm(transaction.Firm); err != nil {
 			b.refuseTransaction(candidate{Transaction: transaction, offset: offset}, err)
@@ -163,6 +169,9 @@ func (b *submission) verifySignatures(candidates []candidate) ([]candidate, erro
 		for _, index := range signature.FindInvalid(items) {
 			b.refuseTransaction(chunk[index], newProblem(client.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
 		}
+	}
+	if err := b.verifyApprovals(unverified); err != nil {
+		return nil, err
 	}
 	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
 		return b.outcomes[transaction.offset].Status == client.StatusRefused
@@ -268,13 +277,18 @@ func (b *submission) lookUpResults(transaction candidate) error {
 		entry, _, err := b.server.ledger.GetEntry(transaction.EntryKey(index))
 		switch {
 		case err == nil:
-			b.applyResult(transaction.offset+index, &entry.Outcome, transaction.HashEntryContent(b.server.network, index))
+			if b.mayRevealEntry(transaction, index, entry) {
+				b.applyResult(transaction.offset+index, &entry.Outcome, transaction.HashEntryContent(b.server.network, index))
+			}
 		case !errors.Is(err, ledger.ErrNotFound):
 			return err
-		case transaction.Operation == nil && transaction.Transfers[index].Debit.Firm() != transaction.Firm:
+		case transaction.Operation == nil && !transaction.MayDebit(index):
 			b.refuseTransfer(transaction.offset+index, newProblem(client.CodeUnauthorizedAccount,
 				"firm %d cannot debit account %s", transaction.Firm, transaction.Transfers[index].Debit))
 		}
+	}
+	if transaction.GetKind() == protocol.TransferLeg {
+		return b.completeGroupLookup(transaction)
 	}
 	return nil
 }
@@ -282,13 +296,20 @@ func (b *submission) lookUpResults(transaction candidate) error {
 // checkState returns nil if a pending transfer of the transaction can settle, and otherwise the reason
 // for each. One signature covers them all, so if one is queued the others get a certified rejection.
 func (b *submission) checkState(transaction candidate, outcomes []client.Outcome, registry *ledger.Registry) []*client.Problem {
-	if !registry.IsAuthorized(transaction.Transaction) {
-		role := protocol.RolePayment
-		if transaction.Operation != nil {
-			role = protocol.RoleAdministration
-		}
-		problem := newProblem(client.CodeUnauthorizedKey, "key %s is not a current %s key of firm %d", transaction.PublicKey, role, transaction.Firm)
+	refuseAll := func(problem *client.Problem) []*client.Problem {
 		return slices.Repeat([]*client.Problem{problem}, len(outcomes))
+	}
+	if !registry.SupportsTransaction(transaction.Transaction) {
+		return refuseAll(newProblem(client.CodeUnsupportedVersion, "the network runs protocol version %s, which has no transfers of kind %s", registry.Version, transaction.GetKind()))
+	}
+	if err := registry.CheckKeys(transaction.Transaction); err != nil {
+		return refuseAll(newProblem(client.CodeUnauthorizedKey, "%v", err))
+	}
+	if transaction.GetKind() == protocol.TransferLeg && slices.ContainsFunc(outcomes, isPending) {
+		if problem := b.checkLegs(transaction.Transfers, registry); problem != nil {
+			return refuseAll(problem)
+		}
+		return nil
 	}
 	var refusals []*client.Problem
 	for index := range outcomes {
@@ -313,7 +334,8 @@ func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger
 		account     protocol.AccountID
 		unknownCode client.Code
 	}{{transfer.Debit, client.CodeUnknownDebitAccount}, {transfer.Credit, client.CodeUnknownCreditAccount}} {
-		if !b.mayAccess(side.account.Firm()) {
+		isExternal := transfer.Kind.NeedsAgent() && side.account == protocol.ExternalAccount
+		if isExternal || !b.mayAccess(side.account.Firm()) {
 			continue
 		}
 		accounts := registry.FindOpenAccountRange(side.account)
@@ -335,8 +357,11 @@ func (b *submission) applyResult(index int, certified *ledger.Outcome, contentHa
 		if head := b.server.ledger.Head(); head.Header.Height >= b.minHeight {
 			outcome.Height, outcome.LedgerTime = head.Header.Height, head.Header.Timestamp
 		}
-		b.refuseTransfer(index, newProblem(client.CodeIDConflict, "ID %s was used with other content at height %d, index %d, with result %s",
-			outcome.ID, certified.Position.Height, certified.Position.Index, certified.Result))
+		problem := newProblem(client.CodeIDConflict, "ID %s was used with other content", outcome.ID)
+		if b.mayAccess(outcome.Firm) {
+			problem.Detail += fmt.Sprintf(" at height %d, index %d, with result %s", certified.Position.Height, certified.Position.Index, certified.Result)
+		}
+		b.refuseTransfer(index, problem)
 		return
 	}
 	outcome.Status, outcome.Result, outcome.Position = client.GetResultStatus(certified.Result), certified.Result, certified.Position

@@ -123,6 +123,9 @@ func (b *submission) receiveOutcomes(timer *time.Timer) bool {
 			b.applyResult(received.index, &received.outcome, b.expectations[received.index].contentHash)
 		}
 	}
+	for _, group := range b.groups {
+		b.refuseConflictingGroup(group)
+	}
 	if deliveryErr != nil {
 		// The transactions are queued and may still settle, which a refusal would deny.
 		problem := newDeliveryProblem(deliveryErr)

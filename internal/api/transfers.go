@@ -21,33 +21,78 @@ func (c *call) reportUnknownID(head *ledger.Head, key protocol.TransferKey) erro
 	return c.reportAbsence(head, "ID %s of firm %d has no position at height %d", key.ID, key.Firm, head.Header.Height)
 }
 
+func convertEntry(entry *ledger.Entry) *client.TransferRecord {
+	return &client.TransferRecord{
+		Firm: entry.Key.Firm, ID: entry.Key.ID, Status: client.GetResultStatus(entry.Result), Result: entry.Result,
+		Position: entry.Position, Timestamp: entry.Timestamp, Transfer: entry.Transfer,
+	}
+}
+
+// mayRead reports whether the caller is the entry's firm, or has an account that the entry changed.
+func (c *caller) mayRead(entry *ledger.Entry) bool {
+	if c.mayAccess(entry.Key.Firm) {
+		return true
+	}
+	if entry.Transfer == nil || entry.Result != protocol.ResultSettled {
+		return false
+	}
+	return c.mayAccess(entry.Transfer.Credit.Firm()) || c.mayAccess(entry.Transfer.Debit.Firm())
+}
+
+// findEntry is ledger.GetEntry for the caller. Its refusal of another firm's ID does not show whether that ID is used.
+func (s *Server) findEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *ledger.Head, error) {
+	entry, head, err := s.ledger.GetEntry(key)
+	switch {
+	case err == nil && c.mayRead(entry), c.mayAccess(key.Firm):
+		return entry, head, err
+	case err != nil && !errors.Is(err, ledger.ErrNotFound):
+		return nil, head, err
+	case c.gateErr != nil:
+		return nil, head, c.gateErr
+	}
+	return nil, head, newProblem(client.CodeForbidden, "the credential of firm %d shows a transfer of firm %d only once it has settled with an account of firm %[1]d; at height %[3]d, this ID has not",
+		c.firm, key.Firm, head.Header.Height)
+}
+
 func (s *Server) getTransfer(c *call) error {
 	key, wait := c.getTransferKey(), c.getWait()
-	if err := c.checkParameters(key.Firm); err != nil {
-		return err
+	if c.parameterErr != nil {
+		return c.parameterErr
 	}
-	if wait > 0 && c.gateErr == nil {
+	if wait > 0 && c.gateErr == nil && c.mayAccess(key.Firm) {
 		if err := s.waitForPosition(c, key, wait); err != nil {
 			return err
 		}
 	}
 	// In the other order, a commit between the two reads would turn a settled transfer into not_found.
 	isQueued := s.backend.IsPending(key)
-	entry, head, err := s.ledger.GetEntry(key)
-	record := client.TransferRecord{Firm: key.Firm, ID: key.ID}
+	entry, head, err := s.findEntry(c, key)
 	switch {
 	case err == nil:
-		record.Status, record.Result, record.Position = client.GetResultStatus(entry.Result), entry.Result, entry.Position
-		record.Timestamp, record.Transfer = entry.Timestamp, entry.Transfer
+		return c.writeJSON(http.StatusOK, convertEntry(entry))
 	case !errors.Is(err, ledger.ErrNotFound):
 		return err
 	case isQueued && c.gateErr == nil:
 		c.showsHead = true
-		record.Status, record.Height, record.LedgerTime = client.StatusPending, head.Header.Height, head.Header.Timestamp
+		return c.writeJSON(http.StatusOK, &client.TransferRecord{
+			Firm: key.Firm, ID: key.ID, Status: client.StatusPending, Height: head.Header.Height, LedgerTime: head.Header.Timestamp,
+		})
 	default:
 		return c.reportUnknownID(head, key)
 	}
-	return c.writeJSON(http.StatusOK, &record)
+}
+
+// getReturnedAmount is apart from getTransfer, whose answer for a transfer with a position never changes.
+func (s *Server) getReturnedAmount(c *call) error {
+	entry, err := s.findTransfer(c)
+	if err != nil {
+		return err
+	}
+	amount, head, err := s.ledger.GetReturnedAmount(entry.Position)
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, &client.ReturnedAmount{Amount: amount, Height: head.Header.Height})
 }
 
 // waitForPosition returns once key has a position, once the validator cannot deliver, or after wait.
@@ -66,34 +111,58 @@ func (s *Server) waitForPosition(c *call, key protocol.TransferKey, wait time.Du
 	return s.recheckAccess(c, key.Firm)
 }
 
-func (s *Server) getReceipt(c *call) error {
+// findTransfer returns the certified transfer that the path names.
+func (s *Server) findTransfer(c *call) (*ledger.Entry, error) {
 	key := c.getTransferKey()
-	if err := c.checkParameters(key.Firm); err != nil {
-		return err
+	if c.parameterErr != nil {
+		return nil, c.parameterErr
 	}
-	entry, head, err := s.ledger.GetEntry(key)
+	entry, head, err := s.findEntry(c, key)
 	switch {
 	case errors.Is(err, ledger.ErrNotFound):
-		return c.reportUnknownID(head, key)
+		return nil, c.reportUnknownID(head, key)
 	case err != nil:
-		return err
+		return nil, err
 	case entry.Transfer == nil:
-		return newProblem(client.CodeInvalidRequest, "ID %s is an operation; only transfers have receipts", key.ID)
+		return nil, newProblem(client.CodeInvalidRequest, "ID %s is an operation; only transfers have receipts and returns", key.ID)
+	}
+	return entry, nil
+}
+
+// proveTransfer returns the proof of the transfer that the path names, and its block.
+func (s *Server) proveTransfer(c *call) (*protocol.EntryProof, *client.Block, error) {
+	entry, err := s.findTransfer(c)
+	if err != nil {
+		return nil, nil, err
 	}
 	if err := s.acquireStream(c); err != nil {
-		return err
+		return nil, nil, err
 	}
 	block, err := s.readBlock(entry.Position.Height)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	// The first proof of a block hashes all of it, which costs about one read for every 10 entries.
 	if !s.ledger.HasCachedProofs(block.Height) {
 		if err := c.chargeReads(int(block.Header.EntryCount / 10)); err != nil {
-			return err
+			return nil, nil, err
 		}
 	}
-	proof, err := s.ledger.GetEntryProof(key)
+	proof, err := s.ledger.GetEntryProof(entry.Key)
+	return proof, block, err
+}
+
+func (s *Server) getProof(c *call) error {
+	proof, block, err := s.proveTransfer(c)
+	if err != nil {
+		return err
+	}
+	c.worker.release()
+	return c.writeJSON(http.StatusOK, &client.ProvenEntry{Header: block.Header, Entry: *proof})
+}
+
+func (s *Server) getReceipt(c *call) error {
+	proof, block, err := s.proveTransfer(c)
 	if err != nil {
 		return err
 	}
@@ -124,8 +193,12 @@ func (s *Server) getAccount(c *call) error {
 	} else if err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, client.Account{
-		ID: id, Currency: account.Currency, Balance: account.Balance, CreditLimit: account.CreditLimit, Height: head.Header.Height,
+	return c.writeJSON(http.StatusOK, c.convertAccount(account, head))
+}
+
+func (c *call) convertAccount(account ledger.Account, head *ledger.Head) *client.Account {
+	return &client.Account{
+		ID: account.ID, Currency: account.Currency, Balance: account.Balance, CreditLimit: account.CreditLimit, Height: head.Header.Height,
 		IsClosed: account.IsClosed, StaleMillis: c.staleMillis,
-	})
+	}
 }

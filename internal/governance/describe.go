@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -62,6 +63,12 @@ func describeAction(action *protocol.Action) string {
 		return fmt.Sprintf("Limit a block to %d bytes in %d batches", action.BlockLimits.Bytes, action.BlockLimits.BatchCount)
 	case protocol.ActionResumeFirm:
 		return fmt.Sprintf("Resume firm %d", action.Firm)
+	case protocol.ActionSetSettlementAgent:
+		agent := cmp.Or(action.Agent, new(protocol.SettlementAgent))
+		return fmt.Sprintf("Appoint firm %d as the settlement agent for %q%[3]skey %[4]s%[3]sat most %[5]d minor units in one transfer, and %[6]d a day in each direction",
+			agent.Firm, agent.Currency.String(), detailPrefix, agent.PublicKey, agent.MaxAmount, agent.DailyLimit)
+	case protocol.ActionRemoveSettlementAgent:
+		return fmt.Sprintf("Remove the settlement agent for %q", action.Currency.String())
 	default:
 		return fmt.Sprintf("%s, which is not a governance action", action.Type)
 	}

@@ -124,12 +124,37 @@ func (d *Draft) apply(action *protocol.Action) error {
 		if action.Amount < 0 || action.Amount == 0 && action.Type != protocol.ActionSetCreditLimit {
 			return fmt.Errorf("%w, got %d", protocol.ErrInvalidAmount, action.Amount)
 		}
+	case protocol.ActionSetSettlementAgent:
+		return d.setSettlementAgent(action.Agent)
+	case protocol.ActionRemoveSettlementAgent:
+		if !d.removeSettlementAgent(action.Currency) {
+			return fmt.Errorf("%s has no settlement agent", action.Currency)
+		}
 	case protocol.ActionSetBlockLimits:
 		return action.BlockLimits.Validate()
 	case protocol.ActionSuspendFirm, protocol.ActionResumeFirm:
 		return d.checkFirm(action.Firm)
 	}
 	return nil
+}
+
+func (d *Draft) setSettlementAgent(agent *protocol.SettlementAgent) error {
+	if err := cmp.Or(d.checkFirm(agent.Firm), agent.Validate()); err != nil {
+		return err
+	}
+	if !slices.Contains(FindFirm(&d.Registry, agent.Firm).Keys, protocol.FirmKey{Role: protocol.RolePayment, PublicKey: agent.PublicKey}) {
+		return fmt.Errorf("key %s is not a current payment key of firm %d; 'dovetail firm list --json' shows the keys", agent.PublicKey, agent.Firm)
+	}
+	d.removeSettlementAgent(agent.Currency)
+	d.Registry.SettlementAgents = append(d.Registry.SettlementAgents, *agent)
+	return nil
+}
+
+// removeSettlementAgent reports whether currency had an agent.
+func (d *Draft) removeSettlementAgent(currency protocol.Currency) bool {
+	agents := d.Registry.SettlementAgents
+	d.Registry.SettlementAgents = slices.DeleteFunc(slices.Clone(agents), func(agent protocol.SettlementAgent) bool { return agent.Currency == currency })
+	return len(d.Registry.SettlementAgents) < len(agents)
 }
 
 // CheckSnapshot checks the stake table after all actions, including the bounds of the beacon key.

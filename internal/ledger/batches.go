@@ -111,9 +111,16 @@ func (l *Ledger) HasNewTransfer(hash protocol.Hash, timestamp protocol.Time) boo
 		return false
 	}
 	recent := l.listMemtablesAfter(prefetched.height)
+	isUsed := func(index int) bool {
+		return prefetched.entries[index].isDuplicate || recent.hasKey(batch.keyHashes[index], batch.entries[index].getKey())
+	}
 	for index := range batch.entries {
 		entry := &batch.entries[index]
-		if !prefetched.entries[index].isDuplicate && entry.isEligible(l.head.Registry, timestamp) && !recent.hasKey(batch.keyHashes[index], entry.getKey()) {
+		if entry.isLeg() {
+			if entry.index == 0 && batch.isGroupEligible(index, l.head.Registry, timestamp, isUsed) {
+				return true
+			}
+		} else if entry.isEligible(l.head.Registry, timestamp) && !isUsed(index) {
 			return true
 		}
 	}

@@ -22,10 +22,7 @@ func (l *Ledger) GetAccount(id protocol.AccountID) (Account, *Head, error) {
 	if err != nil {
 		return Account{}, l.head, err
 	}
-	return Account{
-		ID: id, Currency: accounts.Currency, Balance: stored.resolve(accounts),
-		CreditLimit: l.head.Registry.getCreditLimit(id, accounts), IsClosed: l.head.Registry.IsAccountClosed(id),
-	}, l.head, nil
+	return l.head.Registry.describeAccount(id, accounts, stored.resolve(accounts)), l.head, nil
 }
 
 func (l *Ledger) findEntryRow(key protocol.TransferKey) (*entryRow, *Head, error) {
@@ -65,6 +62,14 @@ func (l *Ledger) readContent(row *entryRow, content codec.Message) error {
 	return l.reportDamage(damage, err)
 }
 
+// readTransfer decodes the transfer of row, of any kind, into transfer.
+func (l *Ledger) readTransfer(row *entryRow, transfer *protocol.Transfer) error {
+	if row.kind == kindTransfer {
+		return l.readContent(row, transfer)
+	}
+	return l.readContent(row, (*protocol.ExtendedTransfer)(transfer))
+}
+
 // GetEntry returns the entry with key and the head at which it read. It returns the head with ErrNotFound
 // too. A *DamageError means that the entry exists, but that its content needs repair.
 func (l *Ledger) GetEntry(key protocol.TransferKey) (*Entry, *Head, error) {
@@ -102,7 +107,7 @@ func (l *Ledger) readEntry(row *entryRow) (entry *Entry, err error) {
 		entry.Operation, err = transaction.Operation, l.readContent(row, transaction.Operation)
 	} else {
 		transaction.Transfers = make([]protocol.Transfer, 1)
-		entry.Transfer, err = &transaction.Transfers[0], l.readContent(row, &transaction.Transfers[0])
+		entry.Transfer, err = &transaction.Transfers[0], l.readTransfer(row, &transaction.Transfers[0])
 	}
 	if err != nil {
 		return nil, err

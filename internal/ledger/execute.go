@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Execution is the result of executing a block. It is immutable.
+// Execution is the result of executing a block. It is immutable, except for SetBlockHash.
 type Execution struct {
 	Version                        protocol.Version
 	Height                         uint64
@@ -22,6 +23,7 @@ type Execution struct {
 
 	manifestHash    protocol.Hash
 	parentStateHash protocol.Hash
+	blockHash       atomic.Pointer[protocol.Hash]
 	parent          *Execution // guarded by Ledger.mutex; cleared on commit, so that history is not retained
 	batches         []*preparedBatch
 	rows            []executedRow
@@ -34,6 +36,7 @@ type Execution struct {
 type executedRow struct {
 	entryRow
 	batchIndex uint16
+	isProposal bool
 	accounts   [2]protocol.AccountID // by side
 }
 
@@ -206,30 +209,50 @@ func (x *executor) executeBatch(batchIndex uint16, state []prefetchedEntry) {
 	overlay{x.getChanges()}.warmSlots(batch)
 	for entryIndex := range batch.entries {
 		entry, stored := &batch.entries[entryIndex], &state[entryIndex]
-		key := entry.getKey()
-		if stored.isDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || !x.claimKey(batch.keyHashes[entryIndex], key) {
+		if entry.isLeg() {
+			if entry.index == 0 {
+				x.executeGroup(batchIndex, entryIndex, state)
+			}
 			continue
 		}
-		x.rows = append(x.rows, executedRow{batchIndex: batchIndex, entryRow: entryRow{
-			id: key.ID, firms: [2]protocol.FirmID{key.Firm}, index: uint32(len(x.leaves)), content: entry.content,
-		}})
-		rowIndex := len(x.rows) - 1
-		var kind rowKind
-		var result protocol.Result
-		if transfer := entry.getTransfer(); transfer != nil {
-			kind, result = kindTransfer, x.executeTransfer(transfer, stored, &x.rows[rowIndex])
-		} else {
-			kind, result = kindOperation, x.executeOperation(entry.transaction)
+		if stored.isDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || !x.claimKey(batch.keyHashes[entryIndex], entry.getKey()) {
+			continue
 		}
-		x.rows[rowIndex].kind, x.rows[rowIndex].result = kind, result
-		x.outcomes = append(x.outcomes, Outcome{
-			Key: key, Position: protocol.Position{Height: x.Height, Index: uint32(len(x.leaves))}, Result: result, ContentHash: entry.contentHash,
-		})
-		if result == protocol.ResultSettled {
-			x.leaves = append(x.leaves, entry.settledLeaf)
-		} else {
-			x.leaves = append(x.leaves, entry.hashLeaf(x.ledger.network, result))
+		rowIndex := x.appendRow(batchIndex, entry)
+		switch transfer := entry.getTransfer(); {
+		case transfer == nil:
+			x.rows[rowIndex].isProposal = entry.transaction.Operation.Kind == protocol.OperationGovernance
+			x.finishEntry(entry, rowIndex, kindOperation, x.executeOperation(entry.transaction))
+		case transfer.Kind == protocol.TransferPlain:
+			x.finishEntry(entry, rowIndex, kindTransfer, x.executeTransfer(transfer, stored, &x.rows[rowIndex]))
+		case transfer.Kind == protocol.TransferReturn:
+			x.finishEntry(entry, rowIndex, kindExtendedTransfer, x.executeReturn(entry, stored, &x.rows[rowIndex]))
+		default:
+			x.finishEntry(entry, rowIndex, kindAgentTransfer, x.executeAgentTransfer(entry, stored, x.rows[rowIndex]))
 		}
+	}
+}
+
+// appendRow starts the row of an entry that takes the next position, and returns its index.
+func (x *executor) appendRow(batchIndex uint16, entry *preparedEntry) int {
+	key := entry.getKey()
+	x.rows = append(x.rows, executedRow{batchIndex: batchIndex, entryRow: entryRow{
+		id: key.ID, firms: [2]protocol.FirmID{key.Firm}, index: uint32(len(x.leaves)), content: entry.content,
+	}})
+	return len(x.rows) - 1
+}
+
+// finishEntry records the result of the entry whose row appendRow started.
+func (x *executor) finishEntry(entry *preparedEntry, rowIndex int, kind rowKind, result protocol.Result) {
+	row := &x.rows[rowIndex]
+	row.kind, row.result = kind, result
+	x.outcomes = append(x.outcomes, Outcome{
+		Key: row.getKey(), Position: protocol.Position{Height: x.Height, Index: row.index}, Result: result, ContentHash: entry.contentHash,
+	})
+	if result == protocol.ResultSettled {
+		x.leaves = append(x.leaves, entry.settledLeaf)
+	} else {
+		x.leaves = append(x.leaves, entry.hashLeaf(x.ledger.network, result))
 	}
 }
 
@@ -272,26 +295,43 @@ func canDebit(balance, amount, creditLimit protocol.Amount) bool {
 
 func canCredit(balance, amount protocol.Amount) bool { return balance <= math.MaxInt64-amount }
 
-func (x *executor) executeTransfer(transfer *protocol.Transfer, stored *prefetchedEntry, row *executedRow) protocol.Result {
+// findTransferRanges returns the ranges of the transfer's accounts by side, after the checks that need no balance.
+func (x *executor) findTransferRanges(transfer *protocol.Transfer) (ranges [2]*protocol.AccountRange, result protocol.Result) {
 	registry := x.Registry
 	debit, credit := registry.FindOpenAccountRange(transfer.Debit), registry.FindOpenAccountRange(transfer.Credit)
 	switch {
 	case debit == nil:
-		return protocol.ResultUnknownDebitAccount
+		return ranges, protocol.ResultUnknownDebitAccount
 	case credit == nil:
-		return protocol.ResultUnknownCreditAccount
+		return ranges, protocol.ResultUnknownCreditAccount
 	case !registry.Firms[transfer.Debit.Firm()].canTransfer() || !registry.Firms[transfer.Credit.Firm()].canTransfer():
-		return protocol.ResultFirmSuspended
+		return ranges, protocol.ResultFirmSuspended
 	case debit.Currency != transfer.Currency || credit.Currency != transfer.Currency:
-		return protocol.ResultCurrencyMismatch
+		return ranges, protocol.ResultCurrencyMismatch
 	}
-	debitBalance := x.getBalance(transfer.Debit, debit, stored.balances[sideDebit])
-	if !canDebit(debitBalance, transfer.Amount, registry.getCreditLimit(transfer.Debit, debit)) {
+	return [2]*protocol.AccountRange{debit, credit}, protocol.ResultSettled
+}
+
+// checkBalances checks the balances, by side, that the transfer finds.
+func (x *executor) checkBalances(transfer *protocol.Transfer, debit *protocol.AccountRange, balances [2]protocol.Amount) protocol.Result {
+	if !canDebit(balances[sideDebit], transfer.Amount, x.Registry.getCreditLimit(transfer.Debit, debit)) {
 		return protocol.ResultInsufficientFunds
 	}
-	creditBalance := x.getBalance(transfer.Credit, credit, stored.balances[sideCredit])
-	if !canCredit(creditBalance, transfer.Amount) {
+	if !canCredit(balances[sideCredit], transfer.Amount) {
 		return protocol.ResultBalanceOverflow
+	}
+	return protocol.ResultSettled
+}
+
+func (x *executor) executeTransfer(transfer *protocol.Transfer, stored *prefetchedEntry, row *executedRow) protocol.Result {
+	ranges, result := x.findTransferRanges(transfer)
+	if result != protocol.ResultSettled {
+		return result
+	}
+	debitBalance := x.getBalance(transfer.Debit, ranges[sideDebit], stored.balances[sideDebit])
+	creditBalance := x.getBalance(transfer.Credit, ranges[sideCredit], stored.balances[sideCredit])
+	if result := x.checkBalances(transfer, ranges[sideDebit], [2]protocol.Amount{debitBalance, creditBalance}); result != protocol.ResultSettled {
+		return result
 	}
 	row.accounts = [2]protocol.AccountID{transfer.Debit, transfer.Credit}
 	row.firms[sideCredit] = transfer.Credit.Firm()

@@ -151,7 +151,7 @@ func (x *index) writeBlock(row *blockRow, record *blockRecord, execution *Execut
 			executed := &execution.rows[start+index]
 			stored = executed.entryRow
 			stored.height = execution.Height
-			if stored.isEntry() {
+			if stored.content.length > 0 {
 				stored.content.address += record.batchAddresses[executed.batchIndex] + store.RecordHeaderBytes
 			}
 			return &stored

@@ -27,7 +27,7 @@ type memtable struct {
 	rowNumbers keyTable
 	balances   balanceTable
 	// The postings only grow, so a reader may keep a slice of them after it unlocks.
-	accountPostings []sortedruns.Record         // account ID and cursor, in cursor order
+	accountPostings []sortedruns.Record         // account ID or list, and cursor, in cursor order
 	feedPostings    [protocol.MaxFirms][]uint64 // by firm: the last cursor of each chunk, ascending
 }
 
@@ -66,6 +66,9 @@ func (m *memtable) addBlock(execution *Execution, firstRow uint64) {
 	parts.Go(func() { mergeTable(&m.rowNumbers, &execution.keys, firstRow) })
 	for index := range execution.rows {
 		row, rowNumber := &execution.rows[index], firstRow+uint64(index)
+		if list, isListed := row.findList(); isListed {
+			m.accountPostings = append(m.accountPostings, sortedruns.Record{Key: uint64(list), Value: uint64(newCursor(rowNumber, sideDebit))})
+		}
 		for side := range 2 {
 			if !row.hasMovement(side) {
 				continue

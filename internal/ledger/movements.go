@@ -43,22 +43,38 @@ func (r *movementReader) listStoredCursors(key uint64, start, end Cursor, limit 
 	return cursors, r.ledger.checkIndexError(err)
 }
 
+func (r *movementReader) readTimestamp(height uint64) (protocol.Time, error) {
+	if height != r.blockHeight {
+		block, err := r.ledger.readBlockRow(height)
+		if err != nil {
+			return 0, err
+		}
+		r.blockHeight, r.blockTime = height, block.timestamp
+	}
+	return r.blockTime, nil
+}
+
 func (r *movementReader) buildMovement(cursor Cursor, row *entryRow) (Movement, error) {
-	if row.height != r.blockHeight {
-		block, err := r.ledger.readBlockRow(row.height)
+	timestamp, err := r.readTimestamp(row.height)
+	if err != nil {
+		return Movement{}, err
+	}
+	movement := Movement{Cursor: cursor, Position: row.getPosition(), Timestamp: timestamp, Balance: row.balances[cursor.getSide()]}
+	if !row.isPayment() {
+		movement.Account, movement.Amount = row.getAdjustment()
+		movement.Currency = r.head.Registry.FindAccountRange(movement.Account).Currency
+		if row.content.length == 0 {
+			return movement, nil
+		}
+		agentRow, err := r.ledger.readEntryRow(cursor.getRowNumber() - 1)
 		if err != nil {
 			return Movement{}, err
 		}
-		r.blockHeight, r.blockTime = row.height, block.timestamp
-	}
-	movement := Movement{Cursor: cursor, Position: row.getPosition(), Timestamp: r.blockTime, Balance: row.balances[cursor.getSide()]}
-	if row.kind != kindTransfer {
-		movement.Account, movement.Amount = row.getAdjustment()
-		movement.Currency = r.head.Registry.FindAccountRange(movement.Account).Currency
-		return movement, nil
+		movement.AgentFirm, movement.AgentTransfer = agentRow.getKey().Firm, new(protocol.Transfer)
+		return movement, r.ledger.readTransfer(row, movement.AgentTransfer)
 	}
 	transfer := new(protocol.Transfer)
-	if err := r.ledger.readContent(row, transfer); err != nil {
+	if err := r.ledger.readTransfer(row, transfer); err != nil {
 		return Movement{}, err
 	}
 	movement.Transfer, movement.Currency = transfer, transfer.Currency
@@ -135,6 +151,10 @@ func (r *movementReader) findLastCursor(account protocol.AccountID, end Cursor) 
 			}
 		}
 	}
+	return r.findLastStoredCursor(account, end)
+}
+
+func (r *movementReader) findLastStoredCursor(account protocol.AccountID, end Cursor) (uint64, bool, error) {
 	index := r.ledger.index
 	cursor, exists, err := index.runs[runsPostings].FindLastValue(index.hashAccount(account), uint64(min(end, r.memoryStart)))
 	return cursor, exists, r.ledger.checkIndexError(err)
@@ -145,28 +165,42 @@ func (r *movementReader) readBalanceBefore(account protocol.AccountID, accounts 
 	if err != nil || !exists {
 		return accounts.Balance, err
 	}
-	row, err := r.ledger.readEntryRow(Cursor(cursor).getRowNumber())
+	return r.readBalanceAt(Cursor(cursor))
+}
+
+// readBalanceAt returns the balance after the movement at cursor.
+func (r *movementReader) readBalanceAt(cursor Cursor) (protocol.Amount, error) {
+	row, err := r.ledger.readEntryRow(cursor.getRowNumber())
 	if err != nil {
 		return 0, err
 	}
-	return row.balances[Cursor(cursor).getSide()], nil
+	return row.balances[cursor.getSide()], nil
 }
 
-func (r *movementReader) readAccountPage(account protocol.AccountID, start, end Cursor, limit int) (MovementPage, error) {
-	page := MovementPage{Next: max(start, end), Head: r.head}
-	cursors, err := r.listStoredCursors(r.ledger.index.hashAccount(account), start, end, limit+1)
+// listCursors returns up to limit postings of an account or a list, from start to before end.
+func (r *movementReader) listCursors(account protocol.AccountID, start, end Cursor, limit int) ([]uint64, error) {
+	cursors, err := r.listStoredCursors(r.ledger.index.hashAccount(account), start, end, limit)
 	if err != nil {
-		return page, err
+		return nil, err
 	}
 	for _, postings := range r.accountPostings {
 		for _, posting := range slicePostings(postings, start, end) {
-			if len(cursors) > limit {
+			if len(cursors) >= limit {
 				break
 			}
 			if posting.Key == uint64(account) {
 				cursors = append(cursors, posting.Value)
 			}
 		}
+	}
+	return cursors, nil
+}
+
+func (r *movementReader) readAccountPage(account protocol.AccountID, start, end Cursor, limit int) (MovementPage, error) {
+	page := MovementPage{Next: max(start, end), Head: r.head}
+	cursors, err := r.listCursors(account, start, end, limit+1)
+	if err != nil {
+		return page, err
 	}
 	if len(cursors) > limit {
 		page.Next, page.HasMore, cursors = Cursor(cursors[limit]), true, cursors[:limit]

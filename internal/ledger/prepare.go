@@ -3,8 +3,10 @@ package ledger
 import (
 	"sync/atomic"
 
+	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // Lengths of fields in the encodings of package protocol.
@@ -29,6 +31,28 @@ type preparedEntry struct {
 	content     contentRange // relative to the batch's encoding
 	contentHash protocol.Hash
 	settledLeaf protocol.Hash
+	extension   *preparedExtension // nil for a plain transfer and for an operation
+}
+
+// preparedExtension has the checks of a transfer that is not plain.
+type preparedExtension struct {
+	original          *preparedOriginal // of a return
+	hasValidApprovals bool              // of the first leg of a group
+}
+
+func (l *Ledger) prepareExtension(entry *preparedEntry) *preparedExtension {
+	extension := new(preparedExtension)
+	if kind := entry.getTransfer().Kind; kind == protocol.TransferReturn {
+		extension.original = l.prepareOriginal(&entry.transaction.Attachments.Originals[entry.index])
+	} else if kind == protocol.TransferLeg && entry.index == 0 {
+		extension.hasValidApprovals = signature.VerifyApprovals(l.network, entry.transaction)
+	}
+	return extension
+}
+
+// isLeg reports whether the entry takes a position only together with the other entries of its transaction.
+func (e *preparedEntry) isLeg() bool {
+	return e.extension != nil && e.getTransfer().Kind == protocol.TransferLeg
 }
 
 // prefetch is the stored state that a batch's entries depend on, as of the block at height. Execution
@@ -55,9 +79,8 @@ func (e *preparedEntry) getTransfer() *protocol.Transfer {
 
 // isEligible reports whether the entry is unexpired and authorized.
 func (e *preparedEntry) isEligible(registry *Registry, timestamp protocol.Time) bool {
-	transfer := e.getTransfer()
 	return timestamp <= e.transaction.Expiry && registry.IsAuthorized(e.transaction) &&
-		(transfer == nil || transfer.Debit.Firm() == e.transaction.Firm)
+		(e.transaction.Operation != nil || e.transaction.MayDebit(int(e.index)))
 }
 
 func (e *preparedEntry) hashLeaf(network protocol.Network, result protocol.Result) protocol.Hash {
@@ -83,10 +106,13 @@ func listEntries(network protocol.Network, batch *protocol.Batch) []preparedEntr
 			entry := &entries[first+index]
 			entry.transaction, entry.index = transaction, int32(index)
 			entry.contentHash = transaction.HashEntryContent(network, index)
-			if transfer := entry.getTransfer(); transfer != nil {
-				entry.content.length = uint16(transferFixedBytes + len(transfer.Reference))
-			} else {
+			switch transfer := entry.getTransfer(); {
+			case transfer == nil:
 				entry.content.length = uint16(operationFixedBytes + len(transaction.Operation.Payload))
+			case transfer.Kind == protocol.TransferPlain:
+				entry.content.length = uint16(transferFixedBytes + len(transfer.Reference))
+			default:
+				entry.content.length = uint16(len(codec.Encode((*protocol.ExtendedTransfer)(transfer))))
 			}
 			offset -= int(entry.content.length)
 			entry.content.address = store.Address(offset)
@@ -118,6 +144,9 @@ func (l *Ledger) prepareBatch(batch *protocol.Batch) *preparedBatch {
 		if transfer := entry.getTransfer(); transfer != nil {
 			prepared.accountHashes[2*index+sideDebit] = l.index.hashAccount(transfer.Debit)
 			prepared.accountHashes[2*index+sideCredit] = l.index.hashAccount(transfer.Credit)
+			if transfer.Kind != protocol.TransferPlain {
+				entry.extension = l.prepareExtension(entry)
+			}
 		}
 	}
 	return prepared

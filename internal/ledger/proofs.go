@@ -65,7 +65,7 @@ func (l *Ledger) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, 
 	if err != nil {
 		return nil, err
 	}
-	if target.kind != kindTransfer {
+	if target.kind == kindOperation {
 		return nil, fmt.Errorf("%w: ID %s is an operation, not a transfer", ErrNotFound, key.ID)
 	}
 	tree := l.entryTrees.find(target.height)
@@ -79,7 +79,7 @@ func (l *Ledger) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, 
 		Firm: key.Firm, Position: target.getPosition(), Result: target.result,
 		Salt: tree.salts[target.index], Path: tree.merkle.GetPath(int(target.index)),
 	}
-	if err := l.readContent(target, &proof.Transfer); err != nil {
+	if err := l.readTransfer(target, &proof.Transfer); err != nil {
 		return nil, err
 	}
 	return proof, nil

@@ -41,6 +41,7 @@ type Registry struct {
 	Beacon     protocol.BeaconKey
 	// GovernanceSequence is the Proposal.Sequence of the next proposal.
 	GovernanceSequence uint64
+	SettlementAgents   []protocol.SettlementAgent // in ascending currency order
 
 	// Version is the protocol version of the following block, which this release may not support.
 	Version           protocol.Version
@@ -112,16 +113,6 @@ func (r *Registry) FindKey(key protocol.PublicKey) (protocol.FirmID, protocol.Ke
 		}
 	}
 	return 0, 0, false
-}
-
-// IsAuthorized reports whether the transaction's key has the role that the transaction needs.
-// Each transfer must also debit an account of the transaction's firm.
-func (r *Registry) IsAuthorized(transaction *protocol.Transaction) bool {
-	role := protocol.RolePayment
-	if transaction.Operation != nil {
-		role = protocol.RoleAdministration
-	}
-	return r.HasKey(transaction.Firm, role, transaction.PublicKey)
 }
 
 // FindAccountRange returns the range that contains account, or nil if the account does not exist.
@@ -280,4 +271,5 @@ func (r *Registry) Code(c *codec.Coder) {
 		codec.List(c, "closed accounts", &r.Firms[index].closedAccounts, maxFirmAccountRanges, (*accountInterval).code)
 		c.Fixed(r.Firms[index].EncryptionKey[:])
 	}
+	codec.List(c, "settlement agents", &r.SettlementAgents, protocol.MaxSettlementAgents, (*protocol.SettlementAgent).Code)
 }

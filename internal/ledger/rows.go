@@ -37,6 +37,9 @@ const (
 	kindFunding
 	// The rows of the keys that a settled operation retired also follow its own.
 	kindRetiredKey
+	kindExtendedTransfer // a return or a leg
+	// A settled transfer of a settlement agent is followed by a row of kindDefunding or kindFunding with its content.
+	kindAgentTransfer
 )
 
 // contentRange locates the encoding of a transfer or operation, so that it is read without its batch.
@@ -75,10 +78,15 @@ func (r *entryRow) getAdjustment() (protocol.AccountID, protocol.Amount) {
 }
 
 // isEntry reports whether the row has a position of its own.
-func (r *entryRow) isEntry() bool { return r.kind == kindTransfer || r.kind == kindOperation }
+func (r *entryRow) isEntry() bool {
+	return r.isPayment() || r.kind == kindOperation || r.kind == kindAgentTransfer
+}
+
+// isPayment reports whether the row is of a transfer between two accounts.
+func (r *entryRow) isPayment() bool { return r.kind == kindTransfer || r.kind == kindExtendedTransfer }
 
 func (r *entryRow) hasMovement(side int) bool {
-	return r.kind == kindTransfer && r.result == protocol.ResultSettled || r.kind == kindDefunding+rowKind(side)
+	return r.isPayment() && r.result == protocol.ResultSettled || r.kind == kindDefunding+rowKind(side)
 }
 
 func (r *entryRow) getKey() protocol.TransferKey {

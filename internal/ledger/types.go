@@ -50,7 +50,7 @@ type Entry struct {
 // Cursor orders movements. It is the same on every validator, and is not consecutive.
 type Cursor uint64
 
-// Movement is one debit or credit of one account, from a settled transfer or from governance.
+// Movement is one debit or credit of one account, from a settled transfer, a settlement agent or governance.
 // It holds nothing that the account's firm may not see.
 type Movement struct {
 	Cursor    Cursor
@@ -62,6 +62,9 @@ type Movement struct {
 	Balance   protocol.Amount // of Account, after this movement
 	// Transfer is nil for funding and defunding. Its ID belongs to the firm of Transfer.Debit.
 	Transfer *protocol.Transfer
+	// AgentTransfer is the funding or defunding of a settlement agent. Its ID belongs to AgentFirm.
+	AgentTransfer *protocol.Transfer
+	AgentFirm     protocol.FirmID
 }
 
 // MovementPage is a part of a feed or statement, in ascending cursor order.

@@ -87,6 +87,7 @@ func (c *candidates) findBlock(hash protocol.Hash) (executedBlock, bool) {
 
 // addExecution stores the execution of a child of parentHash, and evicts the least recently used ones.
 func (c *candidates) addExecution(hash, parentHash protocol.Hash, execution *ledger.Execution) {
+	execution.SetBlockHash(hash)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if previous := c.blocks[hash]; execution.Height <= c.appliedHeight || previous != nil && previous.execution != nil {

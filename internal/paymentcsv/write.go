@@ -100,6 +100,9 @@ func (w *StatementWriter) WriteMovement(movement *client.Movement) error {
 	if movement.Transfer != nil {
 		id = movement.Transfer.ID.String()
 		reference, encodedReference = formatReference(movement.Transfer.Reference)
+	} else if movement.Funding != nil {
+		id = movement.Funding.ID.String()
+		reference, encodedReference = formatReference(movement.Funding.Reference)
 	}
 	return w.writer.Write([]string{
 		movementType, movement.Account.String(), movement.Currency.String(),

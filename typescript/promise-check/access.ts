@@ -59,7 +59,8 @@ export class AccessClient {
   /** The owner's request caches the block's tree, so the later ones would be served from the cache. */
   async checkFinalAccess({ firm, transfer }: Entry, height: number): Promise<void> {
     const path = `transfers/${firm}/${transfer.id}/receipt?min_height=${height}`;
-    const otherFirm = this.cluster.validators.find((validator) => ![firm, FLOODING_FIRM].includes(validator.firm))?.firm;
+    const payee = Number.parseInt(transfer.credit_account.slice(1));
+    const otherFirm = this.cluster.validators.find((validator) => ![firm, payee, FLOODING_FIRM].includes(validator.firm))?.firm;
     this.steps.ownReceipt = await this.#sendRequest(firm, path);
     this.steps.foreignReceipt = await this.#sendRequest(otherFirm, path);
     this.steps.publicReceipt = await this.#sendRequest(undefined, path);

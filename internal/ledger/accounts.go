@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// AccountPage is some accounts of one firm, in ascending order.
+type AccountPage struct {
+	Accounts []Account
+	// Next is the first account of the following page, if HasMore.
+	Next    protocol.AccountID
+	HasMore bool
+}
+
+// ListAccounts returns up to limit accounts of first's firm, from first on, with their balances after the block at
+// height. registry, which is that of an applied block, gives the accounts and their other fields.
+func (l *Ledger) ListAccounts(registry *Registry, first protocol.AccountID, height uint64, limit int) (*AccountPage, error) {
+	firm := registry.GetFirm(first.Firm())
+	if firm == nil {
+		return nil, fmt.Errorf("firm %d: %w", first.Firm(), ErrNotFound)
+	}
+	end, err := l.GetCursor(height + 1)
+	if err != nil {
+		return nil, err
+	}
+	page := new(AccountPage)
+	for index := max(countRangesUpTo(firm.Accounts, first)-1, 0); index < len(firm.Accounts) && !page.HasMore; index++ {
+		accounts := &firm.Accounts[index]
+		for id := max(first, accounts.First); id < accounts.First+protocol.AccountID(accounts.Count); id++ {
+			if len(page.Accounts) == max(limit, 1) {
+				page.Next, page.HasMore = id, true
+				break
+			}
+			page.Accounts = append(page.Accounts, registry.describeAccount(id, accounts, accounts.Balance))
+		}
+	}
+	return page, l.newMovementReader(firm.ID).fillBalances(page.Accounts, end)
+}
+
+func (r *Registry) describeAccount(id protocol.AccountID, accounts *protocol.AccountRange, balance protocol.Amount) Account {
+	return Account{ID: id, Currency: accounts.Currency, Balance: balance, CreditLimit: r.getCreditLimit(id, accounts), IsClosed: r.IsAccountClosed(id)}
+}
+
+// fillBalances sets the balance before end of each of the ascending accounts that has a movement before end.
+func (r *movementReader) fillBalances(accounts []Account, end Cursor) error {
+	if len(accounts) == 0 {
+		return nil
+	}
+	// One pass over the postings in memory serves all accounts.
+	lowest, highest := uint64(accounts[0].ID), uint64(accounts[len(accounts)-1].ID)
+	lastCursors := make(map[uint64]uint64)
+	for _, postings := range r.accountPostings {
+		for _, posting := range slicePostings(postings, 0, end) {
+			if posting.Key >= lowest && posting.Key <= highest {
+				lastCursors[posting.Key] = posting.Value
+			}
+		}
+	}
+	for index := range accounts {
+		account := &accounts[index]
+		var err error
+		cursor, exists := lastCursors[uint64(account.ID)]
+		if !exists {
+			cursor, exists, err = r.findLastStoredCursor(account.ID, end)
+		}
+		if exists {
+			account.Balance, err = r.readBalanceAt(Cursor(cursor))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// A counter is a total that execution depends on. It is stored as the balance of an account of an impossible
+// firm, so the overlay, the balance runs and the state hash cover it. These IDs are consensus rules.
+const (
+	agentCounterBit  = 1 << 62
+	returnCounterBit = 1 << 63
+)
+
+const millisPerDay = 24 * 60 * 60 * 1000
+
+// getReturnCounter returns the counter of the settled returns of the transfer at position.
+func getReturnCounter(position protocol.Position) protocol.AccountID {
+	return protocol.AccountID(returnCounterBit | position.Height<<24 | uint64(position.Index))
+}
+
+// getAgentCounter returns the counter of the settled transfers of kind in currency, on the UTC day of timestamp.
+func getAgentCounter(kind protocol.TransferKind, currency protocol.Currency, timestamp protocol.Time) protocol.AccountID {
+	return protocol.AccountID(agentCounterBit | uint64(kind)<<56 | uint64(currency[0])<<48 | uint64(currency[1])<<40 | uint64(currency[2])<<32 |
+		uint64(uint32(timestamp/millisPerDay)))
+}
+
+// counterRange gives every counter the initial value 0.
+var counterRange protocol.AccountRange
+
+func (x *executor) readCounter(counter protocol.AccountID) protocol.Amount {
+	return x.readBalance(counter, &counterRange)
+}
+
+// GetReturnedAmount returns the sum of the settled returns of the transfer at position, and the head at which it read.
+func (l *Ledger) GetReturnedAmount(position protocol.Position) (protocol.Amount, *Head, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	stored, err := l.findBalance(getReturnCounter(position))
+	return stored.resolve(&counterRange), l.head, err
+}
