@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,6 +81,7 @@ func (f *devnetFlags) checkExistingNetwork(command *cobra.Command, directory str
 func newDevnetUpCommand() *cobra.Command {
 	var flags devnetFlags
 	var directory string
+	var hasConnectors bool
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start a cluster, or resume the one in --dir, until SIGINT or SIGTERM",
@@ -86,7 +89,7 @@ func newDevnetUpCommand() *cobra.Command {
 in the foreground, and stops its validators on SIGINT or SIGTERM. It does not restart a validator
 that ends: devnet.json in --dir has each validator's URL, process ID and command.
 
-With --json it prints one object for each event: started, ready, exited and stopped.`,
+With --json it prints one object for each event: started, connectors, ready, exited and stopped.`,
 		Example: `  dovetail devnet up --validators 4 --dir devnet
   dovetail status --devnet devnet    # in another terminal`,
 		Args: cobra.NoArgs,
@@ -98,7 +101,7 @@ With --json it prints one object for each event: started, ready, exited and stop
 			if err != nil {
 				return err
 			}
-			err = superviseCluster(command, network)
+			err = superviseCluster(command, network, hasConnectors)
 			network.Stop()
 			if err != nil {
 				return err
@@ -108,6 +111,7 @@ With --json it prints one object for each event: started, ready, exited and stop
 	}
 	flags.addFlags(command, 4, devnetEpochRounds)
 	command.Flags().StringVar(&directory, "dir", "", "`directory` for the genesis file, keys, data and logs")
+	command.Flags().BoolVar(&hasConnectors, "connectors", false, "also start one connector for each firm")
 	cli.RequireFlags(command, "dir")
 	return command
 }
@@ -126,13 +130,29 @@ func printClusterStart(command *cobra.Command, network *cluster.Cluster) error {
 	})
 }
 
+func startConnectors(command *cobra.Command, network *cluster.Cluster) error {
+	if err := network.StartConnectors(command.Context(), network.Manifest.Validators[0].Command[0]); err != nil {
+		return err
+	}
+	return cli.Print(command, map[string]any{"event": "connectors", "connectors": network.Manifest.Connectors}, func(output io.Writer) {
+		rows := []string{"FIRM\tPID\tCONNECTOR\tTOKEN FILE"}
+		for firm, process := range network.Manifest.Connectors {
+			rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%s", firm, process.PID, process.URL, process.TokenFile))
+		}
+		cli.WriteTable(output, rows)
+	})
+}
+
 // superviseCluster reports events until the command's context ends.
-func superviseCluster(command *cobra.Command, network *cluster.Cluster) error {
+func superviseCluster(command *cobra.Command, network *cluster.Cluster, hasConnectors bool) error {
 	ctx := command.Context()
 	if err := printClusterStart(command, network); err != nil {
 		return err
 	}
 	height, err := network.WaitUntilReady(ctx)
+	if err == nil && hasConnectors {
+		err = startConnectors(command, network)
+	}
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // A signal is the normal way to stop.
 	} else if err != nil {
@@ -143,8 +163,9 @@ func superviseCluster(command *cobra.Command, network *cluster.Cluster) error {
 		height, len(network.Genesis.State.Firms)-1, devnet.AccountsPerFirm-1, devnet.InitialBalance, devnet.Currency); err != nil {
 		return err
 	}
-	exits := make(chan int, len(network.Processes))
-	for index, process := range network.Processes {
+	processes := slices.Concat(network.Processes, network.Connectors)
+	exits := make(chan int, len(processes))
+	for index, process := range processes {
 		go func() {
 			<-process.Exited
 			exits <- index
@@ -155,9 +176,12 @@ func superviseCluster(command *cobra.Command, network *cluster.Cluster) error {
 		case <-ctx.Done():
 			return nil
 		case index := <-exits:
-			process := network.Processes[index]
-			if err := cli.Printf(command, map[string]any{"event": "exited", "validator": index, "state": process.GetState().String()},
-				"Validator %d ended (%s) and is not restarted; its log is %s", index, process.GetState(), process.LogPath); err != nil {
+			process, kind := processes[index], "Validator"
+			if index >= len(network.Processes) {
+				kind, index = "Connector", index-len(network.Processes)
+			}
+			if err := cli.Printf(command, map[string]any{"event": "exited", strings.ToLower(kind): index, "state": process.GetState().String()},
+				"%s %d ended (%s) and is not restarted; its log is %s", kind, index, process.GetState(), process.LogPath); err != nil {
 				return err
 			}
 		}

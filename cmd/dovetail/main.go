@@ -20,6 +20,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newNodeCommand(),
+		newConnectorCommand(),
 		newTransferCommand(),
 		newAccountCommand(),
 		newStatusCommand(),

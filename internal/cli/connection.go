@@ -34,9 +34,8 @@ type Connection struct {
 	command *cobra.Command
 }
 
-// AddFlags registers --node, --devnet, --genesis, --access-key, --tls-ca, --min-height, --allow-stale
-// and --timeout. The default of --timeout is Timeout's value; 0 means none.
-func (c *Connection) AddFlags(command *cobra.Command) {
+// AddValidatorFlags registers --node, --devnet, --genesis, --access-key and --tls-ca.
+func (c *Connection) AddValidatorFlags(command *cobra.Command) {
 	c.command = command
 	flags := command.Flags()
 	flags.StringSliceVar(&c.URLs, "node", nil, "API `URL` of a validator; repeat it to name alternatives")
@@ -44,6 +43,13 @@ func (c *Connection) AddFlags(command *cobra.Command) {
 	flags.StringVar(&c.GenesisFile, "genesis", "", "genesis `file`; a validator of another network is refused")
 	flags.StringVar(&c.AccessKeyFile, "access-key", "", "`file` with the firm's access key, for https URLs")
 	flags.StringVar(&c.RootCAFile, "tls-ca", "", "PEM `file` with the certificates that validate https URLs (default: the system's)")
+}
+
+// AddFlags is AddValidatorFlags, and also registers --min-height, --allow-stale and --timeout. The default of
+// --timeout is Timeout's value; 0 means none.
+func (c *Connection) AddFlags(command *cobra.Command) {
+	c.AddValidatorFlags(command)
+	flags := command.Flags()
 	flags.Uint64Var(&c.MinHeight, "min-height", 0, "use only a validator that has applied this `height`")
 	flags.BoolVar(&c.AllowStale, "allow-stale", c.AllowStale, "if no validator is current, read from one that is removed, cut off or far behind")
 	flags.DurationVar(&c.Timeout, "timeout", c.Timeout, "limit for the whole command; 0 is no limit")

@@ -18,6 +18,8 @@ const ManifestName = "devnet.json"
 type Manifest struct {
 	Genesis    string              `json:"genesis"`
 	Validators []ManifestValidator `json:"validators"`
+	// Connectors is indexed by firm. It is empty unless connectors were requested and all serve.
+	Connectors []ManifestConnector `json:"connectors,omitempty"`
 }
 
 // ManifestValidator describes one validator process.

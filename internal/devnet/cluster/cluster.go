@@ -25,11 +25,12 @@ const (
 
 // Cluster is a running development network. It never restarts a validator.
 type Cluster struct {
-	Directory string // absolute
-	Genesis   *protocol.Genesis
-	Manifest  devnet.Manifest
-	Processes []*Process // by ValidatorID
-	lock      *os.File
+	Directory  string // absolute
+	Genesis    *protocol.Genesis
+	Manifest   devnet.Manifest
+	Processes  []*Process // by ValidatorID
+	Connectors []*Process // by FirmID
+	lock       *os.File
 }
 
 // Start runs the network in directory. If there is none, it first creates the one of spec.
@@ -124,10 +125,13 @@ func (c *Cluster) checkProcesses() error {
 
 // Stop ends every process that Start started, and unlocks the directory.
 func (c *Cluster) Stop() {
-	var stops sync.WaitGroup
-	for _, process := range c.Processes {
-		stops.Go(func() { process.Stop(stopGracePeriod) })
+	// Connectors stop first, so that their open payments can finish.
+	for _, processes := range [][]*Process{c.Connectors, c.Processes} {
+		var stops sync.WaitGroup
+		for _, process := range processes {
+			stops.Go(func() { process.Stop(stopGracePeriod) })
+		}
+		stops.Wait()
 	}
-	stops.Wait()
 	c.lock.Close()
 }

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dovetail-clearing/dovetail/internal/api"
+	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/connector"
+	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/verify"
+)
+
+type connectorFlags struct {
+	connection   cli.Connection
+	firm         protocol.FirmID
+	fallbackURLs []string
+	config       connector.Config
+	listen       api.ListenConfig
+}
+
+func newConnectorCommand() *cobra.Command {
+	var options connectorFlags
+	command := &cobra.Command{
+		Use:   "connector",
+		Short: "Serve a firm's systems: payments as JSON or ISO 20022",
+		Long: `Serve a firm's systems over HTTP, until SIGINT or SIGTERM. The connector holds the firm's keys, and
+encrypts, signs, submits and retries each payment. It stores nothing, so a firm may run several.
+Every caller needs a bearer token of --token-file.`,
+		Example: `  dovetail connector --firm 3 --node https://a.example:7400 --node https://b.example:7400 \
+      --genesis genesis.json --key acme/payment.pem --access-key acme/access.pem \
+      --encryption-keys acme/encryption --token-file acme/connector.token --routing-table routing.csv`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.run(command) },
+	}
+	options.connection.AddValidatorFlags(command)
+	options.connection.AddKeyFlag(command, protocol.RolePayment)
+	flags := command.Flags()
+	flags.Uint16Var((*uint16)(&options.firm), "firm", 0, "`ID` of the firm that pays")
+	flags.StringSliceVar(&options.fallbackURLs, "fallback-node", nil, "API `URL` of another firm's validator, used and verified while no --node works")
+	flags.StringVar(&options.config.TokenFile, "token-file", "", "`file` with the callers' bearer tokens, one on each line; created with one token if it does not exist")
+	flags.StringVar(&options.config.EncryptionKeyDirectory, "encryption-keys", "", "`directory` with the firm's current and earlier encryption keys")
+	flags.StringVar(&options.config.RoutingTableFile, "routing-table", "", "CSV `file` that maps BICs, routing numbers and IBANs to accounts, for ISO 20022")
+	flags.StringVar(&options.listen.Address, "listen", "127.0.0.1:7500", "`host:port`; any but loopback requires --tls-certificate")
+	flags.StringVar(&options.listen.TLSCertificateFile, "tls-certificate", "", "PEM `file` with the listener's certificate chain")
+	flags.StringVar(&options.listen.TLSKeyFile, "tls-key", "", "PEM `file` with the key of --tls-certificate")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	cli.RequireFlags(command, "firm")
+	return command
+}
+
+func (f *connectorFlags) buildConfig() (config connector.Config, err error) {
+	config = f.config
+	if directory := f.connection.DevnetDirectory; directory != "" {
+		config.TokenFile = cmp.Or(config.TokenFile, devnet.GetConnectorPath(directory, f.firm, "token"))
+		config.EncryptionKeyDirectory = cmp.Or(config.EncryptionKeyDirectory, keys.GetEncryptionDirectory(devnet.GetFirmDirectory(directory, f.firm)))
+		if _, err := os.Stat(devnet.GetRoutingTablePath(directory)); err == nil {
+			config.RoutingTableFile = cmp.Or(config.RoutingTableFile, devnet.GetRoutingTablePath(directory))
+		}
+	}
+	if config.TokenFile == "" || config.EncryptionKeyDirectory == "" {
+		return config, errors.New("--token-file and --encryption-keys are required")
+	}
+	if config.Client, err = f.connection.BuildSigningConfig(f.firm, protocol.RolePayment); err != nil {
+		return config, err
+	}
+	config.Client.FallbackURLs, config.Client.Verifier, config.Client.OnStaleRead = f.fallbackURLs, new(verify.BlockVerifier), nil
+	return config, connector.EnsureTokenFile(config.TokenFile)
+}
+
+func (f *connectorFlags) run(command *cobra.Command) error {
+	config, err := f.buildConfig()
+	if err != nil {
+		return err
+	}
+	config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	f.listen.Logger = config.Logger
+	server, err := connector.New(config)
+	if err != nil {
+		return err
+	}
+	listener, err := connector.Listen(f.listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	address := listener.Addr().String()
+	if err := cli.Printf(command, map[string]any{"event": "listening", "address": address}, "The connector of firm %d listens on %s. Its tokens are in %s.", f.firm, address, config.TokenFile); err != nil {
+		return err
+	}
+	return server.Serve(command.Context(), listener)
+}

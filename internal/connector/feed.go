@@ -1,0 +1,241 @@
+package connector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/iso20022"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// IncomingPayment is one credit of the firm's accounts.
+type IncomingPayment struct {
+	// Next resumes after this payment.
+	Next      client.Cursor     `json:"next"`
+	Position  protocol.Position `json:"position"`
+	Timestamp protocol.Time     `json:"timestamp_ms"`
+	// TransferID is unique inside the firm of Debit.
+	TransferID protocol.TransferID `json:"transfer_id"`
+	Debit      protocol.AccountID  `json:"debit_account"`
+	Credit     protocol.AccountID  `json:"credit_account"`
+	Currency   protocol.Currency   `json:"currency"`
+	Amount     string              `json:"amount"`
+	iso20022.Details
+	IsEncrypted bool `json:"encrypted"`
+	// Message is the pacs.008 or pacs.004, if the payer sent one.
+	Message string `json:"message,omitzero"`
+	// DetailsError says why the reference gave neither Details nor Message. The credit is valid all the same.
+	DetailsError string `json:"details_error,omitzero"`
+}
+
+// IncomingPage has all incoming payments from the requested cursor up to Next.
+type IncomingPage struct {
+	Payments []IncomingPayment `json:"payments"`
+	Next     client.Cursor     `json:"next"`
+	HasMore  bool              `json:"has_more"`
+}
+
+// movement is a debit or credit with its reference decrypted.
+type movement struct {
+	*client.Movement
+	content
+	// contentErr says why content is empty.
+	contentErr error
+}
+
+// readMovement fails only if a later attempt may read the content. Any other fault is the payer's or permanent, and
+// must not hold up the movements that follow.
+func (c *Connector) readMovement(ctx context.Context, source *client.Movement) (*movement, error) {
+	read := &movement{Movement: source}
+	if source.Transfer == nil {
+		return read, nil
+	}
+	payload, err := c.keyring.readContent(ctx, source.Transfer)
+	if _, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable {
+		read.contentErr = err
+		return read, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if payload.transaction != nil {
+		read.contentErr = c.checkDeliveredMessage(source.Transfer, payload.transaction)
+	}
+	if read.contentErr == nil {
+		read.content = *payload
+	}
+	return read, nil
+}
+
+// checkDeliveredMessage refuses a message that says something else than its transfer did. Another firm wrote it.
+func (c *Connector) checkDeliveredMessage(transfer *protocol.Transfer, transaction *iso20022.Transaction) error {
+	if reason := transaction.Check(); reason != nil {
+		return fmt.Errorf("the message is invalid: %s", reason.Text)
+	}
+	if currency, amount, _ := parseSettlementAmount(transaction); currency != transfer.Currency || amount != transfer.Amount {
+		return fmt.Errorf("the message states %.40q of %.8q, which is not the transfer's amount", transaction.Amount, transaction.Currency)
+	}
+	if c.deriveMessageID(transaction.References) != transfer.ID {
+		return errors.New("the message's identification is not the transfer's")
+	}
+	table := c.routingTable.Load()
+	for index, side := range []iso20022.Side{transaction.GetSender(), transaction.GetReceiver()} {
+		actual := []protocol.AccountID{transfer.Debit, transfer.Credit}[index]
+		if account, unknown := table.resolveAccount(side, transfer.Currency, ""); unknown == nil && account.Firm() != actual.Firm() {
+			return fmt.Errorf("the message names an agent of firm %d, but the transfer has account %s", account.Firm(), actual)
+		}
+	}
+	return nil
+}
+
+func (m *movement) buildEntry() *iso20022.Entry {
+	entry := &iso20022.Entry{
+		Account: m.Account.String(), Amount: formatAmount(m.Amount, m.Currency), Currency: m.Currency.String(),
+		Time: time.UnixMilli(int64(m.Timestamp)), Position: formatPosition(m.Position), Details: m.details,
+	}
+	if m.Transfer == nil {
+		return entry
+	}
+	if entry.CounterAccount = m.Transfer.Debit.String(); m.Amount < 0 {
+		entry.CounterAccount = m.Transfer.Credit.String()
+	}
+	entry.References.UETR = m.Transfer.ID.String()
+	if m.transaction != nil {
+		entry.References, entry.ReturnReason = m.transaction.References, m.transaction.GetReturnReason()
+	}
+	if m.contentErr != nil {
+		entry.Note = m.contentErr.Error()
+	}
+	return entry
+}
+
+func isIncomingPayment(source *client.Movement) bool {
+	return source.Transfer != nil && source.Amount > 0
+}
+
+// feedPage has the selected movements from a cursor up to Next.
+type feedPage struct {
+	client.Checkpoint
+	movements []*movement
+}
+
+// readFeed returns up to limit selected movements after the call's cursor. It waits for one as long as the call asks.
+func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Movement) bool) (*feedPage, error) {
+	query := client.FeedQuery{Firm: c.firm, Limit: limit}
+	call.parseText("cursor", &query.Cursor)
+	wait := call.parseWait(0)
+	if call.parameterErr != nil {
+		return nil, call.parameterErr
+	}
+	ctx, cancel := call.newContext(wait + ledgerReadTimeout)
+	defer cancel()
+	for waitEnd, scanEnd := time.Now().Add(wait), time.Now().Add(max(wait, maxScanTime)); ; {
+		query.Wait = max(time.Until(waitEnd), 0)
+		source, err := c.ledger.GetFeed(ctx, query)
+		if err != nil {
+			return nil, convertLedgerError(err)
+		}
+		page, err := c.selectMovements(ctx, source, limit, isSelected)
+		if err != nil || len(page.movements) > 0 {
+			return page, err
+		}
+		if now := time.Now(); now.After(scanEnd) || (!page.HasMore && !now.Before(waitEnd)) {
+			return page, nil
+		}
+		query.Cursor, query.Limit = page.Next, min(2*query.Limit, client.MaxPageLength)
+	}
+}
+
+// maxScanTime bounds the search for a selected movement among others. The response then has a cursor to go on from.
+const maxScanTime = 5 * time.Second
+
+func (c *Connector) selectMovements(ctx context.Context, source *client.FeedPage, limit int, isSelected func(*client.Movement) bool) (*feedPage, error) {
+	page := &feedPage{Checkpoint: source.Checkpoint}
+	for index := range source.Movements {
+		if !isSelected(&source.Movements[index]) {
+			continue
+		}
+		if len(page.movements) == limit {
+			page.Next, page.HasMore = source.Movements[index-1].Next, true
+			break
+		}
+		selected, err := c.readMovement(ctx, &source.Movements[index])
+		if err != nil {
+			return nil, err
+		}
+		page.movements = append(page.movements, selected)
+	}
+	return page, nil
+}
+
+func (c *call) parseLimit() int {
+	return int(c.parseUint("limit", client.MaxPageLength, 1, client.MaxPageLength))
+}
+
+func (c *Connector) getIncomingPayments(call *call) error {
+	page, err := c.readFeed(call, call.parseLimit(), isIncomingPayment)
+	if err != nil {
+		return err
+	}
+	response := IncomingPage{Next: page.Next, HasMore: page.HasMore}
+	for _, credit := range page.movements {
+		transfer := credit.Transfer
+		incoming := IncomingPayment{
+			Next: credit.Next, Position: credit.Position, Timestamp: credit.Timestamp, TransferID: transfer.ID, Debit: transfer.Debit, Credit: transfer.Credit,
+			Currency: transfer.Currency, Amount: formatAmount(transfer.Amount, transfer.Currency),
+			Details: credit.details, IsEncrypted: envelope.IsEnvelope(transfer.Reference), Message: string(credit.document),
+		}
+		if credit.contentErr != nil {
+			incoming.DetailsError = credit.contentErr.Error()
+		}
+		response.Payments = append(response.Payments, incoming)
+	}
+	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
+	return nil
+}
+
+// serveDocument answers with the document of the next movements, or with 204 if there is none.
+func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client.Movement) bool, encode func([]*movement) []byte) error {
+	page, err := c.readFeed(call, limit, isSelected)
+	if err != nil {
+		return err
+	}
+	call.writer.Header().Set(HeaderNextCursor, page.Next.String())
+	if len(page.movements) == 0 {
+		call.writer.WriteHeader(http.StatusNoContent)
+	} else {
+		call.writeBody(http.StatusOK, mediaTypeXML, encode(page.movements))
+	}
+	return nil
+}
+
+// deriveHeader gives a generated message the same header at every connector and on every read.
+func (c *Connector) deriveHeader(creationTime time.Time, subject ...any) iso20022.Header {
+	digest := c.config.Client.Network.Digest("connector-message", fmt.Appendln(nil, c.firm, subject))
+	return iso20022.Header{MessageID: digest.String()[:iso20022.MaxIDLength], CreationTime: creationTime}
+}
+
+func (c *Connector) getIncomingMessage(call *call) error {
+	return c.serveDocument(call, 1, isIncomingPayment, func(credits []*movement) []byte {
+		if credits[0].document != nil {
+			return credits[0].document
+		}
+		entry := credits[0].buildEntry()
+		return iso20022.EncodePayment(c.deriveHeader(entry.Time, "payment", entry.Position), entry)
+	})
+}
+
+func (c *Connector) getNotification(call *call) error {
+	return c.serveDocument(call, call.parseLimit(), func(*client.Movement) bool { return true }, func(movements []*movement) []byte {
+		entries := make([]*iso20022.Entry, len(movements))
+		for index, notified := range movements {
+			entries[index] = notified.buildEntry()
+		}
+		last := len(movements) - 1
+		return iso20022.EncodeNotification(c.deriveHeader(entries[last].Time, "notification", movements[0].Next, movements[last].Next), entries)
+	})
+}

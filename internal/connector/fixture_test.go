@@ -1,0 +1,242 @@
+package connector
+
+import (
+	"bytes"
+	"encoding/json"
+	"encoding/xml"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/node"
+	"github.com/dovetail-clearing/dovetail/internal/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+const (
+	testToken = "a-token-of-the-connector-tests"
+	// sharedDirectory has the ISO 20022 schemas and samples, which are no part of the repository.
+	sharedDirectory = "../../../shared/iso20022"
+	// firmWithoutKey has published no encryption key.
+	firmWithoutKey = 3
+)
+
+const testRoutingTable = RoutingTableHeader + `
+bic,AAAAUS33,USD,F0-0
+bic,BBBBUS33,USD,F1-0
+bic,BBBBUS33NYC,USD,F1-7
+bic,CCCCUS33,USD,F2-500
+bic,DDDDUS33,USD,F3-0
+iban,DE89 3704 0044 0532 0130 00,USD,F1-5
+routing_number,011104238,USD,F0-0
+routing_number,021040078,USD,F1-0
+routing_number,091036164,USD,F2-0
+routing_number,021307481,USD,F2-1
+routing_number,231981435,USD,F0-1
+`
+
+func TestMain(m *testing.M) {
+	// The compressor creates a channel on first use, which must not belong to one test's synctest bubble.
+	require.Value(encodeMessage([]byte("a")))
+	m.Run()
+}
+
+// fixture is a network of four validators in virtual time.
+type fixture struct {
+	*testing.T
+	*nodetest.Cluster
+	directory string
+}
+
+func runFixture(t *testing.T, test func(*fixture)) {
+	t.Parallel()
+	// Virtual time starts in 2000, before the samples' settlement dates.
+	advanceClock := func(protocol.ValidatorID, *node.Options) {
+		time.Sleep(time.Until(time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)))
+	}
+	nodetest.Run(t, 4, advanceClock, func(t *testing.T, cluster *nodetest.Cluster) {
+		f := &fixture{T: t, Cluster: cluster, directory: t.TempDir()}
+		f.writeFile("token", testToken)
+		f.writeFile("routing.csv", testRoutingTable)
+		for firm := range protocol.FirmID(firmWithoutKey) {
+			f.publishKey(firm, filepath.Join(f.getKeyDirectory(firm), "1.pem"))
+		}
+		test(f)
+	})
+}
+
+func (f *fixture) writeFile(name, text string) {
+	require.NoError(f, os.WriteFile(filepath.Join(f.directory, name), []byte(text), keys.SecretMode))
+}
+
+func (f *fixture) getKeyDirectory(firm protocol.FirmID) string {
+	return filepath.Join(f.directory, fmt.Sprint(firm))
+}
+
+func (f *fixture) buildClientConfig(firm protocol.FirmID, validator int) client.Config {
+	endpoint := f.Endpoints[validator]
+	return client.Config{URLs: []string{endpoint.URL}, HTTPClient: endpoint.HTTPClient, Network: f.Network, Firm: firm, Signer: f.Secrets.Firms[firm].Payment, ReadAttempts: 2}
+}
+
+func (f *fixture) newClient(firm protocol.FirmID) *client.Client {
+	return require.Value(client.New(f.buildClientConfig(firm, int(firm))))
+}
+
+func (f *fixture) publishKey(firm protocol.FirmID, path string) {
+	config := f.buildClientConfig(firm, int(firm))
+	config.Signer = f.Secrets.Firms[firm].Administration
+	action := protocol.Action{Type: protocol.ActionSetEncryptionKey, EncryptionKey: keys.GetEncryptionPublicKey(require.Value(keys.CreateEncryptionKey(path)))}
+	require.Value(require.Value(client.New(config)).SendOperation(f.Context(), protocol.Operation{
+		ID: client.NewTransferID(), Kind: protocol.OperationAdministration, Payload: codec.Encode(&protocol.Administration{Actions: []protocol.Action{action}}),
+	}))
+	time.Sleep(time.Second) // Every validator applies the block.
+}
+
+// getReceivedAmount returns the account's balance minus its initial one, once every validator has the latest block.
+func (f *fixture) getReceivedAmount(firm protocol.FirmID, number uint64) protocol.Amount {
+	time.Sleep(time.Second)
+	return require.Value(f.newClient(firm).GetAccount(f.Context(), protocol.NewAccountID(firm, number))).Balance - devnet.InitialBalance
+}
+
+// testConnector calls a Connector's handler.
+type testConnector struct {
+	*Connector
+	t       *testing.T
+	handler http.Handler
+}
+
+func (f *fixture) newConnector(firm protocol.FirmID) *testConnector {
+	return f.newConnectorWith(f.buildClientConfig(firm, int(firm)))
+}
+
+func (f *fixture) newConnectorWith(config client.Config) *testConnector {
+	created := require.Value(New(Config{
+		Client: config, TokenFile: filepath.Join(f.directory, "token"), EncryptionKeyDirectory: f.getKeyDirectory(config.Firm),
+		RoutingTableFile: filepath.Join(f.directory, "routing.csv"), Logger: slog.New(slog.DiscardHandler),
+	}))
+	f.Cleanup(created.payer.stop)
+	return &testConnector{Connector: created, t: f.T, handler: created.newHandler()}
+}
+
+// sendRequest uses GET if body is empty.
+func (c *testConnector) sendRequest(target, body string) *httptest.ResponseRecorder {
+	request := httptest.NewRequestWithContext(c.t.Context(), http.MethodPost, target, strings.NewReader(body))
+	if body == "" {
+		request.Method = http.MethodGet
+	}
+	request.Header.Set("Authorization", "Bearer "+testToken)
+	response := httptest.NewRecorder()
+	c.handler.ServeHTTP(response, request)
+	return response
+}
+
+// requireResponse checks the status, and that the body contains each of expectedParts.
+func (c *testConnector) requireResponse(target, body string, expectedStatus int, expectedParts ...string) *httptest.ResponseRecorder {
+	c.t.Helper()
+	response := c.sendRequest(target, body)
+	if response.Code != expectedStatus {
+		c.t.Fatalf("%s with %.200s: status is %d, expected %d: %s", target, body, response.Code, expectedStatus, response.Body)
+	}
+	for _, part := range expectedParts {
+		if !strings.Contains(response.Body.String(), part) {
+			c.t.Fatalf("%s with %.200s: the response lacks %q: %s", target, body, part, response.Body)
+		}
+	}
+	if response.Header().Get("Content-Type") == mediaTypeXML {
+		validateDocument(c.t, response.Body.Bytes())
+	}
+	return response
+}
+
+func decodeJSON[T any](response *httptest.ResponseRecorder) (value T) {
+	if err := json.Unmarshal(response.Body.Bytes(), &value); err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (c *testConnector) listIncomingPayments() []IncomingPayment {
+	time.Sleep(time.Second)
+	return decodeJSON[IncomingPage](c.requireResponse("/v1/incoming", "", http.StatusOK)).Payments
+}
+
+// requireStatuses sends a message, and compares the report's statuses, each with any reason code, to expected.
+func (c *testConnector) requireStatuses(message, expected string) {
+	c.t.Helper()
+	response := c.requireResponse("/v1/iso20022", message, http.StatusOK)
+	var report struct {
+		GroupStatus  string `xml:"FIToFIPmtStsRpt>OrgnlGrpInfAndSts>GrpSts"`
+		GroupReason  string `xml:"FIToFIPmtStsRpt>OrgnlGrpInfAndSts>StsRsnInf>Rsn>Cd"`
+		Transactions []struct {
+			Status string `xml:"TxSts"`
+			Reason string `xml:"StsRsnInf>Rsn>Cd"`
+		} `xml:"FIToFIPmtStsRpt>TxInfAndSts"`
+	}
+	require.NoError(c.t, xml.Unmarshal(response.Body.Bytes(), &report))
+	var statuses []string
+	if report.GroupStatus != "" {
+		statuses = append(statuses, "group "+report.GroupStatus+" "+report.GroupReason)
+	}
+	for _, transaction := range report.Transactions {
+		statuses = append(statuses, strings.TrimSpace(transaction.Status+" "+transaction.Reason))
+	}
+	if actual := strings.Join(statuses, ", "); actual != expected {
+		c.t.Fatalf("statuses are %q, expected %q:\n%s\n%s", actual, expected, message, response.Body)
+	}
+}
+
+var messageNamePattern = regexp.MustCompile(`[a-z]{4}\.[0-9]{3}\.001\.[0-9]{2}`)
+
+// runValidator returns xmllint's complaints about document. It has none without xmllint or the schema of the
+// document's version; TestSchemaValidationRejectsAnInvalidDocument is then skipped, and says so.
+func runValidator(document []byte) string {
+	schema := filepath.Join(sharedDirectory, "schemas", string(messageNamePattern.Find(document))+".xsd")
+	if findValidatorFault(schema) != nil {
+		return ""
+	}
+	command := exec.Command("xmllint", "--noout", "--nonet", "--schema", schema, "-")
+	command.Stdin = bytes.NewReader(document)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Sprintf("%v: %s", err, output)
+	}
+	return ""
+}
+
+func findValidatorFault(schema string) error {
+	if _, err := exec.LookPath("xmllint"); err != nil {
+		return err
+	}
+	_, err := os.Stat(schema)
+	return err
+}
+
+func validateDocument(t *testing.T, document []byte) {
+	t.Helper()
+	if complaints := runValidator(document); complaints != "" {
+		t.Fatalf("%s\n%s", complaints, document)
+	}
+}
+
+func TestSchemaValidationRejectsAnInvalidDocument(t *testing.T) {
+	if err := findValidatorFault(sharedDirectory); err != nil {
+		t.Skipf("no test validates messages against the schemas, which takes xmllint (libxml2-utils) and %s: %v", sharedDirectory, err)
+	}
+	valid := buildCreditTransfer(buildTransaction(1, "1"))
+	validateDocument(t, []byte(valid))
+	if runValidator([]byte(strings.Replace(valid, "<ChrgBr>SLEV</ChrgBr>", "", 1))) == "" {
+		t.Error("a pacs.008 without ChrgBr is valid")
+	}
+}

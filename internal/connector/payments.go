@@ -1,0 +1,291 @@
+package connector
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/iso20022"
+	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Limits of the JSON routes.
+const (
+	MaxKeyBytes      = 255
+	MaxBatchPayments = 10_000
+)
+
+// PaymentRequest is the body of POST /v1/payments.
+type PaymentRequest struct {
+	IdempotencyKey string              `json:"idempotency_key"`
+	Debit          *protocol.AccountID `json:"debit_account"`
+	Credit         *protocol.AccountID `json:"credit_account"`
+	Currency       protocol.Currency   `json:"currency"`
+	// Amount is a decimal string or number in major units. It is never converted to floating point.
+	Amount jsontext.Value `json:"amount"`
+	iso20022.Details
+}
+
+// PaymentResponse is the outcome of a PaymentRequest.
+type PaymentResponse struct {
+	IdempotencyKey string              `json:"idempotency_key"`
+	TransferID     protocol.TransferID `json:"transfer_id"`
+	// Status is settled, rejected, refused or pending.
+	Status   client.TransferStatus `json:"status"`
+	Result   protocol.Result       `json:"result,omitzero"`
+	Position protocol.Position     `json:"position,omitzero"`
+	Code     client.Code           `json:"code,omitzero"`
+	Detail   string                `json:"detail,omitzero"`
+}
+
+// Batch is the body of POST /v1/payment-batches, and of its response.
+type Batch[T any] struct {
+	Payments []T `json:"payments"`
+}
+
+const uuidLength = 36
+
+// deriveTransferID returns a UUID key itself, and otherwise its digest.
+func (c *Connector) deriveTransferID(key string) (id protocol.TransferID) {
+	if len(key) == uuidLength && id.UnmarshalText([]byte(key)) == nil {
+		if id != (protocol.TransferID{}) && strings.EqualFold(id.String(), key) {
+			return id
+		}
+	}
+	return c.hashTransferID("key", key)
+}
+
+// hashTransferID returns a version 4 UUID, which is a valid UETR. No field may contain a zero byte, except the last.
+func (c *Connector) hashTransferID(fields ...string) protocol.TransferID {
+	digest := c.config.Client.Network.Digest("connector-id", []byte(strings.Join(fields, "\x00")))
+	id := protocol.TransferID(digest[:len(protocol.TransferID{})])
+	id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80
+	return id
+}
+
+var amountPattern = regexp.MustCompile(`^[0-9]+(\.[0-9]+)?$`)
+
+func parseAmount(text string, currency protocol.Currency) (protocol.Amount, error) {
+	if _, isKnown := paymentcsv.GetExponent(currency); !isKnown {
+		return 0, fmt.Errorf("currency %q has no minor unit in ISO 4217", currency.String())
+	}
+	if !amountPattern.MatchString(text) {
+		return 0, fmt.Errorf("amount is %.40q, expected digits with an optional decimal point, such as 12.50", text)
+	}
+	return paymentcsv.ParseAmount(text, currency, paymentcsv.AmountFormat{IsMajor: true, DecimalSeparator: "."})
+}
+
+// formatAmount returns major units. A currency without a known minor unit counts whole units.
+func formatAmount(amount protocol.Amount, currency protocol.Currency) string {
+	if text := paymentcsv.FormatMajor(amount, currency); text != "" {
+		return text
+	}
+	return strconv.FormatInt(int64(amount), 10)
+}
+
+func checkDetails(details *iso20022.Details) error {
+	for _, field := range []struct {
+		name, text string
+		maxLength  int
+	}{
+		{"end_to_end_id", details.EndToEndID, iso20022.MaxIDLength}, {"remittance", details.Remittance, envelope.MaxPlaintextBytes},
+		{"debtor.name", details.Debtor.Name, iso20022.MaxNameLength}, {"creditor.name", details.Creditor.Name, iso20022.MaxNameLength},
+		{"debtor.account", details.Debtor.Account, iso20022.MaxAccountLength}, {"creditor.account", details.Creditor.Account, iso20022.MaxAccountLength},
+		{"debtor.address", details.Debtor.Address, iso20022.MaxAddressLength}, {"creditor.address", details.Creditor.Address, iso20022.MaxAddressLength},
+	} {
+		if length := utf8.RuneCountInString(field.text); length > field.maxLength {
+			return fmt.Errorf("%s has %d characters, expected at most %d", field.name, length, field.maxLength)
+		}
+	}
+	if len(details.Remittance) > envelope.MaxPlaintextBytes {
+		return fmt.Errorf("remittance has %d bytes, expected at most %d", len(details.Remittance), envelope.MaxPlaintextBytes)
+	}
+	return nil
+}
+
+// convertRequest fails only for a fault that does not depend on the ledger.
+func (c *Connector) convertRequest(request *PaymentRequest) (in *instruction, err error) {
+	switch {
+	case request.IdempotencyKey == "" || len(request.IdempotencyKey) > MaxKeyBytes:
+		return nil, fmt.Errorf("idempotency_key has %d bytes, expected 1 to %d", len(request.IdempotencyKey), MaxKeyBytes)
+	case request.Debit == nil, request.Credit == nil, request.Currency == (protocol.Currency{}), request.Amount == nil:
+		return nil, errors.New("debit_account, credit_account, currency and amount are required")
+	case request.Debit.Firm() != c.firm:
+		return nil, fmt.Errorf("debit_account is %s, but this is the connector of firm %d", request.Debit, c.firm)
+	}
+	transfer := protocol.Transfer{ID: c.deriveTransferID(request.IdempotencyKey), Debit: *request.Debit, Credit: *request.Credit, Currency: request.Currency}
+	if transfer.Amount, err = parseAmount(strings.Trim(string(request.Amount), `"`), request.Currency); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(transfer.Validate(), checkDetails(&request.Details)); err != nil {
+		return nil, err
+	}
+	in = &instruction{transfer: transfer, plaintext: encodeDetails(&request.Details)}
+	if len(in.plaintext) > envelope.MaxPlaintextBytes {
+		return nil, fmt.Errorf("the customer data and remittance take %d bytes, expected at most %d", len(in.plaintext), envelope.MaxPlaintextBytes)
+	}
+	in.fingerprint = computeFingerprint(transfer, &content{details: request.Details})
+	return in, nil
+}
+
+// payInstructions returns an outcome for each instruction, after at most wait once all have started.
+func (c *Connector) payInstructions(call *call, instructions []*instruction, wait time.Duration) []outcome {
+	readContext, cancelReads := call.newContext(ledgerReadTimeout)
+	payments := make([]*payment, len(instructions))
+	for index, in := range instructions {
+		payments[index] = c.payer.startPayment(readContext, in)
+	}
+	cancelReads()
+	waitContext, cancelWait := call.newContext(wait)
+	defer cancelWait()
+	outcomes := make([]outcome, len(payments))
+	for index, started := range payments {
+		outcomes[index] = started.waitForOutcome(waitContext)
+	}
+	return outcomes
+}
+
+func newPaymentResponse(key string, id protocol.TransferID, result outcome) PaymentResponse {
+	return PaymentResponse{IdempotencyKey: key, TransferID: id, Status: result.status, Result: result.result, Position: result.position, Code: result.code, Detail: result.detail}
+}
+
+func (o *outcome) getHTTPStatus() int {
+	switch {
+	case o.status == client.StatusSettled:
+		return http.StatusOK
+	case o.status == client.StatusRejected:
+		return http.StatusUnprocessableEntity
+	case o.code == "":
+		return http.StatusAccepted
+	}
+	return o.code.HTTPStatus()
+}
+
+func (c *call) readJSONSubmission(value any) (wait time.Duration, err error) {
+	body, wait, err := c.readSubmission()
+	if err != nil {
+		return 0, err
+	}
+	if err := strictjson.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), value); err != nil {
+		return 0, newProblem(client.CodeInvalidRequest, "%v", err)
+	}
+	return wait, nil
+}
+
+func (c *Connector) postPayment(call *call) error {
+	var request PaymentRequest
+	wait, err := call.readJSONSubmission(&request)
+	if err != nil {
+		return err
+	}
+	if headerKey := strings.Trim(call.request.Header.Get("Idempotency-Key"), `"`); headerKey != "" {
+		if request.IdempotencyKey = cmp.Or(request.IdempotencyKey, headerKey); request.IdempotencyKey != headerKey {
+			return newProblem(client.CodeInvalidRequest, "the header Idempotency-Key differs from the field idempotency_key")
+		}
+	}
+	in, err := c.convertRequest(&request)
+	if err != nil {
+		return newProblem(client.CodeInvalidRequest, "%v", err)
+	}
+	result := c.payInstructions(call, []*instruction{in}, wait)[0]
+	call.writeJSON(result.getHTTPStatus(), client.MediaTypeJSON, newPaymentResponse(request.IdempotencyKey, in.transfer.ID, result))
+	return nil
+}
+
+// paymentList refuses a list that is too long before it holds it in memory.
+type paymentList []PaymentRequest
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (l *paymentList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
+		return cmp.Or(err, errors.New("expected an array"))
+	}
+	for decoder.PeekKind() != ']' {
+		if len(*l) == MaxBatchPayments {
+			return fmt.Errorf("the batch has more than %d payments", MaxBatchPayments)
+		}
+		encoded, err := decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		*l = append(*l, PaymentRequest{})
+		if err := strictjson.Unmarshal(encoded, &(*l)[len(*l)-1]); err != nil {
+			return fmt.Errorf("payment %d: %w", len(*l)-1, err)
+		}
+	}
+	_, err := decoder.ReadToken()
+	return err
+}
+
+func (c *Connector) postPaymentBatch(call *call) error {
+	var batch struct {
+		Payments paymentList `json:"payments"`
+	}
+	wait, err := call.readJSONSubmission(&batch)
+	if err != nil {
+		return err
+	}
+	if len(batch.Payments) == 0 {
+		return newProblem(client.CodeInvalidRequest, "payments is empty, expected 1 to %d", MaxBatchPayments)
+	}
+	instructions, indexesByID := make([]*instruction, len(batch.Payments)), make(map[protocol.TransferID]int)
+	for index := range batch.Payments {
+		if instructions[index], err = c.convertRequest(&batch.Payments[index]); err != nil {
+			return newProblem(client.CodeInvalidRequest, "payment %d: %v", index, err)
+		}
+		if first, isRepeated := indexesByID[instructions[index].transfer.ID]; isRepeated {
+			return newProblem(client.CodeInvalidRequest, "payments %d and %d have the same idempotency_key", first, index)
+		}
+		indexesByID[instructions[index].transfer.ID] = index
+	}
+	status, response := http.StatusOK, Batch[PaymentResponse]{Payments: make([]PaymentResponse, len(instructions))}
+	for index, result := range c.payInstructions(call, instructions, wait) {
+		if result.status == client.StatusPending {
+			status = http.StatusAccepted
+		}
+		response.Payments[index] = newPaymentResponse(batch.Payments[index].IdempotencyKey, instructions[index].transfer.ID, result)
+	}
+	call.writeJSON(status, client.MediaTypeJSON, response)
+	return nil
+}
+
+// lookUpPayment returns nil if the ID has no position, and is pending neither here nor at the validator.
+func (c *Connector) lookUpPayment(ctx context.Context, id protocol.TransferID) (*client.TransferRecord, error) {
+	// In the other order, a payment that finishes between the two steps would be in neither.
+	isOpen := c.payer.findOpenPayment(id) != nil
+	record, err := c.payer.lookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: id})
+	if record == nil && isOpen {
+		return &client.TransferRecord{Status: client.StatusPending}, nil
+	}
+	return record, err
+}
+
+func (c *Connector) getPayment(call *call) error {
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	key := call.request.PathValue("key")
+	id := c.deriveTransferID(key)
+	record, err := c.lookUpPayment(ctx, id)
+	if err != nil {
+		return convertLedgerError(err)
+	}
+	if record == nil {
+		return newProblem(client.CodeNotFound, "the key has no position; a payment that was sent within the last %s may still get one", c.config.Client.Expiry)
+	}
+	call.writeJSON(http.StatusOK, client.MediaTypeJSON, newPaymentResponse(key, id, convertRecord(record)))
+	return nil
+}

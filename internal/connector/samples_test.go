@@ -1,0 +1,78 @@
+package connector
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func readSample(t *testing.T, name string) string {
+	data, err := os.ReadFile(filepath.Join(sharedDirectory, "samples", name))
+	if err != nil {
+		t.Skipf("the ISO 20022 samples are absent: %v", err)
+	}
+	return string(data)
+}
+
+// fundSampleSenders gives each sender of the samples 10 million USD.
+func (f *fixture) fundSampleSenders() {
+	for _, account := range []protocol.AccountID{protocol.NewAccountID(0, 0), protocol.NewAccountID(1, 0), protocol.NewAccountID(2, 1)} {
+		var transfers []protocol.Transfer
+		for number := range uint64(9) {
+			debit := protocol.NewAccountID(account.Firm(), 10+number)
+			transfers = append(transfers, protocol.Transfer{ID: client.NewTransferID(), Debit: debit, Credit: account, Currency: devnet.Currency, Amount: devnet.InitialBalance})
+		}
+		ledger := f.newClient(account.Firm())
+		require.Value(ledger.Submit(f.Context(), []*protocol.Transaction{require.Value(ledger.Sign(transfers...))}, nil))
+	}
+}
+
+// newSampleConnector returns the connector of the firm of a sample's InstgAgt or InstdAgt.
+func (f *fixture) newSampleConnector(sample, agent string) *testConnector {
+	routingNumber := regexp.MustCompile(`(?s)<` + agent + `>.*?<MmbId>([0-9]+)`).FindStringSubmatch(sample)[1]
+	firmsByRoutingNumber := map[string]protocol.FirmID{"011104238": 0, "231981435": 0, "021040078": 1, "091036164": 2, "021307481": 2}
+	return f.newConnector(firmsByRoutingNumber[routingNumber])
+}
+
+func TestEverySampleGetsItsAnswerOnAFreshLedger(t *testing.T) {
+	paths := require.Value(filepath.Glob(filepath.Join(sharedDirectory, "samples", "*.xml")))
+	if len(paths) == 0 {
+		t.Skipf("the ISO 20022 samples are absent from %s", sharedDirectory)
+	}
+	for _, path := range paths {
+		name, expected := filepath.Base(path), "ACSC"
+		if strings.HasPrefix(name, "CustomerCreditTransfer_Scenario2_") {
+			expected = "RJCT RC04" // Its instructed agent's routing number has a wrong check digit.
+		} else if strings.HasSuffix(name, "pacs.004.xml") {
+			expected = "RJCT AG01"
+		} else if !strings.HasSuffix(name, "pacs.008.xml") {
+			expected = "RJCT AG09" // A fresh ledger lacks the original.
+		}
+		t.Run(name, func(t *testing.T) {
+			sample := readSample(t, name)
+			runFixture(t, func(f *fixture) {
+				f.fundSampleSenders()
+				for range 2 {
+					f.newSampleConnector(sample, "InstgAgt").requireStatuses(sample, expected)
+				}
+				if expected != "ACSC" {
+					return
+				}
+				payee := f.newSampleConnector(sample, "InstdAgt")
+				payments := payee.listIncomingPayments()
+				if last := payments[len(payments)-1]; last.Message != sample || len(payments)%9 != 1 {
+					f.Errorf("the last of %d incoming payments is %+v, expected the sample, once", len(payments), last)
+				}
+				payee.requireResponse("/v1/iso20022/camt.054", "", http.StatusOK, "<UETR>8a562c67-")
+			})
+		})
+	}
+}

@@ -1,0 +1,136 @@
+package connector
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/iso20022"
+)
+
+func (c *Connector) parseStatementQuery(call *call) (query client.StatementQuery, _ error) {
+	call.parseText("account", &query.Account)
+	call.parseText("from_time", &query.FromTime)
+	call.parseText("to_time", &query.ToTime)
+	if call.query.Has("date") {
+		day, err := time.Parse(time.DateOnly, call.query.Get("date"))
+		if err != nil || call.query.Has("from_time") || call.query.Has("to_time") {
+			call.failParameter("date is %.40q, expected a form such as 2027-01-31, and neither from_time nor to_time", call.query.Get("date"))
+		}
+		query.FromTime, query.ToTime = day, day.AddDate(0, 0, 1)
+	}
+	if !call.query.Has("account") || query.Account.Firm() != c.firm {
+		call.failParameter("account is %.40q, expected an account of firm %d", call.query.Get("account"), c.firm)
+	}
+	return query, call.parameterErr
+}
+
+// getStatement converts the validator's statement as it arrives, so its length is not limited by memory.
+func (c *Connector) getStatement(call *call) error {
+	query, err := c.parseStatementQuery(call)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(call.request.Context())
+	defer cancel()
+	startTimer := time.AfterFunc(ledgerReadTimeout, cancel)
+	source, sink := io.Pipe()
+	defer source.Close()
+	go func() { sink.CloseWithError(c.ledger.WriteStatement(ctx, query, client.MediaTypeJSON, sink)) }()
+	decoder := json.NewDecoder(source)
+	summary, err := decodeStatementSummary(decoder)
+	if err != nil {
+		return convertLedgerError(err)
+	}
+	statement, err := c.describeStatement(ctx, &query, summary)
+	if startTimer.Stop(); err != nil {
+		return convertLedgerError(err)
+	}
+	call.startResponse(http.StatusOK, mediaTypeXML)
+	header := c.deriveHeader(statement.ToTime, "statement", summary.Account, summary.FromHeight, summary.ToHeight, query.FromTime.UnixNano(), query.ToTime.UnixNano())
+	if err := c.writeEntries(ctx, decoder, iso20022.NewStatementWriter(call.writer, header, statement)); err != nil {
+		c.config.Logger.Warn("statement is incomplete", "account", query.Account, "error", err)
+		panic(http.ErrAbortHandler) // A broken connection tells the caller, which has had status 200.
+	}
+	return nil
+}
+
+// decodeStatementSummary reads the fields before the entries, and the start of their array.
+func decodeStatementSummary(decoder *json.Decoder) (*client.StatementSummary, error) {
+	if _, err := decoder.Token(); err != nil {
+		return nil, err
+	}
+	fields := make(map[string]json.RawMessage)
+	for {
+		token, err := decoder.Token()
+		if err != nil {
+			return nil, err
+		}
+		name, isName := token.(string)
+		if !isName {
+			return nil, errors.New("the statement has no entries field")
+		}
+		if name == "entries" {
+			break
+		}
+		var value json.RawMessage
+		if err := decoder.Decode(&value); err != nil {
+			return nil, err
+		}
+		fields[name] = value
+	}
+	summary := new(client.StatementSummary)
+	encoded, encodeErr := json.Marshal(fields)
+	_, tokenErr := decoder.Token()
+	return summary, cmp.Or(encodeErr, tokenErr, json.Unmarshal(encoded, summary))
+}
+
+func (c *Connector) describeStatement(ctx context.Context, query *client.StatementQuery, summary *client.StatementSummary) (_ *iso20022.Statement, err error) {
+	statement := &iso20022.Statement{
+		Account: summary.Account.String(), Currency: summary.Currency.String(), FromTime: query.FromTime, ToTime: query.ToTime,
+		OpeningBalance: formatAmount(summary.OpeningBalance, summary.Currency), ClosingBalance: formatAmount(summary.ClosingBalance, summary.Currency),
+	}
+	if statement.FromTime.IsZero() {
+		if statement.FromTime, err = c.readBlockTime(ctx, 1); err != nil {
+			return nil, err
+		}
+	}
+	if statement.ToTime.IsZero() {
+		statement.ToTime, err = c.readBlockTime(ctx, summary.ToHeight)
+	}
+	return statement, err
+}
+
+func (c *Connector) readBlockTime(ctx context.Context, height uint64) (time.Time, error) {
+	block, err := c.ledger.GetBlock(ctx, height)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.UnixMilli(int64(block.Header.Timestamp)), nil
+}
+
+func (c *Connector) writeEntries(ctx context.Context, decoder *json.Decoder, writer *iso20022.StatementWriter) error {
+	for decoder.More() {
+		var source client.Movement
+		if err := decoder.Decode(&source); err != nil {
+			return err
+		}
+		entry, err := c.readMovement(ctx, &source)
+		if err != nil {
+			return err
+		}
+		if err := writer.WriteEntry(entry.buildEntry()); err != nil {
+			return err
+		}
+	}
+	// More is also false after a failure, which reading the end of the array reports.
+	if _, err := decoder.Token(); err != nil {
+		return err
+	}
+	return writer.Close()
+}
