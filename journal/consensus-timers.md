@@ -59,6 +59,8 @@ journal/scale-runs.md has the result on real validators.
 
 ## Growth with the period
 
+This was the first design. The next section replaces it.
+
 The first version multiplied each timer by `1 + p²/16`. Five of the first 4,795 random seeds never resumed. In the
 two traced to the end, validators had measured very different values of `T`, and the fast ones, with a third of
 stake, ended every period before the slow ones voted. A factor preserves that ratio in every period. Growth is now
@@ -67,6 +69,36 @@ link. All five seeds then passed.
 
 The priority timeout does not grow, because that would delay every recovery. After a partition, blocks resume in
 1.2 to 1.4 s on jittery links and 2.2 to 2.4 s on slow ones, in periods 1 to 11 alike.
+
+## Timers that faulty stake cannot lengthen
+
+With some honest stake down, faulty stake made periods fail for 20 minutes, and the next block then took 4 min 30 s (B4).
+A quorum that needs a slow minority looks exactly like one that a faulty minority delays, so any timer that adapts to it can
+be inflated. A recovery within 10 s therefore needs evidence that under 1/3 of stake cannot produce.
+
+| Option | Result |
+| --- | --- |
+| A low cap on the growth | The ledger halts for good when the whole network becomes slower than the cap |
+| Reset the growth when a validator restarts | Does nothing when the missing stake returns from a partition |
+| The time from a timeout vote to a partial quorum | It measures differences between validators' timers, and so feeds on itself. Not built |
+| The median round trip of 16 or 32 sampled peers | Built. A heavy validator's peers were mostly faulty, which gave recoveries of 11 to 16 s. And 40% of stake on slow links would never count |
+| **The round trip that 1/3 of all stake exceeds** | Chosen. It is exact, and costs up to 128 requests in each period above 0 |
+
+Growth had also covered slow disks and slow execution. The first is now measured locally, and the second halves the block.
+`TestLedgerAdaptsToSlowNetworkDiskAndExecution` has 16 validators, and 30% of stake silent except in the second row:
+
+| Condition | Mean interval |
+| --- | --- |
+| Every link takes 3 to 6 s | 93 s |
+| 37.5% of stake is 2 s away | 17 s |
+| Every sync takes 4 s | 16 s |
+| A full block takes 8 s to execute | 20 s |
+
+Two wrong guesses: counting only replies within their own period never saw the slow minority, because periods were shorter than its
+round trip. And a single probe was inflated by peers that resumed after a pause.
+
+What is lost: if some stake is down, and the quorum needs under 1/3 of stake on links slower than about 600 ms one way, the ledger waits.
+That is the case that cannot be told from the attack.
 
 ## Wrong clocks
 
