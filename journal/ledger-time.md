@@ -19,6 +19,9 @@ A chain cannot tell a halt from a jump, but a validator can: its monotonic clock
 earlier time for 5 minutes, unless the jump brings it nearer to the ledger. After a real halt the first block has the true time.
 No validity rule changes, so version 1 networks gain the same.
 
+The first version compared a jump only with the ledger. In 4 of 45,823 random runs a validator started 10 minutes slow, was corrected
+while the ledger was halted, and kept its wrong time although the quorum needed it. A jump now also counts once 1/3 of stake has that time.
+
 The 5 minutes are a compromise. A longer hold gives operators more time. But a suspended host's monotonic clock stops, so a development
 network on a laptop dates its blocks wrongly for that long after it wakes.
 

@@ -60,7 +60,3 @@ The fence was the validator's round-period when the procedure completed. The saf
 exceeds it, and a period that began during the grace interval cost 3 s more.
 
 Loss is random, so no limit can hold for every seed. It holds when at most one unfenced period fails.
-
-## Final runs
-
-FINAL

@@ -68,6 +68,9 @@ func (c *clock) update(now Instant) Instant {
 	case computeDistance(observed, c.ledgerOrigin) < computeDistance(c.origin, c.ledgerOrigin):
 		// The jump corrects a clock that disagreed with the ledger.
 		c.origin = observed
+	case observed > c.origin && observed <= c.peerOrigin+maxClockStep:
+		// The jump corrects a clock that was behind those of peers. A halted ledger would not show that.
+		c.origin = observed
 	case now.Monotonic >= c.wallStableAt+clockHoldDuration:
 		c.origin = observed
 	}

@@ -3,6 +3,9 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // getTimeError returns the timestamp of block minus the true time at which it was built.
@@ -88,4 +91,18 @@ func TestLedgerTimeFollowsLastingJumpOfAllClocks(t *testing.T) {
 	if timeError := getTimeError(listBlocksAfter(result, scenario.HealAt-30*time.Second)[0]); (timeError - offset).Abs() > time.Second {
 		t.Errorf("ledger time is %v ahead, expected %v", timeError, offset)
 	}
+}
+
+// The ledger has no block whose timestamp could confirm the correction, and needs the corrected validator.
+func TestCorrectionOfSlowClockCountsDuringHalt(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(21, 4, WANLinks)
+	scenario.Stakes[0], scenario.StartSpread, scenario.HealAt = []uint64{1, 1, 1, 1}, time.Second, steadyTime
+	scenario.SetBehavior(Silent, 3)
+	scenario.Faults = []Fault{
+		{Kind: SkewClock, Duration: time.Hour, Targets: []protocol.ValidatorID{0}, Offset: -10 * time.Minute},
+		{Kind: DropMessages, Duration: time.Hour, Targets: scenario.ListValidators(), Kinds: []consensus.Kind{consensus.KindPrepareVote}},
+	}
+	scenario.MaxHealthyGap, scenario.HealthyRounds = maxResumeTime, 10
+	expectTrueTime(t, listBlocksAfter(runScenario(t, scenario), scenario.HealAt))
 }

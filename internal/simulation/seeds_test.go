@@ -64,7 +64,7 @@ func TestRandomScenariosWithRealCryptography(t *testing.T) {
 // In this run a validator applies another block less than 15 ms after it sent a prepare.
 func TestNoPrepareIsCopiedAfterItsRoundIsApplied(t *testing.T) {
 	t.Parallel()
-	runScenario(t, GenerateScenario(16113, 0))
+	runScenario(t, GenerateScenario(45797, 0))
 }
 
 // Larger networks take minutes: run TestRandomScenarios with -validators 2000.
