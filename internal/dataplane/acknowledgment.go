@@ -13,6 +13,10 @@ const (
 	acknowledgmentIntervalPerValidator = 250 * time.Microsecond
 )
 
+func (c *Core) computeAcknowledgedBytes() int {
+	return acknowledgedBytesPerValidator * c.countValidators()
+}
+
 // pendingAcknowledgments is what this validator has to acknowledge to one batcher.
 type pendingAcknowledgments struct {
 	// hashPrefixes starts with sentCount that were sent once. Each is sent twice, against loss.
@@ -31,7 +35,7 @@ func (c *Core) acknowledgeBatch(batcher *peer, batch *Batch) {
 	pending.hashPrefixes = append(pending.hashPrefixes, GetHashPrefix(batch.Hash))
 	pending.byteCount += batch.ByteCount
 	switch {
-	case pending.byteCount < acknowledgedBytesPerValidator*c.countValidators():
+	case pending.byteCount < c.computeAcknowledgedBytes():
 	case c.now >= pending.nextTime:
 		c.sendAcknowledgment(batcher)
 	case !pending.isWaiting:

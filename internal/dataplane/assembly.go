@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	assemblyLifetime = 4 * time.Second
+	// A broadcast is remembered for assemblyLifetime, and up to maxCollectingTime while it lacks shards.
+	assemblyLifetime, maxCollectingTime = 4 * time.Second, 8 * time.Second
 	// After retirementLifetime, a batcher itself may lower its replay filter: its sequence numbers decrease
 	// if it restarts after its clock was set back.
 	retirementLifetime = 30 * time.Second
@@ -39,8 +40,6 @@ type assembly struct {
 	state     assemblyState
 	startTime time.Duration
 	source
-	// servedTime is the batcher's forwardState.servedTime once this broadcast is finished.
-	servedTime time.Duration
 
 	held, relayed erasure.IndexSet
 	heldCount     int
@@ -63,7 +62,8 @@ type broadcastState struct {
 	// Shards at or below retiredSequence are ignored; see retirementLifetime.
 	retiredSequence uint64
 	retiredUntil    time.Duration
-	unfinishedCount int
+	// unfinishedSince is the start of its oldest unfinished broadcast at the latest maintenance, or never.
+	unfinishedSince time.Duration
 	smallBatches    tokenBucket
 	// relaySavings is the shards that this validator may still relay beyond initialRelayAllowance.
 	relaySavings float64
@@ -157,9 +157,8 @@ func (c *Core) startAssembly(sender *peer, shard *erasure.Shard) *assembly {
 		route: routeBroadcast, peer: batcher, firm: batcher.firm, isElected: c.isElected(batcher),
 		isWellWithinShare: c.canReceiveBroadcast(batcher, shard.Length, 1),
 	}
-	a.servedTime, a.senders = c.now-report.QueueAge, make([]*peer, 0, a.CountDataShards())
+	a.senders = make([]*peer, 0, a.CountDataShards())
 	c.reception.unfinished[a.HashPrefix] = a
-	state.unfinishedCount++
 	// With few firms, the cap on one firm's relays gives a small firm's validators more than an even share.
 	evenShare := max(1/float64(c.countValidators()), 1/float64(maxFirmShareInverse*c.firmCount))
 	state.relaySavings = min(state.relaySavings+relayShareFactor*evenShare*float64(a.ShardCount), maxRelaySavings)
@@ -201,13 +200,14 @@ func (c *Core) finishAssembly(a *assembly, state assemblyState) {
 	if c.reception.unfinished[a.HashPrefix] == a {
 		delete(c.reception.unfinished, a.HashPrefix)
 	}
-	a.peer.asBatcher.unfinishedCount--
 	c.addHeldCharge(a.firm, -computeCharge(a.Length))
 }
 
 // maintainAssemblies repairs, measures and retires broadcasts.
 func (c *Core) maintainAssemblies() {
-	var incomplete []*peer
+	for _, p := range c.election.candidates {
+		p.asBatcher.unfinishedSince = never
+	}
 	c.reception.assemblies = slices.DeleteFunc(c.reception.assemblies, func(a *assembly) bool {
 		age := c.now - a.startTime
 		switch {
@@ -218,19 +218,14 @@ func (c *Core) maintainAssemblies() {
 		case a.state == stateComplete && a.outbound != nil:
 			c.reassignShards(a)
 		}
-		// A batcher's report holds for this validator only once it has the batcher's earlier broadcasts.
-		if a.outbound == nil && !slices.Contains(incomplete, a.peer) {
-			if a.isUnfinished() {
-				incomplete = append(incomplete, a.peer)
-			} else {
-				a.peer.asBatcher.recordServedTime(a.servedTime)
-			}
+		if a.isUnfinished() {
+			a.peer.asBatcher.unfinishedSince = min(a.peer.asBatcher.unfinishedSince, a.startTime)
 		}
-		if !a.isMeasured && age >= min(2*c.conditions.spread+queueTarget, maxSpread) {
+		if !a.isMeasured && age >= 2*c.conditions.spread+queueTarget && c.now >= c.computeQuietTime(a) {
 			a.isMeasured = true
 			c.conditions.recordArrivals(a)
 		}
-		if age < assemblyLifetime || a.state == stateValidating && !c.expireValidation(a.job) {
+		if age < assemblyLifetime || a.state == stateCollecting && age < maxCollectingTime || a.state == stateValidating && !c.expireValidation(a.job) {
 			return false
 		}
 		c.retireAssembly(a)

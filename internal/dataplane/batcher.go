@@ -58,9 +58,6 @@ func (c *Core) acceptsForwards() bool {
 }
 
 func (c *Core) handleForward(sender *peer, forward *Forward) {
-	if forward.NeedsReply {
-		c.sendMessage(sender, &Credit{})
-	}
 	if !c.acceptsForwards() || sender.forwardPenalty.isActive(c.now) {
 		return
 	}

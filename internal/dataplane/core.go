@@ -102,7 +102,7 @@ func New(config Config, now time.Duration) *Core {
 		conditions:   newConditions(),
 		batches:      newBatchTable(),
 		pulls:        newPulls(),
-		reachability: reachability{probeStartTime: never},
+		reachability: reachability{unansweredSince: never, neededTime: longAgo},
 	}
 	for _, batch := range config.Batches {
 		c.insertBatch(batch, source{route: routePull, firm: c.getFirm(unknownFirm)}, true)
@@ -168,7 +168,8 @@ func (c *Core) handleTick() {
 		c.sendDueAcknowledgments()
 		c.retryOverdueSubmissions()
 		c.updateAdmission()
-		c.probeBatchers()
+		c.stateDemand()
+		c.queryBatchers()
 		c.maintainPulls()
 		c.sendAdvertisement()
 		c.sweepBatches()
@@ -191,6 +192,10 @@ func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 		c.handleRepairRequest(sender, message)
 	case *Forward:
 		c.handleForward(sender, message)
+	case *QueueQuery:
+		c.sendMessage(sender, &QueueReply{Query: *message, QueueAge: max(c.now-c.getOldestUnsentTime(), 0)})
+	case *QueueReply:
+		c.handleQueueReply(sender, message)
 	case *Credit:
 		c.handleCredit(sender, message)
 	case *Heartbeat:

@@ -58,6 +58,18 @@ func (c *Core) recordDemand(forwarder *peer, demand int) {
 	}
 }
 
+// stateDemand tells the lanes' batchers what waits here, which no Forward does once the credit is used up.
+func (c *Core) stateDemand() {
+	in := &c.ingress
+	if in.waiting.isEmpty() || c.self == nil || c.subscription.isLagging || c.now < in.nextDemandTime {
+		return
+	}
+	in.nextDemandTime = c.now + grantInterval
+	for _, p := range c.election.batchers[:min(c.countLanes(), len(c.election.batchers))] {
+		c.sendMessage(p, &Forward{Demand: c.computeDemand()})
+	}
+}
+
 // grantCredit gives firms weighted max-min fair shares of the budget, and divides a firm's share among its
 // validators by their demands.
 func (c *Core) grantCredit() {
@@ -106,7 +118,7 @@ func computeFairLevel(firms []*firm, demands map[*firm]float64, budget float64) 
 // handleCredit takes the smallest current grant of a lane, because the slowest lane would collect any excess.
 func (c *Core) handleCredit(sender *peer, credit *Credit) {
 	c.recordReply(sender)
-	if credit.ByteCount == 0 || !c.isElected(sender) {
+	if !c.isElected(sender) {
 		return
 	}
 	sender.asBatcher.grant, sender.asBatcher.grantTime = int(credit.ByteCount), c.now

@@ -52,7 +52,7 @@ type candidacy struct {
 	tickets       [3]ticket
 	isCandidate   bool // it is in election.candidates
 	lastHeardTime time.Duration
-	// isSuspectedDead is set when a forward times out and nothing was heard meanwhile.
+	// isSuspectedDead is set when it alone leaves a QueueQuery unanswered.
 	isSuspectedDead bool
 	electedUntil    time.Duration
 	report          Report
@@ -119,6 +119,9 @@ func (c *Core) recordBatcherSignal(p *peer, report Report) {
 	state := p.asBatcher
 	wasLive := c.isBatcherLive(p)
 	state.lastHeardTime, state.isSuspectedDead, state.report = c.now, false, report
+	if !wasLive {
+		state.unansweredSince = never
+	}
 	if report.IsCongested && c.isElected(p) {
 		c.window.lastReportedCongestionTime = c.now
 	}
@@ -131,9 +134,6 @@ func (c *Core) handleHeartbeat(sender *peer, heartbeat *Heartbeat) {
 	if term := c.getTerm(); heartbeat.Term <= term+1 && heartbeat.Term+1 >= term {
 		state := sender.obtainBatcherState()
 		c.recordBatcherSignal(sender, heartbeat.Report)
-		if state.unfinishedCount == 0 {
-			state.recordServedTime(c.now - heartbeat.Report.QueueAge)
-		}
 		// Each sender costs one verification for each term.
 		if t := &state.tickets[heartbeat.Term%3]; !t.isChecked || t.term != heartbeat.Term {
 			result, isValid := c.config.Environment.VerifyTicket(sender.validator, c.newTicketDraw(heartbeat.Term), heartbeat.Proof)

@@ -13,13 +13,10 @@ const (
 	starvationBlockCount = 3
 )
 
-// computeForwardTimeout bounds a transaction's three hops. It excludes the wait at the batcher, which reports that.
+// computeForwardTimeout bounds a transaction's three hops without queueing. A timeout alone causes no retry,
+// because the transaction may only be queued: before it, the ingress validator asks the batcher.
 func (c *Core) computeForwardTimeout() time.Duration {
-	delay := max(c.getBaseDelay(), c.conditions.spread)
-	if c.isCongested() {
-		delay += queueTarget
-	}
-	return delay*3/2 + forwardTimeoutMargin
+	return max(c.getBaseDelay(), c.conditions.spread)*3/2 + forwardTimeoutMargin
 }
 
 // isOverdue reports whether the batcher of s, if it were honest and alive, would have returned s.
@@ -32,24 +29,15 @@ func (c *Core) isOverdue(s *submission, timeout time.Duration) bool {
 		return c.batcher.items[s.Fingerprint] == nil
 	}
 	state := s.batcher.asBatcher
-	if !c.isBatcherLive(s.batcher) || state.servedTime > s.sendTime+timeout-forwardTimeoutMargin/2 {
+	if !c.isBatcherLive(s.batcher) {
+		return true
+	}
+	// A query can overtake a forward by the jitter.
+	if state.servedTime > s.sendTime+2*c.conditions.jitter && min(c.now, state.unfinishedSince) > state.arrivalTime {
 		return true
 	}
 	isStarved := c.now-max(state.lastReturnTime, s.sendTime) > (starvationBlockCount-1)*c.config.RoundInterval
 	return isStarved && c.ledger.height >= s.sendHeight+starvationBlockCount
-}
-
-// suspectSilentBatcher detects a death sooner than the heartbeats do: a batcher without a queue answers a
-// forward with a broadcast.
-func (c *Core) suspectSilentBatcher(s *submission, timeout time.Duration) {
-	if s.batcher == c.self || c.now-s.sendTime < timeout {
-		return
-	}
-	state := s.batcher.asBatcher
-	if !state.isSuspectedDead && state.lastHeardTime < s.sendTime+timeout/4 && state.report.QueueAge < timeout/2 {
-		state.isSuspectedDead = true
-		c.rankCandidates()
-	}
 }
 
 func (c *Core) retryOverdueSubmissions() {
@@ -62,7 +50,10 @@ func (c *Core) retryOverdueSubmissions() {
 		if s.batcher == nil || !canRetry {
 			continue
 		}
-		if c.suspectSilentBatcher(s, timeout); c.isOverdue(s, timeout) {
+		if s.batcher != c.self && c.now-s.sendTime > timeout*2/3 {
+			c.reachability.neededTime = c.now
+		}
+		if c.isOverdue(s, timeout) {
 			canRetry = c.retrySubmission(s, timeout)
 		}
 	}
@@ -78,7 +69,6 @@ func (c *Core) retrySubmission(s *submission, timeout time.Duration) bool {
 		c.ingress.removeSubmission(s)
 		return true
 	}
-	c.startReachabilityProbe()
 	if len(c.election.batchers) == 0 || !c.takeRetryBudget(s.ByteCount) {
 		return false
 	}

@@ -40,18 +40,18 @@ type submission struct {
 
 // forwardState is the part of batcherState that the ingress owns.
 type forwardState struct {
-	// servedTime is a time before which the batcher had broadcast all that it received, by its own report.
-	servedTime time.Duration
+	// By its latest QueueReply, the batcher had broadcast all that this validator forwarded before servedTime,
+	// and those broadcasts have started to arrive at arrivalTime. answeredTime is that of the query.
+	servedTime, arrivalTime, answeredTime time.Duration
+	roundTrip                             time.Duration
+	// unansweredSince is when the first query after answeredTime was sent, or never.
+	unansweredSince time.Duration
 	// lastReturnTime is when one of its batches last had a submission of this validator.
 	lastReturnTime time.Duration
 	routes         map[protocol.FirmID]*forwardRoute
 
 	grant     int
 	grantTime time.Duration
-}
-
-func (s *forwardState) recordServedTime(servedTime time.Duration) {
-	s.servedTime = max(s.servedTime, servedTime)
 }
 
 // forwardRoute is how one batcher treats the transactions of one firm.
@@ -89,9 +89,9 @@ type ingress struct {
 	forwarded      []*submission
 	forwardedBytes int
 
-	credit     int
-	creditTime time.Duration
-	pacer      tokenBucket
+	credit                     int
+	creditTime, nextDemandTime time.Duration
+	pacer                      tokenBucket
 
 	outgoing      []outgoingForward
 	lastFlushTime time.Duration

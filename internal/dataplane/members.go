@@ -48,7 +48,11 @@ type batcherState struct {
 
 func (p *peer) obtainBatcherState() *batcherState {
 	if p.asBatcher == nil {
-		p.asBatcher = &batcherState{candidacy: candidacy{lastHeardTime: longAgo, electedUntil: longAgo}}
+		p.asBatcher = &batcherState{
+			candidacy:      candidacy{lastHeardTime: longAgo, electedUntil: longAgo},
+			broadcastState: broadcastState{unfinishedSince: never},
+			forwardState:   forwardState{servedTime: longAgo, answeredTime: longAgo, unansweredSince: never},
+		}
 	}
 	return p.asBatcher
 }

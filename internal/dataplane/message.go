@@ -28,11 +28,13 @@ const (
 	KindAcknowledgment
 	KindAdvertisement
 	KindUnsubscribe
+	KindQueueQuery
+	KindQueueReply
 )
 
 // These limits keep a message within one datagram.
 const (
-	forwardHeaderBytes, forwardLengthBytes = 1 + 4 + 1 + 2, 4
+	forwardHeaderBytes, forwardLengthBytes = 1 + 4 + 2, 4
 
 	maxListedPrefixes   = 128
 	maxAdvertisedHashes = (transport.MaxPayload - 1 - 8 - 2) / len(protocol.Hash{})
@@ -59,14 +61,24 @@ type RepairRequest struct {
 // Forward carries transactions, or only the demand, from an ingress validator to a batcher.
 type Forward struct {
 	// Demand is the bytes of the sender's submissions that are in no batch.
-	Demand uint32
-	// NeedsReply asks for a Credit at once.
-	NeedsReply   bool
+	Demand       uint32
 	Transactions []*Transaction
 }
 
-// Credit limits the bytes that an ingress validator has forwarded and not yet seen in a batch. 0 sets no limit.
+// Credit limits the bytes that an ingress validator has forwarded and not yet seen in a batch.
 type Credit struct{ ByteCount uint32 }
+
+// QueueQuery asks a batcher for a QueueReply. It takes the path of a Forward, so it meets the same queues.
+type QueueQuery struct {
+	// SendTime is by the sender's clock.
+	SendTime time.Duration
+}
+
+// QueueReply has the age of the oldest transaction that waits at the batcher.
+type QueueReply struct {
+	Query    QueueQuery
+	QueueAge time.Duration
+}
 
 // Heartbeat shows that its sender is a batcher and alive.
 type Heartbeat struct {
@@ -113,12 +125,18 @@ func (*Advertisement) GetKind() Kind { return KindAdvertisement }
 // GetKind implements Message.
 func (*Unsubscribe) GetKind() Kind { return KindUnsubscribe }
 
+// GetKind implements Message.
+func (*QueueQuery) GetKind() Kind { return KindQueueQuery }
+
+// GetKind implements Message.
+func (*QueueReply) GetKind() Kind { return KindQueueReply }
+
 // Report is a batcher's state. It is in each Heartbeat, and is the Metadata of each shard.
 type Report struct {
 	// BaseDelay is the batcher's estimate of the time from a broadcast to its quorum, without queueing.
 	BaseDelay time.Duration
-	// QueueAge is the age of the oldest transaction that waits at the batcher.
-	QueueAge    time.Duration
+	// QuorumDelay is that time now, as far as the batcher knows it.
+	QuorumDelay time.Duration
 	IsCongested bool
 }
 
@@ -127,7 +145,7 @@ const reportTimeUnit = 16 * time.Millisecond
 
 // Code implements codec.Message.
 func (r *Report) Code(c *codec.Coder) {
-	for _, duration := range []*time.Duration{&r.BaseDelay, &r.QueueAge} {
+	for _, duration := range []*time.Duration{&r.BaseDelay, &r.QuorumDelay} {
 		units := uint16(min((*duration+reportTimeUnit/2)/reportTimeUnit, math.MaxUint16))
 		if codec.Uint16(c, &units); c.IsDecoding() {
 			*duration = time.Duration(units) * reportTimeUnit
@@ -169,7 +187,6 @@ func codeMessage(c *codec.Coder, message Message, parse TransactionParser) {
 		c.Fixed(m.Indexes[:])
 	case *Forward:
 		codec.Uint32(c, &m.Demand)
-		c.Bool(&m.NeedsReply)
 		codeTransactions(c, &m.Transactions, parse)
 	case *Credit:
 		codec.Uint32(c, &m.ByteCount)
@@ -185,6 +202,11 @@ func codeMessage(c *codec.Coder, message Message, parse TransactionParser) {
 		codec.List(c, "advertised batches", &m.Hashes, maxAdvertisedHashes, (*protocol.Hash).Code)
 	case *Unsubscribe:
 		c.Bool(&m.IsEnded)
+	case *QueueQuery:
+		codec.Uint64(c, &m.SendTime)
+	case *QueueReply:
+		codec.Uint64(c, &m.Query.SendTime)
+		codec.Uint64(c, &m.QueueAge)
 	}
 }
 
@@ -228,6 +250,10 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 		message = new(Advertisement)
 	case KindUnsubscribe:
 		message = new(Unsubscribe)
+	case KindQueueQuery:
+		message = new(QueueQuery)
+	case KindQueueReply:
+		message = new(QueueReply)
 	default:
 		return nil, fmt.Errorf("message has unknown kind %#x", data[0])
 	}

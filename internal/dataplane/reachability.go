@@ -6,58 +6,94 @@ import (
 	"time"
 )
 
-// minUnheardTimeout covers several probes and their replies.
+// minUnheardTimeout covers several queries and their replies.
 const minUnheardTimeout = 750 * time.Millisecond
 
 // ErrCannotDeliver reports that another validator would get a transaction certified sooner than this one.
 var ErrCannotDeliver = errors.New("validator cannot deliver transactions")
 
-// reachability detects that the other validators do not hear this one.
+// reachability queries the batchers while a forward or a broadcast is late. The replies tell a queue from a
+// loss, a dead batcher from a slow network, and both from a validator that nobody hears.
 type reachability struct {
-	// probeStartTime is when the first unanswered probe was due, or never.
-	probeStartTime time.Duration
-	nextProbeTime  time.Duration
-}
-
-func (c *Core) startReachabilityProbe() {
-	c.reachability.probeStartTime = min(c.reachability.probeStartTime, c.now)
+	// neededTime is when something was last late.
+	neededTime    time.Duration
+	nextQueryTime time.Duration
+	// unansweredSince is when the first query after the latest reply of any validator was sent, or never.
+	unansweredSince time.Duration
 }
 
 // recordReply notes a message that only a validator that hears this one sends.
 func (c *Core) recordReply(sender *peer) {
 	if sender != c.self {
-		c.reachability.probeStartTime = never
+		c.reachability.unansweredSince = never
 	}
 }
 
-// probeBatchers states the demand of an ingress validator that has no credit left, and asks for a reply after
-// a timeout.
-func (c *Core) probeBatchers() {
+func (c *Core) isOwnBroadcastUnheard() bool {
+	flights := c.window.flights
+	if len(flights) == 0 || c.now-flights[0].sendTime < c.computeForwardTimeout() {
+		return false
+	}
+	return c.window.flightBytes > c.computeAcknowledgedBytes() && flights[0].acknowledgers.stake <= c.self.validator.Stake
+}
+
+func (c *Core) queryBatchers() {
 	r := &c.reachability
-	if c.self == nil || c.now < r.nextProbeTime {
+	if c.self == nil {
 		return
 	}
-	if flights := c.window.flights; len(flights) > 0 && flights[0].acknowledgers.stake <= c.self.validator.Stake && c.now-flights[0].sendTime > c.computeForwardTimeout() {
-		c.startReachabilityProbe()
-	}
-	needsReply, isBlocked := r.probeStartTime != never, !c.ingress.waiting.isEmpty() && !c.subscription.isLagging
-	if !needsReply && !isBlocked {
+	c.suspectSilentBatchers()
+	if c.now < r.nextQueryTime || r.neededTime != c.now && r.unansweredSince == never && !c.isOwnBroadcastUnheard() {
 		return
 	}
-	r.nextProbeTime = c.now + grantInterval
-	hasOtherBatcher := false
-	for index, p := range c.election.batchers {
-		probe := &Forward{NeedsReply: needsReply}
-		if index < c.countLanes() {
-			probe.Demand = c.computeDemand()
-		} else if !needsReply {
-			continue
+	// The interval grows with the number of validators that may ask.
+	r.nextQueryTime = c.now + max(grantInterval, c.computeHeartbeatInterval()/2)
+	unansweredSince := min(r.unansweredSince, c.now)
+	r.unansweredSince = never
+	for _, p := range c.election.batchers {
+		if p != c.self {
+			r.unansweredSince = unansweredSince
 		}
-		hasOtherBatcher = hasOtherBatcher || p != c.self
-		c.sendMessage(p, probe)
 	}
-	if !hasOtherBatcher {
-		r.probeStartTime = never
+	for _, p := range c.election.candidates {
+		if p != c.self && c.isElected(p) && c.isBatcherLive(p) {
+			p.asBatcher.unansweredSince = min(p.asBatcher.unansweredSince, c.now)
+			c.sendMessage(p, &QueueQuery{SendTime: c.now})
+		}
+	}
+}
+
+func (c *Core) handleQueueReply(sender *peer, reply *QueueReply) {
+	c.recordReply(sender)
+	state, sendTime := sender.asBatcher, reply.Query.SendTime
+	if state == nil || sendTime <= state.answeredTime || sendTime > c.now || reply.QueueAge < 0 {
+		return
+	}
+	state.answeredTime, state.roundTrip, state.unansweredSince = sendTime, c.now-sendTime, never
+	// A further reply must not postpone what an earlier one has shown.
+	if c.now > state.arrivalTime+2*busyMaintenanceInterval || state.servedTime == longAgo {
+		// The shards take one hop more than the reply, and vary by the spread.
+		state.servedTime = sendTime - min(reply.QueueAge, time.Hour)
+		state.arrivalTime = c.now + state.roundTrip/2 + c.conditions.spread/2 + c.computeQueueAllowance(state.report.QuorumDelay)
+	}
+}
+
+// suspectSilentBatchers detects a death sooner than the heartbeats do: another batcher has long answered, and
+// this one has sent nothing since the query.
+func (c *Core) suspectSilentBatchers() {
+	for _, answerer := range c.election.batchers {
+		answer := answerer.asBatcher
+		for _, p := range c.election.batchers {
+			state := p.asBatcher
+			if p == c.self || state.unansweredSince > answer.answeredTime || state.lastHeardTime > state.unansweredSince {
+				continue
+			}
+			if c.now-state.unansweredSince > max(2*answer.roundTrip, c.getQuorumDelay()) {
+				state.isSuspectedDead, state.unansweredSince = true, never
+				c.rankCandidates()
+				return
+			}
+		}
 	}
 }
 
@@ -69,8 +105,8 @@ func (c *Core) CheckDelivery(now time.Duration) error {
 		return fmt.Errorf("%w: it is not in the current epoch's snapshot", ErrCannotDeliver)
 	case c.subscription.isLagging:
 		return fmt.Errorf("%w: it is %d blocks behind", ErrCannotDeliver, c.subscription.lagBlockCount)
-	case now-c.reachability.probeStartTime > max(c.getBaseDelay(), minUnheardTimeout) && !c.isRoundLate():
-		return fmt.Errorf("%w: it hears the batchers, but none has answered it for %s", ErrCannotDeliver, (now - c.reachability.probeStartTime).Round(time.Millisecond))
+	case now-c.reachability.unansweredSince > max(c.getBaseDelay(), minUnheardTimeout) && !c.isRoundLate() && !c.isCongested():
+		return fmt.Errorf("%w: it hears the batchers, but none has answered it for %s", ErrCannotDeliver, (now - c.reachability.unansweredSince).Round(time.Millisecond))
 	}
 	return nil
 }

@@ -163,8 +163,11 @@ func (c *Core) computeEchoTimeout() time.Duration {
 // sends the missing ones through other relays, which spares every receiver a pull.
 func (c *Core) reassignShards(a *assembly) {
 	o := a.outbound
-	if o.isFinished || c.self == nil || c.now-o.attemptTime < c.computeEchoTimeout()+c.computeQueueAllowance() {
+	if o.isFinished || c.self == nil || c.now < max(o.attemptTime+c.computeEchoTimeout(), c.computeQuietTime(a))+c.computeQueueAllowance(c.getQuorumDelay()) {
 		return
+	}
+	if a.relayedCount == 0 && c.countValidators() > 1 {
+		return // Either nobody hears this validator, or every echo is still queued.
 	}
 	var missing []int
 	for index, relay := range o.relays {

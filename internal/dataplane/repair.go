@@ -23,18 +23,25 @@ func (c *Core) computeOverdueTime(a *assembly) time.Duration {
 	return a.firstArrivalTime + c.conditions.computeRepairDelay()
 }
 
+// computeQuietTime returns when the first-attempt shards of a have stopped. While they trickle in, the missing
+// ones are more likely queued than lost.
+func (c *Core) computeQuietTime(a *assembly) time.Duration {
+	last := max(a.lastArrivalTime, a.startTime)
+	return last + (last-a.startTime)/2
+}
+
 // computeQueueAllowance returns how much later than usual a shard may be without being lost. Treating a queue
 // as loss would lengthen it.
-func (c *Core) computeQueueAllowance() time.Duration {
+func (c *Core) computeQueueAllowance(quorumDelay time.Duration) time.Duration {
 	if c.isCongested() || c.ledger.load > headroomFactor*c.getUsualRate() {
-		return 2 * queueTarget
+		return min(max(quorumDelay-c.getBaseDelay(), queueTarget), maxSpread)
 	}
 	return 0
 }
 
 // requestRepair pulls the missing data shards of an overdue broadcast from two peers that sent some of it.
 func (c *Core) requestRepair(a *assembly) {
-	if a.heldCount == 0 || c.now < c.computeOverdueTime(a)+c.computeQueueAllowance() {
+	if a.heldCount == 0 || c.now < max(c.computeOverdueTime(a), c.computeQuietTime(a))+c.computeQueueAllowance(a.peer.asBatcher.report.QuorumDelay) {
 		return
 	}
 	// A request and its reply take two of the base delay's three hops.

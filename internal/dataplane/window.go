@@ -32,7 +32,7 @@ const (
 	minLaneShare = 0.25
 
 	initialBaseDelay, maxBaseDelay = time.Second, 1500 * time.Millisecond
-	// stallDelay: a longer quorum delay spans a partition or a pause, and says nothing of the capacity.
+	// stallDelay without any answer of a quorum is a partition or a pause, and no queue.
 	stallDelay = 5 * time.Second
 	// A new batcher starts from the median base delay that batchers reported at reportedDelayCount blocks.
 	reportedDelayCount = 15
@@ -49,6 +49,8 @@ type flight struct {
 	windowBytes float64
 	// wasLimited reports that a full batch waited behind it.
 	wasLimited bool
+	// isStranded reports that no quorum answered for stallDelay, so its delay says nothing of the capacity.
+	isStranded bool
 
 	acknowledgers stakeSet
 }
@@ -85,6 +87,9 @@ type window struct {
 	responders     stakeSet
 	lastQuorumTime time.Duration
 	isQuorumSilent bool
+	// isOverrun also holds the window at its minimum. It reports queues far beyond the target, before the
+	// acknowledgments that will measure them.
+	isOverrun bool
 
 	// lossEndTime is when the queue target is back at its maximum.
 	lossEndTime time.Duration
@@ -136,7 +141,7 @@ func (c *Core) computeWindow() float64 {
 
 // computeOwnWindow leaves room for a predecessor that still empties its queue.
 func (c *Core) computeOwnWindow() float64 {
-	if c.window.isQuorumSilent {
+	if c.window.isQuorumSilent || c.window.isOverrun {
 		return minWindowBytes
 	}
 	size := c.computeWindow()
@@ -161,16 +166,14 @@ func (c *Core) maintainWindow() {
 	w.lossEndTime = max(w.lossEndTime, c.now+scaleDuration(lossMemory, min((1-c.conditions.deliveryRatio)/toleratedLoss-1, 1)))
 	w.foreignBytes = 0
 	for _, a := range slices.Backward(c.reception.assemblies) {
-		if c.now-a.startTime > c.getQuorumDelay() {
+		if c.now-a.startTime > max(c.getQuorumDelay(), c.getReportedQuorumDelay()) {
 			break
 		}
 		if a.outbound == nil {
 			w.foreignBytes += a.Length
 		}
 	}
-	if len(w.flights) > 0 && c.now-max(w.flights[0].sendTime, w.lastQuorumTime) > c.getQuorumDelay()+queueTarget {
-		w.isQuorumSilent = true
-	}
+	c.checkFlightAges()
 	if len(w.flights) > 0 || !c.batcher.queue.isEmpty() || c.now-w.lastSendTime < c.computeTargetDelay() {
 		return
 	}
@@ -178,6 +181,33 @@ func (c *Core) maintainWindow() {
 	if !c.isElected(c.self) {
 		w.unloadedDelay = 0
 	}
+}
+
+// checkFlightAges reacts to acknowledgments that do not come.
+func (c *Core) checkFlightAges() {
+	w, lateBytes := &c.window, 0
+	// Less than one interval of bytes is acknowledged only on request.
+	if len(w.flights) > 0 && w.flightBytes > c.computeAcknowledgedBytes() {
+		silence := c.now - max(w.flights[0].sendTime, w.lastQuorumTime)
+		w.isQuorumSilent = w.isQuorumSilent || silence > c.getQuorumDelay()+queueTarget
+		for _, f := range w.flights {
+			f.isStranded = f.isStranded || silence > stallDelay
+			if !f.isStranded && c.now-f.sendTime > c.computeTargetDelay()+queueTarget {
+				lateBytes += f.byteCount
+			}
+		}
+	}
+	if w.isOverrun = lateBytes > max(w.flightBytes/4, c.computeAcknowledgedBytes(), maxBatchBytes); w.isOverrun {
+		w.lastCongestionTime = c.now
+	}
+}
+
+// getReportedQuorumDelay returns the report of the first batcher.
+func (c *Core) getReportedQuorumDelay() time.Duration {
+	if len(c.election.batchers) == 0 {
+		return 0
+	}
+	return c.election.batchers[0].asBatcher.report.QuorumDelay
 }
 
 // sampleReportedDelay takes one sample for each block, so that a faulty batcher weighs by its time in office.
@@ -188,7 +218,7 @@ func (c *Core) sampleReportedDelay() {
 	first := c.election.batchers[0]
 	delay := first.asBatcher.report.BaseDelay
 	if first == c.self {
-		delay = c.window.unloadedDelay
+		delay = c.buildReport().BaseDelay
 	}
 	if delay > 0 {
 		c.window.reportedDelays.Add(min(delay, maxBaseDelay))
@@ -196,11 +226,12 @@ func (c *Core) sampleReportedDelay() {
 }
 
 func (c *Core) buildReport() Report {
-	return Report{
-		BaseDelay:   c.window.unloadedDelay,
-		QueueAge:    max(c.now-c.getOldestUnsentTime(), 0),
-		IsCongested: c.now-c.window.lastCongestionTime < c.computeTargetDelay(),
+	w := &c.window
+	report := Report{BaseDelay: cmp.Or(w.probedDelay, w.unloadedDelay), QuorumDelay: w.latestDelay, IsCongested: c.now-w.lastCongestionTime < c.computeTargetDelay()}
+	if w.isOverrun && len(w.flights) > 0 {
+		report.QuorumDelay = max(report.QuorumDelay, c.now-w.flights[0].sendTime)
 	}
+	return report
 }
 
 // openFlight reserves byteCount of the window for a batch that is about to be built.
@@ -248,6 +279,7 @@ func (c *Core) handleAcknowledgment(sender *peer, acknowledgment *Acknowledgment
 		w.responders.add(c.self)
 	}
 	if c.isQuorum(w.responders.stake) {
+		c.checkFlightAges()
 		w.responders, w.lastQuorumTime, w.isQuorumSilent = stakeSet{}, c.now, false
 	}
 	c.releaseFlights(func(f *flight) bool {
@@ -257,7 +289,7 @@ func (c *Core) handleAcknowledgment(sender *peer, acknowledgment *Acknowledgment
 		if f.acknowledgers.add(sender); !c.isQuorum(f.acknowledgers.stake) {
 			return false
 		}
-		if delay := max(c.now-f.sendTime, time.Millisecond); delay < stallDelay {
+		if delay := max(c.now-f.sendTime, time.Millisecond); !f.isStranded {
 			c.measureDelay(f, delay)
 			c.adjustWindow(f, delay)
 		}
@@ -272,7 +304,7 @@ func (c *Core) measureDelay(f *flight, delay time.Duration) {
 	isSmallest, sample := f.flightBytes <= minWindowBytes+maxBatchBytes, min(delay, maxBaseDelay)
 	if f.wasLimited && f.windowBytes <= minWindowBytes && isSmallest {
 		// If the smallest window does not shorten the delay, the path has changed.
-		w.probedDelay, w.unloadedDelay = sample, sample
+		w.probedDelay = sample
 	}
 	w.probedDelay = min(w.probedDelay, sample)
 	if !f.wasLimited && !c.isCongested() {
