@@ -187,9 +187,11 @@ func (a *attempt) recordFailure(now time.Time, cause error) {
 func (a *attempt) releaseItem(released *item, shouldEnqueue bool, now time.Time) {
 	a.awaitedCount--
 	released.attempts = slices.DeleteFunc(released.attempts, func(open *attempt) bool { return open == a })
+	// Only a deferred item can go to another firm's validator while one of the firm's own seems healthy.
+	prefersFallback := a.isAcknowledged && a.validator.isUndelivering(now)
 	switch {
 	case len(released.attempts) > 0:
-	case shouldEnqueue && !released.needsOwnValidator:
+	case shouldEnqueue && !released.needsOwnValidator && !prefersFallback:
 		a.dispatcher.enqueueItem(released)
 		sendSignal(a.dispatcher.wake)
 	default:

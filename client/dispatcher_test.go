@@ -129,3 +129,17 @@ func TestOperationAndSmallCallDoNotWaitBehindALargeCall(t *testing.T) {
 		require.NoError(t, <-errs)
 	})
 }
+
+func TestValidatorThatCannotDeliverIsAvoidedLongerThanOneThatFroze(t *testing.T) {
+	runModel(t, 3, func(t *testing.T, m *model) {
+		m.schedule(5*time.Second, func() { m.validators[0].isMute, m.validators[0].isUndelivering = true, true })
+		for index, startTime := range map[int]time.Duration{1: 12 * time.Second, 2: 22 * time.Second} {
+			m.schedule(startTime, func() { m.validators[index].isFrozen = true })
+			m.schedule(startTime+2*time.Second, func() { m.validators[index].isFrozen = false })
+		}
+		receivedCount := 0
+		m.schedule(10*time.Second, func() { receivedCount = m.validators[0].receivedCount })
+		m.sendLoad(100, 30*time.Second)
+		expectAtMost(t, "later transfers at validator 0", m.validators[0].receivedCount-receivedCount, 0)
+	})
+}

@@ -81,7 +81,6 @@ func (d *dispatcher) checkValidators(now time.Time) {
 // markLateAttempts reports whether a request has had no progress for lateAge.
 func (d *dispatcher) markLateAttempts(v *validator, now time.Time) (isWaitingLong bool) {
 	hasFailed := v.isDown || v.isSilent(now)
-	v.isUndelivering = false
 	if v.height >= d.blocks.latestHeight {
 		v.currentTime = now
 	}
@@ -97,8 +96,8 @@ func (d *dispatcher) markLateAttempts(v *validator, now time.Time) (isWaitingLon
 		isOverdue := isSkipped || (isOld && !request.isAcknowledged)
 		if isSkipped && !hasFailed && d.blocks.checkedBlockTime.Sub(v.lastOutcomeTime) > blockSpread {
 			// Its later requests will be overdue too.
-			hasFailed, v.isUndelivering = true, true
-			d.markSlow(v, now)
+			hasFailed = true
+			d.markUndelivering(v, now)
 		} else if isOld && !request.isAcknowledged {
 			d.markSlow(v, now)
 		}
@@ -135,7 +134,7 @@ func (d *dispatcher) assignHedges(now time.Time) {
 				if !late.needsHedge() || late.attempts[0] != request {
 					continue
 				}
-				if target := d.selectHedgeTarget(now, late, v); target != nil && !target.isDown {
+				if target := d.selectNextValidator(now, late, v); target != nil && !target.isDown {
 					target.assigned = append(target.assigned, late)
 					remainingCount--
 				}
@@ -144,19 +143,19 @@ func (d *dispatcher) assignHedges(now time.Time) {
 	}
 }
 
-// selectHedgeTarget prefers another firm's validator if source delivers nothing: the firm's others may
-// share its network, and a probe would not show that.
-func (d *dispatcher) selectHedgeTarget(now time.Time, late *item, source *validator) *validator {
-	if source.isUndelivering {
-		isExcluded := func(v *validator) bool { return !v.isFallback || !v.isHealthy(now) || late.excludesValidator(v) }
+// selectNextValidator selects the successor of source for an item. It prefers another firm's validator if source
+// delivers nothing: the firm's others may share its network, and a probe would not show that.
+func (d *dispatcher) selectNextValidator(now time.Time, moved *item, source *validator) *validator {
+	if source.isUndelivering(now) {
+		isExcluded := func(v *validator) bool { return !v.isFallback || !v.isHealthy(now) || moved.excludesValidator(v) }
 		if target := d.selectValidator(now, 0, isExcluded); target != nil {
 			return target
 		}
 	}
-	return d.selectValidator(now, d.getPreferredIndex(), late.excludesValidator)
+	return d.selectValidator(now, source.index+1, moved.excludesValidator)
 }
 
-// deferItem schedules the next attempt after an answer of v that settles nothing and is no failure of v.
+// deferItem schedules the next attempt, at the successor of v.
 func (d *dispatcher) deferItem(deferred *item, v *validator, now time.Time) {
 	deferred.isDeferred, deferred.lastValidator = true, v
 	deferred.retryTime = now.Add(checkInterval * time.Duration(min(deferred.deferCount, 8)))
@@ -170,7 +169,7 @@ func (d *dispatcher) assignDeferredItems(now time.Time) {
 		if now.Before(deferred.retryTime) {
 			continue
 		}
-		if target := d.selectValidator(now, deferred.lastValidator.index+1, deferred.excludesValidator); target != nil {
+		if target := d.selectNextValidator(now, deferred, deferred.lastValidator); target != nil {
 			target.assigned = append(target.assigned, deferred)
 		}
 	}

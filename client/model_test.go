@@ -51,9 +51,11 @@ type modelValidator struct {
 	isMute bool
 	// isCutOff is isMute, and applies no block.
 	isCutOff bool
-	height   uint64
-	capacity int // of queue, if above 0
-	queue    []queuedTransfer
+	// isUndelivering ends waiting requests at the next block, as a validator does that has noticed isMute.
+	isUndelivering bool
+	height         uint64
+	capacity       int // of queue, if above 0
+	queue          []queuedTransfer
 	// receivedCount counts the transfers in its requests.
 	receivedCount int
 }
@@ -177,6 +179,10 @@ func (r *outcomeReader) Read(buffer []byte) (int, error) {
 		r.height = v.height
 		r.waiting = slices.DeleteFunc(r.waiting, func(outcome client.Outcome) bool {
 			position, isCertified := m.positions[outcome.ID]
+			if !isCertified && v.isUndelivering {
+				outcome.Status, outcome.Code = client.StatusPending, client.CodeUnavailable
+				return json.NewEncoder(&r.lines).Encode(outcome) == nil
+			}
 			if !isCertified || position.Height > r.height {
 				return false
 			}

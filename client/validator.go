@@ -13,7 +13,7 @@ const (
 	minSilence = 400 * time.Millisecond
 	// slowPeriod is the time for which other validators are preferred after a failure.
 	slowPeriod = 5 * time.Second
-	// undeliveredPeriod replaces it for a validator that answers and delivers nothing, whose recovery no probe shows.
+	// undeliveredPeriod replaces it for a validator that answers and delivers nothing, which may seem to have recovered while it has nothing to deliver.
 	undeliveredPeriod = 30 * time.Second
 
 	// The window bounds the bytes that a validator has neither accepted nor refused. After a refusal or
@@ -38,10 +38,8 @@ type validator struct {
 	resumeTime                  time.Time
 	failureCount                int
 	// isDown is set from a failure until the validator accepts a request or reports that it is ready.
-	isDown, isMisconfigured bool
-	// isUndelivering reports that its requests are overdue, and that the latest block had nothing from it.
-	isUndelivering bool
-	slowUntil      time.Time
+	isDown, isMisconfigured      bool
+	slowUntil, undeliveringUntil time.Time
 
 	lastAnswerTime, lastOutcomeTime time.Time
 	probeTime                       time.Time // zero if no probe is open
@@ -96,19 +94,32 @@ func (d *dispatcher) recordFailure(v *validator, now time.Time, cause error) {
 		v.failureCount++
 	}
 	v.pause(now, max(minPause<<min(v.failureCount-1, 8), getRetryDelay(cause)))
-	v.isDown, d.lastCause = true, cause
-	d.markSlow(v, now)
+	d.lastCause = cause
+	d.markDown(v, now, cause)
+}
+
+func (d *dispatcher) markDown(v *validator, now time.Time, cause error) {
+	if v.isDown = true; GetCode(cause) == CodeUnavailable {
+		d.markUndelivering(v, now)
+	} else {
+		d.markSlow(v, now)
+	}
 }
 
 func (d *dispatcher) markSlow(v *validator, now time.Time) {
-	period := slowPeriod
-	if v.isUndelivering {
-		period = undeliveredPeriod
-	}
-	if v.slowUntil = getLater(v.slowUntil, now.Add(period)); !v.isFallback {
+	if v.slowUntil = getLater(v.slowUntil, now.Add(slowPeriod)); !v.isFallback {
 		d.client.preferNext(v.index)
 	}
 }
+
+// markUndelivering is markSlow for a validator that answers, but gets no transaction certified.
+func (d *dispatcher) markUndelivering(v *validator, now time.Time) {
+	v.undeliveringUntil = now.Add(undeliveredPeriod)
+	v.slowUntil = v.undeliveringUntil
+	d.markSlow(v, now)
+}
+
+func (v *validator) isUndelivering(now time.Time) bool { return now.Before(v.undeliveringUntil) }
 
 // getRetryDelay returns the delay that a validator asked for with err, or 0.
 func getRetryDelay(err error) time.Duration {
@@ -153,8 +164,8 @@ func (d *dispatcher) finishProbe(v *validator, health *Health, err error) {
 		v.roundTrip += (min(now.Sub(startTime), time.Second) - v.roundTrip) / 4
 		d.observeHeight(v, health.Height, now)
 	case code == CodeUnavailable, code == CodeCatchingUp:
-		v.lastAnswerTime, v.isDown = now, true
-		d.markSlow(v, now)
+		v.lastAnswerTime = now
+		d.markDown(v, now, err)
 	case code != "", v.lastAnswerTime.After(startTime):
 		// The validator answers, so its requests show whether it works.
 	case errors.Is(err, context.DeadlineExceeded):
@@ -163,7 +174,6 @@ func (d *dispatcher) finishProbe(v *validator, health *Health, err error) {
 			element.Value.(*attempt).cancel(err)
 		}
 	default:
-		v.isDown = true
-		d.markSlow(v, now)
+		d.markDown(v, now, err)
 	}
 }
