@@ -37,6 +37,9 @@ func (v Version) Number() int { return int(v.index) + 1 }
 // Next returns the following version.
 func (v Version) Next() Version { return Version{v.index + 1} }
 
+// Previous returns the preceding version. v must not be Version1.
+func (v Version) Previous() Version { return Version{v.index - 1} }
+
 // IsAfter reports whether v is later than other.
 func (v Version) IsAfter(other Version) bool { return v.index > other.index }
 

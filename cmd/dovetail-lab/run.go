@@ -128,6 +128,7 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
+	command.Flags().StringVar(&flags.PreviousRelease, "previous-release", "", "the dovetail-lab `program` that runs each validator until the scenario's upgrade replaces it")
 	reports.register(command)
 	return command
 }

@@ -67,7 +67,9 @@ type Options struct {
 	MetricPrefixes    []string
 	SampledValidators []int
 	MaxProcs          int
-	Load              load.Options
+	// PreviousRelease is the lab program from which the scenario's upgrade starts. The default is this one.
+	PreviousRelease string
+	Load            load.Options
 	// Progress receives a line for each stage.
 	Progress io.Writer
 }
@@ -85,6 +87,12 @@ func (o *Options) validate(s *scenario.Scenario) error {
 		return errors.New("the scenario has faults, which only the command 'run' applies")
 	case !o.hasExternalFaults() && !o.StartTime.IsZero() && time.Now().After(o.StartTime):
 		return fmt.Errorf("--start-time %s has passed", o.StartTime.Format(time.RFC3339))
+	case s.Upgrade != nil && (hostCount > 1 || o.hasExternalFaults()):
+		return errors.New("the scenario has an upgrade, which needs the command 'run' on one host")
+	case s.Upgrade == nil && o.PreviousRelease != "":
+		return errors.New("--previous-release needs a scenario with an upgrade")
+	case s.Upgrade != nil && len(s.Upgrade.LeftBehindFirms) > 0 && o.PreviousRelease == "":
+		return errors.New("upgrade.left_behind_firms needs --previous-release; scripts/check-rolling-upgrade builds both releases")
 	case o.Drain < 0 || o.Drain > checker.DrainLimit:
 		return fmt.Errorf("--drain is %s, expected at most %s", o.Drain, checker.DrainLimit)
 	case len(o.ProfiledValidators) > 0 && o.LogDirectory == "":
@@ -201,7 +209,7 @@ func (r *run) startValidators(ctx context.Context) (stop func(), err error) {
 	r.logf("starting %d of %d validators; the first API is %s", len(r.plan.ListValidators(r.HostIndex)), len(r.plan.Layout.Validators), r.plan.GetAPIURL(r.HostIndex))
 	r.cluster, err = cluster.Start(cluster.Config{
 		Plan: r.plan, HostIndex: r.HostIndex, Recorder: r.recorder, Directory: r.DataDirectory, IsFirstStart: r.isFirstStart(), HasExternalFaults: r.hasExternalFaults(),
-		LogDirectory: r.LogDirectory, LogLevel: r.LogLevel, ProfiledValidators: r.ProfiledValidators, MaxProcs: r.MaxProcs,
+		LogDirectory: r.LogDirectory, LogLevel: r.LogLevel, ProfiledValidators: r.ProfiledValidators, MaxProcs: r.MaxProcs, PreviousExecutable: r.PreviousRelease,
 	})
 	if err != nil {
 		return nil, err
@@ -345,11 +353,12 @@ func (r *run) applyFaults(ctx context.Context) {
 			})
 		}
 	}
+	group.Go(func() { r.applyUpgrade(ctx) })
 	for sequence, change := range r.plan.StakeChanges {
 		if r.HostIndex != 0 || !r.clock.SleepUntil(ctx, change.Occurrence.Start) {
 			return
 		}
-		result, err := r.driver.SubmitProposal(ctx, sequence, change.Actions)
+		result, err := r.driver.SubmitProposal(ctx, protocol.Proposal{Sequence: uint64(sequence), Description: "change_stake", Actions: change.Actions})
 		if err == nil && result != protocol.ResultSettled {
 			err = fmt.Errorf("the proposal's result is %s", result)
 		}

@@ -44,6 +44,8 @@ type Config struct {
 	// MaxProcs is each validator's GOMAXPROCS. With 0 it is 1, with each validator pinned to one core,
 	// if validators outnumber cores.
 	MaxProcs int
+	// PreviousExecutable, unless empty, is the lab program that runs each validator until Upgrade.
+	PreviousExecutable string
 }
 
 // Cluster is the validators of one host.

@@ -49,6 +49,9 @@ type member struct {
 	// hasFailed keeps a validator down after an exit of its own.
 	hasFailed    bool
 	mayExitUntil time.Time
+	isUpgraded   bool
+	// releaseRequest is the message with which the previous release stopped. It keeps the validator down.
+	releaseRequest string
 	// consumed covers the processes that have ended.
 	consumed consumption
 }
@@ -164,7 +167,7 @@ func (m *member) reconcile() error {
 	}
 	cores := m.cluster.spawner.selectCores(m.slot, state.coreLimit)
 	switch {
-	case p == nil && (state.isDown || state.isPaused || state.control.IsDiskFull || m.hasFailed):
+	case p == nil && (state.isDown || state.isPaused || state.control.IsDiskFull || m.hasFailed || m.releaseRequest != ""):
 		return nil
 	case p == nil:
 		return m.start(state.control, cores)
@@ -236,7 +239,7 @@ func (m *member) start(control child.Control, cores []int) error {
 		return err
 	}
 	defer log.Close()
-	p := &process{command: exec.Command(m.cluster.executable, child.ValidatorArgument, m.name), controls: make(chan child.Control, 1), control: control, cores: cores, exited: make(chan struct{})}
+	p := &process{command: exec.Command(m.getExecutable(), child.ValidatorArgument, m.name), controls: make(chan child.Control, 1), control: control, cores: cores, exited: make(chan struct{})}
 	p.command.Stderr = log
 	input, inputErr := p.command.StdinPipe()
 	output, outputErr := p.command.StdoutPipe()
@@ -302,6 +305,8 @@ func (m *member) watch(p *process, output io.Reader) {
 		if err := m.reconcile(); err != nil {
 			c.config.Recorder.RecordFailure("restart %s: %v", m.name, err)
 		}
+	case status.ExitStatus() == 1 && m.findReleaseRequest() != "":
+		m.releaseRequest = m.findReleaseRequest()
 	case c.config.HasExternalFaults && (isKilled || status.ExitStatus() == 0):
 		m.hasFailed = true
 	default:

@@ -16,11 +16,12 @@ import (
 	"github.com/dovetail-clearing/dovetail/sortition"
 )
 
-// SubmitProposal submits actions as the proposal with sequence, approved by every firm, and returns the
+// SubmitProposal submits proposal with an expiry of one hour, approved by every firm, and returns the
 // certified result.
-func (d *Driver) SubmitProposal(ctx context.Context, sequence int, actions []protocol.Action) (protocol.Result, error) {
+func (d *Driver) SubmitProposal(ctx context.Context, proposal protocol.Proposal) (protocol.Result, error) {
 	expiry := protocol.Time(time.Now().Add(time.Hour).UnixMilli())
-	governance := protocol.Governance{Proposal: protocol.Proposal{Sequence: uint64(sequence), Expiry: expiry, Description: "change_stake", Actions: actions}}
+	proposal.Expiry = expiry
+	governance := protocol.Governance{Proposal: proposal}
 	digest := governance.Proposal.Digest(d.plan.Network)
 	for index, firm := range d.plan.Secrets.Firms {
 		governance.Approvals = append(governance.Approvals, protocol.Approval{

@@ -124,3 +124,11 @@ func (b *builder) addFinalLatency() {
 			len(finalP99s), formatMillis(r.Latency.FinalP99), slowFactor, formatMillis(r.Latency.UsualP99))})
 	}
 }
+
+func (b *builder) checkUpgradeInterval() {
+	r, upgrade := b.report, b.Plan.Scenario.Upgrade
+	if upgrade != nil && r.Rounds.MaxInterval > float64(upgrade.MaxInterval) {
+		r.Violations = append(r.Violations, checker.Violation{Promise: checker.PromiseUpgradeInterval, Detail: fmt.Sprintf(
+			"the longest time between two blocks is %s, expected at most %s", formatMillis(r.Rounds.MaxInterval), formatMillis(float64(upgrade.MaxInterval)))})
+	}
+}

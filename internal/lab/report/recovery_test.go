@@ -8,6 +8,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/lab/checker"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
+	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
 )
 
@@ -100,5 +101,17 @@ func TestFrozenShareIsThePeak(t *testing.T) {
 	freezes := []history.Freeze{{Validator: 0, End: 10}, {Validator: 1, Start: 5, End: 20}, {Validator: 2, Start: 10, End: 30}}
 	if share := b.computePeakFrozenShare(freezes); share != 0.5 {
 		t.Errorf("the share is %v, expected 0.5", share)
+	}
+}
+
+func TestLongIntervalViolatesUpgrade(t *testing.T) {
+	longest := Build(newOutageRun(t)).Rounds.MaxInterval
+	for limit, expected := range map[float64]bool{longest: false, longest - 1: true} {
+		c := newOutageRun(t)
+		c.Plan.Scenario.Upgrade = &scenario.Upgrade{MaxInterval: scenario.Millis(limit)}
+		violations := Build(c).Violations
+		if actual := slices.ContainsFunc(violations, func(v checker.Violation) bool { return v.Promise == checker.PromiseUpgradeInterval }); actual != expected {
+			t.Errorf("with an interval of %v ms and a limit of %v, the violations are %v", longest, limit, violations)
+		}
 	}
 }

@@ -194,6 +194,7 @@ func Build(c *checker.Checker) *Report {
 	b.addDrainTimes()
 	b.addFinalLatency()
 	b.addRounds()
+	b.checkUpgradeInterval()
 	b.addLoadPhases()
 	b.addResources()
 	return b.report

@@ -25,6 +25,7 @@ type Scenario struct {
 	Network     Network    `json:"network"`
 	Load        Load       `json:"load"`
 	Faults      []Fault    `json:"faults"`
+	Upgrade     *Upgrade   `json:"upgrade,omitzero"`
 	// RequiresRecovery makes it a violation if the load ends above its usual latency.
 	RequiresRecovery bool `json:"requires_recovery,omitzero"`
 }

@@ -75,6 +75,7 @@ func (s *Scenario) Validate() error {
 		checkRange("load.firm_zipf", load.FirmZipf, 0, 5),
 		checkChoice("load.ingress", load.Ingress, IngressGateway, IngressAny, IngressSingle),
 		checkClient(load.Client),
+		s.validateUpgrade(),
 		checkRange("load.client_timeout_ms", load.ClientTimeout, 10, maxMillis),
 		checkRange("load.expiry_s", load.Expiry, 0.001, maxSeconds),
 		checkRange("load.reads_per_transfer", load.ReadsPerTransfer, 0, 100),
