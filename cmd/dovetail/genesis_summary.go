@@ -12,8 +12,10 @@ import (
 // genesisSummary has the values that a firm compares with the consortium's agreement.
 type genesisSummary struct {
 	Parameters protocol.Parameters
-	Firms      []firmSummary
-	TotalStake uint64
+	// ProtocolVersion is nil for a public genesis, which does not name it.
+	ProtocolVersion *protocol.Version
+	Firms           []firmSummary
+	TotalStake      uint64
 }
 
 type firmSummary struct {
@@ -39,6 +41,7 @@ func summarizeGenesis(genesis *protocol.Genesis) *genesisSummary {
 		summary.TotalStake += validator.Stake
 	}
 	if genesis.State != nil {
+		summary.ProtocolVersion = &genesis.State.ProtocolVersion
 		for _, firm := range genesis.State.Firms {
 			getFirm(firm.ID).Name = firm.Name
 		}
@@ -54,6 +57,9 @@ func (s *genesisSummary) writeText(output io.Writer) {
 	parameters := &s.Parameters
 	fmt.Fprintf(output, "Network %q: one round every %d ms, %d rounds in an epoch, %d proposer seats, committee threshold %d of %d seats\n",
 		parameters.NetworkName, parameters.RoundIntervalMillis, parameters.EpochRounds, parameters.ProposerSeats, parameters.CommitteeThreshold, parameters.CommitteeSeats)
+	if s.ProtocolVersion != nil {
+		fmt.Fprintf(output, "It starts at protocol version %s\n", s.ProtocolVersion)
+	}
 	rows := []string{"FIRM\tNAME\tVALIDATORS\tSTAKE\tSHARE\tMEMBER HASH"}
 	accountRows := []string{"FIRST ACCOUNT\tCOUNT\tCURRENCY\tBALANCE OF EACH\tCREDIT LIMIT OF EACH"}
 	for _, firm := range s.Firms {

@@ -12,5 +12,8 @@ func (l *Ledger) CheckVersion(head *Head) error {
 		return nil
 	}
 	activation := head.Registry.Schedule.GetActivation(l.genesis.Parameters.GetEpoch(head.Header.Height + 1))
+	if activation.Release == "" {
+		return fmt.Errorf("the genesis file needs a later release: %w", err)
+	}
 	return fmt.Errorf("blocks from height %d need release %s or later; install it and start the validator again: %w", head.Header.Height+1, activation.Release, err)
 }
