@@ -74,4 +74,5 @@ version would have deleted the index before it failed. It now fails first.
 
 ## Measurements
 
-docs/upgrades.md has the rolling upgrade's figures. Replacing a validator took 4.3 s on average, until it voted again.
+docs/upgrades.md has the rolling upgrade's figures. The other run, with seed 7, had a longest interval of 2.24 s and a p99 of 2.38 s.
+Replacing a validator took about 4 s on average, until it voted again.

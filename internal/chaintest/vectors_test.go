@@ -135,11 +135,13 @@ func buildUpgradeActionVectors(upgraded *Ledger) []object {
 	replacement := &protocol.Action{Type: protocol.ActionReplaceValidatorKeys, Validator: 1, Keys: file.Keys, Rotation: file.FindRotation(replaced)}
 	closure := &protocol.Action{Type: protocol.ActionCloseAccounts, Account: protocol.NewAccountID(1, 100), Count: 20}
 	publication := &protocol.Action{Type: protocol.ActionSetEncryptionKey, EncryptionKey: file.Keys.Transport}
+	limits := &protocol.Action{Type: protocol.ActionSetBlockLimits, BlockLimits: protocol.BlockLimits{Bytes: 64 << 20, BatchCount: 1500}}
 	return []object{
 		{"firm": 1, "action": addition, "encoded": encodeHex(addition), "digest": keyDigest},
 		{"firm": 1, "action": replacement, "encoded": encodeHex(replacement), "digest": file.Keys.DigestRotation(networkName, replaced)},
 		{"firm": 1, "action": closure, "encoded": encodeHex(closure)},
 		{"firm": 1, "action": publication, "encoded": encodeHex(publication)},
+		{"firm": 1, "action": limits, "encoded": encodeHex(limits)},
 	}
 }
 

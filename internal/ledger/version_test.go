@@ -2,10 +2,13 @@ package ledger
 
 import (
 	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -91,5 +94,21 @@ func TestExecutionStopsBeforeUnsupportedVersion(t *testing.T) {
 	}
 	if err := f.CheckVersion(f.Head()); err == nil || !strings.Contains(err.Error(), "from height 9 need release v9.1.0") {
 		t.Errorf("error is %v, expected one that names the height and the release", err)
+	}
+}
+
+func TestRollbackBelowActiveVersionKeepsIndex(t *testing.T) {
+	f := newFixture(t, smallLimits)
+	f.commitRandomBlocks(8)
+	require.NoError(t, f.Close())
+	state, path := new(checkpoint), filepath.Join(testDirectory, indexName, checkpointName)
+	require.NoError(t, store.ReadSealedFile(f.disk, path, state))
+	state.header.Version = protocol.GetLatestVersion().Next()
+	require.NoError(t, store.WriteSealedFile(f.disk, path, state))
+	if _, err := Open(f.disk, testDirectory, f.genesis, nil); !errors.Is(err, protocol.ErrUnsupportedVersion) {
+		t.Fatalf("Open gives %v, expected ErrUnsupportedVersion", err)
+	}
+	if data, err := vfs.ReadFile(f.disk, path); err != nil || string(data) != string(store.Seal(state)) {
+		t.Errorf("the checkpoint was changed or removed: %v", err)
 	}
 }

@@ -23,6 +23,7 @@ const actionTypes: Record<string, [number, Codec<unknown>]> = {
   add_key: [2, defineStruct({ key: firmKey })],
   set_stake: [10, defineStruct({ validator: u16, stake: u64 })],
   fund: [12, defineStruct({ account, currency, amount })],
+  set_block_limits: [17, defineStruct({ block_limits: defineStruct({ bytes: u32, batch_count: u32 }) })],
   add_proven_key: [18, defineStruct({ key: firmKey, key_proof: defineBytes(64) })],
   replace_validator_keys: [19, defineStruct({ validator: u16, keys: validatorKeysCodec, rotation_proof: rotationProof })],
   close_accounts: [20, defineStruct({ account, count: u32 })],
