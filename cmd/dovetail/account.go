@@ -16,10 +16,10 @@ import (
 func newAccountCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "account",
-		Short:   "Show an account's balance or statement",
+		Short:   "List accounts, or show an account's balance or statement",
 		Example: "  dovetail account get --devnet devnet F0-1",
 	}
-	command.AddCommand(newAccountGetCommand(), newAccountStatementCommand())
+	command.AddCommand(newAccountGetCommand(), newAccountStatementCommand(), newAccountListCommand())
 	return command
 }
 
@@ -74,8 +74,8 @@ validator gives the same statement. The default range is from genesis to the hea
 			if err := query.Account.UnmarshalText([]byte(arguments[0])); err != nil {
 				return err
 			}
-			if command.Flags().Changed("to-height") && query.ToHeight == 0 {
-				return fmt.Errorf("--to-height is %d, expected 1 or more", query.ToHeight)
+			if err := checkRangeFlags(command, &query); err != nil {
+				return err
 			}
 			mediaType := client.MediaTypeCSV
 			if cli.IsJSON(command) {
@@ -85,6 +85,19 @@ validator gives the same statement. The default range is from genesis to the hea
 		}),
 	}
 	connection.AddFlags(command)
+	addRangeFlags(command, &query)
+	return command
+}
+
+func checkRangeFlags(command *cobra.Command, query *client.StatementQuery) error {
+	if command.Flags().Changed("to-height") && query.ToHeight == 0 {
+		return fmt.Errorf("--to-height is %d, expected 1 or more", query.ToHeight)
+	}
+	return nil
+}
+
+// addRangeFlags registers the flags that select the blocks of query.
+func addRangeFlags(command *cobra.Command, query *client.StatementQuery) {
 	flags, timeLayouts := command.Flags(), []string{time.RFC3339, time.DateOnly}
 	flags.Uint64Var(&query.FromHeight, "from-height", 0, "first `height`")
 	flags.Uint64Var(&query.ToHeight, "to-height", 0, "last `height`")
@@ -92,5 +105,4 @@ validator gives the same statement. The default range is from genesis to the hea
 	flags.TimeVar(&query.ToTime, "to-time", time.Time{}, timeLayouts, "end `time`, excluded")
 	command.MarkFlagsMutuallyExclusive("from-height", "from-time")
 	command.MarkFlagsMutuallyExclusive("to-height", "to-time")
-	return command
 }

@@ -26,6 +26,7 @@ func newFirmCommand() *cobra.Command {
 	}
 	command.AddCommand(newFirmListCommand(), newOpenAccountsCommand(), newCloseAccountsCommand(), newSetAddressCommand(), newSetEncryptionKeyCommand(), newRotateValidatorKeysCommand())
 	command.AddCommand(newFirmKeyCommands()...)
+	command.AddCommand(newFirmReportCommand())
 	return command
 }
 

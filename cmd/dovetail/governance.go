@@ -32,6 +32,7 @@ func newGovernanceCommand() *cobra.Command {
   done
   dovetail governance submit proposal.json approval-*.json --devnet devnet --firm 0`,
 	}
+	command.AddCommand(newGovernanceHistoryCommand())
 	command.AddCommand(newProposeCommand(), newProposeActivationCommand(), newInspectProposalCommand(), newSignProposalCommand(), newSubmitProposalCommand(), newBeaconCommand())
 	return command
 }

@@ -22,6 +22,8 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newConnectorCommand(),
 		newTransferCommand(),
+		newGroupCommand(),
+		newAgentCommand(),
 		newAccountCommand(),
 		newStatusCommand(),
 		newVerifyCommand(),

@@ -27,7 +27,8 @@ func newTransferCommand() *cobra.Command {
 		Short:   "Send transfers, look them up, prove them and follow them",
 		Example: "  dovetail transfer send --devnet devnet --from F0-1 --to F1-1 --currency USD --amount 1250",
 	}
-	command.AddCommand(newTransferSendCommand(), newTransferGetCommand(), newTransferReceiptCommand(), newTransferFeedCommand())
+	command.AddCommand(newTransferSendCommand(), newTransferGetCommand(), newTransferReceiptCommand(), newTransferFeedCommand(),
+		newTransferReturnCommand(), newTransferRejectedCommand())
 	return command
 }
 
@@ -48,6 +49,25 @@ func runWithClient(connection *cli.Connection, run func(context.Context, *cobra.
 // formatMoney returns an amount in both units, such as "12.50 USD (1250 minor units)".
 func formatMoney(amount protocol.Amount, currency protocol.Currency) string {
 	return paymentcsv.FormatMoney(big.NewInt(int64(amount)), currency)
+}
+
+// describePayment returns the amount and the accounts of transfer, and what its kind adds.
+func describePayment(transfer *protocol.Transfer) string {
+	money := formatMoney(transfer.Amount, transfer.Currency)
+	switch transfer.Kind {
+	case protocol.TransferFunding:
+		return fmt.Sprintf("funding of %s to %s", money, transfer.Credit)
+	case protocol.TransferDefunding:
+		return fmt.Sprintf("defunding of %s from %s", money, transfer.Debit)
+	}
+	text := fmt.Sprintf("%s from %s to %s", money, transfer.Debit, transfer.Credit)
+	if transfer.ReturnOf != nil {
+		text += fmt.Sprintf(" as a return of %s", transfer.ReturnOf)
+	}
+	if link := transfer.Group; link != nil {
+		text += fmt.Sprintf(" as leg %d of %d in group %s", link.LegIndex, link.LegCount, link.Hash)
+	}
+	return text
 }
 
 func addFirmFlag(command *cobra.Command, firm *protocol.FirmID, usage string) {
@@ -75,7 +95,18 @@ time past the expiry of every transaction that was signed for the ID.`,
 			if err != nil {
 				return err
 			}
-			return cli.Print(command, record, func(output io.Writer) { writeTransferRecord(output, record) })
+			returned := new(client.ReturnedAmount)
+			if record.Status == client.StatusSettled && record.Transfer != nil && !cli.IsJSON(command) {
+				// The record is final, and is shown also by a validator that cannot show its head.
+				if current, err := ledger.GetReturnedAmount(ctx, key); err == nil {
+					returned = current
+				}
+			}
+			return cli.Print(command, record, func(output io.Writer) {
+				if writeTransferRecord(output, record); returned.Amount > 0 {
+					fmt.Fprintf(output, "returned   %s\n", formatMoney(returned.Amount, record.Transfer.Currency))
+				}
+			})
 		}),
 	}
 	connection.AddFlags(command)
@@ -95,7 +126,7 @@ func writeTransferRecord(output io.Writer, record *client.TransferRecord) {
 	fmt.Fprintf(output, "position   height %d, index %d\n", record.Position.Height, record.Position.Index)
 	fmt.Fprintf(output, "time       %s\n", paymentcsv.FormatTime(record.Timestamp))
 	if transfer := record.Transfer; transfer != nil {
-		fmt.Fprintf(output, "payment    %s from %s to %s\n", formatMoney(transfer.Amount, transfer.Currency), transfer.Debit, transfer.Credit)
+		fmt.Fprintf(output, "payment    %s\n", describePayment(transfer))
 		if len(transfer.Reference) > 0 {
 			fmt.Fprintf(output, "reference  %q\n", transfer.Reference)
 		}

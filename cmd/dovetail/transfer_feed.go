@@ -109,6 +109,11 @@ func writeMovement(output io.Writer, movement *client.Movement) {
 		if len(transfer.Reference) > 0 {
 			fmt.Fprintf(output, " %.60q", transfer.Reference)
 		}
+		if transfer.ReturnOf != nil {
+			fmt.Fprintf(output, " returns %s", transfer.ReturnOf)
+		}
+	} else if funding := movement.Funding; funding != nil {
+		fmt.Fprintf(output, " %-10s %s %.60q", fmt.Sprint("agent ", funding.Firm), funding.ID, funding.Reference)
 	}
 	fmt.Fprintln(output)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -65,10 +66,6 @@ already paid every row of the file, so that this run paid nothing.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			switch {
-			case options.decimalSeparator != "" && options.decimalSeparator != "." && options.decimalSeparator != ",":
-				return fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, options.decimalSeparator)
-			case options.expiry <= 0:
-				return fmt.Errorf("--expiry is %s, expected more than 0", options.expiry)
 			case command.Flags().Changed("control-count") && options.fileOptions.ControlCount <= 0:
 				return fmt.Errorf("--control-count is %d, expected more than 0", options.fileOptions.ControlCount)
 			case command.Flags().Changed("file"):
@@ -77,16 +74,11 @@ already paid every row of the file, so that this run paid nothing.`,
 			return options.sendTransfer(command)
 		},
 	}
-	options.connection.AddFlags(command)
-	options.connection.AddKeyFlag(command, protocol.RolePayment)
+	options.addPaymentFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.from, "from", "", "`account` to debit, such as F0-1; its firm signs")
 	flags.StringVar(&options.to, "to", "", "`account` to credit")
 	flags.StringVar(&options.currency, "currency", "", "currency `code` of both accounts, such as USD")
-	flags.StringVar(&options.amount, "amount", "", "`amount` in minor units, such as 1250 for 12.50")
-	flags.StringVar(&options.amountMajor, "amount-major", "", "`amount` in major units, such as 12.50")
-	flags.StringVar(&options.reference, "reference", "", "`text` for the payee; every validator can read it")
-	flags.StringVar(&options.id, "id", "", "`UUID` that makes a retry safe (default: a new random one)")
 	flags.StringVar(&options.file, "file", "", "CSV `file` of transfers")
 	flags.StringVar(&options.fileOptions.BatchName, "batch", "", "`name` of this payment run, for a file without UUIDs; a new name pays again")
 	flags.IntVar(&options.runOptions.MaxNewRows, "new-rows", 0, "confirm that up to this `number` of rows, edited or added since an earlier run of --batch, are new payments")
@@ -97,8 +89,6 @@ already paid every row of the file, so that this run paid nothing.`,
 	flags.IntVar(&options.fileOptions.ControlCount, "control-count", 0, "expected `number` of rows")
 	flags.StringArrayVar(&options.fileOptions.ControlTotals, "control-total", nil, "expected `sum` in the unit of the amount column; for several currencies, repeat it as USD=1250.00")
 	flags.StringVar(&options.resultsFile, "results", "", "`file` for one result for each row (default: standard output)")
-	flags.StringVar(&options.decimalSeparator, "decimal-separator", "", "`character` before the decimals, \".\" or \",\"; needed only for amounts such as 1,234")
-	flags.DurationVar(&options.expiry, "expiry", client.DefaultExpiry, "time after which a signed transfer can no longer settle")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the input and show what would be sent, without a key; given a validator, also check a file against earlier runs and balances")
 	command.MarkFlagsOneRequired("file", "from")
 	command.MarkFlagsRequiredTogether("from", "to", "currency")
@@ -121,43 +111,109 @@ func (o *sendOptions) newSigningClient(firm protocol.FirmID) (*client.Client, er
 	return client.New(config)
 }
 
-func (o *sendOptions) parseTransfer(command *cobra.Command) (transfer protocol.Transfer, err error) {
-	transfer.ID, transfer.Reference = client.NewTransferID(), []byte(o.reference)
+// addPaymentFlags registers the flags of every command that sends a transfer.
+func (o *sendOptions) addPaymentFlags(command *cobra.Command) {
+	o.connection.AddFlags(command)
+	o.connection.AddKeyFlag(command, protocol.RolePayment)
+	flags := command.Flags()
+	flags.StringVar(&o.amount, "amount", "", "`amount` in minor units, such as 1250 for 12.50")
+	flags.StringVar(&o.amountMajor, "amount-major", "", "`amount` in major units, such as 12.50")
+	flags.StringVar(&o.reference, "reference", "", "`text` for the payee; every validator can read it")
+	flags.StringVar(&o.id, "id", "", "`UUID` that makes a retry safe (default: a new random one)")
+	flags.StringVar(&o.decimalSeparator, "decimal-separator", "", "`character` before the decimals, \".\" or \",\"; needed only for amounts such as 1,234")
+	flags.DurationVar(&o.expiry, "expiry", client.DefaultExpiry, "time after which a signed transfer can no longer settle")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if o.decimalSeparator != "" && o.decimalSeparator != "." && o.decimalSeparator != "," {
+			return fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, o.decimalSeparator)
+		}
+		if o.expiry <= 0 {
+			return fmt.Errorf("--expiry is %s, expected more than 0", o.expiry)
+		}
+		return nil
+	}
+}
+
+// addSingleTransferFlags is addPaymentFlags for a command that takes no file.
+func (o *sendOptions) addSingleTransferFlags(command *cobra.Command) {
+	o.connection.Timeout = defaultSendTimeout
+	o.addPaymentFlags(command)
+	command.Flags().BoolVar(&o.isDryRun, "dry-run", false, "check the input and show what would be sent, without a key")
+	command.MarkFlagsMutuallyExclusive("amount", "amount-major")
+}
+
+const sendExitStatuses = `An ID moves money at most once, so repeating the command with the same --id is safe.
+
+Exit status: 0 if the transfer settled; 1 if nothing was sent; 4 if it was rejected, refused or expired; 5 if
+the outcome is unknown, in which case run the command again with the same --id.`
+
+func (o *sendOptions) parseID(command *cobra.Command) (protocol.TransferID, error) {
+	id := client.NewTransferID()
 	// An empty --id, as from an unset shell variable, must not silently become a random ID.
 	if command.Flags().Changed("id") {
-		if err := transfer.ID.UnmarshalText([]byte(o.id)); err != nil {
-			return transfer, fmt.Errorf("--id: %w", err)
+		if err := id.UnmarshalText([]byte(o.id)); err != nil {
+			return id, fmt.Errorf("--id: %w", err)
 		}
 	}
-	if err := transfer.Debit.UnmarshalText([]byte(o.from)); err != nil {
-		return transfer, fmt.Errorf("--from: %w", err)
+	return id, nil
+}
+
+func (o *sendOptions) parseAmount(currency protocol.Currency) (protocol.Amount, error) {
+	if o.amount == "" && o.amountMajor == "" {
+		return 0, errors.New("--amount or --amount-major is required")
 	}
-	if err := transfer.Credit.UnmarshalText([]byte(o.to)); err != nil {
-		return transfer, fmt.Errorf("--to: %w", err)
+	format := paymentcsv.AmountFormat{IsMajor: o.amountMajor != "", DecimalSeparator: o.decimalSeparator}
+	amount, err := paymentcsv.ParseAmount(o.amount+o.amountMajor, currency, format)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", client.CodeInvalidAmount, err)
+	}
+	return amount, nil
+}
+
+// parsePayment returns a transfer without its accounts.
+func (o *sendOptions) parsePayment(command *cobra.Command) (transfer protocol.Transfer, err error) {
+	transfer.Reference = []byte(o.reference)
+	if transfer.ID, err = o.parseID(command); err != nil {
+		return transfer, err
 	}
 	if err := transfer.Currency.UnmarshalText([]byte(strings.ToUpper(o.currency))); err != nil {
 		return transfer, fmt.Errorf("--currency: %s: %w", client.CodeInvalidCurrency, err)
 	}
-	if o.amount == "" && o.amountMajor == "" {
-		return transfer, errors.New("--amount or --amount-major is required")
-	}
-	format := paymentcsv.AmountFormat{IsMajor: o.amountMajor != "", DecimalSeparator: o.decimalSeparator}
-	if transfer.Amount, err = paymentcsv.ParseAmount(o.amount+o.amountMajor, transfer.Currency, format); err != nil {
-		return transfer, fmt.Errorf("%s: %w", client.CodeInvalidAmount, err)
-	}
-	return transfer, transfer.Validate()
+	transfer.Amount, err = o.parseAmount(transfer.Currency)
+	return transfer, err
 }
 
 func (o *sendOptions) sendTransfer(command *cobra.Command) error {
-	transfer, err := o.parseTransfer(command)
+	transfer, err := o.parsePayment(command)
 	if err != nil {
 		return err
 	}
-	payment := fmt.Sprintf("%s from %s to %s", formatMoney(transfer.Amount, transfer.Currency), transfer.Debit, transfer.Credit)
-	if o.isDryRun {
-		return cli.Printf(command, transfer, "Dry run: would send %s.", payment)
+	if err := transfer.Debit.UnmarshalText([]byte(o.from)); err != nil {
+		return fmt.Errorf("--from: %w", err)
 	}
-	ledger, err := o.newSigningClient(transfer.Debit.Firm())
+	if err := transfer.Credit.UnmarshalText([]byte(o.to)); err != nil {
+		return fmt.Errorf("--to: %w", err)
+	}
+	if err := transfer.Validate(); err != nil {
+		return err
+	}
+	return o.runSend(command, transfer.Debit.Firm(), &transfer, func(ctx context.Context, ledger *client.Client) (client.Outcome, error) {
+		return ledger.Send(ctx, transfer)
+	})
+}
+
+func describeOutcome(outcome *client.Outcome) string {
+	if outcome.Status != client.StatusSettled {
+		return fmt.Sprintf("%s: ID %s of firm %d", outcome.Status, outcome.ID, outcome.Firm)
+	}
+	return fmt.Sprintf("settled at height %d, index %d: ID %s of firm %d", outcome.Position.Height, outcome.Position.Index, outcome.ID, outcome.Firm)
+}
+
+// runSend calls send, which sends transfer with a client that signs for firm, and reports the outcome.
+func (o *sendOptions) runSend(command *cobra.Command, firm protocol.FirmID, transfer *protocol.Transfer, send func(context.Context, *client.Client) (client.Outcome, error)) error {
+	if o.isDryRun {
+		return cli.Printf(command, transfer, "Dry run: would send %s.", describePayment(transfer))
+	}
+	ledger, err := o.newSigningClient(firm)
 	if err != nil {
 		return err
 	}
@@ -169,11 +225,11 @@ func (o *sendOptions) sendTransfer(command *cobra.Command) error {
 	defer cancel()
 	if !cli.IsJSON(command) {
 		// The ID is shown first, so that it survives a kill of this process.
-		fmt.Fprintf(command.ErrOrStderr(), "Sending %s with ID %s\n", payment, transfer.ID)
+		fmt.Fprintf(command.ErrOrStderr(), "Sending %s with ID %s\n", describePayment(transfer), transfer.ID)
 	}
-	outcome, err := ledger.Send(ctx, transfer)
+	outcome, err := send(ctx, ledger)
 	if err == nil {
-		return cli.Printf(command, outcome, "settled at height %d, index %d: ID %s of firm %d", outcome.Position.Height, outcome.Position.Index, outcome.ID, outcome.Firm)
+		return cli.Printf(command, outcome, "%s", describeOutcome(&outcome))
 	}
 	if outcome.Code.IsRetryable() && command.Flags().Changed("id") {
 		// No validator looked the ID up, and an earlier run may have sent it.
@@ -189,5 +245,5 @@ func (o *sendOptions) sendTransfer(command *cobra.Command) error {
 	} else {
 		return err
 	}
-	return cmp.Or(err, cli.Printf(command, outcome, "%s: ID %s of firm %d", outcome.Status, outcome.ID, outcome.Firm))
+	return cmp.Or(err, cli.Printf(command, outcome, "%s", describeOutcome(&outcome)))
 }

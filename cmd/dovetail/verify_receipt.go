@@ -49,9 +49,14 @@ receipt is invalid; 4 if it is valid and proves that the transfer was rejected.`
 			return printReceiptVerification(command, genesis, data)
 		},
 	}
+	addGenesisFlags(command, &connection)
+	return command
+}
+
+// addGenesisFlags registers the flags of a command that needs the genesis file and no validator.
+func addGenesisFlags(command *cobra.Command, connection *cli.Connection) {
 	command.Flags().StringVar(&connection.GenesisFile, "genesis", "", "genesis `file`")
 	command.Flags().StringVar(&connection.DevnetDirectory, "devnet", "", "`directory` of a development network, which supplies --genesis")
-	return command
 }
 
 func printReceiptVerification(command *cobra.Command, genesis *protocol.Genesis, data []byte) error {
@@ -87,6 +92,9 @@ func (p *provenTransfer) writeText(output io.Writer) {
 	fmt.Fprintf(output, "The receipt is valid.\n  result      %s\n", p.Result)
 	fmt.Fprintf(output, "  transfer    %s of firm %d\n", transfer.ID, p.Firm)
 	fmt.Fprintf(output, "  payment     %d minor units of %s from %s to %s\n", transfer.Amount, transfer.Currency, transfer.Debit, transfer.Credit)
+	if transfer.Kind != protocol.TransferPlain {
+		fmt.Fprintf(output, "  kind        %s: %s\n", transfer.Kind, describePayment(transfer))
+	}
 	if len(transfer.Reference) > 0 {
 		fmt.Fprintf(output, "  reference   %q\n", transfer.Reference)
 	}

@@ -21,10 +21,15 @@ func (f *ProposalFile) Describe(output io.Writer) {
 	if upgrade, isUpgrade := proposal.FindUpgrade(f.Network); isUpgrade {
 		fmt.Fprintf(output, "  1. Activate protocol version %s; a validator that lacks it stops and asks for release %s\n", upgrade.Version, upgrade.Release)
 	}
-	for index := range proposal.Actions {
-		fmt.Fprintf(output, "%3d. %s\n", index+1, describeAction(&proposal.Actions[index]))
-	}
+	DescribeActions(output, proposal.Actions)
 	fmt.Fprintf(output, "Digest:      %s\n", f.Digest())
+}
+
+// DescribeActions writes a numbered list of governance actions.
+func DescribeActions(output io.Writer, actions []protocol.Action) {
+	for index := range actions {
+		fmt.Fprintf(output, "%3d. %s\n", index+1, describeAction(&actions[index]))
+	}
 }
 
 const detailPrefix = "\n       "

@@ -64,10 +64,12 @@ func (p *Pool) canTakePosition(transaction *protocol.Transaction) bool {
 	if !p.config.Ledger.Head().Registry.IsAuthorized(transaction) {
 		return false
 	}
+	// One used ID decides for a group, and one unused ID for any other transaction.
+	isGroup := transaction.GetKind() == protocol.TransferLeg
 	for index := range transaction.EntryCount() {
-		if !p.config.Ledger.HasEntry(transaction.EntryKey(index)) {
-			return true
+		if isUsed := p.config.Ledger.HasEntry(transaction.EntryKey(index)); isUsed == isGroup {
+			return !isUsed
 		}
 	}
-	return false
+	return isGroup
 }
