@@ -48,6 +48,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} rejects {{ $value | humanize }} requests a second with code {{ $labels.code }}"
+      - alert: DovetailConnectionsEvicted
+        expr: rate(dovetail_api_evicted_connections_total{pool!="public"}[5m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} closes API connections because its {{ $labels.pool }} pool is full"
       - alert: DovetailTransfersRejected
         expr: rate(dovetail_entries_total{result!="settled"}[5m]) > 10
         for: 5m

@@ -98,6 +98,16 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'dovetail_api_evicted_connections_total{instance="v0", pool="member"}', values: 0+5x20 }
+    alert_rule_test:
+      - alertname: DovetailConnectionsEvicted
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: v0, severity: warning, pool: member }
+            exp_annotations: { summary: "v0 closes API connections because its member pool is full" }
+
+  - interval: 1m
+    input_series:
       - { series: 'dovetail_entries_total{instance="v0", result="insufficient_funds"}', values: 0+1200x20 }
     alert_rule_test:
       - alertname: DovetailTransfersRejected

@@ -1,0 +1,60 @@
+# The Go client: joining, hedging and pacing
+
+## Problem
+
+Each call had its own retry loop, with one request for each call and a 5 s timeout as its only failure detector. A frozen
+ingress validator gave a p99 of 7.6 to 13.8 s. In a halt every call repeated its request every 5 s, and a validator that took
+all traffic spent most of its CPU on HTTP/2 streams of one transfer.
+
+## Design
+
+One dispatcher for each client owns all unresolved transactions. Three mechanisms replace the loop.
+
+- **A window of unacknowledged bytes for each validator.** A refusal closes it to one transaction, and each acceptance
+  doubles it. That one rule is the probe during a halt, the release after it, and the bound on refused work in an overload.
+- **A probe of `/readyz` every 250 ms** while requests are open. It shows silence, and the height.
+- **A hedge** when the validator is silent, or when a block had nothing for a request that was 2 s old nor for an earlier one.
+  Hedges have a token budget.
+
+## Options
+
+| Question | Rejected | Why |
+| --- | --- | --- |
+| Sign of progress | A heartbeat line in each response | By estimate three more writes for each request. The probe costs 4 requests/s for each client and validator, at any load |
+| | HTTP/2 pings | A missed ping closes the connection, and a caller's own `HTTPClient` has none |
+| When to hedge | After a fixed 3 s | By reasoning: every transfer of a halt would be duplicated just before the drain |
+| Retry budget | Tokens for every retry, earned by outcomes | They double once a round, so a 30 s backlog would take many rounds to return. The window doubles once a round trip |
+| A waiting request at a validator that cannot deliver | 503 | A problem response promises that nothing was queued, and released clients report "no money moved" from it. It is `pending` with a code |
+| Outcomes from another firm's validator | Confirmation by the firm's own | Most firms of the scenario have one validator, and it is the frozen one |
+| | A receipt for each | It has every handoff. A Merkle path in the outcome and one verified header for each block suffice |
+
+## Measurements
+
+One host with 32 vCPUs, shared with other work (20 to 95% busy).
+
+CPU of the validator that takes all of 4,000 transfers/s from four clients, among 4 validators; three runs each, alternating
+with the old client and server. The figure includes the lab's link shaper.
+
+| Join delay for each unresolved transaction | Cores, old | Cores, new | Ratio | p50 ms, old / new |
+| --- | --- | --- | --- | --- |
+| 8 µs | 2.01 to 2.11 | 0.90 to 0.96 | 0.45 | 1,398 to 1,503 / 1,308 to 1,335 |
+| 25 µs | 1.84 to 1.97 | 0.53 to 0.57 | 0.29 | 1,349 to 1,376 / 1,311 to 1,354 |
+
+I had sized 8 µs for one client, and forgot that four clients each join only their own share. In requests of 100, the
+handler costs 18 µs a transfer, 11 of them for the signature.
+
+`gateway-faults-64.json` reduced to 16 validators and 1,000 transfers/s, one run each. The table has the p99 while firm 0's
+two validators receive but cannot send. With frozen validators it was 2.5 to 3.2 s in every run.
+
+| Change | p99, s |
+| --- | --- |
+| First version | 13.3 |
+| Only the latest attempt gets credit for an outcome, and such a hedge goes to another firm | 6.2 |
+| The new data plane, which reports that it cannot deliver | 5.0 |
+| That report also moves transfers to another firm, and the validator is avoided for 30 s instead of 5 | 2.4 |
+
+Both failures were wrong guesses about evidence. A validator that cannot send still reports the outcomes that a hedge earned,
+which looked like a draining backlog. And it looks ready again as soon as it has nothing to deliver.
+
+In the model of `client/model_test.go`, a 30 s halt at 500 transfers/s causes 75 refusals and no duplicate, and the held
+transfers are back within 2 s. At four times the capacity, 20,000 transfers get 19,554 refusals.
