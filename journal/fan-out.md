@@ -109,3 +109,5 @@ sixth lost 0.3% of its packets without it and 0.2% with it.
 The 256 KiB burst raised the other firms' p99 in `TestBurstOfOneFirmDoesNotDelayOthers` from 214-246 ms to 386-404 ms, at
 its limit of 400, in 18 runs each. With four validators, one batches much of a sudden load. Up to 32 peers, bulk data now
 gets 2 MiB of the burst.
+
+That special case is gone: the burst now grows with a sending rate that follows the link (pacing.md).

@@ -1,0 +1,40 @@
+# Paths that drop full datagrams
+
+**Problem.** Every probe was small, and every shard and chunk filled a 1,472-byte datagram. On a path MTU of 1,420 with no
+fragments or ICMP, validators reported each other reachable and carried almost nothing (faults E1 and E2). A validator
+that sent from another address than its registered one never joined, because replies followed the source (E3).
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| 1,232-byte datagrams everywhere | 20% more packets on every path, by arithmetic | Rejected: packets are the main CPU cost at 1,000 validators |
+| Start small, and probe upward for each peer, as RFC 8899 does | A padded probe for each of a million pairs at start-up; it still needs a way to see a later drop | Not built |
+| Probe each peer periodically | At one probe a second, 1,000 s to visit 1,000 peers | Not built |
+| **Start full, and let traffic confirm it** | One spare header bit; no packet at start-up; at most 16 checks a second, of 4 packets each | Chosen |
+
+- A path of 1,492 or 1,420 bytes passes some packets above 1,232, so only a datagram of exactly 1,472 bytes confirms. Larger
+  packets are padded to that size from 1 s after the last confirmation.
+- Missing confirmations alone cannot reduce a path: after a partition, every pair would halve its efficiency at the worst time.
+  A reduction needs four answered small pings, each behind an unanswered padded one.
+- The first version told a peer about a limit by the size of its packets. A validator that sent only small packets then never
+  learned why it received nothing, and its status named no cause. The check's small ping now has its own kind.
+- Only two sizes exist. A shard on a reduced path takes two packets at any MTU below 1,500, so a search for the exact size
+  would gain little.
+- Fragment IDs grew from 16 to 32 bits. On a reduced path every shard is fragmented, and 16 bits wrap within the reassembly
+  timeout at 22,000 shards a second.
+- The socket does not set "don't fragment". Where the host knows the MTU and fragments arrive, the full size keeps working.
+
+**Results.** Four validator processes in four network namespaces on a bridge, with 1 s rounds. The bridge ports' MTU was
+lowered while they ran, so packets vanished with no ICMP. Each figure is one payment file of 500 rows, in one run.
+
+| | Before the drop | Started at the drop | Afterwards |
+| --- | --- | --- | --- |
+| d6fd23a, IPv4, MTU 1,420 | 0.7 s | 0 rows in 30 s | 44 rows in 30 s |
+| IPv4, MTU 1,420 | 0.8 s | 3.7 s | 0.8 s |
+| IPv6, MTU 1,280 | 0.8 s | 4.4 s | 1.1 s |
+
+In virtual time, a validator with 400 peers reduces all its paths within 7 s. Start-up was not measured at 1,000 validators;
+it sends the same packets as before, and a ping is 8 bytes longer.
+
+**Addresses.** A session starts at the registered address, and handshake replies go to both that and the source. A session moves
+to another source only when a ping to it is answered. A host name's addresses are tried in order, IPv4 first, because IPv6 on
+Ethernet has room for only 1,452 bytes.
