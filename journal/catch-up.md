@@ -89,5 +89,11 @@ whatever its own height. A deferral frees the requester's window, so the wait is
 out after 1 s of idleness, the busy link carried up to 1.25 copies; with 2 s it carries 1.05, and a firm whose only holder
 has an 8 Mbit/s link catches up in 10 to 17 s instead of 8 to 13.
 
+A review found that a sibling which advertised history and lacked it used up the refusal budget, and catch-up never ended. A
+sibling over its own budget is now skipped.
+
+`site-restart-48.json` with real processes and the earlier data plane (e37a5c1, one run, host 68% busy) had a `catch_up_ms` of 23.6 s,
+against 76.9 s in data-plane-baseline.md, and no drop on any firm's link. After the restart, two seconds had a p99 over 4 s: 4.3 and 4.1.
+
 **Refusals.** With one budget for all pending batches, a proposal of 1,024 nonexistent ones delayed ten real ones by 19 s. Budgets and
 turns are now kept for each first hint: the real ones take 0.3 s, and the false ones cause 1,500 to 1,800 requests in 30 s.

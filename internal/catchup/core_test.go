@@ -242,3 +242,28 @@ func TestEqualSeedsGiveEqualRuns(t *testing.T) {
 		t.Errorf("runs ended with %s and %s", first, second)
 	}
 }
+
+func TestFetchLeavesPeersThatDieDuringADownload(t *testing.T) {
+	runSeeds(t, "two die", editConfig(func(c *simulationConfig) { c.batchBytes = protocol.MaxBatchBytes }), func(t *testing.T, s *simulation) {
+		s.repeatTask(time.Millisecond, func() {
+			for _, n := range s.nodes[1:3] {
+				n.isDead = n.uplink.idleAt > 0
+			}
+		})
+		duration := s.runUntil(time.Minute, s.nodes[0].requestBatches(1, Request{Hints: []protocol.ValidatorID{1, 2}}, s.nodes[1:]))
+		if t.Logf("the batch took %s", duration); duration > 5*time.Second {
+			t.Error("expected at most 5 s")
+		}
+	})
+}
+
+func TestSiblingThatLacksItsAdvertisedHistoryGetsFewRequests(t *testing.T) {
+	runSeeds(t, "one of two", editConfig(func(c *simulationConfig) { c.firmSize = 2 }), func(t *testing.T, s *simulation) {
+		s.nodes[1].lacksHistory = true
+		duration := s.runUntil(time.Minute, s.startLagging(s.nodes[:1]))
+		count := s.nodes[1].core.GetStatistics().SentRefusals
+		if t.Logf("caught up in %s with %d refusals", duration, count); duration > 4*time.Second || count > 300 {
+			t.Error("expected at most 4 s and 300 refusals")
+		}
+	})
+}

@@ -14,6 +14,8 @@ const (
 	minFirstChunks = 8
 	// A download may use spareRequests plus two for each segment, which ends one that a peer feeds slowly.
 	spareRequests = 8
+	// It also ends after maxUnansweredRequests in a row.
+	maxUnansweredRequests = 4
 )
 
 type downloadState uint8
@@ -50,6 +52,8 @@ type download struct {
 	lastChunkAt Instant
 	// awaitedCount chunks are reserved in the window, and receivedCount have arrived.
 	awaitedCount, receivedCount int
+	// unansweredCount counts the requests since the last new chunk.
+	unansweredCount int
 }
 
 func (d *download) countSegments() int { return max((len(d.chunks)+segmentChunks-1)/segmentChunks, 1) }
@@ -120,6 +124,7 @@ func (c *Core) sendRequest(d *download) {
 	}
 	window.recordRequest(count*chunkBytes, min(count, expectedCount)*chunkBytes, c.now)
 	d.state, d.awaitedCount, d.receivedCount = downloadRequested, count, 0
+	d.unansweredCount++
 	c.statistics.SentRequests++
 	if d.fetch.batch != nil && d.lane == c.remoteLane {
 		c.remoteActiveAt = c.now
@@ -154,7 +159,7 @@ func (c *Core) finishRequest(d *download) {
 	switch {
 	case d.missingCount == 0:
 		c.checkDownload(d)
-	case len(d.sentTimes) < spareRequests+2*d.countSegments():
+	case d.unansweredCount < maxUnansweredRequests && len(d.sentTimes) < spareRequests+2*d.countSegments():
 		d.state, d.lane.continuations = downloadQueued, append(d.lane.continuations, d)
 	default:
 		c.abandonDownload(d, timeoutPenalty)
@@ -220,7 +225,7 @@ func (c *Core) receiveChunk(d *download, chunk *Message) {
 	if d.chunks[index] != nil {
 		return
 	}
-	d.chunks[index], d.lastChunkAt = chunk.data, c.now
+	d.chunks[index], d.lastChunkAt, d.unansweredCount = chunk.data, c.now, 0
 	d.missingCount--
 	if d.state == downloadRequested && d.mask.hasChunk(index) {
 		if d.receivedCount == 0 {

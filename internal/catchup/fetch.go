@@ -75,6 +75,8 @@ func (f *fetch) getAttemptTime() Instant {
 	for _, d := range f.downloads {
 		if d.state != downloadSilent {
 			activeCount++
+		}
+		if d.state != downloadSilent && d.unansweredCount <= maxUnansweredRequests/2 {
 			attemptTime = max(attemptTime, d.startedAt+d.lane.getHedgeDelay()*time.Duration(d.countSegments()))
 		}
 	}

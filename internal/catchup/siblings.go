@@ -83,7 +83,7 @@ func (c *Core) selectSibling(f *fetch) (*sibling, messageType) {
 	}
 	var choice sourceChoice
 	for _, s := range c.siblings {
-		if s.height >= f.height && s.isAvailable(c.now) && f.mayAsk(s.id, c.now) {
+		if s.height >= f.height && c.mayAskSibling(f, s) {
 			if cost, isUsable := c.estimateCost(c.getSource(s.id)); isUsable {
 				choice.addCandidate(c.getSource(s.id), cost)
 			}
@@ -96,10 +96,15 @@ func (c *Core) selectSibling(f *fetch) (*sibling, messageType) {
 	if f.batch == nil || f.batch.isDelegated {
 		return nil, 0
 	}
-	if owner := c.findOwner(f.batch.key.hash); owner != nil && f.mayAsk(owner.id, c.now) {
+	if owner := c.findOwner(f.batch.key.hash); owner != nil && c.mayAskSibling(f, owner) {
 		return owner, typeDelegation
 	}
 	return nil, 0
+}
+
+func (c *Core) mayAskSibling(f *fetch, s *sibling) bool {
+	isRefusing := c.getFlowSources(f).peerBudgets[s.id].isExhausted(c.now)
+	return s.isAvailable(c.now) && f.mayAsk(s.id, c.now) && !isRefusing
 }
 
 // findOwner assigns a batch by rendezvous hashing. It returns nil for this validator.

@@ -98,6 +98,7 @@ type simulatedNode struct {
 	core              *Core
 	applied           uint64
 	isLagging, isDead bool
+	lacksHistory      bool
 	uplink, downlink  link
 	timerDue          Instant
 	lastHeard         map[protocol.ValidatorID]Instant
@@ -290,6 +291,9 @@ func (n *simulatedNode) performAction(action Action) {
 }
 
 func (n *simulatedNode) readObject(kind Kind, key []byte) []byte {
+	if n.lacksHistory {
+		return nil
+	}
 	if height, isBlock := ParseBlockKey(key); isBlock && kind == KindCertifiedBlock && height <= n.applied {
 		return zeroBytes[:12_000+len(protocol.Hash{})*n.batchCount]
 	}
