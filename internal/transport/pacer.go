@@ -86,7 +86,7 @@ type rateControl struct {
 	pingedAt     instant
 	awaitedCount int
 	// queueDelay is the lowest among the pongs, because a queue on the outbound link delays every peer.
-	queueDelay time.Duration
+	queueDelay, lastQueueDelay time.Duration
 }
 
 // lowestDelay is the lowest one-way delay to a peer. It includes the offset between the two clocks.
@@ -149,6 +149,8 @@ func (t *Transport) receiveRatePong(timestamp instant, queueDelay time.Duration,
 	}
 	roundTime, utilization, factor := (now - control.startedAt).Seconds(), t.getUtilization(now), 1.0
 	switch {
+	case control.queueDelay > fullQueueDelay && control.queueDelay < control.lastQueueDelay-emptyQueueDelay:
+		// The queue is draining already.
 	case control.queueDelay > fullQueueDelay:
 		factor, control.decreasedAt = max(1-control.queueDelay.Seconds()/roundTime, 0.7), now
 	case utilization < lowUtilization:
@@ -160,6 +162,7 @@ func (t *Transport) receiveRatePong(timestamp instant, queueDelay time.Duration,
 		}
 		factor += increase
 	}
+	control.lastQueueDelay = control.queueDelay
 	t.pacer.bytesPerSecond = max(int(factor*float64(t.pacer.bytesPerSecond)), baseSendBytesPerSecond)
 	t.startRateRound(now)
 }

@@ -21,7 +21,7 @@ func TestSendingRateFollowsTheLinkAndKeepsVotesAhead(t *testing.T) {
 		offeredMegabytes, expectedMegabytes int
 	}{
 		{"fast link", transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 10 * time.Millisecond}, 100, 99},
-		{"400 Mbit link", transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 10 * time.Millisecond, SendBytesPerSecond: 50 * megabyte}, 70, 42},
+		{"400 Mbit link", transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 10 * time.Millisecond, SendBytesPerSecond: 50 * megabyte}, 70, 40},
 		{"200 Mbit link", transporttest.Conditions{Delay: 80 * time.Millisecond, SendBytesPerSecond: 25 * megabyte}, 50, 21},
 		{"200 Mbit link with jitter", transporttest.Conditions{Delay: 50 * time.Millisecond, Jitter: 300 * time.Millisecond, SendBytesPerSecond: 25 * megabyte}, 50, 21},
 	} {
