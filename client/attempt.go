@@ -29,6 +29,8 @@ type attempt struct {
 	// unreportedCounts is parallel to items, and counts the transfers that the validator has not reported.
 	unreportedCounts         []int
 	byteCount, transferCount int
+	// isRetry reports that a validator may have accepted one of the items before.
+	isRetry bool
 	// awaitedCount counts the items that list this attempt.
 	awaitedCount int
 
@@ -55,6 +57,7 @@ func (a *attempt) tryAddItem(added *item) bool {
 	a.transferCount += transferCount
 	a.awaitedCount++
 	added.attempts, added.lastAttempt = append(added.attempts, a), a
+	a.isRetry = a.isRetry || s.mayBeAccepted(added)
 	s.recordAttempt(added)
 	return true
 }
@@ -77,7 +80,7 @@ func (a *attempt) start(now time.Time) {
 		for index, sent := range a.items {
 			encoded[index] = sent.getEncoded()
 		}
-		options := SubmitOptions{Wait: submitWait, MinHeight: c.MinHeight(), OnAcknowledge: a.handleAcknowledgment, WithProofs: v.isFallback}
+		options := SubmitOptions{Wait: submitWait, MinHeight: c.MinHeight(), OnAcknowledge: a.handleAcknowledgment, WithProofs: v.isFallback, IsRetry: a.isRetry}
 		err := v.Submit(ctx, encoded, options, func(report Outcome) { a.handleReport(ctx, &report) })
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)

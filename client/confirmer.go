@@ -52,8 +52,9 @@ type proofSource struct {
 	mutex        sync.Mutex
 	snapshot     *protocol.Snapshot
 	snapshotHash protocol.Hash
-	// headers has nil for a height that failed.
-	headers map[uint64]*protocol.Header
+	headers      map[uint64]*protocol.Header
+	// retryTime keeps each outcome of a block from repeating a fetch that failed.
+	retryTime time.Time
 }
 
 // refreshTrust reads the head of the firm's own validators in the background, at most once in trustRefreshInterval.
@@ -125,13 +126,17 @@ func (f *confirmer) fetchHeader(ctx context.Context, endpoint *Endpoint, height 
 	source := value.(*proofSource)
 	source.mutex.Lock()
 	defer source.mutex.Unlock()
-	if header, isCached := source.headers[height]; isCached {
+	if header, isCached := source.headers[height]; isCached || time.Now().Before(source.retryTime) {
 		return header
 	}
 	// Other requests share the result, so the cancellation of this one must not end the fetch.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), f.client.config.AttemptTimeout)
 	defer cancel()
-	header, _ := f.fetchVerifiedHeader(ctx, endpoint, source, height) // the firm's own validators confirm the outcome instead
+	header, err := f.fetchVerifiedHeader(ctx, endpoint, source, height)
+	if err != nil {
+		source.retryTime = time.Now().Add(checkInterval)
+		return nil // the firm's own validators confirm the outcome instead
+	}
 	if source.headers == nil {
 		source.headers = make(map[uint64]*protocol.Header)
 	}

@@ -40,6 +40,8 @@ type SubmitOptions struct {
 	OnAcknowledge func()
 	// WithProofs requests Outcome.Proof.
 	WithProofs bool
+	// IsRetry sends PreferResults.
+	IsRetry bool
 }
 
 // Submit posts encoded transactions and calls onOutcome for each transfer as soon as the validator
@@ -56,6 +58,9 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 	header := http.Header{"Accept": {MediaTypeNDJSON}, "Content-Type": {MediaTypeJSON}}
 	if options.OnAcknowledge != nil {
 		header.Add("Prefer", PreferAcknowledgment)
+	}
+	if options.IsRetry {
+		header.Add("Prefer", PreferResults)
 	}
 	if options.WithProofs {
 		header.Add("Prefer", PreferProofs)

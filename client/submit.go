@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -234,6 +235,11 @@ func (s *submission) decideOutcome(index int, report Outcome) {
 	s.items[outcome.TransactionIndex].pendingCount--
 	s.decided = append(s.decided, index)
 	sendSignal(s.wake)
+}
+
+// mayBeAccepted reports whether an attempt of this call may have given the item to a validator.
+func (s *submission) mayBeAccepted(sent *item) bool {
+	return slices.ContainsFunc(s.acceptedCounts[s.offsets[sent.index]:s.offsets[sent.index+1]], func(count int) bool { return count > 0 })
 }
 
 // recordAttempt notes that a validator may accept the item.

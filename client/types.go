@@ -36,6 +36,9 @@ const (
 	PreferAcknowledgment = "acknowledgment"
 	// PreferProofs asks for Outcome.Proof.
 	PreferProofs = "proofs"
+	// PreferResults asks a validator without capacity to read the request anyway, because some of its
+	// transfers may have their outcome. It also applies to MediaTypeJSON.
+	PreferResults = "results"
 )
 
 // NewTransferID returns a random version 4 UUID, which is also a valid UETR.

@@ -58,3 +58,7 @@ which looked like a draining backlog. And it looks ready again as soon as it has
 
 In the model of `client/model_test.go`, a 30 s halt at 500 transfers/s causes 75 refusals and no duplicate, and the held
 transfers are back within 2 s. At four times the capacity, 20,000 transfers get 19,554 refusals.
+
+The full scenario on a host with a load average of 300 certified about 2,700 transfers/s, and left 29,000 transfers that
+a fallback had reported without an outcome at the client. By reading, their confirmation starved: the firm's own validator refused
+every body over 2 KiB unread. A request with a transaction that may have been accepted now carries `Prefer: results`.

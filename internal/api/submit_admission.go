@@ -18,7 +18,7 @@ func (s *Server) checkEntry(c *call) error {
 	}
 	// A small body may be a key revocation or the retry of a certified transfer, and costs less to
 	// decode than its request did to receive.
-	if c.request.ContentLength > maxReserveBodyBytes {
+	if c.request.ContentLength > maxReserveBodyBytes && !c.hasPreference(client.PreferResults) {
 		if err := s.checkCallerCapacity(c); err != nil {
 			return convertBackendError(err)
 		}

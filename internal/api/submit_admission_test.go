@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 type delayError time.Duration
@@ -86,4 +88,19 @@ func TestExpiredTransactionGetsItsOutcomeDuringOverload(t *testing.T) {
 	f.commitBlock()
 	f.backend.update(func() { f.backend.capacityErr = ErrFirmQuota })
 	expectEqual(t, "status", (<-f.startSubmit(f.sign(startTime, f.newTransfer(1)))).Status, client.StatusExpired)
+}
+
+func TestLargeRetryGetsItsResultsDuringOverload(t *testing.T) {
+	f := newFixture(t)
+	var transactions []*protocol.Transaction
+	for range 100 {
+		transactions = append(transactions, f.sign(farExpiry, f.newTransfer(1)))
+	}
+	f.commitBlock(transactions...)
+	f.backend.update(func() { f.backend.capacityErr = ErrFirmQuota })
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	outcomes, err := f.newClient().Resubmit(ctx, transactions, nil)
+	f.check(err)
+	expectEqual(t, "last status", outcomes[99].Status, client.StatusSettled)
 }
