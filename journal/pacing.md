@@ -18,8 +18,8 @@ backlog inside the validator, where votes overtake it (fan-out.md).
 | Outbound link, with a 200 ms queue | Offered, MB/s | Carried | A vote's longest wait in the link |
 | --- | --- | --- | --- |
 | Unlimited | 100 | 99 | 4 ms |
-| 400 Mbit/s | 70 | 43 | 145 ms |
-| 200 Mbit/s | 50 | 23 | 113 ms, and 13 ms at the median |
+| 400 Mbit/s | 70 | 42 to 44 | 145 ms |
+| 200 Mbit/s | 50 | 24 | 114 ms, and 21 ms at the median |
 | 200 Mbit/s, 300 ms of jitter | 50 | 21 to 22 | 6 ms above the jitter |
 
 - The first version raised the rate under jitter while each peer's lowest delay was still falling, and votes waited 172 ms. A
@@ -27,6 +27,9 @@ backlog inside the validator, where votes overtake it (fan-out.md).
 - Under lasting overload a vote can wait 145 ms while the rate probes upward. With the fixed rate it waited 11 ms, on a
   link that was half idle.
 - A policer with no queue gives no signal. The rate then follows the demand, and the senders' windows see the loss.
+- `slow-links-64.json` has no valid latency figure yet, because other work overloaded the machine. One full run at 91% CPU had a p99 of
+  55 s and 20,687 queue drops. In one pair of 40 s runs, d6fd23a had 79 s, 12,030 drops and unresolved transfers, and this change
+  19 s and no drop.
 
 ## The cost
 
