@@ -29,6 +29,8 @@ type Header struct {
 	EntriesRoot      Hash   `json:"entries_root"`
 	// StateHash chains every change to balances, keys, the registry and network addresses.
 	StateHash Hash `json:"state_hash"`
+	// CheckpointHash commits to the whole state at Parameters.GetCheckpointHeight. Version 1 lacks it.
+	CheckpointHash Hash `json:"checkpoint_hash,omitzero"`
 }
 
 // Code implements codec.Message.
@@ -50,6 +52,9 @@ func (h *Header) Code(c *codec.Coder) {
 	codec.Uint32(c, &h.EntryCount)
 	c.Fixed(h.EntriesRoot[:])
 	c.Fixed(h.StateHash[:])
+	if h.Version.Rules().CommitsCheckpoints {
+		c.Fixed(h.CheckpointHash[:])
+	}
 }
 
 // Hash returns the block hash. The header at height 0 stands for genesis and has the genesis hash.

@@ -76,6 +76,21 @@ func (p *Parameters) GetSeedHeight(epoch uint64) uint64 {
 	return epoch*uint64(p.EpochRounds) + uint64(p.EpochRounds/2)
 }
 
+// maxCheckpointInterval bounds the blocks that a validator executes after it has loaded a checkpoint.
+const maxCheckpointInterval = 64
+
+// GetCheckpointInterval returns the number whose multiples are the heights of checkpoints.
+func (p *Parameters) GetCheckpointInterval() uint64 {
+	return min(uint64(p.EpochRounds), maxCheckpointInterval)
+}
+
+// GetCheckpointHeight returns the height of the checkpoint that the header at height commits to: the highest that
+// is more than an interval below it, or 0.
+func (p *Parameters) GetCheckpointHeight(height uint64) uint64 {
+	interval := p.GetCheckpointInterval()
+	return (max(height, interval+1) - interval - 1) / interval * interval
+}
+
 // maxScheduleLagRounds bounds the number of rounds made up after a stall.
 const maxScheduleLagRounds = 3
 

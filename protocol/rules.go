@@ -22,6 +22,8 @@ type Rules struct {
 	BoundsCommitteePeriod bool
 	// AllowsFallbackSeed lets an epoch have the seed of Network.DeriveFallbackSeed.
 	AllowsFallbackSeed bool
+	// CommitsCheckpoints gives a header its CheckpointHash, and lets the block end a checkpoint.
+	CommitsCheckpoints bool
 	// AllowsExtendedTransfers gives positions to returns, groups, funding and defunding. Without it they are
 	// skipped, like a transaction with an unknown key, and their batch stays valid.
 	AllowsExtendedTransfers bool
@@ -45,6 +47,7 @@ var rulesByVersion = []Rules{
 		ExemptsProposalsFromWorkLimit: true,
 		BoundsCommitteePeriod:         true,
 		AllowsFallbackSeed:            true,
+		CommitsCheckpoints:            true,
 		AllowsExtendedTransfers:       true,
 	},
 }

@@ -151,6 +151,9 @@ func (s *Server) convertError(c *call, err error) *client.Problem {
 	if damage, isDamage := errors.AsType[*ledger.DamageError](err); isDamage {
 		return newProblem(client.CodeUnavailable, "this validator's copy of block %d is damaged and is being fetched again", damage.Height)
 	}
+	if missing, isMissing := errors.AsType[*ledger.MissingBlockError](err); isMissing {
+		return newProblem(client.CodeUnavailable, "this validator started from a checkpoint, and is still fetching block %d", missing.Height)
+	}
 	if c.request.Context().Err() == nil && !c.hasStarted {
 		s.logger.Warn("API request failed", "route", c.request.Pattern, "error", err)
 	}

@@ -51,9 +51,13 @@ func (s *Syncer) checkObject(check CheckObject) ObjectChecked {
 
 // FetchBlock downloads the block at height, to repair a damaged record. verify, unless nil, must check
 // its header and certificate; the manifest has been checked against the header.
-func (s *Syncer) FetchBlock(ctx context.Context, height uint64, verify func(*protocol.CertifiedBlock) error) (block *protocol.CertifiedBlock, err error) {
+func (s *Syncer) FetchBlock(ctx context.Context, height uint64, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, error) {
+	return s.fetchBlock(ctx, height, PriorityRequired, verify)
+}
+
+func (s *Syncer) fetchBlock(ctx context.Context, height uint64, priority Priority, verify func(*protocol.CertifiedBlock) error) (block *protocol.CertifiedBlock, err error) {
 	request := newBlockRequest(height)
-	request.MaxAttempts = repairAttempts
+	request.Priority, request.MaxAttempts = priority, repairAttempts
 	request.Verify = func(data []byte) (err error) {
 		if block, err = decodeBlock(s.config.Network, height, data); err != nil || verify == nil {
 			return err
@@ -67,15 +71,19 @@ func (s *Syncer) FetchBlock(ctx context.Context, height uint64, verify func(*pro
 }
 
 // FetchBatch downloads a batch of the block at height, to repair a damaged record.
-func (s *Syncer) FetchBatch(ctx context.Context, height uint64, hash protocol.Hash) (batch *protocol.Batch, err error) {
-	request := batchKey{height, hash}.newRequest()
-	request.MaxAttempts = repairAttempts
+func (s *Syncer) FetchBatch(ctx context.Context, height uint64, hash protocol.Hash) (*protocol.Batch, error) {
+	return s.fetchBatch(ctx, batchKey{height, hash}, PriorityRequired)
+}
+
+func (s *Syncer) fetchBatch(ctx context.Context, key batchKey, priority Priority) (batch *protocol.Batch, err error) {
+	request := key.newRequest()
+	request.Priority, request.MaxAttempts = priority, repairAttempts
 	request.Verify = func(data []byte) (err error) {
-		batch, err = decodeBatch(s.config.Network, hash, data)
+		batch, err = decodeBatch(s.config.Network, key.hash, data)
 		return err
 	}
 	if _, err := s.config.Fetcher.Fetch(ctx, request); err != nil {
-		return nil, fmt.Errorf("fetch batch %s of block %d: %w", hash, height, err)
+		return nil, fmt.Errorf("fetch batch %s of block %d: %w", key.hash, key.height, err)
 	}
 	return batch, nil
 }

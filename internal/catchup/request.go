@@ -16,6 +16,18 @@ const (
 	KindCertifiedBatch
 	// KindBatch is a pending or recently certified batch, by hash.
 	KindBatch
+	// The keys of the following kinds are the arguments of a method of CheckpointSource, in 8 bytes each.
+
+	// KindHeadBlock is the latest certified block.
+	KindHeadBlock
+	// KindHandoff is the next certified block that hands over to another snapshot.
+	KindHandoff
+	// KindSnapshotPart is MaxObjectBytes of a snapshot, by epoch and part index.
+	KindSnapshotPart
+	// KindChunkListing is a changelog.Listing.
+	KindChunkListing
+	// KindChunk is a chunk of the change log.
+	KindChunk
 )
 
 const (

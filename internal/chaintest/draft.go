@@ -2,6 +2,7 @@ package chaintest
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 
@@ -41,6 +42,7 @@ func (l *Ledger) NewDraft(gap protocol.Time) *Draft {
 		EntryCount:       EntryCount,
 		StateHash:        l.Network.Digest("test-state", draft.parent.StateHash[:]),
 	}
+	draft.setCheckpointHash()
 	_, draft.Header.EntriesRoot = l.buildEntries(height)
 	seed := draft.parent.SeedSignature
 	if height == draft.parameters.GetFirstHeight(epoch) {
@@ -48,6 +50,13 @@ func (l *Ledger) NewDraft(gap protocol.Time) *Draft {
 	}
 	draft.SetSeed(seed)
 	return draft
+}
+
+// setCheckpointHash gives the header an arbitrary value, if its version has the field.
+func (d *Draft) setCheckpointHash() {
+	if d.Header.CheckpointHash = (protocol.Hash{}); d.Header.Version.Rules().CommitsCheckpoints {
+		d.Header.CheckpointHash = d.ledger.Network.Digest("test-checkpoint", binary.BigEndian.AppendUint64(nil, d.parameters.GetCheckpointHeight(d.Header.Height)))
+	}
 }
 
 // Hash returns the block hash.

@@ -14,7 +14,10 @@ func NewUpgradedLedger() *Ledger {
 }
 
 func setVersion(version protocol.Version) func(*Draft) {
-	return func(d *Draft) { d.Header.Version = version }
+	return func(d *Draft) {
+		d.Header.Version = version
+		d.setCheckpointHash()
+	}
 }
 
 func setPeriods(committeePeriod, commitPeriod uint32) func(*Draft, *verify.Record) {
@@ -36,7 +39,7 @@ var upgradeCases = []blockCase{
 	{name: "version_lowered_in_next_epoch", height: 21, cause: verify.ErrWrongVersion, alterDraft: setVersion(protocol.Version1)},
 	{name: "unsupported_version", height: 21, cause: verify.ErrUnsupportedVersion, alterDraft: setVersion(require.Value(protocol.ParseVersion("255")))},
 	{name: "version_removed_from_certified_header", height: 17, cause: verify.ErrInvalidVote, alterRecord: func(_ *Draft, r *verify.Record) {
-		r.Header.Version = protocol.Version1
+		r.Header.Version, r.Header.CheckpointHash = protocol.Version1, protocol.Hash{}
 	}},
 	{name: "committee_after_commit_in_version_1", height: 15, alterRecord: setPeriods(1, 0)},
 	{name: "committee_after_commit", height: 18, cause: verify.ErrInvalidPeriod, alterRecord: setPeriods(1, 0)},

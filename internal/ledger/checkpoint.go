@@ -29,6 +29,8 @@ type checkpoint struct {
 	// highestBatchAddress is the highest address that a block up to header refers to.
 	highestBatchAddress store.Address
 	runs                [runsCount][]sortedruns.RunInfo
+	changes             changeState
+	missingHeights      HeightRange
 }
 
 func (p *checkpoint) Code(c *codec.Coder) {
@@ -44,6 +46,11 @@ func (p *checkpoint) Code(c *codec.Coder) {
 	for kind := range p.runs {
 		codec.List(c, "runs", &p.runs[kind], math.MaxUint16, (*sortedruns.RunInfo).Code)
 	}
+	if c.IsDecoding() && c.Remaining() == 0 {
+		return // An earlier release wrote no change log.
+	}
+	p.changes.Code(c)
+	p.missingHeights.Code(c)
 }
 
 // loadCheckpoint returns the stored checkpoint. If there is none, or the index must be rebuilt, it returns
@@ -55,7 +62,7 @@ func (l *Ledger) loadCheckpoint(forcesRebuild bool) (*checkpoint, error) {
 		return nil, err
 	}
 	if !forcesRebuild && !slices.Contains(names, rebuildMarkerName) {
-		state := new(checkpoint)
+		state := &checkpoint{changes: newChangeState(l.genesis)}
 		if err := store.ReadSealedFile(fileSystem, filepath.Join(directory, checkpointName), state); err == nil {
 			// A killed process may have renamed it without a sync, and the files of its predecessor are about to be removed.
 			return state, fileSystem.SyncDirectory(directory)
@@ -75,7 +82,7 @@ func (l *Ledger) loadCheckpoint(forcesRebuild bool) (*checkpoint, error) {
 		}
 	}
 	registry, err := newGenesisRegistry(l.genesis)
-	return &checkpoint{header: l.genesis.BuildHeader(), registry: registry}, err
+	return &checkpoint{header: l.genesis.BuildHeader(), registry: registry, changes: newChangeState(l.genesis)}, err
 }
 
 // startCheckpointIfDue freezes a full memtable and writes it in the background. It needs l.commitMutex.
@@ -84,22 +91,43 @@ func (l *Ledger) startCheckpointIfDue(headAddress store.Address) {
 	if l.rowCount-l.active.baseRow < limits.checkpointRows && height-l.active.baseHeight < limits.checkpointBlocks && l.active.byteCount < limits.checkpointBytes {
 		return
 	}
+	l.startCheckpoint(headAddress)
+}
+
+// startCheckpoint writes an index checkpoint of the head. headAddress is at or before every record that is appended later.
+func (l *Ledger) startCheckpoint(headAddress store.Address) {
 	// The previous memtable leaves memory now, so its runs must exist.
 	l.checkpointWriter.Wait()
+	height, changes := l.head.Header.Height, l.changes.getState()
 	if l.checkWritable() != nil {
 		return
 	}
 	state := &checkpoint{
 		header: l.head.Header, registry: l.head.Registry, rowCount: l.rowCount, batchRowCount: l.batchRowCount,
 		scanStart: min(headAddress, l.unapplied.getLowestAddressAbove(height)), highestBatchAddress: l.highestBatchAddress,
+		changes: changes, missingHeights: l.GetMissingRange(),
 	}
-	pending := l.buildPendingList(state)
+	pending, certified, frozen := l.buildPendingList(state), l.findCertifiedCheckpoint(l.head), l.freezeMemtable(height)
+	l.startIndexWrite(height, func() error {
+		if err := l.changes.log.SaveCertified(certified); err != nil {
+			return err
+		}
+		return l.writeCheckpoint(state, frozen, pending)
+	})
+}
+
+// freezeMemtable returns the active memtable, whose last block has height, and replaces it.
+func (l *Ledger) freezeMemtable(height uint64) *memtable {
 	frozen, fresh := l.active, newMemtable(height, l.rowCount, l.active)
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.previous, l.active = frozen, fresh
-	l.mutex.Unlock()
+	return frozen
+}
+
+func (l *Ledger) startIndexWrite(height uint64, write func() error) {
 	l.checkpointWriter.Go(func() {
-		if err := l.writeCheckpoint(state, frozen, pending); err != nil {
+		if err := write(); err != nil {
 			_ = l.fail(fmt.Errorf("write checkpoint at height %d: %w", height, l.checkIndexError(err)))
 			return
 		}

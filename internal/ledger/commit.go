@@ -25,6 +25,17 @@ func (r *blockRecord) Code(c *codec.Coder) {
 	}
 }
 
+// findBatchIndex returns the index of the batch that holds the byte at address, or -1.
+func (r *blockRecord) findBatchIndex(address store.Address) int {
+	closestIndex, closestAddress := -1, store.Address(0)
+	for index, start := range r.batchAddresses {
+		if start < address && start > closestAddress {
+			closestIndex, closestAddress = index, start
+		}
+	}
+	return closestIndex
+}
+
 func getBlockLabel(height uint64) store.Label { return store.Label{Kind: recordBlock, ID: height} }
 
 // commitMark is the value of the commit register. It is written after the log is synced, so an invalid
@@ -120,6 +131,8 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executio
 		l.highestBatchAddress = max(l.highestBatchAddress, batchAddress)
 	}
 
+	parentRegistry := l.head.Registry
+	l.changes.acquireTurn()
 	l.mutex.Lock()
 	l.publishHead(head, execution.outcomes)
 	l.active.addBlock(execution, row.firstRow)
@@ -135,6 +148,7 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executio
 	execution.parent = nil
 	l.mutex.Unlock()
 
+	l.backgroundTasks.Go(func() { l.appendChanges(head, parentRegistry, execution) })
 	l.discardRecords(released)
 	l.startCheckpointIfDue(address)
 	return nil

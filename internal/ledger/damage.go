@@ -26,7 +26,26 @@ const (
 type damageList struct {
 	mutex   sync.Mutex
 	objects map[Damage]struct{}
-	found   chan struct{}
+	// chunkEnd is 1 more than the lowest index of a chunk of the change log that may be damaged, or 0.
+	chunkEnd uint64
+	found    chan struct{}
+}
+
+func (d *damageList) addChunk(index uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.chunkEnd == 0 || index < d.chunkEnd {
+		d.chunkEnd = index + 1
+	}
+}
+
+// TakeDamagedChunk returns the lowest chunk of the change log that was found damaged since the last call.
+func (l *Ledger) TakeDamagedChunk() (index uint64, exists bool) {
+	l.damage.mutex.Lock()
+	defer l.damage.mutex.Unlock()
+	end := l.damage.chunkEnd
+	l.damage.chunkEnd = 0
+	return end - 1, end > 0
 }
 
 func (d *damageList) addObject(damage Damage) {
@@ -83,7 +102,7 @@ func (l *Ledger) ListDamage() []Damage {
 func (l *Ledger) DamageFound() <-chan struct{} { return l.damage.found }
 
 func (l *Ledger) checkRepairable(height uint64) error {
-	if height == 0 || height > l.head.Header.Height {
+	if height == 0 || height > l.Head().Header.Height {
 		return fmt.Errorf("block %d: %w", height, ErrNotFound)
 	}
 	return l.checkWritable()
@@ -101,6 +120,13 @@ func (l *Ledger) RepairBlock(block *protocol.CertifiedBlock) error {
 	return nil
 }
 
+func (l *Ledger) checkReplacement(block *protocol.CertifiedBlock, row *blockRow) error {
+	if block.Header.Hash(l.network) != row.hash || block.Manifest.Hash(l.network) != block.Header.ManifestHash {
+		return fmt.Errorf("%w: the replacement is not block %d with hash %s", ErrInvalidBlock, block.Header.Height, row.hash)
+	}
+	return nil
+}
+
 func (l *Ledger) replaceBlockRecord(block *protocol.CertifiedBlock) error {
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
@@ -112,8 +138,11 @@ func (l *Ledger) replaceBlockRecord(block *protocol.CertifiedBlock) error {
 	if err != nil {
 		return err
 	}
-	if block.Header.Hash(l.network) != row.hash || block.Manifest.Hash(l.network) != block.Header.ManifestHash {
-		return fmt.Errorf("%w: the replacement is not block %d with hash %s", ErrInvalidBlock, height, row.hash)
+	if row.address == 0 {
+		return &MissingBlockError{Height: height}
+	}
+	if err := l.checkReplacement(block, row); err != nil {
+		return err
 	}
 	batchRows, err := readRows[batchRow](&l.index.batches, row.firstBatchRow, row.firstBatchRow+uint64(len(block.Manifest)))
 	if err != nil {
@@ -174,24 +203,36 @@ func (l *Ledger) scrubBlock(height uint64) (byteCount int) {
 // runScrub checks the blocks from height downwards, and later the whole log again, so that damage is
 // repaired while peers still have intact copies.
 func (l *Ledger) runScrub(height uint64) {
-	sleep := func(duration time.Duration) bool {
-		select {
-		case <-l.background.Done():
-			return false
-		case <-time.After(duration):
-			return true
-		}
-	}
 	for ; ; height = l.Head().Header.Height {
 		for height > 0 {
 			for byteCount := 0; byteCount < l.limits.scrubBytesPerSecond && height > 0 && !l.damage.isFull(); height-- {
 				byteCount += scrubBlockBytes + l.scrubBlock(height)
 			}
-			if !sleep(time.Second) {
+			if !l.sleep(time.Second) {
 				return
 			}
 		}
-		if !sleep(scrubInterval) {
+		if !l.sleep(scrubInterval) {
+			return
+		}
+	}
+}
+
+// runChunkScrub is runScrub for the certified chunks of the change log. A pass ends at the first damaged chunk, because
+// its repair checks all later ones.
+func (l *Ledger) runChunkScrub() {
+	for {
+		for index := range l.changes.log.GetCertified().ChunkCount {
+			data, err := l.changes.log.ReadChunk(index)
+			if errors.Is(err, store.ErrDamaged) {
+				l.damage.addChunk(index)
+				break
+			}
+			if !l.sleep(time.Duration(scrubBlockBytes+len(data)) * time.Second / time.Duration(l.limits.scrubBytesPerSecond)) {
+				return
+			}
+		}
+		if !l.sleep(scrubInterval) {
 			return
 		}
 	}

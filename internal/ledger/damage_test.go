@@ -153,6 +153,7 @@ func TestRandomDamageIsNeverServedAndIsRepaired(t *testing.T) {
 		recovered.catchUp(blocks[:min(14, recovered.Head().Header.Height+4)])
 		recovered.reopen()
 		recovered.catchUp(blocks)
+		recovered.restoreBlocks(blocks)
 		for key, entry := range expected.entries {
 			if actual, _, err := recovered.GetEntry(key); !isDamageError(err) && (err != nil || actual.Outcome != entry.Outcome) {
 				t.Fatalf("seed %d gives entry %+v and error %v, expected %+v", seed, actual, err, entry)

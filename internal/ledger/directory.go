@@ -21,6 +21,7 @@ const (
 	votesName    = "votes"
 	commitsName  = "commits"
 	blocksName   = "blocks"
+	changesName  = "changes"
 	indexName    = "index"
 	evidenceName = "evidence"
 )
@@ -76,7 +77,7 @@ func (d *dataDirectory) loadOrCreate(network protocol.Network, initializes bool)
 }
 
 func (d *dataDirectory) makeSubdirectories() error {
-	for _, name := range []string{blocksName, indexName, evidenceName} {
+	for _, name := range []string{blocksName, changesName, indexName, evidenceName} {
 		if err := d.fileSystem.MakeDirectory(d.getPath(name)); err != nil {
 			return err
 		}

@@ -42,7 +42,11 @@ func (l *Ledger) findEntryRow(key protocol.TransferKey) (*entryRow, *Head, error
 
 // readContent decodes the transfer or operation of row into content.
 func (l *Ledger) readContent(row *entryRow, content codec.Message) error {
-	data, err := l.log.ReadRange(row.content.address, int(row.content.length), row.content.checksum)
+	address, err := l.locateContent(row)
+	if err != nil {
+		return err
+	}
+	data, err := l.log.ReadRange(address, int(row.content.length), row.content.checksum)
 	if err == nil {
 		return codec.Decode(data, content)
 	}
@@ -53,11 +57,9 @@ func (l *Ledger) readContent(row *entryRow, content codec.Message) error {
 	if recordErr != nil {
 		return recordErr
 	}
-	damage, closestAddress := Damage{Height: row.height}, store.Address(0)
-	for index, address := range record.batchAddresses {
-		if address < row.content.address && address > closestAddress {
-			damage.Batch, closestAddress = record.Manifest[index], address
-		}
+	damage := Damage{Height: row.height}
+	if index := record.findBatchIndex(address); index >= 0 {
+		damage.Batch = record.Manifest[index]
 	}
 	return l.reportDamage(damage, err)
 }

@@ -37,6 +37,21 @@ func (e *MissingBatchesError) Error() string {
 	return fmt.Sprintf("%d batches are missing, the first is %s", len(e.Hashes), e.Hashes[0])
 }
 
+// MissingBlockError reports a read of a block that a checkpoint covers, and that has not been fetched yet.
+type MissingBlockError struct {
+	Height uint64
+}
+
+func (e *MissingBlockError) Error() string {
+	return fmt.Sprintf("block %d has not been fetched yet", e.Height)
+}
+
+// IsBlockUnavailable reports whether err is a *DamageError or a *MissingBlockError, which a peer's copy ends.
+func IsBlockUnavailable(err error) bool {
+	_, isMissing := errors.AsType[*MissingBlockError](err)
+	return isMissing || isDamageError(err)
+}
+
 // Damage names a stored object that failed its checksum.
 type Damage struct {
 	Height uint64

@@ -19,10 +19,12 @@ type Execution struct {
 	EntryCount                     uint32
 	EntriesRoot, StateHash         protocol.Hash
 	SnapshotHash, NextSnapshotHash protocol.Hash
+	CheckpointHash                 protocol.Hash
 	Registry                       *Registry // after the block
 
 	manifestHash    protocol.Hash
 	parentStateHash protocol.Hash
+	changesRegistry bool
 	blockHash       atomic.Pointer[protocol.Hash]
 	parent          *Execution // guarded by Ledger.mutex; cleared on commit, so that history is not retained
 	batches         []*preparedBatch
@@ -53,11 +55,13 @@ func (e *Execution) EstimateBytes() (byteCount int) {
 
 func (e *Execution) getChanges() blockChanges { return blockChanges{&e.keys, &e.balances} }
 
-// FillHeader sets Version, Height, Timestamp, ManifestHash, EntryCount, EntriesRoot, StateHash and the snapshot hashes.
+// FillHeader sets Version, Height, Timestamp, ManifestHash, EntryCount, EntriesRoot, StateHash, CheckpointHash
+// and the snapshot hashes.
 func (e *Execution) FillHeader(header *protocol.Header) {
 	header.Version, header.Height, header.Timestamp, header.ManifestHash = e.Version, e.Height, e.Timestamp, e.manifestHash
 	header.EntryCount, header.EntriesRoot, header.StateHash = e.EntryCount, e.EntriesRoot, e.StateHash
 	header.SnapshotHash, header.NextSnapshotHash = e.SnapshotHash, e.NextSnapshotHash
+	header.CheckpointHash = e.CheckpointHash
 }
 
 // CheckHeader returns ErrInvalidBlock if header differs in a field that FillHeader sets.
@@ -75,6 +79,7 @@ func (e *Execution) CheckHeader(header *protocol.Header) error {
 		{"state_hash", header.StateHash, e.StateHash},
 		{"snapshot_hash", header.SnapshotHash, e.SnapshotHash},
 		{"next_snapshot_hash", header.NextSnapshotHash, e.NextSnapshotHash},
+		{"checkpoint_hash", header.CheckpointHash, e.CheckpointHash},
 	} {
 		if field.actual != field.expected {
 			return fmt.Errorf("%w: header %d has %s %v, but execution gives %v", ErrInvalidBlock, header.Height, field.name, field.actual, field.expected)
@@ -91,19 +96,29 @@ func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest pr
 	if err != nil {
 		return nil, err
 	}
+	registry := l.Head().Registry
+	if parent != nil {
+		registry = parent.Registry
+	}
+	if registry.Version.Rules().CommitsCheckpoints {
+		if err := l.waitForChangeMigration(); err != nil {
+			return nil, err
+		}
+	}
 	return l.executeBatches(parent, timestamp, batches)
 }
 
 // executor holds the state of one execution in progress, which holds Ledger.mutex for reading.
 type executor struct {
 	*Execution
-	ledger    *Ledger
-	rules     *protocol.Rules // of this block
-	ancestors overlay         // the uncommitted ones, newest first
-	leaves    []protocol.Hash
-	changes   []byte     // the input of the state hash
-	work      *workMeter // nil before the first operation
-	err       error      // the first storage error
+	ledger         *Ledger
+	parentRegistry *Registry
+	rules          *protocol.Rules // of this block
+	ancestors      overlay         // the uncommitted ones, newest first
+	leaves         []protocol.Hash
+	changes        []byte     // the input of the state hash
+	work           *workMeter // nil before the first operation
+	err            error      // the first storage error
 }
 
 func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batches []*preparedBatch) (*Execution, error) {
@@ -130,6 +145,7 @@ func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batc
 	if epoch := l.genesis.Parameters.GetEpoch(x.Height); x.Height == l.genesis.Parameters.GetLastHeight(epoch) {
 		x.Registry = x.Registry.advanceEpoch(l.network, epoch)
 	}
+	x.changesRegistry = x.Registry != x.parentRegistry
 	x.EntryCount, x.EntriesRoot = uint32(len(x.leaves)), computeEntriesRoot(l.network, x.leaves)
 	// Only members know the batch hashes, so an outsider cannot test a guess of the changes.
 	prefix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, x.Height), uint64(timestamp))
@@ -171,6 +187,13 @@ func (x *executor) attachParent(parent *Execution) error {
 	x.parent, x.parentStateHash, x.Height, x.Registry = parent, stateHash, height+1, registry
 	x.SnapshotHash, x.NextSnapshotHash = registry.SnapshotHash, registry.NextSnapshotHash
 	x.Version, x.rules = registry.Version, registry.Version.Rules()
+	if x.parentRegistry = registry; x.rules.CommitsCheckpoints {
+		checkpoint, err := x.ledger.findCheckpoint(x.Height, registry)
+		if err != nil {
+			return err
+		}
+		x.CheckpointHash = checkpoint.Hash(x.ledger.network)
+	}
 	return x.Version.CheckSupported()
 }
 

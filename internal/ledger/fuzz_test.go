@@ -22,6 +22,7 @@ func FuzzStoredFormats(f *testing.F) {
 		func() codec.Message { return new(identity) },
 		func() codec.Message { return new(evidenceRecord) },
 		func() codec.Message { return new(pendingList) },
+		func() codec.Message { return new(changeRecord) },
 	}
 	ledger := newFixture(f, smallLimits)
 	ledger.commitTransactions(ledger.buildGovernance(buildAdjustment(protocol.ActionSetCreditLimit, newAccount(1, 0), 5)))

@@ -36,7 +36,9 @@ func (l *Ledger) readBlockRecord(height uint64) (*blockRecord, error) {
 		if err != nil {
 			return nil, err
 		}
-		address = row.address
+		if address = row.address; address == 0 {
+			return nil, &MissingBlockError{Height: height}
+		}
 	}
 	record, err := l.readBlockRecordAt(height, address)
 	return record, l.reportDamage(Damage{Height: height}, err)
@@ -47,11 +49,11 @@ func (l *Ledger) readBatchAt(height uint64, hash protocol.Hash, address store.Ad
 	return encoded, l.reportDamage(Damage{Height: height, Batch: hash}, err)
 }
 
-// GetBlock returns a certified block, ErrNotFound or a *DamageError. Height 0 has no block.
+// GetBlock returns a certified block, ErrNotFound, a *DamageError or a *MissingBlockError. Height 0 has no block.
 func (l *Ledger) GetBlock(height uint64) (*protocol.CertifiedBlock, error) {
 	record, err := l.readBlockRecord(height)
 	if err != nil {
-		return nil, err
+		return nil, l.missing.requestBlock(err)
 	}
 	return &record.CertifiedBlock, nil
 }

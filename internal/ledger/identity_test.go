@@ -106,8 +106,8 @@ func TestMigrationSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
 		t.Errorf("the log is %q, expected the migration", log)
 	}
 	disk.SetHook(nil)
-	if log := stored.openAndCompare(t, disk, "at the second start"); log != "" {
-		t.Errorf("the second start logs %q, expected nothing", log)
+	if log := stored.openAndCompare(t, disk, "at the second start"); strings.Contains(log, "storage migrated") || strings.Contains(log, "index") {
+		t.Errorf("the second start logs %q, expected no migration of the storage and no rebuild", log)
 	}
 	checkpointPath := testDirectory + "/" + indexName + "/" + checkpointName
 	if bytes.Equal(require.Value(vfs.ReadFile(disk, checkpointPath)), require.Value(vfs.ReadFile(stored.disk, checkpointPath))) {

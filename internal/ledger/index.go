@@ -143,6 +143,12 @@ func (x *index) writeBlockRow(height uint64, row *blockRow) error {
 	return writeRows(&x.blocks, height-1, 1, func(int) codec.Message { return row })
 }
 
+func (x *index) writeBatchRows(row *blockRow, record *blockRecord) error {
+	return writeRows(&x.batches, row.firstBatchRow, len(record.batchAddresses), func(index int) codec.Message {
+		return (*batchRow)(&record.batchAddresses[index])
+	})
+}
+
 // writeBlock writes the table rows of a block, without syncing them.
 func (x *index) writeBlock(row *blockRow, record *blockRecord, execution *Execution) error {
 	err := runInParallel(len(execution.rows), chunkEntries, func(start, end int) error {
@@ -160,10 +166,7 @@ func (x *index) writeBlock(row *blockRow, record *blockRecord, execution *Execut
 	if err != nil {
 		return err
 	}
-	err = writeRows(&x.batches, row.firstBatchRow, len(record.batchAddresses), func(index int) codec.Message {
-		return (*batchRow)(&record.batchAddresses[index])
-	})
-	if err != nil {
+	if err := x.writeBatchRows(row, record); err != nil {
 		return err
 	}
 	return x.writeBlockRow(execution.Height, row)

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -51,6 +52,8 @@ type Ledger struct {
 	batches    *batchTable
 	damage     damageList
 	entryTrees entryTreeCache
+	changes    changeWriter
+	missing    missingBlocks
 
 	voteMutex      sync.Mutex
 	votes          *store.Register
@@ -102,7 +105,8 @@ func Open(fileSystem vfs.FS, path string, genesis *protocol.Genesis, logger *slo
 func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger) (*Ledger, error) {
 	logger = cmp.Or(logger, slog.New(slog.DiscardHandler))
 	l, err := attemptOpen(fileSystem, path, genesis, limits, logger, false)
-	if errors.Is(err, ErrIndexDamaged) {
+	// A stored block was certified, so an execution that differs from it shows a wrong index.
+	if errors.Is(err, ErrIndexDamaged) || errors.Is(err, ErrInvalidBlock) {
 		logger.Warn("index is damaged", "error", err)
 		l, err = attemptOpen(fileSystem, path, genesis, limits, logger, true)
 	}
@@ -111,6 +115,12 @@ func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, l
 	}
 	if height := l.head.Header.Height; limits.scrubBytesPerSecond > 0 {
 		l.backgroundTasks.Go(func() { l.runScrub(height) })
+		l.backgroundTasks.Go(l.runChunkScrub)
+		checked := l.changes.log.GetCertified()
+		l.backgroundTasks.Go(func() { l.runStateChecks(checked) })
+	}
+	if !l.changes.isCurrent.Load() {
+		l.backgroundTasks.Go(func() { l.runChangeMigration(logger) })
 	}
 	return l, nil
 }
@@ -125,6 +135,7 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 		index:         &index{fileSystem: fileSystem, directory: directory.getPath(indexName), secret: directory.secret},
 		batches:       newBatchTable(),
 		damage:        damageList{objects: make(map[Damage]struct{}), found: make(chan struct{}, 1)},
+		changes:       changeWriter{turn: make(chan struct{}, 1)},
 		headChanged:   make(chan struct{}),
 		mergeRequests: make(chan struct{}, 1),
 	}
@@ -154,6 +165,9 @@ func (l *Ledger) Close() (err error) {
 			}
 		}
 		err = l.index.Close()
+		if l.changes.log != nil {
+			err = errors.Join(err, l.changes.log.Close())
+		}
 		if l.log != nil {
 			err = errors.Join(err, l.log.Close())
 		}
@@ -181,6 +195,16 @@ func (l *Ledger) fail(err error) error {
 	}
 	l.markFailure(err)
 	return err
+}
+
+// sleep reports whether duration passed before Close.
+func (l *Ledger) sleep(duration time.Duration) bool {
+	select {
+	case <-l.background.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
 }
 
 func (l *Ledger) checkWritable() error {

@@ -26,6 +26,13 @@ func (o *orphanCandidates) addCandidate(address store.Address) {
 	o.addresses[address], o.order = struct{}{}, append(o.order, address)
 }
 
+// removeBatches records that block refers to its batches.
+func (o *orphanCandidates) removeBatches(block *blockRecord) {
+	for _, address := range block.batchAddresses {
+		delete(o.addresses, address)
+	}
+}
+
 const pendingListName = "pending"
 
 // pendingList has the records of the batches that were pending at a checkpoint, and that the scan from

@@ -88,7 +88,7 @@ func (l *Ledger) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, 
 func (l *Ledger) buildEntryTree(height uint64) (*entryTree, error) {
 	record, err := l.readBlockRecord(height)
 	if err != nil {
-		return nil, err
+		return nil, l.missing.requestBlock(err)
 	}
 	rows, err := l.readBlockEntries(height)
 	if err != nil {
@@ -103,7 +103,7 @@ func (l *Ledger) buildEntryTree(height uint64) (*entryTree, error) {
 		}
 		for _, entry := range listEntries(l.network, batch) {
 			// An entry without a position has no row.
-			if len(leaves) == len(rows) || rows[len(leaves)].content.address != address+store.RecordHeaderBytes+entry.content.address {
+			if len(leaves) == len(rows) || record.resolveAddress(rows[len(leaves)].content) != address+store.RecordHeaderBytes+entry.content.address {
 				continue
 			}
 			salt := entry.transaction.DeriveEntrySalt(l.network, int(entry.index))

@@ -8,22 +8,28 @@ import (
 // rebuildLogInterval is the least time between two progress lines.
 const rebuildLogInterval = 5 * time.Second
 
-// rebuildLog reports a replay from genesis, whose duration grows with the history.
+// rebuildLog reports a rebuild or an import, whose duration grows with the history.
 type rebuildLog struct {
 	ledger                 *Ledger
-	logger                 *slog.Logger
+	logger, openLogger     *slog.Logger
 	startTime, lastLogTime time.Time
 }
 
 // startRebuildLog runs before the log is scanned. Its result logs nothing if there is a checkpoint, or no
 // block.
 func (l *Ledger) startRebuildLog(logger *slog.Logger) *rebuildLog {
+	openLogger := logger
 	if l.head.Header.Height > 0 || l.mark.height == 0 {
 		logger = slog.New(slog.DiscardHandler)
 	}
 	logger.Info("index rebuild started", "stored_height", l.mark.height)
 	now := time.Now()
-	return &rebuildLog{ledger: l, logger: logger, startTime: now, lastLogTime: now}
+	return &rebuildLog{ledger: l, logger: logger, openLogger: openLogger, startTime: now, lastLogTime: now}
+}
+
+func (r *rebuildLog) logImportStart() {
+	r.logger = r.openLogger
+	r.logger.Info("checkpoint import started", "height", r.ledger.head.Header.Height, "checkpoint_height", r.ledger.changes.log.GetCertified().Height)
 }
 
 func (r *rebuildLog) logProgress() {

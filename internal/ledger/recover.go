@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 
+	"github.com/dovetail-clearing/dovetail/internal/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -48,13 +49,19 @@ func (l *Ledger) scanBlocks(state *checkpoint, orphans *orphanCandidates) (store
 		if label.Kind == recordBatch && address > state.highestBatchAddress {
 			orphans.addCandidate(address)
 		}
-		if label.Kind != recordBlock || label.ID <= blocks.baseHeight {
+		if label.Kind != recordBlock {
 			return nil
 		}
-		if _, err := l.log.Read(address, label); errors.Is(err, store.ErrDamaged) {
-			return nil
-		} else if err != nil {
-			return err
+		if label.ID <= blocks.baseHeight {
+			// RestoreBlock appends the batches of an earlier block.
+			record, err := l.readBlockRecordAt(label.ID, address)
+			if err == nil {
+				orphans.removeBatches(record)
+			}
+			return ignoreDamage(err)
+		}
+		if _, err := l.log.Read(address, label); err != nil {
+			return ignoreDamage(err)
 		}
 		for blocks.getLastHeight() < label.ID {
 			blocks.addresses = append(blocks.addresses, 0)
@@ -73,7 +80,14 @@ func (l *Ledger) scanBlocks(state *checkpoint, orphans *orphanCandidates) (store
 	return blocks, err
 }
 
-// recoverState opens the files and replays the blocks above the checkpoint.
+func ignoreDamage(err error) error {
+	if errors.Is(err, store.ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// recoverState opens the files, imports any certified checkpoint above that of the index, and replays the later blocks.
 func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err error) {
 	directory := l.directory
 	if err := directory.migrateStorage(logger); err != nil {
@@ -95,6 +109,11 @@ func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err erro
 	if err != nil {
 		return err
 	}
+	if l.changes.log, err = changelog.Open(directory.fileSystem, directory.getPath(changesName), l.network); err != nil {
+		return err
+	}
+	l.changes.setState(state.changes)
+	l.missing.heights = state.missingHeights
 	height := state.header.Height
 	l.head = &Head{Header: state.header, Hash: state.header.Hash(l.network), Registry: state.registry}
 	l.rowCount, l.batchRowCount, l.highestBatchAddress = state.rowCount, state.batchRowCount, state.highestBatchAddress
@@ -112,11 +131,15 @@ func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err erro
 	}
 	// Only the last record can be torn, so this also holds if the commit register was lost.
 	l.storedHeight = max(l.mark.height, height, max(l.unapplied.getLastHeight(), 1)-1)
+	l.backgroundTasks.Go(l.runMerges)
+	l.requestMerge()
+	if err := l.importCheckpoint(state.scanStart, &orphans, progress); err != nil {
+		return err
+	}
+	l.changes.isCurrent.Store(l.changes.state.height == l.head.Header.Height)
 	if err := l.loadRecentBatches(); err != nil {
 		return err
 	}
-	l.backgroundTasks.Go(l.runMerges)
-	l.requestMerge()
 	if err := l.replayBlocks(&orphans, progress); err != nil {
 		return err
 	}
@@ -151,7 +174,7 @@ func (l *Ledger) loadRecentBatches() error {
 	for height := max(headHeight, recentBlocksAtOpen) - recentBlocksAtOpen + 1; height <= headHeight; height++ {
 		if record, err := l.readBlockRecord(height); err == nil {
 			l.batches.markCertified(record)
-		} else if !isDamageError(err) {
+		} else if !IsBlockUnavailable(err) {
 			return err
 		}
 	}
@@ -173,6 +196,9 @@ func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) e
 			return err
 		}
 		record, batches, err := l.loadBlock(height, address)
+		if err == nil && l.head.Registry.Version.Rules().CommitsCheckpoints {
+			err = l.migrateChanges()
+		}
 		if errors.Is(err, store.ErrDamaged) {
 			break
 		}
@@ -187,9 +213,7 @@ func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) e
 		if err != nil {
 			return fmt.Errorf("replay block %d: %w", height, err)
 		}
-		for _, batchAddress := range record.batchAddresses {
-			delete(orphans.addresses, batchAddress)
-		}
+		orphans.removeBatches(record)
 		lastAddress = address
 		progress.logProgress()
 	}

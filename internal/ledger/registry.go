@@ -221,7 +221,8 @@ const (
 	latestRegistryFormat = 2
 )
 
-// Code implements codec.Message.
+// Code implements codec.Message. Checkpoints hold this encoding, so a field of a later protocol version must be coded
+// only under a rule of r.Version.
 func (r *Registry) Code(c *codec.Coder) {
 	format := uint8(latestRegistryFormat)
 	if codec.Uint8(c, &format); format < firstRegistryFormat || format > latestRegistryFormat {

@@ -127,7 +127,7 @@ func getEncodedFirm(encodedRow []byte, side int) protocol.FirmID {
 type blockRow struct {
 	hash              protocol.Hash
 	timestamp         protocol.Time
-	address           store.Address // of the block record
+	address           store.Address // of the block record, or 0 while the block is missing
 	firstRow, endRow  uint64        // in the entry table
 	firstBatchRow     uint64
 	nextSnapshotEpoch uint64 // of the registry after the block

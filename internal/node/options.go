@@ -19,6 +19,8 @@ type Options struct {
 	Logger        *slog.Logger
 	WrapSocket    func(transport.Socket) transport.Socket
 	WrapTransport func(transport.Messenger) transport.Messenger
+	// MinCheckpointLead is the number of blocks by which a checkpoint must lead the head to be downloaded.
+	MinCheckpointLead uint64
 	// WrapListener applies to the listener of Config.APIAddress.
 	WrapListener    func(net.Listener) net.Listener
 	WrapBatchSource func(BatchSource) BatchSource
@@ -33,6 +35,9 @@ type BatchSource interface {
 func (o *Options) setDefaults(config *Config) {
 	if o.FS == nil {
 		o.FS = vfs.OS{}
+	}
+	if o.MinCheckpointLead == 0 {
+		o.MinCheckpointLead = defaultMinCheckpointLead
 	}
 	if o.WallClock == nil {
 		o.WallClock = time.Now

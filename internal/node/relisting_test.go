@@ -103,6 +103,7 @@ func (p *relistingProposer) proposeChild(parentHash protocol.Hash) {
 	// Every entry is a duplicate, so the block has no entry and changes no balance.
 	prefix := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), uint64(header.Timestamp)), 1)
 	header.StateHash = network.Digest("state", parent.Header.StateHash[:], header.EntriesRoot[:], prefix, block.Manifest[0][:])
+	header.CheckpointHash = parent.Header.CheckpointHash
 	if verify.FillHeader(network, &genesis.Parameters, &parent.Header, header) != nil {
 		return
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -66,11 +65,11 @@ func (n *node) repairDamage(parent context.Context, damage ledger.Damage) (err e
 	return err
 }
 
-// readOrRepairBlock reads a block, and waits for runRepairs if it is damaged.
+// readOrRepairBlock reads a block, and waits for runRepairs or runBackfill if it is damaged or missing.
 func (n *node) readOrRepairBlock(ctx context.Context, height uint64) (*protocol.CertifiedBlock, error) {
 	for {
 		block, err := n.ledger.GetBlock(height)
-		if _, isDamaged := errors.AsType[*ledger.DamageError](err); !isDamaged {
+		if !ledger.IsBlockUnavailable(err) {
 			return block, err
 		}
 		if !sleep(ctx, repairRetryInterval/10) {

@@ -64,6 +64,7 @@ type node struct {
 	core      *consensus.Core
 	// commitMutex orders the commits of consensus and catch-up, and their BlockApplied events.
 	commitMutex sync.Mutex
+	catchUpTurn chan struct{}
 
 	keys       atomic.Pointer[keys.Directory]
 	membership atomic.Pointer[membership]
@@ -81,18 +82,24 @@ type node struct {
 // Run runs a validator until ctx ends, which is no error, or until it fails. If the data directory does
 // not exist, the validator starts in the empty state.
 func Run(ctx context.Context, config Config, options Options) error {
-	for {
-		isIndexDamaged := false
+	var divergedHead protocol.Hash
+	for ctx.Err() == nil {
+		needsReopening := false
 		err := openNode(config, options, func(n *node, listeners []*api.Listener) error {
 			err := n.runTasks(ctx, listeners)
-			isIndexDamaged = errors.Is(n.ledger.Err(), ledger.ErrIndexDamaged)
+			// A certified block differs from its execution. If it still does after a rebuild, the index is not the cause.
+			if head := n.ledger.Head().Hash; errors.Is(err, ledger.ErrInvalidBlock) && head != divergedHead {
+				divergedHead, err = head, n.ledger.ReportDivergence(err)
+			}
+			needsReopening = errors.Is(n.ledger.Err(), ledger.ErrIndexDamaged) || errors.Is(err, errCheckpointDownloaded)
 			return err
 		})
-		// The index derives from the log, and opening the data directory again rebuilds it.
-		if !isIndexDamaged || ctx.Err() != nil {
+		// Opening the data directory again rebuilds the index, or imports the checkpoint.
+		if !needsReopening {
 			return err
 		}
 	}
+	return nil
 }
 
 // openNode opens a validator's files and sockets, calls use, and closes them.
@@ -129,6 +136,7 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 		candidates:          newCandidates(),
 		messages:            newMessageQueue(),
 		responses:           newResponseLimiter(),
+		catchUpTurn:         make(chan struct{}, 1),
 		events:              make(chan consensus.Event, maxQueuedEvents),
 		coreSets:            make(map[uint64]*verify.ValidatorSet),
 		observedVotes:       make(map[string]protocol.Hash),
@@ -154,6 +162,7 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 	defer n.transport.Close()
 	n.fetcher = catchup.NewFetcher(n.messenger)
 	defer n.fetcher.Close()
+	n.fetcher.ServeCheckpoints(store)
 	n.openDataPlane(n.fetcher)
 	defer n.pool.Close()
 	n.messenger.Handle(transport.Consensus, n.receiveConsensusMessage)
@@ -245,6 +254,8 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	n.tasks = tasks
 	tasks.Go(func() error { return server.Serve(ctx, listeners...) })
 	tasks.Go(func() error { return n.runRepairs(ctx) })
+	tasks.Go(func() error { return n.runCheckpointSync(ctx) })
+	tasks.Go(func() error { return n.runBackfill(ctx) })
 	tasks.Go(func() error { return n.runForkDetection(ctx) })
 	tasks.Go(func() error { return n.runMonitor(ctx) })
 	tasks.Go(func() error { return n.metrics.resources.run(ctx) })
@@ -267,7 +278,10 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	})
 	n.logger.Info("validator started", "release", release.GetName(), "genesis_hash", n.network, "height", n.ledger.Head().Header.Height,
 		"api_address", listeners[0].Addr().String(), "peer_address", n.config.PeerAddress, "is_disk_empty", n.ledger.LoadVoteRecord().IsEmpty)
-	if err := tasks.Wait(); err != nil && (parent.Err() == nil || !errors.Is(err, parent.Err())) {
+	if err = tasks.Wait(); errors.Is(err, errCheckpointDownloaded) {
+		return err
+	}
+	if err != nil && (parent.Err() == nil || !errors.Is(err, parent.Err())) {
 		n.logger.Error("validator failed", "error", err)
 		return err
 	}

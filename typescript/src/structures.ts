@@ -88,7 +88,7 @@ const version1HeaderFields = {
   entries_root: hash,
   state_hash: hash,
 };
-const version2HeaderFields = { ...version1HeaderFields };
+const version2HeaderFields = { ...version1HeaderFields, checkpoint_hash: hash };
 
 const version1HeaderCodec = defineStruct(version1HeaderFields);
 const version2HeaderCodec = defineStruct(version2HeaderFields);

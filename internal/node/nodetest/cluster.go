@@ -47,6 +47,7 @@ type Cluster struct {
 	Endpoints []*client.Endpoint
 
 	t             *testing.T
+	configs       []node.Config
 	stopFunctions []func()
 	lastID        atomic.Uint64
 }
@@ -54,7 +55,12 @@ type Cluster struct {
 // Run calls test inside a synctest bubble, with validatorCount validators that certify blocks. configure,
 // unless nil, edits the options of each validator.
 func Run(t *testing.T, validatorCount int, configure func(protocol.ValidatorID, *node.Options), test func(*testing.T, *Cluster)) {
-	spec := devnet.NewSpec(validatorCount)
+	RunSpec(t, devnet.NewSpec(validatorCount), configure, test)
+}
+
+// RunSpec is Run for the network of spec, which has the default round interval.
+func RunSpec(t *testing.T, spec devnet.Spec, configure func(protocol.ValidatorID, *node.Options), test func(*testing.T, *Cluster)) {
+	validatorCount := len(spec.Validators)
 	spec.Seed = 1
 	for index := range spec.Validators {
 		spec.Validators[index].Address = transporttest.GetAddress(index).String()
@@ -62,6 +68,7 @@ func Run(t *testing.T, validatorCount int, configure func(protocol.ValidatorID, 
 	secrets := require.Value(devnet.Generate(spec))
 	synctest.Test(t, func(t *testing.T) {
 		c := &Cluster{Secrets: secrets, Network: secrets.Genesis.Hash(), Links: transporttest.NewNetwork(wanConditions), t: t}
+		c.Endpoints, c.configs, c.stopFunctions = make([]*client.Endpoint, validatorCount), make([]node.Config, validatorCount), make([]func(), validatorCount)
 		for id := range protocol.ValidatorID(validatorCount) {
 			c.startValidator(id, configure)
 		}
@@ -82,7 +89,19 @@ func (c *Cluster) startValidator(id protocol.ValidatorID, configure func(protoco
 		PeerAddress: "127.0.0.1:0", APIAddress: "127.0.0.1:0",
 	}
 	require.NoError(c.t, errors.Join(c.Secrets.WriteGenesis(config.GenesisFile), c.Secrets.WriteKeyDirectory(config.KeyDirectory, id), node.Init(config, c.Secrets.Genesis)))
-	listener := newPipeListener()
+	c.configs[id] = config
+	c.runValidator(id, configure)
+}
+
+// runValidator starts the validator on its directories.
+func (c *Cluster) runValidator(id protocol.ValidatorID, configure func(protocol.ValidatorID, *node.Options)) {
+	config := c.configs[id]
+	// A validator closes its listener when it opens its data directory again.
+	var listener atomic.Pointer[pipeListener]
+	listener.Store(newPipeListener())
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		return listener.Load().dial(ctx, network, address)
+	}
 	options := node.Options{
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
 		WrapSocket: func(socket transport.Socket) transport.Socket {
@@ -91,13 +110,16 @@ func (c *Cluster) startValidator(id protocol.ValidatorID, configure func(protoco
 		},
 		WrapListener: func(replaced net.Listener) net.Listener {
 			replaced.Close()
-			return listener
+			if listener.Load().isClosed() {
+				listener.Store(newPipeListener())
+			}
+			return listener.Load()
 		},
 	}
 	if configure != nil {
 		configure(id, &options)
 	}
-	httpClient := &http.Client{Transport: &http.Transport{DialContext: listener.dial, MaxIdleConnsPerHost: 256}}
+	httpClient := &http.Client{Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 256}}
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- node.Run(ctx, config, options) }()
@@ -109,7 +131,7 @@ func (c *Cluster) startValidator(id protocol.ValidatorID, configure func(protoco
 		httpClient.CloseIdleConnections()
 	})
 	c.t.Cleanup(stop)
-	c.Endpoints, c.stopFunctions = append(c.Endpoints, &client.Endpoint{URL: "http://127.0.0.1", HTTPClient: httpClient}), append(c.stopFunctions, stop)
+	c.Endpoints[id], c.stopFunctions[id] = &client.Endpoint{URL: "http://127.0.0.1", HTTPClient: httpClient}, stop
 }
 
 // Isolate drops every packet between ids and the other validators. Without ids, it heals the network.

@@ -50,4 +50,13 @@ func (l *pipeListener) Close() error {
 	return nil
 }
 
+func (l *pipeListener) isClosed() bool {
+	select {
+	case <-l.closed:
+		return true
+	default:
+		return false
+	}
+}
+
 func (l *pipeListener) Addr() net.Addr { return loopbackAddress }

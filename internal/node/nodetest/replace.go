@@ -9,7 +9,10 @@ import (
 func (c *Cluster) Replace(id protocol.ValidatorID, configure func(protocol.ValidatorID, *node.Options)) {
 	c.stopFunctions[id]()
 	c.startValidator(id, configure)
-	last := len(c.Endpoints) - 1
-	c.Endpoints[id], c.stopFunctions[id] = c.Endpoints[last], c.stopFunctions[last]
-	c.Endpoints, c.stopFunctions = c.Endpoints[:last], c.stopFunctions[:last]
+}
+
+// Restart stops a validator, and starts it on the same paths. configure is as in Run.
+func (c *Cluster) Restart(id protocol.ValidatorID, configure func(protocol.ValidatorID, *node.Options)) {
+	c.stopFunctions[id]()
+	c.runValidator(id, configure)
 }

@@ -1,0 +1,392 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
+	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+const (
+	indexCheckpointPath = testDirectory + "/" + indexName + "/" + checkpointName
+	changeDataPath      = testDirectory + "/" + changesName + "/data"
+	// variedHeight is the head of newVariedHistory, whose version 2 starts above lastVersion1Height.
+	variedHeight, lastVersion1Height = 42, 16
+)
+
+// variedHistory has both protocol versions, every kind of row, counters, and changes of the registry and the snapshot.
+type variedHistory struct {
+	*fixture
+	blocks []testBlock
+}
+
+func newVariedHistory(t testing.TB) *variedHistory {
+	f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
+	h, w := &variedHistory{fixture: f}, &workload{fixture: f}
+	original := f.newTransfer(newAccount(2, 7), newAccount(3, 7), 50)
+	setAddress := func(address string) *protocol.Transaction {
+		return f.buildAdministration(1, protocol.Action{Type: protocol.ActionSetAddress, Validator: 1, Address: address})
+	}
+	steps := map[uint64]func() *protocol.Transaction{
+		1:  func() *protocol.Transaction { return f.buildPayment(original) },
+		2:  func() *protocol.Transaction { return f.buildAdministration(2, buildRotation(2, generateValidator(f))) },
+		9:  func() *protocol.Transaction { return f.buildDescribedProposal(f.describeUpgrade(protocol.Version2), 5) },
+		18: func() *protocol.Transaction { return f.buildGovernance(f.buildAppointment(100, 1000)) },
+		19: func() *protocol.Transaction { return f.buildFunding(newAccount(3, 9), 70) },
+		20: func() *protocol.Transaction { return f.buildValidRotation(3) },
+		21: func() *protocol.Transaction { return f.buildGroup(nil, f.buildExchange(1, 1)...) },
+		22: func() *protocol.Transaction {
+			return f.buildReturn(f.proveOriginal(protocol.TransferKey{Firm: 2, ID: original.ID}), 30)
+		},
+		// The registry of the checkpoint at height 36 equals that of the one before, but not that of block 33.
+		33: func() *protocol.Transaction { return setAddress("127.0.0.1:9") },
+		35: func() *protocol.Transaction { return setAddress(f.genesis.State.Registrations[1].Address) },
+	}
+	for height := uint64(1); height <= variedHeight; height++ {
+		var batches []*protocol.Batch
+		if step := steps[height]; step != nil {
+			batches = append(batches, f.buildBatch(step()))
+		}
+		if height < 25 {
+			batches = append(batches, w.generateBatch())
+		} else if height%3 != 0 {
+			batches = append(batches, f.buildRandomBatch(12, 1400))
+		}
+		h.blocks = append(h.blocks, f.commitBatches(batches...))
+		if outcomes := require.Value(f.ListOutcomes(height)); steps[height] != nil && outcomes[0].Result != protocol.ResultSettled {
+			t.Fatalf("the step at height %d has result %s, expected settled", height, outcomes[0].Result)
+		}
+	}
+	return h
+}
+
+func (h *variedHistory) openEmpty() *fixture { return h.openDisk(memfs.New()) }
+
+func (h *variedHistory) openDisk(disk *memfs.FS) *fixture {
+	h.t.Helper()
+	f := openFixtureAt(h.t, disk, testDirectory, h.secrets, smallLimits)
+	f.disk = disk
+	return f
+}
+
+// copyCheckpoint does what a download does, for the checkpoint that the source's head certifies.
+func (h *variedHistory) copyCheckpoint(target *fixture) changelog.Checkpoint {
+	checkpoint := h.findCertifiedCheckpoint(h.Head())
+	for _, entry := range require.Value(h.ChangeLog().ReadEntries(target.GetChangePrefix().ChunkCount, checkpoint.ChunkCount)) {
+		require.NoError(h.t, target.ChangeLog().WriteChunk(&entry, require.Value(h.ChangeLog().ReadData(&entry))))
+	}
+	require.NoError(h.t, target.ChangeLog().SaveCertified(checkpoint))
+	return checkpoint
+}
+
+// restoreBlocks restores every missing block, as the node does from its peers.
+func (f *fixture) restoreBlocks(blocks []testBlock) {
+	for heights := require.Value(f.TakeMissingBlocks(5)); heights != nil; heights = require.Value(f.TakeMissingBlocks(5)) {
+		for _, height := range heights {
+			require.NoError(f.t, f.RestoreBlock(blocks[height-1].CertifiedBlock, blocks[height-1].batches))
+		}
+	}
+}
+
+// describeAnswers returns every answer of the ledger that the index or the log determines.
+func describeAnswers(t *testing.T, f *fixture) string {
+	t.Helper()
+	var text strings.Builder
+	stored, _, _ := strings.Cut(describeStoredData(t, f.Ledger), "vote record")
+	head := f.Head()
+	fmt.Fprintf(&text, "%s\nregistry %x\n", stored, codec.Encode(head.Registry))
+	for epoch := range f.genesis.Parameters.GetEpoch(head.Header.Height) + 1 {
+		fmt.Fprintln(&text, "snapshot", require.Value(f.GetSnapshot(epoch)).Hash(f.network))
+	}
+	for firm := range protocol.FirmID(testFirmCount) {
+		movements := require.Value(f.ReadFeed(firm, 0, MaxPageMovements)).Movements
+		statement := require.Value(f.ReadStatement(StatementQuery{Account: newAccount(firm, 0), FromHeight: 5, ToHeight: head.Header.Height, Limit: MaxPageMovements}))
+		for _, movement := range append(movements, statement.Movements...) {
+			fmt.Fprintln(&text, "movement", movement.Cursor, movement.Position, movement.Timestamp, movement.Account, movement.Amount, movement.Balance)
+		}
+		fmt.Fprintln(&text, "statement", statement.OpeningBalance, statement.ClosingBalance)
+	}
+	for page := (&EntryPage{HasMore: true}); page.HasMore; {
+		page = require.Value(f.ListProposals(page.Next, MaxPageMovements))
+		fmt.Fprintln(&text, "proposals", len(page.Entries), page.Next)
+	}
+	returned, _, err := f.GetReturnedAmount(protocol.Position{Height: 1})
+	fmt.Fprintln(&text, "returned", returned, err)
+	return text.String()
+}
+
+// requireSameLedger completes f from the source's blocks, whose headers Commit compares with its execution.
+func (h *variedHistory) requireSameLedger(t *testing.T, f *fixture, expected, occasion string) {
+	t.Helper()
+	f.catchUp(h.blocks)
+	f.restoreBlocks(h.blocks)
+	if actual := describeAnswers(t, f); actual != expected {
+		actualLines, expectedLines := strings.Split(actual, "\n"), strings.Split(expected, "\n")
+		for index := range min(len(actualLines), len(expectedLines)) {
+			if actualLines[index] != expectedLines[index] {
+				t.Fatalf("%s: answer is %.300q, expected %.300q", occasion, actualLines[index], expectedLines[index])
+			}
+		}
+		t.Fatalf("%s: %d answers, expected %d", occasion, len(actualLines), len(expectedLines))
+	}
+	require.NoError(t, f.checkStoredState(changelog.Prefix{}, f.findCertifiedCheckpoint(f.Head()).Prefix, 0))
+}
+
+func TestImportFromEveryHeightGivesTheExecutedLedger(t *testing.T) {
+	t.Parallel()
+	h := newVariedHistory(t)
+	expected := describeAnswers(t, h.fixture)
+	if !strings.Contains(expected, "returned 30") {
+		t.Fatal("the history has no returned total")
+	}
+	for height := range 36 {
+		f := h.openEmpty()
+		f.catchUp(h.blocks[:height])
+		checkpoint := h.copyCheckpoint(f)
+		if f.reopen(); f.Head().Header.Height != checkpoint.Height || checkpoint.Height != 36 {
+			t.Fatalf("from height %d the head is %d and the checkpoint %d, expected 36", height, f.Head().Header.Height, checkpoint.Height)
+		}
+		if missing := f.GetMissingRange(); missing != (HeightRange{First: uint64(height) + 1, Last: 36}) {
+			t.Fatalf("from height %d the missing range is %v", height, missing)
+		}
+		h.requireSameLedger(t, f, expected, fmt.Sprint("from height ", height))
+		// The batches of restored blocks must not be released as orphans.
+		f.reopen()
+		h.requireSameLedger(t, f, expected, fmt.Sprint("after a restart, from height ", height))
+		require.NoError(t, f.Close())
+	}
+}
+
+func TestMissingHistoryIsUnavailableAndPaysOnce(t *testing.T) {
+	h := newVariedHistory(t)
+	f := h.openEmpty()
+	h.copyCheckpoint(f)
+	f.reopen()
+	key := h.blocks[0].batches[0].Transactions[0].EntryKey(0)
+	for name, read := range map[string]func() error{
+		"block": func() error { _, err := f.GetBlock(1); return err },
+		"entry": func() error { _, _, err := f.GetEntry(key); return err },
+		"proof": func() error { _, err := f.GetEntryProof(key); return err },
+		"feed":  func() error { _, err := f.ReadFeed(2, 0, 1); return err },
+	} {
+		if missing, isMissing := errors.AsType[*MissingBlockError](read()); !isMissing || missing.Height != 1 || errors.Is(read(), ErrNotFound) {
+			t.Errorf("the %s gives error %v, expected missing block 1", name, read())
+		}
+	}
+	if heights := require.Value(f.TakeMissingBlocks(2)); !slices.Equal(heights, []uint64{1, 36, 35}) {
+		t.Errorf("the next blocks are %v, expected the requested one and then the highest", heights)
+	}
+	for _, block := range h.blocks[:lastVersion1Height] {
+		if execution := require.Value(f.executeBlock(nil, block.batches[len(block.batches)-1])); execution.EntryCount != 0 {
+			t.Fatalf("%d entries of block %d take a second position", execution.EntryCount, block.Header.Height)
+		}
+	}
+	forged := *h.blocks[0].CertifiedBlock
+	forged.Header.EntryCount++
+	for _, err := range []error{f.RestoreBlock(&forged, h.blocks[0].batches), f.RestoreBlock(h.blocks[0].CertifiedBlock, h.blocks[1].batches)} {
+		if !errors.Is(err, ErrInvalidBlock) {
+			t.Errorf("another block gives error %v, expected ErrInvalidBlock", err)
+		}
+	}
+}
+
+func TestSyncSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
+	t.Parallel()
+	h, disk, random := newVariedHistory(t), memfs.New(), rand.New(rand.NewPCG(5, 5))
+	expected, f := describeAnswers(t, h.fixture), h.openDisk(disk)
+	f.catchUp(h.blocks[:6])
+	var mutex sync.Mutex
+	var images []crashImage
+	disk.SetHook(func(operation, path string) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		image := disk.Crash(random)
+		if len(images)%4 == 0 {
+			image = disk.Kill()
+		}
+		images = append(images, crashImage{disk: image, description: fmt.Sprintf("image %d, before %s of %s", len(images), operation, path)})
+		return nil
+	})
+	h.copyCheckpoint(f)
+	require.NoError(t, f.Close())
+	f = h.openDisk(disk)
+	f.restoreBlocks(h.blocks)
+	require.NoError(t, f.Close())
+	for _, image := range images {
+		recovered := h.openDisk(image.disk)
+		if height := recovered.Head().Header.Height; height != 6 && height != 36 {
+			t.Fatalf("%s: the head is %d, expected 6 or 36", image.description, height)
+		}
+		h.requireSameLedger(t, recovered, expected, image.description)
+		require.NoError(t, recovered.Close())
+	}
+	t.Log(len(images), "images")
+}
+
+func TestRebuildExecutesOnlyTheBlocksAboveAnIntactCheckpoint(t *testing.T) {
+	h := newVariedHistory(t)
+	expected := describeAnswers(t, h.fixture)
+	require.NoError(t, h.Close())
+	for _, damagesChunk := range []bool{false, true} {
+		disk := h.disk.Crash(nil)
+		require.NoError(t, disk.Remove(indexCheckpointPath))
+		// An execution from genesis would stop at this batch.
+		flipByte(disk, disk.ListFiles(blocksPrefix)[0], store.RecordHeaderBytes)
+		if damagesChunk {
+			flipByte(disk, changeDataPath, int(h.changes.state.checkpoints[0].ByteCount)-5000)
+		}
+		f := h.openDisk(disk)
+		if height := f.Head().Header.Height; height != variedHeight || f.GetMissingRange() != (HeightRange{}) {
+			t.Fatalf("the head is %d and the missing range %v, expected %d and none", height, f.GetMissingRange(), variedHeight)
+		}
+		scrubAll(f)
+		repairDamage(f, h.blocks)
+		h.requireSameLedger(t, f, expected, fmt.Sprint("with chunk damage ", damagesChunk))
+	}
+}
+
+// removeChangeLog leaves the directory as the first release would have written it.
+func removeChangeLog(t *testing.T, disk *memfs.FS) {
+	var state checkpoint
+	require.NoError(t, store.ReadSealedFile(disk, indexCheckpointPath, &state))
+	encoded := codec.Encode(&state)
+	encoded = encoded[:len(encoded)-len(codec.Encode(&state.changes))-len(codec.Encode(&state.missingHeights))]
+	require.NoError(t, store.WriteSealedFile(disk, indexCheckpointPath, codec.Func(func(c *codec.Coder) { c.Fixed(encoded) })))
+	for _, path := range disk.ListFiles(filepath.Dir(changeDataPath)) {
+		require.NoError(t, disk.Remove(path))
+	}
+}
+
+func TestMigratedIndexDerivesTheSameCheckpoints(t *testing.T) {
+	h := newVariedHistory(t)
+	expected := describeAnswers(t, h.fixture)
+	for _, next := range []string{"catch-up", "restarts", "import"} {
+		f := h.openEmpty()
+		f.catchUp(h.blocks[:lastVersion1Height-2])
+		require.NoError(t, f.Close())
+		removeChangeLog(t, f.disk)
+		// Without the task that openWithLimits starts, the migration is as slow as it can be.
+		f.Ledger = require.Value(attemptOpen(f.disk, testDirectory, h.genesis, smallLimits, slog.New(slog.DiscardHandler), false))
+		if f.catchUp(h.blocks[:lastVersion1Height]); f.changes.getState().height != 0 {
+			t.Fatalf("the change log has height %d, expected version 1 to run without it", f.changes.getState().height)
+		}
+		for height := lastVersion1Height; next == "restarts" && height < 24; height++ {
+			f.catchUp(h.blocks[:height+1])
+			f.reopen()
+		}
+		if next == "import" {
+			h.copyCheckpoint(f)
+			f.reopen()
+		}
+		h.requireSameLedger(t, f, expected, next)
+		require.NoError(t, f.Close())
+	}
+}
+
+func TestIndexOfFirstReleaseGivesTheChangeLogOfItsExecution(t *testing.T) {
+	stored := loadStoredDirectory(t)
+	var states [2]changeState
+	for index := range states {
+		disk := stored.disk.Kill()
+		if index == 1 {
+			require.NoError(t, disk.Remove(indexCheckpointPath))
+		}
+		l := require.Value(openWithLimits(disk, testDirectory, stored.genesis, smallLimits, nil))
+		require.NoError(t, l.migrateChanges())
+		states[index] = l.changes.getState()
+		require.NoError(t, l.Close())
+	}
+	if states[0].height != 112 || !bytes.Equal(codec.Encode(&states[0]), codec.Encode(&states[1])) {
+		t.Errorf("the migration gives %d bytes up to height %d, and execution %d others", len(states[0].Tail), states[0].height, len(states[1].Tail))
+	}
+}
+
+func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
+	h := newVariedHistory(t)
+	expected := describeAnswers(t, h.fixture)
+	require.NoError(t, h.Close())
+	for name, alterState := range map[string]func(*fixture) error{
+		"balance": func(f *fixture) error {
+			return f.index.runs[runsBalances].Add([]sortedruns.Record{{Key: f.index.hashAccount(newAccount(0, fullAccount)), Value: math.MaxInt32}})
+		},
+		"counter": func(f *fixture) error {
+			return f.index.runs[runsBalances].Add([]sortedruns.Record{{Key: f.index.hashAccount(getReturnCounter(protocol.Position{Height: 1}))}})
+		},
+		"ID": func(f *fixture) error {
+			f.index.secret[0]++
+			return nil
+		},
+		"result": func(f *fixture) error {
+			row := require.Value(f.readEntryRow(0))
+			row.result = protocol.ResultInsufficientFunds
+			return writeRows(&f.index.entries, 0, 1, func(int) codec.Message { return row })
+		},
+		"block hash": func(f *fixture) error {
+			row := require.Value(f.readBlockRow(3))
+			row.hash[0]++
+			return f.index.writeBlockRow(3, row)
+		},
+	} {
+		f := h.openDisk(h.disk.Crash(nil))
+		require.NoError(t, alterState(f))
+		if err := f.checkStoredState(changelog.Prefix{}, f.findCertifiedCheckpoint(f.Head()).Prefix, 0); !errors.Is(err, ErrIndexDamaged) || !errors.Is(f.Err(), ErrIndexDamaged) {
+			t.Fatalf("a wrong %s gives error %v, expected ErrIndexDamaged", name, err)
+		}
+		f.reopen()
+		h.requireSameLedger(t, f, expected, name)
+	}
+}
+
+func TestHeaderWithAnotherCheckpointIsInvalid(t *testing.T) {
+	f := newFixture(t, smallLimits)
+	f.commitRandomBlocks(2 * testEpochRounds)
+	execution := require.Value(f.executeBlock(nil))
+	block := f.buildBlock(execution)
+	if block.Header.CheckpointHash == f.Head().Header.CheckpointHash {
+		t.Fatal("block 9 commits to no later checkpoint than block 8")
+	}
+	block.Header.CheckpointHash = f.Head().Header.CheckpointHash
+	if err := f.Commit(block, execution); !errors.Is(err, ErrInvalidBlock) {
+		t.Errorf("error is %v, expected ErrInvalidBlock", err)
+	}
+}
+
+// The hash covers the encodings of chunks, records, rows and the registry. Once version 2 is released, it never changes.
+func TestCheckpointHashOfVersion2IsFixed(t *testing.T) {
+	const expected = "a7700f12eca09bf333cce35dda068df5ef081cabcad1cf32529bc0b84bea6d5e"
+	f := newFixtureOfVersion(t, protocol.Version2, smallLimits)
+	f.commitTransactions(
+		f.buildGovernance(f.buildAppointment(100, 1000), buildAdjustment(protocol.ActionDefund, newAccount(1, 0), 5)),
+		f.buildPayment(f.newTransfer(newAccount(1, 0), newAccount(2, 0), 7), f.newTransfer(newAccount(1, 0), newAccount(2, 0), 2*initialBalance)),
+		f.buildFunding(newAccount(3, 0), 9),
+	)
+	f.commitUntil(2*testEpochRounds + 1)
+	if actual := f.Head().Header.CheckpointHash.String(); actual != expected {
+		t.Errorf("checkpoint_hash is %s, expected %s", actual, expected)
+	}
+}
+
+func TestCheckpointCostFollowsWhatChanged(t *testing.T) {
+	h := newVariedHistory(t)
+	h.commitUntil(12 * testEpochRounds)
+	before := h.GetChangePrefix()
+	h.commitUntil(13 * testEpochRounds)
+	if after := h.GetChangePrefix(); after.ChunkCount != before.ChunkCount+1 || after.ByteCount > before.ByteCount+1000 {
+		t.Errorf("a checkpoint of empty blocks goes from %+v to %+v, expected one chunk under 1,000 bytes", before, after)
+	}
+}

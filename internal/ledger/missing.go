@@ -1,0 +1,198 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+const (
+	// A block that an import finds missing has no batch addresses yet. Its entry rows keep an address with this bit,
+	// the batch's index in the segment number, and the distance from the batch's record in the offset.
+	relativeAddressBit store.Address = 1 << 63
+	addressOffsetBits                = 32
+	// maxRequestedBlocks bounds the missing blocks that reads have moved to the front of the download.
+	maxRequestedBlocks = 8
+)
+
+func listRelativeAddresses(batchCount uint16) []store.Address {
+	addresses := make([]store.Address, batchCount)
+	for index := range addresses {
+		addresses[index] = relativeAddressBit | store.Address(index)<<addressOffsetBits
+	}
+	return addresses
+}
+
+func (r contentRange) isRelative() bool { return r.address&relativeAddressBit != 0 }
+
+func (r contentRange) splitRelative() (batchIndex uint64, distance store.Address) {
+	return uint64(r.address &^ relativeAddressBit >> addressOffsetBits), store.Address(uint32(r.address))
+}
+
+// resolveAddress returns the log address of content in this block.
+func (r *blockRecord) resolveAddress(content contentRange) store.Address {
+	if !content.isRelative() {
+		return content.address
+	}
+	batchIndex, distance := content.splitRelative()
+	return r.batchAddresses[batchIndex] + distance
+}
+
+// locateContent returns the log address of the content of row, or a *MissingBlockError.
+func (l *Ledger) locateContent(row *entryRow) (store.Address, error) {
+	if !row.content.isRelative() {
+		return row.content.address, nil
+	}
+	block, err := l.readBlockRow(row.height)
+	if err != nil {
+		return 0, err
+	}
+	if block.address == 0 {
+		return 0, l.missing.requestBlock(&MissingBlockError{Height: row.height})
+	}
+	batchIndex, distance := row.content.splitRelative()
+	addresses, err := readRows[batchRow](&l.index.batches, block.firstBatchRow+batchIndex, block.firstBatchRow+batchIndex+1)
+	if err != nil {
+		return 0, l.checkIndexError(err)
+	}
+	return store.Address(addresses[0]) + distance, nil
+}
+
+// HeightRange is the heights from First to Last. The zero value is empty.
+type HeightRange struct {
+	First, Last uint64
+}
+
+// Code implements codec.Message.
+func (r *HeightRange) Code(c *codec.Coder) {
+	codec.Uint64(c, &r.First)
+	codec.Uint64(c, &r.Last)
+}
+
+// missingBlocks tracks the applied blocks that the log lacks. Their rows have address 0.
+type missingBlocks struct {
+	mutex     sync.Mutex
+	heights   HeightRange // includes all of them
+	requested []uint64
+}
+
+func (m *missingBlocks) addHeight(height uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.heights.Last = height; m.heights.First == 0 {
+		m.heights.First = height
+	}
+}
+
+// requestBlock returns err. If that is a *MissingBlockError, ListMissingBlocks next returns its height first.
+func (m *missingBlocks) requestBlock(err error) error {
+	if missing, isMissing := errors.AsType[*MissingBlockError](err); isMissing {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if len(m.requested) < maxRequestedBlocks && !slices.Contains(m.requested, missing.Height) {
+			m.requested = append(m.requested, missing.Height)
+		}
+	}
+	return err
+}
+
+// GetMissingRange returns a range that includes every applied block that the log lacks. Only Open widens it.
+func (l *Ledger) GetMissingRange() HeightRange {
+	l.missing.mutex.Lock()
+	defer l.missing.mutex.Unlock()
+	return l.missing.heights
+}
+
+// TakeMissingBlocks returns the heights that RestoreBlock should get next: those that reads have needed since the last
+// call, and the highest count others. It narrows GetMissingRange, and is for one caller.
+func (l *Ledger) TakeMissingBlocks(count int) ([]uint64, error) {
+	var highest []uint64
+	heights := l.GetMissingRange()
+	for end := heights.Last; end >= max(heights.First, 1) && len(highest) < count; {
+		start := end - min(end-heights.First+1, maxRowsPerCall)
+		l.index.blockMutex.RLock()
+		rows, err := readRows[blockRow](&l.index.blocks, start, end)
+		l.index.blockMutex.RUnlock()
+		if err != nil {
+			return nil, l.checkIndexError(err)
+		}
+		for index := len(rows) - 1; index >= 0 && len(highest) < count; index-- {
+			if rows[index].address == 0 {
+				highest = append(highest, start+uint64(index)+1)
+			}
+		}
+		end = start
+	}
+	l.missing.mutex.Lock()
+	defer l.missing.mutex.Unlock()
+	requested := slices.DeleteFunc(l.missing.requested, func(height uint64) bool { return slices.Contains(highest, height) })
+	if l.missing.requested = nil; len(highest) == 0 {
+		l.missing.heights = HeightRange{}
+		return nil, nil
+	}
+	l.missing.heights.Last = highest[0]
+	return append(requested, highest...), nil
+}
+
+// RestoreBlock stores a missing block with its batches, in manifest order. It returns ErrInvalidBlock unless they are the
+// applied ones. The caller verifies the certificate, and restores one height at most once at a time.
+func (l *Ledger) RestoreBlock(block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
+	height := block.Header.Height
+	if err := l.checkRepairable(height); err != nil {
+		return err
+	}
+	row, err := l.readBlockRow(height)
+	if err != nil || row.address != 0 {
+		return err
+	}
+	if err := l.checkReplacement(block, row); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(block.Manifest, batches, func(hash protocol.Hash, batch *protocol.Batch) bool { return hash == batch.Hash }) {
+		return fmt.Errorf("%w: the batches are not those of block %d", ErrInvalidBlock, height)
+	}
+	if err := l.writeRestoredBlock(block, batches, row); err != nil {
+		return l.fail(fmt.Errorf("restore block %d: %w", height, err))
+	}
+	return nil
+}
+
+// writeRestoredBlock writes the block's row last, because that makes readers follow the other writes.
+func (l *Ledger) writeRestoredBlock(block *protocol.CertifiedBlock, batches []*protocol.Batch, row *blockRow) (err error) {
+	record := &blockRecord{CertifiedBlock: *block, batchAddresses: make([]store.Address, len(batches))}
+	for index, batch := range batches {
+		if record.batchAddresses[index], err = l.log.Append(getBatchLabel(batch.Hash), batch.Encoded); err != nil {
+			return err
+		}
+	}
+	if row.address, err = l.appendBlockRecord(record); err != nil {
+		return err
+	}
+	if err := l.markSegmentUsed(row.address); err != nil {
+		return err
+	}
+	if len(batches) > 0 {
+		if err := errors.Join(l.index.writeBatchRows(row, record), l.index.batches.File.Sync()); err != nil {
+			return err
+		}
+	}
+	if err := l.index.writeBlockRow(block.Header.Height, row); err != nil {
+		return err
+	}
+	return l.index.blocks.File.Sync()
+}
+
+// markSegmentUsed keeps a later process from reusing address, even if its segment is lost.
+func (l *Ledger) markSegmentUsed(address store.Address) error {
+	l.commitMutex.Lock()
+	defer l.commitMutex.Unlock()
+	if address>>addressOffsetBits <= l.mark.address>>addressOffsetBits {
+		return nil
+	}
+	return l.writeCommitMark(address)
+}
