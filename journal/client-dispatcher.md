@@ -62,3 +62,4 @@ transfers are back within 2 s. At four times the capacity, 20,000 transfers get 
 The full scenario on a host with a load average of 300 certified about 2,700 transfers/s, and left 29,000 transfers that
 a fallback had reported without an outcome at the client. By reading, their confirmation starved: the firm's own validator refused
 every body over 2 KiB unread. A request with a transaction that may have been accepted now carries `Prefer: results`.
+A second run on a host that was 99% busy resolved every transfer. Neither run says anything about latency.
