@@ -30,7 +30,7 @@ var mutations = []mutation{
 	{"quorum_of_half", "epoch.go", "protocol.IsStakeQuorum(stake, e.GetTotalStake())", "2*stake > e.GetTotalStake()"},
 	{"quorum_of_exactly_two_thirds", "epoch.go", "protocol.IsStakeQuorum(stake, e.GetTotalStake())", "3*stake >= 2*e.GetTotalStake()"},
 	{"stake_of_received_quorum", "quorum.go", "e.isQuorum(e.sumStake(quorum.Signers)) && ", ""},
-	{"aggregate_verification", "aggregator.go", "epoch.VerifyAggregate(group.digest, &aggregate)", "len(aggregate.Signers) > 0"},
+	{"aggregate_verification", "aggregator.go", "epoch.VerifyAggregate(group.digest, &aggregate)", "epoch != nil && len(aggregate.Signers) > 0"},
 	{"disjoint_timeout_signers", "quorum.go", "if signers.Contains(id) {", "if false {"},
 	{"committee_threshold", "committee.go", "t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold", "t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold-5"},
 	{"step_timer", "round.go", "return step == 0 || c.hasReached(p.getStepStart(step))", "return true"},
