@@ -341,7 +341,7 @@ func (r *run) logProgress(ctx context.Context) {
 	}
 }
 
-// applyFaults returns once every fault is undone.
+// applyFaults returns once every fault is undone, and every settlement case has ended.
 func (r *run) applyFaults(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -354,11 +354,21 @@ func (r *run) applyFaults(ctx context.Context) {
 		}
 	}
 	group.Go(func() { r.applyUpgrade(ctx) })
-	for sequence, change := range r.plan.StakeChanges {
+	var firstSequence uint64
+	if r.plan.Agent != nil && r.HostIndex == 0 {
+		result, err := r.driver.SubmitProposal(ctx, protocol.Proposal{Actions: []protocol.Action{{Type: protocol.ActionSetSettlementAgent, Agent: r.plan.Agent}}})
+		if result != protocol.ResultSettled {
+			r.recorder.RecordFailure("appoint the settlement agent: result is %s, error is %v", result, err)
+			return
+		}
+		firstSequence++
+		group.Go(func() { r.driver.RunSettlements(ctx) })
+	}
+	for index, change := range r.plan.StakeChanges {
 		if r.HostIndex != 0 || !r.clock.SleepUntil(ctx, change.Occurrence.Start) {
 			return
 		}
-		result, err := r.driver.SubmitProposal(ctx, protocol.Proposal{Sequence: uint64(sequence), Description: "change_stake", Actions: change.Actions})
+		result, err := r.driver.SubmitProposal(ctx, protocol.Proposal{Sequence: firstSequence + uint64(index), Description: "change_stake", Actions: change.Actions})
 		if err == nil && result != protocol.ResultSettled {
 			err = fmt.Errorf("the proposal's result is %s", result)
 		}

@@ -37,6 +37,7 @@ func readRecording(t *testing.T, path string, checked *checker.Checker) *recordi
 	err := history.ReadFile(path, func(*history.Header) error { return nil }, func(chunk *history.Chunk) {
 		r.Answers, r.Reads = append(r.Answers, chunk.Answers...), append(r.Reads, chunk.Reads...)
 		r.Blocks, r.Votes = append(r.Blocks, chunk.Blocks...), append(r.Votes, chunk.Votes...)
+		r.Operations, r.Snapshots = append(r.Operations, chunk.Operations...), append(r.Snapshots, chunk.Snapshots...)
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -203,6 +204,16 @@ func (r *recording) certifyAgain(block *protocol.CertifiedHeader) {
 	certificate.Commit.Signature, _ = bls.AggregateSignatures(signatures)
 }
 
+// checkAltered returns the violations of the history at path, whose check gave original, after inject.
+func checkAltered(t *testing.T, path string, original *checker.Checker, inject func(*recording)) []checker.Violation {
+	r := readRecording(t, path, new(*original))
+	inject(r)
+	c := checker.New(r.checked.Plan, r.checked.StartTime)
+	c.Add(0, &r.Chunk)
+	c.Finish()
+	return c.Violations
+}
+
 func TestEachRuleFailsOnItsDefect(t *testing.T) {
 	path, err := lab.Run(t.Context(), labtest.NewScenario(t, 2), labtest.NewOptions(t))
 	if err != nil {
@@ -212,20 +223,12 @@ func TestEachRuleFailsOnItsDefect(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	check := func(inject func(*recording)) []checker.Violation {
-		r := readRecording(t, path, new(*original))
-		inject(r)
-		c := checker.New(r.checked.Plan, r.checked.StartTime)
-		c.Add(0, &r.Chunk)
-		c.Finish()
-		return c.Violations
-	}
-	if violations := append(original.Violations, check(func(*recording) {})...); len(violations) > 0 {
+	if violations := append(original.Violations, checkAltered(t, path, original, func(*recording) {})...); len(violations) > 0 {
 		t.Fatalf("the unchanged history has violations: %v", violations)
 	}
 	for _, defect := range defects {
 		t.Run(defect.name, func(t *testing.T) {
-			violations := check(defect.inject)
+			violations := checkAltered(t, path, original, defect.inject)
 			if !slices.ContainsFunc(violations, func(v checker.Violation) bool {
 				return v.Promise == defect.promise && strings.Contains(v.Detail, defect.detail)
 			}) {

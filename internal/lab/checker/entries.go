@@ -2,6 +2,8 @@ package checker
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"math"
 	"runtime"
 	"slices"
@@ -30,6 +32,7 @@ type payment struct {
 	debit, credit protocol.AccountID
 	amount        protocol.Amount
 	transfer      uint32
+	recorded      *recordedEntry // replaces the other fields
 }
 
 // rebuiltBlock is a block's content according to its clients.
@@ -47,7 +50,7 @@ func (c *Checker) checkEntries() {
 	references := c.indexPositions()
 	identity := c.Plan.BuildIdentity(c.StartTime)
 	slices.SortFunc(c.balances, func(a, b balanceRead) int { return cmp.Compare(a.height, b.height) })
-	ledger := &replay{checker: c, changes: make(map[protocol.AccountID]protocol.Amount), reads: c.balances}
+	ledger := &replay{checker: c, changes: make(map[protocol.AccountID]protocol.Amount), reads: c.balances, settlementState: newSettlementState()}
 	isReplayExact := true
 	windowLength := 4 * runtime.GOMAXPROCS(0) // bounds the memory of a long run
 	for first := 0; first < len(c.Chain); first += windowLength {
@@ -98,8 +101,12 @@ func (c *Checker) indexPositions() [][]entryReference {
 			}
 		}
 	}
+	isAssigned := make(map[string]bool)
 	for index, operation := range c.operations {
-		assign(uint32(operation.Position.Height), operation.Position.Index, entryReference{source: int32(-index - 1)})
+		if report := fmt.Sprint(sha256.Sum256(operation.Encoded), operation.EntryIndex, operation.Position, operation.Result); !isAssigned[report] {
+			isAssigned[report] = true
+			assign(uint32(operation.Position.Height), operation.Position.Index, entryReference{source: int32(-index - 1), offset: uint16(operation.EntryIndex)})
+		}
 	}
 	if unverifiedHeight > 0 {
 		c.reportViolation(PromiseVerifiableChain, "positions were reported up to height %d, but the chain verifies only to height %d", unverifiedHeight, len(c.Chain)-1)
@@ -125,7 +132,9 @@ func (c *Checker) rebuildBlock(builder *workload.Builder, references []entryRefe
 			if transaction, block.err = protocol.ParseTransaction(network, operation.Encoded); block.err != nil {
 				return block
 			}
-			result = operation.Result
+			if result = operation.Result; transaction.Operation == nil {
+				block.payments[index].recorded = &recordedEntry{transaction: transaction, index: operation.EntryIndex, result: result}
+			}
 		default:
 			item := c.Items[reference.source-1]
 			if reference.source != source {
@@ -145,8 +154,9 @@ func (c *Checker) rebuildBlock(builder *workload.Builder, references []entryRefe
 	return block
 }
 
-// replay is a model ledger in which money can only move.
+// replay is a model ledger in which only the settlement agent creates and destroys money.
 type replay struct {
+	settlementState
 	checker *Checker
 	changes map[protocol.AccountID]protocol.Amount
 	reads   []balanceRead // not yet compared, by height
@@ -157,7 +167,10 @@ func (r *replay) getBalance(account protocol.AccountID) protocol.Amount {
 }
 
 func (r *replay) applyBlock(height uint32, payments []payment) {
-	for _, payment := range payments {
+	for index, payment := range payments {
+		if payment.recorded != nil {
+			r.applyRecorded(height, payments, index)
+		}
 		if payment.amount == 0 {
 			continue
 		}

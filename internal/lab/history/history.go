@@ -90,11 +90,13 @@ type Read struct {
 	Balance protocol.Amount
 }
 
-// Operation is a governance transaction of the lab and its certified outcome.
+// Operation is a transaction that the seed does not give, a proposal or one of load.settlements_per_s, and the
+// certified outcome of one of its entries. An entry may be recorded several times.
 type Operation struct {
-	Encoded  []byte
-	Position protocol.Position
-	Result   protocol.Result
+	Encoded    []byte
+	EntryIndex int
+	Position   protocol.Position
+	Result     protocol.Result
 }
 
 // Vote is a signed message that its signer sent.

@@ -3,11 +3,8 @@ package load
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
@@ -32,26 +29,11 @@ func (d *Driver) SubmitProposal(ctx context.Context, proposal protocol.Proposal)
 	if err := transaction.Sign(d.plan.Network, d.plan.Secrets.Firms[0].Administration); err != nil {
 		return 0, err
 	}
-	return d.submitOperation(ctx, transaction)
-}
-
-func (d *Driver) submitOperation(ctx context.Context, transaction *protocol.Transaction) (protocol.Result, error) {
-	for {
-		var outcome client.Outcome
-		attemptContext, cancel := context.WithTimeout(ctx, d.timeout+responseAllowance)
-		err := d.endpoints[d.drawValidator()].Submit(attemptContext, [][]byte{transaction.Encoded}, client.SubmitOptions{Wait: d.timeout}, func(o client.Outcome) { outcome = o })
-		cancel()
-		if outcome.HasPosition() {
-			d.finishExchange(history.Exchange{}, outcome.Position.Height, nil)
-			d.recorder.Record(func(chunk *history.Chunk) {
-				chunk.Operations = append(chunk.Operations, history.Operation{Encoded: transaction.Encoded, Position: outcome.Position, Result: outcome.Result})
-			})
-			return outcome.Result, nil
-		}
-		if !history.Sleep(ctx, pollInterval) {
-			return 0, fmt.Errorf("operation has no position: last outcome %s %s: %w", outcome.Status, outcome.Detail, errors.Join(err, ctx.Err()))
-		}
+	outcomes, err := d.submitRecorded(ctx, transaction)
+	if err != nil {
+		return 0, err
 	}
+	return outcomes[0].Result, nil
 }
 
 // FindProposer returns a round that starts within about one interval after notBefore, and its

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
@@ -41,7 +42,9 @@ type Plan struct {
 	Network  protocol.Network
 	// StakeChanges has one element for each change_stake occurrence, in order.
 	StakeChanges []StakeChange
-	hostIndexes  []int // by validator
+	// Agent is the settlement agent that the first proposal appoints, or nil without load.settlements_per_s.
+	Agent       *protocol.SettlementAgent
+	hostIndexes []int // by validator
 }
 
 // New derives the plan of s.
@@ -72,6 +75,9 @@ func New(s *scenario.Scenario, topology Topology) (*Plan, error) {
 		return nil, fmt.Errorf("generate genesis: %w", err)
 	}
 	p.Genesis, p.Network = p.Secrets.Genesis, p.Secrets.Genesis.Hash()
+	if s.Load.SettlementsPerSecond > 0 {
+		p.Agent = p.Workload.BuildAgent(keys.GetPublicKey(p.Secrets.Firms[0].Payment), p.Schedule.End)
+	}
 	return p, p.planStakeChanges()
 }
 

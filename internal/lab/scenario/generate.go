@@ -52,6 +52,7 @@ func Generate(seed int64) *Scenario {
 	load.Ingress = choose(random, IngressGateway, IngressAny, IngressSingle)
 	load.Expiry, load.ReadsPerTransfer = choose[Seconds](random, 300, 300, 8), choose(random, 0.1, 1)
 	load.DuplicatePercent, load.ConflictPercent, load.OverdraftPercent, load.InvalidPercent = 2, 2, 1, 0.5
+	load.SettlementsPerSecond = 1
 	load.Client = choose(random, ClientBasic, ClientLibrary)
 	end := scenario.generateFaults(random) + recoveryDuration
 	load.Phases = []Phase{{Duration: end, TransfersPerS: choose(random, 50.0, 200, 500)}}

@@ -111,6 +111,7 @@ type Load struct {
 	ConflictPercent       float64 `json:"conflict_percent"`
 	OverdraftPercent      float64 `json:"overdraft_percent"`
 	InvalidPercent        float64 `json:"invalid_percent"`
+	SettlementsPerSecond  float64 `json:"settlements_per_s"`
 }
 
 func newWithDefaults() *Scenario {

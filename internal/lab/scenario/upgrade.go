@@ -23,6 +23,9 @@ func (s *Scenario) validateUpgrade() error {
 	for _, firm := range s.Upgrade.LeftBehindFirms {
 		errs = append(errs, checkRange("element of upgrade.left_behind_firms", firm, 0, s.Validators.FirmCount-1))
 	}
+	if s.Load.SettlementsPerSecond > 0 {
+		errs = append(errs, errors.New("upgrade cannot be combined with load.settlements_per_s, because both submit the first proposal"))
+	}
 	if slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action == ActionChangeStake }) {
 		errs = append(errs, fmt.Errorf("upgrade cannot be combined with action %s, because both submit the first proposal", ActionChangeStake))
 	}

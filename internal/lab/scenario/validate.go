@@ -83,6 +83,7 @@ func (s *Scenario) Validate() error {
 		checkRange("load.conflict_percent", load.ConflictPercent, 0, 100),
 		checkRange("load.overdraft_percent", load.OverdraftPercent, 0, 100),
 		checkRange("load.invalid_percent", load.InvalidPercent, 0, 100),
+		checkRange("load.settlements_per_s", load.SettlementsPerSecond, 0, 1000),
 	}
 	if len(load.TransferBytes) == 2 {
 		errs = append(errs, checkRange("load.transfers_per_signature times load.transfer_bytes[1]",

@@ -109,13 +109,14 @@ func drawIndex(random *rand.Rand, thresholds []float64) int {
 }
 
 // GetAccountRanges returns the genesis accounts: each firm's share of account_count, followed by one
-// account for each of its conflicting pairs.
+// account for each of its conflicting pairs, and its settlement accounts.
 func (w *Workload) GetAccountRanges() (ranges []protocol.AccountRange) {
 	for firm, conflictCount := range w.conflictCounts {
 		ranges = append(ranges, protocol.AccountRange{First: protocol.NewAccountID(protocol.FirmID(firm), 0), Count: uint32(len(w.accountThresholds)), Currency: currency, Balance: initialBalance})
 		if conflictCount > 0 {
 			ranges = append(ranges, protocol.AccountRange{First: w.getConflictAccount(uint16(firm), 0), Count: conflictCount, Currency: currency, Balance: conflictBalance})
 		}
+		ranges = append(ranges, w.getSettlementRanges(firm)...)
 	}
 	return ranges
 }
