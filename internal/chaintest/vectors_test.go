@@ -33,7 +33,7 @@ func encodeHex(message codec.Message) string { return hex.EncodeToString(codec.E
 
 // TestVectorsAreCurrent fails on any change to an encoding, digest or rule that the vectors cover.
 func TestVectorsAreCurrent(t *testing.T) {
-	actual := formatVectors(append(buildVectors(NewSampleLedger()), buildUpgradeVectors(NewUpgradedLedger())...))
+	actual := formatVectors(slices.Concat(buildVectors(NewSampleLedger()), buildUpgradeVectors(NewUpgradedLedger()), buildSettlementVectors(NewUpgradedLedger())))
 	if *shouldUpdate {
 		if err := os.WriteFile(vectorsPath, actual, 0o644); err != nil {
 			t.Fatal(err)
@@ -55,13 +55,15 @@ func TestPublishedCasesHaveTheirStatedOutcome(t *testing.T) {
 		UpgradeChain        []verify.Record `json:"upgrade_chain"`
 		UpgradeChainCases   []ChainCase     `json:"upgrade_chain_cases"`
 		UpgradeReceiptCases []ReceiptCase   `json:"upgrade_receipt_cases"`
+
+		SettlementReceiptCases []ReceiptCase `json:"settlement_receipt_cases"`
 	}
 	if err := json.Unmarshal(require.Value(os.ReadFile(vectorsPath)), &vectors); err != nil || len(vectors.ChainCases) == 0 || len(vectors.ReceiptCases) == 0 {
 		t.Fatalf("no cases in %s: %v", vectorsPath, err)
 	}
 	vectors.Chain = append(vectors.Chain, vectors.UpgradeChain...)
 	vectors.ChainCases = append(vectors.ChainCases, vectors.UpgradeChainCases...)
-	vectors.ReceiptCases = append(vectors.ReceiptCases, vectors.UpgradeReceiptCases...)
+	vectors.ReceiptCases = slices.Concat(vectors.ReceiptCases, vectors.UpgradeReceiptCases, vectors.SettlementReceiptCases)
 	checkOutcome := func(name string, err error, expected verify.Cause) {
 		if verify.GetCause(err) != expected || (err == nil) != (expected == "") {
 			t.Errorf("%s: error is %v, expected cause %q", name, err, expected)
@@ -136,11 +138,15 @@ func buildUpgradeActionVectors(upgraded *Ledger) []object {
 	closure := &protocol.Action{Type: protocol.ActionCloseAccounts, Account: protocol.NewAccountID(1, 100), Count: 20}
 	publication := &protocol.Action{Type: protocol.ActionSetEncryptionKey, EncryptionKey: file.Keys.Transport}
 	limits := &protocol.Action{Type: protocol.ActionSetBlockLimits, BlockLimits: protocol.BlockLimits{Bytes: 64 << 20, BatchCount: 1500}}
+	appointment := &protocol.Action{Type: protocol.ActionSetSettlementAgent, Agent: &protocol.SettlementAgent{Currency: currency, Firm: 1, PublicKey: key.PublicKey, MaxAmount: 9000, DailyLimit: 50_000}}
+	removal := &protocol.Action{Type: protocol.ActionRemoveSettlementAgent, Currency: currency}
 	return []object{
 		{"firm": 1, "action": addition, "encoded": encodeHex(addition), "digest": keyDigest},
 		{"firm": 1, "action": replacement, "encoded": encodeHex(replacement), "digest": file.Keys.DigestRotation(networkName, replaced)},
 		{"firm": 1, "action": closure, "encoded": encodeHex(closure)},
 		{"firm": 1, "action": publication, "encoded": encodeHex(publication)},
+		{"firm": 1, "action": appointment, "encoded": encodeHex(appointment)},
+		{"firm": 1, "action": removal, "encoded": encodeHex(removal)},
 		{"firm": 1, "action": limits, "encoded": encodeHex(limits)},
 	}
 }
@@ -160,22 +166,27 @@ func buildUpgradeVectors(upgraded *Ledger) []section {
 	}
 }
 
+// describeTransaction signs transaction with its firm's key for role, and adds the results to vector.
+func describeTransaction(network protocol.Network, name string, transaction *protocol.Transaction, role protocol.KeyRole, vector object) object {
+	key := DeriveFirmKey(transaction.Firm, role)
+	if err := transaction.Sign(network, key); err != nil {
+		panic(err)
+	}
+	var contentHashes, salts []protocol.Hash
+	for index := range transaction.EntryCount() {
+		contentHashes, salts = append(contentHashes, transaction.HashEntryContent(network, index)), append(salts, transaction.DeriveEntrySalt(network, index))
+	}
+	vector["name"], vector["secret_seed"], vector["public_key"] = name, hex.EncodeToString(key.Seed()), transaction.PublicKey
+	vector["firm"], vector["expiry_ms"] = transaction.Firm, transaction.Expiry
+	vector["signing_digest"], vector["encoded"] = transaction.SigningDigest(network), hex.EncodeToString(transaction.Encoded)
+	vector["content_hashes"], vector["salts"] = contentHashes, salts
+	return vector
+}
+
 func buildTransactionVectors(sample *Ledger) (vectors []object) {
 	network, batchOfFive := sample.Network, sample.BuildTransaction(3)
 	add := func(name string, transaction protocol.Transaction, role protocol.KeyRole, vector object) {
-		key := DeriveFirmKey(transaction.Firm, role)
-		if err := transaction.Sign(network, key); err != nil {
-			panic(err)
-		}
-		var contentHashes, salts []protocol.Hash
-		for index := range transaction.EntryCount() {
-			contentHashes, salts = append(contentHashes, transaction.HashEntryContent(network, index)), append(salts, transaction.DeriveEntrySalt(network, index))
-		}
-		vector["name"], vector["secret_seed"], vector["public_key"] = name, hex.EncodeToString(key.Seed()), transaction.PublicKey
-		vector["firm"], vector["expiry_ms"] = transaction.Firm, transaction.Expiry
-		vector["signing_digest"], vector["encoded"] = transaction.SigningDigest(network), hex.EncodeToString(transaction.Encoded)
-		vector["content_hashes"], vector["salts"] = contentHashes, salts
-		vectors = append(vectors, vector)
+		vectors = append(vectors, describeTransaction(network, name, &transaction, role, vector))
 	}
 	single := protocol.Transaction{Firm: 1, Expiry: batchOfFive.Expiry, Transfers: batchOfFive.Transfers[:1]}
 	add("one_transfer", single, protocol.RolePayment, object{"transfers": single.Transfers})

@@ -3,7 +3,7 @@ import { ed25519 } from '@noble/curves/ed25519.js';
 import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
 import { defineData, id as idCodec, u8, u16 } from '../src/codec.js';
 import { computeDigest } from '../src/digest.js';
-import { transactionBodyCodec } from '../src/structures.js';
+import { transactionPrefixCodec } from '../src/structures.js';
 import type { Cluster } from './cluster.js';
 import type { Request } from './history.js';
 import type { Random } from './random.js';
@@ -36,9 +36,11 @@ export function encodeKeyChange(cluster: Cluster, firm: number, action: KeyActio
 export function signOperation(cluster: Cluster, { firm, id, kind, expiryMs, payload }: OperationFields): string {
   const secretKey = cluster.readKey(firm, 'administration');
   const { genesisHash } = cluster.network;
-  const fields = { network_tag: genesisHash.slice(0, 8), firm, public_key: bytesToHex(ed25519.getPublicKey(secretKey)), expiry_ms: expiryMs, transfers: [] };
+  const fields = { network_tag: genesisHash.slice(0, 8), firm, public_key: bytesToHex(ed25519.getPublicKey(secretKey)), expiry_ms: expiryMs };
   const body = Buffer.concat([
-    transactionBodyCodec.encode(fields),
+    u8.encode(1),
+    transactionPrefixCodec.encode(fields),
+    u16.encode(0),
     idCodec.encode(id),
     u8.encode(OPERATION_KINDS[kind]),
     defineData(payload.length).encode(Buffer.from(payload).toString('base64')),

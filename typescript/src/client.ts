@@ -1,13 +1,15 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { checkFormat, defineArray, defineEnum, defineOpenObject, defineOptional, defineString, hash, id, time, u16, u64, type Parsed } from './codec.js';
 import { computeEpoch, type Network } from './network.js';
-import { positionParser, recordParser, resultCodec, snapshotCodec, type ChainRecord } from './structures.js';
+import { positionParser, provenEntryParser, recordParser, resultCodec, snapshotCodec, transferCodec, type ChainRecord, type ProvenEntry } from './structures.js';
+import { Transport, UntrustedServerError, type TlsOptions } from './transport.js';
 
 const WAIT_MS = 10_000;
 const ATTEMPT_TIMEOUT_MS = WAIT_MS + 5_000;
 const RETRY_DELAY_MS = 200;
 const PAGE_BLOCK_COUNT = 100;
 const RETRYABLE_CODES = new Set(['rate_limited', 'overloaded', 'catching_up', 'behind_min_height', 'unavailable']);
+const FINAL_CODES = new Set(['id_conflict', 'group_conflict']);
 
 const optionalText = defineOptional(defineString(65_535));
 const outcomeParser = defineOpenObject({
@@ -19,6 +21,12 @@ const outcomeParser = defineOpenObject({
   code: optionalText,
   detail: optionalText,
 });
+const transferRecordParser = defineOpenObject({
+  status: defineEnum(['settled', 'rejected', 'pending']),
+  result: defineOptional(resultCodec),
+  position: defineOptional(positionParser),
+  transfer: defineOptional(transferCodec),
+});
 const submissionParser = defineOpenObject({ results: defineArray(outcomeParser) });
 const problemParser = defineOpenObject({ code: optionalText, detail: optionalText });
 const statusParser = defineOpenObject({ height: u64, block_hash: hash, ledger_time_ms: time });
@@ -27,6 +35,7 @@ const epochSnapshotParser = defineOpenObject({ snapshot: snapshotCodec });
 
 /** A validator's report on one transfer. Only a receipt proves it. */
 export type Outcome = Parsed<typeof outcomeParser>;
+export type TransferRecord = Parsed<typeof transferRecordParser>;
 export type Status = Parsed<typeof statusParser>;
 
 /** An RFC 9457 problem response. */
@@ -52,23 +61,29 @@ function isDefiniteRefusal(error: unknown): boolean {
   return error instanceof ApiError && error.status < 500 && error.status !== 429;
 }
 
+function formatTransferPath(firm: number, transferId: string): string {
+  return `/v1/transfers/${u16.parse(firm, 'firm')}/${id.parse(transferId, 'transferId')}`;
+}
+
 /** An HTTP client that retries each request at the next URL until `signal` aborts. */
 export class Client {
   readonly #network: Network;
   readonly #urls: readonly string[];
+  readonly #transport: Transport;
   #urlIndex = 0;
   /** The highest height seen, so that a lagging validator never shows a shorter ledger. */
   #minHeight = 0;
 
-  constructor(network: Network, urls: readonly string[]) {
+  constructor(network: Network, urls: readonly string[], tls: TlsOptions = {}) {
     if (urls.length === 0) throw new RangeError('urls must have at least one validator URL');
     this.#network = network;
+    this.#transport = new Transport(tls);
     this.#urls = urls.map((url) => new URL(url).origin);
   }
 
   /**
    * Submits a signed transaction, and returns each transfer's outcome once none is pending.
-   * Throws ApiError if this call queued nothing, and otherwise UnknownOutcomeError.
+   * Throws ApiError or UntrustedServerError if this call queued nothing, and otherwise UnknownOutcomeError.
    */
   async submitTransaction(transaction: Uint8Array, signal: AbortSignal): Promise<Outcome[]> {
     const body = JSON.stringify({ transactions: [Buffer.from(transaction).toString('base64')] });
@@ -78,14 +93,14 @@ export class Client {
         const wasQueued = mayBeQueued;
         mayBeQueued = true;
         const response = await this.#sendRequest('/v1/transactions', { wait_ms: WAIT_MS }, signal, body).catch((error: unknown) => {
-          if (error instanceof ApiError) mayBeQueued = wasQueued;
+          if (error instanceof ApiError || error instanceof UntrustedServerError) mayBeQueued = wasQueued;
           throw error;
         });
         const { results } = submissionParser.parse(response, 'response');
         checkFormat(results.length > 0, 'response.results', 'a nonempty array');
         for (const { status, code, position, id: transferId } of results) {
           // One validator's refusal does not cancel an earlier attempt, unless the ID already has another transfer.
-          const isProvisional = status === 'refused' && (RETRYABLE_CODES.has(code ?? '') || (wasQueued && code !== 'id_conflict'));
+          const isProvisional = status === 'refused' && (RETRYABLE_CODES.has(code ?? '') || (wasQueued && !FINAL_CODES.has(code ?? '')));
           if (status === 'pending' || isProvisional) throw new Error(`transfer ${transferId} has status ${status}, code ${code}`);
           this.#minHeight = Math.max(this.#minHeight, position?.height ?? 0);
         }
@@ -107,7 +122,17 @@ export class Client {
 
   /** Returns an unverified receipt, for verifyReceipt. */
   getReceipt(firm: number, transferId: string, signal: AbortSignal): Promise<unknown> {
-    return this.#getJson(`/v1/transfers/${u16.parse(firm, 'firm')}/${id.parse(transferId, 'transferId')}/receipt`, {}, signal);
+    return this.#getJson(`${formatTransferPath(firm, transferId)}/receipt`, {}, signal);
+  }
+
+  /** Looks up a transfer of the paying firm `firm`. The payee may, once it has settled. */
+  async getTransfer(firm: number, transferId: string, signal: AbortSignal): Promise<TransferRecord> {
+    return transferRecordParser.parse(await this.#getJson(formatTransferPath(firm, transferId), {}, signal), 'response');
+  }
+
+  /** Returns the proof that signReturn needs. */
+  async getProof(firm: number, transferId: string, signal: AbortSignal): Promise<ProvenEntry> {
+    return provenEntryParser.parse(await this.#getJson(`${formatTransferPath(firm, transferId)}/proof`, {}, signal), 'response');
   }
 
   /** Yields the unverified records from `firstHeight` to `lastHeight`, for verifyChain. It waits for blocks above the head. */
@@ -136,11 +161,12 @@ export class Client {
   /** Repeats `attempt` until it succeeds or is refused. After `signal` aborts, it throws the last attempt's error. */
   async #retryRequest<T>(signal: AbortSignal, attempt: () => Promise<T>): Promise<T> {
     signal.throwIfAborted();
-    for (;;) {
+    for (let untrustedCount = 0; ; ) {
       try {
         return await attempt();
       } catch (error) {
-        if (isDefiniteRefusal(error)) throw error;
+        untrustedCount = error instanceof UntrustedServerError ? untrustedCount + 1 : 0;
+        if (isDefiniteRefusal(error) || untrustedCount === this.#urls.length) throw error;
         this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
         const delayMs = Math.max(RETRY_DELAY_MS, error instanceof ApiError ? error.retryAfterMs : 0);
         await sleep(Math.min(delayMs, ATTEMPT_TIMEOUT_MS), undefined, { signal }).catch(() => Promise.reject(error));
@@ -157,16 +183,14 @@ export class Client {
     const timer = setTimeout(abortRequest, ATTEMPT_TIMEOUT_MS);
     signal.addEventListener('abort', abortRequest);
     try {
-      const options = body === undefined ? {} : { method: 'POST', headers: { 'Content-Type': 'application/json' }, body };
-      const response = await fetch(url, { ...options, redirect: 'error', signal: controller.signal });
-      const json: unknown = await response.json();
-      const genesisHash = response.headers.get('Dovetail-Genesis-Hash');
+      const { status, headers, json } = await this.#transport.sendRequest(url, controller.signal, body);
+      const genesisHash = headers['dovetail-genesis-hash'];
       if (genesisHash !== this.#network.genesisHash) {
         throw new Error(`${url.origin} has Dovetail-Genesis-Hash ${genesisHash}, expected ${this.#network.genesisHash}`);
       }
-      if (response.ok) return json;
+      if (status >= 200 && status < 300) return json;
       const { code, detail } = problemParser.parse(json, 'problem');
-      throw new ApiError(response.status, code, detail, 1000 * (Number(response.headers.get('Retry-After')) || 0));
+      throw new ApiError(status, code, detail, 1000 * (Number(headers['retry-after']) || 0));
     } finally {
       clearTimeout(timer);
       signal.removeEventListener('abort', abortRequest);

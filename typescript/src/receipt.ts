@@ -75,7 +75,7 @@ function verifyBlocks(network: Network, receipt: Receipt): void {
 function verifyEntry(network: Network, header: Header, entry: Entry): void {
   const { position, transfer } = entry;
   checkRule(position.height === header.height, 'invalid_entry_proof', `entry.position.height is ${position.height}`);
-  checkRule(obeysTransferLimits(transfer), 'invalid_entry_proof', 'entry.transfer is not a positive amount between two different accounts');
+  checkRule(obeysTransferLimits(transfer), 'invalid_entry_proof', 'entry.transfer is not a positive amount between two different accounts, with the fields of its kind');
   const leaf = computeDigest(network.genesisHash, 'entry', entry.salt, hashTransfer(network, entry.firm, transfer), resultCodec.encode(entry.result));
   const root = computePathRoot(network, leaf, position.index, header.entry_count, entry.path);
   checkRule(root === header.entries_root, 'invalid_entry_proof', `entry.path does not lead from the entry at index ${position.index} to entries_root`);

@@ -42,33 +42,49 @@ const genesisFields = { format_version: formatVersion, parameters: parametersCod
 /** Parsing drops `state`, which only the members' genesis file has. */
 export const genesisCodec = { ...defineStruct(genesisFields), ...defineOpenObject(genesisFields) };
 
-export const transferCodec = defineStruct({
+const plainTransferFields = {
   id,
   debit_account: account,
   credit_account: account,
   currency,
   amount,
   reference: defineData(4096),
-});
-export type Transfer = Parsed<typeof transferCodec>;
+};
+export const plainTransferCodec = defineStruct(plainTransferFields);
 
-/** A transaction's fields before `operation` and `signature`. */
-export const transactionBodyCodec = addVersion(
-  defineStruct({
-    network_tag: defineBytes(4),
-    firm: u16,
-    public_key: ed25519Key,
-    expiry_ms: time,
-    transfers: defineList(transferCodec, 1024),
-  }),
-);
+/** The other side of funding and defunding. */
+export const EXTERNAL_ACCOUNT = 'F65535-0';
+
+const kindCodec = defineEnum(['return', 'leg', 'funding', 'defunding']);
+const groupLinkCodec = defineStruct({ hash, leg_index: u16, leg_count: u16 });
+const extensionFields = { kind: defineOptional(kindCodec), return_of: defineOptional(id), group: defineOptional(groupLinkCodec) };
+const transferParser = defineObject({ ...plainTransferFields, ...extensionFields });
+
+export type PlainTransfer = Parsed<typeof plainTransferCodec>;
+/** A transfer without `kind` is plain. */
+export type Transfer = PlainTransfer & Partial<Pick<Parsed<typeof transferParser>, keyof typeof extensionFields>>;
+
+/** A Transfer or an ExtendedTransfer. */
+export const transferCodec: Codec<Transfer> = {
+  parse: (value, path) => Object.fromEntries(Object.entries(transferParser.parse(value, path)).filter(([, field]) => field !== undefined)) as Transfer,
+  encode(transfer) {
+    const parts = [plainTransferCodec.encode(transfer)];
+    if (transfer.kind !== undefined) parts.push(kindCodec.encode(transfer.kind));
+    if (transfer.return_of !== undefined) parts.push(id.encode(transfer.return_of));
+    if (transfer.group !== undefined) parts.push(groupLinkCodec.encode(transfer.group));
+    return Buffer.concat(parts);
+  },
+};
+
+/** A transaction's fields after the format version, up to `expiry_ms`. */
+export const transactionPrefixCodec = defineStruct({ network_tag: defineBytes(4), firm: u16, public_key: ed25519Key, expiry_ms: time });
 
 export const resultCodec = defineEnum([
   'settled', 'insufficient_funds', 'unknown_debit_account', 'unknown_credit_account', 'currency_mismatch', 'balance_overflow',
   'firm_suspended', 'malformed_operation', 'action_not_permitted', 'insufficient_approval', 'wrong_sequence', 'proposal_expired',
   'unknown_firm', 'unknown_validator', 'unknown_account', 'unknown_key', 'account_exists', 'duplicate_key', 'invalid_key',
   'invalid_possession_proof', 'beacon_bound_violated', 'last_administration_key', 'limit_exceeded', 'invalid_action',
-  'account_not_empty',
+  'account_not_empty', 'unknown_original', 'return_exceeds_original', 'group_rejected', 'agent_limit_exceeded',
 ]);
 
 const version1HeaderFields = {
@@ -138,6 +154,10 @@ const entryParser = defineObject({
   path: defineArray(hash),
 });
 export type Entry = Parsed<typeof entryParser>;
+
+export const provenEntryParser = defineOpenObject({ header: headerCodec, entry: entryParser });
+/** An entry with the header that its path leads to. Nothing has verified that header. */
+export type ProvenEntry = Parsed<typeof provenEntryParser>;
 
 export const receiptParser = defineObject({
   format_version: formatVersion,

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
-import { parseGenesis, type ChainRecord, type FailureCode, type Receipt, type Snapshot, type Transfer } from '../src/index.js';
+import { parseGenesis, type Approval, type ChainRecord, type FailureCode, type Receipt, type Snapshot, type Transfer } from '../src/index.js';
 
 type TextFields<Name extends string> = Record<Name, string>;
 type NumberFields<Name extends string> = Record<Name, number>;
@@ -13,6 +13,13 @@ export interface TransactionVector extends TextFields<'name' | 'secret_seed' | '
   transfers?: Transfer[];
   operation?: { id: string; kind: number; payload: unknown; payload_encoded: string };
   proposal_digest?: string;
+}
+
+export interface SettlementVector extends TransactionVector {
+  original?: unknown;
+  legs?: Transfer[];
+  approval?: Approval;
+  approval_seed?: string;
 }
 
 interface Vectors {
@@ -39,6 +46,8 @@ interface Vectors {
   upgrade_chain_digests: Vectors['chain_digests'];
   upgrade_chain_cases: Vectors['chain_cases'];
   upgrade_receipt_cases: Vectors['receipt_cases'];
+  settlement_transactions: SettlementVector[];
+  settlement_receipt_cases: Vectors['receipt_cases'];
 }
 
 // The path is relative to the compiled file in dist/test.

@@ -28,6 +28,8 @@ const actionTypes: Record<string, [number, Codec<unknown>]> = {
   replace_validator_keys: [19, defineStruct({ validator: u16, keys: validatorKeysCodec, rotation_proof: rotationProof })],
   close_accounts: [20, defineStruct({ account, count: u32 })],
   set_encryption_key: [21, defineStruct({ encryption_key: defineBytes(32) })],
+  set_settlement_agent: [22, defineStruct({ agent: defineStruct({ currency, firm: u16, public_key: defineBytes(32), max_amount: amount, daily_limit: amount }) })],
+  remove_settlement_agent: [23, defineStruct({ currency })],
 };
 
 export const action: Codec<Uint8Array> = {

@@ -10,7 +10,7 @@ import { computeEpoch, createGenesisHead, signTransaction, verifyChain, verifyRe
 import { computePathRoot } from '../src/receipt.js';
 import { decodeBlsKey, verifyBls, verifyEd25519, verifyVrf } from '../src/signatures.js';
 import { computeAlpha, computeRoundSeed, countSeats, verifySeats } from '../src/sortition.js';
-import { certificateCodec, headerCodec, parametersCodec, snapshotCodec, transactionBodyCodec, transferCodec, validatorKeysCodec } from '../src/structures.js';
+import { certificateCodec, headerCodec, parametersCodec, snapshotCodec, transactionPrefixCodec, transferCodec, validatorKeysCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
 import { flipBit, getElement, network, vectors, type TransactionVector } from './fixtures.js';
 import { action, administrationCodec, firmKey, governanceCodec, operationCodec, proposalCodec, rotationProof, stateCodec } from './member-structures.js';
@@ -23,7 +23,7 @@ function encodeJson<T>(codec: Codec<T>, json: unknown): string {
 
 const chain = [...vectors.chain, ...vectors.upgrade_chain];
 const chainCases = [...vectors.chain_cases, ...vectors.upgrade_chain_cases];
-const receiptCases = [...vectors.receipt_cases, ...vectors.upgrade_receipt_cases];
+const receiptCases = [...vectors.receipt_cases, ...vectors.upgrade_receipt_cases, ...vectors.settlement_receipt_cases];
 
 /** heads[h] is the head at height h. */
 const heads = [createGenesisHead(network)];
@@ -31,7 +31,8 @@ for (const record of chain) heads.push(verifyRecord(network, getElement(heads, -
 
 test('every section of the vector file is nonempty and has a test', () => {
   const testedSections = [
-    'bls', 'chain', 'chain_cases', 'chain_digests', 'ed25519', 'genesis', 'merkle', 'receipt_cases', 'seat_counts', 'sortition', 'transactions',
+    'bls', 'chain', 'chain_cases', 'chain_digests', 'ed25519', 'genesis', 'merkle', 'receipt_cases', 'seat_counts',
+    'settlement_receipt_cases', 'settlement_transactions', 'sortition', 'transactions',
     'upgrade', 'upgrade_actions', 'upgrade_chain', 'upgrade_chain_cases', 'upgrade_chain_digests', 'upgrade_receipt_cases',
   ];
   assert.deepEqual(Object.keys(vectors).sort(), testedSections);
@@ -89,7 +90,7 @@ function checkOperationVector(vector: TransactionVector, operation: NonNullable<
   assert.equal(encodeJson<unknown>(operation.kind === 1 ? administrationCodec : governanceCodec, operation.payload), operation.payload_encoded);
   const encodedOperation = encodeJson(operationCodec, { id: operation.id, kind: operation.kind, payload: Buffer.from(operation.payload_encoded, 'hex').toString('base64') });
   const body = { network_tag: genesisHash.slice(0, 8), firm: vector.firm, public_key: vector.public_key, expiry_ms: vector.expiry_ms };
-  const encodedBody = encodeJson(transactionBodyCodec, body);
+  const encodedBody = `01${encodeJson(transactionPrefixCodec, body)}0000`;
   const signature = bytesToHex(ed25519.sign(hexToBytes(vector.signing_digest), hexToBytes(vector.secret_seed)));
   assert.equal(encodedBody + encodedOperation + signature, vector.encoded);
   assert.deepEqual([computeDigest(genesisHash, 'operation', u16.encode(vector.firm), encodedOperation)], vector.content_hashes);
