@@ -67,7 +67,7 @@ func TestAnySufficientSubsetDecodes(t *testing.T) {
 	}
 }
 
-func TestShardsThatAreNotOneCodewordAreRejectedByEverySubset(t *testing.T) {
+func TestShardsThatAreNotOneCodewordAreRejectedBySubsets(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, alteredIndex := range []int{0, 16, 17, 24} {
 		forged := encodeTestPayload(t, generatePayload(20_000), 8)

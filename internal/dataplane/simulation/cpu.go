@@ -1,0 +1,81 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Unit costs in CPU time. journal/data-plane-simulation.md has their sources.
+const (
+	receiveCost, sendCost = 10 * time.Microsecond, 8 * time.Microsecond // for each packet
+	openCodewordCost      = 50 * time.Microsecond
+	ticketCost            = 130 * time.Microsecond
+	objectCost            = 100 * time.Microsecond // to read or hash a fetched object
+	roundCost             = 15 * time.Millisecond  // consensus of one round
+	certificateCost       = 5 * time.Millisecond
+
+	// These are for each transfer.
+	signatureCost, decodeCost   = 14 * time.Microsecond, 5 * time.Microsecond
+	executeCost, commitCost     = 600 * time.Nanosecond, 3 * time.Microsecond
+	submissionCost, refusalCost = 60 * time.Microsecond, 5 * time.Microsecond
+)
+
+// thread is CPU work that waits for a core.
+type thread struct {
+	remaining time.Duration
+	// granted is its CPU time in the current step.
+	granted time.Duration
+	// finish, if it is not nil, runs once nothing remains.
+	finish func()
+}
+
+func (t *thread) consumeGrant() { t.remaining, t.granted = t.remaining-t.granted, 0 }
+
+// host has the resources that its validators share.
+type host struct {
+	nodes            []*node
+	uplink, downlink link
+	runnable         []*thread
+	busyTime         time.Duration
+}
+
+func (s *simulator) scaleCost(cost time.Duration, count int) time.Duration {
+	return time.Duration(float64(cost) * float64(count) * s.CostFactor)
+}
+
+// startThread runs finish after cost of CPU time, unless the process is killed first.
+func (n *node) startThread(cost time.Duration, finish func()) {
+	n.threads = append(n.threads, &thread{remaining: cost, finish: finish})
+}
+
+// scheduleThreads divides one step of the host's cores among the runnable threads, max-min fairly.
+func (h *host) scheduleThreads(step time.Duration, coreCount float64) {
+	h.runnable = h.runnable[:0]
+	for _, n := range h.nodes {
+		if n.isRunning() {
+			h.runnable = append(append(h.runnable, &n.receiver, &n.sender, &n.overhead), n.threads...)
+		}
+	}
+	slices.SortStableFunc(h.runnable, func(a, b *thread) int { return cmp.Compare(a.remaining, b.remaining) })
+	capacity := time.Duration(float64(step) * coreCount)
+	for index, t := range h.runnable {
+		t.granted = min(t.remaining, step, capacity/time.Duration(len(h.runnable)-index))
+		capacity -= t.granted
+		h.busyTime += t.granted
+	}
+}
+
+func (n *node) runThreads() {
+	n.sender.consumeGrant()
+	n.overhead.consumeGrant()
+	// A finish function may append threads, which have no grant yet.
+	for index := range len(n.threads) {
+		t := n.threads[index]
+		if t.consumeGrant(); t.remaining == 0 {
+			t.finish()
+			t.finish = nil
+		}
+	}
+	n.threads = slices.DeleteFunc(n.threads, func(t *thread) bool { return t.finish == nil })
+}

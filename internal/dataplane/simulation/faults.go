@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// The attacker freezes a batcher for freezeDuration, freezeReactionTime after it can know of it.
+const freezeDuration, freezeReactionTime = 4 * time.Second, 500 * time.Millisecond
+
+// activeFault is the state of one Fault.
+type activeFault struct {
+	Fault
+	isActive bool
+	targets  []*node
+	// thawTimes is parallel to targets, for FaultFreezeBatchers.
+	thawTimes []time.Duration
+}
+
+// selectByStake returns the first of candidates that fit into share of the stake.
+func (s *simulator) selectByStake(candidates []*node, share float64) (selected []*node) {
+	remaining := uint64(share * float64(s.totalStake))
+	for _, n := range candidates {
+		if n.Stake <= remaining {
+			selected, remaining = append(selected, n), remaining-n.Stake
+		}
+	}
+	return selected
+}
+
+func (s *simulator) shuffleNodes() []*node {
+	nodes := slices.Clone(s.nodes)
+	s.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+func (s *simulator) createFaults() {
+	byzantineOrder := slices.DeleteFunc(s.shuffleNodes(), func(n *node) bool { return n.isGateway })
+	for _, fault := range s.Faults {
+		f := &activeFault{Fault: fault}
+		for _, id := range f.Firms {
+			f.targets = append(f.targets, s.firms[id].nodes...)
+		}
+		switch {
+		case f.Kind.isByzantine():
+			f.targets = s.selectByStake(byzantineOrder, f.StakeShare)
+			for _, n := range f.targets {
+				n.isByzantine = true
+			}
+		case f.targets == nil && f.Kind != FaultFreezeBatchers:
+			f.targets = s.selectByStake(s.shuffleNodes(), f.StakeShare)
+		}
+		s.faults = append(s.faults, f)
+	}
+}
+
+// applyFaults runs between two steps.
+func (s *simulator) applyFaults() {
+	for _, f := range s.faults {
+		isActive := s.now >= f.Start && s.now < f.getEnd()
+		if isActive != f.isActive {
+			s.switchFault(f, isActive)
+		}
+		if isActive && f.Kind == FaultFreezeBatchers {
+			s.freezeBatchers(f)
+		}
+	}
+}
+
+func (s *simulator) switchFault(f *activeFault, isActive bool) {
+	if f.isActive = isActive; isActive && f.Kind == FaultFreezeKnown {
+		known := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.revealTime == 0 })
+		slices.SortStableFunc(known, func(a, b *node) int { return cmp.Compare(b.lastBatcherTime, a.lastBatcherTime) })
+		f.targets = s.selectByStake(known, f.StakeShare)
+	}
+	for _, n := range f.targets {
+		switch f.Kind {
+		case FaultPartition:
+			n.isPartitioned = isActive
+		case FaultUnheard:
+			n.isUnheard = isActive
+		case FaultPause, FaultFreezeBatchers, FaultFreezeKnown:
+			n.isPaused = isActive
+		case FaultKill:
+			if isActive {
+				n.killProcess()
+			} else {
+				n.startProcess()
+			}
+		default:
+			if n.attack = nil; isActive {
+				n.attack = newAttack(n, f)
+			}
+		}
+	}
+}
+
+func (s *simulator) freezeBatchers(f *activeFault) {
+	for len(f.targets) > 0 && s.now >= f.thawTimes[0] {
+		f.targets[0].isPaused = false
+		f.targets, f.thawTimes = f.targets[1:], f.thawTimes[1:]
+	}
+	remaining := int64(f.StakeShare*float64(s.totalStake)) - int64(s.sumStake(func(n *node) bool { return n.isPaused }))
+	for _, n := range s.nodes {
+		isKnown := n.revealTime != 0 && s.now-n.revealTime > freezeReactionTime && s.now-n.lastBatcherTime < time.Second
+		if isKnown && !n.isPaused && int64(n.Stake) <= remaining {
+			n.isPaused, remaining = true, remaining-int64(n.Stake)
+			f.targets, f.thawTimes = append(f.targets, n), append(f.thawTimes, s.now+freezeDuration)
+		}
+	}
+}

@@ -1,0 +1,247 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/catchup"
+	"github.com/dovetail-clearing/dovetail/internal/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/erasure"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	workerCount = 4
+	// maxTicksPerStep timer events in one step show a deadline that does not advance.
+	maxTicksPerStep = 10_000
+)
+
+// node is one validator. During a step it changes only itself, its host and its firm's links.
+type node struct {
+	protocol.Validator
+	simulator    *simulator
+	host         *host
+	firm         *firm
+	randomSource *rand.PCG
+	random       *rand.Rand
+	now          time.Duration
+	isGateway    bool
+
+	isPartitioned, isUnheard, isPaused bool
+	// isByzantine holds for the whole run, and attack only while it misbehaves.
+	isByzantine bool
+	attack      *attack
+	// lastBatcherTime is when it last sent a heartbeat, and revealTime when it did so after a silence.
+	lastBatcherTime, revealTime time.Duration
+
+	endpoint
+	storage
+	observation
+	// The receiver reads the socket, the sender writes it, and overhead is the work that delays nothing but others.
+	receiver, sender, overhead thread
+	receiveCredit              time.Duration
+	// process is nil while the validator is killed.
+	*process
+}
+
+// process is the state that a restart loses.
+type process struct {
+	core    *dataplane.Core
+	catchUp *catchup.Core
+	threads []*thread
+	// received is reused for each message.
+	received dataplane.MessageReceived
+	voter
+
+	fetchIDs    map[protocol.Hash]catchup.FetchID
+	fetchHashes map[catchup.FetchID]protocol.Hash
+	lastFetchID catchup.FetchID
+}
+
+func (n *node) isRunning() bool { return n.process != nil && !n.isPaused }
+
+func (n *node) startProcess() {
+	s := n.simulator
+	n.now = s.now
+	n.pending, n.retained = make(map[*batch]bool), make(map[*batch]bool)
+	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetchHashes: make(map[catchup.FetchID]protocol.Hash)}
+	n.core = dataplane.New(dataplane.Config{
+		Environment: n, RoundInterval: roundInterval, WorkerCount: workerCount, FirstSequence: uint64(n.now.Microseconds()) + 1,
+		Head: dataplane.BlockApplied{Height: n.GetHeight(), NextLimits: blockLimits}, Random: n.random,
+	}, n.now)
+	n.catchUp = catchup.NewCore(catchup.Config{Host: n, Random: n.random, MaxReads: 2})
+	var siblings []protocol.ValidatorID
+	for _, sibling := range n.firm.nodes {
+		if sibling != n {
+			siblings = append(siblings, sibling.ID)
+		}
+	}
+	n.handleCatchUpEvent(catchup.FirmsChanged{Firms: s.firmIDs, Self: n.ID, Siblings: siblings})
+	n.handleCatchUpEvent(catchup.SyncStarted{RoundInterval: roundInterval})
+	n.handleEvent(dataplane.ValidatorsChanged{Snapshot: s.snapshot, Self: n.ID, IsMember: true})
+}
+
+func (n *node) killProcess() {
+	n.process, n.socket, n.readyCount = nil, nil, 0
+	n.receiver, n.sender, n.overhead = thread{}, thread{}, thread{}
+}
+
+func (n *node) runStep() {
+	s := n.simulator
+	n.now = max(n.now, s.now)
+	n.readSocket()
+	n.runThreads()
+	n.followConsensus()
+	if n.attack != nil {
+		n.attack.runStep()
+	}
+	for range maxTicksPerStep {
+		deadline, catchUpDeadline := n.core.GetDeadline(), n.catchUp.GetDeadline()
+		if min(deadline, catchUpDeadline) >= s.now+s.Step {
+			return
+		}
+		if n.now = max(n.now, min(deadline, catchUpDeadline)); deadline < catchUpDeadline {
+			n.reportLag()
+			n.handleEvent(dataplane.Tick{})
+		} else {
+			n.handleCatchUpEvent(catchup.TimerExpired{})
+		}
+	}
+	n.isSpinning = true
+}
+
+func (n *node) getLag() uint64 { return max(n.catchUp.GetTarget(), n.GetHeight()) - n.GetHeight() }
+
+func (n *node) reportLag() { n.handleEvent(dataplane.LagChanged{BlockCount: n.getLag()}) }
+
+func (n *node) receiveData(from *node, message dataplane.Message) {
+	if n.attack != nil {
+		message = n.attack.filterReceived(message)
+	}
+	n.received = dataplane.MessageReceived{From: from.ID, Message: message}
+	n.handleEvent(&n.received)
+}
+
+// handleEvent must not be called by an action of the same Core, whose action list it would overwrite.
+func (n *node) handleEvent(event dataplane.Event) {
+	for _, action := range n.core.Handle(n.now, event) {
+		n.performAction(action)
+	}
+}
+
+func (n *node) performAction(action dataplane.Action) {
+	s := n.simulator
+	switch action := action.(type) {
+	case dataplane.Send:
+		n.sendFiltered(s.nodes[action.To], action.Message, nil)
+	case dataplane.Broadcast:
+		if action.Message.GetKind() == dataplane.KindHeartbeat {
+			n.recordHeartbeat()
+		}
+		n.sendFiltered(nil, action.Message, action.Excluded)
+	case *dataplane.BuildBatch:
+		n.startThread(s.scaleCost(signatureCost+decodeCost, len(action.Transactions)), func() { n.handleEvent(n.buildBatch(action)) })
+	case *dataplane.ValidateBatch:
+		n.validateBatch(action)
+	case dataplane.FetchBatch:
+		n.startFetch(action)
+	case dataplane.CancelFetch:
+		n.handleCatchUpEvent(catchup.FetchCanceled{Fetch: n.removeFetch(action.Hash)})
+	case dataplane.BatchResolved:
+		n.resolveBatch(action)
+	case dataplane.CheckBatches:
+		n.startThread(s.scaleCost(executeCost, len(action.Hashes)), func() {
+			n.handleEvent(dataplane.BatchesChecked{Obsolete: slices.DeleteFunc(action.Hashes, func(hash protocol.Hash) bool { return n.hasNewTransfer(s.batches[hash]) })})
+		})
+	case dataplane.DropBatch:
+		n.dropBatch(s.batches[action.Hash])
+	case dataplane.ReportInvalidData:
+		n.accused = append(n.accused, s.nodes[action.Validator])
+	}
+}
+
+func (n *node) recordHeartbeat() {
+	if n.revealTime == 0 || n.now-n.lastBatcherTime > roundInterval {
+		n.revealTime = n.now + 1
+	}
+	n.lastBatcherTime = n.now
+}
+
+func (n *node) sendFiltered(to *node, message dataplane.Message, excluded []protocol.ValidatorID) {
+	if n.attack != nil {
+		n.attack.sendAltered(to, message, excluded)
+	} else {
+		n.sendData(to, message, excluded)
+	}
+}
+
+func (n *node) buildBatch(job *dataplane.BuildBatch) dataplane.BatchBuilt {
+	var transfers []*transfer
+	for _, queued := range job.Transactions {
+		if n.CanTakePosition(queued.Transaction) {
+			transfers = append(transfers, n.simulator.getTransfer(queued.Transaction))
+		}
+	}
+	if len(transfers) == 0 {
+		return dataplane.BatchBuilt{Job: job}
+	}
+	b, header := n.newBatch(transfers), job.Header
+	if n.attack != nil {
+		n.attack.falsifyHeader(&header)
+	}
+	return dataplane.BatchBuilt{Job: job, Batch: n.storeBatch(b), Codeword: n.encodeBatch(b, header, job.Parity)}
+}
+
+func (n *node) validateBatch(job *dataplane.ValidateBatch) {
+	var b *batch
+	if job.Codeword != nil {
+		b = job.Codeword.(*codeword).batch
+	} else {
+		b = n.simulator.batches[protocol.Hash(job.Encoded)]
+	}
+	cost := decodeCost
+	if !n.hasBatch(b) {
+		cost += signatureCost
+	}
+	n.startThread(n.simulator.scaleCost(cost, len(b.transfers))+n.simulator.scaleCost(objectCost, 1), func() {
+		if b.isInvalid {
+			n.handleEvent(dataplane.BatchValidated{Job: job, Err: dataplane.ErrInvalidBatch})
+		} else {
+			n.handleEvent(dataplane.BatchValidated{Job: job, Batch: n.storeBatch(b), HasNewTransfer: n.hasNewTransfer(b)})
+		}
+	})
+}
+
+// OpenCodeword implements dataplane.Environment.
+func (n *node) OpenCodeword(_ *protocol.Validator, shard *erasure.Shard) dataplane.Codeword {
+	n.receiveCredit -= n.simulator.scaleCost(openCodewordCost, 1)
+	if c := n.simulator.codewords[shard.ID]; c != nil && c.header == shard.Header && c.Verify(shard) {
+		return c
+	}
+	return nil
+}
+
+func (s *simulator) computeTicket(id protocol.ValidatorID, ticket dataplane.TicketDraw) (proof protocol.VRFProof, result protocol.Hash) {
+	result = drawHash(rand.NewChaCha8(drawHash(rand.NewPCG(s.Seed, ticket.Term<<16|uint64(id)).Uint64)).Uint64)
+	copy(proof[:], result[:])
+	return proof, result
+}
+
+// ProveTicket implements dataplane.Environment.
+func (n *node) ProveTicket(ticket dataplane.TicketDraw) (proof protocol.VRFProof, result protocol.Hash, isProven bool) {
+	proof, result = n.simulator.computeTicket(n.ID, ticket)
+	return proof, result, true
+}
+
+// VerifyTicket implements dataplane.Environment.
+func (n *node) VerifyTicket(validator *protocol.Validator, ticket dataplane.TicketDraw, proof protocol.VRFProof) (protocol.Hash, bool) {
+	n.receiveCredit -= n.simulator.scaleCost(ticketCost, 1)
+	expected, result := n.simulator.computeTicket(validator.ID, ticket)
+	return result, proof == expected && ticket.SeedHeight <= n.GetHeight()
+}
+
+// CanTakePosition implements dataplane.Environment.
+func (n *node) CanTakePosition(transaction *dataplane.Transaction) bool {
+	return !n.hasApplied(n.simulator.getTransfer(transaction).height)
+}

@@ -1,0 +1,100 @@
+// Package simulation runs the production dataplane.Core and catchup.Core of many validators in virtual time, from
+// a seed, under CPU and link budgets. Consensus, cryptography, the ledger and the clients are models.
+// journal/data-plane-simulation.md has the method and its limits.
+package simulation
+
+import (
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	roundInterval = 2 * time.Second
+	transferBytes = 500
+)
+
+// Scenario describes one run. Equal scenarios give equal results, whatever ThreadCount is.
+type Scenario struct {
+	Seed                      uint64
+	ValidatorCount, FirmCount int
+	// Step is the resolution of packet arrivals and of CPU scheduling.
+	Step time.Duration
+	// ThreadCount threads run the hosts. With Network.FirmMegabits, one does.
+	ThreadCount int
+	// OmitsUnusedEntries saves the memory of the entry index in validators that are neither gateways nor batchers.
+	OmitsUnusedEntries bool
+
+	Network Network
+	// ValidatorsPerHost validators share CoresPerHost cores, on which each unit cost takes CostFactor times as long.
+	ValidatorsPerHost        int
+	CoresPerHost, CostFactor float64
+
+	Phases []Phase
+	// ClientTimeout is the time without an outcome after which a client also submits to another validator.
+	ClientTimeout time.Duration
+	Faults        []Fault
+}
+
+// Network applies to every packet. A capacity of 0 megabits a second is unlimited.
+type Network struct {
+	// MinDelay is the one-way delay inside a region, and MaxDelay the highest between two.
+	MinDelay, MaxDelay, Jitter time.Duration
+	// IsInOrder keeps jitter from reordering the packets between two validators.
+	IsInOrder bool
+	LossRate  float64
+	// FirmMegabits limits a firm's traffic with other firms.
+	ValidatorMegabits, HostMegabits, FirmMegabits float64
+}
+
+// Phase is a period of Poisson arrivals. Firm 0 sends FloodRate on top of its part of Rate. Both are in transfers a second.
+type Phase struct {
+	Duration        time.Duration
+	Rate, FloodRate float64
+}
+
+// FaultKind names what a Fault does to its targets.
+type FaultKind string
+
+// Faults of honest validators.
+const (
+	FaultPartition FaultKind = "partition"
+	// FaultUnheard drops what the targets send to the others.
+	FaultUnheard FaultKind = "unheard"
+	FaultPause   FaultKind = "pause"
+	// FaultKill restarts the targets with their applied blocks and no pending batch.
+	FaultKill FaultKind = "kill"
+	// FaultFreezeBatchers pauses each validator for freezeDuration once it reveals a ticket, up to StakeShare at once.
+	FaultFreezeBatchers FaultKind = "freeze_batchers"
+	// FaultFreezeKnown pauses the validators that have revealed a ticket before Start, the latest first.
+	FaultFreezeKnown FaultKind = "freeze_known"
+)
+
+// Fault lasts from Start for Duration.
+type Fault struct {
+	Kind            FaultKind
+	Start, Duration time.Duration
+	// The targets are the validators of Firms, or else random ones up to StakeShare. All Byzantine faults of a
+	// scenario draw in the same order, and spare the gateways.
+	StakeShare float64
+	Firms      []protocol.FirmID
+}
+
+func (f *Fault) getEnd() time.Duration { return f.Start + f.Duration }
+
+func (s *Scenario) computeLoadEnd() (end time.Duration) {
+	for _, phase := range s.Phases {
+		end += phase.Duration
+	}
+	return end
+}
+
+// findPhase returns the zero Phase after the load.
+func (s *Scenario) findPhase(now time.Duration) Phase {
+	for _, phase := range s.Phases {
+		if now -= phase.Duration; now < 0 {
+			return phase
+		}
+	}
+	return Phase{}
+}
