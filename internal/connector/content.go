@@ -123,5 +123,6 @@ func computeFingerprint(transfer protocol.Transfer, payload *content) fingerprin
 		return payload.transaction.ComputeDigest()
 	}
 	transfer.Reference = nil
-	return sha256.Sum256(codec.Append(codec.Encode(&transfer), codeDetails(&payload.details)))
+	contentHash := protocol.HashTransfer(protocol.Network{}, 0, &transfer)
+	return sha256.Sum256(codec.Append(contentHash[:], codeDetails(&payload.details)))
 }

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ type IncomingPayment struct {
 	Credit     protocol.AccountID  `json:"credit_account"`
 	Currency   protocol.Currency   `json:"currency"`
 	Amount     string              `json:"amount"`
+	// ReturnOf is the transfer ID of the firm's own payment that this one returns.
+	ReturnOf *protocol.TransferID `json:"return_of,omitzero"`
 	iso20022.Details
 	IsEncrypted bool `json:"encrypted"`
 	// Message is the pacs.008 or pacs.004, if the payer sent one.
@@ -82,6 +85,11 @@ func (c *Connector) checkDeliveredMessage(transfer *protocol.Transfer, transacti
 	if c.deriveMessageID(transaction.References) != transfer.ID {
 		return errors.New("the message's identification is not the transfer's")
 	}
+	if isReturn := transaction.Kind() == iso20022.KindReturn; isReturn != (transfer.ReturnOf != nil) {
+		return fmt.Errorf("the message is a %s, but the transfer has kind %s", transaction.Kind(), transfer.Kind)
+	} else if isReturn && c.deriveMessageID(transaction.Original) != *transfer.ReturnOf {
+		return errors.New("the message names another original than the transfer")
+	}
 	table := c.routingTable.Load()
 	for index, side := range []iso20022.Side{transaction.GetSender(), transaction.GetReceiver()} {
 		actual := []protocol.AccountID{transfer.Debit, transfer.Credit}[index]
@@ -103,7 +111,7 @@ func (m *movement) buildEntry() *iso20022.Entry {
 	if entry.CounterAccount = m.Transfer.Debit.String(); m.Amount < 0 {
 		entry.CounterAccount = m.Transfer.Credit.String()
 	}
-	entry.References.UETR = m.Transfer.ID.String()
+	entry.IsReturn, entry.References.UETR = m.Transfer.ReturnOf != nil, cmp.Or(m.Transfer.ReturnOf, &m.Transfer.ID).String()
 	if m.transaction != nil {
 		entry.References, entry.ReturnReason = m.transaction.References, m.transaction.GetReturnReason()
 	}
@@ -186,7 +194,7 @@ func (c *Connector) getIncomingPayments(call *call) error {
 		transfer := credit.Transfer
 		incoming := IncomingPayment{
 			Next: credit.Next, Position: credit.Position, Timestamp: credit.Timestamp, TransferID: transfer.ID, Debit: transfer.Debit, Credit: transfer.Credit,
-			Currency: transfer.Currency, Amount: formatAmount(transfer.Amount, transfer.Currency),
+			Currency: transfer.Currency, Amount: formatAmount(transfer.Amount, transfer.Currency), ReturnOf: transfer.ReturnOf,
 			Details: credit.details, IsEncrypted: envelope.IsEnvelope(transfer.Reference), Message: string(credit.document),
 		}
 		if credit.contentErr != nil {

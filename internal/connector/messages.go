@@ -21,14 +21,16 @@ const maxZoneOffset = 14 * time.Hour
 
 // reasonsByCause has the reason for the name of each result or refusal that has a specific one.
 var reasonsByCause = map[string]iso20022.ReasonCode{
-	protocol.ResultInsufficientFunds.String():    iso20022.ReasonInsufficientFunds,
-	protocol.ResultUnknownDebitAccount.String():  iso20022.ReasonInvalidDebtorAccount,
-	protocol.ResultUnknownCreditAccount.String(): iso20022.ReasonInvalidCreditorAccount,
-	protocol.ResultCurrencyMismatch.String():     iso20022.ReasonCurrencyNotAllowed,
-	protocol.ResultBalanceOverflow.String():      iso20022.ReasonAmountNotAllowed,
-	protocol.ResultFirmSuspended.String():        iso20022.ReasonBlockedAccount,
-	string(client.CodeIDConflict):                iso20022.ReasonDuplication,
-	string(CodeNoEncryptionKey):                  iso20022.ReasonCreditorNotRegistered,
+	protocol.ResultInsufficientFunds.String():     iso20022.ReasonInsufficientFunds,
+	protocol.ResultUnknownDebitAccount.String():   iso20022.ReasonInvalidDebtorAccount,
+	protocol.ResultUnknownCreditAccount.String():  iso20022.ReasonInvalidCreditorAccount,
+	protocol.ResultCurrencyMismatch.String():      iso20022.ReasonCurrencyNotAllowed,
+	protocol.ResultBalanceOverflow.String():       iso20022.ReasonAmountNotAllowed,
+	protocol.ResultFirmSuspended.String():         iso20022.ReasonBlockedAccount,
+	protocol.ResultUnknownOriginal.String():       iso20022.ReasonPaymentNotReceived,
+	protocol.ResultReturnExceedsOriginal.String(): iso20022.ReasonWrongAmount,
+	string(client.CodeIDConflict):                 iso20022.ReasonDuplication,
+	string(CodeNoEncryptionKey):                   iso20022.ReasonCreditorNotRegistered,
 }
 
 func newMessageRefusal(reason *iso20022.Reason) *outcome {
@@ -121,9 +123,16 @@ func (c *Connector) completeInstruction(in *instruction, transaction *iso20022.T
 		return iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", err)
 	}
 	if transaction.Kind() == iso20022.KindReturn {
-		return iso20022.NewReason(iso20022.ReasonForbidden, "the ledger has no returns")
+		return c.identifyOriginal(in, transaction)
 	}
 	return c.resolveAccounts(&in.transfer, transaction)
+}
+
+func (c *Connector) checkSender(account protocol.AccountID) *iso20022.Reason {
+	if account.Firm() != c.firm {
+		return iso20022.NewReason(iso20022.ReasonForbidden, "the sender has account %s, but this is the connector of firm %d", account, c.firm)
+	}
+	return nil
 }
 
 func (c *Connector) resolveAccounts(transfer *protocol.Transfer, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
@@ -131,8 +140,8 @@ func (c *Connector) resolveAccounts(transfer *protocol.Transfer, transaction *is
 	if transfer.Debit, reason = table.resolveAccount(transaction.GetSender(), transfer.Currency, iso20022.ReasonInvalidDebtorBank); reason != nil {
 		return reason
 	}
-	if transfer.Debit.Firm() != c.firm {
-		return iso20022.NewReason(iso20022.ReasonForbidden, "the sender has account %s, but this is the connector of firm %d", transfer.Debit, c.firm)
+	if reason = c.checkSender(transfer.Debit); reason != nil {
+		return reason
 	}
 	if transfer.Credit, reason = table.resolveAccount(transaction.GetReceiver(), transfer.Currency, iso20022.ReasonInvalidCreditorBank); reason != nil {
 		return reason
@@ -215,7 +224,7 @@ func (c *Connector) answerStatusRequest(ctx context.Context, request *iso20022.T
 	case err != nil:
 		return status, err
 	case record != nil:
-		isOther, err := c.isOtherPayment(ctx, record.Transfer, original)
+		isOther, err := c.isOtherPayment(ctx, record.Transfer, original.EndToEndID)
 		if isOther {
 			return convertToStatus(original, *newRefusal(client.CodeIDConflict, "a payment with another EndToEndId has this identification")), nil
 		}
@@ -247,10 +256,10 @@ func (c *Connector) mayBeInTransit(creationTime string) bool {
 	return err == nil && time.Since(created).Abs() < c.config.Client.Expiry+expiryAllowance
 }
 
-// isOtherPayment reports whether transfer, which may be nil, has another EndToEndId than references. Two payments
+// isOtherPayment reports whether transfer, which may be nil, has another EndToEndId than endToEndID. Two payments
 // can name one UETR, and only the first has the position.
-func (c *Connector) isOtherPayment(ctx context.Context, transfer *protocol.Transfer, references iso20022.References) (bool, error) {
-	if transfer == nil || references.EndToEndID == "" {
+func (c *Connector) isOtherPayment(ctx context.Context, transfer *protocol.Transfer, endToEndID string) (bool, error) {
+	if transfer == nil || endToEndID == "" || endToEndID == iso20022.NotProvided {
 		return false, nil
 	}
 	payload, err := c.keyring.readContent(ctx, transfer)
@@ -259,5 +268,5 @@ func (c *Connector) isOtherPayment(ctx context.Context, transfer *protocol.Trans
 	} else if err != nil {
 		return false, err
 	}
-	return payload.details.EndToEndID != "" && payload.details.EndToEndID != references.EndToEndID, nil
+	return payload.details.EndToEndID != "" && payload.details.EndToEndID != endToEndID, nil
 }

@@ -24,7 +24,8 @@ const (
 	openPaymentBytes = 1024
 	// transactionBodyBytes leaves room for a transaction's other fields.
 	transactionBodyBytes = protocol.MaxTransactionBytes - 256
-	maxConcurrentLookups = 64
+	// maxConcurrentLookups leaves half of a firm's concurrent proofs and feeds at a validator to other readers.
+	maxConcurrentLookups = 32
 	lookupRetryDelay     = 100 * time.Millisecond
 	// expiryAllowance is the time after a transaction's expiry in which the ledger normally reports that.
 	expiryAllowance = time.Minute
@@ -40,6 +41,8 @@ type instruction struct {
 	fingerprint fingerprint
 	// refusal, unless nil, is the outcome if the ID has no position. Only transfer.ID and fingerprint are then valid.
 	refusal *outcome
+	// original is set for a return. Connector.resolveReturn completes its transfer.
+	original *original
 }
 
 // outcome is what the connector knows about a payment. Its status is never client.StatusExpired: another connector
@@ -176,7 +179,9 @@ func (p *payer) enqueuePayment(started *payment) *payment {
 	}
 	p.open[started.transfer.ID] = started
 	p.openBytes += started.getChargedBytes()
-	if p.unsigned = append(p.unsigned, started); len(p.unsigned) == 1 {
+	if started.transfer.Kind == protocol.TransferReturn {
+		go p.submitTransaction([]*payment{started})
+	} else if p.unsigned = append(p.unsigned, started); len(p.unsigned) == 1 {
 		time.AfterFunc(time.Until(p.signTime.Add(signingInterval)), p.signPayments)
 	}
 	return started
@@ -210,16 +215,24 @@ func (p *payer) signPayments() {
 	p.submitTransaction(payments[start:])
 }
 
-func (p *payer) submitTransaction(payments []*payment) {
+// signTransaction takes plain payments, or one return.
+func (p *payer) signTransaction(ctx context.Context, payments []*payment) (*protocol.Transaction, error) {
+	if first := &payments[0].transfer; first.Kind == protocol.TransferReturn {
+		return p.signReturn(ctx, first)
+	}
 	transfers := make([]protocol.Transfer, len(payments))
 	for index, signed := range payments {
 		transfers[index] = signed.transfer
 	}
-	transaction, err := p.ledger.Sign(transfers...)
+	return p.ledger.Sign(transfers...)
+}
+
+func (p *payer) submitTransaction(payments []*payment) {
+	ctx, cancel := context.WithTimeout(p.lifetime, p.config.Client.Expiry+expiryAllowance)
+	defer cancel()
+	transaction, err := p.signTransaction(ctx, payments)
 	isReported := make([]bool, len(payments))
 	if err == nil {
-		ctx, cancel := context.WithTimeout(p.lifetime, p.config.Client.Expiry+expiryAllowance)
-		defer cancel()
 		_, err = p.ledger.Submit(ctx, []*protocol.Transaction{transaction}, func(report client.Outcome) {
 			isReported[report.TransferIndex] = true
 			if reported := payments[report.TransferIndex]; report.Code == client.CodeIDConflict {

@@ -37,6 +37,8 @@ type PaymentRequest struct {
 	Currency       protocol.Currency   `json:"currency"`
 	// Amount is a decimal string or number in major units. It is never converted to floating point.
 	Amount jsontext.Value `json:"amount"`
+	// ReturnOf makes the payment a return of that transfer of Credit's firm.
+	ReturnOf *protocol.TransferID `json:"return_of,omitzero"`
 	iso20022.Details
 }
 
@@ -138,7 +140,11 @@ func (c *Connector) convertRequest(request *PaymentRequest) (in *instruction, er
 	if len(in.plaintext) > envelope.MaxPlaintextBytes {
 		return nil, fmt.Errorf("the customer data and remittance take %d bytes, expected at most %d", len(in.plaintext), envelope.MaxPlaintextBytes)
 	}
-	in.fingerprint = computeFingerprint(transfer, &content{details: request.Details})
+	if request.ReturnOf != nil {
+		in.transfer.Kind, in.transfer.ReturnOf = protocol.TransferReturn, request.ReturnOf
+		in.original = &original{key: protocol.TransferKey{Firm: transfer.Credit.Firm(), ID: *request.ReturnOf}, hasAccounts: true}
+	}
+	in.fingerprint = computeFingerprint(in.transfer, &content{details: request.Details})
 	return in, nil
 }
 
@@ -147,6 +153,9 @@ func (c *Connector) payInstructions(call *call, instructions []*instruction, wai
 	readContext, cancelReads := call.newContext(ledgerReadTimeout)
 	payments := make([]*payment, len(instructions))
 	for index, in := range instructions {
+		if in.original != nil {
+			in.refusal = c.resolveReturn(readContext, in)
+		}
 		payments[index] = c.payer.startPayment(readContext, in)
 	}
 	cancelReads()

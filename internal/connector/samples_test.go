@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
@@ -51,8 +52,6 @@ func TestEverySampleGetsItsAnswerOnAFreshLedger(t *testing.T) {
 		name, expected := filepath.Base(path), "ACSC"
 		if strings.HasPrefix(name, "CustomerCreditTransfer_Scenario2_") {
 			expected = "RJCT RC04" // Its instructed agent's routing number has a wrong check digit.
-		} else if strings.HasSuffix(name, "pacs.004.xml") {
-			expected = "RJCT AG01"
 		} else if !strings.HasSuffix(name, "pacs.008.xml") {
 			expected = "RJCT AG09" // A fresh ledger lacks the original.
 		}
@@ -72,6 +71,36 @@ func TestEverySampleGetsItsAnswerOnAFreshLedger(t *testing.T) {
 					f.Errorf("the last of %d incoming payments is %+v, expected the sample, once", len(payments), last)
 				}
 				payee.requireResponse("/v1/iso20022/camt.054", "", http.StatusOK, "<UETR>8a562c67-")
+			})
+		})
+	}
+}
+
+func TestSamplesThatFollowAPayment(t *testing.T) {
+	for _, steps := range [][][2]string{
+		{
+			{"CustomerCreditTransfer_Scenario1_Step1_pacs.008", "ACSC"}, {"CustomerCreditTransfer_Scenario3_Step2_pacs.028", "ACSC"},
+			{"MessageRetrieval_Scenario1_Step2_pacs.008", "ACSC"}, {"MessageReject_Scenario2_Step1_pacs.008", "RJCT AM05"},
+			// The last return has the payment's UETR, but another EndToEndId.
+			{"PaymentReturn_Scenario1_Step4_pacs.004", "ACSC"}, {"PaymentReturn_Scenario4_Step2_pacs.004", "RJCT AG09"},
+		},
+		{
+			{"PaymentReturn_Scenario4_Step1_pacs.008", "ACSC"}, {"CustomerCreditTransfer_Scenario3_Step2_pacs.028", "RJCT AM05"},
+			{"PaymentReturn_Scenario4_Step2_pacs.004", "ACSC"}, {"PaymentReturn_Scenario4_Step2_pacs.004", "ACSC"},
+		},
+	} {
+		t.Run(steps[0][0], func(t *testing.T) {
+			readSample(t, steps[0][0]+".xml")
+			runFixture(t, func(f *fixture) {
+				f.fundSampleSenders()
+				for _, step := range steps {
+					sample := readSample(f.T, step[0]+".xml")
+					f.newSampleConnector(sample, "InstgAgt").requireStatuses(sample, step[1])
+					time.Sleep(time.Second)
+				}
+				if payments := f.newConnector(0).listIncomingPayments(); len(payments) != 10 || !strings.Contains(payments[9].Message, "pacs.004.001.10") {
+					f.Errorf("the payer has the incoming payments %+v, expected its funds and one return", payments)
+				}
 			})
 		})
 	}

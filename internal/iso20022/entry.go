@@ -27,6 +27,9 @@ type Entry struct {
 	Note string
 }
 
+// NotProvided is the conventional EndToEndId of a payment whose debtor gave none.
+const NotProvided = "NOTPROVIDED"
+
 const (
 	maxNoteLength       = 500
 	maxReasonCodeLength = 4
@@ -110,7 +113,7 @@ func EncodePayment(header Header, entry *Entry) []byte {
 	}
 	debtorAgent, creditorAgent := entry.buildAgents("DbtrAgt", "CdtrAgt")
 	return encodeDocument("pacs.008.001.09", newElement("FIToFICstmrCdtTrf", group, newElement("CdtTrfTxInf",
-		newElement("PmtId", cmp.Or(newValidText("EndToEndId", details.EndToEndID), newText("EndToEndId", "NOTPROVIDED")),
+		newElement("PmtId", cmp.Or(newValidText("EndToEndId", details.EndToEndID), newText("EndToEndId", NotProvided)),
 			newValidText("TxId", references.TransactionID), newValidText("UETR", references.UETR), newText("ClrSysRef", entry.Position)),
 		buildAmount("IntrBkSttlmAmt", entry.Amount, entry.Currency), date, newText("ChrgBr", "SLEV"), instructingAgent, instructedAgent,
 		cmp.Or(details.Debtor.buildElement("Dbtr"), &element{name: "Dbtr"}), buildAccount("DbtrAcct", details.Debtor.Account), debtorAgent, creditorAgent,

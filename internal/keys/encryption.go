@@ -30,8 +30,11 @@ func CreateEncryptionKey(path string) (*ecdh.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, writePrivateKey(path, key)
+	return key, WriteEncryptionKey(path, key)
 }
+
+// WriteEncryptionKey is WriteSigner for an X25519 key.
+func WriteEncryptionKey(path string, key *ecdh.PrivateKey) error { return writePrivateKey(path, key) }
 
 // ReadEncryptionKey reads an X25519 key from the PKCS #8 PEM file at path.
 func ReadEncryptionKey(path string) (*ecdh.PrivateKey, error) {

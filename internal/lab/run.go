@@ -85,6 +85,8 @@ func (o *Options) validate(s *scenario.Scenario) error {
 		return errors.New("processes that share a run need --hosts and --start-time")
 	case o.hasExternalFaults() && len(s.Faults) > 0:
 		return errors.New("the scenario has faults, which only the command 'run' applies")
+	case o.hasExternalFaults() && s.Load.Client == scenario.ClientConnector:
+		return errors.New("the scenario has connectors, which only the command 'run' starts")
 	case !o.hasExternalFaults() && !o.StartTime.IsZero() && time.Now().After(o.StartTime):
 		return fmt.Errorf("--start-time %s has passed", o.StartTime.Format(time.RFC3339))
 	case s.Upgrade != nil && (hostCount > 1 || o.hasExternalFaults()):
@@ -155,6 +157,14 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (historyPat
 		return "", err
 	}
 	defer stopValidators()
+	stopConnectors, err := r.driver.StartConnectors(ctx, filepath.Join(r.DataDirectory, "connectors"))
+	defer stopConnectors()
+	if err != nil {
+		return "", err
+	}
+	if r.StartTime.IsZero() {
+		r.StartTime = time.Now().Add(signingLead).Truncate(time.Millisecond)
+	}
 	if historyPath, err = r.openHistory(); err != nil {
 		return "", err
 	}
@@ -193,7 +203,7 @@ func (r *run) claimLoopbackAddress() (claim net.Listener, err error) {
 	return nil, fmt.Errorf("claim a loopback address: %w", err)
 }
 
-// startValidators returns once StartTime is set. Its result may be called several times.
+// startValidators waits for certified blocks unless StartTime is set. Its result may be called several times.
 func (r *run) startValidators(ctx context.Context) (stop func(), err error) {
 	if !r.RunsValidators {
 		return func() {}, nil
@@ -219,7 +229,6 @@ func (r *run) startValidators(ctx context.Context) (stop func(), err error) {
 			r.cluster.Close()
 			return nil, err
 		}
-		r.StartTime = time.Now().Add(signingLead).Truncate(time.Millisecond)
 	}
 	return sync.OnceFunc(r.cluster.Close), nil
 }

@@ -178,6 +178,18 @@ func TestLibraryClientsFailOverAndAreRecorded(t *testing.T) {
 	}
 }
 
+func TestConnectorsFailOverAndAreChecked(t *testing.T) {
+	t.Parallel()
+	s := labtest.NewScenario(t, 3, scenario.Fault{At: 0.5, Duration: 1.5, Action: scenario.ActionKill, Target: selectFirms(0)})
+	s.Load.Client, s.Load.Ingress, s.Load.TransferBytes = scenario.ClientConnector, scenario.IngressGateway, []int{200, 600}
+	options := labtest.NewOptions(t)
+	options.Load.QueriesEachTransfer = true
+	result := runScenario(t, s, options)
+	if result.SubmissionCounts["ok"] >= result.Transfers.Offered || result.ReadCounts["ok"] < result.Transfers.Offered/2 {
+		t.Errorf("validators answered the lab with %v and %v for %d transfers, expected mostly reads", result.SubmissionCounts, result.ReadCounts, result.Transfers.Offered)
+	}
+}
+
 func TestRoleAttackFirmLinksAndLibraryOnTwoHosts(t *testing.T) {
 	t.Parallel()
 	s := labtest.NewScenario(t, 6, scenario.Fault{At: 0.5, Duration: 5, Action: scenario.ActionPauseRoles, Target: scenario.Target{StakeShare: 0.3}, Reaction: 50})

@@ -123,6 +123,7 @@ type Checker struct {
 	votes            map[consensus.Slot]signedBlock
 	committeeChoices map[uint64]signedBlock // by round
 	isHostComplete   []bool
+	signedTransfers  map[uint32][]history.SignedTransfer
 }
 
 // New returns a checker for the run of p whose warm-up began at startTime.
@@ -133,6 +134,7 @@ func New(p *plan.Plan, startTime time.Time) *Checker {
 		deadline: history.ToMillis(p.Schedule.End + DrainLimit), violationCounts: make(map[Promise]int),
 		views: make([]map[uint32]*heightView, len(p.Layout.Validators)), hashes: make(map[uint32]map[protocol.Hash]int),
 		votes: make(map[consensus.Slot]signedBlock), committeeChoices: make(map[uint64]signedBlock), isHostComplete: make([]bool, len(p.Hosts)),
+		signedTransfers: make(map[uint32][]history.SignedTransfer),
 	}
 	for validator := range c.views {
 		c.views[validator] = make(map[uint32]*heightView)
@@ -153,6 +155,9 @@ func (c *Checker) Add(hostIndex int, chunk *history.Chunk) {
 	}
 	for index := range chunk.Reads {
 		c.addRead(&chunk.Reads[index])
+	}
+	for _, signed := range chunk.SignedTransfers {
+		c.addSignedTransfer(signed)
 	}
 	for _, vote := range chunk.Votes {
 		c.addVote(vote)

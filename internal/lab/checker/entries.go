@@ -56,7 +56,7 @@ func (c *Checker) checkEntries() {
 	for first := 0; first < len(c.Chain); first += windowLength {
 		window := make([]rebuiltBlock, min(windowLength, len(c.Chain)-first))
 		parallel.Run(len(window), func(index int) {
-			window[index] = c.rebuildBlock(c.Plan.Workload.NewBuilder(identity), references[first+index])
+			window[index] = c.rebuildBlock(c.Plan.Workload.NewBuilder(identity), references[first+index], c.Chain[first+index].Header.Timestamp)
 		})
 		for index, block := range window {
 			height := uint32(first + index)
@@ -115,7 +115,7 @@ func (c *Checker) indexPositions() [][]entryReference {
 }
 
 // rebuildBlock may run concurrently for different blocks.
-func (c *Checker) rebuildBlock(builder *workload.Builder, references []entryReference) (block rebuiltBlock) {
+func (c *Checker) rebuildBlock(builder *workload.Builder, references []entryReference, blockTime protocol.Time) (block rebuiltBlock) {
 	network := c.Plan.Network
 	leaves := make([]protocol.Hash, len(references))
 	block.payments = make([]payment, len(references))
@@ -137,6 +137,13 @@ func (c *Checker) rebuildBlock(builder *workload.Builder, references []entryRefe
 			}
 		default:
 			item := c.Items[reference.source-1]
+			if signed := c.findSignedTransfer(item.Index+uint32(reference.offset), blockTime); signed != nil {
+				transfer := builder.BuildTransfer(item, int(reference.offset))
+				block.payments[index] = payment{debit: transfer.Debit, credit: transfer.Credit, amount: transfer.Amount, transfer: signed.Transfer}
+				c.Transfers[signed.Transfer].Bytes = signed.Bytes
+				leaves[index] = protocol.HashEntry(network, signed.Salt, signed.ContentHash, c.Transfers[signed.Transfer].Result)
+				continue
+			}
 			if reference.source != source {
 				if transaction, block.err = builder.BuildTransaction(item); block.err != nil {
 					return block

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"math"
+
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
 )
@@ -89,6 +91,9 @@ func (c *Checker) checkTransfers() {
 				c.reportViolation(PromiseExpiry, "transfer %d was reported expired, but is %s at height %d", index, transfer.Result, transfer.Height)
 			}
 			expiry := builder.GetExpiry(item)
+			if last := c.findSignedTransfer(index, math.MaxInt64); last != nil {
+				expiry = last.Expiry
+			}
 			if transfer.expiredHeight > 0 && int(transfer.expiredHeight) < len(c.Chain) && c.Chain[transfer.expiredHeight].Header.Timestamp <= expiry {
 				c.reportViolation(PromiseExpiry, "transfer %d was reported expired at height %d, whose time is not past the expiry %d", index, transfer.expiredHeight, expiry)
 			}

@@ -99,6 +99,14 @@ type Operation struct {
 	Result     protocol.Result
 }
 
+// SignedTransfer has what the checker cannot derive of a transfer that a connector encrypted and signed.
+type SignedTransfer struct {
+	Transfer          uint32 // see workload.Item.Index
+	Bytes             uint16 // its share of the transaction
+	Expiry            protocol.Time
+	Salt, ContentHash protocol.Hash
+}
+
 // Vote is a signed message that its signer sent.
 type Vote struct {
 	Slot  consensus.Slot
@@ -168,6 +176,8 @@ type Chunk struct {
 	Exits      []Exit
 	Faults     []Fault
 	Usages     []Usage
+	// SignedTransfers may have several elements for one transfer.
+	SignedTransfers []SignedTransfer
 	// Metrics holds the validators' counters, summed by series.
 	Metrics map[string]float64
 	// Failures are reasons why the run did not do all that the scenario asks.

@@ -48,6 +48,8 @@ type Driver struct {
 	submitters []*submitter
 	// libraries has an element for each firm, or is nil unless the scenario has scenario.ClientLibrary.
 	libraries []*library
+	// connectors has an element for each firm, or is nil unless the scenario has scenario.ClientConnector.
+	connectors []*firmConnector
 
 	// Start sets these.
 	clock    history.Clock

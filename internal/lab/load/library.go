@@ -41,6 +41,10 @@ func (d *Driver) selectLibraryValidators(firm int) (ingress, fallbacks []int) {
 			fallbacks = append(fallbacks, validator)
 		}
 	}
+	if len(ingress) == 0 {
+		// The firm's transactions start at other hosts, so its client stays idle.
+		return d.validators[:1], nil
+	}
 	fallbacks = append(fallbacks, targeted...)
 	return ingress, fallbacks[:min(len(fallbacks), fallbackCount)]
 }
@@ -58,10 +62,6 @@ func (d *Driver) newLibrary(firm int) (_ *library, err error) {
 		return urls
 	}
 	ingress, fallbacks := d.selectLibraryValidators(firm)
-	if len(ingress) == 0 {
-		// The firm's transactions start at other hosts, so this client stays idle.
-		ingress, fallbacks = d.validators[:1], nil
-	}
 	l.client, err = client.New(client.Config{
 		URLs: registerURLs(ingress), FallbackURLs: registerURLs(fallbacks), Verifier: new(verify.BlockVerifier),
 		Network: d.plan.Network, Firm: protocol.FirmID(firm), HTTPClient: httpClient,

@@ -68,18 +68,25 @@ type recordedCall struct {
 	isClosed   bool
 }
 
-func (c *recordedCall) identifySubmissions(l *library, request *http.Request) error {
+// decodeTransactions reads a copy of the body of a submit request.
+func decodeTransactions(request *http.Request) ([][]byte, error) {
 	body, err := request.GetBody()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer body.Close()
 	var decoded client.SubmitRequest
-	if err := json.NewDecoder(body).Decode(&decoded); err != nil {
+	err = json.NewDecoder(body).Decode(&decoded)
+	return decoded.Transactions, err
+}
+
+func (c *recordedCall) identifySubmissions(l *library, request *http.Request) error {
+	transactions, err := decodeTransactions(request)
+	if err != nil {
 		return err
 	}
-	c.submissions, c.isAnswered = make([]*submission, len(decoded.Transactions)), make(map[uint32]bool)
-	for index, encoded := range decoded.Transactions {
+	c.submissions, c.isAnswered = make([]*submission, len(transactions)), make(map[uint32]bool)
+	for index, encoded := range transactions {
 		var signature protocol.Signature
 		if len(encoded) < len(signature) {
 			return fmt.Errorf("transaction %d has only %d bytes", index, len(encoded))

@@ -152,6 +152,9 @@ func (d *Driver) readTransfer(ctx context.Context, validator int, item workload.
 	var record client.TransferRecord
 	exchange := d.beginExchange(validator)
 	err := d.get(ctx, validator, expected.formatPath(), nil, &record, d.timeout)
+	if d.usesConnector(item) && record.Transfer != nil && d.hasRemittance(record.Transfer, expected.Transfer) {
+		expected.Reference = record.Transfer.Reference
+	}
 	return d.recordLookup(exchange, expected, &record, err)
 }
 

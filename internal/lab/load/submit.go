@@ -81,6 +81,10 @@ func (d *Driver) newSubmitters() []*submitter {
 	return submitters
 }
 
+func isSecondOfPair(item workload.Item) bool {
+	return item.Kind == workload.KindConflict && item.Validator == item.SecondValidator
+}
+
 // listLocalSubmissions returns the first attempts of item that go to this host.
 func (d *Driver) listLocalSubmissions(item workload.Item) (submissions []*submission) {
 	isResolved := len(d.isResolved) > 0
@@ -92,10 +96,9 @@ func (d *Driver) listLocalSubmissions(item workload.Item) (submissions []*submis
 	}
 	if d.plan.GetHostIndex(int(item.Validator)) == d.hostIndex {
 		// The second of a conflicting pair, like the copy of a duplicate, must reach a validator of its own.
-		isSecondOfPair := item.Kind == workload.KindConflict && item.Validator == item.SecondValidator
-		submissions = append(submissions, &submission{item: item, validator: int(item.Validator), usesLibrary: d.libraries != nil && !isSecondOfPair})
+		submissions = append(submissions, &submission{item: item, validator: int(item.Validator), usesLibrary: d.libraries != nil && !isSecondOfPair(item)})
 	}
-	if item.Kind == workload.KindDuplicate && d.plan.GetHostIndex(int(item.SecondValidator)) == d.hostIndex {
+	if item.Kind == workload.KindDuplicate && !d.usesConnector(item) && d.plan.GetHostIndex(int(item.SecondValidator)) == d.hostIndex {
 		submissions = append(submissions, &submission{item: item, validator: int(item.SecondValidator)})
 	}
 	return submissions
@@ -110,6 +113,9 @@ func (d *Driver) signTransactions(ctx context.Context, sender *submitter, future
 			builder := d.builders.Get().(*workload.Builder)
 			defer d.builders.Put(builder)
 			for _, s := range group {
+				if d.usesConnector(s.item) {
+					continue
+				}
 				if transaction, err := builder.BuildTransaction(s.item); err != nil {
 					d.recorder.RecordFailure("sign transfer %d: %v", s.item.Index, err)
 				} else if s.usesLibrary {
@@ -152,7 +158,9 @@ func (d *Driver) scheduleTransactions(ctx context.Context, sender *submitter) {
 				d.unresolvedCount.Add(1)
 			}
 			d.samples.add(s.item)
-			if s.transaction != nil {
+			if d.usesConnector(s.item) {
+				d.group.Go(func() { d.connectors[s.item.Firm].submit(ctx, s) })
+			} else if s.transaction != nil {
 				d.group.Go(func() { d.libraries[s.item.Firm].submit(ctx, s) })
 			} else {
 				sender.queue.push(&sender.queue.first, s)

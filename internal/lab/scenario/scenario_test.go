@@ -54,7 +54,7 @@ func TestParseNamesTheWrongField(t *testing.T) {
 		{`"kill"`, `"byzantine"`, "action byzantine needs behavior"},
 		{`"kill"`, `"kill", "one_way": true`, "one_way is only for action partition"},
 		{`"kill"`, `"kill", "repeat": 2`, "every_s is 0"},
-		{`"any"`, `"any", "client": "connector"`, `load.client is "connector", which this release of the lab does not support`},
+		{`"any"`, `"any", "client": "gateway"`, `load.client is "gateway"`},
 		{`"any"`, `"any", "client": "go"`, `load.client is "go"`},
 		{`"count": 16`, `"count": 16, "cpu_cores": -1`, "validators.cpu_cores is -1"},
 		{`"kill"`, `"limit_cpu"`, "action limit_cpu needs cores"},

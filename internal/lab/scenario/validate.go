@@ -41,13 +41,6 @@ func checkInterval[T ~int | ~float64](field string, bounds []T, low, high T) err
 	return errors.Join(checkRange(field+"[0]", bounds[0], low, high), checkRange(field+"[1]", bounds[1], bounds[0], high))
 }
 
-func checkClient(client string) error {
-	if client == ClientConnector {
-		return fmt.Errorf("load.client is %q, which this release of the lab does not support; use %q or %q", client, ClientBasic, ClientLibrary)
-	}
-	return checkChoice("load.client", client, ClientBasic, ClientLibrary)
-}
-
 // Validate checks every field's range, and reports all errors together.
 func (s *Scenario) Validate() error {
 	validators, network, load := &s.Validators, &s.Network, &s.Load
@@ -74,8 +67,8 @@ func (s *Scenario) Validate() error {
 		checkRange("load.account_zipf", load.AccountZipf, 0, 5),
 		checkRange("load.firm_zipf", load.FirmZipf, 0, 5),
 		checkChoice("load.ingress", load.Ingress, IngressGateway, IngressAny, IngressSingle),
-		checkClient(load.Client),
 		s.validateUpgrade(),
+		checkChoice("load.client", load.Client, ClientBasic, ClientLibrary, ClientConnector),
 		checkRange("load.client_timeout_ms", load.ClientTimeout, 10, maxMillis),
 		checkRange("load.expiry_s", load.Expiry, 0.001, maxSeconds),
 		checkRange("load.reads_per_transfer", load.ReadsPerTransfer, 0, 100),

@@ -1,0 +1,113 @@
+package e2e
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/require"
+)
+
+var (
+	connectorCores    = flag.String("connector-cores", "0-3", "the cores of the connector in BenchmarkConnector, as for taskset")
+	connectorDuration = flag.Duration("connector-duration", 20*time.Second, "the duration of each load of BenchmarkConnector")
+)
+
+// connectorLoad is an open loop of requests at a constant rate.
+type connectorLoad struct {
+	name, path, settledMarker             string
+	paymentsPerSecond, paymentsPerRequest int
+	buildBody                             func() string
+}
+
+// BenchmarkConnector offers each load to one connector of a network of four validators, with the default timing.
+// It fails unless every payment settles, and the payee's balance agrees.
+func BenchmarkConnector(b *testing.B) {
+	sample, err := os.ReadFile("../../shared/iso20022/samples/CustomerCreditTransfer_Scenario1_Step1_pacs.008.xml")
+	if err != nil {
+		b.Skipf("the ISO 20022 samples are absent: %v", err)
+	}
+	message := strings.ReplaceAll(string(sample), "510000.74", "0.01")
+	buildPayment := func() string { return buildConnectorPayment(client.NewTransferID().String()) }
+	for _, load := range []connectorLoad{
+		{"JSON", "/v1/payments", `"status":"settled"`, 20_000, 1, buildPayment},
+		{"JSONBatches", "/v1/payment-batches", `"status":"settled"`, 20_000, 100, func() string {
+			payments := make([]string, 100)
+			for index := range payments {
+				payments[index] = buildPayment()
+			}
+			return `{"payments": [` + strings.Join(payments, ",") + "]}"
+		}},
+		{"pacs008", "/v1/iso20022", "<TxSts>ACSC<", 4000, 1, func() string {
+			return strings.Replace(message, "8a562c67-ca16-48ba-b074-65581be6f011", client.NewTransferID().String(), 1)
+		}},
+	} {
+		b.Run(load.name, load.measure)
+	}
+}
+
+func (l connectorLoad) measure(b *testing.B) {
+	n := &network{shell: newShell(b)}
+	n.checkLogsAtEnd()
+	n.runUp("--validators 4 --connectors")
+	table := "type,identifier,currency,account\nrouting_number,011104238,USD,F0-1\nrouting_number,021040078,USD,F1-1\n"
+	require.NoError(b, os.WriteFile(devnet.GetRoutingTablePath(n.getPath("net")), []byte(table), 0o644))
+	original := n.manifest.Connectors[0]
+	require.NoError(b, syscall.Kill(original.PID, syscall.SIGKILL))
+	waitForExit(b, original.PID)
+	process := n.startProcess("connector", append([]string{"taskset", "--cpu-list", *connectorCores}, original.Command...)...)
+	callers := make([]*connectorCaller, 16)
+	for index := range callers {
+		callers[index] = newConnectorCaller(original)
+		waitUntil(b, func() error {
+			_, err := callers[index].sendRequest(http.MethodGet, "/healthz", "")
+			return err
+		})
+	}
+
+	latencies := make([]time.Duration, int(connectorDuration.Seconds())*l.paymentsPerSecond/l.paymentsPerRequest)
+	var requests sync.WaitGroup
+	var reportFailure sync.Once
+	startTime := time.Now()
+	for index := range latencies {
+		sendTime := startTime.Add(*connectorDuration * time.Duration(index) / time.Duration(len(latencies)))
+		time.Sleep(time.Until(sendTime))
+		requests.Go(func() {
+			response, err := callers[index%len(callers)].sendRequest(http.MethodPost, l.path, l.buildBody())
+			if latencies[index] = time.Since(sendTime); bytes.Count(response, []byte(l.settledMarker)) != l.paymentsPerRequest {
+				reportFailure.Do(func() { b.Errorf("request %d has the response %.300s and the error %v", index, response, err) })
+			}
+		})
+	}
+	requests.Wait()
+	peakMebibytes := readPeakMebibytes(process.PID())
+	process.Stop(stepTimeout)
+	paymentCount := len(latencies) * l.paymentsPerRequest
+	var account client.Account
+	if n.runJSON(&account, "account get F1-1 --devnet net"); int(account.Balance-devnet.InitialBalance) != paymentCount {
+		b.Errorf("the payee's balance is %d after %d payments of 1", account.Balance, paymentCount)
+	}
+	slices.Sort(latencies)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(l.paymentsPerSecond), "offered/s")
+	b.ReportMetric(float64(latencies[len(latencies)/2].Milliseconds()), "p50-ms")
+	b.ReportMetric(float64(latencies[len(latencies)*99/100].Milliseconds()), "p99-ms")
+	b.ReportMetric(float64((process.GetState().UserTime()+process.GetState().SystemTime()).Microseconds())/float64(paymentCount), "cpu-µs/payment")
+	b.ReportMetric(peakMebibytes, "peak-MiB")
+}
+
+func readPeakMebibytes(pid int) float64 {
+	_, rest, _ := strings.Cut(string(require.Value(os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)))), "VmHWM:")
+	return require.Value(strconv.ParseFloat(strings.Fields(rest)[0], 64)) / 1024
+}

@@ -1,0 +1,84 @@
+package connector
+
+import (
+	"context"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/iso20022"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// CodeUnknownOriginal refuses a return whose original is no settled payment to this firm.
+const CodeUnknownOriginal client.Code = "unknown_original"
+
+// original names the payment that an instruction returns.
+type original struct {
+	key protocol.TransferKey
+	// endToEndID, unless empty, must be the original's.
+	endToEndID string
+	// hasAccounts is set if the caller stated the return's accounts, which must then be the original's, reversed.
+	hasAccounts bool
+}
+
+// identifyOriginal needs the receiver only for its firm, whose ID space has the original.
+func (c *Connector) identifyOriginal(in *instruction, transaction *iso20022.Transaction) *iso20022.Reason {
+	table := c.routingTable.Load()
+	if account, unknown := table.resolveAccount(transaction.GetSender(), in.transfer.Currency, ""); unknown == nil {
+		if reason := c.checkSender(account); reason != nil {
+			return reason
+		}
+	}
+	payerAccount, reason := table.resolveAccount(transaction.GetReceiver(), in.transfer.Currency, iso20022.ReasonInvalidCreditorBank)
+	if reason == nil {
+		key := protocol.TransferKey{Firm: payerAccount.Firm(), ID: c.deriveMessageID(transaction.Original)}
+		in.original = &original{key: key, endToEndID: transaction.Original.EndToEndID}
+	}
+	return reason
+}
+
+// resolveReturn makes in.transfer the return of in.original, or returns why it cannot.
+func (c *Connector) resolveReturn(ctx context.Context, in *instruction) *outcome {
+	key := in.original.key
+	record, err := c.payer.lookUpTransfer(ctx, key)
+	// A validator hides every transfer of another firm that has not paid this one.
+	if err != nil && client.GetCode(err) != client.CodeForbidden {
+		return new(newFailure(client.CodeUnavailable, "look up the original: %v", err))
+	}
+	if !c.isReturnable(record) {
+		return newRefusal(CodeUnknownOriginal, "firm %d has made no payment %s to this firm", key.Firm, key.ID)
+	}
+	isOther, err := c.isOtherPayment(ctx, record.Transfer, in.original.endToEndID)
+	if err != nil {
+		return new(newFailure(client.CodeUnavailable, "read the original: %v", err))
+	}
+	transfer := protocol.NewReturn(in.transfer.ID, record.Transfer, in.transfer.Amount, nil)
+	switch {
+	case isOther:
+		return newRefusal(CodeUnknownOriginal, "payment %s has another EndToEndId", key.ID)
+	case transfer.Currency != in.transfer.Currency:
+		return newRefusal(client.CodeCurrencyMismatch, "the return is in %s, but the original is in %s", in.transfer.Currency, transfer.Currency)
+	case in.original.hasAccounts && (transfer.Debit != in.transfer.Debit || transfer.Credit != in.transfer.Credit):
+		return newRefusal(CodeUnknownOriginal, "payment %s can only be returned from %s to %s", key.ID, transfer.Debit, transfer.Credit)
+	}
+	in.transfer = transfer
+	return nil
+}
+
+// isReturnable reports whether record, which may be nil, is a settled payment to this firm.
+func (c *Connector) isReturnable(record *client.TransferRecord) bool {
+	if record == nil || record.Status != client.StatusSettled || record.Transfer == nil {
+		return false
+	}
+	return record.Transfer.Credit.Firm() == c.firm && record.Transfer.Kind.IsReturnable()
+}
+
+// signReturn reads the proof of the original, which the transaction carries.
+func (p *payer) signReturn(ctx context.Context, transfer *protocol.Transfer) (*protocol.Transaction, error) {
+	if err := p.lookups.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer p.lookups.Release(1)
+	return p.ledger.SignReturn(ctx, client.Return{
+		ID: transfer.ID, Original: protocol.TransferKey{Firm: transfer.Credit.Firm(), ID: *transfer.ReturnOf}, Amount: transfer.Amount, Reference: transfer.Reference,
+	})
+}
