@@ -69,7 +69,14 @@ func (OS) Lock(path string) (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return file, nil
+	return osLock{file}, nil
+}
+
+type osLock struct{ file *os.File }
+
+// Close unlocks explicitly, because a child process shares the descriptor, and its lock, between fork and exec.
+func (l osLock) Close() error {
+	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
 }
 
 func (f osFile) Size() (int64, error) {

@@ -2,7 +2,10 @@ package vfs
 
 import (
 	"bytes"
+	"os/exec"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -24,5 +27,28 @@ func TestDiscardZeroesOnlyItsRangeAndKeepsTheSize(t *testing.T) {
 	}
 	if clear(expected[pageBytes : 2*pageBytes]); err != nil || !bytes.Equal(actual, expected) {
 		t.Fatalf("the file has %d bytes and error %v, expected only its middle page zeroed", len(actual), err)
+	}
+}
+
+func TestClosedLockIsReleasedWhileChildProcessesStart(t *testing.T) {
+	var starter sync.WaitGroup
+	var isDone atomic.Bool
+	defer starter.Wait()
+	starter.Go(func() {
+		defer isDone.Store(true)
+		for range 20 {
+			if err := exec.Command("true").Run(); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	for path := filepath.Join(t.TempDir(), "lock"); !isDone.Load(); {
+		lock, err := OS{}.Lock(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := lock.Close(); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
