@@ -29,5 +29,8 @@ func (s *Scenario) validateUpgrade() error {
 	if slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action == ActionChangeStake }) {
 		errs = append(errs, fmt.Errorf("upgrade cannot be combined with action %s, because both submit the first proposal", ActionChangeStake))
 	}
+	if s.Load.Client == ClientConnector {
+		errs = append(errs, fmt.Errorf("upgrade cannot be combined with load.client %q, whose encryption keys need the latest version", ClientConnector))
+	}
 	return errors.Join(errs...)
 }
