@@ -58,7 +58,7 @@ func (d *Driver) StartConnectors(ctx context.Context, directory string) (stop fu
 	}
 	if d.hostIndex == 0 {
 		if err := d.publishEncryptionKeys(ctx); err != nil {
-			return stop, err
+			return stop, fmt.Errorf("publish the encryption keys: %w", err)
 		}
 	}
 	for firm := range d.plan.Layout.FirmValidators {
@@ -100,10 +100,11 @@ func (d *Driver) publishEncryptionKeys(ctx context.Context) error {
 			if err := transaction.Sign(d.plan.Network, secrets.Administration); err != nil {
 				return err
 			}
-			if result, err := d.submitOperation(ctx, transaction); result != protocol.ResultSettled {
-				return errors.Join(fmt.Errorf("publish the encryption key of firm %d: the result is %s", firm, result), err)
+			outcomes, err := d.submitRecorded(ctx, transaction)
+			if err == nil && outcomes[0].Status != client.StatusSettled {
+				err = &client.OutcomeError{Outcome: outcomes[0]}
 			}
-			return nil
+			return err
 		})
 	}
 	return group.Wait()
