@@ -82,15 +82,14 @@ func (c *Codeword) Verify(shard *Shard) bool {
 
 // Add stores shard if Verify accepts it, and reports that.
 func (c *Codeword) Add(shard *Shard) bool {
-	leaf := hashLeaf(c.network, &c.Header, shard.Index, shard.Data)
-	if shard.computeRoot(c.network, leaf) != c.root {
-		return false
-	}
 	if c.tree == nil {
 		c.allocateBuffers(nil)
+		c.tree[1] = c.root
+	}
+	if !c.tree.addPath(c.network, shard) {
+		return false
 	}
 	copy(c.getData(shard.Index), shard.Data)
-	c.tree.setLeaf(shard.Index, leaf)
 	c.held.Add(shard.Index)
 	return true
 }

@@ -25,7 +25,7 @@ func generatePayload(length int) []byte {
 	return payload
 }
 
-func encodeTestPayload(t *testing.T, payload []byte, parityCount int) *Codeword {
+func encodeTestPayload(t testing.TB, payload []byte, parityCount int) *Codeword {
 	t.Helper()
 	codeword, err := Encode(testNetwork, Header{ID: ID{3, 7}, ShardCount: CountDataShards(len(payload)) + parityCount}, payload, testSigner)
 	require.NoError(t, err)
@@ -110,5 +110,42 @@ func TestOversizedPayloadIsNeitherEncodedNorParsed(t *testing.T) {
 	shard := encodeTestPayload(t, generatePayload(MaxPayloadBytes), 8).GetShard(0)
 	if shard.Length++; new(Shard).Parse(shard.AppendTo(nil)) == nil {
 		t.Error("a shard of an oversized payload was parsed")
+	}
+}
+
+func TestAlteredProofIsRefusedWhicheverNodesAreStored(t *testing.T) {
+	sent := encodeTestPayload(t, generatePayload(20_000), 8)
+	received := Open(testNetwork, testPublicKey, transmitShard(t, sent, 0))
+	for _, index := range rand.New(rand.NewPCG(5, 6)).Perm(sent.ShardCount) {
+		for offset := 0; offset < computeTreeDepth(sent.ShardCount)*nodeBytes; offset += nodeBytes {
+			shard := transmitShard(t, sent, index)
+			if shard.Proof[offset] ^= 1; received.Add(shard) {
+				t.Fatalf("shard %d was added with proof byte %d altered", index, offset)
+			}
+		}
+		shard := transmitShard(t, sent, index)
+		if shard.Data[0] ^= 1; received.Add(shard) {
+			t.Fatalf("shard %d was added with altered data", index)
+		}
+		if !received.Add(transmitShard(t, sent, index)) {
+			t.Fatalf("genuine shard %d was refused", index)
+		}
+	}
+}
+
+// BenchmarkAdd receives the shards of a full batch in random order.
+func BenchmarkAdd(b *testing.B) {
+	sent := encodeTestPayload(b, generatePayload(128<<10), 40)
+	var shards []Shard
+	for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(sent.ShardCount)[:sent.CountDataShards()] {
+		shards = append(shards, sent.GetShard(index))
+	}
+	for b.Loop() {
+		received := &Codeword{Header: sent.Header, network: testNetwork, root: sent.root}
+		for index := range shards {
+			if !received.Add(&shards[index]) {
+				b.Fatalf("shard %d was refused", shards[index].Index)
+			}
+		}
 	}
 }

@@ -16,6 +16,9 @@ type node [nodeBytes]byte
 // merkleTree is a complete binary tree in heap order. Element 1 is the root, and unused leaves are zero.
 type merkleTree []node
 
+// maxTreeDepth is that of the 256 shards that GF(2^8) allows.
+const maxTreeDepth = 8
+
 func computeTreeDepth(leafCount int) int { return bits.Len(uint(leafCount - 1)) }
 
 func newMerkleTree(leafCount int) merkleTree {
@@ -51,15 +54,43 @@ func (t merkleTree) appendProof(buffer []byte, index int) []byte {
 	return buffer
 }
 
+// hashParent returns the parent of current, which is at position.
+func hashParent(network protocol.Network, id ID, position int, current node, sibling []byte) node {
+	if position%2 == 0 {
+		return hashNode(network, id, position/2, current[:], sibling)
+	}
+	return hashNode(network, id, position/2, sibling, current[:])
+}
+
 // computeRoot returns the root to which the shard's proof leads from leaf.
 func (s *Shard) computeRoot(network protocol.Network, leaf node) node {
 	current, position := leaf, 1<<computeTreeDepth(s.ShardCount)+s.Index
 	for proof := s.Proof; len(proof) > 0; proof, position = proof[nodeBytes:], position/2 {
-		if position%2 == 0 {
-			current = hashNode(network, s.ID, position/2, current[:], proof[:nodeBytes])
-		} else {
-			current = hashNode(network, s.ID, position/2, proof[:nodeBytes], current[:])
-		}
+		current = hashParent(network, s.ID, position, current, proof[:nodeBytes])
 	}
 	return current
+}
+
+// addPath reports whether the shard's proof leads to t[1], and then stores its path and the siblings. It hashes
+// only up to the first stored node. It compares the rest of the proof, because the shard may be relayed with it.
+func (t merkleTree) addPath(network protocol.Network, shard *Shard) bool {
+	path := make([]node, 0, maxTreeDepth)
+	current, position, proof := hashLeaf(network, &shard.Header, shard.Index, shard.Data), len(t)/2+shard.Index, shard.Proof
+	for ; current != t[position]; position, proof = position/2, proof[nodeBytes:] {
+		if position == 1 {
+			return false
+		}
+		path = append(path, current)
+		current = hashParent(network, shard.ID, position, current, proof[:nodeBytes])
+	}
+	for ; position > 1; position, proof = position/2, proof[nodeBytes:] {
+		if node(proof) != t[position^1] {
+			return false
+		}
+	}
+	for level, hash := range path {
+		position = (len(t)/2 + shard.Index) >> level
+		t[position], t[position^1] = hash, node(shard.Proof[level*nodeBytes:])
+	}
+	return true
 }
