@@ -53,7 +53,7 @@ type Pool struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// jobs never blocks, because the core starts no more jobs than it has workers.
+	// jobs never blocks, because the core starts no more jobs than its capacity.
 	jobs        chan dataplane.Action
 	identity    atomic.Pointer[Identity]
 	deliveryErr atomic.Pointer[error]
@@ -79,7 +79,7 @@ func New(config Config) *Pool {
 	workerCount := runtime.GOMAXPROCS(0)
 	p := &Pool{
 		config: config, network: config.Ledger.Network(), hashSeed: maphash.MakeSeed(), startTime: time.Now(),
-		jobs: make(chan dataplane.Action, workerCount), timer: time.NewTimer(0),
+		jobs: make(chan dataplane.Action, workerCount*jobsPerWorker), timer: time.NewTimer(0),
 		fetches: make(map[protocol.Hash]*fetch), waiters: make(map[protocol.Hash][]chan<- dataplane.BatchResolved), ticketSeeds: make(map[uint64]protocol.Hash),
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
@@ -87,7 +87,7 @@ func New(config Config) *Pool {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Read never fails.
 	coreConfig := dataplane.Config{
-		Environment: (*environment)(p), RoundInterval: p.getRoundInterval(), WorkerCount: workerCount,
+		Environment: (*environment)(p), RoundInterval: p.getRoundInterval(), WorkerCount: cap(p.jobs),
 		// No batcher sends a batch each microsecond, so this keeps sequence numbers increasing across restarts.
 		FirstSequence: uint64(p.startTime.UnixMicro()),
 		Head:          p.describeBlock(&protocol.Block{Header: config.Ledger.Head().Header}),

@@ -16,27 +16,48 @@ import (
 // if a key was just revoked.
 const minUnregisteredBytes = 4096
 
+// jobsPerWorker lets a worker with a backlog verify the signatures of several batches in one call, in which each
+// costs less. See journal/validator-cpu.md.
+const jobsPerWorker = 4
+
 func (p *Pool) runWorker() {
 	for {
-		var job dataplane.Action
-		select {
-		case job = <-p.jobs:
-		case <-p.ctx.Done():
+		jobs := p.takeJobs()
+		if len(jobs) == 0 {
 			return
 		}
-		// A worker with a backlog would otherwise keep consensus and the receiver waiting for its time slice.
-		runtime.Gosched()
-		switch job := job.(type) {
-		case *dataplane.BuildBatch:
-			p.postEvent(p.buildBatch(job))
-		case *dataplane.ValidateBatch:
-			event := dataplane.BatchValidated{Job: job}
-			if event.Batch, event.Err = p.validateBatch(job); event.Err == nil {
-				event.HasNewTransfer = p.hasNewTransfer(event.Batch.Hash)
+		var validations []*dataplane.ValidateBatch
+		for _, job := range jobs {
+			switch job := job.(type) {
+			case *dataplane.BuildBatch:
+				p.postEvent(p.buildBatch(job))
+			case *dataplane.ValidateBatch:
+				validations = append(validations, job)
 			}
-			p.postEvent(event)
+		}
+		p.validateBatches(validations)
+	}
+}
+
+// takeJobs waits for one job, and adds those that no idle worker has taken. It returns none after Close.
+func (p *Pool) takeJobs() (jobs []dataplane.Action) {
+	select {
+	case job := <-p.jobs:
+		jobs = append(jobs, job)
+	case <-p.ctx.Done():
+		return nil
+	}
+	// A worker with a backlog would otherwise keep consensus and the receiver waiting for its time slice.
+	runtime.Gosched()
+	for len(jobs) < jobsPerWorker {
+		select {
+		case job := <-p.jobs:
+			jobs = append(jobs, job)
+		default:
+			return jobs
 		}
 	}
+	return jobs
 }
 
 func (p *Pool) hasNewTransfer(hash protocol.Hash) bool {
@@ -109,25 +130,55 @@ func (p *Pool) decodeBatch(job *dataplane.ValidateBatch) (batch *protocol.Batch,
 	return batch, nil
 }
 
-// validateBatch checks and stores a batch. The cheap checks come before the signatures.
-func (p *Pool) validateBatch(job *dataplane.ValidateBatch) (*dataplane.Batch, error) {
+// checkedBatch has passed every check except that of unverifiedItems.
+type checkedBatch struct {
+	job             *dataplane.ValidateBatch
+	batch           *protocol.Batch
+	described       *dataplane.Batch
+	unverifiedItems []signature.Item
+}
+
+// validateBatches checks and stores the batches of jobs, and posts an event for each.
+func (p *Pool) validateBatches(jobs []*dataplane.ValidateBatch) {
+	var batches []checkedBatch
+	var itemLists [][]signature.Item
+	for _, job := range jobs {
+		checked, err := p.checkBatch(job)
+		if err != nil {
+			p.postEvent(dataplane.BatchValidated{Job: job, Err: err})
+			continue
+		}
+		batches, itemLists = append(batches, checked), append(itemLists, checked.unverifiedItems)
+	}
+	for index, isValid := range signature.VerifyBatches(itemLists) {
+		checked := &batches[index]
+		event := dataplane.BatchValidated{Job: checked.job}
+		if !isValid {
+			event.Err = fmt.Errorf("%w %s: a transaction has an invalid signature", dataplane.ErrInvalidBatch, checked.batch.Hash)
+		} else if err := p.config.Ledger.AddBatch(checked.batch); err != nil {
+			event.Err = fmt.Errorf("store batch %s: %w", checked.batch.Hash, err)
+		} else {
+			event.Batch, event.HasNewTransfer = checked.described, p.hasNewTransfer(checked.batch.Hash)
+		}
+		p.postEvent(event)
+	}
+}
+
+// checkBatch makes the checks that cost less than the signatures.
+func (p *Pool) checkBatch(job *dataplane.ValidateBatch) (checkedBatch, error) {
 	batch, err := p.decodeBatch(job)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", dataplane.ErrInvalidBatch, err)
+		return checkedBatch{}, fmt.Errorf("%w: %w", dataplane.ErrInvalidBatch, err)
 	}
-	described := p.describeBatch(batch)
-	if !p.config.Ledger.HasBatch(batch.Hash) {
-		if !job.IsRequired && p.isMostlyUnregistered(batch) {
-			return nil, dataplane.ErrUnregisteredKeys
-		}
-		if !signature.VerifyBatch(p.listUnverifiedItems(batch, described)) {
-			return nil, fmt.Errorf("%w %s: a transaction has an invalid signature", dataplane.ErrInvalidBatch, batch.Hash)
-		}
+	checked := checkedBatch{job: job, batch: batch, described: p.describeBatch(batch)}
+	if p.config.Ledger.HasBatch(batch.Hash) {
+		return checked, nil
 	}
-	if err := p.config.Ledger.AddBatch(batch); err != nil {
-		return nil, fmt.Errorf("store batch %s: %w", batch.Hash, err)
+	if !job.IsRequired && p.isMostlyUnregistered(batch) {
+		return checkedBatch{}, dataplane.ErrUnregisteredKeys
 	}
-	return described, nil
+	checked.unverifiedItems = p.listUnverifiedItems(batch, checked.described)
+	return checked, nil
 }
 
 // isMostlyUnregistered needs a majority, because honest validators see key changes at different times.

@@ -39,7 +39,10 @@ func VerifyTransactions(network protocol.Network, transactions []protocol.Transa
 // It checks that 8 * (sum(z*R) + sum(z*k*A) - sum(z*s)*B) is the identity, with a random 128-bit z for
 // each signature. The terms of one key A are merged, so a repeated key costs one multiplication.
 func VerifyBatch(items []Item) bool {
-	if len(items) == 1 {
+	switch len(items) {
+	case 0:
+		return true
+	case 1:
 		return Verify(items[0].Key, items[0].Digest, items[0].Signature)
 	}
 	var seed [32]byte
@@ -92,6 +95,16 @@ func VerifyBatch(items []Item) bool {
 	}
 	var sum curve.EdwardsPoint
 	return sum.ExpandedMultiscalarMulVartime(keyCoefficients, keys, coefficients, points).IsSmallOrder()
+}
+
+// VerifyBatches returns the result of VerifyBatch for each of batches. If all are valid, it makes one call.
+func VerifyBatches(batches [][]Item) []bool {
+	isAllValid := len(batches) > 1 && VerifyBatch(slices.Concat(batches...))
+	results := make([]bool, len(batches))
+	for index, items := range batches {
+		results[index] = isAllValid || VerifyBatch(items)
+	}
+	return results
 }
 
 var expandedBasepoint = curve.NewExpandedEdwardsPoint(curve.ED25519_BASEPOINT_POINT)

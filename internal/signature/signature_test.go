@@ -133,7 +133,7 @@ func BenchmarkVerifyBatch(b *testing.B) {
 		}
 		return verifier.VerifyBatchOnly(nil)
 	}
-	for _, size := range []int{1, 16, 50, 100, 200, 400} {
+	for _, size := range []int{1, 2, 4, 16, 64, 128, 256, 512, 1024, 2048} {
 		items := buildItems(size, 60)
 		for _, method := range []struct {
 			name   string
@@ -148,6 +148,22 @@ func BenchmarkVerifyBatch(b *testing.B) {
 				}
 				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*size), "µs/signature")
 			})
+		}
+	}
+}
+
+func TestVerifyBatchesRejectsOnlyTheBatchesWithAnInvalidSignature(t *testing.T) {
+	for invalidMask := range 8 {
+		batches := slices.Collect(slices.Chunk(buildItems(12, 3), 4))
+		expected := make([]bool, len(batches))
+		for index := range batches {
+			if expected[index] = invalidMask>>index&1 == 0; !expected[index] {
+				batches[index][index].Digest[31] ^= 1
+			}
+		}
+		batches, expected = append(batches, nil), append(expected, true)
+		if actual := signature.VerifyBatches(batches); !slices.Equal(actual, expected) {
+			t.Errorf("results are %v, expected %v", actual, expected)
 		}
 	}
 }
