@@ -207,7 +207,7 @@ func (c *Core) handleBuiltBatch(event BatchBuilt) {
 		}
 		return
 	}
-	c.sendCodeword(event.Codeword)
+	c.sendCodeword(event.Codeword, event.Job.flight)
 	c.insertBatch(event.Batch, source{route: routeOwn, peer: c.self, firm: c.self.firm, isElected: c.isElected(c.self), isWellWithinShare: true}, true)
 	c.startFlight(event.Job.flight, event.Batch)
 }

@@ -41,6 +41,7 @@ type relaySelector struct {
 
 // outbound tracks which shards of this validator's own broadcast came back from their relays.
 type outbound struct {
+	flight *flight
 	relays            []*peer // the latest relay of each shard
 	echoed            erasure.IndexSet
 	echoCount         int
@@ -125,11 +126,11 @@ func (c *Core) selectRelays(count int) (relays, probes []*peer) {
 }
 
 // sendCodeword starts the broadcast of this validator's own batch.
-func (c *Core) sendCodeword(codeword Codeword) {
+func (c *Core) sendCodeword(codeword Codeword, f *flight) {
 	header := codeword.GetShard(0).Header
 	relays, probes := c.selectRelays(header.ShardCount)
 	a := c.addAssembly(&header, codeword, stateComplete)
-	a.outbound = &outbound{relays: relays, attemptTime: c.now}
+	a.outbound = &outbound{flight: f, relays: relays, attemptTime: c.now}
 	for index, relay := range relays {
 		c.assignShard(a, KindAssigned, index, relay)
 	}
@@ -170,11 +171,18 @@ func (c *Core) reassignShards(a *assembly) {
 		return // Either nobody hears this validator, or every echo is still queued.
 	}
 	var missing []int
+	silentCount := 0
 	for index, relay := range o.relays {
-		if !o.echoed.Has(index) {
-			missing = append(missing, index)
-			relay.hasMissedShard = relay.hasMissedShard || relay.lastShardTime <= o.attemptTime
+		if o.echoed.Has(index) {
+			continue
 		}
+		if missing = append(missing, index); relay.lastShardTime <= o.attemptTime {
+			relay.hasMissedShard = true
+			silentCount++
+		}
+	}
+	if silentCount > (a.ShardCount-a.CountDataShards())/2 && 2*o.echoCount >= a.ShardCount {
+		o.flight.isDisturbed = true
 	}
 	if o.isFinished = o.echoCount >= a.CountDataShards() || o.reassignmentCount >= maxReassignments; o.isFinished {
 		return

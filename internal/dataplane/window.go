@@ -49,8 +49,9 @@ type flight struct {
 	windowBytes float64
 	// wasLimited reports that a full batch waited behind it.
 	wasLimited bool
-	// isStranded reports that no quorum answered for stallDelay, so its delay says nothing of the capacity.
-	isStranded bool
+	// isDisturbed reports that no quorum answered for stallDelay, or that dead relays made the batch need repair.
+	// Its delay then says nothing of the capacity.
+	isDisturbed bool
 
 	acknowledgers stakeSet
 }
@@ -121,7 +122,7 @@ func (c *Core) getBaseDelay() time.Duration {
 func (c *Core) computeTargetDelay() time.Duration { return c.getBaseDelay() + queueTarget }
 
 func (c *Core) computeQueueTarget() time.Duration {
-	return queueTarget - scaleDuration(queueTarget-lossyQueueTarget, float64(max(c.window.lossEndTime-c.now, 0))/float64(lossMemory))
+	return queueTarget - scaleDuration(queueTarget-max(lossyQueueTarget, c.getBaseDelay()/4), float64(max(c.window.lossEndTime-c.now, 0))/float64(lossMemory))
 }
 
 func (c *Core) isCongested() bool {
@@ -163,7 +164,9 @@ func (c *Core) maintainWindow() {
 		// The latest loss is that of a partition, and would slow the drain after it.
 		c.conditions.deliveryRatio, w.lossEndTime = 1, longAgo
 	}
-	w.lossEndTime = max(w.lossEndTime, c.now+scaleDuration(lossMemory, min((1-c.conditions.deliveryRatio)/toleratedLoss-1, 1)))
+	if c.isCongested() {
+		w.lossEndTime = max(w.lossEndTime, c.now+scaleDuration(lossMemory, min((1-c.conditions.deliveryRatio)/toleratedLoss-1, 1)))
+	}
 	w.foreignBytes = 0
 	for _, a := range slices.Backward(c.reception.assemblies) {
 		if c.now-a.startTime > max(c.getQuorumDelay(), c.getReportedQuorumDelay()) {
@@ -191,8 +194,8 @@ func (c *Core) checkFlightAges() {
 		silence := c.now - max(w.flights[0].sendTime, w.lastQuorumTime)
 		w.isQuorumSilent = w.isQuorumSilent || silence > c.getQuorumDelay()+queueTarget
 		for _, f := range w.flights {
-			f.isStranded = f.isStranded || silence > stallDelay
-			if !f.isStranded && c.now-f.sendTime > c.computeTargetDelay()+queueTarget {
+			f.isDisturbed = f.isDisturbed || silence > stallDelay
+			if !f.isDisturbed && c.now-f.sendTime > c.computeTargetDelay()+queueTarget {
 				lateBytes += f.byteCount
 			}
 		}
@@ -289,7 +292,7 @@ func (c *Core) handleAcknowledgment(sender *peer, acknowledgment *Acknowledgment
 		if f.acknowledgers.add(sender); !c.isQuorum(f.acknowledgers.stake) {
 			return false
 		}
-		if delay := max(c.now-f.sendTime, time.Millisecond); !f.isStranded {
+		if delay := max(c.now-f.sendTime, time.Millisecond); !f.isDisturbed {
 			c.measureDelay(f, delay)
 			c.adjustWindow(f, delay)
 		}
@@ -323,6 +326,11 @@ func (c *Core) adjustWindow(f *flight, delay time.Duration) {
 	size, gain := c.computeWindow(), min(float64(c.getBaseDelay()+c.computeQueueTarget())/float64(delay), headroomFactor)
 	if !c.isCongested() {
 		gain = headroomFactor
+	}
+	// The recent load is known to fit, so a window that a disturbance has shrunk returns to it quickly.
+	usualSize := c.ledger.blockRates.Get(50) * c.computeTargetDelay().Seconds()
+	if delay < c.computeTargetDelay() {
+		gain = max(gain, min(usualSize/float64(f.flightBytes), headroomFactor))
 	}
 	target := gain * float64(f.flightBytes)
 	if gain > 1 && f.wasLimited {
