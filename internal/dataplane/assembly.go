@@ -29,7 +29,7 @@ const (
 	stateCollecting assemblyState = iota
 	stateValidating               // it waits for a worker, or a worker owns the codeword
 	stateComplete
-	stateReleased // its batch was certified or evicted, so nobody needs its shards
+	stateReleased // its batch was pulled, certified or evicted, so its shards are not needed
 	stateFailed
 )
 
@@ -194,7 +194,7 @@ func (c *Core) broadcastShard(assignmentKind Kind, shard erasure.Shard) {
 
 func (c *Core) finishAssembly(a *assembly, state assemblyState) {
 	a.state, a.senders, a.job = state, nil, nil
-	if state == stateFailed {
+	if state != stateComplete {
 		a.codeword = nil
 	}
 	if c.reception.unfinished[a.HashPrefix] == a {

@@ -97,6 +97,9 @@ func (c *Core) insertBatch(batch *Batch, from source, hasNewTransfer bool) {
 	t := &c.batches
 	t.lastInsertTime = c.now
 	c.resolvePull(batch.Hash, batch.ByteCount, nil)
+	if a := c.reception.unfinished[GetHashPrefix(batch.Hash)]; a != nil && a.state == stateCollecting {
+		c.finishAssembly(a, stateReleased)
+	}
 	if t.byHash[batch.Hash] != nil {
 		return
 	}

@@ -33,7 +33,7 @@ func (c *Core) isOverdue(s *submission, timeout time.Duration) bool {
 		return true
 	}
 	// A query can overtake a forward by the jitter.
-	if state.servedTime > s.sendTime+2*c.conditions.jitter && min(c.now, state.unfinishedSince) > state.arrivalTime {
+	if state.servedTime > s.sendTime+2*c.conditions.jitter {
 		return true
 	}
 	isStarved := c.now-max(state.lastReturnTime, s.sendTime) > (starvationBlockCount-1)*c.config.RoundInterval
@@ -44,6 +44,11 @@ func (c *Core) retryOverdueSubmissions() {
 	in := &c.ingress
 	if len(in.forwarded) == 0 {
 		return
+	}
+	for _, p := range c.election.candidates {
+		if state := p.asBatcher; min(c.now, state.unfinishedSince) > state.arrivalTime {
+			state.servedTime = max(state.servedTime, state.claimedTime)
+		}
 	}
 	timeout, canRetry := c.computeForwardTimeout(), c.self != nil && !c.subscription.isLagging
 	for _, s := range in.forwarded {

@@ -40,10 +40,11 @@ type submission struct {
 
 // forwardState is the part of batcherState that the ingress owns.
 type forwardState struct {
-	// By its latest QueueReply, the batcher had broadcast all that this validator forwarded before servedTime,
-	// and those broadcasts have started to arrive at arrivalTime. answeredTime is that of the query.
-	servedTime, arrivalTime, answeredTime time.Duration
-	roundTrip                             time.Duration
+	// By a QueueReply, the batcher had broadcast all that this validator forwarded before claimedTime, and those
+	// broadcasts start to arrive by arrivalTime. Once they are finished, claimedTime becomes servedTime.
+	claimedTime, arrivalTime, servedTime time.Duration
+	// answeredTime is the send time of the latest answered query.
+	answeredTime, roundTrip time.Duration
 	// unansweredSince is when the first query after answeredTime was sent, or never.
 	unansweredSince time.Duration
 	// lastReturnTime is when one of its batches last had a submission of this validator.
@@ -309,7 +310,7 @@ func (c *Core) computeDemand() uint32 {
 // countForwardCopies spends bandwidth against loss and jitter only while there is some to spare.
 func (c *Core) countForwardCopies() int {
 	switch {
-	case !c.ingress.waiting.isEmpty() || c.countLanes() > 1 || c.isCongested():
+	case !c.ingress.waiting.isEmpty() || c.countLanes() > 1:
 		return 1
 	case c.conditions.jitter > highForwardJitter:
 		return 3

@@ -51,7 +51,7 @@ func (p *peer) obtainBatcherState() *batcherState {
 		p.asBatcher = &batcherState{
 			candidacy:      candidacy{lastHeardTime: longAgo, electedUntil: longAgo},
 			broadcastState: broadcastState{unfinishedSince: never},
-			forwardState:   forwardState{servedTime: longAgo, answeredTime: longAgo, unansweredSince: never},
+			forwardState:   forwardState{claimedTime: longAgo, servedTime: longAgo, answeredTime: longAgo, unansweredSince: never},
 		}
 	}
 	return p.asBatcher

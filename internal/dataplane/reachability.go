@@ -70,10 +70,10 @@ func (c *Core) handleQueueReply(sender *peer, reply *QueueReply) {
 		return
 	}
 	state.answeredTime, state.roundTrip, state.unansweredSince = sendTime, c.now-sendTime, never
-	// A further reply must not postpone what an earlier one has shown.
-	if c.now > state.arrivalTime+2*busyMaintenanceInterval || state.servedTime == longAgo {
+	// A further reply must not postpone what an earlier one will show.
+	if state.claimedTime <= state.servedTime {
 		// The shards take one hop more than the reply, and vary by the spread.
-		state.servedTime = sendTime - min(reply.QueueAge, time.Hour)
+		state.claimedTime = sendTime - min(reply.QueueAge, time.Hour)
 		state.arrivalTime = c.now + state.roundTrip/2 + c.conditions.spread/2 + c.computeQueueAllowance(state.report.QuorumDelay)
 	}
 }

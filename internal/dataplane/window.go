@@ -47,8 +47,9 @@ type flight struct {
 	// flightBytes is all batchers' bytes in flight with this batch, and windowBytes their window at that time.
 	flightBytes int
 	windowBytes float64
-	// wasLimited reports that a full batch waited behind it.
-	wasLimited bool
+	// wasLimited reports that a full batch waited behind it. wasSparse reports so little of this batcher in flight
+	// that the acknowledgments may have waited for more.
+	wasLimited, wasSparse bool
 	// isDisturbed reports that no quorum answered for stallDelay, or that dead relays made the batch need repair.
 	// Its delay then says nothing of the capacity.
 	isDisturbed bool
@@ -243,6 +244,7 @@ func (c *Core) openFlight(byteCount int, wasLimited bool) *flight {
 	w.pacer.charge(c.now, c.computePacingLimit(), byteCount)
 	w.flightBytes += byteCount
 	f := &flight{byteCount: byteCount, sendTime: never, flightBytes: w.flightBytes + w.foreignBytes, windowBytes: c.computeWindow(), wasLimited: wasLimited}
+	f.wasSparse = !wasLimited && w.flightBytes < c.computeAcknowledgedBytes()+2*maxBatchBytes
 	w.flights, w.lastSendTime = append(w.flights, f), c.now
 	return f
 }
@@ -294,7 +296,9 @@ func (c *Core) handleAcknowledgment(sender *peer, acknowledgment *Acknowledgment
 		}
 		if delay := max(c.now-f.sendTime, time.Millisecond); !f.isDisturbed {
 			c.measureDelay(f, delay)
-			c.adjustWindow(f, delay)
+			if !f.wasSparse {
+				c.adjustWindow(f, delay)
+			}
 		}
 		return true
 	})
@@ -315,7 +319,7 @@ func (c *Core) measureDelay(f *flight, delay time.Duration) {
 		w.unloadedDelay += (sample - w.unloadedDelay) / 8
 	}
 	queueDelay := delay - c.getBaseDelay()
-	if !isSmallest && (queueDelay > queueTarget || f.wasLimited && queueDelay > c.computeQueueTarget()/2) {
+	if !isSmallest && !f.wasSparse && (queueDelay > queueTarget || f.wasLimited && queueDelay > c.computeQueueTarget()/2) {
 		w.lastCongestionTime = c.now
 	}
 }
