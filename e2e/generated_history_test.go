@@ -1,0 +1,131 @@
+package e2e
+
+import (
+	"flag"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/bls"
+	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+	"github.com/dovetail-clearing/dovetail/sortition"
+	"github.com/dovetail-clearing/dovetail/verify"
+)
+
+var (
+	historyTransfers   = flag.Int("history-transfers", 3_000_000, "transfers in a generated history")
+	historyAccounts    = flag.Int("history-accounts", 1_000_000, "accounts in a generated history")
+	historyEpochs      = flag.Int("history-epochs", 900, "epochs in a generated history")
+	historyEpochRounds = flag.Int("history-epoch-rounds", 4, "rounds in each epoch of a generated history")
+)
+
+const (
+	historyTransactionTransfers = 20
+	historyBatchTransfers       = 2000
+)
+
+// generateHistoryNetwork has two firms, each with one validator at one of addresses. Validator 0 is a stake quorum.
+func generateHistoryNetwork(addresses []string) *devnet.Network {
+	spec := devnet.NewSpec(2)
+	spec.Seed, spec.Parameters.EpochRounds = 1, uint32(*historyEpochRounds)
+	for index, stake := range []uint64{9000, 1000} {
+		spec.Validators[index].Stake, spec.Validators[index].Address = stake, addresses[index]
+		spec.Accounts[index].Count = uint32(*historyAccounts / 2)
+	}
+	return require.Value(devnet.Generate(spec))
+}
+
+// newRandomTransfer has a random ID, and uniformly chosen accounts.
+func newRandomTransfer(source *rand.ChaCha8, payer protocol.FirmID) protocol.Transfer {
+	accountCount := uint64(*historyAccounts / 2)
+	transfer := protocol.Transfer{
+		Debit: protocol.NewAccountID(payer, source.Uint64()%accountCount), Credit: protocol.NewAccountID(1-payer, source.Uint64()%accountCount),
+		Currency: devnet.Currency, Amount: 1,
+	}
+	_, _ = source.Read(transfer.ID[:])
+	return transfer
+}
+
+// generateBatch leaves the signatures zero. A block's certificate covers them, so no validator checks them again.
+func generateBatch(secrets *devnet.Network, network protocol.Network, source *rand.ChaCha8, transferCount int) *protocol.Batch {
+	var encoded [][]byte
+	for ; transferCount > 0; transferCount -= historyTransactionTransfers {
+		firm := protocol.FirmID(len(encoded) % 2)
+		transaction := protocol.Transaction{NetworkTag: network.Tag(), Firm: firm, PublicKey: keys.GetPublicKey(secrets.Firms[firm].Payment), Expiry: math.MaxInt64}
+		for range min(transferCount, historyTransactionTransfers) {
+			transaction.Transfers = append(transaction.Transfers, newRandomTransfer(source, firm))
+		}
+		encoded = append(encoded, codec.Encode(&transaction))
+	}
+	return require.Value(protocol.ParseBatch(network, protocol.EncodeBatch(encoded)))
+}
+
+// certifyBlock completes the header of execution, with validator 0 as its proposer and only signer.
+func certifyBlock(secrets *devnet.Network, network protocol.Network, parent *protocol.Header, execution *ledger.Execution) *protocol.CertifiedBlock {
+	parameters, signer, validators := &secrets.Genesis.Parameters, secrets.Validators[0], secrets.Genesis.Snapshot.Validators
+	block := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{SeedSignature: parent.SeedSignature}, Manifest: execution.Manifest}}
+	header := &block.Header
+	execution.FillHeader(header)
+	if epoch := parameters.GetEpoch(header.Height); header.Height == parameters.GetFirstHeight(epoch) {
+		var shares []bls.SignatureShare
+		for _, share := range secrets.Firms[0].Shares[:secrets.Genesis.Snapshot.Beacon.Threshold()] {
+			shares = append(shares, bls.SignatureShare{Index: share.Index, Signature: share.Secret.Sign(network.DigestSeedMessage(epoch, parent.SeedAccumulator))})
+		}
+		header.SeedSignature = require.Value(bls.Recover(shares))
+	}
+	draw := sortition.Draw{RoundSeed: network.DeriveRoundSeed(header.SeedSignature, header.Height), Role: sortition.RoleProposer}
+	header.ProposerProof, _ = sortition.Prove(network, signer.VRF, 0, draw)
+	if err := verify.FillHeader(network, parameters, parent, header); err != nil {
+		panic(err)
+	}
+	hash, committee := header.Hash(network), &block.Certificate.Committee
+	for draw.Role = sortition.RoleCommittee; committee.Votes == nil; draw.Step++ {
+		proof, result := sortition.Prove(network, signer.VRF, 0, draw)
+		if sortition.CountSeats(result, validators[0].Stake, validators[0].Stake+validators[1].Stake, parameters.CommitteeSeats) >= parameters.CommitteeThreshold {
+			vote := signature.Sign(signer.Signing, network.DigestCommitteeVote(header.Height, 0, draw.Step, header.Parent, hash))
+			committee.Step, committee.Votes = draw.Step, []protocol.CommitteeSignature{{Proof: proof, Signature: vote}}
+		}
+	}
+	block.Certificate.Commit.Signers.Add(0)
+	block.Certificate.Commit.Signature = signer.BLS.Sign(network.DigestCommit(header.Height, 0, hash))
+	return block
+}
+
+// generateHistory writes the data directory of validator 0, with certified blocks up to the present.
+func generateHistory(t testing.TB, secrets *devnet.Network, path string) {
+	require.NoError(t, ledger.Init(vfs.OS{}, path, secrets.Genesis))
+	store := require.Value(ledger.Open(vfs.OS{}, path, secrets.Genesis, nil))
+	defer store.Close()
+	blockCount, source := *historyEpochs**historyEpochRounds, rand.NewChaCha8([32]byte{})
+	interval := protocol.Time(secrets.Genesis.Parameters.RoundIntervalMillis)
+	timestamp := protocol.Time(time.Now().UnixMilli()) - protocol.Time(blockCount)*interval
+	manifests := make(chan protocol.Manifest, 4)
+	go func() {
+		defer close(manifests)
+		for index := range blockCount {
+			var manifest protocol.Manifest
+			for count := (index+1)**historyTransfers/blockCount - index**historyTransfers/blockCount; count > 0; count -= historyBatchTransfers {
+				batch := generateBatch(secrets, store.Network(), source, min(count, historyBatchTransfers))
+				if store.AddBatch(batch) != nil {
+					return
+				}
+				manifest = append(manifest, batch.Hash)
+			}
+			manifests <- manifest
+		}
+	}()
+	for manifest := range manifests {
+		timestamp += interval
+		execution := require.Value(store.Execute(nil, timestamp, manifest))
+		require.NoError(t, store.Commit(certifyBlock(secrets, store.Network(), &store.Head().Header, execution), execution))
+	}
+	require.NoError(t, store.Err())
+}
