@@ -45,6 +45,8 @@ func (s *Server) findEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *l
 	switch {
 	case err == nil && c.mayRead(entry), c.mayAccess(key.Firm):
 		return entry, head, err
+	case s.ledger.GetMissingRange().Last > 0:
+		return nil, head, newProblem(client.CodeUnavailable, "this validator started from a checkpoint, and is still fetching older blocks")
 	case err != nil && !errors.Is(err, ledger.ErrNotFound):
 		return nil, head, err
 	case c.gateErr != nil:

@@ -162,7 +162,10 @@ func (s *Syncer) downloadChunks(ctx context.Context, log *changelog.Log, entries
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			// A chunk that is stored is written again, because an earlier process may have failed to sync it.
+			if log.HasDurableChunk(entry) {
+				return nil
+			}
+			// Any other stored chunk is written again, because an earlier process may have failed to sync it.
 			data, err := log.ReadData(entry)
 			if err != nil {
 				err = s.fetchNumbered(ctx, Request{Kind: KindChunk, Priority: priority, MaxBytes: int(entry.Length), Verify: func(received []byte) error {

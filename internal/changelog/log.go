@@ -130,6 +130,19 @@ func (l *Log) ReadChunk(index uint64) ([]byte, error) {
 	return l.ReadData(&entries[0])
 }
 
+// HasDurableChunk reports whether entry and its data are intact, and SaveCertified has covered them.
+func (l *Log) HasDurableChunk(entry *Entry) bool {
+	index := entry.Start.ChunkCount
+	if index >= l.GetCertified().ChunkCount {
+		return false
+	}
+	if stored, err := l.ReadEntries(index, index+1); err != nil || stored[0] != *entry {
+		return false
+	}
+	_, err := l.ReadData(entry)
+	return err == nil
+}
+
 // CountChunks returns how many of the first chunkCount chunks end at or below height.
 func (l *Log) CountChunks(height, chunkCount uint64) (uint64, error) {
 	low, high := uint64(0), chunkCount

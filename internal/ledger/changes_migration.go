@@ -13,6 +13,9 @@ import (
 // migrationRetryInterval is the wait for the repair of a damaged block.
 const migrationRetryInterval = time.Second
 
+// IsMigratingChanges reports whether the change log still lacks blocks that an earlier release applied.
+func (l *Ledger) IsMigratingChanges() bool { return !l.changes.isCurrent.Load() }
+
 // runChangeMigration builds the change log of an index that an earlier release wrote, beside the rounds.
 func (l *Ledger) runChangeMigration(logger *slog.Logger) {
 	logger.Info("change log migration started", "height", l.changes.getState().height, "head_height", l.Head().Header.Height)

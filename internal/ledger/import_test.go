@@ -301,6 +301,7 @@ func TestMigratedIndexDerivesTheSameCheckpoints(t *testing.T) {
 func TestIndexOfFirstReleaseGivesTheChangeLogOfItsExecution(t *testing.T) {
 	stored := loadStoredDirectory(t)
 	var states [2]changeState
+	var registries [2][]byte
 	for index := range states {
 		disk := stored.disk.Kill()
 		if index == 1 {
@@ -308,11 +309,14 @@ func TestIndexOfFirstReleaseGivesTheChangeLogOfItsExecution(t *testing.T) {
 		}
 		l := require.Value(openWithLimits(disk, testDirectory, stored.genesis, smallLimits, nil))
 		require.NoError(t, l.migrateChanges())
-		states[index] = l.changes.getState()
+		states[index], registries[index] = l.changes.getState(), codec.Encode(l.Head().Registry)
 		require.NoError(t, l.Close())
 	}
 	if states[0].height != 112 || !bytes.Equal(codec.Encode(&states[0]), codec.Encode(&states[1])) {
 		t.Errorf("the migration gives %d bytes up to height %d, and execution %d others", len(states[0].Tail), states[0].height, len(states[1].Tail))
+	}
+	if !bytes.Equal(registries[0], registries[1]) {
+		t.Error("the stored registry has another encoding than the executed one")
 	}
 }
 

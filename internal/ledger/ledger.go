@@ -119,7 +119,7 @@ func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, l
 		checked := l.changes.log.GetCertified()
 		l.backgroundTasks.Go(func() { l.runStateChecks(checked) })
 	}
-	if !l.changes.isCurrent.Load() {
+	if l.IsMigratingChanges() {
 		l.backgroundTasks.Go(func() { l.runChangeMigration(logger) })
 	}
 	return l, nil

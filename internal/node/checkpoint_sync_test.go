@@ -71,12 +71,16 @@ type syncTest struct {
 	withheldCatchUpHeight, withheldHistoryHeight atomic.Uint64
 }
 
+func newSyncTest(t *testing.T, c *nodetest.Cluster) *syncTest {
+	return &syncTest{Cluster: c, t: t, log: &messageCounter{Handler: slog.NewTextHandler(t.Output(), nil), counts: make(map[string]int)}}
+}
+
 func runSyncTest(t *testing.T, configure func(protocol.ValidatorID, *node.Options), test func(*syncTest)) {
 	t.Parallel()
 	spec := devnet.NewSpec(4)
 	spec.Parameters.EpochRounds = shortEpochRounds
 	nodetest.RunSpec(t, spec, configure, func(t *testing.T, c *nodetest.Cluster) {
-		s := &syncTest{Cluster: c, t: t, log: &messageCounter{Handler: slog.NewTextHandler(t.Output(), nil), counts: make(map[string]int)}}
+		s := newSyncTest(t, c)
 		for sequence := range uint64(2) {
 			s.raiseStake(sequence)
 			payments := c.StartLoad(nodetest.Load{Duration: 26 * time.Second, Interval: 700 * time.Millisecond, Validators: c.ListValidators()})()
@@ -338,6 +342,16 @@ func TestValidatorVotesWhileItsHistoryIsUnavailable(t *testing.T) {
 		if err := s.Endpoints[syncingValidator].Get(s.t.Context(), "/v1/blocks/1", nil, new(client.Block)); client.GetCode(err) != client.CodeUnavailable {
 			s.t.Errorf("block 1 gives error %v, expected unavailable", err)
 		}
+		// A retry must not be taken for a new transfer, which has expired.
+		retry := protocol.Transaction{Firm: s.payments[0].Firm, Expiry: 1, Transfers: []protocol.Transfer{{
+			ID: s.payments[0].ID, Debit: protocol.NewAccountID(s.payments[0].Firm, 0), Credit: protocol.NewAccountID(s.payments[0].Firm, 1), Currency: devnet.Currency, Amount: 1,
+		}}}
+		require.NoError(s.t, retry.Sign(s.Network, signature.NewSigner(s.Secrets.Firms[retry.Firm].Payment)))
+		var outcome client.Outcome
+		err := s.Endpoints[syncingValidator].Submit(s.t.Context(), [][]byte{retry.Encoded}, client.SubmitOptions{}, func(received client.Outcome) { outcome = received })
+		if client.GetCode(err) != client.CodeUnavailable && outcome.Code != client.CodeUnavailable {
+			s.t.Errorf("a retry of an old payment gives %+v and error %v, expected unavailable", outcome, err)
+		}
 		s.Isolate(1)
 		if blockCount, _ := s.MeasureBlockGaps(0, 10*nodetest.RoundInterval); blockCount < 5 {
 			s.t.Errorf("%d blocks were certified with its vote, expected at least 5", blockCount)
@@ -430,5 +444,45 @@ func TestValidatorWithAWrongBalanceRebuildsItsIndex(t *testing.T) {
 			s.t.Errorf("the balance is %d, expected %d", account.Balance, accounts.Balance)
 		}
 		s.requireCompleteValidator()
+	})
+}
+
+func TestValidatorVotesButIsNotReadyForVersion2UntilItsChangeLogIsMigrated(t *testing.T) {
+	t.Parallel()
+	spec, disk := devnet.NewSpec(4), memfs.New()
+	spec.ProtocolVersion = protocol.Version1
+	nodetest.RunSpec(t, spec, nil, func(t *testing.T, c *nodetest.Cluster) {
+		s := newSyncTest(t, c)
+		isReady := func() bool {
+			var versions client.Versions
+			require.NoError(t, c.Endpoints[0].Get(t.Context(), "/v1/versions", nil, &versions))
+			return versions.ReadyStake == versions.TotalStake
+		}
+		s.startOnDisk(disk)
+		time.Sleep(130 * nodetest.RoundInterval)
+		c.Kill(syncingValidator)
+		// The first release's index ends before the change log's prefix, which starts with two zeros and the salt.
+		disk.Damage(findFile(disk, "index/checkpoint"), func(data []byte) []byte {
+			_, content, err := store.CheckSeal("checkpoint", data)
+			require.NoError(t, err)
+			content, _, _ = bytes.Cut(content, append(make([]byte, 16), c.Secrets.Genesis.State.Salt[:]...))
+			return store.Seal(codec.Func(func(c *codec.Coder) { c.Fixed(content) }))
+		})
+		// The migration waits for the repair of block 1.
+		disk.Damage(findFile(disk, ".seg"), func(data []byte) []byte { return append([]byte{0}, data[1:]...) })
+		s.withheldHistoryHeight.Store(2)
+		c.Isolate()
+		s.startOnDisk(disk)
+		s.waitUntilCurrent()
+		c.Isolate(1)
+		if blockCount, _ := c.MeasureBlockGaps(0, 10*nodetest.RoundInterval); blockCount < 5 {
+			t.Errorf("%d blocks were certified with its vote, expected at least 5", blockCount)
+		}
+		c.Isolate()
+		if time.Sleep(5 * nodetest.RoundInterval); isReady() || s.log.getCount("change log migration finished") > 0 {
+			t.Fatal("all stake is ready, or the migration has finished")
+		}
+		s.withheldHistoryHeight.Store(0)
+		s.waitUntil("all stake is ready", isReady)
 	})
 }

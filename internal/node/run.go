@@ -200,7 +200,7 @@ func (n *node) openTransport() error {
 		socket = n.options.WrapSocket(socket)
 	}
 	config := transport.Config{Socket: socket, Network: n.network, SendBytesPerSecond: n.config.SendBytesPerSecond, Logger: n.logger}
-	config.Announcement = codec.Encode(new(release.GetAnnouncement()))
+	config.Announcement = codec.Encode(new(n.getAnnouncement()))
 	for _, secret := range n.keys.Load().Validators {
 		config.Keys = append(config.Keys, secret.Transport)
 	}
@@ -255,6 +255,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	tasks.Go(func() error { return server.Serve(ctx, listeners...) })
 	tasks.Go(func() error { return n.runRepairs(ctx) })
 	tasks.Go(func() error { return n.runCheckpointSync(ctx) })
+	tasks.Go(func() error { return n.announceReadiness(ctx) })
 	tasks.Go(func() error { return n.runBackfill(ctx) })
 	tasks.Go(func() error { return n.runForkDetection(ctx) })
 	tasks.Go(func() error { return n.runMonitor(ctx) })

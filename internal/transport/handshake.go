@@ -50,9 +50,10 @@ func (h *handshakePacket) Code(c *codec.Coder) {
 
 // initiation is an initiator's state for one pair of keys.
 type initiation struct {
-	keys   *keyPair
-	state  *noise.HandshakeState
-	packet handshakePacket
+	keys         *keyPair
+	state        *noise.HandshakeState
+	packet       handshakePacket
+	announcement string
 }
 
 func (t *Transport) sendHandshake(keys *keyPair, packet handshakePacket, to netip.AddrPort) {
@@ -76,7 +77,7 @@ func (t *Transport) newInitiation(keys *keyPair, localID sessionID, sequence uin
 	}
 	message, _, _, err := state.WriteMessage(nil, append(localID[:], t.announcement...))
 	packet := handshakePacket{kind: kindInitiation, handshakeID: rand.Uint64(), sequence: sequence, noiseMessage: message}
-	return &initiation{keys: keys, state: state, packet: packet}, err
+	return &initiation{keys: keys, state: state, packet: packet, announcement: t.announcement}, err
 }
 
 func (p *peer) allocateSequence() uint64 {
@@ -174,7 +175,7 @@ func (t *Transport) receiveInitiation(p *peer, keys *keyPair, packet *handshakeP
 	t.stats.Handshakes++
 	p.pending = &session{
 		sealer: newAEAD(sealer), opener: newAEAD(opener), localID: localID, remoteID: sessionID(payload),
-		address: p.getInitialAddress(source), createdAt: now, keys: keys, announcement: string(payload[sessionIDBytes:]),
+		address: p.getInitialAddress(source), createdAt: now, keys: keys, announcement: string(payload[sessionIDBytes:]), sentAnnouncement: t.announcement,
 	}
 	p.response = &handshakePacket{kind: kindResponse, handshakeID: packet.handshakeID, sequence: packet.sequence, noiseMessage: message}
 	t.sendReply(p, keys, *p.response, source)
@@ -194,7 +195,7 @@ func (t *Transport) receiveResponse(p *peer, sent *initiation, packet *handshake
 	p.lastHeard = now
 	t.installSession(p, &session{
 		sealer: newAEAD(sealer), opener: newAEAD(opener), localID: p.dialer.localID, remoteID: sessionID(payload),
-		address: p.getInitialAddress(source), createdAt: now, keys: sent.keys, announcement: string(payload[sessionIDBytes:]),
+		address: p.getInitialAddress(source), createdAt: now, keys: sent.keys, announcement: string(payload[sessionIDBytes:]), sentAnnouncement: sent.announcement,
 	})
 	// The responder uses the session only after a first packet, and a probe repeats until it is answered.
 	t.startProbe(p, now)

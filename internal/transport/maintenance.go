@@ -155,6 +155,8 @@ func (t *Transport) expirePeerState(p *peer, now instant) {
 		for channel := range Channel(queueCount) {
 			t.dropExpiredMessages(channel, &p.queues[channel], now)
 		}
+	} else if p.current.sentAnnouncement != t.announcement {
+		p.needsRekey = true
 	} else if age := now - p.current.createdAt; age > sessionLifetime && rand.N(sessionLifetimeSpread) < backgroundInterval {
 		p.needsRekey = true
 	}

@@ -39,14 +39,15 @@ type session struct {
 	localID, remoteID sessionID
 	sendCounter       uint32
 	// address is the peer's registered address, or the latest source address that answered a ping.
-	address      netip.AddrPort
-	addressCheck addressCheck
-	lowestDelay  lowestDelay
-	createdAt    instant
-	lastHeard    instant
-	keys         *keyPair
-	announcement string
-	window       replayWindow
+	address          netip.AddrPort
+	addressCheck     addressCheck
+	lowestDelay      lowestDelay
+	createdAt        instant
+	lastHeard        instant
+	keys             *keyPair
+	announcement     string
+	sentAnnouncement string
+	window           replayWindow
 }
 
 // newAEAD returns the cipher of state. noise.CipherState itself allocates for every message.

@@ -97,7 +97,7 @@ type Transport struct {
 	socket       Socket
 	network      protocol.Network
 	logger       *slog.Logger
-	announcement []byte
+	announcement string
 	lookupHost   func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	clockOrigin  time.Time
 	cancel       context.CancelFunc
@@ -148,11 +148,11 @@ func newStopped(config Config) (*Transport, error) {
 	if config.SendBytesPerSecond < 0 {
 		return nil, fmt.Errorf("transport: Config.SendBytesPerSecond is %d, expected 0 or more", config.SendBytesPerSecond)
 	}
-	if len(config.Announcement) > MaxAnnouncementBytes {
-		return nil, fmt.Errorf("transport: Config.Announcement has %d bytes, above the limit of %d", len(config.Announcement), MaxAnnouncementBytes)
+	if err := checkAnnouncement(config.Announcement); err != nil {
+		return nil, err
 	}
 	t := &Transport{
-		socket: config.Socket, network: config.Network, logger: config.Logger, announcement: config.Announcement, lookupHost: config.LookupHost,
+		socket: config.Socket, network: config.Network, logger: config.Logger, announcement: string(config.Announcement), lookupHost: config.LookupHost,
 		// An origin in the past makes the instant 0 older than every timeout.
 		clockOrigin: time.Now().Add(-24 * time.Hour),
 		wakeSender:  make(chan struct{}, 1), wakeResolver: make(chan struct{}, 1),
@@ -235,4 +235,22 @@ func signalWake(wake chan struct{}) {
 	case wake <- struct{}{}:
 	default:
 	}
+}
+
+// SetAnnouncement replaces Config.Announcement. Each peer learns of it by a new handshake.
+func (t *Transport) SetAnnouncement(announcement []byte) error {
+	if err := checkAnnouncement(announcement); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.announcement = string(announcement)
+	return nil
+}
+
+func checkAnnouncement(announcement []byte) error {
+	if len(announcement) > MaxAnnouncementBytes {
+		return fmt.Errorf("transport: Config.Announcement has %d bytes, above the limit of %d", len(announcement), MaxAnnouncementBytes)
+	}
+	return nil
 }

@@ -1,0 +1,129 @@
+package catchup
+
+import (
+	"errors"
+	"math"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/transport/transporttest"
+	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+const (
+	sourceChunkCount = 20
+	// sourcePageChunks makes a download take several listings, as one of over changelog.MaxListedChunks does.
+	sourcePageChunks = 3
+)
+
+// testSource has one chunk for each height, and the largest snapshot.
+type testSource struct {
+	log      *changelog.Log
+	end      changelog.Prefix
+	snapshot *protocol.Snapshot
+	// The chunks below firstServedChunk are refused. servedChunks has a bit for each that was read.
+	firstServedChunk, servedChunks atomic.Uint64
+}
+
+func newTestSource(seed byte) *testSource {
+	source := &testSource{log: require.Value(changelog.Open(memfs.New(), "/", protocol.Network{}))}
+	source.snapshot = &protocol.Snapshot{Validators: make([]protocol.Validator, protocol.MaxValidators)}
+	source.snapshot.Validators[protocol.MaxValidators-1].Stake = uint64(seed)
+	var writer changelog.Writer
+	for height := range uint64(sourceChunkCount) {
+		_ = writer.AppendRecord(source.log, height+1, &protocol.Hash{seed, byte(height)}, true)
+	}
+	source.end = writer.Prefix
+	return source
+}
+
+func (s *testSource) GetHeadBlock() (*protocol.CertifiedBlock, error) { return nil, ErrUnavailable }
+
+func (s *testSource) FindHandoff(uint64) (*protocol.CertifiedBlock, error) {
+	return nil, ErrUnavailable
+}
+
+func (s *testSource) GetSnapshot(uint64) (*protocol.Snapshot, error) { return s.snapshot, nil }
+
+func (s *testSource) ListChunks(_, first, end uint64) (*changelog.Listing, error) {
+	if end = min(end, sourceChunkCount); end <= first {
+		return nil, ErrUnavailable
+	}
+	return s.log.ListChunks(end-min(end-first, sourcePageChunks), end)
+}
+
+func (s *testSource) ReadChunk(index uint64) ([]byte, error) {
+	if index < s.firstServedChunk.Load() || index >= sourceChunkCount {
+		return nil, ErrUnavailable
+	}
+	s.servedChunks.Or(1 << index)
+	return s.log.ReadChunk(index)
+}
+
+// startCheckpointPeers returns a syncer whose peers are one honest source, and two with another history.
+func startCheckpointPeers(t *testing.T) (*Syncer, *testSource) {
+	_, fetchers := startFetchers(t, 4, transporttest.Conditions{Delay: time.Millisecond})
+	honest := newTestSource(1)
+	for index, source := range []*testSource{newTestSource(2), honest, newTestSource(3)} {
+		fetchers[index+1].ServeCheckpoints(source)
+	}
+	return NewSyncer(SyncerConfig{Fetcher: fetchers[0], GetHeight: func() uint64 { return 0 }}), honest
+}
+
+func TestInterruptedCheckpointDownloadContinuesAndTakesNoOtherHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		syncer, honest := startCheckpointPeers(t)
+		log := require.Value(changelog.Open(memfs.New(), "/", protocol.Network{}))
+		download := CheckpointDownload{Height: sourceChunkCount, Hash: honest.end.Hash(protocol.Network{}), FirstChunk: 1}
+		honest.firstServedChunk.Store(8)
+		if err := syncer.DownloadCheckpoint(t.Context(), log, download); !errors.Is(err, ErrUnavailable) || log.GetCertified().Height != 0 {
+			t.Fatalf("without some chunks the error is %v and the checkpoint %+v, expected ErrUnavailable and none", err, log.GetCertified())
+		}
+		honest.firstServedChunk.Store(0)
+		honest.servedChunks.Store(0)
+		require.NoError(t, syncer.DownloadCheckpoint(t.Context(), log, download))
+		if served := honest.servedChunks.Load(); served != 0b1111_1110 || log.GetCertified().Prefix != honest.end {
+			t.Errorf("the second download fetched chunks %b and ends at %+v, expected chunks 1 to 7 and %+v", served, log.GetCertified(), honest.end)
+		}
+		for _, entry := range require.Value(honest.log.ReadEntries(1, sourceChunkCount)) {
+			if !log.HasDurableChunk(&entry) {
+				t.Errorf("chunk %d differs", entry.Start.ChunkCount)
+			}
+		}
+	})
+}
+
+func TestLargestSnapshotIsFetchedInParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		syncer, honest := startCheckpointPeers(t)
+		expected := honest.snapshot.Hash(protocol.Network{})
+		if length := len(codec.Encode(honest.snapshot)); length <= MaxObjectBytes {
+			t.Fatalf("the snapshot has %d bytes, expected more than one object", length)
+		}
+		if snapshot, err := syncer.FetchSnapshot(t.Context(), 5, expected); err != nil || snapshot.Hash(protocol.Network{}) != expected {
+			t.Errorf("error is %v, expected the snapshot", err)
+		}
+	})
+}
+
+// FuzzCheckpointKeys checks that no key makes a server panic, or return more than an object.
+func FuzzCheckpointKeys(f *testing.F) {
+	fetcher := &Fetcher{serveFuncs: make(map[Kind]ServeFunc)}
+	fetcher.ServeCheckpoints(newTestSource(1))
+	for kind := range fetcher.serveFuncs {
+		for _, key := range [][]byte{nil, {1}, encodeKey(1), encodeKey(1, math.MaxUint64), encodeKey(1, 2, 9), encodeKey(1, math.MaxUint64, 0)} {
+			f.Add(uint8(kind), key)
+		}
+	}
+	f.Fuzz(func(t *testing.T, kind uint8, key []byte) {
+		if serve := fetcher.serveFuncs[Kind(kind)]; serve != nil && len(serve(key)) > MaxObjectBytes {
+			t.Errorf("kind %d and key %x give more than %d bytes", kind, key, MaxObjectBytes)
+		}
+	})
+}
