@@ -70,8 +70,12 @@ func (c *Core) restartProbe(epoch *epochState) time.Duration {
 }
 
 func (p *prober) addReply(from protocol.ValidatorID, nonce Nonce, now time.Duration) {
-	if p.roundTrips != nil && binary.BigEndian.Uint64(nonce[:]) == p.key {
+	if p.roundTrips == nil || binary.BigEndian.Uint64(nonce[:]) != p.key {
+		return
+	}
+	// A reply that no timer could cover shows a pause. It would also never become overdue.
+	if roundTrip := now - time.Duration(binary.BigEndian.Uint64(nonce[8:])); roundTrip <= 2*maxProbedDelay {
 		delete(p.unanswered, from)
-		p.roundTrips[from] = now - time.Duration(binary.BigEndian.Uint64(nonce[8:]))
+		p.roundTrips[from] = roundTrip
 	}
 }

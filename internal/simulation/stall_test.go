@@ -93,3 +93,9 @@ func TestLedgerResumesAfterMoreLockRanksThanOneTimeoutQuorumHolds(t *testing.T) 
 	}
 	runScenario(t, scenario)
 }
+
+// In this run a validator resumes after 11 minutes, and spends its response budget on the oldest probes.
+func TestRepliesAfterLongPauseLengthenNoTimer(t *testing.T) {
+	t.Parallel()
+	runScenario(t, GenerateStallScenario(3222247, 0))
+}
