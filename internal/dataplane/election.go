@@ -63,6 +63,8 @@ type election struct {
 	candidates []*peer
 	// batchers are the best live candidates, in order.
 	batchers []*peer
+	// firstBatcher is the first of batchers at the latest maintenance.
+	firstBatcher *peer
 
 	ownTicket ticket
 	ownProof  protocol.VRFProof
@@ -197,6 +199,12 @@ func (c *Core) maintainElection() {
 	}
 	c.rankCandidates()
 	c.considerRevealingTicket()
+	if len(e.batchers) > 0 && e.batchers[0] != e.firstBatcher {
+		if e.batchers[0] == c.self && e.firstBatcher != nil && !c.isBatcherLive(e.firstBatcher) {
+			c.announceTurn()
+		}
+		e.firstBatcher = e.batchers[0]
+	}
 	if c.now >= e.nextHeartbeatTime && c.needsHeartbeat() {
 		c.sendHeartbeat(c.buildProbe(), c.computeHeartbeatInterval())
 	}
@@ -225,12 +233,17 @@ func (c *Core) considerRevealingTicket() {
 	state.tickets[term%3], state.lastHeardTime = e.ownTicket, c.now
 	c.addCandidate(c.self)
 	c.counters.RevealedTickets++
-	// A shortage may be a partition, so a validator that is not sending already asks whether a quorum hears it.
+	c.announceTurn()
+}
+
+// announceTurn precedes a turn as batcher. Its cause may be a partition, so a validator that is not sending
+// already asks whether a quorum hears it. The heartbeat is soon repeated, because a validator that misses a new
+// ticket would refuse the broadcasts.
+func (c *Core) announceTurn() {
 	probe := c.buildProbe()
 	if len(c.window.flights) == 0 {
 		c.window.responders, c.window.isQuorumSilent, probe = stakeSet{}, true, new(Acknowledgment)
 	}
-	// The first heartbeat is soon repeated, because a validator that misses it would refuse the broadcasts.
 	c.sendHeartbeat(probe, 0)
 }
 

@@ -41,7 +41,7 @@ type relaySelector struct {
 
 // outbound tracks which shards of this validator's own broadcast came back from their relays.
 type outbound struct {
-	flight *flight
+	flight            *flight
 	relays            []*peer // the latest relay of each shard
 	echoed            erasure.IndexSet
 	echoCount         int

@@ -49,7 +49,7 @@ func (c *Core) requestRepair(a *assembly) {
 		return
 	}
 	deficit := a.CountDataShards() - a.heldCount
-	if !c.takeRetryBudget(deficit*a.ComputeShardBytes()) {
+	if !c.takeRetryBudget(deficit * a.ComputeShardBytes()) {
 		return
 	}
 	random := c.config.Random
