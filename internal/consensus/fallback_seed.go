@@ -4,9 +4,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// A validator uses exactly one seed for an epoch: the beacon's, or the fallback if its operator has abandoned
-// the beacon key. No message and no timeout selects the fallback. So a block with the fallback seed is certified
-// only if a stake quorum has abandoned the key, and from then on one with the beacon's seed cannot be.
+// A validator uses exactly one seed in a period: the beacon's, or the fallback if its operator has abandoned the
+// beacon key. Only a lock overrides that, and no timeout selects the fallback. So a block with the fallback seed gets
+// its first PrepareQuorum only if a stake quorum has abandoned the key.
 
 // deriveFallbackSeed returns the fallback seed of epoch, or nil if its version has none. The head is in the
 // epoch before.
@@ -17,9 +17,28 @@ func (c *Core) deriveFallbackSeed(epoch uint64) *protocol.BLSSignature {
 	return new(c.network.DeriveFallbackSeed(epoch, c.head.Header.SeedSignature))
 }
 
-// updateAbandonment is called only while the beacon's seed is unknown.
+// updateAbandonment is called only while the beacon's seed is unknown, and between periods.
 func (s *seedState) updateAbandonment() {
 	s.usesFallback = s.fallback != nil && s.signers.IsBeaconKeyAbandoned()
+}
+
+// reselectSeed starts a period above 0 of an epoch's first round. Faulty stake that holds the missing shares can
+// show the beacon's seed to some validators, and reveal a lock with it after they have all abandoned the key.
+func (c *Core) reselectSeed(r *round) {
+	if r.number != c.parameters.GetFirstHeight(r.epoch.number) {
+		return
+	}
+	c.seed.updateAbandonment()
+	seedSignature := c.findSeed(r.epoch.number)
+	if r.lock != nil {
+		if body := r.findBlock(r.lock.Block).body; body != nil {
+			seedSignature = &body.Header.SeedSignature
+		}
+	}
+	if seedSignature != nil {
+		r.seedSignature, r.seed = seedSignature, c.network.DeriveRoundSeed(*seedSignature, r.number)
+		c.buffer.needsReplay = true
+	}
 }
 
 // hasOtherSeed reports whether the body of block has another seed than this validator uses in r. Its

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -34,6 +35,8 @@ type fixture struct {
 	proofCount int
 	// hasNoSeats hides every seat of validator 0.
 	hasNoSeats bool
+	// peerSeed is the seed signature that peers use, if it is not the head's.
+	peerSeed *protocol.BLSSignature
 }
 
 type fixtureCryptography struct {
@@ -224,9 +227,13 @@ func (f *fixture) buildPrepareVote(id int, block protocol.Hash) *consensus.Prepa
 	return vote
 }
 
+func (f *fixture) getPeerSeed() protocol.BLSSignature {
+	return *cmp.Or(f.peerSeed, &f.config.Head.Header.SeedSignature)
+}
+
 func (f *fixture) drawSeats(id int, role sortition.Role, step uint8) (protocol.VRFProof, consensus.Seats) {
 	roundPeriod := f.getRoundPeriod()
-	seed := f.config.Network.DeriveRoundSeed(f.config.Head.Header.SeedSignature, roundPeriod.Round)
+	seed := f.config.Network.DeriveRoundSeed(f.getPeerSeed(), roundPeriod.Round)
 	return f.keys[id].DrawSeats(sortition.Draw{RoundSeed: seed, Period: roundPeriod.Period, Step: step, Role: role})
 }
 
@@ -242,7 +249,7 @@ func (f *fixture) buildProposalFrom(firstID int, timestamp protocol.Time) *conse
 		if proof, seats := f.drawSeats(id, sortition.RoleProposer, 0); seats.Count > 0 {
 			header := protocol.Header{
 				Height: roundPeriod.Round, Period: roundPeriod.Period, Parent: f.config.Head.Header.Hash(network), Timestamp: timestamp,
-				SeedSignature: f.config.Head.Header.SeedSignature,
+				SeedSignature: f.getPeerSeed(),
 				Proposer:      protocol.ValidatorID(id), ProposerProof: proof, ManifestHash: protocol.Manifest(nil).Hash(network),
 			}
 			priority := consensus.Priority{RoundPeriod: roundPeriod, Parent: header.Parent, Block: header.Hash(network), Proposer: header.Proposer, Proof: proof}

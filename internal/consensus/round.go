@@ -184,6 +184,9 @@ func (c *Core) enterPeriod(number uint32, justification *TimeoutQuorum) {
 // startTimers fixes the timers of r's period once the seed is known, and reports whether it is.
 func (c *Core) startTimers(r *round) bool {
 	p := r.period
+	if !p.hasTimers && p.Period > 0 {
+		c.reselectSeed(r)
+	}
 	if !p.hasTimers && c.loadSeed(r) {
 		p.hasTimers = true
 		p.start = max(p.start, c.now.Monotonic)
@@ -257,8 +260,8 @@ func (c *Core) advanceDecision() {
 		// The validators that prepared the block in the decision's period retain an earlier quorum.
 		block.committee = nil
 	}
-	if r.hasOtherSeed(block) {
-		return // Catch-up obtains the certificate.
+	if r.hasOtherSeed(block) && !slices.Contains(r.retained, block) {
+		return // Catch-up obtains the certificate, from a validator that retains a committee quorum under that seed.
 	}
 	if block.body == nil || block.committee == nil {
 		c.pullBlock(r, block, 0, block.committee == nil)
