@@ -38,7 +38,7 @@ var rulesByVersion = []Rules{
 		FirmWork:               1000,
 	},
 	{
-		LastActionType:                ActionType(len(actionTypeNames)),
+		LastActionType:                ActionRemoveSettlementAgent,
 		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: 2048}, // 2 s of 150,000 transfers/s of 500 bytes
 		ConsensusMessageFormat:        1,
 		RequiresKeyProofs:             true,
