@@ -35,18 +35,18 @@ type Freshness struct {
 
 // Backend is the running validator behind the API. Its methods are called concurrently and must not block.
 type Backend interface {
-	// CheckCapacity returns the error that Submit would return for a transaction of firm. It
+	// CheckCapacity returns the error that SubmitAll would return for a transaction of firm. It
 	// reserves nothing. The API calls it before it verifies any signature.
 	CheckCapacity(firm protocol.FirmID) error
-	// Submit queues a transaction whose signature and key are checked. After an error, this call has
-	// queued nothing. A transaction that is already pending is no error.
-	Submit(transaction *protocol.Transaction) error
+	// SubmitAll queues transactions whose signatures and keys are checked, and returns an error or nil for each. One
+	// with an error is not queued. A transaction that is already pending is no error.
+	SubmitAll(transactions []*protocol.Transaction) []error
 	// CheckDelivery returns the reason why another validator would get a transaction certified sooner.
 	// The API then refuses new submissions and ends the waiting ones, within deliveryCheckInterval.
 	// It returns nil while the whole ledger is halted, because clients then have no alternative.
 	CheckDelivery() error
-	// IsPending reports whether the validator holds a transaction for key that is in no certified block.
-	IsPending(key protocol.TransferKey) bool
+	// FindPending reports for each of keys whether the validator holds a transaction for it that is in no certified block.
+	FindPending(keys ...protocol.TransferKey) []bool
 	// MayShowHead is the read gate: false from the start until the ledger shows every block that this
 	// validator may have shown before its restart.
 	MayShowHead() bool

@@ -49,7 +49,7 @@ type testBackend struct {
 	capacityErr error
 	deliveryErr error
 	freshness   Freshness
-	// interceptSubmit, if not nil, runs instead of Submit.
+	// interceptSubmit, if not nil, runs instead of queueing a transaction.
 	interceptSubmit func() error
 }
 
@@ -74,22 +74,27 @@ func (b *testBackend) GetFreshness() (freshness Freshness) {
 	return freshness
 }
 
-func (b *testBackend) Submit(transaction *protocol.Transaction) (err error) {
+func (b *testBackend) SubmitAll(transactions []*protocol.Transaction) []error {
+	errs := make([]error, len(transactions))
 	b.update(func() {
-		if b.interceptSubmit != nil {
-			err = b.interceptSubmit()
-		} else {
-			b.queue = append(b.queue, transaction)
+		for index, transaction := range transactions {
+			if b.interceptSubmit != nil {
+				errs[index] = b.interceptSubmit()
+			} else {
+				b.queue = append(b.queue, transaction)
+			}
 		}
 	})
-	return err
+	return errs
 }
 
-func (b *testBackend) IsPending(key protocol.TransferKey) (isQueued bool) {
+func (b *testBackend) FindPending(keys ...protocol.TransferKey) (results []bool) {
 	b.update(func() {
-		isQueued = slices.ContainsFunc(b.queue, func(transaction *protocol.Transaction) bool { return transaction.EntryKey(0) == key })
+		for _, key := range keys {
+			results = append(results, slices.ContainsFunc(b.queue, func(transaction *protocol.Transaction) bool { return transaction.EntryKey(0) == key }))
+		}
 	})
-	return isQueued
+	return results
 }
 
 func (b *testBackend) MayShowHead() (isOpen bool) {

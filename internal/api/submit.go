@@ -29,6 +29,8 @@ type submission struct {
 	subscription *subscription
 	// groups has the legs of each group.
 	groups []outcomeRange
+	// admitted are the transactions that await flushAdmitted.
+	admitted []candidate
 	// minHeightErr is the result of the one wait for min_height that a request may make.
 	minHeightErr error
 	// bodyBytes is the amount that the request holds of bodyQuota.
@@ -48,6 +50,9 @@ type candidate struct {
 	offset int // of its first element in submission.outcomes
 	// capacityErr, unless nil, makes the transaction a lookup: its signature is not checked, and it is not queued.
 	capacityErr error
+	// isQueued is set only with capacityErr, before any lookup. In the other order, a commit between the two
+	// reads would hide the transaction from both.
+	isQueued bool
 }
 
 func (s *Server) submitTransactions(c *call) error {
@@ -104,10 +109,35 @@ func (b *submission) acceptRequest(willWait bool) error {
 			return err
 		}
 	}
-	for _, transaction := range candidates {
-		b.admitTransaction(transaction)
+	for chunk := range slices.Chunk(candidates, backendChunkLength) {
+		for _, transaction := range chunk {
+			b.admitTransaction(transaction)
+		}
+		b.flushAdmitted()
 	}
+	b.admitted = nil
 	return nil
+}
+
+// backendChunkLength bounds one call of the backend, which holds a lock that its receive goroutine needs.
+const backendChunkLength = 64
+
+// flushAdmitted passes b.admitted to the backend.
+func (b *submission) flushAdmitted() {
+	if len(b.admitted) == 0 {
+		return
+	}
+	transactions := make([]*protocol.Transaction, len(b.admitted))
+	for index := range b.admitted {
+		transactions[index] = b.admitted[index].Transaction
+	}
+	for index, err := range b.server.backend.SubmitAll(transactions) {
+		if err != nil {
+			// The backend refuses a retry whose block was committed since the first lookup.
+			b.refuseTransaction(b.admitted[index], cmp.Or(b.lookUpResults(b.admitted[index]), convertBackendError(err)))
+		}
+	}
+	b.admitted = b.admitted[:0]
 }
 
 // bytesPerRateToken makes a large or malformed body count against the firm's rate of transfers.
@@ -212,13 +242,11 @@ func (b *submission) unsubscribe() {
 	}
 }
 
-// admitTransaction decides what the ledger already decides, and queues the transaction if one of its
-// transfers can settle.
+// admitTransaction decides what the ledger already decides, and adds the transaction to b.admitted if one
+// of its transfers can settle.
 func (b *submission) admitTransaction(transaction candidate) {
 	// The head is read before the lookups, so that an ID that they do not find has no position at it.
 	head := b.server.ledger.Head()
-	// In the other order, a commit between the two reads would hide the transaction from both.
-	isQueued := transaction.capacityErr != nil && b.server.backend.IsPending(transaction.EntryKey(0))
 	if err := b.lookUpResults(transaction); err != nil {
 		b.refuseTransaction(transaction, err)
 		return
@@ -228,22 +256,20 @@ func (b *submission) admitTransaction(transaction candidate) {
 	var refusals []*client.Problem
 	if !isExpired {
 		if transaction.capacityErr != nil {
-			if !isQueued {
+			if !transaction.isQueued {
 				b.refuseTransaction(transaction, transaction.capacityErr)
 			}
 			return
 		}
 		if refusals = b.checkState(transaction, outcomes, head.Registry); refusals == nil {
-			if err := b.server.backend.Submit(transaction.Transaction); err != nil {
-				// The backend refuses a retry whose block was committed since the first lookup.
-				b.refuseTransaction(transaction, cmp.Or(b.lookUpResults(transaction), convertBackendError(err)))
-			}
+			b.admitted = append(b.admitted, transaction)
 			return
 		}
 	}
 	if head.Header.Height < b.minHeight && slices.ContainsFunc(outcomes, isPending) {
 		// The client has seen a later state, which may hold the account, the key or the result.
 		if b.minHeightErr == nil {
+			b.flushAdmitted()
 			b.minHeightErr = b.server.waitForHeight(b.call, b.minHeight)
 		}
 		if b.minHeightErr != nil {

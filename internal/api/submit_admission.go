@@ -74,19 +74,25 @@ func convertBackendError(err error) error {
 // outcome needs none.
 func (b *submission) checkCapacity(candidates []candidate) []candidate {
 	refusals := make(map[protocol.FirmID]error)
+	var refused []*candidate
 	for index := range candidates {
 		transaction := &candidates[index]
-		// Submit decides on an operation, so that a flood with a stolen payment key cannot block its revocation.
+		// SubmitAll decides on an operation, so that a flood with a stolen payment key cannot block its revocation.
 		if transaction.Operation != nil {
 			continue
 		}
-		if refusals[transaction.Firm] == nil {
+		refusal, isChecked := refusals[transaction.Firm]
+		if !isChecked {
 			if err := b.server.backend.CheckCapacity(transaction.Firm); err != nil {
-				refusals[transaction.Firm] = convertBackendError(err)
+				refusal = convertBackendError(err)
 			}
+			refusals[transaction.Firm] = refusal
 		}
-		transaction.capacityErr = refusals[transaction.Firm]
+		if transaction.capacityErr = refusal; refusal != nil {
+			refused = append(refused, transaction)
+		}
 	}
+	b.markQueued(refused)
 	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
 		if transaction.capacityErr == nil || b.needsNoCapacity(transaction) {
 			return false
@@ -96,12 +102,23 @@ func (b *submission) checkCapacity(candidates []candidate) []candidate {
 	})
 }
 
-// needsNoCapacity reports whether the first transfer is expired, is pending or has a position.
+// markQueued sets isQueued of each of candidates.
+func (b *submission) markQueued(candidates []*candidate) {
+	for chunk := range slices.Chunk(candidates, backendChunkLength) {
+		keys := make([]protocol.TransferKey, len(chunk))
+		for index, transaction := range chunk {
+			keys[index] = transaction.EntryKey(0)
+		}
+		for index, isQueued := range b.server.backend.FindPending(keys...) {
+			chunk[index].isQueued = isQueued
+		}
+	}
+}
+
+// needsNoCapacity reports whether the first transfer is pending, is expired or has a position.
 func (b *submission) needsNoCapacity(transaction candidate) bool {
-	key := transaction.EntryKey(0)
-	if b.server.backend.IsPending(key) {
+	if transaction.isQueued || b.server.ledger.Head().Header.Timestamp > transaction.Expiry {
 		return true
 	}
-	_, head, err := b.server.ledger.GetEntry(key)
-	return err == nil || head.Header.Timestamp > transaction.Expiry
+	return b.server.ledger.HasEntry(transaction.EntryKey(0))
 }

@@ -67,7 +67,7 @@ func (s *Server) getTransfer(c *call) error {
 		}
 	}
 	// In the other order, a commit between the two reads would turn a settled transfer into not_found.
-	isQueued := s.backend.IsPending(key)
+	isQueued := s.backend.FindPending(key)[0]
 	entry, head, err := s.findEntry(c, key)
 	switch {
 	case err == nil:

@@ -50,7 +50,7 @@ func (p *Pool) parseForwardedTransaction(encoded []byte) (*dataplane.Transaction
 	return p.describeTransaction(body), nil
 }
 
-// CheckCapacity returns the refusal that Submit would return for transfers of firm.
+// CheckCapacity returns the refusal that SubmitAll would return for transfers of firm.
 func (p *Pool) CheckCapacity(firm protocol.FirmID) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -60,17 +60,28 @@ func (p *Pool) CheckCapacity(firm protocol.FirmID) error {
 // CheckDelivery returns dataplane.ErrCannotDeliver while clients should submit elsewhere.
 func (p *Pool) CheckDelivery() error { return *p.deliveryErr.Load() }
 
-// Submit accepts a transaction whose signature and key the caller has checked, and retains it. It returns
-// dataplane.ErrFirmQuota, dataplane.ErrOverloaded or ErrClosed if it accepted nothing. A transaction that is
+// SubmitAll accepts and retains transactions whose signatures and keys the caller has checked. For each it returns
+// nil, or dataplane.ErrFirmQuota, dataplane.ErrOverloaded or ErrClosed if it was not accepted. A transaction that is
 // already pending is no error.
-func (p *Pool) Submit(body *protocol.Transaction) error {
-	transaction := p.describeTransaction(body)
+func (p *Pool) SubmitAll(bodies []*protocol.Transaction) []error {
+	transactions, errs := make([]*dataplane.Transaction, len(bodies)), make([]error, len(bodies))
+	for index, body := range bodies {
+		transactions[index] = p.describeTransaction(body)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	for index, transaction := range transactions {
+		errs[index] = p.submitTransaction(transaction)
+	}
+	return errs
+}
+
+// submitTransaction needs p.mutex.
+func (p *Pool) submitTransaction(transaction *dataplane.Transaction) error {
 	if p.ctx.Err() != nil {
 		return ErrClosed
 	}
-	if err := p.core.CheckAdmission(p.readClock(), body.Firm, transaction.IsOperation); err != nil && !p.core.HasTransaction(transaction) {
+	if err := p.core.CheckAdmission(p.readClock(), transaction.Firm, transaction.IsOperation); err != nil && !p.core.HasTransaction(transaction) {
 		p.refusedCount++
 		return err
 	}
@@ -78,10 +89,13 @@ func (p *Pool) Submit(body *protocol.Transaction) error {
 	return nil
 }
 
-// IsPending reports whether a submission or a held batch has an entry with key.
-func (p *Pool) IsPending(key protocol.TransferKey) bool {
-	keyHash := p.hashKey(key)
+// FindPending reports for each of keys whether a submission or a held batch has an entry with it.
+func (p *Pool) FindPending(keys ...protocol.TransferKey) []bool {
+	results := make([]bool, len(keys))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.core.IsPending(keyHash)
+	for index, key := range keys {
+		results[index] = p.core.IsPending(p.hashKey(key))
+	}
+	return results
 }

@@ -23,13 +23,17 @@ func (n *node) CheckCapacity(firm protocol.FirmID) error {
 	return translatePoolError(n.pool.CheckCapacity(firm))
 }
 
-// Submit implements api.Backend.
-func (n *node) Submit(transaction *protocol.Transaction) error {
-	return translatePoolError(n.pool.Submit(transaction))
+// SubmitAll implements api.Backend.
+func (n *node) SubmitAll(transactions []*protocol.Transaction) []error {
+	errs := n.pool.SubmitAll(transactions)
+	for index, err := range errs {
+		errs[index] = translatePoolError(err)
+	}
+	return errs
 }
 
-// IsPending implements api.Backend.
-func (n *node) IsPending(key protocol.TransferKey) bool { return n.pool.IsPending(key) }
+// FindPending implements api.Backend.
+func (n *node) FindPending(keys ...protocol.TransferKey) []bool { return n.pool.FindPending(keys...) }
 
 // MayShowHead implements api.Backend.
 func (n *node) MayShowHead() bool {

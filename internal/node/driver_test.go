@@ -98,7 +98,7 @@ func checkBuildChangesNoOutput(t *testing.T) {
 			return outputs
 		}
 		head := n.ledger.Head()
-		require.NoError(t, n.pool.Submit(signPayment(t, n, network, 1)))
+		require.NoError(t, n.pool.SubmitAll([]*protocol.Transaction{signPayment(t, n, network, 1)})[0])
 		require.WaitUntil(t, "the payment is in a proposable batch", func() bool { return len(n.pool.SelectBatches()) > 0 })
 		synctest.Wait()
 		valid := consensus.BuildBlock{Parent: &protocol.Block{Header: head.Header}, ParentHash: head.Hash, Timestamp: head.Header.Timestamp + 1}
