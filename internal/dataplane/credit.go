@@ -136,7 +136,16 @@ func (c *Core) handleCredit(sender *peer, credit *Credit) {
 
 func (c *Core) getCredit() int {
 	if c.now-c.ingress.creditTime < demandLifetime {
-		return c.ingress.credit
+		return max(c.ingress.credit, c.computeLowestCredit())
 	}
 	return c.computeDefaultCredit()
+}
+
+// computeLowestCredit overrules a grant while the broadcasts show no load that could explain it. No timeout covers
+// a waiting submission, so a faulty batcher could otherwise stop every forward.
+func (c *Core) computeLowestCredit() int {
+	if c.self == nil || c.ledger.load >= minUsualRate {
+		return 1
+	}
+	return min(int(minWindowBytes*c.self.firm.weight), c.computeDefaultCredit())
 }

@@ -29,7 +29,8 @@ func (c *Core) isOverdue(s *submission, timeout time.Duration) bool {
 		return c.batcher.items[s.Fingerprint] == nil
 	}
 	state := s.batcher.asBatcher
-	if !c.isBatcherLive(s.batcher) {
+	// A former batcher has dropped its queue, whatever it reports.
+	if !c.isBatcherLive(s.batcher) || !c.isElected(s.batcher) {
 		return true
 	}
 	// A query can overtake a forward by the jitter.

@@ -1,0 +1,67 @@
+package dataplane_test
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/dataplane"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const hostileStep = 250 * time.Millisecond
+
+func (f *fixture) receiveMessage(from protocol.ValidatorID, message dataplane.Message) {
+	f.receiveBytes(from, dataplane.AppendMessage(nil, message))
+}
+
+// receiveHeartbeat gives validator id a ticket of term. A higher quality is a better ticket.
+func (f *fixture) receiveHeartbeat(id protocol.ValidatorID, term uint64, quality byte) {
+	f.receiveMessage(id, &dataplane.Heartbeat{Term: term, Proof: protocol.VRFProof{0xff, quality}})
+}
+
+func (f *fixture) submitTransactions(count int) (transactions []*dataplane.Transaction) {
+	for index := range uint64(count) {
+		transaction := newTransaction(binary.BigEndian.AppendUint64(make([]byte, 400), index))
+		transactions = append(transactions, transaction)
+		f.handleEvent(dataplane.TransactionSubmitted{Transaction: transaction})
+	}
+	return transactions
+}
+
+func TestZeroCreditOfAnIdleLaneStopsNoForward(t *testing.T) {
+	const transactionCount = 20
+	f := newFixture(t)
+	f.receiveHeartbeat(batcherID, 0, 0xff)
+	f.receiveMessage(batcherID, &dataplane.Credit{})
+	f.submitTransactions(transactionCount)
+	f.advanceTime(hostileStep)
+	if count := f.GetStatistics().ForwardedTransactions; count != transactionCount {
+		t.Errorf("%d transactions were forwarded, expected %d", count, transactionCount)
+	}
+}
+
+func TestFormerBatcherCannotHoldForwardsByReturningOneAtATime(t *testing.T) {
+	const termBlocks, stepsPerBlock, blockCount = 4, 8, 14
+	f := newFixture(t)
+	f.receiveHeartbeat(batcherID, 0, 0xff)
+	transactions := f.submitTransactions(2 * blockCount)
+	for height := uint64(1); height <= blockCount; height++ {
+		term := (height - 1) / termBlocks
+		for range stepsPerBlock {
+			// Its tickets of later terms are invalid, and still keep it live.
+			f.receiveMessage(batcherID, &dataplane.Heartbeat{Term: term})
+			f.receiveHeartbeat(relayID, term, 1)
+			for _, id := range []protocol.ValidatorID{batcherID, relayID} {
+				f.receiveMessage(id, &dataplane.QueueReply{Query: dataplane.QueueQuery{SendTime: f.now}, QueueAge: time.Hour})
+			}
+			f.advanceTime(hostileStep)
+		}
+		codeword := encodePayload(batcherID, height, transactions[height].Body.Encoded)
+		f.receiveShard(relayID, dataplane.KindRelayed, codeword.GetShard(0))
+		f.handleEvent(dataplane.BlockApplied{Height: height, NextLimits: testLimits})
+	}
+	if count := f.GetStatistics().RetriedTransactions; count < blockCount {
+		t.Errorf("%d transactions were retried, expected at least the %d that the former batcher still holds", count, blockCount)
+	}
+}
