@@ -135,16 +135,16 @@ func (s *Server) waitForCursor(c *call, cursor client.Cursor) error {
 	arrivalTime := protocol.Time(s.wallClock().UnixMilli())
 	ctx, cancel := context.WithTimeout(c.request.Context(), cursorTimeout)
 	defer cancel()
-	for head := s.ledger.Head(); ; {
+	for head, isLaterHead := s.ledger.Head(), false; ; isLaterHead = head.Header.Timestamp > arrivalTime {
 		end, err := s.ledger.GetCursor(head.Header.Height + 1)
 		if err != nil || cursor <= client.Cursor(end) {
 			return err
 		}
+		if isLaterHead && !s.backend.GetFreshness().IsBehind {
+			return newProblem(client.CodeUnknownCursor, "cursor %s is beyond the end of this ledger's feed at cursor %d; it may be from another network", cursor, end)
+		}
 		if head, err = s.ledger.WaitForHeight(ctx, head.Header.Height+1); err != nil {
 			return newProblem(client.CodeBehindMinHeight, "cursor %s is beyond the end of this validator's feed at cursor %d", cursor, end)
-		}
-		if head.Header.Timestamp > arrivalTime && !s.backend.GetFreshness().IsBehind {
-			return newProblem(client.CodeUnknownCursor, "cursor %s is beyond the end of this ledger's feed at cursor %d; it may be from another network", cursor, end)
 		}
 	}
 }

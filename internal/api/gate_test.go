@@ -134,6 +134,7 @@ func TestFeedRefusesACursorBeyondItsEnd(t *testing.T) {
 		f.commitBlock()
 		f.commitBlock()
 	}), client.CodeUnknownCursor)
+	expectEqual(t, "code if the later head has the cursor", readFeed(6, func() { f.commitPayments(3, 3, nil) }), "")
 }
 
 func TestStatusNeverHasARoundBelowItsHeight(t *testing.T) {

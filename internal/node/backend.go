@@ -13,10 +13,15 @@ import (
 
 func translatePoolError(err error) error {
 	if errors.Is(err, dataplane.ErrFirmQuota) {
-		return api.ErrFirmQuota
+		return quotaError{err}
 	}
 	return err
 }
+
+// quotaError is api.ErrFirmQuota with the message and the retry delay of the data plane's error.
+type quotaError struct{ error }
+
+func (e quotaError) Unwrap() []error { return []error{api.ErrFirmQuota, e.error} }
 
 // CheckCapacity implements api.Backend.
 func (n *node) CheckCapacity(firm protocol.FirmID) error {
