@@ -44,9 +44,7 @@ past that run's expiry. Without the record it waits if the ledger shows an earli
 With the wait disabled, `TestChangedFileWaitsForRowsInFlight` fails in both cases. Asking for `pending` was rejected: it covers one
 validator's queue.
 
-What remains, for a file without `id` that was changed and is run without the record: an edited account or amount is only a
-`--new-rows` question; if no row of the new file is certified yet, the run counts as the first; a row deleted while others are in
-flight can shift a single remaining row; and the wait assumes that both runs use the same `--expiry`. Keys have none of these cases.
+Keys need none of this. [An independent review](#independent-review) closed most of what remained for files without them.
 
 ### Retries
 
@@ -101,3 +99,25 @@ In the first version's profile, decoding outcomes took 16 s of CPU, the client's
 writing results 2.5 s. The second payment row has the client's new decoder, one client for each lookup worker, and a fast path around
 the formula pattern (1.0 s in that profile); the first two were not measured apart. Each row still has two JSON outcomes, so the next
 step is a compact outcome format for whole transactions.
+
+## Independent review
+
+A reviewer who wrote none of this code judged the open cases against "paid exactly once, or nothing is sent". Each finding failed as a test first.
+
+| Input | Result before | Now | Test |
+| --- | --- | --- | --- |
+| A paid row's amount is edited, and run without the record, with `--new-rows 1`; or it is the only row | Paid twice, exit status 0 | The feed is searched | `TestEditedPaymentIsFoundWithoutTheRecord` |
+| Rows `a` and `b` are in flight, and `b` alone is run without the record | `b` twice | Any unrecorded run is waited for, which removed the special case for exchangeable rows | `TestRowInFlightIsPaidOnceAfterAnotherWasDeleted` |
+| A rerun's file is cut at a line end, before its unpaid rows | "Already paid all" | It needs a control | `TestRerunOfAShorterFileNeedsItsRowCount` |
+| A cut file whose title states the total or count; a title with `Ausführungstag: 31.01.2027` | Paid | Refused | `TestTitleLinesStateTotalsAndDates` |
+| Columns `Gesperrt`, `Exclude` or `Deduction`; `HOLD` typed beside a row; the dates `27-01-09` and `end of month` | Paid | Refused | `TestColumnOfUnknownMeaningIsRefusedInAnyLanguage` |
+
+A list of dangerous column names cannot be complete, so it became a list of harmless words. Its omissions cost a flag, not a payment.
+
+A settled transfer shows whether it belongs to a batch, because its ID derives from its own fields. That made the feed usable as the
+record, also for runs of d6fd23a. A marker on the ledger would be exact, and was rejected again: an amount of 2^63 - 1 settles under an unlimited
+credit limit, and a transfer to an unknown account is queued only beside a real one. An unbounded search would read a busy firm's whole
+history before each first run.
+
+Still open, for a changed file without `id` and without the record: a run whose rows are all in flight, one beyond the search, and a removed `id`
+column. A first run of a file that is cut at a line end, and states no total, equals a complete shorter file. `Payroll` and `payroll` are two batches.

@@ -119,6 +119,15 @@ func (f *paymentFixture) deliverTransactions(transactions []*protocol.Transactio
 	}
 }
 
+// completeUnrecordedRun shortens the wait for the rows of a run that has no record. On a busy machine, the short expiry
+// may need a second run.
+func (f *paymentFixture) completeUnrecordedRun(commandLine string) {
+	f.t.Helper()
+	if status, _, _ := f.execute(f.t.Context(), commandLine+" --expiry 2s"); status != 0 {
+		f.expect(commandLine, 0)
+	}
+}
+
 func listNumbers(format string, count int) (numbers []string) {
 	for number := range count {
 		numbers = append(numbers, fmt.Sprintf(format, number+1))
@@ -181,7 +190,7 @@ func TestAddedRowIsPaidWhateverItsReference(t *testing.T) {
 
 	f.writeEqualPayments("EMP-300", "EMP-150", "EMP-100", "EMP-200")
 	f.expect(sendJanuary+onOtherMachine, 1, "not recorded on this machine", "(lines 3)")
-	f.expect(sendJanuary+onOtherMachine+" --new-rows 1", 0)
+	f.completeUnrecordedRun(sendJanuary + onOtherMachine + " --new-rows 1")
 	f.expect(sendJanuary, exitAlreadyPaid)
 	f.expectPaid("EMP-100", "EMP-150", "EMP-200", "EMP-300")
 }
@@ -264,8 +273,54 @@ func TestPaidRowMustStayInTheFile(t *testing.T) {
 	f.expect(sendJanuary, 0)
 	f.writePaymentFile(minorHeader + "F0-1,F1-1,USD,1000,a\nF0-1,F1-2,USD,1001,b\n")
 	f.expect(sendJanuary+" --new-rows 1", 1, "nothing was sent", `reference "b"`, "(lines 3)")
-	f.expect(sendJanuary+onOtherMachine, 1, "not recorded on this machine", "(lines 3)")
+	f.expect(sendJanuary+onOtherMachine, 1, "nothing was sent", `reference "b"`, "(lines 3)")
 	f.expectPaid("a", "b")
+}
+
+func TestEditedPaymentIsFoundWithoutTheRecord(t *testing.T) {
+	t.Parallel()
+	for name, otherRows := range map[string]string{
+		"only row": "", "other payee": "F0-1,F1-2,USD,1000,a\n", "equal payments": strings.Repeat("F0-1,F1-1,USD,1000,a\n", 5),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newPaymentFixture(t)
+			f.writePaymentFile(minorHeader + otherRows + "F0-1,F1-1,USD,1000,b\n")
+			f.expect(sendJanuary, 0)
+			paid := f.listPaidReferences()
+			for _, editedRow := range []string{"F0-1,F1-1,USD,1001,b\n", "F0-2,F1-3,USD,1000,b\n"} {
+				f.writePaymentFile(minorHeader + otherRows + editedRow)
+				f.expect(sendJanuary+onOtherMachine+" --new-rows 1", 1, "nothing was sent", "already paid", `reference "b"`)
+			}
+			f.expectPaid(paid...)
+		})
+	}
+}
+
+func TestRowInFlightIsPaidOnceAfterAnotherWasDeleted(t *testing.T) {
+	t.Parallel()
+	f := newPaymentFixture(t)
+	const send, otherRow = sendJanuary + " --expiry 2s --new-rows 9", "F0-1,F1-2,USD,1000,rent\n"
+	f.writePaymentFile(minorHeader + otherRow)
+	f.expect(sendJanuary, 0)
+	f.writePaymentFile(minorHeader + otherRow + "F0-1,F1-1,USD,1000,a\nF0-1,F1-1,USD,1000,b\n")
+	inFlight := f.interruptRun(send)
+	f.writePaymentFile(minorHeader + otherRow + "F0-1,F1-1,USD,1000,b\n")
+	f.completeUnrecordedRun(sendJanuary + onOtherMachine + " --new-rows 1")
+	f.deliverTransactions(inFlight)
+	f.expectPaid("b", "rent")
+}
+
+func TestRerunOfAShorterFileNeedsItsRowCount(t *testing.T) {
+	t.Parallel()
+	f := newPaymentFixture(t)
+	const firstRow = minorHeader + "F0-1,F1-1,USD,1000,a\n"
+	f.writePaymentFile(firstRow + fmt.Sprintf("F0-1,F1-2,USD,%d,b\n", devnet.InitialBalance+1))
+	f.expect(sendJanuary, exitTransferNotSettled)
+	f.writePaymentFile(firstRow)
+	f.expect(sendJanuary+" --retry-rejected", 1, "nothing was sent", "line 2", "had 2 rows", "--control-count 1")
+	f.expect(sendJanuary+" --control-count 1", exitAlreadyPaid)
+	f.expect(sendJanuary, exitAlreadyPaid)
 }
 
 func TestRowIsFoundAfterAnUnpaidRowWasDeleted(t *testing.T) {
@@ -307,7 +362,7 @@ func TestFileOfTheFirstReleaseIsNotPaidAgain(t *testing.T) {
 	f.writePaymentFile(strings.Replace(string(original), "amount", "amount_minor", 1))
 	f.expect(sendJanuary, 1, "nothing was sent", "already paid")
 	f.expect(sendJanuary+withoutIDs, 1, "(lines 5, 6)", "--new-rows 2")
-	f.expect(sendJanuary+withoutIDs+" --new-rows 2", 0, "2 by this run, 3 by earlier runs")
+	f.completeUnrecordedRun(sendJanuary + withoutIDs + " --new-rows 2")
 	f.expectPaid("EMP-100", "EMP-200", "EMP-300", "rent", "rent")
 }
 

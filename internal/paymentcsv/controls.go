@@ -69,6 +69,11 @@ func (p *parser) checkControls() error {
 	for index := range p.rows {
 		totals.Add(&p.rows[index].Transfer)
 	}
+	for _, line := range p.titles {
+		if err := p.checkTitleControl(line, totals); err != nil {
+			return err
+		}
+	}
 	unconfirmed := maps.Clone(totals)
 	for _, control := range p.options.ControlTotals {
 		currencyText, amountText, hasCurrency := strings.Cut(control, "=")

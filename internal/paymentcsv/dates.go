@@ -15,11 +15,12 @@ var (
 		"2006 1 2", "2 1 2006", "1 2 2006", "2 Jan 2006", "2 January 2006", "Jan 2 2006", "January 2 2006",
 	}
 	// shortDateLayouts also match text that is not a date, such as a sort code, so they apply only where a name announces a date.
-	shortDateLayouts = []string{"20060102", "2 1 06", "1 2 06", "2 Jan 06"}
-	clockLayouts     = []string{"15:04", "15:04:05", "3:04 PM", "3:04:05 PM"}
-	dateNamePattern  = regexp.MustCompile(`\b(date|datum|fecha|due|when)\b`)
-	titleDatePattern = regexp.MustCompile(`(?i)\b(?:payment|pay|value|execution|settlement)[ _]?date\W+(.*\w)`)
-	clockPattern     = regexp.MustCompile(`[ T]([0-9]{1,2}:[0-9:.]+(?: [AP]M)?)$`)
+	shortDateLayouts = []string{"20060102", "2 1 06", "1 2 06", "06 1 2", "2 Jan 06"}
+	// undottedLayouts are not written with points.
+	undottedLayouts = []string{"1 2 2006", "1 2 06", "06 1 2"}
+	clockLayouts    = []string{"15:04", "15:04:05", "3:04 PM", "3:04:05 PM"}
+	dateNamePattern = regexp.MustCompile(`\b(date|datum|fecha|due|when)\b`)
+	clockPattern    = regexp.MustCompile(`[ T]([0-9]{1,2}:[0-9:.]+(?: [AP]M)?)$`)
 )
 
 // listDateReadings returns every time that text can mean: 01/02/2027 has two.
@@ -40,7 +41,7 @@ func listDateReadings(text string, isDateExpected bool, location *time.Location)
 	hasDayFirst := strings.Contains(text, ".")
 	text = strings.Join(strings.FieldsFunc(text, isSeparator), " ") + "|" + clockText
 	for _, layout := range layouts {
-		if hasDayFirst && strings.HasPrefix(layout, "1 2") {
+		if hasDayFirst && slices.Contains(undottedLayouts, layout) {
 			continue
 		}
 		for _, clock := range clocks {
@@ -77,8 +78,8 @@ func (p *parser) checkDates(cells []string) error {
 			continue
 		}
 		readings := listDateReadings(text, isDateExpected, p.options.Now.Location())
-		if isPaymentDate && len(readings) == 0 {
-			return fmt.Errorf("%.40q in the column %.40q is not a date; write it as YYYY-MM-DD", text, p.header[index])
+		if isDateExpected && len(readings) == 0 {
+			return fmt.Errorf("%.40q in the column %.40q is not a date; write it as YYYY-MM-DD, or pass --ignore-column %.40[2]q", text, p.header[index])
 		}
 		if future := slices.IndexFunc(readings, p.options.Now.Before); future >= 0 {
 			return fmt.Errorf("%.40q in the column %.40q can mean %s, but the row would be paid now; run the file when it is due, write a past date as YYYY-MM-DD, or pass --ignore-column %.40[2]q",
@@ -87,13 +88,4 @@ func (p *parser) checkDates(cells []string) error {
 		p.checkedDates[index] = text
 	}
 	return nil
-}
-
-// checkTitleDate refuses a line above the header that states a future payment date for the whole file.
-func checkTitleDate(line []byte, now time.Time) error {
-	match := titleDatePattern.FindSubmatch(line)
-	if match == nil || !slices.ContainsFunc(listDateReadings(string(match[1]), true, now.Location()), now.Before) {
-		return nil
-	}
-	return fmt.Errorf("%.60q can mean a future date, but the rows would be paid now; run the file when it is due, or write a past date as YYYY-MM-DD", match[0])
 }

@@ -48,16 +48,24 @@ var rolesByName = map[string]role{
 }
 
 var (
-	// instructionPattern matches the words of a column that may change whether, when or how much a row pays.
-	instructionPattern = regexp.MustCompile(`\b(amount|amt|fees?|charges?|status|hold|skip|cancell?(ed)?|approv(ed|al)|paid|schedule[d]?|frequency|recurring|direction|rate|end ?to ?end|e2e)\b`)
+	// descriptiveWords make up the names of columns that only describe a row. Any other column may be meant to change whether,
+	// when or how much a row pays.
+	descriptiveWords = strings.Fields(`
+		name first last full given family surname firstname lastname employee emp staff payee beneficiary recipient supplier vendor
+		customer client creditor payer debtor company account holder bank branch iban bic sort department dept team division unit
+		cost center centre project category job title role position grade location office address street city country postcode zip
+		email e mail phone note notes comment comments remark remarks label invoice order po contract payroll period month year
+		row line item seq sequence no nr num number code id key internal external of birth start end due date created dd mm yy yyyy
+		ref reference remittance memo message narrative description details purpose`)
 	// remittancePattern matches the words of a column that may be meant for the payee.
-	remittancePattern = regexp.MustCompile(`\b(ref|reference|referenz|remittance|memo|message|narrative|description|details|purpose|verwendungszweck)\b`)
+	remittancePattern = regexp.MustCompile(`\b(ref|reference|remittance|memo|message|narrative|description|details|purpose)\b`)
 	wordStartPattern  = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
 )
 
 // layout is the meaning of a file's columns.
 type layout struct {
 	delimiter  rune
+	titles     []title
 	headerLine int
 	header     []string
 	roles      []role
@@ -98,6 +106,7 @@ func countAccounts(cells []string) (count int) {
 // readHeader returns the layout of the first line that names both account columns, under any delimiter.
 func readHeader(lines *lineReader, options Options) (*layout, error) {
 	paymentLine := 0
+	var titles []title
 	for lines.number <= maxTitleLines {
 		lines.rowBytes = 0
 		if err := lines.readLine(); errors.Is(err, io.EOF) {
@@ -110,7 +119,7 @@ func readHeader(lines *lineReader, options Options) (*layout, error) {
 			if paymentLine == 0 && countAccounts(cells) >= 2 {
 				paymentLine = lines.number
 			}
-			columns := &layout{delimiter: delimiter, headerLine: lines.number, header: cells}
+			columns := &layout{delimiter: delimiter, titles: titles, headerLine: lines.number, header: cells}
 			for _, cell := range cells {
 				columns.roles = append(columns.roles, rolesByName[normalizeName(cell)])
 			}
@@ -120,14 +129,17 @@ func readHeader(lines *lineReader, options Options) (*layout, error) {
 			if paymentLine != 0 {
 				return nil, fmt.Errorf("line %d has a payment, but is above the header on line %d", paymentLine, lines.number)
 			}
+			for _, line := range titles {
+				if err := line.checkDate(options.Now); err != nil {
+					return nil, err
+				}
+			}
 			if err := columns.indexColumns(options.IgnoredColumns); err != nil {
 				return nil, fmt.Errorf("line %d: %w", lines.number, err)
 			}
 			return columns, nil
 		}
-		if err := checkTitleDate(lines.text, options.Now); err != nil {
-			return nil, fmt.Errorf("line %d: %w", lines.number, err)
-		}
+		titles = append(titles, title{lines.number, string(lines.text)})
 	}
 	return nil, fmt.Errorf("no header in the first %d lines; expected a CSV file with the columns debit_account, credit_account, currency, and amount_major or amount_minor", maxTitleLines+1)
 }
@@ -164,18 +176,38 @@ func (l *layout) indexColumns(ignoredColumns []string) error {
 	return l.checkOtherColumns()
 }
 
-// checkOtherColumns refuses a column whose name suggests that its author expects it to have an effect.
+// checkOtherColumns refuses the columns whose author may expect them to have an effect.
 func (l *layout) checkOtherColumns() error {
+	var flags []string
 	for index, name := range l.header {
 		if l.roles[index] != roleOther {
 			continue
 		}
-		words := strings.Join(splitWords(name), " ")
-		if instructionPattern.MatchString(words) {
-			return fmt.Errorf("the column %.40q may be a payment instruction, but would have no effect; to pay every row regardless, pass --ignore-column %.40[1]q", name)
-		}
-		if !l.hasColumn(roleReference) && remittancePattern.MatchString(words) {
+		words := splitWords(name)
+		if slices.ContainsFunc(words, isUnknownWord) {
+			flags = append(flags, fmt.Sprintf("--ignore-column %.100q", name))
+		} else if !l.hasColumn(roleReference) && remittancePattern.MatchString(strings.Join(words, " ")) {
 			return fmt.Errorf("the column %.40q would not reach the payee; rename it to reference, or pass --ignore-column %.40[1]q", name)
+		}
+	}
+	if len(flags) > 0 {
+		return fmt.Errorf("a column of unknown meaning may be a payment instruction, but would have no effect; to pay every row regardless, pass %s", strings.Join(flags, " "))
+	}
+	return nil
+}
+
+func isUnknownWord(word string) bool {
+	return !isDigits(word) && !slices.Contains(descriptiveWords, word)
+}
+
+// checkUnnamedCells refuses text in a column without a name, such as a remark that was typed beside a row.
+func (l *layout) checkUnnamedCells(cells []string) error {
+	for _, index := range l.copiedIndexes {
+		if index >= len(cells) || l.roles[index] != roleOther || strings.TrimSpace(l.header[index]) != "" {
+			continue
+		}
+		if text := strings.TrimSpace(cells[index]); text != "" {
+			return fmt.Errorf(`%.40q is in column %d, which has no name, and would have no effect; name the column note, or pass --ignore-column ""`, text, index+1)
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"regexp"
 	"slices"
@@ -41,17 +42,46 @@ func DeriveRetryID(rejectedID protocol.TransferID) protocol.TransferID {
 	return deriveID("payment-file-retry", rejectedID[:])
 }
 
+// groupKey has the fields from which a slot ID derives.
+type groupKey struct {
+	debit, credit protocol.AccountID
+	currency      protocol.Currency
+	amount        protocol.Amount
+}
+
+func newGroupKey(transfer *protocol.Transfer) groupKey {
+	return groupKey{transfer.Debit, transfer.Credit, transfer.Currency, transfer.Amount}
+}
+
+// ListBatchPayments yields the IDs of those transfers that a file without an id column paid under batchName. It tries the
+// counters up to twice the number of equal transfers plus spareCounters, each with attemptsPerSlot attempts.
+func ListBatchPayments(batchName string, transfers []*protocol.Transfer) iter.Seq[protocol.TransferID] {
+	const spareCounters, attemptsPerSlot = 8, 4
+	groups, ids := make(map[groupKey][]*protocol.Transfer), make(map[protocol.TransferID]bool, len(transfers))
+	for _, transfer := range transfers {
+		key := newGroupKey(transfer)
+		groups[key], ids[transfer.ID] = append(groups[key], transfer), true
+	}
+	return func(yield func(protocol.TransferID) bool) {
+		for _, group := range groups {
+			for counter := range 2*len(group) + spareCounters {
+				id := DeriveSlotID(batchName, group[0], counter)
+				for range attemptsPerSlot {
+					if ids[id] && !yield(id) {
+						return
+					}
+					id = DeriveRetryID(id)
+				}
+			}
+		}
+	}
+}
+
 // groupRows returns the indexes of the rows with equal accounts, currency and amount.
 func (f *File) groupRows() (groups [][]int) {
-	type groupKey struct {
-		debit, credit protocol.AccountID
-		currency      protocol.Currency
-		amount        protocol.Amount
-	}
 	groupIndexes := make(map[groupKey]int, len(f.Rows))
 	for index := range f.Rows {
-		transfer := &f.Rows[index].Transfer
-		key := groupKey{transfer.Debit, transfer.Credit, transfer.Currency, transfer.Amount}
+		key := newGroupKey(&f.Rows[index].Transfer)
 		if groupIndex, exists := groupIndexes[key]; exists {
 			groups[groupIndex] = append(groups[groupIndex], index)
 		} else {

@@ -1,6 +1,7 @@
 package paymentcsv
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -51,6 +52,8 @@ type File struct {
 	// Groups is nil if the file has an id column. Otherwise each element has the indexes of the rows with equal accounts,
 	// currency and amount, ordered by reference. The row at Groups[g][counter] has the ID DeriveSlotID(counter).
 	Groups [][]int
+	// HasControl is true if a control count, a control total or a Total row confirms that no row is lost.
+	HasControl bool
 
 	hasMajorUnits bool
 }
@@ -133,6 +136,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 		return nil, err
 	}
 	file := &File{Rows: p.rows, BatchName: options.BatchName, hasMajorUnits: p.amountFormat.IsMajor}
+	file.HasControl = options.ControlCount != 0 || len(options.ControlTotals)+len(p.totalRows) > 0
 	file.CopiedColumns = p.copyCells(p.header)
 	if !columns.hasColumn(roleID) {
 		file.assignSlotIDs()
@@ -181,7 +185,7 @@ func (p *parser) addRow(line int, cells []string) error {
 		}
 		return err
 	}
-	if err := p.checkDates(cells); err != nil {
+	if err := cmp.Or(p.checkUnnamedCells(cells), p.checkDates(cells)); err != nil {
 		return err
 	}
 	if len(p.rows) > 0 {

@@ -124,7 +124,7 @@ func TestColumnsHaveAnEffectOrAreRefused(t *testing.T) {
 		{withColumn("Fee", "1"), Options{IgnoredColumns: []string{"Fee"}}, "rows 100 ;"},
 		{withColumn("End To End Id", "INV-1"), Options{}, "cannot reach the payee"},
 		{withColumn("Payment Date", "soon"), Options{}, "is not a date"},
-		{withColumn("Ausführungstag", "31.01.2027"), Options{}, "31 January 2027"},
+		{withColumn("Start", "31.01.2027"), Options{}, "31 January 2027"},
 		{withColumn("Contract end", "2030-01-31"), Options{IgnoredColumns: []string{"Contract end"}}, "rows 100 ;"},
 		{withColumn("Due (DD/MM/YY)", "31/01/27"), Options{}, "31 January 2027"},
 		{"Payment Date:,2027-01-31,,\n" + withColumn("Name", "Ann"), Options{}, "line 1: \"Payment Date:,2027-01-31\" can mean a future date"},
@@ -138,6 +138,39 @@ func TestColumnsHaveAnEffectOrAreRefused(t *testing.T) {
 	}
 	for _, date := range []string{"", "2027-01-08", "08.01.2027", "12/31/2026", "8 Jan 2027", "46395", "2027-01-08 00:00:00"} {
 		checkReadCases(t, []readCase{{withColumn("Payment Date", date), Options{}, "rows 100 ;"}})
+	}
+}
+
+func TestColumnOfUnknownMeaningIsRefusedInAnyLanguage(t *testing.T) {
+	withColumns := func(names, values string) string {
+		return "from,to,currency,amount_major,reference," + names + "\n" + rowStart + "1.00,a," + values + "\n"
+	}
+	for _, name := range []string{"Gesperrt", "Gebühr", "Ne pas payer", "支払停止", "Exclude", "Pay?", "Deduction", "Name of approver"} {
+		checkReadCases(t, []readCase{
+			{withColumns(name, "x"), Options{}, fmt.Sprintf("--ignore-column %q", name)},
+			{withColumns(name, "x"), Options{IgnoredColumns: []string{name}}, "rows 100 a;"},
+		})
+	}
+	checkReadCases(t, []readCase{
+		{withColumns("Gesperrt,Name,Gebühr", "x,y,z"), Options{}, `--ignore-column "Gesperrt" --ignore-column "Gebühr"`},
+		{withColumns("Employee No.,Last Name,Cost Center,Notes,Invoice Date,#", "7,Ann,4,new,2026-12-01,1"), Options{}, "rows 100 a;"},
+		{withColumns(",", ","), Options{}, "rows 100 a;"},
+		{withColumns(",", ",HOLD"), Options{}, `line 2: "HOLD" is in column 7, which has no name`},
+		{withColumns("Due date", "end of month"), Options{}, "is not a date"},
+		{withColumns("Payment Date", "27-01-09"), Options{}, "9 January 2027"},
+	})
+}
+
+func TestTitleLinesStateTotalsAndDates(t *testing.T) {
+	const table = majorHeader + rowStart + "1000.50,a\n" + rowStart + "2.00,b\n"
+	for _, title := range []string{"Total: 1,002.50", `Total amount,"1,002.50 USD",,`, "Summe;1.002,50", "Total payments:,2", "Total Rewards 2027 payroll", "Created 8.1.2027 by F0"} {
+		checkReadCases(t, []readCase{{title + "\n" + table, Options{}, "rows 100050 a;200 b;"}})
+	}
+	for _, title := range []string{"Total: 1,009.50", "Total,,USD,1009.50,", "Total payments:,3", "Number of payments: 3"} {
+		checkReadCases(t, []readCase{{"Payroll\n" + title + "\n" + table, Options{}, "line 2: the title states"}})
+	}
+	for _, title := range []string{"Ausführungstag: 31.01.2027", "Pay on 2027-01-31 please", "Salaries,,31 January 2027,", "Due January 31, 2027"} {
+		checkReadCases(t, []readCase{{title + "\n" + table, Options{}, "can mean a future date"}})
 	}
 }
 

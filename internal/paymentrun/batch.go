@@ -32,15 +32,30 @@ func (r *Run) checkRemovedRows(ctx context.Context, record batchRecord) error {
 		ids = append(ids, r.file.ListAlternativeIDs()...)
 	}
 	paid, err := r.findSettledEntry(ctx, ids)
+	lines := r.listUnrecordedLines(record)
+	mayHaveEditedRow := r.file.Groups != nil && len(lines) > 0
+	if paid == nil && err == nil && mayHaveEditedRow {
+		paid, err = r.findUnmatchedPayment(ctx)
+	}
 	if paid == nil {
 		return err
 	}
 	cause := "the paid row was deleted"
-	if lines := r.listUnrecordedLines(record); len(lines) > 0 {
+	if len(lines) > 0 {
 		cause = fmt.Sprintf("an unpaid row (lines %s) may be that payment with another account, amount, unit or id", formatLines(lines))
 	}
 	return fmt.Errorf("batch %q already paid %s, which no row matches any more: %s. Restore the paid row, or use a new --batch name for a file that has only new payments",
 		r.file.BatchName, describeEntry(paid), cause)
+}
+
+// checkRowCount refuses a file with fewer rows than the recorded run had, because it may be cut off at the end of a line.
+func (r *Run) checkRowCount(record batchRecord) error {
+	rows := r.file.Rows
+	if len(rows) >= len(record.ids) || r.file.HasControl {
+		return nil
+	}
+	return fmt.Errorf("the file ends on line %d with %d rows, but an earlier run of batch %q had %d rows, so it may be cut off. If the others were deleted on purpose, confirm with --control-count %[2]d",
+		rows[len(rows)-1].Line, len(rows), r.file.BatchName, len(record.ids))
 }
 
 // checkNewRows requires confirmation for the unsent rows that a rerun cannot tell from edited ones.
@@ -108,7 +123,7 @@ func (r *Run) getInFlightDeadline(ctx context.Context, record batchRecord) (dead
 	if state := record.state; state != nil && !state.IsComplete && state.Digest != r.digest {
 		expiry = state.Expiry
 		deadline = state.StartTime.Add(signingDelay + expiry)
-	} else if !hasUnrecordedRun || !slices.ContainsFunc(r.file.Groups, r.hasExchangeableRows) {
+	} else if !hasUnrecordedRun || !slices.ContainsFunc(r.file.Groups, r.hasRowToSend) {
 		return deadline, nil
 	}
 	if lastHeight == 0 {
@@ -124,21 +139,7 @@ func (r *Run) getInFlightDeadline(ctx context.Context, record batchRecord) (dead
 	return deadline, nil
 }
 
-// hasExchangeableRows reports whether this run would send two rows of group with different references.
-func (r *Run) hasExchangeableRows(group []int) bool {
-	var first *protocol.Transfer
-	for _, index := range group {
-		if !r.shouldSend(index) {
-			continue
-		}
-		if transfer := &r.file.Rows[index].Transfer; first == nil {
-			first = transfer
-		} else if !hasEqualContent(first, transfer) {
-			return true
-		}
-	}
-	return false
-}
+func (r *Run) hasRowToSend(group []int) bool { return slices.ContainsFunc(group, r.shouldSend) }
 
 // waitForLedgerTime returns once the ledger's time is after deadline.
 func (r *Run) waitForLedgerTime(ctx context.Context, deadline time.Time) error {

@@ -126,6 +126,9 @@ func (r *Run) reconcile(ctx context.Context) (inFlightDeadline time.Time, err er
 	if err := r.checkRemovedRows(ctx, record); err != nil {
 		return inFlightDeadline, err
 	}
+	if err := r.checkRowCount(record); err != nil {
+		return inFlightDeadline, err
+	}
 	if r.file.Groups != nil {
 		if err := r.checkNewRows(record); err != nil {
 			return inFlightDeadline, err
