@@ -129,8 +129,12 @@ export class Cluster {
     return parseSecretKey(readFileSync(this.getKeyPath(firm, role), 'utf8'));
   }
 
+  readLogLines(validator: Validator): string[] {
+    return readFileSync(join(validator.dataDirectory, '../node.log'), 'utf8').trimEnd().split('\n');
+  }
+
   readLogTail(validator: Validator, lineCount: number): string {
-    return readFileSync(join(validator.dataDirectory, '../node.log'), 'utf8').trimEnd().split('\n').slice(-lineCount).join('\n');
+    return this.readLogLines(validator).slice(-lineCount).join('\n');
   }
 
   startValidators(validators: readonly Validator[]): void {

@@ -14,6 +14,8 @@ export interface FaultType {
   scope: Scope;
   /** Applies to under a third of stake, which is the documented limit. */
   disk?: DiskFault;
+  /** The default is random, and at most 4 s. */
+  durationMs?: number;
 }
 
 export const FAULT_TYPES: readonly FaultType[] = [
@@ -30,6 +32,13 @@ export const FAULT_TYPES: readonly FaultType[] = [
     { action: 'kill', scope: 'minority', disk },
     { action: 'kill', scope: 'all', disk },
   ]),
+];
+
+/** These outlast the time for which a validator without a new block is current, and that in which it must notice its isolation. */
+export const LONG_FAULT_TYPES: readonly FaultType[] = [
+  { action: 'pause', scope: 'blocking', durationMs: 6_000 },
+  { action: 'partition', scope: 'minority', durationMs: 10_000 },
+  { action: 'one_way_partition', scope: 'minority', durationMs: 10_000 },
 ];
 
 const CORRUPTED_BYTE_COUNT = 4;
@@ -95,7 +104,7 @@ export async function injectFault(cluster: Cluster, recorder: Recorder, { scope,
   const targets = selectTargets(cluster.validators, scope, random);
   const damaged = disk ? selectTargets(targets, 'minority', random) : [];
   const others = cluster.validators.filter((validator) => !targets.includes(validator));
-  const durationMs = 500 + random.drawInteger(scope === 'minority' ? 1_000 : 3_500);
+  const durationMs = type.durationMs ?? 500 + random.drawInteger(scope === 'minority' ? 1_000 : 3_500);
   const isRestartIsolated = random.drawInteger(2) === 0 && cluster.hasNamespace && disk !== undefined;
   const isRestartInterrupted = random.drawInteger(3) === 0 && action === 'kill';
   const description = [
@@ -135,7 +144,8 @@ export async function injectFault(cluster: Cluster, recorder: Recorder, { scope,
     await Promise.all(cluster.validators.map((validator) => recorder.waitForLedgerTime([validator], endMs)));
     // In a one-way partition, the validators that are not heard can still collect a quorum.
     const preventsQuorum = scope !== 'minority' && action !== 'one_way_partition';
-    return { description, preventsQuorum, startMs, endMs, resumeMs: resumed.endMs - endMs, recoveryMs: getTimeMs() - endMs };
+    const isolatesTargets = scope === 'minority' && action.endsWith('partition');
+    return { description, preventsQuorum, targets: targets.map(({ index }) => index), isolatesTargets, startMs, endMs, resumeMs: resumed.endMs - endMs, recoveryMs: getTimeMs() - endMs };
   } catch (cause) {
     throw new Error(`a validator showed no new block after the fault "${description}"`, { cause });
   }

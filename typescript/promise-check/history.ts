@@ -78,10 +78,10 @@ export interface Submission {
 
 export type Request =
   | Submission
-  | { kind: 'lookup' | 'receipt'; firm: number; id: string }
+  | { kind: 'lookup' | 'receipt' | 'proof'; firm: number; id: string }
   | { kind: 'operation'; firm: number; id: string; encoded: string }
   | { kind: 'operation_lookup'; firm: number; id: string }
-  | { kind: 'status' | 'evidence' | 'metrics' }
+  | { kind: 'status' | 'evidence' | 'metrics' | 'readiness' }
   | { kind: 'snapshot'; epoch: number }
   | { kind: 'account'; account: string }
   | { kind: 'blocks'; from: number; limit: number }
@@ -100,6 +100,8 @@ export interface Exchange {
   /** 0 if no complete response arrived. */
   httpStatus: number;
   retryAfter?: string;
+  /** The header Dovetail-Stale-Ms. */
+  staleMs?: string;
   body: ResponseBody;
 }
 
@@ -113,12 +115,24 @@ export interface Fault {
   description: string;
   /** True if no set of connected, running validators had more than two thirds of stake. */
   preventsQuorum: boolean;
+  /** The indexes of the validators that were killed, paused or partitioned. */
+  targets: number[];
+  /** True if no packet of the targets reached the others, which had a quorum. */
+  isolatesTargets: boolean;
   startMs: number;
   endMs: number;
   /** The time from `endMs` until a validator showed a block with a later timestamp. */
   resumeMs: number;
   /** The time from `endMs` until every validator did. */
   recoveryMs: number;
+}
+
+/** The recovery of a validator that was wiped at `startMs`, on a chain that is long enough for a checkpoint sync. */
+export interface CheckpointSync {
+  validator: number;
+  startMs: number;
+  /** From the validator's log; 0 if it downloaded no checkpoint. */
+  checkpointHeight: number;
 }
 
 /** A transfer with a certified position. */
@@ -192,6 +206,7 @@ export interface History {
   genesis: unknown;
   exchanges: Exchange[];
   faults: Fault[];
+  checkpointSyncs: CheckpointSync[];
   accessSteps: AccessSteps;
   /** The starts of validator processes, in order. */
   starts: { validator: number; timeMs: number }[];
@@ -212,6 +227,11 @@ export function getTimeMs(): number {
 
 export function getFirm(account: string): number {
   return Number.parseInt(account.slice(1));
+}
+
+/** Returns the firm to which the ID of `transfer` belongs, in a transaction that `signingFirm` signed. */
+export function getOwner(signingFirm: number, transfer: Transfer): number {
+  return transfer.kind === 'leg' ? getFirm(transfer.debit_account) : signingFirm;
 }
 
 export function comparePositions(a: Position, b: Position): number {

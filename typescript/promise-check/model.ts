@@ -2,8 +2,8 @@ import { computeEpoch, parseGenesis, type Network, type Transfer } from '../src/
 import type { Snapshot } from '../src/structures.js';
 import { ACCOUNTS_PER_FIRM, comparePositions, formatKey, getFirm, INITIAL_BALANCE, type Entry, type History, type Movement, type Operation, type Position } from './history.js';
 
-export function formatTransfer({ id, debit_account: debit, credit_account: credit, currency, amount, reference }: Transfer): string {
-  return [id, debit, credit, currency, amount, reference].join(' ');
+export function formatTransfer({ id, debit_account: debit, credit_account: credit, currency, amount, reference, kind, return_of: originalId, group }: Transfer): string {
+  return [id, debit, credit, currency, amount, reference, kind, originalId, group?.hash, group?.leg_index, group?.leg_count].join(' ');
 }
 
 export function formatEntry({ position, result, transfer }: Omit<Entry, 'firm'>): string {
@@ -26,12 +26,19 @@ export class Model {
   readonly orderedEntries: (Entry & { expectedResult: string })[] = [];
   readonly orderedOperations: (Operation & { position: Position; expectedResult: string })[] = [];
   readonly #entries = new Map<string, Entry>();
+  /** The legs with a position, in order, by the hash of their group. */
+  readonly groups = new Map<string, Entry[]>();
+  readonly #legResults = new Map<Entry, string>();
+  readonly #returnedAmounts = new Map<Entry, bigint>();
   readonly #accountMovements = new Map<string, Movement[]>();
   readonly #firmMovements = new Map<number, Movement[]>();
 
   constructor(private readonly history: History) {
     this.network = parseGenesis(history.genesis);
     const operations = history.operations.flatMap(({ position, ...operation }) => (position ? { ...operation, position } : []));
+    for (const entry of history.entries.filter(({ transfer }) => transfer.group).sort((a, b) => comparePositions(a.position, b.position))) {
+      getOrCreateList(this.groups, entry.transfer.group?.hash ?? '').push(entry);
+    }
     for (const entry of [...history.entries, ...operations].sort(({ position: a }, { position: b }) => comparePositions(a, b))) {
       if ('proposal' in entry) {
         this.orderedOperations.push({ ...entry, expectedResult: this.#executeOperation(entry, entry.position) });
@@ -42,13 +49,44 @@ export class Model {
     }
   }
 
-  #executeEntry({ transfer, position }: Entry): string {
-    const amount = BigInt(transfer.amount);
+  #executeEntry(entry: Entry): string {
+    const { transfer, position } = entry;
+    const result = transfer.kind === 'leg' ? this.#executeLeg(entry) : transfer.kind === 'return' ? this.#executeReturn(transfer) : this.#checkTransfer(transfer);
+    if (result !== 'settled') return result;
+    this.#addMovement(position, transfer.debit_account, -BigInt(transfer.amount), transfer);
+    this.#addMovement(position, transfer.credit_account, BigInt(transfer.amount), transfer);
+    return result;
+  }
+
+  /** `balanceChange` is that of the debit account by the earlier legs of a group. */
+  #checkTransfer(transfer: Transfer, balanceChange = 0n): string {
     if (Number(transfer.credit_account.split('-')[1]) >= ACCOUNTS_PER_FIRM) return 'unknown_credit_account';
-    if (this.getBalance(transfer.debit_account, Infinity) < amount) return 'insufficient_funds';
-    this.#addMovement(position, transfer.debit_account, -amount, transfer);
-    this.#addMovement(position, transfer.credit_account, amount, transfer);
+    return this.getBalance(transfer.debit_account, Infinity) + balanceChange < BigInt(transfer.amount) ? 'insufficient_funds' : 'settled';
+  }
+
+  /** The first leg of a group decides the results of all. */
+  #executeLeg(entry: Entry): string {
+    const legs = this.groups.get(entry.transfer.group?.hash ?? '') ?? [];
+    if (entry !== legs[0]) return this.#legResults.get(entry) ?? 'group_rejected';
+    const changes = new Map<string, bigint>();
+    for (const leg of legs) {
+      const { debit_account: debit, credit_account: credit, amount } = leg.transfer;
+      const result = this.#checkTransfer(leg.transfer, changes.get(debit));
+      if (result !== 'settled') return this.#legResults.set(leg, result).get(entry) ?? 'group_rejected';
+      changes.set(debit, (changes.get(debit) ?? 0n) - BigInt(amount)).set(credit, (changes.get(credit) ?? 0n) + BigInt(amount));
+    }
+    for (const leg of legs) this.#legResults.set(leg, 'settled');
     return 'settled';
+  }
+
+  #executeReturn(transfer: Transfer): string {
+    const original = this.getOriginal(transfer);
+    if (!original) return 'unknown_original';
+    const returnedAmount = (this.#returnedAmounts.get(original) ?? 0n) + BigInt(transfer.amount);
+    if (returnedAmount > BigInt(original.transfer.amount)) return 'return_exceeds_original';
+    const result = this.#checkTransfer(transfer);
+    if (result === 'settled') this.#returnedAmounts.set(original, returnedAmount);
+    return result;
   }
 
   #executeOperation({ proposal, approvals }: Operation, position: Position): string {
@@ -83,6 +121,11 @@ export class Model {
 
   getEntry(firm: number, id: string): Entry | undefined {
     return this.#entries.get(formatKey(firm, id));
+  }
+
+  /** Returns the entry that a return names. */
+  getOriginal({ credit_account: payerAccount, return_of: originalId = '' }: Transfer): Entry | undefined {
+    return this.getEntry(getFirm(payerAccount), originalId);
   }
 
   getAccountMovements(account: string): Movement[] {

@@ -23,12 +23,15 @@ function formatPath(request: UnaryRequest): string {
     case 'operation_lookup':
       return `transfers/${request.firm}/${request.id}`;
     case 'receipt':
-      return `transfers/${request.firm}/${request.id}/receipt`;
+    case 'proof':
+      return `transfers/${request.firm}/${request.id}/${request.kind}`;
     case 'status':
     case 'evidence':
       return request.kind;
     case 'metrics':
       return '../metrics';
+    case 'readiness':
+      return '../readyz';
     case 'snapshot':
       return `epochs/${request.epoch}/snapshot`;
     case 'account':
@@ -60,18 +63,18 @@ export class Recorder {
     if (minHeight > 0) url.searchParams.set('min_height', String(minHeight));
     const payload = 'encoded' in request ? JSON.stringify({ transactions: [request.encoded] }) : undefined;
     const startMs = getTimeMs();
-    const [httpStatus, body, retryAfter] = await new Promise<[number, ResponseBody, string?]>((resolve) => {
+    const [httpStatus, body, retryAfter, staleMs] = await new Promise<[number, ResponseBody, string?, string?]>((resolve) => {
       const reportNoResponse = (): void => resolve([0, {}]);
       const options = { method: payload ? 'POST' : 'GET', agent: this.#agent, timeout: REQUEST_TIMEOUT_MS };
       const call = createRequest(url, options, (response) => {
         const { statusCode = 0, headers } = response;
         readText(response)
-          .then((text) => resolve([statusCode, parseBody(request, statusCode, text), headers['retry-after']]))
+          .then((text) => resolve([statusCode, parseBody(request, statusCode, text), headers['retry-after'], headers['dovetail-stale-ms']?.toString()]))
           .catch(reportNoResponse);
       });
       call.on('timeout', () => call.destroy()).on('error', reportNoResponse).end(payload);
     });
-    return this.recordExchange({ validator: validator.index, request, minHeight, startMs, endMs: getTimeMs(), httpStatus, retryAfter, body });
+    return this.recordExchange({ validator: validator.index, request, minHeight, startMs, endMs: getTimeMs(), httpStatus, retryAfter, staleMs, body });
   }
 
   recordExchange(exchange: Exchange): Exchange {

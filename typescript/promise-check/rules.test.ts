@@ -6,9 +6,9 @@ import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test } from 'node:test';
 import { Cluster } from './cluster.js';
-import type { AccessSteps, Entry, Exchange, FileRun, History, KeyRotation, Movement, Operation, Outcome, Request, ResponseBody } from './history.js';
+import type { AccessSteps, CheckpointSync, Entry, Exchange, FileRun, History, KeyRotation, Movement, Operation, Outcome, Request, ResponseBody } from './history.js';
 import { Model } from './model.js';
-import { listRetries, MAX_RESUME_MS, RULES } from './rules.js';
+import { listRetries, MAX_RESUME_MS, MAX_UNNOTICED_ISOLATION_MS, RULES } from './rules.js';
 import { recordHistory } from './run.js';
 
 const DURATION_MS = 10_000;
@@ -32,7 +32,7 @@ function isFileEntry({ transfer }: Entry): boolean {
 }
 
 function findEntry(history: History, result: string): Entry {
-  return requireValue(history.entries.find((entry) => entry.result === result && !isFileEntry(entry)));
+  return requireValue(history.entries.find((entry) => entry.result === result && !entry.transfer.kind && !isFileEntry(entry)));
 }
 
 /** Replaces the response to every submission that contains one settled transfer. */
@@ -54,6 +54,28 @@ function refuseRetry(history: History, state: string): void {
 
 function copyAccessStep({ accessSteps }: History, source: keyof AccessSteps, destination: keyof AccessSteps): void {
   accessSteps[destination] = accessSteps[source];
+}
+
+function findExtendedEntry(history: History, kind: string, result: string): Entry {
+  return requireValue(history.entries.find((entry) => entry.transfer.kind === kind && entry.result === result));
+}
+
+/** Appends an isolation of the validator that served the final chain, which has lasted too long to be unnoticed. */
+function appendIsolation(history: History, changes: Partial<Exchange>): void {
+  appendExchange(history, changes);
+  const { validator, startMs } = requireValue(history.exchanges.at(-1));
+  const times = { startMs: startMs - MAX_UNNOTICED_ISOLATION_MS - 1, endMs: Infinity };
+  history.faults.push({ ...getFirstFault(history), ...times, targets: [validator], isolatesTargets: true });
+}
+
+/** Declares that a validator had all blocks from a checkpoint, which the real history satisfies, and returns that record. */
+function addCheckpointSync(history: History): CheckpointSync {
+  const sync = { validator: 0, startMs: requireValue(history.exchanges.at(-1)).endMs, checkpointHeight: history.blocks.length };
+  const exchange = findExchange(history, 'submit', (body) => body.results?.every(({ position }) => position));
+  history.exchanges.push({ ...exchange, validator: sync.validator, startMs: sync.startMs + 1 });
+  history.checkpointSyncs.push(sync);
+  assert.deepEqual([...RULES.checkpoint_sync(history, new Model(history))], []);
+  return sync;
 }
 
 const findRefusal = (history: History) => requireValue(history.exchanges.find(({ body }) => body.code === 'rate_limited'));
@@ -111,6 +133,16 @@ const ALTERATIONS: { [Name in keyof typeof RULES]: Record<string, (history: Hist
   execution: {
     'a double spend': (history) => (findEntry(history, 'insufficient_funds').result = 'settled'),
     'an entry that no ID accounts for': (history) => getSecondBlock(history).header.entry_count++,
+  },
+  returns: {
+    'returns above the original': (history) => (findExtendedEntry(history, 'return', 'return_exceeds_original').result = 'settled'),
+    'a return without an original': (history) => (findExtendedEntry(history, 'return', 'settled').transfer.return_of = randomUUID()),
+    'a return from another account': (history) => (findExtendedEntry(history, 'return', 'settled').transfer.debit_account += '0'),
+  },
+  groups: {
+    'one settled leg of a rejected group': (history) => (findExtendedEntry(history, 'leg', 'group_rejected').result = 'settled'),
+    'a leg without a position': (history) => history.entries.splice(history.entries.indexOf(findExtendedEntry(history, 'leg', 'settled')), 1),
+    'a leg in another block': (history) => findExtendedEntry(history, 'leg', 'settled').position.height++,
   },
   balances: { 'a wrong balance': (history) => (findExchange(history, 'account').body.balance += '1') },
   feeds: {
@@ -191,6 +223,24 @@ const ALTERATIONS: { [Name in keyof typeof RULES]: Record<string, (history: Hist
     'a receipt for the public': (history) => copyAccessStep(history, 'ownReceipt', 'publicReceipt'),
   },
   resource_metrics: { 'a current sample': (history) => (findExchange(history, 'metrics').body.resourceSample = OTHER_HASH) },
+  freshness: {
+    'a halt without the stale mark': (history) => history.exchanges.forEach((exchange) => delete exchange.staleMs),
+    'an old balance': (history) => appendExchange(history, { request: { kind: 'account', account: 'F0-0' }, body: { height: 1 } }),
+  },
+  delivery: {
+    'an isolated validator that is ready': (history) => appendIsolation(history, { request: { kind: 'readiness' }, body: {} }),
+    'an isolated validator that accepts a transfer': (history) => {
+      appendIsolation(history, { request: findExchange(history, 'submit').request, httpStatus: 202, body: { results: [{ transfer_index: 0, status: 'pending' }] } });
+    },
+  },
+  checkpoint_sync: {
+    'a recovery without a checkpoint': (history) => (addCheckpointSync(history).checkpointHeight = 0),
+    'an ID that the checkpoint lost': (history) => {
+      const { validator, startMs } = addCheckpointSync(history);
+      const { firm, transfer } = findEntry(history, 'settled');
+      appendExchange(history, { validator, startMs, request: { kind: 'lookup', firm, id: transfer.id }, httpStatus: 404, body: { code: 'not_found' } });
+    },
+  },
   halt: { 'blocks without a quorum': (history) => Object.assign(getFirstFault(history), { preventsQuorum: true, endMs: Infinity }) },
   resumption: { 'a late resumption': (history) => (getFirstFault(history).resumeMs = MAX_RESUME_MS + 1) },
   no_equivocation: { 'a proof of equivocation': (history) => (findExchange(history, 'evidence').body.evidence = [{}]) },

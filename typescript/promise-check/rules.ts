@@ -5,7 +5,7 @@ import { createGenesisHead, verifyReceipt, verifyRecord, type Transfer } from '.
 import { computePathRoot } from '../src/receipt.js';
 import { resultCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
-import { comparePositions, FLOODING_FIRM, formatKey, getFirm, REVOCATION_ID, type AccessSteps, type Exchange, type FileRow, type FileRun, type History, type OperationRecord, type Outcome, type PaymentFile, type Submission } from './history.js';
+import { comparePositions, FLOODING_FIRM, formatKey, getFirm, getOwner, REVOCATION_ID, type AccessSteps, type Entry, type Exchange, type FileRow, type FileRun, type History, type OperationRecord, type Outcome, type PaymentFile, type Submission } from './history.js';
 import { formatEntry, formatMovement, formatTransfer, type Model } from './model.js';
 
 type Rule = (history: History, model: Model) => Iterable<string>;
@@ -20,6 +20,11 @@ const FAULT_ONSET_MS = 500;
 export const MAX_RESUME_MS = 30_000;
 /** Both the interval between samples of the `go_` and `process_` metrics, and the time until one is served. */
 const RESOURCE_SAMPLE_DELAY_MS = 15_000;
+/** A validator is current for 4 s after it applied a block. The rest covers the time between applying the block and noting that. */
+const MAX_CURRENT_MS = 4_250;
+const MAX_CLOCK_SKEW_MS = 5_000;
+/** The 4 s for which a validator is current, and as long again to probe its peers. */
+export const MAX_UNNOTICED_ISOLATION_MS = 8_000;
 
 function describeExchange({ validator, request, minHeight, httpStatus, body, startMs }: Exchange): string {
   const requestText = JSON.stringify({ ...request, encoded: undefined, transfers: undefined });
@@ -42,7 +47,7 @@ function* listReports(history: History): Generator<TransferReport> {
     if (request.kind !== 'submit') continue;
     for (const [index, transfer] of request.transfers.entries()) {
       const outcome = body.results?.find((result) => result.transfer_index === index) ?? { status: httpStatus >= 400 ? 'refused' : 'unknown' };
-      yield { exchange, outcome, firm: request.firm, id: transfer.id, submitted: { submission: request, transfer } };
+      yield { exchange, outcome, firm: getOwner(request.firm, transfer), id: transfer.id, submitted: { submission: request, transfer } };
     }
   }
 }
@@ -187,6 +192,34 @@ function* checkExecution({ blocks, accessSteps, keyRotations }: History, { order
     .map(({ height, index }) => `${height}.${index}`);
   if (positions.join() !== expectedPositions.join()) yield `the ${positions.length} entries do not fill the chain's ${expectedPositions.length} positions`;
   for (const entry of orderedEntries) if (entry.result !== entry.expectedResult) yield `expected ${entry.expectedResult} for entry ${formatEntry(entry)}`;
+}
+
+/** Uses the reported results. `execution` checks that a return within the original's amount is not rejected. */
+function* checkReturns(_: History, model: Model): Iterable<string> {
+  const returnedAmounts = new Map<Entry, bigint>();
+  for (const entry of model.orderedEntries.filter(({ transfer, result }) => transfer.kind === 'return' && result === 'settled')) {
+    const { debit_account: debit, credit_account: credit, amount } = entry.transfer;
+    const original = model.getOriginal(entry.transfer);
+    if (original?.result !== 'settled' || comparePositions(original.position, entry.position) >= 0) {
+      yield `no earlier settled transfer is the original of ${formatEntry(entry)}`;
+      continue;
+    }
+    const returnedAmount = (returnedAmounts.get(original) ?? 0n) + BigInt(amount);
+    returnedAmounts.set(original, returnedAmount);
+    if (original.transfer.debit_account !== credit || original.transfer.credit_account !== debit) yield `${formatEntry(entry)} does not reverse ${formatEntry(original)}`;
+    if (returnedAmount > BigInt(original.transfer.amount)) yield `returns of ${returnedAmount} settled for ${formatEntry(original)}`;
+  }
+}
+
+/** If one leg has a position, all have consecutive ones, and all or none settled. */
+function* checkGroups(_: History, model: Model): Iterable<string> {
+  for (const legs of model.groups.values()) {
+    const { height = 0, index: firstIndex = 0 } = legs[0]?.position ?? {};
+    const isComplete = legs.every(({ transfer: { group } }, index) => group?.leg_index === index && group.leg_count === legs.length);
+    const isConsecutive = legs.every(({ position }, index) => position.height === height && position.index === firstIndex + index);
+    const isAtomic = new Set(legs.map(({ result }) => result === 'settled')).size === 1;
+    if (!isComplete || !isConsecutive || !isAtomic) yield `a group has the entries ${legs.map(formatEntry).join('; ')}`;
+  }
 }
 
 function* checkBalances({ exchanges }: History, model: Model): Iterable<string> {
@@ -359,8 +392,9 @@ function* checkErrorCodes({ exchanges }: History): Iterable<string> {
   for (const exchange of exchanges) {
     const { request, body, httpStatus } = exchange;
     const expectedCodes = [...RETRYABLE_CODES];
-    if (request.kind === 'lookup' || request.kind === 'receipt' || request.kind === 'operation_lookup') expectedCodes.push('not_found');
+    if (request.kind === 'lookup' || request.kind === 'receipt' || request.kind === 'proof' || request.kind === 'operation_lookup') expectedCodes.push('not_found');
     if (request.kind === 'submit') expectedCodes.push(...(request.isAuthorized ? ['id_conflict', 'unknown_credit_account'] : ['invalid_signature', 'unauthorized_account']));
+    if (request.kind === 'submit' && request.transfers[0]?.kind === 'leg') expectedCodes.push('group_conflict');
     if (request.kind === 'submit' && request.hasTemporaryKey) expectedCodes.push('unauthorized_key');
     const codes = [...(httpStatus >= 300 ? [body.code ?? 'none'] : []), ...(body.results ?? []).flatMap(({ code }) => code ?? [])];
     const leaksHeight = body.code === 'catching_up' && body.height !== undefined;
@@ -388,7 +422,7 @@ export function* listRetries(history: History, model: Model): Generator<{ exchan
     const key = `${validator}/${request.encoded.slice(-80)}`;
     const acceptance = acceptances.get(key);
     const start = findProcessStart(history, exchange);
-    if (request.transfers.every(({ id }) => (model.getEntry(request.firm, id)?.position.height ?? Infinity) <= shownHeight)) {
+    if (request.transfers.every((transfer) => (model.getEntry(getOwner(request.firm, transfer), transfer.id)?.position.height ?? Infinity) <= shownHeight)) {
       yield { exchange, state: 'certified' };
     } else if (acceptance && start && start.timeMs < acceptance.startMs && acceptance.endMs < startMs && endMs < request.expiryMs) {
       yield { exchange, state: 'pending' };
@@ -451,6 +485,54 @@ function* checkResourceMetrics(history: History): Iterable<string> {
   }
 }
 
+/** Reports whether a response gives the head, a balance, the end of a feed or the absence of a transfer. */
+function isHeadRead({ request, httpStatus, body }: Exchange): boolean {
+  if (request.kind === 'lookup') return httpStatus === 404;
+  if (request.kind === 'feed') return httpStatus === 200 && !body.has_more;
+  return httpStatus === 200 && (request.kind === 'status' || request.kind === 'account');
+}
+
+/** A response without the stale mark is from a block that is recent, and that its process had not already shown 4 s earlier. */
+function* checkFreshness(history: History, model: Model): Iterable<string> {
+  const firstShownTimes = new Map<string, number>();
+  for (const exchange of history.exchanges.filter(isHeadRead)) {
+    const { validator, startMs, endMs, staleMs, body: { height = 0 } } = exchange;
+    const key = `${validator}/${findProcessStart(history, exchange)?.timeMs ?? startMs}/${height}`;
+    const firstShownMs = firstShownTimes.get(key) ?? endMs;
+    firstShownTimes.set(key, firstShownMs);
+    const ageMs = startMs - Math.min(firstShownMs, model.getTimestamp(height) + MAX_CLOCK_SKEW_MS);
+    if (staleMs === undefined && ageMs > MAX_CURRENT_MS) yield `the head was at least ${Math.round(ageMs)} ms old, and is not marked: ${describeExchange(exchange)}`;
+  }
+}
+
+/** A validator that a quorum has not heard for long is not ready, and lets no client wait for a transfer without the code `unavailable`. */
+function* checkDelivery({ exchanges, faults }: History): Iterable<string> {
+  for (const { description, targets, startMs, endMs } of faults.filter(({ isolatesTargets }) => isolatesTargets)) {
+    const lateExchanges = exchanges.filter((exchange) => targets.includes(exchange.validator) && exchange.startMs > startMs + MAX_UNNOTICED_ISOLATION_MS && exchange.endMs < endMs);
+    for (const exchange of lateExchanges) {
+      const { request, httpStatus, body } = exchange;
+      const isReady = request.kind === 'readiness' && httpStatus === 200;
+      const isWaiting = request.kind === 'submit' && body.results?.some(({ status, code }) => status === 'pending' && code !== 'unavailable');
+      if (isReady || isWaiting) yield `${Math.round(exchange.startMs - startMs)} ms into "${description}", the validator reports no failure: ${describeExchange(exchange)}`;
+    }
+  }
+}
+
+/** A wiped validator downloads a checkpoint, and then knows the IDs below it. The other rules check its balances, blocks and feeds. */
+function* checkCheckpointSyncs(history: History, model: Model): Iterable<string> {
+  for (const { validator, startMs, checkpointHeight } of history.checkpointSyncs) {
+    let resultCount = 0;
+    for (const { exchange, outcome, firm, id } of listReports(history)) {
+      const isBelowCheckpoint = (model.getEntry(firm, id)?.position.height ?? Infinity) <= checkpointHeight;
+      if (exchange.validator !== validator || exchange.startMs < startMs || !isBelowCheckpoint) continue;
+      if (outcome.position && exchange.request.kind === 'submit') resultCount++;
+      const isUnknown = outcome.code === 'not_found' || outcome.status === 'pending' || outcome.status === 'expired';
+      if (isUnknown) yield `${id} is below the checkpoint at height ${checkpointHeight}: ${describeExchange(exchange)}`;
+    }
+    if (resultCount === 0) yield `validator ${validator} answered no retry from below its checkpoint at height ${checkpointHeight}`;
+  }
+}
+
 function* checkHalts({ exchanges, faults }: History, model: Model): Iterable<string> {
   for (const { description, startMs, endMs } of faults.filter(({ preventsQuorum }) => preventsQuorum)) {
     const exchange = exchanges.find((candidate) => candidate.endMs < endMs && model.getTimestamp(getShownHeight(candidate)) > startMs + FAULT_ONSET_MS);
@@ -493,6 +575,8 @@ export function countResponses(history: History, model: Model): Map<string, numb
     if (request.kind !== 'submit' || !request.hasTemporaryKey || body.results?.[0]?.status !== 'pending') continue;
     countKey(`temporary_key ${request.transfers.some(({ id }) => model.getEntry(request.firm, id)) ? 'certified' : 'dropped'}`);
   }
+  for (const { kind, result } of history.entries.map((entry) => ({ ...entry, ...entry.transfer }))) if (kind) countKey(`${kind} ${result}`);
+  for (const { staleMs } of history.exchanges) if (staleMs) countKey('stale_mark');
   for (const { snapshot } of history.blocks) if (snapshot) countKey('stake_change');
   return counts;
 }
@@ -500,10 +584,12 @@ export function countResponses(history: History, model: Model): Map<string, numb
 /** A history without successful responses would satisfy the other rules vacuously. */
 function* checkCoverage(history: History, model: Model): Iterable<string> {
   const counts = countResponses(history, model);
-  const reads = ['status', 'account', 'lookup', 'blocks', 'feed', 'stream', 'statement', 'receipt', 'metrics'].map((kind) => `${kind} ok`);
+  const reads = ['status', 'account', 'lookup', 'blocks', 'feed', 'stream', 'statement', 'receipt', 'metrics', 'readiness'].map((kind) => `${kind} ok`);
   const outcomes = ['settled', 'insufficient_funds', 'expired', 'id_conflict', 'rate_limited', 'unauthorized_key'].map((name) => `submit ${name}`);
   const operations = ['settled', 'insufficient_approval', 'wrong_sequence', 'malformed_operation'].map((name) => `operation ${name}`);
-  for (const key of [...reads, ...outcomes, ...operations, 'retry certified', 'retry pending', 'stake_change', 'key_revocation', 'temporary_key certified']) {
+  const settlements = ['return settled', 'return return_exceeds_original', 'leg settled', 'leg group_rejected'];
+  const isolations = history.faults.some(({ isolatesTargets }) => isolatesTargets) ? ['readiness unavailable', 'submit unavailable'] : [];
+  for (const key of [...reads, ...outcomes, ...operations, ...settlements, ...isolations, 'stale_mark', 'retry certified', 'retry pending', 'stake_change', 'key_revocation', 'temporary_key certified']) {
     if (!counts.has(key)) yield `the history has no response of type "${key}"`;
   }
   if (!counts.has('file_run SIGKILL') && !counts.has('file_run 5')) yield 'no run of a payment file was interrupted';
@@ -520,6 +606,8 @@ export const RULES = {
   id_conflict: checkConflicts,
   authorization: checkAuthorization,
   execution: checkExecution,
+  returns: checkReturns,
+  groups: checkGroups,
   balances: checkBalances,
   feeds: checkFeeds,
   streams: checkStreams,
@@ -534,6 +622,9 @@ export const RULES = {
   revocation: checkRevocation,
   receipt_access: checkReceiptAccess,
   resource_metrics: checkResourceMetrics,
+  freshness: checkFreshness,
+  delivery: checkDelivery,
+  checkpoint_sync: checkCheckpointSyncs,
   halt: checkHalts,
   resumption: checkResumption,
   no_equivocation: checkEquivocation,

@@ -1,15 +1,17 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { computeEpoch } from '../src/index.js';
 import { AccessClient } from './access.js';
+import { runCheckpointSync } from './checkpoint-sync.js';
 import type { Cluster, Validator } from './cluster.js';
-import { FAULT_TYPES, injectFault, saveBackup } from './faults.js';
+import { FAULT_TYPES, injectFault, LONG_FAULT_TYPES, saveBackup } from './faults.js';
 import { runDuringFlood } from './flood.js';
 import { GovernanceClient } from './governance.js';
-import { FLOODING_FIRM, formatKey, getTimeMs, REVOCATION_ID, type Block, type Entry, type Exchange, type Fault, type History, type PaymentFile, type Submission } from './history.js';
+import { FLOODING_FIRM, formatKey, getOwner, getTimeMs, REVOCATION_ID, type Block, type CheckpointSync, type Entry, type Exchange, type Fault, type History, type PaymentFile, type Submission } from './history.js';
 import { KeyRotator } from './key-rotation.js';
 import { FilePayer } from './payment-files.js';
 import { Random } from './random.js';
 import { Recorder } from './recorder.js';
+import { SettlementClient } from './settlement.js';
 import { StreamReader } from './streams.js';
 import { Workload } from './workload.js';
 
@@ -18,6 +20,8 @@ const BLOCK_PAGE_LENGTH = 100;
 /** Lets some transfers be certified before the first flood retries them. */
 const WARMUP_MS = 2_000;
 const FAULTS_PER_FLOOD = 6;
+/** A checkpoint sync needs 144 s of blocks, which would dominate a shorter run. */
+const MIN_CHECKPOINT_SYNC_DURATION_MS = 60_000;
 
 function isLookupFinal({ httpStatus }: Exchange): boolean {
   return httpStatus === 200 || httpStatus === 404;
@@ -57,7 +61,8 @@ async function readFeed(recorder: Recorder, validator: Validator, firm: number, 
 /** Looks up every ID that was ever signed. */
 async function readEntries(cluster: Cluster, recorder: Recorder, submissions: Submission[], files: PaymentFile[], height: number): Promise<Entry[]> {
   const fileTransfers = files.map(({ firm, dryRun, runs }) => ({ firm, transfers: [dryRun, ...runs].flatMap((run) => run?.results ?? []) }));
-  const keys = new Map([...submissions, ...fileTransfers].flatMap(({ firm, transfers }) => transfers.map(({ id }) => [formatKey(firm, id), { firm, id }] as const)));
+  const allKeys = [...submissions, ...fileTransfers].flatMap(({ firm, transfers }) => transfers.map((transfer) => ({ firm: getOwner(firm, transfer), id: transfer.id })));
+  const keys = new Map(allKeys.map((key) => [formatKey(key.firm, key.id), key]));
   const remainingKeys = keys.values();
   const entries: Entry[] = [];
   const lookUpKeys = async (validator: Validator): Promise<void> => {
@@ -76,6 +81,11 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
   const recorder = new Recorder();
   const random = new Random(`${seed}/faults`);
   const faults: Fault[] = [];
+  const checkpointSyncs: CheckpointSync[] = [];
+  const addFault = (fault: Fault): void => {
+    faults.push(fault);
+    reportFault(fault);
+  };
   const streamReaders = validators.map(({ firm }) => new StreamReader(cluster, recorder, firm, seed));
   const filePayer = new FilePayer(cluster, seed);
   const governance = new GovernanceClient(cluster, recorder, seed);
@@ -94,6 +104,7 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     workload = new Workload(cluster, recorder, seed);
     const { signal } = clientController;
     clientLoops = [...streamReaders.map((reader) => reader.followFeed(signal)), filePayer.payFiles(signal), governance.submitProposals(signal), keyRotator.rotateKeys(signal)];
+    clientLoops.push(new SettlementClient(cluster, recorder, workload, seed).submitTransactions(signal));
     const access = new AccessClient(cluster);
     await sleep(WARMUP_MS);
     await runDuringFlood(cluster, recorder, workload, `${seed}/flood`, () => access.revokeAccessKey());
@@ -108,10 +119,18 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
         const hasFlood = faults.length % FAULTS_PER_FLOOD === FAULTS_PER_FLOOD / 2;
         const fault = await (hasFlood ? runDuringFlood(cluster, recorder, workload, `${faultSeed}/flood`, applyFault) : applyFault());
         if (hasFlood) fault.description += '; flood';
-        faults.push(fault);
-        reportFault(fault);
+        addFault(fault);
         if (getTimeMs() >= deadline) break;
       }
+    }
+    // Without a namespace, the partitions would be pauses, during which a validator answers nothing.
+    for (const type of LONG_FAULT_TYPES.filter(({ action }) => cluster.hasNamespace || action === 'pause')) {
+      addFault(await injectFault(cluster, recorder, type, `${seed}/fault/${faults.length}`));
+    }
+    if (durationMs >= MIN_CHECKPOINT_SYNC_DURATION_MS) {
+      const { fault, syncs } = await runCheckpointSync(cluster, recorder, workload, `${seed}/checkpoint`);
+      addFault(fault);
+      checkpointSyncs.push(...syncs);
     }
     await stopClients();
     await filePayer.completeLastFile();
@@ -142,7 +161,7 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     access.steps.revocationLookup = await recorder.waitForResponse(validators, revocationLookup, recorder.maxHeight, isLookupFinal);
     const blocks = await attachSnapshots(cluster, recorder, await readBlocks(recorder, random.drawElement(validators), recorder.maxHeight));
     const { genesis, starts, exits } = cluster;
-    return { genesis, exchanges: recorder.exchanges, faults, accessSteps: access.steps, starts, exits, blocks, entries, operations, paymentFiles, keyRotations };
+    return { genesis, exchanges: recorder.exchanges, faults, checkpointSyncs, accessSteps: access.steps, starts, exits, blocks, entries, operations, paymentFiles, keyRotations };
   } catch (error) {
     for (const validator of validators) console.error(`log of validator ${validator.index}:\n${cluster.readLogTail(validator, 8)}`);
     throw error;

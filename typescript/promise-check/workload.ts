@@ -1,13 +1,14 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { signTransaction, type Transfer } from '../src/index.js';
 import type { Cluster, Validator } from './cluster.js';
-import { ACCOUNTS_PER_FIRM, getTimeMs, INITIAL_BALANCE, type Submission } from './history.js';
+import { ACCOUNTS_PER_FIRM, getOwner, getTimeMs, INITIAL_BALANCE, type Submission } from './history.js';
 import { Random } from './random.js';
 import type { Recorder, UnaryRequest } from './recorder.js';
 
 const PAYMENT_INTERVAL_MS = 20;
 const READ_INTERVAL_MS = 25;
 const FEED_INTERVAL_MS = 200;
+const READINESS_INTERVAL_MS = 250;
 const RETRY_DELAY_MS = 200;
 const EXPIRY_MS = 6_000;
 const MAX_CONCURRENT_PAYMENTS = 400;
@@ -33,6 +34,7 @@ export class Workload {
     this.#loops = [
       this.#repeatAction(PAYMENT_INTERVAL_MS, () => this.#startPayment()),
       ...cluster.validators.map((validator) => this.#repeatAction(READ_INTERVAL_MS, () => this.#sendRead(validator))),
+      ...cluster.validators.map((validator) => this.#repeatAction(READINESS_INTERVAL_MS, () => recorder.sendRequest(validator, { kind: 'readiness' }))),
       ...cluster.validators.map(({ firm }) => this.#followFeed(firm)),
     ];
   }
@@ -117,6 +119,7 @@ export class Workload {
       case 'late_retry': {
         const earlier = this.submissions.length > 0 ? this.#random.drawElement(this.submissions) : undefined;
         if (!earlier?.isAuthorized) return undefined;
+        if (earlier.transfers[0]?.kind) return this.submitUntilFinal(earlier);
         return Promise.all([this.submitUntilFinal(earlier), this.submitUntilFinal(this.signTransfers(earlier.firm, earlier.transfers))]);
       }
       case 'unknown_payee':
@@ -142,8 +145,9 @@ export class Workload {
     if (kind === 'blocks') return { kind, from: height, limit: 2 };
     if (kind === 'statement') return { kind, account, fromHeight: height, toHeight: height + 3 < this.recorder.maxHeight ? height + 3 : undefined };
     const { firm, transfers } = random.drawElement(this.submissions.slice(random.drawElement([-60, 0])));
+    const transfer = random.drawElement(transfers);
     // A receipt has one handoff for each epoch, so frequent ones would dominate the history's size.
-    return { kind: random.drawInteger(5) === 0 ? kind : 'lookup', firm, id: random.drawElement(transfers).id };
+    return { kind: random.drawInteger(5) === 0 ? kind : 'lookup', firm: getOwner(firm, transfer), id: transfer.id };
   }
 
   async #sendRead(validator: Validator): Promise<void> {
