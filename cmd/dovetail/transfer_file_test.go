@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -59,6 +60,19 @@ func (f *paymentFixture) expectPaid(expected ...string) {
 // interceptRequests routes later commands through a proxy. It passes each request and its unexpired transactions to
 // shouldForward, and holds the request until its client disconnects if that returns false.
 func (f *paymentFixture) interceptRequests(shouldForward func(*http.Request, []*protocol.Transaction) bool) (restore func()) {
+	return f.startProxy(func(_ http.ResponseWriter, request *http.Request, transactions []*protocol.Transaction) bool {
+		if shouldForward(request, slices.DeleteFunc(transactions, isLookup)) {
+			return true
+		}
+		<-request.Context().Done()
+		return false
+	})
+}
+
+func isLookup(transaction *protocol.Transaction) bool { return transaction.Expiry == 1 }
+
+// startProxy routes later commands through a proxy. handle answers a request, or returns true to have it forwarded.
+func (f *paymentFixture) startProxy(handle func(http.ResponseWriter, *http.Request, []*protocol.Transaction) bool) (restore func()) {
 	validatorURL := f.url
 	target, err := url.Parse(validatorURL)
 	f.check(err)
@@ -73,16 +87,14 @@ func (f *paymentFixture) interceptRequests(shouldForward func(*http.Request, []*
 		request.Body = io.NopCloser(bytes.NewReader(body))
 		var submitted client.SubmitRequest
 		_ = json.Unmarshal(body, &submitted) // a GET has no body
-		var payments []*protocol.Transaction
+		var transactions []*protocol.Transaction
 		for _, encoded := range submitted.Transactions {
-			if transaction, err := protocol.ParseTransaction(genesis.Hash(), encoded); err == nil && transaction.Expiry > 1 {
-				payments = append(payments, transaction)
+			if transaction, err := protocol.ParseTransaction(genesis.Hash(), encoded); err == nil {
+				transactions = append(transactions, transaction)
 			}
 		}
-		if shouldForward(request, payments) {
+		if handle(writer, request, transactions) {
 			proxy.ServeHTTP(writer, request)
-		} else {
-			<-request.Context().Done()
 		}
 	}))
 	server.Config.Protocols = new(http.Protocols)
@@ -193,6 +205,37 @@ func TestAddedRowIsPaidWhateverItsReference(t *testing.T) {
 	f.completeUnrecordedRun(sendJanuary + onOtherMachine + " --new-rows 1")
 	f.expect(sendJanuary, exitAlreadyPaid)
 	f.expectPaid("EMP-100", "EMP-150", "EMP-200", "EMP-300")
+}
+
+func TestAddedRowIsPaidThroughAValidatorThatLacksTheEarlierRun(t *testing.T) {
+	t.Parallel()
+	f := newPaymentFixture(t)
+	earlier, err := f.client.GetStatus(t.Context())
+	f.check(err)
+	f.writeEqualPayments("EMP-200", "EMP-300")
+	f.expect(sendJanuary, 0)
+
+	// The proxy stays at the earlier height until a request needs a later one, or has a payment.
+	restore := f.startProxy(func(writer http.ResponseWriter, request *http.Request, transactions []*protocol.Transaction) bool {
+		if minHeight, _ := strconv.ParseUint(request.URL.Query().Get("min_height"), 10, 64); minHeight > earlier.Height {
+			return true
+		}
+		if request.URL.Path == "/v1/status" {
+			_ = json.NewEncoder(writer).Encode(earlier)
+			return false
+		}
+		if len(transactions) != 1 || !isLookup(transactions[0]) {
+			return true
+		}
+		for index, transfer := range transactions[0].Transfers {
+			_ = json.NewEncoder(writer).Encode(client.Outcome{TransferIndex: index, ID: transfer.ID, Status: client.StatusExpired, Height: earlier.Height, LedgerTime: earlier.LedgerTime})
+		}
+		return false
+	})
+	f.writeEqualPayments("EMP-200", "EMP-300", "EMP-100")
+	f.execute(t.Context(), sendJanuary+" --new-rows 1")
+	restore()
+	f.expectPaid("EMP-100", "EMP-200", "EMP-300")
 }
 
 func TestRewrittenReferencesAreFoundBeforeAnythingIsSent(t *testing.T) {

@@ -38,6 +38,8 @@ type runState struct {
 	Expiry    time.Duration `json:"expiry_ns"`
 	// IsComplete is true once no row can be in flight.
 	IsComplete bool `json:"complete"`
+	// Height is the highest that a complete run has seen. A validator below it could report a paid row as unsent.
+	Height uint64 `json:"height,omitzero"`
 }
 
 func (r *Run) getRecordPath(extension string) string {
@@ -46,7 +48,7 @@ func (r *Run) getRecordPath(extension string) string {
 }
 
 func (r *Run) readRecord() (record batchRecord, err error) {
-	idsPath, statePath := r.getRecordPath(".ids"), r.getRecordPath(".json")
+	idsPath := r.getRecordPath(".ids")
 	text, err := inputfile.Read(idsPath, maxRecordedIDsBytes)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return record, fmt.Errorf("--batch-dir: %w", err)
@@ -59,13 +61,21 @@ func (r *Run) readRecord() (record batchRecord, err error) {
 		}
 		record.ids[id] = true
 	}
-	if text, err = inputfile.Read(statePath, inputfile.MaxSettingsBytes); err == nil {
-		err = json.Unmarshal(text, &record.state)
+	record.state, err = r.readRunState()
+	return record, err
+}
+
+// readRunState returns nil if no run has left one.
+func (r *Run) readRunState() (state *runState, err error) {
+	path := r.getRecordPath(".json")
+	text, err := inputfile.Read(path, inputfile.MaxSettingsBytes)
+	if err == nil {
+		err = json.Unmarshal(text, &state)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return record, fmt.Errorf("--batch-dir: %s: %w", statePath, err)
+		return nil, fmt.Errorf("--batch-dir: %s: %w", path, err)
 	}
-	return record, nil
+	return state, nil
 }
 
 func (r *Run) writeRecordedIDs() error {

@@ -47,11 +47,21 @@ type Run struct {
 
 // New returns a Run of file, which must be closed. It makes no request.
 func New(file *paymentcsv.File, options Options) (*Run, error) {
-	reader, err := client.New(options.Client)
-	if err != nil {
+	r := &Run{file: file, options: options, firm: file.Rows[0].Transfer.Debit.Firm()}
+	if file.BatchName != "" {
+		state, err := r.readRunState()
+		if err != nil {
+			return nil, err
+		}
+		if state != nil {
+			options.Client.MinHeight = max(options.Client.MinHeight, state.Height)
+		}
+	}
+	var err error
+	if r.reader, err = client.New(options.Client); err != nil {
 		return nil, err
 	}
-	return &Run{file: file, options: options, firm: file.Rows[0].Transfer.Debit.Firm(), reader: reader}, nil
+	return r, nil
 }
 
 // Close releases the connections.
@@ -176,7 +186,7 @@ func (r *Run) Send(ctx context.Context) error {
 	r.slots, r.file.Groups = nil, nil // they hold memory for each row
 	err = r.sendRows(ctx, signer)
 	if r.file.BatchName != "" && !slices.ContainsFunc(r.Results, r.mayBeInFlight) {
-		_ = r.writeRunState(runState{IsComplete: true}) // without it, the next run of a changed file waits for this run's expiry
+		_ = r.writeRunState(runState{IsComplete: true, Height: signer.MinHeight()}) // without it, the next run of a changed file waits for this run's expiry
 	}
 	return err
 }
