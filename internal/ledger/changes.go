@@ -129,6 +129,12 @@ func (l *Ledger) findCertifiedCheckpoint(head *Head) changelog.Checkpoint {
 	return changelog.Checkpoint{}
 }
 
+// IsCheckpointCommitted reports whether header commits to a checkpoint with any chunk. The first headers after the
+// activation of checkpoints do not.
+func (l *Ledger) IsCheckpointCommitted(header *protocol.Header) bool {
+	return header.Version.Rules().CommitsCheckpoints && header.CheckpointHash != newChangeState(l.genesis).Hash(l.network)
+}
+
 // ChangeLog returns the store that a checkpoint is downloaded to. The next Open imports what its SaveCertified records.
 func (l *Ledger) ChangeLog() *changelog.Log { return l.changes.log }
 

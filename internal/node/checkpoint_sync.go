@@ -61,7 +61,7 @@ func (n *node) findCheckpointHeader(ctx context.Context, walk *handoffWalk) (*pr
 	if err != nil {
 		return nil, err
 	}
-	if !block.Header.Version.Rules().CommitsCheckpoints || !n.isCheckpointAhead(block.Header.Height) {
+	if !n.ledger.IsCheckpointCommitted(&block.Header) || !n.isCheckpointAhead(block.Header.Height) {
 		return nil, nil
 	}
 	if err := walk.verifyBlock(ctx, block); err != nil {

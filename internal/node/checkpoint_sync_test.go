@@ -93,7 +93,12 @@ func runSyncTest(t *testing.T, configure func(protocol.ValidatorID, *node.Option
 
 func (s *syncTest) raiseStake(sequence uint64) {
 	action := protocol.Action{Type: protocol.ActionSetStake, Validator: 1, Stake: s.Secrets.Genesis.Snapshot.Validators[1].Stake + sequence + 1}
-	governance := protocol.Governance{Proposal: protocol.Proposal{Sequence: sequence, Expiry: protocol.Time(time.Now().Add(time.Hour).UnixMilli()), Actions: []protocol.Action{action}}}
+	s.settleProposal(protocol.Proposal{Sequence: sequence, Actions: []protocol.Action{action}})
+}
+
+func (s *syncTest) settleProposal(proposal protocol.Proposal) {
+	proposal.Expiry = protocol.Time(time.Now().Add(time.Hour).UnixMilli())
+	governance := protocol.Governance{Proposal: proposal}
 	for firm, secrets := range s.Secrets.Firms {
 		governance.Approvals = append(governance.Approvals, protocol.Approval{
 			Firm: protocol.FirmID(firm), PublicKey: keys.GetPublicKey(secrets.Administration),
@@ -101,12 +106,12 @@ func (s *syncTest) raiseStake(sequence uint64) {
 		})
 	}
 	transaction := protocol.Transaction{Expiry: governance.Proposal.Expiry, Operation: &protocol.Operation{
-		ID: protocol.TransferID{0xff, byte(sequence)}, Kind: protocol.OperationGovernance, Payload: codec.Encode(&governance),
+		ID: protocol.TransferID{0xff, byte(proposal.Sequence)}, Kind: protocol.OperationGovernance, Payload: codec.Encode(&governance),
 	}}
 	require.NoError(s.t, transaction.Sign(s.Network, signature.NewSigner(s.Secrets.Firms[0].Administration)))
 	require.NoError(s.t, s.Endpoints[0].Submit(s.t.Context(), [][]byte{transaction.Encoded}, client.SubmitOptions{Wait: time.Minute}, func(outcome client.Outcome) {
 		if outcome.Status != client.StatusSettled {
-			s.t.Errorf("set_stake has outcome %+v, expected settled", outcome)
+			s.t.Errorf("the proposal has outcome %+v, expected settled", outcome)
 		}
 	}))
 }
@@ -484,5 +489,23 @@ func TestValidatorVotesButIsNotReadyForVersion2UntilItsChangeLogIsMigrated(t *te
 		}
 		s.withheldHistoryHeight.Store(0)
 		s.waitUntil("all stake is ready", isReady)
+	})
+}
+
+func TestHeaderThatCommitsToNoCheckpointStartsNoDownload(t *testing.T) {
+	t.Parallel()
+	spec := devnet.NewSpec(4)
+	spec.ProtocolVersion, spec.Parameters.EpochRounds = protocol.Version1, 2*shortEpochRounds
+	nodetest.RunSpec(t, spec, nil, func(t *testing.T, c *nodetest.Cluster) {
+		s := newSyncTest(t, c)
+		s.settleProposal(protocol.Proposal{Description: protocol.Upgrade{Version: protocol.Version2, Release: "v2"}.Describe(c.Network)})
+		// The first headers of version 2 name a checkpoint height in version 1. The ledger halts at one of them.
+		s.waitUntil("version 2 is active", func() bool { return c.GetStatus(0).Height > spec.Parameters.GetLastHeight(1) })
+		c.Kill(2)
+		s.wipeDisk()
+		time.Sleep(10 * nodetest.RoundInterval)
+		if count := s.log.getCount("checkpoint download started"); count > 0 {
+			t.Errorf("%d downloads held up catch-up at height %d, expected none", count, c.GetStatus(0).Height)
+		}
 	})
 }
