@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -38,6 +37,7 @@ type keyring struct {
 	opener         *envelope.Opener
 	publishedKeys  map[protocol.FirmID]protocol.PublicKey
 	refreshTime    time.Time
+	registryHeight uint64
 	sealersByPayee map[protocol.FirmID]*envelope.Sealer
 }
 
@@ -53,8 +53,6 @@ func (k *keyring) loadPrivateKeys() error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.opener = envelope.NewOpener(k.config.Client.Network, privateKeys)
-	// This also replaces each data key, once in each reloadInterval.
-	clear(k.sealersByPayee)
 	return nil
 }
 
@@ -72,17 +70,17 @@ func (k *keyring) loadPublishedKeys(ctx context.Context) error {
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if !maps.Equal(k.publishedKeys, publishedKeys) {
-		clear(k.sealersByPayee)
-	}
-	k.publishedKeys, k.refreshTime = publishedKeys, startTime
+	// This also replaces each data key, at least once in each reloadInterval.
+	clear(k.sealersByPayee)
+	k.publishedKeys, k.refreshTime, k.registryHeight = publishedKeys, startTime, registry.Height
 	return nil
 }
 
-// refresh reads the key directory and the registry, unless it did so within minRefreshInterval.
+// refresh reads the key directory and the registry, unless it did so within minRefreshInterval, and the client has
+// seen no later block.
 func (k *keyring) refresh(ctx context.Context) error {
 	k.mutex.Lock()
-	isRecent := time.Since(k.refreshTime) < minRefreshInterval
+	isRecent := time.Since(k.refreshTime) < minRefreshInterval && k.registryHeight >= k.ledger.MinHeight()
 	k.mutex.Unlock()
 	if isRecent {
 		return nil

@@ -104,7 +104,8 @@ func TestPaymentsShareASignatureWithinTheSigningInterval(t *testing.T) {
 		}
 		time.Sleep(signingInterval)
 		signatureCount := signer.count.Load()
-		if received := func() protocol.Amount { time.Sleep(5 * time.Second); return f.getReceivedAmount(1, 1) }(); received != 100 {
+		time.Sleep(5 * time.Second)
+		if received := f.getReceivedAmount(1, 1); received != 100 {
 			f.Errorf("the payee received %d, expected 100", received)
 		}
 		if signatureCount > 11 || signer.count.Load() != signatureCount {

@@ -75,3 +75,17 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkSeal(b *testing.B) {
+	key, plaintext := protocol.PublicKey(deriveKey(1).PublicKey().Bytes()), make([]byte, 300)
+	b.Run("NewDataKey", func(b *testing.B) {
+		for b.Loop() {
+			require.Value(NewSealer(network, key, key)).Seal(protocol.Transfer{}, plaintext)
+		}
+	})
+	b.Run("SharedDataKey", func(b *testing.B) {
+		for sealer := require.Value(NewSealer(network, key, key)); b.Loop(); {
+			sealer.Seal(protocol.Transfer{}, plaintext)
+		}
+	})
+}
