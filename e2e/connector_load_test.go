@@ -21,6 +21,7 @@ import (
 
 var (
 	connectorCores    = flag.String("connector-cores", "0-3", "the cores of the connector in BenchmarkConnector, as for taskset")
+	connectorPercent  = flag.Int("connector-percent", 100, "scales each rate of BenchmarkConnector")
 	connectorDuration = flag.Duration("connector-duration", 20*time.Second, "the duration of each load of BenchmarkConnector")
 )
 
@@ -53,6 +54,7 @@ func BenchmarkConnector(b *testing.B) {
 			return strings.Replace(message, "8a562c67-ca16-48ba-b074-65581be6f011", client.NewTransferID().String(), 1)
 		}},
 	} {
+		load.paymentsPerSecond = load.paymentsPerSecond * *connectorPercent / 100
 		b.Run(load.name, load.measure)
 	}
 }
@@ -67,7 +69,7 @@ func (l connectorLoad) measure(b *testing.B) {
 	require.NoError(b, syscall.Kill(original.PID, syscall.SIGKILL))
 	waitForExit(b, original.PID)
 	process := n.startProcess("connector", append([]string{"taskset", "--cpu-list", *connectorCores}, original.Command...)...)
-	callers := make([]*connectorCaller, 16)
+	callers := make([]*connectorCaller, 256)
 	for index := range callers {
 		callers[index] = newConnectorCaller(original)
 		waitUntil(b, func() error {

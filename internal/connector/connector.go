@@ -29,8 +29,9 @@ const (
 	reloadInterval  = 10 * time.Second
 	ioTimeout       = 30 * time.Second
 	shutdownTimeout = 5 * time.Second
-	// maxConnectionStreams lets one HTTP/2 connection wait for a round's worth of payments.
-	maxConnectionStreams = 16384
+	// net/http scans a connection's open streams for each frame that it writes, and a payment's stream is open for a
+	// round. Clients open further connections above maxConnectionStreams. See journal/connector.md.
+	maxConnectionStreams = 256
 )
 
 // Config configures a Connector.

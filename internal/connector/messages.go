@@ -192,9 +192,11 @@ func (c *Connector) payMessage(call *call, message *iso20022.Message, wait time.
 		}
 		firstIndexes[in.transfer.ID] = index
 		instructions, indexes = append(instructions, in), append(indexes, index)
+		statuses[index].References = transaction.References
 	}
+	// Nothing below uses message, so its tree is not kept during the wait.
 	for offset, result := range c.payInstructions(call, instructions, wait) {
-		statuses[indexes[offset]] = convertToStatus(message.Transactions[indexes[offset]].References, result)
+		statuses[indexes[offset]] = convertToStatus(statuses[indexes[offset]].References, result)
 	}
 	return statuses
 }

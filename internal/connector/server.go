@@ -138,7 +138,7 @@ func (c *call) readSubmission() (body []byte, wait time.Duration, err error) {
 		return nil, 0, tooLarge()
 	}
 	if body, err = io.ReadAll(io.LimitReader(c.request.Body, client.MaxRequestBytes+1)); err != nil {
-		return nil, 0, newProblem(client.CodeInvalidRequest, "read the body: %v", err)
+		return nil, 0, newProblem(client.CodeUnavailable, "read the body: %v", err)
 	}
 	if len(body) > client.MaxRequestBytes {
 		return nil, 0, tooLarge()
