@@ -36,20 +36,24 @@ func writeServerCertificate(s *shell) *x509.CertPool {
 	return pool
 }
 
+// restartWithTLS gives a validator's API the certificate of writeServerCertificate.
+func (n *network) restartWithTLS(id int) (url string, roots *x509.CertPool) {
+	roots = writeServerCertificate(n.shell)
+	validator := n.manifest.Validators[id]
+	configPath := validator.Command[len(validator.Command)-1]
+	config, err := node.ReadConfig(configPath)
+	require.NoError(n, err)
+	config.TLSCertificateFile, config.TLSKeyFile = n.getPath("server.crt"), n.getPath("server.key")
+	require.NoError(n, node.WriteConfig(configPath, config))
+	n.stopUsingValidator(id)
+	n.restartValidator(id)
+	return strings.Replace(validator.APIURL, "http:", "https:", 1), roots
+}
+
 func TestAccessKeyAuthenticatesOverTLSUntilItIsRevoked(t *testing.T) {
 	t.Parallel()
 	n := startDevnet(t, 4)
-	roots := writeServerCertificate(n.shell)
-	validator := n.manifest.Validators[3]
-	configPath := validator.Command[len(validator.Command)-1]
-	config, err := node.ReadConfig(configPath)
-	require.NoError(t, err)
-	config.TLSCertificateFile, config.TLSKeyFile = n.getPath("server.crt"), n.getPath("server.key")
-	require.NoError(t, node.WriteConfig(configPath, config))
-	n.stopUsingValidator(3)
-	n.restartValidator(3)
-
-	url := strings.Replace(validator.APIURL, "http:", "https:", 1)
+	url, roots := n.restartWithTLS(3)
 	anonymous := "--genesis net/genesis.json --tls-ca server.crt --node " + url
 	member := anonymous + " --access-key net/firms/1/access.pem"
 	n.run("transfer send %s --key net/firms/1/payment.pem --from F1-0 --to F2-0 --currency USD --amount 1", member)

@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"bytes"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -120,4 +123,38 @@ func TestConnectorsPayOnceThroughCrashesAndAKeyRotation(t *testing.T) {
 	if feed := n.run("transfer feed --devnet net --firm 1"); strings.Contains(feed, "Invoice") {
 		t.Errorf("a validator shows remittance text: %.500s", feed)
 	}
+}
+
+func TestConnectorPaysAndReturnsOverTLSWithAMemberCredential(t *testing.T) {
+	t.Parallel()
+	n := &network{shell: newShell(t)}
+	n.checkLogsAtEnd()
+	n.runUp("--validators 4 --connectors " + fastTiming)
+	url, roots := n.restartWithTLS(3)
+	ports := reserveAddresses(t, 1)
+	ports.Release()
+	n.startProcess("member", *binary, "connector", "--firm", "1", "--node", url, "--tls-ca", n.getPath("server.crt"), "--genesis", n.genesisPath,
+		"--key", n.getPath("net/firms/1/payment.pem"), "--access-key", n.getPath("net/firms/1/access.pem"), "--encryption-keys", n.getPath("net/firms/1/encryption"),
+		"--token-file", n.getPath("new.token"), "--listen", ports.Addresses[0], "--tls-certificate", n.getPath("server.crt"), "--tls-key", n.getPath("server.key"))
+	waitUntil(t, func() error { _, err := os.Stat(n.getPath("new.token")); return err })
+	payee := newConnectorCaller(devnet.ManifestConnector{URL: "https://" + ports.Addresses[0], TokenFile: n.getPath("new.token")})
+	payee.httpClient = client.NewHTTPClient(&tls.Config{RootCAs: roots})
+	defer payee.httpClient.CloseIdleConnections()
+	requireResponse := func(method, path, body, expected string) {
+		t.Helper()
+		waitUntil(t, func() error {
+			if data, err := payee.sendRequest(method, path, body); !bytes.Contains(data, []byte(expected)) {
+				return errors.Join(fmt.Errorf("the response is %s, expected %s", data, expected), err)
+			}
+			return nil
+		})
+	}
+
+	id := client.NewTransferID().String()
+	paymentReturn := `{"idempotency_key": "r", "debit_account": "F1-1", "credit_account": "F0-1", "currency": "USD", "amount": "0.01", "remittance": "Closed", "return_of": "` + id + `"}`
+	requireResponse(http.MethodPost, "/v1/payments", paymentReturn, `"unknown_original"`)
+	require.Value(newConnectorCaller(n.manifest.Connectors[0]).sendRequest(http.MethodPost, "/v1/payments", buildConnectorPayment(id)))
+	requireResponse(http.MethodGet, "/v1/incoming", "", "Invoice "+id)
+	requireResponse(http.MethodPost, "/v1/payments", paymentReturn, `"status":"settled"`)
+	requireResponse(http.MethodGet, "/v1/iso20022/camt.053?account=F1-1", "", "RRTN")
 }

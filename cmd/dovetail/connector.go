@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 
@@ -57,6 +58,9 @@ Every caller needs a bearer token of --token-file.`,
 
 func (f *connectorFlags) buildConfig() (config connector.Config, err error) {
 	config = f.config
+	if _, err := os.Stat(config.EncryptionKeyDirectory); err != nil && config.EncryptionKeyDirectory != "" {
+		return config, fmt.Errorf("--encryption-keys: %w", err)
+	}
 	if directory := f.connection.DevnetDirectory; directory != "" {
 		config.TokenFile = cmp.Or(config.TokenFile, devnet.GetConnectorPath(directory, f.firm, "token"))
 		config.EncryptionKeyDirectory = cmp.Or(config.EncryptionKeyDirectory, keys.GetEncryptionDirectory(devnet.GetFirmDirectory(directory, f.firm)))
