@@ -52,11 +52,7 @@ func addTextFlag(command *cobra.Command, name string, value encoding.TextUnmarsh
 }
 
 func (f *operationFlags) sendOperation(command *cobra.Command, kind protocol.OperationKind, payload []byte) error {
-	config, err := f.connection.BuildSigningConfig(protocol.FirmID(f.firm), protocol.RoleAdministration)
-	if err != nil {
-		return err
-	}
-	ledger, err := client.New(config)
+	ledger, err := f.connection.NewSigningClient(protocol.FirmID(f.firm), protocol.RoleAdministration)
 	if err != nil {
 		return err
 	}

@@ -212,11 +212,7 @@ func (f *groupSigningFlags) sendGroup(command *cobra.Command, path string, appro
 	if err != nil {
 		return err
 	}
-	config, err := f.connection.BuildSigningConfig(f.firm, protocol.RolePayment)
-	if err != nil {
-		return err
-	}
-	ledger, err := client.New(config)
+	ledger, err := f.connection.NewSigningClient(f.firm, protocol.RolePayment)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// reportKeepaliveInterval is the longest time for which a report in progress sends nothing.
+// reportKeepaliveInterval is the time after which a report that is still summing sends white space.
 const reportKeepaliveInterval = 500 * time.Millisecond
 
 // flowKey names a flow. The counterparty of funding and defunding is the firm of protocol.ExternalAccount.
@@ -47,7 +47,7 @@ func (s *Server) getReport(c *call) error {
 		return err
 	}
 	b := &reportBuilder{
-		call: c, server: s, flows: make(map[flowKey]*client.Flow), openingBalances: make(map[protocol.AccountID]protocol.Amount), lastWriteTime: time.Now(),
+		call: c, server: s, flows: make(map[flowKey]*client.Flow), openingBalances: make(map[protocol.AccountID]protocol.Amount), lastWriteTime: s.wallClock(),
 		summary: client.ReportSummary{Firm: firm, FromHeight: blocks.FromHeight, ToHeight: blocks.ToHeight, Positions: []client.NetPosition{}, Funding: []client.Flow{}},
 	}
 	if err := b.sumMovements(); err != nil {
@@ -71,10 +71,10 @@ func (b *reportBuilder) finishPage(itemCount int) error {
 // sendKeepalive writes white space, which may precede a JSON value, so that the client does not take a long report
 // for a dead validator.
 func (b *reportBuilder) sendKeepalive() error {
-	if time.Since(b.lastWriteTime) < reportKeepaliveInterval {
+	if b.server.wallClock().Sub(b.lastWriteTime).Abs() < reportKeepaliveInterval {
 		return nil
 	}
-	b.lastWriteTime = time.Now()
+	b.lastWriteTime = b.server.wallClock()
 	if _, err := (&streamOutput{call: b.call, mediaType: client.MediaTypeJSON}).Write([]byte{' '}); err != nil {
 		return err
 	}

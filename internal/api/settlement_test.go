@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -177,4 +178,19 @@ func TestReportSumsPositionsAndFunding(t *testing.T) {
 	expectEqual(t, "agent in the history", proposals[0].Proposal.Actions[0].Agent.Firm, 3)
 	page := require.Value(member.ListAccounts(t.Context(), 1, 2, 3))
 	expectEqual(t, "page of accounts", fmt.Sprint(page.Accounts[0].ID, len(page.Accounts), page.Next, page.HasMore), "F1-2 3 5 true")
+}
+
+func TestLongReportSendsWhiteSpaceWhileItSums(t *testing.T) {
+	var elapsedSeconds atomic.Int64
+	f := newFixture(t, func(config *Config) {
+		config.WallClock = func() time.Time { return time.Unix(elapsedSeconds.Add(1), 0) }
+	})
+	var transactions []*protocol.Transaction
+	for range 2*client.MaxPageLength + 1 {
+		transactions = append(transactions, f.sign(farExpiry, f.newTransfer(2)))
+	}
+	f.commitBlock(transactions...)
+	expectEqual(t, "start of the body", f.get("/v1/firms/1/report").body[:3], "  {")
+	report := require.Value(f.newMemberClient(1).GetReport(t.Context(), client.ReportQuery{Firm: 1}))
+	expectEqual(t, "positions", fmt.Sprint(report.Positions), "[{0 {USD 0 0 4002 2001 4002}}]")
 }

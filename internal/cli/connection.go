@@ -157,6 +157,15 @@ func (c *Connection) BuildSigningConfig(firm protocol.FirmID, role protocol.KeyR
 	return config, err
 }
 
+// NewSigningClient returns a client with the configuration of BuildSigningConfig.
+func (c *Connection) NewSigningClient(firm protocol.FirmID, role protocol.KeyRole) (*client.Client, error) {
+	config, err := c.BuildSigningConfig(firm, role)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
 // NewClient returns a client with the configuration of BuildConfig.
 func (c *Connection) NewClient() (*client.Client, error) {
 	config, err := c.BuildConfig()

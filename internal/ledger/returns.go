@@ -31,6 +31,8 @@ func (l *Ledger) prepareOriginal(proof *protocol.OriginalProof) *preparedOrigina
 	if original.isCertified = row.hash == blockHash; !original.isCertified {
 		return nil
 	}
+	// Execution reads the counters one by one, so this brings the page into memory now. Execution reports any error.
+	_, _, _ = l.GetReturnedAmount(position)
 	return original
 }
 

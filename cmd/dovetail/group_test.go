@@ -1,0 +1,31 @@
+package main
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// FuzzGroupInput checks that a group that the commands accept keeps its digest when it is written and read again.
+func FuzzGroupInput(f *testing.F) {
+	const legText = "from=F0-1 to=F1-1 currency=USD amount=1100 reference=deal"
+	legs := []protocol.Transfer{require.Value(parseLeg(legText)), require.Value(parseLeg(legText))}
+	encoded := require.Value(json.Marshal(groupFile{FormatVersion: protocol.FormatVersion, Group: protocol.Group{Expiry: 1, Legs: legs}}))
+	require.Value(parseGroupFile(encoded))
+	f.Add(encoded)
+	f.Add(require.Value(json.Marshal(groupApprovalFile{FormatVersion: protocol.FormatVersion})))
+	f.Add([]byte(legText))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = parseLeg(string(data))
+		_, _ = parseGroupApprovalFile(data)
+		file, err := parseGroupFile(data)
+		if err != nil {
+			return
+		}
+		if again, err := parseGroupFile(require.Value(json.Marshal(file))); err != nil || again.computeDigest() != file.computeDigest() {
+			t.Errorf("the group changed in a round trip: %v", err)
+		}
+	})
+}
