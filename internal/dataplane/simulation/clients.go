@@ -61,11 +61,22 @@ func (s *simulator) createClients() {
 		s.firmWeights = append(s.firmWeights, weight)
 		f.gatewayCount = min(gatewayCount, len(f.nodes))
 		f.targets = slices.Clone(f.nodes[:f.gatewayCount])
-		for offset := range fallbackCount {
-			f.targets = append(f.targets, s.firms[(index+1+offset)%len(s.firms)].nodes[0])
-		}
 		for _, n := range f.targets {
 			n.isGateway = true
+		}
+	}
+}
+
+// addFallbacks gives each client gateways of the following firms that no fault targets, as the lab does.
+func (s *simulator) addFallbacks() {
+	isTargeted := func(n *node) bool {
+		return slices.ContainsFunc(s.faults, func(f *activeFault) bool { return slices.Contains(f.targets, n) })
+	}
+	for index, f := range s.firms {
+		for offset := 1; offset < len(s.firms) && len(f.targets) < f.gatewayCount+fallbackCount; offset++ {
+			if n := s.firms[(index+offset)%len(s.firms)].nodes[0]; !isTargeted(n) {
+				f.targets = append(f.targets, n)
+			}
 		}
 	}
 }

@@ -67,6 +67,7 @@ func newSimulator(scenario Scenario) *simulator {
 	s.createFirms()
 	s.createClients()
 	s.createFaults()
+	s.addFallbacks()
 	for _, n := range s.nodes {
 		n.startProcess()
 	}
@@ -117,8 +118,8 @@ func (s *simulator) run() *Result {
 		s.runClients()
 		s.advanceConsensus()
 		s.collectPackets()
-		s.publishBatches()
 		s.runHosts()
+		s.publishBatches()
 		s.now, s.stepIndex = s.now+s.Step, s.stepIndex+1
 		if s.now%sampleInterval == 0 {
 			s.sampleNodes()
