@@ -34,9 +34,9 @@ type transfer struct {
 	// outcomeTime is 0 until a validator that has accepted it has applied its block.
 	sendTime, retryTime, outcomeTime time.Duration
 	// acceptors have accepted it, the last one at acceptTime.
-	acceptors  []*node
-	acceptTime time.Duration
-	attempt    int
+	acceptors            []*node
+	acceptTime           time.Duration
+	attempt, acceptCount int
 }
 
 type clients struct {
@@ -128,9 +128,9 @@ func (s *simulator) pollTransfer(t *transfer) bool {
 
 // selectTarget prefers the gateways. It returns nil if no validator can deliver.
 func (f *firm) selectTarget(t *transfer) *node {
-	// Once each gateway has had the transfer, the fallbacks take turns with them.
+	// After as many timeouts as there are gateways, the fallbacks take turns with them.
 	rotationCount := f.gatewayCount
-	if len(t.acceptors) >= f.gatewayCount {
+	if t.acceptCount >= f.gatewayCount {
 		rotationCount = len(f.targets)
 	}
 	for offset := range f.targets {
@@ -165,5 +165,5 @@ func (s *simulator) submitTransfer(t *transfer) {
 		n.handleEvent(dataplane.TransactionSubmitted{Transaction: &t.Transaction})
 	}
 	t.acceptors = append(slices.DeleteFunc(t.acceptors, func(other *node) bool { return other == n }), n)
-	t.acceptTime, t.retryTime = s.now, s.now+s.ClientTimeout
+	t.acceptTime, t.retryTime, t.acceptCount = s.now, s.now+s.ClientTimeout, t.acceptCount+1
 }
