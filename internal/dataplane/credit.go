@@ -70,8 +70,8 @@ func (c *Core) stateDemand() {
 	}
 }
 
-// grantCredit gives firms weighted max-min fair shares of the budget, and divides a firm's share among its
-// validators by their demands.
+// grantCredit gives firms weighted max-min fair shares of the budget. Inside a firm the shares are max-min fair too,
+// so that one validator's false demand does not take the others' credit.
 func (c *Core) grantCredit() {
 	b := &c.batcher
 	if len(b.forwarders) == 0 || c.now < b.nextGrantTime {
@@ -83,34 +83,43 @@ func (c *Core) grantCredit() {
 		return !p.asForwarder.isListed
 	})
 	var firms []*firm
-	demands := make(map[*firm]float64)
+	demands, forwarders := make(map[*firm]float64), make(map[*firm][]*peer)
 	for _, p := range b.forwarders {
 		if demands[p.firm] == 0 {
 			firms = append(firms, p.firm)
 		}
-		demands[p.firm] += float64(max(p.asForwarder.demand, 1))
+		demands[p.firm], forwarders[p.firm] = demands[p.firm]+p.getDemand(), append(forwarders[p.firm], p)
 	}
 	budget := c.computeCreditBudget()
-	level := computeFairLevel(firms, demands, budget)
-	for _, p := range b.forwarders {
-		share := min(level*p.firm.weight, budget) * float64(p.asForwarder.demand) / demands[p.firm]
-		c.sendMessage(p, &Credit{ByteCount: uint32(min(max(share, 1), math.MaxUint32))})
+	level := computeFairLevel(firms, func(f *firm) float64 { return demands[f] }, func(f *firm) float64 { return f.weight }, budget)
+	for _, f := range firms {
+		firmShare := min(level*f.weight, budget)
+		firmLevel := computeFairLevel(forwarders[f], (*peer).getDemand, func(*peer) float64 { return 1 }, firmShare)
+		for _, p := range forwarders[f] {
+			share := firmLevel
+			if math.IsInf(firmLevel, 1) {
+				share = firmShare * p.getDemand() / demands[f]
+			}
+			c.sendMessage(p, &Credit{ByteCount: uint32(min(max(share, 1), math.MaxUint32))})
+		}
 	}
 }
 
-// computeFairLevel returns the level at which the demands, each cut to level times its firm's weight, add up
-// to budget. It returns +Inf if they all fit.
-func computeFairLevel(firms []*firm, demands map[*firm]float64, budget float64) float64 {
-	slices.SortStableFunc(firms, func(a, b *firm) int { return cmp.Compare(demands[a]/a.weight, demands[b]/b.weight) })
+func (p *peer) getDemand() float64 { return float64(max(p.asForwarder.demand, 1)) }
+
+// computeFairLevel returns the level at which the demands, each cut to level times its weight, add up to budget.
+// It returns +Inf if they all fit. It sorts claimants.
+func computeFairLevel[T any](claimants []T, getDemand, getWeight func(T) float64, budget float64) float64 {
+	slices.SortStableFunc(claimants, func(a, b T) int { return cmp.Compare(getDemand(a)/getWeight(a), getDemand(b)/getWeight(b)) })
 	weight := 0.0
-	for _, f := range firms {
-		weight += f.weight
+	for _, claimant := range claimants {
+		weight += getWeight(claimant)
 	}
-	for _, f := range firms {
-		if level := budget / weight; demands[f] > level*f.weight {
+	for _, claimant := range claimants {
+		if level := budget / weight; getDemand(claimant) > level*getWeight(claimant) {
 			return level
 		}
-		budget, weight = budget-demands[f], weight-f.weight
+		budget, weight = budget-getDemand(claimant), weight-getWeight(claimant)
 	}
 	return math.Inf(1)
 }
@@ -118,19 +127,17 @@ func computeFairLevel(firms []*firm, demands map[*firm]float64, budget float64) 
 // handleCredit takes the smallest current grant of a lane, because the slowest lane would collect any excess.
 func (c *Core) handleCredit(sender *peer, credit *Credit) {
 	c.recordReply(sender)
-	if !c.isElected(sender) {
+	lanes := c.election.batchers[:min(c.countLanes(), len(c.election.batchers))]
+	if !slices.Contains(lanes, sender) {
 		return
 	}
 	sender.asBatcher.grant, sender.asBatcher.grantTime = int(credit.ByteCount), c.now
 	in := &c.ingress
 	in.credit, in.creditTime = math.MaxInt, c.now
-	for index, p := range c.election.batchers {
-		if index < c.countLanes() && c.now-p.asBatcher.grantTime < 2*grantInterval {
+	for _, p := range lanes {
+		if c.now-p.asBatcher.grantTime < 2*grantInterval {
 			in.credit = min(in.credit, p.asBatcher.grant)
 		}
-	}
-	if in.credit == math.MaxInt {
-		in.credit = int(credit.ByteCount)
 	}
 }
 
