@@ -97,6 +97,15 @@ func (c *Core) suspectSilentBatchers() {
 	}
 }
 
+// computeUnheardTimeout is finite under congestion too, because an unheard batcher measures that.
+func (c *Core) computeUnheardTimeout() time.Duration {
+	timeout := max(c.getBaseDelay(), minUnheardTimeout)
+	if c.isCongested() {
+		timeout += maxSpread
+	}
+	return timeout
+}
+
 // CheckDelivery returns ErrCannotDeliver while this validator is behind an advancing ledger, or is not heard.
 // While the whole ledger is halted, no other validator is better, so it returns nil.
 func (c *Core) CheckDelivery(now time.Duration) error {
@@ -105,7 +114,7 @@ func (c *Core) CheckDelivery(now time.Duration) error {
 		return fmt.Errorf("%w: it is not in the current epoch's snapshot", ErrCannotDeliver)
 	case c.subscription.isLagging:
 		return fmt.Errorf("%w: it is %d blocks behind", ErrCannotDeliver, c.subscription.lagBlockCount)
-	case now-c.reachability.unansweredSince > max(c.getBaseDelay(), minUnheardTimeout) && !c.isRoundLate() && !c.isCongested():
+	case now-c.reachability.unansweredSince > c.computeUnheardTimeout() && !c.isRoundLate():
 		return fmt.Errorf("%w: it hears the batchers, but none has answered it for %s", ErrCannotDeliver, (now - c.reachability.unansweredSince).Round(time.Millisecond))
 	}
 	return nil
