@@ -22,6 +22,9 @@ const (
 	unelectedRate, unelectedBurst = 4e6, 2 * time.Second
 	// receiverTolerance multiplies the senders' limits, which they apply to a slightly different history.
 	receiverTolerance = 3
+	// Beyond floodTolerance times a rate, each receiver admits another subset of the broadcasts. A proposal of one
+	// subset would make all the others pull it, so those batches are neither proposed nor advertised.
+	floodTolerance = 2
 )
 
 // smallBatchLimit bounds the batches below maxBatchBytes/2 of an elected batcher, which cuts at most one in minBatchWait.
@@ -70,11 +73,30 @@ func (c *Core) canReceiveBroadcast(sender *peer, byteCount int, factor float64) 
 	if sender.broadcastPenalty.isActive(c.now) || c.exceedsHeldShare(sender, factor*2/receiverTolerance) {
 		return false
 	}
+	return c.isWithinRate(sender, byteCount, factor)
+}
+
+func (c *Core) isWithinRate(sender *peer, byteCount int, factor float64) bool {
 	if !c.isElected(sender) {
 		return sender.firm.unelectedBytes.hasTokens(c.now, computeUnelectedLimit(sender.firm, factor*2))
 	}
 	limit := rateLimit{rate: smallBatchLimit.rate, burst: smallBatchLimit.burst * factor / receiverTolerance}
 	return byteCount >= maxBatchBytes/2 || sender.asBatcher.smallBatches.hasTokens(c.now, limit)
+}
+
+// recordFlood evicts the small batches that the source sent while it was within its burst. A flooding batcher
+// also gets no forwards, because most of its broadcasts are refused.
+func (c *Core) recordFlood(from source) {
+	if from.isElected {
+		from.peer.floodPenalty = penalty{isImposed: true, endTime: c.now + faultPenalty}
+	}
+	for _, held := range c.batches.held {
+		isSameSource := held.peer == from.peer || !from.isElected && !held.isElected && held.firm == from.firm
+		if isSameSource && held.route == routeBroadcast && held.isListed() && held.byteCount < minBatchBytes {
+			c.evictBatch(held)
+		}
+	}
+	c.compactBatches()
 }
 
 func (c *Core) chargeBroadcast(sender *peer, byteCount int) {

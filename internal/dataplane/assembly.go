@@ -40,6 +40,8 @@ type assembly struct {
 	state     assemblyState
 	startTime time.Duration
 	source
+	// isFlood reports that its batcher was beyond floodTolerance.
+	isFlood bool
 
 	held, relayed erasure.IndexSet
 	heldCount     int
@@ -156,6 +158,9 @@ func (c *Core) startAssembly(sender *peer, shard *erasure.Shard) *assembly {
 	a.source = source{
 		route: routeBroadcast, peer: batcher, firm: batcher.firm, isElected: c.isElected(batcher),
 		isWellWithinShare: c.canReceiveBroadcast(batcher, shard.Length, 1),
+	}
+	if a.isFlood = !c.isWithinRate(batcher, shard.Length, floodTolerance); a.isFlood {
+		c.recordFlood(a.source)
 	}
 	a.senders = make([]*peer, 0, a.CountDataShards())
 	c.reception.unfinished[a.HashPrefix] = a

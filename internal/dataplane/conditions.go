@@ -70,7 +70,8 @@ func newConditions() conditions {
 // recordArrivals samples a broadcast whose first-attempt shards have had time to arrive. A sample weighs by
 // its shard count, because a few shards say little.
 func (c *conditions) recordArrivals(a *assembly) {
-	if a.state == stateFailed {
+	// Any validator may broadcast without being elected, and so could feign loss.
+	if a.state == stateFailed || a.outbound == nil && !a.isElected {
 		return
 	}
 	weight := min(float64(a.ShardCount)/128, 0.125)

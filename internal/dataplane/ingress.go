@@ -262,6 +262,9 @@ func (c *Core) selectBatcher(transaction *Transaction, laneCount int) *peer {
 	}
 	for offset := range batchers {
 		p := batchers[(lane+offset)%len(batchers)]
+		if p.floodPenalty.isActive(c.now) {
+			continue
+		}
 		if route := p.asBatcher.routes[transaction.Firm]; route == nil || !route.isAvoided {
 			return p
 		}

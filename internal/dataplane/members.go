@@ -28,7 +28,7 @@ type peer struct {
 	// A penalty covers only the route of the offence. All validators see an invalid broadcast, but only one
 	// sees a forward or a pull. If that one then refused broadcasts, honest validators would hold different
 	// batches, and the censorship rule would fire on honest proposers.
-	broadcastPenalty, forwardPenalty, advertisementPenalty penalty
+	broadcastPenalty, forwardPenalty, advertisementPenalty, floodPenalty penalty
 
 	relayState
 	// The other roles are rare, so their state is allocated on first use.

@@ -144,7 +144,7 @@ func (c *Core) handleFetchedBatch(event BatchFetched) {
 	}
 	p.isFetching = false
 	if p.advertiser != nil {
-		c.refundRetryBudget(maxBatchBytes - event.ByteCount)
+		c.refundRetryBudget(maxBatchBytes - computeCharge(event.ByteCount))
 	}
 	if event.ByteCount > 0 {
 		c.counters.FetchedBatches++

@@ -102,6 +102,6 @@ func (c *Core) handleValidatedBatch(event BatchValidated) {
 	}
 	c.finishAssembly(a, stateComplete)
 	c.counters.DecodedBatches++
-	c.insertBatch(event.Batch, a.source, event.HasNewTransfer)
+	c.insertBatch(event.Batch, a.source, event.HasNewTransfer && !a.isFlood)
 	c.acknowledgeBatch(a.peer, event.Batch)
 }
