@@ -1,25 +1,23 @@
 package simulation
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/mutation"
 )
 
 var runsMutations = flag.Bool("mutations", false, "run TestEveryMutationIsDetected, which takes several minutes")
 
-// mutation removes one rule from a source file of package consensus.
-type mutation struct {
+// sourceMutation removes one rule from a source file of package consensus.
+type sourceMutation struct {
 	name, file, original, replacement string
 }
 
-var mutations = []mutation{
+var mutations = []sourceMutation{
 	{"justification", "proposal.go", "return p.Period == 0 || p.justification != nil &&", "return true || p.justification != nil &&"},
 	{"justification_by_any_lock", "proposal.go", ">= p.justification.GetReportedRank()", ">= min(1, p.justification.GetReportedRank())"},
 	{"one_prepare_each_period", "stake_vote.go", "!p.prepare.isCast && p.hasTimers", "(!p.prepare.isCast || p.prepare.message != nil && c.findQuorum(r) != nil && c.findQuorum(r).Block != p.prepare.block && !c.recorder.isSaving) && p.hasTimers"},
@@ -59,7 +57,7 @@ var mutations = []mutation{
 }
 
 // progressMutations each remove one rule without which faulty stake under 1/3 halts the ledger.
-var progressMutations = []mutation{
+var progressMutations = []sourceMutation{
 	{"cancelling_keys", "aggregator.go", "isOneSubset || len(group.verified) == 0", "isOneSubset || true"},
 	{"first_blocks_retained", "retention.go", "append(r.retained[:min(len(r.retained), firstEmptyPeriod)], block)", "append(r.retained[max(len(r.retained)+1-firstEmptyPeriod, 0):], block)"},
 	{"late_blocks_empty", "proposal.go", "r.period.Period >= firstEmptyPeriod && !block.isEmpty()", "false"},
@@ -71,24 +69,13 @@ var progressMutations = []mutation{
 	{"seed_request_to_random_peer", "seed.go", "c.samplePeers(s.signers, 1)", "c.samplePeers(s.signers, 0)"},
 }
 
-func readMutatedSource(t *testing.T, m mutation) (path, source string) {
-	path, err := filepath.Abs(filepath.Join("..", "consensus", m.file))
-	if err != nil {
-		t.Fatal(err)
-	}
-	data, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if count := strings.Count(string(data), m.original); count != 1 {
-		t.Fatalf("mutation %s matches %s %d times, expected once", m.name, m.file, count)
-	}
-	return path, strings.Replace(string(data), m.original, m.replacement, 1)
+func (m sourceMutation) writeOverlay(t *testing.T) string {
+	return mutation.WriteOverlay(t, filepath.Join("..", "consensus", m.file), m.original, m.replacement)
 }
 
 func TestMutationsMatchTheSource(t *testing.T) {
 	for _, m := range slices.Concat(mutations, progressMutations) {
-		readMutatedSource(t, m)
+		m.writeOverlay(t)
 	}
 }
 
@@ -101,37 +88,16 @@ func TestEveryMutationIsDetected(t *testing.T) {
 	t.Run("progress", func(t *testing.T) { runMutations(t, progressMutations, "TestRandomStalls$") })
 }
 
-func runMutations(t *testing.T, mutations []mutation, seedTestPattern string) {
+func runMutations(t *testing.T, mutations []sourceMutation, seedTestPattern string) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
-			path, source := readMutatedSource(t, m)
-			directory := t.TempDir()
-			mutatedPath, overlayPath := filepath.Join(directory, m.file), filepath.Join(directory, "overlay.json")
-			overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: mutatedPath}})
-			for name, data := range map[string][]byte{mutatedPath: []byte(source), overlayPath: overlay} {
-				if err := os.WriteFile(name, data, 0o600); err != nil {
-					t.Fatal(err)
-				}
-			}
-			unitTests := findFailures(t, `--- FAIL: (\w+)`, overlayPath, "../consensus", "-skip", "Million")
-			violations := findFailures(t, `(?:: at \S+|panic: consensus): ([a-z ]+)`, overlayPath, ".", "-run", seedTestPattern, "-seeds", "2000")
+			overlayPath := m.writeOverlay(t)
+			unitTests := mutation.FindFailures(t, `--- FAIL: (\w+)`, overlayPath, "../consensus", "-skip", "Million")
+			violations := mutation.FindFailures(t, `(?:: at \S+|panic: consensus): ([a-z ]+)`, overlayPath, ".", "-run", seedTestPattern, "-seeds", "2000")
 			if len(unitTests)+len(violations) == 0 {
 				t.Error("the mutation survived")
 			}
 			t.Logf("| %s | %s | %s |", m.name, strings.Join(violations, "; "), strings.Join(unitTests, ", "))
 		})
 	}
-}
-
-// findFailures runs go test with an overlay, and returns the distinct first groups of pattern in its output.
-func findFailures(t *testing.T, pattern, overlayPath string, arguments ...string) (failures []string) {
-	output, err := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-overlay", overlayPath}, arguments...)...).CombinedOutput()
-	for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(output, -1) {
-		failures = append(failures, strings.TrimSuffix(string(match[1]), " at height "))
-	}
-	if err != nil && len(failures) == 0 {
-		t.Fatalf("go test %v failed for another reason: %v\n%.2000s", arguments, err, output)
-	}
-	slices.Sort(failures)
-	return slices.Compact(failures)
 }

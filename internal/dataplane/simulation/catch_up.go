@@ -49,6 +49,7 @@ func (n *node) GetPeerStatus(id protocol.ValidatorID) catchup.PeerStatus {
 func (n *node) startFetch(action dataplane.FetchBatch) {
 	request := catchup.Request{Kind: catchup.KindBatch, Key: action.Hash[:], Hints: action.Holders, MaxBytes: protocol.MaxBatchBytes}
 	if !action.IsRequired {
+		n.advertisedFetchCount++
 		request.MaxAttempts, request.Priority = advertisedFetchAttempts, catchup.PriorityBackground
 	}
 	n.lastFetchID++

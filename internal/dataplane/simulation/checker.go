@@ -43,6 +43,7 @@ type observation struct {
 	// The validator sets these during a step.
 	isSpinning, hasLostBatch bool
 	accused                  []*node
+	advertisedFetchCount     int
 
 	lagObservation
 	// peakWindowBytes is the largest window that it has reported.
@@ -140,6 +141,7 @@ func (s *simulator) sumTotals() {
 			continue
 		}
 		r.ReceivedBytes, honestCount = r.ReceivedBytes+n.receivedBytes, honestCount+1
+		r.MaxAdvertisedFetchCount = max(r.MaxAdvertisedFetchCount, n.advertisedFetchCount)
 		for index := range total.NumField() {
 			total.Field(index).SetUint(total.Field(index).Uint() + reflect.ValueOf(n.statistics.Counters).Field(index).Uint())
 		}

@@ -42,14 +42,18 @@ func (s *simulator) createFaults() {
 		for _, id := range f.Firms {
 			f.targets = append(f.targets, s.firms[id].nodes...)
 		}
+		for _, id := range f.Validators {
+			f.targets = append(f.targets, s.nodes[id])
+		}
 		switch {
+		case f.targets != nil || f.Kind == FaultFreezeBatchers || f.Kind == FaultFreezeKnown:
 		case f.Kind.isByzantine():
 			f.targets = s.selectByStake(byzantineOrder, f.StakeShare)
-			for _, n := range f.targets {
-				n.isByzantine = true
-			}
-		case f.targets == nil && f.Kind != FaultFreezeBatchers:
+		default:
 			f.targets = s.selectByStake(s.shuffleNodes(), f.StakeShare)
+		}
+		for _, n := range f.targets {
+			n.isByzantine = n.isByzantine || f.Kind.isByzantine()
 		}
 		s.faults = append(s.faults, f)
 	}

@@ -18,6 +18,8 @@ const (
 type Scenario struct {
 	Seed                      uint64
 	ValidatorCount, FirmCount int
+	// FirstFirmStakeFactor, unless it is 0, multiplies the stake of firm 0 and leaves it as many validators.
+	FirstFirmStakeFactor float64
 	// Step is the resolution of packet arrivals and of CPU scheduling.
 	Step time.Duration
 	// ThreadCount threads run the hosts. With Network.FirmMegabits, one does.
@@ -74,10 +76,11 @@ const (
 type Fault struct {
 	Kind            FaultKind
 	Start, Duration time.Duration
-	// The targets are the validators of Firms, or else random ones up to StakeShare. All Byzantine faults of a
-	// scenario draw in the same order, and spare the gateways.
+	// The targets are Validators and those of Firms, or else random ones up to StakeShare. All Byzantine faults of
+	// a scenario draw in the same order, and spare the gateways.
 	StakeShare float64
 	Firms      []protocol.FirmID
+	Validators []protocol.ValidatorID
 }
 
 func (f *Fault) getEnd() time.Duration { return f.Start + f.Duration }

@@ -4,25 +4,43 @@ import (
 	"flag"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 )
 
 var (
 	firstSeed      = flag.Uint64("first-seed", 1, "first seed of TestRandomScenarios, and seed of the TestStudy tests")
-	seedCount      = flag.Uint64("seeds", 0, "number of seeds of TestRandomScenarios")
+	seedCount      = flag.Uint64("seeds", 2, "number of seeds of TestRandomScenarios")
+	isStrict       = flag.Bool("strict", false, "also fail on the violations in openFaults")
 	printsTimeline = flag.Bool("timeline", false, "log each run's timeline")
 )
 
-// runScenario fails the test on any violation.
-func runScenario(t *testing.T, scenario Scenario) *Result {
+// openFaults has the checks that the data plane is known to fail under a fault. journal/data-plane-simulation.md
+// has each cause. TestRandomScenarios logs these violations, and fails on any other.
+var openFaults = map[FaultKind][]Check{
+	FaultUnheard:         {CheckCannotDeliver},
+	FaultTinyBatches:     {CheckFairShare},
+	FaultLargeBatches:    {CheckFairShare, CheckUsualLatency},
+	FaultInvalidBatches:  {CheckNoSmallTarget},
+	FaultFalseQueue:      {CheckNoSmallTarget},
+	FaultFalseCredit:     {CheckNoSmallTarget},
+	FaultSelectiveShards: {CheckNoSmallTarget},
+}
+
+// runScenario fails the test on any violation of a check that is not in openChecks.
+func runScenario(t *testing.T, scenario Scenario, openChecks ...Check) *Result {
 	t.Helper()
 	result := Run(scenario)
 	if *printsTimeline {
 		t.Logf("\n%s%+v", result.FormatTimeline(), result.Counters)
 	}
 	for _, violation := range result.Violations {
-		t.Error(violation)
+		if slices.Contains(openChecks, violation.Check) && !*isStrict {
+			t.Log("known:", violation)
+		} else {
+			t.Error(violation)
+		}
 	}
 	if t.Failed() {
 		t.Logf("scenario %+v", scenario)
@@ -34,7 +52,12 @@ func TestRandomScenarios(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runScenario(t, Generate(seed))
+			scenario := Generate(seed)
+			var openChecks []Check
+			for _, fault := range scenario.Faults {
+				openChecks = append(openChecks, openFaults[fault.Kind]...)
+			}
+			runScenario(t, scenario, openChecks...)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -85,6 +86,9 @@ func (s *simulator) createFirms() {
 		cumulativeWeight += weight
 		f := &firm{uplink: newLink(s.Network.FirmMegabits), downlink: newLink(s.Network.FirmMegabits)}
 		count := index + 1 + int(math.Round(cumulativeWeight*float64(s.ValidatorCount-s.FirmCount))) - len(s.nodes)
+		if index == 0 {
+			weight *= cmp.Or(s.FirstFirmStakeFactor, 1)
+		}
 		for range count {
 			s.addNode(f, uint64(1e9*weight/float64(count)*math.Exp(s.random.NormFloat64()/2)))
 		}

@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// newControlScenario has validators 0 to 6 in firm 0, of which the first two are its gateways.
+func newControlScenario(t *testing.T) Scenario {
+	t.Parallel()
+	scenario := NewScenario(*firstSeed, disturbanceStart)
+	scenario.ValidatorCount, scenario.FirmCount = 18, 4
+	return scenario
+}
+
+func runFault(t *testing.T, scenario Scenario, fault Fault) *Result {
+	t.Helper()
+	fault.Start = disturbanceStart
+	scenario.AddFault(fault)
+	return runScenario(t, scenario)
+}
+
+// requireUsualLatency checks the transfers that were sent in a fault from start until end.
+func requireUsualLatency(t *testing.T, result *Result, start, end time.Duration) {
+	t.Helper()
+	if p99 := result.ComputeP99(disturbanceStart+start, disturbanceStart+end, nil); p99 > result.UsualP99*11/10 {
+		t.Errorf("violation of %s: the p99 is %v, and the usual one %v", CheckUsualLatency, p99, result.UsualP99)
+	}
+}
+
+func TestBacklogIsBoundedDuringStallAndDrains(t *testing.T) {
+	const duration = 12 * time.Second
+	result := runFault(t, newControlScenario(t), Fault{Kind: FaultPartition, Duration: duration, StakeShare: 0.45})
+	end := disturbanceStart + duration
+	if gap := result.ComputeLongestGap(disturbanceStart, end); gap < duration-roundInterval {
+		t.Errorf("the longest gap in the partition is %v, expected a stall", gap)
+	}
+	if gap, drainTime := result.ComputeLongestGap(end, end+20*time.Second), result.ComputeDrainTime(end, time.Hour, result.UsualP99*5/4); gap > 2*roundInterval || drainTime > duration {
+		t.Errorf("after healing, the longest gap is %v and the drain takes %v, expected at most 4s and %v", gap, drainTime, duration)
+	}
+}
+
+func TestTenTimesPeakLoadIsRefusedAndLatencyRecovers(t *testing.T) {
+	scenario := newControlScenario(t)
+	scenario.AddLoad(Phase{Duration: 3 * time.Second, Rate: 40_000})
+	// The CPUs drain this backlog sooner than AddLoad allows for.
+	scenario.Phases[2].Duration = 45 * time.Second
+	result := runScenario(t, scenario)
+	if gap := result.ComputeLongestGap(disturbanceStart, scenario.computeLoadEnd()); result.RefusalCount == 0 || gap > 2*roundInterval {
+		t.Errorf("violation of %s: %d refusals and a gap of %v, expected some and at most 4s", CheckBoundedQueues, result.RefusalCount, gap)
+	}
+}
+
+func TestBurstOfOneFirmDoesNotDelayOthers(t *testing.T) {
+	scenario := newControlScenario(t)
+	scenario.Phases = append(scenario.Phases, Phase{Duration: 5 * time.Second, Rate: 2000, FloodRate: 20_000}, Phase{Duration: 35 * time.Second, Rate: 2000})
+	if result := runScenario(t, scenario); result.RefusalCount == 0 {
+		t.Error("no transfer was refused, expected an overload")
+	}
+}
+
+func TestTinyBatchesOfOneValidatorDoNotDelayOthers(t *testing.T) {
+	runFault(t, newControlScenario(t), Fault{Kind: FaultTinyBatches, Duration: 14 * time.Second, Validators: []protocol.ValidatorID{6}})
+}
+
+func TestFalseDemandDoesNotTakeTheCreditOfItsFirm(t *testing.T) {
+	runFault(t, newControlScenario(t), Fault{Kind: FaultFalseDemand, Duration: 14 * time.Second, Validators: []protocol.ValidatorID{6}})
+}
+
+func TestPullsOfMissingBatchesStayWithinTheRetryBudget(t *testing.T) {
+	// The budget is 8 MB and then 0.5 MB a second, and a pull counts as 32 KiB or more.
+	const duration, maxFetchCount = 20 * time.Second, 18_000_000/(32<<10) + 20
+	result := runFault(t, newControlScenario(t), Fault{Kind: FaultMissingAdvertisements, Duration: duration, StakeShare: 0.3})
+	if result.MaxAdvertisedFetchCount > maxFetchCount || result.MaxAdvertisedFetchCount == 0 {
+		t.Errorf("violation of %s: a validator started %d pulls, expected 1 to %d", CheckOneCopy, result.MaxAdvertisedFetchCount, maxFetchCount)
+	}
+}
+
+func TestLatencyReturnsToBaselineWhileBatcherIsDown(t *testing.T) {
+	const duration = 14 * time.Second
+	scenario := newControlScenario(t)
+	scenario.ValidatorCount, scenario.Phases[0].Rate = 60, 500
+	result := runFault(t, scenario, Fault{Kind: FaultFreezeKnown, Duration: duration, StakeShare: 0.3})
+	requireUsualLatency(t, result, 4*time.Second, duration)
+	// An attacker learns only the tickets that are revealed.
+	termCount := result.Timeline[len(result.Timeline)-1].Height/termBlockCount + 1
+	if count := result.Counters.RevealedTickets; count > 12*termCount {
+		t.Errorf("violation of %s: %d tickets were revealed in %d terms, expected at most 12 in each", CheckNoSmallTarget, count, termCount)
+	}
+}
+
+func TestLatencyReturnsToBaselineWhileMostRelaysAreDown(t *testing.T) {
+	const duration = 14 * time.Second
+	scenario := newControlScenario(t)
+	scenario.ValidatorCount, scenario.Phases[0].Rate = 40, 1000
+	fault := Fault{Kind: FaultKill, Start: disturbanceStart, Duration: duration}
+	for id := range protocol.ValidatorID(24) {
+		fault.Validators = append(fault.Validators, 16+id)
+	}
+	scenario.FirstFirmStakeFactor = 5
+	requireUsualLatency(t, runFault(t, scenario, fault), 6*time.Second, duration)
+}
+
+func TestLaggingValidatorSaysSoAndUnsubscribes(t *testing.T) {
+	scenario := newControlScenario(t)
+	scenario.Network.ValidatorMegabits = 30
+	if result := runFault(t, scenario, Fault{Kind: FaultKill, Duration: 20 * time.Second, Validators: []protocol.ValidatorID{0}}); result.Counters.Unsubscriptions == 0 {
+		t.Error("no validator unsubscribed")
+	}
+}
+
+func TestUnheardValidatorSendsItsClientsElsewhere(t *testing.T) {
+	const duration = 14 * time.Second
+	result := runFault(t, newControlScenario(t), Fault{Kind: FaultUnheard, Duration: duration, Validators: []protocol.ValidatorID{0}})
+	requireUsualLatency(t, result, 4*time.Second, duration)
+}
