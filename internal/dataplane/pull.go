@@ -143,7 +143,10 @@ func (c *Core) handleFetchedBatch(event BatchFetched) {
 		return
 	}
 	p.isFetching = false
-	if p.advertiser != nil {
+	if p.advertiser != nil && event.ByteCount == 0 {
+		// False advertisements must not use up the budget.
+		c.refundRetryBudget(maxBatchBytes)
+	} else if p.advertiser != nil {
 		c.refundRetryBudget(maxBatchBytes - computeCharge(event.ByteCount))
 	}
 	if event.ByteCount > 0 {

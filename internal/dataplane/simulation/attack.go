@@ -42,6 +42,8 @@ const (
 	FaultSelectiveShards FaultKind = "selective_shards"
 	// FaultMissingAdvertisements advertises batches that do not exist.
 	FaultMissingAdvertisements FaultKind = "missing_advertisements"
+	// FaultPrivateBatches advertises and serves other tiny batches to each validator.
+	FaultPrivateBatches FaultKind = "private_batches"
 	// FaultReplay sends messages that it has received, of any age, as its own.
 	FaultReplay FaultKind = "replay"
 )
@@ -49,7 +51,8 @@ const (
 // ByzantineFaultKinds lists the kinds above.
 var ByzantineFaultKinds = []FaultKind{
 	FaultTinyBatches, FaultLargeBatches, FaultInvalidBatches, FaultRelist, FaultCensor, FaultFalseQueue, FaultFalseCongestion, FaultFalseCredit,
-	FaultFalseDemand, FaultFalseAcknowledgments, FaultFalseTickets, FaultWithhold, FaultSelectiveShards, FaultMissingAdvertisements, FaultReplay,
+	FaultFalseDemand, FaultFalseAcknowledgments, FaultFalseTickets, FaultWithhold, FaultSelectiveShards, FaultMissingAdvertisements,
+	FaultReplay, FaultPrivateBatches,
 }
 
 // Rates are for each second, and all targets together.
@@ -58,9 +61,12 @@ const (
 	largeBatchRate, largeBatchLength = 60, 256
 	replayRate, replayMemory         = 500, 2000
 	// Each target repeats the other attacks once in attackInterval.
-	attackInterval = 100 * time.Millisecond
-	termBlockCount = 4
+	attackInterval      = 100 * time.Millisecond
+	termBlockCount      = 4
+	advertisedHashCount = 40
 )
+
+var attackParity = dataplane.Parity{Surplus: 0.1, DeliveryRatio: 1}
 
 func (k FaultKind) isByzantine() bool { return slices.Contains(ByzantineFaultKinds, k) }
 
@@ -112,14 +118,25 @@ func (a *attack) runStep() {
 	case FaultFalseTickets:
 		a.sendFalseTickets()
 	case FaultMissingAdvertisements:
-		advertisement := &dataplane.Advertisement{Height: a.GetHeight()}
-		for range 40 {
-			advertisement.Hashes = append(advertisement.Hashes, drawHash(a.random.Uint64))
-		}
-		a.sendData(nil, advertisement, nil)
+		a.sendAdvertisement(nil, func() protocol.Hash { return drawHash(a.random.Uint64) })
+	case FaultPrivateBatches:
+		a.sendAdvertisement(a.drawPeer(), func() protocol.Hash {
+			b := a.newSpamBatch(1, tinyTransferBytes)
+			a.encodeBatch(b, erasure.Header{ID: erasure.ID{Batcher: a.ID}}, attackParity)
+			a.storeBatch(b)
+			return b.Hash
+		})
 	case FaultReplay:
 		a.repeatAtRate(min(replayRate, len(a.recorded)), func() { a.sendData(nil, a.recorded[a.random.IntN(len(a.recorded))], nil) })
 	}
+}
+
+func (a *attack) sendAdvertisement(to *node, createHash func() protocol.Hash) {
+	advertisement := &dataplane.Advertisement{Height: a.GetHeight()}
+	for range advertisedHashCount {
+		advertisement.Hashes = append(advertisement.Hashes, createHash())
+	}
+	a.sendData(to, advertisement, nil)
 }
 
 func (a *attack) repeatAtRate(rate int, run func()) {
@@ -138,7 +155,7 @@ func (a *attack) newSpamBatch(transferCount, byteCount int) *batch {
 }
 
 func (a *attack) broadcastBatch(b *batch) {
-	c := a.encodeBatch(b, erasure.Header{ID: erasure.ID{Batcher: a.ID}}, dataplane.Parity{Surplus: 0.1, DeliveryRatio: 1})
+	c := a.encodeBatch(b, erasure.Header{ID: erasure.ID{Batcher: a.ID}}, attackParity)
 	for index := range c.header.ShardCount {
 		a.sendData(a.drawPeer(), &dataplane.ShardMessage{Kind: dataplane.KindAssigned, Shard: c.GetShard(index)}, nil)
 	}

@@ -7,6 +7,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// faultStart is early in a term, whose end would otherwise replace a dead batcher.
+const faultStart = disturbanceStart + roundInterval
+
 // newControlScenario has validators 0 to 6 in firm 0, of which the first two are its gateways.
 func newControlScenario(t *testing.T) Scenario {
 	t.Parallel()
@@ -17,7 +20,7 @@ func newControlScenario(t *testing.T) Scenario {
 
 func runFault(t *testing.T, scenario Scenario, fault Fault) *Result {
 	t.Helper()
-	fault.Start = disturbanceStart
+	fault.Start = faultStart
 	scenario.AddFault(fault)
 	return runScenario(t, scenario)
 }
@@ -25,7 +28,7 @@ func runFault(t *testing.T, scenario Scenario, fault Fault) *Result {
 // requireUsualLatency checks the transfers that were sent in a fault from start until end.
 func requireUsualLatency(t *testing.T, result *Result, start, end time.Duration) {
 	t.Helper()
-	if p99 := result.ComputeP99(disturbanceStart+start, disturbanceStart+end, nil); p99 > result.UsualP99*11/10 {
+	if p99 := result.ComputeP99(faultStart+start, faultStart+end, nil); p99 > result.UsualP99*11/10 {
 		t.Errorf("violation of %s: the p99 is %v, and the usual one %v", CheckUsualLatency, p99, result.UsualP99)
 	}
 }
@@ -33,8 +36,8 @@ func requireUsualLatency(t *testing.T, result *Result, start, end time.Duration)
 func TestBacklogIsBoundedDuringStallAndDrains(t *testing.T) {
 	const duration = 12 * time.Second
 	result := runFault(t, newControlScenario(t), Fault{Kind: FaultPartition, Duration: duration, StakeShare: 0.45})
-	end := disturbanceStart + duration
-	if gap := result.ComputeLongestGap(disturbanceStart, end); gap < duration-roundInterval {
+	end := faultStart + duration
+	if gap := result.ComputeLongestGap(faultStart, end); gap < duration-roundInterval {
 		t.Errorf("the longest gap in the partition is %v, expected a stall", gap)
 	}
 	if gap, drainTime := result.ComputeLongestGap(end, end+20*time.Second), result.ComputeDrainTime(end, time.Hour, result.UsualP99*5/4); gap > 2*roundInterval || drainTime > duration {
@@ -56,8 +59,10 @@ func TestTenTimesPeakLoadIsRefusedAndLatencyRecovers(t *testing.T) {
 func TestBurstOfOneFirmDoesNotDelayOthers(t *testing.T) {
 	scenario := newControlScenario(t)
 	scenario.Phases = append(scenario.Phases, Phase{Duration: 5 * time.Second, Rate: 2000, FloodRate: 20_000}, Phase{Duration: 35 * time.Second, Rate: 2000})
-	if result := runScenario(t, scenario); result.RefusalCount == 0 {
-		t.Error("no transfer was refused, expected an overload")
+	result := runScenario(t, scenario)
+	p99 := result.ComputeP99(disturbanceStart, time.Hour, func(firm protocol.FirmID) bool { return firm != 0 })
+	if t.Logf("the other firms' p99 is %v, and the usual one %v", p99, result.UsualP99); p99 > result.UsualP99+roundInterval || result.RefusalCount == 0 {
+		t.Errorf("violation of %s: expected at most one more round, and refusals; there were %d", CheckFairShare, result.RefusalCount)
 	}
 }
 
@@ -66,13 +71,15 @@ func TestTinyBatchesOfOneValidatorDoNotDelayOthers(t *testing.T) {
 }
 
 func TestFalseDemandDoesNotTakeTheCreditOfItsFirm(t *testing.T) {
-	runFault(t, newControlScenario(t), Fault{Kind: FaultFalseDemand, Duration: 14 * time.Second, Validators: []protocol.ValidatorID{6}})
+	scenario := newControlScenario(t)
+	scenario.Network.Jitter = 300 * time.Millisecond
+	runFault(t, scenario, Fault{Kind: FaultFalseDemand, Duration: 14 * time.Second, Validators: []protocol.ValidatorID{6}})
 }
 
-func TestPullsOfMissingBatchesStayWithinTheRetryBudget(t *testing.T) {
+func TestPullsOfAdvertisedBatchesStayWithinTheRetryBudget(t *testing.T) {
 	// The budget is 8 MB and then 0.5 MB a second, and a pull counts as 32 KiB or more.
 	const duration, maxFetchCount = 20 * time.Second, 18_000_000/(32<<10) + 20
-	result := runFault(t, newControlScenario(t), Fault{Kind: FaultMissingAdvertisements, Duration: duration, StakeShare: 0.3})
+	result := runFault(t, newControlScenario(t), Fault{Kind: FaultPrivateBatches, Duration: duration, Validators: []protocol.ValidatorID{6}})
 	if result.MaxAdvertisedFetchCount > maxFetchCount || result.MaxAdvertisedFetchCount == 0 {
 		t.Errorf("violation of %s: a validator started %d pulls, expected 1 to %d", CheckOneCopy, result.MaxAdvertisedFetchCount, maxFetchCount)
 	}
@@ -95,7 +102,7 @@ func TestLatencyReturnsToBaselineWhileMostRelaysAreDown(t *testing.T) {
 	const duration = 14 * time.Second
 	scenario := newControlScenario(t)
 	scenario.ValidatorCount, scenario.Phases[0].Rate = 40, 1000
-	fault := Fault{Kind: FaultKill, Start: disturbanceStart, Duration: duration}
+	fault := Fault{Kind: FaultKill, Duration: duration}
 	for id := range protocol.ValidatorID(24) {
 		fault.Validators = append(fault.Validators, 16+id)
 	}

@@ -14,14 +14,14 @@ import (
 func TestEveryCheckCanFail(t *testing.T) {
 	delayTransfers := func(s *simulator) {
 		for index, l := range s.result.latencies {
-			if l.sendTime > disturbanceStart {
+			if l.sendTime > disturbanceStart+4*time.Second {
 				s.result.latencies[index].value += maxAddedDelay + roundInterval
 			}
 		}
 	}
 	delayTransfersIn := func(kind FaultKind) func(*simulator, *node) {
 		return func(s *simulator, _ *node) {
-			s.Faults = []Fault{{Kind: kind, Start: disturbanceStart, Duration: time.Second}}
+			s.Faults = []Fault{{Kind: kind, Start: disturbanceStart + 4*time.Second, Duration: time.Second}}
 			delayTransfers(s)
 		}
 	}
@@ -46,8 +46,8 @@ func TestEveryCheckCanFail(t *testing.T) {
 	} {
 		t.Run(string(check), func(t *testing.T) {
 			t.Parallel()
-			scenario := NewScenario(1, disturbanceStart+finalTime)
-			scenario.ValidatorCount, scenario.FirmCount, scenario.Phases[0].Rate = 4, 2, 1200
+			scenario := NewScenario(1, disturbanceStart+finalTime+time.Second)
+			scenario.ValidatorCount, scenario.FirmCount, scenario.Phases[0].Rate = 10, 2, 400
 			s := newSimulator(scenario)
 			if violations := s.run().Violations; len(violations) > 0 {
 				t.Fatal(violations)

@@ -38,7 +38,7 @@ var controls = []struct {
 	},
 	{
 		"retry_budget", "retry_budget.go", "if !c.retryBudget.tryCharge(c.now, limit, byteCount) {", "if false {",
-		"TestPullsOfMissingBatchesStayWithinTheRetryBudget", CheckOneCopy,
+		"TestPullsOfAdvertisedBatchesStayWithinTheRetryBudget", CheckOneCopy,
 	},
 	{
 		"succession", "election.go", "func (c *Core) isBatcherLive(p *peer) bool {", "func (c *Core) isBatcherLive(p *peer) bool { return p.validator != nil;",

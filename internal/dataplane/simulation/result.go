@@ -22,8 +22,10 @@ type Result struct {
 	// UsualP99 is that before the first disturbance.
 	UsualP99 time.Duration
 	// BlockTimes has the certification time of each block that holds a new transfer.
-	BlockTimes                     []time.Duration
-	ExtraPeriodCount, RefusalCount int
+	BlockTimes       []time.Duration
+	ExtraPeriodCount int
+	// RefusalCount counts the refusals of dataplane.Core.CheckAdmission.
+	RefusalCount int
 	// PayloadBytes were certified. BatchedBytes were broadcast by honest batchers, and ReceivedBytes is the
 	// mean of the honest validators.
 	PayloadBytes, BatchedBytes, ReceivedBytes int
