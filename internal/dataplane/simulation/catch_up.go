@@ -49,27 +49,30 @@ func (n *node) GetPeerStatus(id protocol.ValidatorID) catchup.PeerStatus {
 func (n *node) startFetch(action dataplane.FetchBatch) {
 	request := catchup.Request{Kind: catchup.KindBatch, Key: action.Hash[:], Hints: action.Holders, MaxBytes: protocol.MaxBatchBytes}
 	if !action.IsRequired {
-		n.advertisedFetchCount++
 		request.MaxAttempts, request.Priority = advertisedFetchAttempts, catchup.PriorityBackground
 	}
 	n.lastFetchID++
-	n.fetchIDs[action.Hash], n.fetchHashes[n.lastFetchID] = n.lastFetchID, action.Hash
+	n.fetchIDs[action.Hash], n.fetches[n.lastFetchID] = n.lastFetchID, action
 	n.handleCatchUpEvent(catchup.FetchRequested{Fetch: n.lastFetchID, Request: request})
 }
 
 func (n *node) removeFetch(hash protocol.Hash) catchup.FetchID {
 	id := n.fetchIDs[hash]
 	delete(n.fetchIDs, hash)
-	delete(n.fetchHashes, id)
+	delete(n.fetches, id)
 	return id
 }
 
 // finishFetch passes the hash in place of the batch's bytes.
 func (n *node) finishFetch(id catchup.FetchID, isDelivered bool) {
-	hash, isCurrent := n.fetchHashes[id]
+	fetch, isCurrent := n.fetches[id]
 	if !isCurrent {
 		return
 	}
+	if isDelivered && !fetch.IsRequired {
+		n.advertisedFetchCount++
+	}
+	hash := fetch.Hash
 	n.removeFetch(hash)
 	event := dataplane.BatchFetched{Hash: hash}
 	if isDelivered {

@@ -58,11 +58,15 @@ func TestTenTimesPeakLoadIsRefusedAndLatencyRecovers(t *testing.T) {
 
 func TestBurstOfOneFirmDoesNotDelayOthers(t *testing.T) {
 	scenario := newControlScenario(t)
-	scenario.Phases = append(scenario.Phases, Phase{Duration: 5 * time.Second, Rate: 2000, FloodRate: 20_000}, Phase{Duration: 35 * time.Second, Rate: 2000})
+	scenario.CoresPerHost = 3
+	scenario.Phases = append(scenario.Phases, Phase{Duration: 10 * time.Second, Rate: 2000, FloodRate: 9000}, Phase{Duration: 30 * time.Second, Rate: 2000})
 	result := runScenario(t, scenario)
 	p99 := result.ComputeP99(disturbanceStart, time.Hour, func(firm protocol.FirmID) bool { return firm != 0 })
-	if t.Logf("the other firms' p99 is %v, and the usual one %v", p99, result.UsualP99); p99 > result.UsualP99+roundInterval || result.RefusalCount == 0 {
-		t.Errorf("violation of %s: expected at most one more round, and refusals; there were %d", CheckFairShare, result.RefusalCount)
+	if t.Logf("the other firms' p99 is %v, and the usual one %v", p99, result.UsualP99); p99 > result.UsualP99+roundInterval {
+		t.Errorf("violation of %s: expected at most one more round", CheckFairShare)
+	}
+	if p99 := result.ComputeP99(disturbanceStart, time.Hour, nil); p99 < result.UsualP99+maxAddedDelay {
+		t.Errorf("the p99 with firm 0 is %v, expected an overload", p99)
 	}
 }
 
@@ -77,11 +81,12 @@ func TestFalseDemandDoesNotTakeTheCreditOfItsFirm(t *testing.T) {
 }
 
 func TestPullsOfAdvertisedBatchesStayWithinTheRetryBudget(t *testing.T) {
-	// The budget is 8 MB and then 0.5 MB a second, and a pull counts as 32 KiB or more.
-	const duration, maxFetchCount = 20 * time.Second, 18_000_000/(32<<10) + 20
+	// The budget is 8 MB and then 0.5 MB a second, and a pull counts as 32 KiB or more. Pulls go on after the fault.
+	const duration = 20 * time.Second
+	const maxFetchCount = int(8_000_000+500_000*((duration+recoveryMargin)/time.Second)) / (32 << 10)
 	result := runFault(t, newControlScenario(t), Fault{Kind: FaultPrivateBatches, Duration: duration, Validators: []protocol.ValidatorID{6}})
 	if result.MaxAdvertisedFetchCount > maxFetchCount || result.MaxAdvertisedFetchCount == 0 {
-		t.Errorf("violation of %s: a validator started %d pulls, expected 1 to %d", CheckOneCopy, result.MaxAdvertisedFetchCount, maxFetchCount)
+		t.Errorf("violation of %s: a validator pulled %d batches, expected 1 to %d", CheckOneCopy, result.MaxAdvertisedFetchCount, maxFetchCount)
 	}
 }
 

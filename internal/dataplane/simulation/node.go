@@ -55,7 +55,7 @@ type process struct {
 	voter
 
 	fetchIDs    map[protocol.Hash]catchup.FetchID
-	fetchHashes map[catchup.FetchID]protocol.Hash
+	fetches     map[catchup.FetchID]dataplane.FetchBatch
 	lastFetchID catchup.FetchID
 }
 
@@ -65,7 +65,7 @@ func (n *node) startProcess() {
 	s := n.simulator
 	n.now = s.now
 	n.pending, n.retained = make(map[*batch]bool), make(map[*batch]bool)
-	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetchHashes: make(map[catchup.FetchID]protocol.Hash)}
+	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetches: make(map[catchup.FetchID]dataplane.FetchBatch)}
 	n.core = dataplane.New(dataplane.Config{
 		Environment: n, RoundInterval: roundInterval, WorkerCount: workerCount, FirstSequence: uint64(n.now.Microseconds()) + 1,
 		Head: dataplane.BlockApplied{Height: n.GetHeight(), NextLimits: blockLimits}, Random: n.random,

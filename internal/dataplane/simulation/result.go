@@ -29,7 +29,7 @@ type Result struct {
 	// PayloadBytes were certified. BatchedBytes were broadcast by honest batchers, and ReceivedBytes is the
 	// mean of the honest validators.
 	PayloadBytes, BatchedBytes, ReceivedBytes int
-	// MaxAdvertisedFetchCount is the most advertised batches that one honest validator tried to pull.
+	// MaxAdvertisedFetchCount is the most advertised batches that one honest validator pulled.
 	MaxAdvertisedFetchCount int
 	// Counters sums the last processes of the honest validators.
 	Counters dataplane.Counters
