@@ -32,6 +32,7 @@ type Chain struct {
 	parameters protocol.Parameters
 	head       protocol.Header
 	set        *ValidatorSet // of the head's epoch
+	history    SnapshotHistory
 }
 
 // NewChain returns a chain at height 0. It trusts genesis, whose State it does not need.
@@ -43,7 +44,7 @@ func NewChain(genesis *protocol.Genesis) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Chain{parameters: genesis.Parameters, head: genesis.BuildHeader(), set: set}, nil
+	return &Chain{parameters: genesis.Parameters, head: genesis.BuildHeader(), set: set, history: SnapshotHistory{FirstHeight: 1}}, nil
 }
 
 // Network returns the genesis hash.
@@ -133,6 +134,7 @@ func (c *Chain) appendHeader(record *Record) error {
 	if err := CheckHeader(&c.parameters, c.set, set, &c.head, &record.Header); err != nil {
 		return err
 	}
+	c.history = c.history.addHeader(&c.head, &record.Header)
 	c.head, c.set = record.Header, set
 	return nil
 }
@@ -185,11 +187,13 @@ type Checkpoint struct {
 	BlockHash protocol.Hash      `json:"block_hash"`
 	Header    protocol.Header    `json:"header"`
 	Snapshot  *protocol.Snapshot `json:"snapshot"`
+	// History is zero in a file of the first release.
+	History SnapshotHistory `json:"snapshot_history,omitzero"`
 }
 
 // BuildCheckpoint returns the state from which Resume continues.
 func (c *Chain) BuildCheckpoint() *Checkpoint {
-	return &Checkpoint{FormatVersion: protocol.FormatVersion, Network: c.Network(), BlockHash: c.HeadHash(), Header: c.head, Snapshot: c.set.snapshot}
+	return &Checkpoint{FormatVersion: protocol.FormatVersion, Network: c.Network(), BlockHash: c.HeadHash(), Header: c.head, Snapshot: c.set.snapshot, History: c.history}
 }
 
 // Resume moves the head to checkpoint.
@@ -210,7 +214,10 @@ func (c *Chain) Resume(checkpoint *Checkpoint) error {
 	if err != nil {
 		return err
 	}
-	c.head, c.set = checkpoint.Header, set
+	c.head, c.set, c.history = checkpoint.Header, set, checkpoint.History
+	if c.history.FirstHeight == 0 {
+		c.history = SnapshotHistory{FirstHeight: c.parameters.GetFirstHeight(c.parameters.GetEpoch(c.head.Height))}
+	}
 	return nil
 }
 

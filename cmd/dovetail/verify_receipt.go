@@ -2,12 +2,15 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/dovetail-clearing/dovetail/internal/audit"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
@@ -28,10 +31,12 @@ type provenTransfer struct {
 
 func newVerifyReceiptCommand() *cobra.Command {
 	var connection cli.Connection
+	var statePath string
 	command := &cobra.Command{
 		Use:   "receipt FILE",
 		Short: "Check a transfer's receipt offline",
 		Long: `Check offline that a receipt proves a transfer's position and result, trusting only the genesis file.
+With --state, the receipt must also rest on the keys of the verified ledger, so retired keys cannot sign it.
 
 Exit status: 0 if the receipt proves that the transfer settled; 1 if a file cannot be read; 2 if the
 receipt is invalid; 4 if it is valid and proves that the transfer was rejected.`,
@@ -46,9 +51,14 @@ receipt is invalid; 4 if it is valid and proves that the transfer was rejected.`
 			if err != nil {
 				return err
 			}
-			return printReceiptVerification(command, genesis, data)
+			chain, err := readTrustedChain(genesis, statePath)
+			if err != nil {
+				return err
+			}
+			return printReceiptVerification(command, genesis, chain, data)
 		},
 	}
+	command.Flags().StringVar(&statePath, "state", "", "trusted state `file` that 'dovetail verify --state' wrote")
 	addGenesisFlags(command, &connection)
 	return command
 }
@@ -59,7 +69,22 @@ func addGenesisFlags(command *cobra.Command, connection *cli.Connection) {
 	command.Flags().StringVar(&connection.DevnetDirectory, "devnet", "", "`directory` of a development network, which supplies --genesis")
 }
 
-func printReceiptVerification(command *cobra.Command, genesis *protocol.Genesis, data []byte) error {
+// readTrustedChain returns the chain of the state file, or nil if statePath is empty.
+func readTrustedChain(genesis *protocol.Genesis, statePath string) (*verify.Chain, error) {
+	if statePath == "" {
+		return nil, nil
+	}
+	if _, err := os.Stat(statePath); err != nil {
+		return nil, fmt.Errorf("--state: %w", err)
+	}
+	chain, err := verify.NewChain(genesis)
+	if err != nil {
+		return nil, err
+	}
+	return chain, audit.ResumeFromFile(chain, statePath)
+}
+
+func printReceiptVerification(command *cobra.Command, genesis *protocol.Genesis, chain *verify.Chain, data []byte) error {
 	var report struct {
 		IsValid bool `json:"valid"`
 		*provenTransfer
@@ -71,6 +96,11 @@ func printReceiptVerification(command *cobra.Command, genesis *protocol.Genesis,
 		err = fmt.Errorf("%w: %w", verify.ErrMalformed, err)
 	} else {
 		err = verify.VerifyReceipt(genesis, &receipt)
+	}
+	if err == nil && chain != nil {
+		if err = chain.CheckReceiptKeys(&receipt); errors.Is(err, verify.ErrHistoryUnknown) {
+			return err
+		}
 	}
 	if err != nil {
 		report.Failure, err = classifyVerifyError(err)

@@ -125,6 +125,22 @@ func TestVerifyReceiptCommand(t *testing.T) {
 	f.requireText(f.runCommand(exitTransferNotSettled, "receipt", rejected), "The receipt is valid", "insufficient_funds")
 }
 
+func TestVerifyReceiptWithStateRejectsRetiredKeys(t *testing.T) {
+	f := newVerifyFixture(t)
+	genesisKeys := chaintest.NewRegistry(1, []chaintest.Member{{Stake: 10}})
+	f.sample = chaintest.NewLedger(f.sample.Genesis.Parameters, genesisKeys, chaintest.NewRegistry(2, []chaintest.Member{{Stake: 10, KeyVersion: 1}})).Extend(16, 2000)
+	f.writeJSON("genesis.json", f.sample.GetPublicGenesis())
+	statePath, genuinePath := f.getPath("state.json"), f.writeJSON("genuine.json", f.sample.BuildReceipt(14, 1))
+	f.requireText(f.runCommand(1, "receipt", genuinePath, "--state", statePath), "--state", "no such file")
+	f.runCommand(0, "--node", f.startNode(f.sample), "--state", statePath)
+	f.runCommand(0, "receipt", genuinePath, "--state", statePath)
+
+	forged := chaintest.NewLedger(f.sample.Genesis.Parameters, genesisKeys).Extend(14, 2001)
+	forgedPath := f.writeJSON("forged.json", forged.BuildReceipt(14, 1))
+	f.runCommand(0, "receipt", forgedPath)
+	f.requireText(f.runCommand(exitInvalidData, "receipt", forgedPath, "--state", statePath, "--json"), `"cause":"wrong_snapshot"`)
+}
+
 func TestVerifyRejectsJSONThatOtherParsersReadDifferently(t *testing.T) {
 	f := newVerifyFixture(t)
 	exportPath, statePath := f.getPath("chain.ndjson"), f.getPath("state.json")
