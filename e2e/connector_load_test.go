@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -81,19 +82,26 @@ func (l connectorLoad) measure(b *testing.B) {
 	latencies := make([]time.Duration, int(connectorDuration.Seconds())*l.paymentsPerSecond/l.paymentsPerRequest)
 	var requests sync.WaitGroup
 	var reportFailure sync.Once
+	var retryCount atomic.Int64
 	startTime := time.Now()
 	for index := range latencies {
 		sendTime := startTime.Add(*connectorDuration * time.Duration(index) / time.Duration(len(latencies)))
 		time.Sleep(time.Until(sendTime))
 		requests.Go(func() {
-			response, err := callers[index%len(callers)].sendRequest(http.MethodPost, l.path, l.buildBody())
+			caller, body := callers[index%len(callers)], l.buildBody()
+			response, err := caller.sendRequest(http.MethodPost, l.path, body)
+			for err != nil && time.Since(sendTime) < stepTimeout {
+				retryCount.Add(1)
+				time.Sleep(time.Second)
+				response, err = caller.sendRequest(http.MethodPost, l.path, body)
+			}
 			if latencies[index] = time.Since(sendTime); bytes.Count(response, []byte(l.settledMarker)) != l.paymentsPerRequest {
 				reportFailure.Do(func() { b.Errorf("request %d has the response %.300s and the error %v", index, response, err) })
 			}
 		})
 	}
 	requests.Wait()
-	peakMebibytes := readPeakMebibytes(process.PID())
+	elapsed, peakMebibytes := time.Since(startTime), readPeakMebibytes(process.PID())
 	process.Stop(stepTimeout)
 	paymentCount := len(latencies) * l.paymentsPerRequest
 	var account client.Account
@@ -105,7 +113,10 @@ func (l connectorLoad) measure(b *testing.B) {
 	b.ReportMetric(float64(l.paymentsPerSecond), "offered/s")
 	b.ReportMetric(float64(latencies[len(latencies)/2].Milliseconds()), "p50-ms")
 	b.ReportMetric(float64(latencies[len(latencies)*99/100].Milliseconds()), "p99-ms")
-	b.ReportMetric(float64((process.GetState().UserTime()+process.GetState().SystemTime()).Microseconds())/float64(paymentCount), "cpu-µs/payment")
+	cpuTime := process.GetState().UserTime() + process.GetState().SystemTime()
+	b.ReportMetric(float64(cpuTime.Microseconds())/float64(paymentCount), "cpu-µs/payment")
+	b.ReportMetric(cpuTime.Seconds()/elapsed.Seconds(), "cores")
+	b.ReportMetric(float64(retryCount.Load()), "retries")
 	b.ReportMetric(peakMebibytes, "peak-MiB")
 }
 

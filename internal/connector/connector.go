@@ -29,9 +29,9 @@ const (
 	reloadInterval  = 10 * time.Second
 	ioTimeout       = 30 * time.Second
 	shutdownTimeout = 5 * time.Second
-	// net/http scans a connection's open streams for each frame that it writes, and a payment's stream is open for a
-	// round. Clients open further connections above maxConnectionStreams. See journal/connector.md.
-	maxConnectionStreams = 256
+	// maxConnectionStreams lets one HTTP/2 connection wait for a round's worth of payments. At a lower limit, net/http's
+	// client dials once for each request that finds the connection full. See journal/connector.md.
+	maxConnectionStreams = 16384
 )
 
 // Config configures a Connector.
