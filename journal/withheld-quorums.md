@@ -60,3 +60,17 @@ The fence was the validator's round-period when the procedure completed. The saf
 exceeds it, and a period that began during the grace interval cost 3 s more.
 
 Loss is random, so no limit can hold for every seed. It holds when at most one unfenced period fails.
+
+## Large runs
+
+The command is `go test ./internal/simulation -run 'NAME$' -first-seed FIRST -seeds COUNT -v`, for stalls in parts of 2,500 or 5,000
+seeds. A stall takes about 46 ms of CPU time.
+
+| Test | Commit | Seeds | Result |
+| --- | --- | --- | --- |
+| `TestRandomScenarios` | 691f6d5 | 200,000 from 3,000,001 | 2,317,765 blocks, no violation |
+| `TestRandomStalls` | 691f6d5 | 80,000 from 3,000,001, and 50,000 from 3,200,001 | One gap over 10 s, in seed 3,222,247 |
+| `TestRandomStalls` | ffa55f9 | 97,500 from 4,000,001 | 937,175 blocks, no violation |
+
+In that seed a validator resumed after 11 minutes and answered old probes. With the faulty validators' late replies, a third of stake
+then looked slow. Commit ffa55f9 ignores replies over 20 s, which is its only change to consensus.
