@@ -238,6 +238,40 @@ func TestSyncSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
 	t.Log(len(images), "images")
 }
 
+func TestRepeatedImportAdoptsNoRestoredBlockWithoutItsBatches(t *testing.T) {
+	t.Parallel()
+	h, random := newVariedHistory(t), rand.New(rand.NewPCG(6, 6))
+	f := h.openEmpty()
+	h.copyCheckpoint(f)
+	f.reopen()
+	f.checkpointWriter.Wait()
+	var mutex sync.Mutex
+	var images []*memfs.FS
+	disk := f.disk
+	disk.SetHook(func(operation, path string) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if operation == "sync" && strings.HasPrefix(path, blocksPrefix) {
+			images = append(images, disk.Crash(random), disk.Crash(random))
+		}
+		return nil
+	})
+	f.restoreBlocks(h.blocks)
+	require.NoError(t, f.Close())
+	if len(images) == 0 {
+		t.Fatal("no block was synced")
+	}
+	for index, image := range images {
+		// The import's index checkpoint is written in the background, so the power loss can precede it.
+		require.NoError(t, image.Remove(indexCheckpointPath))
+		recovered := h.openDisk(image)
+		if scrubAll(recovered); len(recovered.ListDamage()) > 0 {
+			t.Fatalf("image %d has damage %v, expected each block to be whole or missing", index, recovered.ListDamage())
+		}
+		require.NoError(t, recovered.Close())
+	}
+}
+
 func TestRebuildExecutesOnlyTheBlocksAboveAnIntactCheckpoint(t *testing.T) {
 	h := newVariedHistory(t)
 	expected := describeAnswers(t, h.fixture)

@@ -170,6 +170,10 @@ func (l *Ledger) writeRestoredBlock(block *protocol.CertifiedBlock, batches []*p
 			return err
 		}
 	}
+	// An import that is repeated after a power loss takes the block's record without reading its batches.
+	if err := l.log.Sync(); err != nil {
+		return err
+	}
 	if row.address, err = l.appendBlockRecord(record); err != nil {
 		return err
 	}
