@@ -200,6 +200,8 @@ type RegistryFirm struct {
 	IsSuspended bool   `json:"suspended"`
 	// EncryptionKey is the X25519 key to which connectors encrypt customer data, or zero.
 	EncryptionKey protocol.PublicKey `json:"encryption_key,omitzero"`
+	// Allowance bounds the firm's transfers. It is zero in protocol version 1.
+	Allowance protocol.Allowance `json:"allowance,omitzero"`
 }
 
 // RegistryValidator is a validator with its network address.

@@ -156,7 +156,8 @@ func TestGovernanceNeedsQuorumAndCannotBeReplayed(t *testing.T) {
 	t.Parallel()
 	n := startDevnet(t, 4)
 	submit := n.prepareProposal("funding", "--action 'fund account=F1-0 currency=USD amount=700' --action 'defund account=F1-0 currency=USD amount=200' "+
-		"--action 'set_credit_limit account=F1-0 currency=USD amount=50' --action 'suspend_firm firm=3'", 0, 1)
+		"--action 'set_credit_limit account=F1-0 currency=USD amount=50' --action 'suspend_firm firm=3' "+
+		"--action 'set_allowance firm=2 transfers_per_s=9000 burst=20000000'", 0, 1)
 	n.requireFailure("more than two thirds", "%s", submit)
 	// A payment key cannot approve.
 	n.run("governance sign funding.json --devnet net --firm 2 --key net/firms/2/payment.pem --out funding.approval-wrong")
@@ -174,6 +175,10 @@ func TestGovernanceNeedsQuorumAndCannotBeReplayed(t *testing.T) {
 	var account client.Account
 	if n.runJSON(&account, "account get F1-0 --devnet net"); account.Balance != devnet.InitialBalance+500 || account.CreditLimit != 50 {
 		t.Errorf("account is %+v, expected 500 more and a credit limit of 50", account)
+	}
+	var registry client.Registry
+	if n.runJSON(&registry, "firm list --devnet net"); registry.Firms[2].Allowance != (protocol.Allowance{TransfersPerSecond: 9000, Burst: 20_000_000}) {
+		t.Errorf("firm 2 has allowance %+v, expected that of the proposal", registry.Firms[2].Allowance)
 	}
 	n.requireFailure("firm_suspended", "transfer send --devnet net --from F3-0 --to F0-0 --currency USD --amount 1")
 	n.govern("resumption", "--action 'resume_firm firm=3'", 0, 1, 2)

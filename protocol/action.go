@@ -40,6 +40,7 @@ const (
 	ActionSetEncryptionKey      // EncryptionKey
 	ActionSetSettlementAgent    // Agent; governance
 	ActionRemoveSettlementAgent // Currency; governance
+	ActionSetAllowance          // Firm, Allowance; governance
 )
 
 var actionTypeNames = []string{
@@ -50,11 +51,12 @@ var actionTypeNames = []string{
 	"add_proven_key", "replace_validator_keys", "close_accounts",
 	"set_encryption_key",
 	"set_settlement_agent", "remove_settlement_agent",
+	"set_allowance",
 }
 
 // NeedsGovernance reports whether the action belongs in a Proposal rather than an Administration.
 func (t ActionType) NeedsGovernance() bool {
-	return t >= ActionAdmitFirm && t <= ActionSetBlockLimits || t == ActionSetSettlementAgent || t == ActionRemoveSettlementAgent
+	return t >= ActionAdmitFirm && t <= ActionSetBlockLimits || t >= ActionSetSettlementAgent && t <= ActionSetAllowance
 }
 
 func (t ActionType) String() string { return formatEnum(actionTypeNames, t) }
@@ -91,6 +93,7 @@ type Action struct {
 	// EncryptionKey is an X25519 key.
 	EncryptionKey PublicKey        `json:"encryption_key,omitzero"`
 	Agent         *SettlementAgent `json:"agent,omitzero"`
+	Allowance     Allowance        `json:"allowance,omitzero"`
 }
 
 // Code implements codec.Message.
@@ -158,6 +161,9 @@ func (a *Action) Code(c *codec.Coder) {
 		}
 	case ActionRemoveSettlementAgent:
 		c.Fixed(a.Currency[:])
+	case ActionSetAllowance:
+		codec.Uint16(c, &a.Firm)
+		a.Allowance.Code(c)
 	default:
 		c.Fail(fmt.Errorf("unknown action type %d", uint8(a.Type)))
 	}

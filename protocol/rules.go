@@ -27,7 +27,12 @@ type Rules struct {
 	// AllowsExtendedTransfers gives positions to returns, groups, funding and defunding. Without it they are
 	// skipped, like a transaction with an unknown key, and their batch stays valid.
 	AllowsExtendedTransfers bool
+	// DefaultAllowance bounds a firm's transfers until governance sets another, and OperationAllowance its operations.
+	DefaultAllowance, OperationAllowance Allowance
 }
+
+// HasAllowances reports whether execution charges firms' allowances.
+func (r *Rules) HasAllowances() bool { return r.DefaultAllowance != Allowance{} }
 
 // rulesByVersion has the rules of version 1 first.
 var rulesByVersion = []Rules{
@@ -38,7 +43,7 @@ var rulesByVersion = []Rules{
 		FirmWork:               1000,
 	},
 	{
-		LastActionType:                ActionRemoveSettlementAgent,
+		LastActionType:                ActionSetAllowance,
 		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: 2048}, // 2 s of 150,000 transfers/s of 500 bytes
 		ConsensusMessageFormat:        1,
 		RequiresKeyProofs:             true,
@@ -49,5 +54,7 @@ var rulesByVersion = []Rules{
 		AllowsFallbackSeed:            true,
 		CommitsCheckpoints:            true,
 		AllowsExtendedTransfers:       true,
+		DefaultAllowance:              Allowance{TransfersPerSecond: 2000, Burst: 5_000_000},
+		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
 	},
 }

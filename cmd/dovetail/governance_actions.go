@@ -27,6 +27,7 @@ const actionSyntax = `Each --action is one of the following. Amounts are in mino
   set_stake validator=ID stake=N
   set_beacon_key file=BEACON_KEY_FILE
   set_block_limits bytes=N batch_count=N
+  set_allowance firm=ID transfers_per_s=N burst=N
   fund account=ID currency=XXX amount=N
   defund account=ID currency=XXX amount=N
   set_credit_limit account=ID currency=XXX amount=N
@@ -138,6 +139,10 @@ func parseAction(text string) (action protocol.Action, path string, err error) {
 		fields.Parse("daily_limit", &action.Agent.DailyLimit)
 	case protocol.ActionRemoveSettlementAgent:
 		fields.Parse("currency", &action.Currency)
+	case protocol.ActionSetAllowance:
+		fields.Parse("firm", &action.Firm)
+		fields.Parse("transfers_per_s", &action.Allowance.TransfersPerSecond)
+		fields.Parse("burst", &action.Allowance.Burst)
 	case protocol.ActionSetBlockLimits:
 		fields.Parse("bytes", &action.BlockLimits.Bytes)
 		fields.Parse("batch_count", &action.BlockLimits.BatchCount)

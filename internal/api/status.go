@@ -131,6 +131,7 @@ func (s *Server) getRegistry(c *call) error {
 		if !firm.IsRemoved {
 			registry.Firms = append(registry.Firms, client.RegistryFirm{
 				Firm: firm.Firm, Stake: stakes[firm.ID], IsSuspended: firm.IsSuspended, EncryptionKey: firm.EncryptionKey,
+				Allowance: source.GetAllowance(ledger.AllowanceKey{Firm: firm.ID}),
 			})
 		}
 	}

@@ -140,6 +140,7 @@ func buildUpgradeActionVectors(upgraded *Ledger) []object {
 	limits := &protocol.Action{Type: protocol.ActionSetBlockLimits, BlockLimits: protocol.BlockLimits{Bytes: 64 << 20, BatchCount: 1500}}
 	appointment := &protocol.Action{Type: protocol.ActionSetSettlementAgent, Agent: &protocol.SettlementAgent{Currency: currency, Firm: 1, PublicKey: key.PublicKey, MaxAmount: 9000, DailyLimit: 50_000}}
 	removal := &protocol.Action{Type: protocol.ActionRemoveSettlementAgent, Currency: currency}
+	allowance := &protocol.Action{Type: protocol.ActionSetAllowance, Firm: 1, Allowance: protocol.Allowance{TransfersPerSecond: 8000, Burst: 20_000_000}}
 	return []object{
 		{"firm": 1, "action": addition, "encoded": encodeHex(addition), "digest": keyDigest},
 		{"firm": 1, "action": replacement, "encoded": encodeHex(replacement), "digest": file.Keys.DigestRotation(networkName, replaced)},
@@ -147,6 +148,7 @@ func buildUpgradeActionVectors(upgraded *Ledger) []object {
 		{"firm": 1, "action": publication, "encoded": encodeHex(publication)},
 		{"firm": 1, "action": appointment, "encoded": encodeHex(appointment)},
 		{"firm": 1, "action": removal, "encoded": encodeHex(removal)},
+		{"firm": 1, "action": allowance, "encoded": encodeHex(allowance)},
 		{"firm": 1, "action": limits, "encoded": encodeHex(limits)},
 	}
 }

@@ -64,6 +64,8 @@ func describeAction(action *protocol.Action) string {
 		return fmt.Sprintf("Set the credit limit of account %s to %s", action.Account, money)
 	case protocol.ActionSuspendFirm:
 		return fmt.Sprintf("Suspend firm %d", action.Firm)
+	case protocol.ActionSetAllowance:
+		return fmt.Sprintf("Allow firm %d a sustained %d transfers a second, and a burst of %d", action.Firm, action.Allowance.TransfersPerSecond, action.Allowance.Burst)
 	case protocol.ActionSetBlockLimits:
 		return fmt.Sprintf("Limit a block to %d bytes in %d batches", action.BlockLimits.Bytes, action.BlockLimits.BatchCount)
 	case protocol.ActionResumeFirm:

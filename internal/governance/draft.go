@@ -130,6 +130,8 @@ func (d *Draft) apply(action *protocol.Action) error {
 		if !d.removeSettlementAgent(action.Currency) {
 			return fmt.Errorf("%s has no settlement agent", action.Currency)
 		}
+	case protocol.ActionSetAllowance:
+		return cmp.Or(d.checkFirm(action.Firm), action.Allowance.Validate())
 	case protocol.ActionSetBlockLimits:
 		return action.BlockLimits.Validate()
 	case protocol.ActionSuspendFirm, protocol.ActionResumeFirm:

@@ -76,6 +76,7 @@ var actionFunctions = map[protocol.ActionType]func(*draft, *protocol.Action) pro
 	protocol.ActionSetEncryptionKey:      (*draft).setEncryptionKey,
 	protocol.ActionSetSettlementAgent:    (*draft).setSettlementAgent,
 	protocol.ActionRemoveSettlementAgent: (*draft).removeSettlementAgent,
+	protocol.ActionSetAllowance:          (*draft).setAllowance,
 }
 
 // applyActions returns the result of the first action that fails. The rules on the whole registry apply

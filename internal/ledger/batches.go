@@ -98,10 +98,10 @@ func (l *Ledger) ListPendingBatches() (batches []*protocol.Batch) {
 }
 
 // HasNewTransfer reports whether a pending batch has an entry that would take a position in a child of
-// the head with the given timestamp.
+// the head with the given timestamp. It is false for a batch with a firm that is far beyond its allowance.
 func (l *Ledger) HasNewTransfer(hash protocol.Hash, timestamp protocol.Time) bool {
 	batch := l.batches.findBatch(hash).pending
-	if batch == nil {
+	if batch == nil || l.GetAllowances().hasExhaustedFirm(batch.Batch) {
 		return false
 	}
 	l.mutex.RLock()

@@ -9,6 +9,8 @@ import (
 const (
 	agentCounterBit  = 1 << 62
 	returnCounterBit = 1 << 63
+	// allowanceCounterBits cannot start an agent's counter, because no transfer kind is 0x20.
+	allowanceCounterBits = agentCounterBit | 0x20<<56
 )
 
 const millisPerDay = 24 * 60 * 60 * 1000
@@ -22,6 +24,21 @@ func getReturnCounter(position protocol.Position) protocol.AccountID {
 func getAgentCounter(kind protocol.TransferKind, currency protocol.Currency, timestamp protocol.Time) protocol.AccountID {
 	return protocol.AccountID(agentCounterBit | uint64(kind)<<56 | uint64(currency[0])<<48 | uint64(currency[1])<<40 | uint64(currency[2])<<32 |
 		uint64(uint32(timestamp/millisPerDay)))
+}
+
+// The counters of one allowance bucket.
+const (
+	counterCharged protocol.AccountID = iota
+	counterRefilled
+	counterTime
+)
+
+func getAllowanceCounter(key AllowanceKey, field protocol.AccountID) protocol.AccountID {
+	counter := allowanceCounterBits | protocol.AccountID(key.Firm)<<16 | field
+	if key.IsOperation {
+		counter |= 1 << 8
+	}
+	return counter
 }
 
 // counterRange gives every counter the initial value 0.

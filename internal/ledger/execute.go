@@ -119,6 +119,8 @@ type executor struct {
 	changes        []byte     // the input of the state hash
 	work           *workMeter // nil before the first operation
 	err            error      // the first storage error
+	// allowanceMeters is by the bucket's first counter.
+	allowanceMeters map[protocol.AccountID]*allowanceMeter
 }
 
 func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batches []*preparedBatch) (*Execution, error) {
@@ -138,6 +140,8 @@ func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batc
 		ledger:  l,
 		leaves:  make([]protocol.Hash, 0, entryCount),
 		changes: make([]byte, 0, entryCount*2*balanceChangeBytes),
+
+		allowanceMeters: make(map[protocol.AccountID]*allowanceMeter),
 	}
 	if err := x.executeEntries(parent); err != nil {
 		return nil, err
@@ -210,6 +214,7 @@ func (x *executor) executeEntries(parent *Execution) error {
 	for batchIndex, state := range states {
 		x.executeBatch(uint16(batchIndex), state)
 	}
+	x.storeAllowances()
 	return x.err
 }
 
@@ -232,6 +237,9 @@ func (x *executor) executeBatch(batchIndex uint16, state []prefetchedEntry) {
 	overlay{x.getChanges()}.warmSlots(batch)
 	for entryIndex := range batch.entries {
 		entry, stored := &batch.entries[entryIndex], &state[entryIndex]
+		if meter := x.obtainAllowanceMeter(entry.transaction); meter != nil && meter.isExhausted {
+			continue
+		}
 		if entry.isLeg() {
 			if entry.index == 0 {
 				x.executeGroup(batchIndex, entryIndex, state)
@@ -256,8 +264,11 @@ func (x *executor) executeBatch(batchIndex uint16, state []prefetchedEntry) {
 	}
 }
 
-// appendRow starts the row of an entry that takes the next position, and returns its index.
+// appendRow charges an entry that takes the next position, starts its row, and returns its index.
 func (x *executor) appendRow(batchIndex uint16, entry *preparedEntry) int {
+	if meter := x.obtainAllowanceMeter(entry.transaction); meter != nil {
+		meter.chargeEntry(entry.transaction)
+	}
 	key := entry.getKey()
 	x.rows = append(x.rows, executedRow{batchIndex: batchIndex, entryRow: entryRow{
 		id: key.ID, firms: [2]protocol.FirmID{key.Firm}, index: uint32(len(x.leaves)), content: entry.content,

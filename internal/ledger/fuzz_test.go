@@ -74,8 +74,10 @@ func FuzzOperation(f *testing.F) {
 		if !bytes.Equal(base, codec.Encode(ledger.Head().Registry)) {
 			t.Fatal("execution changed the head's registry")
 		}
-		if result := execution.outcomes[0].Result; result != protocol.ResultSettled && (execution.Registry != ledger.Head().Registry || len(execution.balances.entries) > 0) {
-			t.Fatalf("an operation with result %s changed the state", result)
+		const allowanceCounterCount = 3
+		isChanged := execution.Registry != ledger.Head().Registry || len(execution.balances.entries) != allowanceCounterCount
+		if result := execution.outcomes[0].Result; result != protocol.ResultSettled && isChanged {
+			t.Fatalf("an operation with result %s changed more state than its allowance", result)
 		}
 	})
 }

@@ -406,7 +406,7 @@ func TestHeaderWithAnotherCheckpointIsInvalid(t *testing.T) {
 
 // The hash covers the encodings of chunks, records, rows and the registry. Once version 2 is released, it never changes.
 func TestCheckpointHashOfVersion2IsFixed(t *testing.T) {
-	const expected = "a7700f12eca09bf333cce35dda068df5ef081cabcad1cf32529bc0b84bea6d5e"
+	const expected = "1b2abf653ea880dcb9f311e5d9415c4822f87e9fbc211f0cc7d159a8cc82862c"
 	f := newFixtureOfVersion(t, protocol.Version2, smallLimits)
 	f.commitTransactions(
 		f.buildGovernance(f.buildAppointment(100, 1000), buildAdjustment(protocol.ActionDefund, newAccount(1, 0), 5)),

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
@@ -54,6 +55,7 @@ type Ledger struct {
 	entryTrees entryTreeCache
 	changes    changeWriter
 	missing    missingBlocks
+	allowances atomic.Pointer[Allowances] // of a recent head
 
 	voteMutex      sync.Mutex
 	votes          *store.Register

@@ -23,6 +23,8 @@ type Firm struct {
 	closedAccounts []accountInterval
 	// EncryptionKey is the X25519 key for customer data, or zero.
 	EncryptionKey protocol.PublicKey
+	// allowance is zero until governance sets one.
+	allowance protocol.Allowance
 }
 
 // Validator is a validator's registry record. A removed validator keeps its address, because it
@@ -271,6 +273,7 @@ func (r *Registry) Code(c *codec.Coder) {
 	for index := range r.Firms {
 		codec.List(c, "closed accounts", &r.Firms[index].closedAccounts, maxFirmAccountRanges, (*accountInterval).code)
 		c.Fixed(r.Firms[index].EncryptionKey[:])
+		r.Firms[index].allowance.Code(c)
 	}
 	codec.List(c, "settlement agents", &r.SettlementAgents, protocol.MaxSettlementAgents, (*protocol.SettlementAgent).Code)
 }

@@ -48,7 +48,7 @@ type cluster struct {
 func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 	t.Parallel()
 	spec := devnet.NewSpec(faultyID + 1)
-	spec.Seed, spec.Validators[faultyID].Stake = 1, 1
+	spec.Seed, spec.Validators[faultyID].Stake, spec.Parameters.EpochRounds = 1, 1, 4
 	secrets := require.Value(devnet.Generate(spec))
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{

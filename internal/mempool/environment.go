@@ -5,6 +5,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/erasure"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/sortition"
 )
@@ -62,6 +63,9 @@ func (e *environment) CanTakePosition(transaction *dataplane.Transaction) bool {
 
 func (p *Pool) canTakePosition(transaction *protocol.Transaction) bool {
 	if !p.config.Ledger.Head().Registry.IsAuthorized(transaction) {
+		return false
+	}
+	if p.config.Ledger.GetAllowances().Get(ledger.GetAllowanceKey(transaction)).IsExhausted(ledger.StageBatching) {
 		return false
 	}
 	// One used ID decides for a group, and one unused ID for any other transaction.

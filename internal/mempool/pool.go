@@ -72,6 +72,8 @@ type Pool struct {
 	waiters       map[protocol.Hash][]chan<- dataplane.BatchResolved
 	ticketSeeds   map[uint64]protocol.Hash
 	refusedCount  uint64
+	// acceptedUse has each bucket as of the latest submission that was accepted here.
+	acceptedUse map[ledger.AllowanceKey]ledger.AllowanceState
 }
 
 // New starts a Pool with the ledger's pending batches. It spreads nothing until SetValidators.
@@ -81,6 +83,7 @@ func New(config Config) *Pool {
 		config: config, network: config.Ledger.Network(), hashSeed: maphash.MakeSeed(), startTime: time.Now(),
 		jobs: make(chan dataplane.Action, workerCount*jobsPerWorker), timer: time.NewTimer(0),
 		fetches: make(map[protocol.Hash]*fetch), waiters: make(map[protocol.Hash][]chan<- dataplane.BatchResolved), ticketSeeds: make(map[uint64]protocol.Hash),
+		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState),
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.decoder.ParseTransaction = p.parseForwardedTransaction

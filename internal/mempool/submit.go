@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 
 	"github.com/dovetail-clearing/dovetail/internal/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -52,9 +53,10 @@ func (p *Pool) parseForwardedTransaction(encoded []byte) (*dataplane.Transaction
 
 // CheckCapacity returns the refusal that SubmitAll would return for transfers of firm.
 func (p *Pool) CheckCapacity(firm protocol.FirmID) error {
+	allowances := p.config.Ledger.GetAllowances()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.core.CheckAdmission(p.readClock(), firm, false)
+	return p.checkAdmission(allowances, ledger.AllowanceKey{Firm: firm})
 }
 
 // CheckDelivery returns dataplane.ErrCannotDeliver while clients should submit elsewhere.
@@ -68,22 +70,27 @@ func (p *Pool) SubmitAll(bodies []*protocol.Transaction) []error {
 	for index, body := range bodies {
 		transactions[index] = p.describeTransaction(body)
 	}
+	allowances := p.config.Ledger.GetAllowances()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index, transaction := range transactions {
-		errs[index] = p.submitTransaction(transaction)
+		errs[index] = p.submitTransaction(allowances, transaction)
 	}
 	return errs
 }
 
 // submitTransaction needs p.mutex.
-func (p *Pool) submitTransaction(transaction *dataplane.Transaction) error {
+func (p *Pool) submitTransaction(allowances *ledger.Allowances, transaction *dataplane.Transaction) error {
 	if p.ctx.Err() != nil {
 		return ErrClosed
 	}
-	if err := p.core.CheckAdmission(p.readClock(), transaction.Firm, transaction.IsOperation); err != nil && !p.core.HasTransaction(transaction) {
-		p.refusedCount++
-		return err
+	if !p.core.HasTransaction(transaction) {
+		key, body := ledger.GetAllowanceKey(transaction.Body), transaction.Body
+		if err := p.checkAdmission(allowances, key); err != nil {
+			p.refusedCount++
+			return err
+		}
+		p.acceptedUse[key] = p.projectAllowance(allowances, key).WithCost(body.ComputeAllowanceCost(body.EntryCount()))
 	}
 	p.handleEvent(dataplane.TransactionSubmitted{Transaction: transaction})
 	return nil

@@ -17,7 +17,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
-	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/node"
 	"github.com/dovetail-clearing/dovetail/internal/node/nodetest"
@@ -97,18 +96,7 @@ func (s *syncTest) raiseStake(sequence uint64) {
 }
 
 func (s *syncTest) settleProposal(proposal protocol.Proposal) {
-	proposal.Expiry = protocol.Time(time.Now().Add(time.Hour).UnixMilli())
-	governance := protocol.Governance{Proposal: proposal}
-	for firm, secrets := range s.Secrets.Firms {
-		governance.Approvals = append(governance.Approvals, protocol.Approval{
-			Firm: protocol.FirmID(firm), PublicKey: keys.GetPublicKey(secrets.Administration),
-			Signature: signature.Sign(secrets.Administration, governance.Proposal.Digest(s.Network)),
-		})
-	}
-	transaction := protocol.Transaction{Expiry: governance.Proposal.Expiry, Operation: &protocol.Operation{
-		ID: protocol.TransferID{0xff, byte(proposal.Sequence)}, Kind: protocol.OperationGovernance, Payload: codec.Encode(&governance),
-	}}
-	require.NoError(s.t, transaction.Sign(s.Network, signature.NewSigner(s.Secrets.Firms[0].Administration)))
+	transaction := nodetest.SignProposal(s.Secrets, proposal)
 	require.NoError(s.t, s.Endpoints[0].Submit(s.t.Context(), [][]byte{transaction.Encoded}, client.SubmitOptions{Wait: time.Minute}, func(outcome client.Outcome) {
 		if outcome.Status != client.StatusSettled {
 			s.t.Errorf("the proposal has outcome %+v, expected settled", outcome)

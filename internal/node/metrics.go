@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 )
 
@@ -67,6 +68,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	c.collectTransport(sink)
 	c.collectFetcher(sink)
 	c.collectStorage(sink)
+	c.collectAllowances(sink)
 	c.collectDataPlane(sink)
 }
 
@@ -162,6 +164,16 @@ func (c stateCollector) collectFetcher(sink metricSink) {
 	sink.addCounter("fetch_sent_requests", "Download requests sent.", statistics.SentRequests)
 	sink.addCounter("fetch_received_refusals", "Download requests that peers refused.", statistics.ReceivedRefusals)
 	sink.addCounter("fetch_sent_refusals", "Peers' download requests that this validator refused.", statistics.SentRefusals)
+}
+
+func (c stateCollector) collectAllowances(sink metricSink) {
+	allowances := c.node.ledger.GetAllowances()
+	for _, firm := range c.node.ledger.Head().Registry.Firms {
+		if state := allowances.Get(ledger.AllowanceKey{Firm: firm.ID}); state.Burst > 0 && !firm.IsRemoved {
+			sink.addGauge("allowance_remaining_transfers", "Transfers that are left of a firm's burst; negative if it is overdrawn.",
+				float64(state.CountRemaining()), "firm", strconv.Itoa(int(firm.ID)))
+		}
+	}
 }
 
 func (c stateCollector) collectStorage(sink metricSink) {

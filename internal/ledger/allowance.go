@@ -1,0 +1,243 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// AllowanceKey names a bucket. Operations have their own, so a stolen payment key cannot block its revocation.
+type AllowanceKey struct {
+	Firm        protocol.FirmID
+	IsOperation bool
+}
+
+// GetAllowanceKey returns the bucket that pays for transaction.
+func GetAllowanceKey(transaction *protocol.Transaction) AllowanceKey {
+	return AllowanceKey{Firm: transaction.Firm, IsOperation: transaction.Operation != nil}
+}
+
+// AllowanceStage is a point at which an allowance is enforced. Its value is the number of full blocks by which a
+// firm's use must exceed the burst, so what one stage has accepted passes the next. See journal/allowances.md.
+type AllowanceStage int64
+
+// The stages, in the order of a transaction's path. stageExecution is a consensus rule.
+const (
+	StageSubmission AllowanceStage = iota
+	StageBatching
+	stageProposal
+	stageExecution
+)
+
+// milliTransfers is the scale of a bucket, in which a rate a second times milliseconds is exact.
+const milliTransfers = 1000
+
+// AllowanceState is a bucket at one ledger time. The zero value refuses nothing.
+type AllowanceState struct {
+	protocol.Allowance
+	used int64 // in milliTransfers
+	time protocol.Time
+	// blockEntryCount is the most entries that one block can have.
+	blockEntryCount int64
+}
+
+// GetAllowance returns the allowance of a bucket in the following block.
+func (r *Registry) GetAllowance(key AllowanceKey) protocol.Allowance {
+	firm, rules := r.GetFirm(key.Firm), r.Version.Rules()
+	switch {
+	case key.IsOperation:
+		return rules.OperationAllowance
+	case firm == nil:
+		return rules.DefaultAllowance
+	}
+	return cmp.Or(firm.allowance, rules.DefaultAllowance)
+}
+
+func (d *draft) setAllowance(action *protocol.Action) protocol.Result {
+	firm := d.getMember(action.Firm)
+	if firm == nil {
+		return protocol.ResultUnknownFirm
+	}
+	if action.Allowance.Validate() != nil {
+		return protocol.ResultInvalidAction
+	}
+	firm.allowance = action.Allowance
+	return protocol.ResultSettled
+}
+
+// computeRefill returns how much of used has been refilled after elapsed.
+func (s AllowanceState) computeRefill(used int64, elapsed protocol.Time) int64 {
+	rate := int64(s.TransfersPerSecond)
+	if rate == 0 || int64(elapsed) > used/rate {
+		return used
+	}
+	return rate * int64(max(elapsed, 0))
+}
+
+// computeExcess returns the use beyond the threshold of stage.
+func (s AllowanceState) computeExcess(stage AllowanceStage) int64 {
+	return s.used - (int64(s.Burst)+int64(stage)*s.blockEntryCount)*milliTransfers
+}
+
+// IsExhausted reports whether stage refuses the bucket's transactions.
+func (s AllowanceState) IsExhausted(stage AllowanceStage) bool {
+	return s.TransfersPerSecond > 0 && s.computeExcess(stage) >= 0
+}
+
+// ComputeDelay returns the ledger time after which an exhausted bucket passes StageSubmission.
+func (s AllowanceState) ComputeDelay() time.Duration {
+	return time.Duration(s.computeExcess(StageSubmission)/int64(s.TransfersPerSecond)+1) * time.Millisecond
+}
+
+// CountRemaining returns the transfers that are left of the burst. It is negative for an overdrawn bucket.
+func (s AllowanceState) CountRemaining() int64 {
+	return -s.computeExcess(StageSubmission) / milliTransfers
+}
+
+// WithCost returns s after a charge of cost transfers.
+func (s AllowanceState) WithCost(cost int) AllowanceState {
+	s.used += int64(cost) * milliTransfers
+	return s
+}
+
+// WithUseOf returns s with at least the use that remains of an earlier state of its bucket.
+func (s AllowanceState) WithUseOf(earlier AllowanceState) AllowanceState {
+	s.used = max(s.used, earlier.used-s.computeRefill(earlier.used, s.time-earlier.time))
+	return s
+}
+
+// allowanceCounters are a bucket's stored state: its total charge, its total refill, and the time of both.
+type allowanceCounters struct{ charged, refilled, time protocol.Amount }
+
+// loadAllowance returns a bucket at timestamp, for the block at height that follows registry.
+func (l *Ledger) loadAllowance(key AllowanceKey, registry *Registry, height uint64, timestamp protocol.Time,
+	readCounter func(protocol.AccountID) protocol.Amount,
+) (AllowanceState, allowanceCounters) {
+	limits := registry.GetBlockLimits(l.genesis.Parameters.GetEpoch(height))
+	state := AllowanceState{
+		Allowance: registry.GetAllowance(key), time: timestamp,
+		blockEntryCount: int64(min(limits.GetMaxEntries(), int(limits.Bytes)/transferFixedBytes)),
+	}
+	counters := allowanceCounters{charged: readCounter(getAllowanceCounter(key, counterCharged)), time: protocol.Amount(timestamp)}
+	if counters.charged > 0 {
+		counters.refilled = readCounter(getAllowanceCounter(key, counterRefilled))
+		elapsed := timestamp - protocol.Time(readCounter(getAllowanceCounter(key, counterTime)))
+		counters.refilled += protocol.Amount(state.computeRefill(int64(counters.charged-counters.refilled), elapsed))
+	}
+	state.used = int64(counters.charged - counters.refilled)
+	return state, counters
+}
+
+// Allowances are the buckets of all firms at one head.
+type Allowances struct {
+	head                  *Head
+	transfers, operations []AllowanceState // by firm
+}
+
+// Get returns the zero value for an unknown firm, and under a protocol version without allowances.
+func (a *Allowances) Get(key AllowanceKey) AllowanceState {
+	switch {
+	case int(key.Firm) >= len(a.transfers):
+		return AllowanceState{}
+	case key.IsOperation:
+		return a.operations[key.Firm]
+	}
+	return a.transfers[key.Firm]
+}
+
+// GetAllowances returns the buckets at the head. After a read error, which execution reports, none is exhausted.
+func (l *Ledger) GetAllowances() *Allowances {
+	if cached := l.allowances.Load(); cached != nil && cached.head == l.Head() {
+		return cached
+	}
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	loaded, err := l.readAllowances()
+	if err != nil {
+		return new(Allowances)
+	}
+	l.allowances.Store(loaded)
+	return loaded
+}
+
+// readAllowances needs l.mutex for reading.
+func (l *Ledger) readAllowances() (loaded *Allowances, err error) {
+	loaded = &Allowances{head: l.head}
+	registry, header := l.head.Registry, &l.head.Header
+	if !registry.Version.IsSupported() || !registry.Version.Rules().HasAllowances() {
+		return loaded, nil
+	}
+	readCounter := func(counter protocol.AccountID) protocol.Amount {
+		stored, readErr := l.findBalance(counter)
+		err = cmp.Or(err, readErr)
+		return stored.resolve(&counterRange)
+	}
+	for firm := range protocol.FirmID(len(registry.Firms)) {
+		transfers, _ := l.loadAllowance(AllowanceKey{Firm: firm}, registry, header.Height+1, header.Timestamp, readCounter)
+		operations, _ := l.loadAllowance(AllowanceKey{Firm: firm, IsOperation: true}, registry, header.Height+1, header.Timestamp, readCounter)
+		loaded.transfers, loaded.operations = append(loaded.transfers, transfers), append(loaded.operations, operations)
+	}
+	return loaded, err
+}
+
+// hasExhaustedFirm reports whether an honest batcher, which applies StageBatching, cannot have built batch.
+func (a *Allowances) hasExhaustedFirm(batch *protocol.Batch) bool {
+	for index := range batch.Transactions {
+		if a.Get(GetAllowanceKey(&batch.Transactions[index])).IsExhausted(stageProposal) {
+			return true
+		}
+	}
+	return false
+}
+
+// allowanceMeter is one bucket in one execution.
+type allowanceMeter struct {
+	counters allowanceCounters
+	// isExhausted holds for the whole block.
+	isExhausted bool
+	cost        int
+	// entryCount entries of lastTransaction have taken a position.
+	lastTransaction *protocol.Transaction
+	entryCount      int
+}
+
+// obtainAllowanceMeter returns nil if the transaction has no bucket.
+func (x *executor) obtainAllowanceMeter(transaction *protocol.Transaction) *allowanceMeter {
+	if !x.rules.HasAllowances() || x.Registry.GetFirm(transaction.Firm) == nil {
+		return nil
+	}
+	key := GetAllowanceKey(transaction)
+	counter := getAllowanceCounter(key, counterCharged)
+	meter := x.allowanceMeters[counter]
+	if meter == nil {
+		state, counters := x.ledger.loadAllowance(key, x.parentRegistry, x.Height, x.Timestamp, x.readCounter)
+		meter = &allowanceMeter{counters: counters, isExhausted: state.IsExhausted(stageExecution)}
+		x.allowanceMeters[counter] = meter
+	}
+	return meter
+}
+
+// chargeEntry counts an entry of transaction that takes a position.
+func (m *allowanceMeter) chargeEntry(transaction *protocol.Transaction) {
+	if transaction == m.lastTransaction {
+		m.cost -= transaction.ComputeAllowanceCost(m.entryCount)
+	} else {
+		m.lastTransaction, m.entryCount = transaction, 0
+	}
+	m.entryCount++
+	m.cost += transaction.ComputeAllowanceCost(m.entryCount)
+}
+
+// storeAllowances writes the counters of the charged buckets, in ascending order.
+func (x *executor) storeAllowances() {
+	for _, counter := range slices.Sorted(maps.Keys(x.allowanceMeters)) {
+		if meter := x.allowanceMeters[counter]; meter.cost > 0 {
+			x.setBalance(counter+counterCharged, meter.counters.charged+protocol.Amount(meter.cost)*milliTransfers)
+			x.setBalance(counter+counterRefilled, meter.counters.refilled)
+			x.setBalance(counter+counterTime, meter.counters.time)
+		}
+	}
+}
