@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -195,49 +193,54 @@ func (a *Allowances) hasExhaustedFirm(batch *protocol.Batch) bool {
 
 // allowanceMeter is one bucket in one execution.
 type allowanceMeter struct {
+	key      AllowanceKey
 	counters allowanceCounters
 	// isExhausted holds for the whole block.
 	isExhausted bool
 	cost        int
-	// entryCount entries of lastTransaction have taken a position.
+	// prepaidCount further entries of lastTransaction are covered by its minimum cost.
 	lastTransaction *protocol.Transaction
-	entryCount      int
+	prepaidCount    int
 }
 
 // obtainAllowanceMeter returns nil if the transaction has no bucket.
 func (x *executor) obtainAllowanceMeter(transaction *protocol.Transaction) *allowanceMeter {
-	if !x.rules.HasAllowances() || x.Registry.GetFirm(transaction.Firm) == nil {
+	key, index := GetAllowanceKey(transaction), 2*int(transaction.Firm)
+	if key.IsOperation {
+		index++
+	}
+	if index < len(x.allowanceMeters) && x.allowanceMeters[index] != nil {
+		return x.allowanceMeters[index]
+	}
+	if !x.rules.HasAllowances() || x.Registry.GetFirm(key.Firm) == nil {
 		return nil
 	}
-	key := GetAllowanceKey(transaction)
-	counter := getAllowanceCounter(key, counterCharged)
-	meter := x.allowanceMeters[counter]
-	if meter == nil {
-		state, counters := x.ledger.loadAllowance(key, x.parentRegistry, x.Height, x.Timestamp, x.readCounter)
-		meter = &allowanceMeter{counters: counters, isExhausted: state.IsExhausted(stageExecution)}
-		x.allowanceMeters[counter] = meter
-	}
-	return meter
+	state, counters := x.ledger.loadAllowance(key, x.parentRegistry, x.Height, x.Timestamp, x.readCounter)
+	x.allowanceMeters = append(x.allowanceMeters, make([]*allowanceMeter, 2*len(x.Registry.Firms)-len(x.allowanceMeters))...)
+	x.allowanceMeters[index] = &allowanceMeter{key: key, counters: counters, isExhausted: state.IsExhausted(stageExecution)}
+	return x.allowanceMeters[index]
 }
 
-// chargeEntry counts an entry of transaction that takes a position.
-func (m *allowanceMeter) chargeEntry(transaction *protocol.Transaction) {
-	if transaction == m.lastTransaction {
-		m.cost -= transaction.ComputeAllowanceCost(m.entryCount)
-	} else {
-		m.lastTransaction, m.entryCount = transaction, 0
+// chargeEntry counts an entry that takes a position, so that its transaction costs ComputeAllowanceCost.
+func (m *allowanceMeter) chargeEntry(entry *preparedEntry) {
+	switch {
+	case entry.transaction != m.lastTransaction:
+		m.lastTransaction, m.prepaidCount = entry.transaction, int(entry.minAllowanceCost)-1
+		m.cost += int(entry.minAllowanceCost)
+	case m.prepaidCount > 0:
+		m.prepaidCount--
+	default:
+		m.cost++
 	}
-	m.entryCount++
-	m.cost += transaction.ComputeAllowanceCost(m.entryCount)
 }
 
 // storeAllowances writes the counters of the charged buckets, in ascending order.
 func (x *executor) storeAllowances() {
-	for _, counter := range slices.Sorted(maps.Keys(x.allowanceMeters)) {
-		if meter := x.allowanceMeters[counter]; meter.cost > 0 {
-			x.setBalance(counter+counterCharged, meter.counters.charged+protocol.Amount(meter.cost)*milliTransfers)
-			x.setBalance(counter+counterRefilled, meter.counters.refilled)
-			x.setBalance(counter+counterTime, meter.counters.time)
+	for _, meter := range x.allowanceMeters {
+		if meter != nil && meter.cost > 0 {
+			x.setBalance(getAllowanceCounter(meter.key, counterCharged), meter.counters.charged+protocol.Amount(meter.cost)*milliTransfers)
+			x.setBalance(getAllowanceCounter(meter.key, counterRefilled), meter.counters.refilled)
+			x.setBalance(getAllowanceCounter(meter.key, counterTime), meter.counters.time)
 		}
 	}
 }

@@ -47,7 +47,8 @@ func TestAllowanceIsChargedForPositionsAndRefills(t *testing.T) {
 
 	large := f.newTransfer(newAccount(1, 0), newAccount(1, 1), 1)
 	large.Reference = make([]byte, protocol.MaxReferenceBytes)
-	f.commitTransactions(f.buildPayment(large), f.buildBulkPayment(1, 74))
+	// Three transfers in a transaction of 4 KiB cost 4.
+	f.commitTransactions(f.buildPayment(append(f.buildBulkPayment(1, 2).Transfers, large)...), f.buildBulkPayment(1, 74))
 	f.reopen()
 	f.requireRemaining(key, 48+10-4-74)
 	if state := f.GetAllowances().Get(key); !state.IsExhausted(StageSubmission) || state.ComputeDelay() != 2001*time.Millisecond {

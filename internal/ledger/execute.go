@@ -119,8 +119,8 @@ type executor struct {
 	changes        []byte     // the input of the state hash
 	work           *workMeter // nil before the first operation
 	err            error      // the first storage error
-	// allowanceMeters is by the bucket's first counter.
-	allowanceMeters map[protocol.AccountID]*allowanceMeter
+	// allowanceMeters has the transfers' and then the operations' of each firm, or nil for one that is not loaded.
+	allowanceMeters []*allowanceMeter
 }
 
 func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batches []*preparedBatch) (*Execution, error) {
@@ -140,8 +140,6 @@ func (l *Ledger) executeBatches(parent *Execution, timestamp protocol.Time, batc
 		ledger:  l,
 		leaves:  make([]protocol.Hash, 0, entryCount),
 		changes: make([]byte, 0, entryCount*2*balanceChangeBytes),
-
-		allowanceMeters: make(map[protocol.AccountID]*allowanceMeter),
 	}
 	if err := x.executeEntries(parent); err != nil {
 		return nil, err
@@ -267,7 +265,7 @@ func (x *executor) executeBatch(batchIndex uint16, state []prefetchedEntry) {
 // appendRow charges an entry that takes the next position, starts its row, and returns its index.
 func (x *executor) appendRow(batchIndex uint16, entry *preparedEntry) int {
 	if meter := x.obtainAllowanceMeter(entry.transaction); meter != nil {
-		meter.chargeEntry(entry.transaction)
+		meter.chargeEntry(entry)
 	}
 	key := entry.getKey()
 	x.rows = append(x.rows, executedRow{batchIndex: batchIndex, entryRow: entryRow{

@@ -27,11 +27,13 @@ type preparedBatch struct {
 
 type preparedEntry struct {
 	transaction *protocol.Transaction
-	index       int32        // in the transaction
-	content     contentRange // relative to the batch's encoding
-	contentHash protocol.Hash
-	settledLeaf protocol.Hash
-	extension   *preparedExtension // nil for a plain transfer and for an operation
+	index       int32 // in the transaction
+	// minAllowanceCost is that of the transaction. The copy saves execution a cache miss.
+	minAllowanceCost int32
+	content          contentRange // relative to the batch's encoding
+	contentHash      protocol.Hash
+	settledLeaf      protocol.Hash
+	extension        *preparedExtension // nil for a plain transfer and for an operation
 }
 
 // preparedExtension has the checks of a transfer that is not plain.
@@ -139,6 +141,7 @@ func (l *Ledger) prepareBatch(batch *protocol.Batch) *preparedBatch {
 	for index := range prepared.entries {
 		entry := &prepared.entries[index]
 		entry.content.checksum = store.ComputeChecksum(batch.Encoded[entry.content.address:][:entry.content.length])
+		entry.minAllowanceCost = int32(entry.transaction.ComputeAllowanceCost(1))
 		entry.settledLeaf = entry.hashLeaf(l.network, protocol.ResultSettled)
 		prepared.keyHashes[index] = l.index.hashTransferKey(entry.getKey())
 		if transfer := entry.getTransfer(); transfer != nil {
