@@ -91,7 +91,7 @@ func (a *attack) drawPeer() *node {
 	return nodes[(int(a.ID)+1+a.random.IntN(len(nodes)-1))%len(nodes)]
 }
 
-func (a *attack) runStep() {
+func (a *attack) runDueMoves() {
 	if a.now < a.nextTime {
 		return
 	}

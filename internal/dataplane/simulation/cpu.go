@@ -21,10 +21,13 @@ const (
 	submissionCost, refusalCost = 60 * time.Microsecond, 5 * time.Microsecond
 )
 
+// timeSlice is the resolution of CPU scheduling. A worker finishes at most one job in it.
+const timeSlice = 5 * time.Millisecond
+
 // thread is CPU work that waits for a core.
 type thread struct {
 	remaining time.Duration
-	// granted is its CPU time in the current step.
+	// granted is its CPU time in the current time slice.
 	granted time.Duration
 	// finish, if it is not nil, runs once nothing remains.
 	finish func()
@@ -49,18 +52,25 @@ func (n *node) startThread(cost time.Duration, finish func()) {
 	n.threads = append(n.threads, &thread{remaining: cost, finish: finish})
 }
 
-// scheduleThreads divides one step of the host's cores among the runnable threads, max-min fairly.
-func (h *host) scheduleThreads(step time.Duration, coreCount float64) {
+// scheduleThreads divides one time slice of the host's cores among the runnable threads, max-min fairly.
+func (h *host) scheduleThreads(coreCount float64) {
 	h.runnable = h.runnable[:0]
 	for _, n := range h.nodes {
-		if n.isRunning() {
-			h.runnable = append(append(h.runnable, &n.receiver, &n.sender, &n.overhead), n.threads...)
+		if !n.isRunning() {
+			continue
 		}
+		n.receiver = thread{remaining: max(n.simulator.scaleCost(receiveCost, n.readyCount)-n.receiveCredit, 0)}
+		for _, t := range [...]*thread{&n.receiver, &n.sender, &n.overhead} {
+			if t.remaining > 0 {
+				h.runnable = append(h.runnable, t)
+			}
+		}
+		h.runnable = append(h.runnable, n.threads...)
 	}
 	slices.SortStableFunc(h.runnable, func(a, b *thread) int { return cmp.Compare(a.remaining, b.remaining) })
-	capacity := time.Duration(float64(step) * coreCount)
+	capacity := time.Duration(float64(timeSlice) * coreCount)
 	for index, t := range h.runnable {
-		t.granted = min(t.remaining, step, capacity/time.Duration(len(h.runnable)-index))
+		t.granted = min(t.remaining, timeSlice, capacity/time.Duration(len(h.runnable)-index))
 		capacity -= t.granted
 		h.busyTime += t.granted
 	}

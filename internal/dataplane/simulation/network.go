@@ -193,7 +193,6 @@ func (n *node) receivePackets() {
 	for n.readyCount < len(n.socket) && n.socket[n.readyCount].readyTime < s.now+s.Step {
 		n.readyCount++
 	}
-	n.receiver.remaining = max(s.scaleCost(receiveCost, n.readyCount)-n.receiveCredit, 0)
 }
 
 func (n *node) admitPacket(p *packet) {

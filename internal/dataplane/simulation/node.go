@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	workerCount = 4
-	// maxTicksPerStep timer events in one step show a deadline that does not advance.
-	maxTicksPerStep = 10_000
+	minWorkerCount = 4
+	// maxTicksPerSlice timer events in one time slice show a deadline that does not advance.
+	maxTicksPerSlice = 10_000
 )
 
 // node is one validator. During a step it changes only itself, its host and its firm's links.
@@ -67,7 +67,8 @@ func (n *node) startProcess() {
 	n.pending, n.retained = make(map[*batch]bool), make(map[*batch]bool)
 	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetches: make(map[catchup.FetchID]dataplane.FetchBatch)}
 	n.core = dataplane.New(dataplane.Config{
-		Environment: n, RoundInterval: roundInterval, WorkerCount: workerCount, FirstSequence: uint64(n.now.Microseconds()) + 1,
+		Environment: n, RoundInterval: roundInterval,
+		WorkerCount: max(minWorkerCount, int(s.CoresPerHost)/s.ValidatorsPerHost), FirstSequence: uint64(n.now.Microseconds()) + 1,
 		Head: dataplane.BlockApplied{Height: n.GetHeight(), NextLimits: blockLimits}, Random: n.random,
 	}, n.now)
 	n.catchUp = catchup.NewCore(catchup.Config{Host: n, Random: n.random, MaxReads: 2})
@@ -87,18 +88,17 @@ func (n *node) killProcess() {
 	n.receiver, n.sender, n.overhead = thread{}, thread{}, thread{}
 }
 
-func (n *node) runStep() {
-	s := n.simulator
-	n.now = max(n.now, s.now)
+func (n *node) runTimeSlice(start time.Duration) {
+	n.now = max(n.now, start)
 	n.readSocket()
 	n.runThreads()
 	n.followConsensus()
 	if n.attack != nil {
-		n.attack.runStep()
+		n.attack.runDueMoves()
 	}
-	for range maxTicksPerStep {
+	for range maxTicksPerSlice {
 		deadline, catchUpDeadline := n.core.GetDeadline(), n.catchUp.GetDeadline()
-		if min(deadline, catchUpDeadline) >= s.now+s.Step {
+		if min(deadline, catchUpDeadline) >= start+timeSlice {
 			return
 		}
 		if n.now = max(n.now, min(deadline, catchUpDeadline)); deadline < catchUpDeadline {

@@ -20,7 +20,7 @@ type Scenario struct {
 	ValidatorCount, FirmCount int
 	// FirstFirmStakeFactor, unless it is 0, multiplies the stake of firm 0 and leaves it as many validators.
 	FirstFirmStakeFactor float64
-	// Step is the resolution of packet arrivals and of CPU scheduling.
+	// Step is the resolution of packet arrivals, and a multiple of 5 ms.
 	Step time.Duration
 	// ThreadCount threads run the hosts. With Network.FirmMegabits, one does.
 	ThreadCount int

@@ -161,10 +161,12 @@ func (s *simulator) runHost(h *host) {
 	for offset := range h.nodes {
 		h.nodes[(s.stepIndex+offset)%len(h.nodes)].receivePackets()
 	}
-	h.scheduleThreads(s.Step, s.CoresPerHost)
-	for _, n := range h.nodes {
-		if n.isRunning() {
-			n.runStep()
+	for elapsed := time.Duration(0); elapsed < s.Step; elapsed += timeSlice {
+		h.scheduleThreads(s.CoresPerHost)
+		for _, n := range h.nodes {
+			if n.isRunning() {
+				n.runTimeSlice(s.now + elapsed)
+			}
 		}
 	}
 }
