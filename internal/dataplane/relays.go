@@ -37,6 +37,8 @@ type relaySelector struct {
 	isHealthy           []bool // parallel to order
 	// shardNumber counts received shards, which measures silence independently of load.
 	shardNumber uint64
+	// echoedTime is the start of the latest own broadcast that has an echo.
+	echoedTime time.Duration
 }
 
 // outbound tracks which shards of this validator's own broadcast came back from their relays.
@@ -74,6 +76,7 @@ func (c *Core) recordRelayedShard(relay *peer, a *assembly, message *ShardMessag
 	if o := a.outbound; o != nil && (o.relays[message.Index] == relay || message.Kind == KindRelayed) {
 		o.markEchoed(message.Index)
 		c.recordReply(relay)
+		c.relays.echoedTime = max(c.relays.echoedTime, a.startTime)
 	}
 }
 
@@ -167,8 +170,8 @@ func (c *Core) reassignShards(a *assembly) {
 	if o.isFinished || c.self == nil || c.now < max(o.attemptTime+c.computeEchoTimeout(), c.computeQuietTime(a))+c.computeQueueAllowance(c.getQuorumDelay()) {
 		return
 	}
-	if a.relayedCount == 0 && c.countValidators() > 1 {
-		return // Either nobody hears this validator, or every echo is still queued.
+	if a.relayedCount == 0 && c.countValidators() > 1 && c.relays.echoedTime <= a.startTime {
+		return // No later broadcast has an echo, so nobody hears this validator or every echo is still queued.
 	}
 	var missing []int
 	silentCount := 0

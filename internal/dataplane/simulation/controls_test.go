@@ -74,7 +74,7 @@ func TestTinyBatchesOfOneValidatorDoNotDelayOthers(t *testing.T) {
 	runFault(t, newControlScenario(t), Fault{Kind: FaultTinyBatches, Duration: 14 * time.Second, Validators: []protocol.ValidatorID{6}})
 }
 
-func TestFalseDemandDoesNotTakeTheCreditOfItsFirm(t *testing.T) {
+func TestFalseDemandDoesNotTakeTheCreditOfOthers(t *testing.T) {
 	scenario := newControlScenario(t)
 	scenario.Network.Jitter = 300 * time.Millisecond
 	runFault(t, scenario, Fault{Kind: FaultFalseDemand, Duration: 14 * time.Second, Validators: []protocol.ValidatorID{6}})

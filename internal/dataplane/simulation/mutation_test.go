@@ -26,11 +26,15 @@ var controls = []struct {
 	},
 	{
 		"fair_share_of_credit", "credit.go", "firmShare := min(level*f.weight, budget)", "firmShare := min(level, 0) + budget*demands[f]/(demands[firms[len(firms)-1]]+budget)",
+		"TestFalseDemandDoesNotTakeTheCreditOfOthers", CheckFairShare,
+	},
+	{
+		"fair_queue", "fair_queue.go", "return uint32(transaction.Firm)", "return 0",
 		"TestBurstOfOneFirmDoesNotDelayOthers", CheckFairShare,
 	},
 	{
 		"fair_share_inside_a_firm", "credit.go", "if math.IsInf(firmLevel, 1) {", "if true {",
-		"TestFalseDemandDoesNotTakeTheCreditOfItsFirm", CheckFairShare,
+		"TestFalseDemandDoesNotTakeTheCreditOfOthers", CheckFairShare,
 	},
 	{
 		"fair_share_of_receivers", "allowance.go", "byteCount int, factor float64) bool {\n\tif !c.isElected(sender) {", "byteCount int, factor float64) bool {\n\treturn true\n\tif !c.isElected(sender) {",
