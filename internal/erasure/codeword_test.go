@@ -71,9 +71,7 @@ func TestShardsThatAreNotOneCodewordAreRejectedBySubsets(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, alteredIndex := range []int{0, 16, 17, 24} {
 		forged := encodeTestPayload(t, generatePayload(20_000), 8)
-		forged.getData(alteredIndex)[0] ^= 1
-		forged.tree.setLeaf(alteredIndex, hashLeaf(testNetwork, &forged.Header, alteredIndex, forged.getData(alteredIndex)))
-		forged.Signature = signature.Sign(testKey, forged.computeDigest(testNetwork, forged.tree.computeRoot(testNetwork, forged.ID)))
+		forged.AlterShard(alteredIndex, testKey)
 		for range 50 {
 			if _, err := decodeRandomSubset(t, forged, random); !errors.Is(err, ErrNotCodeword) {
 				t.Fatalf("with shard %d altered, the error is %v, expected ErrNotCodeword", alteredIndex, err)

@@ -153,16 +153,12 @@ func (s *simulator) submitTransfer(t *transfer) {
 	}
 	n.now = max(n.now, s.now)
 	if !n.hasApplied(t.height) && !n.core.HasTransaction(&t.Transaction) {
-		// The API refuses what would wait too long for a core.
-		if n.overhead.remaining > retryDelay {
-			return
-		}
 		if n.core.CheckAdmission(n.now, t.Firm, false) != nil {
 			s.result.RefusalCount++
-			n.overhead.remaining = max(n.overhead.remaining, min(n.overhead.remaining+s.scaleCost(refusalCost, 1), retryDelay/2))
+			n.addOverhead(refusalCost)
 			return
 		}
-		n.overhead.remaining += s.scaleCost(submissionCost, 1)
+		n.addOverhead(submissionCost)
 	}
 	if !n.hasApplied(t.height) {
 		n.handleEvent(dataplane.TransactionSubmitted{Transaction: &t.Transaction})

@@ -201,7 +201,7 @@ func (n *node) advanceCandidate() {
 		n.startThread(s.scaleCost(executeCost, b.transferCount), func() { n.isExecuted = n.isExecuted || n.candidate == b })
 	case n.isExecuted && !n.isCommitting && b.certifiedTime != 0 && n.knownHeight >= b.height:
 		n.isCommitting = true
-		n.overhead.remaining += s.scaleCost(roundCost, 1)
+		n.addOverhead(roundCost)
 		n.startThread(s.scaleCost(commitCost, b.transferCount), func() { n.applyBlock(b) })
 	}
 }

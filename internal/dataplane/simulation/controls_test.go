@@ -59,7 +59,9 @@ func TestTenTimesPeakLoadIsRefusedAndLatencyRecovers(t *testing.T) {
 func TestBurstOfOneFirmDoesNotDelayOthers(t *testing.T) {
 	scenario := newControlScenario(t)
 	scenario.CoresPerHost = 3
-	scenario.Phases = append(scenario.Phases, Phase{Duration: 10 * time.Second, Rate: 2000, FloodRate: 9000}, Phase{Duration: 30 * time.Second, Rate: 2000})
+	// The clients of firm 3 then share a gateway with the flood.
+	scenario.Faults = []Fault{{Kind: FaultKill, Start: 12 * time.Second, Duration: 16 * time.Second, Firms: []protocol.FirmID{3}}}
+	scenario.Phases = append(scenario.Phases, Phase{Duration: 7 * time.Second, Rate: 2000, FloodRate: 18_000}, Phase{Duration: 30 * time.Second, Rate: 2000})
 	result := runScenario(t, scenario)
 	p99 := result.ComputeP99(disturbanceStart, time.Hour, func(firm protocol.FirmID) bool { return firm != 0 })
 	if t.Logf("the other firms' p99 is %v, and the usual one %v", p99, result.UsualP99); p99 > result.UsualP99+roundInterval {
@@ -76,7 +78,7 @@ func TestTinyBatchesOfOneValidatorDoNotDelayOthers(t *testing.T) {
 
 func TestFalseDemandDoesNotTakeTheCreditOfOthers(t *testing.T) {
 	scenario := newControlScenario(t)
-	scenario.Network.Jitter = 300 * time.Millisecond
+	scenario.Network.Jitter, scenario.Phases[0].Rate = 300*time.Millisecond, 4000
 	runFault(t, scenario, Fault{Kind: FaultFalseDemand, Duration: 14 * time.Second, Validators: []protocol.ValidatorID{6}})
 }
 

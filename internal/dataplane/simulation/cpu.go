@@ -47,6 +47,11 @@ func (s *simulator) scaleCost(cost time.Duration, count int) time.Duration {
 	return time.Duration(float64(cost) * float64(count) * s.CostFactor)
 }
 
+// addOverhead forgets what exceeds a second. The API's own limits are not modelled, so only the Core refuses.
+func (n *node) addOverhead(cost time.Duration) {
+	n.overhead.remaining = min(n.overhead.remaining+n.simulator.scaleCost(cost, 1), time.Second)
+}
+
 // startThread runs finish after cost of CPU time, unless the process is killed first.
 func (n *node) startThread(cost time.Duration, finish func()) {
 	n.threads = append(n.threads, &thread{remaining: cost, finish: finish})
