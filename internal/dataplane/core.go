@@ -79,10 +79,11 @@ type Core struct {
 	validation   validation
 	batches      batchTable
 	pulls        pulls
-	retryBudget  tokenBucket
 	subscription subscription
 	reachability reachability
 	counters     Counters
+
+	retryBudget, forwardBudget tokenBucket
 
 	busyWorkerCount     int
 	lastMaintenanceTime time.Duration

@@ -75,7 +75,7 @@ func (c *Core) retrySubmission(s *submission, timeout time.Duration) bool {
 		c.ingress.removeSubmission(s)
 		return true
 	}
-	if len(c.election.batchers) == 0 || !c.takeRetryBudget(s.ByteCount) {
+	if len(c.election.batchers) == 0 || !c.takeForwardBudget(s.ByteCount) {
 		return false
 	}
 	if s.batcher != c.self && c.isBatcherLive(s.batcher) {

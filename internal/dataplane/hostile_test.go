@@ -65,3 +65,24 @@ func TestFormerBatcherCannotHoldForwardsByReturningOneAtATime(t *testing.T) {
 		t.Errorf("%d transactions were retried, expected at least the %d that the former batcher still holds", count, blockCount)
 	}
 }
+
+func TestIncompleteBroadcastsLeaveRetryBudgetForForwards(t *testing.T) {
+	const faultyID, attackSteps, retrySteps = 3, 80, 12
+	f := newFixture(t)
+	payload := make([]byte, 128<<10)
+	for step := range uint64(attackSteps + retrySteps) {
+		// batcherID dies as soon as it has got the forward.
+		if step <= attackSteps {
+			f.receiveHeartbeat(batcherID, 0, 0xff)
+		}
+		if f.receiveHeartbeat(relayID, 0, 1); step == attackSteps {
+			f.submitTransactions(1)
+		}
+		binary.BigEndian.PutUint64(payload, step)
+		f.receiveShard(faultyID, dataplane.KindRelayed, encodePayload(faultyID, step+1, payload).GetShard(0))
+		f.advanceTime(hostileStep)
+	}
+	if statistics := f.GetStatistics(); statistics.RetriedTransactions == 0 {
+		t.Errorf("the forward to a dead batcher was not retried, and %d retries found the budget empty", statistics.DeferredRetries)
+	}
+}

@@ -16,10 +16,20 @@ func (c *Core) computeRetryLimit() rateLimit {
 
 // takeRetryBudget reports whether a retransmission of byteCount may be caused now, and charges it if so.
 func (c *Core) takeRetryBudget(byteCount int) bool {
+	return c.chargeRetry(&c.retryBudget, byteCount)
+}
+
+// takeForwardBudget is takeRetryBudget for a repeated forward. Its bucket is separate, because any validator can
+// keep the other empty with broadcasts that it never completes.
+func (c *Core) takeForwardBudget(byteCount int) bool {
+	return c.chargeRetry(&c.forwardBudget, byteCount)
+}
+
+func (c *Core) chargeRetry(budget *tokenBucket, byteCount int) bool {
 	limit := c.computeRetryLimit()
 	// What was spent at a higher load is no debt at a lower one.
-	c.retryBudget.usedCount = min(c.retryBudget.usedCount, limit.burst+maxBatchBytes)
-	if !c.retryBudget.tryCharge(c.now, limit, byteCount) {
+	budget.usedCount = min(budget.usedCount, limit.burst+maxBatchBytes)
+	if !budget.tryCharge(c.now, limit, byteCount) {
 		c.counters.DeferredRetries++
 		return false
 	}

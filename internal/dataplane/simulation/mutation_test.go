@@ -41,7 +41,7 @@ var controls = []struct {
 		"TestTinyBatchesOfOneValidatorDoNotDelayOthers", CheckFairShare,
 	},
 	{
-		"retry_budget", "retry_budget.go", "if !c.retryBudget.tryCharge(c.now, limit, byteCount) {", "if false {",
+		"retry_budget", "retry_budget.go", "if !budget.tryCharge(c.now, limit, byteCount) {", "if false {",
 		"TestPullsOfAdvertisedBatchesStayWithinTheRetryBudget", CheckOneCopy,
 	},
 	{
