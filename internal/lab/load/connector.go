@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,12 +30,17 @@ import (
 // keyPublicationTimeout covers the start of validators that other hosts run.
 const keyPublicationTimeout = 5 * time.Minute
 
+// callerConnectionCount spreads a firm's requests, because one goroutine writes all responses of a connection.
+const callerConnectionCount = 16
+
 // firmConnector is one firm's connector on this host, and its caller. The connector runs inside the lab's process,
 // so that the lab can record what it signs.
 type firmConnector struct {
 	driver     *Driver
 	url, token string
-	httpClient *http.Client
+	// httpClients have one HTTP/2 connection each, and take requests in turn.
+	httpClients  [callerConnectionCount]*http.Client
+	requestCount atomic.Uint64
 	// opener has the firm's encryption key.
 	opener *envelope.Opener
 	// openTransfers has the *connectorTransfer of each open payment, by protocol.TransferID.
@@ -48,7 +54,9 @@ func (d *Driver) StartConnectors(ctx context.Context, directory string) (stop fu
 	serveContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	stop = func() {
 		for _, started := range d.connectors {
-			started.httpClient.CloseIdleConnections()
+			for _, httpClient := range started.httpClients {
+				httpClient.CloseIdleConnections()
+			}
 		}
 		cancel()
 		servers.Wait()
@@ -112,7 +120,10 @@ func (d *Driver) publishEncryptionKeys(ctx context.Context) error {
 
 func (d *Driver) newConnector(firm int, directory string) (*firmConnector, *connector.Connector, error) {
 	key, tokenPath := d.deriveEncryptionKey(firm), filepath.Join(directory, "token")
-	caller := &firmConnector{driver: d, token: rand.Text(), httpClient: client.NewHTTPClient(nil), opener: envelope.NewOpener(d.plan.Network, []*ecdh.PrivateKey{key})}
+	caller := &firmConnector{driver: d, token: rand.Text(), opener: envelope.NewOpener(d.plan.Network, []*ecdh.PrivateKey{key})}
+	for index := range caller.httpClients {
+		caller.httpClients[index] = client.NewHTTPClient(nil)
+	}
 	if err := errors.Join(keys.WriteEncryptionKey(filepath.Join(directory, "encryption.pem"), key), keys.CreateFile(tokenPath, []byte(caller.token), keys.SecretMode)); err != nil {
 		return nil, nil, err
 	}

@@ -126,7 +126,7 @@ func (c *firmConnector) postJSON(ctx context.Context, path string, value, result
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
-	response, err := c.httpClient.Do(request)
+	response, err := c.httpClients[c.requestCount.Add(1)%callerConnectionCount].Do(request)
 	if err != nil {
 		return err
 	}
