@@ -36,15 +36,17 @@ locked block still has. Following the lock is safe, because the seed selects onl
 | A return above its original, or proven at a second position | The counter is keyed by position, which the Merkle path binds to one index. The comparison cannot overflow |
 | Replay of a leg, or a part of a group | Approvals cover all legs and the expiry. One used ID skips all legs |
 | Counters as accounts | Their firms cannot exist, so a transfer that names one is rejected |
+| Allowances | Only a position is charged, so nobody can use up another firm's. Their counters only grow, and are in the state hash and the checkpoints |
 | Activation | A version is fixed with its epoch's snapshot, an epoch before the overlap needs it |
-| Panics from Data and Fetch messages | None found by reading, or in 461,000 executions of `FuzzHandleMessages`. Peers' arguments reach no read that is fatal |
+| Panics from Data and Fetch messages | None found by reading, in 461,000 executions of `FuzzHandleMessages`, or in 40 s of each catch-up fuzz test. Peers' arguments reach no read that is fatal |
 | False advertisements against the retry budget | Two firms did not prevent a retry |
 
 ## The known faults
 
 The tests of rows B1 to B6, C1 to C7, D1 to D6 and E1 to E3 pass. Removing the fix made the test fail for B1, C1, C3, C6 (register
 and log), C7, D1 and E1; consensus-mutations.md covers B2 to B4. The test of D2 also passes with a full-size first buffer,
-because each firm's share of the pool protects the others as well. The other rows were not mutated.
+because each firm's share of the pool protects the others as well. The tests of D3 check the workers, and not block gaps under 1,024 streams.
+The other rows were not mutated.
 
 The reproductions of B1 to B5 and C4 no longer show their faults. Those of B1 and B2 need protocol version 1: under version 2 their
 header and their rotation are refused, and the attack never starts. Those of the batcher schedule and of tiny batches test removed code.
