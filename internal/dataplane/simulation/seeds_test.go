@@ -22,6 +22,7 @@ var openFaults = map[FaultKind][]Check{
 	FaultUnheard:         {CheckCannotDeliver},
 	FaultTinyBatches:     {CheckFairShare},
 	FaultLargeBatches:    {CheckFairShare, CheckUsualLatency},
+	FaultPrivateBatches:  {CheckNoSmallTarget, CheckUsualLatency},
 	FaultInvalidBatches:  {CheckNoSmallTarget},
 	FaultFalseQueue:      {CheckNoSmallTarget},
 	FaultFalseCredit:     {CheckNoSmallTarget},
