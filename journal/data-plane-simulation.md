@@ -59,7 +59,7 @@ The first two rows scheduled CPUs once in each step, and in the first a client's
 - **The kill** first cut the rate to 2,300/s for 30 s, with CPUs 20% busy. With 30% of stake dead, a quorum needs nearly the slowest survivor,
   so its delay was 100 to 200 ms above the base. The dead relays' shards counted as loss, which lowered the queue target to 100 ms. The window
   sank to 1.2 MB, and never reached the minimum at which the base is measured again. At 120 validators the same fault cost only 9 s.
-- **The gap** is the first proposal after healing. It lists batches that one side lacks, and about 15,000 pulls follow.
+- **The gap** is the first proposal after healing. It lists batches that one side lacks, and 15,000 to 32,000 pulls follow.
 - **The drain** leaves CPUs about 70% busy, because the window backs off whenever a commit or a burst delays the quorum.
 
 ## 2,000 validators at 50,000/s
@@ -87,7 +87,7 @@ Ignoring the flooder for 3 s worked, but a paused receiver would then ignore hon
 
 ## Open faults
 
-Of seeds 1 to 100, none lost a transfer or left state behind. These exceed a limit; the usual p99 is 2.5 to 3.9 s. `openFaults` lists all but the last two.
+Of seeds 1 to 100, each run once, none lost a transfer or left state behind. These exceed a limit; the usual p99 is 2.5 to 3.9 s. `openFaults` lists all but the last two.
 
 | Disturbance | Worst result | Cause |
 | --- | --- | --- |
