@@ -18,6 +18,8 @@ const (
 	stallRoundCount = 4
 	minStallTime    = 4 * time.Second
 	monitorInterval = 2 * time.Second
+	// stallCheckInterval passes twice before a validator that is cut off stops being ready: to start its probes, and to count them.
+	stallCheckInterval = 250 * time.Millisecond
 	// Probe spacing bounds the probes a second, whatever the number of peers.
 	probeSpacing        = 300 * time.Millisecond
 	stalledProbeSpacing = 20 * time.Millisecond
@@ -35,19 +37,31 @@ func (n *node) getStallTime() time.Duration {
 
 func (n *node) isStalled() bool { return n.getBlockAge() > n.getStallTime() }
 
+func (n *node) probeSilentPeers(isStalled bool) {
+	peerCount := time.Duration(len(n.membership.Load().registry.Snapshot.Validators))
+	if isStalled {
+		n.transport.ProbeSilentPeers(max(monitorInterval, peerCount*stalledProbeSpacing))
+	} else {
+		n.transport.ProbeSilentPeers(max(minProbeSilence, peerCount*probeSpacing))
+	}
+}
+
 // runMonitor keeps reachability current, and logs why the ledger is stalled, until ctx ends.
 func (n *node) runMonitor(ctx context.Context) error {
 	var lastLogTime time.Time
-	for sleep(ctx, monitorInterval) {
-		peerCount := time.Duration(len(n.membership.Load().registry.Snapshot.Validators))
-		status, _ := n.getConsensusStatus()
-		n.clockOffset.Store(int64(status.ClockOffset))
-		if !n.isStalled() {
+	lastProbeTime, wasStalled := time.Now(), false
+	for sleep(ctx, stallCheckInterval) {
+		isStalled := n.isStalled()
+		if isStalled != wasStalled || time.Since(lastProbeTime) >= monitorInterval {
+			lastProbeTime, wasStalled = time.Now(), isStalled
+			status, _ := n.getConsensusStatus()
+			n.clockOffset.Store(int64(status.ClockOffset))
+			n.probeSilentPeers(isStalled)
+		}
+		if !isStalled {
 			n.isCutOff.Store(false)
-			n.transport.ProbeSilentPeers(max(minProbeSilence, peerCount*probeSpacing))
 			continue
 		}
-		n.transport.ProbeSilentPeers(max(monitorInterval, peerCount*stalledProbeSpacing))
 		// Unless the unreachable validators are a quorum, every new block has a signer that would report it.
 		var reachability client.Diagnosis
 		n.measureReachability(n.membership.Load(), &reachability)

@@ -4,8 +4,11 @@ import type { CheckpointSync, Fault } from './history.js';
 import type { Recorder } from './recorder.js';
 import type { Workload } from './workload.js';
 
-/** A validator syncs from a checkpoint that is 256 blocks above its head, and a header commits to one up to two epochs below it. */
-const MIN_HEIGHT = 256 + 2 * 16;
+/**
+ * A validator syncs from a checkpoint that is 256 blocks above its head, and a header commits to one up to two epochs below it.
+ * Ordinary catch-up raises the head until the validator has verified that header.
+ */
+const MIN_HEIGHT = 256 + 2 * 16 + 160;
 const RETRY_COUNT = 20;
 
 /** Wipes validators once the chain is long enough for a checkpoint sync, and then signs the run's first transfers again for each. */

@@ -25,7 +25,6 @@ export interface Validator {
   readonly stakeShare: number;
   readonly dataDirectory: string;
   readonly command: readonly string[];
-  isDiskCorrupted: boolean;
 }
 
 function readJson<T>(path: string): T {
@@ -111,7 +110,7 @@ export class Cluster {
       const { peer_address: peerAddress } = readJson<{ peer_address: string }>(join(dataDirectory, '../config.json'));
       const { firm, stake } = genesisValidators.getValidator(index);
       const stakeShare = stake / Number(genesisValidators.totalStake);
-      return { index, firm, url, dataDirectory, command, stakeShare, peerPort: Number(peerAddress.split(':').at(-1)), isDiskCorrupted: false };
+      return { index, firm, url, dataDirectory, command, stakeShare, peerPort: Number(peerAddress.split(':').at(-1)) };
     });
     assert(this.validators[0]);
     this.tlsListener = enableTls(this.validators[0]);
@@ -148,7 +147,7 @@ export class Cluster {
       child.once('exit', () => {
         const isCurrent = (): boolean => this.#processes.get(validator) === child;
         if (!isCurrent()) return;
-        this.exits.push({ validator: validator.index, isDiskCorrupted: validator.isDiskCorrupted, logTail: this.readLogTail(validator, 3) });
+        this.exits.push({ validator: validator.index, logTail: this.readLogTail(validator, 3) });
         setTimeout(() => isCurrent() && this.startValidators([validator]), RESTART_DELAY_MS);
       });
     }

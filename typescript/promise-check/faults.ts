@@ -70,15 +70,11 @@ function corruptFiles(directory: string, random: Random): void {
   }
 }
 
-function damageDisk(validator: Validator, fault: DiskFault, random: Random): void {
-  const { dataDirectory } = validator;
+function damageDisk({ dataDirectory }: Validator, fault: DiskFault, random: Random): void {
   if (fault === 'wipe') rmSync(dataDirectory, { recursive: true });
   // The vote record is restored too, as after a rollback to a host snapshot.
   if (fault === 'restore') replaceDirectory(`${dataDirectory}.backup`, dataDirectory);
-  if (fault === 'corrupt') {
-    corruptFiles(dataDirectory, random);
-    validator.isDiskCorrupted = true;
-  }
+  if (fault === 'corrupt') corruptFiles(dataDirectory, random);
 }
 
 function selectTargets(validators: readonly Validator[], scope: Scope, random: Random): Validator[] {

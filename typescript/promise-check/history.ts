@@ -211,7 +211,7 @@ export interface History {
   /** The starts of validator processes, in order. */
   starts: { validator: number; timeMs: number }[];
   /** The ends of validator processes that the run did not request. */
-  exits: { validator: number; isDiskCorrupted: boolean; logTail: string }[];
+  exits: { validator: number; logTail: string }[];
   /** The chain and each ID's position, read after the last fault and the last expiry. */
   blocks: Block[];
   entries: Entry[];

@@ -244,7 +244,7 @@ const ALTERATIONS: { [Name in keyof typeof RULES]: Record<string, (history: Hist
   halt: { 'blocks without a quorum': (history) => Object.assign(getFirstFault(history), { preventsQuorum: true, endMs: Infinity }) },
   resumption: { 'a late resumption': (history) => (getFirstFault(history).resumeMs = MAX_RESUME_MS + 1) },
   no_equivocation: { 'a proof of equivocation': (history) => (findExchange(history, 'evidence').body.evidence = [{}]) },
-  no_crash: { 'a panic': (history) => history.exits.push({ validator: 0, isDiskCorrupted: true, logTail: 'panic' }) },
+  no_crash: { 'a panic': (history) => history.exits.push({ validator: 0, logTail: 'panic' }) },
   coverage: { 'no receipt': (history) => (history.exchanges = history.exchanges.filter(({ request }) => request.kind !== 'receipt')) },
 };
 

@@ -551,9 +551,7 @@ function* checkEquivocation({ exchanges }: History): Iterable<string> {
 }
 
 function* checkExits({ exits }: History): Iterable<string> {
-  for (const { validator, isDiskCorrupted, logTail } of exits) {
-    if (!isDiskCorrupted || !logTail.includes('index is damaged')) yield `validator ${validator} ended by itself: ${logTail}`;
-  }
+  for (const { validator, logTail } of exits) yield `validator ${validator} ended by itself: ${logTail}`;
 }
 
 /** Returns the number of responses of each request kind and status or code, of each outcome, of the flooding firm's retries, and of payment runs. */

@@ -20,8 +20,8 @@ const BLOCK_PAGE_LENGTH = 100;
 /** Lets some transfers be certified before the first flood retries them. */
 const WARMUP_MS = 2_000;
 const FAULTS_PER_FLOOD = 6;
-/** A checkpoint sync needs 144 s of blocks, which would dominate a shorter run. */
-const MIN_CHECKPOINT_SYNC_DURATION_MS = 60_000;
+/** A checkpoint sync needs 224 s of blocks, which would dominate a shorter run. */
+const MIN_CHECKPOINT_SYNC_DURATION_MS = 150_000;
 
 function isLookupFinal({ httpStatus }: Exchange): boolean {
   return httpStatus === 200 || httpStatus === 404;
