@@ -5,7 +5,7 @@ import { Random } from './random.js';
 import type { Recorder } from './recorder.js';
 import type { Workload } from './workload.js';
 
-// 62 kB every 5 ms is twice the quota of one firm.
+// 62 kB every 5 ms costs 12,000 transfers of allowance a second.
 const TRANSFERS_PER_TRANSACTION = 15;
 const REFERENCE = Buffer.alloc(4_096).toString('base64');
 const SEND_INTERVAL_MS = 5;
@@ -24,7 +24,7 @@ async function signFlood(workload: Workload, random: Random): Promise<Submission
   return submissions;
 }
 
-/** Exceeds the quota of FLOODING_FIRM, and calls `action` when half of the transactions are sent. */
+/** Exceeds the allowance of FLOODING_FIRM, and calls `action` when half of the transactions are sent. */
 export async function runDuringFlood<T>(cluster: Cluster, recorder: Recorder, workload: Workload, seed: string, action: () => Promise<T>): Promise<T> {
   const random = new Random(seed);
   const earlier = workload.submissions.filter(({ firm, isAuthorized }) => firm === FLOODING_FIRM && isAuthorized);

@@ -1,19 +1,22 @@
+import { setTimeout as sleep } from 'node:timers/promises';
 import { ed25519 } from '@noble/curves/ed25519.js';
 import { hexToBytes } from '@noble/hashes/utils.js';
 import { u16 } from '../src/codec.js';
 import { computeDigest } from '../src/digest.js';
 import { proposalCodec } from '../test/member-structures.js';
 import type { Cluster, Validator } from './cluster.js';
-import { getTimeMs, INITIAL_BALANCE, type Operation, type Proposal } from './history.js';
+import { FLOODING_FIRM, getTimeMs, INITIAL_BALANCE, type Operation, type Proposal } from './history.js';
 import { signOperation, submitOperation } from './operations.js';
 import { Random } from './random.js';
-import type { Recorder } from './recorder.js';
+import { POLL_INTERVAL_MS, PROGRESS_TIMEOUT_MS, type Recorder } from './recorder.js';
 import { ACTIVE_ACCOUNTS_PER_FIRM } from './workload.js';
 
 const EXPIRY_MS = 6_000;
 const PROPOSAL_LIFETIME_MS = 600_000;
 /** Changes this small move no set of validators across a third of stake, so each fault keeps its scope. */
 const MAX_STAKE_INCREASE = 100;
+/** The data plane can carry a flood, so only an allowance makes its refusal certain. A flood costs about five times this burst. */
+const FLOODING_FIRM_ALLOWANCE = { transfers_per_s: 500, burst: 5_000 };
 
 /** `signedProposal` and `role` make the approval invalid. */
 interface Approval {
@@ -23,11 +26,15 @@ interface Approval {
 }
 
 function encodeProposal({ sequence, expiryMs, account, amount, validator, stake }: Proposal): Uint8Array {
-  const actions = [{ type: 'fund', account, currency: 'USD', amount }, { type: 'set_stake', validator, stake }];
+  const actions = [
+    { type: 'fund', account, currency: 'USD', amount },
+    { type: 'set_stake', validator, stake },
+    { type: 'set_allowance', firm: FLOODING_FIRM, allowance: FLOODING_FIRM_ALLOWANCE },
+  ];
   return proposalCodec.encode(proposalCodec.parse({ sequence, expiry_ms: expiryMs, description: 'promise check', actions }, 'proposal'));
 }
 
-/** Submits proposals that fund an account and change a stake: with and without a quorum, concurrently, and again after they applied. */
+/** Submits proposals that fund an account, change a stake and set an allowance: with and without a quorum, concurrently, and again after they applied. */
 export class GovernanceClient {
   readonly operations: Operation[] = [];
   readonly #random: Random;
@@ -61,6 +68,13 @@ export class GovernanceClient {
         ]),
       ]);
       await submitAll([[proposal, quorum], [proposal, quorum], [rival, quorum]]);
+    }
+  }
+
+  /** Returns once FLOODING_FIRM has its allowance. */
+  async waitForSettledProposal(): Promise<void> {
+    for (const deadline = getTimeMs() + PROGRESS_TIMEOUT_MS; this.#settledProposals.length === 0; await sleep(POLL_INTERVAL_MS)) {
+      if (getTimeMs() > deadline) throw new Error(`no proposal settled in ${PROGRESS_TIMEOUT_MS} ms`);
     }
   }
 

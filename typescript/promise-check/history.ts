@@ -3,7 +3,7 @@ import type { ChainRecord, Receipt, Transfer } from '../src/index.js';
 
 export const INITIAL_BALANCE = 100_000_000n;
 export const ACCOUNTS_PER_FIRM = 100;
-/** The one firm that exceeds its quota, and whose access key is revoked. */
+/** The one firm that exceeds its allowance, and whose access key is revoked. */
 export const FLOODING_FIRM = 1;
 export const REVOCATION_ID = '00000000-0000-0000-0000-000000000001';
 

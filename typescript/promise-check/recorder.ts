@@ -7,9 +7,9 @@ import { getTimeMs, type Exchange, type Request, type ResponseBody } from './his
 
 const REQUEST_TIMEOUT_MS = 8_000;
 const SUBMIT_WAIT_MS = 1_500;
-const POLL_INTERVAL_MS = 50;
+export const POLL_INTERVAL_MS = 50;
 /** Far above any healthy recovery, so that a loaded machine does not fail a run. */
-const PROGRESS_TIMEOUT_MS = 90_000;
+export const PROGRESS_TIMEOUT_MS = 90_000;
 
 export type UnaryRequest = Exclude<Request, { kind: 'stream' }>;
 

@@ -106,7 +106,7 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     clientLoops = [...streamReaders.map((reader) => reader.followFeed(signal)), filePayer.payFiles(signal), governance.submitProposals(signal), keyRotator.rotateKeys(signal)];
     clientLoops.push(new SettlementClient(cluster, recorder, workload, seed).submitTransactions(signal));
     const access = new AccessClient(cluster);
-    await sleep(WARMUP_MS);
+    await Promise.all([sleep(WARMUP_MS), governance.waitForSettledProposal()]);
     await runDuringFlood(cluster, recorder, workload, `${seed}/flood`, () => access.revokeAccessKey());
     // The lookup waits for the block, because a kill could lose a pending revocation.
     const revocationLookup = { kind: 'lookup', firm: FLOODING_FIRM, id: REVOCATION_ID } as const;
