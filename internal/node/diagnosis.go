@@ -52,21 +52,20 @@ func (n *node) runMonitor(ctx context.Context) error {
 	lastProbeTime, wasStalled := time.Now(), false
 	for sleep(ctx, stallCheckInterval) {
 		isStalled := n.isStalled()
-		if isStalled != wasStalled || time.Since(lastProbeTime) >= monitorInterval {
+		isProbeDue := isStalled != wasStalled || time.Since(lastProbeTime) >= monitorInterval
+		if isProbeDue {
 			lastProbeTime, wasStalled = time.Now(), isStalled
 			status, _ := n.getConsensusStatus()
 			n.clockOffset.Store(int64(status.ClockOffset))
 			n.probeSilentPeers(isStalled)
 		}
-		if !isStalled {
-			n.isCutOff.Store(false)
-			continue
+		if isProbeDue || isStalled || n.isCutOff.Load() {
+			// Unless the unreachable validators are a quorum, every new block has a signer that would report it.
+			var reachability client.Diagnosis
+			n.measureReachability(n.membership.Load(), &reachability)
+			n.isCutOff.Store(protocol.IsStakeQuorum(reachability.TotalStake-reachability.ReachableStake, reachability.TotalStake))
 		}
-		// Unless the unreachable validators are a quorum, every new block has a signer that would report it.
-		var reachability client.Diagnosis
-		n.measureReachability(n.membership.Load(), &reachability)
-		n.isCutOff.Store(protocol.IsStakeQuorum(reachability.TotalStake-reachability.ReachableStake, reachability.TotalStake))
-		if time.Since(lastLogTime) > stallLogInterval {
+		if isStalled && time.Since(lastLogTime) > stallLogInterval {
 			lastLogTime = time.Now()
 			n.logger.Warn("ledger is not advancing", "block_age", n.getBlockAge().Round(time.Millisecond).String(), "causes", n.Diagnose().Causes)
 		}

@@ -16,6 +16,7 @@ const maxCurrentLagBlocks = 5
 var (
 	errForked        = errors.New("a peer has certified another history")
 	errNotRegistered = errors.New("none of its keys is in the registry any more, so its peers send it no blocks")
+	errUnheard       = errors.New("validators with over two thirds of stake do not answer its probes")
 	errCutOff        = errors.New("it receives no blocks, and cannot reach validators with over two thirds of stake, which may be certifying some")
 )
 
@@ -43,7 +44,14 @@ func (n *node) GetFreshness() api.Freshness {
 }
 
 // CheckDelivery implements api.Backend.
-func (n *node) CheckDelivery() error { return cmp.Or(n.GetFreshness().Err, n.pool.CheckDelivery()) }
+func (n *node) CheckDelivery() error {
+	err := cmp.Or(n.GetFreshness().Err, n.pool.CheckDelivery())
+	// The data plane misses this case if one of the validators that are not heard is a batcher, and answers the others.
+	if err == nil && n.isCutOff.Load() {
+		return errUnheard
+	}
+	return err
+}
 
 // getLagBlocks returns the number of blocks that are proven to be certified above the head.
 func (n *node) getLagBlocks() uint64 {

@@ -36,8 +36,6 @@ func TestOnlyAValidatorWithRecentBlocksPassesForCurrent(t *testing.T) {
 		}
 		c.Isolate(3)
 		time.Sleep(4*nodetest.RoundInterval + 100*time.Millisecond)
-		expectState(3, "marked")
-		time.Sleep(4 * nodetest.RoundInterval)
 		expectState(3, "unavailable")
 		expectState(0, "current")
 
@@ -50,6 +48,30 @@ func TestOnlyAValidatorWithRecentBlocksPassesForCurrent(t *testing.T) {
 		time.Sleep(5 * nodetest.RoundInterval)
 		for _, id := range c.ListValidators() {
 			expectState(id, "current")
+		}
+	})
+}
+
+func TestUnheardValidatorsAreNotReady(t *testing.T) {
+	t.Parallel()
+	const firstUnheard = 5
+	nodetest.Run(t, 7, nil, func(t *testing.T, c *nodetest.Cluster) {
+		expectCode := func(id protocol.ValidatorID, expected client.Code) {
+			t.Helper()
+			if err := c.Endpoints[id].Get(t.Context(), "/readyz", nil, new(client.Health)); client.GetCode(err) != expected {
+				t.Errorf("validator %d answers /readyz with %v, expected the code %q", id, err, expected)
+			}
+		}
+		c.Links.SetFilter(func(from, to int, _ []byte) bool { return from < firstUnheard || to >= firstUnheard })
+		time.Sleep(18 * time.Second)
+		expectCode(0, "")
+		expectCode(firstUnheard, client.CodeUnavailable)
+		expectCode(firstUnheard+1, client.CodeUnavailable)
+
+		c.Isolate()
+		time.Sleep(5 * nodetest.RoundInterval)
+		for _, id := range c.ListValidators() {
+			expectCode(id, "")
 		}
 	})
 }

@@ -83,7 +83,7 @@ type node struct {
 // not exist, the validator starts in the empty state.
 func Run(ctx context.Context, config Config, options Options) error {
 	var divergedHead protocol.Hash
-	for {
+	for isFirstStart := true; isFirstStart || ctx.Err() == nil; isFirstStart = false {
 		needsReopening := false
 		err := openNode(config, options, func(n *node, listeners []*api.Listener) error {
 			err := n.runTasks(ctx, listeners)
@@ -98,10 +98,8 @@ func Run(ctx context.Context, config Config, options Options) error {
 		if !needsReopening {
 			return err
 		}
-		if ctx.Err() != nil {
-			return nil
-		}
 	}
+	return nil
 }
 
 // openNode opens a validator's files and sockets, calls use, and closes them.

@@ -38,7 +38,7 @@ export const FAULT_TYPES: readonly FaultType[] = [
 export const LONG_FAULT_TYPES: readonly FaultType[] = [
   { action: 'pause', scope: 'blocking', durationMs: 6_000 },
   { action: 'partition', scope: 'minority', durationMs: 10_000 },
-  { action: 'one_way_partition', scope: 'minority', durationMs: 10_000 },
+  { action: 'one_way_partition', scope: 'minority', durationMs: 20_000 },
 ];
 
 const CORRUPTED_BYTE_COUNT = 4;
@@ -140,8 +140,9 @@ export async function injectFault(cluster: Cluster, recorder: Recorder, { scope,
     await Promise.all(cluster.validators.map((validator) => recorder.waitForLedgerTime([validator], endMs)));
     // In a one-way partition, the validators that are not heard can still collect a quorum.
     const preventsQuorum = scope !== 'minority' && action !== 'one_way_partition';
-    const isolatesTargets = scope === 'minority' && action.endsWith('partition');
-    return { description, preventsQuorum, targets: targets.map(({ index }) => index), isolatesTargets, startMs, endMs, resumeMs: resumed.endMs - endMs, recoveryMs: getTimeMs() - endMs };
+    const isPartition = action === 'partition' || action === 'one_way_partition';
+    const isolation = scope === 'minority' && isPartition ? action : undefined;
+    return { description, preventsQuorum, targets: targets.map(({ index }) => index), isolation, startMs, endMs, resumeMs: resumed.endMs - endMs, recoveryMs: getTimeMs() - endMs };
   } catch (cause) {
     throw new Error(`a validator showed no new block after the fault "${description}"`, { cause });
   }

@@ -117,8 +117,8 @@ export interface Fault {
   preventsQuorum: boolean;
   /** The indexes of the validators that were killed, paused or partitioned. */
   targets: number[];
-  /** True if no packet of the targets reached the others, which had a quorum. */
-  isolatesTargets: boolean;
+  /** Present if no packet of the targets reached the others, which had a quorum. */
+  isolation?: 'partition' | 'one_way_partition';
   startMs: number;
   endMs: number;
   /** The time from `endMs` until a validator showed a block with a later timestamp. */

@@ -64,8 +64,8 @@ function findExtendedEntry(history: History, kind: string, result: string): Entr
 function appendIsolation(history: History, changes: Partial<Exchange>): void {
   appendExchange(history, changes);
   const { validator, startMs } = requireValue(history.exchanges.at(-1));
-  const times = { startMs: startMs - MAX_UNNOTICED_ISOLATION_MS - 1, endMs: Infinity };
-  history.faults.push({ ...getFirstFault(history), ...times, targets: [validator], isolatesTargets: true });
+  const times = { startMs: startMs - MAX_UNNOTICED_ISOLATION_MS.partition - 1, endMs: Infinity };
+  history.faults.push({ ...getFirstFault(history), ...times, targets: [validator], isolation: 'partition' });
 }
 
 /** Declares that a validator had all blocks from a checkpoint, which the real history satisfies, and returns that record. */

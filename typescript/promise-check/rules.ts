@@ -23,8 +23,11 @@ const RESOURCE_SAMPLE_DELAY_MS = 15_000;
 /** A validator is current for 4 s after it applied a block. The rest covers the time between applying the block and noting that. */
 const MAX_CURRENT_MS = 4_250;
 const MAX_CLOCK_SKEW_MS = 5_000;
-/** The 4 s for which a validator is current, and as long again to probe its peers. */
-export const MAX_UNNOTICED_ISOLATION_MS = 8_000;
+/**
+ * A validator that is cut off is current for 4 s, and then probes its peers. Validators that hear everyone, and are heard only by
+ * each other, wait for 10 s of silence, their peers' probes and their own. A probe takes 2 s, and so does the interval between checks.
+ */
+export const MAX_UNNOTICED_ISOLATION_MS = { partition: 8_000, one_way_partition: 18_000 };
 
 function describeExchange({ validator, request, minHeight, httpStatus, body, startMs }: Exchange): string {
   const requestText = JSON.stringify({ ...request, encoded: undefined, transfers: undefined });
@@ -507,8 +510,9 @@ function* checkFreshness(history: History, model: Model): Iterable<string> {
 
 /** A validator that a quorum has not heard for long is not ready, and lets no client wait for a transfer without the code `unavailable`. */
 function* checkDelivery({ exchanges, faults }: History): Iterable<string> {
-  for (const { description, targets, startMs, endMs } of faults.filter(({ isolatesTargets }) => isolatesTargets)) {
-    const lateExchanges = exchanges.filter((exchange) => targets.includes(exchange.validator) && exchange.startMs > startMs + MAX_UNNOTICED_ISOLATION_MS && exchange.endMs < endMs);
+  for (const { description, targets, isolation, startMs, endMs } of faults) {
+    if (!isolation) continue;
+    const lateExchanges = exchanges.filter((exchange) => targets.includes(exchange.validator) && exchange.startMs > startMs + MAX_UNNOTICED_ISOLATION_MS[isolation] && exchange.endMs < endMs);
     for (const exchange of lateExchanges) {
       const { request, httpStatus, body } = exchange;
       const isReady = request.kind === 'readiness' && httpStatus === 200;
@@ -586,7 +590,7 @@ function* checkCoverage(history: History, model: Model): Iterable<string> {
   const outcomes = ['settled', 'insufficient_funds', 'expired', 'id_conflict', 'rate_limited', 'unauthorized_key'].map((name) => `submit ${name}`);
   const operations = ['settled', 'insufficient_approval', 'wrong_sequence', 'malformed_operation'].map((name) => `operation ${name}`);
   const settlements = ['return settled', 'return return_exceeds_original', 'leg settled', 'leg group_rejected'];
-  const isolations = history.faults.some(({ isolatesTargets }) => isolatesTargets) ? ['readiness unavailable', 'submit unavailable'] : [];
+  const isolations = history.faults.some(({ isolation }) => isolation) ? ['readiness unavailable', 'submit unavailable'] : [];
   for (const key of [...reads, ...outcomes, ...operations, ...settlements, ...isolations, 'stale_mark', 'retry certified', 'retry pending', 'stake_change', 'key_revocation', 'temporary_key certified']) {
     if (!counts.has(key)) yield `the history has no response of type "${key}"`;
   }
