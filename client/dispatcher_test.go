@@ -55,6 +55,18 @@ func TestClientLeavesValidatorsThatMakeNoProgress(t *testing.T) {
 	}
 }
 
+// At this rate, the hedge budget covers each open transfer once, but not twice.
+func TestHedgesSkipValidatorsThatFrozeTogether(t *testing.T) {
+	for offset := time.Duration(0); offset < modelRoundInterval; offset += 450 * time.Millisecond {
+		t.Run(fmt.Sprint("at ", offset), func(t *testing.T) {
+			runModel(t, 3, func(t *testing.T, m *model) {
+				m.schedule(10*time.Second+offset, func() { m.validators[0].isFrozen, m.validators[1].isFrozen = true, true })
+				expectAtMost(t, "latency", m.sendLoad(500, 14*time.Second), 5*time.Second)
+			})
+		})
+	}
+}
+
 func TestHaltCausesNoRetryStormAndRefusedTransfersReturnPromptly(t *testing.T) {
 	const ratePerSecond, capacity, haltEnd = 500, 2000, 35 * time.Second
 	runModel(t, 2, func(t *testing.T, m *model) {

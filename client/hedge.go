@@ -152,7 +152,9 @@ func (d *dispatcher) selectNextValidator(now time.Time, moved *item, source *val
 			return target
 		}
 	}
-	return d.selectValidator(now, source.index+1, moved.excludesValidator)
+	// Validators often fail together, and a hedge to one that is not yet known to be silent would waste the budget.
+	mayShareFailure := func(v *validator) bool { return source.isSilent(now) && !v.lastAnswerTime.After(source.probeTime) }
+	return d.selectValidator(now, source.index+1, func(v *validator) bool { return mayShareFailure(v) || moved.excludesValidator(v) })
 }
 
 // deferItem schedules the next attempt, at the successor of v.
