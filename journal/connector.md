@@ -32,7 +32,8 @@ Only the last was built. Its consequences:
 | **One registry field, set by `set_encryption_key`** | Authentic, and released clients ignore it | Needs protocol version 2 |
 
 HPKE to both firms for each payment took 1,046 µs (`BenchmarkSeal/NewDataKey`), which is 21 cores at 20,000 payments/s. With one data
-key for each payee and 10 s it takes 8 µs. Every reference repeats the sealed keys, 166 bytes in all, so it can be read alone.
+key for each payee it takes 8 µs. The key first lasted 10 s; in wan-64, 60 connectors on one host then made 3,600 keys in the same moment, so it lasts
+10 minutes. Every reference repeats the sealed keys, 166 bytes in all, so it can be read alone.
 
 The samples are 2.5 to 3.5 KB, and a reference holds 4 KiB. Zstandard without a dictionary makes them 1.0 to 1.2 KB. A dictionary was not tried,
 because it would be part of the stored format for ever.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// minRefreshInterval bounds the reads of the registry that payments to a firm without a key can cause.
 	minRefreshInterval = 250 * time.Millisecond
 	refreshTimeout     = 10 * time.Second
+	// dataKeyLifetime keeps a data key far below the 2^32 uses that random nonces allow.
+	dataKeyLifetime = 10 * time.Minute
 )
 
 var (
@@ -39,6 +42,8 @@ type keyring struct {
 	refreshTime    time.Time
 	registryHeight uint64
 	sealersByPayee map[protocol.FirmID]*envelope.Sealer
+	// sealersTime is when sealersByPayee was last empty.
+	sealersTime time.Time
 }
 
 func newKeyring(ledger *client.Client, config *Config) *keyring {
@@ -70,8 +75,10 @@ func (k *keyring) loadPublishedKeys(ctx context.Context) error {
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	// This also replaces each data key, at least once in each reloadInterval.
-	clear(k.sealersByPayee)
+	if !maps.Equal(k.publishedKeys, publishedKeys) || time.Since(k.sealersTime) > dataKeyLifetime {
+		clear(k.sealersByPayee)
+		k.sealersTime = startTime
+	}
 	k.publishedKeys, k.refreshTime, k.registryHeight = publishedKeys, startTime, registry.Height
 	return nil
 }
