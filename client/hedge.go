@@ -61,6 +61,7 @@ func (d *dispatcher) checkValidators(now time.Time) {
 	for _, v := range d.validators {
 		v.assigned = nil
 		if v.isSilent(now) {
+			v.lastSilentTime = now
 			d.markSlow(v, now)
 		}
 		isWaitingLong := d.markLateAttempts(v, now)
@@ -86,6 +87,8 @@ func (d *dispatcher) markLateAttempts(v *validator, now time.Time) (isWaitingLon
 	}
 	// Another validator may show a block first.
 	mayStillApply := v.height < d.blocks.latestHeight && now.Sub(v.currentTime) <= blockSpread
+	// A validator that was silent until recently may be about to report the block's outcomes.
+	lacksOutcomes := d.blocks.checkedBlockTime.Sub(getLater(v.lastOutcomeTime, v.lastSilentTime)) > blockSpread
 	var progressTime time.Time
 	for element := v.attempts.Front(); element != nil; element = element.Next() {
 		request := element.Value.(*attempt)
@@ -94,7 +97,7 @@ func (d *dispatcher) markLateAttempts(v *validator, now time.Time) (isWaitingLon
 		isWaitingLong = isWaitingLong || isOld
 		isSkipped := !mayStillApply && d.blocks.hasSkipped(request.sendTime, progressTime)
 		isOverdue := isSkipped || (isOld && !request.isAcknowledged)
-		if isSkipped && !hasFailed && d.blocks.checkedBlockTime.Sub(v.lastOutcomeTime) > blockSpread {
+		if isSkipped && !hasFailed && lacksOutcomes {
 			// Its later requests will be overdue too.
 			hasFailed = true
 			d.markUndelivering(v, now)

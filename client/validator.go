@@ -45,6 +45,8 @@ type validator struct {
 	probeTime                       time.Time // zero if no probe is open
 	roundTrip                       time.Duration
 	height                          uint64
+	// lastSilentTime is that of the latest check at which it was silent.
+	lastSilentTime time.Time
 	// currentTime is that of the latest check at which no validator had shown a later block.
 	currentTime time.Time
 }

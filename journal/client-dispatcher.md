@@ -56,6 +56,12 @@ two validators receive but cannot send. With frozen validators it was 2.5 to 3.2
 Both failures were wrong guesses about evidence. A validator that cannot send still reports the outcomes that a hedge earned,
 which looked like a draining backlog. And it looks ready again as soon as it has nothing to deliver.
 
+With 22 validators and 4,000 transfers/s, the freeze of the three busiest ingress validators took both of firm 0's. Its client
+hedged to the second, which was not yet known to be silent, and so spent its budget. The remaining transfers waited 5 s for the
+probe's timeout. A hedge now goes only to a validator that has answered since the silence began. On seeds 1 to 3, the fault's p99
+fell from 9.3, 8.9 and 6.1 s (host 73 to 90% busy) to 2.7, 2.9 and 2.9 s (68 to 80%). Free hedges from a silent validator were
+rejected, because an overloaded one is silent too.
+
 In the model of `client/model_test.go`, a 30 s halt at 500 transfers/s causes 75 refusals and no duplicate, and the held
 transfers are back within 2 s. At four times the capacity, 20,000 transfers get 19,554 refusals.
 
