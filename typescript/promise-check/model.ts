@@ -14,7 +14,7 @@ export function formatMovement({ position, timestamp_ms: timestamp, account, amo
   return `${position.height}.${position.index} ${timestamp} ${account} ${amount} ${balance} ${transfer ? formatTransfer(transfer) : 'funding'}`;
 }
 
-function getOrCreateList<K, V>(lists: Map<K, V[]>, key: K): V[] {
+export function getOrCreateList<K, V>(lists: Map<K, V[]>, key: K): V[] {
   const list = lists.get(key) ?? [];
   lists.set(key, list);
   return list;
