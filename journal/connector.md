@@ -61,6 +61,17 @@ The checker rebuilds each block's Merkle root, which needs the signature and the
 front of separate processes would add a hop to the measured path, so the lab runs the connectors in its own process and records at their transport.
 A connector that was changed to add 1 to each amount failed the run.
 
+The price is that 60 connectors and 4,000 HTTP requests a second share the lab's heap and CPU: 3.5 cores instead of 1.3. Alternating 40 s runs of wan-64:
+
+| Change | p99, connector | p99, basic | Load average |
+| --- | --- | --- | --- |
+| One connection to each connector | 11.22 s | 2.71 s | 110 to 165 |
+| 16 connections | 6.06 s | 2.91 s | 90 to 160 |
+| A data key for 10 minutes | 4.17 s | 2.60 s | 65 to 90 |
+
+The load fell from row to row, so the gains are not those of the changes alone. A last 12 s run with a profiler had 2.79 s. Its profile is flat: collector
+assists 11%, system calls 13%, the connector's handlers 11%. The comparison has to be repeated on an idle host; if it still misses, the next step is one process for each connector.
+
 ## A test that hung
 
 The tests run validators in one process and start `xmllint`. Between fork and exec the child shared a data directory's `flock`, so reopening
