@@ -226,7 +226,7 @@ func (c *Core) maintainAssemblies() {
 		if a.isUnfinished() {
 			a.peer.asBatcher.unfinishedSince = min(a.peer.asBatcher.unfinishedSince, a.startTime)
 		}
-		if !a.isMeasured && age >= 2*c.conditions.spread+queueTarget && c.now >= c.computeQuietTime(a) {
+		if !a.isMeasured && age >= 2*c.conditions.spread+maxQueueTarget && c.now >= c.computeQuietTime(a) {
 			a.isMeasured = true
 			c.conditions.recordArrivals(a)
 		}

@@ -98,7 +98,7 @@ func New(config Config, now time.Duration) *Core {
 		election:     election{shortageTime: never},
 		ingress:      newIngress(),
 		batcher:      newBatcher(config.FirstSequence),
-		window:       newWindow(),
+		window:       newWindow(now),
 		reception:    newReception(),
 		conditions:   newConditions(),
 		batches:      newBatchTable(),

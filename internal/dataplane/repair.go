@@ -34,7 +34,7 @@ func (c *Core) computeQuietTime(a *assembly) time.Duration {
 // as loss would lengthen it.
 func (c *Core) computeQueueAllowance(quorumDelay time.Duration) time.Duration {
 	if c.isCongested() || c.ledger.load > headroomFactor*c.getUsualRate() {
-		return min(max(quorumDelay-c.getBaseDelay(), queueTarget), maxSpread)
+		return min(max(quorumDelay-c.getBaseDelay(), maxQueueTarget), maxSpread)
 	}
 	return 0
 }

@@ -12,15 +12,16 @@ import (
 // The window bounds the bytes that all batchers have broadcast and that neither a quorum of stake has
 // acknowledged nor a block has certified. Its one signal is the quorum delay, from a broadcast to its quorum,
 // which covers the queues of links and of CPUs alike. The window is what the quorum takes in the base delay
-// plus queueTarget. journal/data-plane-window.md has the measurements.
+// plus a queue target. journal/data-plane-window.md has the measurements.
 const (
-	// queueTarget keeps CPUs busy, and is about 130 ms for each of a broadcast's three hops.
-	queueTarget = 400 * time.Millisecond
-	// One link's buffer may hold less than that. So as the shard loss rises from toleratedLoss to twice that, the
-	// target falls to lossyQueueTarget, and it takes lossMemory to return. Loss without a queue shrinks nothing.
-	toleratedLoss, lossyQueueTarget, lossMemory = 0.025, 100 * time.Millisecond, time.Minute
+	// The queue target starts low enough for the buffer of one link: lowQueueTarget, or lowQueueShare of the base
+	// delay. While congestion causes no loss, the queues are those of CPUs, and within targetRiseTime it rises to
+	// maxQueueTarget, which keeps them busy. A shard loss above toleratedLoss lowers it for lossMemory.
+	lowQueueTarget, maxQueueTarget = 120 * time.Millisecond, 400 * time.Millisecond
+	lowQueueShare, toleratedLoss   = 0.4, 0.035
+	targetRiseTime, lossMemory     = 8 * time.Second, 30 * time.Second
 	// minWindowBytes is too little to build a queue, so the delays that it gives are the base delay.
-	minWindowBytes = 512 << 10
+	minWindowBytes = 256 << 10
 	// Until a queue shows, the window holds at least headroomFactor times the usual load.
 	headroomFactor = 2
 	// A queue counts as congestion for congestionMemory target delays.
@@ -93,17 +94,20 @@ type window struct {
 	// acknowledgments that will measure them.
 	isOverrun bool
 
-	// lossEndTime is when the queue target is back at its maximum.
-	lossEndTime time.Duration
+	// queueTolerance, from 0 to 1, places the queue target between its bounds.
+	queueTolerance              float64
+	toleranceTime, lastLossTime time.Duration
+	// queueDelay is the moving average of the quorum delay above the base delay.
+	queueDelay time.Duration
 
 	lastSendTime                                   time.Duration
 	lastCongestionTime, lastReportedCongestionTime time.Duration
 }
 
-func newWindow() window {
+func newWindow(now time.Duration) window {
 	return window{
 		reportedDelays: percentile.NewWindow[time.Duration](reportedDelayCount),
-		lossEndTime:    longAgo, lastSendTime: longAgo, lastCongestionTime: longAgo, lastReportedCongestionTime: longAgo,
+		lastLossTime:   longAgo, toleranceTime: now, lastSendTime: longAgo, lastCongestionTime: longAgo, lastReportedCongestionTime: longAgo,
 	}
 }
 
@@ -120,10 +124,35 @@ func (c *Core) getBaseDelay() time.Duration {
 	return w.reportedDelays.Get(50)
 }
 
-func (c *Core) computeTargetDelay() time.Duration { return c.getBaseDelay() + queueTarget }
+func (c *Core) computeTargetDelay() time.Duration { return c.getBaseDelay() + maxQueueTarget }
 
 func (c *Core) computeQueueTarget() time.Duration {
-	return queueTarget - scaleDuration(queueTarget-max(lossyQueueTarget, c.getBaseDelay()/4), float64(max(c.window.lossEndTime-c.now, 0))/float64(lossMemory))
+	low := min(max(lowQueueTarget, scaleDuration(c.getBaseDelay(), lowQueueShare)), maxQueueTarget)
+	return low + scaleDuration(maxQueueTarget-low, c.window.queueTolerance)
+}
+
+// computeMinWindow adds the bytes that wait for one acknowledgment.
+func (c *Core) computeMinWindow() float64 {
+	return float64(minWindowBytes + c.computeAcknowledgedBytes())
+}
+
+func (c *Core) isLossy() bool { return 1-c.conditions.deliveryRatio > toleratedLoss }
+
+func (c *Core) updateQueueTolerance() {
+	w := &c.window
+	step := float64(c.now-w.toleranceTime) / float64(targetRiseTime)
+	w.toleranceTime = c.now
+	switch {
+	case c.isHalted():
+		// The latest loss is that of a partition, and would slow the drain after it.
+		c.conditions.deliveryRatio, w.lastLossTime = 1, longAgo
+	case !c.isCongested():
+		w.queueTolerance = max(w.queueTolerance-step, 0)
+	case c.isLossy():
+		w.queueTolerance, w.lastLossTime = 0, c.now
+	case c.now-w.lastLossTime > lossMemory:
+		w.queueTolerance = min(w.queueTolerance+step, 1)
+	}
 }
 
 func (c *Core) isCongested() bool {
@@ -134,7 +163,7 @@ func (c *Core) getQuorumDelay() time.Duration { return max(c.window.latestDelay,
 
 // computeWindow returns the window of all batchers together.
 func (c *Core) computeWindow() float64 {
-	size := max(c.window.size, minWindowBytes)
+	size := max(c.window.size, c.computeMinWindow())
 	if c.isCongested() {
 		return size
 	}
@@ -144,9 +173,13 @@ func (c *Core) computeWindow() float64 {
 // computeOwnWindow leaves room for a predecessor that still empties its queue.
 func (c *Core) computeOwnWindow() float64 {
 	if c.window.isQuorumSilent || c.window.isOverrun {
-		return minWindowBytes
+		return c.computeMinWindow()
 	}
 	size := c.computeWindow()
+	if c.isCongested() && c.isLossy() {
+		// The parity that makes up for the loss must not add to the load that causes it.
+		size *= max(c.conditions.deliveryRatio, minDeliveryRatio)
+	}
 	laneSize := size / float64(c.countLanes())
 	return min(max(size-float64(c.window.foreignBytes), minLaneShare*laneSize), laneSize)
 }
@@ -161,13 +194,7 @@ func (c *Core) computePacingLimit() rateLimit {
 // is the load times the target delay.
 func (c *Core) maintainWindow() {
 	w := &c.window
-	if c.isHalted() {
-		// The latest loss is that of a partition, and would slow the drain after it.
-		c.conditions.deliveryRatio, w.lossEndTime = 1, longAgo
-	}
-	if c.isCongested() {
-		w.lossEndTime = max(w.lossEndTime, c.now+scaleDuration(lossMemory, min((1-c.conditions.deliveryRatio)/toleratedLoss-1, 1)))
-	}
+	c.updateQueueTolerance()
 	w.foreignBytes = 0
 	for _, a := range slices.Backward(c.reception.assemblies) {
 		if c.now-a.startTime > max(c.getQuorumDelay(), c.getReportedQuorumDelay()) {
@@ -181,7 +208,7 @@ func (c *Core) maintainWindow() {
 	if len(w.flights) > 0 || !c.batcher.queue.isEmpty() || c.now-w.lastSendTime < c.computeTargetDelay() {
 		return
 	}
-	w.probedDelay, w.latestDelay, w.size = 0, 0, c.computeLoad()*(c.getBaseDelay()+c.computeQueueTarget()).Seconds()
+	w.probedDelay, w.latestDelay, w.queueDelay, w.size = 0, 0, 0, c.computeLoad()*(c.getBaseDelay()+c.computeQueueTarget()).Seconds()
 	if !c.isElected(c.self) {
 		w.unloadedDelay = 0
 	}
@@ -193,10 +220,10 @@ func (c *Core) checkFlightAges() {
 	// Less than one interval of bytes is acknowledged only on request.
 	if len(w.flights) > 0 && w.flightBytes > c.computeAcknowledgedBytes() {
 		silence := c.now - max(w.flights[0].sendTime, w.lastQuorumTime)
-		w.isQuorumSilent = w.isQuorumSilent || silence > c.getQuorumDelay()+queueTarget
+		w.isQuorumSilent = w.isQuorumSilent || silence > c.getQuorumDelay()+maxQueueTarget
 		for _, f := range w.flights {
 			f.isDisturbed = f.isDisturbed || silence > stallDelay
-			if !f.isDisturbed && c.now-f.sendTime > c.computeTargetDelay()+queueTarget {
+			if !f.isDisturbed && c.now-f.sendTime > c.computeTargetDelay()+maxQueueTarget {
 				lateBytes += f.byteCount
 			}
 		}
@@ -308,8 +335,8 @@ func (c *Core) handleAcknowledgment(sender *peer, acknowledgment *Acknowledgment
 func (c *Core) measureDelay(f *flight, delay time.Duration) {
 	w := &c.window
 	w.latestDelay = delay
-	isSmallest, sample := f.flightBytes <= minWindowBytes+maxBatchBytes, min(delay, maxBaseDelay)
-	if f.wasLimited && f.windowBytes <= minWindowBytes && isSmallest {
+	isSmallest, sample := float64(f.flightBytes) <= c.computeMinWindow()+maxBatchBytes, min(delay, maxBaseDelay)
+	if f.wasLimited && f.windowBytes <= c.computeMinWindow() && isSmallest && !c.isLossy() {
 		// If the smallest window does not shorten the delay, the path has changed.
 		w.probedDelay = sample
 	}
@@ -318,8 +345,11 @@ func (c *Core) measureDelay(f *flight, delay time.Duration) {
 		w.unloadedDelay = cmp.Or(w.unloadedDelay, sample)
 		w.unloadedDelay += (sample - w.unloadedDelay) / 8
 	}
-	queueDelay := delay - c.getBaseDelay()
-	if !isSmallest && !f.wasSparse && (queueDelay > queueTarget || f.wasLimited && queueDelay > c.computeQueueTarget()/2) {
+	if isSmallest || f.wasSparse {
+		return
+	}
+	w.queueDelay += (delay - c.getBaseDelay() - w.queueDelay) / 4
+	if target := c.computeQueueTarget(); w.queueDelay > target || f.wasLimited && w.queueDelay > target/2 {
 		w.lastCongestionTime = c.now
 	}
 }
@@ -332,8 +362,8 @@ func (c *Core) adjustWindow(f *flight, delay time.Duration) {
 		gain = headroomFactor
 	}
 	// The recent load is known to fit, so a window that a disturbance has shrunk returns to it quickly.
-	usualSize := c.ledger.blockRates.Get(50) * c.computeTargetDelay().Seconds()
-	if delay < c.computeTargetDelay() {
+	usualSize := c.ledger.blockRates.Get(50) * delay.Seconds() * pacingGain
+	if delay < c.computeTargetDelay() && !c.isLossy() {
 		gain = max(gain, min(usualSize/float64(f.flightBytes), headroomFactor))
 	}
 	target := gain * float64(f.flightBytes)
