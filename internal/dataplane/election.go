@@ -108,7 +108,7 @@ func (c *Core) computeHeartbeatInterval() time.Duration {
 }
 
 func (c *Core) isBatcherLive(p *peer) bool {
-	if p.validator == nil || p.asBatcher.isSuspectedDead {
+	if p.validator == nil || p.asBatcher.isSuspectedDead || p.stallPenalty.isActive(c.now) {
 		return false
 	}
 	return c.now-p.asBatcher.lastHeardTime < 2*c.computeHeartbeatInterval()+silenceMargin

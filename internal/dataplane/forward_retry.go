@@ -11,6 +11,8 @@ const (
 	maxForwardAttempts = 3
 	// starvationBlockCount blocks span two whole rounds. A batcher that reports a queue is believed that long.
 	starvationBlockCount = 3
+	// Below stalledLoadShare of the usual load, a queue at one batcher is no sign of congestion.
+	stalledLoadShare = 0.5
 )
 
 // computeForwardTimeout bounds a transaction's three hops without queueing. A timeout alone causes no retry,
@@ -41,6 +43,21 @@ func (c *Core) isOverdue(s *submission, timeout time.Duration) bool {
 	return isStarved && c.ledger.height >= s.sendHeight+starvationBlockCount
 }
 
+// isHeldBack reports that the batcher of s has no excuse for its queue: a block was applied after the timeout,
+// the load is well below the usual one, and another batcher answers without delay.
+func (c *Core) isHeldBack(s *submission, timeout time.Duration) bool {
+	if s.batcher == c.self || c.ledger.lastBlockTime < s.sendTime+timeout || c.ledger.steadySince > s.sendTime {
+		return false
+	}
+	if !c.isBatcherLive(s.batcher) || c.ledger.load > stalledLoadShare*c.ledger.blockRates.Get(50) {
+		return false
+	}
+	return slices.ContainsFunc(c.election.batchers, func(p *peer) bool {
+		state := p.asBatcher
+		return p != s.batcher && state.answeredTime > s.sendTime && state.roundTrip < c.getBaseDelay()
+	})
+}
+
 func (c *Core) retryOverdueSubmissions() {
 	in := &c.ingress
 	if len(in.forwarded) == 0 {
@@ -58,6 +75,11 @@ func (c *Core) retryOverdueSubmissions() {
 		}
 		if s.batcher != c.self && c.now-s.sendTime > timeout*2/3 {
 			c.reachability.neededTime = c.now
+		}
+		if c.isHeldBack(s, timeout) {
+			s.batcher.stallPenalty = penalty{isImposed: true, endTime: c.now + termDuration}
+			c.counters.StalledBatchers++
+			c.rankCandidates()
 		}
 		if c.isOverdue(s, timeout) {
 			canRetry = c.retrySubmission(s, timeout)

@@ -29,6 +29,8 @@ type peer struct {
 	// sees a forward or a pull. If that one then refused broadcasts, honest validators would hold different
 	// batches, and the censorship rule would fire on honest proposers.
 	broadcastPenalty, forwardPenalty, advertisementPenalty, floodPenalty penalty
+	// stallPenalty makes a batcher that holds transactions back count as dead.
+	stallPenalty penalty
 
 	relayState
 	// The other roles are rare, so their state is allocated on first use.
@@ -83,6 +85,8 @@ type firm struct {
 	unelectedBytes tokenBucket
 	// queuedBytes counts what its validators forwarded to this batcher.
 	queuedBytes int
+	// repairedBytes limits the repair of its validators' broadcasts.
+	repairedBytes tokenBucket
 	// servedBytes limits the shards that its validators request.
 	servedBytes tokenBucket
 	// pullCount counts the batches that are being pulled because its validators advertised them.

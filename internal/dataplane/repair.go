@@ -12,6 +12,8 @@ const (
 	maxDuplicatedRepair = 4
 	// batcherRepairFanIn is the expected number of validators that ask the batcher itself in one attempt.
 	batcherRepairFanIn = 16
+	// batcherRepairShare is the part of the retry budget that one batcher's broadcasts may use.
+	batcherRepairShare = 0.5
 )
 
 // computeOverdueTime returns when the first-attempt shards of a should have arrived.
@@ -49,9 +51,17 @@ func (c *Core) requestRepair(a *assembly) {
 		return
 	}
 	deficit := a.CountDataShards() - a.heldCount
-	if !c.takeRetryBudget(deficit * a.ComputeShardBytes()) {
+	// Each firm has a part of the budget, so broadcasts that are never completed do not take that of the others.
+	limit, share := c.computeRetryLimit(), a.firm.weight
+	if a.isElected {
+		share = batcherRepairShare
+	}
+	limit.rate, limit.burst = share*limit.rate, share*limit.burst
+	byteCount := deficit * a.ComputeShardBytes()
+	if a.isFlood || !a.firm.repairedBytes.hasTokens(c.now, limit) || !c.takeRetryBudget(byteCount) {
 		return
 	}
+	a.firm.repairedBytes.charge(c.now, limit, byteCount)
 	random := c.config.Random
 	first, second := a.senders[random.IntN(len(a.senders))], a.senders[random.IntN(len(a.senders))]
 	// If no relay completed the broadcast, only the batcher has the shards.

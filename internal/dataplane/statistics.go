@@ -21,7 +21,7 @@ type Counters struct {
 	// RetriedBytes were charged to the retry budget, and DeferredRetries found it empty.
 	RetriedBytes, DeferredRetries uint64
 
-	RevealedTickets, Unsubscriptions uint64
+	RevealedTickets, StalledBatchers, Unsubscriptions uint64
 }
 
 // Statistics are the counters and the current state of a Core. They reveal no ticket that is still secret.

@@ -20,6 +20,7 @@ func (c stateCollector) collectDataPlane(sink metricSink) {
 
 	sink.addFlag("dataplane_batcher", "1 if this validator has revealed itself as a batcher.", statistics.IsBatcher)
 	sink.addCounter("dataplane_revealed_tickets", "Terms in which this validator revealed its ticket.", statistics.RevealedTickets)
+	sink.addCounter("dataplane_stalled_batchers", "Batchers that this validator left because they held transactions back.", statistics.StalledBatchers)
 	sink.addGauge("dataplane_lanes", "Batchers among which transactions are divided.", float64(statistics.LaneCount))
 	sink.addGauge("dataplane_load_bytes_per_second", "Payload of all broadcasts.", statistics.Load)
 	sink.addGauge("dataplane_spread_seconds", "Time from a broadcast's first to its last shard.", statistics.Spread.Seconds())
