@@ -180,6 +180,8 @@ func (c *Core) startBuild() bool {
 		return false
 	}
 	b.lastCutTime, b.firstEnqueueTime = c.now, b.queue.getOldestTime()
+	// The sequence follows the clock, so that it overtakes any number that another process used with this key.
+	b.nextSequence = max(b.nextSequence, c.config.FirstSequence+uint64(c.now.Microseconds()))
 	job.Header = erasure.Header{ID: erasure.ID{Batcher: c.self.id, Sequence: b.nextSequence}}
 	report := c.buildReport()
 	copy(job.Header.Metadata[:], codec.Encode(&report))

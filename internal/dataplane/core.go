@@ -52,7 +52,7 @@ type Config struct {
 	RoundInterval time.Duration
 	// WorkerCount bounds the BuildBatch and ValidateBatch actions that await their event.
 	WorkerCount int
-	// FirstSequence exceeds every sequence number that this validator has used before.
+	// FirstSequence is the clock at the core's start, in microseconds.
 	FirstSequence uint64
 	// Head is the latest applied block. Its Manifest is ignored.
 	Head BlockApplied

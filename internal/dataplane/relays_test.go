@@ -12,10 +12,15 @@ import (
 func TestBroadcastWithoutAnyEchoIsReassignedOnceALaterOneHasEchoes(t *testing.T) {
 	f := newFixture(t)
 	f.advanceTime(2 * time.Second)
-	listShards := func(kind dataplane.Kind, sequence uint64) []dataplane.Send {
+	// batchNumber counts the broadcasts from 1.
+	listShards := func(kind dataplane.Kind, batchNumber int) []dataplane.Send {
+		var sequences []uint64
 		return slices.DeleteFunc(slices.Clone(f.sent), func(send dataplane.Send) bool {
 			shard, isShard := send.Message.(*dataplane.ShardMessage)
-			return !isShard || shard.Kind != kind || shard.Sequence != sequence
+			if isShard && !slices.Contains(sequences, shard.Sequence) {
+				sequences = append(sequences, shard.Sequence)
+			}
+			return !isShard || shard.Kind != kind || slices.Index(sequences, shard.Sequence)+1 != batchNumber
 		})
 	}
 	for index := range 2 {
