@@ -1,0 +1,31 @@
+# The data plane's window
+
+## Problem
+
+The first data plane had eight controls that estimated capacity from indirect signs, and a constant ceiling. After a partition
+they fought each other; [data-plane-baseline.md](data-plane-baseline.md) has the figures. The replacement has one signal, the time
+until two thirds of stake have validated a batch, and one window on it.
+
+## Trials
+
+Each row is one run before and one after, on shortened scenarios, so only large differences count.
+
+| First design | What happened | What replaced it |
+| --- | --- | --- |
+| The base delay is the smallest sample | Under in-order jitter a lone batch is much faster than a stream, so the window saw a queue where there was none. `recovery-24` drained in 22 s | The median of the batchers' reports: 14.6 s |
+| Each batcher has its own window, halved at a handover, and grants two windows of credit | 16 to 30 MB waited at batchers whose term had ended | One window for all batchers, derived from the load that a new batcher sees, and 1.5 windows of credit |
+| The window shrinks while no quorum answers | A drain started at the smallest window | The size is kept, and sending is gated until a quorum answers. A new batcher asks with its first heartbeat |
+| Reassigned shards are charged to the pacer, and the retry budget can go into debt | Stalls of 20 to 40 s after healing | Neither |
+| An ingress validator takes the largest grant | Standby batchers' grants overfilled the lane's queue | The smallest grant of the lane batchers |
+| Forwards are retried on a timer | With starved CPUs, a gap of 16 s and 2.0 bytes received for each payload byte | Queries through the batcher's queue, and a gate on an overrun window: 4.7 s and 1.4 bytes |
+| Every batch gives a delay sample | Dead relays looked like congestion. With 30% of stake killed among 96 validators, the p99 was 8.9 s | Repaired batches give none: 5.2 s |
+| A few batches in flight give samples too | Their acknowledgments wait for more bytes, which looked like a queue | Sparse flights give none |
+| A fixed queue target of 400 ms | It overflows a 200 ms link buffer. The worst second of `site-restart-48`'s burst had a p99 of 28 s | A target that starts at 120 ms and rises only without loss: 3.3 s |
+| Sequence numbers count batches | A second process with the same key raised the receivers' replay filter, and the validator's broadcasts then spread by pulls alone. The censored firm's p99 in `byzantine-120` was 12.8 s | Sequence numbers follow the clock |
+
+A faulty batcher can still do the last on purpose; [data-plane-simulation.md](data-plane-simulation.md) lists the open attacks.
+
+## Not compared
+
+- Every validator acknowledges, in place of a sample. It gives the exact quorum for at most 4,000 small messages a second.
+- Batching by each firm, keeping the backlog at the clients, and compact block bodies were not built.
