@@ -24,7 +24,7 @@ type metrics struct {
 func newMetrics(n *node) *metrics {
 	m := &metrics{
 		registry:  prometheus.NewRegistry(),
-		resources: newResourceSampler(),
+		resources: n.options.resources,
 		tasks: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "dovetail_task_seconds", Help: "Duration of local work on a round's critical path.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),

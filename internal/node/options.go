@@ -24,6 +24,9 @@ type Options struct {
 	// WrapListener applies to the listener of Config.APIAddress.
 	WrapListener    func(net.Listener) net.Listener
 	WrapBatchSource func(BatchSource) BatchSource
+
+	// resources outlives a reopening of the data directory: a new sampler would serve the process's current values.
+	resources *resourceSampler
 }
 
 // BatchSource gives a proposer its batches.
@@ -41,6 +44,9 @@ func (o *Options) setDefaults(config *Config) {
 	}
 	if o.WallClock == nil {
 		o.WallClock = time.Now
+	}
+	if o.resources == nil {
+		o.resources = newResourceSampler()
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))

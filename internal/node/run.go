@@ -82,6 +82,7 @@ type node struct {
 // Run runs a validator until ctx ends, which is no error, or until it fails. If the data directory does
 // not exist, the validator starts in the empty state.
 func Run(ctx context.Context, config Config, options Options) error {
+	options.setDefaults(&config)
 	var divergedHead protocol.Hash
 	for isFirstStart := true; isFirstStart || ctx.Err() == nil; isFirstStart = false {
 		needsReopening := false
