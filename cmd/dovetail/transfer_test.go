@@ -135,6 +135,7 @@ func TestPaymentCommands(t *testing.T) {
 	if rest := f.expect("transfer feed --firm 1 --cursor "+movement.Next.String(), 0); rest != "" {
 		t.Errorf("the feed after its last movement is %q, expected nothing", rest)
 	}
+	f.expect("transfer feed --firm 1 --follow --cursor "+(movement.Next+60).String(), 1, string(client.CodeUnknownCursor))
 	f.stop()
 	f.expect(send+"--amount 1 --timeout 1ns", exitTransferNotSettled, "no validator accepted")
 	f.expect(send+"--amount 1250 --timeout 1ns --id "+id, exitOutcomeUnknown, "--id "+id)

@@ -204,6 +204,19 @@ func TestHistoryIsReadOnlyOnAWorker(t *testing.T) {
 	}
 }
 
+func TestEventStreamReplaysHistoryOnlyOnAWorker(t *testing.T) {
+	f := newFixture(t)
+	f.commitPayments(1, 1, nil)
+	release := occupyWorkers(t, f.server.historyWorkers)
+	readers := make(chan *eventReader, 1)
+	go func() { readers <- f.openEvents(&f.operator, "/v1/firms/1/feed?from_height=1", "") }()
+	require.WaitUntil(t, "the event stream is queued", func() bool {
+		return f.server.historyWorkers.countQueued(&f.server.limits.operator.historyQueue) == 1
+	})
+	release()
+	expectEqual(t, "amount", (<-readers).readMovement().Amount, 1)
+}
+
 func TestWaitingFeedsHoldNoWorker(t *testing.T) {
 	f := newFixture(t)
 	var readers []*eventReader
