@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/console"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/devnet/cluster"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -158,9 +159,10 @@ func superviseCluster(command *cobra.Command, network *cluster.Cluster, hasConne
 	} else if err != nil {
 		return err
 	}
-	if err := cli.Printf(command, map[string]any{"event": "ready", "height": height},
-		"Ready at height %d. Firms 0 to %d each have accounts F<firm>-0 to F<firm>-%d, funded with %d minor units of %s.",
-		height, len(network.Genesis.State.Firms)-1, devnet.AccountsPerFirm-1, devnet.InitialBalance, devnet.Currency); err != nil {
+	consoleURL := network.Manifest.Validators[0].APIURL + console.Path
+	if err := cli.Printf(command, map[string]any{"event": "ready", "height": height, "console_url": consoleURL},
+		"Ready at height %d. Firms 0 to %d each have accounts F<firm>-0 to F<firm>-%d, funded with %d minor units of %s.\nConsole: %s",
+		height, len(network.Genesis.State.Firms)-1, devnet.AccountsPerFirm-1, devnet.InitialBalance, devnet.Currency, consoleURL); err != nil {
 		return err
 	}
 	processes := slices.Concat(network.Processes, network.Connectors)

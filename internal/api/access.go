@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/ed25519"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
@@ -57,12 +58,26 @@ func (s *Server) recheckAccess(c *call, firm protocol.FirmID) error {
 	return nil
 }
 
-// checkOrigin refuses requests that borrow the position of a trusted host: those that a web page makes
+// isAllowedByFetchMetadata accepts a request that no web page made, and a read by the console, which is
+// the only page of this origin.
+func isAllowedByFetchMetadata(request *http.Request) bool {
+	switch request.Header.Get("Sec-Fetch-Site") {
+	case "same-origin":
+		return request.Method == http.MethodGet
+	case "", "none":
+		return request.Header["Origin"] == nil
+	default:
+		return false
+	}
+}
+
+// checkOrigin refuses requests that borrow the position of a trusted host: those that another web page makes
 // through a browser, directly or by DNS rebinding, and those that a proxy forwards to loopback.
-func (c *call) checkOrigin() error {
+func (c *call) checkOrigin(route *route) error {
 	header := c.request.Header
-	if site := header.Get("Sec-Fetch-Site"); header["Origin"] != nil || (site != "" && site != "none") {
-		return newProblem(client.CodeForbidden, "requests from web pages are refused: the request has an Origin or Sec-Fetch-Site header")
+	// The console's files hold no ledger data, so any page may link to them.
+	if !route.isConsole() && !isAllowedByFetchMetadata(c.request) {
+		return newProblem(client.CodeForbidden, "requests from web pages, except the console's reads, are refused: the request has an Origin or Sec-Fetch-Site header")
 	}
 	if c.connection.tls != nil {
 		return nil

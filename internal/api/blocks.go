@@ -41,6 +41,11 @@ func (s *Server) getBlock(c *call) error {
 }
 
 func (s *Server) listBlocks(c *call) error {
+	return s.writeBlockPage(c, "blocks", func(block *client.Block, emit func(any) error) error { return emit(block) })
+}
+
+// writeBlockPage responds with a list, named field, of what emitBlock emits for the blocks that from and limit select.
+func (s *Server) writeBlockPage(c *call, field string, emitBlock func(block *client.Block, emit func(any) error) error) error {
 	from, limit := c.getQueryUint("from", 1, 1, maxHeight), c.getLimit(defaultBlockPageLength)
 	if c.parameterErr != nil {
 		return c.parameterErr
@@ -50,13 +55,13 @@ func (s *Server) listBlocks(c *call) error {
 	}
 	last := min(from+limit-1, s.ledger.Head().Header.Height)
 	c.showsHead = last < from+limit-1
-	return c.writeJSONList(struct{}{}, "blocks", func(emit func(any) error) error {
+	return c.writeJSONList(struct{}{}, field, func(emit func(any) error) error {
 		for height := from; height <= last; height++ {
 			block, err := s.readBlock(height)
 			if err != nil {
 				return err
 			}
-			if err := errors.Join(c.chargeReads(1), emit(block)); err != nil {
+			if err := errors.Join(c.chargeReads(1), emitBlock(block, emit)); err != nil {
 				return err
 			}
 		}

@@ -33,6 +33,12 @@ func (r *route) listParameters() []string {
 	return slices.Concat(r.parameters, []string{"min_height"})
 }
 
+func (r *route) isHealthCheck() bool { return r.path == "/healthz" || r.path == "/readyz" }
+
+func (r *route) isRateLimitedRead() bool {
+	return r.isConsole() || r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/")
+}
+
 func listRoutes() []route {
 	const get, post, public, members = http.MethodGet, http.MethodPost, true, false
 	return []route{
@@ -55,6 +61,7 @@ func listRoutes() []route {
 		{get, "/v1/status", public, gateAlways, nil, (*Server).getStatus},
 		{get, "/v1/blocks", public, gateAlways, []string{"from", "limit"}, (*Server).listBlocks},
 		{get, "/v1/blocks/{height}", public, gateOnAbsence, nil, (*Server).getBlock},
+		{get, "/v1/rounds", public, gateAlways, []string{"from", "limit"}, (*Server).listRounds},
 		{get, "/v1/epochs/{epoch}/snapshot", public, gateOnAbsence, nil, (*Server).getSnapshot},
 		{get, "/v1/handoffs", public, gateAlways, []string{"from_epoch", "limit"}, (*Server).listHandoffs},
 		{get, "/v1/genesis", public, gateNever, nil, (*Server).getGenesis},
@@ -67,7 +74,7 @@ func listRoutes() []route {
 
 func (s *Server) buildMux() *http.ServeMux {
 	mux := http.NewServeMux()
-	for _, route := range listRoutes() {
+	for _, route := range append(listRoutes(), newConsoleRoute()) {
 		mux.Handle(route.path, s.wrapHandler(func(c *call) error { return s.serveRoute(&route, c) }))
 	}
 	mux.Handle("/", s.wrapHandler(func(c *call) error {
@@ -101,7 +108,7 @@ func (s *Server) wrapHandler(handle func(*call) error) http.Handler {
 
 // serveRoute applies the checks that all routes share, cheapest first.
 func (s *Server) serveRoute(route *route, c *call) error {
-	if err := c.checkOrigin(); err != nil {
+	if err := c.checkOrigin(route); err != nil {
 		return err
 	}
 	// Load balancers probe with HEAD. A route with parameters may stream without end, so it takes none.
@@ -118,7 +125,7 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	var requests *quota
 	err := s.acquireLimit(c, func(limits *callerLimits) error {
 		// Health checks have their own quota and no rate, so that readers cannot take a validator out of a load balancer.
-		if requests = &limits.requests; route.isPublic && !strings.HasPrefix(route.path, "/v1/") {
+		if requests = &limits.requests; route.isHealthCheck() {
 			requests = &limits.probes
 		}
 		if !requests.tryAcquire(1) {
@@ -132,7 +139,7 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	defer requests.release(1)
 	defer c.releaseStream()
 	defer c.worker.release()
-	if route.method == http.MethodGet && strings.HasPrefix(route.path, "/v1/") {
+	if route.isRateLimitedRead() {
 		if err := c.limits.checkReadRate(); err != nil {
 			return err
 		}

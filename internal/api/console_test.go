@@ -1,0 +1,36 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/console"
+	"github.com/dovetail-clearing/dovetail/internal/require"
+)
+
+func TestConsoleFilesArePublicAndHaveAContentSecurityPolicy(t *testing.T) {
+	endpoint := newFixture(t).connectTLS(nil)
+	for file, expectedStatus := range map[string]int{"": http.StatusOK, "main.js": http.StatusOK, "absent.js": http.StatusNotFound} {
+		request := require.Value(http.NewRequest(http.MethodGet, endpoint.URL+console.Path+file, nil))
+		request.Header.Set("Sec-Fetch-Site", "cross-site") // a link from another page
+		response, err := endpoint.HTTPClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		expectEqual(t, "status of "+file, response.StatusCode, expectedStatus)
+		expectEqual(t, "default-src of "+file, strings.HasPrefix(response.Header.Get("Content-Security-Policy"), "default-src 'none';"), true)
+	}
+}
+
+func TestSameOriginRequestsOnlyReadAndKeepTheAccessRules(t *testing.T) {
+	f := newFixture(t)
+	const header, value, path = "Sec-Fetch-Site", "same-origin", "/v1/accounts/F0-1"
+	expectEqual(t, "status of a read", f.request(&f.operator, path, nil, header, value).status, http.StatusOK)
+	body := strings.NewReader(encodeBody(f.sign(farExpiry, f.newTransfer(1))))
+	f.expectProblem(f.request(&f.operator, "/v1/transactions", body, header, value), client.CodeForbidden)
+	f.expectProblem(f.request(f.connectTLS(nil), path, nil, header, value), client.CodeUnauthenticated)
+	// HTTP/1.1 sends a changed Host on the connection to the fixture's own listener.
+	endpoint := &client.Endpoint{URL: f.operator.URL, HTTPClient: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	f.expectProblem(f.request(endpoint, path, nil, header, value, "Host", "page.example:7400"), client.CodeForbidden)
+}

@@ -1,0 +1,72 @@
+// Reads from the validator that served the page. The types have the fields of openapi.json that the console uses.
+
+/** @typedef {{network_name: string, genesis_hash: string, height: number, epoch: number, protocol_version: number, stale_ms?: number}} Status */
+/**
+ * @typedef {{validator?: number, state: string, round?: number, period: number, lag_blocks: number, block_age_ms: number, advancing: boolean,
+ *   causes?: string[], total_stake: number, reachable_stake: number, pending_transfers: number,
+ *   unreachable_firms?: {name: string, unreachable_stake: number, unreachable_validators: number, validator_count: number}[]}} Diagnosis
+ */
+/**
+ * @typedef {{height: number, hash: string, timestamp_ms: number, commit_period: number, proposer: number, entry_count: number,
+ *   committee_seats: number, committee_votes: number, signers: string, signed_stake: number, total_stake: number}} Round
+ */
+/** @typedef {{firms: {id: number, name: string, suspended: boolean}[], validators: {id: number, firm: number, stake: number}[]}} Registry */
+/** @typedef {{releases: {release: string, validators: number[]}[]}} Versions */
+/**
+ * @typedef {{status: string, result?: string, position?: {height: number, index: number}, timestamp_ms?: number,
+ *   transfer?: {debit_account: string, credit_account: string, currency: string, amount: string, reference?: string, kind?: string}}} TransferRecord
+ */
+
+const REQUEST_TIMEOUT_MS = 10_000;
+
+/** An error response of the API. */
+export class ProblemError extends Error {
+  /** @param {{code: string, detail: string}} problem */
+  constructor(problem) {
+    super(problem.detail);
+    this.code = problem.code;
+  }
+}
+
+/** @param {string} path */
+async function fetchResponse(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (!response.ok) throw new ProblemError(await response.json());
+  return response;
+}
+
+/** @param {string} path */
+async function fetchJSON(path) {
+  return (await fetchResponse(path)).json();
+}
+
+/** @returns {Promise<Status>} */
+export const fetchStatus = () => fetchJSON('/v1/status?allow_stale=true');
+
+/** @returns {Promise<Diagnosis>} */
+export const fetchDiagnosis = () => fetchJSON('/v1/diagnosis');
+
+/** @returns {Promise<Registry>} */
+export const fetchRegistry = () => fetchJSON('/v1/registry?allow_stale=true');
+
+/** @returns {Promise<Versions>} */
+export const fetchVersions = () => fetchJSON('/v1/versions');
+
+/** @type {(from: number, limit: number) => Promise<Round[]>} */
+export const fetchRounds = async (from, limit) => (await fetchJSON(`/v1/rounds?from=${from}&limit=${limit}&allow_stale=true`)).rounds;
+
+/** @type {(firm: string, id: string) => Promise<TransferRecord>} */
+export const fetchTransfer = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id}?allow_stale=true`);
+
+/** Returns the cumulative time from a block's timestamp to its commit at this validator, and the number of blocks. */
+export async function fetchLatencyTotals() {
+  const metrics = await (await fetchResponse('/metrics')).text();
+  /** @param {string} suffix */
+  const readValue = (suffix) => Number(new RegExp(`^dovetail_round_phase_seconds_${suffix}\\{phase="applied"\\} (\\S+)$`, 'm').exec(metrics)?.[1] ?? 0);
+  return { seconds: readValue('sum'), count: readValue('count') };
+}
+
+/** @param {unknown} error */
+export function describeError(error) {
+  return error instanceof ProblemError ? `${error.code}: ${error.message}` : `The validator does not answer (${error}).`;
+}

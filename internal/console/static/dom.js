@@ -1,0 +1,52 @@
+// Builds elements. Every string becomes a text node, so names and references are never parsed as markup.
+
+/** @typedef {{cells: (string | number)[], isError?: boolean}} Row */
+/** @typedef {[label: string, value: string | number]} Field */
+
+/** @param {string} id */
+export function getElement(id) {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`the page has no element with id ${id}`);
+  return element;
+}
+
+/** @param {string} id */
+export const getInputValue = (id) => /** @type {HTMLInputElement} */ (getElement(id)).value.trim();
+
+/** @type {(tag: string, ...children: (Node | string | number)[]) => HTMLElement} */
+export function createElement(tag, ...children) {
+  const element = document.createElement(tag);
+  element.append(...children.map((child) => (typeof child === 'number' ? String(child) : child)));
+  return element;
+}
+
+/**
+ * Leaves equal content in the document, which keeps the user's text selection.
+ * @type {(id: string, children: Node[]) => void}
+ */
+export function renderChildren(id, children) {
+  const element = getElement(id);
+  const hasEqualLength = element.childNodes.length === children.length;
+  if (hasEqualLength && children.every((child, index) => child.isEqualNode(element.childNodes.item(index)))) return;
+  element.replaceChildren(...children);
+}
+
+/** @type {(id: string, headings: string[], rows: Row[]) => void} */
+export function renderTable(id, headings, rows) {
+  const rowElements = rows.map((row) => {
+    const element = createElement('tr', ...row.cells.map((cell) => createElement('td', cell)));
+    element.classList.toggle('error', row.isError === true);
+    return element;
+  });
+  const headingRow = createElement('tr', ...headings.map((heading) => createElement('th', heading)));
+  renderChildren(id, [createElement('thead', headingRow), createElement('tbody', ...rowElements)]);
+}
+
+/** @param {Field} field */
+export const createField = ([label, value]) => [createElement('dt', label), createElement('dd', value)];
+
+/** @type {(part: number, total: number) => string} */
+export const formatShare = (part, total) => `${((100 * part) / total).toLocaleString('en', { minimumFractionDigits: 1, maximumSignificantDigits: 3 })}%`;
+
+/** @param {number} timeMs */
+export const formatTime = (timeMs) => new Date(timeMs).toISOString().slice(11, 19);

@@ -1,0 +1,78 @@
+// The tables of firms and validators.
+import { formatShare, getElement, getInputValue, renderTable } from './dom.js';
+
+/** @import { Registry, Round, Versions } from './api.js' */
+/** @typedef {{id: number, firm: number, firmName: string, stake: number, release: string | undefined, lag: number}} Validator */
+
+const MAX_VALIDATOR_ROWS = 100;
+
+/** @type {(bitmap: string, id: number) => boolean} */
+function containsSigner(bitmap, id) {
+  const offset = 2 * (id >> 3);
+  return (parseInt(bitmap.slice(offset, offset + 2) || '0', 16) & (1 << (id & 7))) !== 0;
+}
+
+/**
+ * `release` is undefined for an unreachable validator. `lag` counts the rounds after its latest countersignature.
+ * @type {(registry: Registry, versions: Versions, rounds: Round[]) => Validator[]}
+ */
+function listValidators(registry, versions, rounds) {
+  const firmNames = new Map(registry.firms.map((firm) => [firm.id, firm.name]));
+  const releases = new Map(versions.releases.flatMap((group) => group.validators.map((id) => [id, group.release])));
+  return registry.validators.map(({ id, firm, stake }) => ({
+    id, firm, stake, firmName: firmNames.get(firm) ?? '', release: releases.get(id),
+    lag: rounds.length - 1 - rounds.findLastIndex((round) => containsSigner(round.signers, id)),
+  }));
+}
+
+/** @param {Validator[]} validators */
+const sumStake = (validators) => validators.reduce((sum, validator) => sum + validator.stake, 0);
+
+/** @param {Validator} validator */
+const isReachable = (validator) => validator.release !== undefined;
+
+/** @type {(lag: number, roundCount: number) => string} */
+const formatLag = (lag, roundCount) => (lag < roundCount ? String(lag) : `≥ ${roundCount}`);
+
+/** @type {(registry: Registry, validators: Validator[], roundCount: number) => void} */
+function renderFirms(registry, validators, roundCount) {
+  const totalStake = sumStake(validators);
+  const rows = registry.firms.map((firm) => {
+    const owned = validators.filter((validator) => validator.firm === firm.id);
+    const reachable = owned.filter(isReachable);
+    const releases = [...new Set(reachable.map((validator) => validator.release))].join(', ');
+    const lag = owned.length > 0 ? formatLag(Math.max(...owned.map((validator) => validator.lag)), roundCount) : '';
+    return {
+      isError: reachable.length < owned.length,
+      cells: [firm.id, firm.suspended ? `(suspended) ${firm.name}` : firm.name, formatShare(sumStake(owned), totalStake), `${reachable.length} of ${owned.length}`, releases, lag],
+    };
+  });
+  renderTable('firms', ['ID', 'Name', 'Stake', 'Reachable', 'Releases', 'Max. signature lag'], rows.sort((a, b) => Number(b.isError) - Number(a.isError)));
+}
+
+/** @type {(validators: Validator[], roundCount: number) => void} */
+function renderValidators(validators, roundCount) {
+  const totalStake = sumStake(validators);
+  const filter = getInputValue('validator-filter').toLowerCase();
+  /** @param {Validator} validator */
+  const describeState = (validator) => (isReachable(validator) ? 'reachable' : 'unreachable');
+  /** @param {Validator} validator */
+  const matchesFilter = (validator) => {
+    if (/^\d+$/.test(filter)) return validator.id === Number(filter);
+    return describeState(validator).startsWith(filter) || `${validator.firmName}\n${validator.release ?? ''}`.toLowerCase().includes(filter);
+  };
+  const matches = validators.filter(matchesFilter).sort((a, b) => Number(isReachable(a)) - Number(isReachable(b)) || b.stake - a.stake);
+  const rows = matches.slice(0, MAX_VALIDATOR_ROWS).map((validator) => ({
+    isError: !isReachable(validator),
+    cells: [validator.id, validator.firmName, formatShare(validator.stake, totalStake), describeState(validator), validator.release ?? '', formatLag(validator.lag, roundCount)],
+  }));
+  getElement('validator-count').textContent = `Showing ${rows.length} of ${matches.length}`;
+  renderTable('validators', ['ID', 'Firm', 'Stake', 'State', 'Release', 'Signature lag (blocks)'], rows);
+}
+
+/** @type {(registry: Registry, versions: Versions, rounds: Round[]) => void} */
+export function renderMembers(registry, versions, rounds) {
+  const validators = listValidators(registry, versions, rounds);
+  renderFirms(registry, validators, rounds.length);
+  renderValidators(validators, rounds.length);
+}
