@@ -9,7 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/sortition"
 )
 
-// votesPerRead is the number of votes whose seats take about as long to count as one block takes to read.
+// votesPerRead is the number of votes that count as one read, because counting their seats takes CPU time.
 const votesPerRead = 5
 
 // stakeTable holds the stakes of one epoch's snapshot.

@@ -106,7 +106,7 @@ test('console', { timeout: 180_000 }, async (context) => {
           const isOwnRead = request.method() === 'GET' && request.url().startsWith(`${devnet.urls[0]}/`);
           if (!isOwnRead) violations.push(`${request.method()} ${request.url()}`);
         });
-        await page.goto(`${devnet.urls[0]}/console`);
+        await page.goto(devnet.consoleUrl);
         await check(page, devnet);
         assert.deepEqual(violations, []);
       });

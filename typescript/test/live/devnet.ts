@@ -13,6 +13,7 @@ const START_ATTEMPT_COUNT = 3;
 export interface Devnet {
   readonly directory: string;
   readonly urls: string[];
+  readonly consoleUrl: string;
   /** Runs a `dovetail` command in `directory` against this network, and returns its standard output. */
   runCommand(...args: string[]): Promise<string>;
 }
@@ -20,14 +21,20 @@ export interface Devnet {
 // Without a handler, these signals end the process without the 'exit' event that stops the cluster.
 for (const signalName of ['SIGINT', 'SIGTERM', 'SIGHUP']) process.once(signalName, () => process.exit(1));
 
-async function waitUntilReady(child: ChildProcess, signal: AbortSignal): Promise<boolean> {
+interface DevnetEvent {
+  event: string;
+  console_url: string;
+}
+
+async function waitUntilReady(child: ChildProcess, signal: AbortSignal): Promise<DevnetEvent | undefined> {
   await once(child, 'spawn');
   assert(child.stdout);
   for await (const line of createInterface({ input: child.stdout, signal })) {
-    if ((JSON.parse(line) as { event: string }).event === 'ready') return true;
+    const event = JSON.parse(line) as DevnetEvent;
+    if (event.event === 'ready') return event;
   }
   signal.throwIfAborted();
-  return false;
+  return undefined;
 }
 
 async function stopProcess(child: ChildProcess): Promise<void> {
@@ -55,12 +62,14 @@ export async function runWithDevnet<T>(flags: string[], signal: AbortSignal, cal
     };
     process.once('exit', removeCluster);
     try {
-      if (!(await waitUntilReady(child, signal))) continue;
+      const readyEvent = await waitUntilReady(child, signal);
+      if (!readyEvent) continue;
       child.stdout.resume();
       const { validators } = JSON.parse(readFileSync(join(directory, 'devnet.json'), 'utf8')) as { validators: { api_url: string }[] };
       return await callback({
         directory,
         urls: validators.map((validator) => validator.api_url),
+        consoleUrl: readyEvent.console_url,
         runCommand: async (...args) => (await promisify(execFile)(binary, [...args, '--devnet', directory], { cwd: directory, signal })).stdout,
       });
     } finally {
