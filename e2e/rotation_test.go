@@ -48,6 +48,7 @@ func TestAllValidatorKeysRotateWithoutRestartUnderLoad(t *testing.T) {
 	n.waitForEpochs(n.getStatus(n.urls[0]).Height, 1)
 	finishLoad()
 	n.verifyLedger()
+	n.auditLedger()
 }
 
 func TestRevokedPaymentKeySettlesNothingAfterItsRevocation(t *testing.T) {

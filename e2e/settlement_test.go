@@ -88,4 +88,5 @@ func TestFundingExchangeAndReturnAppearInTheReport(t *testing.T) {
 	n.requireFailure("cutoff_not_reached", "firm report --devnet net --firm 1 --date 2100-01-01 --node %s", n.urls[0])
 	n.requireOutput("35.00", "account list --devnet net --firm 1")
 	n.verifyLedger()
+	n.auditLedger()
 }

@@ -164,6 +164,7 @@ func TestFirstReleaseNetworkRestartsAndActivatesVersion2(t *testing.T) {
 	n.requirePositions(earlier, later)
 	n.requireRecordedResponses()
 	n.verifyLedger()
+	n.auditLedger()
 	n.run("transfer receipt %s --firm 1 --out receipts/later.json %s", later.ID, n.getNodeFlags())
 	for _, path := range require.Value(fs.Glob(os.DirFS(n.directory), "receipts/*.json")) {
 		// One receipt proves a rejection.

@@ -27,6 +27,7 @@ func newRootCommand() *cobra.Command {
 		newAccountCommand(),
 		newStatusCommand(),
 		newVerifyCommand(),
+		newAuditCommand(),
 		newDevnetCommand(),
 		newKeysCommand(),
 		newGenesisCommand(),

@@ -50,6 +50,18 @@ func (s *Server) identifyCaller(origin *connection) caller {
 	return caller{limits: s.limits.getHostLimits(origin.address)}
 }
 
+// isValidatorOwner reports whether the caller is the operator, or the firm that runs this validator.
+func (s *Server) isValidatorOwner(c *call) bool {
+	if c.isOperator {
+		return true
+	}
+	self, validators := s.readDiagnosis().Validator, s.ledger.Head().Registry.Validators
+	if self == nil || int(*self) >= len(validators) {
+		return false
+	}
+	return c.mayAccess(validators[*self].Firm)
+}
+
 // recheckAccess is for streams and long polls, which can outlive the access key that opened them.
 func (s *Server) recheckAccess(c *call, firm protocol.FirmID) error {
 	if current := s.identifyCaller(c.connection); !current.mayAccess(firm) {

@@ -25,13 +25,22 @@ func (s *Server) readBlock(height uint64) (*client.Block, error) {
 	}, nil
 }
 
-func (s *Server) getBlock(c *call) error {
+// parseBlockHeight returns the height in the request's path, if that block exists.
+func (s *Server) parseBlockHeight(c *call) (uint64, error) {
 	height := c.parseUint("height", c.request.PathValue("height"), 0, math.MaxUint64)
 	if c.parameterErr != nil {
-		return c.parameterErr
+		return 0, c.parameterErr
 	}
 	if head := s.ledger.Head(); height == 0 || height > head.Header.Height {
-		return c.reportAbsence(head, "block %d does not exist: heights start at 1, and the head is %d", height, head.Header.Height)
+		return 0, c.reportAbsence(head, "block %d does not exist: heights start at 1, and the head is %d", height, head.Header.Height)
+	}
+	return height, nil
+}
+
+func (s *Server) getBlock(c *call) error {
+	height, err := s.parseBlockHeight(c)
+	if err != nil {
+		return err
 	}
 	block, err := s.readBlock(height)
 	if err != nil {

@@ -54,6 +54,7 @@ func listRoutes() []route {
 		{get, "/v1/firms/{firm}/rejections", members, gateAlways, []string{"cursor", "from_height", "limit"}, (*Server).listRejections},
 		{get, "/v1/firms/{firm}/report", members, gateAlways, []string{"from_height", "to_height", "from_time", "to_time"}, (*Server).getReport},
 		{get, "/v1/governance/history", members, gateAlways, []string{"cursor", "from_height", "limit"}, (*Server).listProposals},
+		{get, "/v1/blocks/{height}/export", members, gateOnAbsence, nil, (*Server).exportBlock},
 		{get, "/v1/registry", members, gateAlways, nil, (*Server).getRegistry},
 		{get, "/v1/evidence", members, gateNever, nil, (*Server).getEvidence},
 		{get, "/v1/diagnosis", members, gateNever, nil, (*Server).getDiagnosis},

@@ -87,11 +87,8 @@ func (s *Server) getReadiness(c *call) error {
 }
 
 func (s *Server) getMetrics(c *call) error {
-	if !c.isOperator {
-		self, validators := s.readDiagnosis().Validator, s.ledger.Head().Registry.Validators
-		if self == nil || int(*self) >= len(validators) || validators[*self].Firm != c.firm {
-			return newProblem(client.CodeForbidden, "only the firm that runs this validator may read its metrics")
-		}
+	if !s.isValidatorOwner(c) {
+		return newProblem(client.CodeForbidden, "only the firm that runs this validator may read its metrics")
 	}
 	if s.metricsHandler == nil {
 		return newProblem(client.CodeUnknownRoute, "this server has no metrics")
