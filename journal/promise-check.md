@@ -14,7 +14,7 @@ JSON types and the TypeScript verifier. [docs/guarantees.md](../docs/guarantees.
 | How to partition? | `ip rule ... blackhole` by UDP port, in a private network namespace | nftables was not installed. The sender gets an error instead of silent loss, which the lab's shaper covers |
 | Who starts the validators? | The check, after `devnet up` has created the network | Only a parent sees an unrequested exit, which the `no_crash` rule needs |
 | How to clean up? | A supervisor kills the worker's process group. The worker does it if the supervisor dies | After SIGTERM and after SIGKILL of the supervisor, no process and no directory remained |
-| Which histories are altered? | Copies of a real 10 s run, with at least one alteration for each of the 29 rules | A synthetic history has no valid certificates, and would encode the checker's own assumptions |
+| Which histories are altered? | Copies of a real 10 s run, with at least one alteration for each rule | A synthetic history has no valid certificates, and would encode the checker's own assumptions |
 
 ## Runs
 
@@ -117,7 +117,32 @@ The runs during development used 6bcab6d. Every failure was a mistake in the che
 | `test:live` | `streams` accepted a history without one movement | The rule trusted the reader's offset, which hid a loss at the end of a connection. It now counts the movements itself |
 | `test:live`, and again on 6f6d9ba | Passed | |
 
+## Fourth check, with the new data plane and protocol version 2
+
+A fourth model that wrote none of that code added the rules `returns`, `groups`, `freshness`, `delivery` and `checkpoint_sync`, each
+with altered histories. `no_crash` now allows no exit at all, because a damaged index is rebuilt in the process.
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| `error_codes`: `unknown_cursor` from a lagging validator | The cursor was compared with the end of the previous head | System |
+| `delivery`: a validator that was cut off stayed ready for up to 10 s | Two polls of 2 s around the probe | System: polls of 250 ms |
+| `delivery`: two validators that nobody else heard stayed ready for the whole fault | Probably one was a batcher, and answered the other's queries | System: the transport's probes also end readiness, after 13 to 14 s. The rule's first bound for this fault, 8 s, was a guess; it is now the 18 s that those timers add up to |
+| `resource_metrics`, in seeds 1601798146, 367665335 and 1906410682 | A checkpoint import or an index rebuild created a new sampler, which served current values | System |
+| `coverage`: no `rate_limited` | The data plane carries the flood, and refused none of it | Test: the flooding firm gets an allowance of 500/s with a burst of 5,000 |
+| `checkpoint_sync`: no download at 288 blocks | Ordinary catch-up shrinks the lead first | Test: 448 blocks, so only runs of 150 s or more have this fault |
+| `retry`, 3 times for one transaction | By reading: without capacity, `pending` can describe other bytes with the same first ID, which then expire | Test: such a response is no acceptance |
+
+Three random seeds then ran once each, in parallel, for 150 s at 6bd0a13.
+
+| Seed | Faults | Requests | Blocks | Entries | Resumed: median, max | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1474717537 | 32 | 248,104 | 539 | 85,628 | 0.62 s, 2.8 s | 0 |
+| 2075214247 | 28 | 236,074 | 537 | 89,265 | 0.44 s, 2.8 s | 0 |
+| 649540728 | 29 | 243,000 | 532 | 83,023 | 0.57 s, 3.0 s | 0 |
+
 ## Not checked
+
+The connector, settlement agents and the activation of a version have no rule.
 
 Faults do not overlap, except for those combined in one fault type. A killed process keeps its unsynced writes, so this is no
 test of power loss. All validators are honest, and there is no link delay or clock skew. Governance covers only `fund` and small
