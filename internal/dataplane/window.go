@@ -172,7 +172,8 @@ func (c *Core) computeWindow() float64 {
 
 // computeOwnWindow leaves room for a predecessor that still empties its queue.
 func (c *Core) computeOwnWindow() float64 {
-	if c.window.isQuorumSilent || c.window.isOverrun {
+	// After a halt, the links first carry the batches that the next block lists and some validators lack.
+	if c.window.isQuorumSilent || c.window.isOverrun || c.isRoundLate() {
 		return c.computeMinWindow()
 	}
 	size := c.computeWindow()
@@ -271,6 +272,7 @@ func (c *Core) openFlight(byteCount int, wasLimited bool) *flight {
 	w.pacer.charge(c.now, c.computePacingLimit(), byteCount)
 	w.flightBytes += byteCount
 	f := &flight{byteCount: byteCount, sendTime: never, flightBytes: w.flightBytes + w.foreignBytes, windowBytes: c.computeWindow(), wasLimited: wasLimited}
+	f.isDisturbed = c.isRoundLate()
 	f.wasSparse = !wasLimited && w.flightBytes < c.computeAcknowledgedBytes()+2*maxBatchBytes
 	w.flights, w.lastSendTime = append(w.flights, f), c.now
 	return f
