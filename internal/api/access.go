@@ -87,8 +87,9 @@ func isAllowedByFetchMetadata(request *http.Request) bool {
 // through a browser, directly or by DNS rebinding, and those that a proxy forwards to loopback.
 func (c *call) checkOrigin(route *route) error {
 	header := c.request.Header
-	// The console's files hold no ledger data, so any page may link to them.
-	if !route.isConsole() && !isAllowedByFetchMetadata(c.request) {
+	// Any page may link to the console. It may not load the files as subresources, which would use the caller's limits.
+	isConsoleNavigation := route.isConsole() && header.Get("Sec-Fetch-Dest") == "document"
+	if !isConsoleNavigation && !isAllowedByFetchMetadata(c.request) {
 		return newProblem(client.CodeForbidden, "requests from web pages, except the console's reads, are refused: the request has an Origin or Sec-Fetch-Site header")
 	}
 	if c.connection.tls != nil {

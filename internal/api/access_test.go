@@ -96,6 +96,20 @@ func TestRevokedAccessKeyLosesOpenConnectionsAndStreams(t *testing.T) {
 	f.expectProblem(f.request(member, "/v1/accounts/F0-1", nil), client.CodeUnauthenticated)
 }
 
+func TestRevokedAccessKeyLosesAnExportInProgress(t *testing.T) {
+	f := newFixture(t)
+	member, requests := f.connectTLS(f.secrets.Firms[0].Access), &f.server.limits.getFirmLimits(0).requests
+	revocation := f.signRevocation(protocol.RoleAccess, f.secrets.Firms[0].Access)
+	replies := make(chan reply, 1)
+	// min_height delays the authenticated request until the revocation is applied.
+	go func() { replies <- f.request(member, "/v1/blocks/1/export?min_height=1", nil) }()
+	for requests.isUnused() && len(replies) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	f.commitBlock(revocation)
+	f.expectProblem(<-replies, client.CodeUnauthenticated)
+}
+
 func TestEachFirmHasItsOwnRateLimits(t *testing.T) {
 	f := newFixture(t, func(config *Config) { config.FirmRate = 1 })
 	limits := f.server.limits.getFirmLimits(0)

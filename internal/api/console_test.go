@@ -14,12 +14,28 @@ func TestConsoleFilesArePublicAndHaveAContentSecurityPolicy(t *testing.T) {
 	endpoint := newFixture(t).connectTLS(nil)
 	for file, expectedStatus := range map[string]int{"": http.StatusOK, "main.js": http.StatusOK, "absent.js": http.StatusNotFound} {
 		request := require.Value(http.NewRequest(http.MethodGet, endpoint.URL+console.Path+file, nil))
-		request.Header.Set("Sec-Fetch-Site", "cross-site") // a link from another page
+		request.Header.Set("Sec-Fetch-Site", "cross-site")
+		request.Header.Set("Sec-Fetch-Dest", "document") // a link from another page
 		response, err := endpoint.HTTPClient.Do(request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		expectEqual(t, "status of "+file, response.StatusCode, expectedStatus)
 		expectEqual(t, "default-src of "+file, strings.HasPrefix(response.Header.Get("Content-Security-Policy"), "default-src 'none';"), true)
+	}
+}
+
+func TestAnotherPageCannotLoadConsoleFilesAsSubresources(t *testing.T) {
+	f := newFixture(t)
+	for _, site := range []string{"cross-site", "same-site"} {
+		for _, destination := range []string{"image", "script", "iframe", "empty"} {
+			request := require.Value(http.NewRequest(http.MethodGet, f.operator.URL+console.Path+"icon.svg", nil))
+			request.Header.Set("Sec-Fetch-Site", site)
+			request.Header.Set("Sec-Fetch-Dest", destination)
+			response, err := f.operator.HTTPClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			expectEqual(t, "status of a "+site+" "+destination, response.StatusCode, http.StatusForbidden)
+		}
 	}
 }
 

@@ -28,6 +28,9 @@ func (s *Server) exportBlock(c *call) error {
 	}
 	return c.writeStream(client.MediaTypeExport, func(output *stream) error {
 		return replay.WriteBlock(output, block, func(hash protocol.Hash) ([]byte, error) {
+			if err := s.recheckAccess(c, c.firm); err != nil {
+				return nil, err
+			}
 			encoded, err := s.ledger.ReadBatch(height, hash)
 			if err != nil {
 				return nil, err
