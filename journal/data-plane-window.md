@@ -21,6 +21,7 @@ Each row is one run before and one after, on shortened scenarios, so only large 
 | Every batch gives a delay sample | Dead relays looked like congestion. With 30% of stake killed among 96 validators, the p99 was 8.9 s | Repaired batches give none: 5.2 s |
 | A few batches in flight give samples too | Their acknowledgments wait for more bytes, which looked like a queue | Sparse flights give none |
 | A fixed queue target of 400 ms | It overflows a 200 ms link buffer. The worst second of `site-restart-48`'s burst had a p99 of 28 s | A target that starts at 120 ms and rises only without loss: 3.3 s |
+| Batchers resume at full speed as soon as a partition heals | Their broadcasts competed with the pulls for the first block, which came after 7.8 s among 1,000 validators and 6.3 s among 376 | The smallest window while a round is late: a gap of 2.8 s among 376, and a drain of 36 s in place of 32. Also keeping the partition's batches out of the first block gained nothing (3.0 s, 38 s) |
 | Sequence numbers count batches | A second process with the same key raised the receivers' replay filter, and the validator's broadcasts then spread by pulls alone. The censored firm's p99 in `byzantine-120` was 12.8 s | Sequence numbers follow the clock |
 
 A faulty batcher can still do the last on purpose; [data-plane-simulation.md](data-plane-simulation.md) lists the open attacks.

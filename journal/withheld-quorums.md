@@ -70,7 +70,8 @@ seeds. A stall takes about 46 ms of CPU time.
 | --- | --- | --- | --- |
 | `TestRandomScenarios` | 691f6d5 | 200,000 from 3,000,001 | 2,317,765 blocks, no violation |
 | `TestRandomStalls` | 691f6d5 | 80,000 from 3,000,001, and 50,000 from 3,200,001 | One gap over 10 s, in seed 3,222,247 |
-| `TestRandomStalls` | ffa55f9 | 97,500 from 4,000,001 | 937,175 blocks, no violation |
+| `TestRandomStalls` | ffa55f9 | 100,000 from 4,000,001 | No violation |
+| `TestRandomStalls` | a297426 | 207,000 from 6,000,001 | No violation |
 
 In that seed a validator resumed after 11 minutes and answered old probes. With the faulty validators' late replies, a third of stake
 then looked slow. Commit ffa55f9 ignores replies over 20 s, which is its only change to consensus.
