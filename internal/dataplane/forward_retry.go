@@ -100,10 +100,12 @@ func (c *Core) retrySubmission(s *submission, timeout time.Duration) bool {
 	if len(c.election.batchers) == 0 || !c.takeForwardBudget(s.ByteCount) {
 		return false
 	}
+	wasOmitted := false
 	if s.batcher != c.self && c.isBatcherLive(s.batcher) {
 		// If the batcher returned the firm's transactions of about that time, this one was only lost.
 		route := s.batcher.asBatcher.obtainRoute(s.Firm)
 		route.isAvoided = route.isAvoided || route.returnedSendTime < s.sendTime-timeout/4
+		wasOmitted = route.isAvoided
 	}
 	batcher := c.selectBatcher(s.Transaction, c.countLanes())
 	if s.attemptCount >= maxForwardAttempts {
@@ -111,5 +113,17 @@ func (c *Core) retrySubmission(s *submission, timeout time.Duration) bool {
 	}
 	c.counters.RetriedTransactions++
 	c.sendSubmission(s, batcher)
+	if wasOmitted && !c.isCongested() {
+		c.forwardToOtherBatchers(s)
+	}
 	return true
+}
+
+// forwardToOtherBatchers keeps several batchers that omit a firm from costing one timeout each.
+func (c *Core) forwardToOtherBatchers(s *submission) {
+	for _, p := range c.election.batchers {
+		if p != s.batcher && p != c.self && !c.isAvoided(p, s.Firm) && c.takeForwardBudget(s.ByteCount) {
+			c.enqueueForward(s, p)
+		}
+	}
 }

@@ -86,3 +86,27 @@ func TestIncompleteBroadcastsLeaveRetryBudgetForForwards(t *testing.T) {
 		t.Errorf("the forward to a dead batcher was not retried, and %d retries found the budget empty", statistics.DeferredRetries)
 	}
 }
+
+func TestOmittedTransactionGoesToAllOtherBatchersAtOnce(t *testing.T) {
+	f, batcherIDs := newFixture(t), []protocol.ValidatorID{1, 2, 3, 4}
+	for step := 0; f.GetStatistics().RetriedTransactions == 0 && step < 20; step++ {
+		for _, id := range batcherIDs {
+			f.receiveHeartbeat(id, 0, 0xff-byte(id))
+			f.receiveMessage(id, &dataplane.QueueReply{Query: dataplane.QueueQuery{SendTime: f.now}})
+		}
+		if step == 4 {
+			f.submitTransactions(1)
+		}
+		f.advanceTime(hostileStep)
+	}
+	f.advanceTime(hostileStep)
+	recipients := make(map[protocol.ValidatorID]bool)
+	for _, send := range f.sent {
+		if _, isForward := send.Message.(*dataplane.Forward); isForward {
+			recipients[send.To] = true
+		}
+	}
+	if retryCount := f.GetStatistics().RetriedTransactions; retryCount != 1 || len(recipients) != len(batcherIDs) {
+		t.Errorf("%d retries reached the batchers %v, expected one retry and all of %v", retryCount, recipients, batcherIDs)
+	}
+}

@@ -261,15 +261,16 @@ func (c *Core) selectBatcher(transaction *Transaction, laneCount int) *peer {
 		}
 	}
 	for offset := range batchers {
-		p := batchers[(lane+offset)%len(batchers)]
-		if p.floodPenalty.isActive(c.now) {
-			continue
-		}
-		if route := p.asBatcher.routes[transaction.Firm]; route == nil || !route.isAvoided {
+		if p := batchers[(lane+offset)%len(batchers)]; !c.isAvoided(p, transaction.Firm) {
 			return p
 		}
 	}
 	return c.self
+}
+
+func (c *Core) isAvoided(batcher *peer, firm protocol.FirmID) bool {
+	route := batcher.asBatcher.routes[firm]
+	return batcher.floodPenalty.isActive(c.now) || route != nil && route.isAvoided
 }
 
 func (c *Core) sendSubmission(s *submission, batcher *peer) {
@@ -288,8 +289,12 @@ func (c *Core) sendSubmission(s *submission, batcher *peer) {
 		c.enqueueTransaction(queuedTransaction{QueuedTransaction: QueuedTransaction{Transaction: s.Transaction, Forwarder: c.self.id, IsVerified: true}})
 		return
 	}
+	c.enqueueForward(s, batcher)
+}
+
+func (c *Core) enqueueForward(s *submission, batcher *peer) {
 	c.counters.ForwardedTransactions++
-	byteCount := forwardLengthBytes + s.ByteCount
+	in, byteCount := &c.ingress, forwardLengthBytes+s.ByteCount
 	for index := len(in.outgoing) - 1; index >= 0 && in.outgoing[index].isOpen; index-- {
 		forward := &in.outgoing[index]
 		if forward.batcher != batcher {
