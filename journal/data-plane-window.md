@@ -23,8 +23,10 @@ Each row is one run before and one after, on shortened scenarios, so only large 
 | A fixed queue target of 400 ms | It overflows a 200 ms link buffer. The worst second of `site-restart-48`'s burst had a p99 of 28 s | A target that starts at 120 ms and rises only without loss: 3.3 s |
 | Batchers resume at full speed as soon as a partition heals | Their broadcasts competed with the pulls for the first block, which came after 7.8 s among 1,000 validators and 6.3 s among 376 | The smallest window while a round is late: a gap of 2.8 s among 376, and a drain of 36 s in place of 32. Also keeping the partition's batches out of the first block gained nothing (3.0 s, 38 s) |
 | Sequence numbers count batches | A second process with the same key raised the receivers' replay filter, and the validator's broadcasts then spread by pulls alone. The censored firm's p99 in `byzantine-120` was 12.8 s | Sequence numbers follow the clock |
+| An omitted transaction goes to one batcher after another | Several censoring batchers in a row gave the censored firm a p99 of 11.3 s | It goes to all other batchers at once |
+| Batches of 128 KiB on a shared link of 11 Mbit/s | Generated seed 301 ends with a p99 of 32 to 46 s | Nothing yet. Smaller batches under loss gave 19 s, and also withholding unacknowledged batches from proposals 20 s, but with either seed 305 failed |
 
-A faulty batcher can still do the last on purpose; [data-plane-simulation.md](data-plane-simulation.md) lists the open attacks.
+A faulty batcher can still have its broadcasts ignored on purpose; [data-plane-simulation.md](data-plane-simulation.md) lists the open attacks.
 
 ## Not compared
 
