@@ -28,6 +28,13 @@ Each row is one run before and one after, on shortened scenarios, so only large 
 
 A faulty batcher can still have its broadcasts ignored on purpose; [data-plane-simulation.md](data-plane-simulation.md) lists the open attacks.
 
+## Open: censorship after a flood
+
+The censored firm's p99 in two full runs of `byzantine-120` was 11.3 s (051f46d) and 18.3 s (a850505). A third run (956dcb6) had 5.6 s
+for all firms together. In the 18.3 s run, all firms together completed about 500 transfers/s for 14 s, and later several blocks in a row were nearly
+empty, which the censorship rule should prevent. That run kept no metrics, and a 66 s run of the two faults did not reproduce it. Repeat the
+full scenario with `--sample-metrics dovetail_dataplane_`, and check which condition of `ListOverdueBatches` fails.
+
 ## Not compared
 
 - Every validator acknowledges, in place of a sample. It gives the exact quorum for at most 4,000 small messages a second.
