@@ -45,8 +45,8 @@ type batcher struct {
 	nextGrantTime time.Duration
 }
 
-func newBatcher(firstSequence uint64) batcher {
-	return batcher{items: make(map[uint64]*queueItem), buildingSince: make(map[*BuildBatch]time.Duration), lastCutTime: longAgo, nextSequence: firstSequence}
+func newBatcher() batcher {
+	return batcher{items: make(map[uint64]*queueItem), buildingSince: make(map[*BuildBatch]time.Duration), lastCutTime: longAgo}
 }
 
 // acceptsForwards ends half-way through the grace in which receivers still treat this validator as elected.

@@ -97,7 +97,7 @@ func New(config Config, now time.Duration) *Core {
 		ledger:       newLedgerState(config.Head, now),
 		election:     election{shortageTime: never},
 		ingress:      newIngress(),
-		batcher:      newBatcher(config.FirstSequence),
+		batcher:      newBatcher(),
 		window:       newWindow(now),
 		reception:    newReception(),
 		conditions:   newConditions(),

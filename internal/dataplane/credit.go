@@ -65,7 +65,7 @@ func (c *Core) stateDemand() {
 		return
 	}
 	in.nextDemandTime = c.now + grantInterval
-	for _, p := range c.election.batchers[:min(c.countLanes(), len(c.election.batchers))] {
+	for _, p := range c.getLaneBatchers() {
 		c.sendMessage(p, &Forward{Demand: c.computeDemand()})
 	}
 }
@@ -127,7 +127,7 @@ func computeFairLevel[T any](claimants []T, getDemand, getWeight func(T) float64
 // handleCredit takes the smallest current grant of a lane, because the slowest lane would collect any excess.
 func (c *Core) handleCredit(sender *peer, credit *Credit) {
 	c.recordReply(sender)
-	lanes := c.election.batchers[:min(c.countLanes(), len(c.election.batchers))]
+	lanes := c.getLaneBatchers()
 	if !slices.Contains(lanes, sender) {
 		return
 	}

@@ -186,6 +186,10 @@ func (c *Core) countLanes() int {
 	return max(min(1+int(c.ledger.load/laneRate), len(c.election.batchers)), 1)
 }
 
+func (c *Core) getLaneBatchers() []*peer {
+	return c.election.batchers[:min(c.countLanes(), len(c.election.batchers))]
+}
+
 func (c *Core) maintainElection() {
 	c.addLoad(0)
 	e := &c.election

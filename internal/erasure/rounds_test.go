@@ -6,7 +6,6 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/erasure"
-	"github.com/dovetail-clearing/dovetail/internal/node"
 	"github.com/dovetail-clearing/dovetail/internal/node/nodetest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
@@ -17,15 +16,7 @@ import (
 // The first validator's subset has all data shards, which are a valid batch.
 func TestRoundsContinueWhileEveryValidatorRejectsItsSubsetOfANonCodeword(t *testing.T) {
 	const faultyID, roundCount = 6, 5
-	var messenger transport.Messenger
-	nodetest.Run(t, faultyID+1, func(id protocol.ValidatorID, options *node.Options) {
-		if id == faultyID {
-			options.WrapTransport = func(inner transport.Messenger) transport.Messenger {
-				messenger = inner
-				return inner
-			}
-		}
-	}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithMessenger(t, faultyID+1, faultyID, func(t *testing.T, c *nodetest.Cluster, messenger transport.Messenger) {
 		key, firstHeight := c.Secrets.Validators[faultyID].Signing, c.GetStatus(0).Height
 		batch := protocol.EncodeBatch([][]byte{c.SignPayment(time.Now().Add(time.Hour), 2, 4000).Encoded})
 		dataCount := erasure.CountDataShards(len(batch))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/lab/byzantine"
-	"github.com/dovetail-clearing/dovetail/internal/node"
 	"github.com/dovetail-clearing/dovetail/internal/node/nodetest"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -16,15 +15,9 @@ import (
 func runWithFaultyValidator(t *testing.T, test func(*testing.T, *nodetest.Cluster, protocol.ValidatorID, transport.Messenger)) {
 	t.Parallel()
 	const faultyID = 4
-	var messenger transport.Messenger
-	nodetest.Run(t, faultyID+1, func(id protocol.ValidatorID, options *node.Options) {
-		if id == faultyID {
-			options.WrapTransport = func(inner transport.Messenger) transport.Messenger {
-				messenger = inner
-				return inner
-			}
-		}
-	}, func(t *testing.T, c *nodetest.Cluster) { test(t, c, faultyID, messenger) })
+	nodetest.RunWithMessenger(t, faultyID+1, faultyID, func(t *testing.T, c *nodetest.Cluster, messenger transport.Messenger) {
+		test(t, c, faultyID, messenger)
+	})
 }
 
 // The flood's batches are valid and have one new transfer each. Its validator is also an elected batcher for

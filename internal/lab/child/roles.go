@@ -12,7 +12,7 @@ import (
 // newRoleTap returns a Tap that writes each observation to the process's output.
 func newRoleTap(spec *Spec) *roles.Tap {
 	return &roles.Tap{
-		Self: protocol.ValidatorID(spec.Shaper.Index), Batchers: roles.SecretBatchers{}, ReadsReceived: spec.ReportsPeerRoles,
+		Self: protocol.ValidatorID(spec.Shaper.Index), ReadsReceived: spec.ReportsPeerRoles,
 		Report: func(observation roles.Observation) {
 			// An Encoder makes one Write for each value, and a File serializes concurrent writes.
 			if err := json.NewEncoder(os.Stdout).Encode(Event{Observation: &observation}); err != nil {

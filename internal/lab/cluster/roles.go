@@ -29,7 +29,7 @@ func (c *Cluster) informRoleAttackers(observation roles.Observation) {
 // the freezes of its own validators. The targets that it sets are those that it froze at any time.
 func (c *Cluster) pauseRoles(ctx context.Context, occurrence *scenario.Occurrence) (err error) {
 	clock, active := c.clock.Load(), &scenario.Occurrence{Fault: occurrence.Fault}
-	attacker := roles.NewAttacker(c.plan.Genesis, roles.SecretBatchers{}, occurrence.Target.StakeShare, occurrence.Reaction.Duration())
+	attacker := roles.NewAttacker(c.plan.Genesis, occurrence.Target.StakeShare, occurrence.Reaction.Duration())
 	c.mutex.Lock()
 	c.roleAttackers, c.active = append(c.roleAttackers, attacker), append(c.active, active)
 	c.mutex.Unlock()

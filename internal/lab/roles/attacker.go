@@ -33,7 +33,6 @@ type delayedObservation struct {
 // in the genesis snapshot, and all times count from one origin.
 type Attacker struct {
 	genesis  *protocol.Genesis
-	batchers BatcherSource
 	reaction time.Duration
 	maxStake uint64
 
@@ -49,9 +48,9 @@ type Attacker struct {
 
 // NewAttacker returns an Attacker that freezes at most stakeShare of the genesis stake at once, and
 // acts on each observation after reaction.
-func NewAttacker(genesis *protocol.Genesis, batchers BatcherSource, stakeShare float64, reaction time.Duration) *Attacker {
+func NewAttacker(genesis *protocol.Genesis, stakeShare float64, reaction time.Duration) *Attacker {
 	a := &Attacker{
-		genesis: genesis, batchers: batchers, reaction: reaction, maxStake: uint64(stakeShare * float64(sumStake(&genesis.Snapshot))),
+		genesis: genesis, reaction: reaction, maxStake: uint64(stakeShare * float64(sumStake(&genesis.Snapshot))),
 		announced: make(map[Role]time.Duration), frozen: make(map[protocol.ValidatorID]Freeze),
 	}
 	a.enterRound(1)
@@ -85,7 +84,7 @@ func (a *Attacker) applyObservations(now time.Duration) {
 }
 
 func (a *Attacker) enterRound(round uint64) {
-	a.round, a.scheduled = round, a.batchers.ListScheduled(round)
+	a.round, a.scheduled = round, nil
 	addCollectors := func(roundPeriod consensus.RoundPeriod, roleRound uint64) {
 		for _, id := range consensus.ListFixedCollectors(&a.genesis.Snapshot, roundPeriod) {
 			a.scheduled = append(a.scheduled, Role{Validator: id, Kind: KindCollector, FirstRound: roleRound, LastRound: roleRound})

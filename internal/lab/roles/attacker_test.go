@@ -7,30 +7,24 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const reaction = 500 * time.Millisecond
 
-// fixedBatchers schedules its roles. A message of one byte announces a batcher.
-type fixedBatchers []Role
-
-func (f fixedBatchers) ListScheduled(round uint64) []Role {
-	return slices.DeleteFunc(slices.Clone(f), func(role Role) bool { return role.LastRound < round })
-}
-
-func (fixedBatchers) DecodeAnnouncement(sender protocol.ValidatorID, message []byte) (Role, bool) {
-	return Role{Validator: sender, Kind: KindBatcher}, len(message) == 1
-}
-
-// newTestAttacker returns an attacker that can freeze two of 100 validators.
+// newTestAttacker returns an attacker that can freeze two of 100 validators, and already knows batchers.
 func newTestAttacker(batchers ...Role) *Attacker {
 	genesis := &protocol.Genesis{Parameters: protocol.NewParameters("test")}
 	for id := range protocol.ValidatorID(100) {
 		genesis.Snapshot.Validators = append(genesis.Snapshot.Validators, protocol.Validator{ID: id, Stake: 10})
 	}
-	return NewAttacker(genesis, fixedBatchers(batchers), 0.025, reaction)
+	a := NewAttacker(genesis, 0.025, reaction)
+	for _, role := range batchers {
+		a.Observe(-reaction, Observation{Role: &role})
+	}
+	return a
 }
 
 func requireFrozen(t *testing.T, a *Attacker, now time.Duration, expected ...protocol.ValidatorID) {
@@ -80,11 +74,11 @@ func (l *loopback) Broadcast(_ transport.Channel, message []byte) { l.handler(7,
 func TestTapReportsOwnAndReceivedAnnouncements(t *testing.T) {
 	for readsReceived, expected := range map[bool][]protocol.ValidatorID{false: {3}, true: {3, 7}} {
 		var batchers []protocol.ValidatorID
-		tap := &Tap{Messenger: new(loopback), Self: 3, Batchers: fixedBatchers{}, ReadsReceived: readsReceived}
+		tap := &Tap{Messenger: new(loopback), Self: 3, ReadsReceived: readsReceived}
 		tap.Report = func(observation Observation) { batchers = append(batchers, observation.Role.Validator) }
 		tap.Handle(transport.Data, func(protocol.ValidatorID, []byte) {})
-		tap.Broadcast(transport.Data, []byte{1})
-		tap.Broadcast(transport.Data, []byte{1, 2})
+		tap.Broadcast(transport.Data, []byte{byte(dataplane.KindHeartbeat)})
+		tap.Broadcast(transport.Data, []byte{byte(dataplane.KindForward)})
 		if !slices.Equal(batchers, expected) {
 			t.Errorf("with ReadsReceived %t the batchers are %v, expected %v", readsReceived, batchers, expected)
 		}

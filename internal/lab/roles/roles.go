@@ -4,6 +4,7 @@ package roles
 
 import (
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -38,8 +39,7 @@ type Observation struct {
 // Tap is a transport.Messenger that reports what its broadcasts reveal.
 type Tap struct {
 	transport.Messenger
-	Self     protocol.ValidatorID
-	Batchers BatcherSource
+	Self protocol.ValidatorID
 	// ReadsReceived adds the messages of peers, for an attacker that has no Tap at their host.
 	ReadsReceived bool
 	Report        func(Observation)
@@ -70,8 +70,9 @@ func (t *Tap) Handle(channel transport.Channel, handler transport.Handler) {
 func (t *Tap) inspectMessage(channel transport.Channel, sender protocol.ValidatorID, data []byte) {
 	switch channel {
 	case transport.Data:
-		if role, isAnnouncement := t.Batchers.DecodeAnnouncement(sender, data); isAnnouncement {
-			t.Report(Observation{Role: &role})
+		// Only its heartbeat reveals a batcher.
+		if len(data) > 0 && dataplane.Kind(data[0]) == dataplane.KindHeartbeat {
+			t.Report(Observation{Role: &Role{Validator: sender, Kind: KindBatcher}})
 		}
 	case transport.Consensus:
 		message, err := consensus.DecodeMessage(data)

@@ -58,6 +58,19 @@ func Run(t *testing.T, validatorCount int, configure func(protocol.ValidatorID, 
 	RunSpec(t, devnet.NewSpec(validatorCount), configure, test)
 }
 
+// RunWithMessenger is Run that gives test the transport of validator senderID.
+func RunWithMessenger(t *testing.T, validatorCount int, senderID protocol.ValidatorID, test func(*testing.T, *Cluster, transport.Messenger)) {
+	var messenger transport.Messenger
+	Run(t, validatorCount, func(id protocol.ValidatorID, options *node.Options) {
+		if id == senderID {
+			options.WrapTransport = func(inner transport.Messenger) transport.Messenger {
+				messenger = inner
+				return inner
+			}
+		}
+	}, func(t *testing.T, c *Cluster) { test(t, c, messenger) })
+}
+
 // RunSpec is Run for the network of spec, which has the default round interval.
 func RunSpec(t *testing.T, spec devnet.Spec, configure func(protocol.ValidatorID, *node.Options), test func(*testing.T, *Cluster)) {
 	validatorCount := len(spec.Validators)
