@@ -57,4 +57,19 @@ var rulesByVersion = []Rules{
 		DefaultAllowance:              Allowance{TransfersPerSecond: 2000, Burst: 5_000_000},
 		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
 	},
+	{
+		LastActionType:                ActionSetAllowance,
+		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: 2048}, // 2 s of 150,000 transfers/s of 500 bytes
+		ConsensusMessageFormat:        1,
+		RequiresKeyProofs:             true,
+		FirmWork:                      64,
+		SharedWork:                    1000,
+		ExemptsProposalsFromWorkLimit: true,
+		BoundsCommitteePeriod:         true,
+		AllowsFallbackSeed:            true,
+		CommitsCheckpoints:            true,
+		AllowsExtendedTransfers:       true,
+		DefaultAllowance:              Allowance{TransfersPerSecond: 2000, Burst: 5_000_000},
+		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
+	},
 }

@@ -17,6 +17,7 @@ type Version struct{ index uint8 }
 var (
 	Version1 = Version{0}
 	Version2 = Version{1}
+	Version3 = Version{2}
 )
 
 // ParseVersion returns the version with a decimal number, which this release need not support.

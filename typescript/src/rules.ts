@@ -12,6 +12,7 @@ export interface Rules {
 const RULES_BY_VERSION: readonly Rules[] = [
   { version: 1, boundsCommitteePeriod: false, allowsFallbackSeed: false },
   { version: 2, boundsCommitteePeriod: true, allowsFallbackSeed: true },
+  { version: 3, boundsCommitteePeriod: true, allowsFallbackSeed: true },
 ];
 
 /** The JSON form of a header omits version 1. */
