@@ -70,6 +70,8 @@ type Transfer struct {
 	IsCertified, IsExpired bool
 	IsSent                 bool
 	lastStatus             history.Status
+	hasAttempt             bool
+	attempt                history.Exchange
 }
 
 // Head is a height that a validator showed as its head, in a response that ended at Time.
@@ -124,6 +126,7 @@ type Checker struct {
 	committeeChoices map[uint64]signedBlock // by round
 	isHostComplete   []bool
 	signedTransfers  map[uint32][]history.SignedTransfer
+	otherAttempts    map[uint32][]history.Exchange // by transfer
 }
 
 // New returns a checker for the run of p whose warm-up began at startTime.
@@ -134,7 +137,7 @@ func New(p *plan.Plan, startTime time.Time) *Checker {
 		deadline: history.ToMillis(p.Schedule.End + DrainLimit), violationCounts: make(map[Promise]int),
 		views: make([]map[uint32]*heightView, len(p.Layout.Validators)), hashes: make(map[uint32]map[protocol.Hash]int),
 		votes: make(map[consensus.Slot]signedBlock), committeeChoices: make(map[uint64]signedBlock), isHostComplete: make([]bool, len(p.Hosts)),
-		signedTransfers: make(map[uint32][]history.SignedTransfer),
+		signedTransfers: make(map[uint32][]history.SignedTransfer), otherAttempts: make(map[uint32][]history.Exchange),
 	}
 	for validator := range c.views {
 		c.views[validator] = make(map[uint32]*heightView)
@@ -158,6 +161,9 @@ func (c *Checker) Add(hostIndex int, chunk *history.Chunk) {
 	}
 	for _, signed := range chunk.SignedTransfers {
 		c.addSignedTransfer(signed)
+	}
+	for _, attempt := range chunk.Attempts {
+		c.addAttempt(attempt)
 	}
 	for _, vote := range chunk.Votes {
 		c.addVote(vote)

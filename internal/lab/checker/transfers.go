@@ -26,6 +26,7 @@ func (c *Checker) addAnswer(answer *history.Answer) {
 	}
 	if !answer.IsLookup && !answer.IsLibraryResult {
 		c.SubmissionCounts[answer.Status]++
+		c.addAttempt(history.Attempt{Exchange: answer.Exchange, Transfer: answer.Transfer})
 	}
 	observeHeight := func(isHead bool) {
 		if !answer.IsLibraryResult {

@@ -70,6 +70,12 @@ type Answer struct {
 	Result protocol.Result
 }
 
+// Attempt is one submission of a transfer to a validator.
+type Attempt struct {
+	Exchange
+	Transfer uint32 // see workload.Item.Index
+}
+
 // ReadKind is the route of a Read.
 type ReadKind uint8
 
@@ -178,6 +184,8 @@ type Chunk struct {
 	Usages     []Usage
 	// SignedTransfers may have several elements for one transfer.
 	SignedTransfers []SignedTransfer
+	// Attempts are those of connectors. They end with the response's header, and have no outcome.
+	Attempts []Attempt
 	// Metrics holds the validators' counters, summed by series.
 	Metrics map[string]float64
 	// Failures are reasons why the run did not do all that the scenario asks.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -128,12 +129,16 @@ func (d *Driver) newConnector(firm int, directory string) (*firmConnector, *conn
 		return nil, nil, err
 	}
 	ledgerClient := client.NewHTTPClient(nil)
-	ledgerClient.Transport = &signatureRecorder{caller: caller, inner: ledgerClient.Transport}
+	recorder := &signatureRecorder{caller: caller, inner: ledgerClient.Transport, validators: make(map[string]int)}
+	ledgerClient.Transport = recorder
 	config := client.Config{
 		Verifier: new(verify.BlockVerifier), Network: d.plan.Network, Firm: protocol.FirmID(firm), HTTPClient: ledgerClient,
 		Signer: signature.NewSigner(d.plan.Secrets.Firms[firm].Payment), Expiry: d.plan.Scenario.Load.Expiry.Duration(),
 	}
 	ingress, fallbacks := d.selectLibraryValidators(firm)
+	for _, validator := range slices.Concat(ingress, fallbacks) {
+		recorder.validators[d.plan.GetAPIURL(validator)] = validator
+	}
 	for _, validator := range ingress {
 		config.URLs = append(config.URLs, d.plan.GetAPIURL(validator))
 	}

@@ -142,8 +142,9 @@ func (c *firmConnector) postJSON(ctx context.Context, path string, value, result
 
 // signatureRecorder records what the checker cannot derive of the transactions that a connector sends.
 type signatureRecorder struct {
-	caller *firmConnector
-	inner  http.RoundTripper
+	caller     *firmConnector
+	inner      http.RoundTripper
+	validators map[string]int // by base URL
 }
 
 // CloseIdleConnections is what http.Client.CloseIdleConnections calls.
@@ -153,31 +154,49 @@ func (r *signatureRecorder) CloseIdleConnections() {
 
 // RoundTrip implements http.RoundTripper.
 func (r *signatureRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Path == "/v1/transactions" {
-		if err := r.recordRequest(request); err != nil {
-			r.caller.driver.recorder.RecordFailure("decode a request of a connector: %v", err)
+	if request.URL.Path != "/v1/transactions" {
+		return r.inner.RoundTrip(request)
+	}
+	d := r.caller.driver
+	transfers, err := r.recordRequest(request)
+	if err != nil {
+		d.recorder.RecordFailure("decode a request of a connector: %v", err)
+	}
+	exchange := d.beginExchange(r.validators[request.URL.Scheme+"://"+request.URL.Host])
+	response, err := r.inner.RoundTrip(request)
+	if exchange.End = d.clock.GetMillis(); err == nil {
+		exchange.Status = history.StatusRefused
+		if response.StatusCode/100 == 2 {
+			exchange.Status = history.StatusPending
 		}
 	}
-	return r.inner.RoundTrip(request)
+	d.recorder.Record(func(chunk *history.Chunk) {
+		for _, transfer := range transfers {
+			chunk.Attempts = append(chunk.Attempts, history.Attempt{Exchange: exchange, Transfer: transfer})
+		}
+	})
+	return response, err
 }
 
-func (r *signatureRecorder) recordRequest(request *http.Request) error {
+// recordRequest returns the indexes of the open transfers that request carries.
+func (r *signatureRecorder) recordRequest(request *http.Request) (transfers []uint32, err error) {
 	d := r.caller.driver
 	encodedTransactions, err := decodeTransactions(request)
 	var signed []history.SignedTransfer
 	for _, encoded := range encodedTransactions {
 		transaction, err := protocol.ParseTransaction(d.plan.Network, encoded)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for offset := range transaction.Transfers {
 			if open, isOpen := r.caller.openTransfers.Load(transaction.Transfers[offset].ID); isOpen {
 				signed = open.(*connectorTransfer).recordSignature(signed, d.plan.Network, transaction, offset)
+				transfers = append(transfers, open.(*connectorTransfer).index)
 			}
 		}
 	}
 	d.recorder.Record(func(chunk *history.Chunk) { chunk.SignedTransfers = append(chunk.SignedTransfers, signed...) })
-	return err
+	return transfers, err
 }
 
 // recordSignature appends the transfer at offset to signed, unless its transaction is recorded already.

@@ -122,12 +122,8 @@ func (b *builder) addLatency() {
 		default:
 			r.Transfers.Unresolved++
 		}
-		if transfer.IsCertified && int(transfer.Height) < len(b.Chain) {
-			proposed := float64(int64(b.Chain[transfer.Height].Header.Timestamp) - b.StartTime.UnixMilli())
-			times := [...]float64{toMillis(item.Time), proposed, float64(b.FirstSeen[transfer.Height]), float64(transfer.CertifiedTime)}
-			for phase := range phases {
-				phases[phase] = append(phases[phase], float32(times[phase+1]-times[phase]))
-			}
+		for phase, wait := range b.splitLatency(item, transfer) {
+			phases[phase] = append(phases[phase], float32(wait))
 		}
 	})
 	for second, latencies := range bySecond {

@@ -60,10 +60,10 @@ func (r *Report) computeDrain(index int) (drain float64) {
 	return drain
 }
 
-// computeMaxTransferGap returns the longest time without a block that holds transfers, from the end of the
-// fault at index to the next fault. After the last fault, that is to the end of the load or of its backlog.
-func (b *builder) computeMaxTransferGap(index int) (longest float64) {
-	previous, limit := b.report.Faults[index].EndSeconds, b.report.findNextFaultStart(index)
+// computeMaxTransferGap returns the longest time without a block that holds transfers, from the second start
+// to the second limit. An infinite limit stands for the end of the load or of its backlog.
+func (b *builder) computeMaxTransferGap(start, limit float64) (longest float64) {
+	previous := start
 	for height := 1; height < min(len(b.Chain), len(b.FirstSeen)); height++ {
 		if seen := min(b.toWindowSeconds(b.FirstSeen[height]), limit); seen > previous && b.Chain[height].Header.EntryCount > 0 {
 			longest, previous = max(longest, seen-previous), seen
@@ -104,7 +104,7 @@ func (b *builder) computePeakFrozenShare(freezes []history.Freeze) (peak float64
 func (b *builder) addDrainTimes() {
 	for index := range b.report.Faults {
 		fault := &b.report.Faults[index]
-		fault.DrainMillis, fault.MaxTransferGap = b.report.computeDrain(index), b.computeMaxTransferGap(index)
+		fault.DrainMillis, fault.MaxTransferGap = b.report.computeDrain(index), b.computeMaxTransferGap(fault.EndSeconds, b.report.findNextFaultStart(index))
 	}
 }
 

@@ -40,6 +40,7 @@ type Report struct {
 	NodeCounters     map[string]float64    `json:"node_counters"`
 	NodeMeans        map[string]float64    `json:"node_histogram_means"`
 	Firms            []Firm                `json:"firms"`
+	SlowTransfers    []SlowTransfer        `json:"slowest_transfers"`
 	Timeline         []Second              `json:"timeline"`
 	Blocks           []Block               `json:"blocks"`
 }
@@ -90,9 +91,11 @@ type Second struct {
 
 // Rounds describes the blocks first seen in the measured window.
 type Rounds struct {
-	Count              int     `json:"count"`
-	MeanInterval       float64 `json:"mean_interval_ms"`
-	MaxInterval        float64 `json:"max_interval_ms"`
+	Count        int     `json:"count"`
+	MeanInterval float64 `json:"mean_interval_ms"`
+	MaxInterval  float64 `json:"max_interval_ms"`
+	// MaxTransferGap is the longest time without a block that holds transfers.
+	MaxTransferGap     float64 `json:"max_transfer_gap_ms"`
 	ExtraPeriodPercent float64 `json:"extra_period_percent"`
 	// CountByStep counts certificates by the step of their committee quorum.
 	CountByStep [4]int `json:"count_by_committee_step"`
@@ -190,6 +193,7 @@ func Build(c *checker.Checker) *Report {
 	}}
 	b.addFaults()
 	b.addLatency()
+	b.addSlowTransfers()
 	b.addRecoveryTimes()
 	b.addDrainTimes()
 	b.addFinalLatency()
@@ -222,13 +226,17 @@ func (r *Report) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "%s, seed %d\n", r.Scenario, r.Seed)
 	fmt.Fprintf(output, "transfers  %d offered, %d certified (%.0f/s), %d expired, %d unresolved\n",
 		r.Transfers.Offered, r.Transfers.Certified, r.CertifiedPerS, r.Transfers.Expired, r.Transfers.Unresolved)
-	fmt.Fprintf(output, "latency    p50 %s, p99 %s, p99.9 %s, max %s; worst firm's p99 %s\n",
-		formatMillis(r.Latency.P50), formatMillis(r.Latency.P99), formatMillis(r.Latency.P999), formatMillis(r.Latency.Max), formatMillis(r.Latency.WorstFirmP99))
+	fmt.Fprintf(output, "latency    p50 %s, p99 %s, p99.9 %s, p99.99 %s, max %s\n",
+		formatMillis(r.Latency.P50), formatMillis(r.Latency.P99), formatMillis(r.Latency.P999), formatMillis(r.Latency.P9999), formatMillis(r.Latency.Max))
 	for _, phase := range phaseNames {
-		fmt.Fprintf(output, "  %-22s p50 %s, p99 %s\n", phase, formatMillis(r.Phases[phase].P50), formatMillis(r.Phases[phase].P99))
+		fmt.Fprintf(output, "  %-22s p50 %s, p99 %s, max %s\n", phase, formatMillis(r.Phases[phase].P50), formatMillis(r.Phases[phase].P99), formatMillis(r.Phases[phase].Max))
 	}
-	fmt.Fprintf(output, "rounds     %d, mean interval %s, max %s, %.1f%% with an extra period, by committee step %v, %d with split votes\n",
-		r.Rounds.Count, formatMillis(r.Rounds.MeanInterval), formatMillis(r.Rounds.MaxInterval), r.Rounds.ExtraPeriodPercent, r.Rounds.CountByStep, r.Rounds.SplitVoteCount)
+	fmt.Fprintf(output, "worst p99  %s\n", r.FormatSlowestFirms())
+	for _, slow := range r.SlowTransfers[:min(len(r.SlowTransfers), maxPrintedRows)] {
+		fmt.Fprintf(output, "slowest    %s\n", slow.FormatFigures())
+	}
+	fmt.Fprintf(output, "rounds     %d, mean interval %s, max %s, longest gap between blocks with transfers %s, %.1f%% with an extra period, by committee step %v, %d with split votes\n",
+		r.Rounds.Count, formatMillis(r.Rounds.MeanInterval), formatMillis(r.Rounds.MaxInterval), formatMillis(r.Rounds.MaxTransferGap), r.Rounds.ExtraPeriodPercent, r.Rounds.CountByStep, r.Rounds.SplitVoteCount)
 	fmt.Fprintf(output, "validator  %.3f cores, %.0f MiB, %.2f bytes received and %.2f written per payload byte\n",
 		r.Validator.CPUCoresMean, r.Validator.ResidentMiBMax, r.Validator.ReceivedPerPayload, r.Validator.WrittenPerPayload)
 	fmt.Fprintf(output, "host       %.0f%% CPU; the lab used %.2f cores, and its p99 send delay was %s\n", r.HostCPUPercent, r.LabCPUCores, formatMillis(r.LabSendDelay.P99))
@@ -238,8 +246,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 		}
 	}
 	for _, fault := range r.Faults {
-		fmt.Fprintf(output, "fault      %s at %.1f s, %.1f%% of stake: p99 %s, max interval %s, resumed in %s, recovered in %s %v\n",
-			fault.formatName(), fault.StartSeconds, 100*fault.StakeShare, formatMillis(fault.P99), formatMillis(fault.MaxInterval), formatMillis(fault.ResumeMillis), formatMillis(fault.RecoveryMillis), fault.Effects)
+		fmt.Fprintf(output, "fault      %s at %.1f s, %.1f%% of stake: p99 %s, worst firm's %s, max interval %s, resumed in %s, recovered in %s %v\n",
+			fault.formatName(), fault.StartSeconds, 100*fault.StakeShare, formatMillis(fault.P99), formatMillis(fault.WorstFirmP99), formatMillis(fault.MaxInterval), formatMillis(fault.ResumeMillis), formatMillis(fault.RecoveryMillis), fault.Effects)
 		fmt.Fprintf(output, "  drained in %s, targets caught up in %s, longest gap between blocks with transfers %s\n",
 			formatMillis(fault.DrainMillis), formatMillis(fault.CatchUpMillis), formatMillis(fault.MaxTransferGap))
 	}

@@ -138,3 +138,28 @@ func TestBurstSeparatesItsFirmFromTheOthers(t *testing.T) {
 		t.Errorf("burst is %+v, expected a p99 of about 4 s for firm 2 and 1 s for the others", burst)
 	}
 }
+
+func TestSlowestTransferShowsItsWaitsAndAttempts(t *testing.T) {
+	c := newOutageRun(t)
+	item := c.Items[3000]
+	scheduled, seen := history.ToMillis(item.Time), c.Transfers[item.Index].CertifiedTime
+	c.Transfers[item.Index].CertifiedTime += 9000
+	c.Add(0, &history.Chunk{Attempts: []history.Attempt{
+		{Transfer: item.Index, Exchange: history.Exchange{Validator: 3, Start: scheduled + 5000, End: seen + 9000, Status: history.StatusOK}},
+		{Transfer: item.Index, Exchange: history.Exchange{Validator: 1, Start: scheduled, End: scheduled + 5000}},
+	}})
+	for height := range c.Chain {
+		c.Chain[height].Header.EntryCount = 1
+	}
+	r := Build(c)
+	slow := r.SlowTransfers[0]
+	if slow.Transfer != item.Index || slow.Firm != int(item.Firm) || slow.Phases["certified_to_answered"] != 9000 || slow.Phases["proposed_to_certified"] != 300 {
+		t.Errorf("the slowest transfer is %+v, expected transfer %d with 9000 ms after its certificate", slow, item.Index)
+	}
+	if len(slow.Attempts) != 2 || slow.Attempts[0] != (Attempt{Validator: 1, ValidatorFirm: c.Plan.Layout.Validators[1].Firm, End: 5000, Status: "no_answer"}) {
+		t.Errorf("attempts is %+v, expected a timeout at validator 1 and then validator 3", slow.Attempts)
+	}
+	if len(r.SlowTransfers) != 5 || r.Rounds.MaxTransferGap != 5000 {
+		t.Errorf("the report has %d slow transfers and a gap of %v ms, expected one more than the 4 firms of the outage, and 5000", len(r.SlowTransfers), r.Rounds.MaxTransferGap)
+	}
+}

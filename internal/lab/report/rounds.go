@@ -1,6 +1,7 @@
 package report
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -46,6 +47,7 @@ func (b *builder) addRounds() {
 	rounds := &b.report.Rounds
 	rounds.Count, rounds.MaxInterval = max(limit-first, 0), b.computeMaxInterval(start, end)
 	rounds.MeanInterval = b.computeMeanInterval(start, end)
+	rounds.MaxTransferGap = b.computeMaxTransferGap(0, math.Inf(1))
 	b.report.Blocks = []Block{}
 	extraPeriodCount := 0
 	for height := first; height < limit; height++ {
