@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -16,8 +17,8 @@ type AccountPage struct {
 
 // ListAccounts returns up to limit accounts of first's firm, from first on, with their balances after the block at
 // height. registry, which is that of an applied block, gives the accounts and their other fields.
-func (l *Ledger) ListAccounts(registry *Registry, first protocol.AccountID, height uint64, limit int) (*AccountPage, error) {
-	firm := registry.GetFirm(first.Firm())
+func (l *Ledger) ListAccounts(current *Registry, first protocol.AccountID, height uint64, limit int) (*AccountPage, error) {
+	firm := current.GetFirm(first.Firm())
 	if firm == nil {
 		return nil, fmt.Errorf("firm %d: %w", first.Firm(), ErrNotFound)
 	}
@@ -26,21 +27,21 @@ func (l *Ledger) ListAccounts(registry *Registry, first protocol.AccountID, heig
 		return nil, err
 	}
 	page := new(AccountPage)
-	for index := max(countRangesUpTo(firm.Accounts, first)-1, 0); index < len(firm.Accounts) && !page.HasMore; index++ {
+	for index := max(registry.CountRangesUpTo(firm.Accounts, first)-1, 0); index < len(firm.Accounts) && !page.HasMore; index++ {
 		accounts := &firm.Accounts[index]
 		for id := max(first, accounts.First); id < accounts.First+protocol.AccountID(accounts.Count); id++ {
 			if len(page.Accounts) == max(limit, 1) {
 				page.Next, page.HasMore = id, true
 				break
 			}
-			page.Accounts = append(page.Accounts, registry.describeAccount(id, accounts, accounts.Balance))
+			page.Accounts = append(page.Accounts, describeAccount(current, id, accounts, accounts.Balance))
 		}
 	}
 	return page, l.newMovementReader(firm.ID).fillBalances(page.Accounts, end)
 }
 
-func (r *Registry) describeAccount(id protocol.AccountID, accounts *protocol.AccountRange, balance protocol.Amount) Account {
-	return Account{ID: id, Currency: accounts.Currency, Balance: balance, CreditLimit: r.getCreditLimit(id, accounts), IsClosed: r.IsAccountClosed(id)}
+func describeAccount(r *Registry, id protocol.AccountID, accounts *protocol.AccountRange, balance protocol.Amount) Account {
+	return Account{ID: id, Currency: accounts.Currency, Balance: balance, CreditLimit: r.GetCreditLimit(id, accounts), IsClosed: r.IsAccountClosed(id)}
 }
 
 // fillBalances sets the balance before end of each of the ascending accounts that has a movement before end.

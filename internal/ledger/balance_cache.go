@@ -3,6 +3,7 @@ package ledger
 import (
 	"math/bits"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -27,14 +28,14 @@ func (c *balanceCache) getSlot(hash uint64) *cachedBalance {
 	return &c.slots[hash&uint64(len(c.slots)-1)]
 }
 
-func (c *balanceCache) findBalance(hash uint64) storedBalance {
+func (c *balanceCache) findBalance(hash uint64) execution.StoredBalance {
 	if len(c.slots) == 0 || hash == 0 {
-		return storedBalance{}
+		return execution.StoredBalance{}
 	}
 	if slot := c.getSlot(hash); slot.hash == hash {
-		return storedBalance{amount: slot.amount, exists: true}
+		return execution.StoredBalance{Amount: slot.amount, Exists: true}
 	}
-	return storedBalance{}
+	return execution.StoredBalance{}
 }
 
 // warmSlots is as hashTable.warmSlots.
@@ -51,11 +52,11 @@ func (c *balanceCache) warmSlots(hashes []uint64) (sum uint64) {
 }
 
 // addBlock must see every block, or a slot would keep an earlier balance.
-func (c *balanceCache) addBlock(changes *balanceTable) {
-	if slotCount := min(maxBalanceCacheSlots, 1<<bits.Len(uint(slotsPerChangedAccount*len(changes.entries)))); slotCount > len(c.slots) {
+func (c *balanceCache) addBlock(changes *execution.BalanceTable) {
+	if slotCount := min(maxBalanceCacheSlots, 1<<bits.Len(uint(slotsPerChangedAccount*len(changes.Entries)))); slotCount > len(c.slots) {
 		c.slots = make([]cachedBalance, slotCount)
 	}
-	for _, change := range changes.entries {
-		*c.getSlot(change.hash) = cachedBalance{hash: change.hash, amount: change.value}
+	for _, change := range changes.Entries {
+		*c.getSlot(change.Hash) = cachedBalance{hash: change.Hash, amount: change.Value}
 	}
 }

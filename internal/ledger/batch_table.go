@@ -3,6 +3,7 @@ package ledger
 import (
 	"sync"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -25,7 +26,7 @@ type heldBatch struct {
 	record *batchRecord
 
 	// pending is set from AddBatch until DropBatch or the batch's certification.
-	pending *preparedBatch
+	pending *execution.Batch
 	// retainedHeight is the highest height for which RetainBatches listed the batch.
 	retainedHeight uint64
 	isInVoteRecord bool
@@ -87,7 +88,7 @@ func (h *heldBatch) isPendingOrCertified() bool {
 }
 
 // addPending returns the batch's record, or nil if the batch is pending or certified already.
-func (t *batchTable) addPending(batch *preparedBatch) *batchRecord {
+func (t *batchTable) addPending(batch *execution.Batch) *batchRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	held := t.ensureBatch(batch.Hash)
@@ -134,7 +135,7 @@ func (t *batchTable) retainManifest(height uint64, manifest protocol.Manifest) (
 
 // claimRecords returns the record of each batch of the block at height, and retains it until that height is
 // applied. A batch that was dropped or damaged since its execution gets a new record.
-func (t *batchTable) claimRecords(height uint64, batches []*preparedBatch) []*batchRecord {
+func (t *batchTable) claimRecords(height uint64, batches []*execution.Batch) []*batchRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	records := make([]*batchRecord, len(batches))
@@ -194,7 +195,7 @@ func (t *batchTable) limitVoteRecord(isListed map[protocol.Hash]bool) (released 
 
 // restoreVoteBatch adds a batch of the stored vote record. record is nil if the table has the batch, and pending
 // may be nil.
-func (t *batchTable) restoreVoteBatch(hash protocol.Hash, record *batchRecord, pending *preparedBatch) {
+func (t *batchTable) restoreVoteBatch(hash protocol.Hash, record *batchRecord, pending *execution.Batch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	held := t.ensureBatch(hash)

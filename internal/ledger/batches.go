@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -101,30 +102,10 @@ func (l *Ledger) ListPendingBatches() (batches []*protocol.Batch) {
 // the head with the given timestamp. It is false for a batch with a firm that is far beyond its allowance.
 func (l *Ledger) HasNewTransfer(hash protocol.Hash, timestamp protocol.Time) bool {
 	batch := l.batches.findBatch(hash).pending
-	if batch == nil || l.GetAllowances().hasExhaustedFirm(batch.Batch) {
+	if batch == nil || l.GetAllowances().HasExhaustedFirm(batch.Batch) {
 		return false
 	}
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	prefetched, err := l.refreshPrefetch(batch)
-	if err != nil {
-		return false
-	}
-	recent := l.listMemtablesAfter(prefetched.height)
-	isUsed := func(index int) bool {
-		return prefetched.entries[index].isDuplicate || recent.hasKey(batch.keyHashes[index], batch.entries[index].getKey())
-	}
-	for index := range batch.entries {
-		entry := &batch.entries[index]
-		if entry.isLeg() {
-			if entry.index == 0 && batch.isGroupEligible(index, l.head.Registry, timestamp, isUsed) {
-				return true
-			}
-		} else if entry.isEligible(l.head.Registry, timestamp) && !isUsed(index) {
-			return true
-		}
-	}
-	return false
+	return batch.HasNewEntry(headState{l}, timestamp)
 }
 
 // parseStoredBatch reads the batch of record, or returns store.ErrDamaged.
@@ -140,7 +121,7 @@ func (l *Ledger) parseStoredBatch(record *batchRecord) (*protocol.Batch, error) 
 	return batch, nil
 }
 
-func (l *Ledger) loadBatch(record *batchRecord) (*preparedBatch, error) {
+func (l *Ledger) loadBatch(record *batchRecord) (*execution.Batch, error) {
 	batch, err := l.parseStoredBatch(record)
 	if err != nil {
 		return nil, err
@@ -152,9 +133,9 @@ func (l *Ledger) loadBatch(record *batchRecord) (*preparedBatch, error) {
 func (l *Ledger) TrimManifest(height uint64, manifest protocol.Manifest) protocol.Manifest {
 	remainingCount := l.GetBlockLimits(height).GetMaxEntries()
 	for index, hash := range manifest {
-		entryCount := protocol.MaxBatchBytes / operationFixedBytes // bounds a batch that is only on disk
+		entryCount := protocol.MaxBatchBytes / execution.OperationFixedBytes // bounds a batch that is only on disk
 		if pending := l.batches.findBatch(hash).pending; pending != nil {
-			entryCount = len(pending.entries)
+			entryCount = len(pending.Entries)
 		}
 		if remainingCount -= entryCount; remainingCount < 0 {
 			return manifest[:index]
@@ -163,11 +144,11 @@ func (l *Ledger) TrimManifest(height uint64, manifest protocol.Manifest) protoco
 	return manifest
 }
 
-func (l *Ledger) collectBatches(manifest protocol.Manifest, limits protocol.BlockLimits) ([]*preparedBatch, error) {
+func (l *Ledger) collectBatches(manifest protocol.Manifest, limits protocol.BlockLimits) ([]*execution.Batch, error) {
 	if len(manifest) > int(limits.BatchCount) {
 		return nil, fmt.Errorf("%w: manifest has %d batches, above the limit of %d", ErrInvalidBlock, len(manifest), limits.BatchCount)
 	}
-	batches := make([]*preparedBatch, len(manifest))
+	batches := make([]*execution.Batch, len(manifest))
 	isListed := make(map[protocol.Hash]bool, len(manifest))
 	var missing []protocol.Hash
 	byteCount, entryCount := 0, 0
@@ -184,7 +165,7 @@ func (l *Ledger) collectBatches(manifest protocol.Manifest, limits protocol.Bloc
 			missing = append(missing, hash)
 			continue
 		}
-		if entryCount += len(batch.entries); entryCount > limits.GetMaxEntries() {
+		if entryCount += len(batch.Entries); entryCount > limits.GetMaxEntries() {
 			return nil, fmt.Errorf("%w: batches exceed the limit of %d entries", ErrInvalidBlock, limits.GetMaxEntries())
 		}
 		if byteCount += len(batch.Encoded); byteCount > int(limits.Bytes) {
@@ -198,7 +179,7 @@ func (l *Ledger) collectBatches(manifest protocol.Manifest, limits protocol.Bloc
 }
 
 // findOrLoadBatch returns nil if the batch needs AddBatch.
-func (l *Ledger) findOrLoadBatch(hash protocol.Hash) (*preparedBatch, error) {
+func (l *Ledger) findOrLoadBatch(hash protocol.Hash) (*execution.Batch, error) {
 	held := l.batches.findBatch(hash)
 	if held.pending != nil || held.record == nil {
 		return held.pending, nil

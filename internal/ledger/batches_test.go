@@ -7,20 +7,22 @@ import (
 	"testing"
 	"weak"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func (f *fixture) requireBatch(batch *protocol.Batch) {
-	f.t.Helper()
+	f.T.Helper()
 	if encoded, err := f.GetBatch(batch.Hash); err != nil || !bytes.Equal(encoded, batch.Encoded) {
-		f.t.Fatalf("batch %s is not held: %v", batch.Hash, err)
+		f.T.Fatalf("batch %s is not held: %v", batch.Hash, err)
 	}
 }
 
 func (f *fixture) buildSmallBatches(count int) (batches []*protocol.Batch) {
 	for range count {
-		batches = append(batches, f.buildRandomBatch(1, 0))
+		batches = append(batches, f.BuildRandomBatch(1, 0))
 	}
 	return batches
 }
@@ -46,7 +48,7 @@ func TestRetainedBatchOutlivesTheRecentSet(t *testing.T) {
 
 func TestDroppedRetainedBatchLeavesMemoryAndStaysUntilItsHeight(t *testing.T) {
 	f := newFixture(t, largeLimits)
-	winner, loser := f.buildRandomBatch(1, 0), f.buildRandomBatch(20, 4000)
+	winner, loser := f.BuildRandomBatch(1, 0), f.BuildRandomBatch(20, 4000)
 	if f.RetainBatches(2, protocol.Manifest{winner.Hash, loser.Hash}) {
 		t.Fatal("absent batches count as complete")
 	}
@@ -61,7 +63,7 @@ func TestDroppedRetainedBatchLeavesMemoryAndStaysUntilItsHeight(t *testing.T) {
 	}
 	f.commitBatches()
 	f.requireBatch(loser)
-	execution := require.Value(f.Execute(nil, getTimestamp(2), protocol.Manifest{winner.Hash}))
+	execution := require.Value(f.Execute(nil, ledgertest.GetTimestamp(2), protocol.Manifest{winner.Hash}))
 	require.NoError(t, f.Commit(f.buildBlock(execution), execution))
 	if f.HasBatch(loser.Hash) || isBatchOnDisk(f, loser) {
 		t.Error("a batch of a rival block outlived its height")
@@ -72,7 +74,7 @@ func TestDroppedRetainedBatchLeavesMemoryAndStaysUntilItsHeight(t *testing.T) {
 
 func TestDamagedRetainedBatchCountsAsMissingUntilItIsAddedAgain(t *testing.T) {
 	f := newFixture(t, largeLimits)
-	batch := f.buildRandomBatch(3, 0)
+	batch := f.BuildRandomBatch(3, 0)
 	manifest := protocol.Manifest{batch.Hash}
 	f.RetainBatches(1, manifest)
 	require.NoError(t, f.AddBatch(batch))
@@ -91,7 +93,7 @@ func TestVoteRecordOfManyBlocksLoadsOneBlockIntoMemory(t *testing.T) {
 	var batches []*protocol.Batch
 	var manifests []protocol.Manifest
 	for byteCount := 0; byteCount <= protocol.MaxBlockBytes; byteCount += len(batches[0].Encoded) {
-		batch := f.buildRandomBatch(60, protocol.MaxReferenceBytes)
+		batch := f.BuildRandomBatch(60, protocol.MaxReferenceBytes)
 		require.NoError(t, f.AddBatch(batch))
 		batches, manifests = append(batches, batch), append(manifests, protocol.Manifest{batch.Hash})
 	}
@@ -110,15 +112,15 @@ func TestVoteRecordOfManyBlocksLoadsOneBlockIntoMemory(t *testing.T) {
 func TestManifestAboveTheEntryLimitIsInvalidAndTrimmed(t *testing.T) {
 	f := newFixture(t, largeLimits)
 	limits := f.GetBlockLimits(1)
-	if version1Limits := protocol.Version1.Rules().DefaultBlockLimits; int(version1Limits.Bytes)/transferFixedBytes > version1Limits.GetMaxEntries() {
+	if version1Limits := protocol.Version1.Rules().DefaultBlockLimits; int(version1Limits.Bytes)/execution.TransferFixedBytes > version1Limits.GetMaxEntries() {
 		t.Error("a block of version 1 can reach the entry limit")
 	}
 	// The batches share their entries, because only the count matters.
-	entries := make([]preparedEntry, 4096)
+	entries := make([]execution.Entry, 4096)
 	var manifest protocol.Manifest
 	for index := range limits.GetMaxEntries()/len(entries) + 1 {
 		hash := protocol.Hash{byte(index), byte(index >> 8), 1}
-		f.batches.addPending(&preparedBatch{Batch: &protocol.Batch{Hash: hash}, entries: entries})
+		f.batches.addPending(&execution.Batch{Batch: &protocol.Batch{Hash: hash}, Entries: entries})
 		manifest = append(manifest, hash)
 	}
 	if _, err := f.Execute(nil, 1000, manifest); !errors.Is(err, ErrInvalidBlock) {

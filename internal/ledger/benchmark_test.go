@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -86,21 +88,21 @@ func generateBenchmarkNetwork(b *testing.B) *devnet.Network {
 
 // buildZipfBatches returns the batches of one block, with the skew of the scenario files.
 func (f *fixture) buildZipfBatches() (batches []*protocol.Batch) {
-	firms := rand.NewZipf(f.random, 1.01, 1, benchmarkFirmCount-1)
-	numbers := rand.NewZipf(f.random, 1.1, 1, uint64(*accountCountFlag/benchmarkFirmCount-1))
+	firms := rand.NewZipf(f.Random, 1.01, 1, benchmarkFirmCount-1)
+	numbers := rand.NewZipf(f.Random, 1.1, 1, uint64(*accountCountFlag/benchmarkFirmCount-1))
 	reference := make([]byte, benchmarkReferenceBytes)
-	_, _ = f.source.Read(reference)
+	_, _ = f.Source.Read(reference)
 	batchCount := max(benchmarkBatchesPerBlock, *blockTransfersFlag/400)
 	for range batchCount {
 		transactions := make([]*protocol.Transaction, *blockTransfersFlag/batchCount)
 		for index := range transactions {
 			firm := protocol.FirmID(firms.Uint64())
-			otherFirm := (firm + 1 + protocol.FirmID(f.random.IntN(benchmarkFirmCount-1))) % benchmarkFirmCount
-			transfer := f.newTransfer(newAccount(firm, numbers.Uint64()), newAccount(otherFirm, numbers.Uint64()), 1)
+			otherFirm := (firm + 1 + protocol.FirmID(f.Random.IntN(benchmarkFirmCount-1))) % benchmarkFirmCount
+			transfer := f.NewTransfer(ledgertest.NewAccount(firm, numbers.Uint64()), ledgertest.NewAccount(otherFirm, numbers.Uint64()), 1)
 			transfer.Reference = reference
-			transactions[index] = f.buildPayment(transfer)
+			transactions[index] = f.BuildPayment(transfer)
 		}
-		batches = append(batches, f.buildBatch(transactions...))
+		batches = append(batches, f.BuildBatch(transactions...))
 	}
 	return batches
 }
@@ -133,22 +135,22 @@ func BenchmarkRound(b *testing.B) {
 		batches := backlog[0]
 		backlog = slices.Delete(backlog, 0, 1)
 		keys = append(keys, batches[0].Transactions[0].EntryKey(0))
-		var execution *Execution
+		var executed *Execution
 		watch.measureStep("execute", func() {
 			// This bypasses the limits of a block, so that any size can be measured.
-			prepared := make([]*preparedBatch, len(batches))
+			prepared := make([]*execution.Batch, len(batches))
 			for index, batch := range batches {
 				prepared[index] = f.batches.findBatch(batch.Hash).pending
 			}
-			execution = require.Value(f.executeBatches(nil, getTimestamp(f.Head().Header.Height+1), prepared))
+			executed = require.Value(f.executor.Execute(headState{f.Ledger}, nil, ledgertest.GetTimestamp(f.Head().Header.Height+1), prepared))
 		})
-		watch.measureStep("prepare-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, execution.Manifest)) })
-		watch.measureStep("commit-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, execution.Manifest)) })
+		watch.measureStep("prepare-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, executed.Manifest)) })
+		watch.measureStep("commit-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, executed.Manifest)) })
 		committed := make(chan error)
 		watch.measureStep("commit", func() {
 			watch.measureStep("visible", func() {
-				go func() { committed <- f.Commit(f.buildBlock(execution), execution) }()
-				_, _ = f.WaitForHeight(b.Context(), execution.Height)
+				go func() { committed <- f.Commit(f.buildBlock(executed), executed) }()
+				_, _ = f.WaitForHeight(b.Context(), executed.Height)
 			})
 			require.NoError(b, <-committed)
 		})
@@ -168,10 +170,10 @@ func BenchmarkRound(b *testing.B) {
 func measureReads(b *testing.B, f *fixture, watch stopwatch, keys []protocol.TransferKey) {
 	headHeight := f.Head().Header.Height
 	for range 99 {
-		firm, height := protocol.FirmID(f.random.IntN(benchmarkFirmCount)), 1+f.random.Uint64N(headHeight)
+		firm, height := protocol.FirmID(f.Random.IntN(benchmarkFirmCount)), 1+f.Random.Uint64N(headHeight)
 		cursor, err := f.GetCursor(height)
 		require.NoError(b, err)
-		account := newAccount(firm, f.random.Uint64N(uint64(*accountCountFlag/benchmarkFirmCount)))
+		account := ledgertest.NewAccount(firm, f.Random.Uint64N(uint64(*accountCountFlag/benchmarkFirmCount)))
 		for name, read := range map[string]func(){
 			"entry":     func() { _, _, err = f.GetEntry(keys[height-1]) },
 			"proof":     func() { _, err = f.GetEntryProof(keys[height-1]) },

@@ -5,7 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/hashtable"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -17,7 +18,7 @@ type changeRecord struct {
 	hash       protocol.Hash
 	timestamp  protocol.Time
 	batchCount uint16
-	rows       []executedRow
+	rows       []execution.Row
 	counters   []changedCounter // ascending
 	// nextSnapshot is set if the block fixed a snapshot that differs from the one before.
 	nextSnapshot *protocol.Snapshot
@@ -36,7 +37,7 @@ func (r *changeRecord) Code(c *codec.Coder) {
 	r.hash.Code(c)
 	codec.Uint64(c, &r.timestamp)
 	codec.Uint16(c, &r.batchCount)
-	codec.List(c, "rows", &r.rows, math.MaxInt32, (*executedRow).codePortable)
+	codec.List(c, "rows", &r.rows, math.MaxInt32, (*execution.Row).CodePortable)
 	codec.List(c, "counters", &r.counters, math.MaxInt32, func(counter *changedCounter, c *codec.Coder) {
 		codec.Uint64(c, &counter.id)
 		codec.Uint64(c, &counter.value)
@@ -46,76 +47,43 @@ func (r *changeRecord) Code(c *codec.Coder) {
 	codec.Optional(c, &r.registry, (*Registry).Code)
 }
 
-// codePortable omits the height, and the fields that the kind and result leave zero.
-func (r *executedRow) codePortable(c *codec.Coder) {
-	codec.Uint8(c, &r.kind)
-	codec.Uint8(c, &r.result)
-	codec.Uint32(c, &r.index)
-	codec.Uint16(c, &r.firms[sideDebit])
-	c.Fixed(r.id[:])
-	if r.kind == kindOperation {
-		c.Bool(&r.isProposal)
-	}
-	offset := uint32(r.content.address)
-	codec.Uint16(c, &r.batchIndex)
-	codec.Uint32(c, &offset)
-	codec.Uint16(c, &r.content.length)
-	codec.Uint32(c, &r.content.checksum)
-	if c.IsDecoding() {
-		r.content.address = store.Address(offset)
-	}
-	for side := range 2 {
-		if !r.hasMovement(side) {
-			continue
-		}
-		codec.Uint64(c, &r.accounts[side])
-		codec.Uint64(c, &r.balances[side])
-		if c.IsDecoding() && side == sideCredit {
-			r.firms[side] = r.accounts[side].Firm()
-		}
-	}
-}
-
 // newChangeRecord describes an applied block, without header and registry. parent is the registry before it.
-func newChangeRecord(head *Head, parent *Registry, execution *Execution) *changeRecord {
+func newChangeRecord(head *Head, parent *Registry, executed *Execution) *changeRecord {
 	record := &changeRecord{
-		height: execution.Height, hash: head.Hash, timestamp: execution.Timestamp, batchCount: uint16(len(execution.Manifest)), rows: execution.rows,
+		height: executed.Height, hash: head.Hash, timestamp: executed.Timestamp, batchCount: uint16(len(executed.Manifest)), rows: executed.Rows,
 	}
-	for _, change := range execution.balances.entries {
-		if change.key&(agentCounterBit|returnCounterBit) != 0 {
-			record.counters = append(record.counters, changedCounter{id: change.key, value: change.value})
+	for _, change := range executed.Balances.Entries {
+		if execution.IsCounter(change.Key) {
+			record.counters = append(record.counters, changedCounter{id: change.Key, value: change.Value})
 		}
 	}
 	slices.SortFunc(record.counters, func(left, right changedCounter) int { return cmp.Compare(left.id, right.id) })
-	if head.Registry.nextSnapshotEpoch != parent.nextSnapshotEpoch {
+	if head.Registry.NextSnapshotEpoch != parent.NextSnapshotEpoch {
 		record.nextSnapshot = head.Registry.NextSnapshot
 	}
 	return record
 }
 
-// hasKey reports whether the ID index finds the row.
-func (r *entryRow) hasKey() bool { return r.isEntry() || r.kind == kindRetiredKey }
-
 // buildExecution returns the parts of the block's execution that the index reads.
 func (r *changeRecord) buildExecution(x *index) *Execution {
 	execution := &Execution{
-		Height: r.height, Timestamp: r.timestamp, rows: r.rows,
-		keys:     newHashTable[protocol.TransferKey, uint64](len(r.rows)),
-		balances: newHashTable[protocol.AccountID, protocol.Amount](2 * len(r.rows)),
+		Height: r.height, Timestamp: r.timestamp, Rows: r.rows,
+		Keys:     hashtable.New[protocol.TransferKey, uint64](len(r.rows)),
+		Balances: hashtable.New[protocol.AccountID, protocol.Amount](2 * len(r.rows)),
 	}
 	for index := range r.rows {
 		row := &r.rows[index]
-		if row.hasKey() {
-			execution.keys.setValue(x.hashTransferKey(row.getKey()), row.getKey(), uint64(index))
+		if row.HasKey() {
+			execution.Keys.SetValue(x.HashTransferKey(row.GetKey()), row.GetKey(), uint64(index))
 		}
-		for side, account := range row.accounts {
-			if row.hasMovement(side) {
-				execution.balances.setValue(x.hashAccount(account), account, row.balances[side])
+		for side, account := range row.Accounts {
+			if row.HasMovement(side) {
+				execution.Balances.SetValue(x.HashAccount(account), account, row.Balances[side])
 			}
 		}
 	}
 	for _, counter := range r.counters {
-		execution.balances.setValue(x.hashAccount(counter.id), counter.id, counter.value)
+		execution.Balances.SetValue(x.HashAccount(counter.id), counter.id, counter.value)
 	}
 	return execution
 }

@@ -91,7 +91,7 @@ func (l *Ledger) appendChanges(head *Head, parent *Registry, execution *Executio
 	w := &l.changes
 	defer w.releaseTurn()
 	record := newChangeRecord(head, parent, execution)
-	if execution.changesRegistry {
+	if execution.ChangesRegistry {
 		w.state.isRegistryWritten = false
 	}
 	if execution.Version.Rules().CommitsCheckpoints && record.height%l.genesis.Parameters.GetCheckpointInterval() == 0 {

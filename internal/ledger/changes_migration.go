@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -78,7 +79,7 @@ func (l *Ledger) readStoredChanges(height uint64) (*changeRecord, error) {
 	if err != nil {
 		return nil, err
 	}
-	record := &changeRecord{height: height, hash: block.hash, timestamp: block.timestamp, batchCount: uint16(len(stored.Manifest)), rows: make([]executedRow, len(rows))}
+	record := &changeRecord{height: height, hash: block.hash, timestamp: block.timestamp, batchCount: uint16(len(stored.Manifest)), rows: make([]execution.Row, len(rows))}
 	for index := range rows {
 		if record.rows[index], err = l.readExecutedRow(&rows[index], stored); err != nil {
 			return nil, err
@@ -91,30 +92,30 @@ func (l *Ledger) readStoredChanges(height uint64) (*changeRecord, error) {
 	return record, err
 }
 
-func (l *Ledger) readExecutedRow(stored *entryRow, block *blockRecord) (executedRow, error) {
-	row := executedRow{entryRow: *stored}
-	if !stored.isEntry() {
-		account, _ := stored.getAdjustment()
-		row.accounts = [2]protocol.AccountID{account, account}
+func (l *Ledger) readExecutedRow(stored *execution.EntryRow, block *blockRecord) (execution.Row, error) {
+	row := execution.Row{EntryRow: *stored}
+	if !stored.IsEntry() {
+		account, _ := stored.GetAdjustment()
+		row.Accounts = [2]protocol.AccountID{account, account}
 		return row, nil
 	}
-	batchIndex := block.findBatchIndex(stored.content.address)
+	batchIndex := block.findBatchIndex(stored.Content.Address)
 	if batchIndex < 0 {
 		return row, l.ReportDivergence(errors.New("an entry row refers to no batch of its block"))
 	}
-	row.batchIndex = uint16(batchIndex)
-	row.content.address -= block.batchAddresses[batchIndex] + store.RecordHeaderBytes
-	if stored.kind == kindOperation {
+	row.BatchIndex = uint16(batchIndex)
+	row.Content.Address -= block.batchAddresses[batchIndex] + store.RecordHeaderBytes
+	if stored.Kind == execution.KindOperation {
 		var operation protocol.Operation
 		err := l.readContent(stored, &operation)
-		row.isProposal = operation.Kind == protocol.OperationGovernance
+		row.IsProposal = operation.Kind == protocol.OperationGovernance
 		return row, err
 	}
-	if stored.result != protocol.ResultSettled {
+	if stored.Result != protocol.ResultSettled {
 		return row, nil
 	}
 	var transfer protocol.Transfer
 	err := l.readContent(stored, &transfer)
-	row.accounts = [2]protocol.AccountID{transfer.Debit, transfer.Credit}
+	row.Accounts = [2]protocol.AccountID{transfer.Debit, transfer.Credit}
 	return row, err
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -81,7 +82,7 @@ func (l *Ledger) loadCheckpoint(forcesRebuild bool) (*checkpoint, error) {
 			return nil, err
 		}
 	}
-	registry, err := newGenesisRegistry(l.genesis)
+	registry, err := registry.NewFromGenesis(l.genesis)
 	return &checkpoint{header: l.genesis.BuildHeader(), registry: registry, changes: newChangeState(l.genesis)}, err
 }
 

@@ -69,7 +69,7 @@ func (l *Ledger) Commit(block *protocol.CertifiedBlock, execution *Execution) er
 }
 
 func (l *Ledger) checkChild(block *protocol.Block, execution *Execution) error {
-	if execution.parentStateHash != l.head.Header.StateHash || block.Header.Parent != l.head.Hash {
+	if execution.ParentStateHash != l.head.Header.StateHash || block.Header.Parent != l.head.Hash {
 		return fmt.Errorf("%w: block %d is not a child of block %d", ErrStaleExecution, block.Header.Height, l.head.Header.Height)
 	}
 	if !slices.Equal(block.Manifest, execution.Manifest) {
@@ -79,8 +79,8 @@ func (l *Ledger) checkChild(block *protocol.Block, execution *Execution) error {
 }
 
 func (l *Ledger) commitBlock(block *protocol.CertifiedBlock, execution *Execution) (err error) {
-	record := &blockRecord{CertifiedBlock: *block, batchAddresses: make([]store.Address, len(execution.batches))}
-	for index, stored := range l.batches.claimRecords(block.Header.Height, execution.batches) {
+	record := &blockRecord{CertifiedBlock: *block, batchAddresses: make([]store.Address, len(execution.Batches))}
+	for index, stored := range l.batches.claimRecords(block.Header.Height, execution.Batches) {
 		stored.setPermanent(true)
 		if record.batchAddresses[index], err = stored.writeTo(l.log); err != nil {
 			return err
@@ -115,11 +115,11 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executio
 	head := &Head{Header: record.Header, Hash: record.Header.Hash(l.network), Registry: registry}
 	row := &blockRow{
 		hash: head.Hash, timestamp: execution.Timestamp, address: address,
-		firstRow: l.rowCount, endRow: l.rowCount + uint64(len(execution.rows)),
-		firstBatchRow: l.batchRowCount, nextSnapshotEpoch: registry.nextSnapshotEpoch,
+		firstRow: l.rowCount, endRow: l.rowCount + uint64(len(execution.Rows)),
+		firstBatchRow: l.batchRowCount, nextSnapshotEpoch: registry.NextSnapshotEpoch,
 	}
-	if registry.nextSnapshotEpoch != l.head.Registry.nextSnapshotEpoch {
-		if err := store.WriteSealedFile(l.index.fileSystem, l.index.getSnapshotPath(registry.nextSnapshotEpoch), registry.NextSnapshot); err != nil {
+	if registry.NextSnapshotEpoch != l.head.Registry.NextSnapshotEpoch {
+		if err := store.WriteSealedFile(l.index.fileSystem, l.index.getSnapshotPath(registry.NextSnapshotEpoch), registry.NextSnapshot); err != nil {
 			return err
 		}
 	}
@@ -134,18 +134,18 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executio
 	parentRegistry := l.head.Registry
 	l.changes.acquireTurn()
 	l.mutex.Lock()
-	l.publishHead(head, execution.outcomes)
+	l.publishHead(head, execution.Outcomes)
 	l.active.addBlock(execution, row.firstRow)
-	l.balanceCache.addBlock(&execution.balances)
-	for index := range execution.outcomes {
-		l.resultCounts[execution.outcomes[index].Result]++
+	l.balanceCache.addBlock(&execution.Balances)
+	for index := range execution.Outcomes {
+		l.resultCounts[execution.Outcomes[index].Result]++
 	}
 	l.rowCount, l.batchRowCount = row.endRow, l.batchRowCount+uint64(len(record.Manifest))
 	l.storedHeight = max(l.storedHeight, execution.Height)
 	if execution.Height >= l.unapplied.getLastHeight() {
 		l.unapplied = storedBlocks{}
 	}
-	execution.parent = nil
+	execution.ReleaseParent()
 	l.mutex.Unlock()
 
 	l.backgroundTasks.Go(func() { l.appendChanges(head, parentRegistry, execution) })

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
@@ -57,7 +58,7 @@ func encodeVote(number int) []byte {
 func (s *crashScenario) saveVote(f *fixture, batches []*protocol.Batch) {
 	s.retained = append(s.retained, batches)
 	number := len(s.retained) - 1
-	require.NoError(f.t, f.SaveVoteRecord(encodeVote(number), getManifest(batches)))
+	require.NoError(f.T, f.SaveVoteRecord(encodeVote(number), getManifest(batches)))
 	s.updatePromises(func(p *promises) { p.voteNumber = number })
 }
 
@@ -75,16 +76,16 @@ func runCrashScenario(t *testing.T, takeImages func(*memfs.FS) []*memfs.FS) *cra
 		}
 		return nil
 	})
-	require.NoError(t, Init(disk, testDirectory, getTestNetwork().Genesis))
+	require.NoError(t, Init(disk, testDirectory, ledgertest.GetNetwork().Genesis))
 	s.updatePromises(func(p *promises) { p.isInitialized = true })
 	limits := smallLimits
 	limits.checkpointBlocks = 2
 	f := openFixture(t, disk, limits)
 	running.Store(f.Ledger)
 	for height := 1; height <= 12; height++ {
-		loser, batches := f.buildRandomBatch(5, 4000), []*protocol.Batch{f.buildRandomBatch(5, 4000), f.buildRandomBatch(3, 10)}
+		loser, batches := f.BuildRandomBatch(5, 4000), []*protocol.Batch{f.BuildRandomBatch(5, 4000), f.BuildRandomBatch(3, 10)}
 		if height == 2 {
-			batches = append(batches, f.buildBatch(f.buildValidRotation(1)))
+			batches = append(batches, f.BuildBatch(f.BuildValidRotation(1)))
 		}
 		require.NoError(t, f.AddBatch(loser))
 		if height%4 == 1 {
@@ -123,10 +124,14 @@ func openStrictly(t *testing.T, disk *memfs.FS) (*fixture, error) {
 			return nil, err
 		}
 	}
-	ledger, err := attemptOpen(disk, testDirectory, getTestNetwork().Genesis, smallLimits, slog.New(slog.DiscardHandler), false)
-	f := &fixture{Ledger: ledger, t: t, secrets: getTestNetwork(), disk: disk}
-	f.setSeed(1)
-	return f, err
+	ledger, err := attemptOpen(disk, testDirectory, ledgertest.GetNetwork().Genesis, smallLimits, slog.New(slog.DiscardHandler), false)
+	if err != nil {
+		return nil, err
+	}
+	f := &fixture{Ledger: ledger, disk: disk}
+	f.Builder = ledgertest.NewBuilder(t, ledgertest.GetNetwork(), f)
+	f.SetSeed(1)
+	return f, nil
 }
 
 // checkRecovery opens disk, checks expected, and returns what the recovered ledger shows.
@@ -156,7 +161,7 @@ func (s *crashScenario) checkRecovery(t *testing.T, disk *memfs.FS, expected pro
 	if err := checkBlocks(f, s.blocks[:shown.shownHeight]); err != nil {
 		return shown, err
 	}
-	if shown.shownHeight >= testEpochRounds {
+	if shown.shownHeight >= ledgertest.EpochRounds {
 		if snapshot, err := f.GetSnapshot(2); err != nil || snapshot.Hash(f.network) == f.genesis.Snapshot.Hash(f.network) {
 			return shown, fmt.Errorf("the snapshot of epoch 2 is lost: %w", err)
 		}
@@ -312,10 +317,10 @@ func TestRoundNeedsFiveSyncs(t *testing.T) {
 	})
 	for range 2 {
 		syncCount = 0
-		execution, err := f.executeBlock(nil, f.buildRandomBatch(10, 4000), f.buildRandomBatch(1, 0))
+		execution, err := f.executeBlock(nil, f.BuildRandomBatch(10, 4000), f.BuildRandomBatch(1, 0))
 		require.NoError(t, err)
 		require.NoError(t, f.SaveVoteRecord([]byte("prepare"), execution.Manifest))
-		require.NoError(t, f.AddBatch(f.buildRandomBatch(10, 4000)))
+		require.NoError(t, f.AddBatch(f.BuildRandomBatch(10, 4000)))
 		require.NoError(t, f.SaveVoteRecord([]byte("commit"), execution.Manifest))
 		require.NoError(t, f.Commit(f.buildBlock(execution), execution))
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -42,9 +43,9 @@ func repairDamage(f *fixture, blocks []testBlock) {
 			// Another validator's certificate has another length.
 			replacement := *block.CertifiedBlock
 			replacement.Certificate.Committee.Votes = make([]protocol.CommitteeSignature, 3)
-			require.NoError(f.t, f.RepairBlock(&replacement))
+			require.NoError(f.T, f.RepairBlock(&replacement))
 		} else {
-			require.NoError(f.t, f.RepairBatch(damage.Height, block.batches[slices.Index(block.Manifest, damage.Batch)].Encoded))
+			require.NoError(f.T, f.RepairBatch(damage.Height, block.batches[slices.Index(block.Manifest, damage.Batch)].Encoded))
 		}
 	}
 }
@@ -58,7 +59,7 @@ func scrubAll(f *fixture) {
 func TestLastRecordTruncatedAtEveryOffsetRecoversUnaided(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeLimits)
-	blocks := []testBlock{f.commitBatches(f.buildRandomBatch(2, 0))}
+	blocks := []testBlock{f.commitBatches(f.BuildRandomBatch(2, 0))}
 	segment := f.disk.ListFiles(blocksPrefix)[0]
 	syncedBytes := getFileSize(t, f.disk, segment)
 	var beforeSync *memfs.FS
@@ -68,7 +69,7 @@ func TestLastRecordTruncatedAtEveryOffsetRecoversUnaided(t *testing.T) {
 		}
 		return nil
 	})
-	blocks = append(blocks, f.commitBatches(f.buildRandomBatch(1, 0)))
+	blocks = append(blocks, f.commitBatches(f.BuildRandomBatch(1, 0)))
 	for length := syncedBytes; length < getFileSize(t, beforeSync, segment); length++ {
 		disk := beforeSync.Kill()
 		disk.Damage(segment, func(data []byte) []byte { return data[:length] })
@@ -87,7 +88,7 @@ func TestCorruptSyncedRecordIsNeverTheEndOfTheLog(t *testing.T) {
 	f := newFixture(t, largeLimits)
 	var blocks []testBlock
 	for range 3 {
-		blocks = append(blocks, f.commitBatches(f.buildRandomBatch(1, 0)))
+		blocks = append(blocks, f.commitBatches(f.BuildRandomBatch(1, 0)))
 	}
 	segment := f.disk.ListFiles(blocksPrefix)[0]
 	size := getFileSize(t, f.disk, segment)
@@ -224,7 +225,7 @@ func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 func TestDamagedIndexIsRebuilt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, smallLimits)
-	blocks := append([]testBlock{f.commitBatches(f.buildBatch(f.buildValidRotation(1)))}, f.commitRandomBlocks(16)...)
+	blocks := append([]testBlock{f.commitBatches(f.BuildBatch(f.BuildValidRotation(1)))}, f.commitRandomBlocks(16)...)
 	require.NoError(t, f.Close())
 	expected := buildModel(blocks)
 	check := func(f *fixture) error {
@@ -313,7 +314,7 @@ func TestDamagedVoteRecordGivesTheEmptyStateAndNeverAnOlderVote(t *testing.T) {
 
 func TestDamagedRetainedBatchDoesNotBlockLaterVotes(t *testing.T) {
 	f := newFixture(t, largeLimits)
-	batch := f.buildRandomBatch(3, 0)
+	batch := f.BuildRandomBatch(3, 0)
 	require.NoError(t, f.AddBatch(batch))
 	require.NoError(t, f.SaveVoteRecord([]byte{1}, protocol.Manifest{batch.Hash}))
 	flipByte(f.disk, f.disk.ListFiles(blocksPrefix)[0], 100)
@@ -336,8 +337,8 @@ func TestDamagedCommitRegisterOrIdentityCopyLosesNothing(t *testing.T) {
 }
 
 func TestUnusableDirectoryIsRefused(t *testing.T) {
-	genesis, path := getTestNetwork().Genesis, t.TempDir()
-	first := openFixtureAt(t, vfs.OS{}, path, getTestNetwork(), smallLimits)
+	genesis, path := ledgertest.GetNetwork().Genesis, t.TempDir()
+	first := openFixtureAt(t, vfs.OS{}, path, ledgertest.GetNetwork(), smallLimits)
 	first.commitRandomBlocks(1)
 	if _, err := Open(vfs.OS{}, path, genesis, nil); !errors.Is(err, vfs.ErrLocked) {
 		t.Errorf("a second Open gives %v, expected ErrLocked", err)

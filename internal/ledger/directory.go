@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -39,7 +40,7 @@ func (d *dataDirectory) getPath(name string) string { return filepath.Join(d.pat
 // openDirectory locks the directory at path and checks its identity. It creates the directory if there is
 // none, and with initializes it also requires that.
 func openDirectory(fileSystem vfs.FS, path string, genesis *protocol.Genesis, initializes bool) (*dataDirectory, error) {
-	if _, err := newGenesisRegistry(genesis); err != nil {
+	if _, err := registry.NewFromGenesis(genesis); err != nil {
 		return nil, err
 	}
 	d := &dataDirectory{fileSystem: fileSystem, path: filepath.Clean(path)}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -22,18 +23,18 @@ func (l *Ledger) GetAccount(id protocol.AccountID) (Account, *Head, error) {
 	if err != nil {
 		return Account{}, l.head, err
 	}
-	return l.head.Registry.describeAccount(id, accounts, stored.resolve(accounts)), l.head, nil
+	return describeAccount(l.head.Registry, id, accounts, stored.Resolve(accounts)), l.head, nil
 }
 
-func (l *Ledger) findEntryRow(key protocol.TransferKey) (*entryRow, *Head, error) {
+func (l *Ledger) findEntryRow(key protocol.TransferKey) (*execution.EntryRow, *Head, error) {
 	l.mutex.RLock()
 	head := l.head
-	rowNumber, exists, err := l.findRowNumber(l.index.hashTransferKey(key), key)
+	rowNumber, exists, err := l.findRowNumber(l.index.HashTransferKey(key), key)
 	l.mutex.RUnlock()
 	if err != nil {
 		return nil, head, err
 	}
-	if !exists || key.Firm == retiredKeyFirm {
+	if !exists || key.Firm == execution.RetiredKeyFirm {
 		return nil, head, ErrNotFound
 	}
 	row, err := l.readEntryRow(rowNumber)
@@ -41,23 +42,23 @@ func (l *Ledger) findEntryRow(key protocol.TransferKey) (*entryRow, *Head, error
 }
 
 // readContent decodes the transfer or operation of row into content.
-func (l *Ledger) readContent(row *entryRow, content codec.Message) error {
+func (l *Ledger) readContent(row *execution.EntryRow, content codec.Message) error {
 	address, err := l.locateContent(row)
 	if err != nil {
 		return err
 	}
-	data, err := l.log.ReadRange(address, int(row.content.length), row.content.checksum)
+	data, err := l.log.ReadRange(address, int(row.Content.Length), row.Content.Checksum)
 	if err == nil {
 		return codec.Decode(data, content)
 	}
 	if !errors.Is(err, store.ErrDamaged) {
 		return err
 	}
-	record, recordErr := l.readBlockRecord(row.height)
+	record, recordErr := l.readBlockRecord(row.Height)
 	if recordErr != nil {
 		return recordErr
 	}
-	damage := Damage{Height: row.height}
+	damage := Damage{Height: row.Height}
 	if index := record.findBatchIndex(address); index >= 0 {
 		damage.Batch = record.Manifest[index]
 	}
@@ -65,8 +66,8 @@ func (l *Ledger) readContent(row *entryRow, content codec.Message) error {
 }
 
 // readTransfer decodes the transfer of row, of any kind, into transfer.
-func (l *Ledger) readTransfer(row *entryRow, transfer *protocol.Transfer) error {
-	if row.kind == kindTransfer {
+func (l *Ledger) readTransfer(row *execution.EntryRow, transfer *protocol.Transfer) error {
+	if row.Kind == execution.KindTransfer {
 		return l.readContent(row, transfer)
 	}
 	return l.readContent(row, (*protocol.ExtendedTransfer)(transfer))
@@ -84,8 +85,8 @@ func (l *Ledger) GetEntry(key protocol.TransferKey) (*Entry, *Head, error) {
 		return nil, head, err
 	}
 	entry.Timestamp = head.Header.Timestamp
-	if row.height != head.Header.Height {
-		block, err := l.readBlockRow(row.height)
+	if row.Height != head.Header.Height {
+		block, err := l.readBlockRow(row.Height)
 		if err != nil {
 			return nil, head, err
 		}
@@ -101,10 +102,10 @@ func (l *Ledger) HasEntry(key protocol.TransferKey) bool {
 }
 
 // readEntry returns the entry of row, without its timestamp.
-func (l *Ledger) readEntry(row *entryRow) (entry *Entry, err error) {
-	entry = &Entry{Outcome: Outcome{Key: row.getKey(), Position: row.getPosition(), Result: row.result}}
+func (l *Ledger) readEntry(row *execution.EntryRow) (entry *Entry, err error) {
+	entry = &Entry{Outcome: Outcome{Key: row.GetKey(), Position: row.GetPosition(), Result: row.Result}}
 	transaction := protocol.Transaction{Firm: entry.Key.Firm}
-	if row.kind == kindOperation {
+	if row.Kind == execution.KindOperation {
 		transaction.Operation = new(protocol.Operation)
 		entry.Operation, err = transaction.Operation, l.readContent(row, transaction.Operation)
 	} else {
@@ -119,7 +120,7 @@ func (l *Ledger) readEntry(row *entryRow) (entry *Entry, err error) {
 }
 
 // readBlockEntries returns the rows of the block at height that have a position.
-func (l *Ledger) readBlockEntries(height uint64) ([]entryRow, error) {
+func (l *Ledger) readBlockEntries(height uint64) ([]execution.EntryRow, error) {
 	if height == 0 || height > l.Head().Header.Height {
 		return nil, fmt.Errorf("block %d: %w", height, ErrNotFound)
 	}
@@ -128,7 +129,7 @@ func (l *Ledger) readBlockEntries(height uint64) ([]entryRow, error) {
 		return nil, err
 	}
 	rows, err := l.readEntryRows(block.firstRow, block.endRow)
-	return slices.DeleteFunc(rows, func(row entryRow) bool { return !row.isEntry() }), err
+	return slices.DeleteFunc(rows, func(row execution.EntryRow) bool { return !row.IsEntry() }), err
 }
 
 // ListOutcomes returns the outcomes of a block's entries in position order. Those of the last few blocks

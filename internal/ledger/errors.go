@@ -21,11 +21,6 @@ var (
 	ErrNewerStorage = errors.New("data directory belongs to a later release")
 	// ErrIndexDamaged is the fatal error for damage of derived data. The next Open rebuilds it from the log.
 	ErrIndexDamaged = errors.New("index is damaged, and must be rebuilt")
-	// ErrStaleExecution reports an execution that does not descend from the head.
-	ErrStaleExecution = errors.New("execution does not descend from the head")
-	// ErrInvalidBlock reports a manifest or timestamp that no valid block has, or a header that differs
-	// from the execution of its block.
-	ErrInvalidBlock = errors.New("invalid block")
 )
 
 // MissingBatchesError lists batches that need AddBatch first.

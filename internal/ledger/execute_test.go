@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -20,15 +21,15 @@ import (
 
 func TestRejectedTransferKeepsItsResultAfterFunding(t *testing.T) {
 	f := newFixture(t, smallLimits)
-	transfer := f.newTransfer(newAccount(1, 0), newAccount(2, 0), initialBalance+1)
-	f.requireResult(protocol.ResultInsufficientFunds, f.buildPayment(transfer))
-	f.requireResult(protocol.ResultSettled, f.buildGovernance(buildAdjustment(protocol.ActionFund, transfer.Debit, 5000)))
+	transfer := f.NewTransfer(ledgertest.NewAccount(1, 0), ledgertest.NewAccount(2, 0), ledgertest.InitialBalance+1)
+	f.RequireResult(protocol.ResultInsufficientFunds, f.BuildPayment(transfer))
+	f.RequireResult(protocol.ResultSettled, f.BuildGovernance(ledgertest.BuildAdjustment(protocol.ActionFund, transfer.Debit, 5000)))
 	conflicting := transfer
 	conflicting.Amount = 1
 	// The ID moves from the memtables to a run, and then to a merged run.
 	for range 20 {
-		f.requireNoPosition(f.buildPayment(transfer, conflicting))
-		f.commitBatches(f.buildBatch(f.buildPayment(f.newTransfer(newAccount(3, 0), newAccount(4, 0), 1))))
+		f.RequireNoPosition(f.BuildPayment(transfer, conflicting))
+		f.commitBatches(f.BuildBatch(f.BuildPayment(f.NewTransfer(ledgertest.NewAccount(3, 0), ledgertest.NewAccount(4, 0), 1))))
 		entry, _, err := f.GetEntry(protocol.TransferKey{Firm: 1, ID: transfer.ID})
 		require.NoError(t, err)
 		if entry.Result != protocol.ResultInsufficientFunds || entry.Position != (protocol.Position{Height: 1}) ||
@@ -36,20 +37,20 @@ func TestRejectedTransferKeepsItsResultAfterFunding(t *testing.T) {
 			t.Fatalf("entry is %+v, expected the first result and content", entry)
 		}
 	}
-	f.requireBalance(transfer.Debit, initialBalance+5000)
+	f.RequireBalance(transfer.Debit, ledgertest.InitialBalance+5000)
 	// Another firm has its own IDs.
-	transfer.Debit, transfer.Amount = newAccount(5, 0), 1
-	f.requireResult(protocol.ResultSettled, f.buildPayment(transfer))
+	transfer.Debit, transfer.Amount = ledgertest.NewAccount(5, 0), 1
+	f.RequireResult(protocol.ResultSettled, f.BuildPayment(transfer))
 }
 
 func TestIDsWithOneHashStayDistinct(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	f.commitRandomBlocks(7)
 	f.checkpointWriter.Wait()
-	transfer := f.newTransfer(newAccount(1, 0), newAccount(2, 0), 1)
-	collision := sortedruns.Record{Key: f.index.hashTransferKey(protocol.TransferKey{Firm: 1, ID: transfer.ID}), Value: 3}
+	transfer := f.NewTransfer(ledgertest.NewAccount(1, 0), ledgertest.NewAccount(2, 0), 1)
+	collision := sortedruns.Record{Key: f.index.HashTransferKey(protocol.TransferKey{Firm: 1, ID: transfer.ID}), Value: 3}
 	require.NoError(t, f.index.runs[runsIDs].Add([]sortedruns.Record{collision}))
-	if results := f.commitTransactions(f.buildPayment(transfer)); len(results) != 1 {
+	if results := f.CommitTransactions(f.BuildPayment(transfer)); len(results) != 1 {
 		t.Fatal("a transfer was taken for a duplicate of another with the same hash")
 	}
 }
@@ -60,15 +61,15 @@ const determinismVariable = "DOVETAIL_TEST_DETERMINISM_VARIANT"
 func executeEveryResult(t *testing.T, limits limits, restarts bool) protocol.Hash {
 	f := newFixture(t, limits)
 	var transactions []*protocol.Transaction
-	for _, rejection := range listRejections(f) {
-		transactions = append(transactions, rejection.transaction)
+	for _, rejection := range f.BuildRejections() {
+		transactions = append(transactions, rejection.Transaction)
 	}
 	transactions = append(transactions,
-		f.buildAdministration(1, f.buildProvenAddition(1, protocol.RoleAccess, f.secrets.Firms[2].Payment)), f.buildAdministration(1, buildClosure(newAccount(1, 0), 1)))
-	transactions = append(transactions, f.buildGovernance(protocol.Action{Type: protocol.ActionSuspendFirm, Firm: 5}), f.buildPayment(f.newTransfer(newAccount(5, 0), newAccount(1, 0), 1)))
+		f.BuildAdministration(1, f.BuildProvenAddition(1, protocol.RoleAccess, f.Secrets.Firms[2].Payment)), f.BuildAdministration(1, ledgertest.BuildClosure(ledgertest.NewAccount(1, 0), 1)))
+	transactions = append(transactions, f.BuildGovernance(protocol.Action{Type: protocol.ActionSuspendFirm, Firm: 5}), f.BuildPayment(f.NewTransfer(ledgertest.NewAccount(5, 0), ledgertest.NewAccount(1, 0), 1)))
 	var results []protocol.Result
 	for index, transaction := range transactions {
-		results = append(results, f.commitTransactions(transaction)...)
+		results = append(results, f.CommitTransactions(transaction)...)
 		if restarts && index%5 == 0 {
 			f.reopen()
 		}
@@ -97,20 +98,9 @@ func TestEveryResultHashesAlikeAcrossProcessesCoreCountsAndCacheStates(t *testin
 	}
 }
 
-func TestStateHashDependsOnSecretBatchHashes(t *testing.T) {
-	f := newFixture(t, smallLimits)
-	expired := protocol.Transaction{Firm: 1, Expiry: 1, Transfers: []protocol.Transfer{f.newTransfer(newAccount(1, 0), newAccount(2, 0), 1)}}
-	first, firstErr := f.executeBlock(nil, f.buildBatch(f.finishTransaction(expired, f.secrets.Firms[1].Payment)))
-	second, secondErr := f.executeBlock(nil, f.buildBatch(f.finishTransaction(expired, f.secrets.Firms[1].Payment)))
-	require.NoError(t, errors.Join(firstErr, secondErr))
-	if first.EntryCount != 0 || first.StateHash == second.StateHash {
-		t.Fatalf("blocks with %d entries and different batches have state hashes %s and %s", first.EntryCount, first.StateHash, second.StateHash)
-	}
-}
-
 func TestInvalidOrStaleBlockIsRefusedWithoutFailure(t *testing.T) {
 	f := newFixture(t, smallLimits)
-	batch, absent := f.buildRandomBatch(2, 0), f.buildRandomBatch(2, 0)
+	batch, absent := f.BuildRandomBatch(2, 0), f.BuildRandomBatch(2, 0)
 	loser, err := f.executeBlock(nil, batch)
 	require.NoError(t, err)
 	loserBlock := f.buildBlock(loser)
@@ -126,7 +116,7 @@ func TestInvalidOrStaleBlockIsRefusedWithoutFailure(t *testing.T) {
 	requireError("commit of a competing block", f.Commit(loserBlock, loser), ErrStaleExecution)
 	_, err = f.Execute(loser, 5000, nil)
 	requireError("child of a competing block", err, ErrStaleExecution)
-	_, err = f.Execute(nil, getTimestamp(1), nil)
+	_, err = f.Execute(nil, ledgertest.GetTimestamp(1), nil)
 	requireError("timestamp of the parent", err, ErrInvalidBlock)
 	_, err = f.Execute(nil, 5000, protocol.Manifest{batch.Hash, batch.Hash})
 	requireError("repeated batch", err, ErrInvalidBlock)
@@ -134,11 +124,11 @@ func TestInvalidOrStaleBlockIsRefusedWithoutFailure(t *testing.T) {
 	if _, err = f.Execute(nil, 5000, protocol.Manifest{batch.Hash, absent.Hash}); !errors.As(err, &missing) || !slices.Equal(missing.Hashes, []protocol.Hash{absent.Hash}) {
 		t.Errorf("a missing batch gives %v", err)
 	}
-	f.requireResult(protocol.ResultSettled, f.buildGovernance(buildLimitChange(protocol.LowestBlockBytes, 1024)))
-	f.commitUntil(2 * testEpochRounds)
+	f.RequireResult(protocol.ResultSettled, f.BuildGovernance(ledgertest.BuildLimitChange(protocol.LowestBlockBytes, 1024)))
+	f.CommitUntil(2 * ledgertest.EpochRounds)
 	var oversized []*protocol.Batch
 	for byteCount := 0; byteCount <= protocol.LowestBlockBytes; byteCount += len(oversized[0].Encoded) {
-		oversized = append(oversized, f.buildRandomBatch(60, protocol.MaxReferenceBytes))
+		oversized = append(oversized, f.BuildRandomBatch(60, protocol.MaxReferenceBytes))
 	}
 	_, err = f.executeBlock(nil, oversized...)
 	requireError("oversized block", err, ErrInvalidBlock)
@@ -147,13 +137,13 @@ func TestInvalidOrStaleBlockIsRefusedWithoutFailure(t *testing.T) {
 
 func TestHasNewTransferIgnoresCertifiedAndExpiredEntries(t *testing.T) {
 	f := newFixture(t, smallLimits)
-	transaction := f.finishTransaction(protocol.Transaction{Firm: 1, Expiry: 5000, Transfers: []protocol.Transfer{f.newTransfer(newAccount(1, 0), newAccount(2, 0), 1)}}, f.secrets.Firms[1].Payment)
-	batch := f.buildBatch(transaction)
+	transaction := f.FinishTransaction(protocol.Transaction{Firm: 1, Expiry: 5000, Transfers: []protocol.Transfer{f.NewTransfer(ledgertest.NewAccount(1, 0), ledgertest.NewAccount(2, 0), 1)}}, f.Secrets.Firms[1].Payment)
+	batch := f.BuildBatch(transaction)
 	require.NoError(t, f.AddBatch(batch))
 	if !f.HasNewTransfer(batch.Hash, 5000) || f.HasNewTransfer(batch.Hash, 5001) {
 		t.Error("the transfer must be new exactly until its expiry")
 	}
-	f.commitTransactions(f.buildPayment(transaction.Transfers...))
+	f.CommitTransactions(f.BuildPayment(transaction.Transfers...))
 	if f.HasNewTransfer(batch.Hash, 5000) {
 		t.Error("a transfer that another batch certified is new")
 	}
@@ -161,7 +151,7 @@ func TestHasNewTransferIgnoresCertifiedAndExpiredEntries(t *testing.T) {
 
 func TestDroppedBatchReleasesItsSpaceUnlessRetainedOrCertified(t *testing.T) {
 	f := newFixture(t, largeLimits)
-	batch := f.buildRandomBatch(20, 4000)
+	batch := f.BuildRandomBatch(20, 4000)
 	isOnDisk := func() bool {
 		data, err := vfs.ReadFile(f.disk, f.disk.ListFiles(blocksPrefix)[0])
 		require.NoError(t, err)
@@ -180,7 +170,7 @@ func TestDroppedBatchReleasesItsSpaceUnlessRetainedOrCertified(t *testing.T) {
 	require.NoError(t, f.Commit(block.CertifiedBlock, execution))
 	require.NoError(t, f.SaveVoteRecord([]byte{3}, execution.Manifest))
 	// After a restart, a retained batch of an old block is pending again, at the address that the block uses.
-	f.commitUntil(2 * recentBlocksAtOpen)
+	f.CommitUntil(2 * recentBlocksAtOpen)
 	f.limits = smallLimits
 	f.reopen()
 	f.reopen()
@@ -206,7 +196,7 @@ func TestReadsDuringCommitsAreConsistentAtOneHeight(t *testing.T) {
 					t.Error(err)
 					return
 				}
-				account, head, accountErr := f.GetAccount(newAccount(firm, 0))
+				account, head, accountErr := f.GetAccount(ledgertest.NewAccount(firm, 0))
 				statement, statementErr := f.ReadStatement(StatementQuery{Account: account.ID, ToHeight: head.Header.Height})
 				page, pageErr := f.ReadFeed(firm, cursor, MaxPageMovements)
 				balance := expected.getBalanceBefore(account.ID, head.Header.Height+1)

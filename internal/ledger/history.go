@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -139,5 +140,5 @@ func (l *Ledger) GetCursor(height uint64) (Cursor, error) {
 	if err != nil {
 		return 0, err
 	}
-	return newCursor(parent.endRow, sideDebit), nil
+	return newCursor(parent.endRow, execution.SideDebit), nil
 }

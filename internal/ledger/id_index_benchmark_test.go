@@ -75,7 +75,7 @@ func BenchmarkDuplicateLookup(b *testing.B) {
 	addKeys := func(first uint64, keys []protocol.TransferKey) {
 		records := make([]sortedruns.Record, len(keys))
 		for index, key := range keys {
-			records[index] = sortedruns.Record{Key: hasher.hashTransferKey(key), Value: first + uint64(index)}
+			records[index] = sortedruns.Record{Key: hasher.HashTransferKey(key), Value: first + uint64(index)}
 		}
 		require.NoError(b, runs.Add(records))
 		require.NoError(b, runs.Merge(context.Background()))
@@ -85,7 +85,7 @@ func BenchmarkDuplicateLookup(b *testing.B) {
 	measureIDIndex(b, addKeys, func(keys []protocol.TransferKey) (foundCount int) {
 		for _, key := range keys {
 			isFound := false
-			err := runs.Find(hasher.hashTransferKey(key), func(number uint64) bool {
+			err := runs.Find(hasher.HashTransferKey(key), func(number uint64) bool {
 				isFound = deriveKey(number) == key
 				return !isFound
 			})

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -124,7 +125,7 @@ func TestMigrationSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
 func TestDirectoryOfAnotherGenesisIsNotMigrated(t *testing.T) {
 	stored := loadStoredDirectory(t)
 	disk := stored.disk.Kill()
-	if _, err := Open(disk, testDirectory, getTestNetwork().Genesis, nil); !errors.Is(err, ErrWrongGenesis) || stored.findChangedFile(disk) != "" {
+	if _, err := Open(disk, testDirectory, ledgertest.GetNetwork().Genesis, nil); !errors.Is(err, ErrWrongGenesis) || stored.findChangedFile(disk) != "" {
 		t.Errorf("Open gives %v and changes %q, expected ErrWrongGenesis and no change", err, stored.findChangedFile(disk))
 	}
 }

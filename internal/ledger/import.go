@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -38,7 +39,7 @@ func (l *Ledger) findImportEnd() (importEnd uint64, err error) {
 			return 0, err
 		}
 		readErrors := make([]error, len(entries))
-		_ = runInParallel(len(entries), 1, func(index, _ int) error {
+		_ = parallel.RunChunks(len(entries), 1, func(index, _ int) error {
 			data, err := log.ReadData(&entries[index])
 			if err == nil && entries[index].Start.ChunkCount == start.ChunkCount && !bytes.HasPrefix(data, start.Tail) {
 				err = errDivergedChanges
@@ -101,7 +102,7 @@ func (l *Ledger) importCheckpoint(scanStart store.Address, orphans *orphanCandid
 		return err
 	}
 	progress.logImportStart()
-	m := &importer{Ledger: l, orphans: orphans, scanStart: scanStart, nextSnapshotEpoch: l.head.Registry.nextSnapshotEpoch}
+	m := &importer{Ledger: l, orphans: orphans, scanStart: scanStart, nextSnapshotEpoch: l.head.Registry.NextSnapshotEpoch}
 	reader, blocks := l.changes.log.NewReader(l.changes.state.Writer, importEnd), make(chan importedBlock, importQueueLength)
 	stages, ctx := errgroup.WithContext(l.background)
 	stages.Go(func() error {

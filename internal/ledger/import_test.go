@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
@@ -38,20 +40,22 @@ type variedHistory struct {
 func newVariedHistory(t testing.TB) *variedHistory {
 	f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
 	h, w := &variedHistory{fixture: f}, &workload{fixture: f}
-	original := f.newTransfer(newAccount(2, 7), newAccount(3, 7), 50)
+	original := f.NewTransfer(ledgertest.NewAccount(2, 7), ledgertest.NewAccount(3, 7), 50)
 	setAddress := func(address string) *protocol.Transaction {
-		return f.buildAdministration(1, protocol.Action{Type: protocol.ActionSetAddress, Validator: 1, Address: address})
+		return f.BuildAdministration(1, protocol.Action{Type: protocol.ActionSetAddress, Validator: 1, Address: address})
 	}
 	steps := map[uint64]func() *protocol.Transaction{
-		1:  func() *protocol.Transaction { return f.buildPayment(original) },
-		2:  func() *protocol.Transaction { return f.buildAdministration(2, buildRotation(2, generateValidator(f))) },
-		9:  func() *protocol.Transaction { return f.buildDescribedProposal(f.describeUpgrade(protocol.Version2), 5) },
-		18: func() *protocol.Transaction { return f.buildGovernance(f.buildAppointment(100, 1000)) },
-		19: func() *protocol.Transaction { return f.buildFunding(newAccount(3, 9), 70) },
-		20: func() *protocol.Transaction { return f.buildValidRotation(3) },
-		21: func() *protocol.Transaction { return f.buildGroup(nil, f.buildExchange(1, 1)...) },
+		1: func() *protocol.Transaction { return f.BuildPayment(original) },
+		2: func() *protocol.Transaction {
+			return f.BuildAdministration(2, ledgertest.BuildRotation(2, f.GenerateValidator()))
+		},
+		9:  func() *protocol.Transaction { return f.BuildDescribedProposal(f.DescribeUpgrade(protocol.Version2), 5) },
+		18: func() *protocol.Transaction { return f.BuildGovernance(f.BuildAppointment(100, 1000)) },
+		19: func() *protocol.Transaction { return f.BuildFunding(ledgertest.NewAccount(3, 9), 70) },
+		20: func() *protocol.Transaction { return f.BuildValidRotation(3) },
+		21: func() *protocol.Transaction { return f.BuildGroup(nil, f.BuildExchange(1, 1)...) },
 		22: func() *protocol.Transaction {
-			return f.buildReturn(f.proveOriginal(protocol.TransferKey{Firm: 2, ID: original.ID}), 30)
+			return f.BuildReturn(f.proveOriginal(protocol.TransferKey{Firm: 2, ID: original.ID}), 30)
 		},
 		// The registry of the checkpoint at height 36 equals that of the one before, but not that of block 33.
 		33: func() *protocol.Transaction { return setAddress("127.0.0.1:9") },
@@ -60,12 +64,12 @@ func newVariedHistory(t testing.TB) *variedHistory {
 	for height := uint64(1); height <= variedHeight; height++ {
 		var batches []*protocol.Batch
 		if step := steps[height]; step != nil {
-			batches = append(batches, f.buildBatch(step()))
+			batches = append(batches, f.BuildBatch(step()))
 		}
 		if height < 25 {
 			batches = append(batches, w.generateBatch())
 		} else if height%3 != 0 {
-			batches = append(batches, f.buildRandomBatch(12, 1400))
+			batches = append(batches, f.BuildRandomBatch(12, 1400))
 		}
 		h.blocks = append(h.blocks, f.commitBatches(batches...))
 		if outcomes := require.Value(f.ListOutcomes(height)); steps[height] != nil && outcomes[0].Result != protocol.ResultSettled {
@@ -78,8 +82,8 @@ func newVariedHistory(t testing.TB) *variedHistory {
 func (h *variedHistory) openEmpty() *fixture { return h.openDisk(memfs.New()) }
 
 func (h *variedHistory) openDisk(disk *memfs.FS) *fixture {
-	h.t.Helper()
-	f := openFixtureAt(h.t, disk, testDirectory, h.secrets, smallLimits)
+	h.T.Helper()
+	f := openFixtureAt(h.T, disk, testDirectory, h.Secrets, smallLimits)
 	f.disk = disk
 	return f
 }
@@ -88,9 +92,9 @@ func (h *variedHistory) openDisk(disk *memfs.FS) *fixture {
 func (h *variedHistory) copyCheckpoint(target *fixture) changelog.Checkpoint {
 	checkpoint := h.findCertifiedCheckpoint(h.Head())
 	for _, entry := range require.Value(h.ChangeLog().ReadEntries(target.GetChangePrefix().ChunkCount, checkpoint.ChunkCount)) {
-		require.NoError(h.t, target.ChangeLog().WriteChunk(&entry, require.Value(h.ChangeLog().ReadData(&entry))))
+		require.NoError(h.T, target.ChangeLog().WriteChunk(&entry, require.Value(h.ChangeLog().ReadData(&entry))))
 	}
-	require.NoError(h.t, target.ChangeLog().SaveCertified(checkpoint))
+	require.NoError(h.T, target.ChangeLog().SaveCertified(checkpoint))
 	return checkpoint
 }
 
@@ -98,7 +102,7 @@ func (h *variedHistory) copyCheckpoint(target *fixture) changelog.Checkpoint {
 func (f *fixture) restoreBlocks(blocks []testBlock) {
 	for heights := require.Value(f.TakeMissingBlocks(5)); heights != nil; heights = require.Value(f.TakeMissingBlocks(5)) {
 		for _, height := range heights {
-			require.NoError(f.t, f.RestoreBlock(blocks[height-1].CertifiedBlock, blocks[height-1].batches))
+			require.NoError(f.T, f.RestoreBlock(blocks[height-1].CertifiedBlock, blocks[height-1].batches))
 		}
 	}
 }
@@ -113,9 +117,9 @@ func describeAnswers(t *testing.T, f *fixture) string {
 	for epoch := range f.genesis.Parameters.GetEpoch(head.Header.Height) + 1 {
 		fmt.Fprintln(&text, "snapshot", require.Value(f.GetSnapshot(epoch)).Hash(f.network))
 	}
-	for firm := range protocol.FirmID(testFirmCount) {
+	for firm := range protocol.FirmID(ledgertest.FirmCount) {
 		movements := require.Value(f.ReadFeed(firm, 0, MaxPageMovements)).Movements
-		statement := require.Value(f.ReadStatement(StatementQuery{Account: newAccount(firm, 0), FromHeight: 5, ToHeight: head.Header.Height, Limit: MaxPageMovements}))
+		statement := require.Value(f.ReadStatement(StatementQuery{Account: ledgertest.NewAccount(firm, 0), FromHeight: 5, ToHeight: head.Header.Height, Limit: MaxPageMovements}))
 		for _, movement := range append(movements, statement.Movements...) {
 			fmt.Fprintln(&text, "movement", movement.Cursor, movement.Position, movement.Timestamp, movement.Account, movement.Amount, movement.Balance)
 		}
@@ -360,18 +364,18 @@ func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
 	require.NoError(t, h.Close())
 	for name, alterState := range map[string]func(*fixture) error{
 		"balance": func(f *fixture) error {
-			return f.index.runs[runsBalances].Add([]sortedruns.Record{{Key: f.index.hashAccount(newAccount(0, fullAccount)), Value: math.MaxInt32}})
+			return f.index.runs[runsBalances].Add([]sortedruns.Record{{Key: f.index.HashAccount(ledgertest.NewAccount(0, ledgertest.FullAccount)), Value: math.MaxInt32}})
 		},
 		"counter": func(f *fixture) error {
-			return f.index.runs[runsBalances].Add([]sortedruns.Record{{Key: f.index.hashAccount(getReturnCounter(protocol.Position{Height: 1}))}})
+			return f.index.runs[runsBalances].Add([]sortedruns.Record{{Key: f.index.HashAccount(execution.GetReturnCounter(protocol.Position{Height: 1}))}})
 		},
 		"ID": func(f *fixture) error {
-			f.index.secret[0]++
+			f.index.Secret[0]++
 			return nil
 		},
 		"result": func(f *fixture) error {
 			row := require.Value(f.readEntryRow(0))
-			row.result = protocol.ResultInsufficientFunds
+			row.Result = protocol.ResultInsufficientFunds
 			return writeRows(&f.index.entries, 0, 1, func(int) codec.Message { return row })
 		},
 		"block hash": func(f *fixture) error {
@@ -392,7 +396,7 @@ func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
 
 func TestHeaderWithAnotherCheckpointIsInvalid(t *testing.T) {
 	f := newFixture(t, smallLimits)
-	f.commitRandomBlocks(2 * testEpochRounds)
+	f.commitRandomBlocks(2 * ledgertest.EpochRounds)
 	execution := require.Value(f.executeBlock(nil))
 	block := f.buildBlock(execution)
 	if block.Header.CheckpointHash == f.Head().Header.CheckpointHash {
@@ -408,12 +412,12 @@ func TestHeaderWithAnotherCheckpointIsInvalid(t *testing.T) {
 func TestCheckpointHashOfVersion2IsFixed(t *testing.T) {
 	const expected = "1b2abf653ea880dcb9f311e5d9415c4822f87e9fbc211f0cc7d159a8cc82862c"
 	f := newFixtureOfVersion(t, protocol.Version2, smallLimits)
-	f.commitTransactions(
-		f.buildGovernance(f.buildAppointment(100, 1000), buildAdjustment(protocol.ActionDefund, newAccount(1, 0), 5)),
-		f.buildPayment(f.newTransfer(newAccount(1, 0), newAccount(2, 0), 7), f.newTransfer(newAccount(1, 0), newAccount(2, 0), 2*initialBalance)),
-		f.buildFunding(newAccount(3, 0), 9),
+	f.CommitTransactions(
+		f.BuildGovernance(f.BuildAppointment(100, 1000), ledgertest.BuildAdjustment(protocol.ActionDefund, ledgertest.NewAccount(1, 0), 5)),
+		f.BuildPayment(f.NewTransfer(ledgertest.NewAccount(1, 0), ledgertest.NewAccount(2, 0), 7), f.NewTransfer(ledgertest.NewAccount(1, 0), ledgertest.NewAccount(2, 0), 2*ledgertest.InitialBalance)),
+		f.BuildFunding(ledgertest.NewAccount(3, 0), 9),
 	)
-	f.commitUntil(2*testEpochRounds + 1)
+	f.CommitUntil(2*ledgertest.EpochRounds + 1)
 	if actual := f.Head().Header.CheckpointHash.String(); actual != expected {
 		t.Errorf("checkpoint_hash is %s, expected %s", actual, expected)
 	}
@@ -421,9 +425,9 @@ func TestCheckpointHashOfVersion2IsFixed(t *testing.T) {
 
 func TestCheckpointCostFollowsWhatChanged(t *testing.T) {
 	h := newVariedHistory(t)
-	h.commitUntil(12 * testEpochRounds)
+	h.CommitUntil(12 * ledgertest.EpochRounds)
 	before := h.GetChangePrefix()
-	h.commitUntil(13 * testEpochRounds)
+	h.CommitUntil(13 * ledgertest.EpochRounds)
 	if after := h.GetChangePrefix(); after.ChunkCount != before.ChunkCount+1 || after.ByteCount > before.ByteCount+1000 {
 		t.Errorf("a checkpoint of empty blocks goes from %+v to %+v, expected one chunk under 1,000 bytes", before, after)
 	}

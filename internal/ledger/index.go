@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +9,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -37,9 +37,7 @@ var runOptions = [runsCount]sortedruns.Options{
 type index struct {
 	fileSystem vfs.FS
 	directory  string
-	// secret keys the hashes, so that a client cannot choose IDs or accounts that collide in a filter.
-	secret     [32]byte
-	accountKey uint64
+	execution.Hasher
 
 	entries, batches, blocks store.Table
 	// blockMutex keeps a reader from seeing half of a block row's repair.
@@ -50,8 +48,6 @@ type index struct {
 
 // open opens the files that state describes. Rows beyond its counts are overwritten by the replay.
 func (x *index) open(state *checkpoint) error {
-	digest := sha256.Sum256(append(x.secret[:], "account"...))
-	x.accountKey = binary.BigEndian.Uint64(digest[:])
 	openFile := x.fileSystem.Open
 	if state.header.Height == 0 {
 		openFile = x.fileSystem.Create
@@ -96,42 +92,25 @@ func (x *index) Close() (err error) {
 	return err
 }
 
-func (x *index) hashTransferKey(key protocol.TransferKey) uint64 {
-	var input [32 + 16 + 2]byte
-	copy(input[:], x.secret[:])
-	copy(input[32:], key.ID[:])
-	binary.BigEndian.PutUint16(input[48:], uint16(key.Firm))
-	digest := sha256.Sum256(input[:])
-	return binary.BigEndian.Uint64(digest[:])
-}
-
-// hashAccount is the SplitMix64 finalizer, a bijection, so accounts never collide.
-func (x *index) hashAccount(account protocol.AccountID) uint64 {
-	value := uint64(account) ^ x.accountKey
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
-}
-
 // hashFeed returns the posting key of a firm's feed, which is that of an account of an impossible firm.
 func (x *index) hashFeed(firm protocol.FirmID) uint64 {
-	return x.hashAccount(protocol.NewAccountID(math.MaxUint16, uint64(firm)))
+	return x.HashAccount(protocol.NewAccountID(math.MaxUint16, uint64(firm)))
 }
 
 // findRowNumber compares each candidate's row, because different keys can have one hash.
 func (x *index) findRowNumber(hash uint64, key protocol.TransferKey) (rowNumber uint64, exists bool, err error) {
 	findErr := x.runs[runsIDs].Find(hash, func(candidate uint64) bool {
-		var rows []entryRow
-		rows, err = readRows[entryRow](&x.entries, candidate, candidate+1)
-		rowNumber, exists = candidate, err == nil && rows[0].getKey() == key
+		var rows []execution.EntryRow
+		rows, err = readRows[execution.EntryRow](&x.entries, candidate, candidate+1)
+		rowNumber, exists = candidate, err == nil && rows[0].GetKey() == key
 		return err == nil && !exists
 	})
 	return rowNumber, exists, errors.Join(findErr, err)
 }
 
-func (x *index) findBalance(accountHash uint64) (balance storedBalance, err error) {
+func (x *index) findBalance(accountHash uint64) (balance execution.StoredBalance, err error) {
 	err = x.runs[runsBalances].Find(accountHash, func(value uint64) bool {
-		balance = storedBalance{amount: protocol.Amount(value), exists: true}
+		balance = execution.StoredBalance{Amount: protocol.Amount(value), Exists: true}
 		return false
 	})
 	return balance, err
@@ -150,15 +129,15 @@ func (x *index) writeBatchRows(row *blockRow, record *blockRecord) error {
 }
 
 // writeBlock writes the table rows of a block, without syncing them.
-func (x *index) writeBlock(row *blockRow, record *blockRecord, execution *Execution) error {
-	err := runInParallel(len(execution.rows), chunkEntries, func(start, end int) error {
-		var stored entryRow
+func (x *index) writeBlock(row *blockRow, record *blockRecord, executed *Execution) error {
+	err := parallel.RunChunks(len(executed.Rows), execution.ChunkEntries, func(start, end int) error {
+		var stored execution.EntryRow
 		return writeRows(&x.entries, row.firstRow+uint64(start), end-start, func(index int) codec.Message {
-			executed := &execution.rows[start+index]
-			stored = executed.entryRow
-			stored.height = execution.Height
-			if stored.content.length > 0 {
-				stored.content.address += record.batchAddresses[executed.batchIndex] + store.RecordHeaderBytes
+			source := &executed.Rows[start+index]
+			stored = source.EntryRow
+			stored.Height = executed.Height
+			if stored.Content.Length > 0 {
+				stored.Content.Address += record.batchAddresses[source.BatchIndex] + store.RecordHeaderBytes
 			}
 			return &stored
 		})
@@ -169,7 +148,7 @@ func (x *index) writeBlock(row *blockRow, record *blockRecord, execution *Execut
 	if err := x.writeBatchRows(row, record); err != nil {
 		return err
 	}
-	return x.writeBlockRow(execution.Height, row)
+	return x.writeBlockRow(executed.Height, row)
 }
 
 // writeMemtable adds one run to each sorted-run index.
@@ -182,21 +161,21 @@ func (x *index) writeMemtable(table *memtable) error {
 	}
 	records = slices.Grow(records, len(table.accountPostings))
 	for _, posting := range table.accountPostings {
-		records = append(records, sortedruns.Record{Key: x.hashAccount(protocol.AccountID(posting.Key)), Value: posting.Value})
+		records = append(records, sortedruns.Record{Key: x.HashAccount(protocol.AccountID(posting.Key)), Value: posting.Value})
 	}
 	if err := x.runs[runsPostings].Add(records); err != nil {
 		return err
 	}
 	records = records[:0]
-	for _, entry := range table.rowNumbers.entries {
-		records = append(records, sortedruns.Record{Key: entry.hash, Value: entry.value})
+	for _, entry := range table.rowNumbers.Entries {
+		records = append(records, sortedruns.Record{Key: entry.Hash, Value: entry.Value})
 	}
 	if err := x.runs[runsIDs].Add(records); err != nil {
 		return err
 	}
 	records = records[:0]
-	for _, entry := range table.balances.entries {
-		records = append(records, sortedruns.Record{Key: entry.hash, Value: uint64(entry.value)})
+	for _, entry := range table.balances.Entries {
+		records = append(records, sortedruns.Record{Key: entry.Hash, Value: uint64(entry.Value)})
 	}
 	return x.runs[runsBalances].Add(records)
 }
@@ -230,12 +209,12 @@ func (l *Ledger) readBlockRow(height uint64) (*blockRow, error) {
 	return &rows[0], nil
 }
 
-func (l *Ledger) readEntryRows(first, end uint64) ([]entryRow, error) {
-	rows, err := readRows[entryRow](&l.index.entries, first, end)
+func (l *Ledger) readEntryRows(first, end uint64) ([]execution.EntryRow, error) {
+	rows, err := readRows[execution.EntryRow](&l.index.entries, first, end)
 	return rows, l.checkIndexError(err)
 }
 
-func (l *Ledger) readEntryRow(rowNumber uint64) (*entryRow, error) {
+func (l *Ledger) readEntryRow(rowNumber uint64) (*execution.EntryRow, error) {
 	rows, err := l.readEntryRows(rowNumber, rowNumber+1)
 	if err != nil {
 		return nil, err

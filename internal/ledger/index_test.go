@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 )
@@ -13,10 +14,10 @@ func TestTruncatedOrMissingIndexFileIsRebuiltBeforeOpenReturns(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	var blocks []testBlock
 	for range 3 {
-		blocks = append(blocks, f.commitBatches(f.buildBatch(f.buildValidRotation(1))))
-		blocks = append(blocks, f.commitRandomBlocks(testEpochRounds-1)...)
+		blocks = append(blocks, f.commitBatches(f.BuildBatch(f.BuildValidRotation(1))))
+		blocks = append(blocks, f.commitRandomBlocks(ledgertest.EpochRounds-1)...)
 	}
-	blocks = append(blocks, f.commitRandomBlocks(2*testEpochRounds+1)...)
+	blocks = append(blocks, f.commitRandomBlocks(2*ledgertest.EpochRounds+1)...)
 	f.checkpointWriter.Wait()
 	f.reopen()
 	require.NoError(t, f.Close())

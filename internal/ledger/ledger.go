@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -50,6 +51,7 @@ type Ledger struct {
 	directory  *dataDirectory
 	log        *store.Log
 	index      *index
+	executor   *execution.Executor
 	batches    *batchTable
 	damage     damageList
 	entryTrees entryTreeCache
@@ -134,7 +136,8 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 	}
 	l := &Ledger{
 		genesis: genesis, network: directory.network, limits: limits, directory: directory,
-		index:         &index{fileSystem: fileSystem, directory: directory.getPath(indexName), secret: directory.secret},
+		index:         &index{fileSystem: fileSystem, directory: directory.getPath(indexName), Hasher: execution.NewHasher(directory.secret)},
+		executor:      execution.NewExecutor(directory.network, genesis.Parameters, execution.NewHasher(directory.secret)),
 		batches:       newBatchTable(),
 		damage:        damageList{objects: make(map[Damage]struct{}), found: make(chan struct{}, 1)},
 		changes:       changeWriter{turn: make(chan struct{}, 1)},

@@ -4,6 +4,7 @@ import (
 	"math"
 	"sort"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -28,29 +29,25 @@ type EntryPage struct {
 	ScannedCount int
 }
 
-func (r *entryRow) isRejectedTransfer() bool {
-	return r.result != protocol.ResultSettled && r.kind != kindOperation
-}
-
 // findList returns the list that has the row.
-func (r *executedRow) findList() (list protocol.AccountID, exists bool) {
-	if r.result == protocol.ResultSettled {
-		return proposalList, r.isProposal
+func findList(r *execution.Row) (list protocol.AccountID, exists bool) {
+	if r.Result == protocol.ResultSettled {
+		return proposalList, r.IsProposal
 	}
-	return getRejectionList(r.firms[sideDebit]), r.isRejectedTransfer()
+	return getRejectionList(r.Firms[execution.SideDebit]), r.IsRejectedTransfer()
 }
 
 // ListRejections returns up to limit of firm's rejected transfers whose cursor is at least start.
 func (l *Ledger) ListRejections(firm protocol.FirmID, start Cursor, limit int) (*EntryPage, error) {
-	return l.readList(getRejectionList(firm), start, limit, func(row *entryRow) bool {
-		return row.isRejectedTransfer() && row.firms[sideDebit] == firm
+	return l.readList(getRejectionList(firm), start, limit, func(row *execution.EntryRow) bool {
+		return row.IsRejectedTransfer() && row.Firms[execution.SideDebit] == firm
 	})
 }
 
 // ListProposals returns up to limit settled governance operations whose cursor is at least start.
 func (l *Ledger) ListProposals(start Cursor, limit int) (*EntryPage, error) {
-	return l.readList(proposalList, start, limit, func(row *entryRow) bool {
-		return row.kind == kindOperation && row.result == protocol.ResultSettled
+	return l.readList(proposalList, start, limit, func(row *execution.EntryRow) bool {
+		return row.Kind == execution.KindOperation && row.Result == protocol.ResultSettled
 	})
 }
 
@@ -69,18 +66,18 @@ func (r *movementReader) findIndexedStart() (Cursor, error) {
 }
 
 // scanList returns up to limit+1 cursors of the rows from start to before end for which mayBeListed holds.
-func (l *Ledger) scanList(start, end Cursor, limit int, mayBeListed func(*entryRow) bool) (cursors []uint64, err error) {
+func (l *Ledger) scanList(start, end Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (cursors []uint64, err error) {
 	firstRow := (start + 1).getRowNumber()
 	rows, err := l.readEntryRows(firstRow, end.getRowNumber())
 	for index := 0; index < len(rows) && len(cursors) <= limit; index++ {
 		if mayBeListed(&rows[index]) {
-			cursors = append(cursors, uint64(newCursor(firstRow+uint64(index), sideDebit)))
+			cursors = append(cursors, uint64(newCursor(firstRow+uint64(index), execution.SideDebit)))
 		}
 	}
 	return cursors, err
 }
 
-func (l *Ledger) readList(list protocol.AccountID, start Cursor, limit int, mayBeListed func(*entryRow) bool) (*EntryPage, error) {
+func (l *Ledger) readList(list protocol.AccountID, start Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (*EntryPage, error) {
 	limit = min(max(limit, 1), MaxPageMovements)
 	reader := l.newMovementReader(list.Firm())
 	indexedStart, err := reader.findIndexedStart()
@@ -90,7 +87,7 @@ func (l *Ledger) readList(list protocol.AccountID, start Cursor, limit int, mayB
 	page := &EntryPage{Next: max(start, reader.end), Head: reader.head}
 	var cursors []uint64
 	if start < indexedStart {
-		page.Next = min(indexedStart, newCursor(start.getRowNumber()+maxScannedRows, sideDebit))
+		page.Next = min(indexedStart, newCursor(start.getRowNumber()+maxScannedRows, execution.SideDebit))
 		page.ScannedCount = int((page.Next - start).getRowNumber())
 		cursors, err = l.scanList(start, page.Next, limit, mayBeListed)
 	} else {
@@ -124,6 +121,6 @@ func (r *movementReader) readListedEntry(cursor Cursor) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry.Timestamp, err = r.readTimestamp(row.height)
+	entry.Timestamp, err = r.readTimestamp(row.Height)
 	return entry, err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -28,34 +29,34 @@ func listRelativeAddresses(batchCount uint16) []store.Address {
 	return addresses
 }
 
-func (r contentRange) isRelative() bool { return r.address&relativeAddressBit != 0 }
+func isRelative(r execution.ContentRange) bool { return r.Address&relativeAddressBit != 0 }
 
-func (r contentRange) splitRelative() (batchIndex uint64, distance store.Address) {
-	return uint64(r.address &^ relativeAddressBit >> addressOffsetBits), store.Address(uint32(r.address))
+func splitRelative(r execution.ContentRange) (batchIndex uint64, distance store.Address) {
+	return uint64(r.Address &^ relativeAddressBit >> addressOffsetBits), store.Address(uint32(r.Address))
 }
 
 // resolveAddress returns the log address of content in this block.
-func (r *blockRecord) resolveAddress(content contentRange) store.Address {
-	if !content.isRelative() {
-		return content.address
+func (r *blockRecord) resolveAddress(content execution.ContentRange) store.Address {
+	if !isRelative(content) {
+		return content.Address
 	}
-	batchIndex, distance := content.splitRelative()
+	batchIndex, distance := splitRelative(content)
 	return r.batchAddresses[batchIndex] + distance
 }
 
 // locateContent returns the log address of the content of row, or a *MissingBlockError.
-func (l *Ledger) locateContent(row *entryRow) (store.Address, error) {
-	if !row.content.isRelative() {
-		return row.content.address, nil
+func (l *Ledger) locateContent(row *execution.EntryRow) (store.Address, error) {
+	if !isRelative(row.Content) {
+		return row.Content.Address, nil
 	}
-	block, err := l.readBlockRow(row.height)
+	block, err := l.readBlockRow(row.Height)
 	if err != nil {
 		return 0, err
 	}
 	if block.address == 0 {
-		return 0, l.missing.requestBlock(&MissingBlockError{Height: row.height})
+		return 0, l.missing.requestBlock(&MissingBlockError{Height: row.Height})
 	}
-	batchIndex, distance := row.content.splitRelative()
+	batchIndex, distance := splitRelative(row.Content)
 	addresses, err := readRows[batchRow](&l.index.batches, block.firstBatchRow+batchIndex, block.firstBatchRow+batchIndex+1)
 	if err != nil {
 		return 0, l.checkIndexError(err)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -27,7 +28,7 @@ type model struct {
 }
 
 func newModel() *model {
-	genesis := getTestNetwork().Genesis
+	genesis := ledgertest.GetNetwork().Genesis
 	m := &model{
 		network: genesis.Hash(), accounts: make(map[protocol.AccountID]*Account),
 		initial: make(map[protocol.AccountID]protocol.Amount), entries: make(map[protocol.TransferKey]*Entry),
@@ -99,9 +100,9 @@ func (m *model) applyBlock(batches []*protocol.Batch) protocol.Hash {
 	outcomes, leaves := []Outcome{}, []protocol.Hash{}
 	for _, batch := range batches {
 		for _, transaction := range batch.Transactions {
-			secrets := getTestNetwork().Firms[transaction.Firm]
+			secrets := ledgertest.GetNetwork().Firms[transaction.Firm]
 			for index := range transaction.EntryCount() {
-				entry := &Entry{Timestamp: getTimestamp(height), Operation: transaction.Operation, Outcome: Outcome{
+				entry := &Entry{Timestamp: ledgertest.GetTimestamp(height), Operation: transaction.Operation, Outcome: Outcome{
 					Key: transaction.EntryKey(index), Position: protocol.Position{Height: height, Index: uint32(len(leaves))},
 					ContentHash: transaction.HashEntryContent(m.network, index),
 				}}
@@ -195,24 +196,24 @@ func (m *model) compareHistory(f *fixture) error {
 		if actual, err := f.ListOutcomes(height); err != nil || !slices.Equal(actual, expected) {
 			return fmt.Errorf("outcomes of block %d differ: %w", height, err)
 		}
-		if actual, _, err := f.FindHeight(getTimestamp(height) - protocol.Time(index%2)); err != nil || actual != height-uint64(index%2) {
+		if actual, _, err := f.FindHeight(ledgertest.GetTimestamp(height) - protocol.Time(index%2)); err != nil || actual != height-uint64(index%2) {
 			return fmt.Errorf("height for the time of block %d is %d: %w", height, actual, err)
 		}
 		if len(expected) > 0 {
-			if err := m.checkProof(f, m.entries[expected[f.random.IntN(len(expected))].Key]); err != nil {
+			if err := m.checkProof(f, m.entries[expected[f.Random.IntN(len(expected))].Key]); err != nil {
 				return err
 			}
 		}
 	}
-	for firm := range protocol.FirmID(testFirmCount) {
-		actual, err := readAllPages(func(start Cursor) (*MovementPage, error) { return f.ReadFeed(firm, start, 1+f.random.IntN(40)) })
+	for firm := range protocol.FirmID(ledgertest.FirmCount) {
+		actual, err := readAllPages(func(start Cursor) (*MovementPage, error) { return f.ReadFeed(firm, start, 1+f.Random.IntN(40)) })
 		if expected := m.selectMovements(func(movement Movement) bool { return movement.Account.Firm() == firm }); err != nil || !reflect.DeepEqual(actual, expected) {
 			return fmt.Errorf("feed of firm %d differs, with %d movements, expected %d: %w", firm, len(actual), len(expected), err)
 		}
 	}
 	for range 60 {
-		query := StatementQuery{Account: newAccount(protocol.FirmID(f.random.IntN(testFirmCount)), f.random.Uint64N(4)), ToHeight: f.random.Uint64N(uint64(len(m.outcomes)) + 1)}
-		query.FromHeight = f.random.Uint64N(query.ToHeight + 2)
+		query := StatementQuery{Account: ledgertest.NewAccount(protocol.FirmID(f.Random.IntN(ledgertest.FirmCount)), f.Random.Uint64N(4)), ToHeight: f.Random.Uint64N(uint64(len(m.outcomes)) + 1)}
+		query.FromHeight = f.Random.Uint64N(query.ToHeight + 2)
 		if err := m.checkStatement(f, query); err != nil {
 			return fmt.Errorf("statement %+v: %w", query, err)
 		}
@@ -242,7 +243,7 @@ func (m *model) checkProof(f *fixture, entry *Entry) error {
 func (m *model) checkStatement(f *fixture, query StatementQuery) error {
 	opening, closing := m.getBalanceBefore(query.Account, query.FromHeight), m.getBalanceBefore(query.Account, query.ToHeight+1)
 	actual, err := readAllPages(func(start Cursor) (*MovementPage, error) {
-		query.Start, query.Limit = start, 1+f.random.IntN(10)
+		query.Start, query.Limit = start, 1+f.Random.IntN(10)
 		statement, err := f.ReadStatement(query)
 		if err != nil {
 			return nil, err
@@ -268,17 +269,17 @@ type workload struct {
 }
 
 func (w *workload) generateTransfer(firm protocol.FirmID) protocol.Transfer {
-	random := w.random
-	otherFirm := protocol.FirmID(random.IntN(testFirmCount))
-	transfer := w.newTransfer(newAccount(firm, random.Uint64N(1+random.Uint64N(dollarAccountCount+1))), newAccount(otherFirm, random.Uint64N(1+random.Uint64N(dollarAccountCount+3))), 1+protocol.Amount(random.IntN(900)))
+	random := w.Random
+	otherFirm := protocol.FirmID(random.IntN(ledgertest.FirmCount))
+	transfer := w.NewTransfer(ledgertest.NewAccount(firm, random.Uint64N(1+random.Uint64N(ledgertest.DollarAccountCount+1))), ledgertest.NewAccount(otherFirm, random.Uint64N(1+random.Uint64N(ledgertest.DollarAccountCount+3))), 1+protocol.Amount(random.IntN(900)))
 	switch random.IntN(12) {
 	case 0:
-		transfer.Debit, transfer.Credit, transfer.Currency = newAccount(firm, firstEuroAccount), newAccount(otherFirm, firstEuroAccount+1), euro
+		transfer.Debit, transfer.Credit, transfer.Currency = ledgertest.NewAccount(firm, ledgertest.FirstEuroAccount), ledgertest.NewAccount(otherFirm, ledgertest.FirstEuroAccount+1), ledgertest.Euro
 	case 1:
-		transfer.Credit = newAccount(otherFirm, firstEuroAccount)
+		transfer.Credit = ledgertest.NewAccount(otherFirm, ledgertest.FirstEuroAccount)
 	case 2:
 		side := random.Uint64N(2)
-		transfer.Debit, transfer.Credit, transfer.Currency = newAccount(0, fullAccount+side), newAccount(0, fullAccount+1-side), pound
+		transfer.Debit, transfer.Credit, transfer.Currency = ledgertest.NewAccount(0, ledgertest.FullAccount+side), ledgertest.NewAccount(0, ledgertest.FullAccount+1-side), ledgertest.Pound
 		transfer.Amount = []protocol.Amount{5, 11, math.MaxInt64 - 10, math.MaxInt64}[random.IntN(4)]
 	case 3, 4:
 		if len(w.sent) > 0 {
@@ -287,7 +288,7 @@ func (w *workload) generateTransfer(firm protocol.FirmID) protocol.Transfer {
 		}
 	case 5:
 		transfer.Reference = make([]byte, 1+random.IntN(protocol.MaxReferenceBytes))
-		_, _ = w.source.Read(transfer.Reference)
+		_, _ = w.Source.Read(transfer.Reference)
 	}
 	if transfer.Debit == transfer.Credit {
 		transfer.Credit++
@@ -297,46 +298,46 @@ func (w *workload) generateTransfer(firm protocol.FirmID) protocol.Transfer {
 }
 
 func (w *workload) generateTransaction() *protocol.Transaction {
-	if w.random.IntN(60) == 0 {
-		account := newAccount(protocol.FirmID(w.random.IntN(testFirmCount)), w.random.Uint64N(3))
-		return w.buildGovernance(
-			protocol.Action{Type: protocol.ActionFund, Account: account, Currency: dollar, Amount: 700},
-			protocol.Action{Type: protocol.ActionDefund, Account: account, Currency: dollar, Amount: 200},
+	if w.Random.IntN(60) == 0 {
+		account := ledgertest.NewAccount(protocol.FirmID(w.Random.IntN(ledgertest.FirmCount)), w.Random.Uint64N(3))
+		return w.BuildGovernance(
+			protocol.Action{Type: protocol.ActionFund, Account: account, Currency: ledgertest.Dollar, Amount: 700},
+			protocol.Action{Type: protocol.ActionDefund, Account: account, Currency: ledgertest.Dollar, Amount: 200},
 		)
 	}
-	transaction := protocol.Transaction{Transfers: []protocol.Transfer{w.generateTransfer(protocol.FirmID(w.random.IntN(testFirmCount)))}}
+	transaction := protocol.Transaction{Transfers: []protocol.Transfer{w.generateTransfer(protocol.FirmID(w.Random.IntN(ledgertest.FirmCount)))}}
 	transaction.Firm = transaction.Transfers[0].Debit.Firm()
-	for w.random.IntN(3) == 0 && len(transaction.Transfers) < 8 {
+	for w.Random.IntN(3) == 0 && len(transaction.Transfers) < 8 {
 		transaction.Transfers = append(transaction.Transfers, w.generateTransfer(transaction.Firm))
 	}
-	key := w.secrets.Firms[transaction.Firm].Payment
-	switch w.random.IntN(20) {
+	key := w.Secrets.Firms[transaction.Firm].Payment
+	switch w.Random.IntN(20) {
 	case 0:
-		key = w.secrets.Firms[transaction.Firm].Administration
+		key = w.Secrets.Firms[transaction.Firm].Administration
 	case 1:
-		key = w.secrets.Firms[(transaction.Firm+1)%testFirmCount].Payment
+		key = w.Secrets.Firms[(transaction.Firm+1)%ledgertest.FirmCount].Payment
 	case 2, 3:
-		transaction.Expiry = getTimestamp(w.Head().Header.Height+1+w.random.Uint64N(3)) - protocol.Time(w.random.IntN(2))
+		transaction.Expiry = ledgertest.GetTimestamp(w.Head().Header.Height+1+w.Random.Uint64N(3)) - protocol.Time(w.Random.IntN(2))
 	}
-	return w.finishTransaction(transaction, key)
+	return w.FinishTransaction(transaction, key)
 }
 
 func (w *workload) generateBatch() *protocol.Batch {
-	transactions := make([]*protocol.Transaction, 1+w.random.IntN(1+w.random.IntN(80)))
+	transactions := make([]*protocol.Transaction, 1+w.Random.IntN(1+w.Random.IntN(80)))
 	for index := range transactions {
 		transactions[index] = w.generateTransaction()
 	}
-	return w.buildBatch(transactions...)
+	return w.BuildBatch(transactions...)
 }
 
 // selectBatches returns up to 3 batches. Some arrived many blocks ago, or are already certified.
 func (w *workload) selectBatches(earlier *[]*protocol.Batch) (batches []*protocol.Batch) {
 	held := w.generateBatch()
-	require.NoError(w.t, w.AddBatch(held))
+	require.NoError(w.T, w.AddBatch(held))
 	*earlier = append(*earlier, held)
-	for range w.random.IntN(4) {
-		batch := (*earlier)[len(*earlier)-1-w.random.IntN(min(12, len(*earlier)))]
-		if w.random.IntN(2) == 0 {
+	for range w.Random.IntN(4) {
+		batch := (*earlier)[len(*earlier)-1-w.Random.IntN(min(12, len(*earlier)))]
+		if w.Random.IntN(2) == 0 {
 			batch = w.generateBatch()
 		}
 		if !slices.Contains(batches, batch) {
@@ -348,14 +349,14 @@ func (w *workload) selectBatches(earlier *[]*protocol.Batch) (batches []*protoco
 
 func runModelTest(t *testing.T, seed uint64, limits limits, stepCount int) (*fixture, *model) {
 	f, expected := newFixture(t, limits), newModel()
-	f.setSeed(seed)
+	f.SetSeed(seed)
 	w := &workload{fixture: f}
 	var earlier []*protocol.Batch
 	for range stepCount {
 		// A chain of speculative executions, with a competing block that must leave no trace.
 		var chain []*Execution
 		var parent *Execution
-		for range 1 + f.random.IntN(3) {
+		for range 1 + f.Random.IntN(3) {
 			_, err := f.executeBlock(parent, w.selectBatches(&earlier)...)
 			require.NoError(t, err)
 			batches := w.selectBatches(&earlier)
@@ -364,7 +365,7 @@ func runModelTest(t *testing.T, seed uint64, limits limits, stepCount int) (*fix
 			if root := expected.applyBlock(batches); parent.EntriesRoot != root {
 				t.Fatalf("block %d has entries root %s, expected %s", parent.Height, parent.EntriesRoot, root)
 			}
-			if chain = append(chain, parent); f.random.IntN(2) == 0 {
+			if chain = append(chain, parent); f.Random.IntN(2) == 0 {
 				require.NoError(t, f.Commit(f.buildBlock(chain[0]), chain[0]))
 				chain = chain[1:]
 			}
@@ -373,7 +374,7 @@ func runModelTest(t *testing.T, seed uint64, limits limits, stepCount int) (*fix
 		for _, execution := range chain {
 			require.NoError(t, f.Commit(f.buildBlock(execution), execution))
 		}
-		if f.random.IntN(12) == 0 {
+		if f.Random.IntN(12) == 0 {
 			f.reopen()
 			require.NoError(t, expected.compareState(f))
 		}
@@ -395,7 +396,7 @@ func TestLedgerMatchesModel(t *testing.T) {
 
 func TestModelComparisonDetectsDifferences(t *testing.T) {
 	f, expected := runModelTest(t, 99, smallLimits, 6)
-	expected.accounts[newAccount(1, 1)].Balance++
+	expected.accounts[ledgertest.NewAccount(1, 1)].Balance++
 	if expected.compareState(f) == nil {
 		t.Error("a changed balance was not detected")
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -31,7 +32,7 @@ func (l *Ledger) newMovementReader(firm protocol.FirmID) *movementReader {
 	defer l.mutex.RUnlock()
 	return &movementReader{
 		ledger: l, head: l.head,
-		memoryStart: newCursor(l.previous.baseRow, sideDebit), end: newCursor(l.rowCount, sideDebit),
+		memoryStart: newCursor(l.previous.baseRow, execution.SideDebit), end: newCursor(l.rowCount, execution.SideDebit),
 		accountPostings: [2][]sortedruns.Record{l.previous.accountPostings, l.active.accountPostings},
 		feedPostings:    [2][]uint64{l.previous.getFeedPostings(firm), l.active.getFeedPostings(firm)},
 		blockHeight:     l.head.Header.Height, blockTime: l.head.Header.Timestamp,
@@ -54,23 +55,23 @@ func (r *movementReader) readTimestamp(height uint64) (protocol.Time, error) {
 	return r.blockTime, nil
 }
 
-func (r *movementReader) buildMovement(cursor Cursor, row *entryRow) (Movement, error) {
-	timestamp, err := r.readTimestamp(row.height)
+func (r *movementReader) buildMovement(cursor Cursor, row *execution.EntryRow) (Movement, error) {
+	timestamp, err := r.readTimestamp(row.Height)
 	if err != nil {
 		return Movement{}, err
 	}
-	movement := Movement{Cursor: cursor, Position: row.getPosition(), Timestamp: timestamp, Balance: row.balances[cursor.getSide()]}
-	if !row.isPayment() {
-		movement.Account, movement.Amount = row.getAdjustment()
+	movement := Movement{Cursor: cursor, Position: row.GetPosition(), Timestamp: timestamp, Balance: row.Balances[cursor.getSide()]}
+	if !row.IsPayment() {
+		movement.Account, movement.Amount = row.GetAdjustment()
 		movement.Currency = r.head.Registry.FindAccountRange(movement.Account).Currency
-		if row.content.length == 0 {
+		if row.Content.Length == 0 {
 			return movement, nil
 		}
 		agentRow, err := r.ledger.readEntryRow(cursor.getRowNumber() - 1)
 		if err != nil {
 			return Movement{}, err
 		}
-		movement.AgentFirm, movement.AgentTransfer = agentRow.getKey().Firm, new(protocol.Transfer)
+		movement.AgentFirm, movement.AgentTransfer = agentRow.GetKey().Firm, new(protocol.Transfer)
 		return movement, r.ledger.readTransfer(row, movement.AgentTransfer)
 	}
 	transfer := new(protocol.Transfer)
@@ -79,7 +80,7 @@ func (r *movementReader) buildMovement(cursor Cursor, row *entryRow) (Movement, 
 	}
 	movement.Transfer, movement.Currency = transfer, transfer.Currency
 	movement.Account, movement.Amount = transfer.Debit, -transfer.Amount
-	if cursor.getSide() == sideCredit {
+	if cursor.getSide() == execution.SideCredit {
 		movement.Account, movement.Amount = transfer.Credit, transfer.Amount
 	}
 	return movement, nil
@@ -102,10 +103,10 @@ func (l *Ledger) ReadFeed(firm protocol.FirmID, start Cursor, limit int) (*Movem
 	page := &MovementPage{Next: max(start, reader.end), Head: reader.head}
 	cursor := start
 	var chunk []byte
-	var row entryRow
+	var row execution.EntryRow
 	for _, chunkEnd := range chunkEnds {
 		lastRow := Cursor(chunkEnd).getRowNumber()
-		cursor = max(cursor, newCursor(lastRow-lastRow%feedChunkRows, sideDebit))
+		cursor = max(cursor, newCursor(lastRow-lastRow%feedChunkRows, execution.SideDebit))
 		firstRow := cursor.getRowNumber()
 		chunkBytes := int(lastRow+1-firstRow) * entryRowBytes
 		chunk = slices.Grow(chunk[:0], chunkBytes)[:chunkBytes]
@@ -114,10 +115,10 @@ func (l *Ledger) ReadFeed(firm protocol.FirmID, start Cursor, limit int) (*Movem
 		}
 		for ; cursor <= Cursor(chunkEnd); cursor++ {
 			encodedRow := chunk[(cursor.getRowNumber()-firstRow)*entryRowBytes:]
-			if getEncodedFirm(encodedRow, cursor.getSide()) != firm {
+			if execution.GetEncodedFirm(encodedRow, cursor.getSide()) != firm {
 				continue
 			}
-			if row.Code(codec.NewDecoder(encodedRow)); !row.hasMovement(cursor.getSide()) {
+			if row.Code(codec.NewDecoder(encodedRow)); !row.HasMovement(cursor.getSide()) {
 				continue
 			}
 			if len(page.Movements) == limit {
@@ -156,7 +157,7 @@ func (r *movementReader) findLastCursor(account protocol.AccountID, end Cursor) 
 
 func (r *movementReader) findLastStoredCursor(account protocol.AccountID, end Cursor) (uint64, bool, error) {
 	index := r.ledger.index
-	cursor, exists, err := index.runs[runsPostings].FindLastValue(index.hashAccount(account), uint64(min(end, r.memoryStart)))
+	cursor, exists, err := index.runs[runsPostings].FindLastValue(index.HashAccount(account), uint64(min(end, r.memoryStart)))
 	return cursor, exists, r.ledger.checkIndexError(err)
 }
 
@@ -174,12 +175,12 @@ func (r *movementReader) readBalanceAt(cursor Cursor) (protocol.Amount, error) {
 	if err != nil {
 		return 0, err
 	}
-	return row.balances[cursor.getSide()], nil
+	return row.Balances[cursor.getSide()], nil
 }
 
 // listCursors returns up to limit postings of an account or a list, from start to before end.
 func (r *movementReader) listCursors(account protocol.AccountID, start, end Cursor, limit int) ([]uint64, error) {
-	cursors, err := r.listStoredCursors(r.ledger.index.hashAccount(account), start, end, limit)
+	cursors, err := r.listStoredCursors(r.ledger.index.HashAccount(account), start, end, limit)
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 func isBatchOnDisk(f *fixture, batch *protocol.Batch) bool {
 	return slices.ContainsFunc(f.disk.ListFiles(blocksPrefix), func(path string) bool {
 		data, err := vfs.ReadFile(f.disk, path)
-		require.NoError(f.t, err)
+		require.NoError(f.T, err)
 		return bytes.Contains(data, batch.Encoded[40_000:41_000])
 	})
 }
@@ -23,11 +23,11 @@ func TestBatchPendingAtACrashReleasesItsSpace(t *testing.T) {
 		f := newFixture(t, limits)
 		var blocks []testBlock
 		for range 4 {
-			blocks = append(blocks, f.commitBatches(f.buildRandomBatch(20, 4000)))
+			blocks = append(blocks, f.commitBatches(f.BuildRandomBatch(20, 4000)))
 		}
-		early, retained, late := f.buildRandomBatch(20, 4000), f.buildRandomBatch(20, 4000), f.buildRandomBatch(20, 4000)
+		early, retained, late := f.BuildRandomBatch(20, 4000), f.BuildRandomBatch(20, 4000), f.BuildRandomBatch(20, 4000)
 		require.NoError(t, f.AddBatch(early))
-		blocks = append(blocks, f.commitBatches(f.buildRandomBatch(20, 4000)))
+		blocks = append(blocks, f.commitBatches(f.BuildRandomBatch(20, 4000)))
 		require.NoError(t, f.AddBatch(retained))
 		require.NoError(t, f.AddBatch(late))
 		require.NoError(t, f.SaveVoteRecord([]byte{1}, protocol.Manifest{retained.Hash}))
@@ -50,7 +50,7 @@ func TestBatchPendingAtACrashReleasesItsSpace(t *testing.T) {
 
 func TestBatchOfADamagedBlockIsNotReleased(t *testing.T) {
 	f := newFixture(t, largeLimits)
-	damaged, later := f.buildRandomBatch(20, 4000), f.buildRandomBatch(20, 4000)
+	damaged, later := f.BuildRandomBatch(20, 4000), f.BuildRandomBatch(20, 4000)
 	f.commitBatches(damaged)
 	f.commitBatches(later)
 	disk := f.disk.Kill()
@@ -62,13 +62,13 @@ func TestBatchOfADamagedBlockIsNotReleased(t *testing.T) {
 
 func TestBatchPendingAtACheckpointAndACrashReleasesItsSpace(t *testing.T) {
 	f := newFixture(t, smallLimits)
-	orphan, certifiedLater := f.buildRandomBatch(20, 4000), f.buildRandomBatch(20, 4000)
+	orphan, certifiedLater := f.BuildRandomBatch(20, 4000), f.BuildRandomBatch(20, 4000)
 	require.NoError(t, f.AddBatch(orphan))
 	require.NoError(t, f.AddBatch(certifiedLater))
 	var blocks []testBlock
 	commitToCheckpoint := func() {
 		for baseHeight := f.active.baseHeight; f.active.baseHeight == baseHeight; {
-			blocks = append(blocks, f.commitBatches(f.buildRandomBatch(20, 4000)))
+			blocks = append(blocks, f.commitBatches(f.BuildRandomBatch(20, 4000)))
 		}
 		f.checkpointWriter.Wait()
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -65,19 +66,19 @@ func (l *Ledger) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, 
 	if err != nil {
 		return nil, err
 	}
-	if target.kind == kindOperation {
+	if target.Kind == execution.KindOperation {
 		return nil, fmt.Errorf("%w: ID %s is an operation, not a transfer", ErrNotFound, key.ID)
 	}
-	tree := l.entryTrees.find(target.height)
+	tree := l.entryTrees.find(target.Height)
 	if tree == nil {
-		if tree, err = l.buildEntryTree(target.height); err != nil {
+		if tree, err = l.buildEntryTree(target.Height); err != nil {
 			return nil, err
 		}
 		l.entryTrees.add(tree)
 	}
 	proof := &protocol.EntryProof{
-		Firm: key.Firm, Position: target.getPosition(), Result: target.result,
-		Salt: tree.salts[target.index], Path: tree.merkle.GetPath(int(target.index)),
+		Firm: key.Firm, Position: target.GetPosition(), Result: target.Result,
+		Salt: tree.salts[target.Index], Path: tree.merkle.GetPath(int(target.Index)),
 	}
 	if err := l.readTransfer(target, &proof.Transfer); err != nil {
 		return nil, err
@@ -101,13 +102,13 @@ func (l *Ledger) buildEntryTree(height uint64) (*entryTree, error) {
 		if err != nil {
 			return nil, l.reportDamage(Damage{Height: height, Batch: hash}, err)
 		}
-		for _, entry := range listEntries(l.network, batch) {
+		for _, entry := range execution.ListEntries(l.network, batch) {
 			// An entry without a position has no row.
-			if len(leaves) == len(rows) || record.resolveAddress(rows[len(leaves)].content) != address+store.RecordHeaderBytes+entry.content.address {
+			if len(leaves) == len(rows) || record.resolveAddress(rows[len(leaves)].Content) != address+store.RecordHeaderBytes+entry.Content.Address {
 				continue
 			}
-			salt := entry.transaction.DeriveEntrySalt(l.network, int(entry.index))
-			salts, leaves = append(salts, salt), append(leaves, protocol.HashEntry(l.network, salt, entry.contentHash, rows[len(leaves)].result))
+			salt := entry.Transaction.DeriveEntrySalt(l.network, int(entry.Index))
+			salts, leaves = append(salts, salt), append(leaves, protocol.HashEntry(l.network, salt, entry.ContentHash, rows[len(leaves)].Result))
 		}
 	}
 	if len(leaves) != len(rows) {

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -12,9 +13,9 @@ func TestCachedProofEqualsAnUncachedOne(t *testing.T) {
 	f := newFixture(t, largeLimits)
 	var transfers []protocol.Transfer
 	for range 5 {
-		transfers = append(transfers, f.newTransfer(newAccount(0, 0), newAccount(1, 0), 1))
+		transfers = append(transfers, f.NewTransfer(ledgertest.NewAccount(0, 0), ledgertest.NewAccount(1, 0), 1))
 	}
-	f.commitTransactions(f.buildPayment(transfers...))
+	f.CommitTransactions(f.BuildPayment(transfers...))
 	getProof := func(index int) *protocol.EntryProof {
 		return require.Value(f.GetEntryProof(protocol.TransferKey{ID: transfers[index].ID}))
 	}

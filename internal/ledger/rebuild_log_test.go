@@ -34,7 +34,7 @@ func (s slowFile) WriteAt(data []byte, offset int64) (int, error) {
 func TestIndexRebuildLogsItsStartProgressAndEnd(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	for range 5 {
-		f.commitBatches(f.buildRandomBatch(2, 10))
+		f.commitBatches(f.BuildRandomBatch(2, 10))
 	}
 	require.NoError(t, f.Close())
 	synctest.Test(t, func(t *testing.T) {

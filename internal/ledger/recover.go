@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -154,7 +155,7 @@ func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err erro
 
 // checkSnapshotFiles reads the files of the latest distinct snapshots, so that their damage shows at Open.
 func (l *Ledger) checkSnapshotFiles() error {
-	epoch := l.head.Registry.nextSnapshotEpoch
+	epoch := l.head.Registry.NextSnapshotEpoch
 	for count := 0; epoch > 0 && count < maxSnapshotsAtOpen; count++ {
 		if err := store.ReadSealedFile(l.index.fileSystem, l.index.getSnapshotPath(epoch), new(protocol.Snapshot)); err != nil {
 			return l.checkIndexError(err)
@@ -223,12 +224,12 @@ func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) e
 	return nil
 }
 
-func (l *Ledger) loadBlock(height uint64, address store.Address) (*blockRecord, []*preparedBatch, error) {
+func (l *Ledger) loadBlock(height uint64, address store.Address) (*blockRecord, []*execution.Batch, error) {
 	record, err := l.readBlockRecordAt(height, address)
 	if err != nil {
 		return nil, nil, err
 	}
-	batches := make([]*preparedBatch, len(record.Manifest))
+	batches := make([]*execution.Batch, len(record.Manifest))
 	for index, hash := range record.Manifest {
 		if batches[index], err = l.loadBatch(&batchRecord{hash: hash, address: record.batchAddresses[index]}); err != nil {
 			return nil, nil, err
@@ -250,8 +251,8 @@ func (l *Ledger) refreshBlock(record *blockRecord, address store.Address) error 
 	return l.log.Sync()
 }
 
-func (l *Ledger) replayBlock(record *blockRecord, address store.Address, batches []*preparedBatch) error {
-	execution, err := l.executeBatches(nil, record.Header.Timestamp, batches)
+func (l *Ledger) replayBlock(record *blockRecord, address store.Address, batches []*execution.Batch) error {
+	execution, err := l.executor.Execute(headState{l}, nil, record.Header.Timestamp, batches)
 	if err != nil {
 		return err
 	}

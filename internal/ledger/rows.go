@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
-
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -15,113 +13,11 @@ const (
 	batchRowBytes = 16
 )
 
-// The sides of an entry row. A Cursor is twice the row number plus the side.
-const (
-	sideDebit = iota
-	sideCredit
-)
-
 func newCursor(rowNumber uint64, side int) Cursor { return Cursor(2*rowNumber) + Cursor(side) }
 
 func (c Cursor) getRowNumber() uint64 { return uint64(c / 2) }
 
 func (c Cursor) getSide() int { return int(c % 2) }
-
-type rowKind uint8
-
-const (
-	kindTransfer rowKind = iota + 1
-	kindOperation
-	// The rows of a settled operation's funding and defunding follow its own, and share its position.
-	kindDefunding
-	kindFunding
-	// The rows of the keys that a settled operation retired also follow its own.
-	kindRetiredKey
-	kindExtendedTransfer // a return or a leg
-	// A settled transfer of a settlement agent is followed by a row of kindDefunding or kindFunding with its content.
-	kindAgentTransfer
-)
-
-// contentRange locates the encoding of a transfer or operation, so that it is read without its batch.
-type contentRange struct {
-	address  store.Address
-	checksum uint32
-	length   uint16
-}
-
-// entryRow is a row of the entry table.
-type entryRow struct {
-	id       protocol.TransferID // for funding and defunding: the account and the signed amount
-	balances [2]protocol.Amount  // by side, after the entry
-	content  contentRange
-	height   uint64 // stored in 40 bits
-	index    uint32 // stored in 24 bits, which exceeds what protocol.HighestBlockBytes allows
-	firms    [2]protocol.FirmID
-	kind     rowKind
-	result   protocol.Result
-}
-
-func newAdjustmentRow(index uint32, change adjustment) executedRow {
-	row := executedRow{entryRow: entryRow{kind: kindFunding, result: protocol.ResultSettled, index: index}}
-	side := sideCredit
-	if change.amount < 0 {
-		row.kind, side = kindDefunding, sideDebit
-	}
-	row.accounts[side], row.firms[side], row.balances[side] = change.account, change.account.Firm(), change.balance
-	binary.BigEndian.PutUint64(row.id[:], uint64(change.account))
-	binary.BigEndian.PutUint64(row.id[8:], uint64(change.amount))
-	return row
-}
-
-func (r *entryRow) getAdjustment() (protocol.AccountID, protocol.Amount) {
-	return protocol.AccountID(binary.BigEndian.Uint64(r.id[:])), protocol.Amount(binary.BigEndian.Uint64(r.id[8:]))
-}
-
-// isEntry reports whether the row has a position of its own.
-func (r *entryRow) isEntry() bool {
-	return r.isPayment() || r.kind == kindOperation || r.kind == kindAgentTransfer
-}
-
-// isPayment reports whether the row is of a transfer between two accounts.
-func (r *entryRow) isPayment() bool { return r.kind == kindTransfer || r.kind == kindExtendedTransfer }
-
-func (r *entryRow) hasMovement(side int) bool {
-	return r.isPayment() && r.result == protocol.ResultSettled || r.kind == kindDefunding+rowKind(side)
-}
-
-func (r *entryRow) getKey() protocol.TransferKey {
-	return protocol.TransferKey{Firm: r.firms[sideDebit], ID: r.id}
-}
-
-func (r *entryRow) getPosition() protocol.Position {
-	return protocol.Position{Height: r.height, Index: r.index}
-}
-
-func (r *entryRow) Code(c *codec.Coder) {
-	c.Fixed(r.id[:])
-	position := r.height<<24 | uint64(r.index)
-	codec.Uint64(c, &position)
-	if c.IsDecoding() {
-		r.height, r.index = position>>24, uint32(position&(1<<24-1))
-	}
-	codec.Uint8(c, &r.kind)
-	codec.Uint8(c, &r.result)
-	for side := range 2 {
-		codec.Uint16(c, &r.firms[side])
-		codec.Uint64(c, &r.balances[side])
-	}
-	codec.Uint64(c, &r.content.address)
-	codec.Uint16(c, &r.content.length)
-	codec.Uint32(c, &r.content.checksum)
-}
-
-// entryRowFirmOffsets are the offsets of entryRow.firms in the encoding.
-var entryRowFirmOffsets = [2]int{26, 36}
-
-// getEncodedFirm lets a feed skip the rows of other firms, which are most, without decoding them.
-func getEncodedFirm(encodedRow []byte, side int) protocol.FirmID {
-	return protocol.FirmID(binary.BigEndian.Uint16(encodedRow[entryRowFirmOffsets[side]:]))
-}
 
 // blockRow is a row of the block table. Its row number is the height minus 1.
 type blockRow struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -66,9 +67,9 @@ func (l *Ledger) checkStoredBlock(record *changeRecord) error {
 	}
 	for index := range rows {
 		certified := &record.rows[index]
-		certified.height, certified.content.address = record.height, rows[index].content.address
-		if certified.entryRow != rows[index] {
-			return l.ReportDivergence(fmt.Errorf("a row of the entry at %v", certified.getPosition()))
+		certified.Height, certified.Content.Address = record.height, rows[index].Content.Address
+		if certified.EntryRow != rows[index] {
+			return l.ReportDivergence(fmt.Errorf("a row of the entry at %v", certified.GetPosition()))
 		}
 		if err := l.checkStoredLookups(certified, block.firstRow+uint64(index)); err != nil {
 			return err
@@ -82,29 +83,29 @@ func (l *Ledger) checkStoredBlock(record *changeRecord) error {
 			return err
 		}
 		// A counter only grows.
-		if stored.amount < counter.value {
-			return l.ReportDivergence(fmt.Errorf("counter %d is %d, expected at least %d", uint64(counter.id), stored.amount, counter.value))
+		if stored.Amount < counter.value {
+			return l.ReportDivergence(fmt.Errorf("counter %d is %d, expected at least %d", uint64(counter.id), stored.Amount, counter.value))
 		}
 	}
 	return nil
 }
 
 // checkStoredLookups checks that the sorted runs have the row's ID and balances, unless a memtable hides them.
-func (l *Ledger) checkStoredLookups(row *executedRow, rowNumber uint64) error {
+func (l *Ledger) checkStoredLookups(row *execution.Row, rowNumber uint64) error {
 	x := l.index
 	var isHidden [2]bool
 	l.mutex.RLock()
 	isInMemory := rowNumber >= l.previous.baseRow
-	for side, account := range row.accounts {
-		isHidden[side] = (overlay{l.active.getChanges(), l.previous.getChanges()}).findBalance(x.hashAccount(account), account, storedBalance{}).exists
+	for side, account := range row.Accounts {
+		isHidden[side] = (execution.Overlay{l.active.getChanges(), l.previous.getChanges()}).FindBalance(x.HashAccount(account), account, execution.StoredBalance{}).Exists
 	}
 	l.mutex.RUnlock()
 	if isInMemory {
 		return nil
 	}
-	if row.hasKey() {
+	if row.HasKey() {
 		isFound := false
-		err := x.runs[runsIDs].Find(x.hashTransferKey(row.getKey()), func(candidate uint64) bool {
+		err := x.runs[runsIDs].Find(x.HashTransferKey(row.GetKey()), func(candidate uint64) bool {
 			isFound = candidate == rowNumber
 			return !isFound
 		})
@@ -112,14 +113,14 @@ func (l *Ledger) checkStoredLookups(row *executedRow, rowNumber uint64) error {
 			return l.checkIndexError(err)
 		}
 		if !isFound {
-			return l.ReportDivergence(fmt.Errorf("the ID index lacks %s", row.id))
+			return l.ReportDivergence(fmt.Errorf("the ID index lacks %s", row.ID))
 		}
 	}
-	for side, account := range row.accounts {
-		if !row.hasMovement(side) || isHidden[side] {
+	for side, account := range row.Accounts {
+		if !row.HasMovement(side) || isHidden[side] {
 			continue
 		}
-		if err := l.checkStoredBalance(account, row.balances[side], newCursor(rowNumber, side)); err != nil {
+		if err := l.checkStoredBalance(account, row.Balances[side], newCursor(rowNumber, side)); err != nil {
 			return err
 		}
 	}
@@ -128,9 +129,9 @@ func (l *Ledger) checkStoredLookups(row *executedRow, rowNumber uint64) error {
 
 // checkStoredBalance checks that account has the balance that the movement at cursor left, or a later movement.
 func (l *Ledger) checkStoredBalance(account protocol.AccountID, expected protocol.Amount, cursor Cursor) error {
-	hash := l.index.hashAccount(account)
+	hash := l.index.HashAccount(account)
 	stored, err := l.index.findBalance(hash)
-	if err != nil || stored == (storedBalance{amount: expected, exists: true}) {
+	if err != nil || stored == (execution.StoredBalance{Amount: expected, Exists: true}) {
 		return l.checkIndexError(err)
 	}
 	// writeMemtable adds postings before balances, so this read finds the movement of any balance that the first one found.
@@ -138,5 +139,5 @@ func (l *Ledger) checkStoredBalance(account protocol.AccountID, expected protoco
 	if err != nil || len(later) > 0 {
 		return l.checkIndexError(err)
 	}
-	return l.ReportDivergence(fmt.Errorf("account %s has balance %d, expected %d", account, stored.amount, expected))
+	return l.ReportDivergence(fmt.Errorf("account %s has balance %d, expected %d", account, stored.Amount, expected))
 }

@@ -4,13 +4,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Head is the latest applied block and the registry after it. It is immutable.
-type Head struct {
-	Header   protocol.Header // Genesis.BuildHeader() at height 0
-	Hash     protocol.Hash
-	Registry *Registry
-}
-
 // VoteState is what the data directory knows of this validator's votes.
 type VoteState struct {
 	// Record is the argument of the last SaveVoteRecord, or nil.
@@ -28,15 +21,6 @@ type Account struct {
 	Balance     protocol.Amount
 	CreditLimit protocol.Amount
 	IsClosed    bool
-}
-
-// Outcome is the position and result of an entry.
-type Outcome struct {
-	Key      protocol.TransferKey
-	Position protocol.Position
-	Result   protocol.Result
-	// ContentHash is as Transaction.HashEntryContent. A submission with another hash is an id_conflict.
-	ContentHash protocol.Hash
 }
 
 // Entry is a certified transfer or operation. Exactly one of Transfer and Operation is set.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -15,65 +16,33 @@ import (
 
 // newFixtureOfVersion is newFixture for a network that starts at version.
 func newFixtureOfVersion(t testing.TB, version protocol.Version, limits limits) *fixture {
-	secrets := *getTestNetwork()
-	genesis, state := *secrets.Genesis, *secrets.Genesis.State
-	state.ProtocolVersion = version
-	genesis.State, genesis.StateHash, secrets.Genesis = &state, state.Hash(), &genesis
-	disk := memfs.New()
-	require.NoError(t, Init(disk, testDirectory, &genesis))
-	f := openFixtureAt(t, disk, testDirectory, &secrets, limits)
+	secrets, disk := ledgertest.GetNetworkOfVersion(version), memfs.New()
+	require.NoError(t, Init(disk, testDirectory, secrets.Genesis))
+	f := openFixtureAt(t, disk, testDirectory, secrets, limits)
 	f.disk = disk
 	return f
 }
 
-func (f *fixture) describeUpgrade(version protocol.Version) string {
-	return protocol.Upgrade{Version: version, Release: "v9.1.0"}.Describe(f.network)
-}
-
-func (f *fixture) buildDescribedProposal(description string, approvalCount int, actions ...protocol.Action) *protocol.Transaction {
-	proposal := f.buildProposal(actions...)
-	proposal.Description = description
-	return f.wrapGovernance(f.approveProposal(proposal, approvalCount))
-}
-
 func TestVersionChangesAtStartOfSecondNextEpoch(t *testing.T) {
-	for _, settlementHeight := range []uint64{testEpochRounds + 1, 2 * testEpochRounds} {
+	for _, settlementHeight := range []uint64{ledgertest.EpochRounds + 1, 2 * ledgertest.EpochRounds} {
 		f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
-		f.commitUntil(settlementHeight - 1)
-		f.requireResult(protocol.ResultSettled, f.buildDescribedProposal(f.describeUpgrade(protocol.Version2), 5))
+		f.CommitUntil(settlementHeight - 1)
+		f.RequireResult(protocol.ResultSettled, f.BuildDescribedProposal(f.DescribeUpgrade(protocol.Version2), 5))
 		// A repetition must not postpone the version.
-		f.requireResult(protocol.ResultSettled, f.buildDescribedProposal(f.describeUpgrade(protocol.Version2), 5))
-		for f.Head().Header.Height < 6*testEpochRounds {
+		f.RequireResult(protocol.ResultSettled, f.BuildDescribedProposal(f.DescribeUpgrade(protocol.Version2), 5))
+		for f.Head().Header.Height < 6*ledgertest.EpochRounds {
 			f.reopen()
 			header := f.commitRandomBlocks(1)[0].Header
-			if isVersion2 := header.Version == protocol.Version2; isVersion2 != (header.Height > 3*testEpochRounds) {
+			if isVersion2 := header.Version == protocol.Version2; isVersion2 != (header.Height > 3*ledgertest.EpochRounds) {
 				t.Fatalf("after an activation at height %d, block %d has version %s", settlementHeight, header.Height, header.Version)
 			}
 		}
 	}
 }
 
-func TestOtherProposalsActivateNothing(t *testing.T) {
-	f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
-	description := f.describeUpgrade(protocol.Version2)
-	sentence, _, _ := strings.Cut(description, "Check")
-	f.requireResult(protocol.ResultInsufficientApproval, f.buildDescribedProposal(description, 4))
-	f.requireResult(protocol.ResultSettled, f.buildDescribedProposal(description, 5, buildAdjustment(protocol.ActionFund, newAccount(1, 0), 5)))
-	for _, text := range []string{
-		sentence, description + " ", strings.Replace(description, "v9.1.0", "v9.2.0", 1),
-		protocol.Upgrade{Version: protocol.Version2, Release: "v9.1.0"}.Describe(protocol.Network{1}),
-		f.describeUpgrade(protocol.Version1), f.describeUpgrade(protocol.Version2.Next()),
-	} {
-		f.requireResult(protocol.ResultSettled, f.buildDescribedProposal(text, 5))
-	}
-	if activations := f.Head().Registry.Schedule.Activations; len(activations) > 0 {
-		t.Errorf("activations are %+v, expected none", activations)
-	}
-}
-
 func TestBlockOfAnotherVersionIsInvalid(t *testing.T) {
 	f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
-	f.commitUntil(testEpochRounds)
+	f.CommitUntil(ledgertest.EpochRounds)
 	execution := require.Value(f.executeBlock(nil))
 	block := f.buildBlock(execution)
 	block.Header.Version = protocol.Version2
@@ -84,10 +53,10 @@ func TestBlockOfAnotherVersionIsInvalid(t *testing.T) {
 
 func TestExecutionStopsBeforeUnsupportedVersion(t *testing.T) {
 	f := newFixture(t, smallLimits)
-	f.requireResult(protocol.ResultSettled, f.buildDescribedProposal(f.describeUpgrade(protocol.GetLatestVersion().Next()), 5))
-	f.commitUntil(2*testEpochRounds - 1)
+	f.RequireResult(protocol.ResultSettled, f.BuildDescribedProposal(f.DescribeUpgrade(protocol.GetLatestVersion().Next()), 5))
+	f.CommitUntil(2*ledgertest.EpochRounds - 1)
 	require.NoError(t, f.CheckVersion(f.Head()))
-	f.commitUntil(2 * testEpochRounds)
+	f.CommitUntil(2 * ledgertest.EpochRounds)
 	f.reopen()
 	if _, err := f.executeBlock(nil); !errors.Is(err, protocol.ErrUnsupportedVersion) {
 		t.Errorf("execution gives %v, expected ErrUnsupportedVersion", err)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -54,7 +55,7 @@ func (l *Ledger) openVotes() error {
 		} else if err != nil {
 			return err
 		}
-		var pending *preparedBatch
+		var pending *execution.Batch
 		if pendingBytes += len(batch.Encoded); pendingBytes <= protocol.MaxBlockBytes {
 			pending = l.prepareBatch(batch)
 		}

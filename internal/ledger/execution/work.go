@@ -1,4 +1,4 @@
-package ledger
+package execution
 
 import (
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -7,7 +7,7 @@ import (
 // The work limit bounds the time that operations add to a block. A unit takes up to 70 µs. These
 // values are consensus rules.
 const (
-	operationWork = 4
+	OperationWork = 4
 	approvalWork  = 1
 	// A payload of this many bytes can decode to about 20 KiB of actions.
 	payloadBytesPerWork = 128

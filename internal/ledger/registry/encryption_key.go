@@ -1,4 +1,4 @@
-package ledger
+package registry
 
 import (
 	"crypto/ecdh"
@@ -10,7 +10,7 @@ func (d *draft) setEncryptionKey(action *protocol.Action) protocol.Result {
 	if !isValidEncryptionKey(action.EncryptionKey) {
 		return protocol.ResultInvalidKey
 	}
-	d.registry.Firms[d.signer].EncryptionKey = action.EncryptionKey
+	d.registry.Firms[d.Signer].EncryptionKey = action.EncryptionKey
 	return protocol.ResultSettled
 }
 

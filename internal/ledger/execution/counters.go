@@ -1,6 +1,7 @@
-package ledger
+package execution
 
 import (
+	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -13,17 +14,17 @@ const (
 	allowanceCounterBits = agentCounterBit | 0x20<<56
 )
 
-const millisPerDay = 24 * 60 * 60 * 1000
+const MillisPerDay = 24 * 60 * 60 * 1000
 
-// getReturnCounter returns the counter of the settled returns of the transfer at position.
-func getReturnCounter(position protocol.Position) protocol.AccountID {
+// GetReturnCounter returns the counter of the settled returns of the transfer at position.
+func GetReturnCounter(position protocol.Position) protocol.AccountID {
 	return protocol.AccountID(returnCounterBit | position.Height<<24 | uint64(position.Index))
 }
 
 // getAgentCounter returns the counter of the settled transfers of kind in currency, on the UTC day of timestamp.
 func getAgentCounter(kind protocol.TransferKind, currency protocol.Currency, timestamp protocol.Time) protocol.AccountID {
 	return protocol.AccountID(agentCounterBit | uint64(kind)<<56 | uint64(currency[0])<<48 | uint64(currency[1])<<40 | uint64(currency[2])<<32 |
-		uint64(uint32(timestamp/millisPerDay)))
+		uint64(uint32(timestamp/MillisPerDay)))
 }
 
 // The counters of one allowance bucket.
@@ -33,7 +34,7 @@ const (
 	counterTime
 )
 
-func getAllowanceCounter(key AllowanceKey, field protocol.AccountID) protocol.AccountID {
+func getAllowanceCounter(key registry.AllowanceKey, field protocol.AccountID) protocol.AccountID {
 	counter := allowanceCounterBits | protocol.AccountID(key.Firm)<<16 | field
 	if key.IsOperation {
 		counter |= 1 << 8
@@ -44,14 +45,9 @@ func getAllowanceCounter(key AllowanceKey, field protocol.AccountID) protocol.Ac
 // counterRange gives every counter the initial value 0.
 var counterRange protocol.AccountRange
 
-func (x *executor) readCounter(counter protocol.AccountID) protocol.Amount {
+func (x *blockRun) readCounter(counter protocol.AccountID) protocol.Amount {
 	return x.readBalance(counter, &counterRange)
 }
 
-// GetReturnedAmount returns the sum of the settled returns of the transfer at position, and the head at which it read.
-func (l *Ledger) GetReturnedAmount(position protocol.Position) (protocol.Amount, *Head, error) {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	stored, err := l.findBalance(getReturnCounter(position))
-	return stored.resolve(&counterRange), l.head, err
-}
+// IsCounter reports whether id is that of a counter rather than an account.
+func IsCounter(id protocol.AccountID) bool { return id&(agentCounterBit|returnCounterBit) != 0 }

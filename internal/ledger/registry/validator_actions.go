@@ -1,4 +1,4 @@
-package ledger
+package registry
 
 import (
 	"bytes"
@@ -19,7 +19,7 @@ func (d *draft) editValidator(action *protocol.Action) (*Validator, protocol.Res
 	if int(action.Validator) >= len(d.registry.Validators) || d.registry.Validators[action.Validator].IsRemoved {
 		return nil, protocol.ResultUnknownValidator
 	}
-	if !action.Type.NeedsGovernance() && d.registry.Validators[action.Validator].Firm != d.signer {
+	if !action.Type.NeedsGovernance() && d.registry.Validators[action.Validator].Firm != d.Signer {
 		return nil, protocol.ResultActionNotPermitted
 	}
 	d.copyValidators()
@@ -42,11 +42,11 @@ func (d *draft) setAddress(action *protocol.Action) protocol.Result {
 func (d *draft) checkPossession(action *protocol.Action, current *protocol.ValidatorKeys) error {
 	switch {
 	case action.Type == protocol.ActionReplaceValidatorKeys:
-		return verify.CheckRotation(d.networkName, current.Signing, &action.Keys, action.Rotation)
+		return verify.CheckRotation(d.NetworkName, current.Signing, &action.Keys, action.Rotation)
 	case action.Type == protocol.ActionRotateValidatorKeys && d.rules.RequiresKeyProofs:
 		return verify.ErrInvalidPossession
 	default:
-		return verify.CheckRegistration(d.networkName, &action.Keys, action.Possession)
+		return verify.CheckRegistration(d.NetworkName, &action.Keys, action.Possession)
 	}
 }
 

@@ -1,33 +1,23 @@
-package ledger
+package execution
 
 import (
 	"cmp"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// AllowanceKey names a bucket. Operations have their own, so a stolen payment key cannot block its revocation.
-type AllowanceKey struct {
-	Firm        protocol.FirmID
-	IsOperation bool
-}
-
-// GetAllowanceKey returns the bucket that pays for transaction.
-func GetAllowanceKey(transaction *protocol.Transaction) AllowanceKey {
-	return AllowanceKey{Firm: transaction.Firm, IsOperation: transaction.Operation != nil}
-}
 
 // AllowanceStage is a point at which an allowance is enforced. Its value is the number of full blocks by which a
 // firm's use must exceed the burst, so what one stage has accepted passes the next. See journal/allowances.md.
 type AllowanceStage int64
 
-// The stages, in the order of a transaction's path. stageExecution is a consensus rule.
+// The stages, in the order of a transaction's path. StageExecution is a consensus rule.
 const (
 	StageSubmission AllowanceStage = iota
 	StageBatching
-	stageProposal
-	stageExecution
+	StageProposal
+	StageExecution
 )
 
 // milliTransfers is the scale of a bucket, in which a rate a second times milliseconds is exact.
@@ -40,30 +30,6 @@ type AllowanceState struct {
 	time protocol.Time
 	// blockEntryCount is the most entries that one block can have.
 	blockEntryCount int64
-}
-
-// GetAllowance returns the allowance of a bucket in the following block.
-func (r *Registry) GetAllowance(key AllowanceKey) protocol.Allowance {
-	firm, rules := r.GetFirm(key.Firm), r.Version.Rules()
-	switch {
-	case key.IsOperation:
-		return rules.OperationAllowance
-	case firm == nil:
-		return rules.DefaultAllowance
-	}
-	return cmp.Or(firm.allowance, rules.DefaultAllowance)
-}
-
-func (d *draft) setAllowance(action *protocol.Action) protocol.Result {
-	firm := d.getMember(action.Firm)
-	if firm == nil {
-		return protocol.ResultUnknownFirm
-	}
-	if action.Allowance.Validate() != nil {
-		return protocol.ResultInvalidAction
-	}
-	firm.allowance = action.Allowance
-	return protocol.ResultSettled
 }
 
 // computeRefill returns how much of used has been refilled after elapsed.
@@ -111,13 +77,13 @@ func (s AllowanceState) WithUseOf(earlier AllowanceState) AllowanceState {
 type allowanceCounters struct{ charged, refilled, time protocol.Amount }
 
 // loadAllowance returns a bucket at timestamp, for the block at height that follows registry.
-func (l *Ledger) loadAllowance(key AllowanceKey, registry *Registry, height uint64, timestamp protocol.Time,
+func (e *Executor) loadAllowance(key registry.AllowanceKey, registry *registry.Registry, height uint64, timestamp protocol.Time,
 	readCounter func(protocol.AccountID) protocol.Amount,
 ) (AllowanceState, allowanceCounters) {
-	limits := registry.GetBlockLimits(l.genesis.Parameters.GetEpoch(height))
+	limits := registry.GetBlockLimits(e.parameters.GetEpoch(height))
 	state := AllowanceState{
 		Allowance: registry.GetAllowance(key), time: timestamp,
-		blockEntryCount: int64(min(limits.GetMaxEntries(), int(limits.Bytes)/transferFixedBytes)),
+		blockEntryCount: int64(min(limits.GetMaxEntries(), int(limits.Bytes)/TransferFixedBytes)),
 	}
 	counters := allowanceCounters{charged: readCounter(getAllowanceCounter(key, counterCharged)), time: protocol.Amount(timestamp)}
 	if counters.charged > 0 {
@@ -131,12 +97,12 @@ func (l *Ledger) loadAllowance(key AllowanceKey, registry *Registry, height uint
 
 // Allowances are the buckets of all firms at one head.
 type Allowances struct {
-	head                  *Head
+	Head                  *Head
 	transfers, operations []AllowanceState // by firm
 }
 
 // Get returns the zero value for an unknown firm, and under a protocol version without allowances.
-func (a *Allowances) Get(key AllowanceKey) AllowanceState {
+func (a *Allowances) Get(key registry.AllowanceKey) AllowanceState {
 	switch {
 	case int(key.Firm) >= len(a.transfers):
 		return AllowanceState{}
@@ -146,45 +112,32 @@ func (a *Allowances) Get(key AllowanceKey) AllowanceState {
 	return a.transfers[key.Firm]
 }
 
-// GetAllowances returns the buckets at the head. After a read error, which execution reports, none is exhausted.
-func (l *Ledger) GetAllowances() *Allowances {
-	if cached := l.allowances.Load(); cached != nil && cached.head == l.Head() {
-		return cached
-	}
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	loaded, err := l.readAllowances()
-	if err != nil {
-		return new(Allowances)
-	}
-	l.allowances.Store(loaded)
-	return loaded
-}
-
-// readAllowances needs l.mutex for reading.
-func (l *Ledger) readAllowances() (loaded *Allowances, err error) {
-	loaded = &Allowances{head: l.head}
-	registry, header := l.head.Registry, &l.head.Header
-	if !registry.Version.IsSupported() || !registry.Version.Rules().HasAllowances() {
+// ReadAllowances returns the buckets at state's head.
+func (e *Executor) ReadAllowances(state State) (loaded *Allowances, err error) {
+	state.Lock()
+	defer state.Unlock()
+	loaded = &Allowances{Head: state.GetHead()}
+	current, header := loaded.Head.Registry, &loaded.Head.Header
+	if !current.Version.IsSupported() || !current.Version.Rules().HasAllowances() {
 		return loaded, nil
 	}
 	readCounter := func(counter protocol.AccountID) protocol.Amount {
-		stored, readErr := l.findBalance(counter)
+		stored, readErr := state.FindBalance(counter)
 		err = cmp.Or(err, readErr)
-		return stored.resolve(&counterRange)
+		return stored.Resolve(&counterRange)
 	}
-	for firm := range protocol.FirmID(len(registry.Firms)) {
-		transfers, _ := l.loadAllowance(AllowanceKey{Firm: firm}, registry, header.Height+1, header.Timestamp, readCounter)
-		operations, _ := l.loadAllowance(AllowanceKey{Firm: firm, IsOperation: true}, registry, header.Height+1, header.Timestamp, readCounter)
+	for firm := range protocol.FirmID(len(current.Firms)) {
+		transfers, _ := e.loadAllowance(registry.AllowanceKey{Firm: firm}, current, header.Height+1, header.Timestamp, readCounter)
+		operations, _ := e.loadAllowance(registry.AllowanceKey{Firm: firm, IsOperation: true}, current, header.Height+1, header.Timestamp, readCounter)
 		loaded.transfers, loaded.operations = append(loaded.transfers, transfers), append(loaded.operations, operations)
 	}
 	return loaded, err
 }
 
-// hasExhaustedFirm reports whether an honest batcher, which applies StageBatching, cannot have built batch.
-func (a *Allowances) hasExhaustedFirm(batch *protocol.Batch) bool {
+// HasExhaustedFirm reports whether an honest batcher, which applies StageBatching, cannot have built batch.
+func (a *Allowances) HasExhaustedFirm(batch *protocol.Batch) bool {
 	for index := range batch.Transactions {
-		if a.Get(GetAllowanceKey(&batch.Transactions[index])).IsExhausted(stageProposal) {
+		if a.Get(registry.GetAllowanceKey(&batch.Transactions[index])).IsExhausted(StageProposal) {
 			return true
 		}
 	}
@@ -193,7 +146,7 @@ func (a *Allowances) hasExhaustedFirm(batch *protocol.Batch) bool {
 
 // allowanceMeter is one bucket in one execution.
 type allowanceMeter struct {
-	key      AllowanceKey
+	key      registry.AllowanceKey
 	counters allowanceCounters
 	// isExhausted holds for the whole block.
 	isExhausted bool
@@ -204,8 +157,8 @@ type allowanceMeter struct {
 }
 
 // obtainAllowanceMeter returns nil if the transaction has no bucket.
-func (x *executor) obtainAllowanceMeter(transaction *protocol.Transaction) *allowanceMeter {
-	key, index := GetAllowanceKey(transaction), 2*int(transaction.Firm)
+func (x *blockRun) obtainAllowanceMeter(transaction *protocol.Transaction) *allowanceMeter {
+	key, index := registry.GetAllowanceKey(transaction), 2*int(transaction.Firm)
 	if key.IsOperation {
 		index++
 	}
@@ -215,17 +168,17 @@ func (x *executor) obtainAllowanceMeter(transaction *protocol.Transaction) *allo
 	if !x.rules.HasAllowances() || x.Registry.GetFirm(key.Firm) == nil {
 		return nil
 	}
-	state, counters := x.ledger.loadAllowance(key, x.parentRegistry, x.Height, x.Timestamp, x.readCounter)
+	state, counters := x.loadAllowance(key, x.parentRegistry, x.Height, x.Timestamp, x.readCounter)
 	x.allowanceMeters = append(x.allowanceMeters, make([]*allowanceMeter, 2*len(x.Registry.Firms)-len(x.allowanceMeters))...)
-	x.allowanceMeters[index] = &allowanceMeter{key: key, counters: counters, isExhausted: state.IsExhausted(stageExecution)}
+	x.allowanceMeters[index] = &allowanceMeter{key: key, counters: counters, isExhausted: state.IsExhausted(StageExecution)}
 	return x.allowanceMeters[index]
 }
 
 // chargeEntry counts an entry that takes a position, so that its transaction costs ComputeAllowanceCost.
-func (m *allowanceMeter) chargeEntry(entry *preparedEntry) {
+func (m *allowanceMeter) chargeEntry(entry *Entry) {
 	switch {
-	case entry.transaction != m.lastTransaction:
-		m.lastTransaction, m.prepaidCount = entry.transaction, int(entry.minAllowanceCost)-1
+	case entry.Transaction != m.lastTransaction:
+		m.lastTransaction, m.prepaidCount = entry.Transaction, int(entry.minAllowanceCost)-1
 		m.cost += int(entry.minAllowanceCost)
 	case m.prepaidCount > 0:
 		m.prepaidCount--
@@ -235,7 +188,7 @@ func (m *allowanceMeter) chargeEntry(entry *preparedEntry) {
 }
 
 // storeAllowances writes the counters of the charged buckets, in ascending order.
-func (x *executor) storeAllowances() {
+func (x *blockRun) storeAllowances() {
 	for _, meter := range x.allowanceMeters {
 		if meter != nil && meter.cost > 0 {
 			x.setBalance(getAllowanceCounter(meter.key, counterCharged), meter.counters.charged+protocol.Amount(meter.cost)*milliTransfers)

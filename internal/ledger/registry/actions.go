@@ -1,8 +1,7 @@
-package ledger
+package registry
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -12,122 +11,16 @@ import (
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
-// maxFirmAccountRanges bounds what one firm adds to the registry. It is a consensus rule.
-const maxFirmAccountRanges = 16384
-
-// adjustment is a change of a balance by funding or defunding.
-type adjustment struct {
-	account         protocol.AccountID
-	amount, balance protocol.Amount // amount is negative for defunding
-}
-
-// draft is the effect of one operation. It copies each part of the registry before changing it, so
-// dropping the draft undoes the operation.
-type draft struct {
-	registry    *Registry
-	rules       *protocol.Rules
-	epoch       uint64 // of the block
-	network     protocol.Network
-	networkName string
-	signer      protocol.FirmID
-	readBalance func(protocol.AccountID, *protocol.AccountRange) protocol.Amount
-
-	isKeyRetired func([]byte) bool
-	retiredKeys  [][]byte
-	adjustments  []adjustment
-	balances     map[protocol.AccountID]protocol.Amount
-
-	ownsValidators, ownsCreditLimits, ownsAccounts, ownsClosedAccounts bool
-	changesSnapshot                                                    bool
-}
-
-func newDraft(x *executor, signer protocol.FirmID) *draft {
-	registry := *x.Registry
-	registry.Firms = slices.Clone(registry.Firms)
-	return &draft{
-		registry: &registry, rules: x.rules, epoch: x.ledger.genesis.Parameters.GetEpoch(x.Height),
-		network: x.ledger.network, networkName: x.ledger.genesis.Parameters.NetworkName, signer: signer,
-		readBalance: x.readBalance, isKeyRetired: x.isKeyRetired,
-		balances: make(map[protocol.AccountID]protocol.Amount),
-	}
-}
-
-var actionFunctions = map[protocol.ActionType]func(*draft, *protocol.Action) protocol.Result{
-	protocol.ActionOpenAccounts:          (*draft).openAccounts,
-	protocol.ActionAddKey:                (*draft).addUnprovenKey,
-	protocol.ActionRevokeKey:             (*draft).revokeKey,
-	protocol.ActionSetAddress:            (*draft).setAddress,
-	protocol.ActionRotateValidatorKeys:   (*draft).rotateValidatorKeys,
-	protocol.ActionAdmitFirm:             (*draft).admitFirm,
-	protocol.ActionRemoveFirm:            (*draft).removeFirm,
-	protocol.ActionAddValidator:          (*draft).addValidator,
-	protocol.ActionRemoveValidator:       (*draft).removeValidator,
-	protocol.ActionSetStake:              (*draft).setStake,
-	protocol.ActionSetBeaconKey:          (*draft).setBeaconKey,
-	protocol.ActionFund:                  (*draft).adjustBalance,
-	protocol.ActionDefund:                (*draft).adjustBalance,
-	protocol.ActionSetCreditLimit:        (*draft).setCreditLimit,
-	protocol.ActionSuspendFirm:           (*draft).setSuspension,
-	protocol.ActionResumeFirm:            (*draft).setSuspension,
-	protocol.ActionSetBlockLimits:        (*draft).setBlockLimits,
-	protocol.ActionAddProvenKey:          (*draft).addProvenKey,
-	protocol.ActionReplaceValidatorKeys:  (*draft).rotateValidatorKeys,
-	protocol.ActionCloseAccounts:         (*draft).closeAccounts,
-	protocol.ActionSetEncryptionKey:      (*draft).setEncryptionKey,
-	protocol.ActionSetSettlementAgent:    (*draft).setSettlementAgent,
-	protocol.ActionRemoveSettlementAgent: (*draft).removeSettlementAgent,
-	protocol.ActionSetAllowance:          (*draft).setAllowance,
-}
-
-// applyActions returns the result of the first action that fails. The rules on the whole registry apply
-// after the last action, so one operation can change stake together with the beacon key, or replace a key.
-func (d *draft) applyActions(actions []protocol.Action) protocol.Result {
-	for index := range actions {
-		if result := actionFunctions[actions[index].Type](d, &actions[index]); result != protocol.ResultSettled {
-			return result
-		}
-	}
-	if signer := &d.registry.Firms[d.signer]; !signer.IsRemoved && !hasAdministrationKey(signer.Keys) {
-		return protocol.ResultLastAdministrationKey
-	}
-	if d.changesSnapshot {
-		return convertVerifyError(verify.CheckSnapshot(d.registry.BuildSnapshot()))
-	}
-	return protocol.ResultSettled
-}
-
-func convertVerifyError(err error) protocol.Result {
-	switch {
-	case err == nil:
-		return protocol.ResultSettled
-	case errors.Is(err, verify.ErrBeaconBound):
-		return protocol.ResultBeaconBoundViolated
-	case errors.Is(err, verify.ErrInvalidPossession):
-		return protocol.ResultInvalidPossessionProof
-	case errors.Is(err, verify.ErrDuplicateKey):
-		return protocol.ResultDuplicateKey
-	case errors.Is(err, verify.ErrInvalidKey):
-		return protocol.ResultInvalidKey
-	default:
-		return protocol.ResultInvalidAction
-	}
-}
+// MaxFirmAccountRanges bounds what one firm adds to the registry. It is a consensus rule.
+const MaxFirmAccountRanges = 16384
 
 func hasAdministrationKey(keys []protocol.FirmKey) bool {
 	return slices.ContainsFunc(keys, func(key protocol.FirmKey) bool { return key.Role == protocol.RoleAdministration })
 }
 
-// getMember returns the firm with id, or nil if it is unknown or removed.
-func (d *draft) getMember(id protocol.FirmID) *Firm {
-	if firm := d.registry.GetFirm(id); firm != nil && !firm.IsRemoved {
-		return firm
-	}
-	return nil
-}
-
 // checkOwnRange checks that the action's accounts are at least one, and all the signer's.
 func (d *draft) checkOwnRange(action *protocol.Action) protocol.Result {
-	if action.Account.Firm() != d.signer {
+	if action.Account.Firm() != d.Signer {
 		return protocol.ResultActionNotPermitted
 	}
 	if action.Count == 0 || action.Account.Number()+uint64(action.Count)-1 > protocol.MaxAccountNumber {
@@ -143,9 +36,9 @@ func (d *draft) openAccounts(action *protocol.Action) protocol.Result {
 	if !action.Currency.IsValid() {
 		return protocol.ResultInvalidAction
 	}
-	firm := &d.registry.Firms[d.signer]
+	firm := &d.registry.Firms[d.Signer]
 	added := protocol.AccountRange{First: action.Account, Count: action.Count, Currency: action.Currency}
-	index := countRangesUpTo(firm.Accounts, added.First+protocol.AccountID(added.Count-1))
+	index := CountRangesUpTo(firm.Accounts, added.First+protocol.AccountID(added.Count-1))
 	firstReplaced := index
 	if index > 0 {
 		previous := firm.Accounts[index-1]
@@ -158,7 +51,7 @@ func (d *draft) openAccounts(action *protocol.Action) protocol.Result {
 			firstReplaced, added.First, added.Count = index-1, previous.First, previous.Count+added.Count
 		}
 	}
-	if firstReplaced == index && len(firm.Accounts) >= maxFirmAccountRanges {
+	if firstReplaced == index && len(firm.Accounts) >= MaxFirmAccountRanges {
 		return protocol.ResultLimitExceeded
 	}
 	if !d.ownsAccounts {
@@ -182,21 +75,21 @@ func (d *draft) isKeyUsed(key []byte) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(d.retiredKeys, isEqual) || d.isKeyRetired(key)
+	return slices.ContainsFunc(d.retiredKeys, isEqual) || d.IsKeyRetired(key)
 }
 
 func (d *draft) addUnprovenKey(action *protocol.Action) protocol.Result {
 	if d.rules.RequiresKeyProofs {
 		return protocol.ResultInvalidPossessionProof
 	}
-	return d.addFirmKey(d.signer, action.Key)
+	return d.addFirmKey(d.Signer, action.Key)
 }
 
 func (d *draft) addProvenKey(action *protocol.Action) protocol.Result {
-	if !signature.Verify(action.Key.PublicKey, d.network.DigestKeyPossession(d.signer, action.Key), action.KeyProof) {
+	if !signature.Verify(action.Key.PublicKey, d.Network.DigestKeyPossession(d.Signer, action.Key), action.KeyProof) {
 		return protocol.ResultInvalidPossessionProof
 	}
-	return d.addFirmKey(d.signer, action.Key)
+	return d.addFirmKey(d.Signer, action.Key)
 }
 
 func (d *draft) addFirmKey(id protocol.FirmID, key protocol.FirmKey) protocol.Result {
@@ -219,7 +112,7 @@ func (d *draft) revokeKeyAt(firm *Firm, index int) {
 }
 
 func (d *draft) revokeKey(action *protocol.Action) protocol.Result {
-	firm := &d.registry.Firms[d.signer]
+	firm := &d.registry.Firms[d.Signer]
 	index := slices.Index(firm.Keys, action.Key)
 	if index < 0 {
 		return protocol.ResultUnknownKey
@@ -295,19 +188,19 @@ func (d *draft) adjustBalance(action *protocol.Action) protocol.Result {
 	}
 	balance, isAdjusted := d.balances[action.Account]
 	if !isAdjusted {
-		balance = d.readBalance(action.Account, accounts)
+		balance = d.ReadBalance(action.Account, accounts)
 	}
 	amount := action.Amount
 	if action.Type == protocol.ActionDefund {
-		if !canDebit(balance, amount, 0) {
+		if !CanDebit(balance, amount, 0) {
 			return protocol.ResultInsufficientFunds
 		}
 		amount = -amount
-	} else if !canCredit(balance, amount) {
+	} else if !CanCredit(balance, amount) {
 		return protocol.ResultBalanceOverflow
 	}
 	d.balances[action.Account] = balance + amount
-	d.adjustments = append(d.adjustments, adjustment{account: action.Account, amount: amount, balance: balance + amount})
+	d.adjustments = append(d.adjustments, Adjustment{Account: action.Account, Amount: amount, Balance: balance + amount})
 	return protocol.ResultSettled
 }
 
@@ -328,3 +221,11 @@ func (d *draft) setCreditLimit(action *protocol.Action) protocol.Result {
 	}
 	return protocol.ResultSettled
 }
+
+// CanDebit reports whether balance-amount is at least -creditLimit. amount is positive and creditLimit
+// is not negative, so their difference cannot overflow.
+func CanDebit(balance, amount, creditLimit protocol.Amount) bool {
+	return balance >= amount-creditLimit
+}
+
+func CanCredit(balance, amount protocol.Amount) bool { return balance <= math.MaxInt64-amount }

@@ -1,4 +1,4 @@
-package ledger
+package registry
 
 import (
 	"slices"
@@ -32,24 +32,11 @@ func (r *Registry) GetBlockLimits(epoch uint64) protocol.BlockLimits {
 	return r.Schedule.GetVersion(epoch).Rules().DefaultBlockLimits
 }
 
-// GetBlockLimits returns the limits of the block at height, which is above the head by at most an epoch.
-func (l *Ledger) GetBlockLimits(height uint64) protocol.BlockLimits {
-	return l.Head().Registry.GetBlockLimits(l.genesis.Parameters.GetEpoch(height))
-}
-
-// getChildLimits returns the limits of a child of parent, or of the head if parent is nil.
-func (l *Ledger) getChildLimits(parent *Execution) protocol.BlockLimits {
-	if parent == nil {
-		return l.GetBlockLimits(l.Head().Header.Height + 1)
-	}
-	return parent.Registry.GetBlockLimits(l.genesis.Parameters.GetEpoch(parent.Height + 1))
-}
-
 func (d *draft) setBlockLimits(action *protocol.Action) protocol.Result {
 	if action.BlockLimits.Validate() != nil {
 		return protocol.ResultInvalidAction
 	}
-	added := blockLimitChange{firstEpoch: d.epoch + protocol.ChangeDelayEpochs, limits: action.BlockLimits}
+	added := blockLimitChange{firstEpoch: d.Epoch + protocol.ChangeDelayEpochs, limits: action.BlockLimits}
 	changes := slices.DeleteFunc(slices.Clone(d.registry.blockLimitChanges), func(change blockLimitChange) bool { return change.firstEpoch == added.firstEpoch })
 	changes = append(changes, added)
 	d.registry.blockLimitChanges = changes[max(len(changes)-maxBlockLimitChanges, 0):]

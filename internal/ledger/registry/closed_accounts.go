@@ -1,4 +1,4 @@
-package ledger
+package registry
 
 import (
 	"slices"
@@ -46,16 +46,16 @@ func (d *draft) closeAccounts(action *protocol.Action) protocol.Result {
 		if accounts == nil {
 			return protocol.ResultUnknownAccount
 		}
-		if d.readBalance(action.Account+offset, accounts) != 0 {
+		if d.ReadBalance(action.Account+offset, accounts) != 0 {
 			return protocol.ResultAccountNotEmpty
 		}
 	}
-	firm := &d.registry.Firms[d.signer]
+	firm := &d.registry.Firms[d.Signer]
 	if !d.ownsClosedAccounts {
 		firm.closedAccounts, d.ownsClosedAccounts = slices.Clone(firm.closedAccounts), true
 	}
 	firm.closedAccounts = mergeInterval(firm.closedAccounts, accountInterval{action.Account, action.Account + protocol.AccountID(action.Count-1)})
-	if len(firm.closedAccounts) > maxFirmAccountRanges {
+	if len(firm.closedAccounts) > MaxFirmAccountRanges {
 		return protocol.ResultLimitExceeded
 	}
 	return protocol.ResultSettled

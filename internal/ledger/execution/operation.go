@@ -1,20 +1,21 @@
-package ledger
+package execution
 
 import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // executeOperation applies all of the transaction's actions, or none.
-func (x *executor) executeOperation(transaction *protocol.Transaction) protocol.Result {
+func (x *blockRun) executeOperation(transaction *protocol.Transaction) protocol.Result {
 	if x.work == nil {
 		x.work = newWorkMeter(x.rules, x.Registry.Snapshot)
 	}
-	if x.work.charge(transaction.Firm, operationWork); x.work.isExceeded(transaction.Firm) {
+	if x.work.charge(transaction.Firm, OperationWork); x.work.isExceeded(transaction.Firm) {
 		return protocol.ResultLimitExceeded
 	}
 	proposal, result := x.authorizeOperation(transaction)
@@ -23,42 +24,39 @@ func (x *executor) executeOperation(transaction *protocol.Transaction) protocol.
 		x.work.charge(transaction.Firm, len(transaction.Operation.Payload)/payloadBytesPerWork)
 		return result
 	}
-	draft := newDraft(x, transaction.Firm)
-	if result := draft.applyActions(proposal.Actions); result != protocol.ResultSettled {
+	effect, result := x.Registry.ApplyOperation(registry.Environment{
+		Network: x.network, NetworkName: x.parameters.NetworkName, Epoch: x.parameters.GetEpoch(x.Height), Signer: transaction.Firm,
+		ReadBalance: x.readBalance, IsKeyRetired: x.isKeyRetired,
+	}, transaction.Operation.Kind, proposal)
+	if result != protocol.ResultSettled {
 		return result
 	}
-	if transaction.Operation.Kind == protocol.OperationGovernance {
-		draft.registry.GovernanceSequence++
-		if upgrade, isUpgrade := proposal.FindUpgrade(x.ledger.network); isUpgrade {
-			draft.registry.Schedule = draft.registry.Schedule.AddUpgrade(upgrade, draft.epoch)
-		}
-	}
-	x.Registry = draft.registry
+	x.Registry = effect.Registry
 	payload := transaction.Operation.Payload
 	x.changes = binary.BigEndian.AppendUint32(append(x.changes, changeOperation), uint32(len(payload)))
 	x.changes = append(x.changes, payload...)
-	for _, key := range draft.retiredKeys {
+	for _, key := range effect.RetiredKeys {
 		x.retireKey(key)
 	}
-	for _, change := range draft.adjustments {
-		x.setBalance(change.account, change.balance)
-		x.rows = append(x.rows, newAdjustmentRow(uint32(len(x.leaves)), change))
+	for _, change := range effect.Adjustments {
+		x.setBalance(change.Account, change.Balance)
+		x.Rows = append(x.Rows, newAdjustmentRow(uint32(len(x.leaves)), change))
 	}
 	return protocol.ResultSettled
 }
 
 // readBalance returns the balance of an account that was not prefetched.
-func (x *executor) readBalance(account protocol.AccountID, accounts *protocol.AccountRange) protocol.Amount {
-	stored, err := x.ledger.findBalance(account)
+func (x *blockRun) readBalance(account protocol.AccountID, accounts *protocol.AccountRange) protocol.Amount {
+	stored, err := x.state.FindBalance(account)
 	if x.err == nil {
 		x.err = err
 	}
-	return x.getBalance(account, accounts, x.ancestors.findBalance(x.ledger.index.hashAccount(account), account, stored))
+	return x.getBalance(account, accounts, x.ancestors.FindBalance(x.HashAccount(account), account, stored))
 }
 
 // authorizeOperation decodes the operation and checks everything except its actions' own rules. For a firm's
 // own administration, the returned proposal has only Actions.
-func (x *executor) authorizeOperation(transaction *protocol.Transaction) (*protocol.Proposal, protocol.Result) {
+func (x *blockRun) authorizeOperation(transaction *protocol.Transaction) (*protocol.Proposal, protocol.Result) {
 	var administration protocol.Administration
 	var governance protocol.Governance
 	operation := transaction.Operation
@@ -95,7 +93,7 @@ func (x *executor) authorizeOperation(transaction *protocol.Transaction) (*proto
 }
 
 // admitProposal checks and charges the approvals, and records an approved proposal as executed.
-func (x *executor) admitProposal(submitter protocol.FirmID, governance *protocol.Governance) protocol.Result {
+func (x *blockRun) admitProposal(submitter protocol.FirmID, governance *protocol.Governance) protocol.Result {
 	proposal, approvals := &governance.Proposal, governance.Approvals
 	for index := 1; index < len(approvals); index++ {
 		if approvals[index].Firm <= approvals[index-1].Firm {
@@ -109,7 +107,7 @@ func (x *executor) admitProposal(submitter protocol.FirmID, governance *protocol
 		return protocol.ResultProposalExpired
 	}
 	x.work.charge(submitter, approvalWork*len(approvals))
-	digest := proposal.Digest(x.ledger.network)
+	digest := proposal.Digest(x.network)
 	isRefused := x.work.isExceeded(submitter)
 	if x.rules.ExemptsProposalsFromWorkLimit {
 		// Many firms could otherwise each submit one approved proposal that fails at its last action.

@@ -1,19 +1,20 @@
-package ledger
+package execution
 
 import (
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // isGroupEligible reports whether the group whose first leg is at first takes positions. isUsed reports whether
 // the ID of an entry of the batch has a position.
-func (b *preparedBatch) isGroupEligible(first int, registry *Registry, timestamp protocol.Time, isUsed func(index int) bool) bool {
-	entry := &b.entries[first]
+func (b *Batch) isGroupEligible(first int, registry *registry.Registry, timestamp protocol.Time, isUsed func(index int) bool) bool {
+	entry := &b.Entries[first]
 	if !entry.extension.hasValidApprovals || !entry.isEligible(registry, timestamp) {
 		return false
 	}
-	for index := range entry.transaction.Transfers {
+	for index := range entry.Transaction.Transfers {
 		if isUsed(first + index) {
 			return false
 		}
@@ -22,23 +23,23 @@ func (b *preparedBatch) isGroupEligible(first int, registry *Registry, timestamp
 }
 
 // executeGroup gives a position to every leg of the group whose first leg is at first, or to none.
-func (x *executor) executeGroup(batchIndex uint16, first int, state []prefetchedEntry) {
-	batch := x.batches[batchIndex]
+func (x *blockRun) executeGroup(batchIndex uint16, first int, state []EntryState) {
+	batch := x.Batches[batchIndex]
 	isUsed := func(index int) bool {
-		_, exists := x.keys.findValue(batch.keyHashes[index], batch.entries[index].getKey())
-		return exists || state[index].isDuplicate
+		_, exists := x.Keys.FindValue(batch.KeyHashes[index], batch.Entries[index].GetKey())
+		return exists || state[index].IsDuplicate
 	}
 	if !batch.isGroupEligible(first, x.Registry, x.Timestamp, isUsed) {
 		return
 	}
-	legs := batch.entries[first].transaction.Transfers
+	legs := batch.Entries[first].Transaction.Transfers
 	failedIndex, failure := x.findFailingLeg(legs, state[first:])
 	for index := range legs {
-		entry := &batch.entries[first+index]
-		x.claimKey(batch.keyHashes[first+index], entry.getKey())
+		entry := &batch.Entries[first+index]
+		x.claimKey(batch.KeyHashes[first+index], entry.GetKey())
 		rowIndex, result := x.appendRow(batchIndex, entry), protocol.ResultGroupRejected
 		if failure == protocol.ResultSettled {
-			result = x.executeTransfer(&legs[index], &state[first+index], &x.rows[rowIndex])
+			result = x.executeTransfer(&legs[index], &state[first+index], &x.Rows[rowIndex])
 		} else if index == failedIndex {
 			result = failure
 		}
@@ -47,8 +48,8 @@ func (x *executor) executeGroup(batchIndex uint16, first int, state []prefetched
 }
 
 // findFailingLeg returns the first leg that fails after the earlier ones settled, or ResultSettled. It changes nothing.
-func (x *executor) findFailingLeg(legs []protocol.Transfer, state []prefetchedEntry) (int, protocol.Result) {
-	var changes []adjustment
+func (x *blockRun) findFailingLeg(legs []protocol.Transfer, state []EntryState) (int, protocol.Result) {
+	var changes []registry.Adjustment
 	for index := range legs {
 		leg := &legs[index]
 		ranges, result := x.findTransferRanges(leg)
@@ -57,19 +58,19 @@ func (x *executor) findFailingLeg(legs []protocol.Transfer, state []prefetchedEn
 		}
 		var balances [2]protocol.Amount
 		for side, account := range [2]protocol.AccountID{leg.Debit, leg.Credit} {
-			balances[side] = x.getBalance(account, ranges[side], state[index].balances[side])
+			balances[side] = x.getBalance(account, ranges[side], state[index].Balances[side])
 			for _, change := range slices.Backward(changes) {
-				if change.account == account {
-					balances[side] = change.balance
+				if change.Account == account {
+					balances[side] = change.Balance
 					break
 				}
 			}
 		}
-		if result := x.checkBalances(leg, ranges[sideDebit], balances); result != protocol.ResultSettled {
+		if result := x.checkBalances(leg, ranges[SideDebit], balances); result != protocol.ResultSettled {
 			return index, result
 		}
-		changes = append(changes, adjustment{account: leg.Debit, balance: balances[sideDebit] - leg.Amount},
-			adjustment{account: leg.Credit, balance: balances[sideCredit] + leg.Amount})
+		changes = append(changes, registry.Adjustment{Account: leg.Debit, Balance: balances[SideDebit] - leg.Amount},
+			registry.Adjustment{Account: leg.Credit, Balance: balances[SideCredit] + leg.Amount})
 	}
 	return 0, protocol.ResultSettled
 }

@@ -1,15 +1,13 @@
-package ledger
+// Package registry is the state of the ledger other than balances and entries: firms, keys, validators, accounts and
+// settings. It has the rules of the actions that change them, and uses no storage.
+package registry
 
 import (
-	"cmp"
 	"errors"
-	"maps"
-	"math"
 	"slices"
 	"sort"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // Firm is a firm's registry record.
@@ -55,12 +53,12 @@ type Registry struct {
 	Snapshot, NextSnapshot         *protocol.Snapshot
 	SnapshotHash, NextSnapshotHash protocol.Hash
 
-	// nextSnapshotEpoch is the first of the consecutive epochs that have NextSnapshot.
-	nextSnapshotEpoch uint64
+	// NextSnapshotEpoch is the first of the consecutive epochs that have NextSnapshot.
+	NextSnapshotEpoch uint64
 	creditLimits      map[protocol.AccountID]protocol.Amount // overrides of the ranges' initial limits
 }
 
-func newGenesisRegistry(genesis *protocol.Genesis) (*Registry, error) {
+func NewFromGenesis(genesis *protocol.Genesis) (*Registry, error) {
 	state := genesis.State
 	if state == nil {
 		return nil, errors.New("genesis has no state: a validator needs the members' genesis file, not the public one")
@@ -123,19 +121,19 @@ func (r *Registry) FindAccountRange(account protocol.AccountID) *protocol.Accoun
 	if firm == nil {
 		return nil
 	}
-	index := countRangesUpTo(firm.Accounts, account) - 1
+	index := CountRangesUpTo(firm.Accounts, account) - 1
 	if index < 0 || uint64(account-firm.Accounts[index].First) >= uint64(firm.Accounts[index].Count) {
 		return nil
 	}
 	return &firm.Accounts[index]
 }
 
-// countRangesUpTo returns the number of ranges that start at or before account.
-func countRangesUpTo(ranges []protocol.AccountRange, account protocol.AccountID) int {
+// CountRangesUpTo returns the number of ranges that start at or before account.
+func CountRangesUpTo(ranges []protocol.AccountRange, account protocol.AccountID) int {
 	return sort.Search(len(ranges), func(index int) bool { return ranges[index].First > account })
 }
 
-func (r *Registry) getCreditLimit(account protocol.AccountID, accounts *protocol.AccountRange) protocol.Amount {
+func (r *Registry) GetCreditLimit(account protocol.AccountID, accounts *protocol.AccountRange) protocol.Amount {
 	if limit, isSet := r.creditLimits[account]; isSet {
 		return limit
 	}
@@ -157,8 +155,8 @@ func isSameBeacon(left, right *protocol.BeaconKey) bool {
 	return slices.Equal(left.Commitments, right.Commitments) && slices.Equal(left.ShareFirms, right.ShareFirms)
 }
 
-// advanceEpoch returns the registry after the last block of epoch.
-func (r *Registry) advanceEpoch(network protocol.Network, epoch uint64) *Registry {
+// AdvanceEpoch returns the registry after the last block of epoch.
+func (r *Registry) AdvanceEpoch(network protocol.Network, epoch uint64) *Registry {
 	snapshot := r.BuildSnapshot()
 	isChanged := !slices.Equal(snapshot.Validators, r.NextSnapshot.Validators) || !isSameBeacon(&snapshot.Beacon, &r.NextSnapshot.Beacon)
 	version := r.Schedule.GetVersion(epoch + 1)
@@ -169,111 +167,9 @@ func (r *Registry) advanceEpoch(network protocol.Network, epoch uint64) *Registr
 	next.Version = version
 	next.Snapshot, next.SnapshotHash = r.NextSnapshot, r.NextSnapshotHash
 	if isChanged {
-		next.NextSnapshot, next.NextSnapshotHash, next.nextSnapshotEpoch = snapshot, snapshot.Hash(network), epoch+2
+		next.NextSnapshot, next.NextSnapshotHash, next.NextSnapshotEpoch = snapshot, snapshot.Hash(network), epoch+2
 	}
 	return &next
 }
 
-// PendingChange is a difference between two consecutive snapshots that is not yet in force.
-// Type is add_validator, remove_validator, set_stake, rotate_validator_keys or set_beacon_key.
-type PendingChange struct {
-	Epoch     uint64 // the first epoch with the change
-	Type      protocol.ActionType
-	Validator protocol.Validator // the record after the change, or before a removal; zero for a beacon key
-}
-
-// ListPendingChanges returns the changes that take effect after epoch, which must be the epoch of the
-// following block.
-func (r *Registry) ListPendingChanges(epoch uint64) []PendingChange {
-	changes := appendChanges(nil, epoch+1, r.Snapshot, r.NextSnapshot)
-	return appendChanges(changes, epoch+2, r.NextSnapshot, r.BuildSnapshot())
-}
-
-func appendChanges(changes []PendingChange, epoch uint64, before, after *protocol.Snapshot) []PendingChange {
-	find := func(snapshot *protocol.Snapshot, id protocol.ValidatorID) (int, bool) {
-		return slices.BinarySearchFunc(snapshot.Validators, id, func(v protocol.Validator, id protocol.ValidatorID) int { return cmp.Compare(v.ID, id) })
-	}
-	for _, validator := range before.Validators {
-		if _, remains := find(after, validator.ID); !remains {
-			changes = append(changes, PendingChange{epoch, protocol.ActionRemoveValidator, validator})
-		}
-	}
-	for _, validator := range after.Validators {
-		index, existed := find(before, validator.ID)
-		if !existed {
-			changes = append(changes, PendingChange{epoch, protocol.ActionAddValidator, validator})
-			continue
-		}
-		if before.Validators[index].Stake != validator.Stake {
-			changes = append(changes, PendingChange{epoch, protocol.ActionSetStake, validator})
-		}
-		if before.Validators[index].Keys != validator.Keys {
-			changes = append(changes, PendingChange{epoch, protocol.ActionRotateValidatorKeys, validator})
-		}
-	}
-	if !isSameBeacon(&before.Beacon, &after.Beacon) {
-		changes = append(changes, PendingChange{Epoch: epoch, Type: protocol.ActionSetBeaconKey})
-	}
-	return changes
-}
-
-// Formats of a stored registry. Only the latest is written.
-const (
-	firstRegistryFormat  = 1
-	latestRegistryFormat = 2
-)
-
-// Code implements codec.Message. Checkpoints hold this encoding, so a field of a later protocol version must be coded
-// only under a rule of r.Version.
-func (r *Registry) Code(c *codec.Coder) {
-	format := uint8(latestRegistryFormat)
-	if codec.Uint8(c, &format); format < firstRegistryFormat || format > latestRegistryFormat {
-		c.Fail(&codec.VersionError{Format: "registry", Actual: format, Expected: latestRegistryFormat})
-	}
-	codec.List(c, "firms", &r.Firms, protocol.MaxFirms, func(firm *Firm, c *codec.Coder) {
-		firm.Code(c)
-		c.Bool(&firm.IsSuspended)
-		c.Bool(&firm.IsRemoved)
-		codec.List(c, "account ranges", &firm.Accounts, math.MaxInt32, (*protocol.AccountRange).Code)
-	})
-	codec.List(c, "validators", &r.Validators, protocol.MaxValidators, func(validator *Validator, c *codec.Coder) {
-		validator.Code(c)
-		c.String("address", &validator.Address, protocol.MaxAddressBytes)
-		c.Bool(&validator.IsRemoved)
-	})
-	r.Beacon.Code(c)
-	codec.Uint64(c, &r.GovernanceSequence)
-	if c.IsDecoding() {
-		r.Snapshot, r.NextSnapshot = new(protocol.Snapshot), new(protocol.Snapshot)
-		r.creditLimits = make(map[protocol.AccountID]protocol.Amount)
-	}
-	r.Snapshot.Code(c)
-	r.NextSnapshot.Code(c)
-	r.SnapshotHash.Code(c)
-	r.NextSnapshotHash.Code(c)
-	if c.IsDecoding() && r.SnapshotHash == r.NextSnapshotHash {
-		r.NextSnapshot = r.Snapshot
-	}
-	codec.Uint64(c, &r.nextSnapshotEpoch)
-	accounts := slices.Sorted(maps.Keys(r.creditLimits))
-	codec.List(c, "credit limits", &accounts, math.MaxInt32, func(account *protocol.AccountID, c *codec.Coder) {
-		codec.Uint64(c, account)
-		limit := r.creditLimits[*account]
-		codec.Uint64(c, &limit)
-		if c.IsDecoding() {
-			r.creditLimits[*account] = limit
-		}
-	})
-	if format == firstRegistryFormat {
-		return // The zero values of the remaining fields are those of protocol version 1.
-	}
-	r.Version.Code(c)
-	r.Schedule.Code(c)
-	codec.List(c, "block limit changes", &r.blockLimitChanges, maxBlockLimitChanges, (*blockLimitChange).Code)
-	for index := range r.Firms {
-		codec.List(c, "closed accounts", &r.Firms[index].closedAccounts, maxFirmAccountRanges, (*accountInterval).code)
-		c.Fixed(r.Firms[index].EncryptionKey[:])
-		r.Firms[index].allowance.Code(c)
-	}
-	codec.List(c, "settlement agents", &r.SettlementAgents, protocol.MaxSettlementAgents, (*protocol.SettlementAgent).Code)
-}
+func (f *Firm) CanTransfer() bool { return !f.IsSuspended && !f.IsRemoved }

@@ -1,0 +1,245 @@
+// Package execution has the rules that turn a block's batches into entries, balances and hashes. It reads the applied
+// ledger only through State, and writes nothing. docs/results.md describes the rules.
+package execution
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/internal/ledger/hashtable"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Executor prepares batches and executes blocks of one network. It is immutable.
+type Executor struct {
+	Hasher
+	network    protocol.Network
+	parameters protocol.Parameters
+}
+
+// NewExecutor returns an Executor for states whose tables use hasher.
+func NewExecutor(network protocol.Network, parameters protocol.Parameters, hasher Hasher) *Executor {
+	return &Executor{Hasher: hasher, network: network, parameters: parameters}
+}
+
+// blockRun is one execution in progress.
+type blockRun struct {
+	*Executor
+	*Execution
+	state          State
+	head           *Head
+	parentRegistry *registry.Registry
+	rules          *protocol.Rules // of this block
+	ancestors      Overlay         // the uncommitted ones, newest first
+	leaves         []protocol.Hash
+	changes        []byte     // the input of the state hash
+	work           *workMeter // nil before the first operation
+	err            error      // the first error of state
+	// allowanceMeters has the transfers' and then the operations' of each firm, or nil for one that is not loaded.
+	allowanceMeters []*allowanceMeter
+}
+
+// Execute executes a child of parent, or of state's head if parent is nil, and changes nothing. parent is the head's
+// execution or descends from the head; otherwise the error is ErrStaleExecution.
+func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Time, batches []*Batch) (*Execution, error) {
+	entryCount := 0
+	manifest := make(protocol.Manifest, len(batches))
+	for index, batch := range batches {
+		manifest[index], entryCount = batch.Hash, entryCount+len(batch.Entries)
+	}
+	x := &blockRun{
+		Execution: &Execution{
+			Timestamp: timestamp, Manifest: manifest, manifestHash: manifest.Hash(e.network), Batches: batches,
+			Rows:     make([]Row, 0, entryCount),
+			Outcomes: make([]Outcome, 0, entryCount),
+			Keys:     hashtable.New[protocol.TransferKey, uint64](entryCount),
+			Balances: hashtable.New[protocol.AccountID, protocol.Amount](entryCount),
+		},
+		Executor: e, state: state,
+		leaves:  make([]protocol.Hash, 0, entryCount),
+		changes: make([]byte, 0, entryCount*2*balanceChangeBytes),
+	}
+	if err := x.executeEntries(parent); err != nil {
+		return nil, err
+	}
+	if epoch := e.parameters.GetEpoch(x.Height); x.Height == e.parameters.GetLastHeight(epoch) {
+		x.Registry = x.Registry.AdvanceEpoch(e.network, epoch)
+	}
+	x.ChangesRegistry = x.Registry != x.parentRegistry
+	x.EntryCount, x.EntriesRoot = uint32(len(x.leaves)), computeEntriesRoot(e.network, x.leaves)
+	// Only members know the batch hashes, so an outsider cannot test a guess of the changes.
+	prefix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, x.Height), uint64(timestamp))
+	prefix = binary.BigEndian.AppendUint16(prefix, uint16(len(manifest)))
+	for index := range manifest {
+		prefix = append(prefix, manifest[index][:]...)
+	}
+	x.StateHash = e.network.Digest("state", x.ParentStateHash[:], x.EntriesRoot[:], prefix, x.changes)
+	return x.Execution, nil
+}
+
+// computeEntriesRoot is protocol.ComputeMerkleRoot on all cores.
+func computeEntriesRoot(network protocol.Network, leaves []protocol.Hash) protocol.Hash {
+	roots := make([]protocol.Hash, (len(leaves)+ChunkEntries-1)/ChunkEntries)
+	_ = parallel.RunChunks(len(leaves), ChunkEntries, func(start, end int) error {
+		roots[start/ChunkEntries] = protocol.ComputeMerkleRoot(network, leaves[start:end])
+		return nil
+	})
+	return protocol.ComputeMerkleRoot(network, roots)
+}
+
+// attachParent sets the fields that follow from parent.
+func (x *blockRun) attachParent(parent *Execution) error {
+	head := x.head
+	height, stateHash, timestamp, registry := head.Header.Height, head.Header.StateHash, head.Header.Timestamp, head.Registry
+	if parent != nil {
+		height, stateHash, timestamp, registry = parent.Height, parent.StateHash, parent.Timestamp, parent.Registry
+	}
+	baseStateHash := stateHash
+	for ancestor := parent; ancestor != nil && ancestor.Height > head.Header.Height; ancestor = ancestor.parent {
+		x.ancestors, baseStateHash = append(x.ancestors, ancestor.getChanges()), ancestor.ParentStateHash
+	}
+	if baseStateHash != head.Header.StateHash {
+		return fmt.Errorf("%w: parent has height %d, and the head %d", ErrStaleExecution, height, head.Header.Height)
+	}
+	if x.Timestamp <= timestamp {
+		return fmt.Errorf("%w: timestamp %d does not exceed the parent's, %d", ErrInvalidBlock, x.Timestamp, timestamp)
+	}
+	x.parent, x.ParentStateHash, x.Height, x.Registry = parent, stateHash, height+1, registry
+	x.SnapshotHash, x.NextSnapshotHash = registry.SnapshotHash, registry.NextSnapshotHash
+	x.Version, x.rules = registry.Version, registry.Version.Rules()
+	if x.parentRegistry = registry; x.rules.CommitsCheckpoints {
+		var err error
+		if x.CheckpointHash, err = x.state.GetCheckpointHash(x.Height, registry); err != nil {
+			return err
+		}
+	}
+	return x.Version.CheckSupported()
+}
+
+func (x *blockRun) executeEntries(parent *Execution) error {
+	x.state.Lock()
+	defer x.state.Unlock()
+	x.head = x.state.GetHead()
+	if err := x.attachParent(parent); err != nil {
+		return err
+	}
+	states, err := x.resolveBatches()
+	if err != nil {
+		return err
+	}
+	for batchIndex, state := range states {
+		x.executeBatch(uint16(batchIndex), state)
+	}
+	x.storeAllowances()
+	return x.err
+}
+
+// resolveBatches returns the state of each batch's entries after the parent block. This is most of an
+// execution's memory reads, and all of its file reads, so it uses all cores.
+func (x *blockRun) resolveBatches() ([][]EntryState, error) {
+	states := make([][]EntryState, len(x.Batches))
+	return states, parallel.RunChunks(len(x.Batches), 1, func(index, _ int) error {
+		stored, later, err := x.state.ReadEntries(x.Batches[index])
+		if err == nil {
+			states[index] = slices.Concat(x.ancestors, later).applyTo(x.Batches[index], stored)
+		}
+		return err
+	})
+}
+
+func (x *blockRun) executeBatch(batchIndex uint16, state []EntryState) {
+	batch := x.Batches[batchIndex]
+	batch.warmTransfers()
+	Overlay{x.getChanges()}.warmSlots(batch)
+	for entryIndex := range batch.Entries {
+		entry, stored := &batch.Entries[entryIndex], &state[entryIndex]
+		if meter := x.obtainAllowanceMeter(entry.Transaction); meter != nil && meter.isExhausted {
+			continue
+		}
+		if entry.isLeg() {
+			if entry.Index == 0 {
+				x.executeGroup(batchIndex, entryIndex, state)
+			}
+			continue
+		}
+		if stored.IsDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || !x.claimKey(batch.KeyHashes[entryIndex], entry.GetKey()) {
+			continue
+		}
+		rowIndex := x.appendRow(batchIndex, entry)
+		switch transfer := entry.GetTransfer(); {
+		case transfer == nil:
+			x.Rows[rowIndex].IsProposal = entry.Transaction.Operation.Kind == protocol.OperationGovernance
+			x.finishEntry(entry, rowIndex, KindOperation, x.executeOperation(entry.Transaction))
+		case transfer.Kind == protocol.TransferPlain:
+			x.finishEntry(entry, rowIndex, KindTransfer, x.executeTransfer(transfer, stored, &x.Rows[rowIndex]))
+		case transfer.Kind == protocol.TransferReturn:
+			x.finishEntry(entry, rowIndex, kindExtendedTransfer, x.executeReturn(entry, stored, &x.Rows[rowIndex]))
+		default:
+			x.finishEntry(entry, rowIndex, kindAgentTransfer, x.executeAgentTransfer(entry, stored, x.Rows[rowIndex]))
+		}
+	}
+}
+
+// appendRow charges an entry that takes the next position, starts its row, and returns its index.
+func (x *blockRun) appendRow(batchIndex uint16, entry *Entry) int {
+	if meter := x.obtainAllowanceMeter(entry.Transaction); meter != nil {
+		meter.chargeEntry(entry)
+	}
+	key := entry.GetKey()
+	x.Rows = append(x.Rows, Row{BatchIndex: batchIndex, EntryRow: EntryRow{
+		ID: key.ID, Firms: [2]protocol.FirmID{key.Firm}, Index: uint32(len(x.leaves)), Content: entry.Content,
+	}})
+	return len(x.Rows) - 1
+}
+
+// finishEntry records the result of the entry whose row appendRow started.
+func (x *blockRun) finishEntry(entry *Entry, rowIndex int, kind rowKind, result protocol.Result) {
+	row := &x.Rows[rowIndex]
+	row.Kind, row.Result = kind, result
+	x.Outcomes = append(x.Outcomes, Outcome{
+		Key: row.GetKey(), Position: protocol.Position{Height: x.Height, Index: row.Index}, Result: result, ContentHash: entry.ContentHash,
+	})
+	if result == protocol.ResultSettled {
+		x.leaves = append(x.leaves, entry.settledLeaf)
+	} else {
+		x.leaves = append(x.leaves, entry.hashLeaf(x.network, result))
+	}
+}
+
+// claimKey gives key the next row of this block, unless it has one.
+func (x *blockRun) claimKey(hash uint64, key protocol.TransferKey) bool {
+	rowIndex, isNew := x.Keys.EnsureValue(hash, key)
+	if isNew {
+		*rowIndex = uint64(len(x.Rows))
+	}
+	return isNew
+}
+
+// getBalance returns the current balance of account. stored is its state after the parent block.
+func (x *blockRun) getBalance(account protocol.AccountID, accounts *protocol.AccountRange, stored StoredBalance) protocol.Amount {
+	if balance, exists := x.Balances.FindValue(x.HashAccount(account), account); exists {
+		return balance
+	}
+	return stored.Resolve(accounts)
+}
+
+// Tags of the elements of blockRun.changes.
+const (
+	changeBalance = iota + 1
+	changeOperation
+)
+
+const balanceChangeBytes = 17
+
+func (x *blockRun) setBalance(account protocol.AccountID, balance protocol.Amount) {
+	x.Balances.SetValue(x.HashAccount(account), account, balance)
+	x.changes = binary.BigEndian.AppendUint64(append(x.changes, changeBalance), uint64(account))
+	x.changes = binary.BigEndian.AppendUint64(x.changes, uint64(balance))
+}
+
+// ChunkEntries is the work of one goroutine, about a millisecond. It is a power of two, so a chunk of leaves
+// is a subtree of the entry tree.
+const ChunkEntries = 2048

@@ -1,0 +1,71 @@
+package registry
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// Formats of a stored registry. Only the latest is written.
+const (
+	firstRegistryFormat  = 1
+	latestRegistryFormat = 2
+)
+
+// Code implements codec.Message. Checkpoints hold this encoding, so a field of a later protocol version must be coded
+// only under a rule of r.Version.
+func (r *Registry) Code(c *codec.Coder) {
+	format := uint8(latestRegistryFormat)
+	if codec.Uint8(c, &format); format < firstRegistryFormat || format > latestRegistryFormat {
+		c.Fail(&codec.VersionError{Format: "registry", Actual: format, Expected: latestRegistryFormat})
+	}
+	codec.List(c, "firms", &r.Firms, protocol.MaxFirms, func(firm *Firm, c *codec.Coder) {
+		firm.Code(c)
+		c.Bool(&firm.IsSuspended)
+		c.Bool(&firm.IsRemoved)
+		codec.List(c, "account ranges", &firm.Accounts, math.MaxInt32, (*protocol.AccountRange).Code)
+	})
+	codec.List(c, "validators", &r.Validators, protocol.MaxValidators, func(validator *Validator, c *codec.Coder) {
+		validator.Code(c)
+		c.String("address", &validator.Address, protocol.MaxAddressBytes)
+		c.Bool(&validator.IsRemoved)
+	})
+	r.Beacon.Code(c)
+	codec.Uint64(c, &r.GovernanceSequence)
+	if c.IsDecoding() {
+		r.Snapshot, r.NextSnapshot = new(protocol.Snapshot), new(protocol.Snapshot)
+		r.creditLimits = make(map[protocol.AccountID]protocol.Amount)
+	}
+	r.Snapshot.Code(c)
+	r.NextSnapshot.Code(c)
+	r.SnapshotHash.Code(c)
+	r.NextSnapshotHash.Code(c)
+	if c.IsDecoding() && r.SnapshotHash == r.NextSnapshotHash {
+		r.NextSnapshot = r.Snapshot
+	}
+	codec.Uint64(c, &r.NextSnapshotEpoch)
+	accounts := slices.Sorted(maps.Keys(r.creditLimits))
+	codec.List(c, "credit limits", &accounts, math.MaxInt32, func(account *protocol.AccountID, c *codec.Coder) {
+		codec.Uint64(c, account)
+		limit := r.creditLimits[*account]
+		codec.Uint64(c, &limit)
+		if c.IsDecoding() {
+			r.creditLimits[*account] = limit
+		}
+	})
+	if format == firstRegistryFormat {
+		return // The zero values of the remaining fields are those of protocol version 1.
+	}
+	r.Version.Code(c)
+	r.Schedule.Code(c)
+	codec.List(c, "block limit changes", &r.blockLimitChanges, maxBlockLimitChanges, (*blockLimitChange).Code)
+	for index := range r.Firms {
+		codec.List(c, "closed accounts", &r.Firms[index].closedAccounts, MaxFirmAccountRanges, (*accountInterval).code)
+		c.Fixed(r.Firms[index].EncryptionKey[:])
+		r.Firms[index].allowance.Code(c)
+	}
+	codec.List(c, "settlement agents", &r.SettlementAgents, protocol.MaxSettlementAgents, (*protocol.SettlementAgent).Code)
+}

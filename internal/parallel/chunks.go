@@ -1,0 +1,15 @@
+package parallel
+
+import (
+	"cmp"
+)
+
+// RunChunks calls run for the ranges of chunkLength elements that make up count, on all cores.
+func RunChunks(count, chunkLength int, run func(start, end int) error) error {
+	if count > 0 && count <= chunkLength {
+		return run(0, count)
+	}
+	return cmp.Or(CollectErrors((count+chunkLength-1)/chunkLength, func(chunk int) error {
+		return run(chunk*chunkLength, min(count, (chunk+1)*chunkLength))
+	})...)
+}
