@@ -68,16 +68,10 @@ func (x *Index) openRuns(runs []RunInfo) error {
 			return err
 		}
 	}
-	names, err := x.fileSystem.ListDirectory(x.directory)
-	if err != nil {
+	if err := store.RemoveUnlistedFiles(x.fileSystem, x.directory, func(path string) bool {
+		return !strings.HasPrefix(filepath.Base(path), x.options.Name+"-") || isListed[path]
+	}); err != nil {
 		return err
-	}
-	for _, name := range names {
-		if path := filepath.Join(x.directory, name); strings.HasPrefix(name, x.options.Name+"-") && !isListed[path] {
-			if err := x.fileSystem.Remove(path); err != nil {
-				return err
-			}
-		}
 	}
 	return x.replaceRuns(nil, nil)
 }
@@ -157,7 +151,7 @@ func (x *Index) Add(records []Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	records = sortRecords(records)
+	records = SortRecords(records)
 	return x.createRun(context.Background(), nil, uint64(len(records)), func() (record Record, exists bool, _ error) {
 		if exists = len(records) > 0; exists {
 			record, records = records[0], records[1:]

@@ -18,9 +18,9 @@ const (
 	recordsPerContextCheck = 1 << 14
 )
 
-// sortRecords returns a sorted copy. Keys are uniform, so a counting sort on their high bits leaves only
+// SortRecords returns a sorted copy. Keys are uniform, so a counting sort on their high bits leaves only
 // a few records in each bucket.
-func sortRecords(records []Record) []Record {
+func SortRecords(records []Record) []Record {
 	bucketBits := max(1, bits.Len(uint(len(records)))-2)
 	offsets := make([]int32, 1<<bucketBits+1)
 	for _, record := range records {
