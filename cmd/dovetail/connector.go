@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -32,9 +33,9 @@ func newConnectorCommand() *cobra.Command {
 		Use:   "connector",
 		Short: "Serve a firm's systems: payments as JSON or ISO 20022",
 		Long: `Serve a firm's systems over HTTP, until SIGINT or SIGTERM. The connector holds the firm's keys, and
-encrypts, signs, submits and retries each payment. It stores nothing, so a firm may run several.
+encrypts, signs, submits and retries each payment. The ledger remembers each one, so a firm may run several.
 Every caller needs a bearer token of --token-file.`,
-		Example: `  dovetail connector --firm 3 --node https://a.example:7400 --node https://b.example:7400 \
+		Example: `  dovetail connector --firm 3 --node https://a.example:7443 --node https://b.example:7443 \
       --genesis genesis.json --key acme/payment.pem --access-key acme/access.pem \
       --encryption-keys acme/encryption --token-file acme/connector.token --routing-table routing.csv`,
 		Args: cobra.NoArgs,
@@ -45,9 +46,11 @@ Every caller needs a bearer token of --token-file.`,
 	flags := command.Flags()
 	flags.Uint16Var((*uint16)(&options.firm), "firm", 0, "`ID` of the firm that pays")
 	flags.StringSliceVar(&options.fallbackURLs, "fallback-node", nil, "API `URL` of another firm's validator, used and verified while no --node works")
-	flags.StringVar(&options.config.TokenFile, "token-file", "", "`file` with the callers' bearer tokens, one on each line; created with one token if it does not exist")
+	flags.StringVar(&options.config.TokenFile, "token-file", "", "`file` with the callers' bearer tokens and their rights; created with one token if it does not exist")
 	flags.StringVar(&options.config.EncryptionKeyDirectory, "encryption-keys", "", "`directory` with the firm's current and earlier encryption keys")
 	flags.StringVar(&options.config.RoutingTableFile, "routing-table", "", "CSV `file` that maps BICs, routing numbers and IBANs to accounts, for ISO 20022")
+	flags.StringVar(&options.config.AuditDirectory, "audit-dir", "", "`directory` of this connector's audit log, which a token's daily_limit requires (default: the log goes to standard error)")
+	flags.StringArrayVar(&options.config.LowBalances, "low-balance", nil, "`ACCOUNT=CURRENCY:AMOUNT`, such as F3-1=USD:1000.50: export this account's balance and alert threshold as metrics; repeatable")
 	flags.StringVar(&options.listen.Address, "listen", "127.0.0.1:7500", "`host:port`; any but loopback requires --tls-certificate")
 	flags.StringVar(&options.listen.TLSCertificateFile, "tls-certificate", "", "PEM `file` with the listener's certificate chain")
 	flags.StringVar(&options.listen.TLSKeyFile, "tls-key", "", "PEM `file` with the key of --tls-certificate")
@@ -84,7 +87,10 @@ func (f *connectorFlags) run(command *cobra.Command) error {
 		return err
 	}
 	config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-	f.listen.Logger = config.Logger
+	f.listen.Logger, config.AuditOutput = config.Logger, command.ErrOrStderr()
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(connector.MemoryLimit)
+	}
 	server, err := connector.New(config)
 	if err != nil {
 		return err

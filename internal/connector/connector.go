@@ -1,15 +1,15 @@
 // Package connector lets a firm's systems pay with plain JSON or ISO 20022 over HTTP. docs/connector.md describes it.
 //
-// A connector stores nothing. A payment's idempotency key decides its transfer ID, so the ledger gives it at most
+// A payment's idempotency key decides its transfer ID, so the ledger gives it at most
 // one position, whichever connector sends it and however often.
 package connector
 
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -21,6 +21,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/api"
+	"github.com/dovetail-clearing/dovetail/internal/connector/auditlog"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -38,43 +40,75 @@ const (
 type Config struct {
 	// Client must have Network, Firm and a payment key.
 	Client client.Config
-	// TokenFile has the bearer tokens of callers, one on each line.
+	// TokenFile has the bearer tokens of callers.
 	TokenFile string
 	// EncryptionKeyDirectory has the firm's current and earlier encryption keys.
 	EncryptionKeyDirectory string
 	// RoutingTableFile is optional. Without it, no ISO 20022 message can name an account.
 	RoutingTableFile string
-	Logger           *slog.Logger
+	// AuditDirectory keeps the audit log and the tokens' daily totals. Without it, no token can have a daily limit, and
+	// the log goes to AuditOutput, which is optional.
+	AuditDirectory string
+	AuditOutput    io.Writer
+	// LowBalances has the accounts whose balances are metrics, each in the form F3-1=USD:1000.50 with its alert threshold.
+	LowBalances []string
+	Logger      *slog.Logger
 }
 
 // Connector serves one firm's systems.
 type Connector struct {
-	config  Config
-	firm    protocol.FirmID
-	ledger  *client.Client
-	keyring *keyring
-	payer   *payer
-	metrics *prometheus.Registry
+	config   Config
+	firm     protocol.FirmID
+	ledger   *client.Client
+	keyring  *keyring
+	payer    *payer
+	metrics  *prometheus.Registry
+	refusals *prometheus.CounterVec
+	budget   memoryBudget
+	auditLog *auditlog.Log
+	monitor  *monitor
 
-	tokenHashes  atomic.Pointer[[][sha256.Size]byte]
+	tokens       atomic.Pointer[tokenTable]
 	routingTable atomic.Pointer[routingTable]
 }
 
-// New reads the files of config. It makes no request.
-func New(config Config) (*Connector, error) {
+// New reads the files of config, and locks its audit directory until Serve returns.
+func New(config Config) (_ *Connector, err error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Client.Expiry = cmp.Or(config.Client.Expiry, client.DefaultExpiry)
-	ledger, err := client.New(config.Client)
+	c := &Connector{config: config, firm: config.Client.Firm, metrics: prometheus.NewRegistry(), budget: memoryBudget{limit: budgetBytes}}
+	if c.ledger, err = client.New(config.Client); err != nil {
+		return nil, err
+	}
+	c.keyring = newKeyring(c.ledger, &c.config)
+	c.monitor, err = newMonitor(&c.config)
+	if err = errors.Join(err, c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys()); err == nil {
+		err = c.openAuditLog()
+	}
 	if err != nil {
+		c.ledger.Close()
 		return nil, err
 	}
-	c := &Connector{config: config, firm: config.Client.Firm, ledger: ledger, metrics: prometheus.NewRegistry()}
-	c.keyring = newKeyring(ledger, &c.config)
-	c.payer = newPayer(ledger, c.keyring, &c.config, c.metrics)
-	if err := errors.Join(c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys()); err != nil {
-		return nil, err
-	}
+	c.payer = newPayer(c)
+	c.registerMetrics()
 	return c, nil
+}
+
+func (c *Connector) openAuditLog() (err error) {
+	if c.config.AuditDirectory == "" {
+		c.auditLog = auditlog.NewStream(cmp.Or(c.config.AuditOutput, io.Discard))
+	} else if c.auditLog, err = auditlog.Open(vfs.OS{}, c.config.AuditDirectory); err != nil {
+		return fmt.Errorf("audit directory %s: %w", c.config.AuditDirectory, err)
+	}
+	return nil
+}
+
+// close leaves open payments pending.
+func (c *Connector) close() error {
+	c.payer.stop()
+	c.ledger.Close()
+	c.monitor.close()
+	return c.auditLog.Close()
 }
 
 // Listen opens a listener. Without TLS it refuses any address but loopback, because tokens and customer data
@@ -92,8 +126,8 @@ func Listen(config api.ListenConfig) (*api.Listener, error) {
 
 // Serve serves listener until ctx ends, and closes it. The payments that are open then get shutdownTimeout to
 // finish, and are answered as pending after that. A Connector serves once.
-func (c *Connector) Serve(ctx context.Context, listener *api.Listener) error {
-	defer c.ledger.Close()
+func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err error) {
+	defer func() { err = errors.Join(err, c.close()) }()
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -102,6 +136,7 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) error {
 		Handler: c.newHandler(), Protocols: protocols,
 		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxConnectionStreams, WriteByteTimeout: ioTimeout},
 		ReadTimeout: ioTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ConnState:   c.budget.newConnectionTracker(),
 		BaseContext: func(net.Listener) context.Context { return c.payer.lifetime },
 		ErrorLog:    slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug),
 	}
@@ -109,7 +144,9 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
-	background.Go(func() { c.reloadPeriodically(ctx) })
+	background.Go(func() { runPeriodically(ctx, reloadInterval, c.reloadFiles) })
+	background.Go(func() { runPeriodically(ctx, monitorInterval, c.checkLedger) })
+	background.Go(func() { runPeriodically(ctx, reloadInterval, c.readBalances) })
 	background.Go(func() {
 		<-ctx.Done()
 		defer c.payer.stop()
@@ -126,16 +163,22 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) error {
 	return nil
 }
 
-// reloadPeriodically keeps the previous content of whatever it fails to read.
-func (c *Connector) reloadPeriodically(ctx context.Context) {
+func runPeriodically(ctx context.Context, interval time.Duration, run func(context.Context)) {
 	for {
-		if err := errors.Join(c.loadTokens(), c.loadRoutingTable(), c.keyring.refresh(ctx)); err != nil && ctx.Err() == nil {
-			c.config.Logger.Warn("reload failed", "error", err)
-		}
+		run(ctx)
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(reloadInterval):
+		case <-time.After(interval):
 		}
+	}
+}
+
+// reloadFiles keeps the previous content of a file that it fails to read.
+func (c *Connector) reloadFiles(ctx context.Context) {
+	fileErr := errors.Join(c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys(), c.auditLog.WriteSnapshot())
+	c.monitor.hasFileError.Store(fileErr != nil)
+	if err := errors.Join(fileErr, c.keyring.refresh(ctx)); err != nil && ctx.Err() == nil {
+		c.config.Logger.Warn("reload failed", "error", err)
 	}
 }

@@ -147,7 +147,7 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 		if err != nil {
 			return nil, convertLedgerError(err)
 		}
-		page, err := c.selectMovements(ctx, source, limit, isSelected)
+		page, err := c.selectMovements(ctx, call, source, limit, isSelected)
 		if err != nil || len(page.movements) > 0 {
 			return page, err
 		}
@@ -161,10 +161,10 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 // maxScanTime bounds the search for a selected movement among others. The response then has a cursor to go on from.
 const maxScanTime = 5 * time.Second
 
-func (c *Connector) selectMovements(ctx context.Context, source *client.FeedPage, limit int, isSelected func(*client.Movement) bool) (*feedPage, error) {
+func (c *Connector) selectMovements(ctx context.Context, call *call, source *client.FeedPage, limit int, isSelected func(*client.Movement) bool) (*feedPage, error) {
 	page := &feedPage{Checkpoint: source.Checkpoint}
 	for index := range source.Movements {
-		if !isSelected(&source.Movements[index]) {
+		if !call.token.hasAccount(source.Movements[index].Account) || !isSelected(&source.Movements[index]) {
 			continue
 		}
 		if len(page.movements) == limit {
@@ -174,6 +174,13 @@ func (c *Connector) selectMovements(ctx context.Context, source *client.FeedPage
 		selected, err := c.readMovement(ctx, &source.Movements[index])
 		if err != nil {
 			return nil, err
+		}
+		if err := call.reserveContent(&selected.content); err != nil {
+			if len(page.movements) == 0 {
+				return nil, err
+			}
+			page.Next, page.HasMore = source.Movements[index-1].Next, true
+			break
 		}
 		page.movements = append(page.movements, selected)
 	}

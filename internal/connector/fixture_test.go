@@ -116,31 +116,44 @@ type testConnector struct {
 	*Connector
 	t       *testing.T
 	handler http.Handler
+	token   string
 }
 
 func (f *fixture) newConnector(firm protocol.FirmID) *testConnector {
 	return f.newConnectorWith(f.buildClientConfig(firm, int(firm)))
 }
 
-func (f *fixture) newConnectorWith(config client.Config) *testConnector {
-	created := require.Value(New(Config{
+func (f *fixture) newConnectorWith(config client.Config, options ...func(*Config)) *testConnector {
+	settings := Config{
 		Client: config, TokenFile: filepath.Join(f.directory, "token"), EncryptionKeyDirectory: f.getKeyDirectory(config.Firm),
 		RoutingTableFile: filepath.Join(f.directory, "routing.csv"), Logger: slog.New(slog.DiscardHandler),
-	}))
-	f.Cleanup(created.payer.stop)
-	return &testConnector{Connector: created, t: f.T, handler: created.newHandler()}
+	}
+	for _, apply := range options {
+		apply(&settings)
+	}
+	created := require.Value(New(settings))
+	f.Cleanup(func() { _ = created.close() }) // A test may have closed it.
+	return &testConnector{Connector: created, t: f.T, handler: created.newHandler(), token: testToken}
 }
 
-// sendRequest uses GET if body is empty.
-func (c *testConnector) sendRequest(target, body string) *httptest.ResponseRecorder {
+// newRequest uses GET if body is empty.
+func (c *testConnector) newRequest(target, body string) *http.Request {
 	request := httptest.NewRequestWithContext(c.t.Context(), http.MethodPost, target, strings.NewReader(body))
 	if body == "" {
 		request.Method = http.MethodGet
 	}
-	request.Header.Set("Authorization", "Bearer "+testToken)
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	return request
+}
+
+func (c *testConnector) serveRequest(request *http.Request) *httptest.ResponseRecorder {
 	response := httptest.NewRecorder()
 	c.handler.ServeHTTP(response, request)
 	return response
+}
+
+func (c *testConnector) sendRequest(target, body string) *httptest.ResponseRecorder {
+	return c.serveRequest(c.newRequest(target, body))
 }
 
 // requireResponse checks the status, and that the body contains each of expectedParts.

@@ -171,7 +171,9 @@ func (c *Connector) postMessage(call *call) error {
 	}
 	var statuses []iso20022.TransactionStatus
 	if message.Kind != iso20022.KindStatusRequest {
-		statuses = c.payMessage(call, message, wait)
+		if statuses, err = c.payMessage(call, message, wait); err != nil {
+			return err
+		}
 	} else if statuses, err = c.answerStatusRequests(call, message); err != nil {
 		return convertLedgerError(err)
 	}
@@ -179,7 +181,7 @@ func (c *Connector) postMessage(call *call) error {
 	return nil
 }
 
-func (c *Connector) payMessage(call *call, message *iso20022.Message, wait time.Duration) []iso20022.TransactionStatus {
+func (c *Connector) payMessage(call *call, message *iso20022.Message, wait time.Duration) ([]iso20022.TransactionStatus, error) {
 	statuses := make([]iso20022.TransactionStatus, len(message.Transactions))
 	var instructions []*instruction
 	var indexes []int
@@ -195,10 +197,11 @@ func (c *Connector) payMessage(call *call, message *iso20022.Message, wait time.
 		statuses[index].References = transaction.References
 	}
 	// Nothing below uses message, so its tree is not kept during the wait.
-	for offset, result := range c.payInstructions(call, instructions, wait) {
+	outcomes, err := c.payInstructions(call, instructions, wait)
+	for offset, result := range outcomes {
 		statuses[indexes[offset]] = convertToStatus(statuses[indexes[offset]].References, result)
 	}
-	return statuses
+	return statuses, err
 }
 
 func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
@@ -207,7 +210,7 @@ func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) 
 	statuses := make([]iso20022.TransactionStatus, len(message.Transactions))
 	for index, request := range message.Transactions {
 		var err error
-		if statuses[index], err = c.answerStatusRequest(ctx, request); err != nil {
+		if statuses[index], err = c.answerStatusRequest(ctx, call.token, request); err != nil {
 			return nil, err
 		}
 	}
@@ -215,13 +218,13 @@ func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) 
 }
 
 // answerStatusRequest gives no status if the request is at fault, because RJCT would read as the payment's.
-func (c *Connector) answerStatusRequest(ctx context.Context, request *iso20022.Transaction) (iso20022.TransactionStatus, error) {
+func (c *Connector) answerStatusRequest(ctx context.Context, caller *token, request *iso20022.Transaction) (iso20022.TransactionStatus, error) {
 	original := request.Original
 	status := iso20022.TransactionStatus{References: original, Reason: request.Check()}
 	if status.Reason != nil {
 		return status, nil
 	}
-	record, err := c.lookUpPayment(ctx, c.deriveMessageID(original))
+	record, err := c.lookUpPayment(ctx, caller, c.deriveMessageID(original))
 	switch {
 	case err != nil:
 		return status, err
@@ -255,7 +258,7 @@ func (c *Connector) mayBeInTransit(creationTime string) bool {
 	if err != nil {
 		created, err = time.Parse(time.RFC3339, creationTime+"Z")
 	}
-	return err == nil && time.Since(created).Abs() < c.config.Client.Expiry+expiryAllowance
+	return err == nil && time.Since(created).Abs() < c.config.Client.Expiry+expiryMargin
 }
 
 // isOtherPayment reports whether transfer, which may be nil, has another EndToEndId than endToEndID. Two payments

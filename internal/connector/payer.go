@@ -2,77 +2,45 @@ package connector
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/iso20022"
+	"github.com/dovetail-clearing/dovetail/internal/connector/auditlog"
 	"github.com/dovetail-clearing/dovetail/protocol"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 const (
-	// signingInterval is the least time between two signatures, and so the longest wait of a payment for one.
-	signingInterval = 10 * time.Millisecond
-	// maxOpenBytes bounds the memory of payments without an outcome. Each counts openPaymentBytes and twice its reference.
-	maxOpenBytes     = 512 << 20
-	openPaymentBytes = 1024
-	// transactionBodyBytes leaves room for a transaction's other fields.
-	transactionBodyBytes = protocol.MaxTransactionBytes - 256
 	// maxConcurrentLookups leaves half of a firm's concurrent proofs and feeds at a validator to other readers.
 	maxConcurrentLookups = 32
 	lookupRetryDelay     = 100 * time.Millisecond
-	// expiryAllowance is the time after a transaction's expiry in which the ledger normally reports that.
-	expiryAllowance = time.Minute
+	// expiryMargin is the time after a transaction's expiry in which the ledger normally reports that.
+	expiryMargin = time.Minute
 )
-
-// CodeNoEncryptionKey refuses customer data from or to a firm that has published no encryption key.
-const CodeNoEncryptionKey client.Code = "no_encryption_key"
-
-// instruction is a payment as a caller states it.
-type instruction struct {
-	transfer    protocol.Transfer // without its reference
-	plaintext   []byte
-	fingerprint fingerprint
-	// refusal, unless nil, is the outcome if the ID has no position. Only transfer.ID and fingerprint are then valid.
-	refusal *outcome
-	// original is set for a return. Connector.resolveReturn completes its transfer.
-	original *original
-}
-
-// outcome is what the connector knows about a payment. Its status is never client.StatusExpired: another connector
-// may have signed a later expiry.
-type outcome struct {
-	status   client.TransferStatus
-	result   protocol.Result
-	position protocol.Position
-	code     client.Code
-	detail   string
-	// reason is set for the refusal of an ISO 20022 transaction, if code does not decide it.
-	reason iso20022.ReasonCode
-}
-
-func newRefusal(code client.Code, format string, arguments ...any) *outcome {
-	return &outcome{status: client.StatusRefused, code: code, detail: fmt.Sprintf(format, arguments...)}
-}
-
-// newFailure leaves the outcome open, because an earlier attempt may still settle.
-func newFailure(code client.Code, format string, arguments ...any) outcome {
-	return outcome{status: client.StatusPending, code: code, detail: fmt.Sprintf(format, arguments...)}
-}
 
 // payment is one attempt to give an instruction a position. Concurrent retries share it.
 type payment struct {
 	transfer    protocol.Transfer
 	fingerprint fingerprint
+	admission   *admission
 	// done is closed once outcome is set.
 	done    chan struct{}
 	outcome outcome
+}
+
+// admission is what the payments that one request started have in common.
+type admission struct {
+	tokenName string
+	// payments has the request's payments in its order, with the open ones of earlier requests that it repeats.
+	payments   []*payment
+	auditBatch *auditlog.Batch
+	// memory is released once openCount is 0.
+	memory    reservation
+	openCount atomic.Int64
 }
 
 func newFinishedPayment(result outcome) *payment {
@@ -81,14 +49,8 @@ func newFinishedPayment(result outcome) *payment {
 	return finished
 }
 
-func (p *payment) getChargedBytes() int { return openPaymentBytes + 2*len(p.transfer.Reference) }
-
-// waitForOutcome returns client.StatusPending if ctx ends first.
-func (p *payment) waitForOutcome(ctx context.Context) outcome {
-	select {
-	case <-p.done:
-	case <-ctx.Done():
-	}
+// getOutcome does not wait.
+func (p *payment) getOutcome() outcome {
 	select {
 	case <-p.done:
 		return p.outcome
@@ -97,30 +59,37 @@ func (p *payment) waitForOutcome(ctx context.Context) outcome {
 	}
 }
 
-// payer signs payments together, and follows each to its outcome.
+// payer follows each payment from its admission to its outcome.
 type payer struct {
 	ledger   *client.Client
 	keyring  *keyring
 	config   *Config
+	budget   *memoryBudget
+	auditLog *auditlog.Log
 	lifetime context.Context
 	stop     context.CancelFunc
 	lookups  *semaphore.Weighted
 	outcomes *prometheus.CounterVec
 
-	mutex     sync.Mutex
-	open      map[protocol.TransferID]*payment
-	openBytes int
-	unsigned  []*payment
-	signTime  time.Time
+	mutex sync.Mutex
+	open  map[protocol.TransferID]*payment
+	// openDebits sums the open payments from each account.
+	openDebits map[protocol.AccountID]client.Total
+	// uncommitted has the admissions that wait for the next sync of the audit log.
+	uncommitted []*admission
+	commitTime  time.Time
 }
 
-func newPayer(ledger *client.Client, keyring *keyring, config *Config, metrics *prometheus.Registry) *payer {
-	p := &payer{ledger: ledger, keyring: keyring, config: config, lookups: semaphore.NewWeighted(maxConcurrentLookups), open: make(map[protocol.TransferID]*payment)}
+func newPayer(c *Connector) *payer {
+	p := &payer{
+		ledger: c.ledger, keyring: c.keyring, config: &c.config, budget: &c.budget, auditLog: c.auditLog, lookups: semaphore.NewWeighted(maxConcurrentLookups),
+		open: make(map[protocol.TransferID]*payment), openDebits: make(map[protocol.AccountID]client.Total),
+	}
 	p.lifetime, p.stop = context.WithCancel(context.Background())
 	p.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "dovetail_connector_payments_total", Help: "Payments that were signed, by the status in which they ended.",
+		Name: "dovetail_connector_payments_total", Help: "Payments that were accepted, by the status in which they ended.",
 	}, []string{"status"})
-	metrics.MustRegister(p.outcomes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+	c.metrics.MustRegister(p.outcomes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "dovetail_connector_open_payments", Help: "Payments without an outcome.",
 	}, func() float64 {
 		p.mutex.Lock()
@@ -130,149 +99,113 @@ func newPayer(ledger *client.Client, keyring *keyring, config *Config, metrics *
 	return p
 }
 
-// startPayment returns at once, unless it has to read the ledger. The payment continues after ctx ends.
-func (p *payer) startPayment(ctx context.Context, in *instruction) *payment {
-	started := &payment{transfer: in.transfer, fingerprint: in.fingerprint, done: make(chan struct{})}
-	refusal := in.refusal
-	if refusal == nil && in.plaintext != nil {
-		var err error
-		started.transfer.Reference, err = p.keyring.sealReference(ctx, in.transfer, in.plaintext)
-		if errors.Is(err, errNoPayerKey) || errors.Is(err, errNoPayeeKey) {
-			refusal = newRefusal(CodeNoEncryptionKey, "%v", err)
-			if errors.Is(err, errNoPayerKey) {
-				refusal.reason = iso20022.ReasonDebtorNotRegistered
-			}
-		} else if err != nil {
-			return newFinishedPayment(newFailure(client.CodeUnavailable, "%v", err))
-		}
-	}
-	if refusal == nil {
-		return p.enqueuePayment(started)
-	}
-	// An earlier attempt may have passed the check that this one fails.
-	if open := p.findOpenPayment(in.transfer.ID); open != nil && open.fingerprint == in.fingerprint {
-		return open
-	}
-	first, isFound := p.readFirstOutcome(ctx, in.transfer.ID, in.fingerprint)
-	if !isFound || first.code == client.CodeIDConflict {
-		return newFinishedPayment(*refusal)
-	}
-	return newFinishedPayment(first)
-}
-
 func (p *payer) findOpenPayment(id protocol.TransferID) *payment {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.open[id]
 }
 
-func (p *payer) enqueuePayment(started *payment) *payment {
+func getAuditKey(tokenName string, id protocol.TransferID, content fingerprint) auditlog.Key {
+	return auditlog.Key{Token: tokenName, TransferID: id, Fingerprint: content}
+}
+
+// chargeInstructions adds instructions to the audit log and to the daily totals of caller, or none of them.
+func (p *payer) chargeInstructions(caller *token, instructions []*instruction) (*auditlog.Batch, error) {
+	records, height := make([]auditlog.Record, len(instructions)), p.ledger.MinHeight()
+	for index, in := range instructions {
+		transfer := &in.transfer
+		records[index].Key = getAuditKey(caller.name, transfer.ID, in.fingerprint)
+		records[index].Payment = auditlog.Payment{
+			Kind: transfer.Kind, Debit: &transfer.Debit, Credit: &transfer.Credit, Currency: transfer.Currency, Amount: transfer.Amount, KnownHeight: height,
+		}
+	}
+	batch, limitErr := p.auditLog.Accept(records, caller.dailyLimits)
+	if limitErr != nil {
+		return nil, caller.describeLimitError(limitErr)
+	}
+	return batch, nil
+}
+
+// startPayments gives each instruction a payment, or none. Their IDs differ. The payments outlive the request.
+func (p *payer) startPayments(caller *token, instructions []*instruction) (err error) {
+	admitted := &admission{tokenName: caller.name, memory: reservation{budget: p.budget, percent: paymentPercent}}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch open := p.open[started.transfer.ID]; {
-	case open != nil && open.fingerprint == started.fingerprint:
+	var added []*instruction
+	byteCount := 0
+	for _, in := range instructions {
+		if in.payment == nil && p.open[in.transfer.ID] == nil {
+			added, byteCount = append(added, in), byteCount+openPaymentBytes+2*len(in.transfer.Reference)
+			if in.transfer.Kind != protocol.TransferPlain {
+				byteCount += ownTransactionBytes
+			}
+		}
+	}
+	if err := admitted.memory.resize(byteCount); err != nil {
+		return err
+	}
+	if admitted.auditBatch, err = p.chargeInstructions(caller, added); err != nil {
+		admitted.memory.release()
+		return err
+	}
+	for _, in := range instructions {
+		if in.payment == nil {
+			in.payment = p.openPayment(admitted, in)
+		}
+		if in.payment.admission != nil {
+			admitted.payments = append(admitted.payments, in.payment)
+		}
+	}
+	if admitted.openCount.Store(int64(len(added))); len(added) > 0 {
+		p.scheduleCommit(admitted)
+	}
+	return nil
+}
+
+// openPayment requires p.mutex.
+func (p *payer) openPayment(admitted *admission, in *instruction) *payment {
+	switch open := p.open[in.transfer.ID]; {
+	case open != nil && open.fingerprint == in.fingerprint:
 		return open
 	case open != nil:
-		return newFinishedPayment(*newRefusal(client.CodeIDConflict, "a payment with the same key and other content is in progress"))
-	case p.openBytes+started.getChargedBytes() > maxOpenBytes:
-		return newFinishedPayment(newFailure(client.CodeOverloaded, "%d payments are waiting for their outcome", len(p.open)))
+		// Another connector may settle the content of in first, or may have done so.
+		return newFinishedPayment(newFailure(CodeKeyInUse, "a payment with the same key and other content is in progress"))
 	}
-	p.open[started.transfer.ID] = started
-	p.openBytes += started.getChargedBytes()
-	if started.transfer.Kind == protocol.TransferReturn {
-		go p.submitTransaction([]*payment{started})
-	} else if p.unsigned = append(p.unsigned, started); len(p.unsigned) == 1 {
-		time.AfterFunc(time.Until(p.signTime.Add(signingInterval)), p.signPayments)
+	opened := &payment{transfer: in.transfer, fingerprint: in.fingerprint, admission: admitted, done: make(chan struct{})}
+	p.open[in.transfer.ID] = opened
+	p.addOpenDebit(in.transfer.Debit, in.transfer.Amount)
+	return opened
+}
+
+// addOpenDebit requires p.mutex.
+func (p *payer) addOpenDebit(account protocol.AccountID, amount protocol.Amount) {
+	if p.openDebits[account] = p.openDebits[account].Add(amount); amount < 0 && p.openDebits[account].Int().Sign() == 0 {
+		delete(p.openDebits, account)
 	}
-	return started
 }
 
 func (p *payer) finishPayment(finished *payment, result outcome) {
+	admitted, transfer := finished.admission, &finished.transfer
+	p.auditLog.Finish(getAuditKey(admitted.tokenName, transfer.ID, finished.fingerprint), result.convertToAudit())
 	p.mutex.Lock()
-	delete(p.open, finished.transfer.ID)
-	p.openBytes -= finished.getChargedBytes()
+	delete(p.open, transfer.ID)
+	p.addOpenDebit(transfer.Debit, -transfer.Amount)
 	p.mutex.Unlock()
+	if admitted.openCount.Add(-1) == 0 {
+		admitted.memory.release()
+	}
 	p.outcomes.WithLabelValues(string(result.status)).Inc()
 	finished.outcome = result
 	close(finished.done)
 }
 
-// signPayments puts the unsigned payments into as few transactions as hold them.
-func (p *payer) signPayments() {
-	p.mutex.Lock()
-	payments := p.unsigned
-	p.unsigned, p.signTime = nil, time.Now()
-	p.mutex.Unlock()
-	var encoded []byte
-	start, byteCount := 0, 0
-	for index, next := range payments {
-		encoded = codec.Append(encoded[:0], &next.transfer)
-		if byteCount += len(encoded); byteCount > transactionBodyBytes || index-start == protocol.MaxTransactionTransfers {
-			go p.submitTransaction(payments[start:index])
-			start, byteCount = index, len(encoded)
-		}
-	}
-	p.submitTransaction(payments[start:])
-}
-
-// signTransaction takes plain payments, or one return.
-func (p *payer) signTransaction(ctx context.Context, payments []*payment) (*protocol.Transaction, error) {
-	if first := &payments[0].transfer; first.Kind == protocol.TransferReturn {
-		return p.signReturn(ctx, first)
-	}
-	transfers := make([]protocol.Transfer, len(payments))
-	for index, signed := range payments {
-		transfers[index] = signed.transfer
-	}
-	return p.ledger.Sign(transfers...)
-}
-
-func (p *payer) submitTransaction(payments []*payment) {
-	ctx, cancel := context.WithTimeout(p.lifetime, p.config.Client.Expiry+expiryAllowance)
-	defer cancel()
-	transaction, err := p.signTransaction(ctx, payments)
-	isReported := make([]bool, len(payments))
-	if err == nil {
-		_, err = p.ledger.Submit(ctx, []*protocol.Transaction{transaction}, func(report client.Outcome) {
-			isReported[report.TransferIndex] = true
-			if reported := payments[report.TransferIndex]; report.Code == client.CodeIDConflict {
-				go p.resolveConflict(reported)
-			} else {
-				p.finishPayment(reported, convertReport(&report))
-			}
-		})
-	}
-	for index, open := range payments {
-		if !isReported[index] {
-			p.finishPayment(open, newFailure(client.CodeUnavailable, "%v", err))
-		}
-	}
-}
-
-func convertReport(report *client.Outcome) outcome {
-	if report.HasPosition() {
-		return outcome{status: report.Status, result: report.Result, position: report.Position}
-	}
-	if report.Status == client.StatusExpired {
-		return newFailure(client.CodeUnavailable, "this connector's transaction expired at height %d without a position", report.Height)
-	}
-	switch report.Code {
-	case client.CodeUnknownDebitAccount, client.CodeUnknownCreditAccount, client.CodeCurrencyMismatch:
-		return *newRefusal(report.Code, "%s", report.Detail)
-	default:
-		// A fault of this connector's keys or validators says nothing about the attempts of another.
-		return newFailure(client.CodeUnavailable, "%s: %s", report.Code, report.Detail)
-	}
-}
-
 // resolveConflict tells a retry, whose ciphertext differs from the first attempt's, from another payment.
-func (p *payer) resolveConflict(conflicting *payment) {
-	ctx, cancel := context.WithTimeout(p.lifetime, p.config.Client.Expiry)
-	defer cancel()
+func (p *payer) resolveConflict(ctx context.Context, conflicting *payment) {
 	for {
 		first, isFound := p.readFirstOutcome(ctx, conflicting.transfer.ID, conflicting.fingerprint)
 		// The validator that answers the lookup may be a block behind the one that reported the conflict.
 		if isBehind := !isFound || first == (outcome{status: client.StatusPending}); !isBehind {
+			first.hasNoEffect = true
 			p.finishPayment(conflicting, first)
 			return
 		}
@@ -314,8 +247,4 @@ func (p *payer) readFirstOutcome(ctx context.Context, id protocol.TransferID, ex
 		}
 	}
 	return *newRefusal(client.CodeIDConflict, "the key was used with other content at height %d, index %d, with result %s", record.Position.Height, record.Position.Index, record.Result), true
-}
-
-func convertRecord(record *client.TransferRecord) outcome {
-	return outcome{status: record.Status, result: record.Result, position: record.Position}
 }

@@ -3,7 +3,6 @@ package connector
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -57,26 +56,6 @@ type PaymentResponse struct {
 // Batch is the body of POST /v1/payment-batches, and of its response.
 type Batch[T any] struct {
 	Payments []T `json:"payments"`
-}
-
-const uuidLength = 36
-
-// deriveTransferID returns a UUID key itself, and otherwise its digest.
-func (c *Connector) deriveTransferID(key string) (id protocol.TransferID) {
-	if len(key) == uuidLength && id.UnmarshalText([]byte(key)) == nil {
-		if id != (protocol.TransferID{}) && strings.EqualFold(id.String(), key) {
-			return id
-		}
-	}
-	return c.hashTransferID("key", key)
-}
-
-// hashTransferID returns a version 4 UUID, which is a valid UETR. No field may contain a zero byte, except the last.
-func (c *Connector) hashTransferID(fields ...string) protocol.TransferID {
-	digest := c.config.Client.Network.Digest("connector-id", []byte(strings.Join(fields, "\x00")))
-	id := protocol.TransferID(digest[:len(protocol.TransferID{})])
-	id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80
-	return id
 }
 
 var amountPattern = regexp.MustCompile(`^[0-9]+(\.[0-9]+)?$`)
@@ -136,7 +115,7 @@ func (c *Connector) convertRequest(request *PaymentRequest) (in *instruction, er
 	if err := cmp.Or(transfer.Validate(), checkDetails(&request.Details)); err != nil {
 		return nil, err
 	}
-	in = &instruction{transfer: transfer, plaintext: encodeDetails(&request.Details)}
+	in = &instruction{transfer: transfer, plaintext: encodeDetails(&request.Details), denial: checkKey(request.IdempotencyKey)}
 	if len(in.plaintext) > envelope.MaxPlaintextBytes {
 		return nil, fmt.Errorf("the customer data and remittance take %d bytes, expected at most %d", len(in.plaintext), envelope.MaxPlaintextBytes)
 	}
@@ -148,44 +127,12 @@ func (c *Connector) convertRequest(request *PaymentRequest) (in *instruction, er
 	return in, nil
 }
 
-// payInstructions returns an outcome for each instruction, after at most wait once all have started.
-func (c *Connector) payInstructions(call *call, instructions []*instruction, wait time.Duration) []outcome {
-	readContext, cancelReads := call.newContext(ledgerReadTimeout)
-	payments := make([]*payment, len(instructions))
-	for index, in := range instructions {
-		if in.original != nil {
-			in.refusal = c.resolveReturn(readContext, in)
-		}
-		payments[index] = c.payer.startPayment(readContext, in)
-	}
-	cancelReads()
-	waitContext, cancelWait := call.newContext(wait)
-	defer cancelWait()
-	outcomes := make([]outcome, len(payments))
-	for index, started := range payments {
-		outcomes[index] = started.waitForOutcome(waitContext)
-	}
-	return outcomes
-}
-
 func newPaymentResponse(key string, id protocol.TransferID, result outcome) PaymentResponse {
 	return PaymentResponse{IdempotencyKey: key, TransferID: id, Status: result.status, Result: result.result, Position: result.position, Code: result.code, Detail: result.detail}
 }
 
-func (o *outcome) getHTTPStatus() int {
-	switch {
-	case o.status == client.StatusSettled:
-		return http.StatusOK
-	case o.status == client.StatusRejected:
-		return http.StatusUnprocessableEntity
-	case o.code == "":
-		return http.StatusAccepted
-	}
-	return o.code.HTTPStatus()
-}
-
 func (c *call) readJSONSubmission(value any) (wait time.Duration, err error) {
-	body, wait, err := c.readSubmission()
+	body, wait, err := c.readBodyAndWait(jsonExpansion)
 	if err != nil {
 		return 0, err
 	}
@@ -201,18 +148,25 @@ func (c *Connector) postPayment(call *call) error {
 	if err != nil {
 		return err
 	}
-	if headerKey := strings.Trim(call.request.Header.Get("Idempotency-Key"), `"`); headerKey != "" {
-		if request.IdempotencyKey = cmp.Or(request.IdempotencyKey, headerKey); request.IdempotencyKey != headerKey {
-			return newProblem(client.CodeInvalidRequest, "the header Idempotency-Key differs from the field idempotency_key")
-		}
+	denial, err := applyKeyHeader(call.request.Header, &request.IdempotencyKey)
+	if err != nil {
+		return err
 	}
 	in, err := c.convertRequest(&request)
 	if err != nil {
 		return newProblem(client.CodeInvalidRequest, "%v", err)
 	}
-	result := c.payInstructions(call, []*instruction{in}, wait)[0]
-	call.writeJSON(result.getHTTPStatus(), client.MediaTypeJSON, newPaymentResponse(request.IdempotencyKey, in.transfer.ID, result))
-	return nil
+	in.denial = cmp.Or(denial, in.denial)
+	return c.paySingle(call, request.IdempotencyKey, in, wait)
+}
+
+func (c *Connector) paySingle(call *call, key string, in *instruction, wait time.Duration) error {
+	id := in.transfer.ID
+	outcomes, err := c.payInstructions(call, []*instruction{in}, wait)
+	if err == nil {
+		call.writeJSON(outcomes[0].getHTTPStatus(), client.MediaTypeJSON, newPaymentResponse(key, id, outcomes[0]))
+	}
+	return err
 }
 
 // paymentList refuses a list that is too long before it holds it in memory.
@@ -262,39 +216,20 @@ func (c *Connector) postPaymentBatch(call *call) error {
 		indexesByID[instructions[index].transfer.ID] = index
 	}
 	status, response := http.StatusOK, Batch[PaymentResponse]{Payments: make([]PaymentResponse, len(instructions))}
-	for index, result := range c.payInstructions(call, instructions, wait) {
+	for index, in := range instructions {
+		response.Payments[index] = PaymentResponse{IdempotencyKey: batch.Payments[index].IdempotencyKey, TransferID: in.transfer.ID}
+	}
+	batch.Payments = nil // It is not charged during the wait.
+	outcomes, err := c.payInstructions(call, instructions, wait)
+	if err != nil {
+		return err
+	}
+	for index, result := range outcomes {
 		if result.status == client.StatusPending {
-			status = http.StatusAccepted
+			status = http.StatusServiceUnavailable
 		}
-		response.Payments[index] = newPaymentResponse(batch.Payments[index].IdempotencyKey, instructions[index].transfer.ID, result)
+		response.Payments[index] = newPaymentResponse(response.Payments[index].IdempotencyKey, response.Payments[index].TransferID, result)
 	}
 	call.writeJSON(status, client.MediaTypeJSON, response)
-	return nil
-}
-
-// lookUpPayment returns nil if the ID has no position, and is pending neither here nor at the validator.
-func (c *Connector) lookUpPayment(ctx context.Context, id protocol.TransferID) (*client.TransferRecord, error) {
-	// In the other order, a payment that finishes between the two steps would be in neither.
-	isOpen := c.payer.findOpenPayment(id) != nil
-	record, err := c.payer.lookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: id})
-	if record == nil && isOpen {
-		return &client.TransferRecord{Status: client.StatusPending}, nil
-	}
-	return record, err
-}
-
-func (c *Connector) getPayment(call *call) error {
-	ctx, cancel := call.newContext(ledgerReadTimeout)
-	defer cancel()
-	key := call.request.PathValue("key")
-	id := c.deriveTransferID(key)
-	record, err := c.lookUpPayment(ctx, id)
-	if err != nil {
-		return convertLedgerError(err)
-	}
-	if record == nil {
-		return newProblem(client.CodeNotFound, "the key has no position; a payment that was sent within the last %s may still get one", c.config.Client.Expiry)
-	}
-	call.writeJSON(http.StatusOK, client.MediaTypeJSON, newPaymentResponse(key, id, convertRecord(record)))
 	return nil
 }

@@ -39,9 +39,9 @@ func TestRetryReturnsTheFirstOutcome(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer := f.newConnector(0)
 		payer.requireResponse("/v1/payments/a%2Fb", "", http.StatusNotFound)
-		payer.requireResponse("/v1/payments?wait_ms=0", buildPayment("a/b", "F1-1", `"12.50"`), http.StatusAccepted, `"pending"`)
+		payer.requireResponse("/v1/payments?wait_ms=0", buildPayment("a/b", "F1-1", `"12.50"`), http.StatusServiceUnavailable, `"pending"`)
 		payer.requireResponse("/v1/payments/a%2Fb", "", http.StatusOK, `"pending"`)
-		payer.requireResponse("/v1/payments", buildPayment("a/b", "F1-1", `"13"`), http.StatusConflict, "in progress")
+		payer.requireResponse("/v1/payments", buildPayment("a/b", "F1-1", `"13"`), http.StatusServiceUnavailable, "in progress")
 		settled := payer.requireResponse("/v1/payments", buildPayment("a/b", "F1-1", `"12.50"`), http.StatusOK, `"settled"`).Body.String()
 		rejected := payer.requireResponse("/v1/payments", buildPayment("large", "F1-1", `"1000000"`), http.StatusUnprocessableEntity, `"insufficient_funds"`).Body.String()
 
@@ -71,6 +71,17 @@ func (s *countingSigner) Sign(random io.Reader, digest []byte, options crypto.Si
 	return s.Signer.Sign(random, digest, options)
 }
 
+// slowSigner takes longer for early signatures, so transactions that are signed concurrently leave in reverse order.
+type slowSigner struct {
+	crypto.Signer
+	count atomic.Int64
+}
+
+func (s *slowSigner) Sign(random io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
+	time.Sleep(100 * time.Millisecond / time.Duration(s.count.Add(1)))
+	return s.Signer.Sign(random, digest, options)
+}
+
 func TestTwoConnectorsPayOnceAndAgree(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const paymentCount = 1500
@@ -92,17 +103,17 @@ func TestTwoConnectorsPayOnceAndAgree(t *testing.T) {
 	})
 }
 
-func TestPaymentsShareASignatureWithinTheSigningInterval(t *testing.T) {
+func TestPaymentsShareASignatureWithinTheCommitInterval(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		config := f.buildClientConfig(0, 0)
 		signer := &countingSigner{Signer: config.Signer}
 		config.Signer = signer
 		payer := f.newConnectorWith(config)
 		for index := range 100 {
-			payer.requireResponse("/v1/payments?wait_ms=0", buildPayment(fmt.Sprint(index), "F1-1", `"0.01"`), http.StatusAccepted)
+			payer.requireResponse("/v1/payments?wait_ms=0", buildPayment(fmt.Sprint(index), "F1-1", `"0.01"`), http.StatusServiceUnavailable)
 			time.Sleep(time.Millisecond)
 		}
-		time.Sleep(signingInterval)
+		time.Sleep(commitInterval)
 		signatureCount := signer.count.Load()
 		time.Sleep(5 * time.Second)
 		if received := f.getReceivedAmount(1, 1); received != 100 {
@@ -132,8 +143,7 @@ func TestInvalidRequestsPayNothing(t *testing.T) {
 		payer.requireResponse("/v1/payment-batches", `{"payments": [`+valid+`,`+valid+`]}`, http.StatusBadRequest, "same idempotency_key")
 		payer.requireResponse("/v1/payment-batches", `{"payments": [`+valid+`,{}]}`, http.StatusBadRequest, "payment 1")
 		payer.requireResponse("/v1/payment-batches", buildBatch(MaxBatchPayments+1, "1"), http.StatusBadRequest, "more than 10000")
-		payer.requireResponse("/v1/payments", strings.Replace(valid, "F0-1", "F0-999", 1), http.StatusUnprocessableEntity, `"unknown_debit_account"`)
-		payer.requireResponse("/v1/payments", strings.Replace(valid, "F1-1", "F3-1", 1), http.StatusUnprocessableEntity, `"no_encryption_key"`)
+		payer.requireResponse("/v1/payments", strings.Replace(valid, "F1-1", "F3-1", 1), http.StatusServiceUnavailable, `"no_encryption_key"`)
 		// No refusal has used up the key, and a payment without customer data needs no encryption key.
 		payer.requireResponse("/v1/payments", strings.Replace(buildPayment("key", "F3-1", `"1"`), ", "+customerData, "", 1), http.StatusOK)
 		if received := f.getReceivedAmount(0, 1); received != -100 {
@@ -235,7 +245,7 @@ func TestDeliveryResumesWithoutGapOrRepetition(t *testing.T) {
 			response := payer.requireResponse("/v1/payments", buildPayment(fmt.Sprint(index), "F1-1", "1"), http.StatusOK)
 			expected = append(expected, decodeJSON[PaymentResponse](response).TransferID)
 			for debit := range index % 5 {
-				payee.requireResponse("/v1/payments?wait_ms=0", strings.Replace(buildPayment(fmt.Sprint(index, debit), "F2-1", "1"), "F0-1", "F1-1", 1), http.StatusAccepted)
+				payee.requireResponse("/v1/payments?wait_ms=0", strings.Replace(buildPayment(fmt.Sprint(index, debit), "F2-1", "1"), "F0-1", "F1-1", 1), http.StatusServiceUnavailable)
 			}
 		}
 		time.Sleep(5 * time.Second)
@@ -257,7 +267,7 @@ func TestDeliveryResumesWithoutGapOrRepetition(t *testing.T) {
 			cursor = payee.requireResponse("/v1/iso20022/incoming?cursor="+cursor, "", http.StatusOK, id.String(), "A &amp; &lt;B&gt;").Header().Get(HeaderNextCursor)
 		}
 		payee.requireResponse("/v1/iso20022/incoming?cursor="+cursor, "", http.StatusNoContent)
-		payer.requireResponse("/v1/payments?wait_ms=0", buildPayment("late", "F1-1", "7"), http.StatusAccepted)
+		payer.requireResponse("/v1/payments?wait_ms=0", buildPayment("late", "F1-1", "7"), http.StatusServiceUnavailable)
 		payee.requireResponse("/v1/iso20022/incoming?wait_ms=20000&cursor="+cursor, "", http.StatusOK, ">7.00<")
 	})
 }

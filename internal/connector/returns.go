@@ -8,9 +8,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// CodeUnknownOriginal refuses a return whose original is no settled payment to this firm.
-const CodeUnknownOriginal client.Code = "unknown_original"
-
 // original names the payment that an instruction returns.
 type original struct {
 	key protocol.TransferKey
@@ -44,8 +41,12 @@ func (c *Connector) resolveReturn(ctx context.Context, in *instruction) *outcome
 	if err != nil && client.GetCode(err) != client.CodeForbidden {
 		return new(newFailure(client.CodeUnavailable, "look up the original: %v", err))
 	}
-	if !c.isReturnable(record) {
-		return newRefusal(CodeUnknownOriginal, "firm %d has made no payment %s to this firm", key.Firm, key.ID)
+	// The original may settle later, or in a block that this validator lacks. A payee must not learn of a rejected one.
+	if record == nil || record.Status != client.StatusSettled || record.Transfer == nil || record.Transfer.Credit.Firm() != c.firm {
+		return new(newFailure(CodeUnknownOriginal, "up to height %d, firm %d has made no payment %s to this firm", c.ledger.MinHeight(), key.Firm, key.ID))
+	}
+	if !record.Transfer.Kind.IsReturnable() {
+		return newRefusal(CodeUnknownOriginal, "payment %s has kind %s, which cannot be returned", key.ID, record.Transfer.Kind)
 	}
 	isOther, err := c.isOtherPayment(ctx, record.Transfer, in.original.endToEndID)
 	if err != nil {
@@ -62,14 +63,6 @@ func (c *Connector) resolveReturn(ctx context.Context, in *instruction) *outcome
 	}
 	in.transfer = transfer
 	return nil
-}
-
-// isReturnable reports whether record, which may be nil, is a settled payment to this firm.
-func (c *Connector) isReturnable(record *client.TransferRecord) bool {
-	if record == nil || record.Status != client.StatusSettled || record.Transfer == nil {
-		return false
-	}
-	return record.Transfer.Credit.Firm() == c.firm && record.Transfer.Kind.IsReturnable()
 }
 
 // signReturn reads the proof of the original, which the transaction carries.

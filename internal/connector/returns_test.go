@@ -17,10 +17,10 @@ func buildReturn(returnID, original, amount string) string {
 func TestReturnsNeverExceedTheirOriginal(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer, payee, original := f.newConnector(0), f.newConnector(1), formatOriginal(1, 1)
-		payee.requireStatuses(buildReturn("R1", original, "4"), "RJCT AG09")
+		payee.requireStatuses(buildReturn("R1", original, "4"), "PDNG AG09")
 		payer.requireStatuses(buildCreditTransfer(buildTransaction(1, "10")), "ACSC")
 		time.Sleep(time.Second)
-		f.newConnector(2).requireStatuses(buildReturn("R1", original, "4"), "RJCT AG09")
+		f.newConnector(2).requireStatuses(buildReturn("R1", original, "4"), "PDNG AG09")
 		payee.requireStatuses(buildReturn("R1", formatOriginal(2, 1), "4"), "RJCT AG09")
 		payee.requireStatuses(buildReturn("R1", original, "4"), "ACSC")
 		f.newConnector(1).requireStatuses(buildReturn("R1", original, "4"), "ACSC")

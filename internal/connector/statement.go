@@ -27,6 +27,9 @@ func (c *Connector) parseStatementQuery(call *call) (query client.StatementQuery
 	if !call.query.Has("account") || query.Account.Firm() != c.firm {
 		call.failParameter("account is %.40q, expected an account of firm %d", call.query.Get("account"), c.firm)
 	}
+	if problem := call.token.checkAccount(query.Account); problem != nil && call.parameterErr == nil {
+		return query, problem
+	}
 	return query, call.parameterErr
 }
 

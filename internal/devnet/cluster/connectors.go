@@ -128,7 +128,7 @@ func (c *Cluster) startConnector(executable string, firm protocol.FirmID, freeAd
 	ownIndex := int(firm) % len(urls)
 	command := []string{
 		executable, "connector", "--devnet", c.Directory, "--firm", fmt.Sprint(firm), "--listen", strings.TrimPrefix(url, "http://"),
-		"--node", strings.Join(slices.Concat(urls[ownIndex:], urls[:ownIndex]), ","),
+		"--node", strings.Join(slices.Concat(urls[ownIndex:], urls[:ownIndex]), ","), "--audit-dir", devnet.GetConnectorPath(c.Directory, firm, "audit"),
 	}
 	process, err := StartProcess(command, devnet.GetConnectorPath(c.Directory, firm, "log"))
 	if err != nil {

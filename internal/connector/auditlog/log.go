@@ -1,0 +1,377 @@
+// Package auditlog records which token caused each payment, and derives each token's daily total from those records.
+//
+// A directory has one file of JSON lines for each UTC day, and a snapshot of the totals that shortens the replay at a start.
+package auditlog
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	snapshotName          = "totals.json"
+	snapshotFormatVersion = 1
+)
+
+// Events of a Record.
+const (
+	EventAccepted = "accepted"
+	EventFinished = "finished"
+	EventDenied   = "denied"
+)
+
+// Record is one line of the log.
+type Record struct {
+	Time  time.Time `json:"time"`
+	Event string    `json:"event"`
+	Key
+	Payment
+	Outcome
+	// IsReleased reports that the payment no longer counts against the daily total.
+	IsReleased bool `json:"released,omitzero"`
+}
+
+// Key is equal for a token's payment and its retries.
+type Key struct {
+	Token       string              `json:"token"`
+	TransferID  protocol.TransferID `json:"transfer_id,omitzero"`
+	Fingerprint protocol.Hash       `json:"fingerprint,omitzero"`
+}
+
+// Payment is the content of an accepted payment.
+type Payment struct {
+	Kind     protocol.TransferKind `json:"kind,omitzero"`
+	Debit    *protocol.AccountID   `json:"debit_account,omitzero"`
+	Credit   *protocol.AccountID   `json:"credit_account,omitzero"`
+	Currency protocol.Currency     `json:"currency,omitzero"`
+	Amount   protocol.Amount       `json:"amount_minor,omitzero"`
+	// KnownHeight is a height that was certified before the payment was accepted.
+	KnownHeight uint64 `json:"known_height,omitzero"`
+}
+
+// Outcome is the end of one attempt.
+type Outcome struct {
+	// Status is client.StatusRefused only if the ledger can never give the payment a position.
+	Status   client.TransferStatus `json:"status,omitzero"`
+	Result   protocol.Result       `json:"result,omitzero"`
+	Position protocol.Position     `json:"position,omitzero"`
+	Code     client.Code           `json:"code,omitzero"`
+	Detail   string                `json:"detail,omitzero"`
+	// HasNoEffect reports that this attempt moved no money and never will. Another attempt may.
+	HasNoEffect bool `json:"-"`
+}
+
+// Batch is the records that one write makes durable.
+type Batch struct {
+	records   []Record
+	isWritten bool
+	err       error
+}
+
+// Log is safe for concurrent use.
+type Log struct {
+	// Without a directory, records go to stream.
+	stream     io.Writer
+	fileSystem vfs.FS
+	directory  string
+	lock       io.Closer
+
+	mutex  sync.Mutex
+	totals *totals
+	batch  *Batch
+
+	// writeMutex guards the fields below and each Batch that has left Log.batch. It is taken before mutex.
+	writeMutex sync.Mutex
+	file       vfs.File
+	fileDay    string
+	offset     int64
+	buffer     bytes.Buffer
+	// isSnapshotCurrent is false once there is a record that the snapshot lacks.
+	isSnapshotCurrent bool
+}
+
+// snapshot is the totals after the first Offset bytes of the file of Day.
+type snapshot struct {
+	FormatVersion uint8        `json:"format_version"`
+	Day           string       `json:"day"`
+	Offset        int64        `json:"offset"`
+	Totals        []Total      `json:"totals"`
+	OpenCharges   []openCharge `json:"open_charges"`
+}
+
+type openCharge struct {
+	Key
+	charge
+}
+
+// NewStream returns a log that writes to output. Its totals start at zero.
+func NewStream(output io.Writer) *Log {
+	return &Log{stream: output, totals: newTotals(formatDay(time.Now())), batch: new(Batch)}
+}
+
+// Open locks directory, and restores the totals of the current day.
+func Open(fileSystem vfs.FS, directory string) (_ *Log, err error) {
+	l := NewStream(nil)
+	l.fileSystem, l.directory = fileSystem, directory
+	if err := errors.Join(fileSystem.MakeDirectory(directory), fileSystem.SyncDirectory(filepath.Dir(directory))); err != nil {
+		return nil, err
+	}
+	if l.lock, err = fileSystem.Lock(filepath.Join(directory, "lock")); err != nil {
+		return nil, fmt.Errorf("each connector needs its own directory: %w", err)
+	}
+	if err := l.restoreTotals(); err != nil {
+		return nil, errors.Join(err, l.closeFiles())
+	}
+	return l, nil
+}
+
+func (l *Log) restoreTotals() error {
+	var saved snapshot
+	path := filepath.Join(l.directory, snapshotName)
+	data, err := vfs.ReadFile(l.fileSystem, path)
+	if err == nil {
+		if err = json.Unmarshal(data, &saved); err == nil && saved.FormatVersion != snapshotFormatVersion {
+			err = fmt.Errorf("format_version is %d, expected %d", saved.FormatVersion, snapshotFormatVersion)
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w; without this file, the totals are rebuilt from the day's log", path, err)
+	}
+	if isCurrentDay(saved.Day, time.Now()) {
+		l.totals = newTotals(saved.Day)
+		for _, total := range saved.Totals {
+			l.totals.amounts[totalKey{total.Token, total.Currency}] = total.Amount
+		}
+		for _, open := range saved.OpenCharges {
+			l.totals.openCharges[open.Key] = open.charge
+		}
+	} else {
+		saved.Offset = 0
+	}
+	if err := l.openFile(l.totals.day); err != nil {
+		return err
+	}
+	lines := bufio.NewReader(io.NewSectionReader(l.file, saved.Offset, max(l.offset-saved.Offset, 0)))
+	for {
+		line, err := lines.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		// An invalid line is from a write that did not complete, so its payment was not signed.
+		if record := new(Record); json.Unmarshal(line, record) == nil && formatDay(record.Time) >= l.totals.day {
+			l.totals.applyRecord(record)
+		}
+	}
+}
+
+// openFile positions the log at the end of the file of day, after ending a line that a crash left incomplete.
+func (l *Log) openFile(day string) error {
+	path := filepath.Join(l.directory, day+".jsonl")
+	file, err := l.fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = l.fileSystem.Create(path)
+	}
+	if err != nil {
+		return err
+	}
+	size, err := file.Size()
+	if lastByte := make([]byte, 1); err == nil && size > 0 {
+		if _, err = file.ReadAt(lastByte, size-1); err == nil && lastByte[0] != '\n' {
+			_, err = file.WriteAt([]byte("\n"), size)
+			size++
+		}
+	}
+	if err := errors.Join(err, l.fileSystem.SyncDirectory(l.directory)); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if l.file != nil {
+		_ = l.file.Close() // Every write was synced.
+	}
+	l.file, l.fileDay, l.offset = file, day, size
+	return nil
+}
+
+// Accept charges all of records to their token, or none if that would exceed one of dailyLimits. A record needs its
+// Key and Payment, and all have one token. Call Sync with the result before signing them.
+func (l *Log) Accept(records []Record, dailyLimits map[protocol.Currency]protocol.Amount) (*Batch, *LimitError) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := l.advanceDay()
+	if err := l.totals.checkLimits(records, dailyLimits); err != nil {
+		return nil, err
+	}
+	for _, record := range records {
+		record.Time, record.Event = now, EventAccepted
+		l.appendRecord(&record)
+	}
+	return l.batch, nil
+}
+
+// Finish records the outcome of an accepted payment.
+func (l *Log) Finish(key Key, outcome Outcome) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	record := Record{Time: l.advanceDay(), Event: EventFinished, Key: key, Outcome: outcome}
+	record.IsReleased = l.totals.shouldRelease(key, &outcome)
+	l.appendRecord(&record)
+}
+
+// Deny records a request that token may not make.
+func (l *Log) Deny(token string, problem *client.Problem) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.appendRecord(&Record{Time: l.advanceDay(), Event: EventDenied, Key: Key{Token: token}, Outcome: Outcome{Code: problem.Code, Detail: problem.Detail}})
+}
+
+// ListTotals returns the current day's totals, in any order.
+func (l *Log) ListTotals() []Total {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.advanceDay()
+	return l.totals.listAmounts()
+}
+
+// advanceDay returns the time of a record, which is never before the day of the totals.
+func (l *Log) advanceDay() time.Time {
+	now := time.Now().UTC().Truncate(time.Millisecond)
+	if now.Before(l.totals.startTime) && isCurrentDay(l.totals.day, now) {
+		return l.totals.startTime
+	}
+	if !now.Truncate(dayLength).Equal(l.totals.startTime) {
+		l.totals = newTotals(formatDay(now))
+	}
+	return now
+}
+
+func (l *Log) appendRecord(record *Record) {
+	l.totals.applyRecord(record)
+	l.batch.records = append(l.batch.records, *record)
+}
+
+// Sync returns nil once batch is durable.
+func (l *Log) Sync(batch *Batch) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if !batch.isWritten {
+		l.mutex.Lock()
+		l.batch = new(Batch)
+		day := l.totals.day
+		l.mutex.Unlock()
+		l.writeBatch(batch, day)
+	}
+	return batch.err
+}
+
+// Flush makes every record durable.
+func (l *Log) Flush() error {
+	l.mutex.Lock()
+	batch := l.batch
+	l.mutex.Unlock()
+	return l.Sync(batch)
+}
+
+// writeBatch drops the records if it fails. The next write then starts at the same offset.
+func (l *Log) writeBatch(batch *Batch, day string) {
+	records := batch.records
+	if batch.records, batch.isWritten = nil, true; len(records) == 0 {
+		return
+	}
+	l.isSnapshotCurrent = false
+	if batch.err = l.writeRecords(records, day); batch.err != nil {
+		batch.err = fmt.Errorf("write the audit log: %w", batch.err)
+	}
+}
+
+func (l *Log) writeRecords(records []Record, day string) error {
+	l.buffer.Reset()
+	encoder := jsontext.NewEncoder(&l.buffer, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+	for index := range records {
+		if err := json.MarshalEncode(encoder, &records[index]); err != nil {
+			return err
+		}
+	}
+	if l.stream != nil {
+		_, err := l.stream.Write(l.buffer.Bytes())
+		return err
+	}
+	if day != l.fileDay {
+		if err := l.openFile(day); err != nil {
+			return err
+		}
+	}
+	if _, err := l.file.WriteAt(l.buffer.Bytes(), l.offset); err != nil {
+		return err
+	}
+	if err := l.file.Sync(); err != nil {
+		return err
+	}
+	l.offset += int64(l.buffer.Len())
+	return nil
+}
+
+// WriteSnapshot makes every record durable, and saves the totals so that Open replays only later records.
+func (l *Log) WriteSnapshot() error {
+	saved, err := l.takeSnapshot()
+	if saved == nil {
+		return err
+	}
+	data, err := json.Marshal(saved)
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(l.fileSystem, filepath.Join(l.directory, snapshotName), data)
+}
+
+// takeSnapshot returns nil if there is nothing to save.
+func (l *Log) takeSnapshot() (*snapshot, error) {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.mutex.Lock()
+	batch, openCharges := l.batch, maps.Clone(l.totals.openCharges)
+	saved := &snapshot{FormatVersion: snapshotFormatVersion, Day: l.totals.day, Totals: l.totals.listAmounts()}
+	l.batch = new(Batch)
+	l.mutex.Unlock()
+	if l.writeBatch(batch, saved.Day); batch.err != nil || l.isSnapshotCurrent || l.fileDay != saved.Day {
+		return nil, batch.err
+	}
+	l.isSnapshotCurrent, saved.Offset = true, l.offset
+	for key, open := range openCharges {
+		saved.OpenCharges = append(saved.OpenCharges, openCharge{key, open})
+	}
+	return saved, nil
+}
+
+// Close writes a snapshot, and releases the directory.
+func (l *Log) Close() error {
+	err := l.WriteSnapshot()
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	return errors.Join(err, l.closeFiles())
+}
+
+func (l *Log) closeFiles() (err error) {
+	if l.file != nil {
+		err = l.file.Close()
+	}
+	if l.lock != nil {
+		err = errors.Join(err, l.lock.Close())
+	}
+	return err
+}

@@ -1,0 +1,116 @@
+package connector
+
+import (
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/dovetail-clearing/dovetail/client"
+)
+
+const (
+	// MemoryLimit is the soft limit of the Go runtime that keeps a connector's process under 1 GiB.
+	MemoryLimit = 920 << 20
+	// budgetBytes bounds the live memory of all connections, requests and open payments. The rest of MemoryLimit is
+	// for the routing table and the garbage collector.
+	budgetBytes = 768 << 20
+
+	// Reservations above largeReservationBytes take at most largePercent together, so that single payments still pass.
+	largeReservationBytes = 256 << 10
+	largePercent          = 50
+	// Each kind of reservation is refused above its percentage of the budget. So a connector that is full of open
+	// payments still answers their retries, and one that is full of requests still sends its refusals.
+	paymentPercent    = 94
+	requestPercent    = 97
+	connectionPercent = 100
+)
+
+// Estimates of live memory, in bytes.
+const (
+	connectionBytes = 40 << 10
+	// requestBytes is a waiting request's goroutine and HTTP state.
+	requestBytes = 12 << 10
+	// openPaymentBytes is an open payment without its reference, which is held twice.
+	openPaymentBytes = 1024
+	// ownTransactionBytes is the goroutine, proof and submission of a payment that shares no transaction.
+	ownTransactionBytes = 24 << 10
+	// outcomeBytes is what a waiting request keeps for each payment of its response.
+	outcomeBytes = 1024
+	// headerFieldBytes is a header field without its name and value.
+	headerFieldBytes = 64
+	// lookupBytes is one read of a validator.
+	lookupBytes = 64 << 10
+	// pageBytes is a typical page of a validator's list, encoded and decoded.
+	pageBytes = 4 << 20
+	// A body takes up to these multiples of its length while it is parsed and converted.
+	jsonExpansion = 12
+	xmlExpansion  = 32
+)
+
+// memoryBudget refuses the work that would take the connector's memory above limit.
+type memoryBudget struct {
+	limit int
+
+	mutex                 sync.Mutex
+	usedBytes, largeBytes int
+}
+
+// reservation is a part of a memoryBudget.
+type reservation struct {
+	budget *memoryBudget
+	// percent is the use of the budget above which the reservation cannot grow.
+	percent   int
+	byteCount int
+}
+
+func (b *memoryBudget) getUsedBytes() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.usedBytes
+}
+
+func getLargeBytes(byteCount int) int {
+	if byteCount > largeReservationBytes {
+		return byteCount
+	}
+	return 0
+}
+
+// resize never fails for a smaller byteCount.
+func (r *reservation) resize(byteCount int) error {
+	b := r.budget
+	b.mutex.Lock()
+	usedBytes, largeBytes := b.usedBytes+byteCount-r.byteCount, b.largeBytes+getLargeBytes(byteCount)-getLargeBytes(r.byteCount)
+	isRefused := byteCount > r.byteCount && (usedBytes > b.limit/100*r.percent || largeBytes > b.limit/100*largePercent)
+	if !isRefused {
+		b.usedBytes, b.largeBytes, r.byteCount = usedBytes, largeBytes, byteCount
+	}
+	b.mutex.Unlock()
+	if isRefused {
+		return newProblem(client.CodeOverloaded, "other requests and open payments hold the connector's memory, and this request needs %d KiB; send it again", byteCount>>10)
+	}
+	return nil
+}
+
+func (r *reservation) grow(byteCount int) error { return r.resize(r.byteCount + byteCount) }
+
+func (r *reservation) release() { _ = r.resize(0) }
+
+// newConnectionTracker returns an http.Server.ConnState that closes a connection for which the budget has no room.
+func (b *memoryBudget) newConnectionTracker() func(net.Conn, http.ConnState) {
+	var reservations sync.Map
+	return func(connection net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			if memory := (&reservation{budget: b, percent: connectionPercent}); memory.resize(connectionBytes) == nil {
+				reservations.Store(connection, memory)
+			} else {
+				_ = connection.Close()
+			}
+		case http.StateClosed, http.StateHijacked:
+			if memory, exists := reservations.LoadAndDelete(connection); exists {
+				memory.(*reservation).release()
+			}
+		}
+	}
+}
