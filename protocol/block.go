@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
@@ -31,6 +33,16 @@ type Header struct {
 	StateHash Hash `json:"state_hash"`
 	// CheckpointHash commits to the whole state at Parameters.GetCheckpointHeight. Version 1 lacks it.
 	CheckpointHash Hash `json:"checkpoint_hash,omitzero"`
+	// ProposedManifestHash is that of the proposal's manifest, or zero if pruning has left that manifest unchanged.
+	// ManifestHash is that of the stored block. From version 3.
+	ProposedManifestHash Hash `json:"proposed_manifest_hash,omitzero"`
+	// HistoryRoot is the Merkle root of the hashes of the blocks from height 1 to the parent. From version 3.
+	HistoryRoot Hash `json:"history_root,omitzero"`
+}
+
+// GetProposedManifestHash returns the hash of the manifest that consensus votes on.
+func (h *Header) GetProposedManifestHash() Hash {
+	return cmp.Or(h.ProposedManifestHash, h.ManifestHash)
 }
 
 // Code implements codec.Message.
@@ -52,8 +64,15 @@ func (h *Header) Code(c *codec.Coder) {
 	codec.Uint32(c, &h.EntryCount)
 	c.Fixed(h.EntriesRoot[:])
 	c.Fixed(h.StateHash[:])
-	if h.Version.Rules().CommitsCheckpoints {
+	rules := h.Version.Rules()
+	if rules.CommitsCheckpoints {
 		c.Fixed(h.CheckpointHash[:])
+	}
+	if rules.PrunesBatches {
+		c.Fixed(h.ProposedManifestHash[:])
+	}
+	if rules.CommitsHistory {
+		c.Fixed(h.HistoryRoot[:])
 	}
 }
 
@@ -76,7 +95,7 @@ func (m *Manifest) Code(c *codec.Coder) {
 // Hash returns the value of Header.ManifestHash.
 func (m Manifest) Hash(network Network) Hash { return network.DigestMessage("manifest", &m) }
 
-// Block is a proposal's body. The batches travel separately.
+// Block is a header with its proposed manifest, in consensus, or with its stored one. The batches travel separately.
 type Block struct {
 	Header   Header
 	Manifest Manifest

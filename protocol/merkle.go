@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// The entry tree pairs adjacent nodes level by level and promotes an unpaired last node unchanged,
+// A Merkle tree pairs adjacent nodes level by level and promotes an unpaired last node unchanged,
 // which gives the tree shape of RFC 6962.
 
 func hashMerkleNode(network Network, left, right Hash) Hash {
@@ -67,16 +67,20 @@ func ComputeMerklePath(network Network, leaves []Hash, index int) []Hash {
 
 // VerifyMerklePath checks that leaf is at index among leafCount leaves under root.
 func VerifyMerklePath(network Network, root, leaf Hash, index, leafCount uint32, path []Hash) error {
+	return verifyMerklePath(network, root, leaf, uint64(index), uint64(leafCount), path)
+}
+
+func verifyMerklePath(network Network, root, leaf Hash, index, leafCount uint64, path []Hash) error {
 	if index >= leafCount {
-		return fmt.Errorf("entry index %d is outside a block of %d entries", index, leafCount)
+		return fmt.Errorf("index %d is outside a tree of %d leaves", index, leafCount)
 	}
 	node, remaining := leaf, path
-	for width := uint64(leafCount); width > 1; width, index = (width+1)/2, index/2 {
-		if uint64(index^1) >= width {
+	for width := leafCount; width > 1; width, index = width-width/2, index/2 {
+		if index^1 >= width {
 			continue
 		}
 		if len(remaining) == 0 {
-			return fmt.Errorf("entry path of %d hashes is too short", len(path))
+			return fmt.Errorf("path of %d hashes is too short", len(path))
 		}
 		if index%2 == 0 {
 			node = hashMerkleNode(network, node, remaining[0])
@@ -86,10 +90,10 @@ func VerifyMerklePath(network Network, root, leaf Hash, index, leafCount uint32,
 		remaining = remaining[1:]
 	}
 	if len(remaining) != 0 {
-		return fmt.Errorf("entry path of %d hashes is too long", len(path))
+		return fmt.Errorf("path of %d hashes is too long", len(path))
 	}
 	if node != root {
-		return fmt.Errorf("entry path leads to root %s, expected %s", node, root)
+		return fmt.Errorf("path leads to root %s, expected %s", node, root)
 	}
 	return nil
 }

@@ -27,6 +27,11 @@ type Rules struct {
 	// AllowsExtendedTransfers gives positions to returns, groups, funding and defunding. Without it they are
 	// skipped, like a transaction with an unknown key, and their batch stays valid.
 	AllowsExtendedTransfers bool
+	// PrunesBatches removes the transactions that take no position from the stored block, and gives a header its
+	// ProposedManifestHash.
+	PrunesBatches bool
+	// CommitsHistory gives a header its HistoryRoot.
+	CommitsHistory bool
 	// DefaultAllowance bounds a firm's transfers until governance sets another, and OperationAllowance its operations.
 	DefaultAllowance, OperationAllowance Allowance
 }
@@ -59,7 +64,7 @@ var rulesByVersion = []Rules{
 	},
 	{
 		LastActionType:                ActionSetAllowance,
-		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: 2048}, // 2 s of 150,000 transfers/s of 500 bytes
+		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: HighestBlockBatchCount},
 		ConsensusMessageFormat:        1,
 		RequiresKeyProofs:             true,
 		FirmWork:                      64,
@@ -69,7 +74,9 @@ var rulesByVersion = []Rules{
 		AllowsFallbackSeed:            true,
 		CommitsCheckpoints:            true,
 		AllowsExtendedTransfers:       true,
-		DefaultAllowance:              Allowance{TransfersPerSecond: 2000, Burst: 5_000_000},
+		PrunesBatches:                 true,
+		CommitsHistory:                true,
+		DefaultAllowance:              Allowance{TransfersPerSecond: 8000, Burst: 10_000_000}, // the peak load, at a cost of 2 each
 		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
 	},
 }

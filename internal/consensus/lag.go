@@ -134,7 +134,11 @@ func (c *Core) handleRequest(from protocol.ValidatorID, m *Request) {
 
 func (c *Core) findRequested(m *Request) (body *Body, committee *CommitteeQuorum) {
 	if head := c.head; m.Round > 0 && m.Round == head.Header.Height && (m.Block == c.current.parentHash || m.Block == protocol.Hash{}) {
-		return &Body{Block: head.Block}, &CommitteeQuorum{Round: m.Round, Parent: head.Header.Parent, Block: c.current.parentHash, Quorum: head.Certificate.Committee}
+		// A head from the disk or from catch-up has its stored manifest, which only catch-up accepts.
+		if m.NeedsBody && head.Manifest.Hash(c.network) == head.Header.GetProposedManifestHash() {
+			body = &Body{Block: head.Block}
+		}
+		return body, &CommitteeQuorum{Round: m.Round, Parent: head.Header.Parent, Block: c.current.parentHash, Quorum: head.Certificate.Committee}
 	}
 	r := c.findRound(m.Round)
 	if r == nil {

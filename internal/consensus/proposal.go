@@ -261,7 +261,7 @@ func (c *Core) storeBody(r *round, from protocol.ValidatorID, body *protocol.Blo
 	if block == nil || block.body != nil {
 		return false
 	}
-	if body.Manifest.Hash(c.network) != body.Header.ManifestHash {
+	if body.Manifest.Hash(c.network) != body.Header.GetProposedManifestHash() {
 		c.recordFailure(from)
 		return false
 	}

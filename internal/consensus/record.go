@@ -116,7 +116,7 @@ func (c *Core) handleRecordSaved(e RecordSaved) {
 	c.timing.saveDurations.Add(c.now.Monotonic - c.recorder.saveStart)
 	r := c.current
 	for _, block := range r.retained {
-		if !slices.Contains(e.IncompleteManifests, block.body.Header.ManifestHash) {
+		if !slices.Contains(e.IncompleteManifests, block.body.Header.GetProposedManifestHash()) {
 			continue
 		}
 		if block.validity == validityValid {

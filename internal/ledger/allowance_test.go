@@ -22,7 +22,7 @@ func (f *fixture) requireRemaining(key AllowanceKey, expected int64) {
 // A block of the fixture lasts one second.
 func TestAllowanceIsChargedForPositionsAndRefills(t *testing.T) {
 	f, key := newFixture(t, smallLimits), AllowanceKey{Firm: 1}
-	f.requireRemaining(key, 5_000_000)
+	f.requireRemaining(key, 10_000_000)
 	f.RequireResult(protocol.ResultSettled, f.BuildGovernance(ledgertest.BuildAllowanceChange(1, 10, 100)))
 	first := f.BuildBulkPayment(1, 60)
 	f.CommitTransactions(first, first)
@@ -43,7 +43,7 @@ func TestAllowanceIsChargedForPositionsAndRefills(t *testing.T) {
 	if state := f.GetAllowances().Get(key); !state.IsExhausted(StageSubmission) || state.ComputeDelay() != 2001*time.Millisecond {
 		t.Errorf("an overdraft of 20 at 10 a second gives %+v and a delay of %v, expected 2.001 s", state, state.ComputeDelay())
 	}
-	f.requireRemaining(AllowanceKey{Firm: 2}, 5_000_000)
+	f.requireRemaining(AllowanceKey{Firm: 2}, 10_000_000)
 	f.requireRemaining(AllowanceKey{Firm: 1, IsOperation: true}, 100_000)
 	f.CommitUntil(f.Head().Header.Height + 20)
 	f.requireRemaining(key, 100)

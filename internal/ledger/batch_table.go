@@ -135,14 +135,14 @@ func (t *batchTable) retainManifest(height uint64, manifest protocol.Manifest) (
 
 // claimRecords returns the record of each batch of the block at height, and retains it until that height is
 // applied. A batch that was dropped or damaged since its execution gets a new record.
-func (t *batchTable) claimRecords(height uint64, batches []*execution.Batch) []*batchRecord {
+func (t *batchTable) claimRecords(height uint64, batches []*protocol.Batch) []*batchRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	records := make([]*batchRecord, len(batches))
 	for index, batch := range batches {
 		held := t.ensureBatch(batch.Hash)
 		if held.record == nil {
-			held.record = newBatchRecord(batch.Batch)
+			held.record = newBatchRecord(batch)
 		}
 		held.retainedHeight, records[index] = max(held.retainedHeight, height), held.record
 	}

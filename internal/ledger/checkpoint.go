@@ -73,7 +73,7 @@ func (l *Ledger) loadCheckpoint(forcesRebuild bool) (*checkpoint, error) {
 			return nil, err
 		}
 	}
-	for _, name := range []string{checkpointName, rebuildMarkerName} {
+	for _, name := range []string{accumulatorName, checkpointName, rebuildMarkerName} {
 		if err := fileSystem.Remove(filepath.Join(directory, name)); err == nil {
 			if err := fileSystem.SyncDirectory(directory); err != nil {
 				return nil, err

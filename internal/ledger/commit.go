@@ -50,8 +50,12 @@ func (m *commitMark) Code(c *codec.Coder) {
 	codec.Uint64(c, &m.address)
 }
 
+// replacedBatchHeights is the number of further blocks for which a proposed batch that pruning replaced stays
+// available, to validators that have the certificate and still lack the batch.
+const replacedBatchHeights = 4
+
 // Commit makes the child of the head durable, and then visible. The caller has verified the certificate and
-// the header. A block that is not the head's child gives ErrStaleExecution, and a header that differs
+// the header. block has its proposed or its stored manifest. A block that is not the head's child gives ErrStaleExecution, and a header that differs
 // from execution gives ErrInvalidBlock; every other error is fatal.
 func (l *Ledger) Commit(block *protocol.CertifiedBlock, execution *Execution) error {
 	l.commitMutex.Lock()
@@ -72,7 +76,7 @@ func (l *Ledger) checkChild(block *protocol.Block, execution *Execution) error {
 	if execution.ParentStateHash != l.head.Header.StateHash || block.Header.Parent != l.head.Hash {
 		return fmt.Errorf("%w: block %d is not a child of block %d", ErrStaleExecution, block.Header.Height, l.head.Header.Height)
 	}
-	if !slices.Equal(block.Manifest, execution.Manifest) {
+	if !slices.Equal(block.Manifest, execution.ProposedManifest) && !slices.Equal(block.Manifest, execution.Manifest) {
 		return fmt.Errorf("%w: block %d has another manifest than its execution", ErrInvalidBlock, block.Header.Height)
 	}
 	return execution.CheckHeader(&block.Header)
@@ -80,12 +84,14 @@ func (l *Ledger) checkChild(block *protocol.Block, execution *Execution) error {
 
 func (l *Ledger) commitBlock(block *protocol.CertifiedBlock, execution *Execution) (err error) {
 	record := &blockRecord{CertifiedBlock: *block, batchAddresses: make([]store.Address, len(execution.Batches))}
+	record.Manifest = execution.Manifest
 	for index, stored := range l.batches.claimRecords(block.Header.Height, execution.Batches) {
 		stored.setPermanent(true)
 		if record.batchAddresses[index], err = stored.writeTo(l.log); err != nil {
 			return err
 		}
 	}
+	l.releaseReplacedBatches(execution)
 	address, err := l.appendBlockRecord(record)
 	if err != nil {
 		return err
@@ -94,6 +100,17 @@ func (l *Ledger) commitBlock(block *protocol.CertifiedBlock, execution *Executio
 		return err
 	}
 	return l.writeCommitMark(address)
+}
+
+// releaseReplacedBatches ends the pending state of the proposed batches that the block does not store.
+func (l *Ledger) releaseReplacedBatches(execution *Execution) {
+	if slices.Equal(execution.ProposedManifest, execution.Manifest) {
+		return
+	}
+	l.batches.retainManifest(execution.Height+replacedBatchHeights, execution.ProposedManifest)
+	for _, hash := range execution.ProposedManifest {
+		l.DropBatch(hash)
+	}
 }
 
 func (l *Ledger) appendBlockRecord(record *blockRecord) (store.Address, error) {

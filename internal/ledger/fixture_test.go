@@ -110,7 +110,7 @@ func (f *fixture) commitBatches(batches ...*protocol.Batch) testBlock {
 	require.NoError(f.T, err)
 	block := f.buildBlock(execution)
 	require.NoError(f.T, f.Commit(block, execution))
-	return testBlock{block, batches}
+	return testBlock{block, execution.Batches}
 }
 
 // commitRandomBlocks commits blocks with one batch that is written on arrival, and one that is not.

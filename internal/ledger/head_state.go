@@ -39,6 +39,10 @@ func (s headState) GetBlockHash(height uint64) (protocol.Hash, error) {
 	return row.hash, nil
 }
 
+func (s headState) GetHistory() (protocol.HistoryFrontier, error) {
+	return s.ledger.accumulator.GetFrontier(s.ledger.head.Header.Height)
+}
+
 func (s headState) GetCheckpointHash(height uint64, parent *Registry) (protocol.Hash, error) {
 	checkpoint, err := s.ledger.findCheckpoint(height, parent)
 	return checkpoint.Hash(s.ledger.network), err

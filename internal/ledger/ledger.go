@@ -12,10 +12,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/accumulator"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -45,19 +47,20 @@ func newDefaultLimits() limits {
 
 // Ledger is an open data directory. It is safe for concurrent use. Values that it returns must not be modified.
 type Ledger struct {
-	genesis    *protocol.Genesis
-	network    protocol.Network
-	limits     limits
-	directory  *dataDirectory
-	log        *store.Log
-	index      *index
-	executor   *execution.Executor
-	batches    *batchTable
-	damage     damageList
-	entryTrees entryTreeCache
-	changes    changeWriter
-	missing    missingBlocks
-	allowances atomic.Pointer[Allowances] // of a recent head
+	genesis     *protocol.Genesis
+	network     protocol.Network
+	limits      limits
+	directory   *dataDirectory
+	log         *store.Log
+	index       *index
+	executor    *execution.Executor
+	accumulator *accumulator.Tree
+	batches     *batchTable
+	damage      damageList
+	entryTrees  entryTreeCache
+	changes     changeWriter
+	missing     missingBlocks
+	allowances  atomic.Pointer[Allowances] // of a recent head
 
 	voteMutex      sync.Mutex
 	votes          *store.Register
@@ -120,6 +123,7 @@ func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, l
 	if height := l.head.Header.Height; limits.scrubBytesPerSecond > 0 {
 		l.backgroundTasks.Go(func() { l.runScrub(height) })
 		l.backgroundTasks.Go(l.runChunkScrub)
+		l.backgroundTasks.Go(l.runAccumulatorCache)
 		checked := l.changes.log.GetCertified()
 		l.backgroundTasks.Go(func() { l.runStateChecks(checked) })
 	}
@@ -144,6 +148,7 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 		headChanged:   make(chan struct{}),
 		mergeRequests: make(chan struct{}, 1),
 	}
+	l.accumulator = accumulator.NewTree(l.network, l.readBlockHashes, fileSystem, filepath.Join(directory.getPath(indexName), accumulatorName))
 	l.background, l.stopBackground = context.WithCancel(context.Background())
 	l.failure, l.markFailure = context.WithCancelCause(context.Background())
 	if err := l.recoverState(logger, forcesRebuild); err != nil {

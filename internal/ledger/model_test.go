@@ -356,12 +356,17 @@ func runModelTest(t *testing.T, seed uint64, limits limits, stepCount int) (*fix
 		// A chain of speculative executions, with a competing block that must leave no trace.
 		var chain []*Execution
 		var parent *Execution
+		parentHash := f.Head().Hash
 		for range 1 + f.Random.IntN(3) {
 			_, err := f.executeBlock(parent, w.selectBatches(&earlier)...)
 			require.NoError(t, err)
 			batches := w.selectBatches(&earlier)
 			parent, err = f.executeBlock(parent, batches...)
 			require.NoError(t, err)
+			header := protocol.Header{Parent: parentHash}
+			parent.FillHeader(&header)
+			parentHash = header.Hash(f.network)
+			parent.SetBlockHash(parentHash)
 			if root := expected.applyBlock(batches); parent.EntriesRoot != root {
 				t.Fatalf("block %d has entries root %s, expected %s", parent.Height, parent.EntriesRoot, root)
 			}

@@ -93,7 +93,7 @@ func (c *candidates) addExecution(hash, parentHash protocol.Hash, execution *led
 	if previous := c.blocks[hash]; execution.Height <= c.appliedHeight || previous != nil && previous.execution != nil {
 		return
 	}
-	added := &executedBlock{parentHash, execution.Height, execution.Timestamp, execution.Manifest, execution, execution.EstimateBytes()}
+	added := &executedBlock{parentHash, execution.Height, execution.Timestamp, execution.ProposedManifest, execution, execution.EstimateBytes()}
 	c.blocks[hash], c.cached = added, append(c.cached, added)
 	byteCount := 0
 	for _, block := range c.cached {

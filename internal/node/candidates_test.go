@@ -24,6 +24,7 @@ func TestExecutionsAboveTheLimitAreFreedAndRepeatedOnDemand(t *testing.T) {
 			block := &protocol.Block{Header: protocol.Header{Parent: parentHash}, Manifest: protocol.Manifest{batch.Hash}}
 			execution := require.Value(n.ledger.Execute(parent, head.Header.Timestamp+protocol.Time(number), block.Manifest))
 			execution.FillHeader(&block.Header)
+			execution.SetBlockHash(block.Header.Hash(n.network))
 			return block, execution
 		}
 		executeProposal := func(block *protocol.Block) weak.Pointer[ledger.Execution] {

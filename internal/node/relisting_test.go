@@ -99,10 +99,16 @@ func (p *relistingProposer) proposeChild(parentHash protocol.Hash) {
 	block := protocol.Block{Manifest: protocol.Manifest{certified[len(certified)-recentBatchCount]}}
 	header := &block.Header
 	header.Timestamp, header.Proposer, header.ProposerProof = parent.Header.Timestamp+1, p.id, proof
-	header.ManifestHash = block.Manifest.Hash(network)
-	// Every entry is a duplicate, so the block has no entry and changes no balance.
-	prefix := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), uint64(header.Timestamp)), 1)
-	header.StateHash = network.Digest("state", parent.Header.StateHash[:], header.EntriesRoot[:], prefix, block.Manifest[0][:])
+	// Every entry is a duplicate, so the block stores no batch, has no entry and changes no balance.
+	header.ProposedManifestHash, header.ManifestHash = block.Manifest.Hash(network), protocol.Manifest{}.Hash(network)
+	prefix := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), uint64(header.Timestamp)), 0)
+	header.StateHash = network.Digest("state", parent.Header.StateHash[:], header.EntriesRoot[:], prefix)
+	var blockHashes []protocol.Hash
+	for hash := parentHash; p.bodies[hash] != nil; hash = p.bodies[hash].Header.Parent {
+		blockHashes = append(blockHashes, hash)
+	}
+	slices.Reverse(blockHashes)
+	header.HistoryRoot = protocol.ComputeMerkleRoot(network, blockHashes)
 	header.CheckpointHash = parent.Header.CheckpointHash
 	if verify.FillHeader(network, &genesis.Parameters, &parent.Header, header) != nil {
 		return

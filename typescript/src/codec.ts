@@ -147,6 +147,11 @@ export function defineOptional<T>(parser: Parser<T>): Parser<T | undefined> {
   return { parse: (value, path) => (value === undefined || value === null ? undefined : parser.parse(value, path)) };
 }
 
+/** A field that JSON omits if it has `defaultValue`. */
+export function defineDefault<T>(codec: Codec<T>, defaultValue: T): Codec<T> {
+  return { ...codec, parse: (value, path) => codec.parse(value ?? defaultValue, path) };
+}
+
 /** A JSON array that has no binary encoding. */
 export function defineArray<T>(element: Parser<T>, maxCount = Infinity): Parser<T[]> {
   return {

@@ -1,8 +1,9 @@
 // The specification's structures. Field names are those of the JSON, and their order is that of the encoding.
 import {
-  account, addVersion, amount, bitmap, currency, defineArray, defineBytes, defineData, defineEnum, defineInteger, defineList,
+  account, addVersion, amount, bitmap, currency, defineArray, defineBytes, defineData, defineDefault, defineEnum, defineInteger, defineList,
   defineObject, defineOpenObject, defineOptional, defineString, defineStruct, formatVersion, hash, id, time, u8, u16, u32, u64, type Codec, type Parsed,
 } from './codec.js';
+import { ZERO_HASH } from './digest.js';
 import { getRules, getVersion, type VersionedHeader } from './rules.js';
 
 const ed25519Key = defineBytes(32);
@@ -105,16 +106,24 @@ const version1HeaderFields = {
   state_hash: hash,
 };
 const version2HeaderFields = { ...version1HeaderFields, checkpoint_hash: hash };
+const version3HeaderFields = {
+  ...version2HeaderFields,
+  proposed_manifest_hash: defineDefault(hash, ZERO_HASH),
+  history_root: defineDefault(hash, ZERO_HASH),
+};
 
 const version1HeaderCodec = defineStruct(version1HeaderFields);
 const version2HeaderCodec = defineStruct(version2HeaderFields);
+const version3HeaderCodec = defineStruct(version3HeaderFields);
 const versionParser = defineOpenObject({ version: defineOptional(defineInteger(1, 1, 0xff)) });
 
-export type Header = VersionedHeader & Parsed<typeof version1HeaderCodec> & Partial<Parsed<typeof version2HeaderCodec>>;
+export type Header = VersionedHeader & Parsed<typeof version1HeaderCodec> & Partial<Parsed<typeof version3HeaderCodec>>;
 
 /** Returns the codec of the fields that follow `version`. */
 function selectHeaderCodec(header: VersionedHeader): Codec<Header> {
-  return getRules(header).version === 1 ? version1HeaderCodec : version2HeaderCodec;
+  const { version } = getRules(header);
+  if (version === 1) return version1HeaderCodec;
+  return version === 2 ? version2HeaderCodec : version3HeaderCodec;
 }
 
 export const headerCodec: Codec<Header> = {

@@ -172,7 +172,7 @@ var blockCorruptions = []func(network protocol.Network, block *protocol.Block){
 	func(_ protocol.Network, block *protocol.Block) { block.Header.Timestamp += 3_600_000 },
 	func(network protocol.Network, block *protocol.Block) {
 		block.Manifest = append(slices.Clone(block.Manifest), network.Digest("lab-missing-batch", block.Header.Parent[:]))
-		block.Header.ManifestHash = block.Manifest.Hash(network)
+		block.Header.ManifestHash, block.Header.ProposedManifestHash = block.Manifest.Hash(network), protocol.Hash{}
 	},
 }
 

@@ -31,6 +31,8 @@ type blockRun struct {
 	*Execution
 	state          State
 	head           *Head
+	proposed       []*Batch
+	batchEnds      []batchEnd // a zero value, and then one for each batch of proposed
 	parentRegistry *registry.Registry
 	rules          *protocol.Rules // of this block
 	ancestors      Overlay         // the uncommitted ones, newest first
@@ -45,25 +47,31 @@ type blockRun struct {
 // Execute executes a child of parent, or of state's head if parent is nil, and changes nothing. parent is the head's
 // execution or descends from the head; otherwise the error is ErrStaleExecution.
 func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Time, batches []*Batch) (*Execution, error) {
-	entryCount := 0
-	manifest := make(protocol.Manifest, len(batches))
+	entryCount, byteCount, encoded := 0, 0, make([]*protocol.Batch, len(batches))
 	for index, batch := range batches {
-		manifest[index], entryCount = batch.Hash, entryCount+len(batch.Entries)
+		encoded[index], entryCount, byteCount = batch.Batch, entryCount+len(batch.Entries), byteCount+len(batch.Encoded)
 	}
 	x := &blockRun{
 		Execution: &Execution{
-			Timestamp: timestamp, Manifest: manifest, manifestHash: manifest.Hash(e.network), Batches: batches,
+			Timestamp: timestamp, ProposedManifest: listHashes(encoded), Batches: encoded, proposedEntryCount: entryCount, proposedBytes: byteCount,
 			Rows:     make([]Row, 0, entryCount),
 			Outcomes: make([]Outcome, 0, entryCount),
 			Keys:     hashtable.New[protocol.TransferKey, uint64](entryCount),
 			Balances: hashtable.New[protocol.AccountID, protocol.Amount](entryCount),
 		},
-		Executor: e, state: state,
+		Executor: e, state: state, proposed: batches, batchEnds: make([]batchEnd, 1, len(batches)+1),
 		leaves:  make([]protocol.Hash, 0, entryCount),
 		changes: make([]byte, 0, entryCount*2*balanceChangeBytes),
 	}
 	if err := x.executeEntries(parent); err != nil {
 		return nil, err
+	}
+	if x.rules.PrunesBatches {
+		x.pruneBatches()
+	}
+	manifest := listHashes(x.Batches)
+	if x.Manifest, x.manifestHash = manifest, manifest.Hash(e.network); !slices.Equal(manifest, x.ProposedManifest) {
+		x.proposedManifestHash = x.ProposedManifest.Hash(e.network)
 	}
 	if epoch := e.parameters.GetEpoch(x.Height); x.Height == e.parameters.GetLastHeight(epoch) {
 		x.Registry = x.Registry.AdvanceEpoch(e.network, epoch)
@@ -116,7 +124,23 @@ func (x *blockRun) attachParent(parent *Execution) error {
 			return err
 		}
 	}
+	if x.rules.CommitsHistory {
+		var err error
+		if x.HistoryRoot, err = x.computeHistoryRoot(); err != nil {
+			return err
+		}
+	}
 	return x.Version.CheckSupported()
+}
+
+func (x *blockRun) computeHistoryRoot() (protocol.Hash, error) {
+	frontier, err := x.state.GetHistory()
+	for height := x.head.Header.Height + 1; height < x.Height && err == nil; height++ {
+		var hash protocol.Hash
+		hash, err = x.findBlockHash(height)
+		frontier = frontier.AddBlock(x.network, hash)
+	}
+	return frontier.ComputeRoot(x.network), err
 }
 
 func (x *blockRun) executeEntries(parent *Execution) error {
@@ -132,6 +156,7 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 	}
 	for batchIndex, state := range states {
 		x.executeBatch(uint16(batchIndex), state)
+		x.batchEnds = append(x.batchEnds, batchEnd{rowCount: len(x.Rows), positionCount: len(x.leaves)})
 	}
 	x.storeAllowances()
 	return x.err
@@ -140,18 +165,18 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 // resolveBatches returns the state of each batch's entries after the parent block. This is most of an
 // execution's memory reads, and all of its file reads, so it uses all cores.
 func (x *blockRun) resolveBatches() ([][]EntryState, error) {
-	states := make([][]EntryState, len(x.Batches))
-	return states, parallel.RunChunks(len(x.Batches), 1, func(index, _ int) error {
-		stored, later, err := x.state.ReadEntries(x.Batches[index])
+	states := make([][]EntryState, len(x.proposed))
+	return states, parallel.RunChunks(len(x.proposed), 1, func(index, _ int) error {
+		stored, later, err := x.state.ReadEntries(x.proposed[index])
 		if err == nil {
-			states[index] = slices.Concat(x.ancestors, later).applyTo(x.Batches[index], stored)
+			states[index] = slices.Concat(x.ancestors, later).applyTo(x.proposed[index], stored)
 		}
 		return err
 	})
 }
 
 func (x *blockRun) executeBatch(batchIndex uint16, state []EntryState) {
-	batch := x.Batches[batchIndex]
+	batch := x.proposed[batchIndex]
 	batch.warmTransfers()
 	Overlay{x.getChanges()}.warmSlots(batch)
 	for entryIndex := range batch.Entries {

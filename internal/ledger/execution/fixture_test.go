@@ -19,6 +19,7 @@ type memoryState struct {
 	balances    map[protocol.AccountID]execution.StoredBalance
 	keys        map[protocol.TransferKey]bool
 	blockHashes []protocol.Hash // from height 1
+	history     protocol.HistoryFrontier
 }
 
 func (s *memoryState) GetHead() *execution.Head { return s.head }
@@ -45,6 +46,8 @@ func (s *memoryState) ReadEntries(batch *execution.Batch) ([]execution.EntryStat
 func (s *memoryState) GetBlockHash(height uint64) (protocol.Hash, error) {
 	return s.blockHashes[height-1], nil
 }
+
+func (s *memoryState) GetHistory() (protocol.HistoryFrontier, error) { return s.history, nil }
 
 func (s *memoryState) GetCheckpointHash(uint64, *registry.Registry) (protocol.Hash, error) {
 	return protocol.Hash{}, nil
@@ -110,6 +113,7 @@ func (f *fixture) commitBatches(batches ...*protocol.Batch) *execution.Execution
 	executed.FillHeader(&head.Header)
 	head.Hash = head.Header.Hash(f.NetworkHash)
 	f.state.head, f.state.blockHashes = head, append(f.state.blockHashes, head.Hash)
+	f.state.history = f.state.history.AddBlock(f.NetworkHash, head.Hash)
 	for _, entry := range executed.Keys.Entries {
 		f.state.keys[entry.Key] = true
 	}

@@ -24,7 +24,7 @@ func (b *Batch) isGroupEligible(first int, registry *registry.Registry, timestam
 
 // executeGroup gives a position to every leg of the group whose first leg is at first, or to none.
 func (x *blockRun) executeGroup(batchIndex uint16, first int, state []EntryState) {
-	batch := x.Batches[batchIndex]
+	batch := x.proposed[batchIndex]
 	isUsed := func(index int) bool {
 		_, exists := x.Keys.FindValue(batch.KeyHashes[index], batch.Entries[index].GetKey())
 		return exists || state[index].IsDuplicate

@@ -22,6 +22,8 @@ type State interface {
 	ReadEntries(batch *Batch) (entries []EntryState, later Overlay, err error)
 	// GetBlockHash needs a height from 1 to the head's.
 	GetBlockHash(height uint64) (protocol.Hash, error)
+	// GetHistory covers the blocks up to the head.
+	GetHistory() (protocol.HistoryFrontier, error)
 	// GetCheckpointHash returns that of the header at height. parent is the registry before that block.
 	GetCheckpointHash(height uint64, parent *registry.Registry) (protocol.Hash, error)
 }

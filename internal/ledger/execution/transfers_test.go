@@ -60,7 +60,8 @@ func TestAgentLosesItsAuthority(t *testing.T) {
 }
 
 func TestStateHashDependsOnSecretBatchHashes(t *testing.T) {
-	f := newFixture(t)
+	// Version 2 stores a batch without a position, so nothing else differs between the blocks.
+	f := newFixtureOfVersion(t, protocol.Version2)
 	expired := protocol.Transaction{Firm: 1, Expiry: 1, Transfers: []protocol.Transfer{f.NewTransfer(ledgertest.NewAccount(1, 0), ledgertest.NewAccount(2, 0), 1)}}
 	first, firstErr := f.executeBlock(nil, f.BuildBatch(f.FinishTransaction(expired, f.Secrets.Firms[1].Payment)))
 	second, secondErr := f.executeBlock(nil, f.BuildBatch(f.FinishTransaction(expired, f.Secrets.Firms[1].Payment)))
