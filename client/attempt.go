@@ -72,6 +72,7 @@ func (a *attempt) start(now time.Time) {
 	ctx, a.cancel = context.WithCancelCause(context.Background())
 	a.sendTime, a.element = now, v.attempts.PushBack(a)
 	v.unacknowledgedBytes += a.byteCount
+	requiresAllValid := a.mayRequireAllValid()
 	go func() {
 		defer a.cancel(nil)
 		ctx, cancel := context.WithTimeout(ctx, submitWait+c.config.AttemptTimeout)
@@ -80,7 +81,10 @@ func (a *attempt) start(now time.Time) {
 		for index, sent := range a.items {
 			encoded[index] = sent.getEncoded()
 		}
-		options := SubmitOptions{Wait: submitWait, MinHeight: c.MinHeight(), OnAcknowledge: a.handleAcknowledgment, WithProofs: v.isFallback, IsRetry: a.isRetry}
+		options := SubmitOptions{
+			Wait: submitWait, MinHeight: c.MinHeight(), OnAcknowledge: a.handleAcknowledgment, WithProofs: v.isFallback, IsRetry: a.isRetry,
+			RequiresAllValid: requiresAllValid, CertifiesRejections: c.config.CertifyRejections,
+		}
 		err := v.Submit(ctx, encoded, options, func(report Outcome) { a.handleReport(ctx, &report) })
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
@@ -89,6 +93,13 @@ func (a *attempt) start(now time.Time) {
 		defer c.mutex.Unlock()
 		a.finish(err)
 	}()
+}
+
+// mayRequireAllValid reports whether each transaction with several transfers can be signed again without one that is refused.
+func (a *attempt) mayRequireAllValid() bool {
+	return !a.isRetry && !a.validator.isFallback && !slices.ContainsFunc(a.items, func(sent *item) bool {
+		return sent.submission.transactions[sent.index].EntryCount() > 1 && (!sent.submission.hasOnlyNewIDs || sent.deferCount > 0)
+	})
 }
 
 func (a *attempt) handleAcknowledgment() {
@@ -129,6 +140,9 @@ func (a *attempt) handleReport(ctx context.Context, report *Outcome) {
 	if v.lastAnswerTime = now; isTrusted && report.HasPosition() && reported.lastAttempt == a {
 		a.progressTime, v.lastOutcomeTime = now, now
 		a.dispatcher.hedgeBudget = min(a.dispatcher.hedgeBudget+hedgeCredit, maxHedgeBudget)
+		if a.isAcknowledged && !a.isRetry {
+			a.dispatcher.latency.addSample(now.Sub(a.sendTime), now)
+		}
 	}
 	a.applyReport(index, report, isTrusted, now)
 }
@@ -161,6 +175,9 @@ func (a *attempt) applyReport(index int, report *Outcome, isTrusted bool, now ti
 		}
 	case !isTrusted:
 		reported.needsOwnValidator = true
+		if report.HasPosition() {
+			a.dispatcher.markSlow(a.validator, now)
+		}
 		s.lastCause = fmt.Errorf("%s reported %s without a valid proof, and no validator of Config.URLs has confirmed it", a.validator.URL, report.Status)
 	case report.Status == StatusRefused:
 		s.lastCause = &Problem{Code: report.Code, Status: report.Code.HTTPStatus(), Detail: report.Detail}
@@ -194,6 +211,9 @@ func (a *attempt) releaseItem(released *item, shouldEnqueue bool, now time.Time)
 	prefersFallback := a.isAcknowledged && a.validator.isUndelivering(now)
 	switch {
 	case len(released.attempts) > 0:
+	case released.submission.isWithdrawn:
+		released.submission.refusePending()
+		a.dispatcher.finishItem(released, a)
 	case shouldEnqueue && !released.needsOwnValidator && !prefersFallback:
 		a.dispatcher.enqueueItem(released)
 		sendSignal(a.dispatcher.wake)

@@ -1,6 +1,6 @@
 // Package client is the Go client of a Dovetail validator's HTTP API, and defines the API's JSON types.
 //
-// A Client signs through crypto.Signer, joins concurrent submissions, sends the same signed bytes to
+// A Client signs through crypto.Signer, shares signatures and requests among concurrent calls, sends the same signed bytes to
 // another validator when one fails or is late, never sees the ledger shrink when it changes validator,
 // and tells a definite outcome from an unknown one.
 // It believes the validators in Config.URLs; package verify checks a receipt without that trust.
@@ -62,6 +62,9 @@ type Config struct {
 	// OnStaleRead, unless nil, is called before a read returns an answer that may not be current: no validator
 	// has a recent block. headAge is the age of the latest block at url.
 	OnStaleRead func(url string, headAge time.Duration)
+	// CertifyRejections makes the ledger reject a transfer with an unknown account or the wrong currency, which a validator
+	// would otherwise refuse. That uses up the ID, and is final even if another process has sent the transfer too.
+	CertifyRejections bool
 	// MinHeight is the value of Client.MinHeight that an earlier run saved.
 	MinHeight uint64
 }
@@ -78,10 +81,11 @@ type Client struct {
 	// Operations have their own dispatcher, so that a key revocation never waits behind payments.
 	transfers, operations *dispatcher
 	confirmer             confirmer
+	bundler               bundler
 	pruneAt               int // the size of unresolved that triggers the next pruning
 }
 
-// New returns a client. It makes no request.
+// New returns a client. With Config.FallbackURLs, it reads a header in the background every 10 s, until Close.
 func New(config Config) (*Client, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("client.Config.URLs is empty, expected at least one validator URL")
@@ -119,13 +123,23 @@ func New(config Config) (*Client, error) {
 		}
 		endpoints = append(endpoints, endpoint)
 	}
-	c.endpoints, c.confirmer.client = endpoints[:len(config.URLs)], c
-	c.transfers, c.operations = newDispatcher(c, endpoints[len(config.URLs):]), newDispatcher(c, nil)
+	c.endpoints, c.confirmer.fallbacks = endpoints[:len(config.URLs)], endpoints[len(config.URLs):]
+	c.confirmer.client, c.bundler.client = c, c
+	c.transfers, c.operations = newDispatcher(c, c.confirmer.fallbacks), newDispatcher(c, nil)
+	c.confirmer.startRefresh()
 	return c, nil
 }
 
-// Close closes idle connections.
-func (c *Client) Close() { c.config.HTTPClient.CloseIdleConnections() }
+// Close ends background reads and closes idle connections. A later call opens them again.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	if c.confirmer.stopRefresh != nil {
+		c.confirmer.stopRefresh()
+		c.confirmer.stopRefresh = nil
+	}
+	c.mutex.Unlock()
+	c.config.HTTPClient.CloseIdleConnections()
+}
 
 // MinHeight returns the greatest height that the client has seen. Every request carries it.
 func (c *Client) MinHeight() uint64 { return c.minHeight.Load() }

@@ -21,81 +21,32 @@ type Verifier interface {
 	VerifyEntry(network protocol.Network, header *protocol.Header, proof *protocol.EntryProof) error
 }
 
-const (
-	trustRefreshInterval = 10 * time.Second
-	// trustLifetime keeps the keys of a snapshot that was replaced long ago from certifying anything.
-	trustLifetime = time.Hour
-	// maxCachedHeaders is the number of heights below the latest whose verified headers are kept.
-	maxCachedHeaders = 64
-)
+// maxCachedHeaders is the number of heights below the latest whose verified headers are kept.
+const maxCachedHeaders = 64
 
 // confirmer verifies the outcomes that other firms' validators report. It accepts a block whose snapshot
 // is the current or next one of the latest header that the firm's own validators showed or that it verified.
 type confirmer struct {
-	client *Client
-	// refreshTime is guarded by Client.mutex.
-	refreshTime time.Time
-	trust       atomic.Pointer[trustedHeader]
+	client    *Client
+	fallbacks []Endpoint
+	// stopRefresh is nil while no refresh is scheduled. Client.mutex guards it.
+	stopRefresh context.CancelFunc
+	// ownIndex selects the validator for the next refresh.
+	ownIndex atomic.Int64
+	trust    atomic.Pointer[trustedHeader]
 
 	// sources has a *proofSource for each fallback's URL, so that one that stalls delays no other.
 	sources sync.Map
 }
 
-type trustedHeader struct {
-	genesis *protocol.Genesis
-	header  *protocol.Header
-	expiry  time.Time
-}
-
-// proofSource caches what was fetched from one validator. Its mutex makes concurrent requests share a fetch.
+// proofSource caches what was fetched from one validator. Its lock makes concurrent requests share a fetch.
 type proofSource struct {
-	mutex        sync.Mutex
+	lock         chan struct{} // has an element while it is held
 	snapshot     *protocol.Snapshot
 	snapshotHash protocol.Hash
 	headers      map[uint64]*protocol.Header
 	// retryTime keeps each outcome of a block from repeating a fetch that failed.
 	retryTime time.Time
-}
-
-// refreshTrust reads the head of the firm's own validators in the background, at most once in trustRefreshInterval.
-func (f *confirmer) refreshTrust(now time.Time) {
-	if len(f.client.config.FallbackURLs) == 0 || now.Before(f.refreshTime) {
-		return
-	}
-	f.refreshTime = now.Add(trustRefreshInterval)
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), trustRefreshInterval)
-		defer cancel()
-		_ = f.readOwnHead(ctx) // the previous header stays in use
-	}()
-}
-
-func (f *confirmer) readOwnHead(ctx context.Context) (err error) {
-	var genesis *protocol.Genesis
-	if previous := f.trust.Load(); previous != nil {
-		genesis = previous.genesis
-	} else if genesis, err = f.client.GetGenesis(ctx); err != nil {
-		return err
-	}
-	status, err := f.client.GetStatus(ctx)
-	if err != nil || status.StaleMillis > 0 {
-		return err
-	}
-	block, err := f.client.GetBlock(ctx, status.Height)
-	if err == nil {
-		f.advanceTrust(genesis, &block.Header)
-	}
-	return err
-}
-
-func (f *confirmer) advanceTrust(genesis *protocol.Genesis, header *protocol.Header) {
-	next := &trustedHeader{genesis: genesis, header: header, expiry: time.Now().Add(trustLifetime)}
-	for {
-		previous := f.trust.Load()
-		if (previous != nil && previous.header.Height >= header.Height) || f.trust.CompareAndSwap(previous, next) {
-			return
-		}
-	}
 }
 
 // verifyOutcome reports whether report, from endpoint, proves the position and result of a transfer of transaction.
@@ -122,10 +73,14 @@ func (f *confirmer) verifyOutcome(ctx context.Context, endpoint *Endpoint, trans
 
 // fetchHeader returns the verified header at height, or nil.
 func (f *confirmer) fetchHeader(ctx context.Context, endpoint *Endpoint, height uint64) *protocol.Header {
-	value, _ := f.sources.LoadOrStore(endpoint.URL, new(proofSource))
+	value, _ := f.sources.LoadOrStore(endpoint.URL, &proofSource{lock: make(chan struct{}, 1)})
 	source := value.(*proofSource)
-	source.mutex.Lock()
-	defer source.mutex.Unlock()
+	select {
+	case source.lock <- struct{}{}:
+		defer func() { <-source.lock }()
+	case <-ctx.Done():
+		return nil
+	}
 	if header, isCached := source.headers[height]; isCached || time.Now().Before(source.retryTime) {
 		return header
 	}
@@ -156,6 +111,9 @@ func (f *confirmer) fetchVerifiedHeader(ctx context.Context, endpoint *Endpoint,
 	if err := endpoint.Get(ctx, fmt.Sprint("/v1/blocks/", height), nil, &block); err != nil {
 		return nil, err
 	}
+	if block.Header.Height != height {
+		return nil, fmt.Errorf("%s returned block %d, expected %d", endpoint.URL, block.Header.Height, height)
+	}
 	hash := block.Header.SnapshotHash
 	if hash != trust.header.SnapshotHash && hash != trust.header.NextSnapshotHash {
 		return nil, fmt.Errorf("snapshot %s of block %d is not trusted", hash, height)
@@ -173,6 +131,6 @@ func (f *confirmer) fetchVerifiedHeader(ctx context.Context, endpoint *Endpoint,
 	if err := config.Verifier.VerifyBlock(trust.genesis, source.snapshot, &block.CertifiedHeader); err != nil {
 		return nil, err
 	}
-	f.advanceTrust(trust.genesis, &block.Header)
+	f.advanceTrust(trust.genesis, &block.Header, trustLifetime)
 	return &block.Header, nil
 }

@@ -38,8 +38,15 @@ type dispatcher struct {
 	// lastCause is the latest failure of a validator.
 	lastCause error
 
+	// lastFailureTime is the latest at which one of the firm's own validators was marked as slow.
+	lastFailureTime time.Time
+
+	head        ledgerHead
+	latency     latencyFloor
 	hedgeBudget float64
-	blocks      blockClock
+	// candidates and spreadCount belong to selectNextValidator.
+	candidates  []*validator
+	spreadCount int
 }
 
 // item is one transaction of a submission. Unless it is done, it is either unsent, deferred or in attempts.
@@ -57,7 +64,8 @@ type item struct {
 	retryTime  time.Time
 	// lastValidator gave the answer that deferred the item.
 	lastValidator *validator
-	// needsOwnValidator is set after an answer from another firm's validator that could not be verified.
+	// needsOwnValidator is set after an answer from another firm's validator that could not be verified. Other
+	// fallbacks are then asked only while all of the firm's own have failed.
 	needsOwnValidator bool
 }
 
@@ -81,6 +89,7 @@ func sendSignal(channel chan<- struct{}) {
 }
 
 func (d *dispatcher) addSubmission(s *submission) {
+	d.client.confirmer.startRefresh()
 	// Under load the dispatcher waits for the join delay, and a call that does not end it need not wake it.
 	wasEmpty := d.queue.Len() == 0
 	for index := range s.items {
@@ -150,18 +159,17 @@ func (d *dispatcher) run() {
 	}
 }
 
-// selectValidator returns the validator for the next request, or nil. It considers the best class of
-// those that isExcluded leaves, so a pause never sends load to a worse class. Within the class it takes the
-// first from startIndex on that is not paused, or else the one whose pause ends first.
-func (d *dispatcher) selectValidator(now time.Time, startIndex int, isExcluded func(*validator) bool) (selected *validator) {
+// selectValidator returns the validator for the next request, or nil. It considers only the best class, so a pause never
+// sends load to a worse one. Within the class it takes the first from the preferred one on that is not paused, or else the one
+// whose pause ends first.
+func (d *dispatcher) selectValidator(now time.Time) (selected *validator) {
+	bestClass, startIndex := classCount, d.getPreferredIndex()
 	for offset := range d.validators {
 		candidate := d.validators[(startIndex+offset)%len(d.validators)]
-		switch {
-		case candidate.isSilent(now), isExcluded != nil && isExcluded(candidate):
-		case selected == nil, candidate.getClass(now) < selected.getClass(now):
-			selected = candidate
-		case candidate.getClass(now) == selected.getClass(now) && selected.isPaused(now) && candidate.resumeTime.Before(selected.resumeTime):
-			selected = candidate
+		switch class := d.classifyValidator(candidate, now); {
+		case candidate.isSilent(now):
+		case class < bestClass, class == bestClass && selected.isPaused(now) && candidate.resumeTime.Before(selected.resumeTime):
+			selected, bestClass = candidate, class
 		}
 	}
 	return selected
@@ -172,7 +180,7 @@ func (d *dispatcher) getPreferredIndex() int { return int(d.client.preferred.Loa
 // sendQueuedItems returns the time at which it can send more, or the zero time if that takes an event.
 func (d *dispatcher) sendQueuedItems(now time.Time) time.Time {
 	for d.queue.Len() > 0 {
-		target := d.selectValidator(now, d.getPreferredIndex(), nil)
+		target := d.selectValidator(now)
 		switch {
 		case target == nil || target.getAllowedBytes() == 0:
 			return time.Time{}
@@ -224,7 +232,7 @@ func (d *dispatcher) refuseQueuedItems(code Code, cause error) {
 	for element := d.queue.Front(); element != nil; element = element.Next() {
 		s := element.Value.(*submission)
 		for _, unsent := range s.unsent {
-			if !unsent.isDone() && s.refuseUnaccepted(unsent, code, getDetail(cause)) {
+			if !unsent.isDone() && s.refuseUnaccepted(unsent, Outcome{Status: StatusRefused, Code: code, Detail: getDetail(cause)}) {
 				d.finishItem(unsent, nil)
 			}
 		}

@@ -20,6 +20,7 @@ func expectAtMost[T cmp.Ordered](t *testing.T, name string, actual, limit T) {
 }
 
 func TestConcurrentCallsShareRequests(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		ratePerSecond, maxRequestsPerSecond int
 		maxDelay                            time.Duration
@@ -33,6 +34,7 @@ func TestConcurrentCallsShareRequests(t *testing.T) {
 }
 
 func TestClientLeavesValidatorsThatMakeNoProgress(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		fail       func([]*modelValidator)
 		maxLatency time.Duration
@@ -40,7 +42,8 @@ func TestClientLeavesValidatorsThatMakeNoProgress(t *testing.T) {
 		"frozen":     {func(v []*modelValidator) { v[0].isFrozen = true }, 5 * time.Second},
 		"two frozen": {func(v []*modelValidator) { v[0].isFrozen, v[1].isFrozen = true, true }, 5 * time.Second},
 		"mute":       {func(v []*modelValidator) { v[0].isMute = true }, 7 * time.Second},
-		"two mute":   {func(v []*modelValidator) { v[0].isMute, v[1].isMute = true, true }, 9 * time.Second},
+		"two mute":   {func(v []*modelValidator) { v[0].isMute, v[1].isMute = true, true }, 7 * time.Second},
+		"lagging":    {func(v []*modelValidator) { v[0].lagBlocks = 3 }, 7 * time.Second},
 		"cut off":    {func(v []*modelValidator) { v[0].isCutOff = true }, 7 * time.Second},
 	} {
 		for offset := time.Duration(0); offset < modelRoundInterval; offset += 450 * time.Millisecond {
@@ -48,15 +51,15 @@ func TestClientLeavesValidatorsThatMakeNoProgress(t *testing.T) {
 				runModel(t, 4, func(t *testing.T, m *model) {
 					m.schedule(10*time.Second+offset, func() { test.fail(m.validators) })
 					expectAtMost(t, "latency", m.sendLoad(100, 30*time.Second), test.maxLatency)
-					expectAtMost(t, "repeated transfers", m.receivedCount-3000, 1024)
+					expectAtMost(t, "repeated transfers", m.receivedCount-3000, 600)
 				})
 			})
 		}
 	}
 }
 
-// At this rate, the hedge budget covers each open transfer once, but not twice.
 func TestHedgesSkipValidatorsThatFrozeTogether(t *testing.T) {
+	t.Parallel()
 	for offset := time.Duration(0); offset < modelRoundInterval; offset += 450 * time.Millisecond {
 		t.Run(fmt.Sprint("at ", offset), func(t *testing.T) {
 			runModel(t, 3, func(t *testing.T, m *model) {
@@ -68,6 +71,7 @@ func TestHedgesSkipValidatorsThatFrozeTogether(t *testing.T) {
 }
 
 func TestHaltCausesNoRetryStormAndRefusedTransfersReturnPromptly(t *testing.T) {
+	t.Parallel()
 	const ratePerSecond, capacity, haltEnd = 500, 2000, 35 * time.Second
 	runModel(t, 2, func(t *testing.T, m *model) {
 		m.validators[0].capacity, m.validators[1].capacity = capacity, capacity
@@ -85,6 +89,7 @@ func TestHaltCausesNoRetryStormAndRefusedTransfersReturnPromptly(t *testing.T) {
 }
 
 func TestBacklogThatDrainsIsNotHedged(t *testing.T) {
+	t.Parallel()
 	runModel(t, 2, func(t *testing.T, m *model) {
 		m.blockLimit = 600
 		m.schedule(5*time.Second, func() { m.isHalted = true })
@@ -95,6 +100,7 @@ func TestBacklogThatDrainsIsNotHedged(t *testing.T) {
 }
 
 func TestOverloadGetsFewerRefusalsThanAcceptances(t *testing.T) {
+	t.Parallel()
 	runModel(t, 1, func(t *testing.T, m *model) {
 		m.validators[0].capacity, m.blockLimit = 1000, 500
 		startTime := time.Now()
@@ -105,6 +111,7 @@ func TestOverloadGetsFewerRefusalsThanAcceptances(t *testing.T) {
 }
 
 func TestHedgesStayWithinTheirBudget(t *testing.T) {
+	t.Parallel()
 	runModel(t, 4, func(t *testing.T, m *model) {
 		for _, v := range m.validators {
 			v.isMute = true
@@ -120,6 +127,7 @@ func TestHedgesStayWithinTheirBudget(t *testing.T) {
 }
 
 func TestOperationAndSmallCallDoNotWaitBehindALargeCall(t *testing.T) {
+	t.Parallel()
 	runModel(t, 1, func(t *testing.T, m *model) {
 		m.validators[0].capacity = 1000
 		large, small, operation := make([]*protocol.Transaction, 20_000), m.newTransaction(), m.newTransaction()
@@ -143,6 +151,7 @@ func TestOperationAndSmallCallDoNotWaitBehindALargeCall(t *testing.T) {
 }
 
 func TestValidatorThatCannotDeliverIsAvoidedLongerThanOneThatFroze(t *testing.T) {
+	t.Parallel()
 	runModel(t, 3, func(t *testing.T, m *model) {
 		m.schedule(5*time.Second, func() { m.validators[0].isMute, m.validators[0].isUndelivering = true, true })
 		for index, startTime := range map[int]time.Duration{1: 12 * time.Second, 2: 22 * time.Second} {

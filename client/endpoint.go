@@ -42,6 +42,8 @@ type SubmitOptions struct {
 	WithProofs bool
 	// IsRetry sends PreferResults.
 	IsRetry bool
+	// RequiresAllValid sends PreferAllValid, and CertifiesRejections sends PreferCertification.
+	RequiresAllValid, CertifiesRejections bool
 }
 
 // Submit posts encoded transactions and calls onOutcome for each transfer as soon as the validator
@@ -56,14 +58,13 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 	setUint(query, "wait_ms", uint64(min(max(options.Wait.Milliseconds(), 0), MaxWaitMillis)))
 	setUint(query, "min_height", options.MinHeight)
 	header := http.Header{"Accept": {MediaTypeNDJSON}, "Content-Type": {MediaTypeJSON}}
-	if options.OnAcknowledge != nil {
-		header.Add("Prefer", PreferAcknowledgment)
-	}
-	if options.IsRetry {
-		header.Add("Prefer", PreferResults)
-	}
-	if options.WithProofs {
-		header.Add("Prefer", PreferProofs)
+	for token, isSet := range map[string]bool{
+		PreferAcknowledgment: options.OnAcknowledge != nil, PreferResults: options.IsRetry, PreferProofs: options.WithProofs,
+		PreferAllValid: options.RequiresAllValid, PreferCertification: options.CertifiesRejections,
+	} {
+		if isSet {
+			header.Add("Prefer", token)
+		}
 	}
 	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, header, bytes.NewReader(body))
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && len(problem.Results) > 0 {

@@ -2,15 +2,20 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,7 +47,7 @@ type model struct {
 	validators []*modelValidator
 	lastID     uint64
 	// Each validator's counts are summed.
-	requestCount, receivedCount, refusedCount int
+	requestCount, receivedCount, refusedCount, signatureCount int
 }
 
 type modelValidator struct {
@@ -53,9 +58,13 @@ type modelValidator struct {
 	isCutOff bool
 	// isUndelivering ends waiting requests at the next block, as a validator does that has noticed isMute.
 	isUndelivering bool
-	height         uint64
-	capacity       int // of queue, if above 0
-	queue          []queuedTransfer
+	// lagBlocks is the number of blocks by which it applies each block late. claimedHeight, if above 0, replaces its height in /readyz.
+	lagBlocks, claimedHeight uint64
+	// isUnreachable refuses connections at once, and omitsProofs answers as an overloaded validator does.
+	isUnreachable, omitsProofs bool
+	height                     uint64
+	capacity                   int // of queue, if above 0
+	queue                      []queuedTransfer
 	// receivedCount counts the transfers in its requests.
 	receivedCount int
 }
@@ -65,15 +74,43 @@ type queuedTransfer struct {
 	arrivalTime time.Time
 }
 
+var (
+	modelGenesis  = &protocol.Genesis{Parameters: protocol.Parameters{EpochRounds: 1000}}
+	modelSnapshot = new(protocol.Snapshot)
+)
+
+// VerifyBlock implements client.Verifier.
+func (m *model) VerifyBlock(_ *protocol.Genesis, _ *protocol.Snapshot, block *protocol.CertifiedHeader) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if block.Header.Height > m.height {
+		return fmt.Errorf("block %d is not certified", block.Header.Height)
+	}
+	return nil
+}
+
+// VerifyEntry implements client.Verifier.
+func (m *model) VerifyEntry(protocol.Network, *protocol.Header, *protocol.EntryProof) error {
+	return nil
+}
+
 func runModel(t *testing.T, validatorCount int, test func(*testing.T, *model)) {
+	runModelWithFallbacks(t, validatorCount, 0, test)
+}
+
+// runModelWithFallbacks gives the client ownCount validators of its firm, followed by fallbackCount of other firms.
+func runModelWithFallbacks(t *testing.T, ownCount, fallbackCount int, test func(*testing.T, *model)) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &model{t: t, height: 1, positions: make(map[protocol.TransferID]protocol.Position)}
 		m.changed = sync.NewCond(&m.mutex)
-		config := client.Config{HTTPClient: &http.Client{Transport: m}}
-		for index := range validatorCount {
-			m.validators, config.URLs = append(m.validators, &modelValidator{height: 1}), append(config.URLs, fmt.Sprint("http://", index))
+		var urls []string
+		for index := range ownCount + fallbackCount {
+			m.validators, urls = append(m.validators, &modelValidator{height: 1}), append(urls, fmt.Sprint("http://", index))
 		}
-		m.client = require.Value(client.New(config))
+		m.client = require.Value(client.New(client.Config{
+			URLs: urls[:ownCount], FallbackURLs: urls[ownCount:], Verifier: m, HTTPClient: &http.Client{Transport: m},
+			Network: modelGenesis.Hash(), Signer: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)),
+		}))
 		go func() {
 			for t.Context().Err() == nil {
 				select {
@@ -84,7 +121,8 @@ func runModel(t *testing.T, validatorCount int, test func(*testing.T, *model)) {
 			}
 		}()
 		test(t, m)
-		time.Sleep(2 * client.DefaultAttemptTimeout) // ends the probes
+		m.client.Close()
+		time.Sleep(4 * client.DefaultAttemptTimeout) // ends the probes
 	})
 }
 
@@ -103,7 +141,7 @@ func (m *model) certifyBlock() {
 	count := 0
 	for _, v := range m.validators {
 		if !v.isCutOff {
-			v.height = m.height
+			v.height = max(v.height, m.height-v.lagBlocks)
 		}
 		for len(v.queue) > 0 && !v.isFrozen && !v.isMute && !v.isCutOff && time.Since(v.queue[0].arrivalTime) >= modelCutoff && (m.blockLimit == 0 || count < m.blockLimit) {
 			if _, isCertified := m.positions[v.queue[0].id]; !isCertified {
@@ -125,8 +163,14 @@ func (m *model) waitUntil(ctx context.Context, isMet func() bool) bool {
 }
 
 func (m *model) RoundTrip(request *http.Request) (*http.Response, error) {
-	time.Sleep(modelRoundTrip)
 	ctx, v := request.Context(), m.validators[require.Value(strconv.Atoi(request.URL.Host))]
+	m.mutex.Lock()
+	isUnreachable := v.isUnreachable
+	m.mutex.Unlock()
+	if isUnreachable {
+		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+	}
+	time.Sleep(modelRoundTrip)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !m.waitUntil(ctx, func() bool { return !v.isFrozen }) {
@@ -134,28 +178,52 @@ func (m *model) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	var lines bytes.Buffer
 	encoder, response := json.NewEncoder(&lines), &http.Response{StatusCode: http.StatusOK, Request: request, Body: io.NopCloser(&lines)}
-	if request.URL.Path == "/readyz" {
-		return response, encoder.Encode(client.Health{Height: v.height})
+	if request.Method == http.MethodGet {
+		return response, encoder.Encode(v.answerRead(request.URL.Path))
 	}
 	var body client.SubmitRequest
 	require.NoError(m.t, json.NewDecoder(request.Body).Decode(&body))
 	m.requestCount++
-	m.receivedCount += len(body.Transactions)
-	v.receivedCount += len(body.Transactions)
+	m.signatureCount += len(body.Transactions)
 	var waiting []client.Outcome
-	for index, encoded := range body.Transactions {
-		outcome := client.Outcome{TransactionIndex: index, ID: protocol.TransferID(encoded)}
-		if v.capacity > 0 && len(v.queue) >= v.capacity {
-			m.refusedCount++
-			outcome.Status, outcome.Code = client.StatusRefused, client.CodeOverloaded
-			require.NoError(m.t, encoder.Encode(outcome))
-			continue
+	for transactionIndex, encoded := range body.Transactions {
+		transfers := []protocol.Transfer{{ID: protocol.TransferID(encoded)}} // of newTransaction
+		if transaction, err := protocol.ParseTransaction(modelGenesis.Hash(), encoded); err == nil {
+			transfers = transaction.Transfers
 		}
-		v.queue, waiting = append(v.queue, queuedTransfer{outcome.ID, time.Now()}), append(waiting, outcome)
+		m.receivedCount += len(transfers)
+		v.receivedCount += len(transfers)
+		isFull := v.capacity > 0 && len(v.queue) >= v.capacity
+		for index, transfer := range transfers {
+			outcome := client.Outcome{TransactionIndex: transactionIndex, TransferIndex: index, ID: transfer.ID}
+			if isFull {
+				m.refusedCount++
+				outcome.Status, outcome.Code = client.StatusRefused, client.CodeOverloaded
+				require.NoError(m.t, encoder.Encode(outcome))
+				continue
+			}
+			v.queue, waiting = append(v.queue, queuedTransfer{outcome.ID, time.Now()}), append(waiting, outcome)
+		}
 	}
 	lines.WriteByte('\n')
 	response.Body = io.NopCloser(io.MultiReader(&lines, &outcomeReader{model: m, validator: v, ctx: ctx, waiting: waiting}))
 	return response, nil
+}
+
+func (v *modelValidator) answerRead(path string) any {
+	switch heightText, isBlock := strings.CutPrefix(path, "/v1/blocks/"); {
+	case isBlock:
+		header := protocol.Header{Height: require.Value(strconv.ParseUint(heightText, 10, 64)), SnapshotHash: modelSnapshot.Hash(modelGenesis.Hash())}
+		return client.Block{Height: header.Height, CertifiedHeader: protocol.CertifiedHeader{Header: header}}
+	case path == "/v1/genesis":
+		return modelGenesis
+	case path == "/v1/status":
+		return client.Status{Height: v.height}
+	case path == "/readyz":
+		return client.Health{Height: cmp.Or(v.claimedHeight, v.height)}
+	default:
+		return client.EpochSnapshot{Snapshot: modelSnapshot}
+	}
 }
 
 // outcomeReader streams the outcomes of accepted transfers.
@@ -187,6 +255,9 @@ func (r *outcomeReader) Read(buffer []byte) (int, error) {
 				return false
 			}
 			outcome.Status, outcome.Result, outcome.Position = client.StatusSettled, protocol.ResultSettled, position
+			if !v.omitsProofs {
+				outcome.Proof = new(client.OutcomeProof)
+			}
 			return json.NewEncoder(&r.lines).Encode(outcome) == nil
 		})
 	}

@@ -39,6 +39,7 @@ const (
 	CodeUnknownDebitAccount  Code = "unknown_debit_account"
 	CodeUnknownCreditAccount Code = "unknown_credit_account"
 	CodeCurrencyMismatch     Code = "currency_mismatch"
+	CodeOtherTransferRefused Code = "other_transfer_refused"
 
 	CodeRateLimited      Code = "rate_limited"
 	CodeOverloaded       Code = "overloaded"

@@ -30,20 +30,9 @@ func (e *OutcomeError) Error() string {
 	}
 }
 
-// Send signs one transfer, submits it and waits for its outcome. The error is nil only if the transfer
-// settled. It wraps ErrOutcomeUnknown if ctx ended after a validator may have accepted the transfer;
-// after any other error, this call moved no money.
-// Sending an ID again returns its first result. A settlement agent sends protocol.NewFunding and NewDefunding.
-func (c *Client) Send(ctx context.Context, transfer protocol.Transfer) (Outcome, error) {
-	return c.signAndSubmit(ctx, &protocol.Transaction{Transfers: []protocol.Transfer{transfer}})
-}
-
 // SendOperation is Send for an administration or governance operation.
 func (c *Client) SendOperation(ctx context.Context, operation protocol.Operation) (Outcome, error) {
-	return c.signAndSubmit(ctx, &protocol.Transaction{Operation: &operation})
-}
-
-func (c *Client) signAndSubmit(ctx context.Context, transaction *protocol.Transaction) (Outcome, error) {
+	transaction := &protocol.Transaction{Operation: &operation}
 	if err := c.sign(transaction); err != nil {
 		return Outcome{}, err
 	}
@@ -52,10 +41,14 @@ func (c *Client) signAndSubmit(ctx context.Context, transaction *protocol.Transa
 
 func (c *Client) submitOne(ctx context.Context, transaction *protocol.Transaction) (Outcome, error) {
 	outcomes, err := c.Submit(ctx, []*protocol.Transaction{transaction}, nil)
-	if err == nil && outcomes[0].Status != StatusSettled {
-		err = &OutcomeError{Outcome: outcomes[0]}
+	return outcomes[0], cmp.Or(err, checkSettled(&outcomes[0]))
+}
+
+func checkSettled(outcome *Outcome) error {
+	if outcome.Status != StatusSettled {
+		return &OutcomeError{Outcome: *outcome}
 	}
-	return outcomes[0], err
+	return nil
 }
 
 // Sign returns one transaction of transfers that expires after Config.Expiry.
@@ -85,7 +78,7 @@ func (c *Client) signWithExpiry(transaction *protocol.Transaction, expiry protoc
 	transaction.Firm, transaction.Expiry = c.config.Firm, expiry
 	for index := range transaction.Transfers {
 		if transaction.Transfers[index].ID == (protocol.TransferID{}) {
-			return fmt.Errorf("transfer %d has the zero ID; store an ID from NewTransferID before sending", index)
+			return fmt.Errorf("transfer %d: %w", index, errZeroID)
 		}
 	}
 	if err := transaction.Sign(c.config.Network, c.config.Signer); err != nil {
@@ -127,6 +120,11 @@ type submission struct {
 	decided     []int
 	wake        chan struct{}
 	isAbandoned bool
+	// isBundle is set for one transaction of the bundler, and isWithdrawn once one of its transfers is refused. Another attempt
+	// could still settle that one, so the others become CodeOtherTransferRefused and are signed again.
+	isBundle, isWithdrawn bool
+	// hasOnlyNewIDs is set for a bundle none of whose IDs a validator may hold, so that each refusal is definite.
+	hasOnlyNewIDs bool
 	// lastCause is the latest reason why a transfer is still unresolved.
 	lastCause error
 }
@@ -201,13 +199,9 @@ func (s *submission) run(ctx context.Context, onOutcome func(Outcome)) (_ []Outc
 // abandon ends the retries. A transfer that no validator can have accepted is refused, not unknown.
 func (s *submission) abandon(contextErr error) error {
 	s.isAbandoned = true
-	cause := contextErr
-	if lastCause := cmp.Or(s.lastCause, s.dispatcher.lastCause); lastCause != nil {
-		cause = fmt.Errorf("%w; last attempt: %w", contextErr, lastCause)
-	}
-	code, detail, isUnknown := cmp.Or(GetCode(cause), CodeUnavailable), "no validator accepted the transaction: "+cause.Error(), false
+	cause, isUnknown := joinCauses(contextErr, s.getLastCause()), false
 	for index := range s.items {
-		if !s.refuseUnaccepted(&s.items[index], code, detail) {
+		if !s.refuseUnaccepted(&s.items[index], newUnacceptedRefusal(cause)) {
 			isUnknown = true
 		}
 	}
@@ -217,12 +211,34 @@ func (s *submission) abandon(contextErr error) error {
 	return nil
 }
 
+func (s *submission) getLastCause() error { return cmp.Or(s.lastCause, s.dispatcher.lastCause) }
+
+func joinCauses(contextErr, lastCause error) error {
+	if lastCause == nil {
+		return contextErr
+	}
+	return fmt.Errorf("%w; last attempt: %w", contextErr, lastCause)
+}
+
+func newUnacceptedRefusal(cause error) Outcome {
+	return Outcome{Status: StatusRefused, Code: cmp.Or(GetCode(cause), CodeUnavailable), Detail: "no validator accepted the transaction: " + cause.Error()}
+}
+
+// refusePending ends a withdrawn bundle.
+func (s *submission) refusePending() {
+	for index := range s.outcomes {
+		if s.outcomes[index].Status == StatusPending {
+			s.decideOutcome(index, Outcome{Status: StatusRefused, Code: CodeOtherTransferRefused})
+		}
+	}
+}
+
 // refuseUnaccepted refuses the item's transfers that no validator can have accepted, and reports whether none remains pending.
-func (s *submission) refuseUnaccepted(refused *item, code Code, detail string) bool {
+func (s *submission) refuseUnaccepted(refused *item, refusal Outcome) bool {
 	for index := s.offsets[refused.index]; index < s.offsets[refused.index+1]; index++ {
 		outcome := &s.outcomes[index]
 		if outcome.Status == StatusPending && s.acceptedCounts[index] == 0 && !s.client.mayBeAccepted(outcome.Key()) {
-			s.decideOutcome(index, Outcome{Status: StatusRefused, Code: code, Detail: detail})
+			s.decideOutcome(index, refusal)
 		}
 	}
 	return refused.pendingCount == 0
@@ -232,6 +248,7 @@ func (s *submission) decideOutcome(index int, report Outcome) {
 	outcome := &s.outcomes[index]
 	report.TransactionIndex, report.TransferIndex, report.Firm, report.ID = outcome.TransactionIndex, outcome.TransferIndex, outcome.Firm, outcome.ID
 	*outcome = report
+	s.isWithdrawn = s.isWithdrawn || (s.isBundle && report.Status == StatusRefused && report.Code != CodeIDConflict)
 	s.items[outcome.TransactionIndex].pendingCount--
 	s.decided = append(s.decided, index)
 	sendSignal(s.wake)

@@ -2,6 +2,8 @@ package client
 
 import (
 	"crypto/rand"
+	"encoding/binary"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -39,12 +41,19 @@ const (
 	// PreferResults asks a validator without capacity to read the request anyway, because some of its
 	// transfers may have their outcome. It also applies to MediaTypeJSON.
 	PreferResults = "results"
+	// PreferAllValid asks a validator that would refuse a transfer on its own to refuse its whole transaction, so that
+	// a certified rejection does not use up its ID. It also applies to MediaTypeJSON.
+	PreferAllValid = "all-valid"
+	// PreferCertification leaves accounts and currencies to execution, and overrides PreferAllValid. It also applies to MediaTypeJSON.
+	PreferCertification = "certification"
 )
 
-// NewTransferID returns a random version 4 UUID, which is also a valid UETR.
+// NewTransferID returns a version 7 UUID: the time in milliseconds, and 74 random bits. A validator
+// checks a recent one without reading its disk. It is no valid UETR, which must have version 4.
 func NewTransferID() (id protocol.TransferID) {
-	rand.Read(id[:])
-	id[6] = id[6]&0x0f | 0x40
+	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16)
+	rand.Read(id[6:])
+	id[6] = id[6]&0x0f | 0x70
 	id[8] = id[8]&0x3f | 0x80
 	return id
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"container/list"
-	"context"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -43,12 +42,14 @@ type validator struct {
 
 	lastAnswerTime, lastOutcomeTime time.Time
 	probeTime                       time.Time // zero if no probe is open
+	lastProbeTime                   time.Time
 	roundTrip                       time.Duration
-	height                          uint64
 	// lastSilentTime is that of the latest check at which it was silent.
 	lastSilentTime time.Time
-	// currentTime is that of the latest check at which no validator had shown a later block.
-	currentTime time.Time
+	blocks         blockClock
+	claim          heightClaim
+	// isLagging reports that its latest probe lacked a block that another validator had shown blockSpread earlier.
+	isLagging bool
 }
 
 func (v *validator) isPaused(now time.Time) bool { return now.Before(v.resumeTime) }
@@ -60,13 +61,37 @@ func (v *validator) isSilent(now time.Time) bool {
 	return !v.probeTime.IsZero() && now.Sub(v.probeTime) > limit && now.Sub(v.lastAnswerTime) > limit
 }
 
-// getClass orders validators: healthy ones first, and among equals the firm's own.
-func (v *validator) getClass(now time.Time) (class int) {
-	if !v.isHealthy(now) {
-		class += 2
+// hasFailed reports a fault that the validator still shows.
+func (v *validator) hasFailed(now time.Time) bool { return v.isDown || v.isLagging || v.isSilent(now) }
+
+// isDelivering reports that the validator's latest block had a transfer that was last sent to it.
+func (v *validator) isDelivering(now time.Time) bool {
+	return !v.hasFailed(now) && now.Sub(v.lastOutcomeTime) < slowPeriod && v.blocks.checkedBlockTime.Sub(v.lastOutcomeTime) <= blockSpread
+}
+
+// Classes of validators, from best to worst. classFallback is added to the others.
+const (
+	classHealthy = 2 * iota
+	// classUnprobed has not answered lately, although another has just failed and they may share the fault.
+	classUnprobed
+	classRecovered
+	classFailed
+	classCount
+	classFallback = 1
+)
+
+func (d *dispatcher) classifyValidator(v *validator, now time.Time) int {
+	class := classHealthy
+	switch {
+	case v.hasFailed(now):
+		class = classFailed
+	case !v.isHealthy(now):
+		class = classRecovered
+	case now.Sub(d.lastFailureTime) < slowPeriod && now.Sub(v.lastAnswerTime) > 2*standbyInterval:
+		class = classUnprobed
 	}
 	if v.isFallback {
-		class++
+		class += classFallback
 	}
 	return class
 }
@@ -101,7 +126,8 @@ func (d *dispatcher) recordFailure(v *validator, now time.Time, cause error) {
 }
 
 func (d *dispatcher) markDown(v *validator, now time.Time, cause error) {
-	if v.isDown = true; GetCode(cause) == CodeUnavailable {
+	v.isDown = true
+	if GetCode(cause) == CodeUnavailable {
 		d.markUndelivering(v, now)
 	} else {
 		d.markSlow(v, now)
@@ -109,7 +135,9 @@ func (d *dispatcher) markDown(v *validator, now time.Time, cause error) {
 }
 
 func (d *dispatcher) markSlow(v *validator, now time.Time) {
-	if v.slowUntil = getLater(v.slowUntil, now.Add(slowPeriod)); !v.isFallback {
+	v.slowUntil = getLater(v.slowUntil, now.Add(slowPeriod))
+	if !v.isFallback {
+		d.lastFailureTime = now
 		d.client.preferNext(v.index)
 	}
 }
@@ -133,49 +161,5 @@ func getRetryDelay(err error) time.Duration {
 		return time.Duration(min(problem.RetryAfterMillis, maxPause.Milliseconds())) * time.Millisecond
 	default:
 		return time.Duration(min(problem.RetryAfterSeconds, 1)) * time.Second
-	}
-}
-
-// startProbe asks a validator for its readiness and height, unless a probe is open.
-func (d *dispatcher) startProbe(v *validator, now time.Time) {
-	if !v.probeTime.IsZero() {
-		return
-	}
-	v.probeTime = now
-	go func() {
-		c := d.client
-		ctx, cancel := context.WithTimeout(context.Background(), c.config.AttemptTimeout)
-		defer cancel()
-		var health Health
-		err := v.Get(ctx, "/readyz", nil, &health)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		d.finishProbe(v, &health, err)
-	}()
-}
-
-func (d *dispatcher) finishProbe(v *validator, health *Health, err error) {
-	now, startTime := time.Now(), v.probeTime
-	if v.isSilent(now) {
-		sendSignal(d.wake)
-	}
-	v.probeTime = time.Time{}
-	switch code := GetCode(err); {
-	case err == nil:
-		v.lastAnswerTime, v.isDown = now, false
-		v.roundTrip += (min(now.Sub(startTime), time.Second) - v.roundTrip) / 4
-		d.observeHeight(v, health.Height, now)
-	case code == CodeUnavailable, code == CodeCatchingUp:
-		v.lastAnswerTime = now
-		d.markDown(v, now, err)
-	case code != "", v.lastAnswerTime.After(startTime):
-		// The validator answers, so its requests show whether it works.
-	case errors.Is(err, context.DeadlineExceeded):
-		d.recordFailure(v, now, err)
-		for element := v.attempts.Front(); element != nil; element = element.Next() {
-			element.Value.(*attempt).cancel(err)
-		}
-	default:
-		d.markDown(v, now, err)
 	}
 }

@@ -69,3 +69,33 @@ The full scenario on a host with a load average of 300 certified about 2,700 tra
 a fallback had reported without an outcome at the client. By reading, their confirmation starved: the firm's own validator refused
 every body over 2 KiB unread. A request with a transaction that may have been accepted now carries `Prefer: results`.
 A second run on a host that was 99% busy resolved every transfer. Neither run says anything about latency.
+
+## Repeated regional outages
+
+With a region cut off repeatedly, firms with the Go client had a p99 of 15 to 32 s. The model reproduced that once it had
+fallbacks and lag. Each figure is the worst latency in `client/fallback_test.go` or `dispatcher_test.go`.
+
+| Cause | Case | Before | Change |
+| --- | --- | --- | --- |
+| Only a probe under load read the trusted header | Idle for 12 s, then the validator stops | never resolved | A background read every 10 s, through a fallback if need be |
+| Hedges had a budget of 0.2 for each transfer, and one outage spends 2.5 s of traffic | 8 s outages every 11 s at 1,000/s | 10.5 s | A hedge is free if its source has failed or its target is known to deliver |
+| A validator that catches up reports outcomes, which counted as progress. A cut-off own validator outranked a fallback that had recovered | The same, then 4 blocks of lag | 18.8 to 20.3 s | Compare heights; four classes, with a present fault last |
+| Hedges went to one successor after another | Two and three mute validators of four | 8.5 s; 53.6 s | Divide them among all candidates, and then use one that delivered |
+| One outcome without a proof tied the transfer to the firm's own validators | A fallback omits proofs | 58.5 s | Those come first only while one works |
+
+All cases are now under 7 s. The changes were made together, so the table attributes each case by reading. Two mute validators repeat under 600
+transfers again; the limit had been raised to 1,024 to admit the chain of successors. The age at which a block should
+have a request was a fixed 2 s, which is too long for the second hedge on a fast network and too short under 300 ms of jitter.
+It now follows the lowest recent latency. A fallback's height counts only with its certificate, or it could draw all traffic to itself.
+
+The client sees a mute validator only at the first block that has nothing from it. With a 1.5 s cutoff, that can mean 7.5 s, so the
+validator's own `unavailable` must come first.
+
+## Shared signatures
+
+| Question | Rejected | Why |
+| --- | --- | --- |
+| A transfer that would be refused, in a shared transaction | Leave it to its certified rejection | `Send` would use up the ID or not, depending on timing. `Prefer: all-valid` costs the others one round trip |
+| A cancelled call | Always report an unknown outcome | While no validator can hold the transaction, signing the others again keeps the refusal definite |
+| Order across transactions | Send them together and rely on the validator's queue | Nothing in the protocol keeps that order across requests or a failover |
+| The wait | 100 ms for a busy caller | It adds to every payment of the tail. 20 ms already gives 16 to a signature at 800/s |

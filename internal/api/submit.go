@@ -36,6 +36,8 @@ type submission struct {
 	// bodyBytes is the amount that the request holds of bodyQuota.
 	bodyBytes int
 	bodyQuota *quota
+	// requiresAllValid and certifiesRejections are client.PreferAllValid and client.PreferCertification.
+	requiresAllValid, certifiesRejections bool
 }
 
 // expectation is what a waiting request keeps of a transfer.
@@ -66,7 +68,9 @@ func (s *Server) submitTransactions(c *call) error {
 	if err := s.waitForHeight(c, max(c.minHeight, maxSubmitLagBlocks)-maxSubmitLagBlocks); err != nil {
 		return err
 	}
-	b := &submission{call: c, server: s}
+	b := &submission{
+		call: c, server: s, requiresAllValid: c.hasPreference(client.PreferAllValid), certifiesRejections: c.hasPreference(client.PreferCertification),
+	}
 	defer b.unsubscribe()
 	if err := b.acceptRequest(wait > 0); err != nil {
 		return err
@@ -155,7 +159,7 @@ func (b *submission) parseBody(body []byte) ([]candidate, error) {
 		transaction, err := protocol.ParseTransaction(b.server.network, data)
 		if err != nil {
 			b.outcomes = append(b.outcomes, client.Outcome{TransactionIndex: transactionIndex})
-			b.refuseTransfer(offset, newProblem(classifyParseError(err), "%v", err))
+			b.refuseTransfer(offset, newProblem(client.ClassifyTransactionError(err), "%v", err))
 			continue
 		}
 		if offset+transaction.EntryCount() > client.MaxRequestTransfers {
@@ -320,7 +324,8 @@ func (b *submission) lookUpResults(transaction candidate) error {
 }
 
 // checkState returns nil if a pending transfer of the transaction can settle, and otherwise the reason
-// for each. One signature covers them all, so if one is queued the others get a certified rejection.
+// for each. One signature covers them all, so if one is queued the others get a certified rejection,
+// unless the request has client.PreferAllValid.
 func (b *submission) checkState(transaction candidate, outcomes []client.Outcome, registry *ledger.Registry) []*client.Problem {
 	refuseAll := func(problem *client.Problem) []*client.Problem {
 		return slices.Repeat([]*client.Problem{problem}, len(outcomes))
@@ -331,6 +336,9 @@ func (b *submission) checkState(transaction candidate, outcomes []client.Outcome
 	if err := registry.CheckKeys(transaction.Transaction); err != nil {
 		return refuseAll(newProblem(client.CodeUnauthorizedKey, "%v", err))
 	}
+	if b.certifiesRejections && slices.ContainsFunc(outcomes, isPending) {
+		return nil
+	}
 	if transaction.GetKind() == protocol.TransferLeg && slices.ContainsFunc(outcomes, isPending) {
 		if problem := b.checkLegs(transaction.Transfers, registry); problem != nil {
 			return refuseAll(problem)
@@ -338,17 +346,28 @@ func (b *submission) checkState(transaction candidate, outcomes []client.Outcome
 		return nil
 	}
 	var refusals []*client.Problem
+	hasValid := false
 	for index := range outcomes {
-		var problem *client.Problem
-		if isPending(outcomes[index]) {
-			if transaction.Operation != nil {
-				return nil
-			}
-			if problem = b.checkAccounts(&transaction.Transfers[index], registry); problem == nil {
-				return nil
-			}
+		if !isPending(outcomes[index]) {
+			continue
 		}
-		refusals = append(refusals, problem)
+		if transaction.Operation != nil {
+			return nil
+		}
+		problem := b.checkAccounts(&transaction.Transfers[index], registry)
+		switch {
+		case problem == nil && !b.requiresAllValid:
+			return nil
+		case problem == nil:
+			hasValid = true
+			continue
+		case refusals == nil:
+			refusals = refuseAll(newProblem(client.CodeOtherTransferRefused, "transfer %d of the transaction was refused; sign this one without it", index))
+		}
+		refusals[index] = problem
+	}
+	if refusals == nil && !hasValid {
+		return refuseAll(nil) // no transfer is pending
 	}
 	return refusals
 }

@@ -102,7 +102,7 @@ func (b *submission) checkCapacity(candidates []candidate) []candidate {
 	})
 }
 
-// markQueued sets isQueued of each of candidates.
+// markQueued sets isQueued of each of candidates. A retry may share a transaction with new transfers, so every one counts.
 func (b *submission) markQueued(candidates []*candidate) {
 	for chunk := range slices.Chunk(candidates, backendChunkLength) {
 		keys := make([]protocol.TransferKey, len(chunk))
@@ -110,9 +110,26 @@ func (b *submission) markQueued(candidates []*candidate) {
 			keys[index] = transaction.EntryKey(0)
 		}
 		for index, isQueued := range b.server.backend.FindPending(keys...) {
-			chunk[index].isQueued = isQueued
+			chunk[index].isQueued = isQueued && b.isRestQueued(chunk[index])
 		}
 	}
+}
+
+// isRestQueued reports whether each transfer after the first is pending or has a position.
+func (b *submission) isRestQueued(transaction *candidate) bool {
+	if transaction.EntryCount() == 1 {
+		return true
+	}
+	keys := make([]protocol.TransferKey, transaction.EntryCount()-1)
+	for index := range keys {
+		keys[index] = transaction.EntryKey(index + 1)
+	}
+	for index, isQueued := range b.server.backend.FindPending(keys...) {
+		if !isQueued && !b.server.ledger.HasEntry(keys[index]) {
+			return false
+		}
+	}
+	return true
 }
 
 // needsNoCapacity reports whether the first transfer is pending, is expired or has a position.

@@ -10,8 +10,6 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
-	"github.com/dovetail-clearing/dovetail/protocol"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 func newBodyTooLargeProblem() *client.Problem {
@@ -99,26 +97,4 @@ func decodeSubmitRequest(body []byte) ([][]byte, error) {
 		return nil, newProblem(client.CodeInvalidRequest, "the body has no transaction, expected %s", expectedForm)
 	}
 	return request.Transactions, nil
-}
-
-// classifyParseError returns the code for an error of protocol.ParseTransaction.
-func classifyParseError(err error) client.Code {
-	_, isVersionError := errors.AsType[*codec.VersionError](err)
-	_, isLimitError := errors.AsType[*codec.LimitError](err)
-	switch {
-	case isVersionError:
-		return client.CodeUnsupportedVersion
-	case isLimitError:
-		return client.CodeTransactionTooLarge
-	case errors.Is(err, protocol.ErrWrongNetwork):
-		return client.CodeWrongNetwork
-	case errors.Is(err, protocol.ErrInvalidAmount):
-		return client.CodeInvalidAmount
-	case errors.Is(err, protocol.ErrInvalidCurrency):
-		return client.CodeInvalidCurrency
-	case errors.Is(err, protocol.ErrSameAccount):
-		return client.CodeSameAccount
-	default:
-		return client.CodeMalformedTransaction
-	}
 }

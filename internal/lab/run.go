@@ -142,9 +142,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (historyPat
 	if r.plan, err = plan.New(s, r.Topology); err != nil {
 		return "", err
 	}
-	if r.driver, err = load.NewDriver(r.plan, r.HostIndex, r.Load, r.recorder); err != nil {
-		return "", err
-	}
+	r.driver = load.NewDriver(r.plan, r.HostIndex, r.Load, r.recorder)
 	if r.RunsValidators && r.RunsLoad {
 		var remove func() error
 		if r.DataDirectory, remove, err = cluster.CreateTemporaryDirectory(r.DataDirectory); err != nil {

@@ -70,24 +70,28 @@ type Driver struct {
 }
 
 // NewDriver returns the clients of host hostIndex.
-func NewDriver(p *plan.Plan, hostIndex int, options Options, recorder *history.Recorder) (*Driver, error) {
+func NewDriver(p *plan.Plan, hostIndex int, options Options, recorder *history.Recorder) *Driver {
 	d := &Driver{
 		plan: p, hostIndex: hostIndex, options: options, recorder: recorder, validators: p.ListValidators(hostIndex),
 		timeout: p.Scenario.Load.ClientTimeout.Duration(), isResolved: make(map[uint32]bool),
 	}
 	d.endpoints = d.newEndpoints()
 	d.submitters = d.newSubmitters()
-	if p.Scenario.Load.Client != scenario.ClientLibrary {
-		return d, nil
+	return d
+}
+
+// startLibraries needs the clock, because a client with fallbacks reads in the background.
+func (d *Driver) startLibraries() {
+	if d.plan.Scenario.Load.Client != scenario.ClientLibrary {
+		return
 	}
-	for firm := range p.Layout.FirmValidators {
+	for firm := range d.plan.Layout.FirmValidators {
 		firmLibrary, err := d.newLibrary(firm)
 		if err != nil {
-			return nil, fmt.Errorf("create the client of firm %d: %w", firm, err)
+			panic(fmt.Sprintf("create the client of firm %d from the plan's URLs: %v", firm, err))
 		}
 		d.libraries = append(d.libraries, firmLibrary)
 	}
-	return d, nil
 }
 
 // newEndpoints returns clients of the host's validators that share no connection with any other.
@@ -125,6 +129,7 @@ func (d *Driver) CountReadyValidators(ctx context.Context, height uint64) (ready
 func (d *Driver) Start(ctx context.Context, startTime time.Time) {
 	d.clock, d.identity = history.NewClock(startTime), d.plan.BuildIdentity(startTime)
 	d.builders.New = func() any { return d.plan.Workload.NewBuilder(d.identity) }
+	d.startLibraries()
 	d.unresolvedCount.Store(int64(len(d.submitters)))
 	for _, sender := range d.submitters {
 		d.group.Go(func() { d.scheduleTransactions(ctx, sender) })

@@ -44,8 +44,7 @@ func BenchmarkOfferCapacityLoad(b *testing.B) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	for b.Loop() {
-		d, err := NewDriver(p, 0, Options{}, new(history.Recorder))
-		require.NoError(b, err)
+		d := NewDriver(p, 0, Options{}, new(history.Recorder))
 		for _, endpoint := range d.endpoints {
 			endpoint.URL = "http://" + listener.Addr().String()
 		}

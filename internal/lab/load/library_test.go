@@ -15,8 +15,7 @@ func TestLibraryGetsItsGatewaysAndTwoUntargetedValidators(t *testing.T) {
 	require.NoError(t, err)
 	p, err := plan.New(s, plan.Topology{Hosts: []string{"127.0.0.1"}, BasePort: 10000})
 	require.NoError(t, err)
-	d, err := NewDriver(p, 0, Options{}, new(history.Recorder))
-	require.NoError(t, err)
+	d := NewDriver(p, 0, Options{}, new(history.Recorder))
 	for firm, gateways := range p.Layout.Gateways {
 		ingress, fallbacks := d.selectLibraryValidators(firm)
 		isUnsuitable := func(validator int) bool {

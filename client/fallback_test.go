@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// paymentTimeout is the time after which SEPA Instant rejects a payment.
+const paymentTimeout = 7 * time.Second
+
+func TestIdleClientPaysThroughAFallbackAfterItsValidatorStops(t *testing.T) {
+	t.Parallel()
+	for _, idleTime := range []time.Duration{time.Second, 3 * time.Hour} {
+		runModelWithFallbacks(t, 1, 1, func(t *testing.T, m *model) {
+			time.Sleep(12 * time.Second)
+			m.update(func() { m.validators[0].isUnreachable = true })
+			time.Sleep(idleTime)
+			expectAtMost(t, "latency", m.sendLoad(1, time.Second), 3*time.Second)
+		})
+	}
+}
+
+// The firm's three validators and the first fallback share a region.
+func TestRepeatedRegionalOutagesDelayNoPaymentPastItsTimeout(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(*modelValidator, bool){
+		"cut off":               func(v *modelValidator, isFailed bool) { v.isCutOff = isFailed },
+		"mute":                  func(v *modelValidator, isFailed bool) { v.isMute = isFailed },
+		"cut off, then lagging": func(v *modelValidator, isFailed bool) { v.isCutOff, v.lagBlocks = isFailed, 4 },
+	} {
+		for offset := time.Duration(0); offset < modelRoundInterval; offset += 700 * time.Millisecond {
+			t.Run(fmt.Sprint(name, " at ", offset), func(t *testing.T) {
+				runModelWithFallbacks(t, 3, 2, func(t *testing.T, m *model) {
+					for startTime := 6*time.Second + offset; startTime < 40*time.Second; startTime += 11 * time.Second {
+						for _, v := range m.validators[:4] {
+							m.schedule(startTime, func() { fail(v, true) })
+							m.schedule(startTime+8*time.Second, func() { fail(v, false) })
+						}
+					}
+					expectAtMost(t, "latency", m.sendLoad(1000, 30*time.Second), paymentTimeout)
+					expectAtMost(t, "repeated transfers", m.receivedCount-30_000, 10_000)
+				})
+			})
+		}
+	}
+}
+
+func TestOneWorkingValidatorIsFoundAmongManyMuteOnes(t *testing.T) {
+	t.Parallel()
+	runModel(t, 4, func(t *testing.T, m *model) {
+		for _, v := range m.validators[:3] {
+			m.schedule(10*time.Second, func() { v.isMute = true })
+		}
+		expectAtMost(t, "latency", m.sendLoad(100, 30*time.Second), paymentTimeout)
+	})
+}
+
+func TestOutcomeWithoutAProofIsRequestedFromAnotherFallback(t *testing.T) {
+	t.Parallel()
+	runModelWithFallbacks(t, 1, 2, func(t *testing.T, m *model) {
+		m.validators[1].omitsProofs = true
+		m.schedule(5*time.Second, func() { m.validators[0].isCutOff = true })
+		m.schedule(time.Minute, func() { m.validators[0].isCutOff = false })
+		expectAtMost(t, "latency", m.sendLoad(100, 20*time.Second), paymentTimeout)
+	})
+}
+
+func TestFallbackThatOverstatesItsHeightGetsNoTransfer(t *testing.T) {
+	t.Parallel()
+	runModelWithFallbacks(t, 1, 1, func(t *testing.T, m *model) {
+		m.validators[1].claimedHeight = 1 << 30
+		expectAtMost(t, "latency", m.sendLoad(100, 20*time.Second), usualMaxLatency+10*time.Millisecond)
+		expectAtMost(t, "transfers at the fallback", m.validators[1].receivedCount, 0)
+	})
+}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// claimDelay is the time for which only a fallback must have shown a block before the client verifies its certificate.
+// The firm's own validators usually show it sooner, at no cost.
+const claimDelay = 3 * checkInterval / 2
+
+// heightClaim is a height that only a fallback has shown.
+type heightClaim struct {
+	height      uint64
+	time        time.Time
+	isVerifying bool
+}
+
+// startProbe asks a validator for its readiness and height, unless a probe is open.
+func (d *dispatcher) startProbe(v *validator, now time.Time) {
+	if !v.probeTime.IsZero() {
+		return
+	}
+	v.probeTime, v.lastProbeTime = now, now
+	go func() {
+		c := d.client
+		ctx, cancel := context.WithTimeout(context.Background(), c.config.AttemptTimeout)
+		defer cancel()
+		var health Health
+		err := v.Get(ctx, "/readyz", nil, &health)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		d.finishProbe(v, &health, err)
+	}()
+}
+
+func (d *dispatcher) finishProbe(v *validator, health *Health, err error) {
+	now, startTime := time.Now(), v.probeTime
+	if v.isSilent(now) {
+		sendSignal(d.wake)
+	}
+	v.probeTime = time.Time{}
+	switch code := GetCode(err); {
+	case err == nil:
+		v.lastAnswerTime, v.isDown = now, false
+		v.roundTrip += (min(now.Sub(startTime), time.Second) - v.roundTrip) / 4
+		d.observeHeight(v, health.Height, startTime, now)
+	case code == CodeUnavailable, code == CodeCatchingUp:
+		v.lastAnswerTime = now
+		d.markDown(v, now, err)
+	case code != "", v.lastAnswerTime.After(startTime):
+		// The validator answers, so its requests show whether it works.
+	case errors.Is(err, context.DeadlineExceeded):
+		d.recordFailure(v, now, err)
+		for element := v.attempts.Front(); element != nil; element = element.Next() {
+			element.Value.(*attempt).cancel(err)
+		}
+	default:
+		d.markDown(v, now, err)
+	}
+}
+
+func (d *dispatcher) observeHeight(v *validator, height uint64, probeTime, now time.Time) {
+	v.blocks.observeHeight(height, now)
+	if v.isLagging = d.head.isAheadOf(height, probeTime); v.isLagging {
+		d.markSlow(v, now)
+	}
+	switch claim := &v.claim; {
+	case !v.isFallback:
+		d.head.observeHeight(height, now)
+	case claim.isVerifying:
+	case claim.height <= d.head.height:
+		*claim = heightClaim{height: height, time: now}
+	case now.Sub(claim.time) >= claimDelay:
+		claim.isVerifying = true
+		go d.verifyClaim(v, *claim)
+	}
+}
+
+// verifyClaim keeps another firm's validator from making the firm's own seem to lag.
+func (d *dispatcher) verifyClaim(v *validator, claim heightClaim) {
+	c := d.client
+	header := c.confirmer.fetchHeader(context.Background(), &v.Endpoint, claim.height)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if header != nil {
+		d.head.observeHeight(header.Height, claim.time)
+	}
+	v.claim = heightClaim{}
+}

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// checkInterval is the time between two searches for late requests, and between two probes of a validator in use.
+	checkInterval = 250 * time.Millisecond
+	// standbyInterval is the time between two probes of another validator while all requests make progress.
+	standbyInterval = time.Second
+	// maxStandbyProbes bounds the firm's own validators that are probed without having a request.
+	maxStandbyProbes = 4
+	// maxAcknowledgmentDelay is the age at which an unacknowledged request is late.
+	maxAcknowledgmentDelay = 2 * time.Second
+	// blockSpread is the time within which working validators show a block and report its outcomes.
+	blockSpread = time.Second
+	// outcomeDelay is the time by which the first outcome of a block can follow the probe that shows it.
+	outcomeDelay = 200 * time.Millisecond
+	// minHaltDuration is the shortest time between two blocks that counts as a halt.
+	minHaltDuration = 4 * time.Second
+
+	// A block should have a transfer that is older than the lowest recent latency plus inclusionMargin.
+	inclusionMargin                  = 750 * time.Millisecond
+	minInclusionAge, maxInclusionAge = 1250 * time.Millisecond, 2500 * time.Millisecond
+	latencyWindow                    = 30 * time.Second
+)
+
+// latencyFloor is the lowest latency of a transfer in the current and the previous latencyWindow.
+type latencyFloor struct {
+	current, previous time.Duration // 0 without a sample
+	windowEnd         time.Time
+}
+
+func (f *latencyFloor) addSample(latency time.Duration, now time.Time) {
+	if now.After(f.windowEnd) {
+		f.previous, f.current, f.windowEnd = f.current, latency, now.Add(latencyWindow)
+	}
+	f.current = min(f.current, latency)
+}
+
+// getInclusionAge returns the age above which a transfer is expected in a block.
+func (f *latencyFloor) getInclusionAge() time.Duration {
+	floor := cmp.Or(min(f.current, cmp.Or(f.previous, f.current)), minInclusionAge)
+	return min(max(floor+inclusionMargin, minInclusionAge), maxInclusionAge)
+}
+
+// blockClock has the times at which the probes of one validator showed new blocks.
+type blockClock struct {
+	height                       uint64
+	blockTime, previousBlockTime time.Time
+	lastInterval                 time.Duration
+	// resumeTime is that of the first block after a halt. The time before it makes no request late.
+	resumeTime time.Time
+	// checkedBlockTime is that of the latest block whose first outcomes have had outcomeDelay to arrive.
+	checkedBlockTime time.Time
+}
+
+func (b *blockClock) advanceCheck(now time.Time) {
+	b.checkedBlockTime = b.previousBlockTime
+	if now.Sub(b.blockTime) >= outcomeDelay {
+		b.checkedBlockTime = b.blockTime
+	}
+}
+
+func (b *blockClock) observeHeight(height uint64, now time.Time) {
+	if height > b.height {
+		interval := now.Sub(b.blockTime)
+		if interval > minHaltDuration && interval/3 > b.lastInterval {
+			b.resumeTime = now
+		}
+		b.previousBlockTime, b.blockTime, b.lastInterval = b.blockTime, now, min(interval, now.Sub(b.resumeTime))
+	}
+	b.height = height
+}
+
+// hasSkipped reports whether the latest block should have had an outcome for a request or for an earlier one, and had
+// none. So neither a halt nor a backlog that drains makes a request late.
+func (b *blockClock) hasSkipped(sendTime, progressTime time.Time, inclusionAge time.Duration) bool {
+	age := min(b.checkedBlockTime.Sub(sendTime), b.checkedBlockTime.Sub(b.resumeTime)+checkInterval)
+	return age >= inclusionAge && b.checkedBlockTime.Sub(progressTime) > blockSpread
+}
+
+// ledgerHead has the latest heights that the firm's own validators showed, or that a fallback proved.
+type ledgerHead struct {
+	height, previousHeight uint64
+	// time is that at which a validator first showed height.
+	time time.Time
+}
+
+func (h *ledgerHead) observeHeight(height uint64, firstTime time.Time) {
+	if height > h.height {
+		h.previousHeight, h.height, h.time = h.height, height, firstTime
+	}
+}
+
+// isAheadOf reports whether a validator that had height at probeTime lags.
+func (h *ledgerHead) isAheadOf(height uint64, probeTime time.Time) bool {
+	return height < h.previousHeight && probeTime.After(h.time) || height < h.height && probeTime.Sub(h.time) > blockSpread-checkInterval/2
+}
+
+// checkValidators finds the late requests, assigns hedges and deferred items, and starts probes.
+func (d *dispatcher) checkValidators(now time.Time) {
+	needsStandby := false
+	for _, v := range d.validators {
+		v.assigned = nil
+		if v.isSilent(now) {
+			v.lastSilentTime = now
+			d.markSlow(v, now)
+		}
+		v.blocks.advanceCheck(now)
+		isWaitingLong := d.markLateAttempts(v, now)
+		needsStandby = needsStandby || isWaitingLong || !v.probeTime.IsZero()
+	}
+	d.assignDeferredItems(now)
+	d.assignHedges(now)
+	ownCount := len(d.client.endpoints)
+	for _, v := range d.validators {
+		isStandby := v.isFallback || (v.index+ownCount-d.getPreferredIndex())%ownCount < maxStandbyProbes
+		isDue := needsStandby || !v.isHealthy(now) || now.Sub(v.lastProbeTime) >= standbyInterval
+		if v.attempts.Len() > 0 || (isStandby && isDue) {
+			d.startProbe(v, now)
+		}
+	}
+}
+
+// markLateAttempts reports whether a request has had no progress for the inclusion age.
+func (d *dispatcher) markLateAttempts(v *validator, now time.Time) (isWaitingLong bool) {
+	hasFailed, inclusionAge := v.hasFailed(now), d.latency.getInclusionAge()
+	// A validator that was silent until recently may be about to report the block's outcomes.
+	lacksOutcomes := v.blocks.checkedBlockTime.Sub(getLater(v.lastOutcomeTime, v.lastSilentTime)) > blockSpread
+	var progressTime time.Time
+	for element := v.attempts.Front(); element != nil; element = element.Next() {
+		request := element.Value.(*attempt)
+		progressTime = getLater(progressTime, request.progressTime)
+		idleTime := now.Sub(getLater(request.sendTime, progressTime))
+		isWaitingLong = isWaitingLong || idleTime >= inclusionAge
+		isSkipped := v.blocks.hasSkipped(request.sendTime, progressTime, inclusionAge)
+		isUnacknowledged := !request.isAcknowledged && idleTime >= maxAcknowledgmentDelay
+		if isSkipped && !hasFailed && lacksOutcomes {
+			// Its later requests will be skipped too.
+			hasFailed = true
+			d.markUndelivering(v, now)
+		} else if isUnacknowledged {
+			d.markSlow(v, now)
+		}
+		request.isLate = hasFailed || isSkipped || isUnacknowledged
+	}
+	return isWaitingLong
+}
+
+func getLater(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
