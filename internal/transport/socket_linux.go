@@ -73,6 +73,9 @@ func (s *udpSocket) open(address string) error {
 		return err
 	}
 	s.isIPv6 = family == unix.AF_INET6
+	if err = s.disableFragmentation(); err != nil {
+		return err
+	}
 	if err = unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
 		return err
 	}
@@ -83,6 +86,16 @@ func (s *udpSocket) open(address string) error {
 		return err
 	}
 	return s.openEpoll()
+}
+
+// disableFragmentation sets Don't Fragment on every datagram. By default Linux omits it on segmented sends, so
+// a router would fragment the path check's probe and drop the single datagrams that the probe stands for.
+func (s *udpSocket) disableFragmentation() error {
+	err := unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	if err == nil && s.isIPv6 {
+		err = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+	}
+	return err
 }
 
 func (s *udpSocket) LocalAddress() netip.AddrPort { return s.localAddress }

@@ -53,6 +53,8 @@ func (s *udpSocket) Write(packets []Packet) (lastErr error) {
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return err
+		case failedCount == 1 && errors.Is(err, unix.EMSGSIZE):
+			// The interface's MTU is a part of the path's, which the path check measures.
 		case failedCount == 1 || errors.Is(err, unix.EAGAIN):
 			lastErr = fmt.Errorf("send to %s: %w", failed[0].Address, err)
 		default:
