@@ -46,6 +46,8 @@ type Config struct {
 	Random *rand.Rand
 	// MaxReads bounds the outstanding ReadObject actions.
 	MaxReads int
+	// GetBroadcastBytes, unless nil, returns the broadcast's bytes that have not left this validator.
+	GetBroadcastBytes func() int
 }
 
 // Statistics are a Core's gauges and cumulative counters.

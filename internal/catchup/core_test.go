@@ -267,3 +267,17 @@ func TestSiblingThatLacksItsAdvertisedHistoryGetsFewRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestHistoryYieldsToTheBroadcastAndPendingBatchesDoNot(t *testing.T) {
+	s := newSimulation(editConfig(func(c *simulationConfig) { c.nodeCount = 2 }))
+	broadcastBytes := maxQueuedBytes
+	s.nodes[1].core.config.GetBroadcastBytes = func() int { return broadcastBytes }
+	isCaughtUp := s.startLagging(s.nodes[:1])
+	s.runUntil(time.Second, nil)
+	if end := s.runUntil(3*time.Second, s.nodes[0].requestBatches(3, Request{}, s.nodes[1:])); end > 2*time.Second || s.nodes[0].applied > 0 {
+		t.Errorf("pending batches arrived at %s and the height is %d, expected at most 2 s and 0", end, s.nodes[0].applied)
+	}
+	if broadcastBytes = 0; s.runUntil(30*time.Second, isCaughtUp) == 30*time.Second {
+		t.Error("the validator did not catch up after the broadcast's backlog")
+	}
+}

@@ -95,7 +95,8 @@ func TestTimeoutsAdaptToTheRoundTrip(t *testing.T) {
 			for range count {
 				total += requireFetch(t, fetchers[0], newRequest(object), 10*time.Second)
 			}
-			byteRatio := float64(cluster.Transports[0].GetStats().ReceivedBytes) / float64(count*len(object))
+			received := cluster.Transports[0].GetStats().Channels[transport.Fetch]
+			byteRatio := float64(received.ReceivedBytes+received.ReceivedMessages*(transport.MaxDatagram-transport.MaxPayload)) / float64(count*len(object))
 			t.Logf("%+v: mean %s, %.3f bytes received per object byte", testCase.conditions, total/count, byteRatio)
 			if total/count > testCase.maxMeanDuration || byteRatio > 1.2 {
 				t.Errorf("expected a mean of at most %s and a ratio of at most 1.2", testCase.maxMeanDuration)

@@ -1,10 +1,9 @@
 package catchup
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/fairqueue"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -22,26 +21,32 @@ const (
 
 type queuedRequest struct {
 	*Message
-	from     protocol.ValidatorID
-	firm     *firmQueue
+	from protocol.ValidatorID
+	// firmKey is negative for a peer of an unknown firm.
+	firmKey  int
 	deadline Instant
 }
 
-// firmQueue holds the requests of one firm's validators.
-type firmQueue struct {
-	requests []queuedRequest
-	// servedBytes is the firm's virtual time in start-time fair queueing.
-	servedBytes int64
+// A request is for a pending batch, which a round waits for, or for history, which yields to the broadcast.
+const (
+	classPending = iota
+	classHistory
+	classCount
+)
+
+func (r queuedRequest) getClass() int {
+	if r.kind == KindBatch {
+		return classPending
+	}
+	return classHistory
 }
 
 // server divides its reads and its share of the link equally between the firms that have requests.
 // It keeps no state between the requests of a download.
 type server struct {
-	// firmQueues has a negative key for each peer of an unknown firm.
-	firmQueues map[int]*firmQueue
-	// readyFirms have a request.
-	readyFirms     []*firmQueue
-	virtualTime    int64
+	// The classes take turns, from nextClass.
+	requests       [classCount]fairqueue.Queue[int, queuedRequest]
+	nextClass      int
 	reads          map[TaskID]queuedRequest
 	serverDeadline Instant
 	// unsentBytes counts the chunks among the current actions.
@@ -49,7 +54,7 @@ type server struct {
 }
 
 func newServer() server {
-	return server{firmQueues: make(map[int]*firmQueue), reads: make(map[TaskID]queuedRequest), serverDeadline: Never}
+	return server{reads: make(map[TaskID]queuedRequest), serverDeadline: Never}
 }
 
 func (c *Core) receiveRequest(from protocol.ValidatorID, request *Message) {
@@ -57,23 +62,15 @@ func (c *Core) receiveRequest(from protocol.ValidatorID, request *Message) {
 		c.emitAction(Send{from, request.newReply(typeDeferral)})
 		return
 	}
-	firmKey := -1 - int(from)
+	queued := queuedRequest{request, from, -1 - int(from), c.now + maxRequestAge}
 	if int(from) < len(c.firms) {
-		firmKey = int(c.firms[from])
+		queued.firmKey = int(c.firms[from])
 	}
-	if c.firmQueues[firmKey] == nil {
-		c.firmQueues[firmKey] = &firmQueue{}
-	}
-	firm := c.firmQueues[firmKey]
-	queued := queuedRequest{request, from, firm, c.now + maxRequestAge}
-	if len(firm.requests) >= maxFirmRequests {
+	if queue := &c.requests[queued.getClass()]; queue.GetFlow(queued.firmKey).Len() < maxFirmRequests {
+		queue.Push(queued.firmKey, 1, &fairqueue.Item[queuedRequest]{Value: queued, Cost: requestCostBytes})
+	} else {
 		c.refuseRequest(queued)
-		return
 	}
-	if len(firm.requests) == 0 {
-		firm.servedBytes, c.readyFirms = max(firm.servedBytes, c.virtualTime), append(c.readyFirms, firm)
-	}
-	firm.requests = append(firm.requests, queued)
 }
 
 func (c *Core) refuseRequest(request queuedRequest) {
@@ -81,37 +78,47 @@ func (c *Core) refuseRequest(request queuedRequest) {
 	c.emitAction(Send{request.from, request.newReply(typeRefusal)})
 }
 
-func (s *server) dequeueRequest(firm *firmQueue) queuedRequest {
-	request := firm.requests[0]
-	firm.requests[0], firm.requests = queuedRequest{}, firm.requests[1:]
-	if len(firm.requests) == 0 {
-		s.readyFirms = slices.DeleteFunc(s.readyFirms, func(other *firmQueue) bool { return other == firm })
-	}
-	return request
-}
-
 // serveRequests starts as many requests as the reads and the link allow.
 func (c *Core) serveRequests() {
-	c.serverDeadline = Never
-	for len(c.readyFirms) > 0 {
-		firm := slices.MinFunc(c.readyFirms, func(a, b *firmQueue) int { return cmp.Compare(a.servedBytes, b.servedBytes) })
-		if firm.requests[0].deadline <= c.now {
-			c.refuseRequest(c.dequeueRequest(firm))
-			continue
+	for waitingCount := 0; waitingCount < classCount; {
+		if waitingCount == 0 {
+			c.serverDeadline = Never
 		}
-		if len(c.reads) >= c.config.MaxReads {
-			c.serverDeadline = firm.requests[0].deadline
-			break
+		class := (c.nextClass + waitingCount) % classCount
+		if waitingCount++; c.serveRequest(class) {
+			c.nextClass, waitingCount = (class+1)%classCount, 0
 		}
-		if c.unsentBytes+c.config.Host.GetQueuedBytes() >= maxQueuedBytes {
-			c.serverDeadline = c.now + backlogInterval
-			break
-		}
-		c.virtualTime = firm.servedBytes
-		firm.servedBytes += requestCostBytes
-		c.startRead(c.dequeueRequest(firm))
 	}
 	c.unsentBytes = 0
+}
+
+// serveRequest reports whether it has started or refused a request of class. If not, it lowers serverDeadline.
+func (c *Core) serveRequest(class int) bool {
+	queue := &c.requests[class]
+	switch first := queue.Peek(); {
+	case first == nil:
+	case first.Value.deadline <= c.now:
+		queue.Remove(first)
+		c.refuseRequest(first.Value)
+		return true
+	case len(c.reads) >= c.config.MaxReads:
+		c.serverDeadline = min(c.serverDeadline, first.Value.deadline)
+	case c.getBacklogBytes(class) >= maxQueuedBytes:
+		c.serverDeadline = min(c.serverDeadline, c.now+backlogInterval)
+	default:
+		c.startRead(queue.Pop().Value)
+		return true
+	}
+	return false
+}
+
+// getBacklogBytes returns the bytes that must leave this validator before a further reply of class.
+func (c *Core) getBacklogBytes(class int) int {
+	byteCount := c.unsentBytes + c.config.Host.GetQueuedBytes()
+	if class == classHistory && c.config.GetBroadcastBytes != nil {
+		byteCount += c.config.GetBroadcastBytes()
+	}
+	return byteCount
 }
 
 // startRead answers from memory for a batch that was downloaded ahead.
@@ -147,5 +154,5 @@ func (c *Core) sendChunks(request queuedRequest, object []byte) {
 		}
 	}
 	c.unsentBytes += sentBytes
-	request.firm.servedBytes += int64(sentBytes + len(object)/readCostDivisor)
+	c.requests[request.getClass()].Charge(request.firmKey, 1, sentBytes+len(object)/readCostDivisor)
 }

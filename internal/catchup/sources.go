@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -42,13 +44,25 @@ const (
 	refusalBudgetSize = 500 * time.Millisecond
 )
 
-// refusalBudget is a token bucket that stores when it is full again.
-type refusalBudget Instant
+// refusalBudget counts refusals. It may be overdrawn by its size, because requests were in flight. The zero value is full.
+type refusalBudget struct{ limiter *rate.Limiter }
 
-func (b refusalBudget) isExhausted(now Instant) bool { return Instant(b)-now > refusalBudgetSize }
+func (b refusalBudget) isExhausted(now Instant) bool {
+	return b.limiter != nil && b.limiter.TokensAt(time.Time{}.Add(now)) < 0
+}
+
+func (b refusalBudget) isFull(now Instant) bool {
+	return b.limiter.TokensAt(time.Time{}.Add(now)) >= float64(b.limiter.Burst())
+}
 
 func (b refusalBudget) addCost(cost time.Duration, now Instant) refusalBudget {
-	return refusalBudget(min(max(Instant(b), now)+cost, now+2*refusalBudgetSize))
+	if b.limiter == nil {
+		b.limiter = rate.NewLimiter(rate.Every(cost), int(refusalBudgetSize/cost))
+	}
+	if at := (time.Time{}).Add(now); b.limiter.TokensAt(at) > -float64(b.limiter.Burst()) {
+		b.limiter.ReserveN(at, 1)
+	}
+	return b
 }
 
 // source is what is known about one peer as a server.
@@ -165,7 +179,7 @@ func (c *Core) recordRefusal(d *download) {
 	known := c.getFlowSources(d.fetch)
 	known.recent = slices.DeleteFunc(known.recent, func(other *source) bool { return other == d.source })
 	known.budget = known.budget.addCost(flowRefusalCost, c.now)
-	maps.DeleteFunc(known.peerBudgets, func(_ protocol.ValidatorID, budget refusalBudget) bool { return Instant(budget) <= c.now })
+	maps.DeleteFunc(known.peerBudgets, func(_ protocol.ValidatorID, budget refusalBudget) bool { return budget.isFull(c.now) })
 	known.peerBudgets[d.source.id] = known.peerBudgets[d.source.id].addCost(peerRefusalCost, c.now)
 }
 

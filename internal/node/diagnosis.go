@@ -18,12 +18,10 @@ const (
 	stallRoundCount = 4
 	minStallTime    = 4 * time.Second
 	monitorInterval = 2 * time.Second
-	// stallCheckInterval passes twice before a validator that is cut off stops being ready: to start its probes, and to count them.
+	// stallCheckInterval is the longest time from the transport's verdict to isCutOff.
 	stallCheckInterval = 250 * time.Millisecond
-	// Probe spacing bounds the probes a second, whatever the number of peers.
-	probeSpacing        = 300 * time.Millisecond
+	// stalledProbeSpacing bounds the probes a second, whatever the number of peers.
 	stalledProbeSpacing = 20 * time.Millisecond
-	minProbeSilence     = 10 * time.Second
 	stallLogInterval    = 30 * time.Second
 )
 
@@ -37,29 +35,33 @@ func (n *node) getStallTime() time.Duration {
 
 func (n *node) isStalled() bool { return n.getBlockAge() > n.getStallTime() }
 
-func (n *node) probeSilentPeers(isStalled bool) {
-	peerCount := time.Duration(len(n.membership.Load().registry.Snapshot.Validators))
-	if isStalled {
-		n.transport.ProbeSilentPeers(max(monitorInterval, peerCount*stalledProbeSpacing))
-	} else {
-		n.transport.ProbeSilentPeers(max(minProbeSilence, peerCount*probeSpacing))
+// probeSilentPeers makes the diagnosis of a stall exact. Otherwise the transport's own surveys suffice.
+func (n *node) probeSilentPeers(isNewStall bool) {
+	silence := monitorInterval
+	if !isNewStall {
+		silence = max(silence, time.Duration(len(n.membership.Load().registry.Snapshot.Validators))*stalledProbeSpacing)
 	}
+	n.transport.ProbeSilentPeers(silence)
 }
 
 // runMonitor keeps reachability current, and logs why the ledger is stalled, until ctx ends.
 func (n *node) runMonitor(ctx context.Context) error {
 	var lastLogTime time.Time
+	var unreachableStake uint64
 	lastProbeTime, wasStalled := time.Now(), false
 	for sleep(ctx, stallCheckInterval) {
 		isStalled := n.isStalled()
 		isProbeDue := isStalled != wasStalled || time.Since(lastProbeTime) >= monitorInterval
 		if isProbeDue {
+			if isStalled {
+				n.probeSilentPeers(!wasStalled)
+			}
 			lastProbeTime, wasStalled = time.Now(), isStalled
 			status, _ := n.getConsensusStatus()
 			n.clockOffset.Store(int64(status.ClockOffset))
-			n.probeSilentPeers(isStalled)
 		}
-		if isProbeDue || isStalled || n.isCutOff.Load() {
+		if stake := n.transport.GetUnreachableStake(); isProbeDue || stake != unreachableStake {
+			unreachableStake = stake
 			// Unless the unreachable validators are a quorum, every new block has a signer that would report it.
 			var reachability client.Diagnosis
 			n.measureReachability(n.membership.Load(), &reachability)

@@ -104,8 +104,6 @@ func TestRoundsKeepTheirIntervalAndMemoryIsBoundedAtTenTimesPeakLoad(t *testing.
 	nodetest.Run(t, validatorCount, nil, func(t *testing.T, c *nodetest.Cluster) {
 		// Capacity follows the links, and these carry under half of the overload.
 		c.Links.SetConditions(transporttest.Conditions{Delay: 25 * time.Millisecond, Jitter: 5 * time.Millisecond, BytesPerSecond: 12_500_000})
-		// Links below 200 Mbit/s need send_bytes_per_second.
-		c.SetSendRate(11_000_000)
 		baseline := measureLatency(t, c, 8*time.Second, c.ListValidators())
 		initialHeapBytes := readLiveHeapBytes()
 		// The peak load is 2 MB/s. Large transactions offer 20 MB/s for little CPU time.

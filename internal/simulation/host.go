@@ -26,6 +26,8 @@ type Hosts struct {
 const (
 	// firstChargedHeight exempts the restart procedure, whose messages grow with the square of the validator count.
 	firstChargedHeight = 2
+	// sendBytesPerSecond is the rate that the transport finds on a link of 200 Mbit/s.
+	sendBytesPerSecond = 23_000_000
 	// meanPollDelay is the mean wait of a packet in a polled socket.
 	meanPollDelay = 2 * millisecond
 )
@@ -49,7 +51,7 @@ func (s *simulator) initializeHosts() {
 		hosts[index].slowdown = (2 + 2*s.random.Float64()) / 3
 	}
 	for _, p := range s.processes {
-		p.uplink = &uplink{host: &hosts[int(p.id)%len(hosts)], pacer: transport.NewPacer(0), queues: make(map[protocol.ValidatorID][]queuedMessage)}
+		p.uplink = &uplink{host: &hosts[int(p.id)%len(hosts)], pacer: transport.NewPacer(sendBytesPerSecond), queues: make(map[protocol.ValidatorID][]queuedMessage)}
 	}
 	s.broadcastOrder = s.ListValidators()
 	slices.SortStableFunc(s.broadcastOrder, func(a, b protocol.ValidatorID) int { return cmp.Compare(s.Stakes[0][b], s.Stakes[0][a]) })

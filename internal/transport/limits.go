@@ -1,33 +1,24 @@
 package transport
 
-import "time"
+import (
+	"time"
 
-// rateLimit configures a tokenBucket.
+	"golang.org/x/time/rate"
+)
+
+// toTime converts now for a rate.Limiter, which needs only differences.
+func toTime(now instant) time.Time { return time.Time{}.Add(now) }
+
 type rateLimit struct{ perSecond, burst int }
 
-func (l rateLimit) computeDuration(tokens int) time.Duration {
-	return time.Duration(tokens) * time.Second / time.Duration(l.perSecond)
-}
+// peerLimiter is created on first use, because every peer has several. The zero value is full.
+type peerLimiter struct{ limiter *rate.Limiter }
 
-// tokenBucket stores only the time at which it is full again, because every peer has several.
-// The zero value is full.
-type tokenBucket struct{ fullAt instant }
-
-// getReadyTime returns when the bucket holds tokens.
-func (b *tokenBucket) getReadyTime(limit rateLimit, tokens int) instant {
-	return b.fullAt - limit.computeDuration(limit.burst-tokens)
-}
-
-func (b *tokenBucket) takeTokens(limit rateLimit, tokens int, now instant) {
-	b.fullAt = max(b.fullAt, now) + limit.computeDuration(tokens)
-}
-
-func (b *tokenBucket) tryTakeToken(limit rateLimit, now instant) bool {
-	if b.getReadyTime(limit, 1) > now {
-		return false
+func (l *peerLimiter) tryTakeToken(limit rateLimit, now instant) bool {
+	if l.limiter == nil {
+		l.limiter = rate.NewLimiter(rate.Limit(limit.perSecond), limit.burst)
 	}
-	b.takeTokens(limit, 1, now)
-	return true
+	return l.limiter.AllowN(toTime(now), 1)
 }
 
 // minUnlimitedFrameBytes exempts the larger frames of Data and Fetch from inboundLimits. The link bounds
@@ -45,7 +36,7 @@ var inboundLimits = [queueCount]rateLimit{
 	Consensus:      {perSecond: 300, burst: 1000},
 	Data:           {perSecond: 20_000, burst: 10_000},
 	Fetch:          {perSecond: 20_000, burst: 10_000},
-	controlChannel: {perSecond: 100, burst: 40},
+	controlChannel: {perSecond: 200, burst: 100},
 }
 
 var (

@@ -124,6 +124,7 @@ func (t *Transport) runMaintenance(now instant) {
 		}
 	}
 	t.nextMaintenance = t.nextBackground
+	t.scheduleMaintenance(roundUpMaintenance(t.advanceSurvey(now)))
 	budget := max(handshakesPerMaintenance-t.recentResponses, minInitiations)
 	if t.receiveDelay > maxReceiveDelay {
 		budget = minInitiations

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -19,6 +21,7 @@ func newStakedSender(t *testing.T, peerCount int) *manualTransport {
 	for id := 1; id < len(peers); id++ {
 		connectPair(t, sender, newManualTransport(t, id, peers[:1]), peers[id].ID)
 	}
+	sender.survey.due, sender.rate.isFixed = sender.readClock()+time.Hour, true // No ping is among the packets.
 	return sender
 }
 
@@ -76,11 +79,11 @@ func TestDataForOnePeerOvertakesALongBroadcast(t *testing.T) {
 
 func TestBulkDataLeavesTheBurstToConsensus(t *testing.T) {
 	const now = time.Hour
-	pacer := NewPacer(0)
+	pacer := NewPacer(23_000_000)
+	pacer.peak = rate.NewLimiter(1, 1<<30) // The peak rate only spreads a burst.
 	sendBurst := func(channel Channel) (byteCount int) {
 		for ; pacer.GetReadyTime(channel, MaxDatagram) <= now; byteCount += MaxDatagram {
 			pacer.RecordPacket(MaxDatagram, now)
-			pacer.peak = tokenBucket{} // The peak rate only spreads a burst.
 		}
 		return byteCount
 	}

@@ -85,19 +85,22 @@ func TestReplayWindowMatchesASet(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var window replayWindow
 	seen := make(map[uint32]bool)
-	for range 200_000 {
+	for step := range 200_000 {
 		highest := int(window.highest)
 		counter := uint32(max(highest-2200+random.IntN(2210), 0))
 		if random.IntN(5000) == 0 {
 			counter += uint32(random.IntN(8000))
 		}
 		isNew := window.isNew(counter)
-		if isNew && seen[counter] || !isNew && !seen[counter] && highest-int(counter) <= 64*(replayWindowWords-1) {
+		if isNew && seen[counter] || !isNew && !seen[counter] && highest-int(counter) <= 64*(minReplayWords-1) {
 			t.Fatalf("isNew(%d) is %t with highest %d, seen %t", counter, isNew, highest, seen[counter])
 		}
 		if isNew {
 			window.markSeen(counter)
 			seen[counter] = true
+			if step > 100_000 {
+				window.adaptSize(0)
+			}
 		}
 	}
 }

@@ -19,18 +19,20 @@ type peer struct {
 	// becomes current with its first packet, so a replayed initiation cannot replace current.
 	current, previous, pending *session
 	queues                     [queueCount]sendQueue
-	inboundBuckets             [queueCount]tokenBucket
+	inboundBuckets             [queueCount]peerLimiter
 	lastHeard                  instant
 	roundTrip                  time.Duration
 	partialMessages            []*partialMessage
 	reassemblyBytes            int
 	path                       path
 
-	probeDue       instant
-	probeCount     uint8
-	hasFailedProbe bool
-	needsRekey     bool
-	generation     uint8
+	// pingedAt is when the latest probe sent a ping, and answeredAt when the peer last proved that it hears this validator.
+	pingedAt, answeredAt instant
+	probeDue             instant
+	probeCount           uint8
+	hasFailedProbe       bool
+	needsRekey           bool
+	generation           uint8
 
 	addressText string
 	// address is where initiations go. It is invalid until a host name resolves.
@@ -45,7 +47,7 @@ type peer struct {
 	response *handshakePacket
 	// sentSequence and receivedSequence are the highest initiation sequence numbers.
 	sentSequence, receivedSequence uint64
-	handshakeBucket, replayBucket  tokenBucket
+	handshakeBucket, replayBucket  peerLimiter
 }
 
 // compareStakes orders peers by descending stake.
@@ -63,7 +65,8 @@ func (p *peer) getInitialAddress(source netip.AddrPort) netip.AddrPort {
 
 func (p *peer) needsHandshake() bool { return !p.isReachable() || p.needsRekey }
 
-func (p *peer) markReachable() {
+func (p *peer) markReachable(now instant) {
+	p.answeredAt = now
 	p.probeCount, p.hasFailedProbe, p.lookupCount = 0, false, 0
 	if !p.needsRekey {
 		p.dialer = nil
@@ -104,7 +107,7 @@ func (t *Transport) installSession(p *peer, established *session) {
 	}
 	p.current = established
 	p.needsRekey = false
-	p.markReachable()
+	p.markReachable(t.readClock())
 	for channel := range Channel(queueCount) {
 		t.markQueueReady(channel, p)
 	}
@@ -180,6 +183,10 @@ func (t *Transport) rebuildPeers() {
 	ringStart = min(ringStart, len(ring))
 	t.peersByID, t.ring = peersByID, slices.Concat(ring[ringStart:], ring[:ringStart])
 	t.peersByStake = slices.SortedStableFunc(slices.Values(t.ring), compareStakes)
+	t.totalWeight = 0
+	for _, p := range t.ring {
+		t.totalWeight += p.getWeight()
+	}
 	for _, p := range oldRing {
 		if t.findPeer(p.id) == nil {
 			p.current, p.previous, p.pending = nil, nil, nil

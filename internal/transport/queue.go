@@ -14,7 +14,7 @@ const (
 	// messageCostBytes is charged for each queued message, so that small ones are bounded too.
 	messageCostBytes   = 128
 	maxFinishedPackets = 4096
-	// Above longBroadcastPeers ready peers, a turn on the Data channel is over 8 ms away at the default rate.
+	// Above longBroadcastPeers ready peers, a turn on the Data channel is over 8 ms away at 200 Mbit/s.
 	longBroadcastPeers = 128
 )
 
@@ -25,9 +25,9 @@ var maxQueueAges = [queueCount]time.Duration{
 }
 
 // isQueueFull reports whether queue must refuse a message. Above the limit of a channel, only empty queues
-// accept one. For Data, that limit is a second of sending.
+// accept one. For Data, that limit is a second of sending, and at least the limit of Consensus.
 func (t *Transport) isQueueFull(channel Channel, queue *sendQueue) bool {
-	limit := [queueCount]int{Consensus: 32 << 20, Data: min(t.pacer.bytesPerSecond, 512<<20), Fetch: 8 << 20, controlChannel: 1 << 20}[channel]
+	limit := [queueCount]int{Consensus: 32 << 20, Data: min(max(t.pacer.bytesPerSecond, 32<<20), 512<<20), Fetch: 8 << 20, controlChannel: 1 << 20}[channel]
 	if int(queue.queuedBytes) > max(limit/len(t.ring), minPeerQueueBytes) {
 		return true
 	}
@@ -132,13 +132,14 @@ func (t *Transport) newMessage(data []byte) *outboundMessage {
 		return nil
 	}
 	t.nextMessageID++
+	t.survey.lastMessageAt = t.readClock()
 	var message *outboundMessage
 	if isPacketSized(data) {
 		message = packetMessages.Get().(*outboundMessage)
 	} else {
 		message = new(outboundMessage)
 	}
-	*message = outboundMessage{data: append(message.data[:0], data...), enqueuedAt: t.readClock(), messageID: t.nextMessageID, referenceCount: 1}
+	*message = outboundMessage{data: append(message.data[:0], data...), enqueuedAt: t.survey.lastMessageAt, messageID: t.nextMessageID, referenceCount: 1}
 	return message
 }
 

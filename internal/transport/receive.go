@@ -86,6 +86,7 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 	if !isAuthentic || len(plaintext) == 0 {
 		return false
 	}
+	used.window.adaptSize(now)
 	t.packetCounts.recordPacket(used.window.highest-previousHighest, now-used.lastHeard, t.receiveDelay)
 	p.lastHeard, used.lastHeard = now, now
 	switch used {
@@ -94,9 +95,8 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 		p.recordRoundTrip(min(now-used.createdAt, maxRoundTrip))
 		t.installSession(p, used)
 	case p.current:
-		if plaintext[0]&unheardFlag == 0 {
-			p.markReachable()
-		} else {
+		// Only a pong shows that the peer hears this validator.
+		if plaintext[0]&unheardFlag != 0 || p.hasFailedProbe {
 			t.startProbe(p, now)
 		}
 		if now-used.createdAt > sessionOverlap {

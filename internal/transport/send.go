@@ -61,7 +61,7 @@ func (t *Transport) buildPackets(packets []Packet) (count int, due instant) {
 	if now >= t.nextMaintenance {
 		t.runMaintenance(now)
 	}
-	t.advanceRateRound(now)
+	t.advanceRateControl(now)
 	recordPacket := func() {
 		length := len(packets[count].Data)
 		t.pacer.RecordPacket(length, now)
@@ -78,10 +78,12 @@ func (t *Transport) buildPackets(packets []Packet) (count int, due instant) {
 		order := t.getChannelOrder()
 		index := slices.IndexFunc(order[:], func(channel Channel) bool { return t.readyPeers[channel].getLength() > 0 })
 		if index < 0 {
+			t.advanceRateControl(now)
 			break
 		}
 		channel := order[index]
 		if t.pacer.GetReadyTime(channel, MaxDatagram) > now {
+			t.advanceRateControl(now)
 			return count, min(t.nextMaintenance, t.pacer.GetReadyTime(channel, pacingQuantumBytes))
 		}
 		if t.buildNextPacket(channel, &packets[count], now) {

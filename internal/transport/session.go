@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"math"
 	"net/netip"
+	"slices"
+	"time"
 
 	"github.com/flynn/noise"
 
@@ -21,8 +23,10 @@ const (
 
 	// rekeyPackets keeps the data under one key below the AES-GCM limit of TLS 1.3.
 	rekeyPackets = 1 << 27
-	// replayWindowWords tolerates 1,984 packets of reordering: 300 ms at 9 MB/s from one peer.
-	replayWindowWords = 32
+	// A replay window starts with minReplayWords, which tolerate 1,984 packets of reordering. It doubles
+	// whenever half as many packets as it holds arrive within replayGrowthTime.
+	minReplayWords, maxReplayWords = 32, 8192
+	replayGrowthTime               = 500 * time.Millisecond
 )
 
 // sessionID starts every data packet. The receiver chooses it: dataFlag with a 7-bit generation, then
@@ -41,7 +45,6 @@ type session struct {
 	// address is the peer's registered address, or the latest source address that answered a ping.
 	address          netip.AddrPort
 	addressCheck     addressCheck
-	lowestDelay      lowestDelay
 	createdAt        instant
 	lastHeard        instant
 	keys             *keyPair
@@ -96,25 +99,50 @@ func (s *session) openPacket(packet Packet, scratch *nonce) ([]byte, bool) {
 	return plaintext, true
 }
 
-// replayWindow is the ring of bit blocks of RFC 6479.
+// replayWindow is the ring of bit blocks of RFC 6479. The zero value has seen no counter.
 type replayWindow struct {
 	highest uint32
-	words   [replayWindowWords]uint64
+	// recentCount packets have arrived since countedFrom.
+	recentCount uint32
+	countedFrom instant
+	words       []uint64
+}
+
+func (w *replayWindow) getWord(counter uint32) *uint64 {
+	return &w.words[counter/64&uint32(len(w.words)-1)]
 }
 
 func (w *replayWindow) isNew(counter uint32) bool {
-	if counter > w.highest {
+	if counter > w.highest || w.words == nil {
 		return true
 	}
-	return w.highest/64-counter/64 < replayWindowWords && w.words[counter/64%replayWindowWords]&(1<<(counter%64)) == 0
+	return w.highest/64-counter/64 < uint32(len(w.words)) && *w.getWord(counter)&(1<<(counter%64)) == 0
 }
 
 func (w *replayWindow) markSeen(counter uint32) {
+	if w.words == nil {
+		w.words = make([]uint64, minReplayWords)
+	}
 	if counter > w.highest {
-		for step := range min(counter/64-w.highest/64, replayWindowWords) {
-			w.words[(w.highest/64+1+step)%replayWindowWords] = 0
+		for step := range min(counter/64-w.highest/64, uint32(len(w.words))) {
+			*w.getWord(w.highest + 64*(step+1)) = 0
 		}
 		w.highest = counter
 	}
-	w.words[counter/64%replayWindowWords] |= 1 << (counter % 64)
+	*w.getWord(counter) |= 1 << (counter % 64)
+}
+
+// adaptSize follows markSeen. The counters that a larger window covers again count as seen.
+func (w *replayWindow) adaptSize(now instant) {
+	if w.recentCount++; now-w.countedFrom > replayGrowthTime {
+		w.recentCount, w.countedFrom = 1, now
+	}
+	if int(w.recentCount) < 64*len(w.words)/2 || len(w.words) == maxReplayWords {
+		return
+	}
+	old := *w
+	w.words = slices.Repeat([]uint64{math.MaxUint64}, 2*len(old.words))
+	for age := range uint32(len(old.words)) {
+		*w.getWord(w.highest - 64*age) = *old.getWord(w.highest - 64*age)
+	}
 }

@@ -81,7 +81,7 @@ func (t *Transport) GetStats() Stats {
 	return stats
 }
 
-// IsReachable reports whether id has a session and has not failed a probe since it was last heard.
+// IsReachable reports whether id has a session and has answered a ping since its last failed probe.
 // A peer that died stays reachable until it is probed.
 func (t *Transport) IsReachable(id protocol.ValidatorID) bool { return t.GetPeerStatus(id).IsReachable }
 
@@ -103,7 +103,7 @@ func (t *Transport) GetPeerStatus(id protocol.ValidatorID) PeerStatus {
 	return status
 }
 
-// Probe pings id. Within about 2 s it is either heard from or unreachable.
+// Probe pings id. Within about 2 s it has answered or is unreachable.
 func (t *Transport) Probe(id protocol.ValidatorID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -125,10 +125,16 @@ func (t *Transport) ProbeSilentPeers(silence time.Duration) {
 }
 
 func (t *Transport) startProbe(p *peer, now instant) {
-	if !p.isReachable() {
-		t.expediteHandshake(p)
-	} else if p.probeCount == 0 {
+	switch {
+	case p.isReachable() && p.probeCount == 0:
 		t.continueProbe(p, now)
+	case p.isReachable():
+	case p.current != nil && now-p.pingedAt >= probeInterval:
+		p.pingedAt = now
+		t.sendControl(p, controlPing, now, now)
+		t.expediteHandshake(p)
+	default:
+		t.expediteHandshake(p)
 	}
 }
 
@@ -140,7 +146,7 @@ func (t *Transport) continueProbe(p *peer, now instant) {
 		return
 	}
 	p.probeCount++
-	p.probeDue = now + probeInterval
+	p.pingedAt, p.probeDue = now, (now + probeInterval + maintenanceGranularity/2).Truncate(maintenanceGranularity)
 	t.scheduleMaintenance(roundUpMaintenance(p.probeDue))
 	t.sendControl(p, controlPing, now, now)
 }
@@ -190,12 +196,12 @@ func (t *Transport) receivePong(p *peer, timestamp, arrival, now instant) {
 	}
 	// After simultaneous handshakes the two sides may send on different sessions.
 	if timestamp >= p.current.createdAt {
-		p.markReachable()
+		p.markReachable(now)
 	}
 	if check := &p.current.addressCheck; timestamp == check.pingedAt {
 		p.current.address = check.source
 		*check = addressCheck{}
 	}
 	t.receivePathPong(p, timestamp, now)
-	t.receiveRatePong(timestamp, p.current.lowestDelay.recordDelay(arrival-timestamp, now), now)
+	t.rate.sample.recordPong(p, timestamp, arrival, now)
 }

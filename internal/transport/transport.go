@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -64,7 +65,7 @@ type Config struct {
 	Network protocol.Network
 	// Keys are this validator's X25519 private keys; there are several during a rotation.
 	Keys [][32]byte
-	// SendBytesPerSecond fixes the sustained sending rate; 0 lets it follow the demand and the link.
+	// SendBytesPerSecond fixes the sustained sending rate; 0 lets it follow the link.
 	SendBytesPerSecond int
 	// LookupHost resolves host names; nil selects the system resolver.
 	LookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
@@ -116,9 +117,11 @@ type Transport struct {
 	ring []*peer
 	// peersByStake holds them by descending stake, and otherwise in ring order.
 	peersByStake []*peer
+	totalWeight  float64
 
 	outbound
 	maintenance
+	survey          survey
 	reassemblyBytes int
 	stats           Stats
 	packetCounts    PacketCounts
@@ -164,6 +167,7 @@ func newStopped(config Config) (*Transport, error) {
 		t.lookupHost = net.DefaultResolver.LookupNetIP
 	}
 	t.pacer, t.rate.isFixed = NewPacer(config.SendBytesPerSecond), config.SendBytesPerSecond != 0
+	t.rate.calibrationDue = t.readClock() + calibrationDelay + rand.N(2*calibrationDelay)
 	return t, t.SetKeys(config.Keys)
 }
 

@@ -333,8 +333,8 @@ func TestProbeDetectsFailureAndRecovery(t *testing.T) {
 		}
 		cluster.Network.SetFilter(nil)
 		requireExchange(t, observer, cluster.Transports[2], 0, 2, 100*time.Millisecond)
-		if !observer.IsReachable(2) {
-			t.Error("validator 2 is unreachable after it was heard")
+		if time.Sleep(2 * (wanConditions.Delay + wanConditions.Jitter)); !observer.IsReachable(2) {
+			t.Error("validator 2 is unreachable a round trip after it was heard")
 		}
 	})
 }

@@ -16,11 +16,3 @@ func (c *Cluster) Restart(id protocol.ValidatorID, configure func(protocol.Valid
 	c.stopFunctions[id]()
 	c.runValidator(id, configure)
 }
-
-// SetSendRate restarts every validator with bytesPerSecond as its send_bytes_per_second.
-func (c *Cluster) SetSendRate(bytesPerSecond int) {
-	for _, id := range c.ListValidators() {
-		c.configs[id].SendBytesPerSecond = bytesPerSecond
-		c.Restart(id, nil)
-	}
-}

@@ -4,6 +4,7 @@ package transporttest
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
@@ -16,12 +17,16 @@ import (
 type Conditions struct {
 	// Delay is the one-way delay. Jitter is the limit of a uniform extra delay, which reorders packets.
 	Delay, Jitter time.Duration
+	// IsInOrder makes each packet wait for the earlier ones between the same two sockets.
+	IsInOrder bool
 	// LossRate is a probability from 0 to 1.
 	LossRate float64
 	// BytesPerSecond caps what each socket receives, behind a 200 ms tail-drop queue; 0 is unlimited.
 	BytesPerSecond int
 	// SendBytesPerSecond is the same cap on what each socket sends.
 	SendBytesPerSecond int
+	// QueueTime replaces the 200 ms of both queues, unless it is 0.
+	QueueTime time.Duration
 }
 
 const linkQueueDuration = 200 * time.Millisecond
@@ -66,7 +71,7 @@ func (n *Network) SetFilter(filter Filter) {
 func (n *Network) Listen(index int) transport.Socket {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	created := &socket{PacketQueue: transport.NewPacketQueue(), network: n, index: index}
+	created := &socket{PacketQueue: transport.NewPacketQueue(), network: n, index: index, lastArrivals: make(map[int]time.Time)}
 	n.sockets[GetAddress(index)] = created
 	return created
 }
@@ -77,18 +82,19 @@ type socket struct {
 	index   int
 	// Network.mutex guards the links.
 	inbound, outbound link
+	lastArrivals      map[int]time.Time // by receiver
 }
 
 // link is a rate limit behind a tail-drop queue.
 type link struct{ idleTime time.Time }
 
 // admitPacket returns the time until the packet has passed. A bytesPerSecond of 0 is unlimited.
-func (l *link) admitPacket(length, bytesPerSecond int, now time.Time) (queueDelay time.Duration, isAdmitted bool) {
+func (l *link) admitPacket(length, bytesPerSecond int, queueTime time.Duration, now time.Time) (queueDelay time.Duration, isAdmitted bool) {
 	if bytesPerSecond == 0 {
 		return 0, true
 	}
 	queueDelay = max(l.idleTime.Sub(now), 0) + time.Duration(length)*time.Second/time.Duration(bytesPerSecond)
-	if queueDelay > linkQueueDuration {
+	if queueDelay > cmp.Or(queueTime, linkQueueDuration) {
 		return 0, false
 	}
 	l.idleTime = now.Add(queueDelay)
@@ -108,15 +114,18 @@ func (s *socket) Write(packets []transport.Packet) error {
 			continue
 		}
 		delay := n.conditions.Delay + time.Duration(n.random.Int64N(int64(n.conditions.Jitter)+1))
-		sendDelay, isSent := s.outbound.admitPacket(len(packet.Data), n.conditions.SendBytesPerSecond, now)
+		sendDelay, isSent := s.outbound.admitPacket(len(packet.Data), n.conditions.SendBytesPerSecond, n.conditions.QueueTime, now)
 		if !isSent {
 			continue
 		}
-		receiveDelay, isReceived := target.inbound.admitPacket(len(packet.Data), n.conditions.BytesPerSecond, now)
+		receiveDelay, isReceived := target.inbound.admitPacket(len(packet.Data), n.conditions.BytesPerSecond, n.conditions.QueueTime, now)
 		if !isReceived {
 			continue
 		}
-		delay += sendDelay + receiveDelay
+		if delay += sendDelay + receiveDelay; n.conditions.IsInOrder {
+			delay = max(delay, s.lastArrivals[target.index].Sub(now)+1)
+			s.lastArrivals[target.index] = now.Add(delay)
+		}
 		packet.Address, packet.ArrivalTime = s.LocalAddress(), now.Add(delay)
 		if delay == 0 {
 			target.Push(packet)

@@ -1,0 +1,227 @@
+package transport
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	samplePeerCount = 7
+	// A peer gets one ping in each train for each jitterPerPing, within these limits, and all
+	// peers together at most maxTotalPings.
+	minTrainPings, maxTrainPings, maxTotalPings = 2, 32, 140
+	jitterPerPing                               = 2 * time.Millisecond
+	// A sample ends after minSampleSilence plus a quarter of the jitter without a pong, or at sampleTimeout.
+	minSampleSilence = 10 * time.Millisecond
+	sampleTimeout    = 2 * time.Second
+	// clockDriftDivisor lets a base delay rise by 500 ppm, which covers the drift between two clocks.
+	clockDriftDivisor = 2000
+)
+
+// A sample has the train beforePulse, and may have afterPulse.
+const (
+	beforePulse = iota
+	afterPulse
+)
+
+// pingTrain is a group of pings that leave together, when Pacer.sentBytes is sentBytes.
+type pingTrain struct {
+	sentAt    instant
+	sentBytes int
+}
+
+// The timestamps differ from each other, and from those of other pings that are sent at the same time.
+func (p pingTrain) getTimestamp() instant       { return p.sentAt - 4 }
+func (p pingTrain) getPaddedTimestamp() instant { return p.sentAt - 5 }
+
+// trainDelays are the one-way delays of a train's pings to one peer. They include the offset between the clocks.
+// The highest stands for the train: unlike the lowest, it does not depend on whether jitter reorders packets.
+type trainDelays struct {
+	lowest, highest time.Duration
+	count           int
+}
+
+// samplePeer is a recipient of the trains.
+type samplePeer struct {
+	session *session
+	peer    *peer
+	// base is the delay without a queue, unless baseAt is 0.
+	base   time.Duration
+	baseAt instant
+	delays [2]trainDelays
+	// hasPaddedPong means that the padded ping of afterPulse arrived, so the pulse did not overflow a queue.
+	hasPaddedPong bool
+}
+
+// linkSample measures the queue of the outbound link, from the one-way delays to a few peers.
+type linkSample struct {
+	peers      []*samplePeer
+	trains     []pingTrain // empty between two samples
+	pingCount  int
+	lastPongAt instant
+	// jitter is a decaying maximum of the spread of a train's delays.
+	jitter time.Duration
+}
+
+// getNoise returns the usual error of the highest delay of a train.
+func (s *linkSample) getNoise() time.Duration { return s.jitter / time.Duration(s.pingCount) }
+
+// startSample keeps the peers that still have their sessions, and adds random ones.
+func (t *Transport) startSample(now instant) {
+	s := &t.rate.sample
+	s.peers = slices.DeleteFunc(s.peers, func(known *samplePeer) bool { return known.peer.current != known.session || !known.peer.isReachable() })
+	for draw := 0; draw < 4*samplePeerCount && len(s.peers) < min(samplePeerCount, len(t.ring)); draw++ {
+		p := t.ring[rand.IntN(len(t.ring))]
+		if p.isReachable() && !slices.ContainsFunc(s.peers, func(known *samplePeer) bool { return known.peer == p }) {
+			s.peers = append(s.peers, &samplePeer{session: p.current, peer: p})
+		}
+	}
+	for _, known := range s.peers {
+		known.delays, known.hasPaddedPong = [2]trainDelays{}, false
+	}
+	if s.pingCount = min(maxTrainPings, maxTotalPings/max(len(s.peers), 1)); s.jitter > 0 {
+		s.pingCount = min(max(int(s.jitter/jitterPerPing), minTrainPings), s.pingCount)
+	}
+	s.jitter -= s.jitter / 32
+	t.sendTrain(now)
+}
+
+// sendFillerPulse sends about byteCount to the sample's peers, and then the train afterPulse. The filler is a
+// fragment of a message without fragments, which every receiver discards.
+func (t *Transport) sendFillerPulse(byteCount int, now instant) {
+	const fillerBytes = reducedDatagram - packetOverheadBytes
+	s, sentBytes := &t.rate.sample, 0
+	for _, known := range s.peers {
+		for range byteCount / MinPathMTU / len(s.peers) {
+			packet := appendFrameHeader(make([]byte, dataHeaderBytes, reducedDatagram), Data, fragmentFlag, fillerBytes)
+			if !known.session.isExhausted() {
+				t.enqueuePacket(Packet{Address: known.session.address, Data: t.sealFrames(known.peer, packet[:len(packet)+fillerBytes])})
+				sentBytes += MinPathMTU
+			}
+		}
+	}
+	t.sendTrain(now)
+	s.trains[afterPulse].sentBytes += sentBytes
+}
+
+func (t *Transport) sendTrain(now instant) {
+	s := &t.rate.sample
+	train := pingTrain{sentAt: now, sentBytes: t.pacer.sentBytes}
+	if len(s.trains) > 0 {
+		train.sentAt = max(now, s.trains[beforePulse].sentAt+2)
+	}
+	s.trains = append(s.trains, train)
+	for index := range s.pingCount {
+		for _, known := range s.peers {
+			switch p := known.peer; {
+			case p.current != known.session:
+			case index == 0 && len(s.trains) > afterPulse:
+				t.sendPing(p, p.current.address, controlPing, train.getPaddedTimestamp(), reducedDatagram)
+			default:
+				t.sendPing(p, p.current.address, controlPing, train.getTimestamp(), 0)
+			}
+		}
+	}
+}
+
+// recordPong takes the answer of p to the ping of timestamp, which arrived at arrival by p's clock.
+func (s *linkSample) recordPong(p *peer, timestamp, arrival, now instant) {
+	index := slices.IndexFunc(s.peers, func(known *samplePeer) bool { return known.peer == p })
+	trainIndex := slices.IndexFunc(s.trains, func(train pingTrain) bool {
+		return timestamp == train.getTimestamp() || timestamp == train.getPaddedTimestamp()
+	})
+	if index < 0 || trainIndex < 0 {
+		return
+	}
+	known, delay := s.peers[index], arrival-timestamp
+	switch delays := &known.delays[trainIndex]; delays.count {
+	case s.pingCount:
+		return
+	case 0:
+		*delays = trainDelays{lowest: delay, highest: delay, count: 1}
+	default:
+		*delays = trainDelays{lowest: min(delays.lowest, delay), highest: max(delays.highest, delay), count: delays.count + 1}
+	}
+	known.hasPaddedPong = known.hasPaddedPong || timestamp == s.trains[trainIndex].getPaddedTimestamp()
+	s.lastPongAt = now
+}
+
+// listAnswered returns the peers that answered at least minCount pings of train.
+func (s *linkSample) listAnswered(train, minCount int) []*samplePeer {
+	return slices.DeleteFunc(slices.Clone(s.peers), func(known *samplePeer) bool { return known.delays[train].count < minCount })
+}
+
+func (s *linkSample) isMajority(peers []*samplePeer) bool { return 2*len(peers) > len(s.peers) }
+
+// listMeasured returns the peers that answered half of train, or if those are no majority, any of it.
+func (s *linkSample) listMeasured(train int) []*samplePeer {
+	if answered := s.listAnswered(train, (s.pingCount+1)/2); s.isMajority(answered) {
+		return answered
+	}
+	return s.listAnswered(train, 1)
+}
+
+// computeJitter returns the median spread of the first train's delays, which one faulty peer cannot set.
+func computeJitter(peers []*samplePeer) time.Duration {
+	return getQuantile(peers, 0.5, func(known *samplePeer) time.Duration {
+		return min(max(known.delays[beforePulse].highest-known.delays[beforePulse].lowest, 1), sampleTimeout)
+	})
+}
+
+// getEndTime returns when the sample ends if no further pong arrives.
+func (s *linkSample) getEndTime() instant {
+	timeout := s.trains[0].sentAt + sampleTimeout
+	answered := s.listAnswered(beforePulse, 1)
+	if !s.isMajority(answered) {
+		return timeout
+	}
+	silence := minSampleSilence + max(s.jitter, computeJitter(answered))/4
+	if !s.isMajority(s.listAnswered(len(s.trains)-1, (s.pingCount+1)/2)) {
+		silence += maxPause // The other pings are in a queue, or it has dropped them.
+	}
+	return min(timeout, s.lastPongAt+silence)
+}
+
+// getQuantile needs at least one peer.
+func getQuantile(peers []*samplePeer, quantile float64, getValue func(*samplePeer) time.Duration) time.Duration {
+	values := make([]time.Duration, len(peers))
+	for index, known := range peers {
+		values[index] = getValue(known)
+	}
+	slices.Sort(values)
+	return values[int(math.Round(quantile*float64(len(values)-1)))]
+}
+
+// measureQueueDelay returns the lower quartile of the first train's delays above their bases, and updates those.
+// A queue on this validator's link delays every peer.
+func measureQueueDelay(peers []*samplePeer, now instant) (queueDelay time.Duration) {
+	measured := slices.DeleteFunc(slices.Clone(peers), func(known *samplePeer) bool { return known.baseAt == 0 })
+	for _, known := range measured {
+		known.base, known.baseAt = known.base+(now-known.baseAt)/clockDriftDivisor, now
+	}
+	if 2*len(measured) > len(peers) {
+		queueDelay = max(getQuantile(measured, 0.25, func(known *samplePeer) time.Duration { return known.delays[beforePulse].highest - known.base }), 0)
+	}
+	for _, known := range peers {
+		if delay := known.delays[beforePulse].highest; known.baseAt == 0 {
+			known.base, known.baseAt = delay-queueDelay, now
+		} else if delay < known.base {
+			known.base -= (known.base - delay) / 2
+		}
+	}
+	return queueDelay
+}
+
+// estimatePulseDelay returns the midhinge of the delays that the pulse added, plus its margin of error.
+func (s *linkSample) estimatePulseDelay(peers []*samplePeer) time.Duration {
+	lower, upper := getQuantile(peers, 0.25, (*samplePeer).getPulseDelay), getQuantile(peers, 0.75, (*samplePeer).getPulseDelay)
+	margin := time.Duration(2 * float64(s.getNoise()) / math.Sqrt(float64(len(peers))))
+	return max((lower+upper)/2, 0) + margin
+}
+
+// getPulseDelay returns the delay that the pulse added for this peer.
+func (p *samplePeer) getPulseDelay() time.Duration {
+	return p.delays[afterPulse].highest - p.delays[beforePulse].highest
+}

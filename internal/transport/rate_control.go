@@ -1,0 +1,192 @@
+package transport
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// The rate is linkShare of the link's measured capacity, and at least minSendBytesPerSecond.
+	linkShare             = 0.96
+	minSendBytesPerSecond = 2_500_000
+	// The link is sampled while more than busyShare of the rate, or of the initial rate, is used. Two samples
+	// start at least sampleIntervalPerPing apart for each ping of a train, which a peer's control limit allows.
+	busyShare             = 0.6
+	sampleIntervalPerPing = 10 * time.Millisecond
+	// A pulse needs a backlog of minPulseBacklog. It sends basePulseTime of the rate, plus one and a half times the jitter,
+	// up to maxPulseTime.
+	minPulseBacklog             = 20 * time.Millisecond
+	basePulseTime, maxPulseTime = 40 * time.Millisecond, 120 * time.Millisecond
+	// A pulse leaves at the peak rate. Once one has overflowed a short queue, they leave at slowPulseFactor times the rate,
+	// and one that still overflows it divides the rate by that.
+	slowPulseFactor = 1.4
+	// A pulse that raises the rate by pulseGain is repeated at once. Otherwise the interval doubles within these limits.
+	pulseGain                          = 1.1
+	minPulseInterval, maxPulseInterval = 250 * time.Millisecond, 8 * time.Second
+	// Unless a backlog has filled a pulse by then, one of filler follows between calibrationDelay and three times
+	// that after the start. The first backlog then finds the rate of a slow link, or several times the initial one.
+	calibrationDelay = 4 * time.Second
+	// A queue above maxQueueDelay plus the noise is drained by a pause of at most maxPause.
+	maxQueueDelay = 25 * time.Millisecond
+	maxPause      = 250 * time.Millisecond
+)
+
+// rateControl keeps the Pacer's rate just under the outbound link's capacity, so that a backlog waits in this
+// validator, where consensus messages overtake it. The rate survives idle time. See journal/pacing.md.
+//
+// The rate rises only by a pulse: a backlog's first bytes leave early, between two ping trains, and the
+// trains' distance on arrival shows how fast the link carried them. A pulse is bounded in bytes, so it cannot
+// overflow the link however late the answers come. The rate falls only if a pause removes the queue that it caused.
+type rateControl struct {
+	isFixed bool
+	sample  linkSample
+	// previous marks the start of the latest interval, and previousQueueDelay is its measurement, if any.
+	previous           pingTrain
+	previousQueueDelay time.Duration
+	// undrainedRate is the rate before the pause that the next sample follows, or 0.
+	undrainedRate int
+
+	pulseDue      instant
+	pulseInterval time.Duration
+	hasShortQueue bool
+	// calibrationDue is 0 once a whole pulse has been sent.
+	calibrationDue instant
+}
+
+func (t *Transport) getBacklogBytes() int {
+	return t.readyBytes[Consensus] + t.readyBytes[Data] + t.readyBytes[Fetch]
+}
+
+// advanceRateControl sends no ping while the link is far from busy.
+func (t *Transport) advanceRateControl(now instant) {
+	control, pacer := &t.rate, &t.pacer
+	switch trains := control.sample.trains; {
+	case control.isFixed:
+	case pacer.pulseBytes > 0:
+		if pacer.sentBytes-trains[0].sentBytes >= pacer.pulseBytes || t.getBacklogBytes() == 0 {
+			if t.getBacklogBytes() > 0 {
+				control.calibrationDue = 0
+			}
+			pacer.setPulse(0, peakRateFactor, now)
+			t.sendTrain(now)
+		}
+	case len(trains) > 0:
+		// The first test spares each packet the second.
+		if now-control.sample.lastPongAt >= minSampleSilence && now >= control.sample.getEndTime() {
+			t.finishSample(now)
+		}
+	case now-control.previous.sentAt >= sampleIntervalPerPing*time.Duration(max(control.sample.pingCount, minTrainPings)) && pacer.GetReadyTime(Data, 0) <= now:
+		t.startSampleIfBusy(now)
+	}
+}
+
+func (t *Transport) startSampleIfBusy(now instant) {
+	control, pacer := &t.rate, &t.pacer
+	usedRate := float64(pacer.sentBytes-control.previous.sentBytes) / (now - control.previous.sentAt).Seconds()
+	isBusy := usedRate > busyShare*float64(min(pacer.bytesPerSecond, initialSendBytesPerSecond)) && now-control.previous.sentAt > maxPulseTime
+	isPulseDue := now >= control.pulseDue && t.getBacklogBytes() > pacer.computeBytes(minPulseBacklog)
+	if control.calibrationDue != 0 && now >= control.calibrationDue && !isPulseDue && now-t.survey.lastMessageAt < surveyLifetime {
+		if t.startSample(now); len(control.sample.peers) > 0 {
+			control.calibrationDue = 0
+			t.sendFillerPulse(pacer.computeBytes(maxPulseTime), now)
+		}
+		return
+	}
+	if !isBusy && !isPulseDue && control.undrainedRate == 0 {
+		if now-control.previous.sentAt > maxPause {
+			control.previous, control.previousQueueDelay = pingTrain{sentAt: now, sentBytes: pacer.sentBytes}, 0
+		}
+		return
+	}
+	if t.startSample(now); isPulseDue {
+		pulseTime, factor := min(basePulseTime+3*control.sample.jitter/2, maxPulseTime), float64(peakRateFactor)
+		if control.sample.jitter == 0 {
+			pulseTime = maxPulseTime
+		}
+		if control.hasShortQueue {
+			factor = slowPulseFactor
+		}
+		pacer.setPulse(pacer.computeBytes(pulseTime), factor, now)
+	}
+}
+
+func (t *Transport) finishSample(now instant) {
+	control, sample := &t.rate, &t.rate.sample
+	answered := sample.listMeasured(beforePulse)
+	queueDelay, undrainedRate := time.Duration(0), control.undrainedRate
+	control.undrainedRate = 0
+	if len(answered) > 0 {
+		sample.jitter = max(sample.jitter, computeJitter(answered))
+		queueDelay = measureQueueDelay(answered, now)
+	}
+	switch isQueued := queueDelay > maxQueueDelay+sample.getNoise(); {
+	case isQueued && undrainedRate > 0:
+		// The delay outlasted a pause, so it belongs to the path or to other senders.
+		for _, known := range sample.peers {
+			known.base += queueDelay
+		}
+		queueDelay = 0
+		t.pacer.setRate(undrainedRate, now)
+	case isQueued:
+		t.drainQueue(queueDelay, now)
+	case len(sample.trains) > afterPulse && len(answered) > 0:
+		t.evaluatePulse(answered, now)
+	}
+	if len(answered) > 0 {
+		sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known.delays[beforePulse].count == 0 })
+	}
+	t.logger.Debug("sampled the outbound link", "rate", t.pacer.bytesPerSecond, "queue_delay", queueDelay, "jitter", sample.jitter, "has_pulse", len(sample.trains) > afterPulse, "peers", len(answered))
+	control.previous, control.previousQueueDelay, sample.trains = sample.trains[0], queueDelay, sample.trains[:0]
+}
+
+// drainQueue lowers the rate to what the link carried in the last interval, by at most half, and pauses for
+// the queue that has grown by now.
+func (t *Transport) drainQueue(queueDelay time.Duration, now instant) {
+	control, pacer, train := &t.rate, &t.pacer, t.rate.sample.trains[0]
+	interval, growth := train.sentAt-control.previous.sentAt, max(queueDelay-control.previousQueueDelay, 0)
+	carriedRate := int(linkShare * float64(train.sentBytes-control.previous.sentBytes) / (interval + growth).Seconds())
+	if queueDelay > maxPause/2 {
+		carriedRate = 0 // The queue may be full, and then hides the excess.
+	}
+	pause := queueDelay + time.Duration(float64(growth)*float64(now-train.sentAt)/float64(interval))
+	// Jitter that keeps packets in order looks the same, and only a long train tells it from a queue.
+	control.sample.jitter = max(control.sample.jitter, min(queueDelay, maxPause))
+	control.undrainedRate, pacer.pausedUntil = pacer.bytesPerSecond, now+min(pause, maxPause)
+	control.pulseDue, control.pulseInterval = pacer.pausedUntil+minPulseInterval, minPulseInterval
+	pacer.setRate(max(min(carriedRate, pacer.bytesPerSecond), pacer.bytesPerSecond/2, minSendBytesPerSecond), now)
+}
+
+// evaluatePulse raises the rate to what the pulse has proved.
+func (t *Transport) evaluatePulse(answered []*samplePeer, now instant) {
+	control, sample, oldRate := &t.rate, &t.rate.sample, t.pacer.bytesPerSecond
+	before, after := sample.trains[beforePulse], sample.trains[afterPulse]
+	intact := slices.DeleteFunc(slices.Clone(answered), func(known *samplePeer) bool {
+		return !known.hasPaddedPong || 2*known.delays[afterPulse].count < known.delays[beforePulse].count
+	})
+	if 2*len(intact) <= len(answered) {
+		if control.hasShortQueue {
+			t.pacer.setRate(max(int(float64(oldRate)/slowPulseFactor), minSendBytesPerSecond), now)
+			control.pulseInterval = 0
+		}
+		control.hasShortQueue = true
+	} else {
+		// A queue that held half of a pulse is long enough.
+		control.hasShortQueue = control.hasShortQueue && sample.estimatePulseDelay(intact) < basePulseTime/2
+		sendTime := after.sentAt - before.sentAt
+		duration := max(sendTime+sample.estimatePulseDelay(intact), time.Duration(float64(sendTime+getQuantile(intact, 0.75, (*samplePeer).getPulseDelay))/linkShare))
+		provedRate := float64(after.sentBytes-before.sentBytes) / duration.Seconds()
+		t.pacer.setRate(max(oldRate, int(min(provedRate, peakRateFactor*float64(oldRate)))), now)
+	}
+	if float64(t.pacer.bytesPerSecond) >= pulseGain*float64(oldRate) {
+		control.pulseInterval = 0
+	} else {
+		control.pulseInterval = min(max(2*control.pulseInterval, minPulseInterval), maxPulseInterval)
+		// The slowest peer is replaced, because the limit may be its own link.
+		if len(intact) > 0 && len(t.ring) > samplePeerCount {
+			slowest := slices.MaxFunc(intact, func(a, b *samplePeer) int { return cmp.Compare(a.getPulseDelay(), b.getPulseDelay()) })
+			sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known == slowest })
+		}
+	}
+	control.pulseDue = now + control.pulseInterval
+}

@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// While messages are sent, one peer is drawn by stake and pinged in each surveyInterval. If the result
+	// contradicts its state, surveyPeerCount peers are. If over half of those that were reachable are silent, or over
+	// half of the others answer, and these are at least minSurveyChanges, every peer in that state is probed.
+	surveyInterval   = 500 * time.Millisecond
+	surveyPeerCount  = 12
+	minSurveyChanges = 3
+	// surveyLifetime is how long after the latest message the surveys continue.
+	surveyLifetime = 10 * time.Second
+	// A survey's ping has one and a half round trips, plus surveyMargin.
+	surveyMargin = 50 * time.Millisecond
+	// sweepBurst sweeps may follow each other while a quorum stays reachable. Further ones have the handshakes'
+	// retry interval, so that overloaded peers, which answer late, do not cause more load.
+	sweepBurst = 2
+)
+
+// survey finds a change in the reachability of much stake, at a cost and in a time that do not depend on the
+// number of peers.
+type survey struct {
+	// reachable and unreachable hold the peers that were pinged at startedAt, by their state then.
+	reachable, unreachable []*peer
+	startedAt, due         instant
+	lastMessageAt          instant
+	sweeps                 *rate.Limiter
+}
+
+// getWeight is the stake, plus one so that peers without any are drawn too.
+func (p *peer) getWeight() float64 { return float64(p.stake) + 1 }
+
+// advanceSurvey returns when it is due again.
+func (t *Transport) advanceSurvey(now instant) instant {
+	s := &t.survey
+	if now-s.lastMessageAt > surveyLifetime {
+		s.reachable, s.unreachable = nil, nil
+		return t.nextBackground
+	}
+	if due := s.due + 2*t.receiveDelay; now < due {
+		return due
+	}
+	silentCount, answeredCount := len(s.reachable)-s.countAnswers(s.reachable), s.countAnswers(s.unreachable)
+	if silentCount >= minSurveyChanges && 2*silentCount > len(s.reachable) {
+		t.sweepPeers(true, now)
+	}
+	if answeredCount >= minSurveyChanges && 2*answeredCount > len(s.unreachable) {
+		t.sweepPeers(false, now)
+	}
+	if len(s.reachable)+len(s.unreachable) == 1 && silentCount+answeredCount == 1 {
+		t.startSurvey(surveyPeerCount, now)
+	} else {
+		t.startSurvey(1, now)
+	}
+	return s.due
+}
+
+func (s *survey) countAnswers(peers []*peer) (count int) {
+	for _, p := range peers {
+		if p.answeredAt >= s.startedAt {
+			count++
+		}
+	}
+	return count
+}
+
+// startSurvey pings the peers at count evenly spaced points of the stake.
+func (t *Transport) startSurvey(count int, now instant) {
+	s := &t.survey
+	s.reachable, s.unreachable, s.startedAt, s.due = s.reachable[:0], s.unreachable[:0], now, now
+	if count == 1 {
+		s.due += surveyInterval
+	}
+	spacing := t.totalWeight / float64(count)
+	remaining := spacing * rand.Float64()
+	for _, p := range t.ring {
+		for remaining -= p.getWeight(); remaining < 0; remaining += spacing {
+			if p.isReachable() {
+				s.reachable = append(s.reachable, p)
+			} else {
+				s.unreachable = append(s.unreachable, p)
+			}
+			s.due = max(s.due, now+min(p.roundTrip*3/2+surveyMargin, 2*surveyInterval))
+			if p.current != nil {
+				t.startProbe(p, now)
+			}
+		}
+	}
+}
+
+// sweepPeers probes every peer that has a session and the state isReachable.
+func (t *Transport) sweepPeers(isReachable bool, now instant) {
+	s := &t.survey
+	if isReachable {
+		if s.sweeps == nil {
+			s.sweeps = rate.NewLimiter(rate.Every(maxUrgentRetry+retryIntervalPerPeer*time.Duration(len(t.ring))), sweepBurst)
+		}
+		if !s.sweeps.AllowN(toTime(now), 1) {
+			return
+		}
+	} else {
+		s.sweeps = nil // The earlier sweeps were right.
+	}
+	for _, p := range t.peersByStake {
+		if p.current != nil && p.isReachable() == isReachable && p.answeredAt < s.startedAt {
+			t.startProbe(p, now)
+		}
+	}
+}
+
+// GetUnreachableStake returns the stake of the peers that are not reachable.
+func (t *Transport) GetUnreachableStake() (stake uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, p := range t.ring {
+		if !p.isReachable() {
+			stake += p.stake
+		}
+	}
+	return stake
+}
