@@ -37,7 +37,7 @@ func (l *Ledger) ListAccounts(current *Registry, first protocol.AccountID, heigh
 			page.Accounts = append(page.Accounts, describeAccount(current, id, accounts, accounts.Balance))
 		}
 	}
-	return page, l.newMovementReader(firm.ID).fillBalances(page.Accounts, end)
+	return page, l.newMovementReader().fillBalances(page.Accounts, end)
 }
 
 func describeAccount(r *Registry, id protocol.AccountID, accounts *protocol.AccountRange, balance protocol.Amount) Account {
@@ -46,32 +46,15 @@ func describeAccount(r *Registry, id protocol.AccountID, accounts *protocol.Acco
 
 // fillBalances sets the balance before end of each of the ascending accounts that has a movement before end.
 func (r *movementReader) fillBalances(accounts []Account, end Cursor) error {
-	if len(accounts) == 0 {
-		return nil
-	}
-	// One pass over the postings in memory serves all accounts.
-	lowest, highest := uint64(accounts[0].ID), uint64(accounts[len(accounts)-1].ID)
-	lastCursors := make(map[uint64]uint64)
-	for _, postings := range r.accountPostings {
-		for _, posting := range slicePostings(postings, 0, end) {
-			if posting.Key >= lowest && posting.Key <= highest {
-				lastCursors[posting.Key] = posting.Value
-			}
-		}
-	}
+	ids := make([]protocol.AccountID, len(accounts))
 	for index := range accounts {
-		account := &accounts[index]
-		var err error
-		cursor, exists := lastCursors[uint64(account.ID)]
-		if !exists {
-			cursor, exists, err = r.findLastStoredCursor(account.ID, end)
-		}
-		if exists {
-			account.Balance, err = r.readBalanceAt(Cursor(cursor))
-		}
-		if err != nil {
-			return err
+		ids[index] = accounts[index].ID
+	}
+	cursors, err := r.FindLastCursors(ids, 0, end)
+	for index := 0; index < len(accounts) && err == nil; index++ {
+		if cursor, exists := cursors[ids[index]]; exists {
+			accounts[index].Balance, err = r.readBalanceAt(cursor)
 		}
 	}
-	return nil
+	return err
 }

@@ -23,10 +23,7 @@ func (l *Ledger) AddBatch(batch *protocol.Batch) error {
 		return nil
 	}
 	prepared := l.prepareBatch(batch)
-	l.mutex.RLock()
-	_, err := l.refreshPrefetch(prepared)
-	l.mutex.RUnlock()
-	if err != nil {
+	if _, _, err := l.getState().ReadEntries(prepared); err != nil {
 		return err
 	}
 	if record := l.batches.addPending(prepared); record != nil && len(batch.Encoded) >= minEagerWriteBytes {
@@ -105,7 +102,7 @@ func (l *Ledger) HasNewTransfer(hash protocol.Hash, timestamp protocol.Time) boo
 	if batch == nil || l.GetAllowances().HasExhaustedFirm(batch.Batch) {
 		return false
 	}
-	return batch.HasNewEntry(headState{l}, timestamp)
+	return batch.HasNewEntry(l.getState(), timestamp)
 }
 
 // parseStoredBatch reads the batch of record, or returns store.ErrDamaged.

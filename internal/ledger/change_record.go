@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/hashtable"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -65,7 +66,7 @@ func newChangeRecord(head *Head, parent *Registry, executed *Execution) *changeR
 }
 
 // buildExecution returns the parts of the block's execution that the index reads.
-func (r *changeRecord) buildExecution(x *index) *Execution {
+func (r *changeRecord) buildExecution(x *index.Index) *Execution {
 	execution := &Execution{
 		Height: r.height, Timestamp: r.timestamp, Rows: r.rows,
 		Keys:     hashtable.New[protocol.TransferKey, uint64](len(r.rows)),

@@ -67,7 +67,7 @@ func (l *Ledger) migrateChanges() error {
 
 // readStoredChanges derives the record of an executed block of protocol version 1, which has no counters.
 func (l *Ledger) readStoredChanges(height uint64) (*changeRecord, error) {
-	block, err := l.readBlockRow(height)
+	block, err := l.index.ReadBlockRow(height)
 	if err != nil {
 		return nil, err
 	}
@@ -75,18 +75,18 @@ func (l *Ledger) readStoredChanges(height uint64) (*changeRecord, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, err := l.readEntryRows(block.firstRow, block.endRow)
+	rows, err := l.index.ReadEntryRows(block.FirstRow, block.EndRow)
 	if err != nil {
 		return nil, err
 	}
-	record := &changeRecord{height: height, hash: block.hash, timestamp: block.timestamp, batchCount: uint16(len(stored.Manifest)), rows: make([]execution.Row, len(rows))}
+	record := &changeRecord{height: height, hash: block.Hash, timestamp: block.Timestamp, batchCount: uint16(len(stored.Manifest)), rows: make([]execution.Row, len(rows))}
 	for index := range rows {
 		if record.rows[index], err = l.readExecutedRow(&rows[index], stored); err != nil {
 			return nil, err
 		}
 	}
 	parameters := &l.genesis.Parameters
-	if epoch := parameters.GetEpoch(height); height == parameters.GetLastHeight(epoch) && block.nextSnapshotEpoch == epoch+2 {
+	if epoch := parameters.GetEpoch(height); height == parameters.GetLastHeight(epoch) && block.NextSnapshotEpoch == epoch+2 {
 		record.nextSnapshot, err = l.GetSnapshot(epoch + 2)
 	}
 	return record, err

@@ -22,15 +22,15 @@ func (l *Ledger) FindHandoff(epoch uint64) (*protocol.CertifiedBlock, error) {
 	var changeEpoch uint64
 	var readErr error
 	sort.Search(int(parameters.GetEpoch(l.Head().Header.Height+1)), func(completeEpoch int) bool {
-		row, err := l.readBlockRow(parameters.GetLastHeight(uint64(completeEpoch)))
+		row, err := l.index.ReadBlockRow(parameters.GetLastHeight(uint64(completeEpoch)))
 		if err != nil {
 			readErr = err
 			return true
 		}
-		if row.nextSnapshotEpoch > epoch {
-			changeEpoch = row.nextSnapshotEpoch
+		if row.NextSnapshotEpoch > epoch {
+			changeEpoch = row.NextSnapshotEpoch
 		}
-		return row.nextSnapshotEpoch > epoch
+		return row.NextSnapshotEpoch > epoch
 	})
 	if readErr != nil {
 		return nil, readErr

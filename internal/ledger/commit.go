@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -127,57 +128,52 @@ func (l *Ledger) writeCommitMark(address store.Address) error {
 }
 
 // applyBlock makes a durable block the head. It needs l.commitMutex.
-func (l *Ledger) applyBlock(record *blockRecord, address store.Address, execution *Execution) error {
-	registry := execution.Registry
+func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executed *Execution) error {
+	registry, parentRegistry := executed.Registry, l.head.Registry
 	head := &Head{Header: record.Header, Hash: record.Header.Hash(l.network), Registry: registry}
-	row := &blockRow{
-		hash: head.Hash, timestamp: execution.Timestamp, address: address,
-		firstRow: l.rowCount, endRow: l.rowCount + uint64(len(execution.Rows)),
-		firstBatchRow: l.batchRowCount, nextSnapshotEpoch: registry.NextSnapshotEpoch,
-	}
-	if registry.NextSnapshotEpoch != l.head.Registry.NextSnapshotEpoch {
-		if err := store.WriteSealedFile(l.index.fileSystem, l.index.getSnapshotPath(registry.NextSnapshotEpoch), registry.NextSnapshot); err != nil {
+	if registry.NextSnapshotEpoch != parentRegistry.NextSnapshotEpoch {
+		if err := l.index.WriteSnapshot(registry.NextSnapshotEpoch, registry.NextSnapshot); err != nil {
 			return err
 		}
 	}
-	if err := l.index.writeBlock(row, record, execution); err != nil {
+	view, err := l.view.AddBlock(index.BlockRow{Hash: head.Hash, Address: address, NextSnapshotEpoch: registry.NextSnapshotEpoch}, record.batchAddresses, executed)
+	if err != nil {
 		return err
 	}
 	released := l.batches.markCertified(record)
 	for _, batchAddress := range record.batchAddresses {
 		l.highestBatchAddress = max(l.highestBatchAddress, batchAddress)
 	}
+	var resultCounts [256]uint64
+	for index := range executed.Outcomes {
+		resultCounts[executed.Outcomes[index].Result]++
+	}
 
-	parentRegistry := l.head.Registry
 	l.changes.acquireTurn()
 	l.mutex.Lock()
-	l.publishHead(head, execution.Outcomes)
-	l.active.addBlock(execution, row.firstRow)
-	l.balanceCache.addBlock(&execution.Balances)
-	for index := range execution.Outcomes {
-		l.resultCounts[execution.Outcomes[index].Result]++
+	l.publishHead(head, view, executed.Outcomes)
+	for result, count := range &resultCounts {
+		l.resultCounts[result] += count
 	}
-	l.rowCount, l.batchRowCount = row.endRow, l.batchRowCount+uint64(len(record.Manifest))
-	l.storedHeight = max(l.storedHeight, execution.Height)
-	if execution.Height >= l.unapplied.getLastHeight() {
+	l.storedHeight = max(l.storedHeight, executed.Height)
+	if executed.Height >= l.unapplied.getLastHeight() {
 		l.unapplied = storedBlocks{}
 	}
-	execution.ReleaseParent()
 	l.mutex.Unlock()
+	executed.ReleaseParent()
 
-	l.backgroundTasks.Go(func() { l.appendChanges(head, parentRegistry, execution) })
+	l.backgroundTasks.Go(func() { l.appendChanges(head, parentRegistry, executed) })
 	l.discardRecords(released)
-	l.startCheckpointIfDue(address)
+	l.startRestartPointIfDue(address)
 	return nil
 }
 
-// publishHead wakes the waiters. It needs l.mutex, which keeps every read of the index waiting until the
-// index has the block too.
-func (l *Ledger) publishHead(head *Head, outcomes []Outcome) {
+// publishHead shows a block to readers, and wakes the waiters.
+func (l *Ledger) publishHead(head *Head, view *index.View, outcomes []Outcome) {
 	l.headMutex.Lock()
 	defer l.headMutex.Unlock()
 	copy(l.recentOutcomes[1:], l.recentOutcomes[:])
-	l.head, l.recentOutcomes[0] = head, outcomes
+	l.head, l.view, l.recentOutcomes[0] = head, view, outcomes
 	close(l.headChanged)
 	l.headChanged = make(chan struct{})
 }

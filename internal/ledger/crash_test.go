@@ -79,7 +79,7 @@ func runCrashScenario(t *testing.T, takeImages func(*memfs.FS) []*memfs.FS) *cra
 	require.NoError(t, Init(disk, testDirectory, ledgertest.GetNetwork().Genesis))
 	s.updatePromises(func(p *promises) { p.isInitialized = true })
 	limits := smallLimits
-	limits.checkpointBlocks = 2
+	limits.flushBlocks = 2
 	f := openFixture(t, disk, limits)
 	running.Store(f.Ledger)
 	for height := 1; height <= 12; height++ {
@@ -105,11 +105,12 @@ func runCrashScenario(t *testing.T, takeImages func(*memfs.FS) []*memfs.FS) *cra
 			require.NoError(t, f.SaveEvidence(7, []byte("proof")))
 			s.updatePromises(func(p *promises) { p.evidenceCount = 1 })
 		}
-		// The waits put checkpoints and a merge inside the scenario on a loaded machine too.
-		f.checkpointWriter.Wait()
+		// The waits put restart points and a merge inside the scenario on a loaded machine too.
+		f.indexWriter.Wait()
 		if height == 8 {
+			const balanceFanIn = 4
 			require.WaitUntil(t, "a merge starts", func() bool {
-				return len(disk.ListFiles(testDirectory+"/index/balances-")) > runOptions[runsBalances].FanIn
+				return len(disk.ListFiles(testDirectory+"/index/balances-")) > balanceFanIn
 			})
 		}
 	}
@@ -119,8 +120,8 @@ func runCrashScenario(t *testing.T, takeImages func(*memfs.FS) []*memfs.FS) *cra
 
 // openStrictly opens disk without the retry that rebuilds the index: no crash may need a rebuild.
 func openStrictly(t *testing.T, disk *memfs.FS) (*fixture, error) {
-	if data := disk.ListFiles(testDirectory + "/index/" + checkpointName); len(data) > 0 && !strings.HasSuffix(data[0], ".tmp") {
-		if err := store.ReadSealedFile(disk, data[0], new(checkpoint)); err != nil {
+	if data := disk.ListFiles(testDirectory + "/index/" + restartPointName); len(data) > 0 && !strings.HasSuffix(data[0], ".tmp") {
+		if err := store.ReadSealedFile(disk, data[0], new(restartPoint)); err != nil {
 			return nil, err
 		}
 	}
@@ -251,7 +252,7 @@ func TestPowerLossAfterFailedSyncKeepsWhatTheRestartShowed(t *testing.T) {
 			}
 			acknowledged.shownHeight++
 		}
-		if f.checkpointWriter.Wait(); syncCount.Load() < failingIndex {
+		if f.indexWriter.Wait(); syncCount.Load() < failingIndex {
 			return
 		}
 		disk := f.disk.Kill()
@@ -289,7 +290,7 @@ func TestFullDiskOrFailedSyncIsFatalAndNamesTheCause(t *testing.T) {
 			}
 			committedHeight++
 		}
-		f.checkpointWriter.Wait()
+		f.indexWriter.Wait()
 		if operationCount.Load() < failingIndex {
 			return
 		}

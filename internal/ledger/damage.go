@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -120,9 +121,9 @@ func (l *Ledger) RepairBlock(block *protocol.CertifiedBlock) error {
 	return nil
 }
 
-func (l *Ledger) checkReplacement(block *protocol.CertifiedBlock, row *blockRow) error {
-	if block.Header.Hash(l.network) != row.hash || block.Manifest.Hash(l.network) != block.Header.ManifestHash {
-		return fmt.Errorf("%w: the replacement is not block %d with hash %s", ErrInvalidBlock, block.Header.Height, row.hash)
+func (l *Ledger) checkReplacement(block *protocol.CertifiedBlock, row *index.BlockRow) error {
+	if block.Header.Hash(l.network) != row.Hash || block.Manifest.Hash(l.network) != block.Header.ManifestHash {
+		return fmt.Errorf("%w: the replacement is not block %d with hash %s", ErrInvalidBlock, block.Header.Height, row.Hash)
 	}
 	return nil
 }
@@ -134,29 +135,22 @@ func (l *Ledger) replaceBlockRecord(block *protocol.CertifiedBlock) error {
 	if err := l.checkRepairable(height); err != nil {
 		return err
 	}
-	row, err := l.readBlockRow(height)
+	row, err := l.index.ReadBlockRow(height)
 	if err != nil {
 		return err
 	}
-	if row.address == 0 {
+	if row.Address == 0 {
 		return &MissingBlockError{Height: height}
 	}
 	if err := l.checkReplacement(block, row); err != nil {
 		return err
 	}
-	batchRows, err := readRows[batchRow](&l.index.batches, row.firstBatchRow, row.firstBatchRow+uint64(len(block.Manifest)))
-	if err != nil {
-		return l.checkIndexError(err)
-	}
 	record := &blockRecord{CertifiedBlock: *block}
-	for _, address := range batchRows {
-		record.batchAddresses = append(record.batchAddresses, store.Address(address))
+	if record.batchAddresses, err = l.index.ReadBatchAddresses(row.FirstBatchRow, row.FirstBatchRow+uint64(len(block.Manifest))); err != nil {
+		return err
 	}
-	if row.address, err = l.appendBlockRecord(record); err == nil {
-		err = l.index.writeBlockRow(height, row)
-	}
-	if err == nil {
-		err = l.index.blocks.File.Sync()
+	if row.Address, err = l.appendBlockRecord(record); err == nil {
+		err = l.index.ReplaceBlockRows(height, *row)
 	}
 	if err != nil {
 		return l.fail(fmt.Errorf("repair block %d: %w", height, err))

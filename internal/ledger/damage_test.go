@@ -144,7 +144,7 @@ func TestRandomDamageIsNeverServedAndIsRepaired(t *testing.T) {
 		case 2:
 			require.NoError(t, disk.Remove(victim))
 		case 3:
-			require.NoError(t, disk.Remove(testDirectory+"/index/"+checkpointName))
+			require.NoError(t, disk.Remove(testDirectory+"/index/"+restartPointName))
 		}
 		recovered := openFixture(t, disk, smallLimits)
 		if height := recovered.GetStoredHeight(); height != 14 {
@@ -165,7 +165,7 @@ func TestRandomDamageIsNeverServedAndIsRepaired(t *testing.T) {
 		recovered.reopen()
 		require.NoError(t, errors.Join(checkBlocks(recovered, blocks), expected.compareHistory(recovered), recovered.Close()))
 		// The repaired log alone is enough to rebuild the index.
-		require.NoError(t, recovered.disk.Remove(testDirectory+"/index/"+checkpointName))
+		require.NoError(t, recovered.disk.Remove(testDirectory+"/index/"+restartPointName))
 		require.NoError(t, checkBlocks(openFixture(t, recovered.disk, smallLimits), blocks))
 	}
 }
@@ -176,12 +176,12 @@ func TestEachRepairIsDurable(t *testing.T) {
 	f.reopen()
 	record, err := f.readBlockRecord(1)
 	require.NoError(t, err)
-	row, err := f.readBlockRow(1)
+	row, err := f.index.ReadBlockRow(1)
 	require.NoError(t, err)
-	for _, address := range []store.Address{record.batchAddresses[0], row.address} {
+	for _, address := range []store.Address{record.batchAddresses[0], row.Address} {
 		flipByte(f.disk, f.disk.ListFiles(blocksPrefix)[0], int(uint32(address))+store.RecordHeaderBytes)
 		scrubAll(f)
-		if damaged := f.ListDamage(); len(damaged) != 1 || damaged[0].Height != 1 || damaged[0].IsBlock() != (address == row.address) {
+		if damaged := f.ListDamage(); len(damaged) != 1 || damaged[0].Height != 1 || damaged[0].IsBlock() != (address == row.Address) {
 			t.Fatalf("damage is %v, expected the object at %s", damaged, address)
 		}
 		repairDamage(f, blocks)

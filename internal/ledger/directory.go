@@ -24,6 +24,7 @@ const (
 	blocksName   = "blocks"
 	changesName  = "changes"
 	indexName    = "index"
+	idsName      = "ids"
 	evidenceName = "evidence"
 )
 
@@ -78,7 +79,7 @@ func (d *dataDirectory) loadOrCreate(network protocol.Network, initializes bool)
 }
 
 func (d *dataDirectory) makeSubdirectories() error {
-	for _, name := range []string{blocksName, changesName, indexName, evidenceName} {
+	for _, name := range []string{blocksName, changesName, indexName, idsName, evidenceName} {
 		if err := d.fileSystem.MakeDirectory(d.getPath(name)); err != nil {
 			return err
 		}

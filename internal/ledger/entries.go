@@ -13,32 +13,36 @@ import (
 
 // GetAccount returns an account and the head at which it read. It returns the head with ErrNotFound too.
 func (l *Ledger) GetAccount(id protocol.AccountID) (Account, *Head, error) {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	accounts := l.head.Registry.FindAccountRange(id)
-	if accounts == nil {
-		return Account{}, l.head, ErrNotFound
-	}
-	stored, err := l.findBalance(id)
+	stored, head, err := l.findBalance(id)
+	accounts := head.Registry.FindAccountRange(id)
 	if err != nil {
-		return Account{}, l.head, err
+		return Account{}, head, err
 	}
-	return describeAccount(l.head.Registry, id, accounts, stored.Resolve(accounts)), l.head, nil
+	if accounts == nil {
+		return Account{}, head, ErrNotFound
+	}
+	return describeAccount(head.Registry, id, accounts, stored.Resolve(accounts)), head, nil
 }
 
 func (l *Ledger) findEntryRow(key protocol.TransferKey) (*execution.EntryRow, *Head, error) {
-	l.mutex.RLock()
-	head := l.head
-	rowNumber, exists, err := l.findRowNumber(l.index.HashTransferKey(key), key)
-	l.mutex.RUnlock()
+	state := l.getState()
+	rowNumber, exists, err := state.FindRow(key)
 	if err != nil {
-		return nil, head, err
+		return nil, state.head, err
 	}
 	if !exists || key.Firm == execution.RetiredKeyFirm {
-		return nil, head, ErrNotFound
+		return nil, state.head, ErrNotFound
 	}
 	row, err := l.readEntryRow(rowNumber)
-	return row, head, err
+	return row, state.head, err
+}
+
+func (l *Ledger) readEntryRow(rowNumber uint64) (*execution.EntryRow, error) {
+	rows, err := l.index.ReadEntryRows(rowNumber, rowNumber+1)
+	if err != nil {
+		return nil, err
+	}
+	return &rows[0], nil
 }
 
 // readContent decodes the transfer or operation of row into content.
@@ -86,19 +90,19 @@ func (l *Ledger) GetEntry(key protocol.TransferKey) (*Entry, *Head, error) {
 	}
 	entry.Timestamp = head.Header.Timestamp
 	if row.Height != head.Header.Height {
-		block, err := l.readBlockRow(row.Height)
+		block, err := l.index.ReadBlockRow(row.Height)
 		if err != nil {
 			return nil, head, err
 		}
-		entry.Timestamp = block.timestamp
+		entry.Timestamp = block.Timestamp
 	}
 	return entry, head, nil
 }
 
 // HasEntry reports whether key has a position. It reads no transaction, and reports false after a read error.
 func (l *Ledger) HasEntry(key protocol.TransferKey) bool {
-	_, _, err := l.findEntryRow(key)
-	return err == nil
+	_, exists, _ := l.getState().FindRow(key)
+	return exists && key.Firm != execution.RetiredKeyFirm
 }
 
 // readEntry returns the entry of row, without its timestamp.
@@ -124,11 +128,11 @@ func (l *Ledger) readBlockEntries(height uint64) ([]execution.EntryRow, error) {
 	if height == 0 || height > l.Head().Header.Height {
 		return nil, fmt.Errorf("block %d: %w", height, ErrNotFound)
 	}
-	block, err := l.readBlockRow(height)
+	block, err := l.index.ReadBlockRow(height)
 	if err != nil {
 		return nil, err
 	}
-	rows, err := l.readEntryRows(block.firstRow, block.endRow)
+	rows, err := l.index.ReadEntryRows(block.FirstRow, block.EndRow)
 	return slices.DeleteFunc(rows, func(row execution.EntryRow) bool { return !row.IsEntry() }), err
 }
 

@@ -22,7 +22,10 @@ func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest pr
 			return nil, err
 		}
 	}
-	return l.executor.Execute(headState{l}, parent, timestamp, batches)
+	executed, _, err := readExactly(l, func(state *headState) (*Execution, error) {
+		return l.executor.Execute(state, parent, timestamp, batches)
+	})
+	return executed, err
 }
 
 func (l *Ledger) prepareBatch(batch *protocol.Batch) *execution.Batch {
@@ -36,7 +39,7 @@ func (l *Ledger) findOriginalBlockHash(position protocol.Position) (protocol.Has
 	}
 	// Execution reads the counters one by one, so this brings the page into memory now.
 	_, _, _ = l.GetReturnedAmount(position)
-	hash, err := headState{l}.GetBlockHash(position.Height)
+	hash, err := l.getState().GetBlockHash(position.Height)
 	return hash, err == nil
 }
 
@@ -45,7 +48,7 @@ func (l *Ledger) GetAllowances() *Allowances {
 	if cached := l.allowances.Load(); cached != nil && cached.Head == l.Head() {
 		return cached
 	}
-	loaded, err := l.executor.ReadAllowances(headState{l})
+	loaded, _, err := readExactly(l, func(state *headState) (*Allowances, error) { return l.executor.ReadAllowances(state) })
 	if err != nil {
 		return new(Allowances)
 	}
@@ -68,8 +71,6 @@ func (l *Ledger) getChildLimits(parent *Execution) protocol.BlockLimits {
 
 // GetReturnedAmount returns the sum of the settled returns of the transfer at position, and the head at which it read.
 func (l *Ledger) GetReturnedAmount(position protocol.Position) (protocol.Amount, *Head, error) {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	stored, err := l.findBalance(execution.GetReturnCounter(position))
-	return stored.Amount, l.head, err
+	stored, head, err := l.findBalance(execution.GetReturnCounter(position))
+	return stored.Amount, head, err
 }

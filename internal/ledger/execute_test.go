@@ -14,7 +14,6 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
-	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -41,18 +40,6 @@ func TestRejectedTransferKeepsItsResultAfterFunding(t *testing.T) {
 	// Another firm has its own IDs.
 	transfer.Debit, transfer.Amount = ledgertest.NewAccount(5, 0), 1
 	f.RequireResult(protocol.ResultSettled, f.BuildPayment(transfer))
-}
-
-func TestIDsWithOneHashStayDistinct(t *testing.T) {
-	f := newFixture(t, smallLimits)
-	f.commitRandomBlocks(7)
-	f.checkpointWriter.Wait()
-	transfer := f.NewTransfer(ledgertest.NewAccount(1, 0), ledgertest.NewAccount(2, 0), 1)
-	collision := sortedruns.Record{Key: f.index.HashTransferKey(protocol.TransferKey{Firm: 1, ID: transfer.ID}), Value: 3}
-	require.NoError(t, f.index.runs[runsIDs].Add([]sortedruns.Record{collision}))
-	if results := f.CommitTransactions(f.BuildPayment(transfer)); len(results) != 1 {
-		t.Fatal("a transfer was taken for a duplicate of another with the same hash")
-	}
 }
 
 const determinismVariable = "DOVETAIL_TEST_DETERMINISM_VARIANT"

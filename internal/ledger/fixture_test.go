@@ -14,9 +14,9 @@ import (
 const testDirectory = "/data"
 
 var (
-	// smallLimits make a short test cross many checkpoints, merges and segments.
-	smallLimits = limits{checkpointRows: 60, checkpointBlocks: 3, checkpointBytes: 1 << 20, segmentBytes: 40 << 10}
-	largeLimits = limits{checkpointRows: 1 << 30, checkpointBlocks: 1 << 30, checkpointBytes: 1 << 30, segmentBytes: 1 << 30}
+	// smallLimits make a short test cross many restart points, merges and segments.
+	smallLimits = limits{flushRows: 60, flushBlocks: 3, flushBytes: 1 << 20, hotIDCount: 200, segmentBytes: 40 << 10}
+	largeLimits = limits{flushRows: 1 << 30, flushBlocks: 1 << 30, flushBytes: 1 << 30, hotIDCount: 1 << 30, segmentBytes: 1 << 30}
 )
 
 // fixture is an open ledger with the secrets of its network.

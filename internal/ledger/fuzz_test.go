@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -14,11 +15,12 @@ import (
 // FuzzStoredFormats checks that what each stored format decodes, it encodes and decodes again unchanged.
 func FuzzStoredFormats(f *testing.F) {
 	formats := []func() codec.Message{
-		func() codec.Message { return new(checkpoint) },
+		func() codec.Message { return new(restartPoint) },
 		func() codec.Message { return new(blockRecord) },
+		func() codec.Message { return new(index.Files) },
 		func() codec.Message { return new(voteFile) },
 		func() codec.Message { return new(execution.EntryRow) },
-		func() codec.Message { return new(blockRow) },
+		func() codec.Message { return new(index.BlockRow) },
 		func() codec.Message { return new(commitMark) },
 		func() codec.Message { return new(identity) },
 		func() codec.Message { return new(evidenceRecord) },
@@ -29,7 +31,7 @@ func FuzzStoredFormats(f *testing.F) {
 	ledger.CommitTransactions(ledger.BuildGovernance(ledgertest.BuildAdjustment(protocol.ActionSetCreditLimit, ledgertest.NewAccount(1, 0), 5)))
 	record, err := ledger.readBlockRecord(1)
 	require.NoError(f, err)
-	f.Add(uint8(0), codec.Encode(&checkpoint{registry: ledger.Head().Registry}))
+	f.Add(uint8(0), codec.Encode(&restartPoint{registry: ledger.Head().Registry}))
 	f.Add(uint8(1), codec.Encode(record))
 	for index := 2; index < len(formats); index++ {
 		f.Add(uint8(index), codec.Encode(formats[index]()))

@@ -1,78 +1,61 @@
 package ledger
 
 import (
+	"errors"
+
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// headState is the ledger's State.
-type headState struct{ ledger *Ledger }
-
-func (s headState) Lock() { s.ledger.mutex.RLock() }
-
-func (s headState) Unlock() { s.ledger.mutex.RUnlock() }
-
-func (s headState) GetHead() *Head { return s.ledger.head }
-
-func (s headState) FindBalance(account protocol.AccountID) (execution.StoredBalance, error) {
-	return s.ledger.findBalance(account)
+// headState is the ledger at one head, as an execution.State. It holds no lock, so a reader never delays a commit.
+type headState struct {
+	*index.View
+	ledger *Ledger
+	head   *Head
 }
 
-func (s headState) HasKey(hash uint64, key protocol.TransferKey) (bool, error) {
-	_, exists, err := s.ledger.findRowNumber(hash, key)
+func (l *Ledger) getState() *headState {
+	l.headMutex.Lock()
+	defer l.headMutex.Unlock()
+	return &headState{View: l.view, ledger: l, head: l.head}
+}
+
+// readExactly returns the result of read at the head. It repeats a call that later commits may have affected.
+func readExactly[Result any](l *Ledger, read func(*headState) (Result, error)) (Result, *Head, error) {
+	for {
+		state := l.getState()
+		result, err := read(state)
+		if state.IsExact() && (!errors.Is(err, ErrStaleExecution) || l.Head() == state.head) {
+			return result, state.head, err
+		}
+	}
+}
+
+func (s *headState) GetHead() *Head { return s.head }
+
+func (s *headState) HasKey(_ uint64, key protocol.TransferKey) (bool, error) {
+	_, exists, err := s.FindRow(key)
 	return exists, err
 }
 
-func (s headState) ReadEntries(batch *execution.Batch) ([]execution.EntryState, execution.Overlay, error) {
-	prefetched, err := s.ledger.refreshPrefetch(batch)
-	if err != nil {
-		return nil, nil, err
-	}
-	return prefetched.Entries, s.ledger.listMemtablesAfter(prefetched.Height), nil
-}
-
-func (s headState) GetBlockHash(height uint64) (protocol.Hash, error) {
-	row, err := s.ledger.readBlockRow(height)
+func (s *headState) GetBlockHash(height uint64) (protocol.Hash, error) {
+	row, err := s.ledger.index.ReadBlockRow(height)
 	if err != nil {
 		return protocol.Hash{}, err
 	}
-	return row.hash, nil
+	return row.Hash, nil
 }
 
-func (s headState) GetHistory() (protocol.HistoryFrontier, error) {
-	return s.ledger.accumulator.GetFrontier(s.ledger.head.Header.Height)
+func (s *headState) GetHistory() (protocol.HistoryFrontier, error) {
+	return s.ledger.accumulator.GetFrontier(s.Height)
 }
 
-func (s headState) GetCheckpointHash(height uint64, parent *Registry) (protocol.Hash, error) {
+func (s *headState) GetCheckpointHash(height uint64, parent *Registry) (protocol.Hash, error) {
 	checkpoint, err := s.ledger.findCheckpoint(height, parent)
 	return checkpoint.Hash(s.ledger.network), err
 }
 
-// refreshPrefetch returns a prefetch of batch after which the memtables hold every block. It needs
-// l.mutex for reading.
-func (l *Ledger) refreshPrefetch(batch *execution.Batch) (*execution.Prefetch, error) {
-	if current := batch.Prefetch.Load(); current != nil && current.Height >= l.previous.baseHeight {
-		return current, nil
-	}
-	fresh := &execution.Prefetch{Height: l.head.Header.Height, Entries: make([]execution.EntryState, len(batch.Entries))}
-	l.active.rowNumbers.WarmSlots(batch.KeyHashes)
-	l.previous.rowNumbers.WarmSlots(batch.KeyHashes)
-	l.index.runs[runsIDs].WarmFilters(batch.KeyHashes)
-	l.balanceCache.warmSlots(batch.AccountHashes)
-	for index := range batch.Entries {
-		entry, result := &batch.Entries[index], &fresh.Entries[index]
-		var err error
-		if _, result.IsDuplicate, err = l.findRowNumber(batch.KeyHashes[index], entry.GetKey()); err != nil {
-			return nil, err
-		}
-		if transfer := entry.GetTransfer(); transfer != nil && !result.IsDuplicate {
-			for side, account := range [2]protocol.AccountID{transfer.Debit, transfer.Credit} {
-				if result.Balances[side], err = l.findBalance(account); err != nil {
-					return nil, err
-				}
-			}
-		}
-	}
-	batch.Prefetch.Store(fresh)
-	return fresh, nil
+func (l *Ledger) findBalance(account protocol.AccountID) (execution.StoredBalance, *Head, error) {
+	return readExactly(l, func(state *headState) (execution.StoredBalance, error) { return state.FindBalance(account) })
 }

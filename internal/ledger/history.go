@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -33,11 +34,11 @@ func (l *Ledger) readBlockRecord(height uint64) (*blockRecord, error) {
 		return nil, fmt.Errorf("block %d: %w", height, ErrNotFound)
 	}
 	if height <= headHeight {
-		row, err := l.readBlockRow(height)
+		row, err := l.index.ReadBlockRow(height)
 		if err != nil {
 			return nil, err
 		}
-		if address = row.address; address == 0 {
+		if address = row.Address; address == 0 {
 			return nil, &MissingBlockError{Height: height}
 		}
 	}
@@ -94,18 +95,14 @@ func (l *Ledger) GetSnapshot(epoch uint64) (*protocol.Snapshot, error) {
 	case epoch <= 1:
 		return &l.genesis.Snapshot, nil
 	}
-	row, err := l.readBlockRow(parameters.GetLastHeight(epoch - 2))
+	row, err := l.index.ReadBlockRow(parameters.GetLastHeight(epoch - 2))
 	if err != nil {
 		return nil, err
 	}
-	if row.nextSnapshotEpoch == 0 {
+	if row.NextSnapshotEpoch == 0 {
 		return &l.genesis.Snapshot, nil
 	}
-	snapshot := new(protocol.Snapshot)
-	if err := store.ReadSealedFile(l.index.fileSystem, l.index.getSnapshotPath(row.nextSnapshotEpoch), snapshot); err != nil {
-		return nil, l.checkIndexError(err)
-	}
-	return snapshot, nil
+	return l.index.ReadSnapshot(row.NextSnapshotEpoch)
 }
 
 // FindHeight returns the highest height with a timestamp of at most timestamp, or 0. The answer is final
@@ -115,11 +112,11 @@ func (l *Ledger) FindHeight(timestamp protocol.Time) (uint64, *Head, error) {
 	low, high := uint64(0), head.Header.Height
 	for low < high {
 		middle := high - (high-low)/2
-		row, err := l.readBlockRow(middle)
+		row, err := l.index.ReadBlockRow(middle)
 		if err != nil {
 			return 0, nil, err
 		}
-		if row.timestamp <= timestamp {
+		if row.Timestamp <= timestamp {
 			low = middle
 		} else {
 			high = middle - 1
@@ -136,9 +133,9 @@ func (l *Ledger) GetCursor(height uint64) (Cursor, error) {
 	if height-1 > l.Head().Header.Height {
 		return 0, fmt.Errorf("block %d: %w", height, ErrNotFound)
 	}
-	parent, err := l.readBlockRow(height - 1)
+	parent, err := l.index.ReadBlockRow(height - 1)
 	if err != nil {
 		return 0, err
 	}
-	return newCursor(parent.endRow, execution.SideDebit), nil
+	return index.NewCursor(parent.EndRow, execution.SideDebit), nil
 }

@@ -11,14 +11,12 @@ const accumulatorName = "accumulator"
 
 // readBlockHashes is an accumulator.HashReader.
 func (l *Ledger) readBlockHashes(firstHeight, count uint64) ([]protocol.Hash, error) {
-	l.index.blockMutex.RLock()
-	rows, err := readRows[blockRow](&l.index.blocks, firstHeight-1, firstHeight-1+count)
-	l.index.blockMutex.RUnlock()
+	rows, err := l.index.ReadBlockRows(firstHeight, firstHeight-1+count)
 	hashes := make([]protocol.Hash, len(rows))
 	for index := range rows {
-		hashes[index] = rows[index].hash
+		hashes[index] = rows[index].Hash
 	}
-	return hashes, l.checkIndexError(err)
+	return hashes, err
 }
 
 // runAccumulatorCache keeps the cache current in every protocol version, so that neither a start nor an activation

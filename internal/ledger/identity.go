@@ -14,7 +14,7 @@ import (
 
 // StorageVersion is the version of the data directory that this release writes. It must increase with every
 // format that an earlier release would misread, or take for damage.
-const StorageVersion = 2
+const StorageVersion = 3
 
 // identity is written last when a data directory is created. Only a migration changes it.
 type identity struct {
@@ -52,8 +52,8 @@ func (d *dataDirectory) writeIdentity() error {
 }
 
 // migrateStorage must precede every other write, so that an earlier release refuses the directory before any file has
-// a later format. Each file names its own format and this release reads the earlier ones, so nothing else is
-// rewritten: the checkpoint and the vote record take the current format at their next write.
+// a later format. Each file names its own format and this release reads the earlier ones, so only
+// openIndex rewrites anything: the vote record takes the current format at its next write.
 func (d *dataDirectory) migrateStorage(logger *slog.Logger) error {
 	previousVersion := d.storageVersion
 	if previousVersion == StorageVersion {

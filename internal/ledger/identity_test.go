@@ -33,8 +33,10 @@ type storedDirectory struct {
 	description string
 }
 
-func loadStoredDirectory(t *testing.T) *storedDirectory {
-	archive := require.Value(zip.OpenReader("testdata/storage-version-1.zip"))
+func loadStoredDirectory(t *testing.T) *storedDirectory { return loadDirectoryOfVersion(t, 1) }
+
+func loadDirectoryOfVersion(t *testing.T, storageVersion int) *storedDirectory {
+	archive := require.Value(zip.OpenReader(fmt.Sprintf("testdata/storage-version-%d.zip", storageVersion)))
 	defer archive.Close()
 	disk := memfs.New()
 	require.NoError(t, fs.WalkDir(archive, "data", func(path string, entry fs.DirEntry, err error) error {
@@ -70,7 +72,7 @@ func (s *storedDirectory) findChangedFile(disk *memfs.FS) string {
 	return ""
 }
 
-// openAndCompare replays with limits under which it writes a checkpoint, in the current format.
+// openAndCompare replays with limits under which it writes a restart point, in the current format.
 func (s *storedDirectory) openAndCompare(t *testing.T, disk *memfs.FS, occasion string) (log string) {
 	t.Helper()
 	var buffer bytes.Buffer
@@ -81,7 +83,7 @@ func (s *storedDirectory) openAndCompare(t *testing.T, disk *memfs.FS, occasion 
 	if actual := describeStoredData(t, l); actual != s.description || strings.Contains(buffer.String(), "index") {
 		t.Fatalf("%s: the log is %q, expected no index rebuild; the ledger has:\n%s\nexpected:\n%s", occasion, &buffer, actual, s.description)
 	}
-	l.checkpointWriter.Wait()
+	l.indexWriter.Wait()
 	require.NoError(t, l.Close())
 	if !isRefusedByVersion1(disk.Crash(nil)) {
 		t.Fatalf("%s: a release of storage version 1 accepts the migrated directory", occasion)
@@ -110,9 +112,8 @@ func TestMigrationSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
 	if log := stored.openAndCompare(t, disk, "at the second start"); strings.Contains(log, "storage migrated") || strings.Contains(log, "index") {
 		t.Errorf("the second start logs %q, expected no migration of the storage and no rebuild", log)
 	}
-	checkpointPath := testDirectory + "/" + indexName + "/" + checkpointName
-	if bytes.Equal(require.Value(vfs.ReadFile(disk, checkpointPath)), require.Value(vfs.ReadFile(stored.disk, checkpointPath))) {
-		t.Error("no checkpoint was written, so no image has a later format")
+	if len(disk.ListFiles(restartPointPath)) == 0 {
+		t.Error("no restart point was written, so no image has a later format")
 	}
 	for _, image := range images {
 		if path := stored.findChangedFile(image.disk); path != "" && !isRefusedByVersion1(image.disk) {
@@ -127,5 +128,32 @@ func TestDirectoryOfAnotherGenesisIsNotMigrated(t *testing.T) {
 	disk := stored.disk.Kill()
 	if _, err := Open(disk, testDirectory, ledgertest.GetNetwork().Genesis, nil); !errors.Is(err, ErrWrongGenesis) || stored.findChangedFile(disk) != "" {
 		t.Errorf("Open gives %v and changes %q, expected ErrWrongGenesis and no change", err, stored.findChangedFile(disk))
+	}
+}
+
+// Commit ec07d0b wrote testdata/storage-version-2.zip, so it must never be regenerated. It has newVariedHistory, partly executed
+// and partly imported from a checkpoint, and that commit's describeAnswers.
+func TestDirectoryOfStorageVersion2OpensWholeAfterAPowerLossAtEveryOperation(t *testing.T) {
+	t.Parallel()
+	stored, random := loadDirectoryOfVersion(t, 2), rand.New(rand.NewPCG(4, 4))
+	openAndCompare := func(disk *memfs.FS, occasion string) {
+		var log bytes.Buffer
+		l := require.Value(openWithLimits(disk, testDirectory, stored.genesis, smallLimits, slog.New(slog.NewTextHandler(&log, nil))))
+		if describeAnswers(t, &fixture{Ledger: l}) != stored.description || strings.Contains(log.String(), "index") {
+			t.Fatalf("%s: the answers differ from those of commit ec07d0b, or the index was rebuilt; the log is %q", occasion, &log)
+		}
+		require.NoError(t, l.Close())
+	}
+	var mutex sync.Mutex
+	var images []crashImage
+	stored.disk.SetHook(func(operation, path string) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		images = append(images, crashImage{disk: stored.disk.Crash(random), description: fmt.Sprintf("before %s of %s", operation, path)})
+		return nil
+	})
+	openAndCompare(stored.disk, "without a crash")
+	for _, image := range images {
+		openAndCompare(image.disk, image.description)
 	}
 }

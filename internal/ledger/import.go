@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -18,7 +19,7 @@ import (
 const (
 	// importQueueLength is the number of blocks that are decoded ahead.
 	importQueueLength = 4
-	// importRowFactor enlarges the memtables of an import, which then leaves fewer runs to merge.
+	// importRowFactor enlarges the flushes of an import, which then leaves fewer runs to merge.
 	importRowFactor = 4
 )
 
@@ -88,10 +89,10 @@ type importedBlock struct {
 type importer struct {
 	*Ledger
 	orphans *orphanCandidates
-	// scanStart is as in checkpoint.
+	// scanStart is as in restartPoint.
 	scanStart         store.Address
 	nextSnapshotEpoch uint64
-	// hasUnlistedRuns means that a memtable was written since the last index checkpoint.
+	// hasUnlistedRuns means that the index was flushed since the last restart point.
 	hasUnlistedRuns bool
 }
 
@@ -178,26 +179,19 @@ func (m *importer) importBlock(block importedBlock, isInLastChunk bool) error {
 	}
 	if block.nextSnapshot != nil {
 		m.nextSnapshotEpoch = m.genesis.Parameters.GetEpoch(block.height) + 2
-		if err := store.WriteSealedFile(m.index.fileSystem, m.index.getSnapshotPath(m.nextSnapshotEpoch), block.nextSnapshot); err != nil {
+		if err := m.index.WriteSnapshot(m.nextSnapshotEpoch, block.nextSnapshot); err != nil {
 			return err
 		}
 	}
-	row := &blockRow{
-		hash: block.hash, timestamp: block.timestamp, address: address,
-		firstRow: m.rowCount, endRow: m.rowCount + uint64(len(block.rows)),
-		firstBatchRow: m.batchRowCount, nextSnapshotEpoch: m.nextSnapshotEpoch,
-	}
-	if err := m.index.writeBlock(row, record, block.execution); err != nil {
+	view, err := m.view.AddBlock(index.BlockRow{Hash: block.hash, Address: address, NextSnapshotEpoch: m.nextSnapshotEpoch}, record.batchAddresses, block.execution)
+	if err != nil {
 		return err
 	}
-	m.active.addBlock(block.execution, row.firstRow)
-	m.rowCount, m.batchRowCount = row.endRow, m.batchRowCount+uint64(block.batchCount)
-	isFull := m.rowCount-m.active.baseRow >= importRowFactor*m.limits.checkpointRows
+	m.view = view
+	isFull := view.RowCount-m.flushedView.RowCount >= importRowFactor*m.limits.flushRows
 	if block.header == nil {
 		if isFull {
-			m.checkpointWriter.Wait()
-			frozen := m.freezeMemtable(block.height)
-			m.startIndexWrite(block.height, func() error { return m.index.writeMemtable(frozen) })
+			m.startIndexWrite(func() error { return view.Flush(m.background) })
 			m.hasUnlistedRuns = true
 		}
 		return m.Err()
@@ -209,7 +203,7 @@ func (m *importer) importBlock(block importedBlock, isInLastChunk bool) error {
 	m.head, m.storedHeight = head, max(m.storedHeight, block.height)
 	m.changes.finishCheckpoint(block.height, block.end)
 	if isFull || isInLastChunk || m.hasUnlistedRuns {
-		m.startCheckpoint(m.scanStart)
+		m.startRestartPoint(m.scanStart)
 		m.hasUnlistedRuns = false
 	}
 	return m.Err()

@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	indexCheckpointPath = testDirectory + "/" + indexName + "/" + checkpointName
-	changeDataPath      = testDirectory + "/" + changesName + "/data"
+	restartPointPath = testDirectory + "/" + indexName + "/" + restartPointName
+	changeDataPath   = testDirectory + "/" + changesName + "/data"
 	// variedHeight is the head of newVariedHistory, whose version 2 starts above lastVersion1Height.
 	variedHeight, lastVersion1Height = 42, 16
 )
@@ -248,7 +248,7 @@ func TestRepeatedImportAdoptsNoRestoredBlockWithoutItsBatches(t *testing.T) {
 	f := h.openEmpty()
 	h.copyCheckpoint(f)
 	f.reopen()
-	f.checkpointWriter.Wait()
+	f.indexWriter.Wait()
 	var mutex sync.Mutex
 	var images []*memfs.FS
 	disk := f.disk
@@ -267,7 +267,7 @@ func TestRepeatedImportAdoptsNoRestoredBlockWithoutItsBatches(t *testing.T) {
 	}
 	for index, image := range images {
 		// The import's index checkpoint is written in the background, so the power loss can precede it.
-		require.NoError(t, image.Remove(indexCheckpointPath))
+		require.NoError(t, image.Remove(restartPointPath))
 		recovered := h.openDisk(image)
 		if scrubAll(recovered); len(recovered.ListDamage()) > 0 {
 			t.Fatalf("image %d has damage %v, expected each block to be whole or missing", index, recovered.ListDamage())
@@ -282,7 +282,7 @@ func TestRebuildExecutesOnlyTheBlocksAboveAnIntactCheckpoint(t *testing.T) {
 	require.NoError(t, h.Close())
 	for _, damagesChunk := range []bool{false, true} {
 		disk := h.disk.Crash(nil)
-		require.NoError(t, disk.Remove(indexCheckpointPath))
+		require.NoError(t, disk.Remove(restartPointPath))
 		// An execution from genesis would stop at this batch.
 		flipByte(disk, disk.ListFiles(blocksPrefix)[0], store.RecordHeaderBytes)
 		if damagesChunk {
@@ -298,13 +298,12 @@ func TestRebuildExecutesOnlyTheBlocksAboveAnIntactCheckpoint(t *testing.T) {
 	}
 }
 
-// removeChangeLog leaves the directory as the first release would have written it.
-func removeChangeLog(t *testing.T, disk *memfs.FS) {
-	var state checkpoint
-	require.NoError(t, store.ReadSealedFile(disk, indexCheckpointPath, &state))
-	encoded := codec.Encode(&state)
-	encoded = encoded[:len(encoded)-len(codec.Encode(&state.changes))-len(codec.Encode(&state.missingHeights))]
-	require.NoError(t, store.WriteSealedFile(disk, indexCheckpointPath, codec.Func(func(c *codec.Coder) { c.Fixed(encoded) })))
+// removeChangeLog leaves the directory as the migration from the first release does.
+func removeChangeLog(t *testing.T, disk *memfs.FS, genesis *protocol.Genesis) {
+	var state restartPoint
+	require.NoError(t, store.ReadSealedFile(disk, restartPointPath, &state))
+	state.changes = newChangeState(genesis)
+	require.NoError(t, store.WriteSealedFile(disk, restartPointPath, &state))
 	for _, path := range disk.ListFiles(filepath.Dir(changeDataPath)) {
 		require.NoError(t, disk.Remove(path))
 	}
@@ -317,7 +316,7 @@ func TestMigratedIndexDerivesTheSameCheckpoints(t *testing.T) {
 		f := h.openEmpty()
 		f.catchUp(h.blocks[:lastVersion1Height-2])
 		require.NoError(t, f.Close())
-		removeChangeLog(t, f.disk)
+		removeChangeLog(t, f.disk, f.genesis)
 		// Without the task that openWithLimits starts, the migration is as slow as it can be.
 		f.Ledger = require.Value(attemptOpen(f.disk, testDirectory, h.genesis, smallLimits, slog.New(slog.DiscardHandler), false))
 		if f.catchUp(h.blocks[:lastVersion1Height]); f.changes.getState().height != 0 {
@@ -343,7 +342,7 @@ func TestIndexOfFirstReleaseGivesTheChangeLogOfItsExecution(t *testing.T) {
 	for index := range states {
 		disk := stored.disk.Kill()
 		if index == 1 {
-			require.NoError(t, disk.Remove(indexCheckpointPath))
+			require.NoError(t, disk.Remove(filepath.Join(testDirectory, indexName, earlierRestartPointName)))
 		}
 		l := require.Value(openWithLimits(disk, testDirectory, stored.genesis, smallLimits, nil))
 		require.NoError(t, l.migrateChanges())
@@ -364,10 +363,10 @@ func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
 	require.NoError(t, h.Close())
 	for name, alterState := range map[string]func(*fixture) error{
 		"balance": func(f *fixture) error {
-			return f.index.runs[runsBalances].Add([]sortedruns.Record{{Key: f.index.HashAccount(ledgertest.NewAccount(0, ledgertest.FullAccount)), Value: math.MaxInt32}})
+			return f.index.AddBalances([]sortedruns.Record{{Key: uint64(ledgertest.NewAccount(0, ledgertest.FullAccount)), Value: math.MaxInt32}})
 		},
 		"counter": func(f *fixture) error {
-			return f.index.runs[runsBalances].Add([]sortedruns.Record{{Key: f.index.HashAccount(execution.GetReturnCounter(protocol.Position{Height: 1}))}})
+			return f.index.AddBalances([]sortedruns.Record{{Key: uint64(execution.GetReturnCounter(protocol.Position{Height: 1}))}})
 		},
 		"ID": func(f *fixture) error {
 			f.index.Secret[0]++
@@ -376,12 +375,14 @@ func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
 		"result": func(f *fixture) error {
 			row := require.Value(f.readEntryRow(0))
 			row.Result = protocol.ResultInsufficientFunds
-			return writeRows(&f.index.entries, 0, 1, func(int) codec.Message { return row })
+			entries, encoded := store.Table{File: require.Value(f.disk.Open(f.getIndexPath("entries"))), RowBytes: 64}, make([]byte, 64)
+			codec.Append(encoded[:0], row)
+			return entries.Write(0, encoded)
 		},
 		"block hash": func(f *fixture) error {
-			row := require.Value(f.readBlockRow(3))
-			row.hash[0]++
-			return f.index.writeBlockRow(3, row)
+			row := require.Value(f.index.ReadBlockRow(3))
+			row.Hash[0]++
+			return f.index.ReplaceBlockRows(3, *row)
 		},
 	} {
 		f := h.openDisk(h.disk.Crash(nil))

@@ -19,27 +19,30 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/accumulator"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/internal/store/idindex"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // limits are sizes that tests reduce. They do not affect results.
 type limits struct {
-	// A checkpoint starts when the active memtable reaches one of these. They bound memory and replay.
-	checkpointRows, checkpointBlocks uint64
-	checkpointBytes                  int
-	segmentBytes                     int64
-	scrubBytesPerSecond              int // 0 disables the scrub
+	// A restart point is written once the blocks since the last one reach one of these. They bound memory and replay.
+	flushRows, flushBlocks, flushBytes uint64
+	hotIDCount                         uint64
+	segmentBytes                       int64
+	scrubBytesPerSecond                int // 0 disables the scrub
 }
 
 // newDefaultLimits is random within a quarter, so that validators do not all write at the same height.
 func newDefaultLimits() limits {
 	percent := 75 + rand.Uint64N(26)
 	return limits{
-		checkpointRows:      (128 << 10) * percent / 100,
-		checkpointBlocks:    128 * percent / 100,
-		checkpointBytes:     256 << 20,
+		flushRows:           (128 << 10) * percent / 100,
+		flushBlocks:         128 * percent / 100,
+		flushBytes:          256 << 20,
+		hotIDCount:          idindex.DefaultHotRecordCount,
 		segmentBytes:        store.DefaultSegmentBytes,
 		scrubBytesPerSecond: 16 << 20,
 	}
@@ -52,7 +55,7 @@ type Ledger struct {
 	limits      limits
 	directory   *dataDirectory
 	log         *store.Log
-	index       *index
+	index       *index.Index
 	executor    *execution.Executor
 	accumulator *accumulator.Tree
 	batches     *batchTable
@@ -74,29 +77,27 @@ type Ledger struct {
 	// highestBatchAddress is the highest address that an applied block refers to.
 	highestBatchAddress store.Address
 
-	mutex                   sync.RWMutex
-	rowCount, batchRowCount uint64
-	// The sorted runs hold every block up to previous.baseHeight, and perhaps those of previous.
-	active, previous *memtable
-	balanceCache     balanceCache
-	storedHeight     uint64
-	unapplied        storedBlocks
-	resultCounts     [256]uint64
+	// flushedView is the view that the latest index write started from.
+	flushedView *index.View
 
-	// These fields change under both mutex and headMutex, so that either one is enough to read them. Waiters
-	// take headMutex, and so do not wait while a commit updates the memtable.
+	mutex        sync.RWMutex
+	storedHeight uint64
+	unapplied    storedBlocks
+	resultCounts [256]uint64
+
+	// No holder of headMutex waits for anything. These fields change under commitMutex too.
 	headMutex      sync.Mutex
+	view           *index.View
 	head           *Head
 	headChanged    chan struct{}
 	recentOutcomes [3][]Outcome // by distance from the head; nil for blocks not applied by this process
 
-	background       context.Context // ends at Close
-	stopBackground   context.CancelFunc
-	backgroundTasks  sync.WaitGroup
-	checkpointWriter sync.WaitGroup
-	mergeRequests    chan struct{}
-	requestRebuild   sync.Once
-	closeOnce        sync.Once
+	background      context.Context // ends at Close
+	stopBackground  context.CancelFunc
+	backgroundTasks sync.WaitGroup
+	indexWriter     sync.WaitGroup
+	requestRebuild  sync.Once
+	closeOnce       sync.Once
 
 	failure     context.Context // its cause is the first fatal error
 	markFailure context.CancelCauseFunc
@@ -140,13 +141,11 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 	}
 	l := &Ledger{
 		genesis: genesis, network: directory.network, limits: limits, directory: directory,
-		index:         &index{fileSystem: fileSystem, directory: directory.getPath(indexName), Hasher: execution.NewHasher(directory.secret)},
-		executor:      execution.NewExecutor(directory.network, genesis.Parameters, execution.NewHasher(directory.secret)),
-		batches:       newBatchTable(),
-		damage:        damageList{objects: make(map[Damage]struct{}), found: make(chan struct{}, 1)},
-		changes:       changeWriter{turn: make(chan struct{}, 1)},
-		headChanged:   make(chan struct{}),
-		mergeRequests: make(chan struct{}, 1),
+		executor:    execution.NewExecutor(directory.network, genesis.Parameters, execution.NewHasher(directory.secret)),
+		batches:     newBatchTable(),
+		damage:      damageList{objects: make(map[Damage]struct{}), found: make(chan struct{}, 1)},
+		changes:     changeWriter{turn: make(chan struct{}, 1)},
+		headChanged: make(chan struct{}),
 	}
 	l.accumulator = accumulator.NewTree(l.network, l.readBlockHashes, fileSystem, filepath.Join(directory.getPath(indexName), accumulatorName))
 	l.background, l.stopBackground = context.WithCancel(context.Background())
@@ -167,14 +166,16 @@ func (l *Ledger) Close() (err error) {
 		defer l.commitMutex.Unlock()
 		l.voteMutex.Lock()
 		defer l.voteMutex.Unlock()
-		l.checkpointWriter.Wait()
+		l.indexWriter.Wait()
 		l.backgroundTasks.Wait()
 		for _, held := range l.batches.listBatches() {
 			if held.record != nil && !held.isInVoteRecord {
 				held.record.discardFrom(l.log)
 			}
 		}
-		err = l.index.Close()
+		if l.index != nil {
+			err = l.index.Close()
+		}
 		if l.changes.log != nil {
 			err = errors.Join(err, l.changes.log.Close())
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -19,6 +20,8 @@ const (
 	addressOffsetBits                = 32
 	// maxRequestedBlocks bounds the missing blocks that reads have moved to the front of the download.
 	maxRequestedBlocks = 8
+	// scannedBlockRows are read at once.
+	scannedBlockRows = 2048
 )
 
 func listRelativeAddresses(batchCount uint16) []store.Address {
@@ -49,19 +52,19 @@ func (l *Ledger) locateContent(row *execution.EntryRow) (store.Address, error) {
 	if !isRelative(row.Content) {
 		return row.Content.Address, nil
 	}
-	block, err := l.readBlockRow(row.Height)
+	block, err := l.index.ReadBlockRow(row.Height)
 	if err != nil {
 		return 0, err
 	}
-	if block.address == 0 {
+	if block.Address == 0 {
 		return 0, l.missing.requestBlock(&MissingBlockError{Height: row.Height})
 	}
 	batchIndex, distance := splitRelative(row.Content)
-	addresses, err := readRows[batchRow](&l.index.batches, block.firstBatchRow+batchIndex, block.firstBatchRow+batchIndex+1)
+	addresses, err := l.index.ReadBatchAddresses(block.FirstBatchRow+batchIndex, block.FirstBatchRow+batchIndex+1)
 	if err != nil {
-		return 0, l.checkIndexError(err)
+		return 0, err
 	}
-	return store.Address(addresses[0]) + distance, nil
+	return addresses[0] + distance, nil
 }
 
 // HeightRange is the heights from First to Last. The zero value is empty.
@@ -115,15 +118,13 @@ func (l *Ledger) TakeMissingBlocks(count int) ([]uint64, error) {
 	var highest []uint64
 	heights := l.GetMissingRange()
 	for end := heights.Last; end >= max(heights.First, 1) && len(highest) < count; {
-		start := end - min(end-heights.First+1, maxRowsPerCall)
-		l.index.blockMutex.RLock()
-		rows, err := readRows[blockRow](&l.index.blocks, start, end)
-		l.index.blockMutex.RUnlock()
+		start := end - min(end-heights.First+1, scannedBlockRows)
+		rows, err := l.index.ReadBlockRows(start+1, end)
 		if err != nil {
-			return nil, l.checkIndexError(err)
+			return nil, err
 		}
 		for index := len(rows) - 1; index >= 0 && len(highest) < count; index-- {
-			if rows[index].address == 0 {
+			if rows[index].Address == 0 {
 				highest = append(highest, start+uint64(index)+1)
 			}
 		}
@@ -147,8 +148,8 @@ func (l *Ledger) RestoreBlock(block *protocol.CertifiedBlock, batches []*protoco
 	if err := l.checkRepairable(height); err != nil {
 		return err
 	}
-	row, err := l.readBlockRow(height)
-	if err != nil || row.address != 0 {
+	row, err := l.index.ReadBlockRow(height)
+	if err != nil || row.Address != 0 {
 		return err
 	}
 	if err := l.checkReplacement(block, row); err != nil {
@@ -164,7 +165,7 @@ func (l *Ledger) RestoreBlock(block *protocol.CertifiedBlock, batches []*protoco
 }
 
 // writeRestoredBlock writes the block's row last, because that makes readers follow the other writes.
-func (l *Ledger) writeRestoredBlock(block *protocol.CertifiedBlock, batches []*protocol.Batch, row *blockRow) (err error) {
+func (l *Ledger) writeRestoredBlock(block *protocol.CertifiedBlock, batches []*protocol.Batch, row *index.BlockRow) (err error) {
 	record := &blockRecord{CertifiedBlock: *block, batchAddresses: make([]store.Address, len(batches))}
 	for index, batch := range batches {
 		if record.batchAddresses[index], err = l.log.Append(getBatchLabel(batch.Hash), batch.Encoded); err != nil {
@@ -175,21 +176,16 @@ func (l *Ledger) writeRestoredBlock(block *protocol.CertifiedBlock, batches []*p
 	if err := l.log.Sync(); err != nil {
 		return err
 	}
-	if row.address, err = l.appendBlockRecord(record); err != nil {
+	if row.Address, err = l.appendBlockRecord(record); err != nil {
 		return err
 	}
-	if err := l.markSegmentUsed(row.address); err != nil {
+	if err := l.markSegmentUsed(row.Address); err != nil {
 		return err
 	}
-	if len(batches) > 0 {
-		if err := errors.Join(l.index.writeBatchRows(row, record), l.index.batches.File.Sync()); err != nil {
-			return err
-		}
-	}
-	if err := l.index.writeBlockRow(block.Header.Height, row); err != nil {
+	if err := l.index.ReplaceBatchAddresses(row.FirstBatchRow, record.batchAddresses); err != nil {
 		return err
 	}
-	return l.index.blocks.File.Sync()
+	return l.index.ReplaceBlockRows(block.Header.Height, *row)
 }
 
 // markSegmentUsed keeps a later process from reusing address, even if its segment is lost.

@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"math"
-	"path/filepath"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -35,8 +34,8 @@ func (o *orphanCandidates) removeBatches(block *blockRecord) {
 
 const pendingListName = "pending"
 
-// pendingList has the records of the batches that were pending at a checkpoint, and that the scan from
-// that checkpoint does not find. No block up to height refers to them.
+// pendingList has the records of the batches that were pending at a restart point, and that the scan from
+// that point does not find. No block up to height refers to them.
 type pendingList struct {
 	height    uint64
 	addresses []store.Address
@@ -47,8 +46,8 @@ func (p *pendingList) Code(c *codec.Coder) {
 	codec.List(c, "pending batches", &p.addresses, math.MaxInt32, func(address *store.Address, c *codec.Coder) { codec.Uint64(c, address) })
 }
 
-// buildPendingList needs l.commitMutex, and the checkpoint of the head.
-func (l *Ledger) buildPendingList(state *checkpoint) *pendingList {
+// buildPendingList needs l.commitMutex, and the restart point of the head.
+func (l *Ledger) buildPendingList(state *restartPoint) *pendingList {
 	list := &pendingList{height: state.header.Height}
 	for _, held := range l.batches.listBatches() {
 		if held.record == nil {
@@ -66,16 +65,16 @@ func (l *Ledger) writePendingList(list *pendingList) error {
 	if len(list.addresses) == 0 {
 		return nil
 	}
-	return store.WriteSealedFile(l.index.fileSystem, filepath.Join(l.index.directory, pendingListName), list)
+	return store.WriteSealedFile(l.directory.fileSystem, l.getIndexPath(pendingListName), list)
 }
 
-// loadPendingList adds the stored list to orphans, unless a block that the replay from checkpointHeight
+// loadPendingList adds the stored list to orphans, unless a block that the replay from restartHeight
 // does not visit may refer to its records. A missing or damaged list only costs disk space.
-func (l *Ledger) loadPendingList(checkpointHeight uint64, orphans *orphanCandidates) error {
+func (l *Ledger) loadPendingList(restartHeight uint64, orphans *orphanCandidates) error {
 	var list pendingList
-	if err := store.ReadSealedFile(l.index.fileSystem, filepath.Join(l.index.directory, pendingListName), &list); errors.Is(err, store.ErrDamaged) {
+	if err := store.ReadSealedFile(l.directory.fileSystem, l.getIndexPath(pendingListName), &list); errors.Is(err, store.ErrDamaged) {
 		return nil
-	} else if err != nil || list.height < checkpointHeight {
+	} else if err != nil || list.height < restartHeight {
 		return err
 	}
 	for _, address := range list.addresses {

@@ -31,7 +31,7 @@ func TestBatchPendingAtACrashReleasesItsSpace(t *testing.T) {
 		require.NoError(t, f.AddBatch(retained))
 		require.NoError(t, f.AddBatch(late))
 		require.NoError(t, f.SaveVoteRecord([]byte{1}, protocol.Manifest{retained.Hash}))
-		f.checkpointWriter.Wait()
+		f.indexWriter.Wait()
 
 		f = openFixture(t, f.disk.Kill(), limits)
 		if isBatchOnDisk(f, early) || isBatchOnDisk(f, late) {
@@ -67,10 +67,10 @@ func TestBatchPendingAtACheckpointAndACrashReleasesItsSpace(t *testing.T) {
 	require.NoError(t, f.AddBatch(certifiedLater))
 	var blocks []testBlock
 	commitToCheckpoint := func() {
-		for baseHeight := f.active.baseHeight; f.active.baseHeight == baseHeight; {
+		for flushed := f.flushedView; f.flushedView == flushed; {
 			blocks = append(blocks, f.commitBatches(f.BuildRandomBatch(20, 4000)))
 		}
-		f.checkpointWriter.Wait()
+		f.indexWriter.Wait()
 	}
 	commitToCheckpoint()
 	blocks = append(blocks, f.commitBatches(certifiedLater))

@@ -48,7 +48,7 @@ func TestIndexRebuildLogsItsStartProgressAndEnd(t *testing.T) {
 		if log := captureOpenLog(); log != "" {
 			t.Errorf("a start from a checkpoint logged:\n%s", log)
 		}
-		require.NoError(t, f.disk.Remove(filepath.Join(testDirectory, indexName, checkpointName)))
+		require.NoError(t, f.disk.Remove(filepath.Join(testDirectory, indexName, restartPointName)))
 		const expected = `msg="index rebuild started" stored_height=5
 msg="index rebuild in progress" height=2 stored_height=5 elapsed=5s
 msg="index rebuild in progress" height=4 stored_height=5 elapsed=10s

@@ -9,7 +9,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
-	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // recentBlocksAtOpen is the number of blocks whose batches GetBatch finds right after Open.
@@ -18,7 +17,7 @@ const recentBlocksAtOpen = 8
 // maxSnapshotsAtOpen keeps the time of Open independent of the ledger's age.
 const maxSnapshotsAtOpen = 256
 
-// storedBlocks are the valid block records that Open found above the checkpoint.
+// storedBlocks are the valid block records that Open found above the restart point.
 type storedBlocks struct {
 	baseHeight uint64
 	addresses  []store.Address // of the heights above baseHeight; 0 for a damaged record
@@ -44,7 +43,7 @@ func (s *storedBlocks) getLowestAddressAbove(height uint64) store.Address {
 
 // scanBlocks finds the last valid record of each height above state. It adds to orphans each batch record
 // that no block up to state can refer to.
-func (l *Ledger) scanBlocks(state *checkpoint, orphans *orphanCandidates) (storedBlocks, error) {
+func (l *Ledger) scanBlocks(state *restartPoint, orphans *orphanCandidates) (storedBlocks, error) {
 	blocks := storedBlocks{baseHeight: state.header.Height}
 	err := l.log.Scan(state.scanStart, func(address store.Address, label store.Label) error {
 		if label.Kind == recordBatch && address > state.highestBatchAddress {
@@ -88,7 +87,7 @@ func ignoreDamage(err error) error {
 	return err
 }
 
-// recoverState opens the files, imports any certified checkpoint above that of the index, and replays the later blocks.
+// recoverState opens the files, imports any certified checkpoint above the restart point, and replays the later blocks.
 func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err error) {
 	directory := l.directory
 	if err := directory.migrateStorage(logger); err != nil {
@@ -97,13 +96,11 @@ func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err erro
 	if l.commits, err = directory.openRegister(commitsName, &l.mark, &commitMark{}); err != nil {
 		return err
 	}
-	state, err := l.loadCheckpoint(forcesRebuild)
+	state, err := l.loadRestartPoint(forcesRebuild)
 	if err != nil {
 		return err
 	}
-	if err := l.index.open(state); errors.Is(err, store.ErrDamaged) {
-		return fmt.Errorf("%w: %w", ErrIndexDamaged, err)
-	} else if err != nil {
+	if err := l.openIndex(state); err != nil {
 		return err
 	}
 	l.log, err = store.OpenLog(directory.fileSystem, directory.getPath(blocksName), directory.secret, max(l.mark.address, state.scanStart), l.limits.segmentBytes)
@@ -117,8 +114,7 @@ func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err erro
 	l.missing.heights = state.missingHeights
 	height := state.header.Height
 	l.head = &Head{Header: state.header, Hash: state.header.Hash(l.network), Registry: state.registry}
-	l.rowCount, l.batchRowCount, l.highestBatchAddress = state.rowCount, state.batchRowCount, state.highestBatchAddress
-	l.active, l.previous = newMemtable(height, state.rowCount, &memtable{}), newMemtable(height, state.rowCount, &memtable{})
+	l.highestBatchAddress = state.highestBatchAddress
 	if err := l.checkSnapshotFiles(); err != nil {
 		return err
 	}
@@ -133,7 +129,6 @@ func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err erro
 	// Only the last record can be torn, so this also holds if the commit register was lost.
 	l.storedHeight = max(l.mark.height, height, max(l.unapplied.getLastHeight(), 1)-1)
 	l.backgroundTasks.Go(l.runMerges)
-	l.requestMerge()
 	if err := l.importCheckpoint(state.scanStart, &orphans, progress); err != nil {
 		return err
 	}
@@ -157,15 +152,15 @@ func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err erro
 func (l *Ledger) checkSnapshotFiles() error {
 	epoch := l.head.Registry.NextSnapshotEpoch
 	for count := 0; epoch > 0 && count < maxSnapshotsAtOpen; count++ {
-		if err := store.ReadSealedFile(l.index.fileSystem, l.index.getSnapshotPath(epoch), new(protocol.Snapshot)); err != nil {
-			return l.checkIndexError(err)
+		if _, err := l.index.ReadSnapshot(epoch); err != nil {
+			return err
 		}
 		// The last block of epoch-2 fixed this snapshot, so its parent's row names the previous one.
-		row, err := l.readBlockRow(l.genesis.Parameters.GetLastHeight(epoch-2) - 1)
+		row, err := l.index.ReadBlockRow(l.genesis.Parameters.GetLastHeight(epoch-2) - 1)
 		if err != nil {
 			return err
 		}
-		epoch = row.nextSnapshotEpoch
+		epoch = row.NextSnapshotEpoch
 	}
 	return nil
 }
@@ -252,7 +247,7 @@ func (l *Ledger) refreshBlock(record *blockRecord, address store.Address) error 
 }
 
 func (l *Ledger) replayBlock(record *blockRecord, address store.Address, batches []*execution.Batch) error {
-	execution, err := l.executor.Execute(headState{l}, nil, record.Header.Timestamp, batches)
+	execution, err := l.executor.Execute(l.getState(), nil, record.Header.Timestamp, batches)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -32,7 +33,7 @@ type Entry struct {
 }
 
 // Cursor orders movements. It is the same on every validator, and is not consecutive.
-type Cursor uint64
+type Cursor = index.Cursor
 
 // Movement is one debit or credit of one account, from a settled transfer, a settlement agent or governance.
 // It holds nothing that the account's firm may not see.

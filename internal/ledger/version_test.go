@@ -70,7 +70,7 @@ func TestRollbackBelowActiveVersionKeepsIndex(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	f.commitRandomBlocks(8)
 	require.NoError(t, f.Close())
-	state, path := new(checkpoint), filepath.Join(testDirectory, indexName, checkpointName)
+	state, path := new(restartPoint), filepath.Join(testDirectory, indexName, restartPointName)
 	require.NoError(t, store.ReadSealedFile(f.disk, path, state))
 	state.header.Version = protocol.GetLatestVersion().Next()
 	require.NoError(t, store.WriteSealedFile(f.disk, path, state))

@@ -401,7 +401,7 @@ func TestDamagedChangeLogIsReplacedFromPeers(t *testing.T) {
 		s.startOnDisk(disk)
 		s.waitForMessage("damaged change log replaced with a peer's copy")
 		s.Kill(syncingValidator)
-		require.NoError(s.t, disk.Remove(findFile(disk, "index/checkpoint")))
+		require.NoError(s.t, disk.Remove(findFile(disk, "index/restart-point")))
 		s.Isolate()
 		s.startOnDisk(disk)
 		s.waitUntil("the rebuild imports the chunks", func() bool { return s.log.getCount("checkpoint import started") == 2 })
@@ -416,7 +416,7 @@ func TestValidatorWithAWrongBalanceRebuildsItsIndex(t *testing.T) {
 		s.Kill(syncingValidator)
 		// The initial balance of firm 0's accounts changes in the stored registry, under a valid checksum.
 		accounts := s.Secrets.Genesis.State.Accounts[0]
-		disk.Damage(findFile(disk, "index/checkpoint"), func(data []byte) []byte {
+		disk.Damage(findFile(disk, "index/restart-point"), func(data []byte) []byte {
 			_, content, err := store.CheckSeal("checkpoint", data)
 			require.NoError(s.t, err)
 			altered := accounts
@@ -455,7 +455,7 @@ func TestValidatorVotesButIsNotReadyForVersion2UntilItsChangeLogIsMigrated(t *te
 		time.Sleep(130 * nodetest.RoundInterval)
 		c.Kill(syncingValidator)
 		// The first release's index ends before the change log's prefix, which starts with two zeros and the salt.
-		disk.Damage(findFile(disk, "index/checkpoint"), func(data []byte) []byte {
+		disk.Damage(findFile(disk, "index/restart-point"), func(data []byte) []byte {
 			_, content, err := store.CheckSeal("checkpoint", data)
 			require.NoError(t, err)
 			content, _, _ = bytes.Cut(content, append(make([]byte, 16), c.Secrets.Genesis.State.Salt[:]...))

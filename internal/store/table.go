@@ -50,3 +50,10 @@ func (t *Table) Read(first uint64, rows []byte) error {
 	}
 	return nil
 }
+
+// DiscardRows releases the disk space of the rows before end.
+func (t *Table) DiscardRows(end uint64) {
+	if size, err := t.File.Size(); err == nil && end > 0 && size > t.Offset {
+		t.File.Discard(t.Offset, min(int64(end)*int64(t.RowBytes), size-t.Offset))
+	}
+}

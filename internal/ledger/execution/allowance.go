@@ -114,8 +114,6 @@ func (a *Allowances) Get(key registry.AllowanceKey) AllowanceState {
 
 // ReadAllowances returns the buckets at state's head.
 func (e *Executor) ReadAllowances(state State) (loaded *Allowances, err error) {
-	state.Lock()
-	defer state.Unlock()
 	loaded = &Allowances{Head: state.GetHead()}
 	current, header := loaded.Head.Registry, &loaded.Head.Header
 	if !current.Version.IsSupported() || !current.Version.Rules().HasAllowances() {

@@ -37,7 +37,7 @@ type Execution struct {
 	ParentStateHash                    protocol.Hash
 	ChangesRegistry                    bool
 	blockHash                          atomic.Pointer[protocol.Hash]
-	parent                             *Execution // guarded by the lock of State
+	parent                             atomic.Pointer[Execution]
 	Batches                            []*protocol.Batch
 	Rows                               []Row
 	Outcomes                           []Outcome
@@ -92,8 +92,8 @@ func (e *Execution) CheckHeader(header *protocol.Header) error {
 	return nil
 }
 
-// ReleaseParent keeps a committed execution from retaining its ancestors. It must not overlap an execution's lock of State.
-func (e *Execution) ReleaseParent() { e.parent = nil }
+// ReleaseParent keeps a committed execution from retaining its ancestors.
+func (e *Execution) ReleaseParent() { e.parent.Store(nil) }
 
 // SetBlockHash records the hash of the one block whose execution e is. It precedes every Execute with e as the parent.
 func (e *Execution) SetBlockHash(hash protocol.Hash) { e.blockHash.Store(&hash) }

@@ -106,7 +106,7 @@ func (x *blockRun) attachParent(parent *Execution) error {
 		height, stateHash, timestamp, registry = parent.Height, parent.StateHash, parent.Timestamp, parent.Registry
 	}
 	baseStateHash := stateHash
-	for ancestor := parent; ancestor != nil && ancestor.Height > head.Header.Height; ancestor = ancestor.parent {
+	for ancestor := parent; ancestor != nil && ancestor.Height > head.Header.Height; ancestor = ancestor.parent.Load() {
 		x.ancestors, baseStateHash = append(x.ancestors, ancestor.getChanges()), ancestor.ParentStateHash
 	}
 	if baseStateHash != head.Header.StateHash {
@@ -115,7 +115,8 @@ func (x *blockRun) attachParent(parent *Execution) error {
 	if x.Timestamp <= timestamp {
 		return fmt.Errorf("%w: timestamp %d does not exceed the parent's, %d", ErrInvalidBlock, x.Timestamp, timestamp)
 	}
-	x.parent, x.ParentStateHash, x.Height, x.Registry = parent, stateHash, height+1, registry
+	x.parent.Store(parent)
+	x.ParentStateHash, x.Height, x.Registry = stateHash, height+1, registry
 	x.SnapshotHash, x.NextSnapshotHash = registry.SnapshotHash, registry.NextSnapshotHash
 	x.Version, x.rules = registry.Version, registry.Version.Rules()
 	if x.parentRegistry = registry; x.rules.CommitsCheckpoints {
@@ -144,8 +145,6 @@ func (x *blockRun) computeHistoryRoot() (protocol.Hash, error) {
 }
 
 func (x *blockRun) executeEntries(parent *Execution) error {
-	x.state.Lock()
-	defer x.state.Unlock()
 	x.head = x.state.GetHead()
 	if err := x.attachParent(parent); err != nil {
 		return err

@@ -154,8 +154,6 @@ func (e *Executor) PrepareBatch(batch *protocol.Batch, findBlockHash BlockHashFi
 
 // HasNewEntry reports whether an entry would take a position in a child of the head with timestamp.
 func (b *Batch) HasNewEntry(state State, timestamp protocol.Time) bool {
-	state.Lock()
-	defer state.Unlock()
 	stored, later, err := state.ReadEntries(b)
 	if err != nil {
 		return false

@@ -35,9 +35,12 @@ func (x *blockRun) findBlockHash(height uint64) (protocol.Hash, error) {
 	if height <= x.head.Header.Height {
 		return x.state.GetBlockHash(height)
 	}
-	ancestor := x.parent
-	for ancestor.Height > height {
-		ancestor = ancestor.parent
+	ancestor := x.parent.Load()
+	for ancestor != nil && ancestor.Height > height {
+		ancestor = ancestor.parent.Load()
+	}
+	if ancestor == nil {
+		return protocol.Hash{}, fmt.Errorf("%w: the block at height %d was committed meanwhile", ErrStaleExecution, height)
 	}
 	hash := ancestor.blockHash.Load()
 	if hash == nil {

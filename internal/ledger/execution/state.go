@@ -3,15 +3,13 @@ package execution
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// State is the applied ledger, as execution reads it. The other methods need Lock, which keeps the head from changing.
+// State is the applied ledger at one head, as execution reads it.
 type State interface {
-	sync.Locker
 	GetHead() *Head
 	// FindBalance looks up an account or a counter.
 	FindBalance(account protocol.AccountID) (StoredBalance, error)

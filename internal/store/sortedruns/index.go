@@ -80,17 +80,19 @@ func (x *Index) getPath(id uint64) string {
 	return filepath.Join(x.directory, fmt.Sprintf("%s-%010d.run", x.options.Name, id))
 }
 
-// replaceRuns replaces the consecutive runs inputs by output, or appends output if there are none.
+// replaceRuns replaces the consecutive runs inputs by output, which may be nil, or appends output if there are none.
 // It also chooses the resident filters, and reads them before it blocks lookups.
 func (x *Index) replaceRuns(inputs []*run, output *run) error {
 	x.filterMutex.Lock()
 	defer x.filterMutex.Unlock()
 	runs := slices.Clone(x.runs)
+	first := len(runs)
 	if len(inputs) > 0 {
-		first := slices.Index(runs, inputs[0])
-		runs = slices.Replace(runs, first, first+len(inputs), output)
-	} else if output != nil {
-		runs = append(runs, output)
+		first = slices.Index(runs, inputs[0])
+		runs = slices.Delete(runs, first, first+len(inputs))
+	}
+	if output != nil {
+		runs = slices.Insert(runs, first, output)
 	}
 	filters := make([][]byte, len(runs))
 	remainingBytes := uint64(x.options.FilterMemoryBytes)
@@ -176,6 +178,20 @@ func (x *Index) Merge(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// DropRunsBelow removes the oldest runs whose values are all below value. It must not overlap a Merge.
+func (x *Index) DropRunsBelow(value uint64) error {
+	x.mutex.RLock()
+	runs := x.runs
+	x.mutex.RUnlock()
+	if keptIndex := slices.IndexFunc(runs, func(source *run) bool { return source.MaxValue >= value }); keptIndex >= 0 {
+		runs = runs[:keptIndex]
+	}
+	if len(runs) == 0 {
+		return nil
+	}
+	return x.replaceRuns(runs, nil)
 }
 
 // selectMergeInputs returns the oldest runs of the lowest level that has FanIn of them, or nil.

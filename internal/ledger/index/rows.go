@@ -1,4 +1,4 @@
-package ledger
+package index
 
 import (
 	"github.com/dovetail-clearing/dovetail/internal/store"
@@ -13,30 +13,40 @@ const (
 	batchRowBytes = 16
 )
 
-func newCursor(rowNumber uint64, side int) Cursor { return Cursor(2*rowNumber) + Cursor(side) }
+// Cursor orders movements. It is the same on every validator, and is not consecutive.
+type Cursor uint64
 
-func (c Cursor) getRowNumber() uint64 { return uint64(c / 2) }
+// NewCursor returns the cursor of one side of an entry row.
+func NewCursor(rowNumber uint64, side int) Cursor { return Cursor(2*rowNumber) + Cursor(side) }
 
-func (c Cursor) getSide() int { return int(c % 2) }
+// GetRowNumber returns the first argument of NewCursor.
+func (c Cursor) GetRowNumber() uint64 { return uint64(c / 2) }
 
-// blockRow is a row of the block table. Its row number is the height minus 1.
-type blockRow struct {
-	hash              protocol.Hash
-	timestamp         protocol.Time
-	address           store.Address // of the block record, or 0 while the block is missing
-	firstRow, endRow  uint64        // in the entry table
-	firstBatchRow     uint64
-	nextSnapshotEpoch uint64 // of the registry after the block
+// GetSide returns the second argument of NewCursor.
+func (c Cursor) GetSide() int { return int(c % 2) }
+
+// BlockRow is a row of the block table. Its row number is the height minus 1.
+type BlockRow struct {
+	Hash              protocol.Hash
+	Timestamp         protocol.Time
+	Address           store.Address // of the block record, or 0 if the log never had it
+	FirstRow, EndRow  uint64        // in the entry table
+	FirstBatchRow     uint64
+	NextSnapshotEpoch uint64 // of the registry after the block
+	// RowsHash is HashRows of the block's rows. Storage versions 1 and 2 left it zero.
+	RowsHash protocol.Hash
 }
 
-func (r *blockRow) Code(c *codec.Coder) {
-	r.hash.Code(c)
-	codec.Uint64(c, &r.timestamp)
-	codec.Uint64(c, &r.address)
-	codec.Uint64(c, &r.firstRow)
-	codec.Uint64(c, &r.endRow)
-	codec.Uint64(c, &r.firstBatchRow)
-	codec.Uint64(c, &r.nextSnapshotEpoch)
+// Code implements codec.Message.
+func (r *BlockRow) Code(c *codec.Coder) {
+	r.Hash.Code(c)
+	codec.Uint64(c, &r.Timestamp)
+	codec.Uint64(c, &r.Address)
+	codec.Uint64(c, &r.FirstRow)
+	codec.Uint64(c, &r.EndRow)
+	codec.Uint64(c, &r.FirstBatchRow)
+	codec.Uint64(c, &r.NextSnapshotEpoch)
+	r.RowsHash.Code(c)
 }
 
 // batchRow is a row of the batch table: a second copy of a block record's batch addresses, for its repair.
