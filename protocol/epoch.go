@@ -127,11 +127,20 @@ func (n Network) DigestSeedMessage(epoch uint64, accumulator Hash) Hash {
 	return n.Digest("seed-message", binary.BigEndian.AppendUint64(nil, epoch), accumulator[:])
 }
 
-// DeriveFallbackSeed returns the value that takes the place of epoch's seed signature if the beacon key is
-// lost. previous is the seed signature of the epoch before, or zero for epoch 0. It omits the accumulator, so
-// no proposer can affect it. Its first byte is 0, so it is never a BLS signature.
-func (n Network) DeriveFallbackSeed(epoch uint64, previous BLSSignature) (seed BLSSignature) {
-	digest := n.Digest("fallback-seed", binary.BigEndian.AppendUint64(nil, epoch), previous[:])
+// DeriveFallbackSeed is Version2.DeriveFallbackSeed. previous is the seed signature of the epoch before.
+func (n Network) DeriveFallbackSeed(epoch uint64, previous BLSSignature) BLSSignature {
+	return Version2.DeriveFallbackSeed(n, epoch, &Header{SeedSignature: previous})
+}
+
+// DeriveFallbackSeed returns the value that replaces the seed signature of epoch, which has version v, if the beacon
+// key is lost. previous is a header of the epoch before, from its seed height on, or that of genesis. The first byte
+// is 0, so the value is never a BLS signature.
+func (v Version) DeriveFallbackSeed(network Network, epoch uint64, previous *Header) (seed BLSSignature) {
+	var accumulator []byte
+	if v.Rules().FallbackSeedCoversAccumulator {
+		accumulator = previous.SeedAccumulator[:]
+	}
+	digest := network.Digest("fallback-seed", binary.BigEndian.AppendUint64(nil, epoch), previous.SeedSignature[:], accumulator)
 	copy(seed[len(seed)-len(digest):], digest[:])
 	return seed
 }

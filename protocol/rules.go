@@ -20,8 +20,10 @@ type Rules struct {
 	ExemptsProposalsFromWorkLimit bool
 	// BoundsCommitteePeriod requires a certificate's committee period to be at most its commit period.
 	BoundsCommitteePeriod bool
-	// AllowsFallbackSeed lets an epoch have the seed of Network.DeriveFallbackSeed.
+	// AllowsFallbackSeed lets an epoch have the seed of Version.DeriveFallbackSeed.
 	AllowsFallbackSeed bool
+	// FallbackSeedCoversAccumulator keeps that seed unknown until the keys of its epoch are fixed.
+	FallbackSeedCoversAccumulator bool
 	// CommitsCheckpoints gives a header its CheckpointHash, and lets the block end a checkpoint.
 	CommitsCheckpoints bool
 	// AllowsExtendedTransfers gives positions to returns, groups, funding and defunding. Without it they are
@@ -74,6 +76,7 @@ var rulesByVersion = []Rules{
 		AllowsFallbackSeed:            true,
 		CommitsCheckpoints:            true,
 		AllowsExtendedTransfers:       true,
+		FallbackSeedCoversAccumulator: true,
 		PrunesBatches:                 true,
 		CommitsHistory:                true,
 		DefaultAllowance:              Allowance{TransfersPerSecond: 8000, Burst: 10_000_000}, // the peak load, at a cost of 2 each

@@ -115,7 +115,7 @@ func checkSnapshotHash(set *ValidatorSet, header *protocol.Header) error {
 // shows that a stake quorum has given up the beacon key.
 func verifyEpochSeed(parameters *protocol.Parameters, previousSet *ValidatorSet, previous, header *protocol.Header) error {
 	epoch := parameters.GetEpoch(header.Height)
-	if header.Version.Rules().AllowsFallbackSeed && header.SeedSignature == previousSet.network.DeriveFallbackSeed(epoch, previous.SeedSignature) {
+	if header.Version.Rules().AllowsFallbackSeed && header.SeedSignature == header.Version.DeriveFallbackSeed(previousSet.network, epoch, previous) {
 		return nil
 	}
 	return VerifySeed(previousSet, epoch, previous.SeedAccumulator, header.SeedSignature)

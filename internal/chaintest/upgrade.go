@@ -28,7 +28,7 @@ func setPeriods(committeePeriod, commitPeriod uint32) func(*Draft, *verify.Recor
 }
 
 func setFallbackSeed(epoch uint64) func(*Draft) {
-	return func(d *Draft) { d.SetSeed(d.ledger.Network.DeriveFallbackSeed(epoch, d.parent.SeedSignature)) }
+	return func(d *Draft) { d.SetSeed(d.Header.Version.DeriveFallbackSeed(d.ledger.Network, epoch, &d.parent)) }
 }
 
 // upgradeCases replace a block of NewUpgradedLedger. Those at heights from 17 test the rules of version 2.

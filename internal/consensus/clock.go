@@ -18,6 +18,9 @@ const (
 	// maxPeerLead bounds how far peers' clocks widen MaxClockSkew, in milliseconds. With MaxClockSkew it is
 	// half of a client's default expiry.
 	maxPeerLead protocol.Time = 55_000
+	// maxTimestampLag is how far a new block's timestamp may be behind the local clock, in milliseconds. It admits the
+	// proposals of every clock that accepts the local ones.
+	maxTimestampLag = maxPeerLead + MaxClockSkew
 	// dissentDivisor is the inverse of the share of stake whose earlier clocks make a start distrust its own.
 	dissentDivisor = 10
 	// maxPeerTime keeps the arithmetic on peers' times from overflowing.
@@ -33,10 +36,11 @@ type clock struct {
 	wallStableAt time.Duration
 	// ledgerOrigin extrapolates the head's timestamp.
 	ledgerOrigin protocol.Time
-	// leadingPeers has the peers whose clock was ahead in their latest StatusReply, and peerOrigin is a clock
-	// that an honest one of them has reached, or 0.
-	leadingPeers map[protocol.ValidatorID]peerClock
-	peerOrigin   protocol.Time
+	// skewedPeers has the peers whose clock differed from the local one in their latest StatusReply.
+	skewedPeers map[protocol.ValidatorID]peerClock
+	// peerOrigin is a later clock that an honest one of them has reached, or 0. peerLag is a time by which an honest
+	// one is behind, or 0.
+	peerOrigin, peerLag protocol.Time
 }
 
 type peerClock struct {
@@ -52,7 +56,7 @@ func computeDistance(a, b protocol.Time) protocol.Time { return max(a-b, b-a) }
 
 func newClock(now Instant) clock {
 	origin := computeOrigin(now.Wall, now.Monotonic)
-	return clock{origin: origin, wallOrigin: origin, wallStableAt: now.Monotonic, leadingPeers: make(map[protocol.ValidatorID]peerClock)}
+	return clock{origin: origin, wallOrigin: origin, wallStableAt: now.Monotonic, skewedPeers: make(map[protocol.ValidatorID]peerClock)}
 }
 
 // update takes a new reading, and returns it with the trusted time as Wall.
@@ -88,23 +92,37 @@ func (c *clock) getLatestTimestamp(monotonic time.Duration) protocol.Time {
 }
 
 func (c *clock) addPeerTime(peer protocol.ValidatorID, peerTime protocol.Time, monotonic time.Duration) {
-	if origin := computeOrigin(peerTime, monotonic); origin > c.origin+maxClockStep {
-		c.leadingPeers[peer] = peerClock{origin: origin, expiry: monotonic + clockHoldDuration}
+	if origin := computeOrigin(peerTime, monotonic); computeDistance(origin, c.origin) > maxClockStep {
+		c.skewedPeers[peer] = peerClock{origin: origin, expiry: monotonic + clockHoldDuration}
 	} else {
-		delete(c.leadingPeers, peer)
+		delete(c.skewedPeers, peer)
 	}
 }
 
 func (c *clock) updatePeerOrigin(epoch *epochState, monotonic time.Duration) {
-	origins := make(map[protocol.ValidatorID]protocol.Time)
-	for id, peer := range c.leadingPeers {
-		if monotonic < peer.expiry {
+	origins, lags := make(map[protocol.ValidatorID]protocol.Time), make(map[protocol.ValidatorID]protocol.Time)
+	for id, peer := range c.skewedPeers {
+		switch {
+		case monotonic >= peer.expiry:
+			delete(c.skewedPeers, id)
+		case peer.origin > c.origin:
 			origins[id] = peer.origin
-		} else {
-			delete(c.leadingPeers, id)
+		default:
+			lags[id] = c.origin - peer.origin
 		}
 	}
-	c.peerOrigin = findHonestValue(epoch, origins)
+	c.peerOrigin, c.peerLag = findHonestValue(epoch, origins), findHonestValue(epoch, lags)
+}
+
+// getEarliestTimestamp returns the earliest timestamp of a new block that the validator votes for. An earlier one would
+// settle transfers that expired during a halt. The clocks of peers and of recent certified proposals count, so
+// that a local clock that is ahead blocks nothing.
+func (c *Core) getEarliestTimestamp() protocol.Time {
+	origin := c.clock.origin - c.clock.peerLag
+	if samples := &c.timing.clockOrigins; samples.Len() >= minSampleCount {
+		origin = min(origin, protocol.Time(samples.Get(50)))
+	}
+	return origin + protocol.Time(c.now.Monotonic.Milliseconds()) - maxTimestampLag
 }
 
 // clockDissent counts the peers whose clock is far behind the local one during the restart procedure. A new

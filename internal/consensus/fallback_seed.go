@@ -9,12 +9,13 @@ import (
 // its first PrepareQuorum only if a stake quorum has abandoned the key.
 
 // deriveFallbackSeed returns the fallback seed of epoch, or nil if its version has none. The head is in the
-// epoch before.
+// epoch before, at or above its seed height.
 func (c *Core) deriveFallbackSeed(epoch uint64) *protocol.BLSSignature {
-	if !c.getVersion(epoch).Rules().AllowsFallbackSeed {
+	version := c.getVersion(epoch)
+	if !version.Rules().AllowsFallbackSeed {
 		return nil
 	}
-	return new(c.network.DeriveFallbackSeed(epoch, c.head.Header.SeedSignature))
+	return new(version.DeriveFallbackSeed(c.network, epoch, &c.head.Header))
 }
 
 // updateAbandonment is called only while the beacon's seed is unknown, and between periods.

@@ -232,7 +232,9 @@ func (c *Core) handleProposal(e MessageReceived, m *Proposal) {
 		return
 	}
 	if c.handleBody(e.From, &m.Body) && !c.buffer.isReplaying && m.Body.Lock == nil {
-		c.timing.addClockSample(c.now, header.Timestamp, r.parent.Header.Timestamp)
+		if block := r.findBlock(m.Priority.Block); block != nil && block.body == &m.Body.Block && header.Period < firstEmptyPeriod {
+			block.arrivalTime = new(c.now)
+		}
 	}
 }
 
@@ -311,6 +313,10 @@ func (c *Core) isBlockRejected(r *round, block *blockState) bool {
 	}
 	header := &block.body.Header
 	if header.Period > r.period.Period || r.epoch.equivocators.Contains(header.Proposer) {
+		return true
+	}
+	// An empty block settles nothing, so no disagreement of clocks can stop the chain.
+	if r.period.Period < firstEmptyPeriod && header.Timestamp < c.getEarliestTimestamp() {
 		return true
 	}
 	return header.Timestamp > max(c.clock.getLatestTimestamp(c.now.Monotonic), r.parent.Header.Timestamp+1)

@@ -76,6 +76,8 @@ type blockState struct {
 	validity          validity
 	validationStart   time.Duration
 	omitsOverdueBatch bool
+	// arrivalTime is that of the block's first proposal, if that shows the proposer's clock.
+	arrivalTime *Instant
 	// prepared is the highest PrepareQuorum seen for this block.
 	prepared  *PrepareQuorum
 	committee *CommitteeQuorum
@@ -148,6 +150,12 @@ func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round
 func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	previous, hash := c.current, head.Header.Hash(c.network)
 	c.head, c.clock.ledgerOrigin = head, computeOrigin(head.Header.Timestamp, c.now.Monotonic)
+	// Only the certified block is a sample, so faulty proposers have their stake's share of the samples.
+	if previous != nil {
+		if block := previous.findBlock(hash); block != nil && block.arrivalTime != nil {
+			c.timing.addClockSample(*block.arrivalTime, head.Header.Timestamp, previous.parent.Header.Timestamp)
+		}
+	}
 	if c.next != nil && c.next.parentHash == hash {
 		c.current = c.next
 	} else {

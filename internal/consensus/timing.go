@@ -32,6 +32,8 @@ const (
 	// minSampleCount is the number of samples below which defaults apply.
 	minSampleCount                          = 5
 	roundSampleCount, timerDelaySampleCount = 64, 32
+	// clockSampleCount rounds give faulty stake 60% of the samples with a probability of 0.1%.
+	clockSampleCount = 32
 	// minDelaySampleCount spans several rounds, because one disturbed round makes all of its priorities late.
 	minDelaySampleCount = 16
 	// saveSampleCount is small, because only the shortest sample counts: one stalled write lengthens no timer.
@@ -43,8 +45,8 @@ type timing struct {
 	interval time.Duration
 	// priorityDelays are the arrival times of the best priorities, from the local start of their round.
 	priorityDelays percentile.Window[time.Duration]
-	// clockOrigins are proposal timestamps minus the monotonic time of arrival, in milliseconds. They do
-	// not involve the wall clock, so a jump of that clock shows at once.
+	// clockOrigins are certified blocks' timestamps minus the monotonic time of their proposal's arrival, in
+	// milliseconds. They do not involve the wall clock, so a jump of that clock shows at once.
 	clockOrigins percentile.Window[int64]
 	// timerDelays are the times from a deadline to the event that found it expired.
 	timerDelays percentile.Window[time.Duration]
@@ -63,7 +65,7 @@ func newTiming(interval time.Duration) timing {
 	return timing{
 		interval:       interval,
 		priorityDelays: percentile.NewWindow[time.Duration](roundSampleCount),
-		clockOrigins:   percentile.NewWindow[int64](roundSampleCount),
+		clockOrigins:   percentile.NewWindow[int64](clockSampleCount),
 		timerDelays:    percentile.NewWindow[time.Duration](timerDelaySampleCount),
 		saveDurations:  percentile.NewWindow[time.Duration](saveSampleCount),
 	}

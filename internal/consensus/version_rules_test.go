@@ -111,10 +111,10 @@ func TestNoVoteForABlockWithAnotherSeed(t *testing.T) {
 }
 
 func TestOnlyTheOperatorSelectsTheFallbackSeedAndOnlyFromVersion2(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version1, protocol.Version2} {
+	for _, version := range []protocol.Version{protocol.Version1, protocol.Version2, protocol.Version3} {
 		parameters, isAbandoned := protocol.NewParameters("test"), false
 		f := newVersionFixture(t, version, parameters.GetLastHeight(0), &isAbandoned)
-		fallback := f.config.Network.DeriveFallbackSeed(1, f.config.Head.Header.SeedSignature)
+		fallback := version.DeriveFallbackSeed(f.config.Network, 1, &f.config.Head.Header)
 		for peer := 1; peer < len(f.keys); peer++ {
 			f.receive(peer, &consensus.Seed{Epoch: 1, Signature: fallback})
 		}
@@ -127,7 +127,7 @@ func TestOnlyTheOperatorSelectsTheFallbackSeedAndOnlyFromVersion2(t *testing.T) 
 		f.wait(time.Minute)
 		f.takeActions()
 		f.wait(time.Minute)
-		usesFallback := version == protocol.Version2
+		usesFallback := version != protocol.Version1
 		expectSent[*consensus.SeedShares](f, !usesFallback, "after the key was abandoned")
 		f.receive(1, &consensus.SeedShares{Epoch: 1, IsResend: true})
 		if seeds := listSent[*consensus.Seed](f); (len(seeds) == 1 && seeds[0].Signature == fallback) != usesFallback {

@@ -7,11 +7,13 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// getVersionOfEpoch rises by one in each epoch from ActivationEpoch on, unless the run starts at the latest version.
 func (s *simulator) getVersionOfEpoch(epoch uint64) protocol.Version {
-	if epoch < s.ActivationEpoch {
-		return protocol.Version1
+	version := protocol.Version1
+	for next := s.ActivationEpoch; version != protocol.GetLatestVersion() && (next <= epoch || s.ActivationEpoch == 0); next++ {
+		version = version.Next()
 	}
-	return protocol.GetLatestVersion()
+	return version
 }
 
 func (s *simulator) getVersion(height uint64) protocol.Version {

@@ -31,14 +31,16 @@ export type SeedInputs = Pick<Header, 'seed_accumulator' | 'seed_signature'>;
 
 export const GENESIS_SEED_INPUTS: SeedInputs = { seed_accumulator: ZERO_HASH, seed_signature: '00'.repeat(48) };
 
-export function computeFallbackSeed(network: Network, epoch: number, previousSeedSignature: string): string {
-  return '00'.repeat(16) + computeDigest(network.genesisHash, 'fallback-seed', u64.encode(epoch), previousSeedSignature);
+export function computeFallbackSeed(network: Network, header: Header, previous: SeedInputs): string {
+  const payload = [u64.encode(computeEpoch(network, header.height)), previous.seed_signature];
+  if (getRules(header).fallbackSeedCoversAccumulator) payload.push(previous.seed_accumulator);
+  return '00'.repeat(16) + computeDigest(network.genesisHash, 'fallback-seed', ...payload);
 }
 
 /** H8 and R6. `previousValidators` and `previous` are those of the previous epoch's last block. */
 export function verifySeed(network: Network, header: Header, previousValidators: ValidatorSet, previous: SeedInputs): void {
   const epoch = computeEpoch(network, header.height);
-  if (getRules(header).allowsFallbackSeed && header.seed_signature === computeFallbackSeed(network, epoch, previous.seed_signature)) return;
+  if (getRules(header).allowsFallbackSeed && header.seed_signature === computeFallbackSeed(network, header, previous)) return;
   const isValid = verifyBls([decodeBlsKey(previousValidators.beaconKey)], computeSeedMessage(network, epoch, previous.seed_accumulator), header.seed_signature);
   checkRule(isValid, 'invalid_seed', `seed_signature is not the beacon's signature for epoch ${epoch}`);
 }

@@ -7,12 +7,15 @@ export interface Rules {
   readonly boundsCommitteePeriod: boolean;
   /** H8 and R6. */
   readonly allowsFallbackSeed: boolean;
+  readonly fallbackSeedCoversAccumulator: boolean;
+  /** H12 and R14. */
+  readonly commitsHistory: boolean;
 }
 
 const RULES_BY_VERSION: readonly Rules[] = [
-  { version: 1, boundsCommitteePeriod: false, allowsFallbackSeed: false },
-  { version: 2, boundsCommitteePeriod: true, allowsFallbackSeed: true },
-  { version: 3, boundsCommitteePeriod: true, allowsFallbackSeed: true },
+  { version: 1, boundsCommitteePeriod: false, allowsFallbackSeed: false, fallbackSeedCoversAccumulator: false, commitsHistory: false },
+  { version: 2, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: false, commitsHistory: false },
+  { version: 3, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true },
 ];
 
 /** The JSON form of a header omits version 1. */
