@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -37,12 +38,15 @@ func ParseBatch(network Network, data []byte) (*Batch, error) {
 	if len(data) > MaxBatchBytes {
 		return nil, &codec.LimitError{Field: "batch", Length: len(data), Limit: MaxBatchBytes}
 	}
-	const typicalTransactionBytes = 450
-	batch := &Batch{Encoded: data, Transactions: make([]Transaction, 0, len(data)/typicalTransactionBytes+1)}
+	batch := &Batch{Encoded: data}
 	c := codec.NewDecoder(data)
 	c.Version("batch", FormatVersion)
 	for c.Err() == nil && c.Remaining() > 0 {
 		start := len(data) - c.Remaining()
+		if count := len(batch.Transactions); count > 0 && count == cap(batch.Transactions) {
+			// The mean length so far predicts the number of the others.
+			batch.Transactions = slices.Grow(batch.Transactions, min(c.Remaining()*count/start*9/8+1, 32*count))
+		}
 		batch.Transactions = append(batch.Transactions, Transaction{})
 		transaction := &batch.Transactions[len(batch.Transactions)-1]
 		transaction.Code(c)

@@ -58,12 +58,21 @@ func (a *AccountID) UnmarshalText(text []byte) error {
 type TransferID [16]byte
 
 func (id TransferID) String() string {
-	digits := hex.EncodeToString(id[:])
-	return digits[:8] + "-" + digits[8:12] + "-" + digits[12:16] + "-" + digits[16:20] + "-" + digits[20:]
+	text, _ := id.MarshalText()
+	return string(text)
+}
+
+// AppendText implements encoding.TextAppender.
+func (id TransferID) AppendText(text []byte) ([]byte, error) {
+	text = hex.AppendEncode(text, id[:4])
+	for _, group := range [...][]byte{id[4:6], id[6:8], id[8:10], id[10:]} {
+		text = hex.AppendEncode(append(text, '-'), group)
+	}
+	return text, nil
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (id TransferID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+func (id TransferID) MarshalText() ([]byte, error) { return id.AppendText(make([]byte, 0, 36)) }
 
 // UnmarshalText accepts 32 hexadecimal digits, with or without hyphens.
 func (id *TransferID) UnmarshalText(text []byte) error {

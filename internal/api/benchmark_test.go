@@ -19,32 +19,39 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkSubmitAndWait submits a block of 500-byte transfers over HTTP/2 and waits for the outcomes.
+// BenchmarkSubmitAndWait submits a block of transfers over HTTP/2 and waits for the outcomes.
 // The CPU figures include the client. wake-ms is the time from the commit to the last outcome.
 func BenchmarkSubmitAndWait(b *testing.B) {
-	const blockLength = 2000
-	for _, requestLength := range []int{1, 10, 100} {
-		b.Run(fmt.Sprintf("transfers_per_request=%d", requestLength), func(b *testing.B) {
+	for _, test := range []struct{ blockLength, requestLength, transactionLength, referenceBytes int }{
+		{2000, 1, 1, 342}, {2000, 10, 1, 342}, {50_000, 50, 1, 342}, {120_000, 3, 50, 30},
+	} {
+		blockLength, requestLength := test.blockLength, test.requestLength
+		b.Run(fmt.Sprintf("request=%dx%d", requestLength, test.transactionLength), func(b *testing.B) {
 			f := newFixture(b)
 			f.get("/healthz")
 			var acceptCPU, wakeCPU, wakeTime time.Duration
 			for b.Loop() {
-				transactions := make([]*protocol.Transaction, blockLength)
+				transactions := make([]*protocol.Transaction, blockLength/test.transactionLength)
 				for index := range transactions {
-					transfer := f.newTransfer(1)
-					transfer.Reference = make([]byte, 342)
-					transactions[index] = f.sign(farExpiry, transfer)
+					transfers := make([]protocol.Transfer, test.transactionLength)
+					for offset := range transfers {
+						transfers[offset] = f.newTransfer(1)
+						transfers[offset].Reference = make([]byte, test.referenceBytes)
+					}
+					transactions[index] = f.sign(farExpiry, transfers...)
 				}
 				var requests sync.WaitGroup
 				startCPU := getCPUTime()
 				for chunk := range slices.Chunk(listEncodings(transactions), requestLength) {
 					requests.Go(func() {
 						require.Value(0, f.operator.Submit(b.Context(), chunk, client.SubmitOptions{Wait: time.Minute}, func(outcome client.Outcome) {
-							expectEqual(b, "status", outcome.Status, client.StatusSettled)
+							if outcome.Status != client.StatusSettled {
+								b.Errorf("status is %s, expected settled", outcome.Status)
+							}
 						}))
 					})
 				}
-				queue := f.takeQueue(blockLength)
+				queue := f.takeQueue(len(transactions))
 				acceptCPU += getCPUTime() - startCPU
 				f.commitBlock(queue...)
 				startCPU, commitTime := getCPUTime(), time.Now()

@@ -27,6 +27,7 @@ type submission struct {
 	// expectations is parallel to outcomes.
 	expectations []expectation
 	subscription *subscription
+	waiterCount  int // that the request holds of its quota
 	// groups has the legs of each group.
 	groups []outcomeRange
 	// admitted are the transactions that await flushAdmitted.
@@ -36,6 +37,8 @@ type submission struct {
 	// bodyBytes is the amount that the request holds of bodyQuota.
 	bodyBytes int
 	bodyQuota *quota
+	// bodyBuffer, unless nil, returns to bodyBuffers with the quota.
+	bodyBuffer *[]byte
 	// requiresAllValid and certifiesRejections are client.PreferAllValid and client.PreferCertification.
 	requiresAllValid, certifiesRejections bool
 }
@@ -152,18 +155,24 @@ func (b *submission) parseBody(body []byte) ([]candidate, error) {
 	if err != nil {
 		return nil, err
 	}
+	transactions, parseErrs, outcomeCount := make([]*protocol.Transaction, len(encoded)), make([]error, len(encoded)), 0
+	for index, data := range encoded {
+		transactions[index], parseErrs[index] = protocol.ParseTransaction(b.server.network, data)
+		if outcomeCount++; parseErrs[index] == nil {
+			outcomeCount += transactions[index].EntryCount() - 1
+		}
+		if outcomeCount > client.MaxRequestTransfers {
+			return nil, newProblem(client.CodeBodyTooLarge, "the request has more than %d transfers", client.MaxRequestTransfers)
+		}
+	}
 	candidates := make([]candidate, 0, len(encoded))
-	b.outcomes = make([]client.Outcome, 0, len(encoded))
-	for transactionIndex, data := range encoded {
-		offset := len(b.outcomes)
-		transaction, err := protocol.ParseTransaction(b.server.network, data)
+	b.outcomes = make([]client.Outcome, 0, outcomeCount)
+	for transactionIndex, transaction := range transactions {
+		offset, err := len(b.outcomes), parseErrs[transactionIndex]
 		if err != nil {
 			b.outcomes = append(b.outcomes, client.Outcome{TransactionIndex: transactionIndex})
 			b.refuseTransfer(offset, newProblem(client.ClassifyTransactionError(err), "%v", err))
 			continue
-		}
-		if offset+transaction.EntryCount() > client.MaxRequestTransfers {
-			return nil, newProblem(client.CodeBodyTooLarge, "the request has more than %d transfers", client.MaxRequestTransfers)
 		}
 		for index := range transaction.EntryCount() {
 			key := transaction.EntryKey(index)
@@ -219,7 +228,7 @@ func (b *submission) subscribe(candidates []candidate) error {
 	for _, transaction := range candidates {
 		earliestExpiry = min(earliestExpiry, transaction.Expiry)
 		for index := range transaction.EntryCount() {
-			waiters = append(waiters, waiter{key: transaction.EntryKey(index), index: transaction.offset + index})
+			waiters = append(waiters, waiter{key: transaction.EntryKey(index), index: int32(transaction.offset + index)})
 			b.expectations[transaction.offset+index] = expectation{transaction.HashEntryContent(b.server.network, index), transaction.Expiry}
 		}
 	}
@@ -235,14 +244,14 @@ func (b *submission) subscribe(candidates []candidate) error {
 	if err != nil {
 		return err
 	}
-	b.subscription = b.server.waiters.subscribe(waiters, earliestExpiry)
+	b.subscription, b.waiterCount = b.server.waiters.subscribe(waiters, earliestExpiry), len(waiters)
 	return nil
 }
 
 func (b *submission) unsubscribe() {
 	if b.subscription != nil {
 		b.server.waiters.unsubscribe(b.subscription)
-		b.limits.waiters.release(len(b.subscription.waiters))
+		b.limits.waiters.release(b.waiterCount)
 	}
 }
 

@@ -6,7 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"slices"
+	"math/bits"
+	"sync"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
@@ -18,6 +19,20 @@ func newBodyTooLargeProblem() *client.Problem {
 
 // initialBodyBytes is the first buffer for a body of unknown length.
 const initialBodyBytes = 4 << 10
+
+// bodyBuffers has a pool for each power of two of capacity. Nothing decoded from a body aliases it.
+var bodyBuffers [32]sync.Pool
+
+// growBody moves body to a pooled buffer with room for capacity bytes.
+func (b *submission) growBody(body []byte, capacity int) []byte {
+	class := bits.Len(uint(capacity - 1))
+	buffer, isPooled := bodyBuffers[class].Get().(*[]byte)
+	if !isPooled {
+		buffer = new(make([]byte, 0, 1<<class))
+	}
+	b.bodyBuffer = buffer
+	return append(*buffer, body...)
+}
 
 // readBody charges the body's memory to the caller until releaseBody. A body of unknown length is
 // charged as it arrives.
@@ -32,7 +47,7 @@ func (b *submission) readBody() ([]byte, error) {
 			return nil, err
 		}
 		// The spare byte shows whether the body continues.
-		body = slices.Grow(body, capacity+1-len(body))
+		body = b.growBody(body, capacity+1)
 		count, err := readUntilFull(b.request.Body, body[len(body):capacity+1])
 		body = body[:len(body)+count]
 		switch {
@@ -73,6 +88,10 @@ func (b *submission) acquireBodyBytes(byteCount int) error {
 func (b *submission) releaseBody() {
 	if b.bodyQuota != nil {
 		b.bodyQuota.release(b.bodyBytes)
+	}
+	if b.bodyBuffer != nil {
+		bodyBuffers[bits.Len(uint(cap(*b.bodyBuffer)-1))].Put(b.bodyBuffer)
+		b.bodyBuffer = nil
 	}
 }
 

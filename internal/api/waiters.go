@@ -2,28 +2,35 @@ package api
 
 import (
 	"context"
+	"hash/maphash"
+	"maps"
+	"math/bits"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// waiterTable wakes the requests that wait for outcomes. One goroutine matches each new block against
-// it, so a block costs a map lookup for each entry, and a request wakes only if the block concerns it.
+// waiterTable wakes the requests that wait for outcomes. For each new block, it looks up the waiting keys in an index of that
+// block, on all cores and without a lock that a new request needs. A request wakes only if the block concerns it.
 //
-// A request subscribes first and then looks its keys up in the ledger. Every block that the table
-// processed earlier is covered by that lookup, and every later one by the subscription.
+// A request subscribes first and then looks its keys up in the ledger. Every block that the table began to process
+// earlier is covered by that lookup, and every later one by the subscription.
 type waiterTable struct {
 	ledger *ledger.Ledger
+	// height is that of the last processed block. Only run uses it and block.
+	height uint64
+	block  outcomeIndex
 
 	mutex         sync.Mutex
-	waiters       map[protocol.TransferKey]*waiter // the first of a list
 	subscriptions map[*subscription]struct{}
-	// progress is the last processed block.
-	progress blockTime
 	// subscribed tells watchDelivery that the table may have subscriptions.
 	subscribed chan struct{}
+	keyCount   atomic.Int64
 }
 
 type blockTime struct {
@@ -31,13 +38,11 @@ type blockTime struct {
 	timestamp protocol.Time
 }
 
-// waiter is one key of a subscription, in a doubly linked list of the waiters for that key.
+// waiter is one key of a subscription.
 type waiter struct {
 	key protocol.TransferKey
 	// index identifies the waiter to its request.
-	index          int
-	subscription   *subscription // nil once it is out of the table
-	previous, next *waiter
+	index int32
 }
 
 type delivery struct {
@@ -47,13 +52,15 @@ type delivery struct {
 
 // subscription is the set of keys for which one request waits.
 type subscription struct {
-	waiters []waiter
 	// earliestExpiry makes every block with a later timestamp wake the request.
 	earliestExpiry protocol.Time
 	wake           chan struct{}
 
-	// The table's mutex guards the rest.
+	mutex      sync.Mutex
+	waiters    []waiter // those without a delivery
 	deliveries []delivery
+	// progress is the last block that was processed for it.
+	progress blockTime
 	// hasGap reports that a block could not be read, so that the absence of a delivery proves nothing.
 	hasGap bool
 	// deliveryErr is an error of Backend.CheckDelivery.
@@ -69,125 +76,135 @@ func sendSignal(channel chan<- struct{}) {
 
 func newWaiterTable(source *ledger.Ledger) *waiterTable {
 	return &waiterTable{
-		ledger:        source,
-		subscribed:    make(chan struct{}, 1),
-		waiters:       make(map[protocol.TransferKey]*waiter),
-		subscriptions: make(map[*subscription]struct{}),
-		progress:      getBlockTime(&source.Head().Header),
+		ledger: source, height: source.Head().Header.Height, block: outcomeIndex{seed: maphash.MakeSeed()},
+		subscriptions: make(map[*subscription]struct{}), subscribed: make(chan struct{}, 1),
 	}
 }
 
-func getBlockTime(header *protocol.Header) blockTime {
-	return blockTime{height: header.Height, timestamp: header.Timestamp}
-}
-
-// subscribe takes ownership of waiters, of which the caller has set key and index.
+// subscribe takes ownership of waiters.
 func (t *waiterTable) subscribe(waiters []waiter, earliestExpiry protocol.Time) *subscription {
 	s := &subscription{waiters: waiters, earliestExpiry: earliestExpiry, wake: make(chan struct{}, 1)}
+	t.keyCount.Add(int64(len(waiters)))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.subscriptions[s] = struct{}{}
 	sendSignal(t.subscribed)
-	for index := range waiters {
-		added := &waiters[index]
-		added.subscription, added.next = s, t.waiters[added.key]
-		if added.next != nil {
-			added.next.previous = added
-		}
-		t.waiters[added.key] = added
-	}
 	return s
 }
 
 func (t *waiterTable) unsubscribe(s *subscription) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	delete(t.subscriptions, s)
-	for index := range s.waiters {
-		removed := &s.waiters[index]
-		if removed.subscription == nil {
-			continue
-		}
-		if removed.next != nil {
-			removed.next.previous = removed.previous
-		}
-		switch {
-		case removed.previous != nil:
-			removed.previous.next = removed.next
-		case removed.next != nil:
-			t.waiters[removed.key] = removed.next
-		default:
-			delete(t.waiters, removed.key)
-		}
-	}
+	t.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t.keyCount.Add(-int64(len(s.waiters)))
+	s.waiters = nil
+}
+
+func (t *waiterTable) listSubscriptions() []*subscription {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.AppendSeq(make([]*subscription, 0, len(t.subscriptions)), maps.Keys(t.subscriptions))
 }
 
 // takeDeliveries returns the new outcomes. Unless hasGap is set, a key of the subscription that had no
 // position when it was looked up, and has no delivery, has none up to progress.
-func (t *waiterTable) takeDeliveries(s *subscription) (deliveries []delivery, progress blockTime, hasGap bool, deliveryErr error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (s *subscription) takeDeliveries() (deliveries []delivery, progress blockTime, hasGap bool, deliveryErr error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	deliveries, s.deliveries = s.deliveries, nil
-	return deliveries, t.progress, s.hasGap, s.deliveryErr
+	return deliveries, s.progress, s.hasGap, s.deliveryErr
 }
 
-func (t *waiterTable) countKeys() int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.waiters)
-}
+func (t *waiterTable) countKeys() int { return int(t.keyCount.Load()) }
 
-// run processes each new block until ctx ends or the ledger closes. It is the only writer of progress.
+// subscriptionChunkLength is the work of one goroutine.
+const subscriptionChunkLength = 64
+
+// run processes each new block until ctx ends or the ledger closes.
 func (t *waiterTable) run(ctx context.Context) {
 	for {
-		height := t.progress.height + 1
-		head, err := t.ledger.WaitForHeight(ctx, height)
+		head, err := t.ledger.WaitForHeight(ctx, t.height+1)
 		if err != nil {
 			return
 		}
-		if t.skipIfIdle(head) {
+		subscriptions := t.listSubscriptions()
+		if len(subscriptions) == 0 {
+			t.height = head.Header.Height
 			continue
 		}
-		outcomes, err := t.ledger.ListOutcomes(height)
+		t.height++
+		outcomes, err := t.ledger.ListOutcomes(t.height)
 		// The timestamp of a block below the head is not needed: expiry is noticed at the head.
-		progress := blockTime{height: height, timestamp: t.progress.timestamp}
-		if height == head.Header.Height {
+		progress := blockTime{height: t.height}
+		if t.height == head.Header.Height {
 			progress.timestamp = head.Header.Timestamp
 		}
-		t.deliverBlock(progress, outcomes, err != nil)
+		t.block.setOutcomes(outcomes)
+		_ = parallel.RunChunks(len(subscriptions), subscriptionChunkLength, func(start, end int) error {
+			for _, s := range subscriptions[start:end] {
+				t.deliverBlock(s, progress, err != nil)
+			}
+			return nil
+		})
+		t.block.outcomes = nil
 	}
 }
 
-func (t *waiterTable) skipIfIdle(head *ledger.Head) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(t.subscriptions) == 0 {
-		t.progress = getBlockTime(&head.Header)
+func (t *waiterTable) deliverBlock(s *subscription, progress blockTime, isUnreadable bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	waiterCount := len(s.waiters)
+	s.waiters = slices.DeleteFunc(s.waiters, func(waiting waiter) bool {
+		outcome := t.block.findOutcome(waiting.key)
+		if outcome == nil {
+			return false
+		}
+		if s.deliveries == nil {
+			s.deliveries = make([]delivery, 0, waiterCount)
+		}
+		s.deliveries = append(s.deliveries, delivery{int(waiting.index), *outcome})
+		return true
+	})
+	t.keyCount.Add(int64(len(s.waiters) - waiterCount))
+	s.progress, s.hasGap = progress, s.hasGap || isUnreadable
+	if len(s.deliveries) > 0 || s.hasGap || progress.timestamp > s.earliestExpiry {
+		sendSignal(s.wake)
 	}
-	return len(t.subscriptions) == 0
 }
 
-func (t *waiterTable) deliverBlock(progress blockTime, outcomes []ledger.Outcome, isUnreadable bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.progress = progress
+// outcomeIndex finds the outcomes of one block by key. It reuses its memory, which is a fraction of a built-in map's.
+type outcomeIndex struct {
+	seed     maphash.Seed
+	outcomes []ledger.Outcome
+	// A slot is 0, or an index in outcomes plus 1. At most a quarter are used, so few lookups read an outcome in vain.
+	slots []uint32
+}
+
+func (x *outcomeIndex) setOutcomes(outcomes []ledger.Outcome) {
+	slotCount := 4 << bits.Len(uint(len(outcomes)))
+	x.outcomes, x.slots = outcomes, slices.Grow(x.slots[:0], slotCount)[:slotCount]
+	clear(x.slots)
 	for index := range outcomes {
-		first, isAwaited := t.waiters[outcomes[index].Key]
-		if !isAwaited {
-			continue
-		}
-		delete(t.waiters, first.key)
-		for match := first; match != nil; match = match.next {
-			match.subscription.deliveries = append(match.subscription.deliveries, delivery{match.index, outcomes[index]})
-			match.subscription = nil
+		*x.findSlot(outcomes[index].Key) = uint32(index + 1)
+	}
+}
+
+func (x *outcomeIndex) findSlot(key protocol.TransferKey) *uint32 {
+	for index := maphash.Comparable(x.seed, key); ; index++ {
+		if slot := &x.slots[index&uint64(len(x.slots)-1)]; *slot == 0 || x.outcomes[*slot-1].Key == key {
+			return slot
 		}
 	}
-	for s := range t.subscriptions {
-		s.hasGap = s.hasGap || isUnreadable
-		if len(s.deliveries) > 0 || s.hasGap || progress.timestamp > s.earliestExpiry {
-			sendSignal(s.wake)
-		}
+}
+
+// findOutcome returns nil if the block lacks key.
+func (x *outcomeIndex) findOutcome(key protocol.TransferKey) *ledger.Outcome {
+	if slot := *x.findSlot(key); slot != 0 {
+		return &x.outcomes[slot-1]
 	}
+	return nil
 }
 
 // deliveryCheckInterval bounds the time for which requests wait at a validator that cannot deliver.
@@ -220,7 +237,9 @@ func (t *waiterTable) reportDelivery(err error) {
 		return
 	}
 	for s := range t.subscriptions {
+		s.mutex.Lock()
 		s.deliveryErr = err
+		s.mutex.Unlock()
 		sendSignal(s.wake)
 	}
 }
