@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -75,12 +76,14 @@ func (e *staleError) Error() string {
 	return fmt.Sprintf("the latest block at %s is %s old", e.endpoint.URL, e.headAge)
 }
 
-// read is one GET, repeated until a validator answers it.
+// read is one request without an effect, repeated until a validator answers it.
 type read struct {
 	client    *Client
 	path      string
 	query     url.Values
 	mediaType string
+	// body, unless nil, makes the request a POST of JSON.
+	body []byte
 	// consume reads the body of a successful response.
 	consume func(*http.Response) error
 	// timeout bounds an attempt: all of it, or only the wait for the header if isStreamed is set.
@@ -138,10 +141,10 @@ func (r *read) attempt(ctx context.Context, endpoint *Endpoint, acceptsStale boo
 	}()
 	setUint(r.query, "min_height", c.MinHeight())
 	r.query.Del("allow_stale")
-	response, err := endpoint.get(attemptContext, r.path, r.query, r.mediaType)
+	response, err := r.send(attemptContext, endpoint)
 	if c.config.AllowStale && GetCode(err) == CodeUnavailable {
 		r.query.Set("allow_stale", "true")
-		response, err = endpoint.get(attemptContext, r.path, r.query, r.mediaType)
+		response, err = r.send(attemptContext, endpoint)
 	}
 	var staleMillis int64
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
@@ -165,4 +168,11 @@ func (r *read) attempt(ctx context.Context, endpoint *Endpoint, acceptsStale boo
 		timer.Stop()
 	}
 	return r.consume(response)
+}
+
+func (r *read) send(ctx context.Context, endpoint *Endpoint) (*http.Response, error) {
+	if r.body == nil {
+		return endpoint.get(ctx, r.path, r.query, r.mediaType)
+	}
+	return endpoint.send(ctx, http.MethodPost, r.path, r.query, http.Header{"Accept": {r.mediaType}, "Content-Type": {MediaTypeJSON}}, bytes.NewReader(r.body))
 }

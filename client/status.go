@@ -53,10 +53,37 @@ type Diagnosis struct {
 	PendingChanges []PendingChange        `json:"pending_changes,omitempty"`
 	Equivocators   []protocol.ValidatorID `json:"equivocators,omitempty"`
 	Fork           *Fork                  `json:"fork,omitempty"`
+	// Resources has the TLS certificate, the disk, and every other resource that is low.
+	Resources []Resource `json:"resources,omitempty"`
 
 	PendingTransfers       int   `json:"pending_transfers"`
 	OldestPendingAgeMillis int64 `json:"oldest_pending_age_ms"`
 }
+
+// Resource is something that can run out or lapse.
+type Resource struct {
+	Name string `json:"name"`
+	// Subject names the firm or the currency, if the resource belongs to one.
+	Subject string `json:"subject,omitzero"`
+	// Remaining is negative for an overdrawn allowance and an expired certificate.
+	Remaining int64 `json:"remaining"`
+	Capacity  int64 `json:"capacity"`
+	IsLow     bool  `json:"low"`
+}
+
+// Values of Resource.Name, each of which states its unit.
+const (
+	ResourceCertificate   = "tls_certificate_seconds"
+	ResourceDisk          = "disk_bytes"
+	ResourceInodes        = "disk_inodes"
+	ResourceDescriptors   = "file_descriptors"
+	ResourceAllowance     = "allowance_transfers"
+	ResourceAgentLimit    = "agent_daily_minor_units"
+	ResourceValidatorIDs  = "validator_ids"
+	ResourceFirmIDs       = "firm_ids"
+	ResourceFirmKeys      = "firm_keys"
+	ResourceAccountRanges = "account_ranges"
+)
 
 // Fork proves that two different blocks are certified at Height: the validator's own, and a peer's.
 type Fork struct {

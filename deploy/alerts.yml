@@ -93,3 +93,19 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} holds proof of two certified blocks at height {{ $value | printf \"%.0f\" }}"
+      - alert: DovetailCertificateExpiring
+        expr: dovetail_resource_remaining{resource="tls_certificate_seconds"} and dovetail_resource_low == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} serves a TLS certificate that expires in {{ $value | humanizeDuration }}"
+      - alert: DovetailAllowanceLow
+        expr: dovetail_resource_low{resource="allowance_transfers"} == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.subject }} has used over 90% of its burst; after that, its transfers wait and may expire"
+      - alert: DovetailResourceLow
+        expr: dovetail_resource_low{resource!~"tls_certificate_seconds|allowance_transfers|disk_bytes"} == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has under 10% of {{ $labels.resource }} left"

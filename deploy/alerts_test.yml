@@ -200,3 +200,30 @@ tests:
         exp_alerts:
           - exp_labels: { instance: v0, severity: critical }
             exp_annotations: { summary: "v0 holds proof of two certified blocks at height 12345678" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'dovetail_resource_remaining{instance="v0", resource="tls_certificate_seconds"}', values: 172800x20 }
+      - { series: 'dovetail_resource_low{instance="v0", resource="tls_certificate_seconds"}', values: 1x20 }
+      - { series: 'dovetail_resource_remaining{instance="v1", resource="tls_certificate_seconds"}', values: 5000000x20 }
+      - { series: 'dovetail_resource_low{instance="v1", resource="tls_certificate_seconds"}', values: 0x20 }
+      - { series: 'dovetail_resource_low{instance="v0", resource="allowance_transfers", subject="firm 3"}', values: 1x20 }
+      - { series: 'dovetail_resource_low{instance="v0", resource="allowance_transfers", subject="firm 4"}', values: 0x20 }
+      - { series: 'dovetail_resource_low{instance="v0", resource="validator_ids"}', values: 1x20 }
+      - { series: 'dovetail_resource_low{instance="v0", resource="firm_ids"}', values: 0x20 }
+    alert_rule_test:
+      - alertname: DovetailCertificateExpiring
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: v0, severity: critical, resource: tls_certificate_seconds }
+            exp_annotations: { summary: "v0 serves a TLS certificate that expires in 2d 0h 0m 0s" }
+      - alertname: DovetailAllowanceLow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: v0, severity: warning, resource: allowance_transfers, subject: firm 3 }
+            exp_annotations: { summary: "firm 3 has used over 90% of its burst; after that, its transfers wait and may expire" }
+      - alertname: DovetailResourceLow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: v0, severity: warning, resource: validator_ids }
+            exp_annotations: { summary: "v0 has under 10% of validator_ids left" }

@@ -66,7 +66,8 @@ func TestAuditReplaysTheExportOfARunningValidator(t *testing.T) {
 		t.Fatalf("the overdraft has outcome %+v and error %v, expected insufficient_funds", rejected, err)
 	}
 	n.requirePositions(settled, rejected)
-	if counts, expected := fmt.Sprint(n.auditLedger().ResultCounts), "map[insufficient_funds:1 settled:1]"; counts != expected {
+	// Each of the 4 firms has also published its encryption key.
+	if counts, expected := fmt.Sprint(n.auditLedger().ResultCounts), "map[insufficient_funds:1 settled:5]"; counts != expected {
 		t.Errorf("result_counts is %s, expected %s", counts, expected)
 	}
 	n.run("audit export --devnet net --to 1 --out first.export")

@@ -120,9 +120,10 @@ func TestConnectorsPayOnceThroughCrashesAndAKeyRotation(t *testing.T) {
 	if n.runJSON(&account, "account get F1-1 --devnet net --min-height %d", page.Payments[len(page.Payments)-1].Position.Height); int64(account.Balance-devnet.InitialBalance) != paymentCount.Load() {
 		t.Errorf("the payee's balance is %d after %d payments of 1", account.Balance, paymentCount.Load())
 	}
-	if feed := n.run("transfer feed --devnet net --firm 1"); strings.Contains(feed, "Invoice") {
+	if feed := n.run("transfer feed --node %s --firm 1", n.urls[0]); strings.Contains(feed, "Invoice") {
 		t.Errorf("a validator shows remittance text: %.500s", feed)
 	}
+	n.requireOutput(",Invoice ", "account statement F1-1 --devnet net")
 }
 
 func TestConnectorPaysAndReturnsOverTLSWithAMemberCredential(t *testing.T) {

@@ -94,10 +94,12 @@ func TestInvalidInputGetsSpecificErrorAndChangesNothing(t *testing.T) {
 
 	lastHeight := n.getStatus(n.urls[0]).Height + 4
 	n.waitForHeight(lastHeight, n.urls...)
+	entryCount := 0
 	for height := uint64(1); height <= lastHeight; height++ {
-		if block, err := n.newReader(n.urls[0]).GetBlock(newContext(t), height); err != nil || block.Header.EntryCount != 0 {
-			t.Fatalf("block %d is %+v (error %v), expected no entry", height, block, err)
-		}
+		entryCount += int(require.Value(n.newReader(n.urls[0]).GetBlock(newContext(t), height)).Header.EntryCount)
+	}
+	if entryCount != len(n.urls) {
+		t.Fatalf("the ledger has %d entries, expected only the encryption keys of %d firms", entryCount, len(n.urls))
 	}
 	// No attempt has consumed the ID, and the same request is accepted without its defect.
 	if status, problem := n.postTransactions(buildAltered(func(*protocol.Transfer) {})); status/100 != 2 {

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"strconv"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/remittance"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -58,6 +61,7 @@ func newAccountGetCommand() *cobra.Command {
 func newAccountStatementCommand() *cobra.Command {
 	var connection cli.Connection
 	var query client.StatementQuery
+	var encryption encryptionFlags
 	command := &cobra.Command{
 		Use:   "statement ACCOUNT",
 		Short: "Write an account's opening balance, entries and closing balance as CSV or JSON",
@@ -77,13 +81,17 @@ validator gives the same statement. The default range is from genesis to the hea
 			if err := checkRangeFlags(command, &query); err != nil {
 				return err
 			}
-			mediaType := client.MediaTypeCSV
+			mediaType, rewrite := client.MediaTypeCSV, remittance.RewriteCSVStatement
 			if cli.IsJSON(command) {
-				mediaType = client.MediaTypeJSON
+				mediaType, rewrite = client.MediaTypeJSON, remittance.RewriteJSONStatement
 			}
-			return ledger.WriteStatement(ctx, query, mediaType, command.OutOrStdout())
+			statement, writer := io.Pipe()
+			defer statement.Close()
+			go func() { writer.CloseWithError(ledger.WriteStatement(ctx, query, mediaType, writer)) }()
+			return rewrite(command.OutOrStdout(), bufio.NewReaderSize(statement, 1<<16), encryption.newReader(ctx, command, &connection, ledger, query.Account.Firm()))
 		}),
 	}
+	encryption.addFlags(command)
 	connection.AddFlags(command)
 	addRangeFlags(command, &query)
 	return command

@@ -13,9 +13,9 @@ import (
 func newKeysEncryptionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "encryption FILE",
-		Short: "Create one encryption key for the firm's connectors",
+		Short: "Create one encryption key for the firm's references and customer data",
 		Long: `Create one X25519 key in PKCS #8 PEM form. Copy it to the --encryption-keys directory of each of the
-firm's connectors, and then publish it with 'dovetail firm set-encryption-key'.`,
+firm's connectors and payment commands, and then publish it with 'dovetail firm set-encryption-key'.`,
 		Example: "  dovetail keys encryption acme/encryption/2027.pem",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -32,8 +32,8 @@ func newSetEncryptionKeyCommand() *cobra.Command {
 	var keyFile string
 	command := &cobra.Command{
 		Use:   "set-encryption-key",
-		Short: "Publish the key to which connectors encrypt the firm's customer data",
-		Long: `Publish the key to which connectors encrypt the firm's customer data, in place of any earlier one.
+		Short: "Publish the key to which payers encrypt references and customer data",
+		Long: `Publish the key to which payers encrypt references and customer data, in place of any earlier one.
 Keep the earlier key files: the payments that were encrypted to them need them.`,
 		Example: `  dovetail keys encryption devnet/firms/1/encryption/2.pem
   dovetail firm set-encryption-key --devnet devnet --firm 1 --new devnet/firms/1/encryption/2.pem`,

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -153,6 +154,10 @@ func superviseCluster(command *cobra.Command, network *cluster.Cluster, hasConne
 	height, err := network.WaitUntilReady(ctx)
 	if err == nil && hasConnectors {
 		err = startConnectors(command, network)
+	} else if err == nil {
+		if err = network.PublishEncryptionKeys(ctx); errors.Is(err, cluster.ErrNoEncryptionKeys) {
+			err = nil
+		}
 	}
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // A signal is the normal way to stop.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,8 +21,8 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show a validator's head, and why the ledger is not advancing",
 		Long: `Show a validator's head and health: reachable stake, unreachable firms, beacon shares, pending registry
-changes, equivocators and releases. If the ledger is not advancing, it says why. Details need operator access or
-an access key.
+changes, equivocators, releases, and resources that are running out. If the ledger is not advancing, it says
+why. Details need operator access or an access key.
 
 With several validators, the first that is current answers, or else the one with the latest block. If all
 are catching up, the details are shown without a height.
@@ -59,7 +60,7 @@ func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Cli
 			Versions *client.Versions `json:"versions,omitempty"`
 		}{Status: status}
 		if status.Node != nil {
-			report.Versions, _ = ledger.GetVersions(ctx) // The first release lacks this route.
+			report.Versions = readVersions(ctx, command, ledger)
 		}
 		err := cli.Print(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "network      %s (genesis hash %s)\n", status.NetworkName, status.Network)
@@ -77,7 +78,7 @@ func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Cli
 	if err != nil {
 		return statusErr
 	}
-	versions, _ := ledger.GetVersions(ctx)
+	versions := readVersions(ctx, command, ledger)
 	err = cli.Print(command, map[string]any{"node": diagnosis, "versions": versions}, func(output io.Writer) {
 		writeDiagnosis(output, diagnosis)
 		writeVersions(output, versions)
@@ -101,6 +102,29 @@ func checkAdvancing(status *client.Status) error {
 
 func formatAge(millis int64) time.Duration {
 	return (time.Duration(millis) * time.Millisecond).Round(100 * time.Millisecond)
+}
+
+func describeResource(resource client.Resource) string {
+	days := float64(resource.Remaining) / (24 * time.Hour).Seconds()
+	switch {
+	case resource.Name == client.ResourceCertificate && resource.Remaining < 0:
+		return fmt.Sprintf("the TLS certificate expired %.1f days ago", -days)
+	case resource.Name == client.ResourceCertificate:
+		return fmt.Sprintf("the TLS certificate expires in %.1f days", days)
+	case resource.Name == client.ResourceDisk:
+		return fmt.Sprintf("the disk has %.1f of %.1f GB free", float64(resource.Remaining)/1e9, float64(resource.Capacity)/1e9)
+	}
+	return fmt.Sprintf("%s: %d of %d left", strings.TrimSpace(resource.Subject+" "+resource.Name), resource.Remaining, resource.Capacity)
+}
+
+// readVersions returns nil if the validator does not tell them. It names any other cause on standard error, because the
+// rest of the status is still of use.
+func readVersions(ctx context.Context, command *cobra.Command, ledger *client.Client) *client.Versions {
+	versions, err := ledger.GetVersions(ctx)
+	if err != nil && client.GetCode(err) != client.CodeUnknownRoute {
+		command.PrintErrf("The releases of the validators are unknown: %v\n", err)
+	}
+	return versions
 }
 
 func writeDiagnosis(output io.Writer, node *client.Diagnosis) {
@@ -144,6 +168,13 @@ func writeDiagnosis(output io.Writer, node *client.Diagnosis) {
 		fmt.Fprintf(output, ", the oldest for %s", formatAge(node.OldestPendingAgeMillis))
 	}
 	fmt.Fprintln(output)
+	for _, resource := range node.Resources {
+		label := "resource"
+		if resource.IsLow {
+			label = "LOW"
+		}
+		fmt.Fprintf(output, "%-12s %s\n", label, describeResource(resource))
+	}
 	for _, change := range node.PendingChanges {
 		fmt.Fprintf(output, "pending      from epoch %d (height %d): %s\n", change.Epoch, change.FirstHeight, change.Description)
 	}

@@ -78,6 +78,7 @@ func addFirmFlag(command *cobra.Command, firm *protocol.FirmID, usage string) {
 func newTransferGetCommand() *cobra.Command {
 	connection := cli.Connection{Timeout: defaultReadTimeout}
 	var key protocol.TransferKey
+	var encryption encryptionFlags
 	command := &cobra.Command{
 		Use:   "get ID",
 		Short: "Show the position and result of a transfer",
@@ -95,6 +96,7 @@ time past the expiry of every transaction that was signed for the ID.`,
 			if err != nil {
 				return err
 			}
+			encryption.newReader(ctx, command, &connection, ledger, key.Firm)(record.Transfer)
 			returned := new(client.ReturnedAmount)
 			if record.Status == client.StatusSettled && record.Transfer != nil && !cli.IsJSON(command) {
 				// The record is final, and is shown also by a validator that cannot show its head.
@@ -110,6 +112,7 @@ time past the expiry of every transaction that was signed for the ID.`,
 		}),
 	}
 	connection.AddFlags(command)
+	encryption.addFlags(command)
 	addFirmFlag(command, &key.Firm, "`ID` of the paying firm: 3 for account F3-1042")
 	return command
 }
@@ -128,7 +131,7 @@ func writeTransferRecord(output io.Writer, record *client.TransferRecord) {
 	if transfer := record.Transfer; transfer != nil {
 		fmt.Fprintf(output, "payment    %s\n", describePayment(transfer))
 		if len(transfer.Reference) > 0 {
-			fmt.Fprintf(output, "reference  %q\n", transfer.Reference)
+			fmt.Fprintf(output, "reference  %s\n", quoteReference(transfer.Reference, protocol.MaxReferenceBytes))
 		}
 	}
 }

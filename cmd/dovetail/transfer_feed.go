@@ -19,6 +19,7 @@ func newTransferFeedCommand() *cobra.Command {
 	var connection cli.Connection
 	var query client.FeedQuery
 	var shouldFollow bool
+	var encryption encryptionFlags
 	command := &cobra.Command{
 		Use:   "feed",
 		Short: "List a firm's debits and credits in ledger order",
@@ -44,9 +45,11 @@ with no gap and no repetition.`,
 			ctx, cancel := connection.NewContext(command)
 			defer cancel()
 			output := bufio.NewWriter(command.OutOrStdout())
+			decrypt := encryption.newReader(ctx, command, &connection, ledger, query.Firm)
 			printPage := func(page *client.FeedPage) error {
 				query.Cursor, query.FromHeight = page.Next, 0
 				for index := range page.Movements {
+					decrypt(page.Movements[index].Transfer)
 					if cli.IsJSON(command) {
 						_ = json.NewEncoder(output).Encode(&page.Movements[index]) // Flush returns the error
 					} else {
@@ -74,6 +77,7 @@ with no gap and no repetition.`,
 		},
 	}
 	connection.AddFlags(command)
+	encryption.addFlags(command)
 	addFirmFlag(command, &query.Firm, "`ID` of the firm")
 	flags := command.Flags()
 	flags.Uint64Var((*uint64)(&query.Cursor), "cursor", 0, "resume at this `cursor`")
@@ -99,7 +103,6 @@ func readFeedToHead(ctx context.Context, ledger *client.Client, query client.Fee
 	return onPage(page)
 }
 
-// writeMovement quotes the reference, which another firm chose and which may hold terminal escapes.
 func writeMovement(output io.Writer, movement *client.Movement) {
 	movementType, counterparty := paymentcsv.DescribeMovement(movement)
 	fmt.Fprintf(output, "%s  %-10s %-9s %+14d %s  balance %-14d", paymentcsv.FormatTime(movement.Timestamp),
@@ -107,7 +110,7 @@ func writeMovement(output io.Writer, movement *client.Movement) {
 	if transfer := movement.Transfer; transfer != nil {
 		fmt.Fprintf(output, " %-10s %s", counterparty, transfer.ID)
 		if len(transfer.Reference) > 0 {
-			fmt.Fprintf(output, " %.60q", transfer.Reference)
+			fmt.Fprint(output, " ", quoteReference(transfer.Reference, 60))
 		}
 		if transfer.ReturnOf != nil {
 			fmt.Fprintf(output, " returns %s", transfer.ReturnOf)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -55,12 +54,12 @@ func (o *sendOptions) reportRefusal(command *cobra.Command, err error) error {
 }
 
 func (o *sendOptions) newRun(command *cobra.Command, file *paymentcsv.File) (run *paymentrun.Run, err error) {
-	options := o.runOptions
-	options.IsDryRun, options.Progress = o.isDryRun, command.ErrOrStderr()
+	options, firm := o.runOptions, file.Rows[0].Transfer.Debit.Firm()
+	options.IsDryRun, options.IsPlaintext, options.Progress = o.isDryRun, o.isPlaintext, command.ErrOrStderr()
 	if o.isDryRun {
 		options.Client, err = o.connection.BuildConfig()
 	} else {
-		options.Client, err = o.connection.BuildSigningConfig(file.Rows[0].Transfer.Debit.Firm(), protocol.RolePayment)
+		options.Client, err = o.connection.BuildSigningConfig(firm, protocol.RolePayment)
 	}
 	if err != nil {
 		return nil, err
@@ -69,12 +68,8 @@ func (o *sendOptions) newRun(command *cobra.Command, file *paymentcsv.File) (run
 		return nil, errors.New("--genesis or --devnet is required to look up earlier payments")
 	}
 	options.Client.Expiry = o.expiry
-	if file.BatchName != "" && options.RecordDirectory == "" {
-		directory, err := os.UserConfigDir()
-		if err != nil {
-			return nil, fmt.Errorf("--batch-dir is required: %w", err)
-		}
-		options.RecordDirectory = filepath.Join(directory, "dovetail", "batches")
+	if options.Keyring, err = o.encryption.readKeyring(&o.connection, options.Client.Network, firm); err != nil {
+		return nil, err
 	}
 	return paymentrun.New(file, options)
 }
@@ -97,7 +92,7 @@ func (o *sendOptions) checkFile(ctx context.Context, command *cobra.Command, fil
 		return nil, err
 	}
 	for index := range run.Results {
-		if result := &run.Results[index]; result.Status == client.StatusPending {
+		if result := &run.Results[index]; result.Status == client.StatusPending && result.Detail == "" {
 			result.Status = paymentcsv.StatusValid
 		}
 	}
@@ -113,8 +108,10 @@ func (o *sendOptions) sendFile(command *cobra.Command) error {
 	defer cancel()
 	var run *paymentrun.Run
 	var results []paymentcsv.Result
+	var sendErr error
 	if o.isDryRun {
 		results, err = o.checkFile(ctx, command, file)
+		sendErr = paymentrun.ErrRetryInFlight // the only cause of a pending row in a dry run
 	} else if run, err = o.newRun(command, file); err == nil {
 		defer run.Close()
 		err = run.Prepare(ctx)
@@ -131,7 +128,6 @@ func (o *sendOptions) sendFile(command *cobra.Command) error {
 		defer resultsFile.Close()
 		output = resultsFile
 	}
-	var sendErr error
 	if !o.isDryRun {
 		results, sendErr = run.Results, run.Send(ctx)
 	}

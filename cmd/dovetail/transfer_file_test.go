@@ -19,7 +19,10 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/paymentrun"
+	"github.com/dovetail-clearing/dovetail/internal/remittance"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -57,11 +60,11 @@ func (f *paymentFixture) expectPaid(expected ...string) {
 	}
 }
 
-// interceptRequests routes later commands through a proxy. It passes each request and its unexpired transactions to
+// interceptRequests routes later commands through a proxy. It passes each request and its payments to
 // shouldForward, and holds the request until its client disconnects if that returns false.
 func (f *paymentFixture) interceptRequests(shouldForward func(*http.Request, []*protocol.Transaction) bool) (restore func()) {
 	return f.startProxy(func(_ http.ResponseWriter, request *http.Request, transactions []*protocol.Transaction) bool {
-		if shouldForward(request, slices.DeleteFunc(transactions, isLookup)) {
+		if shouldForward(request, slices.DeleteFunc(transactions, isMarker)) {
 			return true
 		}
 		<-request.Context().Done()
@@ -69,7 +72,9 @@ func (f *paymentFixture) interceptRequests(shouldForward func(*http.Request, []*
 	})
 }
 
-func isLookup(transaction *protocol.Transaction) bool { return transaction.Expiry == 1 }
+func isMarker(transaction *protocol.Transaction) bool {
+	return paymentrun.IsMarker(&transaction.Transfers[0])
+}
 
 // startProxy routes later commands through a proxy. handle answers a request, or returns true to have it forwarded.
 func (f *paymentFixture) startProxy(handle func(http.ResponseWriter, *http.Request, []*protocol.Transaction) bool) (restore func()) {
@@ -184,7 +189,7 @@ func TestInterruptedFileIsPaidOnceAfterBeingSavedAgain(t *testing.T) {
 func TestRowsWithTheLongestReferencesFitTheirRequests(t *testing.T) {
 	t.Parallel()
 	f := newPaymentFixture(t)
-	references := listNumbers(fmt.Sprintf("%%0%dd", protocol.MaxReferenceBytes), 600)
+	references := listNumbers(fmt.Sprintf("%%0%dd", remittance.MaxTextBytes), 600)
 	f.writeEqualPayments(references...)
 	f.expect(sendJanuary, 0)
 	f.expectPaid(references...)
@@ -202,7 +207,7 @@ func TestAddedRowIsPaidWhateverItsReference(t *testing.T) {
 
 	f.writeEqualPayments("EMP-300", "EMP-150", "EMP-100", "EMP-200")
 	f.expect(sendJanuary+onOtherMachine, 1, "not recorded on this machine", "(lines 3)")
-	f.completeUnrecordedRun(sendJanuary + onOtherMachine + " --new-rows 1")
+	f.expect(sendJanuary+onOtherMachine+" --new-rows 1", 0)
 	f.expect(sendJanuary, exitAlreadyPaid)
 	f.expectPaid("EMP-100", "EMP-150", "EMP-200", "EMP-300")
 }
@@ -216,7 +221,7 @@ func TestAddedRowIsPaidThroughAValidatorThatLacksTheEarlierRun(t *testing.T) {
 	f.expect(sendJanuary, 0)
 
 	// The proxy stays at the earlier height until a request needs a later one, or has a payment.
-	restore := f.startProxy(func(writer http.ResponseWriter, request *http.Request, transactions []*protocol.Transaction) bool {
+	restore := f.startProxy(func(writer http.ResponseWriter, request *http.Request, _ []*protocol.Transaction) bool {
 		if minHeight, _ := strconv.ParseUint(request.URL.Query().Get("min_height"), 10, 64); minHeight > earlier.Height {
 			return true
 		}
@@ -224,12 +229,10 @@ func TestAddedRowIsPaidThroughAValidatorThatLacksTheEarlierRun(t *testing.T) {
 			_ = json.NewEncoder(writer).Encode(earlier)
 			return false
 		}
-		if len(transactions) != 1 || !isLookup(transactions[0]) {
+		if !strings.HasSuffix(request.URL.Path, "/lookup") {
 			return true
 		}
-		for index, transfer := range transactions[0].Transfers {
-			_ = json.NewEncoder(writer).Encode(client.Outcome{TransferIndex: index, ID: transfer.ID, Status: client.StatusExpired, Height: earlier.Height, LedgerTime: earlier.LedgerTime})
-		}
+		_ = json.NewEncoder(writer).Encode(client.LookupResponse{LookupHead: client.LookupHead{Height: earlier.Height, LedgerTime: earlier.LedgerTime}})
 		return false
 	})
 	f.writeEqualPayments("EMP-200", "EMP-300", "EMP-100")
@@ -268,9 +271,10 @@ func TestKeysKeepTheirRowsThroughEdits(t *testing.T) {
 	f.writePaymentFile(header + "3,F0-1,F1-1,USD,1000,c\n2,F0-1,F1-1,USD,1000,b\n1,F0-1,F1-2,USD,2000,a\n")
 	f.expect(sendJanuary+onOtherMachine, 1, "nothing was sent", "line 4: id_conflict")
 	f.writeEqualPayments("a", "b")
-	f.expect(sendJanuary+" --new-rows 2", 1, "nothing was sent", "already paid")
+	f.expect(sendJanuary+" --new-rows 2", 1, "nothing was sent", "id column")
 	f.writePaymentFile(header + "3,F0-1,F1-1,USD,1000,c\n2,F0-1,F1-1,USD,1000,b\n1,F0-1,F1-1,USD,1000,a\n")
-	f.expect(sendJanuary+onOtherMachine, 0)
+	f.expect(sendJanuary+onOtherMachine, 1, "nothing was sent", "(lines 2)")
+	f.expect(sendJanuary+onOtherMachine+" --new-rows 1", 0)
 	f.expectPaid("a", "b", "c")
 }
 
@@ -349,7 +353,7 @@ func TestRowInFlightIsPaidOnceAfterAnotherWasDeleted(t *testing.T) {
 	f.writePaymentFile(minorHeader + otherRow + "F0-1,F1-1,USD,1000,a\nF0-1,F1-1,USD,1000,b\n")
 	inFlight := f.interruptRun(send)
 	f.writePaymentFile(minorHeader + otherRow + "F0-1,F1-1,USD,1000,b\n")
-	f.completeUnrecordedRun(sendJanuary + onOtherMachine + " --new-rows 1")
+	f.expect(sendJanuary+onOtherMachine+" --new-rows 1 --control-count 2", 0)
 	f.deliverTransactions(inFlight)
 	f.expectPaid("b", "rent")
 }
@@ -373,14 +377,19 @@ func TestRowIsFoundAfterAnUnpaidRowWasDeleted(t *testing.T) {
 	transfers := f.interruptRun(sendJanuary)[0].Transfers
 	f.sendSingly(transfers[0], transfers[2])
 	f.writeEqualPayments("a", "c")
-	f.expect(sendJanuary+onOtherMachine+" --new-rows 1", exitAlreadyPaid)
+	f.expect(sendJanuary+onOtherMachine+" --control-count 2", exitAlreadyPaid)
 	f.expectPaid("a", "c")
 }
 
+// sendSingly pays transfers as they are, each in its own transaction.
 func (f *paymentFixture) sendSingly(transfers ...protocol.Transfer) {
+	connection := cli.Connection{URLs: []string{f.url}, DevnetDirectory: f.directory}
+	signer, err := connection.NewSigningClient(0, protocol.RolePayment)
+	f.check(err)
+	defer signer.Close()
 	for _, transfer := range transfers {
-		f.expect(fmt.Sprintf("transfer send --id %s --from %s --to %s --currency %s --amount %d --reference=%s",
-			transfer.ID, transfer.Debit, transfer.Credit, transfer.Currency, transfer.Amount, transfer.Reference), 0)
+		_, err := signer.Send(f.t.Context(), transfer)
+		f.check(err)
 	}
 }
 
@@ -491,7 +500,7 @@ func TestEditedRowWaitsForItsRetryInFlight(t *testing.T) {
 	f.writePaymentFile(fmt.Sprintf(format, devnet.InitialBalance+1))
 	f.expect(sendJanuary, exitTransferNotSettled)
 	f.interruptRun(sendJanuary + " --retry-rejected --expiry 1h")
-	f.expect(sendJanuary, exitTransferNotSettled)
+	f.expect(sendJanuary, exitOutcomeUnknown)
 	f.writePaymentFile(fmt.Sprintf(format, 1000))
 	f.expect(sendJanuary+" --new-rows 1 --timeout 2s", 1, "nothing was sent")
 	f.expectPaid()

@@ -32,6 +32,7 @@ transfer is returned, which fails after a partial return.
 		},
 	}
 	options.addSingleTransferFlags(command)
+	options.addEncryptionFlags(command)
 	addFirmFlag(command, &original.Firm, "`ID` of the firm that paid the original")
 	return command
 }
@@ -61,6 +62,8 @@ func (o *sendOptions) sendReturn(command *cobra.Command, key protocol.TransferKe
 		return err
 	}
 	return o.runSend(command, transfer.Debit.Firm(), &transfer, func(ctx context.Context, ledger *client.Client) (client.Outcome, error) {
-		return ledger.SendReturn(ctx, client.Return{ID: id, Original: key, Amount: transfer.Amount, Reference: transfer.Reference})
+		return o.sendEncrypted(ctx, ledger, transfer, func(ctx context.Context, sent protocol.Transfer) (client.Outcome, error) {
+			return ledger.SendReturn(ctx, client.Return{ID: id, Original: key, Amount: sent.Amount, Reference: sent.Reference})
+		})
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/internal/paymentrun"
+	"github.com/dovetail-clearing/dovetail/internal/remittance"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -28,6 +29,8 @@ type sendOptions struct {
 	expiry           time.Duration
 	isDryRun         bool
 	decimalSeparator string
+	encryption       encryptionFlags
+	isPlaintext      bool
 
 	id, from, to, currency, amount, amountMajor, reference string
 
@@ -50,14 +53,16 @@ A file has the columns debit_account, credit_account, currency, amount_major (12
 Every row is checked, and compared with the payments of earlier runs, before any is sent.
 Rows settle in no particular order.
 
+A reference is encrypted to the paying and the receiving firm, which must have published their keys.
+
 Without --timeout, one transfer is given a minute, and a file as long as it makes progress.
 
-Exit status: 0 if everything settled; 1 if nothing was sent; 4 if a transfer was rejected, refused or
-expired; 5 if an outcome is unknown, in which case run the same command again; 6 if earlier runs had
-already paid every row of the file, so that this run paid nothing.`,
+Exit status: 0 if everything settled; 1 if nothing was sent; 4 if a transfer was rejected or refused;
+5 if an outcome is unknown or a row expired, in which case run the same command again; 6 if earlier
+runs had already paid every row of the file, so that this run paid nothing.`,
 		Example: `  dovetail transfer send --devnet devnet --from F0-1 --to F1-1 --currency USD --amount 1250
 
-  dovetail transfer send --node https://validator.example:7400 --genesis genesis.json \
+  dovetail transfer send --node https://validator.example:7443 --genesis genesis.json \
     --access-key access.pem --key payment.pem --id 6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa \
     --from F3-1042 --to F7-15 --currency EUR --amount-major 12.50 --reference "invoice 2291"
 
@@ -75,6 +80,7 @@ already paid every row of the file, so that this run paid nothing.`,
 		},
 	}
 	options.addPaymentFlags(command)
+	options.addEncryptionFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.from, "from", "", "`account` to debit, such as F0-1; its firm signs")
 	flags.StringVar(&options.to, "to", "", "`account` to credit")
@@ -118,8 +124,8 @@ func (o *sendOptions) addPaymentFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&o.amount, "amount", "", "`amount` in minor units, such as 1250 for 12.50")
 	flags.StringVar(&o.amountMajor, "amount-major", "", "`amount` in major units, such as 12.50")
-	flags.StringVar(&o.reference, "reference", "", "`text` for the payee; every validator can read it")
-	flags.StringVar(&o.id, "id", "", "`UUID` that makes a retry safe (default: a new random one)")
+	flags.StringVar(&o.reference, "reference", "", "`text` for the payee, which every firm can read")
+	flags.StringVar(&o.id, "id", "", "`UUID` that makes a retry safe (default: a new one)")
 	flags.StringVar(&o.decimalSeparator, "decimal-separator", "", "`character` before the decimals, \".\" or \",\"; needed only for amounts such as 1,234")
 	flags.DurationVar(&o.expiry, "expiry", client.DefaultExpiry, "time after which a signed transfer can no longer settle")
 	command.PreRunE = func(*cobra.Command, []string) error {
@@ -133,6 +139,13 @@ func (o *sendOptions) addPaymentFlags(command *cobra.Command) {
 	}
 }
 
+// addEncryptionFlags follows addPaymentFlags in a command that encrypts its references.
+func (o *sendOptions) addEncryptionFlags(command *cobra.Command) {
+	o.encryption.addFlags(command)
+	command.Flags().BoolVar(&o.isPlaintext, "plaintext-references", false, "send references unencrypted, so that every firm can read them for ever")
+	command.Flag("reference").Usage = "`text` for the payee, which is encrypted to the two firms"
+}
+
 // addSingleTransferFlags is addPaymentFlags for a command that takes no file.
 func (o *sendOptions) addSingleTransferFlags(command *cobra.Command) {
 	o.connection.Timeout = defaultSendTimeout
@@ -143,8 +156,9 @@ func (o *sendOptions) addSingleTransferFlags(command *cobra.Command) {
 
 const sendExitStatuses = `An ID moves money at most once, so repeating the command with the same --id is safe.
 
-Exit status: 0 if the transfer settled; 1 if nothing was sent; 4 if it was rejected, refused or expired; 5 if
-the outcome is unknown, in which case run the command again with the same --id.`
+Exit status: 0 if the transfer settled; 1 if nothing was sent; 4 if it was rejected or refused; 5 if the
+outcome is unknown, in which case run the command again with the same --id. An expired transfer gives 5 with
+--id, because an earlier run may still settle it, and otherwise 4.`
 
 func (o *sendOptions) parseID(command *cobra.Command) (protocol.TransferID, error) {
 	id := client.NewTransferID()
@@ -197,8 +211,59 @@ func (o *sendOptions) sendTransfer(command *cobra.Command) error {
 		return err
 	}
 	return o.runSend(command, transfer.Debit.Firm(), &transfer, func(ctx context.Context, ledger *client.Client) (client.Outcome, error) {
-		return ledger.Send(ctx, transfer)
+		return o.sendEncrypted(ctx, ledger, transfer, ledger.Send)
 	})
+}
+
+// sendEncrypted calls send with transfer, whose reference it encrypts. Each run encrypts to other bytes, and an earlier run may
+// have sent plaintext, so it recognizes the same payment under the ID by its decrypted content.
+func (o *sendOptions) sendEncrypted(ctx context.Context, ledger *client.Client, transfer protocol.Transfer,
+	send func(context.Context, protocol.Transfer) (client.Outcome, error),
+) (outcome client.Outcome, err error) {
+	if len(transfer.Reference) == 0 {
+		return send(ctx, transfer)
+	}
+	genesis, err := o.connection.ReadGenesis()
+	if err != nil {
+		return outcome, err
+	}
+	key := protocol.TransferKey{Firm: transfer.Debit.Firm(), ID: transfer.ID}
+	keyring, err := o.encryption.readKeyring(&o.connection, genesis.Hash(), key.Firm)
+	if err != nil {
+		return outcome, err
+	}
+	sent := transfer
+	if !o.isPlaintext {
+		err = keyring.EncryptOnce(ctx, ledger, &sent)
+	}
+	if err == nil {
+		if outcome, err = send(ctx, sent); outcome.Code != client.CodeIDConflict {
+			return outcome, err
+		}
+	} else if o.id == "" {
+		return outcome, err
+	}
+	record, readErr := ledger.GetTransfer(ctx, key)
+	isUnused := client.GetCode(readErr) == client.CodeNotFound || readErr == nil && record.Position.Height == 0
+	switch {
+	case isUnused && outcome.Code == "":
+		return outcome, err
+	case isUnused:
+		readErr = errors.New("the validator does not have the ID's earlier transfer yet")
+	case readErr == nil:
+		readErr = keyring.Decrypt(record.Transfer)
+	}
+	switch {
+	case readErr != nil:
+		return client.Outcome{Firm: key.Firm, ID: key.ID, Status: client.StatusPending}, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, readErr)
+	case record.Transfer == nil || !remittance.HasEqualContent(record.Transfer, &transfer):
+		return outcome, err
+	}
+	outcome = client.Outcome{Firm: key.Firm, ID: key.ID, Status: record.Status, Result: record.Result, Position: record.Position}
+	if outcome.Status != client.StatusSettled {
+		return outcome, &client.OutcomeError{Outcome: outcome}
+	}
+	return outcome, nil
 }
 
 func describeOutcome(outcome *client.Outcome) string {
@@ -231,9 +296,9 @@ func (o *sendOptions) runSend(command *cobra.Command, firm protocol.FirmID, tran
 	if err == nil {
 		return cli.Printf(command, outcome, "%s", describeOutcome(&outcome))
 	}
-	if outcome.Code.IsRetryable() && command.Flags().Changed("id") {
-		// No validator looked the ID up, and an earlier run may have sent it.
-		outcome.Status, outcome.Code, err = client.StatusPending, "", fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, outcome.Detail)
+	if (outcome.Code.IsRetryable() || outcome.Status == client.StatusExpired) && command.Flags().Changed("id") {
+		// An earlier run may have sent the ID, and with a later expiry.
+		outcome.Status, outcome.Code, err = client.StatusPending, "", fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, cmp.Or(outcome.Detail, err.Error()))
 	}
 	if _, isDefinite := errors.AsType[*client.OutcomeError](err); isDefinite {
 		if command.Flags().Changed("id") && !outcome.HasPosition() && outcome.Code != client.CodeIDConflict {

@@ -78,9 +78,11 @@ func writeTotals(output io.Writer, label string, totals paymentcsv.Totals) {
 // getExitError returns nil if every row is paid or valid, and this run has at least one of them.
 func (s *fileSummary) getExitError(sendErr error) error {
 	unpaidCount := s.RowCount - s.Counts[client.StatusSettled] - s.Counts[paymentcsv.StatusValid]
+	// Another run may have signed an expired row with a later expiry, so only its position is final.
+	undecidedCount := s.Counts[client.StatusPending] + s.Counts[client.StatusExpired]
 	switch {
-	case s.Counts[client.StatusPending] > 0:
-		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%d rows have no outcome (%w); %s", s.Counts[client.StatusPending], sendErr, rerunAdvice)}
+	case undecidedCount > 0:
+		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%d rows have no outcome (%w); %s", undecidedCount, sendErr, rerunAdvice)}
 	case unpaidCount > 0:
 		err := fmt.Errorf("%d of %d rows did not settle; their results say why", unpaidCount, s.RowCount)
 		if s.Counts[client.StatusRejected] > 0 {

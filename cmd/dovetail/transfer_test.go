@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/node"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -27,7 +29,22 @@ type paymentFixture struct {
 	stop      func()
 }
 
+// newPaymentFixture returns a network in which firms 0 and 1 have published encryption keys.
 func newPaymentFixture(t *testing.T) *paymentFixture {
+	f := newFixtureWithoutEncryption(t)
+	f.publishEncryptionKey(0, "1.pem")
+	f.publishEncryptionKey(1, "1.pem")
+	return f
+}
+
+func (f *paymentFixture) publishEncryptionKey(firm protocol.FirmID, name string) {
+	path := filepath.Join(keys.GetEncryptionDirectory(devnet.GetFirmDirectory(f.directory, firm)), name)
+	_, err := keys.CreateEncryptionKey(path)
+	f.check(err)
+	f.expect(fmt.Sprintf("firm set-encryption-key --firm %d --new %s", firm, path), 0)
+}
+
+func newFixtureWithoutEncryption(t *testing.T) *paymentFixture {
 	f := &paymentFixture{t: t, directory: t.TempDir()}
 	reservation, err := devnet.ReserveAddresses(1)
 	f.check(err)
@@ -40,7 +57,8 @@ func newPaymentFixture(t *testing.T) *paymentFixture {
 	network, err := devnet.Generate(spec)
 	f.check(err)
 	f.check(errors.Join(network.WriteGenesis(config.GenesisFile), network.WriteKeyDirectory(config.KeyDirectory, 0),
-		network.WriteFirmKeys(devnet.GetFirmDirectory(f.directory, 0), 0), node.Init(config, network.Genesis)))
+		network.WriteFirmKeys(devnet.GetFirmDirectory(f.directory, 0), 0), network.WriteFirmKeys(devnet.GetFirmDirectory(f.directory, 1), 1),
+		node.Init(config, network.Genesis)))
 	reservation.Release()
 
 	ctx, cancel := context.WithCancel(context.Background())
@@ -72,7 +90,7 @@ func (f *paymentFixture) check(err error) {
 
 func (f *paymentFixture) getPath(name string) string { return filepath.Join(f.directory, name) }
 
-// execute runs a command line, in which DIR stands for the fixture's directory.
+// execute runs a command line, in which DIR stands for the fixture's directory and SPACE for a space inside an argument.
 func (f *paymentFixture) execute(ctx context.Context, commandLine string) (status int, output, errorOutput string) {
 	var outputBuffer, errorBuffer bytes.Buffer
 	root := newRootCommand()
@@ -80,7 +98,7 @@ func (f *paymentFixture) execute(ctx context.Context, commandLine string) (statu
 	root.SetErr(&errorBuffer)
 	arguments := strings.Fields(commandLine + " --devnet DIR")
 	for index := range arguments {
-		arguments[index] = strings.Replace(arguments[index], "DIR", f.directory, 1)
+		arguments[index] = strings.NewReplacer("DIR", f.directory, "SPACE", " ").Replace(arguments[index])
 	}
 	if arguments[0] != "verify" {
 		arguments = append(arguments, "--node", f.url)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -36,7 +37,7 @@ func (c *caller) requireFirm(firm protocol.FirmID) error {
 // identifyCaller consults the current registry, so a revoked key stops working on open connections too.
 func (s *Server) identifyCaller(origin *connection) caller {
 	if origin.tls == nil {
-		if origin.address.IsLoopback() {
+		if origin.address.IsLoopback() && origin.operatorErr == nil {
 			return caller{isOperator: true, limits: &s.limits.operator}
 		}
 	} else if certificates := origin.tls.ConnectionState().PeerCertificates; len(certificates) > 0 {
@@ -50,9 +51,26 @@ func (s *Server) identifyCaller(origin *connection) caller {
 	return caller{limits: s.limits.getHostLimits(origin.address)}
 }
 
-// isValidatorOwner reports whether the caller is the operator, or the firm that runs this validator.
+// ListDefaultOperators returns the IDs of the users that can read the data directory anyway.
+func ListDefaultOperators() []int { return []int{0, os.Geteuid()} }
+
+// checkCredential refuses a caller without a credential on a route for members. Any local user may read the metrics, because
+// a Prometheus server has its own user.
+func (c *call) checkCredential(route *route) error {
+	switch {
+	case route.isPublic || !c.isPublic():
+		return nil
+	case c.connection.tls != nil:
+		return newProblem(client.CodeUnauthenticated, "%s requires a TLS client certificate whose Ed25519 key is a registered access key", route.path)
+	case route.path == metricsPath:
+		return nil
+	}
+	return newProblem(client.CodeUnauthenticated, "%s requires operator access, but %v", route.path, c.connection.operatorErr)
+}
+
+// isValidatorOwner reports whether the caller is a local user, or the firm that runs this validator.
 func (s *Server) isValidatorOwner(c *call) bool {
-	if c.isOperator {
+	if c.connection.tls == nil {
 		return true
 	}
 	self, validators := s.readDiagnosis().Validator, s.ledger.Head().Registry.Validators

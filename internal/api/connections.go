@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -33,6 +34,8 @@ type connection struct {
 	// tls is nil on the listener without TLS.
 	tls     *tls.Conn
 	address netip.Addr
+	// operatorErr is nil for a connection without TLS that has operator access, and otherwise says why it has none.
+	operatorErr error
 
 	// isMember is set once the connection counts against a firm.
 	isMember atomic.Bool
@@ -66,9 +69,11 @@ type connectionPool struct {
 // connectionTable keeps the API under half of the process's file descriptors; storage needs the others.
 // A TLS connection is in the public pool until a request on it authenticates a firm.
 type connectionTable struct {
-	logger       *slog.Logger
-	openCounts   *prometheus.GaugeVec
-	closedCounts *prometheus.CounterVec
+	logger *slog.Logger
+	// operatorUserIDs are the local users whose connections without TLS have operator access.
+	operatorUserIDs []int
+	openCounts      *prometheus.GaugeVec
+	closedCounts    *prometheus.CounterVec
 
 	mutex                     sync.Mutex
 	public, members, operator *connectionPool
@@ -112,6 +117,8 @@ func (t *connectionTable) addConnection(ctx context.Context, accepted net.Conn) 
 	c, pool := &connection{socket: accepted, address: peer.Addr()}, t.operator
 	if tlsConnection, isTLS := accepted.(*tls.Conn); isTLS {
 		c.socket, c.tls, pool = tlsConnection.NetConn(), tlsConnection, t.public
+	} else if c.operatorErr = t.checkOperator(accepted); c.operatorErr != nil {
+		pool = t.public
 	}
 	t.mutex.Lock()
 	t.connections[accepted] = c
@@ -119,6 +126,22 @@ func (t *connectionTable) addConnection(ctx context.Context, accepted net.Conn) 
 	t.mutex.Unlock()
 	t.closeEvicted(pool, evicted)
 	return context.WithValue(ctx, connectionKey{}, c)
+}
+
+// checkOperator returns an error unless the kernel names an operator as the owner of the connection's other end.
+func (t *connectionTable) checkOperator(accepted net.Conn) error {
+	socket, isTCP := accepted.(*net.TCPConn)
+	if !isTCP {
+		return nil // a connection within this process
+	}
+	userID, err := findSocketOwner(socket.RemoteAddr().(*net.TCPAddr).AddrPort(), socket.LocalAddr().(*net.TCPAddr).AddrPort())
+	if err != nil {
+		return fmt.Errorf("the local user is unknown: %w", err)
+	}
+	if !slices.Contains(t.operatorUserIDs, userID) {
+		return fmt.Errorf("local user %d is not root, the validator's user or in operator_users", userID)
+	}
+	return nil
 }
 
 // assignToFirm moves a connection to the members' pool.

@@ -32,7 +32,7 @@ func (s *Server) updateGate(c *call) {
 // checkGate returns c.gateErr if the route needs an open gate for this caller.
 func (c *call) checkGate(route *route) error {
 	// A registry that is behind may hold a revoked access key, or lack a new one.
-	needsCurrentRegistry := !route.isPublic && !c.isOperator && (route.gate != gateNever || c.isPublic())
+	needsCurrentRegistry := !route.isPublic && c.connection.tls != nil && (route.gate != gateNever || c.isPublic())
 	if route.gate == gateAlways || needsCurrentRegistry {
 		return c.gateErr
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"net"
@@ -26,7 +27,8 @@ type ListenConfig struct {
 type Listener struct {
 	net.Listener
 	// tlsConfig is nil for the operator's listener.
-	tlsConfig *tls.Config
+	tlsConfig    *tls.Config
+	certificates *certificateLoader
 }
 
 // Listen opens a listener. It refuses any address but loopback without TLS, before it binds.
@@ -36,8 +38,9 @@ func Listen(config ListenConfig) (*Listener, error) {
 		return nil, fmt.Errorf("API address %q: %w", config.Address, err)
 	}
 	var tlsConfig *tls.Config
+	var certificates *certificateLoader
 	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
-		certificates := &certificateLoader{config: config}
+		certificates = &certificateLoader{config: config}
 		if err := certificates.load(); err != nil {
 			return nil, err
 		}
@@ -56,7 +59,22 @@ func Listen(config ListenConfig) (*Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("API address %q: %w", config.Address, err)
 	}
-	return &Listener{Listener: listener, tlsConfig: tlsConfig}, nil
+	return &Listener{Listener: listener, tlsConfig: tlsConfig, certificates: certificates}, nil
+}
+
+// GetCertificate returns the certificate of the served chain that expires first, or nil without TLS.
+func (l *Listener) GetCertificate() *x509.Certificate {
+	if l.certificates == nil {
+		return nil
+	}
+	chain, _ := l.certificates.getCertificate(nil)
+	first := chain.Leaf
+	for _, encoded := range chain.Certificate[1:] {
+		if issuer, err := x509.ParseCertificate(encoded); err == nil && issuer.NotAfter.Before(first.NotAfter) {
+			first = issuer
+		}
+	}
+	return first
 }
 
 // Serve runs server on the listener. Exactly the connections of a TLS listener reach it as *tls.Conn.

@@ -87,7 +87,9 @@ func TestEveryRouteAnswersAsDocumented(t *testing.T) {
 	f.commitBlock(transaction)
 	for _, route := range listRoutes() {
 		var body io.Reader
-		if route.method == http.MethodPost {
+		if route.path == lookupPath {
+			body = strings.NewReader(fmt.Sprintf(`{"ids":[%q]}`, transfer.ID))
+		} else if route.method == http.MethodPost {
 			body = strings.NewReader(encodeBody(transaction))
 		}
 		expectEqual(t, "status of "+route.path, f.request(&f.operator, fillPath(route, transfer.ID)+"?min_height=5", body).status, http.StatusOK)

@@ -3,6 +3,7 @@ package api
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,12 +44,13 @@ func TestEveryReadHonorsMinHeight(t *testing.T) {
 	f := newFixture(t)
 	f.commitBlock()
 	codes := make(chan client.Code)
-	for _, route := range listRoutes()[1:] {
+	routes := slices.DeleteFunc(listRoutes(), func(r route) bool { return r.method != http.MethodGet })
+	for _, route := range routes {
 		go func() {
 			codes <- client.GetCode(f.operator.Get(t.Context(), fillPath(route, protocol.TransferID{})+"?min_height=2", nil, new(any)))
 		}()
 	}
-	for range listRoutes()[1:] {
+	for range routes {
 		expectEqual(t, "code", <-codes, client.CodeBehindMinHeight)
 	}
 	f.commitBlock()

@@ -17,6 +17,8 @@ import (
 //go:embed openapi.json
 var openAPIDocument []byte
 
+const metricsPath = "/metrics"
+
 type route struct {
 	method, path string
 	isPublic     bool
@@ -26,8 +28,10 @@ type route struct {
 	handle     func(*Server, *call) error
 }
 
+func (r *route) isRead() bool { return r.method == http.MethodGet || r.path == lookupPath }
+
 func (r *route) listParameters() []string {
-	if r.method == http.MethodGet && r.gate != gateNever && strings.HasPrefix(r.path, "/v1/") {
+	if r.isRead() && r.gate != gateNever && strings.HasPrefix(r.path, "/v1/") {
 		return slices.Concat(r.parameters, []string{"allow_stale", "min_height"})
 	}
 	return slices.Concat(r.parameters, []string{"min_height"})
@@ -36,7 +40,7 @@ func (r *route) listParameters() []string {
 func (r *route) isHealthCheck() bool { return r.path == "/healthz" || r.path == "/readyz" }
 
 func (r *route) isRateLimitedRead() bool {
-	return r.isConsole() || r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/")
+	return r.isConsole() || r.isRead() && strings.HasPrefix(r.path, "/v1/")
 }
 
 func listRoutes() []route {
@@ -50,6 +54,7 @@ func listRoutes() []route {
 		{get, "/v1/accounts/{id}", members, gateAlways, nil, (*Server).getAccount},
 		{get, "/v1/accounts/{id}/statement", members, gateAlways, []string{"from_height", "to_height", "from_time", "to_time", "format"}, (*Server).getStatement},
 		{get, feedPath, members, gateAlways, []string{"cursor", "from_height", "limit", "wait_ms"}, (*Server).getFeed},
+		{post, lookupPath, members, gateAlways, nil, (*Server).lookUpTransfers},
 		{get, "/v1/firms/{firm}/accounts", members, gateAlways, []string{"from", "limit"}, (*Server).listAccounts},
 		{get, "/v1/firms/{firm}/rejections", members, gateAlways, []string{"cursor", "from_height", "limit"}, (*Server).listRejections},
 		{get, "/v1/firms/{firm}/report", members, gateAlways, []string{"from_height", "to_height", "from_time", "to_time"}, (*Server).getReport},
@@ -69,7 +74,7 @@ func listRoutes() []route {
 		{get, "/v1/openapi.json", public, gateNever, nil, (*Server).getOpenAPI},
 		{get, "/healthz", public, gateNever, nil, (*Server).getHealth},
 		{get, "/readyz", public, gateAlways, nil, (*Server).getReadiness},
-		{get, "/metrics", members, gateNever, nil, (*Server).getMetrics},
+		{get, metricsPath, members, gateNever, nil, (*Server).getMetrics},
 	}
 }
 
@@ -113,7 +118,7 @@ func (s *Server) serveRoute(route *route, c *call) error {
 		return err
 	}
 	// Load balancers probe with HEAD. A route with parameters may stream without end, so it takes none.
-	if isProbe := c.request.Method == http.MethodHead && route.parameters == nil; c.request.Method != route.method && !isProbe {
+	if isProbe := c.request.Method == http.MethodHead && route.method == http.MethodGet && route.parameters == nil; c.request.Method != route.method && !isProbe {
 		c.writer.Header().Set("Allow", route.method)
 		return newProblem(client.CodeMethodNotAllowed, "%s takes %s, got %.16s", route.path, route.method, c.request.Method)
 	}
@@ -148,13 +153,13 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	if err := c.checkGate(route); err != nil {
 		return err
 	}
-	if !route.isPublic && c.isPublic() {
-		return newProblem(client.CodeUnauthenticated, "%s requires a TLS client certificate whose Ed25519 key is a registered access key", route.path)
+	if err := c.checkCredential(route); err != nil {
+		return err
 	}
 	if parameterErr != nil {
 		return parameterErr
 	}
-	if route.method == http.MethodGet {
+	if route.isRead() {
 		if err := s.waitForHeight(c, c.minHeight); err != nil {
 			return err
 		}

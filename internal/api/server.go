@@ -42,6 +42,8 @@ type Config struct {
 	// FirmRate is the number of transfers, and separately of reads, that one firm may request in a second.
 	// The defaults are defaultFirmTransferRate and defaultFirmReadRate.
 	FirmRate int
+	// OperatorUserIDs are the local users with operator access on a listener without TLS. The default is root and this process's user.
+	OperatorUserIDs []int
 	// WallClock defaults to time.Now.
 	WallClock func() time.Time
 }
@@ -98,6 +100,10 @@ func New(config Config) (*Server, error) {
 		s.wallClock = time.Now
 	}
 	s.connections = newConnectionTable(descriptorLimit, s.logger)
+	s.connections.operatorUserIDs = config.OperatorUserIDs
+	if config.OperatorUserIDs == nil {
+		s.connections.operatorUserIDs = ListDefaultOperators()
+	}
 	s.genesis.State = nil
 	s.networkText = []string{s.network.String()}
 	s.mux = s.buildMux()

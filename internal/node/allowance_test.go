@@ -68,6 +68,9 @@ func TestFirmBeyondItsAllowanceIsRateLimitedAtEveryValidator(t *testing.T) {
 		if remaining := c.ReadMetric(2, `dovetail_allowance_remaining_transfers{firm="1"}`); remaining > -50 {
 			t.Errorf("the metric shows %v transfers left, expected nearly -60", remaining)
 		}
+		if isLow := c.ReadMetric(2, `dovetail_resource_low{resource="allowance_transfers",subject="firm 1"}`); isLow != 1 {
+			t.Errorf("the allowance has dovetail_resource_low %v, expected 1", isLow)
+		}
 		requireStatus("a retry", submit(1, burst), client.StatusSettled)
 		requireStatus("an expired transfer", submit(1, signPayment(1, -time.Hour, 1)), client.StatusExpired)
 		requireStatus("another firm's payment", submit(1, signPayment(2, time.Hour, 200)), client.StatusSettled)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // describeBeaconKey names the key that signs the next seed, and says whether the ledger waits for it.
@@ -18,6 +19,10 @@ func (n *node) describeBeaconKey(diagnosis *client.Diagnosis) {
 	diagnosis.Beacon.KeyHash = keys.HashBeaconKey(beacon)
 	diagnosis.Beacon.IsAbandoned = n.keys.Load().IsBeaconKeyAbandoned(beacon)
 	if !n.isStalled() || height%uint64(n.parameters.EpochRounds) != 0 {
+		return
+	}
+	// A validator that is behind or cut off lacks the seed because it lacks the block, which the others may have certified.
+	if !n.MayShowHead() || diagnosis.LagBlocks > 0 || !protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
 		return
 	}
 	allowsFallback := n.ledger.Head().Registry.Version.Rules().AllowsFallbackSeed

@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/user"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/dovetail-clearing/dovetail/internal/api"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -46,6 +48,8 @@ type Config struct {
 	// OperatorAddress is a second, loopback-only API listener without TLS, for metrics and operator
 	// commands on a validator whose APIAddress serves members.
 	OperatorAddress string `json:"operator_address,omitempty"`
+	// OperatorUsers are names or IDs of local users with operator access, besides root and the validator's own.
+	OperatorUsers []string `json:"operator_users,omitempty"`
 	// BootstrapPeers are contacted in addition to the registry's validators. A validator with an empty
 	// disk needs them only if the genesis validators have all changed address or keys.
 	BootstrapPeers []BootstrapPeer `json:"bootstrap_peers,omitempty"`
@@ -139,6 +143,22 @@ func (c *Config) setField(key string, value json.RawMessage) error {
 	decoder := json.NewDecoder(bytes.NewReader(fmt.Appendf(nil, "{%q: %s}", key, value)))
 	decoder.DisallowUnknownFields()
 	return decoder.Decode(c)
+}
+
+// listOperatorUserIDs returns the value of api.Config.OperatorUserIDs.
+func (c *Config) listOperatorUserIDs() ([]int, error) {
+	userIDs := api.ListDefaultOperators()
+	for index, name := range c.OperatorUsers {
+		if account, err := user.Lookup(name); err == nil {
+			name = account.Uid
+		}
+		userID, err := strconv.ParseUint(name, 10, 32)
+		if err != nil {
+			return nil, fmt.Errorf("operator_users[%d]: is %.64q, expected the name or ID of a local user", index, name)
+		}
+		userIDs = append(userIDs, int(userID))
+	}
+	return userIDs, nil
 }
 
 func checkAddress(address string) error {

@@ -48,6 +48,7 @@ func (n *node) probeSilentPeers(isNewStall bool) {
 func (n *node) runMonitor(ctx context.Context) error {
 	var lastLogTime time.Time
 	var unreachableStake uint64
+	resourceLogTimes := make(map[[2]string]time.Time)
 	lastProbeTime, wasStalled := time.Now(), false
 	for sleep(ctx, stallCheckInterval) {
 		isStalled := n.isStalled()
@@ -59,6 +60,7 @@ func (n *node) runMonitor(ctx context.Context) error {
 			lastProbeTime, wasStalled = time.Now(), isStalled
 			status, _ := n.getConsensusStatus()
 			n.clockOffset.Store(int64(status.ClockOffset))
+			n.logLowResources(resourceLogTimes)
 		}
 		if stake := n.transport.GetUnreachableStake(); isProbeDue || stake != unreachableStake {
 			unreachableStake = stake
@@ -91,6 +93,7 @@ func (n *node) Diagnose() client.Diagnosis {
 		Beacon:                 client.BeaconStatus{ReceivedShares: status.Beacon.CollectedShares, HasNextSeed: status.Beacon.HasSeed},
 		PendingTransfers:       pool.SubmissionCount,
 		OldestPendingAgeMillis: pool.OldestPendingAge.Milliseconds(),
+		Resources:              n.listDiagnosedResources(),
 	}
 	if current.validator != nil {
 		diagnosis.Validator = &current.validator.ID

@@ -69,6 +69,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	c.collectFetcher(sink)
 	c.collectStorage(sink)
 	c.collectAllowances(sink)
+	c.collectResources(sink)
 	c.collectDataPlane(sink)
 }
 
@@ -88,11 +89,11 @@ func (s metricSink) addCounter(name, help string, value uint64, label ...string)
 	s.add(prometheus.CounterValue, name+"_total", help, float64(value), label...)
 }
 
-func (s metricSink) addFlag(name, help string, isSet bool) {
+func (s metricSink) addFlag(name, help string, isSet bool, label ...string) {
 	if isSet {
-		s.addGauge(name, help, 1)
+		s.addGauge(name, help, 1, label...)
 	} else {
-		s.addGauge(name, help, 0)
+		s.addGauge(name, help, 0, label...)
 	}
 }
 

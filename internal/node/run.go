@@ -39,6 +39,7 @@ type node struct {
 	initialStoredHeight uint64
 
 	ledger      *ledger.Ledger
+	apiListener *api.Listener
 	transport   *transport.Transport
 	messenger   transport.Messenger
 	pool        *mempool.Pool
@@ -154,6 +155,7 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 	if err != nil {
 		return err
 	}
+	n.apiListener = listeners[0]
 	if options.WrapListener != nil {
 		listeners[0].Listener = options.WrapListener(listeners[0].Listener)
 	}
@@ -239,6 +241,10 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 }
 
 func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error {
+	operatorUserIDs, err := n.config.listOperatorUserIDs()
+	if err != nil {
+		return err
+	}
 	server, err := api.New(api.Config{
 		Ledger:     n.ledger,
 		Backend:    n,
@@ -247,6 +253,8 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 		Registerer: n.metrics.registry,
 		Metrics:    promhttp.HandlerFor(n.metrics.getGatherer(), promhttp.HandlerOpts{DisableCompression: true}),
 		Logger:     n.logger,
+
+		OperatorUserIDs: operatorUserIDs,
 	})
 	if err != nil {
 		return err

@@ -23,6 +23,28 @@ var (
 	clockPattern    = regexp.MustCompile(`[ T]([0-9]{1,2}:[0-9:.]+(?: [AP]M)?)$`)
 )
 
+// Day is a calendar day in the form YYYYMMDD.
+type Day int32
+
+func getDay(reading time.Time) Day {
+	year, month, day := reading.Date()
+	return Day(year*10000 + int(month)*100 + day)
+}
+
+// Date is a payment date, with every time that its text can mean.
+type Date struct {
+	Text     string
+	Readings []time.Time
+}
+
+// GetEarliestReading returns the earliest time at which the date can be due.
+func (d *Date) GetEarliestReading() time.Time { return slices.MinFunc(d.Readings, time.Time.Compare) }
+
+// IsAmong reports whether the date can mean one of days.
+func (d *Date) IsAmong(days []Day) bool {
+	return slices.ContainsFunc(d.Readings, func(reading time.Time) bool { return slices.Contains(days, getDay(reading)) })
+}
+
 // listDateReadings returns every time that text can mean: 01/02/2027 has two.
 func listDateReadings(text string, isDateExpected bool, location *time.Location) (readings []time.Time) {
 	if timestamp, err := time.Parse(time.RFC3339, text); err == nil {
@@ -86,6 +108,12 @@ func (p *parser) checkDates(cells []string) error {
 				text, p.header[index], readings[future].Format("2 January 2006 15:04"))
 		}
 		p.checkedDates[index] = text
+		if isPaymentDate {
+			p.paymentDate = &Date{Text: text, Readings: readings}
+			for _, reading := range readings {
+				p.days[getDay(reading)] = true
+			}
+		}
 	}
 	return nil
 }

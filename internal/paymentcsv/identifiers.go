@@ -141,14 +141,10 @@ var convertibleKeyPattern = regexp.MustCompile(`^(?:[^\pL]*|[0-9.,]+e[+-]?[0-9]+
 
 // parseID returns the UUID in text, or else the ID that the batch derives from text as a key.
 func (p *parser) parseID(text string) (id protocol.TransferID, err error) {
-	if id.UnmarshalText([]byte(strings.Trim(text, "{}"))) == nil && id != (protocol.TransferID{}) {
+	if id, isUUID := parseUUID(text); isUUID {
 		return id, nil
 	}
-	key := strings.ToLower(text)
-	isNumber := isDigits(key)
-	if isNumber {
-		key = strings.TrimLeft(key, "0")
-	}
+	key, isNumber := normalizeKey(text), isDigits(text)
 	switch {
 	case text == "":
 		return id, errors.New("id is empty")
@@ -163,5 +159,26 @@ func (p *parser) parseID(text string) (id protocol.TransferID, err error) {
 	case isNumber && len(key) > maxSpreadsheetDigits, !isNumber && convertibleKeyPattern.MatchString(key):
 		return id, fmt.Errorf("a spreadsheet could convert id %.40q to another number or a date, which would pay the row again; give the ids a prefix such as P-", text)
 	}
-	return deriveID("payment-file-key", binary.BigEndian.AppendUint32(nil, uint32(len(key))), []byte(key), []byte(p.options.BatchName)), nil
+	p.hasKeys = true
+	return deriveKeyID(p.options.BatchName, key), nil
+}
+
+func parseUUID(text string) (id protocol.TransferID, isUUID bool) {
+	const minUUIDLength = 32
+	if len(text) < minUUIDLength {
+		return id, false
+	}
+	err := id.UnmarshalText([]byte(strings.Trim(text, "{}")))
+	return id, err == nil && id != protocol.TransferID{}
+}
+
+func normalizeKey(text string) string {
+	if isDigits(text) {
+		return strings.TrimLeft(text, "0")
+	}
+	return strings.ToLower(text)
+}
+
+func deriveKeyID(batchName, key string) protocol.TransferID {
+	return deriveID("payment-file-key", binary.BigEndian.AppendUint32(nil, uint32(len(key))), []byte(key), []byte(batchName))
 }

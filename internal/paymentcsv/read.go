@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -41,6 +42,8 @@ type Row struct {
 	Transfer protocol.Transfer
 	// CopiedCells is parallel to File.CopiedColumns.
 	CopiedCells []string
+	// Date is nil if the row has no payment date.
+	Date *Date
 }
 
 // File is a valid payment file. It has at least one row, and every row debits the same firm.
@@ -52,6 +55,10 @@ type File struct {
 	// Groups is nil if the file has an id column. Otherwise each element has the indexes of the rows with equal accounts,
 	// currency and amount, ordered by reference. The row at Groups[g][counter] has the ID DeriveSlotID(counter).
 	Groups [][]int
+	// HasDerivedIDs is true if the ID of a row depends on BatchName.
+	HasDerivedIDs bool
+	// Days has every day that a row's payment date can mean, in ascending order, or is nil.
+	Days []Day
 	// HasControl is true if a control count, a control total or a Total row confirms that no row is lost.
 	HasControl bool
 
@@ -102,6 +109,10 @@ type parser struct {
 	totalRows  []totalRow
 	// checkedDates has the latest valid date of each column.
 	checkedDates [maxColumns]string
+	// paymentDate is the latest valid payment date.
+	paymentDate *Date
+	days        map[Day]bool
+	hasKeys     bool
 	// ambiguities has, by currency, the defects that a matching control total rules out.
 	ambiguities map[protocol.Currency]LineErrors
 }
@@ -123,7 +134,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 		layout: columns, options: options, lines: lines, reader: newReader(lines, columns.delimiter),
 		amountFormat:   AmountFormat{columns.getName(roleAmount) == "amountmajor", options.DecimalSeparator},
 		hasEndToEndIDs: strings.HasPrefix(columns.getName(roleID), "e"),
-		idLines:        make(map[protocol.TransferID]int), ambiguities: make(map[protocol.Currency]LineErrors),
+		idLines:        make(map[protocol.TransferID]int), ambiguities: make(map[protocol.Currency]LineErrors), days: make(map[Day]bool),
 	}
 	p.reader.ReuseRecord = true
 	if err := p.readRows(); err != nil {
@@ -137,6 +148,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 	}
 	file := &File{Rows: p.rows, BatchName: options.BatchName, hasMajorUnits: p.amountFormat.IsMajor}
 	file.HasControl = options.ControlCount != 0 || len(options.ControlTotals)+len(p.totalRows) > 0
+	file.HasDerivedIDs, file.Days = p.hasKeys || !columns.hasColumn(roleID), slices.Sorted(maps.Keys(p.days))
 	file.CopiedColumns = p.copyCells(p.header)
 	if !columns.hasColumn(roleID) {
 		file.assignSlotIDs()
@@ -203,7 +215,11 @@ func (p *parser) addRow(line int, cells []string) error {
 	if message := p.describeAmbiguity(cells); message != "" && len(p.ambiguities[transfer.Currency]) < MaxLineErrors {
 		p.ambiguities[transfer.Currency] = append(p.ambiguities[transfer.Currency], LineError{line, message})
 	}
-	p.rows = append(p.rows, Row{Line: line, Transfer: transfer, CopiedCells: p.copyCells(cells)})
+	row := Row{Line: line, Transfer: transfer, CopiedCells: p.copyCells(cells)}
+	if p.getCell(cells, roleDate) != "" {
+		row.Date = p.paymentDate
+	}
+	p.rows = append(p.rows, row)
 	return nil
 }
 

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/csv"
+	"errors"
+	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -38,6 +41,9 @@ func IsPrintable(reference []byte) bool {
 	return utf8.Valid(reference) && !bytes.ContainsFunc(reference, unicode.IsControl)
 }
 
+// base64Prefix hides a leading "+" from a spreadsheet.
+const base64Prefix = "base64:"
+
 // formatReference returns a reference as safe text, if it is printable, and as base64 if that text is
 // not exact. The payer chooses the bytes, and the payee opens the file.
 func formatReference(reference []byte) (text, encoded string) {
@@ -45,13 +51,45 @@ func formatReference(reference []byte) (text, encoded string) {
 		text = EscapeText(string(reference))
 	}
 	if text != string(reference) {
-		encoded = "base64:" + base64.StdEncoding.EncodeToString(reference) // the prefix hides a leading "+"
+		encoded = base64Prefix + base64.StdEncoding.EncodeToString(reference)
 	}
 	return text, encoded
 }
 
 func formatInteger[T ~int | ~int64 | ~uint32 | ~uint64](value T) string {
 	return strconv.FormatInt(int64(value), 10)
+}
+
+var statementColumns = []string{
+	"type", "account", "currency", "height", "index", "time", "amount", "balance", "amount_major", "balance_major",
+	"counterparty", "id", "reference", "reference_base64",
+}
+
+// RewriteReference passes the transfer in a statement's row to rewrite, if its reference is not printable, and puts the
+// resulting reference into cells.
+func RewriteReference(cells []string, rewrite func(*protocol.Transfer)) error {
+	if len(cells) < len(statementColumns) {
+		return fmt.Errorf("a statement row has %d fields, expected %d", len(cells), len(statementColumns))
+	}
+	getCell := func(name string) *string { return &cells[slices.Index(statementColumns, name)] }
+	text, encoded, counterparty := getCell("reference"), getCell("reference_base64"), *getCell("counterparty")
+	if *text != "" || *encoded == "" || counterparty == "" {
+		return nil
+	}
+	var transfer protocol.Transfer
+	amount, amountErr := strconv.ParseInt(*getCell("amount"), 10, 64)
+	reference, referenceErr := base64.StdEncoding.DecodeString(strings.TrimPrefix(*encoded, base64Prefix))
+	if err := errors.Join(amountErr, referenceErr, transfer.ID.UnmarshalText([]byte(*getCell("id"))), transfer.Currency.UnmarshalText([]byte(*getCell("currency"))),
+		transfer.Credit.UnmarshalText([]byte(*getCell("account"))), transfer.Debit.UnmarshalText([]byte(counterparty))); err != nil {
+		return fmt.Errorf("read a statement row: %w", err)
+	}
+	if amount < 0 {
+		amount, transfer.Debit, transfer.Credit = -amount, transfer.Credit, transfer.Debit
+	}
+	transfer.Amount, transfer.Reference = protocol.Amount(amount), reference
+	rewrite(&transfer)
+	*text, *encoded = formatReference(transfer.Reference)
+	return nil
 }
 
 // StatementWriter writes a statement: the opening balance, one row for each movement, and the closing
@@ -64,10 +102,7 @@ type StatementWriter struct {
 // NewStatementWriter writes the header and the opening balance. Their write errors surface later.
 func NewStatementWriter(output io.Writer, summary client.StatementSummary) *StatementWriter {
 	w := &StatementWriter{writer: csv.NewWriter(output), summary: summary}
-	_ = w.writer.Write([]string{
-		"type", "account", "currency", "height", "index", "time", "amount", "balance", "amount_major", "balance_major",
-		"counterparty", "id", "reference", "reference_base64",
-	})
+	_ = w.writer.Write(statementColumns)
 	_ = w.writeBalance("opening_balance", summary.FromHeight-1, summary.OpeningBalance)
 	return w
 }

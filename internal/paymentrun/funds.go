@@ -13,14 +13,13 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// CheckFunds returns paymentcsv.LineErrors with the first pending row that each debit account cannot pay. It counts no credit
+// CheckFunds returns paymentcsv.LineErrors with the first unsent row that each debit account cannot pay. It counts no credit
 // from the file itself, because rows settle in no particular order.
 func (r *Run) CheckFunds(ctx context.Context) error {
 	rowsByAccount := make(map[protocol.AccountID][]*paymentcsv.Row)
-	for index, result := range r.Results {
-		if row := &r.file.Rows[index]; isPending(result) {
-			rowsByAccount[row.Transfer.Debit] = append(rowsByAccount[row.Transfer.Debit], row)
-		}
+	for _, index := range r.unsent {
+		row := &r.file.Rows[index]
+		rowsByAccount[row.Transfer.Debit] = append(rowsByAccount[row.Transfer.Debit], row)
 	}
 	lineErrors := make(paymentcsv.LineErrors, 0, len(rowsByAccount))
 	group, groupContext := errgroup.WithContext(ctx)

@@ -1,11 +1,10 @@
 package paymentrun
 
 import (
-	"cmp"
 	"context"
-	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,38 +18,42 @@ const (
 	concurrentReads   = 32
 )
 
-// lookupKey signs lookups. Its seed is public, and their expiry is in 1970, so they can never take a position.
-var lookupKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-
-// entry is a transfer with a certified position.
+// entry is a transfer with a certified position. Its reference is decrypted, unless decryptionErr is set.
 type entry struct {
-	transfer *protocol.Transfer
-	result   protocol.Result
-	position protocol.Position
+	transfer      *protocol.Transfer
+	result        protocol.Result
+	position      protocol.Position
+	timestamp     protocol.Time
+	decryptionErr error
 }
 
 func (e *entry) isSettled() bool { return e != nil && e.result == protocol.ResultSettled }
 
 func (e *entry) isRejected() bool { return e != nil && e.result != protocol.ResultSettled }
 
-// lookUpAttempts returns the last attempt that started with each transfer's ID, or nil if that ID has no position.
-func (r *Run) lookUpAttempts(ctx context.Context, transfers []*protocol.Transfer) ([]*entry, error) {
-	entries, err := r.lookUpEntries(ctx, transfers)
+func (e *entry) getTime() time.Time { return time.UnixMilli(int64(e.timestamp)) }
+
+func (r *Run) newEntry(transfer *protocol.Transfer, result protocol.Result, position protocol.Position, timestamp protocol.Time) *entry {
+	return &entry{transfer, result, position, timestamp, r.options.Keyring.Decrypt(transfer)}
+}
+
+// lookUpAttempts returns the last attempt that started with each of ids, or nil if that ID has no position.
+func (r *Run) lookUpAttempts(ctx context.Context, ids []protocol.TransferID) ([]*entry, error) {
+	entries, err := r.lookUpEntries(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
-	var retries []*protocol.Transfer
+	var retryIDs []protocol.TransferID
 	var indexes []int
 	for index, found := range entries {
 		if found.isRejected() {
-			retries = append(retries, copyWithID(transfers[index], paymentcsv.DeriveRetryID(found.transfer.ID)))
-			indexes = append(indexes, index)
+			retryIDs, indexes = append(retryIDs, paymentcsv.DeriveRetryID(found.transfer.ID)), append(indexes, index)
 		}
 	}
-	if len(retries) == 0 {
+	if len(retryIDs) == 0 {
 		return entries, nil
 	}
-	retryEntries, err := r.lookUpAttempts(ctx, retries)
+	retryEntries, err := r.lookUpAttempts(ctx, retryIDs)
 	for retryIndex, found := range retryEntries {
 		if found != nil {
 			entries[indexes[retryIndex]] = found
@@ -59,84 +62,68 @@ func (r *Run) lookUpAttempts(ctx context.Context, transfers []*protocol.Transfer
 	return entries, err
 }
 
-// lookUpEntries returns the entry with each transfer's ID, or nil. It submits the transfers in expired transactions: a
-// validator answers those with the first result, id_conflict or expired, for thousands of IDs in one request.
-// Only a conflict needs a request of its own, for its content.
-func (r *Run) lookUpEntries(ctx context.Context, transfers []*protocol.Transfer) ([]*entry, error) {
-	entries, hasConflict := make([]*entry, len(transfers)), make([]bool, len(transfers))
+// lookUpEntries returns the entry of each of ids, or nil.
+func (r *Run) lookUpEntries(ctx context.Context, ids []protocol.TransferID) ([]*entry, error) {
+	entries := make([]*entry, len(ids))
 	group, groupContext := errgroup.WithContext(ctx)
-	for worker := 0; worker < concurrentLookups && worker*rowsPerRequest < len(transfers); worker++ {
-		group.Go(func() (err error) {
-			// A client tracks every ID that it submits under one lock, so further workers have their own.
-			reader := r.reader
-			if worker > 0 {
-				if reader, err = r.newClient(); err != nil {
-					return err
-				}
-				defer reader.Close()
-			}
-			for start := worker * rowsPerRequest; start < len(transfers) && err == nil; start += concurrentLookups * rowsPerRequest {
-				end := min(start+rowsPerRequest, len(transfers))
-				err = r.lookUpChunk(groupContext, reader, transfers[start:end], entries[start:end], hasConflict[start:end])
-			}
-			return err
-		})
+	group.SetLimit(concurrentLookups)
+	for start := 0; start < len(ids); start += client.MaxLookupIDs {
+		end := min(start+client.MaxLookupIDs, len(ids))
+		group.Go(func() error { return r.lookUpChunk(groupContext, ids[start:end], entries[start:end]) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("look up earlier payments: %w", err)
 	}
-	group, groupContext = errgroup.WithContext(ctx)
-	group.SetLimit(concurrentReads)
-	for index := 0; index < len(transfers) && groupContext.Err() == nil; index++ {
-		if hasConflict[index] {
-			group.Go(func() (err error) {
-				entries[index], err = r.readEntry(groupContext, transfers[index].ID)
-				return err
-			})
-		}
-	}
-	return entries, cmp.Or(group.Wait(), ctx.Err())
+	return entries, nil
 }
 
-func (r *Run) lookUpChunk(ctx context.Context, reader *client.Client, transfers []*protocol.Transfer, entries []*entry, hasConflict []bool) error {
-	var transactions []*protocol.Transaction
-	for _, packed := range packTransfers(transfers) {
-		transaction := &protocol.Transaction{Firm: r.firm, Expiry: 1, Transfers: packed}
-		if err := transaction.Sign(r.options.Client.Network, lookupKey); err != nil {
-			return err
-		}
-		transactions = append(transactions, transaction)
-	}
-	ctx, cancel := context.WithTimeout(ctx, r.options.Client.Expiry+stallAllowance)
-	defer cancel()
-	outcomes, err := reader.Submit(ctx, transactions, nil)
-	if err != nil {
+func (r *Run) lookUpChunk(ctx context.Context, ids []protocol.TransferID, entries []*entry) error {
+	response, err := retryWhileRateLimited(ctx, func() (*client.LookupResponse, error) { return r.reader.LookUpTransfers(ctx, r.firm, ids) })
+	if client.GetCode(err) == client.CodeUnknownRoute {
+		return r.lookUpSingly(ctx, ids, entries)
+	} else if err != nil {
 		return err
 	}
-	for index := range outcomes {
-		switch outcome := &outcomes[index]; {
-		case outcome.HasPosition():
-			entries[index] = &entry{transfers[index], outcome.Result, outcome.Position}
-		case outcome.Code == client.CodeIDConflict:
-			hasConflict[index] = true
-		case outcome.Status != client.StatusExpired:
-			return fmt.Errorf("%s: %s", outcome.Code, outcome.Detail)
+	records := response.Transfers
+	for index := 0; index < len(ids) && len(records) > 0; index++ {
+		if records[0].ID == ids[index] {
+			if entries[index], err = r.convertRecord(&records[0]); err != nil {
+				return err
+			}
+			records = records[1:]
 		}
+	}
+	if len(records) > 0 {
+		return fmt.Errorf("the validator returned ID %s, expected the requested IDs in order", records[0].ID)
 	}
 	return nil
 }
 
-func (r *Run) readEntry(ctx context.Context, id protocol.TransferID) (*entry, error) {
-	record, err := retryWhileRateLimited(ctx, func() (*client.TransferRecord, error) {
-		return r.reader.GetTransfer(ctx, protocol.TransferKey{Firm: r.firm, ID: id})
-	})
-	if err != nil {
-		return nil, fmt.Errorf("look up ID %s: %w", id, err)
+// lookUpSingly is lookUpChunk for a validator that is not upgraded to the lookup route yet.
+func (r *Run) lookUpSingly(ctx context.Context, ids []protocol.TransferID, entries []*entry) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentReads)
+	for index, id := range ids {
+		group.Go(func() error {
+			record, err := retryWhileRateLimited(ctx, func() (*client.TransferRecord, error) {
+				return r.reader.GetTransfer(ctx, protocol.TransferKey{Firm: r.firm, ID: id})
+			})
+			if client.GetCode(err) == client.CodeNotFound || err == nil && record.Position.Height == 0 {
+				return nil
+			} else if err == nil {
+				entries[index], err = r.convertRecord(record)
+			}
+			return err
+		})
 	}
+	return group.Wait()
+}
+
+func (r *Run) convertRecord(record *client.TransferRecord) (*entry, error) {
 	if record.Transfer == nil {
-		return nil, fmt.Errorf("ID %s is in use, but not by a certified transfer", id)
+		return nil, fmt.Errorf("ID %s is in use by an operation", record.ID)
 	}
-	return &entry{record.Transfer, record.Result, record.Position}, nil
+	return r.newEntry(record.Transfer, record.Result, record.Position, record.Timestamp), nil
 }
 
 // retryWhileRateLimited needs no delay, because the client backs off between its own attempts.
@@ -150,26 +137,14 @@ func retryWhileRateLimited[T any](ctx context.Context, read func() (T, error)) (
 
 // findSettledEntry returns a settled attempt that started with one of ids, or nil.
 func (r *Run) findSettledEntry(ctx context.Context, ids []protocol.TransferID) (*entry, error) {
-	// The chunks grow, because each ID with a position needs a request of its own, and the first usually decides.
-	for chunkLength := concurrentReads; len(ids) > 0; chunkLength = min(8*chunkLength, maxWindow*rowsPerRequest) {
-		transfers := make([]*protocol.Transfer, min(chunkLength, len(ids)))
-		for index := range transfers {
-			transfers[index] = copyWithID(&r.file.Rows[0].Transfer, ids[index])
-		}
-		entries, err := r.lookUpAttempts(ctx, transfers)
+	for chunk := range slices.Chunk(ids, 4*concurrentLookups*client.MaxLookupIDs) {
+		entries, err := r.lookUpAttempts(ctx, chunk)
 		if err != nil {
 			return nil, err
 		}
 		if index := slices.IndexFunc(entries, (*entry).isSettled); index >= 0 {
 			return entries[index], nil
 		}
-		ids = ids[len(transfers):]
 	}
 	return nil, nil
-}
-
-func copyWithID(transfer *protocol.Transfer, id protocol.TransferID) *protocol.Transfer {
-	copied := *transfer
-	copied.ID = id
-	return &copied
 }

@@ -1,13 +1,13 @@
 package paymentrun
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"math/big"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/remittance"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -21,22 +21,25 @@ type slot struct {
 // matchRows returns the slot of each row. If a settled payment differs from the file, the error is paymentcsv.LineErrors.
 func (r *Run) matchRows(ctx context.Context) ([]slot, error) {
 	rows := r.file.Rows
-	transfers := make([]*protocol.Transfer, len(rows))
+	ids := make([]protocol.TransferID, len(rows))
 	for index := range rows {
-		transfers[index] = &rows[index].Transfer
+		ids[index] = rows[index].Transfer.ID
 	}
-	entries, err := r.lookUpAttempts(ctx, transfers)
+	entries, err := r.lookUpAttempts(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
 	slots := make([]slot, len(rows))
 	for index := range rows {
-		slots[index] = slot{rows[index].Transfer.ID, entries[index]}
+		slots[index] = slot{ids[index], entries[index]}
+		if entries[index].isSettled() && entries[index].decryptionErr != nil {
+			return nil, fmt.Errorf("line %d cannot be compared with its earlier payment: %w", rows[index].Line, entries[index].decryptionErr)
+		}
 	}
 	var mismatches paymentcsv.LineErrors
 	if r.file.Groups == nil {
 		for index := 0; index < len(rows) && len(mismatches) < paymentcsv.MaxLineErrors; index++ {
-			if last := entries[index]; last.isSettled() && !hasEqualContent(last.transfer, transfers[index]) {
+			if last := entries[index]; last.isSettled() && !remittance.HasEqualContent(last.transfer, &rows[index].Transfer) {
 				mismatches = append(mismatches, paymentcsv.LineError{Line: rows[index].Line, Message: fmt.Sprintf(
 					"id_conflict: the row's id already paid %s; restore the row, or give a new payment a new id", describeEntry(last))})
 			}
@@ -65,16 +68,16 @@ func (r *Run) lookUpSurplusSlots(ctx context.Context, slots []slot) (map[int][]s
 	}
 	surplus := make(map[int][]slot)
 	for len(nextCounters) > 0 {
-		var transfers []*protocol.Transfer
+		var ids []protocol.TransferID
 		var groupIndexes, counters []int
 		for groupIndex, start := range nextCounters {
 			transfer := &r.file.Rows[r.file.Groups[groupIndex][0]].Transfer
 			for counter := start; counter < 2*start; counter++ {
-				transfers = append(transfers, copyWithID(transfer, paymentcsv.DeriveSlotID(r.file.BatchName, transfer, counter)))
+				ids = append(ids, paymentcsv.DeriveSlotID(r.file.BatchName, transfer, counter))
 				groupIndexes, counters = append(groupIndexes, groupIndex), append(counters, 2*start)
 			}
 		}
-		entries, err := r.lookUpAttempts(ctx, transfers)
+		entries, err := r.lookUpAttempts(ctx, ids)
 		if err != nil {
 			return nil, err
 		}
@@ -84,7 +87,7 @@ func (r *Run) lookUpSurplusSlots(ctx context.Context, slots []slot) (map[int][]s
 				nextCounters[groupIndexes[index]] = counters[index]
 			}
 			if last.isSettled() {
-				surplus[groupIndexes[index]] = append(surplus[groupIndexes[index]], slot{transfers[index].ID, last})
+				surplus[groupIndexes[index]] = append(surplus[groupIndexes[index]], slot{ids[index], last})
 			}
 		}
 	}
@@ -96,7 +99,7 @@ func (r *Run) lookUpSurplusSlots(ctx context.Context, slots []slot) (map[int][]s
 func (r *Run) matchGroup(group []int, slots, surplus []slot) (mismatches paymentcsv.LineErrors) {
 	rows := r.file.Rows
 	hasOtherContent := func(index int) bool {
-		return slots[index].last != nil && !hasEqualContent(slots[index].last.transfer, &rows[index].Transfer)
+		return slots[index].last != nil && !remittance.HasEqualContent(slots[index].last.transfer, &rows[index].Transfer)
 	}
 	if len(surplus) == 0 && !slices.ContainsFunc(group, hasOtherContent) {
 		return nil
@@ -111,7 +114,7 @@ func (r *Run) matchGroup(group []int, slots, surplus []slot) (mismatches payment
 	}
 	assignToEqualRow := func(candidate slot) bool {
 		indexes := unmatchedRows[string(candidate.last.transfer.Reference)]
-		if len(indexes) == 0 || !hasEqualContent(candidate.last.transfer, &rows[indexes[0]].Transfer) {
+		if len(indexes) == 0 || !remittance.HasEqualContent(candidate.last.transfer, &rows[indexes[0]].Transfer) {
 			return false
 		}
 		slots[indexes[0]], unmatchedRows[string(candidate.last.transfer.Reference)] = candidate, indexes[1:]
@@ -144,13 +147,11 @@ func (r *Run) describeMismatch(row *paymentcsv.Row, paid *entry) paymentcsv.Line
 		r.file.BatchName, describeEntry(paid), row.Transfer.Reference, remedy)}
 }
 
-func hasEqualContent(left, right *protocol.Transfer) bool {
-	hasEqualAccounts := left.Debit == right.Debit && left.Credit == right.Credit
-	hasEqualAmount := left.Currency == right.Currency && left.Amount == right.Amount
-	return hasEqualAccounts && hasEqualAmount && bytes.Equal(left.Reference, right.Reference)
-}
-
 func describeEntry(e *entry) string {
-	return fmt.Sprintf("%s from %s to %s with reference %.60q at height %d",
-		paymentcsv.FormatMoney(big.NewInt(int64(e.transfer.Amount)), e.transfer.Currency), e.transfer.Debit, e.transfer.Credit, e.transfer.Reference, e.position.Height)
+	reference := fmt.Sprintf("reference %.60q", e.transfer.Reference)
+	if e.decryptionErr != nil {
+		reference = "an encrypted reference"
+	}
+	return fmt.Sprintf("%s from %s to %s with %s at height %d",
+		paymentcsv.FormatMoney(big.NewInt(int64(e.transfer.Amount)), e.transfer.Currency), e.transfer.Debit, e.transfer.Credit, reference, e.position.Height)
 }

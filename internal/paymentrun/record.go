@@ -13,6 +13,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -33,22 +34,39 @@ type batchRecord struct {
 // runState says whether transfers of a run can still settle.
 type runState struct {
 	// Digest covers the slot ID and the content of every row.
-	Digest    protocol.Hash `json:"digest"`
-	StartTime time.Time     `json:"start_time"`
-	Expiry    time.Duration `json:"expiry_ns"`
+	Digest protocol.Hash `json:"digest"`
+	// FileDigest is that of the last marker whose run this record covers, and MarkerCount counts the batch's markers.
+	FileDigest  protocol.Hash `json:"file_digest,omitzero"`
+	MarkerCount int           `json:"marker_count,omitzero"`
+	StartTime   time.Time     `json:"start_time"`
+	Expiry      time.Duration `json:"expiry_ns"`
 	// IsComplete is true once no row can be in flight.
 	IsComplete bool `json:"complete"`
 	// Height is the highest that a complete run has seen. A validator below it could report a paid row as unsent.
 	Height uint64 `json:"height,omitzero"`
 }
 
-func (r *Run) getRecordPath(extension string) string {
-	name := fmt.Sprintf("%d-%s%s", r.firm, r.options.Client.Network.Digest("payment-batch-record", []byte(r.file.BatchName)), extension)
+// getRecordName returns the name under which runs of the file are recorded, or "" if they need no record: without a batch name
+// and payment dates, the ledger has all that identifies each row.
+func (r *Run) getRecordName() string {
+	if r.file.BatchName == "" && r.file.Days != nil {
+		return fmt.Sprint("\x00", r.fileDigest, r.file.Days) // no argument of a command has a zero byte
+	}
+	return r.file.BatchName
+}
+
+func (r *Run) hasRecord(recordName string) bool {
+	_, err := os.Stat(r.getRecordPath(recordName, ".json"))
+	return err == nil
+}
+
+func (r *Run) getRecordPath(recordName, extension string) string {
+	name := fmt.Sprintf("%d-%s%s", r.firm, r.options.Client.Network.Digest("payment-batch-record", []byte(recordName)), extension)
 	return filepath.Join(r.options.RecordDirectory, name)
 }
 
 func (r *Run) readRecord() (record batchRecord, err error) {
-	idsPath := r.getRecordPath(".ids")
+	idsPath := r.getRecordPath(r.recordName, ".ids")
 	text, err := inputfile.Read(idsPath, maxRecordedIDsBytes)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return record, fmt.Errorf("--batch-dir: %w", err)
@@ -67,7 +85,7 @@ func (r *Run) readRecord() (record batchRecord, err error) {
 
 // readRunState returns nil if no run has left one.
 func (r *Run) readRunState() (state *runState, err error) {
-	path := r.getRecordPath(".json")
+	path := r.getRecordPath(r.recordName, ".json")
 	text, err := inputfile.Read(path, inputfile.MaxSettingsBytes)
 	if err == nil {
 		err = json.Unmarshal(text, &state)
@@ -79,20 +97,21 @@ func (r *Run) readRunState() (state *runState, err error) {
 }
 
 func (r *Run) writeRecordedIDs() error {
-	return replaceFile(r.getRecordPath(".ids"), func(output *bufio.Writer) {
+	return replaceFile(r.getRecordPath(r.recordName, ".ids"), func(output *bufio.Writer) {
 		for _, rowSlot := range r.slots {
-			_, _ = output.WriteString(rowSlot.id.String() + "\n")
+			_, _ = output.WriteString(rowSlot.id.String())
+			_ = output.WriteByte('\n')
 		}
 	})
 }
 
 func (r *Run) writeRunState(state runState) error {
-	return replaceFile(r.getRecordPath(".json"), func(output *bufio.Writer) { _ = json.NewEncoder(output).Encode(state) })
+	return replaceFile(r.getRecordPath(r.recordName, ".json"), func(output *bufio.Writer) { _ = json.NewEncoder(output).Encode(state) })
 }
 
-// replaceFile replaces path atomically with what write produces. The flush reports any error of write.
+// replaceFile replaces path atomically and durably with what write produces. The flush reports any error of write.
 func replaceFile(path string, write func(*bufio.Writer)) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := createDirectory(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("--batch-dir: %w", err)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), "*.tmp")
@@ -105,5 +124,24 @@ func replaceFile(path string, write func(*bufio.Writer)) error {
 	if err := errors.Join(output.Flush(), file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("--batch-dir: %w", err)
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return fmt.Errorf("--batch-dir: %w", err)
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+var syncDirectory = vfs.OS{}.SyncDirectory
+
+// createDirectory is os.MkdirAll, but also makes each new directory's entry durable.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := createDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
 }

@@ -3,13 +3,18 @@
 package paymentrun
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/remittance"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -17,7 +22,11 @@ import (
 type Options struct {
 	// Client needs Network and Expiry. Only Send needs its Signer.
 	Client client.Config
-	// RecordDirectory holds the record of each batch. A file without a batch name does not use it.
+	// Keyring decrypts the references of earlier runs.
+	Keyring *remittance.Keyring
+	// IsPlaintext sends the references unencrypted.
+	IsPlaintext bool
+	// RecordDirectory holds the record of each batch. The default is in the user's configuration directory.
 	RecordDirectory string
 	// MaxNewRows is the number of rows, edited or added since an earlier run, that the user confirms as new payments.
 	MaxNewRows int
@@ -36,19 +45,40 @@ type Run struct {
 	file    *paymentcsv.File
 	options Options
 	firm    protocol.FirmID
-	// reader never signs with the firm's key: to a client, each lookup is an attempt that may have been accepted.
-	reader *client.Client
+	reader  *client.Client
+	// encrypter is nil if the references are sent as they are.
+	encrypter *remittance.Encrypter
 	// slots is parallel to the file's rows.
-	slots  []slot
-	digest protocol.Hash
+	slots []slot
+	// unsent has the indexes of the rows to send.
+	unsent []int
+	// digest is as in runState, and fileDigest as in marker.
+	digest, fileDigest protocol.Hash
+	recordName         string
 	// previousState is that of the batch's previous run on this machine, or nil.
 	previousState *runState
+	// markers has the batch's earlier runs that concern this file, oldest first. markerCount counts all of them.
+	markers, retryMarkers []*marker
+	markerCount           int
 }
 
 // New returns a Run of file, which must be closed. It makes no request.
-func New(file *paymentcsv.File, options Options) (*Run, error) {
-	r := &Run{file: file, options: options, firm: file.Rows[0].Transfer.Debit.Firm()}
-	if file.BatchName != "" {
+func New(file *paymentcsv.File, options Options) (r *Run, err error) {
+	r = &Run{file: file, options: options, firm: file.Rows[0].Transfer.Debit.Firm()}
+	if file.BatchName != "" || file.Days != nil {
+		r.fileDigest = r.computeDigest(func(index int) protocol.Transfer {
+			transfer := file.Rows[index].Transfer
+			transfer.Reference = nil
+			return transfer
+		})
+		r.recordName = r.getRecordName()
+		if r.options.RecordDirectory == "" {
+			directory, err := os.UserConfigDir()
+			if err != nil {
+				return nil, fmt.Errorf("--batch-dir is required: %w", err)
+			}
+			r.options.RecordDirectory = filepath.Join(directory, "dovetail", "batches")
+		}
 		state, err := r.readRunState()
 		if err != nil {
 			return nil, err
@@ -57,7 +87,6 @@ func New(file *paymentcsv.File, options Options) (*Run, error) {
 			options.Client.MinHeight = max(options.Client.MinHeight, state.Height)
 		}
 	}
-	var err error
 	if r.reader, err = client.New(options.Client); err != nil {
 		return nil, err
 	}
@@ -66,13 +95,6 @@ func New(file *paymentcsv.File, options Options) (*Run, error) {
 
 // Close releases the connections.
 func (r *Run) Close() { r.reader.Close() }
-
-// newClient returns a client that accepts no older state than the lookups so far have shown.
-func (r *Run) newClient() (*client.Client, error) {
-	config := r.options.Client
-	config.MinHeight = r.reader.MinHeight()
-	return client.New(config)
-}
 
 // Prepare looks up every row, and sets its ID and its result so far. It sends no payment.
 func (r *Run) Prepare(ctx context.Context) error {
@@ -86,6 +108,7 @@ func (r *Run) Prepare(ctx context.Context) error {
 			return err
 		}
 		if r.options.IsDryRun || ledgerTime.After(deadline) {
+			r.retryMarkers = r.listRetryMarkers(ledgerTime)
 			break
 		}
 		if err := r.waitForLedgerTime(ctx, deadline); err != nil {
@@ -93,10 +116,11 @@ func (r *Run) Prepare(ctx context.Context) error {
 		}
 	}
 	r.initializeResults()
-	if r.options.IsDryRun || r.file.BatchName == "" {
-		return nil
+	if err := r.prepareEncryption(ctx); err != nil || r.options.IsDryRun || r.recordName == "" {
+		return err
 	}
-	state := runState{Digest: r.digest, StartTime: time.Now(), Expiry: r.options.Client.Expiry}
+	state := r.newRunState()
+	state.Digest, state.StartTime, state.Expiry = r.digest, time.Now(), r.options.Client.Expiry
 	if r.isResumed() {
 		state.Expiry = max(state.Expiry, r.previousState.Expiry)
 	}
@@ -104,6 +128,39 @@ func (r *Run) Prepare(ctx context.Context) error {
 		return err
 	}
 	return r.writeRecordedIDs()
+}
+
+func (r *Run) needsMarker() bool { return r.file.BatchName != "" && len(r.unsent) > 0 }
+
+func (r *Run) newRunState() runState {
+	state := runState{FileDigest: r.fileDigest, MarkerCount: r.markerCount}
+	if r.needsMarker() {
+		state.MarkerCount++
+	} else if last := r.getLastMarker(); last != nil && !r.hasUnrecordedVersion() {
+		state.FileDigest = last.FileDigest
+	}
+	return state
+}
+
+// prepareEncryption returns paymentcsv.LineErrors for the unsent rows whose reference cannot be encrypted.
+func (r *Run) prepareEncryption(ctx context.Context) (err error) {
+	rows := r.file.Rows
+	if r.options.IsPlaintext || !slices.ContainsFunc(r.unsent, func(index int) bool { return len(rows[index].Transfer.Reference) > 0 }) {
+		return nil
+	}
+	if r.encrypter, err = r.options.Keyring.NewEncrypter(ctx, r.reader, r.firm); err != nil {
+		return err
+	}
+	var lineErrors paymentcsv.LineErrors
+	for _, index := range r.unsent {
+		if err := r.encrypter.Prepare(&rows[index].Transfer); err != nil {
+			lineErrors = append(lineErrors, paymentcsv.LineError{Line: rows[index].Line, Message: err.Error()})
+		}
+		if len(lineErrors) == paymentcsv.MaxLineErrors {
+			break
+		}
+	}
+	return lineErrors.Truncate()
 }
 
 // isResumed reports whether an incomplete run of the same rows preceded this one. Its transfers may still be in flight.
@@ -122,34 +179,42 @@ func (r *Run) mayBeInFlight(result paymentcsv.Result) bool {
 	return result.Status != client.StatusSettled
 }
 
-// reconcile sets slots and digest. They are safe to send only if the ledger's time was after inFlightDeadline before the call.
+// reconcile sets slots, markers and digest. They are safe to send only if the ledger's time was after inFlightDeadline before the call.
 func (r *Run) reconcile(ctx context.Context) (inFlightDeadline time.Time, err error) {
-	if r.slots, err = r.matchRows(ctx); err != nil || r.file.BatchName == "" {
+	// A run that starts after this read takes the next marker's ID, and so stops this one before its first row.
+	if err := r.readMarkers(ctx); err != nil {
 		return inFlightDeadline, err
 	}
-	r.digest = r.computeDigest()
+	if r.slots, err = r.matchRows(ctx); err != nil || r.recordName == "" {
+		return inFlightDeadline, err
+	}
+	if !r.file.HasDerivedIDs && !r.isUnchanged() && !r.hasCertifiedRow() {
+		r.markers = nil // new UUIDs are new payments under any name
+	}
+	r.digest = r.computeDigest(func(index int) protocol.Transfer {
+		transfer := r.file.Rows[index].Transfer
+		transfer.ID = r.slots[index].id
+		return transfer
+	})
 	record, err := r.readRecord()
 	if err != nil {
 		return inFlightDeadline, err
 	}
 	r.previousState = record.state
+	if err := r.checkBatchName(ctx, record); err != nil {
+		return inFlightDeadline, err
+	}
+	if err := r.checkDates(); err != nil {
+		return inFlightDeadline, err
+	}
 	if err := r.checkRemovedRows(ctx, record); err != nil {
 		return inFlightDeadline, err
 	}
-	if err := r.checkRowCount(record); err != nil {
-		return inFlightDeadline, err
-	}
-	if r.file.Groups != nil {
-		if err := r.checkNewRows(record); err != nil {
-			return inFlightDeadline, err
-		}
-	}
-	return r.getInFlightDeadline(ctx, record)
+	return r.getInFlightDeadline(record), cmp.Or(r.checkRowCount(record), r.checkNewRows(record))
 }
 
-func (r *Run) shouldSend(index int) bool {
-	last := r.slots[index].last
-	return last == nil || last.isRejected() && r.options.ShouldRetryRejected
+func (r *Run) shouldSend(rowSlot slot) bool {
+	return rowSlot.last == nil || rowSlot.last.isRejected() && r.options.ShouldRetryRejected
 }
 
 func (r *Run) initializeResults() {
@@ -158,35 +223,55 @@ func (r *Run) initializeResults() {
 		transfer, result, last := &r.file.Rows[index].Transfer, &r.Results[index], rowSlot.last
 		switch {
 		case last == nil:
-			transfer.ID, result.Status = rowSlot.id, client.StatusPending
-		case r.shouldSend(index):
-			transfer.ID, result.Status = paymentcsv.DeriveRetryID(last.transfer.ID), client.StatusPending
+			transfer.ID, result.Status, r.unsent = rowSlot.id, client.StatusPending, append(r.unsent, index)
+		case r.shouldSend(rowSlot):
+			transfer.ID, result.Status, r.unsent = paymentcsv.DeriveRetryID(last.transfer.ID), client.StatusPending, append(r.unsent, index)
+		case last.isRejected() && r.mayHaveRetryInFlight(last):
+			transfer.ID = paymentcsv.DeriveRetryID(last.transfer.ID)
+			*result = paymentcsv.Result{Status: client.StatusPending, Detail: ErrRetryInFlight.Error()}
 		default:
-			transfer.ID = last.transfer.ID
-			*result = paymentcsv.Result{Status: client.StatusSettled, Position: last.position, IsEarlier: true}
-			if last.isRejected() {
-				result.Status, result.Code = client.StatusRejected, last.result.String()
-			}
-			if !hasEqualContent(last.transfer, transfer) {
+			transfer.ID, *result = last.transfer.ID, last.convertResult()
+			result.IsEarlier = true
+			if last.decryptionErr == nil && !remittance.HasEqualContent(last.transfer, transfer) {
 				result.Detail = "the rejected version of this row was " + describeEntry(last)
 			}
 		}
 	}
 }
 
+func (e *entry) convertResult() paymentcsv.Result {
+	if e.isRejected() {
+		return paymentcsv.Result{Status: client.StatusRejected, Code: e.result.String(), Position: e.position}
+	}
+	return paymentcsv.Result{Status: client.StatusSettled, Position: e.position}
+}
+
 func isPending(result paymentcsv.Result) bool { return result.Status == client.StatusPending }
 
-// Send sends the pending rows and sets each result that it can. It returns the cause if rows remain pending.
+// Send sends the unsent rows and sets each result that it can. It returns the cause if rows remain without a position.
 func (r *Run) Send(ctx context.Context) error {
-	signer, err := r.newClient()
+	config := r.options.Client
+	// A validator's refusal of an account would not be final, because another validator may hold the same row.
+	config.MinHeight, config.CertifyRejections = r.reader.MinHeight(), true
+	signer, err := client.New(config)
 	if err != nil {
 		return err
 	}
 	defer signer.Close()
+	if r.needsMarker() {
+		if err := r.sendMarker(ctx, signer); err != nil {
+			return err
+		}
+	}
 	r.slots, r.file.Groups = nil, nil // they hold memory for each row
 	err = r.sendRows(ctx, signer)
-	if r.file.BatchName != "" && !slices.ContainsFunc(r.Results, r.mayBeInFlight) {
-		_ = r.writeRunState(runState{IsComplete: true, Height: signer.MinHeight()}) // without it, the next run of a changed file waits for this run's expiry
+	if r.recordName != "" && !slices.ContainsFunc(r.Results, r.mayBeInFlight) {
+		state := r.newRunState()
+		state.IsComplete, state.Height = true, max(signer.MinHeight(), r.reader.MinHeight())
+		_ = r.writeRunState(state) // without it, the next run of a changed file waits for this run's expiry
+	}
+	if err == nil && slices.ContainsFunc(r.Results, isPending) {
+		return ErrRetryInFlight
 	}
 	return err
 }

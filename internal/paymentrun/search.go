@@ -22,14 +22,14 @@ const (
 type feedSearch struct {
 	run          *Run
 	maxMovements int
-	debits       map[protocol.TransferID]*entry
+	debits       map[protocol.TransferID]*client.Movement
 }
 
 // findUnmatchedPayment returns a settled payment of the batch that belongs to no row, or nil. A row whose account or amount
 // was edited has another ID, so only the feed shows its earlier payment. The search covers the blocks before the head, and
-// those on both sides of the batch's first certified row.
+// those on both sides of the batch's first marker or certified row.
 func (r *Run) findUnmatchedPayment(ctx context.Context) (*entry, error) {
-	search := feedSearch{run: r, maxMovements: maxOtherMovements, debits: make(map[protocol.TransferID]*entry)}
+	search := feedSearch{run: r, maxMovements: maxOtherMovements, debits: make(map[protocol.TransferID]*client.Movement)}
 	endHeight := r.reader.MinHeight() + 1
 	firstHeight, matched := endHeight, make(map[protocol.TransferID]bool)
 	for _, rowSlot := range r.slots {
@@ -38,7 +38,11 @@ func (r *Run) findUnmatchedPayment(ctx context.Context) (*entry, error) {
 			search.maxMovements += 2 // a debit and a credit
 		}
 	}
-	if _, err := search.readRange(ctx, firstHeight, endHeight); err != nil {
+	if len(r.markers) > 0 {
+		firstHeight = min(firstHeight, r.markers[0].certified.position.Height)
+	}
+	isComplete, err := search.readRange(ctx, firstHeight, endHeight)
+	if err != nil {
 		return nil, err
 	}
 	for _, height := range slices.Compact([]uint64{firstHeight, endHeight}) {
@@ -48,12 +52,17 @@ func (r *Run) findUnmatchedPayment(ctx context.Context) (*entry, error) {
 	}
 	var transfers []*protocol.Transfer
 	for debit := range maps.Values(search.debits) {
-		transfers = append(transfers, debit.transfer)
+		transfers = append(transfers, debit.Transfer)
 	}
 	for id := range paymentcsv.ListBatchPayments(r.file.BatchName, transfers) {
 		if !matched[id] {
-			return search.debits[id], nil
+			debit := search.debits[id]
+			return r.newEntry(debit.Transfer, protocol.ResultSettled, debit.Position, debit.Timestamp), nil
 		}
+	}
+	if !isComplete && r.hasUnrecordedVersion() && !r.hasEveryMarkedRow() {
+		return nil, fmt.Errorf("batch %q was run with another version of this file, which is not recorded on this machine, and the firm has too many later payments "+
+			"to find what it paid. Run that version again here, pass its --batch-dir, or use a new --batch name for a file that has only new payments", r.file.BatchName)
 	}
 	return nil, nil
 }
@@ -86,7 +95,7 @@ func (s *feedSearch) readRange(ctx context.Context, startHeight, endHeight uint6
 				return true, nil
 			}
 			if movement.Amount < 0 && movement.Transfer != nil {
-				s.debits[movement.Transfer.ID] = &entry{movement.Transfer, protocol.ResultSettled, movement.Position}
+				s.debits[movement.Transfer.ID] = &movement
 			}
 		}
 		if !page.HasMore {

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/remittance"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -19,51 +21,45 @@ const (
 	// otherwise, so that rows are not signed long before a block can hold them. Its maximum leaves a quarter of
 	// the transfers that may wait at one validator to the firm's other clients.
 	minWindow, initialWindow, maxWindow = 1, 8, 48
-	// stallAllowance is the time after its expiry by which a running ledger has decided a transfer.
-	stallAllowance   = 30 * time.Second
+	// stallMargin is the time after its expiry by which a running ledger has decided a transfer.
+	stallMargin      = 30 * time.Second
 	progressInterval = 2 * time.Second
 )
 
 var (
 	transferOverheadBytes    = len(codec.Encode(&protocol.Transfer{}))
 	transactionOverheadBytes = len(codec.Encode(&protocol.Transaction{}))
+	encryptionOverheadBytes  = protocol.MaxReferenceBytes - remittance.MaxTextBytes
 )
 
 // packTransfers divides transfers, in order, into the fewest transactions.
-func packTransfers(transfers []*protocol.Transfer) (packs [][]protocol.Transfer) {
-	values := make([]protocol.Transfer, len(transfers))
+func packTransfers(transfers []protocol.Transfer) (packs [][]protocol.Transfer) {
 	start, byteCount := 0, transactionOverheadBytes
-	for index, transfer := range transfers {
-		values[index] = *transfer
-		transferBytes := transferOverheadBytes + len(transfer.Reference)
+	for index := range transfers {
+		transferBytes := transferOverheadBytes + len(transfers[index].Reference)
 		if index-start == protocol.MaxTransactionTransfers || byteCount+transferBytes > protocol.MaxTransactionBytes {
-			packs = append(packs, values[start:index])
+			packs = append(packs, transfers[start:index])
 			start, byteCount = index, transactionOverheadBytes
 		}
 		byteCount += transferBytes
 	}
-	return append(packs, values[start:])
+	return append(packs, transfers[start:])
 }
 
 // takeChunk removes the indexes of one request's rows from the front of indexes. Base64 needs a third of the request's bytes.
 func (r *Run) takeChunk(indexes *[]int) []int {
 	count, byteCount := 0, 0
 	for ; count < min(len(*indexes), rowsPerRequest) && byteCount < client.MaxRequestBytes/2; count++ {
-		byteCount += transferOverheadBytes + len(r.file.Rows[(*indexes)[count]].Transfer.Reference)
+		byteCount += transferOverheadBytes + encryptionOverheadBytes + len(r.file.Rows[(*indexes)[count]].Transfer.Reference)
 	}
 	chunk := (*indexes)[:count]
 	*indexes = (*indexes)[count:]
 	return chunk
 }
 
-// sendRows sends the pending rows. After a chunk fails, it starts no other and waits for those in flight.
+// sendRows sends the unsent rows. After a chunk fails, it starts no other and waits for those in flight.
 func (r *Run) sendRows(ctx context.Context, signer *client.Client) (err error) {
-	var unsent []int
-	for index, result := range r.Results {
-		if isPending(result) {
-			unsent = append(unsent, index)
-		}
-	}
+	unsent := r.unsent
 	type completion struct {
 		duration time.Duration
 		err      error
@@ -101,11 +97,14 @@ func (r *Run) sendRows(ctx context.Context, signer *client.Client) (err error) {
 	}
 }
 
-// sendChunk signs and submits the rows at indexes. It fails if further rows should not be sent.
+// sendChunk encrypts, signs and submits the rows at indexes. It fails if further rows should not be sent.
 func (r *Run) sendChunk(ctx context.Context, signer *client.Client, indexes []int, decidedCount *atomic.Int64) error {
-	transfers := make([]*protocol.Transfer, len(indexes))
+	transfers := make([]protocol.Transfer, len(indexes))
 	for chunkIndex, index := range indexes {
-		transfers[chunkIndex] = &r.file.Rows[index].Transfer
+		transfers[chunkIndex] = r.file.Rows[index].Transfer
+		if r.encrypter != nil {
+			r.encrypter.Encrypt(&transfers[chunkIndex])
+		}
 	}
 	var transactions []*protocol.Transaction
 	for _, packed := range packTransfers(transfers) {
@@ -115,34 +114,74 @@ func (r *Run) sendChunk(ctx context.Context, signer *client.Client, indexes []in
 		}
 		transactions = append(transactions, transaction)
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.options.Client.Expiry+stallAllowance)
+	ctx, cancel := context.WithTimeout(ctx, r.options.Client.Expiry+stallMargin)
 	defer cancel()
 	outcomes, err := signer.Submit(ctx, transactions, func(outcome client.Outcome) {
 		if !outcome.Code.IsRetryable() {
 			decidedCount.Add(1)
 		}
 	})
+	var conflicts []int
 	for chunkIndex := range outcomes {
 		outcome, result := &outcomes[chunkIndex], &r.Results[indexes[chunkIndex]]
-		if outcome.Code.IsRetryable() {
+		switch {
+		case outcome.Code.IsRetryable():
 			// The row stays pending: this run did not send it, but an earlier one may have.
 			err = cmp.Or(err, errors.New(outcome.Detail))
 			continue
+		case outcome.Code == client.CodeIDConflict:
+			conflicts = append(conflicts, indexes[chunkIndex])
+			continue
 		}
 		result.Status, result.Code, result.Position, result.Detail = outcome.Status, string(outcome.Code), outcome.Position, outcome.Detail
-		switch {
-		case outcome.Status == client.StatusRejected:
+		switch outcome.Status {
+		case client.StatusRejected:
 			result.Code = outcome.Result.String()
-		case outcome.Status == client.StatusExpired:
+		case client.StatusExpired:
 			err = cmp.Or(err, errRowExpired)
-		case outcome.Code == client.CodeIDConflict:
-			err = cmp.Or(err, errConcurrentRun)
+		}
+	}
+	return cmp.Or(r.resolveConflicts(ctx, conflicts), err)
+}
+
+// resolveConflicts sets the results of the rows at indexes, whose IDs another run's transfers took. Each run encrypts a
+// reference to other bytes, so those usually are the same payments. Any other row stays pending, because that run may have
+// paid it under another ID.
+func (r *Run) resolveConflicts(ctx context.Context, indexes []int) error {
+	ids := make([]protocol.TransferID, len(indexes))
+	for conflictIndex, index := range indexes {
+		ids[conflictIndex] = r.file.Rows[index].Transfer.ID
+	}
+	entries, err := r.lookUpConflicts(ctx, ids)
+	for conflictIndex, found := range entries {
+		index := indexes[conflictIndex]
+		if remittance.HasEqualContent(found.transfer, &r.file.Rows[index].Transfer) {
+			r.Results[index] = found.convertResult()
+		} else {
+			r.Results[index].Detail = "another run used this row's ID for " + describeEntry(found)
+			err = errConcurrentRun
 		}
 	}
 	return err
 }
 
+// lookUpConflicts waits until the reader's validator has the entry of each of ids.
+func (r *Run) lookUpConflicts(ctx context.Context, ids []protocol.TransferID) ([]*entry, error) {
+	for {
+		if entries, err := r.lookUpEntries(ctx, ids); err != nil || !slices.Contains(entries, nil) {
+			return entries, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(ledgerPollInterval):
+		}
+	}
+}
+
 var (
 	errRowExpired    = errors.New("the ledger did not certify earlier rows within --expiry")
 	errConcurrentRun = errors.New("another run is sending a different version of the file")
+	// ErrRetryInFlight is the cause of a pending row that this run would not send.
+	ErrRetryInFlight = errors.New("an earlier run with --retry-rejected may still pay a rejected row")
 )

@@ -60,6 +60,7 @@ export class Model {
 
   /** `balanceChange` is that of the debit account by the earlier legs of a group. */
   #checkTransfer(transfer: Transfer, balanceChange = 0n): string {
+    if (Number(transfer.debit_account.split('-')[1]) >= ACCOUNTS_PER_FIRM) return 'unknown_debit_account';
     if (Number(transfer.credit_account.split('-')[1]) >= ACCOUNTS_PER_FIRM) return 'unknown_credit_account';
     return this.getBalance(transfer.debit_account, Infinity) + balanceChange < BigInt(transfer.amount) ? 'insufficient_funds' : 'settled';
   }

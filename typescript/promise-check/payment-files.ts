@@ -5,6 +5,7 @@ import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { text as readText } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { computeDigest, ZERO_HASH } from '../src/digest.js';
 import { getBinaryPath, type Cluster } from './cluster.js';
 import { getTimeMs, type FileRow, type FileRun, type PaymentFile, type RowResult } from './history.js';
 import { Random } from './random.js';
@@ -23,6 +24,16 @@ const EXCESSIVE_AMOUNT = 10n ** 14n;
 function isComplete({ runs }: PaymentFile): boolean {
   const results = runs.at(-1)?.results ?? [];
   return results.length > 0 && results.every(({ position }) => position);
+}
+
+/** The IDs of the markers that the runs of a batch can have left, as docs/payments.md derives them. */
+export function listMarkerIds({ name, runs }: PaymentFile): string[] {
+  return runs.map((_, index) => {
+    const id = Buffer.from(computeDigest(ZERO_HASH, 'payment-file-marker', index.toString(16).padStart(8, '0'), Buffer.from(name)), 'hex');
+    id.writeUInt8((id.readUInt8(6) & 0x0f) | 0x40, 6);
+    id.writeUInt8((id.readUInt8(8) & 0x3f) | 0x80, 8);
+    return id.toString('hex', 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');
+  });
 }
 
 /** Pays CSV files with `dovetail transfer send --file`. It interrupts the first runs of each, and repeats it until every row has a position. */
@@ -85,7 +96,7 @@ export class FilePayer {
     const lines = rows.map((row) => [row.debit_account, row.credit_account, row.currency, row.amount, name, ...(hasIds ? [row.id] : [])].join());
     writeFileSync(path, [`debit_account,credit_account,currency,amount_minor,reference${hasIds ? ',id' : ''}`, ...lines, ''].join('\n'));
     const args = [
-      ...['transfer', 'send', '--json', '--file', path, '--expiry', `${EXPIRY_MS}ms`, ...flags],
+      ...['transfer', 'send', '--json', '--plaintext-references', '--file', path, '--expiry', `${EXPIRY_MS}ms`, ...flags],
       ...['--genesis', join(directory, 'genesis.json'), '--key', this.cluster.getKeyPath(firm, 'payment')],
       ...(hasIds ? [] : ['--batch', name, '--batch-dir', join(directory, 'batches')]),
       // With a validator, a dry run would refuse the excessive amounts.

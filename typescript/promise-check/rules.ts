@@ -7,6 +7,7 @@ import { resultCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
 import { comparePositions, FLOODING_FIRM, formatKey, getFirm, getOwner, REVOCATION_ID, type AccessSteps, type Entry, type Exchange, type FileRow, type FileRun, type History, type OperationRecord, type Outcome, type PaymentFile, type Submission } from './history.js';
 import { formatEntry, formatMovement, formatTransfer, getOrCreateList, type Model } from './model.js';
+import { listMarkerIds } from './payment-files.js';
 
 type Rule = (history: History, model: Model) => Iterable<string>;
 
@@ -178,6 +179,10 @@ function* checkAuthorization(history: History, model: Model): Iterable<string> {
   for (const { firm, dryRun, runs } of history.paymentFiles) {
     for (const row of dryRun?.results ?? []) latestExpiries.set(formatKey(firm, formatTransfer(row)), runs.at(-1)?.expiryMs ?? 0);
   }
+  for (const file of history.paymentFiles) {
+    const markers = listMarkerIds(file).flatMap((id) => model.getEntry(file.firm, id) ?? []);
+    for (const { transfer } of markers) latestExpiries.set(formatKey(file.firm, formatTransfer(transfer)), file.runs.at(-1)?.expiryMs ?? 0);
+  }
   for (const entry of history.entries) {
     const expiryMs = latestExpiries.get(formatKey(entry.firm, formatTransfer(entry.transfer))) ?? 0;
     if (getFirm(entry.transfer.debit_account) !== entry.firm || !(model.getTimestamp(entry.position.height) <= expiryMs)) {
@@ -283,7 +288,7 @@ function* checkFileRun({ firm }: PaymentFile, { rows, results, exitStatus, inter
     if (results.length > 0 || !errorOutput.includes('nothing was sent') || errorOutput.includes('--new-rows')) yield `exit status 1 with ${errorOutput}`;
   } else if (exitStatus !== interruption) {
     const settledStatus = results.every(({ run }) => run === 'earlier') ? 6 : 0;
-    const expectedStatus = statuses.includes('pending') ? 5 : statuses.every((status) => status === 'settled') ? settledStatus : 4;
+    const expectedStatus = statuses.includes('pending') || statuses.includes('expired') ? 5 : statuses.every((status) => status === 'settled') ? settledStatus : 4;
     if (exitStatus !== expectedStatus) yield `exit status ${exitStatus}, expected ${expectedStatus}: ${errorOutput}`;
     if (results.length !== rows.length) yield `${results.length} results for ${rows.length} rows`;
   }

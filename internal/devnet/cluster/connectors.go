@@ -24,7 +24,7 @@ import (
 // StartConnectors runs one connector for each firm of the genesis, and returns once they all serve. It first creates
 // the files and publishes the encryption keys that are missing. The validators must be ready.
 func (c *Cluster) StartConnectors(ctx context.Context, executable string) error {
-	if err := errors.Join(c.publishEncryptionKeys(ctx), c.ensureRoutingTable()); err != nil {
+	if err := errors.Join(c.PublishEncryptionKeys(ctx), c.ensureRoutingTable()); err != nil {
 		return err
 	}
 	firms := c.Genesis.State.Firms
@@ -46,7 +46,11 @@ func (c *Cluster) StartConnectors(ctx context.Context, executable string) error 
 	return c.Manifest.Write(c.Directory)
 }
 
-func (c *Cluster) publishEncryptionKeys(ctx context.Context) error {
+// ErrNoEncryptionKeys reports a network whose firms cannot publish encryption keys.
+var ErrNoEncryptionKeys = errors.New("connectors need encryption keys, which this network's protocol version lacks; activate version 2 first")
+
+// PublishEncryptionKeys creates and publishes the key of each firm of the genesis that has none.
+func (c *Cluster) PublishEncryptionKeys(ctx context.Context) error {
 	config := client.Config{URLs: c.Manifest.ListURLs(), Network: c.Genesis.Hash()}
 	ledger, err := client.New(config)
 	if err != nil {
@@ -58,44 +62,60 @@ func (c *Cluster) publishEncryptionKeys(ctx context.Context) error {
 		return err
 	}
 	if registry.ProtocolVersion.Rules().LastActionType < protocol.ActionSetEncryptionKey {
-		return errors.New("connectors need encryption keys, which this network's protocol version lacks; activate version 2 first")
+		return ErrNoEncryptionKeys
 	}
 	var group errgroup.Group
-	for _, firm := range registry.Firms {
+	heights := make([]uint64, len(registry.Firms))
+	for index, firm := range registry.Firms {
 		if firm.EncryptionKey != (protocol.PublicKey{}) || int(firm.ID) >= len(c.Genesis.State.Firms) {
 			continue
 		}
-		group.Go(func() error {
-			if err := publishEncryptionKey(ctx, config, firm.ID, devnet.GetFirmDirectory(c.Directory, firm.ID)); err != nil {
+		group.Go(func() (err error) {
+			if heights[index], err = publishEncryptionKey(ctx, config, firm.ID, devnet.GetFirmDirectory(c.Directory, firm.ID)); err != nil {
 				return fmt.Errorf("publish the encryption key of firm %d: %w", firm.ID, err)
 			}
 			return nil
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// The next command may read the keys from any validator.
+	for _, url := range c.Manifest.ListURLs() {
+		reader, err := client.New(client.Config{URLs: []string{url}, MinHeight: slices.Max(heights)})
+		if err != nil {
+			return err
+		}
+		_, err = reader.GetStatus(ctx)
+		reader.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func publishEncryptionKey(ctx context.Context, config client.Config, firm protocol.FirmID, firmDirectory string) error {
+func publishEncryptionKey(ctx context.Context, config client.Config, firm protocol.FirmID, firmDirectory string) (height uint64, err error) {
 	path := filepath.Join(keys.GetEncryptionDirectory(firmDirectory), "1.pem")
 	key, err := keys.CreateEncryptionKey(path)
 	if errors.Is(err, fs.ErrExist) {
 		key, err = keys.ReadEncryptionKey(path)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	config.Firm = firm
 	if config.Signer, err = keys.ReadSigner(keys.GetSignerPath(firmDirectory, protocol.RoleAdministration)); err != nil {
-		return err
+		return 0, err
 	}
 	ledger, err := client.New(config)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer ledger.Close()
 	payload := codec.Encode(&protocol.Administration{Actions: []protocol.Action{{Type: protocol.ActionSetEncryptionKey, EncryptionKey: keys.GetEncryptionPublicKey(key)}}})
-	_, err = ledger.SendOperation(ctx, protocol.Operation{ID: client.NewTransferID(), Kind: protocol.OperationAdministration, Payload: payload})
-	return err
+	outcome, err := ledger.SendOperation(ctx, protocol.Operation{ID: client.NewTransferID(), Kind: protocol.OperationAdministration, Payload: payload})
+	return outcome.Position.Height, err
 }
 
 // ensureRoutingTable gives account 0 of each firm a fictitious BIC, unless there is a table.

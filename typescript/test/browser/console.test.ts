@@ -37,7 +37,7 @@ async function checkRounds(page: Page): Promise<void> {
 
 async function checkLookups(page: Page, devnet: Devnet): Promise<void> {
   const id = randomUUID();
-  await devnet.runCommand('transfer', 'send', '--id', id, '--from', 'F0-1', '--to', 'F1-1', '--currency', 'USD', '--amount', '1250', '--reference', MARKUP);
+  await devnet.runCommand('transfer', 'send', '--id', id, '--from', 'F0-1', '--to', 'F1-1', '--currency', 'USD', '--amount', '1250', '--reference', MARKUP, '--plaintext-references');
   await submitLookup(page, ` 0/${id.toUpperCase()} `, /settled.*F0-1.*F1-1.*1250/);
   assert.equal(await page.locator('#lookup-result dd').last().textContent(), MARKUP);
   assert.equal(await page.locator('#injected').count(), 0);

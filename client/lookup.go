@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// MaxLookupIDs bounds the IDs of one LookupRequest.
+const MaxLookupIDs = 4096
+
+// LookupRequest is the body of POST /v1/firms/{firm}/lookup.
+type LookupRequest struct {
+	IDs []protocol.TransferID `json:"ids"`
+}
+
+// LookupHead names a block at which the IDs that a LookupResponse omits had no position.
+type LookupHead struct {
+	Height     uint64        `json:"height"`
+	LedgerTime protocol.Time `json:"ledger_time_ms"`
+}
+
+// LookupResponse has the record of each requested ID that has a position, in request order.
+type LookupResponse struct {
+	LookupHead
+	Transfers []TransferRecord `json:"transfers"`
+}
+
+// LookUpTransfers returns the records of up to MaxLookupIDs IDs of firm in one request. As with GetTransfer, an
+// omitted ID may get a position later.
+func (c *Client) LookUpTransfers(ctx context.Context, firm protocol.FirmID, ids []protocol.TransferID) (*LookupResponse, error) {
+	body, err := json.Marshal(LookupRequest{IDs: ids})
+	if err != nil {
+		return nil, err
+	}
+	var result *LookupResponse
+	request := read{client: c, path: fmt.Sprintf("/v1/firms/%d/lookup", firm), query: url.Values{}, body: body, mediaType: MediaTypeJSON}
+	request.consume = func(response *http.Response) error {
+		result = new(LookupResponse)
+		return decodeResponse(response, result)
+	}
+	if err := request.run(ctx); err != nil {
+		return nil, err
+	}
+	height := result.Height
+	for index := range result.Transfers {
+		height = max(height, result.Transfers[index].Position.Height)
+	}
+	c.observeHeight(height)
+	return result, nil
+}
