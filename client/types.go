@@ -195,11 +195,19 @@ type Registry struct {
 	Beacon           protocol.BeaconKey         `json:"beacon"`
 	PendingChanges   []PendingChange            `json:"pending_changes,omitempty"`
 	SettlementAgents []protocol.SettlementAgent `json:"settlement_agents,omitempty"`
+	// AgentTotals has the currencies whose settlement agent is the caller's firm, and all of them for the operator.
+	AgentTotals map[protocol.Currency]AgentTotals `json:"agent_totals,omitempty"`
 	// ProtocolVersion and BlockLimits are those of the next block.
 	ProtocolVersion protocol.Version     `json:"protocol_version"`
 	BlockLimits     protocol.BlockLimits `json:"block_limits"`
 	// FutureBlockLimits include changes that are not in effect yet.
 	FutureBlockLimits protocol.BlockLimits `json:"future_block_limits"`
+}
+
+// AgentTotals is a settlement agent's use of its daily limit, on the UTC day of the latest block.
+type AgentTotals struct {
+	Funded   protocol.Amount `json:"funded"`
+	Defunded protocol.Amount `json:"defunded"`
 }
 
 // RegistryFirm is a current member.

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
@@ -70,6 +71,23 @@ func TestAuditReplaysTheExportOfARunningValidator(t *testing.T) {
 	if counts, expected := fmt.Sprint(n.auditLedger().ResultCounts), "map[insufficient_funds:1 settled:5]"; counts != expected {
 		t.Errorf("result_counts is %s, expected %s", counts, expected)
 	}
+	var balances struct {
+		Balances []replay.FirmBalance
+		Accounts []replay.AccountBalance
+	}
+	n.runJSON(&balances, "audit --devnet net --file ledger.export --firm 0")
+	var expectedTotal client.Total
+	for _, account := range balances.Accounts {
+		if expectedTotal = expectedTotal.Add(account.Balance); account.ID.Number() < 4 {
+			if actual := require.Value(n.newReader(n.urls[0]).GetAccount(newContext(t), account.ID)); actual.Balance != account.Balance {
+				t.Errorf("the audit gives %s the balance %d, expected %d", account.ID, account.Balance, actual.Balance)
+			}
+		}
+	}
+	if total := balances.Balances[0].Balance; total.String() != expectedTotal.String() || total.Int().Int64()%int64(devnet.InitialBalance) == 0 {
+		t.Errorf("firm 0 has the total %s after a payment, expected %s", total, expectedTotal)
+	}
+	n.requireOutput("F0-1 ", "audit --devnet net --file ledger.export --firm 0")
 	n.run("audit export --devnet net --to 1 --out first.export")
 	n.requireOutput("up to height 1.", "audit --devnet net --file first.export")
 	n.requireFailure("file exists", "audit export --devnet net --out first.export")

@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	connectorCores    = flag.String("connector-cores", "0-3", "the cores of the connector in BenchmarkConnector, as for taskset")
+	connectorCores    = flag.String("connector-cores", "0-2", "the cores of the connector in BenchmarkConnector, as for taskset")
 	connectorPercent  = flag.Int("connector-percent", 100, "scales each rate of BenchmarkConnector")
 	connectorDuration = flag.Duration("connector-duration", 20*time.Second, "the duration of each load of BenchmarkConnector")
 )
@@ -36,10 +36,7 @@ type connectorLoad struct {
 // BenchmarkConnector offers each load to one connector of a network of four validators, with the default timing.
 // It fails unless every payment settles, and the payee's balance agrees.
 func BenchmarkConnector(b *testing.B) {
-	sample, err := os.ReadFile("../../shared/iso20022/samples/CustomerCreditTransfer_Scenario1_Step1_pacs.008.xml")
-	if err != nil {
-		b.Skipf("the ISO 20022 samples are absent: %v", err)
-	}
+	sample, sampleErr := os.ReadFile("../../shared/iso20022/samples/CustomerCreditTransfer_Scenario1_Step1_pacs.008.xml")
 	message := strings.ReplaceAll(string(sample), "510000.74", "0.01")
 	buildPayment := func() string { return buildConnectorPayment(client.NewTransferID().String()) }
 	for _, load := range []connectorLoad{
@@ -56,7 +53,12 @@ func BenchmarkConnector(b *testing.B) {
 		}},
 	} {
 		load.paymentsPerSecond = load.paymentsPerSecond * *connectorPercent / 100
-		b.Run(load.name, load.measure)
+		b.Run(load.name, func(b *testing.B) {
+			if load.path == "/v1/iso20022" && sampleErr != nil {
+				b.Skipf("the ISO 20022 samples are absent: %v", sampleErr)
+			}
+			load.measure(b)
+		})
 	}
 }
 

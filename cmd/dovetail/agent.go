@@ -74,10 +74,14 @@ func newAgentListCommand() *cobra.Command {
 			}
 			agents := append([]protocol.SettlementAgent{}, registry.SettlementAgents...)
 			return cli.Print(command, agents, func(output io.Writer) {
-				rows := []string{"CURRENCY\tFIRM\tMAX AMOUNT\tDAILY LIMIT\tKEY"}
+				rows := []string{"CURRENCY\tFIRM\tMAX AMOUNT\tDAILY LIMIT\tFUNDED TODAY\tDEFUNDED TODAY\tKEY"}
 				for _, agent := range agents {
-					rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s", agent.Currency, agent.Firm,
-						formatMoney(agent.MaxAmount, agent.Currency), formatMoney(agent.DailyLimit, agent.Currency), agent.PublicKey))
+					usage := "-\t-" // Only the agent and the operator see it.
+					if totals, isShown := registry.AgentTotals[agent.Currency]; isShown {
+						usage = formatMoney(totals.Funded, agent.Currency) + "\t" + formatMoney(totals.Defunded, agent.Currency)
+					}
+					rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s", agent.Currency, agent.Firm,
+						formatMoney(agent.MaxAmount, agent.Currency), formatMoney(agent.DailyLimit, agent.Currency), usage, agent.PublicKey))
 				}
 				cli.WriteTable(output, rows)
 			})

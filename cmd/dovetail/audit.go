@@ -15,6 +15,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/internal/replay"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -23,17 +24,21 @@ type auditOptions struct {
 	connection       cli.Connection
 	inputFile        string
 	scratchDirectory string
+	firms            []uint
 }
 
 // auditReport is the JSON output of dovetail audit. It describes the ledger up to the last valid block.
 type auditReport struct {
-	IsValid      bool              `json:"valid"`
-	Network      protocol.Network  `json:"genesis_hash"`
-	Height       uint64            `json:"height"`
-	BlockHash    protocol.Hash     `json:"block_hash"`
-	StateHash    protocol.Hash     `json:"state_hash"`
-	ResultCounts map[string]uint64 `json:"result_counts"`
-	Failure      *verifyFailure    `json:"failure,omitempty"`
+	IsValid      bool                 `json:"valid"`
+	Network      protocol.Network     `json:"genesis_hash"`
+	Height       uint64               `json:"height"`
+	BlockHash    protocol.Hash        `json:"block_hash"`
+	StateHash    protocol.Hash        `json:"state_hash"`
+	ResultCounts map[string]uint64    `json:"result_counts"`
+	Balances     []replay.FirmBalance `json:"balances"`
+	// Accounts has those of --firm whose balance is not 0.
+	Accounts []replay.AccountBalance `json:"accounts,omitempty"`
+	Failure  *verifyFailure          `json:"failure,omitempty"`
 }
 
 func newAuditCommand() *cobra.Command {
@@ -56,12 +61,16 @@ invalid, damaged or truncated.`,
 	flags.StringVar(&options.connection.DevnetDirectory, "devnet", "", "`directory` of a development network, which supplies the default of --genesis")
 	flags.StringVar(&options.inputFile, "file", "", "`file` that 'dovetail audit export' wrote")
 	flags.StringVar(&options.scratchDirectory, "scratch-dir", "", "`directory` for a temporary copy of the ledger (default: that of --file)")
+	flags.UintSliceVar(&options.firms, "firm", nil, "`ID` of a firm whose accounts are listed one by one, besides every firm's totals; repeatable")
 	cli.RequireFlags(command, "file")
 	command.AddCommand(newAuditExportCommand())
 	return command
 }
 
 func (o *auditOptions) auditLedger(command *cobra.Command) (err error) {
+	if index := slices.IndexFunc(o.firms, func(firm uint) bool { return firm >= protocol.MaxFirms }); index >= 0 {
+		return fmt.Errorf("--firm is %d, expected less than %d", o.firms[index], protocol.MaxFirms)
+	}
 	genesis, err := o.connection.ReadGenesis()
 	if err != nil {
 		return err
@@ -85,6 +94,10 @@ func (o *auditOptions) auditLedger(command *cobra.Command) (err error) {
 
 	err = replayer.Run(command.Context(), input, newProgressReporter(command))
 	report := buildAuditReport(replayer.Ledger, err == nil)
+	report.Balances = replayer.SumBalances()
+	for _, firm := range o.firms {
+		report.Accounts = append(report.Accounts, replayer.ListBalances(protocol.FirmID(firm))...)
+	}
 	if report.Failure, err = classifyVerifyError(err); err != nil && report.Failure == nil {
 		return fmt.Errorf("stopped after height %d: %w", report.Height, err)
 	}
@@ -125,4 +138,18 @@ func (r *auditReport) writeText(output io.Writer) {
 	for _, result := range slices.Sorted(maps.Keys(r.ResultCounts)) {
 		fmt.Fprintf(output, "  %-12s  %d\n", result, r.ResultCounts[result])
 	}
+	rows := []string{"FIRM\tBALANCE"}
+	for _, total := range r.Balances {
+		rows = append(rows, fmt.Sprintf("%d\t%s", total.Firm, paymentcsv.FormatMoney(total.Balance.Int(), total.Currency)))
+	}
+	fmt.Fprintln(output)
+	if cli.WriteTable(output, rows); len(r.Accounts) == 0 {
+		return
+	}
+	rows = []string{"ACCOUNT\tBALANCE"}
+	for _, account := range r.Accounts {
+		rows = append(rows, fmt.Sprintf("%s\t%s", account.ID, formatMoney(account.Balance, account.Currency)))
+	}
+	fmt.Fprintln(output)
+	cli.WriteTable(output, rows)
 }

@@ -117,6 +117,16 @@ func (s *Server) getRegistry(c *call) error {
 		Beacon: source.Beacon, PendingChanges: s.listPendingChanges(head), ProtocolVersion: source.Version, SettlementAgents: source.SettlementAgents,
 		BlockLimits: source.GetBlockLimits(s.genesis.Parameters.GetEpoch(head.Header.Height + 1)), FutureBlockLimits: source.GetBlockLimits(math.MaxUint64),
 	}
+	registry.AgentTotals = make(map[protocol.Currency]client.AgentTotals)
+	for _, agent := range source.SettlementAgents {
+		if c.mayAccess(agent.Firm) {
+			funded, defunded, err := s.ledger.GetAgentTotals(agent.Currency, head.Header.Timestamp)
+			if err != nil {
+				return err
+			}
+			registry.AgentTotals[agent.Currency] = client.AgentTotals{Funded: funded, Defunded: defunded}
+		}
+	}
 	stakes := make(map[protocol.FirmID]uint64)
 	for _, validator := range source.Validators {
 		if !validator.IsRemoved {

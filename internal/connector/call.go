@@ -91,20 +91,23 @@ func (c *call) parseWait(defaultValue time.Duration) time.Duration {
 
 // readSubmission returns the XML body and the wait of a request that pays.
 func (c *call) readSubmission() (body []byte, wait time.Duration, err error) {
-	return c.readBodyAndWait(xmlExpansion)
+	if body, wait, err = c.readBodyAndWait(client.MaxRequestBytes); err == nil {
+		err = c.memory.resize(c.baseBytes + xmlExpansion*len(body))
+	}
+	return body, wait, err
 }
 
-// readBodyAndWait reserves the body's length before it reads, and expansion times that afterwards.
-func (c *call) readBodyAndWait(expansion int) (body []byte, wait time.Duration, err error) {
+// readBodyAndWait reserves the body's length before it reads.
+func (c *call) readBodyAndWait(maxBytes int) (body []byte, wait time.Duration, err error) {
 	if wait = c.parseWait(defaultPaymentWait); c.parameterErr != nil {
 		return nil, 0, c.parameterErr
 	}
 	// A body of unknown length doubles its buffer. The last byte of a buffer stays empty unless the body is longer.
-	for capacity := cmp.Or(max(c.request.ContentLength, 0), initialBodyBytes); ; capacity = min(2*capacity, client.MaxRequestBytes) {
-		if capacity > client.MaxRequestBytes || len(body) > client.MaxRequestBytes {
-			return nil, 0, newProblem(client.CodeBodyTooLarge, "the body has more than %d bytes", client.MaxRequestBytes)
+	for capacity := cmp.Or(int(max(c.request.ContentLength, 0)), initialBodyBytes); ; capacity = min(2*capacity, maxBytes) {
+		if capacity > maxBytes || len(body) > maxBytes {
+			return nil, 0, newProblem(client.CodeBodyTooLarge, "the body has more than %d bytes", maxBytes)
 		}
-		if err := c.memory.resize(c.baseBytes + int(capacity)); err != nil {
+		if err := c.memory.resize(c.baseBytes + capacity); err != nil {
 			return nil, 0, err
 		}
 		body = append(make([]byte, 0, capacity+1), body...)
@@ -113,8 +116,8 @@ func (c *call) readBodyAndWait(expansion int) (body []byte, wait time.Duration, 
 			count, err = c.request.Body.Read(body[len(body):cap(body)])
 			body = body[:len(body)+count]
 		}
-		if errors.Is(err, io.EOF) && len(body) <= client.MaxRequestBytes {
-			return body, wait, c.memory.resize(c.baseBytes + expansion*len(body))
+		if errors.Is(err, io.EOF) && len(body) <= maxBytes {
+			return body, wait, nil
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return nil, 0, newProblem(client.CodeUnavailable, "read the body: %v", err)
 		}

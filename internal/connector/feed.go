@@ -17,7 +17,7 @@ import (
 // IncomingPayment is one credit of the firm's accounts.
 type IncomingPayment struct {
 	// Next resumes after this payment.
-	Next      client.Cursor     `json:"next"`
+	Next      client.Cursor     `json:"next,omitzero"`
 	Position  protocol.Position `json:"position"`
 	Timestamp protocol.Time     `json:"timestamp_ms"`
 	// TransferID is unique inside the firm of Debit.
@@ -191,26 +191,34 @@ func (c *call) parseLimit() int {
 	return int(c.parseUint("limit", client.MaxPageLength, 1, client.MaxPageLength))
 }
 
-func (c *Connector) getIncomingPayments(call *call) error {
-	page, err := c.readFeed(call, call.parseLimit(), isIncomingPayment)
+func (m *movement) describePayment() IncomingPayment {
+	transfer := m.Transfer
+	described := IncomingPayment{
+		Next: m.Next, Position: m.Position, Timestamp: m.Timestamp, TransferID: transfer.ID, Debit: transfer.Debit, Credit: transfer.Credit,
+		Currency: transfer.Currency, Amount: formatAmount(transfer.Amount, transfer.Currency), ReturnOf: transfer.ReturnOf,
+		Details: m.details, IsEncrypted: envelope.IsEnvelope(transfer.Reference), Message: string(m.document),
+	}
+	if m.contentErr != nil {
+		described.DetailsError = m.contentErr.Error()
+	}
+	return described
+}
+
+func (c *Connector) servePayments(call *call, isSelected func(*client.Movement) bool) error {
+	page, err := c.readFeed(call, call.parseLimit(), isSelected)
 	if err != nil {
 		return err
 	}
 	response := IncomingPage{Next: page.Next, HasMore: page.HasMore}
-	for _, credit := range page.movements {
-		transfer := credit.Transfer
-		incoming := IncomingPayment{
-			Next: credit.Next, Position: credit.Position, Timestamp: credit.Timestamp, TransferID: transfer.ID, Debit: transfer.Debit, Credit: transfer.Credit,
-			Currency: transfer.Currency, Amount: formatAmount(transfer.Amount, transfer.Currency), ReturnOf: transfer.ReturnOf,
-			Details: credit.details, IsEncrypted: envelope.IsEnvelope(transfer.Reference), Message: string(credit.document),
-		}
-		if credit.contentErr != nil {
-			incoming.DetailsError = credit.contentErr.Error()
-		}
-		response.Payments = append(response.Payments, incoming)
+	for _, selected := range page.movements {
+		response.Payments = append(response.Payments, selected.describePayment())
 	}
 	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
 	return nil
+}
+
+func (c *Connector) getIncomingPayments(call *call) error {
+	return c.servePayments(call, isIncomingPayment)
 }
 
 // serveDocument answers with the document of the next movements, or with 204 if there is none.

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -31,6 +32,13 @@ func (c *Connector) hashTransferID(fields ...string) protocol.TransferID {
 	id := protocol.TransferID(digest[:len(protocol.TransferID{})])
 	id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80
 	return id
+}
+
+func checkKeyLength(key string) error {
+	if key == "" || len(key) > MaxKeyBytes {
+		return fmt.Errorf("idempotency_key has %d bytes, expected 1 to %d", len(key), MaxKeyBytes)
+	}
+	return nil
 }
 
 // checkKey refuses a key that software between the caller and the connector may change, so that a retry would pay

@@ -20,6 +20,8 @@ const (
 	CodeKeyInUse client.Code = "key_in_use"
 	// CodeEarlierPaymentPending reports a payment that must follow one of its request that has no outcome.
 	CodeEarlierPaymentPending client.Code = "earlier_payment_pending"
+	// CodeGroupExpired reports that a group can take no position with its expiry.
+	CodeGroupExpired client.Code = "group_expired"
 	// CodeDailyLimitExceeded reports a request that its token's daily limit does not cover.
 	CodeDailyLimitExceeded client.Code = "daily_limit_exceeded"
 )
@@ -74,6 +76,9 @@ func convertReport(report *client.Outcome) outcome {
 }
 
 func (o *outcome) convertToAudit() auditlog.Outcome {
+	if o.code == CodeGroupExpired { // This firm may have approved the same legs with a later expiry.
+		return auditlog.Outcome{Status: client.StatusPending, Code: o.code, HasNoEffect: true}
+	}
 	return auditlog.Outcome{Status: o.status, Result: o.result, Position: o.position, Code: o.code, HasNoEffect: o.hasNoEffect}
 }
 

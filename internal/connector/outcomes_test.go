@@ -10,7 +10,6 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
-	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestOpenPaymentWithOtherContentIsNoConflict(t *testing.T) {
@@ -97,7 +96,7 @@ func TestAmbiguousKeyPaysNothing(t *testing.T) {
 func TestPaymentsFromOneAccountSettleInRequestOrder(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const paymentCount, fundedCount = 1000, 666
-		amount := formatAmount(devnet.InitialBalance/fundedCount, protocol.Currency{'U', 'S', 'D'})
+		amount := formatAmount(devnet.InitialBalance/fundedCount, usd)
 		// Long references divide the batch into many transactions.
 		batch := strings.ReplaceAll(buildBatch(paymentCount, amount), "Invoice 4711", strings.Repeat("x", 1000))
 		config := f.buildClientConfig(0, 0)

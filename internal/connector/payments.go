@@ -98,18 +98,22 @@ func checkDetails(details *iso20022.Details) error {
 	return nil
 }
 
+func parseJSONAmount(value jsontext.Value, currency protocol.Currency) (protocol.Amount, error) {
+	return parseAmount(strings.Trim(string(value), `"`), currency)
+}
+
 // convertRequest fails only for a fault that does not depend on the ledger.
 func (c *Connector) convertRequest(request *PaymentRequest) (in *instruction, err error) {
-	switch {
-	case request.IdempotencyKey == "" || len(request.IdempotencyKey) > MaxKeyBytes:
-		return nil, fmt.Errorf("idempotency_key has %d bytes, expected 1 to %d", len(request.IdempotencyKey), MaxKeyBytes)
+	switch err := checkKeyLength(request.IdempotencyKey); {
+	case err != nil:
+		return nil, err
 	case request.Debit == nil, request.Credit == nil, request.Currency == (protocol.Currency{}), request.Amount == nil:
 		return nil, errors.New("debit_account, credit_account, currency and amount are required")
 	case request.Debit.Firm() != c.firm:
 		return nil, fmt.Errorf("debit_account is %s, but this is the connector of firm %d", request.Debit, c.firm)
 	}
 	transfer := protocol.Transfer{ID: c.deriveTransferID(request.IdempotencyKey), Debit: *request.Debit, Credit: *request.Credit, Currency: request.Currency}
-	if transfer.Amount, err = parseAmount(strings.Trim(string(request.Amount), `"`), request.Currency); err != nil {
+	if transfer.Amount, err = parseJSONAmount(request.Amount, request.Currency); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(transfer.Validate(), checkDetails(&request.Details)); err != nil {
@@ -131,8 +135,12 @@ func newPaymentResponse(key string, id protocol.TransferID, result outcome) Paym
 	return PaymentResponse{IdempotencyKey: key, TransferID: id, Status: result.status, Result: result.result, Position: result.position, Code: result.code, Detail: result.detail}
 }
 
-func (c *call) readJSONSubmission(value any) (wait time.Duration, err error) {
-	body, wait, err := c.readBodyAndWait(jsonExpansion)
+// readJSON decodes the body of a request that pays, and returns its wait.
+func (c *call) readJSON(value any, maxBytes int) (wait time.Duration, err error) {
+	body, wait, err := c.readBodyAndWait(maxBytes)
+	if err == nil {
+		err = c.memory.resize(c.baseBytes + jsonExpansion*len(body))
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -144,27 +152,28 @@ func (c *call) readJSONSubmission(value any) (wait time.Duration, err error) {
 
 func (c *Connector) postPayment(call *call) error {
 	var request PaymentRequest
-	wait, err := call.readJSONSubmission(&request)
+	return c.payJSON(call, &request, &request.IdempotencyKey, func() (*instruction, error) { return c.convertRequest(&request) })
+}
+
+// payJSON serves a request for one payment. It decodes the body into request, of which key is a field.
+func (c *Connector) payJSON(call *call, request any, key *string, convert func() (*instruction, error)) error {
+	wait, err := call.readJSON(request, client.MaxRequestBytes)
 	if err != nil {
 		return err
 	}
-	denial, err := applyKeyHeader(call.request.Header, &request.IdempotencyKey)
+	denial, err := applyKeyHeader(call.request.Header, key)
 	if err != nil {
 		return err
 	}
-	in, err := c.convertRequest(&request)
+	in, err := convert()
 	if err != nil {
 		return newProblem(client.CodeInvalidRequest, "%v", err)
 	}
 	in.denial = cmp.Or(denial, in.denial)
-	return c.paySingle(call, request.IdempotencyKey, in, wait)
-}
-
-func (c *Connector) paySingle(call *call, key string, in *instruction, wait time.Duration) error {
-	id := in.transfer.ID
+	keyText, id := *key, in.transfer.ID
 	outcomes, err := c.payInstructions(call, []*instruction{in}, wait)
 	if err == nil {
-		call.writeJSON(outcomes[0].getHTTPStatus(), client.MediaTypeJSON, newPaymentResponse(key, id, outcomes[0]))
+		call.writeJSON(outcomes[0].getHTTPStatus(), client.MediaTypeJSON, newPaymentResponse(keyText, id, outcomes[0]))
 	}
 	return err
 }
@@ -198,7 +207,7 @@ func (c *Connector) postPaymentBatch(call *call) error {
 	var batch struct {
 		Payments paymentList `json:"payments"`
 	}
-	wait, err := call.readJSONSubmission(&batch)
+	wait, err := call.readJSON(&batch, client.MaxRequestBytes)
 	if err != nil {
 		return err
 	}

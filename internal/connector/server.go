@@ -22,12 +22,21 @@ type route struct {
 }
 
 func listRoutes() []route {
-	waitParameters, feedParameters := []string{"wait_ms"}, []string{"cursor", "limit", "wait_ms"}
+	waitParameters, pageParameters, feedParameters := []string{"wait_ms"}, []string{"cursor", "limit"}, []string{"cursor", "limit", "wait_ms"}
 	return []route{
 		{"POST /v1/payments", anyPaymentRight, 0, waitParameters, (*Connector).postPayment},
 		{"POST /v1/payment-batches", anyPaymentRight, 0, waitParameters, (*Connector).postPaymentBatch},
 		{"GET /v1/payments/{key...}", anyPaymentRight, lookupBytes, nil, (*Connector).getPayment},
 		{"GET /v1/incoming", rightRead, pageBytes, feedParameters, (*Connector).getIncomingPayments},
+		{"GET /v1/outgoing", rightRead, pageBytes, feedParameters, (*Connector).listOutgoingPayments},
+		{"GET /v1/rejected", rightRead, pageBytes, pageParameters, (*Connector).listRejectedPayments},
+		{"GET /v1/accounts", rightRead, pageBytes, pageParameters, (*Connector).listAccounts},
+		{"GET /v1/accounts/{account}", rightRead, lookupBytes, nil, (*Connector).getAccount},
+		{"POST /v1/group-approvals", anyPaymentRight, 0, nil, (*Connector).postGroupApproval},
+		{"POST /v1/groups", anyPaymentRight, 0, waitParameters, (*Connector).postGroup},
+		{"POST /v1/fundings", anyPaymentRight, 0, waitParameters, (*Connector).postFunding},
+		{"GET /v1/fundings", rightRead, pageBytes, feedParameters, (*Connector).listFundings},
+		{"GET /v1/agent-limits", rightRead | rightFund, pageBytes, nil, (*Connector).listAgentLimits},
 		{"POST /v1/iso20022", anyPaymentRight, 0, waitParameters, (*Connector).postMessage},
 		{"GET /v1/iso20022/incoming", rightRead, pageBytes, []string{"cursor", "wait_ms"}, (*Connector).getIncomingMessage},
 		{"GET /v1/iso20022/camt.054", rightRead, pageBytes, feedParameters, (*Connector).getNotification},

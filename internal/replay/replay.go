@@ -21,6 +21,8 @@ type Replayer struct {
 	Ledger *ledger.Ledger
 	chain  *verify.Chain
 	frames frameReader
+	// balances has each account that a checked block changed.
+	balances map[protocol.AccountID]protocol.Amount
 }
 
 // Open creates a scratch ledger for the members' copy of genesis in the empty directory. The caller
@@ -40,7 +42,7 @@ func Open(genesis *protocol.Genesis, directory string) (*Replayer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Replayer{Ledger: scratch, chain: chain}, nil
+	return &Replayer{Ledger: scratch, chain: chain, balances: make(map[protocol.AccountID]protocol.Amount)}, nil
 }
 
 // Run checks and executes the export in input, and calls onBlock after each block. An error at a block
@@ -80,6 +82,9 @@ func (r *Replayer) replayBlock() error {
 	execution, err := r.Ledger.Execute(nil, block.Header.Timestamp, block.Manifest)
 	if err == nil {
 		err = r.Ledger.Commit(&block, execution)
+	}
+	if err == nil {
+		r.recordBalances(execution.Rows)
 	}
 	if errors.Is(err, ledger.ErrInvalidBlock) {
 		return fmt.Errorf("%w: %w", ErrWrongExecution, err)

@@ -1,0 +1,149 @@
+package connector
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Account is an account after the block at Height. Amounts are in major units.
+type Account struct {
+	ID          protocol.AccountID `json:"id"`
+	Currency    protocol.Currency  `json:"currency"`
+	Balance     string             `json:"balance"`
+	CreditLimit string             `json:"credit_limit"`
+	// Available is the largest payment that the account can fund.
+	Available string `json:"available"`
+	IsClosed  bool   `json:"closed,omitzero"`
+	Height    uint64 `json:"height"`
+	// StaleMillis is the age of the block at Height if that may not be the latest.
+	StaleMillis int64 `json:"stale_ms,omitzero"`
+}
+
+// AccountPage is the response of GET /v1/accounts.
+type AccountPage struct {
+	Accounts []Account `json:"accounts"`
+	// Next is the cursor of the following page, if HasMore.
+	Next    client.Cursor `json:"next,omitzero"`
+	HasMore bool          `json:"has_more"`
+}
+
+func convertAccount(account *client.Account) Account {
+	// A credit limit can be lowered below the overdraft, and the sum can exceed the largest amount.
+	available := max(account.Balance+min(account.CreditLimit, maxAmount-max(account.Balance, 0)), 0)
+	return Account{
+		ID: account.ID, Currency: account.Currency, Balance: formatAmount(account.Balance, account.Currency), CreditLimit: formatAmount(account.CreditLimit, account.Currency),
+		Available: formatAmount(available, account.Currency), IsClosed: account.IsClosed, Height: account.Height, StaleMillis: account.StaleMillis,
+	}
+}
+
+const maxAmount protocol.Amount = 1<<63 - 1
+
+func (c *Connector) getAccount(call *call) error {
+	var id protocol.AccountID
+	if err := id.UnmarshalText([]byte(call.request.PathValue("account"))); err != nil || id.Firm() != c.firm {
+		return newProblem(client.CodeInvalidRequest, "the account is %.40q, expected one of firm %d, such as F%[2]d-1", call.request.PathValue("account"), c.firm)
+	}
+	if problem := call.token.checkAccount(id); problem != nil {
+		return problem
+	}
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	account, err := c.ledger.GetAccount(ctx, id)
+	if err != nil {
+		return convertLedgerError(err)
+	}
+	call.writeJSON(http.StatusOK, client.MediaTypeJSON, convertAccount(account))
+	return nil
+}
+
+// findNextAccount returns the token's first account of firm with at least number.
+func (t *token) findNextAccount(firm protocol.FirmID, number uint64) (_ uint64, exists bool) {
+	if t.accounts == nil {
+		return number, true
+	}
+	var candidates []uint64
+	for _, accounts := range t.accounts {
+		if first := max(accounts.first, protocol.NewAccountID(firm, number)); first <= accounts.last && first.Firm() == firm {
+			candidates = append(candidates, first.Number())
+		}
+	}
+	if len(candidates) == 0 {
+		return 0, false
+	}
+	return slices.Min(candidates), true
+}
+
+func (c *Connector) listAccounts(call *call) error {
+	cursor, limit := call.parseUint("cursor", 0, 0, protocol.MaxAccountNumber), call.parseLimit()
+	if call.parameterErr != nil {
+		return call.parameterErr
+	}
+	var response AccountPage
+	if first, exists := call.token.findNextAccount(c.firm, cursor); exists {
+		ctx, cancel := call.newContext(ledgerReadTimeout)
+		defer cancel()
+		page, err := c.ledger.ListAccounts(ctx, c.firm, first, limit)
+		if err != nil {
+			return convertLedgerError(err)
+		}
+		for index := range page.Accounts {
+			if call.token.hasAccount(page.Accounts[index].ID) {
+				response.Accounts = append(response.Accounts, convertAccount(&page.Accounts[index]))
+			}
+		}
+		if next, exists := call.token.findNextAccount(c.firm, page.Next); exists && page.HasMore {
+			response.Next, response.HasMore = client.Cursor(next), true
+		}
+	}
+	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
+	return nil
+}
+
+// RejectedPayment is a payment of the firm that has a position, and moved no money.
+type RejectedPayment struct {
+	IncomingPayment
+	Result protocol.Result `json:"result"`
+}
+
+// RejectedPage has all rejected payments from the requested cursor up to Next.
+type RejectedPage struct {
+	Payments []RejectedPayment `json:"payments"`
+	Next     client.Cursor     `json:"next"`
+	HasMore  bool              `json:"has_more"`
+}
+
+func (c *Connector) listRejectedPayments(call *call) error {
+	query := client.ListQuery{Limit: call.parseLimit()}
+	if call.parseText("cursor", &query.Cursor); call.parameterErr != nil {
+		return call.parameterErr
+	}
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	page, err := c.ledger.ListRejections(ctx, c.firm, query)
+	if err != nil {
+		return convertLedgerError(err)
+	}
+	response := RejectedPage{Next: page.Next, HasMore: page.HasMore}
+	for _, record := range page.Transfers {
+		if record.Transfer == nil || !call.token.hasAccount(getControlledAccount(record.Transfer)) {
+			continue
+		}
+		rejected, err := c.readMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer})
+		if err == nil {
+			err = call.reserveContent(&rejected.content)
+		}
+		if err != nil {
+			return err
+		}
+		response.Payments = append(response.Payments, RejectedPayment{IncomingPayment: rejected.describePayment(), Result: record.Result})
+	}
+	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
+	return nil
+}
+
+func (c *Connector) listOutgoingPayments(call *call) error {
+	return c.servePayments(call, func(source *client.Movement) bool { return source.Transfer != nil && source.Amount < 0 })
+}
