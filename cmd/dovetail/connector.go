@@ -88,7 +88,8 @@ func (f *connectorFlags) run(command *cobra.Command) error {
 	}
 	config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	f.listen.Logger, config.AuditOutput = config.Logger, command.ErrOrStderr()
-	if os.Getenv("GOMEMLIMIT") == "" {
+	if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(connector.GCPercent)
 		debug.SetMemoryLimit(connector.MemoryLimit)
 	}
 	server, err := connector.New(config)

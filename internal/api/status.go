@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/http"
@@ -120,8 +121,9 @@ func (s *Server) getRegistry(c *call) error {
 	registry.AgentTotals = make(map[protocol.Currency]client.AgentTotals)
 	for _, agent := range source.SettlementAgents {
 		if c.mayAccess(agent.Firm) {
-			funded, defunded, err := s.ledger.GetAgentTotals(agent.Currency, head.Header.Timestamp)
-			if err != nil {
+			funded, fundedErr := s.ledger.GetAgentTotal(protocol.TransferFunding, agent.Currency)
+			defunded, defundedErr := s.ledger.GetAgentTotal(protocol.TransferDefunding, agent.Currency)
+			if err := cmp.Or(fundedErr, defundedErr); err != nil {
 				return err
 			}
 			registry.AgentTotals[agent.Currency] = client.AgentTotals{Funded: funded, Defunded: defunded}

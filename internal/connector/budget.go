@@ -10,7 +10,9 @@ import (
 
 const (
 	// MemoryLimit is the soft limit of the Go runtime that keeps a connector's process under 1 GiB.
-	MemoryLimit = 920 << 20
+	MemoryLimit = 900 << 20
+	// GCPercent makes collections rare while there is room under MemoryLimit. Each scans every waiting request.
+	GCPercent = 400
 	// budgetBytes bounds the live memory of all connections, requests and open payments. The rest of MemoryLimit is
 	// for the routing table and the garbage collector.
 	budgetBytes = 768 << 20
@@ -30,6 +32,8 @@ const (
 	connectionBytes = 40 << 10
 	// requestBytes is a waiting request's goroutine and HTTP state.
 	requestBytes = 12 << 10
+	// deepStackBytes is the stack of a request that does its work on its own goroutine.
+	deepStackBytes = 24 << 10
 	// openPaymentBytes is an open payment without its reference, which is held twice.
 	openPaymentBytes = 1024
 	// ownTransactionBytes is the goroutine, proof and submission of a payment that shares no transaction.

@@ -151,12 +151,16 @@ func (c *call) writeBody(status int, mediaType string, body []byte) {
 }
 
 func (c *call) writeJSON(status int, mediaType string, value any) {
+	c.writeBody(status, mediaType, encodeJSON(value))
+}
+
+func encodeJSON(value any) []byte {
 	// Another firm's text may be invalid UTF-8.
 	body, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
 	if err != nil {
 		panic(err)
 	}
-	c.writeBody(status, mediaType, append(body, '\n'))
+	return append(body, '\n')
 }
 
 func (c *call) writeProblem(problem *client.Problem) {

@@ -67,6 +67,7 @@ type Connector struct {
 	budget   memoryBudget
 	auditLog *auditlog.Log
 	monitor  *monitor
+	workers  workerPool
 
 	tokens       atomic.Pointer[tokenTable]
 	routingTable atomic.Pointer[routingTable]
@@ -76,6 +77,8 @@ type Connector struct {
 func New(config Config) (_ *Connector, err error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Client.Expiry = cmp.Or(config.Client.Expiry, client.DefaultExpiry)
+	// A refusal by one validator would not be final, because another connector may hold the same payment.
+	config.Client.CertifyRejections = true
 	c := &Connector{config: config, firm: config.Client.Firm, metrics: prometheus.NewRegistry(), budget: memoryBudget{limit: budgetBytes}}
 	if c.ledger, err = client.New(config.Client); err != nil {
 		return nil, err
@@ -90,6 +93,7 @@ func New(config Config) (_ *Connector, err error) {
 		return nil, err
 	}
 	c.payer = newPayer(c)
+	c.workers = workerPool{tasks: make(chan *task), stopped: c.payer.lifetime.Done()}
 	c.registerMetrics()
 	return c, nil
 }
@@ -157,6 +161,9 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 			_ = server.Close()
 		}
 	})
+	throttle := &throttledListener{Listener: listener.Listener}
+	listener.Listener = throttle
+	background.Go(func() { runPeriodically(ctx, throttleInterval, throttle.checkMemory) })
 	if err := listener.Serve(server); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

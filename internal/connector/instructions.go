@@ -50,20 +50,24 @@ func (c *Connector) startInstructions(call *call, instructions []*instruction) (
 	return payments, nil
 }
 
-func (c *call) waitForOutcomes(payments []*payment, wait time.Duration) []outcome {
+func (c *call) waitForPayments(payments []*payment, wait time.Duration) {
 	timer := time.NewTimer(wait)
 	defer timer.Stop()
-	outcomes, isWaiting := make([]outcome, len(payments)), true
-	for index, started := range payments {
-		if isWaiting {
-			select {
-			case <-started.done:
-			case <-timer.C:
-				isWaiting = false
-			case <-c.request.Context().Done():
-				isWaiting = false
-			}
+	for _, started := range payments {
+		select {
+		case <-started.done:
+		case <-timer.C:
+			return
+		case <-c.request.Context().Done():
+			return
 		}
+	}
+}
+
+func (c *call) waitForOutcomes(payments []*payment, wait time.Duration) []outcome {
+	c.waitForPayments(payments, wait)
+	outcomes := make([]outcome, len(payments))
+	for index, started := range payments {
 		outcomes[index] = started.getOutcome()
 	}
 	return outcomes

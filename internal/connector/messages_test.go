@@ -54,7 +54,7 @@ func TestCreditTransferGetsItsReasonCode(t *testing.T) {
 		for index, test := range [][3]string{
 			{">5<", ">+5.<", "ACSC"}, {">5<", ">.50000<", "ACSC"}, {">5<", ">0.00<", "RJCT AM01"}, {">5<", ">5.001<", "RJCT AM12"}, {">5<", ">5e2<", "RJCT FF01"},
 			{">5<", ">2000000<", "RJCT AM04"}, {"USD", "EUR", "RJCT AM03"}, {"USD", "usd", "RJCT AM03"},
-			{"AAAAUS33", "ZZZZUS33", "RJCT RC03"}, {"BBBBUS33", "ZZZZUS33", "RJCT RC04"}, {"BBBBUS33", "CCCCUS33", "PDNG AC03"}, {"BBBBUS33", "DDDDUS33", "PDNG CNOR"},
+			{"AAAAUS33", "ZZZZUS33", "RJCT RC03"}, {"BBBBUS33", "ZZZZUS33", "RJCT RC04"}, {"BBBBUS33", "CCCCUS33", "RJCT AC03"}, {"BBBBUS33", "DDDDUS33", "PDNG CNOR"},
 			{"AAAAUS33", "CCCCUS33", "RJCT AG01"}, {"BBBBUS33", "AAAAUS33", "RJCT AG01"},
 			{"<Dbtr>", "<InstdAgt><FinInstnId><BICFI>ZZZZUS33</BICFI></FinInstnId></InstdAgt><Dbtr>", "RJCT RC04"},
 			{"<ChrgBr>", "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><ChrgBr>", "RJCT DT01"}, {"<ChrgBr>SLEV</ChrgBr>", "", "RJCT FF01"},

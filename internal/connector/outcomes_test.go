@@ -45,10 +45,7 @@ func TestCauseThatCanEndGivesNoFinalRefusal(t *testing.T) {
 		payer.requireResponse("/v1/payments", buildPayment("a", "F3-1", "1"), http.StatusServiceUnavailable, `"pending"`, `"no_encryption_key"`)
 		unknownReturn := fmt.Sprintf(`{"idempotency_key": "b", "debit_account": "F0-1", "credit_account": "F1-1", "currency": "USD", "amount": "1", "return_of": "%s"}`, client.NewTransferID())
 		payer.requireResponse("/v1/payments", unknownReturn, http.StatusServiceUnavailable, `"pending"`, `"unknown_original"`)
-		response := payer.sendRequest("/v1/payments", buildPayment("c", "F1-999", "1"))
-		if status := decodeJSON[PaymentResponse](response).Status; status == client.StatusRefused || !strings.Contains(response.Body.String(), "unknown_credit_account") {
-			f.Errorf("a payment to an account that can still be opened gets %s", response.Body)
-		}
+		payer.requireResponse("/v1/payments", buildPayment("c", "F1-999", "1"), http.StatusUnprocessableEntity, `"rejected"`, `"unknown_credit_account"`, `"position"`)
 	})
 }
 

@@ -136,7 +136,7 @@ func (p *payer) startPayments(caller *token, instructions []*instruction) (err e
 	for _, in := range instructions {
 		if in.payment == nil && p.open[in.transfer.ID] == nil {
 			added, byteCount = append(added, in), byteCount+openPaymentBytes+2*len(in.transfer.Reference)
-			if in.transfer.Kind != protocol.TransferPlain {
+			if in.transfer.Kind == protocol.TransferReturn {
 				byteCount += ownTransactionBytes
 			}
 		}

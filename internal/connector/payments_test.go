@@ -103,7 +103,7 @@ func TestTwoConnectorsPayOnceAndAgree(t *testing.T) {
 	})
 }
 
-func TestPaymentsShareASignatureWithinTheCommitInterval(t *testing.T) {
+func TestPaymentsShareASignatureWithin20Milliseconds(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		config := f.buildClientConfig(0, 0)
 		signer := &countingSigner{Signer: config.Signer}
@@ -113,7 +113,7 @@ func TestPaymentsShareASignatureWithinTheCommitInterval(t *testing.T) {
 			payer.requireResponse("/v1/payments?wait_ms=0", buildPayment(fmt.Sprint(index), "F1-1", `"0.01"`), http.StatusServiceUnavailable)
 			time.Sleep(time.Millisecond)
 		}
-		time.Sleep(commitInterval)
+		time.Sleep(19 * time.Millisecond)
 		signatureCount := signer.count.Load()
 		time.Sleep(5 * time.Second)
 		if received := f.getReceivedAmount(1, 1); received != 100 {

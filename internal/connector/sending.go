@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// commitInterval is the least time between two syncs of the audit log. The payments of one sync share a signature.
-	commitInterval = 10 * time.Millisecond
+	// Two syncs of the audit log are commitIntervalPerPayment apart for each open payment, and at most maxCommitInterval.
+	// So a lone payment does not wait, and under load many share a sync and a goroutine.
+	commitIntervalPerPayment = time.Microsecond
+	maxCommitInterval        = 10 * time.Millisecond
 	// transactionBodyBytes leaves room for a transaction's other fields.
 	transactionBodyBytes = protocol.MaxTransactionBytes - 256
 	balanceReadTimeout   = time.Second
@@ -24,7 +26,8 @@ const (
 // scheduleCommit requires p.mutex.
 func (p *payer) scheduleCommit(admitted *admission) {
 	if p.uncommitted = append(p.uncommitted, admitted); len(p.uncommitted) == 1 {
-		time.AfterFunc(time.Until(p.commitTime.Add(commitInterval)), p.commitAdmissions)
+		interval := min(time.Duration(len(p.open))*commitIntervalPerPayment, maxCommitInterval)
+		time.AfterFunc(time.Until(p.commitTime.Add(interval)), p.commitAdmissions)
 	}
 }
 
@@ -34,21 +37,30 @@ func (p *payer) commitAdmissions() {
 	admissions := p.uncommitted
 	p.uncommitted, p.commitTime = nil, time.Now()
 	p.mutex.Unlock()
-	var runs [][]*payment
+	var singles []*payment
 	for _, admitted := range admissions {
 		if err := p.auditLog.Sync(admitted.auditBatch); err != nil {
 			p.failPayments(admitted, admitted.payments, newUnsentFailure(client.CodeUnavailable, "%v", err))
-			continue
-		}
-		for _, sequence := range groupByDebitAccount(admitted.payments) {
-			if countOwnPayments(admitted, sequence) == len(sequence) && countSharingPayments(sequence) == len(sequence) {
-				runs = append(runs, sequence)
-			} else if slices.ContainsFunc(sequence, func(next *payment) bool { return next.admission == admitted }) {
-				go p.sendSequence(admitted, sequence)
-			}
+		} else if len(admitted.payments) == 1 {
+			singles = append(singles, admitted.payments[0])
+		} else {
+			go p.sendBatch(admitted)
 		}
 	}
-	p.sendRuns(runs)
+	p.sendPayments(singles, p.ledger.SendAll)
+}
+
+// sendBatch keeps the order of the payments from each account.
+func (p *payer) sendBatch(admitted *admission) {
+	var ordered []*payment
+	for _, sequence := range groupByDebitAccount(admitted.payments) {
+		if countOwnPayments(admitted, sequence) == len(sequence) && countSharingPayments(sequence) == len(sequence) {
+			ordered = append(ordered, sequence...)
+		} else if slices.ContainsFunc(sequence, func(next *payment) bool { return next.admission == admitted }) {
+			go p.sendSequence(admitted, sequence)
+		}
+	}
+	p.sendPayments(ordered, p.ledger.SendInOrder)
 }
 
 func (p *payer) failPayments(admitted *admission, payments []*payment, failure outcome) {
@@ -60,9 +72,6 @@ func (p *payer) failPayments(admitted *admission, payments []*payment, failure o
 }
 
 func groupByDebitAccount(payments []*payment) (sequences [][]*payment) {
-	if len(payments) == 1 {
-		return [][]*payment{payments}
-	}
 	indexes := make(map[protocol.AccountID]int)
 	for _, next := range payments {
 		index, exists := indexes[next.transfer.Debit]
@@ -88,7 +97,7 @@ func countSharingPayments(sequence []*payment) int {
 	byteCount := 0
 	for index, next := range sequence {
 		byteCount += next.getEncodedBytes()
-		if byteCount > transactionBodyBytes || index == protocol.MaxTransactionTransfers || next.transfer.Kind != protocol.TransferPlain {
+		if byteCount > transactionBodyBytes || index == protocol.MaxTransactionTransfers || next.isSignedAlone() {
 			return max(index, 1)
 		}
 	}
@@ -96,6 +105,9 @@ func countSharingPayments(sequence []*payment) int {
 }
 
 var transferOverheadBytes = len(codec.Encode(new(protocol.Transfer)))
+
+// isSignedAlone reports whether the payment needs a transaction of its own, from payer.signAlone.
+func (p *payment) isSignedAlone() bool { return p.transfer.Kind == protocol.TransferReturn }
 
 func (p *payment) getEncodedBytes() int { return transferOverheadBytes + len(p.transfer.Reference) }
 
@@ -106,14 +118,13 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 	for len(sequence) > 0 {
 		count := 1
 		if own := sequence[:countOwnPayments(admitted, sequence)]; len(own) > 0 {
+			send := p.ledger.SendInOrder
 			if count = countSharingPayments(own); count < len(own) {
-				count = max(count, p.countFundedPayments(admitted, sequence, len(own)))
+				if fundedCount := p.countFundedPayments(admitted, sequence, len(own)); fundedCount > count {
+					count, send = fundedCount, p.ledger.SendAll
+				}
 			}
-			var runs [][]*payment
-			for unsent := own[:count]; len(unsent) > 0; unsent = unsent[len(runs[len(runs)-1]):] {
-				runs = append(runs, unsent[:countSharingPayments(unsent)])
-			}
-			p.sendRuns(runs)
+			p.sendPayments(own[:count], send)
 		}
 		for _, sent := range sequence[:count] {
 			// Any other code is about that payment alone, and must not hold up the rest.
@@ -160,79 +171,69 @@ func (p *payer) countFundedPayments(admitted *admission, sequence []*payment, ma
 	return maxCount
 }
 
-// sendRuns sends each run inside one transaction, and returns once all payments are finished. A run that is not plain
-// has one payment.
-func (p *payer) sendRuns(runs [][]*payment) {
+// sendFunc is client.Client.SendAll or SendInOrder.
+type sendFunc func(context.Context, []protocol.Transfer, func(int, client.Outcome)) ([]client.Outcome, error)
+
+// sendPayments returns once all of payments are finished.
+func (p *payer) sendPayments(payments []*payment, send sendFunc) {
 	var senders sync.WaitGroup
-	var transactions [][]*payment
-	byteCount := 0
-	for _, run := range runs {
-		if run[0].transfer.Kind != protocol.TransferPlain {
-			senders.Go(func() { p.submitTransactions([][]*payment{run}) })
-			continue
+	defer senders.Wait()
+	var sharing []*payment
+	for _, next := range payments {
+		if next.isSignedAlone() {
+			senders.Go(func() { p.followPayments([]*payment{next}, p.newAloneSender(next)) })
+		} else {
+			sharing = append(sharing, next)
 		}
-		runBytes := 0
-		for _, next := range run {
-			runBytes += next.getEncodedBytes()
-		}
-		if last := len(transactions) - 1; last < 0 || byteCount+runBytes > transactionBodyBytes || len(transactions[last])+len(run) > protocol.MaxTransactionTransfers {
-			transactions, byteCount = append(transactions, nil), 0
-		}
-		transactions[len(transactions)-1], byteCount = append(transactions[len(transactions)-1], run...), byteCount+runBytes
 	}
-	if len(transactions) > 0 {
-		p.submitTransactions(transactions)
+	if len(sharing) > 0 {
+		p.followPayments(sharing, send)
 	}
-	senders.Wait()
 }
 
-func (p *payer) signTransaction(ctx context.Context, payments []*payment) (*protocol.Transaction, error) {
-	if first := &payments[0].transfer; first.Kind == protocol.TransferReturn {
-		return p.signReturn(ctx, first)
-	}
-	transfers := make([]protocol.Transfer, len(payments))
-	for index, signed := range payments {
-		transfers[index] = signed.transfer
-	}
-	return p.ledger.Sign(transfers...)
+func (p *payer) signAlone(ctx context.Context, signed *payment) (*protocol.Transaction, error) {
+	return p.signReturn(ctx, &signed.transfer)
 }
 
-// submitTransactions signs each element of paymentsByTransaction, and finishes its payments.
-func (p *payer) submitTransactions(paymentsByTransaction [][]*payment) {
+func (p *payer) newAloneSender(sent *payment) sendFunc {
+	return func(ctx context.Context, _ []protocol.Transfer, onOutcome func(int, client.Outcome)) ([]client.Outcome, error) {
+		transaction, err := p.signAlone(ctx, sent)
+		if err != nil {
+			onOutcome(0, client.Outcome{Status: client.StatusRefused, Code: client.CodeUnavailable, Detail: err.Error()})
+			return nil, err
+		}
+		return p.ledger.Submit(ctx, []*protocol.Transaction{transaction}, func(report client.Outcome) { onOutcome(0, report) })
+	}
+}
+
+func (p *payer) followPayments(payments []*payment, send sendFunc) {
 	ctx, cancel := context.WithTimeout(p.lifetime, p.config.Client.Expiry+expiryMargin)
 	defer cancel()
-	transactions, paymentCount := make([]*protocol.Transaction, len(paymentsByTransaction)), 0
-	for index, payments := range paymentsByTransaction {
-		paymentCount += len(payments)
-		var err error
-		if transactions[index], err = p.signTransaction(ctx, payments); err != nil {
-			for _, unsigned := range slices.Concat(paymentsByTransaction...) {
-				p.finishPayment(unsigned, newUnsentFailure(client.CodeUnavailable, "%v", err))
-			}
-			return
-		}
+	transfers := make([]protocol.Transfer, len(payments))
+	for index, sent := range payments {
+		transfers[index] = sent.transfer
 	}
 	var resolvers sync.WaitGroup
 	defer resolvers.Wait()
-	conflicts, conflictCount := make(chan *payment, paymentCount), 0
+	conflicts, conflictCount := make(chan *payment, len(payments)), 0
 	defer close(conflicts)
-	reports, err := p.ledger.Submit(ctx, transactions, func(report client.Outcome) {
-		if reported := paymentsByTransaction[report.TransactionIndex][report.TransferIndex]; report.Code == client.CodeIDConflict {
-			conflicts <- reported
-			if conflictCount++; conflictCount%conflictsPerResolver == 1 {
-				resolvers.Go(func() {
-					for conflicting := range conflicts {
-						p.resolveConflict(ctx, conflicting)
-					}
-				})
-			}
-		} else {
-			p.finishPayment(reported, convertReport(&report))
+	reports, err := send(ctx, transfers, func(index int, report client.Outcome) {
+		if report.Code != client.CodeIDConflict {
+			p.finishPayment(payments[index], convertReport(&report))
+			return
+		}
+		conflicts <- payments[index]
+		if conflictCount++; conflictCount%conflictsPerResolver == 1 {
+			resolvers.Go(func() {
+				for conflicting := range conflicts {
+					p.resolveConflict(ctx, conflicting)
+				}
+			})
 		}
 	})
-	for _, report := range reports {
+	for index, report := range reports {
 		if report.Status == client.StatusPending {
-			p.finishPayment(paymentsByTransaction[report.TransactionIndex][report.TransferIndex], newFailure(client.CodeUnavailable, "%v", err))
+			p.finishPayment(payments[index], newFailure(client.CodeUnavailable, "%v", err))
 		}
 	}
 }

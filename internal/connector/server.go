@@ -25,19 +25,19 @@ func listRoutes() []route {
 	waitParameters, pageParameters, feedParameters := []string{"wait_ms"}, []string{"cursor", "limit"}, []string{"cursor", "limit", "wait_ms"}
 	return []route{
 		{"POST /v1/payments", anyPaymentRight, 0, waitParameters, (*Connector).postPayment},
-		{"POST /v1/payment-batches", anyPaymentRight, 0, waitParameters, (*Connector).postPaymentBatch},
+		{"POST /v1/payment-batches", anyPaymentRight, deepStackBytes, waitParameters, (*Connector).postPaymentBatch},
 		{"GET /v1/payments/{key...}", anyPaymentRight, lookupBytes, nil, (*Connector).getPayment},
 		{"GET /v1/incoming", rightRead, pageBytes, feedParameters, (*Connector).getIncomingPayments},
 		{"GET /v1/outgoing", rightRead, pageBytes, feedParameters, (*Connector).listOutgoingPayments},
 		{"GET /v1/rejected", rightRead, pageBytes, pageParameters, (*Connector).listRejectedPayments},
 		{"GET /v1/accounts", rightRead, pageBytes, pageParameters, (*Connector).listAccounts},
 		{"GET /v1/accounts/{account}", rightRead, lookupBytes, nil, (*Connector).getAccount},
-		{"POST /v1/group-approvals", anyPaymentRight, 0, nil, (*Connector).postGroupApproval},
-		{"POST /v1/groups", anyPaymentRight, 0, waitParameters, (*Connector).postGroup},
+		{"POST /v1/group-approvals", anyPaymentRight, deepStackBytes, nil, (*Connector).postGroupApproval},
+		{"POST /v1/groups", anyPaymentRight, deepStackBytes, waitParameters, (*Connector).postGroup},
 		{"POST /v1/fundings", anyPaymentRight, 0, waitParameters, (*Connector).postFunding},
 		{"GET /v1/fundings", rightRead, pageBytes, feedParameters, (*Connector).listFundings},
 		{"GET /v1/agent-limits", rightRead | rightFund, pageBytes, nil, (*Connector).listAgentLimits},
-		{"POST /v1/iso20022", anyPaymentRight, 0, waitParameters, (*Connector).postMessage},
+		{"POST /v1/iso20022", anyPaymentRight, deepStackBytes, waitParameters, (*Connector).postMessage},
 		{"GET /v1/iso20022/incoming", rightRead, pageBytes, []string{"cursor", "wait_ms"}, (*Connector).getIncomingMessage},
 		{"GET /v1/iso20022/camt.054", rightRead, pageBytes, feedParameters, (*Connector).getNotification},
 		{"GET /v1/iso20022/camt.053", rightRead, pageBytes, []string{"account", "date", "from_time", "to_time"}, (*Connector).getStatement},
@@ -86,7 +86,8 @@ func (c *Connector) admitCall(call *call, route *route) (err error) {
 			call.baseBytes += headerFieldBytes + len(name) + len(value)
 		}
 	}
-	if err := call.memory.resize(call.baseBytes + route.byteCount); err != nil || call.request.URL.RawQuery == "" {
+	call.baseBytes += route.byteCount
+	if err := call.memory.resize(call.baseBytes); err != nil || call.request.URL.RawQuery == "" {
 		return err
 	}
 	if call.query, err = url.ParseQuery(call.request.URL.RawQuery); err != nil {

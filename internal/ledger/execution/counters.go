@@ -21,8 +21,8 @@ func GetReturnCounter(position protocol.Position) protocol.AccountID {
 	return protocol.AccountID(returnCounterBit | position.Height<<24 | uint64(position.Index))
 }
 
-// GetAgentCounter returns the counter of the settled transfers of kind in currency, on the UTC day of timestamp.
-func GetAgentCounter(kind protocol.TransferKind, currency protocol.Currency, timestamp protocol.Time) protocol.AccountID {
+// getAgentCounter returns the counter of the settled transfers of kind in currency, on the UTC day of timestamp.
+func getAgentCounter(kind protocol.TransferKind, currency protocol.Currency, timestamp protocol.Time) protocol.AccountID {
 	return protocol.AccountID(agentCounterBit | uint64(kind)<<56 | uint64(currency[0])<<48 | uint64(currency[1])<<40 | uint64(currency[2])<<32 |
 		uint64(uint32(timestamp/MillisPerDay)))
 }

@@ -22,7 +22,7 @@ func (x *blockRun) executeAgentTransfer(entry *Entry, stored *EntryState, entryR
 	case accounts.Currency != transfer.Currency:
 		return protocol.ResultCurrencyMismatch
 	}
-	counter := GetAgentCounter(transfer.Kind, transfer.Currency, x.Timestamp)
+	counter := getAgentCounter(transfer.Kind, transfer.Currency, x.Timestamp)
 	dailyTotal, balance := x.readCounter(counter), x.getBalance(account, accounts, stored.Balances[side])
 	switch {
 	case transfer.Amount > min(agent.MaxAmount, agent.DailyLimit-dailyTotal):
