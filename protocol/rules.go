@@ -26,6 +26,8 @@ type Rules struct {
 	FallbackSeedCoversAccumulator bool
 	// CommitsCheckpoints gives a header its CheckpointHash, and lets the block end a checkpoint.
 	CommitsCheckpoints bool
+	// CommitsState makes the CheckpointHash cover a compacted state too, which is what a sync downloads.
+	CommitsState bool
 	// AllowsExtendedTransfers gives positions to returns, groups, funding and defunding. Without it they are
 	// skipped, like a transaction with an unknown key, and their batch stays valid.
 	AllowsExtendedTransfers bool
@@ -77,6 +79,7 @@ var rulesByVersion = []Rules{
 		CommitsCheckpoints:            true,
 		AllowsExtendedTransfers:       true,
 		FallbackSeedCoversAccumulator: true,
+		CommitsState:                  true,
 		PrunesBatches:                 true,
 		CommitsHistory:                true,
 		DefaultAllowance:              Allowance{TransfersPerSecond: 8000, Burst: 10_000_000}, // the peak load, at a cost of 2 each

@@ -126,13 +126,9 @@ func New(config Config) (*Server, error) {
 func (s *Server) Serve(ctx context.Context, listeners ...*Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	protocols := new(http.Protocols)
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
 		Handler:           s.mux,
-		Protocols:         protocols,
+		Protocols:         listProtocols(),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConnectionStreams, WriteByteTimeout: ioTimeout},
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       ioTimeout,

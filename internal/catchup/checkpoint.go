@@ -9,26 +9,27 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-const (
-	// maxConcurrentChunks bounds the memory of a download to as many MiB.
-	maxConcurrentChunks = 48
-	// maxSnapshotParts holds a snapshot of protocol.MaxValidators.
-	maxSnapshotParts = 2
-)
+// maxSnapshotParts holds a snapshot of protocol.MaxValidators.
+const maxSnapshotParts = 2
 
-// CheckpointSource is the ledger that serves checkpoints. The arguments of its methods come from peers unchecked.
-type CheckpointSource interface {
+// HandoffSource is the ledger that lets a peer verify a recent header. The arguments of its methods come from peers unchecked.
+type HandoffSource interface {
 	GetHeadBlock() (*protocol.CertifiedBlock, error)
 	// FindHandoff returns the first block that ends epoch or a later one, and whose next snapshot differs from its own.
 	FindHandoff(epoch uint64) (*protocol.CertifiedBlock, error)
 	GetSnapshot(epoch uint64) (*protocol.Snapshot, error)
-	// ListChunks describes the last of the chunks from first to before end that end at or below height.
-	ListChunks(height, first, end uint64) (*changelog.Listing, error)
-	ReadChunk(index uint64) ([]byte, error)
+}
+
+// CheckpointSource is a statesync.Store.
+type CheckpointSource interface {
+	FindManifest(height uint64) (*statesync.Manifest, error)
+	ListChunks(stream statesync.Stream, height, first, end uint64) (*changelog.Listing, error)
+	ReadChunks(stream statesync.Stream, first, end uint64) ([]byte, error)
 }
 
 func encodeKey(numbers ...uint64) (key []byte) {
@@ -59,8 +60,8 @@ func encodeResult[Value codec.Message](value Value, err error) ([]byte, error) {
 	return codec.Encode(value), nil
 }
 
-// ServeCheckpoints lets peers fetch everything that leads from genesis to a checkpoint of source.
-func (f *Fetcher) ServeCheckpoints(source CheckpointSource) {
+// ServeHandoffs lets peers fetch everything that leads from genesis to the head of source.
+func (f *Fetcher) ServeHandoffs(source HandoffSource) {
 	f.serveNumbered(KindHeadBlock, 0, func([]uint64) ([]byte, error) { return encodeResult(source.GetHeadBlock()) })
 	f.serveNumbered(KindHandoff, 1, func(key []uint64) ([]byte, error) { return encodeResult(source.FindHandoff(key[0])) })
 	f.serveNumbered(KindSnapshotPart, 2, func(key []uint64) ([]byte, error) {
@@ -68,8 +69,23 @@ func (f *Fetcher) ServeCheckpoints(source CheckpointSource) {
 		data = data[min(len(data), int(min(key[1], maxSnapshotParts))*MaxObjectBytes):]
 		return data[:min(len(data), MaxObjectBytes)], err
 	})
-	f.serveNumbered(KindChunkListing, 3, func(key []uint64) ([]byte, error) { return encodeResult(source.ListChunks(key[0], key[1], key[2])) })
-	f.serveNumbered(KindChunk, 1, func(key []uint64) ([]byte, error) { return source.ReadChunk(key[0]) })
+}
+
+// ServeCheckpoints lets peers fetch the checkpoints of source.
+func (f *Fetcher) ServeCheckpoints(source CheckpointSource) {
+	getStream := func(key []uint64) statesync.Stream {
+		return statesync.Stream{Kind: statesync.StreamKind(min(key[0], math.MaxUint8)), Height: key[1]}
+	}
+	f.serveNumbered(KindManifest, 1, func(key []uint64) ([]byte, error) { return encodeResult(source.FindManifest(key[0])) })
+	f.serveNumbered(KindStreamListing, 4, func(key []uint64) ([]byte, error) {
+		return encodeResult(source.ListChunks(getStream(key), math.MaxUint64, key[2], key[3]))
+	})
+	f.serveNumbered(KindStreamChunks, 4, func(key []uint64) ([]byte, error) { return source.ReadChunks(getStream(key), key[2], key[3]) })
+	changes := statesync.Stream{Kind: statesync.StreamChanges}
+	f.serveNumbered(KindChunkListing, 3, func(key []uint64) ([]byte, error) {
+		return encodeResult(source.ListChunks(changes, key[0], key[1], key[2]))
+	})
+	f.serveNumbered(KindChunk, 1, func(key []uint64) ([]byte, error) { return source.ReadChunks(changes, key[0], key[0]+1) })
 }
 
 func (s *Syncer) fetchNumbered(ctx context.Context, request Request, key ...uint64) error {
@@ -96,7 +112,7 @@ func (s *Syncer) FetchHeadBlock(ctx context.Context) (*protocol.CertifiedBlock, 
 	return s.fetchAnyBlock(ctx, KindHeadBlock, nil)
 }
 
-// FetchHandoff returns a result of CheckpointSource.FindHandoff that verify accepts.
+// FetchHandoff returns a result of HandoffSource.FindHandoff that verify accepts.
 func (s *Syncer) FetchHandoff(ctx context.Context, epoch uint64, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, error) {
 	return s.fetchAnyBlock(ctx, KindHandoff, verify, epoch)
 }
@@ -121,65 +137,73 @@ func (s *Syncer) FetchSnapshot(ctx context.Context, epoch uint64, hash protocol.
 	return snapshot, err
 }
 
-// CheckpointDownload names the chunks of a certified checkpoint from FirstChunk on.
-type CheckpointDownload struct {
-	Height     uint64
-	Hash       protocol.Hash
-	FirstChunk uint64
-	Priority   Priority
-}
-
-// DownloadCheckpoint writes the chunks that log lacks, from many peers, and then calls its SaveCertified. It
-// verifies each against download.Hash first. A call continues the work of an interrupted one.
-func (s *Syncer) DownloadCheckpoint(ctx context.Context, log *changelog.Log, download CheckpointDownload) error {
-	checkpoint := changelog.Checkpoint{Height: download.Height}
-	for end, endHash := uint64(math.MaxUint64), download.Hash; end > download.FirstChunk; {
-		var entries []changelog.Entry
-		err := s.fetchNumbered(ctx, Request{Kind: KindChunkListing, Priority: download.Priority, Verify: func(data []byte) (err error) {
-			entries, err = changelog.ParseListing(s.config.Network, data, endHash)
+// FetchManifest returns the manifest that header commits to, whose checkpoint is at height. Peers need not have the chunks
+// of the change log before firstChunk.
+func (s *Syncer) FetchManifest(ctx context.Context, header *protocol.Header, height, firstChunk uint64) (*statesync.Manifest, error) {
+	manifest := new(statesync.Manifest)
+	if !header.Version.Rules().CommitsState {
+		return manifest, s.fetchNumbered(ctx, Request{Kind: KindChunkListing, Verify: func(data []byte) error {
+			entries, err := changelog.ParseListing(s.config.Network, data, header.CheckpointHash)
+			if err == nil {
+				manifest.Changes = changelog.Checkpoint{Height: height, Prefix: entries[len(entries)-1].ComputeEnd(s.config.Network)}
+			}
 			return err
-		}}, download.Height, download.FirstChunk, end)
-		if err != nil {
-			return fmt.Errorf("list the chunks: %w", err)
-		}
-		if endHash == download.Hash {
-			checkpoint.Prefix = entries[len(entries)-1].ComputeEnd(s.config.Network)
-		}
-		if err := s.downloadChunks(ctx, log, entries, download.Priority); err != nil {
-			return fmt.Errorf("download a chunk: %w", err)
-		}
-		end, endHash = entries[0].Start.ChunkCount, entries[0].Start.Hash(s.config.Network)
+		}}, height, firstChunk, math.MaxUint64)
 	}
-	return log.SaveCertified(checkpoint)
+	return manifest, s.fetchNumbered(ctx, Request{Kind: KindManifest, MaxBytes: len(codec.Encode(manifest)), Verify: func(data []byte) error {
+		if err := codec.Decode(data, manifest); err != nil {
+			return err
+		}
+		if hash := manifest.Hash(s.config.Network); hash != header.CheckpointHash {
+			return fmt.Errorf("manifest has hash %s, expected %s", hash, header.CheckpointHash)
+		}
+		return nil
+	}}, height)
 }
 
-func (s *Syncer) downloadChunks(ctx context.Context, log *changelog.Log, entries []changelog.Entry, priority Priority) error {
-	downloads, ctx := errgroup.WithContext(ctx)
-	downloads.SetLimit(maxConcurrentChunks)
-	for index := range entries {
-		entry := &entries[index]
-		downloads.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if log.HasDurableChunk(entry) {
-				return nil
-			}
-			// Any other stored chunk is written again, because an earlier process may have failed to sync it.
-			data, err := log.ReadData(entry)
-			if err != nil {
-				err = s.fetchNumbered(ctx, Request{Kind: KindChunk, Priority: priority, MaxBytes: int(entry.Length), Verify: func(received []byte) error {
-					data = received
-					return entry.CheckData(s.config.Network, data)
-				}}, entry.Start.ChunkCount)
-			}
-			if err != nil {
-				return err
-			}
-			return log.WriteChunk(entry, data)
-		})
+// StreamSource is the peers' copies of Stream, as a changelog.Source.
+type StreamSource struct {
+	Syncer   *Syncer
+	Stream   statesync.Stream
+	Priority Priority
+	// Version is an active protocol version. Without Rules.CommitsState, peers may serve only single chunks of the change log.
+	Version protocol.Version
+	// OnChunks, unless nil, gets the size of each verified range. It is called concurrently.
+	OnChunks func(byteCount int)
+}
+
+func (s *StreamSource) usesFirstKinds() bool {
+	return s.Stream.Kind == statesync.StreamChanges && !s.Version.Rules().CommitsState
+}
+
+// GetMaxRangeChunks implements changelog.Source.
+func (s *StreamSource) GetMaxRangeChunks() int {
+	if s.usesFirstKinds() {
+		return 1
 	}
-	return downloads.Wait()
+	return changelog.MaxRangeChunks
+}
+
+// FetchListing implements changelog.Source.
+func (s *StreamSource) FetchListing(ctx context.Context, first, end uint64, verify func([]byte) error) error {
+	request, key := Request{Kind: KindStreamListing, Priority: s.Priority, Verify: verify}, []uint64{uint64(s.Stream.Kind), s.Stream.Height, first, end}
+	if s.usesFirstKinds() {
+		request.Kind, key = KindChunkListing, []uint64{math.MaxUint64, first, end}
+	}
+	return s.Syncer.fetchNumbered(ctx, request, key...)
+}
+
+// FetchChunks implements changelog.Source.
+func (s *StreamSource) FetchChunks(ctx context.Context, first, end uint64, byteCount int, verify func([]byte) error) error {
+	request, key := Request{Kind: KindStreamChunks, Priority: s.Priority, MaxBytes: byteCount, Verify: verify}, []uint64{uint64(s.Stream.Kind), s.Stream.Height, first, end}
+	if s.usesFirstKinds() {
+		request.Kind, key = KindChunk, []uint64{first}
+	}
+	err := s.Syncer.fetchNumbered(ctx, request, key...)
+	if err == nil && s.OnChunks != nil {
+		s.OnChunks(byteCount)
+	}
+	return err
 }
 
 // FetchHistory downloads an old block with its batches, behind every fetch that a round needs. verify is as in FetchBlock.

@@ -16,7 +16,7 @@ const (
 	KindCertifiedBatch
 	// KindBatch is a pending or recently certified batch, by hash.
 	KindBatch
-	// The keys of the following kinds are the arguments of a method of CheckpointSource, in 8 bytes each.
+	// The keys of the following kinds are the arguments of a method of HandoffSource or CheckpointSource, in 8 bytes each.
 
 	// KindHeadBlock is the latest certified block.
 	KindHeadBlock
@@ -24,10 +24,16 @@ const (
 	KindHandoff
 	// KindSnapshotPart is MaxObjectBytes of a snapshot, by epoch and part index.
 	KindSnapshotPart
-	// KindChunkListing is a changelog.Listing.
+	// KindChunkListing is a changelog.Listing of the change log.
 	KindChunkListing
 	// KindChunk is a chunk of the change log.
 	KindChunk
+	// KindManifest is a statesync.Manifest, by the height of its checkpoint.
+	KindManifest
+	// KindStreamListing is a changelog.Listing of any stream, by its kind and height, and the first and end index.
+	KindStreamListing
+	// KindStreamChunks has the same key, and is the content of those chunks.
+	KindStreamChunks
 )
 
 const (

@@ -1,5 +1,5 @@
-// Package changelog stores a byte stream that is the same on every validator, as a hash chain of chunks. The
-// ledger writes each block's changes to it, and a checkpoint is a prefix whose hash a header certifies.
+// Package changelog stores a byte stream that is the same on every validator, as a hash chain of chunks. A Prefix
+// identifies all bytes before it, so a certified one lets a validator check each chunk that a peer sends.
 package changelog
 
 import (
@@ -14,6 +14,8 @@ const (
 	MaxChunkBytes = 1 << 20
 	// MaxListedChunks keeps a Listing under MaxChunkBytes.
 	MaxListedChunks = 16 << 10
+	// MaxRangeChunks bounds the chunks that one request to a peer covers.
+	MaxRangeChunks = 256
 )
 
 // Chunk describes a part of the stream.

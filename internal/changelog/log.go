@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -13,76 +12,53 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-const (
-	dataName      = "data"
-	chunksName    = "chunks"
-	certifiedName = "certified"
-	entryRowBytes = 128
-)
+const entryRowBytes = 128
 
-// Log is the directory of a stream. A chunk has the same bytes and offset whoever writes it, so the ledger and a
+// Content stores the bytes of a stream's chunks. Its methods are called concurrently, for one whole chunk each.
+type Content interface {
+	// ReadChunk fills data from offset on. Bytes that were never written give store.ErrDamaged, or any value.
+	ReadChunk(offset uint64, data []byte) error
+	WriteChunk(offset uint64, data []byte) error
+	Sync() error
+}
+
+// Log is a stored stream. A chunk has the same bytes and offset whoever writes it, so the ledger and a
 // download may write in any order, and more than once. It is safe for concurrent use.
 type Log struct {
-	fileSystem vfs.FS
-	directory  string
-	network    protocol.Network
-	data       vfs.File
-	chunks     store.Table
-
-	saveMutex sync.Mutex // serializes SaveCertified
-	mutex     sync.Mutex
-	certified Checkpoint
+	network protocol.Network
+	content Content
+	chunks  store.Table
 }
 
-// Open creates the files that directory lacks. Reads report their missing content as store.ErrDamaged.
-func Open(fileSystem vfs.FS, directory string, network protocol.Network) (*Log, error) {
-	l := &Log{fileSystem: fileSystem, directory: directory, network: network}
-	if err := l.openFiles(); err != nil {
-		l.Close()
+// Open returns the stream whose table of entries is the file at path, which it creates if there is none. Reads report
+// missing content as store.ErrDamaged.
+func Open(fileSystem vfs.FS, path string, network protocol.Network, content Content) (*Log, error) {
+	file, err := openOrCreate(fileSystem, path)
+	if err != nil {
 		return nil, err
 	}
-	return l, nil
+	if err := fileSystem.SyncDirectory(filepath.Dir(path)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Log{network: network, content: content, chunks: store.Table{File: file, Name: path, RowBytes: entryRowBytes}}, nil
 }
 
-func (l *Log) openFiles() (err error) {
-	if l.data, err = l.openFile(dataName); err != nil {
-		return err
-	}
-	l.chunks = store.Table{Name: filepath.Join(l.directory, chunksName), RowBytes: entryRowBytes}
-	if l.chunks.File, err = l.openFile(chunksName); err != nil {
-		return err
-	}
-	if err := store.ReadSealedFile(l.fileSystem, filepath.Join(l.directory, certifiedName), &l.certified); err != nil && !errors.Is(err, store.ErrDamaged) {
-		return err
-	}
-	return l.fileSystem.SyncDirectory(l.directory)
-}
-
-func (l *Log) openFile(name string) (vfs.File, error) {
-	path := filepath.Join(l.directory, name)
-	file, err := l.fileSystem.Open(path)
+func openOrCreate(fileSystem vfs.FS, path string) (vfs.File, error) {
+	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return l.fileSystem.Create(path)
+		return fileSystem.Create(path)
 	}
 	return file, err
 }
 
-// Close closes the files without syncing them.
-func (l *Log) Close() (err error) {
-	for _, file := range []vfs.File{l.data, l.chunks.File} {
-		if file != nil {
-			err = errors.Join(err, file.Close())
-		}
-	}
-	return err
-}
+// Close closes the table of entries without syncing it.
+func (l *Log) Close() error { return l.chunks.File.Close() }
 
 // WriteChunk stores entry and its data. They are durable after the next Sync.
 func (l *Log) WriteChunk(entry *Entry, data []byte) error {
-	if _, err := l.data.WriteAt(data, int64(entry.Start.ByteCount)); err != nil {
-		return fmt.Errorf("write chunk %d in %s: %w", entry.Start.ChunkCount, l.directory, err)
+	if err := l.content.WriteChunk(entry.Start.ByteCount, data); err != nil {
+		return fmt.Errorf("write chunk %d of %s: %w", entry.Start.ChunkCount, l.chunks.Name, err)
 	}
-	l.data.StartWriteback(int64(entry.Start.ByteCount), int64(len(data)))
 	row := make([]byte, entryRowBytes)
 	codec.Append(row[:0], entry)
 	return l.chunks.Write(entry.Start.ChunkCount, row)
@@ -90,7 +66,7 @@ func (l *Log) WriteChunk(entry *Entry, data []byte) error {
 
 // Sync makes every completed WriteChunk durable.
 func (l *Log) Sync() error {
-	if err := l.data.Sync(); err != nil {
+	if err := l.content.Sync(); err != nil {
 		return err
 	}
 	return l.chunks.File.Sync()
@@ -109,50 +85,66 @@ func (l *Log) ReadEntries(first, end uint64) ([]Entry, error) {
 	return entries, nil
 }
 
-// ReadData returns the content of the chunk of entry, or store.ErrDamaged.
-func (l *Log) ReadData(entry *Entry) ([]byte, error) {
-	data := make([]byte, min(entry.Length, MaxChunkBytes))
-	if count, err := l.data.ReadAt(data, int64(entry.Start.ByteCount)); count < len(data) {
-		return nil, fmt.Errorf("chunk %d in %s: %w", entry.Start.ChunkCount, l.directory, store.ClassifyReadError(err))
-	}
-	if err := entry.CheckData(l.network, data); err != nil {
-		return nil, fmt.Errorf("%w: chunk %d in %s: %w", store.ErrDamaged, entry.Start.ChunkCount, l.directory, err)
-	}
-	return data, nil
-}
-
-// ReadChunk returns the content of the chunk with index, or store.ErrDamaged.
-func (l *Log) ReadChunk(index uint64) ([]byte, error) {
+// ReadEntry is ReadEntries for the chunk with index.
+func (l *Log) ReadEntry(index uint64) (*Entry, error) {
 	entries, err := l.ReadEntries(index, index+1)
 	if err != nil {
 		return nil, err
 	}
-	return l.ReadData(&entries[0])
+	return &entries[0], nil
 }
 
-// HasDurableChunk reports whether entry and its data are intact, and SaveCertified has covered them.
-func (l *Log) HasDurableChunk(entry *Entry) bool {
-	index := entry.Start.ChunkCount
-	if index >= l.GetCertified().ChunkCount {
-		return false
+// ReadData returns the content of the chunk of entry, or store.ErrDamaged.
+func (l *Log) ReadData(entry *Entry) ([]byte, error) {
+	data := make([]byte, min(entry.Length, MaxChunkBytes))
+	if err := l.content.ReadChunk(entry.Start.ByteCount, data); err != nil {
+		return nil, fmt.Errorf("chunk %d of %s: %w", entry.Start.ChunkCount, l.chunks.Name, err)
 	}
-	if stored, err := l.ReadEntries(index, index+1); err != nil || stored[0] != *entry {
-		return false
+	if err := entry.CheckData(l.network, data); err != nil {
+		return nil, fmt.Errorf("%w: chunk %d of %s: %w", store.ErrDamaged, entry.Start.ChunkCount, l.chunks.Name, err)
 	}
-	_, err := l.ReadData(entry)
-	return err == nil
+	return data, nil
 }
 
-// CountChunks returns how many of the first chunkCount chunks end at or below height.
-func (l *Log) CountChunks(height, chunkCount uint64) (uint64, error) {
-	low, high := uint64(0), chunkCount
+// ReadChunks returns the content of the chunks from first to before end, or store.ErrDamaged. It refuses a range of
+// more than MaxRangeChunks or MaxChunkBytes before it reads any content.
+func (l *Log) ReadChunks(first, end uint64) (data []byte, err error) {
+	if end <= first || end-first > MaxRangeChunks {
+		return nil, fmt.Errorf("range from chunk %d to before %d, expected 1 to %d chunks", first, end, MaxRangeChunks)
+	}
+	entries, err := l.ReadEntries(first, end)
+	if err != nil {
+		return nil, err
+	}
+	if byteCount := countBytes(entries); byteCount > MaxChunkBytes {
+		return nil, fmt.Errorf("range of %d bytes, expected at most %d", byteCount, MaxChunkBytes)
+	}
+	for index := range entries {
+		chunk, err := l.ReadData(&entries[index])
+		if err != nil || len(entries) == 1 {
+			return chunk, err
+		}
+		data = append(data, chunk...)
+	}
+	return data, nil
+}
+
+func countBytes(entries []Entry) (byteCount int) {
+	for index := range entries {
+		byteCount += int(entries[index].Length)
+	}
+	return byteCount
+}
+
+// CountChunks returns how many chunks end at or below height, given that the count is from low to high.
+func (l *Log) CountChunks(height, low, high uint64) (uint64, error) {
 	for low < high {
 		middle := low + (high-low)/2
-		entries, err := l.ReadEntries(middle, middle+1)
+		entry, err := l.ReadEntry(middle)
 		if err != nil {
 			return 0, err
 		}
-		if entries[0].Height <= height {
+		if entry.Height <= height {
 			low = middle + 1
 		} else {
 			high = middle
@@ -172,27 +164,4 @@ func (l *Log) ListChunks(first, end uint64) (*Listing, error) {
 		listing.Chunks[index] = entries[index].Chunk
 	}
 	return listing, nil
-}
-
-// GetCertified returns the highest argument of SaveCertified, also across restarts, or the zero value.
-func (l *Log) GetCertified() Checkpoint {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.certified
-}
-
-// SaveCertified syncs the log, and records that it holds every chunk of a checkpoint that a header certifies.
-func (l *Log) SaveCertified(checkpoint Checkpoint) error {
-	l.saveMutex.Lock()
-	defer l.saveMutex.Unlock()
-	if err := l.Sync(); err != nil || checkpoint.Height <= l.GetCertified().Height {
-		return err
-	}
-	if err := store.WriteSealedFile(l.fileSystem, filepath.Join(l.directory, certifiedName), &checkpoint); err != nil {
-		return err
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.certified = checkpoint
-	return nil
 }

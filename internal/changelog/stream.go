@@ -1,11 +1,13 @@
 package changelog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
@@ -30,8 +32,13 @@ func (w *Writer) AppendRecord(log *Log, height uint64, record codec.Message, end
 	start := len(w.Tail) + recordLengthBytes
 	w.Tail = codec.Append(binary.BigEndian.AppendUint32(w.Tail, 0), record)
 	binary.BigEndian.PutUint32(w.Tail[start-recordLengthBytes:], uint32(len(w.Tail)-start))
-	for len(w.Tail) >= MaxChunkBytes || endsCheckpoint && len(w.Tail) > 0 {
-		data := w.Tail[:min(len(w.Tail), MaxChunkBytes)]
+	return w.WriteChunks(log, height, MaxChunkBytes, endsCheckpoint)
+}
+
+// WriteChunks writes the tail to log in chunks of chunkBytes, and with endsCheckpoint also the rest of it.
+func (w *Writer) WriteChunks(log *Log, height uint64, chunkBytes int, endsCheckpoint bool) error {
+	for len(w.Tail) >= chunkBytes || endsCheckpoint && len(w.Tail) > 0 {
+		data := w.Tail[:min(len(w.Tail), chunkBytes)]
 		entry := Entry{Start: w.Prefix, Chunk: Chunk{
 			Height: height, Length: uint32(len(data)), EndsCheckpoint: endsCheckpoint && len(data) == len(w.Tail), Digest: DigestChunk(log.network, data),
 		}}
@@ -43,53 +50,80 @@ func (w *Writer) AppendRecord(log *Log, height uint64, record codec.Message, end
 	return nil
 }
 
-// Reader returns the records of a range of chunks.
+// Reader returns the chunks or the records between two positions of a stream.
 type Reader struct {
-	// Prefix ends with the last chunk that was read.
+	// Prefix ends with Last, the last chunk that was read.
 	Prefix
-	log           *Log
-	endChunkCount uint64
-	skipBytes     int
-	buffer        []byte
+	Last      Chunk
+	network   protocol.Network
+	end       Prefix
+	readChunk func(index uint64) (*Entry, []byte, error)
+	// skippedTail is the part of the first chunk that precedes the first record.
+	skippedTail []byte
+	buffer      []byte
 }
 
-// NewReader returns a reader of the records that follow start, in the first endChunkCount chunks.
-func (l *Log) NewReader(start Writer, endChunkCount uint64) *Reader {
-	return &Reader{Prefix: start.Prefix, log: l, endChunkCount: endChunkCount, skipBytes: len(start.Tail)}
+// ErrDiverged reports a stream that does not continue the start of a Reader, or does not lead to its end.
+var ErrDiverged = fmt.Errorf("%w: the chunks belong to another stream", store.ErrDamaged)
+
+// NewReader returns a reader of the stored chunks from start to end.
+func (l *Log) NewReader(start Writer, end Prefix) *Reader {
+	return &Reader{Prefix: start.Prefix, network: l.network, end: end, skippedTail: start.Tail, readChunk: func(index uint64) (*Entry, []byte, error) {
+		entry, err := l.ReadEntry(index)
+		if err != nil {
+			return nil, nil, err
+		}
+		data, err := l.ReadData(entry)
+		return entry, data, err
+	}}
 }
 
-// ReadRecord returns the next record, nil after the last, or store.ErrDamaged.
-func (r *Reader) ReadRecord() ([]byte, error) {
-	if len(r.buffer) == 0 && r.ChunkCount >= r.endChunkCount {
+// ReadChunk returns the next chunk, or nil after the last.
+func (r *Reader) ReadChunk() ([]byte, error) {
+	if r.ChunkCount >= r.end.ChunkCount {
+		if r.Prefix != r.end {
+			return nil, ErrDiverged
+		}
 		return nil, nil
 	}
-	if err := r.fillBuffer(r.skipBytes + recordLengthBytes); err != nil {
+	entry, data, err := r.readChunk(r.ChunkCount)
+	if err != nil {
 		return nil, err
 	}
-	start := r.skipBytes + recordLengthBytes
-	end := start + int(binary.BigEndian.Uint32(r.buffer[r.skipBytes:]))
-	if err := r.fillBuffer(end); err != nil {
-		return nil, fmt.Errorf("record of %d bytes: %w", end-start, err)
+	data, hasTail := bytes.CutPrefix(data, r.skippedTail)
+	if entry.Start != r.Prefix || !hasTail {
+		return nil, ErrDiverged
 	}
-	record := slices.Clip(r.buffer[start:end])
-	r.buffer, r.skipBytes = r.buffer[end:], 0
-	return record, nil
+	r.Prefix, r.Last, r.skippedTail = entry.ComputeEnd(r.network), entry.Chunk, nil
+	return data, nil
 }
 
-func (r *Reader) fillBuffer(byteCount int) error {
-	for len(r.buffer) < byteCount {
-		if r.ChunkCount >= r.endChunkCount {
-			return io.ErrUnexpectedEOF
+// ReadRecord decodes the next record into message, which may alias the reader's chunks. It reports false after the last.
+func (r *Reader) ReadRecord(message codec.Message) (exists bool, err error) {
+	var end int
+	for {
+		if end = recordLengthBytes; len(r.buffer) >= end {
+			end += int(binary.BigEndian.Uint32(r.buffer))
 		}
-		entries, err := r.log.ReadEntries(r.ChunkCount, r.ChunkCount+1)
-		if err != nil {
-			return err
+		if len(r.buffer) >= end {
+			break
 		}
-		data, err := r.log.ReadData(&entries[0])
-		if err != nil {
-			return err
+		data, err := r.ReadChunk()
+		if err == nil && data == nil && len(r.buffer) > 0 {
+			err = fmt.Errorf("%w: the stream ends after %d bytes of a record of %d", store.ErrDamaged, len(r.buffer), end)
 		}
-		r.Prefix, r.buffer = entries[0].ComputeEnd(r.log.network), append(r.buffer, data...)
+		if data == nil {
+			return false, err
+		}
+		if cap(r.buffer) < len(r.buffer)+len(data) {
+			r.buffer = slices.Grow(r.buffer, end+len(data))
+		}
+		r.buffer = append(r.buffer, data...)
 	}
-	return nil
+	record := slices.Clip(r.buffer[recordLengthBytes:end])
+	r.buffer = r.buffer[end:]
+	if err := codec.Decode(record, message); err != nil {
+		return false, fmt.Errorf("decode the record that ends in chunk %d: %w", r.ChunkCount-1, err)
+	}
+	return true, nil
 }

@@ -149,7 +149,7 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executed
 		resultCounts[executed.Outcomes[index].Result]++
 	}
 
-	l.changes.acquireTurn()
+	l.checkpoints.ReserveAppend()
 	l.mutex.Lock()
 	l.publishHead(head, view, executed.Outcomes)
 	for result, count := range &resultCounts {

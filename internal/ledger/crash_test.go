@@ -125,7 +125,7 @@ func openStrictly(t *testing.T, disk *memfs.FS) (*fixture, error) {
 			return nil, err
 		}
 	}
-	ledger, err := attemptOpen(disk, testDirectory, ledgertest.GetNetwork().Genesis, smallLimits, slog.New(slog.DiscardHandler), false)
+	ledger, err := attemptOpen(disk, testDirectory, ledgertest.GetNetwork().Genesis, smallLimits, Options{Logger: slog.New(slog.DiscardHandler)}, false)
 	if err != nil {
 		return nil, err
 	}

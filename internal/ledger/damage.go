@@ -27,26 +27,7 @@ const (
 type damageList struct {
 	mutex   sync.Mutex
 	objects map[Damage]struct{}
-	// chunkEnd is 1 more than the lowest index of a chunk of the change log that may be damaged, or 0.
-	chunkEnd uint64
-	found    chan struct{}
-}
-
-func (d *damageList) addChunk(index uint64) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.chunkEnd == 0 || index < d.chunkEnd {
-		d.chunkEnd = index + 1
-	}
-}
-
-// TakeDamagedChunk returns the lowest chunk of the change log that was found damaged since the last call.
-func (l *Ledger) TakeDamagedChunk() (index uint64, exists bool) {
-	l.damage.mutex.Lock()
-	defer l.damage.mutex.Unlock()
-	end := l.damage.chunkEnd
-	l.damage.chunkEnd = 0
-	return end - 1, end > 0
+	found   chan struct{}
 }
 
 func (d *damageList) addObject(damage Damage) {
@@ -203,26 +184,6 @@ func (l *Ledger) runScrub(height uint64) {
 				byteCount += scrubBlockBytes + l.scrubBlock(height)
 			}
 			if !l.sleep(time.Second) {
-				return
-			}
-		}
-		if !l.sleep(scrubInterval) {
-			return
-		}
-	}
-}
-
-// runChunkScrub is runScrub for the certified chunks of the change log. A pass ends at the first damaged chunk, because
-// its repair checks all later ones.
-func (l *Ledger) runChunkScrub() {
-	for {
-		for index := range l.changes.log.GetCertified().ChunkCount {
-			data, err := l.changes.log.ReadChunk(index)
-			if errors.Is(err, store.ErrDamaged) {
-				l.damage.addChunk(index)
-				break
-			}
-			if !l.sleep(time.Duration(scrubBlockBytes+len(data)) * time.Second / time.Duration(l.limits.scrubBytesPerSecond)) {
 				return
 			}
 		}

@@ -13,15 +13,6 @@ func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest pr
 	if err != nil {
 		return nil, err
 	}
-	registry := l.Head().Registry
-	if parent != nil {
-		registry = parent.Registry
-	}
-	if registry.Version.Rules().CommitsCheckpoints {
-		if err := l.waitForChangeMigration(); err != nil {
-			return nil, err
-		}
-	}
 	executed, _, err := readExactly(l, func(state *headState) (*Execution, error) {
 		return l.executor.Execute(state, parent, timestamp, batches)
 	})

@@ -55,7 +55,7 @@ func openFixture(t testing.TB, disk *memfs.FS, limits limits) *fixture {
 
 func openFixtureAt(t testing.TB, fileSystem vfs.FS, path string, secrets *devnet.Network, limits limits) *fixture {
 	t.Helper()
-	ledger, err := openWithLimits(fileSystem, path, secrets.Genesis, limits, nil)
+	ledger, err := openWithLimits(fileSystem, path, secrets.Genesis, limits, Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { ledger.Close() })
 	f := &fixture{Ledger: ledger}

@@ -7,6 +7,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -25,7 +26,7 @@ func FuzzStoredFormats(f *testing.F) {
 		func() codec.Message { return new(identity) },
 		func() codec.Message { return new(evidenceRecord) },
 		func() codec.Message { return new(pendingList) },
-		func() codec.Message { return new(changeRecord) },
+		func() codec.Message { return new(statesync.Record) },
 	}
 	ledger := newFixture(f, smallLimits)
 	ledger.CommitTransactions(ledger.BuildGovernance(ledgertest.BuildAdjustment(protocol.ActionSetCreditLimit, ledgertest.NewAccount(1, 0), 5)))

@@ -52,8 +52,8 @@ func (s *headState) GetHistory() (protocol.HistoryFrontier, error) {
 }
 
 func (s *headState) GetCheckpointHash(height uint64, parent *Registry) (protocol.Hash, error) {
-	checkpoint, err := s.ledger.findCheckpoint(height, parent)
-	return checkpoint.Hash(s.ledger.network), err
+	hash, err := s.ledger.checkpoints.GetCheckpointHash(s.ledger.background, height, parent.Schedule)
+	return hash, s.ledger.checkCheckpointError(err)
 }
 
 func (l *Ledger) findBalance(account protocol.AccountID) (execution.StoredBalance, *Head, error) {

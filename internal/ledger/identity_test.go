@@ -76,12 +76,12 @@ func (s *storedDirectory) findChangedFile(disk *memfs.FS) string {
 func (s *storedDirectory) openAndCompare(t *testing.T, disk *memfs.FS, occasion string) (log string) {
 	t.Helper()
 	var buffer bytes.Buffer
-	l, err := openWithLimits(disk, testDirectory, s.genesis, smallLimits, slog.New(slog.NewTextHandler(&buffer, nil)))
+	l, err := openWithLimits(disk, testDirectory, s.genesis, smallLimits, Options{Logger: slog.New(slog.NewTextHandler(&buffer, nil))})
 	if err != nil {
 		t.Fatalf("%s: %v", occasion, err)
 	}
-	if actual := describeStoredData(t, l); actual != s.description || strings.Contains(buffer.String(), "index") {
-		t.Fatalf("%s: the log is %q, expected no index rebuild; the ledger has:\n%s\nexpected:\n%s", occasion, &buffer, actual, s.description)
+	if actual := describeStoredData(t, l); actual != s.description || strings.Contains(buffer.String(), "damaged") {
+		t.Fatalf("%s: the log is %q, expected no damage; the ledger has:\n%s\nexpected:\n%s", occasion, &buffer, actual, s.description)
 	}
 	l.indexWriter.Wait()
 	require.NoError(t, l.Close())
@@ -138,7 +138,7 @@ func TestDirectoryOfStorageVersion2OpensWholeAfterAPowerLossAtEveryOperation(t *
 	stored, random := loadDirectoryOfVersion(t, 2), rand.New(rand.NewPCG(4, 4))
 	openAndCompare := func(disk *memfs.FS, occasion string) {
 		var log bytes.Buffer
-		l := require.Value(openWithLimits(disk, testDirectory, stored.genesis, smallLimits, slog.New(slog.NewTextHandler(&log, nil))))
+		l := require.Value(openWithLimits(disk, testDirectory, stored.genesis, smallLimits, Options{Logger: slog.New(slog.NewTextHandler(&log, nil))}))
 		if describeAnswers(t, &fixture{Ledger: l}) != stored.description || strings.Contains(log.String(), "index") {
 			t.Fatalf("%s: the answers differ from those of commit ec07d0b, or the index was rebuilt; the log is %q", occasion, &log)
 		}

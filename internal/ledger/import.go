@@ -1,208 +1,199 @@
 package ledger
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
-	"github.com/dovetail-clearing/dovetail/internal/parallel"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/store"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
+	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// An import writes runs of as many times limits.flushRows, which leaves fewer to merge.
 const (
-	// importQueueLength is the number of blocks that are decoded ahead.
-	importQueueLength = 4
-	// importRowFactor enlarges the flushes of an import, which then leaves fewer runs to merge.
 	importRowFactor = 4
+	importKeyFactor = 16 // also for balances
 )
 
-// findImportEnd returns the chunk count of the highest certified checkpoint above the head whose chunks are all
-// intact, or 0.
-func (l *Ledger) findImportEnd() (importEnd uint64, err error) {
-	log, start := l.changes.log, l.changes.state.Writer
-	certified := log.GetCertified()
-	if certified.Height <= l.head.Header.Height {
-		return 0, nil
-	}
-	prefix, isIntact := start.Prefix, true
-	for prefix.ChunkCount < certified.ChunkCount {
-		entries, err := log.ReadEntries(prefix.ChunkCount, min(certified.ChunkCount, prefix.ChunkCount+changelog.MaxListedChunks))
-		if errors.Is(err, store.ErrDamaged) {
-			return 0, nil
-		} else if err != nil {
-			return 0, err
-		}
-		readErrors := make([]error, len(entries))
-		_ = parallel.RunChunks(len(entries), 1, func(index, _ int) error {
-			data, err := log.ReadData(&entries[index])
-			if err == nil && entries[index].Start.ChunkCount == start.ChunkCount && !bytes.HasPrefix(data, start.Tail) {
-				err = errDivergedChanges
-			}
-			readErrors[index] = err
-			return nil
-		})
-		for index := range entries {
-			entry := &entries[index]
-			if entry.Start != prefix || errors.Is(readErrors[index], errDivergedChanges) {
-				return 0, l.rejectImport()
-			}
-			if err := readErrors[index]; err != nil && !errors.Is(err, store.ErrDamaged) {
-				return 0, err
-			}
-			prefix, isIntact = entry.ComputeEnd(l.network), isIntact && readErrors[index] == nil
-			if isIntact && entry.EndsCheckpoint && entry.Height > l.head.Header.Height {
-				importEnd = prefix.ChunkCount
-			}
-		}
-	}
-	if prefix != certified.Prefix {
-		return 0, l.rejectImport()
-	}
-	return importEnd, nil
+// ImportCheckpoint opens a data directory, moves its head to the checkpoint of remote, and closes it. After
+// statesync.ErrDownloadFailed the head is at its old height, or at an earlier checkpoint than that one.
+func ImportCheckpoint(ctx context.Context, fileSystem vfs.FS, path string, genesis *protocol.Genesis, logger *slog.Logger, remote statesync.Remote) error {
+	return importWithLimits(ctx, fileSystem, path, genesis, newDefaultLimits(), logger, remote)
 }
 
-var errDivergedChanges = errors.New("the change log does not continue the index")
-
-// rejectImport asks for a rebuild, unless this is one. That then executes the log.
-func (l *Ledger) rejectImport() error {
-	if l.head.Header.Height == 0 {
-		return nil
+func importWithLimits(ctx context.Context, fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger, remote statesync.Remote) error {
+	limits.scrubBytesPerSecond = 0
+	l, err := openWithLimits(fileSystem, path, genesis, limits, Options{Logger: logger, importRemote: func(checkpoints *statesync.Store, target statesync.Index) error {
+		return checkpoints.ImportRemote(ctx, target, recordsRemote{remote})
+	}})
+	if err != nil {
+		return err
 	}
-	return fmt.Errorf("%w: %w", ErrIndexDamaged, errDivergedChanges)
+	l.indexWriter.Wait()
+	return errors.Join(l.Err(), l.Close())
 }
 
-// importedBlock is a decoded record, and the chunks up to its last byte.
-type importedBlock struct {
-	*changeRecord
-	execution *Execution
-	end       changelog.Prefix
+// recordsRemote leaves out the state, because the ledger reads no history below a floor yet.
+type recordsRemote struct{ statesync.Remote }
+
+func (r recordsRemote) GetManifest() statesync.Manifest {
+	return statesync.Manifest{Changes: r.Remote.GetManifest().Changes}
 }
 
-// importer adds certified records to the index, at Open.
+// importer is the ledger as a statesync.Index, at Open.
 type importer struct {
 	*Ledger
-	orphans *orphanCandidates
+	orphans  *orphanCandidates
+	progress *rebuildLog
 	// scanStart is as in restartPoint.
 	scanStart         store.Address
 	nextSnapshotEpoch uint64
 	// hasUnlistedRuns means that the index was flushed since the last restart point.
 	hasUnlistedRuns bool
+	indexedKeyCount uint64
+	balances        []sortedruns.Record
 }
 
-// importCheckpoint moves the head to the highest certified checkpoint that the change log holds. It executes nothing.
-func (l *Ledger) importCheckpoint(scanStart store.Address, orphans *orphanCandidates, progress *rebuildLog) error {
-	importEnd, err := l.findImportEnd()
-	if importEnd == 0 {
-		return err
+// importCheckpoints moves the head to the highest certified checkpoint. It executes nothing.
+func (l *Ledger) importCheckpoints(options Options, scanStart store.Address, orphans *orphanCandidates, progress *rebuildLog) error {
+	m := &importer{Ledger: l, orphans: orphans, progress: progress, scanStart: scanStart, nextSnapshotEpoch: l.head.Registry.NextSnapshotEpoch}
+	err := l.checkpoints.ImportStored(l.background, m)
+	if err == nil && options.importRemote != nil {
+		err = options.importRemote(l.checkpoints, m)
 	}
-	progress.logImportStart()
-	m := &importer{Ledger: l, orphans: orphans, scanStart: scanStart, nextSnapshotEpoch: l.head.Registry.NextSnapshotEpoch}
-	reader, blocks := l.changes.log.NewReader(l.changes.state.Writer, importEnd), make(chan importedBlock, importQueueLength)
-	stages, ctx := errgroup.WithContext(l.background)
-	stages.Go(func() error {
-		defer close(blocks)
-		return m.decodeBlocks(ctx, reader, blocks)
-	})
-	stages.Go(func() error {
-		firstHeight := l.head.Header.Height + 1
-		for block := range blocks {
-			if block.height < firstHeight {
-				continue // The change log was being migrated.
-			}
-			if err := m.importBlock(block, block.end.ChunkCount == importEnd); err != nil {
-				return fmt.Errorf("import block %d: %w", block.height, err)
-			}
-			progress.logProgress()
-		}
-		return nil
-	})
-	return stages.Wait()
+	return l.checkCheckpointError(err)
 }
 
-func (m *importer) decodeBlocks(ctx context.Context, reader *changelog.Reader, blocks chan<- importedBlock) error {
-	for {
-		record, err := readChangeRecord(reader)
-		if record == nil {
-			return err
-		}
-		select {
-		case blocks <- importedBlock{changeRecord: record, execution: record.buildExecution(m.index), end: reader.Prefix}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+func (m *importer) StartImport(checkpointHeight uint64) {
+	m.indexWriter.Wait()
+	m.progress.logImportStart(checkpointHeight)
 }
 
-// readChangeRecord returns nil after the last record, and with an error.
-func readChangeRecord(reader *changelog.Reader) (*changeRecord, error) {
-	data, err := reader.ReadRecord()
-	if data == nil {
-		return nil, err
+func (m *importer) GetHasher() *execution.Hasher { return &m.executor.Hasher }
+
+func (m *importer) CheckSummary(summary *statesync.Summary) error {
+	row, err := m.index.ReadBlockRow(summary.Height)
+	if err == nil && (row.Hash != summary.Hash || row.EndRow-row.FirstRow != uint64(summary.RowCount)) {
+		return fmt.Errorf("the row of block %d: %w", summary.Height, changelog.ErrDiverged)
 	}
-	record := new(changeRecord)
-	if err := codec.Decode(data, record); err != nil {
-		return nil, fmt.Errorf("decode the record that ends in chunk %d: %w", reader.ChunkCount-1, err)
-	}
-	return record, nil
+	return err
 }
 
-// findStoredBlock returns the log's record of the block. For a missing block it returns address 0, and a record
-// with relative batch addresses.
-func (m *importer) findStoredBlock(block importedBlock) (*blockRecord, store.Address, error) {
-	address := m.unapplied.getAddress(block.height)
-	record, err := m.readBlockRecordAt(block.height, address)
-	if errors.Is(err, store.ErrDamaged) {
-		m.missing.addHeight(block.height)
-		return &blockRecord{batchAddresses: listRelativeAddresses(block.batchCount)}, 0, nil
-	} else if err != nil {
-		return nil, 0, err
+// findStoredBlock returns the log's record of a certified block, or nil.
+func (m *importer) findStoredBlock(height uint64, hash protocol.Hash) (*blockRecord, store.Address, error) {
+	address := m.unapplied.getAddress(height)
+	if address == 0 {
+		return nil, 0, nil
 	}
-	if hash := record.Header.Hash(m.network); hash != block.hash {
-		return nil, 0, fmt.Errorf("the log has block %s, but the certified checkpoint has block %s", hash, block.hash)
+	record, err := m.readBlockRecordAt(height, address)
+	if err != nil {
+		return nil, 0, ignoreDamage(err)
+	}
+	if storedHash := record.Header.Hash(m.network); storedHash != hash {
+		return nil, 0, fmt.Errorf("the log has block %s, but the certified checkpoint has block %s", storedHash, hash)
 	}
 	m.orphans.removeBatches(record)
 	m.scanStart, m.highestBatchAddress = max(m.scanStart, address), slices.Max(append([]store.Address{m.highestBatchAddress}, record.batchAddresses...))
 	return record, address, nil
 }
 
-func (m *importer) importBlock(block importedBlock, isInLastChunk bool) error {
-	record, address, err := m.findStoredBlock(block)
-	if err != nil {
+// addSnapshot stores the snapshot that the block at height fixed, unless that is nil.
+func (m *importer) addSnapshot(height uint64, snapshot *protocol.Snapshot) error {
+	if m.progress.logProgress(); snapshot == nil {
+		return nil
+	}
+	m.nextSnapshotEpoch = m.genesis.Parameters.GetEpoch(height) + 2
+	return m.index.WriteSnapshot(m.nextSnapshotEpoch, snapshot)
+}
+
+func (m *importer) AddSummary(summary *statesync.Summary) error {
+	_, _, err := m.findStoredBlock(summary.Height, summary.Hash)
+	if err := errors.Join(err, m.addSnapshot(summary.Height, summary.NextSnapshot)); err != nil {
 		return err
 	}
-	if block.nextSnapshot != nil {
-		m.nextSnapshotEpoch = m.genesis.Parameters.GetEpoch(block.height) + 2
-		if err := m.index.WriteSnapshot(m.nextSnapshotEpoch, block.nextSnapshot); err != nil {
-			return err
-		}
+	row := index.BlockRow{Hash: summary.Hash, Timestamp: summary.Timestamp, RowsHash: summary.RowsHash, NextSnapshotEpoch: m.nextSnapshotEpoch}
+	view, err := m.view.AddSummary(row, uint64(summary.RowCount))
+	if err == nil {
+		m.view = view
 	}
-	view, err := m.view.AddBlock(index.BlockRow{Hash: block.hash, Address: address, NextSnapshotEpoch: m.nextSnapshotEpoch}, record.batchAddresses, block.execution)
-	if err != nil {
-		return err
-	}
-	m.view = view
-	isFull := view.RowCount-m.flushedView.RowCount >= importRowFactor*m.limits.flushRows
-	if block.header == nil {
-		if isFull {
-			m.startIndexWrite(func() error { return view.Flush(m.background) })
-			m.hasUnlistedRuns = true
-		}
+	return err
+}
+
+func (m *importer) IndexKeys(ctx context.Context, endRow uint64) error {
+	m.progress.logProgress()
+	if endRow = min(endRow, m.view.RowCount); endRow < m.indexedKeyCount+importKeyFactor*m.limits.flushRows {
 		return m.Err()
 	}
-	head := &Head{Header: *block.header, Hash: block.hash, Registry: m.head.Registry}
-	if block.registry != nil {
-		head.Registry = block.registry
+	m.indexedKeyCount = endRow
+	m.indexWriter.Wait()
+	return m.index.IndexKeys(ctx, endRow)
+}
+
+func (m *importer) AddRecord(record *statesync.Record, executed *Execution) error {
+	stored, address, err := m.findStoredBlock(record.Height, record.Hash)
+	if err := errors.Join(err, m.addSnapshot(record.Height, record.NextSnapshot)); err != nil {
+		return err
 	}
-	m.head, m.storedHeight = head, max(m.storedHeight, block.height)
-	m.changes.finishCheckpoint(block.height, block.end)
-	if isFull || isInLastChunk || m.hasUnlistedRuns {
+	if stored == nil {
+		m.missing.addHeight(record.Height)
+		stored = &blockRecord{batchAddresses: listRelativeAddresses(record.BatchCount)}
+	}
+	view, err := m.view.AddBlock(index.BlockRow{Hash: record.Hash, Address: address, NextSnapshotEpoch: m.nextSnapshotEpoch}, stored.batchAddresses, executed)
+	if err != nil {
+		return err
+	}
+	if m.view = view; view.RowCount-m.flushedView.RowCount >= importRowFactor*m.limits.flushRows {
+		m.startFlush()
+	}
+	return m.Err()
+}
+
+func (m *importer) startFlush() {
+	view := m.view
+	m.startIndexWrite(func() error { return view.Flush(m.background) })
+	m.hasUnlistedRuns = true
+}
+
+func (m *importer) AddBalances(balances []statesync.Balance) error {
+	// A run has each account once, and a table that is downloaded again starts with its lowest account.
+	if count := len(m.balances); count > 0 && uint64(balances[0].Account) <= m.balances[count-1].Key {
+		m.balances = nil
+	}
+	for _, balance := range balances {
+		m.balances = append(m.balances, sortedruns.Record{Key: uint64(balance.Account), Value: uint64(balance.Amount)})
+	}
+	if m.progress.logProgress(); uint64(len(m.balances)) >= importKeyFactor*m.limits.flushRows {
+		m.startBalanceWrite()
+	}
+	return m.Err()
+}
+
+// startBalanceWrite adds a run that is newer than those of all added blocks.
+func (m *importer) startBalanceWrite() {
+	if m.flushedView != m.view {
+		m.startFlush()
+	}
+	balances := m.balances
+	m.balances = nil
+	m.startIndexWrite(func() error { return m.index.AddBalances(balances) })
+}
+
+func (m *importer) SetHead(header *protocol.Header, newRegistry *Registry, mustPersist bool) error {
+	if len(m.balances) > 0 {
+		m.startBalanceWrite()
+	}
+	m.head = &Head{Header: *header, Hash: header.Hash(m.network), Registry: cmp.Or(newRegistry, m.head.Registry)}
+	m.storedHeight = max(m.storedHeight, header.Height)
+	if mustPersist || m.hasUnlistedRuns {
 		m.startRestartPoint(m.scanStart)
 		m.hasUnlistedRuns = false
 	}

@@ -1,13 +1,11 @@
 package ledger
 
 import (
-	"bytes"
+	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +14,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
@@ -26,7 +25,7 @@ import (
 
 const (
 	restartPointPath = testDirectory + "/" + indexName + "/" + restartPointName
-	changeDataPath   = testDirectory + "/" + changesName + "/data"
+	changeDataPath   = testDirectory + "/" + changesName + "/data-0000000000"
 	// variedHeight is the head of newVariedHistory, whose version 2 starts above lastVersion1Height.
 	variedHeight, lastVersion1Height = 42, 16
 )
@@ -88,14 +87,49 @@ func (h *variedHistory) openDisk(disk *memfs.FS) *fixture {
 	return f
 }
 
-// copyCheckpoint does what a download does, for the checkpoint that the source's head certifies.
-func (h *variedHistory) copyCheckpoint(target *fixture) changelog.Checkpoint {
-	checkpoint := h.findCertifiedCheckpoint(h.Head())
-	for _, entry := range require.Value(h.ChangeLog().ReadEntries(target.GetChangePrefix().ChunkCount, checkpoint.ChunkCount)) {
-		require.NoError(h.T, target.ChangeLog().WriteChunk(&entry, require.Value(h.ChangeLog().ReadData(&entry))))
+// ledgerRemote is a statesync.Remote with one peer, and the changelog.Source of its stream.
+type ledgerRemote struct {
+	peer     *statesync.Store
+	manifest statesync.Manifest
+	stream   statesync.Stream
+}
+
+func (r ledgerRemote) GetManifest() statesync.Manifest { return r.manifest }
+
+func (r ledgerRemote) GetSource(stream statesync.Stream) changelog.Source {
+	r.stream = stream
+	return r
+}
+
+func (ledgerRemote) Retry(_ context.Context, cause error) error { return cause }
+
+func (ledgerRemote) GetMaxRangeChunks() int { return 1 }
+
+func (r ledgerRemote) FetchListing(_ context.Context, first, end uint64, verify func([]byte) error) error {
+	listing, err := r.peer.ListChunks(r.stream, math.MaxUint64, first, end)
+	if err != nil {
+		return err
 	}
-	require.NoError(h.T, target.ChangeLog().SaveCertified(checkpoint))
-	return checkpoint
+	return verify(codec.Encode(listing))
+}
+
+func (r ledgerRemote) FetchChunks(_ context.Context, first, end uint64, _ int, verify func([]byte) error) error {
+	data, err := r.peer.ReadChunks(r.stream, first, end)
+	if err != nil {
+		return err
+	}
+	return verify(data)
+}
+
+// importCheckpoint gives target the checkpoint that the source's head certifies, and opens it again after a power loss.
+func (h *variedHistory) importCheckpoint(target *fixture) {
+	remote := ledgerRemote{peer: h.checkpoints, manifest: statesync.Manifest{Changes: h.checkpoints.FindCertifiedCheckpoint(h.Head())}}
+	if h.Head().Header.Version.Rules().CommitsState {
+		remote.manifest = *require.Value(h.checkpoints.FindManifest(remote.manifest.Changes.Height))
+	}
+	require.NoError(h.T, target.Close())
+	require.NoError(h.T, importWithLimits(context.Background(), target.disk, testDirectory, h.genesis, smallLimits, nil, remote))
+	target.reopen()
 }
 
 // restoreBlocks restores every missing block, as the node does from its peers.
@@ -148,7 +182,7 @@ func (h *variedHistory) requireSameLedger(t *testing.T, f *fixture, expected, oc
 		}
 		t.Fatalf("%s: %d answers, expected %d", occasion, len(actualLines), len(expectedLines))
 	}
-	require.NoError(t, f.checkStoredState(changelog.Prefix{}, f.findCertifiedCheckpoint(f.Head()).Prefix, 0))
+	require.NoError(t, f.checkStoredState(changelog.Checkpoint{}, f.checkpoints.FindCertifiedCheckpoint(f.Head()), 0))
 }
 
 func TestImportFromEveryHeightGivesTheExecutedLedger(t *testing.T) {
@@ -161,9 +195,8 @@ func TestImportFromEveryHeightGivesTheExecutedLedger(t *testing.T) {
 	for height := range 36 {
 		f := h.openEmpty()
 		f.catchUp(h.blocks[:height])
-		checkpoint := h.copyCheckpoint(f)
-		if f.reopen(); f.Head().Header.Height != checkpoint.Height || checkpoint.Height != 36 {
-			t.Fatalf("from height %d the head is %d and the checkpoint %d, expected 36", height, f.Head().Header.Height, checkpoint.Height)
+		if h.importCheckpoint(f); f.Head().Header.Height != 36 {
+			t.Fatalf("from height %d the head is %d, expected 36", height, f.Head().Header.Height)
 		}
 		if missing := f.GetMissingRange(); missing != (HeightRange{First: uint64(height) + 1, Last: 36}) {
 			t.Fatalf("from height %d the missing range is %v", height, missing)
@@ -179,8 +212,7 @@ func TestImportFromEveryHeightGivesTheExecutedLedger(t *testing.T) {
 func TestMissingHistoryIsUnavailableAndPaysOnce(t *testing.T) {
 	h := newVariedHistory(t)
 	f := h.openEmpty()
-	h.copyCheckpoint(f)
-	f.reopen()
+	h.importCheckpoint(f)
 	key := h.blocks[0].batches[0].Transactions[0].EntryKey(0)
 	for name, read := range map[string]func() error{
 		"block": func() error { _, err := f.GetBlock(1); return err },
@@ -226,15 +258,15 @@ func TestSyncSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
 		images = append(images, crashImage{disk: image, description: fmt.Sprintf("image %d, before %s of %s", len(images), operation, path)})
 		return nil
 	})
-	h.copyCheckpoint(f)
+	h.importCheckpoint(f)
 	require.NoError(t, f.Close())
 	f = h.openDisk(disk)
 	f.restoreBlocks(h.blocks)
 	require.NoError(t, f.Close())
 	for _, image := range images {
 		recovered := h.openDisk(image.disk)
-		if height := recovered.Head().Header.Height; height != 6 && height != 36 {
-			t.Fatalf("%s: the head is %d, expected 6 or 36", image.description, height)
+		if height := recovered.Head().Header.Height; height != 6 && height%ledgertest.EpochRounds != 0 {
+			t.Fatalf("%s: the head is %d, expected 6 or a checkpoint", image.description, height)
 		}
 		h.requireSameLedger(t, recovered, expected, image.description)
 		require.NoError(t, recovered.Close())
@@ -246,8 +278,7 @@ func TestRepeatedImportAdoptsNoRestoredBlockWithoutItsBatches(t *testing.T) {
 	t.Parallel()
 	h, random := newVariedHistory(t), rand.New(rand.NewPCG(6, 6))
 	f := h.openEmpty()
-	h.copyCheckpoint(f)
-	f.reopen()
+	h.importCheckpoint(f)
 	f.indexWriter.Wait()
 	var mutex sync.Mutex
 	var images []*memfs.FS
@@ -286,7 +317,7 @@ func TestRebuildExecutesOnlyTheBlocksAboveAnIntactCheckpoint(t *testing.T) {
 		// An execution from genesis would stop at this batch.
 		flipByte(disk, disk.ListFiles(blocksPrefix)[0], store.RecordHeaderBytes)
 		if damagesChunk {
-			flipByte(disk, changeDataPath, int(h.changes.state.checkpoints[0].ByteCount)-5000)
+			flipByte(disk, changeDataPath, int(h.checkpoints.GetCertified().ByteCount)-5000)
 		}
 		f := h.openDisk(disk)
 		if height := f.Head().Header.Height; height != variedHeight || f.GetMissingRange() != (HeightRange{}) {
@@ -298,62 +329,68 @@ func TestRebuildExecutesOnlyTheBlocksAboveAnIntactCheckpoint(t *testing.T) {
 	}
 }
 
-// removeChangeLog leaves the directory as the migration from the first release does.
-func removeChangeLog(t *testing.T, disk *memfs.FS, genesis *protocol.Genesis) {
-	var state restartPoint
-	require.NoError(t, store.ReadSealedFile(disk, restartPointPath, &state))
-	state.changes = newChangeState(genesis)
-	require.NoError(t, store.WriteSealedFile(disk, restartPointPath, &state))
-	for _, path := range disk.ListFiles(filepath.Dir(changeDataPath)) {
+func removeFiles(t *testing.T, disk *memfs.FS, prefix string) {
+	for _, path := range disk.ListFiles(prefix) {
 		require.NoError(t, disk.Remove(path))
 	}
 }
 
-func TestMigratedIndexDerivesTheSameCheckpoints(t *testing.T) {
+func TestLostCheckpointFilesAreRebuiltFromTheLog(t *testing.T) {
+	t.Parallel()
 	h := newVariedHistory(t)
 	expected := describeAnswers(t, h.fixture)
-	for _, next := range []string{"catch-up", "restarts", "import"} {
-		f := h.openEmpty()
-		f.catchUp(h.blocks[:lastVersion1Height-2])
-		require.NoError(t, f.Close())
-		removeChangeLog(t, f.disk, f.genesis)
-		// Without the task that openWithLimits starts, the migration is as slow as it can be.
-		f.Ledger = require.Value(attemptOpen(f.disk, testDirectory, h.genesis, smallLimits, slog.New(slog.DiscardHandler), false))
-		if f.catchUp(h.blocks[:lastVersion1Height]); f.changes.getState().height != 0 {
-			t.Fatalf("the change log has height %d, expected version 1 to run without it", f.changes.getState().height)
+	require.NoError(t, h.Close())
+	for _, name := range []string{"", "chunks", "states", "balances-", "certified"} {
+		disk := h.disk.Crash(nil)
+		removeFiles(t, disk, testDirectory+"/"+changesName+"/"+name)
+		f := h.openDisk(disk)
+		// A lost table shows when the next state is derived from it.
+		for f.Head().Header.Height < variedHeight+200 && name == "balances-" && f.Err() == nil {
+			if executed, err := f.executeBlock(nil); err == nil {
+				_ = f.Commit(f.buildBlock(executed), executed)
+			}
 		}
-		for height := lastVersion1Height; next == "restarts" && height < 24; height++ {
-			f.catchUp(h.blocks[:height+1])
-			f.reopen()
+		if name == "balances-" {
+			if f.reopen(); f.Head().Header.Height <= variedHeight {
+				t.Fatalf("without the tables the head is %d, expected above %d", f.Head().Header.Height, variedHeight)
+			}
+		} else {
+			h.requireSameLedger(t, f, expected, "without changes/"+name)
 		}
-		if next == "import" {
-			h.copyCheckpoint(f)
-			f.reopen()
+		if f.checkpoints.Scrub(func(int) bool { return true }); f.GetStatistics().DamagedCount > 0 {
+			t.Errorf("without changes/%s, %d streams stay damaged", name, f.GetStatistics().DamagedCount)
 		}
-		h.requireSameLedger(t, f, expected, next)
 		require.NoError(t, f.Close())
 	}
 }
 
-func TestIndexOfFirstReleaseGivesTheChangeLogOfItsExecution(t *testing.T) {
-	stored := loadStoredDirectory(t)
-	var states [2]changeState
-	var registries [2][]byte
-	for index := range states {
-		disk := stored.disk.Kill()
-		if index == 1 {
-			require.NoError(t, disk.Remove(filepath.Join(testDirectory, indexName, earlierRestartPointName)))
+func TestDamagedChunkIsCountedUntilItsRepair(t *testing.T) {
+	h := newVariedHistory(t)
+	disk := h.disk.Kill()
+	flipByte(disk, changeDataPath, 0)
+	f := h.openDisk(disk)
+	if f.checkpoints.Scrub(func(int) bool { return true }); f.GetStatistics().DamagedCount != 1 {
+		t.Fatalf("the damage count is %d, expected 1", f.GetStatistics().DamagedCount)
+	}
+	if require.NoError(t, f.checkpoints.RepairDamage(t.Context(), ledgerRemote{peer: h.checkpoints}.GetSource)); f.GetStatistics().DamagedCount != 0 {
+		t.Errorf("after the repair the damage count is %d, expected 0", f.GetStatistics().DamagedCount)
+	}
+}
+
+func TestLongReplayIsDeferredOnlyWithoutACheckpoint(t *testing.T) {
+	h := newVariedHistory(t)
+	require.NoError(t, h.Close())
+	for lostName, expectedHeight := range map[string]uint64{indexName: variedHeight, changesName: 0} {
+		disk := h.disk.Crash(nil)
+		removeFiles(t, disk, testDirectory+"/"+lostName)
+		for _, deferredBlocks := range []uint64{8, 0} {
+			l := require.Value(openWithLimits(disk, testDirectory, h.genesis, smallLimits, Options{DeferredReplayBlocks: deferredBlocks}))
+			if height := l.Head().Header.Height; height != expectedHeight || l.IsReplayDeferred() != (height == 0) || l.GetStoredHeight() != variedHeight {
+				t.Errorf("without %s the head is %d of %d stored blocks, expected %d", lostName, height, l.GetStoredHeight(), expectedHeight)
+			}
+			require.NoError(t, l.Close())
+			expectedHeight = variedHeight
 		}
-		l := require.Value(openWithLimits(disk, testDirectory, stored.genesis, smallLimits, nil))
-		require.NoError(t, l.migrateChanges())
-		states[index], registries[index] = l.changes.getState(), codec.Encode(l.Head().Registry)
-		require.NoError(t, l.Close())
-	}
-	if states[0].height != 112 || !bytes.Equal(codec.Encode(&states[0]), codec.Encode(&states[1])) {
-		t.Errorf("the migration gives %d bytes up to height %d, and execution %d others", len(states[0].Tail), states[0].height, len(states[1].Tail))
-	}
-	if !bytes.Equal(registries[0], registries[1]) {
-		t.Error("the stored registry has another encoding than the executed one")
 	}
 }
 
@@ -387,7 +424,7 @@ func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
 	} {
 		f := h.openDisk(h.disk.Crash(nil))
 		require.NoError(t, alterState(f))
-		if err := f.checkStoredState(changelog.Prefix{}, f.findCertifiedCheckpoint(f.Head()).Prefix, 0); !errors.Is(err, ErrIndexDamaged) || !errors.Is(f.Err(), ErrIndexDamaged) {
+		if err := f.checkStoredState(changelog.Checkpoint{}, f.checkpoints.FindCertifiedCheckpoint(f.Head()), 0); !errors.Is(err, ErrIndexDamaged) || !errors.Is(f.Err(), ErrIndexDamaged) {
 			t.Fatalf("a wrong %s gives error %v, expected ErrIndexDamaged", name, err)
 		}
 		f.reopen()
@@ -427,9 +464,9 @@ func TestCheckpointHashOfVersion2IsFixed(t *testing.T) {
 func TestCheckpointCostFollowsWhatChanged(t *testing.T) {
 	h := newVariedHistory(t)
 	h.CommitUntil(12 * ledgertest.EpochRounds)
-	before := h.GetChangePrefix()
+	before := h.checkpoints.GetLogEnd().Prefix
 	h.CommitUntil(13 * ledgertest.EpochRounds)
-	if after := h.GetChangePrefix(); after.ChunkCount != before.ChunkCount+1 || after.ByteCount > before.ByteCount+1000 {
+	if after := h.checkpoints.GetLogEnd().Prefix; after.ChunkCount != before.ChunkCount+1 || after.ByteCount > before.ByteCount+1000 {
 		t.Errorf("a checkpoint of empty blocks goes from %+v to %+v, expected one chunk under 1,000 bytes", before, after)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/ledger/accumulator"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/store/idindex"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -61,9 +62,11 @@ type Ledger struct {
 	batches     *batchTable
 	damage      damageList
 	entryTrees  entryTreeCache
-	changes     changeWriter
+	checkpoints *statesync.Store
 	missing     missingBlocks
 	allowances  atomic.Pointer[Allowances] // of a recent head
+	// isReplayDeferred does not change after Open.
+	isReplayDeferred bool
 
 	voteMutex      sync.Mutex
 	votes          *store.Register
@@ -107,34 +110,48 @@ type Ledger struct {
 // storage version, recovers from torn writes and rebuilds a damaged index. It fails with vfs.ErrLocked, ErrWrongGenesis or ErrNewerStorage
 // for a directory that this process must not use. logger, which may be nil, gets the progress of a rebuild.
 func Open(fileSystem vfs.FS, path string, genesis *protocol.Genesis, logger *slog.Logger) (*Ledger, error) {
-	return openWithLimits(fileSystem, path, genesis, newDefaultLimits(), logger)
+	return OpenWithOptions(fileSystem, path, genesis, Options{Logger: logger})
 }
 
-func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger) (*Ledger, error) {
-	logger = cmp.Or(logger, slog.New(slog.DiscardHandler))
-	l, err := attemptOpen(fileSystem, path, genesis, limits, logger, false)
-	// A stored block was certified, so an execution that differs from it shows a wrong index.
-	if errors.Is(err, ErrIndexDamaged) || errors.Is(err, ErrInvalidBlock) {
-		logger.Warn("index is damaged", "error", err)
-		l, err = attemptOpen(fileSystem, path, genesis, limits, logger, true)
+// Options are the optional arguments of OpenWithOptions.
+type Options struct {
+	Logger *slog.Logger
+	// DeferredReplayBlocks, unless 0, is the number of blocks from which a rebuild is better served by a peer's checkpoint.
+	// See IsReplayDeferred.
+	DeferredReplayBlocks uint64
+
+	// importRemote, unless nil, follows the import of the stored checkpoints.
+	importRemote func(*statesync.Store, statesync.Index) error
+}
+
+// OpenWithOptions is Open with options.
+func OpenWithOptions(fileSystem vfs.FS, path string, genesis *protocol.Genesis, options Options) (*Ledger, error) {
+	return openWithLimits(fileSystem, path, genesis, newDefaultLimits(), options)
+}
+
+func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, options Options) (*Ledger, error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	l, err := attemptOpen(fileSystem, path, genesis, limits, options, false)
+	// A stored block was certified, so an execution that differs from it shows a wrong index. The first rebuild can find
+	// that the stored state is damaged too.
+	for rebuildCount := 0; rebuildCount < 2 && (errors.Is(err, ErrIndexDamaged) || errors.Is(err, ErrInvalidBlock)); rebuildCount++ {
+		options.Logger.Warn("index is damaged", "error", err)
+		l, err = attemptOpen(fileSystem, path, genesis, limits, options, true)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", path, err)
 	}
 	if height := l.head.Header.Height; limits.scrubBytesPerSecond > 0 {
 		l.backgroundTasks.Go(func() { l.runScrub(height) })
-		l.backgroundTasks.Go(l.runChunkScrub)
+		l.backgroundTasks.Go(l.runCheckpointScrub)
 		l.backgroundTasks.Go(l.runAccumulatorCache)
-		checked := l.changes.log.GetCertified()
+		checked := l.checkpoints.GetCertified()
 		l.backgroundTasks.Go(func() { l.runStateChecks(checked) })
-	}
-	if l.IsMigratingChanges() {
-		l.backgroundTasks.Go(func() { l.runChangeMigration(logger) })
 	}
 	return l, nil
 }
 
-func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger, forcesRebuild bool) (*Ledger, error) {
+func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, options Options, forcesRebuild bool) (*Ledger, error) {
 	directory, err := openDirectory(fileSystem, path, genesis, false)
 	if err != nil {
 		return nil, err
@@ -144,13 +161,12 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 		executor:    execution.NewExecutor(directory.network, genesis.Parameters, execution.NewHasher(directory.secret)),
 		batches:     newBatchTable(),
 		damage:      damageList{objects: make(map[Damage]struct{}), found: make(chan struct{}, 1)},
-		changes:     changeWriter{turn: make(chan struct{}, 1)},
 		headChanged: make(chan struct{}),
 	}
 	l.accumulator = accumulator.NewTree(l.network, l.readBlockHashes, fileSystem, filepath.Join(directory.getPath(indexName), accumulatorName))
 	l.background, l.stopBackground = context.WithCancel(context.Background())
 	l.failure, l.markFailure = context.WithCancelCause(context.Background())
-	if err := l.recoverState(logger, forcesRebuild); err != nil {
+	if err := l.recoverState(options, forcesRebuild); err != nil {
 		l.Close()
 		return nil, err
 	}
@@ -176,8 +192,8 @@ func (l *Ledger) Close() (err error) {
 		if l.index != nil {
 			err = l.index.Close()
 		}
-		if l.changes.log != nil {
-			err = errors.Join(err, l.changes.log.Close())
+		if l.checkpoints != nil {
+			err = errors.Join(err, l.checkpoints.Close())
 		}
 		if l.log != nil {
 			err = errors.Join(err, l.log.Close())
@@ -268,7 +284,7 @@ func (l *Ledger) WaitForHeight(ctx context.Context, height uint64) (*Head, error
 
 // GetStatistics returns the current gauges and counters.
 func (l *Ledger) GetStatistics() Statistics {
-	statistics := Statistics{DamagedCount: len(l.ListDamage()), ResultCounts: make(map[protocol.Result]uint64)}
+	statistics := Statistics{DamagedCount: len(l.ListDamage()) + l.checkpoints.CountDamagedStreams(), ResultCounts: make(map[protocol.Result]uint64)}
 	for _, batch := range l.ListPendingBatches() {
 		statistics.PendingBatchCount++
 		statistics.PendingBatchBytes += len(batch.Encoded)

@@ -27,9 +27,9 @@ func (l *Ledger) startRebuildLog(logger *slog.Logger) *rebuildLog {
 	return &rebuildLog{ledger: l, logger: logger, openLogger: openLogger, startTime: now, lastLogTime: now}
 }
 
-func (r *rebuildLog) logImportStart() {
+func (r *rebuildLog) logImportStart(checkpointHeight uint64) {
 	r.logger = r.openLogger
-	r.logger.Info("checkpoint import started", "height", r.ledger.head.Header.Height, "checkpoint_height", r.ledger.changes.log.GetCertified().Height)
+	r.logger.Info("checkpoint import started", "height", r.ledger.head.Header.Height, "checkpoint_height", checkpointHeight)
 }
 
 func (r *rebuildLog) logProgress() {
@@ -42,6 +42,6 @@ func (r *rebuildLog) logProgress() {
 func (r *rebuildLog) logEnd() { r.logState("index rebuild finished") }
 
 func (r *rebuildLog) logState(message string) {
-	r.logger.Info(message, "height", r.ledger.head.Header.Height, "stored_height", r.ledger.storedHeight,
+	r.logger.Info(message, "height", r.ledger.view.Height, "stored_height", r.ledger.storedHeight,
 		"elapsed", time.Since(r.startTime).Round(time.Millisecond).String())
 }

@@ -40,7 +40,7 @@ func TestIndexRebuildLogsItsStartProgressAndEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		captureOpenLog := func() string {
 			var log bytes.Buffer
-			ledger, err := openWithLimits(slowFS{f.disk}, testDirectory, f.genesis, smallLimits, slog.New(slog.NewTextHandler(&log, nil)))
+			ledger, err := openWithLimits(slowFS{f.disk}, testDirectory, f.genesis, smallLimits, Options{Logger: slog.New(slog.NewTextHandler(&log, nil))})
 			require.NoError(t, err)
 			require.NoError(t, ledger.Close())
 			return regexp.MustCompile(`time=\S+ level=INFO `).ReplaceAllString(log.String(), "")

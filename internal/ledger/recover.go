@@ -3,10 +3,8 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 
-	"github.com/dovetail-clearing/dovetail/internal/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 )
@@ -88,8 +86,8 @@ func ignoreDamage(err error) error {
 }
 
 // recoverState opens the files, imports any certified checkpoint above the restart point, and replays the later blocks.
-func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err error) {
-	directory := l.directory
+func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
+	directory, logger := l.directory, options.Logger
 	if err := directory.migrateStorage(logger); err != nil {
 		return err
 	}
@@ -107,10 +105,9 @@ func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err erro
 	if err != nil {
 		return err
 	}
-	if l.changes.log, err = changelog.Open(directory.fileSystem, directory.getPath(changesName), l.network); err != nil {
+	if err := l.openCheckpoints(state.changes); err != nil {
 		return err
 	}
-	l.changes.setState(state.changes)
 	l.missing.heights = state.missingHeights
 	height := state.header.Height
 	l.head = &Head{Header: state.header, Hash: state.header.Hash(l.network), Registry: state.registry}
@@ -129,17 +126,25 @@ func (l *Ledger) recoverState(logger *slog.Logger, forcesRebuild bool) (err erro
 	// Only the last record can be torn, so this also holds if the commit register was lost.
 	l.storedHeight = max(l.mark.height, height, max(l.unapplied.getLastHeight(), 1)-1)
 	l.backgroundTasks.Go(l.runMerges)
-	if err := l.importCheckpoint(state.scanStart, &orphans, progress); err != nil {
+	if err := l.importCheckpoints(options, state.scanStart, &orphans, progress); err != nil {
 		return err
 	}
-	l.changes.isCurrent.Store(l.changes.state.height == l.head.Header.Height)
+	if err := l.startCompactor(); err != nil {
+		return err
+	}
 	if err := l.loadRecentBatches(); err != nil {
 		return err
 	}
-	if err := l.replayBlocks(&orphans, progress); err != nil {
-		return err
+	if l.isReplayDeferred = height == 0 && l.isReplayLong(options.DeferredReplayBlocks); !l.isReplayDeferred {
+		if err := l.replayBlocks(&orphans, progress); err != nil {
+			return err
+		}
+		// After an upgrade this derives the first states, so the validator is ready for version 3 once it runs.
+		if err := l.checkCheckpointError(l.checkpoints.WaitForStates(l.background)); err != nil {
+			return err
+		}
+		progress.logEnd()
 	}
-	progress.logEnd()
 	clear(l.resultCounts[:])
 	if err := l.openVotes(); err != nil {
 		return err
@@ -192,9 +197,6 @@ func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) e
 			return err
 		}
 		record, batches, err := l.loadBlock(height, address)
-		if err == nil && l.head.Registry.Version.Rules().CommitsCheckpoints {
-			err = l.migrateChanges()
-		}
 		if errors.Is(err, store.ErrDamaged) {
 			break
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -35,7 +36,7 @@ type restartPoint struct {
 	// highestBatchAddress is the highest address that a block up to header refers to.
 	highestBatchAddress store.Address
 	files               index.Files
-	changes             changeState
+	changes             statesync.LogEnd
 	missingHeights      HeightRange
 	// isEarlier selects the format of earlierRestartPointName, which is only decoded.
 	isEarlier bool
@@ -62,7 +63,7 @@ func (p *restartPoint) Code(c *codec.Coder) {
 		}
 	}
 	if c.IsDecoding() && c.Remaining() == 0 {
-		return // Storage version 1 has no change log.
+		return // Storage version 1 has no change log, so its index is rebuilt.
 	}
 	p.changes.Code(c)
 	p.missingHeights.Code(c)
@@ -95,16 +96,16 @@ func (l *Ledger) loadRestartPoint(forcesRebuild bool) (*restartPoint, error) {
 		return nil, err
 	}
 	if !forcesRebuild && !slices.Contains(names, rebuildMarkerName) {
-		state, name := &restartPoint{changes: newChangeState(l.genesis)}, restartPointName
+		state, name := &restartPoint{changes: statesync.NewLogEnd(l.genesis)}, restartPointName
 		if state.isEarlier = !slices.Contains(names, name); state.isEarlier {
 			name = earlierRestartPointName
 		}
-		if err := store.ReadSealedFile(fileSystem, l.getIndexPath(name), state); err == nil {
+		if err := store.ReadSealedFile(fileSystem, l.getIndexPath(name), state); err == nil && state.changes.Height == state.header.Height {
 			// A killed process may have renamed it without a sync, and the files of its predecessor are about to be removed.
 			return state, fileSystem.SyncDirectory(directory)
 		} else if errors.Is(err, protocol.ErrUnsupportedVersion) {
 			return nil, fmt.Errorf("a later release has written blocks here; install it again: %w", protocol.ErrUnsupportedVersion)
-		} else if !errors.Is(err, store.ErrDamaged) {
+		} else if err != nil && !errors.Is(err, store.ErrDamaged) {
 			return nil, err
 		}
 	}
@@ -112,7 +113,7 @@ func (l *Ledger) loadRestartPoint(forcesRebuild bool) (*restartPoint, error) {
 		return nil, err
 	}
 	initial, err := registry.NewFromGenesis(l.genesis)
-	return &restartPoint{header: l.genesis.BuildHeader(), registry: initial, changes: newChangeState(l.genesis)}, err
+	return &restartPoint{header: l.genesis.BuildHeader(), registry: initial, changes: statesync.NewLogEnd(l.genesis)}, err
 }
 
 // openIndex opens the files of state, and gives an index of an earlier storage version its key table and ID runs.
@@ -162,11 +163,11 @@ func (l *Ledger) startRestartPoint(headAddress store.Address) {
 	state := &restartPoint{
 		header: l.head.Header, registry: l.head.Registry,
 		scanStart: min(headAddress, l.unapplied.getLowestAddressAbove(view.Height)), highestBatchAddress: l.highestBatchAddress,
-		changes: l.changes.getState(), missingHeights: l.GetMissingRange(),
+		changes: l.checkpoints.GetLogEnd(), missingHeights: l.GetMissingRange(),
 	}
-	pending, certified := l.buildPendingList(state), l.findCertifiedCheckpoint(l.head)
+	pending, certified := l.buildPendingList(state), l.checkpoints.FindCertifiedCheckpoint(l.head)
 	l.startIndexWrite(func() error {
-		if err := l.changes.log.SaveCertified(certified); err != nil {
+		if err := l.checkpoints.SaveCertified(certified); err != nil {
 			return err
 		}
 		if err := l.writePendingList(pending); err != nil {

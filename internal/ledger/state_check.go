@@ -1,13 +1,18 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 )
+
+// maxCheckedRows covers a whole block at the peak load. Of a larger one a random range is checked, because a row's lookups
+// cost as much as its execution.
+const maxCheckedRows = 10_000
 
 // ReportDivergence stops the ledger with ErrIndexDamaged, because cause shows that its state is not the certified one.
 // The next Open rebuilds the index.
@@ -20,27 +25,21 @@ func (l *Ledger) ReportDivergence(cause error) error {
 func (l *Ledger) runStateChecks(checked changelog.Checkpoint) {
 	pause := time.Duration(l.genesis.Parameters.RoundIntervalMillis) * time.Millisecond / 2
 	for l.sleep(pause) {
-		certified := l.findCertifiedCheckpoint(l.Head())
+		certified := l.checkpoints.FindCertifiedCheckpoint(l.Head())
 		if certified.Height <= checked.Height {
 			continue
 		}
-		err := l.checkStoredState(checked.Prefix, certified.Prefix, pause)
-		if l.checkWritable() != nil {
-			return
-		}
-		if errors.Is(err, store.ErrDamaged) {
-			l.damage.addChunk(checked.ChunkCount)
-		}
+		// A difference stops the ledger. Any other error is of a record that is released, or that the scrub will find.
+		_ = l.checkStoredState(checked, certified, pause)
 		checked = certified
 	}
 }
 
 // checkStoredState compares the index with the records between two checkpoints, and pauses after each.
-func (l *Ledger) checkStoredState(start, end changelog.Prefix, pause time.Duration) error {
-	reader := l.changes.log.NewReader(changelog.Writer{Prefix: start}, end.ChunkCount)
-	for l.sleep(pause) {
-		record, err := readChangeRecord(reader)
-		if record == nil {
+func (l *Ledger) checkStoredState(start, end changelog.Checkpoint, pause time.Duration) error {
+	for reader := l.checkpoints.NewChangeReader(start, end); l.sleep(pause); {
+		record := new(statesync.Record)
+		if exists, err := reader.ReadRecord(record); !exists {
 			return err
 		}
 		if err := l.checkStoredBlock(record); err != nil {
@@ -50,36 +49,38 @@ func (l *Ledger) checkStoredState(start, end changelog.Prefix, pause time.Durati
 	return ErrClosed
 }
 
-func (l *Ledger) checkStoredBlock(record *changeRecord) error {
-	block, err := l.index.ReadBlockRow(record.height)
+func (l *Ledger) checkStoredBlock(record *statesync.Record) error {
+	block, err := l.index.ReadBlockRow(record.Height)
 	if err != nil {
 		return err
 	}
-	if block.Hash != record.hash || block.Timestamp != record.timestamp || block.EndRow-block.FirstRow != uint64(len(record.rows)) {
-		return l.ReportDivergence(fmt.Errorf("the row of block %d", record.height))
+	if block.Hash != record.Hash || block.Timestamp != record.Timestamp || block.EndRow-block.FirstRow != uint64(len(record.Rows)) {
+		return l.ReportDivergence(fmt.Errorf("the row of block %d", record.Height))
 	}
-	rows, err := l.index.ReadEntryRows(block.FirstRow, block.EndRow)
+	skippedCount := rand.IntN(max(len(record.Rows)-maxCheckedRows, 0) + 1)
+	firstRow, checkedRows := block.FirstRow+uint64(skippedCount), record.Rows[skippedCount:min(len(record.Rows), skippedCount+maxCheckedRows)]
+	rows, err := l.index.ReadEntryRows(firstRow, firstRow+uint64(len(checkedRows)))
 	if err != nil {
 		return err
 	}
 	for index := range rows {
-		certified := &record.rows[index]
-		certified.Height, certified.Content.Address = record.height, rows[index].Content.Address
+		certified := &checkedRows[index]
+		certified.Height, certified.Content.Address = record.Height, rows[index].Content.Address
 		if certified.EntryRow != rows[index] {
 			return l.ReportDivergence(fmt.Errorf("a row of the entry at %v", certified.GetPosition()))
 		}
 	}
-	if err := l.getState().CheckLookups(record.height, block.FirstRow, record.rows); err != nil {
+	if err := l.getState().CheckLookups(record.Height, firstRow, checkedRows); err != nil {
 		return err
 	}
-	for _, counter := range record.counters {
-		stored, _, err := l.findBalance(counter.id)
+	for _, counter := range record.Counters {
+		stored, _, err := l.findBalance(counter.Account)
 		if err != nil {
 			return err
 		}
 		// A counter only grows.
-		if stored.Amount < counter.value {
-			return l.ReportDivergence(fmt.Errorf("counter %d is %d, expected at least %d", uint64(counter.id), stored.Amount, counter.value))
+		if stored.Amount < counter.Amount {
+			return l.ReportDivergence(fmt.Errorf("counter %d is %d, expected at least %d", uint64(counter.Account), stored.Amount, counter.Amount))
 		}
 	}
 	return nil

@@ -61,10 +61,10 @@ func TestDataDirectoryOfFirstReleaseOpensUnchanged(t *testing.T) {
 	archive, err := zip.OpenReader("testdata/first-release.zip")
 	require.NoError(t, err)
 	defer archive.Close()
-	for _, rebuildsIndex := range []bool{false, true} {
+	for _, removesIndex := range []bool{false, true} {
 		root := t.TempDir()
 		require.NoError(t, os.CopyFS(root, archive))
-		if rebuildsIndex {
+		if removesIndex {
 			require.NoError(t, os.RemoveAll(filepath.Join(root, "data", indexName)))
 		}
 		var log bytes.Buffer
@@ -72,12 +72,13 @@ func TestDataDirectoryOfFirstReleaseOpensUnchanged(t *testing.T) {
 		l, err := Open(vfs.OS{}, filepath.Join(root, "data"), genesis, slog.New(slog.NewTextHandler(&log, nil)))
 		require.NoError(t, err)
 		t.Cleanup(func() { l.Close() })
-		if hasRebuilt := strings.Contains(log.String(), "index rebuild started"); hasRebuilt != rebuildsIndex {
-			t.Errorf("index rebuild is %t, expected %t; log:\n%s", hasRebuilt, rebuildsIndex, &log)
+		// The first release wrote no change log, so only an execution of its blocks gives one.
+		if !strings.Contains(log.String(), "index rebuild finished") || strings.Contains(log.String(), "damaged") {
+			t.Errorf("the log is:\n%s\nexpected an index rebuild and no damage", &log)
 		}
 		expected := string(require.Value(os.ReadFile(filepath.Join(root, "expected.txt"))))
 		if actual := describeStoredData(t, l); actual != expected {
-			t.Errorf("with index rebuild %t, the ledger has:\n%s\nexpected:\n%s", rebuildsIndex, actual, expected)
+			t.Errorf("with the index removed %t, the ledger has:\n%s\nexpected:\n%s", removesIndex, actual, expected)
 		}
 	}
 }

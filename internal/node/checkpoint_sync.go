@@ -3,10 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/api"
 	"github.com/dovetail-clearing/dovetail/internal/catchup"
-	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
 )
 
 const (
@@ -14,38 +19,63 @@ const (
 	// leave no history to fetch.
 	defaultMinCheckpointLead = 256
 	checkpointPollInterval   = 500 * time.Millisecond
-	// checkpointRetryInterval leaves the link to ordinary catch-up after a failed download.
-	checkpointRetryInterval = 5 * time.Second
+	// After a download has failed, catch-up runs for catchUpTimeFactor times as long as that was stalled.
+	catchUpTimeFactor = 10
+	// A validator that has lost its index and its checkpoints looks for a peer's checkpoint for replayDeferralTimeout, before it
+	// executes its own log from genesis.
+	replayDeferralTimeout = 15 * time.Second
 )
 
-// errCheckpointDownloaded stops the validator's tasks. Opening the data directory again imports the checkpoint, and
-// the restart procedure follows as after any start.
-var errCheckpointDownloaded = errors.New("a checkpoint is ready for import")
+// errReopen stops the validator's tasks, and opens the data directory again. The restart procedure follows as after any start.
+var errReopen = errors.New("the data directory must be opened again")
 
-// runCheckpointSync downloads a checkpoint whenever one is far above the head, and repairs the change log. Ordinary
-// catch-up runs until a certificate proves the checkpoint, and again if the download fails.
-func (n *node) runCheckpointSync(ctx context.Context) error {
-	walk := &handoffWalk{node: n}
-	for sleep(ctx, checkpointPollInterval) {
-		if index, isDamaged := n.ledger.TakeDamagedChunk(); isDamaged {
-			n.repairChangeLog(ctx, index)
-		}
+// checkpointFound stops the validator's tasks for loadCheckpoint.
+type checkpointFound struct{ download *checkpointDownload }
+
+func (*checkpointFound) Error() string { return "a checkpoint is far above the head" }
+
+func (*checkpointFound) Unwrap() error { return errReopen }
+
+// syncHistory is what earlier openings of the data directory have tried.
+type syncHistory struct {
+	nextSearchTime time.Time
+	// hasDeferredReplay means that the last opening was without a replay.
+	hasDeferredReplay bool
+}
+
+// getDeferredReplayBlocks returns ledger.Options.DeferredReplayBlocks for the next opening.
+func (o *Options) getDeferredReplayBlocks() uint64 {
+	if o.syncHistory.hasDeferredReplay {
+		return 0
+	}
+	return o.MinCheckpointLead
+}
+
+// runCheckpointSync returns a *checkpointFound once peers serve a certified checkpoint far above the head. Ordinary catch-up
+// runs until then.
+func (n *node) runCheckpointSync(parent context.Context) error {
+	ctx, history := parent, n.options.syncHistory
+	if history.hasDeferredReplay = n.ledger.IsReplayDeferred(); history.hasDeferredReplay {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(parent, replayDeferralTimeout)
+		defer cancel()
+	}
+	download := newCheckpointDownload(n)
+	for sleep(ctx, max(checkpointPollInterval, time.Until(history.nextSearchTime))) {
 		if !n.isCheckpointAhead(n.syncer.GetClaimedHeight()) {
 			continue
 		}
-		header, err := n.findCheckpointHeader(ctx, walk)
-		if header == nil {
-			n.logger.Debug("a peer offered no checkpoint above the head", "error", err)
-			continue
+		isFound, err := download.findManifest(ctx)
+		if isFound {
+			return &checkpointFound{download}
 		}
-		if err := n.downloadCheckpoint(ctx, header); err == nil {
-			return errCheckpointDownloaded
-		} else if ctx.Err() == nil {
-			n.logger.Warn("checkpoint download failed, and will continue", "error", err)
-			sleep(ctx, checkpointRetryInterval)
-		}
+		n.logger.Debug("a peer offered no checkpoint above the head", "error", err)
 	}
-	return nil
+	if parent.Err() != nil {
+		return nil
+	}
+	n.logger.Warn("no peer has a checkpoint, so the validator executes its log again")
+	return errReopen
 }
 
 // isCheckpointAhead reports whether a header at height commits to a checkpoint that is worth a download.
@@ -53,60 +83,57 @@ func (n *node) isCheckpointAhead(height uint64) bool {
 	return n.parameters.GetCheckpointHeight(height) >= n.ledger.Head().Header.Height+n.options.MinCheckpointLead
 }
 
-// findCheckpointHeader returns a certified header for which isCheckpointAhead holds, or nil.
-func (n *node) findCheckpointHeader(ctx context.Context, walk *handoffWalk) (*protocol.Header, error) {
-	block, err := n.syncer.FetchHeadBlock(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if !n.ledger.IsCheckpointCommitted(&block.Header) || !n.isCheckpointAhead(block.Header.Height) {
-		return nil, nil
-	}
-	if err := walk.verifyBlock(ctx, block); err != nil {
-		return nil, err
-	}
-	return &block.Header, nil
-}
-
-func (n *node) downloadCheckpoint(ctx context.Context, header *protocol.Header) error {
-	n.syncer.RaiseTarget(header.Height)
-	if !n.acquireCatchUp(ctx) {
-		return ctx.Err()
-	}
-	defer n.releaseCatchUp()
-	download := catchup.CheckpointDownload{
-		Height: n.parameters.GetCheckpointHeight(header.Height), Hash: header.CheckpointHash, FirstChunk: n.ledger.GetChangePrefix().ChunkCount,
-	}
-	startTime := time.Now()
-	n.logger.Info("checkpoint download started", "height", n.ledger.Head().Header.Height, "checkpoint_height", download.Height)
-	if err := n.syncer.DownloadCheckpoint(ctx, n.ledger.ChangeLog(), download); err != nil {
+// loadCheckpoint closes the ledger, and imports the checkpoint of download into the data directory. It runs after the
+// validator's tasks, and returns errReopen unless the storage fails or ctx ends.
+func (n *node) loadCheckpoint(ctx context.Context, download *checkpointDownload) error {
+	n.pool.Close()
+	if err := n.ledger.Close(); err != nil {
 		return err
 	}
-	n.logger.Info("checkpoint download finished", "checkpoint_height", download.Height, "elapsed", time.Since(startTime).Round(time.Millisecond).String())
+	listeners, err := n.openListeners()
+	defer closeListeners(listeners)
+	if err != nil {
+		return err
+	}
+	var server sync.WaitGroup
+	defer server.Wait()
+	serverContext, stopServer := context.WithCancel(ctx)
+	defer stopServer()
+	server.Go(func() { api.ServeUnavailable(serverContext, download.describeProgress, listeners...) })
+
+	download.startClock()
+	n.logger.Info("checkpoint download started", "height", n.ledger.Head().Header.Height, "checkpoint_height", download.GetManifest().Changes.Height)
+	err = ledger.ImportCheckpoint(ctx, n.options.FS, n.config.DataDirectory, n.ledger.Genesis(), n.logger, download)
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case errors.Is(err, statesync.ErrDownloadFailed):
+		n.logger.Warn("checkpoint download failed, and will continue later", "error", err)
+		n.options.syncHistory.nextSearchTime = time.Now().Add(catchUpTimeFactor * download.getStallDuration())
+	case err != nil:
+		return fmt.Errorf("data_directory %s: %w", n.config.DataDirectory, err)
+	default:
+		n.logger.Info("checkpoint download finished", "checkpoint_height", download.GetManifest().Changes.Height,
+			"bytes", download.getByteCount(), "elapsed", time.Since(download.startTime).Round(time.Millisecond).String())
+	}
+	return errReopen
+}
+
+// runCheckpointRepairs replaces the damaged chunks of the stored checkpoints with peers' copies, until ctx ends.
+func (n *node) runCheckpointRepairs(ctx context.Context) error {
+	checkpoints := n.ledger.Checkpoints()
+	for sleep(ctx, repairRetryInterval) {
+		if checkpoints.CountDamagedStreams() == 0 {
+			continue
+		}
+		err := checkpoints.RepairDamage(ctx, func(stream statesync.Stream) changelog.Source {
+			return &catchup.StreamSource{Syncer: n.syncer, Stream: stream, Priority: catchup.PriorityBackground, Version: n.ledger.Head().Header.Version}
+		})
+		if err == nil {
+			n.logger.Warn("damaged checkpoint replaced with a peer's copy")
+		} else if ctx.Err() == nil {
+			n.logger.Error("damaged checkpoint not replaced yet; if no peer has it, stop the validator and remove changes/ to rebuild it from the log", "error", err)
+		}
+	}
 	return nil
-}
-
-// acquireCatchUp keeps ordinary catch-up and a checkpoint download from sharing the link. It reports false if ctx ends.
-func (n *node) acquireCatchUp(ctx context.Context) bool {
-	select {
-	case n.catchUpTurn <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func (n *node) releaseCatchUp() { <-n.catchUpTurn }
-
-// repairChangeLog replaces the damaged chunks from firstChunk on. If it fails, the next scrub finds them again.
-func (n *node) repairChangeLog(ctx context.Context, firstChunk uint64) {
-	header := &n.ledger.Head().Header
-	download := catchup.CheckpointDownload{
-		Height: n.parameters.GetCheckpointHeight(header.Height), Hash: header.CheckpointHash, FirstChunk: firstChunk, Priority: catchup.PriorityBackground,
-	}
-	if err := n.syncer.DownloadCheckpoint(ctx, n.ledger.ChangeLog(), download); err == nil {
-		n.logger.Warn("damaged change log replaced with a peer's copy", "first_chunk", firstChunk)
-	} else if ctx.Err() == nil {
-		n.logger.Error("damaged change log not replaced yet", "first_chunk", firstChunk, "error", err)
-	}
 }

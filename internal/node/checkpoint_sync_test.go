@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +20,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/node"
 	"github.com/dovetail-clearing/dovetail/internal/node/nodetest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
@@ -40,6 +43,10 @@ type messageCounter struct {
 	slog.Handler
 	mutex  sync.Mutex
 	counts map[string]int
+}
+
+func newMessageCounter(t *testing.T) *messageCounter {
+	return &messageCounter{Handler: slog.NewTextHandler(t.Output(), nil), counts: make(map[string]int)}
 }
 
 func (m *messageCounter) Enabled(context.Context, slog.Level) bool { return true }
@@ -71,7 +78,7 @@ type syncTest struct {
 }
 
 func newSyncTest(t *testing.T, c *nodetest.Cluster) *syncTest {
-	return &syncTest{Cluster: c, t: t, log: &messageCounter{Handler: slog.NewTextHandler(t.Output(), nil), counts: make(map[string]int)}}
+	return &syncTest{Cluster: c, t: t, log: newMessageCounter(t)}
 }
 
 func runSyncTest(t *testing.T, configure func(protocol.ValidatorID, *node.Options), test func(*syncTest)) {
@@ -133,7 +140,7 @@ func (w *blockWithholder) Send(channel transport.Channel, to protocol.ValidatorI
 	// A request has type 1, 5 bytes of identifiers, its kind, the key's length in 2 bytes, and the key.
 	const kindOffset, keyOffset = 6, 9
 	if channel == transport.Fetch && data[0] == 1 {
-		if kind := catchup.Kind(data[kindOffset]); kind == catchup.KindChunkListing {
+		if kind := catchup.Kind(data[kindOffset]); kind == catchup.KindChunkListing || kind == catchup.KindManifest {
 			w.test.withheldCatchUpHeight.Store(0)
 		} else if kind == catchup.KindCertifiedBlock {
 			if height, _ := catchup.ParseBlockKey(data[keyOffset:][:8]); height < max(w.test.withheldCatchUpHeight.Load(), w.test.withheldHistoryHeight.Load()) {
@@ -269,6 +276,7 @@ func TestSyncSucceedsAmongLyingAndSlowPeers(t *testing.T) {
 type forgedSource struct {
 	block                  protocol.CertifiedBlock
 	entry                  changelog.Entry
+	manifest               statesync.Manifest
 	offerCount, chunkCount atomic.Int64
 }
 
@@ -283,11 +291,13 @@ func (f *forgedSource) GetSnapshot(uint64) (*protocol.Snapshot, error) {
 	return nil, ledger.ErrNotFound
 }
 
-func (f *forgedSource) ListChunks(_, _, _ uint64) (*changelog.Listing, error) {
+func (f *forgedSource) FindManifest(uint64) (*statesync.Manifest, error) { return &f.manifest, nil }
+
+func (f *forgedSource) ListChunks(_ statesync.Stream, _, _, _ uint64) (*changelog.Listing, error) {
 	return &changelog.Listing{Chunks: []changelog.Chunk{f.entry.Chunk}}, nil
 }
 
-func (f *forgedSource) ReadChunk(uint64) ([]byte, error) {
+func (f *forgedSource) ReadChunks(_ statesync.Stream, _, _ uint64) ([]byte, error) {
 	f.chunkCount.Add(1)
 	return []byte{1}, nil
 }
@@ -308,9 +318,11 @@ func TestForgedCheckpointIsNotDownloaded(t *testing.T) {
 		genuine := s.GetBlock(0, 2)
 		source := &forgedSource{block: protocol.CertifiedBlock{Block: protocol.Block{Header: genuine.Header}, Certificate: genuine.Certificate}}
 		source.entry.Chunk = changelog.Chunk{Length: 1, EndsCheckpoint: true, Digest: changelog.DigestChunk(s.Network, []byte{1})}
-		source.block.Header.Height, source.block.Header.CheckpointHash = math.MaxInt32, source.entry.ComputeEnd(s.Network).Hash(s.Network)
+		source.manifest.Changes = changelog.Checkpoint{Height: s.Secrets.Genesis.Parameters.GetCheckpointHeight(math.MaxInt32), Prefix: source.entry.ComputeEnd(s.Network)}
+		source.block.Header.Height, source.block.Header.CheckpointHash = math.MaxInt32, source.manifest.Hash(s.Network)
 		forger := catchup.NewFetcher(messengers[1]) // It takes over that validator's Fetch channel.
 		defer forger.Close()
+		forger.ServeHandoffs(source)
 		forger.ServeCheckpoints(source)
 		withholdsObjects.Store(true)
 		s.wipeDisk()
@@ -396,10 +408,10 @@ func TestDamagedChangeLogIsReplacedFromPeers(t *testing.T) {
 		disk := s.wipeDisk()
 		s.waitForMessage("history download finished")
 		s.Kill(syncingValidator)
-		disk.Damage(findFile(disk, "changes/data"), func(data []byte) []byte { return make([]byte, len(data)) })
+		disk.Damage(findFile(disk, "changes/data-0000000000"), func(data []byte) []byte { return make([]byte, len(data)) })
 		s.Isolate()
 		s.startOnDisk(disk)
-		s.waitForMessage("damaged change log replaced with a peer's copy")
+		s.waitForMessage("damaged checkpoint replaced with a peer's copy")
 		s.Kill(syncingValidator)
 		require.NoError(s.t, disk.Remove(findFile(disk, "index/restart-point")))
 		s.Isolate()
@@ -440,43 +452,54 @@ func TestValidatorWithAWrongBalanceRebuildsItsIndex(t *testing.T) {
 	})
 }
 
-func TestValidatorVotesButIsNotReadyForVersion2UntilItsChangeLogIsMigrated(t *testing.T) {
+// runUntilRestartPoints runs a cluster of version until each index has a restart point.
+func runUntilRestartPoints(t *testing.T, version protocol.Version, test func(*syncTest)) {
 	t.Parallel()
-	spec, disk := devnet.NewSpec(4), memfs.New()
-	spec.ProtocolVersion = protocol.Version1
+	spec := devnet.NewSpec(4)
+	spec.ProtocolVersion, spec.Parameters.EpochRounds = version, shortEpochRounds
 	nodetest.RunSpec(t, spec, nil, func(t *testing.T, c *nodetest.Cluster) {
 		s := newSyncTest(t, c)
-		isReady := func() bool {
-			var versions client.Versions
-			require.NoError(t, c.Endpoints[0].Get(t.Context(), "/v1/versions", nil, &versions))
-			return versions.ReadyStake == versions.TotalStake
-		}
-		s.startOnDisk(disk)
-		time.Sleep(130 * nodetest.RoundInterval)
-		c.Kill(syncingValidator)
-		// The first release's index ends before the change log's prefix, which starts with two zeros and the salt.
-		disk.Damage(findFile(disk, "index/restart-point"), func(data []byte) []byte {
-			_, content, err := store.CheckSeal("checkpoint", data)
-			require.NoError(t, err)
-			content, _, _ = bytes.Cut(content, append(make([]byte, 16), c.Secrets.Genesis.State.Salt[:]...))
-			return store.Seal(codec.Func(func(c *codec.Coder) { c.Fixed(content) }))
+		s.payments = c.StartLoad(nodetest.Load{Duration: 130 * nodetest.RoundInterval, Interval: 20 * time.Second, Validators: c.ListValidators()})()
+		nodetest.RequireSettled(t, s.payments)
+		test(s)
+	})
+}
+
+func (s *syncTest) restartWithoutCheckpoints(ids ...protocol.ValidatorID) {
+	for _, id := range ids {
+		s.Kill(id)
+		require.NoError(s.t, os.RemoveAll(filepath.Join(s.GetDataDirectory(id), "changes")))
+	}
+	s.Isolate()
+	for _, id := range ids {
+		s.Restart(id, func(_ protocol.ValidatorID, options *node.Options) {
+			options.MinCheckpointLead, options.Logger = 2*shortEpochRounds, slog.New(s.log)
 		})
-		// The migration waits for the repair of block 1.
-		disk.Damage(findFile(disk, ".seg"), func(data []byte) []byte { return append([]byte{0}, data[1:]...) })
-		s.withheldHistoryHeight.Store(2)
-		c.Isolate()
-		s.startOnDisk(disk)
-		s.waitUntilCurrent()
-		c.Isolate(1)
-		if blockCount, _ := c.MeasureBlockGaps(0, 10*nodetest.RoundInterval); blockCount < 5 {
-			t.Errorf("%d blocks were certified with its vote, expected at least 5", blockCount)
-		}
-		c.Isolate()
-		if time.Sleep(5 * nodetest.RoundInterval); isReady() || s.log.getCount("change log migration finished") > 0 {
-			t.Fatal("all stake is ready, or the migration has finished")
-		}
-		s.withheldHistoryHeight.Store(0)
-		s.waitUntil("all stake is ready", isReady)
+	}
+}
+
+func TestCheckpointsThatAllValidatorsLostAreRebuiltFromTheLog(t *testing.T) {
+	t.Parallel()
+	for _, version := range []protocol.Version{protocol.Version2, protocol.Version3} {
+		t.Run(version.String(), func(t *testing.T) {
+			runUntilRestartPoints(t, version, func(s *syncTest) {
+				height := s.GetStatus(0).Height
+				s.restartWithoutCheckpoints(s.ListValidators()...)
+				s.waitUntil("the ledger advances", func() bool { return s.GetStatus(0).Height > height })
+				s.log = newMessageCounter(s.t)
+				s.wipeDisk()
+				s.waitForMessage("checkpoint download finished")
+				s.requireCompleteValidator()
+			})
+		})
+	}
+}
+
+func TestValidatorThatLostItsCheckpointsTakesAPeersInsteadOfAReplay(t *testing.T) {
+	runUntilRestartPoints(t, protocol.Version3, func(s *syncTest) {
+		s.restartWithoutCheckpoints(syncingValidator)
+		s.waitForMessage("checkpoint download finished")
+		s.requireCompleteValidator()
 	})
 }
 

@@ -213,10 +213,6 @@ func (n *node) verifyDownloadedBlock(block *protocol.CertifiedBlock) error {
 
 // applyDownloadedBlock applies a verified block. Its certificate covers the signatures of its batches.
 func (n *node) applyDownloadedBlock(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
-	if !n.acquireCatchUp(ctx) {
-		return ctx.Err()
-	}
-	defer n.releaseCatchUp()
 	header := &block.Header
 	n.ledger.RetainBatches(header.Height, block.Manifest)
 	for ctx.Err() == nil {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/catchup"
-	"github.com/dovetail-clearing/dovetail/internal/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/node"
@@ -40,12 +39,6 @@ func (s *earlyHandoffSource) FindHandoff(uint64) (*protocol.CertifiedBlock, erro
 func (s *earlyHandoffSource) GetSnapshot(uint64) (*protocol.Snapshot, error) {
 	return s.nextSnapshot, nil
 }
-
-func (s *earlyHandoffSource) ListChunks(_, _, _ uint64) (*changelog.Listing, error) {
-	return nil, ledger.ErrNotFound
-}
-
-func (s *earlyHandoffSource) ReadChunk(uint64) ([]byte, error) { return nil, ledger.ErrNotFound }
 
 func TestMidEpochHandoffDoesNotDelayCheckpointSync(t *testing.T) {
 	const epochRounds, faultyID, minObjectMessageBytes = 64, 1, 100
@@ -81,7 +74,7 @@ func TestMidEpochHandoffDoesNotDelayCheckpointSync(t *testing.T) {
 		source.head.Header.SnapshotHash = certified.Header.NextSnapshotHash
 		fetcher := catchup.NewFetcher(messengers[faultyID])
 		defer fetcher.Close()
-		fetcher.ServeCheckpoints(source)
+		fetcher.ServeHandoffs(source)
 
 		// The faulty peer is the first to answer. Afterwards it refuses head requests, and every honest peer answers.
 		withholdsObjects.Store(true)

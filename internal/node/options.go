@@ -27,6 +27,8 @@ type Options struct {
 
 	// resources outlives a reopening of the data directory: a new sampler would serve the process's current values.
 	resources *resourceSampler
+	// syncHistory outlives it too.
+	syncHistory *syncHistory
 }
 
 // BatchSource gives a proposer its batches.
@@ -46,7 +48,7 @@ func (o *Options) setDefaults(config *Config) {
 		o.WallClock = time.Now
 	}
 	if o.resources == nil {
-		o.resources = newResourceSampler()
+		o.resources, o.syncHistory = newResourceSampler(), new(syncHistory)
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))

@@ -65,7 +65,6 @@ type node struct {
 	core      *consensus.Core
 	// commitMutex orders the commits of consensus and catch-up, and their BlockApplied events.
 	commitMutex sync.Mutex
-	catchUpTurn chan struct{}
 
 	keys       atomic.Pointer[keys.Directory]
 	membership atomic.Pointer[membership]
@@ -89,14 +88,17 @@ func Run(ctx context.Context, config Config, options Options) error {
 		needsReopening := false
 		err := openNode(config, options, func(n *node, listeners []*api.Listener) error {
 			err := n.runTasks(ctx, listeners)
+			if found, isFound := errors.AsType[*checkpointFound](err); isFound {
+				err = n.loadCheckpoint(ctx, found.download)
+			}
 			// A certified block differs from its execution. If it still does after a rebuild, the index is not the cause.
 			if head := n.ledger.Head().Hash; errors.Is(err, ledger.ErrInvalidBlock) && head != divergedHead {
 				divergedHead, err = head, n.ledger.ReportDivergence(err)
 			}
-			needsReopening = errors.Is(n.ledger.Err(), ledger.ErrIndexDamaged) || errors.Is(err, errCheckpointDownloaded)
+			needsReopening = errors.Is(n.ledger.Err(), ledger.ErrIndexDamaged) || errors.Is(err, errReopen)
 			return err
 		})
-		// Opening the data directory again rebuilds the index, or imports the checkpoint.
+		// Opening the data directory again rebuilds the index, or continues from the imported checkpoint.
 		if !needsReopening {
 			return err
 		}
@@ -116,7 +118,7 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 		return fmt.Errorf("key_directory: %w", err)
 	}
 	options.Logger.Info("opening data directory", "data_directory", config.DataDirectory)
-	store, err := ledger.Open(options.FS, config.DataDirectory, genesis, options.Logger)
+	store, err := ledger.OpenWithOptions(options.FS, config.DataDirectory, genesis, ledger.Options{Logger: options.Logger, DeferredReplayBlocks: options.getDeferredReplayBlocks()})
 	if err != nil {
 		return fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)
 	}
@@ -138,7 +140,6 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 		candidates:          newCandidates(),
 		messages:            newMessageQueue(),
 		responses:           newResponseLimiter(),
-		catchUpTurn:         make(chan struct{}, 1),
 		events:              make(chan consensus.Event, maxQueuedEvents),
 		coreSets:            make(map[uint64]*verify.ValidatorSet),
 		observedVotes:       make(map[string]protocol.Hash),
@@ -146,26 +147,20 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 	n.keys.Store(directory)
 	n.metrics = newMetrics(n)
 
-	listeners, err := listenAPI(config, n.logger)
-	defer func() {
-		for _, listener := range listeners {
-			listener.Close()
-		}
-	}()
+	listeners, err := n.openListeners()
+	defer closeListeners(listeners)
 	if err != nil {
 		return err
 	}
 	n.apiListener = listeners[0]
-	if options.WrapListener != nil {
-		listeners[0].Listener = options.WrapListener(listeners[0].Listener)
-	}
 	if err := n.openTransport(); err != nil {
 		return err
 	}
 	defer n.transport.Close()
 	n.fetcher = catchup.NewFetcher(n.messenger)
 	defer n.fetcher.Close()
-	n.fetcher.ServeCheckpoints(store)
+	n.fetcher.ServeHandoffs(store)
+	n.fetcher.ServeCheckpoints(store.Checkpoints())
 	n.openDataPlane(n.fetcher)
 	defer n.pool.Close()
 	n.messenger.Handle(transport.Consensus, n.receiveConsensusMessage)
@@ -173,6 +168,21 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 		return err
 	}
 	return use(n, listeners)
+}
+
+// openListeners returns the listeners that it opened, also with an error.
+func (n *node) openListeners() ([]*api.Listener, error) {
+	listeners, err := listenAPI(n.config, n.logger)
+	if err == nil && n.options.WrapListener != nil {
+		listeners[0].Listener = n.options.WrapListener(listeners[0].Listener)
+	}
+	return listeners, err
+}
+
+func closeListeners(listeners []*api.Listener) {
+	for _, listener := range listeners {
+		listener.Close()
+	}
 }
 
 // listenAPI returns the listeners that it opened, also with an error.
@@ -203,7 +213,7 @@ func (n *node) openTransport() error {
 		socket = n.options.WrapSocket(socket)
 	}
 	config := transport.Config{Socket: socket, Network: n.network, SendBytesPerSecond: n.config.SendBytesPerSecond, Logger: n.logger}
-	config.Announcement = codec.Encode(new(n.getAnnouncement()))
+	config.Announcement = codec.Encode(new(release.GetAnnouncement()))
 	for _, secret := range n.keys.Load().Validators {
 		config.Keys = append(config.Keys, secret.Transport)
 	}
@@ -264,7 +274,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	tasks.Go(func() error { return server.Serve(ctx, listeners...) })
 	tasks.Go(func() error { return n.runRepairs(ctx) })
 	tasks.Go(func() error { return n.runCheckpointSync(ctx) })
-	tasks.Go(func() error { return n.announceReadiness(ctx) })
+	tasks.Go(func() error { return n.runCheckpointRepairs(ctx) })
 	tasks.Go(func() error { return n.runBackfill(ctx) })
 	tasks.Go(func() error { return n.runForkDetection(ctx) })
 	tasks.Go(func() error { return n.runMonitor(ctx) })
@@ -283,12 +293,14 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 			return fmt.Errorf("start consensus: %w", err)
 		}
 		// Catch-up starts after the core has read the head, so that it reports each later block once.
-		tasks.Go(func() error { return n.syncer.Run(ctx) })
+		if !n.ledger.IsReplayDeferred() {
+			tasks.Go(func() error { return n.syncer.Run(ctx) })
+		}
 		return n.runConsensus(ctx, core)
 	})
 	n.logger.Info("validator started", "release", release.GetName(), "genesis_hash", n.network, "height", n.ledger.Head().Header.Height,
 		"api_address", listeners[0].Addr().String(), "peer_address", n.config.PeerAddress, "is_disk_empty", n.ledger.LoadVoteRecord().IsEmpty)
-	if err = tasks.Wait(); errors.Is(err, errCheckpointDownloaded) {
+	if err = tasks.Wait(); errors.Is(err, errReopen) {
 		return err
 	}
 	if err != nil && (parent.Err() == nil || !errors.Is(err, parent.Err())) {

@@ -2,15 +2,12 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"slices"
-	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/release"
 	"github.com/dovetail-clearing/dovetail/protocol"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // checkVersion returns an error if this release cannot continue after head, and warns if it soon cannot.
@@ -23,30 +20,10 @@ func (n *node) checkVersion(head *ledger.Head) error {
 	return n.ledger.CheckVersion(head)
 }
 
-// getAnnouncement claims no later version while the change log is being migrated, because the first block of
-// version 2 would wait for that.
-func (n *node) getAnnouncement() release.Announcement {
-	announcement := release.GetAnnouncement()
-	if n.ledger.IsMigratingChanges() {
-		announcement.LatestVersion = n.ledger.Head().Registry.Version
-	}
-	return announcement
-}
-
-// announceReadiness updates the announcement once the change log is complete.
-func (n *node) announceReadiness(ctx context.Context) error {
-	for n.ledger.IsMigratingChanges() {
-		if !sleep(ctx, time.Second) {
-			return nil
-		}
-	}
-	return n.transport.SetAnnouncement(codec.Encode(new(n.getAnnouncement())))
-}
-
 // findAnnouncement reports false for a validator that is unreachable or announces no valid release.
 func (n *node) findAnnouncement(current *membership, id protocol.ValidatorID) (release.Announcement, bool) {
 	if current.validator != nil && current.validator.ID == id {
-		return n.getAnnouncement(), true
+		return release.GetAnnouncement(), true
 	}
 	status := n.transport.GetPeerStatus(id)
 	announcement, err := release.ParseAnnouncement([]byte(status.Announcement))

@@ -16,3 +16,8 @@ func (c *Cluster) Restart(id protocol.ValidatorID, configure func(protocol.Valid
 	c.stopFunctions[id]()
 	c.runValidator(id, configure)
 }
+
+// GetDataDirectory returns the path of a validator's data directory.
+func (c *Cluster) GetDataDirectory(id protocol.ValidatorID) string {
+	return c.configs[id].DataDirectory
+}

@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
+	"github.com/dovetail-clearing/dovetail/internal/store"
+)
+
+// maxCertifiedLagBlocks exceeds the distance from the head to the last checkpoint that a restart point has saved as certified.
+const maxCertifiedLagBlocks = 384
+
+// Checkpoints returns the store that peers download from.
+func (l *Ledger) Checkpoints() *statesync.Store { return l.checkpoints }
+
+// IsReplayDeferred reports that a rebuild found no recent checkpoint, and did not execute the log. The caller imports a peer's
+// checkpoint, or opens the directory again without Options.DeferredReplayBlocks.
+func (l *Ledger) IsReplayDeferred() bool { return l.isReplayDeferred }
+
+func (l *Ledger) isReplayLong(deferredReplayBlocks uint64) bool {
+	height := l.head.Header.Height
+	return deferredReplayBlocks > 0 && l.unapplied.getLastHeight() >= height+min(height, maxCertifiedLagBlocks)+deferredReplayBlocks
+}
+
+func (l *Ledger) openCheckpoints(end statesync.LogEnd) (err error) {
+	l.checkpoints, err = statesync.Open(statesync.Config{
+		FileSystem: l.directory.fileSystem, Directory: l.directory.getPath(changesName), Genesis: l.genesis, Network: l.network, Keys: l.index.Keys, End: end,
+	})
+	return err
+}
+
+// checkCheckpointError returns err, and asks for a rebuild if that is damage of what the next checkpoint derives from.
+func (l *Ledger) checkCheckpointError(err error) error {
+	if errors.Is(err, store.ErrDamaged) && !errors.Is(err, ErrIndexDamaged) {
+		return l.reportIndexDamage(err)
+	}
+	return err
+}
+
+func (l *Ledger) startCompactor() error {
+	if err := l.checkpoints.PrepareStates(); err != nil {
+		return l.checkCheckpointError(fmt.Errorf("continue the change log: %w", err))
+	}
+	l.backgroundTasks.Go(func() {
+		if err := l.checkpoints.RunCompactor(l.background); l.background.Err() == nil {
+			_ = l.fail(l.checkCheckpointError(err))
+		}
+	})
+	return nil
+}
+
+// appendChanges follows Store.ReserveAppend.
+func (l *Ledger) appendChanges(head *Head, parent *Registry, executed *Execution) {
+	if err := l.checkpoints.AppendBlock(head, parent, executed); err != nil {
+		_ = l.fail(fmt.Errorf("write the changes of block %d: %w", executed.Height, err))
+	}
+}
+
+// runCheckpointScrub is runScrub for the checkpoints.
+func (l *Ledger) runCheckpointScrub() {
+	for {
+		l.checkpoints.Scrub(func(byteCount int) bool {
+			return l.sleep(time.Duration(scrubBlockBytes+byteCount) * time.Second / time.Duration(l.limits.scrubBytesPerSecond))
+		})
+		if !l.sleep(scrubInterval) {
+			return
+		}
+	}
+}

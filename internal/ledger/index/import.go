@@ -1,0 +1,9 @@
+package index
+
+import "context"
+
+// IndexKeys adds the rows of the key table before endRow to the ID runs, ahead of a Flush. It must not overlap one.
+func (x *Index) IndexKeys(ctx context.Context, endRow uint64) error {
+	defer x.requestMerges()
+	return x.checkError(x.ids.Extend(ctx, endRow))
+}
