@@ -92,6 +92,14 @@ func (c *Client) GetReceipt(ctx context.Context, key protocol.TransferKey) (*pro
 	})
 }
 
+// GetHistoryProof returns the value of Receipt.History for a receipt of the block at height, and a verifier whose
+// trusted block has checkpointHeight.
+func (c *Client) GetHistoryProof(ctx context.Context, height, checkpointHeight uint64) (*protocol.HistoryProof, error) {
+	query := url.Values{}
+	setUint(query, "checkpoint", checkpointHeight)
+	return getJSON(ctx, c, fmt.Sprintf("/v1/blocks/%d/history-proof", height), query, func(proof *protocol.HistoryProof) uint64 { return proof.CheckpointHeight })
+}
+
 // GetBlock returns the certified header at height.
 func (c *Client) GetBlock(ctx context.Context, height uint64) (*Block, error) {
 	return getJSON(ctx, c, fmt.Sprintf("/v1/blocks/%d", height), nil, func(block *Block) uint64 { return block.Height })

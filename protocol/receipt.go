@@ -18,12 +18,22 @@ type EntryProof struct {
 	Path     []Hash   `json:"path"`
 }
 
+// The formats of a receipt.
+const (
+	// ReceiptWithHandoffs has Handoffs: one for each epoch before that of the block.
+	ReceiptWithHandoffs = 1
+	// ReceiptWithChanges has Changes: one for each change of the snapshot before the block.
+	ReceiptWithChanges = 2
+)
+
 // Receipt proves one transfer's position and result to anyone who has the genesis file.
 type Receipt struct {
-	FormatVersion int     `json:"format_version"`
-	Network       Network `json:"genesis_hash"`
-	// Handoffs has one element for each epoch before that of Block.
-	Handoffs []Handoff       `json:"handoffs"`
-	Block    CertifiedHeader `json:"block"`
-	Entry    EntryProof      `json:"entry"`
+	FormatVersion int              `json:"format_version"`
+	Network       Network          `json:"genesis_hash"`
+	Handoffs      []Handoff        `json:"handoffs,omitzero"`
+	Changes       []SnapshotChange `json:"snapshot_changes,omitzero"`
+	Block         CertifiedHeader  `json:"block"`
+	// History is optional. It proves Block to a verifier whose trusted checkpoint is the one that it names.
+	History *HistoryProof `json:"history_proof,omitempty"`
+	Entry   EntryProof    `json:"entry"`
 }

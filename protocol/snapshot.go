@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
@@ -52,6 +54,11 @@ type BeaconKey struct {
 
 // Threshold returns the number of shares that a seed needs.
 func (k *BeaconKey) Threshold() int { return len(k.Commitments) }
+
+// IsEqual reports whether other has the same key and share holders.
+func (k *BeaconKey) IsEqual(other *BeaconKey) bool {
+	return slices.Equal(k.Commitments, other.Commitments) && slices.Equal(k.ShareFirms, other.ShareFirms)
+}
 
 // Code implements codec.Message.
 func (k *BeaconKey) Code(c *codec.Coder) {

@@ -33,6 +33,9 @@ type Chain struct {
 	head       protocol.Header
 	set        *ValidatorSet // of the head's epoch
 	history    SnapshotHistory
+	// frontier covers the blocks before the head. It is zero after a checkpoint of an earlier release.
+	frontier protocol.HistoryFrontier
+	genesis  *Chain // the chain at height 0
 }
 
 // NewChain returns a chain at height 0. It trusts genesis, whose State it does not need.
@@ -44,7 +47,9 @@ func NewChain(genesis *protocol.Genesis) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Chain{parameters: genesis.Parameters, head: genesis.BuildHeader(), set: set, history: SnapshotHistory{FirstHeight: 1}}, nil
+	chain := &Chain{parameters: genesis.Parameters, head: genesis.BuildHeader(), set: set, history: SnapshotHistory{FirstHeight: 1}}
+	chain.genesis = chain
+	return new(*chain), nil
 }
 
 // Network returns the genesis hash.
@@ -134,8 +139,25 @@ func (c *Chain) appendHeader(record *Record) error {
 	if err := CheckHeader(&c.parameters, c.set, set, &c.head, &record.Header); err != nil {
 		return err
 	}
+	if c.frontier.BlockCount+1 == c.head.Height {
+		c.frontier = c.frontier.AddBlock(c.Network(), record.Header.Parent)
+	}
+	if err := checkHistoryRoot(c.Network(), c.frontier, &record.Header); err != nil {
+		return err
+	}
 	c.history = c.history.addHeader(&c.head, &record.Header)
 	c.head, c.set = record.Header, set
+	return nil
+}
+
+// checkHistoryRoot checks nothing unless frontier covers the blocks before header.
+func checkHistoryRoot(network protocol.Network, frontier protocol.HistoryFrontier, header *protocol.Header) error {
+	if !header.Version.Rules().CommitsHistory || frontier.BlockCount+1 != header.Height {
+		return nil
+	}
+	if root := frontier.ComputeRoot(network); header.HistoryRoot != root {
+		return ErrWrongHistoryRoot.wrap("history_root is %s, expected %s", header.HistoryRoot, root)
+	}
 	return nil
 }
 
@@ -189,11 +211,13 @@ type Checkpoint struct {
 	Snapshot  *protocol.Snapshot `json:"snapshot"`
 	// History is zero in a file of the first release.
 	History SnapshotHistory `json:"snapshot_history,omitzero"`
+	// Frontier covers the blocks before Header. It is zero in a file of a release without protocol version 3.
+	Frontier protocol.HistoryFrontier `json:"history_frontier,omitzero"`
 }
 
 // BuildCheckpoint returns the state from which Resume continues.
 func (c *Chain) BuildCheckpoint() *Checkpoint {
-	return &Checkpoint{FormatVersion: protocol.FormatVersion, Network: c.Network(), BlockHash: c.HeadHash(), Header: c.head, Snapshot: c.set.snapshot, History: c.history}
+	return &Checkpoint{FormatVersion: protocol.FormatVersion, Network: c.Network(), BlockHash: c.HeadHash(), Header: c.head, Snapshot: c.set.snapshot, History: c.history, Frontier: c.frontier}
 }
 
 // Resume moves the head to checkpoint.
@@ -210,11 +234,17 @@ func (c *Chain) Resume(checkpoint *Checkpoint) error {
 	if checkpoint.Header.Height == 0 && checkpoint.Header != c.head {
 		return ErrMalformed.wrap("checkpoint header at height 0 is not that of genesis")
 	}
+	if frontier := checkpoint.Frontier; !frontier.IsValid() || frontier.BlockCount != 0 && frontier.BlockCount+1 != checkpoint.Header.Height {
+		return ErrMalformed.wrap("history_frontier has %d peaks for %d blocks, and the header has height %d", len(frontier.Peaks), frontier.BlockCount, checkpoint.Header.Height)
+	}
+	if err := checkHistoryRoot(c.Network(), checkpoint.Frontier, &checkpoint.Header); err != nil {
+		return err
+	}
 	set, err := selectValidatorSet(c.set, checkpoint.Header.SnapshotHash, checkpoint.Snapshot)
 	if err != nil {
 		return err
 	}
-	c.head, c.set, c.history = checkpoint.Header, set, checkpoint.History
+	c.head, c.set, c.history, c.frontier = checkpoint.Header, set, checkpoint.History, checkpoint.Frontier
 	if c.history.FirstHeight == 0 {
 		c.history = SnapshotHistory{FirstHeight: c.parameters.GetFirstHeight(c.parameters.GetEpoch(c.head.Height))}
 	}
@@ -226,6 +256,10 @@ func (c *Chain) CheckFormat(format string, version int, network protocol.Network
 	if version != protocol.FormatVersion {
 		return ErrMalformed.wrap("%w", &codec.VersionError{Format: format, Actual: uint8(min(max(version, 0), 255)), Expected: protocol.FormatVersion})
 	}
+	return c.checkNetwork(format, network)
+}
+
+func (c *Chain) checkNetwork(format string, network protocol.Network) error {
 	if network != c.Network() {
 		return ErrWrongNetwork.wrap("%s has genesis hash %s, expected %s", format, network, c.Network())
 	}

@@ -52,7 +52,7 @@ func isFirstHeight(parameters *protocol.Parameters, height uint64) bool {
 // CheckHeader checks every rule of header that needs no execution. parent is trusted; at height 1 it is
 // Genesis.BuildHeader. parentSet and set belong to the epochs of parent and header.
 //
-// Execution determines the rest: ManifestHash, EntryCount, EntriesRoot, StateHash, CheckpointHash, and
+// Execution determines the rest: ManifestHash, EntryCount, EntriesRoot, StateHash, CheckpointHash, HistoryRoot, and
 // Version and NextSnapshotHash at the first height of an epoch.
 func CheckHeader(parameters *protocol.Parameters, parentSet, set *ValidatorSet, parent, header *protocol.Header) error {
 	if err := cmp.Or(checkHeight(header, parent.Height+1), checkVersion(parameters, parent, header)); err != nil {

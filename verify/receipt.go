@@ -1,82 +1,180 @@
 package verify
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// ErrHistoryProofNeeded reports a receipt that only keys which are since retired have signed. It is neither valid nor
+// invalid until its History is the proof against the head of the Chain.
+var ErrHistoryProofNeeded = errors.New("the receipt needs a history proof")
+
 // VerifyReceipt checks offline that the ledger of genesis gave the transfer in receipt.Entry the stated
 // position and result. A valid receipt may prove a rejection: the caller must look at the result.
+//
+// It cannot know that keys were retired. Chain.VerifyReceipt can.
 func VerifyReceipt(genesis *protocol.Genesis, receipt *protocol.Receipt) error {
 	chain, err := NewChain(genesis)
 	if err != nil {
 		return err
 	}
-	if err := chain.CheckFormat("receipt", receipt.FormatVersion, receipt.Network); err != nil {
+	return chain.VerifyReceipt(receipt)
+}
+
+// VerifyReceipt is the function VerifyReceipt with the head as a trusted checkpoint. If the head has a history root,
+// a valid receipt rests on no key that was retired before it. Two errors are no verdict: ErrHistoryProofNeeded and
+// ErrHistoryUnknown.
+func (c *Chain) VerifyReceipt(receipt *protocol.Receipt) error {
+	if err := c.checkReceiptFormat(receipt); err != nil {
 		return err
 	}
-	parameters, header := &chain.parameters, &receipt.Block.Header
-	if epoch := parameters.GetEpoch(header.Height); uint64(len(receipt.Handoffs)) != epoch {
-		return &BlockError{Height: header.Height, Err: ErrWrongHeight.wrap("receipt has %d handoffs, expected one for each of the %d earlier epochs", len(receipt.Handoffs), epoch)}
+	verifyBlock := c.verifyLaterBlock
+	if header := &receipt.Block.Header; c.head.Height > 0 && header.Height <= c.head.Height {
+		verifyBlock = c.verifyEarlierBlock
 	}
+	if err := verifyBlock(receipt); err != nil {
+		return err
+	}
+	return addHeight(&receipt.Block.Header, VerifyEntryProof(c.Network(), &receipt.Block.Header, &receipt.Entry))
+}
 
-	// blocks[e] is a block of epoch e.
-	blocks := make([]epochBlock, 0, len(receipt.Handoffs)+1)
-	next := epochBlock{set: chain.set, seedSigningSet: chain.set, previous: &chain.head}
-	for epoch := range receipt.Handoffs {
-		handoff := &receipt.Handoffs[epoch]
-		height := parameters.GetLastHeight(uint64(epoch))
-		if err := checkHeight(&handoff.Header, height); err != nil {
-			return &BlockError{Height: height, Err: err}
-		}
-		set, err := selectValidatorSet(next.set, handoff.Header.NextSnapshotHash, handoff.NextSnapshot)
-		if err != nil {
-			return &BlockError{Height: height, Err: err}
-		}
-		next.block = &handoff.CertifiedHeader
-		blocks = append(blocks, next)
-		next = epochBlock{set: set, seedSigningSet: next.set, previous: &handoff.Header}
-	}
-	next.block = &receipt.Block
-	blocks = append(blocks, next)
+// CheckReceiptKeys is VerifyReceipt.
+func (c *Chain) CheckReceiptKeys(receipt *protocol.Receipt) error { return c.VerifyReceipt(receipt) }
 
-	earlier := &chain.head
-	for epoch := range blocks {
-		later := &blocks[epoch].block.Header
-		if err := checkVersion(parameters, earlier, later); err != nil {
-			return &BlockError{Height: later.Height, Err: err}
+func addHeight(header *protocol.Header, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &BlockError{Height: header.Height, Err: err}
+}
+
+func (c *Chain) checkReceiptFormat(receipt *protocol.Receipt) error {
+	switch version := receipt.FormatVersion; {
+	case version != protocol.ReceiptWithHandoffs && version != protocol.ReceiptWithChanges:
+		return ErrMalformed.wrap("receipt has format_version %d, expected %d or %d", version, protocol.ReceiptWithHandoffs, protocol.ReceiptWithChanges)
+	case version == protocol.ReceiptWithHandoffs && len(receipt.Changes) > 0:
+		return ErrMalformed.wrap("a receipt of format_version %d has no snapshot_changes", version)
+	case version == protocol.ReceiptWithChanges && len(receipt.Handoffs) > 0:
+		return ErrMalformed.wrap("a receipt of format_version %d has no handoffs", version)
+	}
+	return c.checkNetwork("receipt", receipt.Network)
+}
+
+// verifyLaterBlock verifies the block of a receipt from the keys at the head.
+func (c *Chain) verifyLaterBlock(receipt *protocol.Receipt) error {
+	if receipt.FormatVersion == protocol.ReceiptWithChanges {
+		return c.verifyChanges(receipt)
+	}
+	if c.head.Height == 0 {
+		return c.verifyHandoffs(receipt)
+	}
+	if err := c.genesis.verifyHandoffs(receipt); err != nil {
+		return err
+	}
+	header := &receipt.Block.Header
+	if headEpoch := c.parameters.GetEpoch(c.head.Height); headEpoch < uint64(len(receipt.Handoffs)) {
+		header = &receipt.Handoffs[headEpoch].Header
+	}
+	return addHeight(header, c.checkSuccessor(&c.head, header))
+}
+
+// verifyEarlierBlock verifies the block of a receipt that is not above the head.
+func (c *Chain) verifyEarlierBlock(receipt *protocol.Receipt) error {
+	header, hasHistory := &receipt.Block.Header, c.head.Version.Rules().CommitsHistory
+	if err := checkHeaderFormat(header); err != nil {
+		return addHeight(header, err)
+	}
+	historyErr := c.checkSnapshotHistory(header)
+	if GetCause(historyErr) != "" {
+		return addHeight(header, historyErr)
+	}
+	switch hash := header.Hash(c.Network()); {
+	case header.Height == c.head.Height:
+		if hash != c.HeadHash() {
+			return addHeight(header, ErrInvalidHistoryProof.wrap("block has hash %s, but the verified one has %s", hash, c.HeadHash()))
 		}
-		earlier = later
+		return nil
+	case hasHistory && receipt.History != nil && receipt.History.CheckpointHeight == c.head.Height:
+		if err := receipt.History.Verify(c.Network(), &c.head, header.Height, hash); err != nil {
+			return addHeight(header, ErrInvalidHistoryProof.wrap("%w", err))
+		}
+		return nil
+	case header.SnapshotHash == c.set.hash:
+		return addHeight(header, c.verifyCertifiedBlock(c.set, &receipt.Block))
+	case hasHistory:
+		return fmt.Errorf("%w of block %d against block %d, because the snapshot has changed in between", ErrHistoryProofNeeded, header.Height, c.head.Height)
 	}
-	if epoch, err := findFirstFailure(len(blocks), func(epoch int) error { return blocks[epoch].verify(parameters) }); err != nil {
-		return &BlockError{Height: blocks[epoch].block.Header.Height, Err: err}
+	return cmp.Or(historyErr, c.genesis.verifyLaterBlock(receipt))
+}
+
+func (c *Chain) verifyCertifiedBlock(set *ValidatorSet, block *protocol.CertifiedHeader) error {
+	if _, _, err := VerifyProposer(&c.parameters, set, &block.Header); err != nil {
+		return err
 	}
-	if err := VerifyEntryProof(chain.Network(), header, &receipt.Entry); err != nil {
-		return &BlockError{Height: header.Height, Err: err}
+	return VerifyCertificate(&c.parameters, set, &block.Header, &block.Certificate)
+}
+
+// verifyChanges skips the epochs in which the snapshot did not change. Honest validators sign only headers of the
+// ledger, so a commit quorum of a trusted snapshot proves a header at any height that names this snapshot.
+func (c *Chain) verifyChanges(receipt *protocol.Receipt) error {
+	changes, earlier, set := receipt.Changes, &c.head, c.set
+	for len(changes) > 0 && c.parameters.GetEpoch(changes[0].Header.Height) < c.parameters.GetEpoch(c.head.Height) {
+		changes = changes[1:]
+	}
+	for index := range changes {
+		var err error
+		if set, err = c.verifyChange(earlier, set, &changes[index]); err != nil {
+			return addHeight(&changes[index].Header, err)
+		}
+		earlier = &changes[index].Header
+	}
+	header := &receipt.Block.Header
+	if err := cmp.Or(c.checkSuccessor(earlier, header), checkSnapshotHash(set, header)); err != nil {
+		return addHeight(header, err)
+	}
+	return addHeight(header, c.verifyCertifiedBlock(set, &receipt.Block))
+}
+
+// verifyChange returns the set that follows set, which is the last one that earlier or a change has supplied.
+func (c *Chain) verifyChange(earlier *protocol.Header, set *ValidatorSet, change *protocol.SnapshotChange) (*ValidatorSet, error) {
+	header := &change.Header
+	if err := cmp.Or(checkHeight(header, c.parameters.GetLastHeight(c.parameters.GetEpoch(header.Height))), c.checkSuccessor(earlier, header), checkSnapshotHash(set, header)); err != nil {
+		return nil, err
+	}
+	if err := VerifyStakeQuorum(set, set.network.DigestCommit(header.Height, change.CommitPeriod, header.Hash(set.network)), &change.Commit); err != nil {
+		return nil, err
+	}
+	next, err := NewValidatorSet(set.network, change.Apply(set.snapshot), set)
+	if err == nil && next.hash != header.NextSnapshotHash {
+		err = ErrWrongSnapshot.wrap("the changed snapshot has hash %s, expected %s", next.hash, header.NextSnapshotHash)
+	}
+	return next, err
+}
+
+// checkSuccessor checks that header can follow the trusted header earlier, with no snapshot change that earlier does
+// not announce. The two may be the same block only if earlier is the head.
+func (c *Chain) checkSuccessor(earlier, header *protocol.Header) error {
+	if err := checkHeaderFormat(header); err != nil {
+		return err
+	}
+	isSameEpoch, expectedHash := c.parameters.GetEpoch(header.Height) == c.parameters.GetEpoch(earlier.Height), earlier.NextSnapshotHash
+	if isSameEpoch {
+		expectedHash = earlier.SnapshotHash
+	}
+	switch {
+	case header.Height <= earlier.Height && (earlier != &c.head || header.Height == 0 || *header != *earlier):
+		return ErrWrongHeight.wrap("header has height %d, expected above %d", header.Height, earlier.Height)
+	case earlier.Version.IsAfter(header.Version):
+		return ErrWrongVersion.wrap("version is %s, but block %d has version %s", header.Version, earlier.Height, earlier.Version)
+	case header.SnapshotHash != expectedHash:
+		return ErrWrongSnapshot.wrap("snapshot_hash is %s, but block %d gives %s", header.SnapshotHash, earlier.Height, expectedHash)
+	case isSameEpoch && header.NextSnapshotHash != earlier.NextSnapshotHash:
+		return ErrWrongSnapshot.wrap("next_snapshot_hash is %s, but block %d has %s", header.NextSnapshotHash, earlier.Height, earlier.NextSnapshotHash)
 	}
 	return nil
-}
-
-// epochBlock is a block with what the previous epoch's handoff says about its epoch.
-type epochBlock struct {
-	block          *protocol.CertifiedHeader
-	set            *ValidatorSet
-	seedSigningSet *ValidatorSet
-	previous       *protocol.Header // the last of the epoch before
-}
-
-// verify checks every rule of the block that does not need its parent.
-func (b *epochBlock) verify(parameters *protocol.Parameters) error {
-	header := &b.block.Header
-	if err := checkSnapshotHash(b.set, header); err != nil {
-		return err
-	}
-	if err := verifyEpochSeed(parameters, b.seedSigningSet, b.previous, header); err != nil {
-		return err
-	}
-	if _, _, err := VerifyProposer(parameters, b.set, header); err != nil {
-		return err
-	}
-	return VerifyCertificate(parameters, b.set, header, &b.block.Certificate)
 }
 
 // VerifyEntryProof checks proof against a header that the caller has verified.

@@ -36,12 +36,11 @@ func (h SnapshotHistory) addHeader(parent, header *protocol.Header) SnapshotHist
 // ErrHistoryUnknown reports a receipt from before the first height of a Chain's SnapshotHistory.
 var ErrHistoryUnknown = errors.New("the state has no snapshot for that height")
 
-// CheckReceiptKeys checks that receipt, which VerifyReceipt has accepted, rests on the snapshots of the verified blocks.
+// checkSnapshotHistory checks that header, which is not above the head, has the snapshot and a time of its height.
 // Keys that were retired at or below the head then cannot sign for a later height or time.
-func (c *Chain) CheckReceiptKeys(receipt *protocol.Receipt) error {
-	header := &receipt.Block.Header
-	if headEpoch := c.parameters.GetEpoch(c.head.Height); headEpoch < uint64(len(receipt.Handoffs)) {
-		header = &receipt.Handoffs[headEpoch].Header
+func (c *Chain) checkSnapshotHistory(header *protocol.Header) error {
+	if header.Height == 0 {
+		return ErrWrongHeight.wrap("height 0 is genesis, which has no entry")
 	}
 	if header.Height < c.history.FirstHeight {
 		return fmt.Errorf("%w: the receipt has height %d, and the state starts at %d; verify the ledger again with a new state file", ErrHistoryUnknown, header.Height, c.history.FirstHeight)
@@ -51,10 +50,10 @@ func (c *Chain) CheckReceiptKeys(receipt *protocol.Receipt) error {
 		end = c.history.Ends[index]
 	}
 	if header.SnapshotHash != end.SnapshotHash {
-		return &BlockError{Height: header.Height, Err: ErrWrongSnapshot.wrap("snapshot_hash is %s, but the verified ledger has %s", header.SnapshotHash, end.SnapshotHash)}
+		return ErrWrongSnapshot.wrap("snapshot_hash is %s, but the verified ledger has %s", header.SnapshotHash, end.SnapshotHash)
 	}
-	if header.Height <= end.Height && header.Timestamp > end.Timestamp {
-		return &BlockError{Height: header.Height, Err: ErrInvalidTimestamp.wrap("timestamp_ms is %d, but the verified block %d has %d", header.Timestamp, end.Height, end.Timestamp)}
+	if header.Timestamp > end.Timestamp {
+		return ErrInvalidTimestamp.wrap("timestamp_ms is %d, but the verified block %d has %d", header.Timestamp, end.Height, end.Timestamp)
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ func TestRetiredKeysSignNoReceiptForALaterHeightOrTime(t *testing.T) {
 	checkReceipt := func(ledger *chaintest.Ledger, height uint64) error {
 		receipt := ledger.BuildReceipt(height, 0)
 		require.NoError(t, verify.VerifyReceipt(genuine.GetPublicGenesis(), receipt))
-		return chain.CheckReceiptKeys(receipt)
+		return chain.VerifyReceipt(receipt)
 	}
 	for _, height := range []uint64{1, 8, 9, 18, 20, 24} {
 		requireCause(t, checkReceipt(genuine, height), "")
@@ -42,7 +42,7 @@ func TestRetiredKeysSignNoReceiptForALaterHeightOrTime(t *testing.T) {
 	require.NoError(t, chain.Resume(checkpoint))
 	requireCause(t, checkReceipt(genuine, 17), "")
 	requireCause(t, checkReceipt(forged, 17), verify.ErrWrongSnapshot)
-	if err := checkReceipt(genuine, 16); !errors.Is(err, verify.ErrHistoryUnknown) {
+	if err := checkReceipt(genuine, 8); !errors.Is(err, verify.ErrHistoryUnknown) {
 		t.Errorf("error is %v, expected %v", err, verify.ErrHistoryUnknown)
 	}
 }

@@ -54,6 +54,11 @@ func NewValidatorSet(network protocol.Network, snapshot *protocol.Snapshot, prev
 		set.voteKeys[index] = previous.reuseVoteKey(&validators[index])
 	}
 	set.totalKey = sync.OnceValues(func() (*bls.PublicKey, error) {
+		// This only decompresses on all cores. The sum reports an invalid key.
+		_, _ = findFirstFailure(len(validators), func(index int) error {
+			_, err := set.GetVoteKey(validators[index].ID)
+			return err
+		})
 		return set.sumSelectedKeys(func(protocol.ValidatorID) bool { return true })
 	})
 	return set, nil

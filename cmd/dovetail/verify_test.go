@@ -177,3 +177,23 @@ func TestVerifyRejectsJSONThatOtherParsersReadDifferently(t *testing.T) {
 		f.runCommand(input.validStatus, input.arguments...)
 	}
 }
+
+func TestVerifyReceiptWithStateNeedsAHistoryProofOnceItsKeysAreRetired(t *testing.T) {
+	f := newVerifyFixture(t)
+	f.sample = chaintest.NewHistoryLedger()
+	url, statePath := f.startNode(f.sample), f.getPath("state.json")
+	f.runCommand(0, "--node", url, "--state", statePath, "--to", "26")
+	f.runCommand(0, "--node", url, "--state", statePath)
+
+	genuine := f.sample.BuildReceipt(27, 1)
+	path := f.writeJSON("genuine.json", genuine)
+	f.requireText(f.runCommand(0, "receipt", path), "--state excludes retired keys")
+	f.requireText(f.runCommand(1, "receipt", path, "--state", statePath), "needs a history proof", "--checkpoint 38")
+	f.requireText(f.runCommand(0, "receipt", path, "--state", statePath, "--node", url), "at height 38")
+	genuine.History = f.sample.BuildHistoryProof(27, 38)
+	f.runCommand(0, "receipt", f.writeJSON("genuine.json", genuine), "--state", statePath)
+
+	// The retired keys sign another block for a height and time at which they were valid.
+	backdated := f.writeJSON("backdated.json", f.sample.Fork(26).Extend(1, 1000).BuildSmallReceipt(27, 1))
+	f.requireText(f.runCommand(exitInvalidData, "receipt", backdated, "--state", statePath, "--node", url, "--json"), `"cause":"invalid_history_proof"`)
+}

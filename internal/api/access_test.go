@@ -32,6 +32,7 @@ func TestOnlyPublicRoutesWorkWithoutAnAccessKey(t *testing.T) {
 	f := newFixture(t)
 	transaction := f.sign(farExpiry, f.newTransfer(1))
 	f.commitBlock(transaction)
+	f.commitBlock()
 	for _, endpoint := range []*client.Endpoint{f.connectTLS(nil), f.connectTLS(f.secrets.Firms[0].Payment), f.connectTLS(f.secrets.Validators[0].Signing)} {
 		for _, route := range listRoutes() {
 			var body io.Reader

@@ -96,7 +96,11 @@ func TestBlocksHandoffsAndReceipts(t *testing.T) {
 	expectEqual(t, "public genesis state", require.Value(ledger.GetGenesis(t.Context())).State, nil)
 
 	receipt := require.Value(ledger.GetReceipt(t.Context(), protocol.TransferKey{ID: transfer.ID}))
-	expectEqual(t, "handoff count", len(receipt.Handoffs), 2)
+	expectEqual(t, "format", receipt.FormatVersion, protocol.ReceiptWithChanges)
+	expectEqual(t, "handoffs and snapshot changes", len(receipt.Handoffs)+len(receipt.Changes), 0)
+	f.check(require.Value(ledger.GetHistoryProof(t.Context(), 7, 9)).Verify(f.network, &blocks[2].Header, 7, blocks[0].Hash))
+	f.expectProblem(f.get("/v1/blocks/9/history-proof"), client.CodeInvalidRequest)
+	f.expectProblem(f.get("/v1/blocks/7/history-proof?checkpoint=10"), client.CodeNotFound)
 	leaf := protocol.HashEntry(f.network, receipt.Entry.Salt, protocol.HashTransfer(f.network, 0, &transfer), protocol.ResultSettled)
 	f.check(protocol.VerifyMerklePath(f.network, receipt.Block.Header.EntriesRoot, leaf, 1, 3, receipt.Entry.Path))
 }

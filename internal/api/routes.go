@@ -67,6 +67,7 @@ func listRoutes() []route {
 		{get, "/v1/status", public, gateAlways, nil, (*Server).getStatus},
 		{get, "/v1/blocks", public, gateAlways, []string{"from", "limit"}, (*Server).listBlocks},
 		{get, "/v1/blocks/{height}", public, gateOnAbsence, nil, (*Server).getBlock},
+		{get, "/v1/blocks/{height}/history-proof", public, gateOnAbsence, []string{"checkpoint"}, (*Server).getHistoryProof},
 		{get, "/v1/rounds", public, gateAlways, []string{"from", "limit"}, (*Server).listRounds},
 		{get, "/v1/epochs/{epoch}/snapshot", public, gateOnAbsence, nil, (*Server).getSnapshot},
 		{get, "/v1/handoffs", public, gateAlways, []string{"from_epoch", "limit"}, (*Server).listHandoffs},

@@ -163,18 +163,6 @@ func (s *Server) getProof(c *call) error {
 	return c.writeJSON(http.StatusOK, &client.ProvenEntry{Header: block.Header, Entry: *proof})
 }
 
-func (s *Server) getReceipt(c *call) error {
-	proof, block, err := s.proveTransfer(c)
-	if err != nil {
-		return err
-	}
-	fields := struct {
-		protocol.Receipt
-		Handoffs *struct{} `json:"handoffs,omitempty"` // hides the field that is streamed
-	}{Receipt: protocol.Receipt{FormatVersion: protocol.FormatVersion, Network: s.network, Block: block.CertifiedHeader, Entry: *proof}}
-	return s.writeHandoffs(c, &fields, 0, s.genesis.Parameters.GetEpoch(block.Height))
-}
-
 func (c *call) getAccountID() (id protocol.AccountID) {
 	c.parseText(c.request.PathValue("id"), &id)
 	return id

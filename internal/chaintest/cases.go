@@ -20,9 +20,11 @@ type ChainCase struct {
 
 // ReceiptCase is a receipt for the sample ledger. A valid case has no Cause.
 type ReceiptCase struct {
-	Name    string            `json:"name"`
-	Cause   verify.Cause      `json:"cause,omitzero"`
-	Receipt *protocol.Receipt `json:"receipt"`
+	Name string `json:"name"`
+	// CheckpointHeight is that of the block that the verifier trusts, or 0 for genesis.
+	CheckpointHeight uint64            `json:"checkpoint_height,omitzero"`
+	Cause            verify.Cause      `json:"cause,omitzero"`
+	Receipt          *protocol.Receipt `json:"receipt"`
 }
 
 // blockCase replaces the sample ledger's block at height.
@@ -253,7 +255,7 @@ func BuildReceiptCases(sample *Ledger) []ReceiptCase {
 	add("altered_height", 3, verify.ErrInvalidEntryProof, func(r *protocol.Receipt) { r.Entry.Position.Height++ })
 	add("extended_path", 3, verify.ErrInvalidEntryProof, func(r *protocol.Receipt) { r.Entry.Path = append(r.Entry.Path, protocol.Hash{}) })
 	add("other_network", 3, verify.ErrWrongNetwork, func(r *protocol.Receipt) { r.Network[0] ^= 1 })
-	add("unknown_format_version", 3, verify.ErrMalformed, func(r *protocol.Receipt) { r.FormatVersion++ })
+	add("unknown_format_version", 3, verify.ErrMalformed, func(r *protocol.Receipt) { r.FormatVersion = 3 })
 	add("missing_handoff", 9, verify.ErrWrongHeight, func(r *protocol.Receipt) { r.Handoffs = r.Handoffs[1:] })
 	// The block repeats epoch 0's seed, so it is valid in the epoch that the handoff count implies.
 	add("missing_last_handoff", 5, verify.ErrWrongHeight, func(r *protocol.Receipt) {

@@ -28,8 +28,10 @@ type Draft struct {
 }
 
 // NewDraft returns a valid next block whose timestamp is gap milliseconds after its parent's.
-func (l *Ledger) NewDraft(gap protocol.Time) *Draft {
-	draft := &Draft{ledger: l, parameters: &l.Genesis.Parameters, parent: l.GetHead()}
+func (l *Ledger) NewDraft(gap protocol.Time) *Draft { return l.newDraftAfter(l.GetHead(), gap) }
+
+func (l *Ledger) newDraftAfter(parent protocol.Header, gap protocol.Time) *Draft {
+	draft := &Draft{ledger: l, parameters: &l.Genesis.Parameters, parent: parent}
 	height := draft.parent.Height + 1
 	epoch := draft.parameters.GetEpoch(height)
 	draft.Registry = l.GetRegistry(epoch)
@@ -42,7 +44,7 @@ func (l *Ledger) NewDraft(gap protocol.Time) *Draft {
 		EntryCount:       EntryCount,
 		StateHash:        l.Network.Digest("test-state", draft.parent.StateHash[:]),
 	}
-	draft.setCheckpointHash()
+	draft.setVersionFields()
 	_, draft.Header.EntriesRoot = l.buildEntries(height)
 	seed := draft.parent.SeedSignature
 	if height == draft.parameters.GetFirstHeight(epoch) {
@@ -52,10 +54,18 @@ func (l *Ledger) NewDraft(gap protocol.Time) *Draft {
 	return draft
 }
 
-// setCheckpointHash gives the header an arbitrary value, if its version has the field.
-func (d *Draft) setCheckpointHash() {
-	if d.Header.CheckpointHash = (protocol.Hash{}); d.Header.Version.Rules().CommitsCheckpoints {
-		d.Header.CheckpointHash = d.ledger.Network.Digest("test-checkpoint", binary.BigEndian.AppendUint64(nil, d.parameters.GetCheckpointHeight(d.Header.Height)))
+// setVersionFields sets the fields that only some versions have. All but HistoryRoot are arbitrary.
+func (d *Draft) setVersionFields() {
+	header, rules, network := &d.Header, d.Header.Version.Rules(), d.ledger.Network
+	header.CheckpointHash, header.ProposedManifestHash, header.HistoryRoot = protocol.Hash{}, protocol.Hash{}, protocol.Hash{}
+	if rules.CommitsCheckpoints {
+		header.CheckpointHash = network.Digest("test-checkpoint", binary.BigEndian.AppendUint64(nil, d.parameters.GetCheckpointHeight(header.Height)))
+	}
+	if rules.PrunesBatches && header.Height%2 == 0 {
+		header.ProposedManifestHash = network.Digest("test-manifest", header.ManifestHash[:])
+	}
+	if rules.CommitsHistory {
+		header.HistoryRoot = protocol.ComputeMerkleRoot(network, d.ledger.listBlockHashes())
 	}
 }
 

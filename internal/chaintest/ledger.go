@@ -149,7 +149,7 @@ func (l *Ledger) buildEntries(height uint64) (proofs []protocol.EntryProof, root
 func (l *Ledger) BuildReceipt(height uint64, index int) *protocol.Receipt {
 	proofs, _ := l.buildEntries(height)
 	receipt := &protocol.Receipt{
-		FormatVersion: protocol.FormatVersion, Network: l.Network, Handoffs: []protocol.Handoff{},
+		FormatVersion: protocol.ReceiptWithHandoffs, Network: l.Network, Handoffs: []protocol.Handoff{},
 		Block: l.Records[height-1].CertifiedHeader, Entry: proofs[index],
 	}
 	parameters := &l.Genesis.Parameters

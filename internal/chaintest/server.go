@@ -41,6 +41,9 @@ func (l *Ledger) StartServer(alterStatus func(*client.Status)) *httptest.Server 
 		epoch := require.Value(strconv.ParseUint(request.PathValue("epoch"), 10, 64))
 		return client.EpochSnapshot{Epoch: epoch, Snapshot: l.GetRegistry(epoch).Snapshot}
 	})
+	handle("GET /v1/blocks/{height}/history-proof", func(request *http.Request) any {
+		return l.BuildHistoryProof(require.Value(strconv.ParseUint(request.PathValue("height"), 10, 64)), require.Value(strconv.ParseUint(request.FormValue("checkpoint"), 10, 64)))
+	})
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)

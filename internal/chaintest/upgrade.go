@@ -16,7 +16,7 @@ func NewUpgradedLedger() *Ledger {
 func setVersion(version protocol.Version) func(*Draft) {
 	return func(d *Draft) {
 		d.Header.Version = version
-		d.setCheckpointHash()
+		d.setVersionFields()
 	}
 }
 

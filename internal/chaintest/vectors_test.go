@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"flag"
 	"math"
 	"math/rand/v2"
@@ -33,7 +34,7 @@ func encodeHex(message codec.Message) string { return hex.EncodeToString(codec.E
 
 // TestVectorsAreCurrent fails on any change to an encoding, digest or rule that the vectors cover.
 func TestVectorsAreCurrent(t *testing.T) {
-	actual := formatVectors(slices.Concat(buildVectors(NewSampleLedger()), buildUpgradeVectors(NewUpgradedLedger()), buildSettlementVectors(NewUpgradedLedger())))
+	actual := formatVectors(slices.Concat(buildVectors(NewSampleLedger()), buildUpgradeVectors(NewUpgradedLedger()), buildSettlementVectors(NewUpgradedLedger()), buildHistoryVectors(NewHistoryLedger())))
 	if *shouldUpdate {
 		if err := os.WriteFile(vectorsPath, actual, 0o644); err != nil {
 			t.Fatal(err)
@@ -57,13 +58,17 @@ func TestPublishedCasesHaveTheirStatedOutcome(t *testing.T) {
 		UpgradeReceiptCases []ReceiptCase   `json:"upgrade_receipt_cases"`
 
 		SettlementReceiptCases []ReceiptCase `json:"settlement_receipt_cases"`
+
+		HistoryChain        []verify.Record `json:"history_chain"`
+		HistoryChainCases   []ChainCase     `json:"history_chain_cases"`
+		HistoryReceiptCases []ReceiptCase   `json:"history_receipt_cases"`
 	}
 	if err := json.Unmarshal(require.Value(os.ReadFile(vectorsPath)), &vectors); err != nil || len(vectors.ChainCases) == 0 || len(vectors.ReceiptCases) == 0 {
 		t.Fatalf("no cases in %s: %v", vectorsPath, err)
 	}
-	vectors.Chain = append(vectors.Chain, vectors.UpgradeChain...)
-	vectors.ChainCases = append(vectors.ChainCases, vectors.UpgradeChainCases...)
-	vectors.ReceiptCases = slices.Concat(vectors.ReceiptCases, vectors.UpgradeReceiptCases, vectors.SettlementReceiptCases)
+	vectors.Chain = slices.Concat(vectors.Chain, vectors.UpgradeChain, vectors.HistoryChain)
+	vectors.ChainCases = slices.Concat(vectors.ChainCases, vectors.UpgradeChainCases, vectors.HistoryChainCases)
+	vectors.ReceiptCases = slices.Concat(vectors.ReceiptCases, vectors.UpgradeReceiptCases, vectors.SettlementReceiptCases, vectors.HistoryReceiptCases)
 	checkOutcome := func(name string, err error, expected verify.Cause) {
 		if verify.GetCause(err) != expected || (err == nil) != (expected == "") {
 			t.Errorf("%s: error is %v, expected cause %q", name, err, expected)
@@ -74,7 +79,13 @@ func TestPublishedCasesHaveTheirStatedOutcome(t *testing.T) {
 		checkOutcome(chainCase.Name, chain.Append(slices.Concat(vectors.Chain[:chainCase.PrefixLength], chainCase.Records)...), chainCase.Cause)
 	}
 	for _, receiptCase := range vectors.ReceiptCases {
-		checkOutcome(receiptCase.Name, verify.VerifyReceipt(vectors.Genesis.Public, receiptCase.Receipt), receiptCase.Cause)
+		chain := require.Value(verify.NewChain(vectors.Genesis.Public))
+		require.NoError(t, chain.Append(vectors.Chain[:receiptCase.CheckpointHeight]...))
+		err := chain.VerifyReceipt(receiptCase.Receipt)
+		if errors.Is(err, verify.ErrHistoryProofNeeded) {
+			err = causeHistoryProofNeeded
+		}
+		checkOutcome(receiptCase.Name, err, receiptCase.Cause)
 	}
 }
 
@@ -165,6 +176,15 @@ func buildUpgradeVectors(upgraded *Ledger) []section {
 		{"upgrade_chain_digests", buildChainDigests(upgraded, 17, 22)},
 		{"upgrade_chain_cases", BuildUpgradeChainCases(upgraded)},
 		{"upgrade_receipt_cases", BuildUpgradeReceiptCases(upgraded)},
+	}
+}
+
+func buildHistoryVectors(ledger *Ledger) []section {
+	return []section{
+		{"history_chain", ledger.Records[22:]},
+		{"history_chain_digests", buildChainDigests(ledger, 25, 26)},
+		{"history_chain_cases", buildChainCases(ledger, historyCases)},
+		{"history_receipt_cases", buildHistoryReceiptCases(ledger)},
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	MaxSettingsBytes = 4 << 20
 	// MaxDocumentBytes is for files that can list every validator, such as a genesis file.
 	MaxDocumentBytes = 32 << 20
-	// MaxReceiptBytes equals the largest response that a client accepts. A receipt grows with each epoch.
+	// MaxReceiptBytes equals the largest response that a client accepts. A receipt of format 1 grows with each epoch.
 	MaxReceiptBytes = 256 << 20
 )
 

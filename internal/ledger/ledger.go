@@ -68,6 +68,8 @@ type Ledger struct {
 	// isReplayDeferred does not change after Open.
 	isReplayDeferred bool
 
+	snapshotChanges sync.Map // see loadSnapshotChange
+
 	voteMutex      sync.Mutex
 	votes          *store.Register
 	voteState      VoteState

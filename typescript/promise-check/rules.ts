@@ -13,7 +13,7 @@ type Rule = (history: History, model: Model) => Iterable<string>;
 
 const OVERLOAD_CODES = ['rate_limited', 'overloaded'];
 const RETRYABLE_CODES = [...OVERLOAD_CODES, 'catching_up', 'behind_min_height', 'cutoff_not_reached', 'unavailable'];
-/** Verifying all handoffs costs about 0.1 s for each epoch. The other receipts are compared with the verified chain. */
+/** Verifying the signatures of a receipt costs over 0.1 s. The other receipts are compared with the verified chain. */
 const FULLY_VERIFIED_RECEIPT_COUNT = 4;
 /** A signal takes effect asynchronously, and a block may be stamped shortly before its round. */
 const FAULT_ONSET_MS = 500;

@@ -6,7 +6,7 @@ import { computeEpoch, sumStake, type Network, type ValidatorSet } from './netwo
 import { getRules } from './rules.js';
 import { decodeBlsKey, verifyBls, verifyEd25519 } from './signatures.js';
 import { COMMITTEE_ROLE, computeRoundSeed, PROPOSER_ROLE, verifySeats } from './sortition.js';
-import { headerCodec, type CertifiedBlock, type Header } from './structures.js';
+import { headerCodec, type Certificate, type CertifiedBlock, type Header } from './structures.js';
 
 export function hashHeader(network: Network, header: Header): string {
   return computeDigest(network.genesisHash, 'header', headerCodec.encode(header));
@@ -21,7 +21,10 @@ export function computeVoteDigest(network: Network, { header, certificate: { com
   return computeDigest(network.genesisHash, 'committee-vote', ...payload);
 }
 
-export function computeCommitDigest(network: Network, { header, certificate }: CertifiedBlock): string {
+/** A header with the part of its certificate that makes it final. */
+type CommittedBlock = { header: Header; certificate: Pick<Certificate, 'commit_period' | 'commit'> };
+
+export function computeCommitDigest(network: Network, { header, certificate }: CommittedBlock): string {
   const payload = [u64.encode(header.height), u32.encode(certificate.commit_period), hashHeader(network, header)];
   return computeDigest(network.genesisHash, 'commit', ...payload);
 }
@@ -86,7 +89,7 @@ function verifyCommitteeQuorum(network: Network, validators: ValidatorSet, block
   }
 }
 
-function verifyStakeQuorum(network: Network, validators: ValidatorSet, block: CertifiedBlock): void {
+export function verifyStakeQuorum(network: Network, validators: ValidatorSet, block: CommittedBlock): void {
   const { signers, signature } = block.certificate.commit;
   const signerIds = listBitmapIds(signers);
   const stake = sumStake(signerIds.map((id) => validators.getValidator(id)));

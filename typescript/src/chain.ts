@@ -2,21 +2,26 @@ import { GENESIS_SEED_INPUTS, hashHeader, verifyCertificate, verifyProposer, ver
 import { computeDigest, ZERO_HASH } from './digest.js';
 import { checkRule, verifyAtHeight } from './errors.js';
 import { selectValidatorSet, type Network, type ValidatorSet } from './network.js';
-import { verifyVersionOrder } from './rules.js';
+import { getRules, verifyVersionOrder } from './rules.js';
 import { recordParser, type ChainRecord, type Header } from './structures.js';
 
 const MAX_TIMESTAMP_MS = 253_402_300_799_999;
 
-type ParentHeader = Pick<
-  Header,
-  'version' | 'height' | 'timestamp_ms' | 'next_round_time_ms' | 'seed_signature' | 'seed_accumulator' | 'next_snapshot_hash'
->;
+type SnapshotEnd = Pick<Header, 'height' | 'timestamp_ms' | 'snapshot_hash'>;
+
+/** The fields of a header that genesis also has. */
+export type TrustedHeader = SnapshotEnd &
+  Pick<Header, 'version' | 'next_round_time_ms' | 'seed_signature' | 'seed_accumulator' | 'next_snapshot_hash' | 'history_root'>;
 
 /** The last verified block, or the genesis at height 0. */
 export interface ChainHead {
   readonly blockHash: string;
-  readonly header: Readonly<ParentHeader>;
+  readonly header: Readonly<TrustedHeader>;
   readonly validators: ValidatorSet;
+  /** The last block under each earlier snapshot. */
+  readonly snapshotEnds: readonly SnapshotEnd[];
+  /** The roots of the perfect subtrees that cover the block hashes up to this one, largest first. */
+  readonly historyPeaks: readonly string[];
 }
 
 export function createGenesisHead({ genesisHash, genesisValidators }: Network): ChainHead {
@@ -25,12 +30,13 @@ export function createGenesisHead({ genesisHash, genesisValidators }: Network): 
     timestamp_ms: 0,
     next_round_time_ms: 0,
     ...GENESIS_SEED_INPUTS,
+    snapshot_hash: genesisValidators.hash,
     next_snapshot_hash: genesisValidators.hash,
   };
-  return { blockHash: genesisHash, header, validators: genesisValidators };
+  return { blockHash: genesisHash, header, validators: genesisValidators, snapshotEnds: [], historyPeaks: [] };
 }
 
-/** Verifies the JSON value of the record after `head` by rules H1 to H11, and returns the new head. Throws VerificationError. */
+/** Verifies the JSON value of the record after `head` by rules H1 to H12, and returns the new head. Throws VerificationError. */
 export function verifyRecord(network: Network, head: ChainHead, json: unknown): ChainHead {
   return verifyAtHeight(head.header.height + 1, () => verifyParsedRecord(network, head, recordParser.parse(json, 'record')));
 }
@@ -74,11 +80,24 @@ function verifyParsedRecord(network: Network, head: ChainHead, record: ChainReco
       : parent.seed_accumulator;
   checkRule(header.seed_accumulator === accumulator, 'wrong_accumulator', `seed_accumulator is ${header.seed_accumulator}, expected ${accumulator}`);
 
+  if (getRules(header).commitsHistory) {
+    const root = foldPeaks(network, head.historyPeaks);
+    checkRule(header.history_root === root, 'wrong_history_root', `history_root is ${header.history_root}, expected ${root}`);
+  }
+
   verifyCertificate(network, validators, record);
-  return { blockHash: hashHeader(network, header), header, validators };
+  const blockHash = hashHeader(network, header);
+  const snapshotEnds = header.snapshot_hash === parent.snapshot_hash ? head.snapshotEnds : [...head.snapshotEnds, parent];
+  const historyPeaks = [...head.historyPeaks, blockHash];
+  for (let count = header.height; count % 2 === 0; count /= 2) historyPeaks.push(foldPeaks(network, historyPeaks.splice(-2)));
+  return { blockHash, header, validators, snapshotEnds, historyPeaks };
 }
 
-function verifyTimes(network: Network, parent: ParentHeader, header: Header): void {
+function foldPeaks(network: Network, peaks: readonly string[]): string {
+  return peaks.length === 0 ? ZERO_HASH : peaks.reduceRight((right, left) => computeDigest(network.genesisHash, 'node', left, right));
+}
+
+function verifyTimes(network: Network, parent: TrustedHeader, header: Header): void {
   const { timestamp_ms: timestamp, next_round_time_ms: nextRoundTime } = header;
   checkRule(
     timestamp > parent.timestamp_ms && timestamp <= MAX_TIMESTAMP_MS,

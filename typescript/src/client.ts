@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { checkFormat, defineArray, defineEnum, defineOpenObject, defineOptional, defineString, hash, id, time, u16, u64, type Parsed } from './codec.js';
 import { computeEpoch, type Network } from './network.js';
-import { positionParser, provenEntryParser, recordParser, resultCodec, snapshotCodec, transferCodec, type ChainRecord, type ProvenEntry } from './structures.js';
+import { historyProofParser, positionParser, provenEntryParser, recordParser, resultCodec, snapshotCodec, transferCodec, type HistoryProof, type ChainRecord, type ProvenEntry } from './structures.js';
 import { Transport, UntrustedServerError, type TlsOptions } from './transport.js';
 
 const WAIT_MS = 10_000;
@@ -123,6 +123,11 @@ export class Client {
   /** Returns an unverified receipt, for verifyReceipt. */
   getReceipt(firm: number, transferId: string, signal: AbortSignal): Promise<unknown> {
     return this.#getJson(`${formatTransferPath(firm, transferId)}/receipt`, {}, signal);
+  }
+
+  /** Returns the `history_proof` of a receipt of the block at `height`, for a checkpoint at `checkpointHeight`. */
+  async getHistoryProof(height: number, checkpointHeight: number, signal: AbortSignal): Promise<HistoryProof> {
+    return historyProofParser.parse(await this.#getJson(`/v1/blocks/${height}/history-proof`, { checkpoint: checkpointHeight }, signal), 'response');
   }
 
   /** Looks up a transfer of the paying firm `firm`. The payee may, once it has settled. */

@@ -149,7 +149,7 @@ export function defineOptional<T>(parser: Parser<T>): Parser<T | undefined> {
 
 /** A field that JSON omits if it has `defaultValue`. */
 export function defineDefault<T>(codec: Codec<T>, defaultValue: T): Codec<T> {
-  return { ...codec, parse: (value, path) => codec.parse(value ?? defaultValue, path) };
+  return { parse: (value, path) => codec.parse(value ?? defaultValue, path), encode: (value) => codec.encode(value ?? defaultValue) };
 }
 
 /** A JSON array that has no binary encoding. */

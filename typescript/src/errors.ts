@@ -21,7 +21,10 @@ export type FailureCode =
   | 'invalid_vote_signature'
   | 'insufficient_stake'
   | 'invalid_aggregate_signature'
-  | 'invalid_entry_proof';
+  | 'invalid_entry_proof'
+  | 'wrong_history_root'
+  | 'invalid_history_proof'
+  | 'history_proof_needed';
 
 /** The input violates a rule of the specification. `height` is set if one block is at fault. */
 export class VerificationError extends Error {

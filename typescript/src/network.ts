@@ -14,9 +14,16 @@ export class ValidatorSet {
   readonly totalStake: bigint;
   readonly beaconKey: string;
   readonly #validators = new Map<number, Validator>();
-  readonly #blsKeys = new Map<number, BlsKey | undefined>();
+  /** By the key's encoding. */
+  readonly #blsKeys: Map<string, BlsKey | undefined>;
 
-  constructor(genesisHash: string, snapshot: Snapshot) {
+  /** The set shares the decompressed keys of `previous`. */
+  constructor(
+    genesisHash: string,
+    readonly snapshot: Snapshot,
+    previous?: ValidatorSet,
+  ) {
+    this.#blsKeys = previous ? previous.#blsKeys : new Map();
     const { validators, beacon } = snapshot;
     checkRule(validators.length > 0, 'invalid_snapshot', 'validators is empty');
     let previousId = -1;
@@ -47,8 +54,9 @@ export class ValidatorSet {
 
   /** Decompresses a validator's key once, because that costs milliseconds. */
   getBlsKey(id: number): BlsKey | undefined {
-    if (!this.#blsKeys.has(id)) this.#blsKeys.set(id, decodeBlsKey(this.getValidator(id).keys.bls_key));
-    return this.#blsKeys.get(id);
+    const key = this.getValidator(id).keys.bls_key;
+    if (!this.#blsKeys.has(key)) this.#blsKeys.set(key, decodeBlsKey(key));
+    return this.#blsKeys.get(key);
   }
 }
 

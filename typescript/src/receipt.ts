@@ -1,9 +1,12 @@
-import { GENESIS_SEED_INPUTS, verifyCertificate, verifyProposer, verifySeed } from './block.js';
+import { hashHeader, verifyCertificate, verifyProposer, verifyStakeQuorum } from './block.js';
+import { createGenesisHead, type ChainHead, type TrustedHeader } from './chain.js';
+import { checkFormat } from './codec.js';
 import { computeDigest } from './digest.js';
 import { checkRule, verifyAtHeight } from './errors.js';
-import { computeEpoch, selectValidatorSet, type Network } from './network.js';
-import { verifyVersionOrder } from './rules.js';
-import { receiptParser, resultCodec, type Entry, type Header, type Receipt } from './structures.js';
+import { verifyHandoffs } from './handoffs.js';
+import { computeEpoch, ValidatorSet, type Network } from './network.js';
+import { getRules, getVersion } from './rules.js';
+import { receiptParser, resultCodec, type CertifiedBlock, type Entry, type Header, type Receipt, type Snapshot, type SnapshotChange } from './structures.js';
 import { hashTransfer, obeysTransferLimits } from './transaction.js';
 
 /** Returns the Merkle root that `path` leads to, or undefined if `path` does not fit `index` and `count`. */
@@ -22,54 +25,109 @@ export function computePathRoot(network: Network, leaf: string, index: number, c
 }
 
 /**
- * Verifies the JSON value of a receipt by rules R1 to R10, and returns the entry that it proves. Throws VerificationError.
+ * Verifies the JSON value of a receipt, and returns the entry that it proves. Throws VerificationError.
  * The caller compares the entry's transfer with the expected one. Money moved only if its result is `settled`.
+ *
+ * With a `checkpoint` from verifyChain, keys that were retired before it cannot sign the receipt. The code
+ * `history_proof_needed` is then no verdict: set the receipt's `history_proof` from Client.getHistoryProof, and repeat.
  */
-export function verifyReceipt(network: Network, json: unknown): Entry {
+export function verifyReceipt(network: Network, json: unknown, checkpoint = createGenesisHead(network)): Entry {
   const receipt = receiptParser.parse(json, 'receipt');
+  const otherList = receipt.format_version === 1 ? 'snapshot_changes' : 'handoffs';
+  checkFormat(receipt[otherList].length === 0, `receipt.${otherList}`, `empty in format_version ${receipt.format_version}`);
   checkRule(receipt.genesis_hash === network.genesisHash, 'wrong_network', `genesis_hash is ${receipt.genesis_hash}, expected ${network.genesisHash}`);
-  verifyHandoffHeights(network, receipt);
-  verifyBlocks(network, receipt);
-  verifyAtHeight(receipt.block.header.height, () => verifyEntry(network, receipt.block.header, receipt.entry));
+  const { header } = receipt.block;
+  if (checkpoint.header.height > 0 && header.height <= checkpoint.header.height) verifyEarlierBlock(network, receipt, checkpoint);
+  else verifyLaterBlock(network, receipt, checkpoint);
+  verifyAtHeight(header.height, () => verifyEntry(network, header, receipt.entry));
   return receipt.entry;
 }
 
-function verifyHandoffHeights(network: Network, { handoffs, block }: Receipt): void {
-  const blockEpoch = computeEpoch(network, block.header.height);
-  checkRule(handoffs.length === blockEpoch, 'wrong_height', `the receipt has ${handoffs.length} handoffs, expected ${blockEpoch}`);
-  for (const [epoch, { header }] of handoffs.entries()) {
-    const lastHeight = (epoch + 1) * network.parameters.epoch_rounds;
-    checkRule(header.height === lastHeight, 'wrong_height', `handoffs[${epoch}] has height ${header.height}, expected ${lastHeight}`);
+function verifyLaterBlock(network: Network, receipt: Receipt, checkpoint: ChainHead): void {
+  if (receipt.format_version === 2) {
+    verifyChanges(network, receipt, checkpoint);
+    return;
   }
+  verifyHandoffs(network, receipt);
+  if (checkpoint.header.height === 0) return;
+  const { header } = receipt.handoffs[computeEpoch(network, checkpoint.header.height)] ?? receipt.block;
+  verifyAtHeight(header.height, () => verifySuccessor(network, checkpoint, checkpoint.header, header));
 }
 
-function verifyBlocks(network: Network, receipt: Receipt): void {
-  let lastValidators = network.genesisValidators;
-  const epochs = receipt.handoffs.map((handoff) => {
-    const validators = lastValidators;
-    const { header, next_snapshot: nextSnapshot } = handoff;
-    lastValidators = verifyAtHeight(header.height, () => selectValidatorSet(network, validators, nextSnapshot, header.next_snapshot_hash));
-    return { block: { header, certificate: handoff.certificate }, validators };
+/** T1 to T5. */
+function verifyEarlierBlock(network: Network, receipt: Receipt, checkpoint: ChainHead): void {
+  const { block, history_proof: proof } = receipt;
+  const { header } = block;
+  const trusted = checkpoint.header;
+  verifyAtHeight(header.height, () => {
+    checkRule(header.height >= 1, 'wrong_height', 'heights count from 1');
+    const end = checkpoint.snapshotEnds.find(({ height }) => height >= header.height) ?? trusted;
+    checkRule(header.snapshot_hash === end.snapshot_hash, 'wrong_snapshot', `snapshot_hash is ${header.snapshot_hash}, expected ${end.snapshot_hash}`);
+    checkRule(header.timestamp_ms <= end.timestamp_ms, 'invalid_timestamp', `timestamp_ms ${header.timestamp_ms} is after that of block ${end.height}`);
+    const { commitsHistory } = getRules(trusted);
+    const blockHash = hashHeader(network, header);
+    if (header.height === trusted.height) {
+      checkRule(blockHash === checkpoint.blockHash, 'invalid_history_proof', `the block has hash ${blockHash}, expected ${checkpoint.blockHash}`);
+    } else if (commitsHistory && proof?.checkpoint_height === trusted.height) {
+      const root = computePathRoot(network, blockHash, header.height - 1, trusted.height - 1, proof.path);
+      checkRule(root !== undefined && root === trusted.history_root, 'invalid_history_proof', `history_proof.path does not lead to the history_root of block ${trusted.height}`);
+    } else if (header.snapshot_hash === checkpoint.validators.hash) {
+      verifyCertifiedBlock(network, checkpoint.validators, block);
+    } else {
+      checkRule(!commitsHistory, 'history_proof_needed', `the snapshot has changed between this block and block ${trusted.height}`);
+      verifyLaterBlock(network, receipt, createGenesisHead(network));
+    }
   });
-  epochs.push({ block: receipt.block, validators: lastValidators });
+}
 
-  for (const [epoch, { header: earlier }] of receipt.handoffs.entries()) {
-    const { header } = receipt.handoffs[epoch + 1] ?? receipt.block;
-    verifyAtHeight(header.height, () => verifyVersionOrder(earlier, header, true));
-  }
+function verifyCertifiedBlock(network: Network, validators: ValidatorSet, block: CertifiedBlock): void {
+  verifyProposer(network, validators, block.header);
+  verifyCertificate(network, validators, block);
+}
 
-  let previous = { validators: network.genesisValidators, header: GENESIS_SEED_INPUTS };
-  for (const { block, validators } of epochs) {
-    const { header } = block;
+/** S1 to S6. */
+function verifyChanges(network: Network, { snapshot_changes: changes, block }: Receipt, checkpoint: ChainHead): void {
+  let { validators, header: earlier } = checkpoint;
+  const verifyHeader = (header: Header): void => {
+    verifySuccessor(network, checkpoint, earlier, header);
+    checkRule(header.snapshot_hash === validators.hash, 'wrong_snapshot', `snapshot_hash is ${header.snapshot_hash}, expected ${validators.hash}`);
+  };
+  const firstEpoch = computeEpoch(network, earlier.height);
+  for (const change of changes) {
+    const { header } = change;
+    if (earlier === checkpoint.header && computeEpoch(network, header.height) < firstEpoch) continue;
     verifyAtHeight(header.height, () => {
-      checkRule(header.snapshot_hash === validators.hash, 'wrong_snapshot', `snapshot_hash is ${header.snapshot_hash}, expected ${validators.hash}`);
-      verifySeed(network, header, previous.validators, previous.header);
-      verifyProposer(network, validators, header);
-      checkRule(header.height >= 1, 'wrong_height', 'heights count from 1');
-      verifyCertificate(network, validators, block);
+      checkRule(header.height > 0 && header.height % network.parameters.epoch_rounds === 0, 'wrong_height', 'a snapshot change must have the last height of an epoch');
+      verifyHeader(header);
+      verifyStakeQuorum(network, validators, { header, certificate: change });
+      validators = new ValidatorSet(network.genesisHash, applyChange(validators.snapshot, change), validators);
+      checkRule(validators.hash === header.next_snapshot_hash, 'wrong_snapshot', `the changed snapshot has hash ${validators.hash}, expected ${header.next_snapshot_hash}`);
     });
-    previous = { validators, header };
+    earlier = header;
   }
+  verifyAtHeight(block.header.height, () => {
+    verifyHeader(block.header);
+    verifyCertifiedBlock(network, validators, block);
+  });
+}
+
+/** S2. */
+function verifySuccessor(network: Network, checkpoint: ChainHead, earlier: TrustedHeader, header: Header): void {
+  const isCheckpoint = earlier === checkpoint.header && hashHeader(network, header) === checkpoint.blockHash;
+  checkRule(header.height > earlier.height || isCheckpoint, 'wrong_height', `the header has height ${header.height}, expected above ${earlier.height}`);
+  checkRule(getVersion(header) >= getVersion(earlier), 'wrong_version', `version ${getVersion(header)} follows version ${getVersion(earlier)}`);
+  const isSameEpoch = computeEpoch(network, header.height) === computeEpoch(network, earlier.height);
+  const isAnnounced = isSameEpoch
+    ? header.snapshot_hash === earlier.snapshot_hash && header.next_snapshot_hash === earlier.next_snapshot_hash
+    : header.snapshot_hash === earlier.next_snapshot_hash;
+  checkRule(isAnnounced, 'wrong_snapshot', `the snapshot hashes do not follow from those of block ${earlier.height}`);
+}
+
+function applyChange(before: Snapshot, change: SnapshotChange): Snapshot {
+  const validators = new Map(before.validators.map((validator) => [validator.id, validator]));
+  for (const id of change.removed) validators.delete(id);
+  for (const validator of change.validators) validators.set(validator.id, validator);
+  return { validators: [...validators.values()].sort((left, right) => left.id - right.id), beacon: change.beacon ?? before.beacon };
 }
 
 function verifyEntry(network: Network, header: Header, entry: Entry): void {

@@ -8,7 +8,7 @@ export interface Rules {
   /** H8 and R6. */
   readonly allowsFallbackSeed: boolean;
   readonly fallbackSeedCoversAccumulator: boolean;
-  /** H12 and R14. */
+  /** H12 and T3. */
   readonly commitsHistory: boolean;
 }
 

@@ -31,12 +31,10 @@ export const validatorKeysCodec = defineStruct({
 const validatorCodec = defineStruct({ id: u16, firm: u16, stake: u64, keys: validatorKeysCodec });
 export type Validator = Parsed<typeof validatorCodec>;
 
-export const snapshotCodec = addVersion(
-  defineStruct({
-    validators: defineList(validatorCodec, 8192),
-    beacon: defineStruct({ commitments: defineList(blsKey, 512), share_firms: defineList(u16, 512) }),
-  }),
-);
+const validatorsCodec = defineList(validatorCodec, 8192);
+const beaconCodec = defineStruct({ commitments: defineList(blsKey, 512), share_firms: defineList(u16, 512) });
+
+export const snapshotCodec = addVersion(defineStruct({ validators: validatorsCodec, beacon: beaconCodec }));
 export type Snapshot = Parsed<typeof snapshotCodec>;
 
 const genesisFields = { format_version: formatVersion, parameters: parametersCodec, snapshot: snapshotCodec, state_hash: hash };
@@ -138,10 +136,11 @@ export const headerCodec: Codec<Header> = {
 
 const voteCodec = defineStruct({ validator: u16, proof: vrfProof, signature: defineBytes(64) });
 
+const commitFields = { commit_period: u32, commit: defineStruct({ signers: bitmap, signature: blsSignature }) };
+
 export const certificateCodec = defineStruct({
   committee: defineStruct({ period: u32, step: u8, votes: defineList(voteCodec, 1024) }),
-  commit_period: u32,
-  commit: defineStruct({ signers: bitmap, signature: blsSignature }),
+  ...commitFields,
 });
 export type Certificate = Parsed<typeof certificateCodec>;
 
@@ -168,11 +167,25 @@ export const provenEntryParser = defineOpenObject({ header: headerCodec, entry: 
 /** An entry with the header that its path leads to. Nothing has verified that header. */
 export type ProvenEntry = Parsed<typeof provenEntryParser>;
 
+const snapshotChangeParser = defineObject({
+  header: headerCodec,
+  ...commitFields,
+  removed: defineArray(u16),
+  validators: validatorsCodec,
+  beacon: defineOptional(beaconCodec),
+});
+export type SnapshotChange = Parsed<typeof snapshotChangeParser>;
+
+export const historyProofParser = defineObject({ checkpoint_height: u64, path: defineArray(hash) });
+export type HistoryProof = Parsed<typeof historyProofParser>;
+
 export const receiptParser = defineObject({
-  format_version: formatVersion,
+  format_version: defineInteger(1, 1, 2),
   genesis_hash: hash,
   handoffs: defineArray(defineObject({ ...blockFields, next_snapshot: defineOptional(snapshotCodec) })),
+  snapshot_changes: defineArray(snapshotChangeParser),
   block: blockParser,
+  history_proof: defineOptional(historyProofParser),
   entry: entryParser,
 });
 export type Receipt = Parsed<typeof receiptParser>;

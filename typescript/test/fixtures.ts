@@ -39,7 +39,7 @@ interface Vectors {
     height: number;
   })[];
   chain_cases: { name: string; prefix_length: number; records: unknown[]; height?: number; cause?: FailureCode }[];
-  receipt_cases: { name: string; receipt: Receipt; cause?: FailureCode }[];
+  receipt_cases: { name: string; receipt: Receipt; checkpoint_height?: number; cause?: FailureCode }[];
   upgrade: TextFields<'description' | 'release' | 'state_hash'> & { version: number };
   upgrade_actions: { firm: number; action: Record<string, unknown>; encoded: string; digest?: string }[];
   upgrade_chain: Vectors['chain'];
@@ -48,6 +48,10 @@ interface Vectors {
   upgrade_receipt_cases: Vectors['receipt_cases'];
   settlement_transactions: SettlementVector[];
   settlement_receipt_cases: Vectors['receipt_cases'];
+  history_chain: Vectors['chain'];
+  history_chain_digests: Vectors['chain_digests'];
+  history_chain_cases: Vectors['chain_cases'];
+  history_receipt_cases: Vectors['receipt_cases'];
 }
 
 // The path is relative to the compiled file in dist/test.

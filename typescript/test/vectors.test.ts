@@ -21,9 +21,9 @@ function encodeJson<T>(codec: Codec<T>, json: unknown): string {
   return bytesToHex(codec.encode(codec.parse(json, 'vector')));
 }
 
-const chain = [...vectors.chain, ...vectors.upgrade_chain];
-const chainCases = [...vectors.chain_cases, ...vectors.upgrade_chain_cases];
-const receiptCases = [...vectors.receipt_cases, ...vectors.upgrade_receipt_cases, ...vectors.settlement_receipt_cases];
+const chain = [...vectors.chain, ...vectors.upgrade_chain, ...vectors.history_chain];
+const chainCases = [...vectors.chain_cases, ...vectors.upgrade_chain_cases, ...vectors.history_chain_cases];
+const receiptCases = [...vectors.receipt_cases, ...vectors.upgrade_receipt_cases, ...vectors.settlement_receipt_cases, ...vectors.history_receipt_cases];
 
 /** heads[h] is the head at height h. */
 const heads = [createGenesisHead(network)];
@@ -31,7 +31,8 @@ for (const record of chain) heads.push(verifyRecord(network, getElement(heads, -
 
 test('every section of the vector file is nonempty and has a test', () => {
   const testedSections = [
-    'bls', 'chain', 'chain_cases', 'chain_digests', 'ed25519', 'genesis', 'merkle', 'receipt_cases', 'seat_counts',
+    'bls', 'chain', 'chain_cases', 'chain_digests', 'ed25519', 'genesis',
+    'history_chain', 'history_chain_cases', 'history_chain_digests', 'history_receipt_cases', 'merkle', 'receipt_cases', 'seat_counts',
     'settlement_receipt_cases', 'settlement_transactions', 'sortition', 'transactions',
     'upgrade', 'upgrade_actions', 'upgrade_chain', 'upgrade_chain_cases', 'upgrade_chain_digests', 'upgrade_receipt_cases',
   ];
@@ -161,12 +162,12 @@ test('sortition', () => {
 test('chain', async () => {
   const head = await verifyChain(network, chain);
   assert.equal(head.header.height, chain.length);
-  assert.equal(head.header.version, 2);
+  assert.equal(head.header.version, 3);
   assert.notEqual(head.validators.hash, network.genesisValidators.hash);
 });
 
 test('chain_digests', () => {
-  for (const vector of [...vectors.chain_digests, ...vectors.upgrade_chain_digests]) {
+  for (const vector of [...vectors.chain_digests, ...vectors.upgrade_chain_digests, ...vectors.history_chain_digests]) {
     const record = getElement(chain, vector.height - 1);
     const epoch = computeEpoch(network, vector.height);
     const accumulator = getElement(heads, epoch * network.parameters.epoch_rounds).header.seed_accumulator;
@@ -193,10 +194,11 @@ for (const { name, prefix_length: prefixLength, records, height, cause } of chai
   });
 }
 
-for (const { name, receipt, cause } of receiptCases) {
+for (const { name, receipt, checkpoint_height: checkpointHeight = 0, cause } of receiptCases) {
   test(`receipt_cases: ${name}`, () => {
-    if (cause) assert.throws(() => verifyReceipt(network, receipt), { name: 'VerificationError', code: cause });
-    else assert.deepEqual(verifyReceipt(network, receipt).position, receipt.entry.position);
+    const verify = () => verifyReceipt(network, receipt, getElement(heads, checkpointHeight));
+    if (cause) assert.throws(verify, { name: 'VerificationError', code: cause });
+    else assert.deepEqual(verify().position, receipt.entry.position);
   });
 }
 
@@ -223,6 +225,9 @@ const requiredForgeries: Record<string, FailureCode> = {
   unsupported_version: 'unsupported_version',
   committee_after_commit: 'invalid_period',
   fallback_seed_in_version_1: 'invalid_seed',
+  altered_history_root: 'wrong_history_root',
+  retired_keys_after_checkpoint: 'wrong_snapshot',
+  retired_keys_with_forged_path: 'invalid_history_proof',
 };
 
 test('the vector file has each required forgery, with its cause', () => {

@@ -44,7 +44,7 @@ func appendChanges(changes []PendingChange, epoch uint64, before, after *protoco
 			changes = append(changes, PendingChange{epoch, protocol.ActionRotateValidatorKeys, validator})
 		}
 	}
-	if !isSameBeacon(&before.Beacon, &after.Beacon) {
+	if !before.Beacon.IsEqual(&after.Beacon) {
 		changes = append(changes, PendingChange{Epoch: epoch, Type: protocol.ActionSetBeaconKey})
 	}
 	return changes

@@ -151,14 +151,10 @@ func (r *Registry) BuildSnapshot() *protocol.Snapshot {
 	return snapshot
 }
 
-func isSameBeacon(left, right *protocol.BeaconKey) bool {
-	return slices.Equal(left.Commitments, right.Commitments) && slices.Equal(left.ShareFirms, right.ShareFirms)
-}
-
 // AdvanceEpoch returns the registry after the last block of epoch.
 func (r *Registry) AdvanceEpoch(network protocol.Network, epoch uint64) *Registry {
 	snapshot := r.BuildSnapshot()
-	isChanged := !slices.Equal(snapshot.Validators, r.NextSnapshot.Validators) || !isSameBeacon(&snapshot.Beacon, &r.NextSnapshot.Beacon)
+	isChanged := !slices.Equal(snapshot.Validators, r.NextSnapshot.Validators) || !snapshot.Beacon.IsEqual(&r.NextSnapshot.Beacon)
 	version := r.Schedule.GetVersion(epoch + 1)
 	if !isChanged && r.SnapshotHash == r.NextSnapshotHash && version == r.Version {
 		return r

@@ -8,6 +8,7 @@ import {
   Client, computeEpoch, parseGenesis, parseSecretKey, signTransaction, verifyChain, verifyReceipt,
   type CertifiedBlock, type ChainRecord, type FailureCode, type Receipt, type Transfer,
 } from '../../src/index.js';
+import { computePathRoot } from '../../src/receipt.js';
 import { receiptParser } from '../../src/structures.js';
 import { flipBit, getElement, mutateCopy } from '../fixtures.js';
 import { runWithDevnet, type Devnet } from './devnet.js';
@@ -60,13 +61,14 @@ async function runScenario(devnet: Devnet, signal: AbortSignal) {
   const finalStatus = await client.getStatus(signal, changeHeight + 1);
   const records: ChainRecord[] = [];
   for await (const record of client.streamRecords(1, finalStatus.height, signal)) records.push(record);
-  return { network, newStake, changeHeight, transfers, outcomes, receipts, finalStatus, records };
+  const historyProof = await client.getHistoryProof(changeHeight, finalStatus.height, signal);
+  return { network, newStake, changeHeight, transfers, outcomes, receipts, finalStatus, records, historyProof };
 }
 
 test('a live cluster across a stake change', async (context) => {
   const signal = AbortSignal.timeout(TIMEOUT_MS);
   const flags = ['--validators', String(VALIDATOR_COUNT), '--round-interval', '250ms', '--epoch-rounds', String(EPOCH_ROUNDS)];
-  const { network, newStake, changeHeight, transfers, outcomes, receipts, finalStatus, records } = await runWithDevnet(flags, signal, (devnet) =>
+  const { network, newStake, changeHeight, transfers, outcomes, receipts, finalStatus, records, historyProof } = await runWithDevnet(flags, signal, (devnet) =>
     runScenario(devnet, signal),
   );
   context.diagnostic(`${records.length} blocks; the stake change takes effect at height ${changeHeight}`);
@@ -90,6 +92,11 @@ test('a live cluster across a stake change', async (context) => {
       assert(entry.position.height > changeHeight);
     }
     assert.equal(hashHeader(network, receipt.block.header), hashHeader(network, getElement(records, receipt.block.header.height - 1).header));
+  });
+
+  await context.test('a history proof leads from a block to the history root of the head', () => {
+    const blockHash = hashHeader(network, getElement(laterRecords, 0).header);
+    assert.equal(computePathRoot(network, blockHash, changeHeight - 1, records.length - 1, historyProof.path), getElement(records, -1).header.history_root);
   });
 
   const firstHeader = getElement(records, 0).header;
@@ -119,12 +126,13 @@ test('a live cluster across a stake change', async (context) => {
   const receiptForgeries: [string, FailureCode, (copy: Receipt) => unknown][] = [
     ['an altered amount', 'invalid_entry_proof', ({ entry }) => (entry.transfer.amount = '1251')],
     ['an altered result', 'invalid_entry_proof', ({ entry }) => (entry.result = 'insufficient_funds')],
-    ['a missing handoff', 'wrong_height', ({ handoffs }) => handoffs.pop()],
-    ['no changed snapshot', 'wrong_snapshot', ({ handoffs }) => handoffs.forEach((handoff) => (handoff.next_snapshot = undefined))],
+    ['a missing snapshot change', 'wrong_snapshot', ({ snapshot_changes: changes }) => changes.pop()],
+    ['an altered snapshot change', 'wrong_snapshot', ({ snapshot_changes: changes }) => getElement(getElement(changes, 0).validators, 0).stake++],
   ];
   for (const [name, code, mutate] of blockForgeries) {
     chainForgeries.push([name, code, (copy) => mutate(getElement(copy, 0))]);
-    receiptForgeries.push([name, code, (copy) => mutate(copy.block)]);
+    // A receipt has no earlier header to check the seed against, so another seed fails with the proofs that are drawn from it.
+    receiptForgeries.push([name, code === 'invalid_seed' ? 'invalid_sortition_proof' : code, (copy) => mutate(copy.block)]);
   }
 
   for (const [name, code, mutate] of chainForgeries) {

@@ -1,0 +1,74 @@
+package verify_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/chaintest"
+	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/verify"
+)
+
+const yearEpochCount = 9000
+
+// buildYearReceipt returns a receipt of epoch 9,000 at 2,000 validators. Each change rotates one validator's keys.
+func buildYearReceipt(changeCount int) (*protocol.Genesis, *protocol.Receipt) {
+	members := make([]chaintest.Member, 2000)
+	for id := range members {
+		members[id] = chaintest.Member{ID: protocol.ValidatorID(id), Firm: protocol.FirmID(id % 60), Stake: 1000}
+	}
+	var registries []*chaintest.Registry
+	for index := range changeCount + 1 {
+		registries = append(registries, slices.Repeat([]*chaintest.Registry{chaintest.NewRegistry(1, members)}, yearEpochCount/(changeCount+1))...)
+		members[index].KeyVersion++
+	}
+	ledger := chaintest.NewLedger(protocol.NewParameters("year"), registries...)
+	return ledger.GetPublicGenesis(), ledger.BuildAgedReceipt(yearEpochCount)
+}
+
+func TestReceiptOfAYearOldLedgerIsSmall(t *testing.T) {
+	genesis, receipt := buildYearReceipt(1)
+	require.NoError(t, verify.VerifyReceipt(genesis, copyThroughJSON(t, receipt)))
+	byteCount, changeBytes := len(require.Value(json.Marshal(receipt))), len(require.Value(json.Marshal(receipt.Changes)))
+	if len(receipt.Changes) != 1 || byteCount > 50_000 || changeBytes > 3000 {
+		t.Errorf("the receipt has %d bytes, of which %d are its %d changes; expected at most 50,000, 3,000 and 1", byteCount, changeBytes, len(receipt.Changes))
+	}
+}
+
+func TestCheckpointKeepsCheckingHistoryRootsAndAnEarlierOneStillResumes(t *testing.T) {
+	ledger := chaintest.NewHistoryLedger()
+	chain := newChain(t, ledger)
+	require.NoError(t, chain.Append(ledger.Records[:26]...))
+	altered := ledger.Fork(26).NewDraft(2000)
+	altered.Header.HistoryRoot[0] ^= 1
+	checkpoint := copyThroughJSON(t, chain.BuildCheckpoint())
+	require.NoError(t, chain.Resume(checkpoint))
+	requireCause(t, chain.Append(altered.Certify()), verify.ErrWrongHistoryRoot)
+
+	checkpoint.Frontier.Peaks[0][0] ^= 1
+	requireCause(t, chain.Resume(checkpoint), verify.ErrWrongHistoryRoot)
+	checkpoint.Frontier.Peaks = checkpoint.Frontier.Peaks[1:]
+	requireCause(t, chain.Resume(checkpoint), verify.ErrMalformed)
+	checkpoint.Frontier = protocol.HistoryFrontier{}
+	require.NoError(t, chain.Resume(checkpoint))
+	require.NoError(t, chain.Append(ledger.Records[26:]...))
+}
+
+// BenchmarkYearReceipt decodes and verifies a receipt, with no key decompressed in advance.
+func BenchmarkYearReceipt(b *testing.B) {
+	for _, changeCount := range []int{0, 12} {
+		genesis, receipt := buildYearReceipt(changeCount)
+		data := require.Value(json.Marshal(receipt))
+		b.Run(fmt.Sprint("changes=", changeCount), func(b *testing.B) {
+			for b.Loop() {
+				var decoded protocol.Receipt
+				require.NoError(b, json.Unmarshal(data, &decoded))
+				require.NoError(b, verify.VerifyReceipt(genesis, &decoded))
+			}
+			b.ReportMetric(float64(len(data)), "bytes")
+		})
+	}
+}
