@@ -21,10 +21,11 @@ import (
 )
 
 var (
-	accountCountFlag   = flag.Int("accounts", 100_000, "accounts in BenchmarkRound")
-	blockTransfersFlag = flag.Int("block-transfers", 8000, "transfers in each block of BenchmarkRound")
-	backlogBlocksFlag  = flag.Int("backlog-blocks", 1, "blocks that BenchmarkRound commits between a batch's arrival and its execution")
-	measuresReadsFlag  = flag.Bool("reads", true, "also time the reads in BenchmarkRound")
+	accountCountFlag      = flag.Int("accounts", 100_000, "accounts in BenchmarkRound")
+	blockTransfersFlag    = flag.Int("block-transfers", 8000, "transfers in each block of BenchmarkRound")
+	transactionLengthFlag = flag.Int("transaction-transfers", 1, "transfers in each transaction of BenchmarkRound; above 1, they have 200 bytes")
+	backlogBlocksFlag     = flag.Int("backlog-blocks", 1, "blocks that BenchmarkRound commits between a batch's arrival and its execution")
+	measuresReadsFlag     = flag.Bool("reads", true, "also time the reads in BenchmarkRound")
 )
 
 const (
@@ -91,16 +92,21 @@ func (f *fixture) buildZipfBatches() (batches []*protocol.Batch) {
 	firms := rand.NewZipf(f.Random, 1.01, 1, benchmarkFirmCount-1)
 	numbers := rand.NewZipf(f.Random, 1.1, 1, uint64(*accountCountFlag/benchmarkFirmCount-1))
 	reference := make([]byte, benchmarkReferenceBytes)
+	if *transactionLengthFlag > 1 {
+		reference = reference[:200-execution.TransferFixedBytes]
+	}
 	_, _ = f.Source.Read(reference)
 	batchCount := max(benchmarkBatchesPerBlock, *blockTransfersFlag/400)
 	for range batchCount {
-		transactions := make([]*protocol.Transaction, *blockTransfersFlag/batchCount)
+		transactions := make([]*protocol.Transaction, *blockTransfersFlag/batchCount / *transactionLengthFlag)
 		for index := range transactions {
-			firm := protocol.FirmID(firms.Uint64())
-			otherFirm := (firm + 1 + protocol.FirmID(f.Random.IntN(benchmarkFirmCount-1))) % benchmarkFirmCount
-			transfer := f.NewTransfer(ledgertest.NewAccount(firm, numbers.Uint64()), ledgertest.NewAccount(otherFirm, numbers.Uint64()), 1)
-			transfer.Reference = reference
-			transactions[index] = f.BuildPayment(transfer)
+			firm, transfers := protocol.FirmID(firms.Uint64()), make([]protocol.Transfer, *transactionLengthFlag)
+			for offset := range transfers {
+				otherFirm := (firm + 1 + protocol.FirmID(f.Random.IntN(benchmarkFirmCount-1))) % benchmarkFirmCount
+				transfers[offset] = f.NewTransfer(ledgertest.NewAccount(firm, numbers.Uint64()), ledgertest.NewAccount(otherFirm, numbers.Uint64()), 1)
+				transfers[offset].Reference = reference
+			}
+			transactions[index] = f.BuildPayment(transfers...)
 		}
 		batches = append(batches, f.BuildBatch(transactions...))
 	}
