@@ -154,9 +154,9 @@ type allowanceMeter struct {
 	prepaidCount    int
 }
 
-// obtainAllowanceMeter returns nil if the transaction has no bucket.
-func (x *blockRun) obtainAllowanceMeter(transaction *protocol.Transaction) *allowanceMeter {
-	key, index := registry.GetAllowanceKey(transaction), 2*int(transaction.Firm)
+// obtainAllowanceMeter returns nil if key has no bucket.
+func (x *blockRun) obtainAllowanceMeter(key registry.AllowanceKey) *allowanceMeter {
+	index := 2 * int(key.Firm)
 	if key.IsOperation {
 		index++
 	}

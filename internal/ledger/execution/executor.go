@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/hashtable"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
@@ -29,6 +30,7 @@ func NewExecutor(network protocol.Network, parameters protocol.Parameters, hashe
 type blockRun struct {
 	*Executor
 	*Execution
+	*scratch
 	state          State
 	head           *Head
 	proposed       []*Batch
@@ -36,10 +38,8 @@ type blockRun struct {
 	parentRegistry *registry.Registry
 	rules          *protocol.Rules // of this block
 	ancestors      Overlay         // the uncommitted ones, newest first
-	leaves         []protocol.Hash
-	changes        []byte     // the input of the state hash
-	work           *workMeter // nil before the first operation
-	err            error      // the first error of state
+	work           *workMeter      // nil before the first operation
+	err            error           // the first error of state
 	// allowanceMeters has the transfers' and then the operations' of each firm, or nil for one that is not loaded.
 	allowanceMeters []*allowanceMeter
 }
@@ -54,15 +54,11 @@ func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Ti
 	x := &blockRun{
 		Execution: &Execution{
 			Timestamp: timestamp, ProposedManifest: listHashes(encoded), Batches: encoded, proposedEntryCount: entryCount, proposedBytes: byteCount,
-			Rows:     make([]Row, 0, entryCount),
-			Outcomes: make([]Outcome, 0, entryCount),
-			Keys:     hashtable.New[protocol.TransferKey, uint64](entryCount),
-			Balances: hashtable.New[protocol.AccountID, protocol.Amount](entryCount),
 		},
-		Executor: e, state: state, proposed: batches, batchEnds: make([]batchEnd, 1, len(batches)+1),
-		leaves:  make([]protocol.Hash, 0, entryCount),
-		changes: make([]byte, 0, entryCount*2*balanceChangeBytes),
+		Executor: e, scratch: scratchPool.Get().(*scratch), state: state, proposed: batches, batchEnds: make([]batchEnd, 1, len(batches)+1),
 	}
+	defer scratchPool.Put(x.scratch)
+	x.resetBuffers(entryCount)
 	if err := x.executeEntries(parent); err != nil {
 		return nil, err
 	}
@@ -149,87 +145,110 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 	if err := x.attachParent(parent); err != nil {
 		return err
 	}
-	states, err := x.resolveBatches()
+	// Clearing the memory of a large block takes as long as planning it.
+	var allocations sync.WaitGroup
+	allocations.Go(func() { x.Rows = make([]Row, 0, x.proposedEntryCount) })
+	allocations.Go(func() { x.Outcomes = make([]Outcome, 0, x.proposedEntryCount) })
+	allocations.Go(func() {
+		x.Keys = hashtable.New[protocol.TransferKey, uint64](x.proposedEntryCount)
+		x.Keys.TouchMemory()
+	})
+	allocations.Go(func() {
+		x.Balances = hashtable.New[protocol.AccountID, protocol.Amount](x.proposedEntryCount)
+		x.Balances.TouchMemory()
+	})
+	batches, err := x.planBatches()
+	allocations.Wait()
 	if err != nil {
 		return err
 	}
-	for batchIndex, state := range states {
-		x.executeBatch(uint16(batchIndex), state)
+	for batchIndex, planned := range batches {
+		x.executeBatch(uint16(batchIndex), planned)
 		x.batchEnds = append(x.batchEnds, batchEnd{rowCount: len(x.Rows), positionCount: len(x.leaves)})
 	}
 	x.storeAllowances()
+	x.fillEntries(batches)
 	return x.err
 }
 
-// resolveBatches returns the state of each batch's entries after the parent block. This is most of an
-// execution's memory reads, and all of its file reads, so it uses all cores.
-func (x *blockRun) resolveBatches() ([][]EntryState, error) {
-	states := make([][]EntryState, len(x.proposed))
-	return states, parallel.RunChunks(len(x.proposed), 1, func(index, _ int) error {
-		stored, later, err := x.state.ReadEntries(x.proposed[index])
-		if err == nil {
-			states[index] = slices.Concat(x.ancestors, later).applyTo(x.proposed[index], stored)
-		}
-		return err
-	})
-}
-
-func (x *blockRun) executeBatch(batchIndex uint16, state []EntryState) {
+func (x *blockRun) executeBatch(batchIndex uint16, planned plannedBatch) {
 	batch := x.proposed[batchIndex]
-	batch.warmTransfers()
 	Overlay{x.getChanges()}.warmSlots(batch)
 	for entryIndex := range batch.Entries {
-		entry, stored := &batch.Entries[entryIndex], &state[entryIndex]
-		if meter := x.obtainAllowanceMeter(entry.Transaction); meter != nil && meter.isExhausted {
+		entry, plan := &batch.Entries[entryIndex], &planned.plans[entryIndex]
+		if !plan.isPlain {
+			x.executeOtherEntry(batchIndex, entryIndex, planned.states)
 			continue
 		}
-		if entry.isLeg() {
-			if entry.Index == 0 {
-				x.executeGroup(batchIndex, entryIndex, state)
-			}
-			continue
+		if x.Registry != x.parentRegistry {
+			*plan = x.planEntry(entry, &planned.states[entryIndex])
 		}
-		if stored.IsDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || !x.claimKey(batch.KeyHashes[entryIndex], entry.GetKey()) {
-			continue
-		}
-		rowIndex := x.appendRow(batchIndex, entry)
-		switch transfer := entry.GetTransfer(); {
-		case transfer == nil:
-			x.Rows[rowIndex].IsProposal = entry.Transaction.Operation.Kind == protocol.OperationGovernance
-			x.finishEntry(entry, rowIndex, KindOperation, x.executeOperation(entry.Transaction))
-		case transfer.Kind == protocol.TransferPlain:
-			x.finishEntry(entry, rowIndex, KindTransfer, x.executeTransfer(transfer, stored, &x.Rows[rowIndex]))
-		case transfer.Kind == protocol.TransferReturn:
-			x.finishEntry(entry, rowIndex, kindExtendedTransfer, x.executeReturn(entry, stored, &x.Rows[rowIndex]))
-		default:
-			x.finishEntry(entry, rowIndex, kindAgentTransfer, x.executeAgentTransfer(entry, stored, x.Rows[rowIndex]))
-		}
+		x.applyPlan(entry, plan, batch.KeyHashes[entryIndex])
 	}
+}
+
+// executeOtherEntry executes an entry that is no plain transfer.
+func (x *blockRun) executeOtherEntry(batchIndex uint16, entryIndex int, states []EntryState) {
+	batch := x.proposed[batchIndex]
+	entry, stored := &batch.Entries[entryIndex], &states[entryIndex]
+	if meter := x.obtainAllowanceMeter(registry.GetAllowanceKey(entry.Transaction)); meter != nil && meter.isExhausted {
+		return
+	}
+	if entry.isLeg() {
+		if entry.Index == 0 {
+			x.executeGroup(batchIndex, entryIndex, states)
+		}
+		return
+	}
+	if stored.IsDuplicate || !entry.isEligible(x.Registry, x.Timestamp) || !x.claimKey(batch.KeyHashes[entryIndex], entry.GetKey()) {
+		return
+	}
+	rowIndex := x.appendRow(batchIndex, entry)
+	switch transfer := entry.GetTransfer(); {
+	case transfer == nil:
+		x.Rows[rowIndex].IsProposal = entry.Transaction.Operation.Kind == protocol.OperationGovernance
+		x.finishEntry(entry, rowIndex, KindOperation, x.executeOperation(entry.Transaction))
+	case transfer.Kind == protocol.TransferReturn:
+		x.finishEntry(entry, rowIndex, kindExtendedTransfer, x.executeReturn(entry, stored, &x.Rows[rowIndex]))
+	default:
+		x.finishEntry(entry, rowIndex, kindAgentTransfer, x.executeAgentTransfer(entry, stored, x.Rows[rowIndex]))
+	}
+}
+
+// reserveEntry takes the next row and the next position, and writes neither.
+func (x *blockRun) reserveEntry() (rowIndex, position uint32) {
+	rowIndex, position = uint32(len(x.Rows)), uint32(len(x.leaves))
+	x.Rows, x.Outcomes, x.leaves = slices.Grow(x.Rows, 1)[:rowIndex+1], x.Outcomes[:position+1], x.leaves[:position+1]
+	return rowIndex, position
+}
+
+func newEntryRow(batchIndex uint16, entry *Entry, key protocol.TransferKey, position uint32) Row {
+	return Row{BatchIndex: batchIndex, EntryRow: EntryRow{ID: key.ID, Firms: [2]protocol.FirmID{key.Firm}, Index: position, Content: entry.Content}}
 }
 
 // appendRow charges an entry that takes the next position, starts its row, and returns its index.
 func (x *blockRun) appendRow(batchIndex uint16, entry *Entry) int {
-	if meter := x.obtainAllowanceMeter(entry.Transaction); meter != nil {
+	if meter := x.obtainAllowanceMeter(registry.GetAllowanceKey(entry.Transaction)); meter != nil {
 		meter.chargeEntry(entry)
 	}
-	key := entry.GetKey()
-	x.Rows = append(x.Rows, Row{BatchIndex: batchIndex, EntryRow: EntryRow{
-		ID: key.ID, Firms: [2]protocol.FirmID{key.Firm}, Index: uint32(len(x.leaves)), Content: entry.Content,
-	}})
-	return len(x.Rows) - 1
+	rowIndex, position := x.reserveEntry()
+	x.Rows[rowIndex] = newEntryRow(batchIndex, entry, entry.GetKey(), position)
+	return int(rowIndex)
 }
 
-// finishEntry records the result of the entry whose row appendRow started.
+// getLastPosition returns that of the entry in progress.
+func (x *blockRun) getLastPosition() uint32 { return uint32(len(x.leaves) - 1) }
+
+// finishEntry records the result of an entry whose row is started.
 func (x *blockRun) finishEntry(entry *Entry, rowIndex int, kind rowKind, result protocol.Result) {
 	row := &x.Rows[rowIndex]
 	row.Kind, row.Result = kind, result
-	x.Outcomes = append(x.Outcomes, Outcome{
+	x.Outcomes[row.Index] = Outcome{
 		Key: row.GetKey(), Position: protocol.Position{Height: x.Height, Index: row.Index}, Result: result, ContentHash: entry.ContentHash,
-	})
-	if result == protocol.ResultSettled {
-		x.leaves = append(x.leaves, entry.settledLeaf)
-	} else {
-		x.leaves = append(x.leaves, entry.hashLeaf(x.network, result))
+	}
+	x.leaves[row.Index] = entry.settledLeaf
+	if result != protocol.ResultSettled {
+		x.leaves[row.Index] = entry.hashLeaf(x.network, result)
 	}
 }
 
@@ -260,6 +279,11 @@ const balanceChangeBytes = 17
 
 func (x *blockRun) setBalance(account protocol.AccountID, balance protocol.Amount) {
 	x.Balances.SetValue(x.HashAccount(account), account, balance)
+	x.recordBalance(account, balance)
+}
+
+// recordBalance adds a change of x.Balances to the state hash.
+func (x *blockRun) recordBalance(account protocol.AccountID, balance protocol.Amount) {
 	x.changes = binary.BigEndian.AppendUint64(append(x.changes, changeBalance), uint64(account))
 	x.changes = binary.BigEndian.AppendUint64(x.changes, uint64(balance))
 }

@@ -52,13 +52,12 @@ func (x *blockRun) findFailingLeg(legs []protocol.Transfer, state []EntryState) 
 	var changes []registry.Adjustment
 	for index := range legs {
 		leg := &legs[index]
-		ranges, result := x.findTransferRanges(leg)
-		if result != protocol.ResultSettled {
-			return index, result
+		planned := x.planMovement(leg, &state[index])
+		if planned.result != protocol.ResultSettled {
+			return index, planned.result
 		}
-		var balances [2]protocol.Amount
-		for side, account := range [2]protocol.AccountID{leg.Debit, leg.Credit} {
-			balances[side] = x.getBalance(account, ranges[side], state[index].Balances[side])
+		balances, _ := x.findBalances(&planned)
+		for side, account := range planned.accounts {
 			for _, change := range slices.Backward(changes) {
 				if change.Account == account {
 					balances[side] = change.Balance
@@ -66,7 +65,7 @@ func (x *blockRun) findFailingLeg(legs []protocol.Transfer, state []EntryState) 
 				}
 			}
 		}
-		if result := x.checkBalances(leg, ranges[SideDebit], balances); result != protocol.ResultSettled {
+		if result := planned.checkBalances(balances); result != protocol.ResultSettled {
 			return index, result
 		}
 		changes = append(changes, registry.Adjustment{Account: leg.Debit, Balance: balances[SideDebit] - leg.Amount},

@@ -40,7 +40,7 @@ func (x *blockRun) executeOperation(transaction *protocol.Transaction) protocol.
 	}
 	for _, change := range effect.Adjustments {
 		x.setBalance(change.Account, change.Balance)
-		x.Rows = append(x.Rows, newAdjustmentRow(uint32(len(x.leaves)), change))
+		x.Rows = append(x.Rows, newAdjustmentRow(x.getLastPosition(), change))
 	}
 	return protocol.ResultSettled
 }

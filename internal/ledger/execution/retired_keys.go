@@ -35,6 +35,6 @@ func (x *blockRun) retireKey(key []byte) {
 	id := GetRetiredKeyID(x.network, key)
 	x.Keys.SetValue(x.HashTransferKey(id), id, uint64(len(x.Rows)))
 	x.Rows = append(x.Rows, Row{EntryRow: EntryRow{
-		ID: id.ID, Firms: [2]protocol.FirmID{id.Firm}, Index: uint32(len(x.leaves)), Kind: kindRetiredKey, Result: protocol.ResultSettled,
+		ID: id.ID, Firms: [2]protocol.FirmID{id.Firm}, Index: x.getLastPosition(), Kind: kindRetiredKey, Result: protocol.ResultSettled,
 	}})
 }

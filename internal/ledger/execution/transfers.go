@@ -57,31 +57,83 @@ func (x *blockRun) findTransferRanges(transfer *protocol.Transfer) (ranges [2]*p
 	return [2]*protocol.AccountRange{debit, credit}, protocol.ResultSettled
 }
 
-// checkBalances checks the balances, by side, that the transfer finds.
-func (x *blockRun) checkBalances(transfer *protocol.Transfer, debit *protocol.AccountRange, balances [2]protocol.Amount) protocol.Result {
-	if !registry.CanDebit(balances[SideDebit], transfer.Amount, x.Registry.GetCreditLimit(transfer.Debit, debit)) {
+// movement is a transfer between two accounts, with all that its result depends on, except the earlier entries of its block.
+type movement struct {
+	accounts [2]protocol.AccountID
+	// balances are those after the parent block. applyMovement replaces them by those after a settled transfer.
+	balances            [2]protocol.Amount
+	amount, creditLimit protocol.Amount
+	result              protocol.Result
+}
+
+// planMovement makes the checks that need no balance. It changes nothing.
+func (x *blockRun) planMovement(transfer *protocol.Transfer, stored *EntryState) movement {
+	ranges, result := x.findTransferRanges(transfer)
+	if result != protocol.ResultSettled {
+		return movement{result: result}
+	}
+	return movement{
+		accounts: [2]protocol.AccountID{transfer.Debit, transfer.Credit},
+		balances: [2]protocol.Amount{stored.Balances[SideDebit].Resolve(ranges[SideDebit]), stored.Balances[SideCredit].Resolve(ranges[SideCredit])},
+		amount:   transfer.Amount, creditLimit: x.Registry.GetCreditLimit(transfer.Debit, ranges[SideDebit]), result: result,
+	}
+}
+
+// checkBalances checks the balances, by side, that the movement finds.
+func (m *movement) checkBalances(balances [2]protocol.Amount) protocol.Result {
+	if !registry.CanDebit(balances[SideDebit], m.amount, m.creditLimit) {
 		return protocol.ResultInsufficientFunds
 	}
-	if !registry.CanCredit(balances[SideCredit], transfer.Amount) {
+	if !registry.CanCredit(balances[SideCredit], m.amount) {
 		return protocol.ResultBalanceOverflow
 	}
 	return protocol.ResultSettled
 }
 
+// findBalances returns the current balances of the movement's accounts, and their addresses in x.Balances or nil.
+func (x *blockRun) findBalances(m *movement) (balances [2]protocol.Amount, addresses [2]*protocol.Amount) {
+	balances = m.balances
+	for side, account := range m.accounts {
+		if addresses[side] = x.Balances.FindAddress(x.HashAccount(account), account); addresses[side] != nil {
+			balances[side] = *addresses[side]
+		}
+	}
+	return balances, addresses
+}
+
+// applyMovement completes m.result, and moves the money if that is ResultSettled.
+func (x *blockRun) applyMovement(m *movement) {
+	if m.result != protocol.ResultSettled {
+		return
+	}
+	balances, addresses := x.findBalances(m)
+	if m.result = m.checkBalances(balances); m.result != protocol.ResultSettled {
+		return
+	}
+	m.balances = [2]protocol.Amount{balances[SideDebit] - m.amount, balances[SideCredit] + m.amount}
+	for side, address := range addresses {
+		if address != nil {
+			*address = m.balances[side]
+		}
+	}
+	// An insertion invalidates the addresses, so it follows both writes.
+	for side, account := range m.accounts {
+		if addresses[side] == nil {
+			x.Balances.SetValue(x.HashAccount(account), account, m.balances[side])
+		}
+		x.recordBalance(account, m.balances[side])
+	}
+}
+
+func (m *movement) fillRow(row *Row) {
+	if m.result == protocol.ResultSettled {
+		row.Accounts, row.Balances, row.Firms[SideCredit] = m.accounts, m.balances, m.accounts[SideCredit].Firm()
+	}
+}
+
 func (x *blockRun) executeTransfer(transfer *protocol.Transfer, stored *EntryState, row *Row) protocol.Result {
-	ranges, result := x.findTransferRanges(transfer)
-	if result != protocol.ResultSettled {
-		return result
-	}
-	debitBalance := x.getBalance(transfer.Debit, ranges[SideDebit], stored.Balances[SideDebit])
-	creditBalance := x.getBalance(transfer.Credit, ranges[SideCredit], stored.Balances[SideCredit])
-	if result := x.checkBalances(transfer, ranges[SideDebit], [2]protocol.Amount{debitBalance, creditBalance}); result != protocol.ResultSettled {
-		return result
-	}
-	row.Accounts = [2]protocol.AccountID{transfer.Debit, transfer.Credit}
-	row.Firms[SideCredit] = transfer.Credit.Firm()
-	row.Balances = [2]protocol.Amount{debitBalance - transfer.Amount, creditBalance + transfer.Amount}
-	x.setBalance(transfer.Debit, row.Balances[SideDebit])
-	x.setBalance(transfer.Credit, row.Balances[SideCredit])
-	return protocol.ResultSettled
+	planned := x.planMovement(transfer, stored)
+	x.applyMovement(&planned)
+	planned.fillRow(row)
+	return planned.result
 }

@@ -28,6 +28,15 @@ func New[Key comparable, Value any](capacity int) Table[Key, Value] {
 	return Table[Key, Value]{slots: make([]uint64, 2<<bits.Len(uint(capacity))), Entries: make([]Entry[Key, Value], 0, capacity)}
 }
 
+// TouchMemory makes the operating system provide the memory of an empty table now, rather than during insertions.
+func (t *Table[Key, Value]) TouchMemory() {
+	const pageBytes = 4096
+	for index := 0; index < len(t.slots); index += pageBytes / 8 {
+		t.slots[index] = 0
+	}
+	clear(t.Entries[:cap(t.Entries)])
+}
+
 // findSlot returns the slot of key, or the empty slot that it would take.
 func (t *Table[Key, Value]) findSlot(hash uint64, key Key) *uint64 {
 	mask := uint64(len(t.slots) - 1)
@@ -44,6 +53,14 @@ func (t *Table[Key, Value]) FindValue(hash uint64, key Key) (value Value, exists
 		return t.Entries[slot&slotIndexMask-1].Value, true
 	}
 	return value, false
+}
+
+// FindAddress returns the address of key's value, which is valid until the next insertion, or nil.
+func (t *Table[Key, Value]) FindAddress(hash uint64, key Key) *Value {
+	if slot := *t.findSlot(hash, key); slot != 0 {
+		return &t.Entries[slot&slotIndexMask-1].Value
+	}
+	return nil
 }
 
 // EnsureValue returns the address of key's value, which is valid until the next call, and whether it added key.
@@ -82,10 +99,15 @@ func (t *Table[Key, Value]) WarmSlots(hashes []uint64) (sum uint64) {
 	for _, hash := range hashes {
 		sum += t.slots[hash&mask]
 	}
+	if len(t.Entries) == 0 {
+		return sum
+	}
 	for _, hash := range hashes {
-		if slot := t.slots[hash&mask]; slot != 0 && (slot^hash)&^slotIndexMask == 0 {
-			sum += t.Entries[slot&slotIndexMask-1].Hash
-		}
+		// A mispredicted branch would end the overlap, so an absent key loads the first entry instead.
+		slot := t.slots[hash&mask]
+		difference := (slot ^ hash) >> 32
+		matchMask := uint64(int64(difference-1) >> 63)
+		sum += t.Entries[max(slot&slotIndexMask&matchMask, 1)-1].Hash
 	}
 	return sum
 }
