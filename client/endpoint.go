@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -50,8 +51,8 @@ type SubmitOptions struct {
 // reports it, in any order. A *Problem means that the validator accepted none of them. After any other
 // error, the validator may have accepted those that have no outcome.
 func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options SubmitOptions, onOutcome func(Outcome)) error {
-	body, err := json.Marshal(SubmitRequest{Transactions: transactions})
-	if err != nil {
+	body := bytes.NewBuffer(make([]byte, 0, estimateBodyBytes(transactions)))
+	if err := json.MarshalWrite(body, SubmitRequest{Transactions: transactions}); err != nil {
 		return err
 	}
 	query := url.Values{}
@@ -66,7 +67,7 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 			header.Add("Prefer", token)
 		}
 	}
-	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, header, bytes.NewReader(body))
+	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, header, body)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && len(problem.Results) > 0 {
 		for _, outcome := range problem.Results {
 			onOutcome(outcome)
@@ -78,6 +79,7 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 	}
 	defer response.Body.Close()
 	lines := bufio.NewScanner(io.LimitReader(response.Body, maxResponseBytes))
+	var outcome Outcome
 	for lines.Scan() {
 		if len(lines.Bytes()) == 0 {
 			if options.OnAcknowledge != nil {
@@ -85,7 +87,7 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 			}
 			continue
 		}
-		var outcome Outcome
+		outcome = Outcome{}
 		if err := strictjson.UnmarshalResponse(lines.Bytes(), &outcome); err != nil {
 			return fmt.Errorf("read outcomes from %s: %w", e.URL, err)
 		}
@@ -95,6 +97,15 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 		return fmt.Errorf("read outcomes from %s: %w", e.URL, err)
 	}
 	return nil
+}
+
+// estimateBodyBytes leaves the spare quarter without which the JSON encoder would grow its buffer.
+func estimateBodyBytes(transactions [][]byte) int {
+	byteCount := len(`{"transactions":[]}`)
+	for _, encoded := range transactions {
+		byteCount += base64.StdEncoding.EncodedLen(len(encoded)) + len(`"",`)
+	}
+	return byteCount * 4 / 3
 }
 
 // Get decodes the JSON response for path, such as "/v1/status", into result. query may be nil.

@@ -114,7 +114,7 @@ func (t *Transaction) Sign(network Network, signer crypto.Signer) (err error) {
 		return err
 	}
 	t.NetworkTag = network.Tag()
-	t.Encoded = codec.Encode(t)
+	t.Encoded = codec.Append(make([]byte, 0, t.computePlainLength()), t)
 	if err := t.validate(network); err != nil {
 		return err
 	}
@@ -123,6 +123,16 @@ func (t *Transaction) Sign(network Network, signer crypto.Signer) (err error) {
 	}
 	copy(t.Encoded[len(t.Encoded)-len(t.Signature):], t.Signature[:])
 	return nil
+}
+
+// computePlainLength returns the length of the encoding if the transaction has plain transfers, and otherwise a lower bound.
+func (t *Transaction) computePlainLength() int {
+	const envelopeBytes, transferBytes = 113, 45
+	length := envelopeBytes
+	for index := range t.Transfers {
+		length += transferBytes + len(t.Transfers[index].Reference)
+	}
+	return length
 }
 
 // EntryCount returns the number of positions that the transaction can take.

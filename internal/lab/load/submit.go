@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// Transactions are signed in groups, at most signAheadGroups ahead of their send time.
-	signGroupItems  = 64
-	signAheadGroups = 256
 	// dispatchInterval is the least time between two rounds of requests. Transactions for one validator
 	// that become due within it share a request. Their wait counts as latency.
 	dispatchInterval = time.Millisecond
@@ -102,48 +99,6 @@ func (d *Driver) listLocalSubmissions(item workload.Item) (submissions []*submis
 		submissions = append(submissions, &submission{item: item, validator: int(item.SecondValidator)})
 	}
 	return submissions
-}
-
-// signTransactions signs groups in parallel, and sends their futures in order of time.
-func (d *Driver) signTransactions(ctx context.Context, sender *submitter, futures chan<- chan []*submission) {
-	defer close(futures)
-	startGroup := func(group []*submission) {
-		future := make(chan []*submission, 1)
-		go func() {
-			builder := d.builders.Get().(*workload.Builder)
-			defer d.builders.Put(builder)
-			for _, s := range group {
-				if d.usesConnector(s.item) {
-					continue
-				}
-				if transaction, err := builder.BuildTransaction(s.item); err != nil {
-					d.recorder.RecordFailure("sign transfer %d: %v", s.item.Index, err)
-				} else if s.usesLibrary {
-					s.transaction = transaction
-				} else {
-					s.encoded = transaction.Encoded
-				}
-			}
-			future <- group
-		}()
-		select {
-		case futures <- future:
-		case <-ctx.Done():
-		}
-	}
-	var group []*submission
-	for item := range d.plan.Workload.Items() {
-		if !sender.hasFirm[item.Firm] {
-			continue
-		}
-		if group = append(group, d.listLocalSubmissions(item)...); len(group) >= signGroupItems {
-			if startGroup(group); ctx.Err() != nil {
-				return
-			}
-			group = nil
-		}
-	}
-	startGroup(group)
 }
 
 func (d *Driver) scheduleTransactions(ctx context.Context, sender *submitter) {
