@@ -14,7 +14,7 @@ import (
 
 const entryRowBytes = 128
 
-// Content stores the bytes of a stream's chunks. Its methods are called concurrently, for one whole chunk each.
+// Content stores the bytes of a stream's chunks. Its methods are called concurrently, for one whole chunk each, and do not retain it.
 type Content interface {
 	// ReadChunk fills data from offset on. Bytes that were never written give store.ErrDamaged, or any value.
 	ReadChunk(offset uint64, data []byte) error

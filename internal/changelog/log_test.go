@@ -80,8 +80,7 @@ func TestUnsegmentedFileIsContinuedAndRemovedWithTheOldSegments(t *testing.T) {
 	disk, writer := memfs.New(), Writer{}
 	appendChunks := func(log *Log, count int) {
 		for range count {
-			writer.Tail = bytes.Repeat([]byte{byte(writer.ChunkCount)}, MaxChunkBytes-5)
-			require.NoError(t, writer.WriteChunks(log, 1, MaxChunkBytes, true))
+			require.NoError(t, writer.AppendBytes(log, 1, bytes.Repeat([]byte{byte(writer.ChunkCount)}, MaxChunkBytes-5), MaxChunkBytes, true))
 		}
 	}
 	appendChunks(openLog(disk), 3)

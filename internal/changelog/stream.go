@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -29,24 +30,35 @@ func (w *Writer) Code(c *codec.Coder) {
 
 // AppendRecord adds the record of the block at height, and writes each chunk that it completes to log.
 func (w *Writer) AppendRecord(log *Log, height uint64, record codec.Message, endsCheckpoint bool) error {
-	start := len(w.Tail) + recordLengthBytes
-	w.Tail = codec.Append(binary.BigEndian.AppendUint32(w.Tail, 0), record)
-	binary.BigEndian.PutUint32(w.Tail[start-recordLengthBytes:], uint32(len(w.Tail)-start))
-	return w.WriteChunks(log, height, MaxChunkBytes, endsCheckpoint)
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	*buffer = codec.Append(binary.BigEndian.AppendUint32((*buffer)[:0], 0), record)
+	binary.BigEndian.PutUint32(*buffer, uint32(len(*buffer)-recordLengthBytes))
+	return w.AppendBytes(log, height, *buffer, MaxChunkBytes, endsCheckpoint)
 }
 
-// WriteChunks writes the tail to log in chunks of chunkBytes, and with endsCheckpoint also the rest of it.
-func (w *Writer) WriteChunks(log *Log, height uint64, chunkBytes int, endsCheckpoint bool) error {
-	for len(w.Tail) >= chunkBytes || endsCheckpoint && len(w.Tail) > 0 {
-		data := w.Tail[:min(len(w.Tail), chunkBytes)]
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// AppendBytes adds data, which it does not retain. It writes each complete chunk of chunkBytes to log, and with endsCheckpoint also the rest.
+func (w *Writer) AppendBytes(log *Log, height uint64, data []byte, chunkBytes int, endsCheckpoint bool) error {
+	for len(w.Tail)+len(data) >= chunkBytes || endsCheckpoint && len(w.Tail)+len(data) > 0 {
+		chunk := data[:min(len(data), chunkBytes-len(w.Tail))]
+		if data = data[len(chunk):]; len(w.Tail) > 0 {
+			chunk = append(w.Tail, chunk...)
+		}
 		entry := Entry{Start: w.Prefix, Chunk: Chunk{
-			Height: height, Length: uint32(len(data)), EndsCheckpoint: endsCheckpoint && len(data) == len(w.Tail), Digest: DigestChunk(log.network, data),
+			Height: height, Length: uint32(len(chunk)), EndsCheckpoint: endsCheckpoint && len(data) == 0, Digest: DigestChunk(log.network, chunk),
 		}}
-		if err := log.WriteChunk(&entry, data); err != nil {
+		if err := log.WriteChunk(&entry, chunk); err != nil {
 			return err
 		}
-		w.Prefix, w.Tail = entry.ComputeEnd(log.network), w.Tail[len(data):]
+		w.Prefix, w.Tail = entry.ComputeEnd(log.network), nil
 	}
+	// This spares a busy stream the copies of further growth.
+	if len(w.Tail) > 0 && len(w.Tail)+len(data) > chunkBytes/16 {
+		w.Tail = slices.Grow(w.Tail, chunkBytes-len(w.Tail))
+	}
+	w.Tail = append(w.Tail, data...)
 	return nil
 }
 
@@ -100,6 +112,18 @@ func (r *Reader) ReadChunk() ([]byte, error) {
 
 // ReadRecord decodes the next record into message, which may alias the reader's chunks. It reports false after the last.
 func (r *Reader) ReadRecord(message codec.Message) (exists bool, err error) {
+	record, err := r.ReadEncodedRecord()
+	if record == nil {
+		return false, err
+	}
+	if err := codec.Decode(record, message); err != nil {
+		return false, fmt.Errorf("decode the record that ends in chunk %d: %w", r.ChunkCount-1, err)
+	}
+	return true, nil
+}
+
+// ReadEncodedRecord returns the next record, or nil after the last.
+func (r *Reader) ReadEncodedRecord() ([]byte, error) {
 	var end int
 	for {
 		if end = recordLengthBytes; len(r.buffer) >= end {
@@ -113,7 +137,7 @@ func (r *Reader) ReadRecord(message codec.Message) (exists bool, err error) {
 			err = fmt.Errorf("%w: the stream ends after %d bytes of a record of %d", store.ErrDamaged, len(r.buffer), end)
 		}
 		if data == nil {
-			return false, err
+			return nil, err
 		}
 		if cap(r.buffer) < len(r.buffer)+len(data) {
 			r.buffer = slices.Grow(r.buffer, end+len(data))
@@ -122,8 +146,5 @@ func (r *Reader) ReadRecord(message codec.Message) (exists bool, err error) {
 	}
 	record := slices.Clip(r.buffer[recordLengthBytes:end])
 	r.buffer = r.buffer[end:]
-	if err := codec.Decode(record, message); err != nil {
-		return false, fmt.Errorf("decode the record that ends in chunk %d: %w", r.ChunkCount-1, err)
-	}
-	return true, nil
+	return record, nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
@@ -148,18 +149,18 @@ func writePages(log *changelog.Log, writer *changelog.Writer, height uint64, rea
 	if len(page.balances) > 0 {
 		return balanceCount, writer.AppendRecord(log, height, &page, true)
 	}
-	return balanceCount, writer.WriteChunks(log, height, changelog.MaxChunkBytes, true)
+	return balanceCount, writer.AppendBytes(log, height, nil, changelog.MaxChunkBytes, true)
 }
 
 // sortBalances returns the last amount of each account of balances, in ascending order. It is a radix sort that skips the
-// bits in which no two accounts differ, and overwrites balances.
-func sortBalances(balances []Balance) []Balance {
+// bits in which no two accounts differ, and uses the memory of both arguments for its results.
+func sortBalances(balances, scratch []Balance) (distinct, newScratch []Balance) {
 	const digitBits, digitMask = 11, 1<<11 - 1
 	var anySet, allSet protocol.AccountID = 0, math.MaxUint64
 	for _, balance := range balances {
 		anySet, allSet = anySet|balance.Account, allSet&balance.Account
 	}
-	sorted := make([]Balance, len(balances))
+	sorted := slices.Grow(scratch[:0], len(balances))[:len(balances)]
 	for shift := 0; shift < 64; shift += digitBits {
 		if (anySet^allSet)>>shift&digitMask == 0 {
 			continue
@@ -178,11 +179,11 @@ func sortBalances(balances []Balance) []Balance {
 		}
 		balances, sorted = sorted, balances
 	}
-	distinct := balances[:0]
+	distinct = balances[:0]
 	for index, balance := range balances {
 		if index+1 == len(balances) || balances[index+1].Account != balance.Account {
 			distinct = append(distinct, balance)
 		}
 	}
-	return distinct
+	return distinct, sorted
 }

@@ -2,20 +2,10 @@ package statesync
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
-	"github.com/dovetail-clearing/dovetail/internal/store"
-)
-
-const (
-	// defaultMaxSortedBalances take 16 MiB, and as much while they are sorted.
-	defaultMaxSortedBalances = 1 << 20
-	// spillHeight names the temporary table of the sorted changes that exceed that. No state has this height.
-	spillHeight = math.MaxUint64
 )
 
 // PrepareStates keeps the states that the change log can continue from its end. It returns store.ErrDamaged if the
@@ -118,130 +108,4 @@ func (s *Store) readNextCheckpoint(previous changelog.Checkpoint) (changelog.Che
 			return changelog.Checkpoint{Height: entry.Height, Prefix: end}, nil
 		}
 	}
-}
-
-// compaction is one state in progress.
-type compaction struct {
-	*Store
-	height             uint64
-	head               tableHead
-	summaryEnd, keyEnd changelog.Writer
-	// runs are the spilled changes of balances, oldest first. unsorted follow them.
-	runs     []balanceIterator
-	spillEnd changelog.Writer
-	unsorted []Balance
-}
-
-// writeState fills the streams of state from previous and the records between them, and adds it to the catalog.
-func (s *Store) writeState(ctx context.Context, previous, state *State) error {
-	c := &compaction{Store: s, height: state.Changes.Height, summaryEnd: changelog.Writer{Prefix: previous.Summaries}, keyEnd: changelog.Writer{Prefix: previous.Keys}}
-	readPrevious := iterateSlice(nil)
-	if previous.Changes.Height > 0 {
-		reader, err := s.readTable(previous, &c.head)
-		if err != nil {
-			return err
-		}
-		readPrevious = iteratePages(reader)
-	}
-	for reader := s.changes.NewReader(changelog.Writer{Prefix: previous.Changes.Prefix}, state.Changes.Prefix); ; {
-		var record Record
-		exists, err := reader.ReadRecord(&record)
-		if exists {
-			err = errors.Join(ctx.Err(), c.addRecord(&record))
-		}
-		if err != nil {
-			return err
-		}
-		if !exists {
-			break
-		}
-	}
-	table, err := s.openTable(c.height)
-	if err != nil {
-		return err
-	}
-	tableEnd := changelog.Writer{Prefix: getFirstCheckpoint(s.genesis).Prefix}
-	if err := tableEnd.AppendRecord(table, c.height, &c.head, false); err != nil {
-		return err
-	}
-	merged := mergeBalances(readPrevious, mergeBalances(append(c.runs, iterateSlice(sortBalances(c.unsorted)))...))
-	state.BalanceCount, err = writePages(table, &tableEnd, c.height, func() ([]Balance, error) {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		return merged()
-	})
-	if err == nil && len(c.runs) > 0 {
-		err = s.removeTables(func(height uint64) bool { return height == spillHeight })
-	}
-	if err != nil {
-		return err
-	}
-	state.Summaries, state.Keys, state.Balances = c.summaryEnd.Prefix, c.keyEnd.Prefix, tableEnd.Prefix
-	return s.saveState(table, func(c *catalog) { c.States = append(c.States, *state) })
-}
-
-// saveState makes the streams of a state durable, and then the edit that lists it.
-func (s *Store) saveState(table *changelog.Log, edit func(*catalog)) error {
-	for _, log := range []*changelog.Log{s.summaries, s.keys, table} {
-		if err := log.Sync(); err != nil {
-			return err
-		}
-	}
-	return s.updateCatalog(edit)
-}
-
-// readTable decodes the head of the stored table of state, and returns a reader of its pages.
-func (s *Store) readTable(state *State, head *tableHead) (*changelog.Reader, error) {
-	table, err := s.openTable(state.Changes.Height)
-	if err != nil {
-		return nil, err
-	}
-	reader := table.NewReader(changelog.Writer{Prefix: getFirstCheckpoint(s.genesis).Prefix}, state.Balances)
-	return reader, readTableHead(reader, head)
-}
-
-func readTableHead(reader *changelog.Reader, head *tableHead) error {
-	exists, err := reader.ReadRecord(head)
-	if err == nil && !exists {
-		return fmt.Errorf("%w: a table of balances is empty", store.ErrDamaged)
-	}
-	return err
-}
-
-func (c *compaction) addRecord(record *Record) error {
-	isLast := record.Height == c.height
-	if err := c.summaryEnd.AppendRecord(c.summaries, record.Height, record.buildSummary(c.network), isLast); err != nil {
-		return err
-	}
-	c.keyEnd.Tail = appendRowKeys(c.keyEnd.Tail, record.Rows)
-	if err := c.keyEnd.WriteChunks(c.keys, record.Height, keyChunkBytes, isLast); err != nil {
-		return err
-	}
-	if record.Header != nil {
-		c.head.header = *record.Header
-	}
-	if record.Registry != nil {
-		c.head.registry = record.Registry
-	}
-	if c.unsorted = record.appendBalances(c.unsorted); len(c.unsorted) < c.maxSortedBalances {
-		return nil
-	}
-	if c.unsorted = sortBalances(c.unsorted); len(c.unsorted) < c.maxSortedBalances/2 {
-		return nil
-	}
-	return c.spillBalances()
-}
-
-func (c *compaction) spillBalances() error {
-	spill, err := c.openTable(spillHeight)
-	if err != nil {
-		return err
-	}
-	start := c.spillEnd.Prefix
-	if _, err := writePages(spill, &c.spillEnd, c.height, iterateSlice(c.unsorted)); err != nil {
-		return err
-	}
-	c.runs, c.unsorted = append(c.runs, iteratePages(spill.NewReader(changelog.Writer{Prefix: start}, c.spillEnd.Prefix))), c.unsorted[:0]
-	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/store/keytable"
@@ -57,6 +58,8 @@ type testValidator struct {
 	keyTable      *keytable.Table
 	registry      *registry.Registry
 	stopCompactor func()
+	// history, unless nil, is what imported summaries are compared with.
+	history *testHistory
 
 	height, rowCount, indexedRowCount  uint64
 	summaryCount, importedBalanceCount int
@@ -133,7 +136,9 @@ func (v *testValidator) addBlock(height uint64, rowCount int) error {
 func (v *testValidator) CheckSummary(*Summary) error { return nil }
 
 func (v *testValidator) AddSummary(summary *Summary) error {
-	v.summaryCount++
+	if v.summaryCount++; v.history != nil && summary.RowsHash != index.HashRows(v.network, v.history.generateRows(summary.Height)) {
+		return fmt.Errorf("the summary of block %d has another RowsHash than its rows", summary.Height)
+	}
 	return v.addBlock(summary.Height, int(summary.RowCount))
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/hashtable"
-	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -37,11 +36,15 @@ type Balance struct {
 
 // Code implements codec.Message.
 func (r *Record) Code(c *codec.Coder) {
+	r.codeAroundRows(c, func() { codec.List(c, "rows", &r.Rows, math.MaxInt32, (*execution.Row).CodePortable) })
+}
+
+func (r *Record) codeAroundRows(c *codec.Coder, codeRows func()) {
 	codec.Uint64(c, &r.Height)
 	r.Hash.Code(c)
 	codec.Uint64(c, &r.Timestamp)
 	codec.Uint16(c, &r.BatchCount)
-	codec.List(c, "rows", &r.Rows, math.MaxInt32, (*execution.Row).CodePortable)
+	codeRows()
 	codec.List(c, "counters", &r.Counters, math.MaxInt32, func(counter *Balance, c *codec.Coder) {
 		codec.Uint64(c, &counter.Account)
 		codec.Uint64(c, &counter.Amount)
@@ -117,10 +120,4 @@ func (s *Summary) Code(c *codec.Coder) {
 	codec.Uint32(c, &s.RowCount)
 	s.RowsHash.Code(c)
 	codec.Optional(c, &s.NextSnapshot, (*protocol.Snapshot).Code)
-}
-
-func (r *Record) buildSummary(network protocol.Network) *Summary {
-	return &Summary{
-		Height: r.Height, Hash: r.Hash, Timestamp: r.Timestamp, RowCount: uint32(len(r.Rows)), RowsHash: index.HashRows(network, r.Rows), NextSnapshot: r.NextSnapshot,
-	}
 }

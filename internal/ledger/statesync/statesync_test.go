@@ -61,6 +61,7 @@ func TestSyncDownloadsEachKeyAndBalanceOnce(t *testing.T) {
 	peer := openTestValidator(t, memfs.New(), "/").startCompactor()
 	peer.applyBlocks(history, 45)
 	v, remote := openTestValidator(t, memfs.New(), "/"), newTestRemote(peer)
+	v.history = &history
 	require.NoError(t, v.ImportRemote(t.Context(), v, remote))
 	var byteCount int64
 	for index := range remote.byteCounts {
@@ -122,7 +123,8 @@ func TestSortAndMergeKeepTheLastAmountOfEachAccount(t *testing.T) {
 				balances[index] = Balance{Account: protocol.AccountID(random.Uint64() & mask), Amount: protocol.Amount(random.Uint64())}
 				expected[balances[index].Account] = balances[index].Amount
 			}
-			inputs = append(inputs, iterateSlice(sortBalances(balances)))
+			balances, _ = sortBalances(balances, nil)
+			inputs = append(inputs, iterateSlice(balances))
 		}
 		var merged []Balance
 		for read, page := mergeBalances(inputs...), []Balance{{}}; len(page) > 0; merged = append(merged, page...) {
