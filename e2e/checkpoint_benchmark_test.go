@@ -139,9 +139,8 @@ func (s *syncBenchmark) startLoad(name string) (stop func()) {
 	}
 }
 
-// BenchmarkCheckpointSync times a start, a rebuild of the index, and the sync of an empty disk under load from one peer
-// that sends 1 Gbit/s. Run it with -benchtime 1x.
-func BenchmarkCheckpointSync(b *testing.B) {
+// BenchmarkIndexRebuild times a start, and a start without the index. Run it with -benchtime 1x.
+func BenchmarkIndexRebuild(b *testing.B) {
 	s := newSyncBenchmark(b)
 	source := s.startValidator(0)
 	s.reportTimeUntilLogged("start", time.Now(), source, "validator started")
@@ -151,7 +150,12 @@ func BenchmarkCheckpointSync(b *testing.B) {
 	startTime := time.Now()
 	s.reportTimeUntilLogged("rebuild", startTime, source, "validator started")
 	s.reportTimeUntil("rebuild-to-voting", startTime, source, func() bool { return s.isVoting(0) })
+}
 
+// BenchmarkCheckpointSync times the sync of an empty disk under load from one peer that sends 1 Gbit/s. Run it with -benchtime 1x.
+func BenchmarkCheckpointSync(b *testing.B) {
+	s := newSyncBenchmark(b)
+	s.reportTimeUntil("start-to-voting", time.Now(), s.startValidator(0), func() bool { return s.isVoting(0) })
 	for _, phase := range []string{"warm-up", "before"} {
 		stopLoad := s.startLoad(phase)
 		time.Sleep(syncPhaseDuration)
@@ -159,9 +163,8 @@ func BenchmarkCheckpointSync(b *testing.B) {
 	}
 	require.NoError(b, os.RemoveAll(s.getPath(1, "data")))
 	stopLoad, joiner := s.startLoad("sync"), s.startValidator(1)
-	startTime = time.Now()
-	s.reportTimeUntilLogged("empty-to-downloaded", startTime, joiner, "checkpoint download finished")
-	s.reportTimeUntilLogged("empty-to-imported", startTime, joiner, "index rebuild finished")
+	startTime := time.Now()
+	s.reportTimeUntilLogged("empty-to-imported", startTime, joiner, "checkpoint download finished")
 	s.reportTimeUntil("empty-to-voting", startTime, joiner, func() bool { return s.isVoting(1) })
 	stopLoad()
 	stopLoad = s.startLoad("backfill")
