@@ -24,7 +24,7 @@ func TestSocketOwnerIsKnownOnlyWhileItIsOpen(t *testing.T) {
 
 func TestOtherLocalUserReadsOnlyPublicRoutesAndMetrics(t *testing.T) {
 	f := newFixture(t, func(config *Config) { config.OperatorUserIDs = []int{os.Geteuid() + 1} })
-	f.commitBlock()
+	f.commitBlock(f.sign(farExpiry, f.newTransfer(1)))
 	f.commitBlock()
 	for _, route := range listRoutes()[1:] {
 		if route.method != http.MethodGet {

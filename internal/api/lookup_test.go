@@ -41,3 +41,16 @@ func TestLookupRefusesInvalidRequests(t *testing.T) {
 	f.expectProblem(f.request(f.connectTLS(nil), path, strings.NewReader(valid)), client.CodeUnauthenticated)
 	f.expectProblem(f.request(f.connectTLS(f.secrets.Firms[1].Access), path, strings.NewReader(valid)), client.CodeForbidden)
 }
+
+func TestEntryAtAPositionIsShownOnlyToItsFirms(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.newTransfer(1), f.newTransfer(2)
+	f.commitBlock(f.sign(farExpiry, first, second))
+	const path = "/v1/blocks/1/entries/1"
+	for firm := range 2 {
+		expectEqual(t, "ID", decodeReply[client.TransferRecord](f, f.request(f.connectTLS(f.secrets.Firms[firm].Access), path, nil)).ID, second.ID)
+	}
+	f.expectProblem(f.request(f.connectTLS(f.secrets.Firms[2].Access), path, nil), client.CodeForbidden)
+	f.expectProblem(f.get("/v1/blocks/1/entries/2"), client.CodeNotFound)
+	f.expectProblem(f.get("/v1/blocks/2/entries/0"), client.CodeNotFound)
+}

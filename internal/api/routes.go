@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/console"
 )
 
 //go:embed openapi.json
@@ -59,6 +60,7 @@ func listRoutes() []route {
 		{get, "/v1/firms/{firm}/rejections", members, gateAlways, []string{"cursor", "from_height", "limit"}, (*Server).listRejections},
 		{get, "/v1/firms/{firm}/report", members, gateAlways, []string{"from_height", "to_height", "from_time", "to_time"}, (*Server).getReport},
 		{get, "/v1/governance/history", members, gateAlways, []string{"cursor", "from_height", "limit"}, (*Server).listProposals},
+		{get, "/v1/blocks/{height}/entries/{index}", members, gateOnAbsence, nil, (*Server).getEntry},
 		{get, "/v1/blocks/{height}/export", members, gateOnAbsence, nil, (*Server).exportBlock},
 		{get, "/v1/registry", members, gateAlways, nil, (*Server).getRegistry},
 		{get, "/v1/evidence", members, gateNever, nil, (*Server).getEvidence},
@@ -84,6 +86,7 @@ func (s *Server) buildMux() *http.ServeMux {
 	for _, route := range append(listRoutes(), newConsoleRoute()) {
 		mux.Handle(route.path, s.wrapHandler(func(c *call) error { return s.serveRoute(&route, c) }))
 	}
+	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.Handle("/", s.wrapHandler(func(c *call) error {
 		return newProblem(client.CodeUnknownRoute, "no route matches %.100q; /v1/openapi.json lists them", c.request.URL.Path)
 	}))

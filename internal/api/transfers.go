@@ -84,6 +84,44 @@ func (s *Server) getTransfer(c *call) error {
 	}
 }
 
+// rowsPerRead is the number of a block's rows that count as one read.
+const rowsPerRead = 256
+
+// getEntry returns the record at a position. The number of a block's entries is public, so an absence reveals nothing.
+func (s *Server) getEntry(c *call) error {
+	index := c.parseUint("index", c.request.PathValue("index"), 0, math.MaxUint32)
+	height, err := s.parseBlockHeight(c)
+	if err != nil {
+		return err
+	}
+	if err := s.acquireStream(c); err != nil {
+		return err
+	}
+	block, err := s.readBlock(height)
+	if err != nil {
+		return err
+	}
+	if index >= uint64(block.Header.EntryCount) {
+		return c.reportAbsence(s.ledger.Head(), "block %d has %d entries, so none has index %d", height, block.Header.EntryCount, index)
+	}
+	if err := c.chargeReads(int(block.Header.EntryCount / rowsPerRead)); err != nil {
+		return err
+	}
+	key, err := s.ledger.FindEntryKey(protocol.Position{Height: height, Index: uint32(index)})
+	if err != nil {
+		return err
+	}
+	entry, _, err := s.ledger.GetEntry(key)
+	if err != nil {
+		return err
+	}
+	if !c.mayRead(entry) {
+		return newProblem(client.CodeForbidden, "the credential of firm %d gives no access to this entry", c.firm)
+	}
+	c.worker.release()
+	return c.writeJSON(http.StatusOK, convertEntry(entry))
+}
+
 // getReturnedAmount is apart from getTransfer, whose answer for a transfer with a position never changes.
 func (s *Server) getReturnedAmount(c *call) error {
 	entry, err := s.findTransfer(c)

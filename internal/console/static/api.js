@@ -1,8 +1,10 @@
 // Reads from the validator that served the page. The types have the fields of openapi.json that the console uses.
 
+/** @typedef {{name: string, subject?: string, remaining: number, capacity: number, low: boolean}} Resource */
 /** @typedef {{network_name: string, genesis_hash: string, height: number, epoch: number, protocol_version: number, stale_ms?: number}} Status */
 /**
  * @typedef {{validator?: number, state: string, round?: number, period: number, lag_blocks: number, block_age_ms: number, advancing: boolean,
+ *   beacon: {threshold: number, reachable_shares: number}, equivocators?: number[], resources?: Resource[], fork?: object,
  *   causes?: string[], total_stake: number, reachable_stake: number, pending_transfers: number,
  *   unreachable_firms?: {name: string, unreachable_stake: number, unreachable_validators: number, validator_count: number}[]}} Diagnosis
  */
@@ -13,7 +15,7 @@
 /** @typedef {{firms: {id: number, name: string, suspended: boolean}[], validators: {id: number, firm: number, stake: number}[]}} Registry */
 /** @typedef {{releases: {release: string, validators: number[]}[]}} Versions */
 /**
- * @typedef {{status: string, result?: string, position?: {height: number, index: number}, timestamp_ms?: number,
+ * @typedef {{firm: number, id: string, status: string, result?: string, position?: {height: number, index: number}, timestamp_ms?: number,
  *   transfer?: {debit_account: string, credit_account: string, currency: string, amount: string, reference?: string, kind?: string}}} TransferRecord
  */
 
@@ -27,6 +29,9 @@ export class ProblemError extends Error {
     this.code = problem.code;
   }
 }
+
+/** @type {(error: unknown, ...codes: string[]) => boolean} */
+export const hasCode = (error, ...codes) => error instanceof ProblemError && codes.includes(error.code);
 
 /** @param {string} path */
 async function fetchResponse(path) {
@@ -55,8 +60,14 @@ export const fetchVersions = () => fetchJSON('/v1/versions');
 /** @type {(from: number, limit: number) => Promise<Round[]>} */
 export const fetchRounds = async (from, limit) => (await fetchJSON(`/v1/rounds?from=${from}&limit=${limit}&allow_stale=true`)).rounds;
 
-/** @type {(firm: string, id: string) => Promise<TransferRecord>} */
+/** @type {(firm: number, id: string) => Promise<TransferRecord>} */
 export const fetchTransfer = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id}?allow_stale=true`);
+
+/** @type {(height: string, index: string) => Promise<TransferRecord>} */
+export const fetchEntry = (height, index) => fetchJSON(`/v1/blocks/${height}/entries/${index}?allow_stale=true`);
+
+/** Returns the decimal places of each known currency. @returns {Promise<Record<string, number>>} */
+export const fetchExponents = () => fetchJSON('currencies.json');
 
 /** Returns the cumulative time from a block's timestamp to its commit at this validator, and the number of blocks. */
 export async function fetchLatencyTotals() {
@@ -68,5 +79,5 @@ export async function fetchLatencyTotals() {
 
 /** @param {unknown} error */
 export function describeError(error) {
-  return error instanceof ProblemError ? `${error.code}: ${error.message}` : `The validator does not answer (${error}).`;
+  return error instanceof ProblemError ? `The validator refuses a request: ${error.message}.` : 'The validator does not answer.';
 }

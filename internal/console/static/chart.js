@@ -15,18 +15,19 @@ function createShape(tag, attributes, text = '') {
 }
 
 /** @param {number} value */
-const formatValue = (value) => value.toLocaleString('en', { maximumSignificantDigits: 3 });
+export const formatValue = (value) => value.toLocaleString('en', { maximumSignificantDigits: 3 });
 
-/** @type {(id: string, title: string, unit: string, samples: Sample[]) => void} */
-export function renderChart(id, title, unit, samples) {
-  const [first, last] = [samples.at(0), samples.at(-1)];
-  if (!first || !last) {
-    renderChildren(id, [createElement('figcaption', `${title}: no data`)]);
+/** Draws each of `lines` by itself, on a time axis that ends at `endMs`. @type {(id: string, title: string, latest: string, lines: Sample[][], endMs: number) => void} */
+export function renderChart(id, title, latest, lines, endMs) {
+  const [samples, caption] = [lines.flat(), createElement('figcaption', `${title}: ${latest}`)];
+  const first = samples.at(0);
+  if (!first) {
+    renderChildren(id, [caption]);
     return;
   }
   const maximum = 1.1 * Math.max(...samples.map((sample) => sample.value)) || 1;
   /** @param {number} timeMs */
-  const computeX = (timeMs) => PLOT.left + ((PLOT.right - PLOT.left) * (timeMs - first.timeMs)) / (last.timeMs - first.timeMs || 1);
+  const computeX = (timeMs) => PLOT.left + ((PLOT.right - PLOT.left) * (timeMs - first.timeMs)) / (endMs - first.timeMs || 1);
   /** @param {number} value */
   const computeY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / maximum;
   const chart = createShape('svg', { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: 'img', 'aria-label': `${title} over time` });
@@ -38,9 +39,10 @@ export function renderChart(id, title, unit, samples) {
     );
   }
   chart.append(
-    createShape('polyline', { points: samples.map((sample) => `${computeX(sample.timeMs)},${computeY(sample.value)}`).join(' ') }),
+    // The repeated first point makes a single sample a dot.
+    ...lines.map((line) => createShape('polyline', { points: [...line.slice(0, 1), ...line].map((sample) => `${computeX(sample.timeMs)},${computeY(sample.value)}`).join(' ') })),
     createShape('text', { x: PLOT.left, y: HEIGHT - 2 }, formatTime(first.timeMs)),
-    createShape('text', { x: PLOT.right, y: HEIGHT - 2, 'text-anchor': 'end' }, `${formatTime(last.timeMs)} UTC`),
+    createShape('text', { x: PLOT.right, y: HEIGHT - 2, 'text-anchor': 'end' }, `${formatTime(endMs)} UTC`),
   );
-  renderChildren(id, [createElement('figcaption', `${title}: ${formatValue(last.value)} ${unit}`), chart]);
+  renderChildren(id, [caption, chart]);
 }

@@ -34,7 +34,10 @@ export function renderChildren(id, children) {
 /** @type {(id: string, headings: string[], rows: Row[]) => void} */
 export function renderTable(id, headings, rows) {
   const rowElements = rows.map((row) => {
-    const element = createElement('tr', ...row.cells.map((cell) => createElement('td', cell)));
+    const cells = row.cells.map((cell) => createElement('td', cell));
+    // A narrow page shows each cell under its own heading.
+    for (const [index, cell] of cells.entries()) cell.dataset['heading'] = headings[index];
+    const element = createElement('tr', ...cells);
     element.classList.toggle('error', row.isError === true);
     return element;
   });
@@ -50,3 +53,6 @@ export const formatShare = (part, total) => `${((100 * part) / total).toLocaleSt
 
 /** @param {number} timeMs */
 export const formatTime = (timeMs) => new Date(timeMs).toISOString().slice(11, 19);
+
+/** @param {number} ageMs */
+export const formatAge = (ageMs) => (ageMs < 120_000 ? `${Math.floor(ageMs / 1000)} s` : `${Math.floor(ageMs / 60_000)} min`);

@@ -2,7 +2,7 @@
 import { formatShare, getElement, getInputValue, renderTable } from './dom.js';
 
 /** @import { Registry, Round, Versions } from './api.js' */
-/** @typedef {{id: number, firm: number, firmName: string, stake: number, release: string | undefined, lag: number}} Validator */
+/** @typedef {{id: number, firm: number, firmName: string, stake: number, release: string | undefined, lag: number, hasEquivocated: boolean}} Validator */
 
 const MAX_VALIDATOR_ROWS = 100;
 
@@ -14,13 +14,13 @@ function containsSigner(bitmap, id) {
 
 /**
  * `release` is undefined for an unreachable validator. `lag` counts the rounds after its latest countersignature.
- * @type {(registry: Registry, versions: Versions, rounds: Round[]) => Validator[]}
+ * @type {(registry: Registry, versions: Versions, rounds: Round[], equivocators: number[]) => Validator[]}
  */
-function listValidators(registry, versions, rounds) {
+function listValidators(registry, versions, rounds, equivocators) {
   const firmNames = new Map(registry.firms.map((firm) => [firm.id, firm.name]));
   const releases = new Map(versions.releases.flatMap((group) => group.validators.map((id) => [id, group.release])));
   return registry.validators.map(({ id, firm, stake }) => ({
-    id, firm, stake, firmName: firmNames.get(firm) ?? '', release: releases.get(id),
+    id, firm, stake, firmName: firmNames.get(firm) ?? '', release: releases.get(id), hasEquivocated: equivocators.includes(id),
     lag: rounds.length - 1 - rounds.findLastIndex((round) => containsSigner(round.signers, id)),
   }));
 }
@@ -55,24 +55,31 @@ function renderValidators(validators, roundCount) {
   const totalStake = sumStake(validators);
   const filter = getInputValue('validator-filter').toLowerCase();
   /** @param {Validator} validator */
-  const describeState = (validator) => (isReachable(validator) ? 'reachable' : 'unreachable');
+  const describeState = (validator) => (isReachable(validator) ? 'reachable' : 'unreachable') + (validator.hasEquivocated ? ', equivocated' : '');
+  /** @param {Validator} validator */
+  const hasProblem = (validator) => !isReachable(validator) || validator.hasEquivocated;
+  /** @param {Validator} validator */
+  const listNames = (validator) => [validator.firmName.toLowerCase(), validator.release?.toLowerCase() ?? ''];
+  // A whole name matches only itself: firm-1 is not firm-10.
+  const isWholeName = filter !== '' && validators.some((validator) => listNames(validator).includes(filter));
   /** @param {Validator} validator */
   const matchesFilter = (validator) => {
     if (/^\d+$/.test(filter)) return validator.id === Number(filter);
-    return describeState(validator).startsWith(filter) || `${validator.firmName}\n${validator.release ?? ''}`.toLowerCase().includes(filter);
+    if (isWholeName) return listNames(validator).includes(filter);
+    return describeState(validator).split(', ').some((state) => state.startsWith(filter)) || listNames(validator).some((name) => name.includes(filter));
   };
-  const matches = validators.filter(matchesFilter).sort((a, b) => Number(isReachable(a)) - Number(isReachable(b)) || b.stake - a.stake);
+  const matches = validators.filter(matchesFilter).sort((a, b) => Number(hasProblem(b)) - Number(hasProblem(a)) || b.stake - a.stake);
   const rows = matches.slice(0, MAX_VALIDATOR_ROWS).map((validator) => ({
-    isError: !isReachable(validator),
+    isError: hasProblem(validator),
     cells: [validator.id, validator.firmName, formatShare(validator.stake, totalStake), describeState(validator), validator.release ?? '', formatLag(validator.lag, roundCount)],
   }));
   getElement('validator-count').textContent = `Showing ${rows.length} of ${matches.length}`;
   renderTable('validators', ['ID', 'Firm', 'Stake', 'State', 'Release', 'Signature lag (blocks)'], rows);
 }
 
-/** @type {(registry: Registry, versions: Versions, rounds: Round[]) => void} */
-export function renderMembers(registry, versions, rounds) {
-  const validators = listValidators(registry, versions, rounds);
+/** @type {(registry: Registry, versions: Versions, rounds: Round[], equivocators: number[]) => void} */
+export function renderMembers(registry, versions, rounds, equivocators) {
+  const validators = listValidators(registry, versions, rounds, equivocators);
   renderFirms(registry, validators, rounds.length);
   renderValidators(validators, rounds.length);
 }

@@ -1,5 +1,5 @@
-// Polls the API, and holds what the page shows.
-import { describeError, fetchDiagnosis, fetchLatencyTotals, fetchRegistry, fetchRounds, fetchStatus, fetchVersions, ProblemError } from './api.js';
+// Polls the API, and holds what the page shows. A value stays after a failed poll, and its age says that it is not current.
+import { describeError, fetchDiagnosis, fetchLatencyTotals, fetchRegistry, fetchRounds, fetchStatus, fetchVersions, hasCode } from './api.js';
 
 /** @import { Diagnosis, Registry, Round, Status, Versions } from './api.js' */
 /** @import { Sample } from './chart.js' */
@@ -7,73 +7,110 @@ import { describeError, fetchDiagnosis, fetchLatencyTotals, fetchRegistry, fetch
 const HISTORY_LENGTH = 150;
 /** The registry is about 1 MB at 2,000 validators, and only governance changes it. */
 const REGISTRY_INTERVAL_MS = 30_000;
+/** A value is current for this long after its request. It spans one failed poll. */
+const MAX_AGE_MS = 3000;
+const DEFAULT_ROUND_INTERVAL_MS = 2000;
+
+/**
+ * The latest answer of one route. Times are from the wall clock, because the monotonic one stops while the computer sleeps.
+ * @template T
+ */
+class Source {
+  /** @type {T | undefined} */ value;
+  /** When the request for `value` was sent. */
+  timeMs = 0;
+  /** The error of the latest request, or undefined. @type {unknown} */
+  error;
+
+  /** @param {() => Promise<T>} fetchValue */
+  async update(fetchValue) {
+    const startMs = Date.now();
+    try {
+      this.value = await fetchValue();
+      [this.timeMs, this.error] = [startMs, undefined];
+    } catch (error) {
+      this.error = error;
+      if (hasCode(error, 'unauthenticated', 'forbidden')) this.value = undefined;
+    }
+  }
+
+  getAgeMs = () => Math.abs(Date.now() - this.timeMs);
+
+  isCurrent = () => this.getAgeMs() < MAX_AGE_MS;
+
+  getCurrent = () => (this.isCurrent() ? this.value : undefined);
+}
 
 export class Model {
-  /** @type {Status | undefined} */ status;
-  /** @type {Diagnosis | undefined} */ diagnosis;
-  /** @type {Registry | undefined} */ registry;
-  /** @type {Versions | undefined} */ versions;
-  /** @type {Round[]} */ rounds = [];
+  /** @type {Source<Status>} */ status = new Source();
+  /** @type {Source<Diagnosis>} */ diagnosis = new Source();
+  /** @type {Source<Registry>} */ registry = new Source();
+  /** @type {Source<Versions>} */ versions = new Source();
+  /** @type {Source<Round[]>} */ rounds = new Source();
+  /** @type {Source<{seconds: number, count: number}>} */ latencyTotals = new Source();
   /** @type {Sample[]} */ latencies = [];
-  /** The errors of the latest update, except refusals by the access rules. */
-  errors = new Set(/** @type {string[]} */ ([]));
-  isPublic = false;
-  #genesisHash = '';
-  #registryTimeMs = -Infinity;
-  /** @type {{seconds: number, count: number} | undefined} */ #latencyTotals;
+  /** When the page first saw the head, or the validator applied it if that is known to be earlier. */
+  #headTimeMs = Date.now();
 
-  async update() {
-    this.errors = new Set();
-    this.isPublic = false;
-    [this.status, this.diagnosis] = await Promise.all([this.#recordError(fetchStatus()), this.#recordError(fetchDiagnosis())]);
-    const updates = this.status ? [this.#updateRounds(this.status)] : [];
-    if (this.diagnosis) updates.push(this.#updateRegistry(), this.#updateLatency());
-    await Promise.all(updates.map((update) => this.#recordError(update)));
-    this.versions = this.diagnosis && (await this.#recordError(fetchVersions()));
+  isPublic = () => hasCode(this.diagnosis.error, 'unauthenticated');
+
+  getBlockAgeMs = () => Date.now() - this.#headTimeMs;
+
+  /** Returns the median time between the known blocks. */
+  getRoundIntervalMs() {
+    const times = (this.rounds.value ?? []).map((round) => round.timestamp_ms);
+    const intervals = times.slice(1).map((timeMs, index) => timeMs - (times[index] ?? 0)).sort((a, b) => a - b);
+    return Math.max(1, intervals[(intervals.length - 1) >> 1] ?? DEFAULT_ROUND_INTERVAL_MS);
   }
 
-  /**
-   * @template T
-   * @param {Promise<T>} request
-   * @returns {Promise<T | undefined>} undefined if `request` fails
-   */
-  async #recordError(request) {
-    try {
-      return await request;
-    } catch (error) {
-      const code = error instanceof ProblemError ? error.code : '';
-      if (code === 'unauthenticated') this.isPublic = true;
-      else if (code !== 'forbidden') this.errors.add(describeError(error));
-      return undefined;
-    }
+  /** Returns the time without a block after which the last one no longer describes the present. It includes a poll interval. */
+  getMaxGapMs = () => 1.5 * this.getRoundIntervalMs() + 1500;
+
+  /** Returns a sentence for each cause of a failure that has lasted, except a refusal by the access rules. */
+  listErrors() {
+    const sources = this.status.isCurrent() ? [this.diagnosis, this.rounds, this.versions, this.registry] : [this.status];
+    const failed = sources.filter((source) => source.error && !source.isCurrent() && !hasCode(source.error, 'unauthenticated', 'forbidden'));
+    return [...new Set(failed.map((source) => describeError(source.error)))];
   }
 
-  /** @param {Status} status */
-  async #updateRounds(status) {
+  async updateState() {
+    const previous = this.status.value;
+    await Promise.all([this.status.update(fetchStatus), this.diagnosis.update(fetchDiagnosis)]);
+    const status = this.status.value;
+    if (!status || status === previous) return;
     // A new network may have replaced the previous one at this address.
-    if (this.#genesisHash !== status.genesis_hash) {
-      this.#genesisHash = status.genesis_hash;
-      this.rounds = [];
-      this.latencies = [];
-      this.#registryTimeMs = -Infinity;
-    }
+    if (previous && previous.genesis_hash !== status.genesis_hash) [this.rounds, this.registry, this.latencies] = [new Source(), new Source(), []];
+    if (status.height !== previous?.height) this.#headTimeMs = Date.now();
+    const ageMs = Math.max(status.stale_ms ?? 0, previous ? 0 : (this.diagnosis.value?.block_age_ms ?? 0));
+    this.#headTimeMs = Math.min(this.#headTimeMs, Date.now() - ageMs);
+  }
+
+  async updateRounds() {
+    const status = this.status.getCurrent();
+    if (!status) return;
+    const known = this.rounds.value ?? [];
     const firstHeight = status.height - HISTORY_LENGTH + 1;
-    const from = Math.max((this.rounds.at(-1)?.height ?? 0) + 1, firstHeight);
-    if (from > status.height) return;
-    const added = await fetchRounds(from, status.height - from + 1);
-    this.rounds = [...this.rounds, ...added].filter((round) => round.height >= firstHeight);
+    const from = Math.max((known.at(-1)?.height ?? 0) + 1, firstHeight);
+    await this.rounds.update(async () => {
+      const added = from > status.height ? [] : await fetchRounds(from, status.height - from + 1);
+      return [...known, ...added].filter((round) => round.height >= firstHeight);
+    });
   }
 
-  async #updateRegistry() {
-    if (performance.now() - this.#registryTimeMs < REGISTRY_INTERVAL_MS) return;
-    this.registry = await fetchRegistry();
-    this.#registryTimeMs = performance.now();
+  async updateMembers() {
+    if (this.diagnosis.isCurrent()) await this.versions.update(fetchVersions);
   }
 
-  async #updateLatency() {
-    const [previous, totals] = [this.#latencyTotals, await fetchLatencyTotals()];
-    this.#latencyTotals = totals;
-    if (!previous || totals.count <= previous.count) return;
+  async updateRegistry() {
+    if (this.diagnosis.isCurrent() && this.registry.getAgeMs() >= REGISTRY_INTERVAL_MS) await this.registry.update(fetchRegistry);
+  }
+
+  async updateLatency() {
+    if (!this.diagnosis.isCurrent()) return;
+    const previous = this.latencyTotals.getCurrent();
+    await this.latencyTotals.update(fetchLatencyTotals);
+    const totals = this.latencyTotals.value;
+    if (!previous || !totals || totals.count <= previous.count) return;
     const value = (1000 * (totals.seconds - previous.seconds)) / (totals.count - previous.count);
     // The sum decreases when the validator restarts.
     if (value >= 0) this.latencies = [...this.latencies, { timeMs: Date.now(), value }].slice(-HISTORY_LENGTH);

@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { randomUUID } from 'node:crypto';
-import { readFileSync } from 'node:fs';
+import { readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
 import { chromium, type Page } from 'playwright-core';
@@ -38,14 +38,14 @@ async function checkRounds(page: Page): Promise<void> {
 async function checkLookups(page: Page, devnet: Devnet): Promise<void> {
   const id = randomUUID();
   await devnet.runCommand('transfer', 'send', '--id', id, '--from', 'F0-1', '--to', 'F1-1', '--currency', 'USD', '--amount', '1250', '--reference', MARKUP, '--plaintext-references');
-  await submitLookup(page, ` 0/${id.toUpperCase()} `, /settled.*F0-1.*F1-1.*1250/);
+  await submitLookup(page, ` 0/${id.toUpperCase()} `, /settled.*F0-1.*F1-1.*12\.50 USD/);
   assert.equal(await page.locator('#lookup-result dd').last().textContent(), MARKUP);
   assert.equal(await page.locator('#injected').count(), 0);
   const block = (await (await page.request.get(`${devnet.urls[0]}/v1/blocks/1`)).json()) as { hash: string };
   await submitLookup(page, '1', block.hash);
-  await submitLookup(page, '999999', 'no block 999999');
-  await submitLookup(page, `0 ${randomUUID()}`, 'not_found');
-  await submitLookup(page, MARKUP, 'Expected a block height');
+  await submitLookup(page, '999999', /Not found999999/);
+  await submitLookup(page, `0 ${randomUUID()}`, /Not found0 /);
+  await submitLookup(page, MARKUP, `Not found${MARKUP}`);
 }
 
 /** Replaces the registry with one of 2,000 validators, whose firm names and release contain markup. */
@@ -76,9 +76,124 @@ async function checkPublicView(page: Page): Promise<void> {
   assert.equal(await page.locator('#validators').isVisible(), false);
 }
 
+function readManifest({ directory }: Devnet): { validators: { pid: number }[]; connectors: { url: string; token_file: string }[] } {
+  return JSON.parse(readFileSync(join(directory, 'devnet.json'), 'utf8')) as ReturnType<typeof readManifest>;
+}
+
+/** Calls `callback` while the validators at `indexes` are stopped. */
+async function runWhileFrozen<T>(devnet: Devnet, indexes: number[], callback: () => Promise<T>): Promise<T> {
+  const frozen = readManifest(devnet).validators.filter((_, index) => indexes.includes(index));
+  for (const { pid } of frozen) process.kill(pid, 'SIGSTOP');
+  try {
+    return await callback();
+  } finally {
+    for (const { pid } of frozen) process.kill(pid, 'SIGCONT');
+  }
+}
+
+async function checkConnectorPayment(page: Page, devnet: Devnet): Promise<void> {
+  const connector = readManifest(devnet).connectors[2];
+  assert(connector);
+  const key = 'Invoice 2027/é';
+  const response = await fetch(`${connector.url}/v1/payments`, {
+    method: 'POST',
+    headers: { authorization: `Bearer ${readFileSync(connector.token_file, 'utf8').trim()}`, 'content-type': 'application/json' },
+    body: JSON.stringify({ idempotency_key: key, debit_account: 'F2-1', credit_account: 'F1-1', currency: 'USD', amount: '0.07', remittance: 'secret' }),
+  });
+  const { transfer_id: id, position } = (await response.json()) as { transfer_id: string; position: { height: number; index: number } };
+  for (const query of [id, key, `2/${key}`, `${position.height}/${position.index}`, `height ${position.height}, index ${position.index}`, JSON.stringify(position)]) {
+    await submitLookup(page, '1', 'Hash');
+    await submitLookup(page, query, new RegExp(`2/${id}.*settled.*0\\.07 USD.*Encrypted to the two firms`));
+  }
+}
+
+async function checkSlowLookup(page: Page): Promise<void> {
+  await submitLookup(page, '1', 'Hash');
+  await page.route('**/v1/transfers/**', () => undefined);
+  await submitLookup(page, 'slow', /^Looking upslow$/);
+}
+
+async function checkFilterAndFailedPoll(page: Page): Promise<void> {
+  const firms = Array.from({ length: 60 }, (_, id) => ({ id, name: `firm-${id}`, suspended: false }));
+  await page.route('**/v1/registry*', (route) => route.fulfill({ json: { firms, validators: firms.map(({ id }) => ({ id, firm: id, stake: 1 })) } }));
+  await page.reload();
+  await waitForText(page, '#validator-count', 'Showing 60 of 60');
+  await page.fill('#validator-filter', 'irm-1');
+  await waitForText(page, '#validator-count', 'Showing 11 of 11');
+  await page.fill('#validator-filter', 'firm-1');
+  await waitForText(page, '#validator-count', 'Showing 1 of 1');
+  await page.evaluate("document.querySelector('.scroll').scrollTop = 200");
+  await page.route('**/v1/**', (route) => route.abort());
+  await waitForText(page, '#state', 'No answer');
+  assert.doesNotMatch(await page.innerText('#causes'), /Error|fetch/);
+  await page.unroute('**/v1/**');
+  await waitForText(page, '#state', /^Advancing$/);
+  assert.deepEqual(await page.evaluate("[document.activeElement.id, document.querySelector('.scroll').scrollTop]"), ['validator-filter', 200]);
+}
+
+async function checkPhone(page: Page, devnet: Devnet): Promise<void> {
+  await page.setViewportSize({ width: 360, height: 740 });
+  await page.goto(`${devnet.urls[0]}/`);
+  await waitForText(page, '#validator-count', 'Showing 4 of 4');
+  await submitLookup(page, '1', 'Hash');
+  const listClipped = "[...document.querySelectorAll('html, .panel, .scroll, td')].filter((element) => element.scrollWidth > element.clientWidth + 1).map((element) => element.textContent)";
+  assert.deepEqual(await page.evaluate(listClipped), []);
+}
+
+async function checkWarnings(page: Page, devnet: Devnet): Promise<void> {
+  const diagnosis = (await (await fetch(`${devnet.urls[0]}/v1/diagnosis`)).json()) as object;
+  const resources = [{ name: 'tls_certificate_seconds', remaining: 172_800, capacity: 7_776_000, low: true }];
+  await page.route('**/v1/diagnosis*', (route) => route.fulfill({ json: { ...diagnosis, equivocators: [2], resources } }));
+  await waitForText(page, '#causes', /validators 2 have signed conflicting.*expires in 2.0 days/);
+  await waitForText(page, '#state', 'with warnings');
+  await waitForText(page, '#validators tbody tr:first-child', /^2.*equivocated/);
+}
+
+async function checkFrozenValidator(page: Page, devnet: Devnet): Promise<void> {
+  await waitForText(page, '#throughput-chart', 'entries/s');
+  assert.match(await page.title(), /^Advancing/);
+  await runWhileFrozen(devnet, [0], async () => {
+    await page.locator('#state', { hasText: 'No answer' }).waitFor({ timeout: 5000 });
+    assert.match(await page.title(), /^No answer/);
+    for (const chart of ['throughput', 'interval']) await waitForText(page, `#${chart}-chart`, 'no current data');
+    for (const selector of ['#charts', '#rounds-panel', '#validators', '#summary .panel']) await page.locator(`${selector}.stale`).first().waitFor();
+  });
+  await waitForText(page, '#state', /^Advancing$/);
+}
+
+async function checkQuorumWarning(page: Page, devnet: Devnet): Promise<void> {
+  await runWhileFrozen(devnet, [1], async () => {
+    await waitForText(page, '#causes', /73.8% of stake is reachable, and blocks stop if another 7.\d+% is lost.*Unreachable: .*firm-1/);
+    await waitForText(page, '#state', 'Quorum at risk');
+  });
+  await waitForText(page, '#state', /^Advancing$/);
+}
+
+async function checkTemporaryHalt(page: Page, devnet: Devnet): Promise<void> {
+  const ids = Array.from({ length: 2001 }, () => randomUUID());
+  writeFileSync(join(devnet.directory, 'payments.csv'), `id,from,to,currency,amount_minor\n${ids.map((id) => `${id},F0-1,F1-1,USD,1\n`).join('')}`);
+  await waitForText(page, '#throughput-chart', 'entries/s');
+  const { payment } = await runWhileFrozen(devnet, [2, 3], async () => {
+    for (const chart of ['throughput', 'interval', 'latency']) await waitForText(page, `#${chart}-chart`, /no block for \d+ s/);
+    await waitForText(page, '#state', 'Not advancing');
+    const payment = devnet.runCommand('transfer', 'send', '--file', 'payments.csv', '--results', 'results.csv', '--node', devnet.urls[0] ?? '');
+    await waitForText(page, '#summary', /Pending transfers[1-9]/);
+    await submitLookup(page, ids[0] ?? '', 'pending');
+    return { payment };
+  });
+  await payment;
+  await waitForText(page, '#lookup-result', 'settled');
+  await waitForText(page, '#throughput-chart', 'entries/s');
+  // The longest horizontal step of the throughput's line is the halt, and lies on the zero line.
+  const points = (await page.getAttribute('#throughput-chart polyline', 'points'))?.split(' ').map((point) => point.split(',').map(Number)) ?? [];
+  const steps = points.slice(1).map(([x = 0, y], index) => ({ width: x - (points[index]?.[0] ?? 0), ys: [points[index]?.[1], y] }));
+  const zero = Number(await page.locator('#throughput-chart line').first().getAttribute('y1'));
+  assert.deepEqual(steps.sort((a, b) => b.width - a.width)[0]?.ys, [zero, zero]);
+  assert((await page.locator('#interval-chart polyline').count()) > 1, 'the line of the block interval crosses the halt');
+}
+
 async function checkHalt(page: Page, devnet: Devnet): Promise<void> {
-  const { validators } = JSON.parse(readFileSync(join(devnet.directory, 'devnet.json'), 'utf8')) as { validators: { pid: number }[] };
-  const [own, ...peers] = validators;
+  const [own, ...peers] = readManifest(devnet).validators;
   assert(own);
   for (const peer of peers) process.kill(peer.pid, 'SIGKILL');
   await waitForText(page, '#state', 'Not advancing');
@@ -86,13 +201,15 @@ async function checkHalt(page: Page, devnet: Devnet): Promise<void> {
   await page.fill('#validator-filter', 'unreachable');
   await waitForText(page, '#validator-count', 'Showing 3 of 3');
   process.kill(own.pid, 'SIGKILL');
-  await waitForText(page, '#causes', 'The validator does not answer');
+  await waitForText(page, '#causes', 'The validator does not answer.');
+  await waitForText(page, '#throughput-chart', 'no current data');
+  assert.doesNotMatch(await page.innerText('#causes'), /Error|fetch/);
 }
 
-test('console', { timeout: 180_000 }, async (context) => {
+test('console', { timeout: 240_000 }, async (context) => {
   const browser = await chromium.launch({ executablePath: execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim() });
   context.after(() => browser.close());
-  await runWithDevnet(['--validators', '4', '--round-interval', '500ms'], context.signal, async (devnet) => {
+  await runWithDevnet(['--validators', '4', '--round-interval', '500ms', '--connectors'], context.signal, async (devnet) => {
     const runPageTest = (name: string, check: (page: Page, devnet: Devnet) => Promise<void>): Promise<void> =>
       context.test(name, async (subtest) => {
         const page = await browser.newPage();
@@ -114,6 +231,14 @@ test('console', { timeout: 180_000 }, async (context) => {
     await runPageTest('looks up blocks and transfers, and shows a reference as text', checkLookups);
     await runPageTest('lists 2,000 validators, and shows names as text', checkLargeRegistry);
     await runPageTest('shows only public data without a credential', checkPublicView);
+    await runPageTest('finds a connector payment by its ID, key and position', checkConnectorPayment);
+    await runPageTest('clears the previous result while a lookup loads', checkSlowLookup);
+    await runPageTest('filters by a whole firm name, and keeps focus and scroll position through a failed poll', checkFilterAndFailedPoll);
+    await runPageTest('opens at the root path, and fits a phone', checkPhone);
+    await runPageTest('shows equivocators and resources that run out', checkWarnings);
+    await runPageTest('shows no figure as current while its validator is frozen', checkFrozenValidator);
+    await runPageTest('warns when the quorum is nearly lost', checkQuorumWarning);
+    await runPageTest('shows a halt in the charts, counts its pending transfers and follows one', checkTemporaryHalt);
     await runPageTest('explains a halt', checkHalt);
   });
 });
