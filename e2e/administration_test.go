@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
@@ -25,7 +26,7 @@ func TestRegistrationIsRefusedForAnotherValidator(t *testing.T) {
 	n.requireFailure("key directory of validator 0", "governance propose --devnet net --out refused.json --action 'add_validator firm=0 stake=1 address=%s file=first.json'", address)
 
 	// The host of validator 4 has lost its keys.
-	lostKey := require.Value(keys.ReadPublicFile(n.getPath("second.json"), keys.ParseRegistration)).Keys.Signing
+	lostKey := require.Value(inputfile.ReadPublicFile(n.getPath("second.json"), keys.ParseRegistration)).Keys.Signing
 	n.run("keys validator --key-dir unnamed --network devnet --out unnamed.json")
 	n.requireFailure("--replaces "+lostKey.String(), rotate, 4, "unnamed.json")
 	n.run("keys validator --key-dir named --network devnet --replaces %s --out named.json", lostKey)

@@ -10,6 +10,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/governance"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -191,8 +192,8 @@ func TestRegistrationAndRotationRejectBadPossessionProof(t *testing.T) {
 	n := startDevnet(t, 4)
 	n.run("keys validator --key-dir spare --network devnet --out valid.json")
 	n.run("keys validator --key-dir spare --network other --out foreign.json")
-	valid, validErr := keys.ReadPublicFile(n.getPath("valid.json"), keys.ParseRegistration)
-	foreign, foreignErr := keys.ReadPublicFile(n.getPath("foreign.json"), keys.ParseRegistration)
+	valid, validErr := inputfile.ReadPublicFile(n.getPath("valid.json"), keys.ParseRegistration)
+	foreign, foreignErr := inputfile.ReadPublicFile(n.getPath("foreign.json"), keys.ParseRegistration)
 	require.NoError(t, errors.Join(validErr, foreignErr))
 	address := reserveAddresses(t, 1).Addresses[0]
 	n.requireFailure("possession", "firm rotate-validator-keys --devnet net --firm 0 --validator 0 --registration foreign.json")

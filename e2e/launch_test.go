@@ -18,6 +18,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/dkg"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/launch"
 	"github.com/dovetail-clearing/dovetail/internal/require"
@@ -92,7 +93,7 @@ func (c *consortium) runStep(firms []*shell, step string) []ceremonyReport {
 
 // publishBadDeal makes firm deal a ciphertext that firm 0 cannot decrypt.
 func publishBadDeal(firm *shell) {
-	list, err := keys.ReadPublicFile(firm.getPath("members.json"), launch.ParseMemberList)
+	list, err := inputfile.ReadPublicFile(firm.getPath("members.json"), launch.ParseMemberList)
 	require.NoError(firm, err)
 	ceremony, ceremonyErr := list.NewCeremony()
 	signer, signerErr := keys.ReadSigner(firm.getPath("keys/administration.pem"))

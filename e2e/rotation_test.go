@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -31,7 +32,7 @@ func TestAllValidatorKeysRotateWithoutRestartUnderLoad(t *testing.T) {
 	n.requireFailure("action_not_permitted", "firm rotate-validator-keys --devnet net --firm 0 --validator 1 --registration foreign.json")
 	_, after := n.getBoundarySnapshots(height)
 	for id, validator := range after.Validators {
-		if registration, err := keys.ReadPublicFile(n.getPath("registration-%d.json", id), keys.ParseRegistration); err != nil || validator.Keys != registration.Keys {
+		if registration, err := inputfile.ReadPublicFile(n.getPath("registration-%d.json", id), keys.ParseRegistration); err != nil || validator.Keys != registration.Keys {
 			t.Fatalf("validator %d does not have its new keys: %v", id, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/governance"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -144,7 +145,7 @@ func (r *validatorRotation) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	registration, err := keys.ReadPublicFile(r.registrationFile, keys.ParseRegistration)
+	registration, err := inputfile.ReadPublicFile(r.registrationFile, keys.ParseRegistration)
 	if err != nil {
 		return err
 	}

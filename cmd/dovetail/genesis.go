@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dovetail-clearing/dovetail/internal/ceremony"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/launch"
@@ -40,13 +41,13 @@ resulting files between steps. No exchanged file holds a secret in the clear.`,
 	return command
 }
 
-func parseGenesisCeremony(data []byte) (*ceremonyInput, error) {
+func parseGenesisCeremony(data []byte) (*ceremony.Input, error) {
 	list, err := launch.ParseMemberList(data)
 	if err != nil {
 		return nil, err
 	}
-	ceremony, err := list.NewCeremony()
-	return &ceremonyInput{ceremony: ceremony, buildOutput: func(beacon protocol.BeaconKey) (any, protocol.Hash, error) {
+	parameters, err := list.NewCeremony()
+	return &ceremony.Input{Ceremony: parameters, BuildOutput: func(beacon protocol.BeaconKey) (any, protocol.Hash, error) {
 		genesis := list.BuildGenesis(beacon)
 		return genesis, protocol.Hash(genesis.Hash()), verify.CheckGenesis(genesis)
 	}}, err

@@ -5,7 +5,7 @@ import (
 	"io"
 
 	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -87,7 +87,7 @@ func formatStakeShare(stake, totalStake uint64) string {
 	return fmt.Sprintf("%.1f%%", 100*float64(stake)/float64(max(totalStake, 1)))
 }
 
-func writeIgnoredFiles(output io.Writer, files []keys.IgnoredFile) {
+func writeIgnoredFiles(output io.Writer, files []inputfile.IgnoredFile) {
 	for _, file := range files {
 		fmt.Fprintf(output, "Left out %s\n", cli.Sanitize(file.Cause))
 	}

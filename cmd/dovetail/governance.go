@@ -11,8 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/ceremony"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/governance"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -122,7 +124,7 @@ func newInspectProposalCommand() *cobra.Command {
 		Example: "  dovetail governance inspect proposal.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			file, err := keys.ReadPublicFile(arguments[0], governance.ParseProposal)
+			file, err := inputfile.ReadPublicFile(arguments[0], governance.ParseProposal)
 			if err != nil {
 				return err
 			}
@@ -137,7 +139,7 @@ func readProposal(connection *cli.Connection, path string) (*governance.Proposal
 	if err != nil {
 		return nil, err
 	}
-	file, err := keys.ReadPublicFile(path, governance.ParseProposal)
+	file, err := inputfile.ReadPublicFile(path, governance.ParseProposal)
 	if err != nil {
 		return nil, err
 	}
@@ -268,9 +270,9 @@ proposal has installed the new one, so an abandoned ceremony changes nothing.`,
 	command.AddCommand(newBeaconPlanCommand())
 	command.AddCommand(newCeremonyCommands(ceremonyKind{
 		commandPath: "dovetail governance beacon", inputFlag: "plan", inputName: "plan", outputName: "beacon key",
-		parseInput: func(data []byte) (*ceremonyInput, error) {
-			ceremony, err := governance.ParsePlan(data)
-			return &ceremonyInput{ceremony: ceremony, buildOutput: func(beacon protocol.BeaconKey) (any, protocol.Hash, error) {
+		parseInput: func(data []byte) (*ceremony.Input, error) {
+			parameters, err := governance.ParsePlan(data)
+			return &ceremony.Input{Ceremony: parameters, BuildOutput: func(beacon protocol.BeaconKey) (any, protocol.Hash, error) {
 				return governance.BeaconKeyFile{FormatVersion: protocol.FormatVersion, Beacon: beacon}, keys.HashBeaconKey(&beacon), nil
 			}}, err
 		},

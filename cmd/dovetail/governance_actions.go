@@ -11,6 +11,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/governance"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/launch"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -92,7 +93,7 @@ func addAction(draft *governance.Draft, text string) error {
 		}
 		return draft.AddMember(member)
 	case protocol.ActionAddValidator:
-		registration, err := keys.ReadPublicFile(path, keys.ParseRegistration)
+		registration, err := inputfile.ReadPublicFile(path, keys.ParseRegistration)
 		if err != nil {
 			return err
 		}
@@ -101,7 +102,7 @@ func addAction(draft *governance.Draft, text string) error {
 		}
 		action.Keys, action.Possession = registration.Keys, registration.Possession
 	case protocol.ActionSetBeaconKey:
-		if action.Beacon, err = keys.ReadPublicFile(path, governance.ParseBeaconKey); err != nil {
+		if action.Beacon, err = inputfile.ReadPublicFile(path, governance.ParseBeaconKey); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/groupfile"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -72,7 +74,7 @@ Legs are executed in order, so a leg can spend what an earlier one credits.`,
 			if err != nil {
 				return err
 			}
-			file := &groupFile{FormatVersion: protocol.FormatVersion, Network: genesis.Hash()}
+			file := &groupfile.File{FormatVersion: protocol.FormatVersion, Network: genesis.Hash()}
 			file.Group.Expiry = protocol.Time(time.Now().Add(lifetime).UnixMilli())
 			for _, text := range legs {
 				leg, err := parseLeg(text)
@@ -87,7 +89,7 @@ Legs are executed in order, so a leg can spend what an earlier one credits.`,
 			if err := keys.EnsureJSON(outputFile, file, keys.PublicMode); err != nil {
 				return err
 			}
-			return file.print(command)
+			return printGroup(command, file)
 		},
 	}
 	addGenesisFlags(command, &connection)
@@ -105,11 +107,11 @@ func newGroupInspectCommand() *cobra.Command {
 		Example: "  dovetail group inspect deal.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			file, err := keys.ReadPublicFile(arguments[0], parseGroupFile)
+			file, err := inputfile.ReadPublicFile(arguments[0], groupfile.Parse)
 			if err != nil {
 				return err
 			}
-			return file.print(command)
+			return printGroup(command, file)
 		},
 	}
 }
@@ -129,18 +131,18 @@ func (f *groupSigningFlags) addFlags(command *cobra.Command) {
 }
 
 // readGroup returns the group at path, if it is the reviewed one and for this network.
-func (f *groupSigningFlags) readGroup(path string) (*groupFile, error) {
+func (f *groupSigningFlags) readGroup(path string) (*groupfile.File, error) {
 	genesis, err := f.connection.ReadGenesis()
 	if err != nil {
 		return nil, err
 	}
-	file, err := keys.ReadPublicFile(path, parseGroupFile)
+	file, err := inputfile.ReadPublicFile(path, groupfile.Parse)
 	switch {
 	case err != nil:
 		return nil, err
 	case file.Network != genesis.Hash():
 		return nil, fmt.Errorf("%s is for the network with genesis hash %s, expected %s", path, file.Network, genesis.Hash())
-	case file.computeDigest() != f.digest:
+	case file.ComputeDigest() != f.digest:
 		return nil, fmt.Errorf("%s does not have the digest of --digest; review it with 'dovetail group inspect'", path)
 	}
 	return file, nil
@@ -165,7 +167,7 @@ expiry. To withdraw it, use the ID of one of your legs for another transfer, or 
 			if err != nil {
 				return err
 			}
-			approval := groupApprovalFile{FormatVersion: protocol.FormatVersion, Digest: flags.digest}
+			approval := groupfile.Approval{FormatVersion: protocol.FormatVersion, Digest: flags.digest}
 			if approval.Approval, err = file.Group.Approve(file.Network, flags.firm, signer); err != nil {
 				return err
 			}
@@ -208,7 +210,7 @@ func (f *groupSigningFlags) sendGroup(command *cobra.Command, path string, appro
 	if err != nil {
 		return err
 	}
-	approvals, err := file.readApprovals(approvalPaths)
+	approvals, err := file.ReadApprovals(approvalPaths)
 	if err != nil {
 		return err
 	}
@@ -235,4 +237,21 @@ func (f *groupSigningFlags) sendGroup(command *cobra.Command, path string, appro
 			fmt.Fprintf(output, "leg %d: %s\n", index, describeOutcome(&outcomes[index]))
 		}
 	}))
+}
+
+// printGroup quotes the references, which another firm chose.
+func printGroup(command *cobra.Command, f *groupfile.File) error {
+	summary := struct {
+		*groupfile.File
+		Firms  []protocol.FirmID `json:"firms"`
+		Digest protocol.Hash     `json:"digest"`
+	}{f, f.Group.ListFirms(), f.ComputeDigest()}
+	return cli.Print(command, summary, func(output io.Writer) {
+		fmt.Fprintf(output, "Network: %s\nExpires: %s\nSigners: firms %v\n", f.Network, paymentcsv.FormatTime(f.Group.Expiry), summary.Firms)
+		for index := range f.Group.Legs {
+			leg := &f.Group.Legs[index]
+			fmt.Fprintf(output, "  leg %d: %s, ID %s, reference %q\n", index, describePayment(leg), leg.ID, leg.Reference)
+		}
+		fmt.Fprintf(output, "Digest:  %s\n", summary.Digest)
+	})
 }

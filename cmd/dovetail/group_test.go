@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/groupfile"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -12,7 +13,7 @@ import (
 func FuzzGroupInput(f *testing.F) {
 	const legText = "from=F0-1 to=F1-1 currency=USD amount=1100 reference=deal"
 	legs := []protocol.Transfer{require.Value(parseLeg(legText)), require.Value(parseLeg(legText))}
-	encoded := require.Value(json.Marshal(groupFile{FormatVersion: protocol.FormatVersion, Group: protocol.Group{Expiry: 1, Legs: legs}}))
+	encoded := require.Value(json.Marshal(groupfile.File{FormatVersion: protocol.FormatVersion, Group: protocol.Group{Expiry: 1, Legs: legs}}))
 	require.Value(parseGroupFile(encoded))
 	f.Add(encoded)
 	f.Add(require.Value(json.Marshal(groupApprovalFile{FormatVersion: protocol.FormatVersion})))
@@ -24,7 +25,7 @@ func FuzzGroupInput(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := parseGroupFile(require.Value(json.Marshal(file))); err != nil || again.computeDigest() != file.computeDigest() {
+		if again, err := parseGroupFile(require.Value(json.Marshal(file))); err != nil || again.ComputeDigest() != file.ComputeDigest() {
 			t.Errorf("the group changed in a round trip: %v", err)
 		}
 	})

@@ -181,7 +181,7 @@ func occupyWorkers(t *testing.T, pool *workerPool) (release func()) {
 func (p *workerPool) countQueued(queue *workQueue) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return queue.requests.Len()
+	return queue.Len()
 }
 
 func TestHistoryIsReadOnlyOnAWorker(t *testing.T) {

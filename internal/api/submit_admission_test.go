@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/fairqueue"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -61,7 +62,7 @@ func TestExcessIsRefusedBeforeItsBodyArrives(t *testing.T) {
 
 	pool, queue := f.server.submitWorkers, &f.server.limits.getFirmLimits(0).submitQueue
 	pool.mutex.Lock()
-	queue.requests.PushBack(&queuedRequest{arrivalTime: time.Now().Add(-pool.queueTimeout)})
+	new(fairqueue.Queue[struct{}, queuedRequest]).PushToFlow(queue, callerWeight, &fairqueue.Item[queuedRequest]{Value: queuedRequest{arrivalTime: time.Now().Add(-pool.queueTimeout)}})
 	pool.mutex.Unlock()
 	expectEqual(t, "status behind a late queue", readStatus(), "HTTP/1.1 503")
 	transfer := f.newTransfer(1)

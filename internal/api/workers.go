@@ -1,15 +1,13 @@
 package api
 
 import (
-	"cmp"
-	"container/list"
 	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/fairqueue"
 )
 
 const (
@@ -27,16 +25,14 @@ type workerPool struct {
 
 	mutex     sync.Mutex
 	freeCount int
-	waiting   []*workQueue // the queues that are not empty
-	// virtualTime is the usedTime of the queue served last. A caller that was idle starts there.
-	virtualTime time.Duration
+	waiting   fairqueue.Queue[struct{}, queuedRequest]
 }
 
-// workQueue is one caller's part of a workerPool, whose mutex guards it.
-type workQueue struct {
-	requests list.List // of *queuedRequest
-	usedTime time.Duration
-}
+// workQueue is one caller's part of a workerPool, whose mutex guards it. It is charged the worker time in nanoseconds.
+type workQueue = fairqueue.Flow[queuedRequest]
+
+// callerWeight is equal for all callers.
+const callerWeight = 1
 
 type queuedRequest struct {
 	arrivalTime time.Time
@@ -55,11 +51,11 @@ func newQueueProblem() *client.Problem {
 func (p *workerPool) checkQueue(queue *workQueue) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	oldest := queue.requests.Front()
+	oldest := queue.Peek()
 	if oldest == nil {
 		return nil
 	}
-	if queue.requests.Len() >= maxQueuedRequests || time.Since(oldest.Value.(*queuedRequest).arrivalTime) > p.queueTimeout/2 {
+	if queue.Len() >= maxQueuedRequests || time.Since(oldest.Value.arrivalTime) > p.queueTimeout/2 {
 		return newQueueProblem()
 	}
 	return nil
@@ -68,22 +64,19 @@ func (p *workerPool) checkQueue(queue *workQueue) error {
 // acquireWorker waits for a worker until ctx ends or timeout, which may be nil, fires.
 func (p *workerPool) acquireWorker(ctx context.Context, queue *workQueue, timeout <-chan time.Time) error {
 	p.mutex.Lock()
-	queue.usedTime = max(queue.usedTime, p.virtualTime)
+	item := &fairqueue.Item[queuedRequest]{Value: queuedRequest{arrivalTime: time.Now()}}
+	p.waiting.PushToFlow(queue, callerWeight, item)
 	if p.freeCount > 0 {
 		p.freeCount--
-		p.virtualTime = queue.usedTime
+		p.waiting.Pop() // item, because no request waits while a worker is free
 		p.mutex.Unlock()
 		return nil
 	}
-	if queue.requests.Len() == 0 {
-		p.waiting = append(p.waiting, queue)
-	}
-	request := &queuedRequest{arrivalTime: time.Now(), granted: make(chan struct{})}
-	element := queue.requests.PushBack(request)
+	item.Value.granted = make(chan struct{})
 	p.mutex.Unlock()
 	var err error
 	select {
-	case <-request.granted:
+	case <-item.Value.granted:
 		return nil
 	case <-timeout:
 		err = newQueueProblem()
@@ -92,11 +85,10 @@ func (p *workerPool) acquireWorker(ctx context.Context, queue *workQueue, timeou
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	select {
-	case <-request.granted:
+	if item.IsQueued() {
+		p.waiting.Remove(item)
+	} else {
 		p.grantWorker()
-	default:
-		p.removeRequest(queue, element)
 	}
 	return err
 }
@@ -104,27 +96,17 @@ func (p *workerPool) acquireWorker(ctx context.Context, queue *workQueue, timeou
 func (p *workerPool) releaseWorker(queue *workQueue, usedTime time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	queue.usedTime += usedTime
+	p.waiting.ChargeFlow(queue, callerWeight, int(usedTime))
 	p.grantWorker()
 }
 
 // grantWorker passes on a worker that has become free.
 func (p *workerPool) grantWorker() {
-	if len(p.waiting) == 0 {
+	if next := p.waiting.Pop(); next != nil {
+		close(next.Value.granted)
+	} else {
 		p.freeCount++
-		return
 	}
-	queue := slices.MinFunc(p.waiting, func(a, b *workQueue) int { return cmp.Compare(a.usedTime, b.usedTime) })
-	p.virtualTime = max(p.virtualTime, queue.usedTime)
-	close(p.removeRequest(queue, queue.requests.Front()).granted)
-}
-
-func (p *workerPool) removeRequest(queue *workQueue, element *list.Element) *queuedRequest {
-	request := queue.requests.Remove(element).(*queuedRequest)
-	if queue.requests.Len() == 0 {
-		p.waiting = slices.DeleteFunc(p.waiting, func(other *workQueue) bool { return other == queue })
-	}
-	return request
 }
 
 // workerLease is one request's use of a workerPool. The zero value holds no worker and needs none.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -119,7 +119,7 @@ func (m *Message) listKinds() []string {
 // ParseMessage decodes a message and checks that a participant of c signed it for c.
 func (c *Ceremony) ParseMessage(data []byte) (*Message, error) {
 	message := new(Message)
-	if err := keys.DecodeJSON("ceremony message", data, message); err != nil {
+	if err := inputfile.DecodeJSON("ceremony message", data, message); err != nil {
 		return nil, err
 	}
 	if err := CheckLimits(message, new(Message)); err != nil {

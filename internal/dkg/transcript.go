@@ -22,7 +22,7 @@ const (
 type Transcript struct {
 	Ceremony *Ceremony
 	// Ignored lists the files that are not an authentic message. Nobody can be blamed for them.
-	Ignored []keys.IgnoredFile
+	Ignored []inputfile.IgnoredFile
 	// AbsentFirms are declared by the user to have stopped taking part. They count as faulty stake.
 	AbsentFirms []protocol.FirmID
 
@@ -66,12 +66,12 @@ func ReadTranscript(ceremony *Ceremony, directory string) (*Transcript, error) {
 		}
 		path := filepath.Join(directory, entry.Name())
 		var fileBytes int
-		message, err := keys.ReadPublicFile(path, func(data []byte) (*Message, error) {
+		message, err := inputfile.ReadPublicFile(path, func(data []byte) (*Message, error) {
 			fileBytes = len(data)
 			return ceremony.ParseMessage(data)
 		})
 		if err != nil {
-			transcript.Ignored = append(transcript.Ignored, keys.IgnoredFile{Path: path, Cause: err.Error()})
+			transcript.Ignored = append(transcript.Ignored, inputfile.IgnoredFile{Path: path, Cause: err.Error()})
 			continue
 		}
 		bytesByFirm[message.Firm] += fileBytes

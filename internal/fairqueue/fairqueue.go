@@ -27,7 +27,8 @@ type Item[T any] struct {
 // IsQueued reports whether the item is in a queue.
 func (i *Item[T]) IsQueued() bool { return i.flow != nil }
 
-// Flow holds the items of one key in arrival order.
+// Flow holds the items of one key in arrival order. A caller whose keys are not bounded keeps its own Flow values instead,
+// and uses PushToFlow and ChargeFlow. The zero value is empty, and belongs to the first Queue that gets it.
 type Flow[T any] struct {
 	weight      float64
 	first, last *Item[T]
@@ -86,20 +87,23 @@ func (q *Queue[K, T]) GetFlow(key K) *Flow[T] {
 	return flow
 }
 
-// prepareFlow sets the weight of key's flow. An idle flow gets no credit for the time that it was idle.
-func (q *Queue[K, T]) prepareFlow(key K, weight float64) *Flow[T] {
-	flow := q.GetFlow(key)
+// prepareFlow sets the weight of flow. An idle flow gets no credit for the time that it was idle.
+func (q *Queue[K, T]) prepareFlow(flow *Flow[T], weight float64) {
 	flow.weight = weight
 	if flow.period != q.period {
 		flow.startTag, flow.period = 0, q.period
 	}
 	flow.startTag = max(flow.startTag, q.virtualTime)
-	return flow
 }
 
 // Push appends item, which must not be queued, to the flow of key. weight must be positive.
 func (q *Queue[K, T]) Push(key K, weight float64, item *Item[T]) {
-	flow := q.prepareFlow(key, weight)
+	q.PushToFlow(q.GetFlow(key), weight, item)
+}
+
+// PushToFlow is Push for a given flow.
+func (q *Queue[K, T]) PushToFlow(flow *Flow[T], weight float64, item *Item[T]) {
+	q.prepareFlow(flow, weight)
 	q.arrivalCount++
 	item.flow, item.previous, item.arrivalNumber = flow, flow.last, q.arrivalCount
 	flow.last = item
@@ -162,7 +166,12 @@ func (q *Queue[K, T]) Remove(item *Item[T]) {
 
 // Charge adds cost, which must not be negative, to the service that the flow of key has had.
 func (q *Queue[K, T]) Charge(key K, weight float64, cost int) {
-	flow := q.prepareFlow(key, weight)
+	q.ChargeFlow(q.GetFlow(key), weight, cost)
+}
+
+// ChargeFlow is Charge for a given flow.
+func (q *Queue[K, T]) ChargeFlow(flow *Flow[T], weight float64, cost int) {
+	q.prepareFlow(flow, weight)
 	flow.startTag += float64(cost) / weight
 	if flow.first != nil {
 		heap.Fix(&q.backlogged, flow.heapIndex)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/dkg"
-	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -64,7 +64,7 @@ func ParseProposal(data []byte) (*ProposalFile, error) {
 		return nil, fmt.Errorf("the proposal exceeds the limit of %d bytes", maxProposalFileBytes)
 	}
 	file := new(ProposalFile)
-	if err := keys.DecodeJSON("proposal", data, file); err != nil {
+	if err := inputfile.DecodeJSON("proposal", data, file); err != nil {
 		return nil, err
 	}
 	if err := file.Check(); err != nil {
@@ -93,7 +93,7 @@ func (f *ProposalFile) Approve(firm protocol.FirmID, administrationKey crypto.Si
 // ParseApproval decodes an approval file, and checks it against the proposal and registry.
 func (f *ProposalFile) ParseApproval(registry *client.Registry, data []byte) (*ApprovalFile, error) {
 	approval := new(ApprovalFile)
-	if err := keys.DecodeJSON("approval", data, approval); err != nil {
+	if err := inputfile.DecodeJSON("approval", data, approval); err != nil {
 		return nil, err
 	}
 	firm := FindFirm(registry, approval.Firm)
@@ -112,21 +112,21 @@ func (f *ProposalFile) ParseApproval(registry *client.Registry, data []byte) (*A
 
 // Tally is the result of checking approval files.
 type Tally struct {
-	Approvals     []protocol.Approval `json:"approvals"` // in strictly ascending firm order
-	ApprovedStake uint64              `json:"approved_stake"`
-	TotalStake    uint64              `json:"total_stake"`
-	Ignored       []keys.IgnoredFile  `json:"ignored"`
+	Approvals     []protocol.Approval     `json:"approvals"` // in strictly ascending firm order
+	ApprovedStake uint64                  `json:"approved_stake"`
+	TotalStake    uint64                  `json:"total_stake"`
+	Ignored       []inputfile.IgnoredFile `json:"ignored"`
 }
 
 // CollectApprovals reads the approval files at paths. It leaves out invalid ones. As in the ledger, the
 // stakes are those of the current epoch's snapshot, not the registry's pending ones.
 func (f *ProposalFile) CollectApprovals(registry *client.Registry, snapshot *protocol.Snapshot, paths []string) *Tally {
-	tally := &Tally{Approvals: []protocol.Approval{}, Ignored: []keys.IgnoredFile{}}
+	tally := &Tally{Approvals: []protocol.Approval{}, Ignored: []inputfile.IgnoredFile{}}
 	approvals := make(map[protocol.FirmID]protocol.Approval)
 	for _, path := range paths {
-		file, err := keys.ReadPublicFile(path, func(data []byte) (*ApprovalFile, error) { return f.ParseApproval(registry, data) })
+		file, err := inputfile.ReadPublicFile(path, func(data []byte) (*ApprovalFile, error) { return f.ParseApproval(registry, data) })
 		if err != nil {
-			tally.Ignored = append(tally.Ignored, keys.IgnoredFile{Path: path, Cause: err.Error()})
+			tally.Ignored = append(tally.Ignored, inputfile.IgnoredFile{Path: path, Cause: err.Error()})
 			continue
 		}
 		approvals[file.Firm] = file.Approval
@@ -151,7 +151,7 @@ type BeaconKeyFile struct {
 // ParseBeaconKey decodes a BeaconKeyFile. Apply checks the key.
 func ParseBeaconKey(data []byte) (protocol.BeaconKey, error) {
 	var file BeaconKeyFile
-	err := keys.DecodeJSON("beacon key", data, &file)
+	err := inputfile.DecodeJSON("beacon key", data, &file)
 	return file.Beacon, err
 }
 
@@ -190,7 +190,7 @@ func (p *Plan) NewCeremony() (*dkg.Ceremony, error) {
 // ParsePlan decodes a Plan and returns its key generation.
 func ParsePlan(data []byte) (*dkg.Ceremony, error) {
 	var plan Plan
-	if err := keys.DecodeJSON("beacon plan", data, &plan); err != nil {
+	if err := inputfile.DecodeJSON("beacon plan", data, &plan); err != nil {
 		return nil, err
 	}
 	return plan.NewCeremony()

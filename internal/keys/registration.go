@@ -5,6 +5,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -64,7 +65,7 @@ func GenerateRegistration(random io.Reader, networkName string, replaced ...prot
 // ParseRegistration decodes a registration file. It does not check the keys or the proofs.
 func ParseRegistration(data []byte) (*RegistrationFile, error) {
 	file := new(RegistrationFile)
-	return file, DecodeJSON("validator registration", data, file)
+	return file, inputfile.DecodeJSON("validator registration", data, file)
 }
 
 // FindRotation returns the proof for the validator with signingKey, or nil.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/bls"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -50,7 +51,7 @@ func WriteShares(directory string, beacon *protocol.BeaconKey, shares []Share) (
 
 func parseShares(data []byte) (protocol.Hash, []Share, error) {
 	var file sharesFile
-	if err := DecodeJSON("beacon shares", data, &file); err != nil {
+	if err := inputfile.DecodeJSON("beacon shares", data, &file); err != nil {
 		return protocol.Hash{}, nil, err
 	}
 	var shares []Share

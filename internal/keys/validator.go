@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 
 	"github.com/dovetail-clearing/dovetail/bls"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -89,7 +90,7 @@ func WriteValidator(directory string, validator *Validator) (string, error) {
 
 func parseValidator(data []byte) (*Validator, protocol.ValidatorKeys, error) {
 	var file validatorFile
-	if err := DecodeJSON("validator key", data, &file); err != nil {
+	if err := inputfile.DecodeJSON("validator key", data, &file); err != nil {
 		return nil, file.Public, err
 	}
 	blsKey, err := bls.ParseSecretKey(file.BLS[:])

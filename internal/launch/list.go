@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/internal/dkg"
-	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -47,13 +47,13 @@ func Assemble(parameters protocol.Parameters, paths []string) (*MemberList, erro
 
 // ReadMember reads the file at path with ParseMember.
 func ReadMember(networkName, path string) (*Member, error) {
-	return keys.ReadPublicFile(path, func(data []byte) (*Member, error) { return ParseMember(networkName, data) })
+	return inputfile.ReadPublicFile(path, func(data []byte) (*Member, error) { return ParseMember(networkName, data) })
 }
 
 // ParseMemberList decodes a member list and repeats every check of Assemble.
 func ParseMemberList(data []byte) (*MemberList, error) {
 	list := new(MemberList)
-	if err := keys.DecodeJSON("member list", data, list); err != nil {
+	if err := inputfile.DecodeJSON("member list", data, list); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(list.ProtocolVersion.CheckSupported(), list.Parameters.Validate(), list.checkCombination()); err != nil {

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/dovetail-clearing/dovetail/internal/dkg"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -103,7 +104,7 @@ func (m *Member) SumStake() (stake uint64) {
 // ParseMember decodes a member file and checks it for networkName.
 func ParseMember(networkName string, data []byte) (*Member, error) {
 	member := new(Member)
-	if err := keys.DecodeJSON("member file", data, member); err != nil {
+	if err := inputfile.DecodeJSON("member file", data, member); err != nil {
 		return nil, err
 	}
 	if err := member.Check(networkName); err != nil {

@@ -1,11 +1,11 @@
 package node
 
 import (
-	"container/heap"
 	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/fairqueue"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -37,26 +37,12 @@ type messageQueue struct {
 	mutex      sync.Mutex
 	senders    []senderState // by validator ID
 	evenWeight float64
-	messages   messageHeap
-	// virtualTime is the start tag of the last message served. It returns to 0, and busyPeriod increases,
-	// whenever the queue drains, so earlier traffic does not count against a sender.
-	virtualTime  float64
-	busyPeriod   uint64
-	arrivalCount uint64
+	messages   fairqueue.Queue[protocol.ValidatorID, consensus.MessageReceived]
 }
 
 type senderState struct {
 	stakeWeight  float64
-	backlogCost  int
-	finishTag    float64 // of its last message, if that arrived in busyPeriod
-	busyPeriod   uint64
 	ignoredUntil time.Duration
-}
-
-type queuedMessage struct {
-	event         consensus.MessageReceived
-	startTag      float64
-	arrivalNumber uint64
 }
 
 func newMessageQueue() *messageQueue {
@@ -112,7 +98,7 @@ func (q *messageQueue) findDropCause(id protocol.ValidatorID, now time.Duration)
 	switch sender := q.getSender(id); {
 	case now < sender.ignoredUntil:
 		return dropSenderIgnored
-	case sender.backlogCost >= baseBacklogCost+int(sender.stakeWeight*weightedBacklogCost):
+	case q.messages.GetFlow(id).GetTotalCost() >= baseBacklogCost+int(sender.stakeWeight*weightedBacklogCost):
 		return dropQueueFull
 	}
 	return ""
@@ -122,14 +108,8 @@ func (q *messageQueue) findDropCause(id protocol.ValidatorID, now time.Duration)
 func (q *messageQueue) pushMessage(event consensus.MessageReceived) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	sender, cost, startTag := q.getSender(event.From), computeMessageCost(event.Size), q.virtualTime
-	if sender.busyPeriod == q.busyPeriod {
-		startTag = max(startTag, sender.finishTag)
-	}
-	sender.finishTag, sender.busyPeriod = startTag+float64(cost)/(sender.stakeWeight+q.evenWeight), q.busyPeriod
-	sender.backlogCost += cost
-	q.arrivalCount++
-	heap.Push(&q.messages, &queuedMessage{event, startTag, q.arrivalCount})
+	item := &fairqueue.Item[consensus.MessageReceived]{Value: event, Cost: computeMessageCost(event.Size)}
+	q.messages.Push(event.From, q.getSender(event.From).stakeWeight+q.evenWeight, item)
 	q.signalReady()
 }
 
@@ -137,20 +117,18 @@ func (q *messageQueue) pushMessage(event consensus.MessageReceived) {
 func (q *messageQueue) popMessage() consensus.MessageReceived {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	next := heap.Pop(&q.messages).(*queuedMessage)
-	q.senders[next.event.From].backlogCost -= computeMessageCost(next.event.Size)
-	if q.virtualTime = next.startTag; len(q.messages) > 0 {
+	next := q.messages.Pop().Value
+	if !q.messages.IsEmpty() {
 		q.signalReady()
-		return next.event
+		return next
 	}
-	q.virtualTime = 0
-	q.busyPeriod++
+	q.messages.ResetIfEmpty() // so earlier traffic does not count against a sender
 	// A push since the caller's receive may have signalled the message that is returned now.
 	select {
 	case <-q.ready:
 	default:
 	}
-	return next.event
+	return next
 }
 
 func (q *messageQueue) signalReady() {
@@ -158,24 +136,4 @@ func (q *messageQueue) signalReady() {
 	case q.ready <- struct{}{}:
 	default:
 	}
-}
-
-// messageHeap implements heap.Interface. Equal start tags are served in arrival order.
-type messageHeap []*queuedMessage
-
-func (h messageHeap) Len() int { return len(h) }
-
-func (h messageHeap) Less(i, j int) bool {
-	return h[i].startTag < h[j].startTag || h[i].startTag == h[j].startTag && h[i].arrivalNumber < h[j].arrivalNumber
-}
-
-func (h messageHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-
-func (h *messageHeap) Push(message any) { *h = append(*h, message.(*queuedMessage)) }
-
-func (h *messageHeap) Pop() any {
-	lastIndex := len(*h) - 1
-	last := (*h)[lastIndex]
-	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
-	return last
 }

@@ -99,7 +99,7 @@ func TestBacklogIsServedByStakeAndSize(t *testing.T) {
 func TestQueueIsBoundedAndKeepsEachSendersOrder(t *testing.T) {
 	queue := newSkewedQueue()
 	fillQueue(queue, senderCount+1, 100) // The last sender has no stake.
-	if count, limit := len(queue.messages), (senderCount+1)*baseBacklogCost+weightedBacklogCost; count > limit {
+	if count, limit := queue.messages.Len(), (senderCount+1)*baseBacklogCost+weightedBacklogCost; count > limit {
 		t.Errorf("the queue holds %d messages, expected at most %d", count, limit)
 	}
 	for len(queue.ready) > 0 {
