@@ -1,4 +1,4 @@
-// Package client is the Go client of a Dovetail validator's HTTP API, and defines the API's JSON types.
+// Package client is the Go client of a Dovetail validator's HTTP API. It has an alias for each of the API's types in package wire.
 //
 // A Client signs through crypto.Signer, shares signatures and requests among concurrent calls, sends the same signed bytes to
 // another validator when one fails or is late, never sees the ledger shrink when it changes validator,

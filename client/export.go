@@ -10,9 +10,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// MediaTypeExport is the type of a block in the format of a ledger export.
-const MediaTypeExport = "application/octet-stream"
-
 // maxBlockExportBytes holds the largest block's batches, with its certificate, manifest and framing.
 const maxBlockExportBytes = protocol.HighestBlockBytes + 8<<20
 

@@ -11,26 +11,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// MaxLookupIDs bounds the IDs of one LookupRequest.
-const MaxLookupIDs = 4096
-
-// LookupRequest is the body of POST /v1/firms/{firm}/lookup.
-type LookupRequest struct {
-	IDs []protocol.TransferID `json:"ids"`
-}
-
-// LookupHead names a block at which the IDs that a LookupResponse omits had no position.
-type LookupHead struct {
-	Height     uint64        `json:"height"`
-	LedgerTime protocol.Time `json:"ledger_time_ms"`
-}
-
-// LookupResponse has the record of each requested ID that has a position, in request order.
-type LookupResponse struct {
-	LookupHead
-	Transfers []TransferRecord `json:"transfers"`
-}
-
 // LookUpTransfers returns the records of up to MaxLookupIDs IDs of firm in one request. As with GetTransfer, an
 // omitted ID may get a position later.
 func (c *Client) LookUpTransfers(ctx context.Context, firm protocol.FirmID, ids []protocol.TransferID) (*LookupResponse, error) {

@@ -51,28 +51,6 @@ func validateTransfer(transfer *protocol.Transfer) error {
 	return transfer.Validate()
 }
 
-// ClassifyTransactionError returns the code for an error of protocol.ParseTransaction or Transfer.Validate.
-func ClassifyTransactionError(err error) Code {
-	_, isVersionError := errors.AsType[*codec.VersionError](err)
-	_, isLimitError := errors.AsType[*codec.LimitError](err)
-	switch {
-	case isVersionError:
-		return CodeUnsupportedVersion
-	case isLimitError:
-		return CodeTransactionTooLarge
-	case errors.Is(err, protocol.ErrWrongNetwork):
-		return CodeWrongNetwork
-	case errors.Is(err, protocol.ErrInvalidAmount):
-		return CodeInvalidAmount
-	case errors.Is(err, protocol.ErrInvalidCurrency):
-		return CodeInvalidCurrency
-	case errors.Is(err, protocol.ErrSameAccount):
-		return CodeSameAccount
-	default:
-		return CodeMalformedTransaction
-	}
-}
-
 // sendCall is one call of SendAll or SendInOrder. The mutex of its bundler guards it.
 type sendCall struct {
 	bundler  *bundler

@@ -9,22 +9,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// ProvenEntry is the response of GET /v1/transfers/{firm}/{id}/proof: a receipt without its certificates.
-type ProvenEntry struct {
-	Header protocol.Header     `json:"header"`
-	Entry  protocol.EntryProof `json:"entry"`
-}
-
 // GetProof returns the proof of a transfer against the header of its block, which a return carries.
 func (c *Client) GetProof(ctx context.Context, key protocol.TransferKey) (*ProvenEntry, error) {
 	return getJSON(ctx, c, formatTransferPath(key)+"/proof", nil, func(proven *ProvenEntry) uint64 { return proven.Header.Height })
-}
-
-// ReturnedAmount is the response of GET /v1/transfers/{firm}/{id}/returned.
-type ReturnedAmount struct {
-	// Amount is the sum of the transfer's settled returns up to the block at Height.
-	Amount protocol.Amount `json:"amount"`
-	Height uint64          `json:"height"`
 }
 
 // GetReturnedAmount returns how much of a transfer has been returned.

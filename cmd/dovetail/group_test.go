@@ -14,18 +14,18 @@ func FuzzGroupInput(f *testing.F) {
 	const legText = "from=F0-1 to=F1-1 currency=USD amount=1100 reference=deal"
 	legs := []protocol.Transfer{require.Value(parseLeg(legText)), require.Value(parseLeg(legText))}
 	encoded := require.Value(json.Marshal(groupfile.File{FormatVersion: protocol.FormatVersion, Group: protocol.Group{Expiry: 1, Legs: legs}}))
-	require.Value(parseGroupFile(encoded))
+	require.Value(groupfile.Parse(encoded))
 	f.Add(encoded)
-	f.Add(require.Value(json.Marshal(groupApprovalFile{FormatVersion: protocol.FormatVersion})))
+	f.Add(require.Value(json.Marshal(groupfile.Approval{FormatVersion: protocol.FormatVersion})))
 	f.Add([]byte(legText))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = parseLeg(string(data))
-		_, _ = parseGroupApprovalFile(data)
-		file, err := parseGroupFile(data)
+		_, _ = groupfile.ParseApproval(data)
+		file, err := groupfile.Parse(data)
 		if err != nil {
 			return
 		}
-		if again, err := parseGroupFile(require.Value(json.Marshal(file))); err != nil || again.ComputeDigest() != file.ComputeDigest() {
+		if again, err := groupfile.Parse(require.Value(json.Marshal(file))); err != nil || again.ComputeDigest() != file.ComputeDigest() {
 			t.Errorf("the group changed in a round trip: %v", err)
 		}
 	})

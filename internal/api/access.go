@@ -8,7 +8,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -29,7 +29,7 @@ func (c *caller) mayAccess(firm protocol.FirmID) bool {
 // requireFirm runs before any lookup, so its answer does not depend on what exists.
 func (c *caller) requireFirm(firm protocol.FirmID) error {
 	if !c.mayAccess(firm) {
-		return newProblem(client.CodeForbidden, "the credential of firm %d gives no access to firm %d", c.firm, firm)
+		return newProblem(wire.CodeForbidden, "the credential of firm %d gives no access to firm %d", c.firm, firm)
 	}
 	return nil
 }
@@ -61,11 +61,11 @@ func (c *call) checkCredential(route *route) error {
 	case route.isPublic || !c.isPublic():
 		return nil
 	case c.connection.tls != nil:
-		return newProblem(client.CodeUnauthenticated, "%s requires a TLS client certificate whose Ed25519 key is a registered access key", route.path)
+		return newProblem(wire.CodeUnauthenticated, "%s requires a TLS client certificate whose Ed25519 key is a registered access key", route.path)
 	case route.path == metricsPath:
 		return nil
 	}
-	return newProblem(client.CodeUnauthenticated, "%s requires operator access, but %v", route.path, c.connection.operatorErr)
+	return newProblem(wire.CodeUnauthenticated, "%s requires operator access, but %v", route.path, c.connection.operatorErr)
 }
 
 // isValidatorOwner reports whether the caller is a local user, or the firm that runs this validator.
@@ -83,7 +83,7 @@ func (s *Server) isValidatorOwner(c *call) bool {
 // recheckAccess is for streams and long polls, which can outlive the access key that opened them.
 func (s *Server) recheckAccess(c *call, firm protocol.FirmID) error {
 	if current := s.identifyCaller(c.connection); !current.mayAccess(firm) {
-		return newProblem(client.CodeUnauthenticated, "the access key was revoked")
+		return newProblem(wire.CodeUnauthenticated, "the access key was revoked")
 	}
 	return nil
 }
@@ -108,17 +108,17 @@ func (c *call) checkOrigin(route *route) error {
 	// Any page may link to the console. It may not load the files as subresources, which would use the caller's limits.
 	isConsoleNavigation := route.isConsole() && header.Get("Sec-Fetch-Dest") == "document"
 	if !isConsoleNavigation && !isAllowedByFetchMetadata(c.request) {
-		return newProblem(client.CodeForbidden, "requests from web pages, except the console's reads, are refused: the request has an Origin or Sec-Fetch-Site header")
+		return newProblem(wire.CodeForbidden, "requests from web pages, except the console's reads, are refused: the request has an Origin or Sec-Fetch-Site header")
 	}
 	if c.connection.tls != nil {
 		return nil
 	}
 	if header["Forwarded"] != nil || header["X-Forwarded-For"] != nil {
-		return newProblem(client.CodeForbidden, "the listener without TLS gives operator access and refuses forwarded requests; configure TLS for remote clients")
+		return newProblem(wire.CodeForbidden, "the listener without TLS gives operator access and refuses forwarded requests; configure TLS for remote clients")
 	}
 	host := (&url.URL{Host: c.request.Host}).Hostname()
 	if address, err := netip.ParseAddr(host); (err != nil || !address.IsLoopback()) && !strings.EqualFold(host, "localhost") {
-		return newProblem(client.CodeForbidden, "Host is %.64q, expected localhost or a loopback address on the listener without TLS", host)
+		return newProblem(wire.CodeForbidden, "Host is %.64q, expected localhost or a loopback address on the listener without TLS", host)
 	}
 	return nil
 }

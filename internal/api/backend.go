@@ -1,4 +1,4 @@
-// Package api serves a validator's HTTP API. Package client defines its JSON types, and openapi.json
+// Package api serves a validator's HTTP API. Package wire defines its JSON types, and openapi.json
 // describes its routes.
 package api
 
@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -53,9 +53,9 @@ type Backend interface {
 	// GetFreshness is called for every request while MayShowHead is true.
 	GetFreshness() Freshness
 	// Diagnose returns the node's details. The API caches the result briefly.
-	Diagnose() client.Diagnosis
+	Diagnose() wire.Diagnosis
 	// ReportVersions returns the protocol version and the releases of the validators.
-	ReportVersions() client.Versions
+	ReportVersions() wire.Versions
 	// ListEvidence returns the stored proofs of equivocation.
-	ListEvidence() ([]client.Evidence, error)
+	ListEvidence() ([]wire.Evidence, error)
 }

@@ -5,7 +5,7 @@ import (
 	"math"
 	"net/http"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -14,12 +14,12 @@ const defaultBlockPageLength = 100
 
 func (s *Server) getGenesis(c *call) error { return c.writeJSON(http.StatusOK, &s.genesis) }
 
-func (s *Server) readBlock(height uint64) (*client.Block, error) {
+func (s *Server) readBlock(height uint64) (*wire.Block, error) {
 	block, err := s.ledger.GetBlock(height)
 	if err != nil {
 		return nil, err
 	}
-	return &client.Block{
+	return &wire.Block{
 		Height: height, Hash: block.Header.Hash(s.network),
 		CertifiedHeader: protocol.CertifiedHeader{Header: block.Header, Certificate: block.Certificate},
 	}, nil
@@ -50,11 +50,11 @@ func (s *Server) getBlock(c *call) error {
 }
 
 func (s *Server) listBlocks(c *call) error {
-	return s.writeBlockPage(c, "blocks", func(block *client.Block, emit func(any) error) error { return emit(block) })
+	return s.writeBlockPage(c, "blocks", func(block *wire.Block, emit func(any) error) error { return emit(block) })
 }
 
 // writeBlockPage responds with a list, named field, of what emitBlock emits for the blocks that from and limit select.
-func (s *Server) writeBlockPage(c *call, field string, emitBlock func(block *client.Block, emit func(any) error) error) error {
+func (s *Server) writeBlockPage(c *call, field string, emitBlock func(block *wire.Block, emit func(any) error) error) error {
 	from, limit := c.getQueryUint("from", 1, 1, maxHeight), c.getLimit(defaultBlockPageLength)
 	if c.parameterErr != nil {
 		return c.parameterErr
@@ -93,7 +93,7 @@ func (s *Server) getSnapshot(c *call) error {
 	if err := c.chargeReads(len(snapshot.Validators) / validatorsPerRead); err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, client.EpochSnapshot{Epoch: epoch, Hash: snapshot.Hash(s.network), Snapshot: snapshot})
+	return c.writeJSON(http.StatusOK, wire.EpochSnapshot{Epoch: epoch, Hash: snapshot.Hash(s.network), Snapshot: snapshot})
 }
 
 // validatorsPerRead is the number of validator records that are about as large as one certified header.

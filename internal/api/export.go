@@ -1,7 +1,7 @@
 package api
 
 import (
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/replay"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -13,7 +13,7 @@ const exportBytesPerRead = 16 << 10
 // that runs this validator can also read from its disk.
 func (s *Server) exportBlock(c *call) error {
 	if !s.isValidatorOwner(c) {
-		return newProblem(client.CodeForbidden, "only the firm that runs this validator may export its blocks")
+		return newProblem(wire.CodeForbidden, "only the firm that runs this validator may export its blocks")
 	}
 	height, err := s.parseBlockHeight(c)
 	if err != nil {
@@ -26,7 +26,7 @@ func (s *Server) exportBlock(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.writeStream(client.MediaTypeExport, func(output *stream) error {
+	return c.writeStream(wire.MediaTypeExport, func(output *stream) error {
 		return replay.WriteBlock(output, block, func(hash protocol.Hash) ([]byte, error) {
 			if err := s.recheckAccess(c, c.firm); err != nil {
 				return nil, err

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -24,21 +24,21 @@ const (
 	movementsPerRead = 10
 )
 
-func convertMovement(movement *ledger.Movement) *client.Movement {
-	converted := &client.Movement{
-		Next: client.Cursor(movement.Cursor + 1), Position: movement.Position, Timestamp: movement.Timestamp,
+func convertMovement(movement *ledger.Movement) *wire.Movement {
+	converted := &wire.Movement{
+		Next: wire.Cursor(movement.Cursor + 1), Position: movement.Position, Timestamp: movement.Timestamp,
 		Account: movement.Account, Currency: movement.Currency, Amount: movement.Amount, Balance: movement.Balance,
 		Transfer: movement.Transfer,
 	}
 	if transfer := movement.AgentTransfer; transfer != nil {
-		converted.Funding = &client.Funding{Firm: movement.AgentFirm, ID: transfer.ID, Reference: transfer.Reference}
+		converted.Funding = &wire.Funding{Firm: movement.AgentFirm, ID: transfer.ID, Reference: transfer.Reference}
 	}
 	return converted
 }
 
 // listStart is where a request starts a feed or a list: at fromHeight, or at cursor if that is 0.
 type listStart struct {
-	cursor     client.Cursor
+	cursor     wire.Cursor
 	fromHeight uint64
 }
 
@@ -55,7 +55,7 @@ func (c *call) getListStart() (start listStart) {
 }
 
 // resolveStart returns the cursor of start, once this validator has reached it.
-func (s *Server) resolveStart(c *call, start listStart) (client.Cursor, error) {
+func (s *Server) resolveStart(c *call, start listStart) (wire.Cursor, error) {
 	if start.fromHeight == 0 {
 		return start.cursor, s.waitForCursor(c, start.cursor)
 	}
@@ -63,7 +63,7 @@ func (s *Server) resolveStart(c *call, start listStart) (client.Cursor, error) {
 		return 0, err
 	}
 	cursor, err := s.ledger.GetCursor(start.fromHeight)
-	return client.Cursor(cursor), err
+	return wire.Cursor(cursor), err
 }
 
 // checkFirm checks the parameters, the caller's access to firm, and that firm exists.
@@ -80,7 +80,7 @@ func (s *Server) checkFirm(c *call, firm protocol.FirmID) error {
 // getFeed reads the feed from the ledger, never from a queue. So it has no gap, resumes at any validator,
 // and costs the ledger nothing while its reader stalls.
 func (s *Server) getFeed(c *call) error {
-	firm, limit, wait := c.getFirm(), int(c.getLimit(client.MaxPageLength)), c.getWait()
+	firm, limit, wait := c.getFirm(), int(c.getLimit(wire.MaxPageLength)), c.getWait()
 	start := c.getListStart()
 	if err := s.checkFirm(c, firm); err != nil {
 		return err
@@ -93,7 +93,7 @@ func (s *Server) getFeed(c *call) error {
 		return err
 	}
 	if c.isEventStream() {
-		return c.writeStream(client.MediaTypeEvents, func(output *stream) error {
+		return c.writeStream(wire.MediaTypeEvents, func(output *stream) error {
 			err := s.writeFeedEvents(c, output, firm, cursor)
 			if c.hasStarted {
 				// The buffer may hold the end of an event whose start is sent.
@@ -131,20 +131,20 @@ func (s *Server) getFeed(c *call) error {
 // waitForCursor refuses a cursor beyond the end of the ledger, from which the feed would skip movements.
 // The cursor may be from a validator that is ahead, so only a block that was proposed after the request
 // arrived, and so cannot be the cursor's origin, makes the refusal final.
-func (s *Server) waitForCursor(c *call, cursor client.Cursor) error {
+func (s *Server) waitForCursor(c *call, cursor wire.Cursor) error {
 	arrivalTime := protocol.Time(s.wallClock().UnixMilli())
 	ctx, cancel := context.WithTimeout(c.request.Context(), cursorTimeout)
 	defer cancel()
 	for head, isLaterHead := s.ledger.Head(), false; ; isLaterHead = head.Header.Timestamp > arrivalTime {
 		end, err := s.ledger.GetCursor(head.Header.Height + 1)
-		if err != nil || cursor <= client.Cursor(end) {
+		if err != nil || cursor <= wire.Cursor(end) {
 			return err
 		}
 		if isLaterHead && !s.backend.GetFreshness().IsBehind {
-			return newProblem(client.CodeUnknownCursor, "cursor %s is beyond the end of this ledger's feed at cursor %d; it may be from another network", cursor, end)
+			return newProblem(wire.CodeUnknownCursor, "cursor %s is beyond the end of this ledger's feed at cursor %d; it may be from another network", cursor, end)
 		}
 		if head, err = s.ledger.WaitForHeight(ctx, head.Header.Height+1); err != nil {
-			return newProblem(client.CodeBehindMinHeight, "cursor %s is beyond the end of this validator's feed at cursor %d", cursor, end)
+			return newProblem(wire.CodeBehindMinHeight, "cursor %s is beyond the end of this validator's feed at cursor %d", cursor, end)
 		}
 	}
 }
@@ -161,33 +161,33 @@ func (s *Server) waitForNextBlock(ctx context.Context, c *call, height uint64) e
 }
 
 func (c *call) isEventStream() bool {
-	return c.request.Pattern == feedPath && c.prefersMediaType(client.MediaTypeEvents)
+	return c.request.Pattern == feedPath && c.prefersMediaType(wire.MediaTypeEvents)
 }
 
 // writeRetryEvent ends an event stream with a retryable problem. A standard EventSource reconnects after
 // a stream that ends, but never after a status other than 200.
 func (c *call) writeRetryEvent(retryAfterSeconds int, problem []byte) {
 	if !c.hasStarted {
-		c.startResponse(http.StatusOK, client.MediaTypeEvents)
+		c.startResponse(http.StatusOK, wire.MediaTypeEvents)
 	}
-	fmt.Fprintf(c.writer, "retry: %d\nevent: %s\ndata: %s\n\n", 1000*retryAfterSeconds, client.EventProblem, problem)
+	fmt.Fprintf(c.writer, "retry: %d\nevent: %s\ndata: %s\n\n", 1000*retryAfterSeconds, wire.EventProblem, problem)
 }
 
-func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor client.Cursor, limit int) ([]ledger.Movement, client.Checkpoint, error) {
+func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor wire.Cursor, limit int) ([]ledger.Movement, wire.Checkpoint, error) {
 	page, err := s.ledger.ReadFeed(firm, ledger.Cursor(cursor), limit)
 	if err != nil {
-		return nil, client.Checkpoint{}, err
+		return nil, wire.Checkpoint{}, err
 	}
-	checkpoint := client.Checkpoint{Next: client.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
+	checkpoint := wire.Checkpoint{Next: wire.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
 	if err := s.recheckAccess(c, firm); err != nil {
 		return nil, checkpoint, err
 	}
 	return page.Movements, checkpoint, c.chargeReads(len(page.Movements) / movementsPerRead)
 }
 
-func (s *Server) writeFeedEvents(c *call, output *stream, firm protocol.FirmID, cursor client.Cursor) error {
+func (s *Server) writeFeedEvents(c *call, output *stream, firm protocol.FirmID, cursor wire.Cursor) error {
 	encoder := json.NewEncoder(output)
-	writeEvent := func(name string, id client.Cursor, data any) error {
+	writeEvent := func(name string, id wire.Cursor, data any) error {
 		fmt.Fprintf(output, "id: %d\nevent: %s\ndata: ", uint64(id), name)
 		return errors.Join(encoder.Encode(data), output.WriteByte('\n'))
 	}
@@ -198,14 +198,14 @@ func (s *Server) writeFeedEvents(c *call, output *stream, firm protocol.FirmID, 
 		}
 		for index := range movements {
 			movement := convertMovement(&movements[index])
-			if err := writeEvent(client.EventMovement, movement.Next, movement); err != nil {
+			if err := writeEvent(wire.EventMovement, movement.Next, movement); err != nil {
 				return err
 			}
 		}
 		if cursor = checkpoint.Next; checkpoint.HasMore {
 			continue
 		}
-		if err := errors.Join(writeEvent(client.EventCheckpoint, cursor, checkpoint), output.Flush(), c.runBlocking(c.flush)); err != nil {
+		if err := errors.Join(writeEvent(wire.EventCheckpoint, cursor, checkpoint), output.Flush(), c.runBlocking(c.flush)); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(c.request.Context(), checkpointInterval)

@@ -1,6 +1,8 @@
 package api
 
-import "github.com/dovetail-clearing/dovetail/client"
+import (
+	"github.com/dovetail-clearing/dovetail/client/wire"
+)
 
 // gatePolicy says what a route does while the validator may not show its head.
 type gatePolicy uint8
@@ -16,12 +18,12 @@ const (
 func (s *Server) updateGate(c *call) {
 	c.gateErr, c.staleMillis = nil, 0
 	if !s.backend.MayShowHead() {
-		c.gateErr = newProblem(client.CodeCatchingUp, "this validator has not caught up since it started; /v1/diagnosis has details")
+		c.gateErr = newProblem(wire.CodeCatchingUp, "this validator has not caught up since it started; /v1/diagnosis has details")
 		return
 	}
 	freshness := s.backend.GetFreshness()
 	if freshness.Err != nil && !c.allowsStale {
-		c.gateErr = newProblem(client.CodeUnavailable, "this validator's ledger is not current: %v; use another validator", freshness.Err)
+		c.gateErr = newProblem(wire.CodeUnavailable, "this validator's ledger is not current: %v; use another validator", freshness.Err)
 		return
 	}
 	if freshness.IsStalled || freshness.Err != nil {

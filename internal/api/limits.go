@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -29,8 +29,8 @@ const (
 	maxOperatorStreams      = 1024
 	// Each firm, and the operator, is guaranteed the memory of one request of the maximum size. It takes
 	// more from a shared pool.
-	maxFirmBodyBytes   = 4 * client.MaxRequestBytes
-	maxSharedBodyBytes = 16 * client.MaxRequestBytes
+	maxFirmBodyBytes   = 4 * wire.MaxRequestBytes
+	maxSharedBodyBytes = 16 * wire.MaxRequestBytes
 	maxFirmWaiters     = 1 << 18
 	maxSharedWaiters   = 1 << 19
 )
@@ -112,10 +112,10 @@ func newLimiter(eventsPerSecond int) *rate.Limiter {
 // checkReadRate counts one request.
 func (l *callerLimits) checkReadRate() error {
 	if !l.reads.Allow() {
-		return newProblem(client.CodeRateLimited, "the caller exceeds %.0f reads per second", float64(l.reads.Limit()))
+		return newProblem(wire.CodeRateLimited, "the caller exceeds %.0f reads per second", float64(l.reads.Limit()))
 	}
 	if l.shared != nil && !l.shared.reads.Allow() {
-		return newProblem(client.CodeRateLimited, "callers without a credential together exceed %.0f reads per second", float64(l.shared.reads.Limit()))
+		return newProblem(wire.CodeRateLimited, "callers without a credential together exceed %.0f reads per second", float64(l.shared.reads.Limit()))
 	}
 	return nil
 }
@@ -163,8 +163,8 @@ func newLimitTable(firmRate int) *limitTable {
 }
 
 func (t *limitTable) setMemoryQuotas(limits *callerLimits, maxBodyBytes, maxWaiters int) {
-	limits.bodyBytes = quota{limit: maxBodyBytes, guaranteed: client.MaxRequestBytes, parent: &t.sharedBodyBytes}
-	limits.waiters = quota{limit: maxWaiters, guaranteed: client.MaxRequestTransfers, parent: &t.sharedWaiters}
+	limits.bodyBytes = quota{limit: maxBodyBytes, guaranteed: wire.MaxRequestBytes, parent: &t.sharedBodyBytes}
+	limits.waiters = quota{limit: maxWaiters, guaranteed: wire.MaxRequestTransfers, parent: &t.sharedWaiters}
 }
 
 func (t *limitTable) getFirmLimits(firm protocol.FirmID) *callerLimits {

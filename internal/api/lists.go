@@ -1,7 +1,7 @@
 package api
 
 import (
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -11,7 +11,7 @@ import (
 const maxPageProposals = 100
 
 func (s *Server) listAccounts(c *call) error {
-	firm, limit := c.getFirm(), int(c.getLimit(client.MaxPageLength))
+	firm, limit := c.getFirm(), int(c.getLimit(wire.MaxPageLength))
 	first := protocol.NewAccountID(firm, c.getQueryUint("from", 0, 0, protocol.MaxAccountNumber))
 	if err := s.checkFirm(c, firm); err != nil {
 		return err
@@ -28,9 +28,9 @@ func (s *Server) listAccounts(c *call) error {
 		return err
 	}
 	fields := struct {
-		client.AccountPage
+		wire.AccountPage
 		Accounts *struct{} `json:"accounts,omitempty"` // hides the field that is streamed
-	}{AccountPage: client.AccountPage{Height: head.Header.Height, Next: page.Next.Number(), HasMore: page.HasMore}}
+	}{AccountPage: wire.AccountPage{Height: head.Header.Height, Next: page.Next.Number(), HasMore: page.HasMore}}
 	return c.writeJSONList(&fields, "accounts", func(emit func(any) error) error {
 		for _, account := range page.Accounts {
 			if err := emit(c.convertAccount(account, head)); err != nil {
@@ -58,7 +58,7 @@ func (s *Server) writeEntryPage(c *call, start listStart, listName string, readP
 		return err
 	}
 	c.showsHead = !page.HasMore
-	checkpoint := client.Checkpoint{Next: client.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
+	checkpoint := wire.Checkpoint{Next: wire.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
 	return c.writeJSONList(checkpoint, listName, func(emit func(any) error) error {
 		for _, entry := range page.Entries {
 			element, err := convert(entry)
@@ -76,7 +76,7 @@ func (s *Server) writeEntryPage(c *call, start listStart, listName string, readP
 const scannedRowsPerRead = 1000
 
 func (s *Server) listRejections(c *call) error {
-	firm, limit, start := c.getFirm(), int(c.getLimit(client.MaxPageLength)), c.getListStart()
+	firm, limit, start := c.getFirm(), int(c.getLimit(wire.MaxPageLength)), c.getListStart()
 	if err := s.checkFirm(c, firm); err != nil {
 		return err
 	}
@@ -87,13 +87,13 @@ func (s *Server) listRejections(c *call) error {
 }
 
 func (s *Server) listProposals(c *call) error {
-	limit, start := min(int(c.getLimit(client.MaxPageLength)), maxPageProposals), c.getListStart()
+	limit, start := min(int(c.getLimit(wire.MaxPageLength)), maxPageProposals), c.getListStart()
 	if c.parameterErr != nil {
 		return c.parameterErr
 	}
 	readPage := func(cursor ledger.Cursor) (*ledger.EntryPage, error) { return s.ledger.ListProposals(cursor, limit) }
 	return s.writeEntryPage(c, start, "proposals", readPage, func(entry *ledger.Entry) (any, error) {
-		record := &client.ProposalRecord{Firm: entry.Key.Firm, ID: entry.Key.ID, Position: entry.Position, Timestamp: entry.Timestamp}
+		record := &wire.ProposalRecord{Firm: entry.Key.Firm, ID: entry.Key.ID, Position: entry.Position, Timestamp: entry.Timestamp}
 		if err := codec.Decode(entry.Operation.Payload, &record.Governance); err != nil {
 			return nil, err
 		}

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 )
 
 // listHeaderElements returns the comma-separated elements of every request header with name.
@@ -34,7 +34,7 @@ func (c *call) prefersMediaType(mediaType string) bool {
 		switch name {
 		case mediaType:
 			weight = elementWeight
-		case client.MediaTypeJSON:
+		case wire.MediaTypeJSON:
 			jsonWeight = elementWeight
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -56,7 +56,7 @@ func (s *Server) getHistoryProof(c *call) error {
 	}
 	proof, err := s.ledger.GetHistoryProof(height, checkpointHeight)
 	if errors.Is(err, ledger.ErrNotFound) {
-		return newProblem(client.CodeInvalidRequest, "%v", err)
+		return newProblem(wire.CodeInvalidRequest, "%v", err)
 	} else if err != nil {
 		return err
 	}

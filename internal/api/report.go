@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -25,8 +25,8 @@ type flowKey struct {
 type reportBuilder struct {
 	*call
 	server  *Server
-	summary client.ReportSummary
-	flows   map[flowKey]*client.Flow
+	summary wire.ReportSummary
+	flows   map[flowKey]*wire.Flow
 	// openingBalances has each account with a movement in the range.
 	openingBalances map[protocol.AccountID]protocol.Amount
 	lastWriteTime   time.Time
@@ -47,8 +47,8 @@ func (s *Server) getReport(c *call) error {
 		return err
 	}
 	b := &reportBuilder{
-		call: c, server: s, flows: make(map[flowKey]*client.Flow), openingBalances: make(map[protocol.AccountID]protocol.Amount), lastWriteTime: s.wallClock(),
-		summary: client.ReportSummary{Firm: firm, FromHeight: blocks.FromHeight, ToHeight: blocks.ToHeight, Positions: []client.NetPosition{}, Funding: []client.Flow{}},
+		call: c, server: s, flows: make(map[flowKey]*wire.Flow), openingBalances: make(map[protocol.AccountID]protocol.Amount), lastWriteTime: s.wallClock(),
+		summary: wire.ReportSummary{Firm: firm, FromHeight: blocks.FromHeight, ToHeight: blocks.ToHeight, Positions: []wire.NetPosition{}, Funding: []wire.Flow{}},
 	}
 	if err := b.sumMovements(); err != nil {
 		return err
@@ -75,7 +75,7 @@ func (b *reportBuilder) sendKeepalive() error {
 		return nil
 	}
 	b.lastWriteTime = b.server.wallClock()
-	if _, err := (&streamOutput{call: b.call, mediaType: client.MediaTypeJSON}).Write([]byte{' '}); err != nil {
+	if _, err := (&streamOutput{call: b.call, mediaType: wire.MediaTypeJSON}).Write([]byte{' '}); err != nil {
 		return err
 	}
 	return b.runBlocking(b.flush)
@@ -87,7 +87,7 @@ func (b *reportBuilder) sumMovements() error {
 		return err
 	}
 	for {
-		page, err := b.server.ledger.ReadFeed(b.summary.Firm, cursor, client.MaxPageLength)
+		page, err := b.server.ledger.ReadFeed(b.summary.Firm, cursor, wire.MaxPageLength)
 		if err != nil {
 			return err
 		}
@@ -120,7 +120,7 @@ func (b *reportBuilder) addMovement(movement *ledger.Movement) {
 	key := flowKey{currency: movement.Currency, counterparty: other.Firm()}
 	flow := b.flows[key]
 	if flow == nil {
-		flow = &client.Flow{Currency: movement.Currency}
+		flow = &wire.Flow{Currency: movement.Currency}
 		b.flows[key] = flow
 	}
 	if flow.Net = flow.Net.Add(movement.Amount); movement.Amount < 0 {
@@ -138,7 +138,7 @@ func (b *reportBuilder) listFlows() {
 		if key.counterparty == protocol.ExternalAccount.Firm() {
 			b.summary.Funding = append(b.summary.Funding, *b.flows[key])
 		} else {
-			b.summary.Positions = append(b.summary.Positions, client.NetPosition{Counterparty: key.counterparty, Flow: *b.flows[key]})
+			b.summary.Positions = append(b.summary.Positions, wire.NetPosition{Counterparty: key.counterparty, Flow: *b.flows[key]})
 		}
 	}
 }
@@ -147,7 +147,7 @@ func (b *reportBuilder) listFlows() {
 func (b *reportBuilder) emitAccounts(emit func(any) error) error {
 	registry := b.server.ledger.Head().Registry
 	for first := protocol.NewAccountID(b.summary.Firm, 0); ; {
-		page, err := b.server.ledger.ListAccounts(registry, first, b.summary.ToHeight, client.MaxPageLength)
+		page, err := b.server.ledger.ListAccounts(registry, first, b.summary.ToHeight, wire.MaxPageLength)
 		if err != nil {
 			return err
 		}
@@ -158,7 +158,7 @@ func (b *reportBuilder) emitAccounts(emit func(any) error) error {
 					continue
 				}
 			}
-			if err := emit(&client.AccountBalances{ID: account.ID, Currency: account.Currency, OpeningBalance: opening, ClosingBalance: account.Balance}); err != nil {
+			if err := emit(&wire.AccountBalances{ID: account.ID, Currency: account.Currency, OpeningBalance: opening, ClosingBalance: account.Balance}); err != nil {
 				return err
 			}
 		}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/sortition"
 )
@@ -34,9 +34,9 @@ func (s *Server) readStakeTable(c *call, epoch uint64) (*stakeTable, error) {
 }
 
 // summarizeRound does not verify the sortition proofs: the validator did before it stored block.
-func (s *Server) summarizeRound(block *client.Block, table *stakeTable) (*client.Round, error) {
+func (s *Server) summarizeRound(block *wire.Block, table *stakeTable) (*wire.Round, error) {
 	header, certificate := &block.Header, &block.Certificate
-	round := &client.Round{
+	round := &wire.Round{
 		Height: block.Height, Hash: block.Hash, Timestamp: header.Timestamp, CommitPeriod: certificate.CommitPeriod,
 		Proposer: header.Proposer, EntryCount: header.EntryCount, CommitteeVotes: len(certificate.Committee.Votes),
 		Signers: certificate.Commit.Signers, TotalStake: table.totalStake,
@@ -56,7 +56,7 @@ func (s *Server) summarizeRound(block *client.Block, table *stakeTable) (*client
 
 func (s *Server) listRounds(c *call) error {
 	var table *stakeTable
-	return s.writeBlockPage(c, "rounds", func(block *client.Block, emit func(any) error) (err error) {
+	return s.writeBlockPage(c, "rounds", func(block *wire.Block, emit func(any) error) (err error) {
 		if epoch := s.genesis.Parameters.GetEpoch(block.Height); table == nil || table.epoch != epoch {
 			if table, err = s.readStakeTable(c, epoch); err != nil {
 				return err

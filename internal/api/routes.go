@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/console"
 )
 
@@ -88,7 +88,7 @@ func (s *Server) buildMux() *http.ServeMux {
 	}
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.Handle("/", s.wrapHandler(func(c *call) error {
-		return newProblem(client.CodeUnknownRoute, "no route matches %.100q; /v1/openapi.json lists them", c.request.URL.Path)
+		return newProblem(wire.CodeUnknownRoute, "no route matches %.100q; /v1/openapi.json lists them", c.request.URL.Path)
 	}))
 	return mux
 }
@@ -107,7 +107,7 @@ func (s *Server) wrapHandler(handle func(*call) error) http.Handler {
 				panic(http.ErrAbortHandler)
 			}
 		}()
-		writer.Header()[client.HeaderNetwork] = s.networkText
+		writer.Header()[wire.HeaderNetwork] = s.networkText
 		writer.Header().Set("Cache-Control", "no-store")
 		c := &call{writer: writer, request: request, connection: getConnection(request)}
 		if err := handle(c); err != nil {
@@ -124,7 +124,7 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	// Load balancers probe with HEAD. A route with parameters may stream without end, so it takes none.
 	if isProbe := c.request.Method == http.MethodHead && route.method == http.MethodGet && route.parameters == nil; c.request.Method != route.method && !isProbe {
 		c.writer.Header().Set("Allow", route.method)
-		return newProblem(client.CodeMethodNotAllowed, "%s takes %s, got %.16s", route.path, route.method, c.request.Method)
+		return newProblem(wire.CodeMethodNotAllowed, "%s takes %s, got %.16s", route.path, route.method, c.request.Method)
 	}
 	parameterErr := c.parseQuery(route.listParameters())
 	s.updateGate(c)
@@ -139,7 +139,7 @@ func (s *Server) serveRoute(route *route, c *call) error {
 			requests = &limits.probes
 		}
 		if !requests.tryAcquire(1) {
-			return newProblem(client.CodeRateLimited, "too many concurrent requests; the caller's limit is %d", requests.limit)
+			return newProblem(wire.CodeRateLimited, "too many concurrent requests; the caller's limit is %d", requests.limit)
 		}
 		return nil
 	})
@@ -173,14 +173,14 @@ func (s *Server) serveRoute(route *route, c *call) error {
 
 func (c *call) parseQuery(parameters []string) (err error) {
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
-		return newProblem(client.CodeInvalidRequest, "query: %v", err)
+		return newProblem(wire.CodeInvalidRequest, "query: %v", err)
 	}
 	for name, values := range c.query {
 		if !slices.Contains(parameters, name) {
-			return newProblem(client.CodeInvalidRequest, "query parameter %.40q is unknown, expected one of %v", name, parameters)
+			return newProblem(wire.CodeInvalidRequest, "query parameter %.40q is unknown, expected one of %v", name, parameters)
 		}
 		if len(values) > 1 {
-			return newProblem(client.CodeInvalidRequest, "query parameter %s occurs %d times, expected once", name, len(values))
+			return newProblem(wire.CodeInvalidRequest, "query parameter %s occurs %d times, expected once", name, len(values))
 		}
 	}
 	c.minHeight, c.allowsStale = c.getQueryUint("min_height", 0, 0, math.MaxUint64), c.getQueryBool("allow_stale")
@@ -198,13 +198,13 @@ func (s *Server) waitForHeight(c *call, height uint64) error {
 	ctx, cancel := context.WithTimeout(c.request.Context(), minHeightTimeout)
 	defer cancel()
 	if _, err := s.ledger.WaitForHeight(ctx, height); err != nil {
-		return newProblem(client.CodeBehindMinHeight, "this validator has not applied block %d yet", height)
+		return newProblem(wire.CodeBehindMinHeight, "this validator has not applied block %d yet", height)
 	}
 	return nil
 }
 
 func (s *Server) getOpenAPI(c *call) error {
-	c.startResponse(http.StatusOK, client.MediaTypeJSON)
+	c.startResponse(http.StatusOK, wire.MediaTypeJSON)
 	_, err := c.writer.Write(openAPIDocument)
 	return err
 }

@@ -52,7 +52,7 @@ type Config struct {
 type Server struct {
 	genesis     protocol.Genesis // public: without State
 	network     protocol.Network
-	networkText []string // the value of client.HeaderNetwork
+	networkText []string // the value of wire.HeaderNetwork
 	ledger      *ledger.Ledger
 	backend     Backend
 	logger      *slog.Logger

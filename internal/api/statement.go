@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -35,13 +35,13 @@ func (s *Server) getStatement(c *call) error {
 	} else if err != nil {
 		return err
 	}
-	summary := client.StatementSummary{
+	summary := wire.StatementSummary{
 		Account: query.Account, Currency: page.Currency, FromHeight: query.FromHeight, ToHeight: query.ToHeight,
 		OpeningBalance: page.OpeningBalance, ClosingBalance: page.ClosingBalance,
 	}
-	c.writer.Header().Set(client.HeaderToHeight, strconv.FormatUint(query.ToHeight, 10))
-	if format == "csv" || (format == "" && c.prefersMediaType(client.MediaTypeCSV)) {
-		return c.writeStream(client.MediaTypeCSV+"; charset=utf-8", func(output *stream) error {
+	c.writer.Header().Set(wire.HeaderToHeight, strconv.FormatUint(query.ToHeight, 10))
+	if format == "csv" || (format == "" && c.prefersMediaType(wire.MediaTypeCSV)) {
+		return c.writeStream(wire.MediaTypeCSV+"; charset=utf-8", func(output *stream) error {
 			writer := paymentcsv.NewStatementWriter(output, summary)
 			if err := s.visitMovements(c, query, page, writer.WriteMovement); err != nil {
 				return err
@@ -50,12 +50,12 @@ func (s *Server) getStatement(c *call) error {
 		})
 	}
 	return c.writeJSONList(summary, "entries", func(emit func(any) error) error {
-		return s.visitMovements(c, query, page, func(movement *client.Movement) error { return emit(movement) })
+		return s.visitMovements(c, query, page, func(movement *wire.Movement) error { return emit(movement) })
 	})
 }
 
 // visitMovements visits the movements of page and of every later page of the statement.
-func (s *Server) visitMovements(c *call, query ledger.StatementQuery, page *ledger.Statement, visit func(*client.Movement) error) (err error) {
+func (s *Server) visitMovements(c *call, query ledger.StatementQuery, page *ledger.Statement, visit func(*wire.Movement) error) (err error) {
 	for {
 		for index := range page.Movements {
 			if err := visit(convertMovement(&page.Movements[index])); err != nil {
@@ -85,7 +85,7 @@ func (s *Server) resolveRange(c *call, query *ledger.StatementQuery) error {
 	}
 	err := s.waitForHeight(c, max(heightBefore, toHeight))
 	if err != nil {
-		return newProblem(client.CodeCutoffNotReached, "this validator has not applied block %d yet", max(heightBefore, toHeight))
+		return newProblem(wire.CodeCutoffNotReached, "this validator has not applied block %d yet", max(heightBefore, toHeight))
 	}
 	if c.query.Has("from_time") {
 		if heightBefore, err = s.findHeightBefore(c, "from_time"); err != nil {
@@ -101,7 +101,7 @@ func (s *Server) resolveRange(c *call, query *ledger.StatementQuery) error {
 	}
 	c.showsHead = !c.query.Has("to_time") && !c.query.Has("to_height")
 	if toHeight < heightBefore {
-		return newProblem(client.CodeInvalidRequest, "the range starts at height %d, after its end at height %d", heightBefore+1, toHeight)
+		return newProblem(wire.CodeInvalidRequest, "the range starts at height %d, after its end at height %d", heightBefore+1, toHeight)
 	}
 	query.FromHeight, query.ToHeight = heightBefore+1, toHeight
 	return nil
@@ -111,12 +111,12 @@ func (s *Server) resolveRange(c *call, query *ledger.StatementQuery) error {
 func (s *Server) findHeightBefore(c *call, name string) (uint64, error) {
 	cutoff, err := time.Parse(time.RFC3339, c.query.Get(name))
 	if err != nil {
-		return 0, newProblem(client.CodeInvalidRequest, "%s is %.48q, expected an RFC 3339 time such as 2027-01-31T17:00:00Z (write + as %%2B)", name, c.query.Get(name))
+		return 0, newProblem(wire.CodeInvalidRequest, "%s is %.48q, expected an RFC 3339 time such as 2027-01-31T17:00:00Z (write + as %%2B)", name, c.query.Get(name))
 	}
 	last := protocol.Time(cutoff.Add(-time.Nanosecond).UnixMilli())
 	height, head, err := s.ledger.FindHeight(last)
 	if err == nil && head.Header.Timestamp < last {
-		return 0, newProblem(client.CodeCutoffNotReached, "%s is %s, but this validator's ledger time is only %s",
+		return 0, newProblem(wire.CodeCutoffNotReached, "%s is %s, but this validator's ledger time is only %s",
 			name, c.query.Get(name), paymentcsv.FormatTime(head.Header.Timestamp))
 	}
 	return height, err

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -18,14 +18,14 @@ const diagnosisLifetime = 500 * time.Millisecond
 
 type diagnosisCache struct {
 	mutex sync.Mutex
-	value client.Diagnosis
+	value wire.Diagnosis
 	// head is nil if value is from a time when the head could not be shown.
 	head   *ledger.Head
 	expiry time.Time
 }
 
 // readDiagnosis returns a diagnosis whose round follows the current head, or that has no round.
-func (s *Server) readDiagnosis() client.Diagnosis {
+func (s *Server) readDiagnosis() wire.Diagnosis {
 	cache := &s.diagnosis
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -50,7 +50,7 @@ func (s *Server) readDiagnosis() client.Diagnosis {
 
 func (s *Server) getStatus(c *call) error {
 	head := s.ledger.Head()
-	status := client.Status{
+	status := wire.Status{
 		Network: s.network, NetworkName: s.genesis.Parameters.NetworkName,
 		Height: head.Header.Height, BlockHash: head.Hash, LedgerTime: head.Header.Timestamp,
 		Epoch: s.genesis.Parameters.GetEpoch(head.Header.Height), StaleMillis: c.staleMillis, ProtocolVersion: head.Header.Version,
@@ -72,9 +72,9 @@ func (s *Server) getVersions(c *call) error {
 
 func (s *Server) writeHealth(c *call, height uint64) error {
 	if s.ledger.Err() != nil {
-		return newProblem(client.CodeUnavailable, "the validator's storage has failed")
+		return newProblem(wire.CodeUnavailable, "the validator's storage has failed")
 	}
-	return c.writeJSON(http.StatusOK, client.Health{Status: "ok", Height: height})
+	return c.writeJSON(http.StatusOK, wire.Health{Status: "ok", Height: height})
 }
 
 func (s *Server) getHealth(c *call) error { return s.writeHealth(c, 0) }
@@ -89,10 +89,10 @@ func (s *Server) getReadiness(c *call) error {
 
 func (s *Server) getMetrics(c *call) error {
 	if !s.isValidatorOwner(c) {
-		return newProblem(client.CodeForbidden, "only the firm that runs this validator may read its metrics")
+		return newProblem(wire.CodeForbidden, "only the firm that runs this validator may read its metrics")
 	}
 	if s.metricsHandler == nil {
-		return newProblem(client.CodeUnknownRoute, "this server has no metrics")
+		return newProblem(wire.CodeUnknownRoute, "this server has no metrics")
 	}
 	s.metricsHandler.ServeHTTP(c.writer, c.request)
 	return nil
@@ -103,7 +103,7 @@ func (s *Server) getEvidence(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, client.EvidenceList{Evidence: append([]client.Evidence{}, evidence...)})
+	return c.writeJSON(http.StatusOK, wire.EvidenceList{Evidence: append([]wire.Evidence{}, evidence...)})
 }
 
 func (s *Server) getRegistry(c *call) error {
@@ -112,13 +112,13 @@ func (s *Server) getRegistry(c *call) error {
 	if err := c.chargeReads(len(source.Validators) / validatorsPerRead); err != nil {
 		return err
 	}
-	registry := client.Registry{
+	registry := wire.Registry{
 		Height: head.Header.Height, GovernanceSequence: source.GovernanceSequence,
 		NextFirm: protocol.FirmID(len(source.Firms)), NextValidator: protocol.ValidatorID(len(source.Validators)),
 		Beacon: source.Beacon, PendingChanges: s.listPendingChanges(head), ProtocolVersion: source.Version, SettlementAgents: source.SettlementAgents,
 		BlockLimits: source.GetBlockLimits(s.genesis.Parameters.GetEpoch(head.Header.Height + 1)), FutureBlockLimits: source.GetBlockLimits(math.MaxUint64),
 	}
-	registry.AgentTotals = make(map[protocol.Currency]client.AgentTotals)
+	registry.AgentTotals = make(map[protocol.Currency]wire.AgentTotals)
 	for _, agent := range source.SettlementAgents {
 		if c.mayAccess(agent.Firm) {
 			funded, fundedErr := s.ledger.GetAgentTotal(protocol.TransferFunding, agent.Currency)
@@ -126,19 +126,19 @@ func (s *Server) getRegistry(c *call) error {
 			if err := cmp.Or(fundedErr, defundedErr); err != nil {
 				return err
 			}
-			registry.AgentTotals[agent.Currency] = client.AgentTotals{Funded: funded, Defunded: defunded}
+			registry.AgentTotals[agent.Currency] = wire.AgentTotals{Funded: funded, Defunded: defunded}
 		}
 	}
 	stakes := make(map[protocol.FirmID]uint64)
 	for _, validator := range source.Validators {
 		if !validator.IsRemoved {
 			stakes[validator.Firm] += validator.Stake
-			registry.Validators = append(registry.Validators, client.RegistryValidator{Validator: validator.Validator, Address: validator.Address})
+			registry.Validators = append(registry.Validators, wire.RegistryValidator{Validator: validator.Validator, Address: validator.Address})
 		}
 	}
 	for _, firm := range source.Firms {
 		if !firm.IsRemoved {
-			registry.Firms = append(registry.Firms, client.RegistryFirm{
+			registry.Firms = append(registry.Firms, wire.RegistryFirm{
 				Firm: firm.Firm, Stake: stakes[firm.ID], IsSuspended: firm.IsSuspended, EncryptionKey: firm.EncryptionKey,
 				Allowance: source.GetAllowance(ledger.AllowanceKey{Firm: firm.ID}),
 			})
@@ -147,14 +147,14 @@ func (s *Server) getRegistry(c *call) error {
 	return c.writeJSON(http.StatusOK, &registry)
 }
 
-func (s *Server) listPendingChanges(head *ledger.Head) (changes []client.PendingChange) {
+func (s *Server) listPendingChanges(head *ledger.Head) (changes []wire.PendingChange) {
 	parameters := &s.genesis.Parameters
 	for _, change := range head.Registry.ListPendingChanges(parameters.GetEpoch(head.Header.Height + 1)) {
 		description := change.Type.String()
 		if change.Type != protocol.ActionSetBeaconKey {
 			description += fmt.Sprintf(": validator %d of firm %d, stake %d", change.Validator.ID, change.Validator.Firm, change.Validator.Stake)
 		}
-		changes = append(changes, client.PendingChange{
+		changes = append(changes, wire.PendingChange{
 			Epoch: change.Epoch, FirstHeight: parameters.GetFirstHeight(change.Epoch), Type: change.Type, Description: description,
 		})
 	}

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 )
 
 const streamBufferBytes = 32 << 10
@@ -51,7 +51,7 @@ func (s *Server) acquireStream(c *call) error {
 		return err
 	}
 	if c.hasStream = c.limits.streams.tryAcquire(1); !c.hasStream {
-		return newProblem(client.CodeRateLimited, "too many concurrent feeds, statements, receipts and lists; the caller's limit is %d", c.limits.streams.limit)
+		return newProblem(wire.CodeRateLimited, "too many concurrent feeds, statements, receipts and lists; the caller's limit is %d", c.limits.streams.limit)
 	}
 	return c.worker.acquire(c.request.Context(), s.historyWorkers, queue)
 }
@@ -76,7 +76,7 @@ func (c *call) writeStream(mediaType string, writeBody func(*stream) error) erro
 // writeJSONList responds with the JSON object fields, plus the array listName of the elements that
 // produceElements emits.
 func (c *call) writeJSONList(fields any, listName string, produceElements func(emit func(any) error) error) error {
-	return c.writeStream(client.MediaTypeJSON, func(output *stream) error {
+	return c.writeStream(wire.MediaTypeJSON, func(output *stream) error {
 		prefix, err := json.Marshal(fields)
 		if err != nil {
 			return err

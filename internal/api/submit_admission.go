@@ -4,13 +4,13 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // checkEntry makes the refusals of a submission that need no byte of its body.
 func (s *Server) checkEntry(c *call) error {
-	if c.request.ContentLength > client.MaxRequestBytes {
+	if c.request.ContentLength > wire.MaxRequestBytes {
 		return newBodyTooLargeProblem()
 	}
 	if err := s.checkDelivery(); err != nil {
@@ -18,14 +18,14 @@ func (s *Server) checkEntry(c *call) error {
 	}
 	// A small body may be a key revocation or the retry of a certified transfer, and costs less to
 	// decode than its request did to receive.
-	if c.request.ContentLength > maxReserveBodyBytes && !c.hasPreference(client.PreferResults) {
+	if c.request.ContentLength > maxReserveBodyBytes && !c.hasPreference(wire.PreferResults) {
 		if err := s.checkCallerCapacity(c); err != nil {
 			return convertBackendError(err)
 		}
 	}
 	return s.acquireLimit(c, func(limits *callerLimits) error {
 		if c.isMember && limits.transfers.Tokens() < 1 {
-			return newProblem(client.CodeRateLimited, "firm %d exceeds %.0f transfers per second", c.firm, float64(limits.transfers.Limit()))
+			return newProblem(wire.CodeRateLimited, "firm %d exceeds %.0f transfers per second", c.firm, float64(limits.transfers.Limit()))
 		}
 		return s.submitWorkers.checkQueue(&limits.submitQueue)
 	})
@@ -55,14 +55,14 @@ func (s *Server) checkDelivery() error {
 	return nil
 }
 
-func newDeliveryProblem(cause error) *client.Problem {
-	return newProblem(client.CodeUnavailable, "this validator cannot deliver transactions: %v; use another validator", cause)
+func newDeliveryProblem(cause error) *wire.Problem {
+	return newProblem(wire.CodeUnavailable, "this validator cannot deliver transactions: %v; use another validator", cause)
 }
 
 func convertBackendError(err error) error {
-	problem := &client.Problem{Code: client.CodeOverloaded, Detail: err.Error()}
+	problem := &wire.Problem{Code: wire.CodeOverloaded, Detail: err.Error()}
 	if errors.Is(err, ErrFirmQuota) {
-		problem.Code = client.CodeRateLimited
+		problem.Code = wire.CodeRateLimited
 	}
 	if delayer, hasDelay := errors.AsType[RetryDelayer](err); hasDelay {
 		problem.RetryAfterMillis = max(delayer.RetryDelay().Milliseconds(), 1)

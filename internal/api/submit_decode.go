@@ -9,12 +9,12 @@ import (
 	"math/bits"
 	"sync"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 )
 
-func newBodyTooLargeProblem() *client.Problem {
-	return newProblem(client.CodeBodyTooLarge, "the body exceeds %d bytes; send fewer transactions in each request", client.MaxRequestBytes)
+func newBodyTooLargeProblem() *wire.Problem {
+	return newProblem(wire.CodeBodyTooLarge, "the body exceeds %d bytes; send fewer transactions in each request", wire.MaxRequestBytes)
 }
 
 // initialBodyBytes is the first buffer for a body of unknown length.
@@ -51,15 +51,15 @@ func (b *submission) readBody() ([]byte, error) {
 		count, err := readUntilFull(b.request.Body, body[len(body):capacity+1])
 		body = body[:len(body)+count]
 		switch {
-		case len(body) > client.MaxRequestBytes:
+		case len(body) > wire.MaxRequestBytes:
 			return nil, newBodyTooLargeProblem()
 		case errors.Is(err, io.EOF):
 			b.hasReadBody = true
 			return body, nil
 		case err != nil:
-			return nil, newProblem(client.CodeUnavailable, "the body did not arrive: %v", err)
+			return nil, newProblem(wire.CodeUnavailable, "the body did not arrive: %v", err)
 		}
-		capacity = min(2*capacity, client.MaxRequestBytes)
+		capacity = min(2*capacity, wire.MaxRequestBytes)
 	}
 }
 
@@ -78,7 +78,7 @@ func readUntilFull(reader io.Reader, buffer []byte) (count int, err error) {
 func (b *submission) acquireBodyBytes(byteCount int) error {
 	return b.server.acquireLimit(b.call, func(limits *callerLimits) error {
 		if !limits.bodyBytes.tryAcquire(byteCount - b.bodyBytes) {
-			return newProblem(client.CodeOverloaded, "too many request bodies are being processed")
+			return newProblem(wire.CodeOverloaded, "too many request bodies are being processed")
 		}
 		b.bodyBytes, b.bodyQuota = byteCount, &limits.bodyBytes
 		return nil
@@ -98,22 +98,22 @@ func (b *submission) releaseBody() {
 // decodeSubmitRequest returns the encoded transactions of a request body.
 func decodeSubmitRequest(body []byte) ([][]byte, error) {
 	// Base64 has no comma, so this bounds the length of the array before it is allocated.
-	if bytes.Count(body, []byte(",")) >= client.MaxRequestTransactions {
-		return nil, newProblem(client.CodeBodyTooLarge, "the body has more than %d elements", client.MaxRequestTransactions)
+	if bytes.Count(body, []byte(",")) >= wire.MaxRequestTransactions {
+		return nil, newProblem(wire.CodeBodyTooLarge, "the body has more than %d elements", wire.MaxRequestTransactions)
 	}
-	var request client.SubmitRequest
+	var request wire.SubmitRequest
 	err := strictjson.Unmarshal(body, &request)
 	_, isBase64Error := errors.AsType[base64.CorruptInputError](err)
 	const expectedForm = `{"transactions": ["<base64 of a signed transaction>", ...]}`
 	switch {
 	case err != nil && !json.Valid(body):
-		return nil, newProblem(client.CodeMalformedJSON, "the body is not one JSON value: %.200v", err)
+		return nil, newProblem(wire.CodeMalformedJSON, "the body is not one JSON value: %.200v", err)
 	case isBase64Error:
-		return nil, newProblem(client.CodeInvalidRequest, "an element of transactions is not standard base64 with padding: %v", err)
+		return nil, newProblem(wire.CodeInvalidRequest, "an element of transactions is not standard base64 with padding: %v", err)
 	case err != nil:
-		return nil, newProblem(client.CodeInvalidRequest, "the body is not of the form %s: %.200v", expectedForm, err)
+		return nil, newProblem(wire.CodeInvalidRequest, "the body is not of the form %s: %.200v", expectedForm, err)
 	case len(request.Transactions) == 0:
-		return nil, newProblem(client.CodeInvalidRequest, "the body has no transaction, expected %s", expectedForm)
+		return nil, newProblem(wire.CodeInvalidRequest, "the body has no transaction, expected %s", expectedForm)
 	}
 	return request.Transactions, nil
 }

@@ -3,7 +3,7 @@ package api
 import (
 	"slices"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -22,7 +22,7 @@ func (b *submission) verifyApprovals(candidates []candidate) error {
 			return err
 		}
 		if !signature.VerifyApprovals(b.server.network, transaction.Transaction) {
-			b.refuseTransaction(transaction, newProblem(client.CodeInvalidSignature, "an approval does not verify for these legs and this expiry"))
+			b.refuseTransaction(transaction, newProblem(wire.CodeInvalidSignature, "an approval does not verify for these legs and this expiry"))
 		}
 	}
 	return nil
@@ -51,19 +51,19 @@ func (b *submission) completeGroupLookup(transaction candidate) error {
 // refuseConflictingGroup refuses the pending legs of a group in which a leg's ID was used with other content.
 func (b *submission) refuseConflictingGroup(group outcomeRange) {
 	legs := b.outcomes[group.start:group.end]
-	usedIndex := slices.IndexFunc(legs, func(leg client.Outcome) bool { return leg.Code == client.CodeIDConflict })
+	usedIndex := slices.IndexFunc(legs, func(leg wire.Outcome) bool { return leg.Code == wire.CodeIDConflict })
 	if usedIndex < 0 {
 		return
 	}
 	for index := range legs {
 		if isPending(legs[index]) {
-			b.refuseTransfer(group.start+index, newProblem(client.CodeGroupConflict, "the ID of leg %d was used with other content, so no leg takes a position", usedIndex))
+			b.refuseTransfer(group.start+index, newProblem(wire.CodeGroupConflict, "the ID of leg %d was used with other content, so no leg takes a position", usedIndex))
 		}
 	}
 }
 
 // checkLegs returns the first reason why a leg cannot settle, or nil.
-func (b *submission) checkLegs(legs []protocol.Transfer, registry *ledger.Registry) *client.Problem {
+func (b *submission) checkLegs(legs []protocol.Transfer, registry *ledger.Registry) *wire.Problem {
 	for index := range legs {
 		if problem := b.checkAccounts(&legs[index], registry); problem != nil {
 			return newProblem(problem.Code, "leg %d: %s", index, problem.Detail)

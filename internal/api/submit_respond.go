@@ -10,23 +10,23 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // respond waits for up to wait and writes the outcomes: as NDJSON, each as soon as it is decided, or as
 // one JSON value at the end.
 func (b *submission) respond(wait time.Duration) error {
-	if !b.prefersMediaType(client.MediaTypeNDJSON) {
+	if !b.prefersMediaType(wire.MediaTypeNDJSON) {
 		_ = b.waitForOutcomes(wait, func([]int, bool) error { return nil })
 		status := http.StatusOK
 		if slices.ContainsFunc(b.outcomes, isPending) {
 			status = http.StatusAccepted
 		}
-		return b.writeJSON(status, client.SubmitResponse{Results: b.outcomes})
+		return b.writeJSON(status, wire.SubmitResponse{Results: b.outcomes})
 	}
-	b.startResponse(http.StatusOK, client.MediaTypeNDJSON)
-	needsAcknowledgment, needsProofs := b.hasPreference(client.PreferAcknowledgment), b.hasPreference(client.PreferProofs)
+	b.startResponse(http.StatusOK, wire.MediaTypeNDJSON)
+	needsAcknowledgment, needsProofs := b.hasPreference(wire.PreferAcknowledgment), b.hasPreference(wire.PreferProofs)
 	return b.waitForOutcomes(wait, func(indexes []int, isLast bool) error {
 		if needsProofs {
 			b.addProofs(indexes)
@@ -63,10 +63,10 @@ const lineBufferBytes = 64 << 10
 var lineBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // appendOutcomeLine appends the JSON form of outcome and a line feed. It writes the usual outcome directly, in a tenth of the library's time.
-func appendOutcomeLine(lines []byte, outcome *client.Outcome) []byte {
-	usual := client.Outcome{
+func appendOutcomeLine(lines []byte, outcome *wire.Outcome) []byte {
+	usual := wire.Outcome{
 		TransactionIndex: outcome.TransactionIndex, TransferIndex: outcome.TransferIndex, Firm: outcome.Firm, ID: outcome.ID,
-		Status: client.StatusSettled, Result: protocol.ResultSettled, Position: outcome.Position,
+		Status: wire.StatusSettled, Result: protocol.ResultSettled, Position: outcome.Position,
 	}
 	if *outcome != usual {
 		encoded, _ := json.Marshal(outcome, jsontext.AllowInvalidUTF8(true)) // an Outcome always encodes
@@ -102,7 +102,7 @@ func (b *submission) addProofs(indexes []int) {
 			return
 		}
 		if proof, err := b.server.ledger.GetEntryProof(outcome.Key()); err == nil {
-			outcome.Proof = &client.OutcomeProof{Salt: proof.Salt, Path: proof.Path}
+			outcome.Proof = &wire.OutcomeProof{Salt: proof.Salt, Path: proof.Path}
 		}
 	}
 }
@@ -168,7 +168,7 @@ func (b *submission) receiveOutcomes(timer *time.Timer) bool {
 	}
 	for index := range b.outcomes {
 		if outcome := &b.outcomes[index]; isPending(*outcome) && progress.timestamp > b.expectations[index].expiry {
-			outcome.Status, outcome.Height, outcome.LedgerTime = client.StatusExpired, progress.height, progress.timestamp
+			outcome.Status, outcome.Height, outcome.LedgerTime = wire.StatusExpired, progress.height, progress.timestamp
 		}
 	}
 	return true

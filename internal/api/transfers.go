@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -21,9 +21,9 @@ func (c *call) reportUnknownID(head *ledger.Head, key protocol.TransferKey) erro
 	return c.reportAbsence(head, "ID %s of firm %d has no position at height %d", key.ID, key.Firm, head.Header.Height)
 }
 
-func convertEntry(entry *ledger.Entry) *client.TransferRecord {
-	return &client.TransferRecord{
-		Firm: entry.Key.Firm, ID: entry.Key.ID, Status: client.GetResultStatus(entry.Result), Result: entry.Result,
+func convertEntry(entry *ledger.Entry) *wire.TransferRecord {
+	return &wire.TransferRecord{
+		Firm: entry.Key.Firm, ID: entry.Key.ID, Status: wire.GetResultStatus(entry.Result), Result: entry.Result,
 		Position: entry.Position, Timestamp: entry.Timestamp, Transfer: entry.Transfer,
 	}
 }
@@ -46,13 +46,13 @@ func (s *Server) findEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *l
 	case err == nil && c.mayRead(entry), c.mayAccess(key.Firm):
 		return entry, head, err
 	case s.ledger.GetMissingRange().Last > 0:
-		return nil, head, newProblem(client.CodeUnavailable, "this validator started from a checkpoint, and is still fetching older blocks")
+		return nil, head, newProblem(wire.CodeUnavailable, "this validator started from a checkpoint, and is still fetching older blocks")
 	case err != nil && !errors.Is(err, ledger.ErrNotFound):
 		return nil, head, err
 	case c.gateErr != nil:
 		return nil, head, c.gateErr
 	}
-	return nil, head, newProblem(client.CodeForbidden, "the credential of firm %d shows a transfer of firm %d only once it has settled with an account of firm %[1]d; at height %[3]d, this ID has not",
+	return nil, head, newProblem(wire.CodeForbidden, "the credential of firm %d shows a transfer of firm %d only once it has settled with an account of firm %[1]d; at height %[3]d, this ID has not",
 		c.firm, key.Firm, head.Header.Height)
 }
 
@@ -76,8 +76,8 @@ func (s *Server) getTransfer(c *call) error {
 		return err
 	case isQueued && c.gateErr == nil:
 		c.showsHead = true
-		return c.writeJSON(http.StatusOK, &client.TransferRecord{
-			Firm: key.Firm, ID: key.ID, Status: client.StatusPending, Height: head.Header.Height, LedgerTime: head.Header.Timestamp,
+		return c.writeJSON(http.StatusOK, &wire.TransferRecord{
+			Firm: key.Firm, ID: key.ID, Status: wire.StatusPending, Height: head.Header.Height, LedgerTime: head.Header.Timestamp,
 		})
 	default:
 		return c.reportUnknownID(head, key)
@@ -116,7 +116,7 @@ func (s *Server) getEntry(c *call) error {
 		return err
 	}
 	if !c.mayRead(entry) {
-		return newProblem(client.CodeForbidden, "the credential of firm %d gives no access to this entry", c.firm)
+		return newProblem(wire.CodeForbidden, "the credential of firm %d gives no access to this entry", c.firm)
 	}
 	c.worker.release()
 	return c.writeJSON(http.StatusOK, convertEntry(entry))
@@ -132,7 +132,7 @@ func (s *Server) getReturnedAmount(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, &client.ReturnedAmount{Amount: amount, Height: head.Header.Height})
+	return c.writeJSON(http.StatusOK, &wire.ReturnedAmount{Amount: amount, Height: head.Header.Height})
 }
 
 // waitForPosition returns once key has a position, once the validator cannot deliver, or after wait.
@@ -164,13 +164,13 @@ func (s *Server) findTransfer(c *call) (*ledger.Entry, error) {
 	case err != nil:
 		return nil, err
 	case entry.Transfer == nil:
-		return nil, newProblem(client.CodeInvalidRequest, "ID %s is an operation; only transfers have receipts and returns", key.ID)
+		return nil, newProblem(wire.CodeInvalidRequest, "ID %s is an operation; only transfers have receipts and returns", key.ID)
 	}
 	return entry, nil
 }
 
 // proveTransfer returns the proof of the transfer that the path names, and its block.
-func (s *Server) proveTransfer(c *call) (*protocol.EntryProof, *client.Block, error) {
+func (s *Server) proveTransfer(c *call) (*protocol.EntryProof, *wire.Block, error) {
 	entry, err := s.findTransfer(c)
 	if err != nil {
 		return nil, nil, err
@@ -198,7 +198,7 @@ func (s *Server) getProof(c *call) error {
 		return err
 	}
 	c.worker.release()
-	return c.writeJSON(http.StatusOK, &client.ProvenEntry{Header: block.Header, Entry: *proof})
+	return c.writeJSON(http.StatusOK, &wire.ProvenEntry{Header: block.Header, Entry: *proof})
 }
 
 func (c *call) getAccountID() (id protocol.AccountID) {
@@ -224,8 +224,8 @@ func (s *Server) getAccount(c *call) error {
 	return c.writeJSON(http.StatusOK, c.convertAccount(account, head))
 }
 
-func (c *call) convertAccount(account ledger.Account, head *ledger.Head) *client.Account {
-	return &client.Account{
+func (c *call) convertAccount(account ledger.Account, head *ledger.Head) *wire.Account {
+	return &wire.Account{
 		ID: account.ID, Currency: account.Currency, Balance: account.Balance, CreditLimit: account.CreditLimit, Height: head.Header.Height,
 		IsClosed: account.IsClosed, StaleMillis: c.staleMillis,
 	}

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 )
 
 // ServeUnavailable stands in for a Server while the validator has no open ledger. Until ctx ends, it answers /healthz, and gives
@@ -20,14 +20,14 @@ func ServeUnavailable(ctx context.Context, getDetail func() string, listeners ..
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == "/healthz" {
 				writer.Header().Set("Content-Type", "application/json")
-				_ = json.NewEncoder(writer).Encode(client.Health{Status: "ok"}) // the client is gone
+				_ = json.NewEncoder(writer).Encode(wire.Health{Status: "ok"}) // the client is gone
 				return
 			}
-			code := client.CodeUnavailable
-			writer.Header().Set("Content-Type", client.MediaTypeProblem)
+			code := wire.CodeUnavailable
+			writer.Header().Set("Content-Type", wire.MediaTypeProblem)
 			writer.Header().Set("Retry-After", "1")
 			writer.WriteHeader(code.HTTPStatus())
-			_ = json.NewEncoder(writer).Encode(client.Problem{
+			_ = json.NewEncoder(writer).Encode(wire.Problem{
 				Type: "urn:dovetail:problem:" + string(code), Title: string(code), Status: code.HTTPStatus(), Detail: getDetail(), Code: code, RetryAfterSeconds: 1,
 			})
 		}),

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/fairqueue"
 )
 
@@ -43,8 +43,8 @@ func newWorkerPool(queueTimeout time.Duration) *workerPool {
 	return &workerPool{queueTimeout: queueTimeout, freeCount: max(1, runtime.GOMAXPROCS(0)/2)}
 }
 
-func newQueueProblem() *client.Problem {
-	return &client.Problem{Code: client.CodeOverloaded, Detail: "this validator's CPU is saturated", RetryAfterMillis: submitQueueTimeout.Milliseconds() / 2}
+func newQueueProblem() *wire.Problem {
+	return &wire.Problem{Code: wire.CodeOverloaded, Detail: "this validator's CPU is saturated", RetryAfterMillis: submitQueueTimeout.Milliseconds() / 2}
 }
 
 // checkQueue refuses a request that would probably time out in queue.

@@ -31,7 +31,8 @@ func Parse(data []byte) (*File, error) {
 	return file, file.Group.Validate()
 }
 
-func parseApproval(data []byte) (*Approval, error) {
+// ParseApproval decodes an approval file.
+func ParseApproval(data []byte) (*Approval, error) {
 	file := new(Approval)
 	return file, inputfile.DecodeJSON("group approval", data, file)
 }
@@ -44,7 +45,7 @@ func (f *File) ComputeDigest() protocol.Hash {
 // ReadApprovals reads approval files, each of which must be for this group.
 func (f *File) ReadApprovals(paths []string) (approvals []protocol.Approval, err error) {
 	for _, path := range paths {
-		file, err := inputfile.ReadPublicFile(path, parseApproval)
+		file, err := inputfile.ReadPublicFile(path, ParseApproval)
 		if err != nil {
 			return nil, err
 		}

@@ -9,16 +9,16 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // StatusValid is the status of a row that a dry run would send.
-const StatusValid client.TransferStatus = "valid"
+const StatusValid wire.TransferStatus = "valid"
 
 // Result is the outcome of one row.
 type Result struct {
-	Status client.TransferStatus `json:"status"`
+	Status wire.TransferStatus `json:"status"`
 	// Code is the result of a rejected row, or the code of a refusal.
 	Code     string            `json:"code,omitzero"`
 	Position protocol.Position `json:"position,omitzero"`

@@ -15,7 +15,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -96,11 +96,11 @@ func RewriteReference(cells []string, rewrite func(*protocol.Transfer)) error {
 // balance. A file without that last row is incomplete.
 type StatementWriter struct {
 	writer  *csv.Writer
-	summary client.StatementSummary
+	summary wire.StatementSummary
 }
 
 // NewStatementWriter writes the header and the opening balance. Their write errors surface later.
-func NewStatementWriter(output io.Writer, summary client.StatementSummary) *StatementWriter {
+func NewStatementWriter(output io.Writer, summary wire.StatementSummary) *StatementWriter {
 	w := &StatementWriter{writer: csv.NewWriter(output), summary: summary}
 	_ = w.writer.Write(statementColumns)
 	_ = w.writeBalance("opening_balance", summary.FromHeight-1, summary.OpeningBalance)
@@ -115,7 +115,7 @@ func (w *StatementWriter) writeBalance(rowType string, height uint64, balance pr
 }
 
 // DescribeMovement returns "debit", "credit", "funding" or "defunding", and a transfer's other account.
-func DescribeMovement(movement *client.Movement) (movementType, counterparty string) {
+func DescribeMovement(movement *wire.Movement) (movementType, counterparty string) {
 	switch {
 	case movement.Transfer != nil && movement.Amount < 0:
 		return "debit", movement.Transfer.Credit.String()
@@ -129,7 +129,7 @@ func DescribeMovement(movement *client.Movement) (movementType, counterparty str
 }
 
 // WriteMovement writes one entry.
-func (w *StatementWriter) WriteMovement(movement *client.Movement) error {
+func (w *StatementWriter) WriteMovement(movement *wire.Movement) error {
 	movementType, counterparty := DescribeMovement(movement)
 	var id, reference, encodedReference string
 	if movement.Transfer != nil {

@@ -1,4 +1,4 @@
-package client
+package wire
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // Code identifies the cause of a Problem or of a refused Outcome.
@@ -109,4 +110,26 @@ func GetCode(err error) Code {
 		return problem.Code
 	}
 	return ""
+}
+
+// ClassifyTransactionError returns the code for an error of protocol.ParseTransaction or Transfer.Validate.
+func ClassifyTransactionError(err error) Code {
+	_, isVersionError := errors.AsType[*codec.VersionError](err)
+	_, isLimitError := errors.AsType[*codec.LimitError](err)
+	switch {
+	case isVersionError:
+		return CodeUnsupportedVersion
+	case isLimitError:
+		return CodeTransactionTooLarge
+	case errors.Is(err, protocol.ErrWrongNetwork):
+		return CodeWrongNetwork
+	case errors.Is(err, protocol.ErrInvalidAmount):
+		return CodeInvalidAmount
+	case errors.Is(err, protocol.ErrInvalidCurrency):
+		return CodeInvalidCurrency
+	case errors.Is(err, protocol.ErrSameAccount):
+		return CodeSameAccount
+	default:
+		return CodeMalformedTransaction
+	}
 }

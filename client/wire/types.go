@@ -1,10 +1,8 @@
-package client
+// Package wire defines the JSON types, codes and limits of a validator's HTTP API, for both its server and its clients.
+// Package client has an alias for each.
+package wire
 
 import (
-	"crypto/rand"
-	"encoding/binary"
-	"time"
-
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -47,16 +45,6 @@ const (
 	// PreferCertification leaves accounts and currencies to execution, and overrides PreferAllValid. It also applies to MediaTypeJSON.
 	PreferCertification = "certification"
 )
-
-// NewTransferID returns a version 7 UUID: the time in milliseconds, and 74 random bits. A validator
-// checks a recent one without reading its disk. It is no valid UETR, which must have version 4.
-func NewTransferID() (id protocol.TransferID) {
-	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16)
-	rand.Read(id[6:])
-	id[6] = id[6]&0x0f | 0x70
-	id[8] = id[8]&0x3f | 0x80
-	return id
-}
 
 // TransferStatus classifies an Outcome.
 type TransferStatus string
@@ -250,3 +238,6 @@ type Evidence struct {
 type EvidenceList struct {
 	Evidence []Evidence `json:"evidence"`
 }
+
+// MediaTypeExport is the type of a block in the format of a ledger export.
+const MediaTypeExport = "application/octet-stream"
