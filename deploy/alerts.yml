@@ -83,6 +83,24 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} damaged records that no peer has replaced"
+      - alert: DovetailArchiveFailing
+        expr: dovetail_archive_failing == 1 or rate(dovetail_archive_failed_reads_total[5m]) > 0.1 * rate(dovetail_archive_reads_total[5m])
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its archive, so its disk grows and reads of old history fail"
+      - alert: DovetailArchiveBehind
+        expr: dovetail_archive_backlog_blocks > 1800 and delta(dovetail_archive_backlog_blocks[1h]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} archives blocks more slowly than they arrive"
+      - alert: DovetailHistoryObjectDamaged
+        expr: dovetail_history_damaged_objects > 0 and dovetail_history_unchecked_blocks == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged history objects that it has not rebuilt from peers"
       - alert: DovetailEquivocation
         expr: increase(dovetail_equivocations_total[1h]) > 0
         labels: { severity: critical }

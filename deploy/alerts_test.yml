@@ -227,3 +227,26 @@ tests:
         exp_alerts:
           - exp_labels: { instance: v0, severity: warning, resource: validator_ids }
             exp_annotations: { summary: "v0 has under 10% of validator_ids left" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'dovetail_archive_failing{instance="v0"}', values: 1x90 }
+      - { series: 'dovetail_archive_backlog_blocks{instance="v0"}', values: 0+30x90 }
+      - { series: 'dovetail_history_damaged_objects{instance="v0"}', values: 3x90 }
+      - { series: 'dovetail_history_unchecked_blocks{instance="v0"}', values: 0x90 }
+    alert_rule_test:
+      - alertname: DovetailArchiveFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: v0, severity: warning }
+            exp_annotations: { summary: "v0 cannot use its archive, so its disk grows and reads of old history fail" }
+      - alertname: DovetailArchiveBehind
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: { instance: v0, severity: warning }
+            exp_annotations: { summary: "v0 archives blocks more slowly than they arrive" }
+      - alertname: DovetailHistoryObjectDamaged
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: v0, severity: warning }
+            exp_annotations: { summary: "v0 has 3 damaged history objects that it has not rebuilt from peers" }

@@ -154,6 +154,9 @@ func (s *Server) convertError(c *call, err error) *client.Problem {
 	if missing, isMissing := errors.AsType[*ledger.MissingBlockError](err); isMissing {
 		return newProblem(client.CodeUnavailable, "this validator started from a checkpoint, and is still fetching block %d", missing.Height)
 	}
+	if errors.Is(err, ledger.ErrHistoryUnavailable) {
+		return newProblem(client.CodeUnavailable, "this validator's archive of old blocks does not answer, or its copy is still being fetched")
+	}
 	if c.request.Context().Err() == nil && !c.hasStarted {
 		s.logger.Warn("API request failed", "route", c.request.Pattern, "error", err)
 	}

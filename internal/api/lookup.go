@@ -59,7 +59,7 @@ func (s *Server) lookUpTransfers(c *call) error {
 	return c.writeJSONList(fields, "transfers", func(emit func(any) error) error {
 		recordCount := 0
 		for _, id := range request.IDs {
-			entry, _, err := s.ledger.GetEntry(protocol.TransferKey{Firm: firm, ID: id})
+			entry, _, err := s.readEntry(c, protocol.TransferKey{Firm: firm, ID: id})
 			if err == nil {
 				recordCount++
 				err = emit(convertEntry(entry))
@@ -70,4 +70,16 @@ func (s *Server) lookUpTransfers(c *call) error {
 		}
 		return c.chargeReads(len(request.IDs)/idsPerRead + recordCount/recordsPerRead)
 	})
+}
+
+// readEntry is Ledger.GetEntry. It holds no worker while it waits for the archive.
+func (s *Server) readEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *ledger.Head, error) {
+	entry, head, err := s.ledger.GetLocalEntry(key)
+	if errors.Is(err, ledger.ErrArchived) {
+		err = c.worker.runBlocking(c.request.Context(), func() (err error) {
+			entry, head, err = s.ledger.GetEntry(key)
+			return err
+		})
+	}
+	return entry, head, err
 }

@@ -313,7 +313,7 @@ func (b *submission) lookUpResults(transaction candidate) error {
 		if !isPending(b.outcomes[transaction.offset+index]) {
 			continue
 		}
-		entry, _, err := b.server.ledger.GetEntry(transaction.EntryKey(index))
+		entry, _, err := b.server.readEntry(b.call, transaction.EntryKey(index))
 		switch {
 		case err == nil:
 			if b.mayRevealEntry(transaction, index, entry) {

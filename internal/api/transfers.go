@@ -41,7 +41,7 @@ func (c *caller) mayRead(entry *ledger.Entry) bool {
 
 // findEntry is ledger.GetEntry for the caller. Its refusal of another firm's ID does not show whether that ID is used.
 func (s *Server) findEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *ledger.Head, error) {
-	entry, head, err := s.ledger.GetEntry(key)
+	entry, head, err := s.readEntry(c, key)
 	switch {
 	case err == nil && c.mayRead(entry), c.mayAccess(key.Firm):
 		return entry, head, err
@@ -111,7 +111,7 @@ func (s *Server) getEntry(c *call) error {
 	if err != nil {
 		return err
 	}
-	entry, _, err := s.ledger.GetEntry(key)
+	entry, _, err := s.readEntry(c, key)
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (s *Server) getReturnedAmount(c *call) error {
 func (s *Server) waitForPosition(c *call, key protocol.TransferKey, wait time.Duration) error {
 	subscription := s.waiters.subscribe([]waiter{{key: key}}, math.MaxInt64)
 	defer s.waiters.unsubscribe(subscription)
-	if _, _, err := s.ledger.GetEntry(key); !errors.Is(err, ledger.ErrNotFound) {
+	if _, _, err := s.readEntry(c, key); !errors.Is(err, ledger.ErrNotFound) {
 		return err
 	}
 	select {

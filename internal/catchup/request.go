@@ -34,6 +34,8 @@ const (
 	KindStreamListing
 	// KindStreamChunks has the same key, and is the content of those chunks.
 	KindStreamChunks
+	// KindRowPart is a part of the rows of a block, by height and part index.
+	KindRowPart
 )
 
 const (

@@ -11,6 +11,9 @@ const (
 	maxFirmRequests = 1024
 	// maxRequestAge is the wait after which a request is refused, because its sender is asking elsewhere.
 	maxRequestAge = 500 * time.Millisecond
+	// A read that takes slowReadTime no longer holds up other requests. maxSlowReads exceeds the ledger's reads of an archive.
+	slowReadTime = 50 * time.Millisecond
+	maxSlowReads = 512
 	// No object is read while maxQueuedBytes wait in the transport, which is checked each backlogInterval.
 	maxQueuedBytes  = 1 << 20
 	backlogInterval = 2 * time.Millisecond
@@ -25,6 +28,8 @@ type queuedRequest struct {
 	// firmKey is negative for a peer of an unknown firm.
 	firmKey  int
 	deadline Instant
+	// startTime is that of the read.
+	startTime Instant
 }
 
 // A request is for a pending batch, which a round waits for, or for history, which yields to the broadcast.
@@ -62,7 +67,7 @@ func (c *Core) receiveRequest(from protocol.ValidatorID, request *Message) {
 		c.emitAction(Send{from, request.newReply(typeDeferral)})
 		return
 	}
-	queued := queuedRequest{request, from, -1 - int(from), c.now + maxRequestAge}
+	queued := queuedRequest{Message: request, from: from, firmKey: -1 - int(from), deadline: c.now + maxRequestAge}
 	if int(from) < len(c.firms) {
 		queued.firmKey = int(c.firms[from])
 	}
@@ -101,8 +106,8 @@ func (c *Core) serveRequest(class int) bool {
 		queue.Remove(first)
 		c.refuseRequest(first.Value)
 		return true
-	case len(c.reads) >= c.config.MaxReads:
-		c.serverDeadline = min(c.serverDeadline, first.Value.deadline)
+	case c.countBusyReads() >= c.config.MaxReads:
+		c.serverDeadline = min(c.serverDeadline, first.Value.deadline, c.now+slowReadTime)
 	case c.getBacklogBytes(class) >= maxQueuedBytes:
 		c.serverDeadline = min(c.serverDeadline, c.now+backlogInterval)
 	default:
@@ -121,6 +126,17 @@ func (c *Core) getBacklogBytes(class int) int {
 	return byteCount
 }
 
+// countBusyReads omits up to maxSlowReads reads that wait for something other than a core, such as an archive.
+func (c *Core) countBusyReads() int {
+	slowCount := 0
+	for _, read := range c.reads {
+		if c.now >= read.startTime+slowReadTime {
+			slowCount++
+		}
+	}
+	return len(c.reads) - min(slowCount, maxSlowReads)
+}
+
 // startRead answers from memory for a batch that was downloaded ahead.
 func (c *Core) startRead(request queuedRequest) {
 	if entry := c.findEntry(request.key); request.kind == KindCertifiedBatch && entry != nil && entry.batch != nil {
@@ -128,6 +144,7 @@ func (c *Core) startRead(request queuedRequest) {
 		return
 	}
 	task := c.allocateTask()
+	request.startTime = c.now
 	c.reads[task] = request
 	c.emitAction(ReadObject{task, request.kind, request.key})
 }

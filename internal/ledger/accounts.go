@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -37,24 +38,13 @@ func (l *Ledger) ListAccounts(current *Registry, first protocol.AccountID, heigh
 			page.Accounts = append(page.Accounts, describeAccount(current, id, accounts, accounts.Balance))
 		}
 	}
-	return page, l.newMovementReader().fillBalances(page.Accounts, end)
+	return readHistory(l, func(r *historyReader) (*AccountPage, error) {
+		filled := *page
+		filled.Accounts = slices.Clone(page.Accounts)
+		return &filled, r.fillBalances(filled.Accounts, end)
+	})
 }
 
 func describeAccount(r *Registry, id protocol.AccountID, accounts *protocol.AccountRange, balance protocol.Amount) Account {
 	return Account{ID: id, Currency: accounts.Currency, Balance: balance, CreditLimit: r.GetCreditLimit(id, accounts), IsClosed: r.IsAccountClosed(id)}
-}
-
-// fillBalances sets the balance before end of each of the ascending accounts that has a movement before end.
-func (r *movementReader) fillBalances(accounts []Account, end Cursor) error {
-	ids := make([]protocol.AccountID, len(accounts))
-	for index := range accounts {
-		ids[index] = accounts[index].ID
-	}
-	cursors, err := r.FindLastCursors(ids, 0, end)
-	for index := 0; index < len(accounts) && err == nil; index++ {
-		if cursor, exists := cursors[ids[index]]; exists {
-			accounts[index].Balance, err = r.readBalanceAt(cursor)
-		}
-	}
-	return err
 }

@@ -67,6 +67,13 @@ func (r *batchRecord) setPermanent(isPermanent bool) {
 	r.isPermanent = isPermanent
 }
 
+// getAddress returns 0 if the record is not in the log.
+func (r *batchRecord) getAddress() store.Address {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.address
+}
+
 // getReleasableAddress returns 0 if the record is not in the log, or a block record may refer to it.
 func (r *batchRecord) getReleasableAddress() store.Address {
 	r.mutex.Lock()

@@ -212,3 +212,14 @@ func (t *batchTable) forgetRecord(record *batchRecord) {
 		held.record, held.pending = nil, nil
 	}
 }
+
+// forgetCertifiedUpTo makes the batches count as missing that only blocks up to height need.
+func (t *batchTable) forgetCertifiedUpTo(height uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, held := range t.batches {
+		if record := held.record; record != nil && record.certifiedHeight != 0 && record.certifiedHeight <= height && held.retainedHeight <= t.appliedHeight && !held.isInVoteRecord {
+			held.record = nil
+		}
+	}
+}

@@ -48,6 +48,12 @@ func (d *damageList) removeObject(damage Damage) {
 	delete(d.objects, damage)
 }
 
+func (d *damageList) removeUpTo(height uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	maps.DeleteFunc(d.objects, func(damage Damage, _ struct{}) bool { return damage.Height <= height })
+}
+
 func (d *damageList) isFull() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -55,12 +61,12 @@ func (d *damageList) isFull() bool {
 }
 
 // reportDamage lists the object and returns a *DamageError if err is damage, and otherwise returns err.
-// Damage above the head is not listed, because catch-up replaces those blocks.
+// Damage above the head is not listed, because catch-up replaces those blocks, and nor is that of the log up to the floor.
 func (l *Ledger) reportDamage(damage Damage, err error) error {
 	if !errors.Is(err, store.ErrDamaged) {
 		return err
 	}
-	if damage.Height <= l.Head().Header.Height {
+	if damage.Height <= l.Head().Header.Height && damage.Height > l.getFloor() {
 		l.damage.addObject(damage)
 	}
 	// HasBatch must now be false, so that a proposal that lists the batch makes it be fetched.
@@ -84,7 +90,8 @@ func (l *Ledger) ListDamage() []Damage {
 func (l *Ledger) DamageFound() <-chan struct{} { return l.damage.found }
 
 func (l *Ledger) checkRepairable(height uint64) error {
-	if height == 0 || height > l.Head().Header.Height {
+	if height <= l.getFloor() || height > l.Head().Header.Height {
+		l.damage.removeUpTo(l.getFloor())
 		return fmt.Errorf("block %d: %w", height, ErrNotFound)
 	}
 	return l.checkWritable()
@@ -131,7 +138,7 @@ func (l *Ledger) replaceBlockRecord(block *protocol.CertifiedBlock) error {
 		return err
 	}
 	if row.Address, err = l.appendBlockRecord(record); err == nil {
-		err = l.index.ReplaceBlockRows(height, *row)
+		err = errors.Join(l.index.WriteBlockRow(height, row), l.index.SyncBlockRows())
 	}
 	if err != nil {
 		return l.fail(fmt.Errorf("repair block %d: %w", height, err))
@@ -179,8 +186,8 @@ func (l *Ledger) scrubBlock(height uint64) (byteCount int) {
 // repaired while peers still have intact copies.
 func (l *Ledger) runScrub(height uint64) {
 	for ; ; height = l.Head().Header.Height {
-		for height > 0 {
-			for byteCount := 0; byteCount < l.limits.scrubBytesPerSecond && height > 0 && !l.damage.isFull(); height-- {
+		for height > l.getFloor() {
+			for byteCount := 0; byteCount < l.limits.scrubBytesPerSecond && height > l.getFloor() && !l.damage.isFull(); height-- {
 				byteCount += scrubBlockBytes + l.scrubBlock(height)
 			}
 			if !l.sleep(time.Second) {

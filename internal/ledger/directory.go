@@ -25,6 +25,8 @@ const (
 	changesName  = "changes"
 	indexName    = "index"
 	idsName      = "ids"
+	historyName  = "history"
+	floorName    = "floor"
 	evidenceName = "evidence"
 )
 
@@ -79,7 +81,7 @@ func (d *dataDirectory) loadOrCreate(network protocol.Network, initializes bool)
 }
 
 func (d *dataDirectory) makeSubdirectories() error {
-	for _, name := range []string{blocksName, changesName, indexName, idsName, evidenceName} {
+	for _, name := range []string{blocksName, changesName, indexName, idsName, historyName, evidenceName} {
 		if err := d.fileSystem.MakeDirectory(d.getPath(name)); err != nil {
 			return err
 		}

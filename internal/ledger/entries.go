@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -24,29 +26,32 @@ func (l *Ledger) GetAccount(id protocol.AccountID) (Account, *Head, error) {
 	return describeAccount(head.Registry, id, accounts, stored.Resolve(accounts)), head, nil
 }
 
-func (l *Ledger) findEntryRow(key protocol.TransferKey) (*execution.EntryRow, *Head, error) {
-	state := l.getState()
-	rowNumber, exists, err := state.FindRow(key)
-	if err != nil {
-		return nil, state.head, err
-	}
-	if !exists || key.Firm == execution.RetiredKeyFirm {
-		return nil, state.head, ErrNotFound
-	}
-	row, err := l.readEntryRow(rowNumber)
-	return row, state.head, err
-}
-
-func (l *Ledger) readEntryRow(rowNumber uint64) (*execution.EntryRow, error) {
-	rows, err := l.index.ReadEntryRows(rowNumber, rowNumber+1)
+func (r *historyReader) findEntryRow(key protocol.TransferKey) (*execution.EntryRow, error) {
+	rowNumber, exists, err := r.FindRow(key)
 	if err != nil {
 		return nil, err
 	}
-	return &rows[0], nil
+	if !exists || key.Firm == execution.RetiredKeyFirm {
+		return nil, ErrNotFound
+	}
+	return r.readRow(rowNumber)
 }
 
 // readContent decodes the transfer or operation of row into content.
-func (l *Ledger) readContent(row *execution.EntryRow, content codec.Message) error {
+func (r *historyReader) readContent(row *execution.EntryRow, content codec.Message) error {
+	if !r.isArchived(row.Height) {
+		return r.ledger.readLoggedContent(row, content)
+	}
+	batchIndex, distance := splitRelative(row.Content)
+	batch, err := r.readArchivedBatch(row.Height, int(batchIndex))
+	if err != nil {
+		return err
+	}
+	// The copy keeps a result from retaining the whole batch.
+	return codec.Decode(bytes.Clone(batch[distance-store.RecordHeaderBytes:][:row.Content.Length]), content)
+}
+
+func (l *Ledger) readLoggedContent(row *execution.EntryRow, content codec.Message) error {
 	address, err := l.locateContent(row)
 	if err != nil {
 		return err
@@ -69,70 +74,90 @@ func (l *Ledger) readContent(row *execution.EntryRow, content codec.Message) err
 	return l.reportDamage(damage, err)
 }
 
-// readTransfer decodes the transfer of row, of any kind, into transfer.
-func (l *Ledger) readTransfer(row *execution.EntryRow, transfer *protocol.Transfer) error {
+// getTransferMessage returns transfer in the encoding of the content of row.
+func getTransferMessage(row *execution.EntryRow, transfer *protocol.Transfer) codec.Message {
 	if row.Kind == execution.KindTransfer {
-		return l.readContent(row, transfer)
+		return transfer
 	}
-	return l.readContent(row, (*protocol.ExtendedTransfer)(transfer))
+	return (*protocol.ExtendedTransfer)(transfer)
+}
+
+// readTransfer decodes the transfer of row, of any kind, into transfer.
+func (r *historyReader) readTransfer(row *execution.EntryRow, transfer *protocol.Transfer) error {
+	return r.readContent(row, getTransferMessage(row, transfer))
 }
 
 // GetEntry returns the entry with key and the head at which it read. It returns the head with ErrNotFound
-// too. A *DamageError means that the entry exists, but that its content needs repair.
+// too. If IsBlockUnavailable holds for its error, the entry exists.
 func (l *Ledger) GetEntry(key protocol.TransferKey) (*Entry, *Head, error) {
-	row, head, err := l.findEntryRow(key)
-	if err != nil {
-		return nil, head, err
-	}
-	entry, err := l.readEntry(row)
-	if err != nil {
-		return nil, head, err
-	}
-	entry.Timestamp = head.Header.Timestamp
-	if row.Height != head.Header.Height {
-		block, err := l.index.ReadBlockRow(row.Height)
+	return l.getEntry(key, false)
+}
+
+// GetLocalEntry is GetEntry, but returns ErrArchived where that would wait for the archive.
+func (l *Ledger) GetLocalEntry(key protocol.TransferKey) (*Entry, *Head, error) {
+	return l.getEntry(key, true)
+}
+
+func (l *Ledger) getEntry(key protocol.TransferKey, isLocalOnly bool) (entry *Entry, head *Head, err error) {
+	entry, err = readHistory(l, func(r *historyReader) (*Entry, error) {
+		head, r.isLocalOnly = r.head, isLocalOnly
+		row, err := r.findEntryRow(key)
 		if err != nil {
-			return nil, head, err
+			return nil, err
 		}
-		entry.Timestamp = block.Timestamp
-	}
-	return entry, head, nil
+		return r.readEntry(row)
+	})
+	return entry, head, err
 }
 
-// HasEntry reports whether key has a position. It reads no transaction, and reports false after a read error.
+// HasEntry reports whether key has a position. It never reads the archive, and reports false after a read error.
 func (l *Ledger) HasEntry(key protocol.TransferKey) bool {
-	_, exists, _ := l.getState().FindRow(key)
-	return exists && key.Firm != execution.RetiredKeyFirm
+	return l.HasEntries([]protocol.TransferKey{key})[0]
 }
 
-// readEntry returns the entry of row, without its timestamp.
-func (l *Ledger) readEntry(row *execution.EntryRow) (entry *Entry, err error) {
+// HasEntries is HasEntry for each of keys. Their disk reads overlap.
+func (l *Ledger) HasEntries(keys []protocol.TransferKey) []bool {
+	state, hashes, results := l.getState(), make([]uint64, len(keys)), make([]bool, len(keys))
+	for index, key := range keys {
+		hashes[index] = l.executor.HashTransferKey(key)
+	}
+	if rows, err := state.FindRows(keys, hashes); err == nil {
+		for index, rowNumber := range rows {
+			results[index] = rowNumber < state.RowCount && keys[index].Firm != execution.RetiredKeyFirm
+		}
+	}
+	return results
+}
+
+func (r *historyReader) readEntry(row *execution.EntryRow) (entry *Entry, err error) {
 	entry = &Entry{Outcome: Outcome{Key: row.GetKey(), Position: row.GetPosition(), Result: row.Result}}
 	transaction := protocol.Transaction{Firm: entry.Key.Firm}
 	if row.Kind == execution.KindOperation {
 		transaction.Operation = new(protocol.Operation)
-		entry.Operation, err = transaction.Operation, l.readContent(row, transaction.Operation)
+		entry.Operation, err = transaction.Operation, r.readContent(row, transaction.Operation)
 	} else {
 		transaction.Transfers = make([]protocol.Transfer, 1)
-		entry.Transfer, err = &transaction.Transfers[0], l.readTransfer(row, &transaction.Transfers[0])
+		entry.Transfer, err = &transaction.Transfers[0], r.readTransfer(row, &transaction.Transfers[0])
 	}
 	if err != nil {
 		return nil, err
 	}
-	entry.ContentHash = transaction.HashEntryContent(l.network, 0)
-	return entry, nil
+	entry.ContentHash = transaction.HashEntryContent(r.ledger.network, 0)
+	entry.Timestamp, err = r.readTimestamp(row.Height)
+	return entry, err
 }
 
 // readBlockEntries returns the rows of the block at height that have a position.
-func (l *Ledger) readBlockEntries(height uint64) ([]execution.EntryRow, error) {
-	if height == 0 || height > l.Head().Header.Height {
+func (r *historyReader) readBlockEntries(height uint64) ([]execution.EntryRow, error) {
+	if height == 0 || height > r.Height {
 		return nil, fmt.Errorf("block %d: %w", height, ErrNotFound)
 	}
-	block, err := l.index.ReadBlockRow(height)
+	block, err := r.readBlockRow(height)
 	if err != nil {
 		return nil, err
 	}
-	rows, err := l.index.ReadEntryRows(block.FirstRow, block.EndRow)
+	r.readAhead = history.SequentialAccess
+	rows, err := r.readRows(block.FirstRow, block.EndRow)
 	return slices.DeleteFunc(rows, func(row execution.EntryRow) bool { return !row.IsEntry() }), err
 }
 
@@ -145,13 +170,17 @@ func (l *Ledger) ListOutcomes(height uint64) ([]Outcome, error) {
 	if distance < uint64(len(recent)) && recent[distance] != nil {
 		return recent[distance], nil
 	}
-	rows, err := l.readBlockEntries(height)
+	return readHistory(l, func(r *historyReader) ([]Outcome, error) { return r.readOutcomes(height) })
+}
+
+func (r *historyReader) readOutcomes(height uint64) ([]Outcome, error) {
+	rows, err := r.readBlockEntries(height)
 	if err != nil {
 		return nil, err
 	}
 	outcomes := make([]Outcome, len(rows))
 	for index := range rows {
-		entry, err := l.readEntry(&rows[index])
+		entry, err := r.readEntry(&rows[index])
 		if err != nil {
 			return nil, err
 		}

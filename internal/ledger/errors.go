@@ -19,6 +19,11 @@ var (
 	ErrWrongGenesis = errors.New("data directory belongs to another genesis")
 	// ErrNewerStorage reports a data directory that a later release has created or migrated.
 	ErrNewerStorage = errors.New("data directory belongs to a later release")
+	// ErrHistoryUnavailable reports a read of old history whose archive is unreachable, or lacks an intact copy that is
+	// then fetched from peers. A later read can succeed.
+	ErrHistoryUnavailable = errors.New("archived history is unavailable")
+	// ErrArchived is the error of GetLocalEntry for an entry that only GetEntry reads.
+	ErrArchived = errors.New("entry is archived")
 	// ErrIndexDamaged is the fatal error for damage of derived data. The next Open rebuilds it from the log.
 	ErrIndexDamaged = errors.New("index is damaged, and must be rebuilt")
 )
@@ -41,10 +46,10 @@ func (e *MissingBlockError) Error() string {
 	return fmt.Sprintf("block %d has not been fetched yet", e.Height)
 }
 
-// IsBlockUnavailable reports whether err is a *DamageError or a *MissingBlockError, which a peer's copy ends.
+// IsBlockUnavailable reports whether err is a *DamageError, a *MissingBlockError or ErrHistoryUnavailable, which do not last.
 func IsBlockUnavailable(err error) bool {
 	_, isMissing := errors.AsType[*MissingBlockError](err)
-	return isMissing || isDamageError(err)
+	return isMissing || isDamageError(err) || errors.Is(err, ErrHistoryUnavailable)
 }
 
 // Damage names a stored object that failed its checksum.

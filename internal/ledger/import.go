@@ -116,11 +116,11 @@ func (m *importer) addSnapshot(height uint64, snapshot *protocol.Snapshot) error
 }
 
 func (m *importer) AddSummary(summary *statesync.Summary) error {
-	_, _, err := m.findStoredBlock(summary.Height, summary.Hash)
+	_, address, err := m.findStoredBlock(summary.Height, summary.Hash)
 	if err := errors.Join(err, m.addSnapshot(summary.Height, summary.NextSnapshot)); err != nil {
 		return err
 	}
-	row := index.BlockRow{Hash: summary.Hash, Timestamp: summary.Timestamp, RowsHash: summary.RowsHash, NextSnapshotEpoch: m.nextSnapshotEpoch}
+	row := index.BlockRow{Hash: summary.Hash, Address: address, Timestamp: summary.Timestamp, RowsHash: summary.RowsHash, NextSnapshotEpoch: m.nextSnapshotEpoch}
 	view, err := m.view.AddSummary(row, uint64(summary.RowCount))
 	if err == nil {
 		m.view = view

@@ -410,7 +410,7 @@ func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
 			return nil
 		},
 		"result": func(f *fixture) error {
-			row := require.Value(f.readEntryRow(0))
+			row := &require.Value(f.index.ReadEntryRows(0, 1))[0]
 			row.Result = protocol.ResultInsufficientFunds
 			entries, encoded := store.Table{File: require.Value(f.disk.Open(f.getIndexPath("entries"))), RowBytes: 64}, make([]byte, 64)
 			codec.Append(encoded[:0], row)
@@ -419,7 +419,7 @@ func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
 		"block hash": func(f *fixture) error {
 			row := require.Value(f.index.ReadBlockRow(3))
 			row.Hash[0]++
-			return f.index.ReplaceBlockRows(3, *row)
+			return f.index.WriteBlockRow(3, row)
 		},
 	} {
 		f := h.openDisk(h.disk.Crash(nil))

@@ -64,7 +64,11 @@ type Ledger struct {
 	entryTrees  entryTreeCache
 	checkpoints *statesync.Store
 	missing     missingBlocks
-	allowances  atomic.Pointer[Allowances] // of a recent head
+	floor       atomic.Pointer[floor]
+	archiver    archiver
+	// restartHeight is that of the durable restart point.
+	restartHeight atomic.Uint64
+	allowances    atomic.Pointer[Allowances] // of a recent head
 	// isReplayDeferred does not change after Open.
 	isReplayDeferred bool
 

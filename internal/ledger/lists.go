@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -38,7 +40,7 @@ func (l *Ledger) ListProposals(start Cursor, limit int) (*EntryPage, error) {
 
 // findIndexedStart returns the cursor from which every index has the postings of lists. The first release wrote none,
 // and it cannot have executed a block whose version has extended transfers.
-func (r *movementReader) findIndexedStart() (Cursor, error) {
+func (r *historyReader) findIndexedStart() (Cursor, error) {
 	parameters := &r.ledger.genesis.Parameters
 	epochCount := int(parameters.GetEpoch(r.head.Header.Height)) + 1
 	epoch := sort.Search(epochCount, func(epoch int) bool {
@@ -51,9 +53,10 @@ func (r *movementReader) findIndexedStart() (Cursor, error) {
 }
 
 // scanList returns up to limit+1 cursors of the rows from start to before end for which mayBeListed holds.
-func (l *Ledger) scanList(start, end Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (cursors []Cursor, err error) {
+func (r *historyReader) scanList(start, end Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (cursors []Cursor, err error) {
 	firstRow := (start + 1).GetRowNumber()
-	rows, err := l.index.ReadEntryRows(firstRow, end.GetRowNumber())
+	r.readAhead = history.SequentialAccess
+	rows, err := r.readRows(firstRow, end.GetRowNumber())
 	for offset := 0; offset < len(rows) && len(cursors) <= limit; offset++ {
 		if mayBeListed(&rows[offset]) {
 			cursors = append(cursors, index.NewCursor(firstRow+uint64(offset), execution.SideDebit))
@@ -64,19 +67,22 @@ func (l *Ledger) scanList(start, end Cursor, limit int, mayBeListed func(*execut
 
 func (l *Ledger) readList(list protocol.AccountID, start Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (*EntryPage, error) {
 	limit = min(max(limit, 1), MaxPageMovements)
-	reader := l.newMovementReader()
-	indexedStart, err := reader.findIndexedStart()
+	return readHistory(l, func(r *historyReader) (*EntryPage, error) { return r.readList(list, start, limit, mayBeListed) })
+}
+
+func (r *historyReader) readList(list protocol.AccountID, start Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (*EntryPage, error) {
+	indexedStart, err := r.findIndexedStart()
 	if err != nil {
 		return nil, err
 	}
-	page := &EntryPage{Next: max(start, reader.GetEndCursor()), Head: reader.head}
+	page := &EntryPage{Next: max(start, r.GetEndCursor()), Head: r.head}
 	var cursors []Cursor
 	if start < indexedStart {
 		page.Next = min(indexedStart, index.NewCursor(start.GetRowNumber()+maxScannedRows, execution.SideDebit))
 		page.ScannedCount = int((page.Next - start).GetRowNumber())
-		cursors, err = l.scanList(start, page.Next, limit, mayBeListed)
+		cursors, err = r.scanList(start, page.Next, limit, mayBeListed)
 	} else {
-		cursors, err = reader.ListCursors(list, start, reader.GetEndCursor(), limit+1)
+		cursors, err = r.listCursors(list, start, r.GetEndCursor(), limit+1)
 	}
 	if err != nil {
 		return nil, err
@@ -84,28 +90,19 @@ func (l *Ledger) readList(list protocol.AccountID, start Cursor, limit int, mayB
 	if len(cursors) > limit {
 		page.Next, cursors = cursors[limit], cursors[:limit]
 	}
-	page.HasMore = page.Next < reader.GetEndCursor()
-	for _, cursor := range cursors {
-		entry, err := reader.readListedEntry(cursor)
-		if err != nil {
-			return nil, err
+	page.HasMore = page.Next < r.GetEndCursor()
+	entries := make([]*Entry, len(cursors))
+	if err := r.readEach(len(cursors), start, func(r *historyReader, index int) error {
+		row, err := r.readRow(cursors[index].GetRowNumber())
+		if err == nil {
+			entries[index], err = r.readEntry(row)
 		}
-		if entry.Operation == nil || entry.Operation.Kind == protocol.OperationGovernance {
-			page.Entries = append(page.Entries, entry)
-		}
+		return err
+	}); err != nil {
+		return nil, err
 	}
+	page.Entries = slices.DeleteFunc(entries, func(entry *Entry) bool {
+		return entry.Operation != nil && entry.Operation.Kind != protocol.OperationGovernance
+	})
 	return page, nil
-}
-
-func (r *movementReader) readListedEntry(cursor Cursor) (*Entry, error) {
-	row, err := r.ledger.readEntryRow(cursor.GetRowNumber())
-	if err != nil {
-		return nil, err
-	}
-	entry, err := r.ledger.readEntry(row)
-	if err != nil {
-		return nil, err
-	}
-	entry.Timestamp, err = r.readTimestamp(row.Height)
-	return entry, err
 }

@@ -24,10 +24,14 @@ const (
 	scannedBlockRows = 2048
 )
 
+func getRelativeAddress(batchIndex int) store.Address {
+	return relativeAddressBit | store.Address(batchIndex)<<addressOffsetBits
+}
+
 func listRelativeAddresses(batchCount uint16) []store.Address {
 	addresses := make([]store.Address, batchCount)
 	for index := range addresses {
-		addresses[index] = relativeAddressBit | store.Address(index)<<addressOffsetBits
+		addresses[index] = getRelativeAddress(index)
 	}
 	return addresses
 }
@@ -80,6 +84,9 @@ func (r *HeightRange) Code(c *codec.Coder) {
 
 // missingBlocks tracks the applied blocks that the log lacks. Their rows have address 0.
 type missingBlocks struct {
+	// restoreMutex is held for reading while the log has records that no block row names yet.
+	restoreMutex sync.RWMutex
+
 	mutex     sync.Mutex
 	heights   HeightRange // includes all of them
 	requested []uint64
@@ -90,6 +97,14 @@ func (m *missingBlocks) addHeight(height uint64) {
 	defer m.mutex.Unlock()
 	if m.heights.Last = height; m.heights.First == 0 {
 		m.heights.First = height
+	}
+}
+
+func (m *missingBlocks) removeUpTo(height uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.heights.First = max(m.heights.First, height+1); m.heights.First > m.heights.Last {
+		m.heights = HeightRange{}
 	}
 }
 
@@ -166,6 +181,8 @@ func (l *Ledger) RestoreBlock(block *protocol.CertifiedBlock, batches []*protoco
 
 // writeRestoredBlock writes the block's row last, because that makes readers follow the other writes.
 func (l *Ledger) writeRestoredBlock(block *protocol.CertifiedBlock, batches []*protocol.Batch, row *index.BlockRow) (err error) {
+	l.missing.restoreMutex.RLock()
+	defer l.missing.restoreMutex.RUnlock()
 	record := &blockRecord{CertifiedBlock: *block, batchAddresses: make([]store.Address, len(batches))}
 	for index, batch := range batches {
 		if record.batchAddresses[index], err = l.log.Append(getBatchLabel(batch.Hash), batch.Encoded); err != nil {
@@ -185,7 +202,7 @@ func (l *Ledger) writeRestoredBlock(block *protocol.CertifiedBlock, batches []*p
 	if err := l.index.ReplaceBatchAddresses(row.FirstBatchRow, record.batchAddresses); err != nil {
 		return err
 	}
-	return l.index.ReplaceBlockRows(block.Header.Height, *row)
+	return errors.Join(l.index.WriteBlockRow(block.Header.Height, row), l.index.SyncBlockRows())
 }
 
 // markSegmentUsed keeps a later process from reusing address, even if its segment is lost.

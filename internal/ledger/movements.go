@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -12,30 +12,7 @@ import (
 // MaxPageMovements bounds the limit of a page.
 const MaxPageMovements = 10_000
 
-// movementReader reads movements at one head.
-type movementReader struct {
-	*headState
-	blockHeight uint64
-	blockTime   protocol.Time
-}
-
-func (l *Ledger) newMovementReader() *movementReader {
-	state := l.getState()
-	return &movementReader{headState: state, blockHeight: state.head.Header.Height, blockTime: state.head.Header.Timestamp}
-}
-
-func (r *movementReader) readTimestamp(height uint64) (protocol.Time, error) {
-	if height != r.blockHeight {
-		block, err := r.ledger.index.ReadBlockRow(height)
-		if err != nil {
-			return 0, err
-		}
-		r.blockHeight, r.blockTime = height, block.Timestamp
-	}
-	return r.blockTime, nil
-}
-
-func (r *movementReader) buildMovement(cursor Cursor, row *execution.EntryRow) (Movement, error) {
+func (r *historyReader) buildMovement(cursor Cursor, row *execution.EntryRow) (Movement, error) {
 	timestamp, err := r.readTimestamp(row.Height)
 	if err != nil {
 		return Movement{}, err
@@ -47,15 +24,15 @@ func (r *movementReader) buildMovement(cursor Cursor, row *execution.EntryRow) (
 		if row.Content.Length == 0 {
 			return movement, nil
 		}
-		agentRow, err := r.ledger.readEntryRow(cursor.GetRowNumber() - 1)
+		agentRow, err := r.readRow(cursor.GetRowNumber() - 1)
 		if err != nil {
 			return Movement{}, err
 		}
 		movement.AgentFirm, movement.AgentTransfer = agentRow.GetKey().Firm, new(protocol.Transfer)
-		return movement, r.ledger.readTransfer(row, movement.AgentTransfer)
+		return movement, r.readTransfer(row, movement.AgentTransfer)
 	}
 	transfer := new(protocol.Transfer)
-	if err := r.ledger.readTransfer(row, transfer); err != nil {
+	if err := r.readTransfer(row, transfer); err != nil {
 		return Movement{}, err
 	}
 	movement.Transfer, movement.Currency = transfer, transfer.Currency
@@ -70,96 +47,98 @@ func (r *movementReader) buildMovement(cursor Cursor, row *execution.EntryRow) (
 // transfers move nothing, and are in no feed.
 func (l *Ledger) ReadFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
 	limit = min(max(limit, 1), MaxPageMovements)
-	reader := l.newMovementReader()
-	// Each chunk has a movement, so one chunk more than limit decides HasMore.
-	chunkEnds, err := reader.ListCursors(index.GetFeedKey(firm), start, reader.GetEndCursor(), limit+1)
-	page := &MovementPage{Next: max(start, reader.GetEndCursor()), Head: reader.head}
-	for ; len(chunkEnds) > 0 && err == nil && !page.HasMore; start, chunkEnds = chunkEnds[0]+1, chunkEnds[1:] {
-		lastRow := chunkEnds[0].GetRowNumber()
-		start = max(start, index.NewCursor(lastRow-lastRow%index.FeedChunkRows, execution.SideDebit))
-		visitErr := l.index.VisitFirmRows(firm, start, chunkEnds[0], func(cursor Cursor, row *execution.EntryRow) bool {
-			if len(page.Movements) == limit {
-				page.Next, page.HasMore = cursor, true
-				return false
-			}
-			var movement Movement
-			movement, err = reader.buildMovement(cursor, row)
-			page.Movements = append(page.Movements, movement)
-			return err == nil
-		})
-		err = cmp.Or(err, visitErr)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return page, nil
+	return readHistory(l, func(r *historyReader) (*MovementPage, error) { return r.readFeed(firm, start, limit) })
 }
 
-func (r *movementReader) readBalanceBefore(account protocol.AccountID, accounts *protocol.AccountRange, end Cursor) (protocol.Amount, error) {
-	described := []Account{{ID: account, Balance: accounts.Balance}}
-	err := r.fillBalances(described, end)
-	return described[0].Balance, err
-}
-
-// readBalanceAt returns the balance after the movement at cursor.
-func (r *movementReader) readBalanceAt(cursor Cursor) (protocol.Amount, error) {
-	row, err := r.ledger.readEntryRow(cursor.GetRowNumber())
-	if err != nil {
-		return 0, err
-	}
-	return row.Balances[cursor.GetSide()], nil
-}
-
-func (r *movementReader) readAccountPage(account protocol.AccountID, start, end Cursor, limit int) (MovementPage, error) {
-	page := MovementPage{Next: max(start, end), Head: r.head}
-	cursors, err := r.ListCursors(account, start, end, limit+1)
-	if err != nil {
-		return page, err
-	}
-	if len(cursors) > limit {
-		page.Next, page.HasMore, cursors = cursors[limit], true, cursors[:limit]
-	}
-	page.Movements = make([]Movement, len(cursors))
-	for index, cursor := range cursors {
-		row, err := r.ledger.readEntryRow(cursor.GetRowNumber())
+func (r *historyReader) readFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
+	var cursors []Cursor
+	var rows []*execution.EntryRow
+	r.readAhead = history.SequentialAccess
+	// A chunk usually has many movements, so a few postings at a time keep a page from reading segments that it does not need.
+	for next, chunkCount := start, 4; len(cursors) <= limit; chunkCount *= 2 {
+		chunkEnds, err := r.listCursors(index.GetFeedKey(firm), next, r.GetEndCursor(), chunkCount)
+		for position := 0; position < len(chunkEnds) && len(cursors) <= limit && err == nil; position++ {
+			lastRow := chunkEnds[position].GetRowNumber()
+			chunkStart := max(next, index.NewCursor(lastRow-lastRow%index.FeedChunkRows, execution.SideDebit))
+			next, err = chunkEnds[position]+1, r.visitFirmRows(firm, chunkStart, chunkEnds[position], func(cursor Cursor, row *execution.EntryRow) bool {
+				cursors, rows = append(cursors, cursor), append(rows, row)
+				return len(cursors) <= limit
+			})
+		}
 		if err != nil {
-			return page, err
+			return nil, err
 		}
-		if page.Movements[index], err = r.buildMovement(cursor, row); err != nil {
-			return page, err
+		if len(chunkEnds) < chunkCount {
+			break
 		}
 	}
-	return page, nil
+	page := r.startPage(cursors, max(start, r.GetEndCursor()), limit)
+	return &page, r.readEach(len(page.Movements), start, func(r *historyReader, index int) (err error) {
+		page.Movements[index], err = r.buildMovement(cursors[index], rows[index])
+		return err
+	})
+}
+
+// startPage returns a page with an empty movement for each of the first limit cursors. next follows all of them.
+func (r *historyReader) startPage(cursors []Cursor, next Cursor, limit int) MovementPage {
+	page := MovementPage{Next: next, Head: r.head, Movements: make([]Movement, min(len(cursors), limit))}
+	if len(cursors) > limit {
+		page.Next, page.HasMore = cursors[limit], true
+	}
+	return page
+}
+
+func (r *historyReader) readMovement(cursor Cursor) (Movement, error) {
+	row, err := r.readRow(cursor.GetRowNumber())
+	if err != nil {
+		return Movement{}, err
+	}
+	return r.buildMovement(cursor, row)
+}
+
+func (r *historyReader) readAccountPage(account protocol.AccountID, start, end Cursor, limit int) (MovementPage, error) {
+	cursors, err := r.listCursors(account, start, end, limit+1)
+	if err != nil {
+		return MovementPage{}, err
+	}
+	page := r.startPage(cursors, max(start, end), limit)
+	return page, r.readEach(len(page.Movements), start, func(r *historyReader, index int) (err error) {
+		page.Movements[index], err = r.readMovement(cursors[index])
+		return err
+	})
 }
 
 // ReadStatement returns one page of a statement. An unknown account, or a ToHeight above the head, gives ErrNotFound.
 func (l *Ledger) ReadStatement(query StatementQuery) (*Statement, error) {
-	reader := l.newMovementReader()
-	accounts := reader.head.Registry.FindAccountRange(query.Account)
+	return readHistory(l, func(reader *historyReader) (*Statement, error) { return reader.readStatement(query) })
+}
+
+func (r *historyReader) readStatement(query StatementQuery) (*Statement, error) {
+	accounts := r.head.Registry.FindAccountRange(query.Account)
 	switch {
 	case accounts == nil:
 		return nil, fmt.Errorf("account %s: %w", query.Account, ErrNotFound)
-	case query.ToHeight > reader.head.Header.Height:
+	case query.ToHeight > r.head.Header.Height:
 		return nil, fmt.Errorf("block %d: %w", query.ToHeight, ErrNotFound)
 	case query.FromHeight > query.ToHeight+1:
 		return nil, fmt.Errorf("statement starts at height %d, after its end at height %d", query.FromHeight, query.ToHeight)
 	}
-	start, err := l.GetCursor(query.FromHeight)
+	start, err := r.ledger.GetCursor(query.FromHeight)
 	if err != nil {
 		return nil, err
 	}
-	end, err := l.GetCursor(query.ToHeight + 1)
+	end, err := r.ledger.GetCursor(query.ToHeight + 1)
 	if err != nil {
 		return nil, err
 	}
 	statement := &Statement{Currency: accounts.Currency}
-	if statement.OpeningBalance, err = reader.readBalanceBefore(query.Account, accounts, start); err != nil {
+	if statement.OpeningBalance, err = r.readBalanceBefore(query.Account, accounts, start); err != nil {
 		return nil, err
 	}
-	if statement.ClosingBalance, err = reader.readBalanceBefore(query.Account, accounts, end); err != nil {
+	if statement.ClosingBalance, err = r.readBalanceBefore(query.Account, accounts, end); err != nil {
 		return nil, err
 	}
-	if statement.MovementPage, err = reader.readAccountPage(query.Account, max(start, query.Start), end, min(max(query.Limit, 1), MaxPageMovements)); err != nil {
+	if statement.MovementPage, err = r.readAccountPage(query.Account, max(start, query.Start), end, min(max(query.Limit, 1), MaxPageMovements)); err != nil {
 		return nil, err
 	}
 	return statement, nil

@@ -62,7 +62,12 @@ func (l *Ledger) HasCachedProofs(height uint64) bool { return l.entryTrees.find(
 // GetEntryProof returns the proof of a transfer against the header of its block. It reads the whole
 // block, unless its tree is cached. An operation has no proof, and gives ErrNotFound.
 func (l *Ledger) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
-	target, _, err := l.findEntryRow(key)
+	return readHistory(l, func(r *historyReader) (*protocol.EntryProof, error) { return r.buildEntryProof(key) })
+}
+
+func (r *historyReader) buildEntryProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
+	l := r.ledger
+	target, err := r.findEntryRow(key)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +76,7 @@ func (l *Ledger) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, 
 	}
 	tree := l.entryTrees.find(target.Height)
 	if tree == nil {
-		if tree, err = l.buildEntryTree(target.Height); err != nil {
+		if tree, err = r.buildEntryTree(target.Height); err != nil {
 			return nil, err
 		}
 		l.entryTrees.add(tree)
@@ -80,27 +85,52 @@ func (l *Ledger) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, 
 		Firm: key.Firm, Position: target.GetPosition(), Result: target.Result,
 		Salt: tree.salts[target.Index], Path: tree.merkle.GetPath(int(target.Index)),
 	}
-	if err := l.readTransfer(target, &proof.Transfer); err != nil {
+	if err := r.readTransfer(target, &proof.Transfer); err != nil {
 		return nil, err
 	}
 	return proof, nil
 }
 
-func (l *Ledger) buildEntryTree(height uint64) (*entryTree, error) {
-	record, err := l.readBlockRecord(height)
-	if err != nil {
-		return nil, l.missing.requestBlock(err)
+// readBatchList returns a record that has the manifest and batch addresses of the block at height.
+func (r *historyReader) readBatchList(height uint64) (record *blockRecord, err error) {
+	if !r.isArchived(height) {
+		record, err = r.ledger.readBlockRecord(height)
+		return record, r.ledger.missing.requestBlock(err)
 	}
-	rows, err := l.readBlockEntries(height)
+	record = new(blockRecord)
+	record.Manifest, err = r.readArchivedManifest(height)
+	record.batchAddresses = listRelativeAddresses(uint16(len(record.Manifest)))
+	return record, err
+}
+
+func (r *historyReader) parseBatch(height uint64, record *blockRecord, batchIndex int) (*protocol.Batch, error) {
+	if !r.isArchived(height) {
+		hash := record.Manifest[batchIndex]
+		batch, err := r.ledger.parseStoredBatch(&batchRecord{hash: hash, address: record.batchAddresses[batchIndex]})
+		return batch, r.ledger.reportDamage(Damage{Height: height, Batch: hash}, err)
+	}
+	encoded, err := r.readArchivedBatch(height, batchIndex)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.ParseBatch(r.ledger.network, encoded)
+}
+
+func (r *historyReader) buildEntryTree(height uint64) (*entryTree, error) {
+	l := r.ledger
+	record, err := r.readBatchList(height)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := r.readBlockEntries(height)
 	if err != nil {
 		return nil, err
 	}
 	salts, leaves := make([]protocol.Hash, 0, len(rows)), make([]protocol.Hash, 0, len(rows))
-	for batchIndex, hash := range record.Manifest {
-		address := record.batchAddresses[batchIndex]
-		batch, err := l.parseStoredBatch(&batchRecord{hash: hash, address: address})
+	for batchIndex, address := range record.batchAddresses {
+		batch, err := r.parseBatch(height, record, batchIndex)
 		if err != nil {
-			return nil, l.reportDamage(Damage{Height: height, Batch: hash}, err)
+			return nil, err
 		}
 		for _, entry := range execution.ListEntries(l.network, batch) {
 			// An entry without a position has no row.

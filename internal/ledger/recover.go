@@ -94,6 +94,9 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	if l.commits, err = directory.openRegister(commitsName, &l.mark, &commitMark{}); err != nil {
 		return err
 	}
+	if err := l.loadFloor(); err != nil {
+		return err
+	}
 	state, err := l.loadRestartPoint(forcesRebuild)
 	if err != nil {
 		return err
@@ -150,7 +153,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 		return err
 	}
 	l.releaseOrphans(&orphans)
-	return nil
+	return l.releaseRows()
 }
 
 // checkSnapshotFiles reads the files of the latest distinct snapshots, so that their damage shows at Open.

@@ -121,7 +121,7 @@ func (l *Ledger) openIndex(state *restartPoint) (err error) {
 	l.index, l.view, err = index.Open(index.Config{
 		FileSystem: l.directory.fileSystem, Directory: l.directory.getPath(indexName), KeyDirectory: l.directory.getPath(idsName),
 		Network: l.network, Hasher: l.executor.Hasher, HotIDCount: l.limits.hotIDCount, ReportDamage: l.reportIndexDamage,
-	}, state.header.Height, 0, state.files)
+	}, state.header.Height, l.getFloor(), state.files)
 	if errors.Is(err, store.ErrDamaged) {
 		return fmt.Errorf("%w: %w", ErrIndexDamaged, err)
 	}
@@ -134,6 +134,8 @@ func (l *Ledger) openIndex(state *restartPoint) (err error) {
 	if err != nil {
 		return err
 	}
+	l.restartHeight.Store(state.header.Height)
+	l.openLocalHistory()
 	return l.removeIndexFiles(earlierRestartPointName)
 }
 
@@ -194,10 +196,14 @@ func (l *Ledger) startIndexWrite(write func() error) {
 
 func (l *Ledger) saveRestartPoint(view *index.View, state *restartPoint) error {
 	// Close waits for this, so that the next Open replays less.
-	return view.Save(context.WithoutCancel(l.background), func(files index.Files) error {
+	err := view.Save(context.WithoutCancel(l.background), func(files index.Files) error {
 		state.files = files
 		return store.WriteSealedFile(l.directory.fileSystem, l.getIndexPath(restartPointName), state)
 	})
+	if err == nil {
+		l.restartHeight.Store(view.Height)
+	}
+	return err
 }
 
 func (l *Ledger) runMerges() {

@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/internal/api"
+	"github.com/dovetail-clearing/dovetail/internal/archive"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -50,6 +51,8 @@ type Config struct {
 	OperatorAddress string `json:"operator_address,omitempty"`
 	// OperatorUsers are names or IDs of local users with operator access, besides root and the validator's own.
 	OperatorUsers []string `json:"operator_users,omitempty"`
+	// Archive, unless nil, takes the old blocks, which then leave the data directory.
+	Archive *archive.Config `json:"archive,omitempty"`
 	// BootstrapPeers are contacted in addition to the registry's validators. A validator with an empty
 	// disk needs them only if the genesis validators have all changed address or keys.
 	BootstrapPeers []BootstrapPeer `json:"bootstrap_peers,omitempty"`
@@ -87,7 +90,11 @@ func ReadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, fmt.Errorf("configuration %s: %w", path, err)
 	}
-	for _, field := range []*string{&config.GenesisFile, &config.KeyDirectory, &config.DataDirectory, &config.TLSCertificateFile, &config.TLSKeyFile} {
+	paths := []*string{&config.GenesisFile, &config.KeyDirectory, &config.DataDirectory, &config.TLSCertificateFile, &config.TLSKeyFile}
+	if config.Archive != nil {
+		paths = append(paths, config.Archive.ListPaths()...)
+	}
+	for _, field := range paths {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
@@ -203,6 +210,11 @@ func (c *Config) validate() error {
 	}
 	if rate := c.FirmRequestsPerSecond; rate < 0 || rate > maxFirmRequestsPerSecond {
 		return fmt.Errorf("firm_requests_per_second: is %d, expected 1 to %d", rate, maxFirmRequestsPerSecond)
+	}
+	if c.Archive != nil {
+		if err := c.Archive.Validate(); err != nil {
+			return fmt.Errorf("archive.%w", err)
+		}
 	}
 	if count := len(c.BootstrapPeers); count > protocol.MaxValidators {
 		return fmt.Errorf("bootstrap_peers: has %d elements, expected at most %d", count, protocol.MaxValidators)

@@ -68,6 +68,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	c.collectTransport(sink)
 	c.collectFetcher(sink)
 	c.collectStorage(sink)
+	c.collectHistory(sink)
 	c.collectAllowances(sink)
 	c.collectResources(sink)
 	c.collectDataPlane(sink)

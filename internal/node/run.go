@@ -127,6 +127,11 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 			err = closeErr
 		}
 	}()
+	if config.Archive != nil {
+		if err := store.OpenArchive(config.Archive); err != nil {
+			return fmt.Errorf("archive.%w", err)
+		}
+	}
 	n := &node{
 		config:              config,
 		options:             options,
@@ -160,6 +165,7 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 	n.fetcher = catchup.NewFetcher(n.messenger)
 	defer n.fetcher.Close()
 	n.fetcher.ServeHandoffs(store)
+	n.fetcher.ServeRows(store.ReadRowPart)
 	n.fetcher.ServeCheckpoints(store.Checkpoints())
 	n.openDataPlane(n.fetcher)
 	defer n.pool.Close()
@@ -276,6 +282,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	tasks.Go(func() error { return n.runCheckpointSync(ctx) })
 	tasks.Go(func() error { return n.runCheckpointRepairs(ctx) })
 	tasks.Go(func() error { return n.runBackfill(ctx) })
+	tasks.Go(func() error { return n.runHistory(ctx) })
 	tasks.Go(func() error { return n.runForkDetection(ctx) })
 	tasks.Go(func() error { return n.runMonitor(ctx) })
 	tasks.Go(func() error { return n.metrics.resources.run(ctx) })

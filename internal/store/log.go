@@ -120,6 +120,24 @@ func (l *Log) Append(label Label, payload []byte) (Address, error) {
 	return address, l.writeRecord(address, label, payload, l.unsyncedBytes >= minWritebackBytes)
 }
 
+// GetEnd returns an address at or before that of every later Append.
+func (l *Log) GetEnd() Address {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.end
+}
+
+// RemoveSegmentsBefore removes the segments below that of address, except any that is being read or awaits a Sync.
+func (l *Log) RemoveSegmentsBefore(address Address) error {
+	numbers, err := l.segments.listNumbers()
+	for _, number := range numbers {
+		if err == nil && number < address.getSegment() {
+			err = l.segments.removeIdleSegment(number)
+		}
+	}
+	return err
+}
+
 // Rewrite repairs the record at address. label and payload must be those that were appended.
 func (l *Log) Rewrite(address Address, label Label, payload []byte) error {
 	l.mutex.Lock()

@@ -111,6 +111,23 @@ func (s *segmentSet) writeSegment(number uint32, write func(vfs.File) error) err
 	return write(used.file)
 }
 
+func (s *segmentSet) removeIdleSegment(number uint32) error {
+	s.mutex.Lock()
+	cached := s.open[number]
+	isIdle := cached == nil || cached.userCount == 0 && !cached.isDirty
+	if isIdle {
+		delete(s.open, number)
+	}
+	s.mutex.Unlock()
+	if !isIdle {
+		return nil
+	}
+	if cached != nil {
+		cached.file.Close()
+	}
+	return s.fileSystem.Remove(filepath.Join(s.directory, getSegmentName(number)))
+}
+
 func (s *segmentSet) syncAll() error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()

@@ -185,16 +185,15 @@ func (x *Index) ReadBlockRow(height uint64) (*BlockRow, error) {
 	return &rows[0], nil
 }
 
-// ReplaceBlockRows durably replaces the rows of added blocks from firstHeight on.
-func (x *Index) ReplaceBlockRows(firstHeight uint64, rows ...BlockRow) error {
+// WriteBlockRow replaces the row of an added block. It is durable after SyncBlockRows.
+func (x *Index) WriteBlockRow(height uint64, row *BlockRow) error {
 	x.blockMutex.Lock()
-	err := writeRows(&x.blocks, firstHeight-1, len(rows), func(index int) codec.Message { return &rows[index] })
-	x.blockMutex.Unlock()
-	if err != nil {
-		return err
-	}
-	return x.blocks.File.Sync()
+	defer x.blockMutex.Unlock()
+	return writeRows(&x.blocks, height-1, 1, func(int) codec.Message { return row })
 }
+
+// SyncBlockRows makes every completed WriteBlockRow durable.
+func (x *Index) SyncBlockRows() error { return x.blocks.File.Sync() }
 
 // ReadBatchAddresses returns the batch rows from firstRow to before endRow.
 func (x *Index) ReadBatchAddresses(firstRow, endRow uint64) ([]store.Address, error) {

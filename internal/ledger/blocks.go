@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -51,13 +53,30 @@ func (l *Ledger) readBatchAt(height uint64, hash protocol.Hash, address store.Ad
 	return encoded, l.reportDamage(Damage{Height: height, Batch: hash}, err)
 }
 
-// GetBlock returns a certified block, ErrNotFound, a *DamageError or a *MissingBlockError. Height 0 has no block.
+// GetBlock returns a certified block, ErrNotFound, or an error for which IsBlockUnavailable holds. Height 0 has no block.
 func (l *Ledger) GetBlock(height uint64) (*protocol.CertifiedBlock, error) {
-	record, err := l.readBlockRecord(height)
-	if err != nil {
-		return nil, l.missing.requestBlock(err)
+	return readHistory(l, func(r *historyReader) (*protocol.CertifiedBlock, error) {
+		if r.isArchived(height) {
+			return readSegments(l, func(ctx context.Context, segments *history.History) (*protocol.CertifiedBlock, error) {
+				return segments.ReadBlock(ctx, height)
+			})
+		}
+		record, err := l.readBlockRecord(height)
+		if err != nil {
+			return nil, l.missing.requestBlock(err)
+		}
+		return &record.CertifiedBlock, nil
+	})
+}
+
+func (r *historyReader) isArchived(height uint64) bool { return height > 0 && height <= r.floorHeight }
+
+func findInManifest(manifest protocol.Manifest, height uint64, hash protocol.Hash) (int, error) {
+	index := slices.Index(manifest, hash)
+	if index < 0 {
+		return 0, fmt.Errorf("batch %s in block %d: %w", hash, height, ErrNotFound)
 	}
-	return &record.CertifiedBlock, nil
+	return index, nil
 }
 
 func (l *Ledger) findBatchAddress(height uint64, hash protocol.Hash) (store.Address, error) {
@@ -65,20 +84,34 @@ func (l *Ledger) findBatchAddress(height uint64, hash protocol.Hash) (store.Addr
 	if err != nil {
 		return 0, err
 	}
-	index := slices.Index(record.Manifest, hash)
-	if index < 0 {
-		return 0, fmt.Errorf("batch %s in block %d: %w", hash, height, ErrNotFound)
+	index, err := findInManifest(record.Manifest, height, hash)
+	if err != nil {
+		return 0, err
 	}
 	return record.batchAddresses[index], nil
 }
 
-// ReadBatch returns the encoding of a batch of the block at height, ErrNotFound or a *DamageError.
+// ReadBatch returns the encoding of a batch of the block at height. Its errors are those of GetBlock.
 func (l *Ledger) ReadBatch(height uint64, hash protocol.Hash) ([]byte, error) {
-	address, err := l.findBatchAddress(height, hash)
-	if err != nil {
-		return nil, err
-	}
-	return l.readBatchAt(height, hash, address)
+	return readHistory(l, func(r *historyReader) ([]byte, error) {
+		if !r.isArchived(height) {
+			address, err := l.findBatchAddress(height, hash)
+			if err != nil {
+				return nil, err
+			}
+			return l.readBatchAt(height, hash, address)
+		}
+		manifest, err := r.readArchivedManifest(height)
+		if err != nil {
+			return nil, err
+		}
+		batchIndex, err := findInManifest(manifest, height, hash)
+		if err != nil {
+			return nil, err
+		}
+		r.readAhead = history.SequentialAccess
+		return r.readArchivedBatch(height, batchIndex)
+	})
 }
 
 // GetSnapshot returns the snapshot of epoch. It knows the epochs up to the one after that of the head's

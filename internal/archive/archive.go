@@ -1,0 +1,147 @@
+// Package archive keeps encrypted objects in a store that a firm's validators share: S3-compatible storage or a directory.
+// An object is a sequence of parts, each of which is read and authenticated by itself. docs/archive.md has the format.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Errors for use with errors.Is. Any other error of a read means that the store is unreachable.
+var (
+	ErrMissing = errors.New("object is missing")
+	// ErrDamaged reports an object that no holder of the key wrote like that, or that differs from certified data.
+	ErrDamaged = errors.New("object is damaged")
+)
+
+// NeedsReplacement reports whether err is ErrMissing or ErrDamaged.
+func NeedsReplacement(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
+
+// Store holds named objects. Nothing that it returns is trusted.
+type Store interface {
+	// Put stores all of content durably, or nothing. Unless replaces is set, it keeps an existing object.
+	Put(ctx context.Context, name string, content io.Reader, replaces bool) error
+	// ReadRange returns up to length bytes from offset on, or the last ones if offset is negative, or ErrMissing.
+	ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error)
+	// String names the location, without any secret.
+	String() string
+}
+
+// Key is the secret of a firm's archive.
+type Key [32]byte
+
+const (
+	formatDirectory    = "v1"
+	maxConcurrentReads = 64
+	// A read may take readTimeout, plus its length at minReadBytesPerSecond.
+	readTimeout           = 3 * time.Second
+	minReadBytesPerSecond = 1 << 20
+	// After a timeout, reads fail at once for failurePause, so that they do not pile up.
+	failurePause = 2 * time.Second
+)
+
+// Archive is a Store with a key. It is safe for concurrent use.
+type Archive struct {
+	store     Store
+	key       Key
+	prefix    string
+	readSlots chan struct{}
+	// lastTimeout is nil before the first one.
+	lastTimeout atomic.Pointer[time.Time]
+
+	readCount, failedReadCount, readBytes, writtenBytes atomic.Uint64
+}
+
+// Statistics count from New.
+type Statistics struct {
+	// FailedReadCount omits the reads of missing objects.
+	ReadCount, FailedReadCount uint64
+	ReadBytes, WrittenBytes    uint64
+}
+
+// New returns the archive of network in store. Each key has its own objects, so a validator with a wrong key replaces nobody's.
+func New(store Store, key Key, network protocol.Network) *Archive {
+	fingerprint := network.Digest("archive-key", key[:])
+	return &Archive{
+		store: store, key: key, prefix: path.Join(formatDirectory, fmt.Sprintf("%x-%x", network[:8], fingerprint[:8])),
+		readSlots: make(chan struct{}, maxConcurrentReads),
+	}
+}
+
+// String names the location of the objects.
+func (a *Archive) String() string { return a.store.String() + "/" + a.prefix }
+
+// GetStatistics returns the current counters.
+func (a *Archive) GetStatistics() Statistics {
+	return Statistics{ReadCount: a.readCount.Load(), FailedReadCount: a.failedReadCount.Load(), ReadBytes: a.readBytes.Load(), WrittenBytes: a.writtenBytes.Load()}
+}
+
+var errTimeout = errors.New("the archive does not answer in time")
+
+// readRange is Store.ReadRange with a timeout that also holds for a store that ignores its context, such as a hung mount.
+func (a *Archive) readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	data, err := a.attemptRead(ctx, path.Join(a.prefix, name), offset, length)
+	a.readCount.Add(1)
+	a.readBytes.Add(uint64(len(data)))
+	if err == nil {
+		return data, nil
+	}
+	if !errors.Is(err, ErrMissing) && ctx.Err() == nil {
+		a.failedReadCount.Add(1)
+	}
+	return nil, fmt.Errorf("read %s/%s: %w", a, name, err)
+}
+
+func (a *Archive) attemptRead(parent context.Context, name string, offset int64, length int) ([]byte, error) {
+	if last := a.lastTimeout.Load(); last != nil && time.Since(*last) < failurePause {
+		return nil, errTimeout
+	}
+	ctx, cancel := context.WithTimeout(parent, readTimeout+time.Duration(length)*time.Second/minReadBytesPerSecond)
+	defer cancel()
+	type result struct {
+		data []byte
+		err  error
+	}
+	results := make(chan result, 1)
+	select {
+	case a.readSlots <- struct{}{}:
+		go func() {
+			data, err := a.store.ReadRange(ctx, name, offset, length)
+			<-a.readSlots
+			results <- result{data, err}
+		}()
+	case <-ctx.Done():
+	}
+	select {
+	case answer := <-results:
+		if ctx.Err() == nil {
+			return answer.data, answer.err
+		}
+	case <-ctx.Done():
+	}
+	if parent.Err() != nil {
+		return nil, parent.Err()
+	}
+	a.lastTimeout.Store(new(time.Now()))
+	return nil, errTimeout
+}
+
+// Sync makes sure that an object that reads find is durable. Only a Directory can show one that is not.
+func (a *Archive) Sync(name string) error {
+	if directory, isDirectory := a.store.(*Directory); isDirectory {
+		return directory.Sync(path.Join(a.prefix, name))
+	}
+	return nil
+}
+
+// RemoveLocal deletes an object of a Directory. A shared archive never loses an object this way.
+func (a *Archive) RemoveLocal(name string) error {
+	return a.store.(*Directory).Remove(path.Join(a.prefix, name))
+}

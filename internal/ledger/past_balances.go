@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func (r *historyReader) readBalanceBefore(account protocol.AccountID, accounts *protocol.AccountRange, end Cursor) (protocol.Amount, error) {
+	described := []Account{{ID: account, Balance: accounts.Balance}}
+	err := r.fillBalances(described, end)
+	return described[0].Balance, err
+}
+
+// fillBalances replaces the initial balance of each of the ascending accounts by that before end. It needs the archive only if
+// end is below the floor.
+func (r *historyReader) fillBalances(accounts []Account, end Cursor) error {
+	if end < r.floorCursor {
+		return r.readEach(len(accounts), end, func(r *historyReader, index int) error {
+			cursors, err := r.listArchivedCursors(accounts[index].ID, 0, end, 1, true)
+			if len(cursors) == 0 || err != nil {
+				return err
+			}
+			return r.fillBalanceAfter(&accounts[index], cursors[0])
+		})
+	}
+	ids := make([]protocol.AccountID, len(accounts))
+	for index := range accounts {
+		ids[index] = accounts[index].ID
+	}
+	cursors, err := r.FindLastCursors(ids, r.floorCursor, end)
+	for index := 0; index < len(accounts) && err == nil; index++ {
+		if cursor, exists := cursors[ids[index]]; exists {
+			err = r.fillBalanceAfter(&accounts[index], cursor)
+		} else if r.floorCursor > 0 {
+			err = r.fillBalanceFromLater(&accounts[index], end)
+		}
+	}
+	return err
+}
+
+func (r *historyReader) fillBalanceAfter(account *Account, cursor Cursor) error {
+	row, err := r.readRow(cursor.GetRowNumber())
+	if err == nil {
+		account.Balance = row.Balances[cursor.GetSide()]
+	}
+	return err
+}
+
+// fillBalanceFromLater sets the balance before end from the account's next movement, or from its current balance if it has none.
+func (r *historyReader) fillBalanceFromLater(account *Account, end Cursor) error {
+	current, _, err := r.ledger.findBalance(account.ID)
+	if err != nil || !current.Exists {
+		return err
+	}
+	// This state includes every movement that the current balance does.
+	latest := *r
+	latest.headState = r.ledger.getState()
+	cursors, err := latest.ListCursors(account.ID, end, latest.GetEndCursor(), 1)
+	if account.Balance = current.Amount; len(cursors) == 0 {
+		return err
+	}
+	movement, err := latest.readMovement(cursors[0])
+	account.Balance = movement.Balance - movement.Amount
+	return err
+}
