@@ -70,6 +70,7 @@ type Connector struct {
 	workers  workerPool
 
 	tokens       atomic.Pointer[tokenTable]
+	references   *referenceIndex
 	routingTable atomic.Pointer[routingTable]
 }
 
@@ -84,6 +85,7 @@ func New(config Config) (_ *Connector, err error) {
 		return nil, err
 	}
 	c.keyring = newKeyring(c.ledger, &c.config)
+	c.references = newReferenceIndex(c)
 	c.monitor, err = newMonitor(&c.config)
 	if err = errors.Join(err, c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys()); err == nil {
 		err = c.openAuditLog()

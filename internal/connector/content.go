@@ -86,9 +86,6 @@ func decodeContent(plaintext []byte) (*content, error) {
 	if err != nil {
 		return nil, err
 	}
-	if reason := message.Check(); reason != nil {
-		return nil, errors.New(reason.Text)
-	}
 	if len(message.Transactions) != 1 || message.Kind == iso20022.KindStatusRequest {
 		return nil, fmt.Errorf("the message is a %s of %d transactions, expected one payment", message.Kind, len(message.Transactions))
 	}

@@ -1,9 +1,7 @@
 package connector
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -41,84 +39,6 @@ type IncomingPage struct {
 	Payments []IncomingPayment `json:"payments"`
 	Next     client.Cursor     `json:"next"`
 	HasMore  bool              `json:"has_more"`
-}
-
-// movement is a debit or credit with its reference decrypted.
-type movement struct {
-	*client.Movement
-	content
-	// contentErr says why content is empty.
-	contentErr error
-}
-
-// readMovement fails only if a later attempt may read the content. Any other fault is the payer's or permanent, and
-// must not hold up the movements that follow.
-func (c *Connector) readMovement(ctx context.Context, source *client.Movement) (*movement, error) {
-	read := &movement{Movement: source}
-	if source.Transfer == nil {
-		return read, nil
-	}
-	payload, err := c.keyring.readContent(ctx, source.Transfer)
-	if _, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable {
-		read.contentErr = err
-		return read, nil
-	} else if err != nil {
-		return nil, err
-	}
-	if payload.transaction != nil {
-		read.contentErr = c.checkDeliveredMessage(source.Transfer, payload.transaction)
-	}
-	if read.contentErr == nil {
-		read.content = *payload
-	}
-	return read, nil
-}
-
-// checkDeliveredMessage refuses a message that says something else than its transfer did. Another firm wrote it.
-func (c *Connector) checkDeliveredMessage(transfer *protocol.Transfer, transaction *iso20022.Transaction) error {
-	if reason := transaction.Check(); reason != nil {
-		return fmt.Errorf("the message is invalid: %s", reason.Text)
-	}
-	if currency, amount, _ := parseSettlementAmount(transaction); currency != transfer.Currency || amount != transfer.Amount {
-		return fmt.Errorf("the message states %.40q of %.8q, which is not the transfer's amount", transaction.Amount, transaction.Currency)
-	}
-	if c.deriveMessageID(transaction.References) != transfer.ID {
-		return errors.New("the message's identification is not the transfer's")
-	}
-	if isReturn := transaction.Kind() == iso20022.KindReturn; isReturn != (transfer.ReturnOf != nil) {
-		return fmt.Errorf("the message is a %s, but the transfer has kind %s", transaction.Kind(), transfer.Kind)
-	} else if isReturn && c.deriveMessageID(transaction.Original) != *transfer.ReturnOf {
-		return errors.New("the message names another original than the transfer")
-	}
-	table := c.routingTable.Load()
-	for index, side := range []iso20022.Side{transaction.GetSender(), transaction.GetReceiver()} {
-		actual := []protocol.AccountID{transfer.Debit, transfer.Credit}[index]
-		if account, unknown := table.resolveAccount(side, transfer.Currency, ""); unknown == nil && account.Firm() != actual.Firm() {
-			return fmt.Errorf("the message names an agent of firm %d, but the transfer has account %s", account.Firm(), actual)
-		}
-	}
-	return nil
-}
-
-func (m *movement) buildEntry() *iso20022.Entry {
-	entry := &iso20022.Entry{
-		Account: m.Account.String(), Amount: formatAmount(m.Amount, m.Currency), Currency: m.Currency.String(),
-		Time: time.UnixMilli(int64(m.Timestamp)), Position: formatPosition(m.Position), Details: m.details,
-	}
-	if m.Transfer == nil {
-		return entry
-	}
-	if entry.CounterAccount = m.Transfer.Debit.String(); m.Amount < 0 {
-		entry.CounterAccount = m.Transfer.Credit.String()
-	}
-	entry.IsReturn, entry.References.UETR = m.Transfer.ReturnOf != nil, cmp.Or(m.Transfer.ReturnOf, &m.Transfer.ID).String()
-	if m.transaction != nil {
-		entry.References, entry.ReturnReason = m.transaction.References, m.transaction.GetReturnReason()
-	}
-	if m.contentErr != nil {
-		entry.Note = m.contentErr.Error()
-	}
-	return entry
 }
 
 func isIncomingPayment(source *client.Movement) bool {

@@ -1,7 +1,6 @@
 package connector
 
 import (
-	"bytes"
 	"encoding/json"
 	"encoding/xml"
 	"fmt"
@@ -9,15 +8,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/iso20022/schematest"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/node"
 	"github.com/dovetail-clearing/dovetail/internal/node/nodetest"
@@ -28,8 +26,6 @@ import (
 
 const (
 	testToken = "a-token-of-the-connector-tests"
-	// sharedDirectory has the ISO 20022 schemas and samples, which are no part of the repository.
-	sharedDirectory = "../../../shared/iso20022"
 	// firmWithoutKey has published no encryption key.
 	firmWithoutKey = 3
 )
@@ -211,45 +207,22 @@ func (c *testConnector) requireStatuses(message, expected string) {
 	}
 }
 
-var messageNamePattern = regexp.MustCompile(`[a-z]{4}\.[0-9]{3}\.001\.[0-9]{2}`)
-
-// runValidator returns xmllint's complaints about document. It has none without xmllint or the schema of the
-// document's version; TestSchemaValidationRejectsAnInvalidDocument is then skipped, and says so.
-func runValidator(document []byte) string {
-	schema := filepath.Join(sharedDirectory, "schemas", string(messageNamePattern.Find(document))+".xsd")
-	if findValidatorFault(schema) != nil {
-		return ""
-	}
-	command := exec.Command("xmllint", "--noout", "--nonet", "--schema", schema, "-")
-	command.Stdin = bytes.NewReader(document)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Sprintf("%v: %s", err, output)
-	}
-	return ""
-}
-
-func findValidatorFault(schema string) error {
-	if _, err := exec.LookPath("xmllint"); err != nil {
-		return err
-	}
-	_, err := os.Stat(schema)
-	return err
-}
-
+// validateDocument checks nothing without xmllint or the schema of the document's version;
+// TestSchemaValidationRejectsAnInvalidDocument is then skipped, and says so.
 func validateDocument(t *testing.T, document []byte) {
 	t.Helper()
-	if complaints := runValidator(document); complaints != "" {
-		t.Fatalf("%s\n%s", complaints, document)
+	if err := schematest.Validate(document); err != nil {
+		t.Fatalf("%v\n%.5000s", err, document)
 	}
 }
 
 func TestSchemaValidationRejectsAnInvalidDocument(t *testing.T) {
-	if err := findValidatorFault(sharedDirectory); err != nil {
-		t.Skipf("no test validates messages against the schemas, which takes xmllint (libxml2-utils) and %s: %v", sharedDirectory, err)
+	if err := schematest.CheckAvailability("pacs.008.001.09"); err != nil {
+		t.Skipf("no test validates messages against the schemas, which takes xmllint (libxml2-utils) and %s: %v", schematest.Directory, err)
 	}
 	valid := buildCreditTransfer(buildTransaction(1, "1"))
 	validateDocument(t, []byte(valid))
-	if runValidator([]byte(strings.Replace(valid, "<ChrgBr>SLEV</ChrgBr>", "", 1))) == "" {
+	if schematest.Validate([]byte(strings.Replace(valid, "<ChrgBr>SLEV</ChrgBr>", "", 1))) == nil {
 		t.Error("a pacs.008 without ChrgBr is valid")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/iso20022"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func newOfflineConnector() *Connector {
@@ -46,13 +47,18 @@ func FuzzMessage(f *testing.F) {
 			return
 		}
 		for _, transaction := range message.Transactions {
-			in := offline.convertTransaction(transaction)
-			if in.refusal != nil {
+			in := &instruction{transfer: protocol.Transfer{ID: offline.deriveMessageID(transaction.References)}, fingerprint: transaction.ComputeDigest()}
+			if transaction.Check() != nil {
+				continue
+			}
+			// A deadline in the past needs the ledger.
+			if _, end, _ := transaction.GetPeriod(); end.Element != "" || offline.completeInstruction(t.Context(), in, message, transaction) != nil {
 				continue
 			}
 			decoded, err := decodeContent(in.plaintext)
 			require.NoError(t, err)
-			require.NoError(t, offline.checkDeliveredMessage(&in.transfer, decoded.transaction))
+			require.NoError(t, offline.checkDeliveredMessage(t.Context(), &in.transfer, decoded))
+			require.NoError(t, offline.correctAgents(&in.transfer, decoded))
 			if computeFingerprint(in.transfer, decoded) != in.fingerprint {
 				t.Fatalf("the fingerprint of %s differs from that of its source", decoded.document)
 			}

@@ -24,6 +24,8 @@ type instruction struct {
 	denial *client.Problem
 	// original is set for a return. Connector.resolveReturn completes its transfer.
 	original *original
+	// deadline, unless zero, is the last ledger time at which the payment may settle.
+	deadline protocol.Time
 	// payment is set once the instruction has an outcome or an attempt.
 	payment *payment
 }

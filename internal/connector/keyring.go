@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ type keyring struct {
 	mutex          sync.Mutex
 	opener         *envelope.Opener
 	publishedKeys  map[protocol.FirmID]protocol.PublicKey
+	firms          []protocol.FirmID
 	refreshTime    time.Time
 	registryHeight uint64
 	sealersByPayee map[protocol.FirmID]*envelope.Sealer
@@ -68,7 +70,9 @@ func (k *keyring) loadPublishedKeys(ctx context.Context) error {
 		return fmt.Errorf("read the registry: %w", err)
 	}
 	publishedKeys := make(map[protocol.FirmID]protocol.PublicKey)
+	var firms []protocol.FirmID
 	for _, firm := range registry.Firms {
+		firms = append(firms, firm.ID)
 		if firm.EncryptionKey != (protocol.PublicKey{}) {
 			publishedKeys[firm.ID] = firm.EncryptionKey
 		}
@@ -79,7 +83,7 @@ func (k *keyring) loadPublishedKeys(ctx context.Context) error {
 		clear(k.sealersByPayee)
 		k.sealersTime = startTime
 	}
-	k.publishedKeys, k.refreshTime, k.registryHeight = publishedKeys, startTime, registry.Height
+	k.publishedKeys, k.firms, k.refreshTime, k.registryHeight = publishedKeys, firms, startTime, registry.Height
 	return nil
 }
 
@@ -103,6 +107,20 @@ func (k *keyring) refresh(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// listFirms returns all firms of the registry as it was last read.
+func (k *keyring) listFirms(ctx context.Context) ([]protocol.FirmID, error) {
+	k.mutex.Lock()
+	firms := k.firms
+	k.mutex.Unlock()
+	if firms != nil {
+		return slices.Clone(firms), nil
+	}
+	err := k.refresh(ctx)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return slices.Clone(k.firms), err
 }
 
 // sealReference returns the reference of transfer that carries plaintext.

@@ -2,9 +2,12 @@ package connector
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"unicode/utf8"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -22,6 +25,20 @@ func (c *Connector) lookUpPayment(ctx context.Context, caller *token, id protoco
 	return record, err
 }
 
+// findMessages returns the firm's payments whose TxId or RtrId is key.
+func (c *Connector) findMessages(ctx context.Context, caller *token, key string) ([]*ledgerPayment, error) {
+	// A firm without a routing table must not pay for an index of messages.
+	if c.config.RoutingTableFile == "" || key == "" || utf8.RuneCountInString(key) > iso20022.MaxIDLength {
+		return nil, nil
+	}
+	returnID := c.deriveMessageID(iso20022.References{MessageName: string(iso20022.KindReturn), TransactionID: key})
+	if found, err := c.readPayment(ctx, caller, protocol.TransferKey{Firm: c.firm, ID: returnID}); found != nil || err != nil {
+		return []*ledgerPayment{found}, err
+	}
+	stated := &iso20022.Description{References: iso20022.References{TransactionID: key}}
+	return c.findPayments(ctx, &search{stated: stated, caller: caller, payers: []protocol.FirmID{c.firm}})
+}
+
 func (c *Connector) getPayment(call *call) error {
 	ctx, cancel := call.newContext(ledgerReadTimeout)
 	defer cancel()
@@ -30,6 +47,17 @@ func (c *Connector) getPayment(call *call) error {
 	record, err := c.lookUpPayment(ctx, call.token, id)
 	if err != nil {
 		return convertLedgerError(err)
+	}
+	if record == nil {
+		matches, err := c.findMessages(ctx, call.token, key)
+		switch {
+		case errors.Is(err, errAmbiguous) || len(matches) > 1:
+			return newProblem(client.CodeInvalidRequest, "several payments have the TxId or RtrId %q; ask for one by its UETR", key)
+		case err != nil:
+			return convertLedgerError(err)
+		case len(matches) == 1:
+			id, record = matches[0].key.ID, matches[0].record
+		}
 	}
 	if record == nil {
 		return newProblem(client.CodeNotFound, "the key has no position; a payment that was sent within the last %s may still get one", c.config.Client.Expiry)

@@ -4,20 +4,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/http"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/iso20022"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// maxZoneOffset is that of the time zone in which a date begins first.
-const maxZoneOffset = 14 * time.Hour
 
 // reasonsByCause has the reason for the name of each result or refusal that has a specific one.
 var reasonsByCause = map[string]iso20022.ReasonCode{
@@ -33,24 +28,22 @@ var reasonsByCause = map[string]iso20022.ReasonCode{
 	string(CodeNoEncryptionKey):                   iso20022.ReasonCreditorNotRegistered,
 }
 
-func newMessageRefusal(reason *iso20022.Reason) *outcome {
-	return &outcome{status: client.StatusRefused, code: client.CodeInvalidRequest, reason: reason.Code, detail: reason.Text}
-}
-
-func formatPosition(position protocol.Position) string {
-	if position == (protocol.Position{}) {
-		return ""
+// convertReason returns the outcome of a transaction that is not signed.
+func convertReason(reason *iso20022.Reason) *outcome {
+	result := &outcome{status: client.StatusRefused, code: client.CodeInvalidRequest, reason: reason.Code, detail: reason.Text}
+	if reason.IsTemporary {
+		result.status = client.StatusPending
 	}
-	return fmt.Sprintf("%d-%d", position.Height, position.Index)
+	return result
 }
 
-func convertToStatus(references iso20022.References, result outcome) iso20022.TransactionStatus {
-	status := iso20022.TransactionStatus{References: references, Code: iso20022.StatusRejected, Position: formatPosition(result.position)}
+func applyOutcome(status *iso20022.TransactionStatus, result outcome) {
+	status.Code, status.Reason, status.Position = iso20022.StatusRejected, nil, formatPosition(result.position)
 	cause, text := string(result.code), result.detail
 	switch result.status {
 	case client.StatusSettled:
 		status.Code = iso20022.StatusSettled
-		return status
+		return
 	case client.StatusPending:
 		status.Code = iso20022.StatusPending
 	case client.StatusRejected:
@@ -59,101 +52,62 @@ func convertToStatus(references iso20022.References, result outcome) iso20022.Tr
 	if text != "" {
 		status.Reason = &iso20022.Reason{Code: cmp.Or(result.reason, reasonsByCause[cause], iso20022.ReasonNarrative), Text: text}
 	}
-	return status
-}
-
-// deriveMessageID returns the transfer ID of the transaction with references.
-func (c *Connector) deriveMessageID(references iso20022.References) (id protocol.TransferID) {
-	isReturn := references.IsOfKind(iso20022.KindReturn)
-	switch {
-	case isReturn && references.TransactionID != "":
-		return c.hashTransferID("return-id", references.TransactionID)
-	case isReturn:
-		return c.hashTransferID("return-message", references.MessageID, references.UETR, references.EndToEndID)
-	case id.UnmarshalText([]byte(references.UETR)) == nil:
-		return id
-	case references.TransactionID != "":
-		return c.hashTransferID("transaction-id", references.TransactionID)
-	}
-	return c.hashTransferID("message", references.MessageID, references.InstructionID, references.EndToEndID)
-}
-
-// parseSettlementAmount also accepts the forms of xs:decimal that JSON does not have: "+1", "1." and ".5".
-func parseSettlementAmount(transaction *iso20022.Transaction) (currency protocol.Currency, _ protocol.Amount, _ *iso20022.Reason) {
-	_ = currency.UnmarshalText([]byte(transaction.Currency)) // The zero currency is not known.
-	if _, isKnown := paymentcsv.GetExponent(currency); !isKnown {
-		return currency, 0, iso20022.NewReason(iso20022.ReasonCurrencyNotAllowed, "currency %.8q has no minor unit in ISO 4217", transaction.Currency)
-	}
-	text := strings.TrimSuffix("0"+strings.TrimPrefix(transaction.Amount, "+"), ".")
-	if strings.Trim(text, "0.") == "" {
-		return currency, 0, iso20022.NewReason(iso20022.ReasonZeroAmount, "the amount is zero")
-	}
-	if integer, _, _ := strings.Cut(text, "."); len(integer) > 1 {
-		text = text[1:]
-	}
-	amount, err := parseAmount(text, currency)
-	if err != nil {
-		return currency, 0, iso20022.NewReason(iso20022.ReasonInvalidAmount, "%v", err)
-	}
-	return currency, amount, nil
-}
-
-// convertTransaction returns the instruction of a credit transfer or a return.
-func (c *Connector) convertTransaction(transaction *iso20022.Transaction) *instruction {
-	in := &instruction{transfer: protocol.Transfer{ID: c.deriveMessageID(transaction.References)}, fingerprint: transaction.ComputeDigest()}
-	if reason := c.completeInstruction(in, transaction); reason != nil {
-		in.refusal = newMessageRefusal(reason)
-	}
-	return in
-}
-
-func (c *Connector) completeInstruction(in *instruction, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
-	if reason = transaction.Check(); reason != nil {
-		return reason
-	}
-	if in.transfer.Currency, in.transfer.Amount, reason = parseSettlementAmount(transaction); reason != nil {
-		return reason
-	}
-	// A date may end with a time zone.
-	if date := transaction.SettlementDate; date != "" && date[:len(time.DateOnly)] > time.Now().UTC().Add(maxZoneOffset).Format(time.DateOnly) {
-		return iso20022.NewReason(iso20022.ReasonInvalidDate, "IntrBkSttlmDt is %s, but the ledger settles at once", date)
-	}
-	var err error
-	if in.plaintext, err = encodeMessage(transaction.ExtractDocument()); err != nil {
-		return iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", err)
-	}
-	if transaction.Kind() == iso20022.KindReturn {
-		return c.identifyOriginal(in, transaction)
-	}
-	return c.resolveAccounts(&in.transfer, transaction)
-}
-
-func (c *Connector) checkSender(account protocol.AccountID) *iso20022.Reason {
-	if account.Firm() != c.firm {
-		return iso20022.NewReason(iso20022.ReasonForbidden, "the sender has account %s, but this is the connector of firm %d", account, c.firm)
-	}
-	return nil
-}
-
-func (c *Connector) resolveAccounts(transfer *protocol.Transfer, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
-	table := c.routingTable.Load()
-	if transfer.Debit, reason = table.resolveAccount(transaction.GetSender(), transfer.Currency, iso20022.ReasonInvalidDebtorBank); reason != nil {
-		return reason
-	}
-	if reason = c.checkSender(transfer.Debit); reason != nil {
-		return reason
-	}
-	if transfer.Credit, reason = table.resolveAccount(transaction.GetReceiver(), transfer.Currency, iso20022.ReasonInvalidCreditorBank); reason != nil {
-		return reason
-	}
-	if transfer.Credit == transfer.Debit {
-		return iso20022.NewReason(iso20022.ReasonForbidden, "the sender and the receiver both have account %s", transfer.Debit)
-	}
-	return nil
 }
 
 func newRandomHeader() iso20022.Header {
 	return iso20022.Header{MessageID: rand.Text(), CreationTime: time.Now()}
+}
+
+// messageFault keeps every transaction of a message from being signed. It is the answer unless one of them is known.
+type messageFault struct {
+	reason *iso20022.Reason
+	// isProblem is set if the fault is one of the XML or the envelope, which a status report does not describe.
+	isProblem bool
+}
+
+func (c *Connector) findMessageFault(message *iso20022.Message) *messageFault {
+	if message.Fault != nil {
+		return &messageFault{reason: iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", message.Fault), isProblem: true}
+	}
+	if reason := message.Check(); reason != nil {
+		return &messageFault{reason: reason}
+	}
+	if err := c.checkHeaderAgents(message); err != nil {
+		return &messageFault{reason: iso20022.NewTemporaryReason(iso20022.ReasonInvalidFormat, "%v", err), isProblem: true}
+	}
+	return nil
+}
+
+// checkHeaderAgents compares the firms of the AppHdr's agents with those of a payment's. An agent that the routing
+// table lacks is the operator of a service, or a provider that sends for a firm.
+func (c *Connector) checkHeaderAgents(message *iso20022.Message) error {
+	if message.Kind == iso20022.KindStatusRequest || message.Envelope.IsCopy {
+		return nil
+	}
+	table := c.routingTable.Load()
+	from, to := message.Envelope.GetAgents()
+	if firm, isOther := table.findOtherFirm(from, c.firm); isOther {
+		return fmt.Errorf("the AppHdr has Fr %s of firm %d, but this is the connector of firm %d", from, firm, c.firm)
+	}
+	firm, isKnown := table.findFirm(to)
+	for _, transaction := range message.Transactions {
+		if !isKnown || transaction.Check() != nil {
+			continue
+		}
+		receiver := transaction.GetReceiver().Agent
+		if other, isOther := table.findOtherFirm(receiver, firm); isOther && !to.Matches(receiver) {
+			return fmt.Errorf("the AppHdr has To %s of firm %d, but the Document has the receiver %s of firm %d", to, firm, receiver, other)
+		}
+	}
+	return nil
+}
+
+func (f *messageFault) writeResponse(call *call, report *iso20022.StatusReport) error {
+	if f.isProblem {
+		return newProblem(client.CodeInvalidRequest, "%s", f.reason.Text)
+	}
+	call.writeBody(http.StatusOK, mediaTypeXML, report.EncodeRejection(newRandomHeader(), f.reason))
+	return nil
 }
 
 func (c *Connector) postMessage(call *call) error {
@@ -165,113 +119,159 @@ func (c *Connector) postMessage(call *call) error {
 	if err != nil {
 		return newProblem(client.CodeInvalidRequest, "%v", err)
 	}
-	if reason := message.Check(); reason != nil {
-		call.writeBody(http.StatusOK, mediaTypeXML, iso20022.EncodeRejection(newRandomHeader(), message, reason))
-		return nil
-	}
+	report, fault := iso20022.NewStatusReport(message), c.findMessageFault(message)
 	var statuses []iso20022.TransactionStatus
-	if message.Kind != iso20022.KindStatusRequest {
-		if statuses, err = c.payMessage(call, message, wait); err != nil {
+	switch {
+	case fault != nil && (message.Kind == iso20022.KindStatusRequest || len(message.Transactions) == 0):
+		return fault.writeResponse(call, report)
+	case message.Kind == iso20022.KindStatusRequest:
+		if statuses, err = c.answerStatusRequests(call, message); err != nil {
+			return convertLedgerError(err)
+		}
+	default:
+		// Nothing below uses message, so its tree is not kept during the wait.
+		submission := c.convertMessage(call, message, fault)
+		if err := c.paySubmission(call, submission, wait); err != nil {
 			return err
 		}
-	} else if statuses, err = c.answerStatusRequests(call, message); err != nil {
-		return convertLedgerError(err)
+		if fault != nil && submission.isEntirelyRefused() {
+			return fault.writeResponse(call, report)
+		}
+		statuses = submission.listStatuses()
 	}
-	call.writeBody(http.StatusOK, mediaTypeXML, iso20022.EncodeStatusReport(newRandomHeader(), statuses))
+	call.writeBody(http.StatusOK, mediaTypeXML, report.EncodeStatuses(newRandomHeader(), statuses))
 	return nil
 }
 
-func (c *Connector) payMessage(call *call, message *iso20022.Message, wait time.Duration) ([]iso20022.TransactionStatus, error) {
-	statuses := make([]iso20022.TransactionStatus, len(message.Transactions))
-	var instructions []*instruction
-	var indexes []int
-	firstIndexes := make(map[protocol.TransferID]int)
-	for index, transaction := range message.Transactions {
-		in := c.convertTransaction(transaction)
-		if first, isRepeated := firstIndexes[in.transfer.ID]; isRepeated {
-			statuses[index] = convertToStatus(transaction.References, *newRefusal(client.CodeIDConflict, "transaction %d of this message has the same identification", first+1))
-			continue
-		}
-		firstIndexes[in.transfer.ID] = index
-		instructions, indexes = append(instructions, in), append(indexes, index)
-		statuses[index].References = transaction.References
-	}
-	// Nothing below uses message, so its tree is not kept during the wait.
-	outcomes, err := c.payInstructions(call, instructions, wait)
-	for offset, result := range outcomes {
-		statuses[indexes[offset]] = convertToStatus(statuses[indexes[offset]].References, result)
-	}
-	return statuses, err
+// submission is a message of payments without its tree.
+type submission struct {
+	kind         iso20022.Kind
+	isCopy       bool
+	transactions []submittedTransaction
 }
 
-func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
+type submittedTransaction struct {
+	instruction
+	status iso20022.TransactionStatus
+	origin string
+	// firstIndex is that of the message's first transaction with the same transfer ID.
+	firstIndex int
+	result     outcome
+}
+
+func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault *messageFault) *submission {
 	ctx, cancel := call.newContext(ledgerReadTimeout)
 	defer cancel()
-	statuses := make([]iso20022.TransactionStatus, len(message.Transactions))
-	for index, request := range message.Transactions {
-		var err error
-		if statuses[index], err = c.answerStatusRequest(ctx, call.token, request); err != nil {
-			return nil, err
+	converted := &submission{kind: message.Kind, isCopy: message.Envelope.IsCopy, transactions: make([]submittedTransaction, len(message.Transactions))}
+	_ = forEachIndex(len(message.Transactions), func(index int) error {
+		transaction, submitted := message.Transactions[index], &converted.transactions[index]
+		submitted.status, submitted.fingerprint = transaction.NewStatus(), transaction.ComputeDigest()
+		submitted.transfer.ID = c.deriveMessageID(transaction.References)
+		var reason *iso20022.Reason
+		switch {
+		case fault != nil:
+			reason = fault.reason
+		case converted.isCopy:
+			reason = iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "the message is a copy, which pays nothing, and the ledger does not have its original")
+		default:
+			reason = c.completeInstruction(ctx, &submitted.instruction, message, transaction)
+		}
+		if reason != nil {
+			submitted.refusal = convertReason(reason)
+		}
+		if submitted.plaintext != nil {
+			submitted.origin = describeOrigin(transaction)
+		}
+		return nil
+	})
+	firstIndexes := make(map[protocol.TransferID]int)
+	for index := range converted.transactions {
+		submitted := &converted.transactions[index]
+		if _, isRepeated := firstIndexes[submitted.transfer.ID]; !isRepeated {
+			firstIndexes[submitted.transfer.ID] = index
+		}
+		submitted.firstIndex = firstIndexes[submitted.transfer.ID]
+		// If the first were paid, the corrected message would pay it again with its new key.
+		if first := &converted.transactions[submitted.firstIndex]; first.origin != submitted.origin && first.origin != "" && submitted.origin != "" {
+			first.refusal = convertReason(newCollisionReason(message.Kind))
+			submitted.refusal = first.refusal
 		}
 	}
-	return statuses, nil
+	return converted
 }
 
-// answerStatusRequest gives no status if the request is at fault, because RJCT would read as the payment's.
-func (c *Connector) answerStatusRequest(ctx context.Context, caller *token, request *iso20022.Transaction) (iso20022.TransactionStatus, error) {
-	original := request.Original
-	status := iso20022.TransactionStatus{References: original, Reason: request.Check()}
-	if status.Reason != nil {
-		return status, nil
-	}
-	record, err := c.lookUpPayment(ctx, caller, c.deriveMessageID(original))
-	switch {
-	case err != nil:
-		return status, err
-	case record != nil:
-		isOther, err := c.isOtherPayment(ctx, record.Transfer, original.EndToEndID)
-		if isOther {
-			return convertToStatus(original, *newRefusal(client.CodeIDConflict, "a payment with another EndToEndId has this identification")), nil
+// paySubmission sets the result of each transaction.
+func (c *Connector) paySubmission(call *call, paid *submission, wait time.Duration) error {
+	var instructions []*instruction
+	var indexes []int
+	for index := range paid.transactions {
+		if submitted := &paid.transactions[index]; submitted.firstIndex == index || submitted.refusal != nil {
+			instructions, indexes = append(instructions, &submitted.instruction), append(indexes, index)
+		} else {
+			submitted.plaintext = nil
 		}
-		return convertToStatus(original, convertRecord(record)), err
-	case !isIdentifying(original):
-		status.Reason = iso20022.NewReason(iso20022.ReasonMissingElement, "no transaction has these references; give OrgnlUETR, or for a return its RtrId as OrgnlTxId")
-	case c.mayBeInTransit(request.OriginalTime):
-		status.Code = iso20022.StatusPending
-	default:
-		status.Code, status.Reason = iso20022.StatusRejected, iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "the ledger has no such transaction")
 	}
-	return status, nil
-}
-
-// isIdentifying reports whether references decide the transfer ID, whatever other references the original had.
-func isIdentifying(references iso20022.References) bool {
-	if references.IsOfKind(iso20022.KindReturn) || references.PredatesUETR() {
-		return references.TransactionID != ""
-	}
-	return references.UETR != ""
-}
-
-// mayBeInTransit reports whether another connector may hold an unexpired transaction for a message of creationTime.
-func (c *Connector) mayBeInTransit(creationTime string) bool {
-	created, err := time.Parse(time.RFC3339, creationTime)
+	outcomes, err := c.payInstructions(call, instructions, wait)
 	if err != nil {
-		created, err = time.Parse(time.RFC3339, creationTime+"Z")
+		return err
 	}
-	return err == nil && time.Since(created).Abs() < c.config.Client.Expiry+expiryMargin
+	for offset, result := range outcomes {
+		paid.transactions[indexes[offset]].result = result
+	}
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	return forEachIndex(len(paid.transactions), func(index int) error {
+		submitted := &paid.transactions[index]
+		if submitted.firstIndex != index {
+			c.resolveRepetition(ctx, submitted, &paid.transactions[submitted.firstIndex])
+		}
+		if submitted.result.code == client.CodeIDConflict && submitted.origin != "" && c.hasOtherOrigin(ctx, submitted) {
+			submitted.result = *convertReason(newCollisionReason(paid.kind))
+		}
+		return nil
+	})
 }
 
-// isOtherPayment reports whether transfer, which may be nil, has another EndToEndId than endToEndID. Two payments
-// can name one UETR, and only the first has the position.
-func (c *Connector) isOtherPayment(ctx context.Context, transfer *protocol.Transfer, endToEndID string) (bool, error) {
-	if transfer == nil || endToEndID == "" || endToEndID == iso20022.NotProvided {
-		return false, nil
+// resolveRepetition answers a transaction with the transfer ID of an earlier one of its message. The ledger decides
+// between different contents, because another connector may hold either.
+func (c *Connector) resolveRepetition(ctx context.Context, repeated, first *submittedTransaction) {
+	detail := fmt.Sprintf("transaction %d of this message has the same identification", repeated.firstIndex+1)
+	switch {
+	case repeated.refusal != nil && (repeated.fingerprint != first.fingerprint || repeated.result == *repeated.refusal):
+	case repeated.fingerprint == first.fingerprint:
+		repeated.result = *newRefusal(client.CodeIDConflict, "%s", detail)
+	default:
+		var isFound bool
+		if repeated.result, isFound = c.payer.readFirstOutcome(ctx, repeated.transfer.ID, repeated.fingerprint); !isFound {
+			repeated.result = newFailure(CodeKeyInUse, "%s", detail)
+		}
 	}
-	payload, err := c.keyring.readContent(ctx, transfer)
-	if _, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable {
-		return false, nil
-	} else if err != nil {
-		return false, err
+}
+
+// hasOtherOrigin reports whether the transfer that has the ID of submitted is known to be no variant of it.
+func (c *Connector) hasOtherOrigin(ctx context.Context, submitted *submittedTransaction) bool {
+	record, _ := c.payer.lookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: submitted.transfer.ID})
+	if record == nil || record.Transfer == nil {
+		return false
 	}
-	return payload.details.EndToEndID != "" && payload.details.EndToEndID != endToEndID, nil
+	payload, err := c.keyring.readContent(ctx, record.Transfer)
+	return err == nil && payload.transaction != nil && describeOrigin(payload.transaction) != submitted.origin
+}
+
+func (t *submittedTransaction) isRefused() bool { return t.refusal != nil && t.result == *t.refusal }
+
+func (s *submission) isEntirelyRefused() bool {
+	return !slices.ContainsFunc(s.transactions, func(submitted submittedTransaction) bool { return !submitted.isRefused() })
+}
+
+func (s *submission) listStatuses() []iso20022.TransactionStatus {
+	statuses := make([]iso20022.TransactionStatus, len(s.transactions))
+	for index := range s.transactions {
+		submitted := &s.transactions[index]
+		statuses[index] = submitted.status
+		if applyOutcome(&statuses[index], submitted.result); s.isCopy && submitted.isRefused() {
+			statuses[index].Code = "" // PDNG would ask for the copy again.
+		}
+	}
+	return statuses
 }

@@ -53,11 +53,11 @@ func TestCreditTransferGetsItsReasonCode(t *testing.T) {
 		}
 		for index, test := range [][3]string{
 			{">5<", ">+5.<", "ACSC"}, {">5<", ">.50000<", "ACSC"}, {">5<", ">0.00<", "RJCT AM01"}, {">5<", ">5.001<", "RJCT AM12"}, {">5<", ">5e2<", "RJCT FF01"},
-			{">5<", ">2000000<", "RJCT AM04"}, {"USD", "EUR", "RJCT AM03"}, {"USD", "usd", "RJCT AM03"},
-			{"AAAAUS33", "ZZZZUS33", "RJCT RC03"}, {"BBBBUS33", "ZZZZUS33", "RJCT RC04"}, {"BBBBUS33", "CCCCUS33", "RJCT AC03"}, {"BBBBUS33", "DDDDUS33", "PDNG CNOR"},
-			{"AAAAUS33", "CCCCUS33", "RJCT AG01"}, {"BBBBUS33", "AAAAUS33", "RJCT AG01"},
-			{"<Dbtr>", "<InstdAgt><FinInstnId><BICFI>ZZZZUS33</BICFI></FinInstnId></InstdAgt><Dbtr>", "RJCT RC04"},
-			{"<ChrgBr>", "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><ChrgBr>", "RJCT DT01"}, {"<ChrgBr>SLEV</ChrgBr>", "", "RJCT FF01"},
+			{">5<", ">2000000<", "RJCT AM04"}, {"USD", "EUR", "PDNG AM03"}, {"USD", "usd", "RJCT AM03"},
+			{"AAAAUS33", "ZZZZUS33", "PDNG RC03"}, {"BBBBUS33", "ZZZZUS33", "PDNG RC04"}, {"BBBBUS33", "CCCCUS33", "RJCT AC03"}, {"BBBBUS33", "DDDDUS33", "PDNG CNOR"},
+			{"AAAAUS33", "CCCCUS33", "PDNG AG01"}, {"BBBBUS33", "AAAAUS33", "PDNG AG01"},
+			{"<Dbtr>", "<InstdAgt><FinInstnId><BICFI>ZZZZUS33</BICFI></FinInstnId></InstdAgt><Dbtr>", "PDNG RC04"},
+			{"<ChrgBr>", "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><ChrgBr>", "PDNG DT01"}, {"<ChrgBr>SLEV</ChrgBr>", "", "RJCT FF01"},
 			{"<ChrgBr>", `<IntrBkSttlmAmt Ccy="USD">9</IntrBkSttlmAmt><ChrgBr>`, "RJCT FF01"}, {"-4000-", "-1000-", "RJCT FF01"},
 			{"<EndToEndId>", "<EndToEndId>" + strings.Repeat("x", 35), "RJCT FF01"}, {"<RmtInf>", "<RmtInf>" + incompressible.String(), "RJCT FF01"},
 			{"<NbOfTxs>1", "<NbOfTxs>2", "group RJCT AM18"}, {"<SttlmInf>", "<CtrlSum>5.01</CtrlSum><SttlmInf>", "group RJCT AM10"},
@@ -114,21 +114,20 @@ func TestEachTransactionReachesItsPayeeAloneAndInItsVersion(t *testing.T) {
 		longAgo := time.Now().Add(-time.Hour)
 		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", longAgo, formatOriginal(1, 1)), "ACSC")
 		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", longAgo, formatOriginal(9, 1)), "RJCT AM05")
-		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", longAgo, formatOriginal(9, 9)), "RJCT AG09")
-		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", time.Now(), formatOriginal(9, 9)), "PDNG")
-		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", longAgo, "<OrgnlEndToEndId>E1</OrgnlEndToEndId>"), "CH21")
+		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", longAgo, formatOriginal(9, 9)), "PDNG AG09")
+		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", longAgo, "<OrgnlEndToEndId>E9</OrgnlEndToEndId>"), "CH21")
 		payer.requireStatuses(buildStatusRequest("pacs.008.001.02", longAgo, "<OrgnlTxId>T4</OrgnlTxId>"), "ACSC")
-		payer.requireStatuses(buildStatusRequest("pacs.008.001.02", longAgo, "<OrgnlTxId>T5</OrgnlTxId>"), "RJCT AG09")
+		payer.requireStatuses(buildStatusRequest("pacs.008.001.02", longAgo, "<OrgnlTxId>T5</OrgnlTxId>"), "PDNG AG09")
 	})
 }
 
 func TestMessageThatContradictsItsTransferIsNotDelivered(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer := f.newConnector(0)
-		// The last reference is not a message, and the one before it names another firm as the sender.
+		// The third reference is not a message, and the last one names another firm as the sender.
 		for index, document := range []string{
 			buildCreditTransfer(buildTransaction(0, "1000")), buildCreditTransfer(buildTransaction(9, "1")),
-			buildCreditTransfer(strings.Replace(buildTransaction(2, "1"), "AAAAUS33", "CCCCUS33", 1)), "text",
+			"text", buildCreditTransfer(strings.Replace(buildTransaction(3, "1"), "AAAAUS33", "CCCCUS33", 1)),
 		} {
 			transfer := protocol.Transfer{ID: payer.deriveTransferID(formatUETR(index)), Debit: protocol.NewAccountID(0, 0), Credit: protocol.NewAccountID(1, 0), Currency: devnet.Currency, Amount: 100}
 			transfer.Reference = require.Value(payer.keyring.sealReference(f.Context(), transfer, require.Value(encodeMessage([]byte(document)))))
@@ -139,7 +138,10 @@ func TestMessageThatContradictsItsTransferIsNotDelivered(t *testing.T) {
 		if len(payments) != 4 {
 			f.Fatalf("the payee has %d payments, expected 4", len(payments))
 		}
-		for _, incoming := range payments {
+		if last := payments[3]; !strings.Contains(last.Message, "<InstgAgt><FinInstnId><Othr><Id>F0-0<") || !strings.Contains(last.DetailsError, "firm 2") {
+			f.Errorf("the payee has %+v, expected the true sender and an error", last)
+		}
+		for _, incoming := range payments[:3] {
 			if incoming.Message != "" || incoming.Remittance != "" || incoming.DetailsError == "" {
 				f.Errorf("the payee has %+v, expected only an error", incoming)
 			}

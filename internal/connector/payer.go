@@ -26,6 +26,7 @@ const (
 type payment struct {
 	transfer    protocol.Transfer
 	fingerprint fingerprint
+	deadline    protocol.Time
 	admission   *admission
 	// done is closed once outcome is set.
 	done    chan struct{}
@@ -136,7 +137,7 @@ func (p *payer) startPayments(caller *token, instructions []*instruction) (err e
 	for _, in := range instructions {
 		if in.payment == nil && p.open[in.transfer.ID] == nil {
 			added, byteCount = append(added, in), byteCount+openPaymentBytes+2*len(in.transfer.Reference)
-			if in.transfer.Kind == protocol.TransferReturn {
+			if in.transfer.Kind == protocol.TransferReturn || in.deadline != 0 {
 				byteCount += ownTransactionBytes
 			}
 		}
@@ -171,7 +172,7 @@ func (p *payer) openPayment(admitted *admission, in *instruction) *payment {
 		// Another connector may settle the content of in first, or may have done so.
 		return newFinishedPayment(newFailure(CodeKeyInUse, "a payment with the same key and other content is in progress"))
 	}
-	opened := &payment{transfer: in.transfer, fingerprint: in.fingerprint, admission: admitted, done: make(chan struct{})}
+	opened := &payment{transfer: in.transfer, fingerprint: in.fingerprint, deadline: in.deadline, admission: admitted, done: make(chan struct{})}
 	p.open[in.transfer.ID] = opened
 	p.addOpenDebit(in.transfer.Debit, in.transfer.Amount)
 	return opened

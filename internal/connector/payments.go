@@ -70,12 +70,12 @@ func parseAmount(text string, currency protocol.Currency) (protocol.Amount, erro
 	return paymentcsv.ParseAmount(text, currency, paymentcsv.AmountFormat{IsMajor: true, DecimalSeparator: "."})
 }
 
-// formatAmount returns major units. A currency without a known minor unit counts whole units.
+// formatAmount returns major units. Without a known minor unit there are none, so the text is then no number.
 func formatAmount(amount protocol.Amount, currency protocol.Currency) string {
 	if text := paymentcsv.FormatMajor(amount, currency); text != "" {
 		return text
 	}
-	return strconv.FormatInt(int64(amount), 10)
+	return strconv.FormatInt(int64(amount), 10) + " minor units"
 }
 
 func checkDetails(details *iso20022.Details) error {

@@ -4,33 +4,14 @@ import (
 	"context"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // original names the payment that an instruction returns.
 type original struct {
 	key protocol.TransferKey
-	// endToEndID, unless empty, must be the original's.
-	endToEndID string
 	// hasAccounts is set if the caller stated the return's accounts, which must then be the original's, reversed.
 	hasAccounts bool
-}
-
-// identifyOriginal needs the receiver only for its firm, whose ID space has the original.
-func (c *Connector) identifyOriginal(in *instruction, transaction *iso20022.Transaction) *iso20022.Reason {
-	table := c.routingTable.Load()
-	if account, unknown := table.resolveAccount(transaction.GetSender(), in.transfer.Currency, ""); unknown == nil {
-		if reason := c.checkSender(account); reason != nil {
-			return reason
-		}
-	}
-	payerAccount, reason := table.resolveAccount(transaction.GetReceiver(), in.transfer.Currency, iso20022.ReasonInvalidCreditorBank)
-	if reason == nil {
-		key := protocol.TransferKey{Firm: payerAccount.Firm(), ID: c.deriveMessageID(transaction.Original)}
-		in.original = &original{key: key, endToEndID: transaction.Original.EndToEndID}
-	}
-	return reason
 }
 
 // resolveReturn makes in.transfer the return of in.original, or returns why it cannot.
@@ -48,14 +29,8 @@ func (c *Connector) resolveReturn(ctx context.Context, in *instruction) *outcome
 	if !record.Transfer.Kind.IsReturnable() {
 		return newRefusal(CodeUnknownOriginal, "payment %s has kind %s, which cannot be returned", key.ID, record.Transfer.Kind)
 	}
-	isOther, err := c.isOtherPayment(ctx, record.Transfer, in.original.endToEndID)
-	if err != nil {
-		return new(newFailure(client.CodeUnavailable, "read the original: %v", err))
-	}
 	transfer := protocol.NewReturn(in.transfer.ID, record.Transfer, in.transfer.Amount, nil)
 	switch {
-	case isOther:
-		return newRefusal(CodeUnknownOriginal, "payment %s has another EndToEndId", key.ID)
 	case transfer.Currency != in.transfer.Currency:
 		return newRefusal(client.CodeCurrencyMismatch, "the return is in %s, but the original is in %s", in.transfer.Currency, transfer.Currency)
 	case in.original.hasAccounts && (transfer.Debit != in.transfer.Debit || transfer.Credit != in.transfer.Credit):

@@ -21,7 +21,7 @@ func TestReturnsNeverExceedTheirOriginal(t *testing.T) {
 		payer.requireStatuses(buildCreditTransfer(buildTransaction(1, "10")), "ACSC")
 		time.Sleep(time.Second)
 		f.newConnector(2).requireStatuses(buildReturn("R1", original, "4"), "PDNG AG09")
-		payee.requireStatuses(buildReturn("R1", formatOriginal(2, 1), "4"), "RJCT AG09")
+		payee.requireStatuses(buildReturn("R1", formatOriginal(2, 1), "4"), "PDNG AG09")
 		payee.requireStatuses(buildReturn("R1", original, "4"), "ACSC")
 		f.newConnector(1).requireStatuses(buildReturn("R1", original, "4"), "ACSC")
 		payee.requireStatuses(buildReturn("R1", original, "5"), "RJCT AM05")

@@ -2,6 +2,7 @@ package connector
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -19,9 +20,6 @@ const RoutingTableHeader = "type,identifier,currency,account"
 
 const (
 	maxRoutingTableBytes = 64 << 20
-	// A BIC of institutionBICLength stands for all branches. With primaryBranch appended, it is the same BIC.
-	institutionBICLength = 8
-	primaryBranch        = "XXX"
 	// A spreadsheet drops the leading zero of a US routing number of 9 digits.
 	truncatedRoutingNumberLength = 8
 )
@@ -88,15 +86,42 @@ func (t *routingTable) addRow(fields []string) error {
 	if !slices.Contains([]iso20022.IdentifierType{iso20022.TypeBIC, iso20022.TypeRoutingNumber, iso20022.TypeIBAN}, identifier.Type) {
 		return fmt.Errorf("type is %.40q, expected bic, routing_number or iban", identifier.Type)
 	}
+	var clearingSystem string
+	if system, memberID, isQualified := strings.Cut(identifier.Value, ":"); isQualified && identifier.Type == iso20022.TypeRoutingNumber {
+		clearingSystem, identifier.Value = system, memberID
+	}
 	var currency protocol.Currency
 	var account protocol.AccountID
 	if err := errors.Join(identifier.CheckFormat(), currency.UnmarshalText([]byte(fields[2])), account.UnmarshalText([]byte(fields[3]))); err != nil {
 		return err
 	}
-	if identifier.Type == iso20022.TypeRoutingNumber && currency.String() == "USD" && len(identifier.Value) == truncatedRoutingNumberLength {
+	if identifier.Type == iso20022.TypeRoutingNumber && cmp.Or(clearingSystem, domesticSystems[currency.String()]) == domesticSystems["USD"] && len(identifier.Value) == truncatedRoutingNumberLength {
 		return fmt.Errorf("routing number %s has 8 digits, expected 9 for USD; a spreadsheet may have dropped a leading zero", identifier.Value)
 	}
-	identifier = normalizeIdentifier(identifier)
+	if err := t.addAccount(qualifyIdentifier(identifier, clearingSystem), currency, account); err != nil {
+		return err
+	}
+	if identifier.Type == iso20022.TypeRoutingNumber && clearingSystem == "" && domesticSystems[currency.String()] != "" {
+		return t.addAccount(qualifyIdentifier(identifier, domesticSystems[currency.String()]), currency, account)
+	}
+	return nil
+}
+
+// domesticSystems has the code of the clearing system that a routing number without one belongs to, by its currency.
+var domesticSystems = map[string]string{
+	"USD": "USABA", "CAD": "CACPA", "GBP": "GBDSC", "AUD": "AUBSB", "NZD": "NZNCC", "JPY": "JPZGN", "CHF": "CHBCC", "SEK": "SESBA", "PLN": "PLKNR",
+	"HKD": "HKNCC", "SGD": "SGIBG", "INR": "INFSC", "CNY": "CNAPS", "ZAR": "ZANCC",
+}
+
+// qualifyIdentifier returns the key of identifier. A member ID is unique only inside its clearing system.
+func qualifyIdentifier(identifier iso20022.Identifier, clearingSystem string) iso20022.Identifier {
+	if clearingSystem != "" {
+		identifier.Value = clearingSystem + ":" + identifier.Value
+	}
+	return identifier.Normalize()
+}
+
+func (t *routingTable) addAccount(identifier iso20022.Identifier, currency protocol.Currency, account protocol.AccountID) error {
 	if t.accounts[identifier] == nil {
 		t.accounts[identifier] = make(map[protocol.Currency]protocol.AccountID)
 	}
@@ -107,47 +132,108 @@ func (t *routingTable) addRow(fields []string) error {
 	return nil
 }
 
-func normalizeIdentifier(identifier iso20022.Identifier) iso20022.Identifier {
-	identifier.Value = strings.ToUpper(identifier.Value)
-	if identifier.Type == iso20022.TypeBIC && len(identifier.Value) > institutionBICLength {
-		identifier.Value = strings.TrimSuffix(identifier.Value, primaryBranch)
-	}
-	return identifier
+// listing has the accounts of one identifier.
+type listing struct {
+	name     string
+	accounts map[protocol.Currency]protocol.AccountID
 }
 
-func (t *routingTable) findAccounts(identifier iso20022.Identifier) map[protocol.Currency]protocol.AccountID {
-	identifier = normalizeIdentifier(identifier)
-	accounts := t.accounts[identifier]
-	if accounts == nil && identifier.Type == iso20022.TypeBIC && len(identifier.Value) > institutionBICLength {
-		identifier.Value = identifier.Value[:institutionBICLength]
-		return t.accounts[identifier]
+func listLedgerAccount(text string, currency protocol.Currency) listing {
+	var account protocol.AccountID
+	if text == "" || account.UnmarshalText([]byte(text)) != nil {
+		return listing{}
 	}
-	return accounts
+	return listing{text, map[protocol.Currency]protocol.AccountID{currency: account}}
 }
 
-// resolveAccount returns the account of side's agent. A listed IBAN selects another account of the agent's firm, or
-// stands in for a customer's agent that is not listed. unknownCode is the reason for an agent without an account.
+// findListings returns those of the agent's identifiers that have accounts, with the most specific first. A ledger
+// account stands for itself in currency.
+func (t *routingTable) findListings(agent iso20022.Agent, currency protocol.Currency) []listing {
+	member := qualifyIdentifier(iso20022.Identifier{Type: iso20022.TypeRoutingNumber, Value: agent.MemberID}, agent.ClearingSystem)
+	bic := iso20022.Identifier{Type: iso20022.TypeBIC, Value: agent.BIC}.Normalize()
+	if t.accounts[bic] == nil && len(bic.Value) > iso20022.InstitutionBICLength {
+		bic.Value = bic.Value[:iso20022.InstitutionBICLength]
+	}
+	listings := []listing{listLedgerAccount(agent.LedgerAccount, currency), {member.Value, t.accounts[member]}, {bic.Value, t.accounts[bic]}}
+	return slices.DeleteFunc(listings, func(found listing) bool { return found.accounts == nil })
+}
+
+// listFirms returns, in order, the firms at which an identifier of agent has an account.
+func (t *routingTable) listFirms(agent iso20022.Agent) (firms []protocol.FirmID) {
+	for _, found := range t.findListings(agent, protocol.Currency{}) {
+		for _, account := range found.accounts {
+			firms = append(firms, account.Firm())
+		}
+	}
+	slices.Sort(firms)
+	return slices.Compact(firms)
+}
+
+// findFirm returns the firm of agent, if it has exactly one.
+func (t *routingTable) findFirm(agent iso20022.Agent) (_ protocol.FirmID, isKnown bool) {
+	if firms := t.listFirms(agent); len(firms) == 1 {
+		return firms[0], true
+	}
+	return 0, false
+}
+
+// findOtherFirm returns the firm of an identifier of agent that has no account at expected.
+func (t *routingTable) findOtherFirm(agent iso20022.Agent, expected protocol.FirmID) (_ protocol.FirmID, isOther bool) {
+	for _, part := range []iso20022.Agent{{BIC: agent.BIC}, {ClearingSystem: agent.ClearingSystem, MemberID: agent.MemberID}, {LedgerAccount: agent.LedgerAccount}} {
+		if firms := t.listFirms(part); len(firms) > 0 && !slices.Contains(firms, expected) {
+			return firms[0], true
+		}
+	}
+	return 0, false
+}
+
+func (t *routingTable) findAccount(stated iso20022.Account, currency protocol.Currency) (_ protocol.AccountID, isListed bool) {
+	if account, isListed := listLedgerAccount(stated.LedgerAccount, currency).accounts[currency]; isListed {
+		return account, true
+	}
+	account, isListed := t.accounts[iso20022.Identifier{Type: iso20022.TypeIBAN, Value: stated.IBAN}.Normalize()][currency]
+	return account, isListed
+}
+
+// resolveAccount returns the account of side's agent, whose listed identifiers must be of one firm. A listed account of
+// the agent or its customer selects another account of that firm, or stands in for a customer's agent that is not
+// listed. unknownCode is the reason for an agent without an account.
 func (t *routingTable) resolveAccount(side iso20022.Side, currency protocol.Currency, unknownCode iso20022.ReasonCode) (protocol.AccountID, *iso20022.Reason) {
-	customerAccount, hasCustomerAccount := t.findAccounts(iso20022.Identifier{Type: iso20022.TypeIBAN, Value: side.IBAN})[currency]
-	for _, identifier := range side.Agent {
-		accounts := t.findAccounts(identifier)
-		if accounts == nil {
-			continue
-		}
-		account, hasCurrency := accounts[currency]
-		if !hasCurrency {
-			return 0, iso20022.NewReason(iso20022.ReasonCurrencyNotAllowed, "%s has no account in %s", identifier.Value, currency)
-		}
-		if hasCustomerAccount && customerAccount.Firm() == account.Firm() {
-			return customerAccount, nil
-		}
-		return account, nil
-	}
+	customerAccount, hasCustomerAccount := t.findAccount(side.CustomerAccount, currency)
+	listings := t.findListings(side.Agent, currency)
 	switch {
+	case len(listings) > 0:
 	case hasCustomerAccount && !side.IsExplicit:
 		return customerAccount, nil
-	case len(side.Agent) == 0:
-		return 0, iso20022.NewReason(unknownCode, "the agent has neither a BIC nor a routing number")
+	case side.Agent != (iso20022.Agent{}):
+		return 0, iso20022.NewTemporaryReason(unknownCode, "%s is not in the routing table", side.Agent)
+	default:
+		reason := iso20022.NewReason(unknownCode, "the agent has no BIC, routing number or ledger account")
+		reason.IsTemporary = !side.IsExplicit && side.CustomerAccount.IBAN != ""
+		return 0, reason
 	}
-	return 0, iso20022.NewReason(unknownCode, "%s is not in the routing table", side.Agent[0].Value)
+	account, hasCurrency := listings[0].accounts[currency]
+	if !hasCurrency {
+		return 0, iso20022.NewTemporaryReason(iso20022.ReasonCurrencyNotAllowed, "%s has no account in %s", listings[0].name, currency)
+	}
+	for _, other := range listings[1:] {
+		if otherAccount, hasCurrency := other.accounts[currency]; hasCurrency && otherAccount.Firm() != account.Firm() {
+			return 0, iso20022.NewTemporaryReason(unknownCode, "%s has account %s, but %s has account %s of another firm", listings[0].name, account, other.name, otherAccount)
+		}
+	}
+	if firm, isOther := t.findOtherFirm(side.Agent, account.Firm()); isOther {
+		return 0, iso20022.NewTemporaryReason(unknownCode, "%s are identifiers of the firms %d and %d", side.Agent, account.Firm(), firm)
+	}
+	agentAccount, hasAgentAccount := t.findAccount(side.AgentAccount, currency)
+	switch {
+	case hasAgentAccount && agentAccount.Firm() != account.Firm():
+		return 0, iso20022.NewTemporaryReason(unknownCode, "%s is of firm %d, but its stated account is %s", side.Agent, account.Firm(), agentAccount)
+	case hasCustomerAccount && customerAccount.Firm() != account.Firm() && !side.IsExplicit:
+		return 0, iso20022.NewTemporaryReason(unknownCode, "%s is of firm %d, but its customer's account is %s", side.Agent, account.Firm(), customerAccount)
+	case hasAgentAccount:
+		return agentAccount, nil
+	case hasCustomerAccount && customerAccount.Firm() == account.Firm():
+		return customerAccount, nil
+	}
+	return account, nil
 }

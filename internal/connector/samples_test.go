@@ -11,12 +11,13 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/iso20022/schematest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func readSample(t *testing.T, name string) string {
-	data, err := os.ReadFile(filepath.Join(sharedDirectory, "samples", name))
+	data, err := os.ReadFile(filepath.Join(schematest.Directory, "samples", name))
 	if err != nil {
 		t.Skipf("the ISO 20022 samples are absent: %v", err)
 	}
@@ -44,16 +45,16 @@ func (f *fixture) newSampleConnector(sample, agent string) *testConnector {
 }
 
 func TestEverySampleGetsItsAnswerOnAFreshLedger(t *testing.T) {
-	paths := require.Value(filepath.Glob(filepath.Join(sharedDirectory, "samples", "*.xml")))
+	paths := require.Value(filepath.Glob(filepath.Join(schematest.Directory, "samples", "*.xml")))
 	if len(paths) == 0 {
-		t.Skipf("the ISO 20022 samples are absent from %s", sharedDirectory)
+		t.Skipf("the ISO 20022 samples are absent from %s", schematest.Directory)
 	}
 	for _, path := range paths {
 		name, expected := filepath.Base(path), "ACSC"
 		if strings.HasPrefix(name, "CustomerCreditTransfer_Scenario2_") {
-			expected = "RJCT RC04" // Its instructed agent's routing number has a wrong check digit.
+			expected = "PDNG RC04" // Its instructed agent's routing number has a wrong check digit.
 		} else if !strings.HasSuffix(name, "pacs.008.xml") {
-			expected = "RJCT AG09" // A fresh ledger lacks the original.
+			expected = "PDNG AG09" // A fresh ledger lacks the original.
 		}
 		t.Run(name, func(t *testing.T) {
 			sample := readSample(t, name)
@@ -82,7 +83,7 @@ func TestSamplesThatFollowAPayment(t *testing.T) {
 			{"CustomerCreditTransfer_Scenario1_Step1_pacs.008", "ACSC"}, {"CustomerCreditTransfer_Scenario3_Step2_pacs.028", "ACSC"},
 			{"MessageRetrieval_Scenario1_Step2_pacs.008", "ACSC"}, {"MessageReject_Scenario2_Step1_pacs.008", "RJCT AM05"},
 			// The last return has the payment's UETR, but another EndToEndId.
-			{"PaymentReturn_Scenario1_Step4_pacs.004", "ACSC"}, {"PaymentReturn_Scenario4_Step2_pacs.004", "RJCT AG09"},
+			{"PaymentReturn_Scenario1_Step4_pacs.004", "ACSC"}, {"PaymentReturn_Scenario4_Step2_pacs.004", "PDNG AG09"},
 		},
 		{
 			{"PaymentReturn_Scenario4_Step1_pacs.008", "ACSC"}, {"CustomerCreditTransfer_Scenario3_Step2_pacs.028", "RJCT AM05"},

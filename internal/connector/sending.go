@@ -107,7 +107,9 @@ func countSharingPayments(sequence []*payment) int {
 var transferOverheadBytes = len(codec.Encode(new(protocol.Transfer)))
 
 // isSignedAlone reports whether the payment needs a transaction of its own, from payer.signAlone.
-func (p *payment) isSignedAlone() bool { return p.transfer.Kind == protocol.TransferReturn }
+func (p *payment) isSignedAlone() bool {
+	return p.transfer.Kind == protocol.TransferReturn || p.deadline != 0
+}
 
 func (p *payment) getEncodedBytes() int { return transferOverheadBytes + len(p.transfer.Reference) }
 
@@ -191,8 +193,18 @@ func (p *payer) sendPayments(payments []*payment, send sendFunc) {
 	}
 }
 
-func (p *payer) signAlone(ctx context.Context, signed *payment) (*protocol.Transaction, error) {
-	return p.signReturn(ctx, &signed.transfer)
+// signAlone returns a transaction that expires no later than the payment's deadline.
+func (p *payer) signAlone(ctx context.Context, signed *payment) (transaction *protocol.Transaction, err error) {
+	if signed.transfer.Kind == protocol.TransferReturn {
+		transaction, err = p.signReturn(ctx, &signed.transfer)
+	} else {
+		transaction, err = p.ledger.Sign(signed.transfer)
+	}
+	if err != nil || signed.deadline == 0 || transaction.Expiry <= signed.deadline {
+		return transaction, err
+	}
+	transaction.Expiry = signed.deadline
+	return transaction, transaction.Sign(p.config.Client.Network, p.config.Client.Signer)
 }
 
 func (p *payer) newAloneSender(sent *payment) sendFunc {

@@ -41,6 +41,7 @@ func listRoutes() []route {
 		{"GET /v1/iso20022/incoming", rightRead, pageBytes, []string{"cursor", "wait_ms"}, (*Connector).getIncomingMessage},
 		{"GET /v1/iso20022/camt.054", rightRead, pageBytes, feedParameters, (*Connector).getNotification},
 		{"GET /v1/iso20022/camt.053", rightRead, pageBytes, []string{"account", "date", "from_time", "to_time"}, (*Connector).getStatement},
+		{"GET /v1/iso20022/camt.052", rightRead, pageBytes, []string{"account", "from_time"}, (*Connector).getIntradayReport},
 		{"GET /metrics", rightMetrics, lookupBytes, nil, (*Connector).getMetrics},
 		{"GET /healthz", 0, 0, nil, (*Connector).getHealth},
 		{"GET /readyz", 0, 0, nil, (*Connector).getReadiness},

@@ -33,12 +33,34 @@ func (c *Connector) parseStatementQuery(call *call) (query client.StatementQuery
 	return query, call.parameterErr
 }
 
-// getStatement converts the validator's statement as it arrives, so its length is not limited by memory.
 func (c *Connector) getStatement(call *call) error {
 	query, err := c.parseStatementQuery(call)
 	if err != nil {
 		return err
 	}
+	return c.writeStatement(call, query, false)
+}
+
+// getIntradayReport reports up to the latest block, by default from the start of that block's UTC day.
+func (c *Connector) getIntradayReport(call *call) error {
+	query, err := c.parseStatementQuery(call)
+	if err != nil {
+		return err
+	}
+	if !call.query.Has("from_time") {
+		ctx, cancel := call.newContext(ledgerReadTimeout)
+		defer cancel()
+		status, err := c.ledger.GetStatus(ctx)
+		if err != nil {
+			return convertLedgerError(err)
+		}
+		query.FromTime = time.UnixMilli(int64(status.LedgerTime)).UTC().Truncate(24 * time.Hour)
+	}
+	return c.writeStatement(call, query, true)
+}
+
+// writeStatement converts the validator's statement as it arrives, so its length is not limited by memory.
+func (c *Connector) writeStatement(call *call, query client.StatementQuery, isIntraday bool) error {
 	ctx, cancel := context.WithCancel(call.request.Context())
 	defer cancel()
 	startTimer := time.AfterFunc(ledgerReadTimeout, cancel)
@@ -55,7 +77,11 @@ func (c *Connector) getStatement(call *call) error {
 		return convertLedgerError(err)
 	}
 	call.startResponse(http.StatusOK, mediaTypeXML)
-	header := c.deriveHeader(statement.ToTime, "statement", summary.Account, summary.FromHeight, summary.ToHeight, query.FromTime.UnixNano(), query.ToTime.UnixNano())
+	subject := "statement"
+	if isIntraday {
+		subject, statement.IsIntraday = "report", true
+	}
+	header := c.deriveHeader(statement.ToTime, subject, summary.Account, summary.FromHeight, summary.ToHeight, query.FromTime.UnixNano(), query.ToTime.UnixNano())
 	if err := c.writeEntries(ctx, decoder, iso20022.NewStatementWriter(call.writer, header, statement)); err != nil {
 		c.config.Logger.Warn("statement is incomplete", "account", query.Account, "error", err)
 		panic(http.ErrAbortHandler) // A broken connection tells the caller, which has had status 200.
@@ -94,10 +120,9 @@ func decodeStatementSummary(decoder *json.Decoder) (*client.StatementSummary, er
 }
 
 func (c *Connector) describeStatement(ctx context.Context, query *client.StatementQuery, summary *client.StatementSummary) (_ *iso20022.Statement, err error) {
-	statement := &iso20022.Statement{
-		Account: summary.Account.String(), Currency: summary.Currency.String(), FromTime: query.FromTime, ToTime: query.ToTime,
-		OpeningBalance: formatAmount(summary.OpeningBalance, summary.Currency), ClosingBalance: formatAmount(summary.ClosingBalance, summary.Currency),
-	}
+	statement := &iso20022.Statement{Account: summary.Account.String(), FromTime: query.FromTime, ToTime: query.ToTime}
+	statement.OpeningBalance, _ = formatMessageAmount(summary.OpeningBalance, summary.Currency)
+	statement.ClosingBalance, statement.Currency = formatMessageAmount(summary.ClosingBalance, summary.Currency)
 	if statement.FromTime.IsZero() {
 		if statement.FromTime, err = c.readBlockTime(ctx, 1); err != nil {
 			return nil, err

@@ -12,17 +12,20 @@ import (
 )
 
 var (
-	bicPattern     = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
-	uetrPattern    = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
-	decimalPattern = regexp.MustCompile(`^\+?([0-9]{1,32}(\.[0-9]{0,32})?|\.[0-9]{1,32})$`)
-	datePattern    = regexp.MustCompile(`^[0-9]{4}-[0-9]{2}-[0-9]{2}(Z|[+-][0-9]{2}:[0-9]{2})?$`)
+	bicPattern      = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
+	uetrPattern     = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
+	decimalPattern  = regexp.MustCompile(`^\+?([0-9]{1,32}(\.[0-9]{0,32})?|\.[0-9]{1,32})$`)
+	ibanPattern     = regexp.MustCompile(`^[A-Z]{2}[0-9]{2}[a-zA-Z0-9]{1,30}$`)
+	countryPattern  = regexp.MustCompile(`^[A-Z]{2}$`)
+	currencyPattern = regexp.MustCompile(`^[A-Z]{3}$`)
+	datePattern     = regexp.MustCompile(`^[0-9]{4}-[0-9]{2}-[0-9]{2}(Z|[+-][0-9]{2}:[0-9]{2})?$`)
 )
 
-// patterns and maxLengths have the schema's rules for the elements whose name decides their type.
+// patterns and maxLengths have the schema's rules for common elements whose name decides their type. They also hold where such an element is carried.
 var patterns = map[string]*regexp.Regexp{
 	"BIC": bicPattern, "BICFI": bicPattern, "UETR": uetrPattern, "OrgnlUETR": uetrPattern,
-	"IBAN":           regexp.MustCompile(`^[A-Z]{2}[0-9]{2}[a-zA-Z0-9]{1,30}$`),
-	"Ctry":           regexp.MustCompile(`^[A-Z]{2}$`),
+	"IBAN":           ibanPattern,
+	"Ctry":           countryPattern,
 	"ChrgBr":         regexp.MustCompile(`^(DEBT|CRED|SHAR|SLEV)$`),
 	"IntrBkSttlmAmt": decimalPattern, "RtrdIntrBkSttlmAmt": decimalPattern, "IntrBkSttlmDt": datePattern,
 	"CtrlSum": decimalPattern, "TtlIntrBkSttlmAmt": decimalPattern, "TtlRtrdIntrBkSttlmAmt": decimalPattern,
@@ -32,14 +35,6 @@ var maxLengths = map[string]int{
 	"MsgId": MaxIDLength, "InstrId": MaxIDLength, "EndToEndId": MaxIDLength, "TxId": MaxIDLength, "RtrId": MaxIDLength, "MmbId": MaxIDLength,
 	"OrgnlMsgId": MaxIDLength, "OrgnlMsgNmId": MaxIDLength, "OrgnlInstrId": MaxIDLength, "OrgnlEndToEndId": MaxIDLength, "OrgnlTxId": MaxIDLength,
 	"Nm": MaxNameLength, "Ustrd": remittanceLineLength, "AdrLine": addressLineLength,
-}
-
-// singleElements decide who pays what, and never repeat inside one parent. With two of them, the payee's system
-// might read another one than the connector.
-var singleElements = []string{
-	"GrpHdr", "MsgId", "NbOfTxs", "CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt", "PmtId", "EndToEndId", "TxId", "UETR", "RtrId", "OrgnlUETR",
-	"IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt", "IntrBkSttlmDt", "InstgAgt", "InstdAgt", "IntrmyAgt1", "DbtrAgt", "CdtrAgt", "DbtrAcct", "CdtrAcct",
-	"FinInstnId", "BIC", "BICFI", "ClrSysMmbId", "MmbId", "IBAN",
 }
 
 func checkText(name, text string) error {
@@ -56,33 +51,100 @@ func checkText(name, text string) error {
 	return nil
 }
 
-// checkChildren checks each child of parent, and the descendants of those that are not named skipped.
-func checkChildren(parent *element, skipped string) error {
-	var seen []string
+// checker compares elements with elements.txt.
+type checker struct {
+	// isStored relaxes the check for a message whose transfer has settled, possibly through a connector with other rules.
+	// Such a message may have any element, but no ambiguous amount, agent or identification.
+	isStored bool
+	// skipped names the children whose content is checked separately.
+	skipped string
+}
+
+func newFormatReason(format string, arguments ...any) *Reason {
+	return NewReason(ReasonInvalidFormat, format, arguments...)
+}
+
+func (c checker) checkChildren(parent *element, parentType *complexType, isCarried bool) *Reason {
+	if parentType != nil && parentType.isChoice && len(parent.children) > 1 && !c.isStored {
+		return newFormatReason("%s has %d children, expected one", parent.name, len(parent.children))
+	}
+	seen := make([]string, 0, 32)
 	for _, child := range parent.children {
-		if child.namespace != parent.namespace {
-			return fmt.Errorf("%.40s is in namespace %.80q, expected that of its parent", child.name, child.namespace)
+		definition := parentType.findField(child)
+		switch {
+		case child.namespace != parent.namespace:
+			return newFormatReason("%.40s is in namespace %.80q, expected that of its parent", child.name, child.namespace)
+		case definition == nil && c.isStored:
+			continue
+		case definition == nil:
+			return newFormatReason("%s has the unknown element %.40s", parent.name, child.name)
 		}
-		if slices.Contains(seen, child.name) {
-			return fmt.Errorf("%.40s repeats %s", parent.name, child.name)
+		isHonored := !isCarried && definition.class == classHonored
+		if definition.maxCount == 1 && (isHonored || !c.isStored) {
+			if slices.Contains(seen, getCurrentName(child.name)) {
+				return newFormatReason("%s repeats %s", parent.name, child.name)
+			}
+			seen = append(seen, getCurrentName(child.name))
 		}
-		if slices.Contains(singleElements, child.name) {
-			seen = append(seen, child.name)
+		if definition.class == classRefused && !c.isStored && (!isCarried || definition.typeName == typeAny) {
+			return NewReason(ReasonElementNotAllowed, "%s may change who is paid, when or whether, and the ledger cannot honor it", child.name)
 		}
-		if child.name == skipped || child.name == "SplmtryData" {
+		if child.name == c.skipped {
 			continue
 		}
-		if err := cmp.Or(checkText(child.name, child.text), checkChildren(child, "")); err != nil {
-			return err
+		if reason := (checker{isStored: c.isStored}).checkElement(child, definition, isHonored); reason != nil {
+			return reason
 		}
 	}
 	return nil
 }
 
-func checkRequired(parent *element, paths []string) error {
+func (c checker) checkElement(checked *element, definition *field, isHonored bool) *Reason {
+	if definition.typeName == typeAny {
+		return nil
+	}
+	text := checked.getText()
+	if err := checkText(checked.name, text); err != nil {
+		return newFormatReason("%v", err)
+	}
+	switch {
+	case c.isStored:
+	case checked.hasUnknownAttribute || checked.currency != "" && definition.typeName != typeAmount:
+		return newFormatReason("%s has an attribute that its type lacks", checked.name)
+	case definition.complexType != nil && text != "":
+		return newFormatReason("%s has the text %.40q, expected elements", checked.name, text)
+	case definition.complexType == nil && isHonored && !definition.isValid(text):
+		return newFormatReason("%s is %.48q, which is not valid for the type %s", checked.name, text, definition.typeName)
+	}
+	return c.checkChildren(checked, definition.complexType, !isHonored)
+}
+
+func checkRequired(parent *element, paths ...string) *Reason {
 	for _, path := range paths {
 		if parent.findChild(strings.Split(path, "/")...) == nil {
-			return fmt.Errorf("%s lacks %s", parent.name, path)
+			return newFormatReason("%s lacks %s", parent.name, path)
+		}
+	}
+	return nil
+}
+
+// maxSharedBytes bounds the elements that each transaction of a message with several is delivered with.
+const maxSharedBytes = 8 << 10
+
+// checkSharedElements checks all of the message but the content of its transactions.
+func (m *Message) checkSharedElements(isStored bool) *Reason {
+	reason := cmp.Or(checker{isStored: isStored, skipped: m.layout.transaction}.checkChildren(m.body, complexTypes[m.layout.bodyType], false),
+		checkRequired(m.header, m.layout.requiredHeader...))
+	switch {
+	case reason != nil || isStored:
+		return reason
+	case m.header.getText("SttlmInf", "SttlmMtd") == "COVE":
+		return NewReason(ReasonElementNotAllowed, "SttlmMtd is COVE, so a cover payment moves the money; send that pacs.009 instead")
+	case m.header.isTrue("GrpRtr"):
+		return NewReason(ReasonElementNotAllowed, "GrpRtr is true, but only the transactions that a message lists are returned")
+	case len(m.Transactions) > 1:
+		if byteCount := m.body.withChildren(m.shared...).countBytes(); byteCount > maxSharedBytes {
+			return newFormatReason("the group header has %d bytes, expected at most %d in a message of several transactions", byteCount, maxSharedBytes)
 		}
 	}
 	return nil
@@ -90,9 +152,18 @@ func checkRequired(parent *element, paths []string) error {
 
 // Check returns the reason to reject the whole message, or nil.
 func (m *Message) Check() *Reason {
-	if err := cmp.Or(checkChildren(m.body, m.layout.transaction), checkRequired(m.header, m.layout.requiredHeader)); err != nil {
-		return NewReason(ReasonInvalidFormat, "%v", err)
+	if m.sharedReason != nil && m.sharedReason.Code == ReasonInvalidFormat {
+		return m.sharedReason
 	}
+	return m.checkTotals()
+}
+
+// CheckStored replaces both checks for the only transaction of a message that a transfer carries.
+func (t *Transaction) CheckStored() *Reason {
+	return cmp.Or(t.message.checkSharedElements(true), t.message.checkTotals(), t.checkElements(true))
+}
+
+func (m *Message) checkTotals() *Reason {
 	if len(m.Transactions) == 0 {
 		return NewReason(ReasonMissingElement, "the message has no %s; each transaction must be listed", m.layout.transaction)
 	}
@@ -110,6 +181,9 @@ func (m *Message) checkTotal(name string) *Reason {
 	if total == nil {
 		return nil
 	}
+	if !decimalPattern.MatchString(total.getText()) {
+		return newFormatReason("%s is %.40q, expected a decimal number", name, total.getText())
+	}
 	sum := new(big.Rat)
 	for _, transaction := range m.Transactions {
 		if !decimalPattern.MatchString(transaction.Amount) {
@@ -121,17 +195,28 @@ func (m *Message) checkTotal(name string) *Reason {
 		amount, _ := new(big.Rat).SetString(transaction.Amount)
 		sum.Add(sum, amount)
 	}
-	if stated, _ := new(big.Rat).SetString(total.text); stated.Cmp(sum) != 0 {
+	if stated, _ := new(big.Rat).SetString(total.getText()); stated.Cmp(sum) != 0 {
 		digitCount, _ := sum.FloatPrec()
-		return NewReason(ReasonInvalidControlSum, "%s is %s, but the amounts sum to %s", name, total.text, sum.FloatString(digitCount))
+		return NewReason(ReasonInvalidControlSum, "%s is %s, but the amounts sum to %s", name, total.getText(), sum.FloatString(digitCount))
 	}
 	return nil
 }
 
+func (t *Transaction) checkElements(isStored bool) *Reason {
+	layout := t.message.layout
+	return cmp.Or(checker{isStored: isStored}.checkChildren(t.element, complexTypes[layout.transactionType], false), checkRequired(t.element, layout.requiredTransaction...))
+}
+
 // Check returns the reason to reject the transaction for its form, or nil.
 func (t *Transaction) Check() *Reason {
-	if err := cmp.Or(checkChildren(t.element, ""), checkRequired(t.element, t.message.layout.requiredTransaction)); err != nil {
-		return NewReason(ReasonInvalidFormat, "%v", err)
+	if reason := cmp.Or(t.message.sharedReason, t.checkElements(false)); reason != nil {
+		return reason
+	}
+	for _, name := range []string{"IntrBkSttlmDt", "InstgAgt", "InstdAgt"} {
+		own, inherited := t.element.findChild(name), t.message.inherited[name]
+		if own != nil && inherited.element != nil && t.message.computeElementDigest(own) != inherited.digest {
+			return newFormatReason("the transaction and the group header have different values of %s", name)
+		}
 	}
 	return nil
 }

@@ -1,9 +1,8 @@
 package iso20022
 
 import (
-	"bytes"
 	"cmp"
-	"io"
+	"slices"
 	"strings"
 	"time"
 )
@@ -17,23 +16,18 @@ type Entry struct {
 	Amount, Currency string
 	Time             time.Time
 	// Position is the entry's position in the ledger.
-	Position   string
+	Position string
+	// References are the payment's, or those of a return's original. ReturnID is set for a return.
 	References References
-	Details    Details
-	// IsReturn marks the return of an earlier transfer, with an optional ReturnReason.
-	IsReturn     bool
-	ReturnReason string
-	// Note says why Details are missing.
+	ReturnID   string
+	// Transaction is the payer's message. Without one, Details have the customer data.
+	Transaction *Transaction
+	Details     Details
+	// Note says why the payer's data is missing or doubtful.
 	Note string
 }
 
-// NotProvided is the conventional EndToEndId of a payment whose debtor gave none.
-const NotProvided = "NOTPROVIDED"
-
-const (
-	maxNoteLength       = 500
-	maxReasonCodeLength = 4
-)
+const maxNoteLength = 500
 
 func buildAmount(name, amount, currency string) *element {
 	return &element{name: name, currency: currency, text: strings.TrimPrefix(amount, "-")}
@@ -51,12 +45,14 @@ func buildDirection(amount string) *element {
 // buildTransactionCode returns a combination of the external code set of bank transaction codes.
 func (e *Entry) buildTransactionCode() *element {
 	domain, family, subfamily := "PMNT", "RCDT", "OTHR"
-	if isDebit(e.Amount) != e.IsReturn {
+	if isDebit(e.Amount) != (e.ReturnID != "") {
 		family = "ICDT" // a return belongs to the family of its original
 	}
 	switch {
-	case e.IsReturn:
+	case e.ReturnID != "":
 		subfamily = "RRTN"
+	case e.References.GetKind() == KindInstitutionTransfer:
+		subfamily = "FICT"
 	case e.CounterAccount == "" && isDebit(e.Amount):
 		domain, family = "CAMT", "MDOP"
 	case e.CounterAccount == "":
@@ -65,36 +61,102 @@ func (e *Entry) buildTransactionCode() *element {
 	return newElement("BkTxCd", newElement("Domn", newText("Cd", domain), newElement("Fmly", newText("Cd", family), newText("SubFmlyCd", subfamily))))
 }
 
-// buildAgents names the two ledger accounts.
-func (e *Entry) buildAgents(debitName, creditName string) (debitAgent, creditAgent *element) {
+// listAgents names the two ledger accounts.
+func (e *Entry) listAgents(debitName, creditName string) []*element {
 	debitAccount, creditAccount := e.CounterAccount, e.Account
 	if isDebit(e.Amount) {
 		debitAccount, creditAccount = creditAccount, debitAccount
 	}
-	return newText(debitName+"/FinInstnId/Othr/Id", debitAccount), newText(creditName+"/FinInstnId/Othr/Id", creditAccount)
+	return []*element{newText(debitName+"/FinInstnId/Othr/Id", debitAccount), newText(creditName+"/FinInstnId/Othr/Id", creditAccount)}
 }
 
 func (e *Entry) buildElement() *element {
-	entry := newElement("Ntry", buildAmount("Amt", e.Amount, e.Currency), buildDirection(e.Amount), newText("Sts/Cd", "BOOK"),
-		newText("BookgDt/DtTm", formatTime(e.Time)), newText("ValDt/DtTm", formatTime(e.Time)), newText("AcctSvcrRef", e.Position), e.buildTransactionCode())
-	if e.CounterAccount == "" {
-		return entry
+	references := &e.References
+	referenceList := newElement("Refs", newValidText("MsgId", references.MessageID), newValidText("InstrId", references.InstructionID),
+		newValidText("EndToEndId", references.EndToEndID), newValidText("UETR", references.UETR), newValidText("TxId", references.TransactionID),
+		newText("ClrSysRef", e.Position), buildOtherReference("RtrId", e.ReturnID))
+	details := newElement("TxDtls", referenceList)
+	var agents *element
+	if e.CounterAccount != "" {
+		agents = newElement("RltdAgts", e.listAgents("InstgAgt", "InstdAgt")...)
 	}
-	references, details := &e.References, &e.Details
-	debitAgent, creditAgent := e.buildAgents("InstgAgt", "InstdAgt")
-	entry.addChildren(newElement("NtryDtls", newElement("TxDtls",
-		newElement("Refs", newValidText("MsgId", references.MessageID), newValidText("InstrId", references.InstructionID),
-			newValidText("EndToEndId", details.EndToEndID), newValidText("UETR", references.UETR), newValidText("TxId", references.TransactionID),
-			newText("ClrSysRef", e.Position)),
-		newElement("RltdPties", newElement("Dbtr", details.Debtor.buildElement("Pty")), buildAccount("DbtrAcct", details.Debtor.Account),
-			newElement("Cdtr", details.Creditor.buildElement("Pty")), buildAccount("CdtrAcct", details.Creditor.Account)),
-		newElement("RltdAgts", debitAgent, creditAgent), details.buildRemittance(), e.buildReturnReason("RtrInf"),
-	)), newText("AddtlNtryInf", truncateText(e.Note, maxNoteLength)))
-	return entry
+	if t := e.Transaction; t != nil {
+		referenceList.addChildren(buildOtherReference("ClrSysRef", cmp.Or(t.element.getText("PmtId", "ClrSysRef"), t.element.getText("ClrSysRef"))))
+		details.addChildren(t.copyDetails(agents)...)
+	} else {
+		details.addChildren(newElement("RltdPties", e.Details.listParties()...), agents, e.Details.buildRemittance())
+	}
+	return newElement("Ntry", buildAmount("Amt", e.Amount, e.Currency), buildDirection(e.Amount), newText("Sts/Cd", "BOOK"),
+		newText("BookgDt/DtTm", formatTime(e.Time)), newText("ValDt/DtTm", formatTime(e.Time)), newText("AcctSvcrRef", e.Position), e.buildTransactionCode(),
+		newElement("NtryDtls", details), newText("AddtlNtryInf", truncateText(e.Note, maxNoteLength)))
 }
 
-func (e *Entry) buildReturnReason(name string) *element {
-	return newText(name+"/Rsn/Cd", truncateText(e.ReturnReason, maxReasonCodeLength))
+func buildOtherReference(name, value string) *element {
+	if value == "" {
+		return nil
+	}
+	return newElement("Prtry", newText("Tp", name), newText("Ref", truncateText(value, MaxIDLength)))
+}
+
+func (d *Details) listParties() []*element {
+	return []*element{
+		newElement("Dbtr", d.Debtor.buildElement("Pty")), buildAccount("DbtrAcct", d.Debtor.Account),
+		newElement("Cdtr", d.Creditor.buildElement("Pty")), buildAccount("CdtrAcct", d.Creditor.Account),
+	}
+}
+
+// copyDetails returns the children of an entry's TxDtls that follow its references, and adds to agents. A value that
+// has no valid element there becomes text: unstructured remittance if it is remittance, and otherwise AddtlTxInf.
+func (t *Transaction) copyDetails(agents *element) []*element {
+	const maxLocationCount = 10
+	var copier, remittanceCopier elementCopier
+	parties := newElement("RltdPties",
+		copier.copyParty("InitgPty", t.findParty("InitgPty", "")), copier.copyParty("Dbtr", t.findParty("Dbtr", "")),
+		copier.copyAs("DbtrAcct", t.findParty("Dbtr", "Acct"), "Account"), copier.copyParty("UltmtDbtr", t.findParty("UltmtDbtr", "")),
+		copier.copyParty("Cdtr", t.findParty("Cdtr", "")), copier.copyAs("CdtrAcct", t.findParty("Cdtr", "Acct"), "Account"),
+		copier.copyParty("UltmtCdtr", t.findParty("UltmtCdtr", "")))
+	for _, name := range []string{"DbtrAgt", "CdtrAgt", "IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3"} {
+		agents.addChildren(copier.copyAs(name, t.findParty(name, ""), "Agent"))
+	}
+	var amounts *element
+	if amount := cmp.Or(t.element.findChild("InstdAmt"), t.element.findChild("RtrdInstdAmt")); amount != nil {
+		amounts = newElement("AmtDtls", newElement("InstdAmt", copyLeaf(amount, &field{name: "Amt", typeName: typeAmount, isValid: amountPattern.MatchString})))
+	}
+	details := []*element{amounts, parties, agents,
+		copier.copyAs("LclInstrm", t.findInherited("PmtTpInf").findChild("LclInstrm"), "Code"), copier.copyAs("Purp", t.findCarried("Purp"), "Code")}
+	for index, location := range t.element.listChildren("RltdRmtInf") {
+		if index < maxLocationCount {
+			details = append(details, remittanceCopier.copyAs("RltdRmtInf", location, "RemittanceLocation"))
+		} else {
+			remittanceCopier.addToRemainder(location, "")
+		}
+	}
+	remittance, tax := remittanceCopier.copyAs("RmtInf", t.findCarried("RmtInf"), "Remittance"), remittanceCopier.copyTax(t.element.findChild("Tax"))
+	remittance = newElement("RmtInf", slices.Concat(remittance.listChildren("Ustrd"),
+		newLines("Ustrd", strings.Join(remittanceCopier.remainder, "; "), remittanceLineLength), remittance.listChildren("Strd"), []*element{tax})...)
+	reasons := append(t.element.listChildren("RtrRsnInf"), t.findInherited("OrgnlGrpInf").listChildren("RtrRsnInf")...)
+	details = append(details, remittance)
+	for index, reason := range reasons {
+		if index == 0 {
+			details = append(details, copier.copyAs("RtrInf", reason, "ReturnReason"))
+		} else {
+			copier.addToRemainder(reason, "")
+		}
+	}
+	return append(details, newText("AddtlTxInf", truncateText(strings.Join(copier.remainder, "; "), maxNoteLength)))
+}
+
+// copyTax returns a payment's tax information as structured remittance, where later releases have it.
+func (c *elementCopier) copyTax(source *element) *element {
+	return newElement("Strd", c.copyAs("TaxRmt", source, "Tax"))
+}
+
+// copyParty takes a party or an institution, with or without the choice between the two.
+func (c *elementCopier) copyParty(name string, source *element) *element {
+	if agent := cmp.Or(source.findChild("Agt"), source); agent.findChild("FinInstnId") != nil {
+		return newElement(name, c.copyAs("Agt", agent, "Agent"))
+	}
+	return newElement(name, c.copyAs("Pty", cmp.Or(source.findChild("Pty"), source), "Party"))
 }
 
 // EncodePayment returns the pacs.008, or for a return the pacs.004, of a transfer that was not sent as a message.
@@ -103,84 +165,32 @@ func EncodePayment(header Header, entry *Entry) []byte {
 	group.addChildren(newText("NbOfTxs", "1"), newText("SttlmInf/SttlmMtd", "CLRG"))
 	references, details := &entry.References, &entry.Details
 	date := newText("IntrBkSttlmDt", entry.Time.UTC().Format(time.DateOnly))
-	instructingAgent, instructedAgent := entry.buildAgents("InstgAgt", "InstdAgt")
-	if entry.IsReturn {
-		return encodeDocument("pacs.004.001.10", newElement("PmtRtr", group, newElement("TxInf",
-			newValidText("OrgnlEndToEndId", details.EndToEndID), newValidText("OrgnlTxId", references.TransactionID), newValidText("OrgnlUETR", references.UETR),
+	agents := entry.listAgents("InstgAgt", "InstdAgt")
+	if entry.ReturnID != "" {
+		var chain *element
+		if parties := details.listParties(); newElement("RtrChain", parties...) != nil {
+			// A chain requires both parties.
+			unnamed := &element{name: "Pty"}
+			chain = newElement("RtrChain", cmp.Or(parties[0], newElement("Dbtr", unnamed)), parties[1], cmp.Or(parties[2], newElement("Cdtr", unnamed)), parties[3])
+		}
+		reason := joinTexts([]string{entry.Note, details.Remittance}, " ")
+		if details.EndToEndID != "" && details.EndToEndID != references.EndToEndID {
+			reason = joinTexts([]string{reason, "EndToEndId=" + details.EndToEndID}, " ")
+		}
+		return encodeRoot(newDocument("pacs.004.001.10", newElement("PmtRtr", group, newElement("TxInf",
+			newValidText("RtrId", entry.ReturnID), buildOriginalGroup("OrgnlGrpInf", references), newValidText("OrgnlInstrId", references.InstructionID),
+			newValidText("OrgnlEndToEndId", references.EndToEndID), newValidText("OrgnlTxId", references.TransactionID), newValidText("OrgnlUETR", references.UETR),
 			buildAmount("RtrdIntrBkSttlmAmt", entry.Amount, entry.Currency), date, newText("ClrSysRef", entry.Position),
-			instructingAgent, instructedAgent, newElement("RtrRsnInf", newLines("AddtlInf", cmp.Or(entry.Note, details.Remittance), reasonLineLength)...),
-		)))
+			agents[0], agents[1], chain, newElement("RtrRsnInf", newLines("AddtlInf", reason, reasonLineLength)...),
+		))))
 	}
-	debtorAgent, creditorAgent := entry.buildAgents("DbtrAgt", "CdtrAgt")
-	return encodeDocument("pacs.008.001.09", newElement("FIToFICstmrCdtTrf", group, newElement("CdtTrfTxInf",
-		newElement("PmtId", cmp.Or(newValidText("EndToEndId", details.EndToEndID), newText("EndToEndId", NotProvided)),
+	customerAgents := entry.listAgents("DbtrAgt", "CdtrAgt")
+	return encodeRoot(newDocument("pacs.008.001.09", newElement("FIToFICstmrCdtTrf", group, newElement("CdtTrfTxInf",
+		newElement("PmtId", cmp.Or(newValidText("EndToEndId", references.EndToEndID), newText("EndToEndId", NotProvided)),
 			newValidText("TxId", references.TransactionID), newValidText("UETR", references.UETR), newText("ClrSysRef", entry.Position)),
-		buildAmount("IntrBkSttlmAmt", entry.Amount, entry.Currency), date, newText("ChrgBr", "SLEV"), instructingAgent, instructedAgent,
-		cmp.Or(details.Debtor.buildElement("Dbtr"), &element{name: "Dbtr"}), buildAccount("DbtrAcct", details.Debtor.Account), debtorAgent, creditorAgent,
+		buildAmount("IntrBkSttlmAmt", entry.Amount, entry.Currency), date, newText("ChrgBr", "SLEV"), agents[0], agents[1],
+		cmp.Or(details.Debtor.buildElement("Dbtr"), &element{name: "Dbtr"}), buildAccount("DbtrAcct", details.Debtor.Account), customerAgents[0], customerAgents[1],
 		cmp.Or(details.Creditor.buildElement("Cdtr"), &element{name: "Cdtr"}), buildAccount("CdtrAcct", details.Creditor.Account),
 		newText("InstrForCdtrAgt/InstrInf", truncateText(entry.Note, remittanceLineLength)), details.buildRemittance(),
-	)))
-}
-
-func buildReportedAccount(account, currency string) *element {
-	return newElement("Acct", newText("Id/Othr/Id", account), newText("Ccy", currency))
-}
-
-// EncodeNotification returns the camt.054 of at least one entry, with one notification for each account.
-func EncodeNotification(header Header, entries []*Entry) []byte {
-	body, notifications := newElement("BkToCstmrDbtCdtNtfctn", header.buildElement()), make(map[string]*element)
-	for _, entry := range entries {
-		if notifications[entry.Account] == nil {
-			notifications[entry.Account] = newElement("Ntfctn", newText("Id", header.MessageID), buildReportedAccount(entry.Account, entry.Currency))
-			body.addChildren(notifications[entry.Account])
-		}
-		notifications[entry.Account].addChildren(entry.buildElement())
-	}
-	return encodeDocument("camt.054.001.08", body)
-}
-
-// Statement is a camt.053 without its entries. Balances are decimal text.
-type Statement struct {
-	Account, Currency              string
-	FromTime, ToTime               time.Time
-	OpeningBalance, ClosingBalance string
-}
-
-func (s *Statement) buildBalance(code, amount string, at time.Time) *element {
-	return newElement("Bal", newText("Tp/CdOrPrtry/Cd", code), buildAmount("Amt", amount, s.Currency), buildDirection(amount), newText("Dt/DtTm", formatTime(at)))
-}
-
-// StatementWriter writes a camt.053 of any length.
-type StatementWriter struct {
-	output io.Writer
-	buffer *bytes.Buffer
-}
-
-const statementChunkBytes = 64 << 10
-
-// NewStatementWriter starts statement. It writes nothing to output before WriteEntry or Close.
-func NewStatementWriter(output io.Writer, header Header, statement *Statement) *StatementWriter {
-	buffer := startDocument("camt.053.001.08")
-	newElement("BkToCstmrStmt", header.buildElement()).writeOpening(buffer)
-	newElement("Stmt", newText("Id", header.MessageID),
-		newElement("FrToDt", newText("FrDtTm", formatTime(statement.FromTime)), newText("ToDtTm", formatTime(statement.ToTime))),
-		buildReportedAccount(statement.Account, statement.Currency),
-		statement.buildBalance("OPBD", statement.OpeningBalance, statement.FromTime), statement.buildBalance("CLBD", statement.ClosingBalance, statement.ToTime),
-	).writeOpening(buffer)
-	return &StatementWriter{output: output, buffer: buffer}
-}
-
-// WriteEntry appends entry.
-func (w *StatementWriter) WriteEntry(entry *Entry) (err error) {
-	if entry.buildElement().writeTo(w.buffer); w.buffer.Len() >= statementChunkBytes {
-		_, err = w.buffer.WriteTo(w.output)
-	}
-	return err
-}
-
-// Close ends the document.
-func (w *StatementWriter) Close() error {
-	w.buffer.WriteString("</Stmt></BkToCstmrStmt>" + documentEnd)
-	_, err := w.buffer.WriteTo(w.output)
-	return err
+	))))
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -15,32 +14,51 @@ type Kind string
 
 // The kinds that Parse accepts.
 const (
-	KindCreditTransfer Kind = "pacs.008"
-	KindReturn         Kind = "pacs.004"
-	KindStatusRequest  Kind = "pacs.028"
+	KindCreditTransfer      Kind = "pacs.008"
+	KindInstitutionTransfer Kind = "pacs.009"
+	KindReturn              Kind = "pacs.004"
+	KindStatusRequest       Kind = "pacs.028"
 )
+
+const firstPaymentVersion = 2
 
 // layout has what differs between kinds. The elements that this package reads are the same in all accepted versions.
 type layout struct {
-	firstVersion, lastVersion int
-	body, transaction         string
-	amount, total             string
+	firstVersion int
+	// statusVersions has, for each accepted version from firstVersion on, that of the pacs.002 of the same release.
+	statusVersions []int
+	// body and transaction are element names, and bodyType and transactionType their types in elements.txt.
+	body, transaction, bodyType, transactionType string
+	amount, total                                string
 	// requiredHeader and requiredTransaction list the children that must be present.
 	requiredHeader, requiredTransaction []string
 }
 
+var requiredPaymentHeader = []string{"CreDtTm", "NbOfTxs", "SttlmInf/SttlmMtd"}
+
 var layouts = map[Kind]*layout{
 	KindCreditTransfer: {
-		firstVersion: 2, lastVersion: 14, body: "FIToFICstmrCdtTrf", transaction: "CdtTrfTxInf", amount: "IntrBkSttlmAmt", total: "TtlIntrBkSttlmAmt",
-		requiredHeader:      []string{"CreDtTm", "NbOfTxs", "SttlmInf/SttlmMtd"},
+		firstVersion: firstPaymentVersion, statusVersions: []int{3, 4, 5, 6, 7, 9, 10, 11, 12, 13, 14, 15, 16},
+		body: "FIToFICstmrCdtTrf", transaction: "CdtTrfTxInf", bodyType: "CustomerTransfers", transactionType: "CustomerTransfer",
+		amount: "IntrBkSttlmAmt", total: "TtlIntrBkSttlmAmt", requiredHeader: requiredPaymentHeader,
 		requiredTransaction: []string{"PmtId/EndToEndId", "IntrBkSttlmAmt", "ChrgBr", "Dbtr", "DbtrAgt/FinInstnId", "CdtrAgt/FinInstnId", "Cdtr"},
 	},
+	KindInstitutionTransfer: {
+		firstVersion: 4, statusVersions: []int{5, 6, 7, 9, 10, 11, 12, 14, 15, 16},
+		body: "FICdtTrf", transaction: "CdtTrfTxInf", bodyType: "InstitutionTransfers", transactionType: "InstitutionTransfer",
+		amount: "IntrBkSttlmAmt", total: "TtlIntrBkSttlmAmt", requiredHeader: requiredPaymentHeader,
+		requiredTransaction: []string{"PmtId/EndToEndId", "IntrBkSttlmAmt", "Dbtr/FinInstnId", "Cdtr/FinInstnId"},
+	},
 	KindReturn: {
-		firstVersion: 2, lastVersion: 14, body: "PmtRtr", transaction: "TxInf", amount: "RtrdIntrBkSttlmAmt", total: "TtlRtrdIntrBkSttlmAmt",
-		requiredHeader:      []string{"CreDtTm", "NbOfTxs", "SttlmInf/SttlmMtd"},
+		firstVersion: firstPaymentVersion, statusVersions: []int{3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16},
+		body: "PmtRtr", transaction: "TxInf", bodyType: "Returns", transactionType: "Return",
+		amount: "RtrdIntrBkSttlmAmt", total: "TtlRtrdIntrBkSttlmAmt", requiredHeader: requiredPaymentHeader,
 		requiredTransaction: []string{"RtrdIntrBkSttlmAmt"},
 	},
-	KindStatusRequest: {firstVersion: 1, lastVersion: 6, body: "FIToFIPmtStsReq", transaction: "TxInf", requiredHeader: []string{"CreDtTm"}},
+	KindStatusRequest: {
+		firstVersion: 1, statusVersions: []int{8, 9, 10, 11, 12, 14, 16},
+		body: "FIToFIPmtStsReq", transaction: "TxInf", bodyType: "StatusRequests", transactionType: "StatusRequest", requiredHeader: []string{"CreDtTm"},
+	},
 }
 
 // Message is a parsed document.
@@ -50,41 +68,37 @@ type Message struct {
 	Name         string
 	ID           string
 	Transactions []*Transaction
+	// Envelope is the zero value for a bare Document.
+	Envelope Envelope
+	// Fault is set if the XML or the envelope is ambiguous. Such a message must not pay, but identifies its transactions.
+	Fault error
 
-	data         []byte
+	// plainSource is the source if it can be passed on as it is.
+	plainSource  []byte
 	layout       *layout
+	version      int
 	body, header *element
+	// shared has the children of body that are no transactions, and sharedReason the result of their check.
+	shared       []*element
+	sharedReason *Reason
+	// inherited has, by name, the elements that apply to each transaction without its own.
+	inherited map[string]inheritedElement
 }
 
-// References identify one transaction.
-type References struct {
-	MessageID, MessageName                         string
-	InstructionID, EndToEndID, TransactionID, UETR string
-}
-
-// IsOfKind reports whether MessageName is a version of kind.
-func (r *References) IsOfKind(kind Kind) bool { return strings.HasPrefix(r.MessageName, string(kind)) }
-
-// firstVersionWithUETR is the first version of pacs.008 whose transactions can have a UETR.
-const firstVersionWithUETR = "pacs.008.001.08"
-
-// PredatesUETR reports whether MessageName is a version of pacs.008 that has no UETR.
-func (r *References) PredatesUETR() bool {
-	isVersioned := r.IsOfKind(KindCreditTransfer) && len(r.MessageName) == len(firstVersionWithUETR)
-	return isVersioned && r.MessageName < firstVersionWithUETR
+type inheritedElement struct {
+	element *element
+	digest  [sha256.Size]byte
 }
 
 // Transaction is one credit transfer, return or status request of a Message.
 type Transaction struct {
-	// References are those that a status report repeats: for a status request, they equal Original.
+	// References are those that a status report repeats: for a status request, they are those of Original.
 	// A return's TransactionID is its RtrId.
 	References References
-	// Original names the subject of a return or a status request, and OriginalTime is its creation time, if stated.
-	Original     References
-	OriginalTime string
+	// Original is what a return or a status request states about its subject.
+	Original Description
 	// Amount and Currency are the interbank settlement amount.
 	Amount, Currency string
-	SettlementDate   string
 
 	message *Message
 	element *element
@@ -93,23 +107,22 @@ type Transaction struct {
 // Parse returns an error if data is no well-formed document of a known kind with a message ID. Message.Check and
 // Transaction.Check find the faults that a status report can describe. The result aliases data.
 func Parse(data []byte) (*Message, error) {
-	root, err := parseTree(data)
+	parsed, err := parseTree(data)
 	if err != nil {
 		return nil, err
 	}
-	m := &Message{data: data, Name: strings.TrimPrefix(root.namespace, namespacePrefix)}
-	if root.name != "Document" || m.Name == root.namespace {
-		return nil, fmt.Errorf("the root element is %.40q in namespace %.80q, expected Document in a namespace that starts with %s", root.name, root.namespace, namespacePrefix)
+	m := new(Message)
+	document, err := m.Envelope.findDocument(parsed.root)
+	if err != nil {
+		return nil, err
 	}
-	kind, versionText, _ := strings.Cut(m.Name, ".001.")
-	if m.Kind, m.layout = Kind(kind), layouts[Kind(kind)]; m.layout == nil {
-		return nil, fmt.Errorf("the message is %.40q, expected %s, %s or %s", m.Name, KindCreditTransfer, KindReturn, KindStatusRequest)
+	if document == parsed.root && parsed.isPlain {
+		m.plainSource = data
 	}
-	version, _ := strconv.Atoi(versionText)
-	if version < m.layout.firstVersion || version > m.layout.lastVersion || len(versionText) != 2 {
-		return nil, fmt.Errorf("the message is %.40q, expected a version from %02d to %02d", m.Name, m.layout.firstVersion, m.layout.lastVersion)
+	if err := m.readName(document); err != nil {
+		return nil, err
 	}
-	if m.body = root.findChild(m.layout.body); m.body == nil || len(root.children) != 1 || m.body.namespace != root.namespace {
+	if m.body = document.findChild(m.layout.body); m.body == nil || len(document.children) != 1 || m.body.namespace != document.namespace {
 		return nil, fmt.Errorf("the Document element of %s must have the one child %s", m.Name, m.layout.body)
 	}
 	m.header = m.body.findChild("GrpHdr")
@@ -120,74 +133,81 @@ func Parse(data []byte) (*Message, error) {
 	if err := checkText("MsgId", m.ID); err != nil {
 		return nil, err
 	}
-	elements := m.body.listChildren(m.layout.transaction)
-	if len(elements) > MaxTransactions {
-		return nil, fmt.Errorf("the message has %d transactions, expected at most %d", len(elements), MaxTransactions)
+	if err := m.readTransactions(); err != nil {
+		return nil, err
 	}
-	for _, transaction := range elements {
-		m.Transactions = append(m.Transactions, m.readTransaction(transaction))
-	}
+	m.sharedReason = m.checkSharedElements(false)
+	m.Fault = cmp.Or(parsed.fault, m.Envelope.check(m))
 	return m, nil
 }
 
-func (m *Message) readTransaction(source *element) *Transaction {
-	t := &Transaction{message: m, element: source}
-	t.SettlementDate = t.findInherited("IntrBkSttlmDt").getText()
-	if amount := source.findChild(m.layout.amount); amount != nil {
-		t.Amount, t.Currency = amount.text, amount.currency
+func (m *Message) readName(document *element) error {
+	var isStandard bool
+	if m.Name, isStandard = strings.CutPrefix(document.namespace, namespacePrefix); !isStandard {
+		return fmt.Errorf("the Document is in namespace %.80q, expected one that starts with %s", document.namespace, namespacePrefix)
 	}
-	if m.Kind == KindCreditTransfer {
-		t.References = readReferences(source.findChild("PmtId"), "")
-		t.References.MessageID, t.References.MessageName = m.ID, m.Name
+	kind, versionText, _ := strings.Cut(m.Name, ".001.")
+	if m.Kind, m.layout = Kind(kind), layouts[Kind(kind)]; m.layout == nil {
+		return fmt.Errorf("the message is %.40q, expected %s, %s, %s or %s", m.Name, KindCreditTransfer, KindInstitutionTransfer, KindReturn, KindStatusRequest)
+	}
+	m.version, _ = strconv.Atoi(versionText)
+	if lastVersion := m.layout.firstVersion + len(m.layout.statusVersions) - 1; m.version < m.layout.firstVersion || m.version > lastVersion || len(versionText) != 2 {
+		return fmt.Errorf("the message is %.40q, expected a version from %02d to %02d", m.Name, m.layout.firstVersion, lastVersion)
+	}
+	return nil
+}
+
+// readTransactions reads each shared element once, so that its size does not multiply by the count of transactions.
+func (m *Message) readTransactions() error {
+	var sources []*element
+	for _, child := range m.body.children {
+		if child.name == m.layout.transaction {
+			sources = append(sources, child)
+		} else {
+			m.shared = append(m.shared, child)
+		}
+	}
+	if len(sources) > MaxTransactions {
+		return fmt.Errorf("the message has %d transactions, expected at most %d", len(sources), MaxTransactions)
+	}
+	m.inherited = make(map[string]inheritedElement)
+	for _, name := range inheritedNames {
+		source := m.header.findChild(name)
+		if groups := m.body.listChildren(name); len(groups) == 1 && name == "OrgnlGrpInf" {
+			source = groups[0]
+		}
+		m.inherited[name] = inheritedElement{element: source, digest: m.computeElementDigest(source)}
+	}
+	sharedGroup := readOriginalGroup(m.inherited["OrgnlGrpInf"].element)
+	for _, source := range sources {
+		m.Transactions = append(m.Transactions, m.readTransaction(source, sharedGroup))
+	}
+	return nil
+}
+
+func (m *Message) readTransaction(source *element, group References) *Transaction {
+	t := &Transaction{message: m, element: source}
+	if amount := source.findChild(m.layout.amount); amount != nil {
+		t.Amount, t.Currency = amount.getText(), amount.currency
+	}
+	if m.Kind == KindCreditTransfer || m.Kind == KindInstitutionTransfer {
+		t.References = readReferences(source.findChild("PmtId"), "", References{MessageID: m.ID, MessageName: m.Name})
 		return t
 	}
-	group := cmp.Or(source.findChild("OrgnlGrpInf"), m.body.findChild("OrgnlGrpInf"))
-	t.Original, t.OriginalTime = readReferences(source, "Orgnl"), group.getText("OrgnlCreDtTm")
-	t.Original.MessageID, t.Original.MessageName = group.getText("OrgnlMsgId"), group.getText("OrgnlMsgNmId")
-	if t.References = t.Original; m.Kind == KindReturn {
+	if own := source.findChild("OrgnlGrpInf"); own != nil {
+		group = readOriginalGroup(own)
+	}
+	t.Original = t.readOriginal(group)
+	if t.References = t.Original.References; m.Kind == KindReturn {
 		t.References.MessageID, t.References.MessageName, t.References.TransactionID = m.ID, m.Name, source.getText("RtrId")
 	}
 	return t
 }
 
-func readReferences(parent *element, prefix string) References {
-	return References{
-		InstructionID: parent.getText(prefix + "InstrId"), EndToEndID: parent.getText(prefix + "EndToEndId"),
-		TransactionID: parent.getText(prefix + "TxId"), UETR: parent.getText(prefix + "UETR"),
-	}
-}
-
-// findInherited returns the transaction's child, or else that of the group header.
+// findInherited returns the transaction's child, or else the message's. name is one of inheritedNames.
 func (t *Transaction) findInherited(name string) *element {
-	return cmp.Or(t.element.findChild(name), t.message.header.findChild(name))
+	return cmp.Or(t.element.findChild(name), t.message.inherited[name].element)
 }
 
 // Kind returns the kind of the transaction's message.
 func (t *Transaction) Kind() Kind { return t.message.Kind }
-
-// ComputeDigest covers the transaction and the agents that it inherits. It is the same for a copy with other
-// formatting, or in another message.
-func (t *Transaction) ComputeDigest() [sha256.Size]byte {
-	form := t.element.appendCanonicalForm(make([]byte, 0, t.element.end-t.element.start))
-	return sha256.Sum256(t.findInherited("InstdAgt").appendCanonicalForm(t.findInherited("InstgAgt").appendCanonicalForm(form)))
-}
-
-// ExtractDocument returns a message of the same version that has only this transaction. It keeps every byte of
-// the source, except the group header's count and totals.
-func (t *Transaction) ExtractDocument() []byte {
-	m := t.message
-	if len(m.Transactions) == 1 {
-		return m.data
-	}
-	replacements := map[string]string{"NbOfTxs": "1", "CtrlSum": t.Amount, m.layout.total: t.Amount}
-	var document []byte
-	offset := 0
-	for _, field := range m.header.children {
-		if text, isReplaced := replacements[field.name]; isReplaced {
-			document = append(append(document, m.data[offset:field.contentStart]...), text...)
-			offset = field.contentEnd
-		}
-	}
-	first, last := m.Transactions[0].element, m.Transactions[len(m.Transactions)-1].element
-	return slices.Concat(document, m.data[offset:first.start], m.data[t.element.start:t.element.end], m.data[last.end:])
-}

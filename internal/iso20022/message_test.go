@@ -23,10 +23,10 @@ func TestExtractedReturnKeepsItsReferencesAndReversesTheParties(t *testing.T) {
 		t.Fatalf("the extracted message is invalid: %v", err)
 	}
 	extracted := message.Transactions[0]
-	if extracted.Amount != "0.2" || extracted.References.TransactionID != "R2" || extracted.Original != (References{MessageID: "O", MessageName: "pacs.008.001.02", TransactionID: "T2"}) {
+	if extracted.Amount != "0.2" || extracted.References.TransactionID != "R2" || extracted.Original.References != (References{MessageID: "O", MessageName: "pacs.008.001.02", TransactionID: "T2"}) {
 		t.Errorf("the transaction is %+v", extracted)
 	}
-	if sender, details := extracted.GetSender(), extracted.GetDetails(); sender.Agent[0].Value != "BBBBDEFF" || details.Creditor.Name != "Payer" {
+	if sender, details := extracted.GetSender(), extracted.GetDetails(); sender.Agent.BIC != "BBBBDEFF" || details.Creditor.Name != "Payer" {
 		t.Errorf("the sender is %+v and the details are %+v, expected the original's creditor agent and debtor", sender, details)
 	}
 }
@@ -42,7 +42,9 @@ func TestDocumentOutsideTheLimitsIsRefused(t *testing.T) {
 		{"R1", strings.Repeat(" ", MaxDocumentBytes), "bytes"},
 		{"</p:PmtRtr>", strings.Repeat("<p:TxInf/>", MaxTransactions) + "</p:PmtRtr>", "transactions"},
 		{"0.1<", "0<a/>.1<", "between elements"},
-		{`Ccy="EUR"`, `Ccy="EUR" Ccy="USD"`, "repeats"},
+		{`Ccy="EUR"`, strings.Repeat(` a=""`, maxAttributes+1), "attributes"},
+		{`Ccy="EUR"`, strings.Repeat(` a=""`, maxEqualsSigns+1), "equals signs"},
+		{`Ccy="EUR"`, `><a xmlns="` + strings.Repeat("x", maxNamespaceBytes+1) + `"/`, "namespace"},
 		{"</p:Document>", "</p:Document><a/>", "second root"},
 		{"</p:Document>", "", "EOF"},
 		{"001.09", "001.01", "version"},

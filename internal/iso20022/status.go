@@ -1,7 +1,6 @@
 package iso20022
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 )
@@ -25,6 +24,7 @@ const (
 	ReasonInvalidControlSum      ReasonCode = "AM10"
 	ReasonInvalidAmount          ReasonCode = "AM12"
 	ReasonInvalidCount           ReasonCode = "AM18"
+	ReasonElementNotAllowed      ReasonCode = "CH17"
 	ReasonMissingElement         ReasonCode = "CH21"
 	ReasonCreditorNotRegistered  ReasonCode = "CNOR"
 	ReasonDebtorNotRegistered    ReasonCode = "DNOR"
@@ -33,17 +33,27 @@ const (
 	ReasonNarrative              ReasonCode = "NARR"
 	ReasonInvalidDebtorBank      ReasonCode = "RC03"
 	ReasonInvalidCreditorBank    ReasonCode = "RC04"
+	ReasonDeadlinePassed         ReasonCode = "TM01"
 )
 
 // Reason explains a status.
 type Reason struct {
 	Code ReasonCode
 	Text string
+	// IsTemporary is set if the same transaction may pass at another time, or at another connector.
+	IsTemporary bool
 }
 
 // NewReason returns a reason with a formatted text.
 func NewReason(code ReasonCode, format string, arguments ...any) *Reason {
 	return &Reason{Code: code, Text: fmt.Sprintf(format, arguments...)}
+}
+
+// NewTemporaryReason returns a reason that depends on a clock, a configuration or the ledger.
+func NewTemporaryReason(code ReasonCode, format string, arguments ...any) *Reason {
+	reason := NewReason(code, format, arguments...)
+	reason.IsTemporary = true
+	return reason
 }
 
 const reasonLineLength = 105
@@ -70,11 +80,22 @@ const (
 // TransactionStatus is the answer for one transaction.
 type TransactionStatus struct {
 	References References
+	// InstructingAgent and InstructedAgent are those of the answered transaction.
+	InstructingAgent, InstructedAgent Agent
 	// Code is empty if a status request does not identify its transaction.
 	Code   StatusCode
 	Reason *Reason
 	// Position is the transaction's position in the ledger, if it has one.
 	Position string
+}
+
+// NewStatus returns the status of the transaction without its code. It does not refer to the message.
+func (t *Transaction) NewStatus() TransactionStatus {
+	status := TransactionStatus{References: t.References}
+	if t.message.sharedReason == nil {
+		status.InstructingAgent, status.InstructedAgent = readAgent(t.findInherited("InstgAgt")), readAgent(t.findInherited("InstdAgt"))
+	}
+	return status
 }
 
 // Header starts a generated message.
@@ -89,29 +110,76 @@ func (h Header) buildElement() *element {
 	return newElement("GrpHdr", newText("MsgId", h.MessageID), newText("CreDtTm", formatTime(h.CreationTime)))
 }
 
-const statusReportName = "pacs.002.001.11"
+// Versions of pacs.002.
+const (
+	firstStatusVersionWithBICFI  = 4
+	firstStatusVersionWithGroups = 6
+	firstStatusVersionWithUETR   = 10
+	// federalStatusVersion answers every message of Fedwire and FedNow, whose other messages are of several releases.
+	federalStatusVersion = 10
+)
 
-// EncodeRejection returns the pacs.002 that rejects all of message.
-func EncodeRejection(header Header, message *Message, reason *Reason) []byte {
-	return encodeDocument(statusReportName, newElement("FIToFIPmtStsRpt", header.buildElement(), newElement("OrgnlGrpInfAndSts",
-		newText("OrgnlMsgId", message.ID), newText("OrgnlMsgNmId", message.Name), newText("GrpSts", string(StatusRejected)), reason.buildElement(),
-	)))
+// StatusReport writes the pacs.002 that answers one message, in that message's release and envelope. It does not
+// refer to the message, whose memory is free while its payments are open.
+type StatusReport struct {
+	version int
+	// original has the MessageID and the MessageName of the answered message.
+	original References
+	envelope responseEnvelope
 }
 
-// EncodeStatusReport returns the pacs.002 with statuses. It omits a reference that is not valid.
-func EncodeStatusReport(header Header, statuses []TransactionStatus) []byte {
-	report := newElement("FIToFIPmtStsRpt", header.buildElement())
-	for _, status := range statuses {
-		references := &status.References
-		var group *element
-		if cmp.Or(checkText("OrgnlMsgId", references.MessageID), checkText("OrgnlMsgNmId", references.MessageName)) == nil {
-			group = newElement("OrgnlGrpInf", newText("OrgnlMsgId", references.MessageID), newText("OrgnlMsgNmId", references.MessageName))
+// NewStatusReport starts the answer to message.
+func NewStatusReport(message *Message) *StatusReport {
+	report := &StatusReport{
+		version:  message.layout.statusVersions[message.version-message.layout.firstVersion],
+		original: References{MessageID: message.ID, MessageName: message.Name},
+	}
+	if system := message.header.getText("SttlmInf", "ClrSys", "Cd"); system == "FDW" || system == "FDN" || message.Envelope.getFederalService() != "" {
+		report.version = federalStatusVersion
+	}
+	report.envelope = message.Envelope.buildResponse(fmt.Sprintf("pacs.002.001.%02d", report.version))
+	return report
+}
+
+func buildOriginalGroup(name string, references *References, others ...*element) *element {
+	id, messageName := newValidText("OrgnlMsgId", references.MessageID), newValidText("OrgnlMsgNmId", references.MessageName)
+	if id == nil || messageName == nil {
+		return nil
+	}
+	return newElement(name, append([]*element{id, messageName}, others...)...)
+}
+
+// EncodeRejection finishes a report that rejects the whole message.
+func (r *StatusReport) EncodeRejection(header Header, reason *Reason) []byte {
+	return r.envelope.encode(header, newElement("FIToFIPmtStsRpt", header.buildElement(),
+		buildOriginalGroup("OrgnlGrpInfAndSts", &r.original, newText("GrpSts", string(StatusRejected)), reason.buildElement())))
+}
+
+// EncodeStatuses finishes a report with statuses. It omits a reference that is not valid.
+func (r *StatusReport) EncodeStatuses(header Header, statuses []TransactionStatus) []byte {
+	body := newElement("FIToFIPmtStsRpt", header.buildElement())
+	bicName := "BICFI"
+	if r.version < firstStatusVersionWithBICFI {
+		bicName = "BIC"
+	}
+	if r.version < firstStatusVersionWithGroups {
+		body.addChildren(buildOriginalGroup("OrgnlGrpInfAndSts", &r.original))
+	}
+	for index := range statuses {
+		status := &statuses[index]
+		var group, uetr *element
+		if r.version >= firstStatusVersionWithGroups {
+			group = buildOriginalGroup("OrgnlGrpInf", &status.References)
 		}
-		report.addChildren(newElement("TxInfAndSts", group,
-			newValidText("OrgnlInstrId", references.InstructionID), newValidText("OrgnlEndToEndId", references.EndToEndID),
-			newValidText("OrgnlTxId", references.TransactionID), newValidText("OrgnlUETR", references.UETR),
+		if r.version >= firstStatusVersionWithUETR {
+			uetr = newValidText("OrgnlUETR", status.References.UETR)
+		}
+		body.addChildren(newElement("TxInfAndSts", group,
+			newValidText("OrgnlInstrId", status.References.InstructionID), newValidText("OrgnlEndToEndId", status.References.EndToEndID),
+			newValidText("OrgnlTxId", status.References.TransactionID), uetr,
 			newText("TxSts", string(status.Code)), status.Reason.buildElement(), newText("ClrSysRef", status.Position),
+			status.InstructedAgent.buildElement("InstgAgt", bicName), status.InstructingAgent.buildElement("InstdAgt", bicName),
 		))
 	}
-	return encodeDocument(statusReportName, report)
+	return r.envelope.encode(header, body)
 }

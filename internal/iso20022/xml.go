@@ -1,33 +1,25 @@
-// Package iso20022 reads pacs.008, pacs.004 and pacs.028, and writes pacs.002, pacs.008, camt.053 and camt.054.
-// Amounts stay decimal text.
+// Package iso20022 reads pacs.008, pacs.009, pacs.004 and pacs.028, with or without an envelope, and writes pacs.002,
+// pacs.008, pacs.004 and camt.052 to camt.054. Amounts stay decimal text. docs/iso20022.md describes the behavior.
 package iso20022
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
-	"errors"
-	"fmt"
-	"io"
 	"strings"
 )
 
-// Limits of a document.
-const (
-	MaxDocumentBytes = 4 << 20
-	MaxDepth         = 32
-	MaxElements      = 200_000
-	MaxTransactions  = 5000
-)
+const whitespace = " \t\r\n"
 
 // element is a node of a parsed or generated document. The methods that read accept a nil element.
 type element struct {
-	name      string
-	namespace string
-	currency  string // the attribute Ccy
-	text      string
-	children  []*element
-	// In a parsed document, the element spans the bytes from start to end, and its content those from contentStart to contentEnd.
-	start, contentStart, contentEnd, end int
+	name string
+	// namespace is empty in a generated element that has its parent's.
+	namespace           string
+	currency            string // the attribute Ccy
+	text                string
+	children            []*element
+	hasUnknownAttribute bool
 }
 
 // findChild follows path through the first child of each name.
@@ -55,123 +47,33 @@ func (e *element) listChildren(name string) (children []*element) {
 	return children
 }
 
+// getText returns the text at path without surrounding whitespace.
 func (e *element) getText(path ...string) string {
 	if found := e.findChild(path...); found != nil {
-		return found.text
+		return strings.Trim(found.text, whitespace)
 	}
 	return ""
 }
 
-// appendCanonicalForm appends a form that is independent of indentation, comments, prefixes and character references.
-func (e *element) appendCanonicalForm(buffer []byte) []byte {
-	if e == nil {
-		return append(buffer, 1)
-	}
-	// XML text cannot contain the bytes 0 and 1.
-	for _, field := range []string{e.name, e.currency, e.text} {
-		buffer = append(append(buffer, field...), 0)
-	}
+func (e *element) isTrue(path ...string) bool {
+	text := e.getText(path...)
+	return text == "true" || text == "1"
+}
+
+// countBytes returns the length of the element's tags and unescaped text.
+func (e *element) countBytes() int {
+	byteCount := 2*len(e.name) + len("<></>") + len(e.currency) + len(e.text)
 	for _, child := range e.children {
-		buffer = child.appendCanonicalForm(buffer)
+		byteCount += child.countBytes()
 	}
-	return append(buffer, 1)
+	return byteCount
 }
 
-const whitespace = " \t\r\n"
-
-// treeParser builds the tree of one document.
-type treeParser struct {
-	root         *element
-	open         []*element
-	text         []byte // since the last tag
-	elementCount int
-}
-
-// parseTree accepts one UTF-8 document without a document type, so it expands no entity and reads nothing else.
-func parseTree(data []byte) (*element, error) {
-	if len(data) > MaxDocumentBytes {
-		return nil, fmt.Errorf("the document has %d bytes, expected at most %d", len(data), MaxDocumentBytes)
-	}
-	decoder := xml.NewDecoder(bytes.NewReader(data))
-	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) { return nil, errors.New("ISO 20022 requires UTF-8") }
-	var parser treeParser
-	for {
-		start := int(decoder.InputOffset())
-		token, err := decoder.Token()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err == nil {
-			err = parser.addToken(token, start, int(decoder.InputOffset()))
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	if parser.root == nil {
-		return nil, errors.New("the body has no XML element")
-	}
-	return parser.root, parser.discardWhitespace()
-}
-
-func (p *treeParser) addToken(token xml.Token, start, end int) error {
-	switch token := token.(type) {
-	case xml.StartElement:
-		return p.openElement(token, start, end)
-	case xml.EndElement:
-		closed := p.open[len(p.open)-1]
-		closed.contentEnd, closed.end = start, end
-		if len(closed.children) == 0 {
-			closed.text, p.text = string(bytes.Trim(p.text, whitespace)), p.text[:0]
-		}
-		err := p.discardWhitespace()
-		p.open = p.open[:len(p.open)-1]
-		return err
-	case xml.CharData:
-		if start == 0 {
-			token = bytes.TrimPrefix(token, []byte("\ufeff"))
-		}
-		p.text = append(p.text, token...)
-	case xml.Directive:
-		return errors.New("the document has a DOCTYPE or another declaration, which is not accepted")
-	}
-	return nil
-}
-
-func (p *treeParser) discardWhitespace() error {
-	if text := bytes.Trim(p.text, whitespace); len(text) > 0 {
-		return fmt.Errorf("text %.40q is between elements", text)
-	}
-	p.text = p.text[:0]
-	return nil
-}
-
-func (p *treeParser) openElement(token xml.StartElement, start, end int) error {
-	opened := &element{name: token.Name.Local, namespace: token.Name.Space, start: start, contentStart: end}
-	for _, attribute := range token.Attr {
-		if attribute.Name != (xml.Name{Local: "Ccy"}) {
-			continue
-		}
-		if opened.currency != "" {
-			return fmt.Errorf("element %.40s repeats the attribute Ccy", opened.name)
-		}
-		opened.currency = attribute.Value
-	}
-	switch p.elementCount++; {
-	case p.elementCount > MaxElements:
-		return fmt.Errorf("the document has more than %d elements", MaxElements)
-	case len(p.open) >= MaxDepth:
-		return fmt.Errorf("the document is more than %d elements deep", MaxDepth)
-	case len(p.open) > 0:
-		parent := p.open[len(p.open)-1]
-		parent.children = append(parent.children, opened)
-	case p.root != nil:
-		return errors.New("the document has a second root element")
-	default:
-		p.root = opened
-	}
-	p.open = append(p.open, opened)
-	return p.discardWhitespace()
+// withChildren returns a copy of the element with other children.
+func (e *element) withChildren(children ...*element) *element {
+	copied := &element{name: e.name, namespace: e.namespace}
+	copied.addChildren(children...)
+	return copied
 }
 
 // newElement returns an element with the children that are not nil, or nil if there is none.
@@ -220,36 +122,52 @@ func newLines(name, text string, maxLength int) (lines []*element) {
 	return lines
 }
 
-func (e *element) writeTo(output *bytes.Buffer) {
-	e.writeOpening(output)
-	output.WriteString("</" + e.name + ">")
+func (e *element) writeTo(output *bytes.Buffer, parentNamespace string) {
+	e.writeOpening(output, parentNamespace)
+	output.WriteString("</")
+	output.WriteString(e.name)
+	output.WriteByte('>')
 }
 
 // writeOpening writes all of the element but its end tag.
-func (e *element) writeOpening(output *bytes.Buffer) {
-	output.WriteString("<" + e.name)
+func (e *element) writeOpening(output *bytes.Buffer, parentNamespace string) {
+	namespace := cmp.Or(e.namespace, parentNamespace)
+	output.WriteByte('<')
+	output.WriteString(e.name)
+	if namespace != parentNamespace {
+		writeAttribute(output, "xmlns", namespace)
+	}
 	if e.currency != "" {
-		output.WriteString(` Ccy="` + e.currency + `"`)
+		writeAttribute(output, "Ccy", e.currency)
 	}
 	output.WriteByte('>')
-	_ = xml.EscapeText(output, []byte(e.text)) // A bytes.Buffer does not fail.
+	writeEscaped(output, e.text)
 	for _, child := range e.children {
-		child.writeTo(output)
+		child.writeTo(output, namespace)
 	}
 }
 
-const (
-	namespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
-	documentEnd     = "</Document>\n"
-)
-
-func startDocument(messageName string) *bytes.Buffer {
-	return bytes.NewBufferString(xml.Header + `<Document xmlns="` + namespacePrefix + messageName + `">`)
+func writeAttribute(output *bytes.Buffer, name, value string) {
+	output.WriteString(" " + name + `="`)
+	writeEscaped(output, value)
+	output.WriteByte('"')
 }
 
-func encodeDocument(messageName string, body *element) []byte {
-	output := startDocument(messageName)
-	body.writeTo(output)
-	output.WriteString(documentEnd)
+func writeEscaped(output *bytes.Buffer, text string) {
+	if text != "" {
+		_ = xml.EscapeText(output, []byte(text)) // A bytes.Buffer does not fail.
+	}
+}
+
+const namespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
+
+func newDocument(messageName string, body *element) *element {
+	return &element{name: "Document", namespace: namespacePrefix + messageName, children: []*element{body}}
+}
+
+func encodeRoot(root *element) []byte {
+	output := bytes.NewBufferString(xml.Header)
+	root.writeTo(output, "")
+	output.WriteByte('\n')
 	return output.Bytes()
 }

@@ -10,16 +10,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/bojanz/currency"
-
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// GetExponent returns the number of decimal places of a currency's minor unit, if the current ISO 4217 list defines one.
-func GetExponent(unit protocol.Currency) (exponent int, isKnown bool) {
-	digits, isKnown := currency.GetDigits(unit.String())
-	return int(digits), isKnown
-}
 
 // FormatMajor returns amount in major units, such as "-12.50", or "" if the exponent is unknown.
 func FormatMajor(amount protocol.Amount, unit protocol.Currency) string {
