@@ -50,6 +50,30 @@ func (r *batchRecord) writeTo(log *store.Log) (store.Address, error) {
 	return r.address, nil
 }
 
+// writeTogether writes most of records with few system calls. It skips a record that another goroutine uses, so writeTo follows it.
+func writeTogether(log *store.Log, records []*batchRecord) error {
+	var locked []*batchRecord
+	var appended []store.Record
+	for _, record := range records {
+		if !record.mutex.TryLock() {
+			continue
+		}
+		if record.unwritten == nil {
+			record.mutex.Unlock()
+			continue
+		}
+		locked, appended = append(locked, record), append(appended, store.Record{Label: getBatchLabel(record.hash), Payload: record.unwritten})
+	}
+	err := log.AppendAll(appended)
+	for index, record := range locked {
+		if err == nil {
+			record.address, record.unwritten = appended[index].Address, nil
+		}
+		record.mutex.Unlock()
+	}
+	return err
+}
+
 // readFrom returns the encoding. A damaged or discarded record gives store.ErrDamaged.
 func (r *batchRecord) readFrom(log *store.Log) ([]byte, error) {
 	r.mutex.Lock()

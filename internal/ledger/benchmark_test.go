@@ -24,14 +24,14 @@ var (
 	accountCountFlag      = flag.Int("accounts", 100_000, "accounts in BenchmarkRound")
 	blockTransfersFlag    = flag.Int("block-transfers", 8000, "transfers in each block of BenchmarkRound")
 	transactionLengthFlag = flag.Int("transaction-transfers", 1, "transfers in each transaction of BenchmarkRound; above 1, they have 200 bytes")
+	blockBatchesFlag      = flag.Int("block-batches", 50, "least number of batches in each block of BenchmarkRound")
 	backlogBlocksFlag     = flag.Int("backlog-blocks", 1, "blocks that BenchmarkRound commits between a batch's arrival and its execution")
 	measuresReadsFlag     = flag.Bool("reads", true, "also time the reads in BenchmarkRound")
 )
 
 const (
-	benchmarkFirmCount       = 60
-	benchmarkBatchesPerBlock = 50
-	benchmarkReferenceBytes  = 342 // gives a transaction of 500 bytes
+	benchmarkFirmCount      = 60
+	benchmarkReferenceBytes = 342 // gives a transaction of 500 bytes
 )
 
 func readProcessCounter(path, name string) float64 {
@@ -96,7 +96,7 @@ func (f *fixture) buildZipfBatches() (batches []*protocol.Batch) {
 		reference = reference[:200-execution.TransferFixedBytes]
 	}
 	_, _ = f.Source.Read(reference)
-	batchCount := max(benchmarkBatchesPerBlock, *blockTransfersFlag/400)
+	batchCount := max(*blockBatchesFlag, *blockTransfersFlag/400)
 	for range batchCount {
 		transactions := make([]*protocol.Transaction, *blockTransfersFlag/batchCount / *transactionLengthFlag)
 		for index := range transactions {

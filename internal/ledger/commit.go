@@ -86,8 +86,14 @@ func (l *Ledger) checkChild(block *protocol.Block, execution *Execution) error {
 func (l *Ledger) commitBlock(block *protocol.CertifiedBlock, execution *Execution) (err error) {
 	record := &blockRecord{CertifiedBlock: *block, batchAddresses: make([]store.Address, len(execution.Batches))}
 	record.Manifest = execution.Manifest
-	for index, stored := range l.batches.claimRecords(block.Header.Height, execution.Batches) {
+	claimed := l.batches.claimRecords(block.Header.Height, execution.Batches)
+	for _, stored := range claimed {
 		stored.setPermanent(true)
+	}
+	if err := writeTogether(l.log, claimed); err != nil {
+		return err
+	}
+	for index, stored := range claimed {
 		if record.batchAddresses[index], err = stored.writeTo(l.log); err != nil {
 			return err
 		}

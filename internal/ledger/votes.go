@@ -91,6 +91,9 @@ func (l *Ledger) SaveVoteRecord(record []byte, retained ...protocol.Manifest) er
 }
 
 func (l *Ledger) writeVoteFile(file *voteFile, records []*batchRecord) error {
+	if err := writeTogether(l.log, records); err != nil {
+		return err
+	}
 	// The batches of the previous record are durable, so a commit vote or a timeout needs one fsync.
 	needsLogSync := false
 	addresses := make(map[protocol.Hash]store.Address, len(records))

@@ -87,19 +87,22 @@ func (l *Log) computeTag(address Address, header []byte) []byte {
 	return digest[:RecordHeaderBytes-recordTagOffset]
 }
 
-// writeRecord needs l.mutex. If startsWriteback is set, address must be the end of the log.
-func (l *Log) writeRecord(address Address, label Label, payload []byte, startsWriteback bool) error {
-	record := append(append(l.buffer[:0], recordMagic...), label.Kind, 0, 0)
-	record = binary.BigEndian.AppendUint64(record, label.ID)
-	record = binary.BigEndian.AppendUint32(record, uint32(len(payload)))
-	record = binary.BigEndian.AppendUint32(record, ComputeChecksum(payload))
-	record = append(append(record, l.computeTag(address, record)...), payload...)
-	l.buffer = record
+func (l *Log) encodeRecord(buffer []byte, address Address, label Label, payload []byte) []byte {
+	start := len(buffer)
+	buffer = append(append(buffer, recordMagic...), label.Kind, 0, 0)
+	buffer = binary.BigEndian.AppendUint64(buffer, label.ID)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(payload)))
+	buffer = binary.BigEndian.AppendUint32(buffer, ComputeChecksum(payload))
+	return append(append(buffer, l.computeTag(address, buffer[start:])...), payload...)
+}
+
+// writeBuffer writes the records of l.buffer, which start at address. It needs l.mutex. If startsWriteback is set, they end the log.
+func (l *Log) writeBuffer(address Address, startsWriteback bool) error {
 	return l.segments.writeSegment(address.getSegment(), func(file vfs.File) error {
-		if _, err := file.WriteAt(record, address.getOffset()); err != nil {
+		if _, err := file.WriteAt(l.buffer, address.getOffset()); err != nil {
 			return fmt.Errorf("write record at %s: %w", address, err)
 		}
-		if chunkEnd := (address.getOffset() + int64(len(record))) &^ (writebackChunkBytes - 1); startsWriteback && chunkEnd > l.writebackOffset {
+		if chunkEnd := (address.getOffset() + int64(len(l.buffer))) &^ (writebackChunkBytes - 1); startsWriteback && chunkEnd > l.writebackOffset {
 			file.StartWriteback(l.writebackOffset, chunkEnd-l.writebackOffset)
 			l.writebackOffset = chunkEnd
 		}
@@ -109,15 +112,41 @@ func (l *Log) writeRecord(address Address, label Label, payload []byte, startsWr
 
 // Append adds a record, which is durable after the next Sync.
 func (l *Log) Append(label Label, payload []byte) (Address, error) {
+	records := [1]Record{{Label: label, Payload: payload}}
+	err := l.AppendAll(records[:])
+	return records[0].Address, err
+}
+
+// Record is an argument of AppendAll, which sets Address.
+type Record struct {
+	Label   Label
+	Payload []byte
+	Address Address
+}
+
+// joinedWriteBytes is the length from which a write gains nothing by further records.
+const joinedWriteBytes = 128 << 10
+
+// AppendAll is Append for each of records, with few system calls.
+func (l *Log) AppendAll(records []Record) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.end.getOffset() >= l.segmentBytes {
-		l.end, l.writebackOffset = newAddress(l.end.getSegment()+1, 0), 0
+	for len(records) > 0 {
+		if l.end.getOffset() >= l.segmentBytes {
+			l.end, l.writebackOffset = newAddress(l.end.getSegment()+1, 0), 0
+		}
+		start := l.end
+		for l.buffer = l.buffer[:0]; len(records) > 0 && len(l.buffer) < joinedWriteBytes && l.end.getOffset() < l.segmentBytes; records = records[1:] {
+			record := &records[0]
+			record.Address, l.buffer = l.end, l.encodeRecord(l.buffer, l.end, record.Label, record.Payload)
+			l.end = start + Address(len(l.buffer))
+		}
+		l.unsyncedBytes += len(l.buffer)
+		if err := l.writeBuffer(start, l.unsyncedBytes >= minWritebackBytes); err != nil {
+			return err
+		}
 	}
-	address := l.end
-	l.end += Address(RecordHeaderBytes + len(payload))
-	l.unsyncedBytes += RecordHeaderBytes + len(payload)
-	return address, l.writeRecord(address, label, payload, l.unsyncedBytes >= minWritebackBytes)
+	return nil
 }
 
 // GetEnd returns an address at or before that of every later Append.
@@ -142,7 +171,8 @@ func (l *Log) RemoveSegmentsBefore(address Address) error {
 func (l *Log) Rewrite(address Address, label Label, payload []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.writeRecord(address, label, payload, false)
+	l.buffer = l.encodeRecord(l.buffer[:0], address, label, payload)
+	return l.writeBuffer(address, false)
 }
 
 // Refresh writes the valid record at address again, so that the next Sync makes it durable even if an

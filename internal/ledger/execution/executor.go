@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/hashtable"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
@@ -14,11 +15,12 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Executor prepares batches and executes blocks of one network. It is immutable.
+// Executor prepares batches and executes blocks of one network. It is safe for concurrent use.
 type Executor struct {
 	Hasher
-	network    protocol.Network
-	parameters protocol.Parameters
+	network      protocol.Network
+	parameters   protocol.Parameters
+	spareScratch atomic.Pointer[scratch]
 }
 
 // NewExecutor returns an Executor for states whose tables use hasher.
@@ -55,10 +57,9 @@ func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Ti
 		Execution: &Execution{
 			Timestamp: timestamp, ProposedManifest: listHashes(encoded), Batches: encoded, proposedEntryCount: entryCount, proposedBytes: byteCount,
 		},
-		Executor: e, scratch: scratchPool.Get().(*scratch), state: state, proposed: batches, batchEnds: make([]batchEnd, 1, len(batches)+1),
+		Executor: e, scratch: e.takeScratch(entryCount), state: state, proposed: batches, batchEnds: make([]batchEnd, 1, len(batches)+1),
 	}
-	defer scratchPool.Put(x.scratch)
-	x.resetBuffers(entryCount)
+	defer e.spareScratch.Store(x.scratch)
 	if err := x.executeEntries(parent); err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package execution
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
@@ -29,14 +28,15 @@ type scratch struct {
 	changes []byte // the input of the state hash
 }
 
-var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
-
-// resetBuffers makes room for entryCount entries, with some to spare for the next block.
-func (s *scratch) resetBuffers(entryCount int) {
-	if capacity := entryCount * 9 / 8; cap(s.plans) < entryCount {
-		*s = scratch{make([]entryPlan, capacity), make([]protocol.Hash, capacity), make([]byte, capacity*2*balanceChangeBytes)}
+// takeScratch reuses the memory of the previous execution, unless that is too small or far too large.
+func (e *Executor) takeScratch(entryCount int) *scratch {
+	s := e.spareScratch.Swap(nil)
+	if s == nil || cap(s.plans) < entryCount || cap(s.plans) > 8*max(entryCount, ChunkEntries) {
+		capacity := entryCount * 5 / 4
+		s = &scratch{make([]entryPlan, capacity), make([]protocol.Hash, capacity), make([]byte, capacity*2*balanceChangeBytes)}
 	}
 	s.plans, s.leaves, s.changes = s.plans[:entryCount], s.leaves[:0], s.changes[:0]
+	return s
 }
 
 // plannedBatch is a proposed batch, with the state of its entries after the parent block.
