@@ -131,7 +131,7 @@ func (x *Index) requestMerges() {
 // RunMerges merges runs until ctx ends or a merge fails. A merge of IDs can take hours, so it does not hold up the others.
 func (x *Index) RunMerges(ctx context.Context) error {
 	workers, ctx := errgroup.WithContext(ctx)
-	for requests, merge := range map[chan struct{}]func(context.Context) error{x.idMerges: x.ids.Merge, x.sortedRunMerges: x.mergeSortedRuns} {
+	for requests, merge := range map[chan struct{}]func(context.Context) error{x.idMerges: x.MergeIDs, x.sortedRunMerges: x.mergeSortedRuns} {
 		workers.Go(func() (err error) {
 			for err == nil {
 				select {
@@ -150,3 +150,6 @@ func (x *Index) RunMerges(ctx context.Context) error {
 func (x *Index) mergeSortedRuns(ctx context.Context) error {
 	return errors.Join(x.balances.Merge(ctx), x.postings.DropRunsBelow(x.releasedCursor.Load()), x.postings.Merge(ctx))
 }
+
+// MergeIDs returns once no merge of ID runs is due.
+func (x *Index) MergeIDs(ctx context.Context) error { return x.ids.Merge(ctx) }

@@ -3,6 +3,7 @@ package idindex
 import (
 	"math"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,10 +13,11 @@ import (
 // NoRow is the result of a lookup of an absent key.
 const NoRow = math.MaxUint64
 
-// A lookup has up to maxParallelReads reads in flight, because an SSD serves them at once.
+// Once readsPerStep reads take slowStepTime, which the page cache does not, a lookup has up to maxParallelReads in flight.
 const (
-	maxParallelReads  = 32
-	minReadsPerWorker = 8
+	readsPerStep     = 4
+	slowStepTime     = 50 * time.Microsecond
+	maxParallelReads = 32
 )
 
 // probe is a read of one run for one key.
@@ -39,13 +41,15 @@ func (x *Index) FindRows(keys []protocol.TransferKey, hashes, rows []uint64) err
 
 func (x *Index) findInView(current *view, keys []protocol.TransferKey, hashes, rows []uint64) error {
 	probes, err := x.listProbes(current, keys, hashes, rows)
-	if err != nil {
+	for isSlow := false; len(probes) > 0 && !isSlow && err == nil; {
+		step, startTime := probes[:min(len(probes), readsPerStep)], time.Now()
+		err = x.runProbes(step, keys, hashes, rows)
+		probes, isSlow = probes[len(step):], time.Since(startTime) >= slowStepTime
+	}
+	if len(probes) == 0 || err != nil {
 		return err
 	}
-	workerCount := min(maxParallelReads, len(probes)/minReadsPerWorker)
-	if workerCount <= 1 {
-		return x.runProbes(probes, keys, hashes, rows)
-	}
+	workerCount := min(maxParallelReads, (len(probes)+readsPerStep-1)/readsPerStep)
 	var workers errgroup.Group
 	for worker := range workerCount {
 		workers.Go(func() error {
@@ -86,9 +90,6 @@ func (x *Index) listProbes(current *view, keys []protocol.TransferKey, hashes, r
 // runProbes compares each match with the key table, because different keys can have one hash. A key has one row, so
 // only one probe writes its result.
 func (x *Index) runProbes(probes []probe, keys []protocol.TransferKey, hashes, rows []uint64) error {
-	if len(probes) == 0 {
-		return nil
-	}
 	window := windowPool.Get().(*lookupWindow)
 	defer windowPool.Put(window)
 	for _, next := range probes {
