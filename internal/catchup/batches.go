@@ -50,8 +50,8 @@ func newBatchTable() batchTable {
 	return batchTable{entries: make(map[batchKey]*batchEntry), loads: make(map[TaskID]*batchEntry)}
 }
 
-func (t *batchTable) getBufferBytes() int {
-	return max(minBufferBytes, bufferedBlockCount*t.meanBlockBytes)
+func (c *Core) getBufferBytes() int {
+	return max(minBufferBytes*c.getDepthFactor(), bufferedBlockCount*c.meanBlockBytes)
 }
 
 func (t *batchTable) setCountedBytes(entry *batchEntry, byteCount int) {

@@ -10,8 +10,10 @@ const (
 	minWindowBytes     = 32 << 10
 	initialWindowBytes = 384 << 10
 	maxWindowBytes     = 64 << 20
-	// initialRate, in bytes a second, raises the initial window on a long path. It is a sixth of the slowest link.
-	initialRate = 4e6
+	// Until its first decrease, a window holds at least a round trip of linkShare of the link's rate. The broadcast
+	// has the rest. defaultLinkRate is the rate, in bytes a second, without Config.GetLinkRate.
+	linkShare       = 1.0 / 3
+	defaultLinkRate = 11_500_000
 	// A window that was not used for windowLifetime starts again.
 	windowLifetime = 10 * time.Second
 	// pacingBurstBytes may be requested at once. The rest of a window is spread over a round trip.
@@ -31,6 +33,8 @@ const (
 	slowStartCount = 8
 	// jitterDelayFactor converts the jitter above targetQueueDelay into jitterDelay.
 	jitterDelayFactor = 8
+	// If jitter explains over heavyJitterDelay, the delay is ignored, and the window holds at most a round trip of the link's rate.
+	heavyJitterDelay = 80 * time.Millisecond
 )
 
 // signal is a measure of congestion: a queueing delay in seconds, or a loss rate.
@@ -62,6 +66,13 @@ func (s *signal) hasReachedLimit(limitBytes int) bool {
 	return s.firstBytes > 0 && limitBytes <= max(s.firstBytes/s.divisor, minWindowBytes)
 }
 
+// linkState is what a window does not measure by itself.
+type linkState struct {
+	// rate is the transport's estimate, in bytes a second. sharerCount validators may use the link.
+	rate, sharerCount int
+	hasHeavyJitter    bool
+}
+
 // congestionWindow bounds the requested bytes that have not arrived, so that the queue of the slowest link
 // stays short. See journal/catch-up.md.
 type congestionWindow struct {
@@ -76,7 +87,9 @@ type congestionWindow struct {
 	// jitterDelay is what jitter adds on a path that keeps packets in order, where each waits for the slowest
 	// before it. That grows with the rate, as a queue does, but only to a limit.
 	jitterDelay time.Duration
-	delay, loss signal
+	// reorderDelay is the mean time by which later chunks overtake the first chunk of an object. No queue does that.
+	reorderDelay time.Duration
+	delay, loss  signal
 	// emptyQueueCount counts the consecutive measurements that found no queue.
 	emptyQueueCount int
 
@@ -130,12 +143,12 @@ func (w *congestionWindow) recordChunks(sentAt Instant, chunkCount, lostCount in
 }
 
 // recordRoundTrip takes the first chunk of a request to a peer with baseRoundTrip.
-func (w *congestionWindow) recordRoundTrip(sentAt Instant, baseRoundTrip time.Duration, isReordered bool, now Instant) {
+func (w *congestionWindow) recordRoundTrip(sentAt Instant, baseRoundTrip time.Duration, link linkState, isReordered bool, now Instant) {
 	if sentAt < w.decreasedAt {
 		return
 	}
 	if w.decreasedAt == 0 {
-		w.limitBytes = max(w.limitBytes, int(initialRate*min(baseRoundTrip, now-sentAt, maxTimeout).Seconds()))
+		w.limitBytes = max(w.limitBytes, int(linkShare*float64(link.rate/link.sharerCount)*min(baseRoundTrip, now-sentAt, maxTimeout).Seconds()))
 	}
 	if len(w.delays) == 0 {
 		w.measuredFrom, w.reorderedCount = now, 0
@@ -148,7 +161,10 @@ func (w *congestionWindow) recordRoundTrip(sentAt Instant, baseRoundTrip time.Du
 	hasSamples := len(w.delays) >= minSampleCount && (w.jitter > 0 || len(w.delays) >= 3*minSampleCount)
 	if hasSamples && now-w.measuredFrom >= max(w.roundTrip/2, minMeasurementTime) {
 		w.measureDelay()
-		w.adjustLimit(w.measureLoss(), now)
+		w.adjustLimit(w.measureLoss(), link.hasHeavyJitter, now)
+		if link.hasHeavyJitter {
+			w.limitBytes = max(min(w.limitBytes, int(float64(link.rate)*w.roundTrip.Seconds())), minWindowBytes)
+		}
 		w.delays, w.peakBytes = w.delays[:0], w.inFlightBytes
 	}
 }
@@ -187,11 +203,16 @@ func (w *congestionWindow) measureLoss() bool {
 }
 
 func (w *congestionWindow) getToleratedDelay() float64 {
-	return max(targetQueueDelay, w.jitterDelay, w.jitter/2).Seconds()
+	return max(targetQueueDelay, w.jitterDelay, w.jitter/2, 2*w.reorderDelay).Seconds()
 }
 
-func (w *congestionWindow) adjustLimit(isLossNew bool, now Instant) {
-	isLossy, isDelayed := w.loss.getExcess() > targetLossRate, w.delay.getExcess() > w.getToleratedDelay()
+// hasHeavyJitter reports that the delay cannot show a queue before it is full.
+func (w *congestionWindow) hasHeavyJitter() bool {
+	return w.getToleratedDelay() > heavyJitterDelay.Seconds()
+}
+
+func (w *congestionWindow) adjustLimit(isLossNew, ignoresDelay bool, now Instant) {
+	isLossy, isDelayed := w.loss.getExcess() > targetLossRate, w.delay.getExcess() > w.getToleratedDelay() && !ignoresDelay
 	switch {
 	case isLossy && isLossNew:
 		// The delay of a full queue does not follow the window, so it must not become the base.

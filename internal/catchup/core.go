@@ -48,6 +48,8 @@ type Config struct {
 	MaxReads int
 	// GetBroadcastBytes, unless nil, returns the broadcast's bytes that have not left this validator.
 	GetBroadcastBytes func() int
+	// GetLinkRate, unless nil, returns the transport's estimate of the link's rate, in bytes a second.
+	GetLinkRate func() int
 }
 
 // Statistics are a Core's gauges and cumulative counters.

@@ -16,6 +16,8 @@ const (
 	spareRequests = 8
 	// It also ends after maxUnansweredRequests in a row.
 	maxUnansweredRequests = 4
+	// A request for the last maxDoubledChunks is sent twice, because a block waits for its slowest batch.
+	maxDoubledChunks = 3
 )
 
 type downloadState uint8
@@ -47,9 +49,9 @@ type download struct {
 	objectBytes, missingCount int
 
 	// sentTimes has the time of each request. The other fields describe the latest one.
-	sentTimes   []Instant
-	mask        chunkMask
-	lastChunkAt Instant
+	sentTimes                 []Instant
+	mask                      chunkMask
+	firstChunkAt, lastChunkAt Instant
 	// awaitedCount chunks are reserved in the window, and receivedCount have arrived.
 	awaitedCount, receivedCount int
 	// unansweredCount counts the requests since the last new chunk.
@@ -129,9 +131,12 @@ func (c *Core) sendRequest(d *download) {
 	if d.fetch.batch != nil && d.lane == c.remoteLane {
 		c.remoteActiveAt = c.now
 	}
-	c.emitAction(Send{d.source.id, &Message{
+	send := Send{d.source.id, &Message{
 		messageType: d.requestType, downloadID: d.id, requestIndex: uint8(len(d.sentTimes)), kind: request.Kind, key: request.Key, data: d.mask,
-	}})
+	}}
+	if c.emitAction(send); d.chunks != nil && d.missingCount <= maxDoubledChunks {
+		c.emitAction(send)
+	}
 	d.sentTimes = append(d.sentTimes, c.now)
 }
 
@@ -229,8 +234,12 @@ func (c *Core) receiveChunk(d *download, chunk *Message) {
 	d.missingCount--
 	if d.state == downloadRequested && d.mask.hasChunk(index) {
 		if d.receivedCount == 0 {
-			d.lane.window.recordRoundTrip(sentAt, d.source.getBaseRoundTrip(d.lane.window.jitter), d.mask.hasChunk(index-1), c.now)
+			d.lane.window.recordRoundTrip(sentAt, d.source.getBaseRoundTrip(d.lane.window.jitter), c.getLinkState(d.lane), d.mask.hasChunk(index-1), c.now)
 			d.source.recordRoundTrip(c.now-sentAt, c.now)
+			d.firstChunkAt = c.now
+		}
+		if window := &d.lane.window; index == 0 {
+			window.reorderDelay += (c.now - d.firstChunkAt - window.reorderDelay) / 16
 		}
 		d.receivedCount++
 		d.setAwaitedCount(d.awaitedCount - 1)

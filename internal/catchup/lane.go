@@ -88,6 +88,21 @@ func (l *lane) dequeueFetch() *fetch {
 	return f
 }
 
+// getLinkState takes the jitter from the other firms, because one slow sibling's queue looks like jitter.
+// Siblings often share the link to those.
+func (c *Core) getLinkState(l *lane) linkState {
+	link := linkState{rate: defaultLinkRate, sharerCount: 1, hasHeavyJitter: c.remoteLane.window.hasHeavyJitter()}
+	if c.config.GetLinkRate != nil {
+		link.rate = c.config.GetLinkRate()
+	}
+	if l == c.remoteLane {
+		link.sharerCount += len(c.siblings)
+	} else {
+		link.hasHeavyJitter = link.hasHeavyJitter && l.window.hasHeavyJitter()
+	}
+	return link
+}
+
 // sendRequests fills both windows. A fetch can move from either lane to the other.
 func (c *Core) sendRequests() {
 	for c.siblingLane.getDeadline() <= c.now || c.remoteLane.getDeadline() <= c.now {

@@ -13,6 +13,9 @@ const (
 	maxLookahead = 128
 	// provenLookahead is the least for heights up to the target.
 	provenLookahead = 8
+	// Under heavy jitter a block takes seconds from its request to its last batch, so provenLookahead and
+	// minBufferBytes count jitterDepthFactor times.
+	jitterDepthFactor = 3
 	// unprovenAttempts bounds the peers asked for an object that may not exist.
 	unprovenAttempts = 8
 	// maxInvalidBlocks bounds the invalid blocks fetched for a height that is only claimed.
@@ -63,6 +66,13 @@ func newPipeline() pipeline {
 	return pipeline{lookahead: minLookahead, pipelineDeadline: Never, pollDue: Never}
 }
 
+func (c *Core) getDepthFactor() int {
+	if c.remoteLane.window.hasHeavyJitter() {
+		return jitterDepthFactor
+	}
+	return 1
+}
+
 func (c *Core) startPipeline(roundInterval time.Duration) {
 	c.isStarted, c.isPipelineChanged, c.roundInterval = true, true, roundInterval
 	c.pollDue, c.polledHeight = c.now+pollInterval, c.config.Host.GetHeight()
@@ -111,7 +121,7 @@ func (c *Core) startBlocks(appliedHeight uint64) {
 	if lastHeight <= appliedHeight {
 		c.lookahead = minLookahead
 	}
-	lastHeight = min(lastHeight, max(appliedHeight+uint64(c.lookahead), min(appliedHeight+provenLookahead, c.target)))
+	lastHeight = min(lastHeight, max(appliedHeight+uint64(c.lookahead), min(appliedHeight+uint64(provenLookahead*c.getDepthFactor()), c.target)))
 	for height := appliedHeight + uint64(len(c.blocks)) + 1; height <= lastHeight; height++ {
 		c.blocks = append(c.blocks, c.startBlock(height, 0))
 	}

@@ -126,11 +126,21 @@ func (c *Core) excludeSlowSiblings(head *blockDownload) {
 	if c.now-c.headSince <= c.roundInterval/2 || c.now-c.remoteActiveAt <= remoteIdleTime {
 		return
 	}
+	isExcluded := false
 	for _, entry := range head.entries {
 		if f := entry.fetch; f != nil && f.lastSibling != nil {
 			f.lastSibling.excludedUntil = c.now + slowSiblingPenalty
 			f.lastSibling, f.retryAt = nil, 0
 			c.scheduleFetch(f)
+			isExcluded = true
 		}
+	}
+	// The fetches that wait for the siblings' window, which the slow one has kept small, choose their lane again.
+	var waiting []*fetch
+	for l := c.siblingLane; isExcluded && len(l.flows[PriorityRequired])+len(l.flows[PriorityBackground]) > 0; {
+		waiting = append(waiting, l.dequeueFetch())
+	}
+	for _, f := range waiting {
+		c.scheduleFetch(f)
 	}
 }

@@ -121,7 +121,7 @@ func newSimulation(config simulationConfig) *simulation {
 			uplink: link{bytesPerSecond: config.nodeMegabits * megabit}, downlink: link{bytesPerSecond: config.nodeMegabits * megabit},
 			pendingBatches: make(map[string]bool), fetchTimes: make(map[FetchID]Instant),
 		}
-		n.core = NewCore(Config{Host: n, Random: rand.New(rand.NewPCG(config.seed, uint64(index)+1)), MaxReads: 2})
+		n.core = NewCore(Config{Host: n, Random: rand.New(rand.NewPCG(config.seed, uint64(index)+1)), MaxReads: 2, GetLinkRate: n.getLinkRate})
 		s.nodes = append(s.nodes, n)
 	}
 	for _, n := range s.nodes {
@@ -215,6 +215,11 @@ func (n *simulatedNode) GetStoredHeight() uint64 { return n.applied }
 
 func (n *simulatedNode) GetQueuedBytes() int {
 	return int(max(n.uplink.idleAt-n.now, 0).Seconds() * n.uplink.bytesPerSecond)
+}
+
+// getLinkRate is the transport's estimate after its first pulse.
+func (n *simulatedNode) getLinkRate() int {
+	return min(max(int(0.8*n.uplink.bytesPerSecond), defaultLinkRate), 4*defaultLinkRate)
 }
 
 func (n *simulatedNode) ListPeers() (peers []protocol.ValidatorID) {

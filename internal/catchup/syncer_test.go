@@ -252,7 +252,7 @@ func TestLocalBatchesAreNotFetched(t *testing.T) {
 		}
 		f.startSyncer(t).RaiseTarget(2)
 		f.waitUntilCaughtUp(t)
-		if received := f.Transports[0].GetStats().ReceivedBytes; received < 40_000 || received > 200_000 {
+		if received := f.Transports[0].GetStats().Channels[transport.Fetch].ReceivedBytes; received < 40_000 || received > 200_000 {
 			t.Errorf("received %d bytes, expected the blocks and one batch", received)
 		}
 	})

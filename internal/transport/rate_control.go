@@ -26,7 +26,7 @@ const (
 	minPulseInterval, maxPulseInterval = 250 * time.Millisecond, 8 * time.Second
 	// Unless a backlog has filled a pulse by then, one of filler follows between calibrationDelay and three times
 	// that after the start. The first backlog then finds the rate of a slow link, or several times the initial one.
-	calibrationDelay = 4 * time.Second
+	calibrationDelay = 500 * time.Millisecond
 	// A queue above maxQueueDelay plus the noise is drained by a pause of at most maxPause.
 	maxQueueDelay = 25 * time.Millisecond
 	maxPause      = 250 * time.Millisecond
@@ -87,7 +87,7 @@ func (t *Transport) startSampleIfBusy(now instant) {
 	isBusy := usedRate > busyShare*float64(min(pacer.bytesPerSecond, initialSendBytesPerSecond)) && now-control.previous.sentAt > maxPulseTime
 	isPulseDue := now >= control.pulseDue && t.getBacklogBytes() > pacer.computeBytes(minPulseBacklog)
 	if control.calibrationDue != 0 && now >= control.calibrationDue && !isPulseDue && now-t.survey.lastMessageAt < surveyLifetime {
-		if t.startSample(now); len(control.sample.peers) > 0 {
+		if t.startSample(now); 2*len(control.sample.peers) > min(samplePeerCount, len(t.ring)) {
 			control.calibrationDue = 0
 			t.sendFillerPulse(pacer.computeBytes(maxPulseTime), now)
 		}

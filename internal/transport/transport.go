@@ -87,6 +87,7 @@ type Messenger interface {
 	Probe(id protocol.ValidatorID)
 	GetPacketCounts() PacketCounts
 	GetQueuedBytes(channel Channel) int
+	GetSendRate() int
 }
 
 // instant is a monotonic time, counted from Transport.clockOrigin. 0 means never.
@@ -231,6 +232,13 @@ func (t *Transport) GetQueuedBytes(channel Channel) int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.readyBytes[channel]
+}
+
+// GetSendRate returns the estimate of the outbound link's rate, in bytes a second, or Config.SendBytesPerSecond.
+func (t *Transport) GetSendRate() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.pacer.bytesPerSecond
 }
 
 // signalWake wakes the goroutine that receives from wake, without blocking.
