@@ -18,7 +18,9 @@ func newStar(t *testing.T, network *transporttest.Network, count int) (hub *tran
 	for index := 1; index <= count; index++ {
 		peers = append(peers, newPeer(protocol.ValidatorID(index), index, index))
 		peers[index-1].Stake = 1
-		members = append(members, startTransport(t, newConfig(network, index, index), newPeer(0, 0, 0)))
+		config := newConfig(network, index, index)
+		config.SendBytesPerSecond = megabyte // Thousands of filler pulses would only slow the test.
+		members = append(members, startTransport(t, config, newPeer(0, 0, 0)))
 	}
 	hub = startTransport(t, newConfig(network, 0, 0), peers...)
 	runUntil = func(isMet func() bool) time.Duration {
