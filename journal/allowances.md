@@ -37,8 +37,34 @@ of `capacity-4.json` 2.9 million; both figures are derived from the scenario fil
 without allowances and 29 to 36 ms with them. A first version kept the meters in a map. Three short runs showed it 15 to 50% slower,
 which the longer runs did not confirm.
 
-## Not solved
+## Entries without a position
 
-Entries without a position (replays, expired or unauthorized ones) are charged to no one. A faulty proposer can fill its own blocks
-with them, and a faulty batcher can pad one new transfer. A limit on that share of a block would also reject honest blocks after a
-partition, when both sides have batched the same transactions.
+Version 2 charged only positions. A valid block with no entry stored 151 MiB, and a firm that signed its transfers with many expiries stored 8.4
+times its allowance. Honest blocks also have such entries: a retry at a second validator, or a transaction that expired on the way.
+
+| Option, by reasoning | Why not |
+| --- | --- |
+| Limit their share of a block | After a partition both sides have batched the same transactions, so honest blocks fail. An attacker still gets the share, in every block |
+| Charge the signer | A faulty proposer replays a firm's transactions, and spends its allowance |
+| Charge the signer once for each signed transaction, and the proposer for replays | Needs a permanent record of each such transaction. A client that sends one transaction to eight validators spends the proposers' allowance |
+| Charge the batcher | Batches are unsigned in a block, and the same client attack applies |
+| **Do not store them** | Chosen for version 3 |
+
+A transaction without a position has no effect, so the block without it executes identically. The header commits to both manifests. Consensus sees
+only the proposed one, and everything after the commit only the pruned one, so catch-up, repair, archives and audits did not change. No block is
+invalid for its waste, and selection needs no rule. In the test, a block with one new transfer and 160 others stored 684,903 bytes before, and one
+batch of 4,255 after.
+
+A first idea let consensus accept either manifest. A proposer could then send the pruned one to some validators and an invalid proposed one to the
+rest, and one hash would be both valid and invalid. So a validator does not serve a head that it has only in pruned form; catch-up does.
+
+What it costs: a batch that loses a transaction is copied, hashed and written a second time. A block in which every entry takes a position skips all
+of that. The proposed batch was already durable for the vote, and is released four blocks later. The log releases whole pages, so up to 8 KiB of
+each such batch remain until its segment is deleted. Copies still use the link and the block limit.
+
+## The default of version 3
+
+At 2,000/s, a firm that had spent its burst could not send the peak of 4,000/s. The rate is now 8,000/s, because a connector's payment of 2 to 3 KiB
+costs 2. The burst of 10 million exceeds all transfers of either capacity scenario (6 and 7.5 million), however firms divide them. A round of either has
+at most 125 MB and 500,000 entries, so the byte limit stays: a higher one would let a faulty proposal take more memory. The batch count rose to its
+maximum, for many small batches.

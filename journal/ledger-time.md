@@ -48,3 +48,20 @@ With 44% of stake 10 s or 50 s slow for 7 minutes, `TestSlowClocksOfMoreThanOneT
   from the truth. Clients could then compute expiry from ledger time; they use their own clock.
 - Validators that restart one at a time with clocks ahead are each held for 5 minutes only.
 - Over 1/3 of stake more than a minute slow, for more than 5 minutes, makes periods fail until a slow proposer wins.
+
+## Old timestamps, and false clock samples
+
+After a halt of 72 hours, validators prepared a block dated 1 ms after its parent, in which expired transfers would settle.
+
+| Lower bound, by reasoning | Result |
+| --- | --- |
+| The local clock minus 60 s | A validator whose clock is ahead stops voting, and a third of them halts the ledger |
+| The parent's timestamp plus the monotonic time since | A restart has no such time, and a block that was locked before the halt makes it old again |
+| **The earliest of the local clock, the median of recent certified proposals, and the slowest third of stake** | Chosen. Each is an honest clock. Empty blocks from period 8 are exempt, so clocks never stop the chain |
+
+It leaves the case above in which 10% of stake contradicts a restarted validator's clock, which that validator cannot tell from a wrong clock.
+
+Clock samples came from every proposal body. Honest proposers send about 5 of 20, and faulty ones all of theirs, so 30% of stake had most samples: correct
+clocks got an offset of over a minute, and the longest gap rose from 2.8 to 6.0 s. With one sample a round, from the certified block, the same
+simulation (120 validators, 30% or 32.5% faulty, an hour ahead, behind or both) has no such offset and gaps of at most 2.8 s. The window shrank from 64 to 32
+samples, which now span 32 rounds instead of 13.

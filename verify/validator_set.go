@@ -2,6 +2,7 @@ package verify
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -16,6 +17,8 @@ type ValidatorSet struct {
 	indexes    []int16    // by validator ID: the index in snapshot.Validators, or -1
 	voteKeys   []*lazyKey // parallel to snapshot.Validators
 	totalKey   func() (*bls.PublicKey, error)
+	// hasSummedKeys is false before the first call of SumVoteKeys.
+	hasSummedKeys atomic.Bool
 }
 
 // lazyKey is a BLS key that is decompressed on first use.
@@ -54,11 +57,6 @@ func NewValidatorSet(network protocol.Network, snapshot *protocol.Snapshot, prev
 		set.voteKeys[index] = previous.reuseVoteKey(&validators[index])
 	}
 	set.totalKey = sync.OnceValues(func() (*bls.PublicKey, error) {
-		// This only decompresses on all cores. The sum reports an invalid key.
-		_, _ = findFirstFailure(len(validators), func(index int) error {
-			_, err := set.GetVoteKey(validators[index].ID)
-			return err
-		})
 		return set.sumSelectedKeys(func(protocol.ValidatorID) bool { return true })
 	})
 	return set, nil
@@ -137,14 +135,14 @@ func (s *ValidatorSet) SumStake(signers protocol.Bitmap) (uint64, error) {
 	return stake, nil
 }
 
-// SumVoteKeys returns the aggregate BLS key of the members in signers. The first call for more than half
-// of the members decompresses every key, at about 40 µs each.
+// SumVoteKeys returns the aggregate BLS key of the members in signers. Each key is decompressed once, in about 40 µs.
+// From the second call on, it subtracts a minority from the sum of all keys, which a receipt would not use again.
 func (s *ValidatorSet) SumVoteKeys(signers protocol.Bitmap) (*bls.PublicKey, error) {
 	signerCount := 0
 	for range signers.All() {
 		signerCount++
 	}
-	if 2*signerCount <= s.Len() {
+	if isFirstCall := !s.hasSummedKeys.Swap(true); isFirstCall || 2*signerCount <= s.Len() {
 		return s.sumSelectedKeys(signers.Contains)
 	}
 	total, err := s.totalKey()

@@ -68,7 +68,7 @@ invalid; 3 if two different blocks are certified at one height.`,
   dovetail verify --genesis genesis.json --node http://127.0.0.1:7400
 
   # Compare two validators, and continue from the previous run.
-  dovetail verify --genesis genesis.json --node https://a.example:7400 --node https://b.example:7400 --state verified.json
+  dovetail verify --genesis genesis.json --node https://a.example:7443 --node https://b.example:7443 --state verified.json
 
   # Export the public data, then verify it offline.
   dovetail verify --genesis genesis.json --node http://127.0.0.1:7400 --export chain.ndjson

@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/accumulator"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -60,7 +62,9 @@ func BenchmarkReceiptParts(b *testing.B) {
 	const epochCount = 9000
 	testLimits := newDefaultLimits()
 	testLimits.scrubBytesPerSecond = 0
-	f := newFixture(b, testLimits)
+	directory := filepath.Join(b.TempDir(), "data")
+	require.NoError(b, Init(vfs.OS{}, directory, ledgertest.GetNetwork().Genesis))
+	f := openFixtureAt(b, vfs.OS{}, directory, ledgertest.GetNetwork(), testLimits)
 	for epoch := uint64(750); epoch <= epochCount; epoch += 750 {
 		f.RequireResult(protocol.ResultSettled, f.BuildValidRotation(2))
 		f.CommitUntil(epoch * ledgertest.EpochRounds)
