@@ -78,7 +78,8 @@ func VerifySeats(parameters *protocol.Parameters, set *ValidatorSet, id protocol
 	if draw.Role == sortition.RoleProposer {
 		expectedSeats = parameters.ProposerSeats
 	}
-	if seats = sortition.CountSeats(result, validator.Stake, set.totalStake, expectedSeats); seats == 0 {
+	seats = sortition.CountSeats(result, validator.Stake, set.totalStake, expectedSeats)
+	if seats == 0 {
 		return result, 0, ErrNoSeat.wrap("validator %d with stake %d of %d has no seat in period %d, step %d", id, validator.Stake, set.totalStake, draw.Period, draw.Step)
 	}
 	return result, seats, nil

@@ -72,3 +72,43 @@ func BenchmarkYearReceipt(b *testing.B) {
 		})
 	}
 }
+
+// FuzzReceipt requires that an accepted receipt proves an entry of the ledger, from genesis and from a checkpoint.
+func FuzzReceipt(f *testing.F) {
+	ledger := chaintest.NewHistoryLedger()
+	chains := [2]*verify.Chain{require.Value(verify.NewChain(ledger.Genesis)), require.Value(verify.NewChain(ledger.Genesis))}
+	require.NoError(f, chains[1].Append(ledger.Records[:34]...))
+	for _, receipt := range []*protocol.Receipt{ledger.BuildSmallReceipt(10, 1), ledger.BuildSmallReceipt(38, 1), ledger.BuildReceipt(5, 1)} {
+		receipt.History = ledger.BuildHistoryProof(min(receipt.Block.Header.Height, 33), 34)
+		f.Add(require.Value(json.Marshal(receipt)))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var receipt protocol.Receipt
+		if json.Unmarshal(data, &receipt) != nil {
+			return
+		}
+		for _, chain := range chains {
+			if chain.VerifyReceipt(&receipt) != nil {
+				continue
+			}
+			actual := &receipt.Entry
+			expected := &ledger.BuildReceipt(actual.Position.Height, int(actual.Position.Index)).Entry
+			if actual.Result != expected.Result || protocol.HashTransfer(ledger.Network, actual.Firm, &actual.Transfer) != protocol.HashTransfer(ledger.Network, expected.Firm, &expected.Transfer) {
+				t.Errorf("the accepted entry is %+v, expected %+v", actual, expected)
+			}
+		}
+	})
+}
+
+func TestOversizedSnapshotChangeIsInvalid(t *testing.T) {
+	ledger := chaintest.NewHistoryLedger()
+	for _, alter := range []func(*protocol.SnapshotChange){
+		func(c *protocol.SnapshotChange) { c.Beacon.ShareFirms = make([]protocol.FirmID, 1<<16+1) },
+		func(c *protocol.SnapshotChange) { c.Beacon.Commitments = nil },
+		func(c *protocol.SnapshotChange) { c.Validators[0].ID = protocol.MaxValidators },
+	} {
+		receipt := copyThroughJSON(t, ledger.BuildSmallReceipt(10, 1))
+		alter(&receipt.Changes[0])
+		requireCause(t, verify.VerifyReceipt(ledger.Genesis, receipt), verify.ErrInvalidSnapshot)
+	}
+}

@@ -121,7 +121,8 @@ func (c *Core) propose(r *round, block *blockState) {
 	message := &Priority{RoundPeriod: p.RoundPeriod, Parent: r.parentHash, Block: block.hash, Proposer: r.epoch.self.ID, Proof: own.proof}
 	message.Signature = r.epoch.Sign(message.Digest(c.network))
 	own.candidate = c.addCandidate(r, message, own.seats)
-	if message.IsRunnerUp = own.candidate.rank >= runnerUpRank; message.IsRunnerUp {
+	message.IsRunnerUp = own.candidate.rank >= runnerUpRank
+	if message.IsRunnerUp {
 		c.emit(Broadcast{message})
 		return
 	}
@@ -205,7 +206,8 @@ func (c *Core) addCandidate(r *round, message *Priority, seats Seats) *candidate
 	added.rank = uint64(binary.BigEndian.Uint32(added.priority[:])) * uint64(c.parameters.ProposerSeats) * rankUnit >> 32
 	added.block.addHolder(message.Proposer)
 	index, _ := slices.BinarySearchFunc(p.candidates, added, func(a, b *candidate) int { return bytes.Compare(a.priority[:], b.priority[:]) })
-	if p.candidates = slices.Insert(p.candidates, index, added); len(p.candidates) == 1 {
+	p.candidates = slices.Insert(p.candidates, index, added)
+	if len(p.candidates) == 1 {
 		// A backlog makes blocks slow to build and to validate, and another period would only start over.
 		p.end = max(p.end, c.now.Monotonic+p.timers.validation)
 	}

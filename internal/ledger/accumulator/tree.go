@@ -53,7 +53,8 @@ func (t *Tree) appendNode(level int, node protocol.Hash) {
 		t.levels = append(t.levels, nil)
 	}
 	nodes := append(t.levels[level], node)
-	if t.levels[level] = nodes; len(nodes)%2 == 0 {
+	t.levels[level] = nodes
+	if len(nodes)%2 == 0 {
 		t.appendNode(level+1, protocol.ComputeMerkleRoot(t.network, nodes[len(nodes)-2:]))
 	}
 }

@@ -14,6 +14,7 @@ const (
 	allowanceCounterBits = agentCounterBit | 0x20<<56
 )
 
+// MillisPerDay is the period of a settlement agent's daily limit.
 const MillisPerDay = 24 * 60 * 60 * 1000
 
 // GetReturnCounter returns the counter of the settled returns of the transfer at position.

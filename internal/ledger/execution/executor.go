@@ -67,7 +67,8 @@ func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Ti
 		x.pruneBatches()
 	}
 	manifest := listHashes(x.Batches)
-	if x.Manifest, x.manifestHash = manifest, manifest.Hash(e.network); !slices.Equal(manifest, x.ProposedManifest) {
+	x.Manifest, x.manifestHash = manifest, manifest.Hash(e.network)
+	if !slices.Equal(manifest, x.ProposedManifest) {
 		x.proposedManifestHash = x.ProposedManifest.Hash(e.network)
 	}
 	if epoch := e.parameters.GetEpoch(x.Height); x.Height == e.parameters.GetLastHeight(epoch) {
@@ -116,7 +117,8 @@ func (x *blockRun) attachParent(parent *Execution) error {
 	x.ParentStateHash, x.Height, x.Registry = stateHash, height+1, registry
 	x.SnapshotHash, x.NextSnapshotHash = registry.SnapshotHash, registry.NextSnapshotHash
 	x.Version, x.rules = registry.Version, registry.Version.Rules()
-	if x.parentRegistry = registry; x.rules.CommitsCheckpoints {
+	x.parentRegistry = registry
+	if x.rules.CommitsCheckpoints {
 		var err error
 		if x.CheckpointHash, err = x.state.GetCheckpointHash(x.Height, registry); err != nil {
 			return err

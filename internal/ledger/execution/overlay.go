@@ -21,6 +21,7 @@ func (o Overlay) hasKey(hash uint64, key protocol.TransferKey) bool {
 	return exists
 }
 
+// FindKey returns the value of key in the newest changes that have it.
 func (o Overlay) FindKey(hash uint64, key protocol.TransferKey) (uint64, bool) {
 	for _, changes := range o {
 		if value, exists := changes.Keys.FindValue(hash, key); exists {
@@ -66,7 +67,7 @@ func (o Overlay) applyTo(batch *Batch, before []EntryState) []EntryState {
 	return after
 }
 
-// The hashes of these tables are index.hashTransferKey and index.hashAccount.
+// The hashes of these tables are Hasher.HashTransferKey and Hasher.HashAccount.
 type (
 	KeyTable     = hashtable.Table[protocol.TransferKey, uint64]
 	BalanceTable = hashtable.Table[protocol.AccountID, protocol.Amount]

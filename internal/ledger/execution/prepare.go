@@ -26,6 +26,7 @@ type Batch struct {
 	Prefetch                 atomic.Pointer[Prefetch]
 }
 
+// Entry is a transfer or an operation of a Batch.
 type Entry struct {
 	Transaction *protocol.Transaction
 	Index       int32 // in the transaction
@@ -65,6 +66,7 @@ type Prefetch struct {
 	Entries []EntryState
 }
 
+// GetKey returns the firm and ID under which the entry takes a position.
 func (e *Entry) GetKey() protocol.TransferKey { return e.Transaction.EntryKey(int(e.Index)) }
 
 // GetTransfer returns nil for an operation.
@@ -119,7 +121,7 @@ func ListEntries(network protocol.Network, batch *protocol.Batch) []Entry {
 	return entries
 }
 
-// warmTransfers is as hashTable.warmSlots, for the transfers, which each transaction allocates separately.
+// warmTransfers is as hashtable.Table.WarmSlots, for the transfers, which each transaction allocates separately.
 //
 //go:noinline
 func (b *Batch) warmTransfers() (sum uint64) {

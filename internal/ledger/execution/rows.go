@@ -61,6 +61,7 @@ func newAdjustmentRow(index uint32, change registry.Adjustment) Row {
 	return row
 }
 
+// GetAdjustment returns the account and the signed amount of a row of funding or defunding.
 func (r *EntryRow) GetAdjustment() (protocol.AccountID, protocol.Amount) {
 	return protocol.AccountID(binary.BigEndian.Uint64(r.ID[:])), protocol.Amount(binary.BigEndian.Uint64(r.ID[8:]))
 }
@@ -73,18 +74,22 @@ func (r *EntryRow) IsEntry() bool {
 // IsPayment reports whether the row is of a transfer between two accounts.
 func (r *EntryRow) IsPayment() bool { return r.Kind == KindTransfer || r.Kind == kindExtendedTransfer }
 
+// HasMovement reports whether the row changed the balance of its account on side.
 func (r *EntryRow) HasMovement(side int) bool {
 	return r.IsPayment() && r.Result == protocol.ResultSettled || r.Kind == kindDefunding+rowKind(side)
 }
 
+// GetKey returns the key of a row for which HasKey holds.
 func (r *EntryRow) GetKey() protocol.TransferKey {
 	return protocol.TransferKey{Firm: r.Firms[SideDebit], ID: r.ID}
 }
 
+// GetPosition returns that of the row's entry.
 func (r *EntryRow) GetPosition() protocol.Position {
 	return protocol.Position{Height: r.Height, Index: r.Index}
 }
 
+// Code implements codec.Message for the entry table.
 func (r *EntryRow) Code(c *codec.Coder) {
 	c.Fixed(r.ID[:])
 	position := r.Height<<24 | uint64(r.Index)
@@ -103,7 +108,7 @@ func (r *EntryRow) Code(c *codec.Coder) {
 	codec.Uint32(c, &r.Content.Checksum)
 }
 
-// entryRowFirmOffsets are the offsets of entryRow.firms in the encoding.
+// entryRowFirmOffsets are the offsets of EntryRow.Firms in the encoding.
 var entryRowFirmOffsets = [2]int{26, 36}
 
 // GetEncodedFirm lets a feed skip the rows of other firms, which are most, without decoding them.
@@ -152,6 +157,7 @@ type Row struct {
 	Accounts   [2]protocol.AccountID // by side
 }
 
+// IsRejectedTransfer reports whether the row is of a transfer that did not settle.
 func (r *EntryRow) IsRejectedTransfer() bool {
 	return r.Result != protocol.ResultSettled && r.Kind != KindOperation
 }

@@ -39,7 +39,7 @@ func NewHasher(secret [32]byte) Hasher {
 	return Hasher{Secret: secret, accountKey: binary.BigEndian.Uint64(digest[:])}
 }
 
-// HashTransferKey is the hash of a keyTable.
+// HashTransferKey is the hash of a KeyTable.
 func (h *Hasher) HashTransferKey(key protocol.TransferKey) uint64 {
 	var input [32 + 16 + 2]byte
 	copy(input[:], h.Secret[:])
@@ -63,6 +63,7 @@ type StoredBalance struct {
 	Exists bool
 }
 
+// Resolve returns the balance, which without a record is the initial one of the account's range.
 func (b StoredBalance) Resolve(accounts *protocol.AccountRange) protocol.Amount {
 	if b.Exists {
 		return b.Amount
@@ -70,6 +71,7 @@ func (b StoredBalance) Resolve(accounts *protocol.AccountRange) protocol.Amount 
 	return accounts.Balance
 }
 
+// EntryState is what an entry reads of the state before its block.
 type EntryState struct {
 	Balances    [2]StoredBalance // by side
 	IsDuplicate bool

@@ -16,6 +16,7 @@ type Table[Key comparable, Value any] struct {
 	Entries []Entry[Key, Value] // in insertion order
 }
 
+// Entry is one key of a Table.
 type Entry[Key comparable, Value any] struct {
 	Hash  uint64
 	Value Value
@@ -24,6 +25,7 @@ type Entry[Key comparable, Value any] struct {
 
 const slotIndexMask = math.MaxUint32
 
+// New returns a table with room for capacity keys.
 func New[Key comparable, Value any](capacity int) Table[Key, Value] {
 	return Table[Key, Value]{slots: make([]uint64, 2<<bits.Len(uint(capacity))), Entries: make([]Entry[Key, Value], 0, capacity)}
 }
@@ -48,6 +50,7 @@ func (t *Table[Key, Value]) findSlot(hash uint64, key Key) *uint64 {
 	}
 }
 
+// FindValue looks up key, whose hash is hash.
 func (t *Table[Key, Value]) FindValue(hash uint64, key Key) (value Value, exists bool) {
 	if slot := *t.findSlot(hash, key); slot != 0 {
 		return t.Entries[slot&slotIndexMask-1].Value, true
@@ -76,6 +79,7 @@ func (t *Table[Key, Value]) EnsureValue(hash uint64, key Key) (value *Value, isN
 	return &t.Entries[*slot&slotIndexMask-1].Value, isNew
 }
 
+// SetValue adds key, or replaces its value.
 func (t *Table[Key, Value]) SetValue(hash uint64, key Key, value Value) {
 	target, _ := t.EnsureValue(hash, key)
 	*target = value

@@ -228,4 +228,5 @@ func CanDebit(balance, amount, creditLimit protocol.Amount) bool {
 	return balance >= amount-creditLimit
 }
 
+// CanCredit reports whether balance+amount fits an Amount. amount is positive.
 func CanCredit(balance, amount protocol.Amount) bool { return balance <= math.MaxInt64-amount }

@@ -58,6 +58,7 @@ type Registry struct {
 	creditLimits      map[protocol.AccountID]protocol.Amount // overrides of the ranges' initial limits
 }
 
+// NewFromGenesis returns the registry at height 0. It needs the members' copy of genesis.
 func NewFromGenesis(genesis *protocol.Genesis) (*Registry, error) {
 	state := genesis.State
 	if state == nil {
@@ -133,6 +134,7 @@ func CountRangesUpTo(ranges []protocol.AccountRange, account protocol.AccountID)
 	return sort.Search(len(ranges), func(index int) bool { return ranges[index].First > account })
 }
 
+// GetCreditLimit returns the limit of account, whose range is accounts.
 func (r *Registry) GetCreditLimit(account protocol.AccountID, accounts *protocol.AccountRange) protocol.Amount {
 	if limit, isSet := r.creditLimits[account]; isSet {
 		return limit
@@ -168,4 +170,5 @@ func (r *Registry) AdvanceEpoch(network protocol.Network, epoch uint64) *Registr
 	return &next
 }
 
+// CanTransfer reports whether transfers may debit and credit the firm's accounts.
 func (f *Firm) CanTransfer() bool { return !f.IsSuspended && !f.IsRemoved }
