@@ -11,15 +11,15 @@ import (
 const (
 	// MemoryLimit is the soft limit of the Go runtime that keeps a connector's process under 1 GiB.
 	MemoryLimit = 900 << 20
-	// GCPercent makes collections rare while there is room under MemoryLimit. Each scans every waiting request.
-	GCPercent = 400
+	// GCPercent makes collections rare while there is room under MemoryLimit.
+	GCPercent = 150
 	// budgetBytes bounds the live memory of all connections, requests and open payments. The rest of MemoryLimit is
 	// for the routing table and the garbage collector.
-	budgetBytes = 768 << 20
+	budgetBytes = 640 << 20
 
 	// Reservations above largeReservationBytes take at most largePercent together, so that single payments still pass.
 	largeReservationBytes = 256 << 10
-	largePercent          = 50
+	largePercent          = 70
 	// Each kind of reservation is refused above its percentage of the budget. So a connector that is full of open
 	// payments still answers their retries, and one that is full of requests still sends its refusals.
 	paymentPercent    = 94
@@ -29,13 +29,13 @@ const (
 
 // Estimates of live memory, in bytes.
 const (
+	// connectionBytes is a connection of net/http.
 	connectionBytes = 40 << 10
-	// requestBytes is a waiting request's goroutine and HTTP state.
-	requestBytes = 12 << 10
-	// deepStackBytes is the stack of a request that does its work on its own goroutine.
-	deepStackBytes = 24 << 10
-	// openPaymentBytes is an open payment without its reference, which is held twice.
-	openPaymentBytes = 1024
+	// requestBytes is a request's goroutine and HTTP state.
+	requestBytes = 24 << 10
+	// openPaymentBytes is an open payment without its reference, of which the connector and the client hold referenceCopies.
+	openPaymentBytes = 2048
+	referenceCopies  = 5
 	// ownTransactionBytes is the goroutine, proof and submission of a payment that shares no transaction.
 	ownTransactionBytes = 24 << 10
 	// outcomeBytes is what a waiting request keeps for each payment of its response.
@@ -99,6 +99,16 @@ func (r *reservation) resize(byteCount int) error {
 func (r *reservation) grow(byteCount int) error { return r.resize(r.byteCount + byteCount) }
 
 func (r *reservation) release() { _ = r.resize(0) }
+
+// TryAcquire implements h2server.Budget.
+func (b *memoryBudget) TryAcquire(byteCount int) bool {
+	return (&reservation{budget: b, percent: connectionPercent}).resize(byteCount) == nil
+}
+
+// Release implements h2server.Budget.
+func (b *memoryBudget) Release(byteCount int) {
+	(&reservation{budget: b, byteCount: byteCount}).release()
+}
 
 // newConnectionTracker returns an http.Server.ConnState that closes a connection for which the budget has no room.
 func (b *memoryBudget) newConnectionTracker() func(net.Conn, http.ConnState) {

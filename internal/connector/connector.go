@@ -22,6 +22,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/api"
 	"github.com/dovetail-clearing/dovetail/internal/connector/auditlog"
+	"github.com/dovetail-clearing/dovetail/internal/h2server"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -67,7 +68,6 @@ type Connector struct {
 	budget   memoryBudget
 	auditLog *auditlog.Log
 	monitor  *monitor
-	workers  workerPool
 
 	tokens       atomic.Pointer[tokenTable]
 	references   *referenceIndex
@@ -95,7 +95,6 @@ func New(config Config) (_ *Connector, err error) {
 		return nil, err
 	}
 	c.payer = newPayer(c)
-	c.workers = workerPool{tasks: make(chan *task), stopped: c.payer.lifetime.Done()}
 	c.registerMetrics()
 	return c, nil
 }
@@ -134,18 +133,15 @@ func Listen(config api.ListenConfig) (*api.Listener, error) {
 // finish, and are answered as pending after that. A Connector serves once.
 func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err error) {
 	defer func() { err = errors.Join(err, c.close()) }()
-	protocols := new(http.Protocols)
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler: c.newHandler(), Protocols: protocols,
-		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxConnectionStreams, WriteByteTimeout: ioTimeout},
+		Handler:     c.newHandler(),
 		ReadTimeout: ioTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ConnState:   c.budget.newConnectionTracker(),
 		BaseContext: func(net.Listener) context.Context { return c.payer.lifetime },
 		ErrorLog:    slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug),
 	}
+	streams := &h2server.Server{Budget: &c.budget, BaseContext: c.payer.lifetime, MaxStreams: maxConnectionStreams, IOTimeout: ioTimeout, Logger: c.config.Logger}
+	streams.Attach(server)
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -162,10 +158,8 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 		if server.Shutdown(shutdownContext) != nil {
 			_ = server.Close()
 		}
+		streams.Shutdown(shutdownContext)
 	})
-	throttle := &throttledListener{Listener: listener.Listener}
-	listener.Listener = throttle
-	background.Go(func() { runPeriodically(ctx, throttleInterval, throttle.checkMemory) })
 	if err := listener.Serve(server); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

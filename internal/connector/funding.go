@@ -47,10 +47,8 @@ func (c *Connector) convertFunding(request *FundingRequest) (*instruction, error
 }
 
 func (c *Connector) postFunding(call *call) error {
-	return c.paySingle(call, func(body []byte) (string, *instruction, error) {
-		var request FundingRequest
-		return call.convertSingle(body, &request, &request.IdempotencyKey, func() (*instruction, error) { return c.convertFunding(&request) })
-	})
+	var request FundingRequest
+	return c.paySingle(call, &request, &request.IdempotencyKey, func() (*instruction, error) { return c.convertFunding(&request) })
 }
 
 // Funding is a change of a balance by a settlement agent or by governance.

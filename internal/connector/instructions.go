@@ -52,29 +52,6 @@ func (c *Connector) startInstructions(call *call, instructions []*instruction) (
 	return payments, nil
 }
 
-func (c *call) waitForPayments(payments []*payment, wait time.Duration) {
-	timer := time.NewTimer(wait)
-	defer timer.Stop()
-	for _, started := range payments {
-		select {
-		case <-started.done:
-		case <-timer.C:
-			return
-		case <-c.request.Context().Done():
-			return
-		}
-	}
-}
-
-func (c *call) waitForOutcomes(payments []*payment, wait time.Duration) []outcome {
-	c.waitForPayments(payments, wait)
-	outcomes := make([]outcome, len(payments))
-	for index, started := range payments {
-		outcomes[index] = started.getOutcome()
-	}
-	return outcomes
-}
-
 // admitInstructions applies the call's token, and answers the instructions that must not be signed. start charges and
 // starts those without a payment, or none of them.
 func (c *Connector) admitInstructions(call *call, instructions []*instruction, start func(*token, []*instruction) error) error {

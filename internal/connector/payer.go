@@ -31,6 +31,9 @@ type payment struct {
 	// done is closed once outcome is set.
 	done    chan struct{}
 	outcome outcome
+	// payer.mutex guards isFinished and waiters.
+	isFinished bool
+	waiters    []*waiter
 }
 
 // admission is what the payments that one request started have in common.
@@ -45,7 +48,7 @@ type admission struct {
 }
 
 func newFinishedPayment(result outcome) *payment {
-	finished := &payment{done: make(chan struct{}), outcome: result}
+	finished := &payment{done: make(chan struct{}), outcome: result, isFinished: true}
 	close(finished.done)
 	return finished
 }
@@ -136,7 +139,7 @@ func (p *payer) startPayments(caller *token, instructions []*instruction) (err e
 	byteCount := 0
 	for _, in := range instructions {
 		if in.payment == nil && p.open[in.transfer.ID] == nil {
-			added, byteCount = append(added, in), byteCount+openPaymentBytes+2*len(in.transfer.Reference)
+			added, byteCount = append(added, in), byteCount+openPaymentBytes+referenceCopies*len(in.transfer.Reference)
 			if in.transfer.Kind == protocol.TransferReturn || in.deadline != 0 {
 				byteCount += ownTransactionBytes
 			}
@@ -187,17 +190,21 @@ func (p *payer) addOpenDebit(account protocol.AccountID, amount protocol.Amount)
 
 func (p *payer) finishPayment(finished *payment, result outcome) {
 	admitted, transfer := finished.admission, &finished.transfer
+	p.outcomes.WithLabelValues(string(result.status)).Inc()
 	p.auditLog.Finish(getAuditKey(admitted.tokenName, transfer.ID, finished.fingerprint), result.convertToAudit())
 	p.mutex.Lock()
 	delete(p.open, transfer.ID)
 	p.addOpenDebit(transfer.Debit, -transfer.Amount)
+	finished.outcome, finished.isFinished = result, true
+	close(finished.done)
 	p.mutex.Unlock()
 	if admitted.openCount.Add(-1) == 0 {
 		admitted.memory.release()
 	}
-	p.outcomes.WithLabelValues(string(result.status)).Inc()
-	finished.outcome = result
-	close(finished.done)
+	for _, waiting := range finished.waiters {
+		waiting.timer.Stop()
+		waiting.wake()
+	}
 }
 
 // resolveConflict tells a retry, whose ciphertext differs from the first attempt's, from another payment.

@@ -138,73 +138,46 @@ func newPaymentResponse(key string, id protocol.TransferID, result outcome) Paym
 // readJSON decodes the body of a request that pays, and returns its wait.
 func (c *call) readJSON(value any, maxBytes int) (wait time.Duration, err error) {
 	body, wait, err := c.readBodyAndWait(maxBytes)
+	if err == nil {
+		err = c.memory.resize(c.baseBytes + jsonExpansion*len(body))
+	}
 	if err != nil {
 		return 0, err
 	}
-	return wait, c.decodeJSON(body, value)
-}
-
-func (c *call) decodeJSON(body []byte, value any) error {
-	if err := c.memory.resize(c.baseBytes + jsonExpansion*len(body)); err != nil {
-		return err
-	}
 	if err := strictjson.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), value); err != nil {
-		return newProblem(client.CodeInvalidRequest, "%v", err)
+		return 0, newProblem(client.CodeInvalidRequest, "%v", err)
 	}
-	return nil
-}
-
-// convertSingle decodes body into request, of which key is a field, and calls convert.
-func (c *call) convertSingle(body []byte, request any, key *string, convert func() (*instruction, error)) (string, *instruction, error) {
-	if err := c.decodeJSON(body, request); err != nil {
-		return "", nil, err
-	}
-	denial, err := applyKeyHeader(c.request.Header, key)
-	if err != nil {
-		return "", nil, err
-	}
-	in, err := convert()
-	if err != nil {
-		return "", nil, newProblem(client.CodeInvalidRequest, "%v", err)
-	}
-	in.denial = cmp.Or(denial, in.denial)
-	return *key, in, nil
+	return wait, nil
 }
 
 func (c *Connector) postPayment(call *call) error {
-	return c.paySingle(call, func(body []byte) (string, *instruction, error) {
-		var request PaymentRequest
-		return call.convertSingle(body, &request, &request.IdempotencyKey, func() (*instruction, error) { return c.convertRequest(&request) })
-	})
+	var request PaymentRequest
+	return c.paySingle(call, &request, &request.IdempotencyKey, func() (*instruction, error) { return c.convertRequest(&request) })
 }
 
-// paySingle serves a JSON request for one payment. Tens of thousands wait at a time, so all that needs a deep stack
-// runs on a worker.
-func (c *Connector) paySingle(call *call, convert func(body []byte) (key string, _ *instruction, _ error)) error {
-	body, wait, err := call.readBodyAndWait(client.MaxRequestBytes)
+// paySingle serves a JSON request for one payment. It decodes the body into request, of which keyField is a field.
+func (c *Connector) paySingle(call *call, request any, keyField *string, convert func() (*instruction, error)) error {
+	wait, err := call.readJSON(request, client.MaxRequestBytes)
 	if err != nil {
 		return err
 	}
-	var key string
-	var id protocol.TransferID
-	var payments []*payment
-	c.workers.run(func() {
-		var in *instruction
-		if key, in, err = convert(body); err == nil {
-			body, id = nil, in.transfer.ID
-			payments, err = c.startInstructions(call, []*instruction{in})
-		}
-	})
+	denial, err := applyKeyHeader(call.request.Header, keyField)
 	if err != nil {
 		return err
 	}
-	call.waitForPayments(payments, wait)
-	var status int
-	c.workers.run(func() {
-		result := payments[0].getOutcome()
-		status, body = result.getHTTPStatus(), encodeJSON(newPaymentResponse(key, id, result))
+	in, err := convert()
+	if err != nil {
+		return newProblem(client.CodeInvalidRequest, "%v", err)
+	}
+	in.denial = cmp.Or(denial, in.denial)
+	key, id := *keyField, in.transfer.ID
+	payments, err := c.startInstructions(call, []*instruction{in})
+	if err != nil {
+		return err
+	}
+	c.respondAfterOutcome(call, payments[0], wait, func(result outcome) (int, string, []byte) {
+		return result.getHTTPStatus(), client.MediaTypeJSON, encodeJSON(newPaymentResponse(key, id, result))
 	})
-	call.writeBody(status, client.MediaTypeJSON, body)
 	return nil
 }
 

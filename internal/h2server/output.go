@@ -1,0 +1,166 @@
+package h2server
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// timeoutChecks is the number of checks of a connection's timeouts in Server.IOTimeout.
+	timeoutChecks = 6
+	// lingerTimeout lets the client read the last frames. Closing a socket with unread input would discard them.
+	lingerTimeout = time.Second
+)
+
+func (c *connection) wakeWriter() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// writeFrames writes all that is ready in one system call, until the connection ends.
+func (c *connection) writeFrames() {
+	ticker := time.NewTicker(c.server.IOTimeout / timeoutChecks)
+	defer ticker.Stop()
+	var chunk []byte
+	for {
+		c.mutex.Lock()
+		select {
+		case now := <-ticker.C:
+			c.checkTimeouts(now)
+		default:
+		}
+		c.frameResponses()
+		chunk = append(chunk[:0], c.output.Bytes()...)
+		c.output.Reset()
+		isFinished := c.isClosed || (c.hasSentGoAway && len(c.streams) == 0)
+		c.drained.Broadcast()
+		c.mutex.Unlock()
+		switch {
+		case len(chunk) > 0:
+			_ = c.socket.SetWriteDeadline(time.Now().Add(c.server.IOTimeout))
+			if _, err := c.socket.Write(chunk); err != nil {
+				c.mutex.Lock()
+				c.close()
+				c.mutex.Unlock()
+				_ = c.socket.SetReadDeadline(time.Now())
+				return
+			}
+		case isFinished:
+			if socket, canCloseWrite := c.socket.(interface{ CloseWrite() error }); canCloseWrite {
+				_ = socket.CloseWrite()
+			}
+			_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+			c.discardOutput()
+			return
+		default:
+			select {
+			case <-c.wake:
+			case now := <-ticker.C:
+				c.mutex.Lock()
+				c.checkTimeouts(now)
+				c.mutex.Unlock()
+			}
+		}
+	}
+}
+
+// discardOutput keeps the reading goroutine from waiting for a write, until it ends.
+func (c *connection) discardOutput() {
+	for {
+		c.mutex.Lock()
+		c.output.Reset()
+		c.drained.Broadcast()
+		isClosed := c.isClosed
+		c.mutex.Unlock()
+		if isClosed {
+			return
+		}
+		<-c.wake
+	}
+}
+
+func (c *connection) checkTimeouts(now time.Time) {
+	for _, open := range c.streams {
+		isUploadLate := !open.hasWholeBody && now.Sub(open.startTime) > c.server.IOTimeout
+		if isUploadLate || (len(open.unsent) > 0 && open.isFlushing && now.Sub(open.progressTime) > c.server.IOTimeout) {
+			c.resetStream(open.id, http2.ErrCodeCancel)
+		}
+	}
+	c.blocked = slices.DeleteFunc(c.blocked, func(waiting *stream) bool { return waiting.isClosed })
+	if len(c.streams) == 0 && now.Sub(c.idleTime) > c.server.idleTimeout {
+		c.sendGoAway(http2.ErrCodeNo)
+	}
+}
+
+// frameResponses gives each ready stream one DATA frame in turn.
+func (c *connection) frameResponses() {
+	if len(c.ready) == 0 {
+		return
+	}
+	now := time.Now()
+	date := now.UTC().Format(http.TimeFormat)
+	for len(c.ready) > 0 && c.output.Len() < maxOutputBytes {
+		next := c.ready[0]
+		c.ready[0], c.ready, next.isScheduled = nil, c.ready[1:], false
+		if !next.isClosed {
+			c.frameResponse(next, now, date)
+		}
+	}
+}
+
+func (c *connection) frameResponse(s *stream, now time.Time, date string) {
+	if !s.hasSentHeaders {
+		s.hasSentHeaders = true
+		isEmpty := s.isComplete && len(s.unsent) == 0
+		if c.writeHeaders(s.id, s.status, s.sentHeader, date, isEmpty); isEmpty {
+			s.endResponse()
+			return
+		}
+	}
+	count := int(max(min(int64(len(s.unsent)), maxFrameBytes, c.sendWindow, s.getSendWindow()), 0))
+	isLast := s.isComplete && count == len(s.unsent)
+	if count > 0 || isLast {
+		_ = c.writer.WriteData(s.id, isLast, s.unsent[:count])
+		c.sendWindow, s.sendCredit, s.unsent, s.progressTime = c.sendWindow-int64(count), s.sendCredit-int64(count), s.unsent[count:], now
+	}
+	switch {
+	case isLast:
+		s.endResponse()
+	case len(s.unsent) == 0:
+		s.unsent, s.isFlushing = nil, false
+		s.changed.Broadcast()
+	case c.sendWindow <= 0:
+		c.blocked, s.isScheduled = append(c.blocked, s), true
+	case s.getSendWindow() > 0:
+		s.schedule()
+	}
+}
+
+// writeHeaders takes a header that fits one frame, as every header of a connector does.
+func (c *connection) writeHeaders(id uint32, status int, header []hpack.HeaderField, date string, endsStream bool) {
+	c.headerBlock.Reset()
+	_ = c.encoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(status)})
+	_ = c.encoder.WriteField(hpack.HeaderField{Name: "date", Value: date})
+	for _, field := range header {
+		_ = c.encoder.WriteField(field)
+	}
+	_ = c.writer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.headerBlock.Bytes(), EndStream: endsStream, EndHeaders: true})
+}
+
+func convertHeader(header http.Header) []hpack.HeaderField {
+	fields := make([]hpack.HeaderField, 0, len(header))
+	for name, values := range header {
+		for _, value := range values {
+			fields = append(fields, hpack.HeaderField{Name: strings.ToLower(name), Value: value})
+		}
+	}
+	return fields
+}
