@@ -27,6 +27,8 @@ type Return struct {
 	// Amount 0 stands for the whole amount of the original, also after a partial return.
 	Amount    protocol.Amount
 	Reference []byte
+	// Deadline is as in Client.SignWithDeadline.
+	Deadline protocol.Time
 }
 
 // ErrNotReturnable reports an original that this client's firm cannot return.
@@ -59,7 +61,7 @@ func (c *Client) SignReturn(ctx context.Context, request Return) (*protocol.Tran
 		Transfers:   []protocol.Transfer{protocol.NewReturn(request.ID, original, cmp.Or(request.Amount, original.Amount), request.Reference)},
 		Attachments: &protocol.Attachments{Originals: []protocol.OriginalProof{proof}},
 	}
-	if err := c.sign(transaction); err != nil {
+	if err := c.signWithExpiry(transaction, c.computeExpiry(request.Deadline)); err != nil {
 		return nil, err
 	}
 	return transaction, nil

@@ -53,8 +53,13 @@ func checkSettled(outcome *Outcome) error {
 
 // Sign returns one transaction of transfers that expires after Config.Expiry.
 func (c *Client) Sign(transfers ...protocol.Transfer) (*protocol.Transaction, error) {
+	return c.SignWithDeadline(0, transfers...)
+}
+
+// SignWithDeadline is Sign, but the transaction expires at deadline if that is earlier and not 0.
+func (c *Client) SignWithDeadline(deadline protocol.Time, transfers ...protocol.Transfer) (*protocol.Transaction, error) {
 	transaction := &protocol.Transaction{Transfers: transfers}
-	if err := c.sign(transaction); err != nil {
+	if err := c.signWithExpiry(transaction, c.computeExpiry(deadline)); err != nil {
 		return nil, err
 	}
 	return transaction, nil
@@ -68,7 +73,15 @@ func (c *Client) checkSigner() error {
 }
 
 func (c *Client) sign(transaction *protocol.Transaction) error {
-	return c.signWithExpiry(transaction, protocol.Time(time.Now().Add(c.config.Expiry).UnixMilli()))
+	return c.signWithExpiry(transaction, c.computeExpiry(0))
+}
+
+func (c *Client) computeExpiry(deadline protocol.Time) protocol.Time {
+	expiry := protocol.Time(time.Now().Add(c.config.Expiry).UnixMilli())
+	if deadline != 0 {
+		return min(expiry, deadline)
+	}
+	return expiry
 }
 
 func (c *Client) signWithExpiry(transaction *protocol.Transaction, expiry protocol.Time) error {

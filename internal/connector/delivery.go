@@ -24,8 +24,6 @@ type movement struct {
 	content
 	// contentErr says why content is empty, or why its document has other agents than the payer's.
 	contentErr error
-	// original has the references of the payment that a return without a message returns.
-	original iso20022.References
 }
 
 // readMovement fails only if a later attempt may read the content. Any other fault is the payer's or permanent, and
@@ -45,13 +43,6 @@ func (c *Connector) readMovement(ctx context.Context, source *client.Movement) (
 		return nil, err
 	} else if read.content = *payload; payload.transaction != nil {
 		read.contentErr = c.correctAgents(transfer, &read.content)
-	}
-	if transfer.ReturnOf != nil && read.transaction == nil {
-		found, err := c.readOriginal(ctx, transfer)
-		if err != nil {
-			return nil, err
-		}
-		read.original = found.description.References
 	}
 	return read, nil
 }
@@ -131,6 +122,21 @@ func formatMessageAmount(amount protocol.Amount, currency protocol.Currency) (te
 	return strconv.FormatInt(int64(amount), 10), noCurrency
 }
 
+// readEntry returns the entry of read. A return without a message gets the references of its original.
+func (c *Connector) readEntry(ctx context.Context, read *movement) (*iso20022.Entry, error) {
+	entry := read.buildEntry()
+	if entry.ReturnID == "" || read.transaction != nil {
+		return entry, nil
+	}
+	found, err := c.readOriginal(ctx, read.Transfer)
+	if err != nil {
+		return nil, err
+	}
+	entry.References = found.description.References
+	entry.References.EndToEndID = cmp.Or(entry.References.EndToEndID, read.details.EndToEndID)
+	return entry, nil
+}
+
 func (m *movement) buildEntry() *iso20022.Entry {
 	entry := &iso20022.Entry{
 		Account: m.Account.String(), Time: time.UnixMilli(int64(m.Timestamp)), Position: formatPosition(m.Position), Details: m.details, Transaction: m.transaction,
@@ -157,8 +163,7 @@ func (m *movement) buildEntry() *iso20022.Entry {
 	case transfer.ReturnOf == nil:
 		entry.References = describeTransfer(transfer, &m.content).References
 	case m.transaction == nil:
-		entry.References, entry.ReturnID = m.original, formatShortID(transfer.ID)
-		entry.References.EndToEndID = cmp.Or(m.original.EndToEndID, m.details.EndToEndID)
+		entry.ReturnID = formatShortID(transfer.ID)
 	default:
 		entry.References, entry.ReturnID = m.transaction.References, cmp.Or(m.transaction.References.TransactionID, formatShortID(transfer.ID))
 		entry.References.TransactionID = m.transaction.Original.TransactionID

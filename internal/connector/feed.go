@@ -142,16 +142,26 @@ func (c *Connector) getIncomingPayments(call *call) error {
 }
 
 // serveDocument answers with the document of the next movements, or with 204 if there is none.
-func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client.Movement) bool, encode func([]*movement) []byte) error {
+func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client.Movement) bool, encode func([]*movement, []*iso20022.Entry) []byte) error {
 	page, err := c.readFeed(call, limit, isSelected)
 	if err != nil {
 		return err
+	}
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	entries := make([]*iso20022.Entry, len(page.movements))
+	err = forEachIndex(len(entries), func(index int) (err error) {
+		entries[index], err = c.readEntry(ctx, page.movements[index])
+		return err
+	})
+	if err != nil {
+		return convertLedgerError(err)
 	}
 	call.writer.Header().Set(HeaderNextCursor, page.Next.String())
 	if len(page.movements) == 0 {
 		call.writer.WriteHeader(http.StatusNoContent)
 	} else {
-		call.writeBody(http.StatusOK, mediaTypeXML, encode(page.movements))
+		call.writeBody(http.StatusOK, mediaTypeXML, encode(page.movements, entries))
 	}
 	return nil
 }
@@ -163,22 +173,22 @@ func (c *Connector) deriveHeader(creationTime time.Time, subject ...any) iso2002
 }
 
 func (c *Connector) getIncomingMessage(call *call) error {
-	return c.serveDocument(call, 1, isIncomingPayment, func(credits []*movement) []byte {
+	return c.serveDocument(call, 1, isIncomingPayment, func(credits []*movement, entries []*iso20022.Entry) []byte {
 		if credits[0].document != nil {
 			return credits[0].document
 		}
-		entry := credits[0].buildEntry()
+		entry := entries[0]
 		return iso20022.EncodePayment(c.deriveHeader(entry.Time, "payment", entry.Position), entry)
 	})
 }
 
 func (c *Connector) getNotification(call *call) error {
-	return c.serveDocument(call, call.parseLimit(), func(*client.Movement) bool { return true }, func(movements []*movement) []byte {
-		entries := make([]*iso20022.Entry, len(movements))
+	return c.serveDocument(call, call.parseLimit(), func(*client.Movement) bool { return true }, func(movements []*movement, entries []*iso20022.Entry) []byte {
+		// Tokens with different accounts get different entries between the same cursors.
+		cursors := make([]client.Cursor, len(movements))
 		for index, notified := range movements {
-			entries[index] = notified.buildEntry()
+			cursors[index] = notified.Next
 		}
-		last := len(movements) - 1
-		return iso20022.EncodeNotification(c.deriveHeader(entries[last].Time, "notification", movements[0].Next, movements[last].Next), entries)
+		return iso20022.EncodeNotification(c.deriveHeader(entries[len(entries)-1].Time, "notification", cursors), entries)
 	})
 }

@@ -52,9 +52,9 @@ func describeOrigin(transaction *iso20022.Transaction) string {
 // with the shared one.
 func newCollisionReason(kind iso20022.Kind) *iso20022.Reason {
 	if kind == iso20022.KindReturn {
-		return iso20022.NewReason(iso20022.ReasonMissingElement, "the return of another payment has the same MsgId and OrgnlEndToEndId; give each return a RtrId")
+		return iso20022.NewReason(iso20022.ReasonMissingElement, "another return has the same MsgId, OrgnlUETR and OrgnlEndToEndId; give each return a RtrId")
 	}
-	return iso20022.NewReason(iso20022.ReasonMissingElement, "a payment of another agent of this firm has the same identification; give each payment a UETR")
+	return iso20022.NewReason(iso20022.ReasonMissingElement, "another payment of this message, or of another agent of this firm, has the same identification; give each payment a UETR")
 }
 
 // checkIdentification refuses a transaction whose key could not tell a retry from another payment.

@@ -326,20 +326,15 @@ func TestPaymentDoesNotSettleAfterItsDeadline(t *testing.T) {
 		deadline := time.Now().Add(20 * time.Second)
 		message := editMessage(buildCreditTransfer(buildTransaction(2, "5")), "<NbOfTxs>", "<XpryDtTm>"+deadline.UTC().Format(time.RFC3339)+"</XpryDtTm><NbOfTxs>")
 		f.Isolate(2, 3)
+		time.Sleep(10 * time.Second)
 		payer.requireResponse("/v1/iso20022?wait_ms=0", message, http.StatusOK, "PDNG")
 		time.Sleep(40 * time.Second)
 		// The halted ledger may still have a block from before the deadline.
 		f.newConnectorWith(f.buildClientConfig(0, 1)).requireResponse("/v1/iso20022", message, http.StatusOK, "PDNG")
 		f.Isolate()
 		time.Sleep(time.Minute)
-		report := payer.requireResponse("/v1/iso20022", message, http.StatusOK).Body.String()
-		f.Log(report)
-		if !strings.Contains(report, "ACSC") {
-			payer.requireStatuses(message, "RJCT TM01")
-			f.requireReceivedAmounts(100, 0)
-		} else if incoming := f.newConnector(1).listIncomingPayments()[1]; int64(incoming.Timestamp) > deadline.UnixMilli() {
-			f.Errorf("the payment settled at %d, after its deadline %d", incoming.Timestamp, deadline.UnixMilli())
-		}
+		payer.requireStatuses(message, "RJCT TM01")
+		f.requireReceivedAmounts(100, 0)
 	})
 }
 

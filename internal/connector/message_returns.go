@@ -38,6 +38,9 @@ func (c *Connector) identifyOriginal(ctx context.Context, in *instruction, trans
 func (c *Connector) findOriginal(ctx context.Context, transaction *iso20022.Transaction, currency protocol.Currency) (*ledgerPayment, *iso20022.Reason) {
 	receiver, stated := transaction.GetReceiver(), &transaction.Original
 	listedAccount, unlisted := c.routingTable.Load().resolveAccount(receiver, currency, iso20022.ReasonInvalidCreditorBank)
+	if unlisted != nil && !unlisted.IsTemporary && stated.UETR == "" && stated.ClearingReference == "" {
+		return nil, unlisted // Any firm may use the other references.
+	}
 	isFromReceiver := func(found *ledgerPayment) bool { return slices.ContainsFunc(found.senders, receiver.Agent.Matches) }
 	originals := &search{stated: stated}
 	var matches []*ledgerPayment

@@ -33,19 +33,20 @@ func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) 
 	defer cancel()
 	statuses := make([]iso20022.TransactionStatus, len(message.Transactions))
 	// A search of all firms takes a lookup for each, so it must not use up the time of the requests for own payments.
-	isAnswered := make([]bool, len(statuses))
+	answers := make([]ownAnswer, len(statuses))
 	err := forEachIndex(len(statuses), func(index int) (err error) {
-		statuses[index], isAnswered[index], err = c.answerStatusRequest(ctx, call.token, message.Transactions[index])
+		statuses[index] = message.Transactions[index].NewStatus()
+		answers[index], err = c.answerStatusRequest(ctx, call.token, message.Transactions[index], &statuses[index])
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return statuses, forEachIndex(len(statuses), func(index int) error {
-		if isAnswered[index] {
+		if answers[index] == answerCertain {
 			return nil
 		}
-		incoming, err := c.findIncomingPayment(ctx, call.token, message.Transactions[index])
+		incoming, err := c.findIncomingPayment(ctx, call.token, message.Transactions[index], answers[index])
 		if incoming != nil {
 			applyOutcome(&statuses[index], convertRecord(incoming.record))
 		} else if err != nil && !errors.Is(err, errAmbiguous) {
@@ -55,12 +56,21 @@ func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) 
 	})
 }
 
-// answerStatusRequest searches the firm's own payments. The status holds unless the request is about an incoming
-// payment, which isAnswered rules out. A request that is at fault gets no status, because RJCT would read as the payment's.
-func (c *Connector) answerStatusRequest(ctx context.Context, caller *token, request *iso20022.Transaction) (status iso20022.TransactionStatus, isAnswered bool, _ error) {
-	status = request.NewStatus()
+// ownAnswer says whether a status from the firm's own payments holds if an incoming payment matches too.
+type ownAnswer uint8
+
+const (
+	answerDoubtful ownAnswer = iota
+	// answerOfOtherMessage is from a payment of another message than the request names.
+	answerOfOtherMessage
+	answerCertain
+)
+
+// answerStatusRequest completes status from the firm's own payments. A request that is at fault gets no code, because
+// RJCT would read as the payment's.
+func (c *Connector) answerStatusRequest(ctx context.Context, caller *token, request *iso20022.Transaction, status *iso20022.TransactionStatus) (ownAnswer, error) {
 	if status.Reason = request.Check(); status.Reason != nil {
-		return status, true, nil
+		return answerCertain, nil
 	}
 	stated := &request.Original
 	own := &search{stated: stated, caller: caller, payers: []protocol.FirmID{c.firm}}
@@ -69,15 +79,12 @@ func (c *Connector) answerStatusRequest(ctx context.Context, caller *token, requ
 	case errors.Is(err, errAmbiguous) || len(matches) > 1:
 		status.Reason = iso20022.NewReason(iso20022.ReasonMissingElement, "%v; give OrgnlUETR or ClrSysRef", errAmbiguous)
 	case errors.Is(err, errIndexIncomplete):
-		applyOutcome(&status, newFailure(client.CodeUnavailable, "%v", err))
-		return status, true, nil
+		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", err))
+		return answerCertain, nil
 	case err != nil:
-		return status, false, err
+		return answerDoubtful, err
 	case len(matches) == 1:
-		applyOutcome(&status, convertRecord(matches[0].record))
-		transfer := matches[0].record.Transfer
-		counterparty, isKnown := c.findCounterparty(request)
-		return status, !isKnown || transfer != nil && transfer.Credit.Firm() == counterparty, nil
+		return c.applyOwnPayment(request, matches[0], status), nil
 	case own.conflict != nil:
 		difference := own.conflict.findDifference(*stated)
 		status.Reason = iso20022.NewReason(iso20022.ReasonDuplication, "a payment with another %s has this identification", difference)
@@ -91,7 +98,24 @@ func (c *Connector) answerStatusRequest(ctx context.Context, caller *token, requ
 		status.Code = iso20022.StatusPending
 		status.Reason = iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "no such transaction was found up to height %d; send the original message again for a final status", c.ledger.MinHeight())
 	}
-	return status, false, nil
+	return answerDoubtful, nil
+}
+
+func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledgerPayment, status *iso20022.TransactionStatus) ownAnswer {
+	stated, transfer := &request.Original, found.record.Transfer
+	applyOutcome(status, convertRecord(found.record))
+	if found.isOfOtherMessage(stated) {
+		// The stated message may be a retry, or another payment that reuses the TxId or RtrId.
+		isDescribed := stated.UETR != "" && transfer.ReturnOf == nil || stated.Amount != "" && stated.SettlementDate != "" && found.description.SettlementDate != ""
+		if !isDescribed && stated.ClearingReference != formatPosition(found.record.Position) {
+			applyOutcome(status, newFailure(CodeKeyInUse, "message %s has a transaction with this identification; send the original message again for a final status", found.description.MessageID))
+		}
+		return answerOfOtherMessage
+	}
+	if counterparty, isKnown := c.findCounterparty(request); isKnown && (transfer == nil || transfer.Credit.Firm() != counterparty) {
+		return answerDoubtful
+	}
+	return answerCertain
 }
 
 // decidesTransferID reports whether references decide the transfer ID, whatever other references their transaction had.
@@ -115,7 +139,7 @@ func (c *Connector) findCounterparty(request *iso20022.Transaction) (_ protocol.
 
 // findIncomingPayment returns the payment to this firm that request is about, or nil. The firm's own payment may be in
 // flight with the same references: by chance, or because it forwards the incoming one. So that must be ruled out.
-func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, request *iso20022.Transaction) (_ *ledgerPayment, err error) {
+func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, request *iso20022.Transaction, own ownAnswer) (_ *ledgerPayment, err error) {
 	if caller.checkRight(rightRead) != nil {
 		return nil, nil
 	}
@@ -134,9 +158,11 @@ func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, requ
 	}
 	found, actual := matches[0], &matches[0].description
 	hasMessageIDs := stated.GetMessageID() != "" && actual.GetMessageID() != ""
-	isUnique := stated.UETR != "" && stated.GetKind() != iso20022.KindReturn || hasMessageIDs || stated.DebtorAgent.Matches(actual.DebtorAgent) ||
+	// Without a message type, the request may be about the firm's return of the payment.
+	isUnique := stated.GetKind() != "" && (stated.UETR != "" && stated.GetKind() != iso20022.KindReturn || hasMessageIDs || stated.DebtorAgent.Matches(actual.DebtorAgent)) ||
 		stated.TransactionID == formatShortID(found.key.ID) || stated.ClearingReference == formatPosition(found.record.Position)
-	if !isUnique || hasMessageIDs && stated.MessageID != actual.MessageID || found.mayBeForwarded && !isAddressed || !caller.hasAccount(found.record.Transfer.Credit) {
+	mayBeForwarded := found.mayBeForwarded && !isAddressed && (own != answerOfOtherMessage || !hasMessageIDs)
+	if !isUnique || mayBeForwarded || found.isOfOtherMessage(stated) || !caller.hasAccount(found.record.Transfer.Credit) {
 		return nil, nil
 	}
 	return found, nil

@@ -192,12 +192,17 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 		}
 		submitted.firstIndex = firstIndexes[submitted.transfer.ID]
 		// If the first were paid, the corrected message would pay it again with its new key.
-		if first := &converted.transactions[submitted.firstIndex]; first.origin != submitted.origin && first.origin != "" && submitted.origin != "" {
+		if first := &converted.transactions[submitted.firstIndex]; submitted.collidesWith(first) {
 			first.refusal = convertReason(newCollisionReason(message.Kind))
 			submitted.refusal = first.refusal
 		}
 	}
 	return converted
+}
+
+// collidesWith reports whether two valid transactions share a key that the standard does not require to differ.
+func (t *submittedTransaction) collidesWith(first *submittedTransaction) bool {
+	return t != first && t.origin != "" && first.origin != "" && (t.origin != first.origin || t.status.References.TransactionID == "")
 }
 
 // paySubmission sets the result of each transaction.

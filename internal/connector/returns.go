@@ -41,12 +41,13 @@ func (c *Connector) resolveReturn(ctx context.Context, in *instruction) *outcome
 }
 
 // signReturn reads the proof of the original, which the transaction carries.
-func (p *payer) signReturn(ctx context.Context, transfer *protocol.Transfer) (*protocol.Transaction, error) {
+func (p *payer) signReturn(ctx context.Context, transfer *protocol.Transfer, deadline protocol.Time) (*protocol.Transaction, error) {
 	if err := p.lookups.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer p.lookups.Release(1)
 	return p.ledger.SignReturn(ctx, client.Return{
 		ID: transfer.ID, Original: protocol.TransferKey{Firm: transfer.Credit.Firm(), ID: *transfer.ReturnOf}, Amount: transfer.Amount, Reference: transfer.Reference,
+		Deadline: deadline,
 	})
 }

@@ -105,10 +105,18 @@ func (p *ledgerPayment) findDifference(stated iso20022.Description) string {
 	if stated.TransactionID == formatShortID(p.key.ID) {
 		stated.TransactionID = ""
 	}
-	if transfer := p.record.Transfer; transfer != nil && stated.GetKind() == iso20022.KindReturn && transfer.ReturnOf == nil {
+	transfer := p.record.Transfer
+	isOperation := transfer == nil && p.record.Position != (protocol.Position{})
+	if isOperation || transfer != nil && stated.GetKind() == iso20022.KindReturn && transfer.ReturnOf == nil {
 		return "message type"
 	}
 	return stated.FindDifference(&p.description)
+}
+
+// isOfOtherMessage reports whether stated names another message than the payment's, which a retry's may be.
+func (p *ledgerPayment) isOfOtherMessage(stated *iso20022.Description) bool {
+	statedID, actualID := stated.GetMessageID(), p.description.GetMessageID()
+	return statedID != "" && actualID != "" && statedID != actualID
 }
 
 // sharesIdentifier reports whether stated has one of the payment's identifiers. An EndToEndId or InstrId need not be
@@ -118,9 +126,8 @@ func (p *ledgerPayment) sharesIdentifier(stated *iso20022.Description) bool {
 	actual := &p.description
 	isSameMessage := isSame(stated.GetMessageID(), actual.GetMessageID())
 	// A later payment may reuse a TxId with another UETR, and be in flight.
-	isOtherMessage := !isSameMessage && stated.GetMessageID() != "" && actual.GetMessageID() != ""
 	return stated.TransactionID == formatShortID(p.key.ID) || isSame(stated.ClearingReference, formatPosition(p.record.Position)) ||
-		!isOtherMessage && isSame(stated.TransactionID, actual.TransactionID) ||
+		!p.isOfOtherMessage(stated) && isSame(stated.TransactionID, actual.TransactionID) ||
 		isSameMessage && (isSame(stated.GetEndToEndID(), actual.EndToEndID) || isSame(stated.InstructionID, actual.InstructionID))
 }
 
@@ -148,21 +155,27 @@ func (c *Connector) findPayments(ctx context.Context, s *search) ([]*ledgerPayme
 		}
 	}
 	matches, err := c.readMatches(ctx, s, keys, derivedID)
-	if len(matches) > 0 || err != nil || stated.UETR != "" && stated.GetKind() != iso20022.KindReturn {
+	// A payment with a UETR may have the same TxId, and be the one of the stated message.
+	isFound := slices.ContainsFunc(matches, func(found *ledgerPayment) bool { return !found.isOfOtherMessage(stated) })
+	if isFound || err != nil || stated.UETR != "" && stated.GetKind() != iso20022.KindReturn {
 		return matches, err
 	}
 	if position, isValid := parsePosition(stated.ClearingReference); isValid {
-		if keys, err = c.findKeysAtPosition(ctx, position, s.payers); err == nil {
-			matches, err = c.readMatches(ctx, s, keys, derivedID)
+		if keys, err = c.findKeysAtPosition(ctx, position, s.payers); err != nil {
+			return nil, err
 		}
-		if len(matches) > 0 || err != nil {
-			return matches, err
+		if positioned, err := c.readMatches(ctx, s, keys, derivedID); len(positioned) > 0 || err != nil {
+			return positioned, err
 		}
 	}
 	if keys, err = c.references.findKeys(ctx, &stated.References, s.payers); err != nil {
 		return nil, err
 	}
-	return c.readMatches(ctx, s, keys, derivedID)
+	keys = slices.DeleteFunc(keys, func(key protocol.TransferKey) bool { return key.ID == derivedID })
+	if indexed, err := c.readMatches(ctx, s, keys, derivedID); len(indexed) > 0 || err != nil {
+		return indexed, err
+	}
+	return matches, nil
 }
 
 func (c *Connector) readMatches(ctx context.Context, s *search, keys []protocol.TransferKey, derivedID protocol.TransferID) (matches []*ledgerPayment, _ error) {

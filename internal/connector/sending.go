@@ -194,17 +194,11 @@ func (p *payer) sendPayments(payments []*payment, send sendFunc) {
 }
 
 // signAlone returns a transaction that expires no later than the payment's deadline.
-func (p *payer) signAlone(ctx context.Context, signed *payment) (transaction *protocol.Transaction, err error) {
+func (p *payer) signAlone(ctx context.Context, signed *payment) (*protocol.Transaction, error) {
 	if signed.transfer.Kind == protocol.TransferReturn {
-		transaction, err = p.signReturn(ctx, &signed.transfer)
-	} else {
-		transaction, err = p.ledger.Sign(signed.transfer)
+		return p.signReturn(ctx, &signed.transfer, signed.deadline)
 	}
-	if err != nil || signed.deadline == 0 || transaction.Expiry <= signed.deadline {
-		return transaction, err
-	}
-	transaction.Expiry = signed.deadline
-	return transaction, transaction.Sign(p.config.Client.Network, p.config.Client.Signer)
+	return p.ledger.SignWithDeadline(signed.deadline, signed.transfer)
 }
 
 func (p *payer) newAloneSender(sent *payment) sendFunc {

@@ -148,11 +148,15 @@ func (c *Connector) writeEntries(ctx context.Context, decoder *json.Decoder, wri
 		if err := decoder.Decode(&source); err != nil {
 			return err
 		}
-		entry, err := c.readMovement(ctx, &source)
+		read, err := c.readMovement(ctx, &source)
 		if err != nil {
 			return err
 		}
-		if err := writer.WriteEntry(entry.buildEntry()); err != nil {
+		entry, err := c.readEntry(ctx, read)
+		if err != nil {
+			return err
+		}
+		if err := writer.WriteEntry(entry); err != nil {
 			return err
 		}
 	}

@@ -160,7 +160,7 @@ func (m *Message) Check() *Reason {
 
 // CheckStored replaces both checks for the only transaction of a message that a transfer carries.
 func (t *Transaction) CheckStored() *Reason {
-	return cmp.Or(t.message.checkSharedElements(true), t.message.checkTotals(), t.checkElements(true))
+	return cmp.Or(t.message.checkSharedElements(true), t.message.checkTotals(), t.checkElements(true), t.checkLookalikes(t.message.body))
 }
 
 func (m *Message) checkTotals() *Reason {
@@ -207,9 +207,25 @@ func (t *Transaction) checkElements(isStored bool) *Reason {
 	return cmp.Or(checker{isStored: isStored}.checkChildren(t.element, complexTypes[layout.transactionType], false), checkRequired(t.element, layout.requiredTransaction...))
 }
 
+// checkLookalikes refuses another amount or transaction inside scope, which a reader that searches by name would find.
+func (t *Transaction) checkLookalikes(scope *element) *Reason {
+	layout, children := t.message.layout, t.element.children
+	for _, name := range []string{layout.amount, layout.transaction} {
+		count := scope.countElements(name)
+		// The schema has an amount in the transfer that a pacs.009 covers.
+		if underlying := t.element.findChild("UndrlygFICdtTrf"); name == layout.amount && slices.Index(children, underlying) > slices.Index(children, t.element.findChild(name)) {
+			count -= underlying.countElements(name)
+		}
+		if count > 1 {
+			return newFormatReason("the transaction has %d elements named %s, expected one", count, name)
+		}
+	}
+	return nil
+}
+
 // Check returns the reason to reject the transaction for its form, or nil.
 func (t *Transaction) Check() *Reason {
-	if reason := cmp.Or(t.message.sharedReason, t.checkElements(false)); reason != nil {
+	if reason := cmp.Or(t.message.sharedReason, t.checkElements(false), t.checkLookalikes(t.element)); reason != nil {
 		return reason
 	}
 	for _, name := range []string{"IntrBkSttlmDt", "InstgAgt", "InstdAgt"} {

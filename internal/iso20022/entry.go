@@ -71,17 +71,12 @@ func (e *Entry) listAgents(debitName, creditName string) []*element {
 }
 
 func (e *Entry) buildElement() *element {
-	references := &e.References
-	referenceList := newElement("Refs", newValidText("MsgId", references.MessageID), newValidText("InstrId", references.InstructionID),
-		newValidText("EndToEndId", references.EndToEndID), newValidText("UETR", references.UETR), newValidText("TxId", references.TransactionID),
-		newText("ClrSysRef", e.Position), buildOtherReference("RtrId", e.ReturnID))
-	details := newElement("TxDtls", referenceList)
+	details := newElement("TxDtls", e.buildReferences())
 	var agents *element
 	if e.CounterAccount != "" {
 		agents = newElement("RltdAgts", e.listAgents("InstgAgt", "InstdAgt")...)
 	}
 	if t := e.Transaction; t != nil {
-		referenceList.addChildren(buildOtherReference("ClrSysRef", cmp.Or(t.element.getText("PmtId", "ClrSysRef"), t.element.getText("ClrSysRef"))))
 		details.addChildren(t.copyDetails(agents)...)
 	} else {
 		details.addChildren(newElement("RltdPties", e.Details.listParties()...), agents, e.Details.buildRemittance())
@@ -89,6 +84,22 @@ func (e *Entry) buildElement() *element {
 	return newElement("Ntry", buildAmount("Amt", e.Amount, e.Currency), buildDirection(e.Amount), newText("Sts/Cd", "BOOK"),
 		newText("BookgDt/DtTm", formatTime(e.Time)), newText("ValDt/DtTm", formatTime(e.Time)), newText("AcctSvcrRef", e.Position), e.buildTransactionCode(),
 		newElement("NtryDtls", details), newText("AddtlNtryInf", truncateText(e.Note, maxNoteLength)))
+}
+
+func (e *Entry) buildReferences() *element {
+	references := &e.References
+	var source *element
+	var original References
+	if e.Transaction != nil {
+		source, original = e.Transaction.element, e.Transaction.Original.References
+	}
+	mandate := source.findChild("MndtRltdInf")
+	return newElement("Refs", newValidText("MsgId", references.MessageID), newValidText("InstrId", references.InstructionID),
+		newValidText("EndToEndId", references.EndToEndID), newValidText("UETR", references.UETR), newValidText("TxId", references.TransactionID),
+		newText("MndtId", truncateText(mandate.getText("MndtId"), MaxIDLength)), newText("ClrSysRef", e.Position),
+		buildOtherReference("RtrId", e.ReturnID), buildOtherReference("OrgnlMsgId", original.MessageID),
+		buildOtherReference("ClrSysRef", cmp.Or(source.getText("PmtId", "ClrSysRef"), source.getText("ClrSysRef"))),
+		buildOtherReference("OrgnlClrSysRef", source.getText("OrgnlClrSysRef")))
 }
 
 func buildOtherReference(name, value string) *element {

@@ -16,6 +16,10 @@ type Envelope struct {
 
 	// root is nil for a bare Document.
 	root, header, document *element
+	// processingTime is the header's BizPrcgDt.
+	processingTime *element
+	// hasSameFirstID is set if the header relates the message to earlier ones, all with its own MsgId.
+	hasSameFirstID bool
 }
 
 // transportElements names, for the root of each known envelope, its children that describe the transport. Any other
@@ -53,7 +57,14 @@ func (e *Envelope) findDocument(root *element) (*element, error) {
 	return e.document, nil
 }
 
+func (e *Envelope) isTransportElement(parent, child *element) bool {
+	return parent == e.root && slices.Contains(transportElements[parent.name], child.name) && parent.findChild(child.name) == child
+}
+
 func (e *Envelope) readWrapper(wrapper *element) error {
+	if len(wrapper.name) > maxWrapperNameLength {
+		return fmt.Errorf("the name of the envelope's element %.40s has %d bytes, expected at most %d", wrapper.name, len(wrapper.name), maxWrapperNameLength)
+	}
 	for _, child := range wrapper.children {
 		switch {
 		case child.name == "Document" && e.document != nil:
@@ -64,8 +75,8 @@ func (e *Envelope) readWrapper(wrapper *element) error {
 			e.document = child
 		case child.name == "AppHdr":
 			e.header = child
-		case wrapper == e.root && slices.Contains(transportElements[wrapper.name], child.name) && wrapper.findChild(child.name) == child:
-		case len(child.children) == 0, len(child.name) > maxWrapperNameLength:
+		case e.isTransportElement(wrapper, child):
+		case len(child.children) == 0:
 			return fmt.Errorf("the envelope %.40s has the unknown element %.40s", e.root.name, child.name)
 		default:
 			if err := e.readWrapper(child); err != nil {
@@ -95,6 +106,9 @@ func (e *Envelope) check(message *Message) error {
 	e.IsCopy = duplicateCode == "COPY" || duplicateCode == "CODU"
 	e.IsPossibleDuplicate = duplicateCode == "DUPL" || e.header.isTrue("PssblDplct") ||
 		e.root.isTrue("Header", "Message", "NetworkInfo", "IsPossibleDuplicate") || e.root.isTrue("PyldDesc", "PyldData", "PssblDplctFlg")
+	related := e.header.listChildren("Rltd")
+	e.hasSameFirstID = len(related) > 0 && !slices.ContainsFunc(related, func(header *element) bool { return header.getText("BizMsgIdr") != message.ID })
+	e.processingTime = e.header.findChild("BizPrcgDt")
 	return cmp.Or(e.checkTransport(message), e.checkHeader(message))
 }
 
@@ -130,8 +144,8 @@ func (e *Envelope) checkHeader(message *Message) error {
 	if reason := cmp.Or(checker{}.checkChildren(e.header, complexTypes["AppHdr"], false), checkRequired(e.header, "Fr", "To", "BizMsgIdr", "MsgDefIdr", "CreDt")); reason != nil {
 		return fmt.Errorf("the AppHdr is invalid: %s", reason.Text)
 	}
-	if byteCount := e.header.withChildren(e.header.findChild("Fr"), e.header.findChild("To")).countBytes(); byteCount > maxSharedBytes {
-		return fmt.Errorf("Fr and To of the AppHdr have %d bytes, expected at most %d", byteCount, maxSharedBytes)
+	if e.hasLargeAddresses() {
+		return fmt.Errorf("the elements Fr, To, BizSvc and MktPrctc of the AppHdr have over %d bytes", maxSharedBytes)
 	}
 	// TARGET services append a usage, as in "pacs.009.001.08COV".
 	usage, isSameName := strings.CutPrefix(e.header.getText("MsgDefIdr"), message.Name)
@@ -156,6 +170,12 @@ func (e *Envelope) checkHeader(message *Message) error {
 	return nil
 }
 
+// hasLargeAddresses reports whether the part of the header that a response repeats is too large to keep.
+func (e *Envelope) hasLargeAddresses() bool {
+	header := e.header
+	return header.withChildren(header.findChild("Fr"), header.findChild("To"), header.findChild("BizSvc"), header.findChild("MktPrctc")).countBytes() > maxSharedBytes
+}
+
 // GetAgents returns the header's sender and receiver, which are zero values if they are no institutions.
 func (e *Envelope) GetAgents() (from, to Agent) {
 	return readAgent(e.header.findChild("Fr", "FIId")), readAgent(e.header.findChild("To", "FIId"))
@@ -163,6 +183,5 @@ func (e *Envelope) GetAgents() (from, to Agent) {
 
 // MayHaveNewMessageID reports whether the message may repeat one that had another MsgId.
 func (m *Message) MayHaveNewMessageID() bool {
-	related := m.Envelope.header.listChildren("Rltd")
-	return m.Envelope.IsPossibleDuplicate && (len(related) == 0 || slices.ContainsFunc(related, func(header *element) bool { return header.getText("BizMsgIdr") != m.ID }))
+	return m.Envelope.IsPossibleDuplicate && !m.Envelope.hasSameFirstID
 }

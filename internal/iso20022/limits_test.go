@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/require"
 )
 
 func measureAllocatedBytes(run func()) int {
@@ -57,4 +59,23 @@ func TestWorkIsBoundedByTheSizeOfTheDocument(t *testing.T) {
 			t.Errorf("%s: %d bytes allocate %d, expected at most %d times as many", name, len(data), byteCount, maxExpansion)
 		}
 	}
+}
+
+func TestAnswerDoesNotHoldTheRequestsMemory(t *testing.T) {
+	padding := strings.Repeat(" ", 1<<19)
+	document := strings.NewReplacer("<MsgId>M", "<MsgId>M"+padding, "<RtrId>R</RtrId>", "<RtrId>R"+padding+"</RtrId><OrgnlEndToEndId>E"+padding+"E</OrgnlEndToEndId>"+
+		"<InstdAgt><FinInstnId><BICFI>A"+padding+"A</BICFI></FinInstnId></InstdAgt>").Replace(buildLargeReturn("", 1))
+	data := []byte(`<E><AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.02"><Fr><OrgId><Id><OrgId>` + strings.Repeat("<Othr><Id>1</Id></Othr>", 20_000) +
+		"</OrgId></Id></OrgId></Fr></AppHdr>" + document + "</E>")
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	message := require.Value(Parse(data))
+	report, status := NewStatusReport(message), message.Transactions[0].NewStatus()
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	if heldBytes := int64(after.HeapAlloc) - int64(before.HeapAlloc); heldBytes > int64(len(padding))/2 {
+		t.Errorf("the report and the status hold %d bytes, expected under %d", heldBytes, len(padding)/2)
+	}
+	runtime.KeepAlive([]any{data, report, status})
 }

@@ -1,9 +1,6 @@
 package iso20022
 
-import (
-	"slices"
-	"strings"
-)
+import "strings"
 
 // responseEnvelope mirrors the envelope of a request, and refers to no large part of it.
 type responseEnvelope struct {
@@ -60,7 +57,7 @@ func (r *responseEnvelope) wrapDocument(e *Envelope) *element {
 				mirrored.addChildren(applicationHeader)
 			case child == e.document:
 				mirrored.addChildren(document)
-			case wrapper == e.root && slices.Contains(transportElements[wrapper.name], child.name):
+			case e.isTransportElement(wrapper, child):
 				mirrored.addChildren(r.buildTransportElement(child))
 			default:
 				mirrored.addChildren(mirrorWrapper(child))
@@ -72,7 +69,7 @@ func (r *responseEnvelope) wrapDocument(e *Envelope) *element {
 }
 
 func (r *responseEnvelope) buildHeader(e *Envelope) *element {
-	if e.header == nil || !headerNamespacePattern.MatchString(e.header.namespace) {
+	if e.header == nil || !headerNamespacePattern.MatchString(e.header.namespace) || e.hasLargeAddresses() {
 		return nil
 	}
 	var copier elementCopier
@@ -87,13 +84,12 @@ func (r *responseEnvelope) buildHeader(e *Envelope) *element {
 
 // buildTransportElement returns the response's counterpart of request, or nil.
 func (r *responseEnvelope) buildTransportElement(request *element) *element {
-	const maxAddressLength = 100
 	buildAddress := func(name string, address *element) *element {
-		return newElement(name, newText("DN", truncateText(address.getText("DN"), maxAddressLength)), newText("FullName/X1", truncateText(address.getText("FullName", "X1"), MaxIDLength)))
+		return newElement(name, newText("DN", cloneID(address.getText("DN"))), newText("FullName/X1", cloneID(address.getText("FullName", "X1"))))
 	}
 	switch request.name {
 	case "Revision":
-		return newText(request.name, truncateText(request.getText(), MaxIDLength))
+		return newText(request.name, cloneID(request.getText()))
 	case "Header":
 		return newElement(request.name, newElement("Message", r.addID("SenderReference"), newText("MessageIdentifier", r.messageName), newText("Format", "MX"),
 			buildAddress("Sender", request.findChild("Message", "Receiver")), buildAddress("Receiver", request.findChild("Message", "Sender"))))

@@ -2,7 +2,9 @@ package iso20022
 
 import (
 	"fmt"
+	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // ReasonCode is a value of the external code set ExternalStatusReason1Code.
@@ -91,11 +93,27 @@ type TransactionStatus struct {
 
 // NewStatus returns the status of the transaction without its code. It does not refer to the message.
 func (t *Transaction) NewStatus() TransactionStatus {
-	status := TransactionStatus{References: t.References}
+	references := &t.References
+	status := TransactionStatus{References: References{
+		MessageID: cloneID(references.MessageID), MessageName: cloneID(references.MessageName), InstructionID: cloneID(references.InstructionID),
+		EndToEndID: cloneID(references.EndToEndID), TransactionID: cloneID(references.TransactionID), UETR: cloneID(references.UETR),
+	}}
 	if t.message.sharedReason == nil {
-		status.InstructingAgent, status.InstructedAgent = readAgent(t.findInherited("InstgAgt")), readAgent(t.findInherited("InstdAgt"))
+		status.InstructingAgent, status.InstructedAgent = readAgent(t.findInherited("InstgAgt")).clone(), readAgent(t.findInherited("InstdAgt")).clone()
 	}
 	return status
+}
+
+// cloneID returns a string that shares no memory with id, or "" if id is too long for any identifier.
+func cloneID(id string) string {
+	if len(id) > utf8.UTFMax*MaxIDLength {
+		return ""
+	}
+	return strings.Clone(id)
+}
+
+func (a Agent) clone() Agent {
+	return Agent{BIC: cloneID(a.BIC), ClearingSystem: cloneID(a.ClearingSystem), MemberID: cloneID(a.MemberID), LedgerAccount: cloneID(a.LedgerAccount)}
 }
 
 // Header starts a generated message.
@@ -132,7 +150,7 @@ type StatusReport struct {
 func NewStatusReport(message *Message) *StatusReport {
 	report := &StatusReport{
 		version:  message.layout.statusVersions[message.version-message.layout.firstVersion],
-		original: References{MessageID: message.ID, MessageName: message.Name},
+		original: References{MessageID: cloneID(message.ID), MessageName: message.Name},
 	}
 	if system := message.header.getText("SttlmInf", "ClrSys", "Cd"); system == "FDW" || system == "FDN" || message.Envelope.getFederalService() != "" {
 		report.version = federalStatusVersion

@@ -44,7 +44,7 @@ func (t *Transaction) GetPeriod() (start, end Bound, _ *Reason) {
 		start = Bound{Time: t.message.computeStartOfDay(date), Element: "IntrBkSttlmDt"}
 	}
 	sources := []*element{
-		t.message.Envelope.header.findChild("BizPrcgDt"),
+		t.message.Envelope.processingTime,
 		t.message.inherited["XpryDtTm"].element, t.element.findChild("XpryDtTm"), t.element.findChild("AddtlDtTm", "XpryDtTm"),
 	}
 	if request := t.element.findChild("SttlmTmReq"); request != nil {

@@ -60,6 +60,17 @@ func (e *element) isTrue(path ...string) bool {
 	return text == "true" || text == "1"
 }
 
+// countElements counts the element and its descendants, if they have name.
+func (e *element) countElements(name string) (count int) {
+	if e.name == name {
+		count++
+	}
+	for _, child := range e.children {
+		count += child.countElements(name)
+	}
+	return count
+}
+
 // countBytes returns the length of the element's tags and unescaped text.
 func (e *element) countBytes() int {
 	byteCount := 2*len(e.name) + len("<></>") + len(e.currency) + len(e.text)
