@@ -9,20 +9,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/store"
 )
 
-// maxCertifiedLagBlocks exceeds the distance from the head to the last checkpoint that a restart point has saved as certified.
-const maxCertifiedLagBlocks = 384
-
 // Checkpoints returns the store that peers download from.
 func (l *Ledger) Checkpoints() *statesync.Store { return l.checkpoints }
-
-// IsReplayDeferred reports that a rebuild found no recent checkpoint, and did not execute the log. The caller imports a peer's
-// checkpoint, or opens the directory again without Options.DeferredReplayBlocks.
-func (l *Ledger) IsReplayDeferred() bool { return l.isReplayDeferred }
-
-func (l *Ledger) isReplayLong(deferredReplayBlocks uint64) bool {
-	height := l.head.Header.Height
-	return deferredReplayBlocks > 0 && l.unapplied.getLastHeight() >= height+min(height, maxCertifiedLagBlocks)+deferredReplayBlocks
-}
 
 func (l *Ledger) openCheckpoints(end statesync.LogEnd) (err error) {
 	l.checkpoints, err = statesync.Open(statesync.Config{

@@ -133,7 +133,7 @@ func (l *Ledger) writeCommitMark(address store.Address) error {
 	return l.commits.Write(&l.mark)
 }
 
-// applyBlock makes a durable block the head. It needs l.commitMutex.
+// applyBlock makes a durable block the head. Address 0 means that it is in a history segment. It needs l.commitMutex.
 func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executed *Execution) error {
 	registry, parentRegistry := executed.Registry, l.head.Registry
 	head := &Head{Header: record.Header, Hash: record.Header.Hash(l.network), Registry: registry}
@@ -146,9 +146,9 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executed
 	if err != nil {
 		return err
 	}
-	released := l.batches.markCertified(record)
-	for _, batchAddress := range record.batchAddresses {
-		l.highestBatchAddress = max(l.highestBatchAddress, batchAddress)
+	var released []*batchRecord
+	if address != 0 {
+		released, l.highestBatchAddress = l.batches.markCertified(record), slices.Max(append([]store.Address{l.highestBatchAddress}, record.batchAddresses...))
 	}
 	var resultCounts [256]uint64
 	for index := range executed.Outcomes {

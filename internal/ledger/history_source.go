@@ -181,9 +181,17 @@ func (s *repairSource) readBlock(ctx context.Context, height uint64) (*history.B
 	interval := s.genesis.Parameters.GetCheckpointInterval()
 	for next := height; next < height+peerLookaheadBlocks && (next-1)/interval == (height-1)/interval; next++ {
 		if s.fetches[next] == nil {
-			fetch := sync.OnceValues(func() (*history.Block, error) { return s.fetchBlock(ctx, next) })
-			s.fetches[next] = fetch
-			s.fetchers.Go(func() { _, _ = fetch() })
+			var block *history.Block
+			var err error
+			done := make(chan struct{})
+			s.fetchers.Go(func() {
+				defer close(done)
+				block, err = s.fetchBlock(ctx, next)
+			})
+			s.fetches[next] = func() (*history.Block, error) {
+				<-done
+				return block, err
+			}
 		}
 	}
 	defer delete(s.fetches, height)

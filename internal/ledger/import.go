@@ -33,20 +33,13 @@ func ImportCheckpoint(ctx context.Context, fileSystem vfs.FS, path string, genes
 func importWithLimits(ctx context.Context, fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger, remote statesync.Remote) error {
 	limits.scrubBytesPerSecond = 0
 	l, err := openWithLimits(fileSystem, path, genesis, limits, Options{Logger: logger, importRemote: func(checkpoints *statesync.Store, target statesync.Index) error {
-		return checkpoints.ImportRemote(ctx, target, recordsRemote{remote})
+		return checkpoints.ImportRemote(ctx, target, remote)
 	}})
 	if err != nil {
 		return err
 	}
 	l.indexWriter.Wait()
 	return errors.Join(l.Err(), l.Close())
-}
-
-// recordsRemote leaves out the state, because the ledger reads no history below a floor yet.
-type recordsRemote struct{ statesync.Remote }
-
-func (r recordsRemote) GetManifest() statesync.Manifest {
-	return statesync.Manifest{Changes: r.Remote.GetManifest().Changes}
 }
 
 // importer is the ledger as a statesync.Index, at Open.
@@ -59,6 +52,8 @@ type importer struct {
 	nextSnapshotEpoch uint64
 	// hasUnlistedRuns means that the index was flushed since the last restart point.
 	hasUnlistedRuns bool
+	// summaryHeight is that of the last block without rows.
+	summaryHeight   uint64
 	indexedKeyCount uint64
 	balances        []sortedruns.Record
 }
@@ -123,7 +118,7 @@ func (m *importer) AddSummary(summary *statesync.Summary) error {
 	row := index.BlockRow{Hash: summary.Hash, Address: address, Timestamp: summary.Timestamp, RowsHash: summary.RowsHash, NextSnapshotEpoch: m.nextSnapshotEpoch}
 	view, err := m.view.AddSummary(row, uint64(summary.RowCount))
 	if err == nil {
-		m.view = view
+		m.view, m.summaryHeight = view, summary.Height
 	}
 	return err
 }
@@ -190,6 +185,9 @@ func (m *importer) startBalanceWrite() {
 func (m *importer) SetHead(header *protocol.Header, newRegistry *Registry, mustPersist bool) error {
 	if len(m.balances) > 0 {
 		m.startBalanceWrite()
+	}
+	if err := m.raiseFloor(m.summaryHeight); err != nil {
+		return err
 	}
 	m.head = &Head{Header: *header, Hash: header.Hash(m.network), Registry: cmp.Or(newRegistry, m.head.Registry)}
 	m.storedHeight = max(m.storedHeight, header.Height)

@@ -138,7 +138,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	if err := l.loadRecentBatches(); err != nil {
 		return err
 	}
-	if l.isReplayDeferred = height == 0 && l.isReplayLong(options.DeferredReplayBlocks); !l.isReplayDeferred {
+	if l.isReplayDeferred = l.shouldDeferReplay(height == 0, options.DeferredReplayBlocks); !l.isReplayDeferred {
 		if err := l.replayBlocks(&orphans, progress); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,12 +23,15 @@ const (
 	// After a download has failed, catch-up runs for catchUpTimeFactor times as long as that was stalled.
 	catchUpTimeFactor = 10
 	// A validator that has lost its index and its checkpoints looks for a peer's checkpoint for replayDeferralTimeout, before it
-	// executes its own log from genesis.
+	// executes its own history from genesis.
 	replayDeferralTimeout = 15 * time.Second
 )
 
 // errReopen stops the validator's tasks, and opens the data directory again. The restart procedure follows as after any start.
 var errReopen = errors.New("the data directory must be opened again")
+
+// errNoCheckpoint stops the validator's tasks for replayHistory.
+var errNoCheckpoint = fmt.Errorf("no peer has a checkpoint: %w", errReopen)
 
 // checkpointFound stops the validator's tasks for loadCheckpoint.
 type checkpointFound struct{ download *checkpointDownload }
@@ -74,8 +78,7 @@ func (n *node) runCheckpointSync(parent context.Context) error {
 	if parent.Err() != nil {
 		return nil
 	}
-	n.logger.Warn("no peer has a checkpoint, so the validator executes its log again")
-	return errReopen
+	return errNoCheckpoint
 }
 
 // isCheckpointAhead reports whether a header at height commits to a checkpoint that is worth a download.
@@ -90,18 +93,12 @@ func (n *node) loadCheckpoint(ctx context.Context, download *checkpointDownload)
 	if err := n.ledger.Close(); err != nil {
 		return err
 	}
-	listeners, err := n.openListeners()
-	defer closeListeners(listeners)
+	download.startClock()
+	stopServer, err := n.serveUnavailable(ctx, download.describeProgress)
 	if err != nil {
 		return err
 	}
-	var server sync.WaitGroup
-	defer server.Wait()
-	serverContext, stopServer := context.WithCancel(ctx)
 	defer stopServer()
-	server.Go(func() { api.ServeUnavailable(serverContext, download.describeProgress, listeners...) })
-
-	download.startClock()
 	n.logger.Info("checkpoint download started", "height", n.ledger.Head().Header.Height, "checkpoint_height", download.GetManifest().Changes.Height)
 	err = ledger.ImportCheckpoint(ctx, n.options.FS, n.config.DataDirectory, n.ledger.Genesis(), n.logger, download)
 	switch {
@@ -117,6 +114,38 @@ func (n *node) loadCheckpoint(ctx context.Context, download *checkpointDownload)
 			"bytes", download.getByteCount(), "elapsed", time.Since(download.startTime).Round(time.Millisecond).String())
 	}
 	return errReopen
+}
+
+// replayHistory executes the blocks that have left the log. It runs after the validator's tasks, and the next opening executes the log.
+func (n *node) replayHistory(ctx context.Context) error {
+	n.logger.Warn("no peer has a checkpoint, so the validator executes its history again")
+	stopServer, err := n.serveUnavailable(ctx, func() string {
+		return fmt.Sprintf("the validator executes its history again, and is at height %d", n.ledger.Head().Header.Height)
+	})
+	if err != nil {
+		return err
+	}
+	defer stopServer()
+	if err := n.ledger.ReplayHistory(ctx, n.sets.verifyCertificate, n.logger); err != nil && ctx.Err() == nil {
+		n.logger.Error("history is not executed; catch-up takes it from peers, and a restart tries again", "error", err)
+	}
+	return cmp.Or(n.ledger.Err(), errReopen)
+}
+
+// serveUnavailable answers on the API's addresses until stop is called.
+func (n *node) serveUnavailable(ctx context.Context, getDetail func() string) (stop func(), _ error) {
+	listeners, err := n.openListeners()
+	if err != nil {
+		closeListeners(listeners)
+		return nil, err
+	}
+	var server sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	server.Go(func() { api.ServeUnavailable(ctx, getDetail, listeners...) })
+	return func() {
+		cancel()
+		server.Wait()
+	}, nil
 }
 
 // runCheckpointRepairs replaces the damaged chunks of the stored checkpoints with peers' copies, until ctx ends.

@@ -370,7 +370,7 @@ func TestValidatorVotesWhileItsHistoryIsUnavailable(t *testing.T) {
 func TestSyncContinuesAfterPowerLossesAtItsSteps(t *testing.T) {
 	runSyncTest(t, nil, func(s *syncTest) {
 		disk, random, lossCount := memfs.New(), rand.New(rand.NewPCG(1, 1)), 0
-		for ; s.log.getCount("history download finished") == 0; lossCount++ {
+		for ; s.log.getCount("history is complete") == 0; lossCount++ {
 			// Each start gets a few more operations on the files of a sync than the one before.
 			var image atomic.Pointer[memfs.FS]
 			var operationCount atomic.Int64
@@ -403,12 +403,12 @@ func findFile(disk *memfs.FS, suffix string) string {
 	return ""
 }
 
-func TestDamagedChangeLogIsReplacedFromPeers(t *testing.T) {
+func TestDamagedCheckpointIsReplacedFromPeers(t *testing.T) {
 	runSyncTest(t, nil, func(s *syncTest) {
 		disk := s.wipeDisk()
-		s.waitForMessage("history download finished")
+		s.waitForMessage("history is complete")
 		s.Kill(syncingValidator)
-		disk.Damage(findFile(disk, "changes/data-0000000000"), func(data []byte) []byte { return make([]byte, len(data)) })
+		disk.Damage(findFile(disk, "changes/summaries-0000000000"), func(data []byte) []byte { return make([]byte, len(data)) })
 		s.Isolate()
 		s.startOnDisk(disk)
 		s.waitForMessage("damaged checkpoint replaced with a peer's copy")

@@ -20,9 +20,9 @@ func (n *node) readClocks() consensus.Instant {
 
 func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 	head := &protocol.CertifiedBlock{Block: protocol.Block{Header: n.ledger.Head().Header}}
-	if height := head.Header.Height; height > 0 {
+	if head.Header.Height > 0 {
 		var err error
-		if head, err = n.readOrRepairBlock(ctx, height); err != nil {
+		if head, err = n.readHeadBlock(ctx); err != nil {
 			return nil, err
 		}
 	}

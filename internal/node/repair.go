@@ -65,14 +65,26 @@ func (n *node) repairDamage(parent context.Context, damage ledger.Damage) (err e
 	return err
 }
 
-// readOrRepairBlock reads a block, and waits for runRepairs or runBackfill if it is damaged or missing.
-func (n *node) readOrRepairBlock(ctx context.Context, height uint64) (*protocol.CertifiedBlock, error) {
-	for {
-		block, err := n.ledger.GetBlock(height)
+// readHeadBlock takes a peer's copy of the head's block if that is damaged, missing or in an archive that does not answer.
+func (n *node) readHeadBlock(ctx context.Context) (*protocol.CertifiedBlock, error) {
+	for head := n.ledger.Head(); ; {
+		block, err := n.ledger.GetLoggedBlock(head.Header.Height)
 		if !ledger.IsBlockUnavailable(err) {
 			return block, err
 		}
-		if !sleep(ctx, repairRetryInterval/10) {
+		block, err = n.syncer.FetchBlock(ctx, head.Header.Height, func(block *protocol.CertifiedBlock) error {
+			if hash := block.Header.Hash(n.network); hash != head.Hash {
+				return fmt.Errorf("block %d has hash %s, expected %s", head.Header.Height, hash, head.Hash)
+			}
+			return n.sets.verifyCertificate(block)
+		})
+		if err != nil {
+			block, err = n.ledger.GetBlock(head.Header.Height)
+		}
+		if !ledger.IsBlockUnavailable(err) {
+			return block, err
+		}
+		if !sleep(ctx, repairRetryInterval) {
 			return nil, ctx.Err()
 		}
 	}

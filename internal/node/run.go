@@ -90,6 +90,8 @@ func Run(ctx context.Context, config Config, options Options) error {
 			err := n.runTasks(ctx, listeners)
 			if found, isFound := errors.AsType[*checkpointFound](err); isFound {
 				err = n.loadCheckpoint(ctx, found.download)
+			} else if errors.Is(err, errNoCheckpoint) {
+				err = n.replayHistory(ctx)
 			}
 			// A certified block differs from its execution. If it still does after a rebuild, the index is not the cause.
 			if head := n.ledger.Head().Hash; errors.Is(err, ledger.ErrInvalidBlock) && head != divergedHead {
