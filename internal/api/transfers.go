@@ -45,7 +45,7 @@ func (s *Server) findEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *l
 	switch {
 	case err == nil && c.mayRead(entry), c.mayAccess(key.Firm):
 		return entry, head, err
-	case s.ledger.GetMissingRange().Last > 0:
+	case s.ledger.GetMissingHeight() > 0:
 		return nil, head, newProblem(wire.CodeUnavailable, "this validator started from a checkpoint, and is still fetching older blocks")
 	case err != nil && !errors.Is(err, ledger.ErrNotFound):
 		return nil, head, err
