@@ -58,6 +58,8 @@ type candidate struct {
 	// isQueued is set only with capacityErr, before any lookup. In the other order, a commit between the two
 	// reads would hide the transaction from both.
 	isQueued bool
+	// newAt, unless nil, is a head at which none of its IDs has a position.
+	newAt *ledger.Head
 }
 
 func (s *Server) submitTransactions(c *call) error {
@@ -117,6 +119,7 @@ func (b *submission) acceptRequest(willWait bool) error {
 		}
 	}
 	for chunk := range slices.Chunk(candidates, backendChunkLength) {
+		b.markNew(chunk)
 		for _, transaction := range chunk {
 			b.admitTransaction(transaction)
 		}
@@ -255,15 +258,38 @@ func (b *submission) unsubscribe() {
 	}
 }
 
+// markNew looks up all IDs of candidates at once, which costs a fraction of a lookup for each.
+func (b *submission) markNew(candidates []candidate) {
+	keys := make([]protocol.TransferKey, 0, len(candidates)*candidates[0].EntryCount())
+	for _, transaction := range candidates {
+		for index := range transaction.EntryCount() {
+			keys = append(keys, transaction.EntryKey(index))
+		}
+	}
+	head := b.server.ledger.Head()
+	isUsed, err := b.server.ledger.FindEntries(keys)
+	for index := 0; index < len(candidates) && err == nil; index++ {
+		count := candidates[index].EntryCount()
+		if !slices.Contains(isUsed[:count], true) {
+			candidates[index].newAt = head
+		}
+		isUsed = isUsed[count:]
+	}
+}
+
 // admitTransaction decides what the ledger already decides, and adds the transaction to b.admitted if one
 // of its transfers can settle.
 func (b *submission) admitTransaction(transaction candidate) {
 	// The head is read before the lookups, so that an ID that they do not find has no position at it.
 	head := b.server.ledger.Head()
+	if transaction.newAt != head {
+		transaction.newAt = nil
+	}
 	if err := b.lookUpResults(transaction); err != nil {
 		b.refuseTransaction(transaction, err)
 		return
 	}
+	transaction.newAt = nil // any later lookup is for a later head
 	outcomes := b.outcomes[transaction.offset:][:transaction.EntryCount()]
 	isExpired := head.Header.Timestamp > transaction.Expiry
 	var refusals []*client.Problem
@@ -313,7 +339,10 @@ func (b *submission) lookUpResults(transaction candidate) error {
 		if !isPending(b.outcomes[transaction.offset+index]) {
 			continue
 		}
-		entry, _, err := b.server.readEntry(b.call, transaction.EntryKey(index))
+		entry, err := (*ledger.Entry)(nil), ledger.ErrNotFound
+		if transaction.newAt == nil {
+			entry, _, err = b.server.readEntry(b.call, transaction.EntryKey(index))
+		}
 		switch {
 		case err == nil:
 			if b.mayRevealEntry(transaction, index, entry) {

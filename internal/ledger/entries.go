@@ -117,16 +117,23 @@ func (l *Ledger) HasEntry(key protocol.TransferKey) bool {
 
 // HasEntries is HasEntry for each of keys. Their disk reads overlap.
 func (l *Ledger) HasEntries(keys []protocol.TransferKey) []bool {
+	results, _ := l.FindEntries(keys)
+	return results
+}
+
+// FindEntries is HasEntries with its read error.
+func (l *Ledger) FindEntries(keys []protocol.TransferKey) ([]bool, error) {
 	state, hashes, results := l.getState(), make([]uint64, len(keys)), make([]bool, len(keys))
 	for index, key := range keys {
 		hashes[index] = l.executor.HashTransferKey(key)
 	}
-	if rows, err := state.FindRows(keys, hashes); err == nil {
+	rows, err := state.FindRows(keys, hashes)
+	if err == nil {
 		for index, rowNumber := range rows {
 			results[index] = rowNumber < state.RowCount && keys[index].Firm != execution.RetiredKeyFirm
 		}
 	}
-	return results
+	return results, err
 }
 
 func (r *historyReader) readEntry(row *execution.EntryRow) (entry *Entry, err error) {

@@ -166,6 +166,7 @@ func (x *blockRun) obtainAllowanceMeter(key registry.AllowanceKey) *allowanceMet
 	if !x.rules.HasAllowances() || x.Registry.GetFirm(key.Firm) == nil {
 		return nil
 	}
+	x.movements.running.Wait() // the counters are in the table that it writes
 	state, counters := x.loadAllowance(key, x.parentRegistry, x.Height, x.Timestamp, x.readCounter)
 	x.allowanceMeters = append(x.allowanceMeters, make([]*allowanceMeter, 2*len(x.Registry.Firms)-len(x.allowanceMeters))...)
 	x.allowanceMeters[index] = &allowanceMeter{key: key, counters: counters, isExhausted: state.IsExhausted(StageExecution)}

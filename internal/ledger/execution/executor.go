@@ -33,6 +33,8 @@ type blockRun struct {
 	*Executor
 	*Execution
 	*scratch
+	*balanceWriter
+	movements      movementQueue
 	state          State
 	head           *Head
 	proposed       []*Batch
@@ -60,6 +62,8 @@ func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Ti
 		Executor: e, scratch: e.takeScratch(entryCount), state: state, proposed: batches, batchEnds: make([]batchEnd, 1, len(batches)+1),
 	}
 	defer e.spareScratch.Store(x.scratch)
+	x.balanceWriter = &balanceWriter{hasher: e.Hasher, changes: x.changeBuffer}
+	x.movements.writer = x.balanceWriter
 	if err := x.executeEntries(parent); err != nil {
 		return nil, err
 	}
@@ -157,8 +161,8 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 		x.Keys.TouchMemory()
 	})
 	allocations.Go(func() {
-		x.Balances = hashtable.New[protocol.AccountID, protocol.Amount](x.proposedEntryCount)
-		x.Balances.TouchMemory()
+		x.balances = hashtable.New[protocol.AccountID, protocol.Amount](x.proposedEntryCount)
+		x.balances.TouchMemory()
 	})
 	batches, err := x.planBatches()
 	allocations.Wait()
@@ -169,25 +173,35 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 		x.executeBatch(uint16(batchIndex), planned)
 		x.batchEnds = append(x.batchEnds, batchEnd{rowCount: len(x.Rows), positionCount: len(x.leaves)})
 	}
+	x.movements.drainQueue()
 	x.storeAllowances()
+	x.Balances = x.balances
 	x.fillEntries(batches)
 	return x.err
 }
 
 func (x *blockRun) executeBatch(batchIndex uint16, planned plannedBatch) {
 	batch := x.proposed[batchIndex]
-	Overlay{x.getChanges()}.warmSlots(batch)
+	x.Keys.WarmSlots(batch.KeyHashes)
+	start := 0
+	enqueueUpTo := func(end int) {
+		x.movements.enqueueRange(planRange{planned.plans[start:end], batch.AccountHashes[2*start : 2*end]})
+		start = end
+	}
 	for entryIndex := range batch.Entries {
 		entry, plan := &batch.Entries[entryIndex], &planned.plans[entryIndex]
 		if !plan.isPlain {
+			enqueueUpTo(entryIndex)
+			x.movements.drainQueue()
 			x.executeOtherEntry(batchIndex, entryIndex, planned.states)
 			continue
 		}
 		if x.Registry != x.parentRegistry {
 			*plan = x.planEntry(entry, &planned.states[entryIndex])
 		}
-		x.applyPlan(entry, plan, batch.KeyHashes[entryIndex])
+		x.claimPosition(entry, plan, batch.KeyHashes[entryIndex])
 	}
+	enqueueUpTo(len(batch.Entries))
 }
 
 // executeOtherEntry executes an entry that is no plain transfer.
@@ -262,33 +276,6 @@ func (x *blockRun) claimKey(hash uint64, key protocol.TransferKey) bool {
 		*rowIndex = uint64(len(x.Rows))
 	}
 	return isNew
-}
-
-// getBalance returns the current balance of account. stored is its state after the parent block.
-func (x *blockRun) getBalance(account protocol.AccountID, accounts *protocol.AccountRange, stored StoredBalance) protocol.Amount {
-	if balance, exists := x.Balances.FindValue(x.HashAccount(account), account); exists {
-		return balance
-	}
-	return stored.Resolve(accounts)
-}
-
-// Tags of the elements of blockRun.changes.
-const (
-	changeBalance = iota + 1
-	changeOperation
-)
-
-const balanceChangeBytes = 17
-
-func (x *blockRun) setBalance(account protocol.AccountID, balance protocol.Amount) {
-	x.Balances.SetValue(x.HashAccount(account), account, balance)
-	x.recordBalance(account, balance)
-}
-
-// recordBalance adds a change of x.Balances to the state hash.
-func (x *blockRun) recordBalance(account protocol.AccountID, balance protocol.Amount) {
-	x.changes = binary.BigEndian.AppendUint64(append(x.changes, changeBalance), uint64(account))
-	x.changes = binary.BigEndian.AppendUint64(x.changes, uint64(balance))
 }
 
 // ChunkEntries is the work of one goroutine, about a millisecond. It is a power of two, so a chunk of leaves

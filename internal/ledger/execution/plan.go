@@ -2,14 +2,15 @@ package execution
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Plain transfers execute in three steps, of which only the second is serial: planEntry, applyPlan and fillEntries.
-// See journal/ledger-throughput.md.
+// Plain transfers execute in four steps: planEntry, claimPosition, applyPlans and fillEntries. The first and the last use all
+// cores. The other two are serial, and overlap. See journal/ledger-throughput.md.
 
 // entryPlan is the state of an entry between those steps.
 type entryPlan struct {
@@ -23,9 +24,9 @@ type entryPlan struct {
 
 // scratch is the memory that an execution needs only while it runs.
 type scratch struct {
-	plans   []entryPlan
-	leaves  []protocol.Hash
-	changes []byte // the input of the state hash
+	plans        []entryPlan
+	leaves       []protocol.Hash
+	changeBuffer []byte
 }
 
 // takeScratch reuses the memory of the previous execution, unless that is too small or far too large.
@@ -33,9 +34,9 @@ func (e *Executor) takeScratch(entryCount int) *scratch {
 	s := e.spareScratch.Swap(nil)
 	if s == nil || cap(s.plans) < entryCount || cap(s.plans) > 8*max(entryCount, ChunkEntries) {
 		capacity := entryCount * 5 / 4
-		s = &scratch{make([]entryPlan, capacity), make([]protocol.Hash, capacity), make([]byte, capacity*2*balanceChangeBytes)}
+		s = &scratch{make([]entryPlan, capacity), make([]protocol.Hash, capacity), make([]byte, 0, capacity*2*balanceChangeBytes)}
 	}
-	s.plans, s.leaves, s.changes = s.plans[:entryCount], s.leaves[:0], s.changes[:0]
+	s.plans, s.leaves = s.plans[:entryCount], s.leaves[:0]
 	return s
 }
 
@@ -85,8 +86,8 @@ func (x *blockRun) planEntry(entry *Entry, stored *EntryState) entryPlan {
 	return entryPlan{isPlain: true, isCandidate: true, key: entry.GetKey(), movement: x.planMovement(transfer, stored)}
 }
 
-// applyPlan gives a plain transfer its position and result, and reserves its row, outcome and leaf.
-func (x *blockRun) applyPlan(entry *Entry, plan *entryPlan, keyHash uint64) {
+// claimPosition gives a plain transfer its position, and reserves its row, outcome and leaf. It depends on no account's balance.
+func (x *blockRun) claimPosition(entry *Entry, plan *entryPlan, keyHash uint64) {
 	meter := x.obtainAllowanceMeter(registry.AllowanceKey{Firm: plan.key.Firm})
 	if !plan.isCandidate || (meter != nil && meter.isExhausted) || !x.claimKey(keyHash, plan.key) {
 		return
@@ -94,12 +95,45 @@ func (x *blockRun) applyPlan(entry *Entry, plan *entryPlan, keyHash uint64) {
 	if meter != nil {
 		meter.chargeEntry(entry)
 	}
-	x.applyMovement(&plan.movement)
 	plan.hasPosition = true
 	plan.rowIndex, plan.position = x.reserveEntry()
 }
 
-// fillEntries writes what applyPlan reserved, on all cores.
+// planRange is consecutive entries of one batch.
+type planRange struct {
+	plans         []entryPlan
+	accountHashes []uint64
+}
+
+// backgroundEntries take long enough to apply that starting a goroutine for them pays.
+const backgroundEntries = 8 * ChunkEntries
+
+// movementQueue applies the movements of claimed transfers in order, on at most one other goroutine at a time.
+type movementQueue struct {
+	writer     *balanceWriter
+	ranges     []planRange
+	entryCount int
+	running    sync.WaitGroup
+}
+
+func (q *movementQueue) enqueueRange(claimed planRange) {
+	q.ranges, q.entryCount = append(q.ranges, claimed), q.entryCount+len(claimed.plans)
+	if q.entryCount >= backgroundEntries {
+		writer, ranges := q.writer, q.ranges
+		q.ranges, q.entryCount = nil, 0
+		q.running.Wait()
+		q.running.Go(func() { writer.applyPlans(ranges) })
+	}
+}
+
+// drainQueue precedes any other use of the writer that depends on an account's balance.
+func (q *movementQueue) drainQueue() {
+	q.running.Wait()
+	q.writer.applyPlans(q.ranges)
+	q.ranges, q.entryCount = q.ranges[:0], 0
+}
+
+// fillEntries writes what claimPosition reserved, on all cores.
 func (x *blockRun) fillEntries(batches []plannedBatch) {
 	_ = parallel.RunChunks(len(batches), x.countBatchesPerTask(), func(start, end int) error {
 		for batchIndex := start; batchIndex < end; batchIndex++ {

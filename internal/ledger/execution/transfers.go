@@ -90,41 +90,6 @@ func (m *movement) checkBalances(balances [2]protocol.Amount) protocol.Result {
 	return protocol.ResultSettled
 }
 
-// findBalances returns the current balances of the movement's accounts, and their addresses in x.Balances or nil.
-func (x *blockRun) findBalances(m *movement) (balances [2]protocol.Amount, addresses [2]*protocol.Amount) {
-	balances = m.balances
-	for side, account := range m.accounts {
-		if addresses[side] = x.Balances.FindAddress(x.HashAccount(account), account); addresses[side] != nil {
-			balances[side] = *addresses[side]
-		}
-	}
-	return balances, addresses
-}
-
-// applyMovement completes m.result, and moves the money if that is ResultSettled.
-func (x *blockRun) applyMovement(m *movement) {
-	if m.result != protocol.ResultSettled {
-		return
-	}
-	balances, addresses := x.findBalances(m)
-	if m.result = m.checkBalances(balances); m.result != protocol.ResultSettled {
-		return
-	}
-	m.balances = [2]protocol.Amount{balances[SideDebit] - m.amount, balances[SideCredit] + m.amount}
-	for side, address := range addresses {
-		if address != nil {
-			*address = m.balances[side]
-		}
-	}
-	// An insertion invalidates the addresses, so it follows both writes.
-	for side, account := range m.accounts {
-		if addresses[side] == nil {
-			x.Balances.SetValue(x.HashAccount(account), account, m.balances[side])
-		}
-		x.recordBalance(account, m.balances[side])
-	}
-}
-
 func (m *movement) fillRow(row *Row) {
 	if m.result == protocol.ResultSettled {
 		row.Accounts, row.Balances, row.Firms[SideCredit] = m.accounts, m.balances, m.accounts[SideCredit].Firm()
