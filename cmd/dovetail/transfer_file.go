@@ -35,7 +35,7 @@ func (o *sendOptions) readPaymentFile() (*paymentcsv.File, error) {
 		return nil, fmt.Errorf("--results %s would overwrite the payment file", o.resultsFile)
 	}
 	options := o.fileOptions
-	options.DecimalSeparator, options.Now = o.decimalSeparator, time.Now()
+	options.DecimalSeparator, options.ByteCount, options.Now = o.decimalSeparator, inputInfo.Size(), time.Now()
 	return paymentcsv.Read(input, options)
 }
 

@@ -18,7 +18,11 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-const maxKeyBytes = 256
+const (
+	maxKeyBytes = 256
+	// groupsPerPart is the number of groups whose IDs one core derives at a time.
+	groupsPerPart = 1024
+)
 
 // A change to any derivation in this file would pay earlier files again.
 func deriveID(tag string, parts ...[]byte) protocol.TransferID {
@@ -79,6 +83,7 @@ func ListBatchPayments(batchName string, transfers []*protocol.Transfer) iter.Se
 
 // groupRows returns the indexes of the rows with equal accounts, currency and amount.
 func (f *File) groupRows() (groups [][]int) {
+	groups = make([][]int, 0, len(f.Rows))
 	groupIndexes := make(map[groupKey]int, len(f.Rows))
 	for index := range f.Rows {
 		key := newGroupKey(&f.Rows[index].Transfer)
@@ -109,7 +114,7 @@ func (f *File) assignSlotIDs() {
 
 // ListAlternativeIDs returns the IDs that the batch has if it was run with another header: without the id column, or with
 // the same numbers as minor units. If one of them is settled, the file's own IDs would pay its row again.
-func (f *File) ListAlternativeIDs() (ids []protocol.TransferID) {
+func (f *File) ListAlternativeIDs() []protocol.TransferID {
 	if f.BatchName == "" {
 		return nil
 	}
@@ -117,23 +122,26 @@ func (f *File) ListAlternativeIDs() (ids []protocol.TransferID) {
 	if groups == nil {
 		groups = f.groupRows()
 	}
-	for _, group := range groups {
-		transfer := f.Rows[group[0]].Transfer
-		appendSlotIDs := func() {
-			for counter := range group {
-				ids = append(ids, DeriveSlotID(f.BatchName, &transfer, counter))
+	parts := make([][]protocol.TransferID, (len(groups)+groupsPerPart-1)/groupsPerPart)
+	parallel.Run(len(parts), func(part int) {
+		for _, group := range groups[part*groupsPerPart : min((part+1)*groupsPerPart, len(groups))] {
+			transfer := f.Rows[group[0]].Transfer
+			appendSlotIDs := func() {
+				for counter := range group {
+					parts[part] = append(parts[part], DeriveSlotID(f.BatchName, &transfer, counter))
+				}
+			}
+			if f.Groups == nil {
+				appendSlotIDs()
+			}
+			exponent, _ := GetExponent(transfer.Currency)
+			if scale := protocol.Amount(math.Pow10(exponent)); f.hasMajorUnits && scale > 1 && transfer.Amount%scale == 0 {
+				transfer.Amount /= scale
+				appendSlotIDs()
 			}
 		}
-		if f.Groups == nil {
-			appendSlotIDs()
-		}
-		exponent, _ := GetExponent(transfer.Currency)
-		if scale := protocol.Amount(math.Pow10(exponent)); f.hasMajorUnits && scale > 1 && transfer.Amount%scale == 0 {
-			transfer.Amount /= scale
-			appendSlotIDs()
-		}
-	}
-	return ids
+	})
+	return slices.Concat(parts...)
 }
 
 // convertibleKeyPattern matches text that a spreadsheet may convert to a number, a date or a time.
@@ -159,7 +167,9 @@ func (p *parser) parseID(text string) (id protocol.TransferID, err error) {
 	case isNumber && len(key) > maxSpreadsheetDigits, !isNumber && convertibleKeyPattern.MatchString(key):
 		return id, fmt.Errorf("a spreadsheet could convert id %.40q to another number or a date, which would pay the row again; give the ids a prefix such as P-", text)
 	}
-	p.hasKeys = true
+	if !p.hasKeys.Load() {
+		p.hasKeys.Store(true)
+	}
 	return deriveKeyID(p.options.BatchName, key), nil
 }
 

@@ -9,14 +9,20 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // maxSpreadsheetDigits is the number of significant digits that a spreadsheet keeps.
 const maxSpreadsheetDigits = 15
+
+// recordsPerPass is also the number of rows from which their mean size is estimated.
+const recordsPerPass = 8192
 
 // Options control Read.
 type Options struct {
@@ -32,6 +38,8 @@ type Options struct {
 	ControlCount int
 	// ControlTotals are expected sums in the unit of the amount column, as "AMOUNT" or "CURRENCY=AMOUNT".
 	ControlTotals []string
+	// ByteCount, unless 0, is the size of the input, from which Read estimates the number of rows.
+	ByteCount int64
 	// Now is the time after which a payment date is in the future. Its location is that of the dates.
 	Now time.Time
 }
@@ -112,7 +120,7 @@ type parser struct {
 	// paymentDate is the latest valid payment date.
 	paymentDate *Date
 	days        map[Day]bool
-	hasKeys     bool
+	hasKeys     atomic.Bool
 	// ambiguities has, by currency, the defects that a matching control total rules out.
 	ambiguities map[protocol.Currency]LineErrors
 }
@@ -136,7 +144,6 @@ func Read(input io.Reader, options Options) (*File, error) {
 		hasEndToEndIDs: strings.HasPrefix(columns.getName(roleID), "e"),
 		idLines:        make(map[protocol.TransferID]int), ambiguities: make(map[protocol.Currency]LineErrors), days: make(map[Day]bool),
 	}
-	p.reader.ReuseRecord = true
 	if err := p.readRows(); err != nil {
 		return nil, err
 	}
@@ -148,7 +155,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 	}
 	file := &File{Rows: p.rows, BatchName: options.BatchName, hasMajorUnits: p.amountFormat.IsMajor}
 	file.HasControl = options.ControlCount != 0 || len(options.ControlTotals)+len(p.totalRows) > 0
-	file.HasDerivedIDs, file.Days = p.hasKeys || !columns.hasColumn(roleID), slices.Sorted(maps.Keys(p.days))
+	file.HasDerivedIDs, file.Days = p.hasKeys.Load() || !columns.hasColumn(roleID), slices.Sorted(maps.Keys(p.days))
 	file.CopiedColumns = p.copyCells(p.header)
 	if !columns.hasColumn(roleID) {
 		file.assignSlotIDs()
@@ -156,45 +163,95 @@ func Read(input io.Reader, options Options) (*File, error) {
 	return file, nil
 }
 
+// record is one row of the file on its way through readRows.
+type record struct {
+	line  int
+	cells []string
+	// ambiguity is the result of describeAmbiguity.
+	ambiguity string
+	// syntaxErr is a defect of the row's fields, and transferErr one of their values.
+	syntaxErr, transferErr error
+	transfer               protocol.Transfer
+}
+
+// readRows works in passes: it splits the next records while it parses the previous ones on all cores and then checks them in order.
 func (p *parser) readRows() error {
-	for len(p.lineErrors) < MaxLineErrors {
+	records, readErr := p.splitRecords(nil)
+	if readErr == nil {
+		p.reserveRows(len(records))
+	}
+	for next := []record(nil); ; records, next = next, records {
+		var nextErr error
+		var splitter sync.WaitGroup
+		if readErr == nil {
+			splitter.Go(func() { next, nextErr = p.splitRecords(next[:0]) })
+		}
+		err := p.addRecords(records)
+		splitter.Wait()
+		switch {
+		case err != nil:
+			return err
+		case len(p.lineErrors) >= MaxLineErrors, errors.Is(readErr, io.EOF):
+			return p.lineErrors.Truncate()
+		case readErr != nil:
+			return readErr
+		}
+		readErr = nextErr
+	}
+}
+
+// splitRecords appends up to recordsPerPass records. Nothing else may use the readers meanwhile.
+func (p *parser) splitRecords(records []record) ([]record, error) {
+	for len(records) < recordsPerPass {
 		p.lines.rowBytes = 0
 		cells, err := p.reader.Read()
 		if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
-			p.lineErrors = append(p.lineErrors, LineError{p.headerLine + parseErr.StartLine, parseErr.Err.Error()})
+			records = append(records, record{line: p.headerLine + parseErr.StartLine, syntaxErr: parseErr.Err})
 			continue
-		} else if errors.Is(err, io.EOF) {
-			break
 		} else if err != nil {
-			return err
+			return records, err
 		}
 		if slices.Equal(cells, p.header) || !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
 			continue
 		}
 		line, _ := p.reader.FieldPos(0)
-		line += p.headerLine
-		if len(p.rows) == MaxRows {
-			return fmt.Errorf("line %d: the file exceeds the limit of %d rows", line, MaxRows)
+		next := record{line: line + p.headerLine, cells: cells}
+		if len(cells) > len(p.header) {
+			next.syntaxErr = fmt.Errorf("the row has %d fields, but the header has %d; quote any value that contains %q", len(cells), len(p.header), p.delimiter)
+		} else if next.syntaxErr = p.checkJoinedRows(next.line, cells); next.syntaxErr == nil {
+			next.ambiguity = p.describeAmbiguity(cells)
 		}
-		if err := p.addRow(line, cells); err != nil {
-			p.lineErrors = append(p.lineErrors, LineError{line, err.Error()})
-		}
+		records = append(records, next)
 	}
-	return p.lineErrors.Truncate()
+	return records, nil
 }
 
-func (p *parser) addRow(line int, cells []string) error {
-	if len(cells) > len(p.header) {
-		return fmt.Errorf("the row has %d fields, but the header has %d; quote any value that contains %q", len(cells), len(p.header), p.delimiter)
-	}
-	if err := p.checkJoinedRows(line, cells); err != nil {
-		return err
-	}
-	transfer, err := p.parseTransfer(cells)
-	if err != nil {
-		if isTotalRow(cells) {
-			return p.addTotalRow(line, cells)
+func (p *parser) addRecords(records []record) error {
+	const recordsPerPart = 256
+	parallel.Run((len(records)+recordsPerPart-1)/recordsPerPart, func(part int) {
+		for index := part * recordsPerPart; index < min((part+1)*recordsPerPart, len(records)); index++ {
+			if current := &records[index]; current.syntaxErr == nil {
+				current.transfer, current.transferErr = p.parseTransfer(current.cells)
+			}
 		}
+	})
+	for index := 0; index < len(records) && len(p.lineErrors) < MaxLineErrors; index++ {
+		if len(p.rows) == MaxRows {
+			return fmt.Errorf("line %d: the file exceeds the limit of %d rows", records[index].line, MaxRows)
+		}
+		if err := p.addRow(&records[index]); err != nil {
+			p.lineErrors = append(p.lineErrors, LineError{records[index].line, err.Error()})
+		}
+	}
+	return nil
+}
+
+func (p *parser) addRow(current *record) error {
+	line, cells, transfer := current.line, current.cells, current.transfer
+	if current.transferErr != nil && isTotalRow(cells) {
+		return p.addTotalRow(line, cells)
+	}
+	if err := cmp.Or(current.syntaxErr, current.transferErr); err != nil {
 		return err
 	}
 	if err := cmp.Or(p.checkUnnamedCells(cells), p.checkDates(cells)); err != nil {
@@ -212,8 +269,8 @@ func (p *parser) addRow(line int, cells []string) error {
 		}
 		p.idLines[transfer.ID] = line
 	}
-	if message := p.describeAmbiguity(cells); message != "" && len(p.ambiguities[transfer.Currency]) < MaxLineErrors {
-		p.ambiguities[transfer.Currency] = append(p.ambiguities[transfer.Currency], LineError{line, message})
+	if current.ambiguity != "" && len(p.ambiguities[transfer.Currency]) < MaxLineErrors {
+		p.ambiguities[transfer.Currency] = append(p.ambiguities[transfer.Currency], LineError{line, current.ambiguity})
 	}
 	row := Row{Line: line, Transfer: transfer, CopiedCells: p.copyCells(cells)}
 	if p.getCell(cells, roleDate) != "" {
@@ -221,6 +278,15 @@ func (p *parser) addRow(line int, cells []string) error {
 	}
 	p.rows = append(p.rows, row)
 	return nil
+}
+
+// reserveRows allocates for the rows that the input's size suggests. Growing by appending takes half of the time to read a large file.
+func (p *parser) reserveRows(readCount int) {
+	rowCount := int(min(p.options.ByteCount*int64(readCount)/int64(p.lines.fileBytes), MaxRows))
+	p.rows = make([]Row, 0, rowCount+recordsPerPass)
+	if p.hasColumn(roleID) {
+		p.idLines = make(map[protocol.TransferID]int, rowCount)
+	}
 }
 
 // copyCells returns the cells that the results repeat. With a batch name, the id is one of them, because it may be a key.

@@ -1,7 +1,7 @@
 package paymentcsv
 
 import (
-	"bufio"
+	"bytes"
 	"encoding/csv"
 	"encoding/json"
 	"io"
@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -55,26 +56,47 @@ func (f *File) listResultColumns() []string {
 	return names
 }
 
+// writeParts formats consecutive parts of rowCount rows on all cores, and writes them in order.
+func writeParts(output io.Writer, rowCount int, formatPart func(buffer *bytes.Buffer, start, end int)) error {
+	const rowsPerPart, partsPerPass = 1024, 32
+	buffers := make([]bytes.Buffer, partsPerPass)
+	for passStart := 0; passStart < rowCount; passStart += partsPerPass * rowsPerPart {
+		parallel.Run(partsPerPass, func(part int) {
+			start := min(passStart+part*rowsPerPart, rowCount)
+			formatPart(&buffers[part], start, min(start+rowsPerPart, rowCount))
+		})
+		for part := range buffers {
+			if _, err := buffers[part].WriteTo(output); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // WriteResults writes a header and one CSV row for each element of results, which is parallel to Rows.
 func (f *File) WriteResults(output io.Writer, results []Result) error {
-	writer := csv.NewWriter(bufio.NewWriterSize(output, 1<<16))
-	cells := appendEscaped(nil, f.listResultColumns()...)
-	_ = writer.Write(cells) // Error returns the first write error
-	for index := range results {
-		row, result := &f.Rows[index], &results[index]
-		var height, positionIndex string
-		if result.Position.Height != 0 {
-			height, positionIndex = formatInteger(result.Position.Height), formatInteger(result.Position.Index)
-		}
-		transfer := &row.Transfer
-		cells = append(cells[:0], formatInteger(row.Line), transfer.ID.String(), transfer.Debit.String(), transfer.Credit.String(),
-			transfer.Currency.String(), formatInteger(transfer.Amount), string(result.Status))
-		cells = appendEscaped(cells, result.Code, height, positionIndex, result.Detail, result.formatRun(), string(transfer.Reference))
-		cells = appendEscaped(cells, row.CopiedCells...)
-		_ = writer.Write(cells)
+	if err := csv.NewWriter(output).WriteAll([][]string{appendEscaped(nil, f.listResultColumns()...)}); err != nil {
+		return err
 	}
-	writer.Flush()
-	return writer.Error()
+	return writeParts(output, len(results), func(buffer *bytes.Buffer, start, end int) {
+		writer := csv.NewWriter(buffer)
+		defer writer.Flush()
+		var cells []string
+		for index := start; index < end; index++ {
+			row, result := &f.Rows[index], &results[index]
+			var height, positionIndex string
+			if result.Position.Height != 0 {
+				height, positionIndex = formatInteger(result.Position.Height), formatInteger(result.Position.Index)
+			}
+			transfer := &row.Transfer
+			cells = append(cells[:0], formatInteger(row.Line), transfer.ID.String(), transfer.Debit.String(), transfer.Credit.String(),
+				transfer.Currency.String(), formatInteger(transfer.Amount), string(result.Status))
+			cells = appendEscaped(cells, result.Code, height, positionIndex, result.Detail, result.formatRun(), string(transfer.Reference))
+			cells = appendEscaped(cells, row.CopiedCells...)
+			_ = writer.Write(cells) // a buffer has no write error
+		}
+	})
 }
 
 func appendEscaped(cells []string, texts ...string) []string {
@@ -86,22 +108,21 @@ func appendEscaped(cells []string, texts ...string) []string {
 
 // WriteJSONResults is WriteResults with one JSON object on each line.
 func (f *File) WriteJSONResults(output io.Writer, results []Result) error {
-	buffered := bufio.NewWriterSize(output, 1<<16)
-	encoder := json.NewEncoder(buffered)
 	names := f.listResultColumns()[len(resultColumns):]
-	columns := make(map[string]string, len(names))
-	for index := range results {
-		row := &f.Rows[index]
-		for cellIndex, name := range names {
-			columns[name] = row.CopiedCells[cellIndex]
+	return writeParts(output, len(results), func(buffer *bytes.Buffer, start, end int) {
+		encoder, columns := json.NewEncoder(buffer), make(map[string]string, len(names))
+		for index := start; index < end; index++ {
+			row := &f.Rows[index]
+			for cellIndex, name := range names {
+				columns[name] = row.CopiedCells[cellIndex]
+			}
+			_ = encoder.Encode(struct { // these types always encode
+				Line int `json:"line"`
+				*protocol.Transfer
+				*Result
+				Run     string            `json:"run,omitzero"`
+				Columns map[string]string `json:"columns,omitempty"`
+			}{row.Line, &row.Transfer, &results[index], results[index].formatRun(), columns})
 		}
-		_ = encoder.Encode(struct { // Flush returns the error
-			Line int `json:"line"`
-			*protocol.Transfer
-			*Result
-			Run     string            `json:"run,omitzero"`
-			Columns map[string]string `json:"columns,omitempty"`
-		}{row.Line, &row.Transfer, &results[index], results[index].formatRun(), columns})
-	}
-	return buffered.Flush()
+	})
 }

@@ -250,24 +250,26 @@ func isPending(result paymentcsv.Result) bool { return result.Status == client.S
 
 // Send sends the unsent rows and sets each result that it can. It returns the cause if rows remain without a position.
 func (r *Run) Send(ctx context.Context) error {
-	config := r.options.Client
-	// A validator's refusal of an account would not be final, because another validator may hold the same row.
-	config.MinHeight, config.CertifyRejections = r.reader.MinHeight(), true
-	signer, err := client.New(config)
+	lanes, err := r.openLanes()
 	if err != nil {
 		return err
 	}
-	defer signer.Close()
+	for _, l := range lanes {
+		defer l.signer.Close()
+	}
 	if r.needsMarker() {
-		if err := r.sendMarker(ctx, signer); err != nil {
+		if err := r.sendMarker(ctx, lanes[0].signer); err != nil {
 			return err
 		}
 	}
 	r.slots, r.file.Groups = nil, nil // they hold memory for each row
-	err = r.sendRows(ctx, signer)
+	err = r.sendRows(ctx, lanes)
 	if r.recordName != "" && !slices.ContainsFunc(r.Results, r.mayBeInFlight) {
 		state := r.newRunState()
-		state.IsComplete, state.Height = true, max(signer.MinHeight(), r.reader.MinHeight())
+		state.IsComplete, state.Height = true, r.reader.MinHeight()
+		for _, l := range lanes {
+			state.Height = max(state.Height, l.signer.MinHeight())
+		}
 		_ = r.writeRunState(state) // without it, the next run of a changed file waits for this run's expiry
 	}
 	if err == nil && slices.ContainsFunc(r.Results, isPending) {

@@ -17,10 +17,13 @@ import (
 
 const (
 	rowsPerRequest = 4096
-	// The window is the number of requests in flight. It triples in each round in which the ledger keeps up, and shrinks
+	// A lane's window is its number of requests in flight. It triples in each round in which the ledger keeps up, and shrinks
 	// otherwise, so that rows are not signed long before a block can hold them. Its maximum leaves a quarter of
 	// the transfers that may wait at one validator to the firm's other clients.
-	minWindow, initialWindow, maxWindow = 1, 8, 48
+	minWindow, maxWindow = 1, 48
+	// initialRequests is divided among the lanes. At the peak load's rate, those rows take half of the default expiry.
+	initialRequests = 60
+	maxLanes        = 4
 	// stallMargin is the time after its expiry by which a running ledger has decided a transfer.
 	stallMargin      = 30 * time.Second
 	progressInterval = 2 * time.Second
@@ -57,10 +60,34 @@ func (r *Run) takeChunk(indexes *[]int) []int {
 	return chunk
 }
 
+// lane sends through one validator while that works. Each validator limits the transfers that wait there, so a large file needs several.
+type lane struct {
+	signer                *client.Client
+	window, inFlightCount int
+}
+
+// openLanes returns one lane for each validator, but no more than the unsent rows fill, and at most maxLanes. The caller closes their clients.
+func (r *Run) openLanes() (lanes []*lane, err error) {
+	config, urls := r.options.Client, r.options.Client.URLs
+	// A validator's refusal of an account would not be final, because another validator may hold the same row.
+	config.MinHeight, config.CertifyRejections = r.reader.MinHeight(), true
+	laneCount := min(len(urls), maxLanes, 1+len(r.unsent)/(maxWindow*rowsPerRequest))
+	for index := range laneCount {
+		config.URLs = slices.Concat(urls[index:], urls[:index])
+		signer, err := client.New(config)
+		if err != nil {
+			return nil, err
+		}
+		lanes = append(lanes, &lane{signer: signer, window: min(initialRequests/laneCount, maxWindow)})
+	}
+	return lanes, nil
+}
+
 // sendRows sends the unsent rows. After a chunk fails, it starts no other and waits for those in flight.
-func (r *Run) sendRows(ctx context.Context, signer *client.Client) (err error) {
+func (r *Run) sendRows(ctx context.Context, lanes []*lane) (err error) {
 	unsent := r.unsent
 	type completion struct {
+		lane     *lane
 		duration time.Duration
 		err      error
 	}
@@ -69,26 +96,29 @@ func (r *Run) sendRows(ctx context.Context, signer *client.Client) (err error) {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	rowCount, startTime := int64(len(unsent)), time.Now()
-	for window, inFlightCount := initialWindow, 0; ; {
-		for ; err == nil && len(unsent) > 0 && inFlightCount < window; inFlightCount++ {
-			chunk := r.takeChunk(&unsent)
-			go func() {
-				chunkStart := time.Now()
-				err := r.sendChunk(ctx, signer, chunk, &decidedCount)
-				completions <- completion{time.Since(chunkStart), err}
-			}()
+	for {
+		for _, l := range lanes {
+			for ; err == nil && len(unsent) > 0 && l.inFlightCount < l.window; l.inFlightCount++ {
+				chunk := r.takeChunk(&unsent)
+				go func() {
+					chunkStart := time.Now()
+					err := r.sendChunk(ctx, l.signer, chunk, &decidedCount)
+					completions <- completion{l, time.Since(chunkStart), err}
+				}()
+			}
 		}
-		if inFlightCount == 0 {
+		if !slices.ContainsFunc(lanes, func(l *lane) bool { return l.inFlightCount > 0 }) {
 			return err
 		}
 		select {
 		case completed := <-completions:
-			inFlightCount--
+			l := completed.lane
+			l.inFlightCount--
 			err = cmp.Or(err, completed.err, ctx.Err())
 			if completed.duration < client.DefaultAttemptTimeout {
-				window = min(window+2, maxWindow)
+				l.window = min(l.window+2, maxWindow)
 			} else {
-				window = max(window-1, minWindow)
+				l.window = max(l.window-1, minWindow)
 			}
 		case <-ticker.C:
 			count := decidedCount.Load()
