@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -38,6 +39,8 @@ type network struct {
 	// These are set for a development network.
 	up       *cluster.Process
 	manifest *devnet.Manifest
+	// upBinary, unless empty, runs the validators instead of this release.
+	upBinary string
 }
 
 // startProcess runs a long-lived process until the test ends.
@@ -88,7 +91,7 @@ func (n *network) runUp(flags string) {
 	if n.up != nil {
 		require.NoError(n, os.Remove(n.up.LogPath))
 	}
-	n.up = n.startProcess("up", append([]string{*binary, "devnet", "up", "--dir", n.getPath("net")}, strings.Fields(flags)...)...)
+	n.up = n.startProcess("up", append([]string{cmp.Or(n.upBinary, *binary), "devnet", "up", "--dir", n.getPath("net")}, strings.Fields(flags)...)...)
 	waitUntil(n, func() error {
 		if state := n.up.GetState(); state != nil {
 			n.Fatalf("devnet up ended: %s", state)

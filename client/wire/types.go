@@ -3,6 +3,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -241,3 +243,8 @@ type EvidenceList struct {
 
 // MediaTypeExport is the type of a block in the format of a ledger export.
 const MediaTypeExport = "application/octet-stream"
+
+// FormatTime returns a ledger time in RFC 3339 form, in UTC.
+func FormatTime(timestamp protocol.Time) string {
+	return time.UnixMilli(int64(timestamp)).UTC().Format("2006-01-02T15:04:05.000Z")
+}

@@ -9,13 +9,13 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func writeAccountLine(output io.Writer, account *client.Account) {
 	fmt.Fprintf(output, "%-14s %s  balance %16s  credit limit %s", account.ID, account.Currency,
-		paymentcsv.FormatMajor(account.Balance, account.Currency), paymentcsv.FormatMajor(account.CreditLimit, account.Currency))
+		money.FormatMajor(account.Balance, account.Currency), money.FormatMajor(account.CreditLimit, account.Currency))
 	if account.IsClosed {
 		fmt.Fprint(output, "  closed")
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/replay"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -140,7 +140,7 @@ func (r *auditReport) writeText(output io.Writer) {
 	}
 	rows := []string{"FIRM\tBALANCE"}
 	for _, total := range r.Balances {
-		rows = append(rows, fmt.Sprintf("%d\t%s", total.Firm, paymentcsv.FormatMoney(total.Balance.Int(), total.Currency)))
+		rows = append(rows, fmt.Sprintf("%d\t%s", total.Firm, money.FormatMoney(total.Balance.Int(), total.Currency)))
 	}
 	fmt.Fprintln(output)
 	if cli.WriteTable(output, rows); len(r.Accounts) == 0 {

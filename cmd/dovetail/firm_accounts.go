@@ -9,7 +9,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -47,7 +47,7 @@ func (f *currencyFlags) addFlags(command *cobra.Command) {
 }
 
 func (f *currencyFlags) checkCurrency(currency protocol.Currency) error {
-	if _, isListed := paymentcsv.GetExponent(currency); !isListed && !f.allowsUnlisted {
+	if _, isListed := money.GetExponent(currency); !isListed && !f.allowsUnlisted {
 		return fmt.Errorf("currency %s is not in the ISO 4217 list of currencies with minor units; if the code is intended, pass --unlisted-currency", currency)
 	}
 	return nil

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/governance"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -35,6 +35,6 @@ func writeProposalRecord(output io.Writer, record *client.ProposalRecord) {
 		firms = append(firms, approval.Firm)
 	}
 	fmt.Fprintf(output, "Proposal %d at height %d, %s: %q\n     submitted by firm %d with approvals for firms %v\n",
-		record.Proposal.Sequence, record.Position.Height, paymentcsv.FormatTime(record.Timestamp), record.Proposal.Description, record.Firm, firms)
+		record.Proposal.Sequence, record.Position.Height, wire.FormatTime(record.Timestamp), record.Proposal.Description, record.Firm, firms)
 	governance.DescribeActions(output, record.Proposal.Actions)
 }

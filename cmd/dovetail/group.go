@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/groupfile"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -174,7 +174,7 @@ expiry. To withdraw it, use the ID of one of your legs for another transfer, or 
 			if err := keys.EnsureJSON(outputFile, &approval, keys.PublicMode); err != nil {
 				return err
 			}
-			return cli.Printf(command, &approval, "Wrote %s: the approval of firm %d, valid until %s.", outputFile, flags.firm, paymentcsv.FormatTime(file.Group.Expiry))
+			return cli.Printf(command, &approval, "Wrote %s: the approval of firm %d, valid until %s.", outputFile, flags.firm, wire.FormatTime(file.Group.Expiry))
 		},
 	}
 	addGenesisFlags(command, &flags.connection)
@@ -247,7 +247,7 @@ func printGroup(command *cobra.Command, f *groupfile.File) error {
 		Digest protocol.Hash     `json:"digest"`
 	}{f, f.Group.ListFirms(), f.ComputeDigest()}
 	return cli.Print(command, summary, func(output io.Writer) {
-		fmt.Fprintf(output, "Network: %s\nExpires: %s\nSigners: firms %v\n", f.Network, paymentcsv.FormatTime(f.Group.Expiry), summary.Firms)
+		fmt.Fprintf(output, "Network: %s\nExpires: %s\nSigners: firms %v\n", f.Network, wire.FormatTime(f.Group.Expiry), summary.Firms)
 		for index := range f.Group.Legs {
 			leg := &f.Group.Legs[index]
 			fmt.Fprintf(output, "  leg %d: %s, ID %s, reference %q\n", index, describePayment(leg), leg.ID, leg.Reference)

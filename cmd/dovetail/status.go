@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -65,7 +65,7 @@ func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Cli
 		err := cli.Print(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "network      %s (genesis hash %s)\n", status.NetworkName, status.Network)
 			fmt.Fprintf(output, "height       %d, in epoch %d\nblock hash   %s\n", status.Height, status.Epoch, status.BlockHash)
-			fmt.Fprintf(output, "ledger time  %s\n", paymentcsv.FormatTime(status.LedgerTime))
+			fmt.Fprintf(output, "ledger time  %s\n", wire.FormatTime(status.LedgerTime))
 			if status.Node != nil {
 				writeDiagnosis(output, status.Node)
 			}

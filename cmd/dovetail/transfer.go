@@ -12,9 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -48,19 +49,19 @@ func runWithClient(connection *cli.Connection, run func(context.Context, *cobra.
 
 // formatMoney returns an amount in both units, such as "12.50 USD (1250 minor units)".
 func formatMoney(amount protocol.Amount, currency protocol.Currency) string {
-	return paymentcsv.FormatMoney(big.NewInt(int64(amount)), currency)
+	return money.FormatMoney(big.NewInt(int64(amount)), currency)
 }
 
 // describePayment returns the amount and the accounts of transfer, and what its kind adds.
 func describePayment(transfer *protocol.Transfer) string {
-	money := formatMoney(transfer.Amount, transfer.Currency)
+	amount := formatMoney(transfer.Amount, transfer.Currency)
 	switch transfer.Kind {
 	case protocol.TransferFunding:
-		return fmt.Sprintf("funding of %s to %s", money, transfer.Credit)
+		return fmt.Sprintf("funding of %s to %s", amount, transfer.Credit)
 	case protocol.TransferDefunding:
-		return fmt.Sprintf("defunding of %s from %s", money, transfer.Debit)
+		return fmt.Sprintf("defunding of %s from %s", amount, transfer.Debit)
 	}
-	text := fmt.Sprintf("%s from %s to %s", money, transfer.Debit, transfer.Credit)
+	text := fmt.Sprintf("%s from %s to %s", amount, transfer.Debit, transfer.Credit)
 	if transfer.ReturnOf != nil {
 		text += fmt.Sprintf(" as a return of %s", transfer.ReturnOf)
 	}
@@ -127,7 +128,7 @@ func writeTransferRecord(output io.Writer, record *client.TransferRecord) {
 		fmt.Fprintf(output, "result     %s\n", record.Result)
 	}
 	fmt.Fprintf(output, "position   height %d, index %d\n", record.Position.Height, record.Position.Index)
-	fmt.Fprintf(output, "time       %s\n", paymentcsv.FormatTime(record.Timestamp))
+	fmt.Fprintf(output, "time       %s\n", wire.FormatTime(record.Timestamp))
 	if transfer := record.Transfer; transfer != nil {
 		fmt.Fprintf(output, "payment    %s\n", describePayment(transfer))
 		if len(transfer.Reference) > 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 )
@@ -105,7 +106,7 @@ func readFeedToHead(ctx context.Context, ledger *client.Client, query client.Fee
 
 func writeMovement(output io.Writer, movement *client.Movement) {
 	movementType, counterparty := paymentcsv.DescribeMovement(movement)
-	fmt.Fprintf(output, "%s  %-10s %-9s %+14d %s  balance %-14d", paymentcsv.FormatTime(movement.Timestamp),
+	fmt.Fprintf(output, "%s  %-10s %-9s %+14d %s  balance %-14d", wire.FormatTime(movement.Timestamp),
 		fmt.Sprintf("%d/%d", movement.Position.Height, movement.Position.Index), movementType, movement.Amount, movement.Currency, movement.Balance)
 	if transfer := movement.Transfer; transfer != nil {
 		fmt.Fprintf(output, " %-10s %s", counterparty, transfer.ID)

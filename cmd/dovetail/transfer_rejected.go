@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/paymentrun"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -29,7 +29,7 @@ func newTransferRejectedCommand() *cobra.Command {
 		}
 		payments := slices.DeleteFunc(page.Transfers, func(record client.TransferRecord) bool { return paymentrun.IsMarker(record.Transfer) })
 		return page.Checkpoint, printElements(command, payments, func(output io.Writer, record *client.TransferRecord) {
-			fmt.Fprintf(output, "%s  %d/%d  %s  %s  %s\n", paymentcsv.FormatTime(record.Timestamp), record.Position.Height, record.Position.Index,
+			fmt.Fprintf(output, "%s  %d/%d  %s  %s  %s\n", wire.FormatTime(record.Timestamp), record.Position.Height, record.Position.Index,
 				record.ID, record.Result, describePayment(record.Transfer))
 		})
 	})

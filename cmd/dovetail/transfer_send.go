@@ -12,6 +12,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/internal/paymentrun"
 	"github.com/dovetail-clearing/dovetail/internal/remittance"
@@ -175,8 +176,8 @@ func (o *sendOptions) parseAmount(currency protocol.Currency) (protocol.Amount, 
 	if o.amount == "" && o.amountMajor == "" {
 		return 0, errors.New("--amount or --amount-major is required")
 	}
-	format := paymentcsv.AmountFormat{IsMajor: o.amountMajor != "", DecimalSeparator: o.decimalSeparator}
-	amount, err := paymentcsv.ParseAmount(o.amount+o.amountMajor, currency, format)
+	format := money.AmountFormat{IsMajor: o.amountMajor != "", DecimalSeparator: o.decimalSeparator}
+	amount, err := money.ParseAmount(o.amount+o.amountMajor, currency, format)
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", client.CodeInvalidAmount, err)
 	}

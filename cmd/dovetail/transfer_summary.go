@@ -9,6 +9,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -24,11 +25,11 @@ type fileSummary struct {
 	// EarlierTotals has the sum of the rows that earlier runs paid.
 	EarlierTotals map[string]string `json:"earlier_totals"`
 
-	totals, earlierTotals paymentcsv.Totals
+	totals, earlierTotals money.Totals
 }
 
 func summarizeResults(rows []paymentcsv.Row, results []paymentcsv.Result) *fileSummary {
-	s := &fileSummary{RowCount: len(rows), Counts: make(map[client.TransferStatus]int), totals: make(paymentcsv.Totals), earlierTotals: make(paymentcsv.Totals)}
+	s := &fileSummary{RowCount: len(rows), Counts: make(map[client.TransferStatus]int), totals: make(money.Totals), earlierTotals: make(money.Totals)}
 	for index := range results {
 		result, transfer := &results[index], &rows[index].Transfer
 		s.Counts[result.Status]++
@@ -47,7 +48,7 @@ func summarizeResults(rows []paymentcsv.Row, results []paymentcsv.Result) *fileS
 	return s
 }
 
-func formatTotals(totals paymentcsv.Totals) map[string]string {
+func formatTotals(totals money.Totals) map[string]string {
 	texts := make(map[string]string)
 	for currency, total := range totals {
 		texts[currency.String()] = total.String()
@@ -69,9 +70,9 @@ func (s *fileSummary) writeText(output io.Writer) {
 	writeTotals(output, "paid by earlier runs", s.earlierTotals)
 }
 
-func writeTotals(output io.Writer, label string, totals paymentcsv.Totals) {
+func writeTotals(output io.Writer, label string, totals money.Totals) {
 	for _, currency := range slices.SortedFunc(maps.Keys(totals), func(left, right protocol.Currency) int { return slices.Compare(left[:], right[:]) }) {
-		fmt.Fprintf(output, "%s: %s\n", label, paymentcsv.FormatMoney(totals[currency], currency))
+		fmt.Fprintf(output, "%s: %s\n", label, money.FormatMoney(totals[currency], currency))
 	}
 }
 

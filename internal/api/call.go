@@ -13,13 +13,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
-	maxWait = client.MaxWaitMillis * time.Millisecond
+	maxWait = wire.MaxWaitMillis * time.Millisecond
 	// maxHeight keeps arithmetic on heights and epochs from a request far from overflow.
 	maxHeight = 1 << 40
 )
@@ -51,7 +51,7 @@ type call struct {
 
 func (c *call) failParameter(format string, arguments ...any) {
 	if c.parameterErr == nil {
-		c.parameterErr = newProblem(client.CodeInvalidRequest, format, arguments...)
+		c.parameterErr = newProblem(wire.CodeInvalidRequest, format, arguments...)
 	}
 }
 
@@ -78,11 +78,11 @@ func (c *call) getQueryUint(name string, defaultValue, low, high uint64) uint64 
 }
 
 func (c *call) getWait() time.Duration {
-	return time.Duration(c.getQueryUint("wait_ms", 0, 0, client.MaxWaitMillis)) * time.Millisecond
+	return time.Duration(c.getQueryUint("wait_ms", 0, 0, wire.MaxWaitMillis)) * time.Millisecond
 }
 
 func (c *call) getLimit(defaultValue uint64) uint64 {
-	return c.getQueryUint("limit", defaultValue, 1, client.MaxPageLength)
+	return c.getQueryUint("limit", defaultValue, 1, wire.MaxPageLength)
 }
 
 func (c *call) getFirm() protocol.FirmID {
@@ -114,21 +114,21 @@ func (c *call) getQueryBool(name string) bool {
 func (c *call) startResponse(status int, mediaType string) {
 	c.writer.Header().Set("Content-Type", mediaType)
 	if c.showsHead && c.staleMillis > 0 {
-		c.writer.Header().Set(client.HeaderStale, strconv.FormatInt(c.staleMillis, 10))
+		c.writer.Header().Set(wire.HeaderStale, strconv.FormatInt(c.staleMillis, 10))
 	}
 	c.writer.WriteHeader(status)
 	c.hasStarted = true
 }
 
 func (c *call) writeJSON(status int, value any) error {
-	c.startResponse(status, client.MediaTypeJSON)
+	c.startResponse(status, wire.MediaTypeJSON)
 	return json.NewEncoder(c.writer).Encode(value)
 }
 
 func (c *call) flush() error { return http.NewResponseController(c.writer).Flush() }
 
-func newProblem(code client.Code, format string, arguments ...any) *client.Problem {
-	return &client.Problem{Code: code, Detail: fmt.Sprintf(format, arguments...)}
+func newProblem(code wire.Code, format string, arguments ...any) *wire.Problem {
+	return &wire.Problem{Code: code, Detail: fmt.Sprintf(format, arguments...)}
 }
 
 // reportAbsence returns the error for something that does not exist at head.
@@ -136,7 +136,7 @@ func (c *call) reportAbsence(head *ledger.Head, format string, arguments ...any)
 	if c.gateErr != nil {
 		return c.gateErr
 	}
-	problem := newProblem(client.CodeNotFound, format, arguments...)
+	problem := newProblem(wire.CodeNotFound, format, arguments...)
 	problem.Height, problem.LedgerTime = head.Header.Height, head.Header.Timestamp
 	problem.StaleMillis, c.showsHead = c.staleMillis, true
 	return problem
@@ -144,23 +144,23 @@ func (c *call) reportAbsence(head *ledger.Head, format string, arguments ...any)
 
 // convertError returns err as a problem. The text of an internal error, which may name files and
 // batches, goes only to the log.
-func (s *Server) convertError(c *call, err error) *client.Problem {
-	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
+func (s *Server) convertError(c *call, err error) *wire.Problem {
+	if problem, isProblem := errors.AsType[*wire.Problem](err); isProblem {
 		return problem
 	}
 	if damage, isDamage := errors.AsType[*ledger.DamageError](err); isDamage {
-		return newProblem(client.CodeUnavailable, "this validator's copy of block %d is damaged and is being fetched again", damage.Height)
+		return newProblem(wire.CodeUnavailable, "this validator's copy of block %d is damaged and is being fetched again", damage.Height)
 	}
 	if missing, isMissing := errors.AsType[*ledger.MissingBlockError](err); isMissing {
-		return newProblem(client.CodeUnavailable, "this validator started from a checkpoint, and is still fetching block %d", missing.Height)
+		return newProblem(wire.CodeUnavailable, "this validator started from a checkpoint, and is still fetching block %d", missing.Height)
 	}
 	if errors.Is(err, ledger.ErrHistoryUnavailable) {
-		return newProblem(client.CodeUnavailable, "this validator's archive of old blocks does not answer, or its copy is still being fetched")
+		return newProblem(wire.CodeUnavailable, "this validator's archive of old blocks does not answer, or its copy is still being fetched")
 	}
 	if c.request.Context().Err() == nil && !c.hasStarted {
 		s.logger.Warn("API request failed", "route", c.request.Pattern, "error", err)
 	}
-	return newProblem(client.CodeUnavailable, "this validator cannot read its ledger, or is stopping")
+	return newProblem(wire.CodeUnavailable, "this validator cannot read its ledger, or is stopping")
 }
 
 func (s *Server) writeError(c *call, err error) {
@@ -170,7 +170,7 @@ func (s *Server) writeError(c *call, err error) {
 		// Breaking the stream keeps the client from taking a part of the response for all of it.
 		panic(http.ErrAbortHandler)
 	}
-	if problem.Code != client.CodeNotFound && problem.Results == nil {
+	if problem.Code != wire.CodeNotFound && problem.Results == nil {
 		s.rejections.WithLabelValues(string(problem.Code)).Inc()
 	}
 	problem.Type = "urn:dovetail:problem:" + string(problem.Code)
@@ -195,7 +195,7 @@ func (s *Server) writeError(c *call, err error) {
 		header.Set("Connection", "close")
 		_ = http.NewResponseController(c.writer).EnableFullDuplex() // HTTP/1 supports it
 	}
-	c.startResponse(problem.Status, client.MediaTypeProblem)
+	c.startResponse(problem.Status, wire.MediaTypeProblem)
 	_, _ = c.writer.Write(append(body, '\n')) // the client is gone
 	if hasUnreadBody {
 		c.discardBody()
@@ -205,7 +205,7 @@ func (s *Server) writeError(c *call, err error) {
 // Most HTTP/1 clients read no response until they have written the whole request, and closing the
 // connection before that gives them a broken pipe instead of the problem.
 const (
-	maxDiscardedBytes = 16 * client.MaxRequestBytes
+	maxDiscardedBytes = 16 * wire.MaxRequestBytes
 	discardTimeout    = 5 * time.Second
 )
 

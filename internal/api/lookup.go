@@ -5,7 +5,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -13,30 +13,30 @@ import (
 
 const (
 	lookupPath = "/v1/firms/{firm}/lookup"
-	// maxLookupBytes holds client.MaxLookupIDs with any usual indentation.
-	maxLookupBytes = 64 * client.MaxLookupIDs
+	// maxLookupBytes holds wire.MaxLookupIDs with any usual indentation.
+	maxLookupBytes = 64 * wire.MaxLookupIDs
 	// The caller's rate is charged one read for this many IDs, and for this many records.
 	idsPerRead, recordsPerRead = 256, 32
 )
 
 // readLookupRequest holds one of the caller's streams, which bounds the memory of request bodies.
-func (c *call) readLookupRequest() (request client.LookupRequest, err error) {
+func (c *call) readLookupRequest() (request wire.LookupRequest, err error) {
 	var body []byte
 	err = c.runBlocking(func() (err error) {
 		body, err = io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, maxLookupBytes))
 		return err
 	})
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return request, newProblem(client.CodeBodyTooLarge, "the body exceeds %d bytes; send at most %d IDs in each request", maxLookupBytes, client.MaxLookupIDs)
+		return request, newProblem(wire.CodeBodyTooLarge, "the body exceeds %d bytes; send at most %d IDs in each request", maxLookupBytes, wire.MaxLookupIDs)
 	} else if err != nil {
-		return request, newProblem(client.CodeUnavailable, "the body did not arrive: %v", err)
+		return request, newProblem(wire.CodeUnavailable, "the body did not arrive: %v", err)
 	}
 	c.hasReadBody = true
 	if err := strictjson.Unmarshal(body, &request); err != nil {
-		return request, newProblem(client.CodeInvalidRequest, `the body is not of the form {"ids": ["<UUID>", ...]}: %.200v`, err)
+		return request, newProblem(wire.CodeInvalidRequest, `the body is not of the form {"ids": ["<UUID>", ...]}: %.200v`, err)
 	}
-	if len(request.IDs) == 0 || len(request.IDs) > client.MaxLookupIDs {
-		return request, newProblem(client.CodeInvalidRequest, "ids has %d elements, expected 1 to %d", len(request.IDs), client.MaxLookupIDs)
+	if len(request.IDs) == 0 || len(request.IDs) > wire.MaxLookupIDs {
+		return request, newProblem(wire.CodeInvalidRequest, "ids has %d elements, expected 1 to %d", len(request.IDs), wire.MaxLookupIDs)
 	}
 	return request, nil
 }
@@ -55,7 +55,7 @@ func (s *Server) lookUpTransfers(c *call) error {
 	}
 	// The head is read before the entries, so that an ID without an entry has no position at it.
 	head := s.ledger.Head()
-	fields := client.LookupHead{Height: head.Header.Height, LedgerTime: head.Header.Timestamp}
+	fields := wire.LookupHead{Height: head.Header.Height, LedgerTime: head.Header.Timestamp}
 	return c.writeJSONList(fields, "transfers", func(emit func(any) error) error {
 		recordCount := 0
 		for _, id := range request.IDs {

@@ -117,7 +117,7 @@ func (s *Server) findHeightBefore(c *call, name string) (uint64, error) {
 	height, head, err := s.ledger.FindHeight(last)
 	if err == nil && head.Header.Timestamp < last {
 		return 0, newProblem(wire.CodeCutoffNotReached, "%s is %s, but this validator's ledger time is only %s",
-			name, c.query.Get(name), paymentcsv.FormatTime(head.Header.Timestamp))
+			name, c.query.Get(name), wire.FormatTime(head.Header.Timestamp))
 	}
 	return height, err
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/iso20022"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -116,7 +116,7 @@ const noCurrency = "XXX"
 // formatMessageAmount returns major units. Without a known minor unit there are none, so it then returns the count of
 // minor units in noCurrency.
 func formatMessageAmount(amount protocol.Amount, currency protocol.Currency) (text, code string) {
-	if text := paymentcsv.FormatMajor(amount, currency); text != "" {
+	if text := money.FormatMajor(amount, currency); text != "" {
 		return text, currency.String()
 	}
 	return strconv.FormatInt(int64(amount), 10), noCurrency

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/iso20022"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -75,7 +75,7 @@ func checkIdentification(message *iso20022.Message, references *iso20022.Referen
 // parseSettlementAmount also accepts the forms of xs:decimal that JSON does not have: "+1", "1." and ".5".
 func parseSettlementAmount(transaction *iso20022.Transaction) (currency protocol.Currency, _ protocol.Amount, _ *iso20022.Reason) {
 	_ = currency.UnmarshalText([]byte(transaction.Currency)) // The zero currency is not known.
-	if _, isKnown := paymentcsv.GetExponent(currency); !isKnown {
+	if _, isKnown := money.GetExponent(currency); !isKnown {
 		return currency, 0, iso20022.NewReason(iso20022.ReasonCurrencyNotAllowed, "currency %.8q has no minor unit in ISO 4217", transaction.Currency)
 	}
 	text := strings.TrimSuffix("0"+strings.TrimPrefix(transaction.Amount, "+"), ".")

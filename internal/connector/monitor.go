@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -162,7 +162,7 @@ func (t *balanceThreshold) listLabels() []string {
 }
 
 func convertToMajor(amount protocol.Amount, currency protocol.Currency) float64 {
-	exponent, _ := paymentcsv.GetExponent(currency)
+	exponent, _ := money.GetExponent(currency)
 	return float64(amount) / math.Pow10(exponent)
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/connector/envelope"
 	"github.com/dovetail-clearing/dovetail/internal/iso20022"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -61,18 +61,18 @@ type Batch[T any] struct {
 var amountPattern = regexp.MustCompile(`^[0-9]+(\.[0-9]+)?$`)
 
 func parseAmount(text string, currency protocol.Currency) (protocol.Amount, error) {
-	if _, isKnown := paymentcsv.GetExponent(currency); !isKnown {
+	if _, isKnown := money.GetExponent(currency); !isKnown {
 		return 0, fmt.Errorf("currency %q has no minor unit in ISO 4217", currency.String())
 	}
 	if !amountPattern.MatchString(text) {
 		return 0, fmt.Errorf("amount is %.40q, expected digits with an optional decimal point, such as 12.50", text)
 	}
-	return paymentcsv.ParseAmount(text, currency, paymentcsv.AmountFormat{IsMajor: true, DecimalSeparator: "."})
+	return money.ParseAmount(text, currency, money.AmountFormat{IsMajor: true, DecimalSeparator: "."})
 }
 
 // formatAmount returns major units. Without a known minor unit there are none, so the text is then no number.
 func formatAmount(amount protocol.Amount, currency protocol.Currency) string {
-	if text := paymentcsv.FormatMajor(amount, currency); text != "" {
+	if text := money.FormatMajor(amount, currency); text != "" {
 		return text
 	}
 	return strconv.FormatInt(int64(amount), 10) + " minor units"

@@ -9,7 +9,7 @@ import (
 	"path"
 	"sync"
 
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -29,7 +29,7 @@ var encodeExponents = sync.OnceValue(func() []byte {
 	exponents := make(map[string]int)
 	for number := range letterCount * letterCount * letterCount {
 		code := protocol.Currency{'A' + byte(number/letterCount/letterCount), 'A' + byte(number/letterCount%letterCount), 'A' + byte(number%letterCount)}
-		if exponent, isKnown := paymentcsv.GetExponent(code); isKnown {
+		if exponent, isKnown := money.GetExponent(code); isKnown {
 			exponents[code.String()] = exponent
 		}
 	}

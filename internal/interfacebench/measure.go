@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/devnet/cluster"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -186,7 +186,7 @@ func (m *measurement) drawPlaceholders(ctx context.Context, sampleIndex int) (*s
 		"firm": transfer.Debit.Firm(), "id": transfer.ID, "account": transfer.Debit, "payee": transfer.Credit,
 		"amount": int64(transfer.Amount), "reference": string(transfer.Reference),
 		"height": height, "start": max(height, rangeBlocks) - rangeBlocks + 1,
-		"start_time": paymentcsv.FormatTime(record.Timestamp - rangeBlocks*roundIntervalMillis), "end_time": paymentcsv.FormatTime(record.Timestamp + 1),
+		"start_time": wire.FormatTime(record.Timestamp - rangeBlocks*roundIntervalMillis), "end_time": wire.FormatTime(record.Timestamp + 1),
 		"other_firm": otherFirm, "other_account": protocol.NewAccountID(otherFirm, m.random.Uint64N(accountsPerFirm)),
 		"scratch": m.scratchDirectory, "sample": sampleIndex, "number": number,
 		"nearby_key": fmt.Sprintf("%d/%s", nearby.Debit.Firm(), nearby.ID),

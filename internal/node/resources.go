@@ -116,8 +116,8 @@ func (n *node) logLowResources(logTimes map[[2]string]time.Time) {
 func (c stateCollector) collectResources(sink metricSink) {
 	for _, resource := range c.node.listResources() {
 		labels := []string{"resource", "subject", resource.Name, resource.Subject}
-		// A current count of descriptors could show that a block is being built; process_open_fds has a delayed one.
-		if resource.Name != client.ResourceDescriptors {
+		// Current counts of these could show that a block is being built. The process_ and dovetail_disk_ metrics have them.
+		if resource.Name != client.ResourceDescriptors && resource.Name != client.ResourceDisk && resource.Name != client.ResourceInodes {
 			sink.addGauge("resource_remaining", "What is left of a resource that can run out or lapse, in the unit that its name states.", float64(resource.Remaining), labels...)
 		}
 		sink.addFlag("resource_low", "1 if a resource is about to run out or lapse, or has.", resource.IsLow, labels...)

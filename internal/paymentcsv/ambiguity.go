@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/dovetail-clearing/dovetail/internal/money"
 )
 
 var accountPattern = regexp.MustCompile(`(?i)\bF[0-9]+-[0-9]+\b`)
@@ -73,12 +75,12 @@ func (p *parser) mayHaveSplitAmount(cells []string) bool {
 		return false // a shifted account or currency is invalid
 	}
 	amount, next := cells[index], strings.TrimSpace(cells[index+1])
-	if next == "" || !isDigits(next[:1]) {
+	if next == "" || !money.IsDigits(next[:1]) {
 		return false
 	}
 	isSplit := len(amount) <= len("+999") && laterGroupPattern.MatchString(next) && leadingGroupPattern.MatchString(amount)
 	if p.amountFormat.IsMajor && cmp.Or(p.options.DecimalSeparator, ",") == "," && len(next) <= 3 {
-		isSplit = isSplit || isDigits(next) && wholePartPattern.MatchString(amount)
+		isSplit = isSplit || money.IsDigits(next) && wholePartPattern.MatchString(amount)
 	}
 	return isSplit && !p.isQuoted(index) && !p.isQuoted(index+1)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -39,33 +40,12 @@ func (p *parser) addTotalRow(line int, cells []string) error {
 	return nil
 }
 
-// Totals has sums of minor units by currency. A sum can exceed 63 bits.
-type Totals map[protocol.Currency]*big.Int
-
-// Add adds the amount of transfer.
-func (t Totals) Add(transfer *protocol.Transfer) {
-	total := t[transfer.Currency]
-	if total == nil {
-		total = new(big.Int)
-		t[transfer.Currency] = total
-	}
-	total.Add(total, big.NewInt(int64(transfer.Amount)))
-}
-
-// FormatMoney returns minor units of currency in both units, such as "12.50 USD (1250 minor units)".
-func FormatMoney(amount *big.Int, currency protocol.Currency) string {
-	if major := FormatMajor(protocol.Amount(amount.Int64()), currency); major != "" && amount.IsInt64() {
-		return fmt.Sprintf("%s %s (%s minor units)", major, currency, amount)
-	}
-	return fmt.Sprintf("%s minor units of %s", amount, currency)
-}
-
 // checkControls compares the rows with the stated count and totals, and then reports the ambiguities that no total rules out.
 func (p *parser) checkControls() error {
 	if count := p.options.ControlCount; count != 0 && count != len(p.rows) {
 		return fmt.Errorf("the file has %d rows, the last on line %d, but --control-count is %d", len(p.rows), p.rows[len(p.rows)-1].Line, count)
 	}
-	totals := make(Totals)
+	totals := make(money.Totals)
 	for index := range p.rows {
 		totals.Add(&p.rows[index].Transfer)
 	}
@@ -104,7 +84,7 @@ func (p *parser) checkControls() error {
 }
 
 // compareTotal returns the currency whose sum equals amountText. currencyText may be empty if totals has one currency.
-func (p *parser) compareTotal(totals Totals, currencyText, amountText string) (protocol.Currency, error) {
+func (p *parser) compareTotal(totals money.Totals, currencyText, amountText string) (protocol.Currency, error) {
 	currency := p.rows[0].Transfer.Currency
 	if currencyText != "" {
 		if err := currency.UnmarshalText([]byte(strings.ToUpper(currencyText))); err != nil {
@@ -113,7 +93,7 @@ func (p *parser) compareTotal(totals Totals, currencyText, amountText string) (p
 	} else if len(totals) > 1 {
 		return currency, errors.New("the file has several currencies, so each total must name its currency")
 	}
-	expected, err := ParseAmount(amountText, currency, p.amountFormat)
+	expected, err := money.ParseAmount(amountText, currency, p.amountFormat)
 	if err != nil {
 		return currency, err
 	}
@@ -122,7 +102,7 @@ func (p *parser) compareTotal(totals Totals, currencyText, amountText string) (p
 		return currency, fmt.Errorf("the file has no row in %s", currency)
 	}
 	if stated := big.NewInt(int64(expected)); actual.Cmp(stated) != 0 {
-		return currency, fmt.Errorf("the rows up to line %d add up to %s, expected %s", p.rows[len(p.rows)-1].Line, FormatMoney(actual, currency), FormatMoney(stated, currency))
+		return currency, fmt.Errorf("the rows up to line %d add up to %s, expected %s", p.rows[len(p.rows)-1].Line, money.FormatMoney(actual, currency), money.FormatMoney(stated, currency))
 	}
 	return currency, nil
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -197,7 +198,7 @@ func (l *layout) checkOtherColumns() error {
 }
 
 func isUnknownWord(word string) bool {
-	return !isDigits(word) && !slices.Contains(descriptiveWords, word)
+	return !money.IsDigits(word) && !slices.Contains(descriptiveWords, word)
 }
 
 // checkUnnamedCells refuses text in a column without a name, such as a remark that was typed beside a row.

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -134,7 +135,7 @@ func (f *File) ListAlternativeIDs() []protocol.TransferID {
 			if f.Groups == nil {
 				appendSlotIDs()
 			}
-			exponent, _ := GetExponent(transfer.Currency)
+			exponent, _ := money.GetExponent(transfer.Currency)
 			if scale := protocol.Amount(math.Pow10(exponent)); f.hasMajorUnits && scale > 1 && transfer.Amount%scale == 0 {
 				transfer.Amount /= scale
 				appendSlotIDs()
@@ -152,7 +153,7 @@ func (p *parser) parseID(text string) (id protocol.TransferID, err error) {
 	if id, isUUID := parseUUID(text); isUUID {
 		return id, nil
 	}
-	key, isNumber := normalizeKey(text), isDigits(text)
+	key, isNumber := normalizeKey(text), money.IsDigits(text)
 	switch {
 	case text == "":
 		return id, errors.New("id is empty")
@@ -183,7 +184,7 @@ func parseUUID(text string) (id protocol.TransferID, isUUID bool) {
 }
 
 func normalizeKey(text string) string {
-	if isDigits(text) {
+	if money.IsDigits(text) {
 		return strings.TrimLeft(text, "0")
 	}
 	return strings.ToLower(text)

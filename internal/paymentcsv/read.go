@@ -1,3 +1,5 @@
+// Package paymentcsv reads payment files as spreadsheets save them, and writes results and statements
+// that spreadsheets open safely.
 package paymentcsv
 
 import (
@@ -14,6 +16,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -28,7 +31,7 @@ const recordsPerPass = 8192
 type Options struct {
 	// BatchName is the scope of the IDs that are derived for rows without a UUID.
 	BatchName string
-	// DecimalSeparator is as in AmountFormat.
+	// DecimalSeparator is as in money.AmountFormat.
 	DecimalSeparator string
 	// Encoding is a WHATWG label; the default is UTF-8. A byte order mark overrides it.
 	Encoding string
@@ -106,7 +109,7 @@ func (e LineErrors) Truncate() error {
 type parser struct {
 	*layout
 	options        Options
-	amountFormat   AmountFormat
+	amountFormat   money.AmountFormat
 	hasEndToEndIDs bool
 	lines          *lineReader
 	reader         *csv.Reader
@@ -140,7 +143,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 	}
 	p := &parser{
 		layout: columns, options: options, lines: lines, reader: newReader(lines, columns.delimiter),
-		amountFormat:   AmountFormat{columns.getName(roleAmount) == "amountmajor", options.DecimalSeparator},
+		amountFormat:   money.AmountFormat{IsMajor: columns.getName(roleAmount) == "amountmajor", DecimalSeparator: options.DecimalSeparator},
 		hasEndToEndIDs: strings.HasPrefix(columns.getName(roleID), "e"),
 		idLines:        make(map[protocol.TransferID]int), ambiguities: make(map[protocol.Currency]LineErrors), days: make(map[Day]bool),
 	}
@@ -315,7 +318,7 @@ func (p *parser) parseTransfer(cells []string) (transfer protocol.Transfer, err 
 		return transfer, err
 	}
 	amountText := p.getCell(cells, roleAmount)
-	if transfer.Amount, err = ParseAmount(amountText, transfer.Currency, p.amountFormat); err != nil {
+	if transfer.Amount, err = money.ParseAmount(amountText, transfer.Currency, p.amountFormat); err != nil {
 		return transfer, err
 	}
 	if p.hasColumn(roleID) {

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/money"
 )
 
 var (
@@ -42,17 +44,17 @@ func (t title) checkDate(now time.Time) error {
 }
 
 // checkTitleControl refuses a title that states a number which is neither the row count nor the sum of a currency.
-func (p *parser) checkTitleControl(line title, totals Totals) error {
+func (p *parser) checkTitleControl(line title, totals money.Totals) error {
 	match := titleControlPattern.FindStringSubmatch(line.text)
 	if match == nil || match[1] == strconv.Itoa(len(p.rows)) {
 		return nil
 	}
 	var sums []string
 	for currency, total := range totals {
-		if stated, err := ParseAmount(match[1], currency, p.amountFormat); err == nil && total.Cmp(big.NewInt(int64(stated))) == 0 {
+		if stated, err := money.ParseAmount(match[1], currency, p.amountFormat); err == nil && total.Cmp(big.NewInt(int64(stated))) == 0 {
 			return nil
 		}
-		sums = append(sums, FormatMoney(total, currency))
+		sums = append(sums, money.FormatMoney(total, currency))
 	}
 	slices.Sort(sums)
 	return LineErrors{{line.line, fmt.Sprintf("the title states %.40q, but the file has %d rows, which add up to %s", match[1], len(p.rows), strings.Join(sums, " and "))}}

@@ -11,18 +11,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// FormatTime returns a ledger time in RFC 3339 form, in UTC.
-func FormatTime(timestamp protocol.Time) string {
-	return time.UnixMilli(int64(timestamp)).UTC().Format("2006-01-02T15:04:05.000Z")
-}
 
 // formulaPattern matches the start of a formula at the start of a cell, or after a character at which
 // a spreadsheet in another locale would split the cell.
@@ -110,7 +105,7 @@ func NewStatementWriter(output io.Writer, summary wire.StatementSummary) *Statem
 func (w *StatementWriter) writeBalance(rowType string, height uint64, balance protocol.Amount) error {
 	return w.writer.Write([]string{
 		rowType, w.summary.Account.String(), w.summary.Currency.String(), formatInteger(height), "", "",
-		"", formatInteger(balance), "", FormatMajor(balance, w.summary.Currency), "", "", "", "",
+		"", formatInteger(balance), "", money.FormatMajor(balance, w.summary.Currency), "", "", "", "",
 	})
 }
 
@@ -141,9 +136,9 @@ func (w *StatementWriter) WriteMovement(movement *wire.Movement) error {
 	}
 	return w.writer.Write([]string{
 		movementType, movement.Account.String(), movement.Currency.String(),
-		formatInteger(movement.Position.Height), formatInteger(movement.Position.Index), FormatTime(movement.Timestamp),
+		formatInteger(movement.Position.Height), formatInteger(movement.Position.Index), wire.FormatTime(movement.Timestamp),
 		formatInteger(movement.Amount), formatInteger(movement.Balance),
-		FormatMajor(movement.Amount, movement.Currency), FormatMajor(movement.Balance, movement.Currency),
+		money.FormatMajor(movement.Amount, movement.Currency), money.FormatMajor(movement.Balance, movement.Currency),
 		counterparty, id, reference, encodedReference,
 	})
 }

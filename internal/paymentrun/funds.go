@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -47,7 +48,7 @@ func (r *Run) CheckFunds(ctx context.Context) error {
 // findUnpayableRow returns the zero LineError if account can pay all of rows.
 func findUnpayableRow(account *client.Account, rows []*paymentcsv.Row) (lineError paymentcsv.LineError) {
 	available := new(big.Int).Add(big.NewInt(int64(account.Balance)), big.NewInt(int64(account.CreditLimit)))
-	totals := make(paymentcsv.Totals)
+	totals := make(money.Totals)
 	for _, row := range rows {
 		if row.Transfer.Currency != account.Currency {
 			return paymentcsv.LineError{Line: row.Line, Message: fmt.Sprintf("%s: account %s holds %s, but the row is in %s", client.CodeCurrencyMismatch, account.ID, account.Currency, row.Transfer.Currency)}
@@ -59,7 +60,7 @@ func findUnpayableRow(account *client.Account, rows []*paymentcsv.Row) (lineErro
 	}
 	if lineError.Line != 0 {
 		lineError.Message = fmt.Sprintf("%s: the unpaid rows debit %s from %s, whose balance and credit limit cover %s", protocol.ResultInsufficientFunds,
-			paymentcsv.FormatMoney(totals[account.Currency], account.Currency), account.ID, paymentcsv.FormatMoney(available, account.Currency))
+			money.FormatMoney(totals[account.Currency], account.Currency), account.ID, money.FormatMoney(available, account.Currency))
 	}
 	return lineError
 }

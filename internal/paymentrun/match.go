@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/internal/remittance"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -153,5 +154,5 @@ func describeEntry(e *entry) string {
 		reference = "an encrypted reference"
 	}
 	return fmt.Sprintf("%s from %s to %s with %s at height %d",
-		paymentcsv.FormatMoney(big.NewInt(int64(e.transfer.Amount)), e.transfer.Currency), e.transfer.Debit, e.transfer.Credit, reference, e.position.Height)
+		money.FormatMoney(big.NewInt(int64(e.transfer.Amount)), e.transfer.Currency), e.transfer.Debit, e.transfer.Credit, reference, e.position.Height)
 }

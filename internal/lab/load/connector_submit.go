@@ -19,7 +19,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/iso20022"
 	"github.com/dovetail-clearing/dovetail/internal/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/lab/workload"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -65,7 +65,7 @@ func (c *firmConnector) submit(ctx context.Context, s *submission) {
 		defer c.openTransfers.Delete(transfer.ID)
 		payments[offset] = connector.PaymentRequest{
 			IdempotencyKey: transfer.ID.String(), Debit: &transfer.Debit, Credit: &transfer.Credit, Currency: transfer.Currency,
-			Amount: jsontext.Value(strconv.Quote(paymentcsv.FormatMajor(transfer.Amount, transfer.Currency))), Details: iso20022.Details{Remittance: buildRemittance(&transfer)},
+			Amount: jsontext.Value(strconv.Quote(money.FormatMajor(transfer.Amount, transfer.Currency))), Details: iso20022.Details{Remittance: buildRemittance(&transfer)},
 		}
 	}
 	var duplicate sync.WaitGroup

@@ -1,6 +1,5 @@
-// Package paymentcsv reads payment files as spreadsheets save them, and writes results and statements
-// that spreadsheets open safely.
-package paymentcsv
+// Package money converts between minor units and the text that people read and write.
+package money
 
 import (
 	"cmp"
@@ -54,20 +53,20 @@ func compileNumberPattern(decimalSeparator, groupSeparator string) *regexp.Regex
 	return regexp.MustCompile("^(" + integers + ")(?:" + decimalSeparator + "([0-9]+))?$")
 }
 
-// isDigits reports whether text has no character other than ASCII digits.
-func isDigits(text string) bool {
+// IsDigits reports whether text has no character other than ASCII digits.
+func IsDigits(text string) bool {
 	return !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
 }
 
 // splitNumber returns the digits before and after the decimal separator.
 func splitNumber(text, decimalSeparator string) (integer, fraction string, err error) {
-	if isDigits(text) {
+	if IsDigits(text) {
 		return text, "", nil
 	}
 	// The usual form needs no pattern: one or two digits after a separator cannot be a group.
 	if index := strings.LastIndexAny(text, cmp.Or(decimalSeparator, ".,")); index >= 0 {
 		integer, fraction = text[:index], text[index+1:]
-		if len(fraction) >= 1 && len(fraction) <= 2 && isDigits(integer) && isDigits(fraction) {
+		if len(fraction) >= 1 && len(fraction) <= 2 && IsDigits(integer) && IsDigits(fraction) {
 			return integer, fraction, nil
 		}
 	}

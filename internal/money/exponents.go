@@ -1,4 +1,4 @@
-package paymentcsv
+package money
 
 import (
 	"strings"
