@@ -59,7 +59,9 @@ A first idea let consensus accept either manifest. A proposer could then send th
 rest, and one hash would be both valid and invalid. So a validator does not serve a head that it has only in pruned form; catch-up does.
 
 What it costs: a batch that loses a transaction is copied, hashed and written a second time. A block in which every entry takes a position skips all
-of that. The proposed batch was already durable for the vote, and is released four blocks later. The log releases whole pages, so up to 8 KiB of
+of that. `BenchmarkPruning` executes 100,000 transfers in 250 batches on 4 cores, at a load average of 27: 31 to 35 ms with no copy, 30 to 37 ms with one in
+a tenth of the batches, and 47 to 56 ms with one in each.
+The proposed batch was already durable for the vote, and is released four blocks later. The log releases whole pages, so up to 8 KiB of
 each such batch remain until its segment is deleted. Copies still use the link and the block limit.
 
 ## The default of version 3
