@@ -40,6 +40,8 @@ type call struct {
 	query url.Values
 	// parameterErr is the first fault that a getter found in the query.
 	parameterErr error
+	// resubmission is the parameter of that name, or 0.
+	resubmission int
 	memory       reservation
 	// baseBytes is the part of memory that the request takes without its body.
 	baseBytes int
@@ -91,6 +93,7 @@ func (c *call) parseWait(defaultValue time.Duration) time.Duration {
 
 // readSubmission returns the XML body and the wait of a request that pays.
 func (c *call) readSubmission() (body []byte, wait time.Duration, err error) {
+	c.resubmission = int(c.parseUint("resubmission", 0, 1, maxResubmissions))
 	if body, wait, err = c.readBodyAndWait(client.MaxRequestBytes); err == nil {
 		err = c.memory.resize(c.baseBytes + xmlExpansion*len(body))
 	}

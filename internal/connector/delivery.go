@@ -71,12 +71,12 @@ func (c *Connector) checkDeliveredMessage(ctx context.Context, transfer *protoco
 	if currency, amount, _ := parseSettlementAmount(transaction); currency != transfer.Currency || amount != transfer.Amount {
 		return newUnreadableError("the message states %.40q of %.8q, which is not the transfer's amount", transaction.Amount, transaction.Currency)
 	}
-	if c.deriveMessageID(transaction.References) != transfer.ID {
+	if !c.isAttemptOf(c.deriveMessageID(transaction.References), transfer.ID) {
 		return newUnreadableError("the message's identification is not the transfer's")
 	}
 	if isReturn := transaction.Kind() == iso20022.KindReturn; isReturn != (transfer.ReturnOf != nil) {
 		return newUnreadableError("the message is a %s, but the transfer has kind %s", transaction.Kind(), transfer.Kind)
-	} else if stated := &transaction.Original; isReturn && c.deriveMessageID(stated.References) != *transfer.ReturnOf {
+	} else if stated := &transaction.Original; isReturn && !c.isAttemptOf(c.deriveMessageID(stated.References), *transfer.ReturnOf) {
 		found, err := c.readOriginal(ctx, transfer)
 		if err != nil {
 			return err

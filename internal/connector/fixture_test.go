@@ -185,7 +185,12 @@ func (c *testConnector) listIncomingPayments() []IncomingPayment {
 // requireStatuses sends a message, and compares the report's statuses, each with any reason code, to expected.
 func (c *testConnector) requireStatuses(message, expected string) {
 	c.t.Helper()
-	response := c.requireResponse("/v1/iso20022", message, http.StatusOK)
+	c.requireStatusesAt("/v1/iso20022", message, expected)
+}
+
+func (c *testConnector) requireStatusesAt(target, message, expected string) {
+	c.t.Helper()
+	response := c.requireResponse(target, message, http.StatusOK)
 	var report struct {
 		GroupStatus  string `xml:"FIToFIPmtStsRpt>OrgnlGrpInfAndSts>GrpSts"`
 		GroupReason  string `xml:"FIToFIPmtStsRpt>OrgnlGrpInfAndSts>StsRsnInf>Rsn>Cd"`

@@ -109,6 +109,10 @@ func forEachInstruction(ctx context.Context, instructions []*instruction, visit 
 
 // prepareInstruction makes in.transfer ready for signing, or else sets in.payment or fails.
 func (c *Connector) prepareInstruction(ctx context.Context, call *call, in *instruction) (err error) {
+	if c.resolveResubmission(ctx, in, call.resubmission); in.payment != nil {
+		in.plaintext = nil
+		return nil
+	}
 	if in.original != nil && in.refusal == nil {
 		in.refusal = c.resolveReturn(ctx, in)
 	}

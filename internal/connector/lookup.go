@@ -32,7 +32,7 @@ func (c *Connector) findMessages(ctx context.Context, caller *token, key string)
 		return nil, nil
 	}
 	returnID := c.deriveMessageID(iso20022.References{MessageName: string(iso20022.KindReturn), TransactionID: key})
-	if found, err := c.readPayment(ctx, caller, protocol.TransferKey{Firm: c.firm, ID: returnID}); found != nil || err != nil {
+	if found, err := c.readLatestAttempt(ctx, caller, protocol.TransferKey{Firm: c.firm, ID: returnID}); found != nil || err != nil {
 		return []*ledgerPayment{found}, err
 	}
 	stated := &iso20022.Description{References: iso20022.References{TransactionID: key}}
@@ -45,6 +45,12 @@ func (c *Connector) getPayment(call *call) error {
 	key := call.request.PathValue("key")
 	id := c.deriveTransferID(key)
 	record, err := c.lookUpPayment(ctx, call.token, id)
+	if err == nil && record != nil && record.Result == protocol.ResultInsufficientFunds {
+		var latest *ledgerPayment
+		if latest, err = c.readLatestAttempt(ctx, call.token, protocol.TransferKey{Firm: c.firm, ID: id}); latest != nil {
+			id, record = latest.key.ID, latest.record
+		}
+	}
 	if err != nil {
 		return convertLedgerError(err)
 	}

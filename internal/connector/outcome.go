@@ -20,6 +20,8 @@ const (
 	CodeKeyInUse client.Code = "key_in_use"
 	// CodeEarlierPaymentPending reports a payment that must follow one of its request that has no outcome.
 	CodeEarlierPaymentPending client.Code = "earlier_payment_pending"
+	// CodeNotRejected reports a resubmission of a payment that has no position.
+	CodeNotRejected client.Code = "not_rejected"
 	// CodeGroupExpired reports that a group can take no position with its expiry.
 	CodeGroupExpired client.Code = "group_expired"
 	// CodeDailyLimitExceeded reports a request that its token's daily limit does not cover.

@@ -186,7 +186,11 @@ func (c *Connector) readMatches(ctx context.Context, s *search, keys []protocol.
 	group.SetLimit(maxConcurrentReads)
 	for _, key := range keys {
 		group.Go(func() error {
-			found, err := c.readPayment(ctx, s.caller, key)
+			read := c.readPayment
+			if key.ID == derivedID {
+				read = c.readLatestAttempt
+			}
+			found, err := read(ctx, s.caller, key)
 			if found == nil {
 				return err
 			}

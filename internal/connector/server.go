@@ -37,7 +37,7 @@ func listRoutes() []route {
 		{"POST /v1/fundings", anyPaymentRight, 0, waitParameters, (*Connector).postFunding},
 		{"GET /v1/fundings", rightRead, pageBytes, feedParameters, (*Connector).listFundings},
 		{"GET /v1/agent-limits", rightRead | rightFund, pageBytes, nil, (*Connector).listAgentLimits},
-		{"POST /v1/iso20022", anyPaymentRight, 0, waitParameters, (*Connector).postMessage},
+		{"POST /v1/iso20022", anyPaymentRight, 0, []string{"resubmission", "wait_ms"}, (*Connector).postMessage},
 		{"GET /v1/iso20022/incoming", rightRead, pageBytes, []string{"cursor", "wait_ms"}, (*Connector).getIncomingMessage},
 		{"GET /v1/iso20022/camt.054", rightRead, pageBytes, feedParameters, (*Connector).getNotification},
 		{"GET /v1/iso20022/camt.053", rightRead, pageBytes, []string{"account", "date", "from_time", "to_time"}, (*Connector).getStatement},
