@@ -17,13 +17,15 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/devnet/cluster"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 )
 
 var (
-	connectorCores    = flag.String("connector-cores", "0-2", "the cores of the connector in BenchmarkConnector, as for taskset")
-	connectorPercent  = flag.Int("connector-percent", 100, "scales each rate of BenchmarkConnector")
-	connectorDuration = flag.Duration("connector-duration", 20*time.Second, "the duration of each load of BenchmarkConnector")
+	connectorCores       = flag.String("connector-cores", "0-2", "the cores of the connector in BenchmarkConnector, as for taskset")
+	connectorConnections = flag.Int("connector-connections", 256, "the HTTP/2 connections of BenchmarkConnector")
+	connectorPercent     = flag.Int("connector-percent", 100, "scales each rate of BenchmarkConnector")
+	connectorDuration    = flag.Duration("connector-duration", 20*time.Second, "the duration of each load of BenchmarkConnector")
 )
 
 // connectorLoad is an open loop of requests at a constant rate.
@@ -41,13 +43,7 @@ func BenchmarkConnector(b *testing.B) {
 	buildPayment := func() string { return buildConnectorPayment(client.NewTransferID().String()) }
 	for _, load := range []connectorLoad{
 		{"JSON", "/v1/payments", `"status":"settled"`, 20_000, 1, buildPayment},
-		{"JSONBatches", "/v1/payment-batches", `"status":"settled"`, 20_000, 100, func() string {
-			payments := make([]string, 100)
-			for index := range payments {
-				payments[index] = buildPayment()
-			}
-			return `{"payments": [` + strings.Join(payments, ",") + "]}"
-		}},
+		{"JSONBatches", "/v1/payment-batches", `"status":"settled"`, 20_000, 100, func() string { return buildConnectorBatch(100) }},
 		{"pacs008", "/v1/iso20022", "<TxSts>ACSC<", 4000, 1, func() string {
 			return strings.Replace(message, "8a562c67-ca16-48ba-b074-65581be6f011", client.NewTransferID().String(), 1)
 		}},
@@ -62,7 +58,8 @@ func BenchmarkConnector(b *testing.B) {
 	}
 }
 
-func (l connectorLoad) measure(b *testing.B) {
+// startMeasuredConnector returns a network in which the connector of firm 0 runs on -connector-cores.
+func startMeasuredConnector(b *testing.B) (*network, *cluster.Process) {
 	n := &network{shell: newShell(b)}
 	n.checkLogsAtEnd()
 	n.runUp("--validators 4 --connectors")
@@ -72,9 +69,26 @@ func (l connectorLoad) measure(b *testing.B) {
 	require.NoError(b, syscall.Kill(original.PID, syscall.SIGKILL))
 	waitForExit(b, original.PID)
 	process := n.startProcess("connector", append([]string{"taskset", "--cpu-list", *connectorCores}, original.Command...)...)
-	callers := make([]*connectorCaller, 256)
+	waitUntil(b, func() error {
+		_, err := newConnectorCaller(original).sendRequest(http.MethodGet, "/healthz", "")
+		return err
+	})
+	return n, process
+}
+
+func buildConnectorBatch(count int) string {
+	payments := make([]string, count)
+	for index := range payments {
+		payments[index] = buildConnectorPayment(client.NewTransferID().String())
+	}
+	return `{"payments": [` + strings.Join(payments, ",") + "]}"
+}
+
+func (l connectorLoad) measure(b *testing.B) {
+	n, process := startMeasuredConnector(b)
+	callers := make([]*connectorCaller, *connectorConnections)
 	for index := range callers {
-		callers[index] = newConnectorCaller(original)
+		callers[index] = newConnectorCaller(n.manifest.Connectors[0])
 		waitUntil(b, func() error {
 			_, err := callers[index].sendRequest(http.MethodGet, "/healthz", "")
 			return err

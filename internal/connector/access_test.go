@@ -95,6 +95,7 @@ func TestDailyLimitHoldsAcrossConcurrencyAndRestarts(t *testing.T) {
 			payer.requireResponse("/v1/payments", plainPayment, http.StatusOK)
 		}
 		payer.requireResponse("/v1/payment-batches", buildBatch(7, "1"), http.StatusTooManyRequests, "has used 4.00")
+		payer.withToken(otherToken).requireResponse("/metrics", "", http.StatusOK, "max_daily_limit_ratio 0.4\n")
 		require.NoError(f, payer.close())
 
 		payer = f.newAuditedConnector(options)

@@ -142,6 +142,7 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 	}
 	streams := &h2server.Server{Budget: &c.budget, BaseContext: c.payer.lifetime, MaxStreams: maxConnectionStreams, IOTimeout: ioTimeout, Logger: c.config.Logger}
 	streams.Attach(server)
+	c.monitor.listener.Store(listener)
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	defer background.Wait()

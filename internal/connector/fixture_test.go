@@ -145,6 +145,9 @@ func (c *testConnector) newRequest(target, body string) *http.Request {
 func (c *testConnector) serveRequest(request *http.Request) *httptest.ResponseRecorder {
 	response := httptest.NewRecorder()
 	c.handler.ServeHTTP(response, request)
+	if err := validateResponse(request, response); err != nil {
+		c.t.Errorf("the response of %s contradicts openapi.json: %.1000v", request.URL, err)
+	}
 	return response
 }
 

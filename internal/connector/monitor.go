@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/api"
 	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -49,6 +50,8 @@ type monitor struct {
 
 	health       atomic.Pointer[health]
 	hasFileError atomic.Bool
+	// listener is set once the connector serves.
+	listener atomic.Pointer[api.Listener]
 }
 
 func newMonitor(config *Config) (_ *monitor, err error) {
@@ -166,6 +169,18 @@ func convertToMajor(amount protocol.Amount, currency protocol.Currency) float64 
 	return float64(amount) / math.Pow10(exponent)
 }
 
+func (c *Connector) computeDailyLimitRatio() (ratio float64) {
+	for _, total := range c.auditLog.ListTotals() {
+		for _, limited := range *c.tokens.Load() {
+			if limit := limited.dailyLimits[total.Currency]; limit > 0 && limited.name == total.Token {
+				used, _ := total.Amount.Int().Float64()
+				ratio = max(ratio, used/float64(limit))
+			}
+		}
+	}
+	return ratio
+}
+
 func (c *Connector) registerMetrics() {
 	m, factory := c.monitor, promauto.With(c.metrics)
 	addGauge := func(name, help string, read func() float64) {
@@ -184,6 +199,13 @@ func (c *Connector) registerMetrics() {
 	addFlag("upgrade_required", "1 if this release lacks the active or a scheduled protocol version.", func() bool { return !m.health.Load().nextVersion.IsSupported() })
 	addFlag("file_error", "1 if the token file, routing table, encryption keys or audit log had an error at the last reload.", m.hasFileError.Load)
 	addGauge("memory_budget_ratio", "The reserved part of the memory budget.", func() float64 { return float64(c.budget.getUsedBytes()) / float64(c.budget.limit) })
+	addGauge("tls_certificate_expiry_timestamp_seconds", "When the listener's certificate chain expires, or +Inf without TLS.", func() float64 {
+		if listener := m.listener.Load(); listener != nil && listener.GetCertificate() != nil {
+			return float64(listener.GetCertificate().NotAfter.Unix())
+		}
+		return math.Inf(1)
+	})
+	addGauge("max_daily_limit_ratio", "The largest part of a daily_limit that a token has used.", c.computeDailyLimitRatio)
 	c.refusals = factory.NewCounterVec(prometheus.CounterOpts{Name: "dovetail_connector_problems_total", Help: "Requests that got a problem, by its code."}, []string{"code"})
 	labels := []string{"account", "currency"}
 	m.balances = factory.NewGaugeVec(prometheus.GaugeOpts{Name: "dovetail_connector_balance", Help: "The balance of an account of --low-balance, in major units."}, labels)

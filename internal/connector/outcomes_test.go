@@ -14,7 +14,9 @@ import (
 
 func TestOpenPaymentWithOtherContentIsNoConflict(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		first, second := f.newConnector(0), f.newConnectorWith(f.buildClientConfig(0, 1))
+		config := f.buildClientConfig(0, 0)
+		config.Signer = &slowSigner{Signer: config.Signer} // The payment with other content stays open.
+		first, second := f.newConnectorWith(config), f.newConnectorWith(f.buildClientConfig(0, 1))
 		settled := second.requireResponse("/v1/payments", buildPayment("key", "F1-1", "1"), http.StatusOK).Body.String()
 		first.sendRequest("/v1/payments?wait_ms=0", buildPayment("key", "F1-1", "2"))
 		first.requireResponse("/v1/payments", buildPayment("key", "F1-1", "1"), http.StatusServiceUnavailable, `"pending"`, `"key_in_use"`)

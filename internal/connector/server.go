@@ -1,6 +1,7 @@
 package connector
 
 import (
+	_ "embed"
 	"maps"
 	"net/http"
 	"net/url"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 )
+
+//go:embed openapi.json
+var openAPIDocument []byte
 
 type route struct {
 	pattern string
@@ -42,6 +46,7 @@ func listRoutes() []route {
 		{"GET /v1/iso20022/camt.054", rightRead, pageBytes, feedParameters, (*Connector).getNotification},
 		{"GET /v1/iso20022/camt.053", rightRead, pageBytes, []string{"account", "date", "from_time", "to_time"}, (*Connector).getStatement},
 		{"GET /v1/iso20022/camt.052", rightRead, pageBytes, []string{"account", "from_time"}, (*Connector).getIntradayReport},
+		{"GET /v1/openapi.json", 0, 0, nil, (*Connector).getOpenAPI},
 		{"GET /metrics", rightMetrics, lookupBytes, nil, (*Connector).getMetrics},
 		{"GET /healthz", 0, 0, nil, (*Connector).getHealth},
 		{"GET /readyz", 0, 0, nil, (*Connector).getReadiness},
@@ -112,6 +117,11 @@ func (c *Connector) reportError(call *call, err error) {
 	}
 	c.refusals.WithLabelValues(string(problem.Code)).Inc()
 	call.writeProblem(problem)
+}
+
+func (c *Connector) getOpenAPI(call *call) error {
+	call.writeBody(http.StatusOK, client.MediaTypeJSON, openAPIDocument)
+	return nil
 }
 
 func (c *Connector) getMetrics(call *call) error {
