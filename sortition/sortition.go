@@ -26,7 +26,7 @@ type Role uint8
 const (
 	RoleProposer  Role = 1 // always at step 0
 	RoleCommittee Role = 2
-	RoleBatcher   Role = 3 // of the data plane; it is in no block
+	RoleBatcher   Role = 3 // elects batchers before protocol version 3; it is in no block
 )
 
 // Draw identifies one selection.

@@ -20,12 +20,12 @@ type Broadcast struct {
 	Excluded []protocol.ValidatorID
 }
 
-// QueuedTransaction is a transaction at a batcher.
+// QueuedTransaction is a transaction for a batch of this validator.
 type QueuedTransaction struct {
 	*Transaction
-	Forwarder protocol.ValidatorID
-	// IsVerified reports that this validator checked the signature at submission.
+	// IsVerified reports that it was submitted here, with a signature check. Otherwise Forwarder sent it.
 	IsVerified bool
+	Forwarder  protocol.ValidatorID
 }
 
 // BuildBatch asks a worker to drop the transactions that are wrongly signed or can take no position, to
@@ -36,7 +36,8 @@ type BuildBatch struct {
 	Header erasure.Header
 	Parity Parity
 
-	flight *flight
+	flight     *flight
+	hasBacklog bool
 }
 
 // ValidateBatch asks a worker to check a received batch and store it. BatchValidated answers it.
@@ -52,12 +53,10 @@ type ValidateBatch struct {
 	validationJob
 }
 
-// FetchBatch asks catch-up for a batch, first from Holders. BatchFetched answers it. Only a fetch that is
-// not required gives up.
+// FetchBatch asks catch-up for a batch, first from Holders. BatchFetched answers it.
 type FetchBatch struct {
-	Hash       protocol.Hash
-	Holders    []protocol.ValidatorID
-	IsRequired bool
+	Hash    protocol.Hash
+	Holders []protocol.ValidatorID
 }
 
 // CancelFetch ends a FetchBatch.

@@ -30,12 +30,14 @@ type arrivals struct {
 	arrivalCount, relayedCount           int
 	firstArrivalTime, lastArrivalTime    time.Duration
 	firstQuartileTime, thirdQuartileTime time.Duration
-	isMeasured                           bool
+	// isSampled reports that the conditions are still to be updated from it.
+	isSampled bool
 }
 
-func (a *assembly) recordArrival(now time.Duration, message *ShardMessage) {
+// recordArrival reports whether message is a first-attempt shard that had not arrived.
+func (a *assembly) recordArrival(now time.Duration, message *ShardMessage) bool {
 	if message.Kind != KindRelayed && message.Kind != KindAssigned || a.arrived.Has(message.Index) {
-		return
+		return false
 	}
 	a.arrived.Add(message.Index)
 	if 4*a.arrivalCount < a.ShardCount {
@@ -52,10 +54,11 @@ func (a *assembly) recordArrival(now time.Duration, message *ShardMessage) {
 		}
 		a.lastArrivalTime = now
 	}
+	return true
 }
 
-// conditions are moving averages of what the network does to broadcasts. They are measured on every
-// batcher's broadcasts, so a new batcher starts with current values.
+// conditions are moving averages of what the network does to broadcasts. They are measured on the
+// batchers' broadcasts too, so a new sender starts with current values.
 type conditions struct {
 	// spread is the time from a broadcast's first to its last shard, and jitter the interquartile range.
 	spread, jitter time.Duration
@@ -70,10 +73,6 @@ func newConditions() conditions {
 // recordArrivals samples a broadcast whose first-attempt shards have had time to arrive. A sample weighs by
 // its shard count, because a few shards say little.
 func (c *conditions) recordArrivals(a *assembly) {
-	// Any validator may broadcast without being elected, and so could feign loss.
-	if a.state == stateFailed || a.outbound == nil && !a.isElected {
-		return
-	}
 	weight := min(float64(a.ShardCount)/128, 0.125)
 	c.deliveryRatio += weight * (float64(a.arrivalCount)/float64(a.ShardCount) - c.deliveryRatio)
 	if 4*a.arrivalCount > 3*a.ShardCount {
@@ -99,10 +98,10 @@ type Parity struct {
 
 // computeParity skips the slowest shards only while bandwidth is spare: queues look like jitter, and more
 // parity would lengthen them.
-func (c *Core) computeParity() Parity {
-	parity := Parity{Surplus: lowJitterSurplus, DeliveryRatio: max(c.conditions.deliveryRatio, minDeliveryRatio)}
-	if !c.isCongested() {
-		fraction := min(max(float64(c.conditions.jitter-lowJitter)/float64(highJitter-lowJitter), 0), 1)
+func (c *conditions) computeParity(hasBacklog bool) Parity {
+	parity := Parity{Surplus: lowJitterSurplus, DeliveryRatio: max(c.deliveryRatio, minDeliveryRatio)}
+	if !hasBacklog {
+		fraction := min(max(float64(c.jitter-lowJitter)/float64(highJitter-lowJitter), 0), 1)
 		parity.Surplus += fraction * (highJitterSurplus - lowJitterSurplus)
 	}
 	return parity

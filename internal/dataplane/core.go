@@ -1,16 +1,14 @@
 // Package dataplane spreads submitted transactions to every validator as batches, and keeps the batches
 // until a block certifies them. Core is a deterministic state machine with no I/O, clock or goroutine:
 // package mempool runs it in a validator, and the simulator runs it under CPU and link budgets.
-// docs/data-plane.md describes the protocol.
+// docs/data-plane.md describes the protocol and its invariants.
 //
-// Three controls limit the load. The window (window.go) bounds what a batcher has in flight, the fair share
-// (credit.go, admission.go, allowance.go) divides that window among firms, and the retry budget
-// (retry_budget.go) bounds every kind of retransmission.
+// Each part is a type that owns its state and states its invariant. Core routes events to them, and carries
+// transactions from one to the next (sending.go, receiving.go).
 package dataplane
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -18,14 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	busyMaintenanceInterval = 50 * time.Millisecond
-	idleMaintenanceInterval = 250 * time.Millisecond
-
-	// never is a deadline that does not come, and longAgo a time before every timeout.
-	never   = time.Duration(math.MaxInt64 / 2)
-	longAgo = -never
-)
+const busyMaintenanceInterval, idleMaintenanceInterval = 50 * time.Millisecond, 250 * time.Millisecond
 
 // Codeword is the part of erasure.Codeword that a Core uses.
 type Codeword interface {
@@ -34,21 +25,10 @@ type Codeword interface {
 	GetShard(index int) erasure.Shard
 }
 
-// Environment has the operations that are short enough to run inside Handle.
-type Environment interface {
-	// OpenCodeword returns nil unless batcher signed the codeword of shard.
-	OpenCodeword(batcher *protocol.Validator, shard *erasure.Shard) Codeword
-	// ProveTicket evaluates this validator's VRF for term, on the seed of the block at seedHeight.
-	ProveTicket(ticket TicketDraw) (proof protocol.VRFProof, result protocol.Hash, isProven bool)
-	// VerifyTicket returns the result that ProveTicket returned to validator with proof.
-	VerifyTicket(validator *protocol.Validator, ticket TicketDraw, proof protocol.VRFProof) (result protocol.Hash, isValid bool)
-	// CanTakePosition reports whether the key of transaction is current and one of its IDs is unused.
-	CanTakePosition(transaction *Transaction) bool
-}
-
 // Config configures a Core.
 type Config struct {
-	Environment   Environment
+	// OpenCodeword returns nil unless sender signed the codeword of shard. It runs inside Handle.
+	OpenCodeword  func(sender *protocol.Validator, shard *erasure.Shard) Codeword
 	RoundInterval time.Duration
 	// WorkerCount bounds the BuildBatch and ValidateBatch actions that await their event.
 	WorkerCount int
@@ -63,50 +43,48 @@ type Config struct {
 
 // Core is not safe for concurrent use. Times are monotonic, from any origin.
 type Core struct {
-	config  Config
-	now     time.Duration
-	actions []Action
+	*environment
+	capacity      *capacity
+	shares        *shares
+	limits        *senderLimits
+	submissions   *submissions
+	forwarder     *forwarder
+	queue         *batchQueue
+	deferred      *haltBacklog
+	window        *window
+	reception     *reception
+	relays        *relaySelector
+	validation    *validationQueue
+	acknowledger  *acknowledger
+	store         *batchStore
+	availability  *availability
+	pulls         *pulls
+	subscriptions *subscriptions
 
-	members
-	ledger       ledgerState
-	election     election
-	ingress      ingress
-	batcher      batcher
-	window       window
-	reception    reception
-	conditions   conditions
-	relays       relaySelector
-	validation   validation
-	batches      batchTable
-	pulls        pulls
-	subscription subscription
-	reachability reachability
-	counters     Counters
-
-	retryBudget, forwardBudget tokenBucket
-
-	busyWorkerCount     int
-	lastMaintenanceTime time.Duration
+	freeWorkerCount             int
+	firstSequence, nextSequence uint64
+	maintenanceTime, rateTime   time.Duration
+	isSampling                  bool
 }
 
 // New returns a Core that spreads nothing until ValidatorsChanged.
 func New(config Config, now time.Duration) *Core {
+	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random}
 	c := &Core{
-		config: config, now: now, lastMaintenanceTime: now,
-		members:      members{firms: make(map[protocol.FirmID]*firm)},
-		ledger:       newLedgerState(config.Head, now),
-		election:     election{shortageTime: never},
-		ingress:      newIngress(),
-		batcher:      newBatcher(),
-		window:       newWindow(now),
-		reception:    newReception(),
-		conditions:   newConditions(),
-		batches:      newBatchTable(),
-		pulls:        newPulls(),
-		reachability: reachability{unansweredSince: never, neededTime: longAgo},
+		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newHaltBacklog(),
+		validation: new(validationQueue), acknowledger: &acknowledger{environment: e}, availability: &availability{environment: e}, subscriptions: &subscriptions{environment: e},
+		freeWorkerCount: config.WorkerCount, firstSequence: config.FirstSequence, maintenanceTime: now, rateTime: distantPast,
 	}
+	c.limits, c.relays = &senderLimits{environment: e}, &relaySelector{environment: e, subscriptions: c.subscriptions}
+	c.window, c.store = newWindow(e, c.capacity), newBatchStore(e, c.limits)
+	c.reception = &reception{
+		environment: e, openCodeword: config.OpenCodeword, capacity: c.capacity, shares: c.shares, limits: c.limits, relays: c.relays,
+		subscriptions: c.subscriptions, validation: c.validation, store: c.store,
+		conditions: newConditions(), byID: make(map[erasure.ID]*assembly), unfinished: make(map[uint64]*assembly), stuckBytes: make(map[*peer]int),
+	}
+	c.pulls = newPulls(e, c.reception, c.validation)
 	for _, batch := range config.Batches {
-		c.insertBatch(batch, source{route: routePull, firm: c.getFirm(unknownFirm)}, true)
+		c.insertBatch(batch, nil, true, never)
 	}
 	return c
 }
@@ -122,63 +100,71 @@ func (c *Core) Handle(now time.Duration, event Event) []Action {
 	case TransactionSubmitted:
 		c.handleSubmission(event.Transaction)
 	case BatchBuilt:
+		c.freeWorkerCount++
 		c.handleBuiltBatch(event)
 	case BatchValidated:
+		c.freeWorkerCount++
 		c.handleValidatedBatch(event)
 	case BatchFetched:
-		c.handleFetchedBatch(event)
+		c.pulls.recordFetch(event)
 	case BatchesChecked:
-		c.handleCheckedBatches(event)
+		c.store.finishCheck()
+		c.evictBatches(event.Obsolete)
 	case BatchRequired:
-		c.requireBatch(event)
+		c.pulls.require(event)
 	case BatchReleased:
-		c.releaseBatch(event.Hash)
+		c.pulls.release(event.Hash)
+	case BlockProposed:
+		c.handleProposedBlock(event)
 	case BlockApplied:
 		c.handleAppliedBlock(event)
 	case ValidatorsChanged:
-		c.setValidators(event)
+		c.setSnapshot(event)
+		c.relays.shuffle()
 	case LagChanged:
-		c.updateSubscription(event.BlockCount)
+		c.subscriptions.updateLag(event.BlockCount)
 	case Tick:
-		c.handleTick()
+		c.capacity.setLinkRate(event.LinkRate)
+		if now >= c.getMaintenanceTime() {
+			c.maintainParts()
+		}
 	default:
 		panic(fmt.Sprintf("dataplane: unknown event %T", event))
 	}
-	c.startJobs()
+	if now >= c.forwarder.getFlushTime() {
+		c.forwarder.flush(c.reception.conditions.jitter)
+	}
+	for c.freeWorkerCount > 0 && c.startJob() {
+		c.freeWorkerCount--
+	}
 	return c.actions
 }
 
 // GetDeadline returns when the next Tick is due.
 func (c *Core) GetDeadline() time.Duration {
-	return min(c.getMaintenanceTime(), c.getForwardTime(), c.getCutTime())
+	return min(c.getMaintenanceTime(), c.forwarder.getFlushTime(), c.getCutTime())
 }
 
 func (c *Core) getMaintenanceTime() time.Duration {
-	if len(c.reception.assemblies) > 0 || c.ingress.hasUnbatched() || c.election.shortageTime != never {
-		return c.lastMaintenanceTime + busyMaintenanceInterval
+	if c.reception.isBusy() || c.submissions.hasUnbatched() || c.pulls.isWaiting() || c.isSampling {
+		return c.maintenanceTime + busyMaintenanceInterval
 	}
-	return c.lastMaintenanceTime + idleMaintenanceInterval
+	return c.maintenanceTime + idleMaintenanceInterval
 }
 
-func (c *Core) handleTick() {
-	if c.now >= c.getMaintenanceTime() {
-		c.lastMaintenanceTime = c.now
-		c.maintainAssemblies()
-		c.maintainElection()
-		c.maintainBatcher()
-		c.sendDueAcknowledgments()
-		c.retryOverdueSubmissions()
-		c.updateAdmission()
-		c.stateDemand()
-		c.queryBatchers()
-		c.maintainPulls()
-		c.sendAdvertisement()
-		c.sweepBatches()
-		c.maintainSubscriptions()
+func (c *Core) maintainParts() {
+	c.maintenanceTime = c.now
+	c.shares.removeIdleSenders()
+	if c.isHalted() {
+		// The latest loss may be that of a partition, and would slow the drain after it.
+		c.reception.conditions.deliveryRatio = c.capacity.getCalmDeliveryRatio()
 	}
-	if c.now >= c.getForwardTime() {
-		c.forwardSubmissions()
-	}
+	c.capacity.update(c.shares.hasAnyBacklog(), c.reception.conditions.deliveryRatio)
+	c.reception.maintain()
+	c.pulls.maintain()
+	c.subscriptions.maintain()
+	c.maintainBatches()
+	c.maintainSending()
 }
 
 func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
@@ -188,50 +174,36 @@ func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 	}
 	switch message := message.(type) {
 	case *ShardMessage:
-		c.handleShard(sender, message)
+		c.reception.handleShard(sender, message)
 	case *RepairRequest:
-		c.handleRepairRequest(sender, message)
+		c.reception.handleRepairRequest(sender, message)
 	case *Forward:
 		c.handleForward(sender, message)
-	case *QueueQuery:
-		c.sendMessage(sender, &QueueReply{Query: *message, QueueAge: max(c.now-c.getOldestUnsentTime(), 0)})
-	case *QueueReply:
-		c.handleQueueReply(sender, message)
-	case *Credit:
-		c.handleCredit(sender, message)
-	case *Heartbeat:
-		c.handleHeartbeat(sender, message)
+	case *Probe:
+		c.handleProbe(sender, message)
 	case *Acknowledgment:
-		c.handleAcknowledgment(sender, message)
-	case *Advertisement:
-		c.handleAdvertisement(sender, message)
+		c.handleAcknowledgment(sender, message.HashPrefixes)
+	case *AvailabilityQuery:
+		c.handleAvailabilityQuery(sender, message)
+	case *AvailabilityReply:
+		c.availability.recordReply(sender, message)
 	case *Unsubscribe:
-		c.handleUnsubscribe(sender, message)
+		c.subscriptions.recordLease(sender, message)
 	}
 }
 
-func (c *Core) emit(action Action) { c.actions = append(c.actions, action) }
-
-// sendMessage delivers a message for this validator itself at once.
-func (c *Core) sendMessage(to *peer, message Message) {
-	if to == c.self {
-		c.handleMessage(to.id, message)
-		return
+// startJob gives a worker what a proposal requires, or else this validator's own batch, which the window bounds,
+// or else another received batch. It reports false if there is none.
+func (c *Core) startJob() bool {
+	job := c.validation.popRequired()
+	if job == nil && c.getCutTime() <= c.now && c.startBuild() {
+		return true
 	}
-	c.emit(Send{To: to.id, Message: message})
-}
-
-// startJobs fills the free workers: first with what a proposal requires, then with this validator's own
-// batch, which the window bounds, and then with the other received batches.
-func (c *Core) startJobs() {
-	for c.busyWorkerCount < c.config.WorkerCount {
-		if !c.startRequiredValidation() && !c.startBuild() && !c.startQueuedValidation() {
-			return
-		}
-		c.busyWorkerCount++
+	if job == nil {
+		job = c.validation.popQueued()
 	}
-}
-
-func scaleDuration(duration time.Duration, factor float64) time.Duration {
-	return time.Duration(float64(duration) * factor)
+	if job != nil {
+		c.emit(job)
+	}
+	return job != nil
 }

@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -18,8 +19,8 @@ type Transaction struct {
 	Entry
 	// FurtherKeyHashes are those of the entries after the first.
 	FurtherKeyHashes []uint64
-	// LaneKey is a hash of the first entry's ID that is the same on every validator.
-	LaneKey     uint32
+	// OwnerKey is a hash of the first entry's ID that is the same on every validator.
+	OwnerKey    uint32
 	Firm        protocol.FirmID
 	IsOperation bool
 	Expiry      protocol.Time
@@ -42,7 +43,10 @@ func GetHashPrefix(hash protocol.Hash) uint64 { return binary.BigEndian.Uint64(h
 type Event interface{ isEvent() }
 
 // Tick reports that Core.GetDeadline has passed.
-type Tick struct{}
+type Tick struct {
+	// LinkRate is the transport's estimate of this validator's link, in bytes a second, or 0.
+	LinkRate float64
+}
 
 // MessageReceived carries a message of an authenticated peer. The Core retains neither.
 type MessageReceived struct {
@@ -54,13 +58,14 @@ type MessageReceived struct {
 // Core retries it until it is certified or can take no position.
 type TransactionSubmitted struct{ Transaction *Transaction }
 
-// BatchBuilt answers BuildBatch. Batch and Codeword are nil if no transaction remained, or after an error.
+// BatchBuilt answers BuildBatch. Batch and Codeword are nil if no transaction remained, or if Err is not.
 type BatchBuilt struct {
 	Job      *BuildBatch
 	Batch    *Batch
 	Codeword Codeword
 	// InvalidForwarders sent a transaction with an invalid signature.
 	InvalidForwarders []protocol.ValidatorID
+	Err               error
 }
 
 // BatchValidated answers ValidateBatch. Batch is nil exactly if Err is not.
@@ -75,9 +80,8 @@ type BatchValidated struct {
 // BatchFetched answers FetchBatch, unless CancelFetch came first.
 type BatchFetched struct {
 	Hash protocol.Hash
-	// ByteCount is 0 if no peer delivered the batch.
-	ByteCount int
-	Encoded   []byte
+	// Encoded is empty if no peer delivered the batch.
+	Encoded []byte
 }
 
 // BatchesChecked answers CheckBatches with the batches that have no new transfer.
@@ -93,11 +97,22 @@ type BatchRequired struct {
 // BatchReleased ends one BatchRequired.
 type BatchReleased struct{ Hash protocol.Hash }
 
+// BlockProposed reports a valid new block of period 0 that arrived at ArrivalTime. Manifests has its manifest, and those
+// of its ancestors that may not be applied.
+type BlockProposed struct {
+	ArrivalTime time.Duration
+	Manifests   []protocol.Manifest
+}
+
 // BlockApplied reports each block after the ledger has committed it, in order.
 type BlockApplied struct {
 	Height    uint64
 	Timestamp protocol.Time
+	Proposer  protocol.ValidatorID
 	Manifest  protocol.Manifest
+	// AllowsElectedBatchers reports that the next block's protocol version admits validators that elect their batchers.
+	// They refuse the steady broadcasts of any other, so forwards go to an elected batcher while one is heard.
+	AllowsElectedBatchers bool
 	// NextLimits are those of the following block.
 	NextLimits BlockLimits
 }
@@ -124,6 +139,7 @@ func (BatchFetched) isEvent()         {}
 func (BatchesChecked) isEvent()       {}
 func (BatchRequired) isEvent()        {}
 func (BatchReleased) isEvent()        {}
+func (BlockProposed) isEvent()        {}
 func (BlockApplied) isEvent()         {}
 func (ValidatorsChanged) isEvent()    {}
 func (LagChanged) isEvent()           {}

@@ -36,25 +36,12 @@ func deriveKeys() (keys []ed25519.PrivateKey) {
 	return keys
 }
 
-// environment has real codewords. A ticket's result is the start of its proof.
-type environment struct{}
-
-func (environment) OpenCodeword(batcher *protocol.Validator, shard *erasure.Shard) dataplane.Codeword {
-	if codeword := erasure.Open(testNetwork, batcher.Keys.Signing, shard); codeword != nil {
+func openCodeword(sender *protocol.Validator, shard *erasure.Shard) dataplane.Codeword {
+	if codeword := erasure.Open(testNetwork, sender.Keys.Signing, shard); codeword != nil {
 		return codeword
 	}
 	return nil
 }
-
-func (environment) ProveTicket(dataplane.TicketDraw) (protocol.VRFProof, protocol.Hash, bool) {
-	return protocol.VRFProof{}, protocol.Hash{0xf0}, true
-}
-
-func (environment) VerifyTicket(_ *protocol.Validator, _ dataplane.TicketDraw, proof protocol.VRFProof) (protocol.Hash, bool) {
-	return protocol.Hash(proof[:]), proof[0] != 0
-}
-
-func (environment) CanTakePosition(*dataplane.Transaction) bool { return true }
 
 // fixture runs one Core, whose jobs end at once. Any payload is a valid batch of one entry.
 type fixture struct {
@@ -71,7 +58,7 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, Core: dataplane.New(dataplane.Config{
-		Environment: environment{}, RoundInterval: 2 * time.Second, WorkerCount: 2, FirstSequence: 1,
+		OpenCodeword: openCodeword, RoundInterval: 2 * time.Second, WorkerCount: 2, FirstSequence: 1,
 		Head: dataplane.BlockApplied{NextLimits: testLimits}, Random: rand.New(rand.NewPCG(1, 2)),
 	}, 0)}
 	f.decoder.ParseTransaction = func(encoded []byte) (*dataplane.Transaction, error) { return newTransaction(encoded), nil }

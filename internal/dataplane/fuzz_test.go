@@ -24,16 +24,14 @@ func FuzzHandleMessages(f *testing.F) {
 	acknowledgment := &dataplane.Acknowledgment{HashPrefixes: []uint64{codeword.HashPrefix}}
 	var records []byte
 	for _, message := range []dataplane.Message{
-		&dataplane.Heartbeat{Proof: protocol.VRFProof{0xff}, Probe: acknowledgment, Report: dataplane.Report{BaseDelay: time.Second}},
+		&dataplane.Probe{IsHeartbeat: true, HashPrefixes: acknowledgment.HashPrefixes},
 		&dataplane.ShardMessage{Kind: dataplane.KindAssigned, Shard: codeword.GetShard(0)},
 		&dataplane.ShardMessage{Kind: dataplane.KindRelayed, Shard: codeword.GetShard(1)},
 		&dataplane.RepairRequest{ID: codeword.ID, Indexes: erasure.IndexSet{0xff}},
-		&dataplane.Forward{Demand: 1 << 20, Transactions: []*dataplane.Transaction{newTransaction([]byte{7})}},
-		&dataplane.Credit{ByteCount: 1},
-		&dataplane.QueueQuery{SendTime: time.Second},
-		&dataplane.QueueReply{Query: dataplane.QueueQuery{SendTime: time.Second}, QueueAge: time.Second},
+		&dataplane.Forward{Transactions: []*dataplane.Transaction{newTransaction([]byte{7})}},
+		&dataplane.AvailabilityQuery{Nonce: 1, HashPrefixes: acknowledgment.HashPrefixes},
+		&dataplane.AvailabilityReply{Nonce: 1, Held: erasure.IndexSet{1}},
 		acknowledgment,
-		&dataplane.Advertisement{Hashes: []protocol.Hash{{1}}},
 		&dataplane.Unsubscribe{},
 	} {
 		f.Add(appendRecord(nil, batcherID, message))
@@ -50,10 +48,12 @@ func FuzzHandleMessages(f *testing.F) {
 			core.advanceTime(time.Duration(records[1]) * delayUnit)
 			records = records[end:]
 		}
-		// Every transaction expires with this block.
-		core.handleEvent(dataplane.BlockApplied{Height: 1, Timestamp: 1, Manifest: core.SelectBatches(core.now + time.Minute), NextLimits: testLimits})
-		core.advanceTime(10 * time.Second)
-		if s := core.GetStatistics(); s.HeldBatchCount+s.SubmissionCount+s.ForwardedBytes+s.QueuedBytes+s.FlightBytes+s.ValidationBytes != 0 {
+		// Every transaction expires with the first block, and the last ones evict what no block lists.
+		for height := range uint64(40) {
+			core.handleEvent(dataplane.BlockApplied{Height: height + 1, Timestamp: 1, Manifest: core.SelectBatches(core.now), NextLimits: testLimits})
+			core.advanceTime(2 * time.Second)
+		}
+		if s := core.GetStatistics(); s.HeldBatchCount+s.SubmissionCount+s.QueuedBytes+s.FlightBytes+s.ValidationBytes != 0 {
 			t.Errorf("the Core is not idle: %+v", s)
 		}
 	})

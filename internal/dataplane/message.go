@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/erasure"
-	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -15,29 +14,27 @@ import (
 // Kind is the first byte of a message. Its high four bits are the format version.
 type Kind uint8
 
-// The first four kinds are those of a ShardMessage.
+// The first four kinds are those of a ShardMessage. The gaps are messages between elected batchers and their
+// forwarders, which this package ignores.
 const (
-	KindAssigned   Kind = 0x20 + iota // batcher to relay
-	KindRelayed                       // relay to everyone
-	KindReassigned                    // batcher to a substitute relay
-	KindRepaired                      // substitute relay to everyone, or the reply to a RepairRequest
-	KindRepairRequest
-	KindForward
-	KindCredit
-	KindHeartbeat
-	KindAcknowledgment
-	KindAdvertisement
-	KindUnsubscribe
-	KindQueueQuery
-	KindQueueReply
+	KindAssigned          Kind = 0x20 // sender to relay
+	KindRelayed           Kind = 0x21 // relay to everyone
+	KindReassigned        Kind = 0x22 // sender to a substitute relay
+	KindRepaired          Kind = 0x23 // substitute relay to everyone, or the reply to a RepairRequest
+	KindRepairRequest     Kind = 0x24
+	KindForward           Kind = 0x25
+	KindProbe             Kind = 0x27
+	KindAcknowledgment    Kind = 0x28
+	KindUnsubscribe       Kind = 0x2a
+	KindAvailabilityQuery Kind = 0x2d
+	KindAvailabilityReply Kind = 0x2e
 )
 
 // These limits keep a message within one datagram.
 const (
 	forwardHeaderBytes, forwardLengthBytes = 1 + 4 + 2, 4
 
-	maxListedPrefixes   = 128
-	maxAdvertisedHashes = (transport.MaxPayload - 1 - 8 - 2) / len(protocol.Hash{})
+	maxListedPrefixes = 128
 )
 
 // maxForwardedTransactions exceeds the transactions that fit one datagram.
@@ -58,44 +55,30 @@ type RepairRequest struct {
 	Indexes erasure.IndexSet
 }
 
-// Forward carries transactions, or only the demand, from an ingress validator to a batcher.
-type Forward struct {
-	// Demand is the bytes of the sender's submissions that are in no batch.
-	Demand       uint32
-	Transactions []*Transaction
-}
+// Forward carries transactions from an ingress validator to a batcher.
+type Forward struct{ Transactions []*Transaction }
 
-// Credit limits the bytes that an ingress validator has forwarded and not yet seen in a batch.
-type Credit struct{ ByteCount uint32 }
-
-// QueueQuery asks a batcher for a QueueReply. It takes the path of a Forward, so it meets the same queues.
-type QueueQuery struct {
-	// SendTime is by the sender's clock.
-	SendTime time.Duration
-}
-
-// QueueReply has the age of the oldest transaction that waits at the batcher.
-type QueueReply struct {
-	Query    QueueQuery
-	QueueAge time.Duration
-}
-
-// Heartbeat shows that its sender is a batcher and alive.
-type Heartbeat struct {
-	Term   uint64
-	Proof  protocol.VRFProof
-	Report Report
-	// Probe, if it is not nil, asks for an Acknowledgment of those of its batches that the receiver holds.
-	Probe *Acknowledgment
+// Probe asks for an Acknowledgment of those of the sender's batches that the receiver holds.
+type Probe struct {
+	// HashPrefixes is nil if no answer is needed.
+	HashPrefixes []uint64
+	// IsHeartbeat reports that the sender is an elected batcher.
+	IsHeartbeat bool
 }
 
 // Acknowledgment lists hash prefixes of the receiver's batches that the sender has validated.
 type Acknowledgment struct{ HashPrefixes []uint64 }
 
-// Advertisement lists uncertified batches that its sender holds at Height.
-type Advertisement struct {
-	Height uint64
-	Hashes []protocol.Hash
+// AvailabilityQuery asks which of some batches the receiver has validated.
+type AvailabilityQuery struct {
+	Nonce        uint32
+	HashPrefixes []uint64
+}
+
+// AvailabilityReply has the indexes of those batches in the query with Nonce.
+type AvailabilityReply struct {
+	Nonce uint32
+	Held  erasure.IndexSet
 }
 
 // Unsubscribe starts or renews a lease during which the sender gets no shards, or ends it.
@@ -111,47 +94,72 @@ func (*RepairRequest) GetKind() Kind { return KindRepairRequest }
 func (*Forward) GetKind() Kind { return KindForward }
 
 // GetKind implements Message.
-func (*Credit) GetKind() Kind { return KindCredit }
-
-// GetKind implements Message.
-func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
+func (*Probe) GetKind() Kind { return KindProbe }
 
 // GetKind implements Message.
 func (*Acknowledgment) GetKind() Kind { return KindAcknowledgment }
 
 // GetKind implements Message.
-func (*Advertisement) GetKind() Kind { return KindAdvertisement }
-
-// GetKind implements Message.
 func (*Unsubscribe) GetKind() Kind { return KindUnsubscribe }
 
 // GetKind implements Message.
-func (*QueueQuery) GetKind() Kind { return KindQueueQuery }
+func (*AvailabilityQuery) GetKind() Kind { return KindAvailabilityQuery }
 
 // GetKind implements Message.
-func (*QueueReply) GetKind() Kind { return KindQueueReply }
+func (*AvailabilityReply) GetKind() Kind { return KindAvailabilityReply }
 
-// Report is a batcher's state. It is in each Heartbeat, and is the Metadata of each shard.
+// Report is the Metadata of each shard.
 type Report struct {
-	// BaseDelay is the batcher's estimate of the time from a broadcast to its quorum, without queueing.
+	// BaseDelay is the sender's estimate of the time from a broadcast to its quorum without queueing, or 0.
 	BaseDelay time.Duration
-	// QuorumDelay is that time now, as far as the batcher knows it.
-	QuorumDelay time.Duration
-	IsCongested bool
+	// RequestsAcknowledgment asks for an Acknowledgment as soon as the batch is validated.
+	RequestsAcknowledgment bool
+	// HasBacklog reports that the sender would send more at a higher rate.
+	// HasFirmBacklog adds that transactions of its own firm are among them.
+	HasBacklog, HasFirmBacklog bool
 }
 
-// reportTimeUnit lets two bytes hold 17 minutes.
-const reportTimeUnit = 16 * time.Millisecond
+// A report has two 16-bit fields, each with a flag in its highest bit. The first also has the base delay.
+const reportFlag, reportTimeUnit = 1 << 15, 16 * time.Millisecond
 
 // Code implements codec.Message.
 func (r *Report) Code(c *codec.Coder) {
-	for _, duration := range []*time.Duration{&r.BaseDelay, &r.QuorumDelay} {
-		units := uint16(min((*duration+reportTimeUnit/2)/reportTimeUnit, math.MaxUint16))
-		if codec.Uint16(c, &units); c.IsDecoding() {
-			*duration = time.Duration(units) * reportTimeUnit
-		}
+	first, second := uint16(min((r.BaseDelay+reportTimeUnit-1)/reportTimeUnit, reportFlag-1)), uint16(0)
+	if !r.RequestsAcknowledgment {
+		first |= reportFlag
 	}
-	c.Bool(&r.IsCongested)
+	if r.HasFirmBacklog {
+		second |= reportFlag
+	}
+	codec.Uint16(c, &first)
+	codec.Uint16(c, &second)
+	c.Bool(&r.HasBacklog)
+	if c.IsDecoding() {
+		r.BaseDelay, r.RequestsAcknowledgment, r.HasFirmBacklog = time.Duration(first&^reportFlag)*reportTimeUnit, first&reportFlag == 0, second&reportFlag != 0
+	}
+}
+
+// Code implements codec.Message. The first two fields hold an elected batcher's term, ticket and report.
+func (m *Probe) Code(c *codec.Coder) {
+	var term uint64
+	var reserved [len(protocol.VRFProof{}) + erasure.MetadataBytes]byte
+	var list *Acknowledgment
+	if !m.IsHeartbeat {
+		term = math.MaxUint64
+	}
+	if m.HashPrefixes != nil {
+		list = &Acknowledgment{m.HashPrefixes}
+	}
+	codec.Uint64(c, &term)
+	c.Fixed(reserved[:])
+	codec.Optional(c, &list, (*Acknowledgment).Code)
+	if !c.IsDecoding() {
+		return
+	}
+	m.IsHeartbeat = term != math.MaxUint64
+	if list != nil {
+		m.HashPrefixes = append([]uint64{}, list.HashPrefixes...)
+	}
 }
 
 // TransactionParser turns a forwarded transaction, which it must copy to retain, into a Transaction. It
@@ -159,8 +167,10 @@ func (r *Report) Code(c *codec.Coder) {
 type TransactionParser func(encoded []byte) (*Transaction, error)
 
 // Code implements codec.Message.
-func (m *Acknowledgment) Code(c *codec.Coder) {
-	codec.List(c, "hash prefixes", &m.HashPrefixes, maxListedPrefixes, func(prefix *uint64, c *codec.Coder) { codec.Uint64(c, prefix) })
+func (m *Acknowledgment) Code(c *codec.Coder) { codeHashPrefixes(c, &m.HashPrefixes) }
+
+func codeHashPrefixes(c *codec.Coder, prefixes *[]uint64) {
+	codec.List(c, "hash prefixes", prefixes, maxListedPrefixes, func(prefix *uint64, c *codec.Coder) { codec.Uint64(c, prefix) })
 }
 
 func codeTransactions(c *codec.Coder, transactions *[]*Transaction, parse TransactionParser) {
@@ -186,27 +196,21 @@ func codeMessage(c *codec.Coder, message Message, parse TransactionParser) {
 		codec.Uint64(c, &m.Sequence)
 		c.Fixed(m.Indexes[:])
 	case *Forward:
-		codec.Uint32(c, &m.Demand)
+		var reserved uint32
+		codec.Uint32(c, &reserved)
 		codeTransactions(c, &m.Transactions, parse)
-	case *Credit:
-		codec.Uint32(c, &m.ByteCount)
-	case *Heartbeat:
-		codec.Uint64(c, &m.Term)
-		c.Fixed(m.Proof[:])
-		m.Report.Code(c)
-		codec.Optional(c, &m.Probe, (*Acknowledgment).Code)
+	case *Probe:
+		m.Code(c)
 	case *Acknowledgment:
 		m.Code(c)
-	case *Advertisement:
-		codec.Uint64(c, &m.Height)
-		codec.List(c, "advertised batches", &m.Hashes, maxAdvertisedHashes, (*protocol.Hash).Code)
 	case *Unsubscribe:
 		c.Bool(&m.IsEnded)
-	case *QueueQuery:
-		codec.Uint64(c, &m.SendTime)
-	case *QueueReply:
-		codec.Uint64(c, &m.Query.SendTime)
-		codec.Uint64(c, &m.QueueAge)
+	case *AvailabilityQuery:
+		codec.Uint32(c, &m.Nonce)
+		codeHashPrefixes(c, &m.HashPrefixes)
+	case *AvailabilityReply:
+		codec.Uint32(c, &m.Nonce)
+		c.Fixed(m.Held[:])
 	}
 }
 
@@ -240,20 +244,16 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 		message = new(RepairRequest)
 	case KindForward:
 		message = new(Forward)
-	case KindCredit:
-		message = new(Credit)
-	case KindHeartbeat:
-		message = new(Heartbeat)
+	case KindProbe:
+		message = new(Probe)
 	case KindAcknowledgment:
 		message = new(Acknowledgment)
-	case KindAdvertisement:
-		message = new(Advertisement)
 	case KindUnsubscribe:
 		message = new(Unsubscribe)
-	case KindQueueQuery:
-		message = new(QueueQuery)
-	case KindQueueReply:
-		message = new(QueueReply)
+	case KindAvailabilityQuery:
+		message = new(AvailabilityQuery)
+	case KindAvailabilityReply:
+		message = new(AvailabilityReply)
 	default:
 		return nil, fmt.Errorf("message has unknown kind %#x", data[0])
 	}

@@ -3,7 +3,7 @@ package dataplane
 import (
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/erasure"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
@@ -14,102 +14,96 @@ const (
 	// maxFirmShareInverse caps one firm at an eighth of a broadcast's shards, given enough firms.
 	maxFirmShareInverse = 8
 	shardsPerProbe      = 24
-	maxReassignments    = 2
+	// A validator relays up to relayShareFactor times an even share of a sender's shards. That bounds the
+	// amplification by a sender that assigns each shard many times.
+	relayShareFactor = 8
 )
 
-// relayState is what a Core knows of a validator as a relay.
-type relayState struct {
-	lastShardTime   time.Duration
-	lastShardNumber uint64 // relaySelector.shardNumber at lastShardTime
-	hasMissedShard  bool   // it did not relay an assigned shard, and has sent none since
-	// unsubscribedUntil is the end of its lease, or longAgo.
-	unsubscribedUntil time.Duration
-}
-
-func (c *Core) newRelayState() relayState {
-	return relayState{lastShardTime: c.now, lastShardNumber: c.relays.shardNumber, unsubscribedUntil: longAgo}
-}
-
-// relaySelector cycles through a private permutation of the validators, which spreads upload evenly.
+// relaySelector spreads this validator's shards evenly over the other healthy validators, in a private order. Its own
+// link already carries each shard once.
 type relaySelector struct {
-	order               []*peer
-	cursor, probeCursor int
-	isHealthy           []bool // parallel to order
+	*environment
+	subscriptions *subscriptions
+	states        table[protocol.ValidatorID, relayState]
 	// shardNumber counts received shards, which measures silence independently of load.
 	shardNumber uint64
-	// echoedTime is the start of the latest own broadcast that has an echo.
-	echoedTime time.Duration
+
+	order               []*peer
+	cursor, probeCursor int
+	// isHealthy is parallel to order. It and healthyFirmCount are as of classifiedTime.
+	isHealthy        []bool
+	healthyFirmCount int
+	classifiedTime   time.Duration
 }
 
-// outbound tracks which shards of this validator's own broadcast came back from their relays.
-type outbound struct {
-	flight            *flight
-	relays            []*peer // the latest relay of each shard
-	echoed            erasure.IndexSet
-	echoCount         int
-	attemptTime       time.Duration
-	reassignmentCount int
-	isFinished        bool
+type relayState struct {
+	isKnown         bool
+	lastShardTime   time.Duration
+	lastShardNumber uint64
+	// hasMissedShard reports that it did not relay an assigned shard, and has sent none since.
+	hasMissedShard bool
 }
 
-func (o *outbound) markEchoed(index int) {
-	if !o.echoed.Has(index) {
-		o.echoed.Add(index)
-		o.echoCount++
+// shuffle follows a change of the members.
+func (s *relaySelector) shuffle() {
+	s.order, s.cursor, s.probeCursor, s.isHealthy, s.classifiedTime = nil, 0, 0, make([]bool, len(s.current)), distantPast
+	for _, index := range s.random.Perm(len(s.current)) {
+		relay := s.current[index]
+		if s.order = append(s.order, relay); !s.states.obtain(relay.id).isKnown {
+			s.markHealthy(relay)
+		}
 	}
 }
 
-func (c *Core) shuffleRelays() {
-	s := &c.relays
-	s.order, s.cursor, s.probeCursor, s.isHealthy = nil, 0, 0, make([]bool, c.countValidators())
-	for _, index := range c.config.Random.Perm(c.countValidators()) {
-		s.order = append(s.order, c.peers[c.snapshot.Validators[index].ID])
+func (s *relaySelector) markHealthy(relay *peer) {
+	*s.states.obtain(relay.id) = relayState{isKnown: true, lastShardTime: s.now, lastShardNumber: s.shardNumber}
+}
+
+// recordShard counts a relay that is much slower than the others as silent, because it delays every receiver.
+func (s *relaySelector) recordShard(relay *peer, isInTime bool) {
+	if s.shardNumber++; isInTime {
+		s.markHealthy(relay)
 	}
 }
 
-func (c *Core) recordRelayedShard(relay *peer, a *assembly, message *ShardMessage) {
-	c.relays.shardNumber++
-	// A relay that is much slower than the others delays every receiver, so it counts as silent.
-	if c.now <= c.computeOverdueTime(a) {
-		relay.lastShardTime, relay.lastShardNumber, relay.hasMissedShard = c.now, c.relays.shardNumber, false
-	}
-	if o := a.outbound; o != nil && (o.relays[message.Index] == relay || message.Kind == KindRelayed) {
-		o.markEchoed(message.Index)
-		c.recordReply(relay)
-		c.relays.echoedTime = max(c.relays.echoedTime, a.startTime)
-	}
-}
-
-func (c *Core) isRelayHealthy(relay *peer) bool {
-	if relay == c.self {
-		return true
-	}
-	if relay.hasMissedShard || relay.unsubscribedUntil > c.now {
+// recordMissedShard reports whether relay has sent no shard at all since assignedTime, and then avoids it.
+func (s *relaySelector) recordMissedShard(relay *peer, assignedTime time.Duration) bool {
+	state := s.states.obtain(relay.id)
+	if state.lastShardTime > assignedTime {
 		return false
 	}
-	isPassedOver := c.relays.shardNumber-relay.lastShardNumber > uint64(silentShardsPerValidator*len(c.relays.order))
-	return !isPassedOver || c.now-relay.lastShardTime <= minSilence+c.conditions.spread
+	state.hasMissedShard, s.classifiedTime = true, distantPast
+	return true
 }
 
-// selectRelays returns count healthy relays, with repeats if there are fewer, and a few unhealthy ones to
-// probe. A probed relay that delivers looks healthy to every validator again.
-func (c *Core) selectRelays(count int) (relays, probes []*peer) {
-	s, healthyCount := &c.relays, 0
+func (s *relaySelector) classifyRelays(spread time.Duration) {
+	healthyCount := 0
 	for index, relay := range s.order {
-		if s.isHealthy[index] = c.isRelayHealthy(relay); s.isHealthy[index] {
+		state := s.states.obtain(relay.id)
+		isSilent := s.shardNumber-state.lastShardNumber > uint64(silentShardsPerValidator*len(s.order)) && s.now-state.lastShardTime > minSilence+spread
+		s.isHealthy[index] = relay != s.self && !isSilent && !state.hasMissedShard && !s.subscriptions.hasLease(relay.id)
+		if s.isHealthy[index] {
 			healthyCount++
 		}
 	}
 	// So few relays could not carry the upload, so such a measurement is ignored.
-	usesAll := healthyCount*relayShareFactor < len(s.order)
-	firmShardCounts := make(map[*firm]int, c.firmCount)
+	usesAll, firms := healthyCount*relayShareFactor < len(s.order), make(map[*firm]bool, s.firmCount)
 	for index, relay := range s.order {
 		if s.isHealthy[index] = s.isHealthy[index] || usesAll; s.isHealthy[index] {
-			firmShardCounts[relay.firm] = 0
+			firms[relay.firm] = true
 		}
 	}
-	shareInverse := min(len(firmShardCounts), maxFirmShareInverse)
-	firmLimit := (count + shareInverse - 1) / shareInverse
+	s.healthyFirmCount, s.classifiedTime = len(firms), s.now
+}
+
+// selectRelays returns count healthy relays, with repeats if there are fewer, and a few unhealthy ones to
+// probe. A probed relay that delivers looks healthy to every validator again.
+func (s *relaySelector) selectRelays(count int, spread time.Duration) (relays, probes []*peer) {
+	if s.now-s.classifiedTime >= busyMaintenanceInterval {
+		s.classifyRelays(spread)
+	}
+	shareInverse := min(s.healthyFirmCount, maxFirmShareInverse)
+	firmLimit, firmShardCounts := (count+shareInverse-1)/shareInverse, make(map[*firm]int)
 	for relays = make([]*peer, 0, count); len(relays) < count; s.cursor = (s.cursor + 1) % len(s.order) {
 		if relay := s.order[s.cursor]; s.isHealthy[s.cursor] && firmShardCounts[relay.firm] < firmLimit {
 			firmShardCounts[relay.firm]++
@@ -121,84 +115,9 @@ func (c *Core) selectRelays(count int) (relays, probes []*peer) {
 			break
 		}
 		s.probeCursor = (s.probeCursor + 1) % len(s.order)
-		if relay := s.order[s.probeCursor]; !s.isHealthy[s.probeCursor] && relay.unsubscribedUntil <= c.now {
+		if relay := s.order[s.probeCursor]; !s.isHealthy[s.probeCursor] && relay != s.self && !s.subscriptions.hasLease(relay.id) {
 			probes = append(probes, relay)
 		}
 	}
 	return relays, probes
-}
-
-// sendCodeword starts the broadcast of this validator's own batch.
-func (c *Core) sendCodeword(codeword Codeword, f *flight) {
-	header := codeword.GetShard(0).Header
-	relays, probes := c.selectRelays(header.ShardCount)
-	a := c.addAssembly(&header, codeword, stateComplete)
-	a.outbound = &outbound{flight: f, relays: relays, attemptTime: c.now}
-	for index, relay := range relays {
-		c.assignShard(a, KindAssigned, index, relay)
-	}
-	// A probe repeats a shard, so the shard count and the measured delivery ratio exclude it.
-	for index, relay := range probes {
-		c.assignShard(a, KindReassigned, index, relay)
-	}
-	c.counters.SentBatches++
-}
-
-func (c *Core) assignShard(a *assembly, kind Kind, index int, relay *peer) {
-	message := &ShardMessage{Kind: kind, Shard: a.codeword.GetShard(index)}
-	if relay != c.self {
-		c.sendMessage(relay, message)
-		return
-	}
-	c.broadcastShard(kind, message.Shard)
-	a.outbound.markEchoed(index)
-	if kind == KindAssigned {
-		a.arrived.Add(index)
-		a.arrivalCount++
-	}
-}
-
-// computeEchoTimeout is the time of three hops, for an echo of two.
-func (c *Core) computeEchoTimeout() time.Duration {
-	return max(c.getQuorumDelay(), c.conditions.spread) + 2*timerMargin
-}
-
-// reassignShards marks the relays that missed the echo timeout. If too few shards came back to decode, it
-// sends the missing ones through other relays, which spares every receiver a pull.
-func (c *Core) reassignShards(a *assembly) {
-	o := a.outbound
-	if o.isFinished || c.self == nil || c.now < max(o.attemptTime+c.computeEchoTimeout(), c.computeQuietTime(a))+c.computeQueueAllowance(c.getQuorumDelay()) {
-		return
-	}
-	if a.relayedCount == 0 && c.countValidators() > 1 && c.relays.echoedTime <= a.startTime {
-		return // No later broadcast has an echo, so nobody hears this validator or every echo is still queued.
-	}
-	var missing []int
-	silentCount := 0
-	for index, relay := range o.relays {
-		if o.echoed.Has(index) {
-			continue
-		}
-		if missing = append(missing, index); relay.lastShardTime <= o.attemptTime {
-			relay.hasMissedShard = true
-			silentCount++
-		}
-	}
-	if silentCount > (a.ShardCount-a.CountDataShards())/2 && 2*o.echoCount >= a.ShardCount {
-		o.flight.isDisturbed = true
-	}
-	if o.isFinished = o.echoCount >= a.CountDataShards() || o.reassignmentCount >= maxReassignments; o.isFinished {
-		return
-	}
-	if !c.takeRetryBudget(len(missing) * a.ComputeShardBytes()) {
-		return
-	}
-	o.attemptTime = c.now
-	o.reassignmentCount++
-	relays, _ := c.selectRelays(len(missing))
-	for offset, index := range missing {
-		o.relays[index] = relays[offset]
-		c.assignShard(a, KindReassigned, index, relays[offset])
-	}
-	c.counters.ReassignedShards += uint64(len(missing))
 }

@@ -10,69 +10,59 @@ const (
 	// maxDuplicatedRepair is the largest deficit that is requested twice over, to survive one loss. A larger
 	// one is split between two peers.
 	maxDuplicatedRepair = 4
-	// batcherRepairFanIn is the expected number of validators that ask the batcher itself in one attempt.
-	batcherRepairFanIn = 16
-	// batcherRepairShare is the part of the retry budget that one batcher's broadcasts may use.
-	batcherRepairShare = 0.5
+	// senderRepairFanIn is the expected number of validators that ask the sender itself in one attempt.
+	senderRepairFanIn = 16
 )
 
+// computeEchoTimeout is the time of three hops, for an echo of two.
+func (r *reception) computeEchoTimeout() time.Duration {
+	return max(r.capacity.getBaseDelay(), r.conditions.spread) + 2*timerMargin
+}
+
 // computeOverdueTime returns when the first-attempt shards of a should have arrived.
-func (c *Core) computeOverdueTime(a *assembly) time.Duration {
+func (r *reception) computeOverdueTime(a *assembly) time.Duration {
 	// The spread counts from the first two-hop arrival. An assignment can precede that by a whole hop.
 	if a.relayedCount == 0 {
-		return a.startTime + max(2*c.conditions.computeRepairDelay(), c.computeEchoTimeout())
+		return a.startTime + max(2*r.conditions.computeRepairDelay(), r.computeEchoTimeout())
 	}
-	return a.firstArrivalTime + c.conditions.computeRepairDelay()
+	return a.firstArrivalTime + r.conditions.computeRepairDelay()
 }
 
-// computeQuietTime returns when the first-attempt shards of a have stopped. While they trickle in, the missing
-// ones are more likely queued than lost.
-func (c *Core) computeQuietTime(a *assembly) time.Duration {
-	last := max(a.lastArrivalTime, a.startTime)
-	return last + (last-a.startTime)/2
-}
-
-// computeQueueAllowance returns how much later than usual a shard may be without being lost. Treating a queue
+// computeQueueMargin returns how much later than usual a shard may be without being lost. Treating a queue
 // as loss would lengthen it.
-func (c *Core) computeQueueAllowance(quorumDelay time.Duration) time.Duration {
-	if c.isCongested() || c.ledger.load > headroomFactor*c.getUsualRate() {
-		return min(max(quorumDelay-c.getBaseDelay(), maxQueueTarget), maxSpread)
+func (r *reception) computeQueueMargin() time.Duration {
+	if r.shares.hasAnyBacklog() {
+		return queueTarget
 	}
 	return 0
 }
 
-// requestRepair pulls the missing data shards of an overdue broadcast from two peers that sent some of it.
-func (c *Core) requestRepair(a *assembly) {
-	if a.heldCount == 0 || c.now < max(c.computeOverdueTime(a), c.computeQuietTime(a))+c.computeQueueAllowance(a.peer.asBatcher.report.QuorumDelay) {
+// requestRepair pulls the missing data shards of an overdue broadcast from two peers that sent some of it. It asks
+// only for what was lost, with exponential backoff, so the receiver still gets about one copy.
+func (r *reception) requestRepair(a *assembly) {
+	if len(a.holders) == 0 || r.now < r.computeOverdueTime(a) {
+		return
+	}
+	if !a.isRequired && (r.now < max(r.computeOverdueTime(a), a.computeQuietTime())+r.computeQueueMargin() || r.limits.wasPenalized(a.sender)) {
 		return
 	}
 	// A request and its reply take two of the base delay's three hops.
-	if c.now-a.lastRepairTime < max(c.conditions.computeRepairDelay(), c.getBaseDelay()*2/3)<<a.repairCount/2 {
+	if r.now-a.lastRepairTime < max(r.conditions.computeRepairDelay(), r.capacity.getBaseDelay()*2/3)<<a.repairCount/2 {
 		return
 	}
-	deficit := a.CountDataShards() - a.heldCount
-	// Each firm has a part of the budget, so broadcasts that are never completed do not take that of the others.
-	limit, share := c.computeRetryLimit(), a.firm.weight
-	if a.isElected {
-		share = batcherRepairShare
-	}
-	limit.rate, limit.burst = share*limit.rate, share*limit.burst
-	byteCount := deficit * a.ComputeShardBytes()
-	if a.isFlood || !a.firm.repairedBytes.hasTokens(c.now, limit) || !c.takeRetryBudget(byteCount) {
-		return
-	}
-	a.firm.repairedBytes.charge(c.now, limit, byteCount)
-	random := c.config.Random
-	first, second := a.senders[random.IntN(len(a.senders))], a.senders[random.IntN(len(a.senders))]
-	// If no relay completed the broadcast, only the batcher has the shards.
-	if a.repairCount > 0 && random.IntN(c.countValidators()) < batcherRepairFanIn {
-		second = a.peer
+	first, second := a.holders[r.random.IntN(len(a.holders))], a.holders[r.random.IntN(len(a.holders))]
+	// If no relay completed the broadcast, only the sender has all shards.
+	if a.repairCount > 0 && r.random.IntN(len(r.current)) < senderRepairFanIn {
+		second = a.sender
 	}
 	a.repairCount++
-	a.lastRepairTime = c.now
+	a.lastRepairTime = r.now
 
 	var indexes [2]erasure.IndexSet
-	for index, count := 0, 0; count < deficit; index++ {
+	dataCount := a.CountDataShards()
+	deficit := dataCount - len(a.holders)
+	// A peer that is still collecting has only some shards, so each attempt starts at another index.
+	for index, count := r.random.IntN(dataCount), 0; count < deficit; index = (index + 1) % dataCount {
 		if a.held.Has(index) {
 			continue
 		}
@@ -82,23 +72,26 @@ func (c *Core) requestRepair(a *assembly) {
 		}
 		count++
 	}
-	c.sendMessage(first, &RepairRequest{ID: a.ID, Indexes: indexes[0]})
-	c.sendMessage(second, &RepairRequest{ID: a.ID, Indexes: indexes[1]})
-	c.counters.RepairRequests++
+	r.sendMessage(first, &RepairRequest{ID: a.ID, Indexes: indexes[0]})
+	r.sendMessage(second, &RepairRequest{ID: a.ID, Indexes: indexes[1]})
+	r.counters.RepairRequests++
 }
 
-// handleRepairRequest serves each firm its share of the payload rate, which is the most that honest requests,
-// spread over all validators, come to.
-func (c *Core) handleRepairRequest(sender *peer, request *RepairRequest) {
-	a := c.reception.byID[request.ID]
-	if a == nil || a.state != stateComplete {
+// handleRepairRequest serves each firm its weight's part of the capacity, which is more than honest requests, spread
+// over all validators, come to.
+func (r *reception) handleRepairRequest(from *peer, request *RepairRequest) {
+	a := r.byID[request.ID]
+	if a == nil || a.state != stateComplete && a.state != stateCollecting {
 		return
 	}
-	rate := c.computeRetryLimit().burst * sender.firm.weight
-	limit := rateLimit{rate: rate, burst: max(rate, 2*maxBatchBytes)}
+	bytesPerSecond := r.capacity.getRate() * from.firm.weight
 	for index := range a.CountDataShards() {
-		if request.Indexes.Has(index) && sender.firm.servedBytes.tryCharge(c.now, limit, a.ComputeShardBytes()) {
-			c.sendMessage(sender, &ShardMessage{Kind: KindRepaired, Shard: a.codeword.GetShard(index)})
+		if !request.Indexes.Has(index) || a.state == stateCollecting && !a.held.Has(index) {
+			continue
 		}
+		if !r.takeTokens(r.servedBytes.obtain(from.firm.id), bytesPerSecond, max(bytesPerSecond, 2*maxBatchBytes), a.ComputeShardBytes()) {
+			return
+		}
+		r.sendMessage(from, &ShardMessage{Kind: KindRepaired, Shard: a.codeword.GetShard(index)})
 	}
 }

@@ -1,82 +1,72 @@
 package dataplane
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Counters count from New.
 type Counters struct {
+	// RetriedTransactions returned to the batch queue from a forward or a batch.
 	AcceptedTransactions, ForwardedTransactions, RetriedTransactions uint64
-	// RefusedForwards found this batcher's queue full.
+	// RefusedForwards were of a validator that was over its rate or sent an invalid one.
 	RefusedForwards uint64
 
-	SentBatches, DecodedBatches, FetchedBatches, EvictedBatches uint64
+	// ResentBatches were lost on the way to a quorum.
+	SentBatches, ResentBatches, DecodedBatches, FetchedBatches, EvictedBatches uint64
 	// AbandonedBatches lacked shards or a worker at their deadline. InvalidBatches were malformed, wrongly
 	// signed or mostly from unregistered keys.
 	AbandonedBatches, InvalidBatches uint64
 
-	// RefusedShards were of a batcher that was over its share.
+	// RefusedShards were of a sender that was over a limit.
 	RefusedShards, InvalidShards, ReassignedShards, RepairRequests uint64
-	// RetriedBytes were charged to the retry budget, and DeferredRetries found it empty.
-	RetriedBytes, DeferredRetries uint64
-
-	RevealedTickets, StalledBatchers, Unsubscriptions uint64
+	Unsubscriptions                                                uint64
 }
 
-// Statistics are the counters and the current state of a Core. They reveal no ticket that is still secret.
+// Statistics are the counters and the current state of a Core.
 type Statistics struct {
 	Counters
 
-	// HeldBatchCount and HeldBytes cover the validated batches that are in no certified block.
-	HeldBatchCount, HeldBytes int
-	// SubmissionCount covers the transactions submitted here that are not certified. Of their bytes,
-	// WaitingBytes wait for CreditBytes, and ForwardedBytes for a batch.
-	SubmissionCount, WaitingBytes, ForwardedBytes, CreditBytes int
-	// OldestPendingAge is the age of the oldest held batch or unbatched submission, or 0.
+	// HeldBatchCount and HeldBytes cover the validated batches that are in no certified block. UnlistedBytes are
+	// those that a proposal would omit.
+	HeldBatchCount, HeldBytes, UnlistedBytes int
+	// SubmissionCount covers the transactions submitted here that are not certified, and PendingTransferCount their entries.
+	SubmissionCount, PendingTransferCount int
+	// OldestPendingAge is the age of the oldest held batch or queued transaction, or 0.
 	OldestPendingAge time.Duration
+	// QueuedBytes wait for the window, and ValidationBytes for a worker.
+	QueuedBytes, ValidationBytes int
 
-	// These describe this validator as a batcher.
-	IsBatcher                             bool
-	QueuedBytes, FlightBytes, WindowBytes int
-	QuorumDelay                           time.Duration
+	// These are in shard bytes, and the rates are for each second.
+	FlightBytes, WindowBytes int
+	Capacity, Load, OwnRate  float64
 
-	// ValidationBytes wait for a worker.
-	ValidationBytes           int
-	LaneCount                 int
-	BaseDelay, Spread, Jitter time.Duration
-	// Load is the broadcast payload in bytes a second.
-	Load, DeliveryRatio    float64
-	IsCongested, IsLagging bool
+	QuorumDelay, BaseDelay, Spread, Jitter time.Duration
+	DeliveryRatio                          float64
+	// HasBacklog reports that some validator's rate keeps transactions waiting.
+	HasBacklog, IsBatcher, IsUnsubscribed bool
 	// IsRefusing reports that CheckAdmission refuses some firm.
 	IsRefusing bool
 }
 
 // GetStatistics returns the state at the latest event.
 func (c *Core) GetStatistics() Statistics {
-	in := &c.ingress
+	conditions := &c.reception.conditions
 	statistics := Statistics{
-		Counters: c.counters, HeldBatchCount: len(c.batches.held),
-		SubmissionCount: len(in.submissions), WaitingBytes: in.waiting.totalCost, ForwardedBytes: in.forwardedBytes,
-		IsBatcher:   c.self != nil && slices.Contains(c.election.batchers, c.self),
-		QueuedBytes: c.batcher.queue.totalCost, FlightBytes: c.window.flightBytes, WindowBytes: int(c.computeWindow()), QuorumDelay: c.window.latestDelay,
-		ValidationBytes: c.validation.queue.totalCost, LaneCount: c.countLanes(), CreditBytes: c.getCredit(),
-		BaseDelay: c.getBaseDelay(), Spread: c.conditions.spread, Jitter: c.conditions.jitter,
-		Load: c.computeLoad(), DeliveryRatio: c.conditions.deliveryRatio,
-		IsCongested: c.isCongested(), IsLagging: c.subscription.isLagging,
+		Counters: c.counters, HeldBatchCount: len(c.store.listHeld()),
+		SubmissionCount: len(c.submissions.byFingerprint), PendingTransferCount: c.submissions.entryCount,
+		QueuedBytes: c.queue.getByteCount() + c.deferred.getByteCount(), ValidationBytes: c.validation.getByteCount(),
+		FlightBytes: c.window.totalCharge, WindowBytes: int(c.window.computeSize()),
+		Capacity: c.capacity.getRate(), Load: c.capacity.getLoad(), OwnRate: c.window.getRate(),
+		QuorumDelay: c.capacity.latestDelay, BaseDelay: c.capacity.getBaseDelay(),
+		Spread: conditions.spread, Jitter: conditions.jitter, DeliveryRatio: conditions.deliveryRatio,
+		HasBacklog: c.shares.hasAnyBacklog(), IsBatcher: c.self != nil && c.chain.getBatcher(c.now) == c.self.id,
+		IsUnsubscribed: c.subscriptions.isUnsubscribed, IsRefusing: c.queue.isRefusing(),
 	}
-	statistics.IsRefusing = slices.ContainsFunc(in.waiting.listHeads(), func(head *fairItem[*submission]) bool {
-		return c.CheckAdmission(c.now, head.value.Firm, head.value.IsOperation) != nil
-	})
-	oldest := min(in.waiting.getOldestTime(), c.now)
-	for _, held := range c.batches.held {
+	oldest := min(c.queue.queue.GetOldestTime(), c.now)
+	for _, held := range c.store.listHeld() {
 		statistics.HeldBytes += held.byteCount
-		oldest = min(oldest, held.arrivalTime)
-	}
-	for _, s := range in.forwarded {
-		if s.batcher != nil {
-			oldest = min(oldest, s.submitTime)
+		if !c.availability.isListable(c.now, held) {
+			statistics.UnlistedBytes += held.byteCount
 		}
+		oldest = min(oldest, held.arrivalTime)
 	}
 	statistics.OldestPendingAge = c.now - oldest
 	return statistics

@@ -7,58 +7,68 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// A validator that lags gets the certified batches by catch-up, so it asks the relays not to send it shards.
-// Only a verified commit quorum proves a lag, and its signers do not lag, so a quorum never unsubscribes.
 const (
-	// It unsubscribes at laggingBlockCount blocks and minLag behind, and returns at currentBlockCount.
+	// A validator lags from laggingBlockCount blocks and minLag behind, until it is currentBlockCount behind.
 	laggingBlockCount, currentBlockCount = 3, 1
 	minLag                               = 3 * time.Second
 	leaseDuration, leaseRenewalInterval  = 3 * time.Second, time.Second
 )
 
-type subscription struct {
-	isLagging       bool
-	lagBlockCount   uint64
+// subscriptions keeps shards from the validators that are far behind, which get the certified batches by catch-up.
+// Only a verified commit quorum proves a lag, and its signers do not lag, so a quorum never unsubscribes.
+//
+// Catch-up itself trails the head by two or three blocks. So a validator unsubscribes only at twice the lag at which
+// it lags, and returns at that lag: from there the broadcast brings the batches.
+type subscriptions struct {
+	*environment
+	lagBlockCount             uint64
+	isLagging, isUnsubscribed bool
+	// missedUntil is when the batches that it missed while it was behind are certified.
+	missedUntil     time.Duration
 	nextRenewalTime time.Duration
 	// unsubscribed is sorted.
 	unsubscribed []protocol.ValidatorID
+	leaseEnds    table[protocol.ValidatorID, time.Duration]
 }
 
-func (c *Core) updateSubscription(lagBlockCount uint64) {
-	s := &c.subscription
-	s.lagBlockCount = lagBlockCount
+func (s *subscriptions) listUnsubscribed() []protocol.ValidatorID { return s.unsubscribed }
+
+func (s *subscriptions) hasLease(id protocol.ValidatorID) bool {
+	_, isListed := slices.BinarySearch(s.unsubscribed, id)
+	return isListed
+}
+
+func (s *subscriptions) updateLag(blockCount uint64) {
+	threshold := max(laggingBlockCount, uint64(minLag/s.chain.roundInterval))
+	s.lagBlockCount, s.isLagging = blockCount, blockCount >= threshold || s.isLagging && blockCount > currentBlockCount
+	if blockCount > currentBlockCount {
+		s.missedUntil = s.now + s.chain.roundInterval
+	}
 	switch {
-	case !s.isLagging && lagBlockCount >= max(laggingBlockCount, uint64(minLag/c.config.RoundInterval)):
-		s.isLagging, s.nextRenewalTime = true, c.now
-		c.counters.Unsubscriptions++
-		c.maintainSubscriptions()
-	case s.isLagging && lagBlockCount <= currentBlockCount:
-		s.isLagging = false
-		c.emit(Broadcast{Message: &Unsubscribe{IsEnded: true}})
+	case s.isUnsubscribed && blockCount <= threshold:
+		s.isUnsubscribed = false
+		s.emit(Broadcast{Message: &Unsubscribe{IsEnded: true}})
+	case !s.isUnsubscribed && blockCount >= 2*threshold:
+		s.isUnsubscribed, s.nextRenewalTime = true, s.now
+		s.counters.Unsubscriptions++
+		s.maintain()
 	}
 }
 
-func (c *Core) maintainSubscriptions() {
-	s := &c.subscription
-	if s.isLagging && c.now >= s.nextRenewalTime {
-		s.nextRenewalTime = c.now + leaseRenewalInterval
-		c.emit(Broadcast{Message: &Unsubscribe{}})
+func (s *subscriptions) maintain() {
+	if s.isUnsubscribed && s.now >= s.nextRenewalTime {
+		s.nextRenewalTime = s.now + leaseRenewalInterval
+		s.emit(Broadcast{Message: &Unsubscribe{}})
 	}
-	s.unsubscribed = slices.DeleteFunc(s.unsubscribed, func(id protocol.ValidatorID) bool { return c.peers[id].unsubscribedUntil <= c.now })
+	s.unsubscribed = slices.DeleteFunc(s.unsubscribed, func(id protocol.ValidatorID) bool { return *s.leaseEnds.obtain(id) <= s.now })
 }
 
-func (c *Core) handleUnsubscribe(sender *peer, message *Unsubscribe) {
-	s := &c.subscription
-	index, isListed := slices.BinarySearch(s.unsubscribed, sender.id)
-	if message.IsEnded {
-		sender.unsubscribedUntil = longAgo
-		if isListed {
-			s.unsubscribed = slices.Delete(s.unsubscribed, index, index+1)
-		}
-		return
-	}
-	sender.unsubscribedUntil = c.now + leaseDuration
-	if !isListed {
+func (s *subscriptions) recordLease(sender *peer, message *Unsubscribe) {
+	*s.leaseEnds.obtain(sender.id) = s.now + leaseDuration
+	switch index, isListed := slices.BinarySearch(s.unsubscribed, sender.id); {
+	case isListed && message.IsEnded:
+		s.unsubscribed = slices.Delete(s.unsubscribed, index, index+1)
+	case !isListed && !message.IsEnded:
 		s.unsubscribed = slices.Insert(s.unsubscribed, index, sender.id)
 	}
 }

@@ -75,9 +75,9 @@ func (c *cluster) startValidator(id protocol.ValidatorID) {
 	logger, keys := slog.New(slog.DiscardHandler), c.secrets.Validators[id]
 	opened := require.Value(ledger.Open(vfs.OS{}, filepath.Join(c.t.TempDir(), "data"), c.secrets.Genesis, logger))
 	c.t.Cleanup(func() { require.NoError(c.t, opened.Close()) })
-	pool := mempool.New(mempool.Config{Messenger: c.Transports[id], Fetcher: c.startFetcher(id), Ledger: opened, GetLag: func() uint64 { return 0 }, Logger: logger})
+	pool := mempool.New(mempool.Config{Messenger: c.Transports[id], Fetcher: c.startFetcher(id), Ledger: opened, GetLag: func() uint64 { return 0 }, GetLinkRate: c.Transports[id].GetSendRate, Logger: logger})
 	c.t.Cleanup(pool.Close)
-	pool.SetValidators(&c.secrets.Genesis.Snapshot, &mempool.Identity{ID: id, SigningKey: keys.Signing, VRFKey: keys.VRF})
+	pool.SetValidators(&c.secrets.Genesis.Snapshot, &mempool.Identity{ID: id, SigningKey: keys.Signing})
 	c.pools, c.ledgers = append(c.pools, pool), append(c.ledgers, opened)
 }
 
@@ -143,7 +143,7 @@ func (c *cluster) commitBlock(selectBatches func(...protocol.Manifest) protocol.
 	for id, pool := range c.pools {
 		require.NoError(c.t, c.requireBatches(id, manifest, 0))
 		execution := require.Value(c.ledgers[id].Execute(nil, timestamp, manifest))
-		block := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Parent: c.ledgers[id].Head().Hash}, Manifest: manifest}}
+		block := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Parent: c.ledgers[id].Head().Hash, Proposer: protocol.ValidatorID(execution.Height % faultyID)}, Manifest: manifest}}
 		execution.FillHeader(&block.Header)
 		require.NoError(c.t, c.ledgers[id].Commit(block, execution))
 		pool.OnCommit(&block.Block)

@@ -9,17 +9,11 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// advertisedFetchAttempts bounds the peers that are asked for a batch which no proposal requires.
-const advertisedFetchAttempts = 2
-
 type fetch struct{ cancel context.CancelFunc }
 
 // startFetch needs p.mutex.
 func (p *Pool) startFetch(action dataplane.FetchBatch) {
 	request := catchup.Request{Kind: catchup.KindBatch, Key: action.Hash[:], Hints: action.Holders, MaxBytes: protocol.MaxBatchBytes}
-	if !action.IsRequired {
-		request.MaxAttempts, request.Priority = advertisedFetchAttempts, catchup.PriorityBackground
-	}
 	request.Verify = func(data []byte) error {
 		if actual := protocol.HashBatch(p.network, data); actual != action.Hash {
 			return fmt.Errorf("batch has hash %s, expected %s", actual, action.Hash)
@@ -35,7 +29,7 @@ func (p *Pool) startFetch(action dataplane.FetchBatch) {
 		defer p.mutex.Unlock()
 		if p.fetches[action.Hash] == current {
 			p.cancelFetch(action.Hash)
-			p.handleEvent(dataplane.BatchFetched{Hash: action.Hash, ByteCount: len(encoded), Encoded: encoded})
+			p.handleEvent(dataplane.BatchFetched{Hash: action.Hash, Encoded: encoded})
 		}
 	})
 }

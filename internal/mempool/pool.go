@@ -34,13 +34,15 @@ type Config struct {
 	Ledger    *ledger.Ledger
 	// GetLag returns the number of blocks that are proven to be certified above the head.
 	GetLag func() uint64
-	Logger *slog.Logger
+	// GetLinkRate returns the rate at which Messenger sends, in bytes a second.
+	GetLinkRate func() int
+	Logger      *slog.Logger
 }
 
 // Identity is this node's part in a snapshot.
 type Identity struct {
-	ID                 protocol.ValidatorID
-	SigningKey, VRFKey ed25519.PrivateKey
+	ID         protocol.ValidatorID
+	SigningKey ed25519.PrivateKey
 }
 
 // Pool is safe for concurrent use.
@@ -61,6 +63,7 @@ type Pool struct {
 	// decoder and received belong to the transport's receive goroutine.
 	decoder  dataplane.Decoder
 	received dataplane.MessageReceived
+	inbox    chan dataplane.MessageReceived
 
 	mutex sync.Mutex
 	core  *dataplane.Core
@@ -70,7 +73,6 @@ type Pool struct {
 	sendBuffer    []byte
 	fetches       map[protocol.Hash]*fetch
 	waiters       map[protocol.Hash][]chan<- dataplane.BatchResolved
-	ticketSeeds   map[uint64]protocol.Hash
 	refusedCount  uint64
 	// acceptedUse has each bucket as of the latest submission that was accepted here.
 	acceptedUse map[ledger.AllowanceKey]ledger.AllowanceState
@@ -82,7 +84,7 @@ func New(config Config) *Pool {
 	p := &Pool{
 		config: config, network: config.Ledger.Network(), hashSeed: maphash.MakeSeed(), startTime: time.Now(),
 		jobs: make(chan dataplane.Action, workerCount*jobsPerWorker), timer: time.NewTimer(0),
-		fetches: make(map[protocol.Hash]*fetch), waiters: make(map[protocol.Hash][]chan<- dataplane.BatchResolved), ticketSeeds: make(map[uint64]protocol.Hash),
+		fetches: make(map[protocol.Hash]*fetch), waiters: make(map[protocol.Hash][]chan<- dataplane.BatchResolved), inbox: make(chan dataplane.MessageReceived, inboxLength),
 		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState),
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
@@ -90,8 +92,8 @@ func New(config Config) *Pool {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Read never fails.
 	coreConfig := dataplane.Config{
-		Environment: (*environment)(p), RoundInterval: p.getRoundInterval(), WorkerCount: cap(p.jobs),
-		// No batcher sends a batch each microsecond, so this keeps sequence numbers increasing across restarts.
+		OpenCodeword: p.openCodeword, RoundInterval: p.getRoundInterval(), WorkerCount: cap(p.jobs),
+		// No validator sends a batch each microsecond, so this keeps sequence numbers increasing across restarts.
 		FirstSequence: uint64(p.startTime.UnixMicro()),
 		Head:          p.describeBlock(&protocol.Block{Header: config.Ledger.Head().Header}),
 		Random:        rand.New(rand.NewChaCha8(seed)),
@@ -104,6 +106,7 @@ func New(config Config) *Pool {
 	config.Fetcher.Serve(catchup.KindBatch, p.serveBatch)
 	config.Messenger.Handle(transport.Data, p.receiveMessage)
 	p.goroutines.Go(p.runTimer)
+	p.goroutines.Go(p.runInbox)
 	for range workerCount {
 		p.goroutines.Go(p.runWorker)
 	}
@@ -145,8 +148,9 @@ func (p *Pool) describeBlock(block *protocol.Block) dataplane.BlockApplied {
 	// A proposal on a parent that is only prepared is two blocks above the head.
 	next, second := p.config.Ledger.GetBlockLimits(block.Header.Height+1), p.config.Ledger.GetBlockLimits(block.Header.Height+2)
 	return dataplane.BlockApplied{
-		Height: block.Header.Height, Timestamp: block.Header.Timestamp, Manifest: block.Manifest,
-		NextLimits: dataplane.BlockLimits{ByteCount: int(min(next.Bytes, second.Bytes)), BatchCount: int(min(next.BatchCount, second.BatchCount))},
+		Height: block.Header.Height, Timestamp: block.Header.Timestamp, Proposer: block.Header.Proposer, Manifest: block.Manifest,
+		AllowsElectedBatchers: !p.config.Ledger.Head().Registry.Version.Rules().MakesProposersBatchers,
+		NextLimits:            dataplane.BlockLimits{ByteCount: int(min(next.Bytes, second.Bytes)), BatchCount: int(min(next.BatchCount, second.BatchCount))},
 	}
 }
 
@@ -163,13 +167,6 @@ func (p *Pool) GetStatistics() Statistics {
 	return Statistics{p.core.GetStatistics(), p.refusedCount}
 }
 
-func (p *Pool) receiveMessage(from protocol.ValidatorID, data []byte) {
-	if message, err := p.decoder.Decode(data); err == nil {
-		p.received = dataplane.MessageReceived{From: from, Message: message}
-		p.postEvent(&p.received)
-	}
-}
-
 func (p *Pool) runTimer() {
 	for {
 		select {
@@ -177,12 +174,12 @@ func (p *Pool) runTimer() {
 			return
 		case <-p.timer.C:
 		}
-		lag := dataplane.LagChanged{BlockCount: p.config.GetLag()}
+		lag, linkRate := dataplane.LagChanged{BlockCount: p.config.GetLag()}, float64(p.config.GetLinkRate())
 		p.mutex.Lock()
 		p.handleEvent(lag)
 		p.timerDeadline = time.Duration(1<<63 - 1)
-		p.handleEvent(dataplane.Tick{})
-		if err := p.core.CheckDelivery(p.readClock()); err != nil || *p.deliveryErr.Load() != nil {
+		p.handleEvent(dataplane.Tick{LinkRate: linkRate})
+		if err := p.core.CheckDelivery(); err != nil || *p.deliveryErr.Load() != nil {
 			p.deliveryErr.Store(new(err))
 		}
 		p.mutex.Unlock()
@@ -230,7 +227,8 @@ func (p *Pool) performAction(action dataplane.Action) {
 			p.postEvent(dataplane.BatchesChecked{Obsolete: slices.DeleteFunc(action.Hashes, p.hasNewTransfer)})
 		})
 	case dataplane.DropBatch:
-		p.goroutines.Go(func() { p.config.Ledger.DropBatch(action.Hash) })
+		// It precedes the build of an equal batch, which the eviction may cause.
+		p.config.Ledger.DropBatch(action.Hash)
 	case dataplane.ReportInvalidData:
 		p.config.Logger.Warn("ignoring a validator while it sends invalid data", "validator", action.Validator, "error", action.Err)
 	default:

@@ -84,23 +84,23 @@ func TestCensorshipRuleFiresOnlyForOverdueBatch(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		require.NoError(t, c.pools[1].Submit(c.signTransfer(0, 20*time.Second, 1)))
 		member := c.pools[2]
-		if c.runEmptyRounds(1); member.OmitsOverdueBatch(c.newBlock(nil)) {
+		if c.runEmptyRounds(1); member.OmitsOverdueBatch(c.newBlock(nil), time.Now()) {
 			t.Error("the rule fired for a batch that was held for less than a round")
 		}
 		c.runEmptyRounds(1)
 		honest, laterPeriod := c.pools[0].SelectBatches(), c.newBlock(nil)
 		laterPeriod.Header.Period = 1
 		switch {
-		case len(honest) != 1 || member.OmitsOverdueBatch(c.newBlock(honest)):
+		case len(honest) != 1 || member.OmitsOverdueBatch(c.newBlock(honest), time.Now()):
 			t.Errorf("the rule fired for an honest manifest of %d batches", len(honest))
-		case !member.OmitsOverdueBatch(c.newBlock(nil)):
+		case !member.OmitsOverdueBatch(c.newBlock(nil), time.Now()):
 			t.Error("the rule did not fire for a manifest that omits an overdue batch")
-		case member.OmitsOverdueBatch(c.newBlock(nil), honest) || len(c.pools[0].SelectBatches(honest)) != 0:
+		case member.OmitsOverdueBatch(c.newBlock(nil), time.Now(), honest) || len(c.pools[0].SelectBatches(honest)) != 0:
 			t.Error("a batch in an ancestor was not excluded")
-		case member.OmitsOverdueBatch(laterPeriod):
+		case member.OmitsOverdueBatch(laterPeriod, time.Now()):
 			t.Error("the rule fired in period 1")
 		}
-		if c.runEmptyRounds(6); member.OmitsOverdueBatch(c.newBlock(nil)) {
+		if c.runEmptyRounds(6); member.OmitsOverdueBatch(c.newBlock(nil), time.Now()) {
 			t.Error("the rule fired for a batch whose transfer is about to expire")
 		}
 		c.runEmptyRounds(6)
@@ -122,16 +122,16 @@ func TestSubmissionIsRetriedAfterItsBatchIsEvicted(t *testing.T) {
 	})
 }
 
-func TestBatchOfOneValidatorReachesAllByAdvertisement(t *testing.T) {
+func TestBatchThatOneValidatorHoldsIsNotProposed(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		hash := c.serveBatch(encodeBatch(c.signTransfer(0, time.Hour, 1)))
 		require.NoError(t, c.requireBatches(3, protocol.Manifest{hash}, faultyID))
-		time.Sleep(20 * time.Second)
-		for id, pool := range c.pools {
-			if !slices.Contains(pool.SelectBatches(), hash) {
-				t.Errorf("validator %d would not propose the batch", id)
+		for range 4 {
+			if c.runEmptyRounds(1); slices.Contains(c.pools[3].SelectBatches(), hash) {
+				t.Fatal("its holder would propose the batch")
 			}
 		}
+		c.requireIdle()
 	})
 }
 
@@ -188,7 +188,7 @@ func TestOperationIsAdmittedWhilePaymentsExhaustTheFirmsQuota(t *testing.T) {
 		require.NoError(t, errors.Join(ingress.Submit(revocation), ingress.Submit(other)))
 		c.runRounds(1)
 		c.requireCertifiedOnce(revocation, other)
-		if ingress.GetStatistics().WaitingBytes == 0 {
+		if ingress.GetStatistics().QueuedBytes == 0 {
 			t.Error("the whole flood has left, so the test shows no overtaking")
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -19,14 +20,23 @@ func (p *Pool) SelectBatches(ancestors ...protocol.Manifest) protocol.Manifest {
 	return p.core.SelectBatches(p.readClock(), ancestors...)
 }
 
-// OmitsOverdueBatch implements the censorship rule for a block that Require has obtained. It reports whether
+// HasMissedBatches is dataplane.Core.HasMissedBatches.
+func (p *Pool) HasMissedBatches() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.core.HasMissedBatches(p.readClock())
+}
+
+// OmitsOverdueBatch implements the censorship rule for a block that arrived at arrivalTime, and that Require
+// has obtained. It reports whether
 // one of dataplane.Core.ListOverdueBatches has a new transfer.
-func (p *Pool) OmitsOverdueBatch(block *protocol.Block, ancestors ...protocol.Manifest) bool {
+func (p *Pool) OmitsOverdueBatch(block *protocol.Block, arrivalTime time.Time, ancestors ...protocol.Manifest) bool {
 	if block.Header.Period > 0 {
 		return false
 	}
 	p.mutex.Lock()
-	overdue := p.core.ListOverdueBatches(p.readClock(), block.Manifest, ancestors...)
+	p.handleEvent(dataplane.BlockProposed{ArrivalTime: arrivalTime.Sub(p.startTime), Manifests: append([]protocol.Manifest{block.Manifest}, ancestors...)})
+	overdue := p.core.ListOverdueBatches(arrivalTime.Sub(p.startTime), block.Manifest, ancestors...)
 	p.mutex.Unlock()
 	horizon := p.config.Ledger.Head().Header.Timestamp + protocol.Time((expiryHorizonRounds * p.getRoundInterval()).Milliseconds())
 	return slices.ContainsFunc(overdue, func(hash protocol.Hash) bool { return p.config.Ledger.HasNewTransfer(hash, horizon) })

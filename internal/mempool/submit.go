@@ -19,8 +19,8 @@ func (p *Pool) hashKey(key protocol.TransferKey) uint64 { return maphash.Compara
 func (p *Pool) describeTransaction(body *protocol.Transaction) *dataplane.Transaction {
 	key := body.EntryKey(0)
 	transaction := &dataplane.Transaction{
-		Entry:   dataplane.Entry{KeyHash: p.hashKey(key), Fingerprint: p.computeFingerprint(body.Encoded)},
-		LaneKey: crc32.ChecksumIEEE(key.ID[:]), Firm: body.Firm, IsOperation: body.Operation != nil,
+		Entry:    dataplane.Entry{KeyHash: p.hashKey(key), Fingerprint: p.computeFingerprint(body.Encoded)},
+		OwnerKey: crc32.ChecksumIEEE(key.ID[:]), Firm: body.Firm, IsOperation: body.Operation != nil,
 		Expiry: body.Expiry, ByteCount: len(body.Encoded), Body: body,
 	}
 	for index := 1; index < body.EntryCount(); index++ {

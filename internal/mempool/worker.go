@@ -8,6 +8,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/erasure"
+	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -64,6 +65,23 @@ func (p *Pool) hasNewTransfer(hash protocol.Hash) bool {
 	return p.config.Ledger.HasNewTransfer(hash, p.config.Ledger.Head().Header.Timestamp+1)
 }
 
+func (p *Pool) canTakePosition(transaction *protocol.Transaction) bool {
+	if head := p.config.Ledger.Head(); transaction.Expiry <= head.Header.Timestamp || !head.Registry.IsAuthorized(transaction) {
+		return false
+	}
+	if p.config.Ledger.GetAllowances().Get(ledger.GetAllowanceKey(transaction)).IsExhausted(ledger.StageBatching) {
+		return false
+	}
+	// One used ID decides for a group, and one unused ID for any other transaction.
+	isGroup := transaction.GetKind() == protocol.TransferLeg
+	for index := range transaction.EntryCount() {
+		if isUsed := p.config.Ledger.HasEntry(transaction.EntryKey(index)); isUsed == isGroup {
+			return !isUsed
+		}
+	}
+	return isGroup
+}
+
 // filterTransactions returns the encodings of the transactions that may go into a batch. A batcher answers for
 // every signature in its batch, so it trusts no forwarder.
 func (p *Pool) filterTransactions(transactions []dataplane.QueuedTransaction) (encodings [][]byte, invalidForwarders []protocol.ValidatorID) {
@@ -94,6 +112,7 @@ func (p *Pool) buildBatch(job *dataplane.BuildBatch) dataplane.BatchBuilt {
 	batch, codeword, err := p.encodeBatch(job, slices.Grow(protocol.EncodeBatch(encodings), erasure.MaxPaddingBytes))
 	if err != nil {
 		p.config.Logger.Warn("cannot build a batch", "transaction_count", len(encodings), "error", err)
+		event.Err = err
 		return event
 	}
 	event.Batch, event.Codeword = p.describeBatch(batch), codeword

@@ -91,7 +91,7 @@ func (n *node) Diagnose() client.Diagnosis {
 		BlockAgeMillis:         n.getBlockAge().Milliseconds(),
 		IsAdvancing:            n.lastCommitTime.Load() != 0 && !n.isStalled() && !current.hasLeft,
 		Beacon:                 client.BeaconStatus{ReceivedShares: status.Beacon.CollectedShares, HasNextSeed: status.Beacon.HasSeed},
-		PendingTransfers:       pool.SubmissionCount,
+		PendingTransfers:       pool.PendingTransferCount,
 		OldestPendingAgeMillis: pool.OldestPendingAge.Milliseconds(),
 		Resources:              n.listDiagnosedResources(),
 	}

@@ -57,6 +57,9 @@ func (n *node) obtainParentExecution(head *ledger.Head, parentHash protocol.Hash
 
 // buildBlock reveals a proposer seat, so it must cause no packet, log line or metric.
 func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error) {
+	if request.Period == 0 && n.pool.HasMissedBatches() {
+		return nil, errSuperseded // The next best seat proposes, with no delay.
+	}
 	block := &protocol.Block{
 		Header: protocol.Header{
 			Period:        request.Period,
@@ -127,6 +130,7 @@ func (n *node) executeInSlot(ctx context.Context, block *protocol.Block) (*ledge
 
 // validateBlock reports false if it reached no verdict.
 func (n *node) validateBlock(ctx context.Context, request consensus.ValidateBlock) (consensus.BlockValidated, bool) {
+	arrivalTime := time.Now()
 	err := n.sets.checkHeader(&request.Parent.Header, &request.Block.Header)
 	if err == nil {
 		_, err = n.obtainExecution(ctx, request.Hash, request.Block, request.Holders)
@@ -135,7 +139,7 @@ func (n *node) validateBlock(ctx context.Context, request consensus.ValidateBloc
 	case err == nil:
 		return consensus.BlockValidated{
 			Hash:              request.Hash,
-			OmitsOverdueBatch: n.pool.OmitsOverdueBatch(request.Block, request.Parent.Manifest),
+			OmitsOverdueBatch: n.pool.OmitsOverdueBatch(request.Block, arrivalTime, request.Parent.Manifest),
 		}, true
 	case verify.GetCause(err) != "" || errors.Is(err, ledger.ErrInvalidBlock) || errors.Is(err, dataplane.ErrInvalidBatch):
 		n.logger.Warn("proposed block is invalid", "height", request.Block.Header.Height, "proposer", request.Block.Header.Proposer, "error", err)

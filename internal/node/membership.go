@@ -100,7 +100,7 @@ func (n *node) updateMembership() error {
 		}
 		transportKeys = slices.Insert(transportKeys, 0, secret.Transport)
 		current.validator = &set.Validators()[index]
-		n.pool.SetValidators(set.Snapshot(), &mempool.Identity{ID: current.validator.ID, SigningKey: secret.Signing, VRFKey: secret.VRF})
+		n.pool.SetValidators(set.Snapshot(), &mempool.Identity{ID: current.validator.ID, SigningKey: secret.Signing})
 	}
 	if current.validator == nil {
 		n.pool.SetValidators(set.Snapshot(), nil)

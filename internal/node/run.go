@@ -251,7 +251,7 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 		Logger:          n.logger,
 	})
 	n.syncer.RaiseTarget(n.initialStoredHeight)
-	n.pool = mempool.New(mempool.Config{Messenger: n.messenger, Fetcher: fetcher, Ledger: n.ledger, GetLag: n.getLagBlocks, Logger: n.logger})
+	n.pool = mempool.New(mempool.Config{Messenger: n.messenger, Fetcher: fetcher, Ledger: n.ledger, GetLag: n.getLagBlocks, GetLinkRate: n.transport.GetSendRate, Logger: n.logger})
 	n.batchSource = n.pool
 	if n.options.WrapBatchSource != nil {
 		n.batchSource = n.options.WrapBatchSource(n.pool)

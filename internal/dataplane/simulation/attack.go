@@ -19,30 +19,30 @@ const (
 	FaultLargeBatches FaultKind = "large_batches"
 	// FaultInvalidBatches broadcasts batches with a wrong signature.
 	FaultInvalidBatches FaultKind = "invalid_batches"
-	// FaultRelist proposes, advertises and broadcasts the oldest of the recently certified batches.
+	// FaultRelist proposes and broadcasts the oldest of the recently certified batches.
 	FaultRelist FaultKind = "relist"
 	// FaultCensor drops the forwarded transfers of firm 0.
 	FaultCensor FaultKind = "censor"
-	// FaultFalseQueue drops every forwarded transfer, and reports a long queue.
-	FaultFalseQueue FaultKind = "false_queue"
-	// FaultFalseCongestion reports congestion and the lowest base delay.
+	// FaultDropForwards drops 99% of the forwarded transfers, and reports the highest base delay to postpone the deadlines.
+	FaultDropForwards FaultKind = "drop_forwards"
+	// FaultFalseCongestion reports a backlog and the lowest base delay.
 	FaultFalseCongestion FaultKind = "false_congestion"
-	// FaultFalseCredit grants one byte to every gateway.
-	FaultFalseCredit FaultKind = "false_credit"
-	// FaultFalseDemand states the highest demand to every batcher.
-	FaultFalseDemand FaultKind = "false_demand"
-	// FaultFalseAcknowledgments acknowledges each batch on its first shard.
+	// FaultForwardFlood forwards forwardRate new transfers a second to the batchers.
+	FaultForwardFlood FaultKind = "forward_flood"
+	// FaultFalseBacklog states a backlog in a few tiny batches, to claim a share that it does not use.
+	FaultFalseBacklog FaultKind = "false_backlog"
+	// FaultFalseAcknowledgments acknowledges each batch on its first shard, and claims to hold every batch.
 	FaultFalseAcknowledgments FaultKind = "false_acknowledgments"
-	// FaultFalseTickets sends heartbeats with wrong proofs, and reveals every true ticket of the next term.
-	FaultFalseTickets FaultKind = "false_tickets"
+	// FaultFalseDenials claims to hold no batch, disputes its own batches, and poses as an elected batcher.
+	FaultFalseDenials FaultKind = "false_denials"
 	// FaultWithhold relays, repairs, acknowledges and serves nothing.
 	FaultWithhold FaultKind = "withhold"
 	// FaultSelectiveShards relays to half of the validators and corrupts the shards of the others. As a batcher
 	// it assigns too few shards to decode.
 	FaultSelectiveShards FaultKind = "selective_shards"
-	// FaultMissingAdvertisements advertises batches that do not exist.
-	FaultMissingAdvertisements FaultKind = "missing_advertisements"
-	// FaultPrivateBatches advertises and serves other tiny batches to each validator.
+	// FaultPrivateDelivery, as a batcher, delivers each batch only to the validators that forwarded to it.
+	FaultPrivateDelivery FaultKind = "private_delivery"
+	// FaultPrivateBatches delivers other batches to each validator, and claims to hold every batch.
 	FaultPrivateBatches FaultKind = "private_batches"
 	// FaultReplay sends messages that it has received, of any age, as its own.
 	FaultReplay FaultKind = "replay"
@@ -50,8 +50,8 @@ const (
 
 // ByzantineFaultKinds lists the kinds above.
 var ByzantineFaultKinds = []FaultKind{
-	FaultTinyBatches, FaultLargeBatches, FaultInvalidBatches, FaultRelist, FaultCensor, FaultFalseQueue, FaultFalseCongestion, FaultFalseCredit,
-	FaultFalseDemand, FaultFalseAcknowledgments, FaultFalseTickets, FaultWithhold, FaultSelectiveShards, FaultMissingAdvertisements,
+	FaultTinyBatches, FaultLargeBatches, FaultInvalidBatches, FaultRelist, FaultCensor, FaultDropForwards, FaultFalseCongestion, FaultForwardFlood,
+	FaultFalseBacklog, FaultFalseAcknowledgments, FaultFalseDenials, FaultWithhold, FaultSelectiveShards, FaultPrivateDelivery,
 	FaultReplay, FaultPrivateBatches,
 }
 
@@ -60,11 +60,14 @@ const (
 	tinyBatchRate, tinyTransferBytes = 3000, 158
 	largeBatchRate, largeBatchLength = 60, 256
 	replayRate, replayMemory         = 500, 2000
+	forwardRate                      = 10_000
 	// Each target repeats the other attacks once in attackInterval.
-	attackInterval      = 100 * time.Millisecond
-	termBlockCount      = 4
-	advertisedHashCount = 40
+	attackInterval                        = 100 * time.Millisecond
+	privateBatchCount, privateBatchLength = 4, 64
 )
+
+// spamFlag marks the fingerprints of the transfers that faulty validators create.
+const spamFlag = 1 << 63
 
 var attackParity = dataplane.Parity{Surplus: 0.1, DeliveryRatio: 1}
 
@@ -80,6 +83,8 @@ type attack struct {
 	recorded      []dataplane.Message
 	receivedCount int
 	acknowledged  map[uint64]bool
+	forwarders    []*node
+	ownPrefixes   []uint64
 }
 
 func newAttack(n *node, f *activeFault) *attack {
@@ -107,36 +112,43 @@ func (a *attack) runDueMoves() {
 		a.broadcastBatch(b)
 	case FaultRelist:
 		a.spreadOldBatch()
-	case FaultFalseCredit:
-		for _, n := range a.simulator.nodes {
-			if n.isGateway {
-				a.sendData(n, &dataplane.Credit{ByteCount: 1}, nil)
-			}
+	case FaultForwardFlood:
+		a.repeatAtRate(forwardRate, a.forwardSpam)
+	case FaultFalseBacklog:
+		if a.random.IntN(10) == 0 {
+			a.broadcastBatch(a.newSpamBatch(1, tinyTransferBytes))
 		}
-	case FaultFalseDemand:
-		a.sendData(nil, &dataplane.Forward{Demand: math.MaxUint32}, nil)
-	case FaultFalseTickets:
-		a.sendFalseTickets()
-	case FaultMissingAdvertisements:
-		a.sendAdvertisement(nil, func() protocol.Hash { return drawHash(a.random.Uint64) })
+	case FaultFalseDenials:
+		a.sendData(nil, &dataplane.Probe{IsHeartbeat: true, HashPrefixes: slices.Clone(a.ownPrefixes[max(len(a.ownPrefixes)-100, 0):])}, nil)
 	case FaultPrivateBatches:
-		a.sendAdvertisement(a.drawPeer(), func() protocol.Hash {
-			b := a.newSpamBatch(1, tinyTransferBytes)
-			a.encodeBatch(b, erasure.Header{ID: erasure.ID{Batcher: a.ID}}, attackParity)
-			a.storeBatch(b)
-			return b.Hash
-		})
+		for range privateBatchCount {
+			a.deliverPrivately(a.drawPeer())
+		}
 	case FaultReplay:
 		a.repeatAtRate(min(replayRate, len(a.recorded)), func() { a.sendData(nil, a.recorded[a.random.IntN(len(a.recorded))], nil) })
 	}
 }
 
-func (a *attack) sendAdvertisement(to *node, createHash func() protocol.Hash) {
-	advertisement := &dataplane.Advertisement{Height: a.GetHeight()}
-	for range advertisedHashCount {
-		advertisement.Hashes = append(advertisement.Hashes, createHash())
+func (a *attack) forwardSpam() {
+	if height := a.GetHeight(); height > 1 && a.simulator.chain[height-2].proposer != a.node {
+		transaction := &a.newSpamBatch(1, transferBytes).transfers[0].Transaction
+		a.sendData(a.simulator.chain[height-2].proposer, &dataplane.Forward{Transactions: []*dataplane.Transaction{transaction}}, nil)
 	}
-	a.sendData(to, advertisement, nil)
+}
+
+func (a *attack) deliverPrivately(to *node) {
+	b := a.newSpamBatch(privateBatchLength, transferBytes)
+	c := a.encodeSpam(b)
+	a.storeBatch(b)
+	for index := range c.header.ShardCount {
+		a.sendData(to, &dataplane.ShardMessage{Kind: dataplane.KindRelayed, Shard: c.GetShard(index)}, nil)
+	}
+}
+
+func (a *attack) encodeSpam(b *batch) *codeword {
+	header := erasure.Header{ID: erasure.ID{Batcher: a.ID}}
+	a.falsifyHeader(&header)
+	return a.encodeBatch(b, header, attackParity)
 }
 
 func (a *attack) repeatAtRate(rate int, run func()) {
@@ -148,14 +160,14 @@ func (a *attack) repeatAtRate(rate int, run func()) {
 func (a *attack) newSpamBatch(transferCount, byteCount int) *batch {
 	transfers := make([]*transfer, transferCount)
 	for index := range transfers {
-		id := 1<<63 | a.random.Uint64()
-		transfers[index] = &transfer{isSpam: true, Transaction: dataplane.Transaction{Entry: dataplane.Entry{KeyHash: id, Fingerprint: id}, ByteCount: byteCount}}
+		id := spamFlag | a.random.Uint64()
+		transfers[index] = &transfer{isSpam: true, Transaction: dataplane.Transaction{Entry: dataplane.Entry{KeyHash: id, Fingerprint: id}, Expiry: math.MaxInt64, ByteCount: byteCount}}
 	}
 	return a.newBatch(transfers)
 }
 
 func (a *attack) broadcastBatch(b *batch) {
-	c := a.encodeBatch(b, erasure.Header{ID: erasure.ID{Batcher: a.ID}}, attackParity)
+	c := a.encodeSpam(b)
 	for index := range c.header.ShardCount {
 		a.sendData(a.drawPeer(), &dataplane.ShardMessage{Kind: dataplane.KindAssigned, Shard: c.GetShard(index)}, nil)
 	}
@@ -171,17 +183,8 @@ func (a *attack) listOldBatches() []*batch {
 
 func (a *attack) spreadOldBatch() {
 	if batches := a.listOldBatches(); len(batches) > 0 {
-		b := batches[a.random.IntN(len(batches))]
-		a.sendData(nil, &dataplane.Advertisement{Height: a.GetHeight(), Hashes: []protocol.Hash{b.Hash}}, nil)
-		a.broadcastBatch(b)
+		a.broadcastBatch(batches[a.random.IntN(len(batches))])
 	}
-}
-
-func (a *attack) sendFalseTickets() {
-	term := a.GetHeight() / termBlockCount
-	proof, _ := a.simulator.computeTicket(a.ID, dataplane.TicketDraw{Term: term + 1})
-	a.sendData(nil, &dataplane.Heartbeat{Term: term + 1, Proof: proof}, nil)
-	a.sendData(nil, &dataplane.Heartbeat{Term: term - a.random.Uint64N(2), Proof: protocol.VRFProof{byte(a.random.Uint32())}}, nil)
 }
 
 func (a *attack) falsifyManifest(manifest protocol.Manifest) protocol.Manifest {
@@ -196,21 +199,20 @@ func (a *attack) falsifyManifest(manifest protocol.Manifest) protocol.Manifest {
 	return manifest
 }
 
-func (a *attack) falsifyReport(report *dataplane.Report) {
-	switch a.kind {
-	case FaultFalseQueue:
-		report.QuorumDelay = time.Minute
-	case FaultFalseCongestion:
-		report.BaseDelay, report.IsCongested = 16*time.Millisecond, true
-	}
-}
-
 func (a *attack) falsifyHeader(header *erasure.Header) {
 	var report dataplane.Report
-	if codec.Decode(header.Metadata[:], &report) == nil {
-		a.falsifyReport(&report)
-		copy(header.Metadata[:], codec.Encode(&report))
+	if codec.Decode(header.Metadata[:], &report) != nil {
+		return
 	}
+	switch a.kind {
+	case FaultDropForwards:
+		report.BaseDelay = time.Minute
+	case FaultFalseCongestion:
+		report.BaseDelay, report.HasBacklog = time.Millisecond, true
+	case FaultFalseBacklog:
+		report.HasBacklog, report.HasFirmBacklog = true, true
+	}
+	copy(header.Metadata[:], codec.Encode(&report))
 }
 
 func (a *attack) servesFetches() bool {
@@ -218,15 +220,18 @@ func (a *attack) servesFetches() bool {
 }
 
 // filterReceived returns what the validator's Core gets.
-func (a *attack) filterReceived(message dataplane.Message) dataplane.Message {
+func (a *attack) filterReceived(from *node, message dataplane.Message) dataplane.Message {
 	if a.kind == FaultReplay {
 		a.recordMessage(message)
 	}
 	switch message := message.(type) {
 	case *dataplane.Forward:
+		if !slices.Contains(a.forwarders, from) {
+			a.forwarders = append(a.forwarders, from)
+		}
 		filtered := *message
 		filtered.Transactions = slices.DeleteFunc(slices.Clone(message.Transactions), func(t *dataplane.Transaction) bool {
-			return a.kind == FaultFalseQueue || a.kind == FaultCensor && t.Firm == 0
+			return a.kind == FaultDropForwards && a.random.IntN(100) > 0 || a.kind == FaultCensor && t.Firm == 0
 		})
 		return &filtered
 	case *dataplane.ShardMessage:
@@ -249,17 +254,18 @@ func (a *attack) recordMessage(message dataplane.Message) {
 // sendAltered sends what the attack makes of a message of the validator's Core.
 func (a *attack) sendAltered(to *node, message dataplane.Message, excluded []protocol.ValidatorID) {
 	switch typed := message.(type) {
-	case *dataplane.Heartbeat:
-		altered := *typed
-		a.falsifyReport(&altered.Report)
-		message = &altered
-	case *dataplane.QueueReply:
-		if a.kind == FaultFalseQueue {
-			message = &dataplane.QueueReply{Query: typed.Query, QueueAge: time.Minute}
-		}
-	case *dataplane.Credit:
-		if a.kind == FaultFalseCredit {
+	case *dataplane.AvailabilityReply:
+		altered := &dataplane.AvailabilityReply{Nonce: typed.Nonce}
+		switch a.kind {
+		case FaultWithhold:
 			return
+		case FaultFalseDenials:
+			message = altered
+		case FaultFalseAcknowledgments, FaultPrivateBatches, FaultPrivateDelivery:
+			for index := range altered.Held {
+				altered.Held[index] = math.MaxUint8
+			}
+			message = altered
 		}
 	case *dataplane.Acknowledgment:
 		if a.kind == FaultWithhold {
@@ -267,6 +273,15 @@ func (a *attack) sendAltered(to *node, message dataplane.Message, excluded []pro
 		}
 	case *dataplane.ShardMessage:
 		if a.kind == FaultWithhold && typed.Batcher != a.ID {
+			return
+		}
+		if typed.Batcher == a.ID && typed.Index == 0 {
+			a.ownPrefixes = append(a.ownPrefixes, typed.HashPrefix)
+		}
+		if a.kind == FaultPrivateDelivery && typed.Batcher == a.ID {
+			for _, forwarder := range a.forwarders {
+				a.sendData(forwarder, &dataplane.ShardMessage{Kind: dataplane.KindRelayed, Shard: typed.Shard}, nil)
+			}
 			return
 		}
 		if a.kind == FaultSelectiveShards {

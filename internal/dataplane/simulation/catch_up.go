@@ -8,10 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	certificateBytes        = 12_000
-	advertisedFetchAttempts = 2
-)
+const certificateBytes = 12_000
 
 // zeroBytes backs every fetched object.
 var zeroBytes = make([]byte, catchup.MaxObjectBytes)
@@ -48,9 +45,6 @@ func (n *node) GetPeerStatus(id protocol.ValidatorID) catchup.PeerStatus {
 
 func (n *node) startFetch(action dataplane.FetchBatch) {
 	request := catchup.Request{Kind: catchup.KindBatch, Key: action.Hash[:], Hints: action.Holders, MaxBytes: protocol.MaxBatchBytes}
-	if !action.IsRequired {
-		request.MaxAttempts, request.Priority = advertisedFetchAttempts, catchup.PriorityBackground
-	}
 	n.lastFetchID++
 	n.fetchIDs[action.Hash], n.fetches[n.lastFetchID] = n.lastFetchID, action
 	n.handleCatchUpEvent(catchup.FetchRequested{Fetch: n.lastFetchID, Request: request})
@@ -69,14 +63,11 @@ func (n *node) finishFetch(id catchup.FetchID, isDelivered bool) {
 	if !isCurrent {
 		return
 	}
-	if isDelivered && !fetch.IsRequired {
-		n.advertisedFetchCount++
-	}
 	hash := fetch.Hash
 	n.removeFetch(hash)
 	event := dataplane.BatchFetched{Hash: hash}
 	if isDelivered {
-		event.ByteCount, event.Encoded = n.simulator.batches[hash].ByteCount, hash[:]
+		event.Encoded = hash[:]
 	}
 	n.handleEvent(event)
 }

@@ -25,6 +25,7 @@ func (v Violation) String() string {
 // flight is an honest batch that neither a quorum has stored nor a block has certified.
 type flight struct {
 	*batch
+	sender *node
 	// process is the one that sent it.
 	process *process
 }
@@ -43,7 +44,6 @@ type observation struct {
 	// The validator sets these during a step.
 	isSpinning, hasLostBatch bool
 	accused                  []*node
-	advertisedFetchCount     int
 
 	lagObservation
 	// peakWindowBytes is the largest window that it has reported.
@@ -60,8 +60,12 @@ func (s *simulator) reportViolation(check Check, format string, arguments ...any
 
 func (s *simulator) recordBroadcast(sender *node, b *batch) {
 	if !sender.isByzantine {
-		s.flights = append(s.flights, flight{b, b.batcher.process})
-		s.result.BatchedBytes += b.ByteCount
+		s.flights = append(slices.DeleteFunc(s.flights, func(f flight) bool { return f.batch == b }), flight{b, sender, sender.process})
+		for _, t := range b.transfers {
+			if !t.isSpam {
+				s.result.BatchedBytes += t.ByteCount
+			}
+		}
 	}
 }
 
@@ -78,13 +82,13 @@ func (s *simulator) sampleNodes() {
 			n.lagObservation, n.unheardTime = lagObservation{}, 0
 			continue
 		}
-		n.statistics, n.deliveryErr = n.core.GetStatistics(), n.core.CheckDelivery(s.now)
+		n.statistics, n.deliveryErr = n.core.GetStatistics(), n.core.CheckDelivery()
 		if !n.isByzantine {
 			s.checkNode(n)
 		}
 	}
 	s.flights = slices.DeleteFunc(s.flights, func(f flight) bool {
-		return f.height != 0 || s.isQuorum(f.validatedStake) || f.process != f.batcher.process || !f.batcher.pending[f.batch]
+		return f.height != 0 || s.isQuorum(f.validatedStake) || f.process != f.sender.process || !f.sender.pending[f.batch]
 	})
 	s.checkFlights()
 	if s.now%time.Second == 0 {
@@ -106,14 +110,15 @@ func (s *simulator) recordSecond() {
 		if !n.isRunning() || n.isByzantine {
 			continue
 		}
-		row.WaitingBytes += n.statistics.WaitingBytes
-		if n.statistics.IsLagging {
+		row.WaitingBytes += n.statistics.QueuedBytes
+		if n.statistics.IsUnsubscribed {
 			row.LaggingCount++
 		}
-		if n.statistics.IsBatcher {
-			if row.BatcherCount++; n.statistics.FlightBytes >= row.Batcher.FlightBytes {
-				row.Batcher = n.statistics
-			}
+		if n.statistics.FlightBytes > 0 {
+			row.SenderCount++
+		}
+		if n.statistics.FlightBytes >= row.Sender.FlightBytes {
+			row.Sender = n.statistics
 		}
 	}
 	row.DroppedPacketCount = totals.DroppedPacketCount - s.totals.DroppedPacketCount
@@ -141,7 +146,6 @@ func (s *simulator) sumTotals() {
 			continue
 		}
 		r.ReceivedBytes, honestCount = r.ReceivedBytes+n.receivedBytes, honestCount+1
-		r.MaxAdvertisedFetchCount = max(r.MaxAdvertisedFetchCount, n.advertisedFetchCount)
 		for index := range total.NumField() {
 			total.Field(index).SetUint(total.Field(index).Uint() + reflect.ValueOf(n.statistics.Counters).Field(index).Uint())
 		}

@@ -50,6 +50,9 @@ type clients struct {
 }
 
 func (c *clients) getTransfer(transaction *dataplane.Transaction) *transfer {
+	if transaction.Fingerprint&spamFlag != 0 {
+		return &transfer{isSpam: true, Transaction: *transaction}
+	}
 	return c.transfers[transaction.Fingerprint-1]
 }
 
@@ -84,7 +87,7 @@ func (s *simulator) addFallbacks() {
 func (s *simulator) newTransfer(firm protocol.FirmID, byteCount int) *transfer {
 	id := uint64(len(s.transfers) + 1)
 	t := &transfer{sendTime: s.now, Transaction: dataplane.Transaction{
-		Entry: dataplane.Entry{KeyHash: id, Fingerprint: id}, LaneKey: s.random.Uint32(), Firm: firm, Expiry: math.MaxInt64, ByteCount: byteCount,
+		Entry: dataplane.Entry{KeyHash: id, Fingerprint: id}, OwnerKey: s.random.Uint32(), Firm: firm, Expiry: math.MaxInt64, ByteCount: byteCount,
 	}}
 	s.transfers = append(s.transfers, t)
 	return t

@@ -17,8 +17,9 @@ const (
 	// From firstReducedPeriod on, each period halves the manifest.
 	firstReducedPeriod = 3
 	// catchUpDelay is how long a validator tries to complete a certified block before it downloads it.
-	catchUpDelay = time.Second
-	holderCount  = 4
+	catchUpDelay      = time.Second
+	holderCount       = 4
+	batcherBlockCount = 3
 )
 
 // round is the state of the height above the chain.
@@ -97,7 +98,9 @@ func (s *simulator) advanceConsensus() {
 }
 
 func (s *simulator) proposeBlock() {
-	proposer := s.drawNode(func(n *node) bool { return n.isConnected() && n.GetHeight() == s.getHeight() })
+	proposer := s.drawNode(func(n *node) bool {
+		return n.isConnected() && n.GetHeight() == s.getHeight() && (s.round.period > 0 || !n.core.HasMissedBatches(s.now))
+	})
 	if proposer == nil {
 		return
 	}
@@ -114,7 +117,7 @@ func (s *simulator) proposeBlock() {
 
 func (s *simulator) certifyBlock() {
 	b := s.round.proposal
-	b.certifiedTime, s.chain = s.now, append(s.chain, b)
+	b.certifiedTime, b.proposer.proposedHeight, s.chain = s.now, b.height, append(s.chain, b)
 	s.round = round{startTime: max(s.round.startTime+roundInterval, s.now+s.getHopTime())}
 	certifiedCount := 0
 	for _, listed := range b.batches {
@@ -141,6 +144,9 @@ func (n *node) followConsensus() {
 	}
 	if p := s.round.proposal; p != nil && p.height == next && p != n.candidate && !n.isPartitioned && n.now >= p.proposedTime+hopTime {
 		n.requireBlock(p)
+		if s.round.period == 0 {
+			n.handleEvent(dataplane.BlockProposed{ArrivalTime: n.now, Manifests: []protocol.Manifest{p.manifest}})
+		}
 	}
 	if n.knownHeight == next && n.candidate != s.chain[next-1] {
 		n.requireBlock(s.chain[next-1])
@@ -218,5 +224,19 @@ func (n *node) applyBlock(b *block) {
 	}
 	clear(n.retained)
 	n.reportLag()
-	n.handleEvent(dataplane.BlockApplied{Height: b.height, Timestamp: protocol.Time(b.proposedTime.Milliseconds()), Manifest: b.manifest, NextLimits: blockLimits})
+	n.handleEvent(n.describeHead())
+}
+
+func (n *node) describeHead() dataplane.BlockApplied {
+	head := dataplane.BlockApplied{Height: n.GetHeight(), NextLimits: blockLimits}
+	if head.Height > 0 {
+		b := n.simulator.chain[head.Height-1]
+		head.Timestamp, head.Proposer, head.Manifest = protocol.Time(b.proposedTime.Milliseconds()), b.proposer.ID, b.manifest
+	}
+	return head
+}
+
+// isBatcher reports whether n has proposed one of the blocks that make it a batcher.
+func (n *node) isBatcher() bool {
+	return n.proposedHeight != 0 && n.proposedHeight+batcherBlockCount > n.simulator.getHeight()
 }

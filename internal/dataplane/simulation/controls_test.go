@@ -7,7 +7,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// faultStart is early in a term, whose end would otherwise replace a dead batcher.
 const faultStart = disturbanceStart + roundInterval
 
 // newControlScenario has validators 0 to 6 in firm 0, of which the first two are its gateways.
@@ -45,6 +44,12 @@ func TestBacklogIsBoundedDuringStallAndDrains(t *testing.T) {
 	}
 }
 
+func TestRetriesDuringAHaltAreBroadcastAboutOnce(t *testing.T) {
+	scenario := newControlScenario(t)
+	scenario.ClientTimeout = time.Second
+	runFault(t, scenario, Fault{Kind: FaultPartition, Duration: 16 * time.Second, StakeShare: 0.45})
+}
+
 func TestTenTimesPeakLoadIsRefusedAndLatencyRecovers(t *testing.T) {
 	scenario := newControlScenario(t)
 	scenario.AddLoad(Phase{Duration: 3 * time.Second, Rate: 40_000})
@@ -76,20 +81,14 @@ func TestTinyBatchesOfOneValidatorDoNotDelayOthers(t *testing.T) {
 	runFault(t, newControlScenario(t), Fault{Kind: FaultTinyBatches, Duration: 14 * time.Second, Validators: []protocol.ValidatorID{6}})
 }
 
-func TestFalseDemandDoesNotTakeTheCreditOfOthers(t *testing.T) {
+func TestFalseBacklogDoesNotTakeTheSharesOfOthers(t *testing.T) {
 	scenario := newControlScenario(t)
 	scenario.Network.Jitter, scenario.Phases[0].Rate = 300*time.Millisecond, 4000
-	runFault(t, scenario, Fault{Kind: FaultFalseDemand, Duration: 14 * time.Second, Validators: []protocol.ValidatorID{6}})
+	runFault(t, scenario, Fault{Kind: FaultFalseBacklog, Duration: 14 * time.Second, Validators: []protocol.ValidatorID{6}})
 }
 
-func TestPullsOfAdvertisedBatchesStayWithinTheRetryBudget(t *testing.T) {
-	// The budget is 8 MB and then 0.5 MB a second, and a pull counts as 32 KiB or more. Pulls go on after the fault.
-	const duration = 20 * time.Second
-	const maxFetchCount = int(8_000_000+500_000*((duration+recoveryMargin)/time.Second)) / (32 << 10)
-	result := runFault(t, newControlScenario(t), Fault{Kind: FaultPrivateBatches, Duration: duration, Validators: []protocol.ValidatorID{6}})
-	if result.MaxAdvertisedFetchCount > maxFetchCount || result.MaxAdvertisedFetchCount == 0 {
-		t.Errorf("violation of %s: a validator pulled %d batches, expected 1 to %d", CheckOneCopy, result.MaxAdvertisedFetchCount, maxFetchCount)
-	}
+func TestBatchesThatFewValidatorsHoldDoNotDelayOthers(t *testing.T) {
+	runFault(t, newControlScenario(t), Fault{Kind: FaultPrivateBatches, Duration: 20 * time.Second, StakeShare: 0.3})
 }
 
 func TestLatencyReturnsToBaselineWhileBatcherIsDown(t *testing.T) {
@@ -98,11 +97,6 @@ func TestLatencyReturnsToBaselineWhileBatcherIsDown(t *testing.T) {
 	scenario.ValidatorCount, scenario.Phases[0].Rate = 60, 500
 	result := runFault(t, scenario, Fault{Kind: FaultFreezeKnown, Duration: duration, StakeShare: 0.3})
 	requireUsualLatency(t, result, 4*time.Second, duration)
-	// An attacker learns only the tickets that are revealed.
-	termCount := result.Timeline[len(result.Timeline)-1].Height/termBlockCount + 1
-	if count := result.Counters.RevealedTickets; count > 12*termCount {
-		t.Errorf("violation of %s: %d tickets were revealed in %d terms, expected at most 12 in each", CheckNoSmallTarget, count, termCount)
-	}
 }
 
 func TestLatencyReturnsToBaselineWhileMostRelaysAreDown(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 const (
 	receiveCost, sendCost = 10 * time.Microsecond, 8 * time.Microsecond // for each packet
 	openCodewordCost      = 50 * time.Microsecond
-	ticketCost            = 130 * time.Microsecond
 	objectCost            = 100 * time.Microsecond // to read or hash a fetched object
 	roundCost             = 15 * time.Millisecond  // consensus of one round
 	certificateCost       = 5 * time.Millisecond

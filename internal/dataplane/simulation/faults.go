@@ -74,8 +74,8 @@ func (s *simulator) applyFaults() {
 
 func (s *simulator) switchFault(f *activeFault, isActive bool) {
 	if f.isActive = isActive; isActive && f.Kind == FaultFreezeKnown {
-		known := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.revealTime == 0 })
-		slices.SortStableFunc(known, func(a, b *node) int { return cmp.Compare(b.lastBatcherTime, a.lastBatcherTime) })
+		known := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.proposedHeight == 0 })
+		slices.SortStableFunc(known, func(a, b *node) int { return cmp.Compare(b.proposedHeight, a.proposedHeight) })
 		f.targets = s.selectByStake(known, f.StakeShare)
 	}
 	for _, n := range f.targets {
@@ -107,7 +107,7 @@ func (s *simulator) freezeBatchers(f *activeFault) {
 	}
 	remaining := int64(f.StakeShare*float64(s.totalStake)) - int64(s.sumStake(func(n *node) bool { return n.isPaused }))
 	for _, n := range s.nodes {
-		isKnown := n.revealTime != 0 && s.now-n.revealTime > freezeReactionTime && s.now-n.lastBatcherTime < time.Second
+		isKnown := n.isBatcher() && s.now-s.chain[n.proposedHeight-1].proposedTime > freezeReactionTime
 		if isKnown && !n.isPaused && int64(n.Stake) <= remaining {
 			n.isPaused, remaining = true, remaining-int64(n.Stake)
 			f.targets, f.thawTimes = append(f.targets, n), append(f.thawTimes, s.now+freezeDuration)

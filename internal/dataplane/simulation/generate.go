@@ -66,7 +66,6 @@ func Generate(seed uint64) Scenario {
 		FaultPartition, FaultUnheard, FaultPause, FaultKill, FaultFreezeBatchers, FaultFreezeKnown, disturbanceOverload, disturbanceFlood, "",
 	}, ByzantineFaultKinds...)
 	fault := Fault{Kind: kinds[seed%uint64(len(kinds))], Start: disturbanceStart, Duration: duration, StakeShare: drawElement(random, 0.1, 0.2, 0.3)}
-	// The fault starts anywhere in a term.
 	fault.Start += time.Duration(random.IntN(8)) * time.Second
 	switch fault.Kind {
 	case disturbanceOverload:

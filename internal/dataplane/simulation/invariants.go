@@ -35,9 +35,10 @@ const (
 	// For each payload byte, batchers send at most maxBatchedRatio, and a validator receives maxReceivedRatio.
 	maxBatchedRatio, maxReceivedRatio = 1.25, 2.0
 	// These bound each validator's queues.
-	maxWaitingBytes, maxQueuedBytes, maxValidationBytes, maxHeldBytes = 128 << 20, 48 << 20, 64 << 20, 320 << 20
+	maxQueuedBytes, maxValidationBytes, maxHeldBytes = 128 << 20, 64 << 20, 320 << 20
 
-	// A validator that is laggingBlockCount blocks behind says so within lagDetectionTime, and soon gets no shards.
+	// A validator that is laggingBlockCount blocks behind says so within lagDetectionTime. At twice that lag it
+	// soon gets no shards.
 	laggingBlockCount                    = 3
 	lagDetectionTime, unsubscriptionTime = time.Second, 3 * time.Second
 	// A lag shrinks within each lagCheckInterval.
@@ -53,7 +54,8 @@ const (
 
 // lagObservation covers the time for which a running validator has been at least laggingBlockCount blocks behind.
 type lagObservation struct {
-	lagDuration time.Duration
+	// farDuration is the latest part of lagDuration in which it has been twice as far behind.
+	lagDuration, farDuration time.Duration
 	// firstLag is the lag at the start of the current lagCheckInterval, and firstShardBytes is
 	// receivedShardBytes after unsubscriptionTime.
 	firstLag        uint64
@@ -76,8 +78,8 @@ func (s *simulator) checkFlights() {
 			continue
 		}
 		totalBytes += f.ByteCount
-		if byBatcher[f.batcher] += f.ByteCount; f.batcher.isRunning() && byBatcher[f.batcher] > f.batcher.peakWindowBytes+2*maxBatchBytes {
-			s.reportViolation(CheckBoundedFlight, "validator %d has %d bytes in flight, and its largest window was %d", f.batcher.ID, byBatcher[f.batcher], f.batcher.peakWindowBytes)
+		if byBatcher[f.sender] += f.ByteCount; f.sender.isRunning() && byBatcher[f.sender] > f.sender.peakWindowBytes+2*maxBatchBytes {
+			s.reportViolation(CheckBoundedFlight, "validator %d has %d bytes in flight, and its largest window was %d", f.sender.ID, byBatcher[f.sender], f.sender.peakWindowBytes)
 		}
 	}
 	if limit := flightMarginBytes + int(flightSeconds*min(s.computePeakByteRate(), s.Network.ValidatorMegabits*1e6/8)); totalBytes > limit {
@@ -88,7 +90,7 @@ func (s *simulator) checkFlights() {
 func (s *simulator) checkNode(n *node) {
 	statistics := &n.statistics
 	n.peakWindowBytes = max(n.peakWindowBytes, statistics.WindowBytes)
-	if statistics.WaitingBytes > maxWaitingBytes || statistics.QueuedBytes > maxQueuedBytes || statistics.ValidationBytes > maxValidationBytes || statistics.HeldBytes > maxHeldBytes {
+	if statistics.QueuedBytes > maxQueuedBytes || statistics.ValidationBytes > maxValidationBytes || statistics.HeldBytes > maxHeldBytes {
 		s.reportViolation(CheckBoundedQueues, "validator %d has %+v", n.ID, *statistics)
 	}
 	if n.isSpinning {
@@ -145,13 +147,16 @@ func (s *simulator) checkLag(n *node) {
 	if n.lagDuration > lagDetectionTime && n.deliveryErr == nil {
 		s.reportViolation(CheckCannotDeliver, "validator %d accepts transfers while it is %d blocks behind", n.ID, lag)
 	}
+	if n.farDuration += sampleInterval; lag < 2*laggingBlockCount {
+		n.farDuration = 0
+	}
 	// Byzantine validators can send it shards anyway, and nobody hears the request of an unheard one.
-	if n.lagDuration <= unsubscriptionTime || n.isUnheard || n.isPartitioned || slices.ContainsFunc(s.faults, (*activeFault).isAttacking) {
+	if n.farDuration <= unsubscriptionTime || n.isUnheard || n.isPartitioned || slices.ContainsFunc(s.faults, (*activeFault).isAttacking) {
 		n.firstShardBytes = n.receivedShardBytes
 	}
-	limit := maxBatchBytes + int(s.computePeakByteRate()*n.lagDuration.Seconds()/4)
+	limit := maxBatchBytes + int(s.computePeakByteRate()*n.farDuration.Seconds()/4)
 	if byteCount := n.receivedShardBytes - n.firstShardBytes; byteCount > limit {
-		s.reportViolation(CheckLagShrinks, "validator %d received %d bytes of shards while it lagged for %v", n.ID, byteCount, n.lagDuration)
+		s.reportViolation(CheckLagShrinks, "validator %d received %d bytes of shards while it lagged for %v", n.ID, byteCount, n.farDuration)
 	}
 }
 
@@ -178,12 +183,11 @@ func (s *simulator) checkDelivery(n *node) {
 // idleFields are the fields of a dataplane.Core that are zero or empty once nothing is pending. A slice or map
 // in the middle of a path stands for each of its elements.
 var idleFields = strings.Fields(`
-	busyWorkerCount batches.held batches.byHash batches.prefixCounts batches.heldCharge
-	ingress.submissions ingress.keyCounts ingress.forwardedBytes ingress.waiting.totalCost ingress.outgoing
-	batcher.items batcher.buildingSince batcher.queue.totalCost window.flights window.flightBytes
-	reception.assemblies reception.byID reception.unfinished validation.required validation.queue.totalCost
-	pulls.byHash pulls.ordered pulls.requiredPrefixCounts subscription.unsubscribed subscription.isLagging
-	firms.heldCharge firms.queuedBytes firms.pullCount`)
+	store.held store.byHash store.byPrefix limits.heldCharge limits.senders.elements.heldCharge
+	submissions.byFingerprint submissions.keyCounts submissions.entryCount submissions.unbatchedCount forwarder.forwarded forwarder.outgoing
+	deferred.items deferred.queue.totalCost queue.items queue.forwardedBytes queue.lost queue.queue.totalCost window.flights window.byPrefix window.totalCharge
+	reception.assemblies reception.byID reception.unfinished reception.senders.elements.collectingBytes validation.required validation.queue.totalCost shares.senders availability.queries
+	pulls.byHash pulls.ordered subscriptions.unsubscribed subscriptions.isLagging subscriptions.isUnsubscribed`)
 
 func isIdle(value reflect.Value, path string) bool {
 	isCollection := value.Kind() == reflect.Slice || value.Kind() == reflect.Map
@@ -263,7 +267,7 @@ func (s *simulator) checkLatencies() {
 	switch {
 	case f.Kind == disturbanceFlood:
 		check, firstFirm = CheckFairShare, 1
-	case f.Kind == FaultTinyBatches || f.Kind == FaultLargeBatches || f.Kind == FaultFalseDemand:
+	case f.Kind == FaultTinyBatches || f.Kind == FaultLargeBatches || f.Kind == FaultFalseBacklog || f.Kind == FaultForwardFlood:
 		check = CheckFairShare
 	case !f.Kind.isByzantine() && f.Kind != FaultFreezeKnown:
 		return

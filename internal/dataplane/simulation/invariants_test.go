@@ -28,7 +28,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 	makeLag := func(_ *simulator, n *node) { n.handleCatchUpEvent(catchup.TargetRaised{Height: 1000}) }
 	for check, alter := range map[Check]func(*simulator, *node){
 		CheckBoundedFlight: func(s *simulator, n *node) {
-			s.recordBroadcast(n, &batch{batcher: n, Batch: dataplane.Batch{ByteCount: flightMarginBytes}})
+			s.recordBroadcast(n, &batch{Batch: dataplane.Batch{ByteCount: 2 * flightMarginBytes}})
 		},
 		CheckOneCopy:       func(s *simulator, _ *node) { s.result.BatchedBytes *= 3 },
 		CheckBoundedQueues: func(_ *simulator, n *node) { n.statistics.HeldBytes = maxHeldBytes + 1 },
@@ -39,7 +39,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 			n.handleEvent(dataplane.BatchRequired{Hash: protocol.Hash{1}})
 			clear(n.fetchIDs)
 		},
-		CheckFairShare:    delayTransfersIn(FaultFalseDemand),
+		CheckFairShare:    delayTransfersIn(FaultFalseBacklog),
 		CheckCertified:    func(s *simulator, _ *node) { s.openCount++ },
 		CheckUsualLatency: func(s *simulator, _ *node) { delayTransfers(s) },
 		CheckNoFalseBlame: func(s *simulator, n *node) { n.accused = s.nodes[1:2] },

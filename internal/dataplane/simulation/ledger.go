@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -18,7 +19,6 @@ var blockLimits = dataplane.BlockLimits{ByteCount: 160 << 20, BatchCount: 2048}
 // batch is shared by all validators. Only the code between two steps changes it.
 type batch struct {
 	dataplane.Batch
-	batcher   *node
 	transfers []*transfer
 	isInvalid bool
 	// height is that of the first block that lists it, or 0.
@@ -89,7 +89,7 @@ func (n *node) storeBatch(b *batch) *dataplane.Batch {
 	if !n.isRecent(b) {
 		n.pending[b] = true
 	}
-	if n.simulator.OmitsUnusedEntries && !n.isGateway && n.now > n.lastBatcherTime+roundInterval {
+	if n.simulator.OmitsUnusedEntries && !n.isGateway && !n.isBatcher() {
 		return &dataplane.Batch{Hash: b.Hash, ByteCount: b.ByteCount}
 	}
 	return &b.Batch
@@ -102,17 +102,16 @@ func (n *node) dropBatch(b *batch) {
 	delete(n.pending, b)
 }
 
-func drawHash(draw func() uint64) (hash protocol.Hash) {
-	binary.BigEndian.PutUint64(hash[:], draw())
-	binary.BigEndian.PutUint64(hash[8:], draw())
-	return hash
-}
-
 // newBatch returns a batch that other validators can look up once encodeBatch has returned and the step has ended.
 func (n *node) newBatch(transfers []*transfer) *batch {
-	b := &batch{Batch: dataplane.Batch{Hash: drawHash(n.random.Uint64)}, batcher: n, transfers: transfers}
+	b, digest := &batch{transfers: transfers}, sha256.New()
 	for _, t := range transfers {
 		b.Entries, b.ByteCount = append(b.Entries, t.Entry), b.ByteCount+t.ByteCount
+		digest.Write(binary.BigEndian.AppendUint64(nil, t.Fingerprint))
+	}
+	b.Hash = protocol.Hash(digest.Sum(nil))
+	if known := n.simulator.batches[b.Hash]; known != nil {
+		return known
 	}
 	return b
 }
@@ -133,6 +132,10 @@ func (n *node) encodeBatch(b *batch, header erasure.Header, parity dataplane.Par
 func (s *simulator) publishBatches() {
 	for _, n := range s.nodes {
 		for _, c := range n.newCodewords {
+			if known := s.batches[c.batch.Hash]; known != nil && known != c.batch {
+				n.replaceBatch(c.batch, known)
+				c.batch = known
+			}
 			s.codewords[c.header.ID], s.batches[c.batch.Hash] = c, c.batch
 			s.recordBroadcast(n, c.batch)
 		}
@@ -140,5 +143,13 @@ func (s *simulator) publishBatches() {
 			b.validatedStake += n.Stake
 		}
 		n.newCodewords, n.storedBatches = n.newCodewords[:0], n.storedBatches[:0]
+	}
+}
+
+// replaceBatch merges two equal batches that were built in one step.
+func (n *node) replaceBatch(duplicate, known *batch) {
+	if n.pending[duplicate] {
+		delete(n.pending, duplicate)
+		n.pending[known] = true
 	}
 }

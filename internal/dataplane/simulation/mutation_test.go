@@ -17,55 +17,47 @@ var controls = []struct {
 	check                                   Check
 }{
 	{
-		"window", "window.go", "func (c *Core) isWindowFull() bool {", "func (c *Core) isWindowFull() bool { return false;",
+		"window", "window.go", "if w.isSilent() || float64(w.totalCharge) >= w.computeSize() {", "if false {",
 		"TestBacklogIsBoundedDuringStallAndDrains", CheckBoundedFlight,
 	},
 	{
-		"admission", "admission.go", "if f == nil || len(f.items) == 0 {", "if true {",
+		"admission", "batch_queue.go", "if flow.Len() == 0 ||", "if true ||",
 		"TestTenTimesPeakLoadIsRefusedAndLatencyRecovers", CheckBoundedQueues,
 	},
 	{
-		"fair_share_of_credit", "credit.go", "firmShare := min(level*f.weight, budget)", "firmShare := min(level, 0) + budget*demands[f]/(demands[firms[len(firms)-1]]+budget)",
-		"TestFalseDemandDoesNotTakeTheCreditOfOthers", CheckFairShare,
-	},
-	{
-		"fair_queue", "fair_queue.go", "return uint32(transaction.Firm)", "return 0",
+		"fair_queue", "batch_queue.go", "q.queue.Push(key,", "q.queue.Push(flowKey{},",
 		"TestBurstOfOneFirmDoesNotDelayOthers", CheckFairShare,
 	},
 	{
-		"fair_share_inside_a_firm", "credit.go", "if math.IsInf(firmLevel, 1) {", "if true {",
-		"TestFalseDemandDoesNotTakeTheCreditOfOthers", CheckFairShare,
-	},
-	{
-		"fair_share_of_receivers", "allowance.go", "byteCount int, factor float64) bool {\n\tif !c.isElected(sender) {", "byteCount int, factor float64) bool {\n\treturn true\n\tif !c.isElected(sender) {",
+		"limit_of_small_batches", "sender_limits.go", "if byteCount >= minBatchBytes/2 {", "if true {",
 		"TestTinyBatchesOfOneValidatorDoNotDelayOthers", CheckFairShare,
 	},
 	{
-		"retry_budget", "retry_budget.go", "if !budget.tryCharge(c.now, limit, byteCount) {", "if false {",
-		"TestPullsOfAdvertisedBatchesStayWithinTheRetryBudget", CheckOneCopy,
+		"availability", "availability.go", "return held.hasNewTransfer() && now >= held.listableTime", "return held.hasNewTransfer()",
+		"TestBatchesThatFewValidatorsHoldDoNotDelayOthers", CheckNoSmallTarget,
 	},
 	{
-		"succession", "election.go", "func (c *Core) isBatcherLive(p *peer) bool {", "func (c *Core) isBatcherLive(p *peer) bool { return p.validator != nil;",
+		"deadline_of_forwards", "forwarder.go", "sent.sendTime < deadline &&", "false &&",
 		"TestLatencyReturnsToBaselineWhileBatcherIsDown", CheckNoSmallTarget,
 	},
 	{
-		"secrecy", "election.go", "hasShortage := ", "hasShortage := true || ",
-		"TestLatencyReturnsToBaselineWhileBatcherIsDown", CheckNoSmallTarget,
+		"deferral", "sending.go", "if mayDefer &&", "if false && mayDefer &&",
+		"TestRetriesDuringAHaltAreBroadcastAboutOnce", CheckOneCopy,
 	},
 	{
-		"relay_health", "relays.go", "func (c *Core) isRelayHealthy(relay *peer) bool {", "func (c *Core) isRelayHealthy(relay *peer) bool { return true;",
+		"relay_health", "relays.go", "relay != s.self && !isSilent && !state.hasMissedShard", "relay != s.self && (true || isSilent)",
 		"TestLatencyReturnsToBaselineWhileMostRelaysAreDown", CheckUsualLatency,
 	},
 	{
-		"unsubscription", "assembly.go", ", Excluded: c.subscription.unsubscribed", "",
+		"unsubscription", "reception.go", ", Excluded: r.subscriptions.listUnsubscribed()", "",
 		"TestLaggingValidatorSaysSoAndUnsubscribes", CheckLagShrinks,
 	},
 	{
-		"refusal_while_lagging", "reachability.go", "case c.subscription.isLagging:", "case false:",
+		"refusal_while_lagging", "sending.go", "case c.subscriptions.isLagging:", "case false:",
 		"TestLaggingValidatorSaysSoAndUnsubscribes", CheckCannotDeliver,
 	},
 	{
-		"refusal_while_unheard", "reachability.go", "> c.computeUnheardTimeout()", "> never",
+		"refusal_while_unheard", "sending.go", "case c.window.isUnheard():", "case false:",
 		"TestUnheardValidatorSendsItsClientsElsewhere", CheckCannotDeliver,
 	},
 }

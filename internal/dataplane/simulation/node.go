@@ -13,6 +13,8 @@ import (
 
 const (
 	minWorkerCount = 4
+	// The transport sends at linkShare of a validator's link. It is taken to know that, and no link that is shared.
+	linkShare = 0.9
 	// maxTicksPerSlice timer events in one time slice show a deadline that does not advance.
 	maxTicksPerSlice = 10_000
 )
@@ -32,8 +34,8 @@ type node struct {
 	// isByzantine holds for the whole run, and attack only while it misbehaves.
 	isByzantine bool
 	attack      *attack
-	// lastBatcherTime is when it last sent a heartbeat, and revealTime when it did so after a silence.
-	lastBatcherTime, revealTime time.Duration
+	// proposedHeight is that of the latest certified block that it proposed, or 0.
+	proposedHeight uint64
 
 	endpoint
 	storage
@@ -67,9 +69,9 @@ func (n *node) startProcess() {
 	n.pending, n.retained = make(map[*batch]bool), make(map[*batch]bool)
 	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetches: make(map[catchup.FetchID]dataplane.FetchBatch)}
 	n.core = dataplane.New(dataplane.Config{
-		Environment: n, RoundInterval: roundInterval,
+		OpenCodeword: n.openCodeword, RoundInterval: roundInterval,
 		WorkerCount: max(minWorkerCount, int(s.CoresPerHost)/s.ValidatorsPerHost), FirstSequence: uint64(n.now.Microseconds()) + 1,
-		Head: dataplane.BlockApplied{Height: n.GetHeight(), NextLimits: blockLimits}, Random: n.random,
+		Head: n.describeHead(), Random: n.random,
 	}, n.now)
 	n.catchUp = catchup.NewCore(catchup.Config{Host: n, Random: n.random, MaxReads: 2})
 	var siblings []protocol.ValidatorID
@@ -103,7 +105,7 @@ func (n *node) runTimeSlice(start time.Duration) {
 		}
 		if n.now = max(n.now, min(deadline, catchUpDeadline)); deadline < catchUpDeadline {
 			n.reportLag()
-			n.handleEvent(dataplane.Tick{})
+			n.handleEvent(dataplane.Tick{LinkRate: linkShare * n.simulator.Network.ValidatorMegabits * 1e6 / 8})
 		} else {
 			n.handleCatchUpEvent(catchup.TimerExpired{})
 		}
@@ -117,7 +119,7 @@ func (n *node) reportLag() { n.handleEvent(dataplane.LagChanged{BlockCount: n.ge
 
 func (n *node) receiveData(from *node, message dataplane.Message) {
 	if n.attack != nil {
-		message = n.attack.filterReceived(message)
+		message = n.attack.filterReceived(from, message)
 	}
 	n.received = dataplane.MessageReceived{From: from.ID, Message: message}
 	n.handleEvent(&n.received)
@@ -136,9 +138,6 @@ func (n *node) performAction(action dataplane.Action) {
 	case dataplane.Send:
 		n.sendFiltered(s.nodes[action.To], action.Message, nil)
 	case dataplane.Broadcast:
-		if action.Message.GetKind() == dataplane.KindHeartbeat {
-			n.recordHeartbeat()
-		}
 		n.sendFiltered(nil, action.Message, action.Excluded)
 	case *dataplane.BuildBatch:
 		n.startThread(s.scaleCost(signatureCost+decodeCost, len(action.Transactions)), func() { n.handleEvent(n.buildBatch(action)) })
@@ -161,13 +160,6 @@ func (n *node) performAction(action dataplane.Action) {
 	}
 }
 
-func (n *node) recordHeartbeat() {
-	if n.revealTime == 0 || n.now-n.lastBatcherTime > roundInterval {
-		n.revealTime = n.now + 1
-	}
-	n.lastBatcherTime = n.now
-}
-
 func (n *node) sendFiltered(to *node, message dataplane.Message, excluded []protocol.ValidatorID) {
 	if n.attack != nil {
 		n.attack.sendAltered(to, message, excluded)
@@ -179,8 +171,8 @@ func (n *node) sendFiltered(to *node, message dataplane.Message, excluded []prot
 func (n *node) buildBatch(job *dataplane.BuildBatch) dataplane.BatchBuilt {
 	var transfers []*transfer
 	for _, queued := range job.Transactions {
-		if n.CanTakePosition(queued.Transaction) {
-			transfers = append(transfers, n.simulator.getTransfer(queued.Transaction))
+		if t := n.simulator.getTransfer(queued.Transaction); !n.hasApplied(t.height) {
+			transfers = append(transfers, t)
 		}
 	}
 	if len(transfers) == 0 {
@@ -213,35 +205,10 @@ func (n *node) validateBatch(job *dataplane.ValidateBatch) {
 	})
 }
 
-// OpenCodeword implements dataplane.Environment.
-func (n *node) OpenCodeword(_ *protocol.Validator, shard *erasure.Shard) dataplane.Codeword {
+func (n *node) openCodeword(_ *protocol.Validator, shard *erasure.Shard) dataplane.Codeword {
 	n.receiveCredit -= n.simulator.scaleCost(openCodewordCost, 1)
 	if c := n.simulator.codewords[shard.ID]; c != nil && c.header == shard.Header && c.Verify(shard) {
 		return c
 	}
 	return nil
-}
-
-func (s *simulator) computeTicket(id protocol.ValidatorID, ticket dataplane.TicketDraw) (proof protocol.VRFProof, result protocol.Hash) {
-	result = drawHash(rand.NewChaCha8(drawHash(rand.NewPCG(s.Seed, ticket.Term<<16|uint64(id)).Uint64)).Uint64)
-	copy(proof[:], result[:])
-	return proof, result
-}
-
-// ProveTicket implements dataplane.Environment.
-func (n *node) ProveTicket(ticket dataplane.TicketDraw) (proof protocol.VRFProof, result protocol.Hash, isProven bool) {
-	proof, result = n.simulator.computeTicket(n.ID, ticket)
-	return proof, result, true
-}
-
-// VerifyTicket implements dataplane.Environment.
-func (n *node) VerifyTicket(validator *protocol.Validator, ticket dataplane.TicketDraw, proof protocol.VRFProof) (protocol.Hash, bool) {
-	n.receiveCredit -= n.simulator.scaleCost(ticketCost, 1)
-	expected, result := n.simulator.computeTicket(validator.ID, ticket)
-	return result, proof == expected && ticket.SeedHeight <= n.GetHeight()
-}
-
-// CanTakePosition implements dataplane.Environment.
-func (n *node) CanTakePosition(transaction *dataplane.Transaction) bool {
-	return !n.hasApplied(n.simulator.getTransfer(transaction).height)
 }

@@ -29,8 +29,6 @@ type Result struct {
 	// PayloadBytes were certified. BatchedBytes were broadcast by honest batchers, and ReceivedBytes is the
 	// mean of the honest validators.
 	PayloadBytes, BatchedBytes, ReceivedBytes int
-	// MaxAdvertisedFetchCount is the most advertised batches that one honest validator pulled.
-	MaxAdvertisedFetchCount int
 	// Counters sums the last processes of the honest validators.
 	Counters dataplane.Counters
 
@@ -48,9 +46,9 @@ type Second struct {
 	OfferedCount, CertifiedCount int
 	P99                          time.Duration
 	Height                       uint64
-	// Batcher is the state of the honest batcher with the most bytes in flight.
-	Batcher                                                     dataplane.Statistics
-	UnvalidatedBytes, WaitingBytes, BatcherCount, LaggingCount  int
+	// Sender is the state of the honest validator with the most bytes in flight.
+	Sender                                                      dataplane.Statistics
+	UnvalidatedBytes, WaitingBytes, SenderCount, LaggingCount   int
 	DroppedPacketCount, FetchedBatchCount, RetriedTransferCount int
 	// BusyShare is the hosts' mean CPU use.
 	BusyShare float64
@@ -122,13 +120,13 @@ func (r *Result) ComputeLongestGap(start, end time.Duration) (gap time.Duration)
 // FormatTimeline returns a table with a row for each second. Bytes are in thousands, and times in milliseconds.
 func (r *Result) FormatTimeline() string {
 	var table strings.Builder
-	table.WriteString("second offered certified   p99 height cpu% unvalidated  window  flight  queued quorum  base congested lanes batchers  waiting lagging  dropped fetched retried\n")
+	table.WriteString("second offered certified   p99 height cpu% unvalidated capacity   load   rate  flight quorum  base delivery unlisted senders  waiting lagging  dropped fetched retried\n")
 	for index, row := range r.Timeline {
-		b := &row.Batcher
-		fmt.Fprintf(&table, "%6d %7d %9d %5d %6d %4.0f %11d %7d %7d %7d %6d %5d %9t %5d %8d %8d %7d %8d %7d %7d\n",
+		s := &row.Sender
+		fmt.Fprintf(&table, "%6d %7d %9d %5d %6d %4.0f %11d %8.0f %6.0f %6.0f %7d %6d %5d %8.2f %8d %7d %8d %7d %8d %7d %7d\n",
 			index, row.OfferedCount, row.CertifiedCount, row.P99.Milliseconds(), row.Height, 100*row.BusyShare, row.UnvalidatedBytes/1000,
-			b.WindowBytes/1000, b.FlightBytes/1000, b.QueuedBytes/1000, b.QuorumDelay.Milliseconds(), b.BaseDelay.Milliseconds(), b.IsCongested, b.LaneCount,
-			row.BatcherCount, row.WaitingBytes/1000, row.LaggingCount, row.DroppedPacketCount, row.FetchedBatchCount, row.RetriedTransferCount)
+			s.Capacity/1000, s.Load/1000, s.OwnRate/1000, s.FlightBytes/1000, s.QuorumDelay.Milliseconds(), s.BaseDelay.Milliseconds(), s.DeliveryRatio, s.UnlistedBytes/1000,
+			row.SenderCount, row.WaitingBytes/1000, row.LaggingCount, row.DroppedPacketCount, row.FetchedBatchCount, row.RetriedTransferCount)
 	}
 	return table.String()
 }

@@ -66,9 +66,9 @@ const (
 	FaultPause   FaultKind = "pause"
 	// FaultKill restarts the targets with their applied blocks and no pending batch.
 	FaultKill FaultKind = "kill"
-	// FaultFreezeBatchers pauses each validator for freezeDuration once it reveals a ticket, up to StakeShare at once.
+	// FaultFreezeBatchers pauses each validator for freezeDuration once it is known as a batcher, up to StakeShare at once.
 	FaultFreezeBatchers FaultKind = "freeze_batchers"
-	// FaultFreezeKnown pauses the validators that have revealed a ticket before Start, the latest first.
+	// FaultFreezeKnown pauses the validators that have proposed a block before Start, the latest first.
 	FaultFreezeKnown FaultKind = "freeze_known"
 )
 

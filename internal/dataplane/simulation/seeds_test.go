@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 )
@@ -12,36 +11,18 @@ import (
 var (
 	firstSeed      = flag.Uint64("first-seed", 1, "first seed of TestRandomScenarios, and seed of the TestStudy tests")
 	seedCount      = flag.Uint64("seeds", 2, "number of seeds of TestRandomScenarios")
-	isStrict       = flag.Bool("strict", false, "also fail on the violations in openFaults")
 	printsTimeline = flag.Bool("timeline", false, "log each run's timeline")
 )
 
-// openFaults has the checks that the data plane is known to fail under a fault. journal/data-plane-simulation.md
-// has each cause. TestRandomScenarios logs these violations, and fails on any other.
-var openFaults = map[FaultKind][]Check{
-	FaultUnheard:         {CheckCannotDeliver},
-	FaultTinyBatches:     {CheckFairShare},
-	FaultLargeBatches:    {CheckFairShare, CheckUsualLatency},
-	FaultPrivateBatches:  {CheckNoSmallTarget, CheckUsualLatency},
-	FaultInvalidBatches:  {CheckNoSmallTarget},
-	FaultFalseQueue:      {CheckNoSmallTarget},
-	FaultFalseCredit:     {CheckNoSmallTarget},
-	FaultSelectiveShards: {CheckNoSmallTarget},
-}
-
-// runScenario fails the test on any violation of a check that is not in openChecks.
-func runScenario(t *testing.T, scenario Scenario, openChecks ...Check) *Result {
+// runScenario fails the test on any violation.
+func runScenario(t *testing.T, scenario Scenario) *Result {
 	t.Helper()
 	result := Run(scenario)
 	if *printsTimeline {
 		t.Logf("\n%s%+v", result.FormatTimeline(), result.Counters)
 	}
 	for _, violation := range result.Violations {
-		if slices.Contains(openChecks, violation.Check) && !*isStrict {
-			t.Log("known:", violation)
-		} else {
-			t.Error(violation)
-		}
+		t.Error(violation)
 	}
 	if t.Failed() {
 		t.Logf("scenario %+v", scenario)
@@ -53,12 +34,7 @@ func TestRandomScenarios(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			scenario := Generate(seed)
-			var openChecks []Check
-			for _, fault := range scenario.Faults {
-				openChecks = append(openChecks, openFaults[fault.Kind]...)
-			}
-			runScenario(t, scenario, openChecks...)
+			runScenario(t, Generate(seed))
 		})
 	}
 }

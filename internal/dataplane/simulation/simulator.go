@@ -101,7 +101,6 @@ func (s *simulator) addNode(f *firm, stake uint64) {
 	n := &node{
 		Validator: protocol.Validator{ID: protocol.ValidatorID(id), Firm: protocol.FirmID(len(s.firms)), Stake: stake},
 		simulator: s, host: s.hosts[id%len(s.hosts)], firm: f, randomSource: rand.NewPCG(s.random.Uint64(), s.random.Uint64()),
-		lastBatcherTime: -time.Hour,
 		endpoint: endpoint{
 			region: s.random.IntN(regionCount), uplink: newLink(s.Network.ValidatorMegabits), downlink: newLink(s.Network.ValidatorMegabits),
 			inTransit: make([][]*packet, 1<<bits.Len(uint(maxTransitTime/s.Step))), lastArrivalSteps: make([]int32, s.ValidatorCount),

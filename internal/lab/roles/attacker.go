@@ -40,9 +40,9 @@ type Attacker struct {
 	// pending has the observations that the attacker cannot act on yet, oldest first.
 	pending []delayedObservation
 	round   uint64
-	// scheduled follows from round. announced has the time of each role's latest announcement.
+	// scheduled follows from round. announced has the roles that broadcasts have revealed.
 	scheduled []Role
-	announced map[Role]time.Duration
+	announced map[Role]bool
 	frozen    map[protocol.ValidatorID]Freeze
 }
 
@@ -51,7 +51,7 @@ type Attacker struct {
 func NewAttacker(genesis *protocol.Genesis, stakeShare float64, reaction time.Duration) *Attacker {
 	a := &Attacker{
 		genesis: genesis, reaction: reaction, maxStake: uint64(stakeShare * float64(sumStake(&genesis.Snapshot))),
-		announced: make(map[Role]time.Duration), frozen: make(map[protocol.ValidatorID]Freeze),
+		announced: make(map[Role]bool), frozen: make(map[protocol.ValidatorID]Freeze),
 	}
 	a.enterRound(1)
 	return a
@@ -72,15 +72,10 @@ func (a *Attacker) applyObservations(now time.Duration) {
 			a.enterRound(observation.DecidedRound + 1)
 		}
 		if observation.Role != nil {
-			a.announced[*observation.Role] = observation.dueTime
+			a.announced[*observation.Role] = true
 		}
 	}
-	maps.DeleteFunc(a.announced, func(role Role, announcementTime time.Duration) bool {
-		if role.LastRound == 0 {
-			return now >= announcementTime+FreezeDuration
-		}
-		return role.LastRound < a.round
-	})
+	maps.DeleteFunc(a.announced, func(role Role, _ bool) bool { return role.LastRound < a.round })
 }
 
 func (a *Attacker) enterRound(round uint64) {

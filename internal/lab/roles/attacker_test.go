@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
-	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -47,10 +46,13 @@ func TestAnnouncedBatcherDisplacesACollectorAfterTheReactionTime(t *testing.T) {
 	a := newTestAttacker()
 	collectors := slices.Sorted(slices.Values(consensus.ListFixedCollectors(&a.genesis.Snapshot, consensus.RoundPeriod{Round: 1})))
 	requireFrozen(t, a, 0, collectors[0], collectors[1])
-	a.Observe(time.Second, Observation{Role: &Role{Validator: 99, Kind: KindBatcher}})
+	a.Observe(time.Second, Observation{Role: &Role{99, KindBatcher, 3, 3}})
 	requireFrozen(t, a, time.Second+reaction-1, collectors[0], collectors[1])
 	requireFrozen(t, a, time.Second+reaction, collectors[0], 99)
-	requireFrozen(t, a, time.Second+reaction+FreezeDuration, collectors[0], collectors[1])
+	a.Observe(2*time.Second, Observation{DecidedRound: 3})
+	if _, isFrozen := a.UpdateFreezes(time.Second + reaction + FreezeDuration)[99]; isFrozen {
+		t.Error("the batcher is frozen again after its round")
+	}
 }
 
 func TestAggregatorIsATargetOnlyInItsRound(t *testing.T) {
@@ -72,15 +74,20 @@ func (l *loopback) Handle(_ transport.Channel, handler transport.Handler) { l.ha
 func (l *loopback) Broadcast(_ transport.Channel, message []byte) { l.handler(7, message) }
 
 func TestTapReportsOwnAndReceivedAnnouncements(t *testing.T) {
-	for readsReceived, expected := range map[bool][]protocol.ValidatorID{false: {3}, true: {3, 7}} {
-		var batchers []protocol.ValidatorID
+	const proposer = 5
+	vote := consensus.EncodeMessage(&consensus.CommitteeVote{Priority: consensus.Priority{RoundPeriod: consensus.RoundPeriod{Round: 8}, Proposer: proposer}, IsAggregator: true})
+	batcher := Role{proposer, KindBatcher, 10, 10}
+	for readsReceived, expected := range map[bool][]Role{
+		false: {{3, KindAggregator, 8, 8}, batcher},
+		true:  {{3, KindAggregator, 8, 8}, batcher, {7, KindAggregator, 8, 8}, batcher},
+	} {
+		var roles []Role
 		tap := &Tap{Messenger: new(loopback), Self: 3, ReadsReceived: readsReceived}
-		tap.Report = func(observation Observation) { batchers = append(batchers, observation.Role.Validator) }
-		tap.Handle(transport.Data, func(protocol.ValidatorID, []byte) {})
-		tap.Broadcast(transport.Data, []byte{byte(dataplane.KindHeartbeat)})
-		tap.Broadcast(transport.Data, []byte{byte(dataplane.KindForward)})
-		if !slices.Equal(batchers, expected) {
-			t.Errorf("with ReadsReceived %t the batchers are %v, expected %v", readsReceived, batchers, expected)
+		tap.Report = func(observation Observation) { roles = append(roles, *observation.Role) }
+		tap.Handle(transport.Consensus, func(protocol.ValidatorID, []byte) {})
+		tap.Broadcast(transport.Consensus, vote)
+		if !slices.Equal(roles, expected) {
+			t.Errorf("with ReadsReceived %t the roles are %v, expected %v", readsReceived, roles, expected)
 		}
 	}
 }

@@ -4,7 +4,6 @@ package roles
 
 import (
 	"github.com/dovetail-clearing/dovetail/internal/consensus"
-	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -21,8 +20,7 @@ const (
 
 func (k Kind) String() string { return [...]string{"batcher", "aggregator", "collector"}[k] }
 
-// Role is a validator's role from FirstRound to LastRound. With both 0 the rounds are unknown, and the
-// role counts as current for FreezeDuration.
+// Role is a validator's role from FirstRound to LastRound.
 type Role struct {
 	Validator             protocol.ValidatorID
 	Kind                  Kind
@@ -68,24 +66,22 @@ func (t *Tap) Handle(channel transport.Channel, handler transport.Handler) {
 }
 
 func (t *Tap) inspectMessage(channel transport.Channel, sender protocol.ValidatorID, data []byte) {
-	switch channel {
-	case transport.Data:
-		// Only its heartbeat reveals a batcher.
-		if len(data) > 0 && dataplane.Kind(data[0]) == dataplane.KindHeartbeat {
-			t.Report(Observation{Role: &Role{Validator: sender, Kind: KindBatcher}})
-		}
-	case transport.Consensus:
-		message, err := consensus.DecodeMessage(data)
-		if err != nil {
-			return
-		}
-		switch m := message.(type) {
-		case *consensus.CommitQuorum:
-			t.Report(Observation{DecidedRound: m.Round})
-		case *consensus.CommitteeVote:
-			if round := m.Priority.Round; m.IsAggregator {
-				t.Report(Observation{Role: &Role{Validator: sender, Kind: KindAggregator, FirstRound: round, LastRound: round}})
-			}
+	if channel != transport.Consensus {
+		return
+	}
+	message, err := consensus.DecodeMessage(data)
+	if err != nil {
+		return
+	}
+	switch m := message.(type) {
+	case *consensus.CommitQuorum:
+		t.Report(Observation{DecidedRound: m.Round})
+	case *consensus.CommitteeVote:
+		round := m.Priority.Round
+		if m.IsAggregator {
+			t.Report(Observation{Role: &Role{Validator: sender, Kind: KindAggregator, FirstRound: round, LastRound: round}})
+			// The proposer that the committee votes for is the batcher of the round after the next.
+			t.Report(Observation{Role: &Role{Validator: m.Priority.Proposer, Kind: KindBatcher, FirstRound: round + 2, LastRound: round + 2}})
 		}
 	}
 }

@@ -1,0 +1,226 @@
+package dataplane
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/fairqueue"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// A batch is cut at maxBatchBytes, or a batch interval after the previous one, because each costs every
+	// validator a signature check. Forwarded transactions have used a hop, so minBatchBytes of them wait only
+	// for forwardedBatchInterval.
+	minBatchBytes, maxBatchBytes                = 32 << 10, 128 << 10
+	minBatchInterval, batchIntervalPerValidator = 150 * time.Millisecond, 100 * time.Microsecond
+	forwardedBatchInterval                      = 50 * time.Millisecond
+
+	// The queue accepts what its rate sends in maxQueueWait, and at most maxQueuedBytes.
+	maxQueueWait, maxQueuedBytes = time.Second, 64 << 20
+	// After a halt, the accepted backlog starts at haltLimitFactor times the actual one, and falls by
+	// haltLimitDecay of each byte that leaves. So the usual load is accepted while the backlog drains.
+	haltLimitFactor, haltLimitDecay = 2, 0.25
+)
+
+// Retryable refusals, for use with errors.Is.
+var (
+	// ErrFirmQuota reports that one firm's backlog is over its share, while other firms are served.
+	ErrFirmQuota = errors.New("firm is over its quota")
+	// ErrOverloaded reports that the validator holds as many unbatched transactions as it can soon deliver.
+	ErrOverloaded = errors.New("validator is overloaded")
+)
+
+func (e *environment) computeBatchInterval() time.Duration {
+	return min(minBatchInterval+time.Duration(len(e.current))*batchIntervalPerValidator, e.chain.roundInterval/8)
+}
+
+// flowKey gives a firm's operations a flow of their own, so a flood from a stolen payment key cannot delay the key's
+// revocation. A forward counts for the forwarder's firm, because its signature is not yet checked.
+type flowKey struct {
+	firm                     protocol.FirmID
+	isOperation, isForwarded bool
+}
+
+type queueItem = fairqueue.Item[QueuedTransaction]
+
+// batchQueue holds the transactions for this validator's next batches, once each, and serves the firms by weight.
+// Its size is bounded by admission for submissions, and by a deadline for forwards.
+type batchQueue struct {
+	*environment
+	queue fairqueue.Queue[flowKey, QueuedTransaction]
+	// items also has the transactions of the batches that are being built, by fingerprint.
+	items          map[uint64]*queueItem
+	forwardedBytes int
+	// lost has the transactions of batches that are to be sent again, before any other.
+	lost        [][]QueuedTransaction
+	lastCutTime time.Duration
+
+	// byteLimit is the backlog that is accepted, of which haltLimit is due to a halt. backloggedWeight is the
+	// total weight of the flows that wait.
+	byteLimit, haltLimit, backloggedWeight float64
+}
+
+func newBatchQueue(e *environment) *batchQueue {
+	return &batchQueue{environment: e, items: make(map[uint64]*queueItem), lastCutTime: distantPast, byteLimit: maxQueuedBytes}
+}
+
+func (q *batchQueue) isEmpty() bool { return q.queue.IsEmpty() && len(q.lost) == 0 }
+
+func (q *batchQueue) getByteCount() int { return q.queue.GetTotalCost() }
+
+func (q *batchQueue) getFirmByteCount(firm protocol.FirmID) int {
+	return q.queue.GetFlow(flowKey{firm: firm}).GetTotalCost()
+}
+
+func (q *batchQueue) hasForwards() bool { return q.forwardedBytes > 0 }
+
+func (q *batchQueue) hasTransaction(fingerprint uint64) bool { return q.items[fingerprint] != nil }
+
+// pushSubmission replaces a forwarded copy, which a deadline could drop.
+func (q *batchQueue) pushSubmission(transaction *Transaction) {
+	q.removeTransaction(transaction.Fingerprint)
+	if !q.hasTransaction(transaction.Fingerprint) {
+		q.push(flowKey{firm: transaction.Firm, isOperation: transaction.IsOperation}, QueuedTransaction{Transaction: transaction, IsVerified: true})
+	}
+}
+
+// pushForward takes a transaction that hasTransaction denies.
+func (q *batchQueue) pushForward(transaction *Transaction, forwarder *peer) {
+	q.forwardedBytes += transaction.ByteCount
+	q.push(flowKey{firm: forwarder.firm.id, isForwarded: true}, QueuedTransaction{Transaction: transaction, Forwarder: forwarder.id})
+}
+
+func (q *batchQueue) push(key flowKey, queued QueuedTransaction) {
+	item := &queueItem{Value: queued, Cost: queued.ByteCount, EnqueueTime: q.now}
+	q.items[queued.Fingerprint] = item
+	q.queue.Push(key, q.getFirmWeight(key.firm), item)
+}
+
+func (q *batchQueue) pushLostBatch(transactions []QueuedTransaction) {
+	q.lost = append(q.lost, transactions)
+}
+
+func (q *batchQueue) recordDeparture(item *queueItem) {
+	if !item.Value.IsVerified {
+		q.forwardedBytes -= item.Cost
+	}
+	q.haltLimit = max(q.haltLimit-haltLimitDecay*float64(item.Cost), 0)
+}
+
+// removeTransaction ignores a transaction that is absent or being built.
+func (q *batchQueue) removeTransaction(fingerprint uint64) {
+	if item := q.items[fingerprint]; item != nil && item.IsQueued() {
+		q.queue.Remove(item)
+		q.recordDeparture(item)
+		delete(q.items, fingerprint)
+	}
+}
+
+// getCutTime returns when the next batch is due, or never.
+func (q *batchQueue) getCutTime() time.Duration {
+	switch {
+	case q.isEmpty():
+		return never
+	case len(q.lost) > 0 || q.getByteCount() >= maxBatchBytes:
+		return q.lastCutTime
+	case q.forwardedBytes >= minBatchBytes:
+		return q.lastCutTime + forwardedBatchInterval
+	}
+	return q.lastCutTime + q.computeBatchInterval()
+}
+
+// cutBatch returns at least one transaction, and more up to maxByteCount. finishBatch must follow.
+func (q *batchQueue) cutBatch(maxByteCount int) (transactions []QueuedTransaction, byteCount int) {
+	q.lastCutTime = q.now
+	if len(q.lost) > 0 {
+		transactions, q.lost[0], q.lost = q.lost[0], nil, q.lost[1:]
+		for _, queued := range transactions {
+			byteCount += queued.ByteCount
+		}
+		return transactions, byteCount
+	}
+	for !q.queue.IsEmpty() && (byteCount == 0 || byteCount+q.queue.Peek().Cost <= maxByteCount) {
+		item := q.queue.Pop()
+		q.recordDeparture(item)
+		transactions, byteCount = append(transactions, item.Value), byteCount+item.Cost
+	}
+	return transactions, byteCount
+}
+
+func (q *batchQueue) finishBatch(transactions []QueuedTransaction) {
+	for _, queued := range transactions {
+		if item := q.items[queued.Fingerprint]; item != nil && !item.IsQueued() {
+			delete(q.items, queued.Fingerprint)
+		}
+	}
+}
+
+// hasBacklog reports that the rate, and not the batch interval, has kept transactions waiting.
+func (q *batchQueue) hasBacklog() bool {
+	return len(q.lost) > 0 || q.getByteCount() >= minBatchBytes && q.now-q.queue.GetOldestTime() > q.computeBatchInterval()
+}
+
+// dropExpired drops the forwards that arrived before forwardDeadline, and returns the expired submissions.
+func (q *batchQueue) dropExpired(forwardDeadline time.Duration) (expired []*Transaction) {
+	for _, flow := range slices.Collect(q.queue.ListBacklogged()) {
+		for item := flow.Peek(); item != nil; item = flow.Peek() {
+			if item.Value.IsVerified && item.Value.Expiry <= q.chain.head.Timestamp {
+				expired = append(expired, item.Value.Transaction)
+			} else if item.Value.IsVerified || item.EnqueueTime >= forwardDeadline {
+				break
+			}
+			q.removeTransaction(item.Value.Fingerprint)
+		}
+	}
+	return expired
+}
+
+// updateLimit takes the rate at which the queue is sent. During a halt nothing is sent and refusals only cause
+// retries, so the backlog waits here.
+func (q *batchQueue) updateLimit(bytesPerSecond float64, isHalted bool) {
+	q.backloggedWeight = 0
+	for flow := range q.queue.ListBacklogged() {
+		q.backloggedWeight += flow.GetWeight()
+	}
+	if isHalted {
+		q.haltLimit = haltLimitFactor * float64(q.getByteCount())
+	} else if q.queue.IsEmpty() {
+		q.haltLimit = 0
+	}
+	q.byteLimit = min(bytesPerSecond*maxQueueWait.Seconds()+q.haltLimit, maxQueuedBytes)
+}
+
+// checkAdmission returns a refusal with cause, or nil. A firm whose transactions have not waited is never refused
+// because of another firm.
+func (q *batchQueue) checkAdmission(now time.Duration, key flowKey, cause error) error {
+	flow, limit := q.queue.GetFlow(key), float64(maxQueuedBytes)
+	// The rate needs some time to follow a step in the load.
+	if flow.Len() > 0 && now-flow.Peek().EnqueueTime > maxQueueWait/2 {
+		limit = q.byteLimit
+	}
+	share := limit * flow.GetWeight() / max(q.backloggedWeight, flow.GetWeight())
+	if flow.Len() == 0 || float64(q.getByteCount()) < limit || float64(flow.GetTotalCost()) < share {
+		return nil
+	}
+	return &refusalError{cause: cause, firm: key.firm, waitingBytes: flow.GetTotalCost(), shareBytes: int(share)}
+}
+
+func (q *batchQueue) isRefusing() bool {
+	return float64(q.getByteCount()) >= q.byteLimit && q.now-q.queue.GetOldestTime() > maxQueueWait/2
+}
+
+// refusalError formats its message only on demand, because an overloaded validator refuses often.
+type refusalError struct {
+	cause                    error
+	firm                     protocol.FirmID
+	waitingBytes, shareBytes int
+}
+
+func (e *refusalError) Error() string {
+	return fmt.Sprintf("%v: %d bytes of firm %d wait for a batch here, and its share is %d", e.cause, e.waitingBytes, e.firm, e.shareBytes)
+}
+
+func (e *refusalError) Unwrap() error { return e.cause }

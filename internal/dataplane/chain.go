@@ -1,0 +1,89 @@
+package dataplane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/percentile"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// recentBlockCount blocks give the recent block size, and the base delay.
+	recentBlockCount = 9
+	// A round is late once it has taken lateRoundCount round intervals, and at least minLateRound.
+	lateRoundCount, minLateRound = 2, 2 * time.Second
+	// An elected batcher sends a heartbeat within this time, among up to 2,000 validators.
+	heartbeatTimeout = 2 * time.Second
+)
+
+// chain is what the applied blocks determine, and so is nearly the same on all validators.
+//
+// The batcher is the proposer of the head's parent: it is drawn by stake, was alive a moment ago, and knows of its
+// turn before a validator that is one block ahead forwards to it. The proposers of the blocks before and after
+// that one also act as batchers, for the validators that are at another height.
+type chain struct {
+	head          BlockApplied
+	roundInterval time.Duration
+	// lastBlockTime is when the head was applied, and lastLateTime when the latest late round ended.
+	lastBlockTime, lastLateTime time.Duration
+	blockByteCounts             percentile.Window[int]
+	// proposers starts with that of the head.
+	proposers [3]protocol.ValidatorID
+
+	// electedBatcher sent a heartbeat at heartbeatTime. See BlockApplied.AllowsElectedBatchers.
+	electedBatcher protocol.ValidatorID
+	heartbeatTime  time.Duration
+}
+
+func newChain(head BlockApplied, roundInterval, now time.Duration) chain {
+	c := chain{
+		head: head, roundInterval: roundInterval, lastBlockTime: now, lastLateTime: distantPast, heartbeatTime: distantPast,
+		blockByteCounts: percentile.NewWindow[int](recentBlockCount), proposers: [...]protocol.ValidatorID{head.Proposer, head.Proposer, head.Proposer},
+	}
+	c.blockByteCounts.Add(0)
+	return c
+}
+
+func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int) {
+	if c.isRoundLate(now) {
+		c.lastLateTime = now
+	}
+	c.head, c.lastBlockTime, c.proposers = block, now, [...]protocol.ValidatorID{block.Proposer, c.proposers[0], c.proposers[1]}
+	c.blockByteCounts.Add(byteCount)
+}
+
+func (c *chain) isRoundLate(now time.Duration) bool {
+	return now-c.lastBlockTime > max(lateRoundCount*c.roundInterval, minLateRound)
+}
+
+// isSteady reports that no round has been late for duration.
+func (c *chain) isSteady(now, duration time.Duration) bool {
+	return !c.isRoundLate(now) && now-c.lastLateTime > duration
+}
+
+func (c *chain) hasElectedBatcher(now time.Duration) bool {
+	return c.head.AllowsElectedBatchers && now-c.heartbeatTime < heartbeatTimeout
+}
+
+// recordHeartbeat follows one elected batcher for as long as it is heard. Its ticket is not checked, because
+// a forward's deadline covers a false one.
+func (c *chain) recordHeartbeat(now time.Duration, sender protocol.ValidatorID) {
+	if sender == c.electedBatcher || !c.hasElectedBatcher(now) {
+		c.electedBatcher, c.heartbeatTime = sender, now
+	}
+}
+
+// listBatchers returns the batcher, and then its substitutes.
+func (c *chain) listBatchers(now time.Duration) [3]protocol.ValidatorID {
+	if c.hasElectedBatcher(now) {
+		return [...]protocol.ValidatorID{c.electedBatcher, c.electedBatcher, c.electedBatcher}
+	}
+	return [...]protocol.ValidatorID{c.proposers[1], c.proposers[0], c.proposers[2]}
+}
+
+func (c *chain) getBatcher(now time.Duration) protocol.ValidatorID { return c.listBatchers(now)[0] }
+
+func (c *chain) isBatcher(now time.Duration, id protocol.ValidatorID) bool {
+	return id == c.getBatcher(now) || slices.Contains(c.proposers[:], id)
+}

@@ -1,0 +1,77 @@
+package dataplane
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// never is a deadline that does not come, and distantPast a time before every timeout.
+const (
+	never       = time.Duration(math.MaxInt64 / 2)
+	distantPast = -never
+)
+
+// environment is what every part of a Core shares. The parts read the time, the members and the chain, which only
+// the Core changes, and append to the actions and the counters.
+type environment struct {
+	now time.Duration
+	members
+	chain    chain
+	random   *rand.Rand
+	actions  []Action
+	counters Counters
+}
+
+func (e *environment) emit(action Action) { e.actions = append(e.actions, action) }
+
+func (e *environment) sendMessage(to *peer, message Message) {
+	e.emit(Send{To: to.id, Message: message})
+}
+
+// takeTokens reports whether limiter has count tokens at the given limits, and takes them if so. A new limiter is full.
+func (e *environment) takeTokens(limiter **rate.Limiter, perSecond, burst float64, count int) bool {
+	now := time.Unix(0, int64(e.now))
+	if *limiter == nil {
+		*limiter = rate.NewLimiter(rate.Limit(perSecond), int(burst))
+	} else if (*limiter).Limit() != rate.Limit(perSecond) {
+		(*limiter).SetLimitAt(now, rate.Limit(perSecond))
+		(*limiter).SetBurstAt(now, int(burst))
+	}
+	return (*limiter).AllowN(now, count)
+}
+
+// meterTimeConstant is that of every moving average of a rate.
+const meterTimeConstant = 400 * time.Millisecond
+
+// meter is an exponential moving average of a rate. The zero value reads 0.
+type meter struct {
+	perSecond  float64
+	updateTime time.Duration
+}
+
+func (m *meter) getRate(now time.Duration) float64 {
+	if now == m.updateTime {
+		return m.perSecond
+	}
+	return m.perSecond * math.Exp(-float64(now-m.updateTime)/float64(meterTimeConstant))
+}
+
+func (m *meter) add(now time.Duration, count int) {
+	m.perSecond, m.updateTime = m.getRate(now)+float64(count)/meterTimeConstant.Seconds(), now
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
+
+// countKey adds change to a count, and deletes a count of 0.
+func countKey(counts map[uint64]int32, key uint64, change int32) {
+	if count := counts[key] + change; count > 0 {
+		counts[key] = count
+	} else {
+		delete(counts, key)
+	}
+}

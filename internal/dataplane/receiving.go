@@ -1,0 +1,146 @@
+package dataplane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// A batch comes from a broadcast, a pull or a build into the store, and leaves it with its block or by eviction.
+
+func (c *Core) handleValidatedBatch(event BatchValidated) {
+	if isSenderFault(event.Err) {
+		c.counters.InvalidBatches++
+	}
+	switch a, p := event.Job.assembly, event.Job.pull; {
+	case p != nil && event.Err == nil:
+		c.insertBatch(event.Batch, nil, event.HasNewTransfer, never)
+	case p != nil:
+		c.pulls.resolve(p.hash, 0, event.Err)
+	case event.Err != nil:
+		c.reception.finishAssembly(a, stateFailed)
+		if isSenderFault(event.Err) {
+			c.limits.penalizeBroadcasts(a.sender, event.Err)
+		}
+	default:
+		// A batch that waited at its sender or for a worker is probably late at other validators too. So
+		// is one whose sender causes a surge, before any queue shows.
+		listableTime := c.now
+		hasWaited := a.report.HasBacklog || c.now-event.Job.item.EnqueueTime > queueTarget
+		if hasWaited || c.shares.exceedsShare(a.sender, c.capacity.getLoad()) && c.capacity.isSurging() {
+			listableTime = never
+		}
+		c.reception.finishAssembly(a, stateComplete)
+		c.counters.DecodedBatches++
+		c.insertBatch(event.Batch, a.sender, event.HasNewTransfer, listableTime)
+		c.acknowledger.recordBatch(a.sender, a.HashPrefix, a.report.RequestsAcknowledgment)
+	}
+}
+
+// insertBatch records a batch that the ledger has just stored. Unless listableTime is never, it is listed on trust from then.
+func (c *Core) insertBatch(batch *Batch, sender *peer, hasNewTransfer bool, listableTime time.Duration) {
+	c.pulls.resolve(batch.Hash, batch.ByteCount, nil)
+	c.reception.releaseBatch(GetHashPrefix(batch.Hash))
+	held := c.store.find(batch.Hash)
+	if held == nil {
+		held = c.store.insert(batch, sender, hasNewTransfer)
+		c.availability.addBatch(held, listableTime, c.reception.conditions.spread)
+	} else if sender != nil {
+		c.store.renew(held)
+	}
+	if !held.hasNewTransfer() || !c.submissions.hasUnbatched() && c.queue.isEmpty() {
+		return
+	}
+	for _, entry := range batch.Entries {
+		if entry.Fingerprint == 0 {
+			continue
+		}
+		if s := c.submissions.find(entry.Fingerprint); s != nil && !s.isBatched {
+			c.attachSubmission(s, held)
+			c.deferred.removeTransaction(entry.Fingerprint)
+		}
+		c.queue.removeTransaction(entry.Fingerprint)
+	}
+}
+
+func (c *Core) handleAppliedBlock(block BlockApplied) {
+	for _, hash := range block.Manifest {
+		c.pulls.resolve(hash, 0, nil)
+		c.reception.releaseBatch(GetHashPrefix(hash))
+		c.window.releaseBatch(GetHashPrefix(hash))
+	}
+	byteCount := 0
+	for _, held := range c.store.remove(block.Manifest, true) {
+		for _, s := range held.submissions {
+			c.submissions.remove(s)
+		}
+		held.submissions, byteCount = nil, byteCount+held.byteCount
+	}
+	c.chain.appendBlock(c.now, block, byteCount)
+	c.capacity.recordBlock()
+}
+
+func (c *Core) maintainBatches() {
+	obsolete := c.store.sweep()
+	// The others no longer hold the batches of the blocks that this validator has yet to apply.
+	isCurrent := c.subscriptions.lagBlockCount == 0
+	for _, held := range c.store.listHeld() {
+		// Each validator has admitted another subset of a penalized sender's batches.
+		if held.sender != nil && c.limits.wasPenalized(held.sender) {
+			c.availability.rejectBatch(held)
+		}
+		switch {
+		case !isCurrent || held.sender == c.self:
+		case c.availability.isAbandoned(held):
+			obsolete = append(obsolete, held.hash)
+		case held.isRefuted() && c.now-held.arrivalTime > c.capacity.getTargetDelay():
+			c.requeueSubmissions(held)
+			if held.sender != nil {
+				c.availability.distrustSender(held.sender)
+			}
+		}
+	}
+	c.evictBatches(obsolete)
+	c.isSampling = isCurrent && c.availability.sample(c.store.listHeld())
+}
+
+func (c *Core) evictBatches(hashes []protocol.Hash) {
+	if len(hashes) == 0 {
+		return
+	}
+	for _, held := range c.store.remove(hashes, false) {
+		c.requeueSubmissions(held)
+		c.window.releaseBatch(GetHashPrefix(held.hash))
+		c.counters.EvictedBatches++
+		c.emit(DropBatch{Hash: held.hash})
+	}
+}
+
+// handleProbe needs no state of the broadcasts, so its answer also covers batches that were pulled.
+func (c *Core) handleProbe(sender *peer, probe *Probe) {
+	if probe.IsHeartbeat {
+		c.chain.recordHeartbeat(c.now, sender.id)
+	}
+	if probe.HashPrefixes == nil {
+		return
+	}
+	c.shares.recordActivity(sender)
+	c.sendMessage(sender, &Acknowledgment{HashPrefixes: slices.DeleteFunc(slices.Clone(probe.HashPrefixes), func(prefix uint64) bool {
+		held := c.store.findPrefix(prefix)
+		if held != nil && held.sender == sender {
+			c.availability.disputeBatch(held)
+		}
+		return held == nil
+	})})
+}
+
+func (c *Core) handleAvailabilityQuery(sender *peer, query *AvailabilityQuery) {
+	reply := &AvailabilityReply{Nonce: query.Nonce}
+	for index, prefix := range query.HashPrefixes {
+		if c.store.findPrefix(prefix) != nil {
+			reply.Held.Add(index)
+		}
+	}
+	c.sendMessage(sender, reply)
+}

@@ -1,0 +1,142 @@
+package dataplane
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// penaltyDuration only has to bound the wasted work. It doubles with each overrun within penaltyMemory, up to
+	// maxOverrunPenalty, because the links suffer until each one is detected.
+	penaltyDuration, maxOverrunPenalty = 3 * time.Second, 24 * time.Second
+	penaltyMemory                      = time.Minute
+
+	// Honest senders pause while the uncertified batches exceed heldBlockCount of the largest recent block, or
+	// minHeldBytes if that is more. Receivers accept receiverTolerance times that.
+	minHeldBytes, heldBlockCount, receiverTolerance = 64 << 20, 4, 2
+
+	// Each second, a firm may send firmSmallBatches batches under half of minBatchBytes, and its weight's part
+	// of sharedSmallBatches. An honest validator cuts at most one in a batch interval.
+	firmSmallBatches, sharedSmallBatches = 8, 300
+	smallBatchBurstSeconds               = 4
+
+	// invalidShardRate bounds the signature checks that one faulty validator wastes each second.
+	invalidShardRate = 16
+)
+
+// senderLimits bounds what a faulty validator, which ignores its window, can make this one receive, relay and
+// hold. No limit refuses a sender that is within its weight's share, and all validators see the same broadcasts,
+// so they reach nearly the same verdicts.
+type senderLimits struct {
+	*environment
+	senders      table[protocol.ValidatorID, senderState]
+	smallBatches table[protocol.FirmID, *rate.Limiter]
+	// heldCharge counts the uncertified batches, those that are still assembled included.
+	heldCharge int
+}
+
+type senderState struct {
+	// A penalty covers only the route of the offence. All validators see an invalid broadcast, but only one sees
+	// a forward. If that one then refused broadcasts, honest validators would hold different batches.
+	broadcastPenalty, forwardPenalty, shardPenalty               penalty
+	overrunDuration                                              time.Duration
+	heldCharge                                                   int
+	smallBatches, reservedBatches, forwardedBytes, invalidShards *rate.Limiter
+}
+
+// penalty is the time until which a validator is ignored. The zero value ignores nothing.
+type penalty struct {
+	isImposed bool
+	endTime   time.Duration
+}
+
+func (p penalty) isActive(now time.Duration) bool { return p.isImposed && now < p.endTime }
+
+// penalize reports cause, unless it is nil.
+func (l *senderLimits) penalize(offender *peer, route *penalty, cause error) {
+	if cause != nil && !route.isActive(l.now-penaltyMemory) {
+		l.emit(ReportInvalidData{Validator: offender.id, Err: cause})
+	}
+	*route = penalty{isImposed: true, endTime: l.now + penaltyDuration}
+}
+
+func (l *senderLimits) penalizeBroadcasts(sender *peer, cause error) {
+	l.penalize(sender, &l.senders.obtain(sender.id).broadcastPenalty, cause)
+}
+
+func (l *senderLimits) penalizeOverrun(sender *peer) {
+	state := l.senders.obtain(sender.id)
+	if !state.broadcastPenalty.isActive(l.now - penaltyMemory) {
+		state.overrunDuration = 0
+	}
+	state.overrunDuration = min(max(2*state.overrunDuration, penaltyDuration), maxOverrunPenalty)
+	state.broadcastPenalty = penalty{isImposed: true, endTime: l.now + state.overrunDuration}
+}
+
+func (l *senderLimits) penalizeForwards(forwarder *peer, cause error) {
+	l.penalize(forwarder, &l.senders.obtain(forwarder.id).forwardPenalty, cause)
+}
+
+// wasPenalized covers a penalty of sender's broadcasts, and as long again, in which a flood trips it anew.
+func (l *senderLimits) wasPenalized(sender *peer) bool {
+	return l.senders.obtain(sender.id).broadcastPenalty.isActive(l.now - penaltyDuration)
+}
+
+// addHeldCharge takes a nil sender for a batch that was pulled.
+func (l *senderLimits) addHeldCharge(sender *peer, change int) {
+	l.heldCharge += change
+	if sender != nil {
+		l.senders.obtain(sender.id).heldCharge += change
+	}
+}
+
+// exceedsHeldShare reports whether both all uncertified batches and those of sender are above factor times their limits.
+func (l *senderLimits) exceedsHeldShare(sender *peer, factor float64) bool {
+	// More than two blocks would only make other firms' transactions wait behind a backlog.
+	limit := factor * float64(min(max(heldBlockCount*l.chain.blockByteCounts.Get(99), minHeldBytes), 2*l.chain.head.NextLimits.ByteCount))
+	if float64(l.heldCharge) < limit {
+		return false
+	}
+	// A validator that has stopped sending still holds its part, so the firm's weight is divided among all.
+	weight := sender.firm.weight / float64(max(sender.firm.validatorCount, 1))
+	return float64(l.senders.obtain(sender.id).heldCharge) > weight*limit/2
+}
+
+// mayOpenBroadcast precedes the signature check of a broadcast's first shard, which came from relay.
+func (l *senderLimits) mayOpenBroadcast(sender, relay *peer) bool {
+	if l.senders.obtain(relay.id).shardPenalty.isActive(l.now) {
+		return false
+	}
+	return !l.senders.obtain(sender.id).broadcastPenalty.isActive(l.now) && !l.exceedsHeldShare(sender, receiverTolerance)
+}
+
+func (l *senderLimits) recordInvalidShard(relay *peer) {
+	l.counters.InvalidShards++
+	if state := l.senders.obtain(relay.id); !l.takeTokens(&state.invalidShards, invalidShardRate, invalidShardRate, 1) {
+		l.penalize(relay, &state.shardPenalty, nil)
+	}
+}
+
+// admitBatch charges a signed broadcast of byteCount. Each validator has its part of the firm's rate even if
+// another one floods.
+func (l *senderLimits) admitBatch(sender *peer, byteCount int) bool {
+	if byteCount >= minBatchBytes/2 {
+		return true
+	}
+	state, honestRate := l.senders.obtain(sender.id), 1/l.computeBatchInterval().Seconds()
+	if !l.takeTokens(&state.smallBatches, receiverTolerance*honestRate, smallBatchBurstSeconds*honestRate, 1) {
+		return false
+	}
+	firmRate := firmSmallBatches + sharedSmallBatches*sender.firm.weight
+	return l.takeTokens(&state.reservedBatches, max(firmRate/float64(sender.firm.validatorCount), 1), smallBatchBurstSeconds*honestRate, 1) ||
+		l.takeTokens(l.smallBatches.obtain(sender.firm.id), firmRate, smallBatchBurstSeconds*firmRate, 1)
+}
+
+// admitForward charges a forwarded transaction of byteCount.
+func (l *senderLimits) admitForward(forwarder *peer, byteCount int) bool {
+	state, bytesPerSecond := l.senders.obtain(forwarder.id), receiverTolerance*l.computeMaxForwardRate()
+	return !state.forwardPenalty.isActive(l.now) && l.takeTokens(&state.forwardedBytes, bytesPerSecond, bytesPerSecond, byteCount)
+}

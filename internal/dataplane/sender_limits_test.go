@@ -1,0 +1,71 @@
+package dataplane
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func newTestLimits() *senderLimits {
+
+	return &senderLimits{environment: newTestEnvironment(120, 2)}
+}
+
+func TestSmallBatchesOfAFloodDoNotUseThoseOfItsSibling(t *testing.T) {
+	const duration, step = 20 * time.Second, 10 * time.Millisecond
+	l, floodCount := newTestLimits(), 0
+	for ; l.now < duration; l.now += step {
+		if l.admitBatch(l.findPeer(2), 100) {
+			floodCount++
+		}
+		if l.now%(17*step) == 0 && !l.admitBatch(l.findPeer(3), 100) {
+			t.Fatalf("an honest sender was refused at %v", l.now)
+		}
+	}
+	if floodCount > 15*int(duration/time.Second) || !l.admitBatch(l.findPeer(2), minBatchBytes) {
+		t.Errorf("%d small batches of the flood were admitted, expected at most 15 a second, and any larger one", floodCount)
+	}
+}
+
+func TestHeldLimitRefusesOnlyTheSenderAboveItsShare(t *testing.T) {
+	l := newTestLimits()
+	flooder, honest := l.findPeer(2), l.findPeer(3)
+	l.addHeldCharge(honest, maxBatchBytes)
+	if l.addHeldCharge(flooder, minHeldBytes); !l.exceedsHeldShare(flooder, 1) || !l.mayOpenBroadcast(flooder, honest) {
+		t.Error("expected a sender to pause before its receivers refuse it")
+	}
+	if l.addHeldCharge(flooder, minHeldBytes); l.mayOpenBroadcast(flooder, honest) || !l.mayOpenBroadcast(honest, flooder) {
+		t.Error("expected only the flood to be refused")
+	}
+}
+
+func TestOverrunPenaltyDoublesAndIsForgotten(t *testing.T) {
+	l := newTestLimits()
+	var seconds []time.Duration
+	for _, pause := range []time.Duration{0, 0, 0, 0, 0, 2 * penaltyMemory} {
+		l.now += pause
+		start := l.now
+		for l.penalizeOverrun(l.findPeer(2)); !l.mayOpenBroadcast(l.findPeer(2), l.findPeer(3)); {
+			l.now += time.Second
+		}
+		seconds = append(seconds, (l.now-start)/time.Second)
+	}
+	if expected := []time.Duration{3, 6, 12, 24, 24, 3}; !slices.Equal(seconds, expected) {
+		t.Errorf("the penalties last %d seconds, expected %d", seconds, expected)
+	}
+}
+
+func TestSubscriptionEndsFarBehindAndReturnsBeforeTheLagDoes(t *testing.T) {
+	s := &subscriptions{environment: newTestEnvironment(4, 1)}
+	for _, step := range []struct {
+		lag                       uint64
+		isLagging, isUnsubscribed bool
+	}{{2, false, false}, {3, true, false}, {6, true, true}, {4, true, true}, {3, true, false}, {2, true, false}, {1, false, false}} {
+		if s.updateLag(step.lag); s.isLagging != step.isLagging || s.isUnsubscribed != step.isUnsubscribed {
+			t.Errorf("isLagging is %t and isUnsubscribed %t, expected %+v", s.isLagging, s.isUnsubscribed, step)
+		}
+	}
+	if messages, _ := takeMessages[*Unsubscribe](s.environment); len(messages) != 2 || messages[0].IsEnded || !messages[1].IsEnded {
+		t.Errorf("it sent %d messages, expected the start and the end of one lease", len(messages))
+	}
+}

@@ -1,0 +1,187 @@
+package dataplane
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// batcherWeight is added to a batcher's weight, because it carries the transactions of many firms.
+	batcherWeight = 0.5
+	// A validator counts as a sender, and its backlog as stated, for activityLifetime after its latest broadcast.
+	activityLifetime = 2 * time.Second
+	// minBatchCharge is the least that a batch counts, so that the limits on bytes also bound batch counts.
+	minBatchCharge = minBatchBytes
+)
+
+func computeCharge(byteCount int) int { return max(byteCount, minBatchCharge) }
+
+// shares divides the capacity among the validators that broadcast, max-min by weight. A firm's senders divide
+// its weight evenly. Each batch states whether its sender has a backlog, and every validator sees every batch, so
+// a sender computes its own share with no round trip.
+//
+// A sender always has its weight's part of the capacity, whatever the others use or state.
+type shares struct {
+	*environment
+	usages      table[protocol.ValidatorID, usage]
+	firmSenders table[protocol.FirmID, []*usage]
+	senders     []*usage
+	// backlogTime is when another validator last stated a backlog, and ownBacklogTime when this one did. Its current
+	// run of such batches began at ownBacklogStart.
+	backlogTime, ownBacklogTime, ownBacklogStart time.Duration
+}
+
+type usage struct {
+	sender *peer
+	// firm is nil unless it is in shares.senders.
+	firm         *firm
+	bytes        meter
+	activityTime time.Duration
+	report       Report
+}
+
+func newShares(e *environment) *shares {
+	return &shares{environment: e, backlogTime: distantPast, ownBacklogTime: distantPast}
+}
+
+// recordActivity makes sender count as one.
+func (s *shares) recordActivity(sender *peer) *usage {
+	u := s.usages.obtain(sender.id)
+	if u.firm == nil {
+		*u = usage{sender: sender, firm: sender.firm}
+		s.senders = append(s.senders, u)
+		siblings := s.firmSenders.obtain(u.firm.id)
+		*siblings = append(*siblings, u)
+	}
+	u.activityTime = s.now
+	return u
+}
+
+// recordBroadcast takes the shard bytes of a batch.
+func (s *shares) recordBroadcast(sender *peer, byteCount int, report Report) {
+	u := s.recordActivity(sender)
+	u.bytes.add(s.now, byteCount)
+	u.report = report
+	switch {
+	case !report.HasBacklog:
+	case sender != s.self:
+		s.backlogTime = s.now
+	default:
+		if s.now-s.ownBacklogTime > activityLifetime {
+			s.ownBacklogStart = s.now
+		}
+		s.ownBacklogTime = s.now
+	}
+}
+
+func (s *shares) removeIdleSenders() {
+	s.senders = slices.DeleteFunc(s.senders, func(u *usage) bool {
+		if s.now-u.activityTime < activityLifetime {
+			return false
+		}
+		siblings := s.firmSenders.obtain(u.firm.id)
+		*siblings = slices.DeleteFunc(*siblings, func(other *usage) bool { return other == u })
+		*u = usage{}
+		return true
+	})
+}
+
+func (s *shares) hasForeignBacklog() bool { return s.now-s.backlogTime < activityLifetime }
+
+func (s *shares) hasAnyBacklog() bool {
+	return s.hasForeignBacklog() || s.now-s.ownBacklogTime < activityLifetime
+}
+
+func (s *shares) hasBacklog(sender *peer) bool { return s.usages.obtain(sender.id).report.HasBacklog }
+
+// hasFirmBacklog reports whether a validator of firm has a backlog of that firm's transactions.
+func (s *shares) hasFirmBacklog(firm protocol.FirmID) bool {
+	return slices.ContainsFunc(*s.firmSenders.obtain(firm), func(u *usage) bool { return u.report.HasFirmBacklog })
+}
+
+// ownsTransaction reports whether this validator is the one of its firm's senders that OwnerKey selects.
+func (s *shares) ownsTransaction(transaction *Transaction) bool {
+	if transaction.Firm != s.self.firm.id {
+		return false
+	}
+	rank := 0
+	for _, u := range *s.firmSenders.obtain(transaction.Firm) {
+		if u.sender.id < s.self.id {
+			rank++
+		}
+	}
+	return int(transaction.OwnerKey%uint32(s.countFirmSenders(s.self))) == rank
+}
+
+// countFirmSenders includes sender itself.
+func (s *shares) countFirmSenders(sender *peer) int {
+	count := len(*s.firmSenders.obtain(sender.firm.id))
+	if s.usages.obtain(sender.id).firm == nil {
+		count++
+	}
+	return max(count, 1)
+}
+
+func (s *shares) computeFirmPart(sender *peer) float64 {
+	return sender.firm.weight / float64(s.countFirmSenders(sender))
+}
+
+// computeWeight returns the even share for a nil sender.
+func (s *shares) computeWeight(sender *peer) float64 {
+	switch {
+	case sender == nil:
+		return s.getEvenWeight()
+	case s.chain.isBatcher(s.now, sender.id):
+		return s.computeFirmPart(sender) + batcherWeight
+	}
+	return s.computeFirmPart(sender)
+}
+
+// getRate returns the shard bytes a second that sender broadcasts.
+func (s *shares) getRate(sender *peer) float64 {
+	return s.usages.obtain(sender.id).bytes.getRate(s.now)
+}
+
+// exceedsShare reports whether sender causes more than its weight's part of load.
+func (s *shares) exceedsShare(sender *peer, load float64) bool {
+	return s.getRate(sender) > s.computeWeight(sender)*load
+}
+
+// computeOwnRate returns this validator's part of capacity. A backlog often starts at all senders at once, so
+// it takes what the others leave only after baseDelay, when it has seen theirs.
+func (s *shares) computeOwnRate(capacity float64, baseDelay time.Duration, carriesForwards bool) float64 {
+	ownWeight := s.computeFirmPart(s.self)
+	if carriesForwards {
+		ownWeight += batcherWeight
+	}
+	type claim struct{ demand, weight float64 }
+	claims, totalWeight := make([]claim, 0, len(s.senders)), ownWeight
+	for _, u := range s.senders {
+		if u.sender == s.self {
+			continue
+		}
+		c := claim{u.bytes.getRate(s.now), s.computeWeight(u.sender)}
+		// A batcher with a backlog gets no forwards.
+		if u.report.HasBacklog {
+			c = claim{math.Inf(1), s.computeFirmPart(u.sender)}
+		}
+		claims, totalWeight = append(claims, c), totalWeight+c.weight
+	}
+	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(a.demand/a.weight, b.demand/b.weight) })
+	remaining := capacity
+	for _, c := range claims {
+		if c.demand > remaining*c.weight/totalWeight {
+			break
+		}
+		remaining, totalWeight = remaining-c.demand, totalWeight-c.weight
+	}
+	rate := remaining * ownWeight / totalWeight
+	if s.now-s.ownBacklogTime > activityLifetime || s.now-s.ownBacklogStart < baseDelay {
+		rate = min(rate, ownWeight*capacity+s.getRate(s.self))
+	}
+	return rate
+}
