@@ -47,11 +47,11 @@ export function configureNamespace(): void {
 }
 
 /** Runs `devnet up` until its first block and stops it, because only a parent process learns why a validator ended. */
-async function createDevnet(directory: string): Promise<void> {
+async function createDevnet(directory: string, flags: string[]): Promise<void> {
   // The ports are random, so a start can fail because another process has bound one.
   for (let attempt = 0; attempt < START_ATTEMPT_COUNT; attempt++) {
     rmSync(directory, { recursive: true, force: true });
-    const child = spawn(getBinaryPath(), ['devnet', 'up', '--json', '--dir', directory, ...DEVNET_FLAGS], {
+    const child = spawn(getBinaryPath(), ['devnet', 'up', '--json', '--dir', directory, ...DEVNET_FLAGS, ...flags], {
       stdio: ['ignore', 'pipe', 'inherit'],
       timeout: START_TIMEOUT_MS,
     });
@@ -93,8 +93,8 @@ export class Cluster {
   #partitionRuleCount = 0;
 
   /** `hasNamespace` is true only in a network namespace that this run created. */
-  static async create(directory: string, hasNamespace: boolean): Promise<Cluster> {
-    await createDevnet(directory);
+  static async create(directory: string, hasNamespace: boolean, devnetFlags: string[] = []): Promise<Cluster> {
+    await createDevnet(directory, devnetFlags);
     return new Cluster(directory, hasNamespace);
   }
 

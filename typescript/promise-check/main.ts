@@ -1,4 +1,4 @@
-// Usage: main.js [--seed TEXT] [--duration SECONDS]. The exit status is 0 if every promise held, and otherwise 1.
+// Usage: main.js [--seed TEXT] [--duration SECONDS] [--workload ledger|connector]. The exit status is 0 if every promise held, and otherwise 1.
 import assert from 'node:assert/strict';
 import { spawn, spawnSync } from 'node:child_process';
 import { randomInt } from 'node:crypto';
@@ -9,13 +9,19 @@ import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { parseArgs } from 'node:util';
 import { Cluster, configureNamespace } from './cluster.js';
+import { CONNECTOR_RULES, countAnswers } from './connector-rules.js';
+import { recordConnectorHistory } from './connector-run.js';
+import type { Fault } from './history.js';
 import { Model } from './model.js';
 import { countResponses, RULES } from './rules.js';
 import { recordHistory } from './run.js';
 
 const MAX_PRINTED_VIOLATIONS = 3;
 
+const WORKLOADS = { ledger: checkLedger, connector: checkConnectors };
+
 interface RunOptions {
+  workload: keyof typeof WORKLOADS;
   seed: string;
   durationMs: number;
   directory: string;
@@ -31,7 +37,42 @@ function removeDirectory(directory: string): void {
   rmSync(directory, { recursive: true, force: true, maxRetries: 10 });
 }
 
-async function runWorker({ seed, durationMs, directory, parentNamespace }: RunOptions): Promise<number> {
+function printFault({ description, startMs, endMs, resumeMs, recoveryMs }: Fault): void {
+  console.log(`${description}: lasted ${Math.round(endMs - startMs)} ms; new block after ${Math.round(resumeMs)} ms, everywhere after ${Math.round(recoveryMs)} ms`);
+}
+
+function printCounts(counts: Map<string, number>): void {
+  console.log([...counts].map(([key, count]) => `${key}: ${count}`).sort().join('; '));
+}
+
+/** Returns the number of violations. */
+function printViolations(name: string, messages: Iterable<string>): number {
+  const violations = [...messages];
+  console.log(violations.length === 0 ? `ok    ${name}` : `FAIL  ${name}: ${violations.length} violations`);
+  for (const violation of violations.slice(0, MAX_PRINTED_VIOLATIONS)) console.log(`      ${violation}`);
+  return violations.length;
+}
+
+/** Returns the number of violations, as does `checkConnectors`. */
+async function checkLedger({ seed, durationMs, directory }: RunOptions, hasNamespace: boolean): Promise<number> {
+  const history = await recordHistory(await Cluster.create(join(directory, 'devnet'), hasNamespace), seed, durationMs, printFault);
+  const model = new Model(history);
+  printCounts(countResponses(history, model));
+  const { faults, exchanges, blocks, entries } = history;
+  console.log(`${faults.length} faults, ${exchanges.length} requests, ${blocks.length} blocks, ${entries.length} entries`);
+  return Object.entries(RULES).reduce((count, [name, rule]) => count + printViolations(name, rule(history, model)), 0);
+}
+
+async function checkConnectors({ seed, durationMs, directory }: RunOptions, hasNamespace: boolean): Promise<number> {
+  const history = await recordConnectorHistory(await Cluster.create(join(directory, 'devnet'), hasNamespace, ['--connectors']), seed, durationMs, printFault);
+  printCounts(countAnswers(history));
+  const { faults, connectorKillCount, instructions, answers } = history;
+  console.log(`${faults.length} faults, ${connectorKillCount} kills of connectors, ${instructions.length} instructions, ${answers.length} requests`);
+  return Object.entries(CONNECTOR_RULES).reduce((count, [name, rule]) => count + printViolations(name, rule(history)), 0);
+}
+
+async function runWorker(options: RunOptions): Promise<number> {
+  const { workload, seed, directory, parentNamespace } = options;
   // Standard input closes if the supervisor is killed. A shell in another process group outlives the validators.
   process.stdin.resume().once('end', () => {
     spawn('sh', ['-c', 'kill -KILL "-$1"; sleep 1; rm -rf "$2"', 'sh', String(process.pid), directory], { detached: true, stdio: 'ignore' });
@@ -40,22 +81,8 @@ async function runWorker({ seed, durationMs, directory, parentNamespace }: RunOp
   if (hasNamespace) configureNamespace();
   console.log(`seed ${seed}; ${hasNamespace ? 'partitions use a private network namespace' : 'no network namespace is available, so pauses replace partitions'}`);
 
-  const cluster = await Cluster.create(join(directory, 'devnet'), hasNamespace);
-  const history = await recordHistory(cluster, seed, durationMs, ({ description, startMs, endMs, resumeMs, recoveryMs }) => {
-    console.log(`${description}: lasted ${Math.round(endMs - startMs)} ms; new block after ${Math.round(resumeMs)} ms, everywhere after ${Math.round(recoveryMs)} ms`);
-  });
-  const model = new Model(history);
-  console.log([...countResponses(history, model)].map(([key, count]) => `${key}: ${count}`).sort().join('; '));
-
-  let violationCount = 0;
-  for (const [name, rule] of Object.entries(RULES)) {
-    const violations = [...rule(history, model)];
-    violationCount += violations.length;
-    console.log(violations.length === 0 ? `ok    ${name}` : `FAIL  ${name}: ${violations.length} violations`);
-    for (const violation of violations.slice(0, MAX_PRINTED_VIOLATIONS)) console.log(`      ${violation}`);
-  }
-  const { faults, exchanges, blocks, entries } = history;
-  console.log(`seed ${seed}: ${faults.length} faults, ${exchanges.length} requests, ${blocks.length} blocks, ${entries.length} entries, ${violationCount} violations`);
+  const violationCount = await WORKLOADS[workload](options, hasNamespace);
+  console.log(`seed ${seed}: ${violationCount} violations`);
   return violationCount === 0 ? 0 : 1;
 }
 
@@ -64,9 +91,9 @@ function canCreateNamespace(): boolean {
 }
 
 /** Runs the worker in a process group of its own. However the worker ends, it kills that group and deletes the data. */
-async function superviseWorker(seed: string, durationMs: number): Promise<number> {
+async function superviseWorker(workload: RunOptions['workload'], seed: string, durationMs: number): Promise<number> {
   const parentNamespace = canCreateNamespace() ? getNamespace() : undefined;
-  const options: RunOptions = { seed, durationMs, parentNamespace, directory: mkdtempSync(join(tmpdir(), 'dovetail-promises-')) };
+  const options: RunOptions = { workload, seed, durationMs, parentNamespace, directory: mkdtempSync(join(tmpdir(), 'dovetail-promises-')) };
   const command = [process.execPath, fileURLToPath(import.meta.url), '--worker', JSON.stringify(options)];
   const [executable = '', ...args] = parentNamespace ? ['unshare', '--net', ...command] : command;
   const worker = spawn(executable, args, { detached: true, stdio: ['pipe', 'inherit', 'inherit'] });
@@ -84,8 +111,9 @@ async function superviseWorker(seed: string, durationMs: number): Promise<number
   }
 }
 
-const { values } = parseArgs({ options: { seed: { type: 'string' }, duration: { type: 'string', default: '60' }, worker: { type: 'string' } } });
+const { values } = parseArgs({ options: { seed: { type: 'string' }, duration: { type: 'string', default: '60' }, workload: { type: 'string', default: 'ledger' }, worker: { type: 'string' } } });
 if (values.worker) process.exit(await runWorker(JSON.parse(values.worker) as RunOptions));
 const durationSeconds = Number(values.duration);
 assert(durationSeconds >= 10 && durationSeconds <= 600, `--duration is ${values.duration}, expected 10 to 600 seconds`);
-process.exit(await superviseWorker(values.seed ?? String(randomInt(2 ** 31)), 1000 * durationSeconds));
+assert(values.workload === 'ledger' || values.workload === 'connector', `--workload is ${values.workload}, expected ledger or connector`);
+process.exit(await superviseWorker(values.workload, values.seed ?? String(randomInt(2 ** 31)), 1000 * durationSeconds));

@@ -1,0 +1,44 @@
+// The record of one run of the connector workload.
+import type { Fault, History, Movement, Position } from './history.js';
+
+export type Format = 'json' | 'iso';
+
+/** One content that a caller sent under an idempotency key. No two instructions of a run have one `amount`. */
+export interface Instruction {
+  firm: number;
+  payee: number;
+  format: Format;
+  /** A version 4 UUID, and so the transfer ID, except for the `RtrId` of a pacs.004. */
+  key: string;
+  /** In minor units. */
+  amount: number;
+  /** The key of the payment that this instruction returns. */
+  returnOf?: string;
+}
+
+/** `refused` is final and has no position. `open` is every answer after which the caller must ask again, and the lack of one. */
+export type Verdict = 'settled' | 'rejected' | 'conflict' | 'refused' | 'open';
+
+export interface Answer {
+  /** An index into `instructions`. A status request is about its key, whatever the content. */
+  instruction: number;
+  isStatusRequest: boolean;
+  connector: number;
+  verdict: Verdict;
+  position?: Position;
+  /** The HTTP status and the start of the body. */
+  text: string;
+}
+
+export interface ConnectorHistory {
+  instructions: Instruction[];
+  answers: Answer[];
+  faults: Fault[];
+  connectorKillCount: number;
+  /** The ends of validators and connectors that the run did not request. */
+  exits: History['exits'];
+  /** Every debit in the final ledger. */
+  debits: Movement[];
+  /** The final ledger's entry for each key that is a transfer ID, by `formatKey`. */
+  entries: Record<string, { position: Position; result: string; amount: string }>;
+}
