@@ -128,7 +128,7 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
-	command.Flags().StringVar(&flags.PreviousRelease, "previous-release", "", "the dovetail-lab `program` that runs each validator until the scenario's upgrade replaces it")
+	command.Flags().StringVar(&flags.PreviousRelease, "previous-release", "", "the dovetail-lab `program` that runs each validator until the scenario's upgrade replaces it; its release's dovetail must be beside it")
 	reports.register(command)
 	return command
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -10,7 +11,10 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/mutation"
 )
 
-var runsMutations = flag.Bool("mutations", false, "run TestEveryMutationIsDetected, which takes several minutes")
+var (
+	runsMutations   = flag.Bool("mutations", false, "run TestEveryMutationIsDetected, which builds two packages for each mutation")
+	listsEveryCheck = flag.Bool("every-check", false, "with -mutations, run every seed also for a mutation that a unit test detects")
+)
 
 // sourceMutation removes one rule from a source file of package consensus.
 type sourceMutation struct {
@@ -79,7 +83,7 @@ func TestMutationsMatchTheSource(t *testing.T) {
 	}
 }
 
-// TestEveryMutationIsDetected logs, for each mutation, the unit tests and the simulator checks that fail.
+// TestEveryMutationIsDetected logs, for each mutation, the unit tests or else the simulator checks that fail.
 func TestEveryMutationIsDetected(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("pass -mutations to run")
@@ -91,9 +95,13 @@ func TestEveryMutationIsDetected(t *testing.T) {
 func runMutations(t *testing.T, mutations []sourceMutation, seedTestPattern string) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			overlayPath := m.writeOverlay(t)
 			unitTests := mutation.FindFailures(t, `--- FAIL: (\w+)`, overlayPath, "../consensus", "-skip", "Million")
-			violations := mutation.FindFailures(t, `(?:: at \S+|panic: consensus): ([a-z ]+)`, overlayPath, ".", "-run", seedTestPattern, "-seeds", "2000")
+			var violations []string
+			if len(unitTests) == 0 || *listsEveryCheck {
+				violations = mutation.FindFailures(t, `(?:: at \S+|panic: consensus): ([a-z ]+)`, overlayPath, ".", "-run", seedTestPattern, "-seeds", "2000", fmt.Sprint("-failfast=", !*listsEveryCheck))
+			}
 			if len(unitTests)+len(violations) == 0 {
 				t.Error("the mutation survived")
 			}

@@ -215,7 +215,7 @@ func TestReplayedAndAlteredPacketsDisturbNothing(t *testing.T) {
 			return true
 		})
 		for _, index := range []int{0, 1, 1} {
-			cluster.Restart(t, index)
+			cluster.Restart(t, index).FixSendRate() // A filler pulse would only repeat one kind of packet.
 			time.Sleep(time.Second)
 			requireExchange(t, cluster.Transports[0], cluster.Transports[1], 0, 1, 100*time.Millisecond)
 		}

@@ -139,6 +139,9 @@ func (m *member) initialize() error {
 		return err
 	}
 	if _, err := os.Stat(config.DataDirectory); errors.Is(err, os.ErrNotExist) && c.config.IsFirstStart {
+		if m.runsPreviousRelease() {
+			return m.initializeWithPreviousRelease(config)
+		}
 		return node.Init(config, c.plan.Genesis)
 	}
 	return nil

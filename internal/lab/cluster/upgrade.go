@@ -1,8 +1,13 @@
 package cluster
 
 import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
 	"strings"
+	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/node"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -16,6 +21,20 @@ func (m *member) getExecutable() string {
 		return m.cluster.config.PreviousExecutable
 	}
 	return m.cluster.executable
+}
+
+// initializeWithPreviousRelease creates the data directory in that release's format, with the program dovetail
+// that is beside its lab.
+func (m *member) initializeWithPreviousRelease(config node.Config) error {
+	path, program := m.getPath("init.json"), filepath.Join(filepath.Dir(m.cluster.config.PreviousExecutable), "dovetail")
+	if err := node.WriteConfig(path, config); err != nil {
+		return err
+	}
+	launchDate := time.Now().AddDate(0, 0, 1).Format(time.DateOnly)
+	if output, err := exec.Command(program, "node", "init", "--config", path, "--launch-date", launchDate).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s node init: %w: %s", program, err, output)
+	}
+	return nil
 }
 
 // findReleaseRequest returns the last line of the log if it says that the release lacks the active version.
