@@ -18,10 +18,10 @@ import (
 
 // A run of commit ec07d0b is interrupted with all rows in flight, and this release repeats it before they settle.
 func TestBothReleasesPayAFileOnce(t *testing.T) {
-	if *firstReleaseDirectory == "" {
-		t.Skip("needs -first-release")
+	if *previousReleaseDirectory == "" {
+		t.Skip("needs -previous-release")
 	}
-	earlier := filepath.Join(*firstReleaseDirectory, "dovetail-ec07d0b")
+	earlier := filepath.Join(*previousReleaseDirectory, "dovetail")
 	for name, validatorBinary := range map[string]string{"earlier validators": earlier, "current validators": *binary} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -97,7 +97,7 @@ func runMutations(t *testing.T, mutations []sourceMutation, seedTestPattern stri
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			overlayPath := m.writeOverlay(t)
-			unitTests := mutation.FindFailures(t, `--- FAIL: (\w+)`, overlayPath, "../consensus", "-skip", "Million")
+			unitTests := mutation.FindFailures(t, `(?:--- FAIL|fatal error): (Test\w+|stack overflow)`, overlayPath, "../consensus", "-skip", "Million")
 			var violations []string
 			if len(unitTests) == 0 || *listsEveryCheck {
 				violations = mutation.FindFailures(t, `(?:: at \S+|panic: consensus): ([a-z ]+)`, overlayPath, ".", "-run", seedTestPattern, "-seeds", "2000", fmt.Sprint("-failfast=", !*listsEveryCheck))
