@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"net/http"
@@ -38,14 +39,15 @@ type connectorLoad struct {
 // BenchmarkConnector offers each load to one connector of a network of four validators, with the default timing.
 // It fails unless every payment settles, and the payee's balance agrees.
 func BenchmarkConnector(b *testing.B) {
-	sample, sampleErr := os.ReadFile("../../shared/iso20022/samples/CustomerCreditTransfer_Scenario1_Step1_pacs.008.xml")
+	sample, sampleErr := os.ReadFile(cmp.Or(os.Getenv("DOVETAIL_ISO20022_DIRECTORY"), "../../shared/iso20022") + "/samples/CustomerCreditTransfer_Scenario1_Step1_pacs.008.xml")
 	message := strings.ReplaceAll(string(sample), "510000.74", "0.01")
+	var messageCount atomic.Int64
 	buildPayment := func() string { return buildConnectorPayment(client.NewTransferID().String()) }
 	for _, load := range []connectorLoad{
 		{"JSON", "/v1/payments", `"status":"settled"`, 20_000, 1, buildPayment},
 		{"JSONBatches", "/v1/payment-batches", `"status":"settled"`, 20_000, 100, func() string { return buildConnectorBatch(100) }},
 		{"pacs008", "/v1/iso20022", "<TxSts>ACSC<", 4000, 1, func() string {
-			return strings.Replace(message, "8a562c67-ca16-48ba-b074-65581be6f011", client.NewTransferID().String(), 1)
+			return strings.Replace(message, "8a562c67-ca16-48ba-b074-65581be6f011", formatUETR(int(messageCount.Add(1))), 1)
 		}},
 	} {
 		load.paymentsPerSecond = load.paymentsPerSecond * *connectorPercent / 100

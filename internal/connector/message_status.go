@@ -80,7 +80,6 @@ func (c *Connector) answerStatusRequest(ctx context.Context, caller *token, requ
 		status.Reason = iso20022.NewReason(iso20022.ReasonMissingElement, "%v; give OrgnlUETR or ClrSysRef", errAmbiguous)
 	case errors.Is(err, errIndexIncomplete):
 		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", err))
-		return answerCertain, nil
 	case err != nil:
 		return answerDoubtful, err
 	case len(matches) == 1:
@@ -140,7 +139,7 @@ func (c *Connector) findCounterparty(request *iso20022.Transaction) (_ protocol.
 // findIncomingPayment returns the payment to this firm that request is about, or nil. The firm's own payment may be in
 // flight with the same references: by chance, or because it forwards the incoming one. So that must be ruled out.
 func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, request *iso20022.Transaction, own ownAnswer) (_ *ledgerPayment, err error) {
-	if caller.checkRight(rightRead) != nil {
+	if caller.rights&rightRead == 0 {
 		return nil, nil
 	}
 	stated := &request.Original
