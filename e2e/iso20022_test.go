@@ -81,7 +81,7 @@ func BenchmarkISO20022Routes(b *testing.B) {
 	for _, count := range []int{1, iso20022.MaxTransactions} {
 		message := buildInstitutionTransfers(first, count)
 		measure("pacs.009 in an envelope", 0, "", message, settled, count)
-		measure("its retry, with a 2 MB header", 0, "", strings.Replace(message, "</GrpHdr>", "<!--"+strings.Repeat("x", 2e6)+"--></GrpHdr>", 1), settled, count)
+		measure("its retry", 0, "", message, settled, count)
 		measure("pacs.028 by UETR", 0, "", buildRequests(byUETR, first, count), settled, count)
 		measure("pacs.028 by TxId", 0, "", buildRequests(byTransactionID, first, count), settled, count)
 		measure("pacs.028 of the payee", 1, "", buildRequests(byUETR, first, count), settled, count)
@@ -90,7 +90,9 @@ func BenchmarkISO20022Routes(b *testing.B) {
 		measure("pacs.004", 1, "", buildReturns(first, count), settled, count)
 		first += count
 	}
-	for ; first < entryCount; first += iso20022.MaxTransactions {
+	padded := strings.Replace(buildInstitutionTransfers(first, iso20022.MaxTransactions), "</GrpHdr>", "<!--"+strings.Repeat("x", 2e6)+"--></GrpHdr>", 1)
+	measure("pacs.009 with a group header of 2 MB", 0, "", padded, settled, iso20022.MaxTransactions)
+	for first += iso20022.MaxTransactions; first < entryCount; first += iso20022.MaxTransactions {
 		count := min(iso20022.MaxTransactions, entryCount-first)
 		measure("", 0, "", buildInstitutionTransfers(first, count), settled, count)
 	}

@@ -5,28 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// maxConcurrentSearches bounds the transactions of one message that read the ledger at the same time.
-const maxConcurrentSearches = 8
-
-// forEachIndex calls visit concurrently for the indexes below count, and returns the first error.
-func forEachIndex(count int, visit func(index int) error) error {
-	if count == 1 {
-		return visit(0)
-	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentSearches)
-	for index := range count {
-		group.Go(func() error { return visit(index) })
-	}
-	return group.Wait()
-}
 
 func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
 	ctx, cancel := call.newContext(ledgerReadTimeout)

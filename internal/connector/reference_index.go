@@ -126,7 +126,7 @@ func (x *referenceIndex) update(ctx context.Context, height uint64) error {
 	}
 	var added []*indexSegment
 	segmentLength, movementCount := x.maxMovementCount/segmentsPerIndex+1, 0
-	for blockCount := uint64(16); height > indexedHeight && movementCount < x.maxMovementCount; {
+	for blockCount := uint64(1); height > indexedHeight && movementCount < x.maxMovementCount; {
 		blockCount = min(blockCount, height-indexedHeight)
 		segment, err := x.readSegment(ctx, height-blockCount+1, height, 4*segmentLength)
 		if err != nil {
@@ -165,23 +165,36 @@ func (x *referenceIndex) update(ctx context.Context, height uint64) error {
 
 // readSegment returns nil if several blocks have more than maxMovementCount movements.
 func (x *referenceIndex) readSegment(ctx context.Context, fromHeight, toHeight uint64, maxMovementCount int) (*indexSegment, error) {
-	c, segment := x.connector, &indexSegment{fromHeight: fromHeight, toHeight: toHeight}
-	isComplete, err := c.scanFeed(ctx, fromHeight, toHeight, func(source *client.Movement) (bool, error) {
+	segment := &indexSegment{fromHeight: fromHeight, toHeight: toHeight}
+	var unparsed []*client.Movement
+	isComplete, err := x.connector.scanFeed(ctx, fromHeight, toHeight, func(source *client.Movement) (_ bool, err error) {
 		segment.movementCount++
 		// A transfer inside the firm has two movements.
-		if key, isPayment := getPaymentKey(source); isPayment && (source.Amount < 0 || key.Firm != c.firm) {
-			payload, err := c.keyring.readContentOrNothing(ctx, source.Transfer)
-			if err != nil {
-				return false, err
-			}
-			if payload.transaction != nil {
-				segment.entries = append(segment.entries, indexEntry{key: key, hashes: x.hashReferences(&payload.transaction.References)})
-			}
+		if key, isPayment := getPaymentKey(source); isPayment && (source.Amount < 0 || key.Firm != x.connector.firm) {
+			unparsed = append(unparsed, source)
 		}
-		return segment.movementCount <= maxMovementCount || fromHeight == toHeight, nil
+		if len(unparsed) == parseBatchLength {
+			err, unparsed = x.addEntries(ctx, segment, unparsed), nil
+		}
+		return segment.movementCount <= maxMovementCount || fromHeight == toHeight, err
 	})
 	if !isComplete {
 		return nil, err
 	}
-	return segment, nil
+	return segment, x.addEntries(ctx, segment, unparsed)
+}
+
+// addEntries adds those of payments that have a message.
+func (x *referenceIndex) addEntries(ctx context.Context, segment *indexSegment, payments []*client.Movement) error {
+	entries := make([]indexEntry, len(payments))
+	err := forEachIndex(len(payments), func(index int) error {
+		payload, err := x.connector.keyring.readContentOrNothing(ctx, payments[index].Transfer)
+		if err == nil && payload.transaction != nil {
+			entries[index].key, _ = getPaymentKey(payments[index])
+			entries[index].hashes = x.hashReferences(&payload.transaction.References)
+		}
+		return err
+	})
+	segment.entries = append(segment.entries, slices.DeleteFunc(entries, func(entry indexEntry) bool { return entry == indexEntry{} })...)
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -142,21 +143,20 @@ func (c *Connector) readBlockTime(ctx context.Context, height uint64) (time.Time
 	return time.UnixMilli(int64(block.Header.Timestamp)), nil
 }
 
+// parseBatchLength is the count of movements whose messages are parsed concurrently, which is most of the work.
+const parseBatchLength = 256
+
 func (c *Connector) writeEntries(ctx context.Context, decoder *json.Decoder, writer *iso20022.StatementWriter) error {
 	for decoder.More() {
-		var source client.Movement
-		if err := decoder.Decode(&source); err != nil {
-			return err
+		var sources []*client.Movement
+		for len(sources) < parseBatchLength && decoder.More() {
+			source := new(client.Movement)
+			if err := decoder.Decode(source); err != nil {
+				return err
+			}
+			sources = append(sources, source)
 		}
-		read, err := c.readMovement(ctx, &source)
-		if err != nil {
-			return err
-		}
-		entry, err := c.readEntry(ctx, read)
-		if err != nil {
-			return err
-		}
-		if err := writer.WriteEntry(entry); err != nil {
+		if err := c.writeEntryBatch(ctx, sources, writer); err != nil {
 			return err
 		}
 	}
@@ -165,4 +165,38 @@ func (c *Connector) writeEntries(ctx context.Context, decoder *json.Decoder, wri
 		return err
 	}
 	return writer.Close()
+}
+
+// writeEntryBatch encodes concurrently. An entry can be far longer than its reference, so the workers stop at maxBatchBytes.
+func (c *Connector) writeEntryBatch(ctx context.Context, sources []*client.Movement, writer *iso20022.StatementWriter) error {
+	const maxBatchBytes = 1 << 20
+	encoded := make([][]byte, len(sources))
+	var byteCount atomic.Int64
+	encodeEntry := func(index int) error {
+		read, err := c.readMovement(ctx, sources[index])
+		if err != nil {
+			return err
+		}
+		entry, err := c.readEntry(ctx, read)
+		if err == nil {
+			encoded[index] = entry.Encode()
+			byteCount.Add(int64(len(encoded[index])))
+		}
+		return err
+	}
+	err := forEachIndex(len(sources), func(index int) error {
+		if byteCount.Load() > maxBatchBytes {
+			return nil
+		}
+		return encodeEntry(index)
+	})
+	for index := 0; index < len(sources) && err == nil; index++ {
+		if encoded[index] == nil {
+			err = encodeEntry(index)
+		}
+		if err == nil {
+			err, encoded[index] = writer.WriteEntry(encoded[index]), nil
+		}
+	}
+	return err
 }

@@ -1,7 +1,6 @@
 package iso20022
 
 import (
-	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -21,11 +20,10 @@ func BenchmarkSample(b *testing.B) {
 		}
 	})
 	b.Run("StatementEntry", func(b *testing.B) {
-		writer := NewStatementWriter(io.Discard, Header{MessageID: "M"}, new(Statement))
 		for b.Loop() {
 			transaction := require.Value(Parse(sample)).Transactions[0]
 			transaction.CheckStored()
-			require.NoError(b, writer.WriteEntry(&Entry{CounterAccount: "F0-0", Transaction: transaction}))
+			(&Entry{Account: "F1-0", CounterAccount: "F0-0", Position: "1-0", Transaction: transaction}).Encode()
 		}
 	})
 }

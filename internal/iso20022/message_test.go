@@ -60,7 +60,10 @@ func TestDocumentOutsideTheLimitsIsRefused(t *testing.T) {
 // FuzzParse checks that each extracted transaction parses to the same content.
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(testReturn))
+	f.Add([]byte(`<Envelope><AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.02"><Fr><FIId><FinInstnId/></FIId></Fr><To/><BizMsgIdr>B</BizMsgIdr><MsgDefIdr>pacs.004.001.09</MsgDefIdr><CreDt/></AppHdr>` +
+		strings.NewReplacer(`<?xml version="1.0" encoding="UTF-8"?>`, "", "p:", "", ":p", "", "</p:RtrId>", "</RtrId><IntrBkSttlmDt>2027-01-01</IntrBkSttlmDt><SttlmTmReq><FrTm>10:00:00Z</FrTm></SttlmTmReq>").Replace(testReturn) + "</Envelope>"))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		processMessage(data)
 		message, err := Parse(data)
 		if err != nil || message.Check() != nil {
 			return
@@ -69,8 +72,10 @@ func FuzzParse(f *testing.F) {
 			if transaction.Check() != nil || message.Kind == KindStatusRequest {
 				continue
 			}
+			transaction.GetPeriod()
+			(&Entry{Account: "F1-0", CounterAccount: "F0-0", Position: "1-0", Transaction: transaction}).Encode()
 			extracted, err := Parse(transaction.ExtractDocument())
-			if err != nil || extracted.Check() != nil {
+			if err != nil || extracted.Check() != nil || extracted.Transactions[0].CheckStored() != nil {
 				t.Fatalf("the extracted document is invalid, with error %v: %s", err, transaction.ExtractDocument())
 			}
 			if copied := extracted.Transactions[0]; copied.ComputeDigest() != transaction.ComputeDigest() || copied.GetDetails() != transaction.GetDetails() {

@@ -68,9 +68,17 @@ func NewStatementWriter(output io.Writer, header Header, statement *Statement) *
 	return &StatementWriter{output: output, buffer: buffer, endTags: "</" + name + "></" + bodyName + "></Document>\n"}
 }
 
-// WriteEntry appends entry.
-func (w *StatementWriter) WriteEntry(entry *Entry) (err error) {
-	if entry.buildElement().writeTo(w.buffer, ""); w.buffer.Len() >= statementChunkBytes {
+// Encode returns the entry for StatementWriter.WriteEntry.
+func (e *Entry) Encode() []byte {
+	var output bytes.Buffer
+	e.buildElement().writeTo(&output, "")
+	return output.Bytes()
+}
+
+// WriteEntry appends a result of Entry.Encode.
+func (w *StatementWriter) WriteEntry(encoded []byte) (err error) {
+	w.buffer.Write(encoded)
+	if w.buffer.Len() >= statementChunkBytes {
 		_, err = w.buffer.WriteTo(w.output)
 	}
 	return err
