@@ -12,11 +12,11 @@ import (
 
 const (
 	// A batch is cut at maxBatchBytes, or a batch interval after the previous one, because each costs every
-	// validator a signature check. Forwarded transactions have used a hop, so minBatchBytes of them wait only
-	// for forwardedBatchInterval.
+	// validator a signature check. minBatchBytes wait only for shortBatchInterval in place of minBatchInterval.
+	// Forwarded ones have used a hop, and wait for nothing more.
 	minBatchBytes, maxBatchBytes                = 32 << 10, 128 << 10
 	minBatchInterval, batchIntervalPerValidator = 150 * time.Millisecond, 100 * time.Microsecond
-	forwardedBatchInterval                      = 50 * time.Millisecond
+	shortBatchInterval                          = 50 * time.Millisecond
 
 	// The queue accepts what its rate sends in maxQueueWait, and at most maxQueuedBytes.
 	maxQueueWait, maxQueuedBytes = time.Second, 64 << 20
@@ -127,7 +127,9 @@ func (q *batchQueue) getCutTime() time.Duration {
 	case len(q.lost) > 0 || q.getByteCount() >= maxBatchBytes:
 		return q.lastCutTime
 	case q.forwardedBytes >= minBatchBytes:
-		return q.lastCutTime + forwardedBatchInterval
+		return q.lastCutTime + shortBatchInterval
+	case q.getByteCount() >= minBatchBytes:
+		return q.lastCutTime + max(q.computeBatchInterval()-minBatchInterval, 0) + shortBatchInterval
 	}
 	return q.lastCutTime + q.computeBatchInterval()
 }
@@ -198,7 +200,7 @@ func (q *batchQueue) updateLimit(bytesPerSecond float64, isHalted bool) {
 func (q *batchQueue) checkAdmission(now time.Duration, key flowKey, cause error) error {
 	flow, limit := q.queue.GetFlow(key), float64(maxQueuedBytes)
 	// The rate needs some time to follow a step in the load.
-	if flow.Len() > 0 && now-flow.Peek().EnqueueTime > maxQueueWait/2 {
+	if flow.Len() > 0 && now-flow.Peek().EnqueueTime > maxQueueWait {
 		limit = q.byteLimit
 	}
 	share := limit * flow.GetWeight() / max(q.backloggedWeight, flow.GetWeight())
@@ -209,7 +211,7 @@ func (q *batchQueue) checkAdmission(now time.Duration, key flowKey, cause error)
 }
 
 func (q *batchQueue) isRefusing() bool {
-	return float64(q.getByteCount()) >= q.byteLimit && q.now-q.queue.GetOldestTime() > maxQueueWait/2
+	return float64(q.getByteCount()) >= q.byteLimit && q.now-q.queue.GetOldestTime() > maxQueueWait
 }
 
 // refusalError formats its message only on demand, because an overloaded validator refuses often.

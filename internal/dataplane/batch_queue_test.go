@@ -44,7 +44,7 @@ func TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt(t *testing.T) 
 	for fingerprint := range uint64(10) {
 		q.pushSubmission(newTestTransaction(fingerprint, 1, rate))
 	}
-	check := func(key flowKey) error { return q.checkAdmission(maxQueueWait, key, ErrFirmQuota) }
+	check := func(key flowKey) error { return q.checkAdmission(2*maxQueueWait, key, ErrFirmQuota) }
 	q.updateLimit(rate, false)
 	if err := check(flowKey{firm: 1}); !errors.Is(err, ErrFirmQuota) {
 		t.Errorf("a backlog of 10 s gave %v, expected ErrFirmQuota", err)
@@ -60,11 +60,30 @@ func TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt(t *testing.T) 
 func TestHaltBacklogReleasesEachFirmsOldestWithinItsRoom(t *testing.T) {
 	h := newHaltBacklog()
 	for fingerprint := range uint64(8) {
-		h.deferTransaction(newTestTransaction(fingerprint, protocol.FirmID(fingerprint%2), 10))
+		h.deferTransaction(0, newTestTransaction(fingerprint, protocol.FirmID(fingerprint%2), 10))
 	}
 	h.removeTransaction(1)
-	released := h.release(func(firm protocol.FirmID) int { return 20 * int(firm) })
+	released := h.release(func(firm protocol.FirmID) (int, time.Duration) { return 20 * int(firm), 0 })
 	if len(released) != 2 || released[0].Fingerprint != 3 || released[1].Fingerprint != 5 || h.getByteCount() != 50 {
 		t.Errorf("%d were released and %d bytes remain, expected transactions 3 and 5, and 50 bytes", len(released), h.getByteCount())
+	}
+}
+
+func TestReplayOfAHaltKeepsItsOrderAndEndsInTime(t *testing.T) {
+	const halt, delay = 30 * time.Second, time.Second
+	e := newTestEnvironment(4, 1)
+	e.now = halt
+	e.applyTestBlock(1)
+	for elapsed, expected := range map[time.Duration]time.Duration{delay / 2: distantPast, delay + time.Second: 6 * time.Second} {
+		if actual := e.chain.computeReplayTime(halt+elapsed, delay); actual != expected {
+			t.Errorf("%v after the halt the replay is at %v, expected %v", elapsed, actual, expected)
+		}
+	}
+	for range 3 {
+		e.now += testRoundInterval + time.Millisecond
+		e.applyTestBlock(1)
+	}
+	if actual := e.chain.computeReplayTime(e.now, delay); actual != e.now {
+		t.Errorf("the replay is at %v, expected it to have ended", actual)
 	}
 }

@@ -49,7 +49,9 @@ type batchStore struct {
 	byHash map[protocol.Hash]*heldBatch
 	// byPrefix has the latest of the batches that share a hash prefix.
 	byPrefix map[uint64]*heldBatch
-	index    entryIndex
+	// certifiedPrefixes has those of the head and of its parent.
+	certifiedPrefixes [2]map[uint64]bool
+	index             entryIndex
 
 	nextSweepTime time.Duration
 	isChecking    bool
@@ -73,6 +75,21 @@ func (s *batchStore) listOmitted(manifests []protocol.Manifest) []*heldBatch {
 func (s *batchStore) find(hash protocol.Hash) *heldBatch { return s.byHash[hash] }
 
 func (s *batchStore) findPrefix(hashPrefix uint64) *heldBatch { return s.byPrefix[hashPrefix] }
+
+// hasValidated also covers the latest blocks, which a validator that asks may not have applied.
+func (s *batchStore) hasValidated(hashPrefix uint64) bool {
+	return s.byPrefix[hashPrefix] != nil || s.certifiedPrefixes[0][hashPrefix] || s.certifiedPrefixes[1][hashPrefix]
+}
+
+// removeCertified takes out the held batches of manifest, and returns them.
+func (s *batchStore) removeCertified(manifest protocol.Manifest) []*heldBatch {
+	prefixes := make(map[uint64]bool, len(manifest))
+	for _, hash := range manifest {
+		prefixes[GetHashPrefix(hash)] = true
+	}
+	s.certifiedPrefixes = [...]map[uint64]bool{prefixes, s.certifiedPrefixes[0]}
+	return s.remove(manifest, true)
+}
 
 // findTransaction returns a held or recently certified batch with the transaction whose first entry is entry, or nil.
 func (s *batchStore) findTransaction(entry Entry) *heldBatch { return s.index.findBatch(entry) }

@@ -27,7 +27,9 @@ type chain struct {
 	roundInterval time.Duration
 	// lastBlockTime is when the head was applied, and lastLateTime when the latest late round ended.
 	lastBlockTime, lastLateTime time.Duration
-	blockByteCounts             percentile.Window[int]
+	// lateRoundStart is when that round began.
+	lateRoundStart  time.Duration
+	blockByteCounts percentile.Window[int]
 	// proposers starts with that of the head.
 	proposers [3]protocol.ValidatorID
 
@@ -47,7 +49,7 @@ func newChain(head BlockApplied, roundInterval, now time.Duration) chain {
 
 func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int) {
 	if c.isRoundLate(now) {
-		c.lastLateTime = now
+		c.lateRoundStart, c.lastLateTime = c.lastBlockTime, now
 	}
 	c.head, c.lastBlockTime, c.proposers = block, now, [...]protocol.ValidatorID{block.Proposer, c.proposers[0], c.proposers[1]}
 	c.blockByteCounts.Add(byteCount)

@@ -2,10 +2,15 @@ package dataplane
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/fairqueue"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
+
+// A client's retries are seconds apart. Other firms' validators release them in the order of the halt, at least
+// minReplaySpeed times as fast and within maxReplayDuration, so one copy is usually held before the next is due.
+const minReplaySpeed, maxReplayDuration = 6, 5 * time.Second
 
 // haltBacklog keeps the copies that clients' retries make during a halt from being broadcast at the same time after it.
 //
@@ -29,8 +34,8 @@ func (h *haltBacklog) getFirmByteCount(firm protocol.FirmID) int {
 
 func (h *haltBacklog) hasTransaction(fingerprint uint64) bool { return h.items[fingerprint] != nil }
 
-func (h *haltBacklog) deferTransaction(transaction *Transaction) {
-	item := &fairqueue.Item[*Transaction]{Value: transaction, Cost: transaction.ByteCount}
+func (h *haltBacklog) deferTransaction(now time.Duration, transaction *Transaction) {
+	item := &fairqueue.Item[*Transaction]{Value: transaction, Cost: transaction.ByteCount, EnqueueTime: now}
 	h.items[transaction.Fingerprint] = item
 	h.queue.Push(transaction.Firm, 1, item)
 }
@@ -43,14 +48,28 @@ func (h *haltBacklog) removeTransaction(fingerprint uint64) {
 	}
 }
 
-// release returns the oldest transactions of each firm, up to the bytes that countRoom allows it.
-func (h *haltBacklog) release(countRoom func(protocol.FirmID) int) (released []*Transaction) {
+// release returns the oldest transactions of each firm. getLimits gives their bytes, and their latest deferral time.
+func (h *haltBacklog) release(getLimits func(protocol.FirmID) (int, time.Duration)) (released []*Transaction) {
 	for _, flow := range slices.Collect(h.queue.ListBacklogged()) {
-		for room := countRoom(flow.Peek().Value.Firm); room > 0 && flow.Len() > 0; {
+		room, latestTime := getLimits(flow.Peek().Value.Firm)
+		for room > 0 && flow.Len() > 0 && flow.Peek().EnqueueTime <= latestTime {
 			transaction := flow.Peek().Value
 			h.removeTransaction(transaction.Fingerprint)
 			released, room = append(released, transaction), room-transaction.ByteCount
 		}
 	}
 	return released
+}
+
+// computeReplayTime returns how far the replay of the latest late round has got, which starts delay after its end.
+func (c *chain) computeReplayTime(now, delay time.Duration) time.Duration {
+	elapsed := now - c.lastLateTime - delay
+	switch {
+	case !c.isSteady(now, delay):
+		return distantPast
+	case elapsed > maxReplayDuration:
+		return now
+	}
+	speed := max(minReplaySpeed, float64(c.lastLateTime-c.lateRoundStart)/float64(maxReplayDuration))
+	return c.lateRoundStart + scaleDuration(elapsed, speed)
 }

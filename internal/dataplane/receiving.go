@@ -71,7 +71,7 @@ func (c *Core) handleAppliedBlock(block BlockApplied) {
 		c.window.releaseBatch(GetHashPrefix(hash))
 	}
 	byteCount := 0
-	for _, held := range c.store.remove(block.Manifest, true) {
+	for _, held := range c.store.removeCertified(block.Manifest) {
 		for _, s := range held.submissions {
 			c.submissions.remove(s)
 		}
@@ -122,7 +122,8 @@ func (c *Core) handleProbe(sender *peer, probe *Probe) {
 	if probe.IsHeartbeat {
 		c.chain.recordHeartbeat(c.now, sender.id)
 	}
-	if probe.HashPrefixes == nil {
+	// Silence tells a validator whose broadcasts are refused to send its clients elsewhere.
+	if probe.HashPrefixes == nil || c.limits.wasPenalized(sender) {
 		return
 	}
 	c.shares.recordActivity(sender)
@@ -131,14 +132,14 @@ func (c *Core) handleProbe(sender *peer, probe *Probe) {
 		if held != nil && held.sender == sender {
 			c.availability.disputeBatch(held)
 		}
-		return held == nil
+		return !c.store.hasValidated(prefix)
 	})})
 }
 
 func (c *Core) handleAvailabilityQuery(sender *peer, query *AvailabilityQuery) {
 	reply := &AvailabilityReply{Nonce: query.Nonce}
 	for index, prefix := range query.HashPrefixes {
-		if c.store.findPrefix(prefix) != nil {
+		if c.store.hasValidated(prefix) {
 			reply.Held.Add(index)
 		}
 	}

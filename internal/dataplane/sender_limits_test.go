@@ -60,7 +60,7 @@ func TestSubscriptionEndsFarBehindAndReturnsBeforeTheLagDoes(t *testing.T) {
 	for _, step := range []struct {
 		lag                       uint64
 		isLagging, isUnsubscribed bool
-	}{{2, false, false}, {3, true, false}, {6, true, true}, {4, true, true}, {3, true, false}, {2, true, false}, {1, false, false}} {
+	}{{2, false, false}, {3, true, false}, {8, true, false}, {9, true, true}, {7, true, true}, {6, true, false}, {2, true, false}, {1, false, false}} {
 		if s.updateLag(step.lag); s.isLagging != step.isLagging || s.isUnsubscribed != step.isUnsubscribed {
 			t.Errorf("isLagging is %t and isUnsubscribed %t, expected %+v", s.isLagging, s.isUnsubscribed, step)
 		}

@@ -95,20 +95,23 @@ func (c *Core) isHalted() bool { return c.window.isSilent() || c.chain.isRoundLa
 func (c *Core) queueSubmission(transaction *Transaction) {
 	mayDefer := c.isHalted() || c.deferred.getFirmByteCount(transaction.Firm) > 0
 	if mayDefer && c.self != nil && !transaction.IsOperation && !c.shares.ownsTransaction(transaction) {
-		c.deferred.deferTransaction(transaction)
+		c.deferred.deferTransaction(c.now, transaction)
 	} else {
 		c.queue.pushSubmission(transaction)
 	}
 }
 
-// countDeferredRoom returns the bytes of firm's deferred transactions that may be queued now. Those of this
-// validator's own firm follow the ones that it owns. Another firm's wait until that firm has had time to state a
-// backlog, and has sent it.
-func (c *Core) countDeferredRoom(firm protocol.FirmID) int {
-	if firm != c.self.firm.id && (!c.chain.isSteady(c.now, c.capacity.getTargetDelay()) || c.shares.hasFirmBacklog(firm)) {
-		return 0
+// getReleaseLimits bounds the deferred transactions of firm that may be queued now. Those of this validator's own
+// firm follow the ones that it owns. Another firm's wait until that firm has had time to state a backlog, and has sent it.
+func (c *Core) getReleaseLimits(firm protocol.FirmID) (byteCount int, latestTime time.Duration) {
+	byteCount = max(int(c.window.getRate()*queueTarget.Seconds()), 2*maxBatchBytes) - c.queue.getFirmByteCount(firm)
+	switch {
+	case firm == c.self.firm.id:
+		return byteCount, c.now
+	case c.shares.hasFirmBacklog(firm):
+		return 0, distantPast
 	}
-	return max(int(c.window.getRate()*queueTarget.Seconds()), 2*maxBatchBytes) - c.queue.getFirmByteCount(firm)
+	return byteCount, c.chain.computeReplayTime(c.now, c.capacity.getTargetDelay())
 }
 
 func (c *Core) attachSubmission(s *submission, held *heldBatch) {
@@ -174,7 +177,7 @@ func (c *Core) maintainSending() {
 		c.shares.recordActivity(c.self)
 	}
 	if !c.window.isSilent() {
-		for _, transaction := range c.deferred.release(c.countDeferredRoom) {
+		for _, transaction := range c.deferred.release(c.getReleaseLimits) {
 			c.queue.pushSubmission(transaction)
 		}
 	}

@@ -17,8 +17,8 @@ const (
 // subscriptions keeps shards from the validators that are far behind, which get the certified batches by catch-up.
 // Only a verified commit quorum proves a lag, and its signers do not lag, so a quorum never unsubscribes.
 //
-// Catch-up itself trails the head by two or three blocks. So a validator unsubscribes only at twice the lag at which
-// it lags, and returns at that lag: from there the broadcast brings the batches.
+// Catch-up itself trails the head by several blocks. So a validator unsubscribes only at three times the lag at which
+// it lags, and returns at twice that lag: from there the broadcast brings the batches.
 type subscriptions struct {
 	*environment
 	lagBlockCount             uint64
@@ -45,10 +45,10 @@ func (s *subscriptions) updateLag(blockCount uint64) {
 		s.missedUntil = s.now + s.chain.roundInterval
 	}
 	switch {
-	case s.isUnsubscribed && blockCount <= threshold:
+	case s.isUnsubscribed && blockCount <= 2*threshold:
 		s.isUnsubscribed = false
 		s.emit(Broadcast{Message: &Unsubscribe{IsEnded: true}})
-	case !s.isUnsubscribed && blockCount >= 2*threshold:
+	case !s.isUnsubscribed && blockCount >= 3*threshold:
 		s.isUnsubscribed, s.nextRenewalTime = true, s.now
 		s.counters.Unsubscriptions++
 		s.maintain()

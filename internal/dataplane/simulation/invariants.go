@@ -37,7 +37,7 @@ const (
 	// These bound each validator's queues.
 	maxQueuedBytes, maxValidationBytes, maxHeldBytes = 128 << 20, 64 << 20, 320 << 20
 
-	// A validator that is laggingBlockCount blocks behind says so within lagDetectionTime. At twice that lag it
+	// A validator that is laggingBlockCount blocks behind says so within lagDetectionTime. At three times that lag it
 	// soon gets no shards.
 	laggingBlockCount                    = 3
 	lagDetectionTime, unsubscriptionTime = time.Second, 3 * time.Second
@@ -54,7 +54,7 @@ const (
 
 // lagObservation covers the time for which a running validator has been at least laggingBlockCount blocks behind.
 type lagObservation struct {
-	// farDuration is the latest part of lagDuration in which it has been twice as far behind.
+	// farDuration is the latest part of lagDuration in which it has been three times as far behind.
 	lagDuration, farDuration time.Duration
 	// firstLag is the lag at the start of the current lagCheckInterval, and firstShardBytes is
 	// receivedShardBytes after unsubscriptionTime.
@@ -147,7 +147,7 @@ func (s *simulator) checkLag(n *node) {
 	if n.lagDuration > lagDetectionTime && n.deliveryErr == nil {
 		s.reportViolation(CheckCannotDeliver, "validator %d accepts transfers while it is %d blocks behind", n.ID, lag)
 	}
-	if n.farDuration += sampleInterval; lag < 2*laggingBlockCount {
+	if n.farDuration += sampleInterval; lag < 3*laggingBlockCount {
 		n.farDuration = 0
 	}
 	// Byzantine validators can send it shards anyway, and nobody hears the request of an unheard one.
