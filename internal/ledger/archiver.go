@@ -245,17 +245,17 @@ func (w *historyWorker) ensureObject(ctx context.Context, id history.ObjectID, s
 	if uploadCause != nil {
 		a.uploadedCount++
 	}
-	if _, end := id.GetSegmentRange(); errors.Is(uploadCause, archive.ErrDamaged) || uploadCause != nil && w.isChecked(end*w.SegmentBlocks) {
+	if first, end := id.GetSegmentRange(); errors.Is(uploadCause, archive.ErrDamaged) || uploadCause != nil && w.isChecked(first*w.SegmentBlocks+1, end*w.SegmentBlocks) {
 		a.repairedCount++
 		w.logger.Warn("damaged history object replaced", "object", id.String(), "cause", uploadCause)
 	}
 	return nil
 }
 
-// isChecked reports whether the object that ends at height was stored before.
-func (w *historyWorker) isChecked(height uint64) bool {
+// isChecked reports whether the object with the blocks from firstHeight to lastHeight was stored before.
+func (w *historyWorker) isChecked(firstHeight, lastHeight uint64) bool {
 	current := w.floor.Load()
-	return height <= current.height && (height < current.unchecked.First || height > current.unchecked.Last)
+	return lastHeight <= current.height && (lastHeight < current.unchecked.First || firstHeight > current.unchecked.Last)
 }
 
 // repairObject is ensureObject for an object up to the floor.

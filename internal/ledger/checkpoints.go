@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
@@ -37,6 +39,19 @@ func (l *Ledger) startCompactor() error {
 		}
 	})
 	return nil
+}
+
+// waitForStates is long only after an upgrade, when the first states derive from the whole change log. A validator that runs is
+// then ready for version 3.
+func (l *Ledger) waitForStates(logger *slog.Logger) error {
+	for {
+		ctx, cancel := context.WithTimeout(l.background, rebuildLogInterval)
+		err := l.checkpoints.WaitForStates(ctx)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			return l.checkCheckpointError(err)
+		}
+		logger.Info("checkpoint compaction in progress", "height", l.checkpoints.GetStateHeight(), "stored_height", l.storedHeight)
+	}
 }
 
 // appendChanges follows Store.ReserveAppend.

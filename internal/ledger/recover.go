@@ -142,8 +142,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 		if err := l.replayBlocks(&orphans, progress); err != nil {
 			return err
 		}
-		// After an upgrade this derives the first states, so the validator is ready for version 3 once it runs.
-		if err := l.checkCheckpointError(l.checkpoints.WaitForStates(l.background)); err != nil {
+		if err := l.waitForStates(logger); err != nil {
 			return err
 		}
 		progress.logEnd()

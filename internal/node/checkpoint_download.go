@@ -20,6 +20,8 @@ type checkpointDownload struct {
 	node      *node
 	walk      handoffWalk
 	startTime time.Time
+	// omitsState is fixed with the first manifest.
+	omitsState bool
 
 	mutex        sync.Mutex
 	manifest     statesync.Manifest
@@ -52,10 +54,34 @@ func (d *checkpointDownload) findManifest(ctx context.Context) (isFound bool, _ 
 	if err != nil {
 		return false, err
 	}
+	if d.GetManifest().Changes.Height == 0 {
+		d.omitsState = !header.Version.Rules().CommitsState || d.prefersRecords(height) && d.arePeersRecordsListed(ctx, header.Version, manifest.Changes)
+	}
+	if d.omitsState {
+		manifest.State = statesync.State{}
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.manifest, d.version = *manifest, header.Version
 	return true, nil
+}
+
+// prefersRecords reports whether the log has more blocks than it lacks up to checkpointHeight, and no archive has them. A state
+// would put all of them below the floor, so their rows would be fetched and their batches stored again. After a failure
+// it does not, because one faulty peer can list records that no other has.
+func (d *checkpointDownload) prefersRecords(checkpointHeight uint64) bool {
+	status, storedHeight := d.node.ledger.GetHistoryStatus(), d.node.ledger.GetStoredHeight()
+	return d.node.options.syncHistory.nextSearchTime.IsZero() && !status.HasArchive && 2*storedHeight > status.FloorHeight+checkpointHeight
+}
+
+// arePeersRecordsListed reports whether a peer still has the change log from this validator's end to checkpoint.
+func (d *checkpointDownload) arePeersRecordsListed(ctx context.Context, version protocol.Version, checkpoint changelog.Checkpoint) bool {
+	n := d.node
+	source := &catchup.StreamSource{Syncer: n.syncer, Stream: statesync.Stream{Kind: statesync.StreamChanges}, Version: version}
+	return source.FetchListing(ctx, n.ledger.Checkpoints().GetLogEnd().ChunkCount, checkpoint.ChunkCount, func(data []byte) error {
+		_, err := changelog.ParseListing(n.network, data, checkpoint.Hash(n.network))
+		return err
+	}) == nil
 }
 
 // GetManifest implements statesync.Remote.

@@ -42,6 +42,7 @@ func (*checkpointFound) Unwrap() error { return errReopen }
 
 // syncHistory is what earlier openings of the data directory have tried.
 type syncHistory struct {
+	// nextSearchTime is zero until a download fails.
 	nextSearchTime time.Time
 	// hasDeferredReplay means that the last opening was without a replay.
 	hasDeferredReplay bool

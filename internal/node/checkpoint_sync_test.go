@@ -27,6 +27,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/store"
 	"github.com/dovetail-clearing/dovetail/internal/transport"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -75,6 +76,7 @@ type syncTest struct {
 	payments []nodetest.Payment
 	// The requests of syncingValidator for blocks below these heights are lost. A download ends the first.
 	withheldCatchUpHeight, withheldHistoryHeight atomic.Uint64
+	withholdsChunks                              atomic.Bool
 }
 
 func newSyncTest(t *testing.T, c *nodetest.Cluster) *syncTest {
@@ -112,7 +114,7 @@ func (s *syncTest) settleProposal(proposal protocol.Proposal) {
 }
 
 // startOnDisk restarts syncingValidator on disk, where a new one has no data directory.
-func (s *syncTest) startOnDisk(disk *memfs.FS) {
+func (s *syncTest) startOnDisk(disk vfs.FS) {
 	s.Restart(syncingValidator, func(_ protocol.ValidatorID, options *node.Options) {
 		options.FS, options.MinCheckpointLead, options.Logger = disk, 2*shortEpochRounds, slog.New(s.log)
 		options.WrapTransport = func(inner transport.Messenger) transport.Messenger {
@@ -142,6 +144,8 @@ func (w *blockWithholder) Send(channel transport.Channel, to protocol.ValidatorI
 	if channel == transport.Fetch && data[0] == 1 {
 		if kind := catchup.Kind(data[kindOffset]); kind == catchup.KindChunkListing || kind == catchup.KindManifest {
 			w.test.withheldCatchUpHeight.Store(0)
+		} else if kind == catchup.KindStreamChunks && w.test.withholdsChunks.Load() {
+			return
 		} else if kind == catchup.KindCertifiedBlock {
 			if height, _ := catchup.ParseBlockKey(data[keyOffset:][:8]); height < max(w.test.withheldCatchUpHeight.Load(), w.test.withheldHistoryHeight.Load()) {
 				return
@@ -468,7 +472,7 @@ func runUntilRestartPoints(t *testing.T, version protocol.Version, test func(*sy
 func (s *syncTest) restartWithoutCheckpoints(ids ...protocol.ValidatorID) {
 	for _, id := range ids {
 		s.Kill(id)
-		require.NoError(s.t, os.RemoveAll(filepath.Join(s.GetDataDirectory(id), "changes")))
+		require.NoError(s.t, os.RemoveAll(filepath.Join(s.GetConfig(id).DataDirectory, "changes")))
 	}
 	s.Isolate()
 	for _, id := range ids {
@@ -500,6 +504,9 @@ func TestValidatorThatLostItsCheckpointsTakesAPeersInsteadOfAReplay(t *testing.T
 		s.restartWithoutCheckpoints(syncingValidator)
 		s.waitForMessage("checkpoint download finished")
 		s.requireCompleteValidator()
+		if floor := s.ReadMetric(syncingValidator, "dovetail_history_floor_height"); floor != 0 {
+			s.t.Errorf("the floor is %v, expected the validator to keep reading its own log", floor)
+		}
 	})
 }
 

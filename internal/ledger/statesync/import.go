@@ -40,7 +40,7 @@ type Index interface {
 
 // Remote is the peers from which an import downloads.
 type Remote interface {
-	// GetManifest returns a certified manifest.
+	// GetManifest returns a certified manifest. If its State is zero, in every call, all blocks are imported as records.
 	GetManifest() Manifest
 	GetSource(stream Stream) changelog.Source
 	// Retry follows an error of a source. It returns nil if the import should continue, perhaps with a later manifest.

@@ -41,8 +41,7 @@ func (s *Store) CountDamagedStreams() int {
 // Scrub reads every stored chunk once, and reports those that are damaged. It calls pace with the size of each
 // intact one, and stops if that returns false.
 func (s *Store) Scrub(pace func(byteCount int) bool) {
-	current := s.getShared()
-	streams := []Stream{{Kind: StreamBalances, Height: current.getLastState().Changes.Height}, {Kind: StreamSummaries}, {Kind: StreamChanges}, {Kind: StreamKeys}}
+	streams := []Stream{{Kind: StreamBalances, Height: s.GetStateHeight()}, {Kind: StreamSummaries}, {Kind: StreamChanges}, {Kind: StreamKeys}}
 	for _, stream := range streams {
 		stored, _ := s.findStream(stream)
 		for index := stored.first; index < stored.end.ChunkCount; index++ {

@@ -135,6 +135,12 @@ func (s *Store) GetCheckpointHash(ctx context.Context, height uint64, schedule p
 	return hashManifest(s.network, checkpoint, stateHash), nil
 }
 
+// GetStateHeight returns the height of the latest state.
+func (s *Store) GetStateHeight() uint64 {
+	current := s.getShared()
+	return current.getLastState().Changes.Height
+}
+
 // WaitForStates returns once the next block would not wait in GetCheckpointHash.
 func (s *Store) WaitForStates(ctx context.Context) error {
 	_, err := s.waitForState(ctx, s.GetLogEnd().checkpoints[0].Height)

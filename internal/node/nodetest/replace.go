@@ -17,7 +17,5 @@ func (c *Cluster) Restart(id protocol.ValidatorID, configure func(protocol.Valid
 	c.runValidator(id, configure)
 }
 
-// GetDataDirectory returns the path of a validator's data directory.
-func (c *Cluster) GetDataDirectory(id protocol.ValidatorID) string {
-	return c.configs[id].DataDirectory
-}
+// GetConfig returns a validator's configuration. A change applies from its next start.
+func (c *Cluster) GetConfig(id protocol.ValidatorID) *node.Config { return &c.configs[id] }
