@@ -156,9 +156,12 @@ func BenchmarkIndexRebuild(b *testing.B) {
 func BenchmarkCheckpointSync(b *testing.B) {
 	s := newSyncBenchmark(b)
 	s.reportTimeUntil("start-to-voting", time.Now(), s.startValidator(0), func() bool { return s.isVoting(0) })
-	for _, phase := range []string{"warm-up", "before"} {
-		stopLoad := s.startLoad(phase)
-		time.Sleep(syncPhaseDuration)
+	// The warm-up fills the blocks above the checkpoint, which the sync executes.
+	parameters := &s.secrets.Genesis.Parameters
+	warmUpDuration := 2 * time.Duration(parameters.GetCheckpointInterval()*uint64(parameters.RoundIntervalMillis)) * time.Millisecond
+	for index, duration := range []time.Duration{max(warmUpDuration-syncPhaseDuration, syncPhaseDuration), syncPhaseDuration} {
+		stopLoad := s.startLoad([]string{"warm-up", "before"}[index])
+		time.Sleep(duration)
 		stopLoad()
 	}
 	require.NoError(b, os.RemoveAll(s.getPath(1, "data")))
