@@ -17,8 +17,11 @@ type Batch struct {
 }
 
 // EncodeBatch returns the encoding of a batch of encoded transactions.
-func EncodeBatch(transactions [][]byte) []byte {
-	length := 1
+func EncodeBatch(transactions [][]byte) []byte { return EncodeBatchWithRoom(transactions, 0) }
+
+// EncodeBatchWithRoom is EncodeBatch with a capacity for spareBytes more.
+func EncodeBatchWithRoom(transactions [][]byte, spareBytes int) []byte {
+	length := 1 + spareBytes
 	for _, transaction := range transactions {
 		length += len(transaction)
 	}

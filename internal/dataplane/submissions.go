@@ -9,7 +9,7 @@ type submission struct {
 // submissions holds each accepted transaction until it is certified or can take no position.
 type submissions struct {
 	byFingerprint map[uint64]*submission
-	// keyCounts counts their entries by key hash.
+	// keyCounts counts the entries of the unbatched ones by key hash. The batch store finds the others.
 	keyCounts                  map[uint64]int32
 	entryCount, unbatchedCount int
 }
@@ -27,17 +27,18 @@ func (t *submissions) hasUnbatched() bool { return t.unbatchedCount > 0 }
 func (t *submissions) add(transaction *Transaction) *submission {
 	s := &submission{Transaction: transaction}
 	t.byFingerprint[s.Fingerprint] = s
-	t.unbatchedCount++
-	t.countKeys(transaction, 1)
+	t.entryCount += 1 + len(s.FurtherKeyHashes)
+	t.countUnbatched(s, 1)
 	return s
 }
 
 // setBatched moves s into a held batch, or out of one.
 func (t *submissions) setBatched(s *submission, isBatched bool) {
-	if s.isForwarded, s.isBatched = false, isBatched; isBatched {
-		t.unbatchedCount--
+	s.isForwarded, s.isBatched = false, isBatched
+	if isBatched {
+		t.countUnbatched(s, -1)
 	} else {
-		t.unbatchedCount++
+		t.countUnbatched(s, 1)
 	}
 }
 
@@ -45,14 +46,14 @@ func (t *submissions) remove(s *submission) {
 	if !s.isBatched {
 		t.setBatched(s, true)
 	}
-	t.countKeys(s.Transaction, -1)
+	t.entryCount -= 1 + len(s.FurtherKeyHashes)
 	delete(t.byFingerprint, s.Fingerprint)
 }
 
-func (t *submissions) countKeys(transaction *Transaction, change int32) {
-	t.entryCount += int(change) * (1 + len(transaction.FurtherKeyHashes))
-	countKey(t.keyCounts, transaction.KeyHash, change)
-	for _, keyHash := range transaction.FurtherKeyHashes {
+func (t *submissions) countUnbatched(s *submission, change int32) {
+	t.unbatchedCount += int(change)
+	countKey(t.keyCounts, s.KeyHash, change)
+	for _, keyHash := range s.FurtherKeyHashes {
 		countKey(t.keyCounts, keyHash, change)
 	}
 }

@@ -23,6 +23,7 @@ func (p *Pool) describeTransaction(body *protocol.Transaction) *dataplane.Transa
 		OwnerKey: crc32.ChecksumIEEE(key.ID[:]), Firm: body.Firm, IsOperation: body.Operation != nil,
 		Expiry: body.Expiry, ByteCount: len(body.Encoded), Body: body,
 	}
+	transaction.FurtherKeyHashes = make([]uint64, 0, body.EntryCount()-1)
 	for index := 1; index < body.EntryCount(); index++ {
 		transaction.FurtherKeyHashes = append(transaction.FurtherKeyHashes, p.hashKey(body.EntryKey(index)))
 	}

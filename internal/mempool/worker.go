@@ -65,7 +65,8 @@ func (p *Pool) hasNewTransfer(hash protocol.Hash) bool {
 	return p.config.Ledger.HasNewTransfer(hash, p.config.Ledger.Head().Header.Timestamp+1)
 }
 
-func (p *Pool) canTakePosition(transaction *protocol.Transaction) bool {
+// canTakePosition takes whether the ID of the transaction's first entry is used.
+func (p *Pool) canTakePosition(transaction *protocol.Transaction, isFirstUsed bool) bool {
 	if head := p.config.Ledger.Head(); transaction.Expiry <= head.Header.Timestamp || !head.Registry.IsAuthorized(transaction) {
 		return false
 	}
@@ -75,7 +76,11 @@ func (p *Pool) canTakePosition(transaction *protocol.Transaction) bool {
 	// One used ID decides for a group, and one unused ID for any other transaction.
 	isGroup := transaction.GetKind() == protocol.TransferLeg
 	for index := range transaction.EntryCount() {
-		if isUsed := p.config.Ledger.HasEntry(transaction.EntryKey(index)); isUsed == isGroup {
+		isUsed := isFirstUsed
+		if index > 0 {
+			isUsed = p.config.Ledger.HasEntry(transaction.EntryKey(index))
+		}
+		if isUsed == isGroup {
 			return !isUsed
 		}
 	}
@@ -85,10 +90,16 @@ func (p *Pool) canTakePosition(transaction *protocol.Transaction) bool {
 // filterTransactions returns the encodings of the transactions that may go into a batch. A batcher answers for
 // every signature in its batch, so it trusts no forwarder.
 func (p *Pool) filterTransactions(transactions []dataplane.QueuedTransaction) (encodings [][]byte, invalidForwarders []protocol.ValidatorID) {
-	items, itemIndexes := make([]signature.Item, 0, len(transactions)), make([]int, 0, len(transactions))
+	var items []signature.Item
+	var itemIndexes []int
 	encodings = make([][]byte, len(transactions))
+	firstKeys := make([]protocol.TransferKey, len(transactions))
 	for index, queued := range transactions {
-		if !p.canTakePosition(queued.Body) {
+		firstKeys[index] = queued.Body.EntryKey(0)
+	}
+	isFirstUsed := p.config.Ledger.HasEntries(firstKeys)
+	for index, queued := range transactions {
+		if !p.canTakePosition(queued.Body, isFirstUsed[index]) {
 			continue
 		}
 		encodings[index] = queued.Body.Encoded
@@ -109,7 +120,7 @@ func (p *Pool) buildBatch(job *dataplane.BuildBatch) dataplane.BatchBuilt {
 	if len(encodings) == 0 {
 		return event
 	}
-	batch, codeword, err := p.encodeBatch(job, slices.Grow(protocol.EncodeBatch(encodings), erasure.MaxPaddingBytes))
+	batch, codeword, err := p.encodeBatch(job, protocol.EncodeBatchWithRoom(encodings, erasure.MaxPaddingBytes))
 	if err != nil {
 		p.config.Logger.Warn("cannot build a batch", "transaction_count", len(encodings), "error", err)
 		event.Err = err

@@ -161,7 +161,7 @@ func (a *attack) newSpamBatch(transferCount, byteCount int) *batch {
 	transfers := make([]*transfer, transferCount)
 	for index := range transfers {
 		id := spamFlag | a.random.Uint64()
-		transfers[index] = &transfer{isSpam: true, Transaction: dataplane.Transaction{Entry: dataplane.Entry{KeyHash: id, Fingerprint: id}, Expiry: math.MaxInt64, ByteCount: byteCount}}
+		transfers[index] = &transfer{isSpam: true, Transaction: dataplane.Transaction{Entry: dataplane.Entry{KeyHash: hashID(id), Fingerprint: id}, Expiry: math.MaxInt64, ByteCount: byteCount}}
 	}
 	return a.newBatch(transfers)
 }

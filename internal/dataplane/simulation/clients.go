@@ -87,7 +87,7 @@ func (s *simulator) addFallbacks() {
 func (s *simulator) newTransfer(firm protocol.FirmID, byteCount int) *transfer {
 	id := uint64(len(s.transfers) + 1)
 	t := &transfer{sendTime: s.now, Transaction: dataplane.Transaction{
-		Entry: dataplane.Entry{KeyHash: id, Fingerprint: id}, OwnerKey: s.random.Uint32(), Firm: firm, Expiry: math.MaxInt64, ByteCount: byteCount,
+		Entry: dataplane.Entry{KeyHash: hashID(id), Fingerprint: id}, OwnerKey: s.random.Uint32(), Firm: firm, Expiry: math.MaxInt64, ByteCount: byteCount,
 	}}
 	s.transfers = append(s.transfers, t)
 	return t
@@ -169,3 +169,6 @@ func (s *simulator) submitTransfer(t *transfer) {
 	t.acceptors = append(slices.DeleteFunc(t.acceptors, func(other *node) bool { return other == n }), n)
 	t.acceptTime, t.retryTime, t.acceptCount = s.now, s.now+s.ClientTimeout, t.acceptCount+1
 }
+
+// hashID spreads consecutive IDs, as the core's tables need.
+func hashID(id uint64) uint64 { return id * 0x9e3779b97f4a7c15 }
