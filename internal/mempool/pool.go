@@ -56,7 +56,9 @@ type Pool struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	// jobs never blocks, because the core starts no more jobs than its capacity.
-	jobs        chan dataplane.Action
+	jobs chan dataplane.Action
+	// gatherTurn holds the arrival time of the latest job, unless a worker is in takeJobs.
+	gatherTurn  chan time.Time
 	identity    atomic.Pointer[Identity]
 	deliveryErr atomic.Pointer[error]
 
@@ -87,6 +89,8 @@ func New(config Config) *Pool {
 		fetches: make(map[protocol.Hash]*fetch), waiters: make(map[protocol.Hash][]chan<- dataplane.BatchResolved), inbox: make(chan dataplane.MessageReceived, inboxLength),
 		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState),
 	}
+	p.gatherTurn = make(chan time.Time, 1)
+	p.gatherTurn <- time.Time{}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.decoder.ParseTransaction = p.parseForwardedTransaction
 	var seed [32]byte

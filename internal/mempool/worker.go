@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/erasure"
@@ -27,6 +28,8 @@ func (p *Pool) runWorker() {
 		if len(jobs) == 0 {
 			return
 		}
+		// A worker with a backlog would otherwise keep consensus and the receiver waiting for its time slice.
+		runtime.Gosched()
 		var validations []*dataplane.ValidateBatch
 		for _, job := range jobs {
 			switch job := job.(type) {
@@ -40,21 +43,34 @@ func (p *Pool) runWorker() {
 	}
 }
 
-// takeJobs waits for one job, and adds those that no idle worker has taken. It returns none after Close.
+// gatherTime is the longest wait of a job for others. It applies only while jobs arrive at shorter intervals.
+const gatherTime = 10 * time.Millisecond
+
+// takeJobs waits for one job, and adds those that follow it closely. It returns none after Close.
 func (p *Pool) takeJobs() (jobs []dataplane.Action) {
+	// One worker gathers at a time, because idle ones would each take one job.
+	var lastJobTime time.Time
+	select {
+	case lastJobTime = <-p.gatherTurn:
+	case <-p.ctx.Done():
+		return nil
+	}
+	defer func() { p.gatherTurn <- lastJobTime }()
 	select {
 	case job := <-p.jobs:
 		jobs = append(jobs, job)
 	case <-p.ctx.Done():
 		return nil
 	}
-	// A worker with a backlog would otherwise keep consensus and the receiver waiting for its time slice.
-	runtime.Gosched()
-	for len(jobs) < jobsPerWorker {
+	var deadline <-chan time.Time
+	if validation, isValidation := jobs[0].(*dataplane.ValidateBatch); isValidation && !validation.IsRequired && time.Since(lastJobTime) < gatherTime {
+		deadline = time.After(gatherTime)
+	}
+	for lastJobTime = time.Now(); len(jobs) < jobsPerWorker && (deadline != nil || len(p.jobs) > 0); {
 		select {
 		case job := <-p.jobs:
-			jobs = append(jobs, job)
-		default:
+			jobs, lastJobTime = append(jobs, job), time.Now()
+		case <-deadline:
 			return jobs
 		}
 	}
