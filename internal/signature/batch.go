@@ -5,6 +5,7 @@ import (
 	"crypto/sha512"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -49,14 +50,10 @@ func VerifyBatch(items []Item) bool {
 	_, _ = cryptorand.Read(seed[:]) // never fails
 	random := rand.NewChaCha8(seed)
 
-	type commitmentTerm struct {
-		point       curve.EdwardsPoint
-		coefficient scalar.Scalar
-	}
+	buffers := termBuffers.Get().(*termBuffer)
+	defer termBuffers.Put(buffers)
+	terms, points, coefficients := resize(&buffers.terms, len(items)), resize(&buffers.points, len(items)), resize(&buffers.coefficients, len(items))
 	var (
-		terms           = make([]commitmentTerm, len(items))
-		points          = make([]*curve.EdwardsPoint, len(items))
-		coefficients    = make([]*scalar.Scalar, len(items))
 		baseCoefficient scalar.Scalar
 		keys            = []*curve.ExpandedEdwardsPoint{expandedBasepoint}
 		keyCoefficients = []*scalar.Scalar{&baseCoefficient}
@@ -95,6 +92,25 @@ func VerifyBatch(items []Item) bool {
 	}
 	var sum curve.EdwardsPoint
 	return sum.ExpandedMultiscalarMulVartime(keyCoefficients, keys, coefficients, points).IsSmallOrder()
+}
+
+type commitmentTerm struct {
+	point       curve.EdwardsPoint
+	coefficient scalar.Scalar
+}
+
+// termBuffer is the memory of one VerifyBatch, which writes each element before it reads it.
+type termBuffer struct {
+	terms        []commitmentTerm
+	points       []*curve.EdwardsPoint
+	coefficients []*scalar.Scalar
+}
+
+var termBuffers = sync.Pool{New: func() any { return new(termBuffer) }}
+
+func resize[T any](buffer *[]T, length int) []T {
+	*buffer = slices.Grow((*buffer)[:0], length)[:length]
+	return *buffer
 }
 
 // VerifyBatches returns the result of VerifyBatch for each of batches. If all are valid, it makes one call.
