@@ -62,7 +62,10 @@ func (c *Connector) getPayment(call *call) error {
 		case err != nil:
 			return convertLedgerError(err)
 		case len(matches) == 1:
-			id, record = matches[0].key.ID, matches[0].record
+			result := convertRecord(matches[0].record)
+			result.detail = "no JSON payment has this key; the outcome is that of the message with this TxId or RtrId"
+			call.writeJSON(http.StatusOK, client.MediaTypeJSON, newPaymentResponse(key, matches[0].key.ID, result))
+			return nil
 		}
 	}
 	if record == nil {

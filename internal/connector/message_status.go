@@ -18,7 +18,7 @@ func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) 
 	answers := make([]ownAnswer, len(statuses))
 	err := forEachIndex(len(statuses), func(index int) (err error) {
 		statuses[index] = message.Transactions[index].NewStatus()
-		answers[index], err = c.answerStatusRequest(ctx, call.token, message.Transactions[index], &statuses[index])
+		answers[index], err = c.answerStatusRequest(ctx, call, message.Transactions[index], &statuses[index])
 		return err
 	})
 	if err != nil {
@@ -50,12 +50,12 @@ const (
 
 // answerStatusRequest completes status from the firm's own payments. A request that is at fault gets no code, because
 // RJCT would read as the payment's.
-func (c *Connector) answerStatusRequest(ctx context.Context, caller *token, request *iso20022.Transaction, status *iso20022.TransactionStatus) (ownAnswer, error) {
+func (c *Connector) answerStatusRequest(ctx context.Context, call *call, request *iso20022.Transaction, status *iso20022.TransactionStatus) (ownAnswer, error) {
 	if status.Reason = request.Check(); status.Reason != nil {
 		return answerCertain, nil
 	}
 	stated := &request.Original
-	own := &search{stated: stated, caller: caller, payers: []protocol.FirmID{c.firm}}
+	own := &search{stated: stated, caller: call.token, payers: []protocol.FirmID{c.firm}}
 	matches, err := c.findPayments(ctx, own)
 	switch {
 	case errors.Is(err, errAmbiguous) || len(matches) > 1:
@@ -64,6 +64,10 @@ func (c *Connector) answerStatusRequest(ctx context.Context, caller *token, requ
 		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", err))
 	case err != nil:
 		return answerDoubtful, err
+	case len(matches) == 1 && matches[0].record.Result == protocol.ResultInsufficientFunds && matches[0].attempt < call.resubmission:
+		status.Code = iso20022.StatusPending
+		status.Reason = iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "resubmission %d was not found up to height %d; send it again for a final status", call.resubmission, c.ledger.MinHeight())
+		return answerCertain, nil
 	case len(matches) == 1:
 		return c.applyOwnPayment(request, matches[0], status), nil
 	case own.conflict != nil:

@@ -58,7 +58,9 @@ func (c *Connector) readLatestAttempt(ctx context.Context, caller *token, first 
 		case found != nil && found.record.Result != protocol.ResultInsufficientFunds:
 			return found, nil
 		}
-		latest = found
+		if latest = found; found != nil {
+			found.attempt = number
+		}
 	}
 	return latest, nil
 }

@@ -23,6 +23,9 @@ func TestResubmissionSettlesAtMostOnce(t *testing.T) {
 		payer.requireStatusesAt(third, message, "PDNG NARR, ACSC")
 		payer.requireStatusesAt(second, buildCreditTransfer(buildTransaction(1, "5")), "RJCT AM05")
 		payer.requireStatuses(statusRequest, "RJCT AM04")
+		payer.requireStatusesAt(first, statusRequest, "RJCT AM04")
+		// Another connector may hold the second resubmission.
+		payer.requireStatusesAt(second, statusRequest, "PDNG AG09")
 		payer.requireResponse("/v1/iso20022?resubmission=4", message, http.StatusBadRequest, "resubmission")
 
 		// Funds for two payments arrive.

@@ -20,6 +20,8 @@ type ledgerPayment struct {
 	key         protocol.TransferKey
 	record      *client.TransferRecord
 	description iso20022.Description
+	// attempt is the number of the resubmission, if readLatestAttempt found the payment.
+	attempt int
 	// senders has the instructing and the debtor's agent of the payer's message.
 	senders []iso20022.Agent
 	// mayBeForwarded is set if the message names a creditor's agent beyond its receiver.
