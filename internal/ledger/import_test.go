@@ -183,6 +183,7 @@ func (h *variedHistory) requireSameLedger(t *testing.T, f *fixture, expected, oc
 		t.Fatalf("%s: %d answers, expected %d", occasion, len(actualLines), len(expectedLines))
 	}
 	require.NoError(t, f.checkStoredState(changelog.Checkpoint{}, f.checkpoints.FindCertifiedCheckpoint(f.Head()), 0))
+	require.NoError(t, f.checkStoredBalances(new(protocol.AccountID), 0))
 }
 
 func TestImportFromEveryHeightGivesTheExecutedLedger(t *testing.T) {

@@ -150,6 +150,7 @@ func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, l
 	if height := l.head.Header.Height; limits.scrubBytesPerSecond > 0 {
 		l.backgroundTasks.Go(func() { l.runScrub(height) })
 		l.backgroundTasks.Go(l.runCheckpointScrub)
+		l.backgroundTasks.Go(l.runBalanceScrub)
 		l.backgroundTasks.Go(l.runAccumulatorCache)
 		checked := l.checkpoints.GetCertified()
 		l.backgroundTasks.Go(func() { l.runStateChecks(checked) })

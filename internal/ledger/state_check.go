@@ -6,13 +6,18 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/store"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // maxCheckedRows covers a whole block at the peak load. Of a larger one a random range is checked, because a row's lookups
 // cost as much as its execution.
 const maxCheckedRows = 10_000
+
+// balanceScrubPause precedes the first scrub of the balances, and each continuation.
+const balanceScrubPause = time.Minute
 
 // ReportDivergence stops the ledger with ErrIndexDamaged, because cause shows that its state is not the certified one.
 // The next Open rebuilds the index.
@@ -74,14 +79,48 @@ func (l *Ledger) checkStoredBlock(record *statesync.Record) error {
 		return err
 	}
 	for _, counter := range record.Counters {
-		stored, _, err := l.findBalance(counter.Account)
-		if err != nil {
+		if err := l.checkStoredCounter(counter); err != nil {
 			return err
-		}
-		// A counter only grows.
-		if stored.Amount < counter.Amount {
-			return l.ReportDivergence(fmt.Errorf("counter %d is %d, expected at least %d", uint64(counter.Account), stored.Amount, counter.Amount))
 		}
 	}
 	return nil
+}
+
+// checkStoredCounter relies on a counter's only growing.
+func (l *Ledger) checkStoredCounter(certified statesync.Balance) error {
+	stored, _, err := l.findBalance(certified.Account)
+	if err == nil && stored.Amount < certified.Amount {
+		return l.ReportDivergence(fmt.Errorf("counter %d is %d, expected at least %d", uint64(certified.Account), stored.Amount, certified.Amount))
+	}
+	return err
+}
+
+// runBalanceScrub compares every stored balance with a certified state, so it also covers the accounts that no block uses.
+func (l *Ledger) runBalanceScrub() {
+	for pause := balanceScrubPause; l.sleep(pause); pause = scrubInterval {
+		// After an error, which is that of a state that was replaced, it continues in the next one.
+		for next := protocol.AccountID(0); l.checkStoredBalances(&next, time.Second) != nil && l.sleep(balanceScrubPause); {
+		}
+	}
+}
+
+// checkStoredBalances checks the accounts from next on, and advances next. It pauses after each page.
+func (l *Ledger) checkStoredBalances(next *protocol.AccountID, pause time.Duration) error {
+	return l.checkpoints.VisitBalances(l.Head().Header.Height, *next, func(balances []statesync.Balance, rowCount uint64) (err error) {
+		state := l.getState()
+		for _, balance := range balances {
+			if *next = balance.Account; execution.IsCounter(balance.Account) {
+				err = l.checkStoredCounter(balance)
+			} else {
+				err = state.CheckBalance(balance.Account, balance.Amount, rowCount)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if !l.sleep(pause) {
+			return ErrClosed
+		}
+		return nil
+	})
 }

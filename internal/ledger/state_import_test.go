@@ -8,8 +8,10 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -24,6 +26,7 @@ func (h *variedHistory) completeFromPeer(t *testing.T, f *fixture, expected, occ
 	f.restoreBlocks(h.blocks)
 	require.NoError(t, f.runHistorySteps(&ledgerPeers{peer: h.Ledger}))
 	requireHistory(t, f, expected, occasion)
+	require.NoError(t, f.checkStoredBalances(new(protocol.AccountID), 0))
 }
 
 func TestStateImportGivesTheExecutedLedger(t *testing.T) {
@@ -114,6 +117,22 @@ func TestStateImportSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
 		require.NoError(t, recovered.Close())
 	}
 	t.Log(len(images), "images")
+}
+
+func TestWrongValueThatNoRecentBlockUsesIsFoundAndRepaired(t *testing.T) {
+	t.Parallel()
+	h := newLongHistory(t)
+	expected := describeHistory(t, h.fixture)
+	for _, account := range []protocol.AccountID{ledgertest.NewAccount(0, ledgertest.FullAccount), execution.GetReturnCounter(protocol.Position{Height: 1})} {
+		f := h.openEmpty()
+		h.importCheckpoint(f)
+		require.NoError(t, f.index.AddBalances([]sortedruns.Record{{Key: uint64(account), Value: 7}}))
+		if err := f.checkStoredBalances(new(protocol.AccountID), 0); !errors.Is(err, ErrIndexDamaged) || !errors.Is(f.Err(), ErrIndexDamaged) {
+			t.Fatalf("a wrong value of %d gives error %v, expected ErrIndexDamaged", uint64(account), err)
+		}
+		f.reopen()
+		h.completeFromPeer(t, f, expected, "after the rebuild")
+	}
 }
 
 func TestLostCheckpointsAreRebuiltFromTheArchive(t *testing.T) {

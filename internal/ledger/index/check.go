@@ -38,6 +38,18 @@ func (v *View) CheckLookups(height, firstRow uint64, rows []execution.Row) error
 	return err
 }
 
+// CheckBalance reports damage unless the runs have the balance that account had after the rows before endRow, or that of a later
+// movement. It skips what a block in memory hides, and a different balance whose later postings may be released.
+func (v *View) CheckBalance(account protocol.AccountID, expected protocol.Amount, endRow uint64) error {
+	if v.overlay[:len(v.listUnflushedLayers())].FindBalance(v.index.HashAccount(account), account, execution.StoredBalance{}).Exists {
+		return nil
+	}
+	if err := v.index.checkStoredBalance(account, expected, NewCursor(endRow-1, execution.SideCredit)); !errors.Is(err, ErrReleased) {
+		return err
+	}
+	return nil
+}
+
 func (x *Index) reportDivergence(cause error) error {
 	return x.ReportDamage(fmt.Errorf("%w: stored state differs from the certified one: %w", store.ErrDamaged, cause))
 }
@@ -51,7 +63,7 @@ func (x *Index) checkStoredBalance(account protocol.AccountID, expected protocol
 	}
 	// Flush adds postings before balances, so this read finds the movement of any balance that the first one found.
 	later, err := x.postings.ListValues(hash, uint64(cursor)+1, math.MaxUint64, 1)
-	if err := x.checkHistoryRead(cursor, err); err != nil || len(later) > 0 {
+	if err := x.checkHistoryRead(cursor+1, err); err != nil || len(later) > 0 {
 		return err
 	}
 	return x.reportDivergence(fmt.Errorf("account %s has balance %d, expected %d", account, stored.Amount, expected))

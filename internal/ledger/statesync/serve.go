@@ -3,8 +3,10 @@ package statesync
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/changelog"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // ErrNotStored reports a checkpoint, stream or chunk that this validator has not reached, or no longer has.
@@ -109,4 +111,34 @@ func (s *Store) ReadChunks(stream Stream, first, end uint64) ([]byte, error) {
 	}
 	data, err := stored.ReadChunks(first, end)
 	return data, s.reportDamage(stream, first, end, err)
+}
+
+// VisitBalances calls visit with each page of the last certified state up to height, and with the number of rows up to that state. It
+// leaves out the accounts below first, and ends with the first error, also if the state is removed meanwhile.
+func (s *Store) VisitBalances(height uint64, first protocol.AccountID, visit func(balances []Balance, rowCount uint64) error) error {
+	current := s.getShared()
+	index := current.findState(min(height, current.certified.Height))
+	if index < 0 || current.States[index].Changes.Height == 0 {
+		return nil
+	}
+	state := &current.States[index]
+	stored, err := s.findStream(Stream{Kind: StreamBalances, Height: state.Changes.Height})
+	if err != nil {
+		return err
+	}
+	reader := stored.NewReader(changelog.Writer{Prefix: getFirstCheckpoint(s.genesis).Prefix}, state.Balances)
+	if _, err := reader.ReadEncodedRecord(); err != nil {
+		return err
+	}
+	for readPage := iteratePages(reader); ; {
+		balances, err := readPage()
+		if len(balances) == 0 {
+			return err
+		}
+		if balances = slices.DeleteFunc(balances, func(balance Balance) bool { return balance.Account < first }); len(balances) > 0 {
+			if err := visit(balances, countKeys(state.Keys)); err != nil {
+				return err
+			}
+		}
+	}
 }
