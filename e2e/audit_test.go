@@ -108,7 +108,7 @@ type exportGenerator struct {
 }
 
 func newExportGenerator(t testing.TB) *exportGenerator {
-	g := &exportGenerator{shell: newShell(t), secrets: generateHistoryNetwork([]string{"127.0.0.1:1", "127.0.0.1:2"}), source: rand.NewChaCha8([32]byte{})}
+	g := &exportGenerator{shell: newShell(t), secrets: generateHistoryNetwork([]string{"127.0.0.1:1", "127.0.0.1:2"}, protocol.GetLatestVersion()), source: rand.NewChaCha8([32]byte{})}
 	require.NoError(t, os.WriteFile(g.getPath("genesis.json"), require.Value(json.Marshal(g.secrets.Genesis)), 0o600))
 	g.store = require.Value(ledger.Open(vfs.OS{}, g.getPath("data"), g.secrets.Genesis, nil))
 	t.Cleanup(func() { g.store.Close() })

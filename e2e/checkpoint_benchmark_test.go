@@ -55,9 +55,9 @@ func newSyncBenchmark(b *testing.B) *syncBenchmark {
 		require.NoError(b, err)
 		addresses[0], addresses[1] = genesis.State.Registrations[0].Address, genesis.State.Registrations[1].Address
 	}
-	s.secrets = generateHistoryNetwork(addresses)
+	s.secrets = generateHistoryNetwork(addresses, protocol.GetLatestVersion())
 	if isNew {
-		generateHistory(b, s.secrets, s.getPath(0, "data"))
+		generateHistory(b, s.secrets, s.getPath(0, "data"), *historyEpochs**historyEpochRounds, *historyTransfers)
 		require.NoError(b, errors.Join(s.secrets.WriteGenesis(genesisPath), s.secrets.WriteKeyDirectory(s.getPath(0, "keys"), 0), s.secrets.WriteKeyDirectory(s.getPath(1, "keys"), 1)))
 	}
 	for id := range 2 {

@@ -33,9 +33,9 @@ const (
 )
 
 // generateHistoryNetwork has two firms, each with one validator at one of addresses. Validator 0 is a stake quorum.
-func generateHistoryNetwork(addresses []string) *devnet.Network {
+func generateHistoryNetwork(addresses []string, version protocol.Version) *devnet.Network {
 	spec := devnet.NewSpec(2)
-	spec.Seed, spec.Parameters.EpochRounds = 1, uint32(*historyEpochRounds)
+	spec.Seed, spec.ProtocolVersion, spec.Parameters.EpochRounds = 1, version, uint32(*historyEpochRounds)
 	for index, stake := range []uint64{9000, 1000} {
 		spec.Validators[index].Stake, spec.Validators[index].Address = stake, addresses[index]
 		spec.Accounts[index].Count = uint32(*historyAccounts / 2)
@@ -100,11 +100,11 @@ func certifyBlock(secrets *devnet.Network, network protocol.Network, parent *pro
 }
 
 // generateHistory writes the data directory of validator 0, with certified blocks up to the present.
-func generateHistory(t testing.TB, secrets *devnet.Network, path string) {
+func generateHistory(t testing.TB, secrets *devnet.Network, path string, blockCount, transferCount int) {
 	require.NoError(t, ledger.Init(vfs.OS{}, path, secrets.Genesis))
 	store := require.Value(ledger.Open(vfs.OS{}, path, secrets.Genesis, nil))
 	defer store.Close()
-	blockCount, source := *historyEpochs**historyEpochRounds, rand.NewChaCha8([32]byte{})
+	source := rand.NewChaCha8([32]byte{})
 	interval := protocol.Time(secrets.Genesis.Parameters.RoundIntervalMillis)
 	timestamp := protocol.Time(time.Now().UnixMilli()) - protocol.Time(blockCount)*interval
 	manifests := make(chan protocol.Manifest, 4)
@@ -112,7 +112,7 @@ func generateHistory(t testing.TB, secrets *devnet.Network, path string) {
 		defer close(manifests)
 		for index := range blockCount {
 			var manifest protocol.Manifest
-			for count := (index+1)**historyTransfers/blockCount - index**historyTransfers/blockCount; count > 0; count -= historyBatchTransfers {
+			for count := (index+1)*transferCount/blockCount - index*transferCount/blockCount; count > 0; count -= historyBatchTransfers {
 				batch := generateBatch(secrets, store.Network(), source, min(count, historyBatchTransfers))
 				if store.AddBatch(batch) != nil {
 					return
