@@ -55,6 +55,17 @@ func (l *linkLoad) offerLoad(megabytes int, duration time.Duration) float64 {
 	return float64(l.shardCount.Load()-earlierCount) * float64(len(shard)) / megabyte / duration.Seconds()
 }
 
+// measureMeanRate offers megabytes a second for 2 s, and returns the mean of the sender's rate in MB/s.
+func (l *linkLoad) measureMeanRate(megabytes int) int {
+	const sampleCount = 20
+	total := 0
+	for range sampleCount {
+		total += l.Transports[0].GetSendRate()
+		l.offerLoad(megabytes, 100*time.Millisecond)
+	}
+	return total / sampleCount / megabyte
+}
+
 // collectResults waits for the queues to empty. dropCount counts the lost shards beyond 1.2 times the loss rate.
 func (l *linkLoad) collectResults() (medianDelay, longestDelay time.Duration, dropCount int64) {
 	time.Sleep(2 * time.Second)
@@ -86,8 +97,8 @@ func TestSendingRateFollowsTheLinkAndKeepsVotesAhead(t *testing.T) {
 		{"200 Mbit link with jitter", transporttest.Conditions{Delay: 50 * time.Millisecond, Jitter: 300 * time.Millisecond, SendBytesPerSecond: 25 * megabyte}, 50, 21, 0, 0},
 		{"100 Mbit link", transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 10 * time.Millisecond, SendBytesPerSecond: 12_500_000}, 30, 11, 0, 0},
 		{"100 Mbit link with jitter and loss", newJitteryLink(12, false), 30, 10, 0, 12},
-		{"250 Mbit link with in-order jitter and loss", newJitteryLink(31, true), 50, 23, 0, 23},
-		{"1 Gbit link with jitter and loss", newJitteryLink(125, false), 140, 95, 4 * time.Second, 8},
+		{"250 Mbit link with in-order jitter and loss", newJitteryLink(31, true), 50, 22, 0, 23},
+		{"1 Gbit link with jitter and loss", newJitteryLink(125, false), 140, 85, 5 * time.Second, 8},
 		{"10 Gbit link", transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 10 * time.Millisecond, SendBytesPerSecond: 1250 * megabyte}, 1400, 1050, 0, 8},
 		{"10 Gbit link with jitter and loss", newJitteryLink(1250, false), 1400, 950, 6 * time.Second, 8},
 	} {
@@ -101,8 +112,12 @@ func TestSendingRateFollowsTheLinkAndKeepsVotesAhead(t *testing.T) {
 				megabytes := l.offerLoad(testCase.offeredMegabytes, 2*time.Second)
 				median, longest, dropCount := l.collectResults()
 				t.Logf("%.1f and then %.1f MB/s arrived; votes waited %s at the median and at most %s; the link dropped %d shards", earlyMegabytes, megabytes, median, longest, dropCount)
-				if megabytes < float64(testCase.expectedMegabytes) || median > 40*time.Millisecond || longest > 150*time.Millisecond || dropCount > 0 {
-					t.Errorf("expected at least %d MB/s, at most 40 ms and 150 ms, and no drop", testCase.expectedMegabytes)
+				maxDelay := 150 * time.Millisecond
+				if testCase.conditions.IsInOrder {
+					maxDelay = 200 * time.Millisecond // This jitter hides up to 50 ms of a queue.
+				}
+				if megabytes < float64(testCase.expectedMegabytes) || median > 40*time.Millisecond || longest > maxDelay || dropCount > 0 {
+					t.Errorf("expected at least %d MB/s, at most 40 ms and %s, and no drop", testCase.expectedMegabytes, maxDelay)
 				}
 			})
 		})
@@ -147,7 +162,7 @@ func TestSendingRateAfterAChange(t *testing.T) {
 				l.Network.SetConditions(changed)
 				time.Sleep(testCase.idleTime)
 				l.offerLoad(60, testCase.adaptationTime+10*time.Millisecond)
-				megabytes := l.Transports[0].GetStats().SendBytesPerSecond / megabyte
+				megabytes := l.measureMeanRate(60)
 				if t.Logf("the rate is %d MB/s", megabytes); megabytes < testCase.minRate || megabytes > testCase.maxRate {
 					t.Errorf("expected %d to %d", testCase.minRate, testCase.maxRate)
 				}

@@ -15,7 +15,7 @@ const (
 	busyShare             = 0.6
 	sampleIntervalPerPing = 10 * time.Millisecond
 	// A pulse needs a backlog of minPulseBacklog. It sends basePulseTime of the rate, plus one and a half times the jitter,
-	// up to maxPulseTime.
+	// up to maxPulseTime, and less behind a queue.
 	minPulseBacklog             = 20 * time.Millisecond
 	basePulseTime, maxPulseTime = 40 * time.Millisecond, 120 * time.Millisecond
 	// A pulse leaves at the peak rate. Once one has overflowed a short queue, they leave at slowPulseFactor times the rate,
@@ -104,6 +104,7 @@ func (t *Transport) startSampleIfBusy(now instant) {
 		if control.sample.jitter == 0 {
 			pulseTime = maxPulseTime
 		}
+		pulseTime -= min(2*control.previousQueueDelay, pulseTime/2)
 		if control.hasShortQueue {
 			factor = slowPulseFactor
 		}

@@ -64,7 +64,7 @@ function findExtendedEntry(history: History, kind: string, result: string): Entr
 function appendIsolation(history: History, changes: Partial<Exchange>): void {
   appendExchange(history, changes);
   const { validator, startMs } = requireValue(history.exchanges.at(-1));
-  const times = { startMs: startMs - MAX_UNNOTICED_ISOLATION_MS.partition - 1, endMs: Infinity };
+  const times = { startMs: startMs - MAX_UNNOTICED_ISOLATION_MS - 1, endMs: Infinity };
   history.faults.push({ ...getFirstFault(history), ...times, targets: [validator], isolation: 'partition' });
 }
 

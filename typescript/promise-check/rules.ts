@@ -24,11 +24,8 @@ const RESOURCE_SAMPLE_DELAY_MS = 15_000;
 /** A validator is current for 4 s after it applied a block. The rest covers the time between applying the block and noting that. */
 const MAX_CURRENT_MS = 4_250;
 const MAX_CLOCK_SKEW_MS = 5_000;
-/**
- * A validator that is cut off is current for 4 s, and then probes its peers. Validators that hear everyone, and are heard only by
- * each other, wait for 10 s of silence, their peers' probes and their own. A probe takes 2 s, and so does the interval between checks.
- */
-export const MAX_UNNOTICED_ISOLATION_MS = { partition: 8_000, one_way_partition: 18_000 };
+/** A validator must notice within this time that no quorum hears it, whether or not it hears the others. */
+export const MAX_UNNOTICED_ISOLATION_MS = 8_000;
 
 function describeExchange({ validator, request, minHeight, httpStatus, body, startMs }: Exchange): string {
   const requestText = JSON.stringify({ ...request, encoded: undefined, transfers: undefined });
@@ -530,7 +527,7 @@ function* checkFreshness(history: History, model: Model): Iterable<string> {
 function* checkDelivery({ exchanges, faults }: History): Iterable<string> {
   for (const { description, targets, isolation, startMs, endMs } of faults) {
     if (!isolation) continue;
-    const lateExchanges = exchanges.filter((exchange) => targets.includes(exchange.validator) && exchange.startMs > startMs + MAX_UNNOTICED_ISOLATION_MS[isolation] && exchange.endMs < endMs);
+    const lateExchanges = exchanges.filter((exchange) => targets.includes(exchange.validator) && exchange.startMs > startMs + MAX_UNNOTICED_ISOLATION_MS && exchange.endMs < endMs);
     for (const exchange of lateExchanges) {
       const { request, httpStatus, body } = exchange;
       const isReady = request.kind === 'readiness' && httpStatus === 200;
