@@ -204,6 +204,8 @@ export interface KeyRotation {
 
 export interface History {
   genesis: unknown;
+  /** The head before the first client started. The entries up to it are the key publications of `devnet up`. */
+  setupHeight: number;
   exchanges: Exchange[];
   faults: Fault[];
   checkpointSyncs: CheckpointSync[];

@@ -189,8 +189,8 @@ function* checkAuthorization(history: History, model: Model): Iterable<string> {
 }
 
 /** The entries fill every position of the chain exactly once, so no ID ran twice and nothing else moved money. */
-function* checkExecution({ blocks, accessSteps, keyRotations }: History, { orderedEntries, orderedOperations }: Model): Iterable<string> {
-  const expectedPositions = blocks.flatMap(({ header }) => Array.from({ length: header.entry_count }, (_, index) => `${header.height}.${index}`));
+function* checkExecution({ blocks, setupHeight, accessSteps, keyRotations }: History, { orderedEntries, orderedOperations }: Model): Iterable<string> {
+  const expectedPositions = blocks.slice(setupHeight).flatMap(({ header }) => Array.from({ length: header.entry_count }, (_, index) => `${header.height}.${index}`));
   const positions = [...orderedEntries, ...orderedOperations, ...keyRotations.flatMap(({ operations }) => operations), accessSteps.revocationLookup?.body]
     .flatMap((entry) => entry?.position ?? [])
     .sort(comparePositions)

@@ -102,6 +102,7 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     validators.forEach(saveBackup);
     cluster.startValidators(validators);
     await Promise.all(validators.map((validator) => recorder.waitForLedgerTime([validator], getTimeMs())));
+    const setupHeight = recorder.maxHeight;
     workload = new Workload(cluster, recorder, seed);
     const { signal } = clientController;
     clientLoops = [...streamReaders.map((reader) => reader.followFeed(signal)), filePayer.payFiles(signal), governance.submitProposals(signal), keyRotator.rotateKeys(signal)];
@@ -162,7 +163,7 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     access.steps.revocationLookup = await recorder.waitForResponse(validators, revocationLookup, recorder.maxHeight, isLookupFinal);
     const blocks = await attachSnapshots(cluster, recorder, await readBlocks(recorder, random.drawElement(validators), recorder.maxHeight));
     const { genesis, starts, exits } = cluster;
-    return { genesis, exchanges: recorder.exchanges, faults, checkpointSyncs, accessSteps: access.steps, starts, exits, blocks, entries, operations, paymentFiles, keyRotations };
+    return { genesis, setupHeight, exchanges: recorder.exchanges, faults, checkpointSyncs, accessSteps: access.steps, starts, exits, blocks, entries, operations, paymentFiles, keyRotations };
   } catch (error) {
     for (const validator of validators) console.error(`log of validator ${validator.index}:\n${cluster.readLogTail(validator, 8)}`);
     throw error;
