@@ -110,7 +110,9 @@ func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
 	}
 	c.recordClockDissent(from, m.Time)
 	reply := statusReply{firstRound: m.Round, isRecovering: m.IsRecovering}
-	if r.period.IsBefore(m.RoundPeriod) || m.Round == r.number && m.Lock.GetRank() > r.lock.GetRank() {
+	// Every validator enters a round in period 0 and without a lock, so such a reply counts as if it arrived then.
+	isRoundStart := m.Period == 0 && m.Lock == nil
+	if !isRoundStart && (r.period.IsBefore(m.RoundPeriod) || m.Round == r.number && m.Lock.GetRank() > r.lock.GetRank()) {
 		reply.firstRound = max(m.Round, m.Round+1)
 	}
 	// Keeping the earlier of two replies lets a validator that trails a fast ledger complete.

@@ -178,3 +178,23 @@ func TestOnlyRepliesMoveTheFenceDuringTheGraceInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestReplyFromALaterRoundCountsOnceItsStateIsAdopted(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		period uint32
+		// The replies count after appliedCount blocks.
+		appliedCount int
+	}{{"period 0", 0, 2}, {"period 1", 1, 3}} {
+		f := newFixture(t, 9)
+		f.start()
+		f.replyFrom(1, 9, consensus.StatusReply{RoundPeriod: consensus.RoundPeriod{Round: f.getRoundPeriod().Round + 2, Period: test.period}})
+		for range test.appliedCount {
+			f.expectRestarted(false, "before the round of replies in "+test.name)
+			f.applyBlock()
+		}
+		if f.expectRestarted(true, "in the round of replies in "+test.name); f.core.MayShowHead() {
+			t.Error("the head is shown before the fence's round is applied")
+		}
+	}
+}
