@@ -31,6 +31,37 @@ backlog inside the validator, where votes overtake it (fan-out.md).
   55 s and 20,687 queue drops. In one pair of 40 s runs, d6fd23a had 79 s, 12,030 drops and unresolved transfers, and this change
   19 s and no drop.
 
+## From a floor to pulses
+
+**Problem.** The rate above could not fall below 184 Mbit/s, and jitter kept it there. One ping to each of five peers cannot show a
+queue under 300 ms of jitter, and any rule that raises a sustained rate overflows a 200 ms queue before an answer, 700 ms later, can lower it.
+
+| Option | Verdict |
+| --- | --- |
+| Start high, and fall on delay | Not built: the first backlog on a slow link overflows it |
+| Receivers report bytes received | Not built: validators of ec07d0b do not, and under reordering the bytes in flight vary by more than the signal |
+| The lowest delay of a train of pings | Not built: if jitter keeps order, it rises with a pair's traffic by up to the whole jitter, so every pulse would look queued |
+| **A pulse that is bounded in bytes, between two trains, measured by each train's highest delay** | Chosen. Its safety does not depend on when the answers come, and old validators answer it |
+
+What each step changed, in `TestSendingRate*`, over 8 to 40 runs of each case:
+
+| Step | Before | After |
+| --- | --- | --- |
+| 32 pings for each peer instead of 16, a longer wait for the last, and a margin of error | 200 Mbit/s with jitter: 18,086 drops in the first run | No drop; 19.9 to 23.7 MB/s |
+| Pulses of up to 120 ms, and no second margin on top of that one | 19.9 to 23.7 MB/s | 21.8 to 23.3 |
+| Pulse length from the jitter, not from the noise | 250 Mbit/s, in order: 22.6 to 30.4 MB/s, median 26 | 26.1 to 30.4, median 28 |
+| Long trains after any queue | The rate stayed halved in 3 of 8 runs after in-order jitter began | 0 of 16 |
+| Halve if the queue may be full, and do not wait 2 s for dropped pings | 6 s after a link fell from 40 to 6 MB/s, the rate was 7 to 15 | 5 to 6 |
+| One pulse of filler after the start | 11.5 MB/s until the first backlog | 25 to 31 MB/s on a link of 31 |
+
+- The limits of `TestSendingRateFollowsTheLinkAndKeepsVotesAhead` are 150 ms and 42 MB/s again: the 400 Mbit/s case has at most 67 ms and at least 47 MB/s.
+- The new cases with heavy jitter are random. Their first bounds lay inside their spread: in-order jitter made a vote wait 177 and 181 ms in 2 of 64 runs, with
+  no drop, and 1 Gbit/s reached only 83 and 92 MB/s after 4 s in 2 of 64. A wider margin changed neither, and was dropped. The bounds are now 200 ms, and 85 MB/s after 5 s.
+- **A miss:** behind a queue of 10 ms with 10 ms of jitter, the rate ends at 0.7 to 2 times the link's, and once at 2.7. Shorter pulses measured nothing. Slower
+  pulses, and a fall when a padded ping is lost, keep it from staying low, which the earlier rule also achieved. A loss report from receivers would bound it.
+- **A miss:** under jitter, the first backlog on a link above about 400 Mbit/s needs 3 to 6 s to find its rate. More filler would cost 1,000 processes on one host too much.
+- At 10 Gbit/s under jitter, a replay window of 1,984 packets would reject most late packets, so it now grows with the packet rate.
+
 ## The cost
 
 `BenchmarkLoopback` in `internal/transport`: four transports in one process each broadcast 1,440-byte shards in groups of 16.

@@ -38,3 +38,9 @@ it sends the same packets as before, and a ping is 8 bytes longer.
 **Addresses.** A session starts at the registered address, and handshake replies go to both that and the source. A session moves
 to another source only when a ping to it is answered. A host name's addresses are tried in order, IPv4 first, because IPv6 on
 Ethernet has room for only 1,452 bytes.
+
+## Don't Fragment
+
+Behind Linux routers with an MTU of 1,420 and no ICMP, no full-size message arrived and the path counted as full. By default Linux sets Don't Fragment on
+a single datagram and omits it on a segmented send, so the routers fragmented the padded probe and dropped the messages. `IP_PMTUDISC_PROBE` sets it on all.
+`TestFullMessagesPassRoutersWithASmallMTUAndNoICMP` builds those routers in network namespaces: 0 messages in 20 s before, and 10 in 1.7 s after.

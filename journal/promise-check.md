@@ -142,7 +142,7 @@ Three random seeds then ran once each, in parallel, for 150 s at 6bd0a13.
 
 ## Not checked
 
-The connector, settlement agents and the activation of a version have no rule.
+Settlement agents and the activation of a version have no rule.
 
 Faults do not overlap, except for those combined in one fault type. A killed process keeps its unsynced writes, so this is no
 test of power loss. All validators are honest, and there is no link delay or clock skew. Governance covers only `fund` and small
@@ -154,3 +154,16 @@ TLS covers only the revocation and the receipts, and neither runs during a fault
 `rate_limited` and none `overloaded`. `resource_metrics` counts the distinct samples of a process, and does not measure their age.
 That no `dovetail_` metric, log line or packet reveals a seat, and that seats follow stake and seeds cannot be steered, rests on
 the Go tests.
+
+## The connector workload
+
+It has a cluster and a history of its own, so that it also runs on commit ec07d0b. Every instruction has a unique amount, so the final ledger's debits identify
+the content that settled without any knowledge of how a connector derives IDs.
+
+| Programs, 40 s each | Requests | Wrong final answers |
+| --- | --- | --- |
+| ec07d0b | 13,470 | 350: `id_conflict` or `AM05` for the content that took the position, and `AG09` or `unknown_original` for payments and returns that settled |
+| After the connector's outcomes were rewritten | 13,824 | 31: `AG09` for a status request |
+| After the ISO 20022 answers were too, two seeds | 14,517 and 15,039 | 0 |
+
+Unfunded payments never become funded in it, so it does not cover a resubmission after `AM04`.
