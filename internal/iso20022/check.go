@@ -14,21 +14,27 @@ import (
 var (
 	bicPattern      = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
 	uetrPattern     = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
-	decimalPattern  = regexp.MustCompile(`^\+?([0-9]{1,32}(\.[0-9]{0,32})?|\.[0-9]{1,32})$`)
 	ibanPattern     = regexp.MustCompile(`^[A-Z]{2}[0-9]{2}[a-zA-Z0-9]{1,30}$`)
 	countryPattern  = regexp.MustCompile(`^[A-Z]{2}$`)
 	currencyPattern = regexp.MustCompile(`^[A-Z]{3}$`)
 	datePattern     = regexp.MustCompile(`^[0-9]{4}-[0-9]{2}-[0-9]{2}(Z|[+-][0-9]{2}:[0-9]{2})?$`)
 )
 
-// patterns and maxLengths have the schema's rules for common elements whose name decides their type. They also hold where such an element is carried.
-var patterns = map[string]*regexp.Regexp{
-	"BIC": bicPattern, "BICFI": bicPattern, "UETR": uetrPattern, "OrgnlUETR": uetrPattern,
-	"IBAN":           ibanPattern,
-	"Ctry":           countryPattern,
-	"ChrgBr":         regexp.MustCompile(`^(DEBT|CRED|SHAR|SLEV)$`),
-	"IntrBkSttlmAmt": decimalPattern, "RtrdIntrBkSttlmAmt": decimalPattern, "IntrBkSttlmDt": datePattern,
-	"CtrlSum": decimalPattern, "TtlIntrBkSttlmAmt": decimalPattern, "TtlRtrdIntrBkSttlmAmt": decimalPattern,
+// isDecimal reports whether text is an xs:decimal without a minus sign, of a length that bounds the cost of arithmetic.
+func isDecimal(text string) bool {
+	const maxDigitCount = 32
+	integer, fraction, _ := strings.Cut(strings.TrimPrefix(text, "+"), ".")
+	return len(integer)+len(fraction) > 0 && max(len(integer), len(fraction)) <= maxDigitCount && strings.Trim(integer+fraction, "0123456789") == ""
+}
+
+// formChecks and maxLengths have the schema's rules for common elements whose name decides their type. They also hold where such an element is carried.
+var formChecks = map[string]func(string) bool{
+	"BIC": bicPattern.MatchString, "BICFI": bicPattern.MatchString, "UETR": uetrPattern.MatchString, "OrgnlUETR": uetrPattern.MatchString,
+	"IBAN":           ibanPattern.MatchString,
+	"Ctry":           countryPattern.MatchString,
+	"ChrgBr":         regexp.MustCompile(`^(DEBT|CRED|SHAR|SLEV)$`).MatchString,
+	"IntrBkSttlmAmt": isDecimal, "RtrdIntrBkSttlmAmt": isDecimal, "IntrBkSttlmDt": datePattern.MatchString,
+	"CtrlSum": isDecimal, "TtlIntrBkSttlmAmt": isDecimal, "TtlRtrdIntrBkSttlmAmt": isDecimal,
 }
 
 var maxLengths = map[string]int{
@@ -38,7 +44,7 @@ var maxLengths = map[string]int{
 }
 
 func checkText(name, text string) error {
-	if pattern := patterns[name]; pattern != nil && !pattern.MatchString(text) {
+	if hasForm := formChecks[name]; hasForm != nil && !hasForm(text) {
 		return fmt.Errorf("%s is %.48q, which does not have the form of its type", name, text)
 	}
 	maxLength, isBounded := maxLengths[name]
@@ -181,12 +187,12 @@ func (m *Message) checkTotal(name string) *Reason {
 	if total == nil {
 		return nil
 	}
-	if !decimalPattern.MatchString(total.getText()) {
+	if !isDecimal(total.getText()) {
 		return newFormatReason("%s is %.40q, expected a decimal number", name, total.getText())
 	}
 	sum := new(big.Rat)
 	for _, transaction := range m.Transactions {
-		if !decimalPattern.MatchString(transaction.Amount) {
+		if !isDecimal(transaction.Amount) {
 			return NewReason(ReasonInvalidControlSum, "%s cannot be checked, because an amount is %.40q", name, transaction.Amount)
 		}
 		if name == m.layout.total && total.currency != transaction.Currency {

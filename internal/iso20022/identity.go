@@ -165,7 +165,7 @@ func (m *Message) computeElementDigest(source *element) (digest [sha256.Size]byt
 	if source.name == "OrgnlGrpInf" {
 		parentType = complexTypes[m.layout.bodyType]
 	}
-	return sha256.Sum256(source.appendCanonicalForm(nil, parentType))
+	return sha256.Sum256(source.appendCanonicalForm(make([]byte, 0, source.countBytes()), parentType))
 }
 
 // appendCanonicalForm relies on XML text not containing the bytes 0 and 1.
@@ -196,7 +196,7 @@ var unknownField = new(field)
 
 // normalizeDecimal returns one text for each number. It keeps any other text.
 func normalizeDecimal(text string) string {
-	if !decimalPattern.MatchString(text) {
+	if !isDecimal(text) {
 		return text
 	}
 	integer, fraction, _ := strings.Cut(strings.TrimPrefix(text, "+"), ".")

@@ -53,7 +53,7 @@ const (
 
 var leafTypes = map[string]func(string) bool{
 	typeAny: isAnyText, "text": isAnyText,
-	typeAmount: decimalPattern.MatchString, typeDecimal: decimalPattern.MatchString,
+	typeAmount: isDecimal, typeDecimal: isDecimal,
 	typeBIC: bicPattern.MatchString, "uetr": uetrPattern.MatchString, "iban": ibanPattern.MatchString,
 	"country": countryPattern.MatchString, "currency": currencyPattern.MatchString,
 	"integer":   regexp.MustCompile(`^[0-9]{1,18}$`).MatchString,

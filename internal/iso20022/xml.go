@@ -118,7 +118,7 @@ func newText(path, text string) *element {
 
 // newValidText is newText, but returns nil for a text that the element's type does not allow.
 func newValidText(name, text string) *element {
-	if checkText(name, text) != nil {
+	if text == "" || checkText(name, text) != nil {
 		return nil
 	}
 	return newText(name, text)
