@@ -159,3 +159,26 @@ func TestConnectorPaysAndReturnsOverTLSWithAMemberCredential(t *testing.T) {
 	requireResponse(http.MethodPost, "/v1/payments", paymentReturn, `"status":"settled"`)
 	requireResponse(http.MethodGet, "/v1/iso20022/camt.053?account=F1-1", "", "RRTN")
 }
+
+func TestConnectorAnswersWaitingRequestsAtTheirTimeoutAndAtShutdown(t *testing.T) {
+	t.Parallel()
+	n := &network{shell: newShell(t)}
+	n.runUp("--validators 4 --connectors " + fastTiming)
+	caller := newConnectorCaller(n.manifest.Connectors[0])
+	require.Value(caller.sendRequest(http.MethodPost, "/v1/payments", buildConnectorPayment("first")))
+	n.killValidator(2)
+	n.killValidator(3)
+	requirePending := func(key, waitMillis string) {
+		if response, err := caller.sendRequest(http.MethodPost, "/v1/payments?wait_ms="+waitMillis, buildConnectorPayment(key)); !bytes.Contains(response, []byte(`"status":"pending"`)) {
+			t.Errorf("on a halted ledger, payment %s has the response %s and error %v, expected pending", key, response, err)
+		}
+	}
+	requirePending("short", "0")
+	requirePending("short", "100")
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	waiting.Go(func() { requirePending("long", "60000") })
+	waitUntil(t, func() error { _, err := caller.sendRequest(http.MethodGet, "/v1/payments/long", ""); return err })
+	require.NoError(t, syscall.Kill(n.manifest.Connectors[0].PID, syscall.SIGTERM))
+	waitForExit(t, n.manifest.Connectors[0].PID)
+}

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -160,4 +162,37 @@ func TestTokenFileIsReadAsTypedOrNamesItsFault(t *testing.T) {
 	if _, err := new(Connector).parseTokens(named + " daily_limit=USD:1"); err == nil || !strings.Contains(err.Error(), "--audit-dir") {
 		t.Errorf("a daily limit without a directory gives %v", err)
 	}
+}
+
+// failingWriter fails while isFull is set.
+type failingWriter struct{ isFull atomic.Bool }
+
+func (w *failingWriter) Write(data []byte) (int, error) {
+	if w.isFull.Load() {
+		return 0, syscall.ENOSPC
+	}
+	return len(data), nil
+}
+
+func TestNothingIsSignedWithoutItsAuditRecord(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		output := new(failingWriter)
+		payer := f.newConnectorWith(f.buildClientConfig(0, 0), func(config *Config) { config.AuditOutput = output })
+		output.isFull.Store(true)
+		payer.requireResponse("/v1/payments", buildPayment("key", "F1-1", "1"), http.StatusServiceUnavailable, "audit log")
+		payer.requireResponse("/v1/payment-batches", buildBatch(2, "1"), http.StatusServiceUnavailable, "audit log")
+		payer.requireResponse("/v1/group-approvals", buildGroup("deal", "1", time.Now().Add(time.Minute)), http.StatusServiceUnavailable, "audit log")
+		_ = payer.auditLog.Flush() // It fails, and leaves no record for the next flush.
+		payer.checkLedger(f.Context())
+		payer.requireResponse("/readyz", "", http.StatusServiceUnavailable, "audit log")
+		time.Sleep(5 * time.Second)
+		if received := f.getReceivedAmount(1, 1); received != 0 {
+			f.Errorf("the payee received %d, expected 0", received)
+		}
+		output.isFull.Store(false)
+		require.NoError(f, payer.auditLog.Flush())
+		payer.checkLedger(f.Context())
+		payer.requireResponse("/readyz", "", http.StatusOK)
+		payer.requireResponse("/v1/payments", buildPayment("key", "F1-1", "1"), http.StatusOK)
+	})
 }

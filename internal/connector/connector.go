@@ -29,9 +29,11 @@ import (
 
 const (
 	// reloadInterval is the period of reading the token file, the routing table, the keys and the registry.
-	reloadInterval  = 10 * time.Second
-	ioTimeout       = 30 * time.Second
-	shutdownTimeout = 5 * time.Second
+	reloadInterval = 10 * time.Second
+	// auditFlushInterval bounds the delay of the audit records for which no payment waits.
+	auditFlushInterval = time.Second
+	ioTimeout          = 30 * time.Second
+	shutdownTimeout    = 5 * time.Second
 	// maxConnectionStreams lets one HTTP/2 connection wait for a round's worth of payments. At a lower limit, net/http's
 	// client dials once for each request that finds the connection full. See journal/connector.md.
 	maxConnectionStreams = 16384
@@ -148,6 +150,8 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 	defer background.Wait()
 	defer cancel()
 	background.Go(func() { runPeriodically(ctx, reloadInterval, c.reloadFiles) })
+	// checkLedger reports a failure.
+	background.Go(func() { runPeriodically(ctx, auditFlushInterval, func(context.Context) { _ = c.auditLog.Flush() }) })
 	background.Go(func() { runPeriodically(ctx, monitorInterval, c.checkLedger) })
 	background.Go(func() { runPeriodically(ctx, reloadInterval, c.readBalances) })
 	background.Go(func() {

@@ -98,7 +98,6 @@ func readVersions(ctx context.Context, ledger *client.Client) (*client.Versions,
 func (c *Connector) checkLedger(ctx context.Context) {
 	m, previous := c.monitor, c.monitor.health.Load()
 	current := &health{activeVersion: previous.activeVersion, nextVersion: previous.nextVersion}
-	auditErr := c.auditLog.Flush()
 	versions, err := readVersions(ctx, m.validators)
 	if current.isValidatorReachable = err == nil; err == nil {
 		if current.activeVersion, current.nextVersion = versions.Active, versions.Active; versions.Pending != nil {
@@ -111,6 +110,7 @@ func (c *Connector) checkLedger(ctx context.Context) {
 		}
 	}
 	opener, ownKey, isPublished := c.keyring.getKeys()
+	auditErr := c.auditLog.Err()
 	switch {
 	case ctx.Err() != nil:
 		return

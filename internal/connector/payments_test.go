@@ -48,6 +48,9 @@ func TestRetryReturnsTheFirstOutcome(t *testing.T) {
 		restarted := f.newConnector(0)
 		restarted.requireResponse("/v1/payments", buildPayment("a/b", "F1-1", `12.5`), http.StatusOK, settled)
 		restarted.requireResponse("/v1/payments/a%2Fb", "", http.StatusOK, settled)
+		restarted.requireResponse("/v1/payments/a/b", "", http.StatusOK, settled)
+		restarted.requireResponse("/v1/payments/a//b", "", http.StatusBadRequest, "percent-encode")
+		restarted.requireResponse("/v1/payments/a%2F%2Fb", "", http.StatusNotFound)
 		restarted.requireResponse("/v1/payments", buildPayment("large", "F1-1", `"1000000"`), http.StatusUnprocessableEntity, rejected)
 		for _, other := range []string{
 			buildPayment("a/b", "F1-1", `"12.51"`), buildPayment("a/b", "F1-2", `"12.50"`), strings.Replace(buildPayment("a/b", "F1-1", `"12.50"`), "4711", "4712", 1),

@@ -5,7 +5,9 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -71,7 +73,14 @@ func (c *Connector) newHandler() http.Handler {
 			}
 		})
 	}
-	return mux
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// The mux would redirect the key a//b to a/b, which is another payment.
+		if key, isKey := strings.CutPrefix(request.URL.EscapedPath(), "/v1/payments/"); isKey && path.Clean("/"+key) != "/"+strings.TrimSuffix(key, "/") {
+			(&call{writer: deadlineWriter{writer}}).writeProblem(newProblem(client.CodeInvalidRequest, "the key in the path has an empty or dot segment; percent-encode its slashes and dots"))
+		} else {
+			mux.ServeHTTP(writer, request)
+		}
+	})
 }
 
 // admitCall applies the checks that all routes share.

@@ -28,7 +28,7 @@ const (
 	maxOutputBytes = 32 << 10
 
 	// Estimates for the Budget: goroutines, buffers and tables; a stream with its buffered response, without request headers.
-	connectionBytes = 192 << 10
+	connectionBytes = 128 << 10
 	streamBytes     = 2 << 10
 )
 

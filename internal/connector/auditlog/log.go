@@ -33,6 +33,8 @@ const (
 	EventAccepted = "accepted"
 	EventFinished = "finished"
 	EventDenied   = "denied"
+	// EventResumed follows a failed write, whose records are lost.
+	EventResumed = "resumed"
 )
 
 // Record is one line of the log.
@@ -48,7 +50,7 @@ type Record struct {
 
 // Key is equal for a token's payment and its retries.
 type Key struct {
-	Token       string              `json:"token"`
+	Token       string              `json:"token,omitzero"`
 	TransferID  protocol.TransferID `json:"transfer_id,omitzero"`
 	Fingerprint protocol.Hash       `json:"fingerprint,omitzero"`
 }
@@ -94,6 +96,8 @@ type Log struct {
 	mutex  sync.Mutex
 	totals *totals
 	batch  *Batch
+	// writeErr is the result of the latest write.
+	writeErr error
 
 	// writeMutex guards the fields below and each Batch that has left Log.batch. It is taken before mutex.
 	writeMutex sync.Mutex
@@ -279,9 +283,19 @@ func (l *Log) Sync(batch *Batch) error {
 	return batch.err
 }
 
-// Flush makes every record durable.
+// Err returns the error of the latest write.
+func (l *Log) Err() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.writeErr
+}
+
+// Flush makes every record durable. After a failed write, it tries another even without a record.
 func (l *Log) Flush() error {
 	l.mutex.Lock()
+	if l.writeErr != nil {
+		l.appendRecord(&Record{Time: l.advanceDay(), Event: EventResumed, Outcome: Outcome{Detail: l.writeErr.Error()}})
+	}
 	batch := l.batch
 	l.mutex.Unlock()
 	return l.Sync(batch)
@@ -297,6 +311,9 @@ func (l *Log) writeBatch(batch *Batch, day string) {
 	if batch.err = l.writeRecords(records, day); batch.err != nil {
 		batch.err = fmt.Errorf("write the audit log: %w", batch.err)
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.writeErr = batch.err
 }
 
 func (l *Log) writeRecords(records []Record, day string) error {
