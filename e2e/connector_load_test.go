@@ -20,6 +20,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/devnet/cluster"
 	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 var (
@@ -64,6 +65,7 @@ func BenchmarkConnector(b *testing.B) {
 func startMeasuredConnector(b *testing.B) (*network, *cluster.Process) {
 	n := &network{shell: newShell(b)}
 	n.checkLogsAtEnd()
+	n.getFirmDirectory = func(firm protocol.FirmID) string { return devnet.GetFirmDirectory(n.getPath("net"), firm) }
 	n.runUp("--validators 4 --connectors")
 	table := "type,identifier,currency,account\nrouting_number,011104238,USD,F0-1\nrouting_number,021040078,USD,F1-1\n"
 	require.NoError(b, os.WriteFile(devnet.GetRoutingTablePath(n.getPath("net")), []byte(table), 0o644))
@@ -126,6 +128,11 @@ func (l connectorLoad) measure(b *testing.B) {
 	if n.runJSON(&account, "account get F1-1 --devnet net"); int(account.Balance-devnet.InitialBalance) != paymentCount {
 		b.Errorf("the payee's balance is %d after %d payments of 1", account.Balance, paymentCount)
 	}
+	var maxima []int64
+	for second := range slices.Chunk(latencies, l.paymentsPerSecond/l.paymentsPerRequest) {
+		maxima = append(maxima, slices.Max(second).Milliseconds())
+	}
+	b.Logf("longest latency of each second, in ms: %v", maxima)
 	slices.Sort(latencies)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(l.paymentsPerSecond), "offered/s")

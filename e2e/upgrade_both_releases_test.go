@@ -36,7 +36,7 @@ func startBothReleases(t *testing.T) *bothReleases {
 	b := &bothReleases{network: &network{shell: newShell(t)}, programs: [2]string{filepath.Join(*previousReleaseDirectory, "dovetail"), *binary}}
 	b.checkLogsAtEnd()
 	b.upBinary = b.programs[0]
-	b.runUp("--validators 7 --connectors "+fastTiming)
+	b.runUp("--validators 7 --connectors " + fastTiming)
 	ports := reserveAddresses(t, 2)
 	ports.Release()
 	for firm, callers := range []*[2]*connectorCaller{&b.payers, &b.payees} {

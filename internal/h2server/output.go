@@ -16,6 +16,10 @@ const (
 	timeoutChecks = 6
 	// lingerTimeout lets the client read the last frames. Closing a socket with unread input would discard them.
 	lingerTimeout = time.Second
+	// A connection with at least busyStreamCount streams pauses for coalescingDelay after a write below maxFrameBytes.
+	// A block answers them all within a moment, and a system call for each would cost more than its response.
+	busyStreamCount = 32
+	coalescingDelay = 20 * time.Millisecond
 )
 
 func (c *connection) wakeWriter() {
@@ -41,6 +45,7 @@ func (c *connection) writeFrames() {
 		chunk = append(chunk[:0], c.output.Bytes()...)
 		c.output.Reset()
 		isFinished := c.isClosed || (c.hasSentGoAway && len(c.streams) == 0)
+		isBusy := len(c.streams) >= busyStreamCount && len(c.ready) == 0
 		c.drained.Broadcast()
 		c.mutex.Unlock()
 		switch {
@@ -52,6 +57,9 @@ func (c *connection) writeFrames() {
 				c.mutex.Unlock()
 				_ = c.socket.SetReadDeadline(time.Now())
 				return
+			}
+			if isBusy && len(chunk) < maxFrameBytes {
+				time.Sleep(coalescingDelay)
 			}
 		case isFinished:
 			if socket, canCloseWrite := c.socket.(interface{ CloseWrite() error }); canCloseWrite {
