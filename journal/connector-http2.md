@@ -1,0 +1,44 @@
+# 20,000 open requests a second in one connector
+
+The target is 20,000 single JSON requests a second on 3 cores, with a p99 of 3.5 s and under 1 GiB. That is 150 µs of CPU time for each. A request is open
+until its block is certified, so about 50,000 are open just before a block, and 40,000 are answered just after it.
+
+All figures are from `BenchmarkConnector/JSON` on an otherwise idle 32-core AMD EPYC host, three runs that alternate with ec07d0b, unless stated.
+
+| Design | CPU time for each payment | p99 | Peak memory |
+| --- | --- | --- | --- |
+| ec07d0b: net/http, no budget (8 s of load; 12 s) | 212 to 240 µs; 185 to 226 µs | 9.1 to 11.4 s; 8.5 to 16.9 s | 2.3 to 2.5 GiB; 2.7 to 3.4 GiB |
+| net/http with the budget and a memory limit (one run, load average 33) | Not finished after 100 s | | 1.6 GiB |
+| The same, decoding on pooled goroutines, and no reads above the memory limit: commit a30c323 (8 s) | 560 to 697 µs | 27 to 35 s | 995 to 1,089 MiB |
+| `h2server`, with detached requests (12 s) | 116 to 126 µs | 3.4 to 5.1 s | 711 to 819 MiB |
+
+## Why net/http failed
+
+A heap profile had 8.5 KiB for each open stream before any of the connector's own data: a 4 KiB response buffer, the request, two header maps, contexts and timers.
+The handler's stack added 4 to 16 KiB. The first guess was that small stacks would do, since 50,000 × 14 KiB is 680 MiB. They did not. With that much live memory
+under a limit of 900 MiB, collection took 60% of the CPU time, most of it in scanning stacks and streams. Requests then stayed open longer, which made it worse.
+
+The budget did not help, because net/http has spent the memory and most of the CPU time before a handler can refuse. A refusal cost nearly as much as a payment, and callers
+retried. So the memory limit alone made the connector three times slower than ec07d0b. Pausing reads held the memory near 1 GiB, and did nothing for the rate.
+
+## The server
+
+Only the stream states and flow control are ours: `golang.org/x/net/http2` parses and writes the frames, and does HPACK. HTTP/1.1 and TLS stay with net/http. A handler
+runs on a pooled goroutine, and a single JSON payment detaches from it. Its outcome's callback buffers the response, which one goroutine for each connection writes.
+Collection fell to 7% of the CPU time, and stacks from 240 MiB to 13 MiB.
+
+The cost is 800 lines of protocol code on a port that takes payments. They have a fuzz test, tests with hand-written frames, and these bounds:
+
+| Excess | Bound |
+| --- | --- |
+| Streams, also ones that the client has reset | Charged to the budget from HEADERS until the handler has finished |
+| Frames that cause answers (PING, SETTINGS, refused streams) | The connection is not read while 64 KiB of output is unsent |
+| Header blocks | The framer's limit of 16 KiB |
+| Handlers that have not started | 64 in all, after which connections are not read |
+| A stalled upload, or a window that stays closed | 30 s |
+
+h2spec passes 136 of 145 cases against a connector without TLS. Five of the others expect an error for a frame on a closed stream, which this server discards, because the
+client may have sent it before it saw a reset. Two are about priorities, which RFC 9113 deprecates. One sends an invalid preface, which is answered as HTTP/1.1. One has a wrong
+`content-length` on a route that answers before it reads the body. curl 7.88 works, but reports a stream error instead of the 413 for an upload that is refused before its end.
+
+Batches and ISO 20022 messages still wait on a goroutine: at their rates, at most 10,000 are open.
