@@ -168,7 +168,7 @@ func TestFirstReleaseNetworkRestartsAndActivatesVersion2(t *testing.T) {
 	n.run("transfer receipt %s --firm 1 --out receipts/later.json %s", later.ID, n.getNodeFlags())
 	for _, path := range require.Value(fs.Glob(os.DirFS(n.directory), "receipts/*.json")) {
 		// One receipt proves a rejection.
-		if output, _ := n.execute("verify receipt --genesis public.json %s", path); !strings.Contains(output, "The receipt is valid") {
+		if output, _ := n.execute("verify receipt --genesis public.json --trust-retired-keys %s", path); !strings.Contains(output, "The receipt is valid") {
 			t.Errorf("%s does not verify: %s", path, output)
 		}
 	}

@@ -51,4 +51,11 @@ A receipt is written before its verifier's checkpoint exists, so it cannot carry
 | The receipt is made for one checkpoint, and omits the changes before it | It would not verify from genesis, or after the state file advances |
 | **A separate, public proof, needed only if the snapshot has changed since the block** | Chosen. It can be attached to a receipt of either format |
 
-Without any checkpoint, retired keys can still forge a receipt: nothing in the genesis file shows that they were retired. `verify receipt` says what it trusted.
+Without any checkpoint, retired keys can still forge a receipt: nothing in the genesis file shows that they were retired. `verify receipt` first only said what it trusted, which left a forgery accepted by default.
+
+| Default without `--state` | Result |
+| --- | --- |
+| Accept, with a note | A script reads only the exit status |
+| Trust genesis for a limited time | Genesis has no time, and the forger chooses the receipt's |
+| Keep a state file for each user, implicitly | The first use is as unsafe, and the verdict depends on a hidden file |
+| **No verdict, unless `--node` confirms the block or `--trust-retired-keys` is given** | Chosen. Scripts that passed only `--genesis` need one more flag |

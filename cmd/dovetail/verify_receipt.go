@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/audit"
 	"github.com/dovetail-clearing/dovetail/internal/cli"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
@@ -30,23 +32,38 @@ type provenTransfer struct {
 	BlockHash protocol.Hash     `json:"block_hash"`
 	// TrustedHeight is that of the state file, or 0.
 	TrustedHeight uint64 `json:"trusted_height"`
+	// IsConfirmed reports that a validator of --node has the receipt's block. It is false with a state file.
+	IsConfirmed bool `json:"confirmed_by_node"`
+}
+
+var errKeysUnchecked = errors.New("the receipt's signatures lead to the genesis file, which cannot show whether their keys have been retired; " +
+	"pass --state with a file from 'dovetail verify --state', --node with a current validator, or --trust-retired-keys")
+
+// receiptVerifier verifies receipts against chain, which is at genesis or at the head of a state file.
+type receiptVerifier struct {
+	connection        cli.Connection
+	chain             *verify.Chain
+	trustsRetiredKeys bool
 }
 
 func newVerifyReceiptCommand() *cobra.Command {
-	connection := cli.Connection{Timeout: time.Minute}
+	verifier := &receiptVerifier{connection: cli.Connection{Timeout: time.Minute}}
+	connection := &verifier.connection
 	var statePath string
 	command := &cobra.Command{
 		Use:   "receipt FILE",
-		Short: "Check a transfer's receipt offline",
-		Long: `Check offline that a receipt proves a transfer's position and result, trusting only the genesis file.
+		Short: "Check a transfer's receipt",
+		Long: `Check that a receipt proves a transfer's position and result.
 
-The genesis file cannot show that keys were retired. With --state, retired keys cannot sign the receipt. If the
-validators have changed between its block and that state, it then needs a history proof: from --node, which is
-not trusted, or from 'dovetail transfer receipt --checkpoint'.
+The genesis file cannot show that keys were retired, and leaked ones could sign a receipt. So pass one of:
+  --state               Offline. If the validators have changed between the receipt's block and that state, the receipt
+                        needs a history proof: from --node, or from 'dovetail transfer receipt --checkpoint'.
+  --node                A current validator must also have the receipt's block.
+  --trust-retired-keys  Offline, from the genesis file alone. --devnet implies it.
 
-Exit status: 0 if the receipt proves that the transfer settled; 1 if a file or a history proof is missing; 2 if
-the receipt is invalid; 4 if it is valid and proves that the transfer was rejected.`,
-		Example: "  dovetail verify receipt --genesis genesis.json receipt.json",
+Exit status: 0 if the receipt proves that the transfer settled; 1 if there is no verdict, as when a file or a history
+proof is missing; 2 if the receipt is invalid; 4 if it is valid and proves that the transfer was rejected.`,
+		Example: "  dovetail verify receipt --genesis genesis.json --state verified.json receipt.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			genesis, err := connection.ReadGenesis()
@@ -57,16 +74,16 @@ the receipt is invalid; 4 if it is valid and proves that the transfer was reject
 			if err != nil {
 				return err
 			}
-			chain, err := readTrustedChain(genesis, statePath)
-			if err != nil {
+			if verifier.chain, err = readTrustedChain(genesis, statePath); err != nil {
 				return err
 			}
-			return printReceiptVerification(command, &connection, chain, data)
+			return verifier.printVerification(command, data)
 		},
 	}
 	command.Flags().StringVar(&statePath, "state", "", "trusted state `file` that 'dovetail verify --state' wrote")
+	command.Flags().BoolVar(&verifier.trustsRetiredKeys, "trust-retired-keys", false, "accept a receipt without --state or --node, although retired keys could have signed it")
 	connection.AddFlags(command)
-	command.Flags().Lookup("node").Usage = "API `URL` of a validator, used only for a history proof that --state needs"
+	command.Flags().Lookup("node").Usage = "API `URL` of a validator that confirms the block, or supplies a history proof that --state needs"
 	return command
 }
 
@@ -88,29 +105,59 @@ func readTrustedChain(genesis *protocol.Genesis, statePath string) (*verify.Chai
 	return chain, audit.ResumeFromFile(chain, statePath)
 }
 
-// verifyReceipt fetches a history proof if chain needs one.
-func verifyReceipt(command *cobra.Command, connection *cli.Connection, chain *verify.Chain, receipt *protocol.Receipt) error {
-	err := chain.VerifyReceipt(receipt)
-	if !errors.Is(err, verify.ErrHistoryProofNeeded) {
+// usesNodeConfirmation reports whether a validator replaces the state file.
+func (v *receiptVerifier) usesNodeConfirmation() bool {
+	return v.chain.Height() == 0 && len(v.connection.URLs) > 0
+}
+
+// verifyReceipt fetches a history proof if the chain needs one.
+func (v *receiptVerifier) verifyReceipt(command *cobra.Command, receipt *protocol.Receipt) error {
+	// All keys of a development network are in its directory, so their retirement protects nothing.
+	isDevnet := v.connection.DevnetDirectory != ""
+	err := v.chain.VerifyReceipt(receipt)
+	needsProof := errors.Is(err, verify.ErrHistoryProofNeeded)
+	switch {
+	case needsProof && len(v.connection.URLs) == 0 && !isDevnet:
+		return fmt.Errorf("%w; pass --node, or obtain the receipt with 'dovetail transfer receipt --checkpoint %d'", err, v.chain.Height())
+	case needsProof, err == nil && v.usesNodeConfirmation():
+	case err == nil && v.chain.Height() == 0 && !v.trustsRetiredKeys && !isDevnet:
+		return errKeysUnchecked
+	default:
 		return err
 	}
-	if len(connection.URLs) == 0 && connection.DevnetDirectory == "" {
-		return fmt.Errorf("%w; pass --node, or obtain the receipt with 'dovetail transfer receipt --checkpoint %d'", err, chain.Height())
-	}
-	ledger, err := connection.NewClient()
+	ledger, err := v.connection.NewClient()
 	if err != nil {
 		return err
 	}
 	defer ledger.Close()
-	ctx, cancel := connection.NewContext(command)
+	ctx, cancel := v.connection.NewContext(command)
 	defer cancel()
-	if receipt.History, err = ledger.GetHistoryProof(ctx, receipt.Block.Header.Height, chain.Height()); err != nil {
+	if !needsProof {
+		return confirmBlock(ctx, ledger, receipt)
+	}
+	if receipt.History, err = ledger.GetHistoryProof(ctx, receipt.Block.Header.Height, v.chain.Height()); err != nil {
 		return fmt.Errorf("fetch the history proof: %w", err)
 	}
-	return chain.VerifyReceipt(receipt)
+	return v.chain.VerifyReceipt(receipt)
 }
 
-func printReceiptVerification(command *cobra.Command, connection *cli.Connection, chain *verify.Chain, data []byte) error {
+// confirmBlock checks that a validator has the block of receipt. A forgery then needs both retired keys and that validator.
+func confirmBlock(ctx context.Context, ledger *client.Client, receipt *protocol.Receipt) error {
+	header := &receipt.Block.Header
+	blocks, err := ledger.GetBlocks(ctx, header.Height, 1)
+	switch {
+	case err != nil:
+		return fmt.Errorf("fetch block %d: %w", header.Height, err)
+	case len(blocks) == 0:
+		return fmt.Errorf("the validator does not have block %d, so it is behind or the receipt is forged", header.Height)
+	case blocks[0].Header != *header:
+		cause := fmt.Errorf("%w: the receipt's block has hash %s, but the validator's has %s", verify.ErrConflict, header.Hash(receipt.Network), blocks[0].Header.Hash(receipt.Network))
+		return &verify.BlockError{Height: header.Height, Err: cause}
+	}
+	return nil
+}
+
+func (v *receiptVerifier) printVerification(command *cobra.Command, data []byte) error {
 	var report struct {
 		IsValid bool `json:"valid"`
 		*provenTransfer
@@ -124,7 +171,7 @@ func printReceiptVerification(command *cobra.Command, connection *cli.Connection
 	if err != nil {
 		err = fmt.Errorf("%w: %w", verify.ErrMalformed, err)
 	} else {
-		err = verifyReceipt(command, connection, chain, &receipt)
+		err = v.verifyReceipt(command, &receipt)
 	}
 	if err != nil && verify.GetCause(err) == "" {
 		return err
@@ -136,7 +183,8 @@ func printReceiptVerification(command *cobra.Command, connection *cli.Connection
 	entry, header := &receipt.Entry, &receipt.Block.Header
 	report.IsValid, report.provenTransfer = true, &provenTransfer{
 		Network: receipt.Network, Firm: entry.Firm, Transfer: entry.Transfer, Result: entry.Result,
-		Position: entry.Position, Timestamp: header.Timestamp, BlockHash: header.Hash(receipt.Network), TrustedHeight: chain.Height(),
+		Position: entry.Position, Timestamp: header.Timestamp, BlockHash: header.Hash(receipt.Network),
+		TrustedHeight: v.chain.Height(), IsConfirmed: v.usesNodeConfirmation(),
 	}
 	if entry.Result != protocol.ResultSettled {
 		err = &cli.ExitError{Status: exitTransferNotSettled, Err: fmt.Errorf("the receipt proves that the transfer was rejected: %s", entry.Result)}
@@ -158,9 +206,12 @@ func (p *provenTransfer) writeText(output io.Writer) {
 	fmt.Fprintf(output, "  position    height %d, index %d\n", p.Position.Height, p.Position.Index)
 	fmt.Fprintf(output, "  time        %s\n", time.UnixMilli(int64(p.Timestamp)).UTC().Format(time.RFC3339Nano))
 	fmt.Fprintf(output, "  block hash  %s\n", p.BlockHash)
-	if p.TrustedHeight == 0 {
-		fmt.Fprintln(output, "  trusting    the genesis file, and every validator key since; --state excludes retired keys")
-	} else {
+	switch {
+	case p.TrustedHeight > 0:
 		fmt.Fprintf(output, "  trusting    the state file, at height %d\n", p.TrustedHeight)
+	case p.IsConfirmed:
+		fmt.Fprintln(output, "  trusting    the genesis file, and either the validator or every validator key since")
+	default:
+		fmt.Fprintln(output, "  trusting    the genesis file, and every validator key since")
 	}
 }

@@ -115,14 +115,14 @@ func TestVerifyReceiptCommand(t *testing.T) {
 	f := newVerifyFixture(t)
 	receipt := f.sample.BuildReceipt(14, 1)
 	path := f.writeJSON("receipt.json", receipt)
-	f.requireText(f.runCommand(0, "receipt", path), "settled", "2500 minor units of EUR from F1-1 to F2-7", "height 14, index 1")
-	f.requireText(f.runCommand(0, "receipt", path, "--json"), `"valid":true`, `"amount":"2500"`)
+	f.requireText(f.runCommand(0, "receipt", path, "--trust-retired-keys"), "settled", "2500 minor units of EUR from F1-1 to F2-7", "height 14, index 1")
+	f.requireText(f.runCommand(0, "receipt", path, "--json", "--trust-retired-keys"), `"valid":true`, `"amount":"2500"`)
 
 	receipt.Entry.Transfer.Amount++
 	f.requireText(f.runCommand(exitInvalidData, "receipt", f.writeJSON("receipt.json", receipt), "--json"), `"valid":false`, `"cause":"invalid_entry_proof"`)
 	f.requireText(f.runCommand(exitInvalidData, "receipt", f.getPath("genesis.json")), "malformed")
 	rejected := f.writeJSON("receipt.json", f.sample.BuildReceipt(2, chaintest.RejectedIndex))
-	f.requireText(f.runCommand(exitTransferNotSettled, "receipt", rejected), "The receipt is valid", "insufficient_funds")
+	f.requireText(f.runCommand(exitTransferNotSettled, "receipt", rejected, "--trust-retired-keys"), "The receipt is valid", "insufficient_funds")
 }
 
 func TestVerifyReceiptWithStateRejectsRetiredKeys(t *testing.T) {
@@ -137,7 +137,13 @@ func TestVerifyReceiptWithStateRejectsRetiredKeys(t *testing.T) {
 
 	forged := chaintest.NewLedger(f.sample.Genesis.Parameters, genesisKeys).Extend(14, 2001)
 	forgedPath := f.writeJSON("forged.json", forged.BuildReceipt(14, 1))
-	f.runCommand(0, "receipt", forgedPath)
+	f.requireText(f.runCommand(1, "receipt", forgedPath), "--state", "--node", "--trust-retired-keys")
+	f.runCommand(0, "receipt", forgedPath, "--trust-retired-keys")
+	url := f.startNode(f.sample)
+	f.requireText(f.runCommand(0, "receipt", genuinePath, "--node", url, "--json"), `"confirmed_by_node":true`)
+	f.requireText(f.runCommand(exitInvalidData, "receipt", forgedPath, "--node", url, "--json"), `"cause":"conflict"`)
+	futurePath := f.writeJSON("future.json", forged.Extend(3, 2001).BuildReceipt(17, 1))
+	f.requireText(f.runCommand(1, "receipt", futurePath, "--node", url), "does not have block 17")
 	f.requireText(f.runCommand(exitInvalidData, "receipt", forgedPath, "--state", statePath, "--json"), `"cause":"wrong_snapshot"`)
 }
 
@@ -151,8 +157,8 @@ func TestVerifyRejectsJSONThatOtherParsersReadDifferently(t *testing.T) {
 		arguments                  []string
 		validStatus, invalidStatus int
 	}{
-		{receiptPath, "amount", `"999999"`, []string{"receipt", receiptPath}, exitTransferNotSettled, 2},
-		{receiptPath, "result", `"settled"`, []string{"receipt", receiptPath}, exitTransferNotSettled, 2},
+		{receiptPath, "amount", `"999999"`, []string{"receipt", receiptPath, "--trust-retired-keys"}, exitTransferNotSettled, 2},
+		{receiptPath, "result", `"settled"`, []string{"receipt", receiptPath, "--trust-retired-keys"}, exitTransferNotSettled, 2},
 		{exportPath, "format", `"other"`, []string{"--file", exportPath}, 0, 2},
 		{exportPath, "entry_count", "99", []string{"--file", exportPath}, 0, 2},
 		{statePath, "entry_count", "99", []string{"--node", nodeURL, "--state", statePath}, 0, 1},
@@ -187,7 +193,7 @@ func TestVerifyReceiptWithStateNeedsAHistoryProofOnceItsKeysAreRetired(t *testin
 
 	genuine := f.sample.BuildReceipt(27, 1)
 	path := f.writeJSON("genuine.json", genuine)
-	f.requireText(f.runCommand(0, "receipt", path), "--state excludes retired keys")
+	f.requireText(f.runCommand(0, "receipt", path, "--trust-retired-keys"), "every validator key since")
 	f.requireText(f.runCommand(1, "receipt", path, "--state", statePath), "needs a history proof", "--checkpoint 38")
 	f.requireText(f.runCommand(0, "receipt", path, "--state", statePath, "--node", url), "at height 38")
 	genuine.History = f.sample.BuildHistoryProof(27, 38)

@@ -75,7 +75,7 @@ var administrationSteps = []step{
 	{timedFirms, "account get {network} F{firm}-0", "1000"},
 	{timedFirms, "transfer send {network} --key {firm}/payment.pem --id {id} --from F{firm}-1 --to F3-1 --currency USD --amount 1", "settled"},
 	{timedFirms, "transfer receipt {network} --firm {firm} --out {firm}/receipt.json {id}", "settled"},
-	{timedFirms, "verify receipt --genesis 0/genesis.json {firm}/receipt.json", "is valid"},
+	{timedFirms, "verify receipt --genesis 0/genesis.json --trust-retired-keys {firm}/receipt.json", "is valid"},
 	{timedFirms, "verify {network} --json", `"valid":true`},
 	{timedFirms, "firm list {network}", "{name}"},
 	{timedFirms, "firm open-accounts {network} {signer} --first 20000 --count 10000 --currency EUR", "height"},
