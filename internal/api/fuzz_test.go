@@ -70,3 +70,13 @@ func FuzzQueryParameters(fuzzer *testing.F) {
 		f.serveInProcess(t, route, fillPath(route, transfer.ID), query, nil)
 	})
 }
+
+func FuzzLookupRequest(fuzzer *testing.F) {
+	f := newFixture(fuzzer)
+	transfer := f.newTransfer(1)
+	f.commitBlock(f.sign(farExpiry, transfer))
+	routes := listRoutes()
+	lookup := routes[slices.IndexFunc(routes, func(route route) bool { return route.path == lookupPath })]
+	fuzzer.Add([]byte(`{"ids": ["` + transfer.ID.String() + `", "` + protocol.TransferID{9}.String() + `"]}`))
+	fuzzer.Fuzz(func(t *testing.T, body []byte) { f.serveInProcess(t, lookup, fillPath(lookup, transfer.ID), "", body) })
+}

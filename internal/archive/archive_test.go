@@ -23,7 +23,7 @@ import (
 
 const objectName = "segments/000000/0000000007"
 
-func openArchive(t *testing.T, config *archive.Config, writerName string) *archive.Archive {
+func openArchive(t testing.TB, config *archive.Config, writerName string) *archive.Archive {
 	require.NoError(t, config.Validate())
 	return require.Value(config.Open(vfs.OS{}, protocol.Network{1}, writerName))
 }

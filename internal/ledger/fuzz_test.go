@@ -27,6 +27,7 @@ func FuzzStoredFormats(f *testing.F) {
 		func() codec.Message { return new(evidenceRecord) },
 		func() codec.Message { return new(pendingList) },
 		func() codec.Message { return new(statesync.Record) },
+		func() codec.Message { return new(floor) },
 	}
 	ledger := newFixture(f, smallLimits)
 	ledger.CommitTransactions(ledger.BuildGovernance(ledgertest.BuildAdjustment(protocol.ActionSetCreditLimit, ledgertest.NewAccount(1, 0), 5)))
