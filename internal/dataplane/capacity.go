@@ -11,7 +11,9 @@ import (
 const (
 	// initialCapacity, in shard bytes a second, fits the slowest supported link of 100 Mbit/s.
 	initialCapacity = 11e6
-	minCapacity     = 256 << 10
+	// A load under minSurgeLoad fits any supported network.
+	minSurgeLoad = initialCapacity / 2
+	minCapacity  = 256 << 10
 	// queueTarget is the queueing delay, of links and CPUs together, at which the capacity stops growing.
 	queueTarget = 400 * time.Millisecond
 	// Without a queue the capacity is fastGain times the load, and slowGain within congestionMemory of a queue.
@@ -123,7 +125,7 @@ func (c *capacity) getFloor() float64 { return max(calmHeadroom*c.calmLoads.Get(
 
 // isSurging reports a load that no recent block has shown to fit.
 func (c *capacity) isSurging() bool {
-	return c.getLoad() > max(fastGain*c.calmLoads.Get(50), initialCapacity/fastGain)
+	return c.getLoad() > max(fastGain*c.calmLoads.Get(50), minSurgeLoad)
 }
 
 func (c *capacity) isCalm() bool { return !c.hasBacklog || c.bytesPerSecond <= c.getFloor() }

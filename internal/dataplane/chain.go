@@ -40,7 +40,7 @@ type chain struct {
 
 func newChain(head BlockApplied, roundInterval, now time.Duration) chain {
 	c := chain{
-		head: head, roundInterval: roundInterval, lastBlockTime: now, lastLateTime: distantPast, heartbeatTime: distantPast,
+		head: head, roundInterval: roundInterval, lastBlockTime: now, lateRoundStart: distantPast, lastLateTime: distantPast, heartbeatTime: distantPast,
 		blockByteCounts: percentile.NewWindow[int](recentBlockCount), proposers: [...]protocol.ValidatorID{head.Proposer, head.Proposer, head.Proposer},
 	}
 	c.blockByteCounts.Add(0)

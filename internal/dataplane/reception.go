@@ -154,7 +154,7 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 // its earlier broadcasts is stuck.
 func (r *reception) isOverrunning(sender *peer) bool {
 	window := 2*maxBatchBytes + r.shares.getRate(sender)*r.capacity.getTargetDelay().Seconds()
-	return float64(r.stuckBytes[sender]) > window && r.shares.exceedsShare(sender, max(r.capacity.getLoad(), initialCapacity)) && !r.chain.isBatcher(r.now, sender.id)
+	return float64(r.stuckBytes[sender]) > window && r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(r.now, sender.id)
 }
 
 func (r *reception) addAssembly(header *erasure.Header, report Report, sender *peer, codeword Codeword) *assembly {

@@ -82,18 +82,23 @@ func (c *Core) handleSubmission(transaction *Transaction) {
 		return
 	}
 	batcher := c.forwarder.selectBatcher(s.ByteCount, func(p *peer) bool { return !c.shares.hasBacklog(p) && !c.limits.wasPenalized(p) })
-	if batcher != nil && c.canSend() && c.queue.isEmpty() && c.deferred.getByteCount() == 0 {
+	if batcher != nil && c.canSend() && c.queue.isEmpty() && !c.isDraining(s.Firm) {
 		c.forwarder.forwardSubmission(s, batcher)
 	} else {
 		c.queueSubmission(transaction)
 	}
 }
 
+// isDraining reports that transactions of firm from a halt still wait, here or at that firm.
+func (c *Core) isDraining(firm protocol.FirmID) bool {
+	return c.deferred.getFirmByteCount(firm) > 0 || c.shares.hasFirmBacklog(firm) && !c.chain.isSteady(c.now, c.chain.lastLateTime-c.chain.lateRoundStart)
+}
+
 func (c *Core) isHalted() bool { return c.window.isSilent() || c.chain.isRoundLate(c.now) }
 
 // queueSubmission defers a transaction that another validator owns during a halt, and in the drain after it.
 func (c *Core) queueSubmission(transaction *Transaction) {
-	mayDefer := c.isHalted() || c.deferred.getFirmByteCount(transaction.Firm) > 0
+	mayDefer := c.isHalted() || c.isDraining(transaction.Firm)
 	if mayDefer && c.self != nil && !transaction.IsOperation && !c.shares.ownsTransaction(transaction) {
 		c.deferred.deferTransaction(c.now, transaction)
 	} else {

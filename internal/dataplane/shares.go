@@ -20,8 +20,8 @@ const (
 
 func computeCharge(byteCount int) int { return max(byteCount, minBatchCharge) }
 
-// shares divides the capacity among the validators that broadcast, max-min by weight. A firm's senders divide
-// its weight evenly. Each batch states whether its sender has a backlog, and every validator sees every batch, so
+// shares divides the capacity among the validators that broadcast, max-min by weight. A firm's busy senders
+// divide its weight evenly. Each batch states whether its sender has a backlog, and every validator sees every batch, so
 // a sender computes its own share with no round trip.
 //
 // A sender always has its weight's part of the capacity, whatever the others use or state.
@@ -126,8 +126,16 @@ func (s *shares) countFirmSenders(sender *peer) int {
 	return max(count, 1)
 }
 
+// computeFirmPart divides the firm's weight among sender and those of its other senders that have a backlog, or that
+// send at a similar or higher rate.
 func (s *shares) computeFirmPart(sender *peer) float64 {
-	return sender.firm.weight / float64(s.countFirmSenders(sender))
+	count, rate := 1, s.getRate(sender)
+	for _, u := range *s.firmSenders.obtain(sender.firm.id) {
+		if u.sender != sender && (u.report.HasBacklog || u.bytes.getRate(s.now) > rate/2) {
+			count++
+		}
+	}
+	return sender.firm.weight / float64(count)
 }
 
 // computeWeight returns the even share for a nil sender.

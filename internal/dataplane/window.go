@@ -168,7 +168,7 @@ func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (deli
 
 // maintain asks every validator for the overdue batches, which repairs lost acknowledgments and ends a silence.
 func (w *window) maintain(firmSenderCount int) (hasProbed bool) {
-	timeout := w.capacity.getTargetDelay() + queueTarget
+	timeout := w.computeTimeout()
 	if start := max(w.findOldestRequest(), w.quorumTime); w.now-start > timeout {
 		w.silenceStart = min(w.silenceStart, start)
 	}
@@ -200,7 +200,9 @@ func (w *window) maintain(firmSenderCount int) (hasProbed bool) {
 
 // isUnheard reports that the others certify blocks while no quorum answers this validator.
 func (w *window) isUnheard() bool {
-	// A block within the base delay may have had its votes before a halt.
-	baseDelay := w.capacity.getBaseDelay()
-	return w.isSilent() && w.chain.lastBlockTime > w.silenceStart+baseDelay && w.now-w.silenceStart > w.capacity.getTargetDelay()+queueTarget+baseDelay && !w.chain.isRoundLate(w.now)
+	// A block within the base delay may have had its votes before a halt, and one after a halt may precede the answers.
+	baseDelay, timeout := w.capacity.getBaseDelay(), w.computeTimeout()
+	return w.isSilent() && w.chain.lastBlockTime > w.silenceStart+baseDelay && w.now-w.silenceStart > timeout+baseDelay && w.chain.isSteady(w.now, timeout)
 }
+
+func (w *window) computeTimeout() time.Duration { return w.capacity.getTargetDelay() + queueTarget }

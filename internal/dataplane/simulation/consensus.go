@@ -14,6 +14,9 @@ import (
 const (
 	voteHopCount  = 4
 	periodTimeout = 5 * time.Second
+	// After one step, the committee votes for a runner-up whose batches it has. The model grants that only against a
+	// faulty proposer, so an honest proposal that lists a missing batch costs the whole period.
+	stepHopCount, stepMargin = 5, 200 * time.Millisecond
 	// From firstReducedPeriod on, each period halves the manifest.
 	firstReducedPeriod = 3
 	// catchUpDelay is how long a validator tries to complete a certified block before it downloads it.
@@ -91,6 +94,8 @@ func (s *simulator) advanceConsensus() {
 		}
 	case s.isQuorum(s.sumStake(func(n *node) bool { return n.isConnected() && n.candidate == r.proposal && n.isExecuted })):
 		r.quorumTime = s.now
+	case r.proposal.proposer.attack != nil && s.now > r.proposal.proposedTime+stepHopCount*s.getHopTime()+stepMargin:
+		r.proposal = nil
 	case s.now > r.proposal.proposedTime+periodTimeout:
 		s.round = round{startTime: s.now + 2*s.getHopTime(), period: r.period + 1}
 		s.result.ExtraPeriodCount++
