@@ -37,6 +37,7 @@ type BuildBatch struct {
 	Parity Parity
 
 	flight     *flight
+	byteCount  int
 	hasBacklog bool
 }
 

@@ -57,8 +57,8 @@ func TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt(t *testing.T) 
 	}
 }
 
-func TestHaltBacklogReleasesEachFirmsOldestWithinItsRoom(t *testing.T) {
-	h := newHaltBacklog()
+func TestDeferralsReleasesEachFirmsOldestWithinItsRoom(t *testing.T) {
+	h := newDeferrals()
 	for fingerprint := range uint64(8) {
 		h.deferTransaction(0, newTestTransaction(fingerprint, protocol.FirmID(fingerprint%2), 10))
 	}

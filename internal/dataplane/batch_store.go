@@ -31,7 +31,8 @@ type heldBatch struct {
 
 	isCertified, isEvicted bool
 	arrivalHeight          uint64
-	arrivalTime            time.Duration
+	// broadcastTime is when this validator last broadcast it, or 0.
+	arrivalTime, broadcastTime time.Duration
 	evidence
 }
 
@@ -110,9 +111,11 @@ func (s *batchStore) insert(batch *Batch, sender *peer, hasNewTransfer bool) *he
 	return held
 }
 
-// renew restarts the lifetime of a batch that was broadcast again.
-func (s *batchStore) renew(held *heldBatch) {
-	held.arrivalHeight, held.arrivalTime = s.chain.head.Height, s.now
+// setSender moves the charge of held to sender.
+func (s *batchStore) setSender(held *heldBatch, sender *peer) {
+	s.limits.addHeldCharge(held.sender, -held.charge)
+	s.limits.addHeldCharge(sender, held.charge)
+	held.sender = sender
 }
 
 // remove takes out the held ones of hashes, and returns them.
@@ -145,8 +148,13 @@ func (s *batchStore) sweep() (obsolete []protocol.Hash) {
 	s.nextSweepTime = s.now + sweepInterval
 	var old []protocol.Hash
 	for _, held := range s.held {
+		blockLimit := uint64(maxBatchBlocks)
+		if held.broadcastTime > 0 {
+			// The others must have evicted it before this validator sends an equal one.
+			blockLimit += usualBlockCount
+		}
 		switch passedCount, age := s.chain.head.Height-held.arrivalHeight, s.now-held.arrivalTime; {
-		case !held.hasNewTransfer() && age >= sweepInterval, passedCount >= maxBatchBlocks && age >= maxBatchAge:
+		case !held.hasNewTransfer() && age >= sweepInterval, passedCount >= blockLimit && age >= maxBatchAge:
 			obsolete = append(obsolete, held.hash)
 		case passedCount > usualBlockCount:
 			old = append(old, held.hash)

@@ -36,6 +36,7 @@ type chain struct {
 	// electedBatcher sent a heartbeat at heartbeatTime. See BlockApplied.AllowsElectedBatchers.
 	electedBatcher protocol.ValidatorID
 	heartbeatTime  time.Duration
+	dismissalEnds  table[protocol.ValidatorID, time.Duration]
 }
 
 func newChain(head BlockApplied, roundInterval, now time.Duration) chain {
@@ -71,15 +72,22 @@ func (c *chain) hasElectedBatcher(now time.Duration) bool {
 // recordHeartbeat follows one elected batcher for as long as it is heard. Its ticket is not checked, because
 // a forward's deadline covers a false one.
 func (c *chain) recordHeartbeat(now time.Duration, sender protocol.ValidatorID) {
-	if sender == c.electedBatcher || !c.hasElectedBatcher(now) {
+	if now >= *c.dismissalEnds.obtain(sender) && (sender == c.electedBatcher || !c.hasElectedBatcher(now)) {
 		c.electedBatcher, c.heartbeatTime = sender, now
+	}
+}
+
+// dismissBatcher ignores the heartbeats of a batcher that has missed a deadline for a while.
+func (c *chain) dismissBatcher(now time.Duration, id protocol.ValidatorID) {
+	if *c.dismissalEnds.obtain(id) = now + distrustDuration; id == c.electedBatcher {
+		c.heartbeatTime = distantPast
 	}
 }
 
 // listBatchers returns the batcher, and then its substitutes.
 func (c *chain) listBatchers(now time.Duration) [3]protocol.ValidatorID {
 	if c.hasElectedBatcher(now) {
-		return [...]protocol.ValidatorID{c.electedBatcher, c.electedBatcher, c.electedBatcher}
+		return [...]protocol.ValidatorID{c.electedBatcher, c.proposers[1], c.proposers[0]}
 	}
 	return [...]protocol.ValidatorID{c.proposers[1], c.proposers[0], c.proposers[2]}
 }

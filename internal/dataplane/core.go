@@ -50,7 +50,7 @@ type Core struct {
 	submissions   *submissions
 	forwarder     *forwarder
 	queue         *batchQueue
-	deferred      *haltBacklog
+	deferred      *deferrals
 	window        *window
 	reception     *reception
 	relays        *relaySelector
@@ -71,7 +71,7 @@ type Core struct {
 func New(config Config, now time.Duration) *Core {
 	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random}
 	c := &Core{
-		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newHaltBacklog(),
+		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newDeferrals(),
 		validation: new(validationQueue), acknowledger: &acknowledger{environment: e}, availability: &availability{environment: e}, subscriptions: &subscriptions{environment: e},
 		freeWorkerCount: config.WorkerCount, firstSequence: config.FirstSequence, maintenanceTime: now, rateTime: distantPast,
 	}

@@ -121,6 +121,7 @@ func (f *forwarder) takeOverdue(deadline time.Duration) (overdue []*submission) 
 	f.forwarded = slices.DeleteFunc(f.forwarded, func(sent forward) bool {
 		if sent.isForwarded && sent.sendTime < deadline && !slices.Contains(f.failed, sent.batcher) {
 			f.failed = append(f.failed, sent.batcher)
+			f.chain.dismissBatcher(f.now, sent.batcher.id)
 		}
 		if sent.isForwarded && slices.Contains(f.failed, sent.batcher) {
 			sent.isForwarded = false

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/erasure"
@@ -10,13 +11,14 @@ const maxReassignments = 2
 
 // outbound tracks which shards of this validator's own broadcast came back from their relays.
 type outbound struct {
-	flight            *flight
-	relays            []*peer // the latest relay of each shard
-	echoed            erasure.IndexSet
-	echoCount         int
-	attemptTime       time.Duration
-	reassignmentCount int
-	isFinished        bool
+	flight *flight
+	// firstRelays and relays have the first and the latest relay of each shard.
+	firstRelays, relays []*peer
+	echoed              erasure.IndexSet
+	echoCount           int
+	attemptTime         time.Duration
+	reassignmentCount   int
+	isFinished          bool
 }
 
 func (o *outbound) markEchoed(index int) {
@@ -31,7 +33,7 @@ func (r *reception) sendCodeword(codeword Codeword, f *flight) {
 	header := codeword.GetShard(0).Header
 	relays, probes := r.relays.selectRelays(header.ShardCount, r.conditions.spread)
 	a := r.addAssembly(&header, Report{}, r.self, codeword)
-	a.state, a.outbound = stateComplete, &outbound{flight: f, relays: relays, attemptTime: r.now}
+	a.state, a.outbound = stateComplete, &outbound{flight: f, firstRelays: relays, relays: slices.Clone(relays), attemptTime: r.now}
 	for index, relay := range relays {
 		r.assignShard(a, KindAssigned, index, relay)
 	}
@@ -56,7 +58,7 @@ func (r *reception) assignShard(a *assembly, kind Kind, index int, relay *peer) 
 }
 
 func (r *reception) recordEcho(relay *peer, a *assembly, message *ShardMessage) {
-	if o := a.outbound; o != nil && (o.relays[message.Index] == relay || message.Kind == KindRelayed) {
+	if o := a.outbound; o != nil && (o.relays[message.Index] == relay || o.firstRelays[message.Index] == relay) {
 		o.markEchoed(message.Index)
 		r.echoedTime = max(r.echoedTime, a.startTime)
 	}

@@ -46,8 +46,14 @@ func (c *Core) insertBatch(batch *Batch, sender *peer, hasNewTransfer bool, list
 	if held == nil {
 		held = c.store.insert(batch, sender, hasNewTransfer)
 		c.availability.addBatch(held, listableTime, c.reception.conditions.spread)
-	} else if sender != nil {
-		c.store.renew(held)
+	} else if sender != nil && sender != held.sender && held.isRefuted() {
+		// The verdict was on another validator's broadcast of the same transactions.
+		c.store.setSender(held, sender)
+		c.availability.addBatch(held, listableTime, c.reception.conditions.spread)
+	}
+	isOwn := sender != nil && sender == c.self
+	if isOwn {
+		held.broadcastTime = max(c.now, 1)
 	}
 	if !held.hasNewTransfer() || !c.submissions.hasUnbatched() && c.queue.isEmpty() {
 		return
@@ -56,7 +62,11 @@ func (c *Core) insertBatch(batch *Batch, sender *peer, hasNewTransfer bool, list
 		if entry.Fingerprint == 0 {
 			continue
 		}
-		if s := c.submissions.find(entry.Fingerprint); s != nil && !s.isBatched {
+		s := c.submissions.find(entry.Fingerprint)
+		if s != nil && s.wasRequeued && !isOwn {
+			continue // A faulty batcher could take it out of the queue again and again.
+		}
+		if s != nil && !s.isBatched {
 			c.attachSubmission(s, held)
 			c.deferred.removeTransaction(entry.Fingerprint)
 		}
@@ -91,7 +101,7 @@ func (c *Core) maintainBatches() {
 			c.availability.rejectBatch(held)
 		}
 		switch {
-		case !isCurrent || held.sender == c.self:
+		case !isCurrent || held.broadcastTime > 0:
 		case c.availability.isAbandoned(held):
 			obsolete = append(obsolete, held.hash)
 		case held.isRefuted() && c.now-held.arrivalTime > c.capacity.getTargetDelay():

@@ -42,7 +42,7 @@ type reception struct {
 	byID       map[erasure.ID]*assembly
 	// unfinished is indexed by the claimed hash prefix.
 	unfinished map[uint64]*assembly
-	// stuckBytes has the broadcasts that were unfinished after the target delay at the latest maintenance, and
+	// stuckBytes has the broadcasts that lacked shards after the target delay at the latest maintenance, and
 	// that still fill an honest window.
 	stuckBytes  map[*peer]int
 	senders     table[protocol.ValidatorID, broadcastState]
@@ -122,6 +122,11 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		r.counters.RefusedShards++
 		return nil
 	}
+	// The sender ignores its window, or this validator is slower than a quorum. More of its batches would only expire.
+	if r.validation.hasWaitedSince(sender, r.now-r.capacity.getTargetDelay()-queueTarget) {
+		r.counters.ShedShards++
+		return nil
+	}
 	var report Report
 	codeword := r.openCodeword(sender.validator, shard)
 	if codeword == nil || codec.Decode(shard.Metadata[:], &report) != nil {
@@ -129,7 +134,10 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		return nil
 	}
 	if !r.limits.admitBatch(sender, shard.Length) || r.isOverrunning(sender) {
-		r.limits.penalizeOverrun(sender)
+		// A relay could replay the sender's old broadcasts to a validator that has not seen them.
+		if from == sender {
+			r.limits.penalizeOverrun(sender)
+		}
 		r.counters.RefusedShards++
 		return nil
 	}
@@ -144,7 +152,7 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 	state.collectingBytes += a.Length
 	r.limits.addHeldCharge(sender, computeCharge(a.Length))
 	r.shares.recordBroadcast(sender, a.countShardBytes(), report)
-	if sender.id == r.chain.getBatcher(r.now) && report.BaseDelay > 0 {
+	if sender.id == r.chain.proposers[1] && report.BaseDelay > 0 {
 		r.capacity.recordReport(report.BaseDelay)
 	}
 	return a
@@ -153,8 +161,8 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 // isOverrunning reports whether sender, which is no batcher, exceeds its share and goes on while a whole window of
 // its earlier broadcasts is stuck.
 func (r *reception) isOverrunning(sender *peer) bool {
-	window := 2*maxBatchBytes + r.shares.getRate(sender)*r.capacity.getTargetDelay().Seconds()
-	return float64(r.stuckBytes[sender]) > window && r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(r.now, sender.id)
+	toleratedBytes := 2*maxBatchBytes + r.shares.getRate(sender)*r.capacity.getTargetDelay().Seconds()
+	return float64(r.stuckBytes[sender]) > toleratedBytes && r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(r.now, sender.id)
 }
 
 func (r *reception) addAssembly(header *erasure.Header, report Report, sender *peer, codeword Codeword) *assembly {
@@ -235,7 +243,7 @@ func (r *reception) maintain() {
 		case a.state == stateComplete && a.outbound != nil:
 			r.reassignShards(a)
 		}
-		if a.isUnfinished() && age > r.capacity.getTargetDelay() && age < lossTimeout {
+		if a.state == stateCollecting && age > r.capacity.getTargetDelay() && age < lossTimeout {
 			r.stuckBytes[a.sender] += a.Length
 		}
 		if a.isSampled && a.state != stateFailed && age >= 2*r.conditions.spread+queueTarget && r.now >= a.computeQuietTime() {

@@ -48,14 +48,8 @@ func (c *Core) SelectBatches(now time.Duration, ancestors ...protocol.Manifest) 
 // and that were confirmed and long listable by then. It returns none during and soon after a late round, when honest
 // validators hold different batches.
 func (c *Core) ListOverdueBatches(arrivalTime time.Duration, manifest protocol.Manifest, ancestors ...protocol.Manifest) (overdue []protocol.Hash) {
-	age, limits, byteCount := max(minOverdueAge, 2*c.capacity.getBaseDelay()), c.chain.head.NextLimits, 0
-	for _, hash := range manifest {
-		if held := c.store.find(hash); held != nil {
-			byteCount += held.byteCount
-		}
-	}
-	// An honest proposer stops at the first batch that does not fit.
-	if !c.chain.isSteady(arrivalTime, max(disputeLifetime, age)+age) || len(manifest) >= limits.BatchCount || byteCount+protocol.MaxBatchBytes > limits.ByteCount {
+	age := max(minOverdueAge, 2*c.capacity.getBaseDelay())
+	if !c.chain.isSteady(arrivalTime, max(disputeLifetime, age)+age) || c.isBlockFull(manifest) {
 		return nil
 	}
 	for _, held := range c.listCandidates(arrivalTime-age, append([]protocol.Manifest{manifest}, ancestors...)) {
@@ -65,4 +59,15 @@ func (c *Core) ListOverdueBatches(arrivalTime time.Duration, manifest protocol.M
 		}
 	}
 	return overdue
+}
+
+// isBlockFull reports that manifest may lack room for a batch. An honest proposer stops at the first that does not fit.
+func (c *Core) isBlockFull(manifest protocol.Manifest) bool {
+	limits, byteCount := c.chain.head.NextLimits, 0
+	for _, hash := range manifest {
+		if held := c.store.find(hash); held != nil {
+			byteCount += held.byteCount
+		}
+	}
+	return len(manifest) >= limits.BatchCount || byteCount+protocol.MaxBatchBytes > limits.ByteCount
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// penaltyDuration only has to bound the wasted work. It doubles with each overrun within penaltyMemory, up to
+	// penaltyDuration only has to bound the wasted work. It grows with each overrun within penaltyMemory, up to
 	// maxOverrunPenalty, because the links suffer until each one is detected.
 	penaltyDuration, maxOverrunPenalty = 3 * time.Second, 24 * time.Second
 	penaltyMemory                      = time.Minute
@@ -72,7 +72,7 @@ func (l *senderLimits) penalizeOverrun(sender *peer) {
 	if !state.broadcastPenalty.isActive(l.now - penaltyMemory) {
 		state.overrunDuration = 0
 	}
-	state.overrunDuration = min(max(2*state.overrunDuration, penaltyDuration), maxOverrunPenalty)
+	state.overrunDuration = min(max(4*state.overrunDuration, penaltyDuration), maxOverrunPenalty)
 	state.broadcastPenalty = penalty{isImposed: true, endTime: l.now + state.overrunDuration}
 }
 

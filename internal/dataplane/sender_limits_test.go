@@ -39,7 +39,7 @@ func TestHeldLimitRefusesOnlyTheSenderAboveItsShare(t *testing.T) {
 	}
 }
 
-func TestOverrunPenaltyDoublesAndIsForgotten(t *testing.T) {
+func TestOverrunPenaltyGrowsAndIsForgotten(t *testing.T) {
 	l := newTestLimits()
 	var seconds []time.Duration
 	for _, pause := range []time.Duration{0, 0, 0, 0, 0, 2 * penaltyMemory} {
@@ -50,7 +50,7 @@ func TestOverrunPenaltyDoublesAndIsForgotten(t *testing.T) {
 		}
 		seconds = append(seconds, (l.now-start)/time.Second)
 	}
-	if expected := []time.Duration{3, 6, 12, 24, 24, 3}; !slices.Equal(seconds, expected) {
+	if expected := []time.Duration{3, 12, 24, 24, 24, 3}; !slices.Equal(seconds, expected) {
 		t.Errorf("the penalties last %d seconds, expected %d", seconds, expected)
 	}
 }

@@ -3,6 +3,7 @@ package dataplane
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/erasure"
@@ -89,14 +90,14 @@ func (c *Core) handleSubmission(transaction *Transaction) {
 	}
 }
 
-// isDraining reports that transactions of firm from a halt still wait, here or at that firm.
+// isDraining reports that transactions of firm wait, here or at that firm, so a new one may be a client's retry.
 func (c *Core) isDraining(firm protocol.FirmID) bool {
-	return c.deferred.getFirmByteCount(firm) > 0 || c.shares.hasFirmBacklog(firm) && !c.chain.isSteady(c.now, c.chain.lastLateTime-c.chain.lateRoundStart)
+	return c.deferred.getFirmByteCount(firm) > 0 || c.shares.hasFirmBacklog(firm)
 }
 
 func (c *Core) isHalted() bool { return c.window.isSilent() || c.chain.isRoundLate(c.now) }
 
-// queueSubmission defers a transaction that another validator owns during a halt, and in the drain after it.
+// queueSubmission defers a transaction that another validator owns during a halt or a backlog of its firm.
 func (c *Core) queueSubmission(transaction *Transaction) {
 	mayDefer := c.isHalted() || c.isDraining(transaction.Firm)
 	if mayDefer && c.self != nil && !transaction.IsOperation && !c.shares.ownsTransaction(transaction) {
@@ -128,21 +129,27 @@ func (c *Core) attachSubmission(s *submission, held *heldBatch) {
 func (c *Core) requeueSubmissions(held *heldBatch) {
 	for _, s := range held.submissions {
 		c.submissions.setBatched(s, false)
+		s.wasRequeued = true
 		c.queue.pushSubmission(s.Transaction)
 	}
 	c.counters.RetriedTransactions += uint64(len(held.submissions))
 	held.submissions = nil
 }
 
-// handleProposedBlock takes back the submissions in other validators' batches that the proposer should have had.
-// A faulty batcher can deliver a batch to just enough validators to get it confirmed.
+// handleProposedBlock takes back the submissions in batches that the proposer should have had. A faulty batcher can
+// deliver a batch to just enough validators to get it confirmed, and validators can drop one that they acknowledged.
 func (c *Core) handleProposedBlock(event BlockProposed) {
 	delay := c.capacity.getTargetDelay()
-	if !c.chain.isSteady(c.now, disputeLifetime+delay) {
+	if !c.chain.isSteady(c.now, disputeLifetime+delay) || c.isBlockFull(event.Manifests[0]) {
 		return
 	}
 	for _, held := range c.store.listOmitted(event.Manifests) {
-		if held.sender != c.self && min(held.listableTime, held.arrivalTime+delay) < event.ArrivalTime-delay {
+		dueTime := min(held.listableTime, held.arrivalTime+delay) + delay
+		if held.broadcastTime > 0 {
+			// Until then the window sends it again.
+			dueTime = held.broadcastTime + lossTimeout + 2*delay
+		}
+		if dueTime < event.ArrivalTime {
 			c.requeueSubmissions(held)
 		}
 	}
@@ -186,6 +193,11 @@ func (c *Core) maintainSending() {
 			c.queue.pushSubmission(transaction)
 		}
 	}
+	if c.chain.isSteady(c.now, c.chain.lastLateTime-c.chain.lateRoundStart) {
+		for _, transaction := range c.deferred.release(func(protocol.FirmID) (int, time.Duration) { return math.MaxInt, c.now - maxDeferral }) {
+			c.queue.pushSubmission(transaction)
+		}
+	}
 	if !c.queue.isEmpty() {
 		c.updateRate()
 	}
@@ -225,7 +237,7 @@ func (c *Core) startBuild() bool {
 	c.nextSequence = max(c.nextSequence+1, c.firstSequence+uint64(c.now.Microseconds()))
 	job := &BuildBatch{
 		Transactions: transactions, Header: erasure.Header{ID: erasure.ID{Batcher: c.self.id, Sequence: c.nextSequence}},
-		Parity: c.reception.conditions.computeParity(report.HasBacklog || c.shares.hasAnyBacklog()), hasBacklog: report.HasBacklog,
+		Parity: c.reception.conditions.computeParity(report.HasBacklog || c.shares.hasAnyBacklog()), hasBacklog: report.HasBacklog, byteCount: byteCount,
 	}
 	shape := erasure.Header{Length: byteCount, ShardCount: job.Parity.CountShards(byteCount)}
 	shardBytes := shape.ShardCount * shape.ComputeEncodedBytes()
@@ -244,6 +256,7 @@ func (c *Core) handleBuiltBatch(event BatchBuilt) {
 	}
 	switch {
 	case event.Batch == nil:
+		c.window.refundFlight(job.flight, 1)
 		c.window.releaseFlight(job.flight)
 	case c.self == nil:
 		c.window.releaseFlight(job.flight)
@@ -254,6 +267,7 @@ func (c *Core) handleBuiltBatch(event BatchBuilt) {
 		if job.hasBacklog {
 			listableTime = never
 		}
+		c.window.refundFlight(job.flight, 1-float64(event.Batch.ByteCount)/float64(job.byteCount))
 		c.reception.sendCodeword(event.Codeword, job.flight)
 		c.insertBatch(event.Batch, c.self, true, listableTime)
 		c.window.startFlight(job.flight, prefix)

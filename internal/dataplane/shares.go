@@ -38,10 +38,10 @@ type shares struct {
 type usage struct {
 	sender *peer
 	// firm is nil unless it is in shares.senders.
-	firm         *firm
-	bytes        meter
-	activityTime time.Duration
-	report       Report
+	firm                        *firm
+	bytes                       meter
+	activityTime, broadcastTime time.Duration
+	report                      Report
 }
 
 func newShares(e *environment) *shares {
@@ -65,7 +65,7 @@ func (s *shares) recordActivity(sender *peer) *usage {
 func (s *shares) recordBroadcast(sender *peer, byteCount int, report Report) {
 	u := s.recordActivity(sender)
 	u.bytes.add(s.now, byteCount)
-	u.report = report
+	u.report, u.broadcastTime = report, s.now
 	switch {
 	case !report.HasBacklog:
 	case sender != s.self:
@@ -80,6 +80,9 @@ func (s *shares) recordBroadcast(sender *peer, byteCount int, report Report) {
 
 func (s *shares) removeIdleSenders() {
 	s.senders = slices.DeleteFunc(s.senders, func(u *usage) bool {
+		if s.now-u.broadcastTime >= activityLifetime {
+			u.report = Report{}
+		}
 		if s.now-u.activityTime < activityLifetime {
 			return false
 		}

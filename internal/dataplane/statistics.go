@@ -15,9 +15,9 @@ type Counters struct {
 	// signed or mostly from unregistered keys.
 	AbandonedBatches, InvalidBatches uint64
 
-	// RefusedShards were of a sender that was over a limit.
-	RefusedShards, InvalidShards, ReassignedShards, RepairRequests uint64
-	Unsubscriptions                                                uint64
+	// RefusedShards were of a sender that was over a limit, and ShedShards of one whose batches waited too long for a worker.
+	RefusedShards, ShedShards, InvalidShards, ReassignedShards, RepairRequests uint64
+	Unsubscriptions                                                            uint64
 }
 
 // Statistics are the counters and the current state of a Core.

@@ -4,6 +4,8 @@ package dataplane
 type submission struct {
 	*Transaction
 	isForwarded, isBatched bool
+	// wasRequeued reports that a batch with it has failed.
+	wasRequeued bool
 }
 
 // submissions holds each accepted transaction until it is certified or can take no position.

@@ -55,6 +55,12 @@ func (v *validationQueue) expedite(job *ValidateBatch) {
 	}
 }
 
+// hasWaitedSince reports whether a batch of sender has been queued since before deadline.
+func (v *validationQueue) hasWaitedSince(sender *peer, deadline time.Duration) bool {
+	oldest := v.queue.GetFlow(sender).Peek()
+	return oldest != nil && oldest.EnqueueTime < deadline
+}
+
 func (v *validationQueue) getByteCount() int { return v.queue.GetTotalCost() }
 
 // popRequired returns nil if there is none.

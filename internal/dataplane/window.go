@@ -111,6 +111,13 @@ func (w *window) findOldestRequest() time.Duration {
 	return oldest
 }
 
+// refundFlight returns the share of its charge that the build has dropped.
+func (w *window) refundFlight(f *flight, share float64) {
+	refund := int(max(share, 0) * float64(f.charge))
+	w.pacedBytes, w.paceTime = max(w.countPacedBytes()-float64(refund), 0), w.now
+	f.charge, w.totalCharge = f.charge-refund, w.totalCharge-refund
+}
+
 // startFlight notes that the batch of f is broadcast.
 func (w *window) startFlight(f *flight, hashPrefix uint64) {
 	w.releaseBatch(hashPrefix)

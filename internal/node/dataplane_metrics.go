@@ -39,6 +39,7 @@ func (c stateCollector) collectDataPlane(sink metricSink) {
 	sink.addFlag("dataplane_refusing", "1 if this validator refuses the submissions of some firm.", statistics.IsRefusing)
 	sink.addCounter("dataplane_refused_forwards", "Forwarded transactions of a validator that was over its rate.", statistics.RefusedForwards)
 	sink.addCounter("dataplane_refused_shards", "Shards of a validator that was over a limit.", statistics.RefusedShards)
+	sink.addCounter("dataplane_shed_shards", "Shards of a validator whose earlier batches waited too long for a worker here.", statistics.ShedShards)
 	sink.addCounter("dataplane_reassigned_shards", "Shards sent again through another relay.", statistics.ReassignedShards)
 	sink.addFlag("dataplane_unsubscribed", "1 if this validator is far behind, and has asked for no shards.", statistics.IsUnsubscribed)
 }

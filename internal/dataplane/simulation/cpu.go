@@ -20,7 +20,7 @@ const (
 	submissionCost, refusalCost = 60 * time.Microsecond, 5 * time.Microsecond
 )
 
-// timeSlice is the resolution of CPU scheduling. A worker finishes at most one job in it.
+// timeSlice is the resolution of CPU scheduling.
 const timeSlice = 5 * time.Millisecond
 
 // thread is CPU work that waits for a core.
@@ -30,6 +30,8 @@ type thread struct {
 	granted time.Duration
 	// finish, if it is not nil, runs once nothing remains.
 	finish func()
+	// isJob reports that it is a job of the data plane, which runs on a worker.
+	isJob bool
 }
 
 func (t *thread) consumeGrant() { t.remaining, t.granted = t.remaining-t.granted, 0 }
@@ -56,6 +58,11 @@ func (n *node) startThread(cost time.Duration, finish func()) {
 	n.threads = append(n.threads, &thread{remaining: cost, finish: finish})
 }
 
+// startJob is startThread for a job of the data plane. As in package mempool, one worker for each core runs those.
+func (n *node) startJob(cost time.Duration, finish func()) {
+	n.threads = append(n.threads, &thread{remaining: cost, finish: finish, isJob: true})
+}
+
 // scheduleThreads divides one time slice of the host's cores among the runnable threads, max-min fairly.
 func (h *host) scheduleThreads(coreCount float64) {
 	h.runnable = h.runnable[:0]
@@ -69,7 +76,19 @@ func (h *host) scheduleThreads(coreCount float64) {
 				h.runnable = append(h.runnable, t)
 			}
 		}
-		h.runnable = append(h.runnable, n.threads...)
+		clear(n.workers)
+		jobCount := 0
+		for _, t := range n.threads {
+			if !t.isJob {
+				h.runnable = append(h.runnable, t)
+				continue
+			}
+			n.workers[jobCount%len(n.workers)].remaining += t.remaining
+			jobCount++
+		}
+		for index := range n.workers[:min(jobCount, len(n.workers))] {
+			h.runnable = append(h.runnable, &n.workers[index])
+		}
 	}
 	slices.SortStableFunc(h.runnable, func(a, b *thread) int { return cmp.Compare(a.remaining, b.remaining) })
 	capacity := time.Duration(float64(timeSlice) * coreCount)
@@ -83,6 +102,15 @@ func (h *host) scheduleThreads(coreCount float64) {
 func (n *node) runThreads() {
 	n.sender.consumeGrant()
 	n.overhead.consumeGrant()
+	jobCount := 0
+	for _, t := range n.threads {
+		if t.isJob {
+			worker := &n.workers[jobCount%len(n.workers)]
+			t.granted = min(t.remaining, worker.granted)
+			worker.granted -= t.granted
+			jobCount++
+		}
+	}
 	// A finish function may append threads, which have no grant yet.
 	for index := range len(n.threads) {
 		t := n.threads[index]

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	minWorkerCount = 4
+	jobsPerWorker = 4
 	// The transport sends at linkShare of a validator's link. It is taken to know that, and no link that is shared.
 	linkShare = 0.9
 	// maxTicksPerSlice timer events in one time slice show a deadline that does not advance.
@@ -52,6 +52,7 @@ type process struct {
 	core    *dataplane.Core
 	catchUp *catchup.Core
 	threads []*thread
+	workers []thread
 	// received is reused for each message.
 	received dataplane.MessageReceived
 	voter
@@ -68,9 +69,10 @@ func (n *node) startProcess() {
 	n.now = s.now
 	n.pending, n.retained = make(map[*batch]bool), make(map[*batch]bool)
 	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetches: make(map[catchup.FetchID]dataplane.FetchBatch)}
+	n.workers = make([]thread, max(int(s.CoresPerHost)/s.ValidatorsPerHost, 1))
 	n.core = dataplane.New(dataplane.Config{
 		OpenCodeword: n.openCodeword, RoundInterval: roundInterval,
-		WorkerCount: max(minWorkerCount, int(s.CoresPerHost)/s.ValidatorsPerHost), FirstSequence: uint64(n.now.Microseconds()) + 1,
+		WorkerCount: jobsPerWorker * len(n.workers), FirstSequence: uint64(n.now.Microseconds()) + 1,
 		Head: n.describeHead(), Random: n.random,
 	}, n.now)
 	n.catchUp = catchup.NewCore(catchup.Config{Host: n, Random: n.random, MaxReads: 2})
@@ -140,7 +142,7 @@ func (n *node) performAction(action dataplane.Action) {
 	case dataplane.Broadcast:
 		n.sendFiltered(nil, action.Message, action.Excluded)
 	case *dataplane.BuildBatch:
-		n.startThread(s.scaleCost(signatureCost+decodeCost, len(action.Transactions)), func() { n.handleEvent(n.buildBatch(action)) })
+		n.startJob(s.scaleCost(signatureCost+decodeCost, len(action.Transactions)), func() { n.handleEvent(n.buildBatch(action)) })
 	case *dataplane.ValidateBatch:
 		n.validateBatch(action)
 	case dataplane.FetchBatch:
@@ -196,7 +198,7 @@ func (n *node) validateBatch(job *dataplane.ValidateBatch) {
 	if !n.hasBatch(b) {
 		cost += signatureCost
 	}
-	n.startThread(n.simulator.scaleCost(cost, len(b.transfers))+n.simulator.scaleCost(objectCost, 1), func() {
+	n.startJob(n.simulator.scaleCost(cost, len(b.transfers))+n.simulator.scaleCost(objectCost, 1), func() {
 		if b.isInvalid {
 			n.handleEvent(dataplane.BatchValidated{Job: job, Err: dataplane.ErrInvalidBatch})
 		} else {

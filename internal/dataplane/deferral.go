@@ -12,49 +12,53 @@ import (
 // minReplaySpeed times as fast and within maxReplayDuration, so one copy is usually held before the next is due.
 const minReplaySpeed, maxReplayDuration = 6, 5 * time.Second
 
-// haltBacklog keeps the copies that clients' retries make during a halt from being broadcast at the same time after it.
+// maxDeferral bounds what a false or lasting backlog costs a transaction. After a halt, it applies once as long
+// again has passed.
+const maxDeferral = 3 * time.Second
+
+// deferrals keeps the copies that clients' retries make during a halt or a backlog from being broadcast at the same time.
 //
 // Each transaction has one owner among the senders of its firm, by a hash that all validators share. Any other
 // validator defers it while the owner may be sending it, and drops it once a batch has it. A deferral ends when
 // the firm's backlog does, so a transaction that its owner lacks is only sent later in the drain.
-type haltBacklog struct {
+type deferrals struct {
 	queue fairqueue.Queue[protocol.FirmID, *Transaction]
 	items map[uint64]*fairqueue.Item[*Transaction]
 }
 
-func newHaltBacklog() *haltBacklog {
-	return &haltBacklog{items: make(map[uint64]*fairqueue.Item[*Transaction])}
+func newDeferrals() *deferrals {
+	return &deferrals{items: make(map[uint64]*fairqueue.Item[*Transaction])}
 }
 
-func (h *haltBacklog) getByteCount() int { return h.queue.GetTotalCost() }
+func (d *deferrals) getByteCount() int { return d.queue.GetTotalCost() }
 
-func (h *haltBacklog) getFirmByteCount(firm protocol.FirmID) int {
-	return h.queue.GetFlow(firm).GetTotalCost()
+func (d *deferrals) getFirmByteCount(firm protocol.FirmID) int {
+	return d.queue.GetFlow(firm).GetTotalCost()
 }
 
-func (h *haltBacklog) hasTransaction(fingerprint uint64) bool { return h.items[fingerprint] != nil }
+func (d *deferrals) hasTransaction(fingerprint uint64) bool { return d.items[fingerprint] != nil }
 
-func (h *haltBacklog) deferTransaction(now time.Duration, transaction *Transaction) {
+func (d *deferrals) deferTransaction(now time.Duration, transaction *Transaction) {
 	item := &fairqueue.Item[*Transaction]{Value: transaction, Cost: transaction.ByteCount, EnqueueTime: now}
-	h.items[transaction.Fingerprint] = item
-	h.queue.Push(transaction.Firm, 1, item)
+	d.items[transaction.Fingerprint] = item
+	d.queue.Push(transaction.Firm, 1, item)
 }
 
 // removeTransaction ignores a transaction that is absent.
-func (h *haltBacklog) removeTransaction(fingerprint uint64) {
-	if item := h.items[fingerprint]; item != nil {
-		h.queue.Remove(item)
-		delete(h.items, fingerprint)
+func (d *deferrals) removeTransaction(fingerprint uint64) {
+	if item := d.items[fingerprint]; item != nil {
+		d.queue.Remove(item)
+		delete(d.items, fingerprint)
 	}
 }
 
 // release returns the oldest transactions of each firm. getLimits gives their bytes, and their latest deferral time.
-func (h *haltBacklog) release(getLimits func(protocol.FirmID) (int, time.Duration)) (released []*Transaction) {
-	for _, flow := range slices.Collect(h.queue.ListBacklogged()) {
+func (d *deferrals) release(getLimits func(protocol.FirmID) (int, time.Duration)) (released []*Transaction) {
+	for _, flow := range slices.Collect(d.queue.ListBacklogged()) {
 		room, latestTime := getLimits(flow.Peek().Value.Firm)
 		for room > 0 && flow.Len() > 0 && flow.Peek().EnqueueTime <= latestTime {
 			transaction := flow.Peek().Value
-			h.removeTransaction(transaction.Fingerprint)
+			d.removeTransaction(transaction.Fingerprint)
 			released, room = append(released, transaction), room-transaction.ByteCount
 		}
 	}

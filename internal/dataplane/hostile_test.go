@@ -1,0 +1,66 @@
+package dataplane_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/erasure"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// receiveCodeword delivers the data shards of codeword, all from one validator.
+func (f *fixture) receiveCodeword(from protocol.ValidatorID, codeword *erasure.Codeword) {
+	for index := range codeword.CountDataShards() {
+		f.receiveShard(from, dataplane.KindRelayed, codeword.GetShard(index))
+	}
+}
+
+// denyQueries answers every AvailabilityQuery that the Core has sent with no held batch.
+func (f *fixture) denyQueries() {
+	sent := f.sent
+	f.sent = nil
+	for _, send := range sent {
+		if query, isQuery := send.Message.(*dataplane.AvailabilityQuery); isQuery {
+			f.handleEvent(&dataplane.MessageReceived{From: send.To, Message: &dataplane.AvailabilityReply{Nonce: query.Nonce}})
+		}
+	}
+}
+
+func (f *fixture) applyEmptyBlock(height uint64) {
+	f.handleEvent(dataplane.BlockApplied{Height: height, Proposer: batcherID, NextLimits: testLimits})
+}
+
+func TestBatcherCannotWithholdASubmissionByRepeatingItsBatch(t *testing.T) {
+	f := newFixture(t)
+	for height := range uint64(3) {
+		f.applyEmptyBlock(height + 1)
+	}
+	transaction := newTransaction([]byte{7})
+	f.handleEvent(dataplane.TransactionSubmitted{Transaction: transaction})
+	// The batcher delivers its batch only to this validator, twice a second.
+	for step := range uint64(12) {
+		f.receiveCodeword(batcherID, encodePayload(batcherID, step+1, transaction.Body.Encoded))
+		for range 10 {
+			f.advanceTime(50 * time.Millisecond)
+			f.denyQueries()
+		}
+		if step%4 == 3 {
+			f.applyEmptyBlock(4 + step/4)
+		}
+	}
+	if s := f.GetStatistics(); s.SentBatches == 0 {
+		t.Fatalf("the submission was not broadcast within %v: %+v", f.now, s.Counters)
+	}
+}
+
+func TestReplayedShardsDoNotSilenceTheirSender(t *testing.T) {
+	f := newFixture(t)
+	// This validator has just started, and relayID recorded the batcher's earlier broadcasts.
+	for sequence := range uint64(40) {
+		f.receiveShard(relayID, dataplane.KindRelayed, newCodeword(sequence+1).GetShard(0))
+	}
+	f.advanceTime(time.Second)
+	f.receiveCodeword(batcherID, newCodeword(uint64(time.Hour.Microseconds())))
+	f.requireCounts(0, 1)
+}
