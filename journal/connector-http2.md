@@ -24,7 +24,7 @@ retried. So the memory limit alone made the connector three times slower than ec
 ## The server
 
 Only the stream states and flow control are ours: `golang.org/x/net/http2` parses and writes the frames, and does HPACK. HTTP/1.1 and TLS stay with net/http. A handler
-runs on a pooled goroutine, and a single JSON payment detaches from it. Its outcome's callback buffers the response, which one goroutine for each connection writes.
+runs on a pooled goroutine, and a single payment detaches from it. Its outcome's callback buffers the response, which one goroutine for each connection writes.
 Collection fell to 7% of the CPU time, and stacks from 240 MiB to 13 MiB.
 
 The cost is 800 lines of protocol code on a port that takes payments. They have a fuzz test, tests with hand-written frames, and these bounds:
@@ -41,4 +41,5 @@ h2spec passes 136 of 145 cases against a connector without TLS. Five of the othe
 client may have sent it before it saw a reset. Two are about priorities, which RFC 9113 deprecates. One sends an invalid preface, which is answered as HTTP/1.1. One has a wrong
 `content-length` on a route that answers before it reads the body. curl 7.88 works, but reports a stream error instead of the 413 for an upload that is refused before its end.
 
-Batches and ISO 20022 messages still wait on a goroutine: at their rates, at most 10,000 are open.
+A message of one transaction detaches too. While it waited on a goroutine, 4,000 pacs.008 a second filled the budget: 1,753 refusals and a p99 of 4.6 s in one run at a load
+average of 29. Requests of several payments still wait on one.

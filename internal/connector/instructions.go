@@ -30,7 +30,7 @@ type instruction struct {
 	payment *payment
 }
 
-// payInstructions is the only path from a request to a signed payment. It returns an outcome for each instruction,
+// payInstructions returns an outcome for each instruction,
 // after at most wait once all have started. After an error, it has started none.
 func (c *Connector) payInstructions(call *call, instructions []*instruction, wait time.Duration) ([]outcome, error) {
 	payments, err := c.startInstructions(call, instructions)
@@ -40,6 +40,7 @@ func (c *Connector) payInstructions(call *call, instructions []*instruction, wai
 	return call.waitForOutcomes(payments, wait), nil
 }
 
+// startInstructions returns a payment for each instruction, or starts none.
 func (c *Connector) startInstructions(call *call, instructions []*instruction) ([]*payment, error) {
 	if err := c.admitInstructions(call, instructions, c.payer.startPayments); err != nil {
 		return nil, err
@@ -52,7 +53,7 @@ func (c *Connector) startInstructions(call *call, instructions []*instruction) (
 	return payments, nil
 }
 
-// admitInstructions applies the call's token, and answers the instructions that must not be signed. start charges and
+// admitInstructions is the only path from a request to a signature. It applies the call's token, and answers the instructions that must not be signed. start charges and
 // starts those without a payment, or none of them.
 func (c *Connector) admitInstructions(call *call, instructions []*instruction, start func(*token, []*instruction) error) error {
 	ctx, cancel := call.newContext(ledgerReadTimeout)

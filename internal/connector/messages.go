@@ -131,6 +131,9 @@ func (c *Connector) postMessage(call *call) error {
 	default:
 		// Nothing below uses message, so its tree is not kept during the wait.
 		submission := c.convertMessage(call, message, fault)
+		if fault == nil && len(submission.transactions) == 1 {
+			return c.paySingleTransaction(call, submission, report, wait)
+		}
 		if err := c.paySubmission(call, submission, wait); err != nil {
 			return err
 		}
@@ -230,11 +233,33 @@ func (c *Connector) paySubmission(call *call, paid *submission, wait time.Durati
 		if submitted.firstIndex != index {
 			c.resolveRepetition(ctx, submitted, &paid.transactions[submitted.firstIndex])
 		}
-		if submitted.result.code == client.CodeIDConflict && submitted.origin != "" && c.hasOtherOrigin(ctx, submitted) {
-			submitted.result = *convertReason(newCollisionReason(paid.kind))
-		}
+		c.explainConflict(ctx, paid.kind, submitted)
 		return nil
 	})
+}
+
+// paySingleTransaction is paySubmission and the response for a message of one transaction, which waits without a goroutine.
+func (c *Connector) paySingleTransaction(call *call, paid *submission, report *iso20022.StatusReport, wait time.Duration) error {
+	submitted := &paid.transactions[0]
+	payments, err := c.startInstructions(call, []*instruction{&submitted.instruction})
+	if err != nil {
+		return err
+	}
+	c.respondAfterOutcome(call, payments[0], wait, func(result outcome) (int, string, []byte) {
+		if submitted.result = result; result.code == client.CodeIDConflict {
+			ctx, cancel := context.WithTimeout(c.payer.lifetime, ledgerReadTimeout)
+			defer cancel()
+			c.explainConflict(ctx, paid.kind, submitted)
+		}
+		return http.StatusOK, mediaTypeXML, report.EncodeStatuses(newRandomHeader(), paid.listStatuses())
+	})
+	return nil
+}
+
+func (c *Connector) explainConflict(ctx context.Context, kind iso20022.Kind, submitted *submittedTransaction) {
+	if submitted.result.code == client.CodeIDConflict && submitted.origin != "" && c.hasOtherOrigin(ctx, submitted) {
+		submitted.result = *convertReason(newCollisionReason(kind))
+	}
 }
 
 // resolveRepetition answers a transaction with the transfer ID of an earlier one of its message. The ledger decides

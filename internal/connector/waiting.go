@@ -22,7 +22,8 @@ func (c *call) waitForOutcomes(payments []*payment, wait time.Duration) []outcom
 	return outcomes
 }
 
-// encodeFunc returns the response for an outcome. It must not use the request.
+// encodeFunc returns the response for an outcome. It must not use the request, and may read the ledger only for a
+// conflict, because any other outcome arrives on a goroutine that many payments share.
 type encodeFunc func(outcome) (status int, mediaType string, body []byte)
 
 // waiter is a request that waits for a payment without a goroutine.
@@ -71,7 +72,7 @@ func (c *Connector) respondAfterOutcome(call *call, awaited *payment, wait time.
 
 // detach returns a call that has the writer, and the part of the memory that the response needs.
 func (c *call) detach() *call {
-	_ = c.memory.resize(min(c.memory.byteCount, outcomeBytes))
+	_ = c.memory.resize(min(c.memory.byteCount, 2*outcomeBytes))
 	detached := &call{writer: c.writer, memory: c.memory}
 	c.memory.byteCount = 0
 	return detached
