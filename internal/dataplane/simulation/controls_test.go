@@ -88,7 +88,9 @@ func TestFalseBacklogDoesNotTakeTheSharesOfOthers(t *testing.T) {
 }
 
 func TestBatchesThatFewValidatorsHoldDoNotDelayOthers(t *testing.T) {
-	runFault(t, newControlScenario(t), Fault{Kind: FaultPrivateBatches, Duration: 20 * time.Second, StakeShare: 0.3})
+	scenario := newControlScenario(t)
+	scenario.Network.Jitter = 300 * time.Millisecond
+	runFault(t, scenario, Fault{Kind: FaultPrivateBatches, Duration: 20 * time.Second, StakeShare: 0.3})
 }
 
 func TestLatencyReturnsToBaselineWhileBatcherIsDown(t *testing.T) {

@@ -30,7 +30,7 @@ var controls = []struct {
 	},
 	{
 		"limit_of_small_batches", "sender_limits.go", "if byteCount >= minBatchBytes/2 {", "if true {",
-		"TestTinyBatchesOfOneValidatorDoNotDelayOthers", CheckFairShare,
+		"TestTinyBatchesOfOneValidatorDoNotDelayOthers", CheckBoundedQueues,
 	},
 	{
 		"availability", "availability.go", "return held.hasNewTransfer() && now >= held.listableTime", "return held.hasNewTransfer()",
