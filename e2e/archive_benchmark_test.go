@@ -126,8 +126,14 @@ func BenchmarkArchiveUpload(b *testing.B) {
 		return s.readMetric("history_floor_height") >= lastHeight-256 && s.readMetric("archive_backlog_blocks") == 0
 	})
 	b.ReportMetric(readProcessCounter(process, "status", "VmHWM")/1024, "peak-RSS-MiB")
-	// The last blocks leave once two further restart points have passed them.
 	for s.readMetric("history_floor_height") < lastHeight {
+		time.Sleep(time.Second)
+	}
+	// The files of freed postings go with the next restart point.
+	getRestartTime := func() time.Time {
+		return require.Value(os.Stat(filepath.Join(s.getPath(0, "data"), "index", "restart-point"))).ModTime()
+	}
+	for previous := getRestartTime(); getRestartTime().Equal(previous); {
 		time.Sleep(time.Second)
 	}
 	time.Sleep(2 * time.Second)
@@ -143,7 +149,8 @@ func (s *syncBenchmark) timeReads(name string, getPath func(key protocol.Transfe
 		rowNumber := rand.Uint64N(uint64(*historyTransfers))
 		path := getPath(require.Value(keys.Read(rowNumber, rowNumber+1))[0])
 		startTime := time.Now()
-		response := require.Value(http.Get(s.urls[0] + path))
+		response, err := http.Get(s.urls[0] + path)
+		require.NoError(s, err)
 		body := require.Value(io.ReadAll(response.Body))
 		if durations[index] = time.Since(startTime); response.Body.Close() != nil || response.StatusCode != http.StatusOK {
 			s.Fatalf("%s gives status %d: %s", path, response.StatusCode, body)

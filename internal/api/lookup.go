@@ -83,3 +83,11 @@ func (s *Server) readEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *l
 	}
 	return entry, head, err
 }
+
+// readDecoyEntry is Ledger.ReadDecoyEntry without a worker.
+func (s *Server) readDecoyEntry(c *call, key protocol.TransferKey) error {
+	if !s.ledger.HasArchivedEntries() {
+		return nil
+	}
+	return c.worker.runBlocking(c.request.Context(), func() error { return s.ledger.ReadDecoyEntry(key) })
+}

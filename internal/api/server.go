@@ -96,6 +96,7 @@ func New(config Config) (*Server, error) {
 		submitWorkers:  newWorkerPool(submitQueueTimeout),
 		historyWorkers: newWorkerPool(historyQueueTimeout),
 	}
+	config.Ledger.HandleSlowArchiveReads(s.historyWorkers.addWorker)
 	if s.wallClock == nil {
 		s.wallClock = time.Now
 	}

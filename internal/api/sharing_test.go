@@ -248,3 +248,15 @@ func TestWorkersServeTheCallerThatUsedLeastTime(t *testing.T) {
 	pool.releaseWorker(&busy, time.Millisecond)
 	expectEqual(t, "the quiet caller is first", <-order == &quiet, true)
 }
+
+func TestAddedWorkerServesOthersWhileARequestWaitsForTheArchive(t *testing.T) {
+	pool := newWorkerPool(time.Minute)
+	release, remove := occupyWorkers(t, pool), pool.addWorker()
+	var queue workQueue
+	require.NoError(t, pool.acquireWorker(t.Context(), &queue, time.After(time.Minute)))
+	remove()
+	pool.releaseWorker(&queue, 0)
+	expectEqual(t, "free workers while all others are held", pool.freeCount, 0)
+	release()
+	expectEqual(t, "free workers", pool.freeCount, newWorkerPool(0).freeCount)
+}

@@ -335,6 +335,11 @@ func isPending(outcome client.Outcome) bool { return outcome.Status == client.St
 // lookUpResults comes before the checks of expiry and key, because a retry returns the first result
 // whatever has changed since.
 func (b *submission) lookUpResults(transaction candidate) error {
+	if !b.mayAccess(transaction.Firm) && !b.isSignedByItsFirm(transaction) {
+		if err := b.server.readDecoyEntry(b.call, transaction.EntryKey(0)); err != nil {
+			return err
+		}
+	}
 	for index := range transaction.EntryCount() {
 		if !isPending(b.outcomes[transaction.offset+index]) {
 			continue

@@ -34,6 +34,10 @@ func (b *submission) mayRevealEntry(transaction candidate, index int, entry *led
 	if b.mayAccess(entry.Key.Firm) || entry.ContentHash == transaction.HashEntryContent(b.server.network, index) {
 		return true
 	}
+	return b.isSignedByItsFirm(transaction)
+}
+
+func (b *submission) isSignedByItsFirm(transaction candidate) bool {
 	isVerified := transaction.capacityErr == nil
 	return isVerified && b.server.ledger.Head().Registry.IsAuthorized(transaction.Transaction)
 }

@@ -52,6 +52,9 @@ func (s *Server) findEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *l
 	case c.gateErr != nil:
 		return nil, head, c.gateErr
 	}
+	if err := s.readDecoyEntry(c, key); err != nil {
+		return nil, head, err
+	}
 	return nil, head, newProblem(wire.CodeForbidden, "the credential of firm %d shows a transfer of firm %d only once it has settled with an account of firm %[1]d; at height %[3]d, this ID has not",
 		c.firm, key.Firm, head.Header.Height)
 }

@@ -102,10 +102,24 @@ func (p *workerPool) releaseWorker(queue *workQueue, usedTime time.Duration) {
 
 // grantWorker passes on a worker that has become free.
 func (p *workerPool) grantWorker() {
-	if next := p.waiting.Pop(); next != nil {
+	if p.freeCount < 0 {
+		p.freeCount++
+	} else if next := p.waiting.Pop(); next != nil {
 		close(next.Value.granted)
 	} else {
 		p.freeCount++
+	}
+}
+
+// addWorker enlarges the pool until remove is called, for a request that holds a worker and does not compute.
+func (p *workerPool) addWorker() (remove func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.grantWorker()
+	return func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.freeCount--
 	}
 }
 

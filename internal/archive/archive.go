@@ -22,7 +22,9 @@ var (
 )
 
 // NeedsReplacement reports whether err is ErrMissing or ErrDamaged.
-func NeedsReplacement(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
+func NeedsReplacement(err error) bool {
+	return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged)
+}
 
 // Store holds named objects. Nothing that it returns is trusted.
 type Store interface {

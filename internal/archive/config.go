@@ -35,7 +35,9 @@ type Config struct {
 }
 
 // ListPaths returns the fields that name files.
-func (c *Config) ListPaths() []*string { return []*string{&c.Directory, &c.S3CredentialsFile, &c.KeyFile} }
+func (c *Config) ListPaths() []*string {
+	return []*string{&c.Directory, &c.S3CredentialsFile, &c.KeyFile}
+}
 
 // Validate reads no file. Its error starts with the name of a key.
 func (c *Config) Validate() error {

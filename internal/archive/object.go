@@ -58,7 +58,9 @@ func (a *Archive) newCipher(name string, salt []byte) (cipher.AEAD, error) {
 	return cipher.NewGCM(block)
 }
 
-func getNonce(offset uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 4, 12), offset) }
+func getNonce(offset uint64) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 4, 12), offset)
+}
 
 // Object is one upload of a name. Its reads give ErrDamaged once another upload has replaced it.
 type Object struct {

@@ -159,3 +159,20 @@ func TestFetchReportsWhyItEnded(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsThatWaitForAnArchiveDelayNoPendingBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, fetchers := startFetchers(t, 2, transporttest.Conditions{Delay: 10 * time.Millisecond})
+		object, recovery := newObject(1000), make(chan struct{})
+		defer close(recovery)
+		serveObject(fetchers[1], object)
+		fetchers[1].ServeRows(func(_, _ uint64) ([]byte, error) { <-recovery; return nil, errors.New("timeout") })
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for index := range uint64(fetchers[1].core.config.MaxReads) {
+			go fetchers[0].Fetch(ctx, Request{Kind: KindRowPart, Key: encodeKey(1, index), MaxBytes: 100, Hints: []protocol.ValidatorID{1}}) //nolint:errcheck // It never succeeds.
+		}
+		time.Sleep(100 * time.Millisecond)
+		requireFetch(t, fetchers[0], newRequest(object, 1), 200*time.Millisecond)
+	})
+}

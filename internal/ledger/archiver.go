@@ -36,8 +36,9 @@ type archiver struct {
 	// localBlocks is 0 without an archive.
 	localBlocks uint64
 
-	readCount  atomic.Int64
-	servedRows atomic.Pointer[encodedRows]
+	readCount       atomic.Int64
+	slowReadHandler atomic.Pointer[func() func()]
+	servedRows      atomic.Pointer[encodedRows]
 
 	mutex                        sync.Mutex
 	requests                     []history.ObjectID

@@ -457,10 +457,18 @@ func TestHungArchiveDelaysNoCommitAndFailsReadsInTime(t *testing.T) {
 		if _, _, err := f.GetLocalEntry(key); !errors.Is(err, ErrArchived) || statementErr != nil || !f.HasEntry(key) || time.Since(startTime) > 0 {
 			t.Fatalf("local reads give errors %v and %v after %v, expected ErrArchived and none, at once", err, statementErr, time.Since(startTime))
 		}
+		var slowCount, finishedCount atomic.Int64
+		f.HandleSlowArchiveReads(func() func() { slowCount.Add(1); return func() { finishedCount.Add(1) } })
 		for range 20 {
 			if _, _, err := f.GetEntry(key); !errors.Is(err, ErrHistoryUnavailable) || time.Since(startTime) > 5*time.Second {
 				t.Fatalf("a lookup gives error %v after %v, expected ErrHistoryUnavailable within 5 s for all", err, time.Since(startTime))
 			}
+		}
+		if synctest.Wait(); slowCount.Load() != 1 || finishedCount.Load() != 1 {
+			t.Errorf("%d slow reads were reported and %d finished, expected the first lookup only", slowCount.Load(), finishedCount.Load())
+		}
+		if err := f.ReadDecoyEntry(protocol.TransferKey{Firm: 1}); !errors.Is(err, ErrHistoryUnavailable) {
+			t.Errorf("the decoy of an unused ID gives error %v, expected that of a used one", err)
 		}
 		time.Sleep(time.Minute)
 		if status := f.GetHistoryStatus(); status.Err == nil || status.FloorHeight != floorHeight || status.BacklogBlocks == 0 || status.DamagedCount > 0 {

@@ -195,3 +195,23 @@ func (r *historyReader) readOutcomes(height uint64) ([]Outcome, error) {
 	}
 	return outcomes, nil
 }
+
+// HasArchivedEntries reports whether GetLocalEntry can return ErrArchived.
+func (l *Ledger) HasArchivedEntries() bool { return l.getFloor() > 0 }
+
+// ReadDecoyEntry follows a GetEntry whose caller must not learn whether key is used. Unless that has read the archive, this reads
+// an archived entry that key selects, so the archive's errors and delays are alike for both kinds of key.
+func (l *Ledger) ReadDecoyEntry(key protocol.TransferKey) error {
+	_, err := readHistory(l, func(r *historyReader) (*Entry, error) {
+		floorRow := r.floorCursor.GetRowNumber()
+		if rowNumber, exists, err := r.FindRow(key); err != nil || floorRow == 0 || exists && rowNumber < floorRow {
+			return nil, err
+		}
+		row, err := r.readRow(l.executor.HashTransferKey(key) % floorRow)
+		if err != nil || !row.IsEntry() {
+			return nil, err
+		}
+		return r.readEntry(row)
+	})
+	return err
+}

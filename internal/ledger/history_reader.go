@@ -18,8 +18,9 @@ import (
 
 const (
 	// Beyond maxHistoryReads at once, a read of history segments fails, so that a slow archive holds bounded resources.
-	maxHistoryReads    = 256
-	historyReadTimeout = 10 * time.Second
+	maxHistoryReads     = 256
+	historyReadTimeout  = 10 * time.Second
+	slowHistoryReadTime = 100 * time.Millisecond
 	// parallelHistoryReads overlap the round trips of one page.
 	parallelHistoryReads = 16
 )
@@ -54,6 +55,11 @@ func readHistory[Result any](l *Ledger, read func(*historyReader) (Result, error
 	}
 }
 
+// HandleSlowArchiveReads has handle called for each read that waits long for the archive, and its result after that read.
+func (l *Ledger) HandleSlowArchiveReads(handle func() (finish func())) {
+	l.archiver.slowReadHandler.Store(&handle)
+}
+
 // readSegments returns the result of read, whose errors become ErrHistoryUnavailable.
 func readSegments[Result any](l *Ledger, read func(context.Context, *history.History) (Result, error)) (result Result, err error) {
 	defer l.archiver.readCount.Add(-1)
@@ -62,6 +68,9 @@ func readSegments[Result any](l *Ledger, read func(context.Context, *history.His
 	}
 	ctx, cancel := context.WithTimeout(l.background, historyReadTimeout)
 	defer cancel()
+	if handle := l.archiver.slowReadHandler.Load(); handle != nil {
+		defer time.AfterFunc(slowHistoryReadTime, func() { context.AfterFunc(ctx, (*handle)()) }).Stop()
+	}
 	if result, err = read(ctx, l.archiver.history); err != nil {
 		return result, fmt.Errorf("%w: %w", ErrHistoryUnavailable, err)
 	}

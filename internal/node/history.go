@@ -33,10 +33,7 @@ func (c stateCollector) collectHistory(sink metricSink) {
 	sink.addGauge("history_unchecked_blocks", "Blocks up to the floor whose segments are still to be found or fetched.", float64(status.UncheckedBlocks))
 	sink.addGauge("history_damaged_objects", "Missing or damaged history objects that await their replacement.", float64(status.DamagedCount))
 	sink.addCounter("history_repaired_objects", "Missing or damaged history objects that were replaced.", status.RepairedCount)
-	if !status.HasArchive {
-		return
-	}
-	sink.addFlag("archive_failing", "1 if the latest attempt to upload, verify or repair an object failed.", status.Err != nil)
+	sink.addFlag("archive_failing", "1 if the latest attempt to upload, verify or repair an object of the archive failed.", status.HasArchive && status.Err != nil)
 	sink.addGauge("archive_backlog_blocks", "Blocks that are due for the archive and still on this disk.", float64(status.BacklogBlocks))
 	sink.addCounter("archive_uploaded_objects", "Objects that this validator uploaded and verified.", status.UploadedCount)
 	sink.addCounter("archive_reads", "Read requests to the archive.", status.ReadCount)

@@ -51,9 +51,5 @@ func (t *Table) Read(first uint64, rows []byte) error {
 	return nil
 }
 
-// DiscardRows releases the disk space of the rows before end.
-func (t *Table) DiscardRows(end uint64) {
-	if size, err := t.File.Size(); err == nil && end > 0 && size > t.Offset {
-		t.File.Discard(t.Offset, min(int64(end)*int64(t.RowBytes), size-t.Offset))
-	}
-}
+// DiscardRows releases the disk space of the rows before end. Unless the file is a SplitFile, it must have those rows.
+func (t *Table) DiscardRows(end uint64) { t.File.Discard(t.Offset, int64(end)*int64(t.RowBytes)) }

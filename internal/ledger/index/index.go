@@ -110,6 +110,7 @@ func (x *Index) openFiles(height, floorHeight uint64, files Files) (err error) {
 		if err != nil {
 			return store.ClassifyReadError(err)
 		}
+		file = store.SplitFile(x.FileSystem, path, file, store.MaxFileBytes)
 		*layout.table, x.closers = store.Table{File: file, Name: path, RowBytes: layout.rowBytes}, append(x.closers, file)
 	}
 	if x.Keys, err = keytable.Open(x.FileSystem, x.KeyDirectory); err != nil {

@@ -214,3 +214,19 @@ func TestLookupsContinueDuringMerges(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysThatArriveDuringALongMergeKeepTheirFilters(t *testing.T) {
+	const hotRecordCount = 1000
+	f := openFixture(t, memfs.New(), "/", Options{HashKey: hashKey, HotRecordCount: hotRecordCount}, State{})
+	f.addKeys(5000, deriveRandomKey)
+	// No Merge runs, as if one were still busy with the first run.
+	for range 100 {
+		endRow := f.GetEndRow() + 100
+		f.writeKeys(f.GetEndRow(), endRow, deriveRandomKey)
+		require.NoError(t, errors.Join(f.Extend(t.Context(), endRow), f.mergeLaterRuns(t.Context(), 5000)))
+		if runs := f.view.Load().runs; slices.ContainsFunc(runs[min(2, len(runs)):], func(source *run) bool { return source.filter == nil }) {
+			t.Fatalf("at row %d, more than one of the later runs lacks a filter", endRow)
+		}
+	}
+	f.requireRows(0, f.GetEndRow()+100, deriveRandomKey)
+}

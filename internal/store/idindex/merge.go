@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 )
 
 const (
@@ -25,10 +26,25 @@ func (x *Index) Merge(ctx context.Context) error {
 		if inputs == nil {
 			return x.mergeHotRuns(ctx, 0)
 		}
-		if err := x.mergeRuns(inputs, coldLevel, func() error { return x.mergeHotRuns(ctx, inputs[len(inputs)-1].EndRow) }); err != nil {
+		if err := x.mergeRuns(inputs, coldLevel, func() error { return x.mergeLaterRuns(ctx, inputs[len(inputs)-1].EndRow) }); err != nil {
 			return err
 		}
 	}
+}
+
+// mergeLaterRuns merges the runs from firstRow on, which arrive during a cold merge. If that takes hours, they become a third
+// cold run, so that neither filters nor reads grow.
+func (x *Index) mergeLaterRuns(ctx context.Context, firstRow uint64) error {
+	later := slices.DeleteFunc(slices.Clone(x.view.Load().runs), func(source *run) bool { return source.FirstRow < firstRow })
+	if countRecords(later[countColdRuns(later):]) < x.options.HotRecordCount {
+		return x.mergeHotRuns(ctx, firstRow)
+	}
+	return x.mergeRuns(later, coldLevel, func() error { return x.mergeHotRuns(ctx, later[len(later)-1].EndRow) })
+}
+
+// countColdRuns relies on their preceding the hot ones.
+func countColdRuns(runs []*run) int {
+	return sort.Search(len(runs), func(index int) bool { return runs[index].Level != coldLevel })
 }
 
 func countRecords(runs []*run) (recordCount uint64) {
@@ -41,12 +57,13 @@ func countRecords(runs []*run) (recordCount uint64) {
 // selectColdInputs returns nil, or the hot runs and those cold runs whose merge leaves at most two.
 func (x *Index) selectColdInputs() []*run {
 	runs := x.view.Load().runs
-	coldCount := slices.IndexFunc(runs, func(source *run) bool { return source.Level != coldLevel })
-	if coldCount < 0 || countRecords(runs[coldCount:]) < x.options.HotRecordCount {
+	coldCount := countColdRuns(runs)
+	hotRecordCount := countRecords(runs[coldCount:])
+	if hotRecordCount < x.options.HotRecordCount && coldCount <= 2 {
 		return nil
 	}
 	// This limit of the second cold run minimizes the writes for each ID, at about sqrt(2 * IDs / HotRecordCount).
-	if coldCount > 0 && float64(countRecords(runs[1:])) < math.Sqrt(2*float64(runs[0].RecordCount)*float64(x.options.HotRecordCount)) {
+	if coldCount > 0 && float64(countRecords(runs[1:])) < math.Sqrt(2*float64(runs[0].RecordCount)*float64(max(hotRecordCount, x.options.HotRecordCount))) {
 		return runs[1:]
 	}
 	return runs

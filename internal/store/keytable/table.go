@@ -53,7 +53,7 @@ func Open(fileSystem vfs.FS, directory string) (*Table, error) {
 	if err := fileSystem.SyncDirectory(directory); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Table{pages: store.Table{File: file, Name: path, RowBytes: pageBytes}}, nil
+	return &Table{pages: store.Table{File: store.SplitFile(fileSystem, path, file, store.MaxFileBytes), Name: path, RowBytes: pageBytes}}, nil
 }
 
 // locateFirmCode returns the two bytes that hold the firm code of slot, and its shift in them.
