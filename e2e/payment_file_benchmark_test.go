@@ -40,12 +40,18 @@ func BenchmarkPaymentFile(b *testing.B) {
 			stopLoad := n.startOtherFirms()
 			time.Sleep(3*time.Second + rand.N(2*time.Second)) // the command starts at any time in a round
 			command := n.buildCommand("transfer send --devnet net --file payments.csv --results results.csv --batch-dir batches %s", variant.flags)
+			startTime := time.Now()
 			b.ResetTimer()
 			output, err := command.CombinedOutput()
 			b.StopTimer()
 			latencies := stopLoad()
 			if b.Logf("%s", output); err != nil {
 				b.Fatal(err)
+			}
+			for _, block := range require.Value(n.newReader(n.urls[0]).GetBlocks(newContext(b), 1, 0)) {
+				if offset := time.UnixMilli(int64(block.Header.Timestamp)).Sub(startTime); offset > 0 {
+					b.Logf("block proposed at %.1f s: %d entries", offset.Seconds(), block.Header.EntryCount)
+				}
 			}
 			var balances protocol.Amount
 			for _, account := range require.Value(n.newReader(n.urls[0]).ListAccounts(newContext(b), 0, 0, 0)).Accounts {

@@ -177,7 +177,7 @@ async function checkTemporaryHalt(page: Page, devnet: Devnet): Promise<void> {
     for (const chart of ['throughput', 'interval', 'latency']) await waitForText(page, `#${chart}-chart`, /no block for \d+ s/);
     await waitForText(page, '#state', 'Not advancing');
     const payment = devnet.runCommand('transfer', 'send', '--file', 'payments.csv', '--results', 'results.csv', '--node', devnet.urls[0] ?? '');
-    await waitForText(page, '#summary', /Pending transfers[1-9]/);
+    await waitForText(page, '#summary', /Pending transfers2001/);
     await submitLookup(page, ids[0] ?? '', 'pending');
     return { payment };
   });
