@@ -116,7 +116,6 @@ type parser struct {
 
 	rows       []Row
 	lineErrors LineErrors
-	idLines    map[protocol.TransferID]int
 	totalRows  []totalRow
 	// checkedDates has the latest valid date of each column.
 	checkedDates [maxColumns]string
@@ -145,7 +144,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 		layout: columns, options: options, lines: lines, reader: newReader(lines, columns.delimiter),
 		amountFormat:   money.AmountFormat{IsMajor: columns.getName(roleAmount) == "amountmajor", DecimalSeparator: options.DecimalSeparator},
 		hasEndToEndIDs: strings.HasPrefix(columns.getName(roleID), "e"),
-		idLines:        make(map[protocol.TransferID]int), ambiguities: make(map[protocol.Currency]LineErrors), days: make(map[Day]bool),
+		ambiguities:    make(map[protocol.Currency]LineErrors), days: make(map[Day]bool),
 	}
 	if err := p.readRows(); err != nil {
 		return nil, err
@@ -195,7 +194,7 @@ func (p *parser) readRows() error {
 		case err != nil:
 			return err
 		case len(p.lineErrors) >= MaxLineErrors, errors.Is(readErr, io.EOF):
-			return p.lineErrors.Truncate()
+			return append(p.lineErrors, p.findRepeatedIDs()...).Truncate()
 		case readErr != nil:
 			return readErr
 		}
@@ -266,12 +265,6 @@ func (p *parser) addRow(current *record) error {
 				transfer.Debit, transfer.Debit.Firm(), first.Line, first.Transfer.Debit.Firm())
 		}
 	}
-	if p.hasColumn(roleID) {
-		if previous := p.idLines[transfer.ID]; previous != 0 {
-			return fmt.Errorf("id %.40q is also on line %d", p.getCell(cells, roleID), previous)
-		}
-		p.idLines[transfer.ID] = line
-	}
 	if current.ambiguity != "" && len(p.ambiguities[transfer.Currency]) < MaxLineErrors {
 		p.ambiguities[transfer.Currency] = append(p.ambiguities[transfer.Currency], LineError{line, current.ambiguity})
 	}
@@ -287,9 +280,35 @@ func (p *parser) addRow(current *record) error {
 func (p *parser) reserveRows(readCount int) {
 	rowCount := int(min(p.options.ByteCount*int64(readCount)/int64(p.lines.fileBytes), MaxRows))
 	p.rows = make([]Row, 0, rowCount+recordsPerPass)
-	if p.hasColumn(roleID) {
-		p.idLines = make(map[protocol.TransferID]int, rowCount)
+}
+
+// findRepeatedIDs divides the IDs among several tables, because one table's cache misses would take a third of the time to read a large file.
+func (p *parser) findRepeatedIDs() LineErrors {
+	const shardCount = 8
+	if !p.hasColumn(roleID) {
+		return nil
 	}
+	shardErrors := make([]LineErrors, shardCount)
+	parallel.Run(shardCount, func(shard int) {
+		idLines := make(map[protocol.TransferID]int, len(p.rows)/shardCount)
+		for index := 0; index < len(p.rows) && len(shardErrors[shard]) < MaxLineErrors; index++ {
+			row := &p.rows[index]
+			id := &row.Transfer.ID
+			if int(id[len(id)-1])%shardCount != shard {
+				continue
+			}
+			if previous := idLines[*id]; previous == 0 {
+				idLines[*id] = row.Line
+			} else {
+				text := id.String()
+				if p.options.BatchName != "" {
+					text = row.CopiedCells[len(row.CopiedCells)-1]
+				}
+				shardErrors[shard] = append(shardErrors[shard], LineError{row.Line, fmt.Sprintf("id %.40q is also on line %d", text, previous)})
+			}
+		}
+	})
+	return slices.Concat(shardErrors...)
 }
 
 // copyCells returns the cells that the results repeat. With a batch name, the id is one of them, because it may be a key.

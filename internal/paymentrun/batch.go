@@ -17,16 +17,16 @@ import (
 const maxListedLines = 10
 
 // checkRemovedRows refuses a file that lacks a payment of its batch. One of its rows may be that payment after an edit.
-func (r *Run) checkRemovedRows(ctx context.Context, record batchRecord) error {
+// alternative is as in matchRowsAndAlternatives.
+func (r *Run) checkRemovedRows(ctx context.Context, record batchRecord, alternative *entry) error {
 	removed := maps.Clone(record.ids)
 	for index := 0; index < len(r.slots) && len(removed) > 0; index++ {
 		delete(removed, r.slots[index].id)
 	}
-	ids := slices.Collect(maps.Keys(removed))
-	if !r.hasCertifiedRow() && !r.isUnchanged() {
-		ids = append(ids, r.file.ListAlternativeIDs()...)
+	paid, err := r.findSettledEntry(ctx, slices.Collect(maps.Keys(removed)))
+	if paid == nil && !r.hasCertifiedRow() {
+		paid = alternative
 	}
-	paid, err := r.findSettledEntry(ctx, ids)
 	lines := r.listUnrecordedLines(record)
 	mayHaveEditedRow := r.file.Groups != nil && !r.isUnchanged() && (len(lines) > 0 || r.hasUnrecordedVersion() && slices.ContainsFunc(r.slots, r.shouldSend))
 	if paid == nil && err == nil && mayHaveEditedRow {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	concurrentLookups = 8
+	concurrentLookups = 16
 	concurrentReads   = 32
 )
 
@@ -137,7 +137,7 @@ func retryWhileRateLimited[T any](ctx context.Context, read func() (T, error)) (
 
 // findSettledEntry returns a settled attempt that started with one of ids, or nil.
 func (r *Run) findSettledEntry(ctx context.Context, ids []protocol.TransferID) (*entry, error) {
-	for chunk := range slices.Chunk(ids, 4*concurrentLookups*client.MaxLookupIDs) {
+	for chunk := range slices.Chunk(ids, 8*concurrentLookups*client.MaxLookupIDs) {
 		entries, err := r.lookUpAttempts(ctx, chunk)
 		if err != nil {
 			return nil, err

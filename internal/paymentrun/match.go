@@ -6,6 +6,8 @@ import (
 	"math/big"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/internal/remittance"
@@ -17,6 +19,23 @@ type slot struct {
 	id protocol.TransferID
 	// last is the last attempt with a position, or nil.
 	last *entry
+}
+
+// matchRowsAndAlternatives sets slots. Meanwhile it searches for a payment that the batch made under another header.
+func (r *Run) matchRowsAndAlternatives(ctx context.Context) (alternative *entry, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		r.slots, err = r.matchRows(ctx)
+		return err
+	})
+	if !r.isUnchanged() {
+		group.Go(func() (err error) {
+			alternative, err = r.findSettledEntry(ctx, r.file.ListAlternativeIDs())
+			return err
+		})
+	}
+	err = group.Wait()
+	return alternative, err
 }
 
 // matchRows returns the slot of each row. If a settled payment differs from the file, the error is paymentcsv.LineErrors.

@@ -185,7 +185,8 @@ func (r *Run) reconcile(ctx context.Context) (inFlightDeadline time.Time, err er
 	if err := r.readMarkers(ctx); err != nil {
 		return inFlightDeadline, err
 	}
-	if r.slots, err = r.matchRows(ctx); err != nil || r.recordName == "" {
+	alternative, err := r.matchRowsAndAlternatives(ctx)
+	if err != nil || r.recordName == "" {
 		return inFlightDeadline, err
 	}
 	if !r.file.HasDerivedIDs && !r.isUnchanged() && !r.hasCertifiedRow() {
@@ -207,7 +208,7 @@ func (r *Run) reconcile(ctx context.Context) (inFlightDeadline time.Time, err er
 	if err := r.checkDates(); err != nil {
 		return inFlightDeadline, err
 	}
-	if err := r.checkRemovedRows(ctx, record); err != nil {
+	if err := r.checkRemovedRows(ctx, record, alternative); err != nil {
 		return inFlightDeadline, err
 	}
 	return r.getInFlightDeadline(record), cmp.Or(r.checkRowCount(record), r.checkNewRows(record))
