@@ -8,7 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// A thief with an access key can exhaust its firm's limits, but not the reserve of another source host.
+// A client with an access key can exhaust its firm's limits, but not the reserve of another source host.
 // That reserve admits small operations, so that the firm can still revoke the key.
 const (
 	maxReserveBodyBytes = 2 << 10

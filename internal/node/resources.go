@@ -39,7 +39,7 @@ func (n *node) listResources() (resources []client.Resource) {
 	}
 	var disk unix.Statfs_t
 	if unix.Statfs(n.config.DataDirectory, &disk) == nil {
-		resources = append(resources, newResource(client.ResourceDisk, "", int64(disk.Bavail)*int64(disk.Bsize), int64(disk.Blocks)*int64(disk.Bsize)))
+		resources = append(resources, newResource(client.ResourceDisk, "", int64(disk.Bavail)*int64(disk.Bsize), int64(disk.Blocks)*int64(disk.Bsize))) //nolint:unconvert // The field types differ between systems.
 		if disk.Files > 0 {
 			resources = append(resources, newResource(client.ResourceInodes, "", int64(disk.Ffree), int64(disk.Files)))
 		}
