@@ -79,7 +79,7 @@ func TestValidatorsServeAndRestoreArchivedHistory(t *testing.T) {
 	requireHistory()
 	n.run("transfer receipt --firm 0 %s --genesis %s --node %s --out receipt.json", outcomes[0].ID, n.genesisPath, n.urls[0])
 	n.verifyLedger()
-	n.run("verify receipt receipt.json --genesis public.json")
+	n.run("verify receipt receipt.json --genesis public.json --node %s", n.urls[1])
 	n.auditLedger()
 
 	// One validator loses its archive, and another its disk. Their peers have the old blocks only in their archives.

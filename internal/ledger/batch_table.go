@@ -7,11 +7,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// The last maxRecentBatches certified batches can be found without their height, and so can all of the last minRecentBlocks.
-const (
-	maxRecentBatches = 2048
-	minRecentBlocks  = 8
-)
+// maxRecentBatches bounds the certified batches that can be found without their height.
+const maxRecentBatches = 2048
 
 // batchTable is the one owner of the lifetime of the batches that a manifest may list. A batch stays while
 // any field of its heldBatch refers to it. Only a pending batch keeps its content in memory.
@@ -20,8 +17,7 @@ const (
 type batchTable struct {
 	mutex         sync.Mutex
 	batches       map[protocol.Hash]*heldBatch
-	recentOrder   []protocol.Hash      // oldest first
-	recentLengths [minRecentBlocks]int // of the manifests, by height
+	recentOrder   []protocol.Hash // oldest first
 	appliedHeight uint64
 }
 
@@ -165,12 +161,7 @@ func (t *batchTable) markCertified(block *blockRecord) (released []*batchRecord)
 		held.recentCount++
 	}
 	t.recentOrder = append(t.recentOrder, block.Manifest...)
-	t.recentLengths[t.appliedHeight%minRecentBlocks] = len(block.Manifest)
-	keptCount := 0
-	for _, length := range t.recentLengths {
-		keptCount += length
-	}
-	for ; len(t.recentOrder) > max(keptCount, maxRecentBatches); t.recentOrder = t.recentOrder[1:] {
+	for ; len(t.recentOrder) > maxRecentBatches; t.recentOrder = t.recentOrder[1:] {
 		t.batches[t.recentOrder[0]].recentCount--
 	}
 	return t.removeUnreferenced()

@@ -31,9 +31,8 @@ func TestRetainedBatchOutlivesTheRecentSet(t *testing.T) {
 	f := newFixture(t, largeLimits)
 	oldest := f.commitBatches(f.buildSmallBatches(protocol.MaxManifestBatches)...).batches[0]
 	f.commitBatches(f.buildSmallBatches(maxRecentBatches - protocol.MaxManifestBatches)...)
-	f.CommitUntil(minRecentBlocks)
 	manifest := protocol.Manifest{oldest.Hash}
-	if !f.RetainBatches(minRecentBlocks+2, manifest) {
+	if !f.RetainBatches(4, manifest) {
 		t.Fatal("the oldest recent batch is missing")
 	}
 	f.commitBatches(f.buildSmallBatches(2)...)
@@ -45,18 +44,6 @@ func TestRetainedBatchOutlivesTheRecentSet(t *testing.T) {
 		t.Errorf("the table has %d batches after the height was applied, expected the %d recent ones", count, maxRecentBatches)
 	}
 	require.Value(f.ReadBatch(1, oldest.Hash))
-}
-
-func TestBatchesOfTheLastBlocksStayBeyondTheRecentCount(t *testing.T) {
-	f := newFixture(t, largeLimits)
-	oldest := f.commitBatches(f.buildSmallBatches(1)...).batches[0]
-	for range 3 {
-		f.commitBatches(f.buildSmallBatches(maxRecentBatches / 2)...)
-	}
-	f.requireBatch(oldest)
-	if f.CommitUntil(minRecentBlocks + 1); f.HasBatch(oldest.Hash) {
-		t.Errorf("a batch of block 1 is held at height %d", minRecentBlocks+1)
-	}
 }
 
 func TestDroppedRetainedBatchLeavesMemoryAndStaysUntilItsHeight(t *testing.T) {

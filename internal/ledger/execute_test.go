@@ -157,7 +157,7 @@ func TestDroppedBatchReleasesItsSpaceUnlessRetainedOrCertified(t *testing.T) {
 	require.NoError(t, f.Commit(block.CertifiedBlock, execution))
 	require.NoError(t, f.SaveVoteRecord([]byte{3}, execution.Manifest))
 	// After a restart, a retained batch of an old block is pending again, at the address that the block uses.
-	f.CommitUntil(2 * minRecentBlocks)
+	f.CommitUntil(2 * recentBlocksAtOpen)
 	f.limits = smallLimits
 	f.reopen()
 	f.reopen()

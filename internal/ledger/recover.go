@@ -9,6 +9,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/store"
 )
 
+// recentBlocksAtOpen is the number of blocks whose batches GetBatch finds right after Open.
+const recentBlocksAtOpen = 8
+
 // maxSnapshotsAtOpen keeps the time of Open independent of the ledger's age.
 const maxSnapshotsAtOpen = 256
 
@@ -171,7 +174,7 @@ func (l *Ledger) checkSnapshotFiles() error {
 
 func (l *Ledger) loadRecentBatches() error {
 	headHeight := l.head.Header.Height
-	for height := max(headHeight, minRecentBlocks) - minRecentBlocks + 1; height <= headHeight; height++ {
+	for height := max(headHeight, recentBlocksAtOpen) - recentBlocksAtOpen + 1; height <= headHeight; height++ {
 		if record, err := l.readBlockRecord(height); err == nil {
 			l.batches.markCertified(record)
 		} else if !IsBlockUnavailable(err) {
