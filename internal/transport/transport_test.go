@@ -206,6 +206,7 @@ func TestMessagesWaitForTheFirstSession(t *testing.T) {
 func TestReplayedAndAlteredPacketsDisturbNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := transporttest.NewCluster(t, 2, wanConditions)
+		cluster.Transports[1].FixSendRate() // A filler pulse would only repeat one kind of packet.
 		var mutex sync.Mutex
 		var recorded []transport.Packet
 		cluster.Network.SetFilter(func(_, to int, data []byte) bool {
@@ -215,7 +216,7 @@ func TestReplayedAndAlteredPacketsDisturbNothing(t *testing.T) {
 			return true
 		})
 		for _, index := range []int{0, 1, 1} {
-			cluster.Restart(t, index).FixSendRate() // A filler pulse would only repeat one kind of packet.
+			cluster.Restart(t, index).FixSendRate()
 			time.Sleep(time.Second)
 			requireExchange(t, cluster.Transports[0], cluster.Transports[1], 0, 1, 100*time.Millisecond)
 		}

@@ -189,7 +189,10 @@ function* checkAuthorization(history: History, model: Model): Iterable<string> {
 }
 
 /** The entries fill every position of the chain exactly once, so no ID ran twice and nothing else moved money. */
-function* checkExecution({ blocks, setupHeight, accessSteps, keyRotations }: History, { orderedEntries, orderedOperations }: Model): Iterable<string> {
+function* checkExecution({ genesis, blocks, setupHeight, accessSteps, keyRotations }: History, { orderedEntries, orderedOperations }: Model): Iterable<string> {
+  const setupCount = blocks.slice(0, setupHeight).reduce((count, { header }) => count + header.entry_count, 0);
+  const firmCount = (genesis as { state: { firms: unknown[] } }).state.firms.length;
+  if (setupCount !== firmCount) yield `${setupCount} entries precede the clients, expected one encryption key for each of ${firmCount} firms`;
   const expectedPositions = blocks.slice(setupHeight).flatMap(({ header }) => Array.from({ length: header.entry_count }, (_, index) => `${header.height}.${index}`));
   const positions = [...orderedEntries, ...orderedOperations, ...keyRotations.flatMap(({ operations }) => operations), accessSteps.revocationLookup?.body]
     .flatMap((entry) => entry?.position ?? [])
