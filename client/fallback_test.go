@@ -32,11 +32,14 @@ func TestRepeatedRegionalOutagesDelayNoPaymentPastItsTimeout(t *testing.T) {
 		for offset := time.Duration(0); offset < modelRoundInterval; offset += 700 * time.Millisecond {
 			t.Run(fmt.Sprint(name, " at ", offset), func(t *testing.T) {
 				runModelWithFallbacks(t, 3, 2, func(t *testing.T, m *model) {
-					for startTime := 6*time.Second + offset; startTime < 40*time.Second; startTime += 11 * time.Second {
+					setFailed := func(isFailed bool) {
 						for _, v := range m.validators[:4] {
-							m.schedule(startTime, func() { fail(v, true) })
-							m.schedule(startTime+8*time.Second, func() { fail(v, false) })
+							fail(v, isFailed)
 						}
+					}
+					for startTime := 6*time.Second + offset; startTime < 40*time.Second; startTime += 11 * time.Second {
+						m.schedule(startTime, func() { setFailed(true) })
+						m.schedule(startTime+8*time.Second, func() { setFailed(false) })
 					}
 					expectAtMost(t, "latency", m.sendLoad(1000, 30*time.Second), paymentTimeout)
 					expectAtMost(t, "repeated transfers", m.receivedCount-30_000, 10_000)
