@@ -63,6 +63,8 @@ type BatchBuilt struct {
 	Job      *BuildBatch
 	Batch    *Batch
 	Codeword Codeword
+	// Replacements are submissions of Job whose Body is the batch's copy, so that the first copy can be freed.
+	Replacements []*Transaction
 	// InvalidForwarders sent a transaction with an invalid signature.
 	InvalidForwarders []protocol.ValidatorID
 	Err               error

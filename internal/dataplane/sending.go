@@ -251,6 +251,11 @@ func (c *Core) startBuild() bool {
 func (c *Core) handleBuiltBatch(event BatchBuilt) {
 	job := event.Job
 	c.queue.finishBatch(job.Transactions)
+	for _, replacement := range event.Replacements {
+		if s := c.submissions.find(replacement.Fingerprint); s != nil {
+			s.Transaction = replacement
+		}
+	}
 	for _, id := range event.InvalidForwarders {
 		c.limits.penalizeForwards(c.peers.obtain(id), errInvalidForward)
 	}

@@ -142,8 +142,26 @@ func (p *Pool) buildBatch(job *dataplane.BuildBatch) dataplane.BatchBuilt {
 		event.Err = err
 		return event
 	}
-	event.Batch, event.Codeword = p.describeBatch(batch), codeword
+	event.Batch, event.Codeword, event.Replacements = p.describeBatch(batch), codeword, listReplacements(job.Transactions, batch)
 	return event
+}
+
+// listReplacements returns those of queued that were submitted here and are in batch, each with the batch's copy as its body.
+func listReplacements(queued []dataplane.QueuedTransaction, batch *protocol.Batch) []*dataplane.Transaction {
+	bodies := batch.Transactions
+	copies, replacements := make([]dataplane.Transaction, 0, len(bodies)), make([]*dataplane.Transaction, 0, len(bodies))
+	for _, original := range queued {
+		if len(bodies) == 0 || !bytes.Equal(original.Body.Encoded, bodies[0].Encoded) {
+			continue
+		}
+		if original.IsVerified {
+			copies = append(copies, *original.Transaction)
+			replacement := &copies[len(copies)-1]
+			replacement.Body, replacements = &bodies[0], append(replacements, replacement)
+		}
+		bodies = bodies[1:]
+	}
+	return replacements
 }
 
 func (p *Pool) encodeBatch(job *dataplane.BuildBatch, encoded []byte) (*protocol.Batch, *erasure.Codeword, error) {
