@@ -287,6 +287,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	tasks.Go(func() error { return n.runHistory(ctx) })
 	tasks.Go(func() error { return n.runForkDetection(ctx) })
 	tasks.Go(func() error { return n.runMonitor(ctx) })
+	tasks.Go(func() error { limitHeapGrowth(ctx); return nil })
 	tasks.Go(func() error { return n.metrics.resources.run(ctx) })
 	tasks.Go(func() error {
 		select {
