@@ -99,7 +99,7 @@ type Ledger struct {
 	view           *index.View
 	head           *Head
 	headChanged    chan struct{}
-	recentOutcomes [3][]Outcome // by distance from the head; nil for blocks not applied by this process
+	recentOutcomes [2][]Outcome // by distance from the head; nil for blocks not applied by this process
 
 	background      context.Context // ends at Close
 	stopBackground  context.CancelFunc

@@ -32,8 +32,8 @@ type scratch struct {
 // takeScratch reuses the memory of the previous execution, unless that is too small or far too large.
 func (e *Executor) takeScratch(entryCount int) *scratch {
 	s := e.spareScratch.Swap(nil)
-	if s == nil || cap(s.plans) < entryCount || cap(s.plans) > 8*max(entryCount, ChunkEntries) {
-		capacity := entryCount * 5 / 4
+	if s == nil || cap(s.plans) < entryCount || cap(s.plans) > 2*max(entryCount, backgroundEntries) {
+		capacity := entryCount * 9 / 8
 		s = &scratch{make([]entryPlan, capacity), make([]protocol.Hash, capacity), make([]byte, 0, capacity*2*balanceChangeBytes)}
 	}
 	s.plans, s.leaves = s.plans[:entryCount], s.leaves[:0]
