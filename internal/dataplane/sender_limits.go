@@ -16,7 +16,7 @@ const (
 
 	// Honest senders pause while the uncertified batches exceed heldBlockCount of the largest recent block, or
 	// minHeldBytes if that is more. Receivers accept receiverTolerance times that.
-	minHeldBytes, heldBlockCount, receiverTolerance = 64 << 20, 4, 2
+	minHeldBytes, heldBlockCount, receiverTolerance = 160 << 20, 4, 2
 
 	// Each second, a firm may send firmSmallBatches batches under half of minBatchBytes, and its weight's part
 	// of sharedSmallBatches. An honest validator cuts at most one in a batch interval.
