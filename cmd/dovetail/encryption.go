@@ -38,7 +38,7 @@ func (f *encryptionFlags) readKeyring(connection *cli.Connection, network protoc
 	} else if keyFile := cmp.Or(connection.KeyFile, connection.AccessKeyFile); keyFile != "" {
 		directory = keys.GetEncryptionDirectory(filepath.Dir(keyFile))
 	}
-	return remittance.ReadKeyring(network, directory)
+	return remittance.ReadKeyring(network, directory), nil
 }
 
 // newReader returns a function that decrypts a transfer's reference with the keys of firm. If it cannot, it leaves the

@@ -91,3 +91,12 @@ func TestResumedRunRecognizesItsRowsInFlight(t *testing.T) {
 	f.expect(sendJanuary, 0, "2 settled")
 	f.expectPaid("a", "b")
 }
+
+func TestUnreadableKeyStopsOnlyPaymentsThatNeedIt(t *testing.T) {
+	t.Parallel()
+	f := newPaymentFixture(t)
+	f.check(os.WriteFile(f.getPath("firms/0/encryption/broken.pem"), []byte("text"), 0o600))
+	f.writeEqualPayments("a")
+	f.expect(sendJanuary, 1, "nothing was sent", "broken.pem")
+	f.expect(sendJanuary+" --plaintext-references", 0)
+}

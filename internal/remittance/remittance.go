@@ -25,21 +25,23 @@ type Keyring struct {
 	network   protocol.Network
 	directory string
 	opener    *envelope.Opener
+	readErr   error
 }
 
-// ReadKeyring reads the keys in directory. If that is "" or does not exist, the Keyring has no key.
-func ReadKeyring(network protocol.Network, directory string) (*Keyring, error) {
+// ReadKeyring reads the keys in directory. If that is "" or does not exist, the Keyring has no key. A read error is
+// returned by the methods that need a key, so it does not stop a payment without an encrypted reference.
+func ReadKeyring(network protocol.Network, directory string) *Keyring {
 	privateKeys, err := keys.ReadEncryptionKeys(directory)
-	if err != nil {
-		return nil, err
-	}
-	return &Keyring{network: network, directory: directory, opener: envelope.NewOpener(network, privateKeys)}, nil
+	return &Keyring{network: network, directory: directory, opener: envelope.NewOpener(network, privateKeys), readErr: err}
 }
 
 // Decrypt replaces the reference of transfer with its remittance text, if it is encrypted. After an error, it is unchanged.
 func (k *Keyring) Decrypt(transfer *protocol.Transfer) error {
 	if transfer == nil || !envelope.IsEnvelope(transfer.Reference) {
 		return nil
+	}
+	if k.readErr != nil {
+		return fmt.Errorf("--encryption-keys: %w", k.readErr)
 	}
 	plaintext, err := k.opener.Open(*transfer)
 	if errors.Is(err, envelope.ErrUnknownKey) {
@@ -75,6 +77,9 @@ type Encrypter struct {
 // NewEncrypter reads the published keys. It requires the private half of payer's, without which a retry could not
 // recognize the payment.
 func (k *Keyring) NewEncrypter(ctx context.Context, ledger *client.Client, payer protocol.FirmID) (*Encrypter, error) {
+	if k.readErr != nil {
+		return nil, fmt.Errorf("--encryption-keys: %w", k.readErr)
+	}
 	registry, err := ledger.GetRegistry(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the published encryption keys: %w", err)
