@@ -39,7 +39,7 @@ func newAuditExportCommand() *cobra.Command {
 		Long: `Write every block with its batches to a new file. The file holds all firms' transfers, so a validator
 serves it only to its operator and to its own firm's access key.`,
 		Example: `  dovetail audit export --node http://127.0.0.1:7400 --out ledger.export
-  dovetail audit export --node https://a.example:7400 --access-key access.pem --to 5000 --out ledger.export`,
+  dovetail audit export --node https://a.example:7443 --access-key access.pem --to 5000 --out ledger.export`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.exportLedger(command) },
 	}

@@ -92,7 +92,7 @@ func newProposeCommand() *cobra.Command {
 another proposal is applied.
 
 ` + actionSyntax,
-		Example: `  dovetail governance propose --node https://v0.acme.example:7400 --access-key acme/access.pem \
+		Example: `  dovetail governance propose --node https://v0.acme.example:7443 --access-key acme/access.pem \
       --genesis genesis.json --description 'Q3 stake review' --out proposal.json \
       --action 'set_stake validator=4 stake=1200' --action 'suspend_firm firm=7'`,
 		Args: cobra.NoArgs,
@@ -228,7 +228,7 @@ func newSubmitProposalCommand() *cobra.Command {
 approval is named and left out. Funding, credit limits and suspensions apply at once. Changes to
 validators, stake and the beacon key apply from the second next epoch; 'dovetail status' lists them.`,
 		Example: `  dovetail governance submit proposal.json approval-*.json --firm 3 --key acme/administration.pem \
-      --genesis genesis.json --node https://v0.acme.example:7400 --access-key acme/access.pem`,
+      --genesis genesis.json --node https://v0.acme.example:7443 --access-key acme/access.pem`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			file, err := readProposal(&flags.connection, arguments[0])

@@ -23,7 +23,7 @@ and the version applies from the second next epoch. A validator that lacks it th
 
 This command and 'submit' refuse unless validators with %d%% of stake are reachable and support the version,
 and name the firms that are not ready. See docs/upgrades.md.`, governance.MinReadyStakePercent),
-		Example: `  dovetail governance propose-activation 2 --node https://v0.acme.example:7400 \
+		Example: `  dovetail governance propose-activation 2 --node https://v0.acme.example:7443 \
       --access-key acme/access.pem --genesis genesis.json --out proposal.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

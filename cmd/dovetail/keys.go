@@ -250,7 +250,7 @@ func newKeysCertificateCommand() *cobra.Command {
 		Long: `Write a self-signed TLS client certificate for an access key, for clients other than dovetail.
 Validators look only at its public key, so it is valid for as long as that key is registered.`,
 		Example: `  dovetail keys certificate --access-key acme/access.pem --out acme/access.crt
-  curl --cert acme/access.crt --key acme/access.pem https://validator.acme.example:7400/v1/accounts/F0-1`,
+  curl --cert acme/access.crt --key acme/access.pem https://validator.acme.example:7443/v1/accounts/F0-1`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			key, err := keys.ReadSigner(keyFile)

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -23,7 +23,7 @@ type submission struct {
 	*call
 	server *Server
 	// outcomes has one element for each transfer. Those not decided yet are StatusPending.
-	outcomes []client.Outcome
+	outcomes []wire.Outcome
 	// expectations is parallel to outcomes.
 	expectations []expectation
 	subscription *subscription
@@ -39,7 +39,7 @@ type submission struct {
 	bodyQuota *quota
 	// bodyBuffer, unless nil, returns to bodyBuffers with the quota.
 	bodyBuffer *[]byte
-	// requiresAllValid and certifiesRejections are client.PreferAllValid and client.PreferCertification.
+	// requiresAllValid and certifiesRejections are wire.PreferAllValid and wire.PreferCertification.
 	requiresAllValid, certifiesRejections bool
 }
 
@@ -74,15 +74,15 @@ func (s *Server) submitTransactions(c *call) error {
 		return err
 	}
 	b := &submission{
-		call: c, server: s, requiresAllValid: c.hasPreference(client.PreferAllValid), certifiesRejections: c.hasPreference(client.PreferCertification),
+		call: c, server: s, requiresAllValid: c.hasPreference(wire.PreferAllValid), certifiesRejections: c.hasPreference(wire.PreferCertification),
 	}
 	defer b.unsubscribe()
 	if err := b.acceptRequest(wait > 0); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(b.outcomes, func(o client.Outcome) bool { return o.Status != client.StatusRefused }) {
+	if !slices.ContainsFunc(b.outcomes, func(o wire.Outcome) bool { return o.Status != wire.StatusRefused }) {
 		first := &b.outcomes[0]
-		return &client.Problem{Code: first.Code, Detail: first.Detail, RetryAfterMillis: first.RetryAfterMillis, Results: b.outcomes}
+		return &wire.Problem{Code: first.Code, Detail: first.Detail, RetryAfterMillis: first.RetryAfterMillis, Results: b.outcomes}
 	}
 	return b.respond(wait)
 }
@@ -164,23 +164,23 @@ func (b *submission) parseBody(body []byte) ([]candidate, error) {
 		if outcomeCount++; parseErrs[index] == nil {
 			outcomeCount += transactions[index].EntryCount() - 1
 		}
-		if outcomeCount > client.MaxRequestTransfers {
-			return nil, newProblem(client.CodeBodyTooLarge, "the request has more than %d transfers", client.MaxRequestTransfers)
+		if outcomeCount > wire.MaxRequestTransfers {
+			return nil, newProblem(wire.CodeBodyTooLarge, "the request has more than %d transfers", wire.MaxRequestTransfers)
 		}
 	}
 	candidates := make([]candidate, 0, len(encoded))
-	b.outcomes = make([]client.Outcome, 0, outcomeCount)
+	b.outcomes = make([]wire.Outcome, 0, outcomeCount)
 	for transactionIndex, transaction := range transactions {
 		offset, err := len(b.outcomes), parseErrs[transactionIndex]
 		if err != nil {
-			b.outcomes = append(b.outcomes, client.Outcome{TransactionIndex: transactionIndex})
-			b.refuseTransfer(offset, newProblem(client.ClassifyTransactionError(err), "%v", err))
+			b.outcomes = append(b.outcomes, wire.Outcome{TransactionIndex: transactionIndex})
+			b.refuseTransfer(offset, newProblem(wire.ClassifyTransactionError(err), "%v", err))
 			continue
 		}
 		for index := range transaction.EntryCount() {
 			key := transaction.EntryKey(index)
-			b.outcomes = append(b.outcomes, client.Outcome{
-				TransactionIndex: transactionIndex, TransferIndex: index, Firm: key.Firm, ID: key.ID, Status: client.StatusPending,
+			b.outcomes = append(b.outcomes, wire.Outcome{
+				TransactionIndex: transactionIndex, TransferIndex: index, Firm: key.Firm, ID: key.ID, Status: wire.StatusPending,
 			})
 		}
 		if transaction.GetKind() == protocol.TransferLeg {
@@ -213,14 +213,14 @@ func (b *submission) verifySignatures(candidates []candidate) ([]candidate, erro
 			items = append(items, signature.NewTransactionItem(b.server.network, transaction.Transaction))
 		}
 		for _, index := range signature.FindInvalid(items) {
-			b.refuseTransaction(chunk[index], newProblem(client.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
+			b.refuseTransaction(chunk[index], newProblem(wire.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
 		}
 	}
 	if err := b.verifyApprovals(unverified); err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
-		return b.outcomes[transaction.offset].Status == client.StatusRefused
+		return b.outcomes[transaction.offset].Status == wire.StatusRefused
 	}), nil
 }
 
@@ -240,7 +240,7 @@ func (b *submission) subscribe(candidates []candidate) error {
 			return err
 		}
 		if !limits.waiters.tryAcquire(len(waiters)) {
-			return newProblem(client.CodeOverloaded, "too many transfers are waiting for their outcome")
+			return newProblem(wire.CodeOverloaded, "too many transfers are waiting for their outcome")
 		}
 		return nil
 	})
@@ -292,7 +292,7 @@ func (b *submission) admitTransaction(transaction candidate) {
 	transaction.newAt = nil // any later lookup is for a later head
 	outcomes := b.outcomes[transaction.offset:][:transaction.EntryCount()]
 	isExpired := head.Header.Timestamp > transaction.Expiry
-	var refusals []*client.Problem
+	var refusals []*wire.Problem
 	if !isExpired {
 		if transaction.capacityErr != nil {
 			if !transaction.isQueued {
@@ -322,7 +322,7 @@ func (b *submission) admitTransaction(transaction candidate) {
 		if outcome := &outcomes[index]; isPending(*outcome) {
 			outcome.Height, outcome.LedgerTime = head.Header.Height, head.Header.Timestamp
 			if isExpired {
-				outcome.Status = client.StatusExpired
+				outcome.Status = wire.StatusExpired
 			} else {
 				b.refuseTransfer(transaction.offset+index, refusals[index])
 			}
@@ -330,7 +330,7 @@ func (b *submission) admitTransaction(transaction candidate) {
 	}
 }
 
-func isPending(outcome client.Outcome) bool { return outcome.Status == client.StatusPending }
+func isPending(outcome wire.Outcome) bool { return outcome.Status == wire.StatusPending }
 
 // lookUpResults comes before the checks of expiry and key, because a retry returns the first result
 // whatever has changed since.
@@ -356,7 +356,7 @@ func (b *submission) lookUpResults(transaction candidate) error {
 		case !errors.Is(err, ledger.ErrNotFound):
 			return err
 		case transaction.Operation == nil && !transaction.MayDebit(index):
-			b.refuseTransfer(transaction.offset+index, newProblem(client.CodeUnauthorizedAccount,
+			b.refuseTransfer(transaction.offset+index, newProblem(wire.CodeUnauthorizedAccount,
 				"firm %d cannot debit account %s", transaction.Firm, transaction.Transfers[index].Debit))
 		}
 	}
@@ -368,16 +368,16 @@ func (b *submission) lookUpResults(transaction candidate) error {
 
 // checkState returns nil if a pending transfer of the transaction can settle, and otherwise the reason
 // for each. One signature covers them all, so if one is queued the others get a certified rejection,
-// unless the request has client.PreferAllValid.
-func (b *submission) checkState(transaction candidate, outcomes []client.Outcome, registry *ledger.Registry) []*client.Problem {
-	refuseAll := func(problem *client.Problem) []*client.Problem {
-		return slices.Repeat([]*client.Problem{problem}, len(outcomes))
+// unless the request has wire.PreferAllValid.
+func (b *submission) checkState(transaction candidate, outcomes []wire.Outcome, registry *ledger.Registry) []*wire.Problem {
+	refuseAll := func(problem *wire.Problem) []*wire.Problem {
+		return slices.Repeat([]*wire.Problem{problem}, len(outcomes))
 	}
 	if !registry.SupportsTransaction(transaction.Transaction) {
-		return refuseAll(newProblem(client.CodeUnsupportedVersion, "the network runs protocol version %s, which has no transfers of kind %s", registry.Version, transaction.GetKind()))
+		return refuseAll(newProblem(wire.CodeUnsupportedVersion, "the network runs protocol version %s, which has no transfers of kind %s", registry.Version, transaction.GetKind()))
 	}
 	if err := registry.CheckKeys(transaction.Transaction); err != nil {
-		return refuseAll(newProblem(client.CodeUnauthorizedKey, "%v", err))
+		return refuseAll(newProblem(wire.CodeUnauthorizedKey, "%v", err))
 	}
 	if b.certifiesRejections && slices.ContainsFunc(outcomes, isPending) {
 		return nil
@@ -388,7 +388,7 @@ func (b *submission) checkState(transaction candidate, outcomes []client.Outcome
 		}
 		return nil
 	}
-	var refusals []*client.Problem
+	var refusals []*wire.Problem
 	hasValid := false
 	for index := range outcomes {
 		if !isPending(outcomes[index]) {
@@ -405,7 +405,7 @@ func (b *submission) checkState(transaction candidate, outcomes []client.Outcome
 			hasValid = true
 			continue
 		case refusals == nil:
-			refusals = refuseAll(newProblem(client.CodeOtherTransferRefused, "transfer %d of the transaction was refused; sign this one without it", index))
+			refusals = refuseAll(newProblem(wire.CodeOtherTransferRefused, "transfer %d of the transaction was refused; sign this one without it", index))
 		}
 		refusals[index] = problem
 	}
@@ -417,11 +417,11 @@ func (b *submission) checkState(transaction candidate, outcomes []client.Outcome
 
 // checkAccounts leaves accounts that the caller may not read to execution: a refusal leaves no trace,
 // and would let a firm enumerate another firm's accounts unseen.
-func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger.Registry) *client.Problem {
+func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger.Registry) *wire.Problem {
 	for _, side := range []struct {
 		account     protocol.AccountID
-		unknownCode client.Code
-	}{{transfer.Debit, client.CodeUnknownDebitAccount}, {transfer.Credit, client.CodeUnknownCreditAccount}} {
+		unknownCode wire.Code
+	}{{transfer.Debit, wire.CodeUnknownDebitAccount}, {transfer.Credit, wire.CodeUnknownCreditAccount}} {
 		isExternal := transfer.Kind.NeedsAgent() && side.account == protocol.ExternalAccount
 		if isExternal || !b.mayAccess(side.account.Firm()) {
 			continue
@@ -431,7 +431,7 @@ func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger
 			return newProblem(side.unknownCode, "account %s does not exist, or is closed", side.account)
 		}
 		if accounts.Currency != transfer.Currency {
-			return newProblem(client.CodeCurrencyMismatch, "account %s holds %s, but the transfer is in %s", side.account, accounts.Currency, transfer.Currency)
+			return newProblem(wire.CodeCurrencyMismatch, "account %s holds %s, but the transfer is in %s", side.account, accounts.Currency, transfer.Currency)
 		}
 	}
 	return nil
@@ -445,19 +445,19 @@ func (b *submission) applyResult(index int, certified *ledger.Outcome, contentHa
 		if head := b.server.ledger.Head(); head.Header.Height >= b.minHeight {
 			outcome.Height, outcome.LedgerTime = head.Header.Height, head.Header.Timestamp
 		}
-		problem := newProblem(client.CodeIDConflict, "ID %s was used with other content", outcome.ID)
+		problem := newProblem(wire.CodeIDConflict, "ID %s was used with other content", outcome.ID)
 		if b.mayAccess(outcome.Firm) {
 			problem.Detail += fmt.Sprintf(" at height %d, index %d, with result %s", certified.Position.Height, certified.Position.Index, certified.Result)
 		}
 		b.refuseTransfer(index, problem)
 		return
 	}
-	outcome.Status, outcome.Result, outcome.Position = client.GetResultStatus(certified.Result), certified.Result, certified.Position
+	outcome.Status, outcome.Result, outcome.Position = wire.GetResultStatus(certified.Result), certified.Result, certified.Position
 }
 
-func (b *submission) refuseTransfer(index int, problem *client.Problem) {
+func (b *submission) refuseTransfer(index int, problem *wire.Problem) {
 	outcome := &b.outcomes[index]
-	outcome.Status, outcome.Code, outcome.Detail = client.StatusRefused, problem.Code, problem.Detail
+	outcome.Status, outcome.Code, outcome.Detail = wire.StatusRefused, problem.Code, problem.Detail
 	outcome.RetryAfterMillis = problem.RetryAfterMillis
 	b.server.rejections.WithLabelValues(string(problem.Code)).Inc()
 }
