@@ -173,7 +173,10 @@ func BenchmarkCheckpointSync(b *testing.B) {
 	stopLoad = s.startLoad("backfill")
 	time.Sleep(syncPhaseDuration)
 	stopLoad()
-	b.Log(joiner.ReadLogTail(20))
+	joiner.Stop(stepTimeout)
+	stopLoad = s.startLoad("after")
+	time.Sleep(syncPhaseDuration)
+	stopLoad()
 }
 
 // BenchmarkHistoryGeneration only fills -history-directory.

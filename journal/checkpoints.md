@@ -60,3 +60,65 @@ announces version 2 only once it has finished.
 Each of these removals fails a test: the certificate check of the offered header, the digest check of a chunk, the fsync before
 `certified`, the fsync of restored batch rows, the protection of restored batches from the release of orphans, the import of
 counters, and the registry in a record.
+
+# States (protocol version 3)
+
+## Problem
+
+A version 2 checkpoint is the whole change log: 68 bytes for each transfer ever made, with every balance that was ever replaced,
+downloaded first and imported afterwards. 30 million transfers took 71 to 82 s, of which 46 to 55 s were the import, and a year
+would take days. The log also had to stay on every disk.
+
+## How balances are committed
+
+IDs are simple: they are only appended, so they are a stream in row order, served from the index's key table. Balances are replaced.
+None of the rejected options was built; their figures are derived.
+
+| Option | Verdict |
+| --- | --- |
+| A multiset hash, updated by each change | A lattice hash costs two 2 KiB expansions for each change, and would be a primitive of our own. No chunk can be checked before the last. |
+| A Merkle tree over pages, rehashed at each checkpoint | With 10 million uniformly used accounts, even 10 transfers/s dirty most pages in an interval. Short epochs would have written 240 GB for the generated ledger. |
+| A log with cleaning, which appends live entries again | Needs an index lookup for each cleaned entry, and a sync downloads about one replaced balance for each live one. |
+| Deterministic levels of sorted runs, each with a hash | Ties consensus to the index's merges, and the runs are keyed by a secret of each directory. |
+| **A whole sorted table, rewritten when enough has changed** | Chosen. The trigger is the growth of the change log, so the cost for each transfer is bounded whatever the table's size. Its input is the change log and the last table, so it reads no index and a restart just repeats it. |
+
+The first design's fear was a derivation that holds up votes. Here a header commits to a table later the larger that is, by a rule that
+every validator computes, and at 250,000 transfers/s the work takes a sixth of the time that the rule leaves.
+
+**The tail.** A state can be hours old on a quiet ledger. Executing the blocks after it would cost 500 bytes for each transfer, so the header
+still commits to the change log too, and a sync takes those records, at 68 bytes. They do replace some of the table's balances: about 70 MB of
+the 648 MB in the large run. A state at every checkpoint would avoid that, at an upkeep that grows with the accounts.
+
+**Order.** A year's keys take hours, and peers keep a table for minutes. So the table comes last, and after a failed fetch the import
+continues with a later state: the streams of summaries and keys only grow.
+
+**The import runs inside Open, with the ledger closed.** Importing beside the live index needed a guard in every read, or a frozen second
+index. The price is that the API can only say `unavailable`, and that an abandoned import is repeated from the local chunks.
+
+**States start in version 2.** Otherwise the first one would cover all history at the activation, on every validator at once. The
+background migration of version 1's change log went away with that: the index is rebuilt once.
+
+## Upkeep
+
+`BenchmarkUpkeep`, 10 million accounts, CPU time for each transfer, one run each at load averages of 28 and 44:
+
+| | 4,000/s: log, state | 250,000/s: log, state |
+| --- | --- | --- |
+| First version | 0.86, 1.64 µs | 0.32, 0.90 µs |
+| One pooled encoding buffer; rows decoded 512 at a time and hashed from their stored bytes; one sort buffer | 0.52, 1.18 µs | 0.28, 0.77 µs |
+
+The three changes were not timed apart. SHA-256 is now the largest item, then the copy of each record out of its chunks.
+
+## What failed
+
+- A validator that was ten minutes behind would have taken a state, which put its whole history below the floor. Without an archive
+  it would have fetched every row again and stored every batch twice. It now takes records while it has more blocks than it lacks.
+- Treating a lost `changes/` as index damage rebuilds it, but with an archive the log no longer starts at genesis. If every validator
+  had lost it, none could have started again. The replay now reads history segments first.
+- A replay from genesis is right if all validators lost their checkpoints, and wasteful if one did. No validator can tell which, so it asks
+  peers for 15 s first.
+- Chunks are fetched in ranges, because 9,000 epochs gave as many small ones. A rebuild then stopped at the start of the range with a
+  damaged chunk, not at that chunk, which the test of a damaged change log found.
+- After a sync the head's block can be below the floor. Reading it from the archive made voting depend on the archive.
+- A restart point at a checkpoint's last block saved no certified checkpoint, because the header's was no longer among the last two.
+- A peer could offer a mid-epoch block as the handoff, and so move the walk past every existing header: 123 s in the test, against 16 s.
