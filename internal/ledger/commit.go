@@ -155,6 +155,7 @@ func (l *Ledger) applyBlock(record *blockRecord, address store.Address, executed
 		resultCounts[executed.Outcomes[index].Result]++
 	}
 
+	l.waitForLogEndRead()
 	l.checkpoints.ReserveAppend()
 	l.mutex.Lock()
 	l.publishHead(head, view, executed.Outcomes)

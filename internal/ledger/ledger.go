@@ -88,6 +88,7 @@ type Ledger struct {
 
 	// flushedView is the view that the latest index write started from.
 	flushedView *index.View
+	logEndRead  chan struct{}
 
 	mutex        sync.RWMutex
 	storedHeight uint64

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/ledger/statesync"
@@ -154,21 +155,41 @@ func (l *Ledger) reportIndexDamage(err error) error {
 func (l *Ledger) startRestartPointIfDue(headAddress store.Address) {
 	view, flushed, limits := l.view, l.flushedView, &l.limits
 	if view.RowCount-flushed.RowCount >= limits.flushRows || view.Height-flushed.Height >= limits.flushBlocks || view.ByteCount-flushed.ByteCount >= limits.flushBytes {
-		l.startRestartPoint(headAddress)
+		l.scheduleRestartPoint(headAddress)
 	}
 }
 
 // startRestartPoint writes a restart point of the head in the background. headAddress is at or before every record that is
 // appended later.
 func (l *Ledger) startRestartPoint(headAddress store.Address) {
-	view := l.view
+	l.scheduleRestartPoint(headAddress)
+	l.waitForLogEndRead()
+}
+
+// waitForLogEndRead returns once the latest restart point has the end of the change log, which may then move.
+func (l *Ledger) waitForLogEndRead() {
+	if l.logEndRead != nil {
+		<-l.logEndRead
+	}
+}
+
+// scheduleRestartPoint is startRestartPoint without the wait for the head's change record, which takes longer than the rest of a commit.
+func (l *Ledger) scheduleRestartPoint(headAddress store.Address) {
+	view, head, logEndRead := l.view, l.head, make(chan struct{})
 	state := &restartPoint{
 		header: l.head.Header, registry: l.head.Registry,
 		scanStart: min(headAddress, l.unapplied.getLowestAddressAbove(view.Height)), highestBatchAddress: l.highestBatchAddress,
-		changes: l.checkpoints.GetLogEnd(), missingHeights: l.GetMissingRange(),
+		missingHeights: l.GetMissingRange(),
 	}
-	pending, certified := l.buildPendingList(state), l.checkpoints.FindCertifiedCheckpoint(l.head)
+	var certified changelog.Checkpoint
+	l.logEndRead = logEndRead
+	l.backgroundTasks.Go(func() {
+		defer close(logEndRead)
+		state.changes, certified = l.checkpoints.GetLogEnd(), l.checkpoints.FindCertifiedCheckpoint(head)
+	})
+	pending := l.buildPendingList(state)
 	l.startIndexWrite(func() error {
+		<-logEndRead
 		if err := l.checkpoints.SaveCertified(certified); err != nil {
 			return err
 		}
