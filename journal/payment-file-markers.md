@@ -51,7 +51,7 @@ rejected: the default would then leak, silently. An envelope adds 199 bytes to a
 
 ## A million rows
 
-`BenchmarkPaymentFile`, on a shared 32-core host at load averages of 16 to 85, one run each, so differences under 2 s are noise.
+`BenchmarkPaymentFile`, on a shared 32-core host at load averages of 12 to 85, one run each, so differences under 2 s are noise.
 
 | Step | No `id` | Keys | UUIDs |
 | --- | --- | --- | --- |
@@ -60,6 +60,11 @@ rejected: the default would then leak, silently. An envelope adds 199 bytes to a
 | Rows allocated from the file's size; results written on all cores | | 22.1 s | |
 | Rows parsed on all cores; one lane for each of four validators, and a first window of 245,760 rows | 15.1 s | 19.1 s | 10.8 s |
 | The same on the new data plane | 16.6 s | 14.8 s, 14.6 s | 12.8 s |
+| Repeated IDs found in eight tables; 16 lookups at once, those of other headers beside the file's own | 12.2 s | 11.8 s | 8.7 s |
 
 One validator lets 262,144 transfers of a firm wait, so one lane gave blocks of at most 196,608 rows, and the slow start cost two more rounds.
 The wrong guess was that lookups mattered most: the route saved CPU time, and less than a second.
+
+The last row ran at a load average of 12, which explains part of its gain. With keys, it cut the time before the marker from 5.2 s to 2.5 s.
+The other firms' p99 was 2.8 s with one lane, and is 3.0 to 3.6 s with four, which also use those firms' validators in this benchmark. The
+worst run had the largest block, of 595,000 rows. That a block's size is the cause was not confirmed by a profile.
