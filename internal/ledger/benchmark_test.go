@@ -148,7 +148,7 @@ func BenchmarkRound(b *testing.B) {
 			for index, batch := range batches {
 				prepared[index] = f.batches.findBatch(batch.Hash).pending
 			}
-			executed = require.Value(f.executor.Execute(f.Ledger.getState(), nil, ledgertest.GetTimestamp(f.Head().Header.Height+1), prepared))
+			executed = require.Value(f.executor.Execute(f.getState(), nil, ledgertest.GetTimestamp(f.Head().Header.Height+1), prepared))
 		})
 		watch.measureStep("prepare-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, executed.Manifest)) })
 		watch.measureStep("commit-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, executed.Manifest)) })
