@@ -30,6 +30,14 @@ func (t *token) checkAccount(account protocol.AccountID) *client.Problem {
 	return nil
 }
 
+// checkOriginal takes a payment to this firm. Its error does not name the account, which the caller did not state.
+func (t *token) checkOriginal(original *protocol.Transfer) *client.Problem {
+	if problem := t.checkRight(rightReturn); problem != nil || t.hasAccount(original.Credit) {
+		return problem
+	}
+	return newProblem(client.CodeForbidden, "token %s lacks the account that received the original", t.name)
+}
+
 // checkInstruction applies every rule of the token but its daily limits.
 func (t *token) checkInstruction(in *instruction) *client.Problem {
 	transfer, needed := &in.transfer, rightPay

@@ -139,20 +139,21 @@ func TestTokenFileIsReadAsTypedOrNamesItsFault(t *testing.T) {
 	}
 	for line, expected := range map[string]string{
 		"short": "at least 22",
-		testToken + " accounts=F0-1,F0-2,F0-3,F0-4":        "token NAME",
-		"token " + testToken + " rights=pay accounts=all":  "NAME",
-		"token app accounts=F0-1,F0-2,F0-3,F0-4":           "SECRET",
-		"token app " + testToken + " rights=pay":           "required",
-		named + " accounts=F0-1":                           "repeated",
-		named + " dayly_limit=USD:1":                       "unknown",
-		named + " daily_limit=USD:1,000":                   "group separators",
-		named + " daily_limit=USD:1.001":                   "daily_limit",
-		named + " payment_limit=":                          "payment_limit",
-		named + " payment_limit=USD:1,USD:2":               "repeated",
-		strings.Replace(named, "pay", "pay, read", 1):      "rights",
-		strings.Replace(named, "=all", "=", 1):             "accounts",
-		strings.Replace(named, "=all", "=F0-9..F0-1", 1):   "ascending",
-		named + "\n" + strings.Replace(named, "p", "b", 1): "same secret",
+		testToken + " accounts=F0-1,F0-2,F0-3,F0-4":                "token NAME",
+		"token " + testToken + " rights=pay accounts=all":          "NAME",
+		"token app accounts=F0-1,F0-2,F0-3,F0-4":                   "SECRET",
+		"token app " + testToken + " rights=pay":                   "required",
+		"token app " + testToken + " rights=metrics accounts=F0-1": "accounts=all",
+		named + " accounts=F0-1":                                   "repeated",
+		named + " dayly_limit=USD:1":                               "unknown",
+		named + " daily_limit=USD:1,000":                           "group separators",
+		named + " daily_limit=USD:1.001":                           "daily_limit",
+		named + " payment_limit=":                                  "payment_limit",
+		named + " payment_limit=USD:1,USD:2":                       "repeated",
+		strings.Replace(named, "pay", "pay, read", 1):              "rights",
+		strings.Replace(named, "=all", "=", 1):                     "accounts",
+		strings.Replace(named, "=all", "=F0-9..F0-1", 1):           "ascending",
+		named + "\n" + strings.Replace(named, "p", "b", 1):         "same secret",
 	} {
 		table, err := offline.parseTokens(otherToken + "\n# a comment\n" + line)
 		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), testToken) || len(table) != 1 {
@@ -194,5 +195,50 @@ func TestNothingIsSignedWithoutItsAuditRecord(t *testing.T) {
 		payer.checkLedger(f.Context())
 		payer.requireResponse("/readyz", "", http.StatusOK)
 		payer.requireResponse("/v1/payments", buildPayment("key", "F1-1", "1"), http.StatusOK)
+	})
+}
+
+func TestRefusedGroupDoesNotReleaseTheLimitOfALegThatSettles(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		other, limited, expiry := f.newConnector(1), f.newAuditedConnector("rights=pay accounts=all daily_limit=USD:22"), time.Now().Add(time.Minute)
+		approve := func(approver *testConnector, amount string) string {
+			return approver.requireResponse("/v1/group-approvals", buildGroup("deal", amount, expiry), http.StatusOK).Body.String()
+		}
+		other.requireResponse("/v1/groups", buildGroup("deal", "10", expiry, approve(limited, "10")), http.StatusOK)
+		time.Sleep(time.Second)
+		// The token's leg has the same key and amount in this group, which the settled one excludes.
+		limited.requireResponse("/v1/groups", buildGroup("deal", "12", expiry, approve(other, "12")), http.StatusConflict)
+		limited.requireResponse("/v1/payments", buildPayment("next", "F1-1", "11.01"), http.StatusTooManyRequests, "has used 11.00")
+	})
+}
+
+func TestRefusalRevealsNothingAboutAnotherAccount(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.newConnector(0).requireStatuses(buildCreditTransfer(buildTransaction(1, "7")), "ACSC")
+		f.newConnector(1).requireResponse("/v1/payments", editMessage(buildPayment("own", "F0-2", "1"), "F0-1", "F1-0"), http.StatusOK)
+		time.Sleep(time.Second)
+		jsonReturn := editMessage(buildPayment("r", "F0-9", "1"), `"debit_account": "F0-1"`, `"debit_account": "F1-1", "return_of": "`+formatUETR(1)+`"`)
+		messageReturn := buildReturn("R1", formatOriginal(1, 1), "1")
+		requests := [][2]string{
+			{"/v1/payments", jsonReturn},
+			{"/v1/payments", editMessage(jsonReturn, "USD", "EUR")},
+			{"/v1/payments", editMessage(buildPayment("own", "F0-2", "1"), "F0-1", "F1-1")},
+			{"/v1/iso20022", editMessage(messageReturn, "<BICFI>AAAAUS33</BICFI>", "<Othr><Id>F0-9</Id></Othr>")},
+			{"/v1/iso20022", editMessage(messageReturn, "<RtrdIntrBkSttlmAmt", `<OrgnlIntrBkSttlmAmt Ccy="USD">8</OrgnlIntrBkSttlmAmt><RtrdIntrBkSttlmAmt`)},
+			{"/v1/iso20022", editMessage(messageReturn, "AAAAUS33", "CCCCUS33")},
+		}
+		// The original went from F0-0 to F1-0.
+		for _, options := range []string{"rights=pay,return accounts=F1-1", "rights=pay accounts=F1-0..F1-1"} {
+			f.writeFile("token", "token app "+testToken+" "+options)
+			limited := f.newConnector(1)
+			for _, request := range requests {
+				response := limited.sendRequest(request[0], request[1]).Body.String()
+				for _, detail := range []string{"F0-0", "F1-0", "original is", "has another", "settled", "at height"} {
+					if strings.Contains(response, detail) {
+						f.Errorf("with %s, the response to %s has %q: %s", options, request[1], detail, response)
+					}
+				}
+			}
+		}
 	})
 }

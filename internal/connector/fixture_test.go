@@ -57,13 +57,15 @@ type fixture struct {
 	directory string
 }
 
-func runFixture(t *testing.T, test func(*fixture)) {
+func runFixture(t *testing.T, test func(*fixture)) { runFixtureWithSpec(t, devnet.NewSpec(4), test) }
+
+func runFixtureWithSpec(t *testing.T, spec devnet.Spec, test func(*fixture)) {
 	t.Parallel()
 	// Virtual time starts in 2000, before the samples' settlement dates.
 	advanceClock := func(protocol.ValidatorID, *node.Options) {
 		time.Sleep(time.Until(time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)))
 	}
-	nodetest.Run(t, 4, advanceClock, func(t *testing.T, cluster *nodetest.Cluster) {
+	nodetest.RunSpec(t, spec, advanceClock, func(t *testing.T, cluster *nodetest.Cluster) {
 		f := &fixture{T: t, Cluster: cluster, directory: t.TempDir()}
 		f.writeFile("token", testToken)
 		f.writeFile("routing.csv", testRoutingTable)

@@ -115,7 +115,7 @@ func (c *Connector) prepareInstruction(ctx context.Context, call *call, in *inst
 		return nil
 	}
 	if in.original != nil && in.refusal == nil {
-		in.refusal = c.resolveReturn(ctx, in)
+		in.refusal = c.resolveReturn(ctx, call.token, in)
 	}
 	in.denial = cmp.Or(in.denial, call.token.checkInstruction(in))
 	if in.denial == nil && in.refusal == nil {

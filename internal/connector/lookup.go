@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -39,38 +40,59 @@ func (c *Connector) findMessages(ctx context.Context, caller *token, key string)
 	return c.findPayments(ctx, &search{stated: stated, caller: caller, payers: []protocol.FirmID{c.firm}})
 }
 
-func (c *Connector) getPayment(call *call) error {
+// findPaymentByKey returns the latest attempt of the payment with key as its idempotency key or UETR, or else of the message
+// with key as its TxId or RtrId. found is nil if there is neither.
+func (c *Connector) findPaymentByKey(call *call, key string) (found *ledgerPayment, isOtherKey bool, _ error) {
 	ctx, cancel := call.newContext(ledgerReadTimeout)
 	defer cancel()
-	key := call.request.PathValue("key")
-	id := c.deriveTransferID(key)
-	record, err := c.lookUpPayment(ctx, call.token, id)
-	if err == nil && record != nil && record.Result == protocol.ResultInsufficientFunds {
-		var latest *ledgerPayment
-		if latest, err = c.readLatestAttempt(ctx, call.token, protocol.TransferKey{Firm: c.firm, ID: id}); latest != nil {
-			id, record = latest.key.ID, latest.record
+	found = &ledgerPayment{key: protocol.TransferKey{Firm: c.firm, ID: c.deriveTransferID(key)}}
+	var err error
+	if found.record, err = c.lookUpPayment(ctx, call.token, found.key.ID); err != nil {
+		return nil, false, convertLedgerError(err)
+	}
+	if found.record != nil && found.record.Result == protocol.ResultInsufficientFunds {
+		latest, err := c.readLatestAttempt(ctx, call.token, found.key)
+		if err != nil {
+			return nil, false, convertLedgerError(err)
 		}
+		return cmp.Or(latest, found), false, nil
+	}
+	if found.record != nil {
+		return found, false, nil
+	}
+	switch matches, err := c.findMessages(ctx, call.token, key); {
+	case errors.Is(err, errAmbiguous) || len(matches) > 1:
+		return nil, false, newProblem(client.CodeInvalidRequest, "several payments have the TxId or RtrId %q; ask for one by its UETR", key)
+	case err != nil:
+		return nil, false, convertLedgerError(err)
+	case len(matches) == 1:
+		return matches[0], true, nil
+	}
+	return nil, false, nil
+}
+
+func (c *Connector) getPayment(call *call) error {
+	key := call.request.PathValue("key")
+	found, isOtherKey, err := c.findPaymentByKey(call, key)
+	if found != nil && found.mayBeResubmitted() {
+		if err := c.waitForCurrentBlock(call); err != nil {
+			return err
+		}
+		found, isOtherKey, err = c.findPaymentByKey(call, key)
 	}
 	if err != nil {
-		return convertLedgerError(err)
+		return err
 	}
-	if record == nil {
-		matches, err := c.findMessages(ctx, call.token, key)
-		switch {
-		case errors.Is(err, errAmbiguous) || len(matches) > 1:
-			return newProblem(client.CodeInvalidRequest, "several payments have the TxId or RtrId %q; ask for one by its UETR", key)
-		case err != nil:
-			return convertLedgerError(err)
-		case len(matches) == 1:
-			result := convertRecord(matches[0].record)
-			result.detail = "no JSON payment has this key; the outcome is that of the message with this TxId or RtrId"
-			call.writeJSON(http.StatusOK, client.MediaTypeJSON, newPaymentResponse(key, matches[0].key.ID, result))
-			return nil
-		}
-	}
-	if record == nil {
+	if found == nil {
 		return newProblem(client.CodeNotFound, "the key has no position; a payment that was sent within the last %s may still get one", c.config.Client.Expiry)
 	}
-	call.writeJSON(http.StatusOK, client.MediaTypeJSON, newPaymentResponse(key, id, convertRecord(record)))
+	response := newPaymentResponse(key, found.key.ID, convertRecord(found.record))
+	if isOtherKey {
+		// A JSON payment with this key is another payment, which the caller may have sent.
+		message := response
+		response = newPaymentResponse(key, c.deriveTransferID(key), newFailure(CodeUnknownKey, "no JSON payment with this key has a position; message is the outcome of the message with this TxId or RtrId"))
+		response.Message = &message
+	}
+	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
 	return nil
 }

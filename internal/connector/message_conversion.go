@@ -93,7 +93,7 @@ func parseSettlementAmount(transaction *iso20022.Transaction) (currency protocol
 }
 
 // completeInstruction makes in the payment of a credit transfer or a return, or returns why it cannot.
-func (c *Connector) completeInstruction(ctx context.Context, in *instruction, message *iso20022.Message, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
+func (c *Connector) completeInstruction(ctx context.Context, caller *token, in *instruction, message *iso20022.Message, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
 	if reason = cmp.Or(transaction.Check(), checkIdentification(message, &transaction.References)); reason != nil {
 		return reason
 	}
@@ -108,7 +108,7 @@ func (c *Connector) completeInstruction(ctx context.Context, in *instruction, me
 		return reason
 	}
 	if transaction.Kind() == iso20022.KindReturn {
-		return c.identifyOriginal(ctx, in, transaction)
+		return c.identifyOriginal(ctx, caller, in, transaction)
 	}
 	return c.resolveAccounts(&in.transfer, transaction)
 }

@@ -11,16 +11,22 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// identifyOriginal sets in.original from a pacs.004.
-func (c *Connector) identifyOriginal(ctx context.Context, in *instruction, transaction *iso20022.Transaction) *iso20022.Reason {
+// identifyOriginal sets in.original from a pacs.004, or in.denial if caller may not return that payment.
+func (c *Connector) identifyOriginal(ctx context.Context, caller *token, in *instruction, transaction *iso20022.Transaction) *iso20022.Reason {
 	if account, unknown := c.routingTable.Load().resolveAccount(transaction.GetSender(), in.transfer.Currency, ""); unknown == nil {
 		if reason := c.checkSender(account); reason != nil {
 			return reason
 		}
 	}
-	found, reason := c.findOriginal(ctx, transaction, in.transfer.Currency)
+	if in.denial = caller.checkRight(rightReturn); in.denial != nil {
+		return nil
+	}
+	found, reason := c.findOriginal(ctx, caller, transaction, in.transfer.Currency)
 	if reason != nil {
 		return reason
+	}
+	if in.denial = caller.checkOriginal(found.record.Transfer); in.denial != nil {
+		return nil
 	}
 	transfer, references := found.record.Transfer, &transaction.References
 	if stated := transaction.GetReceiver().Agent.LedgerAccount; stated != "" && stated != transfer.Debit.String() {
@@ -35,7 +41,7 @@ func (c *Connector) identifyOriginal(ctx context.Context, in *instruction, trans
 
 // findOriginal returns the settled payment to this firm that transaction returns. Its receiver must be an agent that
 // sent the original, or else of the same firm by the routing table, which may have changed since the original.
-func (c *Connector) findOriginal(ctx context.Context, transaction *iso20022.Transaction, currency protocol.Currency) (*ledgerPayment, *iso20022.Reason) {
+func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction *iso20022.Transaction, currency protocol.Currency) (*ledgerPayment, *iso20022.Reason) {
 	receiver, stated := transaction.GetReceiver(), &transaction.Original
 	listedAccount, unlisted := c.routingTable.Load().resolveAccount(receiver, currency, iso20022.ReasonInvalidCreditorBank)
 	if unlisted != nil && !unlisted.IsTemporary && stated.UETR == "" && stated.ClearingReference == "" {
@@ -68,9 +74,9 @@ func (c *Connector) findOriginal(ctx context.Context, transaction *iso20022.Tran
 		return nil, iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "look up the original: %v", err)
 	case len(candidates) == 1:
 		return candidates[0], nil
-	case len(matches) > 0:
+	case len(matches) > 0 && matches[0].isVisibleTo(caller):
 		return nil, cmp.Or(unlisted, iso20022.NewTemporaryReason(iso20022.ReasonInvalidCreditorBank, "the receiver is %s, but the original is from firm %d", receiver.Agent, matches[0].key.Firm))
-	case originals.conflict != nil:
+	case originals.conflict != nil && originals.conflict.isVisibleTo(caller):
 		return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "payment %s has another %s", originals.conflict.key.ID, originals.conflict.findDifference(*stated))
 	}
 	// The original may settle later, or in a block that this validator lacks.

@@ -16,13 +16,30 @@ func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) 
 	statuses := make([]iso20022.TransactionStatus, len(message.Transactions))
 	// A search of all firms takes a lookup for each, so it must not use up the time of the requests for own payments.
 	answers := make([]ownAnswer, len(statuses))
-	err := forEachIndex(len(statuses), func(index int) (err error) {
+	answerRequest := func(ctx context.Context, index int) (err error) {
 		statuses[index] = message.Transactions[index].NewStatus()
 		answers[index], err = c.answerStatusRequest(ctx, call, message.Transactions[index], &statuses[index])
 		return err
-	})
-	if err != nil {
+	}
+	if err := forEachIndex(len(statuses), func(index int) error { return answerRequest(ctx, index) }); err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(statuses, hasInsufficientFunds) {
+		waitErr := c.waitForCurrentBlock(call)
+		ctx, cancel = call.newContext(ledgerReadTimeout)
+		defer cancel()
+		err := forEachIndex(len(statuses), func(index int) error {
+			if !hasInsufficientFunds(statuses[index]) {
+				return nil
+			} else if waitErr == nil {
+				return answerRequest(ctx, index)
+			}
+			applyOutcome(&statuses[index], newFailure(client.CodeUnavailable, "%v", waitErr))
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	return statuses, forEachIndex(len(statuses), func(index int) error {
 		if answers[index] == answerCertain {
@@ -36,6 +53,10 @@ func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) 
 		}
 		return nil
 	})
+}
+
+func hasInsufficientFunds(status iso20022.TransactionStatus) bool {
+	return status.Reason != nil && status.Reason.Code == iso20022.ReasonInsufficientFunds
 }
 
 // ownAnswer says whether a status from the firm's own payments holds if an incoming payment matches too.

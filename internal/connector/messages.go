@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -35,6 +36,32 @@ func convertReason(reason *iso20022.Reason) *outcome {
 		result.status = client.StatusPending
 	}
 	return result
+}
+
+// newerRefusalCodes are those with which this release refuses some transactions that the connector of ec07d0b pays.
+var newerRefusalCodes = []iso20022.ReasonCode{
+	iso20022.ReasonInvalidFormat, iso20022.ReasonElementNotAllowed, iso20022.ReasonMissingElement, iso20022.ReasonInvalidDate,
+	iso20022.ReasonDeadlinePassed, iso20022.ReasonInvalidDebtorBank, iso20022.ReasonInvalidCreditorBank,
+}
+
+// newReasonConverter returns convertReason for a message of kind. Until protocol version 3, the firm may run a connector
+// of ec07d0b that holds the same transaction, so a refusal that it lacks is not final.
+func (c *Connector) newReasonConverter(ctx context.Context, kind iso20022.Kind) func(*iso20022.Reason) *outcome {
+	isVersion3Active := sync.OnceValue(func() bool {
+		if c.monitor.health.Load().activeVersion.IsAfter(protocol.Version2) {
+			return true
+		}
+		status, err := c.ledger.GetStatus(ctx)
+		return err == nil && status.ProtocolVersion.IsAfter(protocol.Version2)
+	})
+	return func(reason *iso20022.Reason) *outcome {
+		result := convertReason(reason)
+		mayBePaid := kind != iso20022.KindInstitutionTransfer && !reason.IsInEveryRelease && slices.Contains(newerRefusalCodes, reason.Code)
+		if mayBePaid && !reason.IsTemporary && !isVersion3Active() {
+			result.status = client.StatusPending
+		}
+		return result
+	}
 }
 
 func applyOutcome(status *iso20022.TransactionStatus, result outcome) {
@@ -137,7 +164,7 @@ func (c *Connector) postMessage(call *call) error {
 		if err := c.paySubmission(call, submission, wait); err != nil {
 			return err
 		}
-		if fault != nil && submission.isEntirelyRefused() {
+		if fault != nil && submission.isEntirelyRefused() && (fault.isProblem || submission.transactions[0].result.status != client.StatusPending) {
 			return fault.writeResponse(call, report)
 		}
 		statuses = submission.listStatuses()
@@ -166,6 +193,7 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 	ctx, cancel := call.newContext(ledgerReadTimeout)
 	defer cancel()
 	converted := &submission{kind: message.Kind, isCopy: message.Envelope.IsCopy, transactions: make([]submittedTransaction, len(message.Transactions))}
+	refuse := c.newReasonConverter(ctx, message.Kind)
 	_ = forEachIndex(len(message.Transactions), func(index int) error {
 		transaction, submitted := message.Transactions[index], &converted.transactions[index]
 		submitted.status, submitted.fingerprint = transaction.NewStatus(), transaction.ComputeDigest()
@@ -177,10 +205,10 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 		case converted.isCopy:
 			reason = iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "the message is a copy, which pays nothing, and the ledger does not have its original")
 		default:
-			reason = c.completeInstruction(ctx, &submitted.instruction, message, transaction)
+			reason = c.completeInstruction(ctx, call.token, &submitted.instruction, message, transaction)
 		}
 		if reason != nil {
-			submitted.refusal = convertReason(reason)
+			submitted.refusal = refuse(reason)
 		}
 		if submitted.plaintext != nil {
 			submitted.origin = describeOrigin(transaction)
@@ -196,7 +224,7 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 		submitted.firstIndex = firstIndexes[submitted.transfer.ID]
 		// If the first were paid, the corrected message would pay it again with its new key.
 		if first := &converted.transactions[submitted.firstIndex]; submitted.collidesWith(first) {
-			first.refusal = convertReason(newCollisionReason(message.Kind))
+			first.refusal = refuse(newCollisionReason(message.Kind))
 			submitted.refusal = first.refusal
 		}
 	}

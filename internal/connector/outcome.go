@@ -22,6 +22,8 @@ const (
 	CodeEarlierPaymentPending client.Code = "earlier_payment_pending"
 	// CodeNotRejected reports a resubmission of a payment that has no position.
 	CodeNotRejected client.Code = "not_rejected"
+	// CodeUnknownKey reports a key that no JSON payment has, but a message has as its TxId or RtrId.
+	CodeUnknownKey client.Code = "unknown_key"
 	// CodeGroupExpired reports that a group can take no position with its expiry.
 	CodeGroupExpired client.Code = "group_expired"
 	// CodeDailyLimitExceeded reports a request that its token's daily limit does not cover.

@@ -123,3 +123,16 @@ func TestReadinessFollowsTheValidators(t *testing.T) {
 		payer.requireResponse("/metrics", "", http.StatusOK, "dovetail_connector_ready 0")
 	})
 }
+
+func TestMessageDoesNotAnswerForAnUnusedKey(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer := f.newConnector(0)
+		payer.requireStatuses(buildCreditTransfer(buildTransactionWithoutUETR(1, "9")), "ACSC")
+		response := decodeJSON[PaymentResponse](payer.requireResponse("/v1/payments/T1", "", http.StatusOK, `"message":{`, `"settled"`))
+		if response.Status != client.StatusPending || response.TransferID != payer.deriveTransferID("T1") {
+			f.Errorf("the unused key has %+v, expected its own transfer ID and no final status", response)
+		}
+		rejected := payer.requireResponse("/v1/payments", buildPayment("T1", "F1-999", "1"), http.StatusUnprocessableEntity).Body.String()
+		payer.requireResponse("/v1/payments/T1", "", http.StatusOK, rejected)
+	})
+}

@@ -248,11 +248,12 @@ func (p *payer) readFirstOutcome(ctx context.Context, id protocol.TransferID, ex
 	if record.Transfer != nil {
 		first, err := p.keyring.readContent(ctx, record.Transfer)
 		if err != nil {
-			return newFailure(client.CodeUnavailable, "the key was used at height %d with result %s, but its content cannot be compared: %v", record.Position.Height, record.Result, err), true
+			return newFailure(client.CodeUnavailable, "the key was used, but its content cannot be compared: %v", err), true
 		}
 		if computeFingerprint(*record.Transfer, first) == expected {
 			return convertRecord(record), true
 		}
 	}
-	return *newRefusal(client.CodeIDConflict, "the key was used with other content at height %d, index %d, with result %s", record.Position.Height, record.Position.Index, record.Result), true
+	// The caller may lack the account of that payment, so only a status request shows its outcome.
+	return *newRefusal(client.CodeIDConflict, "the key was used with other content"), true
 }

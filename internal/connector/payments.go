@@ -51,6 +51,8 @@ type PaymentResponse struct {
 	Position protocol.Position     `json:"position,omitzero"`
 	Code     client.Code           `json:"code,omitzero"`
 	Detail   string                `json:"detail,omitzero"`
+	// Message is set only with CodeUnknownKey.
+	Message *PaymentResponse `json:"message,omitzero"`
 }
 
 // Batch is the body of POST /v1/payment-batches, and of its response.

@@ -81,3 +81,23 @@ func TestRetryOfAReleasedPaymentGetsItsFirstOutcome(t *testing.T) {
 		f.newConnector(1).requireResponse("/v1/iso20022/camt.053?account=F1-0", "", http.StatusOK, "RmtInf/Extra=1")
 	})
 }
+
+// A connector of ec07d0b may run until protocol version 3, and pays each of the messages that stay pending here.
+func TestNewRefusalIsNotFinalWhileAReleasedConnectorMayPay(t *testing.T) {
+	spec := devnet.NewSpec(4)
+	spec.ProtocolVersion = protocol.Version2
+	runFixtureWithSpec(t, spec, func(f *fixture) {
+		payer := f.newConnector(0)
+		for index, test := range [][3]string{
+			{"CLRG", "COVE", "PDNG CH17"}, {"</RmtInf>", "</RmtInf><SplmtryData><Envlp><a/></Envlp></SplmtryData>", "PDNG CH17"},
+			{"<ChrgBr>", "<Unknown>1</Unknown><ChrgBr>", "PDNG FF01"}, {"<NbOfTxs>", "<Unknown>1</Unknown><NbOfTxs>", "PDNG FF01"},
+			{"<NbOfTxs>", "<XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm><NbOfTxs>", "PDNG TM01"}, {"<NbOfTxs>", "<XpryDtTm>2030-01-01T00:00:00</XpryDtTm><NbOfTxs>", "PDNG DT01"},
+			{"<ChrgBr>SLEV</ChrgBr>", "", "RJCT FF01"}, {"SLEV", "NONE", "RJCT FF01"}, {">5<", ">0<", "RJCT AM01"}, {"<NbOfTxs>1", "<NbOfTxs>2", "group RJCT AM18"},
+		} {
+			payer.requireStatuses(editMessage(buildCreditTransfer(buildTransaction(index, "5")), test[0], test[1]), test[2])
+		}
+		placeholder := editMessage(buildTransactionWithoutUETR(1, "5"), "T1", "NOTPROVIDED")
+		payer.requireStatuses(buildCreditTransfer(placeholder), "PDNG CH21")
+		f.requireReceivedAmounts(0, 0)
+	})
+}

@@ -2,7 +2,9 @@ package connector
 
 import (
 	"context"
+	"errors"
 	"strconv"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -44,6 +46,36 @@ func (c *Connector) resolveResubmission(ctx context.Context, in *instruction, nu
 		in.payment = newFinishedPayment(result)
 		return
 	}
+}
+
+const (
+	// currentBlockTimeout covers the longest gap between blocks while a quorum is connected.
+	currentBlockTimeout      = 10 * time.Second
+	currentBlockPollInterval = 200 * time.Millisecond
+)
+
+var errNoCurrentBlock = errors.New("an attempt was rejected with insufficient funds, but no block since this request shows whether it was resubmitted")
+
+// waitForCurrentBlock makes later reads reflect a block that was proposed after the call. A rejection with AM04 is a
+// message's status only then: its resubmission may have settled at a validator that is ahead, or be in the next block.
+func (c *Connector) waitForCurrentBlock(call *call) error {
+	ctx, cancel := call.newContext(currentBlockTimeout)
+	defer cancel()
+	for startTime := protocol.Time(time.Now().UnixMilli()); ; {
+		if status, err := c.ledger.GetStatus(ctx); err == nil && status.LedgerTime >= startTime {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return errNoCurrentBlock
+		case <-time.After(currentBlockPollInterval):
+		}
+	}
+}
+
+// mayBeResubmitted reports whether p is the rejected attempt of a message that has resubmissions left.
+func (p *ledgerPayment) mayBeResubmitted() bool {
+	return p.record.Result == protocol.ResultInsufficientFunds && p.description.MessageID != "" && p.attempt < maxResubmissions
 }
 
 // readLatestAttempt is readPayment for the first ID of a message that may have been resubmitted.

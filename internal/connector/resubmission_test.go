@@ -58,3 +58,41 @@ func TestResubmissionSettlesAtMostOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestRejectionBeforeAResubmissionIsNotReportedAfterIt(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, lagging := f.newConnector(0), f.newConnectorWith(f.buildClientConfig(0, 3))
+		message := buildCreditTransfer(buildTransaction(1, formatAmount(devnet.InitialBalance+100, usd)))
+		statusRequest, statusTarget := buildStatusRequest("pacs.008.001.09", time.Now(), formatOriginal(1, 1)), "/v1/payments/"+formatUETR(1)
+		payer.requireStatuses(message, "RJCT AM04")
+		payer.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
+		lagging.requireStatuses(statusRequest, "RJCT AM04")
+		lagging.requireResponse(statusTarget, "", http.StatusOK, `"rejected"`)
+
+		f.Isolate(3)
+		payer.requireStatusesAt("/v1/iso20022?resubmission=1", message, "ACSC")
+		var callers sync.WaitGroup
+		for target, body := range map[string]string{"/v1/iso20022": statusRequest, statusTarget: ""} {
+			callers.Go(func() {
+				if response := lagging.sendRequest(target, body).Body.String(); strings.Contains(response, "RJCT") || strings.Contains(response, `"rejected"`) {
+					f.Errorf("%s reports a rejection after the resubmission has settled: %s", target, response)
+				}
+			})
+		}
+		callers.Wait()
+		f.Isolate()
+		time.Sleep(20 * time.Second)
+		lagging.requireStatuses(statusRequest, "ACSC")
+	})
+}
+
+func TestStatusRequestWaitsForAResubmissionInFlight(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, other := f.newConnector(0), f.newConnectorWith(f.buildClientConfig(0, 3))
+		message := buildCreditTransfer(buildTransaction(1, formatAmount(devnet.InitialBalance+100, usd)))
+		payer.requireStatuses(message, "RJCT AM04")
+		payer.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
+		payer.requireStatusesAt("/v1/iso20022?resubmission=1&wait_ms=0", message, "PDNG")
+		other.requireStatuses(buildStatusRequest("pacs.008.001.09", time.Now(), formatOriginal(1, 1)), "ACSC")
+	})
+}

@@ -14,8 +14,8 @@ type original struct {
 	hasAccounts bool
 }
 
-// resolveReturn makes in.transfer the return of in.original, or returns why it cannot.
-func (c *Connector) resolveReturn(ctx context.Context, in *instruction) *outcome {
+// resolveReturn makes in.transfer the return of in.original, sets in.denial, or returns why it cannot.
+func (c *Connector) resolveReturn(ctx context.Context, caller *token, in *instruction) *outcome {
 	key := in.original.key
 	record, err := c.payer.lookUpTransfer(ctx, key)
 	// A validator hides every transfer of another firm that has not paid this one.
@@ -25,6 +25,10 @@ func (c *Connector) resolveReturn(ctx context.Context, in *instruction) *outcome
 	// The original may settle later, or in a block that this validator lacks. A payee must not learn of a rejected one.
 	if record == nil || record.Status != client.StatusSettled || record.Transfer == nil || record.Transfer.Credit.Firm() != c.firm {
 		return new(newFailure(CodeUnknownOriginal, "up to height %d, firm %d has made no payment %s to this firm", c.ledger.MinHeight(), key.Firm, key.ID))
+	}
+	if problem := caller.checkOriginal(record.Transfer); problem != nil {
+		in.denial = problem
+		return nil
 	}
 	if !record.Transfer.Kind.IsReturnable() {
 		return newRefusal(CodeUnknownOriginal, "payment %s has kind %s, which cannot be returned", key.ID, record.Transfer.Kind)

@@ -102,6 +102,11 @@ func (k *keyring) readContentOrNothing(ctx context.Context, transfer *protocol.T
 	return payload, err
 }
 
+func (p *ledgerPayment) isVisibleTo(caller *token) bool {
+	transfer := p.record.Transfer
+	return transfer == nil || caller.hasAccount(transfer.Debit) || caller.hasAccount(transfer.Credit)
+}
+
 // findDifference returns the name of an element of stated that contradicts the payment, or "".
 func (p *ledgerPayment) findDifference(stated iso20022.Description) string {
 	if stated.TransactionID == formatShortID(p.key.ID) {

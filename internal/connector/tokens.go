@@ -153,6 +153,8 @@ func (c *Connector) parseTokenLine(fields []string) (map[string]*token, error) {
 	switch {
 	case !isSet["rights"] || !isSet["accounts"]:
 		return nil, errors.New("rights= and accounts= are required")
+	case parsed.rights&rightMetrics != 0 && parsed.accounts != nil:
+		return nil, errors.New("the right metrics requires accounts=all, because the metrics have balances")
 	case parsed.dailyLimits != nil && c.config.AuditDirectory == "":
 		return nil, errors.New("daily_limit requires --audit-dir, which keeps the day's total across restarts")
 	}

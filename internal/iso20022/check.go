@@ -111,7 +111,7 @@ func (c checker) checkElement(checked *element, definition *field, isHonored boo
 	}
 	text := checked.getText()
 	if err := checkText(checked.name, text); err != nil {
-		return newFormatReason("%v", err)
+		return &Reason{Code: ReasonInvalidFormat, Text: err.Error(), IsInEveryRelease: true}
 	}
 	switch {
 	case c.isStored:
@@ -128,7 +128,7 @@ func (c checker) checkElement(checked *element, definition *field, isHonored boo
 func checkRequired(parent *element, paths ...string) *Reason {
 	for _, path := range paths {
 		if parent.findChild(strings.Split(path, "/")...) == nil {
-			return newFormatReason("%s lacks %s", parent.name, path)
+			return &Reason{Code: ReasonInvalidFormat, Text: parent.name + " lacks " + path, IsInEveryRelease: true}
 		}
 	}
 	return nil

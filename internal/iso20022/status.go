@@ -44,6 +44,8 @@ type Reason struct {
 	Text string
 	// IsTemporary is set if the same transaction may pass at another time, or at another connector.
 	IsTemporary bool
+	// IsInEveryRelease is set for a format error that the connector of ec07d0b refuses too.
+	IsInEveryRelease bool
 }
 
 // NewReason returns a reason with a formatted text.
