@@ -3,7 +3,7 @@
 The target is 20,000 single JSON requests a second on 3 cores, with a p99 of 3.5 s and under 1 GiB. That is 150 µs of CPU time for each. A request is open
 until its block is certified, so about 50,000 are open just before a block, and 40,000 are answered just after it.
 
-All figures are from `BenchmarkConnector/JSON` on an otherwise idle 32-core AMD EPYC host, three runs that alternate with ec07d0b, unless stated.
+All figures are from `BenchmarkConnector/JSON` on a 32-core AMD EPYC host, three runs that alternate with ec07d0b, unless stated.
 
 | Design | CPU time for each payment | p99 | Peak memory |
 | --- | --- | --- | --- |
@@ -11,6 +11,18 @@ All figures are from `BenchmarkConnector/JSON` on an otherwise idle 32-core AMD 
 | net/http with the budget and a memory limit (one run, load average 33) | Not finished after 100 s | | 1.6 GiB |
 | The same, decoding on pooled goroutines, and no reads above the memory limit: commit a30c323 (8 s) | 560 to 697 µs | 27 to 35 s | 995 to 1,089 MiB |
 | `h2server`, with detached requests (12 s) | 116 to 126 µs | 3.4 to 5.1 s | 711 to 819 MiB |
+
+In those runs the load generator and the validators could use the connector's cores. With `taskset` keeping them off, in three more pairs of runs:
+
+| Design | CPU time for each payment | p99 |
+| --- | --- | --- |
+| One write for each response: commit 82d73f2 | 125, 126 and 151 µs | 3.55, 3.44 and 8.46 s |
+| A busy connection pauses 20 ms after a small write | 118, 126 and 121 µs | 3.39, 3.59 and 4.78 s |
+
+In the last pair, the virtual machine waited 20 and 57 s for the host's CPUs. So the pause's gain is within the noise; writes were 12% of the profile before it, and it was kept for that.
+The target is met in one run of three, and missed by 0.09 s in another. Each block's 40,000 answers take about 30 µs each, while new requests use half of the three cores, which adds up to
+0.9 s. The first three rounds are the slowest, probably because the heap grows. The profile is flat: socket reads 10%, JSON decoding and conversion 14%, the audit log 6%.
+Not tried: starting a handler only once a small body is complete, and encoding responses and audit records without reflection.
 
 ## Why net/http failed
 

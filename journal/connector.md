@@ -40,6 +40,8 @@ because it would be part of the stored format for ever.
 
 ## HTTP/2 streams
 
+This was with net/http's server. [connector-http2.md](connector-http2.md) has its replacement.
+
 A payment's request is open for a round, so 20,000 payments/s are about 46,000 open streams. net/http's write scheduler walks a
 connection's open streams for each frame: 10% of the connector's CPU at 625 streams a connection. Over 16 connections, 20,000/s collapsed
 into read timeouts.
