@@ -39,7 +39,7 @@ Only the stream states and flow control are ours: `golang.org/x/net/http2` parse
 runs on a pooled goroutine, and a single payment detaches from it. Its outcome's callback buffers the response, which one goroutine for each connection writes.
 Collection fell to 7% of the CPU time, and stacks from 240 MiB to 13 MiB.
 
-The cost is 800 lines of protocol code on a port that takes payments. They have a fuzz test, tests with hand-written frames, and these bounds:
+The cost is about 960 lines of protocol code on a port that takes payments. They have a fuzz test, tests with hand-written frames, and these bounds:
 
 | Excess | Bound |
 | --- | --- |
