@@ -98,6 +98,15 @@ index. The price is that the API can only say `unavailable`, and that an abandon
 **States start in version 2.** Otherwise the first one would cover all history at the activation, on every validator at once. The
 background migration of version 1's change log went away with that: the index is rebuilt once.
 
+## Result
+
+From an empty disk to voting with 30 million transfers: 14.0 and 11.4 s, at load averages of 31 and 70. The earlier 71 to 82 s were measured at
+90 to 150 and not repeated, so the fair comparison is of bytes: 608 to 648 MB against 2,040. The download runs at 80 to 90 MB/s of the link's
+125; it was not profiled.
+
+The source's p99 is 2.36 to 2.38 s before the other validator has ever connected, and 2.06 to 2.09 s during and after the sync, also once
+that validator has stopped. The earlier runs show the same step. Its cause is unknown, so the later phase is the baseline.
+
 ## Upkeep
 
 `BenchmarkUpkeep`, 10 million accounts, CPU time for each transfer, one run each at load averages of 28 and 44:
