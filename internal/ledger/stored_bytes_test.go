@@ -9,6 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -129,4 +130,50 @@ func TestPrunedBlocksGiveTheSameLedgerAsTheirProposals(t *testing.T) {
 	if actual, expected := require.Value(f.ReadFeed(1, 0, 500)), require.Value(follower.ReadFeed(1, 0, 500)); len(actual.Movements) != len(expected.Movements) {
 		t.Errorf("the feeds have %d and %d movements, expected the same", len(actual.Movements), len(expected.Movements))
 	}
+}
+
+// buildMixedBlock returns operations that change keys, accounts and balances, and the transactions that depend on them.
+// Each occurs several times in random order, so that a copy without a position precedes and follows one that has it.
+func (f *fixture) buildMixedBlock(round int) (batches []*protocol.Batch) {
+	firm, opened := protocol.FirmID(1), ledgertest.NewAccount(1, uint64(1_000_000+round))
+	secret, key := f.GenerateFirmKey(protocol.RolePayment)
+	transactions := []*protocol.Transaction{
+		f.BuildAdministration(firm, f.BuildProvenAddition(firm, protocol.RolePayment, secret)),
+		f.BuildAdministration(firm, ledgertest.BuildKeyAction(protocol.ActionRevokeKey, key)),
+		f.BuildAdministration(firm, ledgertest.BuildOpening(opened, 1)),
+		f.BuildGovernance(ledgertest.BuildAdjustment(protocol.ActionFund, ledgertest.NewAccount(2, 0), 5)),
+		f.BuildPayment(f.NewTransfer(ledgertest.NewAccount(2, 0), opened, 1)),
+		f.FinishTransaction(protocol.Transaction{Firm: 3, Expiry: 1, Transfers: []protocol.Transfer{f.NewTransfer(ledgertest.NewAccount(3, 0), opened, 1)}}, f.Secrets.Firms[3].Payment),
+	}
+	shared := f.NewTransfer(ledgertest.NewAccount(firm, 0), ledgertest.NewAccount(2, 0), 1)
+	for range 3 {
+		transfers := []protocol.Transfer{shared, f.NewTransfer(ledgertest.NewAccount(firm, 0), opened, 1)}
+		transactions = append(transactions, f.FinishTransaction(protocol.Transaction{Firm: firm, Transfers: transfers}, secret))
+	}
+	for length := 1; length <= 8; length++ {
+		listed := make([]*protocol.Transaction, length)
+		for index := range listed {
+			listed[index] = transactions[f.Random.IntN(len(transactions))]
+		}
+		batches = append(batches, f.BuildBatch(listed...))
+	}
+	return batches
+}
+
+// Each header's CheckpointHash covers the rows of earlier blocks, with their batch indexes and addresses.
+func TestPrunedOperationsGiveTheSameCheckpointsAcrossTheActivation(t *testing.T) {
+	secrets := ledgertest.GetNetworkOfVersion(protocol.Version2)
+	f := openFixtureAt(t, memfs.New(), "/data", secrets, smallLimits)
+	blocks := []testBlock{f.commitBatches(f.BuildBatch(f.BuildDescribedProposal(f.DescribeUpgrade(protocol.Version3), len(secrets.Firms))))}
+	prunedCount := 0
+	for round := range 12 * ledgertest.EpochRounds {
+		block := f.commitBatches(f.buildMixedBlock(round)...)
+		if blocks = append(blocks, block); block.Header.ProposedManifestHash != (protocol.Hash{}) {
+			prunedCount++
+		}
+	}
+	if prunedCount == 0 || prunedCount == len(blocks)-1 {
+		t.Fatalf("%d of %d blocks are pruned, expected only those after the activation", prunedCount, len(blocks)-1)
+	}
+	openFixtureAt(t, memfs.New(), "/data", secrets, largeLimits).catchUp(blocks)
 }
