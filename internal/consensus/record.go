@@ -63,6 +63,11 @@ func decodeRecord(data []byte) (*record, error) {
 	if err := checkLock(saved.RoundPeriod, saved.Justification, saved.Lock, &saved.Commit); err != nil {
 		return nil, fmt.Errorf("vote record is inconsistent: %w", err)
 	}
+	for index := range saved.Retained {
+		if height := saved.Retained[index].block.Header.Height; height != saved.Round {
+			return nil, fmt.Errorf("vote record is inconsistent: a retained block has height %d, expected %d", height, saved.Round)
+		}
+	}
 	return saved, nil
 }
 

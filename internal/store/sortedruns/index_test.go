@@ -136,7 +136,7 @@ func TestFilterRejectsMostAbsentKeysAndALargeRunSyncsInParts(t *testing.T) {
 	}
 }
 
-// FuzzReadRun gives the pages valid checksums, so that unsorted records reach the search.
+// FuzzReadRun gives the pages valid checksums, so that unsorted records reach the search. No run is empty.
 func FuzzReadRun(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{1, 2, 3}, pageBytes), uint16(130), uint64(7))
 	f.Fuzz(func(t *testing.T, data []byte, recordCount uint16, key uint64) {
@@ -144,7 +144,11 @@ func FuzzReadRun(f *testing.F) {
 		file, err := disk.Create("/test-0000000001.run")
 		require.NoError(t, err)
 		require.NoError(t, (&store.Table{File: file, RowBytes: pageBytes}).Write(0, bytes.Clone(data[:len(data)-len(data)%pageBytes])))
-		index := openIndex(t, disk, Options{FanIn: 2}, []RunInfo{{ID: 1, RecordCount: uint64(recordCount), MaxValue: math.MaxUint64}})
+		index, err := Open(disk, "/", Options{Name: "test", FanIn: 2}, []RunInfo{{ID: 1, RecordCount: max(uint64(recordCount), 1), MaxValue: math.MaxUint64}})
+		if errors.Is(err, store.ErrDamaged) {
+			return // The file is too short for recordCount.
+		}
+		require.NoError(t, err)
 		_, listErr := index.ListValues(key, 0, math.MaxUint64, 100)
 		_, _, lastErr := index.FindLastValue(key, key)
 		if err := errors.Join(listErr, lastErr); err != nil && !errors.Is(err, store.ErrDamaged) {
