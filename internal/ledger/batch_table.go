@@ -7,8 +7,11 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// maxRecentBatches bounds the certified batches that can be found without their height.
-const maxRecentBatches = 2048
+// The last maxRecentBatches certified batches can be found without their height, and so can all of the last minRecentBlocks.
+const (
+	maxRecentBatches = 2048
+	minRecentBlocks  = replacedBatchHeights
+)
 
 // batchTable is the one owner of the lifetime of the batches that a manifest may list. A batch stays while
 // any field of its heldBatch refers to it. Only a pending batch keeps its content in memory.
@@ -17,7 +20,8 @@ const maxRecentBatches = 2048
 type batchTable struct {
 	mutex         sync.Mutex
 	batches       map[protocol.Hash]*heldBatch
-	recentOrder   []protocol.Hash // oldest first
+	recentOrder   []protocol.Hash      // oldest first
+	recentLengths [minRecentBlocks]int // of the manifests, by height
 	appliedHeight uint64
 }
 
@@ -161,7 +165,12 @@ func (t *batchTable) markCertified(block *blockRecord) (released []*batchRecord)
 		held.recentCount++
 	}
 	t.recentOrder = append(t.recentOrder, block.Manifest...)
-	for ; len(t.recentOrder) > maxRecentBatches; t.recentOrder = t.recentOrder[1:] {
+	t.recentLengths[t.appliedHeight%minRecentBlocks] = len(block.Manifest)
+	keptCount := 0
+	for _, length := range t.recentLengths {
+		keptCount += length
+	}
+	for ; len(t.recentOrder) > max(keptCount, maxRecentBatches); t.recentOrder = t.recentOrder[1:] {
 		t.batches[t.recentOrder[0]].recentCount--
 	}
 	return t.removeUnreferenced()

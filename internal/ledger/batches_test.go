@@ -31,8 +31,9 @@ func TestRetainedBatchOutlivesTheRecentSet(t *testing.T) {
 	f := newFixture(t, largeLimits)
 	oldest := f.commitBatches(f.buildSmallBatches(protocol.MaxManifestBatches)...).batches[0]
 	f.commitBatches(f.buildSmallBatches(maxRecentBatches - protocol.MaxManifestBatches)...)
+	f.CommitUntil(minRecentBlocks)
 	manifest := protocol.Manifest{oldest.Hash}
-	if !f.RetainBatches(4, manifest) {
+	if !f.RetainBatches(minRecentBlocks+2, manifest) {
 		t.Fatal("the oldest recent batch is missing")
 	}
 	f.commitBatches(f.buildSmallBatches(2)...)
@@ -44,6 +45,18 @@ func TestRetainedBatchOutlivesTheRecentSet(t *testing.T) {
 		t.Errorf("the table has %d batches after the height was applied, expected the %d recent ones", count, maxRecentBatches)
 	}
 	require.Value(f.ReadBatch(1, oldest.Hash))
+}
+
+func TestBatchesOfTheLastBlocksStayBeyondTheRecentCount(t *testing.T) {
+	f := newFixture(t, largeLimits)
+	oldest := f.commitBatches(f.buildSmallBatches(1)...).batches[0]
+	for range 3 {
+		f.commitBatches(f.buildSmallBatches(maxRecentBatches / 2)...)
+	}
+	f.requireBatch(oldest)
+	if f.CommitUntil(minRecentBlocks + 1); f.HasBatch(oldest.Hash) {
+		t.Errorf("a batch of block 1 is held at height %d", minRecentBlocks+1)
+	}
 }
 
 func TestDroppedRetainedBatchLeavesMemoryAndStaysUntilItsHeight(t *testing.T) {
@@ -129,5 +142,18 @@ func TestManifestAboveTheEntryLimitIsInvalidAndTrimmed(t *testing.T) {
 	trimmed := f.TrimManifest(1, manifest)
 	if _, err := f.collectBatches(trimmed, limits); err != nil || len(trimmed) != len(manifest)-1 {
 		t.Errorf("%d batches remain and give error %v, expected %d valid ones", len(trimmed), err, len(manifest)-1)
+	}
+}
+
+// A validator that has the certificate and lacks a batch pulls it by hash.
+func TestEveryBatchOfTheLatestBlocksIsRecent(t *testing.T) {
+	f := newFixture(t, largeLimits)
+	largest := f.commitBatches(f.buildSmallBatches(protocol.HighestBlockBatchCount)...)
+	for range replacedBatchHeights {
+		f.requireBatch(largest.batches[0])
+		f.commitBatches(f.buildSmallBatches(1)...)
+	}
+	if count := len(f.batches.listBatches()); count != maxRecentBatches {
+		t.Errorf("the table has %d batches, expected %d", count, maxRecentBatches)
 	}
 }
