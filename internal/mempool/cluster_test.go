@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,6 +42,7 @@ type cluster struct {
 	// servedBatches are those that the faulty validator gives to anyone who asks.
 	servedBatches map[protocol.Hash][]byte
 	lastID        uint64
+	lagBlockCount atomic.Uint64
 	// certifiedCounts counts the copies of each transaction in certified batches.
 	certifiedCounts map[protocol.TransferKey]int
 }
@@ -75,7 +77,7 @@ func (c *cluster) startValidator(id protocol.ValidatorID) {
 	logger, keys := slog.New(slog.DiscardHandler), c.secrets.Validators[id]
 	opened := require.Value(ledger.Open(vfs.OS{}, filepath.Join(c.t.TempDir(), "data"), c.secrets.Genesis, logger))
 	c.t.Cleanup(func() { require.NoError(c.t, opened.Close()) })
-	pool := mempool.New(mempool.Config{Messenger: c.Transports[id], Fetcher: c.startFetcher(id), Ledger: opened, GetLag: func() uint64 { return 0 }, GetLinkRate: c.Transports[id].GetSendRate, Logger: logger})
+	pool := mempool.New(mempool.Config{Messenger: c.Transports[id], Fetcher: c.startFetcher(id), Ledger: opened, GetLag: c.lagBlockCount.Load, GetLinkRate: c.Transports[id].GetSendRate, Logger: logger})
 	c.t.Cleanup(pool.Close)
 	pool.SetValidators(&c.secrets.Genesis.Snapshot, &mempool.Identity{ID: id, SigningKey: keys.Signing})
 	c.pools, c.ledgers = append(c.pools, pool), append(c.ledgers, opened)

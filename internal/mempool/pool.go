@@ -61,6 +61,7 @@ type Pool struct {
 	gatherTurn  chan time.Time
 	identity    atomic.Pointer[Identity]
 	deliveryErr atomic.Pointer[error]
+	registries  atomic.Pointer[recentRegistries]
 
 	// decoder and received belong to the transport's receive goroutine.
 	decoder  dataplane.Decoder
@@ -107,6 +108,7 @@ func New(config Config) *Pool {
 	}
 	p.core = dataplane.New(coreConfig, 0)
 	p.deliveryErr.Store(new(error))
+	p.recordRegistry()
 	config.Fetcher.Serve(catchup.KindBatch, p.serveBatch)
 	config.Messenger.Handle(transport.Data, p.receiveMessage)
 	p.goroutines.Go(p.runTimer)
@@ -144,6 +146,7 @@ func (p *Pool) SetValidators(snapshot *protocol.Snapshot, identity *Identity) {
 // OnCommit releases the batches of block. The caller calls it for every block, in order, after the ledger has
 // committed it; that includes the blocks of a catch-up.
 func (p *Pool) OnCommit(block *protocol.Block) {
+	p.recordRegistry()
 	p.postEvent(dataplane.LagChanged{BlockCount: p.config.GetLag()})
 	p.postEvent(p.describeBlock(block))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 func TestTransactionSubmittedToSeveralValidatorsIsBatchedOnce(t *testing.T) {
@@ -190,6 +191,36 @@ func TestOperationIsAdmittedWhilePaymentsExhaustTheFirmsQuota(t *testing.T) {
 		c.requireCertifiedOnce(revocation, other)
 		if ingress.GetStatistics().QueuedBytes == 0 {
 			t.Error("the whole flood has left, so the test shows no overtaking")
+		}
+	})
+}
+
+func TestOnlyAKeyThatWasRevokedLongAgoCountsAgainstTheSender(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		key := protocol.FirmKey{Role: protocol.RolePayment, PublicKey: c.signTransfer(1, time.Hour, 1).PublicKey}
+		revocation := &protocol.Transaction{Firm: 1, Expiry: math.MaxInt64, Operation: &protocol.Operation{
+			ID: protocol.TransferID{15: 1}, Kind: protocol.OperationAdministration,
+			Payload: codec.Encode(&protocol.Administration{Actions: []protocol.Action{{Type: protocol.ActionRevokeKey, Key: key}}}),
+		}}
+		require.NoError(t, revocation.Sign(c.network, signature.NewSigner(c.secrets.Firms[1].Administration)))
+		require.NoError(t, c.pools[1].Submit(revocation))
+		c.runRounds(1)
+		countRefusals := func() uint64 {
+			c.broadcastBatch(encodeBatch(c.signTransfer(1, time.Hour, 10)))
+			time.Sleep(time.Second)
+			return c.sumCounter(func(s mempool.Statistics) uint64 { return s.InvalidBatches })
+		}
+		if count := countRefusals(); count != 0 {
+			t.Errorf("%d validators blamed the sender of a batch that was in flight at the revocation, expected 0", count)
+		}
+		c.runRounds(8)
+		c.lagBlockCount.Store(1)
+		if count := countRefusals(); count != 0 {
+			t.Errorf("%d validators that may lack the key's registration blamed the sender, expected 0", count)
+		}
+		c.lagBlockCount.Store(0)
+		if count := countRefusals(); count != faultyID {
+			t.Errorf("%d validators blamed the sender 8 blocks after the revocation, expected %d", count, faultyID)
 		}
 	})
 }

@@ -14,10 +14,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// minUnregisteredBytes: a smaller batch from unregistered keys is no fault, because an honest batcher sends one
-// if a key was just revoked.
-const minUnregisteredBytes = 4096
-
 // jobsPerWorker lets a worker with a backlog verify the signatures of several batches in one call, in which each
 // costs less. See journal/validator-cpu.md.
 const jobsPerWorker = 4
@@ -238,22 +234,11 @@ func (p *Pool) checkBatch(job *dataplane.ValidateBatch) (checkedBatch, error) {
 	if p.config.Ledger.HasBatch(batch.Hash) {
 		return checked, nil
 	}
-	if !job.IsRequired && p.isMostlyUnregistered(batch) {
-		return checkedBatch{}, dataplane.ErrUnregisteredKeys
+	if err := p.checkKeys(batch); err != nil && !job.IsRequired {
+		return checkedBatch{}, err
 	}
 	checked.unverifiedItems = p.listUnverifiedItems(batch, checked.described)
 	return checked, nil
-}
-
-// isMostlyUnregistered needs a majority, because honest validators see key changes at different times.
-func (p *Pool) isMostlyUnregistered(batch *protocol.Batch) bool {
-	registry, byteCount := p.config.Ledger.Head().Registry, 0
-	for index := range batch.Transactions {
-		if transaction := &batch.Transactions[index]; !registry.IsAuthorized(transaction) {
-			byteCount += len(transaction.Encoded)
-		}
-	}
-	return byteCount > max(len(batch.Encoded)/2, minUnregisteredBytes)
 }
 
 // listUnverifiedItems omits the transactions whose signatures this validator checked at submission.
