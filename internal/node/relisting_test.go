@@ -33,6 +33,7 @@ type relistingProposer struct {
 	mutex          sync.Mutex
 	cluster        *nodetest.Cluster // nil until the test starts
 	bodies         map[protocol.Hash]*protocol.Block
+	newBodies      []*protocol.Block // not yet in bodies; the history root also needs those from before the test starts
 	proposalHeight uint64
 }
 
@@ -59,17 +60,17 @@ func (p *relistingProposer) Broadcast(channel transport.Channel, data []byte) {
 func (p *relistingProposer) observeMessage(channel transport.Channel, data []byte, isOutbound bool) (isRevealing bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if channel != transport.Consensus || p.cluster == nil {
+	if channel != transport.Consensus {
 		return false
 	}
 	switch m := require.Value(consensus.DecodeMessage(data)).(type) {
 	case *consensus.Body:
-		p.bodies[m.Block.Header.Hash(p.cluster.Network)] = &m.Block
+		p.newBodies = append(p.newBodies, &m.Block)
 	case *consensus.Proposal:
-		p.bodies[m.Priority.Block] = &m.Body.Block
+		p.newBodies = append(p.newBodies, &m.Body.Block)
 		return m.Priority.Round == p.proposalHeight
 	case *consensus.PrepareVote:
-		if isOutbound && p.proposalHeight == 0 {
+		if isOutbound && p.cluster != nil && p.proposalHeight == 0 {
 			p.proposeChild(m.Block)
 		}
 	case *consensus.Priority:
@@ -83,6 +84,10 @@ func (p *relistingProposer) observeMessage(channel transport.Channel, data []byt
 }
 
 func (p *relistingProposer) proposeChild(parentHash protocol.Hash) {
+	for _, body := range p.newBodies {
+		p.bodies[body.Header.Hash(p.cluster.Network)] = body
+	}
+	p.newBodies = nil
 	network, genesis, parent := p.cluster.Network, p.cluster.Secrets.Genesis, p.bodies[parentHash]
 	if parent == nil || len(parent.Manifest) == 0 {
 		return
