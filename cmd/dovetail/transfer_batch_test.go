@@ -160,3 +160,22 @@ func TestFileIsPaidThroughAValidatorWithoutTheLookupRoute(t *testing.T) {
 	f.expect(sendJanuary+onOtherMachine, exitAlreadyPaid)
 	f.expectPaid("a", "b")
 }
+
+func TestTypographicPunctuationIsTheSameBatchName(t *testing.T) {
+	t.Parallel()
+	f := newPaymentFixture(t)
+	f.writeEqualPayments("a")
+	f.expect(sendJanuary+" --batch ann's-run", 0)
+	for _, name := range []string{"ann's\u2011run", "ann's\u2013run", "ann\u2019s-run"} {
+		f.expect(sendJanuary+onOtherMachine+" --batch "+name, 1, "nothing was sent", `"ann's-run"`)
+	}
+	f.expectPaid("a")
+}
+
+func TestSecondFileIsNotDropped(t *testing.T) {
+	t.Parallel()
+	f := newPaymentFixture(t)
+	f.writeEqualPayments("a")
+	f.expect(sendJanuary+" --file DIR/payments.csv", 1, "is repeated")
+	f.expectPaid()
+}

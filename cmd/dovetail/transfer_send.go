@@ -86,7 +86,13 @@ runs had already paid every row of the file, so that this run paid nothing.`,
 	flags.StringVar(&options.from, "from", "", "`account` to debit, such as F0-1; its firm signs")
 	flags.StringVar(&options.to, "to", "", "`account` to credit")
 	flags.StringVar(&options.currency, "currency", "", "currency `code` of both accounts, such as USD")
-	flags.StringVar(&options.file, "file", "", "CSV `file` of transfers")
+	flags.Func("file", "CSV `file` of transfers", func(path string) error {
+		if flags.Changed("file") { // Keeping only the last one would leave the other unpaid.
+			return errors.New("the flag is repeated, expected one file; run the command once for each")
+		}
+		options.file = path
+		return nil
+	})
 	flags.StringVar(&options.fileOptions.BatchName, "batch", "", "`name` of this payment run, for a file without UUIDs; a new name pays again")
 	flags.IntVar(&options.runOptions.MaxNewRows, "new-rows", 0, "confirm that up to this `number` of rows, edited or added since an earlier run of --batch, are new payments")
 	flags.StringVar(&options.runOptions.RecordDirectory, "batch-dir", "", "`directory` that records the IDs of each --batch (default: dovetail/batches in the user's configuration directory)")

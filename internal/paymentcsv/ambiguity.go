@@ -25,17 +25,35 @@ func (p *parser) checkJoinedRows(line int, cells []string) error {
 	return nil
 }
 
+const ambiguityRemedy = "or confirm the sum with --control-total or a Total row"
+
 // describeAmbiguity returns why the current row may not be the one that its author wrote, or "".
 func (p *parser) describeAmbiguity(cells []string) string {
-	const remedy = "or confirm the sum with --control-total or a Total row"
 	if p.mayBeTruncated(cells) {
-		return fmt.Sprintf("the file ends without a line break, so it may be cut off inside %.40q; if it is complete, end the line, %s", cells[len(cells)-1], remedy)
+		return fmt.Sprintf("the file ends without a line break, so it may be cut off inside %.40q; if it is complete, end the line, %s", cells[len(cells)-1], ambiguityRemedy)
 	}
 	if p.mayHaveSplitAmount(cells) {
 		index := p.indexes[roleAmount]
-		return fmt.Sprintf("%s,%s could be one amount, or an amount and the column %.40q; put the amount in quotes, %s", cells[index], cells[index+1], p.header[index+1], remedy)
+		return fmt.Sprintf("%s,%s could be one amount, or an amount and the column %.40q; put the amount in quotes, %s", cells[index], cells[index+1], p.header[index+1], ambiguityRemedy)
 	}
 	return ""
+}
+
+// mayBeComment reports whether the current row starts as a line that its author has commented out.
+func (p *parser) mayBeComment(cells []string) bool {
+	return strings.HasPrefix(strings.TrimSpace(cells[0]), "#") && !p.isQuoted(0)
+}
+
+// addCommentAmbiguities skips a file in which every row starts with #, because that is then a part of its first column.
+func (p *parser) addCommentAmbiguities() {
+	if len(p.commentIndexes) == len(p.rows) {
+		return
+	}
+	for _, index := range p.commentIndexes[:min(len(p.commentIndexes), MaxLineErrors)] {
+		row := &p.rows[index]
+		p.ambiguities[row.Transfer.Currency] = append(p.ambiguities[row.Transfer.Currency],
+			LineError{row.Line, "the row starts with # and others do not, but a payment file has no comments; delete the row, or to pay it put its first value in quotes, " + ambiguityRemedy})
+	}
 }
 
 // isQuoted reports whether the cell at index of the current row starts with a quote, on the row's last line.

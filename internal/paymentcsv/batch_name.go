@@ -25,15 +25,28 @@ func CleanBatchName(name string) string {
 	}, name)), " ")
 }
 
+// foldPunctuation undoes the replacements of word processors and mail programs.
+func foldPunctuation(name string) string {
+	return strings.Map(func(character rune) rune {
+		switch {
+		case unicode.Is(unicode.Dash, character):
+			return '-'
+		case unicode.Is(unicode.Quotation_Mark, character):
+			return '\''
+		}
+		return character
+	}, name)
+}
+
 // DeriveMarkerID returns the ID of the marker of run number runIndex of a batch. It is the same for names that differ only in
 // case, spacing or Unicode form.
 func DeriveMarkerID(batchName string, runIndex int) protocol.TransferID {
-	folded := cases.Fold().String(CleanBatchName(norm.NFKC.String(batchName)))
+	folded := cases.Fold().String(CleanBatchName(foldPunctuation(norm.NFKC.String(batchName))))
 	return deriveID("payment-file-marker", binary.BigEndian.AppendUint32(nil, uint32(runIndex)), []byte(folded))
 }
 
-// ListOtherSpellings returns the usual other ways to type name: each word in lowercase, capitalized or in uppercase, and a stray
-// space or carriage return.
+// ListOtherSpellings returns the usual other ways to type name: each word in lowercase, capitalized or in uppercase, ASCII
+// punctuation, and a stray space or carriage return.
 func ListOtherSpellings(name string) (spellings []string) {
 	clean := CleanBatchName(name)
 	variants, wordCount := []string{""}, 0
@@ -55,7 +68,7 @@ func ListOtherSpellings(name string) (spellings []string) {
 		}
 		variants, rest = extended, rest[length:]
 	}
-	for _, variant := range append(variants, clean, strings.ToUpper(clean)) {
+	for _, variant := range append(variants, clean, foldPunctuation(clean), strings.ToUpper(clean)) {
 		spellings = append(spellings, variant, variant+" ", " "+variant, variant+"\r")
 	}
 	slices.Sort(spellings)

@@ -125,6 +125,8 @@ type parser struct {
 	hasKeys     atomic.Bool
 	// ambiguities has, by currency, the defects that a matching control total rules out.
 	ambiguities map[protocol.Currency]LineErrors
+	// commentIndexes has the indexes of the rows for which mayBeComment holds.
+	commentIndexes []int
 }
 
 // Read reads a whole payment file. If any row is invalid, the error is LineErrors.
@@ -152,6 +154,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 	if len(p.rows) == 0 {
 		return nil, fmt.Errorf("the file has no row below the header on line %d", columns.headerLine)
 	}
+	p.addCommentAmbiguities()
 	if err := p.checkControls(); err != nil {
 		return nil, err
 	}
@@ -170,7 +173,8 @@ type record struct {
 	line  int
 	cells []string
 	// ambiguity is the result of describeAmbiguity.
-	ambiguity string
+	ambiguity    string
+	mayBeComment bool
 	// syntaxErr is a defect of the row's fields, and transferErr one of their values.
 	syntaxErr, transferErr error
 	transfer               protocol.Transfer
@@ -221,7 +225,7 @@ func (p *parser) splitRecords(records []record) ([]record, error) {
 		if len(cells) > len(p.header) {
 			next.syntaxErr = fmt.Errorf("the row has %d fields, but the header has %d; quote any value that contains %q", len(cells), len(p.header), p.delimiter)
 		} else if next.syntaxErr = p.checkJoinedRows(next.line, cells); next.syntaxErr == nil {
-			next.ambiguity = p.describeAmbiguity(cells)
+			next.ambiguity, next.mayBeComment = p.describeAmbiguity(cells), p.mayBeComment(cells)
 		}
 		records = append(records, next)
 	}
@@ -267,6 +271,9 @@ func (p *parser) addRow(current *record) error {
 	}
 	if current.ambiguity != "" && len(p.ambiguities[transfer.Currency]) < MaxLineErrors {
 		p.ambiguities[transfer.Currency] = append(p.ambiguities[transfer.Currency], LineError{line, current.ambiguity})
+	}
+	if current.mayBeComment {
+		p.commentIndexes = append(p.commentIndexes, len(p.rows))
 	}
 	row := Row{Line: line, Transfer: transfer, CopiedCells: p.copyCells(cells)}
 	if p.getCell(cells, roleDate) != "" {

@@ -248,3 +248,14 @@ func TestResultsRepeatOtherColumnsAsText(t *testing.T) {
 		t.Errorf("results are %q, %v, expected %q", output.String(), err, expected)
 	}
 }
+
+func TestRowThatMayBeCommentedOutIsRefused(t *testing.T) {
+	const header, row = "id,from,to,currency,amount_minor\n", "," + rowStart + "5\n"
+	checkReadCases(t, []readCase{
+		{header + "A" + row + "#B" + row, Options{}, "line 3: the row starts with #"},
+		{header + "# A" + row + "B" + row, Options{}, "line 2: the row starts with #"},
+		{header + "A" + row + "#B" + row, Options{ControlTotals: []string{"10"}}, "rows 5 ;5 ;"},
+		{header + "A" + row + `"#B"` + row, Options{}, "rows 5 ;5 ;"},
+		{header + "#A" + row + "#B" + row, Options{}, "rows 5 ;5 ;"},
+	})
+}
