@@ -100,11 +100,11 @@ background migration of version 1's change log went away with that: the index is
 
 ## Result
 
-From an empty disk to voting with 30 million transfers: 14.0 and 11.4 s, at load averages of 31 and 70. The earlier 71 to 82 s were measured at
-90 to 150 and not repeated, so the fair comparison is of bytes: 608 to 648 MB against 2,040. The download runs at 80 to 90 MB/s of the link's
+From an empty disk to voting with 30 million transfers: 14.0, 11.4 and 11.3 s, at load averages of 31, 70 and 44. The earlier 71 to 82 s were measured at
+90 to 150 and not repeated, so the fair comparison is of bytes: 608 to 648 MB against 2,040. The download runs at 78 to 90 MB/s of the link's
 125; it was not profiled.
 
-The source's p99 is 2.36 to 2.38 s before the other validator has ever connected, and 2.06 to 2.09 s during and after the sync, also once
+The source's p99 is 2.36 to 2.41 s before the other validator has ever connected, and 2.06 to 2.09 s during and after the sync, also once
 that validator has stopped. The earlier runs show the same step. Its cause is unknown, so the later phase is the baseline.
 
 ## Upkeep
