@@ -13,7 +13,8 @@
 | The head is shown | 12 | 12 |
 | The lag is at most one block | 18 | 19 |
 
-The host was 38% busy before and 87% after, so the two columns understate any gain. Handshakes, the first suspect, take about a second, and by their
+The host was 38% busy before and 87% after, and the data plane then returned to the broadcast at three blocks. With six, on a host that was 34% busy,
+`catch_up_ms` is 10.9 s, against 13.3 s before: one run each. The case of 1,000 validators has not been run again. Handshakes, the first suspect, take about a second, and by their
 pacing 1.3 s among 1,000 validators. Ordering them by stake was not built: 500 validators would then ask the largest ones at the same moment.
 
 **The last blocks are the cause.** A block's download takes 4 to 6 s under jitter: the block, a delegation to a sibling, the sibling's download and the

@@ -147,6 +147,11 @@ func (t *Transport) drainQueue(queueDelay time.Duration, now instant) {
 	control, pacer, train := &t.rate, &t.pacer, t.rate.sample.trains[0]
 	interval, growth := train.sentAt-control.previous.sentAt, max(queueDelay-control.previousQueueDelay, 0)
 	carriedRate := int(linkShare * float64(train.sentBytes-control.previous.sentBytes) / (interval + growth).Seconds())
+	// A sender that is not busy shares the queue with others, and a lower rate would only delay its own bursts.
+	minRate := min(pacer.bytesPerSecond, initialSendBytesPerSecond)
+	if float64(train.sentBytes-control.previous.sentBytes) > busyShare*float64(minRate)*interval.Seconds() {
+		minRate = minSendBytesPerSecond
+	}
 	if queueDelay > maxPause/2 {
 		carriedRate = 0 // The queue may be full, and then hides the excess.
 	}
@@ -155,7 +160,7 @@ func (t *Transport) drainQueue(queueDelay time.Duration, now instant) {
 	control.sample.jitter = max(control.sample.jitter, min(queueDelay, maxPause))
 	control.undrainedRate, pacer.pausedUntil = pacer.bytesPerSecond, now+min(pause, maxPause)
 	control.pulseDue, control.pulseInterval = pacer.pausedUntil+minPulseInterval, minPulseInterval
-	pacer.setRate(max(min(carriedRate, pacer.bytesPerSecond), pacer.bytesPerSecond/2, minSendBytesPerSecond), now)
+	pacer.setRate(max(min(carriedRate, pacer.bytesPerSecond), pacer.bytesPerSecond/2, minRate), now)
 }
 
 // evaluatePulse raises the rate to what the pulse has proved.
