@@ -61,7 +61,8 @@ What each step changed, in `TestSendingRate*`, over 8 to 40 runs of each case:
   pulses, and a fall when a padded ping is lost, keep it from staying low, which the earlier rule also achieved. A loss report from receivers would bound it.
 - **A miss:** under jitter, the first backlog on a link above about 400 Mbit/s needs 3 to 6 s to find its rate. More filler would cost 1,000 processes on one host too much.
 - Behind the overloaded shared links of `site-restart-48.json`, rates fell to 4 MB/s in validators that did not cause the queue. A rate now falls below the initial one only
-  if over 60% of it was used. That rule's effect on the scenario is not measured. Before it, a shortened run had a p99 of 16 s, and 10 s with a fixed 23 MB/s, on a host that was 95% busy.
+  if over 60% of it was used. Before that rule, a shortened run had a p99 of 16 s, and 10 s with a fixed 23 MB/s, on a host that was 95% busy. After it, at 75%, the p99
+  was 2.9 s with no drop. The rule's own gain is not separated from the host's load.
 - At 10 Gbit/s under jitter, a replay window of 1,984 packets would reject most late packets, so it now grows with the packet rate.
 
 ## The cost
