@@ -52,6 +52,9 @@ func TestValidatedBlockKeepsItsBatchesUntilItIsApplied(t *testing.T) {
 		first := addBatches(t, n, network, 1, count)
 		applyBlock(validateChild(first))
 		applyBlock(validateChild(addBatches(t, n, network, 1+count, count)))
+		// Every batch of the last four blocks is recent, so the parent must be the fifth block.
+		applyBlock(validateChild(nil))
+		applyBlock(validateChild(nil))
 		parent := validateChild(addBatches(t, n, network, 1+2*count, 2))
 		dropped := addBatches(t, n, network, 1+3*count, 1)[0]
 		child := validateChild(protocol.Manifest{first[0], dropped})
