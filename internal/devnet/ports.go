@@ -6,14 +6,22 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"sync"
 )
 
-// The range lies below Linux's ephemeral ports, so no outgoing connection takes the port of a
-// stopped validator.
+// The range, and the range of lock ports that follows it, lie below Linux's ephemeral ports, so no outgoing
+// connection takes the port of a stopped validator.
 const (
 	minimumPort     = 10000
-	portRangeLength = 22000
+	portRangeLength = 11000
 )
+
+// portLocks has a UDP socket at port+portRangeLength for each reserved port. The sockets stay open until the process
+// ends, so no other reservation, in any process, takes the port while its validator starts or restarts.
+var portLocks struct {
+	mutex   sync.Mutex
+	sockets []io.Closer
+}
 
 // Reservation holds loopback ports that are free for both TCP and UDP.
 type Reservation struct {
@@ -30,22 +38,31 @@ func ReserveAddresses(count int) (*Reservation, error) {
 		if len(reservation.Addresses) == count {
 			return reservation, nil
 		}
-		lastErr = reservation.reserve(fmt.Sprintf("127.0.0.1:%d", minimumPort+offset))
+		lastErr = reservation.reservePort(minimumPort + offset)
 	}
 	reservation.Release()
 	return nil, errors.Join(fmt.Errorf("found %d free loopback ports, expected %d", len(reservation.Addresses), count), lastErr)
 }
 
-func (r *Reservation) reserve(address string) error {
-	listener, err := net.Listen("tcp", address)
+func formatLoopbackAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+func (r *Reservation) reservePort(port int) error {
+	lock, err := net.ListenPacket("udp", formatLoopbackAddress(port+portRangeLength))
 	if err != nil {
 		return err
+	}
+	address := formatLoopbackAddress(port)
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return errors.Join(err, lock.Close())
 	}
 	socket, err := net.ListenPacket("udp", address)
 	if err != nil {
-		listener.Close()
-		return err
+		return errors.Join(err, listener.Close(), lock.Close())
 	}
+	portLocks.mutex.Lock()
+	defer portLocks.mutex.Unlock()
+	portLocks.sockets = append(portLocks.sockets, lock)
 	r.Addresses, r.sockets = append(r.Addresses, address), append(r.sockets, listener, socket)
 	return nil
 }
