@@ -78,6 +78,8 @@ func TestEnvelopeThatContradictsItsDocumentIsRefused(t *testing.T) {
 			{editMessage(message, "BBBBUS33XXX", "ZZZZUS33XXX", "<CreDt>", "<BizSvc>swift.cbprplus.02</BizSvc><CreDt>"), "has To ZZZZUS33XXX"},
 			{editMessage(message, "<CreDt>", "<BizSvc>swift.cbprplus.adv.02</BizSvc><CreDt>"), "advice"},
 			{buildEnvelope("", document+document), "two Document"}, {buildEnvelope("", header+document), "two AppHdr"}, {buildEnvelope("", ""), "expected a Document"},
+			{"<Xchg><PyldDesc>" + document + "</PyldDesc><Pyld>" + document + "</Pyld></Xchg>", "inside PyldDesc"},
+			{"<Xchg><PyldDesc>" + buildApplicationHeader("02", "pacs.008.001.09", "<CpyDplct>COPY</CpyDplct>") + "</PyldDesc><Pyld>" + document + "</Pyld></Xchg>", "inside PyldDesc"},
 			{header + document, "need an envelope"}, {buildEnvelope("", "<Hold>true</Hold>"+document), "unknown element Hold"},
 			{buildEnvelope("<CpyDplct>copy</CpyDplct>", document), "CpyDplct"}, {buildEnvelope("<CpyDplct>DUPL</CpyDplct><CpyDplct>COPY</CpyDplct>", document), "repeats"},
 			{editMessage(message, "head.001.001.02", "head.001.001.09"), "namespace"},

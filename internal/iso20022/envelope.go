@@ -76,6 +76,9 @@ func (e *Envelope) readWrapper(wrapper *element) error {
 		case child.name == "AppHdr":
 			e.header = child
 		case e.isTransportElement(wrapper, child):
+			if child.countElements("Document")+child.countElements("AppHdr") > 0 {
+				return fmt.Errorf("the envelope has a Document or an AppHdr inside %s, expected only a description of the transport", child.name)
+			}
 		case len(child.children) == 0:
 			return fmt.Errorf("the envelope %.40s has the unknown element %.40s", e.root.name, child.name)
 		default:
