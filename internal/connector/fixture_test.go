@@ -236,3 +236,18 @@ func TestSchemaValidationRejectsAnInvalidDocument(t *testing.T) {
 		t.Error("a pacs.008 without ChrgBr is valid")
 	}
 }
+
+// The skipped subtests name the messages that the other tests write or deliver without validating them.
+func TestSchemaOfEachMessageIsAvailable(t *testing.T) {
+	for name := range strings.FieldsSeq(`pacs.002.001.10 pacs.002.001.11 pacs.004.001.10 pacs.008.001.08 pacs.008.001.09 pacs.009.001.09
+		camt.052.001.08 camt.053.001.08 camt.054.001.08 head.001.001.02`) {
+		t.Run(name, func(t *testing.T) {
+			if err := schematest.CheckAvailability(name); err != nil {
+				t.Skipf("no test validates this message: %v", err)
+			}
+			if schematest.Validate([]byte(`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:`+name+`"></Document>`)) == nil {
+				t.Error("an empty Document is valid")
+			}
+		})
+	}
+}
