@@ -1,5 +1,61 @@
 # The tests of the known faults
 
+The question: does each known fault have a passing test with its input? There were two lists, whose row numbers are unrelated.
+
+## Faults of ec07d0b
+
+A model that wrote none of the fixes read the tests' assertions against each row, and ran the Go tests. It read the browser tests of section G, and did not run them.
+It did not run the existing tests against ec07d0b. F4 was not checked.
+
+| Row | Tests | Package | Limit of the coverage |
+| --- | --- | --- | --- |
+| A1 | `TestOpenPaymentWithOtherContentIsNoConflict` | `internal/connector` | JSON only. The promise check's `connector` workload has the concurrent load, also of messages |
+| A2 | `TestStatusRequestNeverRejectsAPaymentInFlight`, `TestPayeeGetsTheStatusOfAnIncomingPayment` | `internal/connector` | |
+| A3 | `TestSettledReturnIsNotRefusedAtALaggingValidator` | `internal/connector` | |
+| A4 | `TestTransactionsAreTheSameIfTheirMeaningIs` | `internal/connector` | |
+| A5 | `TestIdentifiersOfAnAgentMustAgree` | `internal/connector` | |
+| A6 | `TestConditionOfSettlementIsHonoredOrRefused` | `internal/connector` | |
+| A7 | `TestPayeeGetsOnlyWhatWasParsed` | `internal/connector` | |
+| A8 | `TestAmbiguousKeyPaysNothing` | `internal/connector` | |
+| A9 | `TestNextPayrollUnderTheSameIDsIsNotPaidInPart`, `TestPrepareRefusesTheNextPayrollUnderTheSameUUIDs` | `cmd/dovetail`, `internal/paymentrun` | The second was added by this review |
+| A10 | `TestAnotherSpellingOfTheBatchNamePaysNothing`, `TestTypographicPunctuationIsTheSameBatchName` | `cmd/dovetail` | The second was added by this review |
+| A11 | `TestChangedFileIsPaidOnceAfterItsRecordIsLost`, `TestRecordAndItsNewDirectoriesAreSynced` | `cmd/dovetail`, `internal/paymentrun` | A run through a command or validator of ec07d0b leaves no marker, so the fault remains there |
+| A12 | `TestAmountIsNeverWrittenInTheWrongUnit` | `internal/connector` | The table is the project's own. The test pins five exponents |
+| A13 | `TestAmbiguousIdentificationIsRefusedByName` | `internal/connector` | Both inputs are refused with `CH21`, not paid |
+| A14 | `TestPaymentsFromOneAccountSettleInRequestOrder` | `internal/connector` | No other sender uses the account. One that empties it can still change which rows fail |
+| B1 | `TestFundingHasItsIDAndReference`, `TestAgentFundsOnceAndSeesItsLimit` | `internal/connector` | The first tests only the camt.054 encoder. This review made the second read camt.053 and camt.054 from a ledger |
+| B2 | `TestEachIdentifierFindsItsPayment`, `TestMessageDoesNotAnswerForAnUnusedKey` | `internal/connector` | `GET` has the outcome in `message`; see [payment-review.md](payment-review.md) |
+| B3 | `TestPaymentOutlivesAChangeOfTheRoutingTable` | `internal/connector` | |
+| B4 | `TestGeneratedMessageCanBeReturnedByMirroringIt` | `internal/connector` | |
+| B5 | `TestUndecidedPaymentHasNoSuccessStatus`, `TestOpenPaymentWithOtherContentIsNoConflict` | `internal/connector` | |
+| C1 | `TestEveryStoredByteIsChargedToItsSigner` | `internal/ledger` | 160 transactions, not 151 MiB |
+| C2 | `TestEveryStoredByteIsChargedToItsSigner`, `TestCopiesOfTransfersArePrunedAndAValidatorCatchesUpOnTheStoredBlocks` | `internal/ledger`, `internal/node` | |
+| C3 | `TestKeySearchGainsNoSeatsUnderAFallbackSeedFromVersion3` | `sortition` | It also shows the fault in version 2 |
+| C4 | `TestValidatorThatFillsBatchesForwardsOnlyToAnElectedBatcher` | `internal/dataplane` | **No test has the row's input.** Version 3 elects no batcher, and this test shows that a heartbeat is then ignored. It sets the flag itself, and not through the version |
+| C5 | `TestNewBlockAfterAHaltMustHaveARecentTimestamp` | `internal/consensus` | |
+| C6 | `TestProposalsThatAreNotCertifiedDoNotMoveTheClockOffset` | `internal/consensus` | It checks the offset, not the gaps |
+| C7 | `TestMidEpochHandoffDoesNotDelayCheckpointSync` | `internal/node` | |
+| D1 | `TestOtherLocalUserReadsOnlyPublicRoutesAndMetrics` | `internal/api` | It lists another user as the operator, and does not change its own |
+| D2 | `TestReferenceIsNotSentInPlaintextByDefault`, `TestOnlyTheTwoFirmsReadAReference` | `cmd/dovetail` | The statement is of the command's own payments, in the connector's format |
+| D3 | `TestDocumentedBackupAndRestoreOmitTheVotes` | `e2e` | |
+| E1 | `TestExcessIsRefusedAtOnceAndTheBudgetIsReturned`, `TestWorkIsBoundedByTheSizeOfTheDocument` | `internal/connector`, `internal/iso20022` | They check the budget and allocations. Only `BenchmarkConnectorMemory` checks the process's memory. The three inputs in turn, at one connector, peaked at 623 MiB in one run |
+| E2 | `TestWorkIsBoundedByTheSizeOfTheDocument` | `internal/iso20022` | A pacs.004, whose header takes the same code; allocation stands for CPU time |
+| E3 | `TestIdleClientPaysThroughAFallbackAfterItsValidatorStops` | `client` | The client against a model of validators, without a connector |
+| E4 | `TestReadinessFollowsTheValidators`, `TestUnsupportedVersionWarnsBeforeItIsActive` | `internal/connector` | |
+| E5 | `TestFullMessagesPassRoutersWithASmallMTUAndNoICMP` | `internal/transport` | It needs network namespaces |
+| E6 | `TestCheckpointsThatAllValidatorsLostAreRebuiltFromTheLog`, `TestDamagedChunkIsCountedUntilItsRepair` | `internal/node`, `internal/ledger` | Neither measures the pauses of catch-up |
+| E7 | `TestDefaultsLetOneFirmSendThePeakAndTheCapacityScenarios`, `TestFirmBeyondItsAllowanceIsRateLimitedAtEveryValidator` | `internal/ledger/execution`, `internal/node` | The rate is checked by arithmetic, not under load. The second checks the alert's metric |
+| E8 | `TestExpiringCertificateHasAMetricAStatusLineAndALogLine` | `e2e` | |
+| E9 | `TestDiagnosisOfAnEmptyValidatorDoesNotAdviseAbandoningTheBeaconKey` | `internal/node` | |
+| G1 | `checkFrozenValidator`, `checkTemporaryHalt`, `checkHalt` | `typescript/test/browser` | |
+| G2 | `checkTemporaryHalt` | `typescript/test/browser` | 2,001 transfers |
+| G3 | `checkConnectorPayment`, `checkSlowLookup`, `checkTemporaryHalt` | `typescript/test/browser` | |
+| G4 | `checkConnectorPayment` | `typescript/test/browser` | |
+| G5 | `checkQuorumWarning`, `checkWarnings`, `checkFrozenValidator` | `typescript/test/browser` | |
+| G6 | `checkFilterAndFailedPoll`, `checkPhone` | `typescript/test/browser` | |
+
+## Faults of the earlier list
+
 The question: does each known fault of sections A to F have a test that would fail if the fault returned? F4 was not
 checked. A model read the tests' assertions against each row. Only D3 and F5 were also checked with a mutation.
 
@@ -63,14 +119,14 @@ checked. A model read the tests' assertions against each row. Only D3 and F5 wer
 | | `TestCertificateHasNoCommitteeAfterItsCommitFromVersion2` | `internal/consensus` |
 | F6 | `TestMistypedCurrencyIsRefusedAndAccountsCanBeClosed` | `e2e` |
 
-## Gaps that were closed
+### Gaps that were closed
 
 | Row | Gap | Change |
 | --- | --- | --- |
 | D3 | The worker limit was tested for feed pages only. The fault's event streams could bypass it | `TestEventStreamReplaysHistoryOnlyOnAWorker`, which does not pass if event streams take no worker |
 | C3 | Only the API's refusal was tested, and not `transfer feed --follow` | One more command in `TestPaymentCommands` |
 
-## Limits of the coverage
+### Limits of the coverage
 
 - B1: the test with real validators needs `-relisting`, which `.ci/run` passes. The other two always run.
 - D1: the test clears `request.TLS` in a handler. It sends no HTTP/2 frame with `:scheme: http`.

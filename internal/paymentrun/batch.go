@@ -8,13 +8,18 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-const maxListedLines = 10
+const (
+	maxListedLines = 10
+	// maxResumeDelay is shorter than the interval of a daily payroll.
+	maxResumeDelay = 12 * time.Hour
+)
 
 // checkRemovedRows refuses a file that lacks a payment of its batch. One of its rows may be that payment after an edit.
 // alternative is as in matchRowsAndAlternatives.
@@ -79,6 +84,24 @@ func (r *Run) checkNewRows(record batchRecord) error {
 	return fmt.Errorf("%d rows %s (lines %s). They would be paid, and the %d rows that earlier runs paid would not. %s. "+
 		"If it continues those runs, check that none of these rows replaces a paid row, and confirm with --new-rows %[1]d",
 		len(lines), cause, formatLines(lines), paidCount, newBatchAdvice)
+}
+
+// checkLateRows is checkNewRows for a file of UUIDs without a record or a marker. Only the age of its paid rows tells a resumed
+// run from the next payroll under the same UUIDs.
+func (r *Run) checkLateRows(ledgerTime time.Time) error {
+	if r.recordName != "" {
+		return nil
+	}
+	lastRowTime := r.getLastRowTime()
+	if lastRowTime.IsZero() || ledgerTime.Sub(lastRowTime) <= maxResumeDelay {
+		return nil
+	}
+	lines := r.listUnrecordedLines(batchRecord{})
+	if len(lines) <= r.options.MaxNewRows {
+		return nil
+	}
+	return fmt.Errorf("only %d rows would be paid (lines %s), because the UUIDs of the others have had their results since %s. If those are new payments, give them new UUIDs. "+
+		"If the file continues that run, confirm with --new-rows %[1]d", len(lines), formatLines(lines), lastRowTime.UTC().Format(time.RFC3339))
 }
 
 func (r *Run) hasCertifiedRow() bool {

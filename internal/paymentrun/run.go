@@ -107,6 +107,9 @@ func (r *Run) Prepare(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if err := r.checkLateRows(ledgerTime); err != nil {
+			return err
+		}
 		if r.options.IsDryRun || ledgerTime.After(deadline) {
 			r.retryMarkers = r.listRetryMarkers(ledgerTime)
 			break
