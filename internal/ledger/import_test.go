@@ -247,18 +247,8 @@ func TestSyncSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
 	h, disk, random := newVariedHistory(t), memfs.New(), rand.New(rand.NewPCG(5, 5))
 	expected, f := describeAnswers(t, h.fixture), h.openDisk(disk)
 	f.catchUp(h.blocks[:6])
-	var mutex sync.Mutex
 	var images []crashImage
-	disk.SetHook(func(operation, path string) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		image := disk.Crash(random)
-		if len(images)%4 == 0 {
-			image = disk.Kill()
-		}
-		images = append(images, crashImage{disk: image, description: fmt.Sprintf("image %d, before %s of %s", len(images), operation, path)})
-		return nil
-	})
+	recordCrashImages(disk, random, &images)
 	h.importCheckpoint(f)
 	require.NoError(t, f.Close())
 	f = h.openDisk(disk)
@@ -470,4 +460,19 @@ func TestCheckpointCostFollowsWhatChanged(t *testing.T) {
 	if after := h.checkpoints.GetLogEnd().Prefix; after.ChunkCount != before.ChunkCount+1 || after.ByteCount > before.ByteCount+1000 {
 		t.Errorf("a checkpoint of empty blocks goes from %+v to %+v, expected one chunk under 1,000 bytes", before, after)
 	}
+}
+
+// recordCrashImages appends to images what a power loss or a kill before each later operation on disk would leave.
+func recordCrashImages(disk *memfs.FS, random *rand.Rand, images *[]crashImage) {
+	var mutex sync.Mutex
+	disk.SetHook(func(operation, path string) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		image := disk.Crash(random)
+		if len(*images)%4 == 0 {
+			image = disk.Kill()
+		}
+		*images = append(*images, crashImage{disk: image, description: fmt.Sprintf("image %d, before %s of %s", len(*images), operation, path)})
+		return nil
+	})
 }

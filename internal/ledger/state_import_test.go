@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"sync"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/ledger/execution"
@@ -83,20 +82,10 @@ func TestStateImportSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
 	h, random := newLongHistory(t), rand.New(rand.NewPCG(7, 7))
 	expected, f := describeHistory(t, h.fixture), h.openEmpty()
 	f.catchUp(h.blocks[:62])
-	var mutex sync.Mutex
 	var images []crashImage
 	disk := f.disk
 	require.NoError(t, f.Close())
-	disk.SetHook(func(operation, path string) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		image := disk.Crash(random)
-		if len(images)%4 == 0 {
-			image = disk.Kill()
-		}
-		images = append(images, crashImage{disk: image, description: fmt.Sprintf("image %d, before %s of %s", len(images), operation, path)})
-		return nil
-	})
+	recordCrashImages(disk, random, &images)
 	h.importCheckpoint(f)
 	disk.SetHook(nil)
 	for index, image := range images {
