@@ -27,7 +27,12 @@ const (
 func (p *payer) scheduleCommit(admitted *admission) {
 	if p.uncommitted = append(p.uncommitted, admitted); len(p.uncommitted) == 1 {
 		interval := min(time.Duration(len(p.open))*commitIntervalPerPayment, maxCommitInterval)
-		time.AfterFunc(time.Until(p.commitTime.Add(interval)), p.commitAdmissions)
+		// Under testing/synctest, Go's race detector crashes if two goroutines start expired timers at once.
+		if delay := time.Until(p.commitTime.Add(interval)); delay > 0 {
+			time.AfterFunc(delay, p.commitAdmissions)
+		} else {
+			go p.commitAdmissions()
+		}
 	}
 }
 
