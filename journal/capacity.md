@@ -53,3 +53,5 @@ already carried 250,000/s, so the part of each in that rate is unknown.
   overload. The first suspect: the refusal before the body needs every firm of the caller to lack capacity, and the lab calls as the operator of all firms, so each
   refused transfer is decoded, looked up and answered on a line of its own. The second is the 45,000 to 76,000 reassigned shards.
 - **`capacity-4` needs 3.5 cores.** Shortened runs showed 2.9 to 3.0, which I first took for a pass, but a larger part of their mean is the low first phase.
+- **The CPU time at 4,000/s has not changed:** 1.00 times that of ec07d0b, and 0.69 with 16 to a signature. In a profile with 16 (shared, elected batchers), system
+  calls took 18%, wake-ups 8%, a batch's arrival in the ledger 12%, and signatures 6%. No change here addressed the first two.
