@@ -9,13 +9,11 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/internal/devnet"
-	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/require"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/sortition"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -54,16 +52,19 @@ func newRandomTransfer(source *rand.ChaCha8, payer protocol.FirmID) protocol.Tra
 	return transfer
 }
 
-// generateBatch leaves the signatures zero. A block's certificate covers them, so no validator checks them again.
+// generateBatch signs its transactions, because a validator that gets a block through consensus verifies them.
 func generateBatch(secrets *devnet.Network, network protocol.Network, source *rand.ChaCha8, transferCount int) *protocol.Batch {
 	var encoded [][]byte
 	for ; transferCount > 0; transferCount -= historyTransactionTransfers {
 		firm := protocol.FirmID(len(encoded) % 2)
-		transaction := protocol.Transaction{NetworkTag: network.Tag(), Firm: firm, PublicKey: keys.GetPublicKey(secrets.Firms[firm].Payment), Expiry: math.MaxInt64}
+		transaction := protocol.Transaction{Firm: firm, Expiry: math.MaxInt64}
 		for range min(transferCount, historyTransactionTransfers) {
 			transaction.Transfers = append(transaction.Transfers, newRandomTransfer(source, firm))
 		}
-		encoded = append(encoded, codec.Encode(&transaction))
+		if err := transaction.Sign(network, secrets.Firms[firm].Payment); err != nil {
+			panic(err)
+		}
+		encoded = append(encoded, transaction.Encoded)
 	}
 	return require.Value(protocol.ParseBatch(network, protocol.EncodeBatch(encoded)))
 }
