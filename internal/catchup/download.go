@@ -41,6 +41,7 @@ type download struct {
 	requestType messageType
 	state       downloadState
 	startedAt   Instant
+	isRetry     bool
 	// duration is the time for each segment, once the download is complete.
 	duration time.Duration
 
@@ -89,6 +90,9 @@ func (c *Core) startDownload(f *fetch, from *source, l *lane, requestType messag
 	c.downloads[d.id], f.downloads = d, append(f.downloads, d)
 	f.attemptCount++
 	from.downloadCount++
+	if d.isRetry = f.wasRefused && !f.isHistory(); d.isRetry {
+		c.getFlowSources(f).retryCount++
+	}
 	c.sendRequest(d)
 }
 
@@ -96,6 +100,9 @@ func (c *Core) removeDownload(d *download) {
 	d.setAwaitedCount(0)
 	d.state, d.chunks = downloadRemoved, nil
 	d.source.downloadCount--
+	if d.isRetry {
+		c.getFlowSources(d.fetch).retryCount--
+	}
 	delete(c.downloads, d.id)
 	d.fetch.downloads = slices.DeleteFunc(d.fetch.downloads, func(other *download) bool { return other == d })
 }

@@ -94,14 +94,15 @@ type fetchTable struct {
 	lastSequence     uint64
 	timers           fetchHeap
 	// meanObjectBytes has the moving average of each kind's valid objects.
-	meanObjectBytes         map[Kind]int
-	siblingLane, remoteLane *lane
+	meanObjectBytes                      map[Kind]int
+	siblingLane, remoteLane, pendingLane *lane
 }
 
 func newFetchTable(random *rand.Rand) fetchTable {
 	return fetchTable{
 		requestedFetches: make(map[FetchID]*fetch), checkedFetches: make(map[TaskID]*fetch), downloads: make(map[uint32]*download),
-		lastDownloadID: random.Uint32(), meanObjectBytes: make(map[Kind]int), siblingLane: newLane(), remoteLane: newLane(),
+		lastDownloadID: random.Uint32(), meanObjectBytes: make(map[Kind]int),
+		siblingLane: newLane(), remoteLane: newLane(), pendingLane: newLane(),
 	}
 }
 
@@ -113,7 +114,7 @@ func (t *fetchTable) getMeanBytes(kind Kind) int {
 }
 
 func (t *fetchTable) getFetchDeadline() Instant {
-	deadline := min(t.siblingLane.getDeadline(), t.remoteLane.getDeadline())
+	deadline := min(t.siblingLane.getDeadline(), t.remoteLane.getDeadline(), t.pendingLane.getDeadline())
 	if len(t.timers) > 0 {
 		deadline = min(deadline, Instant(t.timers[0].key))
 	}
@@ -191,6 +192,9 @@ func (c *Core) expireFetchTimers() {
 }
 
 func (c *Core) selectLane(f *fetch) *lane {
+	if f.request.Kind == KindBatch {
+		return c.pendingLane
+	}
 	if selected, _ := c.selectSibling(f); selected != nil {
 		return c.siblingLane
 	}

@@ -47,7 +47,7 @@ func FuzzReceiveMessage(f *testing.F) {
 		if s.runUntil(limit, isIdle) == limit {
 			t.Fatalf("height is %d of %d, with %d entries", n.applied, s.height, len(n.core.entries))
 		}
-		if core := n.core; core.remoteLane.window.inFlightBytes != 0 || core.siblingLane.window.inFlightBytes != 0 || core.pipelineBytes != 0 || core.delegatedBytes != 0 {
+		if core := n.core; core.remoteLane.window.inFlightBytes != 0 || core.siblingLane.window.inFlightBytes != 0 || core.pendingLane.window.inFlightBytes != 0 || core.pipelineBytes != 0 || core.delegatedBytes != 0 {
 			t.Error("an idle Core has bytes in a window or buffer")
 		}
 	})

@@ -35,7 +35,8 @@ type flow struct {
 }
 
 // lane is a congestion window with the requests that wait for it. Siblings and other peers have one each,
-// because a firm's link to the others does not carry the traffic between its own validators.
+// because a firm's link to the others does not carry the traffic between its own validators. Pending batches have a
+// third, because a round waits for them, and the broadcast's own queue must not close their window.
 type lane struct {
 	window congestionWindow
 	// continuations are downloads that need a further request. They go first.
@@ -95,16 +96,24 @@ func (c *Core) getLinkState(l *lane) linkState {
 	if c.config.GetLinkRate != nil {
 		link.rate = c.config.GetLinkRate()
 	}
-	if l == c.remoteLane {
+	switch l {
+	case c.remoteLane:
 		link.sharerCount += len(c.siblings)
-	} else {
+	case c.siblingLane:
 		link.hasHeavyJitter = link.hasHeavyJitter && l.window.hasHeavyJitter()
+	default:
+		link.hasHeavyJitter = l.window.hasHeavyJitter()
 	}
 	return link
 }
 
-// sendRequests fills both windows. A fetch can move from either lane to the other.
+// sendRequests fills the windows. A fetch of history can move from either of its lanes to the other.
 func (c *Core) sendRequests() {
+	if window := &c.pendingLane.window; c.pendingLane.hasWaitingRequests() {
+		window.limitBytes = max(window.limitBytes, int(linkShare*float64(c.getLinkState(c.pendingLane).rate)*window.roundTrip.Seconds()))
+		window.usedAt = c.now
+		c.fillWindow(c.pendingLane)
+	}
 	for c.siblingLane.getDeadline() <= c.now || c.remoteLane.getDeadline() <= c.now {
 		c.fillWindow(c.siblingLane)
 		c.fillWindow(c.remoteLane)

@@ -33,6 +33,9 @@ const (
 	downloadsPerDuration = 4
 	// A hint with maxHintDownloads leaves further fetches to other peers.
 	maxHintDownloads = 4
+	// Every validator gets the same hints for a pending batch at the same time. About hintFanIn of them ask those
+	// first, and four times as many with each further attempt.
+	hintFanIn = 32
 	// recentContact is the silence after which a peer is more likely to be dead.
 	recentContact    = 10 * time.Second
 	peerListLifetime = time.Second
@@ -124,6 +127,8 @@ type flowSources struct {
 	recent      []*source
 	budget      refusalBudget
 	peerBudgets map[protocol.ValidatorID]refusalBudget
+	// retryCount counts the downloads of fetches that were refused before. A budget learns of them only by their refusal.
+	retryCount int
 }
 
 // sourceTable has at most one entry for each validator ID.
@@ -166,7 +171,7 @@ func (c *Core) recordSuccess(complete *download) {
 	successful.recordDuration(complete.duration)
 	l.meanDuration += (min(complete.duration, maxTimeout) - l.meanDuration) / 16
 	known := c.getFlowSources(complete.fetch)
-	if l == c.remoteLane && !slices.Contains(known.recent, successful) {
+	if l != c.siblingLane && !slices.Contains(known.recent, successful) {
 		known.recent = append(known.recent[max(len(known.recent)+1-maxRecentSources, 0):], successful)
 	}
 }
@@ -199,6 +204,9 @@ func (s *sourceChoice) addCandidate(candidate *source, cost time.Duration) {
 // refused asks no peer whose budget is exhausted, and no random peer while that of its flow is.
 func (c *Core) selectSource(f *fetch) *source {
 	known := c.getFlowSources(f)
+	if f.wasRefused && known.retryCount >= maxHintDownloads*(1+len(known.recent)) {
+		return nil
+	}
 	var choice sourceChoice
 	considerPeer := func(id protocol.ValidatorID) (isUsable bool) {
 		isExhausted := known.peerBudgets[id].isExhausted(c.now)
@@ -212,7 +220,11 @@ func (c *Core) selectSource(f *fetch) *source {
 		choice.addCandidate(c.getSource(id), cost)
 		return isUsable
 	}
-	for _, id := range f.request.Hints {
+	hints := f.request.Hints
+	if f.request.Kind == KindBatch && c.config.Random.IntN(len(c.listPeers())+1) >= hintFanIn<<min(2*f.attemptCount, 16) && !known.budget.isExhausted(c.now) {
+		hints = nil
+	}
+	for _, id := range hints {
 		if c.config.Host.GetPeerStatus(id).IsReachable && considerPeer(id) && c.getSource(id).downloadCount < maxHintDownloads {
 			return c.getSource(id)
 		}
@@ -227,15 +239,20 @@ func (c *Core) selectSource(f *fetch) *source {
 	return choice.best
 }
 
-// drawPeers offers distinct random peers until accept has returned true count times.
-func (c *Core) drawPeers(count int, accept func(protocol.ValidatorID) bool) {
+func (c *Core) listPeers() []protocol.ValidatorID {
 	if len(c.peers) == 0 || c.now >= c.peersExpiry {
 		c.peers, c.peersExpiry = append(c.peers[:0], c.config.Host.ListPeers()...), c.now+peerListLifetime
 	}
-	for draw := 0; draw < min(len(c.peers), maxSampleDraws) && count > 0; draw++ {
-		index := draw + c.config.Random.IntN(len(c.peers)-draw)
-		c.peers[draw], c.peers[index] = c.peers[index], c.peers[draw]
-		if accept(c.peers[draw]) {
+	return c.peers
+}
+
+// drawPeers offers distinct random peers until accept has returned true count times.
+func (c *Core) drawPeers(count int, accept func(protocol.ValidatorID) bool) {
+	peers := c.listPeers()
+	for draw := 0; draw < min(len(peers), maxSampleDraws) && count > 0; draw++ {
+		index := draw + c.config.Random.IntN(len(peers)-draw)
+		peers[draw], peers[index] = peers[index], peers[draw]
+		if accept(peers[draw]) {
 			count--
 		}
 	}

@@ -60,6 +60,8 @@ func (c *chain) isRoundLate(now time.Duration) bool {
 	return now-c.lastBlockTime > max(lateRoundCount*c.roundInterval, minLateRound)
 }
 
+func (c *chain) getLateDuration() time.Duration { return c.lastLateTime - c.lateRoundStart }
+
 // isSteady reports that no round has been late for duration.
 func (c *chain) isSteady(now, duration time.Duration) bool {
 	return !c.isRoundLate(now) && now-c.lastLateTime > duration

@@ -61,19 +61,19 @@ type Core struct {
 	pulls         *pulls
 	subscriptions *subscriptions
 
-	freeWorkerCount             int
-	firstSequence, nextSequence uint64
-	maintenanceTime, rateTime   time.Duration
-	isSampling                  bool
+	freeWorkerCount           int
+	nextSequence              uint64
+	maintenanceTime, rateTime time.Duration
+	isSampling                bool
 }
 
 // New returns a Core that spreads nothing until ValidatorsChanged.
 func New(config Config, now time.Duration) *Core {
-	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random}
+	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random, firstSequence: config.FirstSequence}
 	c := &Core{
 		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newDeferrals(),
 		validation: new(validationQueue), acknowledger: &acknowledger{environment: e}, availability: &availability{environment: e}, subscriptions: &subscriptions{environment: e},
-		freeWorkerCount: config.WorkerCount, firstSequence: config.FirstSequence, maintenanceTime: now, rateTime: distantPast,
+		freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast,
 	}
 	c.limits, c.relays = &senderLimits{environment: e}, &relaySelector{environment: e, subscriptions: c.subscriptions}
 	c.window, c.store = newWindow(e, c.capacity), newBatchStore(e, c.limits)

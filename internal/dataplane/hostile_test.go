@@ -55,12 +55,18 @@ func TestBatcherCannotWithholdASubmissionByRepeatingItsBatch(t *testing.T) {
 }
 
 func TestReplayedShardsDoNotSilenceTheirSender(t *testing.T) {
-	f := newFixture(t)
-	// This validator has just started, and relayID recorded the batcher's earlier broadcasts.
-	for sequence := range uint64(40) {
-		f.receiveShard(relayID, dataplane.KindRelayed, newCodeword(sequence+1).GetShard(0))
+	f, oldSequence := newFixture(t), uint64(0)
+	f.advanceTime(2 * time.Minute)
+	// relayID recorded the batcher's earlier broadcasts, which this validator has not seen.
+	for step := range uint64(20) {
+		for range 40 {
+			oldSequence++
+			f.receiveShard(relayID, dataplane.KindRelayed, newCodeword(oldSequence).GetShard(0))
+		}
+		current := newCodeword(uint64(f.now.Microseconds()) + step)
+		f.receiveShard(batcherID, dataplane.KindAssigned, current.GetShard(0))
+		f.receiveCodeword(relayID+1, current)
+		f.advanceTime(200 * time.Millisecond)
 	}
-	f.advanceTime(time.Second)
-	f.receiveCodeword(batcherID, newCodeword(uint64(time.Hour.Microseconds())))
-	f.requireCounts(0, 1)
+	f.requireCounts(20, 20)
 }

@@ -58,7 +58,10 @@ func (r *reception) assignShard(a *assembly, kind Kind, index int, relay *peer) 
 }
 
 func (r *reception) recordEcho(relay *peer, a *assembly, message *ShardMessage) {
-	if o := a.outbound; o != nil && (o.relays[message.Index] == relay || o.firstRelays[message.Index] == relay) {
+	if r.now <= r.computeOverdueTime(a) {
+		r.relays.recordEcho(relay)
+	}
+	if o := a.outbound; o.relays[message.Index] == relay || o.firstRelays[message.Index] == relay {
 		o.markEchoed(message.Index)
 		r.echoedTime = max(r.echoedTime, a.startTime)
 	}

@@ -16,7 +16,9 @@ const (
 	assemblyLifetime, maxUnfinishedTime = 4 * time.Second, 8 * time.Second
 	// After retirementLifetime, a sender itself may lower its replay filter: its sequence numbers decrease
 	// if it restarts after its clock was set back.
-	retirementLifetime                 = 30 * time.Second
+	retirementLifetime = 30 * time.Second
+	// maxSequenceAge exceeds any clock error with which a validator can vote.
+	maxSequenceAge                     = time.Minute
 	initialRelayTokens, maxRelayTokens = 8, 512
 	// A sender's batches that lack shards take memory before any data arrives. They may have minCollectingBytes
 	// beyond what the load explains.
@@ -97,9 +99,10 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 	}
 	// A shard that was not needed is not verified: it could only make its relay look alive, which the relay
 	// can also do by relaying.
-	if !isAssignment {
-		r.relays.recordShard(from, r.now <= r.computeOverdueTime(a))
+	if a.outbound != nil {
 		r.recordEcho(from, a, message)
+	} else if !isAssignment {
+		r.relays.recordShard(from, r.now <= r.computeOverdueTime(a))
 	}
 	if a.recordArrival(r.now, message) {
 		r.capacity.recordShard(shard.ComputeEncodedBytes())
@@ -113,7 +116,10 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		return nil
 	}
 	state := r.senders.obtain(sender.id)
-	isRetired := shard.Sequence <= state.retiredSequence
+	// A relay could replay a sender's old broadcasts to a validator that has not seen them, and so get it penalized.
+	// Validators that elect their batchers do not take their sequence numbers from the clock.
+	isOld := !r.chain.head.AllowsElectedBatchers && r.getClockSequence()-min(shard.Sequence, r.getClockSequence()) > uint64(maxSequenceAge.Microseconds())
+	isRetired := shard.Sequence <= state.retiredSequence || isOld && from != sender
 	if isRetired && (from != sender || r.now < state.retiredUntil) {
 		return nil
 	}
@@ -134,8 +140,7 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		return nil
 	}
 	if !r.limits.admitBatch(sender, shard.Length) || r.isOverrunning(sender) {
-		// A relay could replay the sender's old broadcasts to a validator that has not seen them.
-		if from == sender {
+		if from == sender || !r.chain.head.AllowsElectedBatchers {
 			r.limits.penalizeOverrun(sender)
 		}
 		r.counters.RefusedShards++

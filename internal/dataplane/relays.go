@@ -40,6 +40,7 @@ type relayState struct {
 	isKnown         bool
 	lastShardTime   time.Duration
 	lastShardNumber uint64
+	echoTime        time.Duration
 	// hasMissedShard reports that it did not relay an assigned shard, and has sent none since.
 	hasMissedShard bool
 }
@@ -66,10 +67,17 @@ func (s *relaySelector) recordShard(relay *peer, isInTime bool) {
 	}
 }
 
+// recordEcho takes a shard of this validator's own broadcast. That ends no silence, because a faulty relay can
+// send it to its sender alone.
+func (s *relaySelector) recordEcho(relay *peer) {
+	state := s.states.obtain(relay.id)
+	state.echoTime, state.hasMissedShard = s.now, false
+}
+
 // recordMissedShard reports whether relay has sent no shard at all since assignedTime, and then avoids it.
 func (s *relaySelector) recordMissedShard(relay *peer, assignedTime time.Duration) bool {
 	state := s.states.obtain(relay.id)
-	if state.lastShardTime > assignedTime {
+	if max(state.lastShardTime, state.echoTime) > assignedTime {
 		return false
 	}
 	state.hasMissedShard, s.classifiedTime = true, distantPast

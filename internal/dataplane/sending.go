@@ -108,13 +108,14 @@ func (c *Core) queueSubmission(transaction *Transaction) {
 }
 
 // getReleaseLimits bounds the deferred transactions of firm that may be queued now. Those of this validator's own
-// firm follow the ones that it owns. Another firm's wait until that firm has had time to state a backlog, and has sent it.
+// firm follow the ones that it owns. Other firms' wait until all have had time to state a backlog, and have sent it:
+// a thousand more senders would leave a firm's gateway too small a share to keep stating its own.
 func (c *Core) getReleaseLimits(firm protocol.FirmID) (byteCount int, latestTime time.Duration) {
 	byteCount = max(int(c.window.getRate()*queueTarget.Seconds()), 2*maxBatchBytes) - c.queue.getFirmByteCount(firm)
 	switch {
 	case firm == c.self.firm.id:
 		return byteCount, c.now
-	case c.shares.hasFirmBacklog(firm):
+	case c.shares.hasFirmBacklog(firm) || c.shares.hasAnyFirmBacklog() && !c.chain.isSteady(c.now, c.chain.getLateDuration()):
 		return 0, distantPast
 	}
 	return byteCount, c.chain.computeReplayTime(c.now, c.capacity.getTargetDelay())
@@ -193,7 +194,7 @@ func (c *Core) maintainSending() {
 			c.queue.pushSubmission(transaction)
 		}
 	}
-	if c.chain.isSteady(c.now, c.chain.lastLateTime-c.chain.lateRoundStart) {
+	if c.chain.isSteady(c.now, c.chain.getLateDuration()) {
 		for _, transaction := range c.deferred.release(func(protocol.FirmID) (int, time.Duration) { return math.MaxInt, c.now - maxDeferral }) {
 			c.queue.pushSubmission(transaction)
 		}
@@ -234,7 +235,7 @@ func (c *Core) startBuild() bool {
 	report := Report{BaseDelay: c.capacity.getReport(), HasBacklog: c.queue.hasBacklog()}
 	report.HasFirmBacklog = report.HasBacklog && c.queue.getFirmByteCount(c.self.firm.id)+c.deferred.getFirmByteCount(c.self.firm.id) > 0
 	// The sequence follows the clock, so that it overtakes any number that another process used with this key.
-	c.nextSequence = max(c.nextSequence+1, c.firstSequence+uint64(c.now.Microseconds()))
+	c.nextSequence = max(c.nextSequence+1, c.getClockSequence())
 	job := &BuildBatch{
 		Transactions: transactions, Header: erasure.Header{ID: erasure.ID{Batcher: c.self.id, Sequence: c.nextSequence}},
 		Parity: c.reception.conditions.computeParity(report.HasBacklog || c.shares.hasAnyBacklog()), hasBacklog: report.HasBacklog, byteCount: byteCount,

@@ -33,6 +33,8 @@ type shares struct {
 	// backlogTime is when another validator last stated a backlog, and ownBacklogTime when this one did. Its current
 	// run of such batches began at ownBacklogStart.
 	backlogTime, ownBacklogTime, ownBacklogStart time.Duration
+	// firmBacklogTime is when another validator last stated a backlog of its own firm.
+	firmBacklogTime time.Duration
 }
 
 type usage struct {
@@ -45,7 +47,7 @@ type usage struct {
 }
 
 func newShares(e *environment) *shares {
-	return &shares{environment: e, backlogTime: distantPast, ownBacklogTime: distantPast}
+	return &shares{environment: e, backlogTime: distantPast, ownBacklogTime: distantPast, firmBacklogTime: distantPast}
 }
 
 // recordActivity makes sender count as one.
@@ -69,7 +71,9 @@ func (s *shares) recordBroadcast(sender *peer, byteCount int, report Report) {
 	switch {
 	case !report.HasBacklog:
 	case sender != s.self:
-		s.backlogTime = s.now
+		if s.backlogTime = s.now; report.HasFirmBacklog {
+			s.firmBacklogTime = s.now
+		}
 	default:
 		if s.now-s.ownBacklogTime > activityLifetime {
 			s.ownBacklogStart = s.now
@@ -105,6 +109,8 @@ func (s *shares) hasBacklog(sender *peer) bool { return s.usages.obtain(sender.i
 func (s *shares) hasFirmBacklog(firm protocol.FirmID) bool {
 	return slices.ContainsFunc(*s.firmSenders.obtain(firm), func(u *usage) bool { return u.report.HasFirmBacklog })
 }
+
+func (s *shares) hasAnyFirmBacklog() bool { return s.now-s.firmBacklogTime < activityLifetime }
 
 // ownsTransaction reports whether this validator is the one of its firm's senders that OwnerKey selects.
 func (s *shares) ownsTransaction(transaction *Transaction) bool {

@@ -37,6 +37,8 @@ const (
 	FaultFalseDenials FaultKind = "false_denials"
 	// FaultWithhold relays, repairs, acknowledges and serves nothing.
 	FaultWithhold FaultKind = "withhold"
+	// FaultEchoOnly relays each shard only to its sender.
+	FaultEchoOnly FaultKind = "echo_only"
 	// FaultSelectiveShards relays to half of the validators and corrupts the shards of the others. As a batcher
 	// it assigns too few shards to decode.
 	FaultSelectiveShards FaultKind = "selective_shards"
@@ -52,7 +54,7 @@ const (
 var ByzantineFaultKinds = []FaultKind{
 	FaultTinyBatches, FaultLargeBatches, FaultInvalidBatches, FaultRelist, FaultCensor, FaultDropForwards, FaultFalseCongestion, FaultForwardFlood,
 	FaultFalseBacklog, FaultFalseAcknowledgments, FaultFalseDenials, FaultWithhold, FaultSelectiveShards, FaultPrivateDelivery,
-	FaultReplay, FaultPrivateBatches,
+	FaultReplay, FaultPrivateBatches, FaultEchoOnly,
 }
 
 // Rates are for each second, and all targets together.
@@ -274,6 +276,9 @@ func (a *attack) sendAltered(to *node, message dataplane.Message, excluded []pro
 	case *dataplane.ShardMessage:
 		if a.kind == FaultWithhold && typed.Batcher != a.ID {
 			return
+		}
+		if a.kind == FaultEchoOnly && typed.Batcher != a.ID {
+			to = a.simulator.nodes[typed.Batcher]
 		}
 		if typed.Batcher == a.ID && typed.Index == 0 {
 			a.ownPrefixes = append(a.ownPrefixes, typed.HashPrefix)

@@ -120,7 +120,7 @@ func (n *node) encodeBatch(b *batch, header erasure.Header, parity dataplane.Par
 	header.Length, header.ShardCount, header.HashPrefix = b.ByteCount, parity.CountShards(b.ByteCount), dataplane.GetHashPrefix(b.Hash)
 	if n.isByzantine {
 		// The attack and the Core share one series.
-		n.lastSequence++
+		n.lastSequence = max(n.lastSequence+1, uint64(n.now.Microseconds()))
 		header.Sequence = n.lastSequence
 	}
 	c := &codeword{header, b}

@@ -35,6 +35,8 @@ type Scenario struct {
 	Phases []Phase
 	// ClientTimeout is the time without an outcome after which a client also submits to another validator.
 	ClientTimeout time.Duration
+	// RetriesOnHost makes it do so at any validator of its gateway's host, like the lab's basic client.
+	RetriesOnHost bool
 	Faults        []Fault
 }
 

@@ -27,7 +27,7 @@ func newSharedHostScenario(t *testing.T) Scenario {
 			MinDelay: 5 * time.Millisecond, MaxDelay: 80 * time.Millisecond, Jitter: 300 * time.Millisecond, IsInOrder: true,
 			LossRate: 0.01, ValidatorMegabits: 250,
 		},
-		OmitsUnusedEntries: true, ValidatorsPerHost: 8, CoresPerHost: 8, CostFactor: *studyCostFactor, ClientTimeout: 5 * time.Second,
+		OmitsUnusedEntries: true, ValidatorsPerHost: 8, CoresPerHost: 8, CostFactor: *studyCostFactor, ClientTimeout: 5 * time.Second, RetriesOnHost: true,
 	}
 }
 
@@ -65,6 +65,16 @@ func TestStudyRecovery(t *testing.T) {
 	usualP99 := result.ComputeP99(20*second, 30*second, nil)
 	t.Logf("usual p99 %v; after the partition, longest gap %v and drain %v; from the kill on, worst firm's p99 %v",
 		usualP99, result.ComputeLongestGap(65*second, 130*second), result.ComputeDrainTime(65*second, 130*second, usualP99*5/4), worstP99)
+}
+
+// TestStudyPartition has only the first fault of TestStudyRecovery.
+func TestStudyPartition(t *testing.T) {
+	const second = time.Second
+	scenario := newSharedHostScenario(t)
+	scenario.Phases = []Phase{{Duration: 80 * second, Rate: 4000}}
+	scenario.Faults = []Fault{{Kind: FaultPartition, Start: 10 * second, Duration: 30 * second, StakeShare: 0.4}}
+	result := runStudy(t, scenario)
+	t.Logf("longest gap %v, drain %v", result.ComputeLongestGap(40*second, 80*second), result.ComputeDrainTime(40*second, 80*second, 5*second))
 }
 
 func TestStudyFiftyThousandTransfers(t *testing.T) {
