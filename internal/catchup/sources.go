@@ -32,7 +32,7 @@ const (
 	// downloadsPerDuration is the number of concurrent downloads that doubles a peer's expected duration.
 	downloadsPerDuration = 4
 	// A hint with maxHintDownloads leaves further fetches to other peers.
-	maxHintDownloads = 4
+	maxHintDownloads, maxRetryCredit = 4, 64
 	// Every validator gets the same hints for a pending batch at the same time. About hintFanIn of them ask those
 	// first, and four times as many with each further attempt.
 	hintFanIn = 32
@@ -127,8 +127,9 @@ type flowSources struct {
 	recent      []*source
 	budget      refusalBudget
 	peerBudgets map[protocol.ValidatorID]refusalBudget
-	// retryCount counts the downloads of fetches that were refused before. A budget learns of them only by their refusal.
-	retryCount int
+	// retryCount counts the downloads of fetches that were refused before. A budget learns of them only by their
+	// refusal, so they are bounded by maxHintDownloads plus retryCredit, which a success raises and such a refusal lowers.
+	retryCount, retryCredit int
 }
 
 // sourceTable has at most one entry for each validator ID.
@@ -171,6 +172,7 @@ func (c *Core) recordSuccess(complete *download) {
 	successful.recordDuration(complete.duration)
 	l.meanDuration += (min(complete.duration, maxTimeout) - l.meanDuration) / 16
 	known := c.getFlowSources(complete.fetch)
+	known.retryCredit = min(known.retryCredit+2, maxRetryCredit)
 	if l != c.siblingLane && !slices.Contains(known.recent, successful) {
 		known.recent = append(known.recent[max(len(known.recent)+1-maxRecentSources, 0):], successful)
 	}
@@ -182,6 +184,9 @@ func (c *Core) recordRefusal(d *download) {
 	d.fetch.wasRefused = true
 	d.source.recordDuration(3 * d.source.meanDuration)
 	known := c.getFlowSources(d.fetch)
+	if d.isRetry {
+		known.retryCredit = max(known.retryCredit-1, 0)
+	}
 	known.recent = slices.DeleteFunc(known.recent, func(other *source) bool { return other == d.source })
 	known.budget = known.budget.addCost(flowRefusalCost, c.now)
 	maps.DeleteFunc(known.peerBudgets, func(_ protocol.ValidatorID, budget refusalBudget) bool { return budget.isFull(c.now) })
@@ -204,7 +209,7 @@ func (s *sourceChoice) addCandidate(candidate *source, cost time.Duration) {
 // refused asks no peer whose budget is exhausted, and no random peer while that of its flow is.
 func (c *Core) selectSource(f *fetch) *source {
 	known := c.getFlowSources(f)
-	if f.wasRefused && known.retryCount >= maxHintDownloads*(1+len(known.recent)) {
+	if f.wasRefused && known.retryCount >= maxHintDownloads+known.retryCredit {
 		return nil
 	}
 	var choice sourceChoice

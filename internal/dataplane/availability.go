@@ -79,6 +79,16 @@ func (a *availability) confirmBatch(held *heldBatch) {
 	held.score, held.listableTime, held.disputeEnd = decisiveScore, min(held.listableTime, a.now), distantPast
 }
 
+// reopenVerdicts samples the confirmed batches again that blocks have long passed over. One query covers many batches,
+// so a run of faulty samples confirms them all, and they would wait for this validator's next proposal.
+func (a *availability) reopenVerdicts(batches []*heldBatch) {
+	for _, held := range batches {
+		if held.isConfirmed() && held.broadcastTime == 0 && a.now-held.listableTime > lossTimeout {
+			held.score = decisiveScore / 2
+		}
+	}
+}
+
 // disputeBatch notes that the batch's own sender lacks a quorum for it. A sample cannot show that in a partition,
 // where only one side answers.
 func (a *availability) disputeBatch(held *heldBatch) { held.disputeEnd = a.now + disputeLifetime }

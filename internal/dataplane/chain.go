@@ -28,7 +28,9 @@ type chain struct {
 	// lastBlockTime is when the head was applied, and lastLateTime when the latest late round ended.
 	lastBlockTime, lastLateTime time.Duration
 	// lateRoundStart is when that round began.
-	lateRoundStart  time.Duration
+	lateRoundStart time.Duration
+	// drainEnd is as long after each late round as that took.
+	drainEnd        time.Duration
 	blockByteCounts percentile.Window[int]
 	// proposers starts with that of the head.
 	proposers [3]protocol.ValidatorID
@@ -50,6 +52,7 @@ func newChain(head BlockApplied, roundInterval, now time.Duration) chain {
 
 func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int) {
 	if c.isRoundLate(now) {
+		c.drainEnd = max(c.drainEnd, now+now-c.lastBlockTime)
 		c.lateRoundStart, c.lastLateTime = c.lastBlockTime, now
 	}
 	c.head, c.lastBlockTime, c.proposers = block, now, [...]protocol.ValidatorID{block.Proposer, c.proposers[0], c.proposers[1]}
@@ -60,7 +63,8 @@ func (c *chain) isRoundLate(now time.Duration) bool {
 	return now-c.lastBlockTime > max(lateRoundCount*c.roundInterval, minLateRound)
 }
 
-func (c *chain) getLateDuration() time.Duration { return c.lastLateTime - c.lateRoundStart }
+// isRecovering reports a late round, or the time that its backlog may need.
+func (c *chain) isRecovering(now time.Duration) bool { return c.isRoundLate(now) || now < c.drainEnd }
 
 // isSteady reports that no round has been late for duration.
 func (c *chain) isSteady(now, duration time.Duration) bool {

@@ -64,7 +64,9 @@ type Core struct {
 	freeWorkerCount           int
 	nextSequence              uint64
 	maintenanceTime, rateTime time.Duration
-	isSampling                bool
+	// turnTime spaces this validator's batches by the number of senders; see turnPerValidator.
+	turnTime   time.Duration
+	isSampling bool
 }
 
 // New returns a Core that spreads nothing until ValidatorsChanged.

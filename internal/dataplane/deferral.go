@@ -74,6 +74,6 @@ func (c *chain) computeReplayTime(now, delay time.Duration) time.Duration {
 	case elapsed > maxReplayDuration:
 		return now
 	}
-	speed := max(minReplaySpeed, float64(c.getLateDuration())/float64(maxReplayDuration))
+	speed := max(minReplaySpeed, float64(c.lastLateTime-c.lateRoundStart)/float64(maxReplayDuration))
 	return c.lateRoundStart + scaleDuration(elapsed, speed)
 }

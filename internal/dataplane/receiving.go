@@ -89,6 +89,9 @@ func (c *Core) handleAppliedBlock(block BlockApplied) {
 	}
 	c.chain.appendBlock(c.now, block, byteCount)
 	c.capacity.recordBlock()
+	if !c.chain.isRecovering(c.now) {
+		c.availability.reopenVerdicts(c.store.listHeld())
+	}
 }
 
 func (c *Core) maintainBatches() {
@@ -104,7 +107,7 @@ func (c *Core) maintainBatches() {
 		case !isCurrent || held.broadcastTime > 0:
 		case c.availability.isAbandoned(held):
 			obsolete = append(obsolete, held.hash)
-		case held.isRefuted() && c.now-held.arrivalTime > c.capacity.getTargetDelay():
+		case held.isRefuted() && c.now-held.arrivalTime > c.computeDeliveryTimeout():
 			c.requeueSubmissions(held)
 			if held.sender != nil {
 				c.availability.distrustSender(held.sender)

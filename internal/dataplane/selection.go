@@ -11,6 +11,17 @@ import (
 // minOverdueAge is the least time for which a batch is listable here before every honest proposer lists it.
 const minOverdueAge = 1500 * time.Millisecond
 
+// maxManifestCopies bounds a proposal's batches times the validators, because its proposer sends each of them the
+// manifest. That is 10 MB, and a larger one misses the committee's step.
+const maxManifestCopies = 320_000
+
+// computeProposalLimits returns the limits that an honest proposer keeps.
+func (c *Core) computeProposalLimits() BlockLimits {
+	limits := c.chain.head.NextLimits
+	limits.BatchCount = min(limits.BatchCount, maxManifestCopies/max(len(c.current), 1))
+	return limits
+}
+
 // listCandidates returns the listable batches that are in none of manifests, in arrival order.
 func (c *Core) listCandidates(now time.Duration, manifests []protocol.Manifest) []*heldBatch {
 	return slices.DeleteFunc(c.store.listOmitted(manifests), func(held *heldBatch) bool { return !c.availability.isListable(now, held) })
@@ -24,11 +35,11 @@ func (c *Core) HasMissedBatches(now time.Duration) bool { return now < c.subscri
 // of the proposal's ancestors that may not be applied. If the batches exceed the block limits, their
 // senders share the block by weight.
 func (c *Core) SelectBatches(now time.Duration, ancestors ...protocol.Manifest) (manifest protocol.Manifest) {
-	candidates, limits := c.listCandidates(now, ancestors), c.chain.head.NextLimits
+	candidates, limits := c.listCandidates(now, ancestors), c.computeProposalLimits()
 	var queue fairqueue.Queue[*peer, *heldBatch]
 	items := make([]fairqueue.Item[*heldBatch], len(candidates))
 	for index, held := range candidates {
-		items[index] = fairqueue.Item[*heldBatch]{Value: held, Cost: max(held.byteCount, limits.ByteCount/limits.BatchCount)}
+		items[index] = fairqueue.Item[*heldBatch]{Value: held, Cost: max(held.byteCount, min(limits.ByteCount/limits.BatchCount, maxBatchBytes))}
 		queue.Push(held.sender, c.shares.computeWeight(held.sender), &items[index])
 	}
 	remainingBytes := limits.ByteCount
@@ -63,7 +74,7 @@ func (c *Core) ListOverdueBatches(arrivalTime time.Duration, manifest protocol.M
 
 // isBlockFull reports that manifest may lack room for a batch. An honest proposer stops at the first that does not fit.
 func (c *Core) isBlockFull(manifest protocol.Manifest) bool {
-	limits, byteCount := c.chain.head.NextLimits, 0
+	limits, byteCount := c.computeProposalLimits(), 0
 	for _, hash := range manifest {
 		if held := c.store.find(hash); held != nil {
 			byteCount += held.byteCount

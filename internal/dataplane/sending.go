@@ -14,8 +14,8 @@ import (
 // A submission goes to the forwarder or the batch queue, from there through the window into a broadcast, and then
 // waits in a held batch for its block. Whatever goes wrong on the way, it returns to the batch queue.
 
-// batchesPerSecond sizes the batches of a sender with a backlog, so that a small share does not come in bursts.
-const batchesPerSecond = 4
+// backlogBatchInterval sizes the batches of a sender with a backlog, so that a small share does not come in bursts.
+const backlogBatchInterval = 250 * time.Millisecond
 
 // ErrCannotDeliver reports that another validator would get a transaction certified sooner than this one.
 var ErrCannotDeliver = errors.New("validator cannot deliver transactions")
@@ -115,7 +115,7 @@ func (c *Core) getReleaseLimits(firm protocol.FirmID) (byteCount int, latestTime
 	switch {
 	case firm == c.self.firm.id:
 		return byteCount, c.now
-	case c.shares.hasFirmBacklog(firm) || c.shares.hasAnyFirmBacklog() && !c.chain.isSteady(c.now, c.chain.getLateDuration()):
+	case c.shares.hasFirmBacklog(firm) || c.shares.hasAnyFirmBacklog() && c.chain.isRecovering(c.now):
 		return 0, distantPast
 	}
 	return byteCount, c.chain.computeReplayTime(c.now, c.capacity.getTargetDelay())
@@ -137,10 +137,19 @@ func (c *Core) requeueSubmissions(held *heldBatch) {
 	held.submissions = nil
 }
 
+// computeDeliveryTimeout returns the age at which a batch that others lack counts as withheld. While a halt drains it
+// is probably queued, and each validator with a retry copy would send its transactions again.
+func (c *Core) computeDeliveryTimeout() time.Duration {
+	if c.chain.isRecovering(c.now) {
+		return lossTimeout
+	}
+	return c.capacity.getTargetDelay()
+}
+
 // handleProposedBlock takes back the submissions in batches that the proposer should have had. A faulty batcher can
 // deliver a batch to just enough validators to get it confirmed, and validators can drop one that they acknowledged.
 func (c *Core) handleProposedBlock(event BlockProposed) {
-	delay := c.capacity.getTargetDelay()
+	delay := c.computeDeliveryTimeout()
 	if !c.chain.isSteady(c.now, disputeLifetime+delay) || c.isBlockFull(event.Manifests[0]) {
 		return
 	}
@@ -194,10 +203,14 @@ func (c *Core) maintainSending() {
 			c.queue.pushSubmission(transaction)
 		}
 	}
-	if c.chain.isSteady(c.now, c.chain.getLateDuration()) {
+	if !c.chain.isRecovering(c.now) {
 		for _, transaction := range c.deferred.release(func(protocol.FirmID) (int, time.Duration) { return math.MaxInt, c.now - maxDeferral }) {
 			c.queue.pushSubmission(transaction)
 		}
+	}
+	if c.queue.isEmpty() || c.window.isSilent() {
+		// Senders often start together, as after a halt.
+		c.turnTime = c.now + scaleDuration(c.shares.getTurnInterval()-c.computeBatchInterval(), c.shares.phase)
 	}
 	if !c.queue.isEmpty() {
 		c.updateRate()
@@ -216,6 +229,9 @@ func (c *Core) getCutTime() time.Duration {
 		return never
 	}
 	cutTime := max(c.queue.getCutTime(), c.window.getSendTime())
+	if !c.queue.hasForwards() && (c.queue.getByteCount() < maxBatchBytes || c.queue.hasBacklog()) {
+		cutTime = max(cutTime, c.turnTime)
+	}
 	if cutTime <= c.now && c.limits.exceedsHeldShare(c.self, 1) {
 		return never
 	}
@@ -227,11 +243,12 @@ func (c *Core) startBuild() bool {
 	if c.now-c.rateTime > busyMaintenanceInterval {
 		c.updateRate()
 	}
-	maxByteCount := maxBatchBytes
+	maxByteCount, turnInterval := maxBatchBytes, c.shares.getTurnInterval()
 	if c.queue.hasBacklog() {
-		maxByteCount = min(max(int(c.window.getRate()/batchesPerSecond), minBatchBytes), maxBatchBytes)
+		maxByteCount = min(max(int(c.window.getRate()*max(turnInterval, backlogBatchInterval).Seconds()), minBatchBytes), maxBatchBytes)
 	}
 	transactions, byteCount := c.queue.cutBatch(maxByteCount)
+	c.turnTime = c.now + scaleDuration(turnInterval, 1-float64(byteCount)/maxBatchBytes)
 	report := Report{BaseDelay: c.capacity.getReport(), HasBacklog: c.queue.hasBacklog()}
 	report.HasFirmBacklog = report.HasBacklog && c.queue.getFirmByteCount(c.self.firm.id)+c.deferred.getFirmByteCount(c.self.firm.id) > 0
 	// The sequence follows the clock, so that it overtakes any number that another process used with this key.

@@ -16,6 +16,9 @@ const (
 	activityLifetime = 2 * time.Second
 	// minBatchCharge is the least that a batch counts, so that the limits on bytes also bound batch counts.
 	minBatchCharge = minBatchBytes
+	// All senders together cut one batch that is not full in turnPerValidator for each validator, which is half of
+	// what proposals can list.
+	turnPerValidator = 12500 * time.Nanosecond
 )
 
 func computeCharge(byteCount int) int { return max(byteCount, minBatchCharge) }
@@ -35,6 +38,8 @@ type shares struct {
 	backlogTime, ownBacklogTime, ownBacklogStart time.Duration
 	// firmBacklogTime is when another validator last stated a backlog of its own firm.
 	firmBacklogTime time.Duration
+	// phase is this validator's position in a turn interval, from 0 to 1.
+	phase float64
 }
 
 type usage struct {
@@ -47,7 +52,7 @@ type usage struct {
 }
 
 func newShares(e *environment) *shares {
-	return &shares{environment: e, backlogTime: distantPast, ownBacklogTime: distantPast, firmBacklogTime: distantPast}
+	return &shares{environment: e, backlogTime: distantPast, ownBacklogTime: distantPast, firmBacklogTime: distantPast, phase: e.random.Float64()}
 }
 
 // recordActivity makes sender count as one.
@@ -110,7 +115,17 @@ func (s *shares) hasFirmBacklog(firm protocol.FirmID) bool {
 	return slices.ContainsFunc(*s.firmSenders.obtain(firm), func(u *usage) bool { return u.report.HasFirmBacklog })
 }
 
-func (s *shares) hasAnyFirmBacklog() bool { return s.now-s.firmBacklogTime < activityLifetime }
+// computeTurnInterval returns the time in which each of senderCount senders has one turn.
+func (s *shares) computeTurnInterval(senderCount int) time.Duration {
+	return turnPerValidator * time.Duration(len(s.current)*senderCount)
+}
+
+func (s *shares) getTurnInterval() time.Duration { return s.computeTurnInterval(len(s.senders)) }
+
+// hasAnyFirmBacklog ends at another time on each validator, so that those that wait for it do not all start at once.
+func (s *shares) hasAnyFirmBacklog() bool {
+	return s.now-s.firmBacklogTime < activityLifetime+scaleDuration(min(s.computeTurnInterval(len(s.current)), maxReplayDuration), s.phase)
+}
 
 // ownsTransaction reports whether this validator is the one of its firm's senders that OwnerKey selects.
 func (s *shares) ownsTransaction(transaction *Transaction) bool {
