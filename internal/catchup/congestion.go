@@ -95,7 +95,10 @@ type congestionWindow struct {
 
 	measuredFrom, decreasedAt Instant
 	// delays has, for each request of this measurement, its round trip less the base of its peer.
-	delays                []time.Duration
+	delays []time.Duration
+	// excesses has the same round trips less the minimum of their peer. Unlike the base, that does not depend on the
+	// jitter, so the jitter cannot raise its own measurement.
+	excesses              []time.Duration
 	reorderedCount        int
 	chunkCount, lostCount int
 	// peakBytes is the most that was in flight.
@@ -142,11 +145,12 @@ func (w *congestionWindow) recordChunks(sentAt Instant, chunkCount, lostCount in
 	}
 }
 
-// recordRoundTrip takes the first chunk of a request to a peer with baseRoundTrip.
-func (w *congestionWindow) recordRoundTrip(sentAt Instant, baseRoundTrip time.Duration, link linkState, isReordered bool, now Instant) {
+// recordRoundTrip takes the first chunk of a request to peer.
+func (w *congestionWindow) recordRoundTrip(sentAt Instant, peer *source, link linkState, isReordered bool, now Instant) {
 	if sentAt < w.decreasedAt {
 		return
 	}
+	baseRoundTrip := peer.getBaseRoundTrip(w.jitter)
 	if w.decreasedAt == 0 {
 		w.limitBytes = max(w.limitBytes, int(linkShare*float64(link.rate/link.sharerCount)*min(baseRoundTrip, now-sentAt, maxTimeout).Seconds()))
 	}
@@ -156,7 +160,7 @@ func (w *congestionWindow) recordRoundTrip(sentAt Instant, baseRoundTrip time.Du
 	if isReordered {
 		w.reorderedCount++
 	}
-	w.delays = append(w.delays, now-sentAt-baseRoundTrip)
+	w.delays, w.excesses = append(w.delays, now-sentAt-baseRoundTrip), append(w.excesses, max(now-sentAt-peer.minRoundTrip, 0))
 	// The first measurement of the jitter needs more samples.
 	hasSamples := len(w.delays) >= minSampleCount && (w.jitter > 0 || len(w.delays) >= 3*minSampleCount)
 	if hasSamples && now-w.measuredFrom >= max(w.roundTrip/2, minMeasurementTime) {
@@ -165,7 +169,7 @@ func (w *congestionWindow) recordRoundTrip(sentAt Instant, baseRoundTrip time.Du
 		if link.hasHeavyJitter {
 			w.limitBytes = max(min(w.limitBytes, int(float64(link.rate)*w.roundTrip.Seconds())), minWindowBytes)
 		}
-		w.delays, w.peakBytes = w.delays[:0], w.inFlightBytes
+		w.delays, w.excesses, w.peakBytes = w.delays[:0], w.excesses[:0], w.inFlightBytes
 	}
 }
 
@@ -175,7 +179,7 @@ func (w *congestionWindow) measureDelay() {
 	count := len(w.delays)
 	differences := make([]time.Duration, count-1)
 	for index := range differences {
-		differences[index] = (w.delays[index+1] - w.delays[index]).Abs()
+		differences[index] = (w.excesses[index+1] - w.excesses[index]).Abs()
 	}
 	slices.Sort(differences)
 	slices.Sort(w.delays)

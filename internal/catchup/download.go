@@ -241,7 +241,7 @@ func (c *Core) receiveChunk(d *download, chunk *Message) {
 	d.missingCount--
 	if d.state == downloadRequested && d.mask.hasChunk(index) {
 		if d.receivedCount == 0 {
-			d.lane.window.recordRoundTrip(sentAt, d.source.getBaseRoundTrip(d.lane.window.jitter), c.getLinkState(d.lane), d.mask.hasChunk(index-1), c.now)
+			d.lane.window.recordRoundTrip(sentAt, d.source, c.getLinkState(d.lane), d.mask.hasChunk(index-1), c.now)
 			d.source.recordRoundTrip(c.now-sentAt, c.now)
 			d.firstChunkAt = c.now
 		}

@@ -112,8 +112,6 @@ func (f *forwarder) flush(jitter time.Duration) {
 	f.lastFlushTime = f.now
 }
 
-func (f *forwarder) isWaiting() bool { return len(f.forwarded) > 0 }
-
 // takeOverdue returns the submissions that were forwarded before deadline and are in no batch. It adds the later
 // ones of the same batcher, so that one batch replaces them all.
 func (f *forwarder) takeOverdue(deadline time.Duration) (overdue []*submission) {
