@@ -10,7 +10,7 @@ import (
 
 	blst "github.com/supranational/blst/bindings/go"
 
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

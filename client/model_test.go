@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 // net/http reads the proxy variables once, so no other test of this package may use an "https" URL.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
-	"github.com/dovetail-clearing/dovetail/internal/node"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 )
 
 // writeServerCertificate writes server.crt and server.key for 127.0.0.1, and returns a pool that trusts them.

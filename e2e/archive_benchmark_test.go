@@ -22,12 +22,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/dovetail-clearing/dovetail/internal/archive"
-	"github.com/dovetail-clearing/dovetail/internal/archive/archivetest"
-	"github.com/dovetail-clearing/dovetail/internal/devnet/cluster"
-	"github.com/dovetail-clearing/dovetail/internal/node"
-	"github.com/dovetail-clearing/dovetail/internal/require"
-	"github.com/dovetail-clearing/dovetail/internal/store/keytable"
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet/cluster"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive/archivetest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/keytable"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/devnet"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dovetail-clearing/dovetail/internal/devnet"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 func TestEveryInputFileHasALimit(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/iso20022"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 func formatUETR(number int) string { return fmt.Sprintf("00000000-0000-4000-8000-%012d", number) }

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/keys"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 var (

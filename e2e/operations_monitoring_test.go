@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/devnet"
-	"github.com/dovetail-clearing/dovetail/internal/devnet/cluster"
-	"github.com/dovetail-clearing/dovetail/internal/node"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet/cluster"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -182,7 +182,7 @@ func TestValidatorsShutDownCleanlyUnderLoad(t *testing.T) {
 	finishLoad()
 }
 
-// The instant between a draw and its broadcast is too short to observe from outside; internal/node tests
+// The instant between a draw and its broadcast is too short to observe from outside; internal/validator/node tests
 // that. This test shows that no series, log message or field exists only for the holder of a seat.
 func TestSeatHolderHasSameSeriesLogMessagesAndFieldsAsSeatlessValidator(t *testing.T) {
 	t.Parallel()

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/keys"
-	"github.com/dovetail-clearing/dovetail/internal/node"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 )
 
 func TestExpiringCertificateHasAMetricAStatusLineAndALogLine(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/devnet/cluster"
-	"github.com/dovetail-clearing/dovetail/internal/node"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet/cluster"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

@@ -15,7 +15,7 @@ a latency.
 
 ## Measurements
 
-`go test ./internal/api -run xxx -bench SubmitAndWait -cpu 1`: blocks of 2,000 transfers of 500 B, over HTTP/2 on
+`go test ./internal/validator/api -run xxx -bench SubmitAndWait -cpu 1`: blocks of 2,000 transfers of 500 B, over HTTP/2 on
 loopback, on an in-memory file system. Client and server share the one core, and the CPU figures include both. The
 host (AMD EPYC, 32 vCPUs) had a load average of 200 or more from other work, so trust only the ratios.
 

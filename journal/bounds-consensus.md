@@ -3,7 +3,7 @@
 ## Problem
 
 Three halts had one shape: faulty stake under a third drove a bound or a timer to its limit while the data behind it was
-still needed. This file lists every bound of `internal/consensus` and `internal/beacon`, with the reason why that cannot
+still needed. This file lists every bound of `internal/validator/consensus` and `internal/validator/beacon`, with the reason why that cannot
 happen. It was made by reading each constant, map, slice and deletion. [bounds-ledger-node.md](bounds-ledger-node.md) has
 the driver's.
 

@@ -11,8 +11,8 @@ from other work, so only their ratios mean anything. The first quiet run on a fr
 touched, and `memclr` and `memmove` then lead the profile.
 
 ```sh
-GOMAXPROCS=8 go test ./internal/ledger -run '^$' -bench Round -benchtime 7x -block-transfers 500000 -transaction-transfers 50 -accounts 10000000 -reads=false
-GOMAXPROCS=8 go test ./internal/api -run '^$' -bench 'SubmitAndWait/request=3x50' -benchtime 5x
+GOMAXPROCS=8 go test ./internal/validator/ledger -run '^$' -bench Round -benchtime 7x -block-transfers 500000 -transaction-transfers 50 -accounts 10000000 -reads=false
+GOMAXPROCS=8 go test ./internal/validator/api -run '^$' -bench 'SubmitAndWait/request=3x50' -benchtime 5x
 ```
 
 ## The load generator was a limit

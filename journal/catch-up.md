@@ -8,7 +8,7 @@ whole from one peer, so a false one identifies its sender; parallelism comes fro
 object over peers was not built: batches are at most 256 KiB, and a bad stripe would identify nobody. Halving a
 window on any loss was not built either, because links lose 1% when idle. The concurrency falls only above 12% loss.
 
-**Measurement.** `go test ./internal/catchup -run CatchUpRate -v`: 25 blocks of 100 batches of 40 kB from 19 peers,
+**Measurement.** `go test ./internal/validator/catchup -run CatchUpRate -v`: 25 blocks of 100 batches of 40 kB from 19 peers,
 through the real transport on the in-memory network. Time is virtual, so the figures include slow start and omit
 CPU and disk. Ranges are over 6 to 8 runs.
 
@@ -49,7 +49,7 @@ most 2.36 s in the six seconds from the wipe, and at most 2.48 s in the twenty b
 whole history over the firm's link. Pulls of pending batches had no window at all: one run at 1,000 validators had 2.4 million of
 them and 8 million refusals. The server stopped at 16 MiB/s, and no simulator could run any of it.
 
-**Measurement.** `go test ./internal/catchup -v -run 'Gains|LinkOnce' -seeds 8` runs Cores on modelled links with 200 ms tail-drop
+**Measurement.** `go test ./internal/validator/catchup -v -run 'Gains|LinkOnce' -seeds 8` runs Cores on modelled links with 200 ms tail-drop
 queues. The payload is 2 MB/s and keeps growing; the lag is 40 s unless stated. "Wait" is that of other traffic on the link.
 
 | Case | Caught up, s | Copies over the link | Wait: median, worst p99, ms | Drops |

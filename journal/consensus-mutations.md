@@ -12,7 +12,7 @@ example, it fails when an honest validator's timeout reports a lock below its ow
 against a commit quorum that faulty stake *could* complete. Unit tests cover the rules that need an exact adversary.
 
 `TestEveryMutationIsDetected` patches one rule at a time through `go test -overlay`, so production code has no switch.
-It runs the unit tests of `internal/consensus` and 2,000 simulator seeds. The last 9 rows remove rules of progress, and run the seeds of
+It runs the unit tests of `internal/validator/consensus` and 2,000 simulator seeds. The last 9 rows remove rules of progress, and run the seeds of
 `TestRandomStalls`. All 45 mutations are detected: 34 by the simulator, and 11 only by unit tests. The sync of a certified block is the driver's job, and is not mutated here.
 A broken invariant is a panic, which can hide other failing tests.
 

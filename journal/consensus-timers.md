@@ -6,7 +6,7 @@ The priority timeout `T` is on every transfer's critical path. If it is too shor
 before the best priority reaches them, and the round needs step 1. Faulty proposers can place a third of the
 arrival samples anywhere, and one default has to suit 5 ms and 400 ms links.
 
-All figures are simulated, from `BenchmarkProfiles` in `internal/simulation`. It models links, loss per datagram,
+All figures are simulated, from `BenchmarkProfiles` in `internal/testtools/simulation`. It models links, loss per datagram,
 30 ms to build or validate a block and 3 ms to sync, but no CPU contention. "Wait" is the p99 from a transfer's
 arrival at the proposers to its block's application, so it excludes the data plane's two or three hops. "Late" has
 30% of stake delaying its proposals by `T/4` to `T`. "Loaded" is the WAN with exponential execution times of mean 100 ms.

@@ -8,7 +8,7 @@ written by a model that wrote none of the data plane.
 
 ## Method
 
-`internal/dataplane/simulation` runs the production `dataplane.Core` and `catchup.Core`. The rest is a model:
+`internal/validator/dataplane/simulation` runs the production `dataplane.Core` and `catchup.Core`. The rest is a model:
 
 | Part | Model | What it omits |
 | --- | --- | --- |
@@ -37,7 +37,7 @@ misses in the cores' own state.
 | Batch lifetime | A resolved batch stays, and at the end the ledger and 28 fields of the core are empty |
 | All certified, usual latency, no false blame | Every transfer has an outcome, the last 8 s are within 25% of the usual p99, and no honest validator is ignored |
 
-`TestEveryCheckCanFail` breaks each one. That validators behind one link fetch history once is checked only in `internal/catchup`.
+`TestEveryCheckCanFail` breaks each one. That validators behind one link fetch history once is checked only in `internal/validator/catchup`.
 
 `TestEveryControlIsNeeded` removes 13 controls from the source, one at a time, and each makes its cluster test fail. Five survived at first.
 The freeze began at the end of a term, which replaced the batcher anyway. The model's API refused in place of the core. Credit and

@@ -7,7 +7,7 @@ faults (scale-runs.md). Both ran 8 or 9 validators on each machine, behind one s
 
 ## The model
 
-`BenchmarkHosts` in `internal/simulation` runs the production consensus code and the production pacer, with a scenario's
+`BenchmarkHosts` in `internal/testtools/simulation` runs the production consensus code and the production pacer, with a scenario's
 own stake and delays. It models the transport's queues, the relays' shards, the time for cryptography, and one first-in,
 first-out queue in each direction of a machine. It has no handshakes, queue overflow, repair, congestion control or CPU
 contention between validators. "Wait" is from submission to application, in ms.

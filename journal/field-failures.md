@@ -47,7 +47,7 @@ CGO_ENABLED=0 GOARCH=arm64 go test -exec qemu-aarch64-static ./sortition -run 'T
 ## Complete validators in virtual time
 
 Rows 4, 15, 19, 21 and 24 had tests of one layer each. Real processes would have taken minutes, and their latencies depend
-on the machine. `internal/node/nodetest` instead runs `node.Run` under `testing/synctest`, with real cryptography and
+on the machine. `internal/validator/node/nodetest` instead runs `node.Run` under `testing/synctest`, with real cryptography and
 files, an in-memory network of 200 Mbit/s links, and HTTP over pipes. The validator needed one new option, for its
 listener. Keys are seeded, but goroutine order and jitter are not, so runs differ slightly. All five tests passed at once.
 Each was then run with one rule removed.

@@ -14,7 +14,7 @@ then look up batches of 160.
 - **Pebble** v2.1.7, commit `daebe96` (removed in `f7f5d39`). Exact 18-byte keys, no write-ahead log, no
   compression, 12-bit Bloom filters, sorted insertion, and sorted lookups through one iterator with
   `SeekPrefixGE` and `UseL6Filters`.
-- **Sorted runs** (`internal/store/sortedruns`). The key is a keyed 64-bit hash, and a match is checked against
+- **Sorted runs** (`internal/validator/store/sortedruns`). The key is a keyed 64-bit hash, and a match is checked against
   the entry's row. Uniform keys allow interpolation search, so a run has no page index. Runs merge four at a
   time. Filters are blocked by cache line, and at most 24 MiB of them are resident.
 

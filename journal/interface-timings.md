@@ -1,6 +1,6 @@
 # Interfaces on a ledger of 10 million transfers
 
-Driver: `internal/interfacebench`. The current table is in `docs/performance-interfaces.md`.
+Driver: `internal/testtools/interfacebench`. The current table is in `docs/performance-interfaces.md`.
 
 ## What the first run showed
 

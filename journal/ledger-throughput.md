@@ -9,7 +9,7 @@ in `pread` for balances. Hashing, the first guess, was a small part.
 ## Method
 
 ```sh
-GOMAXPROCS=8 go test ./internal/ledger -run '^$' -bench Round -benchtime 8x -block-transfers 200000 -accounts 1000000 -reads=false
+GOMAXPROCS=8 go test ./internal/validator/ledger -run '^$' -bench Round -benchtime 8x -block-transfers 200000 -accounts 1000000 -reads=false
 ```
 
 Transfers have 500 bytes, and each batch arrives one block before its execution. Each row adds one change to the row above. The builds

@@ -67,7 +67,7 @@ What each step changed, in `TestSendingRate*`, over 8 to 40 runs of each case:
 
 ## The cost
 
-`BenchmarkLoopback` in `internal/transport`: four transports in one process each broadcast 1,440-byte shards in groups of 16.
+`BenchmarkLoopback` in `internal/validator/transport`: four transports in one process each broadcast 1,440-byte shards in groups of 16.
 CPU time counts both sides of a delivered shard. Three runs each, on a 32-core machine that other work kept at a load of 40,
 so the saturated rates vary widely. Each row adds to the last bold one.
 

@@ -4,7 +4,7 @@
 1,000 processes share a host. Waking a thread costs far more than a packet does. Each hop also counts in the p99,
 so the socket cannot simply be read rarely.
 
-**Measurement.** `go test ./internal/transport -run '^$' -bench SocketPolling -benchtime 1x -cpu 1`: Poisson
+**Measurement.** `go test ./internal/validator/transport -run '^$' -bench SocketPolling -benchtime 1x -cpu 1`: Poisson
 arrivals of 1,400 B for 3 s from another process, on a mostly idle 32-vCPU AMD EPYC guest. CPU is the receiving
 process's user plus system time. Two runs where a range is given.
 

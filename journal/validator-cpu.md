@@ -24,7 +24,7 @@ counters, so only CPU time is compared. Whole runs differ by 10% and more, and c
 | --- | --- | --- | --- |
 | 1. A worker with a backlog verifies four batches in one call | 9.3 µs a signature | 7.1 µs | 60 keys, 256 against 1,024 signatures; second best of 25 calls |
 | The same with 4 keys | 7.9 µs | 7.4 µs | |
-| 2. A shard's proof is hashed only up to the first verified node | 0.79 s | 0.42 s | `BenchmarkAdd` of `internal/erasure`, 2,000 batches; median of three alternating runs |
+| 2. A shard's proof is hashed only up to the first verified node | 0.79 s | 0.42 s | `BenchmarkAdd` of `internal/validator/erasure`, 2,000 batches; median of three alternating runs |
 | 3. The API takes the pool's mutex once for 64 transactions | twice a transfer, once or twice a refusal | 1/64 times | by construction |
 
 Change 1 is about 8% of a plain validator that has a backlog, and nothing otherwise: no batch waits for another. If the joint

@@ -63,7 +63,7 @@ Loss is random, so no limit can hold for every seed. It holds when at most one u
 
 ## Large runs
 
-The command is `go test ./internal/simulation -run 'NAME$' -first-seed FIRST -seeds COUNT -v`, for stalls in parts of 2,500 or 5,000
+The command is `go test ./internal/testtools/simulation -run 'NAME$' -first-seed FIRST -seeds COUNT -v`, for stalls in parts of 2,500 or 5,000
 seeds. A stall takes about 46 ms of CPU time.
 
 | Test | Commit | Seeds | Result |

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/bls"
-	"github.com/dovetail-clearing/dovetail/internal/chaintest"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/chaintest"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/dovetail-clearing/dovetail/internal/chaintest"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/chaintest"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/lab/checker"
-	"github.com/dovetail-clearing/dovetail/internal/lab/history"
-	"github.com/dovetail-clearing/dovetail/internal/lab/report"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/checker"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/history"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/report"
 )
 
 // reportFlags name the report files.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/lab/collect"
-	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/collect"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
 )
 
 const defaultCollectTimeout = 5 * time.Minute

@@ -12,11 +12,11 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/lab/child"
-	"github.com/dovetail-clearing/dovetail/internal/lab/labtest"
-	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/child"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/labtest"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 // runMainVariable makes the test executable behave as the command.
@@ -135,7 +135,7 @@ func TestSignalLeavesNoProcessAndNoData(t *testing.T) {
 
 func TestProductDoesNotLinkTheLab(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", "../dovetail").CombinedOutput()
-	if err != nil || !bytes.Contains(output, []byte("/internal/node\n")) || bytes.Contains(output, []byte("/internal/lab")) {
+	if err != nil || !bytes.Contains(output, []byte("/internal/validator/node\n")) || bytes.Contains(output, []byte("/internal/testtools/lab")) {
 		t.Errorf("error is %v, and the dependencies of dovetail are:\n%s", err, output)
 	}
 }

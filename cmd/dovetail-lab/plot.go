@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
-	"github.com/dovetail-clearing/dovetail/internal/lab/report"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/report"
 )
 
 func newPlotCommand() *cobra.Command {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/lab"
-	"github.com/dovetail-clearing/dovetail/internal/lab/checker"
-	"github.com/dovetail-clearing/dovetail/internal/lab/cluster"
-	"github.com/dovetail-clearing/dovetail/internal/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/checker"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/cluster"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
 )
 
 // runFlags are the flags of the commands that take part in a run.

@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/money"
-	"github.com/dovetail-clearing/dovetail/internal/replay"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/replay"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

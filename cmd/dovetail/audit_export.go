@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
-	"github.com/dovetail-clearing/dovetail/internal/replay"
+	"github.com/dovetail-clearing/dovetail/internal/validator/replay"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

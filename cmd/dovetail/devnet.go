@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/console"
-	"github.com/dovetail-clearing/dovetail/internal/devnet"
-	"github.com/dovetail-clearing/dovetail/internal/devnet/cluster"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet/cluster"
+	"github.com/dovetail-clearing/dovetail/internal/validator/console"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

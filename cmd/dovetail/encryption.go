@@ -11,11 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/connector/envelope"
-	"github.com/dovetail-clearing/dovetail/internal/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/firm/remittance"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
-	"github.com/dovetail-clearing/dovetail/internal/remittance"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

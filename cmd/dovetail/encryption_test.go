@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/remittance"
+	"github.com/dovetail-clearing/dovetail/internal/firm/remittance"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

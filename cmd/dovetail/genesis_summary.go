@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )

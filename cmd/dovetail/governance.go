@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/ceremony"
-	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/governance"
+	"github.com/dovetail-clearing/dovetail/internal/firm/ceremony"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/governance"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"

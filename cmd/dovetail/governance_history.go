@@ -9,7 +9,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/governance"
+	"github.com/dovetail-clearing/dovetail/internal/firm/governance"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/groupfile"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/groupfile"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"

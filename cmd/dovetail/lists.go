@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 )
 
 // printElements prints each of elements as text, or as one line of JSON.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 )
 
 func newStatusCommand() *cobra.Command {

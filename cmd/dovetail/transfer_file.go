@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
-	"github.com/dovetail-clearing/dovetail/internal/paymentrun"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/firm/paymentrun"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

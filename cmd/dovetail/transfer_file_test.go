@@ -19,10 +19,10 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/cli"
-	"github.com/dovetail-clearing/dovetail/internal/devnet"
-	"github.com/dovetail-clearing/dovetail/internal/paymentrun"
-	"github.com/dovetail-clearing/dovetail/internal/remittance"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/firm/paymentrun"
+	"github.com/dovetail-clearing/dovetail/internal/firm/remittance"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/paymentrun"
+	"github.com/dovetail-clearing/dovetail/internal/firm/paymentrun"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/internal/money"
-	"github.com/dovetail-clearing/dovetail/internal/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

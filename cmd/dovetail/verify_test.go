@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dovetail-clearing/dovetail/internal/chaintest"
-	"github.com/dovetail-clearing/dovetail/internal/cli"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/chaintest"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 func TestLimitIsExactForFilesAndPipes(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 // disableLinksAndModes makes linkat and fchmod fail with EPERM, as they do on FAT, for the rest of the

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/bls"
-	"github.com/dovetail-clearing/dovetail/internal/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"github.com/dovetail-clearing/dovetail/internal/chaintest"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/chaintest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 

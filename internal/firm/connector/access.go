@@ -1,0 +1,80 @@
+package connector
+
+import (
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// getControlledAccount returns the account that a token needs in order to cause or see transfer.
+func getControlledAccount(transfer *protocol.Transfer) protocol.AccountID {
+	if transfer.Kind == protocol.TransferFunding {
+		return transfer.Credit
+	}
+	return transfer.Debit
+}
+
+func (t *token) checkRight(needed rights) *client.Problem {
+	if t.rights&needed == 0 {
+		return newProblem(client.CodeForbidden, "token %s lacks the right %s", t.name, needed)
+	}
+	return nil
+}
+
+func (t *token) checkAccount(account protocol.AccountID) *client.Problem {
+	if !t.hasAccount(account) {
+		return newProblem(client.CodeForbidden, "token %s lacks account %s", t.name, account)
+	}
+	return nil
+}
+
+// checkOriginal takes a payment to this firm. Its error does not name the account, which the caller did not state.
+func (t *token) checkOriginal(original *protocol.Transfer) *client.Problem {
+	if problem := t.checkRight(rightReturn); problem != nil || t.hasAccount(original.Credit) {
+		return problem
+	}
+	return newProblem(client.CodeForbidden, "token %s lacks the account that received the original", t.name)
+}
+
+// checkInstruction applies every rule of the token but its daily limits.
+func (t *token) checkInstruction(in *instruction) *client.Problem {
+	transfer, needed := &in.transfer, rightPay
+	switch {
+	case in.original != nil:
+		needed = rightReturn
+	case transfer.Kind.NeedsAgent():
+		needed = rightFund
+	case in.refusal != nil: // Its kind is not known.
+		needed = rightPay | rightReturn
+	}
+	if problem := t.checkRight(needed); problem != nil || in.refusal != nil {
+		return problem
+	}
+	if problem := t.checkAccount(getControlledAccount(transfer)); problem != nil {
+		return problem
+	}
+	limit, hasLimit := t.paymentLimits[transfer.Currency]
+	_, hasDailyLimit := t.dailyLimits[transfer.Currency]
+	switch {
+	case (t.paymentLimits != nil && !hasLimit) || (t.dailyLimits != nil && !hasDailyLimit):
+		return newProblem(client.CodeForbidden, "the limits of token %s do not list %s", t.name, transfer.Currency)
+	case hasLimit && transfer.Amount > limit:
+		return newProblem(client.CodeForbidden, "the amount is %s %s, but the payment_limit of token %s is %s",
+			formatAmount(transfer.Amount, transfer.Currency), transfer.Currency, t.name, formatAmount(limit, transfer.Currency))
+	}
+	return nil
+}
+
+func (t *token) describeLimitError(cause *auditlog.LimitError) *client.Problem {
+	return newProblem(CodeDailyLimitExceeded, "the request needs %s %s, but token %s has used %s of its daily_limit of %s until 00:00 UTC",
+		formatTotal(cause.Requested, cause.Currency), cause.Currency, t.name, formatTotal(cause.Total, cause.Currency), formatAmount(t.dailyLimits[cause.Currency], cause.Currency))
+}
+
+func formatTotal(total client.Total, currency protocol.Currency) string {
+	if value := total.Int(); value.IsInt64() {
+		return formatAmount(protocol.Amount(value.Int64()), currency)
+	}
+	return fmt.Sprintf("%s minor units of", total)
+}

@@ -1,0 +1,192 @@
+// Package connector lets a firm's systems pay with plain JSON or ISO 20022 over HTTP. docs/connector.md describes it.
+//
+// A payment's idempotency key decides its transfer ID, so the ledger gives it at most
+// one position, whichever connector sends it and however often.
+package connector
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
+	"github.com/dovetail-clearing/dovetail/internal/firm/h2server"
+	"github.com/dovetail-clearing/dovetail/internal/validator/api"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// reloadInterval is the period of reading the token file, the routing table, the keys and the registry.
+	reloadInterval = 10 * time.Second
+	// auditFlushInterval bounds the delay of the audit records for which no payment waits.
+	auditFlushInterval = time.Second
+	ioTimeout          = 30 * time.Second
+	shutdownTimeout    = 5 * time.Second
+	// maxConnectionStreams lets one HTTP/2 connection wait for a round's worth of payments. At a lower limit, net/http's
+	// client dials once for each request that finds the connection full. See journal/connector.md.
+	maxConnectionStreams = 16384
+)
+
+// Config configures a Connector.
+type Config struct {
+	// Client must have Network, Firm and a payment key.
+	Client client.Config
+	// TokenFile has the bearer tokens of callers.
+	TokenFile string
+	// EncryptionKeyDirectory has the firm's current and earlier encryption keys.
+	EncryptionKeyDirectory string
+	// RoutingTableFile is optional. Without it, no ISO 20022 message can name an account.
+	RoutingTableFile string
+	// AuditDirectory keeps the audit log and the tokens' daily totals. Without it, no token can have a daily limit, and
+	// the log goes to AuditOutput, which is optional.
+	AuditDirectory string
+	AuditOutput    io.Writer
+	// LowBalances has the accounts whose balances are metrics, each in the form F3-1=USD:1000.50 with its alert threshold.
+	LowBalances []string
+	Logger      *slog.Logger
+}
+
+// Connector serves one firm's systems.
+type Connector struct {
+	config   Config
+	firm     protocol.FirmID
+	ledger   *client.Client
+	keyring  *keyring
+	payer    *payer
+	metrics  *prometheus.Registry
+	refusals *prometheus.CounterVec
+	budget   memoryBudget
+	auditLog *auditlog.Log
+	monitor  *monitor
+
+	tokens       atomic.Pointer[tokenTable]
+	references   *referenceIndex
+	routingTable atomic.Pointer[routingTable]
+}
+
+// New reads the files of config, and locks its audit directory until Serve returns.
+func New(config Config) (_ *Connector, err error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Client.Expiry = cmp.Or(config.Client.Expiry, client.DefaultExpiry)
+	// A refusal by one validator would not be final, because another connector may hold the same payment.
+	config.Client.CertifyRejections = true
+	c := &Connector{config: config, firm: config.Client.Firm, metrics: prometheus.NewRegistry(), budget: memoryBudget{limit: budgetBytes}}
+	if c.ledger, err = client.New(config.Client); err != nil {
+		return nil, err
+	}
+	c.keyring = newKeyring(c.ledger, &c.config)
+	c.references = newReferenceIndex(c)
+	c.monitor, err = newMonitor(&c.config)
+	if err = errors.Join(err, c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys()); err == nil {
+		err = c.openAuditLog()
+	}
+	if err != nil {
+		c.ledger.Close()
+		return nil, err
+	}
+	c.payer = newPayer(c)
+	c.registerMetrics()
+	return c, nil
+}
+
+func (c *Connector) openAuditLog() (err error) {
+	if c.config.AuditDirectory == "" {
+		c.auditLog = auditlog.NewStream(cmp.Or(c.config.AuditOutput, io.Discard))
+	} else if c.auditLog, err = auditlog.Open(vfs.OS{}, c.config.AuditDirectory); err != nil {
+		return fmt.Errorf("audit directory %s: %w", c.config.AuditDirectory, err)
+	}
+	return nil
+}
+
+// close leaves open payments pending.
+func (c *Connector) close() error {
+	c.payer.stop()
+	c.ledger.Close()
+	c.monitor.close()
+	return c.auditLog.Close()
+}
+
+// Listen opens a listener. Without TLS it refuses any address but loopback, because tokens and customer data
+// would cross the network in the clear.
+func Listen(config api.ListenConfig) (*api.Listener, error) {
+	address, err := net.ResolveTCPAddr("tcp", config.Address)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	if !address.IP.IsLoopback() && config.TLSCertificateFile == "" {
+		return nil, fmt.Errorf("--listen is %q, which is not a loopback address, so it requires --tls-certificate and --tls-key", config.Address)
+	}
+	return api.Listen(config)
+}
+
+// Serve serves listener until ctx ends, and closes it. The payments that are open then get shutdownTimeout to
+// finish, and are answered as pending after that. A Connector serves once.
+func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err error) {
+	defer func() { err = errors.Join(err, c.close()) }()
+	server := &http.Server{
+		Handler:     c.newHandler(),
+		ReadTimeout: ioTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ConnState:   c.budget.newConnectionTracker(),
+		BaseContext: func(net.Listener) context.Context { return c.payer.lifetime },
+		ErrorLog:    slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug),
+	}
+	streams := &h2server.Server{Budget: &c.budget, BaseContext: c.payer.lifetime, MaxStreams: maxConnectionStreams, IOTimeout: ioTimeout, Logger: c.config.Logger}
+	streams.Attach(server)
+	c.monitor.listener.Store(listener)
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+	background.Go(func() { runPeriodically(ctx, reloadInterval, c.reloadFiles) })
+	// checkLedger reports a failure.
+	background.Go(func() { runPeriodically(ctx, auditFlushInterval, func(context.Context) { _ = c.auditLog.Flush() }) })
+	background.Go(func() { runPeriodically(ctx, monitorInterval, c.checkLedger) })
+	background.Go(func() { runPeriodically(ctx, reloadInterval, c.readBalances) })
+	background.Go(func() {
+		<-ctx.Done()
+		defer c.payer.stop()
+		defer time.AfterFunc(shutdownTimeout, c.payer.stop).Stop()
+		shutdownContext, cancelShutdown := context.WithTimeout(context.Background(), 2*shutdownTimeout)
+		defer cancelShutdown()
+		if server.Shutdown(shutdownContext) != nil {
+			_ = server.Close()
+		}
+		streams.Shutdown(shutdownContext)
+	})
+	if err := listener.Serve(server); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func runPeriodically(ctx context.Context, interval time.Duration, run func(context.Context)) {
+	for {
+		run(ctx)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+	}
+}
+
+// reloadFiles keeps the previous content of a file that it fails to read.
+func (c *Connector) reloadFiles(ctx context.Context) {
+	fileErr := errors.Join(c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys(), c.auditLog.WriteSnapshot())
+	c.monitor.hasFileError.Store(fileErr != nil)
+	if err := errors.Join(fileErr, c.keyring.refresh(ctx)); err != nil && ctx.Err() == nil {
+		c.config.Logger.Warn("reload failed", "error", err)
+	}
+}

@@ -1,0 +1,194 @@
+package connector
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// IncomingPayment is one credit of the firm's accounts.
+type IncomingPayment struct {
+	// Next resumes after this payment.
+	Next      client.Cursor     `json:"next,omitzero"`
+	Position  protocol.Position `json:"position"`
+	Timestamp protocol.Time     `json:"timestamp_ms"`
+	// TransferID is unique inside the firm of Debit.
+	TransferID protocol.TransferID `json:"transfer_id"`
+	Debit      protocol.AccountID  `json:"debit_account"`
+	Credit     protocol.AccountID  `json:"credit_account"`
+	Currency   protocol.Currency   `json:"currency"`
+	Amount     string              `json:"amount"`
+	// ReturnOf is the transfer ID of the firm's own payment that this one returns.
+	ReturnOf *protocol.TransferID `json:"return_of,omitzero"`
+	iso20022.Details
+	IsEncrypted bool `json:"encrypted"`
+	// Message is the pacs.008 or pacs.004, if the payer sent one.
+	Message string `json:"message,omitzero"`
+	// DetailsError says why the reference gave neither Details nor Message. The credit is valid all the same.
+	DetailsError string `json:"details_error,omitzero"`
+}
+
+// IncomingPage has all incoming payments from the requested cursor up to Next.
+type IncomingPage struct {
+	Payments []IncomingPayment `json:"payments"`
+	Next     client.Cursor     `json:"next"`
+	HasMore  bool              `json:"has_more"`
+}
+
+func isIncomingPayment(source *client.Movement) bool {
+	return source.Transfer != nil && source.Amount > 0
+}
+
+// feedPage has the selected movements from a cursor up to Next.
+type feedPage struct {
+	client.Checkpoint
+	movements []*movement
+}
+
+// readFeed returns up to limit selected movements after the call's cursor. It waits for one as long as the call asks.
+func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Movement) bool) (*feedPage, error) {
+	query := client.FeedQuery{Firm: c.firm, Limit: limit}
+	call.parseText("cursor", &query.Cursor)
+	wait := call.parseWait(0)
+	if call.parameterErr != nil {
+		return nil, call.parameterErr
+	}
+	ctx, cancel := call.newContext(wait + ledgerReadTimeout)
+	defer cancel()
+	for waitEnd, scanEnd := time.Now().Add(wait), time.Now().Add(max(wait, maxScanTime)); ; {
+		query.Wait = max(time.Until(waitEnd), 0)
+		source, err := c.ledger.GetFeed(ctx, query)
+		if err != nil {
+			return nil, convertLedgerError(err)
+		}
+		page, err := c.selectMovements(ctx, call, source, limit, isSelected)
+		if err != nil || len(page.movements) > 0 {
+			return page, err
+		}
+		if now := time.Now(); now.After(scanEnd) || (!page.HasMore && !now.Before(waitEnd)) {
+			return page, nil
+		}
+		query.Cursor, query.Limit = page.Next, min(2*query.Limit, client.MaxPageLength)
+	}
+}
+
+// maxScanTime bounds the search for a selected movement among others. The response then has a cursor to go on from.
+const maxScanTime = 5 * time.Second
+
+func (c *Connector) selectMovements(ctx context.Context, call *call, source *client.FeedPage, limit int, isSelected func(*client.Movement) bool) (*feedPage, error) {
+	page := &feedPage{Checkpoint: source.Checkpoint}
+	for index := range source.Movements {
+		if !call.token.hasAccount(source.Movements[index].Account) || !isSelected(&source.Movements[index]) {
+			continue
+		}
+		if len(page.movements) == limit {
+			page.Next, page.HasMore = source.Movements[index-1].Next, true
+			break
+		}
+		selected, err := c.readMovement(ctx, &source.Movements[index])
+		if err != nil {
+			return nil, err
+		}
+		if err := call.reserveContent(&selected.content); err != nil {
+			if len(page.movements) == 0 {
+				return nil, err
+			}
+			page.Next, page.HasMore = source.Movements[index-1].Next, true
+			break
+		}
+		page.movements = append(page.movements, selected)
+	}
+	return page, nil
+}
+
+func (c *call) parseLimit() int {
+	return int(c.parseUint("limit", client.MaxPageLength, 1, client.MaxPageLength))
+}
+
+func (m *movement) describePayment() IncomingPayment {
+	transfer := m.Transfer
+	described := IncomingPayment{
+		Next: m.Next, Position: m.Position, Timestamp: m.Timestamp, TransferID: transfer.ID, Debit: transfer.Debit, Credit: transfer.Credit,
+		Currency: transfer.Currency, Amount: formatAmount(transfer.Amount, transfer.Currency), ReturnOf: transfer.ReturnOf,
+		Details: m.details, IsEncrypted: envelope.IsEnvelope(transfer.Reference), Message: string(m.document),
+	}
+	if m.contentErr != nil {
+		described.DetailsError = m.contentErr.Error()
+	}
+	return described
+}
+
+func (c *Connector) servePayments(call *call, isSelected func(*client.Movement) bool) error {
+	page, err := c.readFeed(call, call.parseLimit(), isSelected)
+	if err != nil {
+		return err
+	}
+	response := IncomingPage{Next: page.Next, HasMore: page.HasMore}
+	for _, selected := range page.movements {
+		response.Payments = append(response.Payments, selected.describePayment())
+	}
+	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
+	return nil
+}
+
+func (c *Connector) getIncomingPayments(call *call) error {
+	return c.servePayments(call, isIncomingPayment)
+}
+
+// serveDocument answers with the document of the next movements, or with 204 if there is none.
+func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client.Movement) bool, encode func([]*movement, []*iso20022.Entry) []byte) error {
+	page, err := c.readFeed(call, limit, isSelected)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	entries := make([]*iso20022.Entry, len(page.movements))
+	err = forEachIndex(len(entries), func(index int) (err error) {
+		entries[index], err = c.readEntry(ctx, page.movements[index])
+		return err
+	})
+	if err != nil {
+		return convertLedgerError(err)
+	}
+	call.writer.Header().Set(HeaderNextCursor, page.Next.String())
+	if len(page.movements) == 0 {
+		call.writer.WriteHeader(http.StatusNoContent)
+	} else {
+		call.writeBody(http.StatusOK, mediaTypeXML, encode(page.movements, entries))
+	}
+	return nil
+}
+
+// deriveHeader gives a generated message the same header at every connector and on every read.
+func (c *Connector) deriveHeader(creationTime time.Time, subject ...any) iso20022.Header {
+	digest := c.config.Client.Network.Digest("connector-message", fmt.Appendln(nil, c.firm, subject))
+	return iso20022.Header{MessageID: digest.String()[:iso20022.MaxIDLength], CreationTime: creationTime}
+}
+
+func (c *Connector) getIncomingMessage(call *call) error {
+	return c.serveDocument(call, 1, isIncomingPayment, func(credits []*movement, entries []*iso20022.Entry) []byte {
+		if credits[0].document != nil {
+			return credits[0].document
+		}
+		entry := entries[0]
+		return iso20022.EncodePayment(c.deriveHeader(entry.Time, "payment", entry.Position), entry)
+	})
+}
+
+func (c *Connector) getNotification(call *call) error {
+	return c.serveDocument(call, call.parseLimit(), func(*client.Movement) bool { return true }, func(movements []*movement, entries []*iso20022.Entry) []byte {
+		// Tokens with different accounts get different entries between the same cursors.
+		cursors := make([]client.Cursor, len(movements))
+		for index, notified := range movements {
+			cursors[index] = notified.Next
+		}
+		return iso20022.EncodeNotification(c.deriveHeader(entries[len(entries)-1].Time, "notification", cursors), entries)
+	})
+}

@@ -1,0 +1,218 @@
+package connector
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// maxGroupLifetime bounds how long another firm can hold an approval, and so how late it can use one day's limit.
+	maxGroupLifetime = 24 * time.Hour
+	// maxGroupBodyBytes holds the most legs and approvals twice. It keeps a list of empty legs small when decoded.
+	maxGroupBodyBytes = 96 << 10
+)
+
+// Leg is one payment of a group. It has no customer data, because every firm of the group signs the same bytes.
+type Leg struct {
+	// IdempotencyKey is a key of the firm of Debit.
+	IdempotencyKey string              `json:"idempotency_key"`
+	Debit          *protocol.AccountID `json:"debit_account"`
+	Credit         *protocol.AccountID `json:"credit_account"`
+	Currency       protocol.Currency   `json:"currency"`
+	Amount         jsontext.Value      `json:"amount"`
+}
+
+// GroupRequest is the body of POST /v1/group-approvals and POST /v1/groups.
+type GroupRequest struct {
+	Expiry protocol.Time `json:"expiry_ms"`
+	Legs   []Leg         `json:"legs"`
+	// Approvals are those of the other firms that a leg debits. Only POST /v1/groups uses them.
+	Approvals []protocol.Approval `json:"approvals,omitzero"`
+}
+
+// GroupResponse has the outcome of each leg.
+type GroupResponse struct {
+	// Status is that of every leg.
+	Status client.TransferStatus `json:"status"`
+	Legs   []PaymentResponse     `json:"legs"`
+}
+
+func (c *Connector) convertGroup(request *GroupRequest) (*protocol.Group, error) {
+	group := &protocol.Group{Expiry: request.Expiry}
+	for index, leg := range request.Legs {
+		if leg.Debit == nil || leg.Credit == nil || leg.Currency == (protocol.Currency{}) || leg.Amount == nil {
+			return nil, fmt.Errorf("leg %d: debit_account, credit_account, currency and amount are required", index)
+		}
+		amount, err := parseJSONAmount(leg.Amount, leg.Currency)
+		if problem := checkKey(leg.IdempotencyKey); problem != nil {
+			err = errors.New(problem.Detail)
+		}
+		if err := cmp.Or(checkKeyLength(leg.IdempotencyKey), err); err != nil {
+			return nil, fmt.Errorf("leg %d: %w", index, err)
+		}
+		group.Legs = append(group.Legs, protocol.Transfer{ID: c.deriveTransferID(leg.IdempotencyKey), Debit: *leg.Debit, Credit: *leg.Credit, Currency: leg.Currency, Amount: amount})
+	}
+	switch {
+	case request.Expiry <= 0 || request.Expiry > protocol.Time(time.Now().Add(maxGroupLifetime).UnixMilli()):
+		return nil, fmt.Errorf("expiry_ms is %d, expected Unix milliseconds at most %s from now", request.Expiry, maxGroupLifetime)
+	case !slices.Contains(group.ListFirms(), c.firm):
+		return nil, fmt.Errorf("no leg debits firm %d, whose connector this is", c.firm)
+	}
+	return group, group.Validate()
+}
+
+// admittedGroup is a group whose legs from this firm's accounts the call's token may pay.
+type admittedGroup struct {
+	*protocol.Group
+	request GroupRequest
+	wait    time.Duration
+	// charged has the index in Legs of each leg that the audit log has accepted.
+	charged map[int]auditlog.Key
+}
+
+// admitGroup treats each leg that debits this firm as a payment of the call's token, and syncs the audit log.
+func (c *Connector) admitGroup(call *call, needsApprovals bool) (admitted *admittedGroup, err error) {
+	admitted = &admittedGroup{charged: make(map[int]auditlog.Key)}
+	if admitted.wait, err = call.readJSON(&admitted.request, maxGroupBodyBytes); err != nil {
+		return nil, err
+	}
+	if admitted.Group, err = c.convertGroup(&admitted.request); err != nil {
+		return nil, newProblem(client.CodeInvalidRequest, "%v", err)
+	}
+	transaction, err := admitted.BuildTransaction(c.config.Client.Network, c.firm, admitted.request.Approvals)
+	if err == nil && needsApprovals {
+		err = checkApprovers(admitted.Group, transaction)
+	}
+	if err != nil {
+		return nil, newProblem(client.CodeInvalidRequest, "%v", err)
+	}
+	var instructions []*instruction
+	legIndexes := make(map[*instruction]int)
+	for index, leg := range transaction.Transfers {
+		if leg.Debit.Firm() == c.firm {
+			in := &instruction{transfer: leg, fingerprint: computeFingerprint(leg, new(content))}
+			instructions, legIndexes[in] = append(instructions, in), index
+		}
+	}
+	return admitted, c.admitInstructions(call, instructions, func(caller *token, instructions []*instruction) error {
+		// Signing the group again is harmless only if it has its positions.
+		for _, in := range instructions {
+			if in.payment != nil && in.payment.getOutcome().status == client.StatusPending {
+				return newProblem(client.CodeUnavailable, "token %s may not pay leg %d, and an earlier attempt with its key has no outcome yet", caller.name, legIndexes[in])
+			}
+		}
+		unsigned := slices.DeleteFunc(slices.Clone(instructions), func(in *instruction) bool { return in.payment != nil })
+		batch, err := c.payer.chargeInstructions(caller, unsigned)
+		if err != nil {
+			return err
+		}
+		err = c.auditLog.Sync(batch)
+		for _, in := range unsigned {
+			key := getAuditKey(caller.name, in.transfer.ID, in.fingerprint)
+			if admitted.charged[legIndexes[in]] = key; err != nil {
+				c.auditLog.Finish(key, auditlog.Outcome{Status: client.StatusPending, Code: client.CodeUnavailable, HasNoEffect: true})
+			}
+		}
+		return err
+	})
+}
+
+func checkApprovers(group *protocol.Group, transaction *protocol.Transaction) error {
+	actual := []protocol.FirmID{transaction.Firm}
+	for _, approval := range transaction.Attachments.Approvals {
+		actual = append(actual, approval.Firm)
+	}
+	if slices.Sort(actual); !slices.Equal(actual, group.ListFirms()) {
+		return fmt.Errorf("with this firm's, there are approvals of firms %v, expected one of each of firms %v", actual, group.ListFirms())
+	}
+	return nil
+}
+
+func (c *Connector) postGroupApproval(call *call) error {
+	admitted, err := c.admitGroup(call, false)
+	if err != nil {
+		return err
+	}
+	approval, err := c.ledger.ApproveGroup(admitted.Group)
+	if err == nil {
+		call.writeJSON(http.StatusOK, client.MediaTypeJSON, approval)
+	}
+	return err
+}
+
+func (c *Connector) postGroup(call *call) error {
+	admitted, err := c.admitGroup(call, true)
+	if err != nil {
+		return err
+	}
+	// Like a payment, the group outlives its request.
+	memory := &reservation{budget: &c.budget, percent: paymentPercent}
+	if err := memory.resize(ownTransactionBytes + len(admitted.Legs)*openPaymentBytes); err != nil {
+		c.finishGroup(admitted, slices.Repeat([]outcome{newUnsentFailure(client.CodeOverloaded, "%v", err)}, len(admitted.Legs)))
+		return err
+	}
+	legs := make([]*payment, len(admitted.Legs))
+	for index := range legs {
+		legs[index] = &payment{done: make(chan struct{})}
+	}
+	go func() {
+		defer memory.release()
+		outcomes := c.sendGroup(admitted)
+		c.finishGroup(admitted, outcomes)
+		// In reverse, so that a caller who has the first leg's outcome has all.
+		for index, result := range slices.Backward(outcomes) {
+			legs[index].outcome = result
+			close(legs[index].done)
+		}
+	}()
+	outcomes := call.waitForOutcomes(legs, admitted.wait)
+	response := GroupResponse{Status: outcomes[0].status}
+	for index, result := range outcomes {
+		if response.Status == client.StatusPending {
+			result = outcomes[0]
+		}
+		response.Legs = append(response.Legs, newPaymentResponse(admitted.request.Legs[index].IdempotencyKey, admitted.Legs[index].ID, result))
+	}
+	call.writeJSON(outcomes[0].getHTTPStatus(), client.MediaTypeJSON, response)
+	return nil
+}
+
+func (c *Connector) finishGroup(admitted *admittedGroup, outcomes []outcome) {
+	for index, key := range admitted.charged {
+		c.auditLog.Finish(key, outcomes[index].convertToAudit())
+	}
+}
+
+func (c *Connector) sendGroup(admitted *admittedGroup) []outcome {
+	ctx, cancel := context.WithTimeout(c.payer.lifetime, c.config.Client.Expiry+expiryMargin)
+	defer cancel()
+	reports, err := c.ledger.SendGroup(ctx, admitted.Group, admitted.request.Approvals...)
+	if len(reports) == 0 || errors.Is(err, client.ErrOutcomeUnknown) {
+		return slices.Repeat([]outcome{newFailure(client.CodeUnavailable, "%v", err)}, len(admitted.Legs))
+	}
+	outcomes := make([]outcome, len(reports))
+	for index, report := range reports {
+		switch {
+		case report.Code == client.CodeIDConflict, report.Code == client.CodeGroupConflict:
+			outcomes[index] = *newRefusal(report.Code, "%s", report.Detail)
+		case report.Status == client.StatusExpired:
+			outcomes[index] = *newRefusal(CodeGroupExpired, "the legs have no position at height %d, whose ledger time is past expiry_ms", report.Height)
+		case report.Code == client.CodeInvalidSignature:
+			outcomes[index] = newUnsentFailure(report.Code, "%s", report.Detail)
+		default:
+			outcomes[index] = convertReport(&report)
+		}
+	}
+	return outcomes
+}

@@ -1,0 +1,176 @@
+package connector
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// instruction is a payment as a caller states it.
+type instruction struct {
+	transfer    protocol.Transfer // without its reference, until that is sealed
+	plaintext   []byte
+	fingerprint fingerprint
+	// refusal, unless nil, is the outcome if this content has no position. Only transfer.ID and fingerprint are then valid.
+	refusal *outcome
+	// denial, unless nil, refuses the whole request if this content has no position.
+	denial *client.Problem
+	// original is set for a return. Connector.resolveReturn completes its transfer.
+	original *original
+	// deadline, unless zero, is the last ledger time at which the payment may settle.
+	deadline protocol.Time
+	// payment is set once the instruction has an outcome or an attempt.
+	payment *payment
+}
+
+// payInstructions returns an outcome for each instruction,
+// after at most wait once all have started. After an error, it has started none.
+func (c *Connector) payInstructions(call *call, instructions []*instruction, wait time.Duration) ([]outcome, error) {
+	payments, err := c.startInstructions(call, instructions)
+	if err != nil {
+		return nil, err
+	}
+	return call.waitForOutcomes(payments, wait), nil
+}
+
+// startInstructions returns a payment for each instruction, or starts none.
+func (c *Connector) startInstructions(call *call, instructions []*instruction) ([]*payment, error) {
+	if err := c.admitInstructions(call, instructions, c.payer.startPayments); err != nil {
+		return nil, err
+	}
+	payments := make([]*payment, len(instructions))
+	for index, in := range instructions {
+		payments[index] = in.payment
+	}
+	_ = call.memory.resize(min(call.memory.byteCount, call.baseBytes+len(payments)*outcomeBytes))
+	return payments, nil
+}
+
+// admitInstructions is the only path from a request to a signature. It applies the call's token, and answers the instructions that must not be signed. start charges and
+// starts those without a payment, or none of them.
+func (c *Connector) admitInstructions(call *call, instructions []*instruction, start func(*token, []*instruction) error) error {
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	if call.token.dailyLimits != nil && c.ledger.MinHeight() == 0 {
+		// Without a known height, the retry of an old payment would count against the limit.
+		_, _ = c.ledger.GetStatus(ctx)
+	}
+	err := forEachInstruction(ctx, instructions, func(ctx context.Context, index int, in *instruction) error {
+		err := c.prepareInstruction(ctx, call, in)
+		if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && len(instructions) > 1 {
+			return newProblem(problem.Code, "payment %d: %s", index, problem.Detail)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err = start(call.token, instructions); client.GetCode(err) != CodeDailyLimitExceeded {
+		return err
+	}
+	// Retries of payments that have a position need none of the limit.
+	err = forEachInstruction(ctx, instructions, func(ctx context.Context, _ int, in *instruction) (err error) {
+		if in.payment == nil {
+			in.payment, err = c.payer.findFirstAttempt(ctx, in)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return start(call.token, instructions)
+}
+
+// forEachInstruction calls visit concurrently, because it may read the ledger, and returns the first error.
+func forEachInstruction(ctx context.Context, instructions []*instruction, visit func(context.Context, int, *instruction) error) error {
+	if len(instructions) == 1 {
+		return visit(ctx, 0, instructions[0])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	workerCount := min(maxConcurrentLookups, len(instructions)/8+1)
+	for worker := range workerCount {
+		group.Go(func() error {
+			for index := worker; index < len(instructions); index += workerCount {
+				if err := visit(ctx, index, instructions[index]); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// prepareInstruction makes in.transfer ready for signing, or else sets in.payment or fails.
+func (c *Connector) prepareInstruction(ctx context.Context, call *call, in *instruction) (err error) {
+	if c.resolveResubmission(ctx, in, call.resubmission); in.payment != nil {
+		in.plaintext = nil
+		return nil
+	}
+	if in.original != nil && in.refusal == nil {
+		in.refusal = c.resolveReturn(ctx, call.token, in)
+	}
+	in.denial = cmp.Or(in.denial, call.token.checkInstruction(in))
+	if in.denial == nil && in.refusal == nil {
+		in.refusal = c.sealInstruction(ctx, in)
+	}
+	if in.plaintext = nil; in.denial == nil && in.refusal == nil {
+		return nil
+	}
+	// An earlier attempt may have passed the check that this one fails.
+	in.payment, err = c.payer.findFirstAttempt(ctx, in)
+	switch {
+	case in.payment != nil:
+	case in.denial != nil:
+		return cmp.Or(err, error(in.denial))
+	case err != nil:
+		in.payment = newFinishedPayment(newFailure(client.CodeUnavailable, "%v", err))
+	default:
+		in.payment = newFinishedPayment(*in.refusal)
+	}
+	return nil
+}
+
+// sealInstruction encrypts the reference of in, or returns why it cannot.
+func (c *Connector) sealInstruction(ctx context.Context, in *instruction) *outcome {
+	// One invalid transfer would invalidate the transaction that it shares with others.
+	err := in.transfer.Validate()
+	if err != nil {
+		return newRefusal(client.CodeInvalidRequest, "%v", err)
+	}
+	if in.plaintext != nil {
+		in.transfer.Reference, err = c.keyring.sealReference(ctx, in.transfer, in.plaintext)
+	}
+	if err == nil {
+		return nil
+	}
+	failure := newFailure(client.CodeUnavailable, "%v", err)
+	if errors.Is(err, errNoPayerKey) {
+		failure.code, failure.reason = CodeNoEncryptionKey, iso20022.ReasonDebtorNotRegistered
+	} else if errors.Is(err, errNoPayeeKey) {
+		failure.code = CodeNoEncryptionKey
+	}
+	return &failure
+}
+
+// findFirstAttempt returns nil if the content of in is not open here and has no position.
+func (p *payer) findFirstAttempt(ctx context.Context, in *instruction) (*payment, error) {
+	if open := p.findOpenPayment(in.transfer.ID); open != nil && open.fingerprint == in.fingerprint {
+		return open, nil
+	}
+	first, isFound := p.readFirstOutcome(ctx, in.transfer.ID, in.fingerprint)
+	switch {
+	case first.code == client.CodeUnavailable:
+		return nil, errors.New(first.detail)
+	case !isFound, first.code == client.CodeIDConflict:
+		return nil, nil
+	}
+	return newFinishedPayment(first), nil
+}

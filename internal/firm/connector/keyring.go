@@ -1,0 +1,193 @@
+package connector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// minRefreshInterval bounds the reads of the registry that payments to a firm without a key can cause.
+	minRefreshInterval = 250 * time.Millisecond
+	refreshTimeout     = 10 * time.Second
+	// dataKeyLifetime keeps a data key far below the 2^32 uses that random nonces allow.
+	dataKeyLifetime = 10 * time.Minute
+)
+
+var (
+	errNoPayerKey = errors.New("this firm has published no encryption key, so it cannot send customer data; run 'dovetail firm set-encryption-key'")
+	errNoPayeeKey = errors.New("the payee's firm is unknown or has published no encryption key, so it cannot receive customer data")
+	errKeyNotHeld = errors.New("the firm's published encryption key is not in this connector's --encryption-keys directory")
+)
+
+// keyring holds the firm's private encryption keys, and the published keys of all firms.
+type keyring struct {
+	ledger    *client.Client
+	config    *Config
+	refreshes singleflight.Group
+
+	mutex          sync.Mutex
+	opener         *envelope.Opener
+	publishedKeys  map[protocol.FirmID]protocol.PublicKey
+	firms          []protocol.FirmID
+	refreshTime    time.Time
+	registryHeight uint64
+	sealersByPayee map[protocol.FirmID]*envelope.Sealer
+	// sealersTime is when sealersByPayee was last empty.
+	sealersTime time.Time
+}
+
+func newKeyring(ledger *client.Client, config *Config) *keyring {
+	return &keyring{ledger: ledger, config: config, sealersByPayee: make(map[protocol.FirmID]*envelope.Sealer)}
+}
+
+func (k *keyring) loadPrivateKeys() error {
+	privateKeys, err := keys.ReadEncryptionKeys(k.config.EncryptionKeyDirectory)
+	if err != nil {
+		return err
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.opener = envelope.NewOpener(k.config.Client.Network, privateKeys)
+	return nil
+}
+
+func (k *keyring) loadPublishedKeys(ctx context.Context) error {
+	startTime := time.Now()
+	registry, err := k.ledger.GetRegistry(ctx)
+	if err != nil {
+		return fmt.Errorf("read the registry: %w", err)
+	}
+	publishedKeys := make(map[protocol.FirmID]protocol.PublicKey)
+	var firms []protocol.FirmID
+	for _, firm := range registry.Firms {
+		firms = append(firms, firm.ID)
+		if firm.EncryptionKey != (protocol.PublicKey{}) {
+			publishedKeys[firm.ID] = firm.EncryptionKey
+		}
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if !maps.Equal(k.publishedKeys, publishedKeys) || time.Since(k.sealersTime) > dataKeyLifetime {
+		clear(k.sealersByPayee)
+		k.sealersTime = startTime
+	}
+	k.publishedKeys, k.firms, k.refreshTime, k.registryHeight = publishedKeys, firms, startTime, registry.Height
+	return nil
+}
+
+// refresh reads the key directory and the registry, unless it did so within minRefreshInterval, and the client has
+// seen no later block.
+func (k *keyring) refresh(ctx context.Context) error {
+	k.mutex.Lock()
+	isRecent := time.Since(k.refreshTime) < minRefreshInterval && k.registryHeight >= k.ledger.MinHeight()
+	k.mutex.Unlock()
+	if isRecent {
+		return nil
+	}
+	results := k.refreshes.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
+		defer cancel()
+		return nil, errors.Join(k.loadPrivateKeys(), k.loadPublishedKeys(ctx))
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// listFirms returns all firms of the registry as it was last read.
+func (k *keyring) listFirms(ctx context.Context) ([]protocol.FirmID, error) {
+	k.mutex.Lock()
+	firms := k.firms
+	k.mutex.Unlock()
+	if firms != nil {
+		return slices.Clone(firms), nil
+	}
+	err := k.refresh(ctx)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return slices.Clone(k.firms), err
+}
+
+// sealReference returns the reference of transfer that carries plaintext.
+func (k *keyring) sealReference(ctx context.Context, transfer protocol.Transfer, plaintext []byte) ([]byte, error) {
+	sealer, err := k.loadSealer(transfer.Credit.Firm())
+	if err != nil {
+		if err = k.refresh(ctx); err == nil {
+			sealer, err = k.loadSealer(transfer.Credit.Firm())
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return sealer.Seal(transfer, plaintext), nil
+}
+
+func (k *keyring) loadSealer(payee protocol.FirmID) (*envelope.Sealer, error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if sealer := k.sealersByPayee[payee]; sealer != nil {
+		return sealer, nil
+	}
+	payerKey, hasPayerKey := k.publishedKeys[k.config.Client.Firm]
+	payeeKey, hasPayeeKey := k.publishedKeys[payee]
+	switch {
+	case !hasPayerKey:
+		return nil, errNoPayerKey
+	case !k.opener.HasKey(payerKey):
+		return nil, errKeyNotHeld // A retry could not be compared with the first attempt.
+	case !hasPayeeKey:
+		return nil, errNoPayeeKey
+	}
+	sealer, err := envelope.NewSealer(k.config.Client.Network, payerKey, payeeKey)
+	if err == nil {
+		k.sealersByPayee[payee] = sealer
+	}
+	return sealer, err
+}
+
+func (k *keyring) getKeys() (opener *envelope.Opener, ownKey protocol.PublicKey, isPublished bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	ownKey, isPublished = k.publishedKeys[k.config.Client.Firm]
+	return k.opener, ownKey, isPublished
+}
+
+// openReference returns the plaintext of an envelope. The error is an *unreadableError unless a later attempt may succeed.
+func (k *keyring) openReference(ctx context.Context, transfer protocol.Transfer) ([]byte, error) {
+	opener, _, _ := k.getKeys()
+	plaintext, err := opener.Open(transfer)
+	if errors.Is(err, envelope.ErrUnknownKey) {
+		if err := k.refresh(ctx); err != nil {
+			return nil, err
+		}
+		opener, ownKey, isPublished := k.getKeys()
+		if isPublished && !opener.HasKey(ownKey) {
+			return nil, errKeyNotHeld
+		}
+		plaintext, err = opener.Open(transfer)
+	}
+	if err != nil {
+		return nil, &unreadableError{err}
+	}
+	return plaintext, nil
+}
+
+// unreadableError reports a reference that this connector cannot read, now or later.
+type unreadableError struct{ error }
+
+func (e *unreadableError) Unwrap() error { return e.error }

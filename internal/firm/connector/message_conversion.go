@@ -1,0 +1,160 @@
+package connector
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+	"github.com/dovetail-clearing/dovetail/internal/money"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// deriveMessageID returns the transfer ID of the transaction with references.
+func (c *Connector) deriveMessageID(references iso20022.References) (id protocol.TransferID) {
+	isReturn := references.GetKind() == iso20022.KindReturn
+	switch {
+	case isReturn && references.TransactionID != "":
+		return c.hashTransferID("return-id", references.TransactionID)
+	case isReturn:
+		return c.hashTransferID("return-message", references.MessageID, references.UETR, references.EndToEndID)
+	case id.UnmarshalText([]byte(references.UETR)) == nil:
+		return id
+	case references.TransactionID != "":
+		return c.hashTransferID("transaction-id", references.TransactionID)
+	}
+	return c.hashTransferID("message", references.MessageID, references.InstructionID, references.EndToEndID)
+}
+
+// hasUniqueKey reports whether the key of a transaction with references is unique in the firm by the standard.
+func hasUniqueKey(references *iso20022.References) bool {
+	if references.GetKind() == iso20022.KindReturn {
+		return references.TransactionID != ""
+	}
+	return references.UETR != ""
+}
+
+// describeOrigin differs between distinct transactions that may share a key without a fault of their senders: those of
+// two agents, and the returns of two payments. It is empty for a transaction with a unique key.
+func describeOrigin(transaction *iso20022.Transaction) string {
+	switch original := &transaction.Original; {
+	case hasUniqueKey(&transaction.References):
+		return ""
+	case transaction.Kind() == iso20022.KindReturn:
+		return fmt.Sprintf("%.35q", []string{original.MessageID, original.InstructionID, original.TransactionID, original.ClearingReference})
+	}
+	return strings.ReplaceAll(transaction.GetSender().Agent.String()+" for "+transaction.GetDebtorAgent().String(), "XXX", "")
+}
+
+// newCollisionReason refuses a transaction that cannot get a transfer ID of its own: an earlier release may have paid it
+// with the shared one.
+func newCollisionReason(kind iso20022.Kind) *iso20022.Reason {
+	if kind == iso20022.KindReturn {
+		return iso20022.NewReason(iso20022.ReasonMissingElement, "another return has the same MsgId, OrgnlUETR and OrgnlEndToEndId; give each return a RtrId")
+	}
+	return iso20022.NewReason(iso20022.ReasonMissingElement, "another payment of this message, or of another agent of this firm, has the same identification; give each payment a UETR")
+}
+
+// checkIdentification refuses a transaction whose key could not tell a retry from another payment.
+func checkIdentification(message *iso20022.Message, references *iso20022.References) *iso20022.Reason {
+	isReturn := message.Kind == iso20022.KindReturn
+	switch keyName := map[bool]string{false: "UETR", true: "RtrId"}[isReturn]; {
+	case !isReturn && references.UETR != "":
+	case iso20022.IsPlaceholder(references.TransactionID),
+		!isReturn && cmp.Or(references.TransactionID, references.GetMessageID(), references.InstructionID, references.GetEndToEndID()) == "":
+		return iso20022.NewReason(iso20022.ReasonMissingElement, "only a placeholder identifies the transaction; give it a %s of its own", keyName)
+	case references.TransactionID == "" && message.MayHaveNewMessageID():
+		return iso20022.NewTemporaryReason(iso20022.ReasonMissingElement,
+			"a possible duplicate without a %s may have been paid under another MsgId; send the first message again as it was", keyName)
+	}
+	return nil
+}
+
+// parseSettlementAmount also accepts the forms of xs:decimal that JSON does not have: "+1", "1." and ".5".
+func parseSettlementAmount(transaction *iso20022.Transaction) (currency protocol.Currency, _ protocol.Amount, _ *iso20022.Reason) {
+	_ = currency.UnmarshalText([]byte(transaction.Currency)) // The zero currency is not known.
+	if _, isKnown := money.GetExponent(currency); !isKnown {
+		return currency, 0, iso20022.NewReason(iso20022.ReasonCurrencyNotAllowed, "currency %.8q has no minor unit in ISO 4217", transaction.Currency)
+	}
+	text := strings.TrimSuffix("0"+strings.TrimPrefix(transaction.Amount, "+"), ".")
+	if strings.Trim(text, "0.") == "" {
+		return currency, 0, iso20022.NewReason(iso20022.ReasonZeroAmount, "the amount is zero")
+	}
+	if integer, _, _ := strings.Cut(text, "."); len(integer) > 1 {
+		text = text[1:]
+	}
+	amount, err := parseAmount(text, currency)
+	if err != nil {
+		return currency, 0, iso20022.NewReason(iso20022.ReasonInvalidAmount, "%v", err)
+	}
+	return currency, amount, nil
+}
+
+// completeInstruction makes in the payment of a credit transfer or a return, or returns why it cannot.
+func (c *Connector) completeInstruction(ctx context.Context, caller *token, in *instruction, message *iso20022.Message, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
+	if reason = cmp.Or(transaction.Check(), checkIdentification(message, &transaction.References)); reason != nil {
+		return reason
+	}
+	if in.transfer.Currency, in.transfer.Amount, reason = parseSettlementAmount(transaction); reason != nil {
+		return reason
+	}
+	var err error
+	if in.plaintext, err = encodeMessage(transaction.ExtractDocument()); err != nil {
+		return iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", err)
+	}
+	if reason = c.applyPeriod(ctx, in, transaction); reason != nil {
+		return reason
+	}
+	if transaction.Kind() == iso20022.KindReturn {
+		return c.identifyOriginal(ctx, caller, in, transaction)
+	}
+	return c.resolveAccounts(&in.transfer, transaction)
+}
+
+// applyPeriod sets the deadline of in, or returns why it cannot be signed now.
+func (c *Connector) applyPeriod(ctx context.Context, in *instruction, transaction *iso20022.Transaction) *iso20022.Reason {
+	start, end, reason := transaction.GetPeriod()
+	switch now := time.Now(); {
+	case reason != nil:
+		return reason
+	case now.Before(start.Time):
+		return iso20022.NewTemporaryReason(iso20022.ReasonInvalidDate, "%s begins at %s, and the connector holds no payment; send the message again then",
+			start.Element, start.Time.UTC().Format(time.RFC3339))
+	case end.Element == "":
+		return nil
+	case now.Before(end.Time):
+		in.deadline = protocol.Time(end.Time.UnixMilli())
+		return nil
+	}
+	// No connector's transaction expires after the deadline. The lookup that precedes each refusal reads this block or a later one.
+	status, err := c.ledger.GetStatus(ctx)
+	reason = iso20022.NewReason(iso20022.ReasonDeadlinePassed, "%s was %s", end.Element, end.Time.UTC().Format(time.RFC3339))
+	reason.IsTemporary = err != nil || int64(status.LedgerTime) <= end.Time.UnixMilli()
+	return reason
+}
+
+func (c *Connector) checkSender(account protocol.AccountID) *iso20022.Reason {
+	if account.Firm() != c.firm {
+		return iso20022.NewTemporaryReason(iso20022.ReasonForbidden, "the sender has account %s, but this is the connector of firm %d", account, c.firm)
+	}
+	return nil
+}
+
+func (c *Connector) resolveAccounts(transfer *protocol.Transfer, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
+	table := c.routingTable.Load()
+	if transfer.Debit, reason = table.resolveAccount(transaction.GetSender(), transfer.Currency, iso20022.ReasonInvalidDebtorBank); reason != nil {
+		return reason
+	}
+	if reason = c.checkSender(transfer.Debit); reason != nil {
+		return reason
+	}
+	if transfer.Credit, reason = table.resolveAccount(transaction.GetReceiver(), transfer.Currency, iso20022.ReasonInvalidCreditorBank); reason != nil {
+		return reason
+	}
+	if transfer.Credit == transfer.Debit {
+		return iso20022.NewTemporaryReason(iso20022.ReasonForbidden, "the sender and the receiver both have account %s", transfer.Debit)
+	}
+	return nil
+}

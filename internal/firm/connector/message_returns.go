@@ -1,0 +1,96 @@
+package connector
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// identifyOriginal sets in.original from a pacs.004, or in.denial if caller may not return that payment.
+func (c *Connector) identifyOriginal(ctx context.Context, caller *token, in *instruction, transaction *iso20022.Transaction) *iso20022.Reason {
+	if account, unknown := c.routingTable.Load().resolveAccount(transaction.GetSender(), in.transfer.Currency, ""); unknown == nil {
+		if reason := c.checkSender(account); reason != nil {
+			return reason
+		}
+	}
+	if in.denial = caller.checkRight(rightReturn); in.denial != nil {
+		return nil
+	}
+	found, reason := c.findOriginal(ctx, caller, transaction, in.transfer.Currency)
+	if reason != nil {
+		return reason
+	}
+	if in.denial = caller.checkOriginal(found.record.Transfer); in.denial != nil {
+		return nil
+	}
+	transfer, references := found.record.Transfer, &transaction.References
+	if stated := transaction.GetReceiver().Agent.LedgerAccount; stated != "" && stated != transfer.Debit.String() {
+		return iso20022.NewTemporaryReason(iso20022.ReasonInvalidCreditorBank, "the receiver is %s, but the original was paid from %s", stated, transfer.Debit)
+	}
+	if references.TransactionID == "" && references.GetMessageID() == "" && in.transfer.Amount < transfer.Amount {
+		return iso20022.NewReason(iso20022.ReasonMissingElement, "MsgId is %s, so a partial return needs a RtrId to tell it from another", references.MessageID)
+	}
+	in.original = &original{key: found.key}
+	return nil
+}
+
+// findOriginal returns the settled payment to this firm that transaction returns. Its receiver must be an agent that
+// sent the original, or else of the same firm by the routing table, which may have changed since the original.
+func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction *iso20022.Transaction, currency protocol.Currency) (*ledgerPayment, *iso20022.Reason) {
+	receiver, stated := transaction.GetReceiver(), &transaction.Original
+	listedAccount, unlisted := c.routingTable.Load().resolveAccount(receiver, currency, iso20022.ReasonInvalidCreditorBank)
+	if unlisted != nil && !unlisted.IsTemporary && stated.UETR == "" && stated.ClearingReference == "" {
+		return nil, unlisted // Any firm may use the other references.
+	}
+	isFromReceiver := func(found *ledgerPayment) bool { return slices.ContainsFunc(found.senders, receiver.Agent.Matches) }
+	originals := &search{stated: stated}
+	var matches []*ledgerPayment
+	var err error
+	if unlisted == nil {
+		originals.payers = []protocol.FirmID{listedAccount.Firm()}
+		matches, err = c.findSettledCredits(ctx, originals)
+	}
+	// Another firm may have a payment with the same TxId.
+	if isCertain := len(matches) > 0 && (stated.UETR != "" || receiver.Agent.LedgerAccount != "" || isFromReceiver(matches[0])); !isCertain && err == nil {
+		if originals.payers, err = c.keyring.listFirms(ctx); err == nil {
+			matches, err = c.findSettledCredits(ctx, originals)
+		}
+	}
+	candidates := matches
+	if slices.ContainsFunc(matches, isFromReceiver) {
+		candidates = filterPayments(matches, isFromReceiver)
+	} else if unlisted == nil || receiver.Agent != (iso20022.Agent{}) {
+		candidates = filterPayments(matches, func(found *ledgerPayment) bool { return unlisted == nil && found.key.Firm == listedAccount.Firm() })
+	}
+	switch {
+	case errors.Is(err, errAmbiguous) || len(candidates) > 1:
+		return nil, iso20022.NewTemporaryReason(iso20022.ReasonMissingElement, "%v; give OrgnlUETR or OrgnlClrSysRef, and InstdAgt", errAmbiguous)
+	case err != nil:
+		return nil, iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "look up the original: %v", err)
+	case len(candidates) == 1:
+		return candidates[0], nil
+	case len(matches) > 0 && matches[0].isVisibleTo(caller):
+		return nil, cmp.Or(unlisted, iso20022.NewTemporaryReason(iso20022.ReasonInvalidCreditorBank, "the receiver is %s, but the original is from firm %d", receiver.Agent, matches[0].key.Firm))
+	case originals.conflict != nil && originals.conflict.isVisibleTo(caller):
+		return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "payment %s has another %s", originals.conflict.key.ID, originals.conflict.findDifference(*stated))
+	}
+	// The original may settle later, or in a block that this validator lacks.
+	return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "no such payment to this firm was found up to height %d", c.ledger.MinHeight())
+}
+
+func (c *Connector) findSettledCredits(ctx context.Context, s *search) ([]*ledgerPayment, error) {
+	matches, err := c.findPayments(ctx, s)
+	return filterPayments(matches, func(found *ledgerPayment) bool {
+		transfer := found.record.Transfer
+		return found.record.Status == client.StatusSettled && transfer != nil && transfer.Credit.Firm() == c.firm
+	}), err
+}
+
+func filterPayments(payments []*ledgerPayment, isKept func(*ledgerPayment) bool) []*ledgerPayment {
+	return slices.DeleteFunc(slices.Clone(payments), func(found *ledgerPayment) bool { return !isKept(found) })
+}

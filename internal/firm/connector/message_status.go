@@ -1,0 +1,175 @@
+package connector
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	statuses := make([]iso20022.TransactionStatus, len(message.Transactions))
+	// A search of all firms takes a lookup for each, so it must not use up the time of the requests for own payments.
+	answers := make([]ownAnswer, len(statuses))
+	answerRequest := func(ctx context.Context, index int) (err error) {
+		statuses[index] = message.Transactions[index].NewStatus()
+		answers[index], err = c.answerStatusRequest(ctx, call, message.Transactions[index], &statuses[index])
+		return err
+	}
+	if err := forEachIndex(len(statuses), func(index int) error { return answerRequest(ctx, index) }); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(statuses, hasInsufficientFunds) {
+		waitErr := c.waitForCurrentBlock(call)
+		ctx, cancel = call.newContext(ledgerReadTimeout)
+		defer cancel()
+		err := forEachIndex(len(statuses), func(index int) error {
+			if !hasInsufficientFunds(statuses[index]) {
+				return nil
+			} else if waitErr == nil {
+				return answerRequest(ctx, index)
+			}
+			applyOutcome(&statuses[index], newFailure(client.CodeUnavailable, "%v", waitErr))
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return statuses, forEachIndex(len(statuses), func(index int) error {
+		if answers[index] == answerCertain {
+			return nil
+		}
+		incoming, err := c.findIncomingPayment(ctx, call.token, message.Transactions[index], answers[index])
+		if incoming != nil {
+			applyOutcome(&statuses[index], convertRecord(incoming.record))
+		} else if err != nil && !errors.Is(err, errAmbiguous) {
+			applyOutcome(&statuses[index], newFailure(client.CodeUnavailable, "search the incoming payments: %v", err))
+		}
+		return nil
+	})
+}
+
+func hasInsufficientFunds(status iso20022.TransactionStatus) bool {
+	return status.Reason != nil && status.Reason.Code == iso20022.ReasonInsufficientFunds
+}
+
+// ownAnswer says whether a status from the firm's own payments holds if an incoming payment matches too.
+type ownAnswer uint8
+
+const (
+	answerDoubtful ownAnswer = iota
+	// answerOfOtherMessage is from a payment of another message than the request names.
+	answerOfOtherMessage
+	answerCertain
+)
+
+// answerStatusRequest completes status from the firm's own payments. A request that is at fault gets no code, because
+// RJCT would read as the payment's.
+func (c *Connector) answerStatusRequest(ctx context.Context, call *call, request *iso20022.Transaction, status *iso20022.TransactionStatus) (ownAnswer, error) {
+	if status.Reason = request.Check(); status.Reason != nil {
+		return answerCertain, nil
+	}
+	stated := &request.Original
+	own := &search{stated: stated, caller: call.token, payers: []protocol.FirmID{c.firm}}
+	matches, err := c.findPayments(ctx, own)
+	switch {
+	case errors.Is(err, errAmbiguous) || len(matches) > 1:
+		status.Reason = iso20022.NewReason(iso20022.ReasonMissingElement, "%v; give OrgnlUETR or ClrSysRef", errAmbiguous)
+	case errors.Is(err, errIndexIncomplete):
+		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", err))
+	case err != nil:
+		return answerDoubtful, err
+	case len(matches) == 1 && matches[0].record.Result == protocol.ResultInsufficientFunds && matches[0].attempt < call.resubmission:
+		status.Code = iso20022.StatusPending
+		status.Reason = iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "resubmission %d was not found up to height %d; send it again for a final status", call.resubmission, c.ledger.MinHeight())
+		return answerCertain, nil
+	case len(matches) == 1:
+		return c.applyOwnPayment(request, matches[0], status), nil
+	case own.conflict != nil:
+		difference := own.conflict.findDifference(*stated)
+		status.Reason = iso20022.NewReason(iso20022.ReasonDuplication, "a payment with another %s has this identification", difference)
+		if difference == "EndToEndId" && decidesTransferID(&stated.References) {
+			status.Code = iso20022.StatusRejected
+		}
+	case stated.UETR == "" && stated.TransactionID == "" && stated.ClearingReference == "":
+		status.Reason = iso20022.NewReason(iso20022.ReasonMissingElement, "no transaction has these references; give OrgnlUETR, or a TxId or RtrId as OrgnlTxId")
+	default:
+		// Another connector may hold the transaction, however old its message is.
+		status.Code = iso20022.StatusPending
+		status.Reason = iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "no such transaction was found up to height %d; send the original message again for a final status", c.ledger.MinHeight())
+	}
+	return answerDoubtful, nil
+}
+
+func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledgerPayment, status *iso20022.TransactionStatus) ownAnswer {
+	stated, transfer := &request.Original, found.record.Transfer
+	applyOutcome(status, convertRecord(found.record))
+	if found.isOfOtherMessage(stated) {
+		// The stated message may be a retry, or another payment that reuses the TxId or RtrId.
+		isDescribed := stated.UETR != "" && transfer.ReturnOf == nil || stated.Amount != "" && stated.SettlementDate != "" && found.description.SettlementDate != ""
+		if !isDescribed && stated.ClearingReference != formatPosition(found.record.Position) {
+			applyOutcome(status, newFailure(CodeKeyInUse, "message %s has a transaction with this identification; send the original message again for a final status", found.description.MessageID))
+		}
+		return answerOfOtherMessage
+	}
+	if counterparty, isKnown := c.findCounterparty(request); isKnown && (transfer == nil || transfer.Credit.Firm() != counterparty) {
+		return answerDoubtful
+	}
+	return answerCertain
+}
+
+// decidesTransferID reports whether references decide the transfer ID, whatever other references their transaction had.
+func decidesTransferID(references *iso20022.References) bool {
+	if references.GetKind() == iso20022.KindReturn || references.PredatesUETR() {
+		return references.TransactionID != ""
+	}
+	return references.UETR != ""
+}
+
+// findCounterparty returns the other firm that request is addressed to, or comes from.
+func (c *Connector) findCounterparty(request *iso20022.Transaction) (_ protocol.FirmID, isKnown bool) {
+	addresses := request.NewStatus()
+	for _, agent := range []iso20022.Agent{addresses.InstructedAgent, addresses.InstructingAgent} {
+		if firm, isKnown := c.routingTable.Load().findFirm(agent); isKnown && firm != c.firm {
+			return firm, true
+		}
+	}
+	return 0, false
+}
+
+// findIncomingPayment returns the payment to this firm that request is about, or nil. The firm's own payment may be in
+// flight with the same references: by chance, or because it forwards the incoming one. So that must be ruled out.
+func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, request *iso20022.Transaction, own ownAnswer) (_ *ledgerPayment, err error) {
+	if caller.rights&rightRead == 0 {
+		return nil, nil
+	}
+	stated := &request.Original
+	counterparty, isAddressed := c.findCounterparty(request)
+	incoming := &search{stated: stated, payers: []protocol.FirmID{counterparty}}
+	if !isAddressed {
+		if incoming.payers, err = c.keyring.listFirms(ctx); err != nil {
+			return nil, err
+		}
+		incoming.payers = slices.DeleteFunc(incoming.payers, func(firm protocol.FirmID) bool { return firm == c.firm })
+	}
+	matches, err := c.findPayments(ctx, incoming)
+	if len(matches) != 1 || err != nil {
+		return nil, err
+	}
+	found, actual := matches[0], &matches[0].description
+	hasMessageIDs := stated.GetMessageID() != "" && actual.GetMessageID() != ""
+	// Without a message type, the request may be about the firm's return of the payment.
+	isUnique := stated.GetKind() != "" && (stated.UETR != "" && stated.GetKind() != iso20022.KindReturn || hasMessageIDs || stated.DebtorAgent.Matches(actual.DebtorAgent)) ||
+		stated.TransactionID == formatShortID(found.key.ID) || stated.ClearingReference == formatPosition(found.record.Position)
+	mayBeForwarded := found.mayBeForwarded && !isAddressed && (own != answerOfOtherMessage || !hasMessageIDs)
+	if !isUnique || mayBeForwarded || found.isOfOtherMessage(stated) || !caller.hasAccount(found.record.Transfer.Credit) {
+		return nil, nil
+	}
+	return found, nil
+}

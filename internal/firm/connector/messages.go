@@ -1,0 +1,335 @@
+package connector
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// reasonsByCause has the reason for the name of each result or refusal that has a specific one.
+var reasonsByCause = map[string]iso20022.ReasonCode{
+	protocol.ResultInsufficientFunds.String():     iso20022.ReasonInsufficientFunds,
+	protocol.ResultUnknownDebitAccount.String():   iso20022.ReasonInvalidDebtorAccount,
+	protocol.ResultUnknownCreditAccount.String():  iso20022.ReasonInvalidCreditorAccount,
+	protocol.ResultCurrencyMismatch.String():      iso20022.ReasonCurrencyNotAllowed,
+	protocol.ResultBalanceOverflow.String():       iso20022.ReasonAmountNotAllowed,
+	protocol.ResultFirmSuspended.String():         iso20022.ReasonBlockedAccount,
+	protocol.ResultUnknownOriginal.String():       iso20022.ReasonPaymentNotReceived,
+	protocol.ResultReturnExceedsOriginal.String(): iso20022.ReasonWrongAmount,
+	string(client.CodeIDConflict):                 iso20022.ReasonDuplication,
+	string(CodeNoEncryptionKey):                   iso20022.ReasonCreditorNotRegistered,
+}
+
+// convertReason returns the outcome of a transaction that is not signed.
+func convertReason(reason *iso20022.Reason) *outcome {
+	result := &outcome{status: client.StatusRefused, code: client.CodeInvalidRequest, reason: reason.Code, detail: reason.Text}
+	if reason.IsTemporary {
+		result.status = client.StatusPending
+	}
+	return result
+}
+
+// newerRefusalCodes are those with which this release refuses some transactions that the connector of ec07d0b pays.
+var newerRefusalCodes = []iso20022.ReasonCode{
+	iso20022.ReasonInvalidFormat, iso20022.ReasonElementNotAllowed, iso20022.ReasonMissingElement, iso20022.ReasonInvalidDate,
+	iso20022.ReasonDeadlinePassed, iso20022.ReasonInvalidDebtorBank, iso20022.ReasonInvalidCreditorBank,
+}
+
+// newReasonConverter returns convertReason for a message of kind. Until protocol version 3, the firm may run a connector
+// of ec07d0b that holds the same transaction, so a refusal that it lacks is not final.
+func (c *Connector) newReasonConverter(ctx context.Context, kind iso20022.Kind) func(*iso20022.Reason) *outcome {
+	isVersion3Active := sync.OnceValue(func() bool {
+		if c.monitor.health.Load().activeVersion.IsAfter(protocol.Version2) {
+			return true
+		}
+		status, err := c.ledger.GetStatus(ctx)
+		return err == nil && status.ProtocolVersion.IsAfter(protocol.Version2)
+	})
+	return func(reason *iso20022.Reason) *outcome {
+		result := convertReason(reason)
+		mayBePaid := kind != iso20022.KindInstitutionTransfer && !reason.IsInEveryRelease && slices.Contains(newerRefusalCodes, reason.Code)
+		if mayBePaid && !reason.IsTemporary && !isVersion3Active() {
+			result.status = client.StatusPending
+		}
+		return result
+	}
+}
+
+func applyOutcome(status *iso20022.TransactionStatus, result outcome) {
+	status.Code, status.Reason, status.Position = iso20022.StatusRejected, nil, formatPosition(result.position)
+	cause, text := string(result.code), result.detail
+	switch result.status {
+	case client.StatusSettled:
+		status.Code = iso20022.StatusSettled
+		return
+	case client.StatusPending:
+		status.Code = iso20022.StatusPending
+	case client.StatusRejected:
+		cause, text = result.result.String(), result.result.String()
+	}
+	if text != "" {
+		status.Reason = &iso20022.Reason{Code: cmp.Or(result.reason, reasonsByCause[cause], iso20022.ReasonNarrative), Text: text}
+	}
+}
+
+func newRandomHeader() iso20022.Header {
+	return iso20022.Header{MessageID: rand.Text(), CreationTime: time.Now()}
+}
+
+// messageFault keeps every transaction of a message from being signed. It is the answer unless one of them is known.
+type messageFault struct {
+	reason *iso20022.Reason
+	// isProblem is set if the fault is one of the XML or the envelope, which a status report does not describe.
+	isProblem bool
+}
+
+func (c *Connector) findMessageFault(message *iso20022.Message) *messageFault {
+	if message.Fault != nil {
+		return &messageFault{reason: iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", message.Fault), isProblem: true}
+	}
+	if reason := message.Check(); reason != nil {
+		return &messageFault{reason: reason}
+	}
+	if err := c.checkHeaderAgents(message); err != nil {
+		return &messageFault{reason: iso20022.NewTemporaryReason(iso20022.ReasonInvalidFormat, "%v", err), isProblem: true}
+	}
+	return nil
+}
+
+// checkHeaderAgents compares the firms of the AppHdr's agents with those of a payment's. An agent that the routing
+// table lacks is the operator of a service, or a provider that sends for a firm.
+func (c *Connector) checkHeaderAgents(message *iso20022.Message) error {
+	if message.Kind == iso20022.KindStatusRequest || message.Envelope.IsCopy {
+		return nil
+	}
+	table := c.routingTable.Load()
+	from, to := message.Envelope.GetAgents()
+	if firm, isOther := table.findOtherFirm(from, c.firm); isOther {
+		return fmt.Errorf("the AppHdr has Fr %s of firm %d, but this is the connector of firm %d", from, firm, c.firm)
+	}
+	firm, isKnown := table.findFirm(to)
+	for _, transaction := range message.Transactions {
+		if !isKnown || transaction.Check() != nil {
+			continue
+		}
+		receiver := transaction.GetReceiver().Agent
+		if other, isOther := table.findOtherFirm(receiver, firm); isOther && !to.Matches(receiver) {
+			return fmt.Errorf("the AppHdr has To %s of firm %d, but the Document has the receiver %s of firm %d", to, firm, receiver, other)
+		}
+	}
+	return nil
+}
+
+func (f *messageFault) writeResponse(call *call, report *iso20022.StatusReport) error {
+	if f.isProblem {
+		return newProblem(client.CodeInvalidRequest, "%s", f.reason.Text)
+	}
+	call.writeBody(http.StatusOK, mediaTypeXML, report.EncodeRejection(newRandomHeader(), f.reason))
+	return nil
+}
+
+func (c *Connector) postMessage(call *call) error {
+	body, wait, err := call.readSubmission()
+	if err != nil {
+		return err
+	}
+	message, err := iso20022.Parse(body)
+	if err != nil {
+		return newProblem(client.CodeInvalidRequest, "%v", err)
+	}
+	report, fault := iso20022.NewStatusReport(message), c.findMessageFault(message)
+	var statuses []iso20022.TransactionStatus
+	switch {
+	case fault != nil && (message.Kind == iso20022.KindStatusRequest || len(message.Transactions) == 0):
+		return fault.writeResponse(call, report)
+	case message.Kind == iso20022.KindStatusRequest:
+		if statuses, err = c.answerStatusRequests(call, message); err != nil {
+			return convertLedgerError(err)
+		}
+	default:
+		// Nothing below uses message, so its tree is not kept during the wait.
+		submission := c.convertMessage(call, message, fault)
+		if fault == nil && len(submission.transactions) == 1 {
+			return c.paySingleTransaction(call, submission, report, wait)
+		}
+		if err := c.paySubmission(call, submission, wait); err != nil {
+			return err
+		}
+		if fault != nil && submission.isEntirelyRefused() && (fault.isProblem || submission.transactions[0].result.status != client.StatusPending) {
+			return fault.writeResponse(call, report)
+		}
+		statuses = submission.listStatuses()
+	}
+	call.writeBody(http.StatusOK, mediaTypeXML, report.EncodeStatuses(newRandomHeader(), statuses))
+	return nil
+}
+
+// submission is a message of payments without its tree.
+type submission struct {
+	kind         iso20022.Kind
+	isCopy       bool
+	transactions []submittedTransaction
+}
+
+type submittedTransaction struct {
+	instruction
+	status iso20022.TransactionStatus
+	origin string
+	// firstIndex is that of the message's first transaction with the same transfer ID.
+	firstIndex int
+	result     outcome
+}
+
+func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault *messageFault) *submission {
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	converted := &submission{kind: message.Kind, isCopy: message.Envelope.IsCopy, transactions: make([]submittedTransaction, len(message.Transactions))}
+	refuse := c.newReasonConverter(ctx, message.Kind)
+	_ = forEachIndex(len(message.Transactions), func(index int) error {
+		transaction, submitted := message.Transactions[index], &converted.transactions[index]
+		submitted.status, submitted.fingerprint = transaction.NewStatus(), transaction.ComputeDigest()
+		submitted.transfer.ID = c.deriveMessageID(transaction.References)
+		var reason *iso20022.Reason
+		switch {
+		case fault != nil:
+			reason = fault.reason
+		case converted.isCopy:
+			reason = iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "the message is a copy, which pays nothing, and the ledger does not have its original")
+		default:
+			reason = c.completeInstruction(ctx, call.token, &submitted.instruction, message, transaction)
+		}
+		if reason != nil {
+			submitted.refusal = refuse(reason)
+		}
+		if submitted.plaintext != nil {
+			submitted.origin = describeOrigin(transaction)
+		}
+		return nil
+	})
+	firstIndexes := make(map[protocol.TransferID]int)
+	for index := range converted.transactions {
+		submitted := &converted.transactions[index]
+		if _, isRepeated := firstIndexes[submitted.transfer.ID]; !isRepeated {
+			firstIndexes[submitted.transfer.ID] = index
+		}
+		submitted.firstIndex = firstIndexes[submitted.transfer.ID]
+		// If the first were paid, the corrected message would pay it again with its new key.
+		if first := &converted.transactions[submitted.firstIndex]; submitted.collidesWith(first) {
+			first.refusal = refuse(newCollisionReason(message.Kind))
+			submitted.refusal = first.refusal
+		}
+	}
+	return converted
+}
+
+// collidesWith reports whether two valid transactions share a key that the standard does not require to differ.
+func (t *submittedTransaction) collidesWith(first *submittedTransaction) bool {
+	return t != first && t.origin != "" && first.origin != "" && (t.origin != first.origin || t.status.References.TransactionID == "")
+}
+
+// paySubmission sets the result of each transaction.
+func (c *Connector) paySubmission(call *call, paid *submission, wait time.Duration) error {
+	var instructions []*instruction
+	var indexes []int
+	for index := range paid.transactions {
+		if submitted := &paid.transactions[index]; submitted.firstIndex == index || submitted.refusal != nil {
+			instructions, indexes = append(instructions, &submitted.instruction), append(indexes, index)
+		} else {
+			submitted.plaintext = nil
+		}
+	}
+	outcomes, err := c.payInstructions(call, instructions, wait)
+	if err != nil {
+		return err
+	}
+	for offset, result := range outcomes {
+		paid.transactions[indexes[offset]].result = result
+	}
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	return forEachIndex(len(paid.transactions), func(index int) error {
+		submitted := &paid.transactions[index]
+		if submitted.firstIndex != index {
+			c.resolveRepetition(ctx, submitted, &paid.transactions[submitted.firstIndex])
+		}
+		c.explainConflict(ctx, paid.kind, submitted)
+		return nil
+	})
+}
+
+// paySingleTransaction is paySubmission and the response for a message of one transaction, which waits without a goroutine.
+func (c *Connector) paySingleTransaction(call *call, paid *submission, report *iso20022.StatusReport, wait time.Duration) error {
+	submitted := &paid.transactions[0]
+	payments, err := c.startInstructions(call, []*instruction{&submitted.instruction})
+	if err != nil {
+		return err
+	}
+	c.respondAfterOutcome(call, payments[0], wait, func(result outcome) (int, string, []byte) {
+		if submitted.result = result; result.code == client.CodeIDConflict {
+			ctx, cancel := context.WithTimeout(c.payer.lifetime, ledgerReadTimeout)
+			defer cancel()
+			c.explainConflict(ctx, paid.kind, submitted)
+		}
+		return http.StatusOK, mediaTypeXML, report.EncodeStatuses(newRandomHeader(), paid.listStatuses())
+	})
+	return nil
+}
+
+func (c *Connector) explainConflict(ctx context.Context, kind iso20022.Kind, submitted *submittedTransaction) {
+	if submitted.result.code == client.CodeIDConflict && submitted.origin != "" && c.hasOtherOrigin(ctx, submitted) {
+		submitted.result = *convertReason(newCollisionReason(kind))
+	}
+}
+
+// resolveRepetition answers a transaction with the transfer ID of an earlier one of its message. The ledger decides
+// between different contents, because another connector may hold either.
+func (c *Connector) resolveRepetition(ctx context.Context, repeated, first *submittedTransaction) {
+	detail := fmt.Sprintf("transaction %d of this message has the same identification", repeated.firstIndex+1)
+	switch {
+	case repeated.refusal != nil && (repeated.fingerprint != first.fingerprint || repeated.result == *repeated.refusal):
+	case repeated.fingerprint == first.fingerprint:
+		repeated.result = *newRefusal(client.CodeIDConflict, "%s", detail)
+	default:
+		var isFound bool
+		if repeated.result, isFound = c.payer.readFirstOutcome(ctx, repeated.transfer.ID, repeated.fingerprint); !isFound {
+			repeated.result = newFailure(CodeKeyInUse, "%s", detail)
+		}
+	}
+}
+
+// hasOtherOrigin reports whether the transfer that has the ID of submitted is known to be no variant of it.
+func (c *Connector) hasOtherOrigin(ctx context.Context, submitted *submittedTransaction) bool {
+	record, _ := c.payer.lookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: submitted.transfer.ID})
+	if record == nil || record.Transfer == nil {
+		return false
+	}
+	payload, err := c.keyring.readContent(ctx, record.Transfer)
+	return err == nil && payload.transaction != nil && describeOrigin(payload.transaction) != submitted.origin
+}
+
+func (t *submittedTransaction) isRefused() bool { return t.refusal != nil && t.result == *t.refusal }
+
+func (s *submission) isEntirelyRefused() bool {
+	return !slices.ContainsFunc(s.transactions, func(submitted submittedTransaction) bool { return !submitted.isRefused() })
+}
+
+func (s *submission) listStatuses() []iso20022.TransactionStatus {
+	statuses := make([]iso20022.TransactionStatus, len(s.transactions))
+	for index := range s.transactions {
+		submitted := &s.transactions[index]
+		statuses[index] = submitted.status
+		if applyOutcome(&statuses[index], submitted.result); s.isCopy && submitted.isRefused() {
+			statuses[index].Code = "" // PDNG would ask for the copy again.
+		}
+	}
+	return statuses
+}

@@ -1,0 +1,259 @@
+package connector
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// maxConcurrentLookups leaves half of a firm's concurrent proofs and feeds at a validator to other readers.
+	maxConcurrentLookups = 32
+	lookupRetryDelay     = 100 * time.Millisecond
+	// expiryMargin is the time after a transaction's expiry in which the ledger normally reports that.
+	expiryMargin = time.Minute
+)
+
+// payment is one attempt to give an instruction a position. Concurrent retries share it.
+type payment struct {
+	transfer    protocol.Transfer
+	fingerprint fingerprint
+	deadline    protocol.Time
+	admission   *admission
+	// done is closed once outcome is set.
+	done    chan struct{}
+	outcome outcome
+	// payer.mutex guards isFinished and waiters.
+	isFinished bool
+	waiters    []*waiter
+}
+
+// admission is what the payments that one request started have in common.
+type admission struct {
+	tokenName string
+	// payments has the request's payments in its order, with the open ones of earlier requests that it repeats.
+	payments   []*payment
+	auditBatch *auditlog.Batch
+	// memory is released once openCount is 0.
+	memory    reservation
+	openCount atomic.Int64
+}
+
+func newFinishedPayment(result outcome) *payment {
+	finished := &payment{done: make(chan struct{}), outcome: result, isFinished: true}
+	close(finished.done)
+	return finished
+}
+
+// getOutcome does not wait.
+func (p *payment) getOutcome() outcome {
+	select {
+	case <-p.done:
+		return p.outcome
+	default:
+		return outcome{status: client.StatusPending}
+	}
+}
+
+// payer follows each payment from its admission to its outcome.
+type payer struct {
+	ledger   *client.Client
+	keyring  *keyring
+	config   *Config
+	budget   *memoryBudget
+	auditLog *auditlog.Log
+	lifetime context.Context
+	stop     context.CancelFunc
+	lookups  *semaphore.Weighted
+	outcomes *prometheus.CounterVec
+
+	mutex sync.Mutex
+	open  map[protocol.TransferID]*payment
+	// openDebits sums the open payments from each account.
+	openDebits map[protocol.AccountID]client.Total
+	// uncommitted has the admissions that wait for the next sync of the audit log.
+	uncommitted []*admission
+	commitTime  time.Time
+}
+
+func newPayer(c *Connector) *payer {
+	p := &payer{
+		ledger: c.ledger, keyring: c.keyring, config: &c.config, budget: &c.budget, auditLog: c.auditLog, lookups: semaphore.NewWeighted(maxConcurrentLookups),
+		open: make(map[protocol.TransferID]*payment), openDebits: make(map[protocol.AccountID]client.Total),
+	}
+	p.lifetime, p.stop = context.WithCancel(context.Background())
+	p.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "dovetail_connector_payments_total", Help: "Payments that were accepted, by the status in which they ended.",
+	}, []string{"status"})
+	c.metrics.MustRegister(p.outcomes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "dovetail_connector_open_payments", Help: "Payments without an outcome.",
+	}, func() float64 {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return float64(len(p.open))
+	}))
+	return p
+}
+
+func (p *payer) findOpenPayment(id protocol.TransferID) *payment {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.open[id]
+}
+
+func getAuditKey(tokenName string, id protocol.TransferID, content fingerprint) auditlog.Key {
+	return auditlog.Key{Token: tokenName, TransferID: id, Fingerprint: content}
+}
+
+// chargeInstructions adds instructions to the audit log and to the daily totals of caller, or none of them.
+func (p *payer) chargeInstructions(caller *token, instructions []*instruction) (*auditlog.Batch, error) {
+	records, height := make([]auditlog.Record, len(instructions)), p.ledger.MinHeight()
+	for index, in := range instructions {
+		transfer := &in.transfer
+		records[index].Key = getAuditKey(caller.name, transfer.ID, in.fingerprint)
+		records[index].Payment = auditlog.Payment{
+			Kind: transfer.Kind, Debit: &transfer.Debit, Credit: &transfer.Credit, Currency: transfer.Currency, Amount: transfer.Amount, KnownHeight: height,
+		}
+	}
+	batch, limitErr := p.auditLog.Accept(records, caller.dailyLimits)
+	if limitErr != nil {
+		return nil, caller.describeLimitError(limitErr)
+	}
+	return batch, nil
+}
+
+// startPayments gives each instruction a payment, or none. Their IDs differ. The payments outlive the request.
+func (p *payer) startPayments(caller *token, instructions []*instruction) (err error) {
+	admitted := &admission{tokenName: caller.name, memory: reservation{budget: p.budget, percent: paymentPercent}}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var added []*instruction
+	byteCount := 0
+	for _, in := range instructions {
+		if in.payment == nil && p.open[in.transfer.ID] == nil {
+			added, byteCount = append(added, in), byteCount+openPaymentBytes+referenceCopies*len(in.transfer.Reference)
+			if in.transfer.Kind == protocol.TransferReturn || in.deadline != 0 {
+				byteCount += ownTransactionBytes
+			}
+		}
+	}
+	if err := admitted.memory.resize(byteCount); err != nil {
+		return err
+	}
+	if admitted.auditBatch, err = p.chargeInstructions(caller, added); err != nil {
+		admitted.memory.release()
+		return err
+	}
+	for _, in := range instructions {
+		if in.payment == nil {
+			in.payment = p.openPayment(admitted, in)
+		}
+		if in.payment.admission != nil {
+			admitted.payments = append(admitted.payments, in.payment)
+		}
+	}
+	if admitted.openCount.Store(int64(len(added))); len(added) > 0 {
+		p.scheduleCommit(admitted)
+	}
+	return nil
+}
+
+// openPayment requires p.mutex.
+func (p *payer) openPayment(admitted *admission, in *instruction) *payment {
+	switch open := p.open[in.transfer.ID]; {
+	case open != nil && open.fingerprint == in.fingerprint:
+		return open
+	case open != nil:
+		// Another connector may settle the content of in first, or may have done so.
+		return newFinishedPayment(newFailure(CodeKeyInUse, "a payment with the same key and other content is in progress"))
+	}
+	opened := &payment{transfer: in.transfer, fingerprint: in.fingerprint, deadline: in.deadline, admission: admitted, done: make(chan struct{})}
+	p.open[in.transfer.ID] = opened
+	p.addOpenDebit(in.transfer.Debit, in.transfer.Amount)
+	return opened
+}
+
+// addOpenDebit requires p.mutex.
+func (p *payer) addOpenDebit(account protocol.AccountID, amount protocol.Amount) {
+	if p.openDebits[account] = p.openDebits[account].Add(amount); amount < 0 && p.openDebits[account].Int().Sign() == 0 {
+		delete(p.openDebits, account)
+	}
+}
+
+func (p *payer) finishPayment(finished *payment, result outcome) {
+	admitted, transfer := finished.admission, &finished.transfer
+	p.outcomes.WithLabelValues(string(result.status)).Inc()
+	p.auditLog.Finish(getAuditKey(admitted.tokenName, transfer.ID, finished.fingerprint), result.convertToAudit())
+	p.mutex.Lock()
+	delete(p.open, transfer.ID)
+	p.addOpenDebit(transfer.Debit, -transfer.Amount)
+	finished.outcome, finished.isFinished = result, true
+	close(finished.done)
+	p.mutex.Unlock()
+	if admitted.openCount.Add(-1) == 0 {
+		admitted.memory.release()
+	}
+	for _, waiting := range finished.waiters {
+		waiting.timer.Stop()
+		waiting.wake()
+	}
+}
+
+// resolveConflict tells a retry, whose ciphertext differs from the first attempt's, from another payment.
+func (p *payer) resolveConflict(ctx context.Context, conflicting *payment) {
+	for {
+		first, isFound := p.readFirstOutcome(ctx, conflicting.transfer.ID, conflicting.fingerprint)
+		// The validator that answers the lookup may be a block behind the one that reported the conflict.
+		if isBehind := !isFound || first == (outcome{status: client.StatusPending}); !isBehind {
+			first.hasNoEffect = true
+			p.finishPayment(conflicting, first)
+			return
+		}
+		time.Sleep(lookupRetryDelay)
+	}
+}
+
+// lookUpTransfer returns nil if the ID has no position and is not pending at the validator.
+func (p *payer) lookUpTransfer(ctx context.Context, key protocol.TransferKey) (*client.TransferRecord, error) {
+	if err := p.lookups.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer p.lookups.Release(1)
+	record, err := p.ledger.GetTransfer(ctx, key)
+	if client.GetCode(err) == client.CodeNotFound || (err == nil && record.Status == client.StatusExpired) {
+		return nil, nil
+	}
+	return record, err
+}
+
+// readFirstOutcome returns the outcome of the transfer with id if it has the expected fingerprint, and otherwise a conflict.
+func (p *payer) readFirstOutcome(ctx context.Context, id protocol.TransferID, expected fingerprint) (_ outcome, isFound bool) {
+	record, err := p.lookUpTransfer(ctx, protocol.TransferKey{Firm: p.config.Client.Firm, ID: id})
+	switch {
+	case err != nil:
+		return newFailure(client.CodeUnavailable, "look up the first attempt: %v", err), true
+	case record == nil:
+		return outcome{}, false
+	case record.Status == client.StatusPending:
+		return outcome{status: client.StatusPending}, true
+	}
+	if record.Transfer != nil {
+		first, err := p.keyring.readContent(ctx, record.Transfer)
+		if err != nil {
+			return newFailure(client.CodeUnavailable, "the key was used, but its content cannot be compared: %v", err), true
+		}
+		if computeFingerprint(*record.Transfer, first) == expected {
+			return convertRecord(record), true
+		}
+	}
+	// The caller may lack the account of that payment, so only a status request shows its outcome.
+	return *newRefusal(client.CodeIDConflict, "the key was used with other content"), true
+}

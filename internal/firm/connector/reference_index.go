@@ -1,0 +1,200 @@
+package connector
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// maxIndexedMovements bounds the index to 32 MB, and the time to build it.
+	maxIndexedMovements = 1_000_000
+	// segmentsPerIndex sets the part of the index that is read, or dropped, at once.
+	segmentsPerIndex = 64
+	// indexWait is a request's wait for the index, which is built on after that.
+	indexWait = 5 * time.Second
+	// maxCandidates bounds the payments that one search reads.
+	maxCandidates = 64
+)
+
+var (
+	errIndexIncomplete = errors.New("the connector is still indexing the references of the firm's payments")
+	errAmbiguous       = errors.New("several payments have these references")
+)
+
+// referenceIndex finds the firm's latest settled payments by the references that do not decide their transfer IDs.
+// It is read from the feed when a search needs it, so a firm that always states the UETR never pays for it.
+type referenceIndex struct {
+	connector        *Connector
+	maxMovementCount int
+	seed             maphash.Seed
+	updates          singleflight.Group
+
+	mutex sync.RWMutex
+	// segments are consecutive, with the oldest first. Only the update changes them.
+	segments   []*indexSegment
+	isComplete bool
+}
+
+// indexSegment covers the blocks from fromHeight to toHeight.
+type indexSegment struct {
+	fromHeight, toHeight uint64
+	movementCount        int
+	entries              []indexEntry
+}
+
+type indexEntry struct {
+	key protocol.TransferKey
+	// hashes is the result of hashReferences.
+	hashes [3]uint32
+}
+
+func newReferenceIndex(c *Connector) *referenceIndex {
+	return &referenceIndex{connector: c, maxMovementCount: maxIndexedMovements, seed: maphash.MakeSeed()}
+}
+
+// hashReferences returns a hash of each identifier that ledgerPayment.sharesIdentifier accepts, or 0 for an absent one.
+func (x *referenceIndex) hashReferences(references *iso20022.References) (hashes [3]uint32) {
+	messageID := references.GetMessageID()
+	for index, parts := range [][2]string{{"TxId", references.TransactionID}, {messageID, references.GetEndToEndID()}, {messageID, references.InstructionID}} {
+		if parts[0] != "" && parts[1] != "" {
+			hashes[index] = max(1, uint32(maphash.Comparable(x.seed, parts)))
+		}
+	}
+	return hashes
+}
+
+// findKeys returns the payments of payers that may have the most specific of references.
+func (x *referenceIndex) findKeys(ctx context.Context, references *iso20022.References, payers []protocol.FirmID) (keys []protocol.TransferKey, _ error) {
+	hashes := x.hashReferences(references)
+	field := slices.IndexFunc(hashes[:], func(hash uint32) bool { return hash != 0 })
+	if field < 0 {
+		return nil, nil
+	}
+	if err := x.waitForHeight(ctx, x.connector.ledger.MinHeight()); err != nil {
+		return nil, err
+	}
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, segment := range x.segments {
+		for index := range segment.entries {
+			if entry := &segment.entries[index]; entry.hashes[field] == hashes[field] && slices.Contains(payers, entry.key.Firm) {
+				if keys = append(keys, entry.key); len(keys) > maxCandidates {
+					return nil, errAmbiguous
+				}
+			}
+		}
+	}
+	return keys, nil
+}
+
+func (x *referenceIndex) waitForHeight(ctx context.Context, height uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, indexWait)
+	defer cancel()
+	for {
+		x.mutex.RLock()
+		isCurrent := height == 0 || x.isComplete && x.segments[len(x.segments)-1].toHeight >= height
+		x.mutex.RUnlock()
+		if isCurrent {
+			return nil
+		}
+		select {
+		case result := <-x.updates.DoChan("", func() (any, error) { return nil, x.update(x.connector.payer.lifetime, x.connector.ledger.MinHeight()) }):
+			if result.Err != nil {
+				return result.Err
+			}
+		case <-ctx.Done():
+			return errIndexIncomplete
+		}
+	}
+}
+
+// update reads the blocks from height backwards, until it reaches the index or has enough movements to replace it.
+func (x *referenceIndex) update(ctx context.Context, height uint64) error {
+	segments, indexedHeight := slices.Clone(x.segments), uint64(0)
+	if len(segments) > 0 {
+		indexedHeight = segments[len(segments)-1].toHeight
+	}
+	var added []*indexSegment
+	segmentLength, movementCount := x.maxMovementCount/segmentsPerIndex+1, 0
+	for blockCount := uint64(1); height > indexedHeight && movementCount < x.maxMovementCount; {
+		blockCount = min(blockCount, height-indexedHeight)
+		segment, err := x.readSegment(ctx, height-blockCount+1, height, 4*segmentLength)
+		if err != nil {
+			return err
+		}
+		if segment == nil {
+			blockCount = max(1, blockCount/4)
+			continue
+		}
+		added, height, movementCount = append(added, segment), height-blockCount, movementCount+segment.movementCount
+		if segment.movementCount < segmentLength {
+			blockCount *= 2
+		}
+	}
+	if height > indexedHeight {
+		segments = nil
+	}
+	for _, segment := range slices.Backward(added) {
+		if last := len(segments) - 1; last >= 0 && segments[last].movementCount < segmentLength {
+			// Readers do not see the entries beyond the length that they have.
+			segments[last] = &indexSegment{segments[last].fromHeight, segment.toHeight, segments[last].movementCount + segment.movementCount, append(segments[last].entries, segment.entries...)}
+		} else {
+			segments = append(segments, segment)
+		}
+	}
+	first, keptCount := len(segments), 0
+	for first > 0 && keptCount < x.maxMovementCount {
+		first--
+		keptCount += segments[first].movementCount
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.segments, x.isComplete = slices.Clone(segments[first:]), first < len(segments)
+	return nil
+}
+
+// readSegment returns nil if several blocks have more than maxMovementCount movements.
+func (x *referenceIndex) readSegment(ctx context.Context, fromHeight, toHeight uint64, maxMovementCount int) (*indexSegment, error) {
+	segment := &indexSegment{fromHeight: fromHeight, toHeight: toHeight}
+	var unparsed []*client.Movement
+	isComplete, err := x.connector.scanFeed(ctx, fromHeight, toHeight, func(source *client.Movement) (_ bool, err error) {
+		segment.movementCount++
+		// A transfer inside the firm has two movements.
+		if key, isPayment := getPaymentKey(source); isPayment && (source.Amount < 0 || key.Firm != x.connector.firm) {
+			unparsed = append(unparsed, source)
+		}
+		if len(unparsed) == parseBatchLength {
+			err, unparsed = x.addEntries(ctx, segment, unparsed), nil
+		}
+		return segment.movementCount <= maxMovementCount || fromHeight == toHeight, err
+	})
+	if !isComplete {
+		return nil, err
+	}
+	return segment, x.addEntries(ctx, segment, unparsed)
+}
+
+// addEntries adds those of payments that have a message.
+func (x *referenceIndex) addEntries(ctx context.Context, segment *indexSegment, payments []*client.Movement) error {
+	entries := make([]indexEntry, len(payments))
+	err := forEachIndex(len(payments), func(index int) error {
+		payload, err := x.connector.keyring.readContentOrNothing(ctx, payments[index].Transfer)
+		if err == nil && payload.transaction != nil {
+			entries[index].key, _ = getPaymentKey(payments[index])
+			entries[index].hashes = x.hashReferences(&payload.transaction.References)
+		}
+		return err
+	})
+	segment.entries = append(segment.entries, slices.DeleteFunc(entries, func(entry indexEntry) bool { return entry == indexEntry{} })...)
+	return err
+}

@@ -1,0 +1,239 @@
+package connector
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// RoutingTableHeader is the first line of a routing table.
+const RoutingTableHeader = "type,identifier,currency,account"
+
+const (
+	maxRoutingTableBytes = 64 << 20
+	// A spreadsheet drops the leading zero of a US routing number of 9 digits.
+	truncatedRoutingNumberLength = 8
+)
+
+// routingTable maps each identifier to an account in each currency.
+type routingTable struct {
+	accounts map[iso20022.Identifier]map[protocol.Currency]protocol.AccountID
+	source   []byte
+}
+
+func (c *Connector) loadRoutingTable() error {
+	if c.config.RoutingTableFile == "" {
+		c.routingTable.Store(new(routingTable))
+		return nil
+	}
+	data, err := inputfile.Read(c.config.RoutingTableFile, maxRoutingTableBytes)
+	if err != nil {
+		return fmt.Errorf("routing table: %w", err)
+	}
+	if current := c.routingTable.Load(); current != nil && bytes.Equal(current.source, data) {
+		return nil
+	}
+	table, err := parseRoutingTable(data)
+	if err != nil {
+		return fmt.Errorf("routing table %s: %w", c.config.RoutingTableFile, err)
+	}
+	c.routingTable.Store(table)
+	return nil
+}
+
+func parseRoutingTable(data []byte) (*routingTable, error) {
+	table := &routingTable{accounts: make(map[iso20022.Identifier]map[protocol.Currency]protocol.AccountID), source: data}
+	text := strings.TrimPrefix(string(data), "\ufeff")
+	reader := csv.NewReader(strings.NewReader(text))
+	if firstLine, _, _ := strings.Cut(text, "\n"); strings.Contains(firstLine, ";") {
+		reader.Comma = ';'
+	}
+	header, err := reader.Read()
+	if err != nil || !strings.EqualFold(strings.ReplaceAll(strings.Join(header, ","), " ", ""), RoutingTableHeader) || len(header) != strings.Count(RoutingTableHeader, ",")+1 {
+		return nil, fmt.Errorf("the header is %.80q, expected %s", strings.Join(header, ","), RoutingTableHeader)
+	}
+	for {
+		fields, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return table, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if err := table.addRow(fields); err != nil {
+			line, _ := reader.FieldPos(0)
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+}
+
+func (t *routingTable) addRow(fields []string) error {
+	for index, field := range fields {
+		fields[index] = strings.ToUpper(strings.Join(strings.Fields(field), ""))
+	}
+	if strings.Join(fields, "") == "" {
+		return nil
+	}
+	identifier := iso20022.Identifier{Type: iso20022.IdentifierType(strings.ToLower(fields[0])), Value: fields[1]}
+	if !slices.Contains([]iso20022.IdentifierType{iso20022.TypeBIC, iso20022.TypeRoutingNumber, iso20022.TypeIBAN}, identifier.Type) {
+		return fmt.Errorf("type is %.40q, expected bic, routing_number or iban", identifier.Type)
+	}
+	var clearingSystem string
+	if system, memberID, isQualified := strings.Cut(identifier.Value, ":"); isQualified && identifier.Type == iso20022.TypeRoutingNumber {
+		clearingSystem, identifier.Value = system, memberID
+	}
+	var currency protocol.Currency
+	var account protocol.AccountID
+	if err := errors.Join(identifier.CheckFormat(), currency.UnmarshalText([]byte(fields[2])), account.UnmarshalText([]byte(fields[3]))); err != nil {
+		return err
+	}
+	if identifier.Type == iso20022.TypeRoutingNumber && cmp.Or(clearingSystem, domesticSystems[currency.String()]) == domesticSystems["USD"] && len(identifier.Value) == truncatedRoutingNumberLength {
+		return fmt.Errorf("routing number %s has 8 digits, expected 9 for USD; a spreadsheet may have dropped a leading zero", identifier.Value)
+	}
+	if err := t.addAccount(qualifyIdentifier(identifier, clearingSystem), currency, account); err != nil {
+		return err
+	}
+	if identifier.Type == iso20022.TypeRoutingNumber && clearingSystem == "" && domesticSystems[currency.String()] != "" {
+		return t.addAccount(qualifyIdentifier(identifier, domesticSystems[currency.String()]), currency, account)
+	}
+	return nil
+}
+
+// domesticSystems has the code of the clearing system that a routing number without one belongs to, by its currency.
+var domesticSystems = map[string]string{
+	"USD": "USABA", "CAD": "CACPA", "GBP": "GBDSC", "AUD": "AUBSB", "NZD": "NZNCC", "JPY": "JPZGN", "CHF": "CHBCC", "SEK": "SESBA", "PLN": "PLKNR",
+	"HKD": "HKNCC", "SGD": "SGIBG", "INR": "INFSC", "CNY": "CNAPS", "ZAR": "ZANCC",
+}
+
+// qualifyIdentifier returns the key of identifier. A member ID is unique only inside its clearing system.
+func qualifyIdentifier(identifier iso20022.Identifier, clearingSystem string) iso20022.Identifier {
+	if clearingSystem != "" {
+		identifier.Value = clearingSystem + ":" + identifier.Value
+	}
+	return identifier.Normalize()
+}
+
+func (t *routingTable) addAccount(identifier iso20022.Identifier, currency protocol.Currency, account protocol.AccountID) error {
+	if t.accounts[identifier] == nil {
+		t.accounts[identifier] = make(map[protocol.Currency]protocol.AccountID)
+	}
+	if existing, exists := t.accounts[identifier][currency]; exists && existing != account {
+		return fmt.Errorf("%s has account %s in %s, but an earlier line gives it %s", identifier.Value, account, currency, existing)
+	}
+	t.accounts[identifier][currency] = account
+	return nil
+}
+
+// listing has the accounts of one identifier.
+type listing struct {
+	name     string
+	accounts map[protocol.Currency]protocol.AccountID
+}
+
+func listLedgerAccount(text string, currency protocol.Currency) listing {
+	var account protocol.AccountID
+	if text == "" || account.UnmarshalText([]byte(text)) != nil {
+		return listing{}
+	}
+	return listing{text, map[protocol.Currency]protocol.AccountID{currency: account}}
+}
+
+// findListings returns those of the agent's identifiers that have accounts, with the most specific first. A ledger
+// account stands for itself in currency.
+func (t *routingTable) findListings(agent iso20022.Agent, currency protocol.Currency) []listing {
+	member := qualifyIdentifier(iso20022.Identifier{Type: iso20022.TypeRoutingNumber, Value: agent.MemberID}, agent.ClearingSystem)
+	bic := iso20022.Identifier{Type: iso20022.TypeBIC, Value: agent.BIC}.Normalize()
+	if t.accounts[bic] == nil && len(bic.Value) > iso20022.InstitutionBICLength {
+		bic.Value = bic.Value[:iso20022.InstitutionBICLength]
+	}
+	listings := []listing{listLedgerAccount(agent.LedgerAccount, currency), {member.Value, t.accounts[member]}, {bic.Value, t.accounts[bic]}}
+	return slices.DeleteFunc(listings, func(found listing) bool { return found.accounts == nil })
+}
+
+// listFirms returns, in order, the firms at which an identifier of agent has an account.
+func (t *routingTable) listFirms(agent iso20022.Agent) (firms []protocol.FirmID) {
+	for _, found := range t.findListings(agent, protocol.Currency{}) {
+		for _, account := range found.accounts {
+			firms = append(firms, account.Firm())
+		}
+	}
+	slices.Sort(firms)
+	return slices.Compact(firms)
+}
+
+// findFirm returns the firm of agent, if it has exactly one.
+func (t *routingTable) findFirm(agent iso20022.Agent) (_ protocol.FirmID, isKnown bool) {
+	if firms := t.listFirms(agent); len(firms) == 1 {
+		return firms[0], true
+	}
+	return 0, false
+}
+
+// findOtherFirm returns the firm of an identifier of agent that has no account at expected.
+func (t *routingTable) findOtherFirm(agent iso20022.Agent, expected protocol.FirmID) (_ protocol.FirmID, isOther bool) {
+	for _, part := range []iso20022.Agent{{BIC: agent.BIC}, {ClearingSystem: agent.ClearingSystem, MemberID: agent.MemberID}, {LedgerAccount: agent.LedgerAccount}} {
+		if firms := t.listFirms(part); len(firms) > 0 && !slices.Contains(firms, expected) {
+			return firms[0], true
+		}
+	}
+	return 0, false
+}
+
+func (t *routingTable) findAccount(stated iso20022.Account, currency protocol.Currency) (_ protocol.AccountID, isListed bool) {
+	if account, isListed := listLedgerAccount(stated.LedgerAccount, currency).accounts[currency]; isListed {
+		return account, true
+	}
+	account, isListed := t.accounts[iso20022.Identifier{Type: iso20022.TypeIBAN, Value: stated.IBAN}.Normalize()][currency]
+	return account, isListed
+}
+
+// resolveAccount returns the account of side's agent, whose listed identifiers must be of one firm. A listed account of
+// the agent or its customer selects another account of that firm, or stands in for a customer's agent that is not
+// listed. unknownCode is the reason for an agent without an account.
+func (t *routingTable) resolveAccount(side iso20022.Side, currency protocol.Currency, unknownCode iso20022.ReasonCode) (protocol.AccountID, *iso20022.Reason) {
+	customerAccount, hasCustomerAccount := t.findAccount(side.CustomerAccount, currency)
+	listings := t.findListings(side.Agent, currency)
+	switch {
+	case len(listings) > 0:
+	case hasCustomerAccount && !side.IsExplicit:
+		return customerAccount, nil
+	case side.Agent != (iso20022.Agent{}):
+		return 0, iso20022.NewTemporaryReason(unknownCode, "%s is not in the routing table", side.Agent)
+	default:
+		reason := iso20022.NewReason(unknownCode, "the agent has no BIC, routing number or ledger account")
+		reason.IsTemporary = !side.IsExplicit && side.CustomerAccount.IBAN != ""
+		return 0, reason
+	}
+	account, hasCurrency := listings[0].accounts[currency]
+	if !hasCurrency {
+		return 0, iso20022.NewTemporaryReason(iso20022.ReasonCurrencyNotAllowed, "%s has no account in %s", listings[0].name, currency)
+	}
+	for _, other := range listings[1:] {
+		if otherAccount, hasCurrency := other.accounts[currency]; hasCurrency && otherAccount.Firm() != account.Firm() {
+			return 0, iso20022.NewTemporaryReason(unknownCode, "%s has account %s, but %s has account %s of another firm", listings[0].name, account, other.name, otherAccount)
+		}
+	}
+	if firm, isOther := t.findOtherFirm(side.Agent, account.Firm()); isOther {
+		return 0, iso20022.NewTemporaryReason(unknownCode, "%s are identifiers of the firms %d and %d", side.Agent, account.Firm(), firm)
+	}
+	agentAccount, hasAgentAccount := t.findAccount(side.AgentAccount, currency)
+	switch {
+	case hasAgentAccount && agentAccount.Firm() != account.Firm():
+		return 0, iso20022.NewTemporaryReason(unknownCode, "%s is of firm %d, but its stated account is %s", side.Agent, account.Firm(), agentAccount)
+	case hasCustomerAccount && customerAccount.Firm() != account.Firm() && !side.IsExplicit:
+		return 0, iso20022.NewTemporaryReason(unknownCode, "%s is of firm %d, but its customer's account is %s", side.Agent, account.Firm(), customerAccount)
+	case hasAgentAccount:
+		return agentAccount, nil
+	case hasCustomerAccount && customerAccount.Firm() == account.Firm():
+		return customerAccount, nil
+	}
+	return account, nil
+}

@@ -1,0 +1,27 @@
+package connector
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+)
+
+func TestRoutingTableAsASpreadsheetSavesIt(t *testing.T) {
+	saved := "\ufeff" + strings.NewReplacer("type,", "Type;", ",", "; ", "\n", "\r\n", "BBBBUS33,", "bbbbus33xxx;").Replace(testRoutingTable) + ";;;\r\n"
+	if clean, other := require.Value(parseRoutingTable([]byte(testRoutingTable))), require.Value(parseRoutingTable([]byte(saved))); !reflect.DeepEqual(clean.accounts, other.accounts) {
+		t.Errorf("the tables differ: %v and %v", clean.accounts, other.accounts)
+	}
+}
+
+func TestInvalidRoutingTableNamesItsLine(t *testing.T) {
+	for row, expected := range map[string]string{
+		"routing_number,11104238,USD,F0-0": "leading zero", "bic,AAAAUS33XXX,USD,F0-9": "an earlier line", "bic,AAAA,USD,F0-0": "form",
+		"swift,AAAAUS33,USD,F0-0": "type", "bic,ZZZZUS33,US,F0-0": "currency", "bic,ZZZZUS33,USD,0": "account ID", "bic,ZZZZUS33": "number of fields",
+	} {
+		if _, err := parseRoutingTable([]byte(testRoutingTable + row)); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), "line 13") {
+			t.Errorf("row %q gives %v, expected line 13 and %q", row, err, expected)
+		}
+	}
+}

@@ -1,0 +1,260 @@
+package connector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// ledgerPayment is a payment of this firm, or one to it. Only key and record are set while it is pending.
+type ledgerPayment struct {
+	key         protocol.TransferKey
+	record      *client.TransferRecord
+	description iso20022.Description
+	// attempt is the number of the resubmission, if readLatestAttempt found the payment.
+	attempt int
+	// senders has the instructing and the debtor's agent of the payer's message.
+	senders []iso20022.Agent
+	// mayBeForwarded is set if the message names a creditor's agent beyond its receiver.
+	mayBeForwarded bool
+}
+
+func formatPosition(position protocol.Position) string {
+	if position == (protocol.Position{}) {
+		return ""
+	}
+	return fmt.Sprintf("%d-%d", position.Height, position.Index)
+}
+
+func parsePosition(text string) (position protocol.Position, isValid bool) {
+	_, err := fmt.Sscanf(text, "%d-%d", &position.Height, &position.Index)
+	return position, err == nil && position.Height > 0 && formatPosition(position) == text
+}
+
+// formatShortID returns the form of id that fits the 35 characters of an ISO 20022 identifier.
+func formatShortID(id protocol.TransferID) string { return strings.ReplaceAll(id.String(), "-", "") }
+
+// buildReferences returns the references of a transfer without a message.
+func buildReferences(id protocol.TransferID, endToEndID string) iso20022.References {
+	if iso20022.IsUETR(id.String()) {
+		return iso20022.References{EndToEndID: endToEndID, UETR: id.String()}
+	}
+	return iso20022.References{EndToEndID: endToEndID, TransactionID: formatShortID(id)}
+}
+
+func describeTransfer(transfer *protocol.Transfer, payload *content) iso20022.Description {
+	switch {
+	case payload.transaction != nil:
+		return payload.transaction.Describe()
+	case transfer.ReturnOf != nil:
+		return iso20022.Description{References: iso20022.References{MessageName: string(iso20022.KindReturn), TransactionID: formatShortID(transfer.ID)}}
+	}
+	amount, currency := formatMessageAmount(transfer.Amount, transfer.Currency)
+	return iso20022.Description{References: buildReferences(transfer.ID, payload.details.EndToEndID), Amount: amount, Currency: currency}
+}
+
+// readPayment returns nil if key is neither a payment of this firm nor a settled one to it. caller, unless nil, must
+// have the account of a payment of this firm.
+func (c *Connector) readPayment(ctx context.Context, caller *token, key protocol.TransferKey) (_ *ledgerPayment, err error) {
+	found := &ledgerPayment{key: key}
+	if key.Firm == c.firm && caller != nil {
+		found.record, err = c.lookUpPayment(ctx, caller, key.ID)
+	} else if found.record, err = c.payer.lookUpTransfer(ctx, key); client.GetCode(err) == client.CodeForbidden {
+		return nil, nil // A validator hides every transfer of another firm that has not paid this one.
+	}
+	if err != nil || found.record == nil {
+		return nil, err
+	}
+	transfer := found.record.Transfer
+	if key.Firm != c.firm && (transfer == nil || found.record.Status != client.StatusSettled || transfer.Credit.Firm() != c.firm) {
+		return nil, nil
+	}
+	if transfer == nil {
+		return found, nil
+	}
+	payload, err := c.keyring.readContentOrNothing(ctx, transfer)
+	if err != nil {
+		return nil, err
+	}
+	if found.description = describeTransfer(transfer, payload); payload.transaction != nil {
+		transaction := payload.transaction
+		found.senders = []iso20022.Agent{transaction.GetSender().Agent, transaction.GetDebtorAgent()}
+		found.mayBeForwarded = transaction.GetReceiver().IsExplicit && !transaction.GetCreditorAgent().Matches(transaction.GetReceiver().Agent)
+	}
+	return found, nil
+}
+
+// readContentOrNothing returns an empty content for a reference that can never be read.
+func (k *keyring) readContentOrNothing(ctx context.Context, transfer *protocol.Transfer) (*content, error) {
+	payload, err := k.readContent(ctx, transfer)
+	if _, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable {
+		return new(content), nil
+	}
+	return payload, err
+}
+
+func (p *ledgerPayment) isVisibleTo(caller *token) bool {
+	transfer := p.record.Transfer
+	return transfer == nil || caller.hasAccount(transfer.Debit) || caller.hasAccount(transfer.Credit)
+}
+
+// findDifference returns the name of an element of stated that contradicts the payment, or "".
+func (p *ledgerPayment) findDifference(stated iso20022.Description) string {
+	if stated.TransactionID == formatShortID(p.key.ID) {
+		stated.TransactionID = ""
+	}
+	transfer := p.record.Transfer
+	isOperation := transfer == nil && p.record.Position != (protocol.Position{})
+	if isOperation || transfer != nil && stated.GetKind() == iso20022.KindReturn && transfer.ReturnOf == nil {
+		return "message type"
+	}
+	return stated.FindDifference(&p.description)
+}
+
+// isOfOtherMessage reports whether stated names another message than the payment's, which a retry's may be.
+func (p *ledgerPayment) isOfOtherMessage(stated *iso20022.Description) bool {
+	statedID, actualID := stated.GetMessageID(), p.description.GetMessageID()
+	return statedID != "" && actualID != "" && statedID != actualID
+}
+
+// sharesIdentifier reports whether stated has one of the payment's identifiers. An EndToEndId or InstrId need not be
+// unique, so it counts only with the MsgId.
+func (p *ledgerPayment) sharesIdentifier(stated *iso20022.Description) bool {
+	isSame := func(left, right string) bool { return left != "" && left == right }
+	actual := &p.description
+	isSameMessage := isSame(stated.GetMessageID(), actual.GetMessageID())
+	// A later payment may reuse a TxId with another UETR, and be in flight.
+	return stated.TransactionID == formatShortID(p.key.ID) || isSame(stated.ClearingReference, formatPosition(p.record.Position)) ||
+		!p.isOfOtherMessage(stated) && isSame(stated.TransactionID, actual.TransactionID) ||
+		isSameMessage && (isSame(stated.GetEndToEndID(), actual.EndToEndID) || isSame(stated.InstructionID, actual.InstructionID))
+}
+
+// search looks for the payments that a return or a status request describes.
+type search struct {
+	stated *iso20022.Description
+	caller *token
+	// payers has the firms whose payments count.
+	payers []protocol.FirmID
+	// conflict is set to a payment that has the transfer ID of stated, and contradicts it.
+	conflict *ledgerPayment
+}
+
+// findPayments returns the matches of the first method that has any: by transfer ID, by position, or in the index.
+func (c *Connector) findPayments(ctx context.Context, s *search) ([]*ledgerPayment, error) {
+	stated, derivedID := s.stated, c.deriveMessageID(s.stated.References)
+	ids := []protocol.TransferID{derivedID}
+	if id := (protocol.TransferID{}); id.UnmarshalText([]byte(stated.TransactionID)) == nil && formatShortID(id) == stated.TransactionID {
+		ids = append(ids, id)
+	}
+	var keys []protocol.TransferKey
+	for _, payer := range s.payers {
+		for _, id := range slices.Compact(ids) {
+			keys = append(keys, protocol.TransferKey{Firm: payer, ID: id})
+		}
+	}
+	matches, err := c.readMatches(ctx, s, keys, derivedID)
+	// A payment with a UETR may have the same TxId, and be the one of the stated message.
+	isFound := slices.ContainsFunc(matches, func(found *ledgerPayment) bool { return !found.isOfOtherMessage(stated) })
+	if isFound || err != nil || stated.UETR != "" && stated.GetKind() != iso20022.KindReturn {
+		return matches, err
+	}
+	if position, isValid := parsePosition(stated.ClearingReference); isValid {
+		if keys, err = c.findKeysAtPosition(ctx, position, s.payers); err != nil {
+			return nil, err
+		}
+		if positioned, err := c.readMatches(ctx, s, keys, derivedID); len(positioned) > 0 || err != nil {
+			return positioned, err
+		}
+	}
+	if keys, err = c.references.findKeys(ctx, &stated.References, s.payers); err != nil {
+		return nil, err
+	}
+	keys = slices.DeleteFunc(keys, func(key protocol.TransferKey) bool { return key.ID == derivedID })
+	if indexed, err := c.readMatches(ctx, s, keys, derivedID); len(indexed) > 0 || err != nil {
+		return indexed, err
+	}
+	return matches, nil
+}
+
+func (c *Connector) readMatches(ctx context.Context, s *search, keys []protocol.TransferKey, derivedID protocol.TransferID) (matches []*ledgerPayment, _ error) {
+	// Requests search concurrently themselves, and each read holds a message.
+	const maxConcurrentReads = 4
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	for _, key := range keys {
+		group.Go(func() error {
+			read := c.readPayment
+			if key.ID == derivedID {
+				read = c.readLatestAttempt
+			}
+			found, err := read(ctx, s.caller, key)
+			if found == nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if isContradicted := found.findDifference(*s.stated) != ""; isContradicted && key.ID == derivedID {
+				s.conflict = found
+			} else if !isContradicted && (key.ID == derivedID || found.sharesIdentifier(s.stated)) {
+				matches = append(matches, found)
+			}
+			return nil
+		})
+	}
+	return matches, group.Wait()
+}
+
+// findKeysAtPosition returns the key of the firm's movement at position, if its payer is one of payers.
+func (c *Connector) findKeysAtPosition(ctx context.Context, position protocol.Position, payers []protocol.FirmID) (keys []protocol.TransferKey, _ error) {
+	if position.Height > c.ledger.MinHeight() {
+		return nil, nil // The preceding lookups have shown the validator's head.
+	}
+	_, err := c.scanFeed(ctx, position.Height, position.Height, func(source *client.Movement) (bool, error) {
+		if key, isPayment := getPaymentKey(source); isPayment && source.Position == position && slices.Contains(payers, key.Firm) {
+			keys = []protocol.TransferKey{key}
+		}
+		return source.Position.Index < position.Index, nil
+	})
+	return keys, err
+}
+
+func getPaymentKey(source *client.Movement) (_ protocol.TransferKey, isPayment bool) {
+	if source.Transfer == nil {
+		return protocol.TransferKey{}, false
+	}
+	return protocol.TransferKey{Firm: source.Transfer.Debit.Firm(), ID: source.Transfer.ID}, true
+}
+
+// scanFeed visits the firm's movements of the blocks from fromHeight to toHeight, which must exist, while visit returns true.
+func (c *Connector) scanFeed(ctx context.Context, fromHeight, toHeight uint64, visit func(*client.Movement) (bool, error)) (isComplete bool, _ error) {
+	// A short range must not cost a full page of the blocks after it.
+	const firstPageLength = 16
+	for query := (client.FeedQuery{Firm: c.firm, FromHeight: fromHeight, Limit: firstPageLength}); ; {
+		page, err := c.ledger.GetFeed(ctx, query)
+		if err != nil {
+			return false, err
+		}
+		for index := range page.Movements {
+			if page.Movements[index].Position.Height > toHeight {
+				return true, nil
+			}
+			if isContinued, err := visit(&page.Movements[index]); !isContinued || err != nil {
+				return false, err
+			}
+		}
+		if !page.HasMore {
+			return true, nil
+		}
+		query.FromHeight, query.Cursor, query.Limit = 0, page.Next, min(4*query.Limit, client.MaxPageLength)
+	}
+}

@@ -1,0 +1,31 @@
+package load
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/history"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/plan"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+)
+
+func TestLibraryGetsItsGatewaysAndTwoUntargetedValidators(t *testing.T) {
+	s, err := scenario.Read("../../../../scenarios/gateway-faults-64.json")
+	require.NoError(t, err)
+	p, err := plan.New(s, plan.Topology{Hosts: []string{"127.0.0.1"}, BasePort: 10000})
+	require.NoError(t, err)
+	d := NewDriver(p, 0, Options{}, new(history.Recorder))
+	for firm, gateways := range p.Layout.Gateways {
+		ingress, fallbacks := d.selectLibraryValidators(firm)
+		isUnsuitable := func(validator int) bool {
+			return p.Layout.Validators[validator].Firm == firm || p.Schedule.IsTargeted(validator)
+		}
+		if slices.Sort(ingress); !slices.Equal(ingress, slices.Sorted(slices.Values(gateways))) {
+			t.Errorf("firm %d gets %v, expected its gateways %v", firm, ingress, gateways)
+		}
+		if len(fallbacks) != 2 || slices.ContainsFunc(fallbacks, isUnsuitable) {
+			t.Errorf("firm %d gets the fallbacks %v", firm, fallbacks)
+		}
+	}
+}

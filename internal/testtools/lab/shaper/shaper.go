@@ -1,0 +1,251 @@
+// Package shaper adds delay, jitter, loss, bandwidth caps and partitions to a validator's UDP socket.
+// The receiver holds each packet, so packets in flight outlive their sender. See journal/lab-shaper.md.
+package shaper
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/counters"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
+)
+
+const (
+	readBatchPackets = 32
+	// maxSleep bounds the time for which Wait ignores Close.
+	maxSleep = 20 * time.Millisecond
+	// jitterLookaheadDivisor lets at most the fastest twentieth of packets be late, by at most a twentieth
+	// of the jitter. No packet is ever early.
+	jitterLookaheadDivisor = 20
+	// sendAhead is how early a packet may leave the egress queue, which spares short bursts a timer.
+	sendAhead = time.Millisecond
+)
+
+// Config describes one validator's links.
+type Config struct {
+	Index        int
+	IsSecondTwin bool
+	// BasePort is the peer port of validator 0. Validator i has BasePort+i, and its second twin has
+	// BasePort+len(Delays)+i, so a port identifies a process.
+	BasePort int
+	Delays   []time.Duration // one-way, by peer
+	Firms    []int           // by peer
+	Network  scenario.Network
+	Seed     [32]byte
+}
+
+// Shaper is a transport.Socket once Wrap has been called.
+type Shaper struct {
+	transport.Socket
+	config     Config
+	counters   *counters.Set
+	firmLink   *FirmLink
+	conditions atomic.Pointer[conditions]
+	origin     time.Time
+	// lookahead is the longest wait during which the socket is not watched.
+	lookahead time.Duration
+
+	// The reading goroutine owns these.
+	random         *rand.Rand
+	readBatch      []transport.Packet
+	inFlight       packetHeap // until the end of the link's delay
+	ingressQueue   packetHeap // until the bandwidth cap has passed them
+	ingressCap     bandwidthCap
+	receiveBuffers bufferPool
+	lastDueTimes   []time.Duration // by peer
+
+	sendMutex   sync.Mutex
+	writeBatch  []transport.Packet
+	egressQueue packetHeap
+	egressCap   bandwidthCap
+	sendBuffers bufferPool
+	egressTimer *time.Timer
+}
+
+// New returns a Shaper with no rules.
+func New(config Config, set *counters.Set, firmLink *FirmLink) *Shaper {
+	s := &Shaper{
+		config: config, counters: set, firmLink: firmLink, origin: time.Now(),
+		lookahead: min(slices.Min(config.Delays)+config.Network.Jitter.Duration()/jitterLookaheadDivisor, maxSleep),
+		random:    rand.New(rand.NewChaCha8(config.Seed)), readBatch: make([]transport.Packet, readBatchPackets),
+		lastDueTimes: make([]time.Duration, len(config.Delays)),
+	}
+	for index := range s.readBatch {
+		s.readBatch[index].Data = s.receiveBuffers.get()
+	}
+	s.egressTimer = time.AfterFunc(time.Hour, s.drainEgressQueue)
+	s.egressTimer.Stop()
+	s.SetRules(nil)
+	return s
+}
+
+// Wrap puts the Shaper in front of socket.
+func (s *Shaper) Wrap(socket transport.Socket) transport.Socket {
+	s.Socket = socket
+	return s
+}
+
+// Read implements transport.Socket.
+func (s *Shaper) Read(packets []transport.Packet) (int, error) {
+	current := s.conditions.Load()
+	for count := readBatchPackets; count == readBatchPackets; {
+		var err error
+		if count, err = s.Socket.Read(s.readBatch); err != nil {
+			return 0, err
+		}
+		for index := range count {
+			s.holdPacket(current, &s.readBatch[index])
+		}
+		// A flood must not keep Read from returning.
+		if len(s.inFlight) >= maxHeldPackets {
+			break
+		}
+	}
+	now := time.Since(s.origin)
+	for s.inFlight.hasDuePacket(now) {
+		packet, isAdmitted := s.inFlight.pop(), false
+		if packet.awaitsFirmLink {
+			s.passFirmLink(&s.firmLink.ingress, now, packet, &s.inFlight, &s.receiveBuffers)
+			continue
+		}
+		if len(s.ingressQueue) < maxHeldPackets {
+			packet.dueTime, isAdmitted = s.ingressCap.admit(packet.dueTime, len(packet.data), current.byteTime)
+		}
+		if isAdmitted {
+			s.ingressQueue.push(packet)
+		} else {
+			s.counters.Add(counters.QueueDroppedPackets, 1)
+			s.receiveBuffers.put(packet.data)
+		}
+	}
+	count, byteCount := 0, 0
+	for ; count < len(packets) && s.ingressQueue.hasDuePacket(now); count++ {
+		packet := s.ingressQueue.pop()
+		packets[count] = transport.Packet{Address: packet.address, Data: append(packets[count].Data[:0], packet.data...), ArrivalTime: s.origin.Add(packet.dueTime)}
+		byteCount += len(packet.data)
+		s.receiveBuffers.put(packet.data)
+	}
+	s.counters.Add(counters.ReceivedPackets, count)
+	s.counters.Add(counters.ReceivedBytes, byteCount)
+	return count, nil
+}
+
+// holdPacket drops packet, or takes its buffer and gives it a free one.
+func (s *Shaper) holdPacket(current *conditions, packet *transport.Packet) {
+	peer := int(packet.Address.Port()) - s.config.BasePort
+	isFromSecondTwin := peer >= len(current.links)
+	if isFromSecondTwin {
+		peer -= len(current.links)
+	}
+	if peer < 0 || peer >= len(current.links) {
+		return
+	}
+	link := &current.links[peer]
+	switch {
+	case link.dropsReceived || isFromSecondTwin != link.reachesSecondTwin:
+		s.counters.Add(counters.PartitionedPackets, 1)
+		return
+	case link.maxPacketBytes > 0 && len(packet.Data) > link.maxPacketBytes:
+		s.counters.Add(counters.OversizedPackets, 1)
+		return
+	case link.lossRate > 0 && s.random.Float64() < link.lossRate:
+		s.counters.Add(counters.LostPackets, 1)
+		return
+	case len(s.inFlight) >= maxHeldPackets:
+		s.counters.Add(counters.QueueDroppedPackets, 1)
+		return
+	case isFromSecondTwin:
+		s.counters.Add(counters.SecondTwinPackets, 1)
+	case link.isDegraded:
+		s.counters.Add(counters.DegradedPackets, 1)
+	}
+	dueTime := packet.ArrivalTime.Sub(s.origin) + link.delay + time.Duration(s.random.Int64N(int64(link.jitter)+1))
+	if !s.config.Network.Reorder {
+		dueTime = max(dueTime, s.lastDueTimes[peer]+1)
+		s.lastDueTimes[peer] = dueTime
+	}
+	s.inFlight.push(heldPacket{dueTime: dueTime, address: netip.AddrPortFrom(packet.Address.Addr(), uint16(s.config.BasePort+peer)), data: packet.Data, awaitsFirmLink: s.config.crossesFirmLink(peer)})
+	packet.Data = s.receiveBuffers.get()
+}
+
+// Wait implements transport.Socket.
+func (s *Shaper) Wait(deadline time.Time) error {
+	for _, queue := range []packetHeap{s.inFlight, s.ingressQueue} {
+		if len(queue) > 0 && (deadline.IsZero() || queue[0].dueTime < deadline.Sub(s.origin)) {
+			deadline = s.origin.Add(queue[0].dueTime)
+		}
+	}
+	// A packet that arrives from now on is almost never due within lookahead, so none wakes the process.
+	if remaining := time.Until(deadline); !deadline.IsZero() && remaining <= s.lookahead {
+		return s.Sleep(remaining)
+	}
+	return s.Socket.Wait(deadline)
+}
+
+// Write implements transport.Socket.
+func (s *Shaper) Write(packets []transport.Packet) error {
+	current := s.conditions.Load()
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	now, byteCount := time.Since(s.origin), 0
+	s.writeBatch = s.writeBatch[:0]
+	for _, packet := range packets {
+		byteCount += len(packet.Data)
+		peer := int(packet.Address.Port()) - s.config.BasePort
+		if peer < 0 || peer >= len(current.links) {
+			continue
+		}
+		dueTime, isAdmitted := s.egressCap.admit(now, len(packet.Data), current.byteTime)
+		if current.links[peer].reachesSecondTwin {
+			packet.Address = netip.AddrPortFrom(packet.Address.Addr(), packet.Address.Port()+uint16(len(current.links)))
+		}
+		crossesFirmLink := s.config.crossesFirmLink(peer)
+		switch {
+		case !isAdmitted || len(s.egressQueue) >= maxHeldPackets:
+			s.counters.Add(counters.QueueDroppedPackets, 1)
+		case current.links[peer].dropsSent:
+			s.counters.Add(counters.PartitionedPackets, 1)
+		case len(s.egressQueue) == 0 && dueTime <= now+sendAhead && !crossesFirmLink:
+			s.writeBatch = append(s.writeBatch, packet)
+		default:
+			s.egressQueue.push(heldPacket{dueTime: dueTime, address: packet.Address, data: append(s.sendBuffers.get(), packet.Data...), awaitsFirmLink: crossesFirmLink})
+		}
+	}
+	s.counters.Add(counters.SentPackets, len(packets))
+	s.counters.Add(counters.SentBytes, byteCount)
+	return s.flushWriteBatch(now)
+}
+
+func (s *Shaper) drainEgressQueue() {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	s.writeBatch = s.writeBatch[:0]
+	// A refused packet is a lost packet, and the sender's next Write reports a closed socket.
+	_ = s.flushWriteBatch(time.Since(s.origin))
+}
+
+// flushWriteBatch writes writeBatch and the queued packets that are due. It requires sendMutex.
+func (s *Shaper) flushWriteBatch(now time.Duration) error {
+	unqueuedCount := len(s.writeBatch)
+	for s.egressQueue.hasDuePacket(now + sendAhead) {
+		if packet := s.egressQueue.pop(); packet.awaitsFirmLink {
+			s.passFirmLink(&s.firmLink.egress, now, packet, &s.egressQueue, &s.sendBuffers)
+		} else {
+			s.writeBatch = append(s.writeBatch, transport.Packet{Address: packet.address, Data: packet.data})
+		}
+	}
+	err := s.Socket.Write(s.writeBatch)
+	for _, packet := range s.writeBatch[unqueuedCount:] {
+		s.sendBuffers.put(packet.Data)
+	}
+	clear(s.writeBatch)
+	if len(s.egressQueue) > 0 {
+		s.egressTimer.Reset(s.egressQueue[0].dueTime - time.Since(s.origin))
+	}
+	return err
+}

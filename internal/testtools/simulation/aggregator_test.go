@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// computeLatencyP99 returns the p99 of the time from building a block to applying it at a validator. It omits
+// each block's last stoppedCount applications if they follow restartAt, because those are catch-up.
+func computeLatencyP99(blocks []BlockReport, stoppedCount int, restartAt time.Duration) time.Duration {
+	var latencies []time.Duration
+	for _, block := range blocks {
+		for index, appliedAt := range block.AppliedAt {
+			if appliedAt < restartAt || index < len(block.AppliedAt)-stoppedCount {
+				latencies = append(latencies, appliedAt-block.BuiltAt)
+			}
+		}
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)*99/100]
+}
+
+// listLastRecipients returns the recipients of the last prepare vote in log that was sent before limit.
+func listLastRecipients(log string, limit time.Duration) (recipients []string) {
+	pattern := regexp.MustCompile(fmt.Sprintf(`(?m)^(\S+) .*: %v \S+ to \[(.+)\]$`, consensus.KindPrepareVote))
+	for _, match := range pattern.FindAllStringSubmatch(log, -1) {
+		if sentAt, err := time.ParseDuration(match[1]); err == nil && sentAt < limit {
+			recipients = strings.Fields(match[2])
+		}
+	}
+	return recipients
+}
+
+// The targets stop just after the committee vote that reveals an aggregator, and stay down.
+func TestLatencyReturnsToBaselineWhileAggregatorsAreDown(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 40, WANLinks)
+	scenario.HealAt, scenario.HealthyRounds = time.Minute, 1
+	selectBlocks := func(result Result) []BlockReport {
+		return slices.DeleteFunc(listBlocksAfter(result, steadyTime), func(block BlockReport) bool { return block.BuiltAt > scenario.HealAt-5*time.Second })
+	}
+	baseline := selectBlocks(runScenario(t, scenario))
+
+	var log strings.Builder
+	targets, crashAt := scenario.SelectStake(0, 0.2), baseline[0].BuiltAt-time.Second/2
+	scenario.Log = &log
+	scenario.Faults = []Fault{{Kind: CrashOnSend, At: crashAt, Duration: time.Hour, Targets: targets, Kinds: []consensus.Kind{consensus.KindCommitteeVote}}}
+	blocks := selectBlocks(runScenario(t, scenario))
+
+	aggregators := listLastRecipients(log.String(), blocks[0].AppliedAt[0])
+	if !slices.ContainsFunc(targets, func(id protocol.ValidatorID) bool { return slices.Contains(aggregators, fmt.Sprint(id)) }) {
+		t.Fatalf("the stopped validators %v include none of the aggregators %v", targets, aggregators)
+	}
+	p99, baselineP99 := computeLatencyP99(blocks, len(targets), scenario.HealAt), computeLatencyP99(baseline, 0, scenario.HealAt)
+	expectAtMost(t, "p99 while the aggregators are down", p99, baselineP99*5/4)
+	expectInterval(t, blocks, 2*time.Second)
+	t.Logf("p99 is %v, and %v without the fault", p99, baselineP99)
+}

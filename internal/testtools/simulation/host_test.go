@@ -1,0 +1,66 @@
+package simulation
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	labscenario "github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
+)
+
+func TestSlowHostsDelayEveryPhase(t *testing.T) {
+	t.Parallel()
+	measure := func(packetTime time.Duration) (spread, round time.Duration) {
+		scenario := NewScenario(1, 32, WANLinks)
+		scenario.Hosts = &Hosts{Count: 4, PacketTime: packetTime, ShardsPerSecond: 100, NeededShardPercent: 89}
+		scenario.IsEncoded, scenario.HealthyRounds = true, 40
+		for _, block := range runScenario(t, scenario).Blocks[30:40] {
+			spread, round = spread+block.SpreadTime, round+block.AppliedAt[0]-block.BuiltAt
+		}
+		return spread, round
+	}
+	fastSpread, fastRound := measure(time.Microsecond)
+	slowSpread, slowRound := measure(700 * time.Microsecond)
+	if fastSpread == 0 || slowSpread <= fastSpread || slowRound <= fastRound*5/4 {
+		t.Errorf("ten spreads and rounds take %s and %s on fast hosts, expected more than that on slow ones, where they take %s and %s", fastSpread, fastRound, slowSpread, slowRound)
+	}
+}
+
+var (
+	hostCount      = flag.Int("hosts", 0, "machines of BenchmarkHosts; 0 gives each 8 validators")
+	hostPacketTime = flag.Duration("packet-time", 30*time.Microsecond, "mean time for each datagram of BenchmarkHosts")
+)
+
+// BenchmarkHosts is BenchmarkProfiles for the stake and links of a lab scenario at 4,000 transfers/s on
+// shared machines. wait-p99 is from a transfer's submission.
+func BenchmarkHosts(b *testing.B) {
+	for _, name := range []string{"wan-64", "jitter-64", "reference-1000", "reference-1000-failure", "reference-2000"} {
+		b.Run(name, func(b *testing.B) {
+			file, err := labscenario.Read("../../../scenarios/" + name + ".json")
+			if err != nil {
+				b.Fatal(err)
+			}
+			layout := file.BuildLayout()
+			scenario := NewScenario(*firstSeed, len(layout.Validators), Links{Jitter: file.Network.Jitter.Duration(), Loss: file.Network.LossPercent / 100})
+			for id, validator := range layout.Validators {
+				scenario.Stakes[0][id], scenario.Regions = validator.Stake, append(scenario.Regions, validator.Region)
+			}
+			scenario.RegionDelays = layout.RegionDelays
+			scenario.Hosts = &Hosts{Count: *hostCount, PacketTime: *hostPacketTime, ShardsPerSecond: 1950, NeededShardPercent: 89}
+			if scenario.Hosts.Count == 0 {
+				scenario.Hosts.Count = len(layout.Validators) / 8
+			}
+			if scenario.Links.Jitter > 100*millisecond {
+				scenario.Hosts.ShardsPerSecond, scenario.Hosts.NeededShardPercent = 2600, 66
+			}
+			scenario.Parameters.EpochRounds, scenario.Costs = uint32(file.Validators.EpochRounds), Costs{Execution: 11 * millisecond, Sync: 3 * millisecond}
+			scenario.IsEncoded, scenario.ManifestLength = true, 40
+			scenario.HealthyRounds, scenario.HealthyTimeout = warmupRounds+*profileRounds, time.Hour
+			result := Run(scenario)
+			if result.Violation != nil {
+				b.Fatal(result.Violation)
+			}
+			reportProfile(b, result, scenario.HealthyRounds)
+		})
+	}
+}

@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/mutation"
+)
+
+var (
+	runsMutations   = flag.Bool("mutations", false, "run TestEveryMutationIsDetected, which builds two packages for each mutation")
+	listsEveryCheck = flag.Bool("every-check", false, "with -mutations, run every seed also for a mutation that a unit test detects")
+)
+
+// sourceMutation removes one rule from a source file of package consensus.
+type sourceMutation struct {
+	name, file, original, replacement string
+}
+
+var mutations = []sourceMutation{
+	{"justification", "proposal.go", "return p.Period == 0 || p.justification != nil &&", "return true || p.justification != nil &&"},
+	{"justification_by_any_lock", "proposal.go", ">= p.justification.GetReportedRank()", ">= min(1, p.justification.GetReportedRank())"},
+	{"one_prepare_each_period", "stake_vote.go", "!p.prepare.isCast && p.hasTimers", "(!p.prepare.isCast || p.prepare.message != nil && c.findQuorum(r) != nil && c.findQuorum(r).Block != p.prepare.block && !c.recorder.isSaving) && p.hasTimers"},
+	{"validation_before_prepare", "proposal.go", "if e.Err != nil {", "if false {"},
+	{"no_commit_after_timeout", "stake_vote.go", "!p.commit.isCast && !p.timeout.isCast", "!p.commit.isCast"},
+	{"commit_only_on_current_lock", "round.go", "r.lock != nil && r.lock.Period == r.period.Period", "r.lock != nil"},
+	{"timeout_reports_lock", "stake_vote.go", "p.timeout.message = r.lock.GetRank(), nil", "p.timeout.message = 0, nil"},
+	{"quorum_of_half", "epoch.go", "protocol.IsStakeQuorum(stake, e.GetTotalStake())", "2*stake > e.GetTotalStake()"},
+	{"quorum_of_exactly_two_thirds", "epoch.go", "protocol.IsStakeQuorum(stake, e.GetTotalStake())", "3*stake >= 2*e.GetTotalStake()"},
+	{"stake_of_received_quorum", "quorum.go", "e.isQuorum(e.sumStake(quorum.Signers)) && ", ""},
+	{"aggregate_verification", "aggregator.go", "epoch.VerifyAggregate(group.digest, &aggregate)", "epoch != nil && len(aggregate.Signers) > 0"},
+	{"disjoint_timeout_signers", "quorum.go", "if signers.Contains(id) {", "if false {"},
+	{"committee_threshold", "committee.go", "t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold", "t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold-5"},
+	{"step_timer", "round.go", "return step == 0 || c.hasReached(p.getStepStart(step))", "return true"},
+	{"clock_rule", "clock.go", ") + MaxClockSkew", ") + 1000*MaxClockSkew"},
+	{"sync_before_prepare", "stake_vote.go", "c.castVote(&r.period.prepare)", "c.castVote(&r.period.prepare)\nc.signVote(&r.period.prepare)"},
+	{"sync_before_commit", "stake_vote.go", "c.castVote(&p.commit)", "c.castVote(&p.commit)\nc.signVote(&p.commit)"},
+	{"sync_before_timeout", "stake_vote.go", "c.castVote(&p.timeout)", "c.castVote(&p.timeout)\nc.signVote(&p.timeout)"},
+	{"durable_lock", "record.go", "if saved.Lock != nil {", "if saved.Lock != nil && saved.Justification == nil && saved.Period > 0 {"},
+	{"durable_position", "record.go", "if saved.Period > 0 {", "if false {"},
+	{"durable_batches", "record.go", "action.Retained = append(action.Retained, r.Retained[index].block.Manifest)", "_ = index"},
+	{"fence_period_P", "restart.go", "roundPeriod.Period <= fence.Period+1", "roundPeriod.Period == fence.Period+1"},
+	{"fence_period_P_plus_1", "restart.go", "roundPeriod.Period <= fence.Period+1", "roundPeriod.Period <= fence.Period"},
+	{"fence_next_round", "restart.go", "roundPeriod.Round == fence.Round+1 && roundPeriod.Period == 0", "false"},
+	{"fence_follows_replies", "restart.go", "c.restart.fence = c.current.period.RoundPeriod", ""},
+	{"reply_quorum", "restart.go", "if !tally.epoch.isQuorum(tally.stake) {", "if !tally.epoch.includesHonestStake(tally.stake) {"},
+	{"reply_quorum_of_next_snapshot", "restart.go", "c.getEpoch(s.tallyRound + uint64(index))", "c.getEpoch(s.tallyRound)"},
+	{"reply_nonce", "restart.go", "m.Nonce != s.nonce || ", ""},
+	{"reply_position_adopted", "restart.go", "if reply.firstRound > c.current.number {", "if false {"},
+	{"grace_interval", "restart.go", "(!needsGrace || c.pollTimer(s.graceEnd))", "true"},
+	{"read_gate", "restart.go", "c.restart.isComplete && c.head.Header.Height >= c.restart.fence.Round", "true"},
+	{"read_gate_height", "restart.go", "c.head.Header.Height >= c.restart.fence.Round", "c.head.Header.Height+1 >= c.restart.fence.Round"},
+	{"empty_disk_replies", "restart.go", "if !s.isDiskEmpty && c.recorder.unrestored == nil {", "if c.recorder.unrestored == nil {"},
+	{"empty_disk_votes", "restart.go", "!c.restart.isDiskEmpty && ", ""},
+	{"empty_disk_own_stake", "restart.go", "tally.epoch.self != nil && !s.isDiskEmpty", "tally.epoch.self != nil"},
+	{"seed_release_height", "seed.go", "header.Height < c.parameters.GetSeedHeight(epoch)", "header.Height+1 < c.parameters.GetSeedHeight(epoch)"},
+}
+
+// progressMutations each remove one rule without which faulty stake under 1/3 halts the ledger.
+var progressMutations = []sourceMutation{
+	{"cancelling_keys", "aggregator.go", "isOneSubset || len(group.verified) == 0", "isOneSubset || true"},
+	{"first_blocks_retained", "retention.go", "append(r.retained[:min(len(r.retained), firstEmptyPeriod)], block)", "append(r.retained[max(len(r.retained)+1-firstEmptyPeriod, 0):], block)"},
+	{"late_blocks_empty", "proposal.go", "r.period.Period >= firstEmptyPeriod && !block.isEmpty()", "false"},
+	{"lock_needs_body", "retention.go", "b.prepared.Period < firstEmptyPeriod || b.body != nil", "true"},
+	{"durable_locked_body", "retention.go", "block.isEmpty() && !slices.Contains(r.retained, block)", "false"},
+	{"timers_ignore_period", "timing.go", "timers.stakeVote = 4 * step", "timers.step += time.Duration(min(period*period, 1024)) * 40 * time.Millisecond\ntimers.stakeVote = 4 * timers.step"},
+	{"timeout_follows_lock", "stake_vote.go", "!p.timeout.isCast || isOutdated", "!p.timeout.isCast || isOutdated && false"},
+	{"resend_to_random_peer", "stake_vote.go", "c.samplePeers(r.epoch, 1)", "c.samplePeers(r.epoch, 0)"},
+	{"seed_request_to_random_peer", "seed.go", "c.samplePeers(s.signers, 1)", "c.samplePeers(s.signers, 0)"},
+}
+
+func (m sourceMutation) writeOverlay(t *testing.T) string {
+	return mutation.WriteOverlay(t, filepath.Join("..", "..", "validator", "consensus", m.file), m.original, m.replacement)
+}
+
+func TestMutationsMatchTheSource(t *testing.T) {
+	for _, m := range slices.Concat(mutations, progressMutations) {
+		m.writeOverlay(t)
+	}
+}
+
+// TestEveryMutationIsDetected logs, for each mutation, the unit tests or else the simulator checks that fail.
+func TestEveryMutationIsDetected(t *testing.T) {
+	if !*runsMutations {
+		t.Skip("pass -mutations to run")
+	}
+	t.Run("safety", func(t *testing.T) { runMutations(t, mutations, "TestRandomScenarios$") })
+	t.Run("progress", func(t *testing.T) { runMutations(t, progressMutations, "TestRandomStalls$") })
+}
+
+func runMutations(t *testing.T, mutations []sourceMutation, seedTestPattern string) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			overlayPath := m.writeOverlay(t)
+			unitTests := mutation.FindFailures(t, `(?:--- FAIL|fatal error): (Test\w+|stack overflow)`, overlayPath, "../../validator/consensus", "-skip", "Million")
+			var violations []string
+			if len(unitTests) == 0 || *listsEveryCheck {
+				violations = mutation.FindFailures(t, `(?:: at \S+|panic: consensus): ([a-z ]+)`, overlayPath, ".", "-run", seedTestPattern, "-seeds", "2000", fmt.Sprint("-failfast=", !*listsEveryCheck))
+			}
+			if len(unitTests)+len(violations) == 0 {
+				t.Error("the mutation survived")
+			}
+			t.Logf("| %s | %s | %s |", m.name, strings.Join(violations, "; "), strings.Join(unitTests, ", "))
+		})
+	}
+}

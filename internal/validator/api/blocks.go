@@ -1,0 +1,135 @@
+package api
+
+import (
+	"errors"
+	"math"
+	"net/http"
+
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const defaultBlockPageLength = 100
+
+func (s *Server) getGenesis(c *call) error { return c.writeJSON(http.StatusOK, &s.genesis) }
+
+func (s *Server) readBlock(height uint64) (*wire.Block, error) {
+	block, err := s.ledger.GetBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Block{
+		Height: height, Hash: block.Header.Hash(s.network),
+		CertifiedHeader: protocol.CertifiedHeader{Header: block.Header, Certificate: block.Certificate},
+	}, nil
+}
+
+// parseBlockHeight returns the height in the request's path, if that block exists.
+func (s *Server) parseBlockHeight(c *call) (uint64, error) {
+	height := c.parseUint("height", c.request.PathValue("height"), 0, math.MaxUint64)
+	if c.parameterErr != nil {
+		return 0, c.parameterErr
+	}
+	if head := s.ledger.Head(); height == 0 || height > head.Header.Height {
+		return 0, c.reportAbsence(head, "block %d does not exist: heights start at 1, and the head is %d", height, head.Header.Height)
+	}
+	return height, nil
+}
+
+func (s *Server) getBlock(c *call) error {
+	height, err := s.parseBlockHeight(c)
+	if err != nil {
+		return err
+	}
+	block, err := s.readBlock(height)
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, block)
+}
+
+func (s *Server) listBlocks(c *call) error {
+	return s.writeBlockPage(c, "blocks", func(block *wire.Block, emit func(any) error) error { return emit(block) })
+}
+
+// writeBlockPage responds with a list, named field, of what emitBlock emits for the blocks that from and limit select.
+func (s *Server) writeBlockPage(c *call, field string, emitBlock func(block *wire.Block, emit func(any) error) error) error {
+	from, limit := c.getQueryUint("from", 1, 1, maxHeight), c.getLimit(defaultBlockPageLength)
+	if c.parameterErr != nil {
+		return c.parameterErr
+	}
+	if err := s.acquireStream(c); err != nil {
+		return err
+	}
+	last := min(from+limit-1, s.ledger.Head().Header.Height)
+	c.showsHead = last < from+limit-1
+	return c.writeJSONList(struct{}{}, field, func(emit func(any) error) error {
+		for height := from; height <= last; height++ {
+			block, err := s.readBlock(height)
+			if err != nil {
+				return err
+			}
+			if err := errors.Join(c.chargeReads(1), emitBlock(block, emit)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Server) getSnapshot(c *call) error {
+	epoch := c.parseUint("epoch", c.request.PathValue("epoch"), 0, maxHeight)
+	if c.parameterErr != nil {
+		return c.parameterErr
+	}
+	head := s.ledger.Head()
+	snapshot, err := s.ledger.GetSnapshot(epoch)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return c.reportAbsence(head, "the snapshot of epoch %d is not fixed at height %d", epoch, head.Header.Height)
+	} else if err != nil {
+		return err
+	}
+	if err := c.chargeReads(len(snapshot.Validators) / validatorsPerRead); err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, wire.EpochSnapshot{Epoch: epoch, Hash: snapshot.Hash(s.network), Snapshot: snapshot})
+}
+
+// validatorsPerRead is the number of validator records that are about as large as one certified header.
+const validatorsPerRead = 50
+
+func (s *Server) listHandoffs(c *call) error {
+	from, limit := c.getQueryUint("from_epoch", 0, 0, maxHeight), c.getLimit(defaultBlockPageLength)
+	if c.parameterErr != nil {
+		return c.parameterErr
+	}
+	if err := s.acquireStream(c); err != nil {
+		return err
+	}
+	completeEpochCount := s.genesis.Parameters.GetEpoch(s.ledger.Head().Header.Height + 1)
+	return s.writeHandoffs(c, struct{}{}, from, min(from+limit, completeEpochCount))
+}
+
+// writeHandoffs responds with fields and the handoffs of the epochs from fromEpoch to endEpoch-1.
+func (s *Server) writeHandoffs(c *call, fields any, fromEpoch, endEpoch uint64) error {
+	return c.writeJSONList(fields, "handoffs", func(emit func(any) error) error {
+		for epoch := fromEpoch; epoch < endEpoch; epoch++ {
+			block, err := s.readBlock(s.genesis.Parameters.GetLastHeight(epoch))
+			if err != nil {
+				return err
+			}
+			handoff, readCount := protocol.Handoff{CertifiedHeader: block.CertifiedHeader}, 1
+			if block.Header.NextSnapshotHash != block.Header.SnapshotHash {
+				if handoff.NextSnapshot, err = s.ledger.GetSnapshot(epoch + 1); err != nil {
+					return err
+				}
+				readCount += len(handoff.NextSnapshot.Validators) / validatorsPerRead
+			}
+			if err := errors.Join(c.chargeReads(readCount), emit(&handoff)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

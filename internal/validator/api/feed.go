@@ -1,0 +1,219 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	feedPath = "/v1/firms/{firm}/feed"
+	// historyPageLength bounds the movements that a stream holds while its reader is slow.
+	historyPageLength = 256
+	// checkpointInterval keeps an event stream alive while no block is certified.
+	checkpointInterval = 10 * time.Second
+	// cursorTimeout covers the next block at the default round interval.
+	cursorTimeout    = 4 * time.Second
+	movementsPerRead = 10
+)
+
+func convertMovement(movement *ledger.Movement) *wire.Movement {
+	converted := &wire.Movement{
+		Next: wire.Cursor(movement.Cursor + 1), Position: movement.Position, Timestamp: movement.Timestamp,
+		Account: movement.Account, Currency: movement.Currency, Amount: movement.Amount, Balance: movement.Balance,
+		Transfer: movement.Transfer,
+	}
+	if transfer := movement.AgentTransfer; transfer != nil {
+		converted.Funding = &wire.Funding{Firm: movement.AgentFirm, ID: transfer.ID, Reference: transfer.Reference}
+	}
+	return converted
+}
+
+// listStart is where a request starts a feed or a list: at fromHeight, or at cursor if that is 0.
+type listStart struct {
+	cursor     wire.Cursor
+	fromHeight uint64
+}
+
+func (c *call) getListStart() (start listStart) {
+	start.fromHeight = c.getQueryUint("from_height", 0, 1, maxHeight)
+	c.rejectBoth("cursor", "from_height")
+	if lastEventID := c.request.Header.Get("Last-Event-ID"); lastEventID != "" {
+		c.parseText(lastEventID, &start.cursor)
+		start.fromHeight = 0
+	} else if c.query.Has("cursor") {
+		c.parseText(c.query.Get("cursor"), &start.cursor)
+	}
+	return start
+}
+
+// resolveStart returns the cursor of start, once this validator has reached it.
+func (s *Server) resolveStart(c *call, start listStart) (wire.Cursor, error) {
+	if start.fromHeight == 0 {
+		return start.cursor, s.waitForCursor(c, start.cursor)
+	}
+	if err := s.waitForHeight(c, start.fromHeight-1); err != nil {
+		return 0, err
+	}
+	cursor, err := s.ledger.GetCursor(start.fromHeight)
+	return wire.Cursor(cursor), err
+}
+
+// checkFirm checks the parameters, the caller's access to firm, and that firm exists.
+func (s *Server) checkFirm(c *call, firm protocol.FirmID) error {
+	if err := c.checkParameters(firm); err != nil {
+		return err
+	}
+	if head := s.ledger.Head(); head.Registry.GetFirm(firm) == nil {
+		return c.reportAbsence(head, "firm %d does not exist at height %d", firm, head.Header.Height)
+	}
+	return nil
+}
+
+// getFeed reads the feed from the ledger, never from a queue. So it has no gap, resumes at any validator,
+// and costs the ledger nothing while its reader stalls.
+func (s *Server) getFeed(c *call) error {
+	firm, limit, wait := c.getFirm(), int(c.getLimit(wire.MaxPageLength)), c.getWait()
+	start := c.getListStart()
+	if err := s.checkFirm(c, firm); err != nil {
+		return err
+	}
+	cursor, err := s.resolveStart(c, start)
+	if err != nil {
+		return err
+	}
+	if err := s.acquireStream(c); err != nil {
+		return err
+	}
+	if c.isEventStream() {
+		return c.writeStream(wire.MediaTypeEvents, func(output *stream) error {
+			err := s.writeFeedEvents(c, output, firm, cursor)
+			if c.hasStarted {
+				// The buffer may hold the end of an event whose start is sent.
+				err = errors.Join(err, output.Flush())
+			}
+			return err
+		})
+	}
+	ctx, cancel := context.WithTimeout(c.request.Context(), wait)
+	defer cancel()
+	for {
+		movements, checkpoint, err := s.readFeed(c, firm, cursor, limit)
+		if err != nil {
+			return err
+		}
+		if len(movements) == 0 && !checkpoint.HasMore && ctx.Err() == nil {
+			if err := s.waitForNextBlock(ctx, c, checkpoint.Height); err != nil {
+				return err
+			}
+			cursor = checkpoint.Next
+			continue
+		}
+		c.showsHead = !checkpoint.HasMore
+		return c.writeJSONList(checkpoint, "movements", func(emit func(any) error) error {
+			for index := range movements {
+				if err := emit(convertMovement(&movements[index])); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// waitForCursor refuses a cursor beyond the end of the ledger, from which the feed would skip movements.
+// The cursor may be from a validator that is ahead, so only a block that was proposed after the request
+// arrived, and so cannot be the cursor's origin, makes the refusal final.
+func (s *Server) waitForCursor(c *call, cursor wire.Cursor) error {
+	arrivalTime := protocol.Time(s.wallClock().UnixMilli())
+	ctx, cancel := context.WithTimeout(c.request.Context(), cursorTimeout)
+	defer cancel()
+	for head, isLaterHead := s.ledger.Head(), false; ; isLaterHead = head.Header.Timestamp > arrivalTime {
+		end, err := s.ledger.GetCursor(head.Header.Height + 1)
+		if err != nil || cursor <= wire.Cursor(end) {
+			return err
+		}
+		if isLaterHead && !s.backend.GetFreshness().IsBehind {
+			return newProblem(wire.CodeUnknownCursor, "cursor %s is beyond the end of this ledger's feed at cursor %d; it may be from another network", cursor, end)
+		}
+		if head, err = s.ledger.WaitForHeight(ctx, head.Header.Height+1); err != nil {
+			return newProblem(wire.CodeBehindMinHeight, "cursor %s is beyond the end of this validator's feed at cursor %d", cursor, end)
+		}
+	}
+}
+
+// waitForNextBlock returns nil once a block follows height or ctx ends, unless the gate has closed meanwhile.
+func (s *Server) waitForNextBlock(ctx context.Context, c *call, height uint64) error {
+	return c.runBlocking(func() error {
+		if _, err := s.ledger.WaitForHeight(ctx, height+1); errors.Is(err, ledger.ErrClosed) {
+			return err
+		}
+		s.updateGate(c)
+		return c.gateErr
+	})
+}
+
+func (c *call) isEventStream() bool {
+	return c.request.Pattern == feedPath && c.prefersMediaType(wire.MediaTypeEvents)
+}
+
+// writeRetryEvent ends an event stream with a retryable problem. A standard EventSource reconnects after
+// a stream that ends, but never after a status other than 200.
+func (c *call) writeRetryEvent(retryAfterSeconds int, problem []byte) {
+	if !c.hasStarted {
+		c.startResponse(http.StatusOK, wire.MediaTypeEvents)
+	}
+	fmt.Fprintf(c.writer, "retry: %d\nevent: %s\ndata: %s\n\n", 1000*retryAfterSeconds, wire.EventProblem, problem)
+}
+
+func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor wire.Cursor, limit int) ([]ledger.Movement, wire.Checkpoint, error) {
+	page, err := s.ledger.ReadFeed(firm, ledger.Cursor(cursor), limit)
+	if err != nil {
+		return nil, wire.Checkpoint{}, err
+	}
+	checkpoint := wire.Checkpoint{Next: wire.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
+	if err := s.recheckAccess(c, firm); err != nil {
+		return nil, checkpoint, err
+	}
+	return page.Movements, checkpoint, c.chargeReads(len(page.Movements) / movementsPerRead)
+}
+
+func (s *Server) writeFeedEvents(c *call, output *stream, firm protocol.FirmID, cursor wire.Cursor) error {
+	encoder := json.NewEncoder(output)
+	writeEvent := func(name string, id wire.Cursor, data any) error {
+		fmt.Fprintf(output, "id: %d\nevent: %s\ndata: ", uint64(id), name)
+		return errors.Join(encoder.Encode(data), output.WriteByte('\n'))
+	}
+	for c.request.Context().Err() == nil {
+		movements, checkpoint, err := s.readFeed(c, firm, cursor, historyPageLength)
+		if err != nil {
+			return err
+		}
+		for index := range movements {
+			movement := convertMovement(&movements[index])
+			if err := writeEvent(wire.EventMovement, movement.Next, movement); err != nil {
+				return err
+			}
+		}
+		if cursor = checkpoint.Next; checkpoint.HasMore {
+			continue
+		}
+		if err := errors.Join(writeEvent(wire.EventCheckpoint, cursor, checkpoint), output.Flush(), c.runBlocking(c.flush)); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(c.request.Context(), checkpointInterval)
+		err = s.waitForNextBlock(ctx, c, checkpoint.Height)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

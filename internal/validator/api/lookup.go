@@ -1,0 +1,93 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	lookupPath = "/v1/firms/{firm}/lookup"
+	// maxLookupBytes holds wire.MaxLookupIDs with any usual indentation.
+	maxLookupBytes = 64 * wire.MaxLookupIDs
+	// The caller's rate is charged one read for this many IDs, and for this many records.
+	idsPerRead, recordsPerRead = 256, 32
+)
+
+// readLookupRequest holds one of the caller's streams, which bounds the memory of request bodies.
+func (c *call) readLookupRequest() (request wire.LookupRequest, err error) {
+	var body []byte
+	err = c.runBlocking(func() (err error) {
+		body, err = io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, maxLookupBytes))
+		return err
+	})
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return request, newProblem(wire.CodeBodyTooLarge, "the body exceeds %d bytes; send at most %d IDs in each request", maxLookupBytes, wire.MaxLookupIDs)
+	} else if err != nil {
+		return request, newProblem(wire.CodeUnavailable, "the body did not arrive: %v", err)
+	}
+	c.hasReadBody = true
+	if err := strictjson.Unmarshal(body, &request); err != nil {
+		return request, newProblem(wire.CodeInvalidRequest, `the body is not of the form {"ids": ["<UUID>", ...]}: %.200v`, err)
+	}
+	if len(request.IDs) == 0 || len(request.IDs) > wire.MaxLookupIDs {
+		return request, newProblem(wire.CodeInvalidRequest, "ids has %d elements, expected 1 to %d", len(request.IDs), wire.MaxLookupIDs)
+	}
+	return request, nil
+}
+
+func (s *Server) lookUpTransfers(c *call) error {
+	firm := c.getFirm()
+	if err := c.checkParameters(firm); err != nil {
+		return err
+	}
+	if err := s.acquireStream(c); err != nil {
+		return err
+	}
+	request, err := c.readLookupRequest()
+	if err != nil {
+		return err
+	}
+	// The head is read before the entries, so that an ID without an entry has no position at it.
+	head := s.ledger.Head()
+	fields := wire.LookupHead{Height: head.Header.Height, LedgerTime: head.Header.Timestamp}
+	return c.writeJSONList(fields, "transfers", func(emit func(any) error) error {
+		recordCount := 0
+		for _, id := range request.IDs {
+			entry, _, err := s.readEntry(c, protocol.TransferKey{Firm: firm, ID: id})
+			if err == nil {
+				recordCount++
+				err = emit(convertEntry(entry))
+			}
+			if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+				return err
+			}
+		}
+		return c.chargeReads(len(request.IDs)/idsPerRead + recordCount/recordsPerRead)
+	})
+}
+
+// readEntry is Ledger.GetEntry. It holds no worker while it waits for the archive.
+func (s *Server) readEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *ledger.Head, error) {
+	entry, head, err := s.ledger.GetLocalEntry(key)
+	if errors.Is(err, ledger.ErrArchived) {
+		err = c.worker.runBlocking(c.request.Context(), func() (err error) {
+			entry, head, err = s.ledger.GetEntry(key)
+			return err
+		})
+	}
+	return entry, head, err
+}
+
+// readDecoyEntry is Ledger.ReadDecoyEntry without a worker.
+func (s *Server) readDecoyEntry(c *call, key protocol.TransferKey) error {
+	if !s.ledger.HasArchivedEntries() {
+		return nil
+	}
+	return c.worker.runBlocking(c.request.Context(), func() error { return s.ledger.ReadDecoyEntry(key) })
+}

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// getReceipt uses the first format until the network has a protocol version that its verifiers lack.
+func (s *Server) getReceipt(c *call) error {
+	proof, block, err := s.proveTransfer(c)
+	if err != nil {
+		return err
+	}
+	receipt := &protocol.Receipt{FormatVersion: protocol.ReceiptWithHandoffs, Network: s.network, Block: block.CertifiedHeader, Entry: *proof}
+	epoch := s.genesis.Parameters.GetEpoch(block.Height)
+	if !s.ledger.Head().Header.Version.Rules().CommitsHistory {
+		return s.writeHandoffs(c, receipt, 0, epoch)
+	}
+	changes, err := s.ledger.ListSnapshotChanges(epoch)
+	if err != nil {
+		return err
+	}
+	receipt.FormatVersion = protocol.ReceiptWithChanges
+	return c.writeJSONList(receipt, "snapshot_changes", func(emit func(any) error) error {
+		for _, change := range changes {
+			if err := errors.Join(c.chargeReads(1+len(change.Validators)/validatorsPerRead), emit(change)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// historyProofReads is the cost of a history proof, which hashes up to 2,048 blocks.
+const historyProofReads = 20
+
+func (s *Server) getHistoryProof(c *call) error {
+	head := s.ledger.Head()
+	checkpointHeight := c.getQueryUint("checkpoint", head.Header.Height, 1, maxHeight)
+	height, err := s.parseBlockHeight(c)
+	if err != nil {
+		return err
+	}
+	if checkpointHeight > head.Header.Height {
+		return c.reportAbsence(head, "checkpoint block %d does not exist: the head is %d", checkpointHeight, head.Header.Height)
+	}
+	if err := s.acquireStream(c); err != nil {
+		return err
+	}
+	if err := c.chargeReads(historyProofReads); err != nil {
+		return err
+	}
+	proof, err := s.ledger.GetHistoryProof(height, checkpointHeight)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return newProblem(wire.CodeInvalidRequest, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	c.worker.release()
+	return c.writeJSON(http.StatusOK, proof)
+}

@@ -1,0 +1,170 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// reportKeepaliveInterval is the time after which a report that is still summing sends white space.
+const reportKeepaliveInterval = 500 * time.Millisecond
+
+// flowKey names a flow. The counterparty of funding and defunding is the firm of protocol.ExternalAccount.
+type flowKey struct {
+	currency     protocol.Currency
+	counterparty protocol.FirmID
+}
+
+// reportBuilder is the state of one GET /v1/firms/{firm}/report.
+type reportBuilder struct {
+	*call
+	server  *Server
+	summary wire.ReportSummary
+	flows   map[flowKey]*wire.Flow
+	// openingBalances has each account with a movement in the range.
+	openingBalances map[protocol.AccountID]protocol.Amount
+	lastWriteTime   time.Time
+}
+
+func (s *Server) getReport(c *call) error {
+	firm := c.getFirm()
+	c.rejectBoth("from_height", "from_time")
+	c.rejectBoth("to_height", "to_time")
+	if err := s.checkFirm(c, firm); err != nil {
+		return err
+	}
+	var blocks ledger.StatementQuery
+	if err := s.resolveRange(c, &blocks); err != nil {
+		return err
+	}
+	if err := s.acquireStream(c); err != nil {
+		return err
+	}
+	b := &reportBuilder{
+		call: c, server: s, flows: make(map[flowKey]*wire.Flow), openingBalances: make(map[protocol.AccountID]protocol.Amount), lastWriteTime: s.wallClock(),
+		summary: wire.ReportSummary{Firm: firm, FromHeight: blocks.FromHeight, ToHeight: blocks.ToHeight, Positions: []wire.NetPosition{}, Funding: []wire.Flow{}},
+	}
+	if err := b.sumMovements(); err != nil {
+		return err
+	}
+	b.listFlows()
+	return c.writeJSONList(&b.summary, "accounts", b.emitAccounts)
+}
+
+// finishPage paces the report after a page of itemCount items.
+func (b *reportBuilder) finishPage(itemCount int) error {
+	if err := b.server.recheckAccess(b.call, b.summary.Firm); err != nil {
+		return err
+	}
+	if err := b.worker.yield(b.request.Context()); err != nil {
+		return err
+	}
+	return b.chargeReads(itemCount / movementsPerRead)
+}
+
+// sendKeepalive writes white space, which may precede a JSON value, so that the client does not take a long report
+// for a dead validator.
+func (b *reportBuilder) sendKeepalive() error {
+	if b.server.wallClock().Sub(b.lastWriteTime).Abs() < reportKeepaliveInterval {
+		return nil
+	}
+	b.lastWriteTime = b.server.wallClock()
+	if _, err := (&streamOutput{call: b.call, mediaType: wire.MediaTypeJSON}).Write([]byte{' '}); err != nil {
+		return err
+	}
+	return b.runBlocking(b.flush)
+}
+
+func (b *reportBuilder) sumMovements() error {
+	cursor, err := b.server.ledger.GetCursor(b.summary.FromHeight)
+	if err != nil {
+		return err
+	}
+	for {
+		page, err := b.server.ledger.ReadFeed(b.summary.Firm, cursor, wire.MaxPageLength)
+		if err != nil {
+			return err
+		}
+		for index := range page.Movements {
+			if page.Movements[index].Position.Height > b.summary.ToHeight {
+				return nil
+			}
+			b.addMovement(&page.Movements[index])
+		}
+		if err := b.finishPage(len(page.Movements)); err != nil || !page.HasMore {
+			return err
+		}
+		if err := b.sendKeepalive(); err != nil {
+			return err
+		}
+		cursor = page.Next
+	}
+}
+
+func (b *reportBuilder) addMovement(movement *ledger.Movement) {
+	if _, isKnown := b.openingBalances[movement.Account]; !isKnown {
+		b.openingBalances[movement.Account] = movement.Balance - movement.Amount
+	}
+	other := protocol.ExternalAccount
+	if transfer := movement.Transfer; transfer != nil {
+		if other = transfer.Debit; movement.Amount < 0 {
+			other = transfer.Credit
+		}
+	}
+	key := flowKey{currency: movement.Currency, counterparty: other.Firm()}
+	flow := b.flows[key]
+	if flow == nil {
+		flow = &wire.Flow{Currency: movement.Currency}
+		b.flows[key] = flow
+	}
+	if flow.Net = flow.Net.Add(movement.Amount); movement.Amount < 0 {
+		flow.Debits, flow.DebitCount = flow.Debits.Add(-movement.Amount), flow.DebitCount+1
+	} else {
+		flow.Credits, flow.CreditCount = flow.Credits.Add(movement.Amount), flow.CreditCount+1
+	}
+}
+
+func (b *reportBuilder) listFlows() {
+	compareKeys := func(left, right flowKey) int {
+		return cmp.Or(bytes.Compare(left.currency[:], right.currency[:]), cmp.Compare(left.counterparty, right.counterparty))
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(b.flows), compareKeys) {
+		if key.counterparty == protocol.ExternalAccount.Firm() {
+			b.summary.Funding = append(b.summary.Funding, *b.flows[key])
+		} else {
+			b.summary.Positions = append(b.summary.Positions, wire.NetPosition{Counterparty: key.counterparty, Flow: *b.flows[key]})
+		}
+	}
+}
+
+// emitAccounts omits empty, unused accounts, so an account that is opened later does not change the report.
+func (b *reportBuilder) emitAccounts(emit func(any) error) error {
+	registry := b.server.ledger.Head().Registry
+	for first := protocol.NewAccountID(b.summary.Firm, 0); ; {
+		page, err := b.server.ledger.ListAccounts(registry, first, b.summary.ToHeight, wire.MaxPageLength)
+		if err != nil {
+			return err
+		}
+		for _, account := range page.Accounts {
+			opening, hasMovement := b.openingBalances[account.ID]
+			if !hasMovement {
+				if opening = account.Balance; opening == 0 {
+					continue
+				}
+			}
+			if err := emit(&wire.AccountBalances{ID: account.ID, Currency: account.Currency, OpeningBalance: opening, ClosingBalance: account.Balance}); err != nil {
+				return err
+			}
+		}
+		if err := b.finishPage(len(page.Accounts)); err != nil || !page.HasMore {
+			return err
+		}
+		first = page.Next
+	}
+}

@@ -1,0 +1,165 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// minHeightTimeout bounds the wait for min_height. Validators apply a block within about a second
+	// of each other; after that, another validator is the better choice.
+	minHeightTimeout = time.Second
+	// ioTimeout bounds the reading of a request and the writing of each part of a response.
+	ioTimeout       = 30 * time.Second
+	shutdownTimeout = 2 * time.Second
+	// net/http visits every open stream of a connection for each frame that it writes, so waiting requests
+	// are cheaper on several connections (journal/api-waiting.md).
+	maxConnectionStreams = 500
+)
+
+// Config configures a Server.
+type Config struct {
+	// Genesis defaults to that of Ledger.
+	Genesis *protocol.Genesis
+	Ledger  *ledger.Ledger
+	Backend Backend
+	// Registerer and Metrics, which serves /metrics, are optional.
+	Registerer prometheus.Registerer
+	Metrics    http.Handler
+	Logger     *slog.Logger
+	// FirmRate is the number of transfers, and separately of reads, that one firm may request in a second.
+	// The defaults are defaultFirmTransferRate and defaultFirmReadRate.
+	FirmRate int
+	// OperatorUserIDs are the local users with operator access on a listener without TLS. The default is root and this process's user.
+	OperatorUserIDs []int
+	// WallClock defaults to time.Now.
+	WallClock func() time.Time
+}
+
+// Server serves the API of one validator.
+type Server struct {
+	genesis     protocol.Genesis // public: without State
+	network     protocol.Network
+	networkText []string // the value of wire.HeaderNetwork
+	ledger      *ledger.Ledger
+	backend     Backend
+	logger      *slog.Logger
+	mux         *http.ServeMux
+	wallClock   func() time.Time
+
+	metricsHandler http.Handler
+	rejections     *prometheus.CounterVec
+
+	limits      *limitTable
+	waiters     *waiterTable
+	diagnosis   diagnosisCache
+	connections *connectionTable
+	// submitWorkers parse transactions and check signatures. historyWorkers read and encode history.
+	submitWorkers, historyWorkers *workerPool
+	// running is read-locked by each request, and locked for good when Serve returns.
+	running sync.RWMutex
+}
+
+// New returns a server that serves nothing until Serve.
+func New(config Config) (*Server, error) {
+	genesis := cmp.Or(config.Genesis, config.Ledger.Genesis())
+	descriptorLimit, err := readDescriptorLimit()
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		wallClock:      config.WallClock,
+		genesis:        *genesis,
+		network:        genesis.Hash(),
+		ledger:         config.Ledger,
+		backend:        config.Backend,
+		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		metricsHandler: config.Metrics,
+		rejections: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "dovetail_api_rejections_total",
+			Help: "Refused transfers and failed requests, by error code. Lookups that find nothing do not count.",
+		}, []string{"code"}),
+		limits:         newLimitTable(config.FirmRate),
+		waiters:        newWaiterTable(config.Ledger),
+		submitWorkers:  newWorkerPool(submitQueueTimeout),
+		historyWorkers: newWorkerPool(historyQueueTimeout),
+	}
+	config.Ledger.HandleSlowArchiveReads(s.historyWorkers.addWorker)
+	if s.wallClock == nil {
+		s.wallClock = time.Now
+	}
+	s.connections = newConnectionTable(descriptorLimit, s.logger)
+	s.connections.operatorUserIDs = config.OperatorUserIDs
+	if config.OperatorUserIDs == nil {
+		s.connections.operatorUserIDs = ListDefaultOperators()
+	}
+	s.genesis.State = nil
+	s.networkText = []string{s.network.String()}
+	s.mux = s.buildMux()
+	if config.Registerer != nil {
+		waiting := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "dovetail_api_waiting_transfers",
+			Help: "Transfer IDs for whose outcome a request is waiting.",
+		}, func() float64 { return float64(s.waiters.countKeys()) })
+		for _, collector := range []prometheus.Collector{s.rejections, waiting, s.connections.openCounts, s.connections.closedCounts} {
+			if err := config.Registerer.Register(collector); err != nil {
+				return nil, fmt.Errorf("register API metrics: %w", err)
+			}
+		}
+	}
+	return s, nil
+}
+
+// Serve serves listeners from Listen until ctx ends or one of them fails, and closes them. Requests that
+// wait for an outcome then answer "pending". No request uses the ledger after Serve returns.
+func (s *Server) Serve(ctx context.Context, listeners ...*Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	server := &http.Server{
+		Handler:           s.mux,
+		Protocols:         listProtocols(),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConnectionStreams, WriteByteTimeout: ioTimeout},
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       ioTimeout,
+		WriteTimeout:      maxWait + ioTimeout,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       s.connections.addConnection,
+		ConnState:         s.connections.updateState,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug), // any remote host can cause these
+	}
+	var group sync.WaitGroup
+	group.Go(func() { s.waiters.run(ctx) })
+	group.Go(func() { s.waiters.watchDelivery(ctx, s.backend.CheckDelivery) })
+	errs := make([]error, len(listeners))
+	for index, listener := range listeners {
+		group.Go(func() {
+			defer cancel()
+			if err := listener.Serve(server); !errors.Is(err, http.ErrServerClosed) {
+				errs[index] = fmt.Errorf("serve API on %s: %w", listener.Addr(), err)
+			}
+		})
+	}
+	<-ctx.Done()
+	shutdownContext, cancelShutdown := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancelShutdown()
+	if server.Shutdown(shutdownContext) != nil {
+		_ = server.Close()
+	}
+	group.Wait()
+	s.running.Lock()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,162 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// diagnosisLifetime keeps status polling cheap: a diagnosis visits every validator.
+const diagnosisLifetime = 500 * time.Millisecond
+
+type diagnosisCache struct {
+	mutex sync.Mutex
+	value wire.Diagnosis
+	// head is nil if value is from a time when the head could not be shown.
+	head   *ledger.Head
+	expiry time.Time
+}
+
+// readDiagnosis returns a diagnosis whose round follows the current head, or that has no round.
+func (s *Server) readDiagnosis() wire.Diagnosis {
+	cache := &s.diagnosis
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	var head *ledger.Head
+	if s.backend.MayShowHead() {
+		head = s.ledger.Head()
+	}
+	if time.Now().Before(cache.expiry) && cache.head == head {
+		return cache.value
+	}
+	cache.value, cache.head, cache.expiry = s.backend.Diagnose(), head, time.Now().Add(diagnosisLifetime)
+	if head == nil {
+		cache.value.Round = 0 // it would tell the head
+		return cache.value
+	}
+	cache.value.PendingChanges = s.listPendingChanges(head)
+	if cache.value.Round <= head.Header.Height { // consensus learns of a block after the ledger
+		cache.value.Round, cache.value.Period = head.Header.Height+1, 0
+	}
+	return cache.value
+}
+
+func (s *Server) getStatus(c *call) error {
+	head := s.ledger.Head()
+	status := wire.Status{
+		Network: s.network, NetworkName: s.genesis.Parameters.NetworkName,
+		Height: head.Header.Height, BlockHash: head.Hash, LedgerTime: head.Header.Timestamp,
+		Epoch: s.genesis.Parameters.GetEpoch(head.Header.Height), StaleMillis: c.staleMillis, ProtocolVersion: head.Header.Version,
+	}
+	if !c.isPublic() {
+		status.Node = new(s.readDiagnosis())
+	}
+	return c.writeJSON(http.StatusOK, &status)
+}
+
+func (s *Server) getDiagnosis(c *call) error { return c.writeJSON(http.StatusOK, s.readDiagnosis()) }
+
+func (s *Server) getVersions(c *call) error {
+	if err := c.chargeReads(len(s.ledger.Head().Registry.Validators) / validatorsPerRead); err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, s.backend.ReportVersions())
+}
+
+func (s *Server) writeHealth(c *call, height uint64) error {
+	if s.ledger.Err() != nil {
+		return newProblem(wire.CodeUnavailable, "the validator's storage has failed")
+	}
+	return c.writeJSON(http.StatusOK, wire.Health{Status: "ok", Height: height})
+}
+
+func (s *Server) getHealth(c *call) error { return s.writeHealth(c, 0) }
+
+// getReadiness ignores a halt of the whole ledger: every validator can still serve reads then.
+func (s *Server) getReadiness(c *call) error {
+	if err := s.checkDelivery(); err != nil {
+		return err
+	}
+	return s.writeHealth(c, s.ledger.Head().Header.Height)
+}
+
+func (s *Server) getMetrics(c *call) error {
+	if !s.isValidatorOwner(c) {
+		return newProblem(wire.CodeForbidden, "only the firm that runs this validator may read its metrics")
+	}
+	if s.metricsHandler == nil {
+		return newProblem(wire.CodeUnknownRoute, "this server has no metrics")
+	}
+	s.metricsHandler.ServeHTTP(c.writer, c.request)
+	return nil
+}
+
+func (s *Server) getEvidence(c *call) error {
+	evidence, err := s.backend.ListEvidence()
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, wire.EvidenceList{Evidence: append([]wire.Evidence{}, evidence...)})
+}
+
+func (s *Server) getRegistry(c *call) error {
+	head := s.ledger.Head()
+	source := head.Registry
+	if err := c.chargeReads(len(source.Validators) / validatorsPerRead); err != nil {
+		return err
+	}
+	registry := wire.Registry{
+		Height: head.Header.Height, GovernanceSequence: source.GovernanceSequence,
+		NextFirm: protocol.FirmID(len(source.Firms)), NextValidator: protocol.ValidatorID(len(source.Validators)),
+		Beacon: source.Beacon, PendingChanges: s.listPendingChanges(head), ProtocolVersion: source.Version, SettlementAgents: source.SettlementAgents,
+		BlockLimits: source.GetBlockLimits(s.genesis.Parameters.GetEpoch(head.Header.Height + 1)), FutureBlockLimits: source.GetBlockLimits(math.MaxUint64),
+	}
+	registry.AgentTotals = make(map[protocol.Currency]wire.AgentTotals)
+	for _, agent := range source.SettlementAgents {
+		if c.mayAccess(agent.Firm) {
+			funded, fundedErr := s.ledger.GetAgentTotal(protocol.TransferFunding, agent.Currency)
+			defunded, defundedErr := s.ledger.GetAgentTotal(protocol.TransferDefunding, agent.Currency)
+			if err := cmp.Or(fundedErr, defundedErr); err != nil {
+				return err
+			}
+			registry.AgentTotals[agent.Currency] = wire.AgentTotals{Funded: funded, Defunded: defunded}
+		}
+	}
+	stakes := make(map[protocol.FirmID]uint64)
+	for _, validator := range source.Validators {
+		if !validator.IsRemoved {
+			stakes[validator.Firm] += validator.Stake
+			registry.Validators = append(registry.Validators, wire.RegistryValidator{Validator: validator.Validator, Address: validator.Address})
+		}
+	}
+	for _, firm := range source.Firms {
+		if !firm.IsRemoved {
+			registry.Firms = append(registry.Firms, wire.RegistryFirm{
+				Firm: firm.Firm, Stake: stakes[firm.ID], IsSuspended: firm.IsSuspended, EncryptionKey: firm.EncryptionKey,
+				Allowance: source.GetAllowance(ledger.AllowanceKey{Firm: firm.ID}),
+			})
+		}
+	}
+	return c.writeJSON(http.StatusOK, &registry)
+}
+
+func (s *Server) listPendingChanges(head *ledger.Head) (changes []wire.PendingChange) {
+	parameters := &s.genesis.Parameters
+	for _, change := range head.Registry.ListPendingChanges(parameters.GetEpoch(head.Header.Height + 1)) {
+		description := change.Type.String()
+		if change.Type != protocol.ActionSetBeaconKey {
+			description += fmt.Sprintf(": validator %d of firm %d, stake %d", change.Validator.ID, change.Validator.Firm, change.Validator.Stake)
+		}
+		changes = append(changes, wire.PendingChange{
+			Epoch: change.Epoch, FirstHeight: parameters.GetFirstHeight(change.Epoch), Type: change.Type, Description: description,
+		})
+	}
+	return changes
+}

@@ -1,0 +1,473 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// maxSubmitLagBlocks is how far below min_height a validator may be and still accept transactions at
+// once. Acceptance shows nothing of the ledger, so waiting for min_height would only add latency.
+const maxSubmitLagBlocks = 2
+
+// submission is the state of one POST /v1/transactions.
+type submission struct {
+	*call
+	server *Server
+	// outcomes has one element for each transfer. Those not decided yet are StatusPending.
+	outcomes []wire.Outcome
+	// expectations is parallel to outcomes.
+	expectations []expectation
+	subscription *subscription
+	waiterCount  int // that the request holds of its quota
+	// groups has the legs of each group.
+	groups []outcomeRange
+	// admitted are the transactions that await flushAdmitted.
+	admitted []candidate
+	// minHeightErr is the result of the one wait for min_height that a request may make.
+	minHeightErr error
+	// bodyBytes is the amount that the request holds of bodyQuota.
+	bodyBytes int
+	bodyQuota *quota
+	// bodyBuffer, unless nil, returns to bodyBuffers with the quota.
+	bodyBuffer *[]byte
+	// requiresAllValid and certifiesRejections are wire.PreferAllValid and wire.PreferCertification.
+	requiresAllValid, certifiesRejections bool
+}
+
+// expectation is what a waiting request keeps of a transfer.
+type expectation struct {
+	contentHash protocol.Hash
+	expiry      protocol.Time
+}
+
+// candidate is a decoded transaction that no check has refused so far.
+type candidate struct {
+	*protocol.Transaction
+	offset int // of its first element in submission.outcomes
+	// capacityErr, unless nil, makes the transaction a lookup: its signature is not checked, and it is not queued.
+	capacityErr error
+	// isQueued is set only with capacityErr, before any lookup. In the other order, a commit between the two
+	// reads would hide the transaction from both.
+	isQueued bool
+	// newAt, unless nil, is a head at which none of its IDs has a position.
+	newAt *ledger.Head
+}
+
+func (s *Server) submitTransactions(c *call) error {
+	wait := c.getWait()
+	if c.parameterErr != nil {
+		return c.parameterErr
+	}
+	if err := s.checkEntry(c); err != nil {
+		return err
+	}
+	if err := s.waitForHeight(c, max(c.minHeight, maxSubmitLagBlocks)-maxSubmitLagBlocks); err != nil {
+		return err
+	}
+	b := &submission{
+		call: c, server: s, requiresAllValid: c.hasPreference(wire.PreferAllValid), certifiesRejections: c.hasPreference(wire.PreferCertification),
+	}
+	defer b.unsubscribe()
+	if err := b.acceptRequest(wait > 0); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(b.outcomes, func(o wire.Outcome) bool { return o.Status != wire.StatusRefused }) {
+		first := &b.outcomes[0]
+		return &wire.Problem{Code: first.Code, Detail: first.Detail, RetryAfterMillis: first.RetryAfterMillis, Results: b.outcomes}
+	}
+	return b.respond(wait)
+}
+
+// acceptRequest reads the body and decides or queues each transaction. After an error, it has queued none.
+// The checks run in ascending order of cost, so an overloaded validator verifies no signature.
+func (b *submission) acceptRequest(willWait bool) error {
+	defer b.releaseBody()
+	body, err := b.readBody()
+	if err != nil {
+		return err
+	}
+	if err := b.worker.acquire(b.request.Context(), b.server.submitWorkers, &b.limits.submitQueue); err != nil {
+		return err
+	}
+	candidates, err := b.parseBody(body)
+	candidates = b.checkCapacity(candidates)
+	// This precedes the charge, so that refused payments leave the reserve's rate to operations.
+	if refusal := b.checkReserveUse(candidates); refusal != nil {
+		return refusal
+	}
+	// A request is charged after the fact, so one that is larger than the burst is not refused for ever.
+	b.limits.transfers.ReserveN(time.Now(), min(max(len(b.outcomes), 1+len(body)/bytesPerRateToken), b.limits.transfers.Burst()))
+	if err != nil {
+		return err
+	}
+	if candidates, err = b.verifySignatures(candidates); err != nil {
+		return err
+	}
+	b.worker.release()
+	if willWait {
+		if err := b.subscribe(candidates); err != nil {
+			return err
+		}
+	}
+	for chunk := range slices.Chunk(candidates, backendChunkLength) {
+		b.markNew(chunk)
+		for _, transaction := range chunk {
+			b.admitTransaction(transaction)
+		}
+		b.flushAdmitted()
+	}
+	b.admitted = nil
+	return nil
+}
+
+// backendChunkLength bounds one call of the backend, which holds a lock that its receive goroutine needs.
+const backendChunkLength = 64
+
+// flushAdmitted passes b.admitted to the backend.
+func (b *submission) flushAdmitted() {
+	if len(b.admitted) == 0 {
+		return
+	}
+	transactions := make([]*protocol.Transaction, len(b.admitted))
+	for index := range b.admitted {
+		transactions[index] = b.admitted[index].Transaction
+	}
+	for index, err := range b.server.backend.SubmitAll(transactions) {
+		if err != nil {
+			// The backend refuses a retry whose block was committed since the first lookup.
+			b.refuseTransaction(b.admitted[index], cmp.Or(b.lookUpResults(b.admitted[index]), convertBackendError(err)))
+		}
+	}
+	b.admitted = b.admitted[:0]
+}
+
+// bytesPerRateToken makes a large or malformed body count against the firm's rate of transfers.
+const bytesPerRateToken = 1024
+
+func (b *submission) parseBody(body []byte) ([]candidate, error) {
+	encoded, err := decodeSubmitRequest(body)
+	if err != nil {
+		return nil, err
+	}
+	transactions, parseErrs, outcomeCount := make([]*protocol.Transaction, len(encoded)), make([]error, len(encoded)), 0
+	for index, data := range encoded {
+		transactions[index], parseErrs[index] = protocol.ParseTransaction(b.server.network, data)
+		if outcomeCount++; parseErrs[index] == nil {
+			outcomeCount += transactions[index].EntryCount() - 1
+		}
+		if outcomeCount > wire.MaxRequestTransfers {
+			return nil, newProblem(wire.CodeBodyTooLarge, "the request has more than %d transfers", wire.MaxRequestTransfers)
+		}
+	}
+	candidates := make([]candidate, 0, len(encoded))
+	b.outcomes = make([]wire.Outcome, 0, outcomeCount)
+	for transactionIndex, transaction := range transactions {
+		offset, err := len(b.outcomes), parseErrs[transactionIndex]
+		if err != nil {
+			b.outcomes = append(b.outcomes, wire.Outcome{TransactionIndex: transactionIndex})
+			b.refuseTransfer(offset, newProblem(wire.ClassifyTransactionError(err), "%v", err))
+			continue
+		}
+		for index := range transaction.EntryCount() {
+			key := transaction.EntryKey(index)
+			b.outcomes = append(b.outcomes, wire.Outcome{
+				TransactionIndex: transactionIndex, TransferIndex: index, Firm: key.Firm, ID: key.ID, Status: wire.StatusPending,
+			})
+		}
+		if transaction.GetKind() == protocol.TransferLeg {
+			b.groups = append(b.groups, outcomeRange{offset, len(b.outcomes)})
+		}
+		if err := b.requireFirm(transaction.Firm); err != nil {
+			b.refuseTransaction(candidate{Transaction: transaction, offset: offset}, err)
+		} else {
+			candidates = append(candidates, candidate{Transaction: transaction, offset: offset})
+		}
+	}
+	return candidates, nil
+}
+
+// signatureChunkLength is long enough for the full gain of batch verification, and short enough that a
+// large request yields the worker to others about every 10 ms.
+const signatureChunkLength = 1024
+
+func (b *submission) verifySignatures(candidates []candidate) ([]candidate, error) {
+	unverified := slices.DeleteFunc(slices.Clone(candidates), func(transaction candidate) bool { return transaction.capacityErr != nil })
+	items := make([]signature.Item, 0, min(len(unverified), signatureChunkLength))
+	for chunk := range slices.Chunk(unverified, signatureChunkLength) {
+		if len(items) > 0 {
+			if err := b.worker.yield(b.request.Context()); err != nil {
+				return nil, err
+			}
+		}
+		items = items[:0]
+		for _, transaction := range chunk {
+			items = append(items, signature.NewTransactionItem(b.server.network, transaction.Transaction))
+		}
+		for _, index := range signature.FindInvalid(items) {
+			b.refuseTransaction(chunk[index], newProblem(wire.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
+		}
+	}
+	if err := b.verifyApprovals(unverified); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
+		return b.outcomes[transaction.offset].Status == wire.StatusRefused
+	}), nil
+}
+
+func (b *submission) subscribe(candidates []candidate) error {
+	waiters := make([]waiter, 0, len(b.outcomes))
+	b.expectations = make([]expectation, len(b.outcomes))
+	earliestExpiry := protocol.Time(math.MaxInt64)
+	for _, transaction := range candidates {
+		earliestExpiry = min(earliestExpiry, transaction.Expiry)
+		for index := range transaction.EntryCount() {
+			waiters = append(waiters, waiter{key: transaction.EntryKey(index), index: int32(transaction.offset + index)})
+			b.expectations[transaction.offset+index] = expectation{transaction.HashEntryContent(b.server.network, index), transaction.Expiry}
+		}
+	}
+	err := b.server.acquireLimit(b.call, func(limits *callerLimits) error {
+		if err := b.checkReserveUse(candidates); err != nil && len(candidates) > 0 {
+			return err
+		}
+		if !limits.waiters.tryAcquire(len(waiters)) {
+			return newProblem(wire.CodeOverloaded, "too many transfers are waiting for their outcome")
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	b.subscription, b.waiterCount = b.server.waiters.subscribe(waiters, earliestExpiry), len(waiters)
+	return nil
+}
+
+func (b *submission) unsubscribe() {
+	if b.subscription != nil {
+		b.server.waiters.unsubscribe(b.subscription)
+		b.limits.waiters.release(b.waiterCount)
+	}
+}
+
+// markNew looks up all IDs of candidates at once, which costs a fraction of a lookup for each.
+func (b *submission) markNew(candidates []candidate) {
+	keys := make([]protocol.TransferKey, 0, len(candidates)*candidates[0].EntryCount())
+	for _, transaction := range candidates {
+		for index := range transaction.EntryCount() {
+			keys = append(keys, transaction.EntryKey(index))
+		}
+	}
+	head := b.server.ledger.Head()
+	isUsed, err := b.server.ledger.FindEntries(keys)
+	for index := 0; index < len(candidates) && err == nil; index++ {
+		count := candidates[index].EntryCount()
+		if !slices.Contains(isUsed[:count], true) {
+			candidates[index].newAt = head
+		}
+		isUsed = isUsed[count:]
+	}
+}
+
+// admitTransaction decides what the ledger already decides, and adds the transaction to b.admitted if one
+// of its transfers can settle.
+func (b *submission) admitTransaction(transaction candidate) {
+	// The head is read before the lookups, so that an ID that they do not find has no position at it.
+	head := b.server.ledger.Head()
+	if transaction.newAt != head {
+		transaction.newAt = nil
+	}
+	if err := b.lookUpResults(transaction); err != nil {
+		b.refuseTransaction(transaction, err)
+		return
+	}
+	transaction.newAt = nil // any later lookup is for a later head
+	outcomes := b.outcomes[transaction.offset:][:transaction.EntryCount()]
+	isExpired := head.Header.Timestamp > transaction.Expiry
+	var refusals []*wire.Problem
+	if !isExpired {
+		if transaction.capacityErr != nil {
+			if !transaction.isQueued {
+				b.refuseTransaction(transaction, transaction.capacityErr)
+			}
+			return
+		}
+		if refusals = b.checkState(transaction, outcomes, head.Registry); refusals == nil {
+			b.admitted = append(b.admitted, transaction)
+			return
+		}
+	}
+	if head.Header.Height < b.minHeight && slices.ContainsFunc(outcomes, isPending) {
+		// The client has seen a later state, which may hold the account, the key or the result.
+		if b.minHeightErr == nil {
+			b.flushAdmitted()
+			b.minHeightErr = b.server.waitForHeight(b.call, b.minHeight)
+		}
+		if b.minHeightErr != nil {
+			b.refuseTransaction(transaction, b.minHeightErr)
+		} else {
+			b.admitTransaction(transaction)
+		}
+		return
+	}
+	for index := range outcomes {
+		if outcome := &outcomes[index]; isPending(*outcome) {
+			outcome.Height, outcome.LedgerTime = head.Header.Height, head.Header.Timestamp
+			if isExpired {
+				outcome.Status = wire.StatusExpired
+			} else {
+				b.refuseTransfer(transaction.offset+index, refusals[index])
+			}
+		}
+	}
+}
+
+func isPending(outcome wire.Outcome) bool { return outcome.Status == wire.StatusPending }
+
+// lookUpResults comes before the checks of expiry and key, because a retry returns the first result
+// whatever has changed since.
+func (b *submission) lookUpResults(transaction candidate) error {
+	if !b.mayAccess(transaction.Firm) && !b.isSignedByItsFirm(transaction) {
+		if err := b.server.readDecoyEntry(b.call, transaction.EntryKey(0)); err != nil {
+			return err
+		}
+	}
+	for index := range transaction.EntryCount() {
+		if !isPending(b.outcomes[transaction.offset+index]) {
+			continue
+		}
+		entry, err := (*ledger.Entry)(nil), ledger.ErrNotFound
+		if transaction.newAt == nil {
+			entry, _, err = b.server.readEntry(b.call, transaction.EntryKey(index))
+		}
+		switch {
+		case err == nil:
+			if b.mayRevealEntry(transaction, index, entry) {
+				b.applyResult(transaction.offset+index, &entry.Outcome, transaction.HashEntryContent(b.server.network, index))
+			}
+		case !errors.Is(err, ledger.ErrNotFound):
+			return err
+		case transaction.Operation == nil && !transaction.MayDebit(index):
+			b.refuseTransfer(transaction.offset+index, newProblem(wire.CodeUnauthorizedAccount,
+				"firm %d cannot debit account %s", transaction.Firm, transaction.Transfers[index].Debit))
+		}
+	}
+	if transaction.GetKind() == protocol.TransferLeg {
+		return b.completeGroupLookup(transaction)
+	}
+	return nil
+}
+
+// checkState returns nil if a pending transfer of the transaction can settle, and otherwise the reason
+// for each. One signature covers them all, so if one is queued the others get a certified rejection,
+// unless the request has wire.PreferAllValid.
+func (b *submission) checkState(transaction candidate, outcomes []wire.Outcome, registry *ledger.Registry) []*wire.Problem {
+	refuseAll := func(problem *wire.Problem) []*wire.Problem {
+		return slices.Repeat([]*wire.Problem{problem}, len(outcomes))
+	}
+	if !registry.SupportsTransaction(transaction.Transaction) {
+		return refuseAll(newProblem(wire.CodeUnsupportedVersion, "the network runs protocol version %s, which has no transfers of kind %s", registry.Version, transaction.GetKind()))
+	}
+	if err := registry.CheckKeys(transaction.Transaction); err != nil {
+		return refuseAll(newProblem(wire.CodeUnauthorizedKey, "%v", err))
+	}
+	if b.certifiesRejections && slices.ContainsFunc(outcomes, isPending) {
+		return nil
+	}
+	if transaction.GetKind() == protocol.TransferLeg && slices.ContainsFunc(outcomes, isPending) {
+		if problem := b.checkLegs(transaction.Transfers, registry); problem != nil {
+			return refuseAll(problem)
+		}
+		return nil
+	}
+	var refusals []*wire.Problem
+	hasValid := false
+	for index := range outcomes {
+		if !isPending(outcomes[index]) {
+			continue
+		}
+		if transaction.Operation != nil {
+			return nil
+		}
+		problem := b.checkAccounts(&transaction.Transfers[index], registry)
+		switch {
+		case problem == nil && !b.requiresAllValid:
+			return nil
+		case problem == nil:
+			hasValid = true
+			continue
+		case refusals == nil:
+			refusals = refuseAll(newProblem(wire.CodeOtherTransferRefused, "transfer %d of the transaction was refused; sign this one without it", index))
+		}
+		refusals[index] = problem
+	}
+	if refusals == nil && !hasValid {
+		return refuseAll(nil) // no transfer is pending
+	}
+	return refusals
+}
+
+// checkAccounts leaves accounts that the caller may not read to execution: a refusal leaves no trace,
+// and would let a firm enumerate another firm's accounts unseen.
+func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger.Registry) *wire.Problem {
+	for _, side := range []struct {
+		account     protocol.AccountID
+		unknownCode wire.Code
+	}{{transfer.Debit, wire.CodeUnknownDebitAccount}, {transfer.Credit, wire.CodeUnknownCreditAccount}} {
+		isExternal := transfer.Kind.NeedsAgent() && side.account == protocol.ExternalAccount
+		if isExternal || !b.mayAccess(side.account.Firm()) {
+			continue
+		}
+		accounts := registry.FindOpenAccountRange(side.account)
+		if accounts == nil {
+			return newProblem(side.unknownCode, "account %s does not exist, or is closed", side.account)
+		}
+		if accounts.Currency != transfer.Currency {
+			return newProblem(wire.CodeCurrencyMismatch, "account %s holds %s, but the transfer is in %s", side.account, accounts.Currency, transfer.Currency)
+		}
+	}
+	return nil
+}
+
+// applyResult decides the outcome at index from the certified entry with its ID.
+func (b *submission) applyResult(index int, certified *ledger.Outcome, contentHash protocol.Hash) {
+	outcome := &b.outcomes[index]
+	if certified.ContentHash != contentHash {
+		// Clients take Height for the head. A conflict is final, so below min_height it holds without one.
+		if head := b.server.ledger.Head(); head.Header.Height >= b.minHeight {
+			outcome.Height, outcome.LedgerTime = head.Header.Height, head.Header.Timestamp
+		}
+		problem := newProblem(wire.CodeIDConflict, "ID %s was used with other content", outcome.ID)
+		if b.mayAccess(outcome.Firm) {
+			problem.Detail += fmt.Sprintf(" at height %d, index %d, with result %s", certified.Position.Height, certified.Position.Index, certified.Result)
+		}
+		b.refuseTransfer(index, problem)
+		return
+	}
+	outcome.Status, outcome.Result, outcome.Position = wire.GetResultStatus(certified.Result), certified.Result, certified.Position
+}
+
+func (b *submission) refuseTransfer(index int, problem *wire.Problem) {
+	outcome := &b.outcomes[index]
+	outcome.Status, outcome.Code, outcome.Detail = wire.StatusRefused, problem.Code, problem.Detail
+	outcome.RetryAfterMillis = problem.RetryAfterMillis
+	b.server.rejections.WithLabelValues(string(problem.Code)).Inc()
+}
+
+// refuseTransaction refuses the transfers of the transaction that have no outcome yet.
+func (b *submission) refuseTransaction(transaction candidate, err error) {
+	problem := b.server.convertError(b.call, err)
+	for index := transaction.offset; index < transaction.offset+transaction.EntryCount(); index++ {
+		if isPending(b.outcomes[index]) {
+			b.refuseTransfer(index, problem)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// outcomeRange is the elements of submission.outcomes from start to before end.
+type outcomeRange struct{ start, end int }
+
+// verifyApprovals refuses the groups among candidates that have an invalid approval.
+func (b *submission) verifyApprovals(candidates []candidate) error {
+	for _, transaction := range candidates {
+		if transaction.GetKind() != protocol.TransferLeg {
+			continue
+		}
+		if err := b.worker.yield(b.request.Context()); err != nil {
+			return err
+		}
+		if !signature.VerifyApprovals(b.server.network, transaction.Transaction) {
+			b.refuseTransaction(transaction, newProblem(wire.CodeInvalidSignature, "an approval does not verify for these legs and this expiry"))
+		}
+	}
+	return nil
+}
+
+// mayRevealEntry reports whether the caller may learn of entry, which has the ID of the transaction's transfer at
+// index. Anyone can write another firm's ID into a leg, so that needs the same content, or the firm's approval.
+func (b *submission) mayRevealEntry(transaction candidate, index int, entry *ledger.Entry) bool {
+	if b.mayAccess(entry.Key.Firm) || entry.ContentHash == transaction.HashEntryContent(b.server.network, index) {
+		return true
+	}
+	return b.isSignedByItsFirm(transaction)
+}
+
+func (b *submission) isSignedByItsFirm(transaction candidate) bool {
+	isVerified := transaction.capacityErr == nil
+	return isVerified && b.server.ledger.Head().Registry.IsAuthorized(transaction.Transaction)
+}
+
+// completeGroupLookup makes the outcomes of a group's legs agree, after lookUpResults.
+func (b *submission) completeGroupLookup(transaction candidate) error {
+	group := outcomeRange{transaction.offset, transaction.offset + transaction.EntryCount()}
+	b.refuseConflictingGroup(group)
+	if isPending(b.outcomes[group.start]) && b.outcomes[group.end-1].HasPosition() {
+		return b.lookUpResults(transaction) // its block was committed between two lookups
+	}
+	return nil
+}
+
+// refuseConflictingGroup refuses the pending legs of a group in which a leg's ID was used with other content.
+func (b *submission) refuseConflictingGroup(group outcomeRange) {
+	legs := b.outcomes[group.start:group.end]
+	usedIndex := slices.IndexFunc(legs, func(leg wire.Outcome) bool { return leg.Code == wire.CodeIDConflict })
+	if usedIndex < 0 {
+		return
+	}
+	for index := range legs {
+		if isPending(legs[index]) {
+			b.refuseTransfer(group.start+index, newProblem(wire.CodeGroupConflict, "the ID of leg %d was used with other content, so no leg takes a position", usedIndex))
+		}
+	}
+}
+
+// checkLegs returns the first reason why a leg cannot settle, or nil.
+func (b *submission) checkLegs(legs []protocol.Transfer, registry *ledger.Registry) *wire.Problem {
+	for index := range legs {
+		if problem := b.checkAccounts(&legs[index], registry); problem != nil {
+			return newProblem(problem.Code, "leg %d: %s", index, problem.Detail)
+		}
+	}
+	return nil
+}

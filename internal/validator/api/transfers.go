@@ -1,0 +1,235 @@
+package api
+
+import (
+	"errors"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func (c *call) getTransferKey() (key protocol.TransferKey) {
+	key.Firm = c.getFirm()
+	c.parseText(c.request.PathValue("id"), &key.ID)
+	return key
+}
+
+func (c *call) reportUnknownID(head *ledger.Head, key protocol.TransferKey) error {
+	return c.reportAbsence(head, "ID %s of firm %d has no position at height %d", key.ID, key.Firm, head.Header.Height)
+}
+
+func convertEntry(entry *ledger.Entry) *wire.TransferRecord {
+	return &wire.TransferRecord{
+		Firm: entry.Key.Firm, ID: entry.Key.ID, Status: wire.GetResultStatus(entry.Result), Result: entry.Result,
+		Position: entry.Position, Timestamp: entry.Timestamp, Transfer: entry.Transfer,
+	}
+}
+
+// mayRead reports whether the caller is the entry's firm, or has an account that the entry changed.
+func (c *caller) mayRead(entry *ledger.Entry) bool {
+	if c.mayAccess(entry.Key.Firm) {
+		return true
+	}
+	if entry.Transfer == nil || entry.Result != protocol.ResultSettled {
+		return false
+	}
+	return c.mayAccess(entry.Transfer.Credit.Firm()) || c.mayAccess(entry.Transfer.Debit.Firm())
+}
+
+// findEntry is ledger.GetEntry for the caller. Its refusal of another firm's ID does not show whether that ID is used.
+func (s *Server) findEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *ledger.Head, error) {
+	entry, head, err := s.readEntry(c, key)
+	switch {
+	case err == nil && c.mayRead(entry), c.mayAccess(key.Firm):
+		return entry, head, err
+	case s.ledger.GetMissingHeight() > 0:
+		return nil, head, newProblem(wire.CodeUnavailable, "this validator started from a checkpoint, and is still fetching older blocks")
+	case err != nil && !errors.Is(err, ledger.ErrNotFound):
+		return nil, head, err
+	case c.gateErr != nil:
+		return nil, head, c.gateErr
+	}
+	if err := s.readDecoyEntry(c, key); err != nil {
+		return nil, head, err
+	}
+	return nil, head, newProblem(wire.CodeForbidden, "the credential of firm %d shows a transfer of firm %d only once it has settled with an account of firm %[1]d; at height %[3]d, this ID has not",
+		c.firm, key.Firm, head.Header.Height)
+}
+
+func (s *Server) getTransfer(c *call) error {
+	key, wait := c.getTransferKey(), c.getWait()
+	if c.parameterErr != nil {
+		return c.parameterErr
+	}
+	if wait > 0 && c.gateErr == nil && c.mayAccess(key.Firm) {
+		if err := s.waitForPosition(c, key, wait); err != nil {
+			return err
+		}
+	}
+	// In the other order, a commit between the two reads would turn a settled transfer into not_found.
+	isQueued := s.backend.FindPending(key)[0]
+	entry, head, err := s.findEntry(c, key)
+	switch {
+	case err == nil:
+		return c.writeJSON(http.StatusOK, convertEntry(entry))
+	case !errors.Is(err, ledger.ErrNotFound):
+		return err
+	case isQueued && c.gateErr == nil:
+		c.showsHead = true
+		return c.writeJSON(http.StatusOK, &wire.TransferRecord{
+			Firm: key.Firm, ID: key.ID, Status: wire.StatusPending, Height: head.Header.Height, LedgerTime: head.Header.Timestamp,
+		})
+	default:
+		return c.reportUnknownID(head, key)
+	}
+}
+
+// rowsPerRead is the number of a block's rows that count as one read.
+const rowsPerRead = 256
+
+// getEntry returns the record at a position. The number of a block's entries is public, so an absence reveals nothing.
+func (s *Server) getEntry(c *call) error {
+	index := c.parseUint("index", c.request.PathValue("index"), 0, math.MaxUint32)
+	height, err := s.parseBlockHeight(c)
+	if err != nil {
+		return err
+	}
+	if err := s.acquireStream(c); err != nil {
+		return err
+	}
+	block, err := s.readBlock(height)
+	if err != nil {
+		return err
+	}
+	if index >= uint64(block.Header.EntryCount) {
+		return c.reportAbsence(s.ledger.Head(), "block %d has %d entries, so none has index %d", height, block.Header.EntryCount, index)
+	}
+	if err := c.chargeReads(int(block.Header.EntryCount / rowsPerRead)); err != nil {
+		return err
+	}
+	key, err := s.ledger.FindEntryKey(protocol.Position{Height: height, Index: uint32(index)})
+	if err != nil {
+		return err
+	}
+	entry, _, err := s.readEntry(c, key)
+	if err != nil {
+		return err
+	}
+	if !c.mayRead(entry) {
+		return newProblem(wire.CodeForbidden, "the credential of firm %d gives no access to this entry", c.firm)
+	}
+	c.worker.release()
+	return c.writeJSON(http.StatusOK, convertEntry(entry))
+}
+
+// getReturnedAmount is apart from getTransfer, whose answer for a transfer with a position never changes.
+func (s *Server) getReturnedAmount(c *call) error {
+	entry, err := s.findTransfer(c)
+	if err != nil {
+		return err
+	}
+	amount, head, err := s.ledger.GetReturnedAmount(entry.Position)
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, &wire.ReturnedAmount{Amount: amount, Height: head.Header.Height})
+}
+
+// waitForPosition returns once key has a position, once the validator cannot deliver, or after wait.
+func (s *Server) waitForPosition(c *call, key protocol.TransferKey, wait time.Duration) error {
+	subscription := s.waiters.subscribe([]waiter{{key: key}}, math.MaxInt64)
+	defer s.waiters.unsubscribe(subscription)
+	if _, _, err := s.readEntry(c, key); !errors.Is(err, ledger.ErrNotFound) {
+		return err
+	}
+	select {
+	case <-subscription.wake:
+	case <-time.After(wait):
+	case <-c.request.Context().Done():
+	}
+	s.updateGate(c)
+	return s.recheckAccess(c, key.Firm)
+}
+
+// findTransfer returns the certified transfer that the path names.
+func (s *Server) findTransfer(c *call) (*ledger.Entry, error) {
+	key := c.getTransferKey()
+	if c.parameterErr != nil {
+		return nil, c.parameterErr
+	}
+	entry, head, err := s.findEntry(c, key)
+	switch {
+	case errors.Is(err, ledger.ErrNotFound):
+		return nil, c.reportUnknownID(head, key)
+	case err != nil:
+		return nil, err
+	case entry.Transfer == nil:
+		return nil, newProblem(wire.CodeInvalidRequest, "ID %s is an operation; only transfers have receipts and returns", key.ID)
+	}
+	return entry, nil
+}
+
+// proveTransfer returns the proof of the transfer that the path names, and its block.
+func (s *Server) proveTransfer(c *call) (*protocol.EntryProof, *wire.Block, error) {
+	entry, err := s.findTransfer(c)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := s.acquireStream(c); err != nil {
+		return nil, nil, err
+	}
+	block, err := s.readBlock(entry.Position.Height)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The first proof of a block hashes all of it, which costs about one read for every 10 entries.
+	if !s.ledger.HasCachedProofs(block.Height) {
+		if err := c.chargeReads(int(block.Header.EntryCount / 10)); err != nil {
+			return nil, nil, err
+		}
+	}
+	proof, err := s.ledger.GetEntryProof(entry.Key)
+	return proof, block, err
+}
+
+func (s *Server) getProof(c *call) error {
+	proof, block, err := s.proveTransfer(c)
+	if err != nil {
+		return err
+	}
+	c.worker.release()
+	return c.writeJSON(http.StatusOK, &wire.ProvenEntry{Header: block.Header, Entry: *proof})
+}
+
+func (c *call) getAccountID() (id protocol.AccountID) {
+	c.parseText(c.request.PathValue("id"), &id)
+	return id
+}
+
+func (c *call) reportUnknownAccount(head *ledger.Head, id protocol.AccountID) error {
+	return c.reportAbsence(head, "account %s does not exist at height %d", id, head.Header.Height)
+}
+
+func (s *Server) getAccount(c *call) error {
+	id := c.getAccountID()
+	if err := c.checkParameters(id.Firm()); err != nil {
+		return err
+	}
+	account, head, err := s.ledger.GetAccount(id)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return c.reportUnknownAccount(head, id)
+	} else if err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, c.convertAccount(account, head))
+}
+
+func (c *call) convertAccount(account ledger.Account, head *ledger.Head) *wire.Account {
+	return &wire.Account{
+		ID: account.ID, Currency: account.Currency, Balance: account.Balance, CreditLimit: account.CreditLimit, Height: head.Header.Height,
+		IsClosed: account.IsClosed, StaleMillis: c.staleMillis,
+	}
+}

@@ -1,0 +1,53 @@
+package dataplane
+
+import (
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
+)
+
+type assemblyState uint8
+
+const (
+	stateCollecting assemblyState = iota
+	stateValidating               // it waits for a worker, or a worker owns the codeword
+	stateComplete
+	stateReleased // its batch was pulled, certified or evicted, so its shards are not needed
+	stateFailed
+)
+
+// assembly is one broadcast with a valid signature.
+type assembly struct {
+	erasure.Header
+	report    Report
+	sender    *peer
+	codeword  Codeword
+	state     assemblyState
+	startTime time.Duration
+
+	held, relayed erasure.IndexSet
+	// holders sent the held shards.
+	holders []*peer
+	job     *ValidateBatch
+
+	arrivals
+	// isRequired reports that a proposal lists its batch.
+	isRequired     bool
+	repairCount    int
+	lastRepairTime time.Duration
+
+	outbound *outbound // nil unless this validator is the sender
+}
+
+func (a *assembly) isUnfinished() bool {
+	return a.state == stateCollecting || a.state == stateValidating
+}
+
+func (a *assembly) countShardBytes() int { return a.ShardCount * a.ComputeEncodedBytes() }
+
+// computeQuietTime returns when the first-attempt shards have stopped. While they trickle in, the missing
+// ones are more likely queued than lost.
+func (a *assembly) computeQuietTime() time.Duration {
+	last := max(a.lastArrivalTime, a.startTime)
+	return last + (last-a.startTime)/2
+}

@@ -1,0 +1,211 @@
+// Package dataplane spreads submitted transactions to every validator as batches, and keeps the batches
+// until a block certifies them. Core is a deterministic state machine with no I/O, clock or goroutine:
+// package mempool runs it in a validator, and the simulator runs it under CPU and link budgets.
+// docs/data-plane.md describes the protocol and its invariants.
+//
+// Each part is a type that owns its state and states its invariant. Core routes events to them, and carries
+// transactions from one to the next (sending.go, receiving.go).
+package dataplane
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const busyMaintenanceInterval, idleMaintenanceInterval = 50 * time.Millisecond, 250 * time.Millisecond
+
+// Codeword is the part of erasure.Codeword that a Core uses.
+type Codeword interface {
+	Verify(shard *erasure.Shard) bool
+	Add(shard *erasure.Shard) bool
+	GetShard(index int) erasure.Shard
+}
+
+// Config configures a Core.
+type Config struct {
+	// OpenCodeword returns nil unless sender signed the codeword of shard. It runs inside Handle.
+	OpenCodeword  func(sender *protocol.Validator, shard *erasure.Shard) Codeword
+	RoundInterval time.Duration
+	// WorkerCount bounds the BuildBatch and ValidateBatch actions that await their event.
+	WorkerCount int
+	// FirstSequence is the clock at the core's start, in microseconds.
+	FirstSequence uint64
+	// Head is the latest applied block. Its Manifest is ignored.
+	Head BlockApplied
+	// Batches are the uncertified batches that the ledger holds.
+	Batches []*Batch
+	Random  *rand.Rand
+}
+
+// Core is not safe for concurrent use. Times are monotonic, from any origin.
+type Core struct {
+	*environment
+	capacity      *capacity
+	shares        *shares
+	limits        *senderLimits
+	submissions   *submissions
+	forwarder     *forwarder
+	queue         *batchQueue
+	deferred      *deferrals
+	window        *window
+	reception     *reception
+	relays        *relaySelector
+	validation    *validationQueue
+	acknowledger  *acknowledger
+	store         *batchStore
+	availability  *availability
+	pulls         *pulls
+	subscriptions *subscriptions
+
+	freeWorkerCount           int
+	nextSequence              uint64
+	maintenanceTime, rateTime time.Duration
+	// turnTime spaces this validator's batches by the number of senders; see turnPerValidator.
+	turnTime   time.Duration
+	isSampling bool
+}
+
+// New returns a Core that spreads nothing until ValidatorsChanged.
+func New(config Config, now time.Duration) *Core {
+	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random, firstSequence: config.FirstSequence}
+	c := &Core{
+		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newDeferrals(),
+		validation: new(validationQueue), acknowledger: &acknowledger{environment: e}, availability: &availability{environment: e}, subscriptions: &subscriptions{environment: e},
+		freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast,
+	}
+	c.limits, c.relays = &senderLimits{environment: e}, &relaySelector{environment: e, subscriptions: c.subscriptions}
+	c.window, c.store = newWindow(e, c.capacity), newBatchStore(e, c.limits)
+	c.reception = &reception{
+		environment: e, openCodeword: config.OpenCodeword, capacity: c.capacity, shares: c.shares, limits: c.limits, relays: c.relays,
+		subscriptions: c.subscriptions, validation: c.validation, store: c.store,
+		conditions: newConditions(), byID: make(map[erasure.ID]*assembly), unfinished: make(map[uint64]*assembly), stuckBytes: make(map[*peer]int),
+	}
+	c.pulls = newPulls(e, c.reception, c.validation)
+	for _, batch := range config.Batches {
+		c.insertBatch(batch, nil, true, never)
+	}
+	return c
+}
+
+// Handle applies event. The caller performs the actions in order, and is done with them and with their
+// messages before the next call.
+func (c *Core) Handle(now time.Duration, event Event) []Action {
+	clear(c.actions)
+	c.now, c.actions = now, c.actions[:0]
+	switch event := event.(type) {
+	case *MessageReceived:
+		c.handleMessage(event.From, event.Message)
+	case TransactionSubmitted:
+		c.handleSubmission(event.Transaction)
+	case BatchBuilt:
+		c.freeWorkerCount++
+		c.handleBuiltBatch(event)
+	case BatchValidated:
+		c.freeWorkerCount++
+		c.handleValidatedBatch(event)
+	case BatchFetched:
+		c.pulls.recordFetch(event)
+	case BatchesChecked:
+		c.store.finishCheck()
+		c.evictBatches(event.Obsolete)
+	case BatchRequired:
+		c.pulls.require(event)
+	case BatchReleased:
+		c.pulls.release(event.Hash)
+	case BlockProposed:
+		c.handleProposedBlock(event)
+	case BlockApplied:
+		c.handleAppliedBlock(event)
+	case ValidatorsChanged:
+		c.setSnapshot(event)
+		c.relays.shuffle()
+	case LagChanged:
+		c.subscriptions.updateLag(event.BlockCount)
+	case Tick:
+		c.capacity.setLinkRate(event.LinkRate)
+		if now >= c.getMaintenanceTime() {
+			c.maintainParts()
+		}
+	default:
+		panic(fmt.Sprintf("dataplane: unknown event %T", event))
+	}
+	if now >= c.forwarder.getFlushTime() {
+		c.forwarder.flush(c.reception.conditions.jitter)
+	}
+	for c.freeWorkerCount > 0 && c.startJob() {
+		c.freeWorkerCount--
+	}
+	return c.actions
+}
+
+// GetDeadline returns when the next Tick is due.
+func (c *Core) GetDeadline() time.Duration {
+	return min(c.getMaintenanceTime(), c.forwarder.getFlushTime(), c.getCutTime())
+}
+
+func (c *Core) getMaintenanceTime() time.Duration {
+	if c.reception.isBusy() || c.submissions.hasUnbatched() || c.pulls.isWaiting() || c.isSampling {
+		return c.maintenanceTime + busyMaintenanceInterval
+	}
+	return c.maintenanceTime + idleMaintenanceInterval
+}
+
+func (c *Core) maintainParts() {
+	c.maintenanceTime = c.now
+	c.shares.removeIdleSenders()
+	if c.isHalted() {
+		// The latest loss may be that of a partition, and would slow the drain after it.
+		c.reception.conditions.deliveryRatio = c.capacity.getCalmDeliveryRatio()
+	}
+	c.capacity.update(c.shares.hasAnyBacklog(), c.reception.conditions.deliveryRatio)
+	c.reception.maintain()
+	c.pulls.maintain()
+	c.subscriptions.maintain()
+	c.maintainBatches()
+	c.maintainSending()
+}
+
+func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
+	sender := c.findPeer(from)
+	if sender == nil {
+		return
+	}
+	switch message := message.(type) {
+	case *ShardMessage:
+		c.reception.handleShard(sender, message)
+	case *RepairRequest:
+		c.reception.handleRepairRequest(sender, message)
+	case *Forward:
+		c.handleForward(sender, message)
+	case *Probe:
+		c.handleProbe(sender, message)
+	case *Acknowledgment:
+		c.handleAcknowledgment(sender, message.HashPrefixes)
+	case *AvailabilityQuery:
+		c.handleAvailabilityQuery(sender, message)
+	case *AvailabilityReply:
+		c.availability.recordReply(sender, message)
+	case *Unsubscribe:
+		c.subscriptions.recordLease(sender, message)
+	}
+}
+
+// startJob gives a worker what a proposal requires, or else this validator's own batch, which the window bounds,
+// or else another received batch. It reports false if there is none.
+func (c *Core) startJob() bool {
+	job := c.validation.popRequired()
+	if job == nil && c.getCutTime() <= c.now && c.startBuild() {
+		return true
+	}
+	if job == nil {
+		job = c.validation.popQueued()
+	}
+	if job != nil {
+		c.emit(job)
+	}
+	return job != nil
+}

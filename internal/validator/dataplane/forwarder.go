@@ -1,0 +1,131 @@
+package dataplane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
+)
+
+const (
+	// forwardInterval lets transactions share a datagram, and separates the copies of one. In one datagram,
+	// copies would share its loss and delay.
+	forwardInterval = 4 * time.Millisecond
+	// Above highForwardJitter a forward has a third copy, because the earliest of several cuts the jitter.
+	highForwardJitter = 140 * time.Millisecond
+)
+
+// computeMaxForwardRate returns the bytes a second above which a validator fills batches of its own.
+func (e *environment) computeMaxForwardRate() float64 {
+	return minBatchBytes / e.computeBatchInterval().Seconds()
+}
+
+// forwarder sends submissions that would make a small batch to the batcher, which merges those of all validators.
+//
+// A submission is forwarded once. If no batch has it by its deadline, this validator broadcasts it, whether the
+// batcher is dead, cut off, slow or faulty.
+type forwarder struct {
+	*environment
+	submitted meter
+	// forwarded is in send order. An element whose submission is no longer forwarded is dropped lazily.
+	forwarded []forward
+	// failed have missed a deadline, and get no more forwards in their turn.
+	failed []*peer
+
+	outgoing      []outgoingForward
+	lastFlushTime time.Duration
+}
+
+type forward struct {
+	*submission
+	batcher  *peer
+	sendTime time.Duration
+}
+
+// outgoingForward is a Forward that is sent with each flush, copyCount more times.
+type outgoingForward struct {
+	batcher   *peer
+	message   *Forward
+	byteCount int
+	// copyCount is 0 until it is first sent, so more transactions may join.
+	copyCount int
+}
+
+func newForwarder(e *environment) *forwarder {
+	return &forwarder{environment: e, lastFlushTime: distantPast}
+}
+
+// selectBatcher counts a submission of byteCount, and returns the first batcher that isUsable accepts, or nil if this
+// validator should batch it.
+func (f *forwarder) selectBatcher(byteCount int, isUsable func(*peer) bool) *peer {
+	f.submitted.add(f.now, byteCount)
+	// Validators that elect their batchers treat the steady broadcasts of any other as a flood.
+	if f.submitted.getRate(f.now) > f.computeMaxForwardRate() && !f.chain.hasElectedBatcher(f.now) {
+		return nil
+	}
+	for _, id := range f.chain.listBatchers(f.now) {
+		batcher := f.findPeer(id)
+		if batcher == f.self {
+			break
+		}
+		if batcher != nil && !slices.Contains(f.failed, batcher) && isUsable(batcher) {
+			return batcher
+		}
+	}
+	return nil
+}
+
+func (f *forwarder) forwardSubmission(s *submission, batcher *peer) {
+	s.isForwarded, f.forwarded = true, append(f.forwarded, forward{s, batcher, f.now})
+	f.counters.ForwardedTransactions++
+	byteCount := forwardLengthBytes + s.ByteCount
+	if count := len(f.outgoing); count > 0 {
+		if last := &f.outgoing[count-1]; last.copyCount == 0 && last.batcher == batcher && last.byteCount+byteCount <= transport.MaxPayload {
+			last.message.Transactions, last.byteCount = append(last.message.Transactions, s.Transaction), last.byteCount+byteCount
+			return
+		}
+	}
+	f.outgoing = append(f.outgoing, outgoingForward{batcher: batcher, message: &Forward{Transactions: []*Transaction{s.Transaction}}, byteCount: forwardHeaderBytes + byteCount})
+}
+
+func (f *forwarder) getFlushTime() time.Duration {
+	if len(f.outgoing) == 0 {
+		return never
+	}
+	return f.lastFlushTime + forwardInterval
+}
+
+func (f *forwarder) flush(jitter time.Duration) {
+	copyCount := 2
+	if jitter > highForwardJitter {
+		copyCount = 3
+	}
+	for index := range f.outgoing {
+		outgoing := &f.outgoing[index]
+		if outgoing.copyCount == 0 {
+			outgoing.copyCount = copyCount
+		}
+		outgoing.copyCount--
+		f.sendMessage(outgoing.batcher, outgoing.message)
+	}
+	f.outgoing = slices.DeleteFunc(f.outgoing, func(outgoing outgoingForward) bool { return outgoing.copyCount == 0 })
+	f.lastFlushTime = f.now
+}
+
+// takeOverdue returns the submissions that were forwarded before deadline and are in no batch. It adds the later
+// ones of the same batcher, so that one batch replaces them all.
+func (f *forwarder) takeOverdue(deadline time.Duration) (overdue []*submission) {
+	f.failed = slices.DeleteFunc(f.failed, func(batcher *peer) bool { return !f.chain.isBatcher(f.now, batcher.id) })
+	f.forwarded = slices.DeleteFunc(f.forwarded, func(sent forward) bool {
+		if sent.isForwarded && sent.sendTime < deadline && !slices.Contains(f.failed, sent.batcher) {
+			f.failed = append(f.failed, sent.batcher)
+			f.chain.dismissBatcher(f.now, sent.batcher.id)
+		}
+		if sent.isForwarded && slices.Contains(f.failed, sent.batcher) {
+			sent.isForwarded = false
+			overdue = append(overdue, sent.submission)
+		}
+		return !sent.isForwarded
+	})
+	return overdue
+}

@@ -1,0 +1,277 @@
+package dataplane
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+const (
+	// A broadcast is remembered for assemblyLifetime, and up to maxUnfinishedTime while it lacks shards or a worker.
+	assemblyLifetime, maxUnfinishedTime = 4 * time.Second, 8 * time.Second
+	// After retirementLifetime, a sender itself may lower its replay filter: its sequence numbers decrease
+	// if it restarts after its clock was set back.
+	retirementLifetime = 30 * time.Second
+	// maxSequenceAge exceeds any clock error with which a validator can vote.
+	maxSequenceAge                     = time.Minute
+	initialRelayTokens, maxRelayTokens = 8, 512
+	// A sender's batches that lack shards take memory before any data arrives. They may have minCollectingBytes
+	// beyond what the load explains.
+	minCollectingBytes = 8 << 20
+)
+
+// reception collects, relays and repairs the shards of every broadcast. It relays only shards that their sender
+// assigned to it, each once, and remembers a broadcast for a bounded time.
+type reception struct {
+	*environment
+	openCodeword  func(sender *protocol.Validator, shard *erasure.Shard) Codeword
+	capacity      *capacity
+	shares        *shares
+	limits        *senderLimits
+	relays        *relaySelector
+	subscriptions *subscriptions
+	validation    *validationQueue
+	store         *batchStore
+
+	conditions conditions
+	// assemblies are in the order of their start.
+	assemblies []*assembly
+	byID       map[erasure.ID]*assembly
+	// unfinished is indexed by the claimed hash prefix.
+	unfinished map[uint64]*assembly
+	// stuckBytes has the broadcasts that lacked shards after the target delay at the latest maintenance, and
+	// that still fill an honest window.
+	stuckBytes  map[*peer]int
+	senders     table[protocol.ValidatorID, broadcastState]
+	servedBytes table[protocol.FirmID, *rate.Limiter]
+	// echoedTime is the start of the latest own broadcast of which a relay has returned a shard.
+	echoedTime time.Duration
+}
+
+type broadcastState struct {
+	// Shards at or below retiredSequence are ignored; see retirementLifetime.
+	retiredSequence uint64
+	retiredUntil    time.Duration
+	// relayTokens is the shards that this validator may still relay beyond initialRelayTokens.
+	relayTokens float64
+	// collectingBytes counts its batches that lack shards.
+	collectingBytes int
+}
+
+func (r *reception) isBusy() bool { return len(r.assemblies) > 0 }
+
+func (r *reception) handleShard(from *peer, message *ShardMessage) {
+	shard := &message.Shard
+	isAssignment := message.Kind == KindAssigned || message.Kind == KindReassigned
+	if isAssignment && from.id != shard.Batcher {
+		r.limits.recordInvalidShard(from)
+		return
+	}
+	a := r.byID[shard.ID]
+	if a == nil {
+		a = r.startAssembly(from, shard)
+	}
+	// Another header under one ID may be the sender's equivocation, so it is not the relay's fault.
+	if a == nil || a.state == stateFailed || a.Header != shard.Header {
+		return
+	}
+	shouldRelay := isAssignment && a.state != stateReleased && !a.relayed.Has(shard.Index)
+	shouldStore := a.state == stateCollecting && !a.held.Has(shard.Index)
+	if shouldStore && !a.codeword.Add(shard) || shouldRelay && !shouldStore && !a.codeword.Verify(shard) {
+		r.limits.recordInvalidShard(from)
+		return
+	}
+	if shouldRelay {
+		r.relayShard(a, message)
+	}
+	if shouldStore {
+		a.held.Add(shard.Index)
+		if a.holders = append(a.holders, from); len(a.holders) == a.CountDataShards() {
+			a.state, a.job = stateValidating, &ValidateBatch{Codeword: a.codeword, HashPrefix: a.HashPrefix, validationJob: validationJob{assembly: a}}
+			r.senders.obtain(a.sender.id).collectingBytes -= a.Length
+			r.validation.push(r.now, a.job, a.sender, r.shares.computeWeight(a.sender), a.Length)
+		}
+	}
+	// A shard that was not needed is not verified: it could only make its relay look alive, which the relay
+	// can also do by relaying.
+	if a.outbound != nil {
+		r.recordEcho(from, a, message)
+	} else if !isAssignment {
+		r.relays.recordShard(from, r.now <= r.computeOverdueTime(a))
+	}
+	if a.recordArrival(r.now, message) {
+		r.capacity.recordShard(shard.ComputeEncodedBytes())
+	}
+}
+
+// startAssembly returns nil if the broadcast is retired, wrongly signed or refused.
+func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
+	sender := r.findPeer(shard.Batcher)
+	if sender == nil || sender == r.self || r.subscriptions.isUnsubscribed {
+		return nil
+	}
+	state := r.senders.obtain(sender.id)
+	// A relay could replay a sender's old broadcasts to a validator that has not seen them, and so get it penalized.
+	// Validators that elect their batchers do not take their sequence numbers from the clock.
+	isOld := !r.chain.head.AllowsElectedBatchers && r.getClockSequence()-min(shard.Sequence, r.getClockSequence()) > uint64(maxSequenceAge.Microseconds())
+	isRetired := shard.Sequence <= state.retiredSequence || isOld && from != sender
+	if isRetired && (from != sender || r.now < state.retiredUntil) {
+		return nil
+	}
+	collectingLimit := minCollectingBytes + receiverTolerance*r.capacity.getLoad()*r.capacity.getTargetDelay().Seconds()
+	if !r.limits.mayOpenBroadcast(sender, from) || float64(state.collectingBytes) > collectingLimit {
+		r.counters.RefusedShards++
+		return nil
+	}
+	// The sender ignores its window, or this validator is slower than a quorum. More of its batches would only expire.
+	if r.validation.hasWaitedSince(sender, r.now-r.capacity.getTargetDelay()-queueTarget) {
+		r.counters.ShedShards++
+		return nil
+	}
+	var report Report
+	codeword := r.openCodeword(sender.validator, shard)
+	if codeword == nil || codec.Decode(shard.Metadata[:], &report) != nil {
+		r.limits.recordInvalidShard(from)
+		return nil
+	}
+	if !r.limits.admitBatch(sender, shard.Length) || r.isOverrunning(sender) {
+		if from == sender || !r.chain.head.AllowsElectedBatchers {
+			r.limits.penalizeOverrun(sender)
+		}
+		r.counters.RefusedShards++
+		return nil
+	}
+	if isRetired {
+		state.retiredSequence = 0
+	}
+	a := r.addAssembly(&shard.Header, report, sender, codeword)
+	a.holders, r.unfinished[a.HashPrefix] = make([]*peer, 0, a.CountDataShards()), a
+	// With few firms, the cap on one firm's relays gives a small firm's validators more than an even share.
+	evenShare := max(1/float64(len(r.current)), 1/float64(maxFirmShareInverse*r.firmCount))
+	state.relayTokens = min(state.relayTokens+relayShareFactor*evenShare*float64(a.ShardCount), maxRelayTokens)
+	state.collectingBytes += a.Length
+	r.limits.addHeldCharge(sender, computeCharge(a.Length))
+	r.shares.recordBroadcast(sender, a.countShardBytes(), report)
+	if sender.id == r.chain.proposers[1] && report.BaseDelay > 0 {
+		r.capacity.recordReport(report.BaseDelay)
+	}
+	return a
+}
+
+// isOverrunning reports whether sender, which is no batcher, exceeds its share and goes on while a whole window of
+// its earlier broadcasts is stuck.
+func (r *reception) isOverrunning(sender *peer) bool {
+	toleratedBytes := 2*maxBatchBytes + r.shares.getRate(sender)*r.capacity.getTargetDelay().Seconds()
+	return float64(r.stuckBytes[sender]) > toleratedBytes && r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(r.now, sender.id)
+}
+
+func (r *reception) addAssembly(header *erasure.Header, report Report, sender *peer, codeword Codeword) *assembly {
+	a := &assembly{Header: *header, report: report, sender: sender, codeword: codeword, startTime: r.now, lastRepairTime: distantPast}
+	// Any other validator could feign loss or jitter.
+	a.isSampled = sender == r.self || r.chain.isBatcher(r.now, sender.id)
+	r.assemblies, r.byID[a.ID] = append(r.assemblies, a), a
+	return a
+}
+
+func (r *reception) relayShard(a *assembly, message *ShardMessage) {
+	a.relayed.Add(message.Index)
+	if state := r.senders.obtain(a.sender.id); state.relayTokens > -initialRelayTokens {
+		state.relayTokens--
+		r.broadcastShard(message.Kind, message.Shard)
+	}
+}
+
+// broadcastShard sends an assigned shard to every subscribed validator.
+func (r *reception) broadcastShard(assignmentKind Kind, shard erasure.Shard) {
+	relayed := &ShardMessage{Kind: KindRelayed, Shard: shard}
+	if assignmentKind == KindReassigned {
+		relayed.Kind = KindRepaired
+	}
+	r.emit(Broadcast{Message: relayed, Excluded: r.subscriptions.listUnsubscribed()})
+}
+
+// expedite gives the broadcast of a required batch repair without delay, or the next free worker. It returns how long
+// after the requirement that broadcast is still likely to be faster than a fetch.
+func (r *reception) expedite(hashPrefix uint64) time.Duration {
+	a := r.unfinished[hashPrefix]
+	switch {
+	case a == nil:
+		return 0
+	case a.state == stateValidating:
+		r.validation.expedite(a.job)
+		return never
+	}
+	// A proposal takes one hop and a batch two, so the last shards are often still on their way.
+	a.isRequired = true
+	if 2*len(a.holders) > a.CountDataShards() {
+		return r.conditions.spread/2 + r.capacity.getBaseDelay()
+	}
+	return r.conditions.spread/2 + busyMaintenanceInterval
+}
+
+// releaseBatch stops collecting a batch that came another way.
+func (r *reception) releaseBatch(hashPrefix uint64) {
+	if a := r.unfinished[hashPrefix]; a != nil && a.state == stateCollecting {
+		r.finishAssembly(a, stateReleased)
+	}
+}
+
+func (r *reception) finishAssembly(a *assembly, state assemblyState) {
+	if a.state == stateCollecting {
+		r.senders.obtain(a.sender.id).collectingBytes -= a.Length
+	}
+	a.state, a.holders, a.job = state, nil, nil
+	if state != stateComplete {
+		a.codeword = nil
+	}
+	if r.unfinished[a.HashPrefix] == a {
+		delete(r.unfinished, a.HashPrefix)
+	}
+	r.limits.addHeldCharge(a.sender, -computeCharge(a.Length))
+}
+
+// maintain repairs, measures and retires broadcasts.
+func (r *reception) maintain() {
+	clear(r.stuckBytes)
+	r.assemblies = slices.DeleteFunc(r.assemblies, func(a *assembly) bool {
+		age := r.now - a.startTime
+		switch {
+		case a.state == stateCollecting:
+			r.requestRepair(a)
+		case a.state == stateComplete && r.store.findPrefix(a.HashPrefix) == nil:
+			a.state, a.codeword = stateReleased, nil
+		case a.state == stateComplete && a.outbound != nil:
+			r.reassignShards(a)
+		}
+		if a.state == stateCollecting && age > r.capacity.getTargetDelay() && age < lossTimeout {
+			r.stuckBytes[a.sender] += a.Length
+		}
+		if a.isSampled && a.state != stateFailed && age >= 2*r.conditions.spread+queueTarget && r.now >= a.computeQuietTime() {
+			a.isSampled = false
+			r.conditions.recordArrivals(a)
+		}
+		if age < assemblyLifetime || a.isUnfinished() && age < maxUnfinishedTime || a.state == stateValidating && !r.validation.remove(a.job) {
+			return false
+		}
+		r.retireAssembly(a)
+		return true
+	})
+}
+
+func (r *reception) retireAssembly(a *assembly) {
+	delete(r.byID, a.ID)
+	if a.outbound != nil {
+		return
+	}
+	if a.isUnfinished() {
+		r.finishAssembly(a, stateFailed)
+		r.counters.AbandonedBatches++
+	}
+	state := r.senders.obtain(a.sender.id)
+	state.retiredSequence, state.retiredUntil = max(state.retiredSequence, a.Sequence), r.now+retirementLifetime
+}

@@ -1,0 +1,97 @@
+package dataplane
+
+import (
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
+)
+
+const (
+	// maxDuplicatedRepair is the largest deficit that is requested twice over, to survive one loss. A larger
+	// one is split between two peers.
+	maxDuplicatedRepair = 4
+	// senderRepairFanIn is the expected number of validators that ask the sender itself in one attempt.
+	senderRepairFanIn = 16
+)
+
+// computeEchoTimeout is the time of three hops, for an echo of two.
+func (r *reception) computeEchoTimeout() time.Duration {
+	return max(r.capacity.getBaseDelay(), r.conditions.spread) + 2*timerMargin
+}
+
+// computeOverdueTime returns when the first-attempt shards of a should have arrived.
+func (r *reception) computeOverdueTime(a *assembly) time.Duration {
+	// The spread counts from the first two-hop arrival. An assignment can precede that by a whole hop.
+	if a.relayedCount == 0 {
+		return a.startTime + max(2*r.conditions.computeRepairDelay(), r.computeEchoTimeout())
+	}
+	return a.firstArrivalTime + r.conditions.computeRepairDelay()
+}
+
+// computeQueueMargin returns how much later than usual a shard may be without being lost. Treating a queue
+// as loss would lengthen it.
+func (r *reception) computeQueueMargin() time.Duration {
+	if r.shares.hasAnyBacklog() {
+		return queueTarget
+	}
+	return 0
+}
+
+// requestRepair pulls the missing data shards of an overdue broadcast from two peers that sent some of it. It asks
+// only for what was lost, with exponential backoff, so the receiver still gets about one copy.
+func (r *reception) requestRepair(a *assembly) {
+	if len(a.holders) == 0 || r.now < r.computeOverdueTime(a) {
+		return
+	}
+	if !a.isRequired && (r.now < max(r.computeOverdueTime(a), a.computeQuietTime())+r.computeQueueMargin() || r.limits.wasPenalized(a.sender)) {
+		return
+	}
+	// A request and its reply take two of the base delay's three hops.
+	if r.now-a.lastRepairTime < max(r.conditions.computeRepairDelay(), r.capacity.getBaseDelay()*2/3)<<a.repairCount/2 {
+		return
+	}
+	first, second := a.holders[r.random.IntN(len(a.holders))], a.holders[r.random.IntN(len(a.holders))]
+	// If no relay completed the broadcast, only the sender has all shards.
+	if a.repairCount > 0 && r.random.IntN(len(r.current)) < senderRepairFanIn {
+		second = a.sender
+	}
+	a.repairCount++
+	a.lastRepairTime = r.now
+
+	var indexes [2]erasure.IndexSet
+	dataCount := a.CountDataShards()
+	deficit := dataCount - len(a.holders)
+	// A peer that is still collecting has only some shards, so each attempt starts at another index.
+	for index, count := r.random.IntN(dataCount), 0; count < deficit; index = (index + 1) % dataCount {
+		if a.held.Has(index) {
+			continue
+		}
+		indexes[count%2].Add(index)
+		if deficit <= maxDuplicatedRepair {
+			indexes[(count+1)%2].Add(index)
+		}
+		count++
+	}
+	r.sendMessage(first, &RepairRequest{ID: a.ID, Indexes: indexes[0]})
+	r.sendMessage(second, &RepairRequest{ID: a.ID, Indexes: indexes[1]})
+	r.counters.RepairRequests++
+}
+
+// handleRepairRequest serves each firm its weight's part of the capacity, which is more than honest requests, spread
+// over all validators, come to.
+func (r *reception) handleRepairRequest(from *peer, request *RepairRequest) {
+	a := r.byID[request.ID]
+	if a == nil || a.state != stateComplete && a.state != stateCollecting {
+		return
+	}
+	bytesPerSecond := r.capacity.getRate() * from.firm.weight
+	for index := range a.CountDataShards() {
+		if !request.Indexes.Has(index) || a.state == stateCollecting && !a.held.Has(index) {
+			continue
+		}
+		if !r.takeTokens(r.servedBytes.obtain(from.firm.id), bytesPerSecond, max(bytesPerSecond, 2*maxBatchBytes), a.ComputeShardBytes()) {
+			return
+		}
+		r.sendMessage(from, &ShardMessage{Kind: KindRepaired, Shard: a.codeword.GetShard(index)})
+	}
+}

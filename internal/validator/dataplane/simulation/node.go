@@ -1,0 +1,216 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
+	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	jobsPerWorker = 4
+	// The transport sends at linkShare of a validator's link. It is taken to know that, and no link that is shared.
+	linkShare = 0.9
+	// maxTicksPerSlice timer events in one time slice show a deadline that does not advance.
+	maxTicksPerSlice = 10_000
+)
+
+// node is one validator. During a step it changes only itself, its host and its firm's links.
+type node struct {
+	protocol.Validator
+	simulator    *simulator
+	host         *host
+	firm         *firm
+	randomSource *rand.PCG
+	random       *rand.Rand
+	now          time.Duration
+	isGateway    bool
+
+	isPartitioned, isUnheard, isPaused bool
+	// isByzantine holds for the whole run, and attack only while it misbehaves.
+	isByzantine bool
+	attack      *attack
+	// proposedHeight is that of the latest certified block that it proposed, or 0.
+	proposedHeight uint64
+
+	endpoint
+	storage
+	observation
+	// The receiver reads the socket, the sender writes it, and overhead is the work that delays nothing but others.
+	receiver, sender, overhead thread
+	receiveCredit              time.Duration
+	// process is nil while the validator is killed.
+	*process
+}
+
+// process is the state that a restart loses.
+type process struct {
+	core    *dataplane.Core
+	catchUp *catchup.Core
+	threads []*thread
+	workers []thread
+	// received is reused for each message.
+	received dataplane.MessageReceived
+	voter
+
+	fetchIDs    map[protocol.Hash]catchup.FetchID
+	fetches     map[catchup.FetchID]dataplane.FetchBatch
+	lastFetchID catchup.FetchID
+}
+
+func (n *node) isRunning() bool { return n.process != nil && !n.isPaused }
+
+func (n *node) startProcess() {
+	s := n.simulator
+	n.now = s.now
+	n.pending, n.retained = make(map[*batch]bool), make(map[*batch]bool)
+	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetches: make(map[catchup.FetchID]dataplane.FetchBatch)}
+	n.workers = make([]thread, max(int(s.CoresPerHost)/s.ValidatorsPerHost, 1))
+	n.core = dataplane.New(dataplane.Config{
+		OpenCodeword: n.openCodeword, RoundInterval: roundInterval,
+		WorkerCount: jobsPerWorker * len(n.workers), FirstSequence: uint64(n.now.Microseconds()) + 1,
+		Head: n.describeHead(), Random: n.random,
+	}, n.now)
+	n.catchUp = catchup.NewCore(catchup.Config{Host: n, Random: n.random, MaxReads: 2})
+	var siblings []protocol.ValidatorID
+	for _, sibling := range n.firm.nodes {
+		if sibling != n {
+			siblings = append(siblings, sibling.ID)
+		}
+	}
+	n.handleCatchUpEvent(catchup.FirmsChanged{Firms: s.firmIDs, Self: n.ID, Siblings: siblings})
+	n.handleCatchUpEvent(catchup.SyncStarted{RoundInterval: roundInterval})
+	n.handleEvent(dataplane.ValidatorsChanged{Snapshot: s.snapshot, Self: n.ID, IsMember: true})
+}
+
+func (n *node) killProcess() {
+	n.process, n.socket, n.readyCount = nil, nil, 0
+	n.receiver, n.sender, n.overhead = thread{}, thread{}, thread{}
+}
+
+func (n *node) runTimeSlice(start time.Duration) {
+	n.now = max(n.now, start)
+	n.readSocket()
+	n.runThreads()
+	n.followConsensus()
+	if n.attack != nil {
+		n.attack.runDueMoves()
+	}
+	for range maxTicksPerSlice {
+		deadline, catchUpDeadline := n.core.GetDeadline(), n.catchUp.GetDeadline()
+		if min(deadline, catchUpDeadline) >= start+timeSlice {
+			return
+		}
+		if n.now = max(n.now, min(deadline, catchUpDeadline)); deadline < catchUpDeadline {
+			n.reportLag()
+			n.handleEvent(dataplane.Tick{LinkRate: linkShare * n.simulator.Network.ValidatorMegabits * 1e6 / 8})
+		} else {
+			n.handleCatchUpEvent(catchup.TimerExpired{})
+		}
+	}
+	n.isSpinning = true
+}
+
+func (n *node) getLag() uint64 { return max(n.catchUp.GetTarget(), n.GetHeight()) - n.GetHeight() }
+
+func (n *node) reportLag() { n.handleEvent(dataplane.LagChanged{BlockCount: n.getLag()}) }
+
+func (n *node) receiveData(from *node, message dataplane.Message) {
+	if n.attack != nil {
+		message = n.attack.filterReceived(from, message)
+	}
+	n.received = dataplane.MessageReceived{From: from.ID, Message: message}
+	n.handleEvent(&n.received)
+}
+
+// handleEvent must not be called by an action of the same Core, whose action list it would overwrite.
+func (n *node) handleEvent(event dataplane.Event) {
+	for _, action := range n.core.Handle(n.now, event) {
+		n.performAction(action)
+	}
+}
+
+func (n *node) performAction(action dataplane.Action) {
+	s := n.simulator
+	switch action := action.(type) {
+	case dataplane.Send:
+		n.sendFiltered(s.nodes[action.To], action.Message, nil)
+	case dataplane.Broadcast:
+		n.sendFiltered(nil, action.Message, action.Excluded)
+	case *dataplane.BuildBatch:
+		n.startJob(s.scaleCost(signatureCost+decodeCost, len(action.Transactions)), func() { n.handleEvent(n.buildBatch(action)) })
+	case *dataplane.ValidateBatch:
+		n.validateBatch(action)
+	case dataplane.FetchBatch:
+		n.startFetch(action)
+	case dataplane.CancelFetch:
+		n.handleCatchUpEvent(catchup.FetchCanceled{Fetch: n.removeFetch(action.Hash)})
+	case dataplane.BatchResolved:
+		n.resolveBatch(action)
+	case dataplane.CheckBatches:
+		n.startThread(s.scaleCost(executeCost, len(action.Hashes)), func() {
+			n.handleEvent(dataplane.BatchesChecked{Obsolete: slices.DeleteFunc(action.Hashes, func(hash protocol.Hash) bool { return n.hasNewTransfer(s.batches[hash]) })})
+		})
+	case dataplane.DropBatch:
+		n.dropBatch(s.batches[action.Hash])
+	case dataplane.ReportInvalidData:
+		n.accused = append(n.accused, s.nodes[action.Validator])
+	}
+}
+
+func (n *node) sendFiltered(to *node, message dataplane.Message, excluded []protocol.ValidatorID) {
+	if n.attack != nil {
+		n.attack.sendAltered(to, message, excluded)
+	} else {
+		n.sendData(to, message, excluded)
+	}
+}
+
+func (n *node) buildBatch(job *dataplane.BuildBatch) dataplane.BatchBuilt {
+	var transfers []*transfer
+	for _, queued := range job.Transactions {
+		if t := n.simulator.getTransfer(queued.Transaction); !n.hasApplied(t.height) {
+			transfers = append(transfers, t)
+		}
+	}
+	if len(transfers) == 0 {
+		return dataplane.BatchBuilt{Job: job}
+	}
+	b, header := n.newBatch(transfers), job.Header
+	if n.attack != nil {
+		n.attack.falsifyHeader(&header)
+	}
+	return dataplane.BatchBuilt{Job: job, Batch: n.storeBatch(b), Codeword: n.encodeBatch(b, header, job.Parity)}
+}
+
+func (n *node) validateBatch(job *dataplane.ValidateBatch) {
+	var b *batch
+	if job.Codeword != nil {
+		b = job.Codeword.(*codeword).batch
+	} else {
+		b = n.simulator.batches[protocol.Hash(job.Encoded)]
+	}
+	cost := decodeCost
+	if !n.hasBatch(b) {
+		cost += signatureCost
+	}
+	n.startJob(n.simulator.scaleCost(cost, len(b.transfers))+n.simulator.scaleCost(objectCost, 1), func() {
+		if b.isInvalid {
+			n.handleEvent(dataplane.BatchValidated{Job: job, Err: dataplane.ErrInvalidBatch})
+		} else {
+			n.handleEvent(dataplane.BatchValidated{Job: job, Batch: n.storeBatch(b), HasNewTransfer: n.hasNewTransfer(b)})
+		}
+	})
+}
+
+func (n *node) openCodeword(_ *protocol.Validator, shard *erasure.Shard) dataplane.Codeword {
+	n.receiveCredit -= n.simulator.scaleCost(openCodewordCost, 1)
+	if c := n.simulator.codewords[shard.ID]; c != nil && c.header == shard.Header && c.Verify(shard) {
+		return c
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// unresolved is the latency of a transfer without an outcome.
+const unresolved = time.Hour
+
+// Result is what a run measured.
+type Result struct {
+	// Violations has the first failure of each check.
+	Violations []Violation
+	Timeline   []Second
+	// UsualP99 is that before the first disturbance.
+	UsualP99 time.Duration
+	// BlockTimes has the certification time of each block that holds a new transfer.
+	BlockTimes       []time.Duration
+	ExtraPeriodCount int
+	// RefusalCount counts the refusals of dataplane.Core.CheckAdmission.
+	RefusalCount int
+	// PayloadBytes were certified. BatchedBytes were broadcast by honest batchers, and ReceivedBytes is the
+	// mean of the honest validators.
+	PayloadBytes, BatchedBytes, ReceivedBytes int
+	// Counters sums the last processes of the honest validators.
+	Counters dataplane.Counters
+
+	latencies []latency
+}
+
+type latency struct {
+	firm            protocol.FirmID
+	sendTime, value time.Duration
+}
+
+// Second is one row of the timeline. P99 is that of the transfers that were first sent in it, and the gauges are
+// those at its end.
+type Second struct {
+	OfferedCount, CertifiedCount int
+	P99                          time.Duration
+	Height                       uint64
+	// Sender is the state of the honest validator with the most bytes in flight.
+	Sender                                                      dataplane.Statistics
+	UnvalidatedBytes, WaitingBytes, SenderCount, LaggingCount   int
+	DroppedPacketCount, FetchedBatchCount, RetriedTransferCount int
+	// BusyShare is the hosts' mean CPU use.
+	BusyShare float64
+}
+
+func (r *Result) obtainSecond(at time.Duration) *Second {
+	for len(r.Timeline) <= int(at/time.Second) {
+		r.Timeline = append(r.Timeline, Second{})
+	}
+	return &r.Timeline[at/time.Second]
+}
+
+func computeP99(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[int(math.Ceil(0.99*float64(len(values))))-1]
+}
+
+func (s *simulator) summarizeLatencies() {
+	r := &s.result
+	bySecond := make(map[time.Duration][]time.Duration)
+	for _, t := range s.transfers {
+		value, second := unresolved, t.sendTime.Truncate(time.Second)
+		if t.outcomeTime != 0 {
+			value = t.outcomeTime - t.sendTime
+		}
+		r.latencies, bySecond[second] = append(r.latencies, latency{t.Firm, t.sendTime, value}), append(bySecond[second], value)
+	}
+	for second, values := range bySecond {
+		row := r.obtainSecond(second)
+		row.OfferedCount, row.P99 = len(values), computeP99(values)
+	}
+}
+
+// ComputeP99 covers the transfers that were first sent from start until end, of the firms that isIncluded accepts,
+// or of all if it is nil.
+func (r *Result) ComputeP99(start, end time.Duration, isIncluded func(protocol.FirmID) bool) time.Duration {
+	var values []time.Duration
+	for _, l := range r.latencies {
+		if l.sendTime >= start && l.sendTime < end && (isIncluded == nil || isIncluded(l.firm)) {
+			values = append(values, l.value)
+		}
+	}
+	return computeP99(values)
+}
+
+// ComputeDrainTime returns the time from faultEnd to the last outcome of the seconds before end whose p99 exceeds limit.
+func (r *Result) ComputeDrainTime(faultEnd, end, limit time.Duration) (drainTime time.Duration) {
+	for index, row := range r.Timeline[:min(int(end/time.Second), len(r.Timeline))] {
+		if row.P99 > limit {
+			drainTime = max(drainTime, time.Duration(index+1)*time.Second+row.P99-faultEnd)
+		}
+	}
+	return drainTime
+}
+
+// ComputeLongestGap returns the longest time without a block that holds a new transfer, from start until end.
+func (r *Result) ComputeLongestGap(start, end time.Duration) (gap time.Duration) {
+	for _, at := range r.BlockTimes {
+		if at > start && at < end {
+			gap, start = max(gap, at-start), at
+		}
+	}
+	return max(gap, end-start)
+}
+
+// FormatTimeline returns a table with a row for each second. Bytes are in thousands, and times in milliseconds.
+func (r *Result) FormatTimeline() string {
+	var table strings.Builder
+	table.WriteString("second offered certified   p99 height cpu% unvalidated capacity   load   rate  flight quorum  base delivery unlisted senders  waiting lagging  dropped fetched retried\n")
+	for index, row := range r.Timeline {
+		s := &row.Sender
+		fmt.Fprintf(&table, "%6d %7d %9d %5d %6d %4.0f %11d %8.0f %6.0f %6.0f %7d %6d %5d %8.2f %8d %7d %8d %7d %8d %7d %7d\n",
+			index, row.OfferedCount, row.CertifiedCount, row.P99.Milliseconds(), row.Height, 100*row.BusyShare, row.UnvalidatedBytes/1000,
+			s.Capacity/1000, s.Load/1000, s.OwnRate/1000, s.FlightBytes/1000, s.QuorumDelay.Milliseconds(), s.BaseDelay.Milliseconds(), s.DeliveryRatio, s.UnlistedBytes/1000,
+			row.SenderCount, row.WaitingBytes/1000, row.LaggingCount, row.DroppedPacketCount, row.FetchedBatchCount, row.RetriedTransferCount)
+	}
+	return table.String()
+}

@@ -1,0 +1,50 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// AccountPage is some accounts of one firm, in ascending order.
+type AccountPage struct {
+	Accounts []Account
+	// Next is the first account of the following page, if HasMore.
+	Next    protocol.AccountID
+	HasMore bool
+}
+
+// ListAccounts returns up to limit accounts of first's firm, from first on, with their balances after the block at
+// height. registry, which is that of an applied block, gives the accounts and their other fields.
+func (l *Ledger) ListAccounts(current *Registry, first protocol.AccountID, height uint64, limit int) (*AccountPage, error) {
+	firm := current.GetFirm(first.Firm())
+	if firm == nil {
+		return nil, fmt.Errorf("firm %d: %w", first.Firm(), ErrNotFound)
+	}
+	end, err := l.GetCursor(height + 1)
+	if err != nil {
+		return nil, err
+	}
+	page := new(AccountPage)
+	for index := max(registry.CountRangesUpTo(firm.Accounts, first)-1, 0); index < len(firm.Accounts) && !page.HasMore; index++ {
+		accounts := &firm.Accounts[index]
+		for id := max(first, accounts.First); id < accounts.First+protocol.AccountID(accounts.Count); id++ {
+			if len(page.Accounts) == max(limit, 1) {
+				page.Next, page.HasMore = id, true
+				break
+			}
+			page.Accounts = append(page.Accounts, describeAccount(current, id, accounts, accounts.Balance))
+		}
+	}
+	return readHistory(l, func(r *historyReader) (*AccountPage, error) {
+		filled := *page
+		filled.Accounts = slices.Clone(page.Accounts)
+		return &filled, r.fillBalances(filled.Accounts, end)
+	})
+}
+
+func describeAccount(r *Registry, id protocol.AccountID, accounts *protocol.AccountRange, balance protocol.Amount) Account {
+	return Account{ID: id, Currency: accounts.Currency, Balance: balance, CreditLimit: r.GetCreditLimit(id, accounts), IsClosed: r.IsAccountClosed(id)}
+}

@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// requireBatchLimit checks that the child of the head may list expected batches, and no more.
+func (f *fixture) requireBatchLimit(expected int) {
+	f.T.Helper()
+	batches := f.buildSmallBatches(expected + 1)
+	if _, err := f.executeBlock(nil, batches...); !errors.Is(err, ErrInvalidBlock) {
+		f.T.Fatalf("after height %d, %d batches give %v, expected ErrInvalidBlock", f.Head().Header.Height, expected+1, err)
+	}
+	if _, err := f.executeBlock(nil, batches[:expected]...); err != nil {
+		f.T.Fatalf("after height %d, %d batches give %v, expected no error", f.Head().Header.Height, expected, err)
+	}
+}
+
+func TestBlockLimitsRiseWithVersion2(t *testing.T) {
+	f := newFixtureOfVersion(t, protocol.Version1, largeLimits)
+	f.RequireResult(protocol.ResultMalformedOperation, f.BuildGovernance(ledgertest.BuildLimitChange(64<<20, 2000)))
+	f.RequireResult(protocol.ResultSettled, f.BuildDescribedProposal(f.DescribeUpgrade(protocol.Version2), 5))
+	f.CommitUntil(2*ledgertest.EpochRounds - 1)
+	f.requireBatchLimit(1024)
+	before, after := f.GetBlockLimits(2*ledgertest.EpochRounds), f.GetBlockLimits(2*ledgertest.EpochRounds+1)
+	if before.Bytes != 32<<20 || after.Bytes < 2*150_000*500 {
+		t.Errorf("limits are %+v and then %+v, expected 32 MiB and then room for 2 s of 150,000 transfers/s of 500 bytes", before, after)
+	}
+	f.CommitUntil(2 * ledgertest.EpochRounds)
+	f.requireBatchLimit(int(after.BatchCount))
+}
+
+func TestBlockLimitsChangeFromSecondNextEpoch(t *testing.T) {
+	f := newFixture(t, smallLimits)
+	for _, invalid := range []protocol.Action{
+		ledgertest.BuildLimitChange(protocol.LowestBlockBytes-1, 100), ledgertest.BuildLimitChange(protocol.HighestBlockBytes+1, 100),
+		ledgertest.BuildLimitChange(1<<20, protocol.LowestBlockBatchCount-1), ledgertest.BuildLimitChange(1<<20, protocol.HighestBlockBatchCount+1),
+	} {
+		f.RequireResult(protocol.ResultInvalidAction, f.BuildGovernance(invalid))
+	}
+	// Each epoch replaces its own first change, and leaves those of earlier epochs in force.
+	for epoch := uint64(1); epoch <= 6; epoch++ {
+		f.RequireResult(protocol.ResultSettled, f.BuildGovernance(ledgertest.BuildLimitChange(1<<20, 999)))
+		f.RequireResult(protocol.ResultSettled, f.BuildGovernance(ledgertest.BuildLimitChange(1<<20, uint32(100+epoch))))
+		if f.reopen(); epoch >= 3 {
+			f.requireBatchLimit(int(100 + epoch - 2))
+		}
+		f.CommitUntil(f.genesis.Parameters.GetLastHeight(epoch))
+	}
+}

@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store"
+)
+
+// Checkpoints returns the store that peers download from.
+func (l *Ledger) Checkpoints() *statesync.Store { return l.checkpoints }
+
+func (l *Ledger) openCheckpoints(end statesync.LogEnd) (err error) {
+	l.checkpoints, err = statesync.Open(statesync.Config{
+		FileSystem: l.directory.fileSystem, Directory: l.directory.getPath(changesName), Genesis: l.genesis, Network: l.network, Keys: l.index.Keys, End: end,
+	})
+	return err
+}
+
+// checkCheckpointError returns err, and asks for a rebuild if that is damage of what the next checkpoint derives from.
+func (l *Ledger) checkCheckpointError(err error) error {
+	if errors.Is(err, store.ErrDamaged) && !errors.Is(err, ErrIndexDamaged) {
+		return l.reportIndexDamage(err)
+	}
+	return err
+}
+
+func (l *Ledger) startCompactor() error {
+	if err := l.checkpoints.PrepareStates(); err != nil {
+		return l.checkCheckpointError(fmt.Errorf("continue the change log: %w", err))
+	}
+	l.backgroundTasks.Go(func() {
+		if err := l.checkpoints.RunCompactor(l.background); l.background.Err() == nil {
+			_ = l.fail(l.checkCheckpointError(err))
+		}
+	})
+	return nil
+}
+
+// waitForStates is long only after an upgrade, when the first states derive from the whole change log. A validator that runs is
+// then ready for version 3.
+func (l *Ledger) waitForStates(logger *slog.Logger) error {
+	for {
+		ctx, cancel := context.WithTimeout(l.background, rebuildLogInterval)
+		err := l.checkpoints.WaitForStates(ctx)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			return l.checkCheckpointError(err)
+		}
+		logger.Info("checkpoint compaction in progress", "height", l.checkpoints.GetStateHeight(), "stored_height", l.storedHeight)
+	}
+}
+
+// appendChanges follows Store.ReserveAppend.
+func (l *Ledger) appendChanges(head *Head, parent *Registry, executed *Execution) {
+	if err := l.checkpoints.AppendBlock(head, parent, executed); err != nil {
+		_ = l.fail(fmt.Errorf("write the changes of block %d: %w", executed.Height, err))
+	}
+}
+
+// runCheckpointScrub is runScrub for the checkpoints.
+func (l *Ledger) runCheckpointScrub() {
+	for {
+		l.checkpoints.Scrub(func(byteCount int) bool {
+			return l.sleep(time.Duration(scrubBlockBytes+byteCount) * time.Second / time.Duration(l.limits.scrubBytesPerSecond))
+		})
+		if !l.sleep(scrubInterval) {
+			return
+		}
+	}
+}

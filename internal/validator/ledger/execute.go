@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Execute executes a child of parent, or of the head if parent is nil, and changes nothing. parent is the
+// head's execution or descends from the head; otherwise the error is ErrStaleExecution. The other errors
+// are *MissingBatchesError, ErrInvalidBlock, protocol.ErrUnsupportedVersion and storage failures.
+func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest protocol.Manifest) (*Execution, error) {
+	batches, err := l.collectBatches(manifest, l.getChildLimits(parent))
+	if err != nil {
+		return nil, err
+	}
+	executed, _, err := readExactly(l, func(state *headState) (*Execution, error) {
+		return l.executor.Execute(state, parent, timestamp, batches)
+	})
+	return executed, err
+}
+
+func (l *Ledger) prepareBatch(batch *protocol.Batch) *execution.Batch {
+	return l.executor.PrepareBatch(batch, l.findOriginalBlockHash)
+}
+
+// findOriginalBlockHash is a BlockHashFinder. It ignores errors, because execution reads the same data again.
+func (l *Ledger) findOriginalBlockHash(position protocol.Position) (protocol.Hash, bool) {
+	if position.Height > l.Head().Header.Height {
+		return protocol.Hash{}, false
+	}
+	// Execution reads the counters one by one, so this brings the page into memory now.
+	_, _, _ = l.GetReturnedAmount(position)
+	hash, err := l.getState().GetBlockHash(position.Height)
+	return hash, err == nil
+}
+
+// GetAllowances returns the buckets at the head. After a read error, which execution reports, none is exhausted.
+func (l *Ledger) GetAllowances() *Allowances {
+	if cached := l.allowances.Load(); cached != nil && cached.Head == l.Head() {
+		return cached
+	}
+	loaded, _, err := readExactly(l, func(state *headState) (*Allowances, error) { return l.executor.ReadAllowances(state) })
+	if err != nil {
+		return new(Allowances)
+	}
+	l.allowances.Store(loaded)
+	return loaded
+}
+
+// GetBlockLimits returns the limits of the block at height, which is above the head by at most an epoch.
+func (l *Ledger) GetBlockLimits(height uint64) protocol.BlockLimits {
+	return l.Head().Registry.GetBlockLimits(l.genesis.Parameters.GetEpoch(height))
+}
+
+// getChildLimits returns the limits of a child of parent, or of the head if parent is nil.
+func (l *Ledger) getChildLimits(parent *Execution) protocol.BlockLimits {
+	if parent == nil {
+		return l.GetBlockLimits(l.Head().Header.Height + 1)
+	}
+	return parent.Registry.GetBlockLimits(l.genesis.Parameters.GetEpoch(parent.Height + 1))
+}
+
+// GetReturnedAmount returns the sum of the settled returns of the transfer at position, and the head at which it read.
+func (l *Ledger) GetReturnedAmount(position protocol.Position) (protocol.Amount, *Head, error) {
+	stored, head, err := l.findBalance(execution.GetReturnCounter(position))
+	return stored.Amount, head, err
+}

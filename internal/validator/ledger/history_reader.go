@@ -1,0 +1,242 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// Beyond maxHistoryReads at once, a read of history segments fails, so that a slow archive holds bounded resources.
+	maxHistoryReads     = 256
+	historyReadTimeout  = 10 * time.Second
+	slowHistoryReadTime = 100 * time.Millisecond
+	// parallelHistoryReads overlap the round trips of one page.
+	parallelHistoryReads = 16
+)
+
+// historyReader reads rows and postings at one head: from history segments up to the floor, and from the index above it.
+// One goroutine uses it, and a copy serves another.
+type historyReader struct {
+	*headState
+	floorHeight uint64
+	floorCursor Cursor // at which the block after the floor starts
+	readAhead   history.ReadAhead
+	// isLocalOnly makes a read of a history segment fail with ErrArchived.
+	isLocalOnly bool
+	// block is the row of blockHeight, which was read last.
+	blockHeight uint64
+	block       *index.BlockRow
+}
+
+// readHistory returns the result of read. It repeats a call that fails while the floor rises, which releases local data.
+func readHistory[Result any](l *Ledger, read func(*historyReader) (Result, error)) (result Result, err error) {
+	for {
+		floorHeight, r := l.getFloor(), &historyReader{headState: l.getState()}
+		if r.floorHeight = min(floorHeight, r.Height); r.floorHeight > 0 {
+			if _, err := r.readBlockRow(r.floorHeight); err != nil {
+				return result, err
+			}
+			r.floorCursor = index.NewCursor(r.block.EndRow, execution.SideDebit)
+		}
+		if result, err = read(r); err == nil || errors.Is(err, ErrHistoryUnavailable) || l.getFloor() == floorHeight {
+			return result, err
+		}
+	}
+}
+
+// HandleSlowArchiveReads has handle called for each read that waits long for the archive, and its result after that read.
+func (l *Ledger) HandleSlowArchiveReads(handle func() (finish func())) {
+	l.archiver.slowReadHandler.Store(&handle)
+}
+
+// readSegments returns the result of read, whose errors become ErrHistoryUnavailable.
+func readSegments[Result any](l *Ledger, read func(context.Context, *history.History) (Result, error)) (result Result, err error) {
+	defer l.archiver.readCount.Add(-1)
+	if l.archiver.readCount.Add(1) > maxHistoryReads {
+		return result, fmt.Errorf("%w: %d reads wait for it", ErrHistoryUnavailable, maxHistoryReads)
+	}
+	ctx, cancel := context.WithTimeout(l.background, historyReadTimeout)
+	defer cancel()
+	if handle := l.archiver.slowReadHandler.Load(); handle != nil {
+		defer time.AfterFunc(slowHistoryReadTime, func() { context.AfterFunc(ctx, (*handle)()) }).Stop()
+	}
+	if result, err = read(ctx, l.archiver.history); err != nil {
+		return result, fmt.Errorf("%w: %w", ErrHistoryUnavailable, err)
+	}
+	return result, nil
+}
+
+func (r *historyReader) readBlockRow(height uint64) (row *index.BlockRow, err error) {
+	if height != r.blockHeight {
+		if row, err = r.ledger.index.ReadBlockRow(height); err != nil {
+			return nil, err
+		}
+		r.blockHeight, r.block = height, row
+	}
+	return r.block, nil
+}
+
+func (r *historyReader) readTimestamp(height uint64) (protocol.Time, error) {
+	if height == r.Height {
+		return r.head.Header.Timestamp, nil
+	}
+	row, err := r.readBlockRow(height)
+	if err != nil {
+		return 0, err
+	}
+	return row.Timestamp, nil
+}
+
+// findArchivedHeight returns the height of the block that has a row below the floor, and leaves its row in r.block.
+func (r *historyReader) findArchivedHeight(rowNumber uint64) (height uint64, err error) {
+	if r.isLocalOnly {
+		return 0, ErrArchived
+	}
+	if r.block.FirstRow <= rowNumber && rowNumber < r.block.EndRow {
+		return r.blockHeight, nil
+	}
+	height = 1 + uint64(sort.Search(int(r.floorHeight), func(blockCount int) bool {
+		row, readErr := r.readBlockRow(uint64(blockCount) + 1)
+		err = errors.Join(err, readErr)
+		return readErr != nil || row.EndRow > rowNumber
+	}))
+	if err == nil {
+		_, err = r.readBlockRow(height)
+	}
+	return height, err
+}
+
+// readRows returns the entry rows from firstRow to before endRow. Those below the floor have relative addresses.
+func (r *historyReader) readRows(firstRow, endRow uint64) (rows []execution.EntryRow, err error) {
+	for firstRow < min(endRow, r.floorCursor.GetRowNumber()) {
+		height, err := r.findArchivedHeight(firstRow)
+		if err != nil {
+			return nil, err
+		}
+		archived, err := readSegments(r.ledger, func(ctx context.Context, segments *history.History) ([]execution.Row, error) {
+			return segments.ReadRows(ctx, height, int(firstRow-r.block.FirstRow), int(min(endRow, r.block.EndRow)-r.block.FirstRow), r.readAhead)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range archived {
+			row.Content.Address += getRelativeAddress(int(row.BatchIndex)) + store.RecordHeaderBytes
+			rows = append(rows, row.EntryRow)
+		}
+		firstRow += uint64(len(archived))
+	}
+	if firstRow >= endRow {
+		return rows, nil
+	}
+	local, err := r.ledger.index.ReadEntryRows(firstRow, endRow)
+	if rows == nil {
+		return local, err
+	}
+	return append(rows, local...), err
+}
+
+func (r *historyReader) readRow(rowNumber uint64) (*execution.EntryRow, error) {
+	rows, err := r.readRows(rowNumber, rowNumber+1)
+	if err != nil {
+		return nil, err
+	}
+	return &rows[0], nil
+}
+
+// visitFirmRows is that of the index, for the rows of one block.
+func (r *historyReader) visitFirmRows(firm protocol.FirmID, start, last Cursor, visit func(Cursor, *execution.EntryRow) bool) error {
+	if last >= r.floorCursor {
+		return r.ledger.index.VisitFirmRows(firm, max(start, r.floorCursor), last, visit)
+	}
+	height, err := r.findArchivedHeight(last.GetRowNumber())
+	if err != nil {
+		return fmt.Errorf("find block %d: %w", height, err)
+	}
+	// The firm's movements in an earlier block have their own posting, and that block's segment may not be needed.
+	start = max(start, index.NewCursor(r.block.FirstRow, execution.SideDebit))
+	rows, err := r.readRows(start.GetRowNumber(), last.GetRowNumber()+1)
+	for cursor := start; cursor <= last && err == nil; cursor++ {
+		row := &rows[cursor.GetRowNumber()-start.GetRowNumber()]
+		if row.Firms[cursor.GetSide()] == firm && row.HasMovement(cursor.GetSide()) && !visit(cursor, row) {
+			break
+		}
+	}
+	return err
+}
+
+// listArchivedCursors is History.ListCursors for those cursors from start to before end that are below the floor.
+func (r *historyReader) listArchivedCursors(key protocol.AccountID, start, end Cursor, limit int, isDescending bool) (_ []Cursor, err error) {
+	cursors := history.Range{Start: start, End: min(end, r.floorCursor), FloorHeight: r.floorHeight}
+	if cursors.Start >= cursors.End {
+		return nil, nil
+	}
+	if cursors.FirstHeight, err = r.findArchivedHeight(start.GetRowNumber()); err != nil {
+		return nil, err
+	}
+	if cursors.LastHeight, err = r.findArchivedHeight((cursors.End - 1).GetRowNumber()); err != nil {
+		return nil, err
+	}
+	return readSegments(r.ledger, func(ctx context.Context, segments *history.History) ([]Cursor, error) {
+		return segments.ListCursors(ctx, key, cursors, limit, isDescending)
+	})
+}
+
+// listCursors returns the first limit postings of key from start to before end.
+func (r *historyReader) listCursors(key protocol.AccountID, start, end Cursor, limit int) ([]Cursor, error) {
+	cursors, err := r.listArchivedCursors(key, start, end, limit, false)
+	if err != nil || len(cursors) == limit {
+		return cursors, err
+	}
+	local, err := r.ListCursors(key, max(start, r.floorCursor), end, limit-len(cursors))
+	return append(cursors, local...), err
+}
+
+// readEach calls read for each index below count. If first, the lowest cursor that they need, is below the floor, the calls
+// overlap, each with its own reader.
+func (r *historyReader) readEach(count int, first Cursor, read func(r *historyReader, index int) error) error {
+	if first >= r.floorCursor {
+		for index := range count {
+			if err := read(r, index); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	reads, ctx := errgroup.WithContext(r.ledger.background)
+	reads.SetLimit(parallelHistoryReads)
+	for index := range count {
+		reads.Go(func() error {
+			if ctx.Err() != nil {
+				return ErrClosed
+			}
+			own := *r
+			own.readAhead = history.RandomAccess
+			return read(&own, index)
+		})
+	}
+	return reads.Wait()
+}
+
+// readArchivedBatch returns the encoding of a batch of a block up to the floor.
+func (r *historyReader) readArchivedBatch(height uint64, batchIndex int) ([]byte, error) {
+	return readSegments(r.ledger, func(ctx context.Context, segments *history.History) ([]byte, error) {
+		return segments.ReadBatch(ctx, height, batchIndex, r.readAhead)
+	})
+}
+
+func (r *historyReader) readArchivedManifest(height uint64) (protocol.Manifest, error) {
+	return readSegments(r.ledger, func(ctx context.Context, segments *history.History) (protocol.Manifest, error) {
+		return segments.ReadManifest(ctx, height)
+	})
+}

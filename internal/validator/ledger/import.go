@@ -1,0 +1,199 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// An import writes runs of as many times limits.flushRows, which leaves fewer to merge.
+const (
+	importRowFactor = 4
+	importKeyFactor = 16 // also for balances
+)
+
+// ImportCheckpoint opens a data directory, moves its head to the checkpoint of remote, and closes it. After
+// statesync.ErrDownloadFailed the head is at its old height, or at an earlier checkpoint than that one.
+func ImportCheckpoint(ctx context.Context, fileSystem vfs.FS, path string, genesis *protocol.Genesis, logger *slog.Logger, remote statesync.Remote) error {
+	return importWithLimits(ctx, fileSystem, path, genesis, newDefaultLimits(), logger, remote)
+}
+
+func importWithLimits(ctx context.Context, fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger, remote statesync.Remote) error {
+	limits.scrubBytesPerSecond = 0
+	l, err := openWithLimits(fileSystem, path, genesis, limits, Options{Logger: logger, importRemote: func(checkpoints *statesync.Store, target statesync.Index) error {
+		return checkpoints.ImportRemote(ctx, target, remote)
+	}})
+	if err != nil {
+		return err
+	}
+	l.indexWriter.Wait()
+	return errors.Join(l.Err(), l.Close())
+}
+
+// importer is the ledger as a statesync.Index, at Open.
+type importer struct {
+	*Ledger
+	orphans  *orphanCandidates
+	progress *rebuildLog
+	// scanStart is as in restartPoint.
+	scanStart         store.Address
+	nextSnapshotEpoch uint64
+	// hasUnlistedRuns means that the index was flushed since the last restart point.
+	hasUnlistedRuns bool
+	// summaryHeight is that of the last block without rows.
+	summaryHeight   uint64
+	indexedKeyCount uint64
+	balances        []sortedruns.Record
+}
+
+// importCheckpoints moves the head to the highest certified checkpoint. It executes nothing.
+func (l *Ledger) importCheckpoints(options Options, scanStart store.Address, orphans *orphanCandidates, progress *rebuildLog) error {
+	m := &importer{Ledger: l, orphans: orphans, progress: progress, scanStart: scanStart, nextSnapshotEpoch: l.head.Registry.NextSnapshotEpoch}
+	err := l.checkpoints.ImportStored(l.background, m)
+	if err == nil && options.importRemote != nil {
+		err = options.importRemote(l.checkpoints, m)
+	}
+	return l.checkCheckpointError(err)
+}
+
+func (m *importer) StartImport(checkpointHeight uint64) {
+	m.indexWriter.Wait()
+	m.progress.logImportStart(checkpointHeight)
+}
+
+func (m *importer) GetHasher() *execution.Hasher { return &m.executor.Hasher }
+
+func (m *importer) CheckSummary(summary *statesync.Summary) error {
+	row, err := m.index.ReadBlockRow(summary.Height)
+	if err == nil && (row.Hash != summary.Hash || row.EndRow-row.FirstRow != uint64(summary.RowCount)) {
+		return fmt.Errorf("the row of block %d: %w", summary.Height, changelog.ErrDiverged)
+	}
+	return err
+}
+
+// findStoredBlock returns the log's record of a certified block, or nil.
+func (m *importer) findStoredBlock(height uint64, hash protocol.Hash) (*blockRecord, store.Address, error) {
+	address := m.unapplied.getAddress(height)
+	if address == 0 {
+		return nil, 0, nil
+	}
+	record, err := m.readBlockRecordAt(height, address)
+	if err != nil {
+		return nil, 0, ignoreDamage(err)
+	}
+	if storedHash := record.Header.Hash(m.network); storedHash != hash {
+		return nil, 0, fmt.Errorf("the log has block %s, but the certified checkpoint has block %s", storedHash, hash)
+	}
+	m.orphans.removeBatches(record)
+	m.scanStart, m.highestBatchAddress = max(m.scanStart, address), slices.Max(append([]store.Address{m.highestBatchAddress}, record.batchAddresses...))
+	return record, address, nil
+}
+
+// addSnapshot stores the snapshot that the block at height fixed, unless that is nil.
+func (m *importer) addSnapshot(height uint64, snapshot *protocol.Snapshot) error {
+	if m.progress.logProgress(); snapshot == nil {
+		return nil
+	}
+	m.nextSnapshotEpoch = m.genesis.Parameters.GetEpoch(height) + 2
+	return m.index.WriteSnapshot(m.nextSnapshotEpoch, snapshot)
+}
+
+func (m *importer) AddSummary(summary *statesync.Summary) error {
+	_, address, err := m.findStoredBlock(summary.Height, summary.Hash)
+	if err := errors.Join(err, m.addSnapshot(summary.Height, summary.NextSnapshot)); err != nil {
+		return err
+	}
+	row := index.BlockRow{Hash: summary.Hash, Address: address, Timestamp: summary.Timestamp, RowsHash: summary.RowsHash, NextSnapshotEpoch: m.nextSnapshotEpoch}
+	view, err := m.view.AddSummary(row, uint64(summary.RowCount))
+	if err == nil {
+		m.view, m.summaryHeight = view, summary.Height
+	}
+	return err
+}
+
+func (m *importer) IndexKeys(ctx context.Context, endRow uint64) error {
+	m.progress.logProgress()
+	if endRow = min(endRow, m.view.RowCount); endRow < m.indexedKeyCount+importKeyFactor*m.limits.flushRows {
+		return m.Err()
+	}
+	m.indexedKeyCount = endRow
+	m.indexWriter.Wait()
+	return m.index.IndexKeys(ctx, endRow)
+}
+
+func (m *importer) AddRecord(record *statesync.Record, executed *Execution) error {
+	stored, address, err := m.findStoredBlock(record.Height, record.Hash)
+	if err := errors.Join(err, m.addSnapshot(record.Height, record.NextSnapshot)); err != nil {
+		return err
+	}
+	if stored == nil {
+		m.missing.addHeight(record.Height)
+		stored = &blockRecord{batchAddresses: listRelativeAddresses(record.BatchCount)}
+	}
+	view, err := m.view.AddBlock(index.BlockRow{Hash: record.Hash, Address: address, NextSnapshotEpoch: m.nextSnapshotEpoch}, stored.batchAddresses, executed)
+	if err != nil {
+		return err
+	}
+	if m.view = view; view.RowCount-m.flushedView.RowCount >= importRowFactor*m.limits.flushRows {
+		m.startFlush()
+	}
+	return m.Err()
+}
+
+func (m *importer) startFlush() {
+	view := m.view
+	m.startIndexWrite(func() error { return view.Flush(m.background) })
+	m.hasUnlistedRuns = true
+}
+
+func (m *importer) AddBalances(balances []statesync.Balance) error {
+	// A run has each account once, and a table that is downloaded again starts with its lowest account.
+	if count := len(m.balances); count > 0 && uint64(balances[0].Account) <= m.balances[count-1].Key {
+		m.balances = nil
+	}
+	for _, balance := range balances {
+		m.balances = append(m.balances, sortedruns.Record{Key: uint64(balance.Account), Value: uint64(balance.Amount)})
+	}
+	if m.progress.logProgress(); uint64(len(m.balances)) >= importKeyFactor*m.limits.flushRows {
+		m.startBalanceWrite()
+	}
+	return m.Err()
+}
+
+// startBalanceWrite adds a run that is newer than those of all added blocks.
+func (m *importer) startBalanceWrite() {
+	if m.flushedView != m.view {
+		m.startFlush()
+	}
+	balances := m.balances
+	m.balances = nil
+	m.startIndexWrite(func() error { return m.index.AddBalances(balances) })
+}
+
+func (m *importer) SetHead(header *protocol.Header, newRegistry *Registry, mustPersist bool) error {
+	if len(m.balances) > 0 {
+		m.startBalanceWrite()
+	}
+	if err := m.raiseFloor(m.summaryHeight); err != nil {
+		return err
+	}
+	m.head = &Head{Header: *header, Hash: header.Hash(m.network), Registry: cmp.Or(newRegistry, m.head.Registry)}
+	m.storedHeight = max(m.storedHeight, header.Height)
+	if mustPersist || m.hasUnlistedRuns {
+		m.startRestartPoint(m.scanStart)
+		m.hasUnlistedRuns = false
+	}
+	return m.Err()
+}

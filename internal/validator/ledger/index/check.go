@@ -1,0 +1,70 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/idindex"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// CheckLookups reports damage unless the runs have the IDs and balances of rows, which are the certified rows of the block at
+// height and start at firstRow. It skips what a block in memory hides.
+func (v *View) CheckLookups(height, firstRow uint64, rows []execution.Row) error {
+	x, layers := v.index, v.listUnflushedLayers()
+	if len(layers) > 0 && height >= layers[len(layers)-1].height {
+		return nil
+	}
+	keys, hashes := make([]protocol.TransferKey, len(rows)), make([]uint64, len(rows))
+	for index := range rows {
+		keys[index] = GetRowKey(&rows[index].EntryRow)
+		hashes[index] = x.HashTransferKey(keys[index])
+	}
+	found, err := v.FindRows(keys, hashes)
+	for index := 0; index < len(rows) && err == nil; index++ {
+		row, rowNumber := &rows[index], firstRow+uint64(index)
+		if row.HasKey() && found[index] != rowNumber || !row.HasKey() && found[index] != idindex.NoRow {
+			return x.reportDivergence(fmt.Errorf("the ID index lacks %s", row.ID))
+		}
+		for side, account := range row.Accounts {
+			if row.HasMovement(side) && !v.overlay[:len(layers)].FindBalance(x.HashAccount(account), account, execution.StoredBalance{}).Exists {
+				err = errors.Join(err, x.checkStoredBalance(account, row.Balances[side], NewCursor(rowNumber, side)))
+			}
+		}
+	}
+	return err
+}
+
+// CheckBalance reports damage unless the runs have the balance that account had after the rows before endRow, or that of a later
+// movement. It skips what a block in memory hides, and a different balance whose later postings may be released.
+func (v *View) CheckBalance(account protocol.AccountID, expected protocol.Amount, endRow uint64) error {
+	if v.overlay[:len(v.listUnflushedLayers())].FindBalance(v.index.HashAccount(account), account, execution.StoredBalance{}).Exists {
+		return nil
+	}
+	if err := v.index.checkStoredBalance(account, expected, NewCursor(endRow-1, execution.SideCredit)); !errors.Is(err, ErrReleased) {
+		return err
+	}
+	return nil
+}
+
+func (x *Index) reportDivergence(cause error) error {
+	return x.ReportDamage(fmt.Errorf("%w: stored state differs from the certified one: %w", store.ErrDamaged, cause))
+}
+
+// checkStoredBalance checks that account has the balance that the movement at cursor left, or a later movement.
+func (x *Index) checkStoredBalance(account protocol.AccountID, expected protocol.Amount, cursor Cursor) error {
+	hash := x.HashAccount(account)
+	stored, err := x.findStoredBalance(hash)
+	if err != nil || stored == (execution.StoredBalance{Amount: expected, Exists: true}) {
+		return err
+	}
+	// Flush adds postings before balances, so this read finds the movement of any balance that the first one found.
+	later, err := x.postings.ListValues(hash, uint64(cursor)+1, math.MaxUint64, 1)
+	if err := x.checkHistoryRead(cursor+1, err); err != nil || len(later) > 0 {
+		return err
+	}
+	return x.reportDivergence(fmt.Errorf("account %s has balance %d, expected %d", account, stored.Amount, expected))
+}

@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// MaxPageMovements bounds the limit of a page.
+const MaxPageMovements = 10_000
+
+func (r *historyReader) buildMovement(cursor Cursor, row *execution.EntryRow) (Movement, error) {
+	timestamp, err := r.readTimestamp(row.Height)
+	if err != nil {
+		return Movement{}, err
+	}
+	movement := Movement{Cursor: cursor, Position: row.GetPosition(), Timestamp: timestamp, Balance: row.Balances[cursor.GetSide()]}
+	if !row.IsPayment() {
+		movement.Account, movement.Amount = row.GetAdjustment()
+		movement.Currency = r.head.Registry.FindAccountRange(movement.Account).Currency
+		if row.Content.Length == 0 {
+			return movement, nil
+		}
+		agentRow, err := r.readRow(cursor.GetRowNumber() - 1)
+		if err != nil {
+			return Movement{}, err
+		}
+		movement.AgentFirm, movement.AgentTransfer = agentRow.GetKey().Firm, new(protocol.Transfer)
+		return movement, r.readTransfer(row, movement.AgentTransfer)
+	}
+	transfer := new(protocol.Transfer)
+	if err := r.readTransfer(row, transfer); err != nil {
+		return Movement{}, err
+	}
+	movement.Transfer, movement.Currency = transfer, transfer.Currency
+	movement.Account, movement.Amount = transfer.Debit, -transfer.Amount
+	if cursor.GetSide() == execution.SideCredit {
+		movement.Account, movement.Amount = transfer.Credit, transfer.Amount
+	}
+	return movement, nil
+}
+
+// ReadFeed returns up to limit movements of firm's accounts whose cursor is at least start. Rejected
+// transfers move nothing, and are in no feed.
+func (l *Ledger) ReadFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
+	limit = min(max(limit, 1), MaxPageMovements)
+	return readHistory(l, func(r *historyReader) (*MovementPage, error) { return r.readFeed(firm, start, limit) })
+}
+
+func (r *historyReader) readFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
+	var cursors []Cursor
+	var rows []*execution.EntryRow
+	r.readAhead = history.SequentialAccess
+	// A chunk usually has many movements, so a few postings at a time keep a page from reading segments that it does not need.
+	for next, chunkCount := start, 4; len(cursors) <= limit; chunkCount *= 2 {
+		chunkEnds, err := r.listCursors(index.GetFeedKey(firm), next, r.GetEndCursor(), chunkCount)
+		for position := 0; position < len(chunkEnds) && len(cursors) <= limit && err == nil; position++ {
+			lastRow := chunkEnds[position].GetRowNumber()
+			chunkStart := max(next, index.NewCursor(lastRow-lastRow%index.FeedChunkRows, execution.SideDebit))
+			next, err = chunkEnds[position]+1, r.visitFirmRows(firm, chunkStart, chunkEnds[position], func(cursor Cursor, row *execution.EntryRow) bool {
+				cursors, rows = append(cursors, cursor), append(rows, row)
+				return len(cursors) <= limit
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(chunkEnds) < chunkCount {
+			break
+		}
+	}
+	page := r.startPage(cursors, max(start, r.GetEndCursor()), limit)
+	return &page, r.readEach(len(page.Movements), start, func(r *historyReader, index int) (err error) {
+		page.Movements[index], err = r.buildMovement(cursors[index], rows[index])
+		return err
+	})
+}
+
+// startPage returns a page with an empty movement for each of the first limit cursors. next follows all of them.
+func (r *historyReader) startPage(cursors []Cursor, next Cursor, limit int) MovementPage {
+	page := MovementPage{Next: next, Head: r.head, Movements: make([]Movement, min(len(cursors), limit))}
+	if len(cursors) > limit {
+		page.Next, page.HasMore = cursors[limit], true
+	}
+	return page
+}
+
+func (r *historyReader) readMovement(cursor Cursor) (Movement, error) {
+	row, err := r.readRow(cursor.GetRowNumber())
+	if err != nil {
+		return Movement{}, err
+	}
+	return r.buildMovement(cursor, row)
+}
+
+func (r *historyReader) readAccountPage(account protocol.AccountID, start, end Cursor, limit int) (MovementPage, error) {
+	cursors, err := r.listCursors(account, start, end, limit+1)
+	if err != nil {
+		return MovementPage{}, err
+	}
+	page := r.startPage(cursors, max(start, end), limit)
+	return page, r.readEach(len(page.Movements), start, func(r *historyReader, index int) (err error) {
+		page.Movements[index], err = r.readMovement(cursors[index])
+		return err
+	})
+}
+
+// ReadStatement returns one page of a statement. An unknown account, or a ToHeight above the head, gives ErrNotFound.
+func (l *Ledger) ReadStatement(query StatementQuery) (*Statement, error) {
+	return readHistory(l, func(reader *historyReader) (*Statement, error) { return reader.readStatement(query) })
+}
+
+func (r *historyReader) readStatement(query StatementQuery) (*Statement, error) {
+	accounts := r.head.Registry.FindAccountRange(query.Account)
+	switch {
+	case accounts == nil:
+		return nil, fmt.Errorf("account %s: %w", query.Account, ErrNotFound)
+	case query.ToHeight > r.head.Header.Height:
+		return nil, fmt.Errorf("block %d: %w", query.ToHeight, ErrNotFound)
+	case query.FromHeight > query.ToHeight+1:
+		return nil, fmt.Errorf("statement starts at height %d, after its end at height %d", query.FromHeight, query.ToHeight)
+	}
+	start, err := r.ledger.GetCursor(query.FromHeight)
+	if err != nil {
+		return nil, err
+	}
+	end, err := r.ledger.GetCursor(query.ToHeight + 1)
+	if err != nil {
+		return nil, err
+	}
+	statement := &Statement{Currency: accounts.Currency}
+	if statement.OpeningBalance, err = r.readBalanceBefore(query.Account, accounts, start); err != nil {
+		return nil, err
+	}
+	if statement.ClosingBalance, err = r.readBalanceBefore(query.Account, accounts, end); err != nil {
+		return nil, err
+	}
+	if statement.MovementPage, err = r.readAccountPage(query.Account, max(start, query.Start), end, min(max(query.Limit, 1), MaxPageMovements)); err != nil {
+		return nil, err
+	}
+	return statement, nil
+}

@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func TestCachedProofEqualsAnUncachedOne(t *testing.T) {
+	f := newFixture(t, largeLimits)
+	var transfers []protocol.Transfer
+	for range 5 {
+		transfers = append(transfers, f.NewTransfer(ledgertest.NewAccount(0, 0), ledgertest.NewAccount(1, 0), 1))
+	}
+	f.CommitTransactions(f.BuildPayment(transfers...))
+	getProof := func(index int) *protocol.EntryProof {
+		return require.Value(f.GetEntryProof(protocol.TransferKey{ID: transfers[index].ID}))
+	}
+	expected := getProof(3)
+	f.reopen()
+	if f.HasCachedProofs(expected.Position.Height) {
+		t.Error("a tree is cached before any proof")
+	}
+	if getProof(0); !f.HasCachedProofs(expected.Position.Height) {
+		t.Error("no tree is cached after a proof")
+	}
+	if actual := getProof(3); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("proof is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestEntryTreeCacheIsBounded(t *testing.T) {
+	for entryCount, expectedTreeCount := range map[int]int{1: maxCachedTrees, maxCachedTreeEntries / 3: 3, maxCachedTreeEntries + 1: 1} {
+		var cache entryTreeCache
+		salts := make([]protocol.Hash, entryCount)
+		for index := range uint64(100) {
+			cache.add(&entryTree{height: index / 2, salts: salts})
+		}
+		if len(cache.trees) != expectedTreeCount || cache.find(50-uint64(expectedTreeCount)) == nil {
+			t.Errorf("the cache has %d trees of %d entries, expected the latest %d", len(cache.trees), entryCount, expectedTreeCount)
+		}
+	}
+}

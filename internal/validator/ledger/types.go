@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// VoteState is what the data directory knows of this validator's votes.
+type VoteState struct {
+	// Record is the argument of the last SaveVoteRecord, or nil.
+	Record []byte
+	// IsEmpty reports that votes may have been lost: Open created the directory, or found the vote
+	// record damaged. It holds across restarts until the next SaveVoteRecord, so the saved record must
+	// itself remember an unfinished recovery.
+	IsEmpty bool
+}
+
+// Account is the state of an account.
+type Account struct {
+	ID          protocol.AccountID
+	Currency    protocol.Currency
+	Balance     protocol.Amount
+	CreditLimit protocol.Amount
+	IsClosed    bool
+}
+
+// Entry is a certified transfer or operation. Exactly one of Transfer and Operation is set.
+type Entry struct {
+	Outcome
+	Timestamp protocol.Time // of its block
+	Transfer  *protocol.Transfer
+	Operation *protocol.Operation
+}
+
+// Cursor orders movements. It is the same on every validator, and is not consecutive.
+type Cursor = index.Cursor
+
+// Movement is one debit or credit of one account, from a settled transfer, a settlement agent or governance.
+// It holds nothing that the account's firm may not see.
+type Movement struct {
+	Cursor    Cursor
+	Position  protocol.Position
+	Timestamp protocol.Time
+	Account   protocol.AccountID
+	Currency  protocol.Currency
+	Amount    protocol.Amount // negative for a debit
+	Balance   protocol.Amount // of Account, after this movement
+	// Transfer is nil for funding and defunding. Its ID belongs to the firm of Transfer.Debit.
+	Transfer *protocol.Transfer
+	// AgentTransfer is the funding or defunding of a settlement agent. Its ID belongs to AgentFirm.
+	AgentTransfer *protocol.Transfer
+	AgentFirm     protocol.FirmID
+}
+
+// MovementPage is a part of a feed or statement, in ascending cursor order.
+type MovementPage struct {
+	Movements []Movement
+	// Next is the cursor at which the following page starts.
+	Next Cursor
+	// HasMore is false if the page reaches the end of the statement, or the head.
+	HasMore bool
+	// Head is the head at which the page was read.
+	Head *Head
+}
+
+// StatementQuery selects the movements of Account in blocks FromHeight to ToHeight, inclusive.
+type StatementQuery struct {
+	Account    protocol.AccountID
+	FromHeight uint64
+	ToHeight   uint64 // at most the head's height; FromHeight-1 gives an empty statement
+	Start      Cursor // 0, or Next of the previous page
+	Limit      int    // of movements in the page
+}
+
+// Statement is one page of an account statement. The balances cover the whole statement.
+type Statement struct {
+	Currency       protocol.Currency
+	OpeningBalance protocol.Amount // before block FromHeight
+	ClosingBalance protocol.Amount // after block ToHeight
+	MovementPage
+}
+
+// Statistics are gauges and counters for metrics. Counters start at Open.
+type Statistics struct {
+	PendingBatchCount int
+	PendingBatchBytes int
+	DamagedCount      int
+	// ResultCounts counts the entries committed, by result.
+	ResultCounts map[protocol.Result]uint64
+}

@@ -1,0 +1,257 @@
+// Package mempool runs a dataplane.Core in a validator: it gives the core its clock, messages and workers, and
+// performs its actions on the transport, the fetcher and the ledger.
+package mempool
+
+import (
+	"context"
+	"crypto/ed25519"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
+	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// ErrClosed reports a call after Close.
+var ErrClosed = errors.New("mempool is closed")
+
+// Config configures a Pool. The Pool owns the Data channel of Messenger, and serves catchup.KindBatch.
+type Config struct {
+	Messenger transport.Messenger
+	Fetcher   *catchup.Fetcher
+	Ledger    *ledger.Ledger
+	// GetLag returns the number of blocks that are proven to be certified above the head.
+	GetLag func() uint64
+	// GetLinkRate returns the rate at which Messenger sends, in bytes a second.
+	GetLinkRate func() int
+	Logger      *slog.Logger
+}
+
+// Identity is this node's part in a snapshot.
+type Identity struct {
+	ID         protocol.ValidatorID
+	SigningKey ed25519.PrivateKey
+}
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	config    Config
+	network   protocol.Network
+	hashSeed  maphash.Seed
+	startTime time.Time
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// jobs never blocks, because the core starts no more jobs than its capacity.
+	jobs chan dataplane.Action
+	// gatherTurn holds the arrival time of the latest job, unless a worker is in takeJobs.
+	gatherTurn  chan time.Time
+	identity    atomic.Pointer[Identity]
+	deliveryErr atomic.Pointer[error]
+	registries  atomic.Pointer[recentRegistries]
+
+	// decoder and received belong to the transport's receive goroutine.
+	decoder  dataplane.Decoder
+	received dataplane.MessageReceived
+	inbox    chan dataplane.MessageReceived
+
+	mutex sync.Mutex
+	core  *dataplane.Core
+	timer *time.Timer
+	// timerDeadline is that of timer, by the core's clock.
+	timerDeadline time.Duration
+	sendBuffer    []byte
+	fetches       map[protocol.Hash]*fetch
+	waiters       map[protocol.Hash][]chan<- dataplane.BatchResolved
+	refusedCount  uint64
+	// acceptedUse has each bucket as of the latest submission that was accepted here.
+	acceptedUse map[ledger.AllowanceKey]ledger.AllowanceState
+}
+
+// New starts a Pool with the ledger's pending batches. It spreads nothing until SetValidators.
+func New(config Config) *Pool {
+	workerCount := runtime.GOMAXPROCS(0)
+	p := &Pool{
+		config: config, network: config.Ledger.Network(), hashSeed: maphash.MakeSeed(), startTime: time.Now(),
+		jobs: make(chan dataplane.Action, workerCount*jobsPerWorker), timer: time.NewTimer(0),
+		fetches: make(map[protocol.Hash]*fetch), waiters: make(map[protocol.Hash][]chan<- dataplane.BatchResolved), inbox: make(chan dataplane.MessageReceived, inboxLength),
+		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState),
+	}
+	p.gatherTurn = make(chan time.Time, 1)
+	p.gatherTurn <- time.Time{}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.decoder.ParseTransaction = p.parseForwardedTransaction
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // Read never fails.
+	coreConfig := dataplane.Config{
+		OpenCodeword: p.openCodeword, RoundInterval: p.getRoundInterval(), WorkerCount: cap(p.jobs),
+		// No validator sends a batch each microsecond, so this keeps sequence numbers increasing across restarts.
+		FirstSequence: uint64(p.startTime.UnixMicro()),
+		Head:          p.describeBlock(&protocol.Block{Header: config.Ledger.Head().Header}),
+		Random:        rand.New(rand.NewChaCha8(seed)),
+	}
+	for _, batch := range config.Ledger.ListPendingBatches() {
+		coreConfig.Batches = append(coreConfig.Batches, p.describeBatch(batch))
+	}
+	p.core = dataplane.New(coreConfig, 0)
+	p.deliveryErr.Store(new(error))
+	p.recordRegistry()
+	config.Fetcher.Serve(catchup.KindBatch, p.serveBatch)
+	config.Messenger.Handle(transport.Data, p.receiveMessage)
+	p.goroutines.Go(p.runTimer)
+	p.goroutines.Go(p.runInbox)
+	for range workerCount {
+		p.goroutines.Go(p.runWorker)
+	}
+	return p
+}
+
+// Close stops the Pool and abandons its uncertified submissions. It must be called once.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	p.cancel()
+	p.mutex.Unlock()
+	p.goroutines.Wait()
+}
+
+func (p *Pool) getRoundInterval() time.Duration {
+	return time.Duration(p.config.Ledger.Genesis().Parameters.RoundIntervalMillis) * time.Millisecond
+}
+
+func (p *Pool) readClock() time.Duration { return time.Since(p.startTime) }
+
+// SetValidators sets the snapshot of the current epoch. identity is nil for a node that is not in it.
+func (p *Pool) SetValidators(snapshot *protocol.Snapshot, identity *Identity) {
+	event := dataplane.ValidatorsChanged{Snapshot: snapshot}
+	if identity != nil {
+		p.identity.Store(identity)
+		event.Self, event.IsMember = identity.ID, true
+	}
+	p.postEvent(event)
+}
+
+// OnCommit releases the batches of block. The caller calls it for every block, in order, after the ledger has
+// committed it; that includes the blocks of a catch-up.
+func (p *Pool) OnCommit(block *protocol.Block) {
+	p.recordRegistry()
+	p.postEvent(dataplane.LagChanged{BlockCount: p.config.GetLag()})
+	p.postEvent(p.describeBlock(block))
+}
+
+func (p *Pool) describeBlock(block *protocol.Block) dataplane.BlockApplied {
+	// A proposal on a parent that is only prepared is two blocks above the head.
+	next, second := p.config.Ledger.GetBlockLimits(block.Header.Height+1), p.config.Ledger.GetBlockLimits(block.Header.Height+2)
+	return dataplane.BlockApplied{
+		Height: block.Header.Height, Timestamp: block.Header.Timestamp, Proposer: block.Header.Proposer, Manifest: block.Manifest,
+		AllowsElectedBatchers: !p.config.Ledger.Head().Registry.Version.Rules().MakesProposersBatchers,
+		NextLimits:            dataplane.BlockLimits{ByteCount: int(min(next.Bytes, second.Bytes)), BatchCount: int(min(next.BatchCount, second.BatchCount))},
+	}
+}
+
+// Statistics are those of the core, and the submissions that were refused.
+type Statistics struct {
+	dataplane.Statistics
+	RefusedTransactions uint64
+}
+
+// GetStatistics returns the current statistics.
+func (p *Pool) GetStatistics() Statistics {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return Statistics{p.core.GetStatistics(), p.refusedCount}
+}
+
+func (p *Pool) runTimer() {
+	for {
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-p.timer.C:
+		}
+		lag, linkRate := dataplane.LagChanged{BlockCount: p.config.GetLag()}, float64(p.config.GetLinkRate())
+		p.mutex.Lock()
+		p.handleEvent(lag)
+		p.timerDeadline = time.Duration(1<<63 - 1)
+		p.handleEvent(dataplane.Tick{LinkRate: linkRate})
+		if err := p.core.CheckDelivery(); err != nil || *p.deliveryErr.Load() != nil {
+			p.deliveryErr.Store(new(err))
+		}
+		p.mutex.Unlock()
+	}
+}
+
+func (p *Pool) postEvent(event dataplane.Event) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.handleEvent(event)
+}
+
+// handleEvent needs p.mutex.
+func (p *Pool) handleEvent(event dataplane.Event) {
+	if p.ctx.Err() != nil {
+		return
+	}
+	now := p.readClock()
+	for _, action := range p.core.Handle(now, event) {
+		p.performAction(action)
+	}
+	if deadline := p.core.GetDeadline(); deadline < p.timerDeadline {
+		p.timerDeadline = deadline
+		p.timer.Reset(deadline - now)
+	}
+}
+
+func (p *Pool) performAction(action dataplane.Action) {
+	switch action := action.(type) {
+	case dataplane.Send:
+		p.sendBuffer = dataplane.AppendMessage(p.sendBuffer[:0], action.Message)
+		p.config.Messenger.Send(transport.Data, action.To, p.sendBuffer)
+	case dataplane.Broadcast:
+		p.broadcastMessage(action)
+	case *dataplane.BuildBatch, *dataplane.ValidateBatch:
+		p.jobs <- action
+	case dataplane.FetchBatch:
+		p.startFetch(action)
+	case dataplane.CancelFetch:
+		p.cancelFetch(action.Hash)
+	case dataplane.BatchResolved:
+		p.notifyWaiters(action)
+	case dataplane.CheckBatches:
+		p.goroutines.Go(func() {
+			p.postEvent(dataplane.BatchesChecked{Obsolete: slices.DeleteFunc(action.Hashes, p.hasNewTransfer)})
+		})
+	case dataplane.DropBatch:
+		// It precedes the build of an equal batch, which the eviction may cause.
+		p.config.Ledger.DropBatch(action.Hash)
+	case dataplane.ReportInvalidData:
+		p.config.Logger.Warn("ignoring a validator while it sends invalid data", "validator", action.Validator, "error", action.Err)
+	default:
+		panic(fmt.Sprintf("mempool: unknown action %T", action))
+	}
+}
+
+func (p *Pool) broadcastMessage(action dataplane.Broadcast) {
+	p.sendBuffer = dataplane.AppendMessage(p.sendBuffer[:0], action.Message)
+	if len(action.Excluded) == 0 {
+		p.config.Messenger.Broadcast(transport.Data, p.sendBuffer)
+		return
+	}
+	recipients := slices.DeleteFunc(p.config.Messenger.ListPeers(), func(id protocol.ValidatorID) bool {
+		_, isExcluded := slices.BinarySearch(action.Excluded, id)
+		return isExcluded
+	})
+	p.config.Messenger.Multicast(transport.Data, recipients, p.sendBuffer)
+}

@@ -1,0 +1,109 @@
+package mempool
+
+import (
+	"bytes"
+	"hash/crc32"
+	"hash/maphash"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// computeFingerprint covers the signature, so a copy with another signature is another transaction. The seed
+// is secret, and no signature check is skipped on the fingerprint alone.
+func (p *Pool) computeFingerprint(encoded []byte) uint64 { return maphash.Bytes(p.hashSeed, encoded) }
+
+func (p *Pool) hashKey(key protocol.TransferKey) uint64 { return maphash.Comparable(p.hashSeed, key) }
+
+func (p *Pool) describeTransaction(body *protocol.Transaction) *dataplane.Transaction {
+	key := body.EntryKey(0)
+	transaction := &dataplane.Transaction{
+		Entry:    dataplane.Entry{KeyHash: p.hashKey(key), Fingerprint: p.computeFingerprint(body.Encoded)},
+		OwnerKey: crc32.ChecksumIEEE(key.ID[:]), Firm: body.Firm, IsOperation: body.Operation != nil,
+		Expiry: body.Expiry, ByteCount: len(body.Encoded), Body: body,
+	}
+	transaction.FurtherKeyHashes = make([]uint64, 0, body.EntryCount()-1)
+	for index := 1; index < body.EntryCount(); index++ {
+		transaction.FurtherKeyHashes = append(transaction.FurtherKeyHashes, p.hashKey(body.EntryKey(index)))
+	}
+	return transaction
+}
+
+func (p *Pool) describeBatch(batch *protocol.Batch) *dataplane.Batch {
+	described := &dataplane.Batch{Hash: batch.Hash, ByteCount: len(batch.Encoded), Entries: make([]dataplane.Entry, 0, len(batch.Transactions))}
+	for index := range batch.Transactions {
+		transaction := &batch.Transactions[index]
+		fingerprint := p.computeFingerprint(transaction.Encoded)
+		for entry := range transaction.EntryCount() {
+			described.Entries = append(described.Entries, dataplane.Entry{KeyHash: p.hashKey(transaction.EntryKey(entry)), Fingerprint: fingerprint})
+			fingerprint = 0
+		}
+	}
+	return described
+}
+
+// parseForwardedTransaction is a dataplane.TransactionParser.
+func (p *Pool) parseForwardedTransaction(encoded []byte) (*dataplane.Transaction, error) {
+	body, err := protocol.ParseTransaction(p.network, bytes.Clone(encoded))
+	if err != nil || !p.config.Ledger.Head().Registry.IsAuthorized(body) {
+		return nil, err
+	}
+	return p.describeTransaction(body), nil
+}
+
+// CheckCapacity returns the refusal that SubmitAll would return for transfers of firm.
+func (p *Pool) CheckCapacity(firm protocol.FirmID) error {
+	allowances := p.config.Ledger.GetAllowances()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.checkAdmission(allowances, ledger.AllowanceKey{Firm: firm})
+}
+
+// CheckDelivery returns dataplane.ErrCannotDeliver while clients should submit elsewhere.
+func (p *Pool) CheckDelivery() error { return *p.deliveryErr.Load() }
+
+// SubmitAll accepts and retains transactions whose signatures and keys the caller has checked. For each it returns
+// nil, or dataplane.ErrFirmQuota, dataplane.ErrOverloaded or ErrClosed if it was not accepted. A transaction that is
+// already pending is no error.
+func (p *Pool) SubmitAll(bodies []*protocol.Transaction) []error {
+	transactions, errs := make([]*dataplane.Transaction, len(bodies)), make([]error, len(bodies))
+	for index, body := range bodies {
+		transactions[index] = p.describeTransaction(body)
+	}
+	allowances := p.config.Ledger.GetAllowances()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, transaction := range transactions {
+		errs[index] = p.submitTransaction(allowances, transaction)
+	}
+	return errs
+}
+
+// submitTransaction needs p.mutex.
+func (p *Pool) submitTransaction(allowances *ledger.Allowances, transaction *dataplane.Transaction) error {
+	if p.ctx.Err() != nil {
+		return ErrClosed
+	}
+	if !p.core.HasTransaction(transaction) {
+		key, body := ledger.GetAllowanceKey(transaction.Body), transaction.Body
+		if err := p.checkAdmission(allowances, key); err != nil {
+			p.refusedCount++
+			return err
+		}
+		p.acceptedUse[key] = p.projectAllowance(allowances, key).WithCost(body.ComputeAllowanceCost(body.EntryCount()))
+	}
+	p.handleEvent(dataplane.TransactionSubmitted{Transaction: transaction})
+	return nil
+}
+
+// FindPending reports for each of keys whether a submission or a held batch has an entry with it.
+func (p *Pool) FindPending(keys ...protocol.TransferKey) []bool {
+	results := make([]bool, len(keys))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, key := range keys {
+		results[index] = p.core.IsPending(p.hashKey(key))
+	}
+	return results
+}

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
+	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// minDownloadStallTimeout lets a download outlast one fetch that fails at every peer.
+const minDownloadStallTimeout = 30 * time.Second
+
+// checkpointDownload is a statesync.Remote over the validator's peers. It reads only the head of the node's ledger, which may be closed.
+type checkpointDownload struct {
+	node      *node
+	walk      handoffWalk
+	startTime time.Time
+	// omitsState is fixed with the first manifest.
+	omitsState bool
+
+	mutex        sync.Mutex
+	manifest     statesync.Manifest
+	version      protocol.Version // of the header that certifies manifest
+	byteCount    int
+	progressTime time.Time
+}
+
+func newCheckpointDownload(n *node) *checkpointDownload {
+	return &checkpointDownload{node: n, walk: handoffWalk{node: n}}
+}
+
+// findManifest asks one peer for its head. It reports whether that is certified and commits to a later checkpoint than the known one,
+// which is worth a download and whose manifest peers serve.
+func (d *checkpointDownload) findManifest(ctx context.Context) (isFound bool, _ error) {
+	n := d.node
+	block, err := n.syncer.FetchHeadBlock(ctx)
+	if err != nil {
+		return false, err
+	}
+	header, height := &block.Header, n.parameters.GetCheckpointHeight(block.Header.Height)
+	if !statesync.IsCheckpointCommitted(n.network, n.ledger.Genesis(), header) || !n.isCheckpointAhead(header.Height) || height <= d.GetManifest().Changes.Height {
+		return false, nil
+	}
+	if err := d.walk.verifyBlock(ctx, block); err != nil {
+		return false, err
+	}
+	n.syncer.RaiseTarget(header.Height)
+	manifest, err := n.syncer.FetchManifest(ctx, header, height, n.ledger.Checkpoints().GetLogEnd().ChunkCount)
+	if err != nil {
+		return false, err
+	}
+	if d.GetManifest().Changes.Height == 0 {
+		d.omitsState = !header.Version.Rules().CommitsState || d.prefersRecords(height) && d.arePeersRecordsListed(ctx, header.Version, manifest.Changes)
+	}
+	if d.omitsState {
+		manifest.State = statesync.State{}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.manifest, d.version = *manifest, header.Version
+	return true, nil
+}
+
+// prefersRecords reports whether the log has more blocks than it lacks up to checkpointHeight, and no archive has them. A state
+// would put all of them below the floor, so their rows would be fetched and their batches stored again. After a failure
+// it does not, because one faulty peer can list records that no other has.
+func (d *checkpointDownload) prefersRecords(checkpointHeight uint64) bool {
+	status, storedHeight := d.node.ledger.GetHistoryStatus(), d.node.ledger.GetStoredHeight()
+	return d.node.options.syncHistory.nextSearchTime.IsZero() && !status.HasArchive && 2*storedHeight > status.FloorHeight+checkpointHeight
+}
+
+// arePeersRecordsListed reports whether a peer still has the change log from this validator's end to checkpoint.
+func (d *checkpointDownload) arePeersRecordsListed(ctx context.Context, version protocol.Version, checkpoint changelog.Checkpoint) bool {
+	n := d.node
+	source := &catchup.StreamSource{Syncer: n.syncer, Stream: statesync.Stream{Kind: statesync.StreamChanges}, Version: version}
+	return source.FetchListing(ctx, n.ledger.Checkpoints().GetLogEnd().ChunkCount, checkpoint.ChunkCount, func(data []byte) error {
+		_, err := changelog.ParseListing(n.network, data, checkpoint.Hash(n.network))
+		return err
+	}) == nil
+}
+
+// GetManifest implements statesync.Remote.
+func (d *checkpointDownload) GetManifest() statesync.Manifest {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.manifest
+}
+
+// GetSource implements statesync.Remote.
+func (d *checkpointDownload) GetSource(stream statesync.Stream) changelog.Source {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return &catchup.StreamSource{Syncer: d.node.syncer, Stream: stream, Version: d.version, OnChunks: d.recordProgress}
+}
+
+// Retry implements statesync.Remote. A later attempt imports everything again, so this one waits for as long as it has made progress.
+func (d *checkpointDownload) Retry(ctx context.Context, cause error) error {
+	stallDuration := d.getStallDuration()
+	if stallDuration > max(minDownloadStallTimeout, time.Since(d.startTime)-stallDuration) || !sleep(ctx, checkpointPollInterval) {
+		return cause
+	}
+	_, err := d.findManifest(ctx)
+	d.node.logger.Warn("checkpoint download continues", "checkpoint_height", d.GetManifest().Changes.Height, "error", cause, "search_error", err)
+	return nil
+}
+
+func (d *checkpointDownload) startClock() {
+	d.startTime = time.Now()
+	d.recordProgress(0)
+}
+
+func (d *checkpointDownload) recordProgress(byteCount int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.byteCount, d.progressTime = d.byteCount+byteCount, time.Now()
+}
+
+func (d *checkpointDownload) getStallDuration() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return time.Since(d.progressTime)
+}
+
+func (d *checkpointDownload) getByteCount() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.byteCount
+}
+
+// describeProgress is public, so it has no size, from which the number of transfers would follow.
+func (d *checkpointDownload) describeProgress() string {
+	return fmt.Sprintf("the validator has been loading the checkpoint at height %d for %s", d.GetManifest().Changes.Height, time.Since(d.startTime).Round(time.Second))
+}

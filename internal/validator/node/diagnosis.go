@@ -1,0 +1,188 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// A ledger counts as stalled after this many round intervals without a block, and no sooner than minStallTime.
+	stallRoundCount = 4
+	minStallTime    = 4 * time.Second
+	monitorInterval = 2 * time.Second
+	// stallCheckInterval is the longest time from the transport's verdict to isCutOff.
+	stallCheckInterval = 250 * time.Millisecond
+	// stalledProbeSpacing bounds the probes a second, whatever the number of peers.
+	stalledProbeSpacing = 20 * time.Millisecond
+	stallLogInterval    = 30 * time.Second
+)
+
+func (n *node) getBlockAge() time.Duration {
+	return time.Since(n.startTime) - time.Duration(n.lastCommitTime.Load())
+}
+
+func (n *node) getStallTime() time.Duration {
+	return max(minStallTime, stallRoundCount*time.Duration(n.parameters.RoundIntervalMillis)*time.Millisecond)
+}
+
+func (n *node) isStalled() bool { return n.getBlockAge() > n.getStallTime() }
+
+// probeSilentPeers makes the diagnosis of a stall exact. Otherwise the transport's own surveys suffice.
+func (n *node) probeSilentPeers(isNewStall bool) {
+	silence := monitorInterval
+	if !isNewStall {
+		silence = max(silence, time.Duration(len(n.membership.Load().registry.Snapshot.Validators))*stalledProbeSpacing)
+	}
+	n.transport.ProbeSilentPeers(silence)
+}
+
+// runMonitor keeps reachability current, and logs why the ledger is stalled, until ctx ends.
+func (n *node) runMonitor(ctx context.Context) error {
+	var lastLogTime time.Time
+	var unreachableStake uint64
+	resourceLogTimes := make(map[[2]string]time.Time)
+	lastProbeTime, wasStalled := time.Now(), false
+	for sleep(ctx, stallCheckInterval) {
+		isStalled := n.isStalled()
+		isProbeDue := isStalled != wasStalled || time.Since(lastProbeTime) >= monitorInterval
+		if isProbeDue {
+			if isStalled {
+				n.probeSilentPeers(!wasStalled)
+			}
+			lastProbeTime, wasStalled = time.Now(), isStalled
+			status, _ := n.getConsensusStatus()
+			n.clockOffset.Store(int64(status.ClockOffset))
+			n.logLowResources(resourceLogTimes)
+		}
+		if stake := n.transport.GetUnreachableStake(); isProbeDue || stake != unreachableStake {
+			unreachableStake = stake
+			// Unless the unreachable validators are a quorum, every new block has a signer that would report it.
+			var reachability client.Diagnosis
+			n.measureReachability(n.membership.Load(), &reachability)
+			n.isCutOff.Store(protocol.IsStakeQuorum(reachability.TotalStake-reachability.ReachableStake, reachability.TotalStake))
+		}
+		if isStalled && time.Since(lastLogTime) > stallLogInterval {
+			lastLogTime = time.Now()
+			n.logger.Warn("ledger is not advancing", "block_age", n.getBlockAge().Round(time.Millisecond).String(), "causes", n.Diagnose().Causes)
+		}
+	}
+	return nil
+}
+
+// Diagnose implements api.Backend.
+func (n *node) Diagnose() client.Diagnosis {
+	status, isStarted := n.getConsensusStatus()
+	current := n.membership.Load()
+	height := n.ledger.Head().Header.Height
+	pool := n.pool.GetStatistics()
+	diagnosis := client.Diagnosis{
+		State:                  describeState(status, current),
+		Round:                  status.Round,
+		Period:                 status.Period,
+		LagBlocks:              max(height, status.ProvenHeight, n.syncer.GetTarget(), n.ledger.GetStoredHeight()) - height,
+		BlockAgeMillis:         n.getBlockAge().Milliseconds(),
+		IsAdvancing:            n.lastCommitTime.Load() != 0 && !n.isStalled() && !current.hasLeft,
+		Beacon:                 client.BeaconStatus{ReceivedShares: status.Beacon.CollectedShares, HasNextSeed: status.Beacon.HasSeed},
+		PendingTransfers:       pool.PendingTransferCount,
+		OldestPendingAgeMillis: pool.OldestPendingAge.Milliseconds(),
+		Resources:              n.listDiagnosedResources(),
+	}
+	if current.validator != nil {
+		diagnosis.Validator = &current.validator.ID
+	}
+	n.measureReachability(current, &diagnosis)
+	evidence, err := n.ListEvidence()
+	if err != nil {
+		diagnosis.Causes = append(diagnosis.Causes, "Stored evidence is unreadable: "+err.Error())
+	}
+	for _, proof := range evidence {
+		diagnosis.Equivocators = append(diagnosis.Equivocators, proof.Validator)
+	}
+	if count := n.transport.GetStats().UnusablePathPeers; count > 0 {
+		diagnosis.Causes = append(diagnosis.Causes, fmt.Sprintf("The path MTU to %d of the validators is below %d bytes: small packets reach them, and blocks and transfers do not.", count, transport.MinPathMTU))
+	}
+	if err := n.GetFreshness().Err; err != nil {
+		diagnosis.Causes = append(diagnosis.Causes, "This validator is not current: "+err.Error()+".")
+	}
+	if n.lacksShares() {
+		diagnosis.Causes = append(diagnosis.Causes, "The key directory lacks this firm's shares of the current or next beacon key.")
+	}
+	if !diagnosis.IsAdvancing || !n.MayShowHead() {
+		diagnosis.Causes = append(diagnosis.Causes, listStallCauses(&diagnosis)...)
+		if n.isStalled() && !status.IsDiskEmpty && (status.Phase == consensus.PhaseTimedOut || status.Phase == consensus.PhaseRestarting) &&
+			protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
+			diagnosis.Causes = append(diagnosis.Causes, "Enough stake is reachable, but too little of it votes. "+
+				"A validator with an empty data directory is reachable and does not vote; its own status says so.")
+		}
+		if height < n.initialStoredHeight || !isStarted && n.ledger.GetStatistics().DamagedCount > 0 {
+			diagnosis.Causes = append(diagnosis.Causes, "A stored block that the restart needs is damaged, and no peer has supplied it yet.")
+		}
+		if isStarted {
+			diagnosis.Causes = append(diagnosis.Causes, status.Reason)
+		}
+	}
+	n.describeBeaconKey(&diagnosis)
+	n.describeFork(&diagnosis)
+	return diagnosis
+}
+
+func describeState(status consensus.Status, current *membership) string {
+	switch {
+	case status.Phase == consensus.PhaseCatchingUp:
+		return "catching_up"
+	case !status.MayShowHead:
+		return "recovering"
+	case current.validator == nil:
+		return "observing"
+	case !status.IsVoting:
+		return "recovering"
+	default:
+		return "voting"
+	}
+}
+
+func (n *node) measureReachability(current *membership, diagnosis *client.Diagnosis) {
+	snapshot := current.registry.Snapshot
+	firms := make([]client.UnreachableFirm, len(current.registry.Firms))
+	for index := range snapshot.Validators {
+		validator := &snapshot.Validators[index]
+		firm := &firms[validator.Firm]
+		firm.Firm, firm.Name = validator.Firm, current.registry.Firms[validator.Firm].Name
+		firm.ValidatorCount++
+		diagnosis.TotalStake += validator.Stake
+		if (current.validator != nil && validator.ID == current.validator.ID) || n.transport.IsReachable(validator.ID) {
+			diagnosis.ReachableStake += validator.Stake
+		} else {
+			firm.UnreachableStake += validator.Stake
+			firm.UnreachableValidators++
+		}
+	}
+	diagnosis.Beacon.Threshold, diagnosis.Beacon.TotalShares = snapshot.Beacon.Threshold(), len(snapshot.Beacon.ShareFirms)
+	for _, holder := range snapshot.Beacon.ShareFirms {
+		if int(holder) < len(firms) && firms[holder].UnreachableValidators < firms[holder].ValidatorCount {
+			diagnosis.Beacon.ReachableShares++
+		}
+	}
+	firms = slices.DeleteFunc(firms, func(firm client.UnreachableFirm) bool { return firm.UnreachableValidators == 0 })
+	slices.SortStableFunc(firms, func(a, b client.UnreachableFirm) int { return cmp.Compare(b.UnreachableStake, a.UnreachableStake) })
+	diagnosis.UnreachableFirms = firms
+}
+
+func listStallCauses(diagnosis *client.Diagnosis) (causes []string) {
+	if !protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
+		causes = append(causes, fmt.Sprintf("Only %.1f%% of stake is reachable, and a block needs more than two thirds.",
+			100*float64(diagnosis.ReachableStake)/float64(diagnosis.TotalStake)))
+	}
+	if beacon := diagnosis.Beacon; !beacon.HasNextSeed && beacon.ReachableShares < beacon.Threshold {
+		causes = append(causes, fmt.Sprintf("Only %d beacon shares are reachable, and a seed needs %d.", beacon.ReachableShares, beacon.Threshold))
+	}
+	return causes
+}

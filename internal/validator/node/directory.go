@@ -1,0 +1,102 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// launchDateGrace is the launch date itself, and the 12 hours by which a time zone can trail UTC.
+	launchDateGrace   = 36 * time.Hour
+	maxLaunchLeadDays = 30
+	runInsteadHint    = `after a lost disk, or to join a running network, use "dovetail node run" alone`
+)
+
+// ReadMemberGenesis reads the genesis file of config, which must include the members' state.
+func ReadMemberGenesis(config Config) (*protocol.Genesis, error) {
+	genesis, err := protocol.ReadGenesis(config.GenesisFile)
+	if err != nil {
+		return nil, fmt.Errorf("genesis_file: %w", err)
+	}
+	if genesis.State == nil {
+		return nil, fmt.Errorf("genesis_file: %s is the public copy; a validator needs the members' copy, which has \"state\"", config.GenesisFile)
+	}
+	return genesis, nil
+}
+
+// Init creates the data directory of a validator that has never voted. The caller has checked genesis
+// with verify.CheckGenesis.
+func Init(config Config, genesis *protocol.Genesis) error {
+	if err := ledger.Init(vfs.OS{}, config.DataDirectory, genesis); err != nil {
+		return fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)
+	}
+	return nil
+}
+
+// InitBeforeLaunch is Init with guards against its use for keys that may have voted, which would evade
+// the empty-disk rule. A marker file in the key directory stops a second use after a lost data
+// directory. launchDate stops a provisioning script that is run again with keys from a backup.
+func InitBeforeLaunch(config Config, genesis *protocol.Genesis, launchDate, now time.Time) error {
+	if now.After(launchDate.Add(launchDateGrace)) {
+		return fmt.Errorf("launch date %s has passed, so these keys may have voted; %s", launchDate.Format(time.DateOnly), runInsteadHint)
+	}
+	if launchDate.After(now.AddDate(0, 0, maxLaunchLeadDays)) {
+		return fmt.Errorf("launch date %s is more than %d days ahead", launchDate.Format(time.DateOnly), maxLaunchLeadDays)
+	}
+	directory, err := keys.LoadDirectory(config.KeyDirectory)
+	if err != nil {
+		return fmt.Errorf("key_directory: %w", err)
+	}
+	if !slices.ContainsFunc(genesis.Snapshot.Validators, func(validator protocol.Validator) bool { return directory.Find(validator.Keys) != nil }) {
+		return fmt.Errorf("key_directory: %s has the keys of no genesis validator; %s", config.KeyDirectory, runInsteadHint)
+	}
+	markerPath := filepath.Join(config.KeyDirectory, fmt.Sprint("initialized-", genesis.Hash()))
+	err = keys.CreateFile(markerPath, []byte("dovetail node init has been run for these keys.\n"), keys.PublicMode)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("key_directory: %s shows that these keys were initialized before; %s", markerPath, runInsteadHint)
+	} else if err != nil {
+		return fmt.Errorf("key_directory: %w", err)
+	}
+	if err := Init(config, genesis); err != nil {
+		return errors.Join(err, os.Remove(markerPath))
+	}
+	return nil
+}
+
+// AuthorizeRecovery lets a stopped validator that lost its votes count toward the restart quorum again.
+// It returns the stored height.
+func AuthorizeRecovery(config Config) (height uint64, err error) {
+	genesis, err := ReadMemberGenesis(config)
+	if err != nil {
+		return 0, err
+	}
+	// Open would create the directory, and the validator would vote without having tried to catch up.
+	if entries, err := inputfile.ListDirectory(config.DataDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("data_directory: %w", err)
+	} else if len(entries) == 0 {
+		return 0, fmt.Errorf(`data_directory %s: has no ledger; first let "dovetail node run" fetch the blocks that peers hold`, config.DataDirectory)
+	}
+	store, err := ledger.Open(vfs.OS{}, config.DataDirectory, genesis, slog.Default())
+	if err != nil {
+		return 0, fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	record, retained, err := consensus.AuthorizeRecovery(store.LoadVoteRecord().Record)
+	if err != nil {
+		return 0, err
+	}
+	return store.Head().Header.Height, store.SaveVoteRecord(record, retained...)
+}

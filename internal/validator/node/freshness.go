@@ -1,0 +1,60 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/api"
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
+)
+
+// maxCurrentLagBlocks is the lag up to which a validator that applies blocks counts as current.
+const maxCurrentLagBlocks = 5
+
+var (
+	errForked        = errors.New("a peer has certified another history")
+	errNotRegistered = errors.New("none of its keys is in the registry any more, so its peers send it no blocks")
+	errUnheard       = errors.New("validators with over two thirds of stake do not answer its probes")
+	errCutOff        = errors.New("it receives no blocks, and cannot reach validators with over two thirds of stake, which may be certifying some")
+)
+
+// GetFreshness implements api.Backend.
+func (n *node) GetFreshness() api.Freshness {
+	header := &n.ledger.Head().Header
+	// A block that was applied a moment ago is old if it came from the disk or from catch-up.
+	consortiumTime := n.options.WallClock().Add(time.Duration(n.clockOffset.Load()))
+	timestampAge := consortiumTime.Sub(time.UnixMilli(int64(header.Timestamp + consensus.MaxClockSkew)))
+	freshness := api.Freshness{HeadAge: max(n.getBlockAge(), timestampAge)}
+	freshness.IsStalled = freshness.HeadAge > n.getStallTime()
+	lagBlocks := n.getLagBlocks()
+	freshness.IsBehind = lagBlocks > 0
+	switch {
+	case n.fork.Load() != nil:
+		freshness.Err = errForked
+	case n.membership.Load().hasLeft:
+		freshness.Err = errNotRegistered
+	case lagBlocks > maxCurrentLagBlocks:
+		freshness.Err = fmt.Errorf("it is %d blocks behind, above the limit of %d", lagBlocks, maxCurrentLagBlocks)
+	case n.isStalled() && n.isCutOff.Load():
+		freshness.Err = errCutOff
+	}
+	return freshness
+}
+
+// CheckDelivery implements api.Backend.
+func (n *node) CheckDelivery() error {
+	err := cmp.Or(n.GetFreshness().Err, n.pool.CheckDelivery())
+	// The data plane misses this case if one of the validators that are not heard is a batcher, and answers the others.
+	if err == nil && n.isCutOff.Load() {
+		return errUnheard
+	}
+	return err
+}
+
+// getLagBlocks returns the number of blocks that are proven to be certified above the head.
+func (n *node) getLagBlocks() uint64 {
+	height := n.ledger.Head().Header.Height
+	return max(n.syncer.GetTarget(), height) - height
+}

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// historyPeers is the peer network as a ledger.HistoryPeers.
+type historyPeers struct {
+	*catchup.Syncer
+	// sets is its own, so that old epochs do not evict the current ones from node.sets.
+	sets *validatorSets
+}
+
+func (p historyPeers) VerifyCertificate(block *protocol.CertifiedBlock) error {
+	return p.sets.verifyCertificate(block)
+}
+
+func (p historyPeers) FetchBlock(ctx context.Context, height uint64) (*protocol.CertifiedBlock, []*protocol.Batch, error) {
+	return p.FetchHistory(ctx, height, p.VerifyCertificate)
+}
+
+func (n *node) runHistory(ctx context.Context) error {
+	n.ledger.RunHistory(ctx, historyPeers{Syncer: n.syncer, sets: newValidatorSets(n.ledger)}, n.logger)
+	return nil
+}
+
+func (c stateCollector) collectHistory(sink metricSink) {
+	status := c.node.ledger.GetHistoryStatus()
+	sink.addGauge("history_floor_height", "Highest block that is read from the archive, or from history/ without one.", float64(status.FloorHeight))
+	sink.addGauge("history_unchecked_blocks", "Blocks up to the floor whose segments are still to be found or fetched.", float64(status.UncheckedBlocks))
+	sink.addGauge("history_damaged_objects", "Missing or damaged history objects that await their replacement.", float64(status.DamagedCount))
+	sink.addCounter("history_repaired_objects", "Missing or damaged history objects that were replaced.", status.RepairedCount)
+	sink.addFlag("archive_failing", "1 if the latest attempt to upload, verify or repair an object of the archive failed.", status.HasArchive && status.Err != nil)
+	sink.addGauge("archive_backlog_blocks", "Blocks that are due for the archive and still on this disk.", float64(status.BacklogBlocks))
+	sink.addCounter("archive_uploaded_objects", "Objects that this validator uploaded and verified.", status.UploadedCount)
+	sink.addCounter("archive_reads", "Read requests to the archive.", status.ReadCount)
+	sink.addCounter("archive_failed_reads", "Read requests that failed or timed out, without those of missing objects.", status.FailedReadCount)
+	sink.addCounter("archive_read_bytes", "Bytes read from the archive.", status.ReadBytes)
+	sink.addCounter("archive_written_bytes", "Bytes sent to the archive.", status.WrittenBytes)
+}

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"log/slog"
+	"net"
+	"os"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Options replace a validator's devices. The zero value is a production
+// validator; the lab sets the fields to shape links, inject disk faults and build faulty validators.
+type Options struct {
+	FS            vfs.FS
+	WallClock     func() time.Time
+	Logger        *slog.Logger
+	WrapSocket    func(transport.Socket) transport.Socket
+	WrapTransport func(transport.Messenger) transport.Messenger
+	// MinCheckpointLead is the number of blocks by which a checkpoint must lead the head to be downloaded.
+	MinCheckpointLead uint64
+	// WrapListener applies to the listener of Config.APIAddress.
+	WrapListener    func(net.Listener) net.Listener
+	WrapBatchSource func(BatchSource) BatchSource
+
+	// resources outlives a reopening of the data directory: a new sampler would serve the process's current values.
+	resources *resourceSampler
+	// syncHistory outlives it too.
+	syncHistory *syncHistory
+}
+
+// BatchSource gives a proposer its batches.
+type BatchSource interface {
+	SelectBatches(ancestors ...protocol.Manifest) protocol.Manifest
+	ReadBatch(hash protocol.Hash) []byte
+}
+
+func (o *Options) setDefaults(config *Config) {
+	if o.FS == nil {
+		o.FS = vfs.OS{}
+	}
+	if o.MinCheckpointLead == 0 {
+		o.MinCheckpointLead = defaultMinCheckpointLead
+	}
+	if o.WallClock == nil {
+		o.WallClock = time.Now
+	}
+	if o.resources == nil {
+		o.resources, o.syncHistory = newResourceSampler(), new(syncHistory)
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
+	}
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	repairTimeout        = 20 * time.Second
+	repairRetryInterval  = time.Second
+	maxConcurrentRepairs = 8
+)
+
+// runRepairs replaces each damaged record with a peer's copy, until ctx ends.
+func (n *node) runRepairs(ctx context.Context) error {
+	for {
+		var repairs errgroup.Group
+		repairs.SetLimit(maxConcurrentRepairs)
+		for _, damage := range n.ledger.ListDamage() {
+			repairs.Go(func() error { return n.repairDamage(ctx, damage) })
+		}
+		var retry <-chan time.Time
+		if repairs.Wait() != nil {
+			retry = time.After(repairRetryInterval)
+		}
+		select {
+		case <-n.ledger.DamageFound():
+		case <-retry:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (n *node) repairDamage(parent context.Context, damage ledger.Damage) (err error) {
+	ctx, cancel := context.WithTimeout(parent, repairTimeout)
+	defer cancel()
+	if damage.IsBlock() {
+		_, err = n.syncer.FetchBlock(ctx, damage.Height, func(block *protocol.CertifiedBlock) error {
+			if block.Header.Height != damage.Height {
+				return fmt.Errorf("block has height %d, expected %d", block.Header.Height, damage.Height)
+			}
+			if err := n.sets.verifyCertificate(block); err != nil {
+				return err
+			}
+			return n.ledger.RepairBlock(block)
+		})
+	} else {
+		var batch *protocol.Batch
+		if batch, err = n.syncer.FetchBatch(ctx, damage.Height, damage.Batch); err == nil {
+			err = n.ledger.RepairBatch(damage.Height, batch.Encoded)
+		}
+	}
+	if err == nil {
+		n.logger.Warn("damaged record replaced with a peer's copy", "height", damage.Height, "is_block", damage.IsBlock())
+	} else if parent.Err() == nil {
+		n.logger.Error("damaged record not replaced yet", "height", damage.Height, "is_block", damage.IsBlock(), "error", err)
+	}
+	return err
+}
+
+// readHeadBlock takes a peer's copy of the head's block if that is damaged, missing or in an archive that does not answer.
+func (n *node) readHeadBlock(ctx context.Context) (*protocol.CertifiedBlock, error) {
+	for head := n.ledger.Head(); ; {
+		block, err := n.ledger.GetLoggedBlock(head.Header.Height)
+		if !ledger.IsBlockUnavailable(err) {
+			return block, err
+		}
+		block, err = n.syncer.FetchBlock(ctx, head.Header.Height, func(block *protocol.CertifiedBlock) error {
+			if hash := block.Header.Hash(n.network); hash != head.Hash {
+				return fmt.Errorf("block %d has hash %s, expected %s", head.Header.Height, hash, head.Hash)
+			}
+			return n.sets.verifyCertificate(block)
+		})
+		if err != nil {
+			block, err = n.ledger.GetBlock(head.Header.Height)
+		}
+		if !ledger.IsBlockUnavailable(err) {
+			return block, err
+		}
+		if !sleep(ctx, repairRetryInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package sortedruns
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/store"
+)
+
+const (
+	bufferBytes = 64 << 10
+	// A large merge syncs as it goes, so that its dirty pages do not delay the fsyncs of votes.
+	recordsPerSync         = 1 << 20
+	recordsPerContextCheck = 1 << 14
+)
+
+// SortRecords returns a sorted copy. Keys are uniform, so a counting sort on their high bits leaves only
+// a few records in each bucket.
+func SortRecords(records []Record) []Record {
+	bucketBits := max(1, bits.Len(uint(len(records)))-2)
+	offsets := make([]int32, 1<<bucketBits+1)
+	for _, record := range records {
+		offsets[record.Key>>(64-bucketBits)+1]++
+	}
+	for bucket := range 1 << bucketBits {
+		offsets[bucket+1] += offsets[bucket]
+	}
+	sorted := make([]Record, len(records))
+	for _, record := range records {
+		offset := &offsets[record.Key>>(64-bucketBits)]
+		sorted[*offset] = record
+		*offset++
+	}
+	var start int32
+	for _, end := range offsets {
+		slices.SortFunc(sorted[start:end], func(left, right Record) int {
+			if left.Key != right.Key {
+				return cmp.Compare(left.Key, right.Key)
+			}
+			return cmp.Compare(left.Value, right.Value)
+		})
+		start = end
+	}
+	return sorted
+}
+
+// rowWriter writes a table's rows in ascending order.
+type rowWriter struct {
+	table  *store.Table
+	buffer []byte
+	first  uint64 // the row at the start of buffer
+	err    error
+}
+
+// getRow returns the zero-initialized buffer of row index, and writes earlier rows as needed.
+func (w *rowWriter) getRow(index uint64) []byte {
+	if w.buffer == nil {
+		w.buffer = make([]byte, bufferBytes)
+	}
+	for int(index-w.first)*w.table.RowBytes >= bufferBytes {
+		w.flushRows(bufferBytes / w.table.RowBytes)
+	}
+	return w.buffer[int(index-w.first)*w.table.RowBytes:]
+}
+
+func (w *rowWriter) flushRows(count int) {
+	if w.err == nil {
+		w.err = w.table.Write(w.first, w.buffer[:count*w.table.RowBytes])
+	}
+	clear(w.buffer)
+	w.first += uint64(count)
+}
+
+func (w *rowWriter) finishTable(rowCount uint64) error {
+	if rowCount > 0 {
+		w.getRow(rowCount - 1)
+		w.flushRows(int(rowCount - w.first))
+	}
+	return w.err
+}
+
+// writeRecords fills the empty run target with the ascending records of next, and syncs it.
+func writeRecords(ctx context.Context, target *run, next func() (Record, bool, error)) error {
+	filter, pages := rowWriter{table: &target.filter}, rowWriter{table: &target.pages}
+	target.MinValue = math.MaxUint64
+	for {
+		record, exists, err := next()
+		if err != nil {
+			return err
+		}
+		if !exists {
+			break
+		}
+		slot := pages.getRow(target.RecordCount / recordsPerPage)[target.RecordCount%recordsPerPage*recordBytes:]
+		binary.BigEndian.PutUint64(slot, record.Key)
+		binary.BigEndian.PutUint64(slot[8:], record.Value)
+		target.RecordCount++
+		target.MinValue, target.MaxValue = min(target.MinValue, record.Value), max(target.MaxValue, record.Value)
+		if target.FilterBlockCount > 0 {
+			block, state := filter.getRow(target.getFilterBlock(record.Key)), record.Key
+			for range filterProbeCount {
+				var bit uint32
+				state, bit = advanceProbe(state)
+				block[bit/8] |= 1 << (bit % 8)
+			}
+		}
+		if target.RecordCount%recordsPerContextCheck == 0 && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if target.RecordCount%recordsPerSync == 0 {
+			if err := target.pages.File.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+	if err := filter.finishTable(target.FilterBlockCount); err != nil {
+		return err
+	}
+	if err := pages.finishTable(target.countPages()); err != nil {
+		return err
+	}
+	return target.pages.File.Sync()
+}
+
+// mergeInput reads a run sequentially.
+type mergeInput struct {
+	source    *run
+	buffer    []byte
+	nextIndex uint64
+	current   Record
+}
+
+// advance sets current to the next record, and reports whether there is one.
+func (m *mergeInput) advance() (bool, error) {
+	const bufferPages = bufferBytes / pageBytes
+	if m.nextIndex == m.source.RecordCount {
+		return false, nil
+	}
+	page, slot := m.nextIndex/recordsPerPage, int(m.nextIndex%recordsPerPage)
+	if page%bufferPages == 0 && slot == 0 {
+		if err := m.source.pages.Read(page, m.buffer[:min(bufferPages, m.source.countPages()-page)*pageBytes]); err != nil {
+			return false, err
+		}
+	}
+	m.current = getRecord(m.buffer[page%bufferPages*pageBytes:], slot)
+	m.nextIndex++
+	return true, nil
+}
+
+// merger yields the records of several runs in ascending order.
+type merger struct {
+	inputs      []*mergeInput // oldest first; exhausted inputs are removed
+	keepsNewest bool
+}
+
+func newMerger(sources []*run, keepsNewest bool) (*merger, error) {
+	m := &merger{keepsNewest: keepsNewest}
+	for _, source := range sources {
+		m.inputs = append(m.inputs, &mergeInput{source: source, buffer: make([]byte, bufferBytes)})
+		if err := m.advanceInput(len(m.inputs) - 1); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+func (m *merger) advanceInput(index int) error {
+	exists, err := m.inputs[index].advance()
+	if !exists {
+		m.inputs = append(m.inputs[:index], m.inputs[index+1:]...)
+	}
+	return err
+}
+
+func (m *merger) readNext() (Record, bool, error) {
+	if len(m.inputs) == 0 {
+		return Record{}, false, nil
+	}
+	least, record := 0, m.inputs[0].current
+	for index, input := range m.inputs[1:] {
+		if input.current.isLess(record) || m.keepsNewest && input.current.Key == record.Key {
+			least, record = index+1, input.current
+		}
+	}
+	err := m.advanceInput(least)
+	for index := least - 1; m.keepsNewest && index >= 0 && err == nil; index-- {
+		if m.inputs[index].current.Key == record.Key {
+			err = m.advanceInput(index)
+		}
+	}
+	return record, true, err
+}

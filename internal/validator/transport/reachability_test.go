@@ -1,0 +1,63 @@
+package transport_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// newStar returns a hub with sessions to count peers of stake 1, which send it a message each 2 s.
+func newStar(t *testing.T, network *transporttest.Network, count int) (hub *transport.Transport, runUntil func(isMet func() bool) time.Duration) {
+	var peers []transport.Peer
+	var members []*transport.Transport
+	for index := 1; index <= count; index++ {
+		peers = append(peers, newPeer(protocol.ValidatorID(index), index, index))
+		peers[index-1].Stake = 1
+		config := newConfig(network, index, index)
+		config.SendBytesPerSecond = megabyte // Thousands of filler pulses would only slow the test.
+		members = append(members, startTransport(t, config, newPeer(0, 0, 0)))
+	}
+	hub = startTransport(t, newConfig(network, 0, 0), peers...)
+	runUntil = func(isMet func() bool) time.Duration {
+		start := time.Now()
+		for step := 0; !isMet() && step < 300; step++ {
+			hub.Send(transport.Consensus, 1, []byte("vote"))
+			for index := step % 20; index < count; index += 20 {
+				members[index].Send(transport.Data, 0, []byte("shard"))
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		return time.Since(start)
+	}
+	runUntil(func() bool { return hub.GetUnreachableStake() == 0 })
+	return hub, runUntil
+}
+
+func TestVerdictOnAQuorumDoesNotSlowWithPeerCount(t *testing.T) {
+	for _, count := range []int{6, 2000} {
+		for name, isDropped := range map[string]func(from, to int) bool{
+			"cut off": func(int, int) bool { return true },
+			"unheard": func(from, _ int) bool { return from == 0 },
+		} {
+			t.Run(fmt.Sprint(name, " among ", count), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					network := transporttest.NewNetwork(wanConditions)
+					hub, runUntil := newStar(t, network, count)
+					network.SetFilter(func(from, to int, _ []byte) bool { return !isDropped(from, to) })
+					detectionTime := runUntil(func() bool { return 3*hub.GetUnreachableStake() > 2*uint64(count) })
+					network.SetFilter(nil)
+					recoveryTime := runUntil(func() bool { return 3*hub.GetUnreachableStake() < uint64(count) })
+					if t.Logf("detected in %s, and recovered in %s", detectionTime, recoveryTime); detectionTime > 4*time.Second || recoveryTime > 2*time.Second {
+						t.Error("expected at most 4 s and 2 s")
+					}
+				})
+			})
+		}
+	}
+}
