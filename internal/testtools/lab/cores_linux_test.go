@@ -83,7 +83,8 @@ func TestValidatorsAndClientsHaveSeparateCores(t *testing.T) {
 	s.Validators.CPUCores = 1
 	observeCores(t, s, func(cores map[int]bool) {
 		var set unix.CPUSet
-		if err := unix.SchedGetaffinity(os.Getpid(), &set); err != nil || len(cores) > 1 {
+		// The calling thread is one that clients run on. The main thread may be the one that starts the validators.
+		if err := unix.SchedGetaffinity(0, &set); err != nil || len(cores) > 1 {
 			t.Errorf("the validators may use the cores %v, expected one; error %v", cores, err)
 		}
 		for core := range cores {
