@@ -137,6 +137,7 @@ func TestInterruptedShareDistributionLeavesOldSharesWorking(t *testing.T) {
 		n.killValidator(id)
 		n.restartValidator(id)
 	}
+	n.waitForHeight(1, n.urls...) // A command does not wait for validators that are starting.
 	var outcome client.Outcome
 	n.runJSON(&outcome, "%s", submission)
 	lastHeight := n.genesis.Parameters.GetLastHeight(n.genesis.Parameters.GetEpoch(outcome.Position.Height) + 2)
