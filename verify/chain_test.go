@@ -9,9 +9,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/chaintest"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
-	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
