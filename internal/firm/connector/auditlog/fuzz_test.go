@@ -15,6 +15,9 @@ func FuzzRestoreTotals(f *testing.F) {
 	const key = `"token":"app","transfer_id":"01000000-0000-0000-0000-000000000000","currency":"USD","amount_minor":"7"`
 	f.Add([]byte(`{"format_version":1,"day":"2000-01-01","offset":0,"totals":[{"token":"app","currency":"USD","amount_minor":"7"}],"open_charges":[{`+key+`}]}`),
 		[]byte(`{"time":"2000-01-01T00:00:00Z","event":"accepted",`+key+"}\n{"))
+	for _, members := range []string{`"offset":-1`, `"totals":[{}]`, `"open_charges":[{}]`} {
+		f.Add([]byte(`{"format_version":1,"day":"2000-01-01",`+members+`}`), []byte("{}\n"))
+	}
 	f.Fuzz(func(t *testing.T, snapshotData, lines []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			const directory = "/audit"

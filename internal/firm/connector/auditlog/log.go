@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -123,6 +124,29 @@ type openCharge struct {
 	charge
 }
 
+// validate checks what decoding does not: it leaves an absent currency zero, which has no valid encoding.
+func (s *snapshot) validate() error {
+	switch {
+	case s.FormatVersion != snapshotFormatVersion:
+		return fmt.Errorf("format_version is %d, expected %d", s.FormatVersion, snapshotFormatVersion)
+	case s.Offset < 0:
+		return fmt.Errorf("offset is %d, expected at least 0", s.Offset)
+	case slices.ContainsFunc(s.Totals, func(total Total) bool { return !total.Currency.IsValid() }),
+		slices.ContainsFunc(s.OpenCharges, func(open openCharge) bool { return !open.Currency.IsValid() }):
+		return errors.New("an element of totals or open_charges has no currency")
+	}
+	return nil
+}
+
+// parseRecord returns nil for an invalid line.
+func parseRecord(line []byte) *Record {
+	record := new(Record)
+	if json.Unmarshal(line, record) != nil || record.Event == EventAccepted && !record.Currency.IsValid() {
+		return nil
+	}
+	return record
+}
+
 // NewStream returns a log that writes to output. Its totals start at zero.
 func NewStream(output io.Writer) *Log {
 	return &Log{stream: output, totals: newTotals(formatDay(time.Now())), batch: new(Batch)}
@@ -149,8 +173,8 @@ func (l *Log) restoreTotals() error {
 	path := filepath.Join(l.directory, snapshotName)
 	data, err := vfs.ReadFile(l.fileSystem, path)
 	if err == nil {
-		if err = json.Unmarshal(data, &saved); err == nil && saved.FormatVersion != snapshotFormatVersion {
-			err = fmt.Errorf("format_version is %d, expected %d", saved.FormatVersion, snapshotFormatVersion)
+		if err = json.Unmarshal(data, &saved); err == nil {
+			err = saved.validate()
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -179,7 +203,7 @@ func (l *Log) restoreTotals() error {
 			return err
 		}
 		// An invalid line is from a write that did not complete, so its payment was not signed.
-		if record := new(Record); json.Unmarshal(line, record) == nil && formatDay(record.Time) >= l.totals.day {
+		if record := parseRecord(line); record != nil && formatDay(record.Time) >= l.totals.day {
 			l.totals.applyRecord(record)
 		}
 	}
