@@ -197,19 +197,33 @@ func TestLedgerHaltedByEmptyDisksSaysWhyAndResumesAfterRecovery(t *testing.T) {
 		n.waitForResponse(n.urls[id]+"/readyz", http.StatusServiceUnavailable, "catching_up")
 	}
 
-	// The empty state outlasts a restart, and the validator has fetched the blocks that its peers hold.
+	// This is the procedure of docs/operations.md. A validator that does not yet know its peers' height has no lag, so
+	// only the recovery command shows whether it has fetched their blocks.
 	n.killValidator(2)
-	n.restartValidator(2)
-	n.waitForStatusText(n.urls[2], "the data directory began empty")
-	n.killValidator(2)
-	if height := n.getStatus(n.urls[0]).Height; height != haltedHeight {
-		t.Fatalf("height went from %d to %d without a quorum", haltedHeight, height)
-	}
-	n.requireFailure("--accept-fork-risk", "node recover --config %s", n.getConfigPath(2))
-	var recovered struct{ Height uint64 }
-	if n.runJSON(&recovered, "node recover --config %s --accept-fork-risk", n.getConfigPath(2)); recovered.Height < outcome.Position.Height {
-		t.Errorf("recovered at height %d, expected at least %d", recovered.Height, outcome.Position.Height)
-	}
+	waitUntil(t, func() error {
+		// The empty state outlasts a restart.
+		n.restartValidator(2)
+		n.waitForStatusText(n.urls[2], "the data directory began empty", "100.0% reachable")
+		waitUntil(t, func() error {
+			if lagBlocks := n.scrapeMetrics(n.urls[2])["dovetail_lag_blocks"]; lagBlocks > 0 {
+				return fmt.Errorf("validator 2 is %v blocks behind", lagBlocks)
+			}
+			return nil
+		})
+		n.killValidator(2)
+		if height := n.getStatus(n.urls[0]).Height; height != haltedHeight {
+			t.Fatalf("height went from %d to %d without a quorum", haltedHeight, height)
+		}
+		n.requireFailure("--accept-fork-risk", "node recover --config %s", n.getConfigPath(2))
+		var recovered struct{ Height uint64 }
+		if n.runJSON(&recovered, "node recover --config %s --accept-fork-risk", n.getConfigPath(2)); recovered.Height >= outcome.Position.Height {
+			return nil
+		}
+		for _, path := range require.Value(filepath.Glob(filepath.Join(n.manifest.Validators[2].DataDirectory, "votes.*"))) {
+			require.NoError(t, os.Remove(path))
+		}
+		return fmt.Errorf("recovered at height %d, expected at least %d", recovered.Height, outcome.Position.Height)
+	})
 	n.restartValidator(2)
 	// Validator 3 needs no recovery command once the others certify a block.
 	n.requirePositions(outcome, n.sendTransfer(1, 0))
