@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,22 +128,14 @@ func (d *Driver) newConnector(firm int, directory string) (*firmConnector, *conn
 		return nil, nil, err
 	}
 	ledgerClient := client.NewHTTPClient(nil)
-	recorder := &signatureRecorder{caller: caller, inner: ledgerClient.Transport, validators: make(map[string]int)}
+	recorder := &signatureRecorder{validatorTransport: d.newValidatorTransport(ledgerClient.Transport), caller: caller}
 	ledgerClient.Transport = recorder
 	config := client.Config{
 		Verifier: new(verify.BlockVerifier), Network: d.plan.Network, Firm: protocol.FirmID(firm), HTTPClient: ledgerClient,
 		Signer: signature.NewSigner(d.plan.Secrets.Firms[firm].Payment), Expiry: d.plan.Scenario.Load.Expiry.Duration(),
 	}
 	ingress, fallbacks := d.selectLibraryValidators(firm)
-	for _, validator := range slices.Concat(ingress, fallbacks) {
-		recorder.validators[d.plan.GetAPIURL(validator)] = validator
-	}
-	for _, validator := range ingress {
-		config.URLs = append(config.URLs, d.plan.GetAPIURL(validator))
-	}
-	for _, validator := range fallbacks {
-		config.FallbackURLs = append(config.FallbackURLs, d.plan.GetAPIURL(validator))
-	}
+	config.URLs, config.FallbackURLs = recorder.registerURLs(ingress), recorder.registerURLs(fallbacks)
 	server, err := connector.New(connector.Config{Client: config, TokenFile: tokenPath, EncryptionKeyDirectory: directory, Logger: slog.New(slog.DiscardHandler)})
 	return caller, server, err
 }

@@ -142,14 +142,8 @@ func (c *firmConnector) postJSON(ctx context.Context, path string, value, result
 
 // signatureRecorder records what the checker cannot derive of the transactions that a connector sends.
 type signatureRecorder struct {
-	caller     *firmConnector
-	inner      http.RoundTripper
-	validators map[string]int // by base URL
-}
-
-// CloseIdleConnections is what http.Client.CloseIdleConnections calls.
-func (r *signatureRecorder) CloseIdleConnections() {
-	(&http.Client{Transport: r.inner}).CloseIdleConnections()
+	validatorTransport
+	caller *firmConnector
 }
 
 // RoundTrip implements http.RoundTripper.
@@ -157,12 +151,12 @@ func (r *signatureRecorder) RoundTrip(request *http.Request) (*http.Response, er
 	if request.URL.Path != "/v1/transactions" {
 		return r.inner.RoundTrip(request)
 	}
-	d := r.caller.driver
+	d := r.driver
 	transfers, err := r.recordRequest(request)
 	if err != nil {
 		d.recorder.RecordFailure("decode a request of a connector: %v", err)
 	}
-	exchange := d.beginExchange(r.validators[request.URL.Scheme+"://"+request.URL.Host])
+	exchange := r.beginExchange(request)
 	response, err := r.inner.RoundTrip(request)
 	if exchange.End = d.clock.GetMillis(); err == nil {
 		exchange.Status = history.StatusRefused
@@ -180,7 +174,7 @@ func (r *signatureRecorder) RoundTrip(request *http.Request) (*http.Response, er
 
 // recordRequest returns the indexes of the open transfers that request carries.
 func (r *signatureRecorder) recordRequest(request *http.Request) (transfers []uint32, err error) {
-	d := r.caller.driver
+	d := r.driver
 	encodedTransactions, err := decodeTransactions(request)
 	var signed []history.SignedTransfer
 	for _, encoded := range encodedTransactions {

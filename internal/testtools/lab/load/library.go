@@ -52,18 +52,11 @@ func (d *Driver) selectLibraryValidators(firm int) (ingress, fallbacks []int) {
 // newLibrary returns a client with the default configuration, whose HTTP exchanges are recorded.
 func (d *Driver) newLibrary(firm int) (_ *library, err error) {
 	l, httpClient := &library{driver: d}, client.NewHTTPClient(nil)
-	transport := &recordingTransport{library: l, inner: httpClient.Transport, validators: make(map[string]int)}
+	transport := &recordingTransport{validatorTransport: d.newValidatorTransport(httpClient.Transport), library: l}
 	httpClient.Transport = transport
-	registerURLs := func(validators []int) (urls []string) {
-		for _, validator := range validators {
-			url := d.plan.GetAPIURL(validator)
-			transport.validators[url], urls = validator, append(urls, url)
-		}
-		return urls
-	}
 	ingress, fallbacks := d.selectLibraryValidators(firm)
 	l.client, err = client.New(client.Config{
-		URLs: registerURLs(ingress), FallbackURLs: registerURLs(fallbacks), Verifier: new(verify.BlockVerifier),
+		URLs: transport.registerURLs(ingress), FallbackURLs: transport.registerURLs(fallbacks), Verifier: new(verify.BlockVerifier),
 		Network: d.plan.Network, Firm: protocol.FirmID(firm), HTTPClient: httpClient,
 	})
 	return l, err

@@ -16,22 +16,45 @@ import (
 
 var errNoResponse = errors.New("the request got no complete response")
 
-// recordingTransport records each request of a library, and as much of its response as the library reads.
-type recordingTransport struct {
-	library    *library
+// validatorTransport is the part of a recording http.RoundTripper that knows the validator of each request.
+type validatorTransport struct {
+	driver     *Driver
 	inner      http.RoundTripper
 	validators map[string]int // by base URL
 }
 
+func (d *Driver) newValidatorTransport(inner http.RoundTripper) validatorTransport {
+	return validatorTransport{driver: d, inner: inner, validators: make(map[string]int)}
+}
+
+// registerURLs returns the API URLs of validators. Call it before the first request.
+func (t *validatorTransport) registerURLs(validators []int) (urls []string) {
+	for _, validator := range validators {
+		url := t.driver.plan.GetAPIURL(validator)
+		t.validators[url], urls = validator, append(urls, url)
+	}
+	return urls
+}
+
+func (t *validatorTransport) beginExchange(request *http.Request) history.Exchange {
+	return t.driver.beginExchange(t.validators[request.URL.Scheme+"://"+request.URL.Host])
+}
+
 // CloseIdleConnections is what http.Client.CloseIdleConnections calls.
-func (t *recordingTransport) CloseIdleConnections() {
+func (t *validatorTransport) CloseIdleConnections() {
 	(&http.Client{Transport: t.inner}).CloseIdleConnections()
+}
+
+// recordingTransport records each request of a library, and as much of its response as the library reads.
+type recordingTransport struct {
+	validatorTransport
+	library *library
 }
 
 // RoundTrip implements http.RoundTripper.
 func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	d := t.library.driver
-	call := &recordedCall{driver: d, exchange: d.beginExchange(t.validators[request.URL.Scheme+"://"+request.URL.Host])}
+	d := t.driver
+	call := &recordedCall{driver: d, exchange: t.beginExchange(request)}
 	if request.URL.Path == "/v1/transactions" {
 		if err := call.identifySubmissions(t.library, request); err != nil {
 			d.recorder.RecordFailure("decode a request of the client library: %v", err)
