@@ -19,7 +19,9 @@ func TestBothReleasesLoadEachOthersCheckpoints(t *testing.T) {
 	if *previousReleaseDirectory == "" {
 		t.Skip("-previous-release is not set")
 	}
-	const blockCount, transferCount = 400, 40_000
+	// Catch-up runs during the search for a checkpoint, which takes one or more polls of 500 ms and ends without a download
+	// once the head is within 256 blocks of it. Catch-up executes about 200 of these blocks a second.
+	const blockCount, transferCount = 2000, 40_000
 	directory, reservation := t.TempDir(), reserveAddresses(t, 4)
 	getPath := func(id int, name string) string { return filepath.Join(directory, fmt.Sprintf("%d-%s", id, name)) }
 	secrets, genesisPath := generateHistoryNetwork(reservation.Addresses, protocol.Version2), filepath.Join(directory, "genesis.json")
