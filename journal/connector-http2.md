@@ -47,11 +47,29 @@ The cost is about 960 lines of protocol code on a port that takes payments. They
 | Frames that cause answers (PING, SETTINGS, refused streams) | The connection is not read while 64 KiB of output is unsent |
 | Header blocks | The framer's limit of 16 KiB |
 | Handlers that have not started | 64 in all, after which connections are not read |
-| A stalled upload, or a window that stays closed | 30 s |
+| An upload, or one write of a response | 30 s |
 
 h2spec passes 136 of 145 cases against a connector without TLS. Five of the others expect an error for a frame on a closed stream, which this server discards, because the
 client may have sent it before it saw a reset. Two are about priorities, which RFC 9113 deprecates. One sends an invalid preface, which is answered as HTTP/1.1. One has a wrong
-`content-length` on a route that answers before it reads the body. curl 7.88 works, but reports a stream error instead of the 413 for an upload that is refused before its end.
+`content-length` on a route that answers before it reads the body.
 
 A message of one transaction detaches too. While it waited on a goroutine, 4,000 pacs.008 a second filled the budget: 1,753 refusals and a p99 of 4.6 s in one run at a load
 average of 29. Requests of several payments still wait on one.
+
+## An independent review
+
+A model that wrote none of the server read it against RFC 9113 and `golang.org/x/net/http2`. It found no way for a response to reach another request. Each fault below has a test that failed.
+
+| Fault | Needs a token | Fix |
+| --- | --- | --- |
+| A reset stream returned its reservation, but stayed in the send queues for up to 30 s. The map of streams never shrank | No | Both are compacted once more streams have closed than are open |
+| A request that was refused behind a closed window buffered 256 KiB of body, twice a connection's reservation | No | The body is discarded when the handler ends |
+| Each byte of window restarted the timeout, so a slow reader held a page of 4 MiB for ever | Yes | One write has 30 s, as over HTTP/1.1 |
+| A response header over 16 KiB, such as the redirect of a long escaped path, was one frame, which ends the connection | No | CONTINUATION |
+| Each SETTINGS that raised the window visited up to 16,384 streams | No | 100 on a connection |
+| A request with a used stream ID was ignored | No | A connection error |
+| curl 7.88 showed a stream error instead of the 413 | | The reset waits a second, and the response has `content-length`. With only the first, curl waited for the reset |
+
+By reading: each WINDOW_UPDATE visited every blocked stream, and now only those that it lets send. A connection's full buffers take about 250 KiB, so it reserves 256 KiB instead of 128.
+
+What stands: a peer without a token can hold the whole budget, with idle connections or with responses that it does not read, as it can over HTTP/1.1. Memory stays bounded, and others are refused.

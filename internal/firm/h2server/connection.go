@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,8 +29,13 @@ const (
 	// maxOutputBytes is the unsent output at which a connection neither reads nor frames more.
 	maxOutputBytes = 32 << 10
 
-	// Estimates for the Budget: goroutines, buffers and tables; a stream with its buffered response, without request headers.
-	connectionBytes = 128 << 10
+	// maxWindowRaises bounds the SETTINGS that raise the initial window, because each visits every stream.
+	maxWindowRaises = 100
+	// minCompactionCount is the least number of closed streams between two compactions.
+	minCompactionCount = 64
+
+	// Estimates for the Budget: goroutines, full buffers and tables; a stream with its buffered response, without request headers.
+	connectionBytes = 256 << 10
 	streamBytes     = 2 << 10
 )
 
@@ -51,6 +58,9 @@ type connection struct {
 	openCount    uint32
 	lastStreamID uint32
 	idleTime     time.Time
+	// closedCount counts the streams that have closed since compactStreams.
+	closedCount      int
+	windowRaiseCount int
 	// hasSentGoAway ends the connection once it has no stream. isClosed ends it after its output.
 	hasSentGoAway, isClosed bool
 
@@ -116,6 +126,14 @@ func (c *connection) close() {
 	}
 	c.drained.Broadcast()
 	c.wakeWriter()
+}
+
+// compactStreams frees what closed streams still take outside the Budget: queue elements, and the map's capacity.
+func (c *connection) compactStreams() {
+	copyOpen := func(queue []*stream) []*stream {
+		return slices.Clone(slices.DeleteFunc(queue, func(queued *stream) bool { return queued.isClosed }))
+	}
+	c.streams, c.ready, c.blocked, c.closedCount = maps.Collect(maps.All(c.streams)), copyOpen(c.ready), copyOpen(c.blocked), 0
 }
 
 func (c *connection) sendGoAway(code http2.ErrCode) {
@@ -192,6 +210,8 @@ func (c *connection) applyFrame(frame http2.Frame) (*stream, error) {
 			return c.openStream(frame)
 		case target != nil:
 			return nil, target.applyTrailers(frame)
+		case id <= c.lastStreamID && len(frame.PseudoFields()) > 0: // A request with a used ID.
+			return nil, http2.ConnectionError(http2.ErrCodeProtocol)
 		}
 	case *http2.DataFrame:
 		return nil, c.applyData(target, frame)
@@ -244,7 +264,6 @@ func (c *connection) applyWindowUpdate(target *stream, frame *http2.WindowUpdate
 			return http2.ConnectionError(http2.ErrCodeFlowControl)
 		}
 		if len(c.blocked) > 0 {
-			c.ready, c.blocked = append(c.ready, c.blocked...), nil
 			c.wakeWriter()
 		}
 	case target != nil:
@@ -273,6 +292,9 @@ func (c *connection) applySettings(frame *http2.SettingsFrame) error {
 		return err
 	}
 	if c.initialSendWindow > previousWindow {
+		if c.windowRaiseCount++; c.windowRaiseCount > maxWindowRaises {
+			return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+		}
 		for _, open := range c.streams {
 			if open.schedule(); open.getSendWindow() > math.MaxInt32 {
 				return http2.ConnectionError(http2.ErrCodeFlowControl)

@@ -14,7 +14,8 @@ import (
 const (
 	// timeoutChecks is the number of checks of a connection's timeouts in Server.IOTimeout.
 	timeoutChecks = 6
-	// lingerTimeout lets the client read the last frames. Closing a socket with unread input would discard them.
+	// lingerTimeout lets the client read the last frames of a connection or stream. Closing a socket with unread input
+	// would discard them, and so does curl if its upload is reset.
 	lingerTimeout = time.Second
 	// A connection with at least busyStreamCount streams pauses for coalescingDelay after a write below maxFrameBytes.
 	// A block answers them all within a moment, and a system call for each would cost more than its response.
@@ -98,36 +99,50 @@ func (c *connection) discardOutput() {
 func (c *connection) checkTimeouts(now time.Time) {
 	for _, open := range c.streams {
 		isUploadLate := !open.hasWholeBody && now.Sub(open.startTime) > c.server.IOTimeout
-		if isUploadLate || (len(open.unsent) > 0 && open.isFlushing && now.Sub(open.progressTime) > c.server.IOTimeout) {
+		switch {
+		case open.hasEndedResponse:
+			if now.Sub(open.flushTime) > lingerTimeout {
+				c.resetStream(open.id, http2.ErrCodeNo)
+			}
+		case isUploadLate, len(open.unsent) > 0 && open.isFlushing && now.Sub(open.flushTime) > c.server.IOTimeout:
 			c.resetStream(open.id, http2.ErrCodeCancel)
 		}
 	}
-	c.blocked = slices.DeleteFunc(c.blocked, func(waiting *stream) bool { return waiting.isClosed })
 	if len(c.streams) == 0 && now.Sub(c.idleTime) > c.server.idleTimeout {
 		c.sendGoAway(http2.ErrCodeNo)
 	}
 }
 
-// frameResponses gives each ready stream one DATA frame in turn.
+// frameResponses gives each stream that can send one DATA frame in turn.
 func (c *connection) frameResponses() {
-	if len(c.ready) == 0 {
-		return
-	}
-	now := time.Now()
-	date := now.UTC().Format(http.TimeFormat)
-	for len(c.ready) > 0 && c.output.Len() < maxOutputBytes {
-		next := c.ready[0]
-		c.ready[0], c.ready, next.isScheduled = nil, c.ready[1:], false
+	for date := ""; c.output.Len() < maxOutputBytes; {
+		queue := &c.ready
+		if len(c.blocked) > 0 && c.sendWindow > 0 {
+			queue = &c.blocked
+		} else if len(c.ready) == 0 {
+			return
+		}
+		next := (*queue)[0]
+		(*queue)[0], *queue, next.isScheduled = nil, (*queue)[1:], false
+		if date == "" {
+			date = formatDate()
+		}
 		if !next.isClosed {
-			c.frameResponse(next, now, date)
+			c.frameResponse(next, date)
 		}
 	}
 }
 
-func (c *connection) frameResponse(s *stream, now time.Time, date string) {
+func formatDate() string { return time.Now().UTC().Format(http.TimeFormat) }
+
+func (c *connection) frameResponse(s *stream, date string) {
 	if !s.hasSentHeaders {
 		s.hasSentHeaders = true
 		isEmpty := s.isComplete && len(s.unsent) == 0
+		// Without the length, curl stops its upload and waits for the stream to close.
+		if s.isComplete && !s.hasWholeBody && !isEmpty && !slices.ContainsFunc(s.sentHeader, isContentLength) {
+			s.sentHeader = append(s.sentHeader, hpack.HeaderField{Name: "content-length", Value: strconv.Itoa(len(s.unsent))})
+		}
 		if c.writeHeaders(s.id, s.status, s.sentHeader, date, isEmpty); isEmpty {
 			s.endResponse()
 			return
@@ -137,7 +152,7 @@ func (c *connection) frameResponse(s *stream, now time.Time, date string) {
 	isLast := s.isComplete && count == len(s.unsent)
 	if count > 0 || isLast {
 		_ = c.writer.WriteData(s.id, isLast, s.unsent[:count])
-		c.sendWindow, s.sendCredit, s.unsent, s.progressTime = c.sendWindow-int64(count), s.sendCredit-int64(count), s.unsent[count:], now
+		c.sendWindow, s.sendCredit, s.unsent = c.sendWindow-int64(count), s.sendCredit-int64(count), s.unsent[count:]
 	}
 	switch {
 	case isLast:
@@ -152,7 +167,6 @@ func (c *connection) frameResponse(s *stream, now time.Time, date string) {
 	}
 }
 
-// writeHeaders takes a header that fits one frame, as every header of a connector does.
 func (c *connection) writeHeaders(id uint32, status int, header []hpack.HeaderField, date string, endsStream bool) {
 	c.headerBlock.Reset()
 	_ = c.encoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(status)})
@@ -160,8 +174,15 @@ func (c *connection) writeHeaders(id uint32, status int, header []hpack.HeaderFi
 	for _, field := range header {
 		_ = c.encoder.WriteField(field)
 	}
-	_ = c.writer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.headerBlock.Bytes(), EndStream: endsStream, EndHeaders: true})
+	fragment := c.headerBlock.Next(maxFrameBytes)
+	_ = c.writer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: fragment, EndStream: endsStream, EndHeaders: c.headerBlock.Len() == 0})
+	for c.headerBlock.Len() > 0 {
+		fragment = c.headerBlock.Next(maxFrameBytes)
+		_ = c.writer.WriteContinuation(id, c.headerBlock.Len() == 0, fragment)
+	}
 }
+
+func isContentLength(field hpack.HeaderField) bool { return field.Name == "content-length" }
 
 func convertHeader(header http.Header) []hpack.HeaderField {
 	fields := make([]hpack.HeaderField, 0, len(header))

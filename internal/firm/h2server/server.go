@@ -43,7 +43,7 @@ type Server struct {
 	BaseContext context.Context
 	// MaxStreams bounds the open requests of one connection.
 	MaxStreams uint32
-	// IOTimeout bounds the arrival of a request's body, and each wait for the client to take more of a response.
+	// IOTimeout bounds the arrival of a request's body, and each Write of a response.
 	IOTimeout time.Duration
 	Logger    *slog.Logger
 

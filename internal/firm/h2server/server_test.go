@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -99,7 +100,11 @@ func (f *fixture) serveRequest(writer http.ResponseWriter, request *http.Request
 	case "/abort":
 		_, _ = writer.Write(make([]byte, 100_000))
 		panic(http.ErrAbortHandler)
+	case "/refuse":
+		writer.WriteHeader(http.StatusRequestEntityTooLarge)
+		_, _ = io.WriteString(writer, "too large")
 	default:
+		writer.Header().Set("Location", strings.Repeat(request.URL.EscapedPath(), 2))
 		writer.WriteHeader(http.StatusTeapot)
 	}
 }
@@ -188,7 +193,8 @@ func TestShutdownWaitsForDetachedRequests(t *testing.T) {
 // rawClient sends frames that net/http's client never would.
 type rawClient struct {
 	*http2.Framer
-	t *testing.T
+	socket net.Conn
+	t      *testing.T
 }
 
 func (f *fixture) dial(t *testing.T, settings ...http2.Setting) *rawClient {
@@ -196,7 +202,7 @@ func (f *fixture) dial(t *testing.T, settings ...http2.Setting) *rawClient {
 	t.Cleanup(func() { socket.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
 	require.Value(io.WriteString(socket, http2.ClientPreface))
-	c := &rawClient{Framer: http2.NewFramer(socket, socket), t: t}
+	c := &rawClient{Framer: http2.NewFramer(socket, socket), socket: socket, t: t}
 	require.NoError(t, c.WriteSettings(settings...))
 	return c
 }
@@ -238,14 +244,24 @@ func TestInvalidOrStalledRequestIsEnded(t *testing.T) {
 		send     func(*rawClient)
 		expected string
 	}{
-		"short body":     {sendBody("4", true), "stream PROTOCOL_ERROR"},
-		"long body":      {sendBody("2", true), "stream PROTOCOL_ERROR"},
-		"stalled body":   {sendBody("4", false), "stream CANCEL"},
-		"invalid path":   {func(c *rawClient) { c.openStream(1, "echo", true) }, "stream PROTOCOL_ERROR"},
-		"chunked":        {func(c *rawClient) { c.openStream(1, "/echo", true, "transfer-encoding", "chunked") }, "stream PROTOCOL_ERROR"},
-		"even stream":    {func(c *rawClient) { c.openStream(2, "/echo", true) }, "connection PROTOCOL_ERROR"},
-		"idle stream":    {func(c *rawClient) { _ = c.WriteData(1, true, nil) }, "connection PROTOCOL_ERROR"},
-		"window too big": {func(c *rawClient) { _ = c.WriteWindowUpdate(0, 1<<31-1) }, "connection FLOW_CONTROL_ERROR"},
+		"short body":              {sendBody("4", true), "stream PROTOCOL_ERROR"},
+		"long body":               {sendBody("2", true), "stream PROTOCOL_ERROR"},
+		"stalled body":            {sendBody("4", false), "stream CANCEL"},
+		"invalid path":            {func(c *rawClient) { c.openStream(1, "echo", true) }, "stream PROTOCOL_ERROR"},
+		"chunked":                 {func(c *rawClient) { c.openStream(1, "/echo", true, "transfer-encoding", "chunked") }, "stream PROTOCOL_ERROR"},
+		"even stream":             {func(c *rawClient) { c.openStream(2, "/echo", true) }, "connection PROTOCOL_ERROR"},
+		"idle stream":             {func(c *rawClient) { _ = c.WriteData(1, true, nil) }, "connection PROTOCOL_ERROR"},
+		"window too big":          {func(c *rawClient) { _ = c.WriteWindowUpdate(0, 1<<31-1) }, "connection FLOW_CONTROL_ERROR"},
+		"refused body never ends": {func(c *rawClient) { c.openStream(1, "/refuse", false) }, "too large stream NO_ERROR"},
+		"reused stream": {func(c *rawClient) {
+			c.openStream(3, "/other", true)
+			c.openStream(1, "/other", true)
+		}, "connection PROTOCOL_ERROR"},
+		"settings flood": {func(c *rawClient) {
+			for windowBytes := range uint32(1000) {
+				_ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: windowBytes})
+			}
+		}, "connection ENHANCE_YOUR_CALM"},
 		"response not read": {func(c *rawClient) {
 			_ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 2})
 			sendBody("3", true)(c)
@@ -278,6 +294,25 @@ func TestResetStreamHoldsItsBudgetUntilItsHandlerFinishes(t *testing.T) {
 	(<-f.detached)()
 }
 
+// yieldingReader lets the handlers and the writing goroutine run between frames.
+type yieldingReader struct{ io.Reader }
+
+func (r yieldingReader) Read(buffer []byte) (int, error) {
+	runtime.Gosched()
+	return r.Reader.Read(buffer[:min(len(buffer), 4)])
+}
+
+func serveFuzzedRequest(writer http.ResponseWriter, request *http.Request) {
+	switch request.Method {
+	case http.MethodPost:
+		_, _ = io.Copy(writer, request.Body)
+	case http.MethodPut:
+		go Detach(writer)()
+	default:
+		_, _ = io.WriteString(writer, "unread")
+	}
+}
+
 // FuzzConnection checks that no input panics, hangs or leaks a reservation.
 func FuzzConnection(f *testing.F) {
 	var seed bytes.Buffer
@@ -288,14 +323,22 @@ func FuzzConnection(f *testing.F) {
 	_ = recorder.WriteWindowUpdate(1, 5)
 	_ = recorder.WritePing(false, [8]byte{})
 	_ = recorder.WriteRSTStream(1, http2.ErrCodeCancel)
+	f.Add(bytes.Clone(seed.Bytes()))
+	for index, method := range []string{"\x82", "\x02\x03PUT"} {
+		id := uint32(3 + 2*index)
+		_ = recorder.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: []byte(method + "\x86\x84"), EndHeaders: true})
+		_ = recorder.WriteWindowUpdate(id, 100)
+		_ = recorder.WriteData(id, false, []byte("abc"))
+		_ = recorder.WriteData(id, true, nil)
+	}
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		budget := &testBudget{limit: 1 << 20}
 		streams := &Server{Budget: budget, BaseContext: t.Context(), MaxStreams: 10, IOTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}
-		streams.Attach(&http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { _, _ = io.Copy(writer, request.Body) }), IdleTimeout: time.Minute, MaxHeaderBytes: 1 << 10})
+		streams.Attach(&http.Server{Handler: http.HandlerFunc(serveFuzzedRequest), IdleTimeout: time.Minute, MaxHeaderBytes: 1 << 10})
 		serverSide, clientSide := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, clientSide) }()
-		streams.serveConnection(serverSide, bytes.NewReader(input), "")
+		streams.serveConnection(serverSide, yieldingReader{bytes.NewReader(input)}, "")
 		require.WaitUntil(t, "the budget is unused", func() bool { return budget.usedBytes.Load() == 0 })
 	})
 }

@@ -42,6 +42,8 @@ type stream struct {
 	missingBytes                  int64
 	hasWholeBody, expectsContinue bool
 	receiveWindow                 receiveWindow
+	// discardsBody is set once the handler has ended or the stream is closed.
+	discardsBody bool
 
 	// header, status and isHead belong to the handler until isFlushing is first set.
 	header     http.Header
@@ -52,9 +54,10 @@ type stream struct {
 	// isFlushing hands unsent to the writing goroutine. isComplete reports that nothing follows it.
 	isFlushing, isComplete      bool
 	isScheduled, hasSentHeaders bool
+	hasEndedResponse            bool
 	// sendCredit is the sum of the stream's window updates, minus the bytes that it has sent.
-	sendCredit   int64
-	progressTime time.Time
+	sendCredit int64
+	flushTime  time.Time
 }
 
 func (c *connection) openStream(frame *http2.MetaHeadersFrame) (*stream, error) {
@@ -102,12 +105,15 @@ func (s *stream) applyData(frame *http2.DataFrame) (int, error) {
 	case s.missingBytes >= 0:
 		s.missingBytes -= int64(len(data))
 	}
+	if s.discardsBody {
+		data = nil
+	}
 	s.body = append(s.body, data...)
 	s.changed.Broadcast()
 	if frame.StreamEnded() {
 		return len(data), s.endBody()
 	}
-	s.connection.consumeBytes(s.id, &s.receiveWindow, int(frame.Length)-len(data)) // padding
+	s.connection.consumeBytes(s.id, &s.receiveWindow, int(frame.Length)-len(data))
 	return len(data), nil
 }
 
@@ -123,7 +129,9 @@ func (s *stream) applyTrailers(frame *http2.MetaHeadersFrame) error {
 }
 
 func (s *stream) endBody() error {
-	if s.missingBytes > 0 {
+	if s.hasEndedResponse { // A client may cut its upload short then.
+		s.close()
+	} else if s.missingBytes > 0 {
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
 	}
 	s.hasWholeBody = true
@@ -139,14 +147,14 @@ func (b requestBody) Read(buffer []byte) (int, error) {
 	s, c := b.stream, b.stream.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if s.expectsContinue && !s.hasWholeBody && !s.isClosed && !s.hasSentHeaders {
-		c.writeHeaders(s.id, http.StatusContinue, nil, time.Now().UTC().Format(http.TimeFormat), false)
+	if s.expectsContinue && !s.hasWholeBody && !s.discardsBody && !s.hasSentHeaders {
+		c.writeHeaders(s.id, http.StatusContinue, nil, formatDate(), false)
 		c.wakeWriter()
 	}
-	for s.expectsContinue = false; len(s.body) == 0 && !s.hasWholeBody && !s.isClosed; {
+	for s.expectsContinue = false; len(s.body) == 0 && !s.hasWholeBody && !s.discardsBody; {
 		s.changed.Wait()
 	}
-	if s.isClosed {
+	if s.discardsBody {
 		return 0, errStreamClosed
 	}
 	count := copy(buffer, s.body)
@@ -237,6 +245,10 @@ func (s *stream) releaseHold(failureCode http2.ErrCode) {
 		c.resetStream(s.id, failureCode)
 		c.wakeWriter()
 	}
+	if !s.isClosed && !s.hasWholeBody {
+		c.consumeBytes(s.id, &s.receiveWindow, len(s.body))
+	}
+	s.discardBody()
 	if s.holdCount--; s.holdCount > 0 {
 		return
 	}
@@ -254,13 +266,21 @@ func (s *stream) releaseReservation() {
 	s.connection.server.Budget.Release(s.reservedBytes)
 }
 
+func (s *stream) discardBody() {
+	s.connection.consumeBytes(0, &s.connection.receiveWindow, len(s.body))
+	s.body, s.discardsBody = nil, true
+	s.changed.Broadcast()
+}
+
 // close ends the stream in both directions, and sends nothing.
 func (s *stream) close() {
 	c := s.connection
 	delete(c.streams, s.id)
-	c.consumeBytes(0, &c.receiveWindow, len(s.body))
-	s.isClosed, s.body, s.unsent = true, nil, nil
-	s.changed.Broadcast()
+	s.isClosed, s.unsent = true, nil
+	s.discardBody()
+	if c.closedCount++; c.closedCount > len(c.streams)+minCompactionCount {
+		c.compactStreams()
+	}
 	if s.cancel != nil {
 		s.cancel()
 	}
@@ -273,19 +293,19 @@ func (s *stream) close() {
 	}
 }
 
-// endResponse follows the last frame of the response. It tells a client that still sends the body to stop.
+// endResponse follows the last frame of the response. A client that still sends the body gets lingerTimeout to stop.
 func (s *stream) endResponse() {
 	if s.hasWholeBody {
 		s.close()
 	} else {
-		s.connection.resetStream(s.id, http2.ErrCodeNo)
+		s.hasEndedResponse, s.isFlushing, s.flushTime = true, false, time.Now()
 	}
 }
 
 func (s *stream) getSendWindow() int64 { return s.connection.initialSendWindow + s.sendCredit }
 
 func (s *stream) flush() {
-	s.isFlushing, s.progressTime = true, time.Now()
+	s.isFlushing, s.flushTime = true, time.Now()
 	s.schedule()
 }
 
