@@ -98,7 +98,8 @@ func TestResponseHeaderLargerThanAFrameArrives(t *testing.T) {
 	for !readUntil[*http2.ContinuationFrame](c).HeadersEnded() {
 	}
 	path := "/location/" + strings.Repeat("%FF", 5000)
-	response := require.Value(f.client.Get(f.URL + path))
+	response, err := f.client.Get(f.URL + path)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if location := response.Header.Get("Location"); location != path+path {
 		t.Errorf("Location has %d bytes, expected %d", len(location), 2*len(path))
