@@ -169,7 +169,7 @@ func (q *batchQueue) hasBacklog() bool {
 func (q *batchQueue) dropExpired(forwardDeadline time.Duration) (expired []*Transaction) {
 	for _, flow := range slices.Collect(q.queue.ListBacklogged()) {
 		for item := flow.Peek(); item != nil; item = flow.Peek() {
-			if item.Value.IsVerified && item.Value.Expiry <= q.chain.head.Timestamp {
+			if item.Value.IsVerified && item.Value.Expiry <= q.chain.estimateLedgerTime(q.now) {
 				expired = append(expired, item.Value.Transaction)
 			} else if item.Value.IsVerified || item.EnqueueTime >= forwardDeadline {
 				break

@@ -59,9 +59,16 @@ func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int
 	c.blockByteCounts.Add(byteCount)
 }
 
-func (c *chain) isRoundLate(now time.Duration) bool {
-	return now-c.lastBlockTime > max(lateRoundCount*c.roundInterval, minLateRound)
+// estimateLedgerTime returns the timestamp of a block that is proposed now, at least, without the wall clock.
+func (c *chain) estimateLedgerTime(now time.Duration) protocol.Time {
+	return c.head.Timestamp + protocol.Time((now - c.lastBlockTime).Milliseconds())
 }
+
+func (c *chain) getRoundLimit() time.Duration {
+	return max(lateRoundCount*c.roundInterval, minLateRound)
+}
+
+func (c *chain) isRoundLate(now time.Duration) bool { return now-c.lastBlockTime > c.getRoundLimit() }
 
 // isRecovering reports a late round, or the time that its backlog may need.
 func (c *chain) isRecovering(now time.Duration) bool { return c.isRoundLate(now) || now < c.drainEnd }

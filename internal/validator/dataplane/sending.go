@@ -189,16 +189,7 @@ func (c *Core) maintainSending() {
 		c.queueSubmission(s.Transaction)
 		c.counters.RetriedTransactions++
 	}
-	for _, transaction := range c.queue.dropExpired(c.now - margin) {
-		c.submissions.remove(c.submissions.find(transaction.Fingerprint))
-	}
-	if c.self == nil {
-		return
-	}
-	if c.window.maintain(c.shares.countFirmSenders(c.self)) {
-		c.shares.recordActivity(c.self)
-	}
-	if !c.window.isSilent() {
+	if c.self != nil && !c.window.isSilent() {
 		for _, transaction := range c.deferred.release(c.getReleaseLimits) {
 			c.queue.pushSubmission(transaction)
 		}
@@ -207,6 +198,15 @@ func (c *Core) maintainSending() {
 		for _, transaction := range c.deferred.release(func(protocol.FirmID) (int, time.Duration) { return math.MaxInt, c.now - maxDeferral }) {
 			c.queue.pushSubmission(transaction)
 		}
+	}
+	for _, transaction := range c.queue.dropExpired(c.now - margin) {
+		c.submissions.remove(c.submissions.find(transaction.Fingerprint))
+	}
+	if c.self == nil {
+		return
+	}
+	if c.window.maintain(c.shares.countFirmSenders(c.self)) {
+		c.shares.recordActivity(c.self)
 	}
 	if c.queue.isEmpty() || c.window.isSilent() {
 		// Senders often start together, as after a halt.
@@ -232,10 +232,16 @@ func (c *Core) getCutTime() time.Duration {
 	if !c.queue.hasForwards() && (c.queue.getByteCount() < maxBatchBytes || c.queue.hasBacklog()) {
 		cutTime = max(cutTime, c.turnTime)
 	}
-	if cutTime <= c.now && c.limits.exceedsHeldShare(c.self, 1) {
+	if cutTime <= c.now && (c.limits.exceedsHeldShare(c.self, 1) || c.isDelayingRound()) {
 		return never
 	}
 	return cutTime
+}
+
+// isDelayingRound reports a late round with more batches than a timely one carries. Its voters pull those that they
+// lack, so more would take their links and lengthen the next proposal.
+func (c *Core) isDelayingRound() bool {
+	return c.chain.isRoundLate(c.now) && float64(c.limits.heldCharge) > c.capacity.getRate()*c.chain.getRoundLimit().Seconds()
 }
 
 // startBuild reports whether it started a BuildBatch.
