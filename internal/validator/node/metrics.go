@@ -155,6 +155,7 @@ func (c stateCollector) collectTransport(sink metricSink) {
 		sink.addCounter("channel_received_bytes", "Message bytes received.", counters.ReceivedBytes, "channel", name)
 		sink.addCounter("channel_queue_drops", "Outbound messages dropped.", counters.QueueDrops, "channel", name)
 		sink.addCounter("channel_rate_limit_drops", "Inbound messages above their sender's rate limit.", counters.RateLimitDrops, "channel", name)
+		sink.addCounter("channel_stale_drops", "Inbound messages that waited too long in the socket, for lack of CPU time.", counters.StaleDrops, "channel", name)
 	}
 }
 

@@ -56,7 +56,10 @@ func (s *socketPoller) readPackets() ([]Packet, error) {
 	isWaiting := false
 	switch {
 	case s.lastCount == len(s.packets):
-		runtime.Gosched()
+		// Other goroutines run for 10 ms each, so a reader that always yields falls behind on a busy core.
+		if dueTime.Sub(s.packets[s.lastCount-1].ArrivalTime) < maxReceiveDelay {
+			runtime.Gosched()
+		}
 	case interval > 0:
 		duration := max(interval-dueTime.Sub(s.lastReadTime), 0)
 		dueTime, err = dueTime.Add(duration), s.socket.Sleep(duration)

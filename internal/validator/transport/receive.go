@@ -12,6 +12,10 @@ import (
 // socketErrorDelay keeps a persistent socket error from using a whole core.
 const socketErrorDelay = 100 * time.Millisecond
 
+// Once a packet has waited staleReceiveDelay in the socket, Data is discarded until the wait is under
+// freshReceiveDelay. A validator that is short of CPU would otherwise see votes and fetched blocks ever later.
+const staleReceiveDelay, freshReceiveDelay = 2 * time.Second, 500 * time.Millisecond
+
 // delivery is a message for a handler, which runs without Transport.mutex.
 type delivery struct {
 	handler Handler
@@ -23,6 +27,7 @@ type delivery struct {
 type inbound struct {
 	nonce      nonce
 	deliveries []delivery
+	isStale    bool
 }
 
 func (t *Transport) runReceiver(ctx context.Context) {
@@ -47,6 +52,7 @@ func (t *Transport) receivePacket(state *inbound, packet Packet) {
 	t.mutex.Lock()
 	now := t.readClock()
 	t.lastReceive, t.receiveDelay = now, min(max(now-packet.ArrivalTime.Sub(t.clockOrigin), 0), maxRoundTrip)
+	state.isStale = t.receiveDelay > staleReceiveDelay || state.isStale && t.receiveDelay > freshReceiveDelay
 	t.stats.ReceivedPackets++
 	t.stats.ReceivedBytes += uint64(len(packet.Data))
 	var isAccepted bool
@@ -132,6 +138,10 @@ func (t *Transport) receiveFrames(state *inbound, p *peer, id sessionID, plainte
 		plaintext = rest
 		channel, message := received.channel, received.data
 		stats := &t.channelStats[channel]
+		if state.isStale && channel == Data {
+			stats.StaleDrops++
+			continue
+		}
 		if received.isRateLimited() && !p.inboundBuckets[channel].tryTakeToken(inboundLimits[channel], now) {
 			stats.RateLimitDrops++
 			continue

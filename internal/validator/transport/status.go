@@ -41,6 +41,8 @@ type ChannelStats struct {
 	QueueDrops uint64
 	// RateLimitDrops counts inbound messages and fragments above their sender's rate limit.
 	RateLimitDrops uint64
+	// StaleDrops counts inbound messages and fragments that waited too long in the socket.
+	StaleDrops uint64
 }
 
 // Stats holds cumulative counters. Byte counts outside Channels are whole UDP payloads.
