@@ -161,7 +161,8 @@ func (c *capacity) recordQuorumDelay(delay time.Duration, peakLoad float64) {
 	}
 	estimate := gain * max(peakLoad, c.getLoad())
 	if gain >= 1 {
-		c.bytesPerSecond = max(c.bytesPerSecond, estimate)
+		// The load counts the shards that arrive, and the capacity those that are sent.
+		c.bytesPerSecond = max(c.bytesPerSecond, estimate/max(c.deliveryRatio, minDeliveryRatio))
 		return
 	}
 	if delay > maxBaseDelay+queueTarget {

@@ -81,7 +81,7 @@ func describeBatch(payload []byte) *dataplane.Batch {
 
 func newTransaction(encoded []byte) *dataplane.Transaction {
 	body := &protocol.Transaction{Encoded: append([]byte{1}, encoded...)}
-	return &dataplane.Transaction{Entry: describeBatch(body.Encoded).Entries[0], Expiry: 1, ByteCount: len(body.Encoded), Body: body}
+	return &dataplane.Transaction{Entry: describeBatch(body.Encoded).Entries[0], Expiry: protocol.Time(time.Hour.Milliseconds()), ByteCount: len(body.Encoded), Body: body}
 }
 
 func encodePayload(batcher protocol.ValidatorID, sequence uint64, payload []byte) *erasure.Codeword {

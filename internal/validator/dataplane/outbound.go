@@ -19,6 +19,10 @@ type outbound struct {
 	attemptTime         time.Duration
 	reassignmentCount   int
 	isFinished          bool
+	// probes have repeated the first shards. firstEchoes and probeEchoes have the shards that firstRelays and probes echoed.
+	probes                   []*peer
+	firstEchoes, probeEchoes erasure.IndexSet
+	hasRecordedDeliveries    bool
 }
 
 func (o *outbound) markEchoed(index int) {
@@ -33,7 +37,7 @@ func (r *reception) sendCodeword(codeword Codeword, f *flight) {
 	header := codeword.GetShard(0).Header
 	relays, probes := r.relays.selectRelays(header.ShardCount, r.conditions.spread)
 	a := r.addAssembly(&header, Report{}, r.self, codeword)
-	a.state, a.outbound = stateComplete, &outbound{flight: f, firstRelays: relays, relays: slices.Clone(relays), attemptTime: r.now}
+	a.state, a.outbound = stateComplete, &outbound{flight: f, firstRelays: relays, relays: slices.Clone(relays), probes: probes, attemptTime: r.now}
 	for index, relay := range relays {
 		r.assignShard(a, KindAssigned, index, relay)
 	}
@@ -61,9 +65,34 @@ func (r *reception) recordEcho(relay *peer, a *assembly, message *ShardMessage) 
 	if r.now <= r.computeOverdueTime(a) {
 		r.relays.recordEcho(relay)
 	}
-	if o := a.outbound; o.relays[message.Index] == relay || o.firstRelays[message.Index] == relay {
+	o := a.outbound
+	if message.Index < len(o.probes) && o.probes[message.Index] == relay {
+		o.probeEchoes.Add(message.Index)
+	}
+	if o.firstRelays[message.Index] == relay {
+		o.firstEchoes.Add(message.Index)
+	}
+	if o.relays[message.Index] == relay || o.firstRelays[message.Index] == relay {
 		o.markEchoed(message.Index)
 		r.echoedTime = max(r.echoedTime, a.startTime)
+	}
+}
+
+// recordDeliveries rates the relays once a broadcast has had its target delay. If most of them missed it, the cause
+// is this validator's own link, a partition or the load.
+func (r *reception) recordDeliveries(a *assembly) {
+	o := a.outbound
+	if o.hasRecordedDeliveries || r.now-a.startTime < r.capacity.getTargetDelay() {
+		return
+	}
+	if o.hasRecordedDeliveries = true; 2*o.echoCount < a.ShardCount {
+		return
+	}
+	for index, relay := range o.firstRelays {
+		r.relays.recordDelivery(relay, o.firstEchoes.Has(index))
+	}
+	for index, relay := range o.probes {
+		r.relays.recordDelivery(relay, o.probeEchoes.Has(index))
 	}
 }
 

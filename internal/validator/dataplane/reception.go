@@ -246,6 +246,7 @@ func (r *reception) maintain() {
 		case a.state == stateComplete && r.store.findPrefix(a.HashPrefix) == nil:
 			a.state, a.codeword = stateReleased, nil
 		case a.state == stateComplete && a.outbound != nil:
+			r.recordDeliveries(a)
 			r.reassignShards(a)
 		}
 		if a.state == stateCollecting && age > r.capacity.getTargetDelay() && age < lossTimeout {

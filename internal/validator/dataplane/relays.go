@@ -17,10 +17,15 @@ const (
 	// A validator relays up to relayShareFactor times an even share of a sender's shards. That bounds the
 	// amplification by a sender that assigns each shard many times.
 	relayShareFactor = 8
+	// A relay is avoided for avoidanceDuration once it has missed a share of its last deliverySampleCount shards
+	// that is toleratedMissRatio, and toleratedMissCount shards, above that of the other relays.
+	deliverySampleCount, toleratedMissCount, toleratedMissRatio = 32, 1.5, 0.2
+	avoidanceDuration                                           = 8 * time.Second
 )
 
 // relaySelector spreads this validator's shards evenly over the other healthy validators, in a private order. Its own
-// link already carries each shard once.
+// link already carries each shard once. A relay that works only at times, as one that is short of CPU does, is not
+// healthy: its loss would look like a full link to every sender.
 type relaySelector struct {
 	*environment
 	subscriptions *subscriptions
@@ -34,6 +39,8 @@ type relaySelector struct {
 	isHealthy        []bool
 	healthyFirmCount int
 	classifiedTime   time.Duration
+	// missRatio is that of the healthy relays.
+	missRatio float64
 }
 
 type relayState struct {
@@ -43,6 +50,9 @@ type relayState struct {
 	echoTime        time.Duration
 	// hasMissedShard reports that it did not relay an assigned shard, and has sent none since.
 	hasMissedShard bool
+	// assignedCount and missedCount are decaying counts of this validator's shards.
+	assignedCount, missedCount float64
+	avoidanceEnd               time.Duration
 }
 
 // shuffle follows a change of the members.
@@ -57,7 +67,8 @@ func (s *relaySelector) shuffle() {
 }
 
 func (s *relaySelector) markHealthy(relay *peer) {
-	*s.states.obtain(relay.id) = relayState{isKnown: true, lastShardTime: s.now, lastShardNumber: s.shardNumber}
+	state := s.states.obtain(relay.id)
+	state.isKnown, state.hasMissedShard, state.lastShardTime, state.lastShardNumber = true, false, s.now, s.shardNumber
 }
 
 // recordShard counts a relay that is much slower than the others as silent, because it delays every receiver.
@@ -74,26 +85,40 @@ func (s *relaySelector) recordEcho(relay *peer) {
 	state.echoTime, state.hasMissedShard = s.now, false
 }
 
-// recordMissedShard reports whether relay has sent no shard at all since assignedTime, and then avoids it.
+// recordDelivery takes whether relay echoed one of this validator's shards in time.
+func (s *relaySelector) recordDelivery(relay *peer, isEchoed bool) {
+	const decay = 1 - 1.0/deliverySampleCount
+	state := s.states.obtain(relay.id)
+	state.assignedCount, state.missedCount = decay*state.assignedCount+1, decay*state.missedCount
+	if isEchoed {
+		return
+	}
+	if state.missedCount++; state.missedCount > (s.missRatio+toleratedMissRatio)*state.assignedCount+toleratedMissCount {
+		state.avoidanceEnd = s.now + avoidanceDuration
+	}
+}
+
+// recordMissedShard reports whether relay is avoided, which it is if it has sent no shard at all since assignedTime.
 func (s *relaySelector) recordMissedShard(relay *peer, assignedTime time.Duration) bool {
 	state := s.states.obtain(relay.id)
 	if max(state.lastShardTime, state.echoTime) > assignedTime {
-		return false
+		return s.now < state.avoidanceEnd
 	}
 	state.hasMissedShard, s.classifiedTime = true, distantPast
 	return true
 }
 
 func (s *relaySelector) classifyRelays(spread time.Duration) {
-	healthyCount := 0
+	healthyCount, assignedCount, missedCount := 0, 1.0, 0.0
 	for index, relay := range s.order {
 		state := s.states.obtain(relay.id)
 		isSilent := s.shardNumber-state.lastShardNumber > uint64(silentShardsPerValidator*len(s.order)) && s.now-state.lastShardTime > minSilence+spread
-		s.isHealthy[index] = relay != s.self && !isSilent && !state.hasMissedShard && !s.subscriptions.hasLease(relay.id)
+		s.isHealthy[index] = relay != s.self && !isSilent && !state.hasMissedShard && s.now >= state.avoidanceEnd && !s.subscriptions.hasLease(relay.id)
 		if s.isHealthy[index] {
-			healthyCount++
+			healthyCount, assignedCount, missedCount = healthyCount+1, assignedCount+state.assignedCount, missedCount+state.missedCount
 		}
 	}
+	s.missRatio = missedCount / assignedCount
 	// So few relays could not carry the upload, so such a measurement is ignored.
 	usesAll, firms := healthyCount*relayShareFactor < len(s.order), make(map[*firm]bool, s.firmCount)
 	for index, relay := range s.order {

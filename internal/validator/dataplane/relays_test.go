@@ -38,3 +38,47 @@ func TestBroadcastWithoutAnyEchoIsReassignedOnceALaterOneHasEchoes(t *testing.T)
 		t.Errorf("%d shards of the lost broadcast were reassigned, expected at least %d", count, expected)
 	}
 }
+
+func TestRelayThatEchoesOnlySomeShardsIsAvoidedUntilItRecovers(t *testing.T) {
+	f := newFixture(t)
+	batchNumber := 0
+	// countAssignments sends 20 batches, of which relayID echoes one shard in echoInterval.
+	countAssignments := func(echoInterval int) (count int) {
+		shardNumber := 0
+		for range 20 {
+			batchNumber++
+			f.sent = nil
+			transaction := newTransaction(slices.Repeat([]byte{byte(batchNumber)}, 60_000))
+			f.handleEvent(dataplane.TransactionSubmitted{Transaction: transaction})
+			f.advanceTime(200 * time.Millisecond)
+			for _, send := range slices.Clone(f.sent) {
+				shard, isShard := send.Message.(*dataplane.ShardMessage)
+				if !isShard {
+					continue
+				}
+				if send.To == relayID && shard.Kind == dataplane.KindAssigned {
+					count++
+				}
+				if send.To == relayID {
+					shardNumber++
+				}
+				if send.To != relayID || shardNumber%echoInterval == 0 {
+					f.receiveShard(send.To, dataplane.KindRelayed, shard.Shard)
+				}
+				f.handleEvent(&dataplane.MessageReceived{From: send.To, Message: &dataplane.Acknowledgment{HashPrefixes: []uint64{shard.HashPrefix}}})
+			}
+		}
+		return count
+	}
+	usualCount := countAssignments(1)
+	countAssignments(2)
+	if count := countAssignments(2); count > 0 || usualCount == 0 {
+		t.Errorf("the intermittent relay got %d shards, expected none of its usual %d", count, usualCount)
+	}
+	for range 3 {
+		countAssignments(1)
+	}
+	if count := countAssignments(1); count < usualCount/2 {
+		t.Errorf("the recovered relay got %d shards, expected about %d", count, usualCount)
+	}
+}
