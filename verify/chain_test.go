@@ -128,7 +128,7 @@ func TestReceiptRejectsForgeries(t *testing.T) {
 	sample := getSample()
 	for _, receiptCase := range slices.Concat(chaintest.BuildReceiptCases(sample), chaintest.BuildBlockReceiptCases(sample)) {
 		t.Run(receiptCase.Name, func(t *testing.T) {
-			requireCause(t, verify.VerifyReceipt(sample.GetPublicGenesis(), copyThroughJSON(t, receiptCase.Receipt)), receiptCase.Cause)
+			requireCause(t, verify.VerifyReceipt(sample.GetPublicGenesis(), copyThroughJSON(t, receiptCase.Receipt), verify.TrustRetiredKeys), receiptCase.Cause)
 		})
 	}
 }
@@ -136,7 +136,7 @@ func TestReceiptRejectsForgeries(t *testing.T) {
 func TestReceiptVerifiesAtEveryHeight(t *testing.T) {
 	sample := getSample()
 	for index := range sample.Records {
-		require.NoError(t, verify.VerifyReceipt(sample.GetPublicGenesis(), sample.BuildReceipt(uint64(index+1), index%chaintest.EntryCount)))
+		require.NoError(t, verify.VerifyReceipt(sample.GetPublicGenesis(), sample.BuildReceipt(uint64(index+1), index%chaintest.EntryCount), verify.TrustRetiredKeys))
 	}
 }
 
@@ -149,7 +149,7 @@ func FuzzVerifyReceipt(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var receipt protocol.Receipt
-		if strictjson.Unmarshal(data, &receipt) != nil || verify.VerifyReceipt(sample.Genesis, &receipt) != nil {
+		if strictjson.Unmarshal(data, &receipt) != nil || verify.VerifyReceipt(sample.Genesis, &receipt, verify.TrustRetiredKeys) != nil {
 			return
 		}
 		genuine := sample.BuildReceipt(receipt.Entry.Position.Height, int(receipt.Entry.Position.Index)).Entry

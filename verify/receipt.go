@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -12,22 +13,31 @@ import (
 // invalid until its History is the proof against the head of the Chain.
 var ErrHistoryProofNeeded = errors.New("the receipt needs a history proof")
 
-// VerifyReceipt checks offline that the ledger of genesis gave the transfer in receipt.Entry the stated
-// position and result. A valid receipt may prove a rejection: the caller must look at the result.
-//
-// It cannot know that keys were retired. Chain.VerifyReceipt can.
-func VerifyReceipt(genesis *protocol.Genesis, receipt *protocol.Receipt) error {
+// ErrCheckpointNeeded reports a receipt whose signatures lead to genesis, which cannot show whether their keys have been
+// retired. It is neither valid nor invalid.
+var ErrCheckpointNeeded = errors.New("retired keys could have signed the receipt; verify it with a Chain that has a recent head, or pass TrustRetiredKeys")
+
+// ReceiptOption changes what the verification of a receipt trusts.
+type ReceiptOption int
+
+// TrustRetiredKeys accepts a receipt from genesis alone. Leaked keys with over two thirds of any epoch's stake can forge it.
+const TrustRetiredKeys ReceiptOption = 1
+
+// VerifyReceipt is Chain.VerifyReceipt at genesis, so it accepts a receipt only with TrustRetiredKeys.
+func VerifyReceipt(genesis *protocol.Genesis, receipt *protocol.Receipt, options ...ReceiptOption) error {
 	chain, err := NewChain(genesis)
 	if err != nil {
 		return err
 	}
-	return chain.VerifyReceipt(receipt)
+	return chain.VerifyReceipt(receipt, options...)
 }
 
-// VerifyReceipt is the function VerifyReceipt with the head as a trusted checkpoint. If the head has a history root,
-// a valid receipt rests on no key that was retired before it. Two errors are no verdict: ErrHistoryProofNeeded and
-// ErrHistoryUnknown.
-func (c *Chain) VerifyReceipt(receipt *protocol.Receipt) error {
+// VerifyReceipt checks offline that the ledger gave the transfer in receipt.Entry the stated position and result. A valid
+// receipt may prove a rejection: the caller must look at the result.
+//
+// The head is a trusted checkpoint. If it has a history root, a valid receipt rests on no key that was retired before it.
+// Three errors are no verdict: ErrCheckpointNeeded, ErrHistoryProofNeeded and ErrHistoryUnknown.
+func (c *Chain) VerifyReceipt(receipt *protocol.Receipt, options ...ReceiptOption) error {
 	if err := c.checkReceiptFormat(receipt); err != nil {
 		return err
 	}
@@ -38,7 +48,13 @@ func (c *Chain) VerifyReceipt(receipt *protocol.Receipt) error {
 	if err := verifyBlock(receipt); err != nil {
 		return err
 	}
-	return addHeight(&receipt.Block.Header, VerifyEntryProof(c.Network(), &receipt.Block.Header, &receipt.Entry))
+	if err := VerifyEntryProof(c.Network(), &receipt.Block.Header, &receipt.Entry); err != nil {
+		return addHeight(&receipt.Block.Header, err)
+	}
+	if c.head.Height == 0 && !slices.Contains(options, TrustRetiredKeys) {
+		return ErrCheckpointNeeded
+	}
+	return nil
 }
 
 // CheckReceiptKeys is VerifyReceipt.

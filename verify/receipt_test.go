@@ -31,7 +31,7 @@ func buildYearReceipt(changeCount int) (*protocol.Genesis, *protocol.Receipt) {
 
 func TestReceiptOfAYearOldLedgerIsSmall(t *testing.T) {
 	genesis, receipt := buildYearReceipt(1)
-	require.NoError(t, verify.VerifyReceipt(genesis, copyThroughJSON(t, receipt)))
+	require.NoError(t, verify.VerifyReceipt(genesis, copyThroughJSON(t, receipt), verify.TrustRetiredKeys))
 	byteCount, changeBytes := len(require.Value(json.Marshal(receipt))), len(require.Value(json.Marshal(receipt.Changes)))
 	if len(receipt.Changes) != 1 || byteCount > 50_000 || changeBytes > 3000 {
 		t.Errorf("the receipt has %d bytes, of which %d are its %d changes; expected at most 50,000, 3,000 and 1", byteCount, changeBytes, len(receipt.Changes))
@@ -66,7 +66,7 @@ func BenchmarkYearReceipt(b *testing.B) {
 			for b.Loop() {
 				var decoded protocol.Receipt
 				require.NoError(b, json.Unmarshal(data, &decoded))
-				require.NoError(b, verify.VerifyReceipt(genesis, &decoded))
+				require.NoError(b, verify.VerifyReceipt(genesis, &decoded, verify.TrustRetiredKeys))
 			}
 			b.ReportMetric(float64(len(data)), "bytes")
 		})
@@ -88,7 +88,7 @@ func FuzzReceipt(f *testing.F) {
 			return
 		}
 		for _, chain := range chains {
-			if chain.VerifyReceipt(&receipt) != nil {
+			if chain.VerifyReceipt(&receipt, verify.TrustRetiredKeys) != nil {
 				continue
 			}
 			actual := &receipt.Entry
@@ -109,6 +109,6 @@ func TestOversizedSnapshotChangeIsInvalid(t *testing.T) {
 	} {
 		receipt := copyThroughJSON(t, ledger.BuildSmallReceipt(10, 1))
 		alter(&receipt.Changes[0])
-		requireCause(t, verify.VerifyReceipt(ledger.Genesis, receipt), verify.ErrInvalidSnapshot)
+		requireCause(t, verify.VerifyReceipt(ledger.Genesis, receipt, verify.TrustRetiredKeys), verify.ErrInvalidSnapshot)
 	}
 }

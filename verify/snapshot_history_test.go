@@ -26,7 +26,12 @@ func TestRetiredKeysSignNoReceiptForALaterHeightOrTime(t *testing.T) {
 	require.NoError(t, chain.Resume(checkpoint))
 	checkReceipt := func(ledger *chaintest.Ledger, height uint64) error {
 		receipt := ledger.BuildReceipt(height, 0)
-		require.NoError(t, verify.VerifyReceipt(genuine.GetPublicGenesis(), receipt))
+		require.NoError(t, verify.VerifyReceipt(genuine.GetPublicGenesis(), receipt, verify.TrustRetiredKeys))
+		for _, err := range []error{verify.VerifyReceipt(genuine.GetPublicGenesis(), receipt), newChain(t, genuine).VerifyReceipt(receipt)} {
+			if !errors.Is(err, verify.ErrCheckpointNeeded) {
+				t.Errorf("genesis alone gives error %v for the receipt of block %d, expected no verdict", err, height)
+			}
+		}
 		return chain.VerifyReceipt(receipt)
 	}
 	for _, height := range []uint64{1, 8, 9, 18, 20, 24} {

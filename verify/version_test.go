@@ -18,7 +18,7 @@ func TestChainCheckpointsAndReceiptsCrossAnActivation(t *testing.T) {
 		chain = newChain(t, upgraded)
 		require.NoError(t, chain.Resume(checkpoint))
 		require.NoError(t, chain.Append(copyThroughJSON(t, record)))
-		require.NoError(t, verify.VerifyReceipt(upgraded.GetPublicGenesis(), copyThroughJSON(t, upgraded.BuildReceipt(chain.Height(), 0))))
+		require.NoError(t, verify.VerifyReceipt(upgraded.GetPublicGenesis(), copyThroughJSON(t, upgraded.BuildReceipt(chain.Height(), 0)), verify.TrustRetiredKeys))
 	}
 	if version := chain.Head().Version; version != protocol.Version2 {
 		t.Errorf("the head has version %s, expected 2", version)

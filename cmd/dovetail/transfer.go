@@ -159,7 +159,7 @@ The receipt is verified before it is written. It reveals this transfer and no ot
 			if err != nil {
 				return err
 			}
-			if err := verify.VerifyReceipt(genesis, receipt); err != nil {
+			if err := verify.VerifyReceipt(genesis, receipt, verify.TrustRetiredKeys); err != nil {
 				return fmt.Errorf("the validator returned an invalid receipt: %w", err)
 			}
 			entry := &receipt.Entry

@@ -383,7 +383,7 @@ function* checkReceipts({ exchanges, blocks }: History, { network }: Model): Ite
   const receipts = exchanges.filter(({ request, httpStatus }) => request.kind === 'receipt' && httpStatus === 200);
   for (const [index, exchange] of receipts.entries()) {
     try {
-      if (index % Math.ceil(receipts.length / FULLY_VERIFIED_RECEIPT_COUNT) === 0) verifyReceipt(network, exchange.body);
+      if (index % Math.ceil(receipts.length / FULLY_VERIFIED_RECEIPT_COUNT) === 0) verifyReceipt(network, exchange.body, 'trust_retired_keys');
       const { entry, block } = exchange.body;
       const certified = entry && blocks[entry.position.height - 1];
       if (!certified || !block || hashHeader(network, block.header) !== certified.hash) throw new Error('the header is not in the final chain');

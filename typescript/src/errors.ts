@@ -24,7 +24,8 @@ export type FailureCode =
   | 'invalid_entry_proof'
   | 'wrong_history_root'
   | 'invalid_history_proof'
-  | 'history_proof_needed';
+  | 'history_proof_needed'
+  | 'checkpoint_needed';
 
 /** The input violates a rule of the specification. `height` is set if one block is at fault. */
 export class VerificationError extends Error {

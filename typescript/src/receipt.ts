@@ -28,10 +28,14 @@ export function computePathRoot(network: Network, leaf: string, index: number, c
  * Verifies the JSON value of a receipt, and returns the entry that it proves. Throws VerificationError.
  * The caller compares the entry's transfer with the expected one. Money moved only if its result is `settled`.
  *
- * With a `checkpoint` from verifyChain, keys that were retired before it cannot sign the receipt. The code
+ * `trust` is a recent head from verifyChain: keys that were retired before it cannot sign the receipt. The code
  * `history_proof_needed` is then no verdict: set the receipt's `history_proof` from Client.getHistoryProof, and repeat.
+ *
+ * Genesis cannot show that keys were retired. So without a head, a receipt that passes every check gets the code
+ * `checkpoint_needed`, unless `trust` is 'trust_retired_keys'.
  */
-export function verifyReceipt(network: Network, json: unknown, checkpoint = createGenesisHead(network)): Entry {
+export function verifyReceipt(network: Network, json: unknown, trust?: ChainHead | 'trust_retired_keys'): Entry {
+  const checkpoint = typeof trust === 'object' ? trust : createGenesisHead(network);
   const receipt = receiptParser.parse(json, 'receipt');
   const otherList = receipt.format_version === 1 ? 'snapshot_changes' : 'handoffs';
   checkFormat(receipt[otherList].length === 0, `receipt.${otherList}`, `empty in format_version ${receipt.format_version}`);
@@ -40,6 +44,7 @@ export function verifyReceipt(network: Network, json: unknown, checkpoint = crea
   if (checkpoint.header.height > 0 && header.height <= checkpoint.header.height) verifyEarlierBlock(network, receipt, checkpoint);
   else verifyLaterBlock(network, receipt, checkpoint);
   verifyAtHeight(header.height, () => verifyEntry(network, header, receipt.entry));
+  checkRule(checkpoint.header.height > 0 || trust === 'trust_retired_keys', 'checkpoint_needed', "retired keys could have signed the receipt; pass a head from verifyChain, or 'trust_retired_keys'");
   return receipt.entry;
 }
 

@@ -196,9 +196,12 @@ for (const { name, prefix_length: prefixLength, records, height, cause } of chai
 
 for (const { name, receipt, checkpoint_height: checkpointHeight = 0, cause } of receiptCases) {
   test(`receipt_cases: ${name}`, () => {
-    const verify = () => verifyReceipt(network, receipt, getElement(heads, checkpointHeight));
+    const verify = () => verifyReceipt(network, receipt, checkpointHeight > 0 ? getElement(heads, checkpointHeight) : 'trust_retired_keys');
     if (cause) assert.throws(verify, { name: 'VerificationError', code: cause });
     else assert.deepEqual(verify().position, receipt.entry.position);
+    for (const genesisOnly of checkpointHeight > 0 ? [] : [undefined, createGenesisHead(network)]) {
+      assert.throws(() => verifyReceipt(network, receipt, genesisOnly), { code: cause || 'checkpoint_needed' });
+    }
   });
 }
 

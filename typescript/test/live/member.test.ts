@@ -36,7 +36,7 @@ test('members pay, return and exchange over TLS with their access keys', { timeo
     const request = { firm: 1, expiryMs, id: randomUUID(), original: await payee.getProof(0, transfer.id, signal) };
     assert.deepEqual(await listResults(payee, signReturn(network, payeeKey, { ...request, amount: '250' })), ['settled']);
     assert.deepEqual(await listResults(payee, signReturn(network, payeeKey, { ...request, id: randomUUID() })), ['return_exceeds_original']);
-    assert.equal(verifyReceipt(network, await payer.getReceipt(1, request.id, signal)).transfer.return_of, transfer.id);
+    assert.equal(verifyReceipt(network, await payer.getReceipt(1, request.id, signal), 'trust_retired_keys').transfer.return_of, transfer.id);
 
     const legs = [{ ...transfer, id: randomUUID() }, { ...transfer, id: randomUUID(), debit_account: 'F1-2', credit_account: 'F0-2' }];
     const approval = approveGroup(network, payeeKey, { firm: 1, expiryMs, legs });

@@ -87,7 +87,7 @@ test('a live cluster across a stake change', async (context) => {
   await context.test('receipts prove a settled and a rejected transfer after the change', () => {
     assert.deepEqual(outcomes.map(({ status, result }) => [status, result]), [['settled', 'settled'], ['rejected', 'insufficient_funds']]);
     for (const [index, { result, position }] of outcomes.entries()) {
-      const entry = verifyReceipt(network, receipts[index]);
+      const entry = verifyReceipt(network, receipts[index], 'trust_retired_keys');
       assert.deepEqual([entry.firm, entry.transfer, entry.result, entry.position], [0, transfers[index], result, position]);
       assert(entry.position.height > changeHeight);
     }
