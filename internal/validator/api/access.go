@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/ed25519"
+	"crypto/tls"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -40,15 +42,21 @@ func (s *Server) identifyCaller(origin *connection) caller {
 		if origin.address.IsLoopback() && origin.operatorErr == nil {
 			return caller{isOperator: true, limits: &s.limits.operator}
 		}
-	} else if certificates := origin.tls.ConnectionState().PeerCertificates; len(certificates) > 0 {
-		if key, isEd25519 := certificates[0].PublicKey.(ed25519.PublicKey); isEd25519 {
-			firm, role, isKnown := s.ledger.Head().Registry.FindKey(protocol.PublicKey(key))
-			if isKnown && role == protocol.RoleAccess {
-				return caller{isMember: true, firm: firm, limits: s.limits.getFirmLimits(firm)}
-			}
-		}
+	} else if firm, isMember := findAccessFirm(origin.tls, s.ledger.Head().Registry); isMember {
+		return caller{isMember: true, firm: firm, limits: s.limits.getFirmLimits(firm)}
 	}
 	return caller{limits: s.limits.getHostLimits(origin.address)}
+}
+
+// findAccessFirm returns the firm whose access key is that of the client's certificate.
+func findAccessFirm(socket *tls.Conn, registry *ledger.Registry) (_ protocol.FirmID, isMember bool) {
+	if certificates := socket.ConnectionState().PeerCertificates; len(certificates) > 0 {
+		if key, isEd25519 := certificates[0].PublicKey.(ed25519.PublicKey); isEd25519 {
+			firm, role, isKnown := registry.FindKey(protocol.PublicKey(key))
+			return firm, isKnown && role == protocol.RoleAccess
+		}
+	}
+	return 0, false
 }
 
 // ListDefaultOperators returns the IDs of the users that can read the data directory anyway.

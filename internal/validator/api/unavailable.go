@@ -2,25 +2,58 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// ServeUnavailable stands in for a Server while the validator has no open ledger. Until ctx ends, it answers /healthz, and gives
-// every other request the code unavailable with the result of getDetail. It closes listeners.
-func ServeUnavailable(ctx context.Context, getDetail func() string, listeners ...*Listener) {
+// Unavailable stands in for a Server while the validator has no open ledger.
+type Unavailable struct {
+	GetDetail func() string
+	Metrics   http.Handler
+	// Over TLS, Metrics needs an access key of the firm of Validator in Registry. Validator is nil for an observer.
+	Registry  *ledger.Registry
+	Validator *protocol.Validator
+}
+
+func (u *Unavailable) mayReadMetrics(request *http.Request) bool {
+	origin := getConnection(request)
+	if (&call{request: request, connection: origin}).checkOrigin(&route{path: metricsPath}) != nil {
+		return false
+	}
+	if origin.tls == nil {
+		return true
+	}
+	firm, isMember := findAccessFirm(origin.tls, u.Registry)
+	return isMember && u.Validator != nil && firm == u.Validator.Firm
+}
+
+// Serve answers /healthz and /metrics until ctx ends, and gives every other request the code unavailable with the result
+// of GetDetail. It closes listeners.
+func (u *Unavailable) Serve(ctx context.Context, listeners ...*Listener) {
 	server := &http.Server{
 		ReadTimeout: time.Second, WriteTimeout: time.Second, MaxHeaderBytes: 16 << 10, Protocols: listProtocols(), ErrorLog: log.New(io.Discard, "", 0),
+		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
+			socket, _ := accepted.(*tls.Conn)
+			return context.WithValue(ctx, connectionKey{}, &connection{tls: socket})
+		},
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == "/healthz" {
 				writer.Header().Set("Content-Type", "application/json")
 				_ = json.NewEncoder(writer).Encode(wire.Health{Status: "ok"}) // the client is gone
+				return
+			}
+			if request.URL.Path == metricsPath && u.mayReadMetrics(request) {
+				u.Metrics.ServeHTTP(writer, request)
 				return
 			}
 			code := wire.CodeUnavailable
@@ -28,7 +61,7 @@ func ServeUnavailable(ctx context.Context, getDetail func() string, listeners ..
 			writer.Header().Set("Retry-After", "1")
 			writer.WriteHeader(code.HTTPStatus())
 			_ = json.NewEncoder(writer).Encode(wire.Problem{
-				Type: "urn:dovetail:problem:" + string(code), Title: string(code), Status: code.HTTPStatus(), Detail: getDetail(), Code: code, RetryAfterSeconds: 1,
+				Type: "urn:dovetail:problem:" + string(code), Title: string(code), Status: code.HTTPStatus(), Detail: u.GetDetail(), Code: code, RetryAfterSeconds: 1,
 			})
 		}),
 	}

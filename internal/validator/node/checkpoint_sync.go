@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
@@ -95,7 +97,7 @@ func (n *node) loadCheckpoint(ctx context.Context, download *checkpointDownload)
 		return err
 	}
 	download.startClock()
-	stopServer, err := n.serveUnavailable(ctx, download.describeProgress)
+	stopServer, err := n.serveUnavailable(ctx, download, download.describeProgress)
 	if err != nil {
 		return err
 	}
@@ -120,7 +122,7 @@ func (n *node) loadCheckpoint(ctx context.Context, download *checkpointDownload)
 // replayHistory executes the blocks that have left the log. It runs after the validator's tasks, and the next opening executes the log.
 func (n *node) replayHistory(ctx context.Context) error {
 	n.logger.Warn("no peer has a checkpoint, so the validator executes its history again")
-	stopServer, err := n.serveUnavailable(ctx, func() string {
+	stopServer, err := n.serveUnavailable(ctx, nil, func() string {
 		return fmt.Sprintf("the validator executes its history again, and is at height %d", n.ledger.Head().Header.Height)
 	})
 	if err != nil {
@@ -133,8 +135,8 @@ func (n *node) replayHistory(ctx context.Context) error {
 	return cmp.Or(n.ledger.Err(), errReopen)
 }
 
-// serveUnavailable answers on the API's addresses until stop is called.
-func (n *node) serveUnavailable(ctx context.Context, getDetail func() string) (stop func(), _ error) {
+// serveUnavailable answers on the API's addresses until stop is called. download may be nil.
+func (n *node) serveUnavailable(ctx context.Context, download *checkpointDownload, getDetail func() string) (stop func(), _ error) {
 	listeners, err := n.openListeners()
 	if err != nil {
 		closeListeners(listeners)
@@ -142,7 +144,11 @@ func (n *node) serveUnavailable(ctx context.Context, getDetail func() string) (s
 	}
 	var server sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
-	server.Go(func() { api.ServeUnavailable(ctx, getDetail, listeners...) })
+	registry, current := prometheus.NewRegistry(), n.membership.Load()
+	registry.MustRegister(unavailableCollector{stateCollector{n}, download})
+	unavailable := &api.Unavailable{GetDetail: getDetail, Metrics: n.metrics.newHandler(registry), Registry: current.registry, Validator: current.validator}
+	server.Go(func() { unavailable.Serve(ctx, listeners...) })
+	server.Go(func() { _ = n.metrics.resources.run(ctx) }) // It cannot fail.
 	return func() {
 		cancel()
 		server.Wait()

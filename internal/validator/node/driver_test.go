@@ -87,7 +87,7 @@ func checkBuildChangesNoOutput(t *testing.T) {
 			diagnosis := n.Diagnose()
 			diagnosis.Validator = nil
 			outputs := fmt.Sprintf("%+v\n%d messages\n%s", diagnosis, messenger.messageCount.Load(), &log)
-			families, err := n.metrics.getGatherer().Gather()
+			families, err := n.metrics.getGatherer(n.metrics.registry).Gather()
 			require.NoError(t, err)
 			for _, family := range families {
 				// Other processes move the disk's metrics.

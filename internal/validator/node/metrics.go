@@ -1,10 +1,12 @@
 package node
 
 import (
+	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sys/unix"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
@@ -41,9 +43,13 @@ func newMetrics(n *node) *metrics {
 	return m
 }
 
-// getGatherer returns the source of /metrics.
-func (m *metrics) getGatherer() prometheus.Gatherer {
-	return prometheus.Gatherers{m.registry, m.resources}
+// getGatherer returns the metrics of source, and those of the process.
+func (m *metrics) getGatherer(source prometheus.Gatherer) prometheus.Gatherer {
+	return prometheus.Gatherers{source, m.resources}
+}
+
+func (m *metrics) newHandler(source prometheus.Gatherer) http.Handler {
+	return promhttp.HandlerFor(m.getGatherer(source), promhttp.HandlerOpts{DisableCompression: true})
 }
 
 // observeTask records a task that began at startTime, and returns the current time.
@@ -68,11 +74,33 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	c.collectTransport(sink)
 	c.collectFetcher(sink)
 	c.collectStorage(sink)
+	c.collectDisk(sink)
 	c.collectHistory(sink)
 	c.collectAllowances(sink)
 	c.collectResources(sink)
 	c.collectDataPlane(sink)
 }
+
+// unavailableCollector has the metrics that need no ledger.
+type unavailableCollector struct {
+	stateCollector
+	download *checkpointDownload
+}
+
+// Collect implements prometheus.Collector.
+func (c unavailableCollector) Collect(output chan<- prometheus.Metric) {
+	sink := metricSink(output)
+	sink.addFlag("ready", readyHelp, false)
+	sink.addFlag("voting", votingHelp, false)
+	c.collectTransport(sink)
+	c.collectFetcher(sink)
+	c.collectDisk(sink)
+	if c.download != nil {
+		sink.addCounter("checkpoint_downloaded_bytes", "Bytes of the checkpoint that is being loaded.", uint64(c.download.getByteCount()))
+	}
+}
+
+const readyHelp, votingHelp = "1 if the validator may show its head.", "1 if the validator signs every kind of vote."
 
 type metricSink chan<- prometheus.Metric
 
@@ -101,7 +129,7 @@ func (s metricSink) addFlag(name, help string, isSet bool, label ...string) {
 func (c stateCollector) collectHealth(sink metricSink) {
 	diagnosis := c.node.Diagnose()
 	isReady := c.node.MayShowHead()
-	sink.addFlag("ready", "1 if the validator may show its head.", isReady)
+	sink.addFlag("ready", readyHelp, isReady)
 	if isReady {
 		sink.addGauge("height", "Height of the latest applied block.", float64(c.node.ledger.Head().Header.Height))
 	}
@@ -121,7 +149,7 @@ func (c stateCollector) collectHealth(sink metricSink) {
 func (c stateCollector) collectConsensus(sink metricSink) {
 	status, _ := c.node.getConsensusStatus()
 	counters := &status.Counters
-	sink.addFlag("voting", "1 if the validator signs every kind of vote.", status.IsVoting)
+	sink.addFlag("voting", votingHelp, status.IsVoting)
 	sink.addGauge("priority_timeout_seconds", "Current wait for priorities.", status.PriorityTimeout.Seconds())
 	sink.addGauge("clock_offset_seconds", "Correction applied to the wall clock to follow peers.", status.ClockOffset.Seconds())
 	sink.addCounter("rounds", "Rounds decided, without catch-up.", counters.Rounds)
@@ -187,6 +215,9 @@ func (c stateCollector) collectStorage(sink metricSink) {
 	for result, count := range statistics.ResultCounts {
 		sink.addCounter("entries", "Entries applied, by result code.", count, "result", result.String())
 	}
+}
+
+func (c stateCollector) collectDisk(sink metricSink) {
 	var disk unix.Statfs_t
 	if unix.Statfs(c.node.config.DataDirectory, &disk) == nil {
 		sink.addGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(disk.Bavail)*float64(disk.Bsize))

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -269,7 +268,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 		WallClock:  n.options.WallClock,
 		FirmRate:   n.config.FirmRequestsPerSecond,
 		Registerer: n.metrics.registry,
-		Metrics:    promhttp.HandlerFor(n.metrics.getGatherer(), promhttp.HandlerOpts{DisableCompression: true}),
+		Metrics:    n.metrics.newHandler(n.metrics.registry),
 		Logger:     n.logger,
 
 		OperatorUserIDs: operatorUserIDs,

@@ -24,6 +24,11 @@ func TestValidatorCatchesUpIfNoPeerDeliversTheChunks(t *testing.T) {
 		if _, err := s.lookUpPayment(&s.payments[0]); client.GetCode(err) != client.CodeUnavailable || !strings.Contains(err.Error(), "loading the checkpoint") {
 			s.t.Errorf("a lookup during the download gives error %v, expected unavailable with its cause", err)
 		}
+		for _, series := range []string{"dovetail_ready", "dovetail_voting", "dovetail_checkpoint_downloaded_bytes_total"} {
+			if value := s.ReadMetric(syncingValidator, series); value != 0 {
+				s.t.Errorf("%s is %v during a download without chunks, expected 0", series, value)
+			}
+		}
 		s.waitForMessage("checkpoint download failed, and will continue later")
 		if s.requireCompleteValidator(); s.log.getCount("checkpoint download started") != 1 {
 			s.t.Errorf("%d downloads interrupted catch-up, expected 1", s.log.getCount("checkpoint download started"))
