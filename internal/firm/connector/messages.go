@@ -94,7 +94,9 @@ type messageFault struct {
 
 func (c *Connector) findMessageFault(message *iso20022.Message) *messageFault {
 	if message.Fault != nil {
-		return &messageFault{reason: iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", message.Fault), isProblem: true}
+		reason := iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", message.Fault)
+		reason.IsInEveryRelease = !message.Envelope.IsAbsent()
+		return &messageFault{reason: reason, isProblem: true}
 	}
 	if reason := message.Check(); reason != nil {
 		return &messageFault{reason: reason}
@@ -164,7 +166,8 @@ func (c *Connector) postMessage(call *call) error {
 		if err := c.paySubmission(call, submission, wait); err != nil {
 			return err
 		}
-		if fault != nil && submission.isEntirelyRefused() && (fault.isProblem || submission.transactions[0].result.status != client.StatusPending) {
+		// A fault that is final, but whose transactions are pending, is one that the connector of ec07d0b may pay.
+		if fault != nil && submission.isEntirelyRefused() && (fault.isProblem && fault.reason.IsTemporary || submission.transactions[0].result.status != client.StatusPending) {
 			return fault.writeResponse(call, report)
 		}
 		statuses = submission.listStatuses()

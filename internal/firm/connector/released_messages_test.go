@@ -92,6 +92,7 @@ func TestNewRefusalIsNotFinalWhileAReleasedConnectorMayPay(t *testing.T) {
 			{"CLRG", "COVE", "PDNG CH17"}, {"</RmtInf>", "</RmtInf><SplmtryData><Envlp><a/></Envlp></SplmtryData>", "PDNG CH17"},
 			{"<ChrgBr>", "<Unknown>1</Unknown><ChrgBr>", "PDNG FF01"}, {"<NbOfTxs>", "<Unknown>1</Unknown><NbOfTxs>", "PDNG FF01"},
 			{"<NbOfTxs>", "<XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm><NbOfTxs>", "PDNG TM01"}, {"<NbOfTxs>", "<XpryDtTm>2030-01-01T00:00:00</XpryDtTm><NbOfTxs>", "PDNG DT01"},
+			{`Ccy="USD"`, `Ccy="USD" Ccy="USD"`, "PDNG FF01"}, {"<Document", `<?xml version="1.0" encoding = "ISO-2022-JP"?><Document`, "PDNG FF01"},
 			{"<ChrgBr>SLEV</ChrgBr>", "", "RJCT FF01"}, {"SLEV", "NONE", "RJCT FF01"}, {">5<", ">0<", "RJCT AM01"}, {"<NbOfTxs>1", "<NbOfTxs>2", "group RJCT AM18"},
 		} {
 			payer.requireStatuses(editMessage(buildCreditTransfer(buildTransaction(index, "5")), test[0], test[1]), test[2])
