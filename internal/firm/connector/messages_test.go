@@ -111,13 +111,13 @@ func TestEachTransactionReachesItsPayeeAloneAndInItsVersion(t *testing.T) {
 			}
 		}
 
-		longAgo := time.Now().Add(-time.Hour)
-		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", longAgo, formatOriginal(1, 1)), "ACSC")
-		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", longAgo, formatOriginal(9, 1)), "RJCT AM05")
-		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", longAgo, formatOriginal(9, 9)), "PDNG AG09")
-		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", longAgo, "<OrgnlEndToEndId>E9</OrgnlEndToEndId>"), "CH21")
-		payer.requireStatuses(buildStatusRequest("pacs.008.001.02", longAgo, "<OrgnlTxId>T4</OrgnlTxId>"), "ACSC")
-		payer.requireStatuses(buildStatusRequest("pacs.008.001.02", longAgo, "<OrgnlTxId>T5</OrgnlTxId>"), "PDNG AG09")
+		creationTime := time.Now().Add(-time.Hour)
+		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", creationTime, formatOriginal(1, 1)), "ACSC")
+		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", creationTime, formatOriginal(9, 1)), "RJCT AM05")
+		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", creationTime, formatOriginal(9, 9)), "PDNG AG09")
+		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", creationTime, "<OrgnlEndToEndId>E9</OrgnlEndToEndId>"), "CH21")
+		payer.requireStatuses(buildStatusRequest("pacs.008.001.02", creationTime, "<OrgnlTxId>T4</OrgnlTxId>"), "ACSC")
+		payer.requireStatuses(buildStatusRequest("pacs.008.001.02", creationTime, "<OrgnlTxId>T5</OrgnlTxId>"), "PDNG AG09")
 	})
 }
 

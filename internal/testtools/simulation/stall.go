@@ -69,7 +69,7 @@ func (p *process) sendWhileStalling(message consensus.Message, targets []protoco
 	case *consensus.Seed:
 		p.transmit(p, m, p.selectRandomTargets(), 0)
 	case *consensus.StatusReply:
-		// Late replies feign a slow network, which would lengthen the timers.
+		// Late replies imitate a slow network, which would lengthen the timers.
 		p.transmit(p, m, targets, choose(p.random, 0, 2*time.Second, 2*time.Second))
 	case *consensus.TimeoutVote:
 		p.sendStallingTimeout(m, targets)

@@ -17,8 +17,8 @@ const (
 	feedPath = "/v1/firms/{firm}/feed"
 	// historyPageLength bounds the movements that a stream holds while its reader is slow.
 	historyPageLength = 256
-	// checkpointInterval keeps an event stream alive while no block is certified.
-	checkpointInterval = 10 * time.Second
+	// progressInterval keeps an event stream alive while no block is certified.
+	progressInterval = 10 * time.Second
 	// cursorTimeout covers the next block at the default round interval.
 	cursorTimeout    = 4 * time.Second
 	movementsPerRead = 10
@@ -105,19 +105,19 @@ func (s *Server) getFeed(c *call) error {
 	ctx, cancel := context.WithTimeout(c.request.Context(), wait)
 	defer cancel()
 	for {
-		movements, checkpoint, err := s.readFeed(c, firm, cursor, limit)
+		movements, progress, err := s.readFeed(c, firm, cursor, limit)
 		if err != nil {
 			return err
 		}
-		if len(movements) == 0 && !checkpoint.HasMore && ctx.Err() == nil {
-			if err := s.waitForNextBlock(ctx, c, checkpoint.Height); err != nil {
+		if len(movements) == 0 && !progress.HasMore && ctx.Err() == nil {
+			if err := s.waitForNextBlock(ctx, c, progress.Height); err != nil {
 				return err
 			}
-			cursor = checkpoint.Next
+			cursor = progress.Next
 			continue
 		}
-		c.showsHead = !checkpoint.HasMore
-		return c.writeJSONList(checkpoint, "movements", func(emit func(any) error) error {
+		c.showsHead = !progress.HasMore
+		return c.writeJSONList(progress, "movements", func(emit func(any) error) error {
 			for index := range movements {
 				if err := emit(convertMovement(&movements[index])); err != nil {
 					return err
@@ -178,11 +178,11 @@ func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor wire.Cursor, lim
 	if err != nil {
 		return nil, wire.Checkpoint{}, err
 	}
-	checkpoint := wire.Checkpoint{Next: wire.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
+	progress := wire.Checkpoint{Next: wire.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
 	if err := s.recheckAccess(c, firm); err != nil {
-		return nil, checkpoint, err
+		return nil, progress, err
 	}
-	return page.Movements, checkpoint, c.chargeReads(len(page.Movements) / movementsPerRead)
+	return page.Movements, progress, c.chargeReads(len(page.Movements) / movementsPerRead)
 }
 
 func (s *Server) writeFeedEvents(c *call, output *stream, firm protocol.FirmID, cursor wire.Cursor) error {
@@ -192,7 +192,7 @@ func (s *Server) writeFeedEvents(c *call, output *stream, firm protocol.FirmID, 
 		return errors.Join(encoder.Encode(data), output.WriteByte('\n'))
 	}
 	for c.request.Context().Err() == nil {
-		movements, checkpoint, err := s.readFeed(c, firm, cursor, historyPageLength)
+		movements, progress, err := s.readFeed(c, firm, cursor, historyPageLength)
 		if err != nil {
 			return err
 		}
@@ -202,14 +202,14 @@ func (s *Server) writeFeedEvents(c *call, output *stream, firm protocol.FirmID, 
 				return err
 			}
 		}
-		if cursor = checkpoint.Next; checkpoint.HasMore {
+		if cursor = progress.Next; progress.HasMore {
 			continue
 		}
-		if err := errors.Join(writeEvent(wire.EventCheckpoint, cursor, checkpoint), output.Flush(), c.runBlocking(c.flush)); err != nil {
+		if err := errors.Join(writeEvent(wire.EventCheckpoint, cursor, progress), output.Flush(), c.runBlocking(c.flush)); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(c.request.Context(), checkpointInterval)
-		err = s.waitForNextBlock(ctx, c, checkpoint.Height)
+		ctx, cancel := context.WithTimeout(c.request.Context(), progressInterval)
+		err = s.waitForNextBlock(ctx, c, progress.Height)
 		cancel()
 		if err != nil {
 			return err

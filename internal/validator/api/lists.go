@@ -58,8 +58,8 @@ func (s *Server) writeEntryPage(c *call, start listStart, listName string, readP
 		return err
 	}
 	c.showsHead = !page.HasMore
-	checkpoint := wire.Checkpoint{Next: wire.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
-	return c.writeJSONList(checkpoint, listName, func(emit func(any) error) error {
+	progress := wire.Checkpoint{Next: wire.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
+	return c.writeJSONList(progress, listName, func(emit func(any) error) error {
 		for _, entry := range page.Entries {
 			element, err := convert(entry)
 			if err != nil {
