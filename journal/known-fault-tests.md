@@ -31,7 +31,7 @@ It did not run the existing tests against ec07d0b. F4 was not checked.
 | C1 | `TestEveryStoredByteIsChargedToItsSigner` | `internal/validator/ledger` | 160 transactions, not 151 MiB |
 | C2 | `TestEveryStoredByteIsChargedToItsSigner`, `TestCopiesOfTransfersArePrunedAndAValidatorCatchesUpOnTheStoredBlocks` | `internal/validator/ledger`, `internal/validator/node` | |
 | C3 | `TestKeySearchGainsNoSeatsUnderAFallbackSeedFromVersion3` | `sortition` | It also shows the fault in version 2 |
-| C4 | `TestValidatorThatFillsBatchesForwardsOnlyToAnElectedBatcher` | `internal/validator/dataplane` | **No test has the row's input.** Version 3 elects no batcher, and this test shows that a heartbeat is then ignored. It sets the flag itself, and not through the version |
+| C4 | `TestKeySearchDoesNotMakeAValidatorTheBatcher` | `internal/validator/node` | Version 3. Before it, a validator follows the batchers that those of ec07d0b elect |
 | C5 | `TestNewBlockAfterAHaltMustHaveARecentTimestamp` | `internal/validator/consensus` | |
 | C6 | `TestProposalsThatAreNotCertifiedDoNotMoveTheClockOffset` | `internal/validator/consensus` | It checks the offset, not the gaps |
 | C7 | `TestMidEpochHandoffDoesNotDelayCheckpointSync` | `internal/validator/node` | |
@@ -47,6 +47,7 @@ It did not run the existing tests against ec07d0b. F4 was not checked.
 | E7 | `TestDefaultsLetOneFirmSendThePeakAndTheCapacityScenarios`, `TestFirmBeyondItsAllowanceIsRateLimitedAtEveryValidator` | `internal/validator/ledger/execution`, `internal/validator/node` | The rate is checked by arithmetic, not under load. The second checks the alert's metric |
 | E8 | `TestExpiringCertificateHasAMetricAStatusLineAndALogLine` | `e2e` | |
 | E9 | `TestDiagnosisOfAnEmptyValidatorDoesNotAdviseAbandoningTheBeaconKey` | `internal/validator/node` | |
+| F4 | `TestRetiredKeysSignNoReceiptForALaterHeightOrTime`, `TestVerifyReceiptWithStateRejectsRetiredKeys` | `verify`, `cmd/dovetail` | TypeScript has the same check in its vector tests |
 | G1 | `checkFrozenValidator`, `checkTemporaryHalt`, `checkHalt` | `typescript/test/browser` | |
 | G2 | `checkTemporaryHalt` | `typescript/test/browser` | 2,001 transfers |
 | G3 | `checkConnectorPayment`, `checkSlowLookup`, `checkTemporaryHalt` | `typescript/test/browser` | |

@@ -61,3 +61,11 @@ An `AppHdr` with `COPY`, or a second `Document`, inside a transport element such
 - A token with a daily limit of 20 spent 20 through JSON, pacs.008, pacs.009 and groups, concurrently and across three kills.
 - 142 variants of two paid files, and 60 of a pacs.008 and a JSON payment, paid nothing again.
 - The promise check's connector workload had 0 violations in 14,975 requests, with seed 7731.
+
+## A later audit
+
+| Input | Before | Now |
+| --- | --- | --- |
+| `daily_limit=USD:5000000` wrapped onto its own line of the token file | The token had no limit, and that text was a secret with every right, with no error | An error, which also disables the token before it |
+| Before version 3, a bare message with a repeated attribute or another declared encoding | Status 400, although ec07d0b pays it | `PDNG` with `FF01`. A document beyond the parser's new limits, such as 64 attributes, still gets 400 |
+| A receipt, in Go or TypeScript, with only the genesis | Valid, also from retired keys | No verdict without an explicit option, as in the command |

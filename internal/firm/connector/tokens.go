@@ -99,14 +99,23 @@ func (c *Connector) parseTokens(text string) (tokenTable, error) {
 	hasComments := slices.ContainsFunc(strings.Fields(text), isTooShort)
 	table, lineNumbers := make(tokenTable), make(map[string]int)
 	var errs []error
+	var namedHash [sha256.Size]byte // of the latest token with a name
 	for index, line := range strings.Split(text, "\n") {
 		fields := strings.Fields(line)
 		if start := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' }); hasComments && start >= 0 {
 			fields = fields[:start]
 		}
 		tokensBySecret, err := c.parseTokenLine(fields)
+		// A limit that is wrapped onto its own line must neither be a secret, nor leave its token without a limit.
+		if hasComments && len(fields) > 0 && assignmentPattern.MatchString(fields[0]) {
+			tokensBySecret, err = nil, errors.New("it starts with an option, expected a token and all its options on one line")
+			delete(table, namedHash)
+		}
 		for secret, parsed := range tokensBySecret {
 			hash := sha256.Sum256([]byte(secret))
+			if fields[0] == "token" {
+				namedHash = hash
+			}
 			if first, isRepeated := lineNumbers[secret]; isRepeated && hasComments {
 				err = fmt.Errorf("line %d has the same secret", first)
 				delete(table, hash)
@@ -121,7 +130,11 @@ func (c *Connector) parseTokens(text string) (tokenTable, error) {
 	return table, errors.Join(errs...)
 }
 
-var tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,21}$`)
+var (
+	tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,21}$`)
+	// assignmentPattern does not match the padding of base64.
+	assignmentPattern = regexp.MustCompile(`^[A-Za-z_-]+=[^=]`)
+)
 
 func (c *Connector) parseTokenLine(fields []string) (map[string]*token, error) {
 	if len(fields) == 0 || fields[0] != "token" {
