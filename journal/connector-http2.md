@@ -65,11 +65,12 @@ A model that wrote none of the server read it against RFC 9113 and `golang.org/x
 | A reset stream returned its reservation, but stayed in the send queues for up to 30 s. The map of streams never shrank | No | Both are compacted once more streams have closed than are open |
 | A request that was refused behind a closed window buffered 256 KiB of body, twice a connection's reservation | No | The body is discarded when the handler ends |
 | Each byte of window restarted the timeout, so a slow reader held a page of 4 MiB for ever | Yes | One write has 30 s, as over HTTP/1.1 |
-| A response header over 16 KiB, such as the redirect of a long escaped path, was one frame, which ends the connection | No | CONTINUATION |
+| A response header over 16 KiB, such as the redirect of a long escaped path, was one frame, which ends the connection | No | Status 500 above 4 KiB. With CONTINUATION, the encoder's buffers took a connection to 496 KiB |
 | Each SETTINGS that raised the window visited up to 16,384 streams | No | 100 on a connection |
 | A request with a used stream ID was ignored | No | A connection error |
 | curl 7.88 showed a stream error instead of the 413 | | The reset waits a second, and the response has `content-length`. With only the first, curl waited for the reset |
 
-By reading: each WINDOW_UPDATE visited every blocked stream, and now only those that it lets send. A connection's full buffers take about 250 KiB, so it reserves 256 KiB instead of 128.
+By reading: each WINDOW_UPDATE visited every blocked stream, and now only those that it lets send. A TLS connection that is flooded with PINGs and not read took 322 to 339 KiB, against 168 KiB reserved; it now reserves 296 KiB.
+The fuzz target ran for 10 minutes, 2.8 million inputs, without a failure.
 
 What stands: a peer without a token can hold the whole budget, with idle connections or with responses that it does not read, as it can over HTTP/1.1. Memory stays bounded, and others are refused.

@@ -174,22 +174,18 @@ func (c *connection) writeHeaders(id uint32, status int, header []hpack.HeaderFi
 	for _, field := range header {
 		_ = c.encoder.WriteField(field)
 	}
-	fragment := c.headerBlock.Next(maxFrameBytes)
-	_ = c.writer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: fragment, EndStream: endsStream, EndHeaders: c.headerBlock.Len() == 0})
-	for c.headerBlock.Len() > 0 {
-		fragment = c.headerBlock.Next(maxFrameBytes)
-		_ = c.writer.WriteContinuation(id, c.headerBlock.Len() == 0, fragment)
-	}
+	_ = c.writer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.headerBlock.Bytes(), EndStream: endsStream, EndHeaders: true})
 }
 
 func isContentLength(field hpack.HeaderField) bool { return field.Name == "content-length" }
 
-func convertHeader(header http.Header) []hpack.HeaderField {
-	fields := make([]hpack.HeaderField, 0, len(header))
+func convertHeader(header http.Header) (fields []hpack.HeaderField, byteCount uint32) {
+	fields = make([]hpack.HeaderField, 0, len(header))
 	for name, values := range header {
 		for _, value := range values {
 			fields = append(fields, hpack.HeaderField{Name: strings.ToLower(name), Value: value})
+			byteCount += fields[len(fields)-1].Size()
 		}
 	}
-	return fields
+	return fields, byteCount
 }

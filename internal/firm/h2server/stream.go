@@ -19,6 +19,9 @@ import (
 // MaxBufferedBytes is the longest response whose Write never blocks.
 const MaxBufferedBytes = 1 << 10
 
+// maxResponseHeaderBytes keeps a header within one frame, and near its stream's reservation. A redirect repeats the client's path.
+const maxResponseHeaderBytes = 4 << 10
+
 var errStreamClosed = errors.New("the HTTP/2 stream is closed")
 
 // stream is one request. It is the http.ResponseWriter of its handler.
@@ -324,11 +327,16 @@ func (s *stream) Header() http.Header {
 	return s.header
 }
 
-// WriteHeader implements http.ResponseWriter, for a final status.
+// WriteHeader implements http.ResponseWriter, for a final status. A header above maxResponseHeaderBytes gives status 500 instead.
 func (s *stream) WriteHeader(status int) {
-	if s.status == 0 {
-		s.status, s.sentHeader, s.header = status, convertHeader(s.header), nil
+	if s.status != 0 {
+		return
 	}
+	fields, byteCount := convertHeader(s.header)
+	if byteCount > maxResponseHeaderBytes {
+		status, fields = http.StatusInternalServerError, nil
+	}
+	s.status, s.sentHeader, s.header = status, fields, nil
 }
 
 // Write implements http.ResponseWriter. It copies up to MaxBufferedBytes, and waits until anything more is framed.
