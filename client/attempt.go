@@ -137,7 +137,11 @@ func (a *attempt) handleReport(ctx context.Context, report *Outcome) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	if v.lastAnswerTime = now; isTrusted && report.HasPosition() && reported.lastAttempt == a {
+	isCertified := isTrusted && report.HasPosition()
+	if isCertified && (reported.lastAttempt == a || !a.isRetry && !reported.lastAttempt.sendTime.Before(v.skipTime)) {
+		v.revokeSkip(now)
+	}
+	if v.lastAnswerTime = now; isCertified && reported.lastAttempt == a {
 		a.progressTime, v.lastOutcomeTime = now, now
 		a.dispatcher.hedgeBudget = min(a.dispatcher.hedgeBudget+hedgeCredit, maxHedgeBudget)
 		if a.isAcknowledged && !a.isRetry {

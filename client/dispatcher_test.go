@@ -164,3 +164,24 @@ func TestValidatorThatCannotDeliverIsAvoidedLongerThanOneThatFroze(t *testing.T)
 		expectAtMost(t, "later transfers at validator 0", m.validators[0].receivedCount-receivedCount, 0)
 	})
 }
+
+func TestClientReturnsToItsValidatorAfterSlowOutcomes(t *testing.T) {
+	t.Parallel()
+	runModelWithFallbacks(t, 1, 2, func(t *testing.T, m *model) {
+		m.schedule(9*time.Second, func() { m.validators[0].outcomeDelay = 800 * time.Millisecond })
+		m.schedule(11*time.Second, func() { m.validators[0].outcomeDelay = 0 })
+		m.sendLoad(100, 30*time.Second)
+		expectAtMost(t, "transfers at other firms' validators", m.validators[1].receivedCount+m.validators[2].receivedCount, 300)
+	})
+}
+
+func TestClientStaysWithItsValidatorInTheFirstBlocksAfterAHalt(t *testing.T) {
+	t.Parallel()
+	runModelWithFallbacks(t, 1, 2, func(t *testing.T, m *model) {
+		m.schedule(9*time.Second, func() { m.isHalted, m.validators[0].isMute = true, true })
+		m.schedule(29*time.Second, func() { m.isHalted = false })
+		m.schedule(33*time.Second, func() { m.validators[0].isMute = false })
+		m.sendLoad(100, 40*time.Second)
+		expectAtMost(t, "transfers at other firms' validators", m.validators[1].receivedCount+m.validators[2].receivedCount, 0)
+	})
+}

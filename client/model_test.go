@@ -60,6 +60,8 @@ type modelValidator struct {
 	isUndelivering bool
 	// lagBlocks is the number of blocks by which it applies each block late. claimedHeight, if above 0, replaces its height in /readyz.
 	lagBlocks, claimedHeight uint64
+	// outcomeDelay is the time from a block to its outcomes.
+	outcomeDelay time.Duration
 	// isUnreachable refuses connections at once, and omitsProofs answers as an overloaded validator does.
 	isUnreachable, omitsProofs bool
 	height                     uint64
@@ -245,6 +247,11 @@ func (r *outcomeReader) Read(buffer []byte) (int, error) {
 			return 0, r.ctx.Err()
 		}
 		r.height = v.height
+		if delay := v.outcomeDelay; delay > 0 {
+			m.mutex.Unlock()
+			time.Sleep(delay)
+			m.mutex.Lock()
+		}
 		r.waiting = slices.DeleteFunc(r.waiting, func(outcome client.Outcome) bool {
 			position, isCertified := m.positions[outcome.ID]
 			if !isCertified && v.isUndelivering {

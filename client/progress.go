@@ -78,7 +78,8 @@ func (b *blockClock) observeHeight(height uint64, now time.Time) {
 // hasSkipped reports whether the latest block should have had an outcome for a request or for an earlier one, and had
 // none. So neither a halt nor a backlog that drains makes a request late.
 func (b *blockClock) hasSkipped(sendTime, progressTime time.Time, inclusionAge time.Duration) bool {
-	age := min(b.checkedBlockTime.Sub(sendTime), b.checkedBlockTime.Sub(b.resumeTime)+checkInterval)
+	// After a halt a validator must first be heard again, and then waits for a quorum to hold its batches.
+	age := min(b.checkedBlockTime.Sub(sendTime), (b.checkedBlockTime.Sub(b.resumeTime)+checkInterval)/2)
 	return age >= inclusionAge && b.checkedBlockTime.Sub(progressTime) > blockSpread
 }
 
@@ -140,7 +141,9 @@ func (d *dispatcher) markLateAttempts(v *validator, now time.Time) (isWaitingLon
 		isUnacknowledged := !request.isAcknowledged && idleTime >= maxAcknowledgmentDelay
 		if isSkipped && !hasFailed && lacksOutcomes {
 			// Its later requests will be skipped too.
-			hasFailed = true
+			if hasFailed = true; !v.isUndelivering(now) {
+				v.skipTime = now
+			}
 			d.markUndelivering(v, now)
 		} else if isUnacknowledged {
 			d.markSlow(v, now)

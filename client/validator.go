@@ -39,6 +39,8 @@ type validator struct {
 	// isDown is set from a failure until the validator accepts a request or reports that it is ready.
 	isDown, isMisconfigured      bool
 	slowUntil, undeliveringUntil time.Time
+	// skipTime is when a block without its outcomes made it count as undelivering.
+	skipTime time.Time
 
 	lastAnswerTime, lastOutcomeTime time.Time
 	probeTime                       time.Time // zero if no probe is open
@@ -147,6 +149,14 @@ func (d *dispatcher) markUndelivering(v *validator, now time.Time) {
 	v.undeliveringUntil = now.Add(undeliveredPeriod)
 	v.slowUntil = v.undeliveringUntil
 	d.markSlow(v, now)
+}
+
+// revokeSkip takes an outcome for a transfer that no other validator was sent before skipTime. If that comes within
+// blockSpread, the block did have the validator's transfers, and only their outcomes were slow.
+func (v *validator) revokeSkip(now time.Time) {
+	if now.Sub(v.skipTime) < blockSpread {
+		v.skipTime, v.undeliveringUntil, v.slowUntil = time.Time{}, now, now
+	}
 }
 
 func (v *validator) isUndelivering(now time.Time) bool { return now.Before(v.undeliveringUntil) }
