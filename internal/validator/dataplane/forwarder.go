@@ -60,7 +60,7 @@ func newForwarder(e *environment) *forwarder {
 func (f *forwarder) selectBatcher(byteCount int, isUsable func(*peer) bool) *peer {
 	f.submitted.add(f.now, byteCount)
 	// Validators that elect their batchers treat the steady broadcasts of any other as a flood.
-	if !f.chain.hasElectedBatcher(f.now) {
+	if f.submitted.getRate(f.now) > f.computeMaxForwardRate() && !f.chain.hasElectedBatcher(f.now) {
 		return nil
 	}
 	for _, id := range f.chain.listBatchers(f.now) {
