@@ -169,9 +169,12 @@ func TestClientReturnsToItsValidatorAfterSlowOutcomes(t *testing.T) {
 	t.Parallel()
 	runModelWithFallbacks(t, 1, 2, func(t *testing.T, m *model) {
 		m.schedule(9*time.Second, func() { m.validators[0].outcomeDelay = 800 * time.Millisecond })
-		m.schedule(11*time.Second, func() { m.validators[0].outcomeDelay = 0 })
+		hedgedCount := 0
+		m.schedule(11*time.Second, func() {
+			m.validators[0].outcomeDelay, hedgedCount = 0, m.validators[1].receivedCount+m.validators[2].receivedCount
+		})
 		m.sendLoad(100, 30*time.Second)
-		expectAtMost(t, "transfers at other firms' validators", m.validators[1].receivedCount+m.validators[2].receivedCount, 300)
+		expectAtMost(t, "later transfers at other firms' validators", m.validators[1].receivedCount+m.validators[2].receivedCount-hedgedCount, 0)
 	})
 }
 

@@ -1,0 +1,90 @@
+# One rate, one window and one deadline
+
+This replaces the elected batchers and their credit ([batchers.md](batchers.md), [data-plane-window.md](data-plane-window.md)).
+
+## Problem
+
+On ec07d0b every firm's transfers passed through one elected validator, and each way in which it could fail had its own rule. Its
+window and its credit each grew once in a quorum delay, so hosts that sustain 48,000 transfers/s drained a backlog at 12,000/s.
+
+The lab's report now splits the wait of its slowest transfers, and lists their attempts. On the old code that showed:
+
+| Run | Where the slowest transfers waited |
+| --- | --- |
+| `thousand-one-host`, seed 1545836010, on a contended host: 3,595 unresolved | From the proposal to the certificate. So the suspect, a starved batcher, was not the whole cause: the host had no CPU time left for the votes |
+| `minority-faults-1000`: worst firm's p99 19.1 s | At a gateway that lagged behind the ledger, and still held its clients' requests |
+
+## Design
+
+- **The rate** is the load, which every validator sees, times a gain that falls with the sender's own quorum delay. Senders reach nearly the
+  same estimate with no message, and only a queue lowers it. The starting design had each validator report a measured rate. That was not built:
+  reports can lie in both directions, so they would need the delay signal as a check anyway. The transport's measured link rate caps the estimate.
+- **Shares** are max-min by firm weight. Each batch states its sender's backlog, so no credit travels.
+- **Listing.** A proposer asks validators, drawn by stake, whether they hold a batch. That needs no trust in the sender's notice. A batch that
+  arrived in time from a sender without a backlog is listed at once, so the steady p99 does not pay for the round trip.
+- **Retries** during a halt leave copies at many validators. One owner sends each transaction, and the others defer theirs.
+
+## Who batches
+
+Both answers use the same rate, shares and window.
+
+| | Each validator batches its own (be73290) | Forward once, with a deadline (kept) |
+| --- | --- | --- |
+| Simulator, seeds that fail a check | 4 of 200 | 12 of 400 |
+| 1,000 validators on 125 hosts, 4,000/s | 16,000 transfers unresolved | All resolved |
+| Cores for each validator there | 0.34 | 0.27 |
+| Bytes received for each payload byte there | 2.48 | About 1.9 |
+
+The simulator did not separate them. The processes did: small batches cost every validator a signature check and a packet each, and the hosts
+ran out of CPU time. The election is gone in both. The batcher is the proposer of the head's parent, so it needs no ticket, and a firm cannot
+buy more turns than its stake. be73290 is one condition in `selectBatcher`, and e21ff6f removes it.
+
+## What failed at 1,000 validators
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| After a partition, rounds missed the committee step again and again | A thousand senders of retry copies made thousands of small batches. The proposer sends the manifest to every validator, and that took longer than the step | A proposal has at most 320,000 batches divided by the validator count. Senders take turns, at an interval that grows with their number |
+| A firm's gateway stopped stating its backlog, so everyone released copies | Its share had fallen below one batch in the time for which a statement counts | Other firms' copies wait until every firm has sent its backlog |
+| Voters could not fetch a proposal's missing batches | The broadcast's queue had closed catch-up's window | Those fetches have a window of their own, and few ask the proposer |
+| Copies were sent again during the drain | A batch that others lacked after the target delay counted as withheld | During a drain that takes the loss timeout |
+| A few validators, always on the slowest hosts, stayed 30 to 80 blocks behind | See the next section | |
+
+## Validators that are short of CPU
+
+The stuck validators of the large runs shared hosts. `limit_cpu` on part of a small network reproduced them: 36 validators on the reference network,
+six of them on one core. One showed a lag of 0 while it was seven blocks behind, and read 56 MB in the second after the fault ended. Its packets had
+waited for 15 s and more, so it learned of blocks late, kept its clients, and every fetch timed out.
+
+Each row adds to the one before. The scenario is `scenarios/slow-minority-24.json`: 24 validators, eight of them, with 21% of stake, on one core.
+
+| Change | The starved validators | p99 of all firms |
+| --- | --- | --- |
+| Data that waited 2 s in the socket is discarded | Report their lag, and stay 3 to 8 blocks behind | 28.9 s |
+| A reader that is behind does not yield after each batch | Stay 3 to 5 blocks behind | 29.2 s |
+| Senders avoid relays that miss many of their shards, and the rate grows from the bytes sent instead of those that arrive | | 4.9 and 5.1 s |
+
+The 29 s was a surprise, because blocks were on time and the slowest firm's own validators were healthy. A starved relay works only at times, and one
+shard in time had made it healthy again. A quarter of all shards were lost, which the rate took for a full link, and it fell below the load. Dead relays
+never had that effect. Two other rules were considered and not built. Receivers could rate relays by their shard counts, but a relay that senders avoid
+then looks faulty forever. A relay could announce its own trouble, but a faulty one would not.
+
+A network in which over a third of stake lacks the CPU time for the load still slows down, and small batches make that worse: when forwards miss their
+deadline, every validator sends its own. `byzantine-120` on 18 cores, at 90% of them, did not recover within its run.
+
+## Slow shared links
+
+Generated scenario 305 offers 40,000 transfers/s to links of 12 Mbit/s. Its rounds took up to 19 s, three times in a row: voters pulled their missing
+batches while the broadcast added more. Later the queues sent what had expired, because they knew only the head's timestamp.
+
+| | Certified | Median p99 of the last 10 s (usual 2.8 s) |
+| --- | --- | --- |
+| Before | 3,159 | 4.6 s |
+| The broadcast pauses behind a late round, and queues estimate the ledger's time | 6,539 | 3.0 s |
+
+The two changes were not measured apart.
+
+## The client in a drain
+
+In `recovery-24`, the largest firms' clients left their own validators in the third block after the heal, which had none of their transfers yet. They then
+sent new transfers to other firms' validators for 30 s, and those deferred them as retry copies: 15 s of wait for transfers sent after the heal. Outcomes that came over
+200 ms after a block had the same effect without any fault. The client now waits twice as long after a halt, and returns if the outcomes follow within a second.
