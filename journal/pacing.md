@@ -65,6 +65,12 @@ What each step changed, in `TestSendingRate*`, over 8 to 40 runs of each case:
   was 2.9 s with no drop. The rule's own gain is not separated from the host's load.
 - At 10 Gbit/s under jitter, a replay window of 1,984 packets would reject most late packets, so it now grows with the packet rate.
 
+**An overshoot from too few pings.** On a link of 40 MB/s with 10 ms of jitter, the rate reached 42 MB/s in about 1 of 100 runs. The spread
+of a short train understates the jitter, which shortens the next train: it fell to 2 or 3 pings and 5 to 7 ms, so the margin of error was too small,
+and the rate keeps the highest result. Seeding the test would only have hidden that. A pulse's trains now have one ping for each 0.5 ms of jitter
+instead of 2 ms. In 90 runs each, the highest result of a pulse fell from 42.7 to 40.6 MB/s, and mean rates of 39, 40 and 41 MB/s went from 57, 30
+and 3 runs to 83, 7 and 0. The other cases stayed within their spread in 8 runs each. It was not timed on a real network.
+
 ## The cost
 
 `BenchmarkLoopback` in `internal/validator/transport`: four transports in one process each broadcast 1,440-byte shards in groups of 16.

@@ -13,6 +13,9 @@ const (
 	// peers together at most maxTotalPings.
 	minTrainPings, maxTrainPings, maxTotalPings = 2, 32, 140
 	jitterPerPing                               = 2 * time.Millisecond
+	// A sample with a pulse uses pulseJitterPerPing instead. The rate keeps the highest of all pulses' results, so
+	// their error must be well inside the share of the link that it leaves free.
+	pulseJitterPerPing = 500 * time.Microsecond
 	// A sample ends after minSampleSilence plus a quarter of the jitter without a pong, or at sampleTimeout.
 	minSampleSilence = 10 * time.Millisecond
 	sampleTimeout    = 2 * time.Second
@@ -68,8 +71,8 @@ type linkSample struct {
 // getNoise returns the usual error of the highest delay of a train.
 func (s *linkSample) getNoise() time.Duration { return s.jitter / time.Duration(s.pingCount) }
 
-// startSample keeps the peers that still have their sessions, and adds random ones.
-func (t *Transport) startSample(now instant) {
+// startSample keeps the peers that still have their sessions, and adds random ones. Its noise is about targetNoise.
+func (t *Transport) startSample(targetNoise time.Duration, now instant) {
 	s := &t.rate.sample
 	s.peers = slices.DeleteFunc(s.peers, func(known *samplePeer) bool { return known.peer.current != known.session || !known.peer.isReachable() })
 	for draw := 0; draw < 4*samplePeerCount && len(s.peers) < min(samplePeerCount, len(t.ring)); draw++ {
@@ -82,7 +85,7 @@ func (t *Transport) startSample(now instant) {
 		known.delays, known.hasPaddedPong = [2]trainDelays{}, false
 	}
 	if s.pingCount = min(maxTrainPings, maxTotalPings/max(len(s.peers), 1)); s.jitter > 0 {
-		s.pingCount = min(max(int(s.jitter/jitterPerPing), minTrainPings), s.pingCount)
+		s.pingCount = min(max(int(s.jitter/targetNoise), minTrainPings), s.pingCount)
 	}
 	s.jitter -= s.jitter / 32
 	t.sendTrain(now)

@@ -87,7 +87,7 @@ func (t *Transport) startSampleIfBusy(now instant) {
 	isBusy := usedRate > busyShare*float64(min(pacer.bytesPerSecond, initialSendBytesPerSecond)) && now-control.previous.sentAt > maxPulseTime
 	isPulseDue := now >= control.pulseDue && t.getBacklogBytes() > pacer.computeBytes(minPulseBacklog)
 	if control.calibrationDue != 0 && now >= control.calibrationDue && !isPulseDue && now-t.survey.lastMessageAt < surveyLifetime {
-		if t.startSample(now); 2*len(control.sample.peers) > min(samplePeerCount, len(t.ring)) {
+		if t.startSample(pulseJitterPerPing, now); 2*len(control.sample.peers) > min(samplePeerCount, len(t.ring)) {
 			control.calibrationDue = 0
 			t.sendFillerPulse(pacer.computeBytes(maxPulseTime), now)
 		}
@@ -99,17 +99,20 @@ func (t *Transport) startSampleIfBusy(now instant) {
 		}
 		return
 	}
-	if t.startSample(now); isPulseDue {
-		pulseTime, factor := min(basePulseTime+3*control.sample.jitter/2, maxPulseTime), float64(peakRateFactor)
-		if control.sample.jitter == 0 {
-			pulseTime = maxPulseTime
-		}
-		pulseTime -= min(2*control.previousQueueDelay, pulseTime/2)
-		if control.hasShortQueue {
-			factor = slowPulseFactor
-		}
-		pacer.setPulse(pacer.computeBytes(pulseTime), factor, now)
+	if !isPulseDue {
+		t.startSample(jitterPerPing, now)
+		return
 	}
+	t.startSample(pulseJitterPerPing, now)
+	pulseTime, factor := min(basePulseTime+3*control.sample.jitter/2, maxPulseTime), float64(peakRateFactor)
+	if control.sample.jitter == 0 {
+		pulseTime = maxPulseTime
+	}
+	pulseTime -= min(2*control.previousQueueDelay, pulseTime/2)
+	if control.hasShortQueue {
+		factor = slowPulseFactor
+	}
+	pacer.setPulse(pacer.computeBytes(pulseTime), factor, now)
 }
 
 func (t *Transport) finishSample(now instant) {
