@@ -133,6 +133,10 @@ func TestContinuationFloodEndsTheConnection(t *testing.T) {
 	if actual := c.readFailure(); actual != "connection PROTOCOL_ERROR" {
 		t.Errorf("the server sends %q", actual)
 	}
+	// Closing the socket with unread input would reset it, which can discard the GOAWAY.
+	if _, err := c.ReadFrame(); !errors.Is(err, io.EOF) {
+		t.Errorf("the connection ends with %v, expected EOF", err)
+	}
 }
 
 func TestClientThatSendsPingsAndDoesNotReadIsDisconnected(t *testing.T) {

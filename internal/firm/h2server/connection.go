@@ -45,7 +45,8 @@ type connection struct {
 	socket net.Conn
 	ctx    context.Context
 	cancel context.CancelFunc
-	// reader belongs to the reading goroutine.
+	// input and its reader belong to the reading goroutine.
+	input  io.Reader
 	reader *http2.Framer
 	// wake tells the writing goroutine that there is output.
 	wake chan struct{}
@@ -84,7 +85,7 @@ type receiveWindow struct {
 
 func newConnection(server *Server, socket net.Conn, input io.Reader) *connection {
 	c := &connection{
-		server: server, socket: socket, reader: http2.NewFramer(nil, input), wake: make(chan struct{}, 1), streams: make(map[uint32]*stream),
+		server: server, socket: socket, input: input, reader: http2.NewFramer(nil, input), wake: make(chan struct{}, 1), streams: make(map[uint32]*stream),
 		idleTime: time.Now(), sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes,
 	}
 	c.drained.L, c.writer, c.encoder = &c.mutex, http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
@@ -110,13 +111,15 @@ func (c *connection) serve() {
 	writing.Go(c.writeFrames)
 	err := c.readFrames()
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if code, isProtocolError := errors.AsType[http2.ConnectionError](err); isProtocolError {
 		c.sendGoAway(http2.ErrCode(code))
 	} else if errors.Is(err, http2.ErrFrameTooLarge) {
 		c.sendGoAway(http2.ErrCodeFrameSize)
 	}
 	c.close()
+	c.mutex.Unlock()
+	// writeFrames ends this with a deadline. See lingerTimeout.
+	_, _ = io.Copy(io.Discard, c.input)
 }
 
 func (c *connection) close() {
