@@ -33,7 +33,7 @@ Both answers use the same rate, shares and window.
 | Simulator, seeds that fail a check | 4 of 200 | 12 of 400 |
 | 1,000 validators on 125 hosts, 4,000/s | 16,000 transfers unresolved | All resolved |
 | Cores for each validator there | 0.34 | 0.27 |
-| Bytes received for each payload byte there | 2.48 | About 1.9 |
+| Bytes received for each payload byte there | 2.48 | See `docs/performance.md` |
 
 The simulator did not separate them. The processes did: small batches cost every validator a signature check and a packet each, and the hosts
 ran out of CPU time. The election is gone in both. The batcher is the proposer of the head's parent, so it needs no ticket, and a firm cannot
@@ -47,7 +47,7 @@ buy more turns than its stake. be73290 is one condition in `selectBatcher`, and 
 | A firm's gateway stopped stating its backlog, so everyone released copies | Its share had fallen below one batch in the time for which a statement counts | Other firms' copies wait until every firm has sent its backlog |
 | Voters could not fetch a proposal's missing batches | The broadcast's queue had closed catch-up's window | Those fetches have a window of their own, and few ask the proposer |
 | Copies were sent again during the drain | A batch that others lacked after the target delay counted as withheld | During a drain that takes the loss timeout |
-| A few validators, always on the slowest hosts, stayed 30 to 80 blocks behind | See the next section | |
+| A few validators, always on the slowest hosts, stayed tens of blocks behind | See the next section | |
 
 ## Validators that are short of CPU
 
