@@ -138,6 +138,9 @@ func (m *member) initialize() error {
 	if err := c.plan.WriteKeyDirectory(config.KeyDirectory, m.validator); err != nil {
 		return err
 	}
+	if err := m.createArchive(); err != nil {
+		return err
+	}
 	if _, err := os.Stat(config.DataDirectory); errors.Is(err, os.ErrNotExist) && c.config.IsFirstStart {
 		if m.runsPreviousRelease() {
 			return m.initializeWithPreviousRelease(config)

@@ -93,6 +93,7 @@ func (m *member) buildNodeConfig() node.Config {
 	return node.Config{
 		GenesisFile: c.getGenesisFile(), KeyDirectory: c.members[m.slot].getPath("keys"), DataDirectory: m.getDataDirectory(),
 		PeerAddress: c.plan.FormatAddress(peerHost, portIndex), APIAddress: c.plan.FormatAddress(apiHost, portIndex), LogLevel: c.config.LogLevel,
+		Archive: m.buildArchiveConfig(),
 	}
 }
 
@@ -122,9 +123,10 @@ func (m *member) buildSpec(control child.Control) child.Spec {
 
 // desiredState is what the faults in force make of a member.
 type desiredState struct {
-	control          child.Control
-	isDown, isPaused bool
-	coreLimit        int // 0 is no limit
+	control            child.Control
+	isDown, isPaused   bool
+	isArchiveUnmounted bool
+	coreLimit          int // 0 is no limit
 }
 
 func (m *member) computeDesiredState() (state desiredState) {
@@ -145,6 +147,8 @@ func (m *member) computeDesiredState() (state desiredState) {
 			state.control.ClockOffset += fault.Offset.Duration()
 		case action == scenario.ActionDiskFull:
 			state.control.IsDiskFull = true
+		case action == scenario.ActionUnmountArchive:
+			state.isArchiveUnmounted = true
 		case action == scenario.ActionLimitCPU:
 			state.coreLimit = min(cmp.Or(state.coreLimit, fault.Cores), fault.Cores)
 		case action == scenario.ActionPause || action == scenario.ActionPauseRoles:
@@ -164,6 +168,9 @@ func (m *member) reconcile() error {
 	if p != nil && p.isStopping && !state.isDown {
 		m.waitForExit()
 		return m.reconcile()
+	}
+	if err := m.setArchiveMount(!state.isArchiveUnmounted); err != nil {
+		return err
 	}
 	cores := m.cluster.spawner.selectCores(m.slot, state.coreLimit)
 	switch {

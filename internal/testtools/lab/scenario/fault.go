@@ -13,6 +13,7 @@ const (
 	ActionRestoreOldDisk Action = "restore_old_disk"
 	ActionCorruptDisk    Action = "corrupt_disk"
 	ActionDiskFull       Action = "disk_full"
+	ActionUnmountArchive Action = "unmount_archive"
 	ActionDegradeNetwork Action = "degrade_network"
 	ActionLimitCPU       Action = "limit_cpu"
 	ActionPauseRoles     Action = "pause_roles"
@@ -22,7 +23,7 @@ const (
 	ActionChangeStake    Action = "change_stake"
 )
 
-// Actions lists every action.
+// Actions lists every action but ActionUnmountArchive, which needs an archive.
 var Actions = []Action{
 	ActionKill, ActionPowerLoss, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk, ActionCorruptDisk,
 	ActionDiskFull, ActionDegradeNetwork, ActionLimitCPU, ActionPauseRoles, ActionClockSkew, ActionByzantine, ActionTwins, ActionChangeStake,

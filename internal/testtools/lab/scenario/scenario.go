@@ -68,6 +68,8 @@ type Validators struct {
 	EpochRounds    int     `json:"epoch_rounds"`
 	RoundInterval  Millis  `json:"round_interval_ms"`
 	CPUCores       int     `json:"cpu_cores,omitzero"` // 0 is no limit
+	// ArchiveLocalBlocks, unless 0, gives the validators of a firm on one host a shared archive with that local_blocks.
+	ArchiveLocalBlocks int `json:"archive_local_blocks,omitzero"`
 }
 
 // Network describes the links between validators.

@@ -56,6 +56,7 @@ func TestParseNamesTheWrongField(t *testing.T) {
 		{`"kill"`, `"kill", "repeat": 2`, "every_s is 0"},
 		{`"any"`, `"any", "client": "gateway"`, `load.client is "gateway"`},
 		{`"any"`, `"any", "client": "go"`, `load.client is "go"`},
+		{`"count": 16`, `"count": 16, "archive_local_blocks": 15`, "validators.archive_local_blocks is 15"},
 		{`"count": 16`, `"count": 16, "cpu_cores": -1`, "validators.cpu_cores is -1"},
 		{`"kill"`, `"limit_cpu"`, "action limit_cpu needs cores"},
 		{`"kill"`, `"kill", "reaction_ms": 5`, "reaction_ms is only for action pause_roles"},

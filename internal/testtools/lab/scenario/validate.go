@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +19,7 @@ const (
 	// minUndisturbedSeconds leaves a second that ends 5 s before the first disturbance, for the usual latency.
 	minUndisturbedSeconds = 6
 	maxPacketBytes        = 65_535
+	minArchiveLocalBlocks = 16
 )
 
 func checkRange[T ~int | ~float64](field string, value, low, high T) error {
@@ -54,6 +56,7 @@ func (s *Scenario) Validate() error {
 		checkRange("validators.epoch_rounds", validators.EpochRounds, 4, 1_000_000),
 		checkRange("validators.round_interval_ms", validators.RoundInterval, 50, maxMillis),
 		checkRange("validators.cpu_cores", validators.CPUCores, 0, maxCores),
+		checkRange("validators.archive_local_blocks", cmp.Or(validators.ArchiveLocalBlocks, minArchiveLocalBlocks), minArchiveLocalBlocks, 1_000_000),
 		checkRange("network.region_count", network.RegionCount, 1, 256),
 		checkInterval("network.delay_ms", network.Delay, 0, maxMillis),
 		checkRange("network.jitter_ms", network.Jitter, 0, maxMillis),
@@ -104,7 +107,7 @@ func (s *Scenario) validateFault(fault *Fault) error {
 	errs := []error{
 		checkRange("at_s", fault.At, 0, maxSeconds),
 		checkRange("duration_s", fault.Duration, 0, maxSeconds),
-		checkChoice("action", fault.Action, Actions...),
+		checkChoice("action", fault.Action, append(slices.Clip(Actions), ActionUnmountArchive)...),
 		checkRange("repeat", fault.Repeat, 0, 10_000),
 		s.validateTarget(&fault.Target),
 	}
@@ -136,6 +139,9 @@ func (s *Scenario) validateFault(fault *Fault) error {
 	errs = append(errs, checkRange("cores", fault.Cores, 0, maxCores), checkRange("reaction_ms", fault.Reaction, 0, maxMillis))
 	if fault.Action == ActionPauseRoles && fault.Target.StakeShare == 0 {
 		errs = append(errs, fmt.Errorf("action %s needs target.stake_share, which bounds the frozen stake", ActionPauseRoles))
+	}
+	if fault.Action == ActionUnmountArchive && s.Validators.ArchiveLocalBlocks == 0 {
+		errs = append(errs, fmt.Errorf("action %s needs validators.archive_local_blocks", ActionUnmountArchive))
 	}
 	if fault.MaxPacketBytes != nil {
 		errs = append(errs, checkRange("max_packet_bytes", *fault.MaxPacketBytes, 1, maxPacketBytes))
