@@ -24,6 +24,8 @@ type assembly struct {
 	codeword  Codeword
 	state     assemblyState
 	startTime time.Duration
+	// senderRate is the shard bytes a second that its sender broadcast at startTime.
+	senderRate float64
 
 	held, relayed erasure.IndexSet
 	// holders sent the held shards.

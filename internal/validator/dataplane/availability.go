@@ -12,6 +12,10 @@ const (
 	// decisiveScore it is confirmed, and at minus that it is refuted. Faulty stake of 30% gets a wrong verdict 3% of the time.
 	// A score falls to minScore, so that further samples rarely overturn a refutation by chance.
 	decisiveScore, minScore = 4, -8
+	// A reopened verdict is never final, and a denial weighs more. suspectDenialWeight separates a batch that half of
+	// stake holds from one that 30% of stake denies. strictDenialWeight needs 80% of stake, so it applies only on evidence
+	// that denials cannot create.
+	suspectDenialWeight, strictDenialWeight = 1.5, 4
 	// A sender whose batch stays refuted loses its credibility for distrustDuration.
 	distrustDuration = time.Minute
 	// While the unconfirmed batches are all listed on trust and have under minUrgentBytes, one sample in
@@ -25,18 +29,24 @@ const (
 
 // evidence is what is known of how widely a batch is held. Only availability changes it.
 type evidence struct {
-	score int
+	score float64
 	// queryTime is that of the latest query, or the earliest for the first.
 	queryTime time.Duration
 	// listableTime is from when it may be proposed or never.
 	listableTime time.Duration
 	disputeEnd   time.Duration
 	isRejected   bool
+	// denialWeight is 1 until the verdict is reopened.
+	denialWeight float64
 }
 
 func (e *evidence) isConfirmed() bool { return e.score >= decisiveScore }
 
 func (e *evidence) isRefuted() bool { return e.score <= -decisiveScore }
+
+func (e *evidence) isReopened() bool { return e.denialWeight > 1 }
+
+func (e *evidence) isDecided() bool { return e.isRejected || e.isConfirmed() && !e.isReopened() }
 
 // availability decides which batches a proposal may list: only those that its voters can hold in time.
 //
@@ -61,8 +71,8 @@ type query struct {
 // addBatch takes a new batch, and the time from which it is listed on trust, or never. A trusted batch is
 // sampled only once the others should have it, given the spread of a broadcast's arrivals.
 func (a *availability) addBatch(held *heldBatch, listableTime, spread time.Duration) {
-	held.evidence = evidence{listableTime: listableTime, queryTime: distantPast, disputeEnd: distantPast}
-	if held.sender != nil && a.now < *a.distrustEnds.obtain(held.sender.id) {
+	held.evidence = evidence{listableTime: listableTime, queryTime: distantPast, disputeEnd: distantPast, denialWeight: 1}
+	if a.isDistrusted(held.sender) {
 		held.score, held.listableTime = 1-decisiveScore, never
 	}
 	if held.listableTime != never {
@@ -75,16 +85,29 @@ func (a *availability) distrustSender(sender *peer) {
 	*a.distrustEnds.obtain(sender.id) = a.now + distrustDuration
 }
 
+// isDistrusted returns false for a nil sender.
+func (a *availability) isDistrusted(sender *peer) bool {
+	return sender != nil && a.now < *a.distrustEnds.obtain(sender.id)
+}
+
 func (a *availability) confirmBatch(held *heldBatch) {
 	held.score, held.listableTime, held.disputeEnd = decisiveScore, min(held.listableTime, a.now), distantPast
 }
 
-// reopenVerdicts samples the confirmed batches again that blocks have long passed over. One query covers many batches,
-// so a run of faulty samples confirms them all, and they would wait for this validator's next proposal.
+// reopenVerdict samples a batch until it leaves. It stays listable until it is refuted, because the suspicion may be
+// a faulty proposer's work. The window counts the acknowledgments of this validator's own broadcasts instead.
+func (a *availability) reopenVerdict(held *heldBatch, denialWeight float64) {
+	if held.broadcastTime == 0 {
+		held.denialWeight = max(held.denialWeight, denialWeight)
+	}
+}
+
+// reopenVerdicts covers the batches that blocks have long passed over. One query covers many batches, so a run of
+// faulty samples confirms them all, and they would wait for this validator's next proposal.
 func (a *availability) reopenVerdicts(batches []*heldBatch) {
 	for _, held := range batches {
-		if held.isConfirmed() && held.broadcastTime == 0 && a.now-held.listableTime > lossTimeout {
-			held.score = decisiveScore / 2
+		if a.now-held.listableTime > lossTimeout {
+			a.reopenVerdict(held, suspectDenialWeight)
 		}
 	}
 }
@@ -112,7 +135,7 @@ func (a *availability) isListable(now time.Duration, held *heldBatch) bool {
 	return held.hasNewTransfer() && now >= held.listableTime
 }
 
-// sample asks two validators about the unconfirmed ones of batches, and reports whether more samples are urgent.
+// sample asks two validators about the undecided ones of batches, and reports whether more samples are urgent.
 func (a *availability) sample(batches []*heldBatch) (isUrgent bool) {
 	a.queries = slices.DeleteFunc(a.queries, func(q *query) bool { return a.now-q.sendTime > lossTimeout })
 	if a.self == nil {
@@ -122,12 +145,12 @@ func (a *availability) sample(batches []*heldBatch) (isUrgent bool) {
 	trustedBytes := 0
 	for _, held := range batches {
 		switch {
-		case held.isConfirmed() || held.isRejected || !held.hasNewTransfer() || a.now < held.queryTime:
+		case held.isDecided() || !held.hasNewTransfer() || a.now < held.queryTime:
 		case a.isQuorum(a.self.validator.Stake):
 			a.confirmBatch(held)
 		default:
 			due, trustedBytes = append(due, held), trustedBytes+held.byteCount
-			isUrgent = isUrgent || held.listableTime == never || len(held.submissions) > 0 || trustedBytes >= minUrgentBytes
+			isUrgent = isUrgent || held.listableTime == never || held.isReopened() || len(held.submissions) > 0 || trustedBytes >= minUrgentBytes
 		}
 	}
 	if len(due) == 0 || !isUrgent && a.now-a.sampleTime < slowQueryInterval {
@@ -165,17 +188,22 @@ func (a *availability) recordReply(sender *peer, reply *AvailabilityReply) {
 		return
 	}
 	for position, held := range a.queries[index].batches {
-		switch {
-		case held.isConfirmed() || held.isRejected:
-		case !reply.Held.Has(position):
-			if held.score = max(held.score-1, minScore); held.isRefuted() {
-				held.listableTime = never
-			}
-		case held.score+1 == decisiveScore:
-			held.score, held.listableTime = decisiveScore, min(held.listableTime, a.now)
-		default:
-			held.score++
+		if !held.isDecided() {
+			a.recordSample(held, reply.Held.Has(position))
 		}
 	}
 	a.queries = slices.Delete(a.queries, index, index+1)
+}
+
+func (a *availability) recordSample(held *heldBatch, isHeld bool) {
+	if isHeld {
+		held.score = min(held.score+1, -minScore)
+	} else {
+		held.score = max(held.score-held.denialWeight, minScore)
+	}
+	if held.isRefuted() {
+		held.listableTime = never
+	} else if held.isConfirmed() {
+		held.listableTime = min(held.listableTime, a.now)
+	}
 }

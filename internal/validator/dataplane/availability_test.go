@@ -69,7 +69,7 @@ func TestUnaskedAndRepeatedRepliesConfirmNothing(t *testing.T) {
 		}
 	}
 	if held.score != 1 || a.isListable(a.now, held) {
-		t.Errorf("the score is %d, expected 1", held.score)
+		t.Errorf("the score is %v, expected 1", held.score)
 	}
 }
 
@@ -98,5 +98,58 @@ func TestUnconfirmedBatchIsAbandonedUnlessTheLedgerIsHalted(t *testing.T) {
 	}
 	if a.now += time.Minute; a.isAbandoned(held) {
 		t.Error("a batch is abandoned during a halt")
+	}
+}
+
+func TestReopenedVerdictDropsABatchThatNoQuorumHolds(t *testing.T) {
+	const trialCount = 300
+	for _, c := range []struct {
+		name                 string
+		holderCount          protocol.ValidatorID
+		denialWeight         float64
+		minListed, maxListed int
+	}{
+		{"a final verdict", 0, 1, trialCount, trialCount},
+		{"30% deny it", 70, suspectDenialWeight, trialCount * 90 / 100, trialCount},
+		{"45% hold or claim it", 45, suspectDenialWeight, 0, trialCount * 10 / 100},
+		{"5% lack it", 95, strictDenialWeight, trialCount * 95 / 100, trialCount},
+		{"65% hold or claim it", 65, strictDenialWeight, 0, trialCount * 25 / 100},
+	} {
+		a, listedCount := &availability{environment: newTestEnvironment(100, 1)}, 0
+		for range trialCount {
+			held := newSampledBatch(a, a.now)
+			a.confirmBatch(held)
+			if a.reopenVerdict(held, c.denialWeight); !a.isListable(a.now, held) {
+				t.Fatalf("%s: the batch is not listable before any denial", c.name)
+			}
+			if runSamples(a, held, testRoundInterval, c.holderCount); a.isListable(a.now, held) {
+				listedCount++
+			}
+		}
+		if listedCount < c.minListed || listedCount > c.maxListed {
+			t.Errorf("%s: %d of %d batches are listable, expected %d to %d", c.name, listedCount, trialCount, c.minListed, c.maxListed)
+		}
+	}
+}
+
+func TestOnlyOthersLongListableBatchesAreReopened(t *testing.T) {
+	a := &availability{environment: newTestEnvironment(4, 1)}
+	old, own, recent, unconfirmed := newSampledBatch(a, 0), newSampledBatch(a, 0), newSampledBatch(a, time.Second), newSampledBatch(a, never)
+	own.broadcastTime, a.now = 1, lossTimeout+1
+	if a.reopenVerdicts([]*heldBatch{old, own, recent, unconfirmed}); !old.isReopened() || own.isReopened() || recent.isReopened() || unconfirmed.isReopened() {
+		t.Errorf("denials weigh %v, %v, %v and %v, expected only the first above 1", old.denialWeight, own.denialWeight, recent.denialWeight, unconfirmed.denialWeight)
+	}
+}
+
+func TestRejectedBatchIsDeniedAndALaggingValidatorAbstains(t *testing.T) {
+	c := newTestCore(8, 2)
+	kept, rejected := c.holdTestBatch(2), c.holdTestBatch(4)
+	c.availability.rejectBatch(rejected)
+	query := &AvailabilityQuery{HashPrefixes: []uint64{GetHashPrefix(kept.hash), GetHashPrefix(rejected.hash)}}
+	c.handleMessage(6, query)
+	c.subscriptions.updateLag(laggingBlockCount)
+	c.handleMessage(6, query)
+	if replies, _ := takeMessages[*AvailabilityReply](c.environment); len(replies) != 1 || !replies[0].Held.Has(0) || replies[0].Held.Has(1) {
+		t.Errorf("the replies are %v, expected one with only the first batch", replies)
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestBatchQueueServesAQuietFirmBeforeABacklog(t *testing.T) {
@@ -54,36 +52,5 @@ func TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt(t *testing.T) 
 	}
 	if q.updateLimit(rate, true); check(flowKey{firm: 1}) != nil {
 		t.Error("a transaction was refused during a halt")
-	}
-}
-
-func TestDeferralsReleasesEachFirmsOldestWithinItsRoom(t *testing.T) {
-	h := newDeferrals()
-	for fingerprint := range uint64(8) {
-		h.deferTransaction(0, newTestTransaction(fingerprint, protocol.FirmID(fingerprint%2), 10))
-	}
-	h.removeTransaction(1)
-	released := h.release(func(firm protocol.FirmID) (int, time.Duration) { return 20 * int(firm), 0 })
-	if len(released) != 2 || released[0].Fingerprint != 3 || released[1].Fingerprint != 5 || h.getByteCount() != 50 {
-		t.Errorf("%d were released and %d bytes remain, expected transactions 3 and 5, and 50 bytes", len(released), h.getByteCount())
-	}
-}
-
-func TestReplayOfAHaltKeepsItsOrderAndEndsInTime(t *testing.T) {
-	const halt, delay = 30 * time.Second, time.Second
-	e := newTestEnvironment(4, 1)
-	e.now = halt
-	e.applyTestBlock(1)
-	for elapsed, expected := range map[time.Duration]time.Duration{delay / 2: distantPast, delay + time.Second: 6 * time.Second} {
-		if actual := e.chain.computeReplayTime(halt+elapsed, delay); actual != expected {
-			t.Errorf("%v after the halt the replay is at %v, expected %v", elapsed, actual, expected)
-		}
-	}
-	for range 3 {
-		e.now += testRoundInterval + time.Millisecond
-		e.applyTestBlock(1)
-	}
-	if actual := e.chain.computeReplayTime(e.now, delay); actual != e.now {
-		t.Errorf("the replay is at %v, expected it to have ended", actual)
 	}
 }

@@ -21,7 +21,8 @@ const (
 	lowJitter, lowJitterSurplus   = 120 * time.Millisecond, 0.10
 	highJitter, highJitterSurplus = 170 * time.Millisecond, 0.52
 
-	minDeliveryRatio = 0.4
+	// Another validator's broadcast shows at most the loss that faulty relays can cause, because its sender can feign any.
+	minDeliveryRatio, minForeignDeliveryRatio = 0.4, 2.0 / 3
 )
 
 // arrivals records when the first-attempt shards of one broadcast came, also after its completion.
@@ -74,7 +75,11 @@ func newConditions() conditions {
 // its shard count, because a few shards say little.
 func (c *conditions) recordArrivals(a *assembly) {
 	weight := min(float64(a.ShardCount)/128, 0.125)
-	c.deliveryRatio += weight * (float64(a.arrivalCount)/float64(a.ShardCount) - c.deliveryRatio)
+	ratio := float64(a.arrivalCount) / float64(a.ShardCount)
+	if a.outbound == nil {
+		ratio = max(ratio, minForeignDeliveryRatio)
+	}
+	c.deliveryRatio += weight * (ratio - c.deliveryRatio)
 	if 4*a.arrivalCount > 3*a.ShardCount {
 		// A pause of this process stretches one sample, so each may only double the estimate.
 		c.jitter += scaleDuration(min(a.thirdQuartileTime-a.firstQuartileTime, 2*c.jitter+timerMargin)-c.jitter, weight)

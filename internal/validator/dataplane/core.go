@@ -71,7 +71,7 @@ type Core struct {
 
 // New returns a Core that spreads nothing until ValidatorsChanged.
 func New(config Config, now time.Duration) *Core {
-	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random, firstSequence: config.FirstSequence}
+	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random, clockOrigin: config.FirstSequence - uint64(now.Microseconds())}
 	c := &Core{
 		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newDeferrals(),
 		validation: new(validationQueue), acknowledger: &acknowledger{environment: e}, availability: &availability{environment: e}, subscriptions: &subscriptions{environment: e},
@@ -82,7 +82,7 @@ func New(config Config, now time.Duration) *Core {
 	c.reception = &reception{
 		environment: e, openCodeword: config.OpenCodeword, capacity: c.capacity, shares: c.shares, limits: c.limits, relays: c.relays,
 		subscriptions: c.subscriptions, validation: c.validation, store: c.store,
-		conditions: newConditions(), byID: make(map[erasure.ID]*assembly), unfinished: make(map[uint64]*assembly), stuckBytes: make(map[*peer]int),
+		conditions: newConditions(), byID: make(map[erasure.ID]*assembly), unfinished: make(map[uint64]*assembly), stuck: make(map[*peer]stuckBroadcasts),
 	}
 	c.pulls = newPulls(e, c.reception, c.validation)
 	for _, batch := range config.Batches {

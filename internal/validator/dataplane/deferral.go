@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 // minReplaySpeed times as fast and within maxReplayDuration, so one copy is usually held before the next is due.
 const minReplaySpeed, maxReplayDuration = 6, 5 * time.Second
 
-// maxDeferral bounds what a false or lasting backlog costs a transaction. After a halt, it applies once as long
-// again has passed.
+// maxDeferral bounds what a false or lasting backlog costs a transaction, beyond the wait in its firm's own queues.
+// After a halt, it applies once as long again has passed.
 const maxDeferral = 3 * time.Second
 
 // deferrals keeps the copies that clients' retries make during a halt or a backlog from being broadcast at the same time.
@@ -24,6 +25,8 @@ const maxDeferral = 3 * time.Second
 type deferrals struct {
 	queue fairqueue.Queue[protocol.FirmID, *Transaction]
 	items map[uint64]*fairqueue.Item[*Transaction]
+	// ownerDelays has the longest deferral that a batch has ended, since the firm last had none.
+	ownerDelays table[protocol.FirmID, time.Duration]
 }
 
 func newDeferrals() *deferrals {
@@ -39,17 +42,34 @@ func (d *deferrals) getFirmByteCount(firm protocol.FirmID) int {
 func (d *deferrals) hasTransaction(fingerprint uint64) bool { return d.items[fingerprint] != nil }
 
 func (d *deferrals) deferTransaction(now time.Duration, transaction *Transaction) {
+	if d.getFirmByteCount(transaction.Firm) == 0 {
+		*d.ownerDelays.obtain(transaction.Firm) = 0
+	}
 	item := &fairqueue.Item[*Transaction]{Value: transaction, Cost: transaction.ByteCount, EnqueueTime: now}
 	d.items[transaction.Fingerprint] = item
 	d.queue.Push(transaction.Firm, 1, item)
 }
 
-// removeTransaction ignores a transaction that is absent.
-func (d *deferrals) removeTransaction(fingerprint uint64) {
+// recordBatched drops a transaction that a batch has, and ignores one that is absent.
+func (d *deferrals) recordBatched(now time.Duration, fingerprint uint64) {
 	if item := d.items[fingerprint]; item != nil {
-		d.queue.Remove(item)
-		delete(d.items, fingerprint)
+		delay := d.ownerDelays.obtain(item.Value.Firm)
+		*delay = max(*delay, now-item.EnqueueTime)
+		d.removeItem(item)
 	}
+}
+
+func (d *deferrals) removeItem(item *fairqueue.Item[*Transaction]) {
+	d.queue.Remove(item)
+	delete(d.items, item.Value.Fingerprint)
+}
+
+// releaseOverdue returns the transactions that their owners should have sent. An earlier release would make every
+// validator with a copy send the same oldest transactions at the same time.
+func (d *deferrals) releaseOverdue(now time.Duration) []*Transaction {
+	return d.release(func(firm protocol.FirmID) (int, time.Duration) {
+		return math.MaxInt, now - *d.ownerDelays.obtain(firm) - maxDeferral
+	})
 }
 
 // release returns the oldest transactions of each firm. getLimits gives their bytes, and their latest deferral time.
@@ -58,7 +78,7 @@ func (d *deferrals) release(getLimits func(protocol.FirmID) (int, time.Duration)
 		room, latestTime := getLimits(flow.Peek().Value.Firm)
 		for room > 0 && flow.Len() > 0 && flow.Peek().EnqueueTime <= latestTime {
 			transaction := flow.Peek().Value
-			d.removeTransaction(transaction.Fingerprint)
+			d.removeItem(flow.Peek())
 			released, room = append(released, transaction), room-transaction.ByteCount
 		}
 	}

@@ -17,8 +17,9 @@ const (
 // environment is what every part of a Core shares. The parts read the time, the members and the chain, which only
 // the Core changes, and append to the actions and the counters.
 type environment struct {
-	firstSequence uint64
-	now           time.Duration
+	// clockOrigin is the wall clock at time 0, in microseconds.
+	clockOrigin uint64
+	now         time.Duration
 	members
 	chain    chain
 	random   *rand.Rand
@@ -79,5 +80,5 @@ func countKey(counts map[uint64]int32, key uint64, change int32) {
 
 // getClockSequence returns the wall clock in microseconds, which a broadcast's sequence number follows.
 func (e *environment) getClockSequence() uint64 {
-	return e.firstSequence + uint64(e.now.Microseconds())
+	return e.clockOrigin + uint64(e.now.Microseconds())
 }

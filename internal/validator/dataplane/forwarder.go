@@ -76,7 +76,7 @@ func (f *forwarder) selectBatcher(byteCount int, isUsable func(*peer) bool) *pee
 }
 
 func (f *forwarder) forwardSubmission(s *submission, batcher *peer) {
-	s.isForwarded, f.forwarded = true, append(f.forwarded, forward{s, batcher, f.now})
+	s.isForwarded, s.wasForwarded, f.forwarded = true, true, append(f.forwarded, forward{s, batcher, f.now})
 	f.counters.ForwardedTransactions++
 	byteCount := forwardLengthBytes + s.ByteCount
 	if count := len(f.outgoing); count > 0 {

@@ -21,8 +21,8 @@ type peer struct {
 type firm struct {
 	id protocol.FirmID
 	// weight is the firm's share. The weights of the firms in the snapshot add up to 1.
-	weight         float64
-	validatorCount int
+	weight     float64
+	validators []*peer
 }
 
 // table holds one part's state for each validator or firm that needs any.
@@ -54,7 +54,7 @@ type members struct {
 
 func (m *members) setSnapshot(event ValidatorsChanged) {
 	for _, p := range m.current {
-		p.validator, p.firm.validatorCount = nil, 0
+		p.validator, p.firm.validators = nil, nil
 	}
 	stakes := event.Snapshot.SumFirmStakes()
 	m.self, m.current, m.cumulativeStakes, m.totalStake, m.firmCount = nil, nil, nil, 0, len(stakes)
@@ -62,8 +62,7 @@ func (m *members) setSnapshot(event ValidatorsChanged) {
 		validator := &event.Snapshot.Validators[index]
 		p := m.peers.obtain(validator.ID)
 		p.id, p.validator, p.firm = validator.ID, validator, m.firms.obtain(validator.Firm)
-		p.firm.id = validator.Firm
-		p.firm.validatorCount++
+		p.firm.id, p.firm.validators = validator.Firm, append(p.firm.validators, p)
 		m.totalStake += validator.Stake
 		m.current, m.cumulativeStakes = append(m.current, p), append(m.cumulativeStakes, m.totalStake)
 	}
@@ -89,7 +88,7 @@ func (m *members) getEvenWeight() float64 {
 
 // getFirmWeight returns the even share for a firm without stake.
 func (m *members) getFirmWeight(id protocol.FirmID) float64 {
-	if known := m.firms.obtain(id); known.validatorCount > 0 {
+	if known := m.firms.obtain(id); len(known.validators) > 0 {
 		return known.weight
 	}
 	return m.getEvenWeight()

@@ -1,11 +1,13 @@
 package dataplane
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -57,5 +59,67 @@ func requireNear(t *testing.T, name string, actual, expected float64) {
 	t.Helper()
 	if math.Abs(actual-expected) > 0.02*expected {
 		t.Fatalf("%s is %.0f, expected %.0f", name, actual, expected)
+	}
+}
+
+// newTestCore has the members of newTestEnvironment. It has no worker, so its queue keeps what it gets.
+func newTestCore(validatorCount, firmSize int) *Core {
+	e, snapshot := newTestEnvironment(validatorCount, firmSize), new(protocol.Snapshot)
+	for _, p := range e.current {
+		snapshot.Validators = append(snapshot.Validators, *p.validator)
+	}
+	c := New(Config{RoundInterval: testRoundInterval, Head: e.chain.head, Random: e.random, OpenCodeword: openTestCodeword}, 0)
+	c.Handle(0, ValidatorsChanged{Snapshot: snapshot, IsMember: true})
+	return c
+}
+
+// testCodeword accepts every shard.
+type testCodeword struct{ erasure.Header }
+
+func openTestCodeword(_ *protocol.Validator, shard *erasure.Shard) Codeword {
+	return testCodeword{shard.Header}
+}
+
+func (testCodeword) Verify(*erasure.Shard) bool { return true }
+
+func (testCodeword) Add(*erasure.Shard) bool { return true }
+
+func (c testCodeword) GetShard(index int) erasure.Shard {
+	return erasure.Shard{Header: c.Header, Index: index}
+}
+
+// receiveTestShards delivers the first shardCount shards of a new broadcast of maxBatchBytes through validator 1.
+func (c *Core) receiveTestShards(sender protocol.ValidatorID, hashPrefix uint64, shardCount int) erasure.ID {
+	header := erasure.Header{
+		ID:     erasure.ID{Batcher: sender, Sequence: c.getClockSequence() + hashPrefix},
+		Length: maxBatchBytes, ShardCount: erasure.CountDataShards(maxBatchBytes) + 10, HashPrefix: hashPrefix,
+	}
+	for index := range shardCount {
+		c.reception.handleShard(c.findPeer(1), &ShardMessage{Kind: KindRelayed, Shard: erasure.Shard{Header: header, Index: index}})
+	}
+	return header.ID
+}
+
+// holdTestBatch stores a batch of sender with transactions, which is listed on trust.
+func (c *Core) holdTestBatch(sender protocol.ValidatorID, transactions ...*Transaction) *heldBatch {
+	batch := &Batch{ByteCount: minBatchBytes}
+	binary.BigEndian.PutUint64(batch.Hash[:], c.random.Uint64())
+	for _, transaction := range transactions {
+		batch.Entries = append(batch.Entries, transaction.Entry)
+	}
+	c.insertBatch(batch, c.findPeer(sender), true, c.now)
+	return c.store.find(batch.Hash)
+}
+
+// runMaintenance advances the time by duration, with a block in each round unless isHalted. runStep may be nil.
+func (c *Core) runMaintenance(duration time.Duration, isHalted bool, runStep func()) {
+	for range duration / busyMaintenanceInterval {
+		if c.now += busyMaintenanceInterval; !isHalted && c.now-c.chain.lastBlockTime >= testRoundInterval {
+			c.applyTestBlock(c.chain.head.Proposer)
+		}
+		if runStep != nil {
+			runStep()
+		}
+		c.maintainParts()
 	}
 }

@@ -68,7 +68,7 @@ func (c *Core) insertBatch(batch *Batch, sender *peer, hasNewTransfer bool, list
 		}
 		if s != nil && !s.isBatched {
 			c.attachSubmission(s, held)
-			c.deferred.removeTransaction(entry.Fingerprint)
+			c.deferred.recordBatched(c.now, entry.Fingerprint)
 		}
 		c.queue.removeTransaction(entry.Fingerprint)
 	}
@@ -99,9 +99,15 @@ func (c *Core) maintainBatches() {
 	// The others no longer hold the batches of the blocks that this validator has yet to apply.
 	isCurrent := c.subscriptions.lagBlockCount == 0
 	for _, held := range c.store.listHeld() {
-		// Each validator has admitted another subset of a penalized sender's batches.
-		if held.sender != nil && c.limits.wasPenalized(held.sender) {
+		switch {
+		case held.sender == nil:
+		case c.limits.wasPenalized(held.sender):
+			// Each validator has admitted another subset of a penalized sender's batches.
 			c.availability.rejectBatch(held)
+		case c.reception.hasStuckBroadcast(held.sender):
+			c.availability.reopenVerdict(held, strictDenialWeight)
+		case c.availability.isDistrusted(held.sender):
+			c.availability.reopenVerdict(held, suspectDenialWeight)
 		}
 		switch {
 		case !isCurrent || held.broadcastTime > 0:
@@ -149,10 +155,15 @@ func (c *Core) handleProbe(sender *peer, probe *Probe) {
 	})})
 }
 
+// handleAvailabilityQuery gives no answer while this validator lags, because it is then no voter, like a dead one.
 func (c *Core) handleAvailabilityQuery(sender *peer, query *AvailabilityQuery) {
+	if c.subscriptions.isLagging {
+		return
+	}
 	reply := &AvailabilityReply{Nonce: query.Nonce}
 	for index, prefix := range query.HashPrefixes {
-		if c.store.hasValidated(prefix) {
+		// A rejected batch is about to be evicted, so no proposal may rely on it.
+		if held := c.store.findPrefix(prefix); c.store.hasValidated(prefix) && (held == nil || !held.isRejected) {
 			reply.Held.Add(index)
 		}
 	}

@@ -44,13 +44,19 @@ type reception struct {
 	byID       map[erasure.ID]*assembly
 	// unfinished is indexed by the claimed hash prefix.
 	unfinished map[uint64]*assembly
-	// stuckBytes has the broadcasts that lacked shards after the target delay at the latest maintenance, and
+	// stuck has the broadcasts that lacked shards after the target delay at the latest maintenance, and
 	// that still fill an honest window.
-	stuckBytes  map[*peer]int
+	stuck       map[*peer]stuckBroadcasts
 	senders     table[protocol.ValidatorID, broadcastState]
 	servedBytes table[protocol.FirmID, *rate.Limiter]
 	// echoedTime is the start of the latest own broadcast of which a relay has returned a shard.
 	echoedTime time.Duration
+}
+
+type stuckBroadcasts struct {
+	byteCount int
+	// peakRate is the highest senderRate among them.
+	peakRate float64
 }
 
 type broadcastState struct {
@@ -150,13 +156,18 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		state.retiredSequence = 0
 	}
 	a := r.addAssembly(&shard.Header, report, sender, codeword)
-	a.holders, r.unfinished[a.HashPrefix] = make([]*peer, 0, a.CountDataShards()), a
+	a.holders = make([]*peer, 0, a.CountDataShards())
+	// Any validator that has seen a header can claim its prefix.
+	if first := r.unfinished[a.HashPrefix]; first == nil || first.sender == sender {
+		r.unfinished[a.HashPrefix] = a
+	}
 	// With few firms, the cap on one firm's relays gives a small firm's validators more than an even share.
 	evenShare := max(1/float64(len(r.current)), 1/float64(maxFirmShareInverse*r.firmCount))
 	state.relayTokens = min(state.relayTokens+relayShareFactor*evenShare*float64(a.ShardCount), maxRelayTokens)
 	state.collectingBytes += a.Length
 	r.limits.addHeldCharge(sender, computeCharge(a.Length))
 	r.shares.recordBroadcast(sender, a.countShardBytes(), report)
+	a.senderRate = r.shares.getRate(sender)
 	if sender.id == r.chain.proposers[1] && report.BaseDelay > 0 {
 		r.capacity.recordReport(report.BaseDelay)
 	}
@@ -164,11 +175,17 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 }
 
 // isOverrunning reports whether sender, which is no batcher, exceeds its share and goes on while a whole window of
-// its earlier broadcasts is stuck.
+// its earlier broadcasts is stuck. An honest sender whose window overran its link has slowed down by then.
 func (r *reception) isOverrunning(sender *peer) bool {
-	toleratedBytes := 2*maxBatchBytes + r.shares.getRate(sender)*r.capacity.getTargetDelay().Seconds()
-	return float64(r.stuckBytes[sender]) > toleratedBytes && r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(r.now, sender.id)
+	stuck, rate := r.stuck[sender], r.shares.getRate(sender)
+	if float64(stuck.byteCount) <= 2*maxBatchBytes+rate*r.capacity.getTargetDelay().Seconds() || rate < stuck.peakRate/2 {
+		return false
+	}
+	return r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(r.now, sender.id)
 }
+
+// hasStuckBroadcast reports that a broadcast of sender has lacked shards for the target delay.
+func (r *reception) hasStuckBroadcast(sender *peer) bool { return r.stuck[sender].byteCount > 0 }
 
 func (r *reception) addAssembly(header *erasure.Header, report Report, sender *peer, codeword Codeword) *assembly {
 	a := &assembly{Header: *header, report: report, sender: sender, codeword: codeword, startTime: r.now, lastRepairTime: distantPast}
@@ -237,7 +254,7 @@ func (r *reception) finishAssembly(a *assembly, state assemblyState) {
 
 // maintain repairs, measures and retires broadcasts.
 func (r *reception) maintain() {
-	clear(r.stuckBytes)
+	clear(r.stuck)
 	r.assemblies = slices.DeleteFunc(r.assemblies, func(a *assembly) bool {
 		age := r.now - a.startTime
 		switch {
@@ -250,7 +267,8 @@ func (r *reception) maintain() {
 			r.reassignShards(a)
 		}
 		if a.state == stateCollecting && age > r.capacity.getTargetDelay() && age < lossTimeout {
-			r.stuckBytes[a.sender] += a.Length
+			stuck := r.stuck[a.sender]
+			r.stuck[a.sender] = stuckBroadcasts{stuck.byteCount + a.Length, max(stuck.peakRate, a.senderRate)}
 		}
 		if a.isSampled && a.state != stateFailed && age >= 2*r.conditions.spread+queueTarget && r.now >= a.computeQuietTime() {
 			a.isSampled = false

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// maxDuplicatedRepair is the largest deficit that is requested twice over, to survive one loss. A larger
-	// one is split between two peers.
-	maxDuplicatedRepair = 4
+	// maxDuplicatedRepair is the largest deficit that is requested twice over, to survive a loss or a peer that
+	// lacks the same shards. A larger one is split between two peers.
+	maxDuplicatedRepair = 16
 	// senderRepairFanIn is the expected number of validators that ask the sender itself in one attempt.
 	senderRepairFanIn = 16
 )
@@ -51,6 +51,10 @@ func (r *reception) requestRepair(a *assembly) {
 		return
 	}
 	first, second := a.holders[r.random.IntN(len(a.holders))], a.holders[r.random.IntN(len(a.holders))]
+	// The latest holder has often answered the previous request, so it has the whole batch.
+	if a.repairCount > 0 {
+		first = a.holders[len(a.holders)-1]
+	}
 	// If no relay completed the broadcast, only the sender has all shards.
 	if a.repairCount > 0 && r.random.IntN(len(r.current)) < senderRepairFanIn {
 		second = a.sender

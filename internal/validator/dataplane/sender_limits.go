@@ -93,16 +93,22 @@ func (l *senderLimits) addHeldCharge(sender *peer, change int) {
 	}
 }
 
-// exceedsHeldShare reports whether both all uncertified batches and those of sender are above factor times their limits.
+// exceedsHeldShare reports whether both all uncertified batches and those of sender and of its firm are above factor times their limits.
 func (l *senderLimits) exceedsHeldShare(sender *peer, factor float64) bool {
 	// More than two blocks would only make other firms' transactions wait behind a backlog.
 	limit := factor * float64(min(max(heldBlockCount*l.chain.blockByteCounts.Get(99), minHeldBytes), 2*l.chain.head.NextLimits.ByteCount))
 	if float64(l.heldCharge) < limit {
 		return false
 	}
-	// A validator that has stopped sending still holds its part, so the firm's weight is divided among all.
-	weight := sender.firm.weight / float64(max(sender.firm.validatorCount, 1))
-	return float64(l.senders.obtain(sender.id).heldCharge) > weight*limit/2
+	// Faulty senders can exhaust the total, so a firm's only sender has its whole part, and each has an even one of that.
+	firmLimit, firmCharge := sender.firm.weight*limit/2, 0
+	if float64(l.senders.obtain(sender.id).heldCharge) <= firmLimit/float64(max(len(sender.firm.validators), 1)) {
+		return false
+	}
+	for _, sibling := range sender.firm.validators {
+		firmCharge += l.senders.obtain(sibling.id).heldCharge
+	}
+	return float64(firmCharge) > firmLimit
 }
 
 // mayOpenBroadcast precedes the signature check of a broadcast's first shard, which came from relay.
@@ -131,7 +137,7 @@ func (l *senderLimits) admitBatch(sender *peer, byteCount int) bool {
 		return false
 	}
 	firmRate := firmSmallBatches + sharedSmallBatches*sender.firm.weight
-	return l.takeTokens(&state.reservedBatches, max(firmRate/float64(sender.firm.validatorCount), 1), smallBatchBurstSeconds*honestRate, 1) ||
+	return l.takeTokens(&state.reservedBatches, max(firmRate/float64(len(sender.firm.validators)), 1), smallBatchBurstSeconds*honestRate, 1) ||
 		l.takeTokens(l.smallBatches.obtain(sender.firm.id), firmRate, smallBatchBurstSeconds*firmRate, 1)
 }
 

@@ -69,3 +69,19 @@ func TestSubscriptionEndsFarBehindAndReturnsBeforeTheLagDoes(t *testing.T) {
 		t.Errorf("it sent %d messages, expected the start and the end of one lease", len(messages))
 	}
 }
+
+func TestIncompleteBroadcastsOfAFaultyMinorityLeaveAGatewayItsFirmsShare(t *testing.T) {
+	c := newTestCore(1000, 20)
+	for _, faulty := range c.current[len(c.current)-40:] {
+		for prefix := range uint64(minCollectingBytes / maxBatchBytes) {
+			c.receiveTestShards(faulty.id, prefix, 1)
+		}
+	}
+	share := int(c.self.firm.weight * minHeldBytes / 2)
+	if c.limits.addHeldCharge(c.self, share-1); c.limits.heldCharge < minHeldBytes || c.limits.exceedsHeldShare(c.self, 1) {
+		t.Errorf("%d bytes are held in all, and the firm's only sender pauses below its share of %d", c.limits.heldCharge, share)
+	}
+	if c.limits.addHeldCharge(c.self, 2); !c.limits.exceedsHeldShare(c.self, 1) || c.limits.exceedsHeldShare(c.findPeer(1), 1) {
+		t.Error("above the firm's share, expected the sender to pause, and not its idle sibling")
+	}
+}

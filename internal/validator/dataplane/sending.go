@@ -3,7 +3,7 @@ package dataplane
 import (
 	"errors"
 	"fmt"
-	"math"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
@@ -82,12 +82,16 @@ func (c *Core) handleSubmission(transaction *Transaction) {
 		c.attachSubmission(s, held)
 		return
 	}
-	batcher := c.forwarder.selectBatcher(s.ByteCount, func(p *peer) bool { return !c.shares.hasBacklog(p) && !c.limits.wasPenalized(p) })
+	batcher := c.forwarder.selectBatcher(s.ByteCount, c.isUsableBatcher)
 	if batcher != nil && c.canSend() && c.queue.isEmpty() && !c.isDraining(s.Firm) {
 		c.forwarder.forwardSubmission(s, batcher)
 	} else {
 		c.queueSubmission(transaction)
 	}
+}
+
+func (c *Core) isUsableBatcher(batcher *peer) bool {
+	return !c.shares.hasBacklog(batcher) && !c.limits.wasPenalized(batcher) && !c.availability.isDistrusted(batcher) && !c.reception.hasStuckBroadcast(batcher)
 }
 
 // isDraining reports that transactions of firm wait, here or at that firm, so a new one may be a client's retry.
@@ -126,15 +130,21 @@ func (c *Core) attachSubmission(s *submission, held *heldBatch) {
 	held.submissions = append(held.submissions, s)
 }
 
-// requeueSubmissions takes back those that wait for held.
-func (c *Core) requeueSubmissions(held *heldBatch) {
-	for _, s := range held.submissions {
+// requeueSubmissions takes back those that wait for held, and reports whether there were any. A client's retry of what
+// a validator of its own firm has broadcast waits until the batch is evicted, because that validator sends it again.
+func (c *Core) requeueSubmissions(held *heldBatch) bool {
+	count := len(held.submissions)
+	held.submissions = slices.DeleteFunc(held.submissions, func(s *submission) bool {
+		if held.isHeld() && held.broadcastTime == 0 && !s.wasForwarded && held.sender != nil && held.sender.firm.id == s.Firm {
+			return false
+		}
 		c.submissions.setBatched(s, false)
 		s.wasRequeued = true
 		c.queue.pushSubmission(s.Transaction)
-	}
-	c.counters.RetriedTransactions += uint64(len(held.submissions))
-	held.submissions = nil
+		c.counters.RetriedTransactions++
+		return true
+	})
+	return len(held.submissions) < count
 }
 
 // computeDeliveryTimeout returns the age at which a batch that others lack counts as withheld. While a halt drains it
@@ -160,7 +170,10 @@ func (c *Core) handleProposedBlock(event BlockProposed) {
 			dueTime = held.broadcastTime + lossTimeout + 2*delay
 		}
 		if dueTime < event.ArrivalTime {
-			c.requeueSubmissions(held)
+			c.availability.reopenVerdict(held, suspectDenialWeight)
+			if c.requeueSubmissions(held) {
+				c.availability.reopenVerdict(held, strictDenialWeight)
+			}
 		}
 	}
 }
@@ -195,7 +208,7 @@ func (c *Core) maintainSending() {
 		}
 	}
 	if !c.chain.isRecovering(c.now) {
-		for _, transaction := range c.deferred.release(func(protocol.FirmID) (int, time.Duration) { return math.MaxInt, c.now - maxDeferral }) {
+		for _, transaction := range c.deferred.releaseOverdue(c.now) {
 			c.queue.pushSubmission(transaction)
 		}
 	}
@@ -293,7 +306,8 @@ func (c *Core) handleBuiltBatch(event BatchBuilt) {
 	default:
 		// The proposal's own hop covers the rest of the batch's two.
 		listableTime, prefix := c.now+c.reception.conditions.spread/2, GetHashPrefix(event.Batch.Hash)
-		if job.hasBacklog {
+		// This validator holds its own batch even if no shard of it passes a full link.
+		if job.hasBacklog || c.capacity.isSurging() || c.capacity.latestDelay > c.capacity.getTargetDelay() {
 			listableTime = never
 		}
 		c.window.refundFlight(job.flight, 1-float64(event.Batch.ByteCount)/float64(job.byteCount))

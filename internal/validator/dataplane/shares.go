@@ -120,7 +120,15 @@ func (s *shares) computeTurnInterval(senderCount int) time.Duration {
 	return turnPerValidator * time.Duration(len(s.current)*senderCount)
 }
 
-func (s *shares) getTurnInterval() time.Duration { return s.computeTurnInterval(len(s.senders)) }
+// getTurnInterval gives this validator's firm at least its weight's part of the turns, however many senders other
+// firms have.
+func (s *shares) getTurnInterval() time.Duration {
+	totalWeight := 0.0
+	for _, u := range s.senders {
+		totalWeight += u.firm.weight / float64(len(*s.firmSenders.obtain(u.firm.id)))
+	}
+	return min(s.computeTurnInterval(len(s.senders)), scaleDuration(s.computeTurnInterval(s.countFirmSenders(s.self)), totalWeight/s.self.firm.weight))
+}
 
 // hasAnyFirmBacklog ends at another time on each validator, so that those that wait for it do not all start at once.
 func (s *shares) hasAnyFirmBacklog() bool {

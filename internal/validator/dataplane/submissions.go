@@ -5,7 +5,7 @@ type submission struct {
 	*Transaction
 	isForwarded, isBatched bool
 	// wasRequeued reports that a batch with it has failed.
-	wasRequeued bool
+	wasForwarded, wasRequeued bool
 }
 
 // submissions holds each accepted transaction until it is certified or can take no position.

@@ -1,0 +1,112 @@
+package dataplane
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func TestDeferralsReleaseEachFirmsOldestWithinItsRoom(t *testing.T) {
+	h := newDeferrals()
+	for fingerprint := range uint64(8) {
+		h.deferTransaction(0, newTestTransaction(fingerprint, protocol.FirmID(fingerprint%2), 10))
+	}
+	h.recordBatched(0, 1)
+	released := h.release(func(firm protocol.FirmID) (int, time.Duration) { return 20 * int(firm), 0 })
+	if len(released) != 2 || released[0].Fingerprint != 3 || released[1].Fingerprint != 5 || h.getByteCount() != 50 {
+		t.Errorf("%d were released and %d bytes remain, expected transactions 3 and 5, and 50 bytes", len(released), h.getByteCount())
+	}
+}
+
+func TestReplayOfAHaltKeepsItsOrderAndEndsInTime(t *testing.T) {
+	const halt, delay = 30 * time.Second, time.Second
+	e := newTestEnvironment(4, 1)
+	e.now = halt
+	e.applyTestBlock(1)
+	for elapsed, expected := range map[time.Duration]time.Duration{delay / 2: distantPast, delay + time.Second: 6 * time.Second} {
+		if actual := e.chain.computeReplayTime(halt+elapsed, delay); actual != expected {
+			t.Errorf("%v after the halt the replay is at %v, expected %v", elapsed, actual, expected)
+		}
+	}
+	for range 3 {
+		e.now += testRoundInterval + time.Millisecond
+		e.applyTestBlock(1)
+	}
+	if actual := e.chain.computeReplayTime(e.now, delay); actual != e.now {
+		t.Errorf("the replay is at %v, expected it to have ended", actual)
+	}
+}
+
+// stateFirmBacklog lets sender state a backlog of its own firm.
+func (c *Core) stateFirmBacklog(sender protocol.ValidatorID) {
+	c.shares.recordBroadcast(c.findPeer(sender), minBatchBytes, Report{HasBacklog: true, HasFirmBacklog: true})
+}
+
+func TestRetryOfAFirmWithABacklogWaitsForABatchOrForMaxDeferral(t *testing.T) {
+	c := newTestCore(8, 2)
+	batched, missing, operation := newTestTransaction(1, 1, 500), newTestTransaction(2, 1, 500), newTestTransaction(3, 1, 500)
+	operation.IsOperation = true
+	c.stateFirmBacklog(2)
+	for _, transaction := range []*Transaction{batched, missing, operation} {
+		c.handleSubmission(transaction)
+	}
+	c.holdTestBatch(2, batched)
+	c.runMaintenance(maxDeferral-busyMaintenanceInterval, false, func() { c.stateFirmBacklog(2) })
+	if c.deferred.hasTransaction(1) || !c.deferred.hasTransaction(2) || !c.queue.hasTransaction(3) {
+		t.Fatal("expected only the transfer that no batch has to be deferred")
+	}
+	if c.runMaintenance(busyMaintenanceInterval, false, func() { c.stateFirmBacklog(2) }); !c.queue.hasTransaction(2) || c.queue.hasTransaction(1) {
+		t.Errorf("after %v, expected the deferred transfer in the queue, and not the batched one", maxDeferral)
+	}
+}
+
+func TestOwnerQueuesItsTransactionsBeforeThoseOfItsSibling(t *testing.T) {
+	const count = 2 * maxQueuedBytes / 64 / maxBatchBytes
+	c := newTestCore(8, 2)
+	c.stateFirmBacklog(1)
+	for fingerprint := range uint64(count) {
+		c.handleSubmission(newTestTransaction(fingerprint+1, 0, maxBatchBytes))
+	}
+	c.window.setRate(minCapacity)
+	c.maintainSending()
+	for fingerprint := uint64(1); fingerprint <= count; fingerprint++ {
+		if isOwned := fingerprint%2 == 0; c.queue.hasTransaction(fingerprint) != isOwned || c.deferred.hasTransaction(fingerprint) == isOwned {
+			t.Fatalf("transaction %d with isOwned %t is in the wrong queue", fingerprint, isOwned)
+		}
+	}
+	for !c.queue.isEmpty() {
+		c.queue.cutBatch(maxBatchBytes)
+	}
+	if c.maintainSending(); !c.queue.hasTransaction(1) {
+		t.Error("the sibling's oldest transaction is still deferred behind an empty queue")
+	}
+}
+
+func TestDeferredBytesAreLimitedForEachFirm(t *testing.T) {
+	c := newTestCore(8, 2)
+	c.stateFirmBacklog(2)
+	for fingerprint := uint64(1); c.CheckAdmission(c.now, 1, false) == nil; fingerprint++ {
+		if c.handleSubmission(newTestTransaction(fingerprint, 1, maxBatchBytes)); c.deferred.getByteCount() > maxQueuedBytes {
+			t.Fatalf("%d bytes are deferred, expected at most %d", c.deferred.getByteCount(), maxQueuedBytes)
+		}
+	}
+	if c.CheckAdmission(c.now, 2, false) != nil || c.CheckAdmission(c.now, 1, true) != nil {
+		t.Error("another firm, or an operation, was refused")
+	}
+}
+
+func TestDeferralLastsAsLongAsTheOwnersQueue(t *testing.T) {
+	const ownerDelay = 2 * time.Second
+	d := newDeferrals()
+	d.deferTransaction(0, newTestTransaction(1, 0, 10))
+	d.deferTransaction(0, newTestTransaction(2, 0, 10))
+	d.recordBatched(ownerDelay, 1)
+	now := ownerDelay + maxDeferral
+	if len(d.releaseOverdue(now-1)) != 0 || len(d.releaseOverdue(now)) != 1 {
+		t.Errorf("expected the release at %v", now)
+	}
+	if d.deferTransaction(now, newTestTransaction(3, 0, 10)); len(d.releaseOverdue(now+maxDeferral)) != 1 {
+		t.Error("the delay of an earlier backlog still applies")
+	}
+}

@@ -1,0 +1,129 @@
+package dataplane
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func newOwnTestCodeword() Codeword { return testCodeword{erasure.Header{Length: 1, ShardCount: 3}} }
+
+func TestOnlyASenderThatGoesOnBehindAStuckWindowIsPenalized(t *testing.T) {
+	const sender, burstTime = 2, 1200 * time.Millisecond
+	for _, isSlowingDown := range []bool{false, true} {
+		c, prefix := newTestCore(40, 2), uint64(0)
+		// Its link loses most shards at the full rate, and none at a quarter of that.
+		c.runMaintenance(lossTimeout, false, func() {
+			prefix++
+			if isFullRate := c.now <= burstTime || !isSlowingDown; isFullRate && prefix%2 == 0 {
+				c.receiveTestShards(sender, prefix, 1)
+			} else if !isFullRate && prefix%8 == 0 {
+				c.receiveTestShards(sender, prefix, 1)
+				c.reception.releaseBatch(prefix)
+			}
+		})
+		if c.limits.wasPenalized(c.findPeer(sender)) == isSlowingDown {
+			t.Errorf("with isSlowingDown %t, wasPenalized is the same", isSlowingDown)
+		}
+	}
+}
+
+func TestBatchesOfASenderWithAStuckBroadcastNeedMoreHolders(t *testing.T) {
+	c := newTestCore(8, 2)
+	held, other := c.holdTestBatch(2), c.holdTestBatch(4)
+	c.receiveTestShards(2, 1, 1)
+	c.runMaintenance(c.capacity.getTargetDelay()+busyMaintenanceInterval, false, nil)
+	if held.denialWeight != strictDenialWeight || other.isReopened() || c.isUsableBatcher(held.sender) {
+		t.Errorf("denials weigh %v and %v, expected %v and 1, and no forward to that sender", held.denialWeight, other.denialWeight, strictDenialWeight)
+	}
+}
+
+func TestClaimOfAnothersHashPrefixDoesNotDelayARequiredBatch(t *testing.T) {
+	c := newTestCore(8, 2)
+	honest := c.reception.byID[c.receiveTestShards(2, 1, erasure.CountDataShards(maxBatchBytes))]
+	c.receiveTestShards(4, 1, 1)
+	if c.reception.expedite(1); c.validation.popRequired() != honest.job {
+		t.Error("the complete broadcast does not get the next worker")
+	}
+}
+
+func TestRepairServesEachFirmItsWeightOfTheCapacity(t *testing.T) {
+	c := newTestCore(8, 2)
+	request := &RepairRequest{ID: c.receiveTestShards(2, 1, 50)}
+	for index := range 50 {
+		request.Indexes.Add(index)
+	}
+	requestShards := func(from protocol.ValidatorID) (servedBytes float64) {
+		for range 500 {
+			c.handleMessage(from, request)
+		}
+		shards, _ := takeMessages[*ShardMessage](c.environment)
+		return float64(len(shards) * c.reception.byID[request.ID].ComputeShardBytes())
+	}
+	requireNear(t, "the bytes for one firm", requestShards(4)+requestShards(5), initialCapacity/4)
+	requireNear(t, "the bytes for another firm", requestShards(6), initialCapacity/4)
+}
+
+func TestRepeatedRepairRequestGoesToThePeerThatAnswered(t *testing.T) {
+	c := newTestCore(100, 2)
+	a := c.reception.byID[c.receiveTestShards(2, 1, 50)]
+	c.runMaintenance(time.Second, false, nil)
+	c.handleMessage(9, &ShardMessage{Kind: KindRepaired, Shard: a.codeword.GetShard(50)})
+	firstRequests, _ := takeMessages[*RepairRequest](c.environment)
+	c.runMaintenance(time.Second, false, nil)
+	if _, recipients := takeMessages[*RepairRequest](c.environment); len(firstRequests) != 2 || len(recipients) == 0 || recipients[0] != 9 {
+		t.Errorf("%d requests were followed by those to %v, expected 2 and then validator 9", len(firstRequests), recipients)
+	}
+}
+
+func TestEchoCountsOnlyFromTheShardsRelayAndEndsNoSilence(t *testing.T) {
+	c := newTestCore(8, 1)
+	c.reception.sendCodeword(newOwnTestCodeword(), new(flight))
+	a := c.reception.assemblies[0]
+	relay := a.outbound.relays[0]
+	c.now += 100 * time.Millisecond
+	for _, step := range []struct {
+		from      *peer
+		echoCount int
+	}{{a.outbound.relays[1], 0}, {relay, 1}, {relay, 1}} {
+		if c.handleMessage(step.from.id, &ShardMessage{Kind: KindRelayed, Shard: a.codeword.GetShard(0)}); a.outbound.echoCount != step.echoCount {
+			t.Fatalf("%d shards count as echoed, expected %d", a.outbound.echoCount, step.echoCount)
+		}
+	}
+	if c.relays.recordMissedShard(relay, 0) || !c.relays.recordMissedShard(a.outbound.relays[2], 0) {
+		t.Error("expected only the relay without an echo to have missed its shard")
+	}
+	// All others relay the broadcasts of other senders.
+	c.now += time.Second
+	for range 2 * silentShardsPerValidator {
+		for _, other := range c.current[1:] {
+			if other != relay {
+				c.relays.recordShard(other, true)
+			}
+		}
+	}
+	c.relays.recordEcho(relay)
+	if relays, _ := c.relays.selectRelays(20, 0); slices.Contains(relays, relay) {
+		t.Error("a relay that only echoes got shards")
+	}
+}
+
+func TestBatcherCanFeignOnlyTheLossOfFaultyRelays(t *testing.T) {
+	c, prefix := newTestCore(8, 2), uint64(0)
+	c.runMaintenance(10*time.Second, false, func() {
+		prefix++
+		c.receiveTestShards(c.chain.getBatcher(c.now), prefix, 1)
+		c.reception.releaseBatch(prefix)
+	})
+	requireNear(t, "the delivery ratio in percent", 100*c.reception.conditions.deliveryRatio, 100*minForeignDeliveryRatio)
+}
+
+func TestClockSequenceStartsAtFirstSequenceFromAnyOrigin(t *testing.T) {
+	c := New(Config{RoundInterval: testRoundInterval, FirstSequence: 5, Random: newTestEnvironment(1, 1).random}, time.Hour)
+	if c.Handle(time.Hour+time.Microsecond, Tick{}); c.getClockSequence() != 6 {
+		t.Errorf("the clock sequence is %d, expected 6", c.getClockSequence())
+	}
+}
