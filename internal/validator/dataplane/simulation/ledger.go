@@ -89,14 +89,16 @@ func (n *node) storeBatch(b *batch) *dataplane.Batch {
 	if !n.isRecent(b) {
 		n.pending[b] = true
 	}
-	if n.simulator.OmitsUnusedEntries && !n.isGateway && !n.isBatcher() {
+	if n.simulator.OmitsUnusedEntries && !n.isGateway && !n.isBatcher() && !n.isElected() {
 		return &dataplane.Batch{Hash: b.Hash, ByteCount: b.ByteCount}
 	}
 	return &b.Batch
 }
 
 func (n *node) dropBatch(b *batch) {
-	if n.pending[b] && n.candidate != nil && slices.Contains(n.candidate.batches, b) {
+	isListed := func(in *block) bool { return in != nil && slices.Contains(in.batches, b) }
+	// As in package node, a proposer retains a manifest from the moment at which it selects it.
+	if proposal := n.simulator.round.proposal; n.pending[b] && (isListed(n.candidate) || isListed(proposal) && proposal.proposer == n) {
 		n.retained[b] = true
 	}
 	delete(n.pending, b)

@@ -18,7 +18,7 @@ var controls = []struct {
 }{
 	{
 		"window", "window.go", "if w.isSilent() || float64(w.totalCharge) >= w.computeSize() {", "if false {",
-		"TestBacklogIsBoundedDuringStallAndDrains", CheckBoundedFlight,
+		"TestRetriesDuringAHaltAreBroadcastAboutOnce", CheckBoundedFlight,
 	},
 	{
 		"admission", "batch_queue.go", "if flow.Len() == 0 ||", "if true ||",
@@ -62,6 +62,20 @@ var controls = []struct {
 	},
 }
 
+// unitControls each remove a rule that no generated attack exercises alone. test, of package dataplane, must then fail.
+var unitControls = []struct{ name, file, original, replacement, test string }{
+	{"repair_budget", "repair.go", "if !r.takeTokens(", "if false && !r.takeTokens(", "TestRepairServesEachFirmItsWeightOfTheCapacity"},
+	{"repair_budget_by_firm", "repair.go", "r.servedBytes.obtain(from.firm.id)", "r.servedBytes.obtain(0)", "TestRepairServesEachFirmItsWeightOfTheCapacity"},
+	{"limit_of_forwards", "sending.go", "if c.limits.admitForward(", "if true || c.limits.admitForward(", "TestBatcherTakesABoundedRateOfEachValidatorsForwards"},
+	{"overrun", "reception.go", "|| r.isOverrunning(sender)", "", "TestOnlyASenderThatGoesOnBehindAStuckWindowIsPenalized"},
+	{"overrun_of_an_honest_window", "reception.go", "|| rate < stuck.peakRate/2", "", "TestOnlyASenderThatGoesOnBehindAStuckWindowIsPenalized"},
+	{"first_claim_of_a_prefix", "reception.go", "first == nil ||", "true ||", "TestClaimOfAnothersHashPrefixDoesNotDelayARequiredBatch"},
+	{"turns_by_firm", "shares.go", "totalWeight/s.self.firm.weight", "totalWeight*1e3", "TestProbesOfAFaultyMinorityDoNotPostponeAnotherFirmsTurn"},
+	{"held_share_by_firm", "sender_limits.go", "float64(firmCharge) > firmLimit", "true", "TestIncompleteBroadcastsOfAFaultyMinorityLeaveAGatewayItsFirmsShare"},
+	{"bound_of_feigned_loss", "conditions.go", "if a.outbound == nil {", "if false {", "TestBatcherCanFeignOnlyTheLossOfFaultyRelays"},
+	{"batches_of_a_proposal", "selection.go", "maxManifestCopies/max(", "100*maxManifestCopies/max(", "TestProposalListsFewerBatchesAmongMoreValidators"},
+}
+
 // Without -mutations, it only checks that each mutation matches the source.
 func TestEveryControlIsNeeded(t *testing.T) {
 	for _, control := range controls {
@@ -74,6 +88,18 @@ func TestEveryControlIsNeeded(t *testing.T) {
 			checks := mutation.FindFailures(t, `violation of ([a-z ]+?)(?: at |:)`, overlayPath, ".", "-run", control.test+"$")
 			if t.Logf("violated checks: %q", checks); !slices.Contains(checks, string(control.check)) {
 				t.Errorf("expected %s to violate %q", control.test, control.check)
+			}
+		})
+	}
+	for _, control := range unitControls {
+		t.Run(control.name, func(t *testing.T) {
+			overlayPath := mutation.WriteOverlay(t, filepath.Join("..", control.file), control.original, control.replacement)
+			if !*runsMutations {
+				return
+			}
+			t.Parallel()
+			if len(mutation.FindFailures(t, `--- FAIL: (\w+)`, overlayPath, "..", "-run", control.test+"$")) == 0 {
+				t.Errorf("expected %s to fail", control.test)
 			}
 		})
 	}

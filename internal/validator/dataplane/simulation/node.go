@@ -97,6 +97,9 @@ func (n *node) runTimeSlice(start time.Duration) {
 	n.readSocket()
 	n.runThreads()
 	n.followConsensus()
+	if n.isElected() && start%heartbeatInterval == 0 {
+		n.sendHeartbeat()
+	}
 	if n.attack != nil {
 		n.attack.runDueMoves()
 	}

@@ -38,6 +38,10 @@ type Scenario struct {
 	// RetriesOnHost makes it do so at any validator of its gateway's host, like the lab's basic client.
 	RetriesOnHost bool
 	Faults        []Fault
+	// Blocks that are proposed before ElectionEnd allow elected batchers, as in a rolling upgrade. ElectedBatcher stands
+	// for one of the previous release: it sends heartbeats, and batches the forwards that they bring.
+	ElectionEnd    time.Duration
+	ElectedBatcher protocol.ValidatorID
 }
 
 // Network applies to every packet. A capacity of 0 megabits a second is unlimited.

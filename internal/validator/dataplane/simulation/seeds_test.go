@@ -39,6 +39,27 @@ func TestRandomScenarios(t *testing.T) {
 	}
 }
 
+// Each seed violated a check because of the cause that names it.
+func TestPinnedSeeds(t *testing.T) {
+	t.Parallel()
+	for cause, seed := range map[string]uint64{
+		"a proposal lists an old batch of a flood":               10,
+		"a proposal lists a private batch that chance confirmed": 51814,
+		"a proposal lists a private batch that 70% claim":        50618,
+		"repair asks peers that lack the same shards":            50123,
+		"a faulty batcher feigns loss":                           51163,
+		"an honest window counts as an overrun":                  50993,
+		"retries leave a batch of their own firm":                50109,
+		"deferrals end before the owner's queue does":            7,
+		"a restarted validator's clock is ahead":                 50162,
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, Generate(seed))
+		})
+	}
+}
+
 func TestResultDependsOnlyOnTheSeed(t *testing.T) {
 	t.Parallel()
 	scenario := NewScenario(1, 14*time.Second)
