@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
@@ -180,7 +181,7 @@ func (l *Ledger) publishHead(head *Head, view *index.View, outcomes []Outcome) {
 	l.headMutex.Lock()
 	defer l.headMutex.Unlock()
 	copy(l.recentOutcomes[1:], l.recentOutcomes[:])
-	l.head, l.view, l.recentOutcomes[0] = head, view, outcomes
+	l.head, l.headTime, l.view, l.recentOutcomes[0] = head, time.Now(), view, outcomes
 	close(l.headChanged)
 	l.headChanged = make(chan struct{})
 }

@@ -99,6 +99,7 @@ type Ledger struct {
 	headMutex      sync.Mutex
 	view           *index.View
 	head           *Head
+	headTime       time.Time
 	headChanged    chan struct{}
 	recentOutcomes [2][]Outcome // by distance from the head; nil for blocks not applied by this process
 
@@ -260,6 +261,13 @@ func (l *Ledger) Head() *Head {
 	l.headMutex.Lock()
 	defer l.headMutex.Unlock()
 	return l.head
+}
+
+// GetHeadTime returns when the head became visible, which can be long before Commit returns. It is zero if this Ledger has applied no block.
+func (l *Ledger) GetHeadTime() time.Time {
+	l.headMutex.Lock()
+	defer l.headMutex.Unlock()
+	return l.headTime
 }
 
 // GetStoredHeight returns the highest height that was committed. It exceeds the head's only if damage stopped

@@ -26,7 +26,7 @@ const (
 )
 
 func (n *node) getBlockAge() time.Duration {
-	return time.Since(n.startTime) - time.Duration(n.lastCommitTime.Load())
+	return min(time.Since(n.startTime), time.Since(n.ledger.GetHeadTime()))
 }
 
 func (n *node) getStallTime() time.Duration {
@@ -89,7 +89,7 @@ func (n *node) Diagnose() client.Diagnosis {
 		Period:                 status.Period,
 		LagBlocks:              max(height, status.ProvenHeight, n.syncer.GetTarget(), n.ledger.GetStoredHeight()) - height,
 		BlockAgeMillis:         n.getBlockAge().Milliseconds(),
-		IsAdvancing:            n.lastCommitTime.Load() != 0 && !n.isStalled() && !current.hasLeft,
+		IsAdvancing:            n.ledger.GetHeadTime().After(n.startTime) && !n.isStalled() && !current.hasLeft,
 		Beacon:                 client.BeaconStatus{ReceivedShares: status.Beacon.CollectedShares, HasNextSeed: status.Beacon.HasSeed},
 		PendingTransfers:       pool.PendingTransferCount,
 		OldestPendingAgeMillis: pool.OldestPendingAge.Milliseconds(),

@@ -171,7 +171,7 @@ func (n *node) commitBlock(ctx context.Context, block *protocol.CertifiedBlock, 
 	if err := n.ledger.Commit(block, execution); err != nil {
 		return fmt.Errorf("commit block %d: %w", height, err)
 	}
-	n.lastCommitTime.Store(int64(n.metrics.observeTask("commit", startTime).Sub(n.startTime)))
+	n.metrics.observeTask("commit", startTime)
 	n.pool.OnCommit(&block.Block)
 	n.candidates.releaseUpTo(height)
 	if err := n.updateMembership(); err != nil {

@@ -71,8 +71,6 @@ type node struct {
 	// isCutOff and clockOffset, in nanoseconds, are the monitor's inputs to GetFreshness.
 	isCutOff    atomic.Bool
 	clockOffset atomic.Int64
-	// lastCommitTime counts nanoseconds from startTime, and is 0 before the first commit.
-	lastCommitTime atomic.Int64
 
 	hasSeenOtherParent atomic.Bool
 	fork               atomic.Pointer[client.Fork]
