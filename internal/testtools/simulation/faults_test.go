@@ -204,7 +204,7 @@ func TestRestartAfterEachVoteNeverSignsTwice(t *testing.T) {
 	for _, kind := range kinds {
 		for disk := range EmptyDisk + 1 {
 			restartCount := 0
-			for seed := range uint64(8) {
+			for seed := range uint64(20) {
 				scenario := NewScenario(seed, 7, WANLinks)
 				scenario.Stakes[0] = []uint64{1, 1, 1, 1, 1, 1, 1}
 				scenario.SetBehavior(Equivocate, 6)
@@ -315,6 +315,18 @@ func TestSlowBlocksNeedNoExtraPeriod(t *testing.T) {
 	// The restart fence of the first start costs the first two rounds their period 0.
 	if count := countExtraPeriods(runScenario(t, scenario).Blocks[2:]); count > 0 {
 		t.Errorf("%d rounds needed a second period, expected none", count)
+	}
+}
+
+// With few validators each one proposes, and has executed only its own block when the last committee step starts.
+func TestStepInExecutionTimeNeedsNoExtraPeriod(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		scenario := NewScenario(seed, 4, WANLinks)
+		scenario.Costs.LoadedExecution, scenario.Costs.LoadAt, scenario.HealthyRounds = 500*time.Millisecond, 40*time.Second, 30
+		if count := countExtraPeriods(runScenario(t, scenario).Blocks[2:]); count > 0 {
+			t.Errorf("seed %d: %d rounds needed a second period, expected none", seed, count)
+		}
 	}
 }
 

@@ -134,7 +134,11 @@ func (p *process) drawCost(mean time.Duration) time.Duration {
 }
 
 func (p *process) drawExecutionCost(block *builtBlock) time.Duration {
-	return p.drawCost(p.Costs.Execution * time.Duration(len(block.Manifest)) / time.Duration(p.ManifestLength))
+	mean := p.Costs.Execution
+	if p.Costs.LoadedExecution > 0 && p.now >= p.Costs.LoadAt {
+		mean = p.Costs.LoadedExecution
+	}
+	return p.drawCost(mean * time.Duration(len(block.Manifest)) / time.Duration(p.ManifestLength))
 }
 
 func (p *process) armTimer() {

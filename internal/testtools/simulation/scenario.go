@@ -71,6 +71,8 @@ type Links struct {
 // Costs are the mean durations of the driver's slow actions.
 type Costs struct {
 	Execution, Sync time.Duration
+	// LoadedExecution, if not 0, replaces Execution from LoadAt on.
+	LoadedExecution, LoadAt time.Duration
 	// HasLongTail draws them exponentially, as on a loaded host. Otherwise they vary by half their mean.
 	HasLongTail bool
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -68,7 +69,7 @@ func (c *Core) advanceCommitteeVotes(r *round, quorum *CommitteeQuorum) {
 		if p.steps[step].hasDrawn {
 			continue
 		}
-		if choice := c.chooseCandidate(r, step); choice != nil {
+		if choice := c.chooseCandidate(r, step); choice != nil && (step < protocol.MaxCommitteeStep || c.isLastVoteDue(p, choice)) {
 			c.castCommitteeVote(r, step, choice)
 			if p.Period > 0 && step == protocol.MaxCommitteeStep {
 				// A block is validated, so only the votes of the last committee are left to wait for.
@@ -76,6 +77,17 @@ func (c *Core) advanceCommitteeVotes(r *round, quorum *CommitteeQuorum) {
 			}
 		}
 	}
+}
+
+// isLastVoteDue keeps the last step for the repair of a split. After a slow execution every step has started, and each
+// validator would otherwise vote in all of them at once, for the one block that it has executed. See journal/capacity.md.
+func (c *Core) isLastVoteDue(p *period, choice *candidate) bool {
+	// The other proposers' executions take about as long as the one that delayed the first vote.
+	delay := min(max(p.firstVoteTime-p.start, 2*p.timers.step), p.timers.validation/2)
+	if slices.ContainsFunc(p.candidates[:slices.Index(p.candidates, choice)], func(better *candidate) bool { return better.block.validity == validityPending }) {
+		delay = p.timers.validation * 3 / 4
+	}
+	return c.pollTimer(p.firstVoteTime + delay)
 }
 
 // chooseCandidate returns the proposal to vote for, or nil. Step 0 waits for the best proposal; later
@@ -98,7 +110,7 @@ func (c *Core) chooseCandidate(r *round, step uint8) *candidate {
 
 func (c *Core) castCommitteeVote(r *round, step uint8, choice *candidate) {
 	p := r.period
-	p.steps[step].hasDrawn = true
+	p.steps[step].hasDrawn, p.firstVoteTime = true, cmp.Or(p.firstVoteTime, c.now.Monotonic)
 	proof, seats := r.epoch.DrawSeats(r.buildDraw(sortition.RoleCommittee, p.Period, step))
 	if seats.Count == 0 {
 		return

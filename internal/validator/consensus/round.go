@@ -54,6 +54,8 @@ type period struct {
 	steps       [protocol.MaxCommitteeStep + 1]committeeStep
 	quorums     []*CommitteeQuorum
 	aggregators []protocol.ValidatorID
+	// firstVoteTime is when this validator first chose a block in a committee step, with or without seats, or 0.
+	firstVoteTime time.Duration
 
 	prepare, commit, timeout           ownVote
 	prepares, commits, timeouts        votePool
