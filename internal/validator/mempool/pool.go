@@ -66,7 +66,7 @@ type Pool struct {
 	// decoder and received belong to the transport's receive goroutine.
 	decoder  dataplane.Decoder
 	received dataplane.MessageReceived
-	inbox    chan dataplane.MessageReceived
+	inbox    *inbox
 
 	mutex sync.Mutex
 	core  *dataplane.Core
@@ -87,7 +87,7 @@ func New(config Config) *Pool {
 	p := &Pool{
 		config: config, network: config.Ledger.Network(), hashSeed: maphash.MakeSeed(), startTime: time.Now(),
 		jobs: make(chan dataplane.Action, workerCount*jobsPerWorker), timer: time.NewTimer(0),
-		fetches: make(map[protocol.Hash]*fetch), waiters: make(map[protocol.Hash][]chan<- dataplane.BatchResolved), inbox: make(chan dataplane.MessageReceived, inboxLength),
+		fetches: make(map[protocol.Hash]*fetch), waiters: make(map[protocol.Hash][]chan<- dataplane.BatchResolved), inbox: newInbox(),
 		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState),
 	}
 	p.gatherTurn = make(chan time.Time, 1)
@@ -161,17 +161,17 @@ func (p *Pool) describeBlock(block *protocol.Block) dataplane.BlockApplied {
 	}
 }
 
-// Statistics are those of the core, and the submissions that were refused.
+// Statistics are those of the core, the submissions that were refused, and the messages that found the inbox full.
 type Statistics struct {
 	dataplane.Statistics
-	RefusedTransactions uint64
+	RefusedTransactions, DroppedMessages uint64
 }
 
 // GetStatistics returns the current statistics.
 func (p *Pool) GetStatistics() Statistics {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return Statistics{p.core.GetStatistics(), p.refusedCount}
+	return Statistics{p.core.GetStatistics(), p.refusedCount, p.inbox.droppedCount.Load()}
 }
 
 func (p *Pool) runTimer() {

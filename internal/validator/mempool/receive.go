@@ -8,16 +8,13 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// inboxLength messages, about as many as the socket holds, wait for the core. The rest are dropped.
-const inboxLength = 4096
-
 // receiveMessage never waits for p.mutex, because consensus messages wait behind it in the socket.
 func (p *Pool) receiveMessage(from protocol.ValidatorID, data []byte) {
 	message, err := p.decoder.Decode(data)
 	if err != nil {
 		return
 	}
-	if len(p.inbox) == 0 && p.mutex.TryLock() {
+	if p.inbox.isEmpty() && p.mutex.TryLock() {
 		p.received = dataplane.MessageReceived{From: from, Message: message}
 		p.handleEvent(&p.received)
 		p.mutex.Unlock()
@@ -28,26 +25,21 @@ func (p *Pool) receiveMessage(from protocol.ValidatorID, data []byte) {
 		retained.Proof, retained.Data = bytes.Clone(shard.Proof), bytes.Clone(shard.Data)
 		message = &retained
 	}
-	select {
-	case p.inbox <- dataplane.MessageReceived{From: from, Message: message}:
-	default:
-	}
+	p.inbox.pushMessage(dataplane.MessageReceived{From: from, Message: message})
 }
 
 // runInbox handles the messages that found the core busy.
 func (p *Pool) runInbox() {
-	var received dataplane.MessageReceived
 	for {
 		select {
 		case <-p.ctx.Done():
 			return
-		case received = <-p.inbox:
+		case <-p.inbox.ready:
 		}
 		p.mutex.Lock()
-		p.handleEvent(&received)
-		for range len(p.inbox) {
-			received = <-p.inbox
-			p.handleEvent(&received)
+		messages := p.inbox.takeMessages()
+		for index := range messages {
+			p.handleEvent(&messages[index])
 		}
 		p.mutex.Unlock()
 	}

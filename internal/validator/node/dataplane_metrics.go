@@ -40,6 +40,7 @@ func (c stateCollector) collectDataPlane(sink metricSink) {
 	sink.addCounter("dataplane_refused_forwards", "Forwarded transactions of a validator that was over its rate.", statistics.RefusedForwards)
 	sink.addCounter("dataplane_refused_shards", "Shards of a validator that was over a limit.", statistics.RefusedShards)
 	sink.addCounter("dataplane_shed_shards", "Shards of a validator whose earlier batches waited too long for a worker here.", statistics.ShedShards)
+	sink.addCounter("dataplane_dropped_messages", "Received messages that found the queue of the data plane full.", statistics.DroppedMessages)
 	sink.addCounter("dataplane_reassigned_shards", "Shards sent again through another relay.", statistics.ReassignedShards)
 	sink.addFlag("dataplane_unsubscribed", "1 if this validator is far behind, and has asked for no shards.", statistics.IsUnsubscribed)
 }
