@@ -46,7 +46,9 @@ type call struct {
 	firmRefusal error
 	hasStarted  bool // the response's status is written
 	hasReadBody bool
-	hasStream   bool // the request counts against limits.streams
+	// hasCountedRefusals reports that the rejections metric has each of the request's transfers.
+	hasCountedRefusals bool
+	hasStream          bool // the request counts against limits.streams
 }
 
 func (c *call) failParameter(format string, arguments ...any) {
@@ -170,7 +172,7 @@ func (s *Server) writeError(c *call, err error) {
 		// Breaking the stream keeps the client from taking a part of the response for all of it.
 		panic(http.ErrAbortHandler)
 	}
-	if problem.Code != wire.CodeNotFound && problem.Results == nil {
+	if problem.Code != wire.CodeNotFound && !c.hasCountedRefusals {
 		s.rejections.WithLabelValues(string(problem.Code)).Inc()
 	}
 	problem.Type = "urn:dovetail:problem:" + string(problem.Code)

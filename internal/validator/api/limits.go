@@ -60,6 +60,15 @@ func (q *quota) tryAcquire(amount int) bool {
 	return true
 }
 
+// hasRoom reports whether tryAcquire would succeed.
+func (q *quota) hasRoom(amount int) bool {
+	hasAcquired := q.tryAcquire(amount)
+	if hasAcquired {
+		q.release(amount)
+	}
+	return hasAcquired
+}
+
 func (q *quota) release(amount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

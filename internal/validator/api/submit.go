@@ -67,7 +67,7 @@ func (s *Server) submitTransactions(c *call) error {
 	if c.parameterErr != nil {
 		return c.parameterErr
 	}
-	if err := s.checkEntry(c); err != nil {
+	if err := s.checkEntry(c, wait > 0); err != nil {
 		return err
 	}
 	if err := s.waitForHeight(c, max(c.minHeight, maxSubmitLagBlocks)-maxSubmitLagBlocks); err != nil {
@@ -81,10 +81,23 @@ func (s *Server) submitTransactions(c *call) error {
 		return err
 	}
 	if !slices.ContainsFunc(b.outcomes, func(o wire.Outcome) bool { return o.Status != wire.StatusRefused }) {
-		first := &b.outcomes[0]
-		return &wire.Problem{Code: first.Code, Detail: first.Detail, RetryAfterMillis: first.RetryAfterMillis, Results: b.outcomes}
+		return b.buildRefusal()
 	}
 	return b.respond(wait)
+}
+
+// buildRefusal returns the problem of a request whose transfers are all refused.
+func (b *submission) buildRefusal() *wire.Problem {
+	first := &b.outcomes[0]
+	problem := &wire.Problem{Code: first.Code, Detail: first.Detail, RetryAfterMillis: first.RetryAfterMillis}
+	// A long list that only repeats a lack of capacity would cost both sides more than the request did.
+	lacksCapacity := first.Code == wire.CodeOverloaded || first.Code == wire.CodeRateLimited
+	differs := func(o wire.Outcome) bool { return o.Code != first.Code || o.RetryAfterMillis != first.RetryAfterMillis }
+	if b.hasSmallBody() || !lacksCapacity || slices.ContainsFunc(b.outcomes, differs) {
+		problem.Results = b.outcomes
+	}
+	b.hasCountedRefusals = true
+	return problem
 }
 
 // acceptRequest reads the body and decides or queues each transaction. After an error, it has queued none.
@@ -240,7 +253,7 @@ func (b *submission) subscribe(candidates []candidate) error {
 			return err
 		}
 		if !limits.waiters.tryAcquire(len(waiters)) {
-			return newProblem(wire.CodeOverloaded, "too many transfers are waiting for their outcome")
+			return newWaiterLimitProblem()
 		}
 		return nil
 	})

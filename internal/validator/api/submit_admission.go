@@ -5,11 +5,12 @@ import (
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // checkEntry makes the refusals of a submission that need no byte of its body.
-func (s *Server) checkEntry(c *call) error {
+func (s *Server) checkEntry(c *call, willWait bool) error {
 	if c.request.ContentLength > wire.MaxRequestBytes {
 		return newBodyTooLargeProblem()
 	}
@@ -27,8 +28,23 @@ func (s *Server) checkEntry(c *call) error {
 		if c.isMember && limits.transfers.Tokens() < 1 {
 			return newProblem(wire.CodeRateLimited, "firm %d exceeds %.0f transfers per second", c.firm, float64(limits.transfers.Limit()))
 		}
+		if willWait && !c.hasSmallBody() && !limits.waiters.hasRoom(estimateTransferCount(c.request.ContentLength)) {
+			return newWaiterLimitProblem()
+		}
 		return s.submitWorkers.checkQueue(&limits.submitQueue)
 	})
+}
+
+// minTransferBodyBytes is a transfer without a reference, in base64.
+const minTransferBodyBytes = execution.TransferFixedBytes * 4 / 3
+
+// estimateTransferCount returns the most transfers that a body of contentLength has, or 1 if its length is unknown.
+func estimateTransferCount(contentLength int64) int {
+	return int(min(max(contentLength/minTransferBodyBytes, 1), wire.MaxRequestTransfers))
+}
+
+func newWaiterLimitProblem() *wire.Problem {
+	return newProblem(wire.CodeOverloaded, "too many transfers are waiting for their outcome")
 }
 
 // checkCallerCapacity returns an error of the backend unless a firm for which the caller may submit has capacity.

@@ -71,6 +71,39 @@ func TestExcessIsRefusedBeforeItsBodyArrives(t *testing.T) {
 	expectEqual(t, "another firm's status", other.status, http.StatusAccepted)
 }
 
+func TestWaitingRequestIsRefusedUnreadAtTheLimitOfWaiters(t *testing.T) {
+	f := newFixture(t)
+	post := func(query string) client.Code {
+		return f.request(&f.operator, "/v1/transactions"+query, strings.NewReader(strings.Repeat("x", 100000))).problem.Code
+	}
+	expectEqual(t, "code below the limit", post("?wait_ms=1"), client.CodeMalformedJSON)
+	f.server.limits.operator.waiters.tryAcquire(maxSharedWaiters - 100)
+	expectEqual(t, "code at the limit", post("?wait_ms=1"), client.CodeOverloaded)
+	expectEqual(t, "code without a wait", post(""), client.CodeMalformedJSON)
+}
+
+func TestLargeRequestListsItsRefusalsOnlyIfTheyDiffer(t *testing.T) {
+	f := newFixture(t)
+	var transactions []*protocol.Transaction
+	for range 100 {
+		transactions = append(transactions, f.sign(farExpiry, f.newTransfer(1)))
+	}
+	f.backend.update(func() { f.backend.capacityErr = fmt.Errorf("%w: %w", ErrFirmQuota, delayError(time.Second)) })
+	submit := func(encoded [][]byte) (outcomeCount int, err error) {
+		for _, transaction := range transactions {
+			encoded = append(encoded, transaction.Encoded)
+		}
+		err = f.operator.Submit(t.Context(), encoded, client.SubmitOptions{IsRetry: true}, func(client.Outcome) { outcomeCount++ })
+		return outcomeCount, err
+	}
+	outcomeCount, err := submit(nil)
+	expectEqual(t, "outcomes of equal refusals", outcomeCount, 0)
+	expectEqual(t, "code", client.GetCode(err), client.CodeRateLimited)
+	outcomeCount, err = submit([][]byte{{1}})
+	f.check(err)
+	expectEqual(t, "outcomes with a malformed transaction", outcomeCount, 101)
+}
+
 func TestQueuedRequestTimesOutAndLeavesTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, startTime := newWorkerPool(submitQueueTimeout), time.Now()
