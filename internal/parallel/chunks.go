@@ -2,6 +2,7 @@ package parallel
 
 import (
 	"cmp"
+	"runtime"
 )
 
 // RunChunks calls run for the ranges of chunkLength elements that make up count, on all cores.
@@ -10,6 +11,8 @@ func RunChunks(count, chunkLength int, run func(start, end int) error) error {
 		return run(0, count)
 	}
 	return cmp.Or(CollectErrors((count+chunkLength-1)/chunkLength, func(chunk int) error {
+		// The runtime would otherwise make a packet's goroutine wait 10 ms behind each of these.
+		runtime.Gosched()
 		return run(chunk*chunkLength, min(count, (chunk+1)*chunkLength))
 	})...)
 }
