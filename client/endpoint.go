@@ -2,9 +2,7 @@ package client
 
 import (
 	"bufio"
-	"bytes"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -13,8 +11,6 @@ import (
 	"net/url"
 	"strconv"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 )
@@ -49,12 +45,9 @@ type SubmitOptions struct {
 
 // Submit posts encoded transactions and calls onOutcome for each transfer as soon as the validator
 // reports it, in any order. A *Problem means that the validator accepted none of them. After any other
-// error, the validator may have accepted those that have no outcome.
+// error, the validator may have accepted those that have no outcome. The HTTP client may read transactions
+// after the return, so the caller must not modify them.
 func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options SubmitOptions, onOutcome func(Outcome)) error {
-	body := bytes.NewBuffer(make([]byte, 0, estimateBodyBytes(transactions)))
-	if err := json.MarshalWrite(body, SubmitRequest{Transactions: transactions}); err != nil {
-		return err
-	}
 	query := url.Values{}
 	setUint(query, "wait_ms", uint64(min(max(options.Wait.Milliseconds(), 0), MaxWaitMillis)))
 	setUint(query, "min_height", options.MinHeight)
@@ -67,7 +60,7 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 			header.Add("Prefer", token)
 		}
 	}
-	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, header, body)
+	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, header, newSubmitBody(transactions))
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && len(problem.Results) > 0 {
 		for _, outcome := range problem.Results {
 			onOutcome(outcome)
@@ -97,15 +90,6 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 		return fmt.Errorf("read outcomes from %s: %w", e.URL, err)
 	}
 	return nil
-}
-
-// estimateBodyBytes leaves the spare quarter without which the JSON encoder would grow its buffer.
-func estimateBodyBytes(transactions [][]byte) int {
-	byteCount := len(`{"transactions":[]}`)
-	for _, encoded := range transactions {
-		byteCount += base64.StdEncoding.EncodedLen(len(encoded)) + len(`"",`)
-	}
-	return byteCount * 4 / 3
 }
 
 // Get decodes the JSON response for path, such as "/v1/status", into result. query may be nil.
@@ -144,6 +128,9 @@ func (e *Endpoint) send(ctx context.Context, method, path string, query url.Valu
 		return nil, err
 	}
 	request.Header = header
+	if streamed, isStreamed := body.(*submitBody); isStreamed {
+		streamed.describeTo(request)
+	}
 	response, err := e.HTTPClient.Do(request)
 	if err != nil {
 		// A TLS listener closes such a connection without a response, and so does a validator that crashes.
