@@ -32,10 +32,17 @@ func (w *Writer) Code(c *codec.Coder) {
 func (w *Writer) AppendRecord(log *Log, height uint64, record codec.Message, endsCheckpoint bool) error {
 	buffer := recordBuffers.Get().(*[]byte)
 	defer recordBuffers.Put(buffer)
+	// The pool rarely keeps a buffer from one block to the next, and growth by append would copy a long record five times.
+	if estimator, hasEstimate := record.(lengthEstimator); hasEstimate {
+		*buffer = slices.Grow((*buffer)[:0], estimator.EstimateLength())
+	}
 	*buffer = codec.Append(binary.BigEndian.AppendUint32((*buffer)[:0], 0), record)
 	binary.BigEndian.PutUint32(*buffer, uint32(len(*buffer)-recordLengthBytes))
 	return w.AppendBytes(log, height, *buffer, MaxChunkBytes, endsCheckpoint)
 }
+
+// lengthEstimator is a record that knows about how long its encoding is.
+type lengthEstimator interface{ EstimateLength() int }
 
 var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 

@@ -39,6 +39,12 @@ func (r *Record) Code(c *codec.Coder) {
 	r.codeAroundRows(c, func() { codec.List(c, "rows", &r.Rows, math.MaxInt32, (*execution.Row).CodePortable) })
 }
 
+// settledRowBytes is the encoding of a settled transfer's row, and recordHeadBytes covers the usual other fields.
+const settledRowBytes, recordHeadBytes = 68, 4 << 10
+
+// EstimateLength returns about the length of the encoding.
+func (r *Record) EstimateLength() int { return recordHeadBytes + settledRowBytes*len(r.Rows) }
+
 func (r *Record) codeAroundRows(c *codec.Coder, codeRows func()) {
 	codec.Uint64(c, &r.Height)
 	r.Hash.Code(c)
