@@ -118,7 +118,7 @@ func (c *Core) castCommitteeVote(r *round, step uint8, choice *candidate) {
 	vote := &CommitteeVote{Priority: *choice.message, Step: step, IsAggregator: c.selectsAggregator(seats)}
 	vote.Validator, vote.Proof = r.epoch.self.ID, proof
 	vote.Signature = r.epoch.Sign(vote.Digest(c.network))
-	if c.timing.isContended() {
+	if c.timing.contention.IsContended() {
 		// Committee votes are most of a round's packets, so their copies would cost more time than they save.
 		c.emit(Broadcast{vote})
 	} else {

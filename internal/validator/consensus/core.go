@@ -116,7 +116,7 @@ func (c *Core) GetDeadline() time.Duration { return c.deadline }
 func (c *Core) Handle(now Instant, event Event) []Action {
 	clear(c.actions)
 	if c.deadline <= now.Monotonic {
-		c.timing.timerDelays.Add(now.Monotonic - c.deadline)
+		c.timing.contention.RecordDelay(now.Monotonic - c.deadline)
 	}
 	c.now, c.actions = c.clock.update(now), c.actions[:0]
 	switch e := event.(type) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/percentile"
+	"github.com/dovetail-clearing/dovetail/internal/validator/contention"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -20,8 +21,6 @@ const (
 	// jitterThreshold is the message delay above which small broadcasts are sent in several copies.
 	jitterThreshold = 180 * time.Millisecond
 	copySpacing     = 15 * time.Millisecond
-	// contendedTimerDelay is the median lateness of timers from which the CPU counts as contended.
-	contendedTimerDelay = 5 * time.Millisecond
 	// The wall clock is trusted if peers' timestamps arrive between these ages, in milliseconds.
 	minTimestampAge, maxTimestampAge = -30, 600
 	// typicalTimestampAge is assumed when the wall clock is not trusted.
@@ -30,8 +29,8 @@ const (
 
 const (
 	// minSampleCount is the number of samples below which defaults apply.
-	minSampleCount                          = 5
-	roundSampleCount, timerDelaySampleCount = 64, 32
+	minSampleCount   = 5
+	roundSampleCount = 64
 	// clockSampleCount rounds give faulty stake 60% of the samples with a probability of 0.1%.
 	clockSampleCount = 32
 	// minDelaySampleCount spans several rounds, because one disturbed round makes all of its priorities late.
@@ -48,8 +47,7 @@ type timing struct {
 	// clockOrigins are certified blocks' timestamps minus the monotonic time of their proposal's arrival, in
 	// milliseconds. They do not involve the wall clock, so a jump of that clock shows at once.
 	clockOrigins percentile.Window[int64]
-	// timerDelays are the times from a deadline to the event that found it expired.
-	timerDelays percentile.Window[time.Duration]
+	contention   contention.Meter
 	// saveDurations are the times from a SaveRecord to its RecordSaved.
 	saveDurations percentile.Window[time.Duration]
 }
@@ -66,7 +64,7 @@ func newTiming(interval time.Duration) timing {
 		interval:       interval,
 		priorityDelays: percentile.NewWindow[time.Duration](roundSampleCount),
 		clockOrigins:   percentile.NewWindow[int64](clockSampleCount),
-		timerDelays:    percentile.NewWindow[time.Duration](timerDelaySampleCount),
+		contention:     contention.NewMeter(),
 		saveDurations:  percentile.NewWindow[time.Duration](saveSampleCount),
 	}
 }
@@ -104,7 +102,7 @@ func (t *timing) computeTimers(period uint32, roundTrip time.Duration) periodTim
 		delay = min(max(roundTrip/2, minProbedDelay), maxProbedDelay)
 	}
 	priority, step := t.getPriorityTimeout(), max(delay*3/2+50*time.Millisecond, minStepTimeout)
-	if t.isContended() {
+	if t.contention.IsContended() {
 		// The best proposer may be waiting for the CPU too. So may the votes of step 0, which those of
 		// another step would delay further.
 		priority, step = delay*3/2, 2*step
@@ -136,11 +134,6 @@ func (t *timing) getCopyCount() int {
 		return 2
 	}
 	return 1
-}
-
-// isContended reports whether this process usually waits for the CPU.
-func (t *timing) isContended() bool {
-	return t.timerDelays.Len() >= minSampleCount && t.timerDelays.Get(50) >= contendedTimerDelay
 }
 
 func (t *timing) addClockSample(now Instant, timestamp, parentTimestamp protocol.Time) {

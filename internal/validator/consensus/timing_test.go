@@ -34,9 +34,9 @@ func TestTimeoutsGrowWhileTimersAreLate(t *testing.T) {
 	measured := newTiming(2 * time.Second)
 	normal := measured.computeTimers(0, 0)
 	contended := periodTimers{priority: normal.priority * 3 / 2, step: 2 * normal.step, stakeVote: 2 * normal.stakeVote, validation: 2 * normal.validation}
-	for delay, expected := range map[time.Duration]periodTimers{time.Millisecond: normal, 2 * contendedTimerDelay: contended} {
-		for range timerDelaySampleCount {
-			measured.timerDelays.Add(delay)
+	for delay, expected := range map[time.Duration]periodTimers{time.Millisecond: normal, 10 * time.Millisecond: contended} {
+		for range 32 {
+			measured.contention.RecordDelay(delay)
 		}
 		if timers := measured.computeTimers(0, 0); timers != expected {
 			t.Errorf("timers are %+v when they run %s late, expected %+v", timers, delay, expected)

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/contention"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -71,7 +72,7 @@ type Core struct {
 
 // New returns a Core that spreads nothing until ValidatorsChanged.
 func New(config Config, now time.Duration) *Core {
-	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random, clockOrigin: config.FirstSequence - uint64(now.Microseconds())}
+	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random, contention: contention.NewMeter(), clockOrigin: config.FirstSequence - uint64(now.Microseconds())}
 	c := &Core{
 		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newDeferrals(),
 		validation: new(validationQueue), acknowledger: &acknowledger{environment: e}, availability: &availability{environment: e}, subscriptions: &subscriptions{environment: e},
@@ -127,6 +128,7 @@ func (c *Core) Handle(now time.Duration, event Event) []Action {
 		c.subscriptions.updateLag(event.BlockCount)
 	case Tick:
 		c.capacity.setLinkRate(event.LinkRate)
+		c.contention.RecordDelay(event.Delay)
 		if now >= c.getMaintenanceTime() {
 			c.maintainParts()
 		}

@@ -46,6 +46,8 @@ type Event interface{ isEvent() }
 type Tick struct {
 	// LinkRate is the transport's estimate of this validator's link, in bytes a second, or 0.
 	LinkRate float64
+	// Delay is the time from the deadline to this event.
+	Delay time.Duration
 }
 
 // MessageReceived carries a message of an authenticated peer. The Core retains neither.

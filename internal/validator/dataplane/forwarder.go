@@ -13,6 +13,9 @@ const (
 	forwardInterval = 4 * time.Millisecond
 	// Above highForwardJitter a forward has a third copy, because the earliest of several cuts the jitter.
 	highForwardJitter = 140 * time.Millisecond
+	// Where a proposal cannot list a batch from each validator, a small amount is forwarded crowdedForwardCount times.
+	// A validator that waits for the CPU makes contendedForwardCount attempts, because it probably causes the misses itself.
+	crowdedForwardCount, contendedForwardCount = 2, 8
 )
 
 // computeMaxForwardRate returns the bytes a second above which a validator fills batches of its own.
@@ -23,7 +26,8 @@ func (e *environment) computeMaxForwardRate() float64 {
 // forwarder sends submissions that would make a small batch to the batcher, which merges those of all validators.
 //
 // A submission is forwarded once. If no batch has it by its deadline, this validator broadcasts it, whether the
-// batcher is dead, cut off, slow or faulty.
+// batcher is dead, cut off, slow or faulty. Among hundreds of validators a substitute is tried first, because one
+// missed deadline would otherwise make each of them send a batch.
 type forwarder struct {
 	*environment
 	submitted meter
@@ -63,6 +67,10 @@ func (f *forwarder) selectBatcher(byteCount int, isUsable func(*peer) bool) *pee
 	if f.submitted.getRate(f.now) > f.computeMaxForwardRate() && !f.chain.hasElectedBatcher(f.now) {
 		return nil
 	}
+	return f.findBatcher(isUsable)
+}
+
+func (f *forwarder) findBatcher(isUsable func(*peer) bool) *peer {
 	for _, id := range f.chain.listBatchers(f.now) {
 		batcher := f.findPeer(id)
 		if batcher == f.self {
@@ -75,9 +83,32 @@ func (f *forwarder) selectBatcher(byteCount int, isUsable func(*peer) bool) *pee
 	return nil
 }
 
+// selectSubstitute returns a batcher for s, or nil if this validator should send it. That has unsentBytes more in its queues.
+func (f *forwarder) selectSubstitute(s *submission, unsentBytes int) *peer {
+	isExhausted := s.forwardCount >= contendedForwardCount || s.forwardCount >= crowdedForwardCount && !f.contention.IsContended()
+	if len(f.current)*len(f.current) <= maxManifestCopies || isExhausted {
+		return nil
+	}
+	for _, sent := range f.forwarded {
+		if unsentBytes >= minBatchBytes {
+			break
+		}
+		unsentBytes += sent.ByteCount
+	}
+	if unsentBytes+s.ByteCount >= minBatchBytes {
+		return nil
+	}
+	acceptAny := func(*peer) bool { return true }
+	if f.findBatcher(acceptAny) == nil {
+		f.failed = nil
+	}
+	return f.findBatcher(acceptAny)
+}
+
 func (f *forwarder) forwardSubmission(s *submission, batcher *peer) {
 	s.isForwarded, s.wasForwarded, f.forwarded = true, true, append(f.forwarded, forward{s, batcher, f.now})
 	f.counters.ForwardedTransactions++
+	s.forwardCount++
 	byteCount := forwardLengthBytes + s.ByteCount
 	if count := len(f.outgoing); count > 0 {
 		if last := &f.outgoing[count-1]; last.copyCount == 0 && last.batcher == batcher && last.byteCount+byteCount <= transport.MaxPayload {
@@ -113,7 +144,7 @@ func (f *forwarder) flush(jitter time.Duration) {
 }
 
 // takeOverdue returns the submissions that were forwarded before deadline and are in no batch. It adds the later
-// ones of the same batcher, so that one batch replaces them all.
+// ones of the same batcher, so that one batch replaces them all. A miss during a late round does not count.
 func (f *forwarder) takeOverdue(deadline time.Duration) (overdue []*submission) {
 	f.failed = slices.DeleteFunc(f.failed, func(batcher *peer) bool { return !f.chain.isBatcher(f.now, batcher.id) })
 	f.forwarded = slices.DeleteFunc(f.forwarded, func(sent forward) bool {
@@ -122,7 +153,9 @@ func (f *forwarder) takeOverdue(deadline time.Duration) (overdue []*submission) 
 			f.chain.dismissBatcher(f.now, sent.batcher.id)
 		}
 		if sent.isForwarded && slices.Contains(f.failed, sent.batcher) {
-			sent.isForwarded = false
+			if sent.isForwarded = false; !f.chain.isSteady(f.now, f.now-sent.sendTime) {
+				sent.forwardCount = 0
+			}
 			overdue = append(overdue, sent.submission)
 		}
 		return !sent.isForwarded

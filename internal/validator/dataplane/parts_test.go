@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/contention"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -17,7 +18,7 @@ const testRoundInterval = 2 * time.Second
 // is the batcher.
 func newTestEnvironment(validatorCount, firmSize int) *environment {
 	head := BlockApplied{Proposer: protocol.ValidatorID(validatorCount - 1), NextLimits: BlockLimits{ByteCount: 160 << 20, BatchCount: 2048}}
-	e := &environment{chain: newChain(head, testRoundInterval, 0), random: rand.New(rand.NewPCG(1, 2))}
+	e := &environment{chain: newChain(head, testRoundInterval, 0), random: rand.New(rand.NewPCG(1, 2)), contention: contention.NewMeter()}
 	snapshot := new(protocol.Snapshot)
 	for index := range validatorCount {
 		snapshot.Validators = append(snapshot.Validators, protocol.Validator{ID: protocol.ValidatorID(index), Firm: protocol.FirmID(index / firmSize), Stake: 100})

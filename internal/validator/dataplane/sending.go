@@ -86,7 +86,7 @@ func (c *Core) handleSubmission(transaction *Transaction) {
 	if batcher != nil && c.canSend() && c.queue.isEmpty() && !c.isDraining(s.Firm) {
 		c.forwarder.forwardSubmission(s, batcher)
 	} else {
-		c.queueSubmission(transaction)
+		c.queueSubmission(s)
 	}
 }
 
@@ -102,13 +102,28 @@ func (c *Core) isDraining(firm protocol.FirmID) bool {
 func (c *Core) isHalted() bool { return c.window.isSilent() || c.chain.isRoundLate(c.now) }
 
 // queueSubmission defers a transaction that another validator owns during a halt or a backlog of its firm.
-func (c *Core) queueSubmission(transaction *Transaction) {
-	mayDefer := c.isHalted() || c.isDraining(transaction.Firm)
-	if mayDefer && c.self != nil && !transaction.IsOperation && !c.shares.ownsTransaction(transaction) {
-		c.deferred.deferTransaction(c.now, transaction)
+func (c *Core) queueSubmission(s *submission) {
+	mayDefer := c.isHalted() || c.isDraining(s.Firm)
+	if mayDefer && c.self != nil && !s.IsOperation && !c.shares.ownsTransaction(s.Transaction) {
+		c.deferred.deferTransaction(c.now, s.Transaction)
 	} else {
-		c.queue.pushSubmission(transaction)
+		c.sendSubmission(s)
 	}
+}
+
+func (c *Core) sendSubmission(s *submission) {
+	if !c.tryForwardAgain(s) {
+		c.queue.pushSubmission(s.Transaction)
+	}
+}
+
+func (c *Core) tryForwardAgain(s *submission) bool {
+	batcher := c.forwarder.selectSubstitute(s, c.queue.getByteCount()+c.deferred.getByteCount())
+	if batcher == nil || !c.canSend() || s.wasRequeued {
+		return false
+	}
+	c.forwarder.forwardSubmission(s, batcher)
+	return true
 }
 
 // getReleaseLimits bounds the deferred transactions of firm that may be queued now. Those of this validator's own
@@ -139,18 +154,21 @@ func (c *Core) requeueSubmissions(held *heldBatch) bool {
 			return false
 		}
 		c.submissions.setBatched(s, false)
-		s.wasRequeued = true
-		c.queue.pushSubmission(s.Transaction)
 		c.counters.RetriedTransactions++
+		// A batcher would drop the forward of a transaction that it still holds.
+		if held.isHeld() || !c.tryForwardAgain(s) {
+			s.wasRequeued = true
+			c.queue.pushSubmission(s.Transaction)
+		}
 		return true
 	})
 	return len(held.submissions) < count
 }
 
-// computeDeliveryTimeout returns the age at which a batch that others lack counts as withheld. While a halt drains it
-// is probably queued, and each validator with a retry copy would send its transactions again.
+// computeDeliveryTimeout returns the age at which a batch that others lack counts as withheld. While a halt drains or the CPU
+// is contended it is probably queued, and each validator with a retry copy would send its transactions again.
 func (c *Core) computeDeliveryTimeout() time.Duration {
-	if c.chain.isRecovering(c.now) {
+	if c.chain.isRecovering(c.now) || c.contention.IsContended() {
 		return lossTimeout
 	}
 	return c.capacity.getTargetDelay()
@@ -199,17 +217,17 @@ func (c *Core) maintainSending() {
 	// A forward takes three hops and a batch interval. The batcher drops one that would come too late.
 	margin := c.capacity.getBaseDelay()/3 + c.computeBatchInterval() + queueTarget/2
 	for _, s := range c.forwarder.takeOverdue(c.now - c.capacity.getBaseDelay() - margin) {
-		c.queueSubmission(s.Transaction)
+		c.queueSubmission(s)
 		c.counters.RetriedTransactions++
 	}
 	if c.self != nil && !c.window.isSilent() {
 		for _, transaction := range c.deferred.release(c.getReleaseLimits) {
-			c.queue.pushSubmission(transaction)
+			c.sendSubmission(c.submissions.find(transaction.Fingerprint))
 		}
 	}
 	if !c.chain.isRecovering(c.now) {
 		for _, transaction := range c.deferred.releaseOverdue(c.now) {
-			c.queue.pushSubmission(transaction)
+			c.sendSubmission(c.submissions.find(transaction.Fingerprint))
 		}
 	}
 	for _, transaction := range c.queue.dropExpired(c.now - margin) {

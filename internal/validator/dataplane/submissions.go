@@ -4,6 +4,7 @@ package dataplane
 type submission struct {
 	*Transaction
 	isForwarded, isBatched bool
+	forwardCount           uint8
 	// wasRequeued reports that a batch with it has failed.
 	wasForwarded, wasRequeued bool
 }

@@ -183,9 +183,10 @@ func (p *Pool) runTimer() {
 		}
 		lag, linkRate := dataplane.LagChanged{BlockCount: p.config.GetLag()}, float64(p.config.GetLinkRate())
 		p.mutex.Lock()
+		delay := p.readClock() - p.timerDeadline
 		p.handleEvent(lag)
 		p.timerDeadline = time.Duration(1<<63 - 1)
-		p.handleEvent(dataplane.Tick{LinkRate: linkRate})
+		p.handleEvent(dataplane.Tick{LinkRate: linkRate, Delay: delay})
 		if err := p.core.CheckDelivery(); err != nil || *p.deliveryErr.Load() != nil {
 			p.deliveryErr.Store(new(err))
 		}
@@ -209,7 +210,7 @@ func (p *Pool) handleEvent(event dataplane.Event) {
 		p.performAction(action)
 	}
 	if deadline := p.core.GetDeadline(); deadline < p.timerDeadline {
-		p.timerDeadline = deadline
+		p.timerDeadline = max(deadline, now)
 		p.timer.Reset(deadline - now)
 	}
 }
