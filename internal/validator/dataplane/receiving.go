@@ -106,7 +106,8 @@ func (c *Core) maintainBatches() {
 			c.availability.rejectBatch(held)
 		case c.reception.hasStuckBroadcast(held.sender):
 			c.availability.reopenVerdict(held, strictDenialWeight)
-		case c.availability.isDistrusted(held.sender):
+		case c.availability.isDistrusted(held.sender) && c.chain.isBatcher(c.now, held.sender.id):
+			// Denials can cause distrust. Forwarders soon replace a batcher's refuted batch, but nobody does another's.
 			c.availability.reopenVerdict(held, suspectDenialWeight)
 		}
 		switch {

@@ -52,6 +52,7 @@ func TestPinnedSeeds(t *testing.T) {
 		"retries leave a batch of their own firm":                50109,
 		"deferrals end before the owner's queue does":            7,
 		"a restarted validator's clock is ahead":                 50162,
+		"denials reopen the verdicts on a gateway":               72663,
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
