@@ -26,8 +26,8 @@ func (e *environment) computeMaxForwardRate() float64 {
 // forwarder sends submissions that would make a small batch to the batcher, which merges those of all validators.
 //
 // A submission is forwarded once. If no batch has it by its deadline, this validator broadcasts it, whether the
-// batcher is dead, cut off, slow or faulty. Among hundreds of validators a substitute is tried first, because one
-// missed deadline would otherwise make each of them send a batch.
+// batcher is dead, cut off, slow or faulty. Among hundreds of validators, or on a contended CPU, a substitute is tried
+// first: one missed deadline would otherwise make each of them send a small batch.
 type forwarder struct {
 	*environment
 	submitted meter
@@ -85,8 +85,8 @@ func (f *forwarder) findBatcher(isUsable func(*peer) bool) *peer {
 
 // selectSubstitute returns a batcher for s, or nil if this validator should send it. That has unsentBytes more in its queues.
 func (f *forwarder) selectSubstitute(s *submission, unsentBytes int) *peer {
-	isExhausted := s.forwardCount >= contendedForwardCount || s.forwardCount >= crowdedForwardCount && !f.contention.IsContended()
-	if len(f.current)*len(f.current) <= maxManifestCopies || isExhausted {
+	isCrowded := len(f.current)*len(f.current) > maxManifestCopies
+	if !(isCrowded && s.forwardCount < crowdedForwardCount || f.contention.IsContended() && s.forwardCount < contendedForwardCount) {
 		return nil
 	}
 	for _, sent := range f.forwarded {

@@ -216,6 +216,9 @@ func (c *Core) handleForward(sender *peer, forward *Forward) {
 func (c *Core) maintainSending() {
 	// A forward takes three hops and a batch interval. The batcher drops one that would come too late.
 	margin := c.capacity.getBaseDelay()/3 + c.computeBatchInterval() + queueTarget/2
+	if c.contention.IsContended() {
+		margin += c.capacity.getBaseDelay() + margin
+	}
 	for _, s := range c.forwarder.takeOverdue(c.now - c.capacity.getBaseDelay() - margin) {
 		c.queueSubmission(s)
 		c.counters.RetriedTransactions++

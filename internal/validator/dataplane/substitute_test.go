@@ -14,7 +14,7 @@ func TestSmallAmountAmongManyValidatorsGoesToSubstitutesFirst(t *testing.T) {
 		"few validators": {100, 500, 0, 1},
 		"many":           {1000, 500, 0, crowdedForwardCount},
 		"a whole batch":  {1000, minBatchBytes, 0, 1},
-		"contended":      {1000, 500, 20 * time.Millisecond, contendedForwardCount},
+		"contended":      {100, 500, 20 * time.Millisecond, contendedForwardCount},
 	} {
 		t.Run(name, func(t *testing.T) {
 			e := newTestEnvironment(test.validatorCount, 1)
