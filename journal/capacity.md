@@ -47,11 +47,46 @@ already carried 250,000/s, so the part of each in that rate is unknown.
   cost every request in the group a second check.
 - **A smaller record for each waiting transfer** was not built: 80 bytes of about 1,500.
 
+## Overload
+
+Each run offered 500,000/s (`capacity-4-files`) or 200,000/s (`capacity-4`) for 15 s, after 12 s at 4,000/s, on a quiet guest. "Applied" is the ledger's count
+in those 15 s. It moves by 35,000/s when the seventh block falls just inside or outside them, and guests differ by more than that. At the nominal 250,000/s it
+is 234,000/s. Runs that only compared variants stopped after the load, without the checker. Switches in one build selected the variants.
+
+I suspected the refusals. The metrics showed two other causes first:
+
+1. **A split committee.** A block of 500,000 takes 0.3 to 0.6 s to build, and as long to validate. All four committee steps have started by then, so each
+   validator voted in all of them at once, for its own block. Period 0 failed, the round took 4 to 6 s, and the next block was full, which repeated it.
+2. **A full inbox.** The pool's 4,096 messages last 50 ms at 1 Gbit/s. Each validator dropped 8,000 to 20,000, while the sockets dropped 22 and the links none.
+   Senders read that as loss, and lowered the rate. No counter showed it.
+
+| Change | Without | With | Method |
+| --- | --- | --- | --- |
+| 11. The last committee step waits for the validation of better proposals | Of 200 rounds after a step to 500 ms of execution, 29 need a second period; at 800 ms, 35; at 1.2 s, 38 | 0, 1 and 15 | Simulator, 4 validators. With 16: 9, 8 and 42 against 1, 0 and 31 |
+| | A second period in 8 of 16 runs | In 1 of 38, which lacked change 12 | All real runs, warm-ups included |
+| 12. The inbox grows to 32,768 messages | 121,000/s applied; 33,000 shards reassigned | 196,000/s; 1,500 | One run each, with change 11. The first also lost a period |
+| 13. Parallel work yields between chunks | 196,000/s; 1,500 reassigned | 205,000/s; 600 | One run each; inside the noise |
+| 14. A waiting request is refused unread at the limit of waiters; equal refusals are not listed | 205,000/s | 172,000 and 201,000/s | No gain shown. It stays because that refusal followed the signature check |
+| 15. The client encodes a body while it is sent | The lab has 6.2 to 7.3 GiB | 4.2 to 4.5 GiB, and the same rate | Two runs against three, not alternated |
+| 16. The change record's buffer is sized in advance | 7% of allocated bytes | | Not measured by itself |
+| All, single signatures | 92,000, 80,000 and 89,000/s applied | 116,000, 102,000 and 117,000/s | Alternated |
+| All, shared signatures | 184,000, 178,000 and 134,000/s; two runs with a gap of 5 s or more | 203,000, 175,000 and 166,000/s; longest round 2.6 s | Alternated. The rates overlap |
+
+These did not pay, and are not in the code:
+
+- **A higher limit on held batches,** or counting recent blocks in its unit. The block sizes alternate less, but the rate stays at 202,000 to 206,000/s.
+- **70% of heap growth in place of 30%.** The collector falls from 9 s to 4.5 s of a validator's 75 CPU-seconds, for 1 GiB more. 206,000 to 233,000/s against 212,000.
+  With 2 GiB of headroom: 205,000, 215,000 and 252,000/s.
+- **No second validation while the first is no slower than the local build.** 32 executions in place of 40, and the same rate.
+- **`Prefer: results` on the basic client's retries after a timeout.** Clients get 5 to 25% fewer outcomes than the ledger applies. I guessed that the cause was retries
+  of certified transfers that are refused unread, but the gap stayed at 13 to 24%. On that guest, which was slower, the runs completed 126,000 to 151,000/s and
+  76,000 and 89,000/s, and one round took 3.4 s.
+
 ## What is left
 
-- **Overload still lowers the rate.** At 500,000/s, 7.5 million transfers got 29 to 35 million refusals, and one full block took 6.1 s. I have no profile of a quiet
-  overload. The first suspect: the refusal before the body needs every firm of the caller to lack capacity, and the lab calls as the operator of all firms, so each
-  refused transfer is decoded, looked up and answered on a line of its own. The second is the 45,000 to 76,000 reassigned shards.
+- **Overload still lowers the rate with shared signatures.** Full blocks hold 200,000 to 290,000 transfers a second, by guest, while 28 of the 32 vCPUs are busy.
+  In a shared profile, HTTP and the API take 30% of a validator's time, and no function under them more than 5%. The clients' outcomes lag the ledger. The suspect is
+  that a refused transfer waits up to 3 s in another validator's deferral queue, and then passes the basic client's timeout.
 - **`capacity-4` needs 3.5 cores.** Shortened runs showed 2.9 to 3.0, which I first took for a pass, but a larger part of their mean is the low first phase.
 - **The CPU time at 4,000/s has not changed:** 1.00 times that of ec07d0b, and 0.69 with 16 to a signature. In a profile with 16 (shared, elected batchers), system
   calls took 18%, wake-ups 8%, a batch's arrival in the ledger 12%, and signatures 6%. No change here addressed the first two.
