@@ -39,9 +39,9 @@ misses in the cores' own state.
 
 `TestEveryCheckCanFail` breaks each one. That validators behind one link fetch history once is checked only in `internal/validator/catchup`.
 
-`TestEveryControlIsNeeded` removes 13 controls from the source, one at a time, and each makes its cluster test fail. Five survived at first.
-The freeze began at the end of a term, which replaced the batcher anyway. The model's API refused in place of the core. Credit and
-the fair queues covered for each other until a second firm shared the flooded gateway, and the lowest credit carried a load of 2,000/s.
+`TestEveryControlIsNeeded` removes 21 controls from the source, one at a time: 11 must break a cluster test, and 10 a unit test.
+
+The next three sections are of the elected batchers, up to ec07d0b. [The shared window](#the-shared-window) has the present design.
 
 ## recovery-1000
 
@@ -85,18 +85,91 @@ transfers/s. Faster acknowledgments and slower pacing, tried against that artifa
 Not listing the flood's later batches alone left 20 s, and evicting its start as well changed little: the flooder was the lane's batcher.
 Ignoring the flooder for 3 s worked, but a paused receiver would then ignore honest batchers.
 
-## Open faults
+That design ended with seven attacks that exceeded a limit, by up to 30 s, and that the tests exempted.
 
-Of seeds 1 to 100, each run once, none lost a transfer or left state behind. These exceed a limit; the usual p99 is 2.5 to 3.9 s. `openFaults` lists all but the last two.
+## The shared window
 
-| Disturbance | Worst result | Cause |
-| --- | --- | --- |
-| Full batches outside the window | p99 30 s, and no block meanwhile | Receivers bound a batcher's held bytes, not its rate, and honest windows yield to it |
-| Selective shards | 18 s | A relay that echoes to the batcher is healthy, so repair delays every quorum and the window shrinks |
-| A false queue, invalid batches, tiny batches | 12, 8 and 10 s | Leaving a lane's faulty batcher takes up to three blocks, again in each term |
-| Private batches | 10 s, and slow afterwards | A proposal lists pulled batches that most voters lack. A limit of 32 in a block gave a backlog that outlasted the run |
-| A group of unheard validators | They keep accepting | They answer each other's queries |
-| One firm's flood, seed 32 | 8.4 s for another firm | Not established |
-| An overload on 50 Mbit/s links | 1,100 to 3,600/s, where about 5,000 fit | The smallest window can exceed one batcher's uplink. Three slower pacing rules did not help |
+The rebuilt data plane failed 63 of seeds 50001 to 52004. A model that wrote none of it looked for the causes. For each slow round it listed the
+batches that no quorum held, with the proposer's evidence, and for each slow transfer every batch that had it.
 
-A lane's batcher that grants one byte gave 12 s before credit had a floor. It stays in `openFaults`, because the floor applies only below 2 MB/s.
+The figures are the worst firm's added p99 over 30 hard seeds of one attack (jitter of 100 ms or more, stake of 20% or more), as a mean and as the
+number above the limit of 4 s. Each row has the rows above it, unless it was removed. Runs are chaotic: between similar builds the mean of the
+flood moves by about 0.3 s, and its count by 3.
+
+### Latency under attack
+
+Most slow rounds had one cause: an **honest** proposer listed a batch that 35% to 85% of stake lacked. The sample is neutral at 50%, one
+query covers many batches, and a confirmation was final.
+
+| Change | Private delivery | Selective shards | Flood of full batches |
+| --- | --- | --- | --- |
+| Start | 2.96 s, 9 | 1.99 s, 4 | 4.27 s, 14 |
+| An omitted or distrusted batch is sampled until it leaves, and a denial weighs 1.5 | 1.97 s, 3 | 2.40 s, 6 | 4.31 s, 13 |
+| A repeated repair request goes to the peer that answered | | 2.05 s, 4 | |
+| A denial weighs 4 once this validator has resent the batch's submissions, or has a stuck broadcast of its sender; deficits of up to 16 shards are requested twice (measured together) | 1.69 s, 0 (with the first removed change below) | 1.59 s, 2 | 3.96 s, 13 |
+| A validator does not list its own batch on trust during a surge | | | 3.39 s, 9 |
+| A rejected batch is denied, no forward goes to a distrusted or stuck batcher, and the fixes under "One copy" (together) | 1.82 s, 2 | 1.54 s, 2 | 3.21 s, 10 |
+| Another's broadcast shows at most a third of loss; a lagging validator answers no query (together) | 1.73 s, 0 | 1.29 s, 1 | 3.13 s, 9 |
+
+The first change had a fault of its own. Denials by 30% of stake cause distrust, so they got a gateway's batches evicted: 5.7 s in seed 72663,
+against 1.5 s before. Without any weight for distrust, private delivery rose to 2.22 s and 4. It now applies only to a batcher (1.75 s, 0).
+
+Tried and removed:
+
+| Change | Result |
+| --- | --- |
+| A sender measures loss only on its own broadcasts | Selective shards 2.84 s against 2.40 s. The feigned loss had added useful parity |
+| Repair without its queue margin | 2.11 s against 2.40 s, and the worst seed unchanged |
+| Batches that wait for a worker count towards an overrun | Flood 3.56 s and 3.50 s (two variants) against 3.39 s |
+| No overrun penalty at all | Flood 7.37 s and 20, against 3.49 s and 12. The rule is needed |
+| The overrun's tolerance follows the sender's peak rate | Flood 4.37 s against 3.21 s for the rule that stayed |
+| A weight of 4 also while a sender's batches wait for a worker | No gain for the flood, and slightly more copies in an overload |
+| Shed a sender within its share only after 4 s | Copies in an overload 1.22 against 1.33, but the flood 3.86 s against 3.13 s |
+
+### One copy
+
+Bytes broadcast for each payload byte, over eight failing or marginal floods of one firm with a client timeout of 1 s. The limit is 1.25.
+
+| Change | Mean |
+| --- | --- |
+| Start | 1.34 |
+| A retry stays in a batch of its own firm, whose window resends it | 1.26 |
+| An honest gateway whose window overran its uplink is no longer penalized, because it has slowed down | 1.25 (seed 50993: 1.33 to 1.19) |
+| A deferral lasts for the owner's measured wait plus 3 s. After a fixed 3 s, all copies were at the head of four queues at once | 1.17 (with a ninth seed) |
+| Release the newest deferrals first (removed) | 1.17 |
+
+### Other causes
+
+- **Usual latency.** The clock of sequence numbers assumed that the core's time starts at 0. A simulated validator that restarted after 60 s took every
+  relayed shard for a replay (seed 50162). Package mempool starts at 0, so no real validator did.
+- **A lost period.** A simulated proposer could evict a batch that it had just listed. Package node retains it, and now the model does.
+
+### Review of the handlers
+
+Each has a unit test that fails when its fix is mutated away.
+
+| A faulty minority could | Fix |
+| --- | --- |
+| Count as senders with one probe each 2 s: 640 of 2,000 validators made every turn 16 s long | A firm has at least its weight's part of the turns |
+| Fill the held bytes with single shards, which cut a gateway to one validator's part: 80 KB among 1,000 | A firm's only sender has the firm's part |
+| As a batcher, feign 60% loss, which multiplied every sender's traffic by 2.5 | At most 1.5 |
+| Claim another broadcast's hash prefix, so that a required batch got no priority | The first claim stays |
+
+Two were found by reading, and remain. One validator that states a backlog of its firm keeps other firms' fallback copies deferred for as long as
+the preceding halt lasted. A relay that replays the last minute's small batches to a restarted validator gets their sender penalized there.
+
+### What still fails
+
+On c96bc23, 1,360 fresh attack seeds (80 for each of 17 attacks, from 80002) had 17 failures, or 1.3%, against 2.4% at the start. The load ended 3 s after
+the attack, so these runs do not check the final latency. **The target of none is not met.**
+
+| Attack | Failures of 80 | Worst added p99 | Cause |
+| --- | --- | --- | --- |
+| Full batches | 11 | 11.8 s | Relays forward the flood above the link's or the CPU's rate until a window of it is stuck, and again after each penalty. Ten have 300 ms of jitter |
+| Selective shards | 3 | 5.8 s | A sender in the served half sees no loss. Repair makes its quorum take 2 s, which the window reads as a queue. Seed 51371 adds 10 s |
+| Relisting (80768), echo only (80833), private delivery (80440) | 1 each | 8.7, 4.8 and 4.1 s | Not established |
+
+Of 180 full runs without an attack or with mixed faults, before the last changes, 11 exceeded "one copy", all with a client timeout of 1 s. Seven were overloads: the first quorum
+samples still look idle, so the capacity doubles past what the workers validate, and receivers shed batches that are then sent again (seed 60378).
+On ten such seeds these changes made it slightly worse, 1.30 against 1.29. "Bounded flight" can fail in a drain on fast links, because its
+limit follows the offered load and a drain runs above it. The check is unchanged.
