@@ -115,3 +115,12 @@ would be a primitive of our own.
 
 With `kernel.sched_autogroup_enabled`, `nice` ranks processes only within one session. A build at nice 19 from another
 terminal starved the validators that were pinned to its six cores, and the run never started.
+
+## The end of an epoch
+
+With certified checkpoints the scenario stalled for 11 to 20 s after height 30 in two runs of two. The disk fell from 9,000 writes a second to
+about 3,000, and saving a vote took up to 4.5 s. `strace` showed the trigger: at a checkpoint each validator created five files, started three
+write-backs and synced eleven times, all in the same second, which formed the write-back queue described above.
+
+The state of a checkpoint is now written after a random delay, of up to a third of the time until a header needs it, and short chunks start no
+write-back. The two changes were not measured apart. `docs/performance.md` has the result.

@@ -73,7 +73,8 @@ func (s *Segments) WriteChunk(offset uint64, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, fileOffset); err == nil {
+	if _, err = file.WriteAt(data, fileOffset); err == nil && len(data) > MaxChunkBytes/2 {
+		// A short chunk ends a checkpoint, which all validators reach at once.
 		file.StartWriteback(fileOffset, int64(len(data)))
 	}
 	s.mutex.Lock()

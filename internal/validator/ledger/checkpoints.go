@@ -34,7 +34,7 @@ func (l *Ledger) startCompactor() error {
 		return l.checkCheckpointError(fmt.Errorf("continue the change log: %w", err))
 	}
 	l.backgroundTasks.Go(func() {
-		if err := l.checkpoints.RunCompactor(l.background); l.background.Err() == nil {
+		if err := l.checkpoints.RunCompactor(l.background, l.maxCompactionDelay); l.background.Err() == nil {
 			_ = l.fail(l.checkCheckpointError(err))
 		}
 	})

@@ -79,6 +79,8 @@ type Ledger struct {
 	voteState      VoteState
 	durableBatches map[protocol.Hash]store.Address // those of the last saved record
 
+	maxCompactionDelay time.Duration
+
 	// commitMutex serializes commits, repairs and evidence. Its holder may read the fields below mutex without mutex.
 	commitMutex sync.Mutex
 	commits     *store.Register
@@ -127,6 +129,8 @@ type Options struct {
 	// DeferredReplayBlocks, unless 0, is the number of blocks from which a rebuild is better served by a peer's checkpoint.
 	// See IsReplayDeferred.
 	DeferredReplayBlocks uint64
+	// MaxCompactionDelay bounds the random delay before the state of a checkpoint is written.
+	MaxCompactionDelay time.Duration
 
 	// importRemote, unless nil, follows the import of the stored checkpoints.
 	importRemote func(*statesync.Store, statesync.Index) error
@@ -175,6 +179,7 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 	l.accumulator = accumulator.NewTree(l.network, l.readBlockHashes, fileSystem, filepath.Join(directory.getPath(indexName), accumulatorName))
 	l.background, l.stopBackground = context.WithCancel(context.Background())
 	l.failure, l.markFailure = context.WithCancelCause(context.Background())
+	l.maxCompactionDelay = options.MaxCompactionDelay
 	if err := l.recoverState(options, forcesRebuild); err != nil {
 		l.Close()
 		return nil, err

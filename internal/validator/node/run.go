@@ -117,7 +117,11 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 		return fmt.Errorf("key_directory: %w", err)
 	}
 	options.Logger.Info("opening data directory", "data_directory", config.DataDirectory)
-	store, err := ledger.OpenWithOptions(options.FS, config.DataDirectory, genesis, ledger.Options{Logger: options.Logger, DeferredReplayBlocks: options.getDeferredReplayBlocks()})
+	// A header needs a state one checkpoint interval after its checkpoint.
+	checkpointTime := time.Duration(genesis.Parameters.GetCheckpointInterval()) * time.Duration(genesis.Parameters.RoundIntervalMillis) * time.Millisecond
+	store, err := ledger.OpenWithOptions(options.FS, config.DataDirectory, genesis, ledger.Options{
+		Logger: options.Logger, DeferredReplayBlocks: options.getDeferredReplayBlocks(), MaxCompactionDelay: checkpointTime / 3,
+	})
 	if err != nil {
 		return fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)
 	}

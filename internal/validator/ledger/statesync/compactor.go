@@ -3,7 +3,9 @@ package statesync
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
 )
@@ -58,7 +60,10 @@ func (c *catalog) findBase(height uint64) int {
 }
 
 // RunCompactor writes each state once the change log has reached it. It returns when ctx ends, or with the first error.
-func (s *Store) RunCompactor(ctx context.Context) (err error) {
+//
+// Each state starts after a random time up to maxDelay, or as soon as it is awaited. Validators that share a disk would
+// otherwise all sync their files at once, and delay their votes. See journal/one-host-efficiency.md.
+func (s *Store) RunCompactor(ctx context.Context, maxDelay time.Duration) (err error) {
 	defer func() { s.updateShared(func() { s.compactorErr = err }) }()
 	current := s.getShared()
 	last := *current.getLastState()
@@ -81,6 +86,12 @@ func (s *Store) RunCompactor(ctx context.Context) (err error) {
 				FromHeight: s.getNextFromHeight(&last, next.Height),
 			}
 			s.raiseKnownHeight(state.FromHeight - 1)
+			select {
+			case <-time.After(rand.N(maxDelay + 1)):
+			case <-s.isAwaited:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 			if err := s.writeState(ctx, &last, &state); err != nil {
 				return fmt.Errorf("write the state at height %d: %w", next.Height, err)
 			}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
@@ -82,7 +83,7 @@ func (v *testValidator) startCompactor() *testValidator {
 	require.NoError(v.t, v.PrepareStates())
 	ctx, cancel := context.WithCancel(context.Background())
 	var compactor sync.WaitGroup
-	compactor.Go(func() { _ = v.RunCompactor(ctx) }) // GetCheckpointHash returns its error.
+	compactor.Go(func() { _ = v.RunCompactor(ctx, time.Hour) }) // GetCheckpointHash returns its error.
 	v.stopCompactor = func() {
 		cancel()
 		compactor.Wait()

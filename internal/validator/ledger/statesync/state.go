@@ -158,6 +158,7 @@ func (s *Store) waitForState(ctx context.Context, checkpointHeight uint64) (shar
 		}
 		select {
 		case <-current.changed:
+		case s.isAwaited <- struct{}{}:
 		case <-ctx.Done():
 			return current, errors.Join(fmt.Errorf("wait for the state at height %d", checkpointHeight), ctx.Err())
 		}

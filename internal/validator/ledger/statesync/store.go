@@ -64,6 +64,9 @@ type Store struct {
 	appendTurn chan struct{}
 	end        LogEnd
 
+	// isAwaited ends the delay of the compactor.
+	isAwaited chan struct{}
+
 	// saveMutex serializes the writes of the catalog and of the certified checkpoint.
 	saveMutex sync.Mutex
 
@@ -107,7 +110,7 @@ func (c *catalog) getLastState() *State { return &c.States[len(c.States)-1] }
 func Open(config Config) (*Store, error) {
 	s := &Store{
 		fileSystem: config.FileSystem, directory: config.Directory, genesis: config.Genesis, parameters: &config.Genesis.Parameters, network: config.Network,
-		maxSortedBalances: defaultMaxSortedBalances, balancesPerBlock: balancesPerBlock, appendTurn: make(chan struct{}, 1), end: config.End,
+		maxSortedBalances: defaultMaxSortedBalances, balancesPerBlock: balancesPerBlock, appendTurn: make(chan struct{}, 1), isAwaited: make(chan struct{}), end: config.End,
 		shared: shared{checkpoints: config.End.checkpoints, changed: make(chan struct{})},
 		tables: make(map[uint64]*changelog.Log), damage: make(map[Stream]chunkRange),
 	}
