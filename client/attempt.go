@@ -147,6 +147,9 @@ func (a *attempt) handleReport(ctx context.Context, report *Outcome) {
 		if a.isAcknowledged && !a.isRetry {
 			a.dispatcher.latency.addSample(now.Sub(a.sendTime), now)
 		}
+	} else if last := reported.lastAttempt; isCertified && last.isAcknowledged && slices.Contains(reported.attempts, last) {
+		// This report may cancel the last attempt before that repeats it.
+		last.progressTime, last.validator.lastOutcomeTime = now, now
 	}
 	a.applyReport(index, report, isTrusted, now)
 }
