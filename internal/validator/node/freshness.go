@@ -46,7 +46,7 @@ func (n *node) GetFreshness() api.Freshness {
 // CheckDelivery implements api.Backend.
 func (n *node) CheckDelivery() error {
 	err := cmp.Or(n.GetFreshness().Err, n.pool.CheckDelivery())
-	// The data plane misses this case if one of the validators that are not heard is a batcher, and answers the others.
+	// The data plane misses this case while a batcher that shares the fault takes the forwards, so that no batch is sent.
 	if err == nil && n.isCutOff.Load() {
 		return errUnheard
 	}
