@@ -86,7 +86,8 @@ func (f *forwarder) findBatcher(isUsable func(*peer) bool) *peer {
 // selectSubstitute returns a batcher for s, or nil if this validator should send it. That has unsentBytes more in its queues.
 func (f *forwarder) selectSubstitute(s *submission, unsentBytes int) *peer {
 	isCrowded := len(f.current)*len(f.current) > maxManifestCopies
-	if !(isCrowded && s.forwardCount < crowdedForwardCount || f.contention.IsContended() && s.forwardCount < contendedForwardCount) {
+	mayForward := isCrowded && s.forwardCount < crowdedForwardCount || f.contention.IsContended() && s.forwardCount < contendedForwardCount
+	if !mayForward {
 		return nil
 	}
 	for _, sent := range f.forwarded {
