@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 )
 
@@ -14,6 +17,22 @@ type (
 	Execution      = execution.Execution
 	Head           = execution.Head
 	Outcome        = execution.Outcome
+
+	Damage              = blocklog.Damage
+	DamageError         = blocklog.DamageError
+	HeightRange         = blocklog.HeightRange
+	MissingBlockError   = blocklog.MissingBlockError
+	MissingBatchesError = batchstore.MissingBatchesError
+
+	Account        = query.Account
+	AccountPage    = query.AccountPage
+	Cursor         = query.Cursor
+	Entry          = query.Entry
+	EntryPage      = query.EntryPage
+	Movement       = query.Movement
+	MovementPage   = query.MovementPage
+	Statement      = query.Statement
+	StatementQuery = query.StatementQuery
 )
 
 // The stages at which a validator enforces allowances before a proposal.
@@ -30,3 +49,14 @@ var (
 	ErrStaleExecution = execution.ErrStaleExecution
 	ErrInvalidBlock   = execution.ErrInvalidBlock
 )
+
+// Errors of the packages below, for use with errors.Is.
+var (
+	ErrNotFound           = blocklog.ErrNotFound
+	ErrClosed             = query.ErrClosed
+	ErrHistoryUnavailable = query.ErrHistoryUnavailable
+	ErrArchived           = query.ErrArchived
+)
+
+// IsBlockUnavailable reports whether the error of a read is temporary.
+var IsBlockUnavailable = query.IsBlockUnavailable

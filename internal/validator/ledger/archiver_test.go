@@ -104,13 +104,13 @@ func openTestStore(t testing.TB, disk *memfs.FS, writerName string) archive.Stor
 }
 
 func (f *fixture) useStore(store archive.Store) {
-	f.useArchive(archive.New(store, archive.Key{1}, f.network), testLocalBlocks)
+	f.Archiver.useArchive(archive.New(store, archive.Key{1}, f.network), testLocalBlocks)
 }
 
 // runHistorySteps does the work of RunHistory until none is left, or a step fails.
 func (f *fixture) runHistorySteps(peers HistoryPeers) error {
-	f.indexWriter.Wait()
-	w := &historyWorker{Ledger: f.Ledger, History: f.archiver.history, peers: peers, logger: slog.New(slog.DiscardHandler), scrubTime: time.Now().Add(time.Hour)}
+	f.indexWriter.waitForWrite()
+	w := &historyWorker{Archiver: f.Archiver, History: f.Archiver.history, peers: peers, logger: slog.New(slog.DiscardHandler), scrubTime: time.Now().Add(time.Hour)}
 	for {
 		if hasWorked, err := w.runStep(context.Background()); !hasWorked || err != nil {
 			return err
@@ -173,7 +173,7 @@ func requireHistory(t *testing.T, f *fixture, expected, occasion string) {
 }
 
 func (h *variedHistory) openCopy() *fixture {
-	h.indexWriter.Wait()
+	h.indexWriter.waitForWrite()
 	return h.openDisk(h.disk.Crash(nil))
 }
 
@@ -193,7 +193,7 @@ func TestArchivedHistoryGivesTheSameAnswers(t *testing.T) {
 		f.catchUp(h.blocks[:height])
 		require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
 	}
-	if floorHeight := f.getFloor(); floorHeight < 72 || !strings.Contains(strings.Join(shared.ListFiles("/"), " "), "summaries-1") {
+	if floorHeight := f.floor.getHeight(); floorHeight < 72 || !strings.Contains(strings.Join(shared.ListFiles("/"), " "), "summaries-1") {
 		t.Fatalf("the floor is %d and the archive has %v, expected at least 72 and a summary", floorHeight, shared.ListFiles("/"))
 	}
 	if local, whole := countBytes(t, f.disk, blocksPrefix), countBytes(t, h.disk, blocksPrefix); local > whole/5 {
@@ -202,21 +202,21 @@ func TestArchivedHistoryGivesTheSameAnswers(t *testing.T) {
 	requireHistory(t, f, expected, "after the upload")
 	for _, rebuildsIndex := range []bool{false, true} {
 		if rebuildsIndex {
-			require.NoError(t, errors.Join(f.Close(), f.removeIndexFiles(restartPointName)))
+			require.NoError(t, errors.Join(f.Close(), f.directory.removeIndexFiles(restartPointName)))
 		}
 		f.reopen()
 		f.useStore(openTestStore(t, shared.Crash(nil), "a"))
 		requireHistory(t, f, expected, fmt.Sprint("after a restart with rebuild ", rebuildsIndex))
-		if scrubAll(f); len(f.ListDamage()) > 0 || f.GetMissingRange().Last > 0 {
-			t.Fatalf("damage is %v and missing blocks are %v, expected none", f.ListDamage(), f.GetMissingRange())
+		if scrubAll(f); len(f.Repairer.ListDamage()) > 0 || f.Repairer.GetMissingRange().Last > 0 {
+			t.Fatalf("damage is %v and missing blocks are %v, expected none", f.Repairer.ListDamage(), f.Repairer.GetMissingRange())
 		}
 	}
 }
 
 func TestValidatorWithoutAnArchiveDeletesNothing(t *testing.T) {
 	h := newVariedHistory(t)
-	if require.NoError(t, h.runHistorySteps(new(ledgerPeers))); h.getFloor() != 0 {
-		t.Fatalf("the floor is %d, expected 0", h.getFloor())
+	if require.NoError(t, h.runHistorySteps(new(ledgerPeers))); h.floor.getHeight() != 0 {
+		t.Fatalf("the floor is %d, expected 0", h.floor.getHeight())
 	}
 }
 
@@ -226,8 +226,8 @@ func TestDirectoryOfStorageVersion2IsArchived(t *testing.T) {
 	defer f.Close()
 	f.useStore(openTestStore(t, memfs.New(), "a"))
 	require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
-	if f.getFloor() < 32 || describeAnswers(t, f) != stored.description {
-		t.Fatalf("the floor is %d, expected at least 32 and the answers of commit ec07d0b", f.getFloor())
+	if f.floor.getHeight() < 32 || describeAnswers(t, f) != stored.description {
+		t.Fatalf("the floor is %d, expected at least 32 and the answers of commit ec07d0b", f.floor.getHeight())
 	}
 }
 
@@ -237,14 +237,14 @@ func TestPowerLossAtEachStepOfAnUploadLosesNothing(t *testing.T) {
 	expected, f, random := describeAnswers(t, h.fixture), h.openCopy(), rand.New(rand.NewPCG(5, 5))
 	// The archive is on the validator's disk, so one power loss hits both.
 	f.useStore(openTestStore(t, f.disk, "a"))
-	f.indexWriter.Wait()
+	f.indexWriter.waitForWrite()
 	var mutex sync.Mutex
 	var images []crashImage
 	f.disk.SetHook(func(operation, path string) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		// The steps repeat for each segment, and the last one is followed by the removal of the log.
-		if floorHeight := f.getFloor(); (floorHeight == 0 || floorHeight >= 28) && (operation != "write" || random.IntN(8) == 0) {
+		if floorHeight := f.floor.getHeight(); (floorHeight == 0 || floorHeight >= 28) && (operation != "write" || random.IntN(8) == 0) {
 			for _, image := range []*memfs.FS{f.disk.Kill(), f.disk.Crash(random)} {
 				images = append(images, crashImage{disk: image, description: fmt.Sprintf("before %s of %s", operation, path)})
 			}
@@ -255,8 +255,8 @@ func TestPowerLossAtEachStepOfAnUploadLosesNothing(t *testing.T) {
 	for _, image := range images {
 		recovered := h.openDisk(image.disk)
 		recovered.useStore(openTestStore(t, recovered.disk, "a"))
-		if err := recovered.runHistorySteps(new(ledgerPeers)); err != nil || recovered.getFloor() != f.getFloor() {
-			t.Fatalf("%s: the floor is %d with error %v, expected %d", image.description, recovered.getFloor(), err, f.getFloor())
+		if err := recovered.runHistorySteps(new(ledgerPeers)); err != nil || recovered.floor.getHeight() != f.floor.getHeight() {
+			t.Fatalf("%s: the floor is %d with error %v, expected %d", image.description, recovered.floor.getHeight(), err, f.floor.getHeight())
 		}
 		recovered.reopen()
 		recovered.useStore(openTestStore(t, recovered.disk, "a"))
@@ -302,8 +302,8 @@ func TestTwoValidatorsUploadTheSameSegments(t *testing.T) {
 		}
 		uploads.Wait()
 		for _, f := range validators {
-			if withoutCertificates(describeAnswers(t, f)) != withoutCertificates(describeAnswers(t, h.fixture)) || f.getFloor() < 32 || len(shared.ListFiles("/")) != int(f.getFloor()/ledgertest.EpochRounds) {
-				t.Fatalf("the floor is %d with objects %v, expected the same answers and one object for each segment", f.getFloor(), shared.ListFiles("/"))
+			if withoutCertificates(describeAnswers(t, f)) != withoutCertificates(describeAnswers(t, h.fixture)) || f.floor.getHeight() < 32 || len(shared.ListFiles("/")) != int(f.floor.getHeight()/ledgertest.EpochRounds) {
+				t.Fatalf("the floor is %d with objects %v, expected the same answers and one object for each segment", f.floor.getHeight(), shared.ListFiles("/"))
 			}
 		}
 	}
@@ -324,8 +324,8 @@ func TestArchiveThatLosesOrAltersUploadsFreesNothing(t *testing.T) {
 			}
 			return nil
 		}})
-		if err := f.runHistorySteps(new(ledgerPeers)); !archive.NeedsReplacement(err) || f.getFloor() != 0 {
-			t.Errorf("an archive that %s uploads gives floor %d and error %v, expected 0 and a failed read-back", name, f.getFloor(), err)
+		if err := f.runHistorySteps(new(ledgerPeers)); !archive.NeedsReplacement(err) || f.floor.getHeight() != 0 {
+			t.Errorf("an archive that %s uploads gives floor %d and error %v, expected 0 and a failed read-back", name, f.floor.getHeight(), err)
 		}
 		requireHistory(t, f, describeHistory(t, h.fixture), name)
 	}
@@ -348,16 +348,16 @@ func TestAuthenticObjectWithOtherContentIsNeverServed(t *testing.T) {
 	} {
 		f, store := h.openCopy(), openTestStore(t, memfs.New(), "a")
 		f.useStore(store)
-		forged := require.Value(h.readLocalBlock(t.Context(), height))
+		forged := require.Value(h.Archiver.readLocalBlock(t.Context(), height))
 		alter(forged)
-		uploadForgery(t, h.Ledger, f.archiver.history.Archive, height, forged)
-		if require.NoError(t, f.runHistorySteps(new(ledgerPeers))); f.GetHistoryStatus().RepairedCount != 1 || describeAnswers(t, f) != expected {
-			t.Fatalf("a wrong %s before the upload gives status %+v, expected one repair and the right answers", name, f.GetHistoryStatus())
+		uploadForgery(t, h.Ledger, f.Archiver.history.Archive, height, forged)
+		if require.NoError(t, f.runHistorySteps(new(ledgerPeers))); f.Archiver.GetHistoryStatus().RepairedCount != 1 || describeAnswers(t, f) != expected {
+			t.Fatalf("a wrong %s before the upload gives status %+v, expected one repair and the right answers", name, f.Archiver.GetHistoryStatus())
 		}
 		if name == "certificate" {
 			continue // A read does not verify it; its receiver does.
 		}
-		uploadForgery(t, h.Ledger, f.archiver.history.Archive, height, forged)
+		uploadForgery(t, h.Ledger, f.Archiver.history.Archive, height, forged)
 		f.useStore(store)
 		if _, err := f.GetBlock(height); !errors.Is(err, ErrHistoryUnavailable) {
 			t.Fatalf("a wrong %s gives error %v, expected ErrHistoryUnavailable", name, err)
@@ -394,16 +394,16 @@ func TestMissingAndDamagedObjectsAreReplacedFromPeers(t *testing.T) {
 		if _, err := f.GetBlock(1); !errors.Is(err, ErrHistoryUnavailable) || f.Err() != nil {
 			t.Fatalf("a read gives error %v and the ledger's failure is %v, expected only ErrHistoryUnavailable", err, f.Err())
 		}
-		if err := f.runHistorySteps(new(ledgerPeers)); !errors.Is(err, errNoPeer) || f.GetHistoryStatus().DamagedCount == 0 {
-			t.Fatalf("a repair without peers gives error %v and status %+v", err, f.GetHistoryStatus())
+		if err := f.runHistorySteps(new(ledgerPeers)); !errors.Is(err, errNoPeer) || f.Archiver.GetHistoryStatus().DamagedCount == 0 {
+			t.Fatalf("a repair without peers gives error %v and status %+v", err, f.Archiver.GetHistoryStatus())
 		}
 		peers := &ledgerPeers{peer: peer}
-		w := &historyWorker{Ledger: f.Ledger, History: f.archiver.history, peers: peers, logger: slog.New(slog.DiscardHandler)}
-		for attempt := 0; f.GetHistoryStatus().RepairedCount < uint64(len(paths)); attempt++ {
+		w := &historyWorker{Archiver: f.Archiver, History: f.Archiver.history, peers: peers, logger: slog.New(slog.DiscardHandler)}
+		for attempt := 0; f.Archiver.GetHistoryStatus().RepairedCount < uint64(len(paths)); attempt++ {
 			if attempt == 2000 {
-				t.Fatalf("the status is %+v, expected the scrub to repair %d objects", f.GetHistoryStatus(), len(paths))
+				t.Fatalf("the status is %+v, expected the scrub to repair %d objects", f.Archiver.GetHistoryStatus(), len(paths))
 			}
-			_ = errors.Join(w.scrubSegment(t.Context(), f.getFloor()), f.runHistorySteps(peers))
+			_ = errors.Join(w.scrubSegment(t.Context(), f.floor.getHeight()), f.runHistorySteps(peers))
 		}
 		requireHistory(t, f, expected, "after the repairs")
 	}
@@ -420,8 +420,8 @@ func TestRemovedArchiveIsRestoredLocallyAndThenMovedToANewOne(t *testing.T) {
 		t.Fatalf("error is %v, expected ErrHistoryUnavailable", err)
 	}
 	peers := &ledgerPeers{peer: h.Ledger}
-	if require.NoError(t, f.runHistorySteps(peers)); uint64(peers.fetchCount.Load()) > f.getFloor() {
-		t.Errorf("%d blocks were fetched, expected each of %d at most once", peers.fetchCount.Load(), f.getFloor())
+	if require.NoError(t, f.runHistorySteps(peers)); uint64(peers.fetchCount.Load()) > f.floor.getHeight() {
+		t.Errorf("%d blocks were fetched, expected each of %d at most once", peers.fetchCount.Load(), f.floor.getHeight())
 	}
 	requireHistory(t, f, expected, "without an archive")
 	f.reopen()
@@ -446,8 +446,8 @@ func TestHungArchiveDelaysNoCommitAndFailsReadsInTime(t *testing.T) {
 		f.useStore(store)
 		ctx, cancel := context.WithCancel(t.Context())
 		var worker sync.WaitGroup
-		worker.Go(func() { f.RunHistory(ctx, new(ledgerPeers), slog.New(slog.DiscardHandler)) })
-		startTime, floorHeight, archivedBatch := time.Now(), f.getFloor(), h.blocks[0].batches[0]
+		worker.Go(func() { f.Archiver.RunHistory(ctx, new(ledgerPeers), slog.New(slog.DiscardHandler)) })
+		startTime, floorHeight, archivedBatch := time.Now(), f.floor.getHeight(), h.blocks[0].batches[0]
 		f.catchUp(h.blocks)
 		if outcomes := f.CommitBlock(archivedBatch); len(outcomes) > 0 {
 			t.Errorf("a repeated archived transfer gives %v, expected no position", outcomes)
@@ -471,12 +471,12 @@ func TestHungArchiveDelaysNoCommitAndFailsReadsInTime(t *testing.T) {
 			t.Errorf("the decoy of an unused ID gives error %v, expected that of a used one", err)
 		}
 		time.Sleep(time.Minute)
-		if status := f.GetHistoryStatus(); status.Err == nil || status.FloorHeight != floorHeight || status.BacklogBlocks == 0 || status.DamagedCount > 0 {
+		if status := f.Archiver.GetHistoryStatus(); status.Err == nil || status.FloorHeight != floorHeight || status.BacklogBlocks == 0 || status.DamagedCount > 0 {
 			t.Errorf("status is %+v, expected an error and a backlog at floor %d", status, floorHeight)
 		}
 		close(recovery)
 		time.Sleep(time.Minute)
-		if status := f.GetHistoryStatus(); status.Err != nil || status.BacklogBlocks > 0 || getError(f.GetEntryProof(key)) != nil {
+		if status := f.Archiver.GetHistoryStatus(); status.Err != nil || status.BacklogBlocks > 0 || getError(f.GetEntryProof(key)) != nil {
 			t.Errorf("status is %+v after the recovery, expected no error and no backlog", status)
 		}
 		cancel()
@@ -504,7 +504,7 @@ func TestReadsContinueWhileTheFloorRises(t *testing.T) {
 
 // uploadForgery stores the segment of the block at height, as a validator would whose ledger has forged there.
 func uploadForgery(t *testing.T, l *Ledger, objects *archive.Archive, height uint64, forged *history.Block) {
-	forger := l.newHistory(objects, func(history.ObjectID) {})
+	forger := l.Archiver.newHistory(objects, func(history.ObjectID) {})
 	forger.ReadBlockRow = func(rowHeight uint64) (*index.BlockRow, error) {
 		row, err := l.index.ReadBlockRow(rowHeight)
 		if rowHeight == height {
@@ -516,6 +516,6 @@ func uploadForgery(t *testing.T, l *Ledger, objects *archive.Archive, height uin
 		if blockHeight == height {
 			return forged, nil
 		}
-		return l.readLocalBlock(ctx, blockHeight)
+		return l.Archiver.readLocalBlock(ctx, blockHeight)
 	}, true))
 }

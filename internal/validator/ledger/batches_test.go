@@ -8,6 +8,7 @@ import (
 	"weak"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -30,19 +31,19 @@ func (f *fixture) buildSmallBatches(count int) (batches []*protocol.Batch) {
 func TestRetainedBatchOutlivesTheRecentSet(t *testing.T) {
 	f := newFixture(t, largeLimits)
 	oldest := f.commitBatches(f.buildSmallBatches(protocol.MaxManifestBatches)...).batches[0]
-	f.commitBatches(f.buildSmallBatches(maxRecentBatches - protocol.MaxManifestBatches)...)
-	f.CommitUntil(minRecentBlocks)
+	f.commitBatches(f.buildSmallBatches(batchstore.MaxRecentBatches - protocol.MaxManifestBatches)...)
+	f.CommitUntil(batchstore.MinRecentBlocks)
 	manifest := protocol.Manifest{oldest.Hash}
-	if !f.RetainBatches(minRecentBlocks+2, manifest) {
+	if !f.RetainBatches(batchstore.MinRecentBlocks+2, manifest) {
 		t.Fatal("the oldest recent batch is missing")
 	}
 	f.commitBatches(f.buildSmallBatches(2)...)
 	f.requireBatch(oldest)
-	require.NoError(t, f.SaveVoteRecord([]byte{1}, manifest))
+	require.NoError(t, f.Votes.SaveVoteRecord([]byte{1}, manifest))
 	f.commitBatches()
-	require.NoError(t, f.SaveVoteRecord([]byte{2}))
-	if count := len(f.batches.listBatches()); f.HasBatch(oldest.Hash) || count != maxRecentBatches {
-		t.Errorf("the table has %d batches after the height was applied, expected the %d recent ones", count, maxRecentBatches)
+	require.NoError(t, f.Votes.SaveVoteRecord([]byte{2}))
+	if count := f.batches.GetStatistics().TrackedCount; f.HasBatch(oldest.Hash) || count != batchstore.MaxRecentBatches {
+		t.Errorf("the table has %d batches after the height was applied, expected the %d recent ones", count, batchstore.MaxRecentBatches)
 	}
 	require.Value(f.ReadBatch(1, oldest.Hash))
 }
@@ -51,11 +52,11 @@ func TestBatchesOfTheLastBlocksStayBeyondTheRecentCount(t *testing.T) {
 	f := newFixture(t, largeLimits)
 	oldest := f.commitBatches(f.buildSmallBatches(1)...).batches[0]
 	for range 3 {
-		f.commitBatches(f.buildSmallBatches(maxRecentBatches / 2)...)
+		f.commitBatches(f.buildSmallBatches(batchstore.MaxRecentBatches / 2)...)
 	}
 	f.requireBatch(oldest)
-	if f.CommitUntil(minRecentBlocks + 1); f.HasBatch(oldest.Hash) {
-		t.Errorf("a batch of block 1 is held at height %d", minRecentBlocks+1)
+	if f.CommitUntil(batchstore.MinRecentBlocks + 1); f.HasBatch(oldest.Hash) {
+		t.Errorf("a batch of block 1 is held at height %d", batchstore.MinRecentBlocks+1)
 	}
 }
 
@@ -97,7 +98,7 @@ func TestDamagedRetainedBatchCountsAsMissingUntilItIsAddedAgain(t *testing.T) {
 	if _, err := f.Execute(nil, 1000, manifest); !errors.As(err, &missing) || f.RetainBatches(1, manifest) {
 		t.Fatalf("execution gives error %v, expected a missing batch and an incomplete manifest", err)
 	}
-	require.NoError(t, f.SaveVoteRecord([]byte{1}, manifest))
+	require.NoError(t, f.Votes.SaveVoteRecord([]byte{1}, manifest))
 	require.NoError(t, checkBlocks(f, []testBlock{f.commitBatches(batch)}))
 }
 
@@ -112,9 +113,9 @@ func TestVoteRecordOfManyBlocksLoadsOneBlockIntoMemory(t *testing.T) {
 	}
 	// The record has the size of 500 blocks with full manifests.
 	record := make([]byte, 500*protocol.MaxManifestBatches*len(protocol.Hash{})+1<<20)
-	require.NoError(t, f.SaveVoteRecord(record, manifests...))
+	require.NoError(t, f.Votes.SaveVoteRecord(record, manifests...))
 	f.reopen()
-	if count := len(f.ListPendingBatches()); count != len(batches)-1 || len(f.LoadVoteRecord().Record) != len(record) {
+	if count := len(f.ListPendingBatches()); count != len(batches)-1 || len(f.Votes.LoadVoteRecord().Record) != len(record) {
 		t.Errorf("%d batches are pending, expected %d and the whole record", count, len(batches)-1)
 	}
 	for _, batch := range batches {
@@ -130,17 +131,22 @@ func TestManifestAboveTheEntryLimitIsInvalidAndTrimmed(t *testing.T) {
 	}
 	// The batches share their entries, because only the count matters.
 	entries := make([]execution.Entry, 4096)
+	f.batches = batchstore.New(batchstore.Config{
+		PrepareBatch:  func(batch *protocol.Batch) *execution.Batch { return &execution.Batch{Batch: batch, Entries: entries} },
+		PrefetchState: func(*execution.Batch) error { return nil },
+		CheckWritable: f.checkWritable,
+	})
 	var manifest protocol.Manifest
 	for index := range limits.GetMaxEntries()/len(entries) + 1 {
 		hash := protocol.Hash{byte(index), byte(index >> 8), 1}
-		f.batches.addPending(&execution.Batch{Batch: &protocol.Batch{Hash: hash}, Entries: entries})
+		require.NoError(t, f.batches.AddBatch(&protocol.Batch{Hash: hash}))
 		manifest = append(manifest, hash)
 	}
 	if _, err := f.Execute(nil, 1000, manifest); !errors.Is(err, ErrInvalidBlock) {
 		t.Errorf("execution gives error %v, expected ErrInvalidBlock", err)
 	}
 	trimmed := f.TrimManifest(1, manifest)
-	if _, err := f.collectBatches(trimmed, limits); err != nil || len(trimmed) != len(manifest)-1 {
+	if _, err := f.batches.CollectBatches(trimmed, limits); err != nil || len(trimmed) != len(manifest)-1 {
 		t.Errorf("%d batches remain and give error %v, expected %d valid ones", len(trimmed), err, len(manifest)-1)
 	}
 }
@@ -149,11 +155,11 @@ func TestManifestAboveTheEntryLimitIsInvalidAndTrimmed(t *testing.T) {
 func TestEveryBatchOfTheLatestBlocksIsRecent(t *testing.T) {
 	f := newFixture(t, largeLimits)
 	largest := f.commitBatches(f.buildSmallBatches(protocol.HighestBlockBatchCount)...)
-	for range replacedBatchHeights {
+	for range batchstore.ReplacedBatchHeights {
 		f.requireBatch(largest.batches[0])
 		f.commitBatches(f.buildSmallBatches(1)...)
 	}
-	if count := len(f.batches.listBatches()); count != maxRecentBatches {
-		t.Errorf("the table has %d batches, expected %d", count, maxRecentBatches)
+	if count := f.batches.GetStatistics().TrackedCount; count != batchstore.MaxRecentBatches {
+		t.Errorf("the table has %d batches, expected %d", count, batchstore.MaxRecentBatches)
 	}
 }

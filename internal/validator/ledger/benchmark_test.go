@@ -146,12 +146,12 @@ func BenchmarkRound(b *testing.B) {
 			// This bypasses the limits of a block, so that any size can be measured.
 			prepared := make([]*execution.Batch, len(batches))
 			for index, batch := range batches {
-				prepared[index] = f.batches.findBatch(batch.Hash).pending
+				prepared[index] = f.batches.FindPending(batch.Hash)
 			}
 			executed = require.Value(f.executor.Execute(f.getState(), nil, ledgertest.GetTimestamp(f.Head().Header.Height+1), prepared))
 		})
-		watch.measureStep("prepare-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, executed.Manifest)) })
-		watch.measureStep("commit-vote", func() { require.NoError(b, f.SaveVoteRecord(voteRecord, executed.Manifest)) })
+		watch.measureStep("prepare-vote", func() { require.NoError(b, f.Votes.SaveVoteRecord(voteRecord, executed.Manifest)) })
+		watch.measureStep("commit-vote", func() { require.NoError(b, f.Votes.SaveVoteRecord(voteRecord, executed.Manifest)) })
 		committed := make(chan error)
 		watch.measureStep("commit", func() {
 			watch.measureStep("visible", func() {

@@ -29,12 +29,12 @@ func (l *Ledger) checkCheckpointError(err error) error {
 	return err
 }
 
-func (l *Ledger) startCompactor() error {
+func (l *Ledger) startCompactor(maxDelay time.Duration) error {
 	if err := l.checkpoints.PrepareStates(); err != nil {
 		return l.checkCheckpointError(fmt.Errorf("continue the change log: %w", err))
 	}
 	l.backgroundTasks.Go(func() {
-		if err := l.checkpoints.RunCompactor(l.background, l.maxCompactionDelay); l.background.Err() == nil {
+		if err := l.checkpoints.RunCompactor(l.background, maxDelay); l.background.Err() == nil {
 			_ = l.fail(l.checkCheckpointError(err))
 		}
 	})
@@ -58,17 +58,5 @@ func (l *Ledger) waitForStates(logger *slog.Logger) error {
 func (l *Ledger) appendChanges(head *Head, parent *Registry, executed *Execution) {
 	if err := l.checkpoints.AppendBlock(head, parent, executed); err != nil {
 		_ = l.fail(fmt.Errorf("write the changes of block %d: %w", executed.Height, err))
-	}
-}
-
-// runCheckpointScrub is runScrub for the checkpoints.
-func (l *Ledger) runCheckpointScrub() {
-	for {
-		l.checkpoints.Scrub(func(byteCount int) bool {
-			return l.sleep(time.Duration(scrubBlockBytes+byteCount) * time.Second / time.Duration(l.limits.scrubBytesPerSecond))
-		})
-		if !l.sleep(scrubInterval) {
-			return
-		}
 	}
 }

@@ -58,7 +58,7 @@ func encodeVote(number int) []byte {
 func (s *crashScenario) saveVote(f *fixture, batches []*protocol.Batch) {
 	s.retained = append(s.retained, batches)
 	number := len(s.retained) - 1
-	require.NoError(f.T, f.SaveVoteRecord(encodeVote(number), getManifest(batches)))
+	require.NoError(f.T, f.Votes.SaveVoteRecord(encodeVote(number), getManifest(batches)))
 	s.updatePromises(func(p *promises) { p.voteNumber = number })
 }
 
@@ -102,11 +102,11 @@ func runCrashScenario(t *testing.T, takeImages func(*memfs.FS) []*memfs.FS) *cra
 		s.blocks = append(s.blocks, testBlock{f.buildBlock(execution), batches})
 		require.NoError(t, f.Commit(s.blocks[height-1].CertifiedBlock, execution))
 		if height == 5 {
-			require.NoError(t, f.SaveEvidence(7, []byte("proof")))
+			require.NoError(t, f.Evidence.SaveEvidence(7, []byte("proof")))
 			s.updatePromises(func(p *promises) { p.evidenceCount = 1 })
 		}
 		// The waits put restart points and a merge inside the scenario on a loaded machine too.
-		f.indexWriter.Wait()
+		f.indexWriter.waitForWrite()
 		if height == 8 {
 			const balanceFanIn = 4
 			require.WaitUntil(t, "a merge starts", func() bool {
@@ -142,8 +142,8 @@ func (s *crashScenario) checkRecovery(t *testing.T, disk *memfs.FS, expected pro
 		return shown, err
 	}
 	defer f.Close()
-	votes := f.LoadVoteRecord()
-	evidence, err := f.ListEvidence()
+	votes := f.Votes.LoadVoteRecord()
+	evidence, err := f.Evidence.ListEvidence()
 	shown = promises{isInitialized: !votes.IsEmpty, shownHeight: f.Head().Header.Height, evidenceCount: min(len(evidence), expected.evidenceCount)}
 	if votes.Record != nil {
 		if shown.voteNumber = int(binary.BigEndian.Uint16(votes.Record)); !bytes.Equal(votes.Record, encodeVote(shown.voteNumber)) {
@@ -244,7 +244,7 @@ func TestPowerLossAfterFailedSyncKeepsWhatTheRestartShowed(t *testing.T) {
 		acknowledged := promises{isInitialized: true}
 		for index, block := range blocks {
 			execution, err := f.executeBlock(nil, block.batches...)
-			if err != nil || f.SaveVoteRecord(encodeVote(index+1), block.Manifest) != nil {
+			if err != nil || f.Votes.SaveVoteRecord(encodeVote(index+1), block.Manifest) != nil {
 				break
 			}
 			if acknowledged.voteNumber++; f.Commit(block.CertifiedBlock, execution) != nil {
@@ -252,7 +252,7 @@ func TestPowerLossAfterFailedSyncKeepsWhatTheRestartShowed(t *testing.T) {
 			}
 			acknowledged.shownHeight++
 		}
-		if f.indexWriter.Wait(); syncCount.Load() < failingIndex {
+		if f.indexWriter.waitForWrite(); syncCount.Load() < failingIndex {
 			return
 		}
 		disk := f.disk.Kill()
@@ -285,21 +285,21 @@ func TestFullDiskOrFailedSyncIsFatalAndNamesTheCause(t *testing.T) {
 		var committedHeight uint64
 		for _, block := range blocks {
 			execution, err := f.executeBlock(nil, block.batches...)
-			if err != nil || f.SaveVoteRecord([]byte{1}, block.Manifest) != nil || f.Commit(block.CertifiedBlock, execution) != nil {
+			if err != nil || f.Votes.SaveVoteRecord([]byte{1}, block.Manifest) != nil || f.Commit(block.CertifiedBlock, execution) != nil {
 				break
 			}
 			committedHeight++
 		}
-		f.indexWriter.Wait()
+		f.indexWriter.waitForWrite()
 		if operationCount.Load() < failingIndex {
 			return
 		}
 		<-f.Failed()
-		if err := f.SaveVoteRecord([]byte{2}); !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), testDirectory) {
+		if err := f.Votes.SaveVoteRecord([]byte{2}); !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), testDirectory) {
 			t.Fatalf("after operation %d failed, a vote gives error %v, expected the cause and the path", failingIndex, err)
 		}
 		f.reopen()
-		if height := f.Head().Header.Height; height < committedHeight || f.LoadVoteRecord().IsEmpty {
+		if height := f.Head().Header.Height; height < committedHeight || f.Votes.LoadVoteRecord().IsEmpty {
 			t.Fatalf("after operation %d failed, the height is %d, expected at least %d and a vote record", failingIndex, height, committedHeight)
 		}
 		f.catchUp(blocks)
@@ -320,9 +320,9 @@ func TestRoundNeedsFiveSyncs(t *testing.T) {
 		syncCount = 0
 		execution, err := f.executeBlock(nil, f.BuildRandomBatch(10, 4000), f.BuildRandomBatch(1, 0))
 		require.NoError(t, err)
-		require.NoError(t, f.SaveVoteRecord([]byte("prepare"), execution.Manifest))
+		require.NoError(t, f.Votes.SaveVoteRecord([]byte("prepare"), execution.Manifest))
 		require.NoError(t, f.AddBatch(f.BuildRandomBatch(10, 4000)))
-		require.NoError(t, f.SaveVoteRecord([]byte("commit"), execution.Manifest))
+		require.NoError(t, f.Votes.SaveVoteRecord([]byte("commit"), execution.Manifest))
 		require.NoError(t, f.Commit(f.buildBlock(execution), execution))
 	}
 	if syncCount != 5 {

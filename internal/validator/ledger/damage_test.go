@@ -37,22 +37,22 @@ func getFileSize(t *testing.T, disk *memfs.FS, path string) int {
 
 // repairDamage repairs every listed object from blocks, as the node does from its peers.
 func repairDamage(f *fixture, blocks []testBlock) {
-	for damaged := f.ListDamage(); len(damaged) > 0; damaged = f.ListDamage() {
+	for damaged := f.Repairer.ListDamage(); len(damaged) > 0; damaged = f.Repairer.ListDamage() {
 		damage, block := damaged[0], blocks[damaged[0].Height-1]
 		if damage.IsBlock() {
 			// Another validator's certificate has another length.
 			replacement := *block.CertifiedBlock
 			replacement.Certificate.Committee.Votes = make([]protocol.CommitteeSignature, 3)
-			require.NoError(f.T, f.RepairBlock(&replacement))
+			require.NoError(f.T, f.Repairer.RepairBlock(&replacement))
 		} else {
-			require.NoError(f.T, f.RepairBatch(damage.Height, block.batches[slices.Index(block.Manifest, damage.Batch)].Encoded))
+			require.NoError(f.T, f.Repairer.RepairBatch(damage.Height, block.batches[slices.Index(block.Manifest, damage.Batch)].Encoded))
 		}
 	}
 }
 
 func scrubAll(f *fixture) {
 	for height := range f.Head().Header.Height {
-		f.scrubBlock(height + 1)
+		f.blocks.ScrubBlock(height + 1)
 	}
 }
 
@@ -74,8 +74,8 @@ func TestLastRecordTruncatedAtEveryOffsetRecoversUnaided(t *testing.T) {
 		disk := beforeSync.Kill()
 		disk.Damage(segment, func(data []byte) []byte { return data[:length] })
 		recovered := openFixture(t, disk, largeLimits)
-		if recovered.GetStoredHeight() != 1 || len(recovered.ListDamage()) != 0 {
-			t.Fatalf("length %d gives stored height %d and damage %v, expected 1 and none", length, recovered.GetStoredHeight(), recovered.ListDamage())
+		if recovered.GetStoredHeight() != 1 || len(recovered.Repairer.ListDamage()) != 0 {
+			t.Fatalf("length %d gives stored height %d and damage %v, expected 1 and none", length, recovered.GetStoredHeight(), recovered.Repairer.ListDamage())
 		}
 		recovered.catchUp(blocks)
 		recovered.reopen()
@@ -174,14 +174,14 @@ func TestEachRepairIsDurable(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	blocks := f.commitRandomBlocks(3)
 	f.reopen()
-	record, err := f.readBlockRecord(1)
+	record, err := f.blocks.ReadRecord(1)
 	require.NoError(t, err)
 	row, err := f.index.ReadBlockRow(1)
 	require.NoError(t, err)
-	for _, address := range []store.Address{record.batchAddresses[0], row.Address} {
+	for _, address := range []store.Address{record.BatchAddresses[0], row.Address} {
 		flipByte(f.disk, f.disk.ListFiles(blocksPrefix)[0], int(uint32(address))+store.RecordHeaderBytes)
 		scrubAll(f)
-		if damaged := f.ListDamage(); len(damaged) != 1 || damaged[0].Height != 1 || damaged[0].IsBlock() != (address == row.Address) {
+		if damaged := f.Repairer.ListDamage(); len(damaged) != 1 || damaged[0].Height != 1 || damaged[0].IsBlock() != (address == row.Address) {
 			t.Fatalf("damage is %v, expected the object at %s", damaged, address)
 		}
 		repairDamage(f, blocks)
@@ -197,11 +197,11 @@ func TestRepairRefusesOtherContent(t *testing.T) {
 	otherHeader.Header.Period++
 	otherManifest.Manifest = blocks[1].Manifest
 	for _, block := range []*protocol.CertifiedBlock{&otherHeader, &otherManifest} {
-		if err := f.RepairBlock(block); !errors.Is(err, ErrInvalidBlock) {
+		if err := f.Repairer.RepairBlock(block); !errors.Is(err, ErrInvalidBlock) {
 			t.Errorf("RepairBlock gives %v, expected ErrInvalidBlock", err)
 		}
 	}
-	if err := f.RepairBatch(1, blocks[1].batches[0].Encoded); !errors.Is(err, ErrNotFound) {
+	if err := f.Repairer.RepairBatch(1, blocks[1].batches[0].Encoded); !errors.Is(err, ErrNotFound) {
 		t.Errorf("RepairBatch gives %v, expected ErrNotFound", err)
 	}
 	require.NoError(t, errors.Join(checkBlocks(f, blocks), f.Err()))
@@ -216,8 +216,8 @@ func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 	if height := f.Head().Header.Height; height != 12 {
 		t.Fatalf("height is %d, expected 12, because block 1 is below the checkpoint", height)
 	}
-	require.WaitUntil(t, "the scrub finds damage", func() bool { return len(f.DamageFound()) > 0 })
-	if damaged := f.ListDamage(); !slices.Equal(damaged, []Damage{{Height: 1, Batch: blocks[0].Manifest[0]}}) {
+	require.WaitUntil(t, "the scrub finds damage", func() bool { return len(f.Repairer.DamageFound()) > 0 })
+	if damaged := f.Repairer.ListDamage(); !slices.Equal(damaged, []Damage{{Height: 1, Batch: blocks[0].Manifest[0]}}) {
 		t.Fatalf("damage is %v, expected the first batch", damaged)
 	}
 }
@@ -283,7 +283,7 @@ func TestDamagedVoteRecordGivesTheEmptyStateAndNeverAnOlderVote(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeLimits)
 	for number := 1; number <= 3; number++ {
-		require.NoError(t, f.SaveVoteRecord(encodeVote(number)))
+		require.NoError(t, f.Votes.SaveVoteRecord(encodeVote(number)))
 	}
 	emptyCount := 0
 	for _, path := range f.disk.ListFiles(testDirectory + "/" + votesName) {
@@ -295,11 +295,11 @@ func TestDamagedVoteRecordGivesTheEmptyStateAndNeverAnOlderVote(t *testing.T) {
 				disk.Damage(path, func(data []byte) []byte { return data[:offset] })
 			}
 			recovered := openFixture(t, disk, largeLimits)
-			state := recovered.LoadVoteRecord()
+			state := recovered.Votes.LoadVoteRecord()
 			if state.IsEmpty {
 				emptyCount++
 				recovered.reopen()
-				state = recovered.LoadVoteRecord()
+				state = recovered.Votes.LoadVoteRecord()
 			}
 			if state.IsEmpty != (state.Record == nil) || !state.IsEmpty && !bytes.Equal(state.Record, encodeVote(3)) {
 				t.Fatalf("damage at offset %d of %s gives %+v", offset, path, state)
@@ -316,13 +316,13 @@ func TestDamagedRetainedBatchDoesNotBlockLaterVotes(t *testing.T) {
 	f := newFixture(t, largeLimits)
 	batch := f.BuildRandomBatch(3, 0)
 	require.NoError(t, f.AddBatch(batch))
-	require.NoError(t, f.SaveVoteRecord([]byte{1}, protocol.Manifest{batch.Hash}))
+	require.NoError(t, f.Votes.SaveVoteRecord([]byte{1}, protocol.Manifest{batch.Hash}))
 	flipByte(f.disk, f.disk.ListFiles(blocksPrefix)[0], 100)
 	f.reopen()
 	if f.HasBatch(batch.Hash) {
 		t.Fatal("the damaged batch is held")
 	}
-	require.NoError(t, f.SaveVoteRecord([]byte{2}, protocol.Manifest{batch.Hash}))
+	require.NoError(t, f.Votes.SaveVoteRecord([]byte{2}, protocol.Manifest{batch.Hash}))
 	require.NoError(t, checkBlocks(f, []testBlock{f.commitBatches(batch)}))
 }
 
@@ -368,13 +368,18 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 }
 
 func TestOnlyInitGivesADirectoryThatIsNotEmpty(t *testing.T) {
-	if newFixture(t, smallLimits).LoadVoteRecord().IsEmpty {
+	if newFixture(t, smallLimits).Votes.LoadVoteRecord().IsEmpty {
 		t.Error("an initialized directory is in the empty state")
 	}
 	f := openFixture(t, memfs.New(), smallLimits)
 	f.commitRandomBlocks(1)
 	f.reopen()
-	if !f.LoadVoteRecord().IsEmpty {
+	if !f.Votes.LoadVoteRecord().IsEmpty {
 		t.Error("a restart ended the empty state")
 	}
+}
+
+func isDamageError(err error) bool {
+	_, isDamage := errors.AsType[*DamageError](err)
+	return isDamage
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -21,7 +22,7 @@ func (l *Ledger) IsReplayDeferred() bool { return l.isReplayDeferred }
 func (l *Ledger) shouldDeferReplay(isRebuild bool, deferredReplayBlocks uint64) bool {
 	height := l.head.Header.Height
 	isLong := isRebuild && l.unapplied.getLastHeight() >= height+min(height, maxCertifiedLagBlocks)+deferredReplayBlocks
-	return deferredReplayBlocks > 0 && (isLong || height < l.getFloor())
+	return deferredReplayBlocks > 0 && (isLong || height < l.floor.getHeight())
 }
 
 // ReplayHistory executes the blocks from the head to the floor from their segments, which writes their checkpoints again. It keeps
@@ -30,11 +31,11 @@ func (l *Ledger) ReplayHistory(ctx context.Context, verifyCertificate history.Ce
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
 	progress := l.startRebuildLog(logger)
-	for height := l.head.Header.Height + 1; height <= l.getFloor(); height++ {
+	for height := l.head.Header.Height + 1; height <= l.floor.getHeight(); height++ {
 		if err := errors.Join(ctx.Err(), l.replayArchivedBlock(ctx, height, verifyCertificate)); err != nil {
 			return fmt.Errorf("replay block %d: %w", height, err)
 		}
-		if height == l.getFloor() {
+		if height == l.floor.getHeight() {
 			l.startRestartPoint(0)
 		}
 		if err := l.releaseReplayedData(); err != nil {
@@ -42,15 +43,15 @@ func (l *Ledger) ReplayHistory(ctx context.Context, verifyCertificate history.Ce
 		}
 		progress.logProgress()
 	}
-	l.indexWriter.Wait()
+	l.indexWriter.waitForWrite()
 	return l.Err()
 }
 
 func (l *Ledger) replayArchivedBlock(ctx context.Context, height uint64, verifyCertificate history.CertificateVerifier) error {
-	block, err := l.archiver.history.ReadUncheckedBlock(ctx, height)
+	block, err := l.Archiver.history.ReadUncheckedBlock(ctx, height)
 	if err != nil {
 		var localErr error
-		if block, localErr = l.archiver.local.ReadUncheckedBlock(ctx, height); localErr != nil {
+		if block, localErr = l.Archiver.local.ReadUncheckedBlock(ctx, height); localErr != nil {
 			return err
 		}
 	}
@@ -65,16 +66,16 @@ func (l *Ledger) replayArchivedBlock(ctx context.Context, height uint64, verifyC
 		}
 		batches[index] = l.prepareBatch(batch)
 	}
-	return l.replayBlock(&blockRecord{CertifiedBlock: *block.CertifiedBlock, batchAddresses: listRelativeAddresses(uint16(len(batches)))}, 0, batches)
+	return l.replayBlock(&blocklog.Record{CertifiedBlock: *block.CertifiedBlock, BatchAddresses: blocklog.ListRelativeAddresses(uint16(len(batches)))}, 0, batches)
 }
 
 // releaseReplayedData keeps the disk from filling with what the archive has.
 func (l *Ledger) releaseReplayedData() error {
-	if l.view != l.flushedView {
+	if l.view != l.indexWriter.flushedView {
 		return nil
 	}
-	l.indexWriter.Wait()
-	if err := l.releaseRows(); err != nil || !l.head.Header.Version.Rules().CommitsState {
+	l.indexWriter.waitForWrite()
+	if err := l.Archiver.releaseRows(); err != nil || !l.head.Header.Version.Rules().CommitsState {
 		return err
 	}
 	return l.checkpoints.ReleaseChanges(l.head.Header.Height)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -9,12 +10,12 @@ import (
 // head's execution or descends from the head; otherwise the error is ErrStaleExecution. The other errors
 // are *MissingBatchesError, ErrInvalidBlock, protocol.ErrUnsupportedVersion and storage failures.
 func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest protocol.Manifest) (*Execution, error) {
-	batches, err := l.collectBatches(manifest, l.getChildLimits(parent))
+	batches, err := l.batches.CollectBatches(manifest, l.getChildLimits(parent))
 	if err != nil {
 		return nil, err
 	}
-	executed, _, err := readExactly(l, func(state *headState) (*Execution, error) {
-		return l.executor.Execute(state, parent, timestamp, batches)
+	executed, _, err := readExactly(l.headTracker, func(view *index.View, head *Head) (*Execution, error) {
+		return l.executor.Execute(l.newState(view, head), parent, timestamp, batches)
 	})
 	return executed, err
 }
@@ -39,7 +40,9 @@ func (l *Ledger) GetAllowances() *Allowances {
 	if cached := l.allowances.Load(); cached != nil && cached.Head == l.Head() {
 		return cached
 	}
-	loaded, _, err := readExactly(l, func(state *headState) (*Allowances, error) { return l.executor.ReadAllowances(state) })
+	loaded, _, err := readExactly(l.headTracker, func(view *index.View, head *Head) (*Allowances, error) {
+		return l.executor.ReadAllowances(l.newState(view, head))
+	})
 	if err != nil {
 		return new(Allowances)
 	}
@@ -60,8 +63,10 @@ func (l *Ledger) getChildLimits(parent *Execution) protocol.BlockLimits {
 	return parent.Registry.GetBlockLimits(l.genesis.Parameters.GetEpoch(parent.Height + 1))
 }
 
-// GetReturnedAmount returns the sum of the settled returns of the transfer at position, and the head at which it read.
-func (l *Ledger) GetReturnedAmount(position protocol.Position) (protocol.Amount, *Head, error) {
-	stored, head, err := l.findBalance(execution.GetReturnCounter(position))
-	return stored.Amount, head, err
+// GetAgentTotal returns how much of its daily limit the settlement agent of currency has used for kind, on the head's UTC day.
+func (l *Ledger) GetAgentTotal(kind protocol.TransferKind, currency protocol.Currency) (protocol.Amount, error) {
+	total, _, err := readExactly(l.headTracker, func(view *index.View, head *Head) (protocol.Amount, error) {
+		return execution.ReadAgentTotal(l.newState(view, head), kind, currency)
+	})
+	return total, err
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -146,22 +147,22 @@ func TestDroppedBatchReleasesItsSpaceUnlessRetainedOrCertified(t *testing.T) {
 	}
 	execution, err := f.executeBlock(nil, batch)
 	require.NoError(t, err)
-	require.NoError(t, f.SaveVoteRecord([]byte{1}, execution.Manifest))
+	require.NoError(t, f.Votes.SaveVoteRecord([]byte{1}, execution.Manifest))
 	if f.DropBatch(batch.Hash); !f.HasBatch(batch.Hash) || !isOnDisk() {
 		t.Fatal("a retained batch was dropped")
 	}
-	if require.NoError(t, f.SaveVoteRecord([]byte{2})); f.HasBatch(batch.Hash) || isOnDisk() {
+	if require.NoError(t, f.Votes.SaveVoteRecord([]byte{2})); f.HasBatch(batch.Hash) || isOnDisk() {
 		t.Fatal("the batch was not dropped after the vote record released it")
 	}
 	block := testBlock{f.buildBlock(execution), []*protocol.Batch{batch}}
 	require.NoError(t, f.Commit(block.CertifiedBlock, execution))
-	require.NoError(t, f.SaveVoteRecord([]byte{3}, execution.Manifest))
+	require.NoError(t, f.Votes.SaveVoteRecord([]byte{3}, execution.Manifest))
 	// After a restart, a retained batch of an old block is pending again, at the address that the block uses.
 	f.CommitUntil(2 * recentBlocksAtOpen)
 	f.limits = smallLimits
 	f.reopen()
 	f.reopen()
-	require.NoError(t, f.SaveVoteRecord([]byte{4}))
+	require.NoError(t, f.Votes.SaveVoteRecord([]byte{4}))
 	if len(f.ListPendingBatches()) != 1 {
 		t.Fatal("the retained batch is not pending")
 	}
@@ -185,7 +186,7 @@ func TestReadsDuringCommitsAreConsistentAtOneHeight(t *testing.T) {
 				}
 				account, head, accountErr := f.GetAccount(ledgertest.NewAccount(firm, 0))
 				statement, statementErr := f.ReadStatement(StatementQuery{Account: account.ID, ToHeight: head.Header.Height})
-				page, pageErr := f.ReadFeed(firm, cursor, MaxPageMovements)
+				page, pageErr := f.ReadFeed(firm, cursor, query.MaxPageMovements)
 				balance := expected.getBalanceBefore(account.ID, head.Header.Height+1)
 				if err := errors.Join(accountErr, statementErr, pageErr); err != nil || account.Balance != balance || statement.ClosingBalance != balance {
 					t.Errorf("balance at height %d is %d with error %v, expected %d", head.Header.Height, account.Balance, err, balance)
@@ -211,9 +212,9 @@ func TestReadsDuringCommitsAreConsistentAtOneHeight(t *testing.T) {
 
 func TestEvidenceKeepsTheFirstRecordOfEachKey(t *testing.T) {
 	f := newFixture(t, smallLimits)
-	require.NoError(t, errors.Join(f.SaveEvidence(2, []byte("b")), f.SaveEvidence(1, []byte("a")), f.SaveEvidence(2, []byte("c"))))
+	require.NoError(t, errors.Join(f.Evidence.SaveEvidence(2, []byte("b")), f.Evidence.SaveEvidence(1, []byte("a")), f.Evidence.SaveEvidence(2, []byte("c"))))
 	f.reopen()
-	if records, err := f.ListEvidence(); err != nil || string(bytes.Join(records, nil)) != "ab" {
+	if records, err := f.Evidence.ListEvidence(); err != nil || string(bytes.Join(records, nil)) != "ab" {
 		t.Fatalf("records are %q with error %v, expected a and b", records, err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
@@ -17,7 +18,7 @@ import (
 func FuzzStoredFormats(f *testing.F) {
 	formats := []func() codec.Message{
 		func() codec.Message { return new(restartPoint) },
-		func() codec.Message { return new(blockRecord) },
+		func() codec.Message { return new(blocklog.Record) },
 		func() codec.Message { return new(index.Files) },
 		func() codec.Message { return new(voteFile) },
 		func() codec.Message { return new(execution.EntryRow) },
@@ -31,7 +32,7 @@ func FuzzStoredFormats(f *testing.F) {
 	}
 	ledger := newFixture(f, smallLimits)
 	ledger.CommitTransactions(ledger.BuildGovernance(ledgertest.BuildAdjustment(protocol.ActionSetCreditLimit, ledgertest.NewAccount(1, 0), 5)))
-	record, err := ledger.readBlockRecord(1)
+	record, err := ledger.blocks.ReadRecord(1)
 	require.NoError(f, err)
 	f.Add(uint8(0), codec.Encode(&restartPoint{registry: ledger.Head().Registry}))
 	f.Add(uint8(1), codec.Encode(record))

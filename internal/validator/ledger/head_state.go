@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"errors"
-
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -15,22 +12,11 @@ type headState struct {
 	head   *Head
 }
 
-func (l *Ledger) getState() *headState {
-	l.headMutex.Lock()
-	defer l.headMutex.Unlock()
-	return &headState{View: l.view, ledger: l, head: l.head}
+func (l *Ledger) newState(view *index.View, head *Head) *headState {
+	return &headState{View: view, ledger: l, head: head}
 }
 
-// readExactly returns the result of read at the head. It repeats a call that later commits may have affected.
-func readExactly[Result any](l *Ledger, read func(*headState) (Result, error)) (Result, *Head, error) {
-	for {
-		state := l.getState()
-		result, err := read(state)
-		if state.IsExact() && (!errors.Is(err, ErrStaleExecution) || l.Head() == state.head) {
-			return result, state.head, err
-		}
-	}
-}
+func (l *Ledger) getState() *headState { return l.newState(l.getView()) }
 
 func (s *headState) GetHead() *Head { return s.head }
 
@@ -54,8 +40,4 @@ func (s *headState) GetHistory() (protocol.HistoryFrontier, error) {
 func (s *headState) GetCheckpointHash(height uint64, parent *Registry) (protocol.Hash, error) {
 	hash, err := s.ledger.checkpoints.GetCheckpointHash(s.ledger.background, height, parent.Schedule)
 	return hash, s.ledger.checkCheckpointError(err)
-}
-
-func (l *Ledger) findBalance(account protocol.AccountID) (execution.StoredBalance, *Head, error) {
-	return readExactly(l, func(state *headState) (execution.StoredBalance, error) { return state.FindBalance(account) })
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
@@ -28,14 +29,14 @@ type HistoryPeers interface {
 }
 
 // readLoggedBlock returns a block and its batches from the log, without its rows.
-func (l *Ledger) readLoggedBlock(height uint64) (*history.Block, *blockRecord, error) {
-	record, err := l.readBlockRecord(height)
+func (a *Archiver) readLoggedBlock(height uint64) (*history.Block, *blocklog.Record, error) {
+	record, err := a.blocks.ReadRecord(height)
 	if err != nil {
 		return nil, nil, err
 	}
 	block := &history.Block{CertifiedBlock: &record.CertifiedBlock, Batches: make([][]byte, len(record.Manifest))}
 	for index, hash := range record.Manifest {
-		if block.Batches[index], err = l.readBatchAt(height, hash, record.batchAddresses[index]); err != nil {
+		if block.Batches[index], err = a.blocks.ReadBatchAt(height, hash, record.BatchAddresses[index]); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -43,16 +44,16 @@ func (l *Ledger) readLoggedBlock(height uint64) (*history.Block, *blockRecord, e
 }
 
 // readLocalBlock is a history.Source for the blocks above the floor.
-func (l *Ledger) readLocalBlock(_ context.Context, height uint64) (*history.Block, error) {
-	block, record, err := l.readLoggedBlock(height)
+func (a *Archiver) readLocalBlock(_ context.Context, height uint64) (*history.Block, error) {
+	block, record, err := a.readLoggedBlock(height)
 	if err != nil {
 		return nil, err
 	}
-	blockRow, err := l.index.ReadBlockRow(height)
+	blockRow, err := a.index.ReadBlockRow(height)
 	if err != nil {
 		return nil, err
 	}
-	stored, err := l.index.ReadEntryRows(blockRow.FirstRow, blockRow.EndRow)
+	stored, err := a.index.ReadEntryRows(blockRow.FirstRow, blockRow.EndRow)
 	if err != nil {
 		return nil, err
 	}
@@ -64,24 +65,24 @@ func (l *Ledger) readLocalBlock(_ context.Context, height uint64) (*history.Bloc
 		var content []byte
 		if row.Content.Length > 0 {
 			// Rows are in the order of their batches.
-			address := record.resolveAddress(row.Content) - store.RecordHeaderBytes
-			for batchIndex < len(block.Batches) && address-record.batchAddresses[batchIndex] >= store.Address(len(block.Batches[batchIndex])) {
+			address := record.ResolveAddress(row.Content) - store.RecordHeaderBytes
+			for batchIndex < len(block.Batches) && address-record.BatchAddresses[batchIndex] >= store.Address(len(block.Batches[batchIndex])) {
 				batchIndex++
 			}
 			if batchIndex == len(block.Batches) {
-				return nil, l.ReportDivergence(fmt.Errorf("a row of block %d refers to none of its batches", height))
+				return nil, a.lifecycle.ReportDivergence(fmt.Errorf("a row of block %d refers to none of its batches", height))
 			}
-			row.BatchIndex, row.Content.Address = uint16(batchIndex), address-record.batchAddresses[batchIndex]
+			row.BatchIndex, row.Content.Address = uint16(batchIndex), address-record.BatchAddresses[batchIndex]
 			content = block.Batches[batchIndex][row.Content.Address:]
 		}
 		if err := completeRow(row, content[:min(len(content), int(row.Content.Length))]); err != nil {
-			return nil, l.ReportDivergence(fmt.Errorf("a row of block %d: %w", height, err))
+			return nil, a.lifecycle.ReportDivergence(fmt.Errorf("a row of block %d: %w", height, err))
 		}
 	}
-	if rowsHash := index.HashRows(l.network, block.Rows); blockRow.RowsHash == (protocol.Hash{}) {
-		return block, l.saveRowsHash(height, rowsHash)
+	if rowsHash := index.HashRows(a.network, block.Rows); blockRow.RowsHash == (protocol.Hash{}) {
+		return block, a.saveRowsHash(height, rowsHash)
 	} else if rowsHash != blockRow.RowsHash {
-		return nil, l.ReportDivergence(fmt.Errorf("the rows of block %d", height))
+		return nil, a.lifecycle.ReportDivergence(fmt.Errorf("the rows of block %d", height))
 	}
 	return block, nil
 }
@@ -95,7 +96,7 @@ func completeRow(row *execution.Row, content []byte) (err error) {
 		row.IsProposal = operation.Kind == protocol.OperationGovernance
 	case row.IsPayment():
 		var transfer protocol.Transfer
-		err = codec.Decode(content, getTransferMessage(&row.EntryRow, &transfer))
+		err = codec.Decode(content, row.GetTransferMessage(&transfer))
 		row.Accounts = [2]protocol.AccountID{transfer.Debit, transfer.Credit}
 	default:
 		account, _ := row.GetAdjustment()
@@ -105,66 +106,23 @@ func completeRow(row *execution.Row, content []byte) (err error) {
 }
 
 // saveRowsHash completes the row of a block that an earlier storage version applied.
-func (l *Ledger) saveRowsHash(height uint64, rowsHash protocol.Hash) error {
-	l.commitMutex.Lock()
-	row, err := l.index.ReadBlockRow(height)
+func (a *Archiver) saveRowsHash(height uint64, rowsHash protocol.Hash) error {
+	a.commitMutex.Lock()
+	row, err := a.index.ReadBlockRow(height)
 	if err == nil {
 		row.RowsHash = rowsHash
-		err = l.index.WriteBlockRow(height, row)
+		err = a.index.WriteBlockRow(height, row)
 	}
-	l.commitMutex.Unlock()
+	a.commitMutex.Unlock()
 	if err != nil {
-		return l.fail(fmt.Errorf("complete the row of block %d: %w", height, err))
+		return a.lifecycle.fail(fmt.Errorf("complete the row of block %d: %w", height, err))
 	}
 	return nil
 }
 
-// encodedRows are the parts of one block's rows.
-type encodedRows struct {
-	height uint64
-	parts  [][]byte
-}
-
-// ReadRowPart returns a part of the rows of the block at height, for a peer that builds a history segment.
-func (l *Ledger) ReadRowPart(height, partIndex uint64) ([]byte, error) {
-	rows := l.archiver.servedRows.Load()
-	if rows == nil || rows.height != height {
-		executed, err := readHistory(l, func(r *historyReader) ([]execution.Row, error) { return r.readPortableRows(height) })
-		if err != nil {
-			return nil, err
-		}
-		rows = &encodedRows{height: height, parts: history.EncodeRowParts(l.network, executed)}
-		l.archiver.servedRows.Store(rows)
-	}
-	if partIndex >= uint64(len(rows.parts)) {
-		return nil, fmt.Errorf("part %d of the rows of block %d: %w", partIndex, height, ErrNotFound)
-	}
-	return rows.parts[partIndex], nil
-}
-
-func (r *historyReader) readPortableRows(height uint64) ([]execution.Row, error) {
-	if height == 0 || height > r.Height {
-		return nil, fmt.Errorf("block %d: %w", height, ErrNotFound)
-	}
-	if height > r.floorHeight {
-		block, err := r.ledger.readLocalBlock(r.ledger.background, height)
-		if err != nil {
-			return nil, err
-		}
-		return block.Rows, nil
-	}
-	row, err := r.readBlockRow(height)
-	if err != nil {
-		return nil, err
-	}
-	return readSegments(r.ledger, func(ctx context.Context, segments *history.History) ([]execution.Row, error) {
-		return segments.ReadRows(ctx, height, 0, int(row.EndRow-row.FirstRow), history.SequentialAccess)
-	})
-}
-
 // repairSource gives the blocks of one segment up to the floor: those that are intact in stored, and the others from peers.
 type repairSource struct {
-	*Ledger
+	*Archiver
 	peers  HistoryPeers
 	stored []*history.History
 	// fetches are the downloads that were started ahead, by height.
@@ -178,7 +136,7 @@ func (s *repairSource) readBlock(ctx context.Context, height uint64) (*history.B
 			return block, nil
 		}
 	}
-	interval := s.genesis.Parameters.GetCheckpointInterval()
+	interval := s.segmentBlocks
 	for next := height; next < height+peerLookaheadBlocks && (next-1)/interval == (height-1)/interval; next++ {
 		if s.fetches[next] == nil {
 			var block *history.Block

@@ -50,12 +50,12 @@ func addGeneratedIDs(b *testing.B, l *Ledger, count uint64) {
 	}
 	extended.RowCount += count
 	// A start reads the last entry row.
-	entries := store.Table{File: require.Value(vfs.OS{}.Open(l.getIndexPath("entries"))), RowBytes: 64}
+	entries := store.Table{File: require.Value(vfs.OS{}.Open(l.directory.getIndexPath("entries"))), RowBytes: 64}
 	require.NoError(b, errors.Join(entries.Write(extended.RowCount-1, make([]byte, entries.RowBytes)), entries.File.Close()))
 	l.view = &extended
 	for range 2 {
 		l.startRestartPoint(l.mark.address)
-		l.indexWriter.Wait()
+		l.indexWriter.waitForWrite()
 		require.NoError(b, errors.Join(l.Err(), l.index.MergeIDs(b.Context())))
 	}
 }

@@ -83,7 +83,7 @@ func (s *storedDirectory) openAndCompare(t *testing.T, disk *memfs.FS, occasion 
 	if actual := describeStoredData(t, l); actual != s.description || strings.Contains(buffer.String(), "damaged") {
 		t.Fatalf("%s: the log is %q, expected no damage; the ledger has:\n%s\nexpected:\n%s", occasion, &buffer, actual, s.description)
 	}
-	l.indexWriter.Wait()
+	l.indexWriter.waitForWrite()
 	require.NoError(t, l.Close())
 	if !isRefusedByVersion1(disk.Crash(nil)) {
 		t.Fatalf("%s: a release of storage version 1 accepts the migrated directory", occasion)

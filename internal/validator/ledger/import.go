@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
@@ -38,7 +39,7 @@ func importWithLimits(ctx context.Context, fileSystem vfs.FS, path string, genes
 	if err != nil {
 		return err
 	}
-	l.indexWriter.Wait()
+	l.indexWriter.waitForWrite()
 	return errors.Join(l.Err(), l.Close())
 }
 
@@ -69,7 +70,7 @@ func (l *Ledger) importCheckpoints(options Options, scanStart store.Address, orp
 }
 
 func (m *importer) StartImport(checkpointHeight uint64) {
-	m.indexWriter.Wait()
+	m.indexWriter.waitForWrite()
 	m.progress.logImportStart(checkpointHeight)
 }
 
@@ -84,12 +85,12 @@ func (m *importer) CheckSummary(summary *statesync.Summary) error {
 }
 
 // findStoredBlock returns the log's record of a certified block, or nil.
-func (m *importer) findStoredBlock(height uint64, hash protocol.Hash) (*blockRecord, store.Address, error) {
+func (m *importer) findStoredBlock(height uint64, hash protocol.Hash) (*blocklog.Record, store.Address, error) {
 	address := m.unapplied.getAddress(height)
 	if address == 0 {
 		return nil, 0, nil
 	}
-	record, err := m.readBlockRecordAt(height, address)
+	record, err := m.blocks.ReadRecordAt(height, address)
 	if err != nil {
 		return nil, 0, ignoreDamage(err)
 	}
@@ -97,7 +98,7 @@ func (m *importer) findStoredBlock(height uint64, hash protocol.Hash) (*blockRec
 		return nil, 0, fmt.Errorf("the log has block %s, but the certified checkpoint has block %s", storedHash, hash)
 	}
 	m.orphans.removeBatches(record)
-	m.scanStart, m.highestBatchAddress = max(m.scanStart, address), slices.Max(append([]store.Address{m.highestBatchAddress}, record.batchAddresses...))
+	m.scanStart, m.highestBatchAddress = max(m.scanStart, address), slices.Max(append([]store.Address{m.highestBatchAddress}, record.BatchAddresses...))
 	return record, address, nil
 }
 
@@ -129,7 +130,7 @@ func (m *importer) IndexKeys(ctx context.Context, endRow uint64) error {
 		return m.Err()
 	}
 	m.indexedKeyCount = endRow
-	m.indexWriter.Wait()
+	m.indexWriter.waitForWrite()
 	return m.index.IndexKeys(ctx, endRow)
 }
 
@@ -139,14 +140,14 @@ func (m *importer) AddRecord(record *statesync.Record, executed *Execution) erro
 		return err
 	}
 	if stored == nil {
-		m.missing.addHeight(record.Height)
-		stored = &blockRecord{batchAddresses: listRelativeAddresses(record.BatchCount)}
+		m.blocks.Missing.AddHeight(record.Height)
+		stored = &blocklog.Record{BatchAddresses: blocklog.ListRelativeAddresses(record.BatchCount)}
 	}
-	view, err := m.view.AddBlock(index.BlockRow{Hash: record.Hash, Address: address, NextSnapshotEpoch: m.nextSnapshotEpoch}, stored.batchAddresses, executed)
+	view, err := m.view.AddBlock(index.BlockRow{Hash: record.Hash, Address: address, NextSnapshotEpoch: m.nextSnapshotEpoch}, stored.BatchAddresses, executed)
 	if err != nil {
 		return err
 	}
-	if m.view = view; view.RowCount-m.flushedView.RowCount >= importRowFactor*m.limits.flushRows {
+	if m.view = view; view.RowCount-m.indexWriter.flushedView.RowCount >= importRowFactor*m.limits.flushRows {
 		m.startFlush()
 	}
 	return m.Err()
@@ -154,7 +155,7 @@ func (m *importer) AddRecord(record *statesync.Record, executed *Execution) erro
 
 func (m *importer) startFlush() {
 	view := m.view
-	m.startIndexWrite(func() error { return view.Flush(m.background) })
+	m.indexWriter.startWrite(m.view, func() error { return view.Flush(m.background) })
 	m.hasUnlistedRuns = true
 }
 
@@ -174,19 +175,19 @@ func (m *importer) AddBalances(balances []statesync.Balance) error {
 
 // startBalanceWrite adds a run that is newer than those of all added blocks.
 func (m *importer) startBalanceWrite() {
-	if m.flushedView != m.view {
+	if m.indexWriter.flushedView != m.view {
 		m.startFlush()
 	}
 	balances := m.balances
 	m.balances = nil
-	m.startIndexWrite(func() error { return m.index.AddBalances(balances) })
+	m.indexWriter.startWrite(m.view, func() error { return m.index.AddBalances(balances) })
 }
 
 func (m *importer) SetHead(header *protocol.Header, newRegistry *Registry, mustPersist bool) error {
 	if len(m.balances) > 0 {
 		m.startBalanceWrite()
 	}
-	if err := m.raiseFloor(m.summaryHeight); err != nil {
+	if err := m.floor.raiseFloor(m.summaryHeight); err != nil {
 		return err
 	}
 	m.head = &Head{Header: *header, Hash: header.Hash(m.network), Registry: cmp.Or(newRegistry, m.head.Registry)}

@@ -15,6 +15,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
@@ -134,9 +135,9 @@ func (h *variedHistory) importCheckpoint(target *fixture) {
 
 // restoreBlocks restores every missing block, as the node does from its peers.
 func (f *fixture) restoreBlocks(blocks []testBlock) {
-	for heights := require.Value(f.TakeMissingBlocks(5)); heights != nil; heights = require.Value(f.TakeMissingBlocks(5)) {
+	for heights := require.Value(f.Repairer.TakeMissingBlocks(5)); heights != nil; heights = require.Value(f.Repairer.TakeMissingBlocks(5)) {
 		for _, height := range heights {
-			require.NoError(f.T, f.RestoreBlock(blocks[height-1].CertifiedBlock, blocks[height-1].batches))
+			require.NoError(f.T, f.Repairer.RestoreBlock(blocks[height-1].CertifiedBlock, blocks[height-1].batches))
 		}
 	}
 }
@@ -152,15 +153,15 @@ func describeAnswers(t *testing.T, f *fixture) string {
 		fmt.Fprintln(&text, "snapshot", require.Value(f.GetSnapshot(epoch)).Hash(f.network))
 	}
 	for firm := range protocol.FirmID(ledgertest.FirmCount) {
-		movements := require.Value(f.ReadFeed(firm, 0, MaxPageMovements)).Movements
-		statement := require.Value(f.ReadStatement(StatementQuery{Account: ledgertest.NewAccount(firm, 0), FromHeight: 5, ToHeight: head.Header.Height, Limit: MaxPageMovements}))
+		movements := require.Value(f.ReadFeed(firm, 0, query.MaxPageMovements)).Movements
+		statement := require.Value(f.ReadStatement(StatementQuery{Account: ledgertest.NewAccount(firm, 0), FromHeight: 5, ToHeight: head.Header.Height, Limit: query.MaxPageMovements}))
 		for _, movement := range append(movements, statement.Movements...) {
 			fmt.Fprintln(&text, "movement", movement.Cursor, movement.Position, movement.Timestamp, movement.Account, movement.Amount, movement.Balance)
 		}
 		fmt.Fprintln(&text, "statement", statement.OpeningBalance, statement.ClosingBalance)
 	}
 	for page := (&EntryPage{HasMore: true}); page.HasMore; {
-		page = require.Value(f.ListProposals(page.Next, MaxPageMovements))
+		page = require.Value(f.ListProposals(page.Next, query.MaxPageMovements))
 		fmt.Fprintln(&text, "proposals", len(page.Entries), page.Next)
 	}
 	returned, _, err := f.GetReturnedAmount(protocol.Position{Height: 1})
@@ -182,8 +183,8 @@ func (h *variedHistory) requireSameLedger(t *testing.T, f *fixture, expected, oc
 		}
 		t.Fatalf("%s: %d answers, expected %d", occasion, len(actualLines), len(expectedLines))
 	}
-	require.NoError(t, f.checkStoredState(changelog.Checkpoint{}, f.checkpoints.FindCertifiedCheckpoint(f.Head()), 0))
-	require.NoError(t, f.checkStoredBalances(new(protocol.AccountID), 0))
+	require.NoError(t, f.newStateChecker().checkStoredState(changelog.Checkpoint{}, f.checkpoints.FindCertifiedCheckpoint(f.Head()), 0))
+	require.NoError(t, f.newStateChecker().checkStoredBalances(new(protocol.AccountID), 0))
 }
 
 func TestImportFromEveryHeightGivesTheExecutedLedger(t *testing.T) {
@@ -199,7 +200,7 @@ func TestImportFromEveryHeightGivesTheExecutedLedger(t *testing.T) {
 		if h.importCheckpoint(f); f.Head().Header.Height != 36 {
 			t.Fatalf("from height %d the head is %d, expected 36", height, f.Head().Header.Height)
 		}
-		if missing := f.GetMissingRange(); missing != (HeightRange{First: uint64(height) + 1, Last: 36}) {
+		if missing := f.Repairer.GetMissingRange(); missing != (HeightRange{First: uint64(height) + 1, Last: 36}) {
 			t.Fatalf("from height %d the missing range is %v", height, missing)
 		}
 		h.requireSameLedger(t, f, expected, fmt.Sprint("from height ", height))
@@ -225,7 +226,7 @@ func TestMissingHistoryIsUnavailableAndPaysOnce(t *testing.T) {
 			t.Errorf("the %s gives error %v, expected missing block 1", name, read())
 		}
 	}
-	if heights := require.Value(f.TakeMissingBlocks(2)); !slices.Equal(heights, []uint64{1, 36, 35}) {
+	if heights := require.Value(f.Repairer.TakeMissingBlocks(2)); !slices.Equal(heights, []uint64{1, 36, 35}) {
 		t.Errorf("the next blocks are %v, expected the requested one and then the highest", heights)
 	}
 	for _, block := range h.blocks[:lastVersion1Height] {
@@ -235,7 +236,7 @@ func TestMissingHistoryIsUnavailableAndPaysOnce(t *testing.T) {
 	}
 	forged := *h.blocks[0].CertifiedBlock
 	forged.Header.EntryCount++
-	for _, err := range []error{f.RestoreBlock(&forged, h.blocks[0].batches), f.RestoreBlock(h.blocks[0].CertifiedBlock, h.blocks[1].batches)} {
+	for _, err := range []error{f.Repairer.RestoreBlock(&forged, h.blocks[0].batches), f.Repairer.RestoreBlock(h.blocks[0].CertifiedBlock, h.blocks[1].batches)} {
 		if !errors.Is(err, ErrInvalidBlock) {
 			t.Errorf("another block gives error %v, expected ErrInvalidBlock", err)
 		}
@@ -270,7 +271,7 @@ func TestRepeatedImportAdoptsNoRestoredBlockWithoutItsBatches(t *testing.T) {
 	h, random := newVariedHistory(t), rand.New(rand.NewPCG(6, 6))
 	f := h.openEmpty()
 	h.importCheckpoint(f)
-	f.indexWriter.Wait()
+	f.indexWriter.waitForWrite()
 	var mutex sync.Mutex
 	var images []*memfs.FS
 	disk := f.disk
@@ -291,8 +292,8 @@ func TestRepeatedImportAdoptsNoRestoredBlockWithoutItsBatches(t *testing.T) {
 		// The import's index checkpoint is written in the background, so the power loss can precede it.
 		require.NoError(t, image.Remove(restartPointPath))
 		recovered := h.openDisk(image)
-		if scrubAll(recovered); len(recovered.ListDamage()) > 0 {
-			t.Fatalf("image %d has damage %v, expected each block to be whole or missing", index, recovered.ListDamage())
+		if scrubAll(recovered); len(recovered.Repairer.ListDamage()) > 0 {
+			t.Fatalf("image %d has damage %v, expected each block to be whole or missing", index, recovered.Repairer.ListDamage())
 		}
 		require.NoError(t, recovered.Close())
 	}
@@ -311,8 +312,8 @@ func TestRebuildExecutesOnlyTheBlocksAboveAnIntactCheckpoint(t *testing.T) {
 			flipByte(disk, changeDataPath, int(h.checkpoints.GetCertified().ByteCount)-5000)
 		}
 		f := h.openDisk(disk)
-		if height := f.Head().Header.Height; height != variedHeight || f.GetMissingRange() != (HeightRange{}) {
-			t.Fatalf("the head is %d and the missing range %v, expected %d and none", height, f.GetMissingRange(), variedHeight)
+		if height := f.Head().Header.Height; height != variedHeight || f.Repairer.GetMissingRange() != (HeightRange{}) {
+			t.Fatalf("the head is %d and the missing range %v, expected %d and none", height, f.Repairer.GetMissingRange(), variedHeight)
 		}
 		scrubAll(f)
 		repairDamage(f, h.blocks)
@@ -403,7 +404,7 @@ func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
 		"result": func(f *fixture) error {
 			row := &require.Value(f.index.ReadEntryRows(0, 1))[0]
 			row.Result = protocol.ResultInsufficientFunds
-			entries, encoded := store.Table{File: require.Value(f.disk.Open(f.getIndexPath("entries"))), RowBytes: 64}, make([]byte, 64)
+			entries, encoded := store.Table{File: require.Value(f.disk.Open(f.directory.getIndexPath("entries"))), RowBytes: 64}, make([]byte, 64)
 			codec.Append(encoded[:0], row)
 			return entries.Write(0, encoded)
 		},
@@ -415,7 +416,7 @@ func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
 	} {
 		f := h.openDisk(h.disk.Crash(nil))
 		require.NoError(t, alterState(f))
-		if err := f.checkStoredState(changelog.Checkpoint{}, f.checkpoints.FindCertifiedCheckpoint(f.Head()), 0); !errors.Is(err, ErrIndexDamaged) || !errors.Is(f.Err(), ErrIndexDamaged) {
+		if err := f.newStateChecker().checkStoredState(changelog.Checkpoint{}, f.checkpoints.FindCertifiedCheckpoint(f.Head()), 0); !errors.Is(err, ErrIndexDamaged) || !errors.Is(f.Err(), ErrIndexDamaged) {
 			t.Fatalf("a wrong %s gives error %v, expected ErrIndexDamaged", name, err)
 		}
 		f.reopen()

@@ -18,7 +18,7 @@ func TestTruncatedOrMissingIndexFileIsRebuiltBeforeOpenReturns(t *testing.T) {
 		blocks = append(blocks, f.commitRandomBlocks(ledgertest.EpochRounds-1)...)
 	}
 	blocks = append(blocks, f.commitRandomBlocks(2*ledgertest.EpochRounds+1)...)
-	f.indexWriter.Wait()
+	f.indexWriter.waitForWrite()
 	f.reopen()
 	require.NoError(t, f.Close())
 	paths := f.disk.ListFiles(testDirectory + "/" + indexName + "/")

@@ -7,7 +7,6 @@ package ledger
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,8 +17,11 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/accumulator"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/idindex"
@@ -49,71 +51,46 @@ func newDefaultLimits() limits {
 	}
 }
 
-// Ledger is an open data directory. It is safe for concurrent use. Values that it returns must not be modified.
+// Ledger is an open data directory. It recovers the state, and executes and commits blocks; its parts do the rest.
+// It is safe for concurrent use. Values that it returns must not be modified.
+//
+// The lock order is restoreMutex, commitMutex, VoteStore.mutex, and then the mutexes inside one other part.
 type Ledger struct {
+	*lifecycle
+	*headTracker
+	*query.Reader
+	Batches
+	Votes    *VoteStore
+	Evidence *EvidenceStore
+	Repairer *Repairer
+	Archiver *Archiver
+
 	genesis     *protocol.Genesis
 	network     protocol.Network
 	limits      limits
 	directory   *dataDirectory
+	floor       *floorFile
 	log         *store.Log
+	blocks      *blocklog.Log
+	batches     *batchstore.Store
 	index       *index.Index
+	indexWriter *indexWriter
 	executor    *execution.Executor
 	accumulator *accumulator.Tree
-	batches     *batchTable
-	damage      damageList
-	entryTrees  entryTreeCache
 	checkpoints *statesync.Store
-	missing     missingBlocks
-	floor       atomic.Pointer[floor]
-	archiver    archiver
-	// restartHeight is that of the durable restart point.
-	restartHeight atomic.Uint64
-	allowances    atomic.Pointer[Allowances] // of a recent head
+	allowances  atomic.Pointer[Allowances] // of a recent head
 	// isReplayDeferred does not change after Open.
 	isReplayDeferred bool
+	closeOnce        sync.Once
 
-	snapshotChanges sync.Map // see loadSnapshotChange
-
-	voteMutex      sync.Mutex
-	votes          *store.Register
-	voteState      VoteState
-	durableBatches map[protocol.Hash]store.Address // those of the last saved record
-
-	maxCompactionDelay time.Duration
-
-	// commitMutex serializes commits, repairs and evidence. Its holder may read the fields below mutex without mutex.
+	// restoreMutex is held for reading while the log has restored records that no block row names yet.
+	restoreMutex sync.RWMutex
+	// commitMutex serializes commits, repairs and evidence.
 	commitMutex sync.Mutex
 	commits     *store.Register
 	mark        commitMark
 	// highestBatchAddress is the highest address that an applied block refers to.
 	highestBatchAddress store.Address
-
-	// flushedView is the view that the latest index write started from.
-	flushedView *index.View
-	logEndRead  chan struct{}
-
-	mutex        sync.RWMutex
-	storedHeight uint64
-	unapplied    storedBlocks
-	resultCounts [256]uint64
-
-	// No holder of headMutex waits for anything. These fields change under commitMutex too.
-	headMutex      sync.Mutex
-	view           *index.View
-	head           *Head
-	headTime       time.Time
-	headChanged    chan struct{}
-	recentOutcomes [2][]Outcome // by distance from the head; nil for blocks not applied by this process
-
-	background      context.Context // ends at Close
-	stopBackground  context.CancelFunc
-	backgroundTasks sync.WaitGroup
-	indexWriter     sync.WaitGroup
-	requestRebuild  sync.Once
-	closeOnce       sync.Once
-
-	failure     context.Context // its cause is the first fatal error
-	markFailure context.CancelCauseFunc
 }
 
 // Open opens a data directory, and creates one in the empty state if there is none. It migrates an earlier
@@ -153,13 +130,8 @@ func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, l
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", path, err)
 	}
-	if height := l.head.Header.Height; limits.scrubBytesPerSecond > 0 {
-		l.backgroundTasks.Go(func() { l.runScrub(height) })
-		l.backgroundTasks.Go(l.runCheckpointScrub)
-		l.backgroundTasks.Go(l.runBalanceScrub)
-		l.backgroundTasks.Go(l.runAccumulatorCache)
-		checked := l.checkpoints.GetCertified()
-		l.backgroundTasks.Go(func() { l.runStateChecks(checked) })
+	if limits.scrubBytesPerSecond > 0 {
+		l.startMaintenance()
 	}
 	return l, nil
 }
@@ -171,15 +143,13 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 	}
 	l := &Ledger{
 		genesis: genesis, network: directory.network, limits: limits, directory: directory,
-		executor:    execution.NewExecutor(directory.network, genesis.Parameters, execution.NewHasher(directory.secret)),
-		batches:     newBatchTable(),
-		damage:      damageList{objects: make(map[Damage]struct{}), found: make(chan struct{}, 1)},
-		headChanged: make(chan struct{}),
+		executor:  execution.NewExecutor(directory.network, genesis.Parameters, execution.NewHasher(directory.secret)),
+		lifecycle: newLifecycle(directory.writeRebuildMarker),
 	}
+	l.headTracker = &headTracker{closed: l.background.Done(), headChanged: make(chan struct{})}
+	l.floor = &floorFile{lifecycle: l.lifecycle, directory: directory}
+	l.indexWriter = &indexWriter{lifecycle: l.lifecycle, directory: directory}
 	l.accumulator = accumulator.NewTree(l.network, l.readBlockHashes, fileSystem, filepath.Join(directory.getPath(indexName), accumulatorName))
-	l.background, l.stopBackground = context.WithCancel(context.Background())
-	l.failure, l.markFailure = context.WithCancelCause(context.Background())
-	l.maxCompactionDelay = options.MaxCompactionDelay
 	if err := l.recoverState(options, forcesRebuild); err != nil {
 		l.Close()
 		return nil, err
@@ -194,14 +164,16 @@ func (l *Ledger) Close() (err error) {
 		l.stopBackground()
 		l.commitMutex.Lock()
 		defer l.commitMutex.Unlock()
-		l.voteMutex.Lock()
-		defer l.voteMutex.Unlock()
-		l.indexWriter.Wait()
+		var votes *store.Register
+		if l.Votes != nil {
+			l.Votes.mutex.Lock()
+			defer l.Votes.mutex.Unlock()
+			votes = l.Votes.register
+		}
+		l.indexWriter.waitForWrite()
 		l.backgroundTasks.Wait()
-		for _, held := range l.batches.listBatches() {
-			if held.record != nil && !held.isInVoteRecord {
-				held.record.discardFrom(l.log)
-			}
+		if l.batches != nil {
+			l.batches.Close()
 		}
 		if l.index != nil {
 			err = l.index.Close()
@@ -212,7 +184,7 @@ func (l *Ledger) Close() (err error) {
 		if l.log != nil {
 			err = errors.Join(err, l.log.Close())
 		}
-		for _, register := range []*store.Register{l.votes, l.commits} {
+		for _, register := range []*store.Register{votes, l.commits} {
 			if register != nil {
 				err = errors.Join(err, register.Close())
 			}
@@ -222,100 +194,31 @@ func (l *Ledger) Close() (err error) {
 	return err
 }
 
-// Failed is closed after a failed write or sync, or damage of the index. Err then returns the cause, every
-// later write fails, and the validator must stop.
-func (l *Ledger) Failed() <-chan struct{} { return l.failure.Done() }
-
-// Err returns the first fatal error, or nil.
-func (l *Ledger) Err() error { return context.Cause(l.failure) }
-
-// fail records err as fatal, unless the ledger is closed, and returns it.
-func (l *Ledger) fail(err error) error {
-	if l.background.Err() != nil {
-		return fmt.Errorf("%w: %w", ErrClosed, err)
-	}
-	l.markFailure(err)
-	return err
-}
-
-// sleep reports whether duration passed before Close.
-func (l *Ledger) sleep(duration time.Duration) bool {
-	select {
-	case <-l.background.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
-func (l *Ledger) checkWritable() error {
-	if l.background.Err() != nil {
-		return ErrClosed
-	}
-	return l.Err()
-}
-
 // Genesis returns the argument of Open.
 func (l *Ledger) Genesis() *protocol.Genesis { return l.genesis }
 
 // Network returns the genesis hash.
 func (l *Ledger) Network() protocol.Network { return l.network }
 
-// Head returns the latest applied block. Only Commit changes it.
-func (l *Ledger) Head() *Head {
-	l.headMutex.Lock()
-	defer l.headMutex.Unlock()
-	return l.head
+// GetMissingHeight returns the highest block that a checkpoint covers and that is still to be found or fetched, or 0.
+func (l *Ledger) GetMissingHeight() uint64 {
+	return max(l.blocks.Missing.GetRange().Last, l.floor.getFloor().unchecked.Last)
 }
 
-// GetHeadTime returns when the head became visible, which can be long before Commit returns. It is zero if this Ledger has applied no block.
-func (l *Ledger) GetHeadTime() time.Time {
-	l.headMutex.Lock()
-	defer l.headMutex.Unlock()
-	return l.headTime
-}
-
-// GetStoredHeight returns the highest height that was committed. It exceeds the head's only if damage stopped
-// the replay at Open. Ordinary catch-up repairs that, and the head must not be shown until then.
-// GetBlock and ReadBatch serve the intact objects up to this height.
-func (l *Ledger) GetStoredHeight() uint64 {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	return l.storedHeight
-}
-
-// WaitForHeight returns the head once it has at least height.
-func (l *Ledger) WaitForHeight(ctx context.Context, height uint64) (*Head, error) {
-	for {
-		l.headMutex.Lock()
-		head, changed := l.head, l.headChanged
-		l.headMutex.Unlock()
-		if head.Header.Height >= height {
-			return head, nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-l.background.Done():
-			return nil, ErrClosed
-		}
-	}
+// Statistics are gauges and counters for metrics. Counters start at Open.
+type Statistics struct {
+	PendingBatchCount int
+	PendingBatchBytes int
+	DamagedCount      int
+	// ResultCounts counts the entries committed, by result.
+	ResultCounts map[protocol.Result]uint64
 }
 
 // GetStatistics returns the current gauges and counters.
 func (l *Ledger) GetStatistics() Statistics {
-	statistics := Statistics{DamagedCount: len(l.ListDamage()) + l.checkpoints.CountDamagedStreams(), ResultCounts: make(map[protocol.Result]uint64)}
-	for _, batch := range l.ListPendingBatches() {
-		statistics.PendingBatchCount++
-		statistics.PendingBatchBytes += len(batch.Encoded)
+	batches := l.batches.GetStatistics()
+	return Statistics{
+		PendingBatchCount: batches.PendingCount, PendingBatchBytes: batches.PendingBytes,
+		DamagedCount: len(l.Repairer.ListDamage()) + l.checkpoints.CountDamagedStreams(), ResultCounts: l.getResultCounts(),
 	}
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	for result, count := range &l.resultCounts {
-		if count > 0 {
-			statistics.ResultCounts[protocol.Result(result)] = count
-		}
-	}
-	return statistics
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -115,7 +116,7 @@ func TestLargeProposalSettlesButItsFailuresCannotBeRepeated(t *testing.T) {
 	}
 	f.RequireResult(protocol.ResultSettled, f.BuildGovernance(actions...))
 	f.RequireBalance(ledgertest.NewAccount(1, 0), ledgertest.InitialBalance+2*ledgertest.MaxFirmWork)
-	if page, err := f.ReadFeed(1, 0, MaxPageMovements); err != nil || len(page.Movements) != len(actions) {
+	if page, err := f.ReadFeed(1, 0, query.MaxPageMovements); err != nil || len(page.Movements) != len(actions) {
 		t.Fatalf("the feed has error %v, expected %d movements", err, len(actions))
 	}
 }

@@ -3,7 +3,9 @@ package ledger
 import (
 	"errors"
 	"math"
+	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -26,8 +28,8 @@ func (o *orphanCandidates) addCandidate(address store.Address) {
 }
 
 // removeBatches records that block refers to its batches.
-func (o *orphanCandidates) removeBatches(block *blockRecord) {
-	for _, address := range block.batchAddresses {
+func (o *orphanCandidates) removeBatches(block *blocklog.Record) {
+	for _, address := range block.BatchAddresses {
 		delete(o.addresses, address)
 	}
 }
@@ -46,33 +48,19 @@ func (p *pendingList) Code(c *codec.Coder) {
 	codec.List(c, "pending batches", &p.addresses, math.MaxInt32, func(address *store.Address, c *codec.Coder) { codec.Uint64(c, address) })
 }
 
-// buildPendingList needs l.commitMutex, and the restart point of the head.
-func (l *Ledger) buildPendingList(state *restartPoint) *pendingList {
-	list := &pendingList{height: state.header.Height}
-	for _, held := range l.batches.listBatches() {
-		if held.record == nil {
-			continue
-		}
-		if address := held.record.getReleasableAddress(); address != 0 && address < max(state.scanStart, state.highestBatchAddress) {
-			list.addresses = append(list.addresses, address)
-		}
-	}
-	return list
-}
-
 // writePendingList leaves the previous file if list is empty. Its height makes it obsolete.
-func (l *Ledger) writePendingList(list *pendingList) error {
+func (d *dataDirectory) writePendingList(list *pendingList) error {
 	if len(list.addresses) == 0 {
 		return nil
 	}
-	return store.WriteSealedFile(l.directory.fileSystem, l.getIndexPath(pendingListName), list)
+	return store.WriteSealedFile(d.fileSystem, d.getIndexPath(pendingListName), list)
 }
 
 // loadPendingList adds the stored list to orphans, unless a block that the replay from restartHeight
 // does not visit may refer to its records. A missing or damaged list only costs disk space.
-func (l *Ledger) loadPendingList(restartHeight uint64, orphans *orphanCandidates) error {
+func (d *dataDirectory) loadPendingList(restartHeight uint64, orphans *orphanCandidates) error {
 	var list pendingList
-	if err := store.ReadSealedFile(l.directory.fileSystem, l.getIndexPath(pendingListName), &list); errors.Is(err, store.ErrDamaged) {
+	if err := store.ReadSealedFile(d.fileSystem, d.getIndexPath(pendingListName), &list); errors.Is(err, store.ErrDamaged) {
 		return nil
 	} else if err != nil || list.height < restartHeight {
 		return err
@@ -83,24 +71,18 @@ func (l *Ledger) loadPendingList(restartHeight uint64, orphans *orphanCandidates
 	return nil
 }
 
+// buildPendingList needs l.commitMutex, and the restart point of the head.
+func (l *Ledger) buildPendingList(state *restartPoint) *pendingList {
+	isScanned := func(address store.Address) bool { return address >= max(state.scanStart, state.highestBatchAddress) }
+	return &pendingList{height: state.header.Height, addresses: slices.DeleteFunc(l.batches.ListReleasableAddresses(), isScanned)}
+}
+
 // releaseOrphans releases the space of the batches that were pending when the previous process ended.
-// It runs after the replay and openVotes.
+// It runs after the replay and after the vote record is loaded.
 func (l *Ledger) releaseOrphans(orphans *orphanCandidates) {
 	// A stored block that the replay did not reach may refer to any candidate.
 	if height := l.head.Header.Height; height < l.storedHeight || height < l.unapplied.getLastHeight() {
 		return
 	}
-	for _, held := range l.batches.listBatches() {
-		if held.record == nil {
-			continue
-		}
-		address := held.record.address
-		if _, isOrphan := orphans.addresses[address]; isOrphan && held.record.certifiedHeight == 0 {
-			held.record.setPermanent(false)
-		}
-		delete(orphans.addresses, address)
-	}
-	for address := range orphans.addresses {
-		l.log.DiscardRecord(address)
-	}
+	l.batches.ReleaseOrphans(orphans.addresses)
 }

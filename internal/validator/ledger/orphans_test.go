@@ -30,8 +30,8 @@ func TestBatchPendingAtACrashReleasesItsSpace(t *testing.T) {
 		blocks = append(blocks, f.commitBatches(f.BuildRandomBatch(20, 4000)))
 		require.NoError(t, f.AddBatch(retained))
 		require.NoError(t, f.AddBatch(late))
-		require.NoError(t, f.SaveVoteRecord([]byte{1}, protocol.Manifest{retained.Hash}))
-		f.indexWriter.Wait()
+		require.NoError(t, f.Votes.SaveVoteRecord([]byte{1}, protocol.Manifest{retained.Hash}))
+		f.indexWriter.waitForWrite()
 
 		f = openFixture(t, f.disk.Kill(), limits)
 		if isBatchOnDisk(f, early) || isBatchOnDisk(f, late) {
@@ -40,7 +40,7 @@ func TestBatchPendingAtACrashReleasesItsSpace(t *testing.T) {
 		if !isBatchOnDisk(f, retained) {
 			t.Error("the retained batch was released")
 		}
-		require.NoError(t, f.SaveVoteRecord([]byte{2}))
+		require.NoError(t, f.Votes.SaveVoteRecord([]byte{2}))
 		if f.DropBatch(retained.Hash); isBatchOnDisk(f, retained) {
 			t.Error("the batch is on disk after the vote record released it")
 		}
@@ -67,10 +67,10 @@ func TestBatchPendingAtACheckpointAndACrashReleasesItsSpace(t *testing.T) {
 	require.NoError(t, f.AddBatch(certifiedLater))
 	var blocks []testBlock
 	commitToCheckpoint := func() {
-		for flushed := f.flushedView; f.flushedView == flushed; {
+		for flushed := f.indexWriter.flushedView; f.indexWriter.flushedView == flushed; {
 			blocks = append(blocks, f.commitBatches(f.BuildRandomBatch(20, 4000)))
 		}
-		f.indexWriter.Wait()
+		f.indexWriter.waitForWrite()
 	}
 	commitToCheckpoint()
 	blocks = append(blocks, f.commitBatches(certifiedLater))

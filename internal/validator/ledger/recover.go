@@ -3,9 +3,10 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"math"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 )
 
@@ -14,76 +15,6 @@ const recentBlocksAtOpen = 8
 
 // maxSnapshotsAtOpen keeps the time of Open independent of the ledger's age.
 const maxSnapshotsAtOpen = 256
-
-// storedBlocks are the valid block records that Open found above the restart point.
-type storedBlocks struct {
-	baseHeight uint64
-	addresses  []store.Address // of the heights above baseHeight; 0 for a damaged record
-	// lowestAddresses[i] is the lowest of addresses[i:]. A repaired record is out of order.
-	lowestAddresses []store.Address
-}
-
-func (s *storedBlocks) getLastHeight() uint64 { return s.baseHeight + uint64(len(s.addresses)) }
-
-func (s *storedBlocks) getAddress(height uint64) store.Address {
-	if height <= s.baseHeight || height > s.getLastHeight() {
-		return 0
-	}
-	return s.addresses[height-s.baseHeight-1]
-}
-
-func (s *storedBlocks) getLowestAddressAbove(height uint64) store.Address {
-	if height >= s.getLastHeight() {
-		return math.MaxUint64
-	}
-	return s.lowestAddresses[height-s.baseHeight]
-}
-
-// scanBlocks finds the last valid record of each height above state. It adds to orphans each batch record
-// that no block up to state can refer to.
-func (l *Ledger) scanBlocks(state *restartPoint, orphans *orphanCandidates) (storedBlocks, error) {
-	blocks := storedBlocks{baseHeight: state.header.Height}
-	err := l.log.Scan(state.scanStart, func(address store.Address, label store.Label) error {
-		if label.Kind == recordBatch && address > state.highestBatchAddress {
-			orphans.addCandidate(address)
-		}
-		if label.Kind != recordBlock {
-			return nil
-		}
-		if label.ID <= blocks.baseHeight {
-			// RestoreBlock appends the batches of an earlier block.
-			record, err := l.readBlockRecordAt(label.ID, address)
-			if err == nil {
-				orphans.removeBatches(record)
-			}
-			return ignoreDamage(err)
-		}
-		if _, err := l.log.Read(address, label); err != nil {
-			return ignoreDamage(err)
-		}
-		for blocks.getLastHeight() < label.ID {
-			blocks.addresses = append(blocks.addresses, 0)
-		}
-		blocks.addresses[label.ID-blocks.baseHeight-1] = address
-		return nil
-	})
-	blocks.lowestAddresses = make([]store.Address, len(blocks.addresses))
-	lowest := store.Address(math.MaxUint64)
-	for index := len(blocks.addresses) - 1; index >= 0; index-- {
-		if blocks.addresses[index] != 0 {
-			lowest = min(lowest, blocks.addresses[index])
-		}
-		blocks.lowestAddresses[index] = lowest
-	}
-	return blocks, err
-}
-
-func ignoreDamage(err error) error {
-	if errors.Is(err, store.ErrDamaged) {
-		return nil
-	}
-	return err
-}
 
 // recoverState opens the files, imports any certified checkpoint above the restart point, and replays the later blocks.
 func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
@@ -94,10 +25,10 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	if l.commits, err = directory.openRegister(commitsName, &l.mark, &commitMark{}); err != nil {
 		return err
 	}
-	if err := l.loadFloor(); err != nil {
+	if err := l.floor.loadFloor(); err != nil {
 		return err
 	}
-	state, err := l.loadRestartPoint(forcesRebuild)
+	state, err := directory.loadRestartPoint(l.genesis, forcesRebuild)
 	if err != nil {
 		return err
 	}
@@ -111,7 +42,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	if err := l.openCheckpoints(state.changes); err != nil {
 		return err
 	}
-	l.missing.heights = state.missingHeights
+	l.connectParts(state.missingHeights)
 	height := state.header.Height
 	l.head = &Head{Header: state.header, Hash: state.header.Hash(l.network), Registry: state.registry}
 	l.highestBatchAddress = state.highestBatchAddress
@@ -120,7 +51,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	}
 	progress := l.startRebuildLog(logger)
 	orphans := orphanCandidates{addresses: make(map[store.Address]struct{})}
-	if err := l.loadPendingList(height, &orphans); err != nil {
+	if err := directory.loadPendingList(height, &orphans); err != nil {
 		return err
 	}
 	if l.unapplied, err = l.scanBlocks(state, &orphans); err != nil {
@@ -132,7 +63,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	if err := l.importCheckpoints(options, state.scanStart, &orphans, progress); err != nil {
 		return err
 	}
-	if err := l.startCompactor(); err != nil {
+	if err := l.startCompactor(options.MaxCompactionDelay); err != nil {
 		return err
 	}
 	if err := l.loadRecentBatches(); err != nil {
@@ -148,11 +79,39 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 		progress.logEnd()
 	}
 	clear(l.resultCounts[:])
-	if err := l.openVotes(); err != nil {
+	if err := l.Votes.openRegister(directory); err != nil {
 		return err
 	}
 	l.releaseOrphans(&orphans)
-	return l.releaseRows()
+	return l.Archiver.releaseRows()
+}
+
+// openIndex opens the files of state, and gives an index of an earlier storage version its key table and ID runs.
+func (l *Ledger) openIndex(state *restartPoint) (err error) {
+	l.index, l.view, err = index.Open(index.Config{
+		FileSystem: l.directory.fileSystem, Directory: l.directory.getPath(indexName), KeyDirectory: l.directory.getPath(idsName),
+		Network: l.network, Hasher: l.executor.Hasher, HotIDCount: l.limits.hotIDCount, ReportDamage: l.reportIndexDamage,
+	}, state.header.Height, l.floor.getHeight(), state.files)
+	if errors.Is(err, store.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrIndexDamaged, err)
+	}
+	if l.indexWriter.flushedView = l.view; err == nil && state.isEarlier {
+		if err = l.view.FillKeyTable(); err == nil {
+			state.isEarlier = false
+			err = l.indexWriter.saveRestartPoint(l.view, state)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	l.indexWriter.restartHeight.Store(state.header.Height)
+	return l.directory.removeIndexFiles(earlierRestartPointName)
+}
+
+func (l *Ledger) runMerges() {
+	if err := l.index.RunMerges(l.background); l.background.Err() == nil {
+		_ = l.fail(fmt.Errorf("merge index files: %w", err))
+	}
 }
 
 // checkSnapshotFiles reads the files of the latest distinct snapshots, so that their damage shows at Open.
@@ -175,8 +134,8 @@ func (l *Ledger) checkSnapshotFiles() error {
 func (l *Ledger) loadRecentBatches() error {
 	headHeight := l.head.Header.Height
 	for height := max(headHeight, recentBlocksAtOpen) - recentBlocksAtOpen + 1; height <= headHeight; height++ {
-		if record, err := l.readBlockRecord(height); err == nil {
-			l.batches.markCertified(record)
+		if record, err := l.blocks.ReadRecord(height); err == nil {
+			l.batches.MarkCertified(record)
 		} else if !IsBlockUnavailable(err) {
 			return err
 		}
@@ -205,7 +164,7 @@ func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) e
 		// The commit register follows a successful sync, so only a block beyond it can be in the page cache alone.
 		isBeyondMark := height > l.mark.height || address > l.mark.address
 		if err == nil && isBeyondMark {
-			err = l.refreshBlock(record, address)
+			err = l.blocks.RefreshBlock(record, address)
 		}
 		if err == nil {
 			err = l.replayBlock(record, address, batches)
@@ -223,34 +182,23 @@ func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) e
 	return nil
 }
 
-func (l *Ledger) loadBlock(height uint64, address store.Address) (*blockRecord, []*execution.Batch, error) {
-	record, err := l.readBlockRecordAt(height, address)
+func (l *Ledger) loadBlock(height uint64, address store.Address) (*blocklog.Record, []*execution.Batch, error) {
+	record, err := l.blocks.ReadRecordAt(height, address)
 	if err != nil {
 		return nil, nil, err
 	}
 	batches := make([]*execution.Batch, len(record.Manifest))
 	for index, hash := range record.Manifest {
-		if batches[index], err = l.loadBatch(&batchRecord{hash: hash, address: record.batchAddresses[index]}); err != nil {
+		batch, err := l.blocks.ParseBatchAt(hash, record.BatchAddresses[index])
+		if err != nil {
 			return nil, nil, err
 		}
+		batches[index] = l.prepareBatch(batch)
 	}
 	return record, batches, nil
 }
 
-// refreshBlock makes a stored block and its batches durable.
-func (l *Ledger) refreshBlock(record *blockRecord, address store.Address) error {
-	for index, hash := range record.Manifest {
-		if err := l.log.Refresh(record.batchAddresses[index], getBatchLabel(hash)); err != nil {
-			return err
-		}
-	}
-	if err := l.log.Refresh(address, getBlockLabel(record.Header.Height)); err != nil {
-		return err
-	}
-	return l.log.Sync()
-}
-
-func (l *Ledger) replayBlock(record *blockRecord, address store.Address, batches []*execution.Batch) error {
+func (l *Ledger) replayBlock(record *blocklog.Record, address store.Address, batches []*execution.Batch) error {
 	execution, err := l.executor.Execute(l.getState(), nil, record.Header.Timestamp, batches)
 	if err != nil {
 		return err

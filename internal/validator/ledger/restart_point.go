@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
@@ -70,16 +68,16 @@ func (p *restartPoint) Code(c *codec.Coder) {
 	p.missingHeights.Code(c)
 }
 
-func (l *Ledger) getIndexPath(name string) string {
-	return filepath.Join(l.directory.getPath(indexName), name)
+func (d *dataDirectory) getIndexPath(name string) string {
+	return filepath.Join(d.getPath(indexName), name)
 }
 
 // removeIndexFiles durably removes those of names that exist, in order.
-func (l *Ledger) removeIndexFiles(names ...string) error {
+func (d *dataDirectory) removeIndexFiles(names ...string) error {
 	for _, name := range names {
-		err := l.directory.fileSystem.Remove(l.getIndexPath(name))
+		err := d.fileSystem.Remove(d.getIndexPath(name))
 		if err == nil {
-			err = l.directory.fileSystem.SyncDirectory(l.directory.getPath(indexName))
+			err = d.fileSystem.SyncDirectory(d.getPath(indexName))
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -90,18 +88,18 @@ func (l *Ledger) removeIndexFiles(names ...string) error {
 
 // loadRestartPoint returns the stored restart point. If there is none, or the index must be rebuilt, it returns
 // the state at genesis, from which opening the index replaces every file.
-func (l *Ledger) loadRestartPoint(forcesRebuild bool) (*restartPoint, error) {
-	fileSystem, directory := l.directory.fileSystem, l.directory.getPath(indexName)
+func (d *dataDirectory) loadRestartPoint(genesis *protocol.Genesis, forcesRebuild bool) (*restartPoint, error) {
+	fileSystem, directory := d.fileSystem, d.getPath(indexName)
 	names, err := fileSystem.ListDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
 	if !forcesRebuild && !slices.Contains(names, rebuildMarkerName) {
-		state, name := &restartPoint{changes: statesync.NewLogEnd(l.genesis)}, restartPointName
+		state, name := &restartPoint{changes: statesync.NewLogEnd(genesis)}, restartPointName
 		if state.isEarlier = !slices.Contains(names, name); state.isEarlier {
 			name = earlierRestartPointName
 		}
-		if err := store.ReadSealedFile(fileSystem, l.getIndexPath(name), state); err == nil && state.changes.Height == state.header.Height {
+		if err := store.ReadSealedFile(fileSystem, d.getIndexPath(name), state); err == nil && state.changes.Height == state.header.Height {
 			// A killed process may have renamed it without a sync, and the files of its predecessor are about to be removed.
 			return state, fileSystem.SyncDirectory(directory)
 		} else if errors.Is(err, protocol.ErrUnsupportedVersion) {
@@ -110,125 +108,14 @@ func (l *Ledger) loadRestartPoint(forcesRebuild bool) (*restartPoint, error) {
 			return nil, err
 		}
 	}
-	if err := l.removeIndexFiles(accumulatorName, earlierRestartPointName, restartPointName, rebuildMarkerName); err != nil {
+	if err := d.removeIndexFiles(accumulatorName, earlierRestartPointName, restartPointName, rebuildMarkerName); err != nil {
 		return nil, err
 	}
-	initial, err := registry.NewFromGenesis(l.genesis)
-	return &restartPoint{header: l.genesis.BuildHeader(), registry: initial, changes: statesync.NewLogEnd(l.genesis)}, err
+	initial, err := registry.NewFromGenesis(genesis)
+	return &restartPoint{header: genesis.BuildHeader(), registry: initial, changes: statesync.NewLogEnd(genesis)}, err
 }
 
-// openIndex opens the files of state, and gives an index of an earlier storage version its key table and ID runs.
-func (l *Ledger) openIndex(state *restartPoint) (err error) {
-	l.index, l.view, err = index.Open(index.Config{
-		FileSystem: l.directory.fileSystem, Directory: l.directory.getPath(indexName), KeyDirectory: l.directory.getPath(idsName),
-		Network: l.network, Hasher: l.executor.Hasher, HotIDCount: l.limits.hotIDCount, ReportDamage: l.reportIndexDamage,
-	}, state.header.Height, l.getFloor(), state.files)
-	if errors.Is(err, store.ErrDamaged) {
-		return fmt.Errorf("%w: %w", ErrIndexDamaged, err)
-	}
-	if l.flushedView = l.view; err == nil && state.isEarlier {
-		if err = l.view.FillKeyTable(); err == nil {
-			state.isEarlier = false
-			err = l.saveRestartPoint(l.view, state)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	l.restartHeight.Store(state.header.Height)
-	l.openLocalHistory()
-	return l.removeIndexFiles(earlierRestartPointName)
-}
-
-// reportIndexDamage stops the ledger, and makes the next Open rebuild the index.
-func (l *Ledger) reportIndexDamage(err error) error {
-	l.requestRebuild.Do(func() {
-		if l.checkWritable() == nil {
-			// If this fails, the next process finds the same damage.
-			_ = vfs.ReplaceFile(l.directory.fileSystem, l.getIndexPath(rebuildMarkerName), nil)
-		}
-	})
-	return l.fail(fmt.Errorf("%w: %w", ErrIndexDamaged, err))
-}
-
-// startRestartPointIfDue needs l.commitMutex.
-func (l *Ledger) startRestartPointIfDue(headAddress store.Address) {
-	view, flushed, limits := l.view, l.flushedView, &l.limits
-	if view.RowCount-flushed.RowCount >= limits.flushRows || view.Height-flushed.Height >= limits.flushBlocks || view.ByteCount-flushed.ByteCount >= limits.flushBytes {
-		l.scheduleRestartPoint(headAddress)
-	}
-}
-
-// startRestartPoint writes a restart point of the head in the background. headAddress is at or before every record that is
-// appended later.
-func (l *Ledger) startRestartPoint(headAddress store.Address) {
-	l.scheduleRestartPoint(headAddress)
-	l.waitForLogEndRead()
-}
-
-// waitForLogEndRead returns once the latest restart point has the end of the change log, which may then move.
-func (l *Ledger) waitForLogEndRead() {
-	if l.logEndRead != nil {
-		<-l.logEndRead
-	}
-}
-
-// scheduleRestartPoint is startRestartPoint without the wait for the head's change record, which takes longer than the rest of a commit.
-func (l *Ledger) scheduleRestartPoint(headAddress store.Address) {
-	view, head, logEndRead := l.view, l.head, make(chan struct{})
-	state := &restartPoint{
-		header: l.head.Header, registry: l.head.Registry,
-		scanStart: min(headAddress, l.unapplied.getLowestAddressAbove(view.Height)), highestBatchAddress: l.highestBatchAddress,
-		missingHeights: l.GetMissingRange(),
-	}
-	var certified changelog.Checkpoint
-	l.logEndRead = logEndRead
-	l.backgroundTasks.Go(func() {
-		defer close(logEndRead)
-		state.changes, certified = l.checkpoints.GetLogEnd(), l.checkpoints.FindCertifiedCheckpoint(head)
-	})
-	pending := l.buildPendingList(state)
-	l.startIndexWrite(func() error {
-		<-logEndRead
-		if err := l.checkpoints.SaveCertified(certified); err != nil {
-			return err
-		}
-		if err := l.writePendingList(pending); err != nil {
-			return err
-		}
-		return l.saveRestartPoint(view, state)
-	})
-}
-
-// startIndexWrite runs write, which flushes l.view, in the background. It waits for the previous one, which bounds memory.
-func (l *Ledger) startIndexWrite(write func() error) {
-	l.indexWriter.Wait()
-	if l.checkWritable() != nil {
-		return
-	}
-	l.flushedView = l.view
-	height := l.view.Height
-	l.indexWriter.Go(func() {
-		if err := write(); err != nil {
-			_ = l.fail(fmt.Errorf("write the index at height %d: %w", height, err))
-		}
-	})
-}
-
-func (l *Ledger) saveRestartPoint(view *index.View, state *restartPoint) error {
-	// Close waits for this, so that the next Open replays less.
-	err := view.Save(context.WithoutCancel(l.background), func(files index.Files) error {
-		state.files = files
-		return store.WriteSealedFile(l.directory.fileSystem, l.getIndexPath(restartPointName), state)
-	})
-	if err == nil {
-		l.restartHeight.Store(view.Height)
-	}
-	return err
-}
-
-func (l *Ledger) runMerges() {
-	if err := l.index.RunMerges(l.background); l.background.Err() == nil {
-		_ = l.fail(fmt.Errorf("merge index files: %w", err))
-	}
+// writeRebuildMarker makes the next loadRestartPoint return the state at genesis.
+func (d *dataDirectory) writeRebuildMarker() error {
+	return vfs.ReplaceFile(d.fileSystem, d.getIndexPath(rebuildMarkerName), nil)
 }

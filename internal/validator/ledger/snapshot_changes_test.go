@@ -71,7 +71,7 @@ func BenchmarkReceiptParts(b *testing.B) {
 	}
 	b.Run("snapshot_changes", func(b *testing.B) {
 		for b.Loop() {
-			f.snapshotChanges.Clear()
+			f.Reader = f.newReader()
 			require.Value(f.ListSnapshotChanges(epochCount - 1))
 		}
 	})

@@ -7,8 +7,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
-	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -19,52 +19,55 @@ const maxCheckedRows = 10_000
 // balanceScrubPause precedes the first scrub of the balances, and each continuation.
 const balanceScrubPause = time.Minute
 
-// ReportDivergence stops the ledger with ErrIndexDamaged, because cause shows that its state is not the certified one.
-// The next Open rebuilds the index.
-func (l *Ledger) ReportDivergence(cause error) error {
-	return l.reportIndexDamage(fmt.Errorf("%w: stored state differs from the certified one: %w", store.ErrDamaged, cause))
+// stateChecker compares the index with certified checkpoints, and stops the ledger if they differ.
+type stateChecker struct {
+	lifecycle     *lifecycle
+	heads         *headTracker
+	index         *index.Index
+	checkpoints   *statesync.Store
+	roundInterval time.Duration
 }
 
 // runStateChecks compares the index with each newly certified checkpoint. That finds wrong values with valid
 // checksums. It checks two blocks in a round's time, and nothing waits for it.
-func (l *Ledger) runStateChecks(checked changelog.Checkpoint) {
-	pause := time.Duration(l.genesis.Parameters.RoundIntervalMillis) * time.Millisecond / 2
-	for l.sleep(pause) {
-		certified := l.checkpoints.FindCertifiedCheckpoint(l.Head())
+func (c *stateChecker) runStateChecks(checked changelog.Checkpoint) {
+	pause := c.roundInterval / 2
+	for c.lifecycle.sleep(pause) {
+		certified := c.checkpoints.FindCertifiedCheckpoint(c.heads.Head())
 		if certified.Height <= checked.Height {
 			continue
 		}
 		// A difference stops the ledger. Any other error is of a record that is released, or that the scrub will find.
-		_ = l.checkStoredState(checked, certified, pause)
+		_ = c.checkStoredState(checked, certified, pause)
 		checked = certified
 	}
 }
 
 // checkStoredState compares the index with the records between two checkpoints, and pauses after each.
-func (l *Ledger) checkStoredState(start, end changelog.Checkpoint, pause time.Duration) error {
-	for reader := l.checkpoints.NewChangeReader(start, end); l.sleep(pause); {
+func (c *stateChecker) checkStoredState(start, end changelog.Checkpoint, pause time.Duration) error {
+	for reader := c.checkpoints.NewChangeReader(start, end); c.lifecycle.sleep(pause); {
 		record := new(statesync.Record)
 		if exists, err := reader.ReadRecord(record); !exists {
 			return err
 		}
-		if err := l.checkStoredBlock(record); err != nil {
+		if err := c.checkStoredBlock(record); err != nil {
 			return err
 		}
 	}
 	return ErrClosed
 }
 
-func (l *Ledger) checkStoredBlock(record *statesync.Record) error {
-	block, err := l.index.ReadBlockRow(record.Height)
+func (c *stateChecker) checkStoredBlock(record *statesync.Record) error {
+	block, err := c.index.ReadBlockRow(record.Height)
 	if err != nil {
 		return err
 	}
 	if block.Hash != record.Hash || block.Timestamp != record.Timestamp || block.EndRow-block.FirstRow != uint64(len(record.Rows)) {
-		return l.ReportDivergence(fmt.Errorf("the row of block %d", record.Height))
+		return c.lifecycle.ReportDivergence(fmt.Errorf("the row of block %d", record.Height))
 	}
 	skippedCount := rand.IntN(max(len(record.Rows)-maxCheckedRows, 0) + 1)
 	firstRow, checkedRows := block.FirstRow+uint64(skippedCount), record.Rows[skippedCount:min(len(record.Rows), skippedCount+maxCheckedRows)]
-	rows, err := l.index.ReadEntryRows(firstRow, firstRow+uint64(len(checkedRows)))
+	rows, err := c.index.ReadEntryRows(firstRow, firstRow+uint64(len(checkedRows)))
 	if err != nil {
 		return err
 	}
@@ -72,14 +75,15 @@ func (l *Ledger) checkStoredBlock(record *statesync.Record) error {
 		certified := &checkedRows[index]
 		certified.Height, certified.Content.Address = record.Height, rows[index].Content.Address
 		if certified.EntryRow != rows[index] {
-			return l.ReportDivergence(fmt.Errorf("a row of the entry at %v", certified.GetPosition()))
+			return c.lifecycle.ReportDivergence(fmt.Errorf("a row of the entry at %v", certified.GetPosition()))
 		}
 	}
-	if err := l.getState().CheckLookups(record.Height, firstRow, checkedRows); err != nil {
+	view, _ := c.heads.getView()
+	if err := view.CheckLookups(record.Height, firstRow, checkedRows); err != nil {
 		return err
 	}
 	for _, counter := range record.Counters {
-		if err := l.checkStoredCounter(counter); err != nil {
+		if err := c.checkStoredCounter(counter); err != nil {
 			return err
 		}
 	}
@@ -87,38 +91,38 @@ func (l *Ledger) checkStoredBlock(record *statesync.Record) error {
 }
 
 // checkStoredCounter relies on a counter's only growing.
-func (l *Ledger) checkStoredCounter(certified statesync.Balance) error {
-	stored, _, err := l.findBalance(certified.Account)
+func (c *stateChecker) checkStoredCounter(certified statesync.Balance) error {
+	stored, _, err := c.heads.findBalance(certified.Account)
 	if err == nil && stored.Amount < certified.Amount {
-		return l.ReportDivergence(fmt.Errorf("counter %d is %d, expected at least %d", uint64(certified.Account), stored.Amount, certified.Amount))
+		return c.lifecycle.ReportDivergence(fmt.Errorf("counter %d is %d, expected at least %d", uint64(certified.Account), stored.Amount, certified.Amount))
 	}
 	return err
 }
 
 // runBalanceScrub compares every stored balance with a certified state, so it also covers the accounts that no block uses.
-func (l *Ledger) runBalanceScrub() {
-	for pause := balanceScrubPause; l.sleep(pause); pause = scrubInterval {
+func (c *stateChecker) runBalanceScrub() {
+	for pause := balanceScrubPause; c.lifecycle.sleep(pause); pause = scrubInterval {
 		// After an error, which is that of a state that was replaced, it continues in the next one.
-		for next := protocol.AccountID(0); l.checkStoredBalances(&next, time.Second) != nil && l.sleep(balanceScrubPause); {
+		for next := protocol.AccountID(0); c.checkStoredBalances(&next, time.Second) != nil && c.lifecycle.sleep(balanceScrubPause); {
 		}
 	}
 }
 
 // checkStoredBalances checks the accounts from next on, and advances next. It pauses after each page.
-func (l *Ledger) checkStoredBalances(next *protocol.AccountID, pause time.Duration) error {
-	return l.checkpoints.VisitBalances(l.Head().Header.Height, *next, func(balances []statesync.Balance, rowCount uint64) (err error) {
-		state := l.getState()
+func (c *stateChecker) checkStoredBalances(next *protocol.AccountID, pause time.Duration) error {
+	return c.checkpoints.VisitBalances(c.heads.Head().Header.Height, *next, func(balances []statesync.Balance, rowCount uint64) (err error) {
+		view, _ := c.heads.getView()
 		for _, balance := range balances {
 			if *next = balance.Account; execution.IsCounter(balance.Account) {
-				err = l.checkStoredCounter(balance)
+				err = c.checkStoredCounter(balance)
 			} else {
-				err = state.CheckBalance(balance.Account, balance.Amount, rowCount)
+				err = view.CheckBalance(balance.Account, balance.Amount, rowCount)
 			}
 			if err != nil {
 				return err
 			}
 		}
-		if !l.sleep(pause) {
+		if !c.lifecycle.sleep(pause) {
 			return ErrClosed
 		}
 		return nil

@@ -25,7 +25,7 @@ func (h *variedHistory) completeFromPeer(t *testing.T, f *fixture, expected, occ
 	f.restoreBlocks(h.blocks)
 	require.NoError(t, f.runHistorySteps(&ledgerPeers{peer: h.Ledger}))
 	requireHistory(t, f, expected, occasion)
-	require.NoError(t, f.checkStoredBalances(new(protocol.AccountID), 0))
+	require.NoError(t, f.newStateChecker().checkStoredBalances(new(protocol.AccountID), 0))
 }
 
 func TestStateImportGivesTheExecutedLedger(t *testing.T) {
@@ -35,8 +35,8 @@ func TestStateImportGivesTheExecutedLedger(t *testing.T) {
 	for _, height := range []int{0, 1, 16, 22, 49, 63, 70, 79} {
 		f := h.openEmpty()
 		f.catchUp(h.blocks[:height])
-		if h.importCheckpoint(f); f.Head().Header.Height != longCheckpointHeight || height <= 70 && f.getFloor() <= 70 {
-			t.Fatalf("from height %d the head is %d and the floor %d, expected %d and a state above 70", height, f.Head().Header.Height, f.getFloor(), longCheckpointHeight)
+		if h.importCheckpoint(f); f.Head().Header.Height != longCheckpointHeight || height <= 70 && f.floor.getHeight() <= 70 {
+			t.Fatalf("from height %d the head is %d and the floor %d, expected %d and a state above 70", height, f.Head().Header.Height, f.floor.getHeight(), longCheckpointHeight)
 		}
 		h.completeFromPeer(t, f, expected, fmt.Sprint("from height ", height))
 		// A rebuild imports the stored state, because no record below it is stored.
@@ -116,7 +116,7 @@ func TestWrongValueThatNoRecentBlockUsesIsFoundAndRepaired(t *testing.T) {
 		f := h.openEmpty()
 		h.importCheckpoint(f)
 		require.NoError(t, f.index.AddBalances([]sortedruns.Record{{Key: uint64(account), Value: 7}}))
-		if err := f.checkStoredBalances(new(protocol.AccountID), 0); !errors.Is(err, ErrIndexDamaged) || !errors.Is(f.Err(), ErrIndexDamaged) {
+		if err := f.newStateChecker().checkStoredBalances(new(protocol.AccountID), 0); !errors.Is(err, ErrIndexDamaged) || !errors.Is(f.Err(), ErrIndexDamaged) {
 			t.Fatalf("a wrong value of %d gives error %v, expected ErrIndexDamaged", uint64(account), err)
 		}
 		f.reopen()
@@ -132,8 +132,8 @@ func TestLostCheckpointsAreRebuiltFromTheArchive(t *testing.T) {
 	require.NoError(t, errors.Join(f.runHistorySteps(new(ledgerPeers)), f.Close()))
 	removeFiles(t, f.disk, testDirectory+"/"+changesName)
 	f.Ledger = require.Value(openWithLimits(f.disk, testDirectory, h.genesis, smallLimits, Options{DeferredReplayBlocks: 1000}))
-	if !f.IsReplayDeferred() || f.getFloor() < 72 {
-		t.Fatalf("the replay is deferred: %t, with floor %d; expected so, and at least 72", f.IsReplayDeferred(), f.getFloor())
+	if !f.IsReplayDeferred() || f.floor.getHeight() < 72 {
+		t.Fatalf("the replay is deferred: %t, with floor %d; expected so, and at least 72", f.IsReplayDeferred(), f.floor.getHeight())
 	}
 	logger := slog.New(slog.DiscardHandler)
 	if err := f.ReplayHistory(t.Context(), new(ledgerPeers).VerifyCertificate, logger); err == nil || f.Err() != nil {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
@@ -74,7 +75,7 @@ func TestEveryStoredByteIsChargedToItsSigner(t *testing.T) {
 					t.Errorf("firm %d, which has no entry, was charged %d", firm, cost)
 				}
 			}
-			f.CommitUntil(1 + replacedBatchHeights)
+			f.CommitUntil(1 + batchstore.ReplacedBatchHeights)
 			data := require.Value(vfs.ReadFile(f.disk, f.disk.ListFiles(blocksPrefix)[0]))
 			// The file system releases whole pages, so the two ends of each batch remain.
 			if actual, limit := len(data)-bytes.Count(data, []byte{0}), (1+2*len(batches))*4096+storedBytes; actual > limit {

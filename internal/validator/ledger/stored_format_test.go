@@ -50,7 +50,7 @@ func describeStoredData(t *testing.T, l *Ledger) string {
 	for _, batch := range l.ListPendingBatches() {
 		fmt.Fprintf(&text, "retained batch %s\n", batch.Hash)
 	}
-	votes := l.LoadVoteRecord()
+	votes := l.Votes.LoadVoteRecord()
 	fmt.Fprintf(&text, "vote record %q, empty %t\n", votes.Record, votes.IsEmpty)
 	return text.String()
 }

@@ -2,115 +2,81 @@ package ledger
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math"
-	"slices"
+	"sync"
 
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
+// VoteState is what the data directory knows of this validator's votes.
+type VoteState struct {
+	// Record is the argument of the last SaveVoteRecord, or nil.
+	Record []byte
+	// IsEmpty reports that votes may have been lost: Open created the directory, or found the vote
+	// record damaged. It holds across restarts until the next SaveVoteRecord, so the saved record must
+	// itself remember an unfinished recovery.
+	IsEmpty bool
+}
+
 // voteFile is the value of the vote register.
 type voteFile struct {
 	VoteState
-	retained []retainedBatch
-}
-
-type retainedBatch struct {
-	hash    protocol.Hash
-	address store.Address
+	retained []batchstore.VotedBatch
 }
 
 func (f *voteFile) Code(c *codec.Coder) {
 	c.Bool(&f.IsEmpty)
 	codec.Bytes(c, "vote record", &f.Record, store.MaxRegisterBytes)
-	codec.List(c, "retained batches", &f.retained, math.MaxInt32, func(batch *retainedBatch, c *codec.Coder) {
-		batch.hash.Code(c)
-		codec.Uint64(c, &batch.address)
-	})
+	codec.List(c, "retained batches", &f.retained, math.MaxInt32, (*batchstore.VotedBatch).Code)
 }
 
-// openVotes loads the vote record and the batches that it retains.
-func (l *Ledger) openVotes() error {
+// VoteStore keeps the validator's vote record, and the batches that it retains, across restarts. It is safe for concurrent use.
+type VoteStore struct {
+	lifecycle *lifecycle
+	batches   *batchstore.Store
+
+	mutex    sync.Mutex
+	register *store.Register
+	state    VoteState
+}
+
+// openRegister loads the vote record and the batches that it retains.
+func (v *VoteStore) openRegister(directory *dataDirectory) (err error) {
 	var file voteFile
-	var err error
-	if l.votes, err = l.directory.openRegister(votesName, &file, &voteFile{VoteState: VoteState{IsEmpty: true}}); err != nil {
+	if v.register, err = directory.openRegister(votesName, &file, &voteFile{VoteState: VoteState{IsEmpty: true}}); err != nil {
 		return err
 	}
-	l.voteState = file.VoteState
-	pendingBytes := 0
-	for _, retained := range slices.Backward(file.retained) {
-		if l.HasBatch(retained.hash) {
-			l.batches.restoreVoteBatch(retained.hash, nil, nil)
-			continue
-		}
-		// An older block may refer to the record, until releaseOrphans shows that none does.
-		record := &batchRecord{hash: retained.hash, address: retained.address, isPermanent: true}
-		batch, err := l.parseStoredBatch(record)
-		if errors.Is(err, store.ErrDamaged) {
-			continue // If its block is validated or certified, it is fetched like any missing batch.
-		} else if err != nil {
-			return err
-		}
-		var pending *execution.Batch
-		if pendingBytes += len(batch.Encoded); pendingBytes <= protocol.MaxBlockBytes {
-			pending = l.prepareBatch(batch)
-		}
-		l.batches.restoreVoteBatch(retained.hash, record, pending)
-	}
-	return nil
+	v.state = file.VoteState
+	return v.batches.RestoreVotedBatches(file.retained)
 }
 
 // LoadVoteRecord returns the last saved record, and whether votes may have been lost.
-func (l *Ledger) LoadVoteRecord() VoteState {
-	l.voteMutex.Lock()
-	defer l.voteMutex.Unlock()
-	return l.voteState
+func (v *VoteStore) LoadVoteRecord() VoteState {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.state
 }
 
 // SaveVoteRecord makes the held batches of retained durable, and then replaces the vote record. The batches stay
 // available, across restarts, until a later call omits them. A missing batch is left out, so a vote that
 // needs a block's batches must follow a RetainBatches that reported them complete. Every error is fatal.
-func (l *Ledger) SaveVoteRecord(record []byte, retained ...protocol.Manifest) error {
-	l.voteMutex.Lock()
-	defer l.voteMutex.Unlock()
-	if err := l.checkWritable(); err != nil {
+func (v *VoteStore) SaveVoteRecord(record []byte, retained ...protocol.Manifest) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if err := v.lifecycle.checkWritable(); err != nil {
 		return err
 	}
-	records, isListed := l.batches.addToVoteRecord(retained)
-	file := voteFile{VoteState: VoteState{Record: bytes.Clone(record)}}
-	if err := l.writeVoteFile(&file, records); err != nil {
-		return l.fail(fmt.Errorf("save vote record: %w", err))
+	state := VoteState{Record: bytes.Clone(record)}
+	err := v.batches.SaveVotedBatches(retained, func(voted []batchstore.VotedBatch) error {
+		return v.register.Write(&voteFile{VoteState: state, retained: voted})
+	})
+	if err != nil {
+		return v.lifecycle.fail(fmt.Errorf("save vote record: %w", err))
 	}
-	l.voteState = file.VoteState
-	l.discardRecords(l.batches.limitVoteRecord(isListed))
+	v.state = state
 	return nil
-}
-
-func (l *Ledger) writeVoteFile(file *voteFile, records []*batchRecord) error {
-	if err := writeTogether(l.log, records); err != nil {
-		return err
-	}
-	// The batches of the previous record are durable, so a commit vote or a timeout needs one fsync.
-	needsLogSync := false
-	addresses := make(map[protocol.Hash]store.Address, len(records))
-	for _, record := range records {
-		address, err := record.writeTo(l.log)
-		if err != nil {
-			return err
-		}
-		addresses[record.hash] = address
-		needsLogSync = needsLogSync || l.durableBatches[record.hash] != address
-		file.retained = append(file.retained, retainedBatch{hash: record.hash, address: address})
-	}
-	if needsLogSync {
-		if err := l.log.Sync(); err != nil {
-			return err
-		}
-	}
-	l.durableBatches = addresses
-	return l.votes.Write(file)
 }

@@ -47,7 +47,7 @@ func (n *node) MayShowHead() bool {
 
 // ListEvidence implements api.Backend.
 func (n *node) ListEvidence() ([]client.Evidence, error) {
-	records, err := n.ledger.ListEvidence()
+	records, err := n.ledger.Evidence.ListEvidence()
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ const backfillBlocks = 8
 
 // runBackfill fetches the blocks that a checkpoint covers and the log lacks, newest first, and returns once it has all.
 func (n *node) runBackfill(ctx context.Context) error {
-	missing := n.ledger.GetMissingRange()
+	missing := n.ledger.Repairer.GetMissingRange()
 	if missing.Last == 0 {
 		return nil
 	}
@@ -20,7 +20,7 @@ func (n *node) runBackfill(ctx context.Context) error {
 	// Old epochs must not evict the current ones from n.sets.
 	sets := newValidatorSets(n.ledger)
 	for {
-		heights, err := n.ledger.TakeMissingBlocks(backfillBlocks)
+		heights, err := n.ledger.Repairer.TakeMissingBlocks(backfillBlocks)
 		if err != nil {
 			return err
 		}
@@ -46,7 +46,7 @@ func (n *node) restoreBlock(ctx context.Context, sets *validatorSets, height uin
 	if err != nil {
 		return err
 	}
-	if err := n.ledger.RestoreBlock(block, batches); err != nil {
+	if err := n.ledger.Repairer.RestoreBlock(block, batches); err != nil {
 		return fmt.Errorf("restore block %d: %w", height, err)
 	}
 	return nil

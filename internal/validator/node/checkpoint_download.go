@@ -70,7 +70,7 @@ func (d *checkpointDownload) findManifest(ctx context.Context) (isFound bool, _ 
 // would put all of them below the floor, so their rows would be fetched and their batches stored again. After a failure
 // it does not, because one faulty peer can list records that no other has.
 func (d *checkpointDownload) prefersRecords(checkpointHeight uint64) bool {
-	status, storedHeight := d.node.ledger.GetHistoryStatus(), d.node.ledger.GetStoredHeight()
+	status, storedHeight := d.node.ledger.Archiver.GetHistoryStatus(), d.node.ledger.GetStoredHeight()
 	return d.node.options.syncHistory.nextSearchTime.IsZero() && !status.HasArchive && 2*storedHeight > status.FloorHeight+checkpointHeight
 }
 

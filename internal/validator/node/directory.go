@@ -94,9 +94,9 @@ func AuthorizeRecovery(config Config) (height uint64, err error) {
 		return 0, fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	record, retained, err := consensus.AuthorizeRecovery(store.LoadVoteRecord().Record)
+	record, retained, err := consensus.AuthorizeRecovery(store.Votes.LoadVoteRecord().Record)
 	if err != nil {
 		return 0, err
 	}
-	return store.Head().Header.Height, store.SaveVoteRecord(record, retained...)
+	return store.Head().Header.Height, store.Votes.SaveVoteRecord(record, retained...)
 }

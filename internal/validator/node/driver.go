@@ -29,7 +29,7 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 	if err := n.loadCoreSets(head.Header.Height); err != nil {
 		return nil, err
 	}
-	votes := n.ledger.LoadVoteRecord()
+	votes := n.ledger.Votes.LoadVoteRecord()
 	config := consensus.Config{
 		Network:         n.network,
 		Parameters:      *n.parameters,
@@ -165,7 +165,7 @@ func (n *node) saveVoteRecord(ctx context.Context, round uint64, action consensu
 			saved.IncompleteManifests = append(saved.IncompleteManifests, manifest.Hash(n.network))
 		}
 	}
-	if err := n.ledger.SaveVoteRecord(action.Record, action.Retained...); err != nil {
+	if err := n.ledger.Votes.SaveVoteRecord(action.Record, action.Retained...); err != nil {
 		return fmt.Errorf("save vote record of round %d: %w", round, err)
 	}
 	n.metrics.observeTask("save_vote", startTime)
@@ -192,7 +192,7 @@ func (n *node) performSlowAction(ctx context.Context, action consensus.Action) e
 		slot := action.Evidence.GetSlot()
 		n.logger.Warn("validator signed conflicting messages", "validator", slot.Signer, "kind", slot.Kind.String(), "round", slot.Round, "period", slot.Period)
 		// The signer chooses the content, so a refusal must not stop the validator. A failed write does, through the ledger.
-		if err := n.ledger.SaveEvidence(uint64(slot.Signer), consensus.EncodeMessage(action.Evidence)); err != nil {
+		if err := n.ledger.Evidence.SaveEvidence(uint64(slot.Signer), consensus.EncodeMessage(action.Evidence)); err != nil {
 			n.logger.Error("evidence not stored", "validator", slot.Signer, "error", err)
 		}
 	default:

@@ -146,7 +146,7 @@ func TestVoteRecordWithMissingBatchIsSavedAndNamesItsManifest(t *testing.T) {
 		if expected := []protocol.Hash{incomplete.Hash(n.network)}; !slices.Equal(saved.IncompleteManifests, expected) {
 			t.Errorf("incomplete manifests are %v, expected %v", saved.IncompleteManifests, expected)
 		}
-		if record := n.ledger.LoadVoteRecord().Record; string(record) != "vote" {
+		if record := n.ledger.Votes.LoadVoteRecord().Record; string(record) != "vote" {
 			t.Errorf("the vote record is %q, expected \"vote\"", record)
 		}
 	})

@@ -23,12 +23,12 @@ func (p historyPeers) FetchBlock(ctx context.Context, height uint64) (*protocol.
 }
 
 func (n *node) runHistory(ctx context.Context) error {
-	n.ledger.RunHistory(ctx, historyPeers{Syncer: n.syncer, sets: newValidatorSets(n.ledger)}, n.logger)
+	n.ledger.Archiver.RunHistory(ctx, historyPeers{Syncer: n.syncer, sets: newValidatorSets(n.ledger)}, n.logger)
 	return nil
 }
 
 func (c stateCollector) collectHistory(sink metricSink) {
-	status := c.node.ledger.GetHistoryStatus()
+	status := c.node.ledger.Archiver.GetHistoryStatus()
 	sink.addGauge("history_floor_height", "Highest block that is read from the archive, or from history/ without one.", float64(status.FloorHeight))
 	sink.addGauge("history_unchecked_blocks", "Blocks up to the floor whose segments are still to be found or fetched.", float64(status.UncheckedBlocks))
 	sink.addGauge("history_damaged_objects", "Missing or damaged history objects that await their replacement.", float64(status.DamagedCount))

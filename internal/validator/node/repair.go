@@ -22,7 +22,7 @@ func (n *node) runRepairs(ctx context.Context) error {
 	for {
 		var repairs errgroup.Group
 		repairs.SetLimit(maxConcurrentRepairs)
-		for _, damage := range n.ledger.ListDamage() {
+		for _, damage := range n.ledger.Repairer.ListDamage() {
 			repairs.Go(func() error { return n.repairDamage(ctx, damage) })
 		}
 		var retry <-chan time.Time
@@ -30,7 +30,7 @@ func (n *node) runRepairs(ctx context.Context) error {
 			retry = time.After(repairRetryInterval)
 		}
 		select {
-		case <-n.ledger.DamageFound():
+		case <-n.ledger.Repairer.DamageFound():
 		case <-retry:
 		case <-ctx.Done():
 			return nil
@@ -49,12 +49,12 @@ func (n *node) repairDamage(parent context.Context, damage ledger.Damage) (err e
 			if err := n.sets.verifyCertificate(block); err != nil {
 				return err
 			}
-			return n.ledger.RepairBlock(block)
+			return n.ledger.Repairer.RepairBlock(block)
 		})
 	} else {
 		var batch *protocol.Batch
 		if batch, err = n.syncer.FetchBatch(ctx, damage.Height, damage.Batch); err == nil {
-			err = n.ledger.RepairBatch(damage.Height, batch.Encoded)
+			err = n.ledger.Repairer.RepairBatch(damage.Height, batch.Encoded)
 		}
 	}
 	if err == nil {

@@ -131,7 +131,7 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 		}
 	}()
 	if config.Archive != nil {
-		if err := store.OpenArchive(config.Archive); err != nil {
+		if err := store.Archiver.OpenArchive(config.Archive); err != nil {
 			return fmt.Errorf("archive.%w", err)
 		}
 	}
@@ -310,7 +310,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 		return n.runConsensus(ctx, core)
 	})
 	n.logger.Info("validator started", "release", release.GetName(), "genesis_hash", n.network, "height", n.ledger.Head().Header.Height,
-		"api_address", listeners[0].Addr().String(), "peer_address", n.config.PeerAddress, "is_disk_empty", n.ledger.LoadVoteRecord().IsEmpty)
+		"api_address", listeners[0].Addr().String(), "peer_address", n.config.PeerAddress, "is_disk_empty", n.ledger.Votes.LoadVoteRecord().IsEmpty)
 	if err = tasks.Wait(); errors.Is(err, errReopen) {
 		return err
 	}

@@ -161,3 +161,11 @@ type Row struct {
 func (r *EntryRow) IsRejectedTransfer() bool {
 	return r.Result != protocol.ResultSettled && r.Kind != KindOperation
 }
+
+// GetTransferMessage returns transfer in the encoding of the row's content.
+func (r *EntryRow) GetTransferMessage(transfer *protocol.Transfer) codec.Message {
+	if r.Kind == KindTransfer {
+		return transfer
+	}
+	return (*protocol.ExtendedTransfer)(transfer)
+}

@@ -169,6 +169,9 @@ func (x *Index) checkError(err error) error {
 	return err
 }
 
+// ScanBlockRows is the number of rows that a scan of the block table reads at once.
+const ScanBlockRows = 2048
+
 // ReadBlockRows returns the rows of the added blocks from firstHeight to lastHeight.
 func (x *Index) ReadBlockRows(firstHeight, lastHeight uint64) ([]BlockRow, error) {
 	x.blockMutex.RLock()

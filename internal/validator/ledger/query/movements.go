@@ -1,4 +1,4 @@
-package ledger
+package query
 
 import (
 	"fmt"
@@ -45,9 +45,9 @@ func (r *historyReader) buildMovement(cursor Cursor, row *execution.EntryRow) (M
 
 // ReadFeed returns up to limit movements of firm's accounts whose cursor is at least start. Rejected
 // transfers move nothing, and are in no feed.
-func (l *Ledger) ReadFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
+func (q *Reader) ReadFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
 	limit = min(max(limit, 1), MaxPageMovements)
-	return readHistory(l, func(r *historyReader) (*MovementPage, error) { return r.readFeed(firm, start, limit) })
+	return readHistory(q, func(r *historyReader) (*MovementPage, error) { return r.readFeed(firm, start, limit) })
 }
 
 func (r *historyReader) readFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
@@ -109,8 +109,8 @@ func (r *historyReader) readAccountPage(account protocol.AccountID, start, end C
 }
 
 // ReadStatement returns one page of a statement. An unknown account, or a ToHeight above the head, gives ErrNotFound.
-func (l *Ledger) ReadStatement(query StatementQuery) (*Statement, error) {
-	return readHistory(l, func(reader *historyReader) (*Statement, error) { return reader.readStatement(query) })
+func (q *Reader) ReadStatement(query StatementQuery) (*Statement, error) {
+	return readHistory(q, func(reader *historyReader) (*Statement, error) { return reader.readStatement(query) })
 }
 
 func (r *historyReader) readStatement(query StatementQuery) (*Statement, error) {
@@ -123,11 +123,11 @@ func (r *historyReader) readStatement(query StatementQuery) (*Statement, error) 
 	case query.FromHeight > query.ToHeight+1:
 		return nil, fmt.Errorf("statement starts at height %d, after its end at height %d", query.FromHeight, query.ToHeight)
 	}
-	start, err := r.ledger.GetCursor(query.FromHeight)
+	start, err := r.reader.GetCursor(query.FromHeight)
 	if err != nil {
 		return nil, err
 	}
-	end, err := r.ledger.GetCursor(query.ToHeight + 1)
+	end, err := r.reader.GetCursor(query.ToHeight + 1)
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package ledger
+package query
 
 import (
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -47,13 +47,13 @@ func (r *historyReader) fillBalanceAfter(account *Account, cursor Cursor) error 
 
 // fillBalanceFromLater sets the balance before end from the account's next movement, or from its current balance if it has none.
 func (r *historyReader) fillBalanceFromLater(account *Account, end Cursor) error {
-	current, _, err := r.ledger.findBalance(account.ID)
+	current, _, err := r.config.FindBalance(account.ID)
 	if err != nil || !current.Exists {
 		return err
 	}
 	// This state includes every movement that the current balance does.
 	latest := *r
-	latest.headState = r.ledger.getState()
+	latest.View, latest.head = r.config.GetView()
 	cursors, err := latest.ListCursors(account.ID, end, latest.GetEndCursor(), 1)
 	if account.Balance = current.Amount; len(cursors) == 0 {
 		return err

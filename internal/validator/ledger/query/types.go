@@ -1,19 +1,10 @@
-package ledger
+package query
 
 import (
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// VoteState is what the data directory knows of this validator's votes.
-type VoteState struct {
-	// Record is the argument of the last SaveVoteRecord, or nil.
-	Record []byte
-	// IsEmpty reports that votes may have been lost: Open created the directory, or found the vote
-	// record damaged. It holds across restarts until the next SaveVoteRecord, so the saved record must
-	// itself remember an unfinished recovery.
-	IsEmpty bool
-}
 
 // Account is the state of an account.
 type Account struct {
@@ -26,7 +17,7 @@ type Account struct {
 
 // Entry is a certified transfer or operation. Exactly one of Transfer and Operation is set.
 type Entry struct {
-	Outcome
+	execution.Outcome
 	Timestamp protocol.Time // of its block
 	Transfer  *protocol.Transfer
 	Operation *protocol.Operation
@@ -60,7 +51,7 @@ type MovementPage struct {
 	// HasMore is false if the page reaches the end of the statement, or the head.
 	HasMore bool
 	// Head is the head at which the page was read.
-	Head *Head
+	Head *execution.Head
 }
 
 // StatementQuery selects the movements of Account in blocks FromHeight to ToHeight, inclusive.
@@ -78,13 +69,4 @@ type Statement struct {
 	OpeningBalance protocol.Amount // before block FromHeight
 	ClosingBalance protocol.Amount // after block ToHeight
 	MovementPage
-}
-
-// Statistics are gauges and counters for metrics. Counters start at Open.
-type Statistics struct {
-	PendingBatchCount int
-	PendingBatchBytes int
-	DamagedCount      int
-	// ResultCounts counts the entries committed, by result.
-	ResultCounts map[protocol.Result]uint64
 }

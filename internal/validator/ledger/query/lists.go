@@ -1,4 +1,4 @@
-package ledger
+package query
 
 import (
 	"slices"
@@ -19,21 +19,21 @@ type EntryPage struct {
 	// Next is the cursor at which the following page starts.
 	Next    Cursor
 	HasMore bool
-	Head    *Head
+	Head    *execution.Head
 	// ScannedCount is the number of rows that were read because they have no postings.
 	ScannedCount int
 }
 
 // ListRejections returns up to limit of firm's rejected transfers whose cursor is at least start.
-func (l *Ledger) ListRejections(firm protocol.FirmID, start Cursor, limit int) (*EntryPage, error) {
-	return l.readList(index.GetRejectionList(firm), start, limit, func(row *execution.EntryRow) bool {
+func (q *Reader) ListRejections(firm protocol.FirmID, start Cursor, limit int) (*EntryPage, error) {
+	return q.readList(index.GetRejectionList(firm), start, limit, func(row *execution.EntryRow) bool {
 		return row.IsRejectedTransfer() && row.Firms[execution.SideDebit] == firm
 	})
 }
 
 // ListProposals returns up to limit settled governance operations whose cursor is at least start.
-func (l *Ledger) ListProposals(start Cursor, limit int) (*EntryPage, error) {
-	return l.readList(index.ProposalList, start, limit, func(row *execution.EntryRow) bool {
+func (q *Reader) ListProposals(start Cursor, limit int) (*EntryPage, error) {
+	return q.readList(index.ProposalList, start, limit, func(row *execution.EntryRow) bool {
 		return row.Kind == execution.KindOperation && row.Result == protocol.ResultSettled
 	})
 }
@@ -41,7 +41,7 @@ func (l *Ledger) ListProposals(start Cursor, limit int) (*EntryPage, error) {
 // findIndexedStart returns the cursor from which every index has the postings of lists. The first release wrote none,
 // and it cannot have executed a block whose version has extended transfers.
 func (r *historyReader) findIndexedStart() (Cursor, error) {
-	parameters := &r.ledger.genesis.Parameters
+	parameters := &r.config.Genesis.Parameters
 	epochCount := int(parameters.GetEpoch(r.head.Header.Height)) + 1
 	epoch := sort.Search(epochCount, func(epoch int) bool {
 		return r.head.Registry.Schedule.GetVersion(uint64(epoch)).Rules().AllowsExtendedTransfers
@@ -49,7 +49,7 @@ func (r *historyReader) findIndexedStart() (Cursor, error) {
 	if epoch == epochCount {
 		return r.GetEndCursor(), nil
 	}
-	return r.ledger.GetCursor(parameters.GetFirstHeight(uint64(epoch)))
+	return r.reader.GetCursor(parameters.GetFirstHeight(uint64(epoch)))
 }
 
 // scanList returns up to limit+1 cursors of the rows from start to before end for which mayBeListed holds.
@@ -65,9 +65,9 @@ func (r *historyReader) scanList(start, end Cursor, limit int, mayBeListed func(
 	return cursors, err
 }
 
-func (l *Ledger) readList(list protocol.AccountID, start Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (*EntryPage, error) {
+func (q *Reader) readList(list protocol.AccountID, start Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (*EntryPage, error) {
 	limit = min(max(limit, 1), MaxPageMovements)
-	return readHistory(l, func(r *historyReader) (*EntryPage, error) { return r.readList(list, start, limit, mayBeListed) })
+	return readHistory(q, func(r *historyReader) (*EntryPage, error) { return r.readList(list, start, limit, mayBeListed) })
 }
 
 func (r *historyReader) readList(list protocol.AccountID, start Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (*EntryPage, error) {

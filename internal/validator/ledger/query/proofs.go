@@ -1,10 +1,11 @@
-package ledger
+package query
 
 import (
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -57,16 +58,15 @@ func (c *entryTreeCache) add(tree *entryTree) {
 }
 
 // HasCachedProofs reports whether GetEntryProof would now answer for the block at height without reading all of it.
-func (l *Ledger) HasCachedProofs(height uint64) bool { return l.entryTrees.find(height) != nil }
+func (q *Reader) HasCachedProofs(height uint64) bool { return q.entryTrees.find(height) != nil }
 
 // GetEntryProof returns the proof of a transfer against the header of its block. It reads the whole
 // block, unless its tree is cached. An operation has no proof, and gives ErrNotFound.
-func (l *Ledger) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
-	return readHistory(l, func(r *historyReader) (*protocol.EntryProof, error) { return r.buildEntryProof(key) })
+func (q *Reader) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
+	return readHistory(q, func(r *historyReader) (*protocol.EntryProof, error) { return r.buildEntryProof(key) })
 }
 
 func (r *historyReader) buildEntryProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
-	l := r.ledger
 	target, err := r.findEntryRow(key)
 	if err != nil {
 		return nil, err
@@ -74,12 +74,12 @@ func (r *historyReader) buildEntryProof(key protocol.TransferKey) (*protocol.Ent
 	if target.Kind == execution.KindOperation {
 		return nil, fmt.Errorf("%w: ID %s is an operation, not a transfer", ErrNotFound, key.ID)
 	}
-	tree := l.entryTrees.find(target.Height)
+	tree := r.reader.entryTrees.find(target.Height)
 	if tree == nil {
 		if tree, err = r.buildEntryTree(target.Height); err != nil {
 			return nil, err
 		}
-		l.entryTrees.add(tree)
+		r.reader.entryTrees.add(tree)
 	}
 	proof := &protocol.EntryProof{
 		Firm: key.Firm, Position: target.GetPosition(), Result: target.Result,
@@ -92,32 +92,31 @@ func (r *historyReader) buildEntryProof(key protocol.TransferKey) (*protocol.Ent
 }
 
 // readBatchList returns a record that has the manifest and batch addresses of the block at height.
-func (r *historyReader) readBatchList(height uint64) (record *blockRecord, err error) {
+func (r *historyReader) readBatchList(height uint64) (record *blocklog.Record, err error) {
 	if !r.isArchived(height) {
-		record, err = r.ledger.readBlockRecord(height)
-		return record, r.ledger.missing.requestBlock(err)
+		record, err = r.config.Blocks.ReadRecord(height)
+		return record, r.config.Blocks.Missing.RequestBlock(err)
 	}
-	record = new(blockRecord)
+	record = new(blocklog.Record)
 	record.Manifest, err = r.readArchivedManifest(height)
-	record.batchAddresses = listRelativeAddresses(uint16(len(record.Manifest)))
+	record.BatchAddresses = blocklog.ListRelativeAddresses(uint16(len(record.Manifest)))
 	return record, err
 }
 
-func (r *historyReader) parseBatch(height uint64, record *blockRecord, batchIndex int) (*protocol.Batch, error) {
+func (r *historyReader) parseBatch(height uint64, record *blocklog.Record, batchIndex int) (*protocol.Batch, error) {
 	if !r.isArchived(height) {
 		hash := record.Manifest[batchIndex]
-		batch, err := r.ledger.parseStoredBatch(&batchRecord{hash: hash, address: record.batchAddresses[batchIndex]})
-		return batch, r.ledger.reportDamage(Damage{Height: height, Batch: hash}, err)
+		batch, err := r.config.Blocks.ParseBatchAt(hash, record.BatchAddresses[batchIndex])
+		return batch, r.config.Blocks.ReportDamage(blocklog.Damage{Height: height, Batch: hash}, err)
 	}
 	encoded, err := r.readArchivedBatch(height, batchIndex)
 	if err != nil {
 		return nil, err
 	}
-	return protocol.ParseBatch(r.ledger.network, encoded)
+	return protocol.ParseBatch(r.config.Network, encoded)
 }
 
 func (r *historyReader) buildEntryTree(height uint64) (*entryTree, error) {
-	l := r.ledger
 	record, err := r.readBatchList(height)
 	if err != nil {
 		return nil, err
@@ -127,22 +126,22 @@ func (r *historyReader) buildEntryTree(height uint64) (*entryTree, error) {
 		return nil, err
 	}
 	salts, leaves := make([]protocol.Hash, 0, len(rows)), make([]protocol.Hash, 0, len(rows))
-	for batchIndex, address := range record.batchAddresses {
+	for batchIndex, address := range record.BatchAddresses {
 		batch, err := r.parseBatch(height, record, batchIndex)
 		if err != nil {
 			return nil, err
 		}
-		for _, entry := range execution.ListEntries(l.network, batch) {
+		for _, entry := range execution.ListEntries(r.config.Network, batch) {
 			// An entry without a position has no row.
-			if len(leaves) == len(rows) || record.resolveAddress(rows[len(leaves)].Content) != address+store.RecordHeaderBytes+entry.Content.Address {
+			if len(leaves) == len(rows) || record.ResolveAddress(rows[len(leaves)].Content) != address+store.RecordHeaderBytes+entry.Content.Address {
 				continue
 			}
-			salt := entry.Transaction.DeriveEntrySalt(l.network, int(entry.Index))
-			salts, leaves = append(salts, salt), append(leaves, protocol.HashEntry(l.network, salt, entry.ContentHash, rows[len(leaves)].Result))
+			salt := entry.Transaction.DeriveEntrySalt(r.config.Network, int(entry.Index))
+			salts, leaves = append(salts, salt), append(leaves, protocol.HashEntry(r.config.Network, salt, entry.ContentHash, rows[len(leaves)].Result))
 		}
 	}
 	if len(leaves) != len(rows) {
 		return nil, fmt.Errorf("block %d has %d entry rows, but its batches match %d", height, len(rows), len(leaves))
 	}
-	return &entryTree{height: height, salts: salts, merkle: protocol.NewMerkleTree(l.network, leaves)}, nil
+	return &entryTree{height: height, salts: salts, merkle: protocol.NewMerkleTree(r.config.Network, leaves)}, nil
 }

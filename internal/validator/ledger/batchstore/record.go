@@ -1,23 +1,13 @@
-package ledger
+package batchstore
 
 import (
-	"encoding/binary"
 	"fmt"
 	"sync"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// Kinds of log records.
-const (
-	recordBatch = iota + 1
-	recordBlock
-)
-
-func getBatchLabel(hash protocol.Hash) store.Label {
-	return store.Label{Kind: recordBatch, ID: binary.BigEndian.Uint64(hash[:])}
-}
 
 // batchRecord is the encoding of a batch: in memory until it is written, and in the log afterwards.
 type batchRecord struct {
@@ -41,7 +31,7 @@ func (r *batchRecord) writeTo(log *store.Log) (store.Address, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.unwritten != nil {
-		address, err := log.Append(getBatchLabel(r.hash), r.unwritten)
+		address, err := log.Append(blocklog.GetBatchLabel(r.hash), r.unwritten)
 		if err != nil {
 			return 0, fmt.Errorf("store batch %s: %w", r.hash, err)
 		}
@@ -62,7 +52,7 @@ func writeTogether(log *store.Log, records []*batchRecord) error {
 			record.mutex.Unlock()
 			continue
 		}
-		locked, appended = append(locked, record), append(appended, store.Record{Label: getBatchLabel(record.hash), Payload: record.unwritten})
+		locked, appended = append(locked, record), append(appended, store.Record{Label: blocklog.GetBatchLabel(record.hash), Payload: record.unwritten})
 	}
 	err := log.AppendAll(appended)
 	for index, record := range locked {
@@ -82,7 +72,7 @@ func (r *batchRecord) readFrom(log *store.Log) ([]byte, error) {
 	if unwritten != nil {
 		return unwritten, nil
 	}
-	return log.Read(address, getBatchLabel(r.hash))
+	return log.Read(address, blocklog.GetBatchLabel(r.hash))
 }
 
 func (r *batchRecord) setPermanent(isPermanent bool) {
@@ -119,10 +109,4 @@ func (r *batchRecord) discardFrom(log *store.Log) {
 		log.DiscardRecord(r.address)
 	}
 	r.address, r.unwritten = 0, nil
-}
-
-func (l *Ledger) discardRecords(records []*batchRecord) {
-	for _, record := range records {
-		record.discardFrom(l.log)
-	}
 }

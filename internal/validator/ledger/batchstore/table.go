@@ -1,16 +1,17 @@
-package ledger
+package batchstore
 
 import (
 	"sync"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// The last maxRecentBatches certified batches can be found without their height, and so can all of the last minRecentBlocks.
+// The last MaxRecentBatches certified batches can be found without their height, and so can all of the last MinRecentBlocks.
 const (
-	maxRecentBatches = 2048
-	minRecentBlocks  = replacedBatchHeights
+	MaxRecentBatches = 2048
+	MinRecentBlocks  = ReplacedBatchHeights
 )
 
 // batchTable is the one owner of the lifetime of the batches that a manifest may list. A batch stays while
@@ -21,7 +22,7 @@ type batchTable struct {
 	mutex         sync.Mutex
 	batches       map[protocol.Hash]*heldBatch
 	recentOrder   []protocol.Hash      // oldest first
-	recentLengths [minRecentBlocks]int // of the manifests, by height
+	recentLengths [MinRecentBlocks]int // of the manifests, by height
 	appliedHeight uint64
 }
 
@@ -154,23 +155,23 @@ func (t *batchTable) claimRecords(height uint64, batches []*protocol.Batch) []*b
 }
 
 // markCertified makes the batches of an applied block the most recent ones, and ends the retention for its height.
-func (t *batchTable) markCertified(block *blockRecord) (released []*batchRecord) {
+func (t *batchTable) markCertified(block *blocklog.Record) (released []*batchRecord) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.appliedHeight = block.Header.Height
 	for index, hash := range block.Manifest {
 		held := t.ensureBatch(hash)
-		held.record = &batchRecord{hash: hash, certifiedHeight: t.appliedHeight, address: block.batchAddresses[index], isPermanent: true}
+		held.record = &batchRecord{hash: hash, certifiedHeight: t.appliedHeight, address: block.BatchAddresses[index], isPermanent: true}
 		held.pending = nil
 		held.recentCount++
 	}
 	t.recentOrder = append(t.recentOrder, block.Manifest...)
-	t.recentLengths[t.appliedHeight%minRecentBlocks] = len(block.Manifest)
+	t.recentLengths[t.appliedHeight%MinRecentBlocks] = len(block.Manifest)
 	keptCount := 0
 	for _, length := range t.recentLengths {
 		keptCount += length
 	}
-	for ; len(t.recentOrder) > max(keptCount, maxRecentBatches); t.recentOrder = t.recentOrder[1:] {
+	for ; len(t.recentOrder) > max(keptCount, MaxRecentBatches); t.recentOrder = t.recentOrder[1:] {
 		t.batches[t.recentOrder[0]].recentCount--
 	}
 	return t.removeUnreferenced()

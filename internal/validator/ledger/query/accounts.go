@@ -1,12 +1,26 @@
-package ledger
+package query
 
 import (
 	"fmt"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
+
+// GetAccount returns an account and the head at which it read. It returns the head with ErrNotFound too.
+func (q *Reader) GetAccount(id protocol.AccountID) (Account, *execution.Head, error) {
+	stored, head, err := q.config.FindBalance(id)
+	accounts := head.Registry.FindAccountRange(id)
+	if err != nil {
+		return Account{}, head, err
+	}
+	if accounts == nil {
+		return Account{}, head, ErrNotFound
+	}
+	return describeAccount(head.Registry, id, accounts, stored.Resolve(accounts)), head, nil
+}
 
 // AccountPage is some accounts of one firm, in ascending order.
 type AccountPage struct {
@@ -18,12 +32,12 @@ type AccountPage struct {
 
 // ListAccounts returns up to limit accounts of first's firm, from first on, with their balances after the block at
 // height. registry, which is that of an applied block, gives the accounts and their other fields.
-func (l *Ledger) ListAccounts(current *Registry, first protocol.AccountID, height uint64, limit int) (*AccountPage, error) {
+func (q *Reader) ListAccounts(current *registry.Registry, first protocol.AccountID, height uint64, limit int) (*AccountPage, error) {
 	firm := current.GetFirm(first.Firm())
 	if firm == nil {
 		return nil, fmt.Errorf("firm %d: %w", first.Firm(), ErrNotFound)
 	}
-	end, err := l.GetCursor(height + 1)
+	end, err := q.GetCursor(height + 1)
 	if err != nil {
 		return nil, err
 	}
@@ -38,13 +52,13 @@ func (l *Ledger) ListAccounts(current *Registry, first protocol.AccountID, heigh
 			page.Accounts = append(page.Accounts, describeAccount(current, id, accounts, accounts.Balance))
 		}
 	}
-	return readHistory(l, func(r *historyReader) (*AccountPage, error) {
+	return readHistory(q, func(r *historyReader) (*AccountPage, error) {
 		filled := *page
 		filled.Accounts = slices.Clone(page.Accounts)
 		return &filled, r.fillBalances(filled.Accounts, end)
 	})
 }
 
-func describeAccount(r *Registry, id protocol.AccountID, accounts *protocol.AccountRange, balance protocol.Amount) Account {
+func describeAccount(r *registry.Registry, id protocol.AccountID, accounts *protocol.AccountRange, balance protocol.Amount) Account {
 	return Account{ID: id, Currency: accounts.Currency, Balance: balance, CreditLimit: r.GetCreditLimit(id, accounts), IsClosed: r.IsAccountClosed(id)}
 }

@@ -1,4 +1,4 @@
-package ledger
+package query
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
@@ -28,7 +29,10 @@ const (
 // historyReader reads rows and postings at one head: from history segments up to the floor, and from the index above it.
 // One goroutine uses it, and a copy serves another.
 type historyReader struct {
-	*headState
+	*index.View
+	config      *Config
+	reader      *Reader
+	head        *execution.Head
 	floorHeight uint64
 	floorCursor Cursor // at which the block after the floor starts
 	readAhead   history.ReadAhead
@@ -40,38 +44,39 @@ type historyReader struct {
 }
 
 // readHistory returns the result of read. It repeats a call that fails while the floor rises, which releases local data.
-func readHistory[Result any](l *Ledger, read func(*historyReader) (Result, error)) (result Result, err error) {
+func readHistory[Result any](q *Reader, read func(*historyReader) (Result, error)) (result Result, err error) {
 	for {
-		floorHeight, r := l.getFloor(), &historyReader{headState: l.getState()}
+		floorHeight, r := q.config.GetFloor(), &historyReader{config: &q.config, reader: q}
+		r.View, r.head = q.config.GetView()
 		if r.floorHeight = min(floorHeight, r.Height); r.floorHeight > 0 {
 			if _, err := r.readBlockRow(r.floorHeight); err != nil {
 				return result, err
 			}
 			r.floorCursor = index.NewCursor(r.block.EndRow, execution.SideDebit)
 		}
-		if result, err = read(r); err == nil || errors.Is(err, ErrHistoryUnavailable) || l.getFloor() == floorHeight {
+		if result, err = read(r); err == nil || errors.Is(err, ErrHistoryUnavailable) || q.config.GetFloor() == floorHeight {
 			return result, err
 		}
 	}
 }
 
 // HandleSlowArchiveReads has handle called for each read that waits long for the archive, and its result after that read.
-func (l *Ledger) HandleSlowArchiveReads(handle func() (finish func())) {
-	l.archiver.slowReadHandler.Store(&handle)
+func (q *Reader) HandleSlowArchiveReads(handle func() (finish func())) {
+	q.slowReadHandler.Store(&handle)
 }
 
 // readSegments returns the result of read, whose errors become ErrHistoryUnavailable.
-func readSegments[Result any](l *Ledger, read func(context.Context, *history.History) (Result, error)) (result Result, err error) {
-	defer l.archiver.readCount.Add(-1)
-	if l.archiver.readCount.Add(1) > maxHistoryReads {
+func readSegments[Result any](q *Reader, read func(context.Context, *history.History) (Result, error)) (result Result, err error) {
+	defer q.readCount.Add(-1)
+	if q.readCount.Add(1) > maxHistoryReads {
 		return result, fmt.Errorf("%w: %d reads wait for it", ErrHistoryUnavailable, maxHistoryReads)
 	}
-	ctx, cancel := context.WithTimeout(l.background, historyReadTimeout)
+	ctx, cancel := context.WithTimeout(q.config.Context, historyReadTimeout)
 	defer cancel()
-	if handle := l.archiver.slowReadHandler.Load(); handle != nil {
+	if handle := q.slowReadHandler.Load(); handle != nil {
 		defer time.AfterFunc(slowHistoryReadTime, func() { context.AfterFunc(ctx, (*handle)()) }).Stop()
 	}
-	if result, err = read(ctx, l.archiver.history); err != nil {
+	if result, err = read(ctx, q.config.GetSegments()); err != nil {
 		return result, fmt.Errorf("%w: %w", ErrHistoryUnavailable, err)
 	}
 	return result, nil
@@ -79,7 +84,7 @@ func readSegments[Result any](l *Ledger, read func(context.Context, *history.His
 
 func (r *historyReader) readBlockRow(height uint64) (row *index.BlockRow, err error) {
 	if height != r.blockHeight {
-		if row, err = r.ledger.index.ReadBlockRow(height); err != nil {
+		if row, err = r.config.Index.ReadBlockRow(height); err != nil {
 			return nil, err
 		}
 		r.blockHeight, r.block = height, row
@@ -124,14 +129,14 @@ func (r *historyReader) readRows(firstRow, endRow uint64) (rows []execution.Entr
 		if err != nil {
 			return nil, err
 		}
-		archived, err := readSegments(r.ledger, func(ctx context.Context, segments *history.History) ([]execution.Row, error) {
+		archived, err := readSegments(r.reader, func(ctx context.Context, segments *history.History) ([]execution.Row, error) {
 			return segments.ReadRows(ctx, height, int(firstRow-r.block.FirstRow), int(min(endRow, r.block.EndRow)-r.block.FirstRow), r.readAhead)
 		})
 		if err != nil {
 			return nil, err
 		}
 		for _, row := range archived {
-			row.Content.Address += getRelativeAddress(int(row.BatchIndex)) + store.RecordHeaderBytes
+			row.Content.Address += blocklog.GetRelativeAddress(int(row.BatchIndex)) + store.RecordHeaderBytes
 			rows = append(rows, row.EntryRow)
 		}
 		firstRow += uint64(len(archived))
@@ -139,7 +144,7 @@ func (r *historyReader) readRows(firstRow, endRow uint64) (rows []execution.Entr
 	if firstRow >= endRow {
 		return rows, nil
 	}
-	local, err := r.ledger.index.ReadEntryRows(firstRow, endRow)
+	local, err := r.config.Index.ReadEntryRows(firstRow, endRow)
 	if rows == nil {
 		return local, err
 	}
@@ -157,7 +162,7 @@ func (r *historyReader) readRow(rowNumber uint64) (*execution.EntryRow, error) {
 // visitFirmRows is that of the index, for the rows of one block.
 func (r *historyReader) visitFirmRows(firm protocol.FirmID, start, last Cursor, visit func(Cursor, *execution.EntryRow) bool) error {
 	if last >= r.floorCursor {
-		return r.ledger.index.VisitFirmRows(firm, max(start, r.floorCursor), last, visit)
+		return r.config.Index.VisitFirmRows(firm, max(start, r.floorCursor), last, visit)
 	}
 	height, err := r.findArchivedHeight(last.GetRowNumber())
 	if err != nil {
@@ -187,7 +192,7 @@ func (r *historyReader) listArchivedCursors(key protocol.AccountID, start, end C
 	if cursors.LastHeight, err = r.findArchivedHeight((cursors.End - 1).GetRowNumber()); err != nil {
 		return nil, err
 	}
-	return readSegments(r.ledger, func(ctx context.Context, segments *history.History) ([]Cursor, error) {
+	return readSegments(r.reader, func(ctx context.Context, segments *history.History) ([]Cursor, error) {
 		return segments.ListCursors(ctx, key, cursors, limit, isDescending)
 	})
 }
@@ -213,7 +218,7 @@ func (r *historyReader) readEach(count int, first Cursor, read func(r *historyRe
 		}
 		return nil
 	}
-	reads, ctx := errgroup.WithContext(r.ledger.background)
+	reads, ctx := errgroup.WithContext(r.config.Context)
 	reads.SetLimit(parallelHistoryReads)
 	for index := range count {
 		reads.Go(func() error {
@@ -230,13 +235,13 @@ func (r *historyReader) readEach(count int, first Cursor, read func(r *historyRe
 
 // readArchivedBatch returns the encoding of a batch of a block up to the floor.
 func (r *historyReader) readArchivedBatch(height uint64, batchIndex int) ([]byte, error) {
-	return readSegments(r.ledger, func(ctx context.Context, segments *history.History) ([]byte, error) {
+	return readSegments(r.reader, func(ctx context.Context, segments *history.History) ([]byte, error) {
 		return segments.ReadBatch(ctx, height, batchIndex, r.readAhead)
 	})
 }
 
 func (r *historyReader) readArchivedManifest(height uint64) (protocol.Manifest, error) {
-	return readSegments(r.ledger, func(ctx context.Context, segments *history.History) (protocol.Manifest, error) {
+	return readSegments(r.reader, func(ctx context.Context, segments *history.History) (protocol.Manifest, error) {
 		return segments.ReadManifest(ctx, height)
 	})
 }

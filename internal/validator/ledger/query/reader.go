@@ -1,0 +1,58 @@
+// Package query answers reads of the certified history: accounts, entries, feeds, statements, blocks and proofs. It reads the
+// blocks up to the floor from history segments, and later ones from the index and the log.
+package query
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/accumulator"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// Config is fixed for the life of a Reader.
+type Config struct {
+	// Context ends when the ledger closes.
+	Context     context.Context
+	Genesis     *protocol.Genesis
+	Network     protocol.Network
+	Hasher      *execution.Hasher
+	Index       *index.Index
+	Blocks      *blocklog.Log
+	Accumulator *accumulator.Tree
+
+	GetHead func() *execution.Head
+	// GetView returns the head with its view of Index.
+	GetView func() (*index.View, *execution.Head)
+	// FindBalance looks up an account or a counter, and returns the head at which that is exact.
+	FindBalance func(protocol.AccountID) (execution.StoredBalance, *execution.Head, error)
+	// FindRecentOutcomes returns the outcomes of the block at height if they are in memory, and otherwise nil.
+	FindRecentOutcomes func(height uint64) []execution.Outcome
+
+	// GetFloor returns the height up to which blocks are in the result of GetSegments. It never decreases.
+	GetFloor    func() uint64
+	GetSegments func() *history.History
+	// ReadLocalBlock reads a block above the floor.
+	ReadLocalBlock history.Source
+}
+
+// Reader is safe for concurrent use. Values that it returns must not be modified.
+type Reader struct {
+	config Config
+
+	entryTrees      entryTreeCache
+	snapshotChanges sync.Map // see loadSnapshotChange
+	servedRows      atomic.Pointer[encodedRows]
+
+	// readCount is the number of reads of history segments in progress.
+	readCount       atomic.Int64
+	slowReadHandler atomic.Pointer[func() func()]
+}
+
+// NewReader returns a Reader with empty caches.
+func NewReader(config Config) *Reader { return &Reader{config: config} }
