@@ -49,6 +49,8 @@ func TestOnlyTheTwoFirmsReadAReference(t *testing.T) {
 	f.check(os.Mkdir(f.getPath("empty"), 0o700))
 	const withoutKeys = " --encryption-keys DIR/empty"
 	f.expect("transfer get --firm 0 "+referenceID+withoutKeys, 0, "(encrypted)", "NOT DECRYPTED")
+	f.expect("transfer receipt --firm 0 --out DIR/receipt.json "+referenceID, 0)
+	f.expect("verify receipt DIR/receipt.json", 0, "reference   (encrypted)\n")
 	f.expect("account statement F1-1"+withoutKeys, 0, ",,base64:", "NOT DECRYPTED")
 	f.expect(sendWithReference+withoutKeys, exitOutcomeUnknown, "--encryption-keys")
 	f.expect(sendJanuary+withoutKeys, 1, "nothing was sent", "--encryption-keys")

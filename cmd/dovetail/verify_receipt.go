@@ -203,7 +203,7 @@ func (p *provenTransfer) writeText(output io.Writer) {
 		fmt.Fprintf(output, "  kind        %s: %s\n", transfer.Kind, describePayment(transfer))
 	}
 	if len(transfer.Reference) > 0 {
-		fmt.Fprintf(output, "  reference   %q\n", transfer.Reference)
+		fmt.Fprintf(output, "  reference   %s\n", quoteReference(transfer.Reference, protocol.MaxReferenceBytes))
 	}
 	fmt.Fprintf(output, "  position    height %d, index %d\n", p.Position.Height, p.Position.Index)
 	fmt.Fprintf(output, "  time        %s\n", time.UnixMilli(int64(p.Timestamp)).UTC().Format(time.RFC3339Nano))
