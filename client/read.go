@@ -93,10 +93,10 @@ func (c *Client) GetReceipt(ctx context.Context, key protocol.TransferKey) (*pro
 }
 
 // GetHistoryProof returns the value of Receipt.History for a receipt of the block at height, and a verifier whose
-// trusted block has checkpointHeight.
-func (c *Client) GetHistoryProof(ctx context.Context, height, checkpointHeight uint64) (*protocol.HistoryProof, error) {
+// trusted block has trustedHeight.
+func (c *Client) GetHistoryProof(ctx context.Context, height, trustedHeight uint64) (*protocol.HistoryProof, error) {
 	query := url.Values{}
-	setUint(query, "checkpoint", checkpointHeight)
+	setUint(query, "checkpoint", trustedHeight)
 	return getJSON(ctx, c, fmt.Sprintf("/v1/blocks/%d/history-proof", height), query, func(proof *protocol.HistoryProof) uint64 { return proof.CheckpointHeight })
 }
 

@@ -38,7 +38,7 @@ func foldPeaks(network Network, peaks []Hash, last Hash) Hash {
 
 // HistoryProof proves a block's hash against the HistoryRoot of a later header.
 type HistoryProof struct {
-	// CheckpointHeight is the height of that later header.
+	// CheckpointHeight is the height of that later header, the verifier's trusted head.
 	CheckpointHeight uint64 `json:"checkpoint_height"`
 	Path             []Hash `json:"path"`
 }

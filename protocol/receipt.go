@@ -33,7 +33,7 @@ type Receipt struct {
 	Handoffs      []Handoff        `json:"handoffs,omitzero"`
 	Changes       []SnapshotChange `json:"snapshot_changes,omitzero"`
 	Block         CertifiedHeader  `json:"block"`
-	// History is optional. It proves Block to a verifier whose trusted checkpoint is the one that it names.
+	// History is optional. It proves Block to a verifier whose trusted head is the one that it names.
 	History *HistoryProof `json:"history_proof,omitempty"`
 	Entry   EntryProof    `json:"entry"`
 }

@@ -33,7 +33,7 @@ type Chain struct {
 	head       protocol.Header
 	set        *ValidatorSet // of the head's epoch
 	history    SnapshotHistory
-	// frontier covers the blocks before the head. It is zero after a checkpoint of an earlier release.
+	// frontier covers the blocks before the head. It is zero after resuming from a file of an earlier release.
 	frontier protocol.HistoryFrontier
 	genesis  *Chain // the chain at height 0
 }
@@ -200,8 +200,8 @@ func findFirstFailure(count int, check func(index int) error) (int, error) {
 	return count, nil
 }
 
-// Checkpoint is the state of a Chain. Like the genesis file it is trusted, so keep it where only the
-// verifier can write.
+// Checkpoint is a trusted head: the state of a Chain. Like the genesis file it is trusted, so keep it where
+// only the verifier can write.
 type Checkpoint struct {
 	FormatVersion uint8            `json:"format_version"`
 	Network       protocol.Network `json:"genesis_hash"`
@@ -220,31 +220,31 @@ func (c *Chain) BuildCheckpoint() *Checkpoint {
 	return &Checkpoint{FormatVersion: protocol.FormatVersion, Network: c.Network(), BlockHash: c.HeadHash(), Header: c.head, Snapshot: c.set.snapshot, History: c.history, Frontier: c.frontier}
 }
 
-// Resume moves the head to checkpoint.
-func (c *Chain) Resume(checkpoint *Checkpoint) error {
-	if err := c.CheckFormat("checkpoint", int(checkpoint.FormatVersion), checkpoint.Network); err != nil {
+// Resume moves the head to trusted.
+func (c *Chain) Resume(trusted *Checkpoint) error {
+	if err := c.CheckFormat("checkpoint", int(trusted.FormatVersion), trusted.Network); err != nil {
 		return err
 	}
-	if err := checkHeaderFormat(&checkpoint.Header); err != nil {
+	if err := checkHeaderFormat(&trusted.Header); err != nil {
 		return err
 	}
-	if hash := checkpoint.Header.Hash(c.Network()); hash != checkpoint.BlockHash {
-		return ErrMalformed.wrap("checkpoint header has hash %s, but block_hash is %s", hash, checkpoint.BlockHash)
+	if hash := trusted.Header.Hash(c.Network()); hash != trusted.BlockHash {
+		return ErrMalformed.wrap("checkpoint header has hash %s, but block_hash is %s", hash, trusted.BlockHash)
 	}
-	if checkpoint.Header.Height == 0 && checkpoint.Header != c.head {
+	if trusted.Header.Height == 0 && trusted.Header != c.head {
 		return ErrMalformed.wrap("checkpoint header at height 0 is not that of genesis")
 	}
-	if frontier := checkpoint.Frontier; !frontier.IsValid() || frontier.BlockCount != 0 && frontier.BlockCount+1 != checkpoint.Header.Height {
-		return ErrMalformed.wrap("history_frontier has %d peaks for %d blocks, and the header has height %d", len(frontier.Peaks), frontier.BlockCount, checkpoint.Header.Height)
+	if frontier := trusted.Frontier; !frontier.IsValid() || frontier.BlockCount != 0 && frontier.BlockCount+1 != trusted.Header.Height {
+		return ErrMalformed.wrap("history_frontier has %d peaks for %d blocks, and the header has height %d", len(frontier.Peaks), frontier.BlockCount, trusted.Header.Height)
 	}
-	if err := checkHistoryRoot(c.Network(), checkpoint.Frontier, &checkpoint.Header); err != nil {
+	if err := checkHistoryRoot(c.Network(), trusted.Frontier, &trusted.Header); err != nil {
 		return err
 	}
-	set, err := selectValidatorSet(c.set, checkpoint.Header.SnapshotHash, checkpoint.Snapshot)
+	set, err := selectValidatorSet(c.set, trusted.Header.SnapshotHash, trusted.Snapshot)
 	if err != nil {
 		return err
 	}
-	c.head, c.set, c.history, c.frontier = checkpoint.Header, set, checkpoint.History, checkpoint.Frontier
+	c.head, c.set, c.history, c.frontier = trusted.Header, set, trusted.History, trusted.Frontier
 	if c.history.FirstHeight == 0 {
 		c.history = SnapshotHistory{FirstHeight: c.parameters.GetFirstHeight(c.parameters.GetEpoch(c.head.Height))}
 	}

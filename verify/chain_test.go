@@ -108,9 +108,9 @@ func TestChainResumesFromEveryHeight(t *testing.T) {
 	sample := getSample()
 	chain := newChain(t, sample)
 	for _, record := range sample.Records {
-		checkpoint := copyThroughJSON(t, chain.BuildCheckpoint())
+		trusted := copyThroughJSON(t, chain.BuildCheckpoint())
 		chain = newChain(t, sample)
-		require.NoError(t, chain.Resume(checkpoint))
+		require.NoError(t, chain.Resume(trusted))
 		require.NoError(t, chain.Append(record))
 	}
 	for cause, damage := range map[verify.Cause]func(*verify.Checkpoint){
@@ -118,9 +118,9 @@ func TestChainResumesFromEveryHeight(t *testing.T) {
 		verify.ErrMalformed:     func(c *verify.Checkpoint) { c.Header.Height++ },
 		verify.ErrWrongSnapshot: func(c *verify.Checkpoint) { c.Snapshot.Validators[0].Stake++ },
 	} {
-		checkpoint := copyThroughJSON(t, chain.BuildCheckpoint())
-		damage(checkpoint)
-		requireCause(t, newChain(t, sample).Resume(checkpoint), cause)
+		trusted := copyThroughJSON(t, chain.BuildCheckpoint())
+		damage(trusted)
+		requireCause(t, newChain(t, sample).Resume(trusted), cause)
 	}
 }
 

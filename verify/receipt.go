@@ -35,7 +35,7 @@ func VerifyReceipt(genesis *protocol.Genesis, receipt *protocol.Receipt, options
 // VerifyReceipt checks offline that the ledger gave the transfer in receipt.Entry the stated position and result. A valid
 // receipt may prove a rejection: the caller must look at the result.
 //
-// The head is a trusted checkpoint. If it has a history root, a valid receipt rests on no key that was retired before it.
+// The head is trusted. If it has a history root, a valid receipt rests on no key that was retired before it.
 // Three errors are no verdict: ErrCheckpointNeeded, ErrHistoryProofNeeded and ErrHistoryUnknown.
 func (c *Chain) VerifyReceipt(receipt *protocol.Receipt, options ...ReceiptOption) error {
 	if err := c.checkReceiptFormat(receipt); err != nil {

@@ -38,22 +38,22 @@ func TestReceiptOfAYearOldLedgerIsSmall(t *testing.T) {
 	}
 }
 
-func TestCheckpointKeepsCheckingHistoryRootsAndAnEarlierOneStillResumes(t *testing.T) {
+func TestTrustedHeadKeepsCheckingHistoryRootsAndAnEarlierOneStillResumes(t *testing.T) {
 	ledger := chaintest.NewHistoryLedger()
 	chain := newChain(t, ledger)
 	require.NoError(t, chain.Append(ledger.Records[:26]...))
 	altered := ledger.Fork(26).NewDraft(2000)
 	altered.Header.HistoryRoot[0] ^= 1
-	checkpoint := copyThroughJSON(t, chain.BuildCheckpoint())
-	require.NoError(t, chain.Resume(checkpoint))
+	trusted := copyThroughJSON(t, chain.BuildCheckpoint())
+	require.NoError(t, chain.Resume(trusted))
 	requireCause(t, chain.Append(altered.Certify()), verify.ErrWrongHistoryRoot)
 
-	checkpoint.Frontier.Peaks[0][0] ^= 1
-	requireCause(t, chain.Resume(checkpoint), verify.ErrWrongHistoryRoot)
-	checkpoint.Frontier.Peaks = checkpoint.Frontier.Peaks[1:]
-	requireCause(t, chain.Resume(checkpoint), verify.ErrMalformed)
-	checkpoint.Frontier = protocol.HistoryFrontier{}
-	require.NoError(t, chain.Resume(checkpoint))
+	trusted.Frontier.Peaks[0][0] ^= 1
+	requireCause(t, chain.Resume(trusted), verify.ErrWrongHistoryRoot)
+	trusted.Frontier.Peaks = trusted.Frontier.Peaks[1:]
+	requireCause(t, chain.Resume(trusted), verify.ErrMalformed)
+	trusted.Frontier = protocol.HistoryFrontier{}
+	require.NoError(t, chain.Resume(trusted))
 	require.NoError(t, chain.Append(ledger.Records[26:]...))
 }
 
@@ -73,7 +73,7 @@ func BenchmarkYearReceipt(b *testing.B) {
 	}
 }
 
-// FuzzReceipt requires that an accepted receipt proves an entry of the ledger, from genesis and from a checkpoint.
+// FuzzReceipt requires that an accepted receipt proves an entry of the ledger, from genesis and from a trusted head.
 func FuzzReceipt(f *testing.F) {
 	ledger := chaintest.NewHistoryLedger()
 	chains := [2]*verify.Chain{require.Value(verify.NewChain(ledger.Genesis)), require.Value(verify.NewChain(ledger.Genesis))}

@@ -22,8 +22,8 @@ func TestRetiredKeysSignNoReceiptForALaterHeightOrTime(t *testing.T) {
 
 	followed := newChain(t, genuine)
 	require.NoError(t, followed.Append(genuine.Records[:18]...))
-	checkpoint, chain := copyThroughJSON(t, followed.BuildCheckpoint()), newChain(t, genuine)
-	require.NoError(t, chain.Resume(checkpoint))
+	trusted, chain := copyThroughJSON(t, followed.BuildCheckpoint()), newChain(t, genuine)
+	require.NoError(t, chain.Resume(trusted))
 	checkReceipt := func(ledger *chaintest.Ledger, height uint64) error {
 		receipt := ledger.BuildReceipt(height, 0)
 		require.NoError(t, verify.VerifyReceipt(genuine.GetPublicGenesis(), receipt, verify.TrustRetiredKeys))
@@ -43,8 +43,8 @@ func TestRetiredKeysSignNoReceiptForALaterHeightOrTime(t *testing.T) {
 	requireCause(t, checkReceipt(postdated, 4), verify.ErrInvalidTimestamp)
 
 	// A state file of the first release covers only the epoch of its head, and later ones.
-	checkpoint.History = verify.SnapshotHistory{}
-	require.NoError(t, chain.Resume(checkpoint))
+	trusted.History = verify.SnapshotHistory{}
+	require.NoError(t, chain.Resume(trusted))
 	requireCause(t, checkReceipt(genuine, 17), "")
 	requireCause(t, checkReceipt(forged, 17), verify.ErrWrongSnapshot)
 	if err := checkReceipt(genuine, 8); !errors.Is(err, verify.ErrHistoryUnknown) {

@@ -10,13 +10,13 @@ import (
 )
 
 // The forgeries are among the published cases, which package chaintest runs.
-func TestChainCheckpointsAndReceiptsCrossAnActivation(t *testing.T) {
+func TestTrustedHeadsAndReceiptsCrossAnActivation(t *testing.T) {
 	upgraded := chaintest.NewUpgradedLedger()
 	chain := newChain(t, upgraded)
 	for _, record := range upgraded.Records {
-		checkpoint := copyThroughJSON(t, chain.BuildCheckpoint())
+		trusted := copyThroughJSON(t, chain.BuildCheckpoint())
 		chain = newChain(t, upgraded)
-		require.NoError(t, chain.Resume(checkpoint))
+		require.NoError(t, chain.Resume(trusted))
 		require.NoError(t, chain.Append(copyThroughJSON(t, record)))
 		require.NoError(t, verify.VerifyReceipt(upgraded.GetPublicGenesis(), copyThroughJSON(t, upgraded.BuildReceipt(chain.Height(), 0)), verify.TrustRetiredKeys))
 	}

@@ -29,11 +29,11 @@ func addListFlags(command *cobra.Command, printPage func(context.Context, *clien
 	command.Args = cobra.NoArgs
 	command.RunE = runWithClient(&connection, func(ctx context.Context, _ *cobra.Command, ledger *client.Client, _ []string) error {
 		for {
-			checkpoint, err := printPage(ctx, ledger, query)
-			if err != nil || !checkpoint.HasMore {
+			progress, err := printPage(ctx, ledger, query)
+			if err != nil || !progress.HasMore {
 				return err
 			}
-			query = client.ListQuery{Cursor: checkpoint.Next}
+			query = client.ListQuery{Cursor: progress.Next}
 		}
 	})
 }

@@ -141,7 +141,7 @@ func newTransferReceiptCommand() *cobra.Command {
 	connection := cli.Connection{Timeout: 5 * time.Minute}
 	var key protocol.TransferKey
 	var outputFile string
-	var checkpointHeight uint64
+	var trustedHeight uint64
 	command := &cobra.Command{
 		Use:   "receipt ID",
 		Short: "Write a receipt that proves a transfer's position and result offline",
@@ -166,8 +166,8 @@ The receipt is verified before it is written. It reveals this transfer and no ot
 			if entry.Firm != key.Firm || entry.Transfer.ID != key.ID {
 				return fmt.Errorf("the validator returned the receipt of %s of firm %d", entry.Transfer.ID, entry.Firm)
 			}
-			if checkpointHeight > entry.Position.Height {
-				if receipt.History, err = ledger.GetHistoryProof(ctx, entry.Position.Height, checkpointHeight); err != nil {
+			if trustedHeight > entry.Position.Height {
+				if receipt.History, err = ledger.GetHistoryProof(ctx, entry.Position.Height, trustedHeight); err != nil {
 					return fmt.Errorf("--checkpoint: %w", err)
 				}
 			}
@@ -183,7 +183,7 @@ The receipt is verified before it is written. It reveals this transfer and no ot
 	}
 	connection.AddFlags(command)
 	addFirmFlag(command, &key.Firm, "`ID` of the paying firm: 3 for account F3-1042")
-	command.Flags().Uint64Var(&checkpointHeight, "checkpoint", 0, "`height` of the verifier's state file; adds the proof that its 'verify receipt --state' may need")
+	command.Flags().Uint64Var(&trustedHeight, "checkpoint", 0, "`height` of the verifier's state file; adds the proof that its 'verify receipt --state' may need")
 	command.Flags().StringVar(&outputFile, "out", "", "new `file` for the receipt (default: standard output)")
 	return command
 }

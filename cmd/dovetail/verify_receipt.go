@@ -115,14 +115,14 @@ func (v *receiptVerifier) verifyReceipt(command *cobra.Command, receipt *protoco
 	// All keys of a development network are in its directory, so their retirement protects nothing.
 	isDevnet := v.connection.DevnetDirectory != ""
 	err := v.chain.VerifyReceipt(receipt)
-	needsProof, needsCheckpoint := errors.Is(err, verify.ErrHistoryProofNeeded), errors.Is(err, verify.ErrCheckpointNeeded)
+	needsProof, needsTrustedHead := errors.Is(err, verify.ErrHistoryProofNeeded), errors.Is(err, verify.ErrCheckpointNeeded)
 	switch {
 	case needsProof && len(v.connection.URLs) == 0 && !isDevnet:
 		return fmt.Errorf("%w; pass --node, or obtain the receipt with 'dovetail transfer receipt --checkpoint %d'", err, v.chain.Height())
-	case needsProof, needsCheckpoint && v.usesNodeConfirmation():
-	case needsCheckpoint && (v.trustsRetiredKeys || isDevnet):
+	case needsProof, needsTrustedHead && v.usesNodeConfirmation():
+	case needsTrustedHead && (v.trustsRetiredKeys || isDevnet):
 		return nil
-	case needsCheckpoint:
+	case needsTrustedHead:
 		return errKeysUnchecked
 	default:
 		return err

@@ -34,7 +34,7 @@ export interface Movement {
   transfer?: Transfer;
 }
 
-export interface Checkpoint {
+export interface ProgressEvent {
   height: number;
   /** The number of movements that preceded it on its connection. */
   movementCount: number;
@@ -49,7 +49,7 @@ export interface ResponseBody extends Outcome {
   snapshot?: Block['snapshot'];
   balance?: string;
   movements?: Movement[];
-  checkpoints?: Checkpoint[];
+  progressEvents?: ProgressEvent[];
   next?: string;
   has_more?: boolean;
   entries?: Movement[];

@@ -80,7 +80,7 @@ export class Recorder {
   recordExchange(exchange: Exchange): Exchange {
     const { body } = exchange;
     this.exchanges.push(exchange);
-    this.maxHeight = Math.max(this.maxHeight, body.height ?? 0, body.checkpoints?.at(-1)?.height ?? 0, body.movements?.at(-1)?.position.height ?? 0, ...(body.results ?? []).map(({ position }) => position?.height ?? 0));
+    this.maxHeight = Math.max(this.maxHeight, body.height ?? 0, body.progressEvents?.at(-1)?.height ?? 0, body.movements?.at(-1)?.position.height ?? 0, ...(body.results ?? []).map(({ position }) => position?.height ?? 0));
     return exchange;
   }
 

@@ -153,9 +153,9 @@ const ALTERATIONS: { [Name in keyof typeof RULES]: Record<string, (history: Hist
   streams: {
     'a gap': (history) => findStreamMovements(history).shift(),
     'a repetition': (history) => findStreamMovements(history).unshift(requireValue(findStreamMovements(history)[0])),
-    'a checkpoint before a movement of its height': (history) => {
+    'a progress event before a movement of its height': (history) => {
       const { body } = findExchange(history, 'stream', ({ movements }) => movements?.[0]);
-      body.checkpoints = [{ height: requireValue(body.movements?.[0]).position.height, movementCount: 0 }];
+      body.progressEvents = [{ height: requireValue(body.movements?.[0]).position.height, movementCount: 0 }];
     },
     'a lost last movement': (history) => requireValue(history.exchanges.findLast(({ request, body }) => request.kind === 'stream' && body.movements?.[0])).body.movements?.pop(),
   },

@@ -55,7 +55,7 @@ function* listReports(history: History): Generator<TransferReport> {
 
 /** Returns the heights that a response gives as the validator's head. */
 function listHeadHeights({ request, body, httpStatus }: Exchange): number[] {
-  const heights = [body, ...(body.results ?? []), ...(body.checkpoints ?? [])].flatMap(({ height }) => height ?? []);
+  const heights = [body, ...(body.results ?? []), ...(body.progressEvents ?? [])].flatMap(({ height }) => height ?? []);
   if (httpStatus !== 200) return heights;
   if (request.kind === 'statement' && request.toHeight === undefined) heights.push(body.to_height ?? 0);
   const blockCount = body.blocks?.length ?? 0;
@@ -252,11 +252,11 @@ function* checkFeeds({ exchanges }: History, model: Model): Iterable<string> {
   }
 }
 
-/** One reader's connections, at any validators, together deliver each movement once, and none later than a checkpoint of its height. */
+/** One reader's connections, at any validators, together deliver each movement once, and none later than a progress event of its height. */
 function* checkStreams({ exchanges }: History, model: Model): Iterable<string> {
   const receivedCounts = new Map<number, number>();
   for (const exchange of exchanges) {
-    const { request, body: { movements = [], checkpoints = [] } } = exchange;
+    const { request, body: { movements = [], progressEvents = [] } } = exchange;
     if (request.kind !== 'stream') continue;
     const allMovements = model.getFirmMovements(request.firm);
     const offset = receivedCounts.get(request.firm) ?? 0;
@@ -265,9 +265,9 @@ function* checkStreams({ exchanges }: History, model: Model): Iterable<string> {
     if (movements.map(formatMovement).join() !== allMovements.slice(offset, endOffset).map(formatMovement).join()) {
       yield `the stream has a gap, a repetition or a wrong movement: ${describeExchange(exchange)}`;
     }
-    for (const [index, { height, movementCount }] of checkpoints.entries()) {
+    for (const [index, { height, movementCount }] of progressEvents.entries()) {
       const isEarly = (allMovements[offset + movementCount]?.position.height ?? Infinity) <= height;
-      if (isEarly || height < (checkpoints[index - 1]?.height ?? 0)) yield `the checkpoint at height ${height} is out of order: ${describeExchange(exchange)}`;
+      if (isEarly || height < (progressEvents[index - 1]?.height ?? 0)) yield `the progress event at height ${height} is out of order: ${describeExchange(exchange)}`;
     }
   }
   for (const [firm, receivedCount] of receivedCounts) {

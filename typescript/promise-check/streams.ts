@@ -2,7 +2,7 @@ import { get } from 'node:http';
 import { json as readJsonBody } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Cluster, Validator } from './cluster.js';
-import { getTimeMs, type Checkpoint, type Exchange, type Movement, type ResponseBody } from './history.js';
+import { getTimeMs, type Exchange, type Movement, type ProgressEvent, type ResponseBody } from './history.js';
 import { Random } from './random.js';
 import type { Recorder } from './recorder.js';
 
@@ -35,22 +35,22 @@ export class StreamReader {
     }
   }
 
-  /** Reads until a checkpoint at `height` or above. */
+  /** Reads until a progress event at `height` or above. */
   async readToHeight(height: number): Promise<void> {
     for (let count = 0; count < FINAL_CONNECTION_COUNT; count++) {
-      if (await this.#readConnection(height, (_, checkpoint) => (checkpoint?.height ?? 0) >= height)) return;
+      if (await this.#readConnection(height, (_, progress) => (progress?.height ?? 0) >= height)) return;
     }
-    throw new Error(`the stream of firm ${this.firm} had no checkpoint at height ${height} in ${FINAL_CONNECTION_COUNT} connections`);
+    throw new Error(`the stream of firm ${this.firm} had no progress event at height ${height} in ${FINAL_CONNECTION_COUNT} connections`);
   }
 
   /** Records one connection as one exchange. Returns true if `isComplete` ended it. */
-  async #readConnection(minHeight: number, isComplete: (eventCount: number, checkpoint?: Checkpoint) => boolean): Promise<boolean> {
+  async #readConnection(minHeight: number, isComplete: (eventCount: number, progress?: ProgressEvent) => boolean): Promise<boolean> {
     const validator: Validator = this.#random.drawElement(this.cluster.validators);
     const request = { kind: 'stream', firm: this.firm, lastEventId: this.#lastEventId } as const;
     const url = new URL(`/v1/firms/${this.firm}/feed${minHeight > 0 ? `?min_height=${minHeight}` : ''}`, validator.url);
     const headers = { Accept: 'text/event-stream', ...(request.lastEventId === undefined ? {} : { 'Last-Event-ID': request.lastEventId }) };
     const movements: Movement[] = [];
-    const checkpoints: Checkpoint[] = [];
+    const progressEvents: ProgressEvent[] = [];
     const startMs = getTimeMs();
     let response: Pick<Exchange, 'httpStatus' | 'body' | 'retryAfter'> = { httpStatus: 0, body: {} };
     let wasCompleted = false;
@@ -62,7 +62,7 @@ export class StreamReader {
           readJsonBody(message).then((body) => (response = { httpStatus, retryAfter, body: body as ResponseBody }), () => {}).finally(closeConnection);
           return;
         }
-        response = { httpStatus, body: { movements, checkpoints } };
+        response = { httpStatus, body: { movements, progressEvents } };
         // As in an EventSource, an event without its final empty line is discarded.
         let incompleteEvent = '';
         message.setEncoding('utf8').on('error', closeConnection).on('end', closeConnection).on('data', (chunk: string) => {
@@ -72,9 +72,9 @@ export class StreamReader {
             if (call.destroyed) return;
             const [id, name, data = ''] = ['id', 'event', 'data'].map((field) => new RegExp(`^${field}: (.*)$`, 'm').exec(event)?.[1]);
             if (name === 'movement') movements.push(JSON.parse(data) as Movement);
-            else checkpoints.push({ height: (JSON.parse(data) as Checkpoint).height, movementCount: movements.length });
+            else progressEvents.push({ height: (JSON.parse(data) as ProgressEvent).height, movementCount: movements.length });
             this.#lastEventId = id ?? this.#lastEventId;
-            wasCompleted = isComplete(movements.length + checkpoints.length, checkpoints.at(-1));
+            wasCompleted = isComplete(movements.length + progressEvents.length, progressEvents.at(-1));
             if (wasCompleted) closeConnection();
           }
         });

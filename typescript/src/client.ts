@@ -125,9 +125,9 @@ export class Client {
     return this.#getJson(`${formatTransferPath(firm, transferId)}/receipt`, {}, signal);
   }
 
-  /** Returns the `history_proof` of a receipt of the block at `height`, for a checkpoint at `checkpointHeight`. */
-  async getHistoryProof(height: number, checkpointHeight: number, signal: AbortSignal): Promise<HistoryProof> {
-    return historyProofParser.parse(await this.#getJson(`/v1/blocks/${height}/history-proof`, { checkpoint: checkpointHeight }, signal), 'response');
+  /** Returns the `history_proof` of a receipt of the block at `height`, for a trusted head at `trustedHeight`. */
+  async getHistoryProof(height: number, trustedHeight: number, signal: AbortSignal): Promise<HistoryProof> {
+    return historyProofParser.parse(await this.#getJson(`/v1/blocks/${height}/history-proof`, { checkpoint: trustedHeight }, signal), 'response');
   }
 
   /** Looks up a transfer of the paying firm `firm`. The payee may, once it has settled. */

@@ -35,49 +35,49 @@ export function computePathRoot(network: Network, leaf: string, index: number, c
  * `checkpoint_needed`, unless `trust` is 'trust_retired_keys'.
  */
 export function verifyReceipt(network: Network, json: unknown, trust?: ChainHead | 'trust_retired_keys'): Entry {
-  const checkpoint = typeof trust === 'object' ? trust : createGenesisHead(network);
+  const trustedHead = typeof trust === 'object' ? trust : createGenesisHead(network);
   const receipt = receiptParser.parse(json, 'receipt');
   const otherList = receipt.format_version === 1 ? 'snapshot_changes' : 'handoffs';
   checkFormat(receipt[otherList].length === 0, `receipt.${otherList}`, `empty in format_version ${receipt.format_version}`);
   checkRule(receipt.genesis_hash === network.genesisHash, 'wrong_network', `genesis_hash is ${receipt.genesis_hash}, expected ${network.genesisHash}`);
   const { header } = receipt.block;
-  if (checkpoint.header.height > 0 && header.height <= checkpoint.header.height) verifyEarlierBlock(network, receipt, checkpoint);
-  else verifyLaterBlock(network, receipt, checkpoint);
+  if (trustedHead.header.height > 0 && header.height <= trustedHead.header.height) verifyEarlierBlock(network, receipt, trustedHead);
+  else verifyLaterBlock(network, receipt, trustedHead);
   verifyAtHeight(header.height, () => verifyEntry(network, header, receipt.entry));
-  checkRule(checkpoint.header.height > 0 || trust === 'trust_retired_keys', 'checkpoint_needed', "retired keys could have signed the receipt; pass a head from verifyChain, or 'trust_retired_keys'");
+  checkRule(trustedHead.header.height > 0 || trust === 'trust_retired_keys', 'checkpoint_needed', "retired keys could have signed the receipt; pass a head from verifyChain, or 'trust_retired_keys'");
   return receipt.entry;
 }
 
-function verifyLaterBlock(network: Network, receipt: Receipt, checkpoint: ChainHead): void {
+function verifyLaterBlock(network: Network, receipt: Receipt, trustedHead: ChainHead): void {
   if (receipt.format_version === 2) {
-    verifyChanges(network, receipt, checkpoint);
+    verifyChanges(network, receipt, trustedHead);
     return;
   }
   verifyHandoffs(network, receipt);
-  if (checkpoint.header.height === 0) return;
-  const { header } = receipt.handoffs[computeEpoch(network, checkpoint.header.height)] ?? receipt.block;
-  verifyAtHeight(header.height, () => verifySuccessor(network, checkpoint, checkpoint.header, header));
+  if (trustedHead.header.height === 0) return;
+  const { header } = receipt.handoffs[computeEpoch(network, trustedHead.header.height)] ?? receipt.block;
+  verifyAtHeight(header.height, () => verifySuccessor(network, trustedHead, trustedHead.header, header));
 }
 
 /** T1 to T5. */
-function verifyEarlierBlock(network: Network, receipt: Receipt, checkpoint: ChainHead): void {
+function verifyEarlierBlock(network: Network, receipt: Receipt, trustedHead: ChainHead): void {
   const { block, history_proof: proof } = receipt;
   const { header } = block;
-  const trusted = checkpoint.header;
+  const trusted = trustedHead.header;
   verifyAtHeight(header.height, () => {
     checkRule(header.height >= 1, 'wrong_height', 'heights count from 1');
-    const end = checkpoint.snapshotEnds.find(({ height }) => height >= header.height) ?? trusted;
+    const end = trustedHead.snapshotEnds.find(({ height }) => height >= header.height) ?? trusted;
     checkRule(header.snapshot_hash === end.snapshot_hash, 'wrong_snapshot', `snapshot_hash is ${header.snapshot_hash}, expected ${end.snapshot_hash}`);
     checkRule(header.timestamp_ms <= end.timestamp_ms, 'invalid_timestamp', `timestamp_ms ${header.timestamp_ms} is after that of block ${end.height}`);
     const { commitsHistory } = getRules(trusted);
     const blockHash = hashHeader(network, header);
     if (header.height === trusted.height) {
-      checkRule(blockHash === checkpoint.blockHash, 'invalid_history_proof', `the block has hash ${blockHash}, expected ${checkpoint.blockHash}`);
+      checkRule(blockHash === trustedHead.blockHash, 'invalid_history_proof', `the block has hash ${blockHash}, expected ${trustedHead.blockHash}`);
     } else if (commitsHistory && proof?.checkpoint_height === trusted.height) {
       const root = computePathRoot(network, blockHash, header.height - 1, trusted.height - 1, proof.path);
       checkRule(root !== undefined && root === trusted.history_root, 'invalid_history_proof', `history_proof.path does not lead to the history_root of block ${trusted.height}`);
-    } else if (header.snapshot_hash === checkpoint.validators.hash) {
-      verifyCertifiedBlock(network, checkpoint.validators, block);
+    } else if (header.snapshot_hash === trustedHead.validators.hash) {
+      verifyCertifiedBlock(network, trustedHead.validators, block);
     } else {
       checkRule(!commitsHistory, 'history_proof_needed', `the snapshot has changed between this block and block ${trusted.height}`);
       verifyLaterBlock(network, receipt, createGenesisHead(network));
@@ -91,16 +91,16 @@ function verifyCertifiedBlock(network: Network, validators: ValidatorSet, block:
 }
 
 /** S1 to S6. */
-function verifyChanges(network: Network, { snapshot_changes: changes, block }: Receipt, checkpoint: ChainHead): void {
-  let { validators, header: earlier } = checkpoint;
+function verifyChanges(network: Network, { snapshot_changes: changes, block }: Receipt, trustedHead: ChainHead): void {
+  let { validators, header: earlier } = trustedHead;
   const verifyHeader = (header: Header): void => {
-    verifySuccessor(network, checkpoint, earlier, header);
+    verifySuccessor(network, trustedHead, earlier, header);
     checkRule(header.snapshot_hash === validators.hash, 'wrong_snapshot', `snapshot_hash is ${header.snapshot_hash}, expected ${validators.hash}`);
   };
   const firstEpoch = computeEpoch(network, earlier.height);
   for (const change of changes) {
     const { header } = change;
-    if (earlier === checkpoint.header && computeEpoch(network, header.height) < firstEpoch) continue;
+    if (earlier === trustedHead.header && computeEpoch(network, header.height) < firstEpoch) continue;
     verifyAtHeight(header.height, () => {
       checkRule(header.height > 0 && header.height % network.parameters.epoch_rounds === 0, 'wrong_height', 'a snapshot change must have the last height of an epoch');
       verifyHeader(header);
@@ -117,9 +117,9 @@ function verifyChanges(network: Network, { snapshot_changes: changes, block }: R
 }
 
 /** S2. */
-function verifySuccessor(network: Network, checkpoint: ChainHead, earlier: TrustedHeader, header: Header): void {
-  const isCheckpoint = earlier === checkpoint.header && hashHeader(network, header) === checkpoint.blockHash;
-  checkRule(header.height > earlier.height || isCheckpoint, 'wrong_height', `the header has height ${header.height}, expected above ${earlier.height}`);
+function verifySuccessor(network: Network, trustedHead: ChainHead, earlier: TrustedHeader, header: Header): void {
+  const isTrustedHead = earlier === trustedHead.header && hashHeader(network, header) === trustedHead.blockHash;
+  checkRule(header.height > earlier.height || isTrustedHead, 'wrong_height', `the header has height ${header.height}, expected above ${earlier.height}`);
   checkRule(getVersion(header) >= getVersion(earlier), 'wrong_version', `version ${getVersion(header)} follows version ${getVersion(earlier)}`);
   const isSameEpoch = computeEpoch(network, header.height) === computeEpoch(network, earlier.height);
   const isAnnounced = isSameEpoch

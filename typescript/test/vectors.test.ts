@@ -194,12 +194,12 @@ for (const { name, prefix_length: prefixLength, records, height, cause } of chai
   });
 }
 
-for (const { name, receipt, checkpoint_height: checkpointHeight = 0, cause } of receiptCases) {
+for (const { name, receipt, checkpoint_height: trustedHeight = 0, cause } of receiptCases) {
   test(`receipt_cases: ${name}`, () => {
-    const verify = () => verifyReceipt(network, receipt, checkpointHeight > 0 ? getElement(heads, checkpointHeight) : 'trust_retired_keys');
+    const verify = () => verifyReceipt(network, receipt, trustedHeight > 0 ? getElement(heads, trustedHeight) : 'trust_retired_keys');
     if (cause) assert.throws(verify, { name: 'VerificationError', code: cause });
     else assert.deepEqual(verify().position, receipt.entry.position);
-    for (const genesisOnly of checkpointHeight > 0 ? [] : [undefined, createGenesisHead(network)]) {
+    for (const genesisOnly of trustedHeight > 0 ? [] : [undefined, createGenesisHead(network)]) {
       assert.throws(() => verifyReceipt(network, receipt, genesisOnly), { code: cause || 'checkpoint_needed' });
     }
   });
@@ -229,7 +229,7 @@ const requiredForgeries: Record<string, FailureCode> = {
   committee_after_commit: 'invalid_period',
   fallback_seed_in_version_1: 'invalid_seed',
   altered_history_root: 'wrong_history_root',
-  retired_keys_after_checkpoint: 'wrong_snapshot',
+  retired_keys_after_trusted_head: 'wrong_snapshot',
   retired_keys_with_forged_path: 'invalid_history_proof',
 };
 

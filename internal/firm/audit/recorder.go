@@ -13,18 +13,18 @@ import (
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
-// ResumeFromFile moves chain to the checkpoint in the state file at path, if that file exists.
+// ResumeFromFile moves chain to the trusted head in the state file at path, if that file exists.
 func ResumeFromFile(chain *verify.Chain, path string) error {
 	data, err := inputfile.Read(path, inputfile.MaxDocumentBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	var checkpoint verify.Checkpoint
+	var trusted verify.Checkpoint
 	if err == nil {
-		err = strictjson.UnmarshalBounded(data, &checkpoint)
+		err = strictjson.UnmarshalBounded(data, &trusted)
 	}
 	if err == nil {
-		err = chain.Resume(&checkpoint)
+		err = chain.Resume(&trusted)
 	}
 	if err != nil {
 		return fmt.Errorf("state file %s: %w", path, err)

@@ -21,10 +21,10 @@ type ChainCase struct {
 // ReceiptCase is a receipt for the sample ledger. A valid case has no Cause.
 type ReceiptCase struct {
 	Name string `json:"name"`
-	// CheckpointHeight is that of the block that the verifier trusts, or 0 for genesis.
-	CheckpointHeight uint64            `json:"checkpoint_height,omitzero"`
-	Cause            verify.Cause      `json:"cause,omitzero"`
-	Receipt          *protocol.Receipt `json:"receipt"`
+	// TrustedHeight is that of the block that the verifier trusts, or 0 for genesis.
+	TrustedHeight uint64            `json:"checkpoint_height,omitzero"`
+	Cause         verify.Cause      `json:"cause,omitzero"`
+	Receipt       *protocol.Receipt `json:"receipt"`
 }
 
 // blockCase replaces the sample ledger's block at height.

@@ -24,9 +24,9 @@ func (l *Ledger) listBlockHashes() (hashes []protocol.Hash) {
 	return hashes
 }
 
-// BuildHistoryProof returns the proof of the block at height against the one at checkpointHeight.
-func (l *Ledger) BuildHistoryProof(height, checkpointHeight uint64) *protocol.HistoryProof {
-	return &protocol.HistoryProof{CheckpointHeight: checkpointHeight, Path: protocol.ComputeMerklePath(l.Network, l.listBlockHashes()[:checkpointHeight-1], int(height-1))}
+// BuildHistoryProof returns the proof of the block at height against the one at trustedHeight.
+func (l *Ledger) BuildHistoryProof(height, trustedHeight uint64) *protocol.HistoryProof {
+	return &protocol.HistoryProof{CheckpointHeight: trustedHeight, Path: protocol.ComputeMerklePath(l.Network, l.listBlockHashes()[:trustedHeight-1], int(height-1))}
 }
 
 // BuildSmallReceipt is BuildReceipt in the format protocol.ReceiptWithChanges.

@@ -26,16 +26,16 @@ func buildHistoryReceiptCases(ledger *Ledger) (cases []ReceiptCase) {
 	forged := ledger.Fork(25)
 	forged.registries = ledger.registries[:2]
 	forged.Extend(13, 1000)
-	add := func(name string, receipt *protocol.Receipt, checkpointHeight uint64, cause verify.Cause, alter ...func(*protocol.Receipt)) {
+	add := func(name string, receipt *protocol.Receipt, trustedHeight uint64, cause verify.Cause, alter ...func(*protocol.Receipt)) {
 		for _, change := range alter {
 			change(receipt)
 		}
-		cases = append(cases, ReceiptCase{Name: name, Receipt: receipt, CheckpointHeight: checkpointHeight, Cause: cause})
+		cases = append(cases, ReceiptCase{Name: name, Receipt: receipt, TrustedHeight: trustedHeight, Cause: cause})
 	}
 	genuine := func(height uint64) *protocol.Receipt { return ledger.BuildSmallReceipt(height, 1) }
-	attachProof := func(source *Ledger, checkpointHeight uint64) func(*protocol.Receipt) {
+	attachProof := func(source *Ledger, trustedHeight uint64) func(*protocol.Receipt) {
 		return func(r *protocol.Receipt) {
-			r.History = source.BuildHistoryProof(r.Block.Header.Height, checkpointHeight)
+			r.History = source.BuildHistoryProof(r.Block.Header.Height, trustedHeight)
 		}
 	}
 	add("no_change", genuine(7), 0, "")
@@ -54,21 +54,21 @@ func buildHistoryReceiptCases(ledger *Ledger) (cases []ReceiptCase) {
 	})
 	add("block_with_altered_header", genuine(10), 0, verify.ErrInvalidVote, func(r *protocol.Receipt) { r.Block.Header.Timestamp++ })
 
-	add("after_checkpoint", genuine(38), 26, "")
-	add("after_checkpoint_before_change", genuine(38), 30, "")
-	add("after_checkpoint_at_change", genuine(38), 32, "")
-	add("at_checkpoint", genuine(34), 34, "")
-	add("before_checkpoint_with_current_keys", genuine(33), 37, "")
-	add("before_checkpoint_with_history_proof", genuine(27), 37, "", attachProof(ledger, 37))
+	add("after_trusted_head", genuine(38), 26, "")
+	add("after_trusted_head_before_change", genuine(38), 30, "")
+	add("after_trusted_head_at_change", genuine(38), 32, "")
+	add("at_trusted_head", genuine(34), 34, "")
+	add("before_trusted_head_with_current_keys", genuine(33), 37, "")
+	add("before_trusted_head_with_history_proof", genuine(27), 37, "", attachProof(ledger, 37))
 	add("version_1_with_history_proof", ledger.BuildReceipt(3, 1), 37, "", attachProof(ledger, 37))
-	add("before_checkpoint_of_version_2", genuine(3), 20, "")
-	add("history_proof_for_other_checkpoint", genuine(27), 37, causeHistoryProofNeeded, attachProof(ledger, 36))
+	add("before_trusted_head_of_version_2", genuine(3), 20, "")
+	add("history_proof_for_other_trusted_head", genuine(27), 37, causeHistoryProofNeeded, attachProof(ledger, 36))
 
-	add("retired_keys_without_checkpoint", forged.BuildSmallReceipt(38, 1), 0, "")
-	add("retired_keys_after_checkpoint", forged.BuildSmallReceipt(38, 1), 34, verify.ErrWrongSnapshot)
-	add("retired_keys_after_checkpoint_that_announces_it", forged.BuildSmallReceipt(38, 1), 30, verify.ErrWrongSnapshot)
+	add("retired_keys_without_trusted_head", forged.BuildSmallReceipt(38, 1), 0, "")
+	add("retired_keys_after_trusted_head", forged.BuildSmallReceipt(38, 1), 34, verify.ErrWrongSnapshot)
+	add("retired_keys_after_trusted_head_that_announces_it", forged.BuildSmallReceipt(38, 1), 30, verify.ErrWrongSnapshot)
 	add("retired_keys_in_handoffs", forged.BuildReceipt(38, 1), 30, verify.ErrWrongSnapshot)
-	add("retired_keys_at_checkpoint", forged.BuildSmallReceipt(28, 1), 28, verify.ErrInvalidHistoryProof)
+	add("retired_keys_at_trusted_head", forged.BuildSmallReceipt(28, 1), 28, verify.ErrInvalidHistoryProof)
 	add("retired_keys_for_their_own_epoch", forged.BuildSmallReceipt(27, 1), 37, causeHistoryProofNeeded)
 	add("retired_keys_with_genuine_path", forged.BuildSmallReceipt(27, 1), 37, verify.ErrInvalidHistoryProof, attachProof(ledger, 37))
 	add("retired_keys_with_forged_path", forged.BuildSmallReceipt(27, 1), 37, verify.ErrInvalidHistoryProof, attachProof(forged, 37))

@@ -80,7 +80,7 @@ func TestPublishedCasesHaveTheirStatedOutcome(t *testing.T) {
 	}
 	for _, receiptCase := range vectors.ReceiptCases {
 		chain := require.Value(verify.NewChain(vectors.Genesis.Public))
-		require.NoError(t, chain.Append(vectors.Chain[:receiptCase.CheckpointHeight]...))
+		require.NoError(t, chain.Append(vectors.Chain[:receiptCase.TrustedHeight]...))
 		err := chain.VerifyReceipt(receiptCase.Receipt, verify.TrustRetiredKeys)
 		if errors.Is(err, verify.ErrHistoryProofNeeded) {
 			err = causeHistoryProofNeeded

@@ -40,13 +40,13 @@ const historyProofReads = 20
 
 func (s *Server) getHistoryProof(c *call) error {
 	head := s.ledger.Head()
-	checkpointHeight := c.getQueryUint("checkpoint", head.Header.Height, 1, maxHeight)
+	trustedHeight := c.getQueryUint("checkpoint", head.Header.Height, 1, maxHeight)
 	height, err := s.parseBlockHeight(c)
 	if err != nil {
 		return err
 	}
-	if checkpointHeight > head.Header.Height {
-		return c.reportAbsence(head, "checkpoint block %d does not exist: the head is %d", checkpointHeight, head.Header.Height)
+	if trustedHeight > head.Header.Height {
+		return c.reportAbsence(head, "checkpoint block %d does not exist: the head is %d", trustedHeight, head.Header.Height)
 	}
 	if err := s.acquireStream(c); err != nil {
 		return err
@@ -54,7 +54,7 @@ func (s *Server) getHistoryProof(c *call) error {
 	if err := c.chargeReads(historyProofReads); err != nil {
 		return err
 	}
-	proof, err := s.ledger.GetHistoryProof(height, checkpointHeight)
+	proof, err := s.ledger.GetHistoryProof(height, trustedHeight)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return newProblem(wire.CodeInvalidRequest, "%v", err)
 	} else if err != nil {

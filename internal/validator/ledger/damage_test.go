@@ -214,7 +214,7 @@ func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 	f.limits.scrubBytesPerSecond = 1 << 30
 	f.reopen()
 	if height := f.Head().Header.Height; height != 12 {
-		t.Fatalf("height is %d, expected 12, because block 1 is below the checkpoint", height)
+		t.Fatalf("height is %d, expected 12, because block 1 is below the restart point", height)
 	}
 	require.WaitUntil(t, "the scrub finds damage", func() bool { return len(f.Repairer.DamageFound()) > 0 })
 	if damaged := f.Repairer.ListDamage(); !slices.Equal(damaged, []Damage{{Height: 1, Batch: blocks[0].Manifest[0]}}) {

@@ -77,7 +77,7 @@ func TestEveryResultHashesAlikeAcrossProcessesCoreCountsAndCacheStates(t *testin
 		return
 	}
 	expected := executeEveryResult(t, largeLimits, false)
-	for coreCount, variant := range map[int]string{1: "restarts", 2: "checkpoints", 8: "restarts"} {
+	for coreCount, variant := range map[int]string{1: "restarts", 2: "restart points", 8: "restarts"} {
 		command := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 		command.Env = append(os.Environ(), determinismVariable+"="+variant, fmt.Sprint("GOMAXPROCS=", coreCount))
 		if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "head "+expected.String()) {

@@ -25,7 +25,7 @@ import (
 
 // storedDirectory is the content of testdata/storage-version-1.zip, which must never be regenerated. It is the
 // data directory of a running validator of commit d6fd23a, copied between a prepare vote and its block. It has a
-// rejected transfer, a key rotation, a checkpoint at height 108 and 4 later blocks.
+// rejected transfer, a key rotation, a restart point at height 108 and 4 later blocks.
 type storedDirectory struct {
 	disk    *memfs.FS
 	genesis *protocol.Genesis

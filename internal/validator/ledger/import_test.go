@@ -289,7 +289,7 @@ func TestRepeatedImportAdoptsNoRestoredBlockWithoutItsBatches(t *testing.T) {
 		t.Fatal("no block was synced")
 	}
 	for index, image := range images {
-		// The import's index checkpoint is written in the background, so the power loss can precede it.
+		// The import's restart point is written in the background, so the power loss can precede it.
 		require.NoError(t, image.Remove(restartPointPath))
 		recovered := h.openDisk(image)
 		if scrubAll(recovered); len(recovered.Repairer.ListDamage()) > 0 {

@@ -60,26 +60,26 @@ func TestBatchOfADamagedBlockIsNotReleased(t *testing.T) {
 	}
 }
 
-func TestBatchPendingAtACheckpointAndACrashReleasesItsSpace(t *testing.T) {
+func TestBatchPendingAtARestartPointAndACrashReleasesItsSpace(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	orphan, certifiedLater := f.BuildRandomBatch(20, 4000), f.BuildRandomBatch(20, 4000)
 	require.NoError(t, f.AddBatch(orphan))
 	require.NoError(t, f.AddBatch(certifiedLater))
 	var blocks []testBlock
-	commitToCheckpoint := func() {
+	commitToRestartPoint := func() {
 		for flushed := f.indexWriter.flushedView; f.indexWriter.flushedView == flushed; {
 			blocks = append(blocks, f.commitBatches(f.BuildRandomBatch(20, 4000)))
 		}
 		f.indexWriter.waitForWrite()
 	}
-	commitToCheckpoint()
+	commitToRestartPoint()
 	blocks = append(blocks, f.commitBatches(certifiedLater))
-	// The first restart replays the block of a listed batch. The second has a newer checkpoint than the list.
+	// The first restart replays the block of a listed batch. The second has a newer restart point than the list.
 	for range 2 {
 		if f = openFixture(t, f.disk.Kill(), smallLimits); isBatchOnDisk(f, orphan) {
 			t.Error("a batch that no block or vote refers to is still on disk")
 		}
 		require.NoError(t, checkBlocks(f, blocks))
-		commitToCheckpoint()
+		commitToRestartPoint()
 	}
 }

@@ -15,7 +15,7 @@ type rebuildLog struct {
 	startTime, lastLogTime time.Time
 }
 
-// startRebuildLog runs before the log is scanned. Its result logs nothing if there is a checkpoint, or no
+// startRebuildLog runs before the log is scanned. Its result logs nothing if there is a restart point, or no
 // block.
 func (l *Ledger) startRebuildLog(logger *slog.Logger) *rebuildLog {
 	openLogger := logger

@@ -46,7 +46,7 @@ func TestIndexRebuildLogsItsStartProgressAndEnd(t *testing.T) {
 			return regexp.MustCompile(`time=\S+ level=INFO `).ReplaceAllString(log.String(), "")
 		}
 		if log := captureOpenLog(); log != "" {
-			t.Errorf("a start from a checkpoint logged:\n%s", log)
+			t.Errorf("a start from a restart point logged:\n%s", log)
 		}
 		require.NoError(t, f.disk.Remove(filepath.Join(testDirectory, indexName, restartPointName)))
 		const expected = `msg="index rebuild started" stored_height=5

@@ -33,10 +33,10 @@ func TestSnapshotChangesLeadFromGenesisToEveryEpoch(t *testing.T) {
 	}
 }
 
-func (f *fixture) requireHistoryProof(height, checkpointHeight uint64) {
+func (f *fixture) requireHistoryProof(height, trustedHeight uint64) {
 	f.T.Helper()
-	hash, trusted := require.Value(f.GetBlock(height)).Header.Hash(f.network), require.Value(f.GetBlock(checkpointHeight)).Header
-	require.NoError(f.T, require.Value(f.GetHistoryProof(height, checkpointHeight)).Verify(f.network, &trusted, height, hash))
+	hash, trusted := require.Value(f.GetBlock(height)).Header.Hash(f.network), require.Value(f.GetBlock(trustedHeight)).Header
+	require.NoError(f.T, require.Value(f.GetHistoryProof(height, trustedHeight)).Verify(f.network, &trusted, height, hash))
 }
 
 func TestHistoryRootCoversTheBlocksOfEarlierVersions(t *testing.T) {
@@ -50,9 +50,9 @@ func TestHistoryRootCoversTheBlocksOfEarlierVersions(t *testing.T) {
 	f.CommitUntil(accumulator.ChunkBlocks + 3)
 	f.reopen()
 	f.CommitUntil(accumulator.ChunkBlocks + 6)
-	for _, checkpointHeight := range []uint64{accumulator.ChunkBlocks - 3, accumulator.ChunkBlocks + 1, accumulator.ChunkBlocks + 6} {
-		for _, height := range []uint64{1, 20, checkpointHeight - 1} {
-			f.requireHistoryProof(height, checkpointHeight)
+	for _, trustedHeight := range []uint64{accumulator.ChunkBlocks - 3, accumulator.ChunkBlocks + 1, accumulator.ChunkBlocks + 6} {
+		for _, height := range []uint64{1, 20, trustedHeight - 1} {
+			f.requireHistoryProof(height, trustedHeight)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func describeStoredData(t *testing.T, l *Ledger) string {
 }
 
 // The first release wrote the archive, so it must never be regenerated. It has a data directory with 8 blocks,
-// a checkpoint at height 6 and a vote record that retains a batch, and that release's describeStoredData of it.
+// a restart point at height 6 and a vote record that retains a batch, and that release's describeStoredData of it.
 func TestDataDirectoryOfFirstReleaseOpensUnchanged(t *testing.T) {
 	archive, err := zip.OpenReader("testdata/first-release.zip")
 	require.NoError(t, err)

@@ -78,6 +78,6 @@ func TestRollbackBelowActiveVersionKeepsIndex(t *testing.T) {
 		t.Fatalf("Open gives %v, expected ErrUnsupportedVersion", err)
 	}
 	if data, err := vfs.ReadFile(f.disk, path); err != nil || string(data) != string(store.Seal(state)) {
-		t.Errorf("the checkpoint was changed or removed: %v", err)
+		t.Errorf("the restart point was changed or removed: %v", err)
 	}
 }
