@@ -62,15 +62,22 @@ func TestFlippedBitIsReportedAndGivesNoWrongAnswer(t *testing.T) {
 	runSeeds(t, 2, func(t *testing.T, f *fixture) {
 		f.addSavedBlocks(2)
 		intact := f.disk
+		flipBit := func(data []byte) []byte {
+			data[f.random.IntN(len(data))] ^= 1 << f.random.IntN(8)
+			return data
+		}
 		for _, path := range f.listFiles() {
 			isDetected := false
-			for range 16 {
-				disk := intact.Kill()
-				disk.Damage(path, func(data []byte) []byte {
-					data[f.random.IntN(len(data))] ^= 1 << f.random.IntN(8)
-					return data
-				})
+			for trial := range 24 {
+				// Open reads some files whole, so only later damage of those reaches a lookup.
+				disk, isDamagedAfterOpen := intact.Kill(), trial%2 == 1
+				if !isDamagedAfterOpen {
+					disk.Damage(path, flipBit)
+				}
 				err := f.openIndex(disk)
+				if isDamagedAfterOpen {
+					disk.Damage(path, flipBit)
+				}
 				if errors.Is(err, store.ErrDamaged) {
 					isDetected = true
 					continue
