@@ -119,6 +119,7 @@ func (t *Transport) runMaintenance(now instant) {
 		t.nextBackground = roundUpMaintenance(now + backgroundInterval)
 		t.probeNextSilentPeer(now)
 		t.checkDuePaths(now)
+		t.checkQuorum(now)
 		for _, p := range t.ring {
 			t.expirePeerState(p, now)
 		}

@@ -30,9 +30,11 @@ type peer struct {
 	pingedAt, answeredAt instant
 	probeDue             instant
 	probeCount           uint8
-	hasFailedProbe       bool
-	needsRekey           bool
-	generation           uint8
+	// unansweredCount counts the Data messages for the peer since it was last heard, up to maxUnansweredMessages.
+	unansweredCount uint8
+	hasFailedProbe  bool
+	needsRekey      bool
+	generation      uint8
 
 	addressText string
 	// address is where initiations go. It is invalid until a host name resolves.

@@ -157,6 +157,9 @@ func (t *Transport) enqueueMessage(channel Channel, p *peer, message *outboundMe
 		t.channelStats[channel].QueueDrops++
 		return
 	}
+	if channel == Data && !t.admitData(p, message.enqueuedAt) {
+		return
+	}
 	message.referenceCount++
 	queue.pushItem(message)
 	queue.queuedBytes += message.getCost()

@@ -21,6 +21,10 @@ const (
 	// sweepBurst sweeps may follow each other while a quorum stays reachable. Further ones have the handshakes'
 	// retry interval, so that overloaded peers, which answer late, do not cause more load.
 	sweepBurst = 2
+	// A peer is probed once it has been silent for maxUnansweredMessages on the Data channel, and for probeInterval.
+	maxUnansweredMessages = 16
+	// After a quorum was unreachable, the surveys find the peers that have returned within sweepDuration.
+	sweepDuration = 5 * time.Second
 )
 
 // survey finds a change in the reachability of much stake, at a cost and in a time that do not depend on the
@@ -31,6 +35,8 @@ type survey struct {
 	startedAt, due         instant
 	lastMessageAt          instant
 	sweeps                 *rate.Limiter
+	// quorumLostAt is when a third of the peers' stake was last unreachable.
+	quorumLostAt instant
 }
 
 // getWeight is the stake, plus one so that peers without any are drawn too.
@@ -112,6 +118,32 @@ func (t *Transport) sweepPeers(isReachable bool, now instant) {
 			t.startProbe(p, now)
 		}
 	}
+}
+
+func (t *Transport) checkQuorum(now instant) {
+	unreachableWeight := 0.0
+	for _, p := range t.ring {
+		if !p.isReachable() {
+			unreachableWeight += p.getWeight()
+		}
+	}
+	if 3*unreachableWeight >= t.totalWeight {
+		t.survey.quorumLostAt = now
+	}
+}
+
+// admitData reports whether p gets a Data message. A dead minority gets none, because the other validators need that
+// part of their links to relay its shards. Without a quorum every peer does, so that a healed partition loses no data.
+func (t *Transport) admitData(p *peer, now instant) bool {
+	if p.isUnheard() {
+		return now-t.survey.quorumLostAt < sweepDuration
+	}
+	if p.unansweredCount < maxUnansweredMessages {
+		p.unansweredCount++
+	} else if p.isReachable() && now-p.lastHeard > probeInterval+t.receiveDelay {
+		t.startProbe(p, now)
+	}
+	return true
 }
 
 // GetUnreachableStake returns the stake of the peers that are not reachable.

@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,5 +60,45 @@ func TestVerdictOnAQuorumDoesNotSlowWithPeerCount(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestDataStopsForADeadMinorityOnly(t *testing.T) {
+	const peerCount = 9
+	for deadCount, expectsData := range map[int]bool{2: false, 4: true} {
+		synctest.Test(t, func(t *testing.T) {
+			network := transporttest.NewNetwork(transporttest.Conditions{})
+			hub, runUntil := newStar(t, network, peerCount)
+			var isDead atomic.Bool
+			var shardCount atomic.Int64
+			shard := make([]byte, 1000)
+			network.SetFilter(func(from, to int, packet []byte) bool {
+				if to == 1 && len(packet) > len(shard) {
+					shardCount.Add(1)
+				}
+				return !isDead.Load() || max(from, to) > deadCount
+			})
+			countSentShards := func(broadcastCount int) int64 {
+				shardCount.Store(0)
+				runUntil(func() bool {
+					if broadcastCount--; broadcastCount >= 0 {
+						hub.Broadcast(transport.Data, shard)
+					}
+					return broadcastCount < 0
+				})
+				return shardCount.Load()
+			}
+			countSentShards(100)
+			isDead.Store(true)
+			countSentShards(40)
+			if count := countSentShards(20); (count >= 20) != expectsData || !expectsData && count > 0 {
+				t.Errorf("4 s after the death of %d of %d peers, one of them got %d of 20 shards", deadCount, peerCount, count)
+			}
+			isDead.Store(false)
+			countSentShards(20)
+			if count := countSentShards(20); count < 20 {
+				t.Errorf("a peer that has been heard again got %d of 20 shards", count)
+			}
+		})
 	}
 }

@@ -94,7 +94,7 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 	}
 	used.window.adaptSize(now)
 	t.packetCounts.recordPacket(used.window.highest-previousHighest, now-used.lastHeard, t.receiveDelay)
-	p.lastHeard, used.lastHeard = now, now
+	p.lastHeard, used.lastHeard, p.unansweredCount = now, now, 0
 	switch used {
 	case p.pending:
 		p.pending, p.response = nil, nil
