@@ -18,9 +18,11 @@ func (x *blockRun) pruneBatches() {
 		return
 	}
 	getRows := func(index int) []Row { return x.Rows[x.batchEnds[index].rowCount:x.batchEnds[index+1].rowCount] }
-	_ = parallel.RunChunks(len(x.proposed), 1, func(index, _ int) error {
-		if positionCount := x.batchEnds[index+1].positionCount - x.batchEnds[index].positionCount; positionCount < len(x.proposed[index].Entries) {
-			x.Batches[index] = pruneBatch(x.network, x.Batches[index], getRows(index))
+	_ = parallel.RunChunks(len(x.proposed), x.countBatchesPerTask(), func(start, end int) error {
+		for index := start; index < end; index++ {
+			if positionCount := x.batchEnds[index+1].positionCount - x.batchEnds[index].positionCount; positionCount < len(x.proposed[index].Entries) {
+				x.Batches[index] = pruneBatch(x.network, x.Batches[index], getRows(index))
+			}
 		}
 		return nil
 	})

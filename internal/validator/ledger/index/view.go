@@ -64,11 +64,26 @@ func (v *View) FindRow(key protocol.TransferKey) (rowNumber uint64, exists bool,
 
 // fillBalances sets each of balances that does not exist yet. hashes are those of Hasher.HashAccount.
 func (v *View) fillBalances(accounts []protocol.AccountID, hashes []uint64, balances []execution.StoredBalance) error {
+	// A busy account is in one of the newest layers, so the older ones are searched only for the others.
+	var indexBuffer [64]int
+	var hashBuffer [len(indexBuffer)]uint64
+	missingIndexes, missingHashes := slices.Grow(indexBuffer[:0], len(hashes)), slices.Grow(hashBuffer[:0], len(hashes))
+	for index, hash := range hashes {
+		if !balances[index].Exists {
+			missingIndexes, missingHashes = append(missingIndexes, index), append(missingHashes, hash)
+		}
+	}
 	for _, source := range v.listUnflushedLayers() {
-		source.balances.WarmSlots(hashes)
-		for index, hash := range hashes {
-			if balance := &balances[index]; !balance.Exists {
-				balance.Amount, balance.Exists = source.balances.FindValue(hash, accounts[index])
+		if len(missingIndexes) == 0 {
+			return nil
+		}
+		source.balances.WarmSlots(missingHashes)
+		searched := missingIndexes
+		missingIndexes, missingHashes = missingIndexes[:0], missingHashes[:0]
+		for _, index := range searched {
+			balance := &balances[index]
+			if balance.Amount, balance.Exists = source.balances.FindValue(hashes[index], accounts[index]); !balance.Exists {
+				missingIndexes, missingHashes = append(missingIndexes, index), append(missingHashes, hashes[index])
 			}
 		}
 	}
