@@ -19,6 +19,9 @@ const (
 	// All senders together cut one batch that is not full in turnPerValidator for each validator, which is half of
 	// what proposals can list.
 	turnPerValidator = 12500 * time.Nanosecond
+	// A small batch has up to twice the shards for each byte, and costs every validator a signature check. So a turn
+	// takes at least minTurn, and minBacklogTurn while the rate is scarce.
+	minTurn, minBacklogTurn = 10 * time.Millisecond, 25 * time.Millisecond
 )
 
 func computeCharge(byteCount int) int { return max(byteCount, minBatchCharge) }
@@ -117,7 +120,11 @@ func (s *shares) hasFirmBacklog(firm protocol.FirmID) bool {
 
 // computeTurnInterval returns the time in which each of senderCount senders has one turn.
 func (s *shares) computeTurnInterval(senderCount int) time.Duration {
-	return turnPerValidator * time.Duration(len(s.current)*senderCount)
+	turn := max(turnPerValidator*time.Duration(len(s.current)), minTurn)
+	if s.hasAnyBacklog() {
+		turn = max(turn, minBacklogTurn)
+	}
+	return turn * time.Duration(senderCount)
 }
 
 // getTurnInterval gives this validator's firm at least its weight's part of the turns, however many senders other
