@@ -124,3 +124,15 @@ write-backs and synced eleven times, all in the same second, which formed the wr
 
 The state of a checkpoint is now written after a random delay, of up to a third of the time until a header needs it, and short chunks start no
 write-back. The two changes were not measured apart. `docs/performance.md` has the result.
+
+## The host's own speed
+
+The same guest needed 0.14 or 0.28 cores for each of 48 validators at the same load, an hour apart. In its slow state the model is saturated by the rounds alone: three pairs of
+runs, side by side, had a p99 of 7.7, 41 and 12.6 s with the old data plane, and 12.8, unresolved and 15.9 s with the new one. Only runs that are side by side or alternate say anything.
+
+Profiles of the first pair showed two costs of the new ledger code, which the later pairs no longer had:
+
+| Cost | Change |
+| --- | --- |
+| 3.4% of the CPU time searched every unflushed block for every account, also after it was found | Older blocks are searched only for the missing accounts |
+| An execution took 93 ms of wall time instead of 8, because pruning yielded once for each batch | A small block is pruned in one task |

@@ -68,8 +68,42 @@ shard in time had made it healthy again. A quarter of all shards were lost, whic
 never had that effect. Two other rules were considered and not built. Receivers could rate relays by their shard counts, but a relay that senders avoid
 then looks faulty forever. A relay could announce its own trouble, but a faulty one would not.
 
-A network in which over a third of stake lacks the CPU time for the load still slows down, and small batches make that worse: when forwards miss their
-deadline, every validator sends its own. `byzantine-120` on 18 cores, at 90% of them, did not recover within its run.
+## Small batches
+
+When forwards miss their deadline, every validator sends its own small batch. That costs more CPU time and up to twice the shards, so more
+forwards miss. `byzantine-120` on 18 cores, at 90% of them, did not recover within its run.
+
+| Change | Result |
+| --- | --- |
+| Among hundreds of validators, or on a contended CPU, a small amount goes to another recent proposer first, and the deadline doubles under contention | That run recovers, with 9 to 14 s under equivocation. The elected batcher had 5.0 s there |
+| Turns of at least 10 ms, and 25 ms in a backlog, at every network size. They had been proportional to the size, so 48 validators could cut 1,600 batches a second | Simulator: 4 of 260 seeds fail a check, against 6. `overload-8` on a busy host, side by side: longest round 3.2 s against 7.1, and a final p99 of 2.9 s against 12.9. `wan-64`: 2.54 s against 2.52. One run each |
+| Turns eight times as long under contention (not kept) | 250 validators on 8 saturated cores: 11.1 s against 15.9, and 12.6 for the old data plane. All three sent the same number of batches, so that is noise |
+
+The turns count the senders of the last 2 s. If a turn takes longer than that they undercount, so 1,000 senders cut about 200 batches a second instead of 80.
+Counting over a whole turn would make the last sender wait 12 s, and was not tried.
+
+## A dead firm on shared links
+
+`site-restart-48` had a worst second of 36, 13 and 3 s in three runs. The trouble began six seconds after the kill, not at the return. Five firms now relayed all shards, and
+still sent them to the sixth. That put 8 times the load on each uplink instead of 6.7, which was its whole rate. The queue looked like jitter, so parity rose; forwards
+then missed their deadline, and the small batches kept the links full for the rest of the run.
+
+The transport now sends no data to a silent minority, which leaves 6.4 times the load. Seed 17420000, cut to 45 s, went from 16.5 and 21.1 s to 3.2 s. Lowering the capacity's
+floor to 1.2 times the calm load had changed nothing. The rule is off while no quorum is reachable: pings find the returning side up to 2 s after a heal, and the drain starts sooner.
+
+## Floods of valid batches
+
+In the simulator, 20 to 30% of stake floods 8 MB/s of valid batches, which is above the links' or the CPUs' rate. In 6 of 64 seeds an honest firm's p99 was 8 to 16 s.
+Each flooder stays under the test for an overrun, every receiver sheds other batches, and proposals list some that voters must fetch. Relisted batches on links of 60 Mbit/s do the same.
+Three changes were tried on those six seeds, and none was kept:
+
+| Change | Seeds that still fail |
+| --- | --- |
+| The batches of a sender that was shed here need 80% of stake | 6 |
+| Batches that wait for a worker count towards an overrun | 5 |
+| While any broadcast is late, refuse every sender that is over its weight's part | 6, at 15 to 22 s: an honest gateway is over its part too |
+
+Relays that echo only to the sender cost up to 9 s once, at the attack's start. The sender sees its shards come back, so it sends the batches in flight again only at the loss timeout.
 
 ## Slow shared links
 
