@@ -77,6 +77,7 @@ forwards miss. `byzantine-120` on 18 cores, at 90% of them, did not recover with
 | --- | --- |
 | Among hundreds of validators, or on a contended CPU, a small amount goes to another recent proposer first, and the deadline doubles under contention | That run recovers, with 9 to 14 s under equivocation. The elected batcher had 5.0 s there |
 | Turns of at least 10 ms, and 25 ms in a backlog, at every network size. They had been proportional to the size, so 48 validators could cut 1,600 batches a second | Simulator: 4 of 260 seeds fail a check, against 6. `overload-8` on a busy host, side by side: longest round 3.2 s against 7.1, and a final p99 of 2.9 s against 12.9. `wan-64`: 2.54 s against 2.52. One run each |
+| A batch in which the next transaction does not fit counts as full | The longer turns exposed this: shared signatures make transactions of 64 KiB, so a gateway's batches were half empty, and it cut five a second. `recovery-fast-links-12` drained in 19 s against 12 side by side, and now in 8.8 against 8.7. The simulator's transactions are small, so it missed this |
 | Turns eight times as long under contention (not kept) | 250 validators on 8 saturated cores: 11.1 s against 15.9, and 12.6 for the old data plane. All three sent the same number of batches, so that is noise |
 
 The turns count the senders of the last 2 s. If a turn takes longer than that they undercount, so 1,000 senders cut about 200 batches a second instead of 80.

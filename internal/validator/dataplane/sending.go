@@ -288,7 +288,11 @@ func (c *Core) startBuild() bool {
 		maxByteCount = min(max(int(c.window.getRate()*max(turnInterval, backlogBatchInterval).Seconds()), minBatchBytes), maxBatchBytes)
 	}
 	transactions, byteCount := c.queue.cutBatch(maxByteCount)
-	c.turnTime = c.now + scaleDuration(turnInterval, 1-float64(byteCount)/maxBatchBytes)
+	filledBytes := byteCount
+	if !c.queue.isEmpty() {
+		filledBytes = max(byteCount, maxByteCount) // The next transaction did not fit, and may be half of a batch.
+	}
+	c.turnTime = c.now + scaleDuration(turnInterval, 1-float64(filledBytes)/maxBatchBytes)
 	report := Report{BaseDelay: c.capacity.getReport(), HasBacklog: c.queue.hasBacklog()}
 	report.HasFirmBacklog = report.HasBacklog && c.queue.getFirmByteCount(c.self.firm.id)+c.deferred.getFirmByteCount(c.self.firm.id) > 0
 	// The sequence follows the clock, so that it overtakes any number that another process used with this key.

@@ -102,3 +102,16 @@ func TestBatcherTakesABoundedRateOfEachValidatorsForwards(t *testing.T) {
 		t.Error("a forward was accepted after an invalid one")
 	}
 }
+
+func TestOnlyABatchWithRoomLeftUsesATurn(t *testing.T) {
+	for transactionCount, usesTurn := range map[uint64]bool{1: true, 3: false} {
+		c := newTestCore(8, 2)
+		c.shares.recordActivity(c.self)
+		for fingerprint := range transactionCount {
+			c.queue.pushSubmission(newTestTransaction(fingerprint+1, 0, maxBatchBytes/2+1))
+		}
+		if c.startBuild(); (c.turnTime > c.now) != usesTurn {
+			t.Errorf("after a batch with 1 of %d large transactions, the next turn is in %s", transactionCount, c.turnTime-c.now)
+		}
+	}
+}
