@@ -33,7 +33,7 @@ func (s *Store) TrimManifest(manifest protocol.Manifest, limits protocol.BlockLi
 	return manifest
 }
 
-// CollectBatches returns the batches of manifest, a *MissingBatchesError, or execution.execution.ErrInvalidBlock if it repeats a batch or
+// CollectBatches returns the batches of manifest, a *MissingBatchesError, or execution.ErrInvalidBlock if it repeats a batch or
 // exceeds limits.
 func (s *Store) CollectBatches(manifest protocol.Manifest, limits protocol.BlockLimits) ([]*execution.Batch, error) {
 	if len(manifest) > int(limits.BatchCount) {
