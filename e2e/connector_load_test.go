@@ -90,35 +90,39 @@ func buildConnectorBatch(count int) string {
 
 func (l connectorLoad) measure(b *testing.B) {
 	n, process := startMeasuredConnector(b)
-	callers := make([]*connectorCaller, *connectorConnections)
-	for index := range callers {
-		callers[index] = newConnectorCaller(n.manifest.Connectors[0])
-		waitUntil(b, func() error {
-			_, err := callers[index].sendRequest(http.MethodGet, "/healthz", "")
-			return err
-		})
+	connections := make([]*loadConnection, *connectorConnections)
+	for index := range connections {
+		connections[index] = dialLoadConnection(b, newConnectorCaller(n.manifest.Connectors[0]))
 	}
 
 	latencies := make([]time.Duration, int(connectorDuration.Seconds())*l.paymentsPerSecond/l.paymentsPerRequest)
 	var requests sync.WaitGroup
 	var reportFailure sync.Once
 	var retryCount atomic.Int64
-	startTime := time.Now()
-	for index := range latencies {
-		sendTime := startTime.Add(*connectorDuration * time.Duration(index) / time.Duration(len(latencies)))
-		time.Sleep(time.Until(sendTime))
-		requests.Go(func() {
-			caller, body := callers[index%len(callers)], l.buildBody()
-			response, err := caller.sendRequest(http.MethodPost, l.path, body)
-			for err != nil && time.Since(sendTime) < stepTimeout {
+	var sendRequest func(index int, body string, sendTime time.Time)
+	sendRequest = func(index int, body string, sendTime time.Time) {
+		connections[index%len(connections)].postRequest(l.path, body, func(response []byte, err error) {
+			if err != nil && time.Since(sendTime) < stepTimeout {
 				retryCount.Add(1)
-				time.Sleep(time.Second)
-				response, err = caller.sendRequest(http.MethodPost, l.path, body)
+				time.AfterFunc(time.Second, func() { sendRequest(index, body, sendTime) })
+				return
 			}
+			defer requests.Done()
 			if latencies[index] = time.Since(sendTime); bytes.Count(response, []byte(l.settledMarker)) != l.paymentsPerRequest {
 				reportFailure.Do(func() { b.Errorf("request %d has the response %.300s and the error %v", index, response, err) })
 			}
 		})
+	}
+	requests.Add(len(latencies))
+	startTime := time.Now()
+	for firstIndex := range connections {
+		go func() {
+			for index := firstIndex; index < len(latencies); index += len(connections) {
+				sendTime := startTime.Add(*connectorDuration * time.Duration(index) / time.Duration(len(latencies)))
+				time.Sleep(time.Until(sendTime))
+				sendRequest(index, l.buildBody(), sendTime)
+			}
+		}()
 	}
 	requests.Wait()
 	elapsed, peakMebibytes := time.Since(startTime), readPeakMebibytes(process.PID())
