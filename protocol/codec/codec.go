@@ -216,10 +216,10 @@ func Bytes[T ~[]byte](c *Coder, field string, value *T, limit int) {
 
 // String codes a length-prefixed string.
 func (c *Coder) String(field string, value *string, limit int) {
-	data := []byte(*value)
-	Bytes(c, field, &data, limit)
-	if c.decoding {
-		*value = string(data)
+	if length := c.codeLength(field, len(*value), limit); c.decoding {
+		*value = string(c.readBytes(length))
+	} else {
+		c.buffer = append(c.buffer, *value...)
 	}
 }
 

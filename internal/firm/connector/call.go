@@ -133,7 +133,8 @@ func (c *call) reserveContent(payload *content) error {
 }
 
 func (c *call) newContext(timeout time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(c.request.Context(), timeout)
+	ctx := &lazyTimeout{ctx: c.request.Context(), deadline: time.Now().Add(timeout)}
+	return ctx, ctx.cancel
 }
 
 func (c *call) startResponse(status int, mediaType string) {

@@ -49,12 +49,18 @@ func codeDetails(details *iso20022.Details) codec.Func {
 	}
 }
 
+// appendDetails returns a copy of prefix that ends with details.
+func appendDetails(prefix []byte, details *iso20022.Details) []byte {
+	const typicalPartyBytes = 160
+	return codec.Append(append(make([]byte, 0, len(prefix)+typicalPartyBytes+len(details.Remittance)), prefix...), codeDetails(details))
+}
+
 // encodeDetails returns the plaintext of details, or nil if they are empty.
 func encodeDetails(details *iso20022.Details) []byte {
 	if *details == (iso20022.Details{}) {
 		return nil
 	}
-	return codec.Append([]byte{contentDetails}, codeDetails(details))
+	return appendDetails([]byte{contentDetails}, details)
 }
 
 func encodeMessage(document []byte) ([]byte, error) {
@@ -121,5 +127,5 @@ func computeFingerprint(transfer protocol.Transfer, payload *content) fingerprin
 	}
 	transfer.Reference = nil
 	contentHash := protocol.HashTransfer(protocol.Network{}, 0, &transfer)
-	return sha256.Sum256(codec.Append(contentHash[:], codeDetails(&payload.details)))
+	return sha256.Sum256(appendDetails(contentHash[:], &payload.details))
 }

@@ -2,6 +2,7 @@ package connector
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,8 @@ type payer struct {
 	lookups  *semaphore.Weighted
 	outcomes *prometheus.CounterVec
 
+	outcomeQueue outcomeQueue
+
 	mutex sync.Mutex
 	open  map[protocol.TransferID]*payment
 	// openDebits sums the open payments from each account.
@@ -87,7 +90,7 @@ type payer struct {
 func newPayer(c *Connector) *payer {
 	p := &payer{
 		ledger: c.ledger, keyring: c.keyring, config: &c.config, budget: &c.budget, auditLog: c.auditLog, lookups: semaphore.NewWeighted(maxConcurrentLookups),
-		open: make(map[protocol.TransferID]*payment), openDebits: make(map[protocol.AccountID]client.Total),
+		open: make(map[protocol.TransferID]*payment), openDebits: make(map[protocol.AccountID]client.Total), outcomeQueue: outcomeQueue{maxWorkerCount: runtime.GOMAXPROCS(0)},
 	}
 	p.lifetime, p.stop = context.WithCancel(context.Background())
 	p.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{

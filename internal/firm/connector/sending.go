@@ -224,13 +224,16 @@ func (p *payer) followPayments(payments []*payment, send sendFunc) {
 	for index, sent := range payments {
 		transfers[index] = sent.transfer
 	}
+	group := p.outcomeQueue.newGroup()
+	defer group.waitForTasks()
 	var resolvers sync.WaitGroup
 	defer resolvers.Wait()
 	conflicts, conflictCount := make(chan *payment, len(payments)), 0
 	defer close(conflicts)
 	reports, err := send(ctx, transfers, func(index int, report client.Outcome) {
 		if report.Code != client.CodeIDConflict {
-			p.finishPayment(payments[index], convertReport(&report))
+			result := convertReport(&report)
+			group.addTask(func() { p.finishPayment(payments[index], result) })
 			return
 		}
 		conflicts <- payments[index]

@@ -97,6 +97,8 @@ type Log struct {
 	mutex  sync.Mutex
 	totals *totals
 	batch  *Batch
+	// spareRecords is the storage of the latest written batch, for the next one.
+	spareRecords []Record
 	// writeErr is the result of the latest write.
 	writeErr error
 
@@ -290,6 +292,9 @@ func (l *Log) advanceDay() time.Time {
 
 func (l *Log) appendRecord(record *Record) {
 	l.totals.applyRecord(record)
+	if l.batch.records == nil {
+		l.batch.records, l.spareRecords = l.spareRecords, nil
+	}
 	l.batch.records = append(l.batch.records, *record)
 }
 
@@ -335,9 +340,10 @@ func (l *Log) writeBatch(batch *Batch, day string) {
 	if batch.err = l.writeRecords(records, day); batch.err != nil {
 		batch.err = fmt.Errorf("write the audit log: %w", batch.err)
 	}
+	clear(records)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.writeErr = batch.err
+	l.writeErr, l.spareRecords = batch.err, records[:0]
 }
 
 func (l *Log) writeRecords(records []Record, day string) error {

@@ -17,6 +17,7 @@ import (
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // marker starts an envelope. No UTF-8 text starts with its first byte, and the second is the format version.
@@ -58,9 +59,10 @@ func buildInfo(network protocol.Network) []byte {
 
 // buildAssociatedData binds an envelope to its transfer, so that a copy in another transfer does not open.
 func buildAssociatedData(network protocol.Network, transfer protocol.Transfer, header []byte) []byte {
-	digest := network.DigestMessage("envelope", &protocol.Transfer{
+	const transferFieldBytes = 64 // an upper bound
+	digest := network.Digest("envelope", codec.Append(make([]byte, 0, transferFieldBytes+len(header)), &protocol.Transfer{
 		ID: transfer.ID, Debit: transfer.Debit, Credit: transfer.Credit, Currency: transfer.Currency, Amount: transfer.Amount, Reference: header,
-	})
+	}))
 	return digest[:]
 }
 
