@@ -41,7 +41,9 @@ const (
 type capacity struct {
 	*environment
 	bytesPerSecond, linkRate float64
-	load                     meter
+	load, validatedLoad      meter
+	// validationWait is Core.computeValidationWait.
+	validationWait time.Duration
 
 	// These have a sample for each calm block.
 	calmLoads, calmDeliveryRatios percentile.Window[float64]
@@ -68,7 +70,14 @@ func newCapacity(e *environment) *capacity {
 }
 
 // getRate exceeds the link's rate by slowGain at most, which is the backlog from which the transport finds a higher one.
-func (c *capacity) getRate() float64 { return min(c.bytesPerSecond, slowGain*c.linkRate) }
+// While batches wait for a worker, it is under the workers' rate: one of many senders measures a quorum delay only rarely.
+func (c *capacity) getRate() float64 {
+	rate := min(c.bytesPerSecond, slowGain*c.linkRate)
+	if gain := float64(c.getTargetDelay()) / float64(c.getBaseDelay()+c.validationWait); gain < 1 {
+		return min(rate, max(gain*c.validatedLoad.getRate(c.now), minCapacity))
+	}
+	return rate
+}
 
 // setLinkRate ignores 0. A validator relays as much as it receives, so its own link bounds the load.
 func (c *capacity) setLinkRate(bytesPerSecond float64) {
@@ -99,6 +108,8 @@ func (c *capacity) getReport() time.Duration {
 }
 
 func (c *capacity) recordShard(byteCount int) { c.load.add(c.now, byteCount) }
+
+func (c *capacity) recordValidation(shardBytes int) { c.validatedLoad.add(c.now, shardBytes) }
 
 // recordReport takes the batcher's getReport.
 func (c *capacity) recordReport(baseDelay time.Duration) { c.reportedDelay = baseDelay }
@@ -131,8 +142,8 @@ func (c *capacity) isSurging() bool {
 func (c *capacity) isCalm() bool { return !c.hasBacklog || c.bytesPerSecond <= c.getFloor() }
 
 // update takes whether any sender has a backlog, and the share of shards that arrive.
-func (c *capacity) update(hasBacklog bool, deliveryRatio float64) {
-	c.hasBacklog, c.deliveryRatio = hasBacklog, deliveryRatio
+func (c *capacity) update(hasBacklog bool, deliveryRatio float64, validationWait time.Duration) {
+	c.hasBacklog, c.deliveryRatio, c.validationWait = hasBacklog, deliveryRatio, validationWait
 }
 
 // recordQuorumDelay takes the time from a broadcast of this validator to its quorum, and the highest load in that time.

@@ -15,7 +15,7 @@ func newCalmCapacity() *capacity {
 		c.recordQuorumDelay(testBaseDelay, testCalmLoad)
 		c.recordBlock()
 	}
-	c.update(true, 1)
+	c.update(true, 1, 0)
 	return c
 }
 
@@ -34,7 +34,7 @@ func TestCapacitySurvivesIdleTimeAndStaysNearTheLink(t *testing.T) {
 	c := newCalmCapacity()
 	c.recordQuorumDelay(testBaseDelay, 50e6)
 	c.now += time.Hour
-	c.update(false, 1)
+	c.update(false, 1, 0)
 	c.recordBlock()
 	c.recordQuorumDelay(testBaseDelay, 1000)
 	requireNear(t, "the rate after an idle hour", c.getRate(), 100e6)
@@ -44,7 +44,7 @@ func TestCapacitySurvivesIdleTimeAndStaysNearTheLink(t *testing.T) {
 
 func TestLossAboveTheCalmOneLowersCapacity(t *testing.T) {
 	c := newCalmCapacity()
-	c.update(true, 1-2*toleratedLoss)
+	c.update(true, 1-2*toleratedLoss, 0)
 	c.recordQuorumDelay(testBaseDelay, 10e6)
 	requireNear(t, "the rate", c.getRate(), minGain*10e6)
 }
@@ -75,6 +75,26 @@ func TestMinorityOfFalseReportsDoesNotMoveTheBaseDelay(t *testing.T) {
 		}
 		if c.getBaseDelay() != testBaseDelay {
 			t.Errorf("reports of %v gave a base delay of %v, expected %v", falseDelay, c.getBaseDelay(), testBaseDelay)
+		}
+	}
+}
+
+func TestWaitForAWorkerBoundsTheCapacityOnlyInADrain(t *testing.T) {
+	const validatedRate = 2e6
+	for name, test := range map[string]struct {
+		prepare  func(*Core)
+		expected float64
+	}{
+		"a flood":        {func(*Core) {}, initialCapacity},
+		"a halt":         {func(c *Core) { c.chain.drainEnd = never }, validatedRate / 2},
+		"an own backlog": {func(c *Core) { c.queue.pushSubmission(newTestTransaction(1, 0, minCapacity)) }, validatedRate / 2},
+	} {
+		c := newTestCore(8, 2)
+		test.prepare(c)
+		c.validation.push(c.now-c.capacity.getTargetDelay()-queueTarget, new(ValidateBatch), c.findPeer(2), 1, maxBatchBytes)
+		c.capacity.recordValidation(int(validatedRate * meterTimeConstant.Seconds()))
+		if c.maintainParts(); c.capacity.getRate() != test.expected {
+			t.Errorf("with %s the capacity is %.0f, expected %.0f", name, c.capacity.getRate(), test.expected)
 		}
 	}
 }

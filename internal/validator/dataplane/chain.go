@@ -27,8 +27,6 @@ type chain struct {
 	roundInterval time.Duration
 	// lastBlockTime is when the head was applied, and lastLateTime when the latest late round ended.
 	lastBlockTime, lastLateTime time.Duration
-	// lateRoundStart is when that round began.
-	lateRoundStart time.Duration
 	// drainEnd is as long after each late round as that took.
 	drainEnd        time.Duration
 	blockByteCounts percentile.Window[int]
@@ -43,7 +41,7 @@ type chain struct {
 
 func newChain(head BlockApplied, roundInterval, now time.Duration) chain {
 	c := chain{
-		head: head, roundInterval: roundInterval, lastBlockTime: now, lateRoundStart: distantPast, lastLateTime: distantPast, heartbeatTime: distantPast,
+		head: head, roundInterval: roundInterval, lastBlockTime: now, lastLateTime: distantPast, heartbeatTime: distantPast,
 		blockByteCounts: percentile.NewWindow[int](recentBlockCount), proposers: [...]protocol.ValidatorID{head.Proposer, head.Proposer, head.Proposer},
 	}
 	c.blockByteCounts.Add(0)
@@ -52,8 +50,7 @@ func newChain(head BlockApplied, roundInterval, now time.Duration) chain {
 
 func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int) {
 	if c.isRoundLate(now) {
-		c.drainEnd = max(c.drainEnd, now+now-c.lastBlockTime)
-		c.lateRoundStart, c.lastLateTime = c.lastBlockTime, now
+		c.drainEnd, c.lastLateTime = max(c.drainEnd, now+now-c.lastBlockTime), now
 	}
 	c.head, c.lastBlockTime, c.proposers = block, now, [...]protocol.ValidatorID{block.Proposer, c.proposers[0], c.proposers[1]}
 	c.blockByteCounts.Add(byteCount)

@@ -163,13 +163,24 @@ func (c *Core) maintainParts() {
 		// The latest loss may be that of a partition, and would slow the drain after it.
 		c.reception.conditions.deliveryRatio = c.capacity.getCalmDeliveryRatio()
 	}
-	c.capacity.update(c.shares.hasAnyBacklog(), c.reception.conditions.deliveryRatio)
+	c.capacity.update(c.shares.hasAnyBacklog(), c.reception.conditions.deliveryRatio, c.computeValidationWait())
 	c.reception.maintain()
 	c.pulls.maintain()
 	c.subscriptions.maintain()
 	c.maintainBatches()
 	c.maintainSending()
 }
+
+// computeValidationWait returns that of the oldest received batch while a halt drains, or while this validator has over a
+// second of the calm load to send. Otherwise a flood may be the cause, and slowing down would only leave it more room.
+func (c *Core) computeValidationWait() time.Duration {
+	if !c.chain.isRecovering(c.now) && float64(c.countUnsentBytes()) < c.capacity.getFloor() {
+		return 0
+	}
+	return c.now - min(c.validation.getOldestTime(), c.now)
+}
+
+func (c *Core) countUnsentBytes() int { return c.queue.getByteCount() + c.deferred.getByteCount() }
 
 func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 	sender := c.findPeer(from)

@@ -9,9 +9,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// A client's retries are seconds apart. Other firms' validators release them in the order of the halt, at least
-// minReplaySpeed times as fast and within maxReplayDuration, so one copy is usually held before the next is due.
-const minReplaySpeed, maxReplayDuration = 6, 5 * time.Second
+// A client's retries are seconds apart, so a longer halt leaves more copies. Other firms' validators start to release them
+// at different times, within the halt's duration divided by releaseSpeed and within maxReleaseSpread.
+const releaseSpeed, maxReleaseSpread = 6, 5 * time.Second
 
 // maxDeferral bounds what a false or lasting backlog costs a transaction, beyond the wait in its firm's own queues.
 // After a halt, it applies once as long again has passed.
@@ -83,17 +83,4 @@ func (d *deferrals) release(getLimits func(protocol.FirmID) (int, time.Duration)
 		}
 	}
 	return released
-}
-
-// computeReplayTime returns how far the replay of the latest late round has got, which starts delay after its end.
-func (c *chain) computeReplayTime(now, delay time.Duration) time.Duration {
-	elapsed := now - c.lastLateTime - delay
-	switch {
-	case !c.isSteady(now, delay):
-		return distantPast
-	case elapsed > maxReplayDuration:
-		return now
-	}
-	speed := max(minReplaySpeed, float64(c.lastLateTime-c.lateRoundStart)/float64(maxReplayDuration))
-	return c.lateRoundStart + scaleDuration(elapsed, speed)
 }

@@ -19,22 +19,18 @@ func TestDeferralsReleaseEachFirmsOldestWithinItsRoom(t *testing.T) {
 	}
 }
 
-func TestReplayOfAHaltKeepsItsOrderAndEndsInTime(t *testing.T) {
-	const halt, delay = 30 * time.Second, time.Second
-	e := newTestEnvironment(4, 1)
-	e.now = halt
-	e.applyTestBlock(1)
-	for elapsed, expected := range map[time.Duration]time.Duration{delay / 2: distantPast, delay + time.Second: 6 * time.Second} {
-		if actual := e.chain.computeReplayTime(halt+elapsed, delay); actual != expected {
-			t.Errorf("%v after the halt the replay is at %v, expected %v", elapsed, actual, expected)
+func TestOtherFirmsCopiesAreReleasedAtTheValidatorsPhaseAfterAHalt(t *testing.T) {
+	for halt, expectedSpread := range map[time.Duration]time.Duration{6 * time.Second: time.Second / 4, time.Minute: maxReleaseSpread / 4} {
+		c := newTestCore(8, 2)
+		c.now, c.shares.phase = c.now+halt, 0.25
+		c.applyTestBlock(1)
+		c.now += c.capacity.getTargetDelay() + expectedSpread
+		ownBytes, _ := c.getReleaseLimits(0)
+		earlyBytes, _ := c.getReleaseLimits(1)
+		c.now++
+		if dueBytes, _ := c.getReleaseLimits(1); ownBytes == 0 || earlyBytes != 0 || dueBytes == 0 {
+			t.Errorf("after a halt of %v, it releases %d bytes of its own firm, and %d and then %d of another; expected 0 only for the second", halt, ownBytes, earlyBytes, dueBytes)
 		}
-	}
-	for range 3 {
-		e.now += testRoundInterval + time.Millisecond
-		e.applyTestBlock(1)
-	}
-	if actual := e.chain.computeReplayTime(e.now, delay); actual != e.now {
-		t.Errorf("the replay is at %v, expected it to have ended", actual)
 	}
 }
 

@@ -33,6 +33,7 @@ func (c *Core) handleValidatedBatch(event BatchValidated) {
 		}
 		c.reception.finishAssembly(a, stateComplete)
 		c.counters.DecodedBatches++
+		c.capacity.recordValidation(a.countShardBytes())
 		c.insertBatch(event.Batch, a.sender, event.HasNewTransfer, listableTime)
 		c.acknowledger.recordBatch(a.sender, a.HashPrefix, a.report.RequestsAcknowledgment)
 	}
@@ -58,12 +59,14 @@ func (c *Core) insertBatch(batch *Batch, sender *peer, hasNewTransfer bool, list
 	if !held.hasNewTransfer() || !c.submissions.hasUnbatched() && c.queue.isEmpty() {
 		return
 	}
+	// In the drain after a halt, each validator with a retry copy has requeued it.
+	isDraining := c.chain.isRecovering(c.now) && c.queue.hasBacklog()
 	for _, entry := range batch.Entries {
 		if entry.Fingerprint == 0 {
 			continue
 		}
 		s := c.submissions.find(entry.Fingerprint)
-		if s != nil && s.wasRequeued && !isOwn {
+		if s != nil && s.wasRequeued && !isOwn && !isDraining {
 			continue // A faulty batcher could take it out of the queue again and again.
 		}
 		if s != nil && !s.isBatched {

@@ -118,7 +118,7 @@ func (c *Core) sendSubmission(s *submission) {
 }
 
 func (c *Core) tryForwardAgain(s *submission) bool {
-	batcher := c.forwarder.selectSubstitute(s, c.queue.getByteCount()+c.deferred.getByteCount())
+	batcher := c.forwarder.selectSubstitute(s, c.countUnsentBytes())
 	if batcher == nil || !c.canSend() || s.wasRequeued {
 		return false
 	}
@@ -131,13 +131,14 @@ func (c *Core) tryForwardAgain(s *submission) bool {
 // a thousand more senders would leave a firm's gateway too small a share to keep stating its own.
 func (c *Core) getReleaseLimits(firm protocol.FirmID) (byteCount int, latestTime time.Duration) {
 	byteCount = max(int(c.window.getRate()*queueTarget.Seconds()), 2*maxBatchBytes) - c.queue.getFirmByteCount(firm)
-	switch {
-	case firm == c.self.firm.id:
+	if firm == c.self.firm.id {
 		return byteCount, c.now
-	case c.shares.hasFirmBacklog(firm) || c.shares.hasAnyFirmBacklog() && c.chain.isRecovering(c.now):
+	}
+	delay := c.capacity.getTargetDelay() + scaleDuration(min((c.chain.drainEnd-c.chain.lastLateTime)/releaseSpeed, maxReleaseSpread), c.shares.phase)
+	if c.shares.hasFirmBacklog(firm) || c.chain.isRecovering(c.now) && (c.shares.hasAnyFirmBacklog() || !c.chain.isSteady(c.now, delay)) {
 		return 0, distantPast
 	}
-	return byteCount, c.chain.computeReplayTime(c.now, c.capacity.getTargetDelay())
+	return byteCount, c.now
 }
 
 func (c *Core) attachSubmission(s *submission, held *heldBatch) {
@@ -284,7 +285,7 @@ func (c *Core) startBuild() bool {
 		c.updateRate()
 	}
 	maxByteCount, turnInterval := maxBatchBytes, c.shares.getTurnInterval()
-	if c.queue.hasBacklog() {
+	if c.queue.hasBacklog() || c.chain.isRecovering(c.now) && !c.queue.hasForwards() {
 		maxByteCount = min(max(int(c.window.getRate()*max(turnInterval, backlogBatchInterval).Seconds()), minBatchBytes), maxBatchBytes)
 	}
 	transactions, byteCount := c.queue.cutBatch(maxByteCount)
@@ -306,6 +307,7 @@ func (c *Core) startBuild() bool {
 	job.flight, report.RequestsAcknowledgment = c.window.openFlight(job, computeCharge(shardBytes))
 	copy(job.Header.Metadata[:], codec.Encode(&report))
 	c.shares.recordBroadcast(c.self, shardBytes, report)
+	c.capacity.recordValidation(shardBytes)
 	c.emit(job)
 	return true
 }

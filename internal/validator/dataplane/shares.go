@@ -139,7 +139,7 @@ func (s *shares) getTurnInterval() time.Duration {
 
 // hasAnyFirmBacklog ends at another time on each validator, so that those that wait for it do not all start at once.
 func (s *shares) hasAnyFirmBacklog() bool {
-	return s.now-s.firmBacklogTime < activityLifetime+scaleDuration(min(s.computeTurnInterval(len(s.current)), maxReplayDuration), s.phase)
+	return s.now-s.firmBacklogTime < activityLifetime+scaleDuration(min(s.computeTurnInterval(len(s.current)), maxReleaseSpread), s.phase)
 }
 
 // ownsTransaction reports whether this validator is the one of its firm's senders that OwnerKey selects.

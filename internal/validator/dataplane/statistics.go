@@ -52,7 +52,7 @@ func (c *Core) GetStatistics() Statistics {
 	statistics := Statistics{
 		Counters: c.counters, HeldBatchCount: len(c.store.listHeld()),
 		SubmissionCount: len(c.submissions.byFingerprint), PendingTransferCount: c.submissions.entryCount,
-		QueuedBytes: c.queue.getByteCount() + c.deferred.getByteCount(), ValidationBytes: c.validation.getByteCount(),
+		QueuedBytes: c.countUnsentBytes(), ValidationBytes: c.validation.getByteCount(),
 		FlightBytes: c.window.totalCharge, WindowBytes: int(c.window.computeSize()),
 		Capacity: c.capacity.getRate(), Load: c.capacity.getLoad(), OwnRate: c.window.getRate(),
 		QuorumDelay: c.capacity.latestDelay, BaseDelay: c.capacity.getBaseDelay(),

@@ -61,6 +61,8 @@ func (v *validationQueue) hasWaitedSince(sender *peer, deadline time.Duration) b
 	return oldest != nil && oldest.EnqueueTime < deadline
 }
 
+func (v *validationQueue) getOldestTime() time.Duration { return v.queue.GetOldestTime() }
+
 func (v *validationQueue) getByteCount() int { return v.queue.GetTotalCost() }
 
 // popRequired returns nil if there is none.

@@ -162,7 +162,8 @@ func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (deli
 	}
 	w.responders, w.quorumTime, w.silenceStart = stakeSet{}, w.now, never
 	for _, f := range slices.Clone(w.flights) {
-		if w.now-f.sendTime > lossTimeout && w.now-f.probeTime > w.capacity.getBaseDelay() {
+		// The others probably have as long a queue of batches as this validator.
+		if w.now-f.sendTime > lossTimeout+w.capacity.validationWait && w.now-f.probeTime > w.capacity.getBaseDelay() {
 			if f.isSample {
 				w.capacity.recordQuorumDelay(w.now-f.sendTime, f.peakLoad)
 			}

@@ -150,15 +150,14 @@ func (f *firm) selectTarget(t *transfer) *node {
 
 func (s *simulator) submitTransfer(t *transfer) {
 	n := s.firms[t.Firm].selectTarget(t)
-	if s.RetriesOnHost && t.acceptCount > 0 {
+	if s.UsesAnyValidator {
+		n = drawElement(s.random, s.nodes...)
+	} else if s.RetriesOnHost && t.acceptCount > 0 {
 		first := int(t.acceptors[0].ID)
 		n = s.nodes[(first+s.random.IntN(s.ValidatorsPerHost)*(len(s.nodes)/s.ValidatorsPerHost))%len(s.nodes)]
-		if !n.canDeliver() {
-			n = nil
-		}
 	}
 	t.attempt, t.retryTime = t.attempt+1, s.now+retryDelay
-	if n == nil {
+	if n == nil || !n.canDeliver() {
 		return
 	}
 	n.now = max(n.now, s.now)

@@ -171,3 +171,21 @@ func TestFailedOrFalseElectedBatcherDelaysNoFirm(t *testing.T) {
 		})
 	}
 }
+
+func TestRetryCopiesAtEveryValidatorDrainAtTheRateOfTheCPUs(t *testing.T) {
+	t.Parallel()
+	const second = time.Second
+	scenario := newLabScenario(60, 1000, Phase{Duration: 70 * second, Rate: 1000})
+	scenario.Seed, scenario.Step, scenario.UsesAnyValidator, scenario.OmitsUnusedEntries, scenario.ClientTimeout = 1, 20*time.Millisecond, true, false, 5*second
+	scenario.ValidatorsPerHost, scenario.CoresPerHost, scenario.CostFactor = 4, 1, 1.6
+	halt := Fault{Kind: FaultPartition, Start: 12 * second, Duration: 30 * second, StakeShare: 0.45}
+	scenario.Faults = []Fault{halt}
+	result := Run(scenario)
+	// Each transfer has up to seven copies, and nothing tells their holders of each other.
+	if ratio := float64(result.BatchedBytes) / float64(result.PayloadBytes); ratio > 1.5 {
+		t.Errorf("batchers sent %.2f bytes for each payload byte, expected at most 1.5", ratio)
+	}
+	if drainTime := result.ComputeDrainTime(halt.getEnd(), scenario.computeLoadEnd(), 7*second); drainTime > halt.Duration*9/10 {
+		t.Errorf("the drain took %v, expected at most %v", drainTime, halt.Duration*9/10)
+	}
+}

@@ -37,7 +37,9 @@ type Scenario struct {
 	ClientTimeout time.Duration
 	// RetriesOnHost makes it do so at any validator of its gateway's host, like the lab's basic client.
 	RetriesOnHost bool
-	Faults        []Fault
+	// UsesAnyValidator sends each attempt, the first included, to a random validator.
+	UsesAnyValidator bool
+	Faults           []Fault
 	// Blocks that are proposed before ElectionEnd allow elected batchers, as in a rolling upgrade. ElectedBatcher stands
 	// for one of the previous release: it sends heartbeats, and batches the forwards that they bring.
 	ElectionEnd    time.Duration
