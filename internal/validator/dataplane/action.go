@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"github.com/dovetail-clearing/dovetail/internal/fairqueue"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -51,14 +52,14 @@ type ValidateBatch struct {
 	// IsRequired skips the refusal of a batch that is mostly from unregistered keys.
 	IsRequired bool
 
-	validationJob
+	// Exactly one of assembly and pull is set.
+	assembly *assembly
+	pull     *pull
+	item     fairqueue.Item[*ValidateBatch]
 }
 
 // FetchBatch asks catch-up for a batch, first from Holders. BatchFetched answers it.
-type FetchBatch struct {
-	Hash    protocol.Hash
-	Holders []protocol.ValidatorID
-}
+type FetchBatch BatchRequired
 
 // CancelFetch ends a FetchBatch.
 type CancelFetch struct{ Hash protocol.Hash }

@@ -85,7 +85,9 @@ func TestReceiverRequestsAndServesMissingShards(t *testing.T) {
 	f, codeword := newFixture(t), newCodeword(1)
 	f.receiveShard(relayID, dataplane.KindRelayed, codeword.GetShard(0))
 	f.advanceTime(2 * time.Second)
-	index := slices.IndexFunc(f.sent, func(send dataplane.Send) bool { return send.Message.GetKind() == dataplane.KindRepairRequest })
+	index := slices.IndexFunc(f.sent, func(send dataplane.Send) bool {
+		return dataplane.Kind(dataplane.AppendMessage(nil, send.Message)[0]) == dataplane.KindRepairRequest
+	})
 	if index < 0 || f.sent[index].To != relayID {
 		t.Fatalf("the Core sent %+v, expected a repair request to validator %d", f.sent, relayID)
 	}

@@ -119,11 +119,9 @@ func (q *batchQueue) removeTransaction(fingerprint uint64) {
 	}
 }
 
-// getCutTime returns when the next batch is due, or never.
+// getCutTime returns when the next batch is due. The queue is not empty.
 func (q *batchQueue) getCutTime() time.Duration {
 	switch {
-	case q.isEmpty():
-		return never
 	case len(q.lost) > 0 || q.getByteCount() >= maxBatchBytes:
 		return q.lastCutTime
 	case q.forwardedBytes >= minBatchBytes:

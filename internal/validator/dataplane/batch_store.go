@@ -52,7 +52,7 @@ type batchStore struct {
 	byPrefix map[uint64]*heldBatch
 	// certifiedPrefixes has those of the head and of its parent.
 	certifiedPrefixes [2]map[uint64]bool
-	index             entryIndex
+	entryIndex
 
 	nextSweepTime time.Duration
 	isChecking    bool
@@ -92,11 +92,6 @@ func (s *batchStore) removeCertified(manifest protocol.Manifest) []*heldBatch {
 	return s.remove(manifest, true)
 }
 
-// findTransaction returns a held or recently certified batch with the transaction whose first entry is entry, or nil.
-func (s *batchStore) findTransaction(entry Entry) *heldBatch { return s.index.findBatch(entry) }
-
-func (s *batchStore) hasKey(keyHash uint64) bool { return s.index.hasHeldKey(keyHash) }
-
 // insert records a batch that find lacks.
 func (s *batchStore) insert(batch *Batch, sender *peer, hasNewTransfer bool) *heldBatch {
 	held := &heldBatch{
@@ -106,7 +101,7 @@ func (s *batchStore) insert(batch *Batch, sender *peer, hasNewTransfer bool) *he
 	s.held, s.byHash[held.hash], s.byPrefix[GetHashPrefix(held.hash)] = append(s.held, held), held, held
 	s.limits.addHeldCharge(sender, held.charge)
 	if hasNewTransfer {
-		s.index.addBatch(held, batch.Entries)
+		s.indexBatch(held, batch.Entries)
 	}
 	return held
 }
@@ -136,7 +131,7 @@ func (s *batchStore) remove(hashes []protocol.Hash, isCertified bool) (removed [
 		}
 	}
 	s.held = slices.DeleteFunc(s.held, func(held *heldBatch) bool { return !held.isHeld() })
-	s.index.dropEmptyGenerations(s.chain.head.Height)
+	s.dropEmptyGenerations(s.chain.head.Height)
 	return removed
 }
 

@@ -67,9 +67,7 @@ type conditions struct {
 	deliveryRatio float64
 }
 
-func newConditions() conditions {
-	return conditions{spread: initialSpread, jitter: (lowJitter + highJitter) / 2, deliveryRatio: 1}
-}
+var initialConditions = conditions{spread: initialSpread, jitter: (lowJitter + highJitter) / 2, deliveryRatio: 1}
 
 // recordArrivals samples a broadcast whose first-attempt shards have had time to arrive. A sample weighs by
 // its shard count, because a few shards say little.

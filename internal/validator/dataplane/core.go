@@ -8,7 +8,6 @@
 package dataplane
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -83,9 +82,9 @@ func New(config Config, now time.Duration) *Core {
 	c.reception = &reception{
 		environment: e, openCodeword: config.OpenCodeword, capacity: c.capacity, shares: c.shares, limits: c.limits, relays: c.relays,
 		subscriptions: c.subscriptions, validation: c.validation, store: c.store,
-		conditions: newConditions(), byID: make(map[erasure.ID]*assembly), unfinished: make(map[uint64]*assembly), stuck: make(map[*peer]stuckBroadcasts),
+		conditions: initialConditions, byID: make(map[erasure.ID]*assembly), unfinished: make(map[uint64]*assembly), stuck: make(map[*peer]stuckBroadcasts),
 	}
-	c.pulls = newPulls(e, c.reception, c.validation)
+	c.pulls = &pulls{environment: e, reception: c.reception, validation: c.validation, byHash: make(map[protocol.Hash]*pull)}
 	for _, batch := range config.Batches {
 		c.insertBatch(batch, nil, true, never)
 	}
@@ -97,44 +96,7 @@ func New(config Config, now time.Duration) *Core {
 func (c *Core) Handle(now time.Duration, event Event) []Action {
 	clear(c.actions)
 	c.now, c.actions = now, c.actions[:0]
-	switch event := event.(type) {
-	case *MessageReceived:
-		c.handleMessage(event.From, event.Message)
-	case TransactionSubmitted:
-		c.handleSubmission(event.Transaction)
-	case BatchBuilt:
-		c.freeWorkerCount++
-		c.handleBuiltBatch(event)
-	case BatchValidated:
-		c.freeWorkerCount++
-		c.handleValidatedBatch(event)
-	case BatchFetched:
-		c.pulls.recordFetch(event)
-	case BatchesChecked:
-		c.store.finishCheck()
-		c.evictBatches(event.Obsolete)
-	case BatchRequired:
-		c.pulls.require(event)
-	case BatchReleased:
-		c.pulls.release(event.Hash)
-	case BlockProposed:
-		c.handleProposedBlock(event)
-	case BlockApplied:
-		c.handleAppliedBlock(event)
-	case ValidatorsChanged:
-		c.setSnapshot(event)
-		c.relays.shuffle()
-	case LagChanged:
-		c.subscriptions.updateLag(event.BlockCount)
-	case Tick:
-		c.capacity.setLinkRate(event.LinkRate)
-		c.contention.RecordDelay(event.Delay)
-		if now >= c.getMaintenanceTime() {
-			c.maintainParts()
-		}
-	default:
-		panic(fmt.Sprintf("dataplane: unknown event %T", event))
-	}
+	event.applyTo(c)
 	if now >= c.forwarder.getFlushTime() {
 		c.forwarder.flush(c.reception.conditions.jitter)
 	}
@@ -142,6 +104,18 @@ func (c *Core) Handle(now time.Duration, event Event) []Action {
 		c.freeWorkerCount--
 	}
 	return c.actions
+}
+
+func (c *Core) handleValidators(event ValidatorsChanged) {
+	c.setSnapshot(event)
+	c.relays.shuffle()
+}
+
+func (c *Core) handleTick(event Tick) {
+	c.capacity.setLinkRate(event.LinkRate)
+	if c.contention.RecordDelay(event.Delay); c.now >= c.getMaintenanceTime() {
+		c.maintainParts()
+	}
 }
 
 // GetDeadline returns when the next Tick is due.
@@ -210,13 +184,11 @@ func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 // startJob gives a worker what a proposal requires, or else this validator's own batch, which the window bounds,
 // or else another received batch. It reports false if there is none.
 func (c *Core) startJob() bool {
-	job := c.validation.popRequired()
-	if job == nil && c.getCutTime() <= c.now && c.startBuild() {
+	if !c.validation.hasRequired() && c.getCutTime() <= c.now {
+		c.startBuild()
 		return true
 	}
-	if job == nil {
-		job = c.validation.popQueued()
-	}
+	job := c.validation.pop()
 	if job != nil {
 		c.emit(job)
 	}

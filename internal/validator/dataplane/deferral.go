@@ -1,7 +1,6 @@
 package dataplane
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -64,22 +63,15 @@ func (d *deferrals) removeItem(item *fairqueue.Item[*Transaction]) {
 	delete(d.items, item.Value.Fingerprint)
 }
 
-// releaseOverdue returns the transactions that their owners should have sent. An earlier release would make every
-// validator with a copy send the same oldest transactions at the same time.
-func (d *deferrals) releaseOverdue(now time.Duration) []*Transaction {
-	return d.release(func(firm protocol.FirmID) (int, time.Duration) {
-		return math.MaxInt, now - *d.ownerDelays.obtain(firm) - maxDeferral
-	})
-}
-
-// release returns the oldest transactions of each firm. getLimits gives their bytes, and their latest deferral time.
-func (d *deferrals) release(getLimits func(protocol.FirmID) (int, time.Duration)) (released []*Transaction) {
+// release returns the oldest transactions of each firm, up to the bytes of getRoom. It adds those that their owners
+// should have sent by dueTime. An earlier release would make every validator with a copy send the same ones at the same time.
+func (d *deferrals) release(getRoom func(protocol.FirmID) int, dueTime time.Duration) (released []*Transaction) {
 	for _, flow := range slices.Collect(d.queue.ListBacklogged()) {
-		room, latestTime := getLimits(flow.Peek().Value.Firm)
-		for room > 0 && flow.Len() > 0 && flow.Peek().EnqueueTime <= latestTime {
-			transaction := flow.Peek().Value
-			d.removeItem(flow.Peek())
-			released, room = append(released, transaction), room-transaction.ByteCount
+		firm := flow.Peek().Value.Firm
+		room, overdueTime := getRoom(firm), dueTime-*d.ownerDelays.obtain(firm)-maxDeferral
+		for item := flow.Peek(); item != nil && (room > 0 || item.EnqueueTime <= overdueTime); item = flow.Peek() {
+			d.removeItem(item)
+			released, room = append(released, item.Value), room-item.Cost
 		}
 	}
 	return released

@@ -13,7 +13,7 @@ func TestDeferralsReleaseEachFirmsOldestWithinItsRoom(t *testing.T) {
 		h.deferTransaction(0, newTestTransaction(fingerprint, protocol.FirmID(fingerprint%2), 10))
 	}
 	h.recordBatched(0, 1)
-	released := h.release(func(firm protocol.FirmID) (int, time.Duration) { return 20 * int(firm), 0 })
+	released := h.release(func(firm protocol.FirmID) int { return 20 * int(firm) }, 0)
 	if len(released) != 2 || released[0].Fingerprint != 3 || released[1].Fingerprint != 5 || h.getByteCount() != 50 {
 		t.Errorf("%d were released and %d bytes remain, expected transactions 3 and 5, and 50 bytes", len(released), h.getByteCount())
 	}
@@ -25,10 +25,10 @@ func TestOtherFirmsCopiesAreReleasedAtTheValidatorsPhaseAfterAHalt(t *testing.T)
 		c.now, c.shares.phase = c.now+halt, 0.25
 		c.applyTestBlock(1)
 		c.now += c.capacity.getTargetDelay() + expectedSpread
-		ownBytes, _ := c.getReleaseLimits(0)
-		earlyBytes, _ := c.getReleaseLimits(1)
+		ownBytes := c.computeReleaseRoom(0)
+		earlyBytes := c.computeReleaseRoom(1)
 		c.now++
-		if dueBytes, _ := c.getReleaseLimits(1); ownBytes == 0 || earlyBytes != 0 || dueBytes == 0 {
+		if dueBytes := c.computeReleaseRoom(1); ownBytes == 0 || earlyBytes != 0 || dueBytes == 0 {
 			t.Errorf("after a halt of %v, it releases %d bytes of its own firm, and %d and then %d of another; expected 0 only for the second", halt, ownBytes, earlyBytes, dueBytes)
 		}
 	}
@@ -98,11 +98,11 @@ func TestDeferralLastsAsLongAsTheOwnersQueue(t *testing.T) {
 	d.deferTransaction(0, newTestTransaction(1, 0, 10))
 	d.deferTransaction(0, newTestTransaction(2, 0, 10))
 	d.recordBatched(ownerDelay, 1)
-	now := ownerDelay + maxDeferral
-	if len(d.releaseOverdue(now-1)) != 0 || len(d.releaseOverdue(now)) != 1 {
+	now, getNoRoom := ownerDelay+maxDeferral, func(protocol.FirmID) int { return 0 }
+	if len(d.release(getNoRoom, now-1)) != 0 || len(d.release(getNoRoom, now)) != 1 {
 		t.Errorf("expected the release at %v", now)
 	}
-	if d.deferTransaction(now, newTestTransaction(3, 0, 10)); len(d.releaseOverdue(now+maxDeferral)) != 1 {
+	if d.deferTransaction(now, newTestTransaction(3, 0, 10)); len(d.release(getNoRoom, now+maxDeferral)) != 1 {
 		t.Error("the delay of an earlier backlog still applies")
 	}
 }

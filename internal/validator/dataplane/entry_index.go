@@ -11,7 +11,7 @@ import (
 // each entry, and the index also finds the entries of recently certified batches.
 type entryIndex struct {
 	generations []*generation
-	hashes      []uint64 // a buffer of addBatch
+	hashes      []uint64 // a buffer of indexBatch
 }
 
 type generation struct {
@@ -27,7 +27,7 @@ type indexedEntry struct {
 	batchIndex  int32
 }
 
-func (x *entryIndex) addBatch(held *heldBatch, entries []Entry) {
+func (x *entryIndex) indexBatch(held *heldBatch, entries []Entry) {
 	if count := len(x.generations); count == 0 || x.generations[count-1].height != held.arrivalHeight {
 		capacity := 0
 		if count > 0 {
@@ -53,8 +53,8 @@ func (x *entryIndex) dropEmptyGenerations(height uint64) {
 	x.generations = slices.DeleteFunc(x.generations, func(g *generation) bool { return g.heldCount == 0 && g.height < height })
 }
 
-// findBatch returns a held or certified batch with the transaction whose first entry is entry, or nil.
-func (x *entryIndex) findBatch(entry Entry) *heldBatch {
+// findTransaction returns a held or certified batch with the transaction whose first entry is entry, or nil.
+func (x *entryIndex) findTransaction(entry Entry) *heldBatch {
 	for _, g := range x.generations {
 		if indexed, isFound := g.entries.FindValue(entry.KeyHash, entry.KeyHash); isFound && indexed.fingerprint == entry.Fingerprint && !g.batches[indexed.batchIndex].isEvicted {
 			return g.batches[indexed.batchIndex]

@@ -72,15 +72,6 @@ func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
 }
 
-// countKey adds change to a count, and deletes a count of 0.
-func countKey(counts map[uint64]int32, key uint64, change int32) {
-	if count := counts[key] + change; count > 0 {
-		counts[key] = count
-	} else {
-		delete(counts, key)
-	}
-}
-
 // getClockSequence returns the wall clock in microseconds, which a broadcast's sequence number follows.
 func (e *environment) getClockSequence() uint64 {
 	return e.clockOrigin + uint64(e.now.Microseconds())

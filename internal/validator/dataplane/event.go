@@ -40,7 +40,7 @@ type Batch struct {
 func GetHashPrefix(hash protocol.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
 // Event is an input of Core.Handle.
-type Event interface{ isEvent() }
+type Event interface{ applyTo(c *Core) }
 
 // Tick reports that Core.GetDeadline has passed.
 type Tick struct {
@@ -134,16 +134,16 @@ type ValidatorsChanged struct {
 // LagChanged reports how many blocks are proven to be certified above the head.
 type LagChanged struct{ BlockCount uint64 }
 
-func (Tick) isEvent()                 {}
-func (*MessageReceived) isEvent()     {}
-func (TransactionSubmitted) isEvent() {}
-func (BatchBuilt) isEvent()           {}
-func (BatchValidated) isEvent()       {}
-func (BatchFetched) isEvent()         {}
-func (BatchesChecked) isEvent()       {}
-func (BatchRequired) isEvent()        {}
-func (BatchReleased) isEvent()        {}
-func (BlockProposed) isEvent()        {}
-func (BlockApplied) isEvent()         {}
-func (ValidatorsChanged) isEvent()    {}
-func (LagChanged) isEvent()           {}
+func (e Tick) applyTo(c *Core)                 { c.handleTick(e) }
+func (e *MessageReceived) applyTo(c *Core)     { c.handleMessage(e.From, e.Message) }
+func (e TransactionSubmitted) applyTo(c *Core) { c.handleSubmission(e.Transaction) }
+func (e BatchBuilt) applyTo(c *Core)           { c.handleBuiltBatch(e) }
+func (e BatchValidated) applyTo(c *Core)       { c.handleValidatedBatch(e) }
+func (e BatchFetched) applyTo(c *Core)         { c.pulls.recordFetch(e) }
+func (e BatchesChecked) applyTo(c *Core)       { c.handleCheckedBatches(e) }
+func (e BatchRequired) applyTo(c *Core)        { c.pulls.require(e) }
+func (e BatchReleased) applyTo(c *Core)        { c.pulls.release(e.Hash) }
+func (e BlockProposed) applyTo(c *Core)        { c.handleProposedBlock(e) }
+func (e BlockApplied) applyTo(c *Core)         { c.handleAppliedBlock(e) }
+func (e ValidatorsChanged) applyTo(c *Core)    { c.handleValidators(e) }
+func (e LagChanged) applyTo(c *Core)           { c.subscriptions.updateLag(e.BlockCount) }

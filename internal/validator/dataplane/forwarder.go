@@ -46,13 +46,13 @@ type forward struct {
 	sendTime time.Duration
 }
 
-// outgoingForward is a Forward that is sent with each flush, copyCount more times.
+// outgoingForward is a Forward that is sent with several flushes.
 type outgoingForward struct {
 	batcher   *peer
 	message   *Forward
 	byteCount int
-	// copyCount is 0 until it is first sent, so more transactions may join.
-	copyCount int
+	// More transactions may join while sentCount is 0.
+	sentCount int
 }
 
 func newForwarder(e *environment) *forwarder {
@@ -87,7 +87,7 @@ func (f *forwarder) findBatcher(isUsable func(*peer) bool) *peer {
 func (f *forwarder) selectSubstitute(s *submission, unsentBytes int) *peer {
 	isCrowded := len(f.current)*len(f.current) > maxManifestCopies
 	mayForward := isCrowded && s.forwardCount < crowdedForwardCount || f.contention.IsContended() && s.forwardCount < contendedForwardCount
-	if !mayForward {
+	if !mayForward || s.wasRequeued {
 		return nil
 	}
 	for _, sent := range f.forwarded {
@@ -112,7 +112,7 @@ func (f *forwarder) forwardSubmission(s *submission, batcher *peer) {
 	s.forwardCount++
 	byteCount := forwardLengthBytes + s.ByteCount
 	if count := len(f.outgoing); count > 0 {
-		if last := &f.outgoing[count-1]; last.copyCount == 0 && last.batcher == batcher && last.byteCount+byteCount <= transport.MaxPayload {
+		if last := &f.outgoing[count-1]; last.sentCount == 0 && last.batcher == batcher && last.byteCount+byteCount <= transport.MaxPayload {
 			last.message.Transactions, last.byteCount = append(last.message.Transactions, s.Transaction), last.byteCount+byteCount
 			return
 		}
@@ -132,15 +132,11 @@ func (f *forwarder) flush(jitter time.Duration) {
 	if jitter > highForwardJitter {
 		copyCount = 3
 	}
-	for index := range f.outgoing {
-		outgoing := &f.outgoing[index]
-		if outgoing.copyCount == 0 {
-			outgoing.copyCount = copyCount
-		}
-		outgoing.copyCount--
+	for index, outgoing := range f.outgoing {
 		f.sendMessage(outgoing.batcher, outgoing.message)
+		f.outgoing[index].sentCount++
 	}
-	f.outgoing = slices.DeleteFunc(f.outgoing, func(outgoing outgoingForward) bool { return outgoing.copyCount == 0 })
+	f.outgoing = slices.DeleteFunc(f.outgoing, func(outgoing outgoingForward) bool { return outgoing.sentCount >= copyCount })
 	f.lastFlushTime = f.now
 }
 

@@ -41,7 +41,7 @@ const (
 const maxForwardedTransactions = 16
 
 // Message is a message of the Data channel.
-type Message interface{ GetKind() Kind }
+type Message interface{ getKind() Kind }
 
 // ShardMessage carries one shard.
 type ShardMessage struct {
@@ -84,29 +84,14 @@ type AvailabilityReply struct {
 // Unsubscribe starts or renews a lease during which the sender gets no shards, or ends it.
 type Unsubscribe struct{ IsEnded bool }
 
-// GetKind implements Message.
-func (m *ShardMessage) GetKind() Kind { return m.Kind }
-
-// GetKind implements Message.
-func (*RepairRequest) GetKind() Kind { return KindRepairRequest }
-
-// GetKind implements Message.
-func (*Forward) GetKind() Kind { return KindForward }
-
-// GetKind implements Message.
-func (*Probe) GetKind() Kind { return KindProbe }
-
-// GetKind implements Message.
-func (*Acknowledgment) GetKind() Kind { return KindAcknowledgment }
-
-// GetKind implements Message.
-func (*Unsubscribe) GetKind() Kind { return KindUnsubscribe }
-
-// GetKind implements Message.
-func (*AvailabilityQuery) GetKind() Kind { return KindAvailabilityQuery }
-
-// GetKind implements Message.
-func (*AvailabilityReply) GetKind() Kind { return KindAvailabilityReply }
+func (m *ShardMessage) getKind() Kind    { return m.Kind }
+func (*RepairRequest) getKind() Kind     { return KindRepairRequest }
+func (*Forward) getKind() Kind           { return KindForward }
+func (*Probe) getKind() Kind             { return KindProbe }
+func (*Acknowledgment) getKind() Kind    { return KindAcknowledgment }
+func (*Unsubscribe) getKind() Kind       { return KindUnsubscribe }
+func (*AvailabilityQuery) getKind() Kind { return KindAvailabilityQuery }
+func (*AvailabilityReply) getKind() Kind { return KindAvailabilityReply }
 
 // Report is the Metadata of each shard.
 type Report struct {
@@ -199,9 +184,7 @@ func codeMessage(c *codec.Coder, message Message, parse TransactionParser) {
 		var reserved uint32
 		codec.Uint32(c, &reserved)
 		codeTransactions(c, &m.Transactions, parse)
-	case *Probe:
-		m.Code(c)
-	case *Acknowledgment:
+	case codec.Message:
 		m.Code(c)
 	case *Unsubscribe:
 		c.Bool(&m.IsEnded)
@@ -216,7 +199,7 @@ func codeMessage(c *codec.Coder, message Message, parse TransactionParser) {
 
 // AppendMessage appends the encoding of message to buffer.
 func AppendMessage(buffer []byte, message Message) []byte {
-	buffer = append(buffer, byte(message.GetKind()))
+	buffer = append(buffer, byte(message.getKind()))
 	if shard, isShard := message.(*ShardMessage); isShard {
 		return shard.AppendTo(buffer)
 	}

@@ -26,10 +26,6 @@ type pulls struct {
 	byHash  map[protocol.Hash]*pull
 }
 
-func newPulls(e *environment, r *reception, v *validationQueue) *pulls {
-	return &pulls{environment: e, reception: r, validation: v, byHash: make(map[protocol.Hash]*pull)}
-}
-
 func (t *pulls) isWaiting() bool { return len(t.byHash) > 0 }
 
 func (t *pulls) require(event BatchRequired) {
@@ -91,6 +87,6 @@ func (t *pulls) recordFetch(event BatchFetched) {
 	p.isFetching, p.isValidating = false, len(event.Encoded) > 0
 	if p.isValidating {
 		t.counters.FetchedBatches++
-		t.validation.pushRequired(&ValidateBatch{Encoded: event.Encoded, HashPrefix: GetHashPrefix(p.hash), validationJob: validationJob{pull: p}})
+		t.validation.pushRequired(&ValidateBatch{Encoded: event.Encoded, HashPrefix: GetHashPrefix(p.hash), pull: p})
 	}
 }

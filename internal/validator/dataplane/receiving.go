@@ -10,6 +10,7 @@ import (
 // A batch comes from a broadcast, a pull or a build into the store, and leaves it with its block or by eviction.
 
 func (c *Core) handleValidatedBatch(event BatchValidated) {
+	c.freeWorkerCount++
 	if isSenderFault(event.Err) {
 		c.counters.InvalidBatches++
 	}
@@ -126,6 +127,11 @@ func (c *Core) maintainBatches() {
 	}
 	c.evictBatches(obsolete)
 	c.isSampling = isCurrent && c.availability.sample(c.store.listHeld())
+}
+
+func (c *Core) handleCheckedBatches(event BatchesChecked) {
+	c.store.finishCheck()
+	c.evictBatches(event.Obsolete)
 }
 
 func (c *Core) evictBatches(hashes []protocol.Hash) {

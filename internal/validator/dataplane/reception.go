@@ -98,7 +98,7 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 	if shouldStore {
 		a.held.Add(shard.Index)
 		if a.holders = append(a.holders, from); len(a.holders) == a.CountDataShards() {
-			a.state, a.job = stateValidating, &ValidateBatch{Codeword: a.codeword, HashPrefix: a.HashPrefix, validationJob: validationJob{assembly: a}}
+			a.state, a.job = stateValidating, &ValidateBatch{Codeword: a.codeword, HashPrefix: a.HashPrefix, assembly: a}
 			r.senders.obtain(a.sender.id).collectingBytes -= a.Length
 			r.validation.push(r.now, a.job, a.sender, r.shares.computeWeight(a.sender), a.Length)
 		}

@@ -48,19 +48,16 @@ type senderState struct {
 }
 
 // penalty is the time until which a validator is ignored. The zero value ignores nothing.
-type penalty struct {
-	isImposed bool
-	endTime   time.Duration
-}
+type penalty time.Duration
 
-func (p penalty) isActive(now time.Duration) bool { return p.isImposed && now < p.endTime }
+func (p penalty) isActive(now time.Duration) bool { return p != 0 && now < time.Duration(p) }
 
 // penalize reports cause, unless it is nil.
 func (l *senderLimits) penalize(offender *peer, route *penalty, cause error) {
 	if cause != nil && !route.isActive(l.now-penaltyMemory) {
 		l.emit(ReportInvalidData{Validator: offender.id, Err: cause})
 	}
-	*route = penalty{isImposed: true, endTime: l.now + penaltyDuration}
+	*route = penalty(l.now + penaltyDuration)
 }
 
 func (l *senderLimits) penalizeBroadcasts(sender *peer, cause error) {
@@ -73,7 +70,7 @@ func (l *senderLimits) penalizeOverrun(sender *peer) {
 		state.overrunDuration = 0
 	}
 	state.overrunDuration = min(max(4*state.overrunDuration, penaltyDuration), maxOverrunPenalty)
-	state.broadcastPenalty = penalty{isImposed: true, endTime: l.now + state.overrunDuration}
+	state.broadcastPenalty = penalty(l.now + state.overrunDuration)
 }
 
 func (l *senderLimits) penalizeForwards(forwarder *peer, cause error) {

@@ -66,7 +66,7 @@ func (c *Core) HasTransaction(transaction *Transaction) bool {
 
 // IsPending reports whether a submission or a held batch has an entry with keyHash.
 func (c *Core) IsPending(keyHash uint64) bool {
-	return c.submissions.hasKey(keyHash) || c.store.hasKey(keyHash)
+	return c.submissions.hasKey(keyHash) || c.store.hasHeldKey(keyHash)
 }
 
 func (c *Core) canSend() bool { return c.self != nil && !c.subscriptions.isLagging }
@@ -111,34 +111,25 @@ func (c *Core) queueSubmission(s *submission) {
 	}
 }
 
+// sendSubmission forwards s to a substitute batcher, or else queues it.
 func (c *Core) sendSubmission(s *submission) {
-	if !c.tryForwardAgain(s) {
+	if batcher := c.forwarder.selectSubstitute(s, c.countUnsentBytes()); batcher != nil && c.canSend() {
+		c.forwarder.forwardSubmission(s, batcher)
+	} else {
 		c.queue.pushSubmission(s.Transaction)
 	}
 }
 
-func (c *Core) tryForwardAgain(s *submission) bool {
-	batcher := c.forwarder.selectSubstitute(s, c.countUnsentBytes())
-	if batcher == nil || !c.canSend() || s.wasRequeued {
-		return false
-	}
-	c.forwarder.forwardSubmission(s, batcher)
-	return true
-}
-
-// getReleaseLimits bounds the deferred transactions of firm that may be queued now. Those of this validator's own
+// computeReleaseRoom returns the deferred bytes of firm that may be queued now. Those of this validator's own
 // firm follow the ones that it owns. Other firms' wait until all have had time to state a backlog, and have sent it:
 // a thousand more senders would leave a firm's gateway too small a share to keep stating its own.
-func (c *Core) getReleaseLimits(firm protocol.FirmID) (byteCount int, latestTime time.Duration) {
-	byteCount = max(int(c.window.getRate()*queueTarget.Seconds()), 2*maxBatchBytes) - c.queue.getFirmByteCount(firm)
-	if firm == c.self.firm.id {
-		return byteCount, c.now
-	}
+func (c *Core) computeReleaseRoom(firm protocol.FirmID) int {
 	delay := c.capacity.getTargetDelay() + scaleDuration(min((c.chain.drainEnd-c.chain.lastLateTime)/releaseSpeed, maxReleaseSpread), c.shares.phase)
-	if c.shares.hasFirmBacklog(firm) || c.chain.isRecovering(c.now) && (c.shares.hasAnyFirmBacklog() || !c.chain.isSteady(c.now, delay)) {
-		return 0, distantPast
+	mustWait := c.shares.hasFirmBacklog(firm) || c.chain.isRecovering(c.now) && (c.shares.hasAnyFirmBacklog() || !c.chain.isSteady(c.now, delay))
+	if c.self == nil || c.window.isSilent() || mustWait && firm != c.self.firm.id {
+		return 0
 	}
-	return byteCount, c.now
+	return max(int(c.window.getRate()*queueTarget.Seconds()), 2*maxBatchBytes) - c.queue.getFirmByteCount(firm)
 }
 
 func (c *Core) attachSubmission(s *submission, held *heldBatch) {
@@ -157,10 +148,9 @@ func (c *Core) requeueSubmissions(held *heldBatch) bool {
 		c.submissions.setBatched(s, false)
 		c.counters.RetriedTransactions++
 		// A batcher would drop the forward of a transaction that it still holds.
-		if held.isHeld() || !c.tryForwardAgain(s) {
-			s.wasRequeued = true
-			c.queue.pushSubmission(s.Transaction)
-		}
+		s.wasRequeued = s.wasRequeued || held.isHeld()
+		c.sendSubmission(s)
+		s.wasRequeued = !s.isForwarded
 		return true
 	})
 	return len(held.submissions) < count
@@ -224,15 +214,12 @@ func (c *Core) maintainSending() {
 		c.queueSubmission(s)
 		c.counters.RetriedTransactions++
 	}
-	if c.self != nil && !c.window.isSilent() {
-		for _, transaction := range c.deferred.release(c.getReleaseLimits) {
-			c.sendSubmission(c.submissions.find(transaction.Fingerprint))
-		}
+	dueTime := c.now
+	if c.chain.isRecovering(c.now) {
+		dueTime = distantPast
 	}
-	if !c.chain.isRecovering(c.now) {
-		for _, transaction := range c.deferred.releaseOverdue(c.now) {
-			c.sendSubmission(c.submissions.find(transaction.Fingerprint))
-		}
+	for _, transaction := range c.deferred.release(c.computeReleaseRoom, dueTime) {
+		c.sendSubmission(c.submissions.find(transaction.Fingerprint))
 	}
 	for _, transaction := range c.queue.dropExpired(c.now - margin) {
 		c.submissions.remove(c.submissions.find(transaction.Fingerprint))
@@ -279,8 +266,7 @@ func (c *Core) isDelayingRound() bool {
 	return c.chain.isRoundLate(c.now) && float64(c.limits.heldCharge) > c.capacity.getRate()*c.chain.getRoundLimit().Seconds()
 }
 
-// startBuild reports whether it started a BuildBatch.
-func (c *Core) startBuild() bool {
+func (c *Core) startBuild() {
 	if c.now-c.rateTime > busyMaintenanceInterval {
 		c.updateRate()
 	}
@@ -309,10 +295,10 @@ func (c *Core) startBuild() bool {
 	c.shares.recordBroadcast(c.self, shardBytes, report)
 	c.capacity.recordValidation(shardBytes)
 	c.emit(job)
-	return true
 }
 
 func (c *Core) handleBuiltBatch(event BatchBuilt) {
+	c.freeWorkerCount++
 	job := event.Job
 	c.queue.finishBatch(job.Transactions)
 	for _, replacement := range event.Replacements {

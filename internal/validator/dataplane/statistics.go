@@ -38,8 +38,8 @@ type Statistics struct {
 	FlightBytes, WindowBytes int
 	Capacity, Load, OwnRate  float64
 
-	QuorumDelay, BaseDelay, Spread, Jitter time.Duration
-	DeliveryRatio                          float64
+	QuorumDelay, BaseDelay, Spread time.Duration
+	DeliveryRatio                  float64
 	// HasBacklog reports that some validator's rate keeps transactions waiting.
 	HasBacklog, IsBatcher, IsUnsubscribed bool
 	// IsRefusing reports that CheckAdmission refuses some firm.
@@ -56,7 +56,7 @@ func (c *Core) GetStatistics() Statistics {
 		FlightBytes: c.window.totalCharge, WindowBytes: int(c.window.computeSize()),
 		Capacity: c.capacity.getRate(), Load: c.capacity.getLoad(), OwnRate: c.window.getRate(),
 		QuorumDelay: c.capacity.latestDelay, BaseDelay: c.capacity.getBaseDelay(),
-		Spread: conditions.spread, Jitter: conditions.jitter, DeliveryRatio: conditions.deliveryRatio,
+		Spread: conditions.spread, DeliveryRatio: conditions.deliveryRatio,
 		HasBacklog: c.shares.hasAnyBacklog(), IsBatcher: c.self != nil && c.chain.getBatcher(c.now) == c.self.id,
 		IsUnsubscribed: c.subscriptions.isUnsubscribed, IsRefusing: c.queue.isRefusing(),
 	}

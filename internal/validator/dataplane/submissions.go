@@ -13,8 +13,8 @@ type submission struct {
 type submissions struct {
 	byFingerprint map[uint64]*submission
 	// keyCounts counts the entries of the unbatched ones by key hash. The batch store finds the others.
-	keyCounts                  map[uint64]int32
-	entryCount, unbatchedCount int
+	keyCounts  map[uint64]int32
+	entryCount int
 }
 
 func newSubmissions() *submissions {
@@ -25,24 +25,21 @@ func (t *submissions) find(fingerprint uint64) *submission { return t.byFingerpr
 
 func (t *submissions) hasKey(keyHash uint64) bool { return t.keyCounts[keyHash] > 0 }
 
-func (t *submissions) hasUnbatched() bool { return t.unbatchedCount > 0 }
+func (t *submissions) hasUnbatched() bool { return len(t.keyCounts) > 0 }
 
 func (t *submissions) add(transaction *Transaction) *submission {
 	s := &submission{Transaction: transaction}
 	t.byFingerprint[s.Fingerprint] = s
 	t.entryCount += 1 + len(s.FurtherKeyHashes)
-	t.countUnbatched(s, 1)
+	t.setBatched(s, false)
 	return s
 }
 
 // setBatched moves s into a held batch, or out of one.
 func (t *submissions) setBatched(s *submission, isBatched bool) {
 	s.isForwarded, s.isBatched = false, isBatched
-	if isBatched {
-		t.countUnbatched(s, -1)
-	} else {
-		t.countUnbatched(s, 1)
-	}
+	t.countKeys(isBatched, s.KeyHash)
+	t.countKeys(isBatched, s.FurtherKeyHashes...)
 }
 
 func (t *submissions) remove(s *submission) {
@@ -53,10 +50,14 @@ func (t *submissions) remove(s *submission) {
 	delete(t.byFingerprint, s.Fingerprint)
 }
 
-func (t *submissions) countUnbatched(s *submission, change int32) {
-	t.unbatchedCount += int(change)
-	countKey(t.keyCounts, s.KeyHash, change)
-	for _, keyHash := range s.FurtherKeyHashes {
-		countKey(t.keyCounts, keyHash, change)
+func (t *submissions) countKeys(isBatched bool, keyHashes ...uint64) {
+	for _, keyHash := range keyHashes {
+		if !isBatched {
+			t.keyCounts[keyHash]++
+		} else if t.keyCounts[keyHash] > 1 {
+			t.keyCounts[keyHash]--
+		} else {
+			delete(t.keyCounts, keyHash)
+		}
 	}
 }

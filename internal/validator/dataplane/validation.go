@@ -19,13 +19,6 @@ func isSenderFault(err error) bool {
 	return errors.Is(err, ErrInvalidBatch) || errors.Is(err, ErrUnregisteredKeys)
 }
 
-// validationJob is the Core's part of a ValidateBatch. Exactly one of assembly and pull is set.
-type validationJob struct {
-	assembly *assembly
-	pull     *pull
-	item     fairqueue.Item[*ValidateBatch]
-}
-
 // validationQueue holds the received batches that wait for a worker. Those that a proposal requires go first, and
 // the senders of the others share the workers by weight.
 type validationQueue struct {
@@ -65,18 +58,14 @@ func (v *validationQueue) getOldestTime() time.Duration { return v.queue.GetOlde
 
 func (v *validationQueue) getByteCount() int { return v.queue.GetTotalCost() }
 
-// popRequired returns nil if there is none.
-func (v *validationQueue) popRequired() (job *ValidateBatch) {
-	if len(v.required) > 0 {
+func (v *validationQueue) hasRequired() bool { return len(v.required) > 0 }
+
+// pop returns nil if there is no job.
+func (v *validationQueue) pop() (job *ValidateBatch) {
+	if v.hasRequired() {
 		job, v.required[0], v.required = v.required[0], nil, v.required[1:]
+	} else if !v.queue.IsEmpty() {
+		job = v.queue.Pop().Value
 	}
 	return job
-}
-
-// popQueued returns nil if there is none.
-func (v *validationQueue) popQueued() *ValidateBatch {
-	if v.queue.IsEmpty() {
-		return nil
-	}
-	return v.queue.Pop().Value
 }

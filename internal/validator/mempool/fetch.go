@@ -9,8 +9,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-type fetch struct{ cancel context.CancelFunc }
-
 // startFetch needs p.mutex.
 func (p *Pool) startFetch(action dataplane.FetchBatch) {
 	request := catchup.Request{Kind: catchup.KindBatch, Key: action.Hash[:], Hints: action.Holders, MaxBytes: protocol.MaxBatchBytes}
@@ -21,13 +19,12 @@ func (p *Pool) startFetch(action dataplane.FetchBatch) {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(p.ctx)
-	current := &fetch{cancel}
-	p.fetches[action.Hash] = current
+	p.fetches[action.Hash] = cancel
 	p.goroutines.Go(func() {
 		encoded, _ := p.config.Fetcher.Fetch(ctx, request) // The core takes no bytes for a failure.
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.fetches[action.Hash] == current {
+		if ctx.Err() == nil {
 			p.cancelFetch(action.Hash)
 			p.handleEvent(dataplane.BatchFetched{Hash: action.Hash, Encoded: encoded})
 		}
@@ -36,7 +33,7 @@ func (p *Pool) startFetch(action dataplane.FetchBatch) {
 
 // cancelFetch needs p.mutex.
 func (p *Pool) cancelFetch(hash protocol.Hash) {
-	p.fetches[hash].cancel()
+	p.fetches[hash]()
 	delete(p.fetches, hash)
 }
 

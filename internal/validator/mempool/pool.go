@@ -57,7 +57,8 @@ type Pool struct {
 	goroutines sync.WaitGroup
 	// jobs never blocks, because the core starts no more jobs than its capacity.
 	jobs chan dataplane.Action
-	// gatherTurn holds the arrival time of the latest job, unless a worker is in takeJobs.
+	// gatherTurn holds the arrival time of the latest job, unless a worker is in takeJobs. One gathers at a time,
+	// because idle ones would each take one job.
 	gatherTurn  chan time.Time
 	identity    atomic.Pointer[Identity]
 	deliveryErr atomic.Pointer[error]
@@ -66,7 +67,9 @@ type Pool struct {
 	// decoder and received belong to the transport's receive goroutine.
 	decoder  dataplane.Decoder
 	received dataplane.MessageReceived
-	inbox    *inbox
+	// inbox holds the messages that found the core busy.
+	inbox        chan *dataplane.MessageReceived
+	droppedCount atomic.Uint64
 
 	mutex sync.Mutex
 	core  *dataplane.Core
@@ -74,8 +77,8 @@ type Pool struct {
 	// timerDeadline is that of timer, by the core's clock.
 	timerDeadline time.Duration
 	sendBuffer    []byte
-	fetches       map[protocol.Hash]*fetch
-	waiters       map[protocol.Hash][]chan<- dataplane.BatchResolved
+	fetches       map[protocol.Hash]context.CancelFunc
+	waiters       []*waiter
 	refusedCount  uint64
 	// acceptedUse has each bucket as of the latest submission that was accepted here.
 	acceptedUse map[ledger.AllowanceKey]ledger.AllowanceState
@@ -87,10 +90,9 @@ func New(config Config) *Pool {
 	p := &Pool{
 		config: config, network: config.Ledger.Network(), hashSeed: maphash.MakeSeed(), startTime: time.Now(),
 		jobs: make(chan dataplane.Action, workerCount*jobsPerWorker), timer: time.NewTimer(0),
-		fetches: make(map[protocol.Hash]*fetch), waiters: make(map[protocol.Hash][]chan<- dataplane.BatchResolved), inbox: newInbox(),
-		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState),
+		fetches: make(map[protocol.Hash]context.CancelFunc), inbox: make(chan *dataplane.MessageReceived, maxInboxLength),
+		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState), gatherTurn: make(chan time.Time, 1),
 	}
-	p.gatherTurn = make(chan time.Time, 1)
 	p.gatherTurn <- time.Time{}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.decoder.ParseTransaction = p.parseForwardedTransaction
@@ -111,10 +113,10 @@ func New(config Config) *Pool {
 	p.recordRegistry()
 	config.Fetcher.Serve(catchup.KindBatch, p.serveBatch)
 	config.Messenger.Handle(transport.Data, p.receiveMessage)
-	p.goroutines.Go(p.runTimer)
-	p.goroutines.Go(p.runInbox)
+	p.goroutines.Go(func() { consumeChannel(p.ctx, p.timer.C, p.handleTimer) })
+	p.goroutines.Go(func() { consumeChannel(p.ctx, p.inbox, p.drainInbox) })
 	for range workerCount {
-		p.goroutines.Go(p.runWorker)
+		p.goroutines.Go(func() { consumeChannel(p.ctx, p.gatherTurn, p.runJobs) })
 	}
 	return p
 }
@@ -171,27 +173,29 @@ type Statistics struct {
 func (p *Pool) GetStatistics() Statistics {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return Statistics{p.core.GetStatistics(), p.refusedCount, p.inbox.droppedCount.Load()}
+	return Statistics{p.core.GetStatistics(), p.refusedCount, p.droppedCount.Load()}
 }
 
-func (p *Pool) runTimer() {
-	for {
+// consumeChannel calls handle for each element of channel, until ctx ends.
+func consumeChannel[T any](ctx context.Context, channel <-chan T, handle func(T)) {
+	for ctx.Err() == nil {
 		select {
-		case <-p.ctx.Done():
-			return
-		case <-p.timer.C:
+		case element := <-channel:
+			handle(element)
+		case <-ctx.Done():
 		}
-		lag, linkRate := dataplane.LagChanged{BlockCount: p.config.GetLag()}, float64(p.config.GetLinkRate())
-		p.mutex.Lock()
-		delay := p.readClock() - p.timerDeadline
-		p.handleEvent(lag)
-		p.timerDeadline = time.Duration(1<<63 - 1)
-		p.handleEvent(dataplane.Tick{LinkRate: linkRate, Delay: delay})
-		if err := p.core.CheckDelivery(); err != nil || *p.deliveryErr.Load() != nil {
-			p.deliveryErr.Store(new(err))
-		}
-		p.mutex.Unlock()
 	}
+}
+
+func (p *Pool) handleTimer(time.Time) {
+	lag, linkRate := dataplane.LagChanged{BlockCount: p.config.GetLag()}, float64(p.config.GetLinkRate())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delay := p.readClock() - p.timerDeadline
+	p.handleEvent(lag)
+	p.timerDeadline = time.Duration(1<<63 - 1)
+	p.handleEvent(dataplane.Tick{LinkRate: linkRate, Delay: delay})
+	p.deliveryErr.Store(new(p.core.CheckDelivery()))
 }
 
 func (p *Pool) postEvent(event dataplane.Event) {

@@ -46,13 +46,12 @@ func (p *Pool) OmitsOverdueBatch(block *protocol.Block, arrivalTime time.Time, a
 // whatever the limits, first from holders. It returns dataplane.ErrInvalidBatch if no valid block has the
 // manifest, and otherwise fails only if ctx ends, the Pool closes or the ledger cannot write.
 func (p *Pool) Require(ctx context.Context, block *protocol.Block, holders []protocol.ValidatorID) error {
-	results := make(chan dataplane.BatchResolved, len(block.Manifest))
-	missing := p.addWaiter(block.Manifest, holders, results)
-	defer p.removeWaiter(missing, results)
+	added := &waiter{results: make(chan dataplane.BatchResolved, len(block.Manifest)), isMissing: make(map[protocol.Hash]bool)}
+	defer p.removeWaiter(added)
 	remainingBytes := int(p.config.Ledger.GetBlockLimits(block.Header.Height).Bytes)
-	for range missing {
+	for range p.addWaiter(added, block.Manifest, holders) {
 		select {
-		case result := <-results:
+		case result := <-added.results:
 			if result.Err != nil {
 				return result.Err
 			}
@@ -68,40 +67,40 @@ func (p *Pool) Require(ctx context.Context, block *protocol.Block, holders []pro
 	return nil
 }
 
-// addWaiter returns the batches of manifest for which results will get an element.
-func (p *Pool) addWaiter(manifest protocol.Manifest, holders []protocol.ValidatorID, results chan<- dataplane.BatchResolved) (missing []protocol.Hash) {
+// waiter is one call of Require. Each batch that leaves isMissing adds an element to results.
+type waiter struct {
+	results   chan dataplane.BatchResolved
+	isMissing map[protocol.Hash]bool
+}
+
+func (p *Pool) addWaiter(added *waiter, manifest protocol.Manifest, holders []protocol.ValidatorID) (missingCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.waiters = append(p.waiters, added)
 	for _, hash := range manifest {
-		if p.config.Ledger.HasBatch(hash) {
-			continue
-		}
-		missing = append(missing, hash)
-		if p.waiters[hash] = append(p.waiters[hash], results); len(p.waiters[hash]) == 1 {
+		if !added.isMissing[hash] && !p.config.Ledger.HasBatch(hash) {
+			added.isMissing[hash], missingCount = true, missingCount+1
 			p.handleEvent(dataplane.BatchRequired{Hash: hash, Holders: holders})
 		}
 	}
-	return missing
+	return missingCount
 }
 
-func (p *Pool) removeWaiter(hashes []protocol.Hash, results chan<- dataplane.BatchResolved) {
+func (p *Pool) removeWaiter(removed *waiter) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, hash := range hashes {
-		waiters, isAwaited := p.waiters[hash]
-		if waiters = slices.DeleteFunc(waiters, func(waiter chan<- dataplane.BatchResolved) bool { return waiter == results }); len(waiters) > 0 {
-			p.waiters[hash] = waiters
-		} else if isAwaited {
-			delete(p.waiters, hash)
-			p.handleEvent(dataplane.BatchReleased{Hash: hash})
-		}
+	p.waiters = slices.DeleteFunc(p.waiters, func(other *waiter) bool { return other == removed })
+	for hash := range removed.isMissing {
+		p.handleEvent(dataplane.BatchReleased{Hash: hash})
 	}
 }
 
 // notifyWaiters needs p.mutex.
 func (p *Pool) notifyWaiters(result dataplane.BatchResolved) {
-	for _, waiter := range p.waiters[result.Hash] {
-		waiter <- result
+	for _, waiting := range p.waiters {
+		if waiting.isMissing[result.Hash] {
+			delete(waiting.isMissing, result.Hash)
+			waiting.results <- result
+		}
 	}
-	delete(p.waiters, result.Hash)
 }

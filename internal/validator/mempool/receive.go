@@ -8,13 +8,17 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// maxInboxLength shards take 1 Gbit/s about 350 ms, which is just under the queueing delay at which senders slow down.
+// A shorter inbox would turn one long wait for the core into loss, which senders answer with more parity.
+const maxInboxLength = 1 << 15
+
 // receiveMessage never waits for p.mutex, because consensus messages wait behind it in the socket.
 func (p *Pool) receiveMessage(from protocol.ValidatorID, data []byte) {
 	message, err := p.decoder.Decode(data)
 	if err != nil {
 		return
 	}
-	if p.inbox.isEmpty() && p.mutex.TryLock() {
+	if len(p.inbox) == 0 && p.mutex.TryLock() {
 		p.received = dataplane.MessageReceived{From: from, Message: message}
 		p.handleEvent(&p.received)
 		p.mutex.Unlock()
@@ -25,23 +29,20 @@ func (p *Pool) receiveMessage(from protocol.ValidatorID, data []byte) {
 		retained.Proof, retained.Data = bytes.Clone(shard.Proof), bytes.Clone(shard.Data)
 		message = &retained
 	}
-	p.inbox.pushMessage(dataplane.MessageReceived{From: from, Message: message})
+	select {
+	case p.inbox <- &dataplane.MessageReceived{From: from, Message: message}:
+	default:
+		p.droppedCount.Add(1)
+	}
 }
 
-// runInbox handles the messages that found the core busy.
-func (p *Pool) runInbox() {
-	for {
-		select {
-		case <-p.ctx.Done():
-			return
-		case <-p.inbox.ready:
-		}
-		p.mutex.Lock()
-		messages := p.inbox.takeMessages()
-		for index := range messages {
-			p.handleEvent(&messages[index])
-		}
-		p.mutex.Unlock()
+// drainInbox handles first and the messages behind it.
+func (p *Pool) drainInbox(first *dataplane.MessageReceived) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.handleEvent(first)
+	for range len(p.inbox) {
+		p.handleEvent(<-p.inbox)
 	}
 }
 

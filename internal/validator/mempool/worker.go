@@ -18,39 +18,28 @@ import (
 // costs less. See journal/validator-cpu.md.
 const jobsPerWorker = 4
 
-func (p *Pool) runWorker() {
-	for {
-		jobs := p.takeJobs()
-		if len(jobs) == 0 {
-			return
+func (p *Pool) runJobs(lastJobTime time.Time) {
+	jobs := p.takeJobs(lastJobTime)
+	// A worker with a backlog would otherwise keep consensus and the receiver waiting for its time slice.
+	runtime.Gosched()
+	var batches []checkedBatch
+	for _, job := range jobs {
+		if build, isBuild := job.(*dataplane.BuildBatch); isBuild {
+			p.postEvent(p.buildBatch(build))
+		} else if checked, err := p.checkBatch(job.(*dataplane.ValidateBatch)); err != nil {
+			p.postEvent(dataplane.BatchValidated{Job: checked.job, Err: err})
+		} else {
+			batches = append(batches, checked)
 		}
-		// A worker with a backlog would otherwise keep consensus and the receiver waiting for its time slice.
-		runtime.Gosched()
-		var validations []*dataplane.ValidateBatch
-		for _, job := range jobs {
-			switch job := job.(type) {
-			case *dataplane.BuildBatch:
-				p.postEvent(p.buildBatch(job))
-			case *dataplane.ValidateBatch:
-				validations = append(validations, job)
-			}
-		}
-		p.validateBatches(validations)
 	}
+	p.verifyBatches(batches)
 }
 
 // gatherTime is the longest wait of a job for others. It applies only while jobs arrive at shorter intervals.
 const gatherTime = 10 * time.Millisecond
 
 // takeJobs waits for one job, and adds those that follow it closely. It returns none after Close.
-func (p *Pool) takeJobs() (jobs []dataplane.Action) {
-	// One worker gathers at a time, because idle ones would each take one job.
-	var lastJobTime time.Time
-	select {
-	case lastJobTime = <-p.gatherTurn:
-	case <-p.ctx.Done():
-		return nil
-	}
+func (p *Pool) takeJobs(lastJobTime time.Time) (jobs []dataplane.Action) {
 	defer func() { p.gatherTurn <- lastJobTime }()
 	select {
 	case job := <-p.jobs:
@@ -190,25 +179,20 @@ func (p *Pool) decodeBatch(job *dataplane.ValidateBatch) (batch *protocol.Batch,
 	return batch, nil
 }
 
-// checkedBatch has passed every check except that of unverifiedItems.
+// checkedBatch has passed every check except that of its signatures.
 type checkedBatch struct {
-	job             *dataplane.ValidateBatch
-	batch           *protocol.Batch
-	described       *dataplane.Batch
-	unverifiedItems []signature.Item
+	job       *dataplane.ValidateBatch
+	batch     *protocol.Batch
+	described *dataplane.Batch
 }
 
-// validateBatches checks and stores the batches of jobs, and posts an event for each.
-func (p *Pool) validateBatches(jobs []*dataplane.ValidateBatch) {
-	var batches []checkedBatch
-	var itemLists [][]signature.Item
-	for _, job := range jobs {
-		checked, err := p.checkBatch(job)
-		if err != nil {
-			p.postEvent(dataplane.BatchValidated{Job: job, Err: err})
-			continue
+// verifyBatches stores those of batches whose signatures are valid, and posts an event for each.
+func (p *Pool) verifyBatches(batches []checkedBatch) {
+	itemLists := make([][]signature.Item, len(batches))
+	for index, checked := range batches {
+		if !p.config.Ledger.HasBatch(checked.batch.Hash) {
+			itemLists[index] = p.listUnverifiedItems(checked.batch, checked.described)
 		}
-		batches, itemLists = append(batches, checked), append(itemLists, checked.unverifiedItems)
 	}
 	for index, isValid := range signature.VerifyBatches(itemLists) {
 		checked := &batches[index]
@@ -228,17 +212,12 @@ func (p *Pool) validateBatches(jobs []*dataplane.ValidateBatch) {
 func (p *Pool) checkBatch(job *dataplane.ValidateBatch) (checkedBatch, error) {
 	batch, err := p.decodeBatch(job)
 	if err != nil {
-		return checkedBatch{}, fmt.Errorf("%w: %w", dataplane.ErrInvalidBatch, err)
+		return checkedBatch{job: job}, fmt.Errorf("%w: %w", dataplane.ErrInvalidBatch, err)
 	}
-	checked := checkedBatch{job: job, batch: batch, described: p.describeBatch(batch)}
-	if p.config.Ledger.HasBatch(batch.Hash) {
-		return checked, nil
+	if !job.IsRequired && !p.config.Ledger.HasBatch(batch.Hash) {
+		err = p.checkKeys(batch)
 	}
-	if err := p.checkKeys(batch); err != nil && !job.IsRequired {
-		return checkedBatch{}, err
-	}
-	checked.unverifiedItems = p.listUnverifiedItems(batch, checked.described)
-	return checked, nil
+	return checkedBatch{job: job, batch: batch, described: p.describeBatch(batch)}, err
 }
 
 // listUnverifiedItems omits the transactions whose signatures this validator checked at submission.
