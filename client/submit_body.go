@@ -44,6 +44,7 @@ func (b *submitBody) Read(output []byte) (count int, err error) {
 		}
 		switch b.buffer = b.buffer[:0]; {
 		case b.nextIndex > len(b.transactions):
+			b.buffer, b.unread = nil, nil
 			return count, io.EOF
 		case b.nextIndex == len(b.transactions):
 			b.buffer = append(b.buffer, submitBodySuffix...)

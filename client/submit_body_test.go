@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"testing"
 	"testing/iotest"
 )
@@ -19,5 +20,12 @@ func TestSubmitBodyIsTheEncodedRequest(t *testing.T) {
 		if actual := countSubmitBodyBytes(transactions); actual != len(expected) {
 			t.Errorf("%d transactions: the length is %d, expected %d", len(transactions), actual, len(expected))
 		}
+	}
+}
+
+func TestSubmitBodyHoldsNoEncodingAfterItsEnd(t *testing.T) {
+	body := newSubmitBody([][]byte{make([]byte, 60_000)})
+	if _, err := io.Copy(io.Discard, body); err != nil || cap(body.buffer)+cap(body.unread) > 0 {
+		t.Errorf("the error is %v and the buffers have %d and %d bytes, expected none", err, cap(body.buffer), cap(body.unread))
 	}
 }
