@@ -20,9 +20,25 @@ In those runs the load generator and the validators could use the connector's co
 | A busy connection pauses 20 ms after a small write | 118, 126 and 121 µs | 3.39, 3.59 and 4.78 s |
 
 In the last pair, the virtual machine waited 20 and 57 s for the host's CPUs. So the pause's gain is within the noise; writes were 12% of the profile before it, and it was kept for that.
-The target is met in one run of three, and missed by 0.09 s in another. Each block's 40,000 answers take about 30 µs each, while new requests use half of the three cores, which adds up to
-0.9 s. The first three rounds are the slowest, probably because the heap grows. The profile is flat: socket reads 10%, JSON decoding and conversion 14%, the audit log 6%.
-Not tried: starting a handler only once a small body is complete, and encoding responses and audit records without reflection.
+
+## The order of the answers
+
+Later runs had a p99 of 5 to 12 s, which looked like a regression. The profile was as flat as before. Two other causes showed:
+
+- The load generator, a goroutine of net/http for each open request, used 10 to 20 cores, and the guest lost up to 8 more to its host. It now writes the same frames itself.
+  That alone did not help on a slow host: once 60,000 payments are open the budget refuses, and a refusal costs most of what a payment does.
+- A log of each call's times showed that a block's 40,000 outcomes arrive within 0.1 s, and are answered over 0.9 s in random order. So the payment that had already waited 2.5 s was often last.
+  They now wait in one queue, oldest first.
+
+The variants of a row ran at the same time, each on its own 3 cores, so they disturbed each other equally.
+
+| Change | Before | After |
+| --- | --- | --- |
+| No timer unless a request reads the ledger; reused audit records; buffers of the right size (14,000/s) | 147 and 149 µs | 138 and 129 µs |
+| Reads of a busy connection 20 ms apart (not kept) | 118 and 124 µs | 122 and 121 µs, and 0.1 to 0.2 s more at the median |
+| Oldest first | p99 3.85 s | 3.18 s |
+
+Not tried: encoding responses and audit records without reflection.
 
 ## Why net/http failed
 

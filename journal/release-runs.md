@@ -25,23 +25,3 @@ Pairs ran one after the other, or side by side, with the same seed.
 
 The last two rows used ec07d0b's data plane under the new lab. Both had looked like regressions against its earlier figures, 2.41 s and 44 to 48 s, and most of that was the host.
 The gap of `partition-64` is a regression: the capacity starts at 11 MB/s, twice what those cores carry, so the first large block lists batches that the slowest third lacks.
-
-## Open: retry copies at every validator
-
-With seeds 946217 and 546141, the twins of `byzantine-120` halt the ledger for their 30 s. The basic client retries at a random validator every 5 s, so each of the 120 then holds
-other firms' copies, and no firm's own validators have most of them. All release within the same few seconds, which is shorter than a broadcast takes at that load.
-In a run cut to that fault, a validator received 3.1 bytes for each payload byte against the usual 2.2, 539 of 2,804 batches were lost and sent again whole, and 119,000 submissions
-returned to a queue, for 56,000 transfers. A window is at least one batch, so 120 senders have 15 MB in flight whatever the capacity is. On 16 cores neither fecad32 nor 79febbe recovered.
-
-Not yet tried: an owner among all validators for a copy whose firm has no backlog, and cutting a lost batch again at the current share, without what other batches have delivered since.
-
-## Open: the connector at 20,000 requests a second
-
-`BenchmarkConnector/JSON` had a p99 of 3.4 to 4.8 s on 23284d7, at 118 to 126 µs for each payment. On 79febbe it had 7.7, 12.3 and 5.0 s. Three alternating pairs followed:
-
-| Commit | p99 | CPU time for each payment | Retries |
-| --- | --- | --- | --- |
-| 23284d7 | 6.0, 5.3, 4.2 s | 135, 133, 133 µs | 12,890, 6,344, 0 |
-| 79febbe | 4.9, 9.4, 7.0 s | 134, 160, 154 µs | 3,608, 143,299, 72,034 |
-
-A slower host explains the first row. The rest may be a regression, and has not been profiled. The HTTP/2 server's bounds (e1eb4d6) and changes of the client and the data plane lie between the two.

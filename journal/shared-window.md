@@ -83,6 +83,54 @@ forwards miss. `byzantine-120` on 18 cores, at 90% of them, did not recover with
 The turns count the senders of the last 2 s. If a turn takes longer than that they undercount, so 1,000 senders cut about 200 batches a second instead of 80.
 Counting over a whole turn would make the last sender wait 12 s, and was not tried.
 
+## Retry copies at every validator
+
+The twins of `byzantine-120` can halt the ledger for their 30 s. Its basic client retries at a random validator every 5 s, so each of the 120 then holds other firms' copies.
+With seed 946217, cut to that fault, the drain took 58 s. The first guess was duplicates. The metrics showed a congestion collapse instead: every validator saw few other senders and
+sent two full batches, 29 MB in all, to a host that validates 3 MB/s. Each batch then waited past the loss timeout and was sent again. A sender measured one quorum delay in 5 s,
+and each lowered its estimate by only a tenth of the peak load, so the estimate stayed above the real rate for 30 s.
+
+The simulator reproduces it with `UsesAnyValidator`. Each row adds to the last kept one, and has the drain and the batched bytes for each payload byte, from one seed.
+
+| Change | 120 validators, short of CPU | 60, short of CPU | 60 on links of 30 Mbit/s |
+| --- | --- | --- | --- |
+| Before | 62 s; 4.5 | 38 s; 2.3 | 52 s; 2.1 |
+| Each validator starts at a random time, with a batch of its share's size. This replaces the replay of the halt in its order | 63 s; 4.9 | 37 s; 2.2 | 28 s; 1.4 |
+| The capacity stays under the rate of the validator's own workers while batches wait for them | 37 s; 1.8 | 23 s; 1.3 | 28 s; 1.4 |
+| A stated backlog counts for a whole turn (not kept) | 37 s; 1.8 | 23 s; 1.3 | 28 s; 1.4 |
+| Another validator's batch also removes a requeued copy | 35 s; 1.7 | 24 s; 1.3 | 24 s; 1.3 |
+| The loss timeout includes the wait for a worker | 34 s; 1.7 | 23 s; 1.3 | 24 s; 1.3 |
+
+As processes, that seed then drained in 36 s, and a validator received 2.2 bytes for each payload byte instead of 3.0, which is the scenario's usual figure.
+
+The workers' rate must not bound a sender under a flood, because the flood takes what it gives up. The seeds below are 40 floods and 12 overloads.
+
+| When the bound applies | Floods that delay a firm | Overloads with over 1.25 copies | Drain of the 120 |
+| --- | --- | --- | --- |
+| Never | 4 | 6 | 62 s |
+| Always | 15 | 0 | 34 s |
+| Always, but not below 1.5 times the calm load | 12 | 0 | 37 s |
+| If senders with a third of stake wait | 3 | 4 | 67 s |
+| After a halt | 4 | 4 | |
+| After a halt, or behind a backlog of the sender's own (kept) | 4 | 0 | |
+
+An owner for each copy among all validators was not built: its forwards would need the credit that this design removed.
+
+## Batchers and relays that serve only some validators
+
+| Seed | Cause of the firm's p99 of 8 to 13 s |
+| --- | --- |
+| 210621 | Relays with 30% of stake serve half of the validators. The other half needs a repair for each batch, so the quorum delay is 2.2 s. Senders in the served half see no loss, take the delay for a queue, and fall below the load |
+| 208463 | Two faulty proposers in a row, in one round of 6 s, after forwards had missed their deadline |
+| 208958 | Three faulty proposers in five blocks. Their batches reach only the forwarders, faulty validators confirm them, and voters fetch them in rounds of 3 s |
+
+The first needs receivers to tell a sender that they repaired its batch, which is a change of the wire format, and was not tried.
+
+## The ten-times-peak test
+
+It failed in 3 of 48 runs, with 102 to 109 MiB against its limit of 100. Its second sample of the heap comes just before or just after a block, and before it the validators hold a round's batches.
+An eighth of that heap was the client's: each waiting request kept the buffer of its last transaction's base64 form. Without it, 32 runs took 53 to 86 MiB.
+
 ## A dead firm on shared links
 
 `site-restart-48` had a worst second of 36, 13 and 3 s in three runs. The trouble began six seconds after the kill, not at the return. Five firms now relayed all shards, and
