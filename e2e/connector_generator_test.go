@@ -24,6 +24,7 @@ const defaultWindowBytes, maxFrameBytes, headerTableBytes = 65535, 16 << 10, 409
 
 // loadConnection posts requests as net/http does: with the same headers, and one write for each frame. It needs no
 // goroutine for an open request. With 50,000 of those, net/http takes more CPU time than the connector and the validators together.
+// It receives at most 2 GiB.
 type loadConnection struct {
 	caller *connectorCaller
 

@@ -98,7 +98,7 @@ The simulator reproduces it with `UsesAnyValidator`. Each row adds to the last k
 | Each validator starts at a random time, with a batch of its share's size. This replaces the replay of the halt in its order | 63 s; 4.9 | 37 s; 2.2 | 28 s; 1.4 |
 | The capacity stays under the rate of the validator's own workers while batches wait for them | 37 s; 1.8 | 23 s; 1.3 | 28 s; 1.4 |
 | A stated backlog counts for a whole turn (not kept) | 37 s; 1.8 | 23 s; 1.3 | 28 s; 1.4 |
-| Another validator's batch also removes a requeued copy | 35 s; 1.7 | 24 s; 1.3 | 24 s; 1.3 |
+| Another validator's batch also removes a requeued copy. A review later limited that to once, against censorship | 35 s; 1.7 | 24 s; 1.3 | 24 s; 1.3 |
 | The loss timeout includes the wait for a worker | 34 s; 1.7 | 23 s; 1.3 | 24 s; 1.3 |
 
 As processes, that seed then drained in 36 s, and a validator received 2.2 bytes for each payload byte instead of 3.0, which is the scenario's usual figure.
@@ -114,6 +114,7 @@ The workers' rate must not bound a sender under a flood, because the flood takes
 | After a halt | 4 | 4 | |
 | After a halt, or behind a backlog of the sender's own (kept) | 4 | 0 | |
 
+A flood during a drain does lower the bound. In four seeds, the drain then took 6.1 to 11.8 s, and 6.0 to 11.6 s without it.
 An owner for each copy among all validators was not built: its forwards would need the credit that this design removed.
 
 ## Batchers and relays that serve only some validators

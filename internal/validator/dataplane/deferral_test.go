@@ -106,3 +106,22 @@ func TestDeferralLastsAsLongAsTheOwnersQueue(t *testing.T) {
 		t.Error("the delay of an earlier backlog still applies")
 	}
 }
+
+func TestAnotherBatchTakesARequeuedCopyOnlyOnceAndOnlyInADrain(t *testing.T) {
+	for drainEnd, expectedCount := range map[time.Duration]int{0: 0, never: 1} {
+		c, transaction := newTestCore(8, 2), newTestTransaction(1, 0, minBatchBytes)
+		c.chain.drainEnd = drainEnd
+		held, takenCount := c.holdTestBatch(2, transaction), 0
+		c.handleSubmission(transaction)
+		for range 3 {
+			c.requeueSubmissions(held)
+			c.now += queueTarget
+			if held = c.holdTestBatch(2, transaction); !c.queue.hasTransaction(1) {
+				takenCount++
+			}
+		}
+		if takenCount != expectedCount {
+			t.Errorf("with drainEnd %v it left the queue %d times, expected %d", drainEnd, takenCount, expectedCount)
+		}
+	}
+}

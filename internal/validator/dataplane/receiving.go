@@ -67,10 +67,11 @@ func (c *Core) insertBatch(batch *Batch, sender *peer, hasNewTransfer bool, list
 			continue
 		}
 		s := c.submissions.find(entry.Fingerprint)
-		if s != nil && s.wasRequeued && !isOwn && !isDraining {
+		if s != nil && s.wasRequeued && !isOwn && (!isDraining || s.wasRetaken) {
 			continue // A faulty batcher could take it out of the queue again and again.
 		}
 		if s != nil && !s.isBatched {
+			s.wasRetaken = s.wasRequeued
 			c.attachSubmission(s, held)
 			c.deferred.recordBatched(c.now, entry.Fingerprint)
 		}

@@ -5,8 +5,8 @@ type submission struct {
 	*Transaction
 	isForwarded, isBatched bool
 	forwardCount           uint8
-	// wasRequeued reports that a batch with it has failed.
-	wasForwarded, wasRequeued bool
+	// wasRequeued reports that a batch with it has failed, and wasRetaken that another has had it since.
+	wasForwarded, wasRequeued, wasRetaken bool
 }
 
 // submissions holds each accepted transaction until it is certified or can take no position.

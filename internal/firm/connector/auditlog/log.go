@@ -27,6 +27,8 @@ import (
 const (
 	snapshotName          = "totals.json"
 	snapshotFormatVersion = 1
+	// maxSpareRecords keeps one slow write from holding its memory for ever.
+	maxSpareRecords = 8192
 )
 
 // Events of a Record.
@@ -343,7 +345,9 @@ func (l *Log) writeBatch(batch *Batch, day string) {
 	clear(records)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.writeErr, l.spareRecords = batch.err, records[:0]
+	if l.writeErr = batch.err; cap(records) <= maxSpareRecords {
+		l.spareRecords = records[:0]
+	}
 }
 
 func (l *Log) writeRecords(records []Record, day string) error {
