@@ -127,6 +127,9 @@ An owner for each copy among all validators was not built: its forwards would ne
 
 The first needs receivers to tell a sender that they repaired its batch, which is a change of the wire format, and was not tried.
 
+A review found that a faulty relay could also make all others look silent, because silence was measured in received shards, and could hide the loss of a sender's own broadcast.
+Silence now counts the times that a third of stake has relayed, and an own shard counts only from its relay.
+
 ## The ten-times-peak test
 
 It failed in 3 of 48 runs, with 102 to 109 MiB against its limit of 100. Its second sample of the heap comes just before or just after a block, and before it the validators hold a round's batches.

@@ -103,14 +103,13 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 			r.validation.push(r.now, a.job, a.sender, r.shares.computeWeight(a.sender), a.Length)
 		}
 	}
-	// A shard that was not needed is not verified: it could only make its relay look alive, which the relay
-	// can also do by relaying.
+	// A shard that was not needed is not verified: a relay that holds the batch could compute any of them.
 	if a.outbound != nil {
 		r.recordEcho(from, a, message)
 	} else if !isAssignment {
 		r.relays.recordShard(from, r.now <= r.computeOverdueTime(a))
 	}
-	if a.recordArrival(r.now, message) {
+	if (a.outbound == nil || a.outbound.firstRelays[shard.Index] == from) && a.recordArrival(r.now, message) {
 		r.capacity.recordShard(shard.ComputeEncodedBytes())
 	}
 }

@@ -127,3 +127,32 @@ func TestClockSequenceStartsAtFirstSequenceFromAnyOrigin(t *testing.T) {
 		t.Errorf("the clock sequence is %d, expected 6", c.getClockSequence())
 	}
 }
+
+func TestFaultyRelaysCannotMakeTheOthersLookSilent(t *testing.T) {
+	c := newTestCore(8, 1)
+	c.now += time.Second
+	for index := range 1000 {
+		c.relays.recordShard(c.current[1+index%2], true)
+	}
+	relays, _ := c.relays.selectRelays(20, 0)
+	for _, honest := range c.current[3:] {
+		if !slices.Contains(relays, honest) {
+			t.Errorf("validator %d got no shard", honest.id)
+		}
+	}
+}
+
+func TestRelayCannotHideTheLossOfAnotherRelaysShards(t *testing.T) {
+	c := newTestCore(8, 1)
+	c.reception.sendCodeword(newOwnTestCodeword(), new(flight))
+	a, expectedCount := c.reception.assemblies[0], 0
+	faulty := a.outbound.relays[0]
+	for index, relay := range a.outbound.relays {
+		if c.handleMessage(faulty.id, &ShardMessage{Kind: KindRelayed, Shard: a.codeword.GetShard(index)}); relay == faulty {
+			expectedCount++
+		}
+	}
+	if a.arrivalCount != expectedCount {
+		t.Errorf("%d of %d shards count as arrived, expected %d", a.arrivalCount, a.ShardCount, expectedCount)
+	}
+}

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A relay is silent once the others have relayed this many shards for each validator, and at least
+	// A relay is silent once the others have relayed about this many shards for each validator, and at least
 	// minSilence and the spread have passed.
 	silentShardsPerValidator = 4
 	minSilence               = 300 * time.Millisecond
@@ -30,8 +30,9 @@ type relaySelector struct {
 	*environment
 	subscriptions *subscriptions
 	states        table[protocol.ValidatorID, relayState]
-	// shardNumber counts received shards, which measures silence independently of load.
-	shardNumber uint64
+	// passCount rises whenever heardRelays has over a third of stake. It measures silence independently of load and of faulty relays.
+	passCount   uint64
+	heardRelays stakeSet
 
 	order               []*peer
 	cursor, probeCursor int
@@ -44,10 +45,10 @@ type relaySelector struct {
 }
 
 type relayState struct {
-	isKnown         bool
-	lastShardTime   time.Duration
-	lastShardNumber uint64
-	echoTime        time.Duration
+	isKnown       bool
+	lastShardTime time.Duration
+	lastPassCount uint64
+	echoTime      time.Duration
 	// hasMissedShard reports that it did not relay an assigned shard, and has sent none since.
 	hasMissedShard bool
 	// assignedCount and missedCount are decaying counts of this validator's shards.
@@ -68,12 +69,15 @@ func (s *relaySelector) shuffle() {
 
 func (s *relaySelector) markHealthy(relay *peer) {
 	state := s.states.obtain(relay.id)
-	state.isKnown, state.hasMissedShard, state.lastShardTime, state.lastShardNumber = true, false, s.now, s.shardNumber
+	state.isKnown, state.hasMissedShard, state.lastShardTime, state.lastPassCount = true, false, s.now, s.passCount
 }
 
 // recordShard counts a relay that is much slower than the others as silent, because it delays every receiver.
 func (s *relaySelector) recordShard(relay *peer, isInTime bool) {
-	if s.shardNumber++; isInTime {
+	if s.heardRelays.add(relay); 3*s.heardRelays.stake > s.totalStake {
+		s.heardRelays, s.passCount = stakeSet{}, s.passCount+1
+	}
+	if isInTime {
 		s.markHealthy(relay)
 	}
 }
@@ -112,7 +116,7 @@ func (s *relaySelector) classifyRelays(spread time.Duration) {
 	healthyCount, assignedCount, missedCount := 0, 1.0, 0.0
 	for index, relay := range s.order {
 		state := s.states.obtain(relay.id)
-		isSilent := s.shardNumber-state.lastShardNumber > uint64(silentShardsPerValidator*len(s.order)) && s.now-state.lastShardTime > minSilence+spread
+		isSilent := s.passCount-state.lastPassCount > 3*silentShardsPerValidator && s.now-state.lastShardTime > minSilence+spread
 		s.isHealthy[index] = relay != s.self && !isSilent && !state.hasMissedShard && s.now >= state.avoidanceEnd && !s.subscriptions.hasLease(relay.id)
 		if s.isHealthy[index] {
 			healthyCount, assignedCount, missedCount = healthyCount+1, assignedCount+state.assignedCount, missedCount+state.missedCount
