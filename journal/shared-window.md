@@ -128,7 +128,7 @@ An owner for each copy among all validators was not built: its forwards would ne
 The first needs receivers to tell a sender that they repaired its batch, which is a change of the wire format, and was not tried.
 
 A review found that a faulty relay could also make all others look silent, because silence was measured in received shards, and could hide the loss of a sender's own broadcast.
-Silence now counts the times that a third of stake has relayed, and an own shard counts only from its relay.
+Silence now counts the times that over half of the stake has relayed, and an own shard counts only from its relay.
 
 ## The ten-times-peak test
 

@@ -50,7 +50,7 @@ func FuzzHandleMessages(f *testing.F) {
 		}
 		// Every transaction expires with the first block, and the last ones evict what no block lists.
 		for height := range uint64(40) {
-			core.handleEvent(dataplane.BlockApplied{Height: height + 1, Timestamp: 1, Manifest: core.SelectBatches(core.now), NextLimits: testLimits})
+			core.handleEvent(dataplane.BlockApplied{Height: height + 1, Timestamp: newTransaction(nil).Expiry, Manifest: core.SelectBatches(core.now), NextLimits: testLimits})
 			core.advanceTime(2 * time.Second)
 		}
 		if s := core.GetStatistics(); s.HeldBatchCount+s.SubmissionCount+s.QueuedBytes+s.FlightBytes+s.ValidationBytes != 0 {

@@ -129,15 +129,21 @@ func TestClockSequenceStartsAtFirstSequenceFromAnyOrigin(t *testing.T) {
 }
 
 func TestFaultyRelaysCannotMakeTheOthersLookSilent(t *testing.T) {
-	c := newTestCore(8, 1)
+	c := newTestCore(100, 1)
 	c.now += time.Second
-	for index := range 1000 {
-		c.relays.recordShard(c.current[1+index%2], true)
+	faultyRelays, honestRelays := c.current[1:34], c.current[34:]
+	for _, honest := range honestRelays[:len(honestRelays)/2] {
+		for range 100 {
+			for _, faulty := range faultyRelays {
+				c.relays.recordShard(faulty, true)
+			}
+		}
+		c.relays.recordShard(honest, true)
 	}
-	relays, _ := c.relays.selectRelays(20, 0)
-	for _, honest := range c.current[3:] {
+	relays, _ := c.relays.selectRelays(2*len(c.current), 0)
+	for _, honest := range honestRelays {
 		if !slices.Contains(relays, honest) {
-			t.Errorf("validator %d got no shard", honest.id)
+			t.Fatalf("validator %d got no shard", honest.id)
 		}
 	}
 }

@@ -30,7 +30,7 @@ type relaySelector struct {
 	*environment
 	subscriptions *subscriptions
 	states        table[protocol.ValidatorID, relayState]
-	// passCount rises whenever heardRelays has over a third of stake. It measures silence independently of load and of faulty relays.
+	// passCount rises whenever heardRelays has most of the stake, so faulty relays can at most triple its rate. It measures silence independently of load.
 	passCount   uint64
 	heardRelays stakeSet
 
@@ -74,7 +74,7 @@ func (s *relaySelector) markHealthy(relay *peer) {
 
 // recordShard counts a relay that is much slower than the others as silent, because it delays every receiver.
 func (s *relaySelector) recordShard(relay *peer, isInTime bool) {
-	if s.heardRelays.add(relay); 3*s.heardRelays.stake > s.totalStake {
+	if s.heardRelays.add(relay); 2*s.heardRelays.stake > s.totalStake {
 		s.heardRelays, s.passCount = stakeSet{}, s.passCount+1
 	}
 	if isInTime {
@@ -116,7 +116,7 @@ func (s *relaySelector) classifyRelays(spread time.Duration) {
 	healthyCount, assignedCount, missedCount := 0, 1.0, 0.0
 	for index, relay := range s.order {
 		state := s.states.obtain(relay.id)
-		isSilent := s.passCount-state.lastPassCount > 3*silentShardsPerValidator && s.now-state.lastShardTime > minSilence+spread
+		isSilent := s.passCount-state.lastPassCount > 2*silentShardsPerValidator && s.now-state.lastShardTime > minSilence+spread
 		s.isHealthy[index] = relay != s.self && !isSilent && !state.hasMissedShard && s.now >= state.avoidanceEnd && !s.subscriptions.hasLease(relay.id)
 		if s.isHealthy[index] {
 			healthyCount, assignedCount, missedCount = healthyCount+1, assignedCount+state.assignedCount, missedCount+state.missedCount
