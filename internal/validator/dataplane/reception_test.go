@@ -45,7 +45,7 @@ func TestClaimOfAnothersHashPrefixDoesNotDelayARequiredBatch(t *testing.T) {
 	c := newTestCore(8, 2)
 	honest := c.reception.byID[c.receiveTestShards(2, 1, erasure.CountDataShards(maxBatchBytes))]
 	c.receiveTestShards(4, 1, 1)
-	if c.reception.expedite(1); c.validation.pop() != honest.job {
+	if c.reception.expedite(1); !c.validation.hasRequired() || c.validation.pop() != honest.job {
 		t.Error("the complete broadcast does not get the next worker")
 	}
 }
