@@ -32,3 +32,4 @@ The last two rows precede 1b9916b, and used ec07d0b's data plane under the new l
 The gap of `partition-64` was one: the capacity starts at 11 MB/s, twice what those cores carry. With the bound of the workers' rate it is 3.1 s.
 
 Before 1b9916b, `capacity-4` had worst seconds of 2.8, 3.6, 52 and 3.3 s, and `cpu-starvation-24` and `overload-8` had 9.8 s and 2,020/s. The last two are now 11.5 s and 1,880/s, in one run each and not alternated.
+One later pair of `cpu-starvation-24` had 7.8 s before the bound of the workers' rate and 9.6 s with it, so that bound may cost a drain with few senders about 2 s.
