@@ -18,6 +18,13 @@ const submitWait = 45 * time.Second
 // errNotAwaited cancels a request whose transactions all have an outcome from elsewhere, or no caller.
 var errNotAwaited = errors.New("no call waits for the request")
 
+// interruptedError is the error of a request that the client cancelled. Whatever the cause, the validator may have accepted it.
+type interruptedError struct{ cause error }
+
+func (e *interruptedError) Error() string { return e.cause.Error() }
+
+func (e *interruptedError) Unwrap() error { return e.cause }
+
 // attempt is one POST /v1/transactions.
 type attempt struct {
 	dispatcher *dispatcher
@@ -87,7 +94,7 @@ func (a *attempt) start(now time.Time) {
 		}
 		err := v.Submit(ctx, encoded, options, func(report Outcome) { a.handleReport(ctx, &report) })
 		if err != nil && ctx.Err() != nil {
-			err = context.Cause(ctx)
+			err = &interruptedError{context.Cause(ctx)}
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -186,8 +193,14 @@ func (a *attempt) applyReport(index int, report *Outcome, isTrusted bool, now ti
 			a.dispatcher.markSlow(a.validator, now)
 		}
 		s.lastCause = fmt.Errorf("%s reported %s without a valid proof, and no validator of Config.URLs has confirmed it", a.validator.URL, report.Status)
-	case report.Status == StatusRefused:
+	case report.Status == StatusRefused && len(s.outcomes) == 1:
 		s.lastCause = &Problem{Code: report.Code, Status: report.Code.HTTPStatus(), Detail: report.Detail}
+	case report.Status == StatusRefused:
+		// A *Problem would give its code to the other transfers.
+		s.lastCause = fmt.Errorf("%s refused a transaction with several transfers, or one of several transactions", a.validator.URL)
+		if !s.isBundle {
+			s.lastCause = fmt.Errorf("%w: %s: %s", s.lastCause, report.Code, report.Detail)
+		}
 	}
 	if a.unreportedCounts[index] == 0 {
 		a.releaseItem(reported, report.Code.IsRetryable() || report.Status == StatusPending, now)
@@ -218,8 +231,7 @@ func (a *attempt) releaseItem(released *item, shouldEnqueue bool, now time.Time)
 	prefersFallback := a.isAcknowledged && a.validator.isUndelivering(now)
 	switch {
 	case len(released.attempts) > 0:
-	case released.submission.isWithdrawn:
-		released.submission.refusePending()
+	case released.submission.applyRefusals(released):
 		a.dispatcher.finishItem(released, a)
 	case shouldEnqueue && !released.needsOwnValidator && !prefersFallback:
 		a.dispatcher.enqueueItem(released)
@@ -273,6 +285,9 @@ func (a *attempt) finish(err error) {
 // A connection error does so only while dialing or in the TLS handshake; the transport repeats a POST
 // on a new connection only if the server declared it unprocessed.
 func classifyRequestError(err error) (code Code, isRefusal bool) {
+	if _, isInterrupted := errors.AsType[*interruptedError](err); isInterrupted {
+		return CodeUnavailable, false
+	}
 	if code := GetCode(err); code != "" {
 		return code, true
 	}

@@ -150,12 +150,15 @@ func (b *bundler) submitBundle(ctx context.Context, sent *bundle) {
 	transfers := make([]protocol.Transfer, len(sent.payments))
 	for index, signed := range sent.payments {
 		transfers[index] = signed.transfer
+		if signed.signingTime.IsZero() {
+			signed.signingTime = time.Now()
+		}
 	}
 	transaction, err := b.client.Sign(transfers...)
 	if err != nil {
 		b.finishBundle(sent, func(_ int, unsigned *payment) {
 			unsigned.call.signerErr = err
-			unsigned.abandon(err)
+			unsigned.abandon(newUnacceptedRefusal(err), err)
 		})
 		return
 	}
@@ -163,19 +166,26 @@ func (b *bundler) submitBundle(ctx context.Context, sent *bundle) {
 	_, _ = s.run(ctx, func(outcome Outcome) { // its error only follows a cancellation
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		// After a cancellation, a refusal may only say that the bundle was not sent.
-		if outcome.Status != StatusRefused || (outcome.Code != CodeOtherTransferRefused && !sent.isCancelled) {
-			sent.payments[outcome.TransferIndex].finish(outcome)
+		decided := sent.payments[outcome.TransferIndex]
+		switch {
+		case outcome.Status == StatusRefused && (outcome.Code == CodeOtherTransferRefused || sent.isCancelled):
+			// After a cancellation, a refusal may only say that the bundle was not sent.
+		case s.hasExpiredEarly(outcome.TransferIndex, decided.signingTime):
+		case outcome.Code == CodeInvalidSignature:
+			// This says nothing about an earlier signature.
+			decided.abandon(outcome, &OutcomeError{Outcome: outcome})
+		default:
+			decided.finish(outcome)
 		}
 	})
 	b.client.mutex.Lock()
 	acceptedCounts, lastCause := slices.Clone(s.acceptedCounts), s.getLastCause()
 	b.client.mutex.Unlock()
 	b.finishBundle(sent, func(index int, unfinished *payment) {
-		unfinished.mayBeAccepted = unfinished.mayBeAccepted || acceptedCounts[index] > 0
+		unfinished.mayBeAccepted = unfinished.mayBeAccepted || acceptedCounts[index] > 0 && s.outcomes[index].Status != StatusExpired
 		if call := unfinished.call; call.contextErr != nil {
 			call.cause = joinCauses(call.contextErr, lastCause)
-			unfinished.abandon(call.cause)
+			unfinished.abandon(newUnacceptedRefusal(call.cause), call.cause)
 		}
 	})
 }
@@ -229,7 +239,7 @@ func (b *bundler) cancelCall(call *sendCall, contextErr error) {
 	var bundles []*bundle
 	for _, cancelled := range call.sequences {
 		for _, unsigned := range cancelled.unsigned {
-			unsigned.abandon(call.cause)
+			unsigned.abandon(newUnacceptedRefusal(call.cause), call.cause)
 		}
 		if cancelled.unsigned = nil; cancelled.bundle != nil {
 			cancelled.bundle.waitingCount--
@@ -253,8 +263,6 @@ func (b *bundler) leaveBundle(shared *bundle, call *sendCall) {
 	if s != nil && s.mayBeAccepted(&s.items[0]) && shared.waitingCount > 0 && !shared.isCancelled {
 		for _, member := range shared.payments {
 			if member.call == call && !member.isFinished {
-				// The bundle may be sent at any time, so no later call may conclude that no validator holds the ID.
-				c.updateUnresolved(member.getKey(), s.transactions[0].Expiry, 1)
 				member.finish(Outcome{Status: StatusPending})
 			}
 		}

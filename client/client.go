@@ -51,7 +51,8 @@ type Config struct {
 	RootCAs *x509.CertPool
 	// HTTPClient, if set, replaces the client built from AccessKey and RootCAs.
 	HTTPClient *http.Client
-	// Expiry is the time from signing until a transaction can no longer take a position.
+	// Expiry is the time from signing, or from the ledger's time if that is known to be later, until the last block timestamp at
+	// which a transaction can take a position. Only StatusExpired shows that it has passed; a wall clock does not.
 	Expiry time.Duration
 	// AttemptTimeout is the time after which the client gives up on a validator that does not answer.
 	AttemptTimeout time.Duration
@@ -75,6 +76,8 @@ type Client struct {
 	endpoints []Endpoint
 	preferred atomic.Int64 // index in endpoints
 	minHeight atomic.Uint64
+	// ledgerTime is the latest that a validator of Config.URLs has reported.
+	ledgerTime atomic.Uint64
 
 	mutex      sync.Mutex
 	unresolved map[protocol.TransferKey]unresolvedID
@@ -144,10 +147,18 @@ func (c *Client) Close() {
 // MinHeight returns the greatest height that the client has seen. Every request carries it.
 func (c *Client) MinHeight() uint64 { return c.minHeight.Load() }
 
-func (c *Client) observeHeight(height uint64) {
+func (c *Client) observeHeight(height uint64) { storeMax(&c.minHeight, height) }
+
+func (c *Client) observeLedgerTime(ledgerTime protocol.Time) {
+	storeMax(&c.ledgerTime, uint64(max(ledgerTime, 0)))
+}
+
+func (c *Client) getLedgerTime() protocol.Time { return protocol.Time(c.ledgerTime.Load()) }
+
+func storeMax(target *atomic.Uint64, value uint64) {
 	for {
-		current := c.minHeight.Load()
-		if height <= current || c.minHeight.CompareAndSwap(current, height) {
+		current := target.Load()
+		if value <= current || target.CompareAndSwap(current, value) {
 			return
 		}
 	}

@@ -58,6 +58,8 @@ type item struct {
 	// attempts are the open ones. Only lastAttempt gets the credit for an outcome, which every validator reports.
 	attempts    []*attempt
 	lastAttempt *attempt
+	// refusals has, by index in submission.outcomes, those that become definite if no further attempt follows.
+	refusals map[int]Outcome
 
 	isDeferred bool
 	deferCount int

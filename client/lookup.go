@@ -30,7 +30,9 @@ func (c *Client) LookUpTransfers(ctx context.Context, firm protocol.FirmID, ids 
 	height := result.Height
 	for index := range result.Transfers {
 		height = max(height, result.Transfers[index].Position.Height)
+		c.recordReturnedRecord(&result.Transfers[index])
 	}
 	c.observeHeight(height)
+	c.observeLedgerTime(result.LedgerTime)
 	return result, nil
 }

@@ -27,6 +27,7 @@ func getJSON[T any](ctx context.Context, c *Client, path string, query url.Value
 	err := request.run(ctx)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
 		c.observeHeight(problem.Height)
+		c.observeLedgerTime(problem.LedgerTime)
 	}
 	if err != nil {
 		return nil, err
@@ -39,7 +40,10 @@ func getJSON[T any](ctx context.Context, c *Client, path string, query url.Value
 
 // GetStatus returns a validator's head.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return getJSON(ctx, c, "/v1/status", nil, func(status *Status) uint64 { return status.Height })
+	return getJSON(ctx, c, "/v1/status", nil, func(status *Status) uint64 {
+		c.observeLedgerTime(status.LedgerTime)
+		return status.Height
+	})
 }
 
 // GetDiagnosis returns a validator's view of itself and its peers, also while it is catching up.
@@ -79,8 +83,13 @@ func (c *Client) GetTransfer(ctx context.Context, key protocol.TransferKey) (*Tr
 	} else if err == nil && record.Status == StatusPending {
 		absent.Height, absent.LedgerTime = record.Height, record.LedgerTime
 	}
+	c.mutex.Lock()
 	if c.hasExpired(key, absent.LedgerTime) {
-		return &absent, nil
+		record, err = &absent, nil
+	}
+	c.mutex.Unlock()
+	if err == nil {
+		c.recordReturnedRecord(record)
 	}
 	return record, err
 }

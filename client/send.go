@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -72,6 +73,8 @@ type payment struct {
 	index     int
 	transfer  protocol.Transfer
 	byteCount int
+	// signingTime is that of its first bundle.
+	signingTime time.Time
 	// mayBeAccepted reports that a validator may hold an earlier bundle with it.
 	mayBeAccepted, isFinished bool
 }
@@ -143,8 +146,13 @@ func (call *sendCall) run(ctx context.Context, onOutcome func(int, Outcome)) ([]
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.client.mutex.Lock()
+	defer b.client.mutex.Unlock()
+	for index := range call.outcomes {
+		b.client.recordReturnedOutcome(&call.outcomes[index])
+	}
 	if slices.ContainsFunc(call.outcomes, func(outcome Outcome) bool { return outcome.Status == StatusPending }) {
-		return call.outcomes, fmt.Errorf("%w: %w", ErrOutcomeUnknown, cmp.Or(call.cause, call.signerErr))
+		return call.outcomes, fmt.Errorf("%w: %w", ErrOutcomeUnknown, call.cause)
 	}
 	return call.outcomes, call.signerErr
 }
@@ -161,16 +169,17 @@ func (p *payment) finish(report Outcome) {
 	sendSignal(p.call.wake)
 }
 
-// abandon ends a payment that is in no bundle. It is refused, unless a validator may hold its ID.
-func (p *payment) abandon(cause error) {
+// abandon ends a payment that is not sent again. Its outcome is refusal, unless a validator may hold its ID.
+func (p *payment) abandon(refusal Outcome, cause error) {
 	c := p.call.bundler.client
 	c.mutex.Lock()
 	mayBeAccepted := p.mayBeAccepted || c.unresolved[p.getKey()].acceptedCount > 0
 	c.mutex.Unlock()
 	if mayBeAccepted {
+		p.call.cause = cmp.Or(p.call.cause, cause)
 		p.finish(Outcome{Status: StatusPending})
 	} else {
-		p.finish(newUnacceptedRefusal(cause))
+		p.finish(refusal)
 	}
 }
 

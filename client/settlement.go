@@ -69,11 +69,7 @@ func (c *Client) SignReturn(ctx context.Context, request Return) (*protocol.Tran
 
 // SendReturn is Send for a return.
 func (c *Client) SendReturn(ctx context.Context, request Return) (Outcome, error) {
-	transaction, err := c.SignReturn(ctx, request)
-	if err != nil {
-		return Outcome{}, err
-	}
-	return c.submitOne(ctx, transaction)
+	return c.sendOne(ctx, request.ID, func() (*protocol.Transaction, error) { return c.SignReturn(ctx, request) })
 }
 
 // ApproveGroup returns this firm's approval, with which another firm of the group can settle it until its expiry.
@@ -93,7 +89,7 @@ func (c *Client) SendGroup(ctx context.Context, group *protocol.Group, approvals
 		return nil, err
 	}
 	if err := c.signWithExpiry(transaction, group.Expiry); err != nil {
-		return nil, err
+		return nil, c.wrapUnsentError(transaction.EntryKey(0), err)
 	}
 	outcomes, err := c.Submit(ctx, []*protocol.Transaction{transaction}, nil)
 	if err != nil || outcomes[0].Status == StatusSettled {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,16 +33,39 @@ func (e *OutcomeError) Error() string {
 
 // SendOperation is Send for an administration or governance operation.
 func (c *Client) SendOperation(ctx context.Context, operation protocol.Operation) (Outcome, error) {
-	transaction := &protocol.Transaction{Operation: &operation}
-	if err := c.sign(transaction); err != nil {
-		return Outcome{}, err
-	}
-	return c.submitOne(ctx, transaction)
+	return c.sendOne(ctx, operation.ID, func() (*protocol.Transaction, error) {
+		transaction := &protocol.Transaction{Operation: &operation}
+		return transaction, c.signWithExpiry(transaction, c.computeExpiry(0))
+	})
 }
 
-func (c *Client) submitOne(ctx context.Context, transaction *protocol.Transaction) (Outcome, error) {
-	outcomes, err := c.Submit(ctx, []*protocol.Transaction{transaction}, nil)
-	return outcomes[0], cmp.Or(err, checkSettled(&outcomes[0]))
+// sendOne submits the transaction of sign, whose only entry has id.
+func (c *Client) sendOne(ctx context.Context, id protocol.TransferID, sign func() (*protocol.Transaction, error)) (Outcome, error) {
+	var outcome Outcome
+	var expiry protocol.Time
+	for startTime := time.Now(); ; {
+		transaction, err := sign()
+		if err != nil {
+			if err = c.wrapUnsentError(protocol.TransferKey{Firm: c.config.Firm, ID: id}, err); errors.Is(err, ErrOutcomeUnknown) {
+				return Outcome{Firm: c.config.Firm, ID: id, Status: StatusPending}, err
+			}
+			return Outcome{}, err
+		}
+		if outcome.Status == StatusExpired && transaction.Expiry <= expiry { // the caller's deadline has passed
+			return outcome, checkSettled(&outcome)
+		}
+		s := c.newSubmission([]*protocol.Transaction{transaction}, 0)
+		outcomes, err := s.run(ctx, nil)
+		if outcome, expiry = outcomes[0], transaction.Expiry; !s.hasExpiredEarly(0, startTime) {
+			return outcome, cmp.Or(err, checkSettled(&outcome))
+		}
+	}
+}
+
+// hasExpiredEarly reports whether the definite outcome at index is an expiry at the first attempt, less than Config.Expiry after
+// signingTime. Ledger time is then ahead of the client's clock, and a new signature has an expiry that follows from it.
+func (s *submission) hasExpiredEarly(index int, signingTime time.Time) bool {
+	return s.outcomes[index].Status == StatusExpired && s.acceptedCounts[index] == 1 && time.Since(signingTime) < s.client.config.Expiry
 }
 
 func checkSettled(outcome *Outcome) error {
@@ -72,12 +96,8 @@ func (c *Client) checkSigner() error {
 	return nil
 }
 
-func (c *Client) sign(transaction *protocol.Transaction) error {
-	return c.signWithExpiry(transaction, c.computeExpiry(0))
-}
-
 func (c *Client) computeExpiry(deadline protocol.Time) protocol.Time {
-	expiry := protocol.Time(time.Now().Add(c.config.Expiry).UnixMilli())
+	expiry := max(protocol.Time(time.Now().UnixMilli()), c.getLedgerTime()) + protocol.Time(c.config.Expiry.Milliseconds())
 	if deadline != 0 {
 		return min(expiry, deadline)
 	}
@@ -104,6 +124,7 @@ func (c *Client) signWithExpiry(transaction *protocol.Transaction, expiry protoc
 // Submit sends signed transactions that no other process has sent, and retries the same bytes at other
 // validators until every transfer has a definite outcome or ctx ends. It returns one Outcome for each
 // transfer, in order. onOutcome, unless nil, receives each definite outcome as soon as it is known.
+// A transaction is sent whole, so a refusal of one transfer is definite only with those of the others.
 // Concurrent calls share requests, and the transactions of one call get positions in any order.
 // The only error wraps ErrOutcomeUnknown, and the transfers concerned are StatusPending.
 func (c *Client) Submit(ctx context.Context, transactions []*protocol.Transaction, onOutcome func(Outcome)) ([]Outcome, error) {
@@ -206,6 +227,13 @@ func (s *submission) run(ctx context.Context, onOutcome func(Outcome)) (_ []Outc
 			break
 		}
 	}
+	if !s.isBundle {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for index := range s.outcomes {
+			c.recordReturnedOutcome(&s.outcomes[index])
+		}
+	}
 	return s.outcomes, err
 }
 
@@ -237,24 +265,43 @@ func newUnacceptedRefusal(cause error) Outcome {
 	return Outcome{Status: StatusRefused, Code: cmp.Or(GetCode(cause), CodeUnavailable), Detail: "no validator accepted the transaction: " + cause.Error()}
 }
 
-// refusePending ends a withdrawn bundle.
-func (s *submission) refusePending() {
-	for index := range s.outcomes {
-		if s.outcomes[index].Status == StatusPending {
+// refuseUnaccepted is applyRefusals with refusal for each transfer.
+func (s *submission) refuseUnaccepted(refused *item, refusal Outcome) bool {
+	for index := s.offsets[refused.index]; index < s.offsets[refused.index+1]; index++ {
+		if _, isRefused := refused.refusals[index]; !isRefused && s.outcomes[index].Status == StatusPending {
+			refused.addRefusal(index, &refusal)
+		}
+	}
+	return s.applyRefusals(refused)
+}
+
+func (i *item) addRefusal(index int, refusal *Outcome) {
+	if i.refusals == nil {
+		i.refusals = make(map[int]Outcome)
+	}
+	i.refusals[index] = *refusal
+}
+
+// applyRefusals decides the refusals of an item that has no open attempt, and reports whether it is done. A refusal is definite only
+// if no validator can have accepted its ID and the transaction is never sent again. So a bundle is withdrawn, and any other
+// transaction is refused whole or not at all.
+func (s *submission) applyRefusals(refused *item) bool {
+	refusals := refused.refusals
+	refused.refusals = nil
+	maps.DeleteFunc(refusals, func(index int, _ Outcome) bool {
+		return s.outcomes[index].Status != StatusPending || s.acceptedCounts[index] > 0 || s.client.mayBeAccepted(s.outcomes[index].Key())
+	})
+	if !s.isWithdrawn && len(refusals) < refused.pendingCount && (!s.isBundle || len(refusals) == 0) {
+		return false
+	}
+	for index := s.offsets[refused.index]; index < s.offsets[refused.index+1]; index++ {
+		if refusal, isRefused := refusals[index]; isRefused {
+			s.decideOutcome(index, refusal)
+		} else if s.outcomes[index].Status == StatusPending {
 			s.decideOutcome(index, Outcome{Status: StatusRefused, Code: CodeOtherTransferRefused})
 		}
 	}
-}
-
-// refuseUnaccepted refuses the item's transfers that no validator can have accepted, and reports whether none remains pending.
-func (s *submission) refuseUnaccepted(refused *item, refusal Outcome) bool {
-	for index := s.offsets[refused.index]; index < s.offsets[refused.index+1]; index++ {
-		outcome := &s.outcomes[index]
-		if outcome.Status == StatusPending && s.acceptedCounts[index] == 0 && !s.client.mayBeAccepted(outcome.Key()) {
-			s.decideOutcome(index, refusal)
-		}
-	}
-	return refused.pendingCount == 0
+	return true
 }
 
 func (s *submission) decideOutcome(index int, report Outcome) {
@@ -285,6 +332,7 @@ func (s *submission) recordAttempt(sent *item) {
 // applyReport applies a trusted report on the item. A refusal that names no transfer covers all of them.
 func (s *submission) applyReport(reported *item, report *Outcome) {
 	s.client.observeHeight(max(report.Height, report.Position.Height))
+	s.client.observeLedgerTime(report.LedgerTime)
 	start, end := s.offsets[reported.index], s.offsets[reported.index+1]
 	if named := start + report.TransferIndex; named >= start && named < end && s.outcomes[named].Key() == report.Key() {
 		start, end = named, named+1
@@ -299,29 +347,36 @@ func (s *submission) applyReport(reported *item, report *Outcome) {
 }
 
 // resolveReport reports whether one attempt's report is the definite outcome at index, given every other
-// attempt of this client for its ID.
+// attempt of this client for its ID. It leaves a refusal that another attempt could contradict to applyRefusals.
 func (s *submission) resolveReport(index int, report *Outcome) bool {
-	c, key, expiry := s.client, s.outcomes[index].Key(), s.transactions[s.outcomes[index].TransactionIndex].Expiry
+	c, key := s.client, s.outcomes[index].Key()
 	switch {
 	case report.HasPosition(), report.Code == CodeIDConflict:
-		delete(c.unresolved, key)
+		c.recordPosition(key)
 		return true
 	case report.Status == StatusExpired:
-		return report.LedgerTime > c.updateUnresolved(key, expiry, 0).latestExpiry
+		isExpired := c.hasExpired(key, report.LedgerTime)
+		if isExpired {
+			c.releaseAttempt(key)
+		}
+		return isExpired
 	case report.Status != StatusRefused:
 		return false
 	}
 	s.acceptedCounts[index]--
-	isOnlyAttempt := c.updateUnresolved(key, expiry, -1).acceptedCount == 0 && s.acceptedCounts[index] == 0
+	c.releaseAttempt(key)
 	switch report.Code {
 	case CodeInvalidSignature, CodeInvalidAmount, CodeInvalidCurrency, CodeSameAccount, CodeUnauthorizedAccount,
 		CodeMalformedTransaction, CodeTransactionTooLarge, CodeGroupConflict:
 		return true // no validator can ever give these bytes a position
 	case CodeWrongNetwork, CodeUnauthenticated:
-		// For a whole request, another validator may differ, and dispatcher.refuseQueuedItems decides.
-		return isOnlyAttempt && report.TransferIndex >= 0
-	default:
-		// The refusal depends on one validator's state at one height, so an accepted copy can still settle.
-		return isOnlyAttempt && !report.Code.IsRetryable()
+		if report.TransferIndex < 0 {
+			return false // for a whole request, another validator may differ, and dispatcher.refuseQueuedItems decides
+		}
 	}
+	// The refusal depends on one validator's state at one height, so an accepted copy can still settle.
+	if !report.Code.IsRetryable() {
+		s.items[s.outcomes[index].TransactionIndex].addRefusal(index, report)
+	}
+	return false
 }

@@ -1,24 +1,29 @@
 package client
 
 import (
+	"fmt"
 	"maps"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Once Client.unresolved exceeds minPruneSize, it loses the IDs that expired more than pruneDelay ago.
+// Once Client.unresolved exceeds minPruneSize, it loses the IDs that expired more than pruneDelay ago and cannot settle.
 const (
 	minPruneSize = 1 << 16
 	pruneDelay   = 10 * time.Minute
 )
 
-// unresolvedID is what the client knows about an ID that it signed and that has no position.
+// unresolvedID is what the client knows about an ID that it signed, and whose position no call has returned.
 type unresolvedID struct {
 	latestExpiry protocol.Time
 	// acceptedCount counts the attempts that a validator accepted or may have accepted. While it is
 	// above 0, a refusal by another validator proves nothing.
 	acceptedCount int
+	// isUnknown is set from a call's ErrOutcomeUnknown until a call returns a definite outcome. Such an ID is never
+	// forgotten, because its retry must not be refused.
+	isUnknown   bool
+	hasPosition bool
 }
 
 // recordTransaction notes the transaction's expiry for each of its IDs.
@@ -29,27 +34,83 @@ func (c *Client) recordTransaction(transaction *protocol.Transaction) {
 		c.updateUnresolved(transaction.EntryKey(index), transaction.Expiry, 0)
 	}
 	if len(c.unresolved) > max(c.pruneAt, minPruneSize) {
-		cutoff := protocol.Time(time.Now().Add(-pruneDelay).UnixMilli())
-		maps.DeleteFunc(c.unresolved, func(_ protocol.TransferKey, id unresolvedID) bool { return id.latestExpiry < cutoff })
+		cutoff, ledgerTime := protocol.Time(time.Now().Add(-pruneDelay).UnixMilli()), c.getLedgerTime()
+		maps.DeleteFunc(c.unresolved, func(_ protocol.TransferKey, id unresolvedID) bool {
+			// After a halt, a block can have a timestamp long before the wall clock's time.
+			maySettle := id.acceptedCount > 0 && !id.hasPosition && id.latestExpiry >= ledgerTime
+			return id.latestExpiry < cutoff && !id.isUnknown && !maySettle
+		})
 		c.pruneAt = 2 * len(c.unresolved)
 	}
 }
 
 // updateUnresolved requires c.mutex.
-func (c *Client) updateUnresolved(key protocol.TransferKey, expiry protocol.Time, acceptedDelta int) unresolvedID {
+func (c *Client) updateUnresolved(key protocol.TransferKey, expiry protocol.Time, acceptedDelta int) {
 	id := c.unresolved[key]
 	id.latestExpiry = max(id.latestExpiry, expiry)
 	id.acceptedCount = max(id.acceptedCount+acceptedDelta, 0)
 	c.unresolved[key] = id
-	return id
 }
 
-// hasExpired reports whether every transaction that the client signed for key expired before ledgerTime.
-func (c *Client) hasExpired(key protocol.TransferKey, ledgerTime protocol.Time) bool {
+// releaseAttempt notes that one attempt for key cannot settle. It requires c.mutex.
+func (c *Client) releaseAttempt(key protocol.TransferKey) {
+	if _, isTracked := c.unresolved[key]; isTracked {
+		c.updateUnresolved(key, 0, -1)
+	}
+}
+
+// recordPosition notes that key has a position. It requires c.mutex.
+func (c *Client) recordPosition(key protocol.TransferKey) {
+	if id := c.unresolved[key]; id.isUnknown {
+		id.hasPosition = true
+		c.unresolved[key] = id
+	} else {
+		delete(c.unresolved, key)
+	}
+}
+
+// recordReturnedOutcome notes an outcome that a call returns to its caller. It requires c.mutex.
+func (c *Client) recordReturnedOutcome(outcome *Outcome) {
+	id := c.unresolved[outcome.Key()]
+	switch {
+	case outcome.Status == StatusPending && !id.isUnknown:
+		id.isUnknown = true
+		id.acceptedCount++ // no refusal undoes this
+	case id.isUnknown && (outcome.HasPosition() || outcome.Code == CodeIDConflict):
+		id.isUnknown, id.hasPosition = false, true
+	case id.isUnknown && outcome.Status == StatusExpired:
+		id.isUnknown = false
+	default:
+		return
+	}
+	c.unresolved[outcome.Key()] = id
+}
+
+// recordReturnedRecord is recordReturnedOutcome for the result of a lookup.
+func (c *Client) recordReturnedRecord(record *TransferRecord) {
+	if record.Status == StatusPending {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.recordReturnedOutcome(&Outcome{Firm: record.Firm, ID: record.ID, Status: record.Status, Position: record.Position})
+}
+
+// wrapUnsentError returns the error of a call that could not sign its transaction. It wraps ErrOutcomeUnknown if an earlier
+// call for key did.
+func (c *Client) wrapUnsentError(key protocol.TransferKey, err error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.unresolved[key].isUnknown {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return err
+}
+
+// hasExpired reports whether every transaction that the client signed for key expired before ledgerTime. It requires c.mutex.
+func (c *Client) hasExpired(key protocol.TransferKey, ledgerTime protocol.Time) bool {
 	id, isKnown := c.unresolved[key]
-	return isKnown && ledgerTime != 0 && ledgerTime > id.latestExpiry
+	return isKnown && !id.hasPosition && ledgerTime > id.latestExpiry
 }
 
 // mayBeAccepted reports whether an attempt for key may have reached a validator that accepted it. An ID
