@@ -29,6 +29,16 @@ func (s *simulator) drawRegionDelays() {
 }
 
 func (s *simulator) drawDelay(from, to *process) time.Duration {
+	delay := s.drawLinkDelay(from, to)
+	for _, p := range []*process{from, to} {
+		if slowness := p.getSlowness(); slowness.Delay+slowness.Jitter > 0 {
+			delay += slowness.Delay + drawDuration(s.random, slowness.Jitter)
+		}
+	}
+	return delay
+}
+
+func (s *simulator) drawLinkDelay(from, to *process) time.Duration {
 	links := &s.Links
 	jitter := s.random.Float64() * links.Jitter.Seconds()
 	if links.IsOrdered {

@@ -133,12 +133,23 @@ func (p *process) drawCost(mean time.Duration) time.Duration {
 	return p.getBacklog() + mean/2 + drawDuration(p.random, mean)
 }
 
+func (p *process) getSlowness() Slowness {
+	if p.now < p.SlowAt {
+		return Slowness{}
+	}
+	return p.SlowValidators[p.id]
+}
+
+func (p *process) drawSyncCost() time.Duration {
+	return p.drawCost(p.Costs.Sync + p.getSlowness().Sync)
+}
+
 func (p *process) drawExecutionCost(block *builtBlock) time.Duration {
 	mean := p.Costs.Execution
 	if p.Costs.LoadedExecution > 0 && p.now >= p.Costs.LoadAt {
 		mean = p.Costs.LoadedExecution
 	}
-	return p.drawCost(mean * time.Duration(len(block.Manifest)) / time.Duration(p.ManifestLength))
+	return p.drawCost(mean*time.Duration(len(block.Manifest))/time.Duration(p.ManifestLength) + p.getSlowness().Execution)
 }
 
 func (p *process) armTimer() {
@@ -216,7 +227,7 @@ func (p *process) saveRecord(action *consensus.SaveRecord) {
 	}
 	p.unsyncedRecord = action
 	hasRecovered := p.core.MayShowHead()
-	p.runAfter(p.drawCost(p.Costs.Sync), func() {
+	p.runAfter(p.drawSyncCost(), func() {
 		p.writeRecord(action)
 		p.unsyncedRecord, p.hasLostVotes = nil, p.hasLostVotes && !hasRecovered
 		p.handle(consensus.RecordSaved{})
@@ -306,7 +317,7 @@ func (p *process) obtainBatches(block *builtBlock, done func()) {
 }
 
 func (p *process) applyBlock(block *protocol.CertifiedBlock, done func()) {
-	p.runAfter(p.drawCost(p.Costs.Sync), func() {
+	p.runAfter(p.drawSyncCost(), func() {
 		if height := block.Header.Height; height == p.disk.height+1 {
 			p.disk.height = height
 			p.backups = append(p.backups, p.disk)

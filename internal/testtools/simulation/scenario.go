@@ -34,6 +34,9 @@ type Scenario struct {
 	Costs        Costs
 	// Hosts, if not nil, adds the time that validators take to send and to handle messages.
 	Hosts *Hosts
+	// SlowValidators are slow from SlowAt on, also after HealAt.
+	SlowValidators map[protocol.ValidatorID]Slowness
+	SlowAt         time.Duration
 	// StartSpread is the time over which the validators first start.
 	StartSpread time.Duration
 	Faults      []Fault
@@ -41,6 +44,8 @@ type Scenario struct {
 	StallAt time.Duration
 	// ReportsWithheldLocks lets those validators also reveal prepare quorums inside timeout quorums.
 	ReportsWithheldLocks bool
+	// KeepsStalling makes them continue after HealAt.
+	KeepsStalling bool
 	// HasRelatedKeys gives every second faulty validator the negation of the previous one's vote key.
 	HasRelatedKeys bool
 	// HealAt ends every fault. Faulty validators keep their behavior, but those with behavior Stall stop.
@@ -66,6 +71,13 @@ type Links struct {
 	Loss, Duplication          float64
 	// IsOrdered makes a packet wait for the earlier ones on its link, which the data plane keeps busy.
 	IsOrdered bool
+}
+
+// Slowness is what one validator's link, disk and CPU add to Links and Costs.
+type Slowness struct {
+	// Each message to or from the validator takes Delay, and up to Jitter, longer.
+	Delay, Jitter   time.Duration
+	Sync, Execution time.Duration
 }
 
 // Costs are the mean durations of the driver's slow actions.

@@ -158,7 +158,7 @@ func (s *simulator) heal() {
 	for _, p := range s.processes {
 		p.clockOffset, p.crashTrigger, p.isOutdated = 0, nil, false
 		p.resume()
-		if p.behavior == Stall {
+		if p.behavior == Stall && !s.KeepsStalling {
 			p.stop()
 		} else if p.generation > 0 {
 			p.start()

@@ -58,15 +58,16 @@ type Core struct {
 	// nextParents has each parent on which the round after current has run.
 	nextParents []protocol.Hash
 
-	restart  restartState
-	recorder recorder
-	seed     seedState
-	timing   timing
-	prober   prober
-	clock    clock
-	lag      lagState
-	buffer   messageBuffer
-	copies   []delayedCopy
+	restart   restartState
+	recorder  recorder
+	seed      seedState
+	timing    timing
+	extension extensionState
+	prober    prober
+	clock     clock
+	lag       lagState
+	buffer    messageBuffer
+	copies    []delayedCopy
 	// failures counts each peer's invalid messages, and invalidSigners has the senders of invalid stake
 	// votes, until failureResetAt.
 	failures       map[protocol.ValidatorID]int
@@ -98,6 +99,7 @@ func New(config Config, now Instant) (*Core, error) {
 		restart:         newRestartState(config.Nonce, config.BeganEmpty && !saved.HasRecovered),
 		recorder:        recorder{unrestored: saved},
 		timing:          newTiming(time.Duration(config.Parameters.RoundIntervalMillis) * time.Millisecond),
+		extension:       newExtensionState(),
 		failures:        make(map[protocol.ValidatorID]int),
 		clock:           newClock(now),
 		now:             now,

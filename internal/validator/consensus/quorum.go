@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -71,6 +72,9 @@ func (c *Core) adoptLock(m *PrepareQuorum) {
 	if m.Period > r.period.Period {
 		c.enterPeriod(m.Period, nil)
 	}
+	if r.hasCurrentLock() {
+		c.recordQuorumDelay(r.period.prepare.castAt)
+	}
 	// An aggregator also passes on another's quorum, which a faulty one may have sent only to aggregators.
 	if r.period.isAggregator && r.hasCurrentLock() {
 		c.emit(Broadcast{m})
@@ -103,6 +107,9 @@ func (c *Core) acceptCommitQuorum(from protocol.ValidatorID, m *CommitQuorum) {
 func (c *Core) adoptDecision(from protocol.ValidatorID, m *CommitQuorum) {
 	r := c.current
 	r.decision = m
+	if m.Period == r.period.Period {
+		c.recordQuorumDelay(r.period.commit.castAt)
+	}
 	r.ensureBlock(m.Block).addHolder(from)
 	c.counters.Rounds++
 	if m.Period > 0 {
@@ -123,7 +130,7 @@ func (c *Core) acceptTimeoutQuorum(from protocol.ValidatorID, m *TimeoutQuorum) 
 	isUseful := m.Period >= p.Period ||
 		m.Period+1 == p.Period && !r.hasCurrentLock() && m.GetReportedRank() < p.justification.GetReportedRank()
 	if m.IsPartial {
-		isUseful = m.Period == p.Period && !p.timeout.isCast && c.mayTimeOut(r)
+		isUseful = m.Period == p.Period && p.partialTimeoutAt == 0 && c.mayTimeOut(r)
 	}
 	if !isUseful {
 		return
@@ -180,10 +187,15 @@ func (c *Core) adoptTimeoutQuorum(m *TimeoutQuorum) {
 	r := c.current
 	switch {
 	case m.IsPartial:
+		r.period.partialTimeoutAt = cmp.Or(r.period.partialTimeoutAt, c.now.Monotonic)
 		if c.mayTimeOut(r) {
 			c.castTimeout()
 		}
 	case m.Period >= r.period.Period:
+		if m.Period == r.period.Period {
+			// Every honest validator times out on a partial quorum, so this wait does not depend on anybody's timers.
+			c.recordQuorumDelay(r.period.partialTimeoutAt)
+		}
 		c.enterPeriod(m.Period+1, m)
 	default:
 		r.period.justification = m

@@ -75,6 +75,9 @@ func (c *Core) mayVote(r *round) bool {
 
 func (c *Core) handleStatusRequest(from protocol.ValidatorID, m *StatusRequest) {
 	s := &c.restart
+	if !m.IsReaction {
+		c.handlePeerReturn(from)
+	}
 	if !c.chargeResponse(from, statusResponseCost) {
 		return
 	}
@@ -164,6 +167,7 @@ func (c *Core) advanceRestart() {
 		if c.pollReplyQuorum() {
 			s.isComplete, s.replies, s.tallies = true, nil, [2]replyTally{}
 			c.applyClockDissent()
+			c.suspendExtension()
 		} else {
 			c.requestStatus()
 		}

@@ -40,9 +40,15 @@ type period struct {
 	start     time.Duration
 	hasTimers bool
 	timers    periodTimers
-	// end is the time of the timeout vote.
-	end      time.Duration
-	resendAt time.Duration
+	// The timeout vote follows end by extension; see getExtension.
+	end, extension time.Duration
+	// quorumDelay is the longest wait for a quorum: from a local vote, or from partialTimeoutAt.
+	quorumDelay time.Duration
+	// partialTimeoutAt is when 1/3 of stake was first proven to have timed out, or 0.
+	partialTimeoutAt time.Duration
+	// hasUsedExtension means that a quorum arrived during the extension.
+	hasUsedExtension bool
+	resendAt         time.Duration
 	// resendCount counts the resends since the last new vote.
 	resendCount int
 	route       collectorRoute
@@ -154,6 +160,10 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	c.head, c.clock.ledgerOrigin = head, computeOrigin(head.Header.Timestamp, c.now.Monotonic)
 	// Only the certified block is a sample, so faulty proposers have their stake's share of the samples.
 	if previous != nil {
+		c.extension.addQuorumDelaySample(previous.period)
+		if commitPeriod := head.Certificate.CommitPeriod; commitPeriod > previous.period.Period {
+			c.countMissedPeriods(commitPeriod)
+		}
 		if block := previous.findBlock(hash); block != nil && block.arrivalTime != nil {
 			c.timing.addClockSample(*block.arrivalTime, head.Header.Timestamp, previous.parent.Header.Timestamp)
 		}
@@ -186,6 +196,8 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 // enterPeriod moves the current round to a later period.
 func (c *Core) enterPeriod(number uint32, justification *TimeoutQuorum) {
 	r := c.current
+	c.extension.addQuorumDelaySample(r.period)
+	c.countMissedPeriods(number)
 	r.period = &period{RoundPeriod: RoundPeriod{r.number, number}, justification: justification, start: c.now.Monotonic}
 	r.releaseBlocks()
 	c.buffer.needsReplay = true
@@ -215,6 +227,7 @@ func (c *Core) startTimers(r *round) bool {
 // possible before.
 func (c *Core) startPeriodTimer(p *period) {
 	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, max(p.start+time.Second, c.now.Monotonic)+p.timers.validation)
+	p.extension = c.extension.computeExtension(p.Period, p.timers)
 	p.resendAt = max(p.getStepStart(1), c.now.Monotonic)
 }
 

@@ -13,6 +13,8 @@ type ownVote struct {
 	isCast   bool
 	block    protocol.Hash
 	lockRank uint32
+	// castAt is 0 for a vote from before the restart.
+	castAt time.Duration
 	// message is nil until the vote is durable.
 	message Message
 }
@@ -37,7 +39,7 @@ func (c *Core) advanceStakeVotes() {
 	} else if !p.prepare.isCast && p.hasTimers {
 		c.advancePrepare(r)
 	}
-	if p.timeout.isCast || p.hasTimers && c.pollTimer(p.end) {
+	if p.timeout.isCast || p.hasTimers && c.pollTimer(p.end+c.getExtension(p)) {
 		c.castTimeout()
 	}
 }
@@ -53,6 +55,9 @@ func (c *Core) advancePrepare(r *round) {
 	}
 	if !slices.Contains(r.retained, block) {
 		block.committee = quorum
+	}
+	if p := r.period; !p.timeout.isCast && c.hasReached(p.end) {
+		c.recordQuorumDelay(p.start)
 	}
 	r.retainBlock(block)
 	r.period.prepare.block = block.hash
@@ -74,7 +79,7 @@ func (c *Core) castTimeout() {
 
 // castVote queues vote for signing after the next record is durable.
 func (c *Core) castVote(vote *ownVote) {
-	vote.isCast = true
+	vote.isCast, vote.castAt = true, c.now.Monotonic
 	c.recorder.unsavedVotes = append(c.recorder.unsavedVotes, vote)
 	c.recorder.isDirty = true
 }

@@ -94,7 +94,8 @@ func (t *timing) estimateArrival(rangePercent time.Duration) time.Duration {
 }
 
 // computeTimers never lengthens a timer because of the period's number: faulty stake can make any number of
-// periods fail, and would then decide how long the recovery takes. roundTrip is that of the previous periods.
+// periods fail, and would then decide how long the recovery takes. Only an extension, which can be suspended,
+// follows a slow minority. roundTrip is that of the previous periods.
 func (t *timing) computeTimers(period uint32, roundTrip time.Duration) periodTimers {
 	delay := t.getMessageDelay()
 	if period > 0 {

@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// newSlowQuorumScenario has equal validators, of which the last ones are faulty. The quorum needs all the others,
+// and from steadyTime on the first slowCount have slowness.
+func newSlowQuorumScenario(seed uint64, validatorCount, slowCount int, behavior Behavior, slowness Slowness) Scenario {
+	scenario := NewScenario(seed, validatorCount, WANLinks)
+	ids := scenario.ListValidators()
+	scenario.Stakes[0] = slices.Repeat([]uint64{1}, validatorCount)
+	scenario.SetBehavior(behavior, ids[validatorCount*2/3+1:]...)
+	scenario.SlowAt, scenario.SlowValidators = steadyTime, make(map[protocol.ValidatorID]Slowness)
+	for _, id := range ids[:slowCount] {
+		scenario.SlowValidators[id] = slowness
+	}
+	scenario.StallAt, scenario.KeepsStalling = steadyTime, true
+	scenario.HealAt, scenario.HealthyRounds, scenario.HealthyTimeout = steadyTime, 12, time.Hour
+	return scenario
+}
+
+func TestLedgerAdvancesWithSlowQuorum(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		validatorCount, slowCount int
+		behavior                  Behavior
+		slowness                  Slowness
+		maxGap                    time.Duration
+	}{
+		"link with jitter":       {4, 1, Silent, Slowness{Jitter: 3 * time.Second}, 45 * time.Second},
+		"link":                   {16, 2, Silent, Slowness{Delay: 2 * time.Second}, time.Minute},
+		"very slow link":         {7, 1, Silent, Slowness{Delay: 10 * time.Second}, 5 * time.Minute},
+		"one disk":               {4, 1, Silent, Slowness{Sync: 2500 * millisecond}, 45 * time.Second},
+		"several disks":          {16, 6, Silent, Slowness{Sync: 5 * time.Second}, 90 * time.Second},
+		"one CPU":                {7, 1, Silent, Slowness{Execution: 5 * time.Second}, 3 * time.Minute},
+		"every CPU":              {16, 16, Honest, Slowness{Execution: 5 * time.Second}, 3 * time.Minute},
+		"link and false timeout": {7, 1, Stall, Slowness{Delay: 2 * time.Second}, 3 * time.Minute},
+	} {
+		for seed := uint64(1); seed <= 5; seed++ {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				scenario := newSlowQuorumScenario(seed, test.validatorCount, test.slowCount, test.behavior, test.slowness)
+				scenario.MaxHealthyGap = test.maxGap
+				blocks := listBlocksAfter(runScenario(t, scenario), steadyTime)
+				nonemptyCount := len(slices.DeleteFunc(slices.Clone(blocks), func(block BlockReport) bool { return len(block.Block.Manifest) == 0 }))
+				if 2*nonemptyCount < len(blocks) {
+					t.Errorf("%d of %d blocks have batches, expected at least half", nonemptyCount, len(blocks))
+				}
+				t.Logf("mean interval is %v, longest %v, %d nonempty", getMeanInterval(blocks), getMaxGap(blocks), nonemptyCount)
+			})
+		}
+	}
+}
+
+// A slow validator has the effect of a faulty one that delays its votes. The extension that it caused must end
+// when the absent validator returns, although the slow one then stops.
+func TestReturnOfAbsentStakeEndsTheExtension(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []FaultKind{Crash, Pause, Partition} {
+		for seed := uint64(1); seed <= 20; seed++ {
+			scenario := NewScenario(seed, 4, WANLinks)
+			scenario.Stakes[0] = []uint64{1, 1, 1, 1}
+			scenario.SetBehavior(Stall, 3)
+			scenario.SlowAt, scenario.SlowValidators = steadyTime, map[protocol.ValidatorID]Slowness{3: {Delay: 8 * time.Second}}
+			scenario.StallAt, scenario.HealAt, scenario.MaxHealthyGap = steadyTime, 10*time.Minute+time.Duration(seed)*3*time.Second, maxResumeTime
+			scenario.Faults = []Fault{{Kind: kind, At: steadyTime, Duration: time.Hour, Targets: []protocol.ValidatorID{0}}}
+			runScenario(t, scenario)
+		}
+	}
+}

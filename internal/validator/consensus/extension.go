@@ -1,0 +1,131 @@
+package consensus
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/percentile"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// A quorum that needs a slow minority cannot be told from one that a faulty minority delays. So an extension only
+// postpones the timeout vote, has a limit, and is suspended when absent stake returns. See journal/known-slow-quorum-halt.md.
+const (
+	maxExtension = time.Minute
+	// quorumDelaySampleCount is small and the median counts: one partition extends no period, and two slow periods do.
+	quorumDelaySampleCount = 3
+	// A period whose number is a power of two from firstLongPeriod on, or a multiple of longPeriodSpacing, is
+	// extended by longPeriodUnit times its number.
+	firstLongPeriod, longPeriodSpacing = 4, 128
+	longPeriodUnit                     = 500 * time.Millisecond
+	// suspensionDuration covers a restart, and the periods of its fence in two rounds.
+	suspensionDuration = 15 * time.Second
+	// minMissedPeriodCount is the number of consecutive periods after which a validator announces its return.
+	minMissedPeriodCount = 2
+)
+
+// extensionState decides how long a period continues after its timers have expired.
+type extensionState struct {
+	// quorumDelays has period.quorumDelay of the latest periods, of any round.
+	quorumDelays percentile.Window[time.Duration]
+	// estimate rises to their median at once, and falls by a quarter in each period.
+	estimate           time.Duration
+	suspendedUntil     time.Duration
+	missedPeriodCount  uint32
+	nextAnnouncementAt time.Duration
+	// nextReturnAt has the time before which a validator's return suspends nothing.
+	nextReturnAt map[protocol.ValidatorID]time.Duration
+}
+
+func newExtensionState() extensionState {
+	s := extensionState{quorumDelays: percentile.NewWindow[time.Duration](quorumDelaySampleCount), nextReturnAt: make(map[protocol.ValidatorID]time.Duration)}
+	s.clearEstimate()
+	return s
+}
+
+func (s *extensionState) clearEstimate() {
+	s.estimate = 0
+	for range quorumDelaySampleCount {
+		s.quorumDelays.Add(0)
+	}
+}
+
+// computeExtension follows the measured quorum delays. Faulty stake can hide those by completing timeout quorums
+// early, and slow validation is not among them, so a few periods are long regardless.
+func (s *extensionState) computeExtension(period uint32, timers periodTimers) time.Duration {
+	extension := max(4*s.estimate-2*timers.stakeVote, 0)
+	if period >= firstLongPeriod && (bits.OnesCount32(period) == 1 || period%longPeriodSpacing == 0) {
+		extension += time.Duration(period) * longPeriodUnit
+	}
+	return min(extension, maxExtension)
+}
+
+// getExtension returns the time by which the timeout vote of p follows p.end.
+func (c *Core) getExtension(p *period) time.Duration {
+	if !c.hasReached(c.extension.suspendedUntil) {
+		return 0
+	}
+	return p.extension
+}
+
+// recordQuorumDelay notes that the current period has a quorum for which it has waited since waitStart, unless that is 0.
+func (c *Core) recordQuorumDelay(waitStart time.Duration) {
+	if p := c.current.period; waitStart > 0 {
+		p.quorumDelay = max(p.quorumDelay, c.now.Monotonic-waitStart)
+		p.hasUsedExtension = p.hasUsedExtension || c.getExtension(p) > 0 && !p.timeout.isCast && c.hasReached(p.end)
+	}
+}
+
+// addQuorumDelaySample is called when p ends. A period that needed its extension counts by itself.
+func (s *extensionState) addQuorumDelaySample(p *period) {
+	if p.quorumDelay == 0 {
+		return
+	}
+	s.quorumDelays.Add(p.quorumDelay)
+	s.estimate = max(s.estimate*3/4, s.quorumDelays.Get(50))
+	if p.hasUsedExtension {
+		s.estimate = max(s.estimate, p.quorumDelay)
+	}
+	s.estimate = min(s.estimate, maxExtension/2)
+}
+
+// countMissedPeriods is called when the others have reached nextPeriod of the current round. A validator that was cut off skips
+// periods, and one that was paused leaves each at once. Either announces its return as a restarted one does.
+func (c *Core) countMissedPeriods(nextPeriod uint32) {
+	s, p := &c.extension, c.current.period
+	if p.timeout.message != nil || c.hasReached(p.start+minStepTimeout) {
+		s.missedPeriodCount = 0
+	} else {
+		s.missedPeriodCount++
+	}
+	s.missedPeriodCount += nextPeriod - p.Period - 1
+	if s.missedPeriodCount >= minMissedPeriodCount && c.mayTimeOut(c.current) && c.hasReached(s.nextAnnouncementAt) && c.suspendExtension() {
+		s.nextAnnouncementAt = s.suspendedUntil
+		c.broadcastWithCopies(&StatusRequest{})
+	}
+}
+
+// handlePeerReturn suspends the extension, because a quorum may now form without slow or faulty stake. In the long
+// run a validator can do so for its stake's share of the time.
+func (c *Core) handlePeerReturn(peer protocol.ValidatorID) {
+	s, epoch, p := &c.extension, c.current.epoch, c.current.period
+	stake := epoch.getStake(peer)
+	if stake == 0 || !c.hasReached(s.nextReturnAt[peer]) || !c.suspendExtension() {
+		return
+	}
+	if p.Period == 0 && p.extension == 0 {
+		return // A restart while the ledger is healthy is not counted.
+	}
+	const maxIntervalFactor = 1 << 16 // prevents an overflow
+	s.nextReturnAt[peer] = c.now.Monotonic + suspensionDuration*time.Duration(min(epoch.GetTotalStake()/stake, maxIntervalFactor))
+}
+
+// suspendExtension reports false if the validator is short of CPU time. Its peers then miss periods because they are slow too.
+func (c *Core) suspendExtension() bool {
+	if c.timing.contention.IsContended() {
+		return false
+	}
+	c.extension.suspendedUntil, c.current.period.hasUsedExtension = c.now.Monotonic+suspensionDuration, false
+	c.extension.clearEstimate()
+	return true
+}
