@@ -14,12 +14,16 @@ const (
 	// A read that takes slowReadTime no longer holds up other requests. maxSlowReads exceeds the ledger's reads of an archive.
 	slowReadTime = 50 * time.Millisecond
 	maxSlowReads = 512
+	// maxRowReads includes slow reads, because each decodes a whole block, whose size its requester can choose.
+	maxRowReads = 1
 	// No object is read while maxQueuedBytes wait in the transport, which is checked each backlogInterval.
 	maxQueuedBytes  = 1 << 20
 	backlogInterval = 2 * time.Millisecond
-	// A request costs its firm the bytes sent, requestCostBytes, and the object's size over readCostDivisor.
+	// A request costs its firm the bytes sent, requestCostBytes, the object's size over readCostDivisor, and a byte
+	// for each readTimePerByte during which its read held up other requests.
 	requestCostBytes = 2 << 10
 	readCostDivisor  = 4
+	readTimePerByte  = 10 * time.Nanosecond
 )
 
 type queuedRequest struct {
@@ -32,16 +36,20 @@ type queuedRequest struct {
 	startTime Instant
 }
 
-// A request is for a pending batch, which a round waits for, or for history, which yields to the broadcast.
+// A request is for a pending batch, which a round waits for, or for history or rows, which yield to the broadcast.
 const (
 	classPending = iota
 	classHistory
+	classRows
 	classCount
 )
 
 func (r queuedRequest) getClass() int {
-	if r.kind == KindBatch {
+	switch r.kind {
+	case KindBatch:
 		return classPending
+	case KindRowPart:
+		return classRows
 	}
 	return classHistory
 }
@@ -53,6 +61,7 @@ type server struct {
 	requests       [classCount]fairqueue.Queue[int, queuedRequest]
 	nextClass      int
 	reads          map[TaskID]queuedRequest
+	rowReadCount   int
 	serverDeadline Instant
 	// unsentBytes counts the chunks among the current actions.
 	unsentBytes int
@@ -106,6 +115,8 @@ func (c *Core) serveRequest(class int) bool {
 		queue.Remove(first)
 		c.refuseRequest(first.Value)
 		return true
+	case class == classRows && c.rowReadCount >= maxRowReads:
+		c.serverDeadline = min(c.serverDeadline, first.Value.deadline)
 	case c.countBusyReads() >= c.config.MaxReads:
 		c.serverDeadline = min(c.serverDeadline, first.Value.deadline, c.now+slowReadTime)
 	case c.getBacklogBytes(class) >= maxQueuedBytes:
@@ -120,7 +131,7 @@ func (c *Core) serveRequest(class int) bool {
 // getBacklogBytes returns the bytes that must leave this validator before a further reply of class.
 func (c *Core) getBacklogBytes(class int) int {
 	byteCount := c.unsentBytes + c.config.Host.GetQueuedBytes()
-	if class == classHistory && c.config.GetBroadcastBytes != nil {
+	if class != classPending && c.config.GetBroadcastBytes != nil {
 		byteCount += c.config.GetBroadcastBytes()
 	}
 	return byteCount
@@ -146,12 +157,22 @@ func (c *Core) startRead(request queuedRequest) {
 	task := c.allocateTask()
 	request.startTime = c.now
 	c.reads[task] = request
+	if request.getClass() == classRows {
+		c.rowReadCount++
+	}
 	c.emitAction(ReadObject{task, request.kind, request.key})
 }
 
 func (c *Core) finishRead(event ObjectRead) {
 	request := c.reads[event.Task]
 	delete(c.reads, event.Task)
+	readTime := c.now - request.startTime
+	if request.getClass() == classRows {
+		c.rowReadCount--
+	} else {
+		readTime = min(readTime, slowReadTime)
+	}
+	c.requests[request.getClass()].Charge(request.firmKey, 1, int(readTime/readTimePerByte))
 	c.sendChunks(request, event.Data)
 }
 
