@@ -108,7 +108,11 @@ func (n *node) updateMembership() error {
 	if err := n.transport.SetKeys(transportKeys); err != nil {
 		return fmt.Errorf("key_directory %s: %w", n.config.KeyDirectory, err)
 	}
-	peers := listPeers(head.Registry, n.config.BootstrapPeers)
+	bootstrapPeers, err := n.listBootstrapPeers(head.Registry)
+	if err != nil {
+		return err
+	}
+	peers := listPeers(head.Registry, bootstrapPeers)
 	n.transport.SetPeers(peers)
 	current.isPeer = slices.ContainsFunc(directory.Validators, func(secret *keys.Validator) bool {
 		transportKey := secret.Public().Transport
