@@ -42,7 +42,7 @@ func (s *Server) identifyCaller(origin *connection) caller {
 		if origin.address.IsLoopback() && origin.operatorErr == nil {
 			return caller{isOperator: true, limits: &s.limits.operator}
 		}
-	} else if firm, isMember := findAccessFirm(origin.tls, s.ledger.Head().Registry); isMember {
+	} else if firm, isMember := s.connections.identifyConnection(origin); isMember {
 		return caller{isMember: true, firm: firm, limits: s.limits.getFirmLimits(firm)}
 	}
 	return caller{limits: s.limits.getHostLimits(origin.address)}

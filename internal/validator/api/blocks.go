@@ -83,6 +83,9 @@ func (s *Server) getSnapshot(c *call) error {
 	if c.parameterErr != nil {
 		return c.parameterErr
 	}
+	if err := s.acquireHistoryWorker(c); err != nil {
+		return err
+	}
 	head := s.ledger.Head()
 	snapshot, err := s.ledger.GetSnapshot(epoch)
 	if errors.Is(err, ledger.ErrNotFound) {
@@ -90,6 +93,7 @@ func (s *Server) getSnapshot(c *call) error {
 	} else if err != nil {
 		return err
 	}
+	c.holdPage(recordBytes * len(snapshot.Validators))
 	if err := c.chargeReads(len(snapshot.Validators) / validatorsPerRead); err != nil {
 		return err
 	}
@@ -124,6 +128,7 @@ func (s *Server) writeHandoffs(c *call, fields any, fromEpoch, endEpoch uint64) 
 				if handoff.NextSnapshot, err = s.ledger.GetSnapshot(epoch + 1); err != nil {
 					return err
 				}
+				c.holdPage(recordBytes * len(handoff.NextSnapshot.Validators))
 				readCount += len(handoff.NextSnapshot.Validators) / validatorsPerRead
 			}
 			if err := errors.Join(c.chargeReads(readCount), emit(&handoff)); err != nil {

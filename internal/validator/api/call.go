@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"encoding"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -40,6 +39,8 @@ type call struct {
 	// showsHead reports that the response would be different if the ledger had later blocks.
 	showsHead bool
 	worker    workerLease
+	// heldBytes is the memory that the handler has charged to the connection, and pageBytes the part for a page of history.
+	heldBytes, pageBytes int
 	// parameterErr is the first error of the parameter getters, which return a zero value after one.
 	parameterErr error
 	// firmRefusal is the refusal by the firm's limits that moved the request to its host's reserve, or nil.
@@ -122,9 +123,16 @@ func (c *call) startResponse(status int, mediaType string) {
 	c.hasStarted = true
 }
 
+// writeJSON gives up the request's worker, if any, before it writes.
 func (c *call) writeJSON(status int, value any) error {
+	body, err := c.encodeJSON(value)
+	if err != nil {
+		return err
+	}
+	c.worker.release()
 	c.startResponse(status, wire.MediaTypeJSON)
-	return json.NewEncoder(c.writer).Encode(value)
+	_, err = c.writer.Write(body)
+	return err
 }
 
 func (c *call) flush() error { return http.NewResponseController(c.writer).Flush() }
@@ -186,19 +194,19 @@ func (s *Server) writeError(c *call, err error) {
 	if problem.Status == http.StatusUnauthorized {
 		header.Set("WWW-Authenticate", `TLS-Client-Certificate realm="dovetail"`)
 	}
-	body, _ := json.Marshal(problem) // a Problem always encodes
+	body, _ := c.encodeJSON(problem) // a Problem always encodes
 	if isEventSourceRetry {
 		c.writeRetryEvent(problem.RetryAfterSeconds, body)
 		return
 	}
-	header.Set("Content-Length", strconv.Itoa(len(body)+1))
+	header.Set("Content-Length", strconv.Itoa(len(body)))
 	hasUnreadBody := c.request.ProtoMajor == 1 && c.request.ContentLength != 0 && !c.hasReadBody
 	if hasUnreadBody {
 		header.Set("Connection", "close")
 		_ = http.NewResponseController(c.writer).EnableFullDuplex() // HTTP/1 supports it
 	}
 	c.startResponse(problem.Status, wire.MediaTypeProblem)
-	_, _ = c.writer.Write(append(body, '\n')) // the client is gone
+	_, _ = c.writer.Write(body) // the client is gone
 	if hasUnreadBody {
 		c.discardBody()
 	}

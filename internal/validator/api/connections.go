@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -28,21 +30,33 @@ const (
 	maxOperatorConnections = 16384
 )
 
+// The bounds on the memory that connections and their requests hold. The operator has none.
+const (
+	maxPublicMemoryBytes = 256 << 20
+	maxMemberMemoryBytes = 1 << 30
+	maxHeaderBytes       = 16 << 10
+	// maxFrameBytes is the buffer that each HTTP/2 connection keeps for reading.
+	maxFrameBytes = 16 << 10
+)
+
 // connection is the origin of requests. Its listener decides the access, never a request's own fields.
 type connection struct {
-	socket net.Conn
+	table     *connectionTable
+	socket    net.Conn
+	plaintext *meteredSocket
 	// tls is nil on the listener without TLS.
 	tls     *tls.Conn
 	address netip.Addr
 	// operatorErr is nil for a connection without TLS that has operator access, and otherwise says why it has none.
 	operatorErr error
 
-	// isMember is set once the connection counts against a firm.
+	// isMember is set while the connection counts against a firm.
 	isMember atomic.Bool
 	// The table's mutex guards the rest. pool is nil once the connection is closed.
-	pool    *connectionPool
-	owner   connectionOwner
-	element *list.Element
+	pool      *connectionPool
+	owner     connectionOwner
+	element   *list.Element
+	heldBytes int
 }
 
 type connectionKey struct{}
@@ -51,25 +65,11 @@ func getConnection(request *http.Request) *connection {
 	return request.Context().Value(connectionKey{}).(*connection)
 }
 
-// connectionOwner is a firm in the members' pool, and a host in the others.
-type connectionOwner struct {
-	firm protocol.FirmID
-	host netip.Prefix
-}
-
-// connectionPool divides a number of connections among owners. Above that number, the owner with the
-// most connections loses its oldest. So no owner can keep out one that has fewer.
-type connectionPool struct {
-	name         string
-	limit, count int
-	owners       map[connectionOwner]*list.List // of *connection, oldest first
-	warnings     rate.Sometimes
-}
-
 // connectionTable keeps the API under half of the process's file descriptors; storage needs the others.
-// A TLS connection is in the public pool until a request on it authenticates a firm.
+// A TLS connection is in the public pool unless its handshake, or its latest request, has authenticated a firm.
 type connectionTable struct {
-	logger *slog.Logger
+	logger      *slog.Logger
+	getRegistry func() *ledger.Registry
 	// operatorUserIDs are the local users whose connections without TLS have operator access.
 	operatorUserIDs []int
 	openCounts      *prometheus.GaugeVec
@@ -77,7 +77,6 @@ type connectionTable struct {
 
 	mutex                     sync.Mutex
 	public, members, operator *connectionPool
-	connections               map[net.Conn]*connection
 }
 
 func readDescriptorLimit() (uint64, error) {
@@ -90,42 +89,77 @@ func readDescriptorLimit() (uint64, error) {
 
 func newConnectionTable(descriptorLimit uint64, logger *slog.Logger) *connectionTable {
 	t := &connectionTable{
-		logger: logger, connections: make(map[net.Conn]*connection),
+		logger: logger,
 		openCounts: prometheus.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "dovetail_api_connections",
 			Help: "Open API connections, by pool: public, member or operator.",
 		}, []string{"pool"}),
 		closedCounts: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "dovetail_api_evicted_connections_total",
-			Help: "API connections that were closed because their pool was full.",
+			Help: "API connections that were closed because their pool was out of connections or memory.",
 		}, []string{"pool"}),
 	}
-	newPool := func(name string, limit uint64) *connectionPool {
+	newPool := func(name string, limit uint64, memoryLimit int) *connectionPool {
 		t.openCounts.WithLabelValues(name)
 		t.closedCounts.WithLabelValues(name)
-		return &connectionPool{name: name, limit: int(limit), owners: make(map[connectionOwner]*list.List), warnings: rate.Sometimes{Interval: time.Minute}}
+		return &connectionPool{name: name, limit: int(limit), memoryLimit: memoryLimit, owners: make(map[connectionOwner]*ownerUse), warnings: rate.Sometimes{Interval: time.Minute}}
 	}
-	t.public = newPool("public", min(descriptorLimit/8, maxPublicConnections))
-	t.members = newPool("member", min(descriptorLimit/4, maxMemberConnections))
-	t.operator = newPool("operator", min(descriptorLimit/8, maxOperatorConnections))
+	t.public = newPool("public", min(descriptorLimit/8, maxPublicConnections), maxPublicMemoryBytes)
+	t.members = newPool("member", min(descriptorLimit/4, maxMemberConnections), maxMemberMemoryBytes)
+	t.operator = newPool("operator", min(descriptorLimit/8, maxOperatorConnections), math.MaxInt)
 	return t
 }
 
-// addConnection is an http.Server.ConnContext.
-func (t *connectionTable) addConnection(ctx context.Context, accepted net.Conn) context.Context {
-	peer, _ := netip.ParseAddrPort(accepted.RemoteAddr().String()) // the zero address is not loopback
-	c, pool := &connection{socket: accepted, address: peer.Addr()}, t.operator
-	if tlsConnection, isTLS := accepted.(*tls.Conn); isTLS {
-		c.socket, c.tls, pool = tlsConnection.NetConn(), tlsConnection, t.public
-	} else if c.operatorErr = t.checkOperator(accepted); c.operatorErr != nil {
-		pool = t.public
+// meteredListener adds each connection to a table. It does the TLS itself, so that net/http gets a meteredSocket.
+type meteredListener struct {
+	*Listener
+	table *connectionTable
+}
+
+func (l meteredListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
-	t.mutex.Lock()
-	t.connections[accepted] = c
-	evicted := t.insertConnection(c, pool, connectionOwner{host: getHostPrefix(c.address)})
-	t.mutex.Unlock()
-	t.closeEvicted(pool, evicted)
-	return context.WithValue(ctx, connectionKey{}, c)
+	return l.table.addConnection(accepted, l.tlsConfig).plaintext, nil
+}
+
+// configureServer sets up server for the results of wrapListener.
+func (t *connectionTable) configureServer(server *http.Server) {
+	server.Protocols, server.MaxHeaderBytes = new(http.Protocols), maxHeaderBytes
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	server.HTTP2 = &http.HTTP2Config{
+		MaxConcurrentStreams: maxConnectionStreams, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: receiveWindowBytes, WriteByteTimeout: ioTimeout,
+	}
+	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, accepted.(*meteredSocket).origin)
+	}
+	server.ConnState = func(accepted net.Conn, state http.ConnState) {
+		if c := accepted.(*meteredSocket).origin; state == http.StateClosed {
+			t.updateConnection(c, func() { t.removeConnection(c) })
+		}
+	}
+}
+
+func (t *connectionTable) wrapListener(listener *Listener) net.Listener {
+	return meteredListener{listener, t}
+}
+
+// addConnection takes a nil tlsConfig for the listener without TLS.
+func (t *connectionTable) addConnection(accepted net.Conn, tlsConfig *tls.Config) *connection {
+	peer, _ := netip.ParseAddrPort(accepted.RemoteAddr().String()) // the zero address is not loopback
+	c, pool := &connection{table: t, socket: accepted, address: peer.Addr()}, t.public
+	c.plaintext = &meteredSocket{Conn: accepted, origin: c, streams: make(map[uint32]int)}
+	if tlsConfig != nil {
+		c.tls = tls.Server(&handshakeSocket{accepted, c.plaintext}, tlsConfig)
+		c.plaintext.Conn = c.tls
+	} else if c.operatorErr = t.checkOperator(accepted); c.operatorErr == nil {
+		pool = t.operator
+	}
+	c.pool = pool
+	t.updateConnection(c, func() { t.insertConnection(c, pool, connectionOwner{host: getHostPrefix(c.address)}) })
+	return c
 }
 
 // checkOperator returns an error unless the kernel names an operator as the owner of the connection's other end.
@@ -144,59 +178,65 @@ func (t *connectionTable) checkOperator(accepted net.Conn) error {
 	return nil
 }
 
-// assignToFirm moves a connection to the members' pool.
-func (t *connectionTable) assignToFirm(c *connection, firm protocol.FirmID) {
-	if !c.isMember.CompareAndSwap(false, true) {
-		return
+// identifyConnection moves a TLS connection to the pool that its key is entitled to now, and returns that key's firm.
+func (t *connectionTable) identifyConnection(c *connection) (firm protocol.FirmID, isMember bool) {
+	if firm, isMember = findAccessFirm(c.tls, t.getRegistry()); c.isMember.Load() == isMember {
+		return firm, isMember
 	}
-	var evicted *connection
+	pool, owner := t.public, connectionOwner{host: getHostPrefix(c.address)}
+	if isMember {
+		pool, owner = t.members, connectionOwner{firm: firm}
+	}
+	t.updateConnection(c, func() {
+		c.isMember.Store(isMember)
+		t.removeConnection(c)
+		t.insertConnection(c, pool, owner)
+	})
+	return firm, isMember
+}
+
+// chargeMemory adds byteCount, which may be negative, to the memory that the connection holds.
+func (c *connection) chargeMemory(byteCount int) {
+	if byteCount != 0 {
+		c.table.updateConnection(c, func() {
+			c.heldBytes += byteCount
+			c.pool.addBytes(c.owner, byteCount)
+		})
+	}
+}
+
+// updateConnection calls change under the mutex unless c is closed, and then closes connections until its pool is within its limits.
+func (t *connectionTable) updateConnection(c *connection, change func()) {
+	var evicted []*connection
 	t.mutex.Lock()
 	if c.pool != nil {
-		t.removeConnection(c)
-		evicted = t.insertConnection(c, t.members, connectionOwner{firm: firm})
+		change()
+	}
+	pool := c.pool
+	for pool != nil && (pool.count > pool.limit || pool.heldBytes > pool.memoryLimit) {
+		victim := pool.selectVictim(c)
+		t.removeConnection(victim)
+		evicted = append(evicted, victim)
 	}
 	t.mutex.Unlock()
-	t.closeEvicted(t.members, evicted)
+	for _, victim := range evicted {
+		t.closeEvicted(pool, victim)
+	}
 }
 
-// updateState is an http.Server.ConnState.
-func (t *connectionTable) updateState(accepted net.Conn, state http.ConnState) {
-	if state != http.StateClosed {
-		return
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if c := t.connections[accepted]; c.pool != nil {
-		t.removeConnection(c)
-	}
-	delete(t.connections, accepted)
-}
-
-// insertConnection returns the connection that it evicted for c, or nil.
-func (t *connectionTable) insertConnection(c *connection, pool *connectionPool, owner connectionOwner) *connection {
+func (t *connectionTable) insertConnection(c *connection, pool *connectionPool, owner connectionOwner) {
 	if pool.owners[owner] == nil {
-		pool.owners[owner] = list.New()
+		pool.owners[owner] = new(ownerUse)
 	}
-	c.pool, c.owner, c.element = pool, owner, pool.owners[owner].PushBack(c)
+	c.pool, c.owner, c.element = pool, owner, pool.owners[owner].connections.PushBack(c)
 	pool.count++
+	pool.addBytes(owner, c.heldBytes)
 	t.openCounts.WithLabelValues(pool.name).Inc()
-	if pool.count <= pool.limit {
-		return nil
-	}
-	var largest *list.List
-	for _, connections := range pool.owners {
-		isOnlyNewConnection := connections.Front() == c.element
-		if largest == nil || connections.Len() > largest.Len() || (connections.Len() == largest.Len() && !isOnlyNewConnection) {
-			largest = connections
-		}
-	}
-	evicted := largest.Front().Value.(*connection)
-	t.removeConnection(evicted)
-	return evicted
 }
 
 func (t *connectionTable) removeConnection(c *connection) {
-	connections := c.pool.owners[c.owner]
+	c.pool.addBytes(c.owner, -c.heldBytes)
+	connections := &c.pool.owners[c.owner].connections
 	connections.Remove(c.element)
 	if connections.Len() == 0 {
 		delete(c.pool.owners, c.owner)
@@ -207,16 +247,13 @@ func (t *connectionTable) removeConnection(c *connection) {
 }
 
 func (t *connectionTable) closeEvicted(pool *connectionPool, evicted *connection) {
-	if evicted == nil {
-		return
-	}
 	_ = evicted.socket.Close() // the descriptor is free after an error too
 	t.closedCounts.WithLabelValues(pool.name).Inc()
 	pool.warnings.Do(func() {
-		attributes := []any{"pool", pool.name, "limit", pool.limit, "address", evicted.address.String()}
+		attributes := []any{"pool", pool.name, "limit", pool.limit, "memory_limit", pool.memoryLimit, "address", evicted.address.String()}
 		if pool == t.members {
 			attributes = append(attributes, "firm", evicted.owner.firm)
 		}
-		t.logger.Warn("API connection pool is full; closing the oldest connection of the caller with the most", attributes...)
+		t.logger.Warn("API connection pool is full; closing a connection of the caller that uses the most", attributes...)
 	})
 }

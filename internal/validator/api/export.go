@@ -35,6 +35,7 @@ func (s *Server) exportBlock(c *call) error {
 			if err != nil {
 				return nil, err
 			}
+			c.holdPage(2 * len(encoded)) // with its copy in the output
 			return encoded, c.chargeReads(len(encoded) / exportBytesPerRead)
 		})
 	})

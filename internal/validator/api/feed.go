@@ -164,13 +164,13 @@ func (c *call) isEventStream() bool {
 	return c.request.Pattern == feedPath && c.prefersMediaType(wire.MediaTypeEvents)
 }
 
-// writeRetryEvent ends an event stream with a retryable problem. A standard EventSource reconnects after
+// writeRetryEvent ends an event stream with a retryable problem, which is one line. A standard EventSource reconnects after
 // a stream that ends, but never after a status other than 200.
 func (c *call) writeRetryEvent(retryAfterSeconds int, problem []byte) {
 	if !c.hasStarted {
 		c.startResponse(http.StatusOK, wire.MediaTypeEvents)
 	}
-	fmt.Fprintf(c.writer, "retry: %d\nevent: %s\ndata: %s\n\n", 1000*retryAfterSeconds, wire.EventProblem, problem)
+	fmt.Fprintf(c.writer, "retry: %d\nevent: %s\ndata: %s\n", 1000*retryAfterSeconds, wire.EventProblem, problem)
 }
 
 func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor wire.Cursor, limit int) ([]ledger.Movement, wire.Checkpoint, error) {
@@ -178,6 +178,7 @@ func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor wire.Cursor, lim
 	if err != nil {
 		return nil, wire.Checkpoint{}, err
 	}
+	c.holdPage(measureMovements(page.Movements))
 	progress := wire.Checkpoint{Next: wire.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
 	if err := s.recheckAccess(c, firm); err != nil {
 		return nil, progress, err

@@ -28,7 +28,9 @@ func (f *fixture) serveInProcess(t *testing.T, route route, path, query string, 
 	request := httptest.NewRequestWithContext(ctx, route.method, "http://127.0.0.1"+path, bytes.NewReader(body))
 	request.RemoteAddr, request.URL.RawQuery = "127.0.0.1:1", query
 	recorder := deadlineRecorder{httptest.NewRecorder()}
-	f.server.mux.ServeHTTP(recorder, request.WithContext(context.WithValue(request.Context(), connectionKey{}, &connection{address: netip.IPv6Loopback()})))
+	origin := &connection{table: f.server.connections, address: netip.IPv6Loopback()}
+	origin.plaintext = &meteredSocket{origin: origin}
+	f.server.mux.ServeHTTP(recorder, request.WithContext(context.WithValue(request.Context(), connectionKey{}, origin)))
 	if err := validateReply(request, reply{status: recorder.Code, header: recorder.Header(), body: recorder.Body.String()}); err != nil {
 		t.Fatal(err)
 	}

@@ -24,6 +24,7 @@ func (s *Server) listAccounts(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.holdPage(recordBytes * len(page.Accounts))
 	if err := c.chargeReads(len(page.Accounts) / movementsPerRead); err != nil {
 		return err
 	}
@@ -54,6 +55,7 @@ func (s *Server) writeEntryPage(c *call, start listStart, listName string, readP
 	if err != nil {
 		return err
 	}
+	c.holdPage(measureEntries(page.Entries))
 	if err := c.chargeReads(len(page.Entries)/movementsPerRead + page.ScannedCount/scannedRowsPerRead); err != nil {
 		return err
 	}

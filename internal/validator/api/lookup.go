@@ -21,6 +21,7 @@ const (
 
 // readLookupRequest holds one of the caller's streams, which bounds the memory of request bodies.
 func (c *call) readLookupRequest() (request wire.LookupRequest, err error) {
+	c.holdMemory(2 * maxLookupBytes) // with the spare capacity of the buffer
 	var body []byte
 	err = c.runBlocking(func() (err error) {
 		body, err = io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, maxLookupBytes))

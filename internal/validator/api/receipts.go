@@ -60,6 +60,5 @@ func (s *Server) getHistoryProof(c *call) error {
 	} else if err != nil {
 		return err
 	}
-	c.worker.release()
 	return c.writeJSON(http.StatusOK, proof)
 }

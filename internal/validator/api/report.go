@@ -15,6 +15,9 @@ import (
 // reportKeepaliveInterval is the time after which a report that is still summing sends white space.
 const reportKeepaliveInterval = 500 * time.Millisecond
 
+// openingBalanceBytes is the memory of one element of reportBuilder.openingBalances.
+const openingBalanceBytes = 48
+
 // flowKey names a flow. The counterparty of funding and defunding is the firm of protocol.ExternalAccount.
 type flowKey struct {
 	currency     protocol.Currency
@@ -91,6 +94,7 @@ func (b *reportBuilder) sumMovements() error {
 		if err != nil {
 			return err
 		}
+		b.holdPage(measureMovements(page.Movements) + openingBalanceBytes*len(b.openingBalances))
 		for index := range page.Movements {
 			if page.Movements[index].Position.Height > b.summary.ToHeight {
 				return nil

@@ -110,9 +110,11 @@ func (s *Server) wrapHandler(handle func(*call) error) http.Handler {
 		writer.Header()[wire.HeaderNetwork] = s.networkText
 		writer.Header().Set("Cache-Control", "no-store")
 		c := &call{writer: writer, request: request, connection: getConnection(request)}
-		if err := handle(c); err != nil {
-			s.writeError(c, err)
-		}
+		c.runMetered(func() {
+			if err := handle(c); err != nil {
+				s.writeError(c, err)
+			}
+		})
 	})
 }
 
@@ -129,9 +131,7 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	parameterErr := c.parseQuery(route.listParameters())
 	s.updateGate(c)
 	c.showsHead = route.gate == gateAlways
-	if c.caller = s.identifyCaller(c.connection); c.isMember {
-		s.connections.assignToFirm(c.connection, c.firm)
-	}
+	c.caller = s.identifyCaller(c.connection)
 	var requests *quota
 	err := s.acquireLimit(c, func(limits *callerLimits) error {
 		// Health checks have their own quota and no rate, so that readers cannot take a validator out of a load balancer.

@@ -101,6 +101,7 @@ func New(config Config) (*Server, error) {
 		s.wallClock = time.Now
 	}
 	s.connections = newConnectionTable(descriptorLimit, s.logger)
+	s.connections.getRegistry = func() *ledger.Registry { return s.ledger.Head().Registry }
 	s.connections.operatorUserIDs = config.OperatorUserIDs
 	if config.OperatorUserIDs == nil {
 		s.connections.operatorUserIDs = ListDefaultOperators()
@@ -129,18 +130,14 @@ func (s *Server) Serve(ctx context.Context, listeners ...*Listener) error {
 	defer cancel()
 	server := &http.Server{
 		Handler:           s.mux,
-		Protocols:         listProtocols(),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConnectionStreams, WriteByteTimeout: ioTimeout},
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       ioTimeout,
 		WriteTimeout:      maxWait + ioTimeout,
 		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       s.connections.addConnection,
-		ConnState:         s.connections.updateState,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug), // any remote host can cause these
 	}
+	s.connections.configureServer(server)
 	var group sync.WaitGroup
 	group.Go(func() { s.waiters.run(ctx) })
 	group.Go(func() { s.waiters.watchDelivery(ctx, s.backend.CheckDelivery) })
@@ -148,7 +145,7 @@ func (s *Server) Serve(ctx context.Context, listeners ...*Listener) error {
 	for index, listener := range listeners {
 		group.Go(func() {
 			defer cancel()
-			if err := listener.Serve(server); !errors.Is(err, http.ErrServerClosed) {
+			if err := server.Serve(s.connections.wrapListener(listener)); !errors.Is(err, http.ErrServerClosed) {
 				errs[index] = fmt.Errorf("serve API on %s: %w", listener.Addr(), err)
 			}
 		})

@@ -56,6 +56,8 @@ func (s *Server) getStatement(c *call) error {
 
 // visitMovements visits the movements of page and of every later page of the statement.
 func (s *Server) visitMovements(c *call, query ledger.StatementQuery, page *ledger.Statement, visit func(*wire.Movement) error) (err error) {
+	// The caller keeps the first page.
+	c.holdMemory(measureMovements(page.Movements))
 	for {
 		for index := range page.Movements {
 			if err := visit(convertMovement(&page.Movements[index])); err != nil {
@@ -72,6 +74,7 @@ func (s *Server) visitMovements(c *call, query ledger.StatementQuery, page *ledg
 		if page, err = s.ledger.ReadStatement(query); err != nil {
 			return err
 		}
+		c.holdPage(measureMovements(page.Movements))
 	}
 }
 

@@ -67,6 +67,9 @@ func (s *Server) getVersions(c *call) error {
 	if err := c.chargeReads(len(s.ledger.Head().Registry.Validators) / validatorsPerRead); err != nil {
 		return err
 	}
+	if err := s.acquireHistoryWorker(c); err != nil {
+		return err
+	}
 	return c.writeJSON(http.StatusOK, s.backend.ReportVersions())
 }
 
@@ -99,6 +102,9 @@ func (s *Server) getMetrics(c *call) error {
 }
 
 func (s *Server) getEvidence(c *call) error {
+	if err := s.acquireHistoryWorker(c); err != nil {
+		return err
+	}
 	evidence, err := s.backend.ListEvidence()
 	if err != nil {
 		return err
@@ -107,11 +113,14 @@ func (s *Server) getEvidence(c *call) error {
 }
 
 func (s *Server) getRegistry(c *call) error {
-	head := s.ledger.Head()
-	source := head.Registry
-	if err := c.chargeReads(len(source.Validators) / validatorsPerRead); err != nil {
+	if err := c.chargeReads(len(s.ledger.Head().Registry.Validators) / validatorsPerRead); err != nil {
 		return err
 	}
+	if err := s.acquireHistoryWorker(c); err != nil {
+		return err
+	}
+	head := s.ledger.Head()
+	source := head.Registry
 	registry := wire.Registry{
 		Height: head.Header.Height, GovernanceSequence: source.GovernanceSequence,
 		NextFirm: protocol.FirmID(len(source.Firms)), NextValidator: protocol.ValidatorID(len(source.Validators)),

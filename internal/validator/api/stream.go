@@ -27,6 +27,9 @@ func (o *streamOutput) Write(data []byte) (int, error) {
 	if !o.call.hasStarted {
 		o.call.startResponse(http.StatusOK, o.mediaType)
 	}
+	// A large element bypasses the buffer.
+	o.call.holdMemory(encodingExpansion * len(data))
+	defer o.call.holdMemory(-encodingExpansion * len(data))
 	var count int
 	err := o.call.runBlocking(func() (err error) {
 		// A reader that stalls loses its connection; it holds no lock or worker in the meantime.
@@ -46,12 +49,17 @@ func (c *call) runBlocking(wait func() error) error {
 // acquireStream counts the request against the caller's streams, and gives it a history worker, until it
 // ends. A route calls it before it reads a page of history, and afterwards waits only in runBlocking.
 func (s *Server) acquireStream(c *call) error {
+	if c.hasStream = c.limits.streams.tryAcquire(1); !c.hasStream {
+		return newProblem(wire.CodeRateLimited, "too many concurrent feeds, statements, receipts and lists; the caller's limit is %d", c.limits.streams.limit)
+	}
+	return s.acquireHistoryWorker(c)
+}
+
+// acquireHistoryWorker is for a route whose response grows with the ledger or the consortium.
+func (s *Server) acquireHistoryWorker(c *call) error {
 	queue := &cmp.Or(c.limits.shared, c.limits).historyQueue
 	if err := s.historyWorkers.checkQueue(queue); err != nil {
 		return err
-	}
-	if c.hasStream = c.limits.streams.tryAcquire(1); !c.hasStream {
-		return newProblem(wire.CodeRateLimited, "too many concurrent feeds, statements, receipts and lists; the caller's limit is %d", c.limits.streams.limit)
 	}
 	return c.worker.acquire(c.request.Context(), s.historyWorkers, queue)
 }
@@ -64,6 +72,7 @@ func (c *call) releaseStream() {
 
 // writeStream responds with what writeBody writes. It follows acquireStream.
 func (c *call) writeStream(mediaType string, writeBody func(*stream) error) error {
+	c.holdMemory(streamBufferBytes)
 	output := &stream{call: c, mediaType: mediaType}
 	output.Writer = bufio.NewWriterSize((*streamOutput)(output), streamBufferBytes)
 	if err := writeBody(output); err != nil {

@@ -182,6 +182,7 @@ func (b *submission) parseBody(body []byte) ([]candidate, error) {
 		}
 	}
 	candidates := make([]candidate, 0, len(encoded))
+	b.holdMemory(recordBytes * outcomeCount)
 	b.outcomes = make([]wire.Outcome, 0, outcomeCount)
 	for transactionIndex, transaction := range transactions {
 		offset, err := len(b.outcomes), parseErrs[transactionIndex]

@@ -20,6 +20,9 @@ func newBodyTooLargeProblem() *wire.Problem {
 // initialBodyBytes is the first buffer for a body of unknown length.
 const initialBodyBytes = 4 << 10
 
+// bodyExpansion covers a body's buffer, and the transactions that are decoded from it.
+const bodyExpansion = 4
+
 // bodyBuffers has a pool for each power of two of capacity. Nothing decoded from a body aliases it.
 var bodyBuffers [32]sync.Pool
 
@@ -80,12 +83,14 @@ func (b *submission) acquireBodyBytes(byteCount int) error {
 		if !limits.bodyBytes.tryAcquire(byteCount - b.bodyBytes) {
 			return newProblem(wire.CodeOverloaded, "too many request bodies are being processed")
 		}
+		b.holdPage(bodyExpansion * byteCount)
 		b.bodyBytes, b.bodyQuota = byteCount, &limits.bodyBytes
 		return nil
 	})
 }
 
 func (b *submission) releaseBody() {
+	b.holdPage(0)
 	if b.bodyQuota != nil {
 		b.bodyQuota.release(b.bodyBytes)
 	}

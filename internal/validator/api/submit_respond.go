@@ -28,9 +28,13 @@ func (b *submission) respond(wait time.Duration) error {
 	b.startResponse(http.StatusOK, wire.MediaTypeNDJSON)
 	needsAcknowledgment, needsProofs := b.hasPreference(wire.PreferAcknowledgment), b.hasPreference(wire.PreferProofs)
 	return b.waitForOutcomes(wait, func(indexes []int, isLast bool) error {
+		proofCount := 0
 		if needsProofs {
 			b.addProofs(indexes)
+			proofCount = len(indexes)
 		}
+		b.holdPage(2*lineBufferBytes + proofBytes*proofCount)
+		defer b.holdPage(0)
 		buffer := lineBuffers.Get().(*[]byte)
 		defer lineBuffers.Put(buffer)
 		lines := (*buffer)[:0]
@@ -59,6 +63,9 @@ func (b *submission) respond(wait time.Duration) error {
 
 // lineBufferBytes is the length from which lines are written.
 const lineBufferBytes = 64 << 10
+
+// proofBytes is the memory of a proof in a full block.
+const proofBytes = 1 << 10
 
 var lineBuffers = sync.Pool{New: func() any { return new([]byte) }}
 

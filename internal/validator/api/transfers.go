@@ -121,7 +121,6 @@ func (s *Server) getEntry(c *call) error {
 	if !c.mayRead(entry) {
 		return newProblem(wire.CodeForbidden, "the credential of firm %d gives no access to this entry", c.firm)
 	}
-	c.worker.release()
 	return c.writeJSON(http.StatusOK, convertEntry(entry))
 }
 
@@ -200,7 +199,6 @@ func (s *Server) getProof(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.worker.release()
 	return c.writeJSON(http.StatusOK, &wire.ProvenEntry{Header: block.Header, Entry: *proof})
 }
 

@@ -2,11 +2,10 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"io"
 	"log"
-	"net"
+	"log/slog"
 	"net/http"
 	"sync"
 	"time"
@@ -41,11 +40,7 @@ func (u *Unavailable) mayReadMetrics(request *http.Request) bool {
 // of GetDetail. It closes listeners.
 func (u *Unavailable) Serve(ctx context.Context, listeners ...*Listener) {
 	server := &http.Server{
-		ReadTimeout: time.Second, WriteTimeout: time.Second, MaxHeaderBytes: 16 << 10, Protocols: listProtocols(), ErrorLog: log.New(io.Discard, "", 0),
-		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
-			socket, _ := accepted.(*tls.Conn)
-			return context.WithValue(ctx, connectionKey{}, &connection{tls: socket})
-		},
+		ReadTimeout: time.Second, WriteTimeout: time.Second, ErrorLog: log.New(io.Discard, "", 0),
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == "/healthz" {
 				writer.Header().Set("Content-Type", "application/json")
@@ -65,20 +60,16 @@ func (u *Unavailable) Serve(ctx context.Context, listeners ...*Listener) {
 			})
 		}),
 	}
+	descriptorLimit, _ := readDescriptorLimit() // After an error no connection is served, and New reports it.
+	connections := newConnectionTable(descriptorLimit, slog.New(slog.DiscardHandler))
+	connections.getRegistry = func() *ledger.Registry { return u.Registry }
+	connections.configureServer(server)
 	server.SetKeepAlivesEnabled(false)
 	var group sync.WaitGroup
 	for _, listener := range listeners {
-		group.Go(func() { _ = listener.Serve(server) }) // The next start reports a listener that fails.
+		group.Go(func() { _ = server.Serve(connections.wrapListener(listener)) }) // The next start reports a listener that fails.
 	}
 	<-ctx.Done()
 	_ = server.Close()
 	group.Wait()
-}
-
-func listProtocols() *http.Protocols {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	return protocols
 }
