@@ -125,8 +125,7 @@ func TestTokenFileIsReadAsTypedOrNamesItsFault(t *testing.T) {
 	named := "token app " + testToken + " rights=pay accounts=all"
 	for text, expectedCount := range map[string]int{
 		testToken + "\r\n" + otherToken + "\r\n":   2,
-		testToken + " " + otherToken + testToken:   2,
-		"#" + testToken + "\n" + testToken + "==":  2,
+		testToken + "\n" + testToken + "==":        2,
 		"key=" + testToken:                         1,
 		testToken + "\n" + testToken:               1,
 		"\t" + named + "  # payroll\r\n\r\n":       1,

@@ -93,61 +93,114 @@ func (c *Connector) loadTokens() error {
 
 func isTooShort(secret string) bool { return len(secret) < minSecretLength }
 
-// parseTokens returns the tokens of the valid lines. No error quotes a word that may be a secret.
+// parseTokens returns the tokens of the lines that have only one reading. No error quotes a word that may be a secret.
 func (c *Connector) parseTokens(text string) (tokenTable, error) {
-	// In a file of nothing but secrets, one may start with #.
-	hasComments := slices.ContainsFunc(strings.Fields(text), isTooShort)
-	table, lineNumbers := make(tokenTable), make(map[string]int)
+	parser := tokenParser{connector: c, table: make(tokenTable), lineNumbers: make(map[string]int), hasOnlyLongWords: !slices.ContainsFunc(strings.Fields(text), isTooShort)}
 	var errs []error
-	var namedHash [sha256.Size]byte // of the latest token with a name
 	for index, line := range strings.Split(text, "\n") {
-		fields := strings.Fields(line)
-		if start := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' }); hasComments && start >= 0 {
-			fields = fields[:start]
-		}
-		tokensBySecret, err := c.parseTokenLine(fields)
-		// A limit that is wrapped onto its own line must neither be a secret, nor leave its token without a limit.
-		if hasComments && len(fields) > 0 && assignmentPattern.MatchString(fields[0]) {
-			tokensBySecret, err = nil, errors.New("it starts with an option, expected a token and all its options on one line")
-			delete(table, namedHash)
-		}
-		for secret, parsed := range tokensBySecret {
-			hash := sha256.Sum256([]byte(secret))
-			if fields[0] == "token" {
-				namedHash = hash
-			}
-			if first, isRepeated := lineNumbers[secret]; isRepeated && hasComments {
-				err = fmt.Errorf("line %d has the same secret", first)
-				delete(table, hash)
-			} else {
-				table[hash], lineNumbers[secret] = parsed, index+1
-			}
-		}
-		if err != nil {
+		if err := parser.addLine(index+1, line); err != nil {
 			errs = append(errs, fmt.Errorf("line %d: %w", index+1, err))
 		}
 	}
-	return table, errors.Join(errs...)
+	return parser.table, errors.Join(errs...)
+}
+
+// tokenParser reads a token file line by line.
+type tokenParser struct {
+	connector   *Connector
+	table       tokenTable
+	lineNumbers map[string]int
+	// hasOnlyLongWords is set if every word of the file has the length of a secret.
+	hasOnlyLongWords bool
+	// previousSecret is that of the latest valid line, and isPreviousNamed is set if that line starts with "token".
+	previousSecret  string
+	isPreviousNamed bool
+	// invalidLineNumber, unless 0, is that of an invalid named token, which each line up to the next named one may continue.
+	invalidLineNumber int
+}
+
+func (p *tokenParser) addLine(number int, line string) (err error) {
+	fields := strings.Fields(line)
+	if start := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' }); start >= 0 {
+		if p.hasOnlyLongWords && strings.Trim(fields[start], "#") != "" {
+			err = errors.New("a word that starts with # grants no access; put a space after # if it is a comment, and replace it if it is a secret")
+		}
+		fields = fields[:start]
+	}
+	switch {
+	case len(fields) == 0:
+		return err
+	case fields[0] == "token":
+		return p.addNamedToken(number, fields)
+	}
+	return errors.Join(err, p.addBareSecret(number, fields, !strings.HasPrefix(line, fields[0])))
+}
+
+func (p *tokenParser) addNamedToken(number int, fields []string) error {
+	parsed, err := p.connector.parseNamedToken(fields)
+	if err != nil {
+		p.previousSecret, p.isPreviousNamed, p.invalidLineNumber = "", false, number
+		return err
+	}
+	p.isPreviousNamed, p.invalidLineNumber = true, 0
+	return p.addToken(number, fields[2], parsed)
+}
+
+func (p *tokenParser) addBareSecret(number int, fields []string, isIndented bool) (err error) {
+	secret := fields[0]
+	isOption := optionPartPattern.MatchString(secret) || !p.hasOnlyLongWords && punctuatedWordPattern.MatchString(secret)
+	switch {
+	case isOption:
+		err = errors.New("it starts with an option or a part of a list, expected a token and all its options on one line")
+	case len(fields) > 1 || isTooShort(secret) || countDistinctCharacters(secret) < minDistinctCharacters:
+		err = fmt.Errorf("expected one secret of at least %d random characters, or 'token NAME SECRET rights=... accounts=...'", minSecretLength)
+	case p.invalidLineNumber != 0:
+		err = fmt.Errorf("it may continue line %d, expected a token and all its options on one line", p.invalidLineNumber)
+	case isIndented && p.isPreviousNamed:
+		err = errors.New("it is indented after a named token, expected a token and all its options on one line")
+	default:
+		hash := sha256.Sum256([]byte(secret))
+		p.isPreviousNamed = false
+		return p.addToken(number, secret, &token{name: fmt.Sprintf("sha256:%x", hash[:4]), rights: bareSecretRights})
+	}
+	// The line may have the rest of the previous token's restrictions.
+	if p.isPreviousNamed || isOption {
+		delete(p.table, sha256.Sum256([]byte(p.previousSecret)))
+	}
+	if p.isPreviousNamed {
+		p.invalidLineNumber = p.lineNumbers[p.previousSecret]
+	}
+	return err
+}
+
+func (p *tokenParser) addToken(number int, secret string, parsed *token) error {
+	hash := sha256.Sum256([]byte(secret))
+	p.previousSecret = secret
+	if first, isRepeated := p.lineNumbers[secret]; !isRepeated {
+		p.table[hash], p.lineNumbers[secret] = parsed, number
+	} else if !p.hasOnlyLongWords {
+		delete(p.table, hash)
+		return fmt.Errorf("line %d has the same secret", first)
+	}
+	return nil
+}
+
+// minDistinctCharacters tells a random secret from a separator line.
+const minDistinctCharacters = 5
+
+func countDistinctCharacters(text string) int {
+	return len(slices.Compact(slices.Sorted(slices.Values([]rune(text)))))
 }
 
 var (
 	tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,21}$`)
-	// assignmentPattern does not match the padding of base64.
-	assignmentPattern = regexp.MustCompile(`^[A-Za-z_-]+=[^=]`)
+	// optionPartPattern matches an option, or a part of its list of accounts, limits or rights.
+	optionPartPattern = regexp.MustCompile(`(rights|accounts|_limit)=|(,|\.\.)F[0-9]+-[0-9]|F[0-9]+-[0-9]+(,|\.\.)|(^|,)[A-Z]{3}:[0-9]|(pay|return|read|fund|metrics),`)
+	// punctuatedWordPattern matches a misspelled option, a list or a URL, and no text in base64.
+	punctuatedWordPattern = regexp.MustCompile(`^[A-Za-z_-]+=[^=]|[,:]|\.\.`)
 )
 
-func (c *Connector) parseTokenLine(fields []string) (map[string]*token, error) {
-	if len(fields) == 0 || fields[0] != "token" {
-		tokensBySecret := make(map[string]*token)
-		for _, secret := range fields {
-			if isTooShort(secret) || (len(fields) > 1 && tokenOptionPattern.MatchString(secret)) {
-				return nil, fmt.Errorf("expected a secret of at least %d random characters, or 'token NAME SECRET rights=... accounts=...'", minSecretLength)
-			}
-			hash := sha256.Sum256([]byte(secret))
-			tokensBySecret[secret] = &token{name: fmt.Sprintf("sha256:%x", hash[:4]), rights: bareSecretRights}
-		}
-		return tokensBySecret, nil
-	}
+func (c *Connector) parseNamedToken(fields []string) (*token, error) {
 	// A name is shorter than a secret, so that a secret in its position never reaches the audit log.
 	if len(fields) < 3 || !tokenNamePattern.MatchString(fields[1]) || isTooShort(fields[2]) || tokenOptionPattern.MatchString(fields[2]) {
 		return nil, fmt.Errorf("expected 'token NAME SECRET', with a NAME of up to 21 letters, digits and ._- and a SECRET of at least %d random characters", minSecretLength)
@@ -171,7 +224,7 @@ func (c *Connector) parseTokenLine(fields []string) (map[string]*token, error) {
 	case parsed.dailyLimits != nil && c.config.AuditDirectory == "":
 		return nil, errors.New("daily_limit requires --audit-dir, which keeps the day's total across restarts")
 	}
-	return map[string]*token{fields[2]: parsed}, nil
+	return parsed, nil
 }
 
 var tokenOptionPattern = regexp.MustCompile(`^(rights|accounts|payment_limit|daily_limit)=`)
