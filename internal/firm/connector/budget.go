@@ -2,7 +2,6 @@ package connector
 
 import (
 	"net"
-	"net/http"
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -57,6 +56,9 @@ type memoryBudget struct {
 
 	mutex                 sync.Mutex
 	usedBytes, largeBytes int
+	// connections has the budget of each socket that holds memory.
+	connections map[net.Conn]*connectionBudget
+	anonymous   anonymousConnections
 }
 
 // reservation is a part of a memoryBudget.
@@ -84,10 +86,10 @@ func getLargeBytes(byteCount int) int {
 func (r *reservation) resize(byteCount int) error {
 	b := r.budget
 	b.mutex.Lock()
-	usedBytes, largeBytes := b.usedBytes+byteCount-r.byteCount, b.largeBytes+getLargeBytes(byteCount)-getLargeBytes(r.byteCount)
-	isRefused := byteCount > r.byteCount && (usedBytes > b.limit/100*r.percent || largeBytes > b.limit/100*largePercent)
+	addedBytes, largeBytes := byteCount-r.byteCount, b.largeBytes+getLargeBytes(byteCount)-getLargeBytes(r.byteCount)
+	isRefused := addedBytes > 0 && (largeBytes > b.limit/100*largePercent || !b.reclaimMemory(addedBytes, r.percent, nil))
 	if !isRefused {
-		b.usedBytes, b.largeBytes, r.byteCount = usedBytes, largeBytes, byteCount
+		b.usedBytes, b.largeBytes, r.byteCount = b.usedBytes+addedBytes, largeBytes, byteCount
 	}
 	b.mutex.Unlock()
 	if isRefused {
@@ -99,32 +101,3 @@ func (r *reservation) resize(byteCount int) error {
 func (r *reservation) grow(byteCount int) error { return r.resize(r.byteCount + byteCount) }
 
 func (r *reservation) release() { _ = r.resize(0) }
-
-// TryAcquire implements h2server.Budget.
-func (b *memoryBudget) TryAcquire(byteCount int) bool {
-	return (&reservation{budget: b, percent: connectionPercent}).resize(byteCount) == nil
-}
-
-// Release implements h2server.Budget.
-func (b *memoryBudget) Release(byteCount int) {
-	(&reservation{budget: b, byteCount: byteCount}).release()
-}
-
-// newConnectionTracker returns an http.Server.ConnState that closes a connection for which the budget has no room.
-func (b *memoryBudget) newConnectionTracker() func(net.Conn, http.ConnState) {
-	var reservations sync.Map
-	return func(connection net.Conn, state http.ConnState) {
-		switch state {
-		case http.StateNew:
-			if memory := (&reservation{budget: b, percent: connectionPercent}); memory.resize(connectionBytes) == nil {
-				reservations.Store(connection, memory)
-			} else {
-				_ = connection.Close()
-			}
-		case http.StateClosed, http.StateHijacked:
-			if memory, exists := reservations.LoadAndDelete(connection); exists {
-				memory.(*reservation).release()
-			}
-		}
-	}
-}

@@ -138,11 +138,11 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 	server := &http.Server{
 		Handler:     c.newHandler(),
 		ReadTimeout: ioTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
-		ConnState:   c.budget.newConnectionTracker(),
+		ConnState: c.budget.trackConnection, ConnContext: c.budget.addConnectionToContext,
 		BaseContext: func(net.Listener) context.Context { return c.payer.lifetime },
 		ErrorLog:    slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug),
 	}
-	streams := &h2server.Server{Budget: &c.budget, BaseContext: c.payer.lifetime, MaxStreams: maxConnectionStreams, IOTimeout: ioTimeout, Logger: c.config.Logger}
+	streams := &h2server.Server{GetBudget: c.budget.getStreamBudget, BaseContext: c.payer.lifetime, MaxStreams: maxConnectionStreams, IOTimeout: ioTimeout, Logger: c.config.Logger}
 	streams.Attach(server)
 	c.monitor.listener.Store(listener)
 	ctx, cancel := context.WithCancel(ctx)

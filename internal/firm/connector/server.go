@@ -92,6 +92,7 @@ func (c *Connector) admitCall(call *call, route *route) (err error) {
 		call.writer.Header().Set("WWW-Authenticate", "Bearer")
 		return newProblem(client.CodeUnauthenticated, "the request needs one header 'Authorization: Bearer SECRET', with a secret of the connector's token file")
 	}
+	markAuthenticated(call.request.Context())
 	if problem := call.token.checkRight(route.rights); problem != nil {
 		return problem
 	}

@@ -43,6 +43,7 @@ const (
 type connection struct {
 	server *Server
 	socket net.Conn
+	budget Budget
 	ctx    context.Context
 	cancel context.CancelFunc
 	// input and its reader belong to the reading goroutine.
@@ -106,6 +107,9 @@ func newConnection(server *Server, socket net.Conn, input io.Reader) *connection
 func (c *connection) serve() {
 	c.ctx, c.cancel = context.WithCancel(c.server.BaseContext)
 	defer c.cancel()
+	if c.server.connContext != nil {
+		c.ctx = c.server.connContext(c.ctx, c.socket)
+	}
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	writing.Go(c.writeFrames)

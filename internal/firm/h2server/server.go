@@ -37,8 +37,9 @@ type Budget interface {
 
 // Server serves the HTTP/2 connections of an http.Server. Set every field before Attach.
 type Server struct {
-	// Budget closes a new connection that it cannot cover, and refuses a stream with REFUSED_STREAM.
-	Budget Budget
+	// GetBudget returns the budget of a connection and its streams. The server closes a new connection that the budget
+	// cannot cover, and refuses such a stream with REFUSED_STREAM.
+	GetBudget func(net.Conn) Budget
 	// BaseContext is the parent of each request's context. Its end also ends the idle workers.
 	BaseContext context.Context
 	// MaxStreams bounds the open requests of one connection.
@@ -48,6 +49,7 @@ type Server struct {
 	Logger    *slog.Logger
 
 	handler        http.Handler
+	connContext    func(context.Context, net.Conn) context.Context
 	idleTimeout    time.Duration
 	maxHeaderBytes int
 
@@ -62,9 +64,10 @@ type Server struct {
 }
 
 // Attach makes server pass its HTTP/2 connections to s, with TLS or with prior knowledge. s takes the Handler,
-// IdleTimeout and MaxHeaderBytes of server, which must be set.
+// IdleTimeout and MaxHeaderBytes of server, which must be set, and its ConnContext.
 func (s *Server) Attach(server *http.Server) {
 	s.handler, s.idleTimeout, s.maxHeaderBytes = server.Handler, server.IdleTimeout, server.MaxHeaderBytes
+	s.connContext = server.ConnContext
 	s.starting, s.tasks, s.connections = make(chan struct{}, maxStartingHandlers), make(chan *stream), make(map[*connection]struct{})
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		http2.NextProtoTLS: func(_ *http.Server, socket *tls.Conn, _ http.Handler) {
@@ -85,10 +88,11 @@ func (s *Server) Attach(server *http.Server) {
 
 func (s *Server) serveConnection(socket net.Conn, input io.Reader, preface string) {
 	defer socket.Close()
-	if !s.Budget.TryAcquire(connectionBytes) {
+	budget := s.GetBudget(socket)
+	if !budget.TryAcquire(connectionBytes) {
 		return
 	}
-	defer s.Budget.Release(connectionBytes)
+	defer budget.Release(connectionBytes)
 	reader, received := bufio.NewReaderSize(input, maxFrameBytes), make([]byte, len(preface))
 	_ = socket.SetReadDeadline(time.Now().Add(s.IOTimeout))
 	if _, err := io.ReadFull(reader, received); err != nil || string(received) != preface {
@@ -96,6 +100,7 @@ func (s *Server) serveConnection(socket net.Conn, input io.Reader, preface strin
 	}
 	_ = socket.SetReadDeadline(time.Time{})
 	c := newConnection(s, socket, reader)
+	c.budget = budget
 	s.mutex.Lock()
 	if s.isStopping {
 		s.mutex.Unlock()

@@ -38,6 +38,8 @@ func (b *testBudget) TryAcquire(byteCount int) bool {
 	return true
 }
 
+func (b *testBudget) getBudget(net.Conn) Budget { return b }
+
 func (b *testBudget) Release(byteCount int) { b.usedBytes.Add(-int64(byteCount)) }
 
 type fixture struct {
@@ -55,7 +57,7 @@ func startFixture(t *testing.T, usesTLS bool, budgetBytes int64, ioTimeout time.
 	f := &fixture{budget: &testBudget{limit: budgetBytes}, detached: make(chan func(), 10000)}
 	f.Server = httptest.NewUnstartedServer(http.HandlerFunc(f.serveRequest))
 	f.Config.IdleTimeout, f.Config.MaxHeaderBytes, f.EnableHTTP2 = time.Minute, 16<<10, true
-	f.streams = &Server{Budget: f.budget, BaseContext: t.Context(), MaxStreams: 2000, IOTimeout: ioTimeout, Logger: slog.New(slog.DiscardHandler)}
+	f.streams = &Server{GetBudget: f.budget.getBudget, BaseContext: t.Context(), MaxStreams: 2000, IOTimeout: ioTimeout, Logger: slog.New(slog.DiscardHandler)}
 	f.streams.Attach(f.Config)
 	if usesTLS {
 		f.StartTLS()
@@ -334,7 +336,7 @@ func FuzzConnection(f *testing.F) {
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		budget := &testBudget{limit: 1 << 20}
-		streams := &Server{Budget: budget, BaseContext: t.Context(), MaxStreams: 10, IOTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}
+		streams := &Server{GetBudget: budget.getBudget, BaseContext: t.Context(), MaxStreams: 10, IOTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}
 		streams.Attach(&http.Server{Handler: http.HandlerFunc(serveFuzzedRequest), IdleTimeout: time.Minute, MaxHeaderBytes: 1 << 10})
 		serverSide, clientSide := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, clientSide) }()

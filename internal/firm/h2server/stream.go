@@ -87,7 +87,7 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) (*stream, error) 
 	switch {
 	case isMalformed || frame.PseudoValue("method") == "" || frame.PseudoValue("scheme") == "" || frame.PseudoValue("path") == "":
 		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
-	case c.openCount >= c.server.MaxStreams || !c.server.Budget.TryAcquire(s.reservedBytes):
+	case c.openCount >= c.server.MaxStreams || !c.budget.TryAcquire(s.reservedBytes):
 		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.streams[id] = s
@@ -266,7 +266,7 @@ func (s *stream) releaseHold(failureCode http2.ErrCode) {
 
 func (s *stream) releaseReservation() {
 	s.connection.openCount--
-	s.connection.server.Budget.Release(s.reservedBytes)
+	s.connection.budget.Release(s.reservedBytes)
 }
 
 func (s *stream) discardBody() {

@@ -1,0 +1,78 @@
+package connector
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/api"
+)
+
+// serveWithoutLedger serves a connector with a budget of limit bytes on loopback, and returns its address.
+func serveWithoutLedger(t *testing.T, limit int) string {
+	directory := t.TempDir()
+	tokenFile := filepath.Join(directory, "token")
+	require.NoError(t, os.WriteFile(tokenFile, []byte(testToken), keys.SecretMode))
+	unreachable := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }}}
+	served := require.Value(New(Config{
+		Client: client.Config{URLs: []string{"http://127.0.0.1"}, HTTPClient: unreachable}, TokenFile: tokenFile, EncryptionKeyDirectory: directory, Logger: slog.New(slog.DiscardHandler),
+	}))
+	served.budget.limit = limit
+	listener := require.Value(Listen(api.ListenConfig{Address: "127.0.0.1:0"}))
+	done := make(chan error)
+	go func() { done <- served.Serve(t.Context(), listener) }()
+	t.Cleanup(func() {
+		require.NoError(t, <-done)
+		require.WaitUntil(t, "the budget is unused", func() bool { return served.budget.getUsedBytes() == 0 })
+	})
+	return listener.Addr().String()
+}
+
+func TestConnectionsWithoutATokenDoNotBlockACaller(t *testing.T) {
+	for name, greeting := range map[string]string{
+		"HTTP/1.1": "GET /healthz HTTP/1.1\r\nHost: connector\r\n\r\n", "HTTP/2": http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00",
+	} {
+		t.Run(name, func(t *testing.T) {
+			const limit = 4 << 20
+			address := serveWithoutLedger(t, limit)
+			dial := func() net.Conn {
+				socket := require.Value(net.Dial("tcp", address))
+				t.Cleanup(func() { _ = socket.Close() })
+				require.NoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+				return socket
+			}
+			requireMetrics := func(socket net.Conn) {
+				_, _ = fmt.Fprintf(socket, "GET /metrics HTTP/1.1\r\nHost: connector\r\nAuthorization: Bearer %s\r\n\r\n", testToken)
+				response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+				if err != nil || response.StatusCode != http.StatusOK {
+					t.Fatalf("a caller with a token gets %v and error %v, expected status 200", response, err)
+				}
+				require.Value(io.Copy(io.Discard, response.Body))
+				require.NoError(t, response.Body.Close())
+			}
+			earlier := dial()
+			requireMetrics(earlier)
+			for range 2 * limit / connectionBytes {
+				// The first byte of the answer, or the end of the connection, shows that the server has charged it.
+				socket := dial()
+				_, _ = io.WriteString(socket, greeting)
+				_, _ = socket.Read(make([]byte, 1))
+			}
+			requireMetrics(dial())
+			requireMetrics(earlier)
+		})
+	}
+}
