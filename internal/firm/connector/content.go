@@ -74,6 +74,13 @@ func encodeMessage(document []byte) ([]byte, error) {
 	return plaintext, nil
 }
 
+// isTooLargeInEveryForm reports whether the size of transaction is so far above the limits of encodeMessage that no
+// other formatting or group header can bring it within them.
+func isTooLargeInEveryForm(transaction *iso20022.Transaction) bool {
+	form := transaction.EncodeCanonicalForm()
+	return len(form) > 2*maxMessageBytes || len(compressor.EncodeAll(form, nil)) > 2*envelope.MaxPlaintextBytes
+}
+
 func decodeContent(plaintext []byte) (*content, error) {
 	decoded := new(content)
 	switch {

@@ -172,13 +172,18 @@ func (c *Connector) deriveHeader(creationTime time.Time, subject ...any) iso2002
 	return iso20022.Header{MessageID: digest.String()[:iso20022.MaxIDLength], CreationTime: creationTime}
 }
 
+// derivePaymentHeader returns the header of the message that is generated for the payment at position.
+func (c *Connector) derivePaymentHeader(creationTime time.Time, position string) iso20022.Header {
+	return c.deriveHeader(creationTime, "payment", position)
+}
+
 func (c *Connector) getIncomingMessage(call *call) error {
 	return c.serveDocument(call, 1, isIncomingPayment, func(credits []*movement, entries []*iso20022.Entry) []byte {
 		if credits[0].document != nil {
 			return credits[0].document
 		}
 		entry := entries[0]
-		return iso20022.EncodePayment(c.deriveHeader(entry.Time, "payment", entry.Position), entry)
+		return iso20022.EncodePayment(c.derivePaymentHeader(entry.Time, entry.Position), entry)
 	})
 }
 

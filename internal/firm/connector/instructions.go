@@ -26,8 +26,12 @@ type instruction struct {
 	original *original
 	// deadline, unless zero, is the last ledger time at which the payment may settle.
 	deadline protocol.Time
+	// markerID is set for a resubmission.
+	markerID protocol.TransferID
 	// payment is set once the instruction has an outcome or an attempt.
 	payment *payment
+	// hasOpenedPayment is set if payment is a new attempt, and not that of an earlier request.
+	hasOpenedPayment bool
 }
 
 // payInstructions returns an outcome for each instruction,
@@ -42,8 +46,16 @@ func (c *Connector) payInstructions(call *call, instructions []*instruction, wai
 
 // startInstructions returns a payment for each instruction, or starts none.
 func (c *Connector) startInstructions(call *call, instructions []*instruction) ([]*payment, error) {
-	if err := c.admitInstructions(call, instructions, c.payer.startPayments); err != nil {
+	var admitted *admission
+	err := c.admitInstructions(call, instructions, func(caller *token, instructions []*instruction) (err error) {
+		admitted, err = c.payer.startPayments(caller, instructions)
+		return err
+	})
+	if err != nil {
 		return nil, err
+	}
+	if len(admitted.markerIDs) > 0 {
+		c.payer.commitResubmissions(call.request.Context(), admitted)
 	}
 	payments := make([]*payment, len(instructions))
 	for index, in := range instructions {
@@ -110,12 +122,17 @@ func forEachInstruction(ctx context.Context, instructions []*instruction, visit 
 
 // prepareInstruction makes in.transfer ready for signing, or else sets in.payment or fails.
 func (c *Connector) prepareInstruction(ctx context.Context, call *call, in *instruction) (err error) {
-	if c.resolveResubmission(ctx, in, call.resubmission); in.payment != nil {
+	notRejected := c.resolveResubmission(ctx, in, call.resubmission)
+	if in.payment == nil && in.original != nil && in.refusal == nil {
+		in.refusal = c.resolveReturn(ctx, call.token, in)
+	}
+	// A transaction that is refused has no attempt to resubmit, and keeps its refusal.
+	if notRejected != nil && in.refusal == nil {
+		in.payment = newFinishedPayment(*notRejected)
+	}
+	if in.payment != nil {
 		in.plaintext = nil
 		return nil
-	}
-	if in.original != nil && in.refusal == nil {
-		in.refusal = c.resolveReturn(ctx, call.token, in)
 	}
 	in.denial = cmp.Or(in.denial, call.token.checkInstruction(in))
 	if in.denial == nil && in.refusal == nil {

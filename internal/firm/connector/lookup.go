@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -33,11 +34,16 @@ func (c *Connector) findMessages(ctx context.Context, caller *token, key string)
 		return nil, nil
 	}
 	returnID := c.deriveMessageID(iso20022.References{MessageName: string(iso20022.KindReturn), TransactionID: key})
-	if found, err := c.readLatestAttempt(ctx, caller, protocol.TransferKey{Firm: c.firm, ID: returnID}); found != nil || err != nil {
-		return []*ledgerPayment{found}, err
+	returned, err := c.readLatestAttempt(ctx, caller, protocol.TransferKey{Firm: c.firm, ID: returnID})
+	if err != nil {
+		return nil, err
 	}
 	stated := &iso20022.Description{References: iso20022.References{TransactionID: key}}
-	return c.findPayments(ctx, &search{stated: stated, caller: caller, payers: []protocol.FirmID{c.firm}})
+	matches, err := c.findPayments(ctx, &search{stated: stated, caller: caller, payers: []protocol.FirmID{c.firm}})
+	if returned != nil && !slices.ContainsFunc(matches, func(found *ledgerPayment) bool { return found.key == returned.key }) {
+		matches = append(matches, returned)
+	}
+	return matches, err
 }
 
 // findPaymentByKey returns the latest attempt of the payment with key as its idempotency key or UETR, or else of the message
@@ -51,7 +57,7 @@ func (c *Connector) findPaymentByKey(call *call, key string) (found *ledgerPayme
 		return nil, false, convertLedgerError(err)
 	}
 	if found.record != nil && found.record.Result == protocol.ResultInsufficientFunds {
-		latest, err := c.readLatestAttempt(ctx, call.token, found.key)
+		latest, err := c.readCurrentPayment(ctx, call.token, found.key)
 		if err != nil {
 			return nil, false, convertLedgerError(err)
 		}
@@ -75,7 +81,7 @@ func (c *Connector) getPayment(call *call) error {
 	key := call.request.PathValue("key")
 	found, isOtherKey, err := c.findPaymentByKey(call, key)
 	if found != nil && found.mayBeResubmitted() {
-		if err := c.waitForCurrentBlock(call); err != nil {
+		if err := c.confirmRejections(call.request.Context()); err != nil {
 			return err
 		}
 		found, isOtherKey, err = c.findPaymentByKey(call, key)
@@ -84,9 +90,9 @@ func (c *Connector) getPayment(call *call) error {
 		return err
 	}
 	if found == nil {
-		return newProblem(client.CodeNotFound, "the key has no position; a payment that was sent within the last %s may still get one", c.config.Client.Expiry)
+		return newProblem(client.CodeNotFound, "the key has no position up to height %d, but another connector or validator may still hold its payment; send the same request again for a final outcome", c.ledger.MinHeight())
 	}
-	response := newPaymentResponse(key, found.key.ID, convertRecord(found.record))
+	response := newPaymentResponse(key, found.key.ID, found.getOutcome())
 	if isOtherKey {
 		// A JSON payment with this key is another payment, which the caller may have sent.
 		message := response

@@ -53,7 +53,7 @@ func TestTransactionsWithOnlyTheirMessageAsKeyAreRefusedTogether(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		unidentified := editMessage(buildTransaction(1, "5"), "<UETR>"+formatUETR(1)+"</UETR>", "", "E1", "NOTPROVIDED")
 		payer := f.newConnector(0)
-		payer.requireStatuses(buildCreditTransfer(unidentified, editMessage(unidentified, "Payee 1", "Payee 2"), unidentified), "RJCT CH21, RJCT CH21, RJCT CH21")
+		payer.requireStatuses(buildCreditTransfer(unidentified, editMessage(unidentified, "Payee 1", "Payee 2"), unidentified), "PDNG CH21, PDNG CH21, PDNG CH21")
 		payer.requireStatuses(buildCreditTransfer(editMessage(buildTransactionWithoutUETR(1, "5"), "T1", "NOTPROVIDED")), "RJCT CH21")
 		f.requireReceivedAmounts(0, 0)
 	})

@@ -102,7 +102,9 @@ func (c *Connector) completeInstruction(ctx context.Context, caller *token, in *
 	}
 	var err error
 	if in.plaintext, err = encodeMessage(transaction.ExtractDocument()); err != nil {
-		return iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", err)
+		reason = iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", err)
+		reason.IsTemporary = !isTooLargeInEveryForm(transaction)
+		return reason
 	}
 	if reason = c.applyPeriod(ctx, in, transaction); reason != nil {
 		return reason
@@ -116,15 +118,17 @@ func (c *Connector) completeInstruction(ctx context.Context, caller *token, in *
 // applyPeriod sets the deadline of in, or returns why it cannot be signed now.
 func (c *Connector) applyPeriod(ctx context.Context, in *instruction, transaction *iso20022.Transaction) *iso20022.Reason {
 	start, end, reason := transaction.GetPeriod()
-	switch now := time.Now(); {
+	now := time.Now()
+	switch hasEnded := end.Element != "" && !now.Before(end.Time); {
 	case reason != nil:
 		return reason
+	case hasEnded:
 	case now.Before(start.Time):
 		return iso20022.NewTemporaryReason(iso20022.ReasonInvalidDate, "%s begins at %s, and the connector holds no payment; send the message again then",
 			start.Element, start.Time.UTC().Format(time.RFC3339))
 	case end.Element == "":
 		return nil
-	case now.Before(end.Time):
+	default:
 		in.deadline = protocol.Time(end.Time.UnixMilli())
 		return nil
 	}

@@ -143,7 +143,7 @@ func TestConditionOfSettlementIsHonoredOrRefused(t *testing.T) {
 		"date in Auckland":  {"1999-01-01T00:00:00Z</CreDtTm>", "2027-01-02T01:00:00+13:00</CreDtTm><IntrBkSttlmDt>2027-01-02</IntrBkSttlmDt>", "ACSC"},
 		"cover":             {"CLRG", "COVE", "RJCT CH17"},
 		"other account":     {"</SttlmMtd>", "</SttlmMtd><SttlmAcct><Id><Othr><Id>4711</Id></Othr></Id></SttlmAcct>", "RJCT CH17"},
-		"supplement":        {"</CdtTrfTxInf>", "</CdtTrfTxInf><SplmtryData><Envlp><Hold/></Envlp></SplmtryData>", "RJCT CH17"},
+		"supplement":        {"</CdtTrfTxInf>", "</CdtTrfTxInf><SplmtryData><Envlp><Hold/></Envlp></SplmtryData>", "group RJCT CH17"},
 		"unknown element":   {"<Ustrd>", "<Hold>true</Hold><Ustrd>", "RJCT FF01"},
 		"unknown attribute": {"<ChrgBr>", `<ChrgBr hold="true">`, "RJCT FF01"},
 	} {
@@ -193,11 +193,11 @@ func TestAmbiguousIdentificationIsRefusedByName(t *testing.T) {
 			}
 			return buildDocument("pacs.004.001.10", "PmtRtr", buildSettlementContent(transactions))
 		}
-		payee.requireStatuses(buildReturns("", ""), "RJCT CH21, RJCT CH21")
+		payee.requireStatuses(buildReturns("", ""), "PDNG CH21, PDNG CH21")
 		payee.requireResponse("/v1/iso20022", buildReturns("", ""), http.StatusOK, "RtrId")
 		payee.requireStatuses(buildReturns("<RtrId>R1</RtrId>", "<RtrId>R2</RtrId>"), "ACSC, ACSC")
 		// The key of a second partial return would be the same.
-		payee.requireStatuses(editMessage(buildReturns(""), "M1", "NONREF"), "RJCT CH21")
+		payee.requireStatuses(editMessage(buildReturns(""), "M1", "NONREF"), "PDNG CH21")
 		f.requireReceivedAmounts(600, 0)
 	})
 }
@@ -206,7 +206,7 @@ func TestSettledTransactionKeepsItsStatusInAFaultyMessage(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer := f.newConnector(0)
 		payer.requireStatuses(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
-		payer.requireStatuses(editMessage(buildCreditTransfer(buildTransaction(1, "5"), buildTransaction(2, "5")), "<NbOfTxs>2", "<NbOfTxs>3"), "ACSC, RJCT AM18")
+		payer.requireStatuses(editMessage(buildCreditTransfer(buildTransaction(1, "5"), buildTransaction(2, "5")), "<NbOfTxs>2", "<NbOfTxs>3"), "ACSC, PDNG AM18")
 		payer.requireStatuses(buildCreditTransfer(buildTransaction(1, "6"), buildTransaction(1, "5")), "RJCT AM05, ACSC")
 		f.requireReceivedAmounts(500, 0)
 	})

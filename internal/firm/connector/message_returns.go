@@ -32,10 +32,16 @@ func (c *Connector) identifyOriginal(ctx context.Context, caller *token, in *ins
 	if stated := transaction.GetReceiver().Agent.LedgerAccount; stated != "" && stated != transfer.Debit.String() {
 		return iso20022.NewTemporaryReason(iso20022.ReasonInvalidCreditorBank, "the receiver is %s, but the original was paid from %s", stated, transfer.Debit)
 	}
-	if references.TransactionID == "" && references.GetMessageID() == "" && in.transfer.Amount < transfer.Amount {
-		return iso20022.NewReason(iso20022.ReasonMissingElement, "MsgId is %s, so a partial return needs a RtrId to tell it from another", references.MessageID)
+	if stated := transaction.GetSender().Agent.LedgerAccount; stated != "" && stated != transfer.Credit.String() {
+		return iso20022.NewTemporaryReason(iso20022.ReasonInvalidDebtorBank, "the sender is %s, but the original was paid to %s", stated, transfer.Credit)
 	}
-	in.original = &original{key: found.key}
+	isUnique := transaction.Original.UETR != "" || found.hasPosition(transaction.Original.ClearingReference)
+	if references.TransactionID == "" && references.GetMessageID() == "" && in.transfer.Amount < transfer.Amount {
+		reason := iso20022.NewReason(iso20022.ReasonMissingElement, "MsgId is %s, so a partial return needs a RtrId to tell it from another", references.MessageID)
+		reason.IsTemporary = !isUnique
+		return reason
+	}
+	in.original = &original{key: found.key, mayBeOther: !isUnique}
 	return nil
 }
 
@@ -44,7 +50,8 @@ func (c *Connector) identifyOriginal(ctx context.Context, caller *token, in *ins
 func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction *iso20022.Transaction, currency protocol.Currency) (*ledgerPayment, *iso20022.Reason) {
 	receiver, stated := transaction.GetReceiver(), &transaction.Original
 	listedAccount, unlisted := c.routingTable.Load().resolveAccount(receiver, currency, iso20022.ReasonInvalidCreditorBank)
-	if unlisted != nil && !unlisted.IsTemporary && stated.UETR == "" && stated.ClearingReference == "" {
+	_, hasPosition := parsePosition(stated.ClearingReference)
+	if unlisted != nil && !unlisted.IsTemporary && stated.UETR == "" && !hasPosition {
 		return nil, unlisted // Any firm may use the other references.
 	}
 	isFromReceiver := func(found *ledgerPayment) bool { return slices.ContainsFunc(found.senders, receiver.Agent.Matches) }
@@ -56,16 +63,21 @@ func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction
 		matches, err = c.findSettledCredits(ctx, originals)
 	}
 	// Another firm may have a payment with the same TxId.
-	if isCertain := len(matches) > 0 && (stated.UETR != "" || receiver.Agent.LedgerAccount != "" || isFromReceiver(matches[0])); !isCertain && err == nil {
+	isCertain := len(matches) > 0 && (stated.UETR != "" || hasPosition || receiver.Agent.LedgerAccount != "" || slices.ContainsFunc(matches, isFromReceiver))
+	if !isCertain && err == nil {
 		if originals.payers, err = c.keyring.listFirms(ctx); err == nil {
 			matches, err = c.findSettledCredits(ctx, originals)
 		}
 	}
 	candidates := matches
-	if slices.ContainsFunc(matches, isFromReceiver) {
+	switch {
+	case isCertain && slices.ContainsFunc(matches, isFromReceiver):
 		candidates = filterPayments(matches, isFromReceiver)
-	} else if unlisted == nil || receiver.Agent != (iso20022.Agent{}) {
-		candidates = filterPayments(matches, func(found *ledgerPayment) bool { return unlisted == nil && found.key.Firm == listedAccount.Firm() })
+	case unlisted == nil || receiver.Agent != (iso20022.Agent{}):
+		// A payer can name any agent as its sender, so that does not outrank the routing table.
+		candidates = filterPayments(matches, func(found *ledgerPayment) bool {
+			return isFromReceiver(found) || unlisted == nil && found.key.Firm == listedAccount.Firm()
+		})
 	}
 	switch {
 	case errors.Is(err, errAmbiguous) || len(candidates) > 1:
@@ -77,15 +89,21 @@ func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction
 	case len(matches) > 0 && matches[0].isVisibleTo(caller):
 		return nil, cmp.Or(unlisted, iso20022.NewTemporaryReason(iso20022.ReasonInvalidCreditorBank, "the receiver is %s, but the original is from firm %d", receiver.Agent, matches[0].key.Firm))
 	case originals.conflict != nil && originals.conflict.isVisibleTo(caller):
-		return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "payment %s has another %s", originals.conflict.key.ID, originals.conflict.findDifference(*stated))
+		return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "payment %s has another %s", originals.conflict.key.ID, cmp.Or(originals.conflict.findDifference(*stated), "MsgId"))
 	}
 	// The original may settle later, or in a block that this validator lacks.
 	return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "no such payment to this firm was found up to height %d", c.ledger.MinHeight())
 }
 
+// findSettledCredits omits the payments of another message than the stated one, unless a UETR identifies them: a
+// service between the firms may have replaced the MsgId, but a payer may also reuse every other reference.
 func (c *Connector) findSettledCredits(ctx context.Context, s *search) ([]*ledgerPayment, error) {
 	matches, err := c.findPayments(ctx, s)
 	return filterPayments(matches, func(found *ledgerPayment) bool {
+		if found.isOfOtherMessage(s.stated) && s.stated.UETR == "" {
+			s.conflict = found
+			return false
+		}
 		transfer := found.record.Transfer
 		return found.record.Status == client.StatusSettled && transfer != nil && transfer.Credit.Firm() == c.firm
 	}), err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
@@ -11,38 +12,35 @@ import (
 )
 
 func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
-	ctx, cancel := call.newContext(ledgerReadTimeout)
-	defer cancel()
+	ctx := call.request.Context()
 	statuses := make([]iso20022.TransactionStatus, len(message.Transactions))
-	// A search of all firms takes a lookup for each, so it must not use up the time of the requests for own payments.
+	// A search of all firms takes a lookup for each, so it follows the requests for own payments.
 	answers := make([]ownAnswer, len(statuses))
 	answerRequest := func(ctx context.Context, index int) (err error) {
 		statuses[index] = message.Transactions[index].NewStatus()
 		answers[index], err = c.answerStatusRequest(ctx, call, message.Transactions[index], &statuses[index])
 		return err
 	}
-	if err := forEachIndex(len(statuses), func(index int) error { return answerRequest(ctx, index) }); err != nil {
+	if err := forEachWithTimeout(ctx, len(statuses), answerRequest); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(statuses, hasInsufficientFunds) {
-		waitErr := c.waitForCurrentBlock(call)
-		ctx, cancel = call.newContext(ledgerReadTimeout)
-		defer cancel()
-		err := forEachIndex(len(statuses), func(index int) error {
-			if !hasInsufficientFunds(statuses[index]) {
+	if slices.ContainsFunc(statuses, hasInsufficientFunds) || slices.Contains(answers, answerResubmitted) {
+		confirmErr := c.confirmRejections(ctx)
+		err := forEachWithTimeout(ctx, len(statuses), func(ctx context.Context, index int) error {
+			if !hasInsufficientFunds(statuses[index]) && answers[index] != answerResubmitted {
 				return nil
-			} else if waitErr == nil {
+			} else if confirmErr == nil {
 				return answerRequest(ctx, index)
 			}
-			applyOutcome(&statuses[index], newFailure(client.CodeUnavailable, "%v", waitErr))
+			applyOutcome(&statuses[index], newFailure(client.CodeUnavailable, "%v", confirmErr))
 			return nil
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	return statuses, forEachIndex(len(statuses), func(index int) error {
-		if answers[index] == answerCertain {
+	return statuses, forEachWithTimeout(ctx, len(statuses), func(ctx context.Context, index int) error {
+		if answers[index] == answerCertain || answers[index] == answerResubmitted {
 			return nil
 		}
 		incoming, err := c.findIncomingPayment(ctx, call.token, message.Transactions[index], answers[index])
@@ -67,6 +65,8 @@ const (
 	// answerOfOtherMessage is from a payment of another message than the request names.
 	answerOfOtherMessage
 	answerCertain
+	// answerResubmitted is answerCertain for a pending resubmission, which the next block normally decides.
+	answerResubmitted
 )
 
 // answerStatusRequest completes status from the firm's own payments. A request that is at fault gets no code, because
@@ -85,51 +85,46 @@ func (c *Connector) answerStatusRequest(ctx context.Context, call *call, request
 		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", err))
 	case err != nil:
 		return answerDoubtful, err
-	case len(matches) == 1 && matches[0].record.Result == protocol.ResultInsufficientFunds && matches[0].attempt < call.resubmission:
+	case len(matches) == 1 && matches[0].record.Result == protocol.ResultInsufficientFunds && len(matches[0].earlierAttempts) < call.resubmission:
 		status.Code = iso20022.StatusPending
 		status.Reason = iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "resubmission %d was not found up to height %d; send it again for a final status", call.resubmission, c.ledger.MinHeight())
 		return answerCertain, nil
 	case len(matches) == 1:
 		return c.applyOwnPayment(request, matches[0], status), nil
 	case own.conflict != nil:
-		difference := own.conflict.findDifference(*stated)
-		status.Reason = iso20022.NewReason(iso20022.ReasonDuplication, "a payment with another %s has this identification", difference)
-		if difference == "EndToEndId" && decidesTransferID(&stated.References) {
-			status.Code = iso20022.StatusRejected
-		}
+		status.Reason = iso20022.NewReason(iso20022.ReasonDuplication, "a payment with another %s has this identification", own.conflict.findDifference(*stated))
 	case stated.UETR == "" && stated.TransactionID == "" && stated.ClearingReference == "":
 		status.Reason = iso20022.NewReason(iso20022.ReasonMissingElement, "no transaction has these references; give OrgnlUETR, or a TxId or RtrId as OrgnlTxId")
 	default:
 		// Another connector may hold the transaction, however old its message is.
 		status.Code = iso20022.StatusPending
-		status.Reason = iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "no such transaction was found up to height %d; send the original message again for a final status", c.ledger.MinHeight())
+		status.Reason = iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "this firm has sent no such transaction up to height %d; send the original message again for a final status. "+
+			"For a received payment, give ClrSysRef, or OrgnlUETR with OrgnlGrpInf", c.ledger.MinHeight())
 	}
 	return answerDoubtful, nil
 }
 
 func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledgerPayment, status *iso20022.TransactionStatus) ownAnswer {
 	stated, transfer := &request.Original, found.record.Transfer
-	applyOutcome(status, convertRecord(found.record))
+	applyOutcome(status, found.getOutcome())
+	// A retry may have another MsgId, and a routing table may change. But another payment may reuse a TxId or RtrId.
+	isUnique := stated.UETR != "" && transfer != nil && transfer.ReturnOf == nil || found.hasPosition(stated.ClearingReference) || found.hasShortID(stated.TransactionID)
 	if found.isOfOtherMessage(stated) {
-		// The stated message may be a retry, or another payment that reuses the TxId or RtrId.
-		isDescribed := stated.UETR != "" && transfer.ReturnOf == nil || stated.Amount != "" && stated.SettlementDate != "" && found.description.SettlementDate != ""
-		if !isDescribed && stated.ClearingReference != formatPosition(found.record.Position) {
+		if !isUnique {
 			applyOutcome(status, newFailure(CodeKeyInUse, "message %s has a transaction with this identification; send the original message again for a final status", found.description.MessageID))
 		}
 		return answerOfOtherMessage
 	}
 	if counterparty, isKnown := c.findCounterparty(request); isKnown && (transfer == nil || transfer.Credit.Firm() != counterparty) {
+		if !isUnique && transfer != nil {
+			applyOutcome(status, newFailure(CodeKeyInUse, "a payment to another firm than %d has this identification; send the original message again for a final status", counterparty))
+		}
 		return answerDoubtful
 	}
-	return answerCertain
-}
-
-// decidesTransferID reports whether references decide the transfer ID, whatever other references their transaction had.
-func decidesTransferID(references *iso20022.References) bool {
-	if references.GetKind() == iso20022.KindReturn || references.PredatesUETR() {
-		return references.TransactionID != ""
+	if found.getOutcome().code == CodeResubmissionPending {
+		return answerResubmitted
 	}
-	return references.UETR != ""
+	return answerCertain
 }
 
 // findCounterparty returns the other firm that request is addressed to, or comes from.
@@ -163,11 +158,17 @@ func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, requ
 		return nil, err
 	}
 	found, actual := matches[0], &matches[0].description
+	if actual.MessageID == "" {
+		actual.MessageID = c.derivePaymentHeader(time.Time{}, formatPosition(found.record.Position)).MessageID
+	}
 	hasMessageIDs := stated.GetMessageID() != "" && actual.GetMessageID() != ""
+	// A MsgId, TxId or EndToEndId is unique only for one sender, so a payment of this firm may have it too.
+	debtorFirm, isDebtorKnown := c.routingTable.Load().findFirm(stated.DebtorAgent)
+	hasOtherDebtor := stated.DebtorAgent.Matches(actual.DebtorAgent) && (!isDebtorKnown || debtorFirm != c.firm)
 	// Without a message type, the request may be about the firm's return of the payment.
-	isUnique := stated.GetKind() != "" && (stated.UETR != "" && stated.GetKind() != iso20022.KindReturn || hasMessageIDs || stated.DebtorAgent.Matches(actual.DebtorAgent)) ||
-		stated.TransactionID == formatShortID(found.key.ID) || stated.ClearingReference == formatPosition(found.record.Position)
-	mayBeForwarded := found.mayBeForwarded && !isAddressed && (own != answerOfOtherMessage || !hasMessageIDs)
+	isUnique := stated.GetKind() != "" && (stated.UETR != "" && stated.GetKind() != iso20022.KindReturn || hasOtherDebtor) ||
+		found.hasShortID(stated.TransactionID) || found.hasPosition(stated.ClearingReference)
+	mayBeForwarded := found.mayBeForwarded && !isAddressed && !found.hasPosition(stated.ClearingReference) && (own != answerOfOtherMessage || !hasMessageIDs)
 	if !isUnique || mayBeForwarded || found.isOfOtherMessage(stated) || !caller.hasAccount(found.record.Transfer.Credit) {
 		return nil, nil
 	}

@@ -46,11 +46,13 @@ var newerRefusalCodes = []iso20022.ReasonCode{
 
 // newReasonConverter returns convertReason for a message of kind. Until protocol version 3, the firm may run a connector
 // of ec07d0b that holds the same transaction, so a refusal that it lacks is not final.
-func (c *Connector) newReasonConverter(ctx context.Context, kind iso20022.Kind) func(*iso20022.Reason) *outcome {
+func (c *Connector) newReasonConverter(call *call, kind iso20022.Kind) func(*iso20022.Reason) *outcome {
 	isVersion3Active := sync.OnceValue(func() bool {
 		if c.monitor.health.Load().activeVersion.IsAfter(protocol.Version2) {
 			return true
 		}
+		ctx, cancel := call.newContext(ledgerReadTimeout)
+		defer cancel()
 		status, err := c.ledger.GetStatus(ctx)
 		return err == nil && status.ProtocolVersion.IsAfter(protocol.Version2)
 	})
@@ -178,8 +180,10 @@ func (c *Connector) postMessage(call *call) error {
 
 // submission is a message of payments without its tree.
 type submission struct {
-	kind         iso20022.Kind
-	isCopy       bool
+	kind   iso20022.Kind
+	isCopy bool
+	// hasFault is set if a messageFault keeps every transaction from being signed.
+	hasFault     bool
 	transactions []submittedTransaction
 }
 
@@ -187,20 +191,21 @@ type submittedTransaction struct {
 	instruction
 	status iso20022.TransactionStatus
 	origin string
+	// firstID is the transfer ID of the first attempt.
+	firstID protocol.TransferID
 	// firstIndex is that of the message's first transaction with the same transfer ID.
 	firstIndex int
 	result     outcome
 }
 
 func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault *messageFault) *submission {
-	ctx, cancel := call.newContext(ledgerReadTimeout)
-	defer cancel()
-	converted := &submission{kind: message.Kind, isCopy: message.Envelope.IsCopy, transactions: make([]submittedTransaction, len(message.Transactions))}
-	refuse := c.newReasonConverter(ctx, message.Kind)
-	_ = forEachIndex(len(message.Transactions), func(index int) error {
+	converted := &submission{kind: message.Kind, isCopy: message.Envelope.IsCopy, hasFault: fault != nil, transactions: make([]submittedTransaction, len(message.Transactions))}
+	refuse := c.newReasonConverter(call, message.Kind)
+	_ = forEachWithTimeout(call.request.Context(), len(message.Transactions), func(ctx context.Context, index int) error {
 		transaction, submitted := message.Transactions[index], &converted.transactions[index]
 		submitted.status, submitted.fingerprint = transaction.NewStatus(), transaction.ComputeDigest()
-		submitted.transfer.ID = c.deriveMessageID(transaction.References)
+		submitted.firstID = c.deriveMessageID(transaction.References)
+		submitted.transfer.ID = submitted.firstID
 		var reason *iso20022.Reason
 		switch {
 		case fault != nil:
@@ -227,7 +232,9 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 		submitted.firstIndex = firstIndexes[submitted.transfer.ID]
 		// If the first were paid, the corrected message would pay it again with its new key.
 		if first := &converted.transactions[submitted.firstIndex]; submitted.collidesWith(first) {
-			first.refusal = refuse(newCollisionReason(message.Kind))
+			reason := newCollisionReason(message.Kind)
+			reason.IsTemporary = true // Either can settle in a message without the other.
+			first.refusal = refuse(reason)
 			submitted.refusal = first.refusal
 		}
 	}
@@ -257,9 +264,7 @@ func (c *Connector) paySubmission(call *call, paid *submission, wait time.Durati
 	for offset, result := range outcomes {
 		paid.transactions[indexes[offset]].result = result
 	}
-	ctx, cancel := call.newContext(ledgerReadTimeout)
-	defer cancel()
-	return forEachIndex(len(paid.transactions), func(index int) error {
+	_ = forEachWithTimeout(call.request.Context(), len(paid.transactions), func(ctx context.Context, index int) error {
 		submitted := &paid.transactions[index]
 		if submitted.firstIndex != index {
 			c.resolveRepetition(ctx, submitted, &paid.transactions[submitted.firstIndex])
@@ -267,6 +272,8 @@ func (c *Connector) paySubmission(call *call, paid *submission, wait time.Durati
 		c.explainConflict(ctx, paid.kind, submitted)
 		return nil
 	})
+	c.applyLatestAttempts(call.request.Context(), paid)
+	return nil
 }
 
 // paySingleTransaction is paySubmission and the response for a message of one transaction, which waits without a goroutine.
@@ -282,6 +289,7 @@ func (c *Connector) paySingleTransaction(call *call, paid *submission, report *i
 			defer cancel()
 			c.explainConflict(ctx, paid.kind, submitted)
 		}
+		c.applyLatestAttempts(c.payer.lifetime, paid)
 		return http.StatusOK, mediaTypeXML, report.EncodeStatuses(newRandomHeader(), paid.listStatuses())
 	})
 	return nil
@@ -332,6 +340,8 @@ func (s *submission) listStatuses() []iso20022.TransactionStatus {
 		statuses[index] = submitted.status
 		if applyOutcome(&statuses[index], submitted.result); s.isCopy && submitted.isRefused() {
 			statuses[index].Code = "" // PDNG would ask for the copy again.
+		} else if s.hasFault && submitted.isRefused() {
+			statuses[index].Code = iso20022.StatusPending // The transaction can settle in a message without the fault.
 		}
 	}
 	return statuses

@@ -113,7 +113,7 @@ func TestEachTransactionReachesItsPayeeAloneAndInItsVersion(t *testing.T) {
 
 		creationTime := time.Now().Add(-time.Hour)
 		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", creationTime, formatOriginal(1, 1)), "ACSC")
-		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", creationTime, formatOriginal(9, 1)), "RJCT AM05")
+		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", creationTime, formatOriginal(9, 1)), "AM05")
 		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", creationTime, formatOriginal(9, 9)), "PDNG AG09")
 		payer.requireStatuses(buildStatusRequest("pacs.008.001.09", creationTime, "<OrgnlEndToEndId>E9</OrgnlEndToEndId>"), "CH21")
 		payer.requireStatuses(buildStatusRequest("pacs.008.001.02", creationTime, "<OrgnlTxId>T4</OrgnlTxId>"), "ACSC")

@@ -22,6 +22,8 @@ const (
 	CodeEarlierPaymentPending client.Code = "earlier_payment_pending"
 	// CodeNotRejected reports a resubmission of a payment that has no position.
 	CodeNotRejected client.Code = "not_rejected"
+	// CodeResubmissionPending reports a message whose resubmission has no outcome yet.
+	CodeResubmissionPending client.Code = "resubmission_pending"
 	// CodeUnknownKey reports a key that no JSON payment has, but a message has as its TxId or RtrId.
 	CodeUnknownKey client.Code = "unknown_key"
 	// CodeGroupExpired reports that a group can take no position with its expiry.

@@ -43,6 +43,8 @@ type admission struct {
 	// payments has the request's payments in its order, with the open ones of earlier requests that it repeats.
 	payments   []*payment
 	auditBatch *auditlog.Batch
+	// markerIDs has those of the payments that are resubmissions.
+	markerIDs []protocol.TransferID
 	// memory is released once openCount is 0.
 	memory    reservation
 	openCount atomic.Int64
@@ -77,6 +79,7 @@ type payer struct {
 	outcomes *prometheus.CounterVec
 
 	outcomeQueue outcomeQueue
+	barrier      readBarrier
 
 	mutex sync.Mutex
 	open  map[protocol.TransferID]*payment
@@ -134,7 +137,8 @@ func (p *payer) chargeInstructions(caller *token, instructions []*instruction) (
 }
 
 // startPayments gives each instruction a payment, or none. Their IDs differ. The payments outlive the request.
-func (p *payer) startPayments(caller *token, instructions []*instruction) (err error) {
+// An admission with markerIDs needs commitResubmissions.
+func (p *payer) startPayments(caller *token, instructions []*instruction) (_ *admission, err error) {
 	admitted := &admission{tokenName: caller.name, memory: reservation{budget: p.budget, percent: paymentPercent}}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -146,14 +150,17 @@ func (p *payer) startPayments(caller *token, instructions []*instruction) (err e
 			if in.transfer.Kind == protocol.TransferReturn || in.deadline != 0 {
 				byteCount += ownTransactionBytes
 			}
+			if in.markerID != (protocol.TransferID{}) {
+				admitted.markerIDs = append(admitted.markerIDs, in.markerID)
+			}
 		}
 	}
 	if err := admitted.memory.resize(byteCount); err != nil {
-		return err
+		return nil, err
 	}
 	if admitted.auditBatch, err = p.chargeInstructions(caller, added); err != nil {
 		admitted.memory.release()
-		return err
+		return nil, err
 	}
 	for _, in := range instructions {
 		if in.payment == nil {
@@ -163,10 +170,10 @@ func (p *payer) startPayments(caller *token, instructions []*instruction) (err e
 			admitted.payments = append(admitted.payments, in.payment)
 		}
 	}
-	if admitted.openCount.Store(int64(len(added))); len(added) > 0 {
+	if admitted.openCount.Store(int64(len(added))); len(added) > 0 && len(admitted.markerIDs) == 0 {
 		p.scheduleCommit(admitted)
 	}
-	return nil
+	return admitted, nil
 }
 
 // openPayment requires p.mutex.
@@ -179,7 +186,7 @@ func (p *payer) openPayment(admitted *admission, in *instruction) *payment {
 		return newFinishedPayment(newFailure(CodeKeyInUse, "a payment with the same key and other content is in progress"))
 	}
 	opened := &payment{transfer: in.transfer, fingerprint: in.fingerprint, deadline: in.deadline, admission: admitted, done: make(chan struct{})}
-	p.open[in.transfer.ID] = opened
+	p.open[in.transfer.ID], in.hasOpenedPayment = opened, true
 	p.addOpenDebit(in.transfer.Debit, in.transfer.Amount)
 	return opened
 }

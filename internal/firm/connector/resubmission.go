@@ -2,10 +2,11 @@ package connector
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"slices"
 	"strconv"
-	"time"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -30,69 +31,144 @@ func (c *Connector) isAttemptOf(firstID, id protocol.TransferID) bool {
 	return false
 }
 
-// resolveResubmission gives in the ID of its resubmission with number. If an earlier attempt did not end with
-// insufficient funds, it sets in.payment instead.
-func (c *Connector) resolveResubmission(ctx context.Context, in *instruction, number int) {
+// deriveMarkerID returns the ID of the marker that has a position before the resubmission with attemptID is signed. So
+// a ledger without the marker shows that no connector holds that attempt.
+func (c *Connector) deriveMarkerID(attemptID protocol.TransferID) protocol.TransferID {
+	return c.hashTransferID("resubmission-marker", attemptID.String())
+}
+
+// resolveResubmission gives in the ID of its resubmission with number. If an earlier attempt has another outcome than
+// insufficient funds, it sets in.payment instead. If one is not in the ledger, it returns the outcome that says so.
+func (c *Connector) resolveResubmission(ctx context.Context, in *instruction, number int) (notRejected *outcome) {
 	firstID := in.transfer.ID
 	for earlier := range number {
 		result, isFound := c.payer.readFirstOutcome(ctx, in.transfer.ID, in.fingerprint)
-		if result.result == protocol.ResultInsufficientFunds {
-			in.transfer.ID = c.deriveAttemptID(firstID, earlier+1)
-			continue
-		}
 		if !isFound {
-			result = newFailure(CodeNotRejected, "resubmission %d needs the rejection of attempt %d with AM04, which the ledger does not show; the first submission is attempt 0", number, earlier)
+			return new(newFailure(CodeNotRejected, "resubmission %d needs the rejection of attempt %d with AM04, which the ledger does not show; the first submission is attempt 0", number, earlier))
 		}
-		in.payment = newFinishedPayment(result)
-		return
-	}
-}
-
-const (
-	// currentBlockTimeout covers the longest gap between blocks while a quorum is connected.
-	currentBlockTimeout      = 10 * time.Second
-	currentBlockPollInterval = 200 * time.Millisecond
-)
-
-var errNoCurrentBlock = errors.New("an attempt was rejected with insufficient funds, but no block since this request shows whether it was resubmitted")
-
-// waitForCurrentBlock makes later reads reflect a block that was proposed after the call. A rejection with AM04 is a
-// message's status only then: its resubmission may have settled at a validator that is ahead, or be in the next block.
-func (c *Connector) waitForCurrentBlock(call *call) error {
-	ctx, cancel := call.newContext(currentBlockTimeout)
-	defer cancel()
-	for startTime := protocol.Time(time.Now().UnixMilli()); ; {
-		if status, err := c.ledger.GetStatus(ctx); err == nil && status.LedgerTime >= startTime {
+		if result.result != protocol.ResultInsufficientFunds {
+			in.payment = newFinishedPayment(result)
 			return nil
 		}
-		select {
-		case <-ctx.Done():
-			return errNoCurrentBlock
-		case <-time.After(currentBlockPollInterval):
-		}
+		in.transfer.ID = c.deriveAttemptID(firstID, earlier+1)
+		in.markerID = c.deriveMarkerID(in.transfer.ID)
 	}
+	return nil
+}
+
+// commitResubmissions sends the payments of admitted only if their markers get positions while the request with ctx is
+// open. After the request's answer, every connector therefore finds the marker, or else nothing is signed.
+func (p *payer) commitResubmissions(ctx context.Context, admitted *admission) {
+	if err := p.certifyMarkers(ctx, admitted.markerIDs); err != nil {
+		p.failPayments(admitted, admitted.payments, newUnsentFailure(client.CodeUnavailable, "the ledger has not recorded the resubmission, so it was not sent: %v", err))
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.scheduleCommit(admitted)
+}
+
+// confirmRejections must precede the read that reports a rejection for insufficient funds as a message's status.
+func (c *Connector) confirmRejections(ctx context.Context) error {
+	if err := c.payer.waitForCurrentBlock(ctx); err != nil {
+		return fmt.Errorf("an attempt was rejected with insufficient funds, but no block since this request shows whether it was resubmitted: %w", err)
+	}
+	return nil
 }
 
 // mayBeResubmitted reports whether p is the rejected attempt of a message that has resubmissions left.
 func (p *ledgerPayment) mayBeResubmitted() bool {
-	return p.record.Result == protocol.ResultInsufficientFunds && p.description.MessageID != "" && p.attempt < maxResubmissions
+	return p.record.Result == protocol.ResultInsufficientFunds && p.description.MessageID != "" && len(p.earlierAttempts) < maxResubmissions
 }
 
 // readLatestAttempt is readPayment for the first ID of a message that may have been resubmitted.
 func (c *Connector) readLatestAttempt(ctx context.Context, caller *token, first protocol.TransferKey) (latest *ledgerPayment, _ error) {
 	for number := range maxResubmissions + 1 {
-		found, err := c.readPayment(ctx, caller, protocol.TransferKey{Firm: first.Firm, ID: c.deriveAttemptID(first.ID, number)})
+		key := protocol.TransferKey{Firm: first.Firm, ID: c.deriveAttemptID(first.ID, number)}
+		found, err := c.readPayment(ctx, caller, key)
+		if found == nil && err == nil && latest != nil {
+			found, err = c.readMarker(ctx, key)
+		}
 		switch {
 		case err != nil:
 			return nil, err
 		case found == nil && first.Firm == c.firm:
 			return latest, nil
-		case found != nil && found.record.Result != protocol.ResultInsufficientFunds:
-			return found, nil
+		case found == nil: // A payee sees no rejected attempt.
+			continue
+		case latest != nil:
+			found.addEarlierAttempt(latest)
 		}
-		if latest = found; found != nil {
-			found.attempt = number
+		if latest = found; found.record.Result != protocol.ResultInsufficientFunds {
+			break
 		}
 	}
 	return latest, nil
+}
+
+// readMarker returns a pending payment if the resubmission with key has a marker, and otherwise nil.
+func (c *Connector) readMarker(ctx context.Context, key protocol.TransferKey) (*ledgerPayment, error) {
+	marker, err := c.payer.lookUpTransfer(ctx, protocol.TransferKey{Firm: key.Firm, ID: c.deriveMarkerID(key.ID)})
+	if marker == nil || err != nil {
+		return nil, err
+	}
+	return &ledgerPayment{key: key, record: &client.TransferRecord{Status: client.StatusPending}}, nil
+}
+
+// addEarlierAttempt also gives a pending attempt the content of the rejected one.
+func (p *ledgerPayment) addEarlierAttempt(rejected *ledgerPayment) {
+	if p.record.Status == client.StatusPending {
+		p.record.Transfer, p.description = rejected.record.Transfer, rejected.description
+	}
+	p.earlierAttempts = slices.Concat(rejected.earlierAttempts, []*ledgerPayment{rejected})
+}
+
+// readCurrentPayment is readPayment, but returns the latest attempt of the message of which key is any attempt.
+func (c *Connector) readCurrentPayment(ctx context.Context, caller *token, key protocol.TransferKey) (*ledgerPayment, error) {
+	found, err := c.readPayment(ctx, caller, key)
+	if found == nil || key.Firm != c.firm || found.description.MessageID == "" {
+		return found, err
+	}
+	firstID := c.deriveMessageID(found.description.References)
+	if firstID == key.ID && found.record.Result != protocol.ResultInsufficientFunds || !c.isAttemptOf(firstID, key.ID) {
+		return found, nil
+	}
+	return c.readLatestAttempt(ctx, caller, protocol.TransferKey{Firm: c.firm, ID: firstID})
+}
+
+// hasEarlierRejection reports whether the result is a rejection for insufficient funds that may precede the request.
+func (t *submittedTransaction) hasEarlierRejection() bool {
+	return t.result.result == protocol.ResultInsufficientFunds && (!t.hasOpenedPayment || t.result.hasNoEffect)
+}
+
+// applyLatestAttempts replaces each earlier rejection for insufficient funds with the outcome of the latest attempt.
+func (c *Connector) applyLatestAttempts(ctx context.Context, paid *submission) {
+	var rejected []*submittedTransaction
+	for index := range paid.transactions {
+		if submitted := &paid.transactions[index]; submitted.hasEarlierRejection() {
+			rejected = append(rejected, submitted)
+		}
+	}
+	if len(rejected) == 0 {
+		return
+	}
+	memory := &reservation{budget: &c.budget, percent: requestPercent}
+	defer memory.release()
+	confirmErr := memory.resize(lookupBytes)
+	if confirmErr == nil {
+		confirmErr = c.confirmRejections(ctx)
+	}
+	_ = forEachWithTimeout(ctx, len(rejected), func(ctx context.Context, index int) error {
+		submitted, err := rejected[index], confirmErr
+		var latest *ledgerPayment
+		if err == nil {
+			latest, err = c.readLatestAttempt(ctx, nil, protocol.TransferKey{Firm: c.firm, ID: submitted.firstID})
+		}
+		if err != nil {
+			submitted.result = newFailure(client.CodeUnavailable, "%v", err)
+		} else if latest != nil {
+			submitted.result = latest.getOutcome()
+		}
+		return nil
+	})
 }

@@ -42,7 +42,8 @@ func TestResubmissionSettlesAtMostOnce(t *testing.T) {
 		callers.Wait()
 		payer.requireStatusesAt(second, message, "ACSC, ACSC")
 		payer.requireStatusesAt(third, message, "ACSC, ACSC")
-		payer.requireStatuses(message, "RJCT AM04, ACSC")
+		payer.requireStatuses(message, "ACSC, ACSC")
+		payer.requireStatusesAt(first, message, "ACSC, ACSC")
 		payer.requireStatuses(statusRequest, "ACSC")
 		payer.requireResponse("/v1/payments/"+formatUETR(1), "", http.StatusOK, `"settled"`)
 		if received := f.getReceivedAmount(1, 0); received != devnet.InitialBalance+200 {

@@ -12,6 +12,8 @@ type original struct {
 	key protocol.TransferKey
 	// hasAccounts is set if the caller stated the return's accounts, which must then be the original's, reversed.
 	hasAccounts bool
+	// mayBeOther is set if the stated references are not unique, so that another search may find another original.
+	mayBeOther bool
 }
 
 // resolveReturn makes in.transfer the return of in.original, sets in.denial, or returns why it cannot.
@@ -30,15 +32,24 @@ func (c *Connector) resolveReturn(ctx context.Context, caller *token, in *instru
 		in.denial = problem
 		return nil
 	}
-	if !record.Transfer.Kind.IsReturnable() {
-		return newRefusal(CodeUnknownOriginal, "payment %s has kind %s, which cannot be returned", key.ID, record.Transfer.Kind)
+	refusal := in.applyOriginal(record.Transfer)
+	if refusal != nil && in.original.mayBeOther {
+		refusal.status = client.StatusPending
 	}
-	transfer := protocol.NewReturn(in.transfer.ID, record.Transfer, in.transfer.Amount, nil)
+	return refusal
+}
+
+// applyOriginal makes in.transfer the return of settled, or returns why it cannot be one.
+func (in *instruction) applyOriginal(settled *protocol.Transfer) *outcome {
+	if !settled.Kind.IsReturnable() {
+		return newRefusal(CodeUnknownOriginal, "payment %s has kind %s, which cannot be returned", settled.ID, settled.Kind)
+	}
+	transfer := protocol.NewReturn(in.transfer.ID, settled, in.transfer.Amount, nil)
 	switch {
 	case transfer.Currency != in.transfer.Currency:
 		return newRefusal(client.CodeCurrencyMismatch, "the return is in %s, but the original is in %s", in.transfer.Currency, transfer.Currency)
 	case in.original.hasAccounts && (transfer.Debit != in.transfer.Debit || transfer.Credit != in.transfer.Credit):
-		return newRefusal(CodeUnknownOriginal, "payment %s can only be returned from %s to %s", key.ID, transfer.Debit, transfer.Credit)
+		return newRefusal(CodeUnknownOriginal, "payment %s can only be returned from %s to %s", settled.ID, transfer.Debit, transfer.Credit)
 	}
 	in.transfer = transfer
 	return nil

@@ -196,9 +196,35 @@ func (t *routingTable) findAccount(stated iso20022.Account, currency protocol.Cu
 }
 
 // resolveAccount returns the account of side's agent, whose listed identifiers must be of one firm. A listed account of
-// the agent or its customer selects another account of that firm, or stands in for a customer's agent that is not
-// listed. unknownCode is the reason for an agent without an account.
+// an agent or a customer selects another account of that firm. The customer's also stands in for a customer's agent
+// that is not listed. unknownCode is the reason for an agent without an account.
 func (t *routingTable) resolveAccount(side iso20022.Side, currency protocol.Currency, unknownCode iso20022.ReasonCode) (protocol.AccountID, *iso20022.Reason) {
+	account, reason := t.resolveAgent(side, currency, unknownCode)
+	if reason != nil {
+		return 0, reason
+	}
+	customerAccount, hasCustomerAccount := t.findAccount(side.CustomerAccount, currency)
+	if hasCustomerAccount && customerAccount.Firm() == account.Firm() {
+		account = customerAccount
+	} else if hasCustomerAccount && !side.IsExplicit {
+		return 0, iso20022.NewTemporaryReason(unknownCode, "%s is of firm %d, but its customer's account is %s", side.Agent, account.Firm(), customerAccount)
+	}
+	for _, stated := range side.AgentAccounts {
+		agentAccount, isListed := t.findAccount(stated.Account, currency)
+		switch {
+		case !isListed:
+		case agentAccount.Firm() == account.Firm():
+			return agentAccount, nil
+		// The account of an agent of another firm is for another leg of the payment.
+		case stated.Agent == side.Agent || stated.Agent.Matches(side.Agent) || slices.Contains(t.listFirms(stated.Agent), account.Firm()):
+			return 0, iso20022.NewTemporaryReason(unknownCode, "%s is of firm %d, but its stated account is %s", stated.Agent, account.Firm(), agentAccount)
+		}
+	}
+	return account, nil
+}
+
+// resolveAgent is resolveAccount before a stated account selects another one of the firm.
+func (t *routingTable) resolveAgent(side iso20022.Side, currency protocol.Currency, unknownCode iso20022.ReasonCode) (protocol.AccountID, *iso20022.Reason) {
 	customerAccount, hasCustomerAccount := t.findAccount(side.CustomerAccount, currency)
 	listings := t.findListings(side.Agent, currency)
 	switch {
@@ -223,17 +249,6 @@ func (t *routingTable) resolveAccount(side iso20022.Side, currency protocol.Curr
 	}
 	if firm, isOther := t.findOtherFirm(side.Agent, account.Firm()); isOther {
 		return 0, iso20022.NewTemporaryReason(unknownCode, "%s are identifiers of the firms %d and %d", side.Agent, account.Firm(), firm)
-	}
-	agentAccount, hasAgentAccount := t.findAccount(side.AgentAccount, currency)
-	switch {
-	case hasAgentAccount && agentAccount.Firm() != account.Firm():
-		return 0, iso20022.NewTemporaryReason(unknownCode, "%s is of firm %d, but its stated account is %s", side.Agent, account.Firm(), agentAccount)
-	case hasCustomerAccount && customerAccount.Firm() != account.Firm() && !side.IsExplicit:
-		return 0, iso20022.NewTemporaryReason(unknownCode, "%s is of firm %d, but its customer's account is %s", side.Agent, account.Firm(), customerAccount)
-	case hasAgentAccount:
-		return agentAccount, nil
-	case hasCustomerAccount && customerAccount.Firm() == account.Firm():
-		return customerAccount, nil
 	}
 	return account, nil
 }

@@ -86,7 +86,7 @@ func TestSamplesThatFollowAPayment(t *testing.T) {
 			{"PaymentReturn_Scenario1_Step4_pacs.004", "ACSC"}, {"PaymentReturn_Scenario4_Step2_pacs.004", "PDNG AG09"},
 		},
 		{
-			{"PaymentReturn_Scenario4_Step1_pacs.008", "ACSC"}, {"CustomerCreditTransfer_Scenario3_Step2_pacs.028", "RJCT AM05"},
+			{"PaymentReturn_Scenario4_Step1_pacs.008", "ACSC"}, {"CustomerCreditTransfer_Scenario3_Step2_pacs.028", "AM05"},
 			{"PaymentReturn_Scenario4_Step2_pacs.004", "ACSC"}, {"PaymentReturn_Scenario4_Step2_pacs.004", "ACSC"},
 		},
 	} {

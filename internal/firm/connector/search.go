@@ -15,13 +15,13 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// ledgerPayment is a payment of this firm, or one to it. Only key and record are set while it is pending.
+// ledgerPayment is a payment of this firm, or one to it. Only key and record are set while its first attempt is pending.
 type ledgerPayment struct {
 	key         protocol.TransferKey
 	record      *client.TransferRecord
 	description iso20022.Description
-	// attempt is the number of the resubmission, if readLatestAttempt found the payment.
-	attempt int
+	// earlierAttempts has the rejected attempts before this one, if readLatestAttempt found a payment of this firm.
+	earlierAttempts []*ledgerPayment
 	// senders has the instructing and the debtor's agent of the payer's message.
 	senders []iso20022.Agent
 	// mayBeForwarded is set if the message names a creditor's agent beyond its receiver.
@@ -107,10 +107,41 @@ func (p *ledgerPayment) isVisibleTo(caller *token) bool {
 	return transfer == nil || caller.hasAccount(transfer.Debit) || caller.hasAccount(transfer.Credit)
 }
 
-// findDifference returns the name of an element of stated that contradicts the payment, or "".
+func (p *ledgerPayment) getOutcome() outcome {
+	if number := len(p.earlierAttempts); number > 0 && p.record.Status == client.StatusPending {
+		return newFailure(CodeResubmissionPending, "resubmission %d has no outcome; send the message with resubmission=%[1]d for a final status", number)
+	}
+	return convertRecord(p.record)
+}
+
+// hasShortID reports whether text is the transfer ID of one of the payment's attempts.
+func (p *ledgerPayment) hasShortID(text string) bool {
+	return text == formatShortID(p.key.ID) || slices.ContainsFunc(p.earlierAttempts, func(earlier *ledgerPayment) bool { return earlier.hasShortID(text) })
+}
+
+// hasPosition reports whether text is the position of one of the payment's attempts.
+func (p *ledgerPayment) hasPosition(text string) bool {
+	return text != "" && text == formatPosition(p.record.Position) ||
+		slices.ContainsFunc(p.earlierAttempts, func(earlier *ledgerPayment) bool { return earlier.hasPosition(text) })
+}
+
+// contradictsClearingReference accepts the reference of another clearing system if the payment's message has it too,
+// or if a UETR identifies the payment.
+func (p *ledgerPayment) contradictsClearingReference(stated *iso20022.Description) bool {
+	reference := stated.ClearingReference
+	if _, isPosition := parsePosition(reference); isPosition {
+		return !p.hasPosition(reference)
+	}
+	return reference != "" && reference != p.description.ClearingReference && stated.UETR == ""
+}
+
+// findDifference returns the name of an element of stated, other than MsgId, that contradicts the payment, or "".
 func (p *ledgerPayment) findDifference(stated iso20022.Description) string {
-	if stated.TransactionID == formatShortID(p.key.ID) {
+	if p.hasShortID(stated.TransactionID) {
 		stated.TransactionID = ""
+	}
+	if p.contradictsClearingReference(&stated) {
+		return "ClrSysRef"
 	}
 	transfer := p.record.Transfer
 	isOperation := transfer == nil && p.record.Position != (protocol.Position{})
@@ -133,7 +164,7 @@ func (p *ledgerPayment) sharesIdentifier(stated *iso20022.Description) bool {
 	actual := &p.description
 	isSameMessage := isSame(stated.GetMessageID(), actual.GetMessageID())
 	// A later payment may reuse a TxId with another UETR, and be in flight.
-	return stated.TransactionID == formatShortID(p.key.ID) || isSame(stated.ClearingReference, formatPosition(p.record.Position)) ||
+	return p.hasShortID(stated.TransactionID) || p.hasPosition(stated.ClearingReference) ||
 		!p.isOfOtherMessage(stated) && isSame(stated.TransactionID, actual.TransactionID) ||
 		isSameMessage && (isSame(stated.GetEndToEndID(), actual.EndToEndID) || isSame(stated.InstructionID, actual.InstructionID))
 }
@@ -148,7 +179,8 @@ type search struct {
 	conflict *ledgerPayment
 }
 
-// findPayments returns the matches of the first method that has any: by transfer ID, by position, or in the index.
+// findPayments returns each payment, at its latest attempt, that contradicts no stated reference. Only if there is none
+// of the stated message does it return those of another, which the caller must tell by ledgerPayment.isOfOtherMessage.
 func (c *Connector) findPayments(ctx context.Context, s *search) ([]*ledgerPayment, error) {
 	stated, derivedID := s.stated, c.deriveMessageID(s.stated.References)
 	ids := []protocol.TransferID{derivedID}
@@ -162,27 +194,53 @@ func (c *Connector) findPayments(ctx context.Context, s *search) ([]*ledgerPayme
 		}
 	}
 	matches, err := c.readMatches(ctx, s, keys, derivedID)
-	// A payment with a UETR may have the same TxId, and be the one of the stated message.
-	isFound := slices.ContainsFunc(matches, func(found *ledgerPayment) bool { return !found.isOfOtherMessage(stated) })
-	if isFound || err != nil || stated.UETR != "" && stated.GetKind() != iso20022.KindReturn {
-		return matches, err
-	}
-	if position, isValid := parsePosition(stated.ClearingReference); isValid {
-		if keys, err = c.findKeysAtPosition(ctx, position, s.payers); err != nil {
-			return nil, err
-		}
-		if positioned, err := c.readMatches(ctx, s, keys, derivedID); len(positioned) > 0 || err != nil {
-			return positioned, err
-		}
-	}
-	if keys, err = c.references.findKeys(ctx, &stated.References, s.payers); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	keys = slices.DeleteFunc(keys, func(key protocol.TransferKey) bool { return key.ID == derivedID })
-	if indexed, err := c.readMatches(ctx, s, keys, derivedID); len(indexed) > 0 || err != nil {
-		return indexed, err
+	if !s.isComplete(matches) {
+		// Only a lookup that finds nothing shows the validator's head.
+		if len(matches) > 0 || s.conflict != nil {
+			if _, err := c.ledger.GetStatus(ctx); err != nil {
+				return nil, err
+			}
+		}
+		var moreKeys []protocol.TransferKey
+		if position, isValid := parsePosition(stated.ClearingReference); isValid {
+			moreKeys, err = c.findKeysAtPosition(ctx, position, s.payers)
+		} else {
+			moreKeys, err = c.references.findKeys(ctx, &stated.References, s.payers)
+		}
+		if err != nil {
+			return nil, err
+		}
+		more, err := c.readMatches(ctx, s, slices.DeleteFunc(moreKeys, func(key protocol.TransferKey) bool { return slices.Contains(keys, key) }), derivedID)
+		if err != nil {
+			return nil, err
+		}
+		matches = append(matches, more...)
+	}
+	// Several keys can lead to one latest attempt.
+	isSeen := make(map[protocol.TransferKey]bool)
+	matches = slices.DeleteFunc(matches, func(found *ledgerPayment) bool {
+		isRepeated := isSeen[found.key]
+		isSeen[found.key] = true
+		return isRepeated
+	})
+	if ofMessage := filterPayments(matches, func(found *ledgerPayment) bool { return !found.isOfOtherMessage(stated) }); len(ofMessage) > 0 {
+		return ofMessage, nil
 	}
 	return matches, nil
+}
+
+// isComplete reports whether no other payment can match than those that the stated transfer IDs have found. A TxId
+// alone does not suffice, because a payment with a UETR may have it too.
+func (s *search) isComplete(matches []*ledgerPayment) bool {
+	stated := s.stated
+	isReturn := stated.GetKind() == iso20022.KindReturn
+	return stated.UETR != "" && !isReturn || slices.ContainsFunc(matches, func(found *ledgerPayment) bool {
+		return found.hasPosition(stated.ClearingReference) || found.hasShortID(stated.TransactionID) ||
+			!found.isOfOtherMessage(stated) && (stated.GetMessageID() != "" || isReturn && stated.TransactionID != "")
+	})
 }
 
 func (c *Connector) readMatches(ctx context.Context, s *search, keys []protocol.TransferKey, derivedID protocol.TransferID) (matches []*ledgerPayment, _ error) {
@@ -193,7 +251,7 @@ func (c *Connector) readMatches(ctx context.Context, s *search, keys []protocol.
 	group.SetLimit(maxConcurrentReads)
 	for _, key := range keys {
 		group.Go(func() error {
-			read := c.readPayment
+			read := c.readCurrentPayment
 			if key.ID == derivedID {
 				read = c.readLatestAttempt
 			}
@@ -211,13 +269,14 @@ func (c *Connector) readMatches(ctx context.Context, s *search, keys []protocol.
 			return nil
 		})
 	}
-	return matches, group.Wait()
+	err := group.Wait()
+	return matches, err
 }
 
 // findKeysAtPosition returns the key of the firm's movement at position, if its payer is one of payers.
 func (c *Connector) findKeysAtPosition(ctx context.Context, position protocol.Position, payers []protocol.FirmID) (keys []protocol.TransferKey, _ error) {
 	if position.Height > c.ledger.MinHeight() {
-		return nil, nil // The preceding lookups have shown the validator's head.
+		return nil, nil // The preceding reads have shown the validator's head.
 	}
 	_, err := c.scanFeed(ctx, position.Height, position.Height, func(source *client.Movement) (bool, error) {
 		if key, isPayment := getPaymentKey(source); isPayment && source.Position == position && slices.Contains(payers, key.Firm) {

@@ -128,7 +128,7 @@ func (c *Connector) listRejectedPayments(call *call) error {
 	}
 	response := RejectedPage{Next: page.Next, HasMore: page.HasMore}
 	for _, record := range page.Transfers {
-		if record.Transfer == nil || !call.token.hasAccount(getControlledAccount(record.Transfer)) {
+		if record.Transfer == nil || IsMarker(record.Transfer) || !call.token.hasAccount(getControlledAccount(record.Transfer)) {
 			continue
 		}
 		rejected, err := c.readMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/h2server"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func (c *call) waitForOutcomes(payments []*payment, wait time.Duration) []outcome {
@@ -23,7 +24,7 @@ func (c *call) waitForOutcomes(payments []*payment, wait time.Duration) []outcom
 }
 
 // encodeFunc returns the response for an outcome. It must not use the request, and may read the ledger only for a
-// conflict, because any other outcome arrives on a goroutine that many payments share.
+// conflict or for insufficient funds, because any other outcome arrives on a goroutine that many payments share.
 type encodeFunc func(outcome) (status int, mediaType string, body []byte)
 
 // waiter is a request that waits for a payment without a goroutine.
@@ -48,18 +49,19 @@ func (c *Connector) respondAfterOutcome(call *call, awaited *payment, wait time.
 		return
 	}
 	detached := call.detach()
+	write := func(status int, mediaType string, body []byte) {
+		detached.writeBody(status, mediaType, body)
+		detached.memory.release()
+		finish()
+	}
 	respond := func() {
-		status, mediaType, body := encode(awaited.getOutcome())
-		write := func() {
-			detached.writeBody(status, mediaType, body)
-			detached.memory.release()
-			finish()
-		}
-		// A caller that does not read must not delay the outcomes of others.
-		if len(body) > h2server.MaxBufferedBytes {
-			go write()
+		result := awaited.getOutcome()
+		if result.result == protocol.ResultInsufficientFunds {
+			go func() { write(encode(result)) }()
+		} else if status, mediaType, body := encode(result); len(body) > h2server.MaxBufferedBytes {
+			go write(status, mediaType, body) // A caller that does not read must not delay the outcomes of others.
 		} else {
-			write()
+			write(status, mediaType, body)
 		}
 	}
 	added := new(waiter)

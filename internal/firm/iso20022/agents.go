@@ -3,6 +3,7 @@ package iso20022
 import (
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -132,8 +133,16 @@ type Side struct {
 	Agent Agent
 	// IsExplicit is set if Agent is the instructing, instructed or intermediary agent, and not the customer's.
 	IsExplicit bool
-	// AgentAccount is the agent's own account, and CustomerAccount that of the debtor or the creditor.
-	AgentAccount, CustomerAccount Account
+	// AgentAccounts has the stated accounts of this side's agents, with the nearest to the ledger first.
+	AgentAccounts []AgentAccount
+	// CustomerAccount is that of the debtor or the creditor.
+	CustomerAccount Account
+}
+
+// AgentAccount is the account that a transaction states for one of its agents.
+type AgentAccount struct {
+	Agent   Agent
+	Account Account
 }
 
 // GetSender returns the instructing agent, or else the debtor's agent, or else a debtor that is an institution.
@@ -145,8 +154,8 @@ func (t *Transaction) GetReceiver() Side {
 	instructed := t.findInherited("InstdAgt")
 	intermediary := cmp.Or(t.element.findChild("IntrmyAgt1"), t.element.findChild("RtrChain", "IntrmyAgt1"))
 	side := t.readSide("Cdtr", cmp.Or(instructed, intermediary))
-	if instructed == nil && intermediary != nil {
-		side.AgentAccount = readAccount(t.element.findChild("IntrmyAgt1Acct"))
+	if account := t.element.findChild("IntrmyAgt1Acct"); account != nil {
+		side.AgentAccounts = slices.Insert(side.AgentAccounts, 0, AgentAccount{Agent: readAgent(intermediary), Account: readAccount(account)})
 	}
 	return side
 }
@@ -159,14 +168,15 @@ func (t *Transaction) GetCreditorAgent() Agent { return t.readSide("Cdtr", nil).
 
 func (t *Transaction) readSide(role string, explicitAgent *element) Side {
 	side := Side{IsExplicit: explicitAgent != nil, CustomerAccount: readAccount(t.findParty(role, "Acct"))}
-	agent := cmp.Or(explicitAgent, t.findParty(role, "Agt"))
+	agent := t.findParty(role, "Agt")
 	if t.Kind() == KindInstitutionTransfer {
 		agent = cmp.Or(agent, t.findParty(role, ""))
 	} else {
 		side.CustomerAccount.LedgerAccount = "" // A customer's account number may have that form by chance.
 	}
-	if side.Agent = readAgent(agent); !side.IsExplicit {
-		side.AgentAccount = readAccount(t.element.findChild(role + "AgtAcct"))
+	side.Agent = readAgent(cmp.Or(explicitAgent, agent))
+	if account := t.element.findChild(role + "AgtAcct"); account != nil {
+		side.AgentAccounts = []AgentAccount{{Agent: readAgent(agent), Account: readAccount(account)}}
 	}
 	return side
 }

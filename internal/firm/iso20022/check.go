@@ -158,10 +158,17 @@ func (m *Message) checkSharedElements(isStored bool) *Reason {
 
 // Check returns the reason to reject the whole message, or nil.
 func (m *Message) Check() *Reason {
-	if m.sharedReason != nil && m.sharedReason.Code == ReasonInvalidFormat {
+	if m.sharedReason != nil && (m.sharedReason.Code == ReasonInvalidFormat || m.Kind != KindStatusRequest && !m.hasRefusedSettlement()) {
 		return m.sharedReason
 	}
 	return m.checkTotals()
+}
+
+// hasRefusedSettlement reports whether SttlmInf has a refused element or method. Unlike the rest of the message, it is
+// content of each transaction, so it rejects each of them.
+func (m *Message) hasRefusedSettlement() bool {
+	settlement := m.header.findChild("SttlmInf")
+	return settlement.getText("SttlmMtd") == "COVE" || checker{}.checkChildren(m.header.withChildren(settlement), complexTypes["TransferHeader"], false) != nil
 }
 
 // CheckStored replaces both checks for the only transaction of a message that a transfer carries.

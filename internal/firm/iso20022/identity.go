@@ -73,17 +73,18 @@ func readReferences(parent *element, prefix string, group References) References
 // Description has what tells one payment from another. Any field may be empty.
 type Description struct {
 	References
-	// ClearingReference is the ClrSysRef.
+	// ClearingReference is the ClrSysRef. FindDifference does not compare it, because it may be a position.
 	ClearingReference                string
 	Amount, Currency, SettlementDate string
-	DebtorAgent                      Agent
+	DebtorAgent, CreditorAgent       Agent
 }
 
 func (t *Transaction) readOriginal(group References) Description {
 	source, copied := t.element, t.element.findChild("OrgnlTxRef")
 	original := Description{
 		References: readReferences(source, "Orgnl", group), ClearingReference: source.getText("OrgnlClrSysRef"),
-		SettlementDate: cmp.Or(source.getText("OrgnlIntrBkSttlmDt"), copied.getText("IntrBkSttlmDt")), DebtorAgent: readAgent(copied.findChild("DbtrAgt")),
+		SettlementDate: cmp.Or(source.getText("OrgnlIntrBkSttlmDt"), copied.getText("IntrBkSttlmDt")),
+		DebtorAgent:    readAgent(copied.findChild("DbtrAgt")), CreditorAgent: readAgent(copied.findChild("CdtrAgt")),
 	}
 	if t.Kind() == KindStatusRequest {
 		original.ClearingReference = source.getText("ClrSysRef")
@@ -98,11 +99,12 @@ func (t *Transaction) readOriginal(group References) Description {
 func (t *Transaction) Describe() Description {
 	if t.Kind() == KindReturn {
 		// A request may state the return's amount, date and agents, or those of its original.
-		return Description{References: t.References}
+		return Description{References: t.References, ClearingReference: t.element.getText("ClrSysRef")}
 	}
 	return Description{
-		References: t.References, Amount: t.Amount, Currency: t.Currency,
-		SettlementDate: t.findInherited("IntrBkSttlmDt").getText(), DebtorAgent: readAgent(t.element.findChild("DbtrAgt")),
+		References: t.References, Amount: t.Amount, Currency: t.Currency, ClearingReference: t.element.getText("PmtId", "ClrSysRef"),
+		SettlementDate: t.findInherited("IntrBkSttlmDt").getText(),
+		DebtorAgent:    readAgent(t.element.findChild("DbtrAgt")), CreditorAgent: readAgent(t.element.findChild("CdtrAgt")),
 	}
 }
 
@@ -128,6 +130,8 @@ func (d *Description) FindDifference(other *Description) string {
 		return "IntrBkSttlmDt"
 	case d.DebtorAgent.Contradicts(other.DebtorAgent):
 		return "DbtrAgt"
+	case d.CreditorAgent.Contradicts(other.CreditorAgent):
+		return "CdtrAgt"
 	}
 	return ""
 }
@@ -138,6 +142,11 @@ var inheritedNames = []string{"IntrBkSttlmDt", "XpryDtTm", "SttlmInf", "PmtTpInf
 // ComputeDigest covers the meaning of the transaction, with what it inherits. It is the same for a copy in another
 // message, or with other formatting of its XML or its values. It is not stored, so it may change between releases.
 func (t *Transaction) ComputeDigest() [sha256.Size]byte {
+	return sha256.Sum256(t.EncodeCanonicalForm())
+}
+
+// EncodeCanonicalForm returns the input of ComputeDigest.
+func (t *Transaction) EncodeCanonicalForm() []byte {
 	m := t.message
 	form := append(make([]byte, 0, 2048), m.Kind...)
 	transactionType := complexTypes[m.layout.transactionType]
@@ -153,7 +162,7 @@ func (t *Transaction) ComputeDigest() [sha256.Size]byte {
 		}
 		form = append(form, digest[:]...)
 	}
-	return sha256.Sum256(form)
+	return form
 }
 
 // computeElementDigest takes one of the elements of inheritedNames, or nil.
@@ -172,16 +181,18 @@ func (m *Message) computeElementDigest(source *element) (digest [sha256.Size]byt
 func (e *element) appendCanonicalForm(buffer []byte, parentType *complexType) []byte {
 	text, definition := e.getText(), cmp.Or(parentType.findField(e), unknownField)
 	switch definition.typeName {
-	case typeAmount, typeDecimal:
+	case typeAmount, typeDecimal, typeRate, typeInteger:
 		text = normalizeDecimal(text)
 	case typeBIC:
 		text = normalizeBIC(text)
 	case typeBoolean:
 		text = cmp.Or(map[string]string{"1": "true", "0": "false"}[text], text)
 	case typeDateTime:
-		if value, hasZone, err := parseTime(dateTimeLayout, text); err == nil && hasZone {
-			text = value.UTC().Format(time.RFC3339Nano)
-		}
+		text = normalizeTime(dateTimeLayout, text)
+	case typeDate:
+		text = normalizeTime(dateLayout, text)
+	case typeTime:
+		text = normalizeTime(timeLayout, text)
 	}
 	for _, part := range []string{getCurrentName(e.name), e.currency, text} {
 		buffer = append(append(buffer, part...), 0)
@@ -193,6 +204,18 @@ func (e *element) appendCanonicalForm(buffer []byte, parentType *complexType) []
 }
 
 var unknownField = new(field)
+
+// normalizeTime returns one text for each value of layout. It keeps any other text.
+func normalizeTime(layout, text string) string {
+	value, hasZone, err := parseTime(layout, text)
+	switch {
+	case err != nil:
+		return text
+	case hasZone:
+		return value.UTC().Format(time.RFC3339Nano)
+	}
+	return value.Format(dateTimeLayout + ".999999999")
+}
 
 // normalizeDecimal returns one text for each number. It keeps any other text.
 func normalizeDecimal(text string) string {

@@ -49,6 +49,10 @@ const (
 	typeBIC      = "bic"
 	typeBoolean  = "boolean"
 	typeDateTime = "dateTime"
+	typeDate     = "date"
+	typeTime     = "time"
+	typeRate     = "rate"
+	typeInteger  = "integer"
 )
 
 var leafTypes = map[string]func(string) bool{
@@ -56,13 +60,13 @@ var leafTypes = map[string]func(string) bool{
 	typeAmount: isDecimal, typeDecimal: isDecimal,
 	typeBIC: bicPattern.MatchString, "uetr": uetrPattern.MatchString, "iban": ibanPattern.MatchString,
 	"country": countryPattern.MatchString, "currency": currencyPattern.MatchString,
-	"integer":   regexp.MustCompile(`^[0-9]{1,18}$`).MatchString,
-	"rate":      regexp.MustCompile(`^([0-9]{1,3}(\.[0-9]{1,8})?|[0-9]\.[0-9]{1,10})$`).MatchString,
+	typeInteger: regexp.MustCompile(`^[0-9]{1,18}$`).MatchString,
+	typeRate:    regexp.MustCompile(`^([0-9]{1,3}(\.[0-9]{1,8})?|[0-9]\.[0-9]{1,10})$`).MatchString,
 	"lei":       regexp.MustCompile(`^[A-Z0-9]{18}[0-9]{2}$`).MatchString,
 	"phone":     regexp.MustCompile(`^\+[0-9]{1,3}-[0-9()+\-]{1,30}$`).MatchString,
 	"code":      regexp.MustCompile(`^[a-zA-Z0-9]{4}$`).MatchString,
 	typeBoolean: newCodeCheck("true/false/1/0"),
-	"date":      newTimeCheck(dateLayout), "time": newTimeCheck(timeLayout), typeDateTime: newTimeCheck(dateTimeLayout),
+	typeDate:    newTimeCheck(dateLayout), typeTime: newTimeCheck(timeLayout), typeDateTime: newTimeCheck(dateTimeLayout),
 }
 
 func isAnyText(string) bool { return true }

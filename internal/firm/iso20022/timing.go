@@ -37,16 +37,20 @@ type Bound struct {
 	Element string
 }
 
-// GetPeriod returns the first and the last time at which a checked transaction may settle.
+// GetPeriod returns the first and the last time at which a checked transaction may settle. The start also depends on
+// CreDtTm and the envelope, which a retry may change, so it may follow the end without a reason.
 func (t *Transaction) GetPeriod() (start, end Bound, _ *Reason) {
+	// earliestStart is the start of the equal transaction that begins first.
+	var earliestStart Bound
 	date := t.findInherited("IntrBkSttlmDt").getText()
 	if date != "" {
 		start = Bound{Time: t.message.computeStartOfDay(date), Element: "IntrBkSttlmDt"}
+		earliestStart = start
+		if midnight, hasZone, _ := parseTime(dateLayout, date); !hasZone {
+			earliestStart.Time = midnight.Add(-maxZoneOffset)
+		}
 	}
-	sources := []*element{
-		t.message.Envelope.processingTime,
-		t.message.inherited["XpryDtTm"].element, t.element.findChild("XpryDtTm"), t.element.findChild("AddtlDtTm", "XpryDtTm"),
-	}
+	sources := []*element{t.message.inherited["XpryDtTm"].element, t.element.findChild("XpryDtTm"), t.element.findChild("AddtlDtTm", "XpryDtTm")}
 	if request := t.element.findChild("SttlmTmReq"); request != nil {
 		sources = append(sources, request.children...)
 	}
@@ -54,20 +58,34 @@ func (t *Transaction) GetPeriod() (start, end Bound, _ *Reason) {
 		if source == nil {
 			continue
 		}
-		bound, reason := readBound(source, date)
-		switch isStart := source.name == "FrTm" || source.name == "BizPrcgDt"; {
+		switch bound, reason := readBound(source, date); {
 		case reason != nil:
 			return start, end, reason
-		case isStart && bound.Time.After(start.Time):
-			start = bound
-		case !isStart && (end.Element == "" || bound.Time.Before(end.Time)):
+		case source.name == "FrTm":
+			start, earliestStart = selectLaterBound(start, bound), selectLaterBound(earliestStart, bound)
+		case end.Element == "" || bound.Time.Before(end.Time):
 			end = bound
 		}
 	}
-	if end.Element != "" && end.Time.Before(start.Time) {
-		return start, end, NewReason(ReasonInvalidDate, "%s is before %s", end.Element, start.Element)
+	if end.Element != "" && end.Time.Before(earliestStart.Time) {
+		return start, end, NewReason(ReasonInvalidDate, "%s is before %s", end.Element, earliestStart.Element)
+	}
+	if source := t.message.Envelope.processingTime; source != nil {
+		bound, reason := readBound(source, date)
+		if reason != nil {
+			reason.IsTemporary = true
+			return start, end, reason
+		}
+		start = selectLaterBound(start, bound)
 	}
 	return start, end, nil
+}
+
+func selectLaterBound(first, second Bound) Bound {
+	if second.Time.After(first.Time) {
+		return second
+	}
+	return first
 }
 
 // readBound puts a time of day on date.

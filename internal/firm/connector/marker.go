@@ -1,0 +1,79 @@
+package connector
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// markerTimeout covers two of the longest gaps between blocks while a quorum is connected.
+const markerTimeout = 10 * time.Second
+
+// NewMarkerTransfer returns a transfer without its ID that takes a position, and can move no money: its accounts are
+// not open, and its currency is none.
+func NewMarkerTransfer(firm protocol.FirmID) protocol.Transfer {
+	return protocol.Transfer{
+		Debit: protocol.NewAccountID(firm, protocol.MaxAccountNumber), Credit: protocol.NewAccountID(firm, protocol.MaxAccountNumber-1),
+		Currency: protocol.Currency{'X', 'X', 'X'}, Amount: 1,
+	}
+}
+
+// IsMarker reports whether transfer is from NewMarkerTransfer, and so is no payment.
+func IsMarker(transfer *protocol.Transfer) bool {
+	expected := NewMarkerTransfer(transfer.Debit.Firm())
+	return transfer.Debit == expected.Debit && transfer.Credit == expected.Credit && transfer.Currency == expected.Currency
+}
+
+// certifyMarkers succeeds once each of ids has a position.
+func (p *payer) certifyMarkers(ctx context.Context, ids []protocol.TransferID) error {
+	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
+	defer cancel()
+	markers := make([]protocol.Transfer, len(ids))
+	for index, id := range ids {
+		markers[index] = NewMarkerTransfer(p.config.Client.Firm)
+		markers[index].ID = id
+	}
+	reports, err := p.ledger.SendAll(ctx, markers, nil)
+	if err != nil {
+		return err
+	}
+	for _, report := range reports {
+		if !report.HasPosition() && report.Code != client.CodeIDConflict {
+			return fmt.Errorf("marker %s is %s: %s %s", report.ID, report.Status, report.Code, report.Detail)
+		}
+	}
+	return ctx.Err()
+}
+
+// readBarrier lets concurrent requests share one marker.
+type readBarrier struct {
+	flights    singleflight.Group
+	startCount atomic.Uint64
+}
+
+// waitForCurrentBlock makes later reads reflect every block that was certified before the call. A validator's own head
+// may be behind by any time, and no clock can show that. A new marker's position does.
+func (p *payer) waitForCurrentBlock(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
+	defer cancel()
+	for earlierCount := p.barrier.startCount.Load(); ; {
+		results := p.barrier.flights.DoChan("", func() (any, error) {
+			number := p.barrier.startCount.Add(1)
+			return number, p.certifyMarkers(p.lifetime, []protocol.TransferID{client.NewTransferID()})
+		})
+		select {
+		case result := <-results:
+			if result.Val.(uint64) > earlierCount {
+				return result.Err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
