@@ -68,6 +68,8 @@ type Config struct {
 	CertifyRejections bool
 	// MinHeight is the value of Client.MinHeight that an earlier run saved.
 	MinHeight uint64
+	// MinLedgerTime is a time that the ledger has shown. Expiries count from it while the clock is behind it.
+	MinLedgerTime protocol.Time
 }
 
 // Client is safe for concurrent use.
@@ -114,6 +116,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, unresolved: make(map[protocol.TransferKey]unresolvedID)}
 	c.minHeight.Store(config.MinHeight)
+	c.observeLedgerTime(config.MinLedgerTime)
 	var endpoints []Endpoint
 	for _, text := range slices.Concat(config.URLs, config.FallbackURLs) {
 		parsed, err := url.Parse(text)

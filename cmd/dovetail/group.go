@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -193,7 +192,7 @@ func newGroupSendCommand() *cobra.Command {
 Repeating the command is safe.
 
 Exit status: 0 if every leg settled; 1 if nothing was sent; 4 if the group was rejected, refused or expired, so
-that no leg settled; 5 if the outcome is unknown, in which case run the same command again.`,
+that no leg settled; 5 if the outcome is unknown or could not be written, in which case run the same command again.`,
 		Example: "  dovetail group send deal.json deal.approval-1 --devnet devnet --firm 0 --digest DIGEST",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -225,18 +224,21 @@ func (f *groupSigningFlags) sendGroup(command *cobra.Command, path string, appro
 	if outcomes == nil {
 		return err
 	}
-	// If no validator looked the IDs up, an earlier run or another firm may have sent the group.
-	if errors.Is(err, client.ErrOutcomeUnknown) || outcomes[0].Code.IsRetryable() {
-		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; the group may still settle, so repeat the command", err)}
+	if errors.Is(err, client.ErrOutcomeUnknown) || mayHideEarlierSubmission(&outcomes[0]) {
+		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; the group may have settled or may still, also through an earlier run or another firm, so repeat the command", err)}
 	}
-	if err != nil {
-		err = &cli.ExitError{Status: exitTransferNotSettled, Err: err}
-	}
-	return cmp.Or(err, cli.Print(command, client.SubmitResponse{Results: outcomes}, func(output io.Writer) {
+	printErr := cli.Print(command, client.SubmitResponse{Results: outcomes}, func(output io.Writer) {
 		for index := range outcomes {
 			fmt.Fprintf(output, "leg %d: %s\n", index, describeOutcome(&outcomes[index]))
 		}
-	}))
+	})
+	switch {
+	case err != nil:
+		return &cli.ExitError{Status: exitTransferNotSettled, Err: err}
+	case printErr != nil:
+		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("the group settled, but writing its outcome failed: %w; to get it, repeat the command", printErr)}
+	}
+	return nil
 }
 
 // printGroup quotes the references, which another firm chose.

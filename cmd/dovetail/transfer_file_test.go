@@ -414,7 +414,8 @@ func TestFileOfTheFirstReleaseIsNotPaidAgain(t *testing.T) {
 	f.writePaymentFile(strings.Replace(string(original), "amount", "amount_minor", 1))
 	f.expect(sendJanuary, 1, "nothing was sent", "already paid")
 	f.expect(sendJanuary+withoutIDs, 1, "(lines 5, 6)", "--new-rows 2")
-	f.completeUnrecordedRun(sendJanuary + withoutIDs + " --new-rows 2")
+	f.expect(sendJanuary+withoutIDs+" --new-rows 2", 1, "nothing was sent", "--earlier-run-ended")
+	f.completeUnrecordedRun(sendJanuary + withoutIDs + " --new-rows 2 --earlier-run-ended")
 	f.expectPaid("EMP-100", "EMP-200", "EMP-300", "rent", "rent")
 }
 

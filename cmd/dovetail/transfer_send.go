@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -97,6 +98,7 @@ runs had already paid every row of the file, so that this run paid nothing.`,
 	flags.IntVar(&options.runOptions.MaxNewRows, "new-rows", 0, "confirm that up to this `number` of rows, edited or added since an earlier run of --batch, are new payments")
 	flags.StringVar(&options.runOptions.RecordDirectory, "batch-dir", "", "`directory` that records the IDs of each --batch (default: dovetail/batches in the user's configuration directory)")
 	flags.BoolVar(&options.runOptions.ShouldRetryRejected, "retry-rejected", false, "send the rows that an earlier run got rejected again, such as after insufficient_funds")
+	flags.BoolVar(&options.runOptions.HasEarlierRunEnded, "earlier-run-ended", false, "confirm that no process of an earlier release still runs this batch; the command then waits for --expiry")
 	flags.StringVar(&options.fileOptions.Encoding, "encoding", "utf-8", "`name` of the file's character encoding, such as windows-1252")
 	flags.StringArrayVar(&options.fileOptions.IgnoredColumns, "ignore-column", nil, "`name` of a column that has no effect on the payments; repeat it for others")
 	flags.IntVar(&options.fileOptions.ControlCount, "control-count", 0, "expected `number` of rows")
@@ -109,7 +111,7 @@ runs had already paid every row of the file, so that this run paid nothing.`,
 	for _, name := range []string{"from", "reference", "id"} {
 		command.MarkFlagsMutuallyExclusive(name, "file")
 	}
-	for _, name := range []string{"batch", "results", "new-rows", "batch-dir", "retry-rejected", "encoding", "ignore-column", "control-count", "control-total"} {
+	for _, name := range []string{"batch", "results", "new-rows", "batch-dir", "retry-rejected", "earlier-run-ended", "encoding", "ignore-column", "control-count", "control-total"} {
 		command.MarkFlagsMutuallyExclusive(name, "from")
 	}
 	return command
@@ -164,8 +166,8 @@ func (o *sendOptions) addSingleTransferFlags(command *cobra.Command) {
 const sendExitStatuses = `An ID moves money at most once, so repeating the command with the same --id is safe.
 
 Exit status: 0 if the transfer settled; 1 if nothing was sent; 4 if it was rejected or refused; 5 if the
-outcome is unknown, in which case run the command again with the same --id. An expired transfer gives 5 with
---id, because an earlier run may still settle it, and otherwise 4.`
+outcome is unknown or could not be written, in which case run the command again with the same --id. With --id,
+an expiry or a refusal of the connection or key gives 5 too, because an earlier run may have paid.`
 
 func (o *sendOptions) parseID(command *cobra.Command) (protocol.TransferID, error) {
 	id := client.NewTransferID()
@@ -280,6 +282,15 @@ func describeOutcome(outcome *client.Outcome) string {
 	return fmt.Sprintf("settled at height %d, index %d: ID %s of firm %d", outcome.Position.Height, outcome.Position.Index, outcome.ID, outcome.Firm)
 }
 
+// mayHideEarlierSubmission reports a refusal that is caused by this run's connection or key, and not by the payment. Another
+// submission of the same ID may then have settled, or still settle.
+func mayHideEarlierSubmission(outcome *client.Outcome) bool {
+	return outcome.Code.IsRetryable() || slices.Contains([]client.Code{
+		client.CodeUnauthenticated, client.CodeForbidden, client.CodeWrongNetwork, client.CodeUnauthorizedKey, client.CodeInvalidSignature,
+		client.CodeUnsupportedVersion, client.CodeInvalidRequest, client.CodeUnknownRoute,
+	}, outcome.Code)
+}
+
 // runSend calls send, which sends transfer with a client that signs for firm, and reports the outcome.
 func (o *sendOptions) runSend(command *cobra.Command, firm protocol.FirmID, transfer *protocol.Transfer, send func(context.Context, *client.Client) (client.Outcome, error)) error {
 	if o.isDryRun {
@@ -301,11 +312,14 @@ func (o *sendOptions) runSend(command *cobra.Command, firm protocol.FirmID, tran
 	}
 	outcome, err := send(ctx, ledger)
 	if err == nil {
-		return cli.Printf(command, outcome, "%s", describeOutcome(&outcome))
+		if err := cli.Printf(command, outcome, "%s", describeOutcome(&outcome)); err != nil {
+			return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("the transfer settled, but writing its outcome failed: %w; to get it, repeat the command with --id %s", err, transfer.ID)}
+		}
+		return nil
 	}
-	if (outcome.Code.IsRetryable() || outcome.Status == client.StatusExpired) && command.Flags().Changed("id") {
+	if (mayHideEarlierSubmission(&outcome) || outcome.Status == client.StatusExpired) && command.Flags().Changed("id") {
 		// An earlier run may have sent the ID, and with a later expiry.
-		outcome.Status, outcome.Code, err = client.StatusPending, "", fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, cmp.Or(outcome.Detail, err.Error()))
+		outcome.Status, outcome.Code, err = client.StatusPending, "", fmt.Errorf("%w: in this run, %s", client.ErrOutcomeUnknown, err.Error())
 	}
 	if _, isDefinite := errors.AsType[*client.OutcomeError](err); isDefinite {
 		if command.Flags().Changed("id") && !outcome.HasPosition() && outcome.Code != client.CodeIDConflict {

@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -43,7 +45,12 @@ func ExecuteContext(ctx context.Context, root *cobra.Command) int {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	rejectUnknownSubcommands(root)
+	output := &checkedWriter{output: root.OutOrStdout()}
+	root.SetOut(output)
 	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		err = output.getError()
+	}
 	if err == nil {
 		return 0
 	}
@@ -56,6 +63,27 @@ func ExecuteContext(ctx context.Context, root *cobra.Command) int {
 		return exitErr.Status
 	}
 	return 1
+}
+
+// checkedWriter keeps the first error of standard output, so that no command exits with 0 after losing a part of its result.
+type checkedWriter struct {
+	output io.Writer
+	err    atomic.Pointer[error]
+}
+
+func (w *checkedWriter) Write(data []byte) (int, error) {
+	count, err := w.output.Write(data)
+	if err != nil {
+		w.err.CompareAndSwap(nil, &err)
+	}
+	return count, err
+}
+
+func (w *checkedWriter) getError() error {
+	if err := w.err.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // rejectUnknownSubcommands makes a mistyped subcommand an error. By default cobra prints the help
@@ -81,8 +109,9 @@ func Print(command *cobra.Command, value any, writeText func(output io.Writer)) 
 	if IsJSON(command) {
 		return json.NewEncoder(command.OutOrStdout()).Encode(value)
 	}
-	writeText(command.OutOrStdout())
-	return nil
+	output := bufio.NewWriter(command.OutOrStdout())
+	writeText(output)
+	return output.Flush() // which reports the first failed write
 }
 
 // Printf is Print with a formatted line as the text form.

@@ -27,6 +27,20 @@ func (p *parser) checkJoinedRows(line int, cells []string) error {
 
 const ambiguityRemedy = "or confirm the sum with --control-total or a Total row"
 
+// checkTruncatedRow refuses a last row that may have lost bytes of another value than its amount, which no total can show.
+func (p *parser) checkTruncatedRow(cells []string) error {
+	if !p.mayBeTruncated(cells) || countAccounts(cells) == 0 {
+		return nil
+	}
+	last := len(cells) - 1
+	for index, columnRole := range p.roles[last:] {
+		if columnRole > roleIgnored && columnRole != roleAmount && (index > 0 || columnRole != roleCurrency && !p.isQuoted(last)) {
+			return fmt.Errorf("the file ends without a line break, so it may be cut off inside or before the column %.40q, which no total confirms; if it is complete, end the line", p.header[last+index])
+		}
+	}
+	return nil
+}
+
 // describeAmbiguity returns why the current row may not be the one that its author wrote, or "".
 func (p *parser) describeAmbiguity(cells []string) string {
 	if p.mayBeTruncated(cells) {
@@ -70,8 +84,10 @@ func (p *parser) mayBeTruncated(cells []string) bool {
 		return false
 	case len(cells) < len(p.header):
 		return true
-	case p.roles[last] == roleID && p.options.BatchName == "":
-		return false // a part of a UUID is invalid
+	case p.roles[last] == roleID:
+		if _, isUUID := parseUUID(strings.TrimSpace(cells[last])); isUUID || p.options.BatchName == "" {
+			return false // a part of a UUID is no UUID
+		}
 	}
 	return p.roles[last] > roleIgnored && p.roles[last] != roleCurrency && !p.isQuoted(last)
 }

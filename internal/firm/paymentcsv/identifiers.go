@@ -6,11 +6,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/dovetail-clearing/dovetail/internal/money"
@@ -47,6 +48,11 @@ func DeriveRetryID(rejectedID protocol.TransferID) protocol.TransferID {
 	return deriveID("payment-file-retry", rejectedID[:])
 }
 
+// DeriveFileMarkerID is DeriveMarkerID for a file without a batch name, which a digest of its IDs identifies.
+func DeriveFileMarkerID(idsDigest protocol.Hash, runIndex int) protocol.TransferID {
+	return deriveID("payment-file-ids-marker", binary.BigEndian.AppendUint32(nil, uint32(runIndex)), idsDigest[:])
+}
+
 // groupKey has the fields from which a slot ID derives.
 type groupKey struct {
 	debit, credit protocol.AccountID
@@ -58,28 +64,35 @@ func newGroupKey(transfer *protocol.Transfer) groupKey {
 	return groupKey{transfer.Debit, transfer.Credit, transfer.Currency, transfer.Amount}
 }
 
-// ListBatchPayments yields the IDs of those transfers that a file without an id column paid under batchName. It tries the
-// counters up to twice the number of equal transfers plus spareCounters, each with attemptsPerSlot attempts.
-func ListBatchPayments(batchName string, transfers []*protocol.Transfer) iter.Seq[protocol.TransferID] {
-	const spareCounters, attemptsPerSlot = 8, 4
-	groups, ids := make(map[groupKey][]*protocol.Transfer), make(map[protocol.TransferID]bool, len(transfers))
-	for _, transfer := range transfers {
-		key := newGroupKey(transfer)
-		groups[key], ids[transfer.ID] = append(groups[key], transfer), true
+// FindBatchPayment returns one of the transfers that a file without an id column paid under the batch's name, or nil. byFirstID
+// has each transfer under the ID of its first attempt. It tries the counters up to the number of equal rows in f, plus twice that of
+// equal transfers, plus spareCounters. isComplete is false if that takes more than maxDerivedIDs, so that it tried fewer.
+func (f *File) FindBatchPayment(byFirstID map[protocol.TransferID]*protocol.Transfer, spareCounters int) (_ *protocol.Transfer, isComplete bool) {
+	const minSpareCounters, maxDerivedIDs = 8, 1 << 27
+	counts := make(map[groupKey]int)
+	for _, transfer := range byFirstID {
+		counts[newGroupKey(transfer)] += 2
 	}
-	return func(yield func(protocol.TransferID) bool) {
-		for _, group := range groups {
-			for counter := range 2*len(group) + spareCounters {
-				id := DeriveSlotID(batchName, group[0], counter)
-				for range attemptsPerSlot {
-					if ids[id] && !yield(id) {
-						return
-					}
-					id = DeriveRetryID(id)
-				}
-			}
+	for _, group := range f.Groups {
+		if key := newGroupKey(&f.Rows[group[0]].Transfer); counts[key] > 0 {
+			counts[key] += len(group)
 		}
 	}
+	if isComplete = spareCounters*len(counts) <= maxDerivedIDs; !isComplete {
+		spareCounters = 0
+	}
+	keys := slices.Collect(maps.Keys(counts))
+	var found atomic.Pointer[protocol.Transfer]
+	parallel.Run(len(keys), func(index int) {
+		key := keys[index]
+		transfer := protocol.Transfer{Debit: key.debit, Credit: key.credit, Currency: key.currency, Amount: key.amount}
+		for counter := 0; counter < counts[key]+max(spareCounters, minSpareCounters) && found.Load() == nil; counter++ {
+			if paid := byFirstID[DeriveSlotID(f.BatchName, &transfer, counter)]; paid != nil {
+				found.Store(paid)
+			}
+		}
+	})
+	return found.Load(), isComplete
 }
 
 // groupRows returns the indexes of the rows with equal accounts, currency and amount.

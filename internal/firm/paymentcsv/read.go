@@ -224,7 +224,7 @@ func (p *parser) splitRecords(records []record) ([]record, error) {
 		next := record{line: line + p.headerLine, cells: cells}
 		if len(cells) > len(p.header) {
 			next.syntaxErr = fmt.Errorf("the row has %d fields, but the header has %d; quote any value that contains %q", len(cells), len(p.header), p.delimiter)
-		} else if next.syntaxErr = p.checkJoinedRows(next.line, cells); next.syntaxErr == nil {
+		} else if next.syntaxErr = cmp.Or(p.checkJoinedRows(next.line, cells), p.checkTruncatedRow(cells)); next.syntaxErr == nil {
 			next.ambiguity, next.mayBeComment = p.describeAmbiguity(cells), p.mayBeComment(cells)
 		}
 		records = append(records, next)

@@ -59,7 +59,7 @@ func TestFileThatIsCutInsideARowIsRefused(t *testing.T) {
 	checkReadCases(t, []readCase{
 		{majorHeader + rowStart + "12", Options{}, "line 2: the file ends without a line break"},
 		{majorHeader + rowStart + "12", Options{ControlCount: 1}, "line 2: the file ends without a line break"},
-		{majorHeader + rowStart + "12", Options{ControlTotals: []string{"12"}}, "rows 1200 ;"},
+		{majorHeader + rowStart + "12", Options{ControlTotals: []string{"12"}}, "line 2: the file ends without a line break"},
 		{majorHeader + rowStart + `12,"rent"`, Options{}, "rows 1200 rent;"},
 		{"from,to,amount_major,currency\nF0-1,F1-1,12,USD", Options{}, "rows 1200 ;"},
 	})

@@ -8,18 +8,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-const (
-	maxListedLines = 10
-	// maxResumeDelay is shorter than the interval of a daily payroll.
-	maxResumeDelay = 12 * time.Hour
-)
+const maxListedLines = 10
 
 // checkRemovedRows refuses a file that lacks a payment of its batch. One of its rows may be that payment after an edit.
 // alternative is as in matchRowsAndAlternatives.
@@ -35,7 +30,7 @@ func (r *Run) checkRemovedRows(ctx context.Context, record batchRecord, alternat
 	lines := r.listUnrecordedLines(record)
 	mayHaveEditedRow := r.file.Groups != nil && !r.isUnchanged() && (len(lines) > 0 || r.hasUnrecordedVersion() && slices.ContainsFunc(r.slots, r.shouldSend))
 	if paid == nil && err == nil && mayHaveEditedRow {
-		paid, err = r.findUnmatchedPayment(ctx)
+		paid, err = r.findUnmatchedPayment(ctx, record)
 	}
 	if paid == nil {
 		return err
@@ -68,6 +63,10 @@ func (r *Run) checkNewRows(record batchRecord) error {
 	switch {
 	case r.isUnchanged(), len(record.ids) == 0 && len(r.markers) == 0 && !r.hasCertifiedRow():
 		return nil
+	case r.file.BatchName == "" && len(r.markers) > 0: // an earlier run had exactly these UUIDs
+		return nil
+	case r.file.BatchName == "":
+		cause = "are unsent, but no earlier run has marked this set of UUIDs"
 	case len(record.ids) == 0:
 		cause = "are unsent, edited or added after a run that is not recorded on this machine"
 	}
@@ -81,27 +80,13 @@ func (r *Run) checkNewRows(record batchRecord) error {
 			paidCount++
 		}
 	}
-	return fmt.Errorf("%d rows %s (lines %s). They would be paid, and the %d rows that earlier runs paid would not. %s. "+
+	effect := fmt.Sprintf("They would be paid, and the %d rows that earlier runs paid would not", paidCount)
+	if paidCount == 0 {
+		effect = "They would be paid in addition to any rows that earlier runs paid under other IDs"
+	}
+	return fmt.Errorf("%d rows %s (lines %s). %s. %s. "+
 		"If it continues those runs, check that none of these rows replaces a paid row, and confirm with --new-rows %[1]d",
-		len(lines), cause, formatLines(lines), paidCount, newBatchAdvice)
-}
-
-// checkLateRows is checkNewRows for a file of UUIDs without a record or a marker. Only the age of its paid rows tells a resumed
-// run from the next payroll under the same UUIDs.
-func (r *Run) checkLateRows(ledgerTime time.Time) error {
-	if r.recordName != "" {
-		return nil
-	}
-	lastRowTime := r.getLastRowTime()
-	if lastRowTime.IsZero() || ledgerTime.Sub(lastRowTime) <= maxResumeDelay {
-		return nil
-	}
-	lines := r.listUnrecordedLines(batchRecord{})
-	if len(lines) <= r.options.MaxNewRows {
-		return nil
-	}
-	return fmt.Errorf("only %d rows would be paid (lines %s), because the UUIDs of the others have had their results since %s. If those are new payments, give them new UUIDs. "+
-		"If the file continues that run, confirm with --new-rows %[1]d", len(lines), formatLines(lines), lastRowTime.UTC().Format(time.RFC3339))
+		len(lines), cause, formatLines(lines), effect, newBatchAdvice)
 }
 
 func (r *Run) hasCertifiedRow() bool {
@@ -130,7 +115,7 @@ func formatLines(lines []int) string {
 }
 
 // computeDigest returns a digest of the rows that does not depend on their order. getTransfer returns what it covers of a row.
-func (r *Run) computeDigest(getTransfer func(index int) protocol.Transfer) (digest protocol.Hash) {
+func (r *Run) computeDigest(getTransfer func(index int) (transfer protocol.Transfer, isIncluded bool)) (digest protocol.Hash) {
 	const rowsPerPart = 4096
 	parts := make([]protocol.Hash, (len(r.file.Rows)+rowsPerPart-1)/rowsPerPart)
 	parallel.Run(len(parts), func(partIndex int) {
@@ -138,7 +123,10 @@ func (r *Run) computeDigest(getTransfer func(index int) protocol.Transfer) (dige
 		var transfer protocol.Transfer
 		var encoded []byte
 		for index := partIndex * rowsPerPart; index < min((partIndex+1)*rowsPerPart, len(r.file.Rows)); index++ {
-			transfer = getTransfer(index)
+			var isIncluded bool
+			if transfer, isIncluded = getTransfer(index); !isIncluded {
+				continue
+			}
 			encoded = codec.Append(encoded[:0], &transfer)
 			rowDigest := protocol.Network{}.Digest("payment-batch-row", encoded)
 			subtle.XORBytes(part[:], part[:], rowDigest[:])

@@ -15,6 +15,8 @@ const (
 	spellingSampleRows = 8
 	// maxClockSkew bounds the time by which ledger time is behind the clock that found a payment date due.
 	maxClockSkew = 5 * time.Minute
+	// maxZoneDifference is that between UTC+14 and UTC-12.
+	maxZoneDifference = 26 * time.Hour
 
 	newBatchAdvice = "If the file has new payments, give it a new --batch name, and new UUIDs if it has any"
 )
@@ -77,6 +79,10 @@ func (r *Run) checkDates() error {
 	if last := r.getLastMarker(); last != nil {
 		earlierDays = last.Days
 	}
+	tolerance := maxClockSkew
+	if r.isUnchanged() && slices.Equal(earlierDays, r.file.Days) {
+		tolerance += maxZoneDifference // the same file may have run in any time zone
+	}
 	var lineErrors paymentcsv.LineErrors
 	for index := 0; index < len(r.slots) && len(lineErrors) < paymentcsv.MaxLineErrors; index++ {
 		row, paid := &r.file.Rows[index], r.slots[index].last
@@ -84,7 +90,7 @@ func (r *Run) checkDates() error {
 			continue
 		}
 		// No run pays a row before its date.
-		isPaidEarly := paid.getTime().Add(maxClockSkew).Before(row.Date.GetEarliestReading())
+		isPaidEarly := paid.getTime().Add(tolerance).Before(row.Date.GetEarliestReading())
 		if isPaidEarly || earlierDays != nil && !row.Date.IsAmong(earlierDays) {
 			lineErrors = append(lineErrors, paymentcsv.LineError{Line: row.Line, Message: fmt.Sprintf(
 				"the row is dated %.40q, but its ID already paid %s, on %s and for another date. %s",

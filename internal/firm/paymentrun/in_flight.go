@@ -7,21 +7,7 @@ import (
 	"time"
 )
 
-const (
-	// signingDelay bounds the time from a block's timestamp until a run that learns of it signs further rows.
-	signingDelay       = 5 * time.Second
-	ledgerPollInterval = 500 * time.Millisecond
-)
-
-// getLastRowTime returns the latest timestamp of a row of the file, or the zero time if none has a position.
-func (r *Run) getLastRowTime() (lastTime time.Time) {
-	for _, rowSlot := range r.slots {
-		if rowSlot.last != nil {
-			lastTime = getLaterTime(lastTime, rowSlot.last.getTime())
-		}
-	}
-	return lastTime
-}
+const ledgerPollInterval = 500 * time.Millisecond
 
 func getLaterTime(left, right time.Time) time.Time {
 	if right.After(left) {
@@ -30,51 +16,90 @@ func getLaterTime(left, right time.Time) time.Time {
 	return left
 }
 
-// computeRunDeadline returns the ledger time up to which a run may have rows in flight. A run signs rows at its start, and
-// whenever earlier ones are certified.
-func computeRunDeadline(startTime, lastRowTime time.Time, expiry time.Duration) time.Time {
-	return getLaterTime(startTime, lastRowTime).Add(signingDelay + expiry)
+// listOpenMarkers returns the markers under which a row may settle after ledgerTime.
+func (r *Run) listOpenMarkers() []*marker {
+	return slices.DeleteFunc(slices.Clone(r.listRecentMarkers()), func(m *marker) bool {
+		if !m.hasDeadline() {
+			return r.hasPassedEndDeadline()
+		}
+		return r.ledgerTime.After(m.getDeadline())
+	})
+}
+
+// setEndDeadline sets endDeadline, once. A process that has ended signed nothing after now.
+func (r *Run) setEndDeadline() {
+	if !r.options.HasEarlierRunEnded || !r.endDeadline.IsZero() {
+		return
+	}
+	expiry := r.options.Client.Expiry
+	for _, m := range r.listRecentMarkers() {
+		expiry = max(expiry, m.Expiry)
+	}
+	if r.previousState != nil {
+		expiry = max(expiry, r.previousState.Expiry)
+	}
+	r.endDeadline = getLaterTime(time.Now(), r.ledgerTime).Add(expiry)
+}
+
+func (r *Run) hasPassedEndDeadline() bool {
+	return !r.endDeadline.IsZero() && r.ledgerTime.After(r.endDeadline)
+}
+
+// mayHaveRetryInFlight reports whether an earlier run with --retry-rejected may still pay the row that last rejected.
+func (r *Run) mayHaveRetryInFlight(last *entry) bool {
+	return last.isRejected() && slices.ContainsFunc(r.openMarkers, func(m *marker) bool {
+		return m.HasRetries && m.certified.position.Height > last.position.Height
+	})
+}
+
+// isLastRunComplete reports whether the ledger or the record shows that no row of the batch's last marker can be in flight.
+func (r *Run) isLastRunComplete() bool {
+	last, state := r.getLastMarker(), r.previousState
+	if last != nil && state != nil && state.IsComplete && state.MarkerCount == len(r.markers) && state.FileDigest == last.FileDigest {
+		return true
+	}
+	return r.hasEveryMarkedRow() && !slices.ContainsFunc(r.slots, func(rowSlot slot) bool { return r.mayHaveRetryInFlight(rowSlot.last) })
 }
 
 // getInFlightDeadline returns the ledger time up to which an earlier run may have a row in flight under another ID than this
-// run would give it, or the zero time if no earlier run can.
-func (r *Run) getInFlightDeadline(record batchRecord) (deadline time.Time) {
-	lastRowTime := r.getLastRowTime()
-	if state := record.state; state != nil && !state.IsComplete && state.Digest != r.digest {
-		deadline = computeRunDeadline(state.StartTime, lastRowTime, state.Expiry)
+// run would give it, or the zero time if no earlier run can. It fails if the ledger enforces no such time.
+func (r *Run) getInFlightDeadline(record batchRecord) (deadline time.Time, err error) {
+	if r.file.BatchName == "" {
+		return r.endDeadline, nil
 	}
-	if !slices.ContainsFunc(r.slots, r.shouldSend) {
-		return deadline
-	}
-	if r.hasUnrecordedVersion() && !r.hasEveryMarkedRow() {
-		for _, m := range r.listRecentMarkers() {
-			deadline = getLaterTime(deadline, computeRunDeadline(m.certified.getTime(), lastRowTime, m.Expiry))
+	state, last, hasRowToSend := record.state, r.getLastMarker(), slices.ContainsFunc(r.slots, r.shouldSend)
+	hasOtherOpenRecord := state != nil && !state.IsComplete && state.Digest != r.digest
+	// The marker of a run of commit 6024621 has no deadline, but can show that the run is complete.
+	isMarkedRecord := state != nil && last != nil && !last.hasDeadline() && state.FileDigest == last.FileDigest && state.MarkerCount == len(r.markers)
+	isUnbounded := hasOtherOpenRecord && !state.HasDeadline && !isMarkedRecord
+	if last == nil {
+		isUnbounded = isUnbounded || hasRowToSend && r.hasUnrecordedRow(record)
+	} else if (hasOtherOpenRecord || hasRowToSend && !r.isUnchanged()) && !r.isLastRunComplete() {
+		isUnbounded = isUnbounded || last.FollowsUnmarkedRun
+		for _, m := range r.openMarkers {
+			if isUnbounded = isUnbounded || !m.hasDeadline(); m.hasDeadline() {
+				deadline = getLaterTime(deadline, m.getDeadline())
+			}
 		}
 	}
-	isUnrecorded := func(rowSlot slot) bool {
-		return rowSlot.last != nil && (record.state == nil || !record.ids[rowSlot.id])
+	if isUnbounded && !r.options.HasEarlierRunEnded {
+		return deadline, fmt.Errorf("a run of batch %q by an earlier release, or through its validator, may still be sending another version of this file, and nothing limits when its rows expire. "+
+			"Make sure that its process has ended, and pass --earlier-run-ended, with its --expiry if that was longer", r.file.BatchName)
 	}
-	if len(r.markers) == 0 && r.file.Groups != nil && slices.ContainsFunc(r.slots, isUnrecorded) {
-		// Without a marker, the run's expiry is unknown, and is taken to be this one's.
-		deadline = getLaterTime(deadline, computeRunDeadline(time.Time{}, lastRowTime, r.options.Client.Expiry))
-	}
-	return deadline
+	return getLaterTime(deadline, r.endDeadline), nil
 }
 
-// listRetryMarkers returns the runs whose retries of rejected rows may be in flight at ledgerTime.
-func (r *Run) listRetryMarkers(ledgerTime time.Time) (markers []*marker) {
-	for _, m := range r.listRecentMarkers() {
-		if m.HasRetries && !ledgerTime.After(computeRunDeadline(m.certified.getTime(), r.getLastRowTime(), m.Expiry)) {
-			markers = append(markers, m)
-		}
-	}
-	return markers
+// hasUnrecordedRow reports whether a file without an id column has a certified row that record lacks.
+func (r *Run) hasUnrecordedRow(record batchRecord) bool {
+	return r.file.Groups != nil && slices.ContainsFunc(r.slots, func(rowSlot slot) bool {
+		return rowSlot.last != nil && (record.state == nil || !record.ids[rowSlot.id])
+	})
 }
 
 // waitForLedgerTime returns once the ledger's time is after deadline.
 func (r *Run) waitForLedgerTime(ctx context.Context, deadline time.Time) error {
-	fmt.Fprintf(r.options.Progress, "Rows of an earlier run of batch %q may be in flight, and the file may have changed since. Waiting until they expire, at %s.\n",
-		r.file.BatchName, deadline.Format(time.TimeOnly))
+	fmt.Fprintf(r.options.Progress, "Rows of an earlier run may be in flight, and the file may have changed since. Waiting until they expire, at ledger time %s.\n",
+		deadline.Format(time.TimeOnly))
 	for {
 		ledgerTime, err := r.getLedgerTime(ctx)
 		if err != nil || ledgerTime.After(deadline) {

@@ -3,12 +3,10 @@ package paymentrun
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -17,9 +15,12 @@ const (
 	markersPerLookup = 32
 	// maxMarkerDays keeps a marker within protocol.MaxReferenceBytes.
 	maxMarkerDays = 400
+	// leaseMargin is the time from a marker's timestamp in which its run can sign rows with their whole expiry. Commit 6024621
+	// computes a run's deadline with the same value.
+	leaseMargin = 5 * time.Second
 )
 
-// marker is the ledger's record of one run of a batch. It is certified before the run signs a row, so a later run finds every
+// marker is the ledger's record of one run of a batch, or of a file of UUIDs. It is certified before the run signs a row, so a later run finds every
 // earlier one, from any machine and however the file was edited. It is the reference of a transfer that is always rejected.
 // Every firm can read it, so it holds nothing that depends on the rows' references.
 type marker struct {
@@ -32,9 +33,18 @@ type marker struct {
 	Expiry     time.Duration `json:"expiry_ns"`
 	// Days is as in paymentcsv.File.
 	Days []paymentcsv.Day `json:"days,omitempty"`
+	// RunID is random. It is empty in a marker of commit 6024621, whose run can sign rows at any later time.
+	RunID string `json:"run,omitzero"`
+	// FollowsUnmarkedRun reports that a run without a marker may have paid rows before the first marker.
+	FollowsUnmarkedRun bool `json:"unmarked,omitzero"`
 
 	certified *entry
 }
+
+func (m *marker) hasDeadline() bool { return m.RunID != "" }
+
+// getDeadline returns the latest expiry of a row that was signed under the marker, if hasDeadline holds.
+func (m *marker) getDeadline() time.Time { return m.certified.getTime().Add(leaseMargin + m.Expiry) }
 
 // newMarkerTransfer uses ISO 4217's code for "no currency involved", between the two last account numbers of firm.
 func newMarkerTransfer(firm protocol.FirmID) protocol.Transfer {
@@ -54,30 +64,43 @@ func (r *Run) hashBatchName(name string) protocol.Hash {
 	return r.options.Client.Network.Digest("payment-batch-name", []byte(name))
 }
 
-// readMarkers sets markers and markerCount.
-func (r *Run) readMarkers(ctx context.Context) error {
-	r.markers, r.markerCount = nil, 0
-	for hasMore := r.file.BatchName != ""; hasMore; {
+func (r *Run) deriveMarkerID(index int) protocol.TransferID {
+	if r.file.BatchName == "" {
+		return paymentcsv.DeriveFileMarkerID(r.idsDigest, index)
+	}
+	return paymentcsv.DeriveMarkerID(r.file.BatchName, index)
+}
+
+// readLaterMarkers appends to markers those that the ledger has certified since.
+func (r *Run) readLaterMarkers(ctx context.Context) error {
+	for {
 		ids := make([]protocol.TransferID, markersPerLookup)
 		for index := range ids {
-			ids[index] = paymentcsv.DeriveMarkerID(r.file.BatchName, r.markerCount+index)
+			ids[index] = r.deriveMarkerID(len(r.markers) + index)
 		}
 		entries, err := r.lookUpEntries(ctx, ids)
 		if err != nil {
 			return err
 		}
 		for _, found := range entries {
-			if hasMore = found != nil; !hasMore {
-				break
+			if found == nil {
+				return nil
 			}
-			decoded := &marker{certified: found}
-			if err := json.Unmarshal(found.transfer.Reference, decoded); err != nil || !IsMarker(found.transfer) {
-				return fmt.Errorf("ID %s, which marks a run of batch %q, is in use by another transfer; use another --batch name", found.transfer.ID, r.file.BatchName)
+			decoded, err := r.decodeMarker(found)
+			if err != nil {
+				return err
 			}
-			r.markers, r.markerCount = append(r.markers, decoded), r.markerCount+1
+			r.markers = append(r.markers, decoded)
 		}
 	}
-	return nil
+}
+
+func (r *Run) decodeMarker(found *entry) (*marker, error) {
+	decoded := &marker{certified: found}
+	if err := json.Unmarshal(found.transfer.Reference, decoded); err != nil || !IsMarker(found.transfer) {
+		return nil, fmt.Errorf("ID %s, which marks a run of batch %q, is in use by another transfer; use another --batch name", found.transfer.ID, r.file.BatchName)
+	}
+	return decoded, nil
 }
 
 // getLastMarker returns nil if the batch has none.
@@ -89,8 +112,11 @@ func (r *Run) getLastMarker() *marker {
 }
 
 // listRecentMarkers returns the markers since the file last changed. A run of a changed file waits for the rows of earlier
-// runs, so only these can have rows in flight.
+// runs, so only these can have rows in flight. Without a batch name, all versions have the same IDs, and none waits.
 func (r *Run) listRecentMarkers() []*marker {
+	if r.file.BatchName == "" {
+		return r.markers
+	}
 	start := len(r.markers)
 	for start > 0 && r.markers[start-1].FileDigest == r.getLastMarker().FileDigest {
 		start--
@@ -107,52 +133,26 @@ func (r *Run) isUnchanged() bool {
 // hasUnrecordedVersion reports whether the batch's last run had another file, of which this machine has no record.
 func (r *Run) hasUnrecordedVersion() bool {
 	last, state := r.getLastMarker(), r.previousState
-	return last != nil && !r.isUnchanged() && (state == nil || state.FileDigest != last.FileDigest || state.MarkerCount < r.markerCount)
+	return last != nil && !r.isUnchanged() && (state == nil || state.FileDigest != last.FileDigest || state.MarkerCount < len(r.markers))
 }
 
-// hasEveryMarkedRow reports whether each row of the batch's last run is in this file, and has its result.
+// hasUnmarkedRun reports whether the ledger shows a run of the batch without a marker: one by commit ec07d0b, or through its validator.
+func (r *Run) hasUnmarkedRun() bool {
+	if len(r.markers) == 0 {
+		return r.hasCertifiedRow() || r.previousState != nil && !r.previousState.IsComplete && !r.previousState.HasDeadline
+	}
+	first := r.markers[0].certified.position.Height
+	return r.getLastMarker().FollowsUnmarkedRun || slices.ContainsFunc(r.slots, func(rowSlot slot) bool { return rowSlot.last != nil && rowSlot.last.position.Height < first })
+}
+
+// hasEveryMarkedRow reports whether the rows of this file that have a position are exactly those of the batch's last run.
 func (r *Run) hasEveryMarkedRow() bool {
-	last, decidedCount := r.getLastMarker(), 0
-	for _, rowSlot := range r.slots {
-		if rowSlot.last.isSettled() || rowSlot.last.isRejected() && rowSlot.last.position.Height > last.certified.position.Height {
-			decidedCount++
+	last := r.getLastMarker()
+	return last != nil && last.FileDigest == r.computeDigest(func(index int) (transfer protocol.Transfer, isIncluded bool) {
+		if rowSlot := r.slots[index]; rowSlot.last != nil {
+			transfer, isIncluded = *rowSlot.last.transfer, true
+			transfer.ID, transfer.Reference = rowSlot.id, nil
 		}
-	}
-	return decidedCount >= last.RowCount
-}
-
-// mayHaveRetryInFlight reports whether an earlier run with --retry-rejected may still pay the row that last rejected.
-func (r *Run) mayHaveRetryInFlight(last *entry) bool {
-	return slices.ContainsFunc(r.retryMarkers, func(m *marker) bool { return m.certified.position.Height > last.position.Height })
-}
-
-// sendMarker returns once this run's marker is certified.
-func (r *Run) sendMarker(ctx context.Context, signer *client.Client) error {
-	content := marker{
-		NameDigest: r.hashBatchName(r.file.BatchName), FileDigest: r.fileDigest, RowCount: len(r.file.Rows), HasIDs: r.file.Groups == nil,
-		HasRetries: r.options.ShouldRetryRejected, Expiry: r.options.Client.Expiry, Days: r.file.Days,
-	}
-	if last := r.getLastMarker(); last != nil && content.Days == nil {
-		content.Days = last.Days
-	}
-	if len(content.Days) > maxMarkerDays {
-		content.Days = nil
-	}
-	transfer := newMarkerTransfer(r.firm)
-	transfer.ID = paymentcsv.DeriveMarkerID(r.file.BatchName, r.markerCount)
-	transfer.Reference, _ = json.Marshal(&content) // a marker always encodes
-	ctx, cancel := context.WithTimeout(ctx, r.options.Client.Expiry+stallMargin)
-	defer cancel()
-	outcome, err := signer.Send(ctx, transfer)
-	switch {
-	case outcome.HasPosition():
-		return nil
-	case outcome.Code == client.CodeIDConflict:
-		return errors.New("another run of the batch has started since this one read the ledger")
-	case outcome.Status == client.StatusRefused && !outcome.Code.IsRetryable():
-		// A validator without client.PreferCertification refuses the accounts. Any other cause applies to the rows too, and
-		// their results name it.
-		return nil
-	}
-	return fmt.Errorf("record the run in the ledger: %w", err)
+		return transfer, isIncluded
+	})
 }

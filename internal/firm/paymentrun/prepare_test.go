@@ -31,12 +31,14 @@ func TestPrepareRefusesTheNextPayrollUnderTheSameUUIDs(t *testing.T) {
 			return run.Send(t.Context())
 		}
 		require.NoError(t, payFile(1))
-		require.NoError(t, payFile(2))
+		if err := payFile(2); err == nil || !strings.Contains(err.Error(), "--new-rows 1") {
+			t.Errorf("the second run has error %v, expected one that asks for --new-rows 1", err)
+		}
 		c.Kill(0)
 		time.Sleep(24 * time.Hour)
 		c.Restart(0, nil)
 		time.Sleep(10 * time.Minute)
-		if err := payFile(3); err == nil || !strings.Contains(err.Error(), "--new-rows 1") {
+		if err := payFile(2); err == nil || !strings.Contains(err.Error(), "--new-rows 1") {
 			t.Errorf("the third run has error %v, expected one that asks for --new-rows 1", err)
 		}
 	})

@@ -40,6 +40,10 @@ type runState struct {
 	MarkerCount int           `json:"marker_count,omitzero"`
 	StartTime   time.Time     `json:"start_time"`
 	Expiry      time.Duration `json:"expiry_ns"`
+	// IDsDigest ties the state to its file of IDs, because simultaneous runs can each replace one of them. Earlier releases omit it.
+	IDsDigest protocol.Hash `json:"ids_digest,omitzero"`
+	// HasDeadline reports that a marker limits the expiry of each row that the run, or one that it resumed, has signed.
+	HasDeadline bool `json:"has_deadline,omitzero"`
 	// IsComplete is true once no row can be in flight.
 	IsComplete bool `json:"complete"`
 	// Height is the highest that a complete run has seen. A validator below it could report a paid row as unsent.
@@ -80,7 +84,14 @@ func (r *Run) readRecord() (record batchRecord, err error) {
 		record.ids[id] = true
 	}
 	record.state, err = r.readRunState()
+	if state := record.state; state != nil && state.IDsDigest != (protocol.Hash{}) && state.IDsDigest != hashRecordedIDs(text) {
+		return batchRecord{}, nil
+	}
 	return record, err
+}
+
+func hashRecordedIDs(text []byte) protocol.Hash {
+	return protocol.Network{}.Digest("payment-batch-ids", text)
 }
 
 // readRunState returns nil if no run has left one.
@@ -96,13 +107,17 @@ func (r *Run) readRunState() (state *runState, err error) {
 	return state, nil
 }
 
-func (r *Run) writeRecordedIDs() error {
-	return replaceFile(r.getRecordPath(r.recordName, ".ids"), func(output *bufio.Writer) {
-		for _, rowSlot := range r.slots {
-			_, _ = output.WriteString(rowSlot.id.String())
-			_ = output.WriteByte('\n')
-		}
-	})
+// writeRecord records the start of a run. The state comes first, so that the IDs never pass for those of an earlier state.
+func (r *Run) writeRecord() error {
+	text := make([]byte, 0, len(r.slots)*recordLineBytes)
+	for _, rowSlot := range r.slots {
+		text = append(append(text, rowSlot.id.String()...), '\n')
+	}
+	r.recordedIDsDigest = hashRecordedIDs(text)
+	if err := r.writeStartState(r.HasRowsToSend(), true); err != nil {
+		return err
+	}
+	return replaceFile(r.getRecordPath(r.recordName, ".ids"), func(output *bufio.Writer) { _, _ = output.Write(text) })
 }
 
 func (r *Run) writeRunState(state runState) error {

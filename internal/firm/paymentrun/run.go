@@ -5,6 +5,7 @@ package paymentrun
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -32,6 +33,8 @@ type Options struct {
 	MaxNewRows int
 	// ShouldRetryRejected sends each rejected row again, under the ID that follows its last attempt.
 	ShouldRetryRejected bool
+	// HasEarlierRunEnded is the user's statement that no process of an earlier release still runs the file or its batch.
+	HasEarlierRunEnded bool
 	// IsDryRun makes Prepare return without waiting or writing the record.
 	IsDryRun bool
 	Progress io.Writer
@@ -54,24 +57,33 @@ type Run struct {
 	unsent []int
 	// digest is as in runState, and fileDigest as in marker.
 	digest, fileDigest protocol.Hash
-	recordName         string
+	// idsDigest identifies a file without a batch name, and recordedIDsDigest is runState.IDsDigest.
+	idsDigest, recordedIDsDigest protocol.Hash
+	recordName                   string
 	// previousState is that of the batch's previous run on this machine, or nil.
 	previousState *runState
-	// markers has the batch's earlier runs that concern this file, oldest first. markerCount counts all of them.
-	markers, retryMarkers []*marker
-	markerCount           int
+	// markers has those of the batch, oldest first, and openMarkers those whose rows may settle after ledgerTime.
+	markers, openMarkers []*marker
+	// ledgerTime precedes the lookups of slots.
+	ledgerTime time.Time
+	// endDeadline is the latest expiry of a run that Options.HasEarlierRunEnded declares ended, or the zero time.
+	endDeadline time.Time
 }
 
 // New returns a Run of file, which must be closed. It makes no request.
 func New(file *paymentcsv.File, options Options) (r *Run, err error) {
 	r = &Run{file: file, options: options, firm: file.Rows[0].Transfer.Debit.Firm()}
-	if file.BatchName != "" || file.Days != nil {
-		r.fileDigest = r.computeDigest(func(index int) protocol.Transfer {
-			transfer := file.Rows[index].Transfer
-			transfer.Reference = nil
-			return transfer
+	r.fileDigest = r.computeDigest(func(index int) (protocol.Transfer, bool) {
+		transfer := file.Rows[index].Transfer
+		transfer.Reference = nil
+		return transfer, true
+	})
+	if file.BatchName == "" {
+		r.idsDigest = r.computeDigest(func(index int) (protocol.Transfer, bool) {
+			return protocol.Transfer{ID: file.Rows[index].Transfer.ID}, true
 		})
-		r.recordName = r.getRecordName()
+	}
+	if r.recordName = r.getRecordName(); r.recordName != "" {
 		if r.options.RecordDirectory == "" {
 			directory, err := os.UserConfigDir()
 			if err != nil {
@@ -97,21 +109,16 @@ func New(file *paymentcsv.File, options Options) (r *Run, err error) {
 func (r *Run) Close() { r.reader.Close() }
 
 // Prepare looks up every row, and sets its ID and its result so far. It sends no payment.
-func (r *Run) Prepare(ctx context.Context) error {
+func (r *Run) Prepare(ctx context.Context) (err error) {
 	for {
-		ledgerTime, err := r.getLedgerTime(ctx)
-		if err != nil {
+		if r.ledgerTime, err = r.getLedgerTime(ctx); err != nil {
 			return err
 		}
 		deadline, err := r.reconcile(ctx)
 		if err != nil {
 			return err
 		}
-		if err := r.checkLateRows(ledgerTime); err != nil {
-			return err
-		}
-		if r.options.IsDryRun || ledgerTime.After(deadline) {
-			r.retryMarkers = r.listRetryMarkers(ledgerTime)
+		if r.options.IsDryRun || r.ledgerTime.After(deadline) {
 			break
 		}
 		if err := r.waitForLedgerTime(ctx, deadline); err != nil {
@@ -122,25 +129,32 @@ func (r *Run) Prepare(ctx context.Context) error {
 	if err := r.prepareEncryption(ctx); err != nil || r.options.IsDryRun || r.recordName == "" {
 		return err
 	}
-	state := r.newRunState()
-	state.Digest, state.StartTime, state.Expiry = r.digest, time.Now(), r.options.Client.Expiry
-	if r.isResumed() {
-		state.Expiry = max(state.Expiry, r.previousState.Expiry)
-	}
-	if err := r.writeRunState(state); err != nil {
-		return err
-	}
-	return r.writeRecordedIDs()
+	return r.writeRecord()
 }
 
-func (r *Run) needsMarker() bool { return r.file.BatchName != "" && len(r.unsent) > 0 }
+// HasRowsToSend reports whether Prepare found a row without a final result.
+func (r *Run) HasRowsToSend() bool { return len(r.unsent) > 0 }
 
-func (r *Run) newRunState() runState {
-	state := runState{FileDigest: r.fileDigest, MarkerCount: r.markerCount}
-	if r.needsMarker() {
+// writeStartState records a run that may have rows in flight.
+func (r *Run) writeStartState(sendsMarker, hasDeadline bool) error {
+	if r.recordName == "" {
+		return nil
+	}
+	state := r.newRunState(sendsMarker)
+	state.Digest, state.StartTime, state.Expiry, state.HasDeadline = r.digest, time.Now(), r.options.Client.Expiry, hasDeadline
+	if sendsMarker {
 		state.MarkerCount++
-	} else if last := r.getLastMarker(); last != nil && !r.hasUnrecordedVersion() {
-		state.FileDigest = last.FileDigest
+	}
+	if r.isResumed() {
+		state.Expiry, state.HasDeadline = max(state.Expiry, r.previousState.Expiry), hasDeadline && (r.previousState.HasDeadline || r.hasPassedEndDeadline())
+	}
+	return r.writeRunState(state)
+}
+
+func (r *Run) newRunState(sendsMarker bool) runState {
+	state := runState{FileDigest: r.fileDigest, MarkerCount: len(r.markers), IDsDigest: r.recordedIDsDigest}
+	if !sendsMarker && r.getLastMarker() != nil && !r.hasUnrecordedVersion() {
+		state.FileDigest = r.getLastMarker().FileDigest
 	}
 	return state
 }
@@ -171,40 +185,50 @@ func (r *Run) isResumed() bool {
 	return r.previousState != nil && !r.previousState.IsComplete && r.previousState.Digest == r.digest
 }
 
-// mayBeInFlight reports whether a transfer of this run, or of the run that it resumes, may still settle the row of result.
-func (r *Run) mayBeInFlight(result paymentcsv.Result) bool {
-	if !r.isResumed() {
-		return isPending(result)
-	}
-	if result.Status == client.StatusRejected {
-		return result.IsEarlier // the resumed run may have sent its retry
-	}
-	return result.Status != client.StatusSettled
+// mayHaveEarlierRows reports whether an earlier run may still settle a row of this file that has no result.
+func (r *Run) mayHaveEarlierRows() bool { return len(r.openMarkers) > 0 || r.hasUnmarkedRecord() }
+
+// hasUnmarkedRecord reports whether this run resumes one whose rows have no deadline.
+func (r *Run) hasUnmarkedRecord() bool {
+	return r.isResumed() && !r.previousState.HasDeadline && !r.hasPassedEndDeadline()
 }
 
-// reconcile sets slots, markers and digest. They are safe to send only if the ledger's time was after inFlightDeadline before the call.
+// mayBeInFlight reports whether a transfer of this run, or of an earlier one, may still settle the row of result.
+func (r *Run) mayBeInFlight(result paymentcsv.Result) bool {
+	switch result.Status {
+	case client.StatusSettled:
+		return false
+	case client.StatusRejected:
+		return result.IsEarlier && r.hasUnmarkedRecord() // the resumed run may have sent its retry
+	default:
+		return isPending(result) || r.mayHaveEarlierRows()
+	}
+}
+
+// reconcile sets slots, markers and digest. They are safe to send only if ledgerTime is after inFlightDeadline.
 func (r *Run) reconcile(ctx context.Context) (inFlightDeadline time.Time, err error) {
 	// A run that starts after this read takes the next marker's ID, and so stops this one before its first row.
-	if err := r.readMarkers(ctx); err != nil {
+	if err := r.readLaterMarkers(ctx); err != nil {
 		return inFlightDeadline, err
 	}
 	alternative, err := r.matchRowsAndAlternatives(ctx)
-	if err != nil || r.recordName == "" {
-		return inFlightDeadline, err
-	}
-	if !r.file.HasDerivedIDs && !r.isUnchanged() && !r.hasCertifiedRow() {
-		r.markers = nil // new UUIDs are new payments under any name
-	}
-	r.digest = r.computeDigest(func(index int) protocol.Transfer {
-		transfer := r.file.Rows[index].Transfer
-		transfer.ID = r.slots[index].id
-		return transfer
-	})
-	record, err := r.readRecord()
 	if err != nil {
 		return inFlightDeadline, err
 	}
+	var record batchRecord
+	if r.recordName != "" {
+		r.digest = r.computeDigest(func(index int) (protocol.Transfer, bool) {
+			transfer := r.file.Rows[index].Transfer
+			transfer.ID = r.slots[index].id
+			return transfer, true
+		})
+		if record, err = r.readRecord(); err != nil {
+			return inFlightDeadline, err
+		}
+	}
 	r.previousState = record.state
+	r.setEndDeadline()
+	r.openMarkers = r.listOpenMarkers()
 	if err := r.checkBatchName(ctx, record); err != nil {
 		return inFlightDeadline, err
 	}
@@ -214,7 +238,10 @@ func (r *Run) reconcile(ctx context.Context) (inFlightDeadline time.Time, err er
 	if err := r.checkRemovedRows(ctx, record, alternative); err != nil {
 		return inFlightDeadline, err
 	}
-	return r.getInFlightDeadline(record), cmp.Or(r.checkRowCount(record), r.checkNewRows(record))
+	if err := cmp.Or(r.checkRowCount(record), r.checkNewRows(record)); err != nil {
+		return inFlightDeadline, err
+	}
+	return r.getInFlightDeadline(record)
 }
 
 func (r *Run) shouldSend(rowSlot slot) bool {
@@ -230,7 +257,7 @@ func (r *Run) initializeResults() {
 			transfer.ID, result.Status, r.unsent = rowSlot.id, client.StatusPending, append(r.unsent, index)
 		case r.shouldSend(rowSlot):
 			transfer.ID, result.Status, r.unsent = paymentcsv.DeriveRetryID(last.transfer.ID), client.StatusPending, append(r.unsent, index)
-		case last.isRejected() && r.mayHaveRetryInFlight(last):
+		case r.mayHaveRetryInFlight(last):
 			transfer.ID = paymentcsv.DeriveRetryID(last.transfer.ID)
 			*result = paymentcsv.Result{Status: client.StatusPending, Detail: ErrRetryInFlight.Error()}
 		default:
@@ -261,23 +288,47 @@ func (r *Run) Send(ctx context.Context) error {
 	for _, l := range lanes {
 		defer l.signer.Close()
 	}
-	if r.needsMarker() {
-		if err := r.sendMarker(ctx, lanes[0].signer); err != nil {
-			return err
-		}
-	}
+	runLease := r.newLease(lanes[0].signer)
 	r.slots, r.file.Groups = nil, nil // they hold memory for each row
-	err = r.sendRows(ctx, lanes)
-	if r.recordName != "" && !slices.ContainsFunc(r.Results, r.mayBeInFlight) {
-		state := r.newRunState()
+	if r.HasRowsToSend() {
+		err = r.sendMarkerAndRows(ctx, runLease, lanes)
+	}
+	if r.recordName != "" && !runLease.isShared && !slices.ContainsFunc(r.Results, r.mayBeInFlight) {
+		state := r.newRunState(runLease.deadline != 0)
 		state.IsComplete, state.Height = true, r.reader.MinHeight()
 		for _, l := range lanes {
 			state.Height = max(state.Height, l.signer.MinHeight())
 		}
 		_ = r.writeRunState(state) // without it, the next run of a changed file waits for this run's expiry
 	}
+	runLease.attributeRows(ctx)
 	if err == nil && slices.ContainsFunc(r.Results, isPending) {
 		return ErrRetryInFlight
 	}
 	return err
+}
+
+func (r *Run) sendMarkerAndRows(ctx context.Context, runLease *lease, lanes []*lane) error {
+	err := runLease.renew(ctx)
+	var refusal client.Outcome
+	if outcomeErr, isDefinite := errors.AsType[*client.OutcomeError](err); isDefinite {
+		refusal = outcomeErr.Outcome
+	}
+	switch {
+	case refusal.Code == client.CodeUnknownDebitAccount, refusal.Code == client.CodeCurrencyMismatch:
+		// A validator of commit ec07d0b ignores client.PreferCertification.
+		if err := r.writeStartState(false, false); err != nil {
+			return err
+		}
+	case refusal.Status == client.StatusRefused:
+		// The cause, such as a revoked key, applies to every row.
+		var rowErr error
+		for _, index := range r.unsent {
+			rowErr = r.applyOutcome(index, &refusal)
+		}
+		return rowErr
+	case err != nil:
+		return err
+	}
+	return r.sendRows(ctx, runLease, lanes)
 }

@@ -40,25 +40,3 @@ func TestRecordAndItsNewDirectoriesAreSynced(t *testing.T) {
 		t.Errorf("the synced directories are %q, expected %q", synced, expected)
 	}
 }
-
-func TestNextPayrollUnderTheSameUUIDsNeedsConfirmation(t *testing.T) {
-	paymentTime := time.Date(2027, time.January, 31, 9, 0, 0, 0, time.UTC)
-	paid := &entry{result: protocol.ResultSettled, timestamp: protocol.Time(paymentTime.UnixMilli())}
-	for name, test := range map[string]struct {
-		slots             []slot
-		delay             time.Duration
-		maxNewRows        int
-		isRefusalExpected bool
-	}{
-		"next day":    {[]slot{{last: paid}, {}}, 24 * time.Hour, 0, true},
-		"confirmed":   {[]slot{{last: paid}, {}}, 24 * time.Hour, 1, false},
-		"resumed":     {[]slot{{last: paid}, {}}, time.Hour, 0, false},
-		"no paid row": {[]slot{{}, {}}, 24 * time.Hour, 0, false},
-		"no new row":  {[]slot{{last: paid}, {last: paid}}, 24 * time.Hour, 0, false},
-	} {
-		run := &Run{file: &paymentcsv.File{Rows: make([]paymentcsv.Row, 2)}, slots: test.slots, options: Options{MaxNewRows: test.maxNewRows}}
-		if err := run.checkLateRows(paymentTime.Add(test.delay)); (err != nil) != test.isRefusalExpected {
-			t.Errorf("%s: the error is %v, expected a refusal: %t", name, err, test.isRefusalExpected)
-		}
-	}
-}

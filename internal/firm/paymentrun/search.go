@@ -3,8 +3,6 @@ package paymentrun
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
@@ -12,62 +10,95 @@ import (
 )
 
 const (
-	// maxOtherMovements bounds the movements of other files and clients that one range of a search reads.
-	maxOtherMovements = 20_000
-	// firstRangeBlocks is the length of the first range. Each further one is twice as long, up to a week of 2 s rounds in all.
+	// maxSearchedEntries bounds the movements and rejections that a search for a known earlier run holds in memory.
+	// Beyond it, the file is refused.
+	maxSearchedEntries = 2_000_000
+	// maxRecentEntries bounds each range of a search that has no evidence of an unrecorded run.
+	maxRecentEntries = 20_000
+	// firstRangeBlocks is the length of the first such range. Each further one is twice as long, up to a week of 2 s rounds in all.
 	firstRangeBlocks, maxRangeBlocks = 16, 1 << 17
 )
 
 // feedSearch collects the firm's debits, to find those of a batch that no lookup of the file's IDs reaches.
 type feedSearch struct {
-	run          *Run
-	maxMovements int
-	debits       map[protocol.TransferID]*client.Movement
+	run        *Run
+	maxEntries int
+	// matchedIDs has the last attempt of each row.
+	matchedIDs map[protocol.TransferID]bool
+	// debits has those that match no row.
+	debits map[protocol.TransferID]*entry
+	// rejectedIDs maps the ID of a retry to that of the rejected attempt before it.
+	rejectedIDs map[protocol.TransferID]protocol.TransferID
 }
 
 // findUnmatchedPayment returns a settled payment of the batch that belongs to no row, or nil. A row whose account or amount
-// was edited has another ID, so only the feed shows its earlier payment. The search covers the blocks before the head, and
-// those on both sides of the batch's first marker or certified row.
-func (r *Run) findUnmatchedPayment(ctx context.Context) (*entry, error) {
-	search := feedSearch{run: r, maxMovements: maxOtherMovements, debits: make(map[protocol.TransferID]*client.Movement)}
-	endHeight := r.reader.MinHeight() + 1
-	firstHeight, matched := endHeight, make(map[protocol.TransferID]bool)
+// was edited has another ID, so only the feed shows its earlier payment. If the ledger shows a run that record does not cover,
+// the search reads every block in which that run can have paid, or fails. Otherwise it reads recent blocks, in case a run left
+// neither a marker nor an unchanged row.
+func (r *Run) findUnmatchedPayment(ctx context.Context, record batchRecord) (*entry, error) {
+	search := feedSearch{
+		run: r, maxEntries: maxRecentEntries, matchedIDs: make(map[protocol.TransferID]bool),
+		debits: make(map[protocol.TransferID]*entry), rejectedIDs: make(map[protocol.TransferID]protocol.TransferID),
+	}
+	isRequired := r.hasUnrecordedVersion() && !r.hasEveryMarkedRow() || len(r.markers) == 0 && r.hasUnrecordedRow(record)
+	if isRequired {
+		search.maxEntries = maxSearchedEntries
+	}
+	earlierRowCount, settledCount := len(r.file.Rows), 0
 	for _, rowSlot := range r.slots {
-		if last := rowSlot.last; last != nil {
-			firstHeight, matched[last.transfer.ID] = min(firstHeight, last.position.Height), true
-			search.maxMovements += 2 // a debit and a credit
+		if rowSlot.last.isSettled() {
+			search.matchedIDs[rowSlot.last.transfer.ID] = true
+			settledCount++
+		}
+		if rowSlot.last != nil {
+			search.maxEntries += 2 // a debit and a credit
 		}
 	}
-	if len(r.markers) > 0 {
-		firstHeight = min(firstHeight, r.markers[0].certified.position.Height)
+	endHeight := r.reader.MinHeight() + 1
+	if !isRequired {
+		if err := search.readRangesBefore(ctx, endHeight); err != nil {
+			return nil, err
+		}
+		paid, _ := search.findPayment(0)
+		return paid, nil
 	}
-	isComplete, err := search.readRange(ctx, firstHeight, endHeight)
+	startHeight := uint64(1)
+	if !r.hasUnmarkedRun() {
+		startHeight = r.markers[0].certified.position.Height
+	}
+	if last := r.getLastMarker(); last != nil {
+		earlierRowCount = max(earlierRowCount, last.RowCount)
+	}
+	isComplete, err := search.readRange(ctx, startHeight, endHeight)
 	if err != nil {
 		return nil, err
 	}
-	for _, height := range slices.Compact([]uint64{firstHeight, endHeight}) {
-		if err := search.readRangesBefore(ctx, height); err != nil {
-			return nil, err
-		}
+	// The last version had each paid row, so only its other rows can hold further counters.
+	if paid, hasTriedAll := search.findPayment(earlierRowCount - settledCount); paid != nil || isComplete && hasTriedAll {
+		return paid, nil
 	}
-	var transfers []*protocol.Transfer
-	for debit := range maps.Values(search.debits) {
-		transfers = append(transfers, debit.Transfer)
-	}
-	for id := range paymentcsv.ListBatchPayments(r.file.BatchName, transfers) {
-		if !matched[id] {
-			debit := search.debits[id]
-			return r.newEntry(debit.Transfer, protocol.ResultSettled, debit.Position, debit.Timestamp), nil
-		}
-	}
-	if !isComplete && r.hasUnrecordedVersion() && !r.hasEveryMarkedRow() {
-		return nil, fmt.Errorf("batch %q was run with another version of this file, which is not recorded on this machine, and the firm has too many later payments "+
-			"to find what it paid. Run that version again here, pass its --batch-dir, or use a new --batch name for a file that has only new payments", r.file.BatchName)
-	}
-	return nil, nil
+	return nil, fmt.Errorf("batch %q may have been run with another version of this file, which is not recorded on this machine, and the firm has too many other payments "+
+		"to find what it paid. Pass that run's --batch-dir, or use a new --batch name for a file that has only the rows that its results show as unpaid", r.file.BatchName)
 }
 
-// readRangesBefore reads growing ranges of blocks backward from endHeight, until one exceeds maxMovements.
+// findPayment is paymentcsv.File.FindBatchPayment for the unmatched debits.
+func (s *feedSearch) findPayment(spareCounters int) (paid *entry, isComplete bool) {
+	byFirstID := make(map[protocol.TransferID]*protocol.Transfer, len(s.debits))
+	for id, debit := range s.debits {
+		for rejectedID, isRetry := s.rejectedIDs[id]; isRetry; rejectedID, isRetry = s.rejectedIDs[id] {
+			id = rejectedID
+		}
+		byFirstID[id] = debit.transfer
+	}
+	found, isComplete := s.run.file.FindBatchPayment(byFirstID, spareCounters)
+	if found == nil {
+		return nil, isComplete
+	}
+	debit := s.debits[found.ID]
+	return s.run.newEntry(found, protocol.ResultSettled, debit.position, debit.timestamp), isComplete
+}
+
+// readRangesBefore reads growing ranges of blocks backward from endHeight, until one exceeds maxEntries.
 func (s *feedSearch) readRangesBefore(ctx context.Context, endHeight uint64) error {
 	for length := uint64(firstRangeBlocks); endHeight > 1 && length <= maxRangeBlocks; length *= 2 {
 		startHeight := endHeight - min(length, endHeight-1)
@@ -79,30 +110,57 @@ func (s *feedSearch) readRangesBefore(ctx context.Context, endHeight uint64) err
 	return nil
 }
 
-// readRange adds the debits from startHeight up to endHeight, excluded. It stops after maxMovements.
+// readRange adds the debits and rejections from startHeight up to endHeight, excluded. It stops after maxEntries of either.
 func (s *feedSearch) readRange(ctx context.Context, startHeight, endHeight uint64) (isComplete bool, err error) {
-	if startHeight == endHeight {
-		return true, nil
-	}
-	query := client.FeedQuery{Firm: s.run.firm, FromHeight: startHeight}
-	for movementCount := 0; movementCount < s.maxMovements; {
-		page, err := retryWhileRateLimited(ctx, func() (*client.FeedPage, error) { return s.run.reader.GetFeed(ctx, query) })
-		if err != nil {
-			return false, fmt.Errorf("search the feed from height %d for earlier payments: %w", startHeight, err)
-		}
-		for _, movement := range page.Movements {
-			if movement.Position.Height >= endHeight {
-				return true, nil
+	isComplete = true
+	for _, readPage := range []pageReader{s.readDebits, s.readRejections} {
+		query := client.ListQuery{FromHeight: startHeight}
+		for entryCount, hasMore := 0, true; hasMore; {
+			if entryCount >= s.maxEntries {
+				isComplete = false
+				break
 			}
-			if movement.Amount < 0 && movement.Transfer != nil {
-				s.debits[movement.Transfer.ID] = &movement
+			count, next, err := readPage(ctx, query, endHeight)
+			if err != nil {
+				return false, fmt.Errorf("search the ledger from height %d for earlier payments: %w", startHeight, err)
 			}
+			entryCount, hasMore, query = entryCount+count, next.HasMore, client.ListQuery{Cursor: next.Next}
 		}
-		if !page.HasMore {
-			return true, nil
-		}
-		movementCount += len(page.Movements)
-		query.Cursor, query.FromHeight = page.Next, 0
 	}
-	return false, nil
+	return isComplete, nil
+}
+
+// pageReader adds the entries of one page that precede endHeight. next.HasMore is false once it has reached that.
+type pageReader func(ctx context.Context, query client.ListQuery, endHeight uint64) (entryCount int, next client.Checkpoint, err error)
+
+func (s *feedSearch) readDebits(ctx context.Context, query client.ListQuery, endHeight uint64) (entryCount int, next client.Checkpoint, err error) {
+	page, err := retryWhileRateLimited(ctx, func() (*client.FeedPage, error) {
+		return s.run.reader.GetFeed(ctx, client.FeedQuery{Firm: s.run.firm, Cursor: query.Cursor, FromHeight: query.FromHeight})
+	})
+	if err != nil {
+		return 0, next, err
+	}
+	for _, movement := range page.Movements {
+		if movement.Position.Height >= endHeight {
+			return len(page.Movements), next, nil
+		}
+		if transfer := movement.Transfer; movement.Amount < 0 && transfer != nil && !s.matchedIDs[transfer.ID] {
+			s.debits[transfer.ID] = &entry{transfer: transfer, position: movement.Position, timestamp: movement.Timestamp}
+		}
+	}
+	return len(page.Movements), page.Checkpoint, nil
+}
+
+func (s *feedSearch) readRejections(ctx context.Context, query client.ListQuery, endHeight uint64) (entryCount int, next client.Checkpoint, err error) {
+	page, err := retryWhileRateLimited(ctx, func() (*client.RejectionPage, error) { return s.run.reader.ListRejections(ctx, s.run.firm, query) })
+	if err != nil {
+		return 0, next, err
+	}
+	for _, rejected := range page.Transfers {
+		if rejected.Position.Height >= endHeight {
+			return len(page.Transfers), next, nil
+		}
+		s.rejectedIDs[paymentcsv.DeriveRetryID(rejected.ID)] = rejected.ID
+	}
+	return len(page.Transfers), page.Checkpoint, nil
 }

@@ -71,6 +71,7 @@ func (r *Run) openLanes() (lanes []*lane, err error) {
 	config, urls := r.options.Client, r.options.Client.URLs
 	// A validator's refusal of an account would not be final, because another validator may hold the same row.
 	config.MinHeight, config.CertifyRejections = r.reader.MinHeight(), true
+	config.MinLedgerTime = protocol.Time(r.ledgerTime.UnixMilli())
 	laneCount := min(len(urls), maxLanes, 1+len(r.unsent)/(maxWindow*rowsPerRequest))
 	for index := range laneCount {
 		config.URLs = slices.Concat(urls[index:], urls[:index])
@@ -84,7 +85,7 @@ func (r *Run) openLanes() (lanes []*lane, err error) {
 }
 
 // sendRows sends the unsent rows. After a chunk fails, it starts no other and waits for those in flight.
-func (r *Run) sendRows(ctx context.Context, lanes []*lane) (err error) {
+func (r *Run) sendRows(ctx context.Context, runLease *lease, lanes []*lane) (err error) {
 	unsent := r.unsent
 	type completion struct {
 		lane     *lane
@@ -97,12 +98,16 @@ func (r *Run) sendRows(ctx context.Context, lanes []*lane) (err error) {
 	defer ticker.Stop()
 	rowCount, startTime := int64(len(unsent)), time.Now()
 	for {
+		if err == nil && len(unsent) > 0 {
+			err = runLease.renewIfDue(ctx)
+		}
+		deadline := runLease.deadline
 		for _, l := range lanes {
 			for ; err == nil && len(unsent) > 0 && l.inFlightCount < l.window; l.inFlightCount++ {
 				chunk := r.takeChunk(&unsent)
 				go func() {
 					chunkStart := time.Now()
-					err := r.sendChunk(ctx, l.signer, chunk, &decidedCount)
+					err := r.sendChunk(ctx, l.signer, deadline, chunk, &decidedCount)
 					completions <- completion{l, time.Since(chunkStart), err}
 				}()
 			}
@@ -128,7 +133,7 @@ func (r *Run) sendRows(ctx context.Context, lanes []*lane) (err error) {
 }
 
 // sendChunk encrypts, signs and submits the rows at indexes. It fails if further rows should not be sent.
-func (r *Run) sendChunk(ctx context.Context, signer *client.Client, indexes []int, decidedCount *atomic.Int64) error {
+func (r *Run) sendChunk(ctx context.Context, signer *client.Client, deadline protocol.Time, indexes []int, decidedCount *atomic.Int64) error {
 	transfers := make([]protocol.Transfer, len(indexes))
 	for chunkIndex, index := range indexes {
 		transfers[chunkIndex] = r.file.Rows[index].Transfer
@@ -138,7 +143,7 @@ func (r *Run) sendChunk(ctx context.Context, signer *client.Client, indexes []in
 	}
 	var transactions []*protocol.Transaction
 	for _, packed := range packTransfers(transfers) {
-		transaction, err := signer.Sign(packed...)
+		transaction, err := signer.SignWithDeadline(deadline, packed...)
 		if err != nil {
 			return err
 		}
@@ -153,25 +158,30 @@ func (r *Run) sendChunk(ctx context.Context, signer *client.Client, indexes []in
 	})
 	var conflicts []int
 	for chunkIndex := range outcomes {
-		outcome, result := &outcomes[chunkIndex], &r.Results[indexes[chunkIndex]]
-		switch {
-		case outcome.Code.IsRetryable():
-			// The row stays pending: this run did not send it, but an earlier one may have.
-			err = cmp.Or(err, errors.New(outcome.Detail))
-			continue
-		case outcome.Code == client.CodeIDConflict:
+		if outcome := &outcomes[chunkIndex]; outcome.Code == client.CodeIDConflict {
 			conflicts = append(conflicts, indexes[chunkIndex])
-			continue
-		}
-		result.Status, result.Code, result.Position, result.Detail = outcome.Status, string(outcome.Code), outcome.Position, outcome.Detail
-		switch outcome.Status {
-		case client.StatusRejected:
-			result.Code = outcome.Result.String()
-		case client.StatusExpired:
-			err = cmp.Or(err, errRowExpired)
+		} else {
+			err = cmp.Or(err, r.applyOutcome(indexes[chunkIndex], outcome))
 		}
 	}
 	return cmp.Or(r.resolveConflicts(ctx, conflicts), err)
+}
+
+// applyOutcome sets the result of the row at index. It fails if further rows should not be sent.
+func (r *Run) applyOutcome(index int, outcome *client.Outcome) error {
+	result := &r.Results[index]
+	if outcome.Status == client.StatusRefused && (outcome.Code.IsRetryable() || r.mayHaveEarlierRows()) {
+		// The row stays pending: this run did not send it, but an earlier one may have.
+		return fmt.Errorf("%s: %s", outcome.Code, outcome.Detail)
+	}
+	result.Status, result.Code, result.Position, result.Detail = outcome.Status, string(outcome.Code), outcome.Position, outcome.Detail
+	switch outcome.Status {
+	case client.StatusRejected:
+		result.Code = outcome.Result.String()
+	case client.StatusExpired:
+		return errRowExpired
+	}
+	return nil
 }
 
 // resolveConflicts sets the results of the rows at indexes, whose IDs another run's transfers took. Each run encrypts a
@@ -182,11 +192,12 @@ func (r *Run) resolveConflicts(ctx context.Context, indexes []int) error {
 	for conflictIndex, index := range indexes {
 		ids[conflictIndex] = r.file.Rows[index].Transfer.ID
 	}
-	entries, err := r.lookUpConflicts(ctx, ids)
+	entries, err := r.waitForEntries(ctx, ids)
 	for conflictIndex, found := range entries {
 		index := indexes[conflictIndex]
 		if remittance.HasEqualContent(found.transfer, &r.file.Rows[index].Transfer) {
 			r.Results[index] = found.convertResult()
+			r.Results[index].IsEarlier = true
 		} else {
 			r.Results[index].Detail = "another run used this row's ID for " + describeEntry(found)
 			err = errConcurrentRun
@@ -195,8 +206,8 @@ func (r *Run) resolveConflicts(ctx context.Context, indexes []int) error {
 	return err
 }
 
-// lookUpConflicts waits until the reader's validator has the entry of each of ids.
-func (r *Run) lookUpConflicts(ctx context.Context, ids []protocol.TransferID) ([]*entry, error) {
+// waitForEntries waits until the reader's validator has the entry of each of ids.
+func (r *Run) waitForEntries(ctx context.Context, ids []protocol.TransferID) ([]*entry, error) {
 	for {
 		if entries, err := r.lookUpEntries(ctx, ids); err != nil || !slices.Contains(entries, nil) {
 			return entries, err

@@ -1,0 +1,107 @@
+package paymentrun
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func readBatch(text string) *paymentcsv.File {
+	return require.Value(paymentcsv.Read(strings.NewReader(text), paymentcsv.Options{BatchName: "suppliers", Now: time.Now()}))
+}
+
+// sendOtherPayments adds 24,000 movements to the firm's feed.
+func (m *machine) sendOtherPayments() {
+	m.expectError("other", testHeader+strings.Repeat("F0-2,F0-3,USD,1\n", 12_000), "")
+}
+
+func TestEditedRowOfAnUnmarkedBatchIsFoundBehindManyPayments(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		m, file := newMachine(t, c), readBatch(formatInvoices(100))
+		m.options.MaxNewRows = 1
+		m.send(file.Rows[0].Transfer)
+		time.Sleep(40 * nodetest.RoundInterval)
+		m.sendOtherPayments()
+		m.send(file.Rows[1].Transfer)
+		m.expectError("suppliers", formatInvoices(200), "already paid")
+	})
+}
+
+func TestChangedFileIsRefusedWhileARunWithoutADeadlineMayBeAlive(t *testing.T) {
+	for name, startEarlierRun := range map[string]func(*machine, *Run){
+		"a row of commit ec07d0b": func(m *machine, run *Run) { m.send(run.file.Rows[1].Transfer) },
+		"a record of commit ec07d0b": func(m *machine, run *Run) {
+			require.NoError(m.t, run.writeRunState(runState{Digest: protocol.Hash{1}, StartTime: time.Now(), Expiry: testExpiry}))
+		},
+		"a marker of commit 6024621": func(m *machine, run *Run) {
+			transfer := newMarkerTransfer(0)
+			transfer.ID = paymentcsv.DeriveMarkerID("suppliers", 0)
+			transfer.Reference = require.Value(json.Marshal(marker{NameDigest: run.hashBatchName("suppliers"), FileDigest: run.fileDigest, RowCount: 2, Expiry: testExpiry}))
+			m.send(transfer)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+				m := newMachine(t, c)
+				earlier := require.Value(New(readBatch(formatInvoices(100)), m.options))
+				defer earlier.Close()
+				startEarlierRun(m, earlier)
+				time.Sleep(4 * testExpiry)
+				m.options.MaxNewRows = 2
+				m.expectError("suppliers", formatInvoices(200), "--earlier-run-ended")
+				startTime := time.Now()
+				m.options.HasEarlierRunEnded = true
+				m.expectError("suppliers", formatInvoices(200), "")
+				if elapsed := time.Since(startTime); elapsed < testExpiry {
+					t.Errorf("the confirmed run took %s, expected a wait of %s", elapsed, testExpiry)
+				}
+			})
+		})
+	}
+}
+
+// Nothing tells this batch from a new one, except a search of the firm's whole history before every first run.
+func TestUnmarkedBatchWhoseEveryRowIsEditedIsNotPaidAgain(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		m := newMachine(t, c)
+		m.send(readBatch(testHeader + "F0-1,F0-7,USD,100\n").Rows[0].Transfer)
+		time.Sleep(40 * nodetest.RoundInterval)
+		m.sendOtherPayments()
+		var violation error
+		if _, _ = m.payFile(t.Context(), "suppliers", testHeader+"F0-1,F0-7,USD,200\n"); m.countPayments(7) > 1 {
+			violation = fmt.Errorf("the row was paid %d times", m.countPayments(7))
+		}
+		require.ExpectFailure(t, "unmarked-batch-fully-edited", violation)
+	})
+}
+
+func TestRecordWithAnotherRunsIDsCountsAsLost(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const format = "id," + testHeader + "A,F0-1,F0-7,USD,100\n"
+		m := newMachine(t, c)
+		m.expectError("suppliers", format, "")
+		changed := format + "B,F0-1,F0-8,USD,100\n"
+		other := require.Value(New(readBatch(changed), m.options))
+		defer other.Close()
+		ids := fmt.Sprintln(other.file.Rows[0].Transfer.ID) + fmt.Sprintln(other.file.Rows[1].Transfer.ID)
+		require.NoError(t, os.WriteFile(other.getRecordPath("suppliers", ".ids"), []byte(ids), 0o600))
+		m.expectError("suppliers", changed, "--new-rows 1")
+	})
+}
+
+func TestUnchangedFileIsAcceptedInAnotherTimeZone(t *testing.T) {
+	dueTime := time.Date(2027, time.February, 28, 0, 0, 0, 0, time.UTC)
+	const text = "from,to,currency,amount_minor,payment_date\nF0-1,F1-1,USD,1,2027-02-28\n"
+	file := require.Value(paymentcsv.Read(strings.NewReader(text), paymentcsv.Options{BatchName: "suppliers", Now: dueTime}))
+	paid := &entry{transfer: &file.Rows[0].Transfer, result: protocol.ResultSettled, timestamp: protocol.Time(dueTime.Add(-9 * time.Hour).UnixMilli())}
+	run := &Run{file: file, slots: []slot{{last: paid}}, markers: []*marker{{Days: file.Days}}}
+	require.NoError(t, run.checkDates())
+}
