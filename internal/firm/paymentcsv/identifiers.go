@@ -53,6 +53,11 @@ func DeriveFileMarkerID(idsDigest protocol.Hash, runIndex int) protocol.Transfer
 	return deriveID("payment-file-ids-marker", binary.BigEndian.AppendUint32(nil, uint32(runIndex)), idsDigest[:])
 }
 
+// DeriveFirstRowMarkerID returns the ID of the marker of the files whose first row has rowID.
+func DeriveFirstRowMarkerID(rowID protocol.TransferID) protocol.TransferID {
+	return deriveID("payment-file-first-row-marker", rowID[:])
+}
+
 // groupKey has the fields from which a slot ID derives.
 type groupKey struct {
 	debit, credit protocol.AccountID

@@ -33,3 +33,18 @@ func TestTotalDoesNotConfirmAnotherLastColumn(t *testing.T) {
 		{majorHeader + rowStart + "12.00,a\nTotal,,,12.00", Options{}, "rows 1200 a;"},
 	})
 }
+
+func TestTitleTotalIsThatOfItsCurrency(t *testing.T) {
+	const dollars, euros = majorHeader + rowStart + "500.00,a\n", "F0-2,F1-2,EUR,7.00,b\n"
+	checkReadCases(t, []readCase{
+		{"Total USD: 500.00\nTotal EUR: 500.00\n" + dollars, Options{}, `line 2: the title states "500.00 EUR"`},
+		{"Total: 500.00 EUR\n" + dollars, Options{}, "the title states"},
+		{"EUR total: 500.00\n" + dollars, Options{}, "the title states"},
+		{"Total: €500.00\n" + dollars, Options{}, "the title states"},
+		{"Total: 1\n" + dollars, Options{}, "the title states"},
+		{"Count: 500\n" + dollars, Options{}, "the title states"},
+		{"Total: 500.00\n" + dollars + euros, Options{}, "the title states"},
+		{"Total: 500.00 USD, 7.00 EUR\n" + dollars + euros, Options{}, "rows 50000 a;700 b;"},
+		{"Total: USD 500.00 EUR 7.00, 2 rows\n" + dollars + euros, Options{}, "rows 50000 a;700 b;"},
+	})
+}

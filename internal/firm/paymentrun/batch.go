@@ -44,16 +44,29 @@ func (r *Run) checkRemovedRows(ctx context.Context, record batchRecord, alternat
 }
 
 // checkRowCount refuses a file with fewer rows than the last run had, because it may be cut off at the end of a line.
-func (r *Run) checkRowCount(record batchRecord) error {
+func (r *Run) checkRowCount(ctx context.Context, record batchRecord) error {
 	rows, earlierCount := r.file.Rows, len(record.ids)
 	if r.isUnchanged() || r.hasUnrecordedVersion() {
 		earlierCount = r.getLastMarker().RowCount
 	}
+	if r.needsFirstRowMarker() && len(r.markers) == 0 {
+		entries, err := r.lookUpEntries(ctx, []protocol.TransferID{r.firstRowMarkerID})
+		if err != nil {
+			return err
+		}
+		if entries[0] != nil {
+			earlier, err := r.decodeMarker(entries[0])
+			if err != nil {
+				return err
+			}
+			earlierCount = earlier.RowCount
+		}
+	}
 	if len(rows) >= earlierCount || r.file.HasControl {
 		return nil
 	}
-	return fmt.Errorf("the file ends on line %d with %d rows, but an earlier run of batch %q had %d rows, so it may be cut off. If the others were deleted on purpose, confirm with --control-count %[2]d",
-		rows[len(rows)-1].Line, len(rows), r.file.BatchName, earlierCount)
+	return fmt.Errorf("the file ends on line %d with %d rows, but an earlier run had %d rows, so it may be cut off. If the others were deleted on purpose, confirm with --control-count %[2]d",
+		rows[len(rows)-1].Line, len(rows), earlierCount)
 }
 
 // checkNewRows requires confirmation for the unsent rows of a file that may not be that of the earlier runs. They may be edited
@@ -67,8 +80,8 @@ func (r *Run) checkNewRows(record batchRecord) error {
 		return nil
 	case r.file.BatchName == "":
 		cause = "are unsent, but no earlier run has marked this set of UUIDs"
-	case len(record.ids) == 0:
-		cause = "are unsent, edited or added after a run that is not recorded on this machine"
+	case len(record.ids) == 0 || r.hasUnrecordedVersion():
+		cause, record = "are unsent, edited or added after a run that is not recorded on this machine", batchRecord{}
 	}
 	lines := r.listUnrecordedLines(record)
 	if len(lines) <= r.options.MaxNewRows {

@@ -22,6 +22,9 @@ func (r *Run) CheckFunds(ctx context.Context) error {
 		row := &r.file.Rows[index]
 		rowsByAccount[row.Transfer.Debit] = append(rowsByAccount[row.Transfer.Debit], row)
 	}
+	if err := r.checkSuspension(ctx); err != nil {
+		return err
+	}
 	lineErrors := make(paymentcsv.LineErrors, 0, len(rowsByAccount))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentReads)
@@ -30,8 +33,8 @@ func (r *Run) CheckFunds(ctx context.Context) error {
 		lineError := &lineErrors[len(lineErrors)-1] // the capacity suffices, so the pointer stays valid
 		group.Go(func() error {
 			account, err := retryWhileRateLimited(groupContext, func() (*client.Account, error) { return r.reader.GetAccount(groupContext, id) })
-			if client.GetCode(err) == client.CodeNotFound {
-				*lineError = paymentcsv.LineError{Line: rows[0].Line, Message: fmt.Sprintf("%s: account %s does not exist", client.CodeUnknownDebitAccount, id)}
+			if client.GetCode(err) == client.CodeNotFound || err == nil && account.IsClosed {
+				*lineError = paymentcsv.LineError{Line: rows[0].Line, Message: fmt.Sprintf("%s: account %s does not exist, or is closed", client.CodeUnknownDebitAccount, id)}
 				return nil
 			} else if err == nil {
 				*lineError = findUnpayableRow(account, rows)
@@ -43,6 +46,23 @@ func (r *Run) CheckFunds(ctx context.Context) error {
 		return fmt.Errorf("read balances: %w", err)
 	}
 	return slices.DeleteFunc(lineErrors, func(lineError paymentcsv.LineError) bool { return lineError.Line == 0 }).Truncate()
+}
+
+// checkSuspension returns paymentcsv.LineErrors with the first unsent row whose paying firm is suspended.
+func (r *Run) checkSuspension(ctx context.Context) error {
+	if !r.HasRowsToSend() {
+		return nil
+	}
+	registry, err := retryWhileRateLimited(ctx, func() (*client.Registry, error) { return r.reader.GetRegistry(ctx) })
+	if err != nil {
+		return fmt.Errorf("read the registry: %w", err)
+	}
+	for index := range registry.Firms {
+		if firm := &registry.Firms[index]; firm.ID == r.firm && firm.IsSuspended {
+			return paymentcsv.LineErrors{{Line: r.file.Rows[r.unsent[0]].Line, Message: fmt.Sprintf("%s: firm %d is suspended", protocol.ResultFirmSuspended, r.firm)}}
+		}
+	}
+	return nil
 }
 
 // findUnpayableRow returns the zero LineError if account can pay all of rows.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -60,6 +61,13 @@ func (l *lease) renew(ctx context.Context) error {
 	defer cancel()
 	transfer := newMarkerTransfer(r.firm)
 	transfer.Reference, _ = json.Marshal(&l.content) // a marker always encodes
+	if r.needsFirstRowMarker() && len(r.markers) == 0 {
+		var sender sync.WaitGroup
+		defer sender.Wait()
+		copied := transfer
+		copied.ID = r.firstRowMarkerID
+		sender.Go(func() { _, _ = l.signer.Send(ctx, copied) }) // an earlier version of the file may have the ID
+	}
 	for ; ; l.isShared = true {
 		transfer.ID = r.deriveMarkerID(len(r.markers))
 		certified, err := l.sendMarker(ctx, transfer)

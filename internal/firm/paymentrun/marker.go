@@ -71,6 +71,10 @@ func (r *Run) deriveMarkerID(index int) protocol.TransferID {
 	return paymentcsv.DeriveMarkerID(r.file.BatchName, index)
 }
 
+// needsFirstRowMarker reports a dated file without a batch name. If it is cut off it has another set of UUIDs, so its first marker
+// has a copy under an ID that derives from the first row alone.
+func (r *Run) needsFirstRowMarker() bool { return r.file.BatchName == "" && r.file.Days != nil }
+
 // readLaterMarkers appends to markers those that the ledger has certified since.
 func (r *Run) readLaterMarkers(ctx context.Context) error {
 	for {

@@ -240,3 +240,41 @@ func (f markerFilter) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	return f.machine.RoundTrip(request)
 }
+
+func TestRunThatLosesTheMarkerDoesNotTrustItsOwnRecord(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const format = "id," + testHeader + "%s,F0-1,F0-7,USD,100\n"
+		winner, loser := newMachine(t, c), newMachine(t, c)
+		loser.delays = [][2]time.Duration{{10 * time.Second, 0}}
+		var runs sync.WaitGroup
+		runs.Go(func() { _, _ = loser.payFile(t.Context(), "suppliers", fmt.Sprintf(format, "INV-01")) })
+		winner.expectError("suppliers", fmt.Sprintf(format, "INV-1"), "")
+		runs.Wait()
+		loser.expectError("suppliers", fmt.Sprintf(format, "INV-01"), "--new-rows 1")
+	})
+}
+
+func TestEditedPaymentIsFoundAmongManyEqualRows(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		formatFile := func(amount int) string {
+			text := "reference," + testHeader
+			for number := 1040; number > 1000; number-- {
+				text += fmt.Sprintf("%d,F0-1,F0-7,USD,%d\n", number, amount)
+			}
+			return text
+		}
+		newMachine(t, c).expectError("fees", formatFile(30_000_000), "") // the funds cover 3 rows
+		other := newMachine(t, c)
+		other.options.MaxNewRows = 40
+		other.expectError("fees", formatFile(10), "already paid")
+	})
+}
+
+func TestDatedFileOfUUIDsThatLostRowsNeedsItsCount(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const row = "%032d,1999-12-01,F0-1,F0-7,USD,100000001\n"
+		cut := "id,date," + testHeader + fmt.Sprintf(row, 1)
+		newMachine(t, c).expectError("", cut+fmt.Sprintf(row, 2), "")
+		newMachine(t, c).expectError("", cut, "--control-count 1")
+	})
+}

@@ -107,17 +107,36 @@ func (r *Run) readRunState() (state *runState, err error) {
 	return state, nil
 }
 
-// writeRecord records the start of a run. The state comes first, so that the IDs never pass for those of an earlier state.
-func (r *Run) writeRecord() error {
+// writeRecord records a run before its first row. It follows the run's marker, so a run that loses the marker to another version
+// of the file leaves that run's record. It then releases the slots, which hold memory for each row.
+func (r *Run) writeRecord(hasMarker bool) error {
+	defer func() { r.slots, r.file.Groups = nil, nil }()
+	if r.recordName == "" {
+		return nil
+	}
 	text := make([]byte, 0, len(r.slots)*recordLineBytes)
 	for _, rowSlot := range r.slots {
 		text = append(append(text, rowSlot.id.String()...), '\n')
 	}
-	r.recordedIDsDigest = hashRecordedIDs(text)
-	if err := r.writeStartState(r.HasRowsToSend(), true); err != nil {
+	state := runState{
+		Digest: r.digest, FileDigest: r.fileDigest, MarkerCount: len(r.markers), StartTime: time.Now(), Expiry: r.options.Client.Expiry,
+		IDsDigest: hashRecordedIDs(text), HasDeadline: (hasMarker || !r.HasRowsToSend()) && !r.hasUnmarkedRecord(),
+	}
+	if last := r.getLastMarker(); !hasMarker && last != nil && !r.hasUnrecordedVersion() {
+		state.FileDigest = last.FileDigest
+	}
+	if r.isResumed() {
+		state.Expiry = max(state.Expiry, r.previousState.Expiry)
+	}
+	// The state comes first, so that the IDs never pass for those of an earlier state.
+	if err := r.writeRunState(state); err != nil {
 		return err
 	}
-	return replaceFile(r.getRecordPath(r.recordName, ".ids"), func(output *bufio.Writer) { _, _ = output.Write(text) })
+	if err := replaceFile(r.getRecordPath(r.recordName, ".ids"), func(output *bufio.Writer) { _, _ = output.Write(text) }); err != nil {
+		return err
+	}
+	r.state = &state
+	return nil
 }
 
 func (r *Run) writeRunState(state runState) error {

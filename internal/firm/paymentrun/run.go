@@ -57,11 +57,12 @@ type Run struct {
 	unsent []int
 	// digest is as in runState, and fileDigest as in marker.
 	digest, fileDigest protocol.Hash
-	// idsDigest identifies a file without a batch name, and recordedIDsDigest is runState.IDsDigest.
-	idsDigest, recordedIDsDigest protocol.Hash
-	recordName                   string
-	// previousState is that of the batch's previous run on this machine, or nil.
-	previousState *runState
+	// idsDigest identifies a file without a batch name.
+	idsDigest        protocol.Hash
+	firstRowMarkerID protocol.TransferID
+	recordName       string
+	// previousState is that of the batch's previous run on this machine, and state the one that this run has written. Each may be nil.
+	previousState, state *runState
 	// markers has those of the batch, oldest first, and openMarkers those whose rows may settle after ledgerTime.
 	markers, openMarkers []*marker
 	// ledgerTime precedes the lookups of slots.
@@ -82,6 +83,7 @@ func New(file *paymentcsv.File, options Options) (r *Run, err error) {
 		r.idsDigest = r.computeDigest(func(index int) (protocol.Transfer, bool) {
 			return protocol.Transfer{ID: file.Rows[index].Transfer.ID}, true
 		})
+		r.firstRowMarkerID = paymentcsv.DeriveFirstRowMarkerID(file.Rows[0].Transfer.ID)
 	}
 	if r.recordName = r.getRecordName(); r.recordName != "" {
 		if r.options.RecordDirectory == "" {
@@ -129,35 +131,14 @@ func (r *Run) Prepare(ctx context.Context) (err error) {
 	if err := r.prepareEncryption(ctx); err != nil || r.options.IsDryRun || r.recordName == "" {
 		return err
 	}
-	return r.writeRecord()
+	if err := createDirectory(r.options.RecordDirectory); err != nil {
+		return fmt.Errorf("--batch-dir: %w", err)
+	}
+	return nil
 }
 
 // HasRowsToSend reports whether Prepare found a row without a final result.
 func (r *Run) HasRowsToSend() bool { return len(r.unsent) > 0 }
-
-// writeStartState records a run that may have rows in flight.
-func (r *Run) writeStartState(sendsMarker, hasDeadline bool) error {
-	if r.recordName == "" {
-		return nil
-	}
-	state := r.newRunState(sendsMarker)
-	state.Digest, state.StartTime, state.Expiry, state.HasDeadline = r.digest, time.Now(), r.options.Client.Expiry, hasDeadline
-	if sendsMarker {
-		state.MarkerCount++
-	}
-	if r.isResumed() {
-		state.Expiry, state.HasDeadline = max(state.Expiry, r.previousState.Expiry), hasDeadline && (r.previousState.HasDeadline || r.hasPassedEndDeadline())
-	}
-	return r.writeRunState(state)
-}
-
-func (r *Run) newRunState(sendsMarker bool) runState {
-	state := runState{FileDigest: r.fileDigest, MarkerCount: len(r.markers), IDsDigest: r.recordedIDsDigest}
-	if !sendsMarker && r.getLastMarker() != nil && !r.hasUnrecordedVersion() {
-		state.FileDigest = r.getLastMarker().FileDigest
-	}
-	return state
-}
 
 // prepareEncryption returns paymentcsv.LineErrors for the unsent rows whose reference cannot be encrypted.
 func (r *Run) prepareEncryption(ctx context.Context) (err error) {
@@ -238,7 +219,7 @@ func (r *Run) reconcile(ctx context.Context) (inFlightDeadline time.Time, err er
 	if err := r.checkRemovedRows(ctx, record, alternative); err != nil {
 		return inFlightDeadline, err
 	}
-	if err := cmp.Or(r.checkRowCount(record), r.checkNewRows(record)); err != nil {
+	if err := cmp.Or(r.checkRowCount(ctx, record), r.checkNewRows(record)); err != nil {
 		return inFlightDeadline, err
 	}
 	return r.getInFlightDeadline(record)
@@ -289,13 +270,14 @@ func (r *Run) Send(ctx context.Context) error {
 		defer l.signer.Close()
 	}
 	runLease := r.newLease(lanes[0].signer)
-	r.slots, r.file.Groups = nil, nil // they hold memory for each row
 	if r.HasRowsToSend() {
 		err = r.sendMarkerAndRows(ctx, runLease, lanes)
+	} else {
+		_ = r.writeRecord(false) // every result is known, and a lost record pays no row twice
 	}
-	if r.recordName != "" && !runLease.isShared && !slices.ContainsFunc(r.Results, r.mayBeInFlight) {
-		state := r.newRunState(runLease.deadline != 0)
-		state.IsComplete, state.Height = true, r.reader.MinHeight()
+	if r.state != nil && !runLease.isShared && !slices.ContainsFunc(r.Results, r.mayBeInFlight) {
+		state := *r.state
+		state.IsComplete, state.Height, state.MarkerCount = true, r.reader.MinHeight(), len(r.markers)
 		for _, l := range lanes {
 			state.Height = max(state.Height, l.signer.MinHeight())
 		}
@@ -317,9 +299,6 @@ func (r *Run) sendMarkerAndRows(ctx context.Context, runLease *lease, lanes []*l
 	switch {
 	case refusal.Code == client.CodeUnknownDebitAccount, refusal.Code == client.CodeCurrencyMismatch:
 		// A validator of commit ec07d0b ignores client.PreferCertification.
-		if err := r.writeStartState(false, false); err != nil {
-			return err
-		}
 	case refusal.Status == client.StatusRefused:
 		// The cause, such as a revoked key, applies to every row.
 		var rowErr error
@@ -328,6 +307,9 @@ func (r *Run) sendMarkerAndRows(ctx context.Context, runLease *lease, lanes []*l
 		}
 		return rowErr
 	case err != nil:
+		return err
+	}
+	if err := r.writeRecord(err == nil); err != nil {
 		return err
 	}
 	return r.sendRows(ctx, runLease, lanes)

@@ -1,0 +1,133 @@
+package paymentcsv
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/money"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	countLabels   = `count|anzahl|(?:number|no\.?) of`
+	controlLabels = `(?:totals?|sum|summe|gesamt(?:summe|betrag)?|` + countLabels + `)\b`
+	countedNouns  = `(?:payment|row|record|transfer|transaction|item|line)s?\b`
+)
+
+var (
+	// leadingLabelPattern matches a title that starts with the label of a sum or a count, and captures the rest.
+	leadingLabelPattern = regexp.MustCompile(`(?i)^\W*(?:(?:grand|control|batch|file|row|record|payment|transaction|item) )?` + controlLabels + `(.*)`)
+	// laterLabelPattern matches such a label elsewhere, if a colon, the end of its cell or an amount makes it one.
+	laterLabelPattern = regexp.MustCompile(`(?i)\b` + controlLabels + `([\pL ()]*[:=].*|[\pL ()]*"?[,;\t|][\s",;|]*\d.*| (?:[a-z]{3} )?\d[\d.,' ]*[.,]\d\d\b.*)`)
+	// prosePattern matches the rest of a title that only starts like a control, such as "Total Rewards 2027 payroll".
+	prosePattern = regexp.MustCompile(`^[ -]+\pL[\pL -]*(?: 20\d\d [\pL -]+)?[\s",;|]*$`)
+	// controlNumberPattern matches a number with any grouping that an amount can have.
+	controlNumberPattern = regexp.MustCompile(`\d+(?:[.,']\d+| \d{3}\b)*`)
+	groupedCountPattern  = regexp.MustCompile(`^\d{1,3}(?:[.,' ]\d{3})+$`)
+	// yearPattern matches the end of a text such as "Total for January 2027". A value follows punctuation or a currency code instead.
+	yearPattern = regexp.MustCompile(`\p{Ll} 20\d\d$`)
+	// The patterns below apply to the text before or after one number.
+	countLabelPattern        = regexp.MustCompile(`(?i)\b(?:` + countLabels + `)\b`)
+	precedingNounPattern     = regexp.MustCompile(`(?i)\b` + countedNouns)
+	followingNounPattern     = regexp.MustCompile(`(?i)^ ` + countedNouns + `(?:[^:]|$)`)
+	currencyPattern          = regexp.MustCompile(`\b[A-Za-z]{3}\b|[€£]`)
+	followingCurrencyPattern = regexp.MustCompile(`^[\s",;|(]*(?:[A-Za-z]{3}\b|[€£])`)
+)
+
+// titleControl is a number in a title line that has the label of a sum or a count.
+type titleControl struct {
+	number string
+	// currency is "" if the title names none for the number.
+	currency             string
+	mayBeCount, mayBeSum bool
+}
+
+// findCurrency returns the last currency code in text, or "".
+func findCurrency(text string) (code string) {
+	for _, word := range currencyPattern.FindAllString(text, -1) {
+		word = strings.NewReplacer("€", "EUR", "£", "GBP").Replace(strings.ToUpper(word))
+		// ALL is the lek, but far more often the word.
+		if _, isListed := money.GetExponent(protocol.Currency([]byte(word))); isListed && word != "ALL" {
+			code = word
+		}
+	}
+	return code
+}
+
+// listControls returns the numbers that follow the label of a sum or a count, except dates and years.
+func (t title) listControls() (controls []titleControl, hasLabel bool) {
+	text := fullDatePattern.ReplaceAllStringFunc(t.normalizeText(), func(date string) string {
+		if len(listDateReadings(date, false, time.UTC)) > 0 {
+			return " "
+		}
+		return date
+	})
+	match := leadingLabelPattern.FindStringSubmatch(text)
+	if match == nil || prosePattern.MatchString(match[1]) {
+		if match = laterLabelPattern.FindStringSubmatch(text); match == nil {
+			return nil, false
+		}
+	}
+	restStart := len(text) - len(match[1])
+	locations, consumedEnd := controlNumberPattern.FindAllStringIndex(match[1], -1), 0
+	for _, location := range locations {
+		start, end := restStart+location[0], restStart+location[1]
+		if len(locations) > 1 && yearPattern.MatchString(text[:end]) {
+			continue
+		}
+		before, after := text[consumedEnd:start], text[end:]
+		control := titleControl{number: text[start:end], currency: findCurrency(before)}
+		if suffix := followingCurrencyPattern.FindString(after); control.currency == "" && findCurrency(suffix) != "" {
+			control.currency, end = findCurrency(suffix), end+len(suffix)
+		}
+		control.mayBeSum = !countLabelPattern.MatchString(before) && !followingNounPattern.MatchString(after)
+		control.mayBeCount = !control.mayBeSum || control.currency == "" && (len(controls) > 0 || precedingNounPattern.MatchString(before))
+		controls, consumedEnd = append(controls, control), end
+	}
+	return controls, true
+}
+
+// checkTitleControl refuses a title with the label of a sum or a count, unless the rows have each of its numbers.
+func (p *parser) checkTitleControl(line title, totals money.Totals) error {
+	controls, hasLabel := line.listControls()
+	if hasLabel && len(controls) == 0 {
+		return LineErrors{{line.line, fmt.Sprintf(`the title %.60q looks like a control, but has no number; write it as "Total: 1314.50" or "Count: 2", or remove the line`, strings.TrimSpace(line.text))}}
+	}
+	for _, control := range controls {
+		if p.matchesControl(control, totals) {
+			continue
+		}
+		var sums []string
+		for currency, total := range totals {
+			sums = append(sums, money.FormatMoney(total, currency))
+		}
+		slices.Sort(sums)
+		return LineErrors{{line.line, fmt.Sprintf(`the title states %.40q, but the file has %d rows, which add up to %s. A count needs a label such as "Count", and with several currencies each total names its own`,
+			strings.TrimSpace(control.number+" "+control.currency), len(p.rows), strings.Join(sums, " and "))}}
+	}
+	return nil
+}
+
+func (p *parser) matchesControl(control titleControl, totals money.Totals) bool {
+	if control.mayBeCount && p.isRowCount(control.number) {
+		return true
+	}
+	isSum := func(number string) bool {
+		_, err := p.compareTotal(totals, control.currency, number)
+		return err == nil
+	}
+	// A comma may also separate the cell of the sum from that of the count.
+	sum, count, _ := strings.Cut(control.number, ",")
+	return control.mayBeSum && (isSum(control.number) || p.delimiter == ',' && strings.Contains(sum, ".") && isSum(sum) && p.isRowCount(count))
+}
+
+func (p *parser) isRowCount(number string) bool {
+	if groupedCountPattern.MatchString(number) {
+		number = strings.Join(strings.FieldsFunc(number, isSeparator), "")
+	}
+	return number == strconv.Itoa(len(p.rows))
+}
