@@ -26,6 +26,8 @@ type Step struct {
 
 	party          *dkg.Party
 	keyDirectories []string
+	// signerErr is the reason why party cannot sign, or nil.
+	signerErr error
 }
 
 // Report is the output of every step. Each step sets the fields that it knows.
@@ -56,11 +58,7 @@ type Result struct {
 }
 
 // LoadFirm reads the secrets that every step but RunStatus needs.
-func (s *Step) LoadFirm(firmDirectory, administrationKeyFile string) error {
-	signer, err := keys.ReadSigner(administrationKeyFile)
-	if err != nil {
-		return err
-	}
+func (s *Step) LoadFirm(firmDirectory, administrationKeyFile string) (err error) {
 	if s.keyDirectories, err = keys.ListValidatorDirectories(firmDirectory); err != nil {
 		return err
 	}
@@ -72,8 +70,18 @@ func (s *Step) LoadFirm(firmDirectory, administrationKeyFile string) error {
 		}
 		validators = append(validators, directory.Validators...)
 	}
-	s.party, err = dkg.NewParty(s.Ceremony, signer, validators)
-	return err
+	signer, err := keys.ReadSigner(administrationKeyFile)
+	if err == nil {
+		s.party, err = dkg.NewParty(s.Ceremony, signer, validators)
+	}
+	if s.signerErr = err; err == nil {
+		return nil
+	}
+	// A firm may have replaced its administration key since the ceremony, and its shares need only the validator's key.
+	if s.party, err = dkg.NewRecipient(s.Ceremony, validators); err != nil {
+		return s.signerErr
+	}
+	return nil
 }
 
 func (s *Step) readTranscript() (*dkg.Transcript, error) {
@@ -99,6 +107,9 @@ func (s *Step) publishMessage(message *dkg.Message, report *Report) (_ *Report, 
 
 // RunDeal publishes the firm's deal.
 func (s *Step) RunDeal() (*Report, error) {
+	if s.signerErr != nil {
+		return nil, s.signerErr
+	}
 	message, err := s.party.BuildDeal()
 	if err != nil {
 		return nil, err
@@ -108,6 +119,9 @@ func (s *Step) RunDeal() (*Report, error) {
 
 // RunReview checks the firm's shares in every deal.
 func (s *Step) RunReview() (*Report, error) {
+	if s.signerErr != nil {
+		return nil, s.signerErr
+	}
 	transcript, err := s.readTranscript()
 	if err != nil {
 		return nil, err
@@ -126,6 +140,9 @@ func (s *Step) RunReview() (*Report, error) {
 
 // RunAnswer answers the complaints about the firm's deal.
 func (s *Step) RunAnswer() (*Report, error) {
+	if s.signerErr != nil {
+		return nil, s.signerErr
+	}
 	transcript, err := s.readTranscript()
 	if err != nil {
 		return nil, err
@@ -168,6 +185,9 @@ func (s *Step) RunFinalize() (*Report, error) {
 	if err != nil {
 		return report, err
 	}
+	if s.signerErr != nil && !protocol.IsStakeQuorum(result.ConfirmedStake, s.Ceremony.TotalStake) {
+		return nil, s.signerErr
+	}
 	// The output comes first: a firm without valid shares still needs the genesis file.
 	if err := keys.EnsureJSON(s.OutputFile, content, keys.PublicMode); err != nil {
 		return nil, err
@@ -181,6 +201,11 @@ func (s *Step) RunFinalize() (*Report, error) {
 			return nil, err
 		}
 	}
+	notes := []string{fmt.Sprintf("Stored %d shares in each of %d key directories", len(shares), len(s.keyDirectories)), "Wrote " + s.OutputFile}
+	if s.signerErr != nil {
+		report.Notes = append(notes, "Published no confirmation: "+s.signerErr.Error())
+		return report, nil
+	}
 	message, err := s.party.BuildConfirmation(result)
 	if err != nil {
 		return nil, err
@@ -190,7 +215,7 @@ func (s *Step) RunFinalize() (*Report, error) {
 	if err != nil {
 		return report, err
 	}
-	report.Notes = []string{fmt.Sprintf("Stored %d shares in each of %d key directories", len(shares), len(s.keyDirectories)), "Wrote " + s.OutputFile}
+	report.Notes = notes
 	return s.publishMessage(message, report)
 }
 

@@ -8,8 +8,45 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// provenFaults are those that the firm's own signed messages prove. Delayed files can cause the others.
-var provenFaults = []Fault{FaultEquivocation, FaultInvalidDeal, FaultInvalidShares, FaultFalseComplaint}
+// listCheaters returns the firms whose own signed messages prove a fault. Delayed files can cause the other faults.
+// Unlike a Finding, which names one fault of a firm's only deal, no later message takes a firm off this list.
+func (t *Transcript) listCheaters() (cheaters []protocol.FirmID) {
+	for index, participant := range t.Ceremony.Participants {
+		if _, finding := t.getOnlyDeal(index); finding != nil && finding.Fault != FaultNoDeal {
+			cheaters = append(cheaters, participant.Firm)
+		}
+		for hash, message := range t.messages[index] {
+			if message.Deal == nil {
+				continue
+			}
+			if deal, err := t.parseDeal(hash, message); err == nil {
+				cheaters = append(cheaters, t.listLiars(index, deal)...)
+			}
+		}
+	}
+	return cheaters
+}
+
+// listLiars returns the accuser or the dealer for each answer of the participant at index to a complaint about deal.
+func (t *Transcript) listLiars(index int, deal *sharing) (liars []protocol.FirmID) {
+	_, accusers := t.tallyReviews(deal.hash)
+	for _, message := range t.messages[index] {
+		if message.Answer == nil {
+			continue
+		}
+		for _, accuser := range accusers {
+			offset := slices.IndexFunc(message.Answer.Openings, func(opening Opening) bool { return opening.Accuser == accuser })
+			switch {
+			case offset < 0:
+			case t.Ceremony.isValidOpening(deal, &message.Answer.Openings[offset]):
+				liars = append(liars, accuser)
+			default:
+				liars = append(liars, deal.dealer)
+			}
+		}
+	}
+	return liars
+}
 
 func (t *Transcript) hasConfirmed(index int, deals []protocol.Hash) bool {
 	return t.hasMessage(index, func(m *Message) bool { return m.Confirmation != nil && slices.Equal(m.Confirmation.Deals, deals) })
@@ -27,42 +64,32 @@ func (t *Transcript) hasVerifiedShares(index int, deals []protocol.Hash) bool {
 	return !slices.ContainsFunc(deals, func(deal protocol.Hash) bool { return !t.hasAccepted(index, deal) })
 }
 
-// isAbsent reports whether the participant at index is declared absent, or has neither a review nor one of deals.
+// isAbsent reports whether the participant at index is declared absent, or has none of deals. No later
+// message changes that, so a firm that comes late cannot make a final result unusable.
 func (t *Transcript) isAbsent(index int, deals []*sharing) bool {
 	firm := t.Ceremony.Participants[index].Firm
-	if slices.Contains(t.AbsentFirms, firm) {
-		return true
-	}
-	if t.hasMessage(index, func(m *Message) bool { return m.Review != nil }) {
-		return false
-	}
-	return !slices.ContainsFunc(deals, func(deal *sharing) bool { return deal.dealer == firm })
+	return slices.Contains(t.AbsentFirms, firm) || !slices.ContainsFunc(deals, func(deal *sharing) bool { return deal.dealer == firm })
 }
 
 // assessShareHolders reports whether the firms that have verified their shares of deals keep the threshold
 // without any set of them that could be faulty. Absent firms and proven cheaters use up part of the third of
 // stake that may be faulty. Confirmations alone are not enough: half of their stake may be faulty, and the
 // threshold is half of all shares.
-func (t *Transcript) assessShareHolders(deals []*sharing, findings []Finding) (unverified []protocol.FirmID, isUsable bool) {
-	hashes := listHashes(deals)
+func (t *Transcript) assessShareHolders(deals []*sharing) (unverified []protocol.FirmID, isUsable bool) {
+	hashes, cheaters := listHashes(deals), t.listCheaters()
 	unverified = []protocol.FirmID{}
 	var holderStakes []uint64
 	var holderShareCounts []int
 	var faultyStake uint64
 	spareShareCount := -t.Ceremony.Allocation.Threshold
 	for index, participant := range t.Ceremony.Participants {
-		hasCheated := slices.ContainsFunc(findings, func(finding Finding) bool {
-			return finding.Firm == participant.Firm && slices.Contains(provenFaults, finding.Fault)
-		})
 		switch {
-		case hasCheated:
+		case slices.Contains(cheaters, participant.Firm) || t.isAbsent(index, deals):
 			faultyStake += participant.Stake
 		case t.hasVerifiedShares(index, hashes):
 			shareCount := len(t.Ceremony.ListShareIndexes(participant.Firm))
 			holderStakes, holderShareCounts = append(holderStakes, participant.Stake), append(holderShareCounts, shareCount)
 			spareShareCount += shareCount
-		case t.isAbsent(index, deals):
-			faultyStake += participant.Stake
 		default:
 			unverified = append(unverified, participant.Firm)
 		}
@@ -101,13 +128,13 @@ func (t *Transcript) listConfirmedResults() (results [][]protocol.Hash) {
 
 // findConfirmedDeals returns the deals that more than two thirds of stake has confirmed, or nil. A late
 // complaint that its dealer has not refuted voids the confirmations, unless the key is usable regardless.
-func (t *Transcript) findConfirmedDeals(findings []Finding) (confirmed []*sharing, _ error) {
+func (t *Transcript) findConfirmedDeals() (confirmed []*sharing, _ error) {
 	for _, hashes := range t.listConfirmedResults() {
 		deals, err := t.resolveDeals(hashes)
 		if err != nil {
 			return nil, err
 		}
-		_, isUsable := t.assessShareHolders(deals, findings)
+		_, isUsable := t.assessShareHolders(deals)
 		if !isUsable && slices.ContainsFunc(deals, t.isDisputed) {
 			continue
 		}

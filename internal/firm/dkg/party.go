@@ -45,6 +45,18 @@ func NewParty(ceremony *Ceremony, signer crypto.Signer, validators []*keys.Valid
 		participant.Firm, participant.EncryptionKey, len(validators))
 }
 
+// NewRecipient finds the firm to which one of validators has the EncryptionKey. Its Party can compute shares, but
+// cannot sign.
+func NewRecipient(ceremony *Ceremony, validators []*keys.Validator) (*Party, error) {
+	for _, validator := range validators {
+		transportKey := validator.Public().Transport
+		if index := slices.IndexFunc(ceremony.Participants, func(participant Participant) bool { return participant.EncryptionKey == transportKey }); index >= 0 {
+			return &Party{Participant: &ceremony.Participants[index], ceremony: ceremony, index: index, decryptionKey: validator.Transport}, nil
+		}
+	}
+	return nil, fmt.Errorf("none of the %d validator keys is one to which a participant's shares are encrypted", len(validators))
+}
+
 func (p *Party) deriveSecret(purpose string, index, length int) ([]byte, error) {
 	return hkdf.Key(sha256.New, p.decryptionKey[:], p.ceremony.Hash[:], fmt.Sprintf("dovetail ceremony %s %d", purpose, index), length)
 }

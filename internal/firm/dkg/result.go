@@ -59,14 +59,14 @@ type Result struct {
 // more than two thirds of stake qualify.
 func (t *Transcript) Evaluate() (*Result, []Finding, error) {
 	deals, findings := t.qualifyDeals()
-	confirmed, err := t.findConfirmedDeals(findings)
+	confirmed, err := t.findConfirmedDeals()
 	if err != nil {
 		return nil, findings, err
 	}
 	if confirmed != nil {
 		deals = confirmed
 	}
-	result, err := t.combineDeals(deals, findings)
+	result, err := t.combineDeals(deals)
 	return result, findings, err
 }
 
@@ -119,7 +119,7 @@ func (t *Transcript) checkReviews(index int, deal *sharing, findings *[]Finding)
 	return exclusion
 }
 
-func (t *Transcript) combineDeals(deals []*sharing, findings []Finding) (_ *Result, err error) {
+func (t *Transcript) combineDeals(deals []*sharing) (_ *Result, err error) {
 	ceremony := t.Ceremony
 	result := &Result{deals: deals, Confirmers: []protocol.FirmID{}, Dissenters: []protocol.FirmID{}}
 	stakes := make(map[protocol.FirmID]uint64)
@@ -142,7 +142,7 @@ func (t *Transcript) combineDeals(deals []*sharing, findings []Finding) (_ *Resu
 		return nil, fmt.Errorf("the qualified deals come from stake %d of %d, expected more than two thirds", dealtStake, ceremony.TotalStake)
 	}
 	var isUsable bool
-	result.Unverified, isUsable = t.assessShareHolders(deals, findings)
+	result.Unverified, isUsable = t.assessShareHolders(deals)
 	result.IsFinal = isUsable && protocol.IsStakeQuorum(result.ConfirmedStake, ceremony.TotalStake)
 	result.Beacon.ShareFirms = ceremony.Allocation.ShareFirms
 	if result.Beacon.Commitments, err = sumCommitments(deals); err != nil {
