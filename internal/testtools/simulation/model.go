@@ -21,6 +21,7 @@ type model struct {
 	parameters *protocol.Parameters
 	secret     uint64
 	id         protocol.ValidatorID
+	firm       protocol.FirmID
 }
 
 // NewModel returns the cryptography of each validator of the scenario's first snapshot.
@@ -155,7 +156,7 @@ func (m *model) computeShare(index int, word uint64) protocol.BLSSignature {
 
 func (m *model) SignShares(digest protocol.Hash) (signatures []protocol.BLSSignature) {
 	for index, firm := range m.snapshot.Beacon.ShareFirms {
-		if firm == m.GetSelf().Firm {
+		if firm == m.firm {
 			signatures = append(signatures, m.computeShare(index, readWord(digest[:])))
 		}
 	}

@@ -19,6 +19,7 @@ type disk struct {
 	height     uint64
 	record     []byte
 	retained   []protocol.Manifest
+	seed       *protocol.BLSSignature
 	beganEmpty bool
 }
 
@@ -91,6 +92,7 @@ func (p *process) start() {
 		Parameters:      p.Parameters,
 		Head:            p.getBlock(p.disk.height),
 		Record:          p.disk.record,
+		Seed:            p.disk.seed,
 		BeganEmpty:      p.disk.beganEmpty,
 		GetVersion:      p.getVersionOfEpoch,
 		GetCryptography: p.getCryptography,
@@ -195,6 +197,8 @@ func (p *process) handle(event consensus.Event) {
 			send(a.Message, nil)
 		case consensus.SaveRecord:
 			p.saveRecord(&a)
+		case consensus.SaveSeed:
+			p.runAfter(p.Costs.Sync, func() { p.disk.seed = &a.Signature })
 		case consensus.BuildBlock:
 			if p.lacksVersion(a.Parent.Header.Height + 1) {
 				continue

@@ -56,7 +56,7 @@ func newSnapshot(scenario *Scenario, network protocol.Network, table int) (*snap
 	}
 	binary.BigEndian.PutUint64(s.hash[:], secret)
 	for id := range stakes {
-		s.cryptography = append(s.cryptography, &model{snapshot: s, parameters: &scenario.Parameters, secret: secret, id: protocol.ValidatorID(id)})
+		s.cryptography = append(s.cryptography, &model{snapshot: s, parameters: &scenario.Parameters, secret: secret, id: protocol.ValidatorID(id), firm: protocol.FirmID(id % scenario.FirmCount)})
 	}
 	return s, nil
 }

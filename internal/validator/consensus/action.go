@@ -31,6 +31,12 @@ type SaveRecord struct {
 	Retained []protocol.Manifest
 }
 
+// SaveSeed asks the driver to keep the seed of the next epoch for Config.Seed. No block has it yet, and its signers
+// may leave before one does. Nothing waits for the write.
+type SaveSeed struct {
+	Signature protocol.BLSSignature
+}
+
 // BuildBlock asks for a new child of Parent, answered by BlockBuilt. The driver may drop the request
 // if it fails, or once the height is applied.
 //
@@ -96,6 +102,7 @@ type StoreEvidence struct {
 func (Send) isAction()          {}
 func (Broadcast) isAction()     {}
 func (SaveRecord) isAction()    {}
+func (SaveSeed) isAction()      {}
 func (BuildBlock) isAction()    {}
 func (ValidateBlock) isAction() {}
 func (ApplyBlock) isAction()    {}

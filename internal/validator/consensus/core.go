@@ -30,6 +30,8 @@ type Config struct {
 	Head *protocol.CertifiedBlock
 	// Record is that of the last durable SaveRecord, or nil.
 	Record []byte
+	// Seed is the signature of the last durable SaveSeed, or nil.
+	Seed *protocol.BLSSignature
 	// BeganEmpty is true unless genesis initialization created the data directory.
 	BeganEmpty bool
 	// Nonce must be unpredictable and new at every start.
@@ -107,6 +109,7 @@ func New(config Config, now Instant) (*Core, error) {
 	// Validators begin at different peers, so that none gets every first probe.
 	c.prober.nextIndex = c.random.IntN(math.MaxUint16)
 	c.setHead(config.Head)
+	c.seed.restoreSeed(config.Seed)
 	c.deadline = now.Monotonic
 	return c, nil
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/beacon"
@@ -17,7 +18,10 @@ type seedState struct {
 	signatures []protocol.BLSSignature
 	hasSent    bool
 	sendAt     time.Duration
-	route      collectorRoute
+	// route has collectors of signers, and successorRoute those of the seed's own epoch.
+	route, successorRoute collectorRoute
+	// isSaved means that the collector's seed is on the disk, or on its way there.
+	isSaved bool
 	// fallback is nil if the epoch's version has no fallback seed.
 	fallback     *protocol.BLSSignature
 	usesFallback bool
@@ -80,9 +84,18 @@ func (c *Core) loadSeed(r *round) bool {
 	return true
 }
 
-// advanceSeed sends the local shares until the seed is known.
+// restoreSeed adopts the signature of the last SaveSeed, unless it is of another epoch or damaged.
+func (s *seedState) restoreSeed(signature *protocol.BLSSignature) {
+	s.isSaved = signature != nil && s.collector != nil && s.collector.AddSeed(*signature)
+}
+
+// advanceSeed sends the local shares until the seed is known, and then has it saved.
 func (c *Core) advanceSeed() {
 	s := &c.seed
+	if s.collector != nil && !s.isSaved && s.collector.GetSeed() != nil {
+		s.isSaved = true
+		c.emit(SaveSeed{*s.collector.GetSeed()})
+	}
 	if s.collector == nil || c.findSeed(s.epoch) != nil || c.lag.provenHeight > c.current.number || !c.pollTimer(s.sendAt) {
 		return
 	}
@@ -91,7 +104,12 @@ func (c *Core) advanceSeed() {
 		c.repeatAdvance()
 		return
 	}
-	if len(s.signatures) == 0 && s.signers.self != nil {
+	// The shares belong to firms. After the signers' last block, their successors use them too, because the signers may be gone.
+	ownEpoch := s.signers
+	if c.current.epoch.self != nil {
+		ownEpoch = c.current.epoch
+	}
+	if len(s.signatures) == 0 && ownEpoch.self != nil {
 		s.signatures = s.collector.SignShares()
 	}
 	shares := &SeedShares{Epoch: s.epoch, Signatures: s.signatures, IsResend: s.hasSent}
@@ -100,8 +118,12 @@ func (c *Core) advanceSeed() {
 		// A faulty collector may have shown the seed only to validators that are no collectors.
 		targets = append(targets, c.samplePeers(s.signers, 1)...)
 	}
+	if header := &c.head.Header; c.current.epoch != s.signers && header.SnapshotHash != header.NextSnapshotHash {
+		targets = append(targets, s.successorRoute.takeTargets(c.current.epoch, GetSeedRoundPeriod(s.epoch))...)
+		targets = append(targets, c.samplePeers(c.current.epoch, 1)...)
+	}
 	s.hasSent = true
-	c.send(s.signers, shares, targets...)
+	c.send(ownEpoch, shares, targets...)
 }
 
 func (c *Core) handleSeedShares(from protocol.ValidatorID, m *SeedShares) {
@@ -117,7 +139,7 @@ func (c *Core) handleSeedShares(from protocol.ValidatorID, m *SeedShares) {
 	if s.collector == nil || m.Epoch != s.epoch || c.findSeed(m.Epoch) != nil {
 		return
 	}
-	if sender := s.signers.GetValidator(from); sender != nil && s.collector.AddShares(sender, m.Signatures) {
+	if sender := cmp.Or(s.signers.GetValidator(from), c.current.epoch.GetValidator(from)); sender != nil && s.collector.AddShares(sender, m.Signatures) {
 		c.emit(Broadcast{&Seed{Epoch: s.epoch, Signature: *s.collector.GetSeed()}})
 	}
 }

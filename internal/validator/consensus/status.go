@@ -65,6 +65,8 @@ type Status struct {
 	// IsDiskEmpty reports that the validator lost its votes and has not recovered yet.
 	IsDiskEmpty bool `json:"is_disk_empty"`
 	MayShowHead bool `json:"may_show_head"`
+	// HasStatusQuorum reports that the status replies of the restart procedure are complete.
+	HasStatusQuorum bool `json:"has_status_quorum"`
 	// ProvenHeight is the highest height known to be certified.
 	ProvenHeight    uint64        `json:"proven_height"`
 	PriorityTimeout time.Duration `json:"priority_timeout_ns"`
@@ -81,6 +83,7 @@ func (c *Core) GetStatus() Status {
 		IsVoting:        c.mayVote(c.current),
 		IsDiskEmpty:     c.restart.isDiskEmpty,
 		MayShowHead:     c.MayShowHead(),
+		HasStatusQuorum: c.restart.isComplete,
 		ProvenHeight:    max(c.lag.provenHeight, c.head.Header.Height),
 		PriorityTimeout: c.timing.getPriorityTimeout(),
 		ClockOffset:     time.Duration(min(max(c.clock.getCorrection()+c.timing.getClockOffset(c.now), -1<<42), 1<<42)) * time.Millisecond,

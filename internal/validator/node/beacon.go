@@ -5,11 +5,12 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // describeBeaconKey names the key that signs the next seed, and says whether the ledger waits for it.
-func (n *node) describeBeaconKey(diagnosis *client.Diagnosis) {
+func (n *node) describeBeaconKey(diagnosis *client.Diagnosis, status consensus.Status) {
 	height := n.ledger.Head().Header.Height
 	set, err := n.sets.getForHeight(height)
 	if err != nil {
@@ -22,7 +23,8 @@ func (n *node) describeBeaconKey(diagnosis *client.Diagnosis) {
 		return
 	}
 	// A validator that is behind or cut off lacks the seed because it lacks the block, which the others may have certified.
-	if !n.MayShowHead() || diagnosis.LagBlocks > 0 || !protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
+	// After a restart it shows no head before the next block, so the peers' status replies must do.
+	if !status.HasStatusQuorum || diagnosis.LagBlocks > 0 || !protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
 		return
 	}
 	allowsFallback := n.ledger.Head().Registry.Version.Rules().AllowsFallbackSeed

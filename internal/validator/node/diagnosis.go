@@ -129,7 +129,7 @@ func (n *node) Diagnose() client.Diagnosis {
 			diagnosis.Causes = append(diagnosis.Causes, status.Reason)
 		}
 	}
-	n.describeBeaconKey(&diagnosis)
+	n.describeBeaconKey(&diagnosis, status)
 	n.describeFork(&diagnosis)
 	return diagnosis
 }

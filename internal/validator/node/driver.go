@@ -35,6 +35,7 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 		Parameters:      *n.parameters,
 		Head:            head,
 		Record:          votes.Record,
+		Seed:            n.seeds.loadSeed(),
 		BeganEmpty:      votes.IsEmpty,
 		GetCryptography: n.getCryptography,
 		GetVersion:      n.getVersion,
@@ -188,6 +189,11 @@ func (n *node) performSlowAction(ctx context.Context, action consensus.Action) e
 		err := n.applyCertifiedBlock(ctx, action)
 		n.observePhase("applied", action.Block.Header.Timestamp)
 		return err
+	case consensus.SaveSeed:
+		// Peers and the beacon shares still have the seed, so the validator continues.
+		if err := n.seeds.saveSeed(action.Signature); err != nil {
+			n.logger.Error("seed not stored", "error", err)
+		}
 	case consensus.StoreEvidence:
 		slot := action.Evidence.GetSlot()
 		n.logger.Warn("validator signed conflicting messages", "validator", slot.Signer, "kind", slot.Kind.String(), "round", slot.Round, "period", slot.Period)

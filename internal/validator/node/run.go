@@ -47,6 +47,7 @@ type node struct {
 	syncer      *catchup.Syncer
 	sets        *validatorSets
 	candidates  *candidates
+	seeds       *seedFile
 	metrics     *metrics
 	// tasks runs every goroutine of the node. The first error stops the validator.
 	tasks *errgroup.Group
@@ -146,6 +147,7 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 		ledger:              store,
 		sets:                newValidatorSets(store),
 		candidates:          newCandidates(),
+		seeds:               newSeedFile(options.FS, config.DataDirectory),
 		messages:            newMessageQueue(),
 		responses:           newResponseLimiter(),
 		events:              make(chan consensus.Event, maxQueuedEvents),
