@@ -21,8 +21,6 @@ const (
 	// maxTimestampLag is how far a new block's timestamp may be behind the local clock, in milliseconds. It admits the
 	// proposals of every clock that accepts the local ones.
 	maxTimestampLag = maxPeerLead + MaxClockSkew
-	// dissentDivisor is the inverse of the share of stake whose earlier clocks make a start distrust its own.
-	dissentDivisor = 10
 	// maxPeerTime keeps the arithmetic on peers' times from overflowing.
 	maxPeerTime = 1 << 48
 )
@@ -36,6 +34,8 @@ type clock struct {
 	wallStableAt time.Duration
 	// ledgerOrigin extrapolates the head's timestamp.
 	ledgerOrigin protocol.Time
+	// restartOrigin is ledgerOrigin at the last block that the validator cannot have voted for since its start.
+	restartOrigin protocol.Time
 	// skewedPeers has the peers whose clock differed from the local one in their latest StatusReply.
 	skewedPeers map[protocol.ValidatorID]peerClock
 	// peerOrigin is a later clock that an honest one of them has reached, or 0. peerLag is a time by which an honest
@@ -85,10 +85,20 @@ func (c *clock) update(now Instant) Instant {
 func (c *clock) getCorrection() int64 { return int64(c.origin - c.wallOrigin) }
 
 // getLatestTimestamp returns the latest timestamp of a new block that the validator votes for. Peers' clocks
-// count, so that slow clocks of over 1/3 of stake do not block the proposals of the rest.
-func (c *clock) getLatestTimestamp(monotonic time.Duration) protocol.Time {
-	origin := min(max(c.origin, c.peerOrigin), c.origin+maxPeerLead)
-	return origin + protocol.Time(monotonic.Milliseconds()) + MaxClockSkew
+// count, so that slow clocks do not block the proposals of the rest: by maxPeerLead, or as far as the ledger agrees.
+func (c *Core) getLatestTimestamp() protocol.Time {
+	origin := min(max(c.clock.origin, c.clock.peerOrigin), max(c.clock.origin+maxPeerLead, c.getCertifiedOrigin()))
+	return origin + protocol.Time(c.now.Monotonic.Milliseconds()) + MaxClockSkew
+}
+
+// getCertifiedOrigin returns a clock that certified blocks support. It does not follow the head, which each faulty
+// proposer could move by MaxClockSkew. The allowance at a restart covers a short halt.
+func (c *Core) getCertifiedOrigin() protocol.Time {
+	origin := c.clock.restartOrigin + maxPeerLead - MaxClockSkew
+	if samples := &c.timing.clockOrigins; samples.Len() >= minSampleCount {
+		origin = max(origin, protocol.Time(samples.Get(60)))
+	}
+	return origin
 }
 
 func (c *clock) addPeerTime(peer protocol.ValidatorID, peerTime protocol.Time, monotonic time.Duration) {
@@ -125,32 +135,10 @@ func (c *Core) getEarliestTimestamp() protocol.Time {
 	return origin + protocol.Time(c.now.Monotonic.Milliseconds()) - maxTimestampLag
 }
 
-// clockDissent counts the peers whose clock is far behind the local one during the restart procedure. A new
-// process has no earlier reading that could show a jump.
-type clockDissent struct {
-	peers protocol.Bitmap
-	// origin is the latest of their clocks.
-	origin protocol.Time
-}
-
-func (c *Core) recordClockDissent(peer protocol.ValidatorID, peerTime protocol.Time) {
-	dissent, origin := &c.restart.dissent, computeOrigin(peerTime, c.now.Monotonic)
-	if origin < c.clock.origin-maxPeerLead && !dissent.peers.Contains(peer) {
-		dissent.peers.Add(peer)
-		dissent.origin = max(dissent.origin, origin)
+// getProposalTime returns the local time, unless an honest third of stake would refuse it. It then returns their time.
+func (c *Core) getProposalTime() protocol.Time {
+	if c.clock.peerLag > maxTimestampLag && c.clock.origin > c.getCertifiedOrigin()+MaxClockSkew {
+		return c.now.Wall - c.clock.peerLag
 	}
-}
-
-// applyClockDissent treats the wall clock as one that has just jumped, if enough stake contradicts it. On a
-// running ledger with correct time, the next update undoes that, because the wall clock is nearer to the ledger.
-func (c *Core) applyClockDissent() {
-	dissent, epoch := &c.restart.dissent, c.current.epoch
-	if dissentDivisor*epoch.sumStake(dissent.peers) < epoch.GetTotalStake() {
-		return
-	}
-	if c.head.Header.Height == 0 || c.clock.origin-c.clock.ledgerOrigin <= maxPeerLead {
-		return
-	}
-	c.clock.origin, c.clock.wallStableAt = max(dissent.origin, c.clock.ledgerOrigin), c.now.Monotonic
-	c.now.Wall = c.clock.origin + protocol.Time(c.now.Monotonic.Milliseconds())
+	return c.now.Wall
 }

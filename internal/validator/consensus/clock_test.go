@@ -24,7 +24,9 @@ func newHaltedFixture(t *testing.T) *fixture {
 func TestNewBlockAfterAHaltMustHaveARecentTimestamp(t *testing.T) {
 	for age, isPrepared := range map[protocol.Time]bool{haltMillis - 1: false, 70_000: false, 50_000: true, 0: true} {
 		f := newHaltedFixture(t)
-		f.selectProposal(f.buildProposal(f.readClocks().Wall-age), 0)
+		proposal := f.buildProposal(f.readClocks().Wall - age)
+		f.addBatch(proposal)
+		f.selectProposal(proposal, 0)
 		expectSent[*consensus.PrepareVote](f, isPrepared, "for a block of age "+(time.Duration(age)*time.Millisecond).String())
 	}
 }
@@ -43,7 +45,9 @@ func TestOldBlockIsPreparedOnlyIfAThirdOfStakeHasSuchClocks(t *testing.T) {
 			f.receive(peer, &consensus.StatusReply{RoundPeriod: f.getRoundPeriod(), Time: f.readClocks().Wall - haltMillis})
 		}
 		f.applyBlock()
-		f.selectProposal(f.buildProposal(initialWall-haltMillis+1), 0)
+		proposal := f.buildProposal(initialWall - haltMillis + 1)
+		f.addBatch(proposal)
+		f.selectProposal(proposal, 0)
 		expectSent[*consensus.PrepareVote](f, isPrepared, "for a block with the time of those peers")
 	}
 }

@@ -67,6 +67,7 @@ type Core struct {
 	extension extensionState
 	prober    prober
 	clock     clock
+	leadCheck leadCheck
 	lag       lagState
 	buffer    messageBuffer
 	copies    []delayedCopy
@@ -202,6 +203,8 @@ func (c *Core) handleMessage(e MessageReceived) {
 func (c *Core) advance() {
 	c.deadline = Never
 	c.advanceRestart()
+	c.advanceStartCheck()
+	c.advanceLeadCheck()
 	c.advanceSeed()
 	c.advanceSelection(c.current)
 	c.advanceStakeVotes()

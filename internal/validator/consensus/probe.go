@@ -43,7 +43,7 @@ func findHonestValue[T ~int64](epoch *epochState, values map[protocol.ValidatorI
 // restartProbe sends the probe of a new period, and returns the lower round trip of the last two: a peer that
 // resumes after a pause answers late once.
 func (c *Core) restartProbe(epoch *epochState) time.Duration {
-	p, validators := &c.prober, epoch.GetSnapshot().Validators
+	p := &c.prober
 	if p.roundTrips == nil {
 		p.key, p.roundTrips = c.random.Uint64()|1, make(map[protocol.ValidatorID]time.Duration)
 	}
@@ -54,27 +54,41 @@ func (c *Core) restartProbe(epoch *epochState) time.Duration {
 	}
 	previous := p.previous
 	p.previous, p.sentAt, p.unanswered = findHonestValue(epoch, p.roundTrips), c.now.Monotonic, make(map[protocol.ValidatorID]bool)
+	for _, id := range c.sendProbe(epoch, p.key) {
+		p.unanswered[id] = true
+	}
+	return min(previous, p.previous)
+}
+
+// sendProbe sends a probe with key to the next peers of the snapshot, and returns them.
+func (c *Core) sendProbe(epoch *epochState, key uint64) []protocol.ValidatorID {
+	p, validators := &c.prober, epoch.GetSnapshot().Validators
 	request := &StatusRequest{IsReaction: true}
-	binary.BigEndian.PutUint64(request.Nonce[:], p.key)
+	binary.BigEndian.PutUint64(request.Nonce[:], key)
 	binary.BigEndian.PutUint64(request.Nonce[8:], uint64(c.now.Monotonic))
 	var targets []protocol.ValidatorID
 	for range min(len(validators), maxProbedPeers) {
 		if id := validators[p.nextIndex%len(validators)].ID; !epoch.isSelf(id) {
 			targets = append(targets, id)
-			p.unanswered[id] = true
 		}
 		p.nextIndex++
 	}
 	c.send(epoch, request, targets...)
-	return min(previous, p.previous)
+	return targets
+}
+
+// parseProbeNonce returns when the probe with nonce was sent, and whether it has key.
+func parseProbeNonce(nonce Nonce, key uint64) (sentAt time.Duration, isMatch bool) {
+	return time.Duration(binary.BigEndian.Uint64(nonce[8:])), binary.BigEndian.Uint64(nonce[:]) == key
 }
 
 func (p *prober) addReply(from protocol.ValidatorID, nonce Nonce, now time.Duration) {
-	if p.roundTrips == nil || binary.BigEndian.Uint64(nonce[:]) != p.key {
+	sentAt, isMatch := parseProbeNonce(nonce, p.key)
+	if p.roundTrips == nil || !isMatch {
 		return
 	}
 	// A reply that no timer could cover shows a pause. It would also never become overdue.
-	if roundTrip := now - time.Duration(binary.BigEndian.Uint64(nonce[8:])); roundTrip <= 2*maxProbedDelay {
+	if roundTrip := now - sentAt; roundTrip <= 2*maxProbedDelay {
 		delete(p.unanswered, from)
 		p.roundTrips[from] = roundTrip
 	}

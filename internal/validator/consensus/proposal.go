@@ -91,11 +91,16 @@ func (c *Core) advanceOwnProposal(r *round) {
 		}
 	case !own.isBuilding:
 		own.isBuilding = true
+		timestamp, isEmpty := r.parent.Header.Timestamp+1, c.isClockUnconfirmed()
+		if !isEmpty {
+			timestamp = max(timestamp, c.getProposalTime())
+		}
 		c.emit(BuildBlock{
 			Parent:         r.parent,
 			ParentHash:     r.parentHash,
 			Period:         p.Period,
-			Timestamp:      max(c.now.Wall, r.parent.Header.Timestamp+1),
+			Timestamp:      timestamp,
+			IsEmpty:        isEmpty,
 			Proposer:       r.epoch.self.ID,
 			ProposerProof:  own.proof,
 			ProposerResult: own.seats.Result,
@@ -234,7 +239,11 @@ func (c *Core) handleProposal(e MessageReceived, m *Proposal) {
 		return
 	}
 	if c.handleBody(e.From, &m.Body) && !c.buffer.isReplaying && m.Body.Lock == nil {
-		if block := r.findBlock(m.Priority.Block); block != nil && block.body == &m.Body.Block && header.Period < firstEmptyPeriod {
+		block := r.findBlock(m.Priority.Block)
+		if block == nil || block.body != &m.Body.Block || header.Period >= firstEmptyPeriod {
+			return
+		}
+		if !r.isPlaceholder(block) || header.Timestamp >= c.getEarliestTimestamp() {
 			block.arrivalTime = new(c.now)
 		}
 	}
@@ -318,10 +327,10 @@ func (c *Core) isBlockRejected(r *round, block *blockState) bool {
 		return true
 	}
 	// An empty block settles nothing, so no disagreement of clocks can stop the chain.
-	if r.period.Period < firstEmptyPeriod && header.Timestamp < c.getEarliestTimestamp() {
+	if r.period.Period < firstEmptyPeriod && header.Timestamp < c.getEarliestTimestamp() && !r.isPlaceholder(block) {
 		return true
 	}
-	return header.Timestamp > max(c.clock.getLatestTimestamp(c.now.Monotonic), r.parent.Header.Timestamp+1)
+	return header.Timestamp > max(c.getLatestTimestamp(), r.parent.Header.Timestamp+1)
 }
 
 // isCandidateRejected also requires a new block to name the seat that proposes it. Headers are unsigned,

@@ -33,8 +33,8 @@ type restartState struct {
 	requestAt       time.Duration
 	requestInterval time.Duration
 	// graceEnd is 0 until the replies first form a quorum.
-	graceEnd time.Duration
-	dissent  clockDissent
+	graceEnd   time.Duration
+	clockCheck startCheck
 }
 
 type statusReply struct {
@@ -97,6 +97,7 @@ func (c *Core) hasCountedReply(peer protocol.ValidatorID) bool {
 
 func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
 	c.prober.addReply(from, m.Nonce, c.now.Monotonic)
+	c.leadCheck.addReply(from, m)
 	c.clock.addPeerTime(from, m.Time, c.now.Monotonic)
 	if m.Commit != nil {
 		c.acceptCommitQuorum(from, m.Commit)
@@ -108,10 +109,12 @@ func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
 		c.acceptTimeoutQuorum(from, m.Timeout)
 	}
 	s, r := &c.restart, c.current
+	if m.Nonce == s.nonce {
+		c.recordStartClock(from, m.Time)
+	}
 	if s.isComplete || m.Nonce != s.nonce || c.hasCountedReply(from) || r.epoch.isSelf(from) {
 		return
 	}
-	c.recordClockDissent(from, m.Time)
 	reply := statusReply{firstRound: m.Round, isRecovering: m.IsRecovering}
 	// Every validator enters a round in period 0 and without a lock, so such a reply counts as if it arrived then.
 	isRoundStart := m.Period == 0 && m.Lock == nil
@@ -166,7 +169,7 @@ func (c *Core) advanceRestart() {
 		}
 		if c.pollReplyQuorum() {
 			s.isComplete, s.replies, s.tallies = true, nil, [2]replyTally{}
-			c.applyClockDissent()
+			s.clockCheck.end = c.now.Monotonic + startCheckDuration
 			c.suspendExtension()
 		} else {
 			c.requestStatus()

@@ -158,6 +158,9 @@ func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round
 func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	previous, hash := c.current, head.Header.Hash(c.network)
 	c.head, c.clock.ledgerOrigin = head, computeOrigin(head.Header.Timestamp, c.now.Monotonic)
+	if !c.restart.isComplete || head.Header.Height < c.restart.fence.Round {
+		c.clock.restartOrigin = c.clock.ledgerOrigin
+	}
 	// Only the certified block is a sample, so faulty proposers have their stake's share of the samples.
 	if previous != nil {
 		c.extension.addQuorumDelaySample(previous.period)

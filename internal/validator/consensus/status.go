@@ -72,6 +72,8 @@ type Status struct {
 	PriorityTimeout time.Duration `json:"priority_timeout_ns"`
 	// ClockOffset is the correction applied to the wall clock; 0 if it agrees with peers.
 	ClockOffset time.Duration `json:"clock_offset_ns"`
+	// ClockOrigin is the consortium's time at monotonic time 0. Unlike ClockOffset, it is not set back by delayed messages.
+	ClockOrigin protocol.Time `json:"clock_origin_ms"`
 	Beacon      BeaconStatus  `json:"beacon"`
 	Counters    Counters      `json:"counters"`
 }
@@ -87,6 +89,7 @@ func (c *Core) GetStatus() Status {
 		ProvenHeight:    max(c.lag.provenHeight, c.head.Header.Height),
 		PriorityTimeout: c.timing.getPriorityTimeout(),
 		ClockOffset:     time.Duration(min(max(c.clock.getCorrection()+c.timing.getClockOffset(c.now), -1<<42), 1<<42)) * time.Millisecond,
+		ClockOrigin:     c.getVerifiedOrigin(),
 		Beacon:          c.getBeaconStatus(),
 		Counters:        c.counters,
 	}

@@ -50,6 +50,14 @@ type Tick struct {
 	Delay time.Duration
 }
 
+// ClockRead corrects Config.FirstSequence, which came from a clock that may have been wrong.
+type ClockRead struct {
+	// Sequence is the present time in microseconds.
+	Sequence uint64
+}
+
+func (e ClockRead) applyTo(c *Core) { c.clockOrigin = e.Sequence - uint64(c.now.Microseconds()) }
+
 // MessageReceived carries a message of an authenticated peer. The Core retains neither.
 type MessageReceived struct {
 	From    protocol.ValidatorID

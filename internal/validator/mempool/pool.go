@@ -36,7 +36,9 @@ type Config struct {
 	GetLag func() uint64
 	// GetLinkRate returns the rate at which Messenger sends, in bytes a second.
 	GetLinkRate func() int
-	Logger      *slog.Logger
+	// GetTime returns the time on which validators agree. If it is nil, the wall clock at the start counts.
+	GetTime func() time.Time
+	Logger  *slog.Logger
 }
 
 // Identity is this node's part in a snapshot.
@@ -193,6 +195,9 @@ func (p *Pool) handleTimer(time.Time) {
 	defer p.mutex.Unlock()
 	delay := p.readClock() - p.timerDeadline
 	p.handleEvent(lag)
+	if p.config.GetTime != nil {
+		p.handleEvent(dataplane.ClockRead{Sequence: uint64(p.config.GetTime().UnixMicro())})
+	}
 	p.timerDeadline = time.Duration(1<<63 - 1)
 	p.handleEvent(dataplane.Tick{LinkRate: linkRate, Delay: delay})
 	p.deliveryErr.Store(new(p.core.CheckDelivery()))

@@ -58,8 +58,9 @@ func (n *node) runMonitor(ctx context.Context) error {
 				n.probeSilentPeers(!wasStalled)
 			}
 			lastProbeTime, wasStalled = time.Now(), isStalled
-			status, _ := n.getConsensusStatus()
-			n.clockOffset.Store(int64(status.ClockOffset))
+			if status, isStarted := n.getConsensusStatus(); isStarted {
+				n.clockOrigin.Store(int64(status.ClockOrigin))
+			}
 			n.logLowResources(resourceLogTimes)
 		}
 		if stake := n.transport.GetUnreachableStake(); isProbeDue || stake != unreachableStake {

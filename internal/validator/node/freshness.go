@@ -20,12 +20,16 @@ var (
 	errCutOff        = errors.New("it receives no blocks, and cannot reach validators with over two thirds of stake, which may be certifying some")
 )
 
+// getConsortiumTime returns the local time, with the corrections of consensus.
+func (n *node) getConsortiumTime() time.Time {
+	return time.UnixMilli(n.clockOrigin.Load()).Add(time.Since(n.startTime))
+}
+
 // GetFreshness implements api.Backend.
 func (n *node) GetFreshness() api.Freshness {
 	header := &n.ledger.Head().Header
 	// A block that was applied a moment ago is old if it came from the disk or from catch-up.
-	consortiumTime := n.options.WallClock().Add(time.Duration(n.clockOffset.Load()))
-	timestampAge := consortiumTime.Sub(time.UnixMilli(int64(header.Timestamp + consensus.MaxClockSkew)))
+	timestampAge := n.getConsortiumTime().Sub(time.UnixMilli(int64(header.Timestamp + consensus.MaxClockSkew)))
 	freshness := api.Freshness{HeadAge: max(n.getBlockAge(), timestampAge)}
 	freshness.IsStalled = freshness.HeadAge > n.getStallTime()
 	lagBlocks := n.getLagBlocks()

@@ -69,9 +69,9 @@ type node struct {
 	keys       atomic.Pointer[keys.Directory]
 	membership atomic.Pointer[membership]
 	isGateOpen atomic.Bool
-	// isCutOff and clockOffset, in nanoseconds, are the monitor's inputs to GetFreshness.
+	// isCutOff and clockOrigin, of consensus.Status, are the monitor's inputs to GetFreshness.
 	isCutOff    atomic.Bool
-	clockOffset atomic.Int64
+	clockOrigin atomic.Int64
 
 	hasSeenOtherParent atomic.Bool
 	fork               atomic.Pointer[client.Fork]
@@ -155,6 +155,7 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 		observedVotes:       make(map[string]protocol.Hash),
 	}
 	n.keys.Store(directory)
+	n.clockOrigin.Store(options.WallClock().UnixMilli())
 	n.metrics = newMetrics(n)
 
 	listeners, err := n.openListeners()
@@ -254,7 +255,10 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 		Logger:          n.logger,
 	})
 	n.syncer.RaiseTarget(n.initialStoredHeight)
-	n.pool = mempool.New(mempool.Config{Messenger: n.messenger, Fetcher: fetcher, Ledger: n.ledger, GetLag: n.getLagBlocks, GetLinkRate: n.transport.GetSendRate, Logger: n.logger})
+	n.pool = mempool.New(mempool.Config{
+		Messenger: n.messenger, Fetcher: fetcher, Ledger: n.ledger, GetLag: n.getLagBlocks, GetLinkRate: n.transport.GetSendRate,
+		GetTime: n.getConsortiumTime, Logger: n.logger,
+	})
 	n.batchSource = n.pool
 	if n.options.WrapBatchSource != nil {
 		n.batchSource = n.options.WrapBatchSource(n.pool)
