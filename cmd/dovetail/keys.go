@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -187,7 +188,9 @@ func newKeysValidatorCommand() *cobra.Command {
 		Long: `Add a key set to a validator's key directory, next to any that it has. The registration file holds
 the public keys and their proof of possession. 'dovetail governance propose' needs it for a new
 validator, and 'dovetail firm rotate-validator-keys' for a rotation. It names each key set in the
-directory, and can rotate only the validator that has one of those.`,
+directory, and can rotate only the validator that has one of those. Each of them also signs an
+endorsement-*.key file for the new set. Keep those files with it: they let a validator that missed the
+rotation connect.`,
 		Example: "  dovetail keys validator --key-dir acme/validators/3 --network clearing --out registration.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -208,10 +211,14 @@ directory, and can rotate only the validator that has one of those.`,
 			if _, err := keys.WriteValidator(keyDirectory, validator); err != nil {
 				return err
 			}
+			paths, err := keys.WriteEndorsements(keyDirectory, registration.Keys)
+			if err != nil {
+				return err
+			}
 			if err := keys.EnsureJSON(outputFile, registration, keys.PublicMode); err != nil {
 				return err
 			}
-			return cli.Printf(command, registration, "Added a key set with signing key %s to %s\nWrote %s", registration.Keys.Signing, keyDirectory, outputFile)
+			return cli.Printf(command, registration, "Added a key set with signing key %s to %s\nWrote %s", registration.Keys.Signing, keyDirectory, strings.Join(append(paths, outputFile), ", "))
 		},
 	}
 	command.Flags().StringVar(&keyDirectory, "key-dir", "", "the validator's key `directory`")

@@ -29,6 +29,7 @@ type Directory struct {
 	path             string // empty for an in-memory directory
 	validatorsByKeys map[protocol.ValidatorKeys]*Validator
 	sharesByBeacon   map[protocol.Hash][]Share
+	endorsements     []Endorsement
 }
 
 // NewDirectory returns an in-memory directory with the given key sets.
@@ -44,7 +45,7 @@ func NewDirectory(validators ...*Validator) *Directory {
 	return directory
 }
 
-// LoadDirectory reads every validator-*.key and beacon-*.key file in path, and ignores other files.
+// LoadDirectory reads every validator-*.key, beacon-*.key and endorsement-*.key file in path, and ignores other files.
 func LoadDirectory(path string) (*Directory, error) {
 	entries, err := inputfile.ListDirectory(path)
 	if err != nil {
@@ -61,6 +62,8 @@ func LoadDirectory(path string) (*Directory, error) {
 			add = directory.addValidatorFile
 		case strings.HasPrefix(name, beaconFilePrefix):
 			add = directory.addBeaconFile
+		case strings.HasPrefix(name, endorsementFilePrefix):
+			add = directory.addEndorsementFile
 		default:
 			continue
 		}

@@ -46,7 +46,7 @@ func WriteShares(directory string, beacon *protocol.BeaconKey, shares []Share) (
 		file.Shares = append(file.Shares, storedShare{Index: uint16(share.Index), Public: share.Secret.PublicKey(), Secret: secret(share.Secret.Bytes())})
 	}
 	path := getSharesPath(directory, file.BeaconHash)
-	return path, EnsureJSON(path, file, SecretMode)
+	return path, ensureValidatorFile(path, file)
 }
 
 func parseShares(data []byte) (protocol.Hash, []Share, error) {

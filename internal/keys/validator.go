@@ -85,7 +85,7 @@ func WriteValidator(directory string, validator *Validator) (string, error) {
 		BLS:           secret(validator.BLS.Bytes()),
 	}
 	path := filepath.Join(directory, fmt.Sprintf("%s%x%s", validatorFilePrefix, file.Public.Signing[:8], keyFileSuffix))
-	return path, EnsureJSON(path, file, SecretMode)
+	return path, ensureValidatorFile(path, file)
 }
 
 func parseValidator(data []byte) (*Validator, protocol.ValidatorKeys, error) {

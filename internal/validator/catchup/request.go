@@ -68,6 +68,8 @@ type Request struct {
 	// Hints are the peers to ask first, in order. Fetches with different first hints take turns, so one
 	// proposal that lists nonexistent batches does not delay another.
 	Hints []protocol.ValidatorID
+	// AsksOnlyFirstHint excludes every other peer, even while that one is avoided.
+	AsksOnlyFirstHint bool
 	// MaxBytes bounds what a peer can make this validator allocate; 0 means MaxObjectBytes.
 	MaxBytes int
 	// MaxAttempts bounds the peers asked; 0 continues until the fetch is canceled.

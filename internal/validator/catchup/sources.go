@@ -208,6 +208,12 @@ func (s *sourceChoice) addCandidate(candidate *source, cost time.Duration) {
 // selectSource returns the first usable hint, or else the best of a sample, or nil. A fetch that has been
 // refused asks no peer whose budget is exhausted, and no random peer while that of its flow is.
 func (c *Core) selectSource(f *fetch) *source {
+	if f.request.AsksOnlyFirstHint {
+		if id := f.request.Hints[0]; !f.isDownloadingFrom(id) {
+			return c.getSource(id)
+		}
+		return nil
+	}
 	known := c.getFlowSources(f)
 	if f.wasRefused && known.retryCount >= maxHintDownloads+known.retryCredit {
 		return nil

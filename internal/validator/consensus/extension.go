@@ -113,8 +113,8 @@ func (c *Core) handlePeerReturn(peer protocol.ValidatorID) {
 	if stake == 0 || !c.hasReached(s.nextReturnAt[peer]) || !c.suspendExtension() {
 		return
 	}
-	if p.Period == 0 && p.extension == 0 {
-		return // A restart while the ledger is healthy is not counted.
+	if p.Period < firstLongPeriod && p.extension == 0 {
+		return // An ordinary restart is not counted.
 	}
 	const maxIntervalFactor = 1 << 16 // prevents an overflow
 	s.nextReturnAt[peer] = c.now.Monotonic + suspensionDuration*time.Duration(min(epoch.GetTotalStake()/stake, maxIntervalFactor))

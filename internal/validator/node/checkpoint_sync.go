@@ -69,12 +69,15 @@ func (n *node) runCheckpointSync(parent context.Context) error {
 	}
 	download := newCheckpointDownload(n)
 	for sleep(ctx, max(checkpointPollInterval, time.Until(history.nextSearchTime))) {
-		if !n.isCheckpointAhead(n.syncer.GetClaimedHeight()) {
+		if n.fork.Load() != nil || !n.isCheckpointAhead(n.syncer.GetClaimedHeight()) {
 			continue
 		}
 		isFound, err := download.findManifest(ctx)
 		if isFound {
-			return &checkpointFound{download}
+			// The checkpoint of another history must not enter the data directory.
+			if !n.hasOtherHistory(ctx) {
+				return &checkpointFound{download}
+			}
 		}
 		n.logger.Debug("a peer offered no checkpoint above the head", "error", err)
 	}

@@ -49,7 +49,8 @@ func (n *node) runMonitor(ctx context.Context) error {
 	var lastLogTime time.Time
 	var unreachableStake uint64
 	resourceLogTimes := make(map[[2]string]time.Time)
-	lastProbeTime, wasStalled := time.Now(), false
+	lastProbeTime, wasStalled, hasQuorum := time.Now(), false, true
+	var unheard unheardDetector
 	for sleep(ctx, stallCheckInterval) {
 		isStalled := n.isStalled()
 		isProbeDue := isStalled != wasStalled || time.Since(lastProbeTime) >= monitorInterval
@@ -69,7 +70,9 @@ func (n *node) runMonitor(ctx context.Context) error {
 			var reachability client.Diagnosis
 			n.measureReachability(n.membership.Load(), &reachability)
 			n.isCutOff.Store(protocol.IsStakeQuorum(reachability.TotalStake-reachability.ReachableStake, reachability.TotalStake))
+			hasQuorum = protocol.IsStakeQuorum(reachability.ReachableStake, reachability.TotalStake)
 		}
+		n.isUnheard.Store(unheard.update(time.Now(), n.ledger.Head().Header.Height, hasQuorum, isStalled))
 		if isStalled && time.Since(lastLogTime) > stallLogInterval {
 			lastLogTime = time.Now()
 			n.logger.Warn("ledger is not advancing", "block_age", n.getBlockAge().Round(time.Millisecond).String(), "causes", n.Diagnose().Causes)
@@ -109,6 +112,10 @@ func (n *node) Diagnose() client.Diagnosis {
 	}
 	if count := n.transport.GetStats().UnusablePathPeers; count > 0 {
 		diagnosis.Causes = append(diagnosis.Causes, fmt.Sprintf("The path MTU to %d of the validators is below %d bytes: small packets reach them, and blocks and transfers do not.", count, transport.MinPathMTU))
+	}
+	if ids := n.transport.ListPeersWithUnknownKeys(); len(ids) > 0 {
+		diagnosis.Causes = append(diagnosis.Causes, fmt.Sprintf("Handshakes from the addresses of %d unreachable validators, such as validator %d, have transport keys that are unknown here. "+
+			"If they rotated their keys while this validator was down, add one of them to bootstrap_peers with its current key.", len(ids), ids[0]))
 	}
 	if err := n.GetFreshness().Err; err != nil {
 		diagnosis.Causes = append(diagnosis.Causes, "This validator is not current: "+err.Error()+".")

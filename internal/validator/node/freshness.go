@@ -16,7 +16,7 @@ const maxCurrentLagBlocks = 5
 var (
 	errForked        = errors.New("a peer has certified another history")
 	errNotRegistered = errors.New("none of its keys is in the registry any more, so its peers send it no blocks")
-	errUnheard       = errors.New("validators with over two thirds of stake do not answer its probes")
+	errUnheard       = errors.New("validators with a third of stake or more do not answer its probes")
 	errCutOff        = errors.New("it receives no blocks, and cannot reach validators with over two thirds of stake, which may be certifying some")
 )
 
@@ -51,7 +51,7 @@ func (n *node) GetFreshness() api.Freshness {
 func (n *node) CheckDelivery() error {
 	err := cmp.Or(n.GetFreshness().Err, n.pool.CheckDelivery())
 	// The data plane misses this case while a batcher that shares the fault takes the forwards, so that no batch is sent.
-	if err == nil && n.isCutOff.Load() {
+	if err == nil && (n.isCutOff.Load() || n.isUnheard.Load()) {
 		return errUnheard
 	}
 	return err

@@ -72,6 +72,8 @@ type node struct {
 	// isCutOff and clockOrigin, of consensus.Status, are the monitor's inputs to GetFreshness.
 	isCutOff    atomic.Bool
 	clockOrigin atomic.Int64
+	// isUnheard is the verdict of the monitor's unheardDetector.
+	isUnheard atomic.Bool
 
 	hasSeenOtherParent atomic.Bool
 	fork               atomic.Pointer[client.Fork]

@@ -20,6 +20,8 @@ const (
 	kindResponse   = 2
 	// kindStaleSequence tells an initiator the sequence number that it must exceed.
 	kindStaleSequence = 3
+	// kindIntroduction has an Introduction's payload in place of a Noise message.
+	kindIntroduction = 4
 
 	// MaxAnnouncementBytes bounds Config.Announcement.
 	MaxAnnouncementBytes = 128
@@ -45,7 +47,11 @@ func (h *handshakePacket) Code(c *codec.Coder) {
 	c.Fixed(h.receiverKeyPrefix[:])
 	codec.Uint64(c, &h.handshakeID)
 	codec.Uint64(c, &h.sequence)
-	codec.Bytes(c, "Noise message", &h.noiseMessage, maxNoiseMessageBytes)
+	if h.kind == kindIntroduction {
+		codec.Bytes(c, "introduction", &h.noiseMessage, maxIntroductionBytes)
+	} else {
+		codec.Bytes(c, "Noise message", &h.noiseMessage, maxNoiseMessageBytes)
+	}
 }
 
 // initiation is an initiator's state for one pair of keys.
@@ -93,8 +99,11 @@ func (t *Transport) receiveHandshake(received Packet, now instant) bool {
 		return false
 	}
 	p, local := t.peersByKey[packet.senderKey], t.findLocalKey(packet.receiverKeyPrefix[:])
-	if p == nil || local == nil {
+	if local == nil {
 		return false
+	}
+	if p == nil {
+		return t.receiveFromUnknownKey(local, &packet, received, now)
 	}
 	keys := p.getKeyPair(local, packet.senderKey)
 	if keys.secret == nil || !hmac.Equal(keys.computeMAC(t.network, received.Data[:length]), received.Data[length:]) {

@@ -48,8 +48,9 @@ type maintenance struct {
 	recentResponses int
 	// receiveDelay is how long the latest packet waited in the socket. Timeouts are extended by it,
 	// because the awaited reply may be waiting too.
-	receiveDelay time.Duration
-	lastReceive  instant
+	receiveDelay  time.Duration
+	lastReceive   instant
+	introductions introductions
 }
 
 // dialer exists while this validator needs a new session with the peer.
@@ -181,6 +182,9 @@ func (t *Transport) continueHandshake(p *peer, budget *int, now instant) {
 		}
 		for _, sent := range d.initiations {
 			t.sendHandshake(sent.keys, sent.packet, p.address)
+			if d.attemptCount > 0 {
+				t.sendIntroduction(sent.keys, p.address)
+			}
 		}
 		d.sentAt, d.isUrgent = now, p.current == nil && p.hasQueuedMessages()
 		d.attemptCount++

@@ -19,7 +19,9 @@ const (
 	minResolveInterval = time.Second
 	maxResolveInterval = 30 * time.Second
 	lookupTimeout      = 5 * time.Second
-	concurrentLookups  = 16
+	// A lookup holds one of concurrentLookups slots for at most maxSlotDuration, so that silent name servers delay
+	// no other name for long. At most 800 are then in progress.
+	concurrentLookups, maxSlotDuration = 16, 100 * time.Millisecond
 	// lookupsPerAddress is how many lookups return one address of a host before the next is tried.
 	lookupsPerAddress      = 2
 	lookupErrorLogInterval = time.Minute
@@ -27,6 +29,7 @@ const (
 
 // lookup is one host:port to resolve. attemptIndex selects among the host's addresses.
 type lookup struct {
+	peer         *peer
 	addressText  string
 	attemptIndex int
 }
@@ -35,21 +38,24 @@ type lookup struct {
 func (t *Transport) runResolver(ctx context.Context) {
 	interval := maxResolveInterval
 	failureLog := rate.Sometimes{Interval: lookupErrorLogInterval}
-	for {
+	for passStart := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-t.wakeResolver:
 			interval = minResolveInterval
-		case <-time.After(interval):
+		case <-time.After(interval - time.Since(passStart)):
 			interval = min(2*interval, maxResolveInterval)
 		}
+		passStart = time.Now()
 		var lookups sync.WaitGroup
 		semaphore := make(chan struct{}, concurrentLookups)
-		for p, pending := range t.startLookups() {
+		for _, pending := range t.startLookups() {
 			semaphore <- struct{}{}
 			lookups.Go(func() {
-				defer func() { <-semaphore }()
+				p, releaseSlot := pending.peer, sync.OnceFunc(func() { <-semaphore })
+				defer releaseSlot()
+				defer time.AfterFunc(maxSlotDuration, releaseSlot).Stop()
 				address, err := t.resolveAddress(ctx, pending)
 				if err != nil {
 					failureLog.Do(func() {
@@ -68,14 +74,14 @@ func (t *Transport) runResolver(ctx context.Context) {
 	}
 }
 
-func (t *Transport) startLookups() map[*peer]lookup {
+// startLookups returns the most stake first.
+func (t *Transport) startLookups() (unresolved []lookup) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	unresolved := make(map[*peer]lookup)
-	for _, p := range t.ring {
+	for _, p := range t.peersByStake {
 		if !p.address.IsValid() || !p.isReachable() {
 			if _, err := netip.ParseAddrPort(p.addressText); err != nil {
-				unresolved[p] = lookup{p.addressText, p.lookupCount / lookupsPerAddress}
+				unresolved = append(unresolved, lookup{p, p.addressText, p.lookupCount / lookupsPerAddress})
 				p.lookupCount++
 			}
 		}
