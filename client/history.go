@@ -1,8 +1,13 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"net/http"
 	"net/url"
@@ -76,23 +81,54 @@ func (c *Client) GetStatement(ctx context.Context, statement StatementQuery) (*S
 	return getJSON(ctx, c, path, query, func(statement *Statement) uint64 { return statement.ToHeight })
 }
 
-// WriteStatement copies a statement to output as MediaTypeJSON or MediaTypeCSV. After an error, output
-// may hold a part of it.
+// WriteStatement copies a statement to output as MediaTypeJSON or MediaTypeCSV. If a response breaks, it continues with the
+// same range at another validator. After an error, output may hold a part of it.
 func (c *Client) WriteStatement(ctx context.Context, statement StatementQuery, mediaType string, output io.Writer) error {
 	path, query := statement.buildRequest()
-	var copyErr error
+	written := &resumableWriter{output: output, digest: sha256.New()}
 	request := read{client: c, path: path, query: query, mediaType: mediaType, isStreamed: true, consume: func(response *http.Response) error {
 		var toHeight uint64
 		if _, err := fmt.Sscan(response.Header.Get(HeaderToHeight), &toHeight); err != nil {
 			return fmt.Errorf("response header %s: %w", HeaderToHeight, err)
 		}
-		c.observeHeight(toHeight)
-		_, copyErr = io.Copy(output, response.Body)
-		return nil
+		if c.observeHeight(toHeight); statement.ToTime.IsZero() {
+			setUint(query, "to_height", toHeight)
+		}
+		return written.copyRest(response.Body)
 	}}
 	err := request.run(ctx)
-	if copyErr != nil {
-		return fmt.Errorf("statement is incomplete: %w", copyErr)
+	if err = cmp.Or(written.err, err); err != nil && written.byteCount > 0 {
+		return fmt.Errorf("statement is incomplete: %w", err)
 	}
 	return err
+}
+
+// resumableWriter writes one text to output, from several readers that each start at its beginning.
+type resumableWriter struct {
+	output    io.Writer
+	byteCount int64
+	digest    hash.Hash
+	// err is a failure that no other reader can repair.
+	err error
+}
+
+func (w *resumableWriter) Write(data []byte) (count int, err error) {
+	count, w.err = w.output.Write(data)
+	w.digest.Write(data[:count])
+	w.byteCount += int64(count)
+	return count, w.err
+}
+
+// copyRest writes the part of input that follows the bytes written so far. It returns only the errors of input.
+func (w *resumableWriter) copyRest(input io.Reader) error {
+	prefix := sha256.New()
+	if _, err := io.CopyN(prefix, input, w.byteCount); err != nil {
+		return err
+	}
+	if !bytes.Equal(prefix.Sum(nil), w.digest.Sum(nil)) {
+		w.err = errors.New("a response broke off, and the next one starts with other bytes")
+	} else if _, err := io.Copy(w, input); w.err == nil {
+		return err
+	}
+	return nil
 }

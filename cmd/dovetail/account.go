@@ -88,7 +88,7 @@ validator gives the same statement. The default range is from genesis to the hea
 			statement, writer := io.Pipe()
 			defer statement.Close()
 			go func() { writer.CloseWithError(ledger.WriteStatement(ctx, query, mediaType, writer)) }()
-			return rewrite(command.OutOrStdout(), bufio.NewReaderSize(statement, 1<<16), encryption.newReader(ctx, command, &connection, ledger, query.Account.Firm()))
+			return rewrite(command.OutOrStdout(), bufio.NewReaderSize(statement, 1<<16), encryption.newReader(ctx, command, &connection, ledger, query.Account.Firm()).decrypt)
 		}),
 	}
 	encryption.addFlags(command)

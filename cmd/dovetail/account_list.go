@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,8 +15,11 @@ import (
 )
 
 func writeAccountLine(output io.Writer, account *client.Account) {
+	formatAmount := func(amount protocol.Amount) string {
+		return cmp.Or(money.FormatMajor(amount, account.Currency), fmt.Sprintf("%d minor units", amount))
+	}
 	fmt.Fprintf(output, "%-14s %s  balance %16s  credit limit %s", account.ID, account.Currency,
-		money.FormatMajor(account.Balance, account.Currency), money.FormatMajor(account.CreditLimit, account.Currency))
+		formatAmount(account.Balance), formatAmount(account.CreditLimit))
 	if account.IsClosed {
 		fmt.Fprint(output, "  closed")
 	}

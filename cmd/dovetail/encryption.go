@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -41,30 +40,56 @@ func (f *encryptionFlags) readKeyring(connection *cli.Connection, network protoc
 	return remittance.ReadKeyring(network, directory), nil
 }
 
-// newReader returns a function that decrypts a transfer's reference with the keys of firm. If it cannot, it leaves the
-// ciphertext, and says so once on standard error: another firm chose those bytes, so they must not stop the output.
-func (f *encryptionFlags) newReader(ctx context.Context, command *cobra.Command, connection *cli.Connection, ledger *client.Client, firm protocol.FirmID) func(*protocol.Transfer) {
-	readKeyring := sync.OnceValues(func() (*remittance.Keyring, error) {
-		genesis, err := ledger.GetGenesis(ctx)
+// referenceReader decrypts references with the keys of one firm. It is not safe for concurrent use.
+type referenceReader struct {
+	ctx        context.Context
+	command    *cobra.Command
+	flags      *encryptionFlags
+	connection *cli.Connection
+	ledger     *client.Client
+	firm       protocol.FirmID
+
+	network protocol.Network
+	// keyring and keyringErr are nil until a reference needs them.
+	keyring     *remittance.Keyring
+	keyringErr  error
+	hasReported bool
+}
+
+func (f *encryptionFlags) newReader(ctx context.Context, command *cobra.Command, connection *cli.Connection, ledger *client.Client, firm protocol.FirmID) *referenceReader {
+	return &referenceReader{ctx: ctx, command: command, flags: f, connection: connection, ledger: ledger, firm: firm}
+}
+
+// forgetKeys makes the next reference read the directory again, which a rotation may have changed.
+func (r *referenceReader) forgetKeys() { r.keyring, r.keyringErr = nil, nil }
+
+func (r *referenceReader) readKeyring() (*remittance.Keyring, error) {
+	if r.network == (protocol.Network{}) {
+		genesis, err := r.ledger.GetGenesis(r.ctx)
 		if err != nil {
 			return nil, err
 		}
-		return f.readKeyring(connection, genesis.Hash(), firm)
-	})
-	var report sync.Once
-	return func(transfer *protocol.Transfer) {
-		if transfer == nil || !envelope.IsEnvelope(transfer.Reference) {
-			return
-		}
-		keyring, err := readKeyring()
-		if err == nil {
-			err = keyring.Decrypt(transfer)
-		}
-		if err != nil {
-			report.Do(func() {
-				command.PrintErrf("NOT DECRYPTED: %v. Later references with an error are not reported.\n", err)
-			})
-		}
+		r.network = genesis.Hash()
+	}
+	return r.flags.readKeyring(r.connection, r.network, r.firm)
+}
+
+// decrypt decrypts a transfer's reference. If it cannot, it leaves the ciphertext, and says so once on standard error: another
+// firm chose those bytes, so they must not stop the output.
+func (r *referenceReader) decrypt(transfer *protocol.Transfer) {
+	if transfer == nil || !envelope.IsEnvelope(transfer.Reference) {
+		return
+	}
+	if r.keyring == nil && r.keyringErr == nil {
+		r.keyring, r.keyringErr = r.readKeyring()
+	}
+	err := r.keyringErr
+	if err == nil {
+		err = r.keyring.Decrypt(transfer)
+	}
+	if err != nil && !r.hasReported {
+		r.hasReported = true
+		r.command.PrintErrf("NOT DECRYPTED: %v. Later references with an error are not reported.\n", err)
 	}
 }
 

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -52,6 +54,17 @@ func addTextFlag(command *cobra.Command, name string, value encoding.TextUnmarsh
 }
 
 func (f *operationFlags) sendOperation(command *cobra.Command, kind protocol.OperationKind, payload []byte) error {
+	return f.sendNumberedOperation(command, 0, kind, payload)
+}
+
+// sendNumberedOperation sends the operation at index among those of one command. The first has --id, and the others have IDs that
+// derive from it, so that a repeated command gives each operation the same ID.
+func (f *operationFlags) sendNumberedOperation(command *cobra.Command, index uint32, kind protocol.OperationKind, payload []byte) error {
+	id := f.id
+	if index > 0 {
+		digest := protocol.Network{}.Digest("command-operation-id", f.id[:], binary.BigEndian.AppendUint32(nil, index))
+		id = protocol.TransferID(digest[:len(id)])
+	}
 	ledger, err := f.connection.NewSigningClient(protocol.FirmID(f.firm), protocol.RoleAdministration)
 	if err != nil {
 		return err
@@ -59,7 +72,7 @@ func (f *operationFlags) sendOperation(command *cobra.Command, kind protocol.Ope
 	defer ledger.Close()
 	ctx, cancel := f.connection.NewContext(command)
 	defer cancel()
-	outcome, err := ledger.SendOperation(ctx, protocol.Operation{ID: f.id, Kind: kind, Payload: payload})
+	outcome, err := ledger.SendOperation(ctx, protocol.Operation{ID: id, Kind: kind, Payload: payload})
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return fmt.Errorf("%w; run the command again with --id %s to get the result", err, f.id)
 	}
@@ -89,6 +102,38 @@ func (f *operationFlags) printEarlierOutcome(command *cobra.Command) error {
 		return fmt.Errorf("the change is in the registry already, but %s is not a settled operation", f.id)
 	}
 	return printOperationOutcome(command, &client.Outcome{Firm: record.Firm, ID: record.ID, Status: record.Status, Result: record.Result, Position: record.Position})
+}
+
+// findAppliedProposal returns the outcome of the operation with --id if it has applied proposal, and otherwise nil. The approvals
+// that are valid may have changed since, so sending it again could have other content.
+func (f *operationFlags) findAppliedProposal(command *cobra.Command, proposal *protocol.Proposal) (*client.Outcome, error) {
+	if !command.Flags().Changed("id") {
+		return nil, nil
+	}
+	return queryLedger(command, &f.connection, func(ledger *client.Client, ctx context.Context) (*client.Outcome, error) {
+		key := protocol.TransferKey{Firm: protocol.FirmID(f.firm), ID: f.id}
+		record, err := ledger.GetTransfer(ctx, key)
+		if code := client.GetCode(err); code == client.CodeNotFound || code == client.CodeForbidden || err == nil && record.Status != client.StatusSettled {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		for query := (client.ListQuery{FromHeight: record.Position.Height}); ; {
+			page, err := ledger.ListProposals(ctx, query)
+			if err != nil {
+				return nil, err
+			}
+			for _, applied := range page.Proposals {
+				if applied.Position == record.Position && bytes.Equal(codec.Encode(&applied.Proposal), codec.Encode(proposal)) {
+					return &client.Outcome{Firm: key.Firm, ID: key.ID, Status: record.Status, Result: record.Result, Position: record.Position}, nil
+				}
+			}
+			if count := len(page.Proposals); !page.HasMore || count > 0 && page.Proposals[count-1].Position.Height > record.Position.Height {
+				return nil, nil
+			}
+			query = client.ListQuery{Cursor: page.Next}
+		}
+	})
 }
 
 // queryRules returns the rules of the next block.

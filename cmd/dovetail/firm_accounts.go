@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // maxClosedAccountsPerOperation is within the work limit of every firm.
@@ -96,9 +96,10 @@ run the same command again: closing a closed account changes nothing.`, maxClose
 			if rules.LastActionType < protocol.ActionCloseAccounts {
 				return errors.New("the network's protocol version cannot close accounts; governance must activate version 2")
 			}
-			for remaining := accounts.count; remaining > 0; flags.id = client.NewTransferID() {
+			for index, remaining := uint32(0), accounts.count; remaining > 0; index++ {
 				count := min(remaining, maxClosedAccountsPerOperation)
-				if err := flags.sendActions(command, protocol.Action{Type: protocol.ActionCloseAccounts, Account: first, Count: count}); err != nil {
+				payload := codec.Encode(&protocol.Administration{Actions: []protocol.Action{{Type: protocol.ActionCloseAccounts, Account: first, Count: count}}})
+				if err := flags.sendNumberedOperation(command, index, protocol.OperationAdministration, payload); err != nil {
 					return fmt.Errorf("close %s to %s: %w", first, first+protocol.AccountID(count-1), err)
 				}
 				first, remaining = first+protocol.AccountID(count), remaining-count

@@ -97,7 +97,7 @@ time past the expiry of every transaction that was signed for the ID.`,
 			if err != nil {
 				return err
 			}
-			encryption.newReader(ctx, command, &connection, ledger, key.Firm)(record.Transfer)
+			encryption.newReader(ctx, command, &connection, ledger, key.Firm).decrypt(record.Transfer)
 			returned := new(client.ReturnedAmount)
 			if record.Status == client.StatusSettled && record.Transfer != nil && !cli.IsJSON(command) {
 				// The record is final, and is shown also by a validator that cannot show its head.

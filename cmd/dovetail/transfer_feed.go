@@ -46,11 +46,12 @@ with no gap and no repetition.`,
 			ctx, cancel := connection.NewContext(command)
 			defer cancel()
 			output := bufio.NewWriter(command.OutOrStdout())
-			decrypt := encryption.newReader(ctx, command, &connection, ledger, query.Firm)
+			references := encryption.newReader(ctx, command, &connection, ledger, query.Firm)
 			printPage := func(page *client.FeedPage) error {
 				query.Cursor, query.FromHeight = page.Next, 0
+				references.forgetKeys()
 				for index := range page.Movements {
-					decrypt(page.Movements[index].Transfer)
+					references.decrypt(page.Movements[index].Transfer)
 					if cli.IsJSON(command) {
 						_ = json.NewEncoder(output).Encode(&page.Movements[index]) // Flush returns the error
 					} else {
@@ -69,6 +70,7 @@ with no gap and no repetition.`,
 			// The first pages showed that the configuration works; from here on, outages are waited out.
 			config.ReadAttempts, config.MinHeight = 0, ledger.MinHeight()
 			if ledger, err = client.New(config); err == nil {
+				references.ledger = ledger
 				err = ledger.FollowFeed(ctx, query, printPage)
 			}
 			if ctx.Err() == nil {

@@ -122,6 +122,9 @@ func (o *verifyOptions) verifyLedger(command *cobra.Command) error {
 	if err == nil && chain.Height() < o.toHeight {
 		err = fmt.Errorf("the ledger ends at height %d, below --to %d", chain.Height(), o.toHeight)
 	}
+	if minHeight := o.connection.MinHeight; err == nil && o.toHeight == 0 && chain.Height() < minHeight {
+		err = fmt.Errorf("the ledger ends at height %d, below --min-height %d", chain.Height(), minHeight)
+	}
 	report := verifyReport{
 		IsValid: err == nil, Network: chain.Network(), Height: chain.Height(), BlockHash: chain.HeadHash(),
 		BlocksVerified: chain.Height() - startHeight, Nodes: nodes,
@@ -159,7 +162,9 @@ func (o *verifyOptions) connectNodes() ([]*audit.Node, error) {
 	var nodes []*audit.Node
 	for _, url := range config.URLs {
 		const readAttempts = 6 // about two seconds of backoff
-		nodeClient, err := client.New(client.Config{URLs: []string{url}, AccessKey: config.AccessKey, RootCAs: config.RootCAs, ReadAttempts: readAttempts, AllowStale: true})
+		nodeClient, err := client.New(client.Config{
+			URLs: []string{url}, AccessKey: config.AccessKey, RootCAs: config.RootCAs, ReadAttempts: readAttempts, AllowStale: true, MinHeight: config.MinHeight,
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -184,7 +189,7 @@ func (o *verifyOptions) readSources(ctx context.Context, auditor *audit.Auditor,
 			return err
 		}
 	}
-	return nil
+	return auditor.CompareLaggingExports(ctx, o.inputFiles, func(path string) (io.ReadCloser, error) { return os.Open(path) })
 }
 
 // classifyVerifyError describes a verification failure and gives it its exit status. It returns any
@@ -224,11 +229,7 @@ func (r *verifyReport) writeText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "  genesis hash  %s\n  block hash    %s\n", r.Network, r.BlockHash)
 	for _, node := range r.Nodes {
-		switch {
-		case !r.IsValid:
-		case node.Height < r.Height-r.BlocksVerified:
-			fmt.Fprintf(output, "  %s was not compared: its height %d is below that of the state file\n", node.URL, node.Height)
-		default:
+		if r.IsValid {
 			fmt.Fprintf(output, "  %s agrees up to height %d\n", node.URL, min(node.Height, r.Height))
 		}
 	}

@@ -85,7 +85,7 @@ func TestVerifyResumesExportsAndVerifiesOffline(t *testing.T) {
 	if report := f.readReport(0, "--node", url, "--state", state, "--export", second); !report.IsValid || report.Height != 14 || report.BlocksVerified != 5 {
 		t.Errorf("resumed run reported %+v, expected 5 blocks up to height 14", report)
 	}
-	f.requireText(f.runCommand(0, "--node", f.startNode(f.sample.Fork(3)), "--state", state), "Verified 0 blocks", "was not compared")
+	f.requireText(f.runCommand(1, "--node", f.startNode(f.sample.Fork(3)), "--state", state), "was not compared")
 
 	head := f.sample.GetHead()
 	if report := f.readReport(0, "--file", first, "--file", second); report.BlockHash != head.Hash(f.sample.Network) || report.BlocksVerified != 14 {

@@ -26,9 +26,11 @@ const transferRecordParser = defineOpenObject({
   result: defineOptional(resultCodec),
   position: defineOptional(positionParser),
   transfer: defineOptional(transferCodec),
+  height: defineOptional(u64),
 });
 const submissionParser = defineOpenObject({ results: defineArray(outcomeParser) });
-const problemParser = defineOpenObject({ code: optionalText, detail: optionalText });
+const problemParser = defineOpenObject({ code: optionalText, detail: optionalText, height: defineOptional(u64) });
+const receiptHeightParser = defineOpenObject({ block: defineOptional(defineOpenObject({ header: defineOpenObject({ height: u64 }) })) });
 const statusParser = defineOpenObject({ height: u64, block_hash: hash, ledger_time_ms: time });
 const blockPageParser = defineOpenObject({ blocks: defineArray(recordParser) });
 const epochSnapshotParser = defineOpenObject({ snapshot: snapshotCodec });
@@ -70,6 +72,7 @@ export class Client {
   readonly #network: Network;
   readonly #urls: readonly string[];
   readonly #transport: Transport;
+  /** The index at which the next call starts. */
   #urlIndex = 0;
   /** The highest height seen, so that a lagging validator never shows a shorter ledger. */
   #minHeight = 0;
@@ -89,20 +92,20 @@ export class Client {
     const body = JSON.stringify({ transactions: [Buffer.from(transaction).toString('base64')] });
     let mayBeQueued = false;
     try {
-      return await this.#retryRequest(signal, async () => {
+      return await this.#retryRequest(signal, async (origin) => {
         const wasQueued = mayBeQueued;
         mayBeQueued = true;
-        const response = await this.#sendRequest('/v1/transactions', { wait_ms: WAIT_MS }, signal, body).catch((error: unknown) => {
+        const response = await this.#sendRequest(origin, '/v1/transactions', { wait_ms: WAIT_MS }, signal, body).catch((error: unknown) => {
           if (error instanceof ApiError || error instanceof UntrustedServerError) mayBeQueued = wasQueued;
           throw error;
         });
         const { results } = submissionParser.parse(response, 'response');
         checkFormat(results.length > 0, 'response.results', 'a nonempty array');
-        for (const { status, code, position, id: transferId } of results) {
+        for (const { position } of results) this.#observeHeight(position?.height);
+        for (const { status, code, id: transferId } of results) {
           // One validator's refusal does not cancel an earlier attempt, unless the ID already has another transfer.
           const isProvisional = status === 'refused' && (RETRYABLE_CODES.has(code ?? '') || (wasQueued && !FINAL_CODES.has(code ?? '')));
           if (status === 'pending' || isProvisional) throw new Error(`transfer ${transferId} has status ${status}, code ${code}`);
-          this.#minHeight = Math.max(this.#minHeight, position?.height ?? 0);
         }
         return results;
       });
@@ -114,30 +117,38 @@ export class Client {
 
   /** Returns the head of a validator that has applied `minHeight`. */
   async getStatus(signal: AbortSignal, minHeight = 0): Promise<Status> {
-    const response = await this.#getJson('/v1/status', { min_height: Math.max(minHeight, this.#minHeight) }, signal);
+    const response = await this.#getJson('/v1/status', { min_height: minHeight }, signal);
     const status = statusParser.parse(response, 'status');
-    this.#minHeight = Math.max(this.#minHeight, status.height);
+    this.#observeHeight(status.height);
     return status;
   }
 
   /** Returns an unverified receipt, for verifyReceipt. */
-  getReceipt(firm: number, transferId: string, signal: AbortSignal): Promise<unknown> {
-    return this.#getJson(`${formatTransferPath(firm, transferId)}/receipt`, {}, signal);
+  async getReceipt(firm: number, transferId: string, signal: AbortSignal): Promise<unknown> {
+    const receipt = await this.#getJson(`${formatTransferPath(firm, transferId)}/receipt`, {}, signal);
+    this.#observeHeight(receiptHeightParser.parse(receipt, 'response').block?.header.height);
+    return receipt;
   }
 
   /** Returns the `history_proof` of a receipt of the block at `height`, for a trusted head at `trustedHeight`. */
   async getHistoryProof(height: number, trustedHeight: number, signal: AbortSignal): Promise<HistoryProof> {
-    return historyProofParser.parse(await this.#getJson(`/v1/blocks/${height}/history-proof`, { checkpoint: trustedHeight }, signal), 'response');
+    const proof = historyProofParser.parse(await this.#getJson(`/v1/blocks/${height}/history-proof`, { checkpoint: trustedHeight }, signal), 'response');
+    this.#observeHeight(proof.checkpoint_height);
+    return proof;
   }
 
   /** Looks up a transfer of the paying firm `firm`. The payee may, once it has settled. */
   async getTransfer(firm: number, transferId: string, signal: AbortSignal): Promise<TransferRecord> {
-    return transferRecordParser.parse(await this.#getJson(formatTransferPath(firm, transferId), {}, signal), 'response');
+    const record = transferRecordParser.parse(await this.#getJson(formatTransferPath(firm, transferId), {}, signal), 'response');
+    this.#observeHeight(record.position?.height ?? record.height);
+    return record;
   }
 
   /** Returns the proof that signReturn needs. */
   async getProof(firm: number, transferId: string, signal: AbortSignal): Promise<ProvenEntry> {
-    return provenEntryParser.parse(await this.#getJson(`${formatTransferPath(firm, transferId)}/proof`, {}, signal), 'response');
+    const proven = provenEntryParser.parse(await this.#getJson(`${formatTransferPath(firm, transferId)}/proof`, {}, signal), 'response');
+    this.#observeHeight(proven.header.height);
+    return proven;
   }
 
   /** Yields the unverified records from `firstHeight` to `lastHeight`, for verifyChain. It waits for blocks above the head. */
@@ -153,35 +164,44 @@ export class Client {
           record.snapshot = epochSnapshotParser.parse(await this.#getJson(path, { min_height: height }, signal), 'response').snapshot;
           snapshotHash = record.header.snapshot_hash;
         }
+        this.#observeHeight(height);
         yield record;
         height++;
       }
     }
   }
 
+  #observeHeight(height: number | undefined): void {
+    this.#minHeight = Math.max(this.#minHeight, height ?? 0);
+  }
+
   #getJson(path: string, query: Record<string, number>, signal: AbortSignal): Promise<unknown> {
-    return this.#retryRequest(signal, () => this.#sendRequest(path, query, signal));
+    return this.#retryRequest(signal, (origin) => this.#sendRequest(origin, path, query, signal));
   }
 
   /** Repeats `attempt` until it succeeds or is refused. After `signal` aborts, it throws the last attempt's error. */
-  async #retryRequest<T>(signal: AbortSignal, attempt: () => Promise<T>): Promise<T> {
+  async #retryRequest<T>(signal: AbortSignal, attempt: (origin: string | undefined) => Promise<T>): Promise<T> {
     signal.throwIfAborted();
-    for (let untrustedCount = 0; ; ) {
+    // Each call has its own index, so that it reaches every URL however other calls fail.
+    for (let untrustedCount = 0, urlIndex = this.#urlIndex; ; ) {
       try {
-        return await attempt();
+        return await attempt(this.#urls[urlIndex]);
       } catch (error) {
         untrustedCount = error instanceof UntrustedServerError ? untrustedCount + 1 : 0;
         if (isDefiniteRefusal(error) || untrustedCount === this.#urls.length) throw error;
-        this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
+        const nextIndex = (urlIndex + 1) % this.#urls.length;
+        if (this.#urlIndex === urlIndex) this.#urlIndex = nextIndex;
+        urlIndex = nextIndex;
         const delayMs = Math.max(RETRY_DELAY_MS, error instanceof ApiError ? error.retryAfterMs : 0);
         await sleep(Math.min(delayMs, ATTEMPT_TIMEOUT_MS), undefined, { signal }).catch(() => Promise.reject(error));
       }
     }
   }
 
-  async #sendRequest(path: string, query: Record<string, number>, signal: AbortSignal, body?: string): Promise<unknown> {
-    const url = new URL(path, this.#urls[this.#urlIndex]);
-    for (const [name, value] of Object.entries({ min_height: this.#minHeight, ...query })) url.searchParams.set(name, String(value));
+  async #sendRequest(origin: string | undefined, path: string, query: Record<string, number>, signal: AbortSignal, body?: string): Promise<unknown> {
+    const url = new URL(path, origin);
+    const minHeight = Math.max(this.#minHeight, query['min_height'] ?? 0);
+    for (const [name, value] of Object.entries({ ...query, min_height: minHeight })) url.searchParams.set(name, String(value));
     // On Node 20, AbortSignal.any lets the garbage collector remove an AbortSignal.timeout before it fires.
     const controller = new AbortController();
     const abortRequest = (): void => controller.abort(signal.reason ?? new Error(`${url} timed out after ${ATTEMPT_TIMEOUT_MS} ms`));
@@ -194,7 +214,8 @@ export class Client {
         throw new Error(`${url.origin} has Dovetail-Genesis-Hash ${genesisHash}, expected ${this.#network.genesisHash}`);
       }
       if (status >= 200 && status < 300) return json;
-      const { code, detail } = problemParser.parse(json, 'problem');
+      const { code, detail, height } = problemParser.parse(json, 'problem');
+      this.#observeHeight(height);
       throw new ApiError(status, code, detail, 1000 * (Number(headers['retry-after']) || 0));
     } finally {
       clearTimeout(timer);

@@ -67,3 +67,22 @@ test('a read after an outcome requires its height', async (context) => {
   await client.getReceipt(transferKey.firm, transferKey.id, context.signal);
   assert.equal(getElement(requests, 1).path, `/v1/transfers/1/${transferKey.id}/receipt?min_height=7`);
 });
+
+test('a read after a lookup requires the height that it showed', async (context) => {
+  const record = { status: 'settled', result: 'settled', position: { height: 7, index: 0 } };
+  const { url, requests } = await startServer(context, createHandler(200, record), createHandler(200, { block: { header: { height: 8 } } }), createHandler(404, { code: 'not_found', height: 9 }), createHandler(200, record));
+  const client = new Client(network, [url]);
+  await client.getTransfer(transferKey.firm, transferKey.id, context.signal);
+  await client.getReceipt(transferKey.firm, transferKey.id, context.signal);
+  await assert.rejects(client.getTransfer(transferKey.firm, transferKey.id, context.signal), { code: 'not_found' });
+  await client.getTransfer(transferKey.firm, transferKey.id, context.signal);
+  assert.deepEqual(requests.map(({ path }) => path.split('min_height=')[1]), ['0', '7', '8', '9']);
+});
+
+test('concurrent calls each fail over to the next validator', async (context) => {
+  const first = await startServer(context, ...Array<Handler>(4).fill(closeConnection), sendSettled, sendSettled);
+  const second = await startServer(context, sendSettled, sendSettled);
+  const client = new Client(network, [first.url, second.url]);
+  await Promise.all([client.submitTransaction(transaction, context.signal), client.submitTransaction(transaction, context.signal)]);
+  assert.deepEqual([first.requests.length, second.requests.length], [2, 2]);
+});

@@ -22,6 +22,9 @@ type Auditor struct {
 	// OnVerified, unless nil, receives each run of blocks that Chain has accepted. targetHeight is the
 	// height at which the source ends, or 0 if that is unknown.
 	OnVerified func(records []verify.Record, targetHeight uint64) error
+
+	lagging  []laggingSource
+	ancestry *ancestry
 }
 
 func (a *Auditor) getLastHeight() uint64 {
@@ -67,19 +70,24 @@ func (c *Conflict) Unwrap() error { return verify.ErrConflict }
 // compareHead checks that block, which source holds at the height of the head, is the head.
 func (a *Auditor) compareHead(source string, block *protocol.CertifiedHeader) error {
 	chain := a.Chain
-	hash := block.Header.Hash(chain.Network())
-	if hash == chain.HeadHash() {
+	if block.Header.Hash(chain.Network()) == chain.HeadHash() {
 		return nil
 	}
 	if block.Header.Height != chain.Height() {
 		return newFailure(source, chain.Height(), verify.ErrWrongHeight, "header has height %d", block.Header.Height)
 	}
+	return a.reportConflict(source, block, chain.HeadHash())
+}
+
+// reportConflict returns the error for a block with the head's validators, whose height has verifiedHash in the chain.
+func (a *Auditor) reportConflict(source string, block *protocol.CertifiedHeader, verifiedHash protocol.Hash) error {
+	chain, height := a.Chain, block.Header.Height
 	if err := verify.VerifyCertificate(chain.Parameters(), chain.Validators(), &block.Header, &block.Certificate); err != nil {
-		return fmt.Errorf("%s: %w", source, &verify.BlockError{Height: chain.Height(), Err: err})
+		return fmt.Errorf("%s: %w", source, &verify.BlockError{Height: height, Err: err})
 	}
-	return &verify.BlockError{Height: chain.Height(), Err: &Conflict{Blocks: []ConflictingBlock{
-		{Source: "the blocks verified earlier", Hash: chain.HeadHash()},
-		{Source: source, Hash: hash, Block: block},
+	return &verify.BlockError{Height: height, Err: &Conflict{Blocks: []ConflictingBlock{
+		{Source: "the blocks verified earlier", Hash: verifiedHash},
+		{Source: source, Hash: block.Header.Hash(chain.Network()), Block: block},
 	}}}
 }
 

@@ -43,11 +43,18 @@ func WriteExportRecords(output io.Writer, records []verify.Record) error {
 	return nil
 }
 
-// VerifyExport verifies the export file in input, whose name is source. It skips leading records up to
-// the head, and compares the one at the head.
-func (a *Auditor) VerifyExport(ctx context.Context, source string, input io.Reader) error {
+func newLineScanner(input io.Reader) *bufio.Scanner {
 	lines := bufio.NewScanner(input)
 	lines.Buffer(nil, maxLineBytes)
+	return lines
+}
+
+// VerifyExport verifies the export file in input, whose name is source. It skips leading records up to
+// the head, and compares the one at the head. A file that ends earlier is left to CompareLaggingExports.
+func (a *Auditor) VerifyExport(ctx context.Context, source string, input io.Reader) error {
+	a.recordHead()
+	defer a.recordHead()
+	lines := newLineScanner(input)
 	var preamble exportPreamble
 	if !lines.Scan() && errors.Is(lines.Err(), bufio.ErrTooLong) {
 		return fmt.Errorf("%s: %w: line 1 exceeds the limit of %d bytes", source, verify.ErrMalformed, maxLineBytes)
@@ -61,6 +68,7 @@ func (a *Auditor) VerifyExport(ctx context.Context, source string, input io.Read
 
 	var page []verify.Record
 	var lineErr error
+	var lastSkipped *protocol.CertifiedHeader
 	isSkipping := a.Chain.Height() > 0
 	for lineNumber := 2; a.Chain.Height()+uint64(len(page)) < a.getLastHeight() && lines.Scan(); lineNumber++ {
 		if err := ctx.Err(); err != nil {
@@ -77,6 +85,7 @@ func (a *Auditor) VerifyExport(ctx context.Context, source string, input io.Read
 					return err
 				}
 			}
+			lastSkipped = &record.CertifiedHeader
 			continue
 		}
 		isSkipping = false
@@ -86,6 +95,9 @@ func (a *Auditor) VerifyExport(ctx context.Context, source string, input io.Read
 			}
 			page = page[:0]
 		}
+	}
+	if isSkipping && lastSkipped != nil {
+		a.addLaggingSource(source, lastSkipped)
 	}
 	if err := a.appendRecords(source, page, 0); err != nil {
 		return err

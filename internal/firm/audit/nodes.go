@@ -41,6 +41,10 @@ func (a *Auditor) VerifyNodes(ctx context.Context, nodes []*Node) error {
 		return joinStatusErrors(nodes)
 	}
 	highest := slices.MaxFunc(nodesWithHead, func(a, b *Node) int { return cmp.Compare(a.Height, b.Height) })
+	laggingErr := a.compareLaggingNodes(ctx, nodesWithHead, highest)
+	if verify.GetCause(laggingErr) != "" {
+		return laggingErr
+	}
 	targetHeight := min(highest.Height, a.getLastHeight())
 	for a.Chain.Height() < targetHeight {
 		from := a.Chain.Height() + 1
@@ -72,7 +76,29 @@ func (a *Auditor) VerifyNodes(ctx context.Context, nodes []*Node) error {
 			}
 		}
 	}
-	return joinStatusErrors(nodes)
+	return errors.Join(laggingErr, joinStatusErrors(nodes))
+}
+
+// compareLaggingNodes compares the nodes that are below the head of a resumed run, through the headers of highest.
+func (a *Auditor) compareLaggingNodes(ctx context.Context, nodes []*Node, highest *Node) error {
+	a.recordHead()
+	for _, node := range nodes {
+		if node.Height == 0 || node.Height >= a.Chain.Height() {
+			continue
+		}
+		if err := node.readPage(ctx, node.Height, node.Height); err != nil {
+			return err
+		}
+		last := &node.page[0].CertifiedHeader
+		if last.Header.Height != node.Height {
+			return newFailure(node.URL, node.Height, verify.ErrWrongHeight, "header has height %d", last.Header.Height)
+		}
+		a.addLaggingSource(node.URL, last)
+	}
+	if err := a.linkThroughNode(ctx, highest, a.Chain.Height()); err != nil {
+		return err
+	}
+	return a.compareLaggingSources()
 }
 
 func joinStatusErrors(nodes []*Node) (err error) {

@@ -14,19 +14,24 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+var errIncompleteStatement = errors.New("the statement is incomplete")
+
 // RewriteCSVStatement copies a statement, and passes each transfer with an unprintable reference to decrypt.
 func RewriteCSVStatement(output io.Writer, input io.Reader, decrypt func(*protocol.Transfer)) error {
 	reader, writer := csv.NewReader(input), csv.NewWriter(output)
 	reader.ReuseRecord = true
 	defer writer.Flush()
-	for {
+	for isComplete := false; ; {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
+			if !isComplete { // the error of a failed connection can wrap io.EOF too
+				return fmt.Errorf("%w: %w", errIncompleteStatement, err)
+			}
 			writer.Flush()
 			return writer.Error()
 		}
 		if err == nil {
-			err = paymentcsv.RewriteReference(cells, decrypt)
+			isComplete, err = cells[0] == "closing_balance", paymentcsv.RewriteReference(cells, decrypt)
 		}
 		if err == nil {
 			err = writer.Write(cells)
@@ -55,6 +60,9 @@ func RewriteJSONStatement(output io.Writer, input io.Reader, decrypt func(*proto
 		}
 		token, err := decoder.ReadToken()
 		if errors.Is(err, io.EOF) {
+			if decoder.InputOffset() == 0 || decoder.StackDepth() > 0 {
+				return fmt.Errorf("%w: %w", errIncompleteStatement, err)
+			}
 			return nil
 		}
 		if err == nil {

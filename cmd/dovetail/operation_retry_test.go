@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// runOffline runs a command that takes no --node.
+func (f *paymentFixture) runOffline(commandLine string) {
+	f.t.Helper()
+	root := newRootCommand()
+	root.SetOut(io.Discard)
+	root.SetArgs(strings.Fields(strings.ReplaceAll(commandLine, "DIR", f.directory)))
+	if status := cli.ExecuteContext(f.t.Context(), root); status != 0 {
+		f.t.Fatalf("%s: exit status %d, expected 0", commandLine, status)
+	}
+}
+
+// proposeAction returns the command line that submits a proposal of action.
+func (f *paymentFixture) proposeAction(name, action string) string {
+	f.expect("governance propose --out DIR/"+name+" --action "+strings.ReplaceAll(action, " ", "SPACE"), 0)
+	f.runOffline("governance sign DIR/" + name + " --devnet DIR --firm 0 --out DIR/" + name + ".0")
+	return "governance submit DIR/" + name + " DIR/" + name + ".0 --firm 1"
+}
+
+func TestRepeatedSubmissionReturnsItsFirstResult(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithoutEncryption(t)
+	submit := f.proposeAction("first", "fund account=F0-1 currency=USD amount=5") + " --id " + testTransferID
+	first := f.expect(submit, 0)
+	f.expect(f.proposeAction("second", "fund account=F0-1 currency=USD amount=6")+" --id "+testTransferID, 1, "id_conflict")
+	f.runOffline("keys init --firm-dir DIR/new --validators 1")
+	f.expect("firm rotate-key --firm 0 --role administration --old DIR/firms/0/administration.pem --new DIR/new/administration.pem", 0)
+	f.expect(submit, 0, first)
+}
+
+func TestClosingContinuesWithThePrintedID(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithoutEncryption(t)
+	const closeAccounts = "firm close-accounts --firm 0 --first 500 --count 120"
+	f.expect("firm open-accounts --firm 0 --first 500 --count 120 --currency USD", 0)
+	f.expect(f.proposeAction("limit", "set_credit_limit account=F0-500 currency=USD amount=1000"), 0)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	var submissionCount atomic.Int64
+	restore := f.startProxy(func(_ http.ResponseWriter, request *http.Request, transactions []*protocol.Transaction) bool {
+		if len(transactions) == 0 || submissionCount.Add(1) == 1 {
+			return true
+		}
+		f.deliverTransactions(transactions)
+		interrupt()
+		<-request.Context().Done()
+		return false
+	})
+	_, _, errorOutput := f.execute(ctx, closeAccounts)
+	restore()
+	f.expect(closeAccounts+" "+regexp.MustCompile(`--id \S+`).FindString(errorOutput), 0)
+	f.expect("account get F0-619", 0, "closed")
+
+	// A closed account keeps its credit limit, but funds nothing.
+	f.writePaymentFile(minorHeader + "F0-500,F1-1,USD,5,\n")
+	f.expect(sendJanuary+" --dry-run", 1, "is closed")
+}

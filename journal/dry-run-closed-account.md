@@ -1,0 +1,11 @@
+# A dry run found funds in a closed account
+
+A model tester found it. In `clients-closed-account-shows-funds`, `--dry-run` passed a row that the ledger then rejected.
+
+**Cause.** A closed account keeps its credit limit, and the check ignored that it was closed. It also ignored a suspension of the paying firm.
+
+**Fix.** Both fail the dry run.
+
+**Cost.** One read of the registry.
+
+**Tests.** The end of `TestClosingContinuesWithThePrintedID`.
