@@ -32,28 +32,33 @@ func forEachIndex(count int, visit func(index int) error) error {
 	return group.Wait()
 }
 
-// forEachWithTimeout is forEachIndex for visits that read the ledger. Their context ends once no visit has finished for
-// ledgerReadTimeout, so a large request completes at any latency, and a failed validator costs one timeout.
-func forEachWithTimeout(parent context.Context, count int, visit func(ctx context.Context, index int) error) error {
-	if count == 1 {
-		ctx := &lazyTimeout{ctx: parent, deadline: time.Now().Add(ledgerReadTimeout)}
-		defer ctx.cancel()
-		return visit(ctx, 0)
-	}
-	ctx, reportProgress, cancel := newProgressContext(parent)
+// forEachWithTimeout is forEachIndex for visits that read the ledger, with the context of newReadContext.
+func (p *payer) forEachWithTimeout(parent context.Context, count int, visit func(ctx context.Context, index int) error) error {
+	ctx, cancel := p.newReadContext(parent, count)
 	defer cancel()
-	return forEachIndex(count, func(index int) error {
-		defer reportProgress()
-		return visit(ctx, index)
-	})
+	return forEachIndex(count, func(index int) error { return visit(ctx, index) })
 }
 
-// newProgressContext returns a context that ends ledgerReadTimeout after the last call of reportProgress.
-func newProgressContext(parent context.Context) (_ context.Context, reportProgress, cancel func()) {
-	ctx, cancelContext := context.WithCancelCause(parent)
-	timer := time.AfterFunc(ledgerReadTimeout, func() { cancelContext(context.DeadlineExceeded) })
-	return ctx, func() { timer.Reset(ledgerReadTimeout) }, func() {
-		timer.Stop()
-		cancelContext(nil)
+// newReadContext returns the context for the reads of count payments. For several, it ends only once no lookup has had
+// an answer for ledgerReadTimeout. So a large request completes at any latency, and a failed validator costs one timeout.
+func (p *payer) newReadContext(parent context.Context, count int) (context.Context, context.CancelFunc) {
+	if count <= 1 {
+		ctx := &lazyTimeout{ctx: parent, deadline: time.Now().Add(ledgerReadTimeout)}
+		return ctx, ctx.cancel
 	}
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		for delay := ledgerReadTimeout; delay > 0; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(delay):
+			}
+			if delay = 0; p.lastReadTime.Load() != nil {
+				delay = time.Until(p.lastReadTime.Load().Add(ledgerReadTimeout))
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	}()
+	return ctx, func() { cancel(nil) }
 }

@@ -11,8 +11,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +30,7 @@ import (
 )
 
 const (
-	// reloadInterval is the period of reading the token file, the routing table, the keys and the registry.
+	// reloadInterval is the period of reading the token file, the routing table and the private keys.
 	reloadInterval = 10 * time.Second
 	// auditFlushInterval bounds the delay of the audit records for which no payment waits.
 	auditFlushInterval = time.Second
@@ -88,8 +90,10 @@ func New(config Config) (_ *Connector, err error) {
 	}
 	c.keyring = newKeyring(c.ledger, &c.config)
 	c.references = newReferenceIndex(c)
+	var fallbackErr error
+	c.keyring.fallbacks, fallbackErr = newFallbackReaders(config.Client)
 	c.monitor, err = newMonitor(&c.config)
-	if err = errors.Join(err, c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys()); err == nil {
+	if err = errors.Join(err, fallbackErr, c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys()); err == nil {
 		err = c.openAuditLog()
 	}
 	if err != nil {
@@ -97,6 +101,7 @@ func New(config Config) (_ *Connector, err error) {
 		return nil, err
 	}
 	c.payer = newPayer(c)
+	c.keyring.lifetime = c.payer.lifetime
 	c.registerMetrics()
 	return c, nil
 }
@@ -107,6 +112,10 @@ func (c *Connector) openAuditLog() (err error) {
 	} else if c.auditLog, err = auditlog.Open(vfs.OS{}, c.config.AuditDirectory); err != nil {
 		return fmt.Errorf("audit directory %s: %w", c.config.AuditDirectory, err)
 	}
+	hasDailyLimit := slices.ContainsFunc(slices.Collect(maps.Values(*c.tokens.Load())), func(limited *token) bool { return limited.dailyLimits != nil })
+	if err := c.auditLog.CheckTotals(); err != nil && hasDailyLimit {
+		return errors.Join(fmt.Errorf("audit directory %s: %w", c.config.AuditDirectory, err), c.auditLog.CloseWithoutSnapshot())
+	}
 	return nil
 }
 
@@ -115,6 +124,9 @@ func (c *Connector) close() error {
 	c.payer.stop()
 	c.ledger.Close()
 	c.monitor.close()
+	for _, fallback := range c.keyring.fallbacks {
+		fallback.Close()
+	}
 	return c.auditLog.Close()
 }
 
@@ -150,6 +162,8 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 	defer background.Wait()
 	defer cancel()
 	background.Go(func() { runPeriodically(ctx, reloadInterval, c.reloadFiles) })
+	background.Go(func() { runPeriodically(ctx, keyRefreshInterval, c.refreshKeys) })
+	background.Go(func() { runPeriodically(ctx, monitorInterval, c.keyring.confirmKeys) })
 	// checkLedger reports a failure.
 	background.Go(func() { runPeriodically(ctx, auditFlushInterval, func(context.Context) { _ = c.auditLog.Flush() }) })
 	background.Go(func() { runPeriodically(ctx, monitorInterval, c.checkLedger) })
@@ -164,6 +178,7 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 			_ = server.Close()
 		}
 		streams.Shutdown(shutdownContext)
+		c.payer.waitUntilIdle(shutdownContext)
 	})
 	if err := listener.Serve(server); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -171,22 +186,31 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 	return nil
 }
 
+// runPeriodically starts run once in each interval, unless it is still running.
 func runPeriodically(ctx context.Context, interval time.Duration, run func(context.Context)) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
 	for {
 		run(ctx)
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(interval):
+		case <-ticker.C:
 		}
 	}
 }
 
-// reloadFiles keeps the previous content of a file that it fails to read.
-func (c *Connector) reloadFiles(ctx context.Context) {
-	fileErr := errors.Join(c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys(), c.auditLog.WriteSnapshot())
-	c.monitor.hasFileError.Store(fileErr != nil)
-	if err := errors.Join(fileErr, c.keyring.refresh(ctx)); err != nil && ctx.Err() == nil {
+// reloadFiles keeps the previous content of a file that it fails to read. It waits for no validator, which would delay
+// the next revocation.
+func (c *Connector) reloadFiles(context.Context) {
+	err := errors.Join(c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys(), c.auditLog.WriteSnapshot())
+	if c.monitor.hasFileError.Store(err != nil); err != nil {
 		c.config.Logger.Warn("reload failed", "error", err)
+	}
+}
+
+func (c *Connector) refreshKeys(ctx context.Context) {
+	if err := c.keyring.refresh(ctx); err != nil && ctx.Err() == nil {
+		c.config.Logger.Warn("reading the encryption keys failed", "error", err)
 	}
 }

@@ -36,6 +36,8 @@ type content struct {
 	// document and its transaction are set if the payment was sent as an ISO 20022 message.
 	document    []byte
 	transaction *iso20022.Transaction
+	// originalErr is set by checkDeliveredMessage for a return that identifies its original, and misstates a part of it.
+	originalErr error
 }
 
 func codeDetails(details *iso20022.Details) codec.Func {

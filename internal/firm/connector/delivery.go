@@ -22,7 +22,7 @@ const maxDeliveredBytes = 4 * maxMessageBytes
 type movement struct {
 	*client.Movement
 	content
-	// contentErr says why content is empty, or why its document has other agents than the payer's.
+	// contentErr says why content is empty, or what in its document is doubtful or corrected.
 	contentErr error
 }
 
@@ -42,7 +42,7 @@ func (c *Connector) readMovement(ctx context.Context, source *client.Movement) (
 	} else if err != nil {
 		return nil, err
 	} else if read.content = *payload; payload.transaction != nil {
-		read.contentErr = c.correctAgents(transfer, &read.content)
+		read.contentErr = cmp.Or(c.correctAgents(transfer, &read.content), payload.originalErr)
 	}
 	return read, nil
 }
@@ -76,19 +76,38 @@ func (c *Connector) checkDeliveredMessage(ctx context.Context, transfer *protoco
 	}
 	if isReturn := transaction.Kind() == iso20022.KindReturn; isReturn != (transfer.ReturnOf != nil) {
 		return newUnreadableError("the message is a %s, but the transfer has kind %s", transaction.Kind(), transfer.Kind)
-	} else if stated := &transaction.Original; isReturn && !c.isAttemptOf(c.deriveMessageID(stated.References), *transfer.ReturnOf) {
+	} else if isReturn {
 		found, err := c.readOriginal(ctx, transfer)
 		if err != nil {
 			return err
 		}
-		if stated.UETR != "" && stated.UETR != found.description.UETR || found.findDifference(*stated) != "" || stated.UETR == "" && !found.sharesIdentifier(stated) {
+		stated := &transaction.Original
+		hasKey := c.isAttemptOf(c.deriveMessageID(stated.References), found.key.ID)
+		difference := found.findStoredDifference(*stated)
+		if !hasKey && (difference != "" || stated.UETR != "" && stated.UETR != found.description.UETR || stated.UETR == "" && !found.sharesIdentifier(stated)) {
 			return newUnreadableError("the message names another original than the transfer")
+		}
+		// Released connectors settled such returns, so the message is kept.
+		if difference != "" && found.record.Transfer != nil {
+			payload.originalErr = fmt.Errorf("the message states another %s than its original has", difference)
 		}
 	}
 	if payload.document = transaction.ExtractDocument(); len(payload.document) > maxDeliveredBytes {
 		return newUnreadableError("the message takes %d bytes, expected at most %d", len(payload.document), maxDeliveredBytes)
 	}
 	return nil
+}
+
+// findStoredDifference is findDifference for the original of a return that has settled.
+func (p *ledgerPayment) findStoredDifference(stated iso20022.Description) string {
+	// Released connectors did not compare these, and neither names another payment of the ledger.
+	if stated.CreditorAgent = (iso20022.Agent{}); !isPosition(stated.ClearingReference) {
+		stated.ClearingReference = ""
+	}
+	if stated.UETR == "" && p.isOfOtherMessage(&stated) {
+		return "MsgId"
+	}
+	return p.findDifference(stated)
 }
 
 // correctAgents puts the transfer's accounts into a message whose agents are those of other firms, and returns the

@@ -92,10 +92,13 @@ func (c *Connector) selectMovements(ctx context.Context, call *call, source *cli
 			break
 		}
 		selected, err := c.readMovement(ctx, &source.Movements[index])
-		if err != nil {
+		if err == nil {
+			err = call.reserveContent(&selected.content)
+		} else if ctx.Err() == nil {
 			return nil, err
 		}
-		if err := call.reserveContent(&selected.content); err != nil {
+		// A shorter page makes progress where a full one needs too much memory or time.
+		if err != nil {
 			if len(page.movements) == 0 {
 				return nil, err
 			}
@@ -147,13 +150,14 @@ func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client
 	if err != nil {
 		return err
 	}
-	ctx, cancel := call.newContext(ledgerReadTimeout)
-	defer cancel()
 	entries := make([]*iso20022.Entry, len(page.movements))
-	err = forEachIndex(len(entries), func(index int) (err error) {
+	err = c.payer.forEachWithTimeout(call.request.Context(), len(entries), func(ctx context.Context, index int) (err error) {
 		entries[index], err = c.readEntry(ctx, page.movements[index])
 		return err
 	})
+	if err == nil {
+		err = c.numberEntries(call, page.movements, entries)
+	}
 	if err != nil {
 		return convertLedgerError(err)
 	}

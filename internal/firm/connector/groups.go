@@ -166,7 +166,9 @@ func (c *Connector) postGroup(call *call) error {
 	for index := range legs {
 		legs[index] = &payment{done: make(chan struct{})}
 	}
+	c.payer.openGroupCount.Add(1)
 	go func() {
+		defer c.payer.openGroupCount.Add(-1)
 		defer memory.release()
 		outcomes := c.sendGroup(admitted)
 		c.finishGroup(admitted, outcomes)
@@ -204,8 +206,11 @@ func (c *Connector) sendGroup(admitted *admittedGroup) []outcome {
 	outcomes := make([]outcome, len(reports))
 	for index, report := range reports {
 		switch {
-		case report.Code == client.CodeIDConflict, report.Code == client.CodeGroupConflict:
-			outcomes[index] = *newRefusal(report.Code, "%s", report.Detail)
+		// The validator's detail has the outcome of the other payment, whose account the caller may lack.
+		case report.Code == client.CodeIDConflict:
+			outcomes[index] = *newRefusal(report.Code, "the key was used with other content")
+		case report.Code == client.CodeGroupConflict:
+			outcomes[index] = *newRefusal(report.Code, "the key of another leg was used with other content")
 		case report.Status == client.StatusExpired:
 			outcomes[index] = *newRefusal(CodeGroupExpired, "the legs have no position at height %d, whose ledger time is past expiry_ms", report.Height)
 		case report.Code == client.CodeInvalidSignature:

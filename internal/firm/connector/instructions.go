@@ -22,6 +22,8 @@ type instruction struct {
 	refusal *outcome
 	// denial, unless nil, refuses the whole request if this content has no position.
 	denial *client.Problem
+	// hasDebit is set once transfer has its debit account and its amount, also with a refusal.
+	hasDebit bool
 	// original is set for a return. Connector.resolveReturn completes its transfer.
 	original *original
 	// deadline, unless zero, is the last ledger time at which the payment may settle.
@@ -68,7 +70,7 @@ func (c *Connector) startInstructions(call *call, instructions []*instruction) (
 // admitInstructions is the only path from a request to a signature. It applies the call's token, and answers the instructions that must not be signed. start charges and
 // starts those without a payment, or none of them.
 func (c *Connector) admitInstructions(call *call, instructions []*instruction, start func(*token, []*instruction) error) error {
-	ctx, cancel := call.newContext(ledgerReadTimeout)
+	ctx, cancel := c.payer.newReadContext(call.request.Context(), len(instructions))
 	defer cancel()
 	if call.token.dailyLimits != nil && c.ledger.MinHeight() == 0 {
 		// Without a known height, the retry of an old payment would count against the limit.

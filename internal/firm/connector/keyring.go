@@ -36,6 +36,9 @@ type keyring struct {
 	ledger    *client.Client
 	config    *Config
 	refreshes singleflight.Group
+	fallbacks []*client.Client
+	// lifetime ends the refresh that requests share.
+	lifetime context.Context
 
 	mutex          sync.Mutex
 	opener         *envelope.Opener
@@ -46,10 +49,14 @@ type keyring struct {
 	sealersByPayee map[protocol.FirmID]*envelope.Sealer
 	// sealersTime is when sealersByPayee was last empty.
 	sealersTime time.Time
+	// confirmationTime is the start of the latest read of the registry, at an own validator or a fallback. isReplaced is
+	// set for the firms whose keys differed in it from publishedKeys.
+	confirmationTime time.Time
+	isReplaced       map[protocol.FirmID]bool
 }
 
 func newKeyring(ledger *client.Client, config *Config) *keyring {
-	return &keyring{ledger: ledger, config: config, sealersByPayee: make(map[protocol.FirmID]*envelope.Sealer)}
+	return &keyring{ledger: ledger, config: config, lifetime: context.Background(), sealersByPayee: make(map[protocol.FirmID]*envelope.Sealer)}
 }
 
 func (k *keyring) loadPrivateKeys() error {
@@ -79,12 +86,25 @@ func (k *keyring) loadPublishedKeys(ctx context.Context) error {
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if !maps.Equal(k.publishedKeys, publishedKeys) || time.Since(k.sealersTime) > dataKeyLifetime {
-		clear(k.sealersByPayee)
-		k.sealersTime = startTime
-	}
+	k.expireSealers(startTime, !maps.Equal(k.publishedKeys, publishedKeys))
 	k.publishedKeys, k.firms, k.refreshTime, k.registryHeight = publishedKeys, firms, startTime, registry.Height
+	k.confirmationTime, k.isReplaced = startTime, nil
 	return nil
+}
+
+// expireSealers requires k.mutex.
+func (k *keyring) expireSealers(now time.Time, hasKeyChanged bool) {
+	if hasKeyChanged || now.Sub(k.sealersTime) > dataKeyLifetime {
+		clear(k.sealersByPayee)
+		k.sealersTime = now
+	}
+}
+
+// hasReadRegistry reports whether one of the firm's own validators has ever answered.
+func (k *keyring) hasReadRegistry() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.publishedKeys != nil
 }
 
 // refresh reads the key directory and the registry, unless it did so within minRefreshInterval, and the client has
@@ -97,7 +117,7 @@ func (k *keyring) refresh(ctx context.Context) error {
 		return nil
 	}
 	results := k.refreshes.DoChan("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
+		ctx, cancel := context.WithTimeout(k.lifetime, refreshTimeout)
 		defer cancel()
 		return nil, errors.Join(k.loadPrivateKeys(), k.loadPublishedKeys(ctx))
 	})
@@ -127,8 +147,9 @@ func (k *keyring) listFirms(ctx context.Context) ([]protocol.FirmID, error) {
 func (k *keyring) sealReference(ctx context.Context, transfer protocol.Transfer, plaintext []byte) ([]byte, error) {
 	sealer, err := k.loadSealer(transfer.Credit.Firm())
 	if err != nil {
-		if err = k.refresh(ctx); err == nil {
-			sealer, err = k.loadSealer(transfer.Credit.Firm())
+		refreshErr := k.refresh(ctx)
+		if sealer, err = k.loadSealer(transfer.Credit.Firm()); err != nil && refreshErr != nil {
+			return nil, fmt.Errorf("%s; %w", err.Error(), refreshErr) // Without a current registry, the cause is no missing key.
 		}
 	}
 	if err != nil {
@@ -140,7 +161,12 @@ func (k *keyring) sealReference(ctx context.Context, transfer protocol.Transfer,
 func (k *keyring) loadSealer(payee protocol.FirmID) (*envelope.Sealer, error) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if sealer := k.sealersByPayee[payee]; sealer != nil {
+	switch sealer := k.sealersByPayee[payee]; {
+	case time.Since(k.confirmationTime) > maxKeyAge:
+		return nil, errKeysTooOld
+	case k.isReplaced[payee] || k.isReplaced[k.config.Client.Firm]:
+		return nil, errKeyReplaced
+	case sealer != nil:
 		return sealer, nil
 	}
 	payerKey, hasPayerKey := k.publishedKeys[k.config.Client.Firm]

@@ -112,7 +112,7 @@ func (c *Connector) completeInstruction(ctx context.Context, caller *token, in *
 	if transaction.Kind() == iso20022.KindReturn {
 		return c.identifyOriginal(ctx, caller, in, transaction)
 	}
-	return c.resolveAccounts(&in.transfer, transaction)
+	return c.resolveAccounts(in, transaction)
 }
 
 // applyPeriod sets the deadline of in, or returns why it cannot be signed now.
@@ -146,14 +146,15 @@ func (c *Connector) checkSender(account protocol.AccountID) *iso20022.Reason {
 	return nil
 }
 
-func (c *Connector) resolveAccounts(transfer *protocol.Transfer, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
-	table := c.routingTable.Load()
+func (c *Connector) resolveAccounts(in *instruction, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
+	table, transfer := c.routingTable.Load(), &in.transfer
 	if transfer.Debit, reason = table.resolveAccount(transaction.GetSender(), transfer.Currency, iso20022.ReasonInvalidDebtorBank); reason != nil {
 		return reason
 	}
 	if reason = c.checkSender(transfer.Debit); reason != nil {
 		return reason
 	}
+	in.hasDebit = true
 	if transfer.Credit, reason = table.resolveAccount(transaction.GetReceiver(), transfer.Currency, iso20022.ReasonInvalidCreditorBank); reason != nil {
 		return reason
 	}

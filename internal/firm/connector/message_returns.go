@@ -50,11 +50,15 @@ func (c *Connector) identifyOriginal(ctx context.Context, caller *token, in *ins
 func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction *iso20022.Transaction, currency protocol.Currency) (*ledgerPayment, *iso20022.Reason) {
 	receiver, stated := transaction.GetReceiver(), &transaction.Original
 	listedAccount, unlisted := c.routingTable.Load().resolveAccount(receiver, currency, iso20022.ReasonInvalidCreditorBank)
-	_, hasPosition := parsePosition(stated.ClearingReference)
+	hasPosition := isPosition(stated.ClearingReference)
 	if unlisted != nil && !unlisted.IsTemporary && stated.UETR == "" && !hasPosition {
 		return nil, unlisted // Any firm may use the other references.
 	}
-	isFromReceiver := func(found *ledgerPayment) bool { return slices.ContainsFunc(found.senders, receiver.Agent.Matches) }
+	// A correspondent pays for a debtor's agent that may be another firm, which an explicit receiver then names.
+	isFromReceiver := func(found *ledgerPayment) bool {
+		isOtherFirm := unlisted == nil && found.key.Firm != listedAccount.Firm()
+		return receiver.Agent.Matches(found.sender) || receiver.Agent.Matches(found.debtorAgent) && (!receiver.IsExplicit || !isOtherFirm)
+	}
 	originals := &search{stated: stated}
 	var matches []*ledgerPayment
 	var err error
@@ -83,8 +87,11 @@ func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction
 	case errors.Is(err, errAmbiguous) || len(candidates) > 1:
 		return nil, iso20022.NewTemporaryReason(iso20022.ReasonMissingElement, "%v; give OrgnlUETR or OrgnlClrSysRef, and InstdAgt", errAmbiguous)
 	case err != nil:
-		return nil, iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "look up the original: %v", err)
-	case len(candidates) == 1:
+		reason := iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "look up the original: %v", err)
+		reason.IsOutage = true
+		return nil, reason
+	// Only a unique reference shows that the routing table has changed, and not that another firm has the same TxId.
+	case len(candidates) == 1 && (unlisted != nil || candidates[0].key.Firm == listedAccount.Firm() || stated.UETR != "" || hasPosition):
 		return candidates[0], nil
 	case len(matches) > 0 && matches[0].isVisibleTo(caller):
 		return nil, cmp.Or(unlisted, iso20022.NewTemporaryReason(iso20022.ReasonInvalidCreditorBank, "the receiver is %s, but the original is from firm %d", receiver.Agent, matches[0].key.Firm))

@@ -21,12 +21,12 @@ func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) 
 		answers[index], err = c.answerStatusRequest(ctx, call, message.Transactions[index], &statuses[index])
 		return err
 	}
-	if err := forEachWithTimeout(ctx, len(statuses), answerRequest); err != nil {
+	if err := c.payer.forEachWithTimeout(ctx, len(statuses), answerRequest); err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(statuses, hasInsufficientFunds) || slices.Contains(answers, answerResubmitted) {
 		confirmErr := c.confirmRejections(ctx)
-		err := forEachWithTimeout(ctx, len(statuses), func(ctx context.Context, index int) error {
+		err := c.payer.forEachWithTimeout(ctx, len(statuses), func(ctx context.Context, index int) error {
 			if !hasInsufficientFunds(statuses[index]) && answers[index] != answerResubmitted {
 				return nil
 			} else if confirmErr == nil {
@@ -39,7 +39,7 @@ func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) 
 			return nil, err
 		}
 	}
-	return statuses, forEachWithTimeout(ctx, len(statuses), func(ctx context.Context, index int) error {
+	return statuses, c.payer.forEachWithTimeout(ctx, len(statuses), func(ctx context.Context, index int) error {
 		if answers[index] == answerCertain || answers[index] == answerResubmitted {
 			return nil
 		}

@@ -8,7 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 var positionPattern = regexp.MustCompile(`<ClrSysRef>(.*)</ClrSysRef>`)
@@ -146,6 +150,45 @@ func TestStatedAgentAccountsMoveDespiteInstructingAgents(t *testing.T) {
 		}
 		if actual, expected := strings.Join(accounts, ", "), "F0-7 to F1-9, F0-0 to F1-8, F0-0 to F1-0"; actual != expected {
 			f.Errorf("the payments are %s, expected %s", actual, expected)
+		}
+	})
+}
+
+func TestReturnPaysNoFirmThatMerelyNamesItsReceiver(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.writeFile("routing.csv", testRoutingTable+"bic,EEEEUS33,USD,F2-0\n")
+		correspondent := editMessage(buildSharedReferenceMessage("B1", "AAAAUS33", "BBBBUS33", "5", 1), "<Dbtr>", buildAgent("InstgAgt", "<BICFI>EEEEUS33</BICFI>")+"<Dbtr>")
+		f.newConnector(2).sendForPosition(correspondent, "ACSC")
+		payee := f.newConnector(1)
+		payee.requireStatuses(buildReturn("R1", "<OrgnlUETR>"+formatUETR(1)+"</OrgnlUETR>", "2"), "PDNG RC04")
+		payee.requireStatuses(buildReturn("R1", sharedReference, "2"), "PDNG RC04")
+		f.newConnector(0).sendForPosition(editMessage(buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", "5", 0), "<BICFI>AAAAUS33</BICFI>", buildMemberID("USABA", "011104238")), "ACSC")
+		payee.requireStatuses(buildReturn("R1", sharedReference, "2"), "ACSC")
+		f.requireReceivedAmounts(800, -500)
+	})
+}
+
+func TestRejectedPaymentSharesItsReferencesToo(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer := f.newConnector(0)
+		payer.sendForPosition(buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", "5", 1), "ACSC")
+		payer.sendForPosition(buildSharedReferenceMessage("A2", "AAAAUS33", "BBBBUS33", "2000000", 2), "AM04")
+		payer.requireStatuses(buildPlainStatusRequest(sharedReference), "CH21")
+		payer.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("A2")+sharedReference), "RJCT AM04")
+	})
+}
+
+func TestReturnThatMisstatesItsOriginalHasAnError(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, liar := f.newConnector(0), f.newConnector(1)
+		payer.sendForPosition(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
+		document, original := []byte(buildReturn("R1", formatOriginal(9, 1), "1")), protocol.TransferKey{ID: payer.deriveTransferID(formatUETR(1))}
+		id := liar.deriveMessageID(require.Value(iso20022.Parse(document)).Transactions[0].References)
+		transfer := protocol.NewReturn(id, require.Value(liar.ledger.GetTransfer(f.Context(), original)).Transfer, 100, nil)
+		reference := require.Value(liar.keyring.sealReference(f.Context(), transfer, require.Value(encodeMessage(document))))
+		require.Value(liar.ledger.SendReturn(f.Context(), client.Return{ID: id, Original: original, Amount: 100, Reference: reference}))
+		if incoming := payer.listIncomingPayments()[0]; !strings.Contains(incoming.DetailsError, "another EndToEndId") {
+			f.Errorf("the payer has %+v, expected an error that names the element", incoming)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -35,6 +36,9 @@ func convertReason(reason *iso20022.Reason) *outcome {
 	if reason.IsTemporary {
 		result.status = client.StatusPending
 	}
+	if reason.IsOutage {
+		result.code = client.CodeUnavailable
+	}
 	return result
 }
 
@@ -44,18 +48,20 @@ var newerRefusalCodes = []iso20022.ReasonCode{
 	iso20022.ReasonDeadlinePassed, iso20022.ReasonInvalidDebtorBank, iso20022.ReasonInvalidCreditorBank,
 }
 
+func (c *Connector) isVersion3Active(call *call) bool {
+	if c.monitor.health.Load().activeVersion.IsAfter(protocol.Version2) {
+		return true
+	}
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	status, err := c.ledger.GetStatus(ctx)
+	return err == nil && status.ProtocolVersion.IsAfter(protocol.Version2)
+}
+
 // newReasonConverter returns convertReason for a message of kind. Until protocol version 3, the firm may run a connector
 // of ec07d0b that holds the same transaction, so a refusal that it lacks is not final.
 func (c *Connector) newReasonConverter(call *call, kind iso20022.Kind) func(*iso20022.Reason) *outcome {
-	isVersion3Active := sync.OnceValue(func() bool {
-		if c.monitor.health.Load().activeVersion.IsAfter(protocol.Version2) {
-			return true
-		}
-		ctx, cancel := call.newContext(ledgerReadTimeout)
-		defer cancel()
-		status, err := c.ledger.GetStatus(ctx)
-		return err == nil && status.ProtocolVersion.IsAfter(protocol.Version2)
-	})
+	isVersion3Active := sync.OnceValue(func() bool { return c.isVersion3Active(call) })
 	return func(reason *iso20022.Reason) *outcome {
 		result := convertReason(reason)
 		mayBePaid := kind != iso20022.KindInstitutionTransfer && !reason.IsInEveryRelease && slices.Contains(newerRefusalCodes, reason.Code)
@@ -147,7 +153,9 @@ func (c *Connector) postMessage(call *call) error {
 		return err
 	}
 	message, err := iso20022.Parse(body)
-	if err != nil {
+	if _, isNewer := errors.AsType[*iso20022.NewerLimitError](err); isNewer && !c.isVersion3Active(call) {
+		return newProblem(client.CodeUnavailable, "%v; before protocol version 3, a connector of an earlier release may pay this message, so correct it and keep its key", err)
+	} else if err != nil {
 		return newProblem(client.CodeInvalidRequest, "%v", err)
 	}
 	report, fault := iso20022.NewStatusReport(message), c.findMessageFault(message)
@@ -201,7 +209,7 @@ type submittedTransaction struct {
 func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault *messageFault) *submission {
 	converted := &submission{kind: message.Kind, isCopy: message.Envelope.IsCopy, hasFault: fault != nil, transactions: make([]submittedTransaction, len(message.Transactions))}
 	refuse := c.newReasonConverter(call, message.Kind)
-	_ = forEachWithTimeout(call.request.Context(), len(message.Transactions), func(ctx context.Context, index int) error {
+	_ = c.payer.forEachWithTimeout(call.request.Context(), len(message.Transactions), func(ctx context.Context, index int) error {
 		transaction, submitted := message.Transactions[index], &converted.transactions[index]
 		submitted.status, submitted.fingerprint = transaction.NewStatus(), transaction.ComputeDigest()
 		submitted.firstID = c.deriveMessageID(transaction.References)
@@ -264,7 +272,7 @@ func (c *Connector) paySubmission(call *call, paid *submission, wait time.Durati
 	for offset, result := range outcomes {
 		paid.transactions[indexes[offset]].result = result
 	}
-	_ = forEachWithTimeout(call.request.Context(), len(paid.transactions), func(ctx context.Context, index int) error {
+	_ = c.payer.forEachWithTimeout(call.request.Context(), len(paid.transactions), func(ctx context.Context, index int) error {
 		submitted := &paid.transactions[index]
 		if submitted.firstIndex != index {
 			c.resolveRepetition(ctx, submitted, &paid.transactions[submitted.firstIndex])

@@ -84,7 +84,7 @@ func (m *monitor) close() {
 	}
 }
 
-// readVersions succeeds if a validator of ledger is ready and accepts the connector's access key.
+// readVersions succeeds if a validator of ledger answers reads, and accepts the connector's access key.
 func readVersions(ctx context.Context, ledger *client.Client) (*client.Versions, error) {
 	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
 	defer cancel()
@@ -99,13 +99,17 @@ func (c *Connector) checkLedger(ctx context.Context) {
 	m, previous := c.monitor, c.monitor.health.Load()
 	current := &health{activeVersion: previous.activeVersion, nextVersion: previous.nextVersion}
 	versions, err := readVersions(ctx, m.validators)
-	if current.isValidatorReachable = err == nil; err == nil {
+	if err == nil {
 		if current.activeVersion, current.nextVersion = versions.Active, versions.Active; versions.Pending != nil {
 			current.nextVersion = versions.Pending.Version
 		}
-	} else if m.fallbacks != nil {
+		err = m.validators.CheckReadiness(ctx)
+	}
+	current.isValidatorReachable = err == nil
+	// Payments through a fallback need the keys and a header that an own validator has shown.
+	if err != nil && m.fallbacks != nil && (versions != nil || c.keyring.hasReadRegistry()) {
 		// Another firm's validator is not believed about versions.
-		if _, fallbackErr := readVersions(ctx, m.fallbacks); fallbackErr == nil {
+		if _, fallbackErr := readVersions(ctx, m.fallbacks); fallbackErr == nil && m.fallbacks.CheckReadiness(ctx) == nil {
 			err = nil
 		}
 	}

@@ -40,9 +40,13 @@ type payment struct {
 // admission is what the payments that one request started have in common.
 type admission struct {
 	tokenName string
-	// payments has the request's payments in its order, with the open ones of earlier requests that it repeats.
-	payments   []*payment
-	auditBatch *auditlog.Batch
+	// payments has the request's payments in its order, with the open ones of earlier requests that it repeats, and
+	// those that are pending without an attempt.
+	payments []*payment
+	// blocker, unless zero, is a payment whose account could not be read. The payments from blockedIndex on follow it.
+	blocker      protocol.TransferID
+	blockedIndex int
+	auditBatch   *auditlog.Batch
 	// markerIDs has those of the payments that are resubmissions.
 	markerIDs []protocol.TransferID
 	// memory is released once openCount is 0.
@@ -79,7 +83,11 @@ type payer struct {
 	outcomes *prometheus.CounterVec
 
 	outcomeQueue outcomeQueue
-	barrier      readBarrier
+	// lastReadTime is that of the latest lookup that a validator answered.
+	lastReadTime atomic.Pointer[time.Time]
+	// openGroupCount counts the groups that are being sent.
+	openGroupCount atomic.Int64
+	barrier        readBarrier
 
 	mutex sync.Mutex
 	open  map[protocol.TransferID]*payment
@@ -107,6 +115,20 @@ func newPayer(c *Connector) *payer {
 		return float64(len(p.open))
 	}))
 	return p
+}
+
+// waitUntilIdle returns once the audit log has the end of every payment and group, or ctx ends.
+func (p *payer) waitUntilIdle(ctx context.Context) {
+	const pollInterval = 10 * time.Millisecond
+	for ctx.Err() == nil {
+		p.mutex.Lock()
+		openCount := len(p.open)
+		p.mutex.Unlock()
+		if openCount == 0 && p.openGroupCount.Load() == 0 {
+			return
+		}
+		time.Sleep(pollInterval)
+	}
 }
 
 func (p *payer) findOpenPayment(id protocol.TransferID) *payment {
@@ -166,8 +188,16 @@ func (p *payer) startPayments(caller *token, instructions []*instruction) (_ *ad
 		if in.payment == nil {
 			in.payment = p.openPayment(admitted, in)
 		}
-		if in.payment.admission != nil {
+		switch result := in.payment.getOutcome(); {
+		case in.payment.admission != nil:
 			admitted.payments = append(admitted.payments, in.payment)
+		case result.status != client.StatusPending:
+		case in.hasDebit:
+			// It keeps its turn at the account's funds.
+			in.payment.transfer = protocol.Transfer{ID: in.transfer.ID, Debit: in.transfer.Debit, Amount: in.transfer.Amount}
+			admitted.payments = append(admitted.payments, in.payment)
+		case result.code == client.CodeUnavailable && admitted.blocker == (protocol.TransferID{}):
+			admitted.blocker, admitted.blockedIndex = in.transfer.ID, len(admitted.payments)
 		}
 	}
 	if admitted.openCount.Store(int64(len(added))); len(added) > 0 && len(admitted.markerIDs) == 0 {
@@ -238,6 +268,9 @@ func (p *payer) lookUpTransfer(ctx context.Context, key protocol.TransferKey) (*
 	}
 	defer p.lookups.Release(1)
 	record, err := p.ledger.GetTransfer(ctx, key)
+	if code := client.GetCode(err); err == nil || code == client.CodeNotFound || code == client.CodeForbidden {
+		p.lastReadTime.Store(new(time.Now()))
+	}
 	if client.GetCode(err) == client.CodeNotFound || (err == nil && record.Status == client.StatusExpired) {
 		return nil, nil
 	}

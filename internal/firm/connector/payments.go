@@ -121,7 +121,7 @@ func (c *Connector) convertRequest(request *PaymentRequest) (in *instruction, er
 	if err := cmp.Or(transfer.Validate(), checkDetails(&request.Details)); err != nil {
 		return nil, err
 	}
-	in = &instruction{transfer: transfer, plaintext: encodeDetails(&request.Details), denial: checkKey(request.IdempotencyKey)}
+	in = &instruction{transfer: transfer, hasDebit: true, plaintext: encodeDetails(&request.Details), denial: checkKey(request.IdempotencyKey)}
 	if len(in.plaintext) > envelope.MaxPlaintextBytes {
 		return nil, fmt.Errorf("the customer data and remittance take %d bytes, expected at most %d", len(in.plaintext), envelope.MaxPlaintextBytes)
 	}

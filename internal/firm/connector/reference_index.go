@@ -31,8 +31,8 @@ var (
 	errAmbiguous       = errors.New("several payments have these references")
 )
 
-// referenceIndex finds the firm's latest settled payments by the references that do not decide their transfer IDs.
-// It is read from the feed when a search needs it, so a firm that always states the UETR never pays for it.
+// referenceIndex finds the firm's latest settled and rejected payments by the references that do not decide their transfer IDs.
+// It is read from the ledger when a search needs it, so a firm that always states the UETR never pays for it.
 type referenceIndex struct {
 	connector        *Connector
 	maxMovementCount int
@@ -167,7 +167,7 @@ func (x *referenceIndex) update(ctx context.Context, height uint64) error {
 func (x *referenceIndex) readSegment(ctx context.Context, fromHeight, toHeight uint64, maxMovementCount int) (*indexSegment, error) {
 	segment := &indexSegment{fromHeight: fromHeight, toHeight: toHeight}
 	var unparsed []*client.Movement
-	isComplete, err := x.connector.scanFeed(ctx, fromHeight, toHeight, func(source *client.Movement) (_ bool, err error) {
+	visit := func(source *client.Movement) (_ bool, err error) {
 		segment.movementCount++
 		// A transfer inside the firm has two movements.
 		if key, isPayment := getPaymentKey(source); isPayment && (source.Amount < 0 || key.Firm != x.connector.firm) {
@@ -177,7 +177,11 @@ func (x *referenceIndex) readSegment(ctx context.Context, fromHeight, toHeight u
 			err, unparsed = x.addEntries(ctx, segment, unparsed), nil
 		}
 		return segment.movementCount <= maxMovementCount || fromHeight == toHeight, err
-	})
+	}
+	isComplete, err := x.connector.scanFeed(ctx, fromHeight, toHeight, visit)
+	if isComplete {
+		isComplete, err = x.connector.scanRejections(ctx, fromHeight, toHeight, visit)
+	}
 	if !isComplete {
 		return nil, err
 	}

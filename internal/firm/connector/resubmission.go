@@ -158,7 +158,7 @@ func (c *Connector) applyLatestAttempts(ctx context.Context, paid *submission) {
 	if confirmErr == nil {
 		confirmErr = c.confirmRejections(ctx)
 	}
-	_ = forEachWithTimeout(ctx, len(rejected), func(ctx context.Context, index int) error {
+	_ = c.payer.forEachWithTimeout(ctx, len(rejected), func(ctx context.Context, index int) error {
 		submitted, err := rejected[index], confirmErr
 		var latest *ledgerPayment
 		if err == nil {

@@ -51,7 +51,7 @@ func (in *instruction) applyOriginal(settled *protocol.Transfer) *outcome {
 	case in.original.hasAccounts && (transfer.Debit != in.transfer.Debit || transfer.Credit != in.transfer.Credit):
 		return newRefusal(CodeUnknownOriginal, "payment %s can only be returned from %s to %s", settled.ID, transfer.Debit, transfer.Credit)
 	}
-	in.transfer = transfer
+	in.transfer, in.hasDebit = transfer, true
 	return nil
 }
 

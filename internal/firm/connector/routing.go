@@ -3,12 +3,14 @@ package connector
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
@@ -26,8 +28,8 @@ const (
 
 // routingTable maps each identifier to an account in each currency.
 type routingTable struct {
-	accounts map[iso20022.Identifier]map[protocol.Currency]protocol.AccountID
-	source   []byte
+	accounts   routingRows
+	sourceHash [sha256.Size]byte
 }
 
 func (c *Connector) loadRoutingTable() error {
@@ -39,7 +41,7 @@ func (c *Connector) loadRoutingTable() error {
 	if err != nil {
 		return fmt.Errorf("routing table: %w", err)
 	}
-	if current := c.routingTable.Load(); current != nil && bytes.Equal(current.source, data) {
+	if current := c.routingTable.Load(); current != nil && current.sourceHash == sha256.Sum256(data) {
 		return nil
 	}
 	table, err := parseRoutingTable(data)
@@ -51,10 +53,10 @@ func (c *Connector) loadRoutingTable() error {
 }
 
 func parseRoutingTable(data []byte) (*routingTable, error) {
-	table := &routingTable{accounts: make(map[iso20022.Identifier]map[protocol.Currency]protocol.AccountID), source: data}
-	text := strings.TrimPrefix(string(data), "\ufeff")
-	reader := csv.NewReader(strings.NewReader(text))
-	if firstLine, _, _ := strings.Cut(text, "\n"); strings.Contains(firstLine, ";") {
+	table := &routingTable{accounts: newRoutingRows(data), sourceHash: sha256.Sum256(data)}
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	reader := csv.NewReader(bytes.NewReader(data))
+	if firstLine, _, _ := bytes.Cut(data, []byte("\n")); bytes.Contains(firstLine, []byte(";")) {
 		reader.Comma = ';'
 	}
 	header, err := reader.Read()
@@ -64,18 +66,18 @@ func parseRoutingTable(data []byte) (*routingTable, error) {
 	for {
 		fields, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return table, nil
+			return table, table.accounts.sortRows()
 		} else if err != nil {
 			return nil, err
 		}
-		if err := table.addRow(fields); err != nil {
-			line, _ := reader.FieldPos(0)
+		line, _ := reader.FieldPos(0)
+		if err := table.addRow(fields, line); err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
 	}
 }
 
-func (t *routingTable) addRow(fields []string) error {
+func (t *routingTable) addRow(fields []string, line int) error {
 	for index, field := range fields {
 		fields[index] = strings.ToUpper(strings.Join(strings.Fields(field), ""))
 	}
@@ -88,7 +90,9 @@ func (t *routingTable) addRow(fields []string) error {
 	}
 	var clearingSystem string
 	if system, memberID, isQualified := strings.Cut(identifier.Value, ":"); isQualified && identifier.Type == iso20022.TypeRoutingNumber {
-		clearingSystem, identifier.Value = system, memberID
+		if clearingSystem, identifier.Value = system, memberID; utf8.RuneCountInString(system) > iso20022.MaxIDLength {
+			return fmt.Errorf("clearing system %.40q has more than %d characters", system, iso20022.MaxIDLength)
+		}
 	}
 	var currency protocol.Currency
 	var account protocol.AccountID
@@ -98,11 +102,9 @@ func (t *routingTable) addRow(fields []string) error {
 	if identifier.Type == iso20022.TypeRoutingNumber && cmp.Or(clearingSystem, domesticSystems[currency.String()]) == domesticSystems["USD"] && len(identifier.Value) == truncatedRoutingNumberLength {
 		return fmt.Errorf("routing number %s has 8 digits, expected 9 for USD; a spreadsheet may have dropped a leading zero", identifier.Value)
 	}
-	if err := t.addAccount(qualifyIdentifier(identifier, clearingSystem), currency, account); err != nil {
-		return err
-	}
+	t.accounts.addRow(qualifyIdentifier(identifier, clearingSystem), currency, account, line)
 	if identifier.Type == iso20022.TypeRoutingNumber && clearingSystem == "" && domesticSystems[currency.String()] != "" {
-		return t.addAccount(qualifyIdentifier(identifier, domesticSystems[currency.String()]), currency, account)
+		t.accounts.addRow(qualifyIdentifier(identifier, domesticSystems[currency.String()]), currency, account, line)
 	}
 	return nil
 }
@@ -119,17 +121,6 @@ func qualifyIdentifier(identifier iso20022.Identifier, clearingSystem string) is
 		identifier.Value = clearingSystem + ":" + identifier.Value
 	}
 	return identifier.Normalize()
-}
-
-func (t *routingTable) addAccount(identifier iso20022.Identifier, currency protocol.Currency, account protocol.AccountID) error {
-	if t.accounts[identifier] == nil {
-		t.accounts[identifier] = make(map[protocol.Currency]protocol.AccountID)
-	}
-	if existing, exists := t.accounts[identifier][currency]; exists && existing != account {
-		return fmt.Errorf("%s has account %s in %s, but an earlier line gives it %s", identifier.Value, account, currency, existing)
-	}
-	t.accounts[identifier][currency] = account
-	return nil
 }
 
 // listing has the accounts of one identifier.
@@ -151,10 +142,10 @@ func listLedgerAccount(text string, currency protocol.Currency) listing {
 func (t *routingTable) findListings(agent iso20022.Agent, currency protocol.Currency) []listing {
 	member := qualifyIdentifier(iso20022.Identifier{Type: iso20022.TypeRoutingNumber, Value: agent.MemberID}, agent.ClearingSystem)
 	bic := iso20022.Identifier{Type: iso20022.TypeBIC, Value: agent.BIC}.Normalize()
-	if t.accounts[bic] == nil && len(bic.Value) > iso20022.InstitutionBICLength {
+	if t.accounts.findAccounts(bic) == nil && len(bic.Value) > iso20022.InstitutionBICLength {
 		bic.Value = bic.Value[:iso20022.InstitutionBICLength]
 	}
-	listings := []listing{listLedgerAccount(agent.LedgerAccount, currency), {member.Value, t.accounts[member]}, {bic.Value, t.accounts[bic]}}
+	listings := []listing{listLedgerAccount(agent.LedgerAccount, currency), {member.Value, t.accounts.findAccounts(member)}, {bic.Value, t.accounts.findAccounts(bic)}}
 	return slices.DeleteFunc(listings, func(found listing) bool { return found.accounts == nil })
 }
 
@@ -191,7 +182,7 @@ func (t *routingTable) findAccount(stated iso20022.Account, currency protocol.Cu
 	if account, isListed := listLedgerAccount(stated.LedgerAccount, currency).accounts[currency]; isListed {
 		return account, true
 	}
-	account, isListed := t.accounts[iso20022.Identifier{Type: iso20022.TypeIBAN, Value: stated.IBAN}.Normalize()][currency]
+	account, isListed := t.accounts.findAccounts(iso20022.Identifier{Type: iso20022.TypeIBAN, Value: stated.IBAN}.Normalize())[currency]
 	return account, isListed
 }
 

@@ -22,8 +22,8 @@ type ledgerPayment struct {
 	description iso20022.Description
 	// earlierAttempts has the rejected attempts before this one, if readLatestAttempt found a payment of this firm.
 	earlierAttempts []*ledgerPayment
-	// senders has the instructing and the debtor's agent of the payer's message.
-	senders []iso20022.Agent
+	// sender and debtorAgent are those of the payer's message.
+	sender, debtorAgent iso20022.Agent
 	// mayBeForwarded is set if the message names a creditor's agent beyond its receiver.
 	mayBeForwarded bool
 }
@@ -38,6 +38,11 @@ func formatPosition(position protocol.Position) string {
 func parsePosition(text string) (position protocol.Position, isValid bool) {
 	_, err := fmt.Sscanf(text, "%d-%d", &position.Height, &position.Index)
 	return position, err == nil && position.Height > 0 && formatPosition(position) == text
+}
+
+func isPosition(text string) bool {
+	_, isValid := parsePosition(text)
+	return isValid
 }
 
 // formatShortID returns the form of id that fits the 35 characters of an ISO 20022 identifier.
@@ -87,7 +92,7 @@ func (c *Connector) readPayment(ctx context.Context, caller *token, key protocol
 	}
 	if found.description = describeTransfer(transfer, payload); payload.transaction != nil {
 		transaction := payload.transaction
-		found.senders = []iso20022.Agent{transaction.GetSender().Agent, transaction.GetDebtorAgent()}
+		found.sender, found.debtorAgent = transaction.GetSender().Agent, transaction.GetDebtorAgent()
 		found.mayBeForwarded = transaction.GetReceiver().IsExplicit && !transaction.GetCreditorAgent().Matches(transaction.GetReceiver().Agent)
 	}
 	return found, nil
@@ -129,7 +134,7 @@ func (p *ledgerPayment) hasPosition(text string) bool {
 // or if a UETR identifies the payment.
 func (p *ledgerPayment) contradictsClearingReference(stated *iso20022.Description) bool {
 	reference := stated.ClearingReference
-	if _, isPosition := parsePosition(reference); isPosition {
+	if isPosition(reference) {
 		return !p.hasPosition(reference)
 	}
 	return reference != "" && reference != p.description.ClearingReference && stated.UETR == ""
@@ -294,10 +299,11 @@ func getPaymentKey(source *client.Movement) (_ protocol.TransferKey, isPayment b
 	return protocol.TransferKey{Firm: source.Transfer.Debit.Firm(), ID: source.Transfer.ID}, true
 }
 
+// firstPageLength keeps a short range from costing a full page of the blocks after it.
+const firstPageLength = 16
+
 // scanFeed visits the firm's movements of the blocks from fromHeight to toHeight, which must exist, while visit returns true.
 func (c *Connector) scanFeed(ctx context.Context, fromHeight, toHeight uint64, visit func(*client.Movement) (bool, error)) (isComplete bool, _ error) {
-	// A short range must not cost a full page of the blocks after it.
-	const firstPageLength = 16
 	for query := (client.FeedQuery{Firm: c.firm, FromHeight: fromHeight, Limit: firstPageLength}); ; {
 		page, err := c.ledger.GetFeed(ctx, query)
 		if err != nil {
@@ -309,6 +315,30 @@ func (c *Connector) scanFeed(ctx context.Context, fromHeight, toHeight uint64, v
 			}
 			if isContinued, err := visit(&page.Movements[index]); !isContinued || err != nil {
 				return false, err
+			}
+		}
+		if !page.HasMore {
+			return true, nil
+		}
+		query.FromHeight, query.Cursor, query.Limit = 0, page.Next, min(4*query.Limit, client.MaxPageLength)
+	}
+}
+
+// scanRejections is scanFeed for the debits that the ledger has rejected.
+func (c *Connector) scanRejections(ctx context.Context, fromHeight, toHeight uint64, visit func(*client.Movement) (bool, error)) (isComplete bool, _ error) {
+	for query := (client.ListQuery{FromHeight: fromHeight, Limit: firstPageLength}); ; {
+		page, err := c.ledger.ListRejections(ctx, c.firm, query)
+		if err != nil {
+			return false, err
+		}
+		for _, record := range page.Transfers {
+			if record.Position.Height > toHeight {
+				return true, nil
+			}
+			if transfer := record.Transfer; transfer != nil && !transfer.Kind.NeedsAgent() && !IsMarker(transfer) {
+				if isContinued, err := visit(&client.Movement{Position: record.Position, Amount: -transfer.Amount, Transfer: transfer}); !isContinued || err != nil {
+					return false, err
+				}
 			}
 		}
 		if !page.HasMore {

@@ -46,7 +46,7 @@ func (p *payer) commitAdmissions() {
 	for _, admitted := range admissions {
 		if err := p.auditLog.Sync(admitted.auditBatch); err != nil {
 			p.failPayments(admitted, admitted.payments, newUnsentFailure(client.CodeUnavailable, "%v", err))
-		} else if len(admitted.payments) == 1 {
+		} else if len(admitted.payments) == 1 && admitted.blocker == (protocol.TransferID{}) {
 			singles = append(singles, admitted.payments[0])
 		} else {
 			go p.sendBatch(admitted)
@@ -58,7 +58,12 @@ func (p *payer) commitAdmissions() {
 // sendBatch keeps the order of the payments from each account.
 func (p *payer) sendBatch(admitted *admission) {
 	var ordered []*payment
-	for _, sequence := range groupByDebitAccount(admitted.payments) {
+	payments := admitted.payments
+	if admitted.blocker != (protocol.TransferID{}) {
+		go p.holdPayments(admitted, payments[admitted.blockedIndex:], admitted.blocker)
+		payments = payments[:admitted.blockedIndex]
+	}
+	for _, sequence := range groupByDebitAccount(payments) {
 		if countOwnPayments(admitted, sequence) == len(sequence) && countSharingPayments(sequence) == len(sequence) {
 			ordered = append(ordered, sequence...)
 		} else if slices.ContainsFunc(sequence, func(next *payment) bool { return next.admission == admitted }) {
@@ -74,6 +79,22 @@ func (p *payer) failPayments(admitted *admission, payments []*payment, failure o
 			p.finishPayment(failed, failure)
 		}
 	}
+}
+
+// holdPayments ends those of payments that admitted started, because earlierID precedes them and has no outcome. One
+// that an earlier request has paid gets its outcome.
+func (p *payer) holdPayments(admitted *admission, payments []*payment, earlierID protocol.TransferID) {
+	_ = p.forEachWithTimeout(p.lifetime, len(payments), func(ctx context.Context, index int) error {
+		if held := payments[index]; held.admission == admitted {
+			result, isFound := p.readFirstOutcome(ctx, held.transfer.ID, held.fingerprint)
+			if !isFound || result.status == client.StatusPending {
+				result = newFailure(CodeEarlierPaymentPending, "payment %s precedes this one, and has no outcome", earlierID)
+			}
+			result.hasNoEffect = true
+			p.finishPayment(held, result)
+		}
+		return nil
+	})
 }
 
 func groupByDebitAccount(payments []*payment) (sequences [][]*payment) {
@@ -122,22 +143,31 @@ func (p *payment) getEncodedBytes() int { return transferOverheadBytes + len(p.t
 // orders only the transfers inside one transaction. So several transactions are sent together only while the
 // account's funds cover all of them, and each other waits for the outcomes before it.
 func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
+	// skippedAmount sums the payments that are pending for a cause of their own. The rest proceeds while the funds cover those too.
+	var skippedAmount client.Total
+	var skippedID protocol.TransferID
 	for len(sequence) > 0 {
 		count := 1
 		if own := sequence[:countOwnPayments(admitted, sequence)]; len(own) > 0 {
-			send := p.ledger.SendInOrder
-			if count = countSharingPayments(own); count < len(own) {
-				if fundedCount := p.countFundedPayments(admitted, sequence, len(own)); fundedCount > count {
+			send, hasSkipped := p.ledger.SendInOrder, skippedID != protocol.TransferID{}
+			if count = countSharingPayments(own); count < len(own) || hasSkipped {
+				fundedCount := p.countFundedPayments(admitted, sequence, len(own), skippedAmount)
+				switch {
+				case hasSkipped && fundedCount == 0:
+					p.holdPayments(admitted, sequence, skippedID)
+					return
+				case hasSkipped || fundedCount > count:
 					count, send = fundedCount, p.ledger.SendAll
 				}
 			}
 			p.sendPayments(own[:count], send)
 		}
 		for _, sent := range sequence[:count] {
-			// Any other code is about that payment alone, and must not hold up the rest.
 			if <-sent.done; sent.outcome.code == client.CodeUnavailable || sent.outcome.code == CodeEarlierPaymentPending {
-				p.failPayments(admitted, sequence[count:], newUnsentFailure(CodeEarlierPaymentPending, "payment %s precedes this one, and has no outcome", sent.transfer.ID))
+				p.holdPayments(admitted, sequence[count:], sent.transfer.ID)
 				return
+			} else if sent.outcome.status == client.StatusPending {
+				skippedAmount, skippedID = skippedAmount.Add(sent.transfer.Amount), sent.transfer.ID
 			}
 		}
 		sequence = sequence[count:]
@@ -145,8 +175,8 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 }
 
 // countFundedPayments returns the length, up to maxCount, of the prefix of sequence whose results do not depend on
-// their order, even if this connector's other open payments from the account settle first.
-func (p *payer) countFundedPayments(admitted *admission, sequence []*payment, maxCount int) int {
+// their order, even if this connector's other open payments from the account, and skippedAmount, settle first.
+func (p *payer) countFundedPayments(admitted *admission, sequence []*payment, maxCount int, skippedAmount client.Total) int {
 	debit := sequence[0].transfer.Debit
 	ctx, cancel := context.WithTimeout(p.lifetime, balanceReadTimeout)
 	defer cancel()
@@ -159,6 +189,11 @@ func (p *payer) countFundedPayments(admitted *admission, sequence []*payment, ma
 		return 0
 	}
 	shortfall := committed.Add(-account.Balance).Add(-account.CreditLimit)
+	if skipped := skippedAmount.Int(); skipped.IsInt64() {
+		shortfall = shortfall.Add(protocol.Amount(skipped.Int64()))
+	} else {
+		return 0
+	}
 	for _, next := range sequence {
 		if next.admission == admitted {
 			shortfall = shortfall.Add(-next.transfer.Amount)

@@ -124,13 +124,20 @@ func (c *Connector) describeStatement(ctx context.Context, query *client.Stateme
 	statement := &iso20022.Statement{Account: summary.Account.String(), FromTime: query.FromTime, ToTime: query.ToTime}
 	statement.OpeningBalance, _ = formatMessageAmount(summary.OpeningBalance, summary.Currency)
 	statement.ClosingBalance, statement.Currency = formatMessageAmount(summary.ClosingBalance, summary.Currency)
+	for _, balance := range []string{statement.OpeningBalance, statement.ClosingBalance} {
+		if !iso20022.FitsAmount(balance) {
+			return nil, newProblem(client.CodeInvalidRequest, "the balance %s has more than the 18 digits of an ISO 20022 amount; read this period with 'dovetail account statement'", balance)
+		}
+	}
 	if statement.FromTime.IsZero() {
 		if statement.FromTime, err = c.readBlockTime(ctx, 1); err != nil {
 			return nil, err
 		}
 	}
 	if statement.ToTime.IsZero() {
+		// The end is excluded, and a block's timestamp exceeds its parent's.
 		statement.ToTime, err = c.readBlockTime(ctx, summary.ToHeight)
+		statement.ToTime = statement.ToTime.Add(time.Millisecond)
 	}
 	return statement, err
 }
@@ -147,6 +154,7 @@ func (c *Connector) readBlockTime(ctx context.Context, height uint64) (time.Time
 const parseBatchLength = 256
 
 func (c *Connector) writeEntries(ctx context.Context, decoder *json.Decoder, writer *iso20022.StatementWriter) error {
+	var counter entryCounter
 	for decoder.More() {
 		var sources []*client.Movement
 		for len(sources) < parseBatchLength && decoder.More() {
@@ -156,7 +164,7 @@ func (c *Connector) writeEntries(ctx context.Context, decoder *json.Decoder, wri
 			}
 			sources = append(sources, source)
 		}
-		if err := c.writeEntryBatch(ctx, sources, writer); err != nil {
+		if err := c.writeEntryBatch(ctx, sources, &counter, writer); err != nil {
 			return err
 		}
 	}
@@ -168,9 +176,12 @@ func (c *Connector) writeEntries(ctx context.Context, decoder *json.Decoder, wri
 }
 
 // writeEntryBatch encodes concurrently. An entry can be far longer than its reference, so the workers stop at maxBatchBytes.
-func (c *Connector) writeEntryBatch(ctx context.Context, sources []*client.Movement, writer *iso20022.StatementWriter) error {
+func (c *Connector) writeEntryBatch(ctx context.Context, sources []*client.Movement, counter *entryCounter, writer *iso20022.StatementWriter) error {
 	const maxBatchBytes = 1 << 20
-	encoded := make([][]byte, len(sources))
+	encoded, earlierCounts := make([][]byte, len(sources)), make([]int, len(sources))
+	for index, source := range sources {
+		earlierCounts[index] = counter.addMovement(source)
+	}
 	var byteCount atomic.Int64
 	encodeEntry := func(index int) error {
 		read, err := c.readMovement(ctx, sources[index])
@@ -179,6 +190,7 @@ func (c *Connector) writeEntryBatch(ctx context.Context, sources []*client.Movem
 		}
 		entry, err := c.readEntry(ctx, read)
 		if err == nil {
+			entry.EarlierCount = earlierCounts[index]
 			encoded[index] = entry.Encode()
 			byteCount.Add(int64(len(encoded[index])))
 		}

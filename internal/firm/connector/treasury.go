@@ -120,14 +120,30 @@ func (c *Connector) listRejectedPayments(call *call) error {
 	if call.parseText("cursor", &query.Cursor); call.parameterErr != nil {
 		return call.parameterErr
 	}
+	for reservedBytes := call.memory.byteCount; ; {
+		response, readCount, err := c.readRejectedPage(call, query)
+		if err == nil {
+			call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
+		}
+		if err == nil || readCount == 0 {
+			return err
+		}
+		// Only a validator's page has a cursor, so a page that needs too much memory or time is read again, shorter.
+		query.Limit = min(readCount, query.Limit-1)/2 + 1
+		_ = call.memory.resize(reservedBytes)
+	}
+}
+
+// readRejectedPage returns with an error the count of records before the one that failed.
+func (c *Connector) readRejectedPage(call *call, query client.ListQuery) (_ *RejectedPage, readCount int, _ error) {
 	ctx, cancel := call.newContext(ledgerReadTimeout)
 	defer cancel()
 	page, err := c.ledger.ListRejections(ctx, c.firm, query)
 	if err != nil {
-		return convertLedgerError(err)
+		return nil, 0, convertLedgerError(err)
 	}
-	response := RejectedPage{Next: page.Next, HasMore: page.HasMore}
-	for _, record := range page.Transfers {
+	response := &RejectedPage{Next: page.Next, HasMore: page.HasMore}
+	for index, record := range page.Transfers {
 		if record.Transfer == nil || IsMarker(record.Transfer) || !call.token.hasAccount(getControlledAccount(record.Transfer)) {
 			continue
 		}
@@ -136,12 +152,11 @@ func (c *Connector) listRejectedPayments(call *call) error {
 			err = call.reserveContent(&rejected.content)
 		}
 		if err != nil {
-			return err
+			return nil, index, err
 		}
 		response.Payments = append(response.Payments, RejectedPayment{IncomingPayment: rejected.describePayment(), Result: record.Result})
 	}
-	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
-	return nil
+	return response, 0, nil
 }
 
 func (c *Connector) listOutgoingPayments(call *call) error {

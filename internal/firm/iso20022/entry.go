@@ -3,6 +3,7 @@ package iso20022
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -17,6 +18,8 @@ type Entry struct {
 	Time             time.Time
 	// Position is the entry's position in the ledger.
 	Position string
+	// EarlierCount counts the earlier entries of Account at Position, which one operation can cause.
+	EarlierCount int
 	// References are the payment's, or those of a return's original. ReturnID is set for a return.
 	References References
 	ReturnID   string
@@ -82,8 +85,16 @@ func (e *Entry) buildElement() *element {
 		details.addChildren(newElement("RltdPties", e.Details.listParties()...), agents, e.Details.buildRemittance())
 	}
 	return newElement("Ntry", buildAmount("Amt", e.Amount, e.Currency), buildDirection(e.Amount), newText("Sts/Cd", "BOOK"),
-		newText("BookgDt/DtTm", formatTime(e.Time)), newText("ValDt/DtTm", formatTime(e.Time)), newText("AcctSvcrRef", e.Position), e.buildTransactionCode(),
+		newText("BookgDt/DtTm", formatTime(e.Time)), newText("ValDt/DtTm", formatTime(e.Time)), newText("AcctSvcrRef", e.formatReference()), e.buildTransactionCode(),
 		newElement("NtryDtls", details), newText("AddtlNtryInf", truncateText(e.Note, maxNoteLength)))
+}
+
+// formatReference returns a text that is unique among the entries of the account.
+func (e *Entry) formatReference() string {
+	if e.EarlierCount == 0 {
+		return e.Position
+	}
+	return e.Position + "-" + strconv.Itoa(e.EarlierCount+1)
 }
 
 func (e *Entry) buildReferences() *element {

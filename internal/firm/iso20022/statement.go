@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 )
 
@@ -38,6 +39,12 @@ type Statement struct {
 
 func (s *Statement) buildBalance(code, amount string, at time.Time) *element {
 	return newElement("Bal", newText("Tp/CdOrPrtry/Cd", code), buildAmount("Amt", amount, s.Currency), buildDirection(amount), newText("Dt/DtTm", formatTime(at)))
+}
+
+// FitsAmount reports whether decimal text is within the totalDigits of the schema's amounts.
+func FitsAmount(text string) bool {
+	const maxDigitCount = 18
+	return len(normalizeDecimal(strings.TrimPrefix(text, "-")))-len(".") <= maxDigitCount
 }
 
 // StatementWriter writes a statement of any length.

@@ -44,6 +44,8 @@ type Reason struct {
 	Text string
 	// IsTemporary is set if the same transaction may pass at another time, or at another connector.
 	IsTemporary bool
+	// IsOutage is set if the cause is a failed read of the ledger, and nothing in the transaction.
+	IsOutage bool
 	// IsInEveryRelease is set for a format error that the connector of ec07d0b refuses too.
 	IsInEveryRelease bool
 }

@@ -95,6 +95,8 @@ type Log struct {
 	fileSystem vfs.FS
 	directory  string
 	lock       io.Closer
+	// totalsErr is the result of CheckTotals.
+	totalsErr error
 
 	mutex  sync.Mutex
 	totals *totals
@@ -198,6 +200,12 @@ func (l *Log) restoreTotals() error {
 	if err := l.openFile(l.totals.day); err != nil {
 		return err
 	}
+	if lastByte := make([]byte, 1); saved.Offset > 0 {
+		if _, err := l.file.ReadAt(lastByte, saved.Offset-1); err != nil || lastByte[0] != '\n' {
+			l.totalsErr = fmt.Errorf("%s.jsonl lacks the %d bytes that %s covers, so the day's totals may lack payments; move the file back, or remove %[3]s to count only this file's payments",
+				saved.Day, saved.Offset, snapshotName)
+		}
+	}
 	lines := bufio.NewReader(io.NewSectionReader(l.file, saved.Offset, max(l.offset-saved.Offset, 0)))
 	for {
 		line, err := lines.ReadBytes('\n')
@@ -212,6 +220,9 @@ func (l *Log) restoreTotals() error {
 		}
 	}
 }
+
+// CheckTotals returns an error if Open found that the day's file was moved or truncated.
+func (l *Log) CheckTotals() error { return l.totalsErr }
 
 // openFile positions the log at the end of the file of day, after ending a line that a crash left incomplete.
 func (l *Log) openFile(day string) error {
@@ -410,11 +421,13 @@ func (l *Log) takeSnapshot() (*snapshot, error) {
 }
 
 // Close writes a snapshot, and releases the directory.
-func (l *Log) Close() error {
-	err := l.WriteSnapshot()
+func (l *Log) Close() error { return errors.Join(l.WriteSnapshot(), l.CloseWithoutSnapshot()) }
+
+// CloseWithoutSnapshot releases the directory, and leaves an error of CheckTotals for the next Open.
+func (l *Log) CloseWithoutSnapshot() error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	return errors.Join(err, l.closeFiles())
+	return l.closeFiles()
 }
 
 func (l *Log) closeFiles() (err error) {
