@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/minio/minio-go/v7/pkg/credentials"
-
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -91,17 +89,4 @@ func readKey(path string) (Key, error) {
 		return Key{}, fmt.Errorf(`%s: expected %d hexadecimal digits, such as the output of "openssl rand -hex 32"`, path, 2*len(Key{}))
 	}
 	return Key(key), nil
-}
-
-func readCredentials(path string) (*credentials.Credentials, error) {
-	// This checks the file's mode and size.
-	if _, err := keys.ReadSecretFile(path); err != nil {
-		return nil, err
-	}
-	secrets := credentials.NewFileAWSCredentials(path, "default")
-	// The library's error can quote a line of the file.
-	if value, err := secrets.GetWithContext(nil); err != nil || value.AccessKeyID == "" || value.SecretAccessKey == "" {
-		return nil, fmt.Errorf("%s: expected a [default] section with aws_access_key_id and aws_secret_access_key, or a credential_process that succeeds", path)
-	}
-	return secrets, nil
 }

@@ -57,23 +57,66 @@ func (s *S3) String() string { return s.location }
 
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, name string, content io.Reader, replaces bool) error {
-	// An object within one part needs one request, not three.
-	first, err := io.ReadAll(io.LimitReader(content, s3PartBytes))
+	var part bytes.Buffer
+	if _, err := part.ReadFrom(io.LimitReader(content, s3PartBytes)); err != nil {
+		return err
+	}
+	key := path.Join(s.prefix, name)
+	var err error
+	if part.Len() == s3PartBytes {
+		err = s.putParts(ctx, key, &part, content, replaces)
+	} else {
+		// An object within one part needs one request, not three.
+		err = commitObject(replaces, func(options minio.PutObjectOptions) (minio.UploadInfo, error) {
+			return s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(part.Bytes()), int64(part.Len()), "", "", options)
+		})
+	}
+	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
+		return nil
+	}
+	return err
+}
+
+// putParts uploads part and then rest. The library's own multipart upload omits the condition from the request that needs it.
+func (s *S3) putParts(ctx context.Context, key string, part *bytes.Buffer, rest io.Reader, replaces bool) (err error) {
+	uploadID, err := s.client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
 	if err != nil {
 		return err
 	}
-	size, body := int64(len(first)), io.Reader(bytes.NewReader(first))
-	if size == s3PartBytes {
-		size, body = -1, io.MultiReader(body, content)
+	defer func() {
+		if err != nil {
+			_ = s.client.AbortMultipartUpload(ctx, s.bucket, key, uploadID) // The bucket's lifecycle rule covers a failure.
+		}
+	}()
+	var parts []minio.CompletePart
+	for part.Len() > 0 {
+		stored, err := s.client.PutObjectPart(ctx, s.bucket, key, uploadID, len(parts)+1, bytes.NewReader(part.Bytes()), int64(part.Len()),
+			minio.PutObjectPartOptions{DisableContentSha256: true})
+		if err != nil {
+			return err
+		}
+		parts = append(parts, minio.CompletePart{PartNumber: stored.PartNumber, ETag: stored.ETag})
+		part.Reset()
+		if _, err := part.ReadFrom(io.LimitReader(rest, s3PartBytes)); err != nil {
+			return err
+		}
 	}
+	return commitObject(replaces, func(options minio.PutObjectOptions) (minio.UploadInfo, error) {
+		return s.client.CompleteMultipartUpload(ctx, s.bucket, key, uploadID, parts, options)
+	})
+}
+
+// commitObject calls send for the request that makes an object visible. Unless replaces is set, that is conditional, if the
+// service implements conditions. Without them, two validators can both upload a missing object, and each verifies the result.
+func commitObject(replaces bool, send func(minio.PutObjectOptions) (minio.UploadInfo, error)) error {
 	// The caller reads the object back, so the upload needs no digest.
-	options := minio.PutObjectOptions{PartSize: s3PartBytes, DisableContentSha256: true}
+	options := minio.PutObjectOptions{DisableContentSha256: true}
 	if !replaces {
 		options.SetMatchETagExcept("*")
 	}
-	_, err = s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), body, size, options)
-	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
-		return nil
+	_, err := send(options)
+	if !replaces && minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
+		return commitObject(true, send)
 	}
 	return err
 }
