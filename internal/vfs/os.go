@@ -37,6 +37,14 @@ func (OS) Remove(path string) error { return os.Remove(path) }
 // MakeDirectory implements FS.
 func (OS) MakeDirectory(path string) error { return os.MkdirAll(path, 0o700) }
 
+// MakeSubdirectory implements FS.
+func (OS) MakeSubdirectory(path string) error {
+	if err := os.Mkdir(path, 0o700); !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return nil
+}
+
 // ListDirectory implements FS.
 func (OS) ListDirectory(path string) ([]string, error) {
 	entries, err := os.ReadDir(path)

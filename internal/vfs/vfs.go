@@ -12,7 +12,7 @@ import (
 // ErrLocked reports that another process holds a lock.
 var ErrLocked = errors.New("locked by another process")
 
-// FS is a file system. Create, Rename, Remove and MakeDirectory are durable only after SyncDirectory
+// FS is a file system. Create, Rename, Remove and new directories are durable only after SyncDirectory
 // of the parent directory. Errors for missing files match fs.ErrNotExist.
 type FS interface {
 	// Create opens an empty file for reading and writing, and truncates an existing one.
@@ -23,6 +23,8 @@ type FS interface {
 	Remove(path string) error
 	// MakeDirectory creates a directory and its parents, unless it exists.
 	MakeDirectory(path string) error
+	// MakeSubdirectory is MakeDirectory, but fails if the parent does not exist.
+	MakeSubdirectory(path string) error
 	// ListDirectory returns the names in a directory, in ascending order.
 	ListDirectory(path string) ([]string, error)
 	SyncDirectory(path string) error

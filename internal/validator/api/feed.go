@@ -204,6 +204,12 @@ func (s *Server) writeFeedEvents(c *call, output *stream, firm protocol.FirmID, 
 			}
 		}
 		if cursor = progress.Next; progress.HasMore {
+			// A short page has waited for the archive, and the next one may too.
+			if len(movements) < historyPageLength {
+				if err := errors.Join(output.Flush(), c.runBlocking(c.flush)); err != nil {
+					return err
+				}
+			}
 			continue
 		}
 		if err := errors.Join(writeEvent(wire.EventCheckpoint, cursor, progress), output.Flush(), c.runBlocking(c.flush)); err != nil {

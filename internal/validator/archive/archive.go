@@ -87,9 +87,11 @@ func (a *Archive) GetStatistics() Statistics {
 
 var errTimeout = errors.New("the archive does not answer in time")
 
-// readRange is Store.ReadRange with a timeout that also holds for a store that ignores its context, such as a hung mount.
+// readRange is Store.ReadRange with a timeout and counters.
 func (a *Archive) readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	data, err := a.attemptRead(ctx, path.Join(a.prefix, name), offset, length)
+	data, err := a.callStore(ctx, readTimeout+time.Duration(length)*time.Second/minReadBytesPerSecond, func(ctx context.Context) ([]byte, error) {
+		return a.store.ReadRange(ctx, path.Join(a.prefix, name), offset, length)
+	})
 	a.readCount.Add(1)
 	a.readBytes.Add(uint64(len(data)))
 	if err == nil {
@@ -101,11 +103,12 @@ func (a *Archive) readRange(ctx context.Context, name string, offset int64, leng
 	return nil, fmt.Errorf("read %s/%s: %w", a, name, err)
 }
 
-func (a *Archive) attemptRead(parent context.Context, name string, offset int64, length int) ([]byte, error) {
+// callStore returns the result of call. timeout also holds for a store that ignores its context, such as a hung mount.
+func (a *Archive) callStore(parent context.Context, timeout time.Duration, call func(context.Context) ([]byte, error)) ([]byte, error) {
 	if last := a.lastTimeout.Load(); last != nil && time.Since(*last) < failurePause {
 		return nil, errTimeout
 	}
-	ctx, cancel := context.WithTimeout(parent, readTimeout+time.Duration(length)*time.Second/minReadBytesPerSecond)
+	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
 	type result struct {
 		data []byte
@@ -115,7 +118,7 @@ func (a *Archive) attemptRead(parent context.Context, name string, offset int64,
 	select {
 	case a.readSlots <- struct{}{}:
 		go func() {
-			data, err := a.store.ReadRange(ctx, name, offset, length)
+			data, err := call(ctx)
 			<-a.readSlots
 			results <- result{data, err}
 		}()
@@ -136,11 +139,11 @@ func (a *Archive) attemptRead(parent context.Context, name string, offset int64,
 }
 
 // Sync makes sure that an object that reads find is durable. Only a Directory can show one that is not.
-func (a *Archive) Sync(name string) error {
+func (a *Archive) Sync(ctx context.Context, name string) (err error) {
 	if directory, isDirectory := a.store.(*Directory); isDirectory {
-		return directory.Sync(path.Join(a.prefix, name))
+		_, err = a.callStore(ctx, uploadStallTimeout, func(context.Context) ([]byte, error) { return nil, directory.Sync(path.Join(a.prefix, name)) })
 	}
-	return nil
+	return err
 }
 
 // RemoveLocal deletes an object of a Directory. A shared archive never loses an object this way.

@@ -2,14 +2,17 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 )
 
@@ -20,15 +23,17 @@ const directorySyncBytes = 8 << 20
 type Directory struct {
 	fileSystem vfs.FS
 	root       string
-	// temporaryPath is the same after a restart, so an interrupted upload leaves no file for long.
-	temporaryPath string
-	putMutex      sync.Mutex
+	// temporaryPrefix starts the names of this writer's temporary files, also after a restart.
+	temporaryPrefix string
+	// putMutex guards hasRemovedTemporaryFiles.
+	putMutex                 sync.Mutex
+	hasRemovedTemporaryFiles bool
 }
 
-// NewDirectory returns the store at root. Each validator that shares it needs its own writerName.
+// NewDirectory returns the store at root. Its first upload removes the temporary files of writerName, so if two validators
+// have one name, an upload of the other can fail once.
 func NewDirectory(fileSystem vfs.FS, root, writerName string) *Directory {
-	root = filepath.Clean(root)
-	return &Directory{fileSystem: fileSystem, root: root, temporaryPath: filepath.Join(root, "upload-"+writerName+".tmp")}
+	return &Directory{fileSystem: fileSystem, root: filepath.Clean(root), temporaryPrefix: "upload-" + writerName + "."}
 }
 
 func (d *Directory) String() string { return d.root }
@@ -39,17 +44,42 @@ func (d *Directory) Put(_ context.Context, name string, content io.Reader, repla
 		return errors.New("an earlier upload has not ended")
 	}
 	defer d.putMutex.Unlock()
-	// The temporary file comes first, so that a root that is not mounted is not created.
-	if err := d.writeTemporaryFile(content); err != nil {
-		_ = d.fileSystem.Remove(d.temporaryPath) // The next upload replaces it anyway.
-		return err
+	prefix := filepath.Join(d.root, d.temporaryPrefix)
+	if !d.hasRemovedTemporaryFiles {
+		if err := store.RemoveUnlistedFiles(d.fileSystem, d.root, func(path string) bool { return !strings.HasPrefix(path, prefix) }); err != nil {
+			return err
+		}
+	}
+	// No other upload has this name, so none writes to the file once it is an object.
+	temporaryPath := prefix + rand.Text() + ".tmp"
+	err := d.writeTemporaryFile(temporaryPath, content)
+	if err == nil {
+		err = d.moveTemporaryFile(temporaryPath, name, replaces)
+	}
+	if d.hasRemovedTemporaryFiles = true; err != nil {
+		d.hasRemovedTemporaryFiles = d.fileSystem.Remove(temporaryPath) == nil
+	}
+	return err
+}
+
+func (d *Directory) moveTemporaryFile(temporaryPath, name string, replaces bool) error {
+	// The root is never created: it is absent if its file system was unmounted.
+	directory, components := d.root, strings.Split(name, "/")
+	for _, component := range components[:len(components)-1] {
+		directory = filepath.Join(directory, component)
+		if err := d.fileSystem.MakeSubdirectory(directory); err != nil {
+			return err
+		}
 	}
 	path := filepath.Join(d.root, name)
-	err := d.fileSystem.MakeDirectory(filepath.Dir(path))
-	if existing, openErr := d.fileSystem.Open(path); openErr == nil && errors.Join(existing.Close(), err) == nil && !replaces {
-		err = d.fileSystem.Remove(d.temporaryPath)
+	existing, err := d.fileSystem.Open(path)
+	if err == nil {
+		err = existing.Close()
+	}
+	if replaces || errors.Is(err, fs.ErrNotExist) {
+		err = d.fileSystem.Rename(temporaryPath, path)
 	} else if err == nil {
-		err = d.fileSystem.Rename(d.temporaryPath, path)
+		err = d.fileSystem.Remove(temporaryPath)
 	}
 	if err != nil {
 		return err
@@ -69,8 +99,8 @@ func (d *Directory) syncName(path string) (err error) {
 // Sync makes an object durable that a validator renamed just before it was killed.
 func (d *Directory) Sync(name string) error { return d.syncName(filepath.Join(d.root, name)) }
 
-func (d *Directory) writeTemporaryFile(content io.Reader) error {
-	file, err := d.fileSystem.Create(d.temporaryPath)
+func (d *Directory) writeTemporaryFile(path string, content io.Reader) error {
+	file, err := d.fileSystem.Create(path)
 	if err != nil {
 		return err
 	}

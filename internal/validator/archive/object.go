@@ -8,6 +8,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"path"
 
@@ -65,7 +66,9 @@ func getNonce(offset uint64) []byte {
 // Object is one upload of a name. Its reads give ErrDamaged once another upload has replaced it.
 type Object struct {
 	// Contents is the last part, which describes the others.
-	Contents     []byte
+	Contents []byte
+	// UploadID is the salt, in hexadecimal.
+	UploadID     string
 	archive      *Archive
 	name         string
 	cipher       cipher.AEAD
@@ -83,6 +86,7 @@ func (a *Archive) Open(ctx context.Context, name string) (*Object, error) {
 		return nil, object.NewDamageError("it has only %d bytes", len(tail))
 	}
 	tail, footer := tail[:len(tail)-footerBytes], tail[len(tail)-footerBytes:]
+	object.UploadID = hex.EncodeToString(footer[:saltBytes])
 	part := &object.contentsPart
 	if part.Code(codec.NewDecoder(footer[saltBytes:])); part.Length > maxContentsBytes || part.Offset >= 1<<62 {
 		return nil, object.NewDamageError("its footer names %d bytes at offset %d", part.Length, part.Offset)

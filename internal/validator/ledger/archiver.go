@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
@@ -39,11 +40,17 @@ type Archiver struct {
 	commitMutex  *sync.Mutex
 	// getRestartHeight returns that of the durable restart point.
 	getRestartHeight func() uint64
+	// openScratchLedger opens that of a rowReplay.
+	openScratchLedger func() (*Ledger, error)
 
 	// history is the archive, or local if none is configured.
 	history, local *history.History
 	// localBlocks is 0 without an archive.
 	localBlocks uint64
+	// isLocationChecked means that RunHistory has compared the archive with floor.location.
+	isLocationChecked atomic.Bool
+	// suspected has the unchecked blocks that the archive had before it lost objects. Only RunHistory uses it.
+	suspected blocklog.HeightSet
 
 	mutex                        sync.Mutex
 	requests                     []history.ObjectID
@@ -97,7 +104,19 @@ func (a *Archiver) useArchive(objects *archive.Archive, localBlocks uint64) {
 	a.history, a.localBlocks = a.newHistory(objects, a.requestRepair), localBlocks
 }
 
-func (a *Archiver) getSegments() *history.History { return a.history }
+// listSegmentStores includes local while the archive may lack its segments.
+func (a *Archiver) listSegmentStores() []*history.History {
+	if a.localBlocks > 0 && len(a.floor.getFloor().unchecked) > 0 {
+		return []*history.History{a.history, a.local}
+	}
+	return []*history.History{a.history}
+}
+
+// getObjectHeights returns the blocks that an object covers.
+func (a *Archiver) getObjectHeights(id history.ObjectID) HeightRange {
+	first, end := id.GetSegmentRange()
+	return HeightRange{First: first*a.segmentBlocks + 1, Last: end * a.segmentBlocks}
+}
 
 func (a *Archiver) requestRepair(id history.ObjectID) {
 	a.mutex.Lock()
@@ -123,13 +142,14 @@ func (a *Archiver) getArchivableHeight() uint64 {
 
 // GetHistoryStatus returns the current gauges and counters.
 func (a *Archiver) GetHistoryStatus() HistoryStatus {
+	isLocationChecked := a.isLocationChecked.Load()
 	current := a.floor.getFloor()
 	status := HistoryStatus{
 		HasArchive: a.localBlocks > 0, FloorHeight: current.height, BacklogBlocks: max(a.getArchivableHeight(), current.height) - current.height,
 		Statistics: a.history.Archive.GetStatistics(),
 	}
-	if current.unchecked.Last > 0 {
-		status.UncheckedBlocks = current.unchecked.Last + 1 - current.unchecked.First
+	if status.UncheckedBlocks = current.unchecked.CountHeights(); !isLocationChecked {
+		status.UncheckedBlocks = current.height
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

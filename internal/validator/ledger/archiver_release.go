@@ -7,24 +7,41 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 )
 
-// releaseRows frees the rows and postings up to the floor, and forgets what is damaged or missing there.
+// releaseRows frees the rows and postings up to the floor and below every retained block. It forgets what is damaged or missing
+// up to the floor.
 func (a *Archiver) releaseRows() error {
-	height := min(a.floor.getHeight(), a.heads.Head().Header.Height)
+	current, headHeight := a.floor.getFloor(), a.heads.Head().Header.Height
+	if height := min(current.height, headHeight); height > 0 {
+		a.blocks.Damaged.RemoveUpTo(height)
+		a.blocks.Missing.RemoveUpTo(height)
+	}
+	height := min(current.getReleasableHeight(), headHeight)
 	if height == 0 {
 		return nil
 	}
 	row, err := a.index.ReadBlockRow(height)
-	if err != nil {
-		return err
+	if err == nil {
+		a.index.ReleaseHistory(row)
 	}
-	a.index.ReleaseHistory(row)
-	a.blocks.Damaged.RemoveUpTo(height)
-	a.blocks.Missing.RemoveUpTo(height)
+	return err
+}
+
+// releaseFiles frees the log before address, which is a result of findLowestNeededAddress, and the change log of released rows.
+func (a *Archiver) releaseFiles(address store.Address) error {
+	if err := a.log.ReleaseBefore(address); err != nil {
+		return a.lifecycle.fail(fmt.Errorf("remove the log before %s: %w", address, err))
+	}
+	// Peers of protocol version 2 sync from the whole change log.
+	if height := a.floor.getFloor().getReleasableHeight(); a.localBlocks > 0 && a.heads.Head().Header.Version.Rules().CommitsState {
+		if err := a.checkpoints.ReleaseChanges(height); err != nil {
+			return a.lifecycle.fail(fmt.Errorf("remove the change log up to height %d: %w", height, err))
+		}
+	}
 	return nil
 }
 
-// releaseLog removes the log's segments that only blocks up to the floor need.
-func (a *Archiver) releaseLog() error {
+// findLowestNeededAddress returns the address before which the log has only blocks of checked segments.
+func (a *Archiver) findLowestNeededAddress() (store.Address, error) {
 	// RestoreBlock appends its records before the block's row names them.
 	a.restoreMutex.Lock()
 	a.commitMutex.Lock()
@@ -37,7 +54,7 @@ func (a *Archiver) releaseLog() error {
 		last := min(view.Height, first+index.ScanBlockRows-1)
 		rows, err := a.index.ReadBlockRows(first, min(view.Height, last+1))
 		if err != nil {
-			return err
+			return 0, err
 		}
 		endBatchRow := view.BatchRowCount
 		if last < view.Height {
@@ -45,17 +62,41 @@ func (a *Archiver) releaseLog() error {
 		}
 		addresses, err := a.index.ReadBatchAddresses(rows[0].FirstBatchRow, endBatchRow)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		lowest = getLowestAddress(lowest, addresses...)
 		for _, row := range rows {
 			lowest = getLowestAddress(lowest, row.Address)
 		}
 	}
-	if err := a.log.RemoveSegmentsBefore(lowest); err != nil {
-		return a.lifecycle.fail(fmt.Errorf("remove the log up to height %d: %w", floorHeight, err))
+	return a.includeUncheckedBlocks(lowest)
+}
+
+// includeUncheckedBlocks lowers address to the log's records of unchecked blocks. The batch table may lack their batches.
+func (a *Archiver) includeUncheckedBlocks(address store.Address) (store.Address, error) {
+	logStart, err := a.log.FindStart()
+	if err != nil {
+		return 0, err
 	}
-	return nil
+	for _, heights := range a.floor.getFloor().unchecked {
+		for first := heights.First; first <= heights.Last; first += index.ScanBlockRows {
+			rows, err := a.index.ReadBlockRows(first, min(heights.Last, first+index.ScanBlockRows-1))
+			if err != nil {
+				return 0, err
+			}
+			for offset, row := range rows {
+				if row.Address < logStart {
+					continue
+				}
+				if record, err := a.blocks.ReadRecordAt(first+uint64(offset), row.Address); err == nil {
+					address = getLowestAddress(min(address, row.Address), record.BatchAddresses...)
+				} else if ignoreDamage(err) != nil {
+					return 0, err
+				}
+			}
+		}
+	}
+	return address, nil
 }
 
 // getLowestAddress ignores the address 0.

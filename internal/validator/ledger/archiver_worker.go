@@ -6,21 +6,20 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 )
 
 const (
 	historyPollInterval = time.Second
-	// After failures, the pause doubles up to maxHistoryRetryInterval.
+	// After failures, a task's pause doubles up to maxHistoryRetryInterval.
 	maxHistoryRetryInterval = 30 * time.Second
 	// The scrub of an archive is slow, because each of the firm's validators runs one. They choose objects at random.
 	historyScrubBytesPerSecond = 1 << 20
 	minHistoryScrubInterval    = time.Minute
-	// The search for unused log segments takes at most one part in logReleaseShare of the time, while a backlog is archived.
+	// The search for unused log segments takes at most one part in logReleaseShare of the time, while segments are stored.
 	logReleaseShare = 20
 )
 
@@ -30,9 +29,40 @@ type historyWorker struct {
 	*history.History
 	peers  HistoryPeers
 	logger *slog.Logger
-	// releasedHeight is the floor at the last release of the log.
-	releasedHeight             uint64
-	nextReleaseTime, scrubTime time.Time
+
+	locations, replays, repairs, checks, releases, uploads, scrubs historyTask
+	// releasedFloor is the floor at the last release of the log.
+	releasedFloor                            *floor
+	nextReleaseTime, scrubTime, locationTime time.Time
+	// skipped has the unchecked segments that have failed in the current pass, and failed those of any pass.
+	skipped, failed blocklog.HeightSet
+	replay          rowReplay
+}
+
+// historyTask is the state of one kind of work. Each kind has its own backoff, so that a failing one does not hold up the others.
+type historyTask struct {
+	err           error // of the latest attempt
+	retryInterval time.Duration
+	retryTime     time.Time
+}
+
+// runTask calls attempt unless task pauses after a failure. It reports whether attempt found work and completed it.
+func (w *historyWorker) runTask(ctx context.Context, task *historyTask, attempt func(context.Context) (hasWorked bool, _ error)) bool {
+	if time.Now().Before(task.retryTime) || ctx.Err() != nil {
+		return false
+	}
+	hasWorked, err := attempt(ctx)
+	if err == nil {
+		*task = historyTask{}
+		return hasWorked
+	}
+	if ctx.Err() == nil {
+		w.logger.Error("history is not archived or restored yet", "floor_height", w.floor.getHeight(), "error", err)
+	}
+	task.err, task.retryInterval = err, min(max(2*task.retryInterval, historyPollInterval), maxHistoryRetryInterval)
+	task.retryTime = time.Now().Add(task.retryInterval)
+	w.locationTime = time.Time{}
+	return false
 }
 
 // RunHistory moves old blocks to the archive, and fetches the segments that are missing or damaged, until ctx ends. It holds no
@@ -42,7 +72,8 @@ func (a *Archiver) RunHistory(ctx context.Context, peers HistoryPeers, logger *s
 		return
 	}
 	w := &historyWorker{Archiver: a, History: a.history, peers: peers, logger: logger, scrubTime: time.Now().Add(minHistoryScrubInterval)}
-	for retryInterval := historyPollInterval; ctx.Err() == nil && a.lifecycle.checkWritable() == nil; {
+	defer w.replay.closeLedger()
+	for ctx.Err() == nil && a.lifecycle.checkWritable() == nil {
 		hasWorked, err := w.runStep(ctx)
 		if ctx.Err() != nil {
 			return
@@ -50,185 +81,113 @@ func (a *Archiver) RunHistory(ctx context.Context, peers HistoryPeers, logger *s
 		a.mutex.Lock()
 		a.lastErr = err
 		a.mutex.Unlock()
-		pause, requested := historyPollInterval, a.requested
-		if err != nil {
-			logger.Error("history is not archived or restored yet", "floor_height", a.floor.getHeight(), "error", err)
-			pause, requested, retryInterval = retryInterval, nil, min(2*retryInterval, maxHistoryRetryInterval)
-		} else if retryInterval = historyPollInterval; hasWorked {
+		if hasWorked {
 			continue
 		}
 		select {
 		case <-ctx.Done():
-		case <-requested:
-		case <-time.After(pause):
+		case <-a.requested:
+			w.repairs.retryTime = time.Time{}
+		case <-time.After(historyPollInterval):
 		}
 	}
 }
 
-// runStep does one unit of each kind of work that is due, so that a failing one does not hold up the others.
+// runStep does one unit of each kind of work that is due. err joins the latest errors of all kinds.
 func (w *historyWorker) runStep(ctx context.Context) (hasWorked bool, err error) {
-	current := *w.floor.getFloor()
-	if w.heads.Head().Header.Height < current.height {
+	if w.heads.Head().Header.Height < w.floor.getHeight() {
 		return false, nil // The block table is still being rebuilt.
 	}
-	if location := w.Archive.String(); current.location != location {
-		current.location, current.unchecked = location, HeightRange{First: min(1, current.height), Last: current.height}
-		return true, w.floor.saveFloor(current)
+	if time.Now().After(w.locationTime) {
+		if w.runTask(ctx, &w.locations, func(ctx context.Context) (bool, error) { return true, w.checkLocation(ctx) }); w.locations.err != nil {
+			return false, w.locations.err
+		}
 	}
-	hasWorked, err = w.serveRepairRequest(ctx)
-	switch hasBacklog := w.getArchivableHeight() > current.height; {
-	case current.unchecked.Last > 0:
-		return true, errors.Join(err, w.checkSegment(ctx, current))
-	case w.localBlocks > 0 && w.releasedHeight < current.height && (!hasBacklog || time.Now().After(w.nextReleaseTime)):
-		return true, errors.Join(err, w.releaseLocalCopy(current.height))
-	case hasBacklog:
-		return true, errors.Join(err, w.archiveSegment(ctx, current))
-	case current.height > 0 && time.Now().After(w.scrubTime):
-		return true, errors.Join(err, w.scrubSegment(ctx, current.height))
+	for _, task := range []struct {
+		state   *historyTask
+		attempt func(context.Context) (bool, error)
+	}{
+		{&w.replays, w.replaySegment}, {&w.repairs, w.serveRepairRequest}, {&w.checks, w.checkNextSegment},
+		{&w.uploads, w.archiveSegment}, {&w.releases, w.releaseLocalCopy}, {&w.scrubs, w.scrubIfDue},
+	} {
+		hasWorked = w.runTask(ctx, task.state, task.attempt) || hasWorked
+		err = errors.Join(err, task.state.err)
 	}
 	return hasWorked, err
 }
 
-// archiveSegment raises the floor by one segment, once that has been read back from the archive.
-func (w *historyWorker) archiveSegment(ctx context.Context, current floor) error {
-	for _, id := range history.ListObjectsEndingWith(current.height / w.SegmentBlocks) {
+// archiveSegment raises the floor by one segment, once that is due and has been read back from the archive.
+func (w *historyWorker) archiveSegment(ctx context.Context) (hasWorked bool, _ error) {
+	next := *w.floor.getFloor()
+	if w.getArchivableHeight() <= next.height {
+		return false, nil
+	}
+	for _, id := range history.ListObjectsEndingWith(next.height / w.SegmentBlocks) {
+		// checkSegment builds a summary once it has all of its segments.
+		if next.unchecked.OverlapsRange(w.getObjectHeights(id)) {
+			break
+		}
 		if err := w.ensureObject(ctx, id, w.readLocalBlock); err != nil {
-			return err
+			return false, err
 		}
 	}
+	if next.height == 0 {
+		uploadID, err := w.ReadUploadID(ctx, history.ObjectID{})
+		if err != nil {
+			return false, err
+		}
+		next.location = w.formatLocation(uploadID)
+	}
+	next.height += w.SegmentBlocks
+	return true, w.saveVerifiedFloor(next)
+}
+
+// saveVerifiedFloor saves a floor that includes a further verified segment, and frees the rows that it no longer needs.
+func (w *historyWorker) saveVerifiedFloor(next floor) error {
 	// readLocalBlock may have completed block rows.
 	if err := w.index.SyncBlockRows(); err != nil {
 		return w.lifecycle.fail(err)
 	}
-	current.height += w.SegmentBlocks
-	if err := w.floor.saveFloor(current); err != nil {
+	if err := w.floor.saveFloor(next); err != nil {
 		return err
 	}
 	return w.releaseRows()
 }
 
-func (w *historyWorker) releaseLocalCopy(floorHeight uint64) error {
-	startTime := time.Now()
-	if err := w.releaseLog(); err != nil {
-		return err
-	}
-	// Peers of protocol version 2 sync from the whole change log.
-	if w.heads.Head().Header.Version.Rules().CommitsState {
-		if err := w.checkpoints.ReleaseChanges(floorHeight); err != nil {
-			return w.lifecycle.fail(fmt.Errorf("remove the change log up to height %d: %w", floorHeight, err))
-		}
-	}
-	w.releasedHeight, w.nextReleaseTime = floorHeight, startTime.Add(logReleaseShare*time.Since(startTime))
-	return nil
-}
-
-// ensureObject is History.Ensure with counters. It asks for the repair of a child that fails a summary.
-func (w *historyWorker) ensureObject(ctx context.Context, id history.ObjectID, source history.Source) error {
-	uploadCause, err := w.Ensure(ctx, id, source, w.peers.VerifyCertificate)
-	if child, isChildError := errors.AsType[*history.ChildError](err); isChildError && archive.NeedsReplacement(child.Cause) {
-		w.requestRepair(child.Child)
-	}
-	if err != nil {
-		return fmt.Errorf("store %s: %w", id, err)
-	}
-	a := w.Archiver
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.requests = slices.DeleteFunc(a.requests, func(requested history.ObjectID) bool { return requested == id })
-	if uploadCause != nil {
-		a.uploadedCount++
-	}
-	if first, end := id.GetSegmentRange(); errors.Is(uploadCause, archive.ErrDamaged) || uploadCause != nil && w.isChecked(first*w.SegmentBlocks+1, end*w.SegmentBlocks) {
-		a.repairedCount++
-		w.logger.Warn("damaged history object replaced", "object", id.String(), "cause", uploadCause)
-	}
-	return nil
-}
-
-// isChecked reports whether the object with the blocks from firstHeight to lastHeight was stored before.
-func (w *historyWorker) isChecked(firstHeight, lastHeight uint64) bool {
+// releaseLocalCopy frees the log of the checked segments, if the archive is still the one in which they were checked.
+func (w *historyWorker) releaseLocalCopy(ctx context.Context) (hasWorked bool, _ error) {
 	current := w.floor.getFloor()
-	return lastHeight <= current.height && (lastHeight < current.unchecked.First || firstHeight > current.unchecked.Last)
-}
-
-// repairObject is ensureObject for an object up to the floor.
-func (w *historyWorker) repairObject(ctx context.Context, id history.ObjectID) error {
-	source := &repairSource{Archiver: w.Archiver, peers: w.peers, fetches: make(map[uint64]func() (*history.Block, error))}
-	source.stored = []*history.History{w.newHistory(w.Archive, func(history.ObjectID) {})}
-	if w.localBlocks > 0 {
-		source.stored = append(source.stored, w.local)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer source.fetchers.Wait()
-	defer cancel()
-	return w.ensureObject(ctx, id, source.readBlock)
-}
-
-// serveRepairRequest repairs the object that has waited longest. After a failure, that is the last in the queue.
-func (w *historyWorker) serveRepairRequest(ctx context.Context) (hasWorked bool, _ error) {
-	a := w.Archiver
-	a.mutex.Lock()
-	if len(a.requests) == 0 {
-		a.mutex.Unlock()
+	isBusy := w.getArchivableHeight() > current.height || len(current.unchecked) > 0
+	if current.height == 0 || current == w.releasedFloor || isBusy && time.Now().Before(w.nextReleaseTime) {
 		return false, nil
 	}
-	id := a.requests[0]
-	a.requests = a.requests[1:]
-	// checkSegment builds a summary once it has all of its segments.
-	isSkipped := id.Level > 0 && w.floor.getFloor().unchecked.Last > 0
-	if !isSkipped {
-		a.requests = append(a.requests, id)
+	if err := w.checkLocation(ctx); err != nil {
+		return false, err
 	}
-	a.mutex.Unlock()
-	if isSkipped {
-		return true, nil
+	startTime := time.Now()
+	address, err := w.findLowestNeededAddress()
+	if err != nil {
+		return false, fmt.Errorf("find the unused log: %w", err)
 	}
-	return true, w.repairObject(ctx, id)
+	w.releasedFloor, w.nextReleaseTime = w.floor.getFloor(), startTime.Add(logReleaseShare*time.Since(startTime))
+	return true, w.releaseFiles(address)
 }
 
-// checkSegment makes sure that the highest unchecked segment exists, and the summaries that it completes. It verifies those
-// of which this validator has a copy that it will delete.
-func (w *historyWorker) checkSegment(ctx context.Context, current floor) error {
-	firstHeight := current.unchecked.Last - w.SegmentBlocks + 1
-	isLast := firstHeight <= current.unchecked.First
-	for _, id := range history.ListObjectsContaining(w.GetSegment(firstHeight).Number, current.height/w.SegmentBlocks) {
-		if first, _ := id.GetSegmentRange(); first != w.GetSegment(firstHeight).Number && !isLast {
-			break
-		}
-		hasLocalObject := w.localBlocks > 0 && w.local.CheckPresence(ctx, id) == nil
-		err := w.CheckPresence(ctx, id)
-		if archive.NeedsReplacement(err) || err == nil && (hasLocalObject || id.Level == 0 && w.isSegmentLogged(firstHeight)) {
-			err = w.repairObject(ctx, id)
-		}
-		if err == nil && hasLocalObject {
-			err = w.local.Archive.RemoveLocal(id.String())
-		}
-		if err != nil {
-			return err
-		}
+func (w *historyWorker) scrubIfDue(ctx context.Context) (hasWorked bool, _ error) {
+	floorHeight := w.floor.getHeight()
+	if floorHeight == 0 || time.Now().Before(w.scrubTime) {
+		return false, nil
 	}
-	if current.unchecked.Last = firstHeight - 1; isLast {
-		current.unchecked = HeightRange{}
-		w.logger.Info("history is complete", "floor_height", current.height)
-	}
-	return w.floor.saveFloor(current)
+	return true, w.scrubSegment(ctx, floorHeight)
 }
 
-// isSegmentLogged reports whether the log has any block of the segment that starts at firstHeight.
-func (w *historyWorker) isSegmentLogged(firstHeight uint64) bool {
-	for height := firstHeight; height < firstHeight+w.SegmentBlocks; height++ {
-		if _, err := w.blocks.ReadRecord(height); err == nil {
-			return true
-		}
-	}
-	return false
-}
-
-// scrubSegment verifies a random segment, and the summaries that end with it.
+// scrubSegment verifies a random segment, and the summaries that end with it, unless they are unchecked.
 func (w *historyWorker) scrubSegment(ctx context.Context, floorHeight uint64) (err error) {
 	bytesBefore := w.Archive.GetStatistics().ReadBytes
 	for _, id := range history.ListObjectsEndingWith(rand.Uint64N(floorHeight / w.SegmentBlocks)) {
-		err = errors.Join(err, w.repairObject(ctx, id))
+		if w.isChecked(id) {
+			err = errors.Join(err, w.repairObject(ctx, id))
+		}
 	}
 	readSeconds := (w.Archive.GetStatistics().ReadBytes - bytesBefore) / historyScrubBytesPerSecond
 	w.scrubTime = time.Now().Add(minHistoryScrubInterval + time.Duration(readSeconds)*time.Second)

@@ -27,6 +27,7 @@ const (
 	idsName      = "ids"
 	historyName  = "history"
 	floorName    = "floor"
+	replayName   = "replay"
 	evidenceName = "evidence"
 )
 

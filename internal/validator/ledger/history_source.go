@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -43,7 +45,7 @@ func (a *Archiver) readLoggedBlock(height uint64) (*history.Block, *blocklog.Rec
 	return block, record, nil
 }
 
-// readLocalBlock is a history.Source for the blocks above the floor.
+// readLocalBlock is a history.Source for the blocks that are retained or above the floor.
 func (a *Archiver) readLocalBlock(_ context.Context, height uint64) (*history.Block, error) {
 	block, record, err := a.readLoggedBlock(height)
 	if err != nil {
@@ -120,17 +122,61 @@ func (a *Archiver) saveRowsHash(height uint64, rowsHash protocol.Hash) error {
 	return nil
 }
 
-// repairSource gives the blocks of one segment up to the floor: those that are intact in stored, and the others from peers.
+// completeRowsHashes gives the blocks up to the floor the rows' hashes of the certified summaries, if one of heights lacks it.
+// An earlier storage version applied such a block, and an import then raised the floor over it.
+func (a *Archiver) completeRowsHashes(heights HeightRange) error {
+	lacksHash := func(row index.BlockRow) bool { return row.RowsHash == protocol.Hash{} }
+	rows, err := a.index.ReadBlockRows(heights.First, heights.Last)
+	if err != nil || !slices.ContainsFunc(rows, lacksHash) {
+		return err
+	}
+	err = a.checkpoints.VisitSummaries(a.floor.getHeight(), func(summary *statesync.Summary) error {
+		row, err := a.index.ReadBlockRow(summary.Height)
+		if err != nil || !lacksHash(*row) {
+			return err
+		}
+		return a.saveRowsHash(summary.Height, summary.RowsHash)
+	})
+	if err != nil {
+		return fmt.Errorf("read the summary of block %d: %w", heights.First, err)
+	}
+	if err := a.index.SyncBlockRows(); err != nil {
+		return a.lifecycle.fail(err)
+	}
+	return nil
+}
+
+// Errors of a repairSource.
+var (
+	errNoCopy = errors.New("no intact copy was found")
+	// errNoRows means that the block and its batches were found.
+	errNoRows = fmt.Errorf("%w of its rows", errNoCopy)
+)
+
+// repairSource gives the blocks of one segment up to the floor: those that are intact on this disk or in stored, and the others
+// from peers.
 type repairSource struct {
 	*Archiver
 	peers  HistoryPeers
 	stored []*history.History
+	// replayed, unless nil, has executed the segment.
+	replayed *Ledger
+	// omitsRows leaves the rows of peers' blocks unfetched.
+	omitsRows bool
 	// fetches are the downloads that were started ahead, by height.
 	fetches  map[uint64]func() (*history.Block, error)
 	fetchers sync.WaitGroup
 }
 
 func (s *repairSource) readBlock(ctx context.Context, height uint64) (*history.Block, error) {
+	if s.replayed != nil {
+		return s.replayed.Archiver.readLocalBlock(ctx, height)
+	}
+	if s.floor.getFloor().retained.HasHeight(height) {
+		if block, err := s.readLocalBlock(ctx, height); err == nil {
+			return block, nil
+		}
+	}
 	for index := 0; index < len(s.stored) && s.fetches[height] == nil; index++ {
 		if block, err := s.stored[index].ReadWholeBlock(ctx, height); err == nil && s.peers.VerifyCertificate(block.CertifiedBlock) == nil {
 			return block, nil
@@ -166,20 +212,20 @@ func (s *repairSource) fetchBlock(ctx context.Context, height uint64) (*history.
 	if err != nil {
 		certified, batches, err := s.peers.FetchBlock(ctx, height)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("block %d: %w: %w", height, errNoCopy, err)
 		}
 		block = &history.Block{CertifiedBlock: certified}
 		for _, batch := range batches {
 			block.Batches = append(block.Batches, batch.Encoded)
 		}
 	}
-	for partIndex := range history.CountRowParts(row) {
+	for partIndex := uint64(0); partIndex < history.CountRowParts(row) && !s.omitsRows; partIndex++ {
 		if err := s.peers.FetchRowPart(ctx, height, partIndex, func(data []byte) error {
 			rows, err := history.DecodeRowPart(s.network, height, row, partIndex, data)
 			block.Rows = append(block.Rows, rows...)
 			return err
 		}); err != nil {
-			return nil, errors.Join(fmt.Errorf("fetch the rows of block %d", height), err)
+			return nil, fmt.Errorf("block %d: %w: %w", height, errNoRows, err)
 		}
 	}
 	return block, nil

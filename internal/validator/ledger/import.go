@@ -33,11 +33,30 @@ func ImportCheckpoint(ctx context.Context, fileSystem vfs.FS, path string, genes
 
 func importWithLimits(ctx context.Context, fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger, remote statesync.Remote) error {
 	limits.scrubBytesPerSecond = 0
+	if err := saveStoredBlocks(fileSystem, path, genesis, limits, logger); err != nil {
+		return err
+	}
 	l, err := openWithLimits(fileSystem, path, genesis, limits, Options{Logger: logger, importRemote: func(checkpoints *statesync.Store, target statesync.Index) error {
 		return checkpoints.ImportRemote(ctx, target, remote)
 	}})
 	if err != nil {
 		return err
+	}
+	l.indexWriter.waitForWrite()
+	return errors.Join(l.Err(), l.Close())
+}
+
+// saveStoredBlocks moves the restart point to the last block of the log, unless that needs a rebuild's long replay. An import
+// starts at the restart point, and would leave the later blocks without their rows.
+func saveStoredBlocks(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger) error {
+	l, err := openWithLimits(fileSystem, path, genesis, limits, Options{Logger: logger, DeferredReplayBlocks: limits.flushBlocks})
+	if err != nil {
+		return err
+	}
+	if l.view != l.indexWriter.flushedView {
+		l.commitMutex.Lock()
+		l.startRestartPoint(l.log.GetEnd())
+		l.commitMutex.Unlock()
 	}
 	l.indexWriter.waitForWrite()
 	return errors.Join(l.Err(), l.Close())
@@ -187,7 +206,7 @@ func (m *importer) SetHead(header *protocol.Header, newRegistry *Registry, mustP
 	if len(m.balances) > 0 {
 		m.startBalanceWrite()
 	}
-	if err := m.floor.raiseFloor(m.summaryHeight); err != nil {
+	if err := m.floor.raiseFloor(m.head.Header.Height, m.summaryHeight); err != nil {
 		return err
 	}
 	m.head = &Head{Header: *header, Hash: header.Hash(m.network), Registry: cmp.Or(newRegistry, m.head.Registry)}

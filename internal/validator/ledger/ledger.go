@@ -36,6 +36,7 @@ type limits struct {
 	hotIDCount                         uint64
 	segmentBytes                       int64
 	scrubBytesPerSecond                int // 0 disables the scrub
+	feedPageTimeout                    time.Duration
 }
 
 // newDefaultLimits is random within a quarter, so that validators do not all write at the same height.
@@ -48,6 +49,7 @@ func newDefaultLimits() limits {
 		hotIDCount:          idindex.DefaultHotRecordCount,
 		segmentBytes:        store.DefaultSegmentBytes,
 		scrubBytesPerSecond: 16 << 20,
+		feedPageTimeout:     time.Second,
 	}
 }
 
@@ -202,7 +204,15 @@ func (l *Ledger) Network() protocol.Network { return l.network }
 
 // GetMissingHeight returns the highest block that a checkpoint covers and that is still to be found or fetched, or 0.
 func (l *Ledger) GetMissingHeight() uint64 {
-	return max(l.blocks.Missing.GetRange().Last, l.floor.getFloor().unchecked.Last)
+	return max(l.blocks.Missing.GetRange().Last, l.floor.getFloor().unchecked.GetBounds().Last)
+}
+
+// GetUnverifiedHeight is GetMissingHeight, but at least the floor until the archive has been found to be the expected one.
+func (l *Ledger) GetUnverifiedHeight() uint64 {
+	if !l.Archiver.isLocationChecked.Load() {
+		return max(l.GetMissingHeight(), l.floor.getHeight())
+	}
+	return l.GetMissingHeight()
 }
 
 // Statistics are gauges and counters for metrics. Counters start at Open.

@@ -31,6 +31,7 @@ func (l *Ledger) connectParts(missingHeights HeightRange) {
 		network: l.network, segmentBlocks: l.genesis.Parameters.GetCheckpointInterval(),
 		log: l.log, blocks: l.blocks, batches: l.batches, index: l.index, checkpoints: l.checkpoints,
 		restoreMutex: &l.restoreMutex, commitMutex: &l.commitMutex, getRestartHeight: l.indexWriter.restartHeight.Load,
+		openScratchLedger: l.openScratchLedger,
 	}
 	l.Archiver.openLocalHistory()
 	l.Reader = l.newReader()
@@ -39,9 +40,13 @@ func (l *Ledger) connectParts(missingHeights HeightRange) {
 func (l *Ledger) newReader() *query.Reader {
 	return query.NewReader(query.Config{
 		Context: l.background, Genesis: l.genesis, Network: l.network, Hasher: &l.executor.Hasher,
-		Index: l.index, Blocks: l.blocks, Accumulator: l.accumulator,
+		Index: l.index, Blocks: l.blocks, Accumulator: l.accumulator, FeedPageTimeout: l.limits.feedPageTimeout,
 		GetHead: l.Head, GetView: l.getView, FindBalance: l.findBalance, FindRecentOutcomes: l.findRecentOutcomes,
-		GetFloor: l.floor.getHeight, GetSegments: l.Archiver.getSegments, ReadLocalBlock: l.Archiver.readLocalBlock,
+		GetFloor: func() query.Floor {
+			current := l.floor.getFloor()
+			return query.Floor{Height: current.height, Unchecked: current.unchecked, Retained: current.retained}
+		},
+		ListSegmentStores: l.Archiver.listSegmentStores, ReadLocalBlock: l.Archiver.readLocalBlock,
 	})
 }
 

@@ -32,6 +32,9 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := l.floor.limitRetained(state.header.Height); err != nil {
+		return err
+	}
 	if err := l.openIndex(state); err != nil {
 		return err
 	}
@@ -47,6 +50,9 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	l.head = &Head{Header: state.header, Hash: state.header.Hash(l.network), Registry: state.registry}
 	l.highestBatchAddress = state.highestBatchAddress
 	if err := l.checkSnapshotFiles(); err != nil {
+		return err
+	}
+	if err := l.checkIndexOrigin(); err != nil {
 		return err
 	}
 	progress := l.startRebuildLog(logger)
@@ -133,7 +139,8 @@ func (l *Ledger) checkSnapshotFiles() error {
 
 func (l *Ledger) loadRecentBatches() error {
 	headHeight := l.head.Header.Height
-	for height := max(headHeight, recentBlocksAtOpen) - recentBlocksAtOpen + 1; height <= headHeight; height++ {
+	// The log may have freed the batches of a block up to the floor, and kept its record.
+	for height := max(headHeight-min(headHeight, recentBlocksAtOpen), l.floor.getHeight()) + 1; height <= headHeight; height++ {
 		if record, err := l.blocks.ReadRecord(height); err == nil {
 			l.batches.MarkCertified(record)
 		} else if !IsBlockUnavailable(err) {

@@ -388,8 +388,15 @@ func TestSyncContinuesAfterPowerLossesAtItsSteps(t *testing.T) {
 			if findFile(running, "changes/certified") == "" {
 				s.withholdCatchUp()
 			}
+			importCount := s.log.getCount("checkpoint import started")
 			s.startOnDisk(running)
-			s.waitUntil("the power loss", func() bool { return image.Load() != nil })
+			s.waitUntil("the power loss", func() bool {
+				// The import of a state that was stored before the power loss sends no request that ends the withholding.
+				if s.log.getCount("checkpoint import started") > importCount {
+					s.withheldCatchUpHeight.Store(0)
+				}
+				return image.Load() != nil
+			})
 			disk = image.Load()
 		}
 		s.t.Log(lossCount, "power losses")

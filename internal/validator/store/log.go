@@ -156,14 +156,32 @@ func (l *Log) GetEnd() Address {
 	return l.end
 }
 
-// RemoveSegmentsBefore removes the segments below that of address, except any that is being read or awaits a Sync.
-func (l *Log) RemoveSegmentsBefore(address Address) error {
+// FindStart returns an address at or before that of every record.
+func (l *Log) FindStart() (Address, error) {
+	end := l.GetEnd()
+	numbers, err := l.segments.listNumbers()
+	if len(numbers) == 0 {
+		return end, err
+	}
+	return newAddress(numbers[0], 0), err
+}
+
+// ReleaseBefore removes the segments below that of address, except any that is being read or awaits a Sync. It releases the
+// whole pages before address in its own segment.
+func (l *Log) ReleaseBefore(address Address) error {
 	numbers, err := l.segments.listNumbers()
 	for _, number := range numbers {
 		if err == nil && number < address.getSegment() {
 			err = l.segments.removeIdleSegment(number)
 		}
 	}
+	_ = l.segments.useSegment(address.getSegment(), func(file vfs.File) error { // A lost segment has nothing to release.
+		size, err := file.Size()
+		if length := min(size, address.getOffset()) &^ (pageBytes - 1); length > 0 {
+			file.Discard(0, length)
+		}
+		return err
+	})
 	return err
 }
 

@@ -197,6 +197,19 @@ func (f *FS) MakeDirectory(path string) error {
 	})
 }
 
+// MakeSubdirectory implements vfs.FS.
+func (f *FS) MakeSubdirectory(path string) error {
+	return f.applyChange("make_directory", path, func() error {
+		if !f.hasDirectory(filepath.Dir(path)) {
+			return fs.ErrNotExist
+		}
+		if f.names[path] == nil {
+			f.names[path] = &node{isDirectory: true}
+		}
+		return nil
+	})
+}
+
 // ListDirectory implements vfs.FS.
 func (f *FS) ListDirectory(path string) ([]string, error) {
 	f.mutex.Lock()

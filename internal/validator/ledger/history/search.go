@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -19,6 +20,8 @@ type Range struct {
 	Start, End index.Cursor
 	// The cursors are in the blocks from FirstHeight to LastHeight. FloorHeight is the last archived block.
 	FirstHeight, LastHeight, FloorHeight uint64
+	// The objects of Unchecked may belong to another history.
+	Unchecked blocklog.HeightSet
 }
 
 // search finds the postings of one key.
@@ -26,13 +29,14 @@ type search struct {
 	*History
 	query
 	firstSegment, endSegment, segmentCount uint64
+	unchecked                              blocklog.HeightSet
 	cursors                                []index.Cursor
 }
 
 // ListCursors returns the first limit postings of key in cursors, or the last limit in descending order.
 func (h *History) ListCursors(ctx context.Context, key protocol.AccountID, cursors Range, limit int, isDescending bool) ([]index.Cursor, error) {
 	s := &search{
-		History: h, query: query{key: uint64(key), start: uint64(cursors.Start), end: uint64(cursors.End), limit: limit, isDescending: isDescending},
+		History: h, unchecked: cursors.Unchecked, query: query{key: uint64(key), start: uint64(cursors.Start), end: uint64(cursors.End), limit: limit, isDescending: isDescending},
 		firstSegment: h.GetSegment(cursors.FirstHeight).Number, endSegment: h.GetSegment(cursors.LastHeight).Number + 1, segmentCount: cursors.FloorHeight / h.SegmentBlocks,
 	}
 	err := s.visitChildren(ctx, ObjectID{Level: uint8(bits.Len64(s.segmentCount)/fanOutBits + 1)}, allChildren)
@@ -91,7 +95,7 @@ func (s *search) visitObjects(ctx context.Context, ids []ObjectID) error {
 // lookUpObject returns the cursors in a segment, or a summary's mask of the children that may have any.
 func (s *search) lookUpObject(ctx context.Context, id ObjectID) ([]uint64, error) {
 	if id.Level == 0 {
-		return s.readValues(ctx, id, s.query)
+		return s.readCheckedValues(ctx, id, s.query)
 	}
 	// A summary exists only once all of its segments do, and saves nothing if the search covers one of its children.
 	first, end := id.GetSegmentRange()
@@ -99,11 +103,21 @@ func (s *search) lookUpObject(ctx context.Context, id ObjectID) ([]uint64, error
 	if end > s.segmentCount || max(first, s.firstSegment)>>childShift == (min(end, s.endSegment)-1)>>childShift {
 		return []uint64{allChildren}, nil
 	}
-	masks, err := s.readValues(ctx, id, query{key: s.key, end: math.MaxUint64, limit: 1})
+	masks, err := s.readCheckedValues(ctx, id, query{key: s.key, end: math.MaxUint64, limit: 1})
 	if archive.NeedsReplacement(err) {
 		return []uint64{allChildren}, nil
 	}
 	return masks, err
+}
+
+// readCheckedValues is readValues, after a comparison of the last block of an unchecked object with the block table.
+func (s *search) readCheckedValues(ctx context.Context, id ObjectID, q query) ([]uint64, error) {
+	if first, end := id.GetSegmentRange(); s.unchecked.OverlapsRange(blocklog.HeightRange{First: first*s.SegmentBlocks + 1, Last: end * s.SegmentBlocks}) {
+		if _, err := s.ReadManifest(ctx, end*s.SegmentBlocks); err != nil {
+			return nil, err
+		}
+	}
+	return s.readValues(ctx, id, q)
 }
 
 func (h *History) readValues(ctx context.Context, id ObjectID, q query) ([]uint64, error) {

@@ -13,10 +13,39 @@ import (
 // CertificateVerifier checks the certificate of an applied block.
 type CertificateVerifier func(*protocol.CertifiedBlock) error
 
-// CheckPresence reads only the table of contents of an object.
+// CheckPresence reads only the table of contents of an object, and of a segment the last header, which commits to the others.
 func (h *History) CheckPresence(ctx context.Context, id ObjectID) error {
-	_, err := h.openObject(ctx, id)
+	stored, err := h.openObject(ctx, id)
+	if err == nil && id.Level == 0 {
+		_, _, err = h.loadDirectory(ctx, stored, (id.Number+1)*h.SegmentBlocks)
+	}
 	return err
+}
+
+// invalidateSummaries precedes the replacement of a segment. If that belongs to another history, it replaces the summaries that end
+// with it by empty objects, which count as damaged. A summary has no hash, so it is of this history only because its last segment is.
+func (h *History) invalidateSummaries(ctx context.Context, segment ObjectID) error {
+	if err := h.CheckPresence(ctx, segment); err == nil || archive.NeedsReplacement(err) && !errors.Is(err, errOtherHistory) {
+		return nil
+	} else if !errors.Is(err, errOtherHistory) {
+		return err
+	}
+	for _, id := range ListObjectsEndingWith(segment.Number)[1:] {
+		if err := h.Archive.Upload(ctx, id.String(), true, func(archive.Sink) ([]byte, error) { return nil, nil }); err != nil {
+			return err
+		}
+		h.cache.removeObject(id)
+	}
+	return nil
+}
+
+// ReadUploadID returns a value that is different for each upload of an object.
+func (h *History) ReadUploadID(ctx context.Context, id ObjectID) (string, error) {
+	stored, err := h.openObject(ctx, id)
+	if err != nil {
+		return "", err
+	}
+	return stored.UploadID, nil
 }
 
 // Verify reads all of an object, and returns archive.ErrDamaged unless it is what source gives. A certificate may be another
@@ -56,6 +85,11 @@ func (h *History) Verify(ctx context.Context, id ObjectID, source Source, verify
 // object is durable and has passed Verify. It calls source up to three times for each block, and for a summary never.
 func (h *History) Ensure(ctx context.Context, id ObjectID, source Source, verifyCertificate CertificateVerifier) (uploadCause, err error) {
 	if err = h.Verify(ctx, id, source, verifyCertificate); archive.NeedsReplacement(err) {
+		if id.Level == 0 && errors.Is(err, archive.ErrDamaged) {
+			if err := h.invalidateSummaries(ctx, id); err != nil {
+				return nil, err
+			}
+		}
 		if uploadCause, err = err, h.Upload(ctx, id, source, errors.Is(err, archive.ErrDamaged)); err == nil {
 			err = h.Verify(ctx, id, source, verifyCertificate)
 		}
@@ -63,7 +97,7 @@ func (h *History) Ensure(ctx context.Context, id ObjectID, source Source, verify
 	if err != nil {
 		return nil, err
 	}
-	return uploadCause, h.Archive.Sync(id.String())
+	return uploadCause, h.Archive.Sync(ctx, id.String())
 }
 
 // Upload stores an object. Unless replaces is set, it keeps an existing one.

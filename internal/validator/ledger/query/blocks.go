@@ -14,30 +14,44 @@ import (
 // GetBlock returns a certified block, ErrNotFound, or an error for which IsBlockUnavailable holds. Height 0 has no block.
 func (q *Reader) GetBlock(height uint64) (*protocol.CertifiedBlock, error) {
 	return readHistory(q, func(r *historyReader) (*protocol.CertifiedBlock, error) {
-		if r.isArchived(height) {
-			return readSegments(q, func(ctx context.Context, segments *history.History) (*protocol.CertifiedBlock, error) {
-				return segments.ReadBlock(ctx, height)
-			})
+		if r.mayBeLogged(height) {
+			if block, err := q.GetLoggedBlock(height); err == nil || !r.isUpToFloor(height) {
+				return block, q.config.Blocks.Missing.RequestBlock(err)
+			}
 		}
-		record, err := q.config.Blocks.ReadRecord(height)
-		if err != nil {
-			return nil, q.config.Blocks.Missing.RequestBlock(err)
-		}
-		return &record.CertifiedBlock, nil
+		return readSegments(q, func(ctx context.Context, segments *history.History) (*protocol.CertifiedBlock, error) {
+			return segments.ReadBlock(ctx, height)
+		})
 	})
 }
 
-func (r *historyReader) isArchived(height uint64) bool { return height > 0 && height <= r.floorHeight }
+func (r *historyReader) isUpToFloor(height uint64) bool { return height > 0 && height <= r.floorHeight }
+
+// isArchived reports whether the rows of the block at height are read from its history segment.
+func (r *historyReader) isArchived(height uint64) bool {
+	return r.isUpToFloor(height) && !r.floor.Retained.HasHeight(height)
+}
+
+// mayBeLogged reports whether the log is read first for the block at height and its batches.
+func (r *historyReader) mayBeLogged(height uint64) bool {
+	return !r.isUpToFloor(height) || r.floor.Unchecked.HasHeight(height)
+}
+
+func (r *historyReader) readLoggedBatch(height uint64, hash protocol.Hash) ([]byte, error) {
+	address, err := r.config.Blocks.FindBatchAddress(height, hash)
+	if err != nil {
+		return nil, err
+	}
+	return r.config.Blocks.ReadBatchAt(height, hash, address)
+}
 
 // ReadBatch returns the encoding of a batch of the block at height. Its errors are those of GetBlock.
 func (q *Reader) ReadBatch(height uint64, hash protocol.Hash) ([]byte, error) {
 	return readHistory(q, func(r *historyReader) ([]byte, error) {
-		if !r.isArchived(height) {
-			address, err := q.config.Blocks.FindBatchAddress(height, hash)
-			if err != nil {
-				return nil, err
+		if r.mayBeLogged(height) {
+			if batch, err := r.readLoggedBatch(height, hash); err == nil || !r.isUpToFloor(height) {
+				return batch, err
 			}
-			return q.config.Blocks.ReadBatchAt(height, hash, address)
 		}
 		manifest, err := r.readArchivedManifest(height)
 		if err != nil {

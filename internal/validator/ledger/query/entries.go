@@ -151,7 +151,7 @@ func (r *historyReader) readOutcomes(height uint64) ([]execution.Outcome, error)
 }
 
 // HasArchivedEntries reports whether GetLocalEntry can return ErrArchived.
-func (q *Reader) HasArchivedEntries() bool { return q.config.GetFloor() > 0 }
+func (q *Reader) HasArchivedEntries() bool { return q.config.GetFloor().Height > 0 }
 
 // ReadDecoyEntry follows a GetEntry whose caller must not learn whether key is used. Unless that has read the archive, this reads
 // an archived entry that key selects, so the archive's errors and delays are alike for both kinds of key.

@@ -1,9 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -26,13 +28,15 @@ const (
 	parallelHistoryReads = 16
 )
 
-// historyReader reads rows and postings at one head: from history segments up to the floor, and from the index above it.
+// historyReader reads rows and postings at one head: from history segments up to the floor, and from the index above it
+// and for retained blocks.
 // One goroutine uses it, and a copy serves another.
 type historyReader struct {
 	*index.View
 	config      *Config
 	reader      *Reader
 	head        *execution.Head
+	floor       Floor
 	floorHeight uint64
 	floorCursor Cursor // at which the block after the floor starts
 	readAhead   history.ReadAhead
@@ -43,18 +47,21 @@ type historyReader struct {
 	block       *index.BlockRow
 }
 
-// readHistory returns the result of read. It repeats a call that fails while the floor rises, which releases local data.
+// readHistory returns the result of read. It repeats a call that fails while the floor changes, which releases local data.
 func readHistory[Result any](q *Reader, read func(*historyReader) (Result, error)) (result Result, err error) {
 	for {
-		floorHeight, r := q.config.GetFloor(), &historyReader{config: &q.config, reader: q}
+		r := &historyReader{config: &q.config, reader: q, floor: q.config.GetFloor()}
 		r.View, r.head = q.config.GetView()
-		if r.floorHeight = min(floorHeight, r.Height); r.floorHeight > 0 {
+		if r.floorHeight = min(r.floor.Height, r.Height); r.floorHeight > 0 {
 			if _, err := r.readBlockRow(r.floorHeight); err != nil {
 				return result, err
 			}
 			r.floorCursor = index.NewCursor(r.block.EndRow, execution.SideDebit)
 		}
-		if result, err = read(r); err == nil || errors.Is(err, ErrHistoryUnavailable) || q.config.GetFloor() == floorHeight {
+		if result, err = read(r); err == nil || errors.Is(err, ErrHistoryUnavailable) {
+			return result, err
+		}
+		if current := q.config.GetFloor(); current.Height == r.floor.Height && slices.Equal(current.Retained, r.floor.Retained) {
 			return result, err
 		}
 	}
@@ -76,10 +83,14 @@ func readSegments[Result any](q *Reader, read func(context.Context, *history.His
 	if handle := q.slowReadHandler.Load(); handle != nil {
 		defer time.AfterFunc(slowHistoryReadTime, func() { context.AfterFunc(ctx, (*handle)()) }).Stop()
 	}
-	if result, err = read(ctx, q.config.GetSegments()); err != nil {
-		return result, fmt.Errorf("%w: %w", ErrHistoryUnavailable, err)
+	var firstErr error
+	for _, segments := range q.config.ListSegmentStores() {
+		if result, err = read(ctx, segments); err == nil {
+			return result, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
 	}
-	return result, nil
+	return result, fmt.Errorf("%w: %w", ErrHistoryUnavailable, firstErr)
 }
 
 func (r *historyReader) readBlockRow(height uint64) (row *index.BlockRow, err error) {
@@ -122,12 +133,20 @@ func (r *historyReader) findArchivedHeight(rowNumber uint64) (height uint64, err
 	return height, err
 }
 
-// readRows returns the entry rows from firstRow to before endRow. Those below the floor have relative addresses.
+// readRows returns the entry rows from firstRow to before endRow. Those of history segments have relative addresses.
 func (r *historyReader) readRows(firstRow, endRow uint64) (rows []execution.EntryRow, err error) {
 	for firstRow < min(endRow, r.floorCursor.GetRowNumber()) {
 		height, err := r.findArchivedHeight(firstRow)
 		if err != nil {
 			return nil, err
+		}
+		if !r.isArchived(height) {
+			retained, err := r.config.Index.ReadEntryRows(firstRow, min(endRow, r.block.EndRow))
+			if err != nil {
+				return nil, err
+			}
+			rows, firstRow = append(rows, retained...), firstRow+uint64(len(retained))
+			continue
 		}
 		archived, err := readSegments(r.reader, func(ctx context.Context, segments *history.History) ([]execution.Row, error) {
 			return segments.ReadRows(ctx, height, int(firstRow-r.block.FirstRow), int(min(endRow, r.block.EndRow)-r.block.FirstRow), r.readAhead)
@@ -180,13 +199,55 @@ func (r *historyReader) visitFirmRows(firm protocol.FirmID, start, last Cursor, 
 	return err
 }
 
-// listArchivedCursors is History.ListCursors for those cursors from start to before end that are below the floor.
-func (r *historyReader) listArchivedCursors(key protocol.AccountID, start, end Cursor, limit int, isDescending bool) (_ []Cursor, err error) {
-	cursors := history.Range{Start: start, End: min(end, r.floorCursor), FloorHeight: r.floorHeight}
-	if cursors.Start >= cursors.End {
-		return nil, nil
+// cursorRange is the cursors from start to before end.
+type cursorRange struct {
+	start, end Cursor
+	isRetained bool
+}
+
+// splitCursors returns those cursors from start to before end that are below the floor, in ascending ranges of one source each.
+func (r *historyReader) splitCursors(start, end Cursor) (ranges []cursorRange, _ error) {
+	end = min(end, r.floorCursor)
+	addRange := func(rangeEnd Cursor, isRetained bool) {
+		if rangeEnd = min(rangeEnd, end); start < rangeEnd {
+			ranges, start = append(ranges, cursorRange{start: start, end: rangeEnd, isRetained: isRetained}), rangeEnd
+		}
 	}
-	if cursors.FirstHeight, err = r.findArchivedHeight(start.GetRowNumber()); err != nil {
+	for index := 0; index < len(r.floor.Retained) && start < end; index++ {
+		first, firstErr := r.reader.GetCursor(r.floor.Retained[index].First)
+		next, nextErr := r.reader.GetCursor(r.floor.Retained[index].Last + 1)
+		if err := errors.Join(firstErr, nextErr); err != nil {
+			return nil, err
+		}
+		addRange(first, false)
+		addRange(next, true)
+	}
+	addRange(end, false)
+	return ranges, nil
+}
+
+// findLastArchivedCursor returns the last posting of account that is before end and below the floor.
+func (r *historyReader) findLastArchivedCursor(account protocol.AccountID, end Cursor) (_ Cursor, exists bool, _ error) {
+	ranges, err := r.splitCursors(0, end)
+	for _, searched := range slices.Backward(ranges) {
+		if searched.isRetained {
+			cursors, err := r.FindLastCursors([]protocol.AccountID{account}, searched.start, searched.end)
+			if cursor, exists := cursors[account]; exists || err != nil {
+				return cursor, exists, err
+			}
+		} else if cursors, err := r.listSegmentCursors(account, searched, 1, true); err != nil {
+			return 0, false, err
+		} else if len(cursors) > 0 {
+			return cursors[0], true, nil
+		}
+	}
+	return 0, false, err
+}
+
+// listSegmentCursors is History.ListCursors.
+func (r *historyReader) listSegmentCursors(key protocol.AccountID, searched cursorRange, limit int, isDescending bool) (_ []Cursor, err error) {
+	cursors := history.Range{Start: searched.start, End: searched.end, FloorHeight: r.floorHeight, Unchecked: r.floor.Unchecked}
+	if cursors.FirstHeight, err = r.findArchivedHeight(cursors.Start.GetRowNumber()); err != nil {
 		return nil, err
 	}
 	if cursors.LastHeight, err = r.findArchivedHeight((cursors.End - 1).GetRowNumber()); err != nil {
@@ -199,7 +260,17 @@ func (r *historyReader) listArchivedCursors(key protocol.AccountID, start, end C
 
 // listCursors returns the first limit postings of key from start to before end.
 func (r *historyReader) listCursors(key protocol.AccountID, start, end Cursor, limit int) ([]Cursor, error) {
-	cursors, err := r.listArchivedCursors(key, start, end, limit, false)
+	var cursors []Cursor
+	ranges, err := r.splitCursors(start, end)
+	for index := 0; index < len(ranges) && len(cursors) < limit && err == nil; index++ {
+		var found []Cursor
+		if searched := ranges[index]; searched.isRetained {
+			found, err = r.ListCursors(key, searched.start, searched.end, limit-len(cursors))
+		} else {
+			found, err = r.listSegmentCursors(key, searched, limit-len(cursors), false)
+		}
+		cursors = append(cursors, found...)
+	}
 	if err != nil || len(cursors) == limit {
 		return cursors, err
 	}

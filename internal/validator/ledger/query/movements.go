@@ -4,8 +4,6 @@ import (
 	"fmt"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -41,42 +39,6 @@ func (r *historyReader) buildMovement(cursor Cursor, row *execution.EntryRow) (M
 		movement.Account, movement.Amount = transfer.Credit, transfer.Amount
 	}
 	return movement, nil
-}
-
-// ReadFeed returns up to limit movements of firm's accounts whose cursor is at least start. Rejected
-// transfers move nothing, and are in no feed.
-func (q *Reader) ReadFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
-	limit = min(max(limit, 1), MaxPageMovements)
-	return readHistory(q, func(r *historyReader) (*MovementPage, error) { return r.readFeed(firm, start, limit) })
-}
-
-func (r *historyReader) readFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
-	var cursors []Cursor
-	var rows []*execution.EntryRow
-	r.readAhead = history.SequentialAccess
-	// A chunk usually has many movements, so a few postings at a time keep a page from reading segments that it does not need.
-	for next, chunkCount := start, 4; len(cursors) <= limit; chunkCount *= 2 {
-		chunkEnds, err := r.listCursors(index.GetFeedKey(firm), next, r.GetEndCursor(), chunkCount)
-		for position := 0; position < len(chunkEnds) && len(cursors) <= limit && err == nil; position++ {
-			lastRow := chunkEnds[position].GetRowNumber()
-			chunkStart := max(next, index.NewCursor(lastRow-lastRow%index.FeedChunkRows, execution.SideDebit))
-			next, err = chunkEnds[position]+1, r.visitFirmRows(firm, chunkStart, chunkEnds[position], func(cursor Cursor, row *execution.EntryRow) bool {
-				cursors, rows = append(cursors, cursor), append(rows, row)
-				return len(cursors) <= limit
-			})
-		}
-		if err != nil {
-			return nil, err
-		}
-		if len(chunkEnds) < chunkCount {
-			break
-		}
-	}
-	page := r.startPage(cursors, max(start, r.GetEndCursor()), limit)
-	return &page, r.readEach(len(page.Movements), start, func(r *historyReader, index int) (err error) {
-		page.Movements[index], err = r.buildMovement(cursors[index], rows[index])
-		return err
-	})
 }
 
 // startPage returns a page with an empty movement for each of the first limit cursors. next follows all of them.

@@ -15,11 +15,11 @@ func (r *historyReader) readBalanceBefore(account protocol.AccountID, accounts *
 func (r *historyReader) fillBalances(accounts []Account, end Cursor) error {
 	if end < r.floorCursor {
 		return r.readEach(len(accounts), end, func(r *historyReader, index int) error {
-			cursors, err := r.listArchivedCursors(accounts[index].ID, 0, end, 1, true)
-			if len(cursors) == 0 || err != nil {
+			cursor, exists, err := r.findLastArchivedCursor(accounts[index].ID, end)
+			if !exists || err != nil {
 				return err
 			}
-			return r.fillBalanceAfter(&accounts[index], cursors[0])
+			return r.fillBalanceAfter(&accounts[index], cursor)
 		})
 	}
 	ids := make([]protocol.AccountID, len(accounts))

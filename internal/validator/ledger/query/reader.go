@@ -6,6 +6,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/accumulator"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
@@ -14,6 +15,15 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
+
+// Floor says where the blocks are.
+type Floor struct {
+	// The blocks up to Height belong in history segments. It never decreases.
+	Height uint64
+	// The segments of Unchecked may be missing, and the log may have their blocks. The index has the rows and postings of
+	// Retained, which only shrinks.
+	Unchecked, Retained blocklog.HeightSet
+}
 
 // Config is fixed for the life of a Reader.
 type Config struct {
@@ -26,6 +36,9 @@ type Config struct {
 	Blocks      *blocklog.Log
 	Accumulator *accumulator.Tree
 
+	// FeedPageTimeout, unless 0, is the time after which a page of a feed starts no further reads of history segments.
+	FeedPageTimeout time.Duration
+
 	GetHead func() *execution.Head
 	// GetView returns the head with its view of Index.
 	GetView func() (*index.View, *execution.Head)
@@ -34,10 +47,10 @@ type Config struct {
 	// FindRecentOutcomes returns the outcomes of the block at height if they are in memory, and otherwise nil.
 	FindRecentOutcomes func(height uint64) []execution.Outcome
 
-	// GetFloor returns the height up to which blocks are in the result of GetSegments. It never decreases.
-	GetFloor    func() uint64
-	GetSegments func() *history.History
-	// ReadLocalBlock reads a block above the floor.
+	GetFloor func() Floor
+	// ListSegmentStores returns the stores that may have a segment, in the order in which they are read.
+	ListSegmentStores func() []*history.History
+	// ReadLocalBlock reads a block that is retained or above the floor.
 	ReadLocalBlock history.Source
 }
 

@@ -35,7 +35,7 @@ func (r *historyReader) readPortableRows(height uint64) ([]execution.Row, error)
 	if height == 0 || height > r.Height {
 		return nil, fmt.Errorf("block %d: %w", height, ErrNotFound)
 	}
-	if height > r.floorHeight {
+	if !r.isArchived(height) {
 		block, err := r.config.ReadLocalBlock(r.config.Context, height)
 		if err != nil {
 			return nil, err

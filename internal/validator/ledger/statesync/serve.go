@@ -142,3 +142,21 @@ func (s *Store) VisitBalances(height uint64, first protocol.AccountID, visit fun
 		}
 	}
 }
+
+// VisitSummaries calls visit with each stored summary up to lastHeight, in ascending order, until that fails.
+func (s *Store) VisitSummaries(lastHeight uint64, visit func(*Summary) error) error {
+	stream := Stream{Kind: StreamSummaries}
+	stored, err := s.findStream(stream)
+	if err != nil {
+		return err
+	}
+	for reader := stored.NewReader(changelog.Writer{Prefix: getFirstCheckpoint(s.genesis).Prefix}, stored.end); ; {
+		var summary Summary
+		if exists, err := reader.ReadRecord(&summary); !exists || summary.Height > lastHeight {
+			return s.reportDamage(stream, reader.ChunkCount, min(reader.ChunkCount+1, stored.end.ChunkCount), err)
+		}
+		if err := visit(&summary); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// callbackReader is an empty reader that calls itself.
+type callbackReader func()
+
+func (r callbackReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+func TestUploadDoesNotCreateAnUnmountedRoot(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "archive")
+	require.NoError(t, os.Mkdir(root, 0o700))
+	content := io.MultiReader(strings.NewReader("data"), callbackReader(func() { _ = os.Rename(root, root+".unmounted") }))
+	err := NewDirectory(vfs.OS{}, root, "a").Put(t.Context(), "segments/0", content, false)
+	if _, statErr := os.Stat(root); err == nil || !errors.Is(statErr, fs.ErrNotExist) {
+		t.Fatalf("the upload gives error %v and the root %v, expected a failure and no root", err, statErr)
+	}
+}
+
+func TestWritersWithOneNameDoNotDamageEachOthersObjects(t *testing.T) {
+	root := t.TempDir()
+	first, second := NewDirectory(vfs.OS{}, root, "a"), NewDirectory(vfs.OS{}, root, "a")
+	require.NoError(t, os.WriteFile(filepath.Join(root, "upload-a.tmp"), []byte("interrupted"), 0o600))
+	require.NoError(t, second.Put(t.Context(), "earlier", strings.NewReader("earlier"), false))
+	content := io.MultiReader(callbackReader(func() {
+		require.NoError(t, second.Put(t.Context(), "second", strings.NewReader("second"), false))
+	}), strings.NewReader("first"))
+	err := first.Put(t.Context(), "first", content, false)
+	if stored := string(require.Value(second.ReadRange(t.Context(), "second", 0, 100))); stored != "second" || err != nil {
+		t.Fatalf("the second object is %q, and the first upload gives error %v", stored, err)
+	}
+	if paths := require.Value(filepath.Glob(root + "/*.tmp")); len(paths) > 0 {
+		t.Errorf("temporary files are %v, expected none", paths)
+	}
+}
+
+func TestSyncOfAHungMountEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, recovery := memfs.New(), make(chan struct{})
+		defer close(recovery)
+		disk.SetHook(func(string, string) error { <-recovery; return nil })
+		startTime := time.Now()
+		if err := New(NewDirectory(disk, "/archive", "a"), Key{1}, protocol.Network{}).Sync(t.Context(), "object"); !errors.Is(err, errTimeout) {
+			t.Errorf("the error after %v is %v, expected errTimeout", time.Since(startTime), err)
+		}
+	})
+}

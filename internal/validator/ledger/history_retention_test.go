@@ -1,0 +1,295 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	floorPath    = testDirectory + "/" + floorName
+	retainedPath = testDirectory + "/" + indexName + "/retained"
+)
+
+// openSynced returns a validator that has executed the blocks up to height, and has then imported a state.
+func (h *variedHistory) openSynced(height int) *fixture {
+	f := h.openEmpty()
+	f.catchUp(h.blocks[:height])
+	h.importCheckpoint(f)
+	f.catchUp(h.blocks)
+	f.restoreBlocks(h.blocks)
+	return f
+}
+
+// removeAndReopen restarts f without those of paths that exist.
+func (f *fixture) removeAndReopen(paths ...string) {
+	require.NoError(f.T, f.Close())
+	for _, path := range paths {
+		if slices.Contains(f.disk.ListFiles(path), path) {
+			require.NoError(f.T, f.disk.Remove(path))
+		}
+	}
+	f.Ledger = openFixtureAt(f.T, f.disk, testDirectory, f.Secrets, f.limits).Ledger
+}
+
+// openArchived returns a validator that has executed every block, and has moved most to objects.
+func (h *variedHistory) openArchived(objects *testArchive) *fixture {
+	f := h.openCopy()
+	objects.connectValidator(f)
+	f.runHistoryFor(time.Minute, newNetworkPeers())
+	return f
+}
+
+func (a *testArchive) listSegments() []string {
+	return slices.DeleteFunc(a.disk.ListFiles("/"), func(path string) bool { return !strings.Contains(path, "segments") })
+}
+
+func (a *testArchive) removeObjects(t *testing.T, paths ...string) {
+	for _, path := range paths {
+		require.NoError(t, a.disk.Remove(path))
+	}
+}
+
+// describeBlocks returns the answers that depend only on the blocks up to lastHeight.
+func describeBlocks(f *fixture, lastHeight uint64) (string, error) {
+	var text strings.Builder
+	for height := uint64(1); height <= lastHeight; height++ {
+		outcomes, err := f.ListOutcomes(height)
+		statement, statementErr := f.ReadStatement(StatementQuery{Account: ledgertest.NewAccount(0, height%20), FromHeight: height, ToHeight: lastHeight, Limit: 1000})
+		if err = errors.Join(err, statementErr); err == nil && len(outcomes) > 0 {
+			_, err = f.ReadRowPart(height, 0)
+		}
+		if err != nil {
+			return "", fmt.Errorf("block %d: %w", height, err)
+		}
+		fmt.Fprintln(&text, outcomes, statement.OpeningBalance, statement.ClosingBalance, len(statement.Movements))
+	}
+	return text.String(), nil
+}
+
+func TestSyncDuringAnArchiveOutageKeepsServingOwnBlocks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		// 47 is neither a restart point nor the end of a segment.
+		const ownHeight = 47
+		f := h.openSynced(ownHeight)
+		objects.isDown.Store(true)
+		for range 2 {
+			objects.connectValidator(f)
+			f.runHistoryFor(time.Minute, newNetworkPeers())
+			if actual, err := describeBlocks(f, ownHeight); err != nil || actual != require.Value(describeBlocks(h.fixture, ownHeight)) {
+				t.Fatalf("the blocks up to %d give error %v or other answers than before the sync", ownHeight, err)
+			}
+			f.reopen()
+		}
+		objects.isDown.Store(false)
+		objects.connectValidator(f)
+		f.runHistoryFor(time.Minute, newNetworkPeers(h.fixture))
+		requireHistory(t, f, describeHistory(t, h.fixture), "after the outage")
+		if _, err := f.GetLoggedBlock(ownHeight); err == nil || f.GetMissingHeight() != 0 {
+			t.Errorf("the missing height is %d and the log's error %v, expected 0 and a freed block", f.GetMissingHeight(), err)
+		}
+	})
+}
+
+func TestSegmentThatNoPeerHasBlocksNeitherOthersNorArchiving(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, peerObjects, objects := newLongHistory(t), newTestArchive(), newTestArchive()
+		peer, f := h.openArchived(peerObjects), h.openSynced(22)
+		// The first is only in the log of f, and the others are nowhere.
+		segments := peerObjects.listSegments()
+		peerObjects.removeObjects(t, segments[2], segments[10], segments[16])
+		peer.reopen()
+		peerObjects.connectValidator(peer)
+		objects.connectValidator(f)
+		for range 40 {
+			batch := h.BuildRandomBatch(2, 10)
+			f.commitBatches(batch)
+		}
+		f.runHistoryFor(3*time.Minute, newNetworkPeers(peer))
+		status := f.Archiver.GetHistoryStatus()
+		if storedCount := uint64(len(objects.listSegments())); status.BacklogBlocks > 0 || storedCount != status.FloorHeight/ledgertest.EpochRounds-2 || f.GetMissingHeight() != 17*ledgertest.EpochRounds {
+			t.Fatalf("%d segments are stored with status %+v and missing height %d, expected all but segments 10 and 16", storedCount, status, f.GetMissingHeight())
+		}
+	})
+}
+
+// Commit 6024621 frees the rows at the sync. An index rebuild loses them too.
+func TestRowsThatNoValidatorHasAreDerivedFromTheLog(t *testing.T) {
+	t.Parallel()
+	for _, lostPath := range []string{retainedPath, restartPointPath} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newLongHistory(t)
+			holder := h.openSynced(70)
+			holder.removeAndReopen(lostPath)
+			// This peer has only the blocks that the holder skipped.
+			peerObjects := newTestArchive()
+			peer := h.openArchived(peerObjects)
+			peerObjects.removeObjects(t, peerObjects.listSegments()[:17]...)
+			peer.reopen()
+			peerObjects.connectValidator(peer)
+			empty := h.openSynced(0)
+			for _, f := range []*fixture{empty, holder} {
+				f.runHistoryFor(2*time.Minute, newNetworkPeers(holder, peer))
+				requireHistory(t, f, describeHistory(t, h.fixture), "without "+lostPath)
+				if files := f.disk.ListFiles(testDirectory + "/replay"); len(files) > 0 || f.GetMissingHeight() > 0 {
+					t.Errorf("the missing height is %d with files %v, expected 0 and none", f.GetMissingHeight(), files)
+				}
+			}
+		})
+	}
+}
+
+func TestArchiveThatLosesObjectsIsRefilled(t *testing.T) {
+	t.Parallel()
+	for name, selectLost := range map[string]func(*testArchive) []string{
+		"all":                func(a *testArchive) []string { return a.disk.ListFiles("/") },
+		"the latest":         func(a *testArchive) []string { return a.listSegments()[12:] },
+		"some, and one read": func(a *testArchive) []string { return a.listSegments()[1:12] },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h, objects := newLongHistory(t), newTestArchive()
+			f := h.openArchived(objects)
+			expected := objects.disk.ListFiles("/")
+			objects.removeObjects(t, selectLost(objects)...)
+			if strings.HasSuffix(name, "read") {
+				_, _ = f.GetBlock(6)
+			}
+			// This is too short for the scrub.
+			if f.runHistoryFor(5*time.Second, newNetworkPeers(h.fixture)); !slices.Equal(objects.disk.ListFiles("/"), expected) || f.GetMissingHeight() > 0 {
+				t.Errorf("after the loss of %s the archive has %d of %d objects, with missing height %d", name, len(objects.disk.ListFiles("/")), len(expected), f.GetMissingHeight())
+			}
+		})
+	}
+}
+
+func TestMissingChildrenOfASummaryAreRepairedWithoutBackoff(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		f := h.openEmpty()
+		objects.connectValidator(f)
+		f.catchUp(h.blocks[:62])
+		f.runHistoryFor(time.Second, newNetworkPeers())
+		objects.removeObjects(t, objects.listSegments()[1:9]...)
+		f.catchUp(h.blocks)
+		f.runHistoryFor(5*time.Second, newNetworkPeers(h.fixture))
+		if status := f.Archiver.GetHistoryStatus(); status.BacklogBlocks > 0 || uint64(len(objects.listSegments())) != status.FloorHeight/ledgertest.EpochRounds {
+			t.Errorf("%d segments are stored with status %+v, expected all and no backlog", len(objects.listSegments()), status)
+		}
+	})
+}
+
+func TestSyncWithoutAnArchiveFreesTheLogAsItIsCopied(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newLongHistory(t)
+		f := h.openSynced(70)
+		initialBytes, peakBytes := countBytes(t, f.disk, blocksPrefix), 0
+		f.disk.SetHook(func(operation, path string) error {
+			if operation == "rename" && strings.Contains(path, "segments") {
+				peakBytes = max(peakBytes, countBytes(t, f.disk, blocksPrefix)+countBytes(t, f.disk, testDirectory+"/"+historyName))
+				time.Sleep(time.Millisecond)
+			}
+			return nil
+		})
+		f.runHistoryFor(time.Minute, newNetworkPeers(h.fixture))
+		historyBytes := countBytes(t, f.disk, testDirectory+"/"+historyName)
+		if logBytes := countBytes(t, f.disk, blocksPrefix); logBytes > initialBytes/4 || peakBytes > historyBytes+initialBytes/2 {
+			t.Errorf("the log has %d of %d bytes, history/ has %d, and both had up to %d", logBytes, initialBytes, historyBytes, peakBytes)
+		}
+		requireHistory(t, f, describeHistory(t, h.fixture), "after the copy")
+	})
+}
+
+func TestBlocksOfStorageVersion2AreServedAfterASync(t *testing.T) {
+	t.Parallel()
+	for _, lostPaths := range [][]string{nil, {retainedPath}} {
+		h := newLongHistory(t)
+		f := h.openEmpty()
+		f.catchUp(h.blocks[:30])
+		for height := range uint64(30) {
+			row := require.Value(f.index.ReadBlockRow(height + 1))
+			row.RowsHash = protocol.Hash{}
+			require.NoError(t, errors.Join(f.index.WriteBlockRow(height+1, row), f.index.SyncBlockRows()))
+		}
+		h.importCheckpoint(f)
+		f.removeAndReopen(lostPaths...)
+		h.completeFromPeer(t, f, describeHistory(t, h.fixture), fmt.Sprint("without ", lostPaths))
+	}
+}
+
+func TestLostOrOutdatedFloorFileGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	h := newLongHistory(t)
+	expected := describeHistory(t, h.fixture)
+	// A directory of commit 6024621 has no file retainedPath.
+	for _, lostPaths := range [][]string{{floorPath}, {floorPath, retainedPath}} {
+		f := h.openSynced(0)
+		h.completeFromPeer(t, f, expected, "after the sync")
+		f.removeAndReopen(lostPaths...)
+		if floorHeight := f.floor.getHeight(); floorHeight == 0 {
+			t.Fatalf("without %v the floor is 0, although the index has no rows of the first blocks", lostPaths)
+		}
+		h.completeFromPeer(t, f, expected, fmt.Sprint("without ", lostPaths))
+	}
+	f, store := h.openEmpty(), openTestStore(t, memfs.New(), "a")
+	f.useStore(store)
+	f.catchUp(h.blocks[:45])
+	require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
+	outdated := require.Value(vfs.ReadFile(f.disk, floorPath))
+	f.catchUp(h.blocks)
+	require.NoError(t, errors.Join(f.runHistorySteps(new(ledgerPeers)), vfs.ReplaceFile(f.disk, floorPath, outdated)))
+	f.reopen()
+	f.useStore(store)
+	requireHistory(t, f, expected, "with an outdated file")
+}
+
+func TestIndexOfAnotherIdentityIsRebuilt(t *testing.T) {
+	t.Parallel()
+	h := newLongHistory(t)
+	f, identityPath := h.openCopy(), testDirectory+"/"+identityName
+	require.NoError(t, errors.Join(f.Close(), vfs.ReplaceFile(f.disk, identityPath, require.Value(vfs.ReadFile(h.openEmpty().disk, identityPath)))))
+	f.reopen()
+	key, account := h.blocks[0].batches[0].Transactions[0].EntryKey(0), ledgertest.NewAccount(2, 7)
+	if !f.HasEntry(key) {
+		t.Fatalf("the settled transfer %v is not found", key)
+	}
+	if f.catchUp(h.blocks); f.GetBalance(account) != h.GetBalance(account) {
+		t.Errorf("the balance is %d, expected %d", f.GetBalance(account), h.GetBalance(account))
+	}
+}
+
+func TestObjectsOfAnAbandonedHistoryAreNeverReadAndAreReplaced(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		// The abandoned history has only empty blocks after the fork, also in its summary.
+		abandoned := h.openEmpty()
+		for abandoned.catchUp(h.blocks[:10]); abandoned.Head().Header.Height < 88; {
+			abandoned.commitBatches()
+		}
+		objects.connectValidator(abandoned)
+		abandoned.runHistoryFor(time.Minute, newNetworkPeers())
+		f := h.openSynced(0)
+		objects.connectValidator(f)
+		query := StatementQuery{Account: ledgertest.NewAccount(3, 9), FromHeight: 13, ToHeight: 64, Limit: 1}
+		if statement, err := f.ReadStatement(query); !errors.Is(err, ErrHistoryUnavailable) {
+			t.Fatalf("the statement is %+v with error %v, expected ErrHistoryUnavailable", statement, err)
+		}
+		f.runHistoryFor(10*time.Second, newNetworkPeers(h.fixture))
+		requireHistory(t, f, describeHistory(t, h.fixture), "after the replacement")
+	})
+}

@@ -1,0 +1,166 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// rowReplay derives the rows that no validator has, of blocks that one has. It executes the history from genesis in a scratch
+// ledger, which keeps only its latest blocks, and continues after a restart.
+type rowReplay struct {
+	// needed has the segments whose rows were not found.
+	needed blocklog.HeightSet
+	// ledger is nil while no segment is needed. nextHeight starts the segment of the next step.
+	ledger     *Ledger
+	nextHeight uint64
+	// isRemoved means that the scratch ledger's directory does not exist.
+	isRemoved bool
+}
+
+func (l *Ledger) openScratchLedger() (*Ledger, error) {
+	limits := l.limits
+	limits.scrubBytesPerSecond = 0
+	return openWithLimits(l.directory.fileSystem, l.directory.getPath(replayName), l.genesis, limits, Options{})
+}
+
+// findLedger returns the scratch ledger if that has the blocks of heights, and otherwise nil.
+func (r *rowReplay) findLedger(heights HeightRange) *Ledger {
+	if r.ledger == nil || heights.First <= r.ledger.floor.getHeight() || heights.Last > r.ledger.Head().Header.Height {
+		return nil
+	}
+	return r.ledger
+}
+
+func (r *rowReplay) closeLedger() {
+	if r.ledger != nil {
+		_ = r.ledger.Close() // Its next Open is a crash recovery.
+		r.ledger = nil
+	}
+}
+
+// removeScratchLedger makes the next replay start at genesis.
+func (w *historyWorker) removeScratchLedger() error {
+	w.replay.closeLedger()
+	if w.replay.isRemoved {
+		return nil
+	}
+	err := removeTree(w.directory.fileSystem, w.directory.getPath(replayName))
+	w.replay.isRemoved = err == nil
+	return err
+}
+
+// removeTree removes the file or directory at path, if it exists.
+func removeTree(fileSystem vfs.FS, path string) error {
+	names, _ := fileSystem.ListDirectory(path) // If a directory is not listed, its removal fails.
+	for _, name := range names {
+		if err := removeTree(fileSystem, filepath.Join(path, name)); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// replaySegment executes the next segment while one is needed, and stores it if it is unchecked.
+func (w *historyWorker) replaySegment(ctx context.Context) (hasWorked bool, err error) {
+	r := &w.replay
+	if len(r.needed) == 0 {
+		// A later unchecked segment may need the replay to continue.
+		if len(w.floor.getFloor().unchecked) > 0 {
+			return false, nil
+		}
+		return false, w.removeScratchLedger()
+	}
+	if r.ledger == nil {
+		r.isRemoved = false
+		if r.ledger, err = w.openScratchLedger(); err != nil {
+			return false, errors.Join(err, w.removeScratchLedger())
+		}
+		r.ledger.Archiver.localBlocks, r.nextHeight = w.SegmentBlocks, r.ledger.floor.getHeight()+1
+		w.logger.Warn("no peer has the rows of a block, so the history is executed again", "height", r.ledger.Head().Header.Height, "needed_height", r.needed[0].Last)
+	}
+	if r.nextHeight = min(r.nextHeight, r.needed[0].First); r.nextHeight <= r.ledger.floor.getHeight() || r.ledger.Head().Header.Height < r.ledger.floor.getHeight() {
+		return true, w.removeScratchLedger()
+	}
+	segment := w.GetSegment(r.nextHeight)
+	if err := w.storeReplayedSegment(ctx, segment); err != nil {
+		// The ledger's own copy of a block can be damaged, and nothing repairs that.
+		if r.ledger.Err() != nil || len(r.ledger.Repairer.ListDamage()) > 0 {
+			err = errors.Join(err, w.removeScratchLedger())
+		}
+		return false, fmt.Errorf("replay %s: %w", segment, err)
+	}
+	r.nextHeight += w.SegmentBlocks
+	return true, nil
+}
+
+func (w *historyWorker) storeReplayedSegment(ctx context.Context, segment history.ObjectID) error {
+	scratch, heights := w.replay.ledger, w.getObjectHeights(segment)
+	err := w.useRepairSource(ctx, func(ctx context.Context, source *repairSource) error {
+		source.omitsRows = true
+		for height := scratch.Head().Header.Height + 1; height <= heights.Last; height++ {
+			block, err := source.readBlock(ctx, height)
+			if err == nil {
+				err = errors.Join(ctx.Err(), scratch.commitHistoryBlock(block))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil && w.replay.needed.OverlapsRange(heights) {
+		err = w.rebuildObject(ctx, segment)
+	}
+	if err == nil && !w.isChecked(segment) {
+		err = w.checkSegment(ctx, segment)
+	}
+	if err != nil {
+		return err
+	}
+	return scratch.Archiver.discardBlocks(heights.Last)
+}
+
+// commitHistoryBlock executes and commits the child of the head.
+func (l *Ledger) commitHistoryBlock(block *history.Block) error {
+	for _, encoded := range block.Batches {
+		batch, err := protocol.ParseBatch(l.network, encoded)
+		if err == nil {
+			err = l.AddBatch(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	executed, err := l.Execute(nil, block.Header.Timestamp, block.Manifest)
+	if err != nil {
+		return err
+	}
+	return l.Commit(block.CertifiedBlock, executed)
+}
+
+// discardBlocks frees the blocks of a scratch ledger up to height, as far as its next Open does not need them.
+func (a *Archiver) discardBlocks(height uint64) error {
+	next := floor{height: min(height, a.getArchivableHeight())}
+	if next.height <= a.floor.getHeight() {
+		return nil
+	}
+	if err := a.floor.saveFloor(next); err != nil {
+		return err
+	}
+	address, err := a.findLowestNeededAddress()
+	if err != nil {
+		return err
+	}
+	return errors.Join(a.releaseRows(), a.releaseFiles(address))
+}
