@@ -62,7 +62,7 @@ func TestSecondProcessOnDataDirectoryIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	config.PeerAddress, config.APIAddress = "127.0.0.1:0", "127.0.0.1:0"
 	require.NoError(t, node.WriteConfig(n.getPath("second.json"), config))
-	for _, command := range []string{"run", "recover --accept-fork-risk"} {
+	for _, command := range []string{"run", "recover --min-height 0 --accept-fork-risk"} {
 		n.requireFailure("locked by another process", "node %s --config second.json", command)
 	}
 	n.requirePositions(n.sendTransfer(0, 1))
@@ -186,7 +186,7 @@ func TestLedgerHaltedByEmptyDisksSaysWhyAndResumesAfterRecovery(t *testing.T) {
 	n.killValidator(3)
 	for id := 2; id <= 3; id++ {
 		require.NoError(t, os.RemoveAll(n.manifest.Validators[id].DataDirectory))
-		n.requireFailure("has no ledger", "node recover --config %s --accept-fork-risk", n.getConfigPath(id))
+		n.requireFailure("has no ledger", "node recover --config %s --min-height 0 --accept-fork-risk", n.getConfigPath(id))
 		n.requireFailure("has passed", "node init --config %s --launch-date 2020-01-01", n.getConfigPath(id))
 		n.restartValidator(id)
 	}
@@ -197,33 +197,26 @@ func TestLedgerHaltedByEmptyDisksSaysWhyAndResumesAfterRecovery(t *testing.T) {
 		n.waitForResponse(n.urls[id]+"/readyz", http.StatusServiceUnavailable, "catching_up")
 	}
 
-	// This is the procedure of docs/operations.md. A validator that does not yet know its peers' height has no lag, so
-	// only the recovery command shows whether it has fetched their blocks.
+	// The empty state outlasts a restart, and the validator has fetched the blocks that its peers hold.
+	const recoverCommand = "node recover --config %s --min-height %d --accept-fork-risk"
 	n.killValidator(2)
-	waitUntil(t, func() error {
-		// The empty state outlasts a restart.
-		n.restartValidator(2)
-		n.waitForStatusText(n.urls[2], "the data directory began empty", "100.0% reachable")
-		waitUntil(t, func() error {
-			if lagBlocks := n.scrapeMetrics(n.urls[2])["dovetail_lag_blocks"]; lagBlocks > 0 {
-				return fmt.Errorf("validator 2 is %v blocks behind", lagBlocks)
-			}
-			return nil
-		})
-		n.killValidator(2)
-		if height := n.getStatus(n.urls[0]).Height; height != haltedHeight {
-			t.Fatalf("height went from %d to %d without a quorum", haltedHeight, height)
-		}
-		n.requireFailure("--accept-fork-risk", "node recover --config %s", n.getConfigPath(2))
-		var recovered struct{ Height uint64 }
-		if n.runJSON(&recovered, "node recover --config %s --accept-fork-risk", n.getConfigPath(2)); recovered.Height >= outcome.Position.Height {
-			return nil
-		}
-		for _, path := range require.Value(filepath.Glob(filepath.Join(n.manifest.Validators[2].DataDirectory, "votes.*"))) {
-			require.NoError(t, os.Remove(path))
-		}
-		return fmt.Errorf("recovered at height %d, expected at least %d", recovered.Height, outcome.Position.Height)
-	})
+	n.restartValidator(2)
+	n.waitForStatusText(n.urls[2], "the data directory began empty")
+	n.waitForResponse(fmt.Sprintf("%s/v1/blocks/%d", n.urls[2], haltedHeight), http.StatusOK, "")
+	n.killValidator(2)
+	n.requireFailure("--accept-fork-risk", "node recover --config %s --min-height %d", n.getConfigPath(2), haltedHeight)
+	n.requireFailure("min-height", "node recover --config %s --accept-fork-risk", n.getConfigPath(2))
+	n.requireFailure("nothing was authorized", recoverCommand, n.getConfigPath(2), haltedHeight+2)
+	n.restartValidator(2)
+	n.waitForStatusText(n.urls[2], "the data directory began empty")
+	n.killValidator(2)
+	if height := n.getStatus(n.urls[0]).Height; height != haltedHeight {
+		t.Fatalf("height went from %d to %d without a quorum", haltedHeight, height)
+	}
+	var recovered struct{ Height uint64 }
+	if n.runJSON(&recovered, recoverCommand, n.getConfigPath(2), haltedHeight); recovered.Height < outcome.Position.Height {
+		t.Errorf("recovered at height %d, expected at least %d", recovered.Height, outcome.Position.Height)
+	}
 	n.restartValidator(2)
 	// Validator 3 needs no recovery command once the others certify a block.
 	n.requirePositions(outcome, n.sendTransfer(1, 0))

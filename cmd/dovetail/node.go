@@ -99,15 +99,18 @@ func newNodeRecoverCommand() *cobra.Command {
 A validator with an empty data directory does not vote until the others certify a block. If such
 validators and unreachable ones hold a third of stake, that never happens. This command marks the
 stopped validator's disk as trusted. If a certified block exists that no reachable validator holds,
-the ledger can then fork. Follow "A halted ledger" in docs/operations.md first.`,
-		Example: "  dovetail node recover --config /etc/dovetail/node.json --accept-fork-risk",
+the ledger can then fork. So it refuses a disk below --min-height. Follow
+"A halted ledger" in docs/operations.md first.`,
+		Example: "  dovetail node recover --config /etc/dovetail/node.json --min-height 81234 --accept-fork-risk",
 	}
 	isRiskAccepted := command.Flags().Bool("accept-fork-risk", false, "confirm that the members agreed that no later certified block exists")
+	minHeight := command.Flags().Uint64("min-height", 0, "the highest `height` that any firm's validators, clients or receipts have shown")
+	cli.RequireFlags(command, "min-height")
 	return attachNodeConfig(command, func(config node.Config) error {
 		if !*isRiskAccepted {
 			return errors.New("recovery can fork the ledger; read \"dovetail node recover --help\", then pass --accept-fork-risk")
 		}
-		height, err := node.AuthorizeRecovery(config)
+		height, err := node.AuthorizeRecovery(config, *minHeight)
 		if err != nil {
 			return err
 		}

@@ -191,7 +191,7 @@ func (c *consortium) timeRecovery(ctx context.Context) error {
 	if process.Stop(stopGracePeriod); err != nil {
 		return err
 	}
-	return c.timeSteps(ctx, []step{{firstFirm, "node recover --config 0/node.json --accept-fork-risk", "Authorized"}})
+	return c.timeSteps(ctx, []step{{firstFirm, "node recover --config 0/node.json --min-height 0 --accept-fork-risk", "Authorized"}})
 }
 
 // buildPlaceholders returns the values of firm. The firms have equal numbers of validators, in order of ID.

@@ -77,8 +77,8 @@ func InitBeforeLaunch(config Config, genesis *protocol.Genesis, launchDate, now 
 }
 
 // AuthorizeRecovery lets a stopped validator that lost its votes count toward the restart quorum again.
-// It returns the stored height.
-func AuthorizeRecovery(config Config) (height uint64, err error) {
+// It returns the stored height, and refuses if that is below minHeight.
+func AuthorizeRecovery(config Config, minHeight uint64) (height uint64, err error) {
 	genesis, err := ReadMemberGenesis(config)
 	if err != nil {
 		return 0, err
@@ -94,9 +94,13 @@ func AuthorizeRecovery(config Config) (height uint64, err error) {
 		return 0, fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
+	if height = store.Head().Header.Height; height < minHeight {
+		return 0, fmt.Errorf(`data_directory %s: has height %d, expected at least %d; nothing was authorized. Let "dovetail node run" fetch the blocks from a validator that holds them`,
+			config.DataDirectory, height, minHeight)
+	}
 	record, retained, err := consensus.AuthorizeRecovery(store.Votes.LoadVoteRecord().Record)
 	if err != nil {
 		return 0, err
 	}
-	return store.Head().Header.Height, store.Votes.SaveVoteRecord(record, retained...)
+	return height, store.Votes.SaveVoteRecord(record, retained...)
 }

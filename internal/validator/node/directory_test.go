@@ -157,7 +157,7 @@ func TestInitRefusesKeysThatMayHaveVoted(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(config.DataDirectory))
 	requireErrorText(t, initialize(config, 23), "initialized before")
-	_, err := AuthorizeRecovery(config)
+	_, err := AuthorizeRecovery(config, 0)
 	requireErrorText(t, err, "has no ledger")
 	if _, err := os.Stat(config.DataDirectory); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a refused command created the data directory: %v", err)
