@@ -6,6 +6,7 @@ package catchup
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -139,11 +140,16 @@ func (c *Core) GetStatistics() Statistics {
 }
 
 func (c *Core) receiveMessage(from protocol.ValidatorID, message *Message) {
+	if message.messageType == typeChunk || message.messageType == typeRefusal || message.messageType == typeDeferral {
+		c.receiveReply(from, message)
+		return
+	}
+	if _, hasLeft := slices.BinarySearch(c.former, from); hasLeft {
+		return
+	}
 	switch message.messageType {
 	case typeRequest, typeDelegation:
 		c.receiveRequest(from, message)
-	case typeChunk, typeRefusal, typeDeferral:
-		c.receiveReply(from, message)
 	case typeAvailable:
 		c.receiveAvailable(from, message)
 	case typeHeightQuery, typeHeight:

@@ -31,6 +31,8 @@ type FirmsChanged struct {
 	// Self is this validator, and Siblings are the other validators of its firm. An observer has none.
 	Self     protocol.ValidatorID
 	Siblings []protocol.ValidatorID
+	// Former are the validators that have left, in ascending order. They are asked only for old blocks, and are served nothing.
+	Former []protocol.ValidatorID
 }
 
 // FetchRequested starts a fetch. It ends with a valid ObjectChecked, a FetchCanceled or a FailFetch.

@@ -36,8 +36,9 @@ type sibling struct {
 func (s *sibling) isAvailable(now Instant) bool { return s.excludedUntil <= now && now < s.liveUntil }
 
 type firmTable struct {
-	firms []protocol.FirmID
-	self  protocol.ValidatorID
+	firms  []protocol.FirmID
+	self   protocol.ValidatorID
+	former []protocol.ValidatorID
 	// siblings is sorted by ID.
 	siblings        []*sibling
 	siblingQueryDue Instant
@@ -54,7 +55,7 @@ func (c *Core) setFirms(event FirmsChanged) {
 			siblings = append(siblings, cmp.Or(c.findSibling(id), &sibling{id: id}))
 		}
 	}
-	c.firms, c.self, c.siblings = event.Firms, event.Self, siblings
+	c.firms, c.self, c.siblings, c.former = event.Firms, event.Self, siblings, event.Former
 }
 
 func (t *firmTable) findSibling(id protocol.ValidatorID) *sibling {

@@ -246,8 +246,23 @@ func (c *Core) selectSource(f *fetch) *source {
 	}
 	if !known.budget.isExhausted(c.now) || !f.wasRefused && !hasUsable {
 		c.drawPeers(sampleSize, considerPeer)
+		c.drawFormerPeer(f, considerPeer)
 	}
 	return choice.best
+}
+
+// drawFormerPeer offers a random reachable validator that has left, if f is of an old block that a peer has refused.
+func (c *Core) drawFormerPeer(f *fetch, accept func(protocol.ValidatorID) bool) {
+	kind := f.request.Kind
+	if len(c.former) == 0 || !f.wasRefused || f.request.Priority != PriorityBackground || kind != KindCertifiedBlock && kind != KindCertifiedBatch && kind != KindRowPart {
+		return
+	}
+	start := c.config.Random.IntN(len(c.former))
+	for offset := range min(len(c.former), maxSampleDraws) {
+		if id := c.former[(start+offset)%len(c.former)]; c.config.Host.GetPeerStatus(id).IsReachable && accept(id) {
+			return
+		}
+	}
 }
 
 func (c *Core) listPeers() []protocol.ValidatorID {

@@ -23,6 +23,7 @@ func (p historyPeers) FetchBlock(ctx context.Context, height uint64) (*protocol.
 }
 
 func (n *node) runHistory(ctx context.Context) error {
+	n.tasks.Go(func() error { n.runFormerPeers(ctx); return nil })
 	n.ledger.Archiver.RunHistory(ctx, historyPeers{Syncer: n.syncer, sets: newValidatorSets(n.ledger)}, n.logger)
 	return nil
 }
@@ -40,4 +41,14 @@ func (c stateCollector) collectHistory(sink metricSink) {
 	sink.addCounter("archive_failed_reads", "Read requests that failed or timed out, without those of missing objects.", status.FailedReadCount)
 	sink.addCounter("archive_read_bytes", "Bytes read from the archive.", status.ReadBytes)
 	sink.addCounter("archive_written_bytes", "Bytes sent to the archive.", status.WrittenBytes)
+}
+
+// collectMissingHistory is 0 only if the validator has every block. isReady is read first, so it covers the ledger's state.
+func (c stateCollector) collectMissingHistory(sink metricSink, isReady bool) {
+	n := c.node
+	height := n.ledger.GetUnverifiedHeight()
+	if !isReady || n.getLagBlocks() > maxCurrentLagBlocks {
+		height = max(n.syncer.GetTarget(), n.ledger.Head().Header.Height+1)
+	}
+	sink.addGauge("missing_history_height", "Highest block that may still have to be fetched; 0 once the validator has caught up and has all history.", float64(height))
 }

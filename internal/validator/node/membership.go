@@ -24,6 +24,9 @@ type membership struct {
 	isPeer bool
 	// hasLeft reports that they did at an earlier height of this run, and do not now.
 	hasLeft bool
+	// peers is the result of listPeers. With usesFormerPeers, the transport also has that of listFormerPeers.
+	peers           []transport.Peer
+	usesFormerPeers bool
 }
 
 // lacksShares reports that the key directory has no share of a beacon key in which the firm has some.
@@ -113,7 +116,8 @@ func (n *node) updateMembership() error {
 		return err
 	}
 	peers := listPeers(head.Registry, bootstrapPeers)
-	n.transport.SetPeers(peers)
+	current.peers, current.usesFormerPeers = peers, previous != nil && previous.usesFormerPeers
+	n.connectPeers(current)
 	current.isPeer = slices.ContainsFunc(directory.Validators, func(secret *keys.Validator) bool {
 		transportKey := secret.Public().Transport
 		return slices.ContainsFunc(peers, func(peer transport.Peer) bool { return slices.Contains(peer.Keys, transportKey) })
@@ -121,7 +125,6 @@ func (n *node) updateMembership() error {
 	if previous != nil && !current.isPeer {
 		current.hasLeft = previous.isPeer || previous.hasLeft
 	}
-	n.fetcher.SetFirms(listFirms(head.Registry, current.validator))
 	n.messages.setStakes(set.Validators())
 	n.membership.Store(current)
 	return nil

@@ -92,6 +92,7 @@ func (c unavailableCollector) Collect(output chan<- prometheus.Metric) {
 	sink := metricSink(output)
 	sink.addFlag("ready", readyHelp, false)
 	sink.addFlag("voting", votingHelp, false)
+	c.collectMissingHistory(sink, false)
 	c.collectTransport(sink)
 	c.collectFetcher(sink)
 	c.collectDisk(sink)
@@ -210,7 +211,7 @@ func (c stateCollector) collectAllowances(sink metricSink) {
 func (c stateCollector) collectStorage(sink metricSink) {
 	statistics := c.node.ledger.GetStatistics()
 	sink.addGauge("pending_batch_bytes", "Bytes of batches held and not yet certified.", float64(statistics.PendingBatchBytes))
-	sink.addGauge("missing_history_height", "Highest block that a checkpoint covers and that is still to be fetched, or 0.", float64(c.node.ledger.GetMissingHeight()))
+	c.collectMissingHistory(sink, c.node.MayShowHead())
 	sink.addGauge("damaged_records", "Stored records that await a peer's copy.", float64(statistics.DamagedCount))
 	for result, count := range statistics.ResultCounts {
 		sink.addCounter("entries", "Entries applied, by result code.", count, "result", result.String())

@@ -13,8 +13,9 @@ import (
 
 // peer is guarded by Transport.mutex.
 type peer struct {
-	id    protocol.ValidatorID
-	stake uint64
+	id          protocol.ValidatorID
+	stake       uint64
+	isFetchOnly bool
 	// current sends and receives. previous only receives. pending is a responder's session, which
 	// becomes current with its first packet, so a replayed initiation cannot replace current.
 	current, previous, pending *session
@@ -54,6 +55,10 @@ type peer struct {
 
 // compareStakes orders peers by descending stake.
 func compareStakes(a, b *peer) int { return cmp.Compare(b.stake, a.stake) }
+
+func (p *peer) mayUseChannel(channel Channel) bool {
+	return !p.isFetchOnly || channel == Fetch || channel == controlChannel
+}
 
 func (p *peer) isReachable() bool { return p.current != nil && !p.hasFailedProbe }
 
@@ -126,9 +131,11 @@ func (t *Transport) findPeer(id protocol.ValidatorID) *peer {
 func (t *Transport) ListPeers() []protocol.ValidatorID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	ids := make([]protocol.ValidatorID, len(t.ring))
-	for index, p := range t.ring {
-		ids[index] = p.id
+	ids := make([]protocol.ValidatorID, 0, len(t.ring))
+	for _, p := range t.ring {
+		if !p.isFetchOnly {
+			ids = append(ids, p.id)
+		}
 	}
 	return ids
 }
@@ -142,7 +149,7 @@ func (t *Transport) SetPeers(peers []Peer) {
 	merged := sorted[:0]
 	for _, entry := range sorted {
 		if len(merged) == 0 || merged[len(merged)-1].ID != entry.ID {
-			merged = append(merged, Peer{ID: entry.ID, Address: entry.Address, Stake: entry.Stake})
+			merged = append(merged, Peer{ID: entry.ID, Address: entry.Address, Stake: entry.Stake, IsFetchOnly: entry.IsFetchOnly})
 		}
 		last := &merged[len(merged)-1]
 		for _, key := range entry.Keys {
@@ -214,7 +221,7 @@ func (t *Transport) updatePeer(p *peer, entry Peer) {
 	if !slices.Equal(p.keys, entry.Keys) {
 		p.dialer = nil
 	}
-	p.keys, p.stake = entry.Keys, entry.Stake
+	p.keys, p.stake, p.isFetchOnly = entry.Keys, entry.Stake, entry.IsFetchOnly
 	isRevoked := func(pair *keyPair) bool {
 		return !slices.Contains(p.keys, pair.remote) || t.findLocalKey(pair.local.public[:]) == nil
 	}

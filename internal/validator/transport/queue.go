@@ -152,6 +152,9 @@ func (t *Transport) enqueuePacket(packet Packet) {
 }
 
 func (t *Transport) enqueueMessage(channel Channel, p *peer, message *outboundMessage) {
+	if !p.mayUseChannel(channel) {
+		return
+	}
 	queue := &p.queues[channel]
 	if message == nil || t.isQueueFull(channel, queue) {
 		t.channelStats[channel].QueueDrops++

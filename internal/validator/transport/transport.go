@@ -56,6 +56,8 @@ type Peer struct {
 	Keys []protocol.PublicKey
 	// Stake orders the recipients of a broadcast.
 	Stake uint64
+	// IsFetchOnly limits the peer to the Fetch channel, in both directions, and omits it from ListPeers.
+	IsFetchOnly bool
 }
 
 // Config configures a Transport.
