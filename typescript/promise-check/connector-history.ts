@@ -30,7 +30,30 @@ export interface Answer {
   text: string;
 }
 
+/** A payment or return of `ReferenceWorkload`. No two have one `amount`. */
+export interface Subject {
+  /** An `unmatched_return` names no single original. A `lost` payment is never sent. */
+  kind: 'resubmitted' | 'payment' | 'return' | 'unmatched_return' | 'lost';
+  firm: number;
+  payee: number;
+  amount: number;
+  originalAmount?: number;
+}
+
+export interface MessageExchange extends Pick<Answer, 'verdict' | 'position' | 'text'> {
+  /** The subject's. */
+  amount: number;
+  kind: 'submission' | 'resubmission' | 'status';
+  /** The index of the connector's only validator, or -1 if it has several. */
+  validator: number;
+  startMs: number;
+  endMs: number;
+  isAnswered: boolean;
+}
+
 export interface ConnectorHistory {
+  /** `debits` has those of its firms to other firms. */
+  references: { subjects: Subject[]; exchanges: MessageExchange[]; debits: Movement[] };
   instructions: Instruction[];
   answers: Answer[];
   faults: Fault[];

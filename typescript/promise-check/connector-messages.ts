@@ -9,19 +9,21 @@ export interface ConnectorRequest {
 
 export type Classification = Pick<Answer, 'verdict' | 'position'>;
 
-const WAIT_MS = 1_500;
+export const WAIT_MS = 1_500;
+/** Ends the group header of a message with one transaction. */
+export const SINGLE_HEADER_END = '<NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>';
 const JSON_VERDICTS: Record<string, Verdict> = { settled: 'settled', rejected: 'rejected', refused: 'refused' };
 
-function formatAmount(minorUnits: number): string {
+export function formatAmount(minorUnits: number): string {
   return `${Math.floor(minorUnits / 100)}.${String(minorUnits % 100).padStart(2, '0')}`;
 }
 
-function formatAgent(element: string, firm: number): string {
+export function formatAgent(element: string, firm: number): string {
   return `<${element}><FinInstnId><BICFI>DV${String(firm).padStart(2, '0')}US00</BICFI></FinInstnId></${element}>`;
 }
 
-function buildDocument(name: string, root: string, content: string): ConnectorRequest {
-  const header = `<GrpHdr><MsgId>M1</MsgId><CreDtTm>${new Date().toISOString()}</CreDtTm>`;
+export function buildDocument(name: string, root: string, content: string, messageId = 'M1'): ConnectorRequest {
+  const header = `<GrpHdr><MsgId>${messageId}</MsgId><CreDtTm>${new Date().toISOString()}</CreDtTm>`;
   return { path: `/v1/iso20022?wait_ms=${WAIT_MS}`, body: `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:${name}"><${root}>${header}${content}</${root}></Document>` };
 }
 
@@ -30,15 +32,14 @@ export function buildSubmission({ firm, payee, format, key, amount, returnOf }: 
     const payment = { idempotency_key: key, debit_account: `F${firm}-0`, credit_account: `F${payee}-0`, currency: 'USD', amount: formatAmount(amount) };
     return { path: `/v1/payments?wait_ms=${WAIT_MS}`, body: JSON.stringify({ ...payment, remittance: 'Invoice', return_of: returnOf }) };
   }
-  const headerEnd = '<NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>';
   if (returnOf) {
     const references = `<RtrId>${key}</RtrId><OrgnlUETR>${returnOf}</OrgnlUETR>`;
     const details = `${formatAgent('InstgAgt', firm)}${formatAgent('InstdAgt', payee)}<RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf>`;
-    return buildDocument('pacs.004.001.10', 'PmtRtr', `${headerEnd}<TxInf>${references}<RtrdIntrBkSttlmAmt Ccy="USD">${formatAmount(amount)}</RtrdIntrBkSttlmAmt>${details}</TxInf>`);
+    return buildDocument('pacs.004.001.10', 'PmtRtr', `${SINGLE_HEADER_END}<TxInf>${references}<RtrdIntrBkSttlmAmt Ccy="USD">${formatAmount(amount)}</RtrdIntrBkSttlmAmt>${details}</TxInf>`);
   }
   const parties = `<Dbtr><Nm>Payer</Nm></Dbtr>${formatAgent('DbtrAgt', firm)}${formatAgent('CdtrAgt', payee)}<Cdtr><Nm>Payee</Nm></Cdtr>`;
   const payment = `<PmtId><EndToEndId>E1</EndToEndId><UETR>${key}</UETR></PmtId><IntrBkSttlmAmt Ccy="USD">${formatAmount(amount)}</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>`;
-  return buildDocument('pacs.008.001.09', 'FIToFICstmrCdtTrf', `${headerEnd}<CdtTrfTxInf>${payment}${parties}</CdtTrfTxInf>`);
+  return buildDocument('pacs.008.001.09', 'FIToFICstmrCdtTrf', `${SINGLE_HEADER_END}<CdtTrfTxInf>${payment}${parties}</CdtTrfTxInf>`);
 }
 
 /** A pacs.028 states the original's creation time only if `creationTime` is given. */

@@ -20,11 +20,16 @@ export interface Connector {
   readonly nodeUrls: string[];
 }
 
+const assignedPorts = new Set<number>();
+
 async function findFreeAddress(): Promise<string> {
   const server = createServer().listen(0, '127.0.0.1');
   await once(server, 'listening');
   const { port } = server.address() as AddressInfo;
   await once(server.close(), 'close');
+  // A connector that is starting, or was killed, does not hold its port.
+  if (assignedPorts.has(port)) return findFreeAddress();
+  assignedPorts.add(port);
   return `127.0.0.1:${port}`;
 }
 
@@ -37,20 +42,24 @@ export class ConnectorPool {
   constructor(private readonly cluster: Cluster) {}
 
   async startConnectors(firms: readonly number[]): Promise<void> {
-    const { directory, validators } = this.cluster;
+    const { validators } = this.cluster;
     for (const firm of firms.flatMap((value) => Array<number>(CONNECTORS_PER_FIRM).fill(value))) {
       const index = this.connectors.length;
-      const token = readFileSync(join(directory, `firms/${firm}/connector.token`), 'utf8').trim();
-      const nodeUrls = [index, index + 3].flatMap((offset) => validators[offset % validators.length]?.url ?? []);
-      const connector = { index, firm, token, nodeUrls, address: await findFreeAddress() };
-      this.connectors.push(connector);
-      this.startConnector(connector);
+      await this.addConnector(firm, [index, index + 3].flatMap((offset) => validators[offset % validators.length]?.url ?? []));
     }
+  }
+
+  async addConnector(firm: number, nodeUrls: string[]): Promise<Connector> {
+    const token = readFileSync(join(this.cluster.directory, `firms/${firm}/connector.token`), 'utf8').trim();
+    const connector = { index: this.connectors.length, firm, token, nodeUrls, address: await findFreeAddress() };
+    this.connectors.push(connector);
+    this.startConnector(connector);
+    return connector;
   }
 
   startConnector(connector: Connector): void {
     const { directory } = this.cluster;
-    const logPath = join(directory, `connector-${connector.index}.log`);
+    const logPath = join(directory, `connector-${connector.firm}-${connector.index}.log`);
     const log = openSync(logPath, 'a');
     const args = ['connector', '--devnet', directory, '--firm', String(connector.firm), '--listen', connector.address, '--node', connector.nodeUrls.join()];
     const child = spawn(getBinaryPath(), args, { stdio: ['ignore', log, log], env: { ...process.env, GOMAXPROCS: '2' } });

@@ -1,5 +1,6 @@
 // Each rule yields one message for each violation of the connector's promises in docs/guarantees.md.
 import type { Answer, ConnectorHistory, Instruction } from './connector-history.js';
+import { checkReferenceCoverage, checkReferences, checkResubmissions } from './connector-reference-rules.js';
 import { formatKey, getFirm, type Movement, type Position } from './history.js';
 import { getOrCreateList } from './model.js';
 
@@ -89,11 +90,14 @@ function* checkCoverage(history: ConnectorHistory): Iterable<string> {
     if (!counts.has(key)) yield `the run has no answer "${key}"`;
   }
   if (history.connectorKillCount === 0 || history.faults.length === 0) yield 'the run has no kill of a connector, or no fault of a validator';
+  yield* checkReferenceCoverage(history);
 }
 
 export const CONNECTOR_RULES = {
   connector_pays_once: checkPaidOnce,
   connector_answers: checkFinalAnswers,
+  connector_references: checkReferences,
+  connector_resubmissions: checkResubmissions,
   connector_resolves: checkResolution,
   connector_no_crash: checkExits,
   connector_coverage: checkCoverage,

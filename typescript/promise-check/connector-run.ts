@@ -2,9 +2,10 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import type { Cluster } from './cluster.js';
 import type { ConnectorHistory, Instruction } from './connector-history.js';
 import { ConnectorPool } from './connector-pool.js';
+import { REFERENCE_FIRMS, ReferenceWorkload } from './connector-reference-workload.js';
 import { CONNECTOR_FIRMS, ConnectorWorkload } from './connector-workload.js';
 import { injectFault, type FaultType } from './faults.js';
-import { formatKey, getTimeMs, type Fault, type Movement } from './history.js';
+import { formatKey, getFirm, getTimeMs, type Fault, type Movement } from './history.js';
 import { Random } from './random.js';
 import { Recorder } from './recorder.js';
 
@@ -32,9 +33,9 @@ async function killConnectors(pool: ConnectorPool, random: Random, signal: Abort
   return killCount;
 }
 
-async function readDebits({ validators }: Cluster, recorder: Recorder): Promise<Movement[]> {
+async function readDebits({ validators }: Cluster, recorder: Recorder, firms: readonly number[]): Promise<Movement[]> {
   const movements: Movement[] = [];
-  for (const firm of CONNECTOR_FIRMS) {
+  for (const firm of firms) {
     for (let cursor = '0', hasMore = true; hasMore; ) {
       const { body } = await recorder.waitForResponse(validators, { kind: 'feed', firm, cursor, offset: 0 }, recorder.maxHeight);
       movements.push(...(body.movements ?? []));
@@ -57,15 +58,15 @@ async function readEntries({ validators }: Cluster, recorder: Recorder, instruct
 export async function recordConnectorHistory(cluster: Cluster, seed: string, durationMs: number, reportFault: (fault: Fault) => void): Promise<ConnectorHistory> {
   const { validators } = cluster;
   const [recorder, pool, random] = [new Recorder(), new ConnectorPool(cluster), new Random(`${seed}/faults`)];
-  const workload = new ConnectorWorkload(pool, seed);
+  const [workload, referenceWorkload] = [new ConnectorWorkload(pool, seed), new ReferenceWorkload(cluster, seed)];
   const controller = new AbortController();
-  const stopConnectors = (): Promise<unknown> => Promise.all(pool.connectors.map((connector) => pool.killConnector(connector)));
+  const stopConnectors = (): Promise<unknown> => Promise.all([pool, referenceWorkload.pool].flatMap((owner) => owner.connectors.map((connector) => owner.killConnector(connector))));
   let killing = Promise.resolve(0);
   try {
     cluster.startValidators(validators);
     await Promise.all(validators.map((validator) => recorder.waitForLedgerTime([validator], getTimeMs())));
     await pool.startConnectors(CONNECTOR_FIRMS);
-    const cases = workload.runCases(controller.signal);
+    const cases = Promise.all([workload.runCases(controller.signal), referenceWorkload.runCases(controller.signal)]);
     killing = killConnectors(pool, new Random(`${seed}/kills`), controller.signal);
     const faults: Fault[] = [];
     for (const deadline = getTimeMs() + durationMs; getTimeMs() < deadline; ) {
@@ -79,8 +80,10 @@ export async function recordConnectorHistory(cluster: Cluster, seed: string, dur
     await stopConnectors();
     await recorder.waitForLedgerTime(validators, getTimeMs() + SETTLING_TIME_MS);
     const { instructions, answers } = workload;
-    const [debits, entries] = [await readDebits(cluster, recorder), await readEntries(cluster, recorder, instructions)];
-    return { instructions, answers, faults, connectorKillCount, exits: [...cluster.exits, ...pool.exits], debits, entries };
+    const [debits, entries] = [await readDebits(cluster, recorder, CONNECTOR_FIRMS), await readEntries(cluster, recorder, instructions)];
+    const externalDebits = (await readDebits(cluster, recorder, REFERENCE_FIRMS)).filter(({ account, transfer }) => getFirm(transfer?.credit_account ?? account) !== getFirm(account));
+    const references = { subjects: referenceWorkload.subjects, exchanges: referenceWorkload.exchanges, debits: externalDebits };
+    return { instructions, answers, faults, connectorKillCount, exits: [...cluster.exits, ...pool.exits, ...referenceWorkload.pool.exits], debits, entries, references };
   } finally {
     controller.abort();
     await killing;

@@ -44,10 +44,6 @@ export class ConnectorWorkload {
     return this.instructions.push({ ...instruction, amount: BASE_AMOUNTS[base] + this.instructions.length }) - 1;
   }
 
-  #drawKey(): string {
-    return this.#random.drawUuid().replace(/^(.{14}).(.{4})./, (_, start: string, middle: string) => `${start}4${middle}8`);
-  }
-
   async #requestAnswer(index: number, connectorOffset: number, isStatusRequest: boolean): Promise<Answer['verdict']> {
     const instruction = this.instructions[index] as Instruction;
     const connector = this.pool.getConnector(instruction.firm, connectorOffset);
@@ -75,7 +71,7 @@ export class ConnectorWorkload {
   async #runCase(count: number): Promise<void> {
     const random = this.#random;
     const [firm, payee] = count % 2 === 0 ? CONNECTOR_FIRMS : ([CONNECTOR_FIRMS[1], CONNECTOR_FIRMS[0]] as const);
-    const payment = { firm, payee, format: random.drawElement(['json', 'iso'] as const), key: this.#drawKey() };
+    const payment = { firm, payee, format: random.drawElement(['json', 'iso'] as const), key: random.drawUetr() };
     const variant = random.drawElement(VARIANTS);
     const offset = random.drawInteger(2);
     const first = this.#addInstruction(payment, variant.startsWith('unfunded') ? 'excessive' : 'payment');
@@ -86,7 +82,7 @@ export class ConnectorWorkload {
     if (variant !== 'returned' || verdict !== 'settled') return;
     const submitReturn = (base: 'partialReturn' | 'excessive', contentCount: number): Promise<unknown>[] => {
       const format = random.drawElement(['json', 'iso'] as const);
-      const key = format === 'json' ? this.#drawKey() : random.drawUuid().replaceAll('-', '');
+      const key = format === 'json' ? random.drawUetr() : random.drawUuid().replaceAll('-', '');
       const indexes = Array.from({ length: contentCount }, () => this.#addInstruction({ firm: payee, payee: firm, format, key, returnOf: payment.key }, base));
       return indexes.map((index, position) => this.#submitUntilFinal(index, offset + position));
     };

@@ -29,4 +29,9 @@ export class Random {
   drawUuid(): string {
     return this.#drawBytes().toString('hex', 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');
   }
+
+  /** Returns a version 4 UUID. */
+  drawUetr(): string {
+    return this.drawUuid().replace(/^(.{14}).(.{4})./, (_, start: string, middle: string) => `${start}4${middle}8`);
+  }
 }
