@@ -10,4 +10,4 @@ Found by a model tester. Script: `known-idle-connections-block-payments`.
 
 **Cost.** While the budget is full, a connection may be closed before its first request.
 
-**Test.** `TestConnectionsWithoutATokenDoNotBlockACaller`.
+**Test.** `TestConnectionsWithoutATokenDoNotBlockACaller`, `TestUnreadResponsesOfOneHostEvictOnlyItsOwnConnections`.

@@ -76,3 +76,33 @@ func TestConnectionsWithoutATokenDoNotBlockACaller(t *testing.T) {
 		})
 	}
 }
+
+// hostSocket records whether it was closed.
+type hostSocket struct {
+	net.Conn
+	host     byte
+	isClosed bool
+}
+
+func (s *hostSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, s.host)} }
+
+func (s *hostSocket) Close() error {
+	s.isClosed = true
+	return nil
+}
+
+func TestUnreadResponsesOfOneHostEvictOnlyItsOwnConnections(t *testing.T) {
+	const responseBytes = 32 << 10
+	budget, caller := &memoryBudget{limit: 16 << 20}, &hostSocket{host: 1}
+	budget.trackConnection(caller, http.StateNew)
+	for range 100 {
+		flooding, heldBytes := budget.getStreamBudget(&hostSocket{host: 2}), 0
+		for flooding.TryAcquire(responseBytes) {
+			heldBytes += responseBytes
+		}
+		if heldBytes != maxAnonymousBytes || caller.isClosed || budget.getUsedBytes() > budget.limit {
+			t.Fatalf("a connection holds %d bytes and all %d, and the other host's is closed: %t", heldBytes, budget.getUsedBytes(), caller.isClosed)
+		}
+	}
+	require.NoError(t, (&reservation{budget: budget, percent: requestPercent}).resize(budget.limit/2))
+}

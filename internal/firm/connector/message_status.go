@@ -107,18 +107,23 @@ func (c *Connector) answerStatusRequest(ctx context.Context, call *call, request
 func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledgerPayment, status *iso20022.TransactionStatus) ownAnswer {
 	stated, transfer := &request.Original, found.record.Transfer
 	applyOutcome(status, found.getOutcome())
-	// A retry may have another MsgId, and a routing table may change. But another payment may reuse a TxId or RtrId.
-	isUnique := stated.UETR != "" && transfer != nil && transfer.ReturnOf == nil || found.hasPosition(stated.ClearingReference) || found.hasShortID(stated.TransactionID)
+	isExact := found.hasPosition(stated.ClearingReference) || found.hasShortID(stated.TransactionID) && !found.isForwarded()
+	counterparty, isAddressed := c.findCounterparty(request)
+	isToOtherFirm := isAddressed && transfer != nil && transfer.Credit.Firm() != counterparty
+	// A retry may have another MsgId. But a later payment may reuse a TxId or RtrId, and a forwarded one has the UETR of
+	// the received one.
+	isRetry := stated.UETR != "" && transfer != nil && transfer.ReturnOf == nil && (isAddressed || !found.isForwarded())
+	switch {
+	case isExact:
+	case isToOtherFirm:
+		applyOutcome(status, newFailure(CodeKeyInUse, "a payment to another firm than %d has this identification; send the original message again for a final status", counterparty))
+	case found.isOfOtherMessage(stated) && !isRetry:
+		applyOutcome(status, newFailure(CodeKeyInUse, "message %s has a transaction with this identification; send the original message again for a final status", found.description.MessageID))
+	}
 	if found.isOfOtherMessage(stated) {
-		if !isUnique {
-			applyOutcome(status, newFailure(CodeKeyInUse, "message %s has a transaction with this identification; send the original message again for a final status", found.description.MessageID))
-		}
 		return answerOfOtherMessage
 	}
-	if counterparty, isKnown := c.findCounterparty(request); isKnown && (transfer == nil || transfer.Credit.Firm() != counterparty) {
-		if !isUnique && transfer != nil {
-			applyOutcome(status, newFailure(CodeKeyInUse, "a payment to another firm than %d has this identification; send the original message again for a final status", counterparty))
-		}
+	if isToOtherFirm || isAddressed && transfer == nil {
 		return answerDoubtful
 	}
 	if found.getOutcome().code == CodeResubmissionPending {

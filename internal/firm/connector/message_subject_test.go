@@ -192,3 +192,22 @@ func TestReturnThatMisstatesItsOriginalHasAnError(t *testing.T) {
 		}
 	})
 }
+
+func TestReceivedPaymentDoesNotGetTheStatusOfTheForwardedOne(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.writeFile("routing.csv", testRoutingTable+"bic,EEEEUS33,USD,F2-0\n")
+		// Firm 1 forwards a payment of firm 0 to firm 2, and has not received it.
+		intermediary := f.newConnector(1)
+		intermediary.requireStatuses(editMessage(buildCreditTransfer(buildTransaction(1, "5")), "M1", "OUT", "BBBBUS33", "EEEEUS33", "<Dbtr>", buildAgent("InstgAgt", "<BICFI>BBBBUS33</BICFI>")+"<Dbtr>"), "ACSC")
+		payer, payee := buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>"), buildAgent("InstdAgt", "<BICFI>EEEEUS33</BICFI>")
+		for content, expected := range map[string]string{
+			buildOriginalGroup("IN") + formatOriginal(1, 1) + payer:    "PDNG NARR",
+			formatOriginal(1, 1) + payer:                               "PDNG NARR",
+			buildOriginalGroup("IN") + formatOriginal(1, 1):            "PDNG NARR",
+			buildOriginalGroup("OUT") + formatOriginal(1, 1):           "ACSC",
+			buildOriginalGroup("RETRY") + formatOriginal(1, 1) + payee: "ACSC",
+		} {
+			intermediary.requireStatuses(buildPlainStatusRequest(content), expected)
+		}
+	})
+}

@@ -119,6 +119,11 @@ func (p *ledgerPayment) getOutcome() outcome {
 	return convertRecord(p.record)
 }
 
+// isForwarded reports whether the payment's sender pays for another debtor's agent.
+func (p *ledgerPayment) isForwarded() bool {
+	return p.sender != p.debtorAgent && !p.sender.Matches(p.debtorAgent)
+}
+
 // hasShortID reports whether text is the transfer ID of one of the payment's attempts.
 func (p *ledgerPayment) hasShortID(text string) bool {
 	return text == formatShortID(p.key.ID) || slices.ContainsFunc(p.earlierAttempts, func(earlier *ledgerPayment) bool { return earlier.hasShortID(text) })
