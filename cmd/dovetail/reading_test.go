@@ -30,7 +30,8 @@ func TestStatementContinuesAfterABrokenResponse(t *testing.T) {
 			}
 			forwarded := require.Value(http.NewRequestWithContext(request.Context(), http.MethodGet, validatorURL+request.URL.RequestURI(), nil))
 			forwarded.Header.Set("Accept", request.Header.Get("Accept"))
-			response := require.Value(http.DefaultClient.Do(forwarded))
+			response, err := http.DefaultClient.Do(forwarded)
+			f.check(err)
 			defer response.Body.Close()
 			writer.Header().Set(client.HeaderToHeight, response.Header.Get(client.HeaderToHeight))
 			_, _ = io.CopyN(writer, response.Body, 120)

@@ -58,6 +58,11 @@ func DeriveFirstRowMarkerID(rowID protocol.TransferID) protocol.TransferID {
 	return deriveID("payment-file-first-row-marker", rowID[:])
 }
 
+// DeriveRetryMarkerID returns the ID of marker number index among those for retries of UUIDs that the block at height rejected.
+func DeriveRetryMarkerID(height uint64, index int) protocol.TransferID {
+	return deriveID("payment-file-retry-marker", binary.BigEndian.AppendUint32(nil, uint32(index)), binary.BigEndian.AppendUint64(nil, height))
+}
+
 // groupKey has the fields from which a slot ID derives.
 type groupKey struct {
 	debit, credit protocol.AccountID

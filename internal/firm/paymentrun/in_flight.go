@@ -47,9 +47,9 @@ func (r *Run) hasPassedEndDeadline() bool {
 
 // mayHaveRetryInFlight reports whether an earlier run with --retry-rejected may still pay the row that last rejected.
 func (r *Run) mayHaveRetryInFlight(last *entry) bool {
-	return last.isRejected() && slices.ContainsFunc(r.openMarkers, func(m *marker) bool {
+	return last.isRejected() && (r.hasOpenRetryMarker(last.position.Height) || slices.ContainsFunc(r.openMarkers, func(m *marker) bool {
 		return m.HasRetries && m.certified.position.Height > last.position.Height
-	})
+	}))
 }
 
 // isLastRunComplete reports whether the ledger or the record shows that no row of the batch's last marker can be in flight.

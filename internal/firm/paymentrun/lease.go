@@ -80,6 +80,9 @@ func (l *lease) renew(ctx context.Context) error {
 		if r.markers = append(r.markers, certified); certified.RunID != l.content.RunID {
 			continue
 		}
+		if err := l.extendRetryChains(ctx, transfer); err != nil {
+			return fmt.Errorf("record the retries in the ledger: %w", err)
+		}
 		ledgerTime, err := r.getLedgerTime(ctx)
 		if err != nil {
 			return err

@@ -77,10 +77,15 @@ func (r *Run) needsFirstRowMarker() bool { return r.file.BatchName == "" && r.fi
 
 // readLaterMarkers appends to markers those that the ledger has certified since.
 func (r *Run) readLaterMarkers(ctx context.Context) error {
+	return r.appendMarkers(ctx, &r.markers, r.deriveMarkerID)
+}
+
+// appendMarkers reads the sequence of markers whose IDs deriveID gives, from the end of markers on.
+func (r *Run) appendMarkers(ctx context.Context, markers *[]*marker, deriveID func(index int) protocol.TransferID) error {
 	for {
 		ids := make([]protocol.TransferID, markersPerLookup)
 		for index := range ids {
-			ids[index] = r.deriveMarkerID(len(r.markers) + index)
+			ids[index] = deriveID(len(*markers) + index)
 		}
 		entries, err := r.lookUpEntries(ctx, ids)
 		if err != nil {
@@ -94,7 +99,7 @@ func (r *Run) readLaterMarkers(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			r.markers = append(r.markers, decoded)
+			*markers = append(*markers, decoded)
 		}
 	}
 }

@@ -224,6 +224,22 @@ func TestUUIDFileResumesWithoutAFlagAndShowsItsRetry(t *testing.T) {
 	})
 }
 
+func TestRetryFromAnotherFileIsShown(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		rejected := fmt.Sprintf("id,%s%032d,F0-1,F0-7,USD,100000001\n", testHeader, 1)
+		whole := rejected + fmt.Sprintf("%032d,F0-2,F0-1,USD,5\n", 2)
+		m, retrier := newMachine(t, c), newMachine(t, c)
+		m.expectError("", whole, "")
+		retrier.options.ShouldRetryRejected, retrier.options.Client.HTTPClient = true, &http.Client{Transport: markerFilter{retrier}}
+		ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+		defer cancel()
+		_, _ = retrier.payFile(ctx, "", rejected)
+		m.expectError("", whole, ErrRetryInFlight.Error())
+		time.Sleep(2 * testExpiry)
+		m.expectError("", whole, "")
+	})
+}
+
 // markerFilter holds each submission of a row until its client disconnects.
 type markerFilter struct{ *machine }
 

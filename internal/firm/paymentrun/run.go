@@ -65,6 +65,8 @@ type Run struct {
 	previousState, state *runState
 	// markers has those of the batch, oldest first, and openMarkers those whose rows may settle after ledgerTime.
 	markers, openMarkers []*marker
+	// retryChains is indexed by height.
+	retryChains map[uint64]*retryChain
 	// ledgerTime precedes the lookups of slots.
 	ledgerTime time.Time
 	// endDeadline is the latest expiry of a run that Options.HasEarlierRunEnded declares ended, or the zero time.
@@ -194,6 +196,9 @@ func (r *Run) reconcile(ctx context.Context) (inFlightDeadline time.Time, err er
 	}
 	alternative, err := r.matchRowsAndAlternatives(ctx)
 	if err != nil {
+		return inFlightDeadline, err
+	}
+	if err := r.readRetryChains(ctx); err != nil {
 		return inFlightDeadline, err
 	}
 	var record batchRecord
