@@ -90,7 +90,7 @@ func TestResumedRunRecognizesItsRowsInFlight(t *testing.T) {
 		}
 		return true
 	})()
-	f.expect(sendJanuary, 0, "2 settled")
+	f.expect(sendJanuary, exitAlreadyPaid, "2 settled (0 by this run, 2 by earlier runs)")
 	f.expectPaid("a", "b")
 }
 

@@ -145,5 +145,5 @@ func (o *sendOptions) sendFile(command *cobra.Command) error {
 	if err != nil && !o.isDryRun {
 		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("write results: %w; %s", err, rerunAdvice)}
 	}
-	return cmp.Or(err, summary.getExitError(sendErr, run != nil && run.HasRowsToSend()))
+	return cmp.Or(err, summary.getExitError(sendErr))
 }

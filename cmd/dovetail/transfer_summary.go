@@ -76,8 +76,8 @@ func writeTotals(output io.Writer, label string, totals money.Totals) {
 	}
 }
 
-// getExitError returns nil if every row is paid or valid, and at least one was unpaid when this run started.
-func (s *fileSummary) getExitError(sendErr error, hadRowsToSend bool) error {
+// getExitError returns nil if every row is paid or valid, and this run has at least one of them.
+func (s *fileSummary) getExitError(sendErr error) error {
 	unpaidCount := s.RowCount - s.Counts[client.StatusSettled] - s.Counts[paymentcsv.StatusValid]
 	// Another run may have signed an expired row with a later expiry, so only its position is final.
 	undecidedCount := s.Counts[client.StatusPending] + s.Counts[client.StatusExpired]
@@ -90,7 +90,7 @@ func (s *fileSummary) getExitError(sendErr error, hadRowsToSend bool) error {
 			err = fmt.Errorf("%w. After correcting the cause, add --retry-rejected to pay only the unpaid rows", err)
 		}
 		return &cli.ExitError{Status: exitTransferNotSettled, Err: err}
-	case s.PaidEarlierCount == s.RowCount && !hadRowsToSend:
+	case s.PaidEarlierCount == s.RowCount:
 		return &cli.ExitError{Status: exitAlreadyPaid, Err: fmt.Errorf("this run paid nothing: earlier runs already paid all %d rows. New payments need a new --batch name or new UUIDs", s.RowCount)}
 	}
 	return nil

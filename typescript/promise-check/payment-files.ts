@@ -18,6 +18,8 @@ const MAX_SIGNAL_DELAY_MS = 400;
 const RUN_INTERVAL_MS = 1_000;
 const EXPIRY_MS = 6_000;
 const FINAL_RUN_COUNT = 3;
+/** These files fit one request, before which a run renews a late marker once. */
+const MAX_MARKERS_PER_RUN = 2;
 /** Above every balance, and within the 15 digits that --batch allows. */
 const EXCESSIVE_AMOUNT = 10n ** 14n;
 
@@ -26,10 +28,18 @@ function isComplete({ runs }: PaymentFile): boolean {
   return results.length > 0 && results.every(({ position }) => position);
 }
 
-/** The IDs of the markers that the runs of a batch can have left, as docs/payments.md derives them. */
-export function listMarkerIds({ name, runs }: PaymentFile): string[] {
-  return runs.map((_, index) => {
-    const id = Buffer.from(computeDigest(ZERO_HASH, 'payment-file-marker', index.toString(16).padStart(8, '0'), Buffer.from(name)), 'hex');
+/** The digest that identifies a file without a batch name: the XOR of the digests of transfers that have only a row's ID. */
+function computeIdsDigest(rows: FileRow[]): Uint8Array {
+  const emptyFields = new Uint8Array(8 + 8 + 3 + 8 + 2);
+  const digests = rows.map(({ id = '' }) => Buffer.from(computeDigest(ZERO_HASH, 'payment-batch-row', id.replaceAll('-', ''), emptyFields), 'hex'));
+  return digests.reduce((left: Uint8Array, right) => left.map((byte, index) => byte ^ right.readUInt8(index)), new Uint8Array(32));
+}
+
+/** The IDs of the markers that the runs of a file can have left. */
+export function listMarkerIds({ name, rows, runs }: PaymentFile): string[] {
+  const [tag, scope] = rows[0]?.id === undefined ? ['payment-file-marker', Buffer.from(name)] : ['payment-file-ids-marker', computeIdsDigest(rows)];
+  return Array.from({ length: MAX_MARKERS_PER_RUN * runs.length }, (_, index) => {
+    const id = Buffer.from(computeDigest(ZERO_HASH, tag, index.toString(16).padStart(8, '0'), scope), 'hex');
     id.writeUInt8((id.readUInt8(6) & 0x0f) | 0x40, 6);
     id.writeUInt8((id.readUInt8(8) & 0x3f) | 0x80, 8);
     return id.toString('hex', 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');

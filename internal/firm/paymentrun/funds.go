@@ -50,7 +50,7 @@ func (r *Run) CheckFunds(ctx context.Context) error {
 
 // checkSuspension returns paymentcsv.LineErrors with the first unsent row whose paying firm is suspended.
 func (r *Run) checkSuspension(ctx context.Context) error {
-	if !r.HasRowsToSend() {
+	if !r.hasRowsToSend() {
 		return nil
 	}
 	registry, err := retryWhileRateLimited(ctx, func() (*client.Registry, error) { return r.reader.GetRegistry(ctx) })

@@ -139,8 +139,8 @@ func (r *Run) Prepare(ctx context.Context) (err error) {
 	return nil
 }
 
-// HasRowsToSend reports whether Prepare found a row without a final result.
-func (r *Run) HasRowsToSend() bool { return len(r.unsent) > 0 }
+// hasRowsToSend reports whether Prepare found a row without a final result.
+func (r *Run) hasRowsToSend() bool { return len(r.unsent) > 0 }
 
 // prepareEncryption returns paymentcsv.LineErrors for the unsent rows whose reference cannot be encrypted.
 func (r *Run) prepareEncryption(ctx context.Context) (err error) {
@@ -275,7 +275,7 @@ func (r *Run) Send(ctx context.Context) error {
 		defer l.signer.Close()
 	}
 	runLease := r.newLease(lanes[0].signer)
-	if r.HasRowsToSend() {
+	if r.hasRowsToSend() {
 		err = r.sendMarkerAndRows(ctx, runLease, lanes)
 	} else {
 		_ = r.writeRecord(false) // every result is known, and a lost record pays no row twice
