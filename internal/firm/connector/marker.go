@@ -15,8 +15,8 @@ import (
 // markerTimeout covers two of the longest gaps between blocks while a quorum is connected.
 const markerTimeout = 10 * time.Second
 
-// NewMarkerTransfer returns a transfer without its ID that takes a position, and can move no money: its accounts are
-// not open, and its currency is none.
+// NewMarkerTransfer returns a transfer without its ID that takes a position, and can move no money: it is between the
+// two last account numbers of firm, in ISO 4217's code for "no currency involved". Payment files use it too.
 func NewMarkerTransfer(firm protocol.FirmID) protocol.Transfer {
 	return protocol.Transfer{
 		Debit: protocol.NewAccountID(firm, protocol.MaxAccountNumber), Credit: protocol.NewAccountID(firm, protocol.MaxAccountNumber-1),

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector"
 	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -46,19 +47,12 @@ func (m *marker) hasDeadline() bool { return m.RunID != "" }
 // getDeadline returns the latest expiry of a row that was signed under the marker, if hasDeadline holds.
 func (m *marker) getDeadline() time.Time { return m.certified.getTime().Add(leaseMargin + m.Expiry) }
 
-// newMarkerTransfer uses ISO 4217's code for "no currency involved", between the two last account numbers of firm.
 func newMarkerTransfer(firm protocol.FirmID) protocol.Transfer {
-	return protocol.Transfer{
-		Debit: protocol.NewAccountID(firm, protocol.MaxAccountNumber), Credit: protocol.NewAccountID(firm, protocol.MaxAccountNumber-1),
-		Currency: protocol.Currency{'X', 'X', 'X'}, Amount: 1,
-	}
+	return connector.NewMarkerTransfer(firm)
 }
 
-// IsMarker reports whether transfer records a run of a payment file, and is no payment.
-func IsMarker(transfer *protocol.Transfer) bool {
-	expected := newMarkerTransfer(transfer.Debit.Firm())
-	return transfer.Debit == expected.Debit && transfer.Credit == expected.Credit && transfer.Currency == expected.Currency
-}
+// IsMarker reports whether transfer is a marker, such as the record of a run of a payment file, and is no payment.
+func IsMarker(transfer *protocol.Transfer) bool { return connector.IsMarker(transfer) }
 
 func (r *Run) hashBatchName(name string) protocol.Hash {
 	return r.options.Client.Network.Digest("payment-batch-name", []byte(name))
