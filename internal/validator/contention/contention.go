@@ -28,3 +28,6 @@ func (m *Meter) RecordDelay(delay time.Duration) { m.delays.Add(delay) }
 func (m *Meter) IsContended() bool {
 	return m.delays.Len() >= minSampleCount && m.delays.Get(50) >= contendedDelay
 }
+
+// GetHighDelay returns the lateness that a quarter of the timers exceed. The Meter must have a sample.
+func (m *Meter) GetHighDelay() time.Duration { return m.delays.Get(75) }

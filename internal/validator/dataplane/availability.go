@@ -106,7 +106,7 @@ func (a *availability) reopenVerdict(held *heldBatch, denialWeight float64) {
 // faulty samples confirms them all, and they would wait for this validator's next proposal.
 func (a *availability) reopenVerdicts(batches []*heldBatch) {
 	for _, held := range batches {
-		if a.now-held.listableTime > lossTimeout {
+		if a.now-held.listableTime > a.stretchTimeout(lossTimeout) {
 			a.reopenVerdict(held, suspectDenialWeight)
 		}
 	}
@@ -124,7 +124,7 @@ func (a *availability) rejectBatch(held *heldBatch) {
 // isAbandoned reports a batch that has had time to spread, and has not. If sampling went on, chance would confirm it
 // in the end.
 func (a *availability) isAbandoned(held *heldBatch) bool {
-	return held.listableTime == never && a.now-held.arrivalTime > lossTimeout && (held.isRejected || a.chain.isSteady(a.now, lossTimeout))
+	return held.listableTime == never && a.now-held.arrivalTime > a.stretchTimeout(lossTimeout) && (held.isRejected || a.chain.isSteady(a.now, lossTimeout))
 }
 
 // isListable ignores a dispute while rounds are steady, so that a faulty batcher cannot withhold a batch with one.
@@ -137,7 +137,7 @@ func (a *availability) isListable(now time.Duration, held *heldBatch) bool {
 
 // sample asks two validators about the undecided ones of batches, and reports whether more samples are urgent.
 func (a *availability) sample(batches []*heldBatch) (isUrgent bool) {
-	a.queries = slices.DeleteFunc(a.queries, func(q *query) bool { return a.now-q.sendTime > lossTimeout })
+	a.queries = slices.DeleteFunc(a.queries, func(q *query) bool { return a.now-q.sendTime > a.stretchTimeout(lossTimeout) })
 	if a.self == nil {
 		return false
 	}
@@ -153,6 +153,7 @@ func (a *availability) sample(batches []*heldBatch) (isUrgent bool) {
 			isUrgent = isUrgent || held.listableTime == never || held.isReopened() || len(held.submissions) > 0 || trustedBytes >= minUrgentBytes
 		}
 	}
+	isUrgent = isUrgent && !a.isShortOfCPU()
 	if len(due) == 0 || !isUrgent && a.now-a.sampleTime < slowQueryInterval {
 		return false
 	}
@@ -162,7 +163,7 @@ func (a *availability) sample(batches []*heldBatch) (isUrgent bool) {
 		due = due[:maxQueriesPerSample*maxListedPrefixes]
 	}
 	a.sendQueries(due)
-	if isUrgent {
+	if isUrgent || a.isShortOfCPU() {
 		a.sendQueries(due)
 	}
 	return isUrgent

@@ -124,6 +124,8 @@ func (q *batchQueue) getCutTime() time.Duration {
 	switch {
 	case len(q.lost) > 0 || q.getByteCount() >= maxBatchBytes:
 		return q.lastCutTime
+	case q.isShortOfCPU():
+		return q.lastCutTime + q.stretchTimeout(q.computeBatchInterval())
 	case q.forwardedBytes >= minBatchBytes:
 		return q.lastCutTime + shortBatchInterval
 	case q.getByteCount() >= minBatchBytes:
@@ -150,6 +152,18 @@ func (q *batchQueue) cutBatch(maxByteCount int) (transactions []QueuedTransactio
 	return transactions, byteCount
 }
 
+func (q *batchQueue) hasLostBatch() bool { return len(q.lost) > 0 }
+
+// peekTransaction returns the next transaction of a queue that has one, and no lost batch.
+func (q *batchQueue) peekTransaction() *Transaction { return q.queue.Peek().Value.Transaction }
+
+// popTransaction removes the result of peekTransaction.
+func (q *batchQueue) popTransaction() {
+	item := q.queue.Pop()
+	q.recordDeparture(item)
+	delete(q.items, item.Value.Fingerprint)
+}
+
 func (q *batchQueue) finishBatch(transactions []QueuedTransaction) {
 	for _, queued := range transactions {
 		if item := q.items[queued.Fingerprint]; item != nil && !item.IsQueued() {
@@ -160,7 +174,7 @@ func (q *batchQueue) finishBatch(transactions []QueuedTransaction) {
 
 // hasBacklog reports that the rate, and not the batch interval, has kept transactions waiting.
 func (q *batchQueue) hasBacklog() bool {
-	return len(q.lost) > 0 || q.getByteCount() >= minBatchBytes && q.now-q.queue.GetOldestTime() > q.computeBatchInterval()
+	return len(q.lost) > 0 || q.getByteCount() >= minBatchBytes && q.now-q.queue.GetOldestTime() > q.stretchTimeout(q.computeBatchInterval())
 }
 
 // dropExpired drops the forwards that arrived before forwardDeadline, and returns the expired submissions.

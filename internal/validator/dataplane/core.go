@@ -28,8 +28,10 @@ type Codeword interface {
 // Config configures a Core.
 type Config struct {
 	// OpenCodeword returns nil unless sender signed the codeword of shard. It runs inside Handle.
-	OpenCodeword  func(sender *protocol.Validator, shard *erasure.Shard) Codeword
-	RoundInterval time.Duration
+	OpenCodeword func(sender *protocol.Validator, shard *erasure.Shard) Codeword
+	// CanTakePosition reports false for a submission that the ledger has since decided. It runs inside Handle.
+	CanTakePosition func(*Transaction) bool
+	RoundInterval   time.Duration
 	// WorkerCount bounds the BuildBatch and ValidateBatch actions that await their event.
 	WorkerCount int
 	// FirstSequence is the clock at the core's start, in microseconds.
@@ -61,21 +63,26 @@ type Core struct {
 	pulls         *pulls
 	subscriptions *subscriptions
 
+	canTakePosition           func(*Transaction) bool
 	freeWorkerCount           int
 	nextSequence              uint64
 	maintenanceTime, rateTime time.Duration
 	// turnTime spaces this validator's batches by the number of senders; see turnPerValidator.
 	turnTime   time.Duration
 	isSampling bool
+	// hasUnforwardable reports that the queue has a submission that has used up its forwards.
+	hasUnforwardable bool
+	// copiesEnd is in the future while the queues hold what was deferred in a halt.
+	copiesEnd time.Duration
 }
 
 // New returns a Core that spreads nothing until ValidatorsChanged.
 func New(config Config, now time.Duration) *Core {
-	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random, contention: contention.NewMeter(), clockOrigin: config.FirstSequence - uint64(now.Microseconds())}
+	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random, cpuShortage: cpuShortage{contention: contention.NewMeter()}, clockOrigin: config.FirstSequence - uint64(now.Microseconds())}
 	c := &Core{
 		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newDeferrals(),
 		validation: new(validationQueue), acknowledger: &acknowledger{environment: e}, availability: &availability{environment: e}, subscriptions: &subscriptions{environment: e},
-		freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast,
+		canTakePosition: config.CanTakePosition, freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast,
 	}
 	c.limits, c.relays = &senderLimits{environment: e}, &relaySelector{environment: e, subscriptions: c.subscriptions}
 	c.window, c.store = newWindow(e, c.capacity), newBatchStore(e, c.limits)
@@ -113,7 +120,7 @@ func (c *Core) handleValidators(event ValidatorsChanged) {
 
 func (c *Core) handleTick(event Tick) {
 	c.capacity.setLinkRate(event.LinkRate)
-	if c.contention.RecordDelay(event.Delay); c.now >= c.getMaintenanceTime() {
+	if c.recordTimerDelay(c.now, event.Delay); c.now >= c.getMaintenanceTime() {
 		c.maintainParts()
 	}
 }

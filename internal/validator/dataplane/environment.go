@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/dovetail-clearing/dovetail/internal/validator/contention"
 )
 
 // never is a deadline that does not come, and distantPast a time before every timeout.
@@ -19,7 +17,7 @@ const (
 // environment is what every part of a Core shares. The parts read the time, the members and the chain, which only
 // the Core changes, and append to the actions and the counters.
 type environment struct {
-	contention contention.Meter
+	cpuShortage
 	// clockOrigin is the wall clock at time 0, in microseconds.
 	clockOrigin uint64
 	now         time.Duration

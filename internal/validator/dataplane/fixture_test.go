@@ -59,7 +59,8 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, Core: dataplane.New(dataplane.Config{
 		OpenCodeword: openCodeword, RoundInterval: 2 * time.Second, WorkerCount: 2, FirstSequence: 1,
-		Head: dataplane.BlockApplied{NextLimits: testLimits}, Random: rand.New(rand.NewPCG(1, 2)),
+		CanTakePosition: func(*dataplane.Transaction) bool { return true },
+		Head:            dataplane.BlockApplied{NextLimits: testLimits}, Random: rand.New(rand.NewPCG(1, 2)),
 	}, 0)}
 	f.decoder.ParseTransaction = func(encoded []byte) (*dataplane.Transaction, error) { return newTransaction(encoded), nil }
 	snapshot := new(protocol.Snapshot)

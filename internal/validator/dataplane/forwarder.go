@@ -36,6 +36,8 @@ type forwarder struct {
 	// failed have missed a deadline, and get no more forwards in their turn.
 	failed []*peer
 
+	window forwardWindow
+
 	outgoing      []outgoingForward
 	lastFlushTime time.Duration
 }
@@ -63,11 +65,25 @@ func newForwarder(e *environment) *forwarder {
 // validator should batch it.
 func (f *forwarder) selectBatcher(byteCount int, isUsable func(*peer) bool) *peer {
 	f.submitted.add(f.now, byteCount)
-	// Validators that elect their batchers treat the steady broadcasts of any other as a flood.
-	if f.submitted.getRate(f.now) > f.computeMaxForwardRate() && !f.chain.hasElectedBatcher(f.now) {
+	if f.fillsBatches() {
 		return nil
 	}
 	return f.findBatcher(isUsable)
+}
+
+// fillsBatches reports a rate of submissions at which this validator batches them itself.
+func (f *forwarder) fillsBatches() bool {
+	// Validators that elect their batchers treat the steady broadcasts of any other as a flood.
+	return f.submitted.getRate(f.now) > f.computeMaxForwardRate() && !f.chain.hasElectedBatcher(f.now)
+}
+
+// findAnyBatcher starts again with the first once all have failed. It returns nil if this validator is next.
+func (f *forwarder) findAnyBatcher() *peer {
+	acceptAny := func(*peer) bool { return true }
+	if f.findBatcher(acceptAny) == nil {
+		f.failed = nil
+	}
+	return f.findBatcher(acceptAny)
 }
 
 func (f *forwarder) findBatcher(isUsable func(*peer) bool) *peer {
@@ -99,17 +115,14 @@ func (f *forwarder) selectSubstitute(s *submission, unsentBytes int) *peer {
 	if unsentBytes+s.ByteCount >= minBatchBytes {
 		return nil
 	}
-	acceptAny := func(*peer) bool { return true }
-	if f.findBatcher(acceptAny) == nil {
-		f.failed = nil
-	}
-	return f.findBatcher(acceptAny)
+	return f.findAnyBatcher()
 }
 
 func (f *forwarder) forwardSubmission(s *submission, batcher *peer) {
 	s.isForwarded, s.wasForwarded, f.forwarded = true, true, append(f.forwarded, forward{s, batcher, f.now})
 	f.counters.ForwardedTransactions++
 	s.forwardCount++
+	f.window.flightBytes += s.ByteCount
 	byteCount := forwardLengthBytes + s.ByteCount
 	if count := len(f.outgoing); count > 0 {
 		if last := &f.outgoing[count-1]; last.sentCount == 0 && last.batcher == batcher && last.byteCount+byteCount <= transport.MaxPayload {
@@ -129,7 +142,7 @@ func (f *forwarder) getFlushTime() time.Duration {
 
 func (f *forwarder) flush(jitter time.Duration) {
 	copyCount := 2
-	if jitter > highForwardJitter {
+	if jitter > highForwardJitter && !f.isShortOfCPU() {
 		copyCount = 3
 	}
 	for index, outgoing := range f.outgoing {
@@ -144,6 +157,7 @@ func (f *forwarder) flush(jitter time.Duration) {
 // ones of the same batcher, so that one batch replaces them all. A miss during a late round does not count.
 func (f *forwarder) takeOverdue(deadline time.Duration) (overdue []*submission) {
 	f.failed = slices.DeleteFunc(f.failed, func(batcher *peer) bool { return !f.chain.isBatcher(f.now, batcher.id) })
+	f.window.adapt(f.forwarded, f.now, deadline)
 	f.forwarded = slices.DeleteFunc(f.forwarded, func(sent forward) bool {
 		if sent.isForwarded && sent.sendTime < deadline && !slices.Contains(f.failed, sent.batcher) {
 			f.failed = append(f.failed, sent.batcher)
@@ -154,6 +168,9 @@ func (f *forwarder) takeOverdue(deadline time.Duration) (overdue []*submission) 
 				sent.forwardCount = 0
 			}
 			overdue = append(overdue, sent.submission)
+		}
+		if !sent.isForwarded {
+			f.window.flightBytes -= sent.ByteCount
 		}
 		return !sent.isForwarded
 	})

@@ -82,7 +82,7 @@ func (r *reception) recordEcho(relay *peer, a *assembly, message *ShardMessage) 
 // is this validator's own link, a partition or the load.
 func (r *reception) recordDeliveries(a *assembly) {
 	o := a.outbound
-	if o.hasRecordedDeliveries || r.now-a.startTime < r.capacity.getTargetDelay() {
+	if o.hasRecordedDeliveries || r.now-a.startTime < r.stretchTimeout(r.capacity.getTargetDelay()) {
 		return
 	}
 	if o.hasRecordedDeliveries = true; 2*o.echoCount < a.ShardCount {

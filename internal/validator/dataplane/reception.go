@@ -134,7 +134,7 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		return nil
 	}
 	// The sender ignores its window, or this validator is slower than a quorum. More of its batches would only expire.
-	if r.validation.hasWaitedSince(sender, r.now-r.capacity.getTargetDelay()-queueTarget) {
+	if r.validation.hasWaitedSince(sender, r.now-r.stretchTimeout(r.capacity.getTargetDelay()+queueTarget)) {
 		r.counters.ShedShards++
 		return nil
 	}
@@ -225,9 +225,9 @@ func (r *reception) expedite(hashPrefix uint64) time.Duration {
 	// A proposal takes one hop and a batch two, so the last shards are often still on their way.
 	a.isRequired = true
 	if 2*len(a.holders) > a.CountDataShards() {
-		return r.conditions.spread/2 + r.capacity.getBaseDelay()
+		return r.stretchTimeout(r.conditions.spread/2 + r.capacity.getBaseDelay())
 	}
-	return r.conditions.spread/2 + busyMaintenanceInterval
+	return r.stretchTimeout(r.conditions.spread/2 + busyMaintenanceInterval)
 }
 
 // releaseBatch stops collecting a batch that came another way.
@@ -265,15 +265,15 @@ func (r *reception) maintain() {
 			r.recordDeliveries(a)
 			r.reassignShards(a)
 		}
-		if a.state == stateCollecting && age > r.capacity.getTargetDelay() && age < lossTimeout {
+		if a.state == stateCollecting && age > r.stretchTimeout(r.capacity.getTargetDelay()) && age < r.stretchTimeout(lossTimeout) {
 			stuck := r.stuck[a.sender]
 			r.stuck[a.sender] = stuckBroadcasts{stuck.byteCount + a.Length, max(stuck.peakRate, a.senderRate)}
 		}
-		if a.isSampled && a.state != stateFailed && age >= 2*r.conditions.spread+queueTarget && r.now >= a.computeQuietTime() {
+		if a.isSampled && a.state != stateFailed && age >= r.stretchTimeout(2*r.conditions.spread+queueTarget) && r.now >= a.computeQuietTime() {
 			a.isSampled = false
 			r.conditions.recordArrivals(a)
 		}
-		if age < assemblyLifetime || a.isUnfinished() && age < maxUnfinishedTime || a.state == stateValidating && !r.validation.remove(a.job) {
+		if age < r.stretchTimeout(assemblyLifetime) || a.isUnfinished() && age < r.stretchTimeout(maxUnfinishedTime) || a.state == stateValidating && !r.validation.remove(a.job) {
 			return false
 		}
 		r.retireAssembly(a)

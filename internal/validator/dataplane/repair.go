@@ -16,7 +16,7 @@ const (
 
 // computeEchoTimeout is the time of three hops, for an echo of two.
 func (r *reception) computeEchoTimeout() time.Duration {
-	return max(r.capacity.getBaseDelay(), r.conditions.spread) + 2*timerMargin
+	return r.stretchTimeout(max(r.capacity.getBaseDelay(), r.conditions.spread) + 2*timerMargin)
 }
 
 // computeOverdueTime returns when the first-attempt shards of a should have arrived.
@@ -25,7 +25,7 @@ func (r *reception) computeOverdueTime(a *assembly) time.Duration {
 	if a.relayedCount == 0 {
 		return a.startTime + max(2*r.conditions.computeRepairDelay(), r.computeEchoTimeout())
 	}
-	return a.firstArrivalTime + r.conditions.computeRepairDelay()
+	return a.firstArrivalTime + r.stretchTimeout(r.conditions.computeRepairDelay())
 }
 
 // computeQueueMargin returns how much later than usual a shard may be without being lost. Treating a queue
@@ -47,7 +47,7 @@ func (r *reception) requestRepair(a *assembly) {
 		return
 	}
 	// A request and its reply take two of the base delay's three hops.
-	if r.now-a.lastRepairTime < max(r.conditions.computeRepairDelay(), r.capacity.getBaseDelay()*2/3)<<a.repairCount/2 {
+	if r.now-a.lastRepairTime < r.stretchTimeout(max(r.conditions.computeRepairDelay(), r.capacity.getBaseDelay()*2/3))<<a.repairCount/2 {
 		return
 	}
 	first, second := a.holders[r.random.IntN(len(a.holders))], a.holders[r.random.IntN(len(a.holders))]

@@ -59,7 +59,7 @@ func (c *Core) SelectBatches(now time.Duration, ancestors ...protocol.Manifest) 
 // and that were confirmed and long listable by then. It returns none during and soon after a late round, when honest
 // validators hold different batches.
 func (c *Core) ListOverdueBatches(arrivalTime time.Duration, manifest protocol.Manifest, ancestors ...protocol.Manifest) (overdue []protocol.Hash) {
-	age := max(minOverdueAge, 2*c.capacity.getBaseDelay())
+	age := c.stretchTimeout(max(minOverdueAge, 2*c.capacity.getBaseDelay()))
 	if !c.chain.isSteady(arrivalTime, max(disputeLifetime, age)+age) || c.isBlockFull(manifest) {
 		return nil
 	}

@@ -83,11 +83,12 @@ func (c *Core) handleSubmission(transaction *Transaction) {
 		return
 	}
 	batcher := c.forwarder.selectBatcher(s.ByteCount, c.isUsableBatcher)
-	if batcher != nil && c.canSend() && c.queue.isEmpty() && !c.isDraining(s.Firm) {
+	if batcher != nil && c.canSend() && c.queue.isEmpty() && !c.isDraining(s.Firm) && !c.mustForward() {
 		c.forwarder.forwardSubmission(s, batcher)
 	} else {
 		c.queueSubmission(s)
 	}
+	c.forwardQueued()
 }
 
 func (c *Core) isUsableBatcher(batcher *peer) bool {
@@ -113,7 +114,7 @@ func (c *Core) queueSubmission(s *submission) {
 
 // sendSubmission forwards s to a substitute batcher, or else queues it.
 func (c *Core) sendSubmission(s *submission) {
-	if batcher := c.forwarder.selectSubstitute(s, c.countUnsentBytes()); batcher != nil && c.canSend() {
+	if batcher := c.forwarder.selectSubstitute(s, c.countUnsentBytes()); batcher != nil && c.canSend() && !c.mustForward() {
 		c.forwarder.forwardSubmission(s, batcher)
 	} else {
 		c.queue.pushSubmission(s.Transaction)
@@ -160,7 +161,7 @@ func (c *Core) requeueSubmissions(held *heldBatch) bool {
 // is contended it is probably queued, and each validator with a retry copy would send its transactions again.
 func (c *Core) computeDeliveryTimeout() time.Duration {
 	if c.chain.isRecovering(c.now) || c.contention.IsContended() {
-		return lossTimeout
+		return c.stretchTimeout(lossTimeout)
 	}
 	return c.capacity.getTargetDelay()
 }
@@ -176,7 +177,7 @@ func (c *Core) handleProposedBlock(event BlockProposed) {
 		dueTime := min(held.listableTime, held.arrivalTime+delay) + delay
 		if held.broadcastTime > 0 {
 			// Until then the window sends it again.
-			dueTime = held.broadcastTime + lossTimeout + 2*delay
+			dueTime = held.broadcastTime + c.stretchTimeout(lossTimeout) + 2*delay
 		}
 		if dueTime < event.ArrivalTime {
 			c.availability.reopenVerdict(held, suspectDenialWeight)
@@ -207,10 +208,11 @@ func (c *Core) handleForward(sender *peer, forward *Forward) {
 func (c *Core) maintainSending() {
 	// A forward takes three hops and a batch interval. The batcher drops one that would come too late.
 	margin := c.capacity.getBaseDelay()/3 + c.computeBatchInterval() + queueTarget/2
-	if c.contention.IsContended() {
+	if c.maintainForwardWindow(); c.usesForwardWindow() || c.contention.IsContended() {
 		margin += c.capacity.getBaseDelay() + margin
 	}
-	for _, s := range c.forwarder.takeOverdue(c.now - c.capacity.getBaseDelay() - margin) {
+	margin = c.stretchTimeout(margin)
+	for _, s := range c.forwarder.takeOverdue(c.now - c.stretchTimeout(c.capacity.getBaseDelay()) - margin) {
 		c.queueSubmission(s)
 		c.counters.RetriedTransactions++
 	}
@@ -227,6 +229,7 @@ func (c *Core) maintainSending() {
 	if c.self == nil {
 		return
 	}
+	c.forwardQueued()
 	if c.window.maintain(c.shares.countFirmSenders(c.self)) {
 		c.shares.recordActivity(c.self)
 	}
@@ -247,7 +250,7 @@ func (c *Core) updateRate() {
 
 // getCutTime returns when the next batch may be cut, or never if that waits for an event.
 func (c *Core) getCutTime() time.Duration {
-	if c.queue.isEmpty() || !c.canSend() || c.freeWorkerCount == 0 {
+	if c.queue.isEmpty() || !c.canSend() || c.freeWorkerCount == 0 || c.mustForward() {
 		return never
 	}
 	cutTime := max(c.queue.getCutTime(), c.window.getSendTime())
@@ -286,7 +289,7 @@ func (c *Core) startBuild() {
 	c.nextSequence = max(c.nextSequence+1, c.getClockSequence())
 	job := &BuildBatch{
 		Transactions: transactions, Header: erasure.Header{ID: erasure.ID{Batcher: c.self.id, Sequence: c.nextSequence}},
-		Parity: c.reception.conditions.computeParity(report.HasBacklog || c.shares.hasAnyBacklog()), hasBacklog: report.HasBacklog, byteCount: byteCount,
+		Parity: c.reception.conditions.computeParity(report.HasBacklog || c.shares.hasAnyBacklog() || c.isShortOfCPU()), hasBacklog: report.HasBacklog, byteCount: byteCount,
 	}
 	shape := erasure.Header{Length: byteCount, ShardCount: job.Parity.CountShards(byteCount)}
 	shardBytes := shape.ShardCount * shape.ComputeEncodedBytes()

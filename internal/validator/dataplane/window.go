@@ -96,7 +96,7 @@ func (w *window) openFlight(job *BuildBatch, charge int) (f *flight, requestsAck
 	w.totalCharge += charge
 	f = &flight{job: job, charge: charge, sendTime: never, requestTime: never, probeTime: never}
 	isBusy := float64(w.totalCharge) > w.computeSize()/4
-	if w.now-w.requestTime >= w.computeAcknowledgmentInterval() && (isBusy || w.findOldestRequest() == never) {
+	if w.now-w.requestTime >= w.stretchTimeout(w.computeAcknowledgmentInterval()) && (isBusy || w.findOldestRequest() == never) {
 		f.requestTime, f.isSample, w.requestTime = w.now, true, w.now
 	}
 	w.flights = append(w.flights, f)
@@ -163,7 +163,7 @@ func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (deli
 	w.responders, w.quorumTime, w.silenceStart = stakeSet{}, w.now, never
 	for _, f := range slices.Clone(w.flights) {
 		// The others probably have as long a queue of batches as this validator.
-		if w.now-f.sendTime > lossTimeout+w.capacity.validationWait && w.now-f.probeTime > w.capacity.getBaseDelay() {
+		if w.now-f.sendTime > w.stretchTimeout(lossTimeout)+w.capacity.validationWait && w.now-f.probeTime > w.stretchTimeout(w.capacity.getBaseDelay()) {
 			if f.isSample {
 				w.capacity.recordQuorumDelay(w.now-f.sendTime, f.peakLoad)
 			}
@@ -192,7 +192,7 @@ func (w *window) maintain(firmSenderCount int) (hasProbed bool) {
 		if f.sendTime == never || len(overdue) == maxListedPrefixes {
 			continue
 		}
-		if w.isSilent() || w.now-f.requestTime > timeout || w.now-f.sendTime > lossTimeout {
+		if w.isSilent() || w.now-f.requestTime > timeout || w.now-f.sendTime > w.stretchTimeout(lossTimeout) {
 			f.requestTime, f.probeTime = min(f.requestTime, w.now), min(f.probeTime, w.now)
 			f.isSample = f.isSample && w.now-w.silenceStart < lossTimeout
 			overdue = append(overdue, f.hashPrefix)
@@ -201,7 +201,12 @@ func (w *window) maintain(firmSenderCount int) (hasProbed bool) {
 	if len(overdue) == 0 && !w.isSilent() {
 		return false
 	}
-	w.nextProbeTime = w.now + time.Duration(firmSenderCount)*probeInterval
+	interval := time.Duration(firmSenderCount) * probeInterval
+	if w.contention.IsContended() {
+		// Every validator answers, so a probe that precedes the answers to the previous one would only delay them.
+		interval = max(interval, timeout)
+	}
+	w.nextProbeTime = w.now + interval
 	w.emit(Broadcast{Message: &Probe{HashPrefixes: overdue}})
 	return true
 }
@@ -213,4 +218,6 @@ func (w *window) isUnheard() bool {
 	return w.isSilent() && w.chain.lastBlockTime > w.silenceStart+baseDelay && w.now-w.silenceStart > timeout+baseDelay && w.chain.isSteady(w.now, timeout)
 }
 
-func (w *window) computeTimeout() time.Duration { return w.capacity.getTargetDelay() + queueTarget }
+func (w *window) computeTimeout() time.Duration {
+	return w.stretchTimeout(w.capacity.getTargetDelay() + queueTarget)
+}

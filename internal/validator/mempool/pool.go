@@ -101,6 +101,9 @@ func New(config Config) *Pool {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Read never fails.
 	coreConfig := dataplane.Config{
+		CanTakePosition: func(transaction *dataplane.Transaction) bool {
+			return p.canTakePosition(transaction.Body, config.Ledger.HasEntry(transaction.Body.EntryKey(0)))
+		},
 		OpenCodeword: p.openCodeword, RoundInterval: p.getRoundInterval(), WorkerCount: cap(p.jobs),
 		// No validator sends a batch each microsecond, so this keeps sequence numbers increasing across restarts.
 		FirstSequence: uint64(p.startTime.UnixMicro()),

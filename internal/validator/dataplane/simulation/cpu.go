@@ -48,6 +48,14 @@ func (s *simulator) scaleCost(cost time.Duration, count int) time.Duration {
 	return time.Duration(float64(cost) * float64(count) * s.CostFactor)
 }
 
+// computeTimerDelay returns a time slice for each thread that is ahead of a waking one on its core.
+func (n *node) computeTimerDelay() time.Duration {
+	if !n.simulator.ReportsTimerDelay {
+		return 0
+	}
+	return time.Duration(float64(len(n.host.runnable))/n.simulator.CoresPerHost) * timeSlice
+}
+
 // addOverhead forgets what exceeds a second. The API's own limits are not modelled, so only the Core refuses.
 func (n *node) addOverhead(cost time.Duration) {
 	n.overhead.remaining = min(n.overhead.remaining+n.simulator.scaleCost(cost, 1), time.Second)

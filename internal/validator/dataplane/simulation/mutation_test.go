@@ -45,6 +45,10 @@ var controls = []struct {
 		"TestRetriesDuringAHaltAreBroadcastAboutOnce", CheckOneCopy,
 	},
 	{
+		"response_to_cpu_shortage", "cpu_shortage.go", "s.contention.RecordDelay(delay)", "s.contention.RecordDelay(0)",
+		"TestWorkShrinksWhileTheCPUIsShort", CheckUsualLatency,
+	},
+	{
 		"relay_health", "relays.go", "relay != s.self && !isSilent && !state.hasMissedShard", "relay != s.self && (true || isSilent)",
 		"TestLatencyReturnsToBaselineWhileMostRelaysAreDown", CheckUsualLatency,
 	},

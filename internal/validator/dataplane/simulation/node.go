@@ -71,7 +71,7 @@ func (n *node) startProcess() {
 	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetches: make(map[catchup.FetchID]dataplane.FetchBatch)}
 	n.workers = make([]thread, max(int(s.CoresPerHost)/s.ValidatorsPerHost, 1))
 	n.core = dataplane.New(dataplane.Config{
-		OpenCodeword: n.openCodeword, RoundInterval: roundInterval,
+		OpenCodeword: n.openCodeword, CanTakePosition: n.canTakePosition, RoundInterval: roundInterval,
 		WorkerCount: jobsPerWorker * len(n.workers), FirstSequence: uint64(n.now.Microseconds()) + 1,
 		Head: n.describeHead(), Random: n.random,
 	}, n.now)
@@ -110,7 +110,7 @@ func (n *node) runTimeSlice(start time.Duration) {
 		}
 		if n.now = max(n.now, min(deadline, catchUpDeadline)); deadline < catchUpDeadline {
 			n.reportLag()
-			n.handleEvent(dataplane.Tick{LinkRate: linkShare * n.simulator.Network.ValidatorMegabits * 1e6 / 8})
+			n.handleEvent(dataplane.Tick{LinkRate: linkShare * n.simulator.Network.ValidatorMegabits * 1e6 / 8, Delay: n.computeTimerDelay()})
 		} else {
 			n.handleCatchUpEvent(catchup.TimerExpired{})
 		}
@@ -173,11 +173,15 @@ func (n *node) sendFiltered(to *node, message dataplane.Message, excluded []prot
 	}
 }
 
+func (n *node) canTakePosition(transaction *dataplane.Transaction) bool {
+	return !n.hasApplied(n.simulator.getTransfer(transaction).height)
+}
+
 func (n *node) buildBatch(job *dataplane.BuildBatch) dataplane.BatchBuilt {
 	var transfers []*transfer
 	for _, queued := range job.Transactions {
-		if t := n.simulator.getTransfer(queued.Transaction); !n.hasApplied(t.height) {
-			transfers = append(transfers, t)
+		if n.canTakePosition(queued.Transaction) {
+			transfers = append(transfers, n.simulator.getTransfer(queued.Transaction))
 		}
 	}
 	if len(transfers) == 0 {

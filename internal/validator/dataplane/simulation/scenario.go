@@ -31,6 +31,8 @@ type Scenario struct {
 	// ValidatorsPerHost validators share CoresPerHost cores, on which each unit cost takes CostFactor times as long.
 	ValidatorsPerHost        int
 	CoresPerHost, CostFactor float64
+	// ReportsTimerDelay tells each Core how long a thread of its host waits for the CPU.
+	ReportsTimerDelay bool
 
 	Phases []Phase
 	// ClientTimeout is the time without an outcome after which a client also submits to another validator.
