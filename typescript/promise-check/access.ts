@@ -10,8 +10,8 @@ import { encodeKeyChange, signOperation } from './operations.js';
 const THIEF_ADDRESS = '127.0.0.1';
 const OWNER_ADDRESS = '127.0.0.2';
 const EXPIRY_MS = 60_000;
-/** One firm's burst is two requests. */
-const EXHAUSTING_REQUEST_COUNT = 4;
+/** Each costs two seconds of the firm's rate, so together they outlast every timeout of a run. */
+const EXHAUSTING_REQUEST_COUNT = 100;
 
 function signRevocation(cluster: Cluster): string {
   const payload = encodeKeyChange(cluster, FLOODING_FIRM, 'revoke', 'access', cluster.readKey(FLOODING_FIRM, 'access'));
@@ -32,26 +32,48 @@ export class AccessClient {
     });
   }
 
-  /** Uses the access key of `firm`, or none if it is undefined. */
-  #sendRequest(firm: number | undefined, path: string, transaction?: string, localAddress = THIEF_ADDRESS): Promise<AccessStep> {
+  /** Uses the access key of `firm`, or none if it is undefined. `delayBody` is called once the validator asks for the body. */
+  #sendRequest(firm: number | undefined, path: string, transaction?: string, localAddress = THIEF_ADDRESS, delayBody?: () => Promise<void>): Promise<AccessStep> {
     const { url, certificate } = this.cluster.tlsListener;
-    const options = { ...(firm === undefined ? {} : this.#credentials[firm]), ca: certificate, localAddress, method: transaction ? 'POST' : 'GET' };
+    const payload = transaction && JSON.stringify({ transactions: [transaction] });
+    const headers = delayBody ? { expect: '100-continue', 'content-length': payload?.length } : {};
+    const options = { ...(firm === undefined ? {} : this.#credentials[firm]), ca: certificate, localAddress, headers, method: transaction ? 'POST' : 'GET' };
     return new Promise((resolve, reject) => {
       const call = createRequest(new URL(`/v1/${path}`, url), options, (response) => {
         readJsonBody(response).then((body) => resolve({ httpStatus: response.statusCode ?? 0, body: body as ResponseBody }), reject);
       });
-      call.on('error', reject).end(transaction && JSON.stringify({ transactions: [transaction] }));
+      call.on('error', reject);
+      if (delayBody) call.on('continue', () => void delayBody().then(() => call.end(payload)));
+      else call.end(payload);
     });
   }
 
   /** Malformed transactions count against the rate limit too. */
-  #sendAsThief(): Promise<AccessStep> {
-    return this.#sendRequest(FLOODING_FIRM, 'transactions', Buffer.alloc(2_048).toString('base64'));
+  #sendAsThief(delayBody?: () => Promise<void>): Promise<AccessStep> {
+    return this.#sendRequest(FLOODING_FIRM, 'transactions', Buffer.alloc(2_048).toString('base64'), THIEF_ADDRESS, delayBody);
   }
 
-  /** Revokes the access key of FLOODING_FIRM between two submissions that its rate limit should refuse. */
+  /** Overdraws the rate limit of FLOODING_FIRM at any speed of the host: a request is charged for its body, and each is admitted before the first body is sent. */
+  async exhaustRateLimit(): Promise<void> {
+    let sendBodies = (): void => {};
+    const barrier = new Promise<void>((resolve) => (sendBodies = resolve));
+    const responses: Promise<AccessStep>[] = [];
+    const admissions = Array.from({ length: EXHAUSTING_REQUEST_COUNT }, () => new Promise<unknown>((resolve, reject) => {
+      const response = this.#sendAsThief(() => {
+        resolve(undefined);
+        return barrier;
+      });
+      responses.push(response);
+      response.then(resolve, reject);
+    }));
+    await Promise.all(admissions);
+    sendBodies();
+    await Promise.all(responses);
+  }
+
+  /** Revokes the access key of FLOODING_FIRM between two submissions that its rate limit should refuse, after exhaustRateLimit. */
   async revokeAccessKey(): Promise<void> {
-    for (let count = 0; count < EXHAUSTING_REQUEST_COUNT; count++) this.steps.thiefBeforeRevocation = await this.#sendAsThief();
+    this.steps.thiefBeforeRevocation = await this.#sendAsThief();
     this.steps.revocation = await this.#sendRequest(FLOODING_FIRM, 'transactions', this.#revocation, OWNER_ADDRESS);
     this.steps.thiefAfterRevocation = await this.#sendAsThief();
   }

@@ -2,7 +2,7 @@ import { setImmediate as yieldToEventLoop, setTimeout as sleep } from 'node:time
 import type { Cluster } from './cluster.js';
 import { FLOODING_FIRM, getTimeMs, INITIAL_BALANCE, type Submission } from './history.js';
 import { Random } from './random.js';
-import type { Recorder } from './recorder.js';
+import { PROGRESS_TIMEOUT_MS, type Recorder } from './recorder.js';
 import type { Workload } from './workload.js';
 
 // 62 kB every 5 ms costs 12,000 transfers of allowance a second.
@@ -11,14 +11,34 @@ const REFERENCE = Buffer.alloc(4_096).toString('base64');
 const SEND_INTERVAL_MS = 5;
 const TRANSACTION_COUNT = 400;
 const EXPIRY_MS = 12_000;
+/** A transaction of this many transfers costs two seconds of the allowance's refill. */
+const MAX_TRANSACTION_TRANSFERS = 1_024;
 
 /** The amounts exceed all money, so the transfers get positions and add nothing to feeds or statements. */
+function signUnpayable(workload: Workload, random: Random, transferCount: number, reference: string): Submission {
+  const fields = { debit_account: `F${FLOODING_FIRM}-0`, credit_account: `F${FLOODING_FIRM}-1`, currency: 'USD', amount: String(INITIAL_BALANCE ** 2n), reference };
+  return workload.signTransfers(FLOODING_FIRM, Array.from({ length: transferCount }, () => ({ id: random.drawUuid(), ...fields })), EXPIRY_MS);
+}
+
+/**
+ * Returns once a submission of FLOODING_FIRM has been refused for its allowance. On a slow host, a flood expires before it is sent, or
+ * stays below the refill. This sends each transaction as soon as it is signed, to one validator, which counts what it has accepted.
+ */
+export async function exhaustAllowance(cluster: Cluster, recorder: Recorder, workload: Workload, seed: string): Promise<void> {
+  const random = new Random(seed);
+  const validator = random.drawElement(cluster.validators);
+  for (const deadline = getTimeMs() + PROGRESS_TIMEOUT_MS; !recorder.exchanges.some(({ body }) => body.code === 'rate_limited'); ) {
+    if (getTimeMs() > deadline) throw new Error(`firm ${FLOODING_FIRM} was not rate_limited in ${PROGRESS_TIMEOUT_MS} ms`);
+    const submission = signUnpayable(workload, random, MAX_TRANSACTION_TRANSFERS, '');
+    workload.submissions.push(submission);
+    await recorder.sendRequest(validator, { ...submission, waitMs: 0 });
+  }
+}
+
 async function signFlood(workload: Workload, random: Random): Promise<Submission[]> {
-  const fields = { debit_account: `F${FLOODING_FIRM}-0`, credit_account: `F${FLOODING_FIRM}-1`, currency: 'USD', amount: String(INITIAL_BALANCE ** 2n), reference: REFERENCE };
   const submissions: Submission[] = [];
   while (submissions.length < TRANSACTION_COUNT) {
-    const transfers = Array.from({ length: TRANSFERS_PER_TRANSACTION }, () => ({ id: random.drawUuid(), ...fields }));
-    submissions.push(workload.signTransfers(FLOODING_FIRM, transfers, EXPIRY_MS));
+    submissions.push(signUnpayable(workload, random, TRANSFERS_PER_TRANSACTION, REFERENCE));
     await yieldToEventLoop();
   }
   return submissions;

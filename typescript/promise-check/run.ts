@@ -4,7 +4,7 @@ import { AccessClient } from './access.js';
 import { runCheckpointSync } from './checkpoint-sync.js';
 import type { Cluster, Validator } from './cluster.js';
 import { FAULT_TYPES, injectFault, LONG_FAULT_TYPES, saveBackup } from './faults.js';
-import { runDuringFlood } from './flood.js';
+import { exhaustAllowance, runDuringFlood } from './flood.js';
 import { GovernanceClient } from './governance.js';
 import { FLOODING_FIRM, formatKey, getOwner, getTimeMs, REVOCATION_ID, type Block, type CheckpointSync, type Entry, type Exchange, type Fault, type History, type PaymentFile, type Submission } from './history.js';
 import { KeyRotator } from './key-rotation.js';
@@ -108,8 +108,9 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     clientLoops = [...streamReaders.map((reader) => reader.followFeed(signal)), filePayer.payFiles(signal), governance.submitProposals(signal), keyRotator.rotateKeys(signal)];
     clientLoops.push(new SettlementClient(cluster, recorder, workload, seed).submitTransactions(signal));
     const access = new AccessClient(cluster);
-    await Promise.all([sleep(WARMUP_MS), governance.waitForSettledProposal()]);
+    await Promise.all([sleep(WARMUP_MS), governance.waitForSettledProposal(), access.exhaustRateLimit()]);
     await runDuringFlood(cluster, recorder, workload, `${seed}/flood`, () => access.revokeAccessKey());
+    await exhaustAllowance(cluster, recorder, workload, `${seed}/allowance`);
     // The lookup waits for the block, because a kill could lose a pending revocation.
     const revocationLookup = { kind: 'lookup', firm: FLOODING_FIRM, id: REVOCATION_ID } as const;
     if (access.steps.revocation?.httpStatus === 202) await recorder.waitForResponse(validators, revocationLookup, 0, ({ body }) => body.position !== undefined);
