@@ -88,12 +88,35 @@ func (s *Server) isValidatorOwner(c *call) bool {
 	return c.mayAccess(validators[*self].Firm)
 }
 
-// recheckAccess is for streams and long polls, which can outlive the access key that opened them.
-func (s *Server) recheckAccess(c *call, firm protocol.FirmID) error {
-	if current := s.identifyCaller(c.connection); !current.mayAccess(firm) {
-		return newProblem(wire.CodeUnauthenticated, "the access key was revoked")
+// recheckAccess fails once the access key of a member's request is revoked. A revocation is permanent, so a success covers
+// everything that the request has read so far. Each write of a response calls it.
+func (c *call) recheckAccess() error {
+	if !c.needsAccessKey {
+		return nil
+	}
+	if registry := c.connection.table.getRegistry(); registry != c.checkedRegistry {
+		if _, isMember := findAccessFirm(c.connection.tls, registry); !isMember {
+			return newProblem(wire.CodeUnauthenticated, "the access key was revoked")
+		}
+		c.checkedRegistry = registry
 	}
 	return nil
+}
+
+// authenticateCaller judges the caller's key at min_height. A submission with a current key does not wait for that.
+func (s *Server) authenticateCaller(route *route, c *call) error {
+	mayBecomeMember := c.isPublic() && c.connection.tls != nil && len(c.connection.tls.ConnectionState().PeerCertificates) > 0
+	isRefused := c.checkCredential(route) != nil
+	if c.minHeight > 0 && (mayBecomeMember || route.isRead() && !isRefused) {
+		if err := s.waitForHeight(c, c.minHeight); err != nil {
+			return err
+		}
+		if current := s.identifyCaller(c.connection); current.isMember != c.isMember {
+			c.caller = current
+		}
+	}
+	c.needsAccessKey = c.isMember && !route.isPublic
+	return c.checkCredential(route)
 }
 
 // isAllowedByFetchMetadata accepts a request that no web page made, and a read by the console, which is

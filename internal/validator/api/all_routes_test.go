@@ -1,11 +1,15 @@
 package api
 
 import (
+	"bufio"
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/console"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -86,4 +90,59 @@ func (e *routeExample) openBody() io.Reader {
 		return nil
 	}
 	return strings.NewReader(e.body)
+}
+
+func TestNoRouteShowsTheHeadOrAnAbsenceBeforeTheReadFence(t *testing.T) {
+	f := newFixture(t)
+	examples := f.listRouteExamples()
+	absent := strings.NewReplacer("transfers/0/0", "transfers/0/f", "blocks/1", "blocks/9", "epochs/0", "epochs/9")
+	readAll := func() (bodies []string) {
+		for _, example := range examples {
+			if example.isConsole() || example.path == metricsPath {
+				bodies = append(bodies, "")
+				continue
+			}
+			bodies = append(bodies, f.request(&f.operator, example.target, example.openBody()).body)
+			if target := absent.Replace(example.target); target != example.target {
+				f.expectProblem(f.get(target), client.CodeCatchingUp)
+			} else if example.gate == gateOnAbsence {
+				t.Errorf("route %s has no example of an absence", example.path)
+			}
+		}
+		return bodies
+	}
+	f.backend.update(func() { f.backend.isGated = true })
+	before := readAll()
+	f.commitPayments(1, 1, nil)
+	for index, after := range readAll() {
+		if after != before[index] {
+			t.Errorf("the answer to %s follows the head: %.300s became %.300s", examples[index].target, before[index], after)
+		}
+	}
+}
+
+func TestNoRouteAnswersAKeyThatIsRevokedAfterItsRequestWasAdmitted(t *testing.T) {
+	for index, listed := range listRoutes() {
+		if listed.isPublic {
+			continue
+		}
+		t.Run(listed.path, func(t *testing.T) {
+			f := newFixture(t)
+			example, key := f.listRouteExamples()[index], f.secrets.Firms[0].Access
+			revocation, delayed := f.signRevocation(protocol.RoleAccess, key), listed
+			delayed.handle = func(s *Server, c *call) error {
+				f.commitBlock(revocation)
+				return listed.handle(s, c)
+			}
+			f.server.mux.Handle("delayed.example"+listed.path, f.server.wrapHandler(func(c *call) error { return f.server.serveRoute(&delayed, c) }))
+			request := require.Value(http.NewRequest(example.method, f.tlsURL+example.target, example.openBody()))
+			request.Host = "delayed.example"
+			// HTTP/1.1 sends a changed Host on a connection to the fixture's own listener.
+			connection := f.dialMember(0)
+			f.check(request.Write(connection))
+			response := require.Value(http.ReadResponse(bufio.NewReader(connection), request))
+			defer response.Body.Close()
+			expectEqual(t, "status", response.StatusCode, http.StatusUnauthorized)
+		})
+	}
 }

@@ -39,7 +39,7 @@ type Backend interface {
 	// reserves nothing. The API calls it before it verifies any signature.
 	CheckCapacity(firm protocol.FirmID) error
 	// SubmitAll queues transactions whose signatures and keys are checked, and returns an error or nil for each. One
-	// with an error is not queued. A transaction that is already pending is no error.
+	// with an error is not queued. The retry of pending transfers needs no capacity, within a bound if its bytes differ.
 	SubmitAll(transactions []*protocol.Transaction) []error
 	// CheckDelivery returns the reason why another validator would get a transaction certified sooner.
 	// The API then refuses new submissions and ends the waiting ones, within deliveryCheckInterval.

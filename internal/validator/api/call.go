@@ -19,6 +19,8 @@ import (
 
 const (
 	maxWait = wire.MaxWaitMillis * time.Millisecond
+	// defaultRetryDelay is that of a refusal for lack of capacity whose cause has no estimate.
+	defaultRetryDelay = time.Second
 	// maxHeight keeps arithmetic on heights and epochs from a request far from overflow.
 	maxHeight = 1 << 40
 )
@@ -32,6 +34,9 @@ type call struct {
 	minHeight   uint64
 	connection  *connection
 	allowsStale bool
+	// needsAccessKey reports that the response is only for a current access key. checkedRegistry is the latest that had it.
+	needsAccessKey  bool
+	checkedRegistry *ledger.Registry
 	// gateErr is the reason why the request may not see the head, or nil.
 	gateErr error
 	// staleMillis is the age of the head if that may not be current, and otherwise 0.
@@ -39,14 +44,18 @@ type call struct {
 	// showsHead reports that the response would be different if the ledger had later blocks.
 	showsHead bool
 	worker    workerLease
+	// output is the response's buffer once writeStream has started.
+	output *stream
 	// heldBytes is the memory that the handler has charged to the connection, and pageBytes the part for a page of history.
 	heldBytes, pageBytes int
 	// parameterErr is the first error of the parameter getters, which return a zero value after one.
 	parameterErr error
 	// firmRefusal is the refusal by the firm's limits that moved the request to its host's reserve, or nil.
 	firmRefusal error
-	hasStarted  bool // the response's status is written
-	hasReadBody bool
+	// mayUseReserve is set for a member's small submission.
+	mayUseReserve bool
+	hasStarted    bool // the response's status is written
+	hasReadBody   bool
 	// hasCountedRefusals reports that the rejections metric has each of the request's transfers.
 	hasCountedRefusals bool
 	hasStream          bool // the request counts against limits.streams
@@ -126,7 +135,7 @@ func (c *call) startResponse(status int, mediaType string) {
 // writeJSON gives up the request's worker, if any, before it writes.
 func (c *call) writeJSON(status int, value any) error {
 	body, err := c.encodeJSON(value)
-	if err != nil {
+	if err := cmp.Or(c.recheckAccess(), err); err != nil {
 		return err
 	}
 	c.worker.release()
@@ -138,7 +147,11 @@ func (c *call) writeJSON(status int, value any) error {
 func (c *call) flush() error { return http.NewResponseController(c.writer).Flush() }
 
 func newProblem(code wire.Code, format string, arguments ...any) *wire.Problem {
-	return &wire.Problem{Code: code, Detail: fmt.Sprintf(format, arguments...)}
+	problem := &wire.Problem{Code: code, Detail: fmt.Sprintf(format, arguments...)}
+	if code == wire.CodeOverloaded || code == wire.CodeRateLimited {
+		problem.RetryAfterMillis = defaultRetryDelay.Milliseconds()
+	}
+	return problem
 }
 
 // reportAbsence returns the error for something that does not exist at head.

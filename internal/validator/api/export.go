@@ -28,9 +28,6 @@ func (s *Server) exportBlock(c *call) error {
 	}
 	return c.writeStream(wire.MediaTypeExport, func(output *stream) error {
 		return replay.WriteBlock(output, block, func(hash protocol.Hash) ([]byte, error) {
-			if err := s.recheckAccess(c, c.firm); err != nil {
-				return nil, err
-			}
 			encoded, err := s.ledger.ReadBatch(height, hash)
 			if err != nil {
 				return nil, err

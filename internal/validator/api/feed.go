@@ -132,7 +132,9 @@ func (s *Server) getFeed(c *call) error {
 // The cursor may be from a validator that is ahead, so only a block that was proposed after the request
 // arrived, and so cannot be the cursor's origin, makes the refusal final.
 func (s *Server) waitForCursor(c *call, cursor wire.Cursor) error {
-	arrivalTime := protocol.Time(s.wallClock().UnixMilli())
+	// The head's age gives the time on the proposers' clocks, in case this host's is slow.
+	headAge := s.backend.GetFreshness().HeadAge
+	arrivalTime := max(protocol.Time(s.wallClock().UnixMilli()), s.ledger.Head().Header.Timestamp+protocol.Time(headAge.Milliseconds()))
 	ctx, cancel := context.WithTimeout(c.request.Context(), cursorTimeout)
 	defer cancel()
 	for head, isLaterHead := s.ledger.Head(), false; ; isLaterHead = head.Header.Timestamp > arrivalTime {
@@ -180,7 +182,7 @@ func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor wire.Cursor, lim
 	}
 	c.holdPage(measureMovements(page.Movements))
 	progress := wire.Checkpoint{Next: wire.Cursor(page.Next), Height: page.Head.Header.Height, HasMore: page.HasMore, StaleMillis: c.staleMillis}
-	if err := s.recheckAccess(c, firm); err != nil {
+	if err := c.recheckAccess(); err != nil {
 		return nil, progress, err
 	}
 	return page.Movements, progress, c.chargeReads(len(page.Movements) / movementsPerRead)

@@ -131,6 +131,7 @@ type fixture struct {
 	t       testing.TB
 	secrets *devnet.Network
 	network protocol.Network
+	disk    *memfs.FS
 	ledger  *ledger.Ledger
 	backend *testBackend
 	server  *Server
@@ -145,9 +146,9 @@ type fixture struct {
 func newFixture(t testing.TB, changes ...func(*Config)) *fixture {
 	spec := devnet.NewSpec(4)
 	spec.Seed, spec.Parameters.EpochRounds = 1, 4
-	f := &fixture{t: t, secrets: require.Value(devnet.Generate(spec)), backend: new(testBackend)}
+	f := &fixture{t: t, secrets: require.Value(devnet.Generate(spec)), backend: new(testBackend), disk: memfs.New()}
 	f.network = f.secrets.Genesis.Hash()
-	f.ledger = require.Value(ledger.Open(memfs.New(), "/data", f.secrets.Genesis, nil))
+	f.ledger = require.Value(ledger.Open(f.disk, "/data", f.secrets.Genesis, nil))
 	registry := prometheus.NewRegistry()
 	config := Config{Ledger: f.ledger, Backend: f.backend, Registerer: registry, Metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{})}
 	for _, change := range changes {

@@ -91,7 +91,7 @@ type callerLimits struct {
 	records          *rate.Limiter // paces long responses
 	shared           *callerLimits // of a public host: its rates also count against these
 	requests         quota
-	probes           quota // health checks
+	probes           quota // health checks, or the reads of a reserve
 	streams          quota // requests that hold a page of history
 	bodyBytes        quota
 	waiters          quota
@@ -132,7 +132,7 @@ func (l *callerLimits) checkReadRate() error {
 // isIdle reports whether new limits would be equivalent.
 func (l *callerLimits) isIdle() bool {
 	for _, reserve := range l.reserves {
-		if !reserve.requests.isUnused() || !reserve.waiters.isUnused() || !isFull(reserve.transfers) {
+		if !reserve.requests.isUnused() || !reserve.probes.isUnused() || !reserve.waiters.isUnused() || !isFull(reserve.transfers) || !isFull(reserve.reads) {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -85,10 +86,20 @@ func (s *Server) readEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *l
 	return entry, head, err
 }
 
-// readDecoyEntry is Ledger.ReadDecoyEntry without a worker.
-func (s *Server) readDecoyEntry(c *call, key protocol.TransferKey) error {
-	if !s.ledger.HasArchivedEntries() {
-		return nil
+// concealLookup follows a lookup of key, with the error lookupErr, whose result the caller may not learn. Whether it fails
+// does not depend on whether key is used.
+func (s *Server) concealLookup(c *call, key protocol.TransferKey, lookupErr error) error {
+	switch {
+	case s.ledger.GetMissingHeight() > 0:
+		return newProblem(wire.CodeUnavailable, "this validator started from a checkpoint, and is still fetching older blocks")
+	case lookupErr != nil && !errors.Is(lookupErr, ledger.ErrNotFound):
+		return lookupErr
+	case c.gateErr != nil || !s.ledger.HasArchivedEntries():
+		return c.gateErr
 	}
-	return c.worker.runBlocking(c.request.Context(), func() error { return s.ledger.ReadDecoyEntry(key) })
+	// A request can have thousands of such keys.
+	if err := cmp.Or(c.request.Context().Err(), c.chargeReads(1)); err != nil {
+		return err
+	}
+	return c.runBlocking(func() error { return s.ledger.ReadDecoyEntry(key) })
 }

@@ -39,6 +39,9 @@ func (s *Server) getReceipt(c *call) error {
 const historyProofReads = 20
 
 func (s *Server) getHistoryProof(c *call) error {
+	if c.showsHead = !c.query.Has("checkpoint"); c.showsHead && c.gateErr != nil {
+		return c.gateErr
+	}
 	head := s.ledger.Head()
 	trustedHeight := c.getQueryUint("checkpoint", head.Header.Height, 1, maxHeight)
 	height, err := s.parseBlockHeight(c)

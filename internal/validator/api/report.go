@@ -12,7 +12,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// reportKeepaliveInterval is the time after which a report that is still summing sends white space.
+// reportKeepaliveInterval is the time after which a report that is still reading sends white space.
 const reportKeepaliveInterval = 500 * time.Millisecond
 
 // openingBalanceBytes is the memory of one element of reportBuilder.openingBalances.
@@ -60,25 +60,23 @@ func (s *Server) getReport(c *call) error {
 	return c.writeJSONList(&b.summary, "accounts", b.emitAccounts)
 }
 
-// finishPage paces the report after a page of itemCount items.
-func (b *reportBuilder) finishPage(itemCount int) error {
-	if err := b.server.recheckAccess(b.call, b.summary.Firm); err != nil {
-		return err
-	}
+// finishPage paces the report after a page that costs readCount.
+func (b *reportBuilder) finishPage(readCount int) error {
 	if err := b.worker.yield(b.request.Context()); err != nil {
 		return err
 	}
-	return b.chargeReads(itemCount / movementsPerRead)
+	return b.chargeReads(readCount)
 }
 
-// sendKeepalive writes white space, which may precede a JSON value, so that the client does not take a long report
+// sendKeepalive writes white space, which may precede a JSON value or follow an element, so that the client does not take a long report
 // for a dead validator.
 func (b *reportBuilder) sendKeepalive() error {
 	if b.server.wallClock().Sub(b.lastWriteTime).Abs() < reportKeepaliveInterval {
 		return nil
 	}
 	b.lastWriteTime = b.server.wallClock()
-	if _, err := (&streamOutput{call: b.call, mediaType: wire.MediaTypeJSON}).Write([]byte{' '}); err != nil {
+	output := cmp.Or(b.output, b.newStream(wire.MediaTypeJSON))
+	if err := cmp.Or(output.WriteByte(' '), output.Flush()); err != nil {
 		return err
 	}
 	return b.runBlocking(b.flush)
@@ -101,7 +99,7 @@ func (b *reportBuilder) sumMovements() error {
 			}
 			b.addMovement(&page.Movements[index])
 		}
-		if err := b.finishPage(len(page.Movements)); err != nil || !page.HasMore {
+		if err := b.finishPage(len(page.Movements) / movementsPerRead); err != nil || !page.HasMore {
 			return err
 		}
 		if err := b.sendKeepalive(); err != nil {
@@ -155,6 +153,7 @@ func (b *reportBuilder) emitAccounts(emit func(any) error) error {
 		if err != nil {
 			return err
 		}
+		emittedCount := 0
 		for _, account := range page.Accounts {
 			opening, hasMovement := b.openingBalances[account.ID]
 			if !hasMovement {
@@ -162,11 +161,15 @@ func (b *reportBuilder) emitAccounts(emit func(any) error) error {
 					continue
 				}
 			}
+			emittedCount++
 			if err := emit(&wire.AccountBalances{ID: account.ID, Currency: account.Currency, OpeningBalance: opening, ClosingBalance: account.Balance}); err != nil {
 				return err
 			}
 		}
-		if err := b.finishPage(len(page.Accounts)); err != nil || !page.HasMore {
+		if err := b.finishPage(emittedCount/movementsPerRead + len(page.Accounts)/scannedRowsPerRead); err != nil || !page.HasMore {
+			return err
+		}
+		if err := b.sendKeepalive(); err != nil {
 			return err
 		}
 		first = page.Next

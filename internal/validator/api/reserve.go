@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net/http"
 	"net/netip"
 	"slices"
 
@@ -9,11 +8,11 @@ import (
 )
 
 // A client with an access key can exhaust its firm's limits, but not the reserve of another source host.
-// That reserve admits small operations, so that the firm can still revoke the key.
+// That reserve admits small operations and the reads that precede one, so that the firm can still revoke the key.
 const (
 	maxReserveBodyBytes = 2 << 10
 	maxReserveRequests  = 16
-	reserveRate         = 10 // operations in a second
+	reserveRate         = 10 // operations, and separately reads, in a second
 	maxReserveWaiters   = 256
 )
 
@@ -35,11 +34,41 @@ func (c *call) hasSmallBody() bool {
 
 func newReserveLimits() *callerLimits {
 	return &callerLimits{
-		transfers: newLimiter(reserveRate),
+		transfers: newLimiter(reserveRate), reads: newLimiter(reserveRate), records: newLimiter(hostRate),
 		requests:  quota{limit: maxReserveRequests},
+		probes:    quota{limit: maxReserveRequests},
 		bodyBytes: quota{limit: maxReserveRequests * maxReserveBodyBytes},
 		waiters:   quota{limit: maxReserveWaiters},
 	}
+}
+
+// tryReserveRead moves a member's read that precedes an operation to the reserve of its source host, and returns the quota
+// of which it has taken one, or nil. The reserve comes first, because the firm's limits can make a read wait as well as fail.
+func (s *Server) tryReserveRead(route *route, c *call) *quota {
+	if !c.isMember || route.path != versionsPath && route.path != statusPath {
+		return nil
+	}
+	reserve := s.limits.getReserveLimits(c.connection.address, c.firm)
+	if !reserve.reads.Allow() || !reserve.probes.tryAcquire(1) {
+		return nil
+	}
+	c.limits = reserve
+	return &reserve.probes
+}
+
+// selectQueue returns the queue in which the request waits for a worker. Operations within the reserve's rate do not wait
+// behind the firm's other requests.
+func (b *submission) selectQueue(candidates []candidate) *workQueue {
+	if b.mayUseReserve && b.firmRefusal == nil && areOperations(candidates) {
+		if reserve := b.server.limits.getReserveLimits(b.connection.address, b.firm); reserve.transfers.Allow() {
+			return &reserve.submitQueue
+		}
+	}
+	return &b.limits.submitQueue
+}
+
+func areOperations(candidates []candidate) bool {
+	return len(candidates) > 0 && !slices.ContainsFunc(candidates, func(transaction candidate) bool { return transaction.Operation == nil })
 }
 
 // acquireLimit calls acquire with the caller's limits. If those refuse a member's small submission, it moves
@@ -49,7 +78,7 @@ func (s *Server) acquireLimit(c *call, acquire func(*callerLimits) error) error 
 	if err == nil {
 		return nil
 	}
-	if c.firmRefusal == nil && c.isMember && c.request.Method == http.MethodPost && c.hasSmallBody() {
+	if c.firmRefusal == nil && c.mayUseReserve {
 		c.firmRefusal, c.limits = err, s.limits.getReserveLimits(c.connection.address, c.firm)
 		if acquire(c.limits) == nil {
 			return nil
@@ -63,7 +92,7 @@ func (s *Server) acquireLimit(c *call, acquire func(*callerLimits) error) error 
 
 // checkReserveUse returns the firm's refusal if the request is in the reserve, and is not only operations.
 func (c *call) checkReserveUse(candidates []candidate) error {
-	if len(candidates) == 0 || slices.ContainsFunc(candidates, func(transaction candidate) bool { return transaction.Operation == nil }) {
+	if !areOperations(candidates) {
 		return c.firmRefusal
 	}
 	return nil

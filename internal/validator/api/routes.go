@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -18,7 +19,12 @@ import (
 //go:embed openapi.json
 var openAPIDocument []byte
 
-const metricsPath = "/metrics"
+const (
+	metricsPath  = "/metrics"
+	submitPath   = "/v1/transactions"
+	statusPath   = "/v1/status"
+	versionsPath = "/v1/versions"
+)
 
 type route struct {
 	method, path string
@@ -47,7 +53,7 @@ func (r *route) isRateLimitedRead() bool {
 func listRoutes() []route {
 	const get, post, public, members = http.MethodGet, http.MethodPost, true, false
 	return []route{
-		{post, "/v1/transactions", members, gateAlways, []string{"wait_ms"}, (*Server).submitTransactions},
+		{post, submitPath, members, gateAlways, []string{"wait_ms"}, (*Server).submitTransactions},
 		{get, "/v1/transfers/{firm}/{id}", members, gateOnAbsence, []string{"wait_ms"}, (*Server).getTransfer},
 		{get, "/v1/transfers/{firm}/{id}/receipt", members, gateOnAbsence, nil, (*Server).getReceipt},
 		{get, "/v1/transfers/{firm}/{id}/proof", members, gateOnAbsence, nil, (*Server).getProof},
@@ -65,8 +71,8 @@ func listRoutes() []route {
 		{get, "/v1/registry", members, gateAlways, nil, (*Server).getRegistry},
 		{get, "/v1/evidence", members, gateNever, nil, (*Server).getEvidence},
 		{get, "/v1/diagnosis", members, gateNever, nil, (*Server).getDiagnosis},
-		{get, "/v1/versions", members, gateNever, nil, (*Server).getVersions},
-		{get, "/v1/status", public, gateAlways, nil, (*Server).getStatus},
+		{get, versionsPath, members, gateNever, nil, (*Server).getVersions},
+		{get, statusPath, public, gateAlways, nil, (*Server).getStatus},
 		{get, "/v1/blocks", public, gateAlways, []string{"from", "limit"}, (*Server).listBlocks},
 		{get, "/v1/blocks/{height}", public, gateOnAbsence, nil, (*Server).getBlock},
 		{get, "/v1/blocks/{height}/history-proof", public, gateOnAbsence, []string{"checkpoint"}, (*Server).getHistoryProof},
@@ -112,7 +118,8 @@ func (s *Server) wrapHandler(handle func(*call) error) http.Handler {
 		c := &call{writer: writer, request: request, connection: getConnection(request)}
 		c.runMetered(func() {
 			if err := handle(c); err != nil {
-				s.writeError(c, err)
+				// An error, such as an absence, can show the ledger too.
+				s.writeError(c, cmp.Or(c.recheckAccess(), err))
 			}
 		})
 	})
@@ -132,8 +139,32 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	s.updateGate(c)
 	c.showsHead = route.gate == gateAlways
 	c.caller = s.identifyCaller(c.connection)
-	var requests *quota
-	err := s.acquireLimit(c, func(limits *callerLimits) error {
+	requests, err := s.admitRequest(route, c)
+	if err != nil {
+		return err
+	}
+	defer requests.release(1)
+	defer c.releaseStream()
+	defer c.worker.release()
+	if err := c.checkGate(route); err != nil {
+		return err
+	}
+	if err := s.authenticateCaller(route, c); err != nil {
+		return err
+	}
+	if parameterErr != nil {
+		return parameterErr
+	}
+	return route.handle(s, c)
+}
+
+// admitRequest applies the caller's limits on requests, and returns the quota of which it has taken one.
+func (s *Server) admitRequest(route *route, c *call) (requests *quota, err error) {
+	if requests = s.tryReserveRead(route, c); requests != nil {
+		return requests, nil
+	}
+	c.mayUseReserve = c.isMember && route.path == submitPath && c.hasSmallBody()
+	err = s.acquireLimit(c, func(limits *callerLimits) error {
 		// Health checks have their own quota and no rate, so that readers cannot take a validator out of a load balancer.
 		if requests = &limits.requests; route.isHealthCheck() {
 			requests = &limits.probes
@@ -143,32 +174,12 @@ func (s *Server) serveRoute(route *route, c *call) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	defer requests.release(1)
-	defer c.releaseStream()
-	defer c.worker.release()
-	if route.isRateLimitedRead() {
-		if err := c.limits.checkReadRate(); err != nil {
-			return err
+	if err == nil && route.isRateLimitedRead() {
+		if err = c.limits.checkReadRate(); err != nil {
+			requests.release(1)
 		}
 	}
-	if err := c.checkGate(route); err != nil {
-		return err
-	}
-	if err := c.checkCredential(route); err != nil {
-		return err
-	}
-	if parameterErr != nil {
-		return parameterErr
-	}
-	if route.isRead() {
-		if err := s.waitForHeight(c, c.minHeight); err != nil {
-			return err
-		}
-	}
-	return route.handle(s, c)
+	return requests, err
 }
 
 func (c *call) parseQuery(parameters []string) (err error) {

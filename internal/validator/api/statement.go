@@ -67,9 +67,6 @@ func (s *Server) visitMovements(c *call, query ledger.StatementQuery, page *ledg
 		if err := c.chargeReads(len(page.Movements) / movementsPerRead); err != nil || !page.HasMore {
 			return err
 		}
-		if err := s.recheckAccess(c, query.Account.Firm()); err != nil {
-			return err
-		}
 		query.Start = page.Next
 		if page, err = s.ledger.ReadStatement(query); err != nil {
 			return err

@@ -97,6 +97,9 @@ func (s *Server) getMetrics(c *call) error {
 	if s.metricsHandler == nil {
 		return newProblem(wire.CodeUnknownRoute, "this server has no metrics")
 	}
+	if err := c.recheckAccess(); err != nil {
+		return err
+	}
 	s.metricsHandler.ServeHTTP(c.writer, c.request)
 	return nil
 }

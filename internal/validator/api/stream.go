@@ -24,6 +24,9 @@ type stream struct {
 type streamOutput stream
 
 func (o *streamOutput) Write(data []byte) (int, error) {
+	if err := o.call.recheckAccess(); err != nil {
+		return 0, err
+	}
 	if !o.call.hasStarted {
 		o.call.startResponse(http.StatusOK, o.mediaType)
 	}
@@ -70,11 +73,17 @@ func (c *call) releaseStream() {
 	}
 }
 
+func (c *call) newStream(mediaType string) *stream {
+	output := &stream{call: c, mediaType: mediaType}
+	output.Writer = bufio.NewWriterSize((*streamOutput)(output), streamBufferBytes)
+	return output
+}
+
 // writeStream responds with what writeBody writes. It follows acquireStream.
 func (c *call) writeStream(mediaType string, writeBody func(*stream) error) error {
 	c.holdMemory(streamBufferBytes)
-	output := &stream{call: c, mediaType: mediaType}
-	output.Writer = bufio.NewWriterSize((*streamOutput)(output), streamBufferBytes)
+	output := c.newStream(mediaType)
+	c.output = output
 	if err := writeBody(output); err != nil {
 		return err
 	}

@@ -55,9 +55,6 @@ type candidate struct {
 	offset int // of its first element in submission.outcomes
 	// capacityErr, unless nil, makes the transaction a lookup: its signature is not checked, and it is not queued.
 	capacityErr error
-	// isQueued is set only with capacityErr, before any lookup. In the other order, a commit between the two
-	// reads would hide the transaction from both.
-	isQueued bool
 	// newAt, unless nil, is a head at which none of its IDs has a position.
 	newAt *ledger.Head
 }
@@ -80,6 +77,8 @@ func (s *Server) submitTransactions(c *call) error {
 	if err := b.acceptRequest(wait > 0); err != nil {
 		return err
 	}
+	// The outcomes of what was queued are the caller's, also if one revokes its access key.
+	b.needsAccessKey = false
 	if !slices.ContainsFunc(b.outcomes, func(o wire.Outcome) bool { return o.Status != wire.StatusRefused }) {
 		return b.buildRefusal()
 	}
@@ -108,10 +107,17 @@ func (b *submission) acceptRequest(willWait bool) error {
 	if err != nil {
 		return err
 	}
-	if err := b.worker.acquire(b.request.Context(), b.server.submitWorkers, &b.limits.submitQueue); err != nil {
+	// A small body costs less to decode than its request did to receive, and its content selects the queue.
+	var candidates []candidate
+	if b.hasSmallBody() {
+		candidates, err = b.parseBody(body)
+	}
+	if err := b.worker.acquire(b.request.Context(), b.server.submitWorkers, b.selectQueue(candidates)); err != nil {
 		return err
 	}
-	candidates, err := b.parseBody(body)
+	if !b.hasSmallBody() {
+		candidates, err = b.parseBody(body)
+	}
 	candidates = b.checkCapacity(candidates)
 	// This precedes the charge, so that refused payments leave the reserve's rate to operations.
 	if refusal := b.checkReserveUse(candidates); refusal != nil {
@@ -126,6 +132,9 @@ func (b *submission) acceptRequest(willWait bool) error {
 		return err
 	}
 	b.worker.release()
+	if err := b.recheckAccess(); err != nil {
+		return err
+	}
 	if willWait {
 		if err := b.subscribe(candidates); err != nil {
 			return err
@@ -309,9 +318,7 @@ func (b *submission) admitTransaction(transaction candidate) {
 	var refusals []*wire.Problem
 	if !isExpired {
 		if transaction.capacityErr != nil {
-			if !transaction.isQueued {
-				b.refuseTransaction(transaction, transaction.capacityErr)
-			}
+			b.refuseTransaction(transaction, transaction.capacityErr)
 			return
 		}
 		if refusals = b.checkState(transaction, outcomes, head.Registry); refusals == nil {
@@ -323,7 +330,7 @@ func (b *submission) admitTransaction(transaction candidate) {
 		// The client has seen a later state, which may hold the account, the key or the result.
 		if b.minHeightErr == nil {
 			b.flushAdmitted()
-			b.minHeightErr = b.server.waitForHeight(b.call, b.minHeight)
+			b.minHeightErr = cmp.Or(b.server.waitForHeight(b.call, b.minHeight), b.recheckAccess())
 		}
 		if b.minHeightErr != nil {
 			b.refuseTransaction(transaction, b.minHeightErr)
@@ -349,11 +356,6 @@ func isPending(outcome wire.Outcome) bool { return outcome.Status == wire.Status
 // lookUpResults comes before the checks of expiry and key, because a retry returns the first result
 // whatever has changed since.
 func (b *submission) lookUpResults(transaction candidate) error {
-	if !b.mayAccess(transaction.Firm) && !b.isSignedByItsFirm(transaction) {
-		if err := b.server.readDecoyEntry(b.call, transaction.EntryKey(0)); err != nil {
-			return err
-		}
-	}
 	for index := range transaction.EntryCount() {
 		if !isPending(b.outcomes[transaction.offset+index]) {
 			continue
@@ -363,10 +365,15 @@ func (b *submission) lookUpResults(transaction candidate) error {
 			entry, _, err = b.server.readEntry(b.call, transaction.EntryKey(index))
 		}
 		switch {
-		case err == nil:
-			if b.mayRevealEntry(transaction, index, entry) {
-				b.applyResult(transaction.offset+index, &entry.Outcome, transaction.HashEntryContent(b.server.network, index))
+		case !b.mayRevealLookup(transaction, index, entry):
+			if err := b.server.concealLookup(b.call, transaction.EntryKey(index), err); err != nil {
+				return err
 			}
+		case err == nil:
+			if err := b.recheckAccess(); err != nil {
+				return err
+			}
+			b.applyResult(transaction.offset+index, &entry.Outcome, transaction.HashEntryContent(b.server.network, index))
 		case !errors.Is(err, ledger.ErrNotFound):
 			return err
 		case transaction.Operation == nil && !transaction.MayDebit(index):

@@ -76,7 +76,7 @@ func newDeliveryProblem(cause error) *wire.Problem {
 }
 
 func convertBackendError(err error) error {
-	problem := &wire.Problem{Code: wire.CodeOverloaded, Detail: err.Error()}
+	problem := newProblem(wire.CodeOverloaded, "%v", err)
 	if errors.Is(err, ErrFirmQuota) {
 		problem.Code = wire.CodeRateLimited
 	}
@@ -108,50 +108,43 @@ func (b *submission) checkCapacity(candidates []candidate) []candidate {
 			refused = append(refused, transaction)
 		}
 	}
-	b.markQueued(refused)
-	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
-		if transaction.capacityErr == nil || b.needsNoCapacity(transaction) {
-			return false
-		}
-		b.refuseTransaction(transaction, transaction.capacityErr)
-		return true
-	})
+	for chunk := range slices.Chunk(refused, backendChunkLength) {
+		b.refuseNew(chunk)
+	}
+	return slices.DeleteFunc(candidates, func(transaction candidate) bool { return !isPending(b.outcomes[transaction.offset]) })
 }
 
-// markQueued sets isQueued of each of candidates. A retry may share a transaction with new transfers, so every one counts.
-func (b *submission) markQueued(candidates []*candidate) {
-	for chunk := range slices.Chunk(candidates, backendChunkLength) {
-		keys := make([]protocol.TransferKey, len(chunk))
-		for index, transaction := range chunk {
-			keys[index] = transaction.EntryKey(0)
-		}
-		for index, isQueued := range b.server.backend.FindPending(keys...) {
-			chunk[index].isQueued = isQueued && b.isRestQueued(chunk[index])
-		}
-	}
-}
-
-// isRestQueued reports whether each transfer after the first is pending or has a position.
-func (b *submission) isRestQueued(transaction *candidate) bool {
-	if transaction.EntryCount() == 1 {
-		return true
-	}
-	keys := make([]protocol.TransferKey, transaction.EntryCount()-1)
-	for index := range keys {
-		keys[index] = transaction.EntryKey(index + 1)
-	}
-	for index, isQueued := range b.server.backend.FindPending(keys...) {
-		if !isQueued && !b.server.ledger.HasEntry(keys[index]) {
-			return false
+// refuseNew decides on candidates without capacity, by the IDs that the caller may read. The retry of queued transfers goes
+// to the backend, because only that can make it pending. One that is expired, or has an ID with a position, stays a lookup.
+func (b *submission) refuseNew(candidates []*candidate) {
+	var keys []protocol.TransferKey
+	keyCounts := make([]int, len(candidates))
+	for index, transaction := range candidates {
+		for entryIndex := range transaction.EntryCount() {
+			if key := transaction.EntryKey(entryIndex); b.mayAccess(key.Firm) {
+				keys = append(keys, key)
+				keyCounts[index]++
+			}
 		}
 	}
-	return true
-}
-
-// needsNoCapacity reports whether the first transfer is pending, is expired or has a position.
-func (b *submission) needsNoCapacity(transaction candidate) bool {
-	if transaction.isQueued || b.server.ledger.Head().Header.Timestamp > transaction.Expiry {
-		return true
+	// In the other order, a commit between the two reads would hide an ID from both.
+	isQueued := b.server.backend.FindPending(keys...)
+	isUsed, err := b.server.ledger.FindEntries(keys)
+	ledgerTime := b.server.ledger.Head().Header.Timestamp
+	for index, transaction := range candidates {
+		queuedCount, usedCount := 0, 0
+		for keyIndex := range keyCounts[index] {
+			if isUsed[keyIndex] {
+				usedCount++
+			} else if isQueued[keyIndex] {
+				queuedCount++
+			}
+		}
+		isQueued, isUsed = isQueued[keyCounts[index]:], isUsed[keyCounts[index]:]
+		if isRetry := queuedCount > 0 && queuedCount+usedCount == keyCounts[index]; isRetry || keyCounts[index] == 0 {
+			transaction.capacityErr = nil
+		} else if usedCount == 0 && err == nil && ledgerTime <= transaction.Expiry {
+			b.refuseTransaction(*transaction, transaction.capacityErr)
+		}
 	}
-	return b.server.ledger.HasEntry(transaction.EntryKey(0))
 }

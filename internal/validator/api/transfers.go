@@ -42,17 +42,10 @@ func (c *caller) mayRead(entry *ledger.Entry) bool {
 // findEntry is ledger.GetEntry for the caller. Its refusal of another firm's ID does not show whether that ID is used.
 func (s *Server) findEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *ledger.Head, error) {
 	entry, head, err := s.readEntry(c, key)
-	switch {
-	case err == nil && c.mayRead(entry), c.mayAccess(key.Firm):
+	if err == nil && c.mayRead(entry) || c.mayAccess(key.Firm) {
 		return entry, head, err
-	case s.ledger.GetMissingHeight() > 0:
-		return nil, head, newProblem(wire.CodeUnavailable, "this validator started from a checkpoint, and is still fetching older blocks")
-	case err != nil && !errors.Is(err, ledger.ErrNotFound):
-		return nil, head, err
-	case c.gateErr != nil:
-		return nil, head, c.gateErr
 	}
-	if err := s.readDecoyEntry(c, key); err != nil {
+	if err := s.concealLookup(c, key, err); err != nil {
 		return nil, head, err
 	}
 	return nil, head, newProblem(wire.CodeForbidden, "the credential of firm %d shows a transfer of firm %d only once it has settled with an account of firm %[1]d; at height %[3]d, this ID has not",
@@ -150,7 +143,7 @@ func (s *Server) waitForPosition(c *call, key protocol.TransferKey, wait time.Du
 	case <-c.request.Context().Done():
 	}
 	s.updateGate(c)
-	return s.recheckAccess(c, key.Firm)
+	return nil
 }
 
 // findTransfer returns the certified transfer that the path names.
