@@ -6,7 +6,7 @@ import { computePathRoot } from '../src/receipt.js';
 import { resultCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
 import { comparePositions, FLOODING_FIRM, formatKey, getFirm, getOwner, REVOCATION_ID, type AccessSteps, type Entry, type Exchange, type FileRow, type FileRun, type History, type OperationRecord, type Outcome, type PaymentFile, type Submission } from './history.js';
-import { formatEntry, formatMovement, formatTransfer, getOrCreateList, type Model } from './model.js';
+import { formatEntry, formatMovement, formatTransfer, type Model } from './model.js';
 import { listMarkerIds } from './payment-files.js';
 
 type Rule = (history: History, model: Model) => Iterable<string>;
@@ -420,19 +420,9 @@ function findProcessStart({ starts }: History, { validator, startMs, endMs }: Ex
   return start && start.timeMs < startMs ? start : undefined;
 }
 
-/** Returns the requests that were sent with each ID. */
-function indexSubmissions({ exchanges }: History): Map<string, { encoded: string; startMs: number }[]> {
-  const index = new Map<string, { encoded: string; startMs: number }[]>();
-  for (const { request, startMs } of exchanges) {
-    if (request.kind === 'submit') for (const { id } of request.transfers) getOrCreateList(index, id).push({ encoded: request.encoded, startMs });
-  }
-  return index;
-}
-
 /** Yields the submissions whose transfers all had a position that the validator had shown, or whose bytes its process had accepted. */
 export function* listRetries(history: History, model: Model): Generator<{ exchange: Exchange; state: 'certified' | 'pending' }> {
   const acceptances = new Map<string, Exchange>();
-  const submissions = indexSubmissions(history);
   for (const [exchange, shownHeight] of listShownHeights(history)) {
     const { request, validator, body, startMs, endMs } = exchange;
     if (request.kind !== 'submit' || !request.isAuthorized || !body.results) continue;
@@ -445,10 +435,7 @@ export function* listRetries(history: History, model: Model): Generator<{ exchan
     } else if (acceptance && start && start.timeMs < acceptance.startMs && acceptance.endMs < startMs && endMs < request.expiryMs) {
       yield { exchange, state: 'pending' };
     }
-    if (acceptance || !body.results.every(({ status }) => status === 'pending')) continue;
-    // Without capacity, `pending` may describe other bytes with the first ID, and these bytes are not queued.
-    const hasOtherBytes = submissions.get(request.transfers[0]?.id ?? '')?.some((other) => other.encoded !== request.encoded && other.startMs < endMs);
-    if (!hasOtherBytes) acceptances.set(key, exchange);
+    if (!acceptance && body.results.every(({ status }) => status === 'pending')) acceptances.set(key, exchange);
   }
 }
 

@@ -57,10 +57,12 @@ func TestSlowClockDoesNotMakeACursorUnknown(t *testing.T) {
 		}
 	})
 	f.commitBlock()
-	f.setFreshness(Freshness{HeadAge: 3 * time.Second})
+	f.lacksOwnVote = true
 	replies := make(chan reply)
 	go func() { replies <- f.get("/v1/firms/1/feed?cursor=60") }()
 	<-arrivals
-	f.commitBlock() // proposed two seconds before the request
+	for range 3 {
+		f.commitBlock() // certified before the request, and delayed
+	}
 	f.expectProblem(<-replies, client.CodeBehindMinHeight)
 }

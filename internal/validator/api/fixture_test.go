@@ -141,6 +141,8 @@ type fixture struct {
 	tlsURL   string
 	rootCAs  *x509.CertPool
 	lastID   uint64
+	// lacksOwnVote leaves the server's validator out of the following certificates.
+	lacksOwnVote bool
 }
 
 func newFixture(t testing.TB, changes ...func(*Config)) *fixture {
@@ -256,6 +258,9 @@ func (f *fixture) commitBlock(transactions ...*protocol.Transaction) {
 	execution := require.Value(f.ledger.Execute(nil, startTime+protocol.Time(head.Header.Height+1)*blockInterval, block.Manifest))
 	execution.FillHeader(&block.Header)
 	block.Header.Parent = head.Hash
+	if !f.lacksOwnVote {
+		block.Certificate.Commit.Signers.Add(0)
+	}
 	block.Certificate.Committee.Votes = make([]protocol.CommitteeSignature, 1)
 	f.check(f.ledger.Commit(block, execution))
 }

@@ -163,7 +163,9 @@ func (s *Server) listPendingChanges(head *ledger.Head) (changes []wire.PendingCh
 	parameters := &s.genesis.Parameters
 	for _, change := range head.Registry.ListPendingChanges(parameters.GetEpoch(head.Header.Height + 1)) {
 		description := change.Type.String()
-		if change.Type != protocol.ActionSetBeaconKey {
+		if limits := head.Registry.GetBlockLimits(change.Epoch); change.Type == protocol.ActionSetBlockLimits {
+			description += fmt.Sprintf(": %d bytes in %d batches", limits.Bytes, limits.BatchCount)
+		} else if change.Type != protocol.ActionSetBeaconKey {
 			description += fmt.Sprintf(": validator %d of firm %d, stake %d", change.Validator.ID, change.Validator.Firm, change.Validator.Stake)
 		}
 		changes = append(changes, wire.PendingChange{

@@ -2,11 +2,22 @@ package mempool
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 )
+
+// maxRetryBytes bounds one firm's pending transactions that were accepted without capacity, because they had no new ID.
+const maxRetryBytes = 256 << 10
+
+// pendingCharge is what an accepted transaction holds until it is certified, or can take no position.
+type pendingCharge struct {
+	fingerprint      uint64
+	key              ledger.AllowanceKey
+	cost, retryBytes int32
+}
 
 // allowanceError refuses a transaction of a firm that has used its allowance.
 type allowanceError struct {
@@ -42,4 +53,47 @@ func (p *Pool) checkAdmission(allowances *ledger.Allowances, key ledger.Allowanc
 		return &allowanceError{key: key, state: state, roundInterval: p.getRoundInterval()}
 	}
 	return p.core.CheckAdmission(p.readClock(), key.Firm, key.IsOperation)
+}
+
+// admitTransaction charges a transaction that has newCount new IDs, or returns its refusal. It needs p.mutex.
+func (p *Pool) admitTransaction(allowances *ledger.Allowances, transaction *dataplane.Transaction, newCount int) error {
+	key := ledger.GetAllowanceKey(transaction.Body)
+	charge := pendingCharge{fingerprint: transaction.Fingerprint, key: key}
+	switch err := p.checkAdmission(allowances, key); {
+	case err == nil && newCount == 0:
+		return nil
+	case err == nil:
+		charge.cost = int32(transaction.Body.ComputeAllowanceCost(newCount))
+		p.acceptedUse[key] = p.projectAllowance(allowances, key).WithCost(int(charge.cost))
+	case newCount == 0 && p.retryBytes[key]+transaction.ByteCount <= maxRetryBytes:
+		// The earlier bytes may expire first, so only queueing these makes the retry pending.
+		charge.retryBytes = int32(transaction.ByteCount)
+		p.retryBytes[key] += transaction.ByteCount
+	default:
+		return err
+	}
+	p.pendingCharges = append(p.pendingCharges, charge)
+	return nil
+}
+
+// releaseCharges follows each block. What has left the pool was charged by the ledger, or costs nothing.
+func (p *Pool) releaseCharges() {
+	allowances, costs := p.config.Ledger.GetAllowances(), make(map[ledger.AllowanceKey]int)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pendingCharges = slices.DeleteFunc(p.pendingCharges, func(charge pendingCharge) bool {
+		if p.core.FindSubmission(charge.fingerprint) != nil {
+			costs[charge.key] += int(charge.cost)
+			return false
+		}
+		if charge.retryBytes > 0 {
+			p.retryBytes[charge.key] -= int(charge.retryBytes)
+		}
+		return true
+	})
+	for key := range p.acceptedUse {
+		if bound := allowances.Get(key).WithCost(costs[key]); bound.CountRemaining() > p.projectAllowance(allowances, key).CountRemaining() {
+			p.acceptedUse[key] = bound
+		}
+	}
 }

@@ -65,6 +65,7 @@ type Pool struct {
 	identity    atomic.Pointer[Identity]
 	deliveryErr atomic.Pointer[error]
 	registries  atomic.Pointer[recentRegistries]
+	suspicions  sync.Map // a suspicion by protocol.ValidatorID
 
 	// decoder and received belong to the transport's receive goroutine.
 	decoder  dataplane.Decoder
@@ -84,6 +85,9 @@ type Pool struct {
 	refusedCount  uint64
 	// acceptedUse has each bucket as of the latest submission that was accepted here.
 	acceptedUse map[ledger.AllowanceKey]ledger.AllowanceState
+	// retryBytes has the sums of pendingCharges.
+	pendingCharges []pendingCharge
+	retryBytes     map[ledger.AllowanceKey]int
 }
 
 // New starts a Pool with the ledger's pending batches. It spreads nothing until SetValidators.
@@ -94,6 +98,7 @@ func New(config Config) *Pool {
 		jobs: make(chan dataplane.Action, workerCount*jobsPerWorker), timer: time.NewTimer(0),
 		fetches: make(map[protocol.Hash]context.CancelFunc), inbox: make(chan *dataplane.MessageReceived, maxInboxLength),
 		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState), gatherTurn: make(chan time.Time, 1),
+		retryBytes: make(map[ledger.AllowanceKey]int),
 	}
 	p.gatherTurn <- time.Time{}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
@@ -156,6 +161,7 @@ func (p *Pool) OnCommit(block *protocol.Block) {
 	p.recordRegistry()
 	p.postEvent(dataplane.LagChanged{BlockCount: p.config.GetLag()})
 	p.postEvent(p.describeBlock(block))
+	p.releaseCharges()
 }
 
 func (p *Pool) describeBlock(block *protocol.Block) dataplane.BlockApplied {

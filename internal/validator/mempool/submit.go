@@ -65,33 +65,56 @@ func (p *Pool) CheckDelivery() error { return *p.deliveryErr.Load() }
 
 // SubmitAll accepts and retains transactions whose signatures and keys the caller has checked. For each it returns
 // nil, or dataplane.ErrFirmQuota, dataplane.ErrOverloaded or ErrClosed if it was not accepted. A transaction that is
-// already pending is no error.
+// already pending is no error. Neither are other bytes without a new ID, up to maxRetryBytes.
 func (p *Pool) SubmitAll(bodies []*protocol.Transaction) []error {
 	transactions, errs := make([]*dataplane.Transaction, len(bodies)), make([]error, len(bodies))
+	var keys []protocol.TransferKey
 	for index, body := range bodies {
 		transactions[index] = p.describeTransaction(body)
+		for entry := range body.EntryCount() {
+			keys = append(keys, body.EntryKey(entry))
+		}
 	}
+	isUsed := p.config.Ledger.HasEntries(keys)
 	allowances := p.config.Ledger.GetAllowances()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index, transaction := range transactions {
-		errs[index] = p.submitTransaction(allowances, transaction)
+		entryCount := transaction.Body.EntryCount()
+		errs[index], isUsed = p.submitTransaction(allowances, transaction, isUsed[:entryCount]), isUsed[entryCount:]
 	}
 	return errs
 }
 
-// submitTransaction needs p.mutex.
-func (p *Pool) submitTransaction(allowances *ledger.Allowances, transaction *dataplane.Transaction) error {
+// countNewEntries returns the number of IDs to which transaction can give a position, and no pending one does. It needs p.mutex.
+func (p *Pool) countNewEntries(transaction *dataplane.Transaction, isUsed []bool) (count int) {
+	for index := range isUsed {
+		keyHash := transaction.KeyHash
+		if index > 0 {
+			keyHash = transaction.FurtherKeyHashes[index-1]
+		}
+		if !isUsed[index] && mayUseID(transaction.Body, index) && !p.core.IsPending(keyHash) {
+			count++
+		}
+	}
+	return count
+}
+
+// mayUseID reports whether an authorized transaction may give a position to its entry at index.
+func mayUseID(transaction *protocol.Transaction, index int) bool {
+	return transaction.Operation != nil || transaction.MayDebit(index)
+}
+
+// submitTransaction takes whether each of the transaction's IDs has a position. It needs p.mutex.
+func (p *Pool) submitTransaction(allowances *ledger.Allowances, transaction *dataplane.Transaction, isUsed []bool) error {
 	if p.ctx.Err() != nil {
 		return ErrClosed
 	}
 	if !p.core.HasTransaction(transaction) {
-		key, body := ledger.GetAllowanceKey(transaction.Body), transaction.Body
-		if err := p.checkAdmission(allowances, key); err != nil {
+		if err := p.admitTransaction(allowances, transaction, p.countNewEntries(transaction, isUsed)); err != nil {
 			p.refusedCount++
 			return err
 		}
-		p.acceptedUse[key] = p.projectAllowance(allowances, key).WithCost(body.ComputeAllowanceCost(body.EntryCount()))
 	}
 	p.handleEvent(dataplane.TransactionSubmitted{Transaction: transaction})
 	return nil

@@ -74,14 +74,14 @@ func (p *Pool) canTakePosition(transaction *protocol.Transaction, isFirstUsed bo
 	if p.config.Ledger.GetAllowances().Get(ledger.GetAllowanceKey(transaction)).IsExhausted(ledger.StageBatching) {
 		return false
 	}
-	// One used ID decides for a group, and one unused ID for any other transaction.
+	// One used ID decides for a group, and one unused ID that it may use for any other transaction.
 	isGroup := transaction.GetKind() == protocol.TransferLeg
 	for index := range transaction.EntryCount() {
 		isUsed := isFirstUsed
 		if index > 0 {
 			isUsed = p.config.Ledger.HasEntry(transaction.EntryKey(index))
 		}
-		if isUsed == isGroup {
+		if isUsed == isGroup && mayUseID(transaction, index) {
 			return !isUsed
 		}
 	}
@@ -215,7 +215,7 @@ func (p *Pool) checkBatch(job *dataplane.ValidateBatch) (checkedBatch, error) {
 		return checkedBatch{job: job}, fmt.Errorf("%w: %w", dataplane.ErrInvalidBatch, err)
 	}
 	if !job.IsRequired && !p.config.Ledger.HasBatch(batch.Hash) {
-		err = p.checkKeys(batch)
+		err = p.checkKeys(job, batch)
 	}
 	return checkedBatch{job: job, batch: batch, described: p.describeBatch(batch)}, err
 }

@@ -15,6 +15,10 @@ func (r *historyReader) readBalanceBefore(account protocol.AccountID, accounts *
 func (r *historyReader) fillBalances(accounts []Account, end Cursor) error {
 	if end < r.floorCursor {
 		return r.readEach(len(accounts), end, func(r *historyReader, index int) error {
+			// An account that has never moved needs no read of the archive.
+			if current, _, err := r.config.FindBalance(accounts[index].ID); err != nil || !current.Exists {
+				return err
+			}
 			cursor, exists, err := r.findLastArchivedCursor(accounts[index].ID, end)
 			if !exists || err != nil {
 				return err

@@ -7,19 +7,26 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// PendingChange is a difference between two consecutive snapshots that is not yet in force.
-// Type is add_validator, remove_validator, set_stake, rotate_validator_keys or set_beacon_key.
+// PendingChange is a difference between two consecutive snapshots, or of the block limits, that is not yet in force.
+// Type is add_validator, remove_validator, set_stake, rotate_validator_keys, set_beacon_key or set_block_limits.
 type PendingChange struct {
 	Epoch     uint64 // the first epoch with the change
 	Type      protocol.ActionType
-	Validator protocol.Validator // the record after the change, or before a removal; zero for a beacon key
+	Validator protocol.Validator // the record after the change, or before a removal; zero for a beacon key or block limits
 }
 
 // ListPendingChanges returns the changes that take effect after epoch, which must be the epoch of the
 // following block.
 func (r *Registry) ListPendingChanges(epoch uint64) []PendingChange {
 	changes := appendChanges(nil, epoch+1, r.Snapshot, r.NextSnapshot)
-	return appendChanges(changes, epoch+2, r.NextSnapshot, r.BuildSnapshot())
+	changes = appendChanges(changes, epoch+2, r.NextSnapshot, r.BuildSnapshot())
+	for _, change := range r.blockLimitChanges {
+		if change.firstEpoch > epoch {
+			changes = append(changes, PendingChange{Epoch: change.firstEpoch, Type: protocol.ActionSetBlockLimits})
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b PendingChange) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	return changes
 }
 
 func appendChanges(changes []PendingChange, epoch uint64, before, after *protocol.Snapshot) []PendingChange {

@@ -1,0 +1,36 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+func TestBlockLimitsArePendingUntilTheirEpoch(t *testing.T) {
+	f := newFixture(t)
+	action := protocol.Action{Type: protocol.ActionSetBlockLimits, BlockLimits: protocol.BlockLimits{Bytes: 1 << 20, BatchCount: 64}}
+	governance := protocol.Governance{Proposal: protocol.Proposal{Expiry: farExpiry, Actions: []protocol.Action{action}}}
+	for firm, secrets := range f.secrets.Firms {
+		governance.Approvals = append(governance.Approvals, protocol.Approval{
+			Firm: protocol.FirmID(firm), PublicKey: keys.GetPublicKey(secrets.Administration), Signature: signature.Sign(secrets.Administration, governance.Proposal.Digest(f.network)),
+		})
+	}
+	operation := &protocol.Operation{ID: f.newID(), Kind: protocol.OperationGovernance, Payload: codec.Encode(&governance)}
+	f.commitBlock(f.signUnchecked(&protocol.Transaction{Expiry: farExpiry, Operation: operation}, f.secrets.Firms[0].Administration))
+	listChanges := func() (changes string) {
+		for _, change := range decodeReply[client.Registry](f, f.get("/v1/registry")).PendingChanges {
+			changes += fmt.Sprint(change.FirstHeight, " ", change.Description)
+		}
+		return changes
+	}
+	for range 7 {
+		expectEqual(t, "pending changes", listChanges(), "9 set_block_limits: 1048576 bytes in 64 batches")
+		f.commitBlock()
+	}
+	expectEqual(t, "pending changes at the boundary", listChanges(), "")
+}
