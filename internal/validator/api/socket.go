@@ -15,13 +15,15 @@ const (
 	// handshakeExpansion covers the buffers of the handshake, and the parsed certificates.
 	handshakeExpansion = 8
 	// headerFieldBytes is the overhead of one header field or query parameter.
-	headerFieldBytes = 128
+	headerFieldBytes = 256
 	// maxHTTP1HeaderBytes and maxHTTP2HeaderBytes are the memory of maxHeaderBytes of the shortest fields.
-	maxHTTP1HeaderBytes, maxHTTP2HeaderBytes = 640 << 10, 80 << 10
+	maxHTTP1HeaderBytes, maxHTTP2HeaderBytes = 1280 << 10, 128 << 10
 	// openStreamBytes covers an HTTP/2 stream's goroutine and buffers, with up to smallHeaderBytes of headers.
 	openStreamBytes, smallHeaderBytes = 32 << 10, 8 << 10
 	// receiveWindowBytes bounds the unread request bodies of an HTTP/2 connection.
 	receiveWindowBytes = 1 << 20
+	// bufferExpansion covers the buffers of earlier bodies, which net/http keeps for two garbage collections.
+	bufferExpansion = 3
 )
 
 // meteredSocket is the plaintext of a connection. It charges the connection for what net/http holds outside a handler: before
@@ -160,7 +162,7 @@ func (s *meteredSocket) finishHandler() { s.updateCharge(func() { s.handlerCount
 func (s *meteredSocket) updateCharge(change func()) {
 	s.mutex.Lock()
 	change()
-	byteCount := s.unparsedBytes + len(s.streams)*openStreamBytes + min(s.unhandledCount, len(s.streams))*maxHTTP2HeaderBytes + min(s.bodyBytes, receiveWindowBytes)
+	byteCount := s.unparsedBytes + len(s.streams)*openStreamBytes + min(s.unhandledCount, len(s.streams))*maxHTTP2HeaderBytes + bufferExpansion*min(s.bodyBytes, receiveWindowBytes)
 	difference := byteCount - s.chargedBytes
 	s.chargedBytes = byteCount
 	s.mutex.Unlock()
