@@ -75,7 +75,7 @@ func (p *Pool) checkKeys(job *dataplane.ValidateBatch, batch *protocol.Batch) er
 		return nil
 	}
 	codeword, isBroadcast := job.Codeword.(*erasure.Codeword)
-	isRepeated := isBroadcast && !isBehind && p.recordSuspicion(codeword.ID.Batcher, head, unauthorized)
+	isRepeated := isBroadcast && !isBehind && p.recordSuspicion(codeword.Batcher, head, unauthorized)
 	switch {
 	case findUnauthorized(batch, slices.Compact(append([]*ledger.Registry{head.Registry}, p.registries.Load()[:]...))...) == nil:
 		return nil
