@@ -20,6 +20,7 @@ const (
 
 	// The queue accepts what its rate sends in maxQueueWait, and at most maxQueuedBytes.
 	maxQueueWait, maxQueuedBytes = time.Second, 64 << 20
+	reservedQueueBytes           = maxQueuedBytes / 4
 	// After a halt, the accepted backlog starts at haltLimitFactor times the actual one, and falls by
 	// haltLimitDecay of each byte that leaves. So the usual load is accepted while the backlog drains.
 	haltLimitFactor, haltLimitDecay = 2, 0.25
@@ -236,5 +237,8 @@ type refusalError struct {
 func (e *refusalError) Error() string {
 	return fmt.Sprintf("%v: %d bytes of firm %d wait for a batch here, and its share is %d", e.cause, e.waitingBytes, e.firm, e.shareBytes)
 }
+
+// RetryDelay is the time in which the queue sends what it accepts.
+func (e *refusalError) RetryDelay() time.Duration { return maxQueueWait }
 
 func (e *refusalError) Unwrap() error { return e.cause }

@@ -28,10 +28,11 @@ func (c *Core) CheckAdmission(now time.Duration, firm protocol.FirmID, isOperati
 	if c.chain.isRoundLate(now) || c.shares.hasForeignBacklog() {
 		cause = ErrOverloaded
 	}
-	// The deferred transactions have the same limit as the queue, and each firm at least its weight's part.
-	if byteCount := c.deferred.getFirmByteCount(firm); !isOperation && c.deferred.getByteCount() >= maxQueuedBytes {
-		if share := int(maxQueuedBytes * c.getFirmWeight(firm)); byteCount >= share {
-			return &refusalError{cause: ErrOverloaded, firm: firm, waitingBytes: byteCount, shareBytes: share}
+	// The queue and the deferrals share one limit, of which each firm has its weight's part of reservedQueueBytes.
+	if !isOperation && c.countUnsentBytes() >= maxQueuedBytes-reservedQueueBytes {
+		byteCount, share := c.queue.getFirmByteCount(firm)+c.deferred.getFirmByteCount(firm), int(reservedQueueBytes*c.getFirmWeight(firm))
+		if byteCount >= share {
+			return &refusalError{cause: cause, firm: firm, waitingBytes: byteCount, shareBytes: share}
 		}
 	}
 	return c.queue.checkAdmission(now, flowKey{firm: firm, isOperation: isOperation}, cause)
