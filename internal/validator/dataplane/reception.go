@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +19,9 @@ const (
 	// if it restarts after its clock was set back.
 	retirementLifetime = 30 * time.Second
 	// maxSequenceAge exceeds any clock error with which a validator can vote.
-	maxSequenceAge                     = time.Minute
+	maxSequenceAge = time.Minute
+	// maxRelayDelay is under the burst of small batches that a sender is allowed.
+	maxRelayDelay                      = 2 * time.Second
 	initialRelayTokens, maxRelayTokens = 8, 512
 	// A sender's batches that lack shards take memory before any data arrives. They may have minCollectingBytes
 	// beyond what the load explains.
@@ -38,6 +41,7 @@ type reception struct {
 	validation    *validationQueue
 	store         *batchStore
 
+	startTime  time.Duration
 	conditions conditions
 	// assemblies are in the order of their start.
 	assemblies []*assembly
@@ -63,6 +67,8 @@ type broadcastState struct {
 	// Shards at or below retiredSequence are ignored; see retirementLifetime.
 	retiredSequence uint64
 	retiredUntil    time.Duration
+	// firstSequence is the lowest in a shard from the sender itself, or 0.
+	firstSequence uint64
 	// relayTokens is the shards that this validator may still relay beyond initialRelayTokens.
 	relayTokens float64
 	// collectingBytes counts its batches that lack shards.
@@ -77,6 +83,10 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 	if isAssignment && from.id != shard.Batcher {
 		r.limits.recordInvalidShard(from)
 		return
+	}
+	if from.id == shard.Batcher {
+		state := r.senders.obtain(from.id)
+		state.firstSequence = min(cmp.Or(state.firstSequence, shard.Sequence), shard.Sequence)
 	}
 	a := r.byID[shard.ID]
 	if a == nil {
@@ -121,10 +131,7 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		return nil
 	}
 	state := r.senders.obtain(sender.id)
-	// A relay could replay a sender's old broadcasts to a validator that has not seen them, and so get it penalized.
-	// Validators that elect their batchers do not take their sequence numbers from the clock.
-	isOld := !r.chain.head.AllowsElectedBatchers && r.getClockSequence()-min(shard.Sequence, r.getClockSequence()) > uint64(maxSequenceAge.Microseconds())
-	isRetired := shard.Sequence <= state.retiredSequence || isOld && from != sender
+	isRetired := shard.Sequence <= state.retiredSequence || from != sender && r.mayBeReplay(state, shard.Sequence)
 	if isRetired && (from != sender || r.now < state.retiredUntil) {
 		return nil
 	}
@@ -171,6 +178,20 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		r.capacity.recordReport(report.BaseDelay)
 	}
 	return a
+}
+
+// mayBeReplay reports a relayed broadcast that is too old, or from before this validator's start. A relay could replay
+// a sender's broadcasts to a validator that has not seen them, and so get that sender penalized.
+func (r *reception) mayBeReplay(state *broadcastState, sequence uint64) bool {
+	// Validators that elect their batchers do not take their sequence numbers from the clock.
+	if r.chain.head.AllowsElectedBatchers {
+		return false
+	}
+	precedes := func(limit uint64, margin time.Duration) bool {
+		return limit-min(sequence, limit) > uint64(margin.Microseconds())
+	}
+	firstSequence := cmp.Or(state.firstSequence, r.clockOrigin+uint64(r.startTime.Microseconds()))
+	return precedes(r.getClockSequence(), maxSequenceAge) || precedes(firstSequence, maxRelayDelay)
 }
 
 // isOverrunning reports whether sender, which is no batcher, exceeds its share and goes on while a whole window of

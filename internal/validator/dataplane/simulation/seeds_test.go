@@ -6,11 +6,14 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 var (
 	firstSeed      = flag.Uint64("first-seed", 1, "first seed of TestRandomScenarios, and seed of the TestStudy tests")
 	seedCount      = flag.Uint64("seeds", 2, "number of seeds of TestRandomScenarios")
+	runsOpenSeeds  = flag.Bool("open-seeds", false, "run TestSeedsOfOpenBugs")
 	printsTimeline = flag.Bool("timeline", false, "log each run's timeline")
 )
 
@@ -52,11 +55,32 @@ func TestPinnedSeeds(t *testing.T) {
 		"retries leave a batch of their own firm":                50109,
 		"deferrals end before the owner's queue does":            7,
 		"a restarted validator's clock is ahead":                 50162,
+		"a drain sends too many copies":                          52,
 		"denials reopen the verdicts on a gateway":               72663,
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			runScenario(t, Generate(seed))
+		})
+	}
+}
+
+// In each of these seeds, faulty stake delays an honest firm's transfers by over two rounds.
+func TestSeedsOfOpenBugs(t *testing.T) {
+	if !*runsOpenSeeds {
+		t.Skip("pass -open-seeds to run")
+	}
+	for _, seed := range []uint64{47, 203, 51371, 80440, 80768, 80833, 208958, 210621} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var delay error
+			for _, violation := range Run(Generate(seed)).Violations {
+				if violation.Check != CheckNoSmallTarget {
+					t.Error(violation)
+				}
+				delay = fmt.Errorf("%v", violation)
+			}
+			require.ExpectFailure(t, "faulty-stake-delays-a-firm", delay)
 		})
 	}
 }
