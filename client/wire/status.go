@@ -49,6 +49,8 @@ type Diagnosis struct {
 	// UnreachableFirms has each firm with an unreachable validator, by descending unreachable stake.
 	UnreachableFirms []UnreachableFirm `json:"unreachable_firms,omitempty"`
 	Beacon           BeaconStatus      `json:"beacon"`
+	// UnreachableValidators has the unreachable validators of the next block's snapshot, by ascending ID.
+	UnreachableValidators []protocol.ValidatorID `json:"unreachable_validators,omitempty"`
 	// PendingChanges is filled by the API from the ledger.
 	PendingChanges []PendingChange        `json:"pending_changes,omitempty"`
 	Equivocators   []protocol.ValidatorID `json:"equivocators,omitempty"`

@@ -171,6 +171,7 @@ func (n *node) measureReachability(current *membership, diagnosis *client.Diagno
 		} else {
 			firm.UnreachableStake += validator.Stake
 			firm.UnreachableValidators++
+			diagnosis.UnreachableValidators = append(diagnosis.UnreachableValidators, validator.ID)
 		}
 	}
 	diagnosis.Beacon.Threshold, diagnosis.Beacon.TotalShares = snapshot.Beacon.Threshold(), len(snapshot.Beacon.ShareFirms)

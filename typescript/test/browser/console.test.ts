@@ -1,23 +1,14 @@
 import assert from 'node:assert/strict';
-import { execFileSync } from 'node:child_process';
 import { randomUUID } from 'node:crypto';
-import { readFileSync, writeFileSync } from 'node:fs';
+import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
-import { chromium, type Page } from 'playwright-core';
+import type { Page } from 'playwright-core';
+import { Client, parseGenesis, parseSecretKey, signTransaction } from '../../src/index.js';
 import { runWithDevnet, type Devnet } from '../live/devnet.js';
+import { launchBrowser, overrideFields, overrideMembers, postToConnector, readManifest, runWhileFrozen, submitLookup, waitForText } from './page.js';
 
 const MARKUP = '<img id="injected" src="x" onerror="document.title=1"><b>é</b>';
-
-async function waitForText(page: Page, selector: string, text: string | RegExp): Promise<void> {
-  await page.locator(selector).filter({ hasText: text }).first().waitFor();
-}
-
-async function submitLookup(page: Page, query: string, expected: string | RegExp): Promise<void> {
-  await page.fill('#lookup-query', query);
-  await page.press('#lookup-query', 'Enter');
-  await waitForText(page, '#lookup-result', expected);
-}
 
 async function checkRounds(page: Page): Promise<void> {
   await waitForText(page, '#state', /^Advancing$/);
@@ -49,11 +40,12 @@ async function checkLookups(page: Page, devnet: Devnet): Promise<void> {
 }
 
 /** Replaces the registry with one of 2,000 validators, whose firm names and release contain markup. */
-async function checkLargeRegistry(page: Page): Promise<void> {
+async function checkLargeRegistry(page: Page, devnet: Devnet): Promise<void> {
   const firms = Array.from({ length: 60 }, (_, id) => ({ id, name: `${MARKUP} ${id}`, suspended: false }));
   const validators = Array.from({ length: 2000 }, (_, id) => ({ id, firm: id % 60, stake: 1 + id }));
   const releases = [{ release: MARKUP, validators: validators.slice(1).map((validator) => validator.id) }];
-  await page.route('**/v1/registry*', (route) => route.fulfill({ json: { firms, validators } }));
+  await overrideMembers(page, firms, validators);
+  await overrideFields(page, devnet, '/v1/diagnosis', { unreachable_validators: [0] });
   await page.route('**/v1/versions', (route) => route.fulfill({ json: { releases } }));
   await page.reload();
   await waitForText(page, '#validator-count', 'Showing 100 of 2000');
@@ -76,30 +68,10 @@ async function checkPublicView(page: Page): Promise<void> {
   assert.equal(await page.locator('#validators').isVisible(), false);
 }
 
-function readManifest({ directory }: Devnet): { validators: { pid: number }[]; connectors: { url: string; token_file: string }[] } {
-  return JSON.parse(readFileSync(join(directory, 'devnet.json'), 'utf8')) as ReturnType<typeof readManifest>;
-}
-
-/** Calls `callback` while the validators at `indexes` are stopped. */
-async function runWhileFrozen<T>(devnet: Devnet, indexes: number[], callback: () => Promise<T>): Promise<T> {
-  const frozen = readManifest(devnet).validators.filter((_, index) => indexes.includes(index));
-  for (const { pid } of frozen) process.kill(pid, 'SIGSTOP');
-  try {
-    return await callback();
-  } finally {
-    for (const { pid } of frozen) process.kill(pid, 'SIGCONT');
-  }
-}
-
 async function checkConnectorPayment(page: Page, devnet: Devnet): Promise<void> {
-  const connector = readManifest(devnet).connectors[2];
-  assert(connector);
   const key = 'Invoice 2027/é';
-  const response = await fetch(`${connector.url}/v1/payments`, {
-    method: 'POST',
-    headers: { authorization: `Bearer ${readFileSync(connector.token_file, 'utf8').trim()}`, 'content-type': 'application/json' },
-    body: JSON.stringify({ idempotency_key: key, debit_account: 'F2-1', credit_account: 'F1-1', currency: 'USD', amount: '0.07', remittance: 'secret' }),
-  });
+  const payment = { idempotency_key: key, debit_account: 'F2-1', credit_account: 'F1-1', currency: 'USD', amount: '0.07', remittance: 'secret' };
+  const response = await postToConnector(devnet, 2, '/v1/payments', JSON.stringify(payment));
   const { transfer_id: id, position } = (await response.json()) as { transfer_id: string; position: { height: number; index: number } };
   for (const query of [id, key, `2/${key}`, `${position.height}/${position.index}`, `height ${position.height}, index ${position.index}`, JSON.stringify(position)]) {
     await submitLookup(page, '1', 'Hash');
@@ -115,7 +87,7 @@ async function checkSlowLookup(page: Page): Promise<void> {
 
 async function checkFilterAndFailedPoll(page: Page): Promise<void> {
   const firms = Array.from({ length: 60 }, (_, id) => ({ id, name: `firm-${id}`, suspended: false }));
-  await page.route('**/v1/registry*', (route) => route.fulfill({ json: { firms, validators: firms.map(({ id }) => ({ id, firm: id, stake: 1 })) } }));
+  await overrideMembers(page, firms, firms.map(({ id }) => ({ id, firm: id, stake: 1 })));
   await page.reload();
   await waitForText(page, '#validator-count', 'Showing 60 of 60');
   await page.fill('#validator-filter', 'irm-1');
@@ -169,15 +141,27 @@ async function checkQuorumWarning(page: Page, devnet: Devnet): Promise<void> {
   await waitForText(page, '#state', /^Advancing$/);
 }
 
+/** Submits one transfer for each of `ids` to validator 0. A payment file would wait for its marker's block first. */
+async function sendTransfers({ directory, urls }: Devnet, ids: string[]): Promise<void> {
+  const [transactionCount, timeoutMs] = [3, 120_000];
+  const network = parseGenesis({ ...(JSON.parse(readFileSync(join(directory, 'genesis.json'), 'utf8')) as object), state: undefined });
+  const secretKey = parseSecretKey(readFileSync(join(directory, 'firms/0/payment.pem'), 'utf8'));
+  const client = new Client(network, urls.slice(0, 1));
+  await Promise.all(Array.from({ length: transactionCount }, async (_, part) => {
+    const transfers = ids.filter((_, index) => index % transactionCount === part).map((id) => ({ id, debit_account: 'F0-1', credit_account: 'F1-1', currency: 'USD', amount: '1' }));
+    const outcomes = await client.submitTransaction(signTransaction(network, secretKey, { firm: 0, expiryMs: Date.now() + timeoutMs, transfers }), AbortSignal.timeout(timeoutMs));
+    assert(outcomes.every(({ status }) => status === 'settled'));
+  }));
+}
+
 async function checkTemporaryHalt(page: Page, devnet: Devnet): Promise<void> {
   const ids = Array.from({ length: 2001 }, () => randomUUID());
-  writeFileSync(join(devnet.directory, 'payments.csv'), `id,from,to,currency,amount_minor\n${ids.map((id) => `${id},F0-1,F1-1,USD,1\n`).join('')}`);
   await waitForText(page, '#throughput-chart', 'entries/s');
   const { payment } = await runWhileFrozen(devnet, [2, 3], async () => {
     for (const chart of ['throughput', 'interval', 'latency']) await waitForText(page, `#${chart}-chart`, /no block for \d+ s/);
     await waitForText(page, '#state', 'Not advancing');
-    const payment = devnet.runCommand('transfer', 'send', '--file', 'payments.csv', '--results', 'results.csv', '--node', devnet.urls[0] ?? '');
-    await waitForText(page, '#summary', /Pending transfers2001/);
+    const payment = sendTransfers(devnet, ids);
+    await waitForText(page, '#summary', /Pending at this validator2001/);
     await submitLookup(page, ids[0] ?? '', 'pending');
     return { payment };
   });
@@ -207,8 +191,7 @@ async function checkHalt(page: Page, devnet: Devnet): Promise<void> {
 }
 
 test('console', { timeout: 240_000 }, async (context) => {
-  const browser = await chromium.launch({ executablePath: execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim() });
-  context.after(() => browser.close());
+  const browser = await launchBrowser(context);
   await runWithDevnet(['--validators', '4', '--round-interval', '500ms', '--connectors'], context.signal, async (devnet) => {
     const runPageTest = (name: string, check: (page: Page, devnet: Devnet) => Promise<void>): Promise<void> =>
       context.test(name, async (subtest) => {

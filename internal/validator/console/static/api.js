@@ -6,13 +6,15 @@
  * @typedef {{validator?: number, state: string, round?: number, period: number, lag_blocks: number, block_age_ms: number, advancing: boolean,
  *   beacon: {threshold: number, reachable_shares: number}, equivocators?: number[], resources?: Resource[], fork?: object,
  *   causes?: string[], total_stake: number, reachable_stake: number, pending_transfers: number,
+ *   unreachable_validators?: number[], pending_changes?: {first_height: number, description: string}[],
  *   unreachable_firms?: {name: string, unreachable_stake: number, unreachable_validators: number, validator_count: number}[]}} Diagnosis
  */
 /**
  * @typedef {{height: number, hash: string, timestamp_ms: number, commit_period: number, proposer: number, entry_count: number,
  *   committee_seats: number, committee_votes: number, signers: string, signed_stake: number, total_stake: number}} Round
  */
-/** @typedef {{firms: {id: number, name: string, suspended: boolean}[], validators: {id: number, firm: number, stake: number}[]}} Registry */
+/** @typedef {{height: number, next_firm: number, firms: {id: number, name: string, suspended: boolean}[]}} Registry */
+/** @typedef {{epoch: number, snapshot: {validators: {id: number, firm: number, stake: number}[]}}} EpochSnapshot */
 /** @typedef {{releases: {release: string, validators: number[]}[]}} Versions */
 /**
  * @typedef {{firm: number, id: string, status: string, result?: string, position?: {height: number, index: number}, timestamp_ms?: number,
@@ -23,26 +25,29 @@ const REQUEST_TIMEOUT_MS = 10_000;
 
 /** An error response of the API. */
 export class ProblemError extends Error {
-  /** @param {{code: string, detail: string}} problem */
+  /** @param {{code: string, detail: string, height?: number, stale_ms?: number}} problem */
   constructor(problem) {
     super(problem.detail);
     this.code = problem.code;
+    /** With not_found, the height at which the absence holds. */
+    this.height = problem.height ?? 0;
+    this.isStale = Boolean(problem.stale_ms);
   }
 }
 
 /** @type {(error: unknown, ...codes: string[]) => boolean} */
 export const hasCode = (error, ...codes) => error instanceof ProblemError && codes.includes(error.code);
 
-/** @param {string} path */
-async function fetchResponse(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+/** @type {(path: string, priority?: RequestPriority) => Promise<Response>} */
+async function fetchResponse(path, priority = 'auto') {
+  const response = await fetch(path, { priority, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (!response.ok) throw new ProblemError(await response.json());
   return response;
 }
 
-/** @param {string} path */
-async function fetchJSON(path) {
-  return (await fetchResponse(path)).json();
+/** @param {string} path @param {RequestPriority} [priority] */
+async function fetchJSON(path, priority) {
+  return (await fetchResponse(path, priority)).json();
 }
 
 /** @returns {Promise<Status>} */
@@ -54,14 +59,23 @@ export const fetchDiagnosis = () => fetchJSON('/v1/diagnosis');
 /** @returns {Promise<Registry>} */
 export const fetchRegistry = () => fetchJSON('/v1/registry?allow_stale=true');
 
+/** @type {(height: number) => Promise<boolean>} */
+export const hasProposalAfter = async (height) => (await fetchJSON(`/v1/governance/history?from_height=${height + 1}&limit=1&allow_stale=true`)).proposals.length > 0;
+
+/** @returns {Promise<number>} */
+export const fetchEpochRounds = async () => (await fetchJSON('/v1/genesis')).parameters.epoch_rounds;
+
+/** @type {(epoch: number) => Promise<EpochSnapshot>} */
+export const fetchSnapshot = (epoch) => fetchJSON(`/v1/epochs/${epoch}/snapshot?allow_stale=true`);
+
 /** @returns {Promise<Versions>} */
 export const fetchVersions = () => fetchJSON('/v1/versions');
 
 /** @type {(from: number, limit: number) => Promise<Round[]>} */
 export const fetchRounds = async (from, limit) => (await fetchJSON(`/v1/rounds?from=${from}&limit=${limit}&allow_stale=true`)).rounds;
 
-/** @type {(firm: number, id: string) => Promise<TransferRecord>} */
-export const fetchTransfer = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id}?allow_stale=true`);
+/** A lookup has several requests for each firm, which must not delay the polls. @type {(firm: number, id: string) => Promise<TransferRecord>} */
+export const fetchTransfer = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id}?allow_stale=true`, 'low');
 
 /** @type {(height: string, index: string) => Promise<TransferRecord>} */
 export const fetchEntry = (height, index) => fetchJSON(`/v1/blocks/${height}/entries/${index}?allow_stale=true`);

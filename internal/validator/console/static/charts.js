@@ -2,6 +2,7 @@
 import { formatValue, renderChart } from './chart.js';
 import { formatAge } from './dom.js';
 
+/** @import { Round } from './api.js' */
 /** @import { Sample } from './chart.js' */
 /** @import { Model } from './model.js' */
 
@@ -17,6 +18,36 @@ function splitAtGaps(samples, maxGapMs) {
   return lines;
 }
 
+/**
+ * Returns steps whose area is the number of entries. Blocks share a step until it lasts a second and most of a usual
+ * interval, so blocks in quick succession show no rate above their entries. `haltEndMs` is set during a halt.
+ * @type {(rounds: Round[], intervalMs: number, maxGapMs: number, haltEndMs: number | undefined) => Sample[]}
+ */
+function listThroughputs(rounds, intervalMs, maxGapMs, haltEndMs) {
+  const minStepMs = Math.max(1000, 0.75 * intervalMs);
+  /** @type {Sample[]} */ const samples = [];
+  let [startMs, entryCount] = [rounds[0]?.timestamp_ms ?? 0, 0];
+  /** @param {number} endMs */
+  const endStep = (endMs) => {
+    const value = (1000 * entryCount) / Math.max(minStepMs, endMs - startMs);
+    samples.push({ timeMs: startMs, value }, { timeMs: endMs, value });
+    [startMs, entryCount] = [endMs, 0];
+  };
+  /** @param {number} endMs */
+  const addHalt = (endMs) => {
+    if (entryCount > 0) endStep(startMs + minStepMs);
+    if (endMs > startMs) endStep(endMs);
+  };
+  for (const [index, round] of rounds.slice(1).entries()) {
+    // The block after a halt counts for one usual step, and the halt for zero.
+    if (round.timestamp_ms - (rounds[index]?.timestamp_ms ?? 0) > maxGapMs) addHalt(round.timestamp_ms - Math.max(minStepMs, intervalMs));
+    entryCount += round.entry_count;
+    if (round.timestamp_ms - startMs >= minStepMs) endStep(round.timestamp_ms);
+  }
+  if (haltEndMs !== undefined && rounds.length > 0) addHalt(haltEndMs);
+  return samples;
+}
+
 /** @param {Model} model */
 export function renderCharts(model) {
   const rounds = model.rounds.value ?? [];
@@ -26,19 +57,8 @@ export function renderCharts(model) {
   const lastTimeMs = rounds.at(-1)?.timestamp_ms ?? 0;
   // Whole seconds keep the drawing equal between two polls.
   const endMs = lastTimeMs + (isOverdue || !isCurrent ? 1000 * Math.floor(blockAgeMs / 1000) : 0);
-  /** @type {Sample[]} */ const throughputs = [];
-  /** @type {Sample[]} */ const intervals = [];
-  for (const [index, { timestamp_ms: timeMs, entry_count: entryCount }] of rounds.entries()) {
-    const previousMs = rounds[index - 1]?.timestamp_ms;
-    if (previousMs === undefined) continue;
-    intervals.push({ timeMs, value: (timeMs - previousMs) / 1000 });
-    // The block after a halt counts for one usual interval, and the halt for zero.
-    const startMs = timeMs - previousMs > maxGapMs ? timeMs - intervalMs : previousMs;
-    if (startMs > previousMs) throughputs.push({ timeMs: previousMs, value: 0 }, { timeMs: startMs, value: 0 });
-    const value = (1000 * entryCount) / Math.max(1, timeMs - startMs);
-    throughputs.push({ timeMs: startMs, value }, { timeMs, value });
-  }
-  if (isCurrent && isOverdue && rounds.length > 0) throughputs.push({ timeMs: lastTimeMs, value: 0 }, { timeMs: endMs, value: 0 });
+  const throughputs = listThroughputs(rounds, intervalMs, maxGapMs, isCurrent && isOverdue ? endMs : undefined);
+  const intervals = rounds.slice(1).map(({ timestamp_ms: timeMs }, index) => ({ timeMs, value: (timeMs - (rounds[index]?.timestamp_ms ?? 0)) / 1000 }));
 
   /** @type {(samples: Sample[], unit: string, hasCurrentSource: boolean) => string} */
   const describeLatest = (samples, unit, hasCurrentSource) => {

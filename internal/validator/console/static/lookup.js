@@ -1,27 +1,27 @@
-// Looks up a block or a transfer. A query can have several readings, such as "12" or "3/12", and every match is shown.
-import { describeError, fetchEntry, fetchExponents, fetchRounds, fetchTransfer, hasCode } from './api.js';
+// Shows every match of a query and what was searched, and repeats the search while its answer can change.
+import { describeError, fetchExponents } from './api.js';
 import { createElement, createField, formatShare, getInputValue, renderChildren } from './dom.js';
+import { Source } from './model.js';
+import { Search } from './search.js';
 
-/** @import { Round, TransferRecord } from './api.js' */
+/** @import { Round, Status, TransferRecord } from './api.js' */
 /** @import { Field } from './dom.js' */
 /** @import { Model } from './model.js' */
-/** @typedef {{fields: Field[], isFinal: boolean}} Match */
+/** @import { Match } from './search.js' */
+/** @typedef {{groups: Field[][], scope: string, height: number, refresh: 'never' | 'each block' | 'each poll'}} Answer */
 
-const UUID_PATTERN = /^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i;
-/** Matches "8/0", "height 8, index 0" and a position in JSON. */
-const POSITION_PATTERN = /^\W*(?:height|block)?\W*(\d{1,12})\W+(?:index\W*)?(\d{1,9})\W*$/i;
 /** The first bytes of an encrypted reference, and its least length. */
 const ENVELOPE_PREFIX = '\xff\x01';
 const MIN_ENVELOPE_BYTES = 166;
 
-/** @type {(round: Round) => Match} */
+/** @type {(round: Round) => Field[]} */
 function describeBlock(round) {
-  return { isFinal: true, fields: [
+  return [
     ['Block', round.height], ['Hash', round.hash], ['Time', new Date(round.timestamp_ms).toISOString()],
     ['Proposer', `validator ${round.proposer}`], ['Period', round.commit_period], ['Entries', round.entry_count],
     ['Committee', `${round.committee_seats} seats in ${round.committee_votes} votes`],
     ['Countersigned stake', formatShare(round.signed_stake, round.total_stake)],
-  ] };
+  ];
 }
 
 /** @param {string} base64 */
@@ -44,55 +44,77 @@ async function formatMoney(amount, currency) {
   return `${digits.slice(0, digits.length - exponent)}${fraction} ${currency} (${amount} minor units)`;
 }
 
-/** @type {(record: TransferRecord) => Promise<Match>} */
-async function describeTransfer({ firm, id, status, result, position, timestamp_ms: timeMs, transfer }) {
+/** @param {TransferRecord} record */
+const formatStatus = ({ status, result }) => (status === 'rejected' ? `rejected: ${result}` : status);
+
+/** @param {TransferRecord} record */
+const formatPosition = ({ position }) => `block ${position?.height}, index ${position?.index}`;
+
+/** @type {(record: TransferRecord, earlierAttempts: TransferRecord[]) => Promise<Field[]>} */
+async function describeTransfer(record, earlierAttempts) {
+  const { firm, id, position, timestamp_ms: timeMs, transfer } = record;
   /** @type {Field[]} */
-  const fields = [[position && !transfer ? 'Operation' : 'Transfer', `${firm}/${id}`], ['Status', status === 'rejected' ? `rejected: ${result}` : status]];
-  if (position) fields.push(['Position', `block ${position.height}, index ${position.index}`]);
+  const fields = [[position && !transfer ? 'Operation' : 'Transfer', `${firm}/${id}`], ['Status', formatStatus(record)]];
+  if (position) fields.push(['Position', formatPosition(record)]);
   if (timeMs) fields.push(['Time', new Date(timeMs).toISOString()]);
+  for (const attempt of earlierAttempts) fields.push(['Earlier attempt', `${firm}/${attempt.id} at ${formatPosition(attempt)}, ${formatStatus(attempt)}`]);
   if (transfer) {
     fields.push(
       ['Kind', transfer.kind ?? 'payment'], ['Debit account', transfer.debit_account], ['Credit account', transfer.credit_account],
       ['Amount', await formatMoney(transfer.amount, transfer.currency)], ['Reference', describeReference(transfer.reference ?? '')],
     );
   }
-  return { fields, isFinal: position !== undefined };
+  return fields;
 }
 
-/** Returns the ID that a connector gives a payment with idempotency `key`. @type {(genesisHash: string, key: string) => Promise<string>} */
-async function deriveTransferId(genesisHash, key) {
-  if (UUID_PATTERN.test(key)) return key.toLowerCase();
-  const [tag, encoder] = ['connector-id', new TextEncoder()];
-  const network = (genesisHash.match(/../g) ?? []).map((digits) => parseInt(digits, 16));
-  const input = Uint8Array.of(tag.length, ...encoder.encode(tag), ...network, ...encoder.encode(`key\0${key}`));
-  const id = new Uint8Array(await crypto.subtle.digest('SHA-256', input), 0, 16);
-  id[6] = ((id[6] ?? 0) & 0x0f) | 0x40;
-  id[8] = ((id[8] ?? 0) & 0x3f) | 0x80;
-  return Array.from(id, (byte) => byte.toString(16).padStart(2, '0')).join('').replace(/(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');
+/** @type {(match: Match) => Promise<Field[]>} */
+async function describeMatch(match) {
+  return [['Matched as', match.reading], ...('round' in match ? describeBlock(match.round) : await describeTransfer(match.latest, match.earlierAttempts))];
 }
 
-/** Returns one request for each reading of `query`. @type {(query: string, genesisHash: string, firms: number[]) => Promise<Promise<Match[]>[]>} */
-async function startRequests(query, genesisHash, firms) {
-  /** @param {Promise<TransferRecord>} request */
-  const describeRecord = async (request) => [await describeTransfer(await request)];
-  const [, height, index] = POSITION_PATTERN.exec(query) ?? [];
-  const [, firm, firmKey] = /^f?(\d{1,4})[\s/]+(.+)$/i.exec(query) ?? [];
-  const [id, firmKeyId] = await Promise.all([query, firmKey ?? ''].map((key) => deriveTransferId(genesisHash, key)));
-  return [
-    ...(/^0*[1-9]\d{0,11}$/.test(query) ? [fetchRounds(Number(query), 1).then((rounds) => rounds.map(describeBlock))] : []),
-    ...(height && index ? [describeRecord(fetchEntry(height, index))] : []),
-    ...(firm ? [describeRecord(fetchTransfer(Number(firm), firmKeyId ?? ''))] : []),
-    ...firms.map((candidate) => describeRecord(fetchTransfer(candidate, id ?? ''))),
-  ];
+/** @type {(search: Search, isPublic: boolean, hasKeyMatch: boolean, hasRejection: boolean) => string} */
+function describeScope({ height, isStale, errors, hasRefusal }, isPublic, hasKeyMatch, hasRejection) {
+  if (errors.length > 0) return 'The search is incomplete, and is being repeated.';
+  const sentences = [`Searched up to height ${height}.`];
+  if (isStale) sentences.push('This validator is not current, so later blocks may exist.');
+  if (isPublic) return [...sentences, 'Transfers are shown only to members and the operator.'].join(' ');
+  if (!hasKeyMatch) {
+    sentences.push('No transfer ID, UETR, idempotency key, TxId or RtrId matches, but its payment may be pending at another validator or a connector.',
+      'Not searched: the TxId of a message with a UETR, MsgId, InstrId, EndToEndId, and the keys of payment files.');
+  }
+  if (hasRejection) sentences.push("A later attempt may be pending elsewhere. Resubmissions are found only from the message's key or its first attempt.");
+  if (hasRefusal) sentences.push("Another firm's payment is found only if it has settled to your firm.");
+  return sentences.join(' ');
 }
 
-/** @param {Field[][]} groups */
-const renderGroups = (groups) => renderChildren('lookup-result', groups.map((fields) => createElement('dl', ...fields.flatMap(createField))));
+/** @type {(query: string, status: Status, firmCount: number, isPublic: boolean) => Promise<Answer>} */
+async function findAnswer(query, status, firmCount, isPublic) {
+  const search = new Search(status);
+  await search.run(query, Array.from({ length: firmCount }, (_, firm) => firm));
+  const { matches, errors, height } = search;
+  const groups = await Promise.all(matches.map(describeMatch));
+  if (errors.length > 0) groups.push([['Error', describeError(errors[0])]]);
+  if (groups.length === 0) groups.push([['Not found', query]]);
+  const statuses = matches.map((match) => ('latest' in match ? match.latest.status : undefined));
+  const [hasKeyMatch, hasRejection] = [matches.some((match) => match.isByKey), statuses.includes('rejected')];
+  const scope = describeScope(search, isPublic, hasKeyMatch, hasRejection);
+  if (errors.length > 0 || search.isStale || statuses.includes('pending')) return { groups, scope, height, refresh: 'each poll' };
+  return { groups, scope, height, refresh: hasKeyMatch && !hasRejection ? 'never' : 'each block' };
+}
+
+/** @type {(groups: Field[][], scope: string) => void} */
+function renderAnswer(groups, scope) {
+  renderChildren('lookup-result', groups.map((fields) => createElement('dl', ...fields.flatMap(createField))));
+  renderChildren('lookup-scope', scope ? [document.createTextNode(scope)] : []);
+}
 
 export class Lookup {
   #model;
-  /** A new object for each submitted query, so that a late answer to an earlier one is dropped. */
-  #current = { query: '', needsRefresh: false };
+  /**
+   * A new object for each submitted query, so that a late answer to an earlier one is dropped.
+   * @type {{query: string, answer: Source<Answer>} | undefined}
+   */
+  #current;
 
   /** @param {Model} model */
   constructor(model) {
@@ -100,27 +122,36 @@ export class Lookup {
   }
 
   async start() {
-    this.#current = { query: getInputValue('lookup-query'), needsRefresh: true };
-    renderGroups([[['Looking up', this.#current.query]]]);
+    this.#current = { query: getInputValue('lookup-query'), answer: new Source() };
+    renderAnswer([[['Looking up', this.#current.query]]], '');
     await this.refresh();
   }
 
-  /** Repeats a query whose answer was pending or an error. */
+  /** Reports whether the page shows an answer that may have changed since its last confirmation. */
+  isStale() {
+    const answer = this.#current?.answer;
+    return answer?.value !== undefined && answer.value.refresh !== 'never' && !answer.error && !answer.isCurrent();
+  }
+
   async refresh() {
-    const current = this.#current;
-    const [status, model] = [this.#model.status.value, this.#model];
-    if (!current.needsRefresh || !status || !(model.registry.value || model.isPublic())) return;
-    current.needsRefresh = false;
-    const firms = model.registry.value?.firms.map((firm) => firm.id) ?? [];
-    const results = await Promise.allSettled(await startRequests(current.query, status.genesis_hash, firms));
+    const [current, model] = [this.#current, this.#model];
+    if (!current || current.answer.requestTimeMs !== undefined) return;
+    const { query, answer } = current;
+    const [status, registry, previous] = [model.status.value, model.registry.value, answer.error ? undefined : answer.value];
+    if (previous?.refresh === 'never') return;
+    if (!status || !(registry || model.isPublic())) {
+      const error = model.status.error ?? model.diagnosis.error ?? model.registry.error;
+      if (error) renderAnswer([[['Not searched', query], ['Error', describeError(error)]]], 'The search starts when the validator can answer.');
+      return;
+    }
+    if (previous?.refresh === 'each block' && previous.height === status.height && !status.stale_ms && model.status.isCurrent()) {
+      answer.timeMs = Math.max(answer.timeMs, model.status.timeMs);
+      return;
+    }
+    // The IDs below next_firm include those of removed firms, whose transfers remain.
+    await answer.update(() => findAnswer(query, status, registry?.next_firm ?? 0, model.isPublic()));
     if (current !== this.#current) return;
-    const matches = results.flatMap((result) => (result.status === 'fulfilled' ? result.value : []));
-    const errors = results.flatMap((result) => (result.status === 'rejected' && !hasCode(result.reason, 'not_found', 'forbidden', 'unauthenticated') ? [result.reason] : []));
-    const groups = matches.map((match) => match.fields);
-    if (errors.length > 0) groups.push([['Error', describeError(errors[0])]]);
-    const scope = model.isPublic() ? 'No block has this height. Transfers are shown only to members and the operator.'
-      : `No block height, position, transfer ID or idempotency key matches, up to height ${status.height}.`;
-    renderGroups(groups.length > 0 ? groups : [[['Not found', current.query], ['Searched', scope]]]);
-    current.needsRefresh = errors.length > 0 || matches.some((match) => !match.isFinal);
+    if (answer.error) renderAnswer([[['Error', describeError(answer.error)]]], '');
+    else if (answer.value) renderAnswer(answer.value.groups, answer.value.scope);
   }
 }

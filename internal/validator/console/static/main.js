@@ -20,7 +20,7 @@ function renderSummary(model) {
   const tiles = status ? createTiles([['Height', status.height], ['Epoch', status.epoch], ['Protocol version', status.protocol_version]], model.status.isCurrent()) : [];
   if (diagnosis) {
     tiles.push(...createTiles([
-      ['Reachable stake', formatShare(diagnosis.reachable_stake, diagnosis.total_stake)], ['Pending transfers', diagnosis.pending_transfers],
+      ['Reachable stake', formatShare(diagnosis.reachable_stake, diagnosis.total_stake)], ['Pending at this validator', diagnosis.pending_transfers],
       [`Validator ${diagnosis.validator ?? ''}`, diagnosis.state.replace('_', ' ')], ['Blocks behind', diagnosis.lag_blocks],
     ], model.diagnosis.isCurrent()));
   }
@@ -37,20 +37,23 @@ function renderRounds({ rounds }) {
 
 /** @param {Model} model */
 function renderMemberPanels(model) {
-  const [registry, versions] = model.isPublic() ? [] : [model.registry.value, model.versions.value];
+  const [registry, snapshot, versions, diagnosis] = [model.registry.value, model.snapshot.value, model.versions.value, model.diagnosis.value];
+  const hasData = registry && snapshot && versions && diagnosis;
   const notice = model.isPublic() ? 'Firms, validators and the causes of a halt are shown only to members and the operator.' : 'No data.';
-  getElement('members-notice').textContent = registry && versions ? '' : notice;
-  getElement('validators-panel').hidden = getElement('firms').hidden = !(registry && versions);
-  if (registry && versions) renderMembers(registry, versions, model.rounds.value ?? [], model.diagnosis.value?.equivocators ?? []);
+  getElement('members-notice').textContent = hasData ? '' : notice;
+  getElement('validators-panel').hidden = getElement('firms').hidden = !hasData;
+  if (hasData) renderMembers(registry, snapshot, versions, model.rounds.value ?? [], diagnosis);
 }
 
-/** Renders all that changes with time alone, so that it changes while a request hangs. @param {Model} model */
-function renderFreshness(model) {
+/** Renders all that changes with time alone, so that it changes while a request hangs. @type {(model: Model, lookup: Lookup) => void} */
+function renderFreshness(model, lookup) {
   renderState(model);
   renderSummary(model);
   renderCharts(model);
   for (const id of ['charts', 'rounds-panel']) getElement(id).classList.toggle('stale', !model.status.isCurrent() || !model.rounds.isCurrent());
-  for (const id of ['firms', 'validators']) getElement(id).classList.toggle('stale', !model.versions.isCurrent());
+  const hasCurrentMembers = [model.diagnosis, model.registry, model.snapshot, model.versions].every((source) => source.isCurrent());
+  for (const id of ['firms', 'validators', 'pending-changes']) getElement(id).classList.toggle('stale', !hasCurrentMembers);
+  for (const id of ['lookup-result', 'lookup-scope']) getElement(id).classList.toggle('stale', lookup.isStale());
 }
 
 /** Each route has its own loop, so a slow one delays no other. @param {() => Promise<void>} poll */
@@ -65,9 +68,12 @@ getElement('lookup-form').addEventListener('submit', (event) => {
   void lookup.start();
 });
 getElement('validator-filter').addEventListener('input', () => renderMemberPanels(model));
-// A hidden tab polls only the state, for its title. Its timers may be slow, so it renders only after a poll.
-document.addEventListener('visibilitychange', () => renderFreshness(model));
-setInterval(() => document.hidden || renderFreshness(model), RENDER_INTERVAL_MS);
+// A hidden tab polls only the state, for its title. Its timers may be slow, so it renders only after a poll, or while one is late.
+document.addEventListener('visibilitychange', () => renderFreshness(model, lookup));
+setInterval(() => {
+  if (!document.hidden) renderFreshness(model, lookup);
+  else if (Date.now() - (model.status.requestTimeMs ?? Infinity) > POLL_INTERVAL_MS) renderState(model);
+}, RENDER_INTERVAL_MS);
 let statePoll = model.updateState();
 await statePoll;
 void repeatPoll(async () => {
@@ -81,7 +87,7 @@ void repeatPoll(async () => {
   await model.updateRounds();
   renderRounds(model);
 });
-for (const update of [() => model.updateMembers(), () => model.updateRegistry()]) {
+for (const update of [() => model.updateMembers(), () => model.updateRegistry(), () => model.updateSnapshot()]) {
   void repeatPoll(async () => {
     if (document.hidden) return;
     await update();

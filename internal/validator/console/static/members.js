@@ -1,8 +1,8 @@
 // The tables of firms and validators.
-import { formatShare, getElement, getInputValue, renderTable } from './dom.js';
+import { createElement, formatShare, getElement, getInputValue, renderChildren, renderTable } from './dom.js';
 
-/** @import { Registry, Round, Versions } from './api.js' */
-/** @typedef {{id: number, firm: number, firmName: string, stake: number, release: string | undefined, lag: number, hasEquivocated: boolean}} Validator */
+/** @import { Diagnosis, EpochSnapshot, Registry, Round, Versions } from './api.js' */
+/** @typedef {{id: number, firm: number, firmName: string, stake: number, isReachable: boolean, release: string | undefined, lag: number, hasEquivocated: boolean}} Validator */
 
 const MAX_VALIDATOR_ROWS = 100;
 
@@ -13,14 +13,16 @@ function containsSigner(bitmap, id) {
 }
 
 /**
- * `release` is undefined for an unreachable validator. `lag` counts the rounds after its latest countersignature.
- * @type {(registry: Registry, versions: Versions, rounds: Round[], equivocators: number[]) => Validator[]}
+ * `release` is undefined for a validator that is unreachable or leaves. `lag` counts the rounds after its latest countersignature.
+ * @type {(registry: Registry, snapshot: EpochSnapshot, versions: Versions, rounds: Round[], diagnosis: Diagnosis) => Validator[]}
  */
-function listValidators(registry, versions, rounds, equivocators) {
+function listValidators(registry, { snapshot }, versions, rounds, diagnosis) {
+  const [unreachable, equivocators] = [new Set(diagnosis.unreachable_validators), new Set(diagnosis.equivocators)];
   const firmNames = new Map(registry.firms.map((firm) => [firm.id, firm.name]));
   const releases = new Map(versions.releases.flatMap((group) => group.validators.map((id) => [id, group.release])));
-  return registry.validators.map(({ id, firm, stake }) => ({
-    id, firm, stake, firmName: firmNames.get(firm) ?? '', release: releases.get(id), hasEquivocated: equivocators.includes(id),
+  return snapshot.validators.map(({ id, firm, stake }) => ({
+    id, firm, stake, firmName: firmNames.get(firm) ?? `(removed) firm ${firm}`,
+    isReachable: !unreachable.has(id), release: releases.get(id), hasEquivocated: equivocators.has(id),
     lag: rounds.length - 1 - rounds.findLastIndex((round) => containsSigner(round.signers, id)),
   }));
 }
@@ -29,7 +31,7 @@ function listValidators(registry, versions, rounds, equivocators) {
 const sumStake = (validators) => validators.reduce((sum, validator) => sum + validator.stake, 0);
 
 /** @param {Validator} validator */
-const isReachable = (validator) => validator.release !== undefined;
+const isReachable = (validator) => validator.isReachable;
 
 /** @type {(lag: number, roundCount: number) => string} */
 const formatLag = (lag, roundCount) => (lag < roundCount ? String(lag) : `≥ ${roundCount}`);
@@ -37,10 +39,13 @@ const formatLag = (lag, roundCount) => (lag < roundCount ? String(lag) : `≥ ${
 /** @type {(registry: Registry, validators: Validator[], roundCount: number) => void} */
 function renderFirms(registry, validators, roundCount) {
   const totalStake = sumStake(validators);
-  const rows = registry.firms.map((firm) => {
+  // A removed firm's validators vote until the change takes effect.
+  const firms = new Map(validators.map(({ firm: id, firmName: name }) => [id, { id, name, suspended: false }]));
+  for (const firm of registry.firms) firms.set(firm.id, firm);
+  const rows = [...firms.values()].sort((a, b) => a.id - b.id).map((firm) => {
     const owned = validators.filter((validator) => validator.firm === firm.id);
     const reachable = owned.filter(isReachable);
-    const releases = [...new Set(reachable.map((validator) => validator.release))].join(', ');
+    const releases = [...new Set(reachable.flatMap((validator) => validator.release ?? []))].join(', ');
     const lag = owned.length > 0 ? formatLag(Math.max(...owned.map((validator) => validator.lag)), roundCount) : '';
     return {
       isError: reachable.length < owned.length,
@@ -77,9 +82,10 @@ function renderValidators(validators, roundCount) {
   renderTable('validators', ['ID', 'Firm', 'Stake', 'State', 'Release', 'Signature lag (blocks)'], rows);
 }
 
-/** @type {(registry: Registry, versions: Versions, rounds: Round[], equivocators: number[]) => void} */
-export function renderMembers(registry, versions, rounds, equivocators) {
-  const validators = listValidators(registry, versions, rounds, equivocators);
+/** @type {(registry: Registry, snapshot: EpochSnapshot, versions: Versions, rounds: Round[], diagnosis: Diagnosis) => void} */
+export function renderMembers(registry, snapshot, versions, rounds, diagnosis) {
+  const validators = listValidators(registry, snapshot, versions, rounds, diagnosis);
+  renderChildren('pending-changes', (diagnosis.pending_changes ?? []).map((change) => createElement('li', `From height ${change.first_height}: ${change.description}`)));
   renderFirms(registry, validators, rounds.length);
   renderValidators(validators, rounds.length);
 }

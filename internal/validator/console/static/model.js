@@ -1,12 +1,12 @@
 // Polls the API, and holds what the page shows. A value stays after a failed poll, and its age says that it is not current.
-import { describeError, fetchDiagnosis, fetchLatencyTotals, fetchRegistry, fetchRounds, fetchStatus, fetchVersions, hasCode } from './api.js';
+import {
+  describeError, fetchDiagnosis, fetchEpochRounds, fetchLatencyTotals, fetchRegistry, fetchRounds, fetchSnapshot, fetchStatus, fetchVersions, hasCode, hasProposalAfter,
+} from './api.js';
 
-/** @import { Diagnosis, Registry, Round, Status, Versions } from './api.js' */
+/** @import { Diagnosis, EpochSnapshot, Registry, Round, Status, Versions } from './api.js' */
 /** @import { Sample } from './chart.js' */
 
 const HISTORY_LENGTH = 150;
-/** The registry is about 1 MB at 2,000 validators, and only governance changes it. */
-const REGISTRY_INTERVAL_MS = 30_000;
 /** A value is current for this long after its request. It spans one failed poll. */
 const MAX_AGE_MS = 3000;
 const DEFAULT_ROUND_INTERVAL_MS = 2000;
@@ -15,16 +15,19 @@ const DEFAULT_ROUND_INTERVAL_MS = 2000;
  * The latest answer of one route. Times are from the wall clock, because the monotonic one stops while the computer sleeps.
  * @template T
  */
-class Source {
+export class Source {
   /** @type {T | undefined} */ value;
   /** When the request for `value` was sent. */
   timeMs = 0;
   /** The error of the latest request, or undefined. @type {unknown} */
   error;
+  /** When the open request was sent, or undefined. @type {number | undefined} */
+  requestTimeMs;
 
   /** @param {() => Promise<T>} fetchValue */
   async update(fetchValue) {
     const startMs = Date.now();
+    this.requestTimeMs = startMs;
     try {
       this.value = await fetchValue();
       [this.timeMs, this.error] = [startMs, undefined];
@@ -32,6 +35,7 @@ class Source {
       this.error = error;
       if (hasCode(error, 'unauthenticated', 'forbidden')) this.value = undefined;
     }
+    this.requestTimeMs = undefined;
   }
 
   getAgeMs = () => Math.abs(Date.now() - this.timeMs);
@@ -45,6 +49,8 @@ export class Model {
   /** @type {Source<Status>} */ status = new Source();
   /** @type {Source<Diagnosis>} */ diagnosis = new Source();
   /** @type {Source<Registry>} */ registry = new Source();
+  /** The validators of the next block. The registry has those of a later epoch. @type {Source<EpochSnapshot & {epochRounds: number}>} */
+  snapshot = new Source();
   /** @type {Source<Versions>} */ versions = new Source();
   /** @type {Source<Round[]>} */ rounds = new Source();
   /** @type {Source<{seconds: number, count: number}>} */ latencyTotals = new Source();
@@ -68,7 +74,7 @@ export class Model {
 
   /** Returns a sentence for each cause of a failure that has lasted, except a refusal by the access rules. */
   listErrors() {
-    const sources = this.status.isCurrent() ? [this.diagnosis, this.rounds, this.versions, this.registry] : [this.status];
+    const sources = this.status.isCurrent() ? [this.diagnosis, this.rounds, this.versions, this.registry, this.snapshot] : [this.status];
     const failed = sources.filter((source) => source.error && !source.isCurrent() && !hasCode(source.error, 'unauthenticated', 'forbidden'));
     return [...new Set(failed.map((source) => describeError(source.error)))];
   }
@@ -79,7 +85,9 @@ export class Model {
     const status = this.status.value;
     if (!status || status === previous) return;
     // A new network may have replaced the previous one at this address.
-    if (previous && previous.genesis_hash !== status.genesis_hash) [this.rounds, this.registry, this.latencies] = [new Source(), new Source(), []];
+    if (previous && previous.genesis_hash !== status.genesis_hash) {
+      [this.rounds, this.registry, this.snapshot, this.latencies] = [new Source(), new Source(), new Source(), []];
+    }
     if (status.height !== previous?.height) this.#headTimeMs = Date.now();
     const ageMs = Math.max(status.stale_ms ?? 0, previous ? 0 : (this.diagnosis.value?.block_age_ms ?? 0));
     this.#headTimeMs = Math.min(this.#headTimeMs, Date.now() - ageMs);
@@ -101,8 +109,22 @@ export class Model {
     if (this.diagnosis.isCurrent()) await this.versions.update(fetchVersions);
   }
 
+  /** The registry is about 1 MB at 2,000 validators, and only a proposal changes its firms. */
   async updateRegistry() {
-    if (this.diagnosis.isCurrent() && this.registry.getAgeMs() >= REGISTRY_INTERVAL_MS) await this.registry.update(fetchRegistry);
+    if (!this.diagnosis.isCurrent()) return;
+    const known = this.registry.value;
+    await this.registry.update(async () => (known && !(await hasProposalAfter(known.height)) ? known : fetchRegistry()));
+  }
+
+  async updateSnapshot() {
+    const [status, known] = [this.status.getCurrent(), this.snapshot.value];
+    if (!status || !this.diagnosis.isCurrent()) return;
+    await this.snapshot.update(async () => {
+      const epochRounds = known?.epochRounds ?? (await fetchEpochRounds());
+      // After an epoch's last block, status.epoch is not that of the next block.
+      const epoch = Math.floor(status.height / epochRounds);
+      return known?.epoch === epoch ? known : { ...(await fetchSnapshot(epoch)), epochRounds };
+    });
   }
 
   async updateLatency() {

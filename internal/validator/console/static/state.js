@@ -21,6 +21,9 @@ function describeResource({ name, subject, remaining, capacity }) {
 const isStakeLow = ({ reachable_stake: reachable, total_stake: total }) => reachable < LOW_STAKE_RATIO * total;
 
 /** @param {Diagnosis} diagnosis */
+const hasQuorum = ({ reachable_stake: reachable, total_stake: total }) => 3n * BigInt(reachable) > 2n * BigInt(total);
+
+/** @param {Diagnosis} diagnosis */
 function listWarnings(diagnosis) {
   const { reachable_stake: reachable, total_stake: total, beacon, equivocators = [], resources = [] } = diagnosis;
   const warnings = resources.filter((resource) => resource.low).map(describeResource);
@@ -29,7 +32,9 @@ function listWarnings(diagnosis) {
   if (reachable < total && beacon.reachable_shares < LOW_SHARES_FACTOR * beacon.threshold) {
     warnings.unshift(`Only ${beacon.reachable_shares} beacon shares are reachable, and the next epoch needs ${beacon.threshold}.`);
   }
-  if (isStakeLow(diagnosis)) {
+  if (!hasQuorum(diagnosis)) {
+    warnings.unshift(`Only ${formatShare(reachable, total)} of stake is reachable, and a block needs more than two thirds.`);
+  } else if (isStakeLow(diagnosis)) {
     const margin = formatShare(Math.max(0, reachable - (2 * total) / 3), total);
     warnings.unshift(`The quorum is at risk: ${formatShare(reachable, total)} of stake is reachable, and blocks stop if another ${margin} is lost.`);
   }
@@ -50,6 +55,7 @@ function describeState(model, hasWarnings) {
   if (!status && diagnosis) return [model.status.error ? 'Catching up' : 'No answer', 'error'];
   if (!status) return !model.status.error && !model.status.value && Date.now() - startMs < 3000 ? ['Connecting', 'warning'] : ['No answer', 'error'];
   if (status.stale_ms || diagnosis?.advancing === false) return ['Not advancing', 'error'];
+  if (diagnosis && !hasQuorum(diagnosis)) return ['No quorum reachable', 'error'];
   if (model.getBlockAgeMs() > model.getMaxGapMs()) return ['Block overdue', 'warning'];
   if (diagnosis && isStakeLow(diagnosis)) return ['Quorum at risk', 'warning'];
   return hasWarnings ? ['Advancing, with warnings', 'warning'] : ['Advancing', 'success'];
