@@ -10,9 +10,9 @@ import (
 )
 
 // The range, and the range of lock ports that follows it, lie below Linux's ephemeral ports, so no outgoing
-// connection takes the port of a stopped validator.
+// connection takes the port of a stopped validator. Browsers and Node.js refuse to connect to port 10080, and to none above it.
 const (
-	minimumPort     = 10000
+	minimumPort     = 10081
 	portRangeLength = 11000
 )
 
