@@ -174,6 +174,7 @@ func TestClientReturnsToItsValidatorAfterSlowOutcomes(t *testing.T) {
 			m.validators[0].outcomeDelay, hedgedCount = 0, m.validators[1].receivedCount+m.validators[2].receivedCount
 		})
 		m.sendLoad(100, 30*time.Second)
+		expectAtMost(t, "transfers at other firms' validators", m.validators[1].receivedCount+m.validators[2].receivedCount, 300)
 		expectAtMost(t, "later transfers at other firms' validators", m.validators[1].receivedCount+m.validators[2].receivedCount-hedgedCount, 0)
 	})
 }

@@ -21,7 +21,23 @@ func TestIdleClientPaysThroughAFallbackAfterItsValidatorStops(t *testing.T) {
 	}
 }
 
-// The firm's three validators and the first fallback share a region.
+// regionSize covers the firm's three validators and the first fallback.
+const regionSize = 4
+
+// checkRegionalOutages fails and restores each validator of the region by timers of its own, at its element of offsets.
+func checkRegionalOutages(t *testing.T, fail func(*modelValidator, bool), offsets [regionSize]time.Duration) {
+	runModelWithFallbacks(t, 3, 2, func(t *testing.T, m *model) {
+		for index, v := range m.validators[:regionSize] {
+			for startTime := 6*time.Second + offsets[index]; startTime < 40*time.Second; startTime += 11 * time.Second {
+				m.schedule(startTime, func() { fail(v, true) })
+				m.schedule(startTime+8*time.Second, func() { fail(v, false) })
+			}
+		}
+		expectAtMost(t, "latency", m.sendLoad(1000, 30*time.Second), paymentTimeout)
+		expectAtMost(t, "repeated transfers", m.receivedCount-30_000, 10_000)
+	})
+}
+
 func TestRepeatedRegionalOutagesDelayNoPaymentPastItsTimeout(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(*modelValidator, bool){
@@ -31,19 +47,14 @@ func TestRepeatedRegionalOutagesDelayNoPaymentPastItsTimeout(t *testing.T) {
 	} {
 		for offset := time.Duration(0); offset < modelRoundInterval; offset += 700 * time.Millisecond {
 			t.Run(fmt.Sprint(name, " at ", offset), func(t *testing.T) {
-				runModelWithFallbacks(t, 3, 2, func(t *testing.T, m *model) {
-					setFailed := func(isFailed bool) {
-						for _, v := range m.validators[:4] {
-							fail(v, isFailed)
-						}
-					}
-					for startTime := 6*time.Second + offset; startTime < 40*time.Second; startTime += 11 * time.Second {
-						m.schedule(startTime, func() { setFailed(true) })
-						m.schedule(startTime+8*time.Second, func() { setFailed(false) })
-					}
-					expectAtMost(t, "latency", m.sendLoad(1000, 30*time.Second), paymentTimeout)
-					expectAtMost(t, "repeated transfers", m.receivedCount-30_000, 10_000)
-				})
+				checkRegionalOutages(t, fail, [regionSize]time.Duration{offset, offset, offset, offset})
+			})
+		}
+		for lateIndex := range regionSize {
+			t.Run(fmt.Sprint(name, " a block later at validator ", lateIndex), func(t *testing.T) {
+				offsets := [regionSize]time.Duration{-time.Nanosecond, -time.Nanosecond, -time.Nanosecond, -time.Nanosecond}
+				offsets[lateIndex] = time.Nanosecond
+				checkRegionalOutages(t, fail, offsets)
 			})
 		}
 	}

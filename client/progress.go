@@ -131,6 +131,8 @@ func (d *dispatcher) markLateAttempts(v *validator, now time.Time) (isWaitingLon
 	hasFailed, inclusionAge := v.hasFailed(now), d.latency.getInclusionAge()
 	// A validator that was silent until recently may be about to report the block's outcomes.
 	lacksOutcomes := v.blocks.checkedBlockTime.Sub(getLater(v.lastOutcomeTime, v.lastSilentTime)) > blockSpread
+	// Until blockSpread after the block, which a probe showed up to checkInterval late, its outcomes may only be slow.
+	isSpreadOver, hasSkippedBlock := now.Sub(v.blocks.checkedBlockTime) >= blockSpread-checkInterval, false
 	var progressTime time.Time
 	for element := v.attempts.Front(); element != nil; element = element.Next() {
 		request := element.Value.(*attempt)
@@ -139,16 +141,16 @@ func (d *dispatcher) markLateAttempts(v *validator, now time.Time) (isWaitingLon
 		isWaitingLong = isWaitingLong || idleTime >= inclusionAge
 		isSkipped := v.blocks.hasSkipped(request.sendTime, progressTime, inclusionAge)
 		isUnacknowledged := !request.isAcknowledged && idleTime >= maxAcknowledgmentDelay
-		if isSkipped && !hasFailed && lacksOutcomes {
+		if isSkipped && !hasFailed && !hasSkippedBlock && lacksOutcomes {
 			// Its later requests will be skipped too.
-			if hasFailed = true; !v.isUndelivering(now) {
+			if hasSkippedBlock = true; !v.isUndelivering(now) {
 				v.skipTime = now
 			}
 			d.markUndelivering(v, now)
 		} else if isUnacknowledged {
 			d.markSlow(v, now)
 		}
-		request.isLate = hasFailed || isSkipped || isUnacknowledged
+		request.isLate = hasFailed || hasSkippedBlock && isSpreadOver || isSkipped || isUnacknowledged
 	}
 	return isWaitingLong
 }

@@ -89,6 +89,9 @@ func (d *dispatcher) classifyValidator(v *validator, now time.Time) int {
 		class = classFailed
 	case !v.isHealthy(now):
 		class = classRecovered
+	case now.Sub(v.slowUntil) < slowPeriod && v.blocks.height < d.head.height:
+		// It may have failed again, which counts as a lag only after blockSpread.
+		class = classRecovered
 	case now.Sub(d.lastFailureTime) < slowPeriod && now.Sub(v.lastAnswerTime) > 2*standbyInterval:
 		class = classUnprobed
 	}
