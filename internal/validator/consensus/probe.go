@@ -60,6 +60,19 @@ func (c *Core) restartProbe(epoch *epochState) time.Duration {
 	return min(previous, p.previous)
 }
 
+// shortenTimers corrects the timers of a period whose own probe shows that the network is no longer slow.
+func (c *Core) shortenTimers() {
+	const minSlowRoundTrip, minImprovement = 2 * time.Second, 4
+	r, p := c.current, c.current.period
+	if p.roundTrip < minSlowRoundTrip || p.prepare.isCast || p.commit.isCast {
+		return
+	}
+	if roundTrip := findHonestValue(r.epoch, c.prober.roundTrips); roundTrip < p.roundTrip/minImprovement {
+		p.roundTrip, p.timers = roundTrip, c.timing.computeTimers(p.Period, roundTrip)
+		c.startPeriodTimer(p)
+	}
+}
+
 // sendProbe sends a probe with key to the next peers of the snapshot, and returns them.
 func (c *Core) sendProbe(epoch *epochState, key uint64) []protocol.ValidatorID {
 	p, validators := &c.prober, epoch.GetSnapshot().Validators

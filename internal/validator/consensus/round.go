@@ -40,6 +40,8 @@ type period struct {
 	start     time.Duration
 	hasTimers bool
 	timers    periodTimers
+	// roundTrip is the probed one that timers follow.
+	roundTrip time.Duration
 	// The timeout vote follows end by extension; see getExtension.
 	end, extension time.Duration
 	// quorumDelay is the longest wait for a quorum: from a local vote, or from partialTimeoutAt.
@@ -215,11 +217,10 @@ func (c *Core) startTimers(r *round) bool {
 	if !p.hasTimers && c.loadSeed(r) {
 		p.hasTimers = true
 		p.start = max(p.start, c.now.Monotonic)
-		var roundTrip time.Duration
 		if p.Period > 0 && c.mayTimeOut(r) {
-			roundTrip = c.restartProbe(r.epoch)
+			p.roundTrip = c.restartProbe(r.epoch)
 		}
-		p.timers = c.timing.computeTimers(p.Period, roundTrip)
+		p.timers = c.timing.computeTimers(p.Period, p.roundTrip)
 		c.startPeriodTimer(p)
 		c.clock.updatePeerOrigin(r.epoch, c.now.Monotonic)
 	}

@@ -52,7 +52,7 @@ type timing struct {
 	saveDurations percentile.Window[time.Duration]
 }
 
-// periodTimers are fixed on entry to a period.
+// periodTimers are set on entry to a period. Only shortenTimers changes them.
 type periodTimers struct {
 	priority, step, stakeVote time.Duration
 	// validation is the time from the first priority until the period may end without a committee quorum.
