@@ -36,7 +36,7 @@ type Config struct {
 	GetLag func() uint64
 	// GetLinkRate returns the rate at which Messenger sends, in bytes a second.
 	GetLinkRate func() int
-	// GetTime returns the time on which validators agree. If it is nil, the wall clock at the start counts.
+	// GetTime returns the time on which validators agree. It is time.Now if nil.
 	GetTime func() time.Time
 	Logger  *slog.Logger
 }
@@ -92,6 +92,9 @@ type Pool struct {
 
 // New starts a Pool with the ledger's pending batches. It spreads nothing until SetValidators.
 func New(config Config) *Pool {
+	if config.GetTime == nil {
+		config.GetTime = time.Now
+	}
 	workerCount := runtime.GOMAXPROCS(0)
 	p := &Pool{
 		config: config, network: config.Ledger.Network(), hashSeed: maphash.MakeSeed(), startTime: time.Now(),
@@ -111,7 +114,7 @@ func New(config Config) *Pool {
 		},
 		OpenCodeword: p.openCodeword, RoundInterval: p.getRoundInterval(), WorkerCount: cap(p.jobs),
 		// No validator sends a batch each microsecond, so this keeps sequence numbers increasing across restarts.
-		FirstSequence: uint64(p.startTime.UnixMicro()),
+		FirstSequence: uint64(config.GetTime().UnixMicro()),
 		Head:          p.describeBlock(&protocol.Block{Header: config.Ledger.Head().Header}),
 		Random:        rand.New(rand.NewChaCha8(seed)),
 	}
@@ -204,9 +207,7 @@ func (p *Pool) handleTimer(time.Time) {
 	defer p.mutex.Unlock()
 	delay := p.readClock() - p.timerDeadline
 	p.handleEvent(lag)
-	if p.config.GetTime != nil {
-		p.handleEvent(dataplane.ClockRead{Sequence: uint64(p.config.GetTime().UnixMicro())})
-	}
+	p.handleEvent(dataplane.ClockRead{Sequence: uint64(p.config.GetTime().UnixMicro())})
 	p.timerDeadline = time.Duration(1<<63 - 1)
 	p.handleEvent(dataplane.Tick{LinkRate: linkRate, Delay: delay})
 	p.deliveryErr.Store(new(p.core.CheckDelivery()))

@@ -17,7 +17,14 @@ import (
 // Five of seven validators return to a snapshot. The other two must report the fork, and keep running.
 func TestIntactValidatorsReportAForkAndImportNoCheckpoint(t *testing.T) {
 	t.Parallel()
-	for name, minCheckpointLead := range map[string]uint64{"without a checkpoint": 0, "with a checkpoint": 2 * shortEpochRounds} {
+	for name, test := range map[string]struct {
+		lostDuration, otherDuration time.Duration
+		minCheckpointLead           uint64
+	}{
+		"without a checkpoint":  {20 * time.Second, 80 * time.Second, 0},
+		"with a checkpoint":     {20 * time.Second, 80 * time.Second, 2 * shortEpochRounds},
+		"shorter other history": {80 * time.Second, 20 * time.Second, 0},
+	} {
 		t.Run(name, func(t *testing.T) {
 			spec := devnet.NewSpec(7)
 			spec.Parameters.EpochRounds = shortEpochRounds
@@ -32,7 +39,7 @@ func TestIntactValidatorsReportAForkAndImportNoCheckpoint(t *testing.T) {
 					c.Restart(id, nil)
 				}
 				c.Isolate()
-				time.Sleep(20 * time.Second)
+				time.Sleep(test.lostDuration)
 				for _, id := range c.ListValidators() {
 					c.Kill(id)
 				}
@@ -41,9 +48,11 @@ func TestIntactValidatorsReportAForkAndImportNoCheckpoint(t *testing.T) {
 					c.Restart(id, nil)
 				}
 				c.Isolate()
-				time.Sleep(80 * time.Second)
+				time.Sleep(test.otherDuration)
 				for _, id := range intact {
-					c.Restart(id, func(_ protocol.ValidatorID, options *node.Options) { options.MinCheckpointLead = minCheckpointLead })
+					c.Restart(id, func(_ protocol.ValidatorID, options *node.Options) {
+						options.MinCheckpointLead = test.minCheckpointLead
+					})
 				}
 				time.Sleep(30 * time.Second)
 				for _, id := range intact {
