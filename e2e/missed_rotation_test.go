@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
@@ -13,7 +14,7 @@ func TestValidatorThatMissedTwoRotationsRejoins(t *testing.T) {
 	t.Parallel()
 	n := startDevnet(t, 4)
 	const failed, returning = 2, 3
-	urls := n.urls
+	urls := slices.Clone(n.urls)
 	n.stopUsingValidator(returning)
 	for rotation := range 2 {
 		var oldPaths []string

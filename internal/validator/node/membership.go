@@ -108,6 +108,7 @@ func (n *node) updateMembership() error {
 	if current.validator == nil {
 		n.pool.SetValidators(set.Snapshot(), nil)
 	}
+	n.transport.SetIntroductions(buildIntroductions(directory))
 	if err := n.transport.SetKeys(transportKeys); err != nil {
 		return fmt.Errorf("key_directory %s: %w", n.config.KeyDirectory, err)
 	}

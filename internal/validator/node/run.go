@@ -65,6 +65,8 @@ type node struct {
 	core      *consensus.Core
 	// commitMutex orders the commits of consensus and catch-up, and their BlockApplied events.
 	commitMutex sync.Mutex
+	// endorsedKeys needs commitMutex.
+	endorsedKeys map[protocol.ValidatorID]endorsedKey
 
 	keys       atomic.Pointer[keys.Directory]
 	membership atomic.Pointer[membership]
@@ -154,6 +156,7 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 		responses:           newResponseLimiter(),
 		events:              make(chan consensus.Event, maxQueuedEvents),
 		coreSets:            make(map[uint64]*verify.ValidatorSet),
+		endorsedKeys:        make(map[protocol.ValidatorID]endorsedKey),
 		observedVotes:       make(map[string]protocol.Hash),
 	}
 	n.keys.Store(directory)
@@ -296,6 +299,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	tasks.Go(func() error { return n.runHistory(ctx) })
 	tasks.Go(func() error { return n.runForkDetection(ctx) })
 	tasks.Go(func() error { return n.runMonitor(ctx) })
+	tasks.Go(func() error { return n.runIntroductions(ctx) })
 	tasks.Go(func() error { limitHeapGrowth(ctx); return nil })
 	tasks.Go(func() error { return n.metrics.resources.run(ctx) })
 	tasks.Go(func() error {
