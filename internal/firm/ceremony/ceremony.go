@@ -204,7 +204,7 @@ func (s *Step) RunFinalize() (*Report, error) {
 	notes := []string{fmt.Sprintf("Stored %d shares in each of %d key directories", len(shares), len(s.keyDirectories)), "Wrote " + s.OutputFile}
 	if s.signerErr != nil {
 		report.Notes = append(notes, "Published no confirmation: "+s.signerErr.Error())
-		return report, nil
+		return report, nil //nolint:nilerr // The recovery of shares needs no signature.
 	}
 	message, err := s.party.BuildConfirmation(result)
 	if err != nil {
