@@ -71,16 +71,36 @@ type linkSample struct {
 // getNoise returns the usual error of the highest delay of a train.
 func (s *linkSample) getNoise() time.Duration { return s.jitter / time.Duration(s.pingCount) }
 
-// startSample keeps the peers that still have their sessions, and adds random ones. Its noise is about targetNoise.
-func (t *Transport) startSample(targetNoise time.Duration, now instant) {
+// drawSamplePeers keeps the peers that still have their sessions, and adds random ones.
+func (t *Transport) drawSamplePeers() {
 	s := &t.rate.sample
 	s.peers = slices.DeleteFunc(s.peers, func(known *samplePeer) bool { return known.peer.current != known.session || !known.peer.isReachable() })
 	for draw := 0; draw < 4*samplePeerCount && len(s.peers) < min(samplePeerCount, len(t.ring)); draw++ {
-		p := t.ring[rand.IntN(len(t.ring))]
+		p := t.drawPeer(len(t.ring) > samplePeerCount && draw < 2*samplePeerCount)
 		if p.isReachable() && !slices.ContainsFunc(s.peers, func(known *samplePeer) bool { return known.peer == p }) {
 			s.peers = append(s.peers, &samplePeer{session: p.current, peer: p})
 		}
 	}
+}
+
+// drawPeer draws by stake if isWeighted, because faulty stake can have most of the validators. A few peers may hold nearly
+// all stake, so a sample that is still short needs even draws.
+func (t *Transport) drawPeer(isWeighted bool) *peer {
+	if isWeighted {
+		remaining := t.totalWeight * rand.Float64()
+		for _, p := range t.ring {
+			if remaining -= p.getWeight(); remaining < 0 {
+				return p
+			}
+		}
+	}
+	return t.ring[rand.IntN(len(t.ring))]
+}
+
+// startSample measures with a noise of about targetNoise.
+func (t *Transport) startSample(targetNoise time.Duration, now instant) {
+	s := &t.rate.sample
+	t.drawSamplePeers()
 	for _, known := range s.peers {
 		known.delays, known.hasPaddedPong = [2]trainDelays{}, false
 	}

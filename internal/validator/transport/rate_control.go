@@ -47,9 +47,9 @@ type rateControl struct {
 	// undrainedRate is the rate before the pause that the next sample follows, or 0.
 	undrainedRate int
 
-	pulseDue      instant
-	pulseInterval time.Duration
-	hasShortQueue bool
+	pulseDue                      instant
+	pulseInterval                 time.Duration
+	hasShortQueue, replacesOldest bool
 	// calibrationDue is 0 once a whole pulse has been sent.
 	calibrationDue instant
 }
@@ -192,9 +192,13 @@ func (t *Transport) evaluatePulse(answered []*samplePeer, now instant) {
 	} else {
 		control.pulseInterval = min(max(2*control.pulseInterval, minPulseInterval), maxPulseInterval)
 		// The slowest peer is replaced, because the limit may be its own link.
-		if len(intact) > 0 && len(t.ring) > samplePeerCount {
-			slowest := slices.MaxFunc(intact, func(a, b *samplePeer) int { return cmp.Compare(a.getPulseDelay(), b.getPulseDelay()) })
-			sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known == slowest })
+		// Every other time it is the oldest, because faulty peers would otherwise stay until they are the majority.
+		if control.replacesOldest = !control.replacesOldest; len(t.ring) > samplePeerCount {
+			replaced := sample.peers[0]
+			if !control.replacesOldest && 2*len(intact) > len(answered) {
+				replaced = slices.MaxFunc(intact, func(a, b *samplePeer) int { return cmp.Compare(a.getPulseDelay(), b.getPulseDelay()) })
+			}
+			sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known == replaced })
 		}
 	}
 	control.pulseDue = now + control.pulseInterval
