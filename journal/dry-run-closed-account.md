@@ -8,4 +8,4 @@ A model tester found it. In `clients-closed-account-shows-funds`, `--dry-run` pa
 
 **Cost.** One read of the registry.
 
-**Tests.** The end of `TestClosingContinuesWithThePrintedID`.
+**Tests.** The end of `TestClosingContinuesWithThePrintedID`, and `TestDryRunFailsForASuspendedFirm`.

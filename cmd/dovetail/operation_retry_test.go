@@ -69,3 +69,11 @@ func TestClosingContinuesWithThePrintedID(t *testing.T) {
 	f.writePaymentFile(minorHeader + "F0-500,F1-1,USD,5,\n")
 	f.expect(sendJanuary+" --dry-run", 1, "is closed")
 }
+
+func TestDryRunFailsForASuspendedFirm(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithoutEncryption(t)
+	f.expect(f.proposeAction("suspension", "suspend_firm firm=1")+" --firm 0", 0)
+	f.writePaymentFile(minorHeader + "F1-1,F0-1,USD,5,\n")
+	f.expect(sendJanuary+" --dry-run", 1, "firm_suspended")
+}
