@@ -52,7 +52,7 @@ func (u *rollingUpgrade) performSteps(ctx context.Context) error {
 	if len(punctual) == 0 {
 		return errors.New("upgrade.left_behind_firms has every firm")
 	}
-	if err := u.replaceValidators(ctx, punctual); err != nil {
+	if err := u.replaceValidators(ctx, punctual); err != nil || u.plan.Scenario.Upgrade.KeepsVersion {
 		return err
 	}
 	upgrade, err := u.activateVersion(ctx, u.readers[punctual[0]])

@@ -62,7 +62,7 @@ func New(s *scenario.Scenario, topology Topology) (*Plan, error) {
 	p.Schedule, p.Workload = s.BuildSchedule(p.Layout), workload.New(s, p.Layout)
 	seed := s.DeriveSeed("keys")
 	spec := devnet.Spec{ProtocolVersion: protocol.GetLatestVersion(), Seed: binary.BigEndian.Uint64(seed[:]) | 1, Parameters: protocol.NewParameters("lab"), Accounts: p.Workload.GetAccountRanges()}
-	if s.Upgrade != nil {
+	if s.Upgrade != nil && !s.Upgrade.KeepsVersion {
 		spec.ProtocolVersion = spec.ProtocolVersion.Previous()
 	}
 	spec.Parameters.EpochRounds, spec.Parameters.RoundIntervalMillis = uint32(s.Validators.EpochRounds), uint32(s.Validators.RoundInterval)

@@ -9,6 +9,8 @@ import (
 // Upgrade is a rolling upgrade. The ledger starts one protocol version below the lab's latest.
 type Upgrade struct {
 	At Seconds `json:"at_s"`
+	// KeepsVersion starts the ledger at the latest protocol version instead, for a release that adds none.
+	KeepsVersion bool `json:"keeps_version,omitzero"`
 	// LeftBehindFirms keep the previous release until their validators have stopped at the activation.
 	LeftBehindFirms []int `json:"left_behind_firms,omitzero"`
 	// MaxInterval makes a longer time between two blocks a violation.
@@ -20,6 +22,9 @@ func (s *Scenario) validateUpgrade() error {
 		return nil
 	}
 	errs := []error{checkRange("upgrade.at_s", s.Upgrade.At, 0, maxSeconds), checkRange("upgrade.max_interval_ms", s.Upgrade.MaxInterval, 1, maxMillis)}
+	if s.Upgrade.KeepsVersion && len(s.Upgrade.LeftBehindFirms) > 0 {
+		errs = append(errs, errors.New("upgrade.left_behind_firms needs an activation, which upgrade.keeps_version excludes"))
+	}
 	for _, firm := range s.Upgrade.LeftBehindFirms {
 		errs = append(errs, checkRange("element of upgrade.left_behind_firms", firm, 0, s.Validators.FirmCount-1))
 	}
