@@ -57,6 +57,8 @@ type Archive struct {
 	readSlots chan struct{}
 	// lastTimeout is nil before the first one.
 	lastTimeout atomic.Pointer[time.Time]
+	// readableNames are the last two objects that were read, latest first.
+	readableNames atomic.Pointer[[2]string]
 
 	readCount, failedReadCount, readBytes, writtenBytes atomic.Uint64
 }
@@ -71,10 +73,12 @@ type Statistics struct {
 // New returns the archive of network in store. Each key has its own objects, so a validator with a wrong key replaces nobody's.
 func New(store Store, key Key, network protocol.Network) *Archive {
 	fingerprint := network.Digest("archive-key", key[:])
-	return &Archive{
+	a := &Archive{
 		store: store, key: key, prefix: path.Join(formatDirectory, fmt.Sprintf("%x-%x", network[:8], fingerprint[:8])),
 		readSlots: make(chan struct{}, maxConcurrentReads),
 	}
+	a.readableNames.Store(new([2]string))
+	return a
 }
 
 // String names the location of the objects.
@@ -89,18 +93,47 @@ var errTimeout = errors.New("the archive does not answer in time")
 
 // readRange is Store.ReadRange with a timeout and counters.
 func (a *Archive) readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	data, err := a.callStore(ctx, readTimeout+time.Duration(length)*time.Second/minReadBytesPerSecond, func(ctx context.Context) ([]byte, error) {
-		return a.store.ReadRange(ctx, path.Join(a.prefix, name), offset, length)
-	})
+	data, err := a.attemptRead(ctx, name, offset, length)
+	// A store with its own checksums fails each read of a damaged object, while it serves the others.
+	if isRefusal(ctx, err) && a.canReadOtherObject(ctx, name) {
+		if data, err = a.attemptRead(ctx, name, offset, length); isRefusal(ctx, err) && a.canReadOtherObject(ctx, name) {
+			err = fmt.Errorf("%w: the store fails its reads, and not those of another object: %w", ErrDamaged, err)
+		}
+	}
 	a.readCount.Add(1)
 	a.readBytes.Add(uint64(len(data)))
 	if err == nil {
+		if names := a.readableNames.Load(); names[0] != name {
+			a.readableNames.Store(&[2]string{name, names[0]})
+		}
 		return data, nil
 	}
 	if !errors.Is(err, ErrMissing) && ctx.Err() == nil {
 		a.failedReadCount.Add(1)
 	}
 	return nil, fmt.Errorf("read %s/%s: %w", a, name, err)
+}
+
+// isRefusal reports whether the store has answered a read with an error that does not say what is wrong with the object.
+func isRefusal(ctx context.Context, err error) bool {
+	return err != nil && !NeedsReplacement(err) && !errors.Is(err, errTimeout) && ctx.Err() == nil
+}
+
+// canReadOtherObject reads a byte of the latest readable object other than name.
+func (a *Archive) canReadOtherObject(ctx context.Context, name string) bool {
+	for _, other := range a.readableNames.Load() {
+		if other != name && other != "" {
+			_, err := a.attemptRead(ctx, other, -1, 1)
+			return err == nil
+		}
+	}
+	return false
+}
+
+func (a *Archive) attemptRead(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	return a.callStore(ctx, readTimeout+time.Duration(length)*time.Second/minReadBytesPerSecond, func(ctx context.Context) ([]byte, error) {
+		return a.store.ReadRange(ctx, path.Join(a.prefix, name), offset, length)
+	})
 }
 
 // callStore returns the result of call. timeout also holds for a store that ignores its context, such as a hung mount.

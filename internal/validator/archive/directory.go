@@ -76,15 +76,17 @@ func (d *Directory) moveTemporaryFile(temporaryPath, name string, replaces bool)
 	if err == nil {
 		err = existing.Close()
 	}
-	if replaces || errors.Is(err, fs.ErrNotExist) {
-		err = d.fileSystem.Rename(temporaryPath, path)
-	} else if err == nil {
-		err = d.fileSystem.Remove(temporaryPath)
+	if !replaces && !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(err, d.fileSystem.Remove(temporaryPath), d.syncName(path))
 	}
-	if err != nil {
+	if err := d.fileSystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return d.syncName(path)
+	// After a failure, a later sync can succeed without the name, so the next attempt must not find the object.
+	if err := d.syncName(path); err != nil {
+		return errors.Join(err, d.fileSystem.Remove(path))
+	}
+	return nil
 }
 
 // syncName makes each directory entry from the root to path durable.

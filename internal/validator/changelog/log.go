@@ -20,6 +20,8 @@ type Content interface {
 	ReadChunk(offset uint64, data []byte) error
 	WriteChunk(offset uint64, data []byte) error
 	Sync() error
+	// Close syncs nothing.
+	Close() error
 }
 
 // Log is a stored stream. A chunk has the same bytes and offset whoever writes it, so the ledger and a
@@ -51,8 +53,8 @@ func openOrCreate(fileSystem vfs.FS, path string) (vfs.File, error) {
 	return file, err
 }
 
-// Close closes the table of entries without syncing it.
-func (l *Log) Close() error { return l.chunks.File.Close() }
+// Close closes the table of entries and the content without syncing them.
+func (l *Log) Close() error { return errors.Join(l.chunks.File.Close(), l.content.Close()) }
 
 // WriteChunk stores entry and its data. They are durable after the next Sync.
 func (l *Log) WriteChunk(entry *Entry, data []byte) error {

@@ -13,25 +13,30 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 )
 
-// segmentBytes is the range of offsets at which the chunks of one file start.
-const segmentBytes = 16 << 20
+const (
+	// segmentBytes is the range of offsets at which the chunks of one file start.
+	segmentBytes = 16 << 20
+	// maxUnsyncedFiles bounds the open files of a download.
+	maxUnsyncedFiles = 32
+)
 
-// Segments is a Content in the files PATH-NUMBER, so that the start of a stream can be removed. It keeps no file open.
+// Segments is a Content in the files PATH-NUMBER, so that the start of a stream can be removed.
 type Segments struct {
 	fileSystem vfs.FS
 	path       string
 	// unsegmentedBytes is the size of the file PATH, in which storage version 2 kept the whole stream. That never grows.
 	unsegmentedBytes uint64
 
-	// mutex guards unsyncedPaths, and orders creations, syncs and removals.
-	mutex         sync.Mutex
-	unsyncedPaths map[string]struct{}
+	// mutex guards unsyncedFiles, and orders creations, syncs and removals.
+	mutex sync.Mutex
+	// unsyncedFiles stay open, by path, because Linux forgets a failed write-back once it evicts a closed file's inode.
+	unsyncedFiles map[string]vfs.File
 	syncMutex     sync.Mutex
 }
 
 // OpenSegments returns the content whose files start with path.
 func OpenSegments(fileSystem vfs.FS, path string) (*Segments, error) {
-	s := &Segments{fileSystem: fileSystem, path: path, unsyncedPaths: make(map[string]struct{})}
+	s := &Segments{fileSystem: fileSystem, path: path, unsyncedFiles: make(map[string]vfs.File)}
 	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, nil
@@ -78,32 +83,47 @@ func (s *Segments) WriteChunk(offset uint64, data []byte) error {
 		file.StartWriteback(fileOffset, int64(len(data)))
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.unsyncedPaths[path] = struct{}{}
-	return errors.Join(err, file.Close())
+	if s.unsyncedFiles[path] == nil {
+		s.unsyncedFiles[path] = file
+	} else {
+		err = errors.Join(err, file.Close())
+	}
+	isFull := len(s.unsyncedFiles) >= maxUnsyncedFiles
+	s.mutex.Unlock()
+	if err == nil && isFull {
+		return s.Sync()
+	}
+	return err
 }
 
-// Sync implements Content. Linux reports a failed write-back to the first sync after it, also through a later descriptor.
-func (s *Segments) Sync() error {
+func (s *Segments) takeUnsyncedFiles() map[string]vfs.File {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	files := s.unsyncedFiles
+	s.unsyncedFiles = make(map[string]vfs.File)
+	return files
+}
+
+// Sync implements Content.
+func (s *Segments) Sync() (err error) {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
-	s.mutex.Lock()
-	paths := s.unsyncedPaths
-	s.unsyncedPaths = make(map[string]struct{})
-	s.mutex.Unlock()
-	if len(paths) == 0 {
-		return nil
+	files := s.takeUnsyncedFiles()
+	for _, file := range files {
+		err = errors.Join(err, file.Sync(), file.Close())
 	}
-	for path := range paths {
-		file, err := s.fileSystem.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
-			return err
-		}
+	if err != nil || len(files) == 0 {
+		return err
 	}
 	return s.fileSystem.SyncDirectory(filepath.Dir(s.path))
+}
+
+// Close implements Content.
+func (s *Segments) Close() (err error) {
+	for _, file := range s.takeUnsyncedFiles() {
+		err = errors.Join(err, file.Close())
+	}
+	return err
 }
 
 // RemoveBefore removes the files in which every chunk starts before offset.
@@ -117,7 +137,10 @@ func (s *Segments) RemoveBefore(offset uint64) error {
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		delete(s.unsyncedPaths, path)
+		if file := s.unsyncedFiles[path]; file != nil {
+			file.Close()
+			delete(s.unsyncedFiles, path)
+		}
 		return false
 	})
 }

@@ -32,8 +32,11 @@ type Config struct {
 	Record []byte
 	// Seed is the signature of the last durable SaveSeed, or nil.
 	Seed *protocol.BLSSignature
-	// BeganEmpty is true unless genesis initialization created the data directory.
+	// BeganEmpty applies the empty-disk rule, unless Record says that the validator has recovered.
 	BeganEmpty bool
+	// AwaitsLaunch means that an operator's claim, and no record, says that the validator has never voted. If the restart
+	// procedure finds a certified block, the claim is too late to be trusted, and the data directory counts as empty.
+	AwaitsLaunch bool
 	// Nonce must be unpredictable and new at every start.
 	Nonce Nonce
 	// GetCryptography is called once for each epoch, from that of the head to the one after that of the
@@ -99,7 +102,7 @@ func New(config Config, now Instant) (*Core, error) {
 		getCryptography: config.GetCryptography,
 		getVersion:      config.GetVersion,
 		random:          rand.New(rand.NewPCG(binary.BigEndian.Uint64(config.Nonce[:]), binary.BigEndian.Uint64(config.Nonce[8:]))),
-		restart:         newRestartState(config.Nonce, config.BeganEmpty && !saved.HasRecovered),
+		restart:         newRestartState(config.Nonce, config.BeganEmpty && !saved.HasRecovered, config.AwaitsLaunch),
 		recorder:        recorder{unrestored: saved},
 		timing:          newTiming(time.Duration(config.Parameters.RoundIntervalMillis) * time.Millisecond),
 		extension:       newExtensionState(),

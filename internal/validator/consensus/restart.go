@@ -19,9 +19,10 @@ const (
 
 // restartState is the procedure that every start runs, because the disk may be a restored backup.
 type restartState struct {
-	nonce       Nonce
-	isDiskEmpty bool
-	isComplete  bool
+	nonce        Nonce
+	isDiskEmpty  bool
+	awaitsLaunch bool
+	isComplete   bool
 	// fence is the round-period in which the last reply was counted, so no counted reply exceeds it. A period
 	// that begins during the grace interval does not move it.
 	fence RoundPeriod
@@ -49,8 +50,8 @@ type replyTally struct {
 	stake, settledStake uint64
 }
 
-func newRestartState(nonce Nonce, isDiskEmpty bool) restartState {
-	return restartState{nonce: nonce, isDiskEmpty: isDiskEmpty, replies: make(map[protocol.ValidatorID]statusReply)}
+func newRestartState(nonce Nonce, isDiskEmpty, awaitsLaunch bool) restartState {
+	return restartState{nonce: nonce, isDiskEmpty: isDiskEmpty, awaitsLaunch: awaitsLaunch, replies: make(map[protocol.ValidatorID]statusReply)}
 }
 
 // MayShowHead reports whether clients may see the head, a balance or the absence of a transfer. Before
@@ -165,6 +166,9 @@ func (c *Core) recountReplies() {
 func (c *Core) advanceRestart() {
 	s := &c.restart
 	if !s.isComplete {
+		if s.awaitsLaunch && c.current.number > 1 {
+			s.isDiskEmpty, s.awaitsLaunch, c.recorder.isDirty = true, false, true
+		}
 		if s.tallyRound != c.current.number {
 			c.recountReplies()
 		}

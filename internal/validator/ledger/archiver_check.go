@@ -32,6 +32,8 @@ func (w *historyWorker) checkLocation(ctx context.Context) error {
 	if current := w.floor.getFloor(); current.height > 0 {
 		uploadID, err := w.ReadUploadID(ctx, history.ObjectID{})
 		if err != nil && !archive.NeedsReplacement(err) {
+			// If this read succeeds, the next attempt can tell a damaged first segment from an outage.
+			_ = w.CheckPresence(ctx, w.GetSegment(current.height))
 			return err
 		}
 		if location := w.formatLocation(uploadID); location != current.location {

@@ -98,6 +98,7 @@ func (l *Ledger) applyBlock(record *blocklog.Record, address store.Address, exec
 	}
 	var released batchstore.Released
 	if address != 0 {
+		l.orphans.removeBatches(record)
 		released, l.highestBatchAddress = l.batches.MarkCertified(record), slices.Max(append([]store.Address{l.highestBatchAddress}, record.BatchAddresses...))
 	}
 	var resultCounts [256]uint64

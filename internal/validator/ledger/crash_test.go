@@ -236,7 +236,7 @@ func TestPowerLossAfterFailedSyncKeepsWhatTheRestartShowed(t *testing.T) {
 		f := newFixture(t, smallLimits)
 		var syncCount atomic.Int64
 		f.disk.SetHook(func(operation, _ string) error {
-			if operation == "sync" && syncCount.Add(1) == failingIndex {
+			if strings.HasPrefix(operation, "sync") && syncCount.Add(1) == failingIndex {
 				return syscall.EIO
 			}
 			return nil

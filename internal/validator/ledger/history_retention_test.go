@@ -1,15 +1,20 @@
 package ledger
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
@@ -292,4 +297,41 @@ func TestObjectsOfAnAbandonedHistoryAreNeverReadAndAreReplaced(t *testing.T) {
 		f.runHistoryFor(10*time.Second, newNetworkPeers(h.fixture))
 		requireHistory(t, f, describeHistory(t, h.fixture), "after the replacement")
 	})
+}
+
+// checksummingStore fails the reads of one object until that is replaced.
+type checksummingStore struct {
+	archive.Store
+	damagedSuffix string
+	isReplaced    atomic.Bool
+}
+
+func (s *checksummingStore) ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if strings.HasSuffix(name, s.damagedSuffix) && !s.isReplaced.Load() {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return s.Store.ReadRange(ctx, name, offset, length)
+}
+
+func (s *checksummingStore) Put(ctx context.Context, name string, content io.Reader, replaces bool) error {
+	s.isReplaced.CompareAndSwap(false, replaces && strings.HasSuffix(name, s.damagedSuffix))
+	return s.Store.Put(ctx, name, content, replaces)
+}
+
+func TestObjectThatTheStoreCannotReadIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, segment := range []uint64{0, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			h, objects := newVariedHistory(t), newTestArchive()
+			f := h.openArchived(objects)
+			f.useStore(&checksummingStore{Store: openTestStore(t, objects.disk, "a"), damagedSuffix: history.ObjectID{Number: segment}.String()})
+			for range 2 {
+				_, _ = f.GetBlock(segment*ledgertest.EpochRounds + 1)
+				f.runHistoryFor(5*time.Second, newNetworkPeers(h.fixture))
+			}
+			if _, err := f.GetBlock(segment*ledgertest.EpochRounds + 1); err != nil {
+				t.Errorf("a block of segment %d gives error %v", segment, err)
+			}
+		})
+	}
 }

@@ -33,7 +33,7 @@ func ImportCheckpoint(ctx context.Context, fileSystem vfs.FS, path string, genes
 
 func importWithLimits(ctx context.Context, fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger, remote statesync.Remote) error {
 	limits.scrubBytesPerSecond = 0
-	if err := saveStoredBlocks(fileSystem, path, genesis, limits, logger); err != nil {
+	if err := saveStoredBlocks(ctx, fileSystem, path, genesis, limits, logger); err != nil {
 		return err
 	}
 	l, err := openWithLimits(fileSystem, path, genesis, limits, Options{Logger: logger, importRemote: func(checkpoints *statesync.Store, target statesync.Index) error {
@@ -48,8 +48,8 @@ func importWithLimits(ctx context.Context, fileSystem vfs.FS, path string, genes
 
 // saveStoredBlocks moves the restart point to the last block of the log, unless that needs a rebuild's long replay. An import
 // starts at the restart point, and would leave the later blocks without their rows.
-func saveStoredBlocks(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger) error {
-	l, err := openWithLimits(fileSystem, path, genesis, limits, Options{Logger: logger, DeferredReplayBlocks: limits.flushBlocks})
+func saveStoredBlocks(ctx context.Context, fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger) error {
+	l, err := openWithLimits(fileSystem, path, genesis, limits, Options{Logger: logger, Context: ctx, DeferredReplayBlocks: limits.flushBlocks})
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,6 @@ func saveStoredBlocks(fileSystem vfs.FS, path string, genesis *protocol.Genesis,
 // importer is the ledger as a statesync.Index, at Open.
 type importer struct {
 	*Ledger
-	orphans  *orphanCandidates
 	progress *rebuildLog
 	// scanStart is as in restartPoint.
 	scanStart         store.Address
@@ -79,8 +78,8 @@ type importer struct {
 }
 
 // importCheckpoints moves the head to the highest certified checkpoint. It executes nothing.
-func (l *Ledger) importCheckpoints(options Options, scanStart store.Address, orphans *orphanCandidates, progress *rebuildLog) error {
-	m := &importer{Ledger: l, orphans: orphans, progress: progress, scanStart: scanStart, nextSnapshotEpoch: l.head.Registry.NextSnapshotEpoch}
+func (l *Ledger) importCheckpoints(options Options, scanStart store.Address, progress *rebuildLog) error {
+	m := &importer{Ledger: l, progress: progress, scanStart: scanStart, nextSnapshotEpoch: l.head.Registry.NextSnapshotEpoch}
 	err := l.checkpoints.ImportStored(l.background, m)
 	if err == nil && options.importRemote != nil {
 		err = options.importRemote(l.checkpoints, m)

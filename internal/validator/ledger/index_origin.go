@@ -1,10 +1,8 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
-
-	"github.com/dovetail-clearing/dovetail/internal/validator/store/keytable"
 )
 
 // keyProbeRows at each end of the key table include a row with a key, because a row without one follows that of its transfer.
@@ -13,35 +11,15 @@ const keyProbeRows = 4
 // checkIndexOrigin reports damage unless the index of the restart point was written with the directory's secret and floor. Their
 // files can be lost or restored separately, and the index would then lack balances, IDs or postings without a wrong checksum.
 func (l *Ledger) checkIndexOrigin() error {
-	if err := l.checkIndexSecret(); err != nil {
+	// The hashes of the IDs depend on the secret.
+	rowCount := min(keyProbeRows, l.view.RowCount)
+	if err := cmp.Or(l.view.CheckIDs(0, rowCount), l.view.CheckIDs(l.view.RowCount-rowCount, l.view.RowCount)); err != nil {
 		return err
 	}
 	current := l.floor.getFloor()
 	for _, heights := range current.retained.AddRange(HeightRange{First: current.height + 1, Last: l.view.Height}) {
 		if err := l.checkFirstRow(heights); err != nil {
 			return err
-		}
-	}
-	return nil
-}
-
-// checkIndexSecret looks up the first and the last IDs. Their hashes depend on the secret.
-func (l *Ledger) checkIndexSecret() error {
-	rowCount := min(keyProbeRows, l.view.RowCount)
-	for _, firstRow := range slices.Compact([]uint64{0, l.view.RowCount - rowCount}) {
-		keys, err := l.index.Keys.Read(firstRow, firstRow+rowCount)
-		if err != nil {
-			return l.checkCheckpointError(err)
-		}
-		for _, key := range keys {
-			if key == keytable.NoKey {
-				continue
-			}
-			if _, exists, err := l.view.FindRow(key); err != nil {
-				return err
-			} else if !exists {
-				return l.ReportDivergence(fmt.Errorf("the ID index lacks %s, so it belongs to another %s file", key.ID, identityName))
-			}
 		}
 	}
 	return nil

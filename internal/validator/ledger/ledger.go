@@ -7,6 +7,7 @@ package ledger
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -93,6 +94,8 @@ type Ledger struct {
 	mark        commitMark
 	// highestBatchAddress is the highest address that an applied block refers to.
 	highestBatchAddress store.Address
+	// orphans is empty once Open has released them. Until then each restart point lists them for the next Open.
+	orphans orphanCandidates
 }
 
 // Open opens a data directory, and creates one in the empty state if there is none. It migrates an earlier
@@ -105,6 +108,8 @@ func Open(fileSystem vfs.FS, path string, genesis *protocol.Genesis, logger *slo
 // Options are the optional arguments of OpenWithOptions.
 type Options struct {
 	Logger *slog.Logger
+	// Context, unless nil, ends the recovery of a directory that has blocks, which can be a long rebuild. The error is then ErrClosed.
+	Context context.Context
 	// DeferredReplayBlocks, unless 0, is the number of blocks from which a rebuild is better served by a peer's checkpoint.
 	// See IsReplayDeferred.
 	DeferredReplayBlocks uint64
@@ -153,6 +158,9 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 	l.indexWriter = &indexWriter{lifecycle: l.lifecycle, directory: directory}
 	l.accumulator = accumulator.NewTree(l.network, l.readBlockHashes, fileSystem, filepath.Join(directory.getPath(indexName), accumulatorName))
 	if err := l.recoverState(options, forcesRebuild); err != nil {
+		if l.background.Err() != nil {
+			err = ErrClosed
+		}
 		l.Close()
 		return nil, err
 	}

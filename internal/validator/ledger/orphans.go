@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -74,15 +75,17 @@ func (d *dataDirectory) loadPendingList(restartHeight uint64, orphans *orphanCan
 // buildPendingList needs l.commitMutex, and the restart point of the head.
 func (l *Ledger) buildPendingList(state *restartPoint) *pendingList {
 	isScanned := func(address store.Address) bool { return address >= max(state.scanStart, state.highestBatchAddress) }
-	return &pendingList{height: state.header.Height, addresses: slices.DeleteFunc(l.batches.ListReleasableAddresses(), isScanned)}
+	addresses := slices.AppendSeq(l.batches.ListReleasableAddresses(), maps.Keys(l.orphans.addresses))
+	return &pendingList{height: state.header.Height, addresses: slices.DeleteFunc(addresses, isScanned)}
 }
 
 // releaseOrphans releases the space of the batches that were pending when the previous process ended.
 // It runs after the replay and after the vote record is loaded.
-func (l *Ledger) releaseOrphans(orphans *orphanCandidates) {
+func (l *Ledger) releaseOrphans() {
 	// A stored block that the replay did not reach may refer to any candidate.
 	if height := l.head.Header.Height; height < l.storedHeight || height < l.unapplied.getLastHeight() {
 		return
 	}
-	l.batches.ReleaseOrphans(orphans.addresses)
+	l.batches.ReleaseOrphans(l.orphans.addresses)
+	l.orphans = orphanCandidates{}
 }

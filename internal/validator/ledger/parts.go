@@ -66,6 +66,7 @@ func (l *Ledger) startMaintenance() {
 	l.backgroundTasks.Go(func() { scrubs.runLogScrub(height) })
 	l.backgroundTasks.Go(scrubs.runCheckpointScrub)
 	l.backgroundTasks.Go(checker.runBalanceScrub)
+	l.backgroundTasks.Go(checker.runIDScrub)
 	l.backgroundTasks.Go(l.runAccumulatorCache)
 	checked := l.checkpoints.GetCertified()
 	l.backgroundTasks.Go(func() { checker.runStateChecks(checked) })

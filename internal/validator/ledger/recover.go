@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -24,6 +26,15 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	}
 	if l.commits, err = directory.openRegister(commitsName, &l.mark, &commitMark{}); err != nil {
 		return err
+	}
+	if options.Context != nil && l.mark.height > 0 {
+		stop := context.AfterFunc(options.Context, l.stopBackground)
+		defer func() {
+			if !stop() {
+				l.stopBackground()
+				err = ErrClosed
+			}
+		}()
 	}
 	if err := l.floor.loadFloor(); err != nil {
 		return err
@@ -56,17 +67,17 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 		return err
 	}
 	progress := l.startRebuildLog(logger)
-	orphans := orphanCandidates{addresses: make(map[store.Address]struct{})}
-	if err := directory.loadPendingList(height, &orphans); err != nil {
+	l.orphans = orphanCandidates{addresses: make(map[store.Address]struct{})}
+	if err := directory.loadPendingList(height, &l.orphans); err != nil {
 		return err
 	}
-	if l.unapplied, err = l.scanBlocks(state, &orphans); err != nil {
+	if l.unapplied, err = l.scanBlocks(state, &l.orphans); err != nil {
 		return err
 	}
 	// Only the last record can be torn, so this also holds if the commit register was lost.
 	l.storedHeight = max(l.mark.height, height, max(l.unapplied.getLastHeight(), 1)-1)
 	l.backgroundTasks.Go(l.runMerges)
-	if err := l.importCheckpoints(options, state.scanStart, &orphans, progress); err != nil {
+	if err := l.importCheckpoints(options, state.scanStart, progress); err != nil {
 		return err
 	}
 	if err := l.startCompactor(options.MaxCompactionDelay); err != nil {
@@ -76,7 +87,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 		return err
 	}
 	if l.isReplayDeferred = l.shouldDeferReplay(height == 0, options.DeferredReplayBlocks); !l.isReplayDeferred {
-		if err := l.replayBlocks(&orphans, progress); err != nil {
+		if err := l.replayBlocks(progress); err != nil {
 			return err
 		}
 		if err := l.waitForStates(logger); err != nil {
@@ -88,7 +99,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	if err := l.Votes.openRegister(directory); err != nil {
 		return err
 	}
-	l.releaseOrphans(&orphans)
+	l.releaseOrphans()
 	return l.Archiver.releaseRows()
 }
 
@@ -151,7 +162,7 @@ func (l *Ledger) loadRecentBatches() error {
 }
 
 // replayBlocks applies stored blocks up to the first that is torn or damaged. Later blocks stay in the log.
-func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) error {
+func (l *Ledger) replayBlocks(progress *rebuildLog) error {
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
 	var lastAddress store.Address
@@ -161,7 +172,7 @@ func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) e
 		if address == 0 {
 			break
 		}
-		if err := l.CheckVersion(l.head); err != nil {
+		if err := cmp.Or(l.checkWritable(), l.CheckVersion(l.head)); err != nil {
 			return err
 		}
 		record, batches, err := l.loadBlock(height, address)
@@ -179,7 +190,6 @@ func (l *Ledger) replayBlocks(orphans *orphanCandidates, progress *rebuildLog) e
 		if err != nil {
 			return fmt.Errorf("replay block %d: %w", height, err)
 		}
-		orphans.removeBatches(record)
 		lastAddress = address
 		progress.logProgress()
 	}

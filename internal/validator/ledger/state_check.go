@@ -19,6 +19,12 @@ const maxCheckedRows = 10_000
 // balanceScrubPause precedes the first scrub of the balances, and each continuation.
 const balanceScrubPause = time.Minute
 
+// The scrub of the IDs starts after idScrubPause, and looks up idScrubRows a second, at two disk reads each.
+const (
+	idScrubPause = 30 * time.Minute
+	idScrubRows  = 2000
+)
+
 // stateChecker compares the index with certified checkpoints, and stops the ledger if they differ.
 type stateChecker struct {
 	lifecycle     *lifecycle
@@ -127,4 +133,20 @@ func (c *stateChecker) checkStoredBalances(next *protocol.AccountID, pause time.
 		}
 		return nil
 	})
+}
+
+// runIDScrub looks up every key of the key table, which runCheckpointScrub compares with the certified digests. A pass starts at a
+// random row, so that restarts leave none out.
+func (c *stateChecker) runIDScrub() {
+	for pause := idScrubPause; c.lifecycle.sleep(pause); pause = scrubInterval {
+		view, _ := c.heads.getView()
+		rowCount := view.RowCount
+		stepCount := (rowCount + idScrubRows - 1) / idScrubRows
+		for step, firstStep := uint64(0), rand.Uint64N(stepCount+1); step < stepCount && c.lifecycle.sleep(time.Second); step++ {
+			firstRow := (firstStep + step) % stepCount * idScrubRows
+			view, _ = c.heads.getView()
+			// A difference stops the ledger, and the next pass covers any other error.
+			_ = view.CheckIDs(firstRow, min(rowCount, firstRow+idScrubRows))
+		}
+	}
 }

@@ -37,6 +37,9 @@ func (s *storedBlocks) getLowestAddressAbove(height uint64) store.Address {
 func (l *Ledger) scanBlocks(state *restartPoint, orphans *orphanCandidates) (storedBlocks, error) {
 	blocks := storedBlocks{baseHeight: state.header.Height}
 	err := l.log.Scan(state.scanStart, func(address store.Address, label store.Label) error {
+		if l.background.Err() != nil {
+			return ErrClosed
+		}
 		if label.Kind == blocklog.KindBatch && address > state.highestBatchAddress {
 			orphans.addCandidate(address)
 		}

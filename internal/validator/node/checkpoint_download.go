@@ -57,6 +57,10 @@ func (d *checkpointDownload) findManifest(ctx context.Context) (isFound bool, _ 
 	if d.GetManifest().Changes.Height == 0 {
 		d.omitsState = !header.Version.Rules().CommitsState || d.prefersRecords(height) && d.arePeersRecordsListed(ctx, header.Version, manifest.Changes)
 	}
+	// Catch-up has continued during the requests above.
+	if height <= n.ledger.Head().Header.Height {
+		return false, nil
+	}
 	if d.omitsState {
 		manifest.State = statesync.State{}
 	}

@@ -46,9 +46,15 @@ func Init(config Config, genesis *protocol.Genesis) error {
 	return nil
 }
 
+// getInitMarkerPath returns the path of the file that InitBeforeLaunch creates.
+func getInitMarkerPath(config Config, network protocol.Network) string {
+	return filepath.Join(config.KeyDirectory, fmt.Sprint("initialized-", network))
+}
+
 // InitBeforeLaunch is Init with guards against its use for keys that may have voted, which would evade
 // the empty-disk rule. A marker file in the key directory stops a second use after a lost data
-// directory. launchDate stops a provisioning script that is run again with keys from a backup.
+// directory. launchDate stops a provisioning script that is run again with keys from a backup. On that
+// date itself, consensus.Config.AwaitsLaunch does.
 func InitBeforeLaunch(config Config, genesis *protocol.Genesis, launchDate, now time.Time) error {
 	if now.After(launchDate.Add(launchDateGrace)) {
 		return fmt.Errorf("launch date %s has passed, so these keys may have voted; %s", launchDate.Format(time.DateOnly), runInsteadHint)
@@ -63,7 +69,7 @@ func InitBeforeLaunch(config Config, genesis *protocol.Genesis, launchDate, now 
 	if !slices.ContainsFunc(genesis.Snapshot.Validators, func(validator protocol.Validator) bool { return directory.Find(validator.Keys) != nil }) {
 		return fmt.Errorf("key_directory: %s has the keys of no genesis validator; %s", config.KeyDirectory, runInsteadHint)
 	}
-	markerPath := filepath.Join(config.KeyDirectory, fmt.Sprint("initialized-", genesis.Hash()))
+	markerPath := getInitMarkerPath(config, genesis.Hash())
 	err = keys.CreateFile(markerPath, []byte("dovetail node init has been run for these keys.\n"), keys.PublicMode)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("key_directory: %s shows that these keys were initialized before; %s", markerPath, runInsteadHint)

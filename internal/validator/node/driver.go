@@ -3,8 +3,11 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	mathrand "math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
@@ -30,13 +33,15 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 		return nil, err
 	}
 	votes := n.ledger.Votes.LoadVoteRecord()
+	_, markerErr := os.Stat(getInitMarkerPath(n.config, n.network))
 	config := consensus.Config{
 		Network:         n.network,
 		Parameters:      *n.parameters,
 		Head:            head,
 		Record:          votes.Record,
 		Seed:            n.seeds.loadSeed(),
-		BeganEmpty:      votes.IsEmpty,
+		BeganEmpty:      votes.IsEmpty || len(votes.Record) > 0,
+		AwaitsLaunch:    len(votes.Record) == 0 && !errors.Is(markerErr, fs.ErrNotExist),
 		GetCryptography: n.getCryptography,
 		GetVersion:      n.getVersion,
 	}

@@ -31,7 +31,7 @@ func inspectNode(t *testing.T, options Options, inspect func(*node, *devnet.Netw
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	require.NoError(t, openNode(config, options, func(n *node, _ []*api.Listener) error {
+	require.NoError(t, openNode(t.Context(), config, options, func(n *node, _ []*api.Listener) error {
 		inspect(n, network)
 		return nil
 	}))

@@ -88,7 +88,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	var divergedHead protocol.Hash
 	for isFirstStart := true; isFirstStart || ctx.Err() == nil; isFirstStart = false {
 		needsReopening := false
-		err := openNode(config, options, func(n *node, listeners []*api.Listener) error {
+		err := openNode(ctx, config, options, func(n *node, listeners []*api.Listener) error {
 			err := n.runTasks(ctx, listeners)
 			if found, isFound := errors.AsType[*checkpointFound](err); isFound {
 				err = n.loadCheckpoint(ctx, found.download)
@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 }
 
 // openNode opens a validator's files and sockets, calls use, and closes them.
-func openNode(config Config, options Options, use func(*node, []*api.Listener) error) (err error) {
+func openNode(ctx context.Context, config Config, options Options, use func(*node, []*api.Listener) error) (err error) {
 	options.setDefaults(&config)
 	genesis, err := ReadMemberGenesis(config)
 	if err != nil {
@@ -125,9 +125,11 @@ func openNode(config Config, options Options, use func(*node, []*api.Listener) e
 	// A header needs a state one checkpoint interval after its checkpoint.
 	checkpointTime := time.Duration(genesis.Parameters.GetCheckpointInterval()) * time.Duration(genesis.Parameters.RoundIntervalMillis) * time.Millisecond
 	store, err := ledger.OpenWithOptions(options.FS, config.DataDirectory, genesis, ledger.Options{
-		Logger: options.Logger, DeferredReplayBlocks: options.getDeferredReplayBlocks(), MaxCompactionDelay: checkpointTime / 3,
+		Logger: options.Logger, Context: ctx, DeferredReplayBlocks: options.getDeferredReplayBlocks(), MaxCompactionDelay: checkpointTime / 3,
 	})
-	if err != nil {
+	if errors.Is(err, ledger.ErrClosed) && ctx.Err() != nil {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)
 	}
 	defer func() {

@@ -29,9 +29,10 @@ type segmentSet struct {
 	// syncErr is permanent: after a failed fsync, a second one can succeed without the lost pages.
 	syncErr error
 
-	mutex          sync.Mutex
-	open           map[uint32]*segment // nil after closeAll
-	hasCreatedFile bool
+	mutex sync.Mutex
+	open  map[uint32]*segment // nil after closeAll
+	// createdPaths have names that are not durable yet.
+	createdPaths []string
 }
 
 type segment struct {
@@ -74,7 +75,7 @@ func (s *segmentSet) acquireSegment(number uint32, mayCreate bool) (*segment, er
 	path := filepath.Join(s.directory, getSegmentName(number))
 	file, err := s.fileSystem.Open(path)
 	if mayCreate && errors.Is(err, fs.ErrNotExist) {
-		s.hasCreatedFile = true
+		s.createdPaths = append(s.createdPaths, path)
 		file, err = s.fileSystem.Create(path)
 	} else {
 		err = ClassifyReadError(err)
@@ -140,8 +141,8 @@ func (s *segmentSet) syncAll() error {
 			dirty = append(dirty, cached)
 		}
 	}
-	hasCreatedFile, isClosed := s.hasCreatedFile, s.open == nil
-	s.hasCreatedFile = false
+	createdPaths, isClosed := s.createdPaths, s.open == nil
+	s.createdPaths = nil
 	s.mutex.Unlock()
 	if isClosed {
 		return fs.ErrClosed
@@ -152,8 +153,16 @@ func (s *segmentSet) syncAll() error {
 		}
 		s.releaseSegment(used, false)
 	}
-	if hasCreatedFile && s.syncErr == nil {
-		s.syncErr = s.fileSystem.SyncDirectory(s.directory)
+	if len(createdPaths) > 0 && s.syncErr == nil {
+		// After a failure, a later sync can succeed without the names. Nothing in those files is acknowledged yet, so
+		// their removal keeps the next process from relying on them.
+		if s.syncErr = s.fileSystem.SyncDirectory(s.directory); s.syncErr != nil {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			for _, path := range append(createdPaths, s.createdPaths...) {
+				_ = s.fileSystem.Remove(path) // On a file system that refuses this, the next process cannot start.
+			}
+		}
 	}
 	return s.syncErr
 }

@@ -1,6 +1,7 @@
 // Package memfs is an in-memory vfs.FS for tests. It models a disk with a volatile cache: a crash keeps what
 // was synced, and any subset of the other sectors and directory changes. As on Linux with ext4, a failed sync
 // marks the unsynced sectors clean: reads still show them, but they reach the disk only if they are written again.
+// Likewise, a name whose directory failed its sync becomes durable only once it refers to another file.
 package memfs
 
 import (
@@ -28,8 +29,10 @@ type FS struct {
 	mutex sync.Mutex
 	// names and durableNames map a path to its node, as running programs and as the disk see it.
 	names, durableNames map[string]*node
-	locks               map[string]bool
-	hook                Hook
+	// lostNames are the entries of names that a failed sync marked clean.
+	lostNames map[string]*node
+	locks     map[string]bool
+	hook      Hook
 }
 
 type node struct {
@@ -48,7 +51,7 @@ func (n *node) copySector(target []byte, offset int) {
 
 // New returns an empty file system.
 func New() *FS {
-	return &FS{names: make(map[string]*node), durableNames: make(map[string]*node), locks: make(map[string]bool)}
+	return &FS{names: make(map[string]*node), durableNames: make(map[string]*node), lostNames: make(map[string]*node), locks: make(map[string]bool)}
 }
 
 // SetHook replaces the hook, which may be nil. The hook may call Crash and Kill.
@@ -93,6 +96,7 @@ func (f *FS) Kill() *FS {
 	}
 	copyNames(result.names, f.names)
 	copyNames(result.durableNames, f.durableNames)
+	copyNames(result.lostNames, f.lostNames)
 	return result
 }
 
@@ -229,15 +233,25 @@ func (f *FS) ListDirectory(path string) ([]string, error) {
 
 // SyncDirectory implements vfs.FS.
 func (f *FS) SyncDirectory(path string) error {
-	return f.applyChange("sync_directory", path, func() error {
-		maps.DeleteFunc(f.durableNames, func(child string, _ *node) bool { return filepath.Dir(child) == path })
+	err := f.applyChange("sync_directory", path, func() error {
+		maps.DeleteFunc(f.durableNames, func(child string, _ *node) bool { return filepath.Dir(child) == path && f.names[child] == nil })
 		for child, target := range f.names {
-			if filepath.Dir(child) == path {
+			if filepath.Dir(child) == path && f.lostNames[child] != target {
 				f.durableNames[child] = target
 			}
 		}
 		return nil
 	})
+	if err != nil {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		for child, target := range f.names {
+			if filepath.Dir(child) == path {
+				f.lostNames[child] = target
+			}
+		}
+	}
+	return err
 }
 
 type unlocker func()

@@ -8,6 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/idindex"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/keytable"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -67,4 +68,24 @@ func (x *Index) checkStoredBalance(account protocol.AccountID, expected protocol
 		return err
 	}
 	return x.reportDivergence(fmt.Errorf("account %s has balance %d, expected %d", account, stored.Amount, expected))
+}
+
+// CheckIDs reports damage unless a lookup of each key from firstRow to before endRow finds its row.
+func (v *View) CheckIDs(firstRow, endRow uint64) error {
+	x := v.index
+	keys, err := x.Keys.Read(firstRow, endRow)
+	if err != nil {
+		return x.checkError(err)
+	}
+	hashes := make([]uint64, len(keys))
+	for index, key := range keys {
+		hashes[index] = x.HashTransferKey(key)
+	}
+	found, err := v.FindRows(keys, hashes)
+	for index := 0; index < len(keys) && err == nil; index++ {
+		if keys[index] != keytable.NoKey && found[index] != firstRow+uint64(index) {
+			return x.reportDivergence(fmt.Errorf("the ID index lacks %s", keys[index].ID))
+		}
+	}
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"path/filepath"
 	"sync"
@@ -98,7 +99,13 @@ func Open(config Config, height, floorHeight uint64, files Files) (*Index, *View
 func (x *Index) openFiles(height, floorHeight uint64, files Files) (err error) {
 	openFile := x.FileSystem.Open
 	if height == 0 {
-		openFile = x.FileSystem.Create
+		// An existing name may have failed its sync, and only a new one is sure to become durable.
+		openFile = func(path string) (vfs.File, error) {
+			if err := x.FileSystem.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+			return x.FileSystem.Create(path)
+		}
 	}
 	for _, layout := range []struct {
 		table    *store.Table

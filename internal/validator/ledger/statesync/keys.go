@@ -33,6 +33,9 @@ func countKeys(prefix changelog.Prefix) uint64 { return prefix.ByteCount / uint6
 // keyContent is a changelog.Content in the index's key table, so that a validator stores each ID once.
 type keyContent struct{ *keytable.Table }
 
+// Close leaves the table to the index.
+func (keyContent) Close() error { return nil }
+
 func (k keyContent) ReadChunk(offset uint64, data []byte) error {
 	firstRow := offset / uint64(keyBytes)
 	keys, err := k.Read(firstRow, firstRow+uint64(len(data)/keyBytes))
