@@ -156,9 +156,9 @@ func (w *historyWorker) checkSegment(ctx context.Context, segment history.Object
 
 // checkObject is checkSegment for one object. hasLoggedCopy means that the log or the index has some of its blocks.
 func (w *historyWorker) checkObject(ctx context.Context, id history.ObjectID, hasLoggedCopy bool) error {
-	w.Archiver.mutex.Lock()
+	w.mutex.Lock()
 	isRequested := slices.Contains(w.requests, id)
-	w.Archiver.mutex.Unlock()
+	w.mutex.Unlock()
 	hasLocalObject := w.localBlocks > 0 && w.local.CheckPresence(ctx, id) == nil
 	err := w.CheckPresence(ctx, id)
 	if archive.NeedsReplacement(err) || err == nil && (hasLocalObject || hasLoggedCopy || isRequested) {

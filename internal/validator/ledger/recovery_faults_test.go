@@ -171,3 +171,22 @@ func TestWrongBalanceWithAValidChecksumIsNeverServed(t *testing.T) {
 	}
 	require.ExpectFailure(t, "wrong-index-value", violation)
 }
+
+func TestBlockInASegmentWhoseNameFailedItsSyncIsNotShown(t *testing.T) {
+	f := newFixture(t, smallLimits)
+	f.disk.SetHook(func(operation, path string) error {
+		if operation == "sync_directory" && strings.HasSuffix(path, blocksName) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	executed := require.Value(f.executeBlock(nil))
+	if err := f.Commit(f.buildBlock(executed), executed); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("the commit gives error %v, expected EIO", err)
+	}
+	f = openFixture(t, f.disk.Kill(), smallLimits)
+	shownHeight := f.Head().Header.Height
+	if f.reopen(); f.Head().Header.Height < shownHeight {
+		t.Errorf("the restart showed height %d, and a power loss left %d", shownHeight, f.Head().Header.Height)
+	}
+}

@@ -42,7 +42,9 @@ func TestValidatorThatCatchesUpDuringItsSearchLoadsNoCheckpoint(t *testing.T) {
 				return &blockWithholder{Messenger: &manifestWithholder{inner, &isWithheld}, test: s}
 			}
 		})
-		s.waitUntil("the validator has caught up", func() bool { return s.Endpoints[syncingValidator].Get(s.t.Context(), path, nil, new(client.Block)) == nil })
+		s.waitUntil("the validator has caught up", func() bool {
+			return s.Endpoints[syncingValidator].Get(s.t.Context(), path, nil, new(client.Block)) == nil
+		})
 		isWithheld.Store(false)
 		if time.Sleep(30 * time.Second); s.log.getCount("checkpoint download started") > 0 {
 			s.t.Error("a validator that had caught up left consensus for an older checkpoint")
