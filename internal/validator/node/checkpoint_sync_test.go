@@ -385,21 +385,24 @@ func TestSyncContinuesAfterPowerLossesAtItsSteps(t *testing.T) {
 				}
 				return nil
 			})
-			if findFile(running, "changes/certified") == "" {
-				s.withholdCatchUp()
+			// Catch-up gets no block before a state is imported. The few that each attempt let pass could make the sync unnecessary.
+			updateWithholding := func() {
+				var withheldHeight uint64
+				if findFile(running, "/floor") == "" {
+					withheldHeight = math.MaxUint64
+				}
+				s.withheldHistoryHeight.Store(withheldHeight)
 			}
-			importCount := s.log.getCount("checkpoint import started")
+			updateWithholding()
 			s.startOnDisk(running)
 			s.waitUntil("the power loss", func() bool {
-				// The import of a state that was stored before the power loss sends no request that ends the withholding.
-				if s.log.getCount("checkpoint import started") > importCount {
-					s.withheldCatchUpHeight.Store(0)
-				}
+				updateWithholding()
 				return image.Load() != nil
 			})
 			disk = image.Load()
 		}
 		s.t.Log(lossCount, "power losses")
+		s.withheldHistoryHeight.Store(0)
 		s.startOnDisk(disk)
 		s.requireCompleteValidator()
 	})
