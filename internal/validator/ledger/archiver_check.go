@@ -147,6 +147,7 @@ func (w *historyWorker) checkSegment(ctx context.Context, segment history.Object
 	}
 	next := *w.floor.getFloor()
 	next.unchecked, next.retained = next.unchecked.RemoveRanges(heights), next.retained.RemoveRanges(heights)
+	w.replay.needed = w.replay.needed.RemoveRanges(heights)
 	if len(next.unchecked) == 0 {
 		w.suspected, w.failed = nil, nil
 		w.logger.Info("history is complete", "floor_height", next.height)

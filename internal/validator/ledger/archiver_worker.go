@@ -37,6 +37,8 @@ type historyWorker struct {
 	// skipped has the unchecked segments that have failed in the current pass, and failed those of any pass.
 	skipped, failed blocklog.HeightSet
 	replay          rowReplay
+	// otherTasksDuration is the time of the last step without its replay.
+	otherTasksDuration time.Duration
 }
 
 // historyTask is the state of one kind of work. Each kind has its own backoff, so that a failing one does not hold up the others.
@@ -103,16 +105,24 @@ func (w *historyWorker) runStep(ctx context.Context) (hasWorked bool, err error)
 			return false, w.locations.err
 		}
 	}
+	// A failing download takes long, so the replay that makes it unnecessary gets as much time as the other tasks have had.
+	for deadline := time.Now().Add(w.otherTasksDuration); w.runTask(ctx, &w.replays, w.replaySegment); {
+		if hasWorked = true; !time.Now().Before(deadline) {
+			break
+		}
+	}
+	err, startTime := w.replays.err, time.Now()
 	for _, task := range []struct {
 		state   *historyTask
 		attempt func(context.Context) (bool, error)
 	}{
-		{&w.replays, w.replaySegment}, {&w.repairs, w.serveRepairRequest}, {&w.checks, w.checkNextSegment},
+		{&w.repairs, w.serveRepairRequest}, {&w.checks, w.checkNextSegment},
 		{&w.uploads, w.archiveSegment}, {&w.releases, w.releaseLocalCopy}, {&w.scrubs, w.scrubIfDue},
 	} {
 		hasWorked = w.runTask(ctx, task.state, task.attempt) || hasWorked
 		err = errors.Join(err, task.state.err)
 	}
+	w.otherTasksDuration = time.Since(startTime)
 	return hasWorked, err
 }
 

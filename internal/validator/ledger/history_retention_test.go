@@ -157,6 +157,35 @@ func TestRowsThatNoValidatorHasAreDerivedFromTheLog(t *testing.T) {
 	}
 }
 
+// slowRowPeers take as long as real ones to find that none has some rows.
+type slowRowPeers struct{ networkPeers }
+
+func (p slowRowPeers) FetchRowPart(ctx context.Context, height, partIndex uint64, verify func([]byte) error) error {
+	err := p.networkPeers.FetchRowPart(ctx, height, partIndex, verify)
+	if err != nil {
+		select {
+		case <-time.After(15 * time.Second):
+		case <-ctx.Done():
+		}
+	}
+	return err
+}
+
+func TestReplayDoesNotWaitForAFailedDownloadOfEachSegment(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, peerObjects := newLongHistory(t), newTestArchive()
+		f, peer := h.openSynced(70), h.openArchived(peerObjects)
+		f.removeAndReopen(retainedPath)
+		peerObjects.removeObjects(t, peerObjects.listSegments()[:17]...)
+		peer.reopen()
+		peerObjects.connectValidator(peer)
+		if f.runHistoryFor(time.Minute, slowRowPeers{newNetworkPeers(peer)}); f.GetMissingHeight() > 0 {
+			t.Errorf("the status after a minute is %+v, expected no unchecked block", f.Archiver.GetHistoryStatus())
+		}
+	})
+}
+
 func TestArchiveThatLosesObjectsIsRefilled(t *testing.T) {
 	t.Parallel()
 	for name, selectLost := range map[string]func(*testArchive) []string{

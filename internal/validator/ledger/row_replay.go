@@ -18,7 +18,7 @@ import (
 type rowReplay struct {
 	// needed has the segments whose rows were not found.
 	needed blocklog.HeightSet
-	// ledger is nil while no segment is needed. nextHeight starts the segment of the next step.
+	// ledger is nil before a segment is needed. nextHeight starts the segment of the next step.
 	ledger     *Ledger
 	nextHeight uint64
 	// isRemoved means that the scratch ledger's directory does not exist.
@@ -71,12 +71,13 @@ func removeTree(fileSystem vfs.FS, path string) error {
 	return nil
 }
 
-// replaySegment executes the next segment while one is needed, and stores it if it is unchecked.
+// replaySegment executes the next segment, and stores it if it is unchecked. A replay starts once a segment is needed, and
+// continues to the last unchecked one, which probably lacks its rows too.
 func (w *historyWorker) replaySegment(ctx context.Context) (hasWorked bool, err error) {
 	r := &w.replay
-	if len(r.needed) == 0 {
-		// A later unchecked segment may need the replay to continue.
-		if len(w.floor.getFloor().unchecked) > 0 {
+	unchecked := w.floor.getFloor().unchecked
+	if len(r.needed) == 0 && (r.ledger == nil || r.nextHeight > unchecked.GetBounds().Last) {
+		if len(unchecked) > 0 {
 			return false, nil
 		}
 		return false, w.removeScratchLedger()
@@ -89,7 +90,10 @@ func (w *historyWorker) replaySegment(ctx context.Context) (hasWorked bool, err 
 		r.ledger.Archiver.localBlocks, r.nextHeight = w.SegmentBlocks, r.ledger.floor.getHeight()+1
 		w.logger.Warn("no peer has the rows of a block, so the history is executed again", "height", r.ledger.Head().Header.Height, "needed_height", r.needed[0].Last)
 	}
-	if r.nextHeight = min(r.nextHeight, r.needed[0].First); r.nextHeight <= r.ledger.floor.getHeight() || r.ledger.Head().Header.Height < r.ledger.floor.getHeight() {
+	if len(r.needed) > 0 {
+		r.nextHeight = min(r.nextHeight, r.needed[0].First)
+	}
+	if r.nextHeight <= r.ledger.floor.getHeight() || r.ledger.Head().Header.Height < r.ledger.floor.getHeight() {
 		return true, w.removeScratchLedger()
 	}
 	segment := w.GetSegment(r.nextHeight)
