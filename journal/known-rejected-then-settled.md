@@ -10,6 +10,6 @@ Found by a model tester. Script: `known-rejected-then-settled`.
 Before it reports an earlier `AM04`, it certifies a marker with a random ID, whose position proves that the validator has every earlier block. Counting new blocks was rejected, because a validator behind a delayed link also sees new blocks.
 The marker follows the token's checks and the daily limit, so a refused request reopens nothing.
 
-**Cost.** A resubmission takes one more round. Reporting an earlier `AM04` takes one or two rounds and one shared ledger entry. A marker whose request timed out leaves the status `PDNG` until the resubmission is sent again.
+**Cost.** A resubmission takes one more round. Reporting an earlier `AM04` takes one or two rounds and one shared ledger entry. A connector that stops between the marker and the attempt leaves the status `PDNG` until the resubmission is sent again, or the deadline passes.
 
 **Test.** `TestRejectionIsNotFollowedByAResubmissionThatWasAnsweredBefore`, `TestResubmissionThatOneConnectorHoldsIsPendingAtEveryOther`.

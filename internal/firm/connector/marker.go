@@ -3,6 +3,7 @@ package connector
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,16 +31,27 @@ func IsMarker(transfer *protocol.Transfer) bool {
 	return transfer.Debit == expected.Debit && transfer.Credit == expected.Credit && transfer.Currency == expected.Currency
 }
 
-// certifyMarkers succeeds once each of ids has a position.
-func (p *payer) certifyMarkers(ctx context.Context, ids []protocol.TransferID) error {
+// markersPerTransaction is within the limits of a transaction's transfers and bytes.
+const markersPerTransaction = 512
+
+// certifyMarkers succeeds once each of ids has a position. deadline is as in client.Client.SignWithDeadline.
+func (p *payer) certifyMarkers(ctx context.Context, ids []protocol.TransferID, deadline protocol.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
-	markers := make([]protocol.Transfer, len(ids))
-	for index, id := range ids {
-		markers[index] = NewMarkerTransfer(p.config.Client.Firm)
-		markers[index].ID = id
+	var transactions []*protocol.Transaction
+	for chunk := range slices.Chunk(ids, markersPerTransaction) {
+		markers := make([]protocol.Transfer, len(chunk))
+		for index, id := range chunk {
+			markers[index] = NewMarkerTransfer(p.config.Client.Firm)
+			markers[index].ID = id
+		}
+		transaction, err := p.ledger.SignWithDeadline(deadline, markers...)
+		if err != nil {
+			return err
+		}
+		transactions = append(transactions, transaction)
 	}
-	reports, err := p.ledger.SendAll(ctx, markers, nil)
+	reports, err := p.ledger.Submit(ctx, transactions, nil)
 	if err != nil {
 		return err
 	}
@@ -65,7 +77,7 @@ func (p *payer) waitForCurrentBlock(ctx context.Context) error {
 	for earlierCount := p.barrier.startCount.Load(); ; {
 		results := p.barrier.flights.DoChan("", func() (any, error) {
 			number := p.barrier.startCount.Add(1)
-			return number, p.certifyMarkers(p.lifetime, []protocol.TransferID{client.NewTransferID()})
+			return number, p.certifyMarkers(p.lifetime, []protocol.TransferID{client.NewTransferID()}, 0)
 		})
 		select {
 		case result := <-results:

@@ -50,8 +50,11 @@ func (c *Connector) identifyOriginal(ctx context.Context, caller *token, in *ins
 func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction *iso20022.Transaction, currency protocol.Currency) (*ledgerPayment, *iso20022.Reason) {
 	receiver, stated := transaction.GetReceiver(), &transaction.Original
 	listedAccount, unlisted := c.routingTable.Load().resolveAccount(receiver, currency, iso20022.ReasonInvalidCreditorBank)
-	hasPosition := isPosition(stated.ClearingReference)
-	if unlisted != nil && !unlisted.IsTemporary && stated.UETR == "" && !hasPosition {
+	lacksReceiver := unlisted != nil && !unlisted.IsTemporary
+	isUnique := func(found *ledgerPayment) bool {
+		return stated.UETR != "" || found.hasPosition(stated.ClearingReference)
+	}
+	if lacksReceiver && stated.UETR == "" && !isPosition(stated.ClearingReference) {
 		return nil, unlisted // Any firm may use the other references.
 	}
 	// A correspondent pays for a debtor's agent that may be another firm, which an explicit receiver then names.
@@ -67,7 +70,7 @@ func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction
 		matches, err = c.findSettledCredits(ctx, originals)
 	}
 	// Another firm may have a payment with the same TxId.
-	isCertain := len(matches) > 0 && (stated.UETR != "" || hasPosition || receiver.Agent.LedgerAccount != "" || slices.ContainsFunc(matches, isFromReceiver))
+	isCertain := len(matches) > 0 && (slices.ContainsFunc(matches, isUnique) || receiver.Agent.LedgerAccount != "" || slices.ContainsFunc(matches, isFromReceiver))
 	if !isCertain && err == nil {
 		if originals.payers, err = c.keyring.listFirms(ctx); err == nil {
 			matches, err = c.findSettledCredits(ctx, originals)
@@ -91,8 +94,10 @@ func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction
 		reason.IsOutage = true
 		return nil, reason
 	// Only a unique reference shows that the routing table has changed, and not that another firm has the same TxId.
-	case len(candidates) == 1 && (unlisted != nil || candidates[0].key.Firm == listedAccount.Firm() || stated.UETR != "" || hasPosition):
+	case len(candidates) == 1 && (isUnique(candidates[0]) || !lacksReceiver && (unlisted != nil || candidates[0].key.Firm == listedAccount.Firm())):
 		return candidates[0], nil
+	case len(matches) > 0 && lacksReceiver:
+		return nil, iso20022.NewTemporaryReason(iso20022.ReasonInvalidCreditorBank, "no payment with these references is at position %s; give InstdAgt or OrgnlUETR", stated.ClearingReference)
 	case len(matches) > 0 && matches[0].isVisibleTo(caller):
 		return nil, cmp.Or(unlisted, iso20022.NewTemporaryReason(iso20022.ReasonInvalidCreditorBank, "the receiver is %s, but the original is from firm %d", receiver.Agent, matches[0].key.Firm))
 	case originals.conflict != nil && originals.conflict.isVisibleTo(caller):

@@ -85,7 +85,7 @@ func (c *Connector) answerStatusRequest(ctx context.Context, call *call, request
 		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", err))
 	case err != nil:
 		return answerDoubtful, err
-	case len(matches) == 1 && matches[0].record.Result == protocol.ResultInsufficientFunds && len(matches[0].earlierAttempts) < call.resubmission:
+	case len(matches) == 1 && matches[0].record.Result == protocol.ResultInsufficientFunds && len(matches[0].earlierAttempts) < call.resubmission && !matches[0].isPastDeadline:
 		status.Code = iso20022.StatusPending
 		status.Reason = iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "resubmission %d was not found up to height %d; send it again for a final status", call.resubmission, c.ledger.MinHeight())
 		return answerCertain, nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -59,13 +60,25 @@ func (c *Connector) resolveResubmission(ctx context.Context, in *instruction, nu
 // commitResubmissions sends the payments of admitted only if their markers get positions while the request with ctx is
 // open. After the request's answer, every connector therefore finds the marker, or else nothing is signed.
 func (p *payer) commitResubmissions(ctx context.Context, admitted *admission) {
-	if err := p.certifyMarkers(ctx, admitted.markerIDs); err != nil {
+	if err := p.certifyResubmissionMarkers(ctx, admitted.markerIDs); err != nil {
 		p.failPayments(admitted, admitted.payments, newUnsentFailure(client.CodeUnavailable, "the ledger has not recorded the resubmission, so it was not sent: %v", err))
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.scheduleCommit(admitted)
+}
+
+// certifyResubmissionMarkers lets the markers expire with the wait for them. A later position would make the payments
+// pending after the answer that they were not sent.
+func (p *payer) certifyResubmissionMarkers(ctx context.Context, ids []protocol.TransferID) error {
+	statusContext, cancel := context.WithTimeout(ctx, ledgerReadTimeout)
+	defer cancel()
+	status, err := p.ledger.GetStatus(statusContext)
+	if err != nil {
+		return err
+	}
+	return p.certifyMarkers(ctx, ids, max(protocol.Time(time.Now().UnixMilli()), status.LedgerTime)+protocol.Time(markerTimeout.Milliseconds()))
 }
 
 // confirmRejections must precede the read that reports a rejection for insufficient funds as a message's status.
@@ -85,7 +98,18 @@ func (p *ledgerPayment) mayBeResubmitted() bool {
 func (c *Connector) readLatestAttempt(ctx context.Context, caller *token, first protocol.TransferKey) (latest *ledgerPayment, _ error) {
 	for number := range maxResubmissions + 1 {
 		key := protocol.TransferKey{Firm: first.Firm, ID: c.deriveAttemptID(first.ID, number)}
+		if latest != nil && latest.deadline != 0 {
+			// The lookup that follows reads this block or a later one.
+			status, err := c.ledger.GetStatus(ctx)
+			if err != nil {
+				return nil, err
+			}
+			latest.isPastDeadline = status.LedgerTime > latest.deadline
+		}
 		found, err := c.readPayment(ctx, caller, key)
+		if latest != nil && latest.isPastDeadline && err == nil && (found == nil || found.record.Status == client.StatusPending) {
+			return latest, nil
+		}
 		if found == nil && err == nil && latest != nil {
 			found, err = c.readMarker(ctx, key)
 		}

@@ -22,6 +22,9 @@ type ledgerPayment struct {
 	description iso20022.Description
 	// earlierAttempts has the rejected attempts before this one, if readLatestAttempt found a payment of this firm.
 	earlierAttempts []*ledgerPayment
+	// deadline, unless zero, is that of the message. isPastDeadline is set if no further attempt can get a position.
+	deadline       protocol.Time
+	isPastDeadline bool
 	// sender and debtorAgent are those of the payer's message.
 	sender, debtorAgent iso20022.Agent
 	// mayBeForwarded is set if the message names a creditor's agent beyond its receiver.
@@ -93,6 +96,11 @@ func (c *Connector) readPayment(ctx context.Context, caller *token, key protocol
 	if found.description = describeTransfer(transfer, payload); payload.transaction != nil {
 		transaction := payload.transaction
 		found.sender, found.debtorAgent = transaction.GetSender().Agent, transaction.GetDebtorAgent()
+		if found.record.Result == protocol.ResultInsufficientFunds && transaction.Check() == nil {
+			if _, end, reason := transaction.GetPeriod(); reason == nil && end.Element != "" {
+				found.deadline = protocol.Time(end.Time.UnixMilli())
+			}
+		}
 		found.mayBeForwarded = transaction.GetReceiver().IsExplicit && !transaction.GetCreditorAgent().Matches(transaction.GetReceiver().Agent)
 	}
 	return found, nil
@@ -136,13 +144,13 @@ func (p *ledgerPayment) hasPosition(text string) bool {
 }
 
 // contradictsClearingReference accepts the reference of another clearing system if the payment's message has it too,
-// or if a UETR identifies the payment.
+// or if it is no position and a UETR identifies the payment.
 func (p *ledgerPayment) contradictsClearingReference(stated *iso20022.Description) bool {
 	reference := stated.ClearingReference
-	if isPosition(reference) {
-		return !p.hasPosition(reference)
+	if reference == "" || reference == p.description.ClearingReference || p.hasPosition(reference) {
+		return false
 	}
-	return reference != "" && reference != p.description.ClearingReference && stated.UETR == ""
+	return isPosition(reference) || stated.UETR == ""
 }
 
 // findDifference returns the name of an element of stated, other than MsgId, that contradicts the payment, or "".
@@ -207,27 +215,35 @@ func (c *Connector) findPayments(ctx context.Context, s *search) ([]*ledgerPayme
 	if err != nil {
 		return nil, err
 	}
-	if !s.isComplete(matches) {
+	isAtPosition := func(found *ledgerPayment) bool { return found.hasPosition(stated.ClearingReference) }
+	addMatches := func(findKeys func() ([]protocol.TransferKey, error)) error {
 		// Only a lookup that finds nothing shows the validator's head.
 		if len(matches) > 0 || s.conflict != nil {
 			if _, err := c.ledger.GetStatus(ctx); err != nil {
-				return nil, err
+				return err
 			}
 		}
-		var moreKeys []protocol.TransferKey
-		if position, isValid := parsePosition(stated.ClearingReference); isValid {
-			moreKeys, err = c.findKeysAtPosition(ctx, position, s.payers)
-		} else {
-			moreKeys, err = c.references.findKeys(ctx, &stated.References, s.payers)
-		}
+		moreKeys, err := findKeys()
 		if err != nil {
-			return nil, err
+			return err
 		}
 		more, err := c.readMatches(ctx, s, slices.DeleteFunc(moreKeys, func(key protocol.TransferKey) bool { return slices.Contains(keys, key) }), derivedID)
-		if err != nil {
-			return nil, err
-		}
 		matches = append(matches, more...)
+		return err
+	}
+	if position, isValid := parsePosition(stated.ClearingReference); isValid && !s.hasUETR() && !slices.ContainsFunc(matches, isAtPosition) {
+		err = addMatches(func() ([]protocol.TransferKey, error) { return c.findKeysAtPosition(ctx, position, s.payers) })
+	}
+	// A payer can write any position into its message, so the ledger's outranks it.
+	if slices.ContainsFunc(matches, isAtPosition) {
+		matches = filterPayments(matches, isAtPosition)
+	} else if err == nil && !s.isComplete(matches) {
+		err = addMatches(func() ([]protocol.TransferKey, error) {
+			return c.references.findKeys(ctx, &stated.References, s.payers)
+		})
+	}
+	if err != nil {
+		return nil, err
 	}
 	// Several keys can lead to one latest attempt.
 	isSeen := make(map[protocol.TransferKey]bool)
@@ -242,13 +258,18 @@ func (c *Connector) findPayments(ctx context.Context, s *search) ([]*ledgerPayme
 	return matches, nil
 }
 
+// hasUETR reports whether a UETR decides the subject's transfer ID. A return has that of its original.
+func (s *search) hasUETR() bool {
+	return s.stated.UETR != "" && s.stated.GetKind() != iso20022.KindReturn
+}
+
 // isComplete reports whether no other payment can match than those that the stated transfer IDs have found. A TxId
 // alone does not suffice, because a payment with a UETR may have it too.
 func (s *search) isComplete(matches []*ledgerPayment) bool {
 	stated := s.stated
 	isReturn := stated.GetKind() == iso20022.KindReturn
-	return stated.UETR != "" && !isReturn || slices.ContainsFunc(matches, func(found *ledgerPayment) bool {
-		return found.hasPosition(stated.ClearingReference) || found.hasShortID(stated.TransactionID) ||
+	return s.hasUETR() || slices.ContainsFunc(matches, func(found *ledgerPayment) bool {
+		return found.hasShortID(stated.TransactionID) ||
 			!found.isOfOtherMessage(stated) && (stated.GetMessageID() != "" || isReturn && stated.TransactionID != "")
 	})
 }

@@ -85,16 +85,24 @@ func (p *payer) failPayments(admitted *admission, payments []*payment, failure o
 // that an earlier request has paid gets its outcome.
 func (p *payer) holdPayments(admitted *admission, payments []*payment, earlierID protocol.TransferID) {
 	_ = p.forEachWithTimeout(p.lifetime, len(payments), func(ctx context.Context, index int) error {
-		if held := payments[index]; held.admission == admitted {
-			result, isFound := p.readFirstOutcome(ctx, held.transfer.ID, held.fingerprint)
-			if !isFound || result.status == client.StatusPending {
-				result = newFailure(CodeEarlierPaymentPending, "payment %s precedes this one, and has no outcome", earlierID)
-			}
-			result.hasNoEffect = true
-			p.finishPayment(held, result)
+		if held := payments[index]; held.admission == admitted && !p.finishIfDecided(ctx, held) {
+			p.finishPayment(held, newUnsentFailure(CodeEarlierPaymentPending, "payment %s precedes this one, and has no outcome", earlierID))
 		}
 		return nil
 	})
+}
+
+// finishIfDecided gives unsent the final outcome that the ledger has for its key, and reports whether there is one.
+func (p *payer) finishIfDecided(ctx context.Context, unsent *payment) bool {
+	ctx, cancel := context.WithTimeout(ctx, ledgerReadTimeout)
+	defer cancel()
+	result, isFound := p.readFirstOutcome(ctx, unsent.transfer.ID, unsent.fingerprint)
+	if !isFound || result.status == client.StatusPending {
+		return false
+	}
+	result.hasNoEffect = true
+	p.finishPayment(unsent, result)
+	return true
 }
 
 func groupByDebitAccount(payments []*payment) (sequences [][]*payment) {
@@ -153,6 +161,9 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 			if count = countSharingPayments(own); count < len(own) || hasSkipped {
 				fundedCount := p.countFundedPayments(admitted, sequence, len(own), skippedAmount)
 				switch {
+				case hasSkipped && fundedCount == 0 && p.finishIfDecided(p.lifetime, own[0]):
+					sequence = sequence[1:] // The balance already reflects it.
+					continue
 				case hasSkipped && fundedCount == 0:
 					p.holdPayments(admitted, sequence, skippedID)
 					return
