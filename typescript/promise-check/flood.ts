@@ -8,6 +8,8 @@ import type { Workload } from './workload.js';
 // 62 kB every 5 ms costs 12,000 transfers of allowance a second.
 const TRANSFERS_PER_TRANSACTION = 15;
 const REFERENCE = Buffer.alloc(4_096).toString('base64');
+/** The rules expect a reference in every transfer, and responses omit an empty one. */
+const SHORT_REFERENCE = Buffer.alloc(1).toString('base64');
 const SEND_INTERVAL_MS = 5;
 const TRANSACTION_COUNT = 400;
 const EXPIRY_MS = 12_000;
@@ -29,7 +31,7 @@ export async function exhaustAllowance(cluster: Cluster, recorder: Recorder, wor
   const validator = random.drawElement(cluster.validators);
   for (const deadline = getTimeMs() + PROGRESS_TIMEOUT_MS; !recorder.exchanges.some(({ body }) => body.code === 'rate_limited'); ) {
     if (getTimeMs() > deadline) throw new Error(`firm ${FLOODING_FIRM} was not rate_limited in ${PROGRESS_TIMEOUT_MS} ms`);
-    const submission = signUnpayable(workload, random, MAX_TRANSACTION_TRANSFERS, '');
+    const submission = signUnpayable(workload, random, MAX_TRANSACTION_TRANSFERS, SHORT_REFERENCE);
     workload.submissions.push(submission);
     await recorder.sendRequest(validator, { ...submission, waitMs: 0 });
   }
