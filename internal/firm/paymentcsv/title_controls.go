@@ -13,18 +13,28 @@ import (
 )
 
 const (
-	countLabels   = `count|anzahl|(?:number|no\.?) of`
+	countLabels   = `count|anzahl|(?:number|no\.?|nb) of`
 	controlLabels = `(?:totals?|sum|summe|gesamt(?:summe|betrag)?|` + countLabels + `)\b`
 	countedNouns  = `(?:payment|row|record|transfer|transaction|item|line)s?\b`
+	// linkingWords can stand between a label and its number.
+	linkingWords = `amount|value|due|paid|payable|pay|net|gross|is|of|in|to|usd|eur|gbp|chf`
 )
 
 var (
 	// leadingLabelPattern matches a title that starts with the label of a sum or a count, and captures the rest.
-	leadingLabelPattern = regexp.MustCompile(`(?i)^\W*(?:(?:grand|control|batch|file|row|record|payment|transaction|item) )?` + controlLabels + `(.*)`)
-	// laterLabelPattern matches such a label elsewhere, if a colon, the end of its cell or an amount makes it one.
-	laterLabelPattern = regexp.MustCompile(`(?i)\b` + controlLabels + `([\pL ()]*[:=].*|[\pL ()]*"?[,;\t|][\s",;|]*\d.*| (?:[a-z]{3} )?\d[\d.,' ]*[.,]\d\d\b.*)`)
+	leadingLabelPattern = regexp.MustCompile(`(?i)^\W*(?:(?:grand|control|ctrl|batch|file|row|record|payment|transaction|item) )?` + controlLabels + `(.*)`)
+	// laterLabelPattern matches such a label elsewhere, if a colon, the end of its cell, an adjacent number or an amount makes it one.
+	laterLabelPattern = regexp.MustCompile(`(?i)\b` + controlLabels + `([\pL ()]*[:=].*|[\pL ()]*"?[,;\t|][\s",;|]*\d.*|` +
+		`(?:[^\pL\d]+(?:` + linkingWords + `|(?-i:[A-Z]{2,3})|` + countedNouns + `))*[^\pL\d]*\d.*|\D*\d[\d.,' ]*[.,]\d\d\b.*)`)
 	// prosePattern matches the rest of a title that only starts like a control, such as "Total Rewards 2027 payroll".
 	prosePattern = regexp.MustCompile(`^[ -]+\pL[\pL -]*(?: 20\d\d [\pL -]+)?[\s",;|]*$`)
+	// nounAndYearPattern matches the rest of a title such as "Lump sum payments 2027".
+	nounAndYearPattern = regexp.MustCompile(`(?i)^ ` + countedNouns + ` 20\d\d[\s",;|]*$`)
+	// otherNumberPattern matches numbers that are no control: a time of day, a month with its year, an integer after another label
+	// at the start of a cell, and a house number.
+	otherNumberPattern = regexp.MustCompile(`(?i)\b(?:20\d\d-\d\d-\d\dT)?\d\d?:\d\d(?::\d\d(?:\.\d+)?)?(?:Z|[+-]\d\d:?\d\d)?(?:$|[\s",;|])|\b(?:\d\d?/20\d\d|20\d\d[-/][01]\d)\b|` +
+		`[,;\t|][\s"]*(?:batch|run|ref|reference|page|version|period|week)(?: (?:id|no\.?|number))?[:# ]+\d+"?($|[,;\t|](?:\D|$))|` +
+		`\b\d+ (?:\pL+ )+(?:street|road|avenue|lane)\b`)
 	// controlNumberPattern matches a number with any grouping that an amount can have.
 	controlNumberPattern = regexp.MustCompile(`\d+(?:[.,']\d+| \d{3}\b)*`)
 	groupedCountPattern  = regexp.MustCompile(`^\d{1,3}(?:[.,' ]\d{3})+$`)
@@ -66,9 +76,10 @@ func (t title) listControls() (controls []titleControl, hasLabel bool) {
 		}
 		return date
 	})
+	text = otherNumberPattern.ReplaceAllString(text, " $1")
 	match := leadingLabelPattern.FindStringSubmatch(text)
 	if match == nil || prosePattern.MatchString(match[1]) {
-		if match = laterLabelPattern.FindStringSubmatch(text); match == nil {
+		if match = laterLabelPattern.FindStringSubmatch(text); match == nil || nounAndYearPattern.MatchString(match[1]) {
 			return nil, false
 		}
 	}

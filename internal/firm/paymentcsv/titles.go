@@ -12,13 +12,20 @@ import (
 
 var (
 	// labeledDatePattern matches a date in any form, after a label that announces the day of payment.
-	labeledDatePattern = regexp.MustCompile(`(?i)\b(?:payment|pay|value|execution|settlement)[ _]?date[^\pL\d]+(.*[\pL\d])`)
+	labeledDatePattern = regexp.MustCompile(`(?i)\b(?:payment|pay|value|execution|settlement)[ -]?date[^\pL\d]+(.*[\pL\d])`)
 	// fullDatePattern matches a date with a four-digit year, which needs no label.
 	fullDatePattern = regexp.MustCompile(`\b(?:20\d\d[-./]\d\d?[-./]\d\d?|\d\d?[-./ ](?:\d\d?|\pL+)[-./ ]20\d\d|\pL+ \d\d?,? 20\d\d)\b`)
 	// ordinalPattern, septemberPattern and joinedDatePattern match forms that dateLayouts lack, such as 15th, Sept and 15FEB2027.
 	ordinalPattern    = regexp.MustCompile(`(?i)\b(\d\d?)(?:st|nd|rd|th)\b(?: of\b)?`)
 	septemberPattern  = regexp.MustCompile(`(?i)\bsept\b`)
 	joinedDatePattern = regexp.MustCompile(`(?i)\b(\d\d?)([a-z]{3})(\d{4})\b`)
+	// wordBoundaryPatterns match two words without a space: in camel case, before a number, and in known labels.
+	wordBoundaryPatterns = []*regexp.Regexp{
+		regexp.MustCompile(`(\p{Ll})(\p{Lu})`),
+		regexp.MustCompile(`(\pL{3})(\d)`),
+		regexp.MustCompile(`(?i)\b(grand|control|ctrl|batch|file|row|record|payment|transaction|item)(total|sum|count)\b`),
+		regexp.MustCompile(`(?i)\b(total)(amount|value|sum|count)\b`),
+	}
 )
 
 // title is a line above the header.
@@ -27,11 +34,16 @@ type title struct {
 	text string
 }
 
-// normalizeText replaces no-break spaces and typographic punctuation, and rewrites dates to forms that listDateReadings knows.
+// normalizeText replaces no-break spaces and typographic punctuation, separates joined words, and rewrites dates to forms that
+// listDateReadings knows.
 func (t title) normalizeText() string {
-	text := strings.NewReplacer("\u2019", "'", "\u02bc", "'").Replace(norm.NFKC.String(strings.TrimSpace(t.text)))
+	text := strings.NewReplacer("\u2019", "'", "\u02bc", "'", "_", " ").Replace(norm.NFKC.String(strings.TrimSpace(t.text)))
 	text = septemberPattern.ReplaceAllString(ordinalPattern.ReplaceAllString(text, "$1"), "Sep")
-	return joinedDatePattern.ReplaceAllString(text, "$1 $2 $3")
+	text = joinedDatePattern.ReplaceAllString(text, "$1 $2 $3")
+	for _, pattern := range wordBoundaryPatterns {
+		text = pattern.ReplaceAllString(text, "$1 $2")
+	}
+	return text
 }
 
 // checkDate refuses a title with a future date, which may be the day of payment for the whole file, and one whose payment date
