@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/firm/paymentrun"
 	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -84,6 +86,8 @@ func (s *fileSummary) getExitError(sendErr error) error {
 	switch {
 	case undecidedCount > 0:
 		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%d rows have no outcome (%w); %s", undecidedCount, sendErr, rerunAdvice)}
+	case errors.Is(sendErr, paymentrun.ErrChangeNotRecorded):
+		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; %s", sendErr, rerunAdvice)}
 	case unpaidCount > 0:
 		err := fmt.Errorf("%d of %d rows did not settle; their results say why", unpaidCount, s.RowCount)
 		if s.Counts[client.StatusRejected] > 0 {

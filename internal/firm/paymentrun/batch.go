@@ -28,7 +28,7 @@ func (r *Run) checkRemovedRows(ctx context.Context, record batchRecord, alternat
 		paid = alternative
 	}
 	lines := r.listUnrecordedLines(record)
-	mayHaveEditedRow := r.file.Groups != nil && !r.isUnchanged() && (len(lines) > 0 || r.hasUnrecordedVersion() && slices.ContainsFunc(r.slots, r.shouldSend))
+	mayHaveEditedRow := r.file.Groups != nil && !r.isUnchanged() && (len(lines) > 0 || r.hasUnrecordedVersion())
 	if paid == nil && err == nil && mayHaveEditedRow {
 		paid, err = r.findUnmatchedPayment(ctx, record)
 	}

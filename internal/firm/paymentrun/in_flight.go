@@ -74,12 +74,17 @@ func (r *Run) getInFlightDeadline(record batchRecord) (deadline time.Time, err e
 	isUnbounded := hasOtherOpenRecord && !state.HasDeadline && !isMarkedRecord
 	if last == nil {
 		isUnbounded = isUnbounded || hasRowToSend && r.hasUnrecordedRow(record)
-	} else if (hasOtherOpenRecord || hasRowToSend && !r.isUnchanged()) && !r.isLastRunComplete() {
+	} else if (hasOtherOpenRecord || !r.isUnchanged()) && !r.isLastRunComplete() {
 		isUnbounded = isUnbounded || last.FollowsUnmarkedRun
 		for _, m := range r.openMarkers {
 			if isUnbounded = isUnbounded || !m.hasDeadline(); m.hasDeadline() {
 				deadline = getLaterTime(deadline, m.getDeadline())
 			}
+		}
+	}
+	for _, m := range r.openMarkers {
+		if hasRowToSend && r.mayHaveOtherReferences(m) && !r.isLastRunComplete() {
+			deadline = getLaterTime(deadline, m.getDeadline())
 		}
 	}
 	if isUnbounded && !r.options.HasEarlierRunEnded {

@@ -33,7 +33,8 @@ type lease struct {
 
 func (r *Run) newLease(signer *client.Client) *lease {
 	content := marker{
-		NameDigest: r.hashBatchName(r.file.BatchName), FileDigest: r.fileDigest, RowCount: len(r.file.Rows), HasIDs: r.file.Groups == nil,
+		NameDigest: r.hashBatchName(r.file.BatchName), FileDigest: r.fileDigest, ReferenceDigest: r.referenceDigest,
+		RowCount: len(r.file.Rows), HasIDs: r.file.Groups == nil,
 		HasRetries: r.options.ShouldRetryRejected, Expiry: r.options.Client.Expiry, Days: r.file.Days,
 		RunID: rand.Text(), FollowsUnmarkedRun: r.hasUnmarkedRun(),
 	}
@@ -108,7 +109,8 @@ func (l *lease) sendMarker(ctx context.Context, transfer protocol.Transfer) (*ma
 // canShare reports whether the run of other sends only IDs that this run sends too.
 func (l *lease) canShare(other *marker) bool {
 	own := &l.content
-	return other.NameDigest == own.NameDigest && other.FileDigest == own.FileDigest && slices.Equal(other.Days, own.Days) && (own.HasRetries || !other.HasRetries)
+	return other.NameDigest == own.NameDigest && other.FileDigest == own.FileDigest && !l.run.mayHaveOtherReferences(other) &&
+		slices.Equal(other.Days, own.Days) && (own.HasRetries || !other.HasRetries)
 }
 
 // attributeRows keeps two overlapping runs from counting one payment twice. Without an encrypted reference their transfers are

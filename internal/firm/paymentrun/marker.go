@@ -23,15 +23,18 @@ const (
 
 // marker is the ledger's record of one run of a batch, or of a file of UUIDs. It is certified before the run signs a row, so a later run finds every
 // earlier one, from any machine and however the file was edited. It is the reference of a transfer that is always rejected.
-// Every firm can read it, so it holds nothing that depends on the rows' references.
+// Every firm can read it, so it holds nothing that reveals the rows' references.
 type marker struct {
 	NameDigest protocol.Hash `json:"name"`
 	// FileDigest covers the first ID, the accounts and the amount of every row.
 	FileDigest protocol.Hash `json:"file"`
-	RowCount   int           `json:"rows"`
-	HasIDs     bool          `json:"ids,omitzero"`
-	HasRetries bool          `json:"retries,omitzero"`
-	Expiry     time.Duration `json:"expiry_ns"`
+	// ReferenceDigest covers the references of the rows that share their accounts and amount, whose IDs follow from the order of
+	// those references. It is zero without such references, and depends on the payment key, so that nobody else can test a guess.
+	ReferenceDigest protocol.Hash `json:"references,omitzero"`
+	RowCount        int           `json:"rows"`
+	HasIDs          bool          `json:"ids,omitzero"`
+	HasRetries      bool          `json:"retries,omitzero"`
+	Expiry          time.Duration `json:"expiry_ns"`
 	// Days is as in paymentcsv.File.
 	Days []paymentcsv.Day `json:"days,omitempty"`
 	// RunID is random. It is empty in a marker of commit 6024621, whose run can sign rows at any later time.
@@ -131,6 +134,33 @@ func (r *Run) listRecentMarkers() []*marker {
 func (r *Run) isUnchanged() bool {
 	last := r.getLastMarker()
 	return last != nil && last.FileDigest == r.fileDigest
+}
+
+// isChanged reports whether the ledger shows that the batch's last run had another file.
+func (r *Run) isChanged() bool {
+	return r.file.BatchName != "" && len(r.markers) > 0 && !r.isUnchanged()
+}
+
+// mayHaveOtherReferences reports whether the run of m may give an ID of this run to another one of equal rows.
+func (r *Run) mayHaveOtherReferences(m *marker) bool {
+	return m.hasDeadline() && m.ReferenceDigest != r.referenceDigest
+}
+
+// computeReferenceDigest returns marker.ReferenceDigest, as the digest of a signature. Two runs with different keys get different
+// digests, which costs only a wait.
+func (r *Run) computeReferenceDigest() (digest protocol.Hash, err error) {
+	config, isCovered := &r.options.Client, make([]bool, len(r.file.Rows))
+	for _, group := range r.file.Groups {
+		for _, index := range group {
+			isCovered[index] = len(group) > 1 && len(r.file.Rows[index].Transfer.Reference) > 0
+		}
+	}
+	if config.Signer == nil || !slices.Contains(isCovered, true) {
+		return digest, nil
+	}
+	digest = r.computeDigest(func(index int) (protocol.Transfer, bool) { return r.file.Rows[index].Transfer, isCovered[index] })
+	signature, err := protocol.SignDigest(config.Signer, config.Network.Digest("payment-batch-references", digest[:]))
+	return config.Network.Digest("payment-batch-reference-signature", signature[:]), err
 }
 
 // hasUnrecordedVersion reports whether the batch's last run had another file, of which this machine has no record.

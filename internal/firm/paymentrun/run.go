@@ -21,7 +21,7 @@ import (
 
 // Options configure a Run.
 type Options struct {
-	// Client needs Network and Expiry. Only Send needs its Signer.
+	// Client needs Network and Expiry. Only a dry run needs no Signer.
 	Client client.Config
 	// Keyring decrypts the references of earlier runs.
 	Keyring *remittance.Keyring
@@ -55,8 +55,8 @@ type Run struct {
 	slots []slot
 	// unsent has the indexes of the rows to send.
 	unsent []int
-	// digest is as in runState, and fileDigest as in marker.
-	digest, fileDigest protocol.Hash
+	// digest is as in runState. fileDigest and referenceDigest are as in marker.
+	digest, fileDigest, referenceDigest protocol.Hash
 	// idsDigest identifies a file without a batch name.
 	idsDigest        protocol.Hash
 	firstRowMarkerID protocol.TransferID
@@ -114,6 +114,9 @@ func (r *Run) Close() { r.reader.Close() }
 
 // Prepare looks up every row, and sets its ID and its result so far. It sends no payment.
 func (r *Run) Prepare(ctx context.Context) (err error) {
+	if r.referenceDigest, err = r.computeReferenceDigest(); err != nil {
+		return err
+	}
 	for {
 		if r.ledgerTime, err = r.getLedgerTime(ctx); err != nil {
 			return err
@@ -275,9 +278,16 @@ func (r *Run) Send(ctx context.Context) error {
 		defer l.signer.Close()
 	}
 	runLease := r.newLease(lanes[0].signer)
-	if r.hasRowsToSend() {
+	switch {
+	case r.hasRowsToSend():
 		err = r.sendMarkerAndRows(ctx, runLease, lanes)
-	} else {
+	case r.isChanged():
+		// The marker stops a suspended run of the earlier version, which may have a row that this file lacks.
+		if err := runLease.renew(ctx); err != nil && !isIgnoredCertification(err) {
+			return fmt.Errorf("%w: %w", ErrChangeNotRecorded, err)
+		}
+		_ = r.writeRecord(runLease.deadline != 0) // a lost record pays no row twice
+	default:
 		_ = r.writeRecord(false) // every result is known, and a lost record pays no row twice
 	}
 	if r.state != nil && !runLease.isShared && !slices.ContainsFunc(r.Results, r.mayBeInFlight) {
@@ -295,6 +305,12 @@ func (r *Run) Send(ctx context.Context) error {
 	return err
 }
 
+// isIgnoredCertification reports the refusal of a marker by a validator of commit ec07d0b, which ignores client.PreferCertification.
+func isIgnoredCertification(err error) bool {
+	refusal, isDefinite := errors.AsType[*client.OutcomeError](err)
+	return isDefinite && (refusal.Outcome.Code == client.CodeUnknownDebitAccount || refusal.Outcome.Code == client.CodeCurrencyMismatch)
+}
+
 func (r *Run) sendMarkerAndRows(ctx context.Context, runLease *lease, lanes []*lane) error {
 	err := runLease.renew(ctx)
 	var refusal client.Outcome
@@ -302,8 +318,7 @@ func (r *Run) sendMarkerAndRows(ctx context.Context, runLease *lease, lanes []*l
 		refusal = outcomeErr.Outcome
 	}
 	switch {
-	case refusal.Code == client.CodeUnknownDebitAccount, refusal.Code == client.CodeCurrencyMismatch:
-		// A validator of commit ec07d0b ignores client.PreferCertification.
+	case isIgnoredCertification(err):
 	case refusal.Status == client.StatusRefused:
 		// The cause, such as a revoked key, applies to every row.
 		var rowErr error

@@ -223,6 +223,8 @@ func (r *Run) waitForEntries(ctx context.Context, ids []protocol.TransferID) ([]
 var (
 	errRowExpired    = errors.New("the ledger did not certify earlier rows within --expiry")
 	errConcurrentRun = errors.New("another run is sending a different version of the file")
+	// ErrChangeNotRecorded reports that a changed file without a row to send could not certify its marker.
+	ErrChangeNotRecorded = errors.New("a run of the file's earlier version may still pay a row that this one lacks")
 	// ErrRetryInFlight is the cause of a pending row that this run would not send.
 	ErrRetryInFlight = errors.New("an earlier run with --retry-rejected may still pay a rejected row")
 )
