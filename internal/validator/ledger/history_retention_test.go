@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -363,4 +364,30 @@ func TestObjectThatTheStoreCannotReadIsReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+// delayedPeers take a second for each block.
+type delayedPeers struct{ *ledgerPeers }
+
+func (p delayedPeers) FetchBlock(ctx context.Context, height uint64) (*protocol.CertifiedBlock, []*protocol.Batch, error) {
+	time.Sleep(time.Second)
+	return p.ledgerPeers.FetchBlock(ctx, height)
+}
+
+func TestValidatorsThatFillOneArchiveFetchEachBlockAboutOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		peers, validators := &ledgerPeers{peer: h.Ledger}, []*fixture{h.openSynced(0), h.openSynced(0)}
+		floorHeight := validators[0].floor.getHeight()
+		var workers sync.WaitGroup
+		for _, f := range validators {
+			objects.connectValidator(f)
+			workers.Go(func() { f.runHistoryFor(time.Minute, delayedPeers{peers}) })
+		}
+		workers.Wait()
+		if fetchCount := uint64(peers.fetchCount.Load()); 4*fetchCount > 7*floorHeight || validators[0].GetMissingHeight() > 0 {
+			t.Errorf("%d blocks were fetched for a floor of %d, with missing height %d", fetchCount, floorHeight, validators[0].GetMissingHeight())
+		}
+	})
 }
