@@ -211,3 +211,12 @@ func TestReceivedPaymentDoesNotGetTheStatusOfTheForwardedOne(t *testing.T) {
 		}
 	})
 }
+
+func TestCorrectedPaymentWithAUETRSharesTheReferencesOfItsRejection(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer := f.newConnector(0)
+		payer.sendForPosition(buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", "2000000", 0), "AM04")
+		payer.sendForPosition(buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", "5", 1), "ACSC")
+		payer.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("A1")+sharedReference), "CH21")
+	})
+}

@@ -264,13 +264,12 @@ func (s *search) hasUETR() bool {
 }
 
 // isComplete reports whether no other payment can match than those that the stated transfer IDs have found. A TxId
-// alone does not suffice, because a payment with a UETR may have it too.
+// does not suffice even with its MsgId, because a payment with a UETR may have both.
 func (s *search) isComplete(matches []*ledgerPayment) bool {
 	stated := s.stated
 	isReturn := stated.GetKind() == iso20022.KindReturn
 	return s.hasUETR() || slices.ContainsFunc(matches, func(found *ledgerPayment) bool {
-		return found.hasShortID(stated.TransactionID) ||
-			!found.isOfOtherMessage(stated) && (stated.GetMessageID() != "" || isReturn && stated.TransactionID != "")
+		return found.hasShortID(stated.TransactionID) || isReturn && stated.TransactionID != "" && !found.isOfOtherMessage(stated)
 	})
 }
 
