@@ -125,3 +125,17 @@ func TestAnotherBatchTakesARequeuedCopyOnlyOnceAndOnlyInADrain(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogOfOneFirmDefersNoCopyOfAnother(t *testing.T) {
+	const faultyValidator, payingFirm = 6, 1
+	c := newTestCore(8, 2)
+	c.runMaintenance(time.Minute, true, nil)
+	c.handleSubmission(newTestTransaction(1, payingFirm, minBatchBytes))
+	if c.runMaintenance(5*time.Second, true, nil); !c.deferred.hasTransaction(1) {
+		t.Fatal("the copy is not deferred during the halt")
+	}
+	c.runMaintenance(2*maxReleaseSpread, false, func() { c.stateFirmBacklog(faultyValidator) })
+	if c.deferred.hasTransaction(1) {
+		t.Errorf("the copy is still deferred %v after the halt", 2*maxReleaseSpread)
+	}
+}

@@ -123,11 +123,11 @@ func (c *Core) sendSubmission(s *submission) {
 }
 
 // computeReleaseRoom returns the deferred bytes of firm that may be queued now. Those of this validator's own
-// firm follow the ones that it owns. Other firms' wait until all have had time to state a backlog, and have sent it:
-// a thousand more senders would leave a firm's gateway too small a share to keep stating its own.
+// firm follow the ones that it owns. Other firms' wait until their firm has had time to state a backlog, and has sent it.
+// Only that firm's statement counts, because a faulty validator can state a backlog for as long as it likes.
 func (c *Core) computeReleaseRoom(firm protocol.FirmID) int {
 	delay := c.capacity.getTargetDelay() + scaleDuration(min((c.chain.drainEnd-c.chain.lastLateTime)/releaseSpeed, maxReleaseSpread), c.shares.phase)
-	mustWait := c.shares.hasFirmBacklog(firm) || c.chain.isRecovering(c.now) && (c.shares.hasAnyFirmBacklog() || !c.chain.isSteady(c.now, delay))
+	mustWait := c.shares.hasFirmBacklog(firm) || c.chain.isRecovering(c.now) && !c.chain.isSteady(c.now, delay)
 	if c.self == nil || c.window.isSilent() || mustWait && firm != c.self.firm.id {
 		return 0
 	}

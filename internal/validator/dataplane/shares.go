@@ -39,8 +39,6 @@ type shares struct {
 	// backlogTime is when another validator last stated a backlog, and ownBacklogTime when this one did. Its current
 	// run of such batches began at ownBacklogStart.
 	backlogTime, ownBacklogTime, ownBacklogStart time.Duration
-	// firmBacklogTime is when another validator last stated a backlog of its own firm.
-	firmBacklogTime time.Duration
 	// phase is this validator's position in a turn interval, from 0 to 1.
 	phase float64
 }
@@ -55,7 +53,7 @@ type usage struct {
 }
 
 func newShares(e *environment) *shares {
-	return &shares{environment: e, backlogTime: distantPast, ownBacklogTime: distantPast, firmBacklogTime: distantPast, phase: e.random.Float64()}
+	return &shares{environment: e, backlogTime: distantPast, ownBacklogTime: distantPast, phase: e.random.Float64()}
 }
 
 // recordActivity makes sender count as one.
@@ -79,9 +77,7 @@ func (s *shares) recordBroadcast(sender *peer, byteCount int, report Report) {
 	switch {
 	case !report.HasBacklog:
 	case sender != s.self:
-		if s.backlogTime = s.now; report.HasFirmBacklog {
-			s.firmBacklogTime = s.now
-		}
+		s.backlogTime = s.now
 	default:
 		if s.now-s.ownBacklogTime > activityLifetime {
 			s.ownBacklogStart = s.now
@@ -135,11 +131,6 @@ func (s *shares) getTurnInterval() time.Duration {
 		totalWeight += u.firm.weight / float64(len(*s.firmSenders.obtain(u.firm.id)))
 	}
 	return min(s.computeTurnInterval(len(s.senders)), scaleDuration(s.computeTurnInterval(s.countFirmSenders(s.self)), totalWeight/s.self.firm.weight))
-}
-
-// hasAnyFirmBacklog ends at another time on each validator, so that those that wait for it do not all start at once.
-func (s *shares) hasAnyFirmBacklog() bool {
-	return s.now-s.firmBacklogTime < activityLifetime+scaleDuration(min(s.computeTurnInterval(len(s.current)), maxReleaseSpread), s.phase)
 }
 
 // ownsTransaction reports whether this validator is the one of its firm's senders that OwnerKey selects.
