@@ -134,7 +134,8 @@ func (t *Transport) runMaintenance(now instant) {
 	t.recentResponses = 0
 	var deferred []*peer
 	for _, p := range t.ring {
-		if due := p.probeDue + 2*t.receiveDelay; p.probeCount > 0 && now >= due {
+		// Rounding a short delay up would lengthen each ping's interval by a quarter.
+		if due := p.probeDue + (2 * t.receiveDelay).Round(maintenanceGranularity); p.probeCount > 0 && now >= due {
 			t.continueProbe(p, now)
 		} else if p.probeCount > 0 {
 			t.scheduleMaintenance(roundUpMaintenance(due))
