@@ -7,6 +7,6 @@ The thief's four requests had to follow each other within a second, and the revo
 
 **Fix.** The thief sends the headers of 100 requests, waits until the validator has asked for each body, and only then sends the bodies. That overdraws the
 rate by 200 s at any speed. After the first flood, `exhaustAllowance` sends transactions of 1,024 transfers, each as soon as it is signed, until one is refused.
-It needs one transaction in two seconds. The flood itself, the rules and their limits are unchanged.
+It needs one transaction in two seconds. The revocation is signed when it is sent, because it could expire while the flood was signed. The flood itself, the rules and their limits are unchanged.
 
 **Test.** `promise-check/rules.test.ts`.

@@ -22,10 +22,8 @@ function signRevocation(cluster: Cluster): string {
 export class AccessClient {
   readonly steps: AccessSteps = {};
   readonly #credentials: { key: Buffer; cert: Buffer }[];
-  readonly #revocation: string;
 
   constructor(private readonly cluster: Cluster) {
-    this.#revocation = signRevocation(cluster);
     this.#credentials = cluster.validators.map(({ firm }) => {
       const keyPath = cluster.getKeyPath(firm, 'access');
       return { key: readFileSync(keyPath), cert: execFileSync('openssl', ['req', '-x509', '-key', keyPath, '-subj', '/CN=firm']) };
@@ -74,7 +72,7 @@ export class AccessClient {
   /** Revokes the access key of FLOODING_FIRM between two submissions that its rate limit should refuse, after exhaustRateLimit. */
   async revokeAccessKey(): Promise<void> {
     this.steps.thiefBeforeRevocation = await this.#sendAsThief();
-    this.steps.revocation = await this.#sendRequest(FLOODING_FIRM, 'transactions', this.#revocation, OWNER_ADDRESS);
+    this.steps.revocation = await this.#sendRequest(FLOODING_FIRM, 'transactions', signRevocation(this.cluster), OWNER_ADDRESS);
     this.steps.thiefAfterRevocation = await this.#sendAsThief();
   }
 
