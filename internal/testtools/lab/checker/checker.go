@@ -127,6 +127,7 @@ type Checker struct {
 	isHostComplete   []bool
 	signedTransfers  map[uint32][]history.SignedTransfer
 	otherAttempts    map[uint32][]history.Exchange // by transfer
+	unanswered       unansweredTransfers
 }
 
 // New returns a checker for the run of p whose warm-up began at startTime.

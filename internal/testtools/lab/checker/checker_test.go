@@ -158,7 +158,8 @@ var defects = []struct {
 	}},
 	{"money appears", checker.PromiseMoney, "showed balance", func(r *recording) { r.findRead(history.ReadAccount).Balance++ }},
 	{"entry of no known transfer", checker.PromiseMoney, "no response accounts for", func(r *recording) {
-		r.editAnswers(r.findTransfer(workload.KindPlain).Transfer, func(answer *history.Answer) { answer.Status = history.StatusPending })
+		r.removeOutcome(r.findTransfer(workload.KindPlain).Transfer)
+		r.addAnswer(workload.KindPlain, func(answer *history.Answer) { answer.IsLookup, answer.Status = true, history.StatusAbsent })
 	}},
 	{"expired and settled", checker.PromiseExpiry, "but is settled", func(r *recording) {
 		r.addAnswer(workload.KindPlain, func(answer *history.Answer) { answer.Status = history.StatusExpired })
@@ -236,4 +237,5 @@ func TestEachRuleFailsOnItsDefect(t *testing.T) {
 			}
 		})
 	}
+	checkUnansweredTransfers(t, path, original)
 }

@@ -48,6 +48,7 @@ type rebuiltBlock struct {
 // It then replays them, to check each result and each balance that a client read.
 func (c *Checker) checkEntries() {
 	references := c.indexPositions()
+	c.unanswered.sortRanges()
 	identity := c.Plan.BuildIdentity(c.StartTime)
 	slices.SortFunc(c.balances, func(a, b balanceRead) int { return cmp.Compare(a.height, b.height) })
 	ledger := &replay{checker: c, changes: make(map[protocol.AccountID]protocol.Amount), reads: c.balances, settlementState: newSettlementState()}
@@ -64,7 +65,7 @@ func (c *Checker) checkEntries() {
 			case block.err != nil:
 				c.reportViolation(PromiseRunCompleted, "rebuild block %d: %v", height, block.err)
 			case block.unknownCount > 0:
-				c.reportViolation(PromiseMoney, "block %d has %d entries that no response accounts for: repeated, invented or unresolved transfers", height, block.unknownCount)
+				c.reportUnknownEntries(height, block.unknownCount)
 			case block.root != c.Chain[height].Header.EntriesRoot:
 				c.reportViolation(PromiseStablePosition, "the positions and results reported for block %d give root %s, but its header has %s", height, block.root, c.Chain[height].Header.EntriesRoot)
 			}

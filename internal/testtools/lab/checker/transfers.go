@@ -2,6 +2,7 @@ package checker
 
 import (
 	"math"
+	"sort"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/workload"
@@ -100,6 +101,10 @@ func (c *Checker) checkTransfers() {
 			}
 			if hasPosition && int(transfer.Height) < len(c.Chain) && c.Chain[transfer.Height].Header.Timestamp > expiry {
 				c.reportViolation(PromiseExpiry, "transfer %d is at height %d, whose time is past the expiry %d", index, transfer.Height, expiry)
+			}
+			if !hasPosition {
+				blockCount := sort.Search(len(c.Chain), func(height int) bool { return c.Chain[height].Header.Timestamp > expiry })
+				c.unanswered.addUnanswered(transfer, uint32(max(blockCount-1, 0)))
 			}
 			if !transfer.IsCertified && !transfer.IsExpired {
 				c.reportViolation(PromiseResolved, "transfer %d, scheduled at %d ms for validator %d, has no outcome; the last response was %s", index, item.Time.Milliseconds(), item.Validator, transfer.lastStatus)

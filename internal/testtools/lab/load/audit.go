@@ -33,6 +33,9 @@ func (d *Driver) Audit(ctx context.Context) {
 	var certificateBudget atomic.Int64
 	certificateBudget.Store(int64(max(1, auditCertificateCount/len(d.plan.Hosts))))
 	var evidenceOwners sync.Map
+	var lookups sync.WaitGroup
+	defer lookups.Wait()
+	lookups.Go(func() { d.lookUpUnansweredTransfers(ctx, height) })
 	parallel.Run(len(d.validators), func(index int) {
 		validator := d.validators[index]
 		if height == 0 || d.readStatus(ctx, validator, height, d.timeout) == 0 {
@@ -55,8 +58,7 @@ func (d *Driver) Audit(ctx context.Context) {
 		for range transferCount {
 			if item, exists := d.samples.draw(false); exists {
 				d.retryAudit(ctx, validator, "transfer", uint64(item.Index), func() bool {
-					status := d.readTransfer(ctx, validator, item, 0)
-					return status == history.StatusOK || status == history.StatusAbsent
+					return isLookupAnswered(d.readTransfer(ctx, validator, item, 0, 0))
 				})
 			}
 		}

@@ -61,6 +61,8 @@ type Driver struct {
 	height atomic.Uint64
 	// isResolved marks the transfers that an earlier process of this host finished.
 	isResolved map[uint32]bool
+	// answered has the transfers for which this process has recorded a final answer.
+	answered transferSet
 	// unresolvedCount counts valid transactions without an outcome, plus 1 for each submitter that
 	// has more to send.
 	unresolvedCount  atomic.Int64
@@ -75,6 +77,7 @@ func NewDriver(p *plan.Plan, hostIndex int, options Options, recorder *history.R
 		plan: p, hostIndex: hostIndex, options: options, recorder: recorder, validators: p.ListValidators(hostIndex),
 		timeout: p.Scenario.Load.ClientTimeout.Duration(), isResolved: make(map[uint32]bool),
 	}
+	d.answered = newTransferSet(p.Workload.TransferCount)
 	d.endpoints = d.newEndpoints()
 	d.submitters = d.newSubmitters()
 	return d

@@ -60,6 +60,11 @@ func (d *Driver) recordRead(read history.Read) {
 }
 
 func (d *Driver) recordAnswers(answers ...history.Answer) {
+	for index := range answers {
+		if isFinal(answers[index].Status) {
+			d.answered.add(answers[index].Transfer)
+		}
+	}
 	d.recorder.Record(func(chunk *history.Chunk) { chunk.Answers = append(chunk.Answers, answers...) })
 }
 
@@ -84,7 +89,7 @@ func (d *Driver) readRandomObject(ctx context.Context, validator, kind int, isRe
 	height := d.height.Load()
 	switch {
 	case kind == 0 && hasItem:
-		d.readTransfer(ctx, validator, item, rand.IntN(int(item.TransferCount)))
+		d.readTransfer(ctx, validator, item, rand.IntN(int(item.TransferCount)), 0)
 	case kind == 1 && hasItem:
 		transfer := d.buildTransfer(item, 0)
 		d.readAccount(ctx, validator, []protocol.AccountID{transfer.Debit, transfer.Credit}[rand.IntN(2)])
@@ -147,11 +152,11 @@ func (d *Driver) readBlock(ctx context.Context, validator int, height uint64) *p
 	return &block.CertifiedHeader
 }
 
-func (d *Driver) readTransfer(ctx context.Context, validator int, item workload.Item, offset int) history.Status {
+func (d *Driver) readTransfer(ctx context.Context, validator int, item workload.Item, offset int, minHeight uint64) history.Status {
 	expected := expectedTransfer{Transfer: new(d.buildTransfer(item, offset)), firm: protocol.FirmID(item.Firm), index: item.Index + uint32(offset)}
 	var record client.TransferRecord
 	exchange := d.beginExchange(validator)
-	err := d.get(ctx, validator, expected.formatPath(), nil, &record, d.timeout)
+	err := d.get(ctx, validator, expected.formatPath(), buildMinHeightQuery(minHeight), &record, d.timeout)
 	if d.usesConnector(item) && record.Transfer != nil && d.hasRemittance(record.Transfer, expected.Transfer) {
 		expected.Reference = record.Transfer.Reference
 	}

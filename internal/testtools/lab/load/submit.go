@@ -226,7 +226,7 @@ func (d *Driver) finishSubmission(ctx context.Context, s *submission) {
 	if d.options.QueriesEachTransfer {
 		d.group.Go(func() {
 			for offset := range int(s.item.TransferCount) {
-				d.readTransfer(ctx, d.drawValidator(), s.item, offset)
+				d.readTransfer(ctx, d.drawValidator(), s.item, offset, 0)
 			}
 		})
 	}
