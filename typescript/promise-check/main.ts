@@ -1,4 +1,4 @@
-// Usage: main.js [--seed TEXT] [--duration SECONDS] [--workload ledger|connector]. The exit status is 0 if every promise held, and otherwise 1.
+// Usage: main.js [--seed TEXT] [--duration SECONDS] [--workload ledger|checkpoint|connector]. The exit status is 0 if every promise held, and otherwise 1.
 import assert from 'node:assert/strict';
 import { spawn, spawnSync } from 'node:child_process';
 import { randomInt } from 'node:crypto';
@@ -17,8 +17,11 @@ import { countResponses, RULES } from './rules.js';
 import { recordHistory } from './run.js';
 
 const MAX_PRINTED_VIOLATIONS = 3;
+/** With the usual rounds, a checkpoint sync needs 224 s of blocks, which would dominate a shorter run. */
+const MIN_CHECKPOINT_SYNC_DURATION_MS = 150_000;
+const CHECKPOINT_WORKLOAD_FLAGS = ['--round-interval', '200ms'];
 
-const WORKLOADS = { ledger: checkLedger, connector: checkConnectors };
+const WORKLOADS = { ledger: checkLedger, checkpoint: checkLedger, connector: checkConnectors };
 
 interface RunOptions {
   workload: keyof typeof WORKLOADS;
@@ -54,12 +57,14 @@ function printViolations(name: string, messages: Iterable<string>): number {
 }
 
 /** Returns the number of violations, as does `checkConnectors`. */
-async function checkLedger({ seed, durationMs, directory }: RunOptions, hasNamespace: boolean): Promise<number> {
-  const history = await recordHistory(await Cluster.create(join(directory, 'devnet'), hasNamespace), seed, durationMs, printFault);
+async function checkLedger({ workload, seed, durationMs, directory }: RunOptions, hasNamespace: boolean): Promise<number> {
+  const cluster = await Cluster.create(join(directory, 'devnet'), hasNamespace, workload === 'checkpoint' ? CHECKPOINT_WORKLOAD_FLAGS : []);
+  const hasCheckpointSync = workload === 'checkpoint' || durationMs >= MIN_CHECKPOINT_SYNC_DURATION_MS;
+  const history = await recordHistory(cluster, seed, durationMs, printFault, hasCheckpointSync);
   const model = new Model(history);
   printCounts(countResponses(history, model));
-  const { faults, exchanges, blocks, entries } = history;
-  console.log(`${faults.length} faults, ${exchanges.length} requests, ${blocks.length} blocks, ${entries.length} entries`);
+  const { faults, checkpointSyncs, exchanges, blocks, entries } = history;
+  console.log(`${faults.length} faults, ${checkpointSyncs.length} checkpoint syncs, ${exchanges.length} requests, ${blocks.length} blocks, ${entries.length} entries`);
   return Object.entries(RULES).reduce((count, [name, rule]) => count + printViolations(name, rule(history, model)), 0);
 }
 
@@ -115,5 +120,5 @@ const { values } = parseArgs({ options: { seed: { type: 'string' }, duration: { 
 if (values.worker) process.exit(await runWorker(JSON.parse(values.worker) as RunOptions));
 const durationSeconds = Number(values.duration);
 assert(durationSeconds >= 10 && durationSeconds <= 600, `--duration is ${values.duration}, expected 10 to 600 seconds`);
-assert(values.workload === 'ledger' || values.workload === 'connector', `--workload is ${values.workload}, expected ledger or connector`);
+assert(values.workload === 'ledger' || values.workload === 'checkpoint' || values.workload === 'connector', `--workload is ${values.workload}, expected ledger, checkpoint or connector`);
 process.exit(await superviseWorker(values.workload, values.seed ?? String(randomInt(2 ** 31)), 1000 * durationSeconds));

@@ -20,8 +20,6 @@ const BLOCK_PAGE_LENGTH = 100;
 /** Lets some transfers be certified before the first flood retries them. */
 const WARMUP_MS = 2_000;
 const FAULTS_PER_FLOOD = 6;
-/** A checkpoint sync needs 224 s of blocks, which would dominate a shorter run. */
-const MIN_CHECKPOINT_SYNC_DURATION_MS = 150_000;
 
 function isLookupFinal({ httpStatus }: Exchange): boolean {
   return httpStatus === 200 || httpStatus === 404;
@@ -77,7 +75,7 @@ async function readEntries(cluster: Cluster, recorder: Recorder, submissions: Su
 }
 
 /** Runs the workload under faults for at least `durationMs`, reads the final state of every validator, and stops them. */
-export async function recordHistory(cluster: Cluster, seed: string, durationMs: number, reportFault: (fault: Fault) => void): Promise<History> {
+export async function recordHistory(cluster: Cluster, seed: string, durationMs: number, reportFault: (fault: Fault) => void, hasCheckpointSync = false): Promise<History> {
   const { validators } = cluster;
   const recorder = new Recorder();
   const random = new Random(`${seed}/faults`);
@@ -130,7 +128,7 @@ export async function recordHistory(cluster: Cluster, seed: string, durationMs: 
     for (const type of LONG_FAULT_TYPES.filter(({ action }) => cluster.hasNamespace || action === 'pause')) {
       addFault(await injectFault(cluster, recorder, type, `${seed}/fault/${faults.length}`));
     }
-    if (durationMs >= MIN_CHECKPOINT_SYNC_DURATION_MS) {
+    if (hasCheckpointSync) {
       const { fault, syncs } = await runCheckpointSync(cluster, recorder, workload, `${seed}/checkpoint`);
       addFault(fault);
       checkpointSyncs.push(...syncs);
