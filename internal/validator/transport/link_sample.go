@@ -201,7 +201,9 @@ func (s *linkSample) getEndTime() instant {
 		return timeout
 	}
 	silence := minSampleSilence + max(s.jitter, computeJitter(answered))/4
-	if !s.isMajority(s.listAnswered(len(s.trains)-1, (s.pingCount+1)/2)) {
+	// The last pongs after a pulse have the highest delays. Without them, the pulse would prove too high a rate.
+	isPulseIncomplete := len(s.trains) > afterPulse && len(s.listAnswered(afterPulse, s.pingCount-s.pingCount/8)) < len(answered)
+	if isPulseIncomplete || !s.isMajority(s.listAnswered(len(s.trains)-1, (s.pingCount+1)/2)) {
 		silence += maxPause // The other pings are in a queue, or it has dropped them.
 	}
 	return min(timeout, s.lastPongAt+silence)
@@ -237,11 +239,15 @@ func measureQueueDelay(peers []*samplePeer, now instant) (queueDelay time.Durati
 	return queueDelay
 }
 
-// estimatePulseDelay returns the midhinge of the delays that the pulse added, plus its margin of error.
-func (s *linkSample) estimatePulseDelay(peers []*samplePeer) time.Duration {
+// computeLikelyPulseDelay returns the midhinge of the delays that the pulse added.
+func computeLikelyPulseDelay(peers []*samplePeer) time.Duration {
 	lower, upper := getQuantile(peers, 0.25, (*samplePeer).getPulseDelay), getQuantile(peers, 0.75, (*samplePeer).getPulseDelay)
-	margin := time.Duration(2 * float64(s.getNoise()) / math.Sqrt(float64(len(peers))))
-	return max((lower+upper)/2, 0) + margin
+	return max((lower+upper)/2, 0)
+}
+
+// estimatePulseDelay returns the likely delay that the pulse added, plus its margin of error.
+func (s *linkSample) estimatePulseDelay(peers []*samplePeer) time.Duration {
+	return computeLikelyPulseDelay(peers) + time.Duration(2*float64(s.getNoise())/math.Sqrt(float64(len(peers))))
 }
 
 // getPulseDelay returns the delay that the pulse added for this peer.

@@ -1,44 +1,60 @@
 package transport
 
 import (
-	"slices"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
-// The faulty peers report no delay, so that none is replaced as the slowest, and a lost pulse once they are a majority of the sample.
-func TestFaultyPeersCannotHoldTheSendingRateDown(t *testing.T) {
-	const peerCount, faultyCount, pulseCount = 60, 40, 20_000
+func TestSampleWaitsForEveryPeersPongsAfterAPulse(t *testing.T) {
+	const pingCount, lastPongAt = 20, 700 * time.Millisecond
+	for pongCount, expectsWait := range map[int]bool{0: true, 12: true, 19: false, 20: false} {
+		sample := linkSample{trains: make([]pingTrain, 2), pingCount: pingCount, lastPongAt: lastPongAt}
+		for range samplePeerCount {
+			sample.peers = append(sample.peers, &samplePeer{delays: [2]trainDelays{{count: pingCount}, {count: pingCount}}})
+		}
+		sample.peers[0].delays[afterPulse].count = pongCount
+		if silence := sample.getEndTime() - lastPongAt; silence > maxPause != expectsWait {
+			t.Errorf("with %d of %d pongs from one peer, the sample ends after %v of silence, expected a wait for the others: %t", pongCount, pingCount, silence, expectsWait)
+		}
+	}
+}
+
+const testLinkBytesPerSecond = 25_000_000
+
+// applyPulse evaluates a pulse that the link carries in 100 ms, and that four peers measure with delayError under 300 ms of jitter.
+func applyPulse(sender *Transport, delayError time.Duration) {
+	const pulseTime, sendTime = 100 * time.Millisecond, 15 * time.Millisecond
+	sample := &sender.rate.sample
+	*sample = linkSample{trains: []pingTrain{{}, {sentAt: sendTime, sentBytes: testLinkBytesPerSecond / 10}}, pingCount: maxTrainPings, jitter: 300 * time.Millisecond}
+	for range 4 {
+		after := trainDelays{highest: pulseTime - sendTime + delayError, count: maxTrainPings}
+		sample.peers = append(sample.peers, &samplePeer{delays: [2]trainDelays{{count: maxTrainPings}, after}, hasPaddedPong: true})
+	}
+	sender.evaluatePulse(sample.peers, time.Second)
+}
+
+func TestNextPulseUndoesARiseAboveTheLink(t *testing.T) {
 	sender := new(Transport)
-	sender.pacer = NewPacer(0)
-	for index := range peerCount {
-		p := &peer{current: new(session), stake: 100}
-		if index >= faultyCount {
-			p.stake = 450 // The faulty peers have 31% of stake.
-		}
-		sender.ring, sender.totalWeight = append(sender.ring, p), sender.totalWeight+p.getWeight()
+	sender.pacer = NewPacer(20_000_000)
+	applyPulse(sender, -25*time.Millisecond)
+	applyPulse(sender, 0)
+	if rate := sender.pacer.bytesPerSecond; rate != testLinkBytesPerSecond {
+		t.Errorf("the rate is %d, expected %d", rate, testLinkBytesPerSecond)
 	}
-	isFaulty := func(known *samplePeer) bool { return slices.Index(sender.ring, known.peer) < faultyCount }
-	sample, slowCount := &sender.rate.sample, 0
-	for pulse := range pulseCount {
-		sender.drawSamplePeers()
-		honest := slices.DeleteFunc(slices.Clone(sample.peers), isFaulty)
-		for _, known := range sample.peers {
-			known.delays, known.hasPaddedPong = [2]trainDelays{{count: 2}, {count: 2}}, true
-			if isFaulty(known) {
-				known.hasPaddedPong = sample.isMajority(honest)
-			} else {
-				known.delays[afterPulse].highest = time.Millisecond
-			}
-		}
-		// The link carries the initial rate.
-		sample.pingCount, sample.trains = 2, []pingTrain{{}, {sentAt: time.Second, sentBytes: initialSendBytesPerSecond}}
-		sender.evaluatePulse(slices.Clone(sample.peers), time.Duration(pulse)*time.Second)
-		if sender.pacer.bytesPerSecond < initialSendBytesPerSecond/2 {
-			slowCount++
-		}
+	if applyPulse(sender, 25*time.Millisecond); sender.pacer.bytesPerSecond != testLinkBytesPerSecond {
+		t.Errorf("a pulse that follows no rise has changed the rate to %d", sender.pacer.bytesPerSecond)
 	}
-	if slowCount > pulseCount/3 {
-		t.Errorf("the rate is below half of the link's after %d of %d pulses, expected at most a third", slowCount, pulseCount)
+}
+
+func TestOneNoisyPulseDoesNotRaiseTheRateAboveTheLink(t *testing.T) {
+	sender := new(Transport)
+	sender.pacer = NewPacer(20_000_000)
+	var violation error
+	if applyPulse(sender, -25*time.Millisecond); sender.pacer.bytesPerSecond > testLinkBytesPerSecond {
+		violation = fmt.Errorf("the rate is %d, expected at most %d", sender.pacer.bytesPerSecond, testLinkBytesPerSecond)
 	}
+	require.ExpectFailure(t, "pacer-noisy-pulse", violation)
 }

@@ -37,7 +37,8 @@ const (
 //
 // The rate rises only by a pulse: a backlog's first bytes leave early, between two ping trains, and the
 // trains' distance on arrival shows how fast the link carried them. A pulse is bounded in bytes, so it cannot
-// overflow the link however late the answers come. The rate falls only if a pause removes the queue that it caused.
+// overflow the link however late the answers come. The next pulse can undo a rise. Otherwise the rate falls only if a pause
+// removes the queue that it caused.
 type rateControl struct {
 	isFixed bool
 	sample  linkSample
@@ -50,6 +51,8 @@ type rateControl struct {
 	pulseDue                      instant
 	pulseInterval                 time.Duration
 	hasShortQueue, replacesOldest bool
+	// rateBeforeRise is the rate before the latest pulse if that raised it, and otherwise 0.
+	rateBeforeRise int
 	// calibrationDue is 0 once a whole pulse has been sent.
 	calibrationDue instant
 }
@@ -173,7 +176,8 @@ func (t *Transport) evaluatePulse(answered []*samplePeer, now instant) {
 	intact := slices.DeleteFunc(slices.Clone(answered), func(known *samplePeer) bool {
 		return !known.hasPaddedPong || 2*known.delays[afterPulse].count < known.delays[beforePulse].count
 	})
-	if 2*len(intact) <= len(answered) {
+	rateBeforeRise := control.rateBeforeRise
+	if control.rateBeforeRise = 0; 2*len(intact) <= len(answered) {
 		if control.hasShortQueue {
 			t.pacer.setRate(max(int(float64(oldRate)/slowPulseFactor), minSendBytesPerSecond), now)
 			control.pulseInterval = 0
@@ -185,7 +189,14 @@ func (t *Transport) evaluatePulse(answered []*samplePeer, now instant) {
 		sendTime := after.sentAt - before.sentAt
 		duration := max(sendTime+sample.estimatePulseDelay(intact), time.Duration(float64(sendTime+getQuantile(intact, 0.75, (*samplePeer).getPulseDelay))/linkShare))
 		provedRate := float64(after.sentBytes-before.sentBytes) / duration.Seconds()
-		t.pacer.setRate(max(oldRate, int(min(provedRate, peakRateFactor*float64(oldRate)))), now)
+		likelyRate := float64(after.sentBytes-before.sentBytes) / (sendTime + computeLikelyPulseDelay(intact)).Seconds()
+		if newRate := int(min(provedRate, peakRateFactor*float64(oldRate))); newRate > oldRate {
+			control.rateBeforeRise = oldRate
+			t.pacer.setRate(newRate, now)
+		} else if rateBeforeRise > 0 && likelyRate < float64(oldRate) {
+			// The rise was an error of measurement, which a standing queue would show only a round trip later.
+			t.pacer.setRate(min(oldRate, max(int(likelyRate), rateBeforeRise)), now)
+		}
 	}
 	if float64(t.pacer.bytesPerSecond) >= pulseGain*float64(oldRate) {
 		control.pulseInterval = 0
