@@ -144,6 +144,7 @@ func (s *simulator) checkLag(n *node) {
 		n.firstLag = lag
 	}
 	n.lagDuration += sampleInterval
+	s.result.LastLagTime = s.now
 	if n.lagDuration > lagDetectionTime && n.deliveryErr == nil {
 		s.reportViolation(CheckCannotDeliver, "validator %d accepts transfers while it is %d blocks behind", n.ID, lag)
 	}

@@ -21,6 +21,8 @@ type Result struct {
 	Timeline   []Second
 	// UsualP99 is that before the first disturbance.
 	UsualP99 time.Duration
+	// LastLagTime is the last at which a running validator was laggingBlockCount blocks behind.
+	LastLagTime time.Duration
 	// BlockTimes has the certification time of each block that holds a new transfer.
 	BlockTimes       []time.Duration
 	ExtraPeriodCount int
