@@ -68,18 +68,13 @@ func TestChangedFileIsRefusedWhileARunWithoutADeadlineMayBeAlive(t *testing.T) {
 	}
 }
 
-// Nothing tells this batch from a new one, except a search of the firm's whole history before every first run.
 func TestUnmarkedBatchWhoseEveryRowIsEditedIsNotPaidAgain(t *testing.T) {
 	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
 		m := newMachine(t, c)
 		m.send(readBatch(testHeader + "F0-1,F0-7,USD,100\n").Rows[0].Transfer)
 		time.Sleep(40 * nodetest.RoundInterval)
 		m.sendOtherPayments()
-		var violation error
-		if _, _ = m.payFile(t.Context(), "suppliers", testHeader+"F0-1,F0-7,USD,200\n"); m.countPayments(7) > 1 {
-			violation = fmt.Errorf("the row was paid %d times", m.countPayments(7))
-		}
-		require.ExpectFailure(t, "unmarked-batch-fully-edited", violation)
+		m.expectError("suppliers", testHeader+"F0-1,F0-7,USD,200\n", "already paid")
 	})
 }
 

@@ -33,8 +33,8 @@ type feedSearch struct {
 
 // findUnmatchedPayment returns a settled payment of the batch that belongs to no row, or nil. A row whose account or amount
 // was edited has another ID, so only the feed shows its earlier payment. If the ledger shows a run that record does not cover,
-// the search reads every block in which that run can have paid, or fails. Otherwise it reads recent blocks, in case a run left
-// neither a marker nor an unchanged row.
+// the search reads every block in which that run can have paid, or fails. Otherwise it reads recent blocks and the debit
+// accounts' statements, in case a run left neither a marker nor an unchanged row.
 func (r *Run) findUnmatchedPayment(ctx context.Context, record batchRecord) (*entry, error) {
 	search := feedSearch{
 		run: r, maxEntries: maxRecentEntries, matchedIDs: make(map[protocol.TransferID]bool),
@@ -44,11 +44,14 @@ func (r *Run) findUnmatchedPayment(ctx context.Context, record batchRecord) (*en
 	if isRequired {
 		search.maxEntries = maxSearchedEntries
 	}
-	earlierRowCount, settledCount := len(r.file.Rows), 0
+	// knownCount counts the rows that the last version had too: the paid ones, and those that its runs got rejected.
+	earlierRowCount, knownCount, recentMarkers := len(r.file.Rows), 0, r.listRecentMarkers()
 	for _, rowSlot := range r.slots {
 		if rowSlot.last.isSettled() {
 			search.matchedIDs[rowSlot.last.transfer.ID] = true
-			settledCount++
+			knownCount++
+		} else if rowSlot.last != nil && len(recentMarkers) > 0 && rowSlot.last.position.Height > recentMarkers[0].certified.position.Height {
+			knownCount++
 		}
 		if rowSlot.last != nil {
 			search.maxEntries += 2 // a debit and a credit
@@ -56,7 +59,11 @@ func (r *Run) findUnmatchedPayment(ctx context.Context, record batchRecord) (*en
 	}
 	endHeight := r.reader.MinHeight() + 1
 	if !isRequired {
-		if err := search.readRangesBefore(ctx, endHeight); err != nil {
+		unreadEndHeight, err := search.readRangesBefore(ctx, endHeight)
+		if err == nil && unreadEndHeight > 1 && len(r.markers) == 0 && record.state == nil {
+			err = search.readDebitAccounts(ctx, unreadEndHeight)
+		}
+		if err != nil {
 			return nil, err
 		}
 		paid, _ := search.findPayment(0)
@@ -73,8 +80,8 @@ func (r *Run) findUnmatchedPayment(ctx context.Context, record batchRecord) (*en
 	if err != nil {
 		return nil, err
 	}
-	// The last version had each paid row, so only its other rows can hold further counters.
-	if paid, hasTriedAll := search.findPayment(earlierRowCount - settledCount); paid != nil || isComplete && hasTriedAll {
+	// Only the other rows of the last version can hold further counters.
+	if paid, hasTriedAll := search.findPayment(earlierRowCount - knownCount); paid != nil || isComplete && hasTriedAll {
 		return paid, nil
 	}
 	return nil, fmt.Errorf("batch %q may have been run with another version of this file, which is not recorded on this machine, and the firm has too many other payments "+
@@ -98,36 +105,49 @@ func (s *feedSearch) findPayment(spareCounters int) (paid *entry, isComplete boo
 	return s.run.newEntry(found, protocol.ResultSettled, debit.position, debit.timestamp), isComplete
 }
 
-// readRangesBefore reads growing ranges of blocks backward from endHeight, until one exceeds maxEntries.
-func (s *feedSearch) readRangesBefore(ctx context.Context, endHeight uint64) error {
+// readRangesBefore reads growing ranges of blocks backward from endHeight, until one exceeds maxEntries. It has read every
+// block from the returned height on.
+func (s *feedSearch) readRangesBefore(ctx context.Context, endHeight uint64) (uint64, error) {
 	for length := uint64(firstRangeBlocks); endHeight > 1 && length <= maxRangeBlocks; length *= 2 {
 		startHeight := endHeight - min(length, endHeight-1)
 		if isComplete, err := s.readRange(ctx, startHeight, endHeight); !isComplete {
-			return err
+			return endHeight, err
 		}
 		endHeight = startHeight
 	}
-	return nil
+	return endHeight, nil
 }
 
 // readRange adds the debits and rejections from startHeight up to endHeight, excluded. It stops after maxEntries of either.
 func (s *feedSearch) readRange(ctx context.Context, startHeight, endHeight uint64) (isComplete bool, err error) {
-	isComplete = true
-	for _, readPage := range []pageReader{s.readDebits, s.readRejections} {
-		query := client.ListQuery{FromHeight: startHeight}
-		for entryCount, hasMore := 0, true; hasMore; {
-			if entryCount >= s.maxEntries {
-				isComplete = false
-				break
-			}
-			count, next, err := readPage(ctx, query, endHeight)
-			if err != nil {
-				return false, fmt.Errorf("search the ledger from height %d for earlier payments: %w", startHeight, err)
-			}
-			entryCount, hasMore, query = entryCount+count, next.HasMore, client.ListQuery{Cursor: next.Next}
-		}
+	hasAllDebits, err := s.readPages(ctx, s.readDebits, startHeight, endHeight)
+	if err != nil {
+		return false, err
 	}
-	return isComplete, nil
+	hasAllRejections, err := s.readPages(ctx, s.readRejections, startHeight, endHeight)
+	return hasAllDebits && hasAllRejections, err
+}
+
+// readPages is readRange for one list.
+func (s *feedSearch) readPages(ctx context.Context, readPage pageReader, startHeight, endHeight uint64) (isComplete bool, err error) {
+	query := client.ListQuery{FromHeight: startHeight}
+	for entryCount := 0; entryCount < s.maxEntries; {
+		count, next, err := readPage(ctx, query, endHeight)
+		if err != nil {
+			return false, fmt.Errorf("search the ledger from height %d for earlier payments: %w", startHeight, err)
+		}
+		if !next.HasMore {
+			return true, nil
+		}
+		entryCount, query = entryCount+count, client.ListQuery{Cursor: next.Next}
+	}
+	return false, nil
+}
+
+func (s *feedSearch) addDebit(movement *client.Movement) {
+	if transfer := movement.Transfer; movement.Amount < 0 && transfer != nil && !s.matchedIDs[transfer.ID] {
+		s.debits[transfer.ID] = &entry{transfer: transfer, position: movement.Position, timestamp: movement.Timestamp}
+	}
 }
 
 // pageReader adds the entries of one page that precede endHeight. next.HasMore is false once it has reached that.
@@ -144,9 +164,7 @@ func (s *feedSearch) readDebits(ctx context.Context, query client.ListQuery, end
 		if movement.Position.Height >= endHeight {
 			return len(page.Movements), next, nil
 		}
-		if transfer := movement.Transfer; movement.Amount < 0 && transfer != nil && !s.matchedIDs[transfer.ID] {
-			s.debits[transfer.ID] = &entry{transfer: transfer, position: movement.Position, timestamp: movement.Timestamp}
-		}
+		s.addDebit(&movement)
 	}
 	return len(page.Movements), page.Checkpoint, nil
 }
