@@ -213,7 +213,13 @@ func (f *groupSigningFlags) sendGroup(command *cobra.Command, path string, appro
 	if err != nil {
 		return err
 	}
-	ledger, err := f.connection.NewSigningClient(f.firm, protocol.RolePayment)
+	config, err := f.connection.BuildSigningConfig(f.firm, protocol.RolePayment)
+	if err != nil {
+		return err
+	}
+	// After a refusal, an earlier run or another firm could settle the group once the account is opened.
+	config.CertifyRejections = true
+	ledger, err := client.New(config)
 	if err != nil {
 		return err
 	}

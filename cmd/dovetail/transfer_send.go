@@ -122,7 +122,8 @@ func (o *sendOptions) newSigningClient(firm protocol.FirmID) (*client.Client, er
 	if err != nil {
 		return nil, err
 	}
-	config.Expiry = o.expiry
+	// Another run may have sent a given ID, and its copy could settle after a refusal, once the account is opened.
+	config.Expiry, config.CertifyRejections = o.expiry, o.id != ""
 	return client.New(config)
 }
 
@@ -282,12 +283,14 @@ func describeOutcome(outcome *client.Outcome) string {
 	return fmt.Sprintf("settled at height %d, index %d: ID %s of firm %d", outcome.Position.Height, outcome.Position.Index, outcome.ID, outcome.Firm)
 }
 
-// mayHideEarlierSubmission reports a refusal that is caused by this run's connection or key, and not by the payment. Another
+// mayHideEarlierSubmission reports a refusal that is caused by this run's connection, validator or key, and not by the payment. Another
 // submission of the same ID may then have settled, or still settle.
 func mayHideEarlierSubmission(outcome *client.Outcome) bool {
 	return outcome.Code.IsRetryable() || slices.Contains([]client.Code{
 		client.CodeUnauthenticated, client.CodeForbidden, client.CodeWrongNetwork, client.CodeUnauthorizedKey, client.CodeInvalidSignature,
 		client.CodeUnsupportedVersion, client.CodeInvalidRequest, client.CodeUnknownRoute,
+		// Only a validator of commit ec07d0b, which ignores client.PreferCertification, refuses such a transfer.
+		client.CodeUnknownDebitAccount, client.CodeUnknownCreditAccount, client.CodeCurrencyMismatch,
 	}, outcome.Code)
 }
 
