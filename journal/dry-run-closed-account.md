@@ -9,3 +9,6 @@ A model tester found it. In `clients-closed-account-shows-funds`, `--dry-run` pa
 **Cost.** One read of the registry.
 
 **Tests.** The end of `TestClosingContinuesWithThePrintedID`, and `TestDryRunFailsForASuspendedFirm`.
+
+**The connector** showed the credit limit of such an account as `available`. It is now 0 for a closed account or a suspended firm, which costs a read of the registry for each new height at which accounts are read.
+`TestClosedAccountHasNoAvailableFunds` and `TestSuspendedFirmHasNoAvailableFunds` show it.

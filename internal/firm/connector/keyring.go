@@ -46,6 +46,7 @@ type keyring struct {
 	firms          []protocol.FirmID
 	refreshTime    time.Time
 	registryHeight uint64
+	isSuspended    bool // of the connector's firm
 	sealersByPayee map[protocol.FirmID]*envelope.Sealer
 	// sealersTime is when sealersByPayee was last empty.
 	sealersTime time.Time
@@ -78,7 +79,9 @@ func (k *keyring) loadPublishedKeys(ctx context.Context) error {
 	}
 	publishedKeys := make(map[protocol.FirmID]protocol.PublicKey)
 	var firms []protocol.FirmID
+	isSuspended := false
 	for _, firm := range registry.Firms {
+		isSuspended = isSuspended || firm.ID == k.config.Client.Firm && firm.IsSuspended
 		firms = append(firms, firm.ID)
 		if firm.EncryptionKey != (protocol.PublicKey{}) {
 			publishedKeys[firm.ID] = firm.EncryptionKey
@@ -88,7 +91,7 @@ func (k *keyring) loadPublishedKeys(ctx context.Context) error {
 	defer k.mutex.Unlock()
 	k.expireSealers(startTime, !maps.Equal(k.publishedKeys, publishedKeys))
 	k.publishedKeys, k.firms, k.refreshTime, k.registryHeight = publishedKeys, firms, startTime, registry.Height
-	k.confirmationTime, k.isReplaced = startTime, nil
+	k.confirmationTime, k.isReplaced, k.isSuspended = startTime, nil, isSuspended
 	return nil
 }
 
@@ -126,6 +129,22 @@ func (k *keyring) refresh(ctx context.Context) error {
 		return result.Err
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// isFirmSuspended reports whether the connector's firm is suspended at the latest height that the client has seen.
+func (k *keyring) isFirmSuspended(ctx context.Context) (bool, error) {
+	minHeight, err := k.ledger.MinHeight(), error(nil)
+	for {
+		k.mutex.Lock()
+		isSuspended, isCurrent := k.isSuspended, k.publishedKeys != nil && k.registryHeight >= minHeight
+		k.mutex.Unlock()
+		if isCurrent { // also after an error in the key directory
+			return isSuspended, nil
+		} else if err != nil {
+			return false, err
+		}
+		err = k.refresh(ctx)
 	}
 }
 

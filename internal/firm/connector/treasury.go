@@ -14,7 +14,7 @@ type Account struct {
 	Currency    protocol.Currency  `json:"currency"`
 	Balance     string             `json:"balance"`
 	CreditLimit string             `json:"credit_limit"`
-	// Available is the largest payment that the account can fund.
+	// Available is the largest payment that the account can fund: 0 if it is closed, or its firm is suspended.
 	Available string `json:"available"`
 	IsClosed  bool   `json:"closed,omitzero"`
 	Height    uint64 `json:"height"`
@@ -30,9 +30,12 @@ type AccountPage struct {
 	HasMore bool          `json:"has_more"`
 }
 
-func convertAccount(account *client.Account) Account {
+func convertAccount(account *client.Account, isSuspended bool) Account {
 	// A credit limit can be lowered below the overdraft, and the sum can exceed the largest amount.
 	available := max(account.Balance+min(account.CreditLimit, maxAmount-max(account.Balance, 0)), 0)
+	if account.IsClosed || isSuspended {
+		available = 0
+	}
 	return Account{
 		ID: account.ID, Currency: account.Currency, Balance: formatAmount(account.Balance, account.Currency), CreditLimit: formatAmount(account.CreditLimit, account.Currency),
 		Available: formatAmount(available, account.Currency), IsClosed: account.IsClosed, Height: account.Height, StaleMillis: account.StaleMillis,
@@ -55,7 +58,11 @@ func (c *Connector) getAccount(call *call) error {
 	if err != nil {
 		return convertLedgerError(err)
 	}
-	call.writeJSON(http.StatusOK, client.MediaTypeJSON, convertAccount(account))
+	isSuspended, err := c.keyring.isFirmSuspended(ctx)
+	if err != nil {
+		return convertLedgerError(err)
+	}
+	call.writeJSON(http.StatusOK, client.MediaTypeJSON, convertAccount(account, isSuspended))
 	return nil
 }
 
@@ -89,9 +96,13 @@ func (c *Connector) listAccounts(call *call) error {
 		if err != nil {
 			return convertLedgerError(err)
 		}
+		isSuspended, err := c.keyring.isFirmSuspended(ctx)
+		if err != nil {
+			return convertLedgerError(err)
+		}
 		for index := range page.Accounts {
 			if call.token.hasAccount(page.Accounts[index].ID) {
-				response.Accounts = append(response.Accounts, convertAccount(&page.Accounts[index]))
+				response.Accounts = append(response.Accounts, convertAccount(&page.Accounts[index], isSuspended))
 			}
 		}
 		if next, exists := call.token.findNextAccount(c.firm, page.Next); exists && page.HasMore {
