@@ -35,7 +35,7 @@ type Config struct {
 	// URLs are validators' base URLs, in order of preference.
 	URLs []string
 	// FallbackURLs are validators of other firms. Transfers go there while no validator of URLs works. Their
-	// answers count only once Verifier has checked them or a validator of URLs has confirmed them.
+	// answers count only once Verifier has checked them. For an answer without a proof, the client asks a validator of URLs.
 	FallbackURLs []string
 	// Verifier is required with FallbackURLs: new(verify.BlockVerifier).
 	Verifier Verifier
@@ -64,7 +64,8 @@ type Config struct {
 	// has a recent block. headAge is the age of the latest block at url.
 	OnStaleRead func(url string, headAge time.Duration)
 	// CertifyRejections makes the ledger reject a transfer with an unknown account or the wrong currency, which a validator
-	// would otherwise refuse. That uses up the ID, and is final even if another process has sent the transfer too.
+	// would otherwise refuse if the firm may read the account. That uses up the ID, and is final even if another process has
+	// sent the transfer too.
 	CertifyRejections bool
 	// MinHeight is the value of Client.MinHeight that an earlier run saved.
 	MinHeight uint64

@@ -19,6 +19,8 @@ var errZeroID = errors.New("the ID is zero; store an ID from NewTransferID befor
 // after any other error, this call moved no money.
 // Sending an ID again returns its first result. A settlement agent sends protocol.NewFunding and NewDefunding.
 // Concurrent calls share a signature, and no call's refusal or cancellation changes the outcome of another.
+// If a shared transaction has to be sent again, a transfer with an unknown account or the wrong currency
+// can be StatusRejected instead of StatusRefused, because a validator may already hold it.
 func (c *Client) Send(ctx context.Context, transfer protocol.Transfer) (Outcome, error) {
 	if err := validateTransfer(&transfer); err != nil {
 		return Outcome{}, err

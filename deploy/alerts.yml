@@ -120,7 +120,7 @@ groups:
         expr: dovetail_resource_low{resource="allowance_transfers"} == 1
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.subject }} has used over 90% of its burst; after that, its transfers wait and may expire"
+          summary: "{{ $labels.subject }} has used over 90% of its burst; after that, its new submissions are rate_limited"
       - alert: DovetailResourceLow
         expr: dovetail_resource_low{resource!~"tls_certificate_seconds|allowance_transfers|disk_bytes"} == 1
         for: 2m

@@ -221,7 +221,7 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: { instance: v0, severity: warning, resource: allowance_transfers, subject: firm 3 }
-            exp_annotations: { summary: "firm 3 has used over 90% of its burst; after that, its transfers wait and may expire" }
+            exp_annotations: { summary: "firm 3 has used over 90% of its burst; after that, its new submissions are rate_limited" }
       - alertname: DovetailResourceLow
         eval_time: 20m
         exp_alerts:

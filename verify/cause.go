@@ -1,5 +1,6 @@
-// Package verify checks Dovetail's blocks, certificates and receipts from public data, trusting only
-// the genesis file. Validators run the same checks.
+// Package verify checks Dovetail's blocks, certificates and receipts from public data, starting from
+// the genesis file. Validators run the same checks. The genesis file cannot show that a key was retired,
+// so a receipt also needs a verified head, or TrustRetiredKeys.
 //
 // Chain verifies consecutive certified headers, and VerifyReceipt verifies one transfer's outcome.
 // docs/specification.md states every rule.

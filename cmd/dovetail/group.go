@@ -27,7 +27,7 @@ func newGroupCommand() *cobra.Command {
 		Long: `Settle several transfers together or not at all. Each firm that a leg debits signs the whole group: one
 sends it, and each other gives that firm an approval file.`,
 		Example: `  dovetail group create --devnet devnet --out deal.json \
-    --leg 'from=F0-1 to=F1-1 currency=USD amount=1100' --leg 'from=F1-500 to=F0-500 currency=EUR amount=1000'
+    --leg 'from=F0-1 to=F1-1 currency=USD amount=1100' --leg 'from=F1-2 to=F0-2 currency=USD amount=1000'
   dovetail group approve deal.json --devnet devnet --firm 1 --digest DIGEST --out deal.approval-1
   dovetail group send deal.json deal.approval-1 --devnet devnet --firm 0 --digest DIGEST`,
 	}
