@@ -31,3 +31,10 @@ func TestVerifyRequiresMinHeight(t *testing.T) {
 	f.runCommand(0, "--node", url, "--min-height", "14")
 	f.requireText(f.runCommand(1, "--node", url, "--min-height", "15"), "--min-height 15")
 }
+
+func TestVerifySucceedsWithoutANewBlock(t *testing.T) {
+	f := newVerifyFixture(t)
+	url, state := f.startNode(f.sample), f.getPath("state.json")
+	f.runCommand(0, "--node", url, "--state", state)
+	f.requireText(f.runCommand(0, "--node", url, "--state", state), "Verified 0 blocks")
+}

@@ -97,3 +97,19 @@ func TestSuspendedRunStopsAfterAnEditOfReferences(t *testing.T) {
 		}
 	})
 }
+
+func TestNewSetOfUUIDsIsPaidOnceConfirmed(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const header, row = "id," + testHeader, "%032d,F0-1,F0-7,USD,100\n"
+		m, whole := newMachine(t, c), fmt.Sprintf(header+row+row, 1, 2)
+		m.expectError("", fmt.Sprintf(header+row, 1), "")
+		m.expectError("", whole, "--new-rows 1")
+		m.options.MaxNewRows = 1
+		m.expectError("", whole, "")
+		m.options.MaxNewRows = 0
+		m.expectError("", fmt.Sprintf(header+row, 2), "") // a new set without a new row
+		if count := m.countPayments(7); count != 2 {
+			t.Errorf("the rows were paid %d times, expected 2", count)
+		}
+	})
+}
