@@ -15,6 +15,9 @@ The replay also ended at the first such block, so no later result or balance was
 
 No history passes that failed before: every gap is still a violation, and a lookup is no outcome for `transfers_resolve`. An unanswered proposal, return, group or funding has no candidate, and so still counts against `money_conserved`.
 
+**On real processes.** Eight validators on one core were offered 9,000 transfers/s for 25 s, and over 110,000 stayed without an outcome. The lab of 6024621 reported `money_conserved` for 54 blocks, from block 13 on.
+This one reported none, and rebuilt and replayed every block up to 59. Three later blocks, certified during the audit, had 39 entries that may be unanswered transfers. The runs of 127 and 197 validators were not repeated.
+
 **Cost.** One lookup for each unanswered transfer, only in a run that has already failed, and one bit for each transfer.
 
 **Tests.** `TestEachRuleFailsOnItsDefect` alters a real history. Its five cases in `unanswered_test.go` compare the exact set of violated promises; one shows that a wrong balance after an unanswered transfer is now found.

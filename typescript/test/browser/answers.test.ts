@@ -164,10 +164,10 @@ async function checkPendingLookupFades(page: Page): Promise<void> {
   await page.locator('#lookup-result.stale').waitFor();
 }
 
-async function checkHiddenTitle(page: Page): Promise<void> {
+async function checkHiddenTitle(page: Page, route: 'status' | 'diagnosis'): Promise<void> {
   await waitForText(page, '#summary', 'Height');
   await page.evaluate("Object.defineProperty(document, 'hidden', { value: true })");
-  await Promise.all([blockRequests(page, '**/v1/status*'), blockRequests(page, '**/v1/diagnosis*')]);
+  await blockRequests(page, `**/v1/${route}*`);
   assert.doesNotMatch(await page.title(), /^No answer/);
   await page.clock.setFixedTime(START_TIME_MS + 3000);
   await waitForText(page, '#state', 'No answer');
@@ -196,7 +196,7 @@ async function checkThroughputAfterHalt(page: Page, devnet: Devnet): Promise<voi
 }
 
 async function checkLostQuorum(page: Page, devnet: Devnet): Promise<void> {
-  const diagnosis = { advancing: true, total_stake: 300, pending_transfers: 7 };
+  const diagnosis = { advancing: true, block_age_ms: 0, total_stake: 300, pending_transfers: 7 };
   await overrideFields(page, devnet, '/v1/status', { stale_ms: 0 });
   for (const [stake, state, cause] of [[171, 'No quorum reachable', 'Only 57%'], [201, 'Quorum at risk', 'at risk: 67%'], [200, 'No quorum reachable', 'Only 66.7%']] as const) {
     await overrideFields(page, devnet, '/v1/diagnosis', { ...diagnosis, reachable_stake: stake });
@@ -258,7 +258,9 @@ test("the console's answers", { timeout: 900_000 }, async (context) => {
     await runPageTest('repeats a lookup that has found nothing', checkLaterPayment);
     await runPageTest('says that it has read a key as a position', checkKeyThatIsAPosition);
     await runPageTest('fades a pending lookup after 3 s without an answer', checkPendingLookupFades);
-    await runPageTest("changes a hidden tab's title after 3 s without an answer", checkHiddenTitle);
+    for (const route of ['status', 'diagnosis'] as const) {
+      await runPageTest(`changes a hidden tab's title after 3 s without a ${route}`, (page) => checkHiddenTitle(page, route));
+    }
     await runPageTest('says why it cannot search while the validator catches up', checkLookupDuringCatchUp);
     await runPageTest('shows no rate above the backlog after a halt', checkThroughputAfterHalt);
     await runPageTest('tells a lost quorum from one at risk, and labels pending transfers as local', checkLostQuorum);

@@ -72,7 +72,7 @@ getElement('validator-filter').addEventListener('input', () => renderMemberPanel
 document.addEventListener('visibilitychange', () => renderFreshness(model, lookup));
 setInterval(() => {
   if (!document.hidden) renderFreshness(model, lookup);
-  else if (Date.now() - (model.status.requestTimeMs ?? Infinity) > POLL_INTERVAL_MS) renderState(model);
+  else if (Date.now() - (model.status.requestTimeMs ?? model.diagnosis.requestTimeMs ?? Infinity) > POLL_INTERVAL_MS) renderState(model);
 }, RENDER_INTERVAL_MS);
 let statePoll = model.updateState();
 await statePoll;
