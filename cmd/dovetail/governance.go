@@ -61,12 +61,17 @@ func (f *proposalFlags) addFlags(command *cobra.Command) {
 	cli.RequireFlags(command, "out")
 }
 
-func (f *proposalFlags) writeProposal(command *cobra.Command, network protocol.Network, draft *governance.Draft, description string) error {
+func (f *proposalFlags) writeProposal(command *cobra.Command, connection *cli.Connection, network protocol.Network, draft *governance.Draft, description string) error {
 	if f.validity <= 0 {
 		return fmt.Errorf("--valid-for is %s, expected a positive duration", f.validity)
 	}
+	status, err := queryLedger(command, connection, (*client.Client).GetStatus)
+	if err != nil {
+		return err
+	}
+	startTime := max(protocol.Time(time.Now().UnixMilli()), status.LedgerTime)
 	file := &governance.ProposalFile{FormatVersion: protocol.FormatVersion, Network: network, Proposal: protocol.Proposal{
-		Sequence: draft.Registry.GovernanceSequence, Expiry: protocol.Time(time.Now().Add(f.validity).UnixMilli()),
+		Sequence: draft.Registry.GovernanceSequence, Expiry: startTime + protocol.Time(f.validity.Milliseconds()),
 		Description: description, Actions: draft.Actions,
 	}}
 	if err := file.Check(); err != nil {
@@ -106,7 +111,7 @@ another proposal is applied.
 			} else if err != nil {
 				return err
 			}
-			return output.writeProposal(command, network, draft, description)
+			return output.writeProposal(command, &flags.connection, network, draft, description)
 		},
 	}
 	flags.addFlags(command)

@@ -39,7 +39,7 @@ and name the firms that are not ready. See docs/upgrades.md.`, governance.MinRea
 			if err != nil {
 				return err
 			}
-			return output.writeProposal(command, network, draft, upgrade.Describe(network))
+			return output.writeProposal(command, &flags.connection, network, draft, upgrade.Describe(network))
 		},
 	}
 	flags.connection.AddFlags(command)
