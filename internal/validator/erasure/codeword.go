@@ -193,5 +193,7 @@ func (c *Codeword) computeMissingShards() (node, error) {
 			c.tree.setLeaf(index, hashLeaf(c.network, &c.Header, index, c.getData(index)))
 		}
 	}
+	// The last shard's proof can hold an unused leaf, so the verdict would depend on the subset.
+	clear(c.tree[len(c.tree)/2+c.ShardCount:])
 	return c.tree.computeRoot(c.network, c.ID), nil
 }

@@ -147,3 +147,13 @@ func BenchmarkAdd(b *testing.B) {
 		}
 	}
 }
+
+func TestRootWithANonZeroUnusedLeafIsRejectedByEverySubset(t *testing.T) {
+	random, forged := rand.New(rand.NewPCG(5, 6)), encodeTestPayload(t, generatePayload(20_000), 8)
+	forged.SetUnusedLeaf(testKey)
+	for range 50 {
+		if _, err := decodeRandomSubset(t, forged, random); !errors.Is(err, ErrNotCodeword) {
+			t.Fatalf("the error is %v, expected ErrNotCodeword", err)
+		}
+	}
+}
