@@ -11,6 +11,6 @@ And the 32 attempts that showed a block to be missing took longer than the searc
 **Fix.** Each search asks one named peer once for each height, drawn by stake: one in each 5 s of a stall, and eight after a block with another parent. The same eight are asked before a checkpoint is imported. If the
 stored blocks still await their replay, no certificate can be checked, so the majority of those peers sends the validator to the replay, after which it has the proof.
 
-**Cost.** Eight block requests, and at most 5 s, before an import.
+**Cost.** Eight block requests, and at most 5 s, before an import. A validator that meets the checkpoint before it has found the fork opens its data directory once more.
 
 **Test.** `TestIntactValidatorsReportAForkAndImportNoCheckpoint`.

@@ -57,6 +57,18 @@ func TestLedgerAdvancesWithSlowQuorum(t *testing.T) {
 	}
 }
 
+func TestLedgerResumesSoonAfterCongestionEnds(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 40; seed++ {
+		scenario := NewScenario(seed, 4, WANLinks)
+		scenario.Links.MinDelay, scenario.Links.MaxDelay = 9700*millisecond, 9700*millisecond
+		scenario.HealAt, scenario.MaxHealthyGap = 5*time.Minute+time.Duration(seed)*3*time.Second, 15*time.Second
+		// The packets that are queued at the end are lost.
+		scenario.Faults = []Fault{{Kind: DropMessages, At: scenario.HealAt - 10*time.Second, Duration: time.Hour, Targets: scenario.ListValidators(), Kinds: listMessageKinds()}}
+		runScenario(t, scenario)
+	}
+}
+
 // A slow validator has the effect of a faulty one that delays its votes. The extension that it caused must end
 // when the absent validator returns, although the slow one then stops.
 func TestReturnOfAbsentStakeEndsTheExtension(t *testing.T) {

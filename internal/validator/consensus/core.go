@@ -214,6 +214,7 @@ func (c *Core) advance() {
 	c.advanceDecision()
 	c.advanceOverlap()
 	c.advanceResend()
+	c.advanceProbe()
 	c.advanceCatchUp()
 	c.advanceCopies()
 	c.saveRecord()

@@ -33,6 +33,9 @@ type extensionState struct {
 	suspendedUntil     time.Duration
 	missedPeriodCount  uint32
 	nextAnnouncementAt time.Duration
+	// slowRoundTrip is the highest probed round trip since the timers became long. Its end suspends the extension, but not
+	// before nextClearanceAt.
+	slowRoundTrip, nextClearanceAt time.Duration
 	// nextReturnAt has the time before which a validator's return suspends nothing.
 	nextReturnAt map[protocol.ValidatorID]time.Duration
 }

@@ -10,10 +10,17 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// maxProbedPeers bounds the requests of one period. Successive periods rotate through a larger network.
-const maxProbedPeers = 128
+const (
+	// maxProbedPeers bounds the requests of one probe. Successive probes rotate through a larger network.
+	maxProbedPeers  = 128
+	reprobeInterval = 4 * time.Second
+	// A network with minSlowRoundTrip has recovered once a quorum answers minRoundTripImprovement times sooner.
+	minSlowRoundTrip, minRoundTripImprovement = 2 * time.Second, 4
+	// minClearanceInterval keeps faulty stake that alternates its delays from suspending every extension.
+	minClearanceInterval = 5 * time.Minute
+)
 
-// prober measures round trips in the periods above 0 of the current round. A probe is a StatusRequest whose
+// prober measures round trips in the current round: in periods above 0, and in long ones. A probe is a StatusRequest whose
 // nonce is key and the time of sending, so a reply counts even if it takes several periods.
 type prober struct {
 	key uint64
@@ -24,6 +31,8 @@ type prober struct {
 	// unanswered has the recipients of the latest probe that have sent no reply since sentAt.
 	unanswered map[protocol.ValidatorID]bool
 	sentAt     time.Duration
+	// repeatedAt is when advanceProbe last sent a probe.
+	repeatedAt time.Duration
 	// previous is the round trip that the period before found.
 	previous time.Duration
 }
@@ -43,10 +52,7 @@ func findHonestValue[T ~int64](epoch *epochState, values map[protocol.ValidatorI
 // restartProbe sends the probe of a new period, and returns the lower round trip of the last two: a peer that
 // resumes after a pause answers late once.
 func (c *Core) restartProbe(epoch *epochState) time.Duration {
-	p := &c.prober
-	if p.roundTrips == nil {
-		p.key, p.roundTrips = c.random.Uint64()|1, make(map[protocol.ValidatorID]time.Duration)
-	}
+	p, key := &c.prober, c.obtainProbeKey()
 	for id := range p.unanswered {
 		if c.now.Monotonic-p.sentAt >= p.roundTrips[id] {
 			delete(p.roundTrips, id) // Its reply is overdue, so its earlier result says nothing about the present.
@@ -54,23 +60,71 @@ func (c *Core) restartProbe(epoch *epochState) time.Duration {
 	}
 	previous := p.previous
 	p.previous, p.sentAt, p.unanswered = findHonestValue(epoch, p.roundTrips), c.now.Monotonic, make(map[protocol.ValidatorID]bool)
-	for _, id := range c.sendProbe(epoch, p.key) {
+	for _, id := range c.sendProbe(epoch, key) {
 		p.unanswered[id] = true
 	}
 	return min(previous, p.previous)
 }
 
-// shortenTimers corrects the timers of a period whose own probe shows that the network is no longer slow.
-func (c *Core) shortenTimers() {
-	const minSlowRoundTrip, minImprovement = 2 * time.Second, 4
+// advanceProbe repeats the probe while a slow network may be what makes the period long.
+func (c *Core) advanceProbe() {
 	r, p := c.current, c.current.period
-	if p.roundTrip < minSlowRoundTrip || p.prepare.isCast || p.commit.isCast {
+	isLong := p.roundTrip >= minSlowRoundTrip || c.getExtension(p) >= reprobeInterval && c.hasReached(p.end)
+	if !isLong || !p.hasTimers || !c.isUndecided(r) || !c.mayTimeOut(r) || c.timing.contention.IsContended() {
 		return
 	}
-	if roundTrip := findHonestValue(r.epoch, c.prober.roundTrips); roundTrip < p.roundTrip/minImprovement {
-		p.roundTrip, p.timers = roundTrip, c.timing.computeTimers(p.Period, roundTrip)
+	if c.pollTimer(max(c.prober.sentAt, c.prober.repeatedAt) + reprobeInterval) {
+		c.prober.repeatedAt = c.now.Monotonic
+		c.scheduleTick(c.now.Monotonic + reprobeInterval)
+		c.sendProbe(r.epoch, c.obtainProbeKey())
+	}
+}
+
+func (c *Core) obtainProbeKey() uint64 {
+	p := &c.prober
+	if p.roundTrips == nil {
+		p.key, p.roundTrips = c.random.Uint64()|1, make(map[protocol.ValidatorID]time.Duration)
+	}
+	return p.key
+}
+
+// shortenTimers follows a probe's reply. Once a quorum answers promptly again, the period stops waiting for messages
+// that the slow network may have lost.
+func (c *Core) shortenTimers() {
+	r, p, extension := c.current, c.current.period, &c.extension
+	if p.roundTrip < minSlowRoundTrip && extension.estimate < minSlowRoundTrip/2 {
+		extension.slowRoundTrip = 0
+		return
+	}
+	roundTrip := findHonestValue(r.epoch, c.prober.roundTrips)
+	extension.slowRoundTrip = max(extension.slowRoundTrip, roundTrip, p.roundTrip)
+	if extension.slowRoundTrip < minSlowRoundTrip || !c.isQuorumFasterThan(extension.slowRoundTrip/minRoundTripImprovement) {
+		return
+	}
+	extension.slowRoundTrip = 0
+	if c.hasReached(extension.nextClearanceAt) {
+		extension.nextClearanceAt = c.now.Monotonic + minClearanceInterval
+		p.quorumDelay, p.hasUsedExtension = 0, false
+		c.suspendExtension()
+	}
+	if roundTrip < p.roundTrip {
+		p.roundTrip, p.timers, c.prober.previous = roundTrip, c.timing.computeTimers(p.Period, roundTrip), roundTrip
 		c.startPeriodTimer(p)
 	}
+}
+
+func (c *Core) isQuorumFasterThan(roundTrip time.Duration) bool {
+	epoch := c.current.epoch
+	if epoch.self == nil {
+		return false
+	}
+	stake := epoch.self.Stake
+	for id, peerRoundTrip := range c.prober.roundTrips {
+		if peerRoundTrip < roundTrip && !epoch.isSelf(id) {
+			stake += epoch.getStake(id)
+		}
+	}
+	return epoch.isQuorum(stake)
 }
 
 // sendProbe sends a probe with key to the next peers of the snapshot, and returns them.
@@ -95,14 +149,16 @@ func parseProbeNonce(nonce Nonce, key uint64) (sentAt time.Duration, isMatch boo
 	return time.Duration(binary.BigEndian.Uint64(nonce[8:])), binary.BigEndian.Uint64(nonce[:]) == key
 }
 
-func (p *prober) addReply(from protocol.ValidatorID, nonce Nonce, now time.Duration) {
+// addReply reports whether nonce is that of a probe.
+func (p *prober) addReply(from protocol.ValidatorID, nonce Nonce, now time.Duration) bool {
 	sentAt, isMatch := parseProbeNonce(nonce, p.key)
 	if p.roundTrips == nil || !isMatch {
-		return
+		return false
 	}
 	// A reply that no timer could cover shows a pause. It would also never become overdue.
 	if roundTrip := now - sentAt; roundTrip <= 2*maxProbedDelay {
 		delete(p.unanswered, from)
 		p.roundTrips[from] = roundTrip
 	}
+	return true
 }

@@ -97,8 +97,9 @@ func (c *Core) hasCountedReply(peer protocol.ValidatorID) bool {
 }
 
 func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
-	c.prober.addReply(from, m.Nonce, c.now.Monotonic)
-	c.shortenTimers()
+	if c.prober.addReply(from, m.Nonce, c.now.Monotonic) {
+		c.shortenTimers()
+	}
 	c.leadCheck.addReply(from, m)
 	c.clock.addPeerTime(from, m.Time, c.now.Monotonic)
 	if m.Commit != nil {

@@ -74,10 +74,7 @@ func (n *node) runCheckpointSync(parent context.Context) error {
 		}
 		isFound, err := download.findManifest(ctx)
 		if isFound {
-			// The checkpoint of another history must not enter the data directory.
-			if !n.hasOtherHistory(ctx) {
-				return &checkpointFound{download}
-			}
+			return &checkpointFound{download}
 		}
 		n.logger.Debug("a peer offered no checkpoint above the head", "error", err)
 	}
@@ -95,6 +92,14 @@ func (n *node) isCheckpointAhead(height uint64) bool {
 // loadCheckpoint closes the ledger, and imports the checkpoint of download into the data directory. It runs after the
 // validator's tasks, and returns errReopen unless the storage fails or ctx ends.
 func (n *node) loadCheckpoint(ctx context.Context, download *checkpointDownload) error {
+	// The checkpoint of another history must not enter the data directory. The next opening reports the fork.
+	if n.hasOtherHistory(ctx) {
+		n.options.syncHistory.nextSearchTime = time.Now().Add(forkReportTimeout)
+		if n.ledger.IsReplayDeferred() {
+			return n.replayHistory(ctx)
+		}
+		return errReopen
+	}
 	n.pool.Close()
 	if err := n.ledger.Close(); err != nil {
 		return err

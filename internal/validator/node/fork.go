@@ -20,6 +20,8 @@ const (
 	// forkSearchInterval bounds the requests that a stall, or a peer's false block, causes.
 	forkSearchInterval = 5 * time.Second
 	forkFetchTimeout   = 5 * time.Second
+	// forkReportTimeout is the time that runForkDetection gets before a refused checkpoint is considered again.
+	forkReportTimeout = time.Minute
 	// forkWitnessCount peers miss a history that two thirds of stake have with a probability of 0.02%.
 	forkWitnessCount = 8
 )
