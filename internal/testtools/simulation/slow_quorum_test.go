@@ -57,6 +57,16 @@ func TestLedgerAdvancesWithSlowQuorum(t *testing.T) {
 	}
 }
 
+// A third of these rounds split the committee, and the slow validator measures shorter waits than the others.
+func TestExtensionsStayShortOnALinkWithJitter(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 150; seed++ {
+		scenario := newSlowQuorumScenario(seed, 4, 1, Silent, Slowness{Jitter: 3 * time.Second})
+		scenario.SlowAt, scenario.HealAt, scenario.MaxHealthyGap = 10*time.Second, 10*time.Second, 45*time.Second
+		runScenario(t, scenario)
+	}
+}
+
 func TestLedgerResumesSoonAfterCongestionEnds(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 40; seed++ {

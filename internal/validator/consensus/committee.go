@@ -87,8 +87,7 @@ func (c *Core) isLastVoteDue(p *period, choice *candidate) bool {
 	if slices.ContainsFunc(p.candidates[:slices.Index(p.candidates, choice)], func(better *candidate) bool { return better.block.validity == validityPending }) {
 		delay = p.timers.validation * 3 / 4
 	}
-	// A slow validator's proposal may be the best, and arrive after the other steps.
-	return c.pollTimer(p.firstVoteTime + delay + c.getExtension(p)/2)
+	return c.pollTimer(p.firstVoteTime + delay + c.getLastStepDelay(p))
 }
 
 // chooseCandidate returns the proposal to vote for, or nil. Step 0 waits for the best proposal; later

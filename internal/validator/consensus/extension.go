@@ -12,6 +12,11 @@ import (
 // postpones the timeout vote, has a limit, and is suspended when absent stake returns. See journal/known-slow-quorum-halt.md.
 const (
 	maxExtension = time.Minute
+	// extensionFactor multiplies the part of the estimated quorum delay that exceeds half of the stake vote timeout.
+	extensionFactor = 3
+	// After a timeout that came too early, the estimate rises to at most twice its value plus minEstimateStep: the wait may
+	// have been a partition.
+	minEstimateStep = 2 * time.Second
 	// quorumDelaySampleCount is small and the median counts: one partition extends no period, and two slow periods do.
 	quorumDelaySampleCount = 3
 	// A period whose number is a power of two from firstLongPeriod on, or a multiple of longPeriodSpacing, is
@@ -56,7 +61,7 @@ func (s *extensionState) clearEstimate() {
 // computeExtension follows the measured quorum delays. Faulty stake can hide those by completing timeout quorums
 // early, and slow validation is not among them, so a few periods are long regardless.
 func (s *extensionState) computeExtension(period uint32, timers periodTimers) time.Duration {
-	extension := max(4*s.estimate-2*timers.stakeVote, 0)
+	extension := max(extensionFactor*(s.estimate-timers.stakeVote/2), 0)
 	if period >= firstLongPeriod && (bits.OnesCount32(period) == 1 || period%longPeriodSpacing == 0) {
 		extension += time.Duration(period) * longPeriodUnit
 	}
@@ -71,25 +76,63 @@ func (c *Core) getExtension(p *period) time.Duration {
 	return p.extension
 }
 
+// getLastStepDelay returns the further wait of the last committee step. A slow validator's proposal may be the best,
+// and arrive after the other steps.
+func (c *Core) getLastStepDelay(p *period) time.Duration { return c.getExtension(p) / 4 }
+
+// recordSelectionDelay notes a committee quorum of step that came after the timers expired. The wait of the last step
+// is left out, because the extension would otherwise grow with each split.
+func (c *Core) recordSelectionDelay(step uint8) {
+	p := c.current.period
+	if !c.hasReached(p.end) {
+		return
+	}
+	waitStart := p.start
+	if step == protocol.MaxCommitteeStep {
+		waitStart += c.getLastStepDelay(p)
+	}
+	c.recordQuorumDelay(waitStart)
+	c.recordEarlyTimeout(c.now.Monotonic - waitStart)
+}
+
 // recordQuorumDelay notes that the current period has a quorum for which it has waited since waitStart, unless that is 0.
 func (c *Core) recordQuorumDelay(waitStart time.Duration) {
 	if p := c.current.period; waitStart > 0 {
 		p.quorumDelay = max(p.quorumDelay, c.now.Monotonic-waitStart)
-		p.hasUsedExtension = p.hasUsedExtension || c.getExtension(p) > 0 && !p.timeout.isCast && c.hasReached(p.end)
+		if c.getExtension(p) > 0 && !p.timeout.isCast && c.hasReached(p.end) {
+			p.minEstimate = max(p.minEstimate, p.quorumDelay)
+		}
 	}
 }
 
-// addQuorumDelaySample is called when p ends. A period that needed its extension counts by itself.
-func (s *extensionState) addQuorumDelaySample(p *period) {
-	if p.quorumDelay == 0 {
+// recordEarlyTimeout notes that the local timeout vote would have come late enough with estimate. A slow validator
+// waits least for quorums, because its own vote completes them, so it would otherwise make every period fail.
+func (c *Core) recordEarlyTimeout(estimate time.Duration) {
+	if p := c.current.period; p.timeout.isCast && c.mayVote(c.current) && c.hasReached(c.extension.suspendedUntil) {
+		p.minEstimate = max(p.minEstimate, min(estimate, 2*c.extension.estimate+minEstimateStep))
+	}
+}
+
+// recordPartialTimeout notes the first proof that 1/3 of stake has timed out in the current period.
+func (c *Core) recordPartialTimeout() {
+	p := c.current.period
+	if p.partialTimeoutAt > 0 {
 		return
 	}
-	s.quorumDelays.Add(p.quorumDelay)
-	s.estimate = max(s.estimate*3/4, s.quorumDelays.Get(50))
-	if p.hasUsedExtension {
-		s.estimate = max(s.estimate, p.quorumDelay)
+	p.partialTimeoutAt = c.now.Monotonic
+	if c.hasReached(p.timeout.castAt + p.timers.stakeVote) {
+		// This only matches the extension of the others, so validators do not outbid each other.
+		c.recordEarlyTimeout((c.now.Monotonic-p.end)/extensionFactor + p.timers.stakeVote/2)
 	}
-	s.estimate = min(s.estimate, maxExtension/2)
+}
+
+// addQuorumDelaySample is called when p ends.
+func (s *extensionState) addQuorumDelaySample(p *period) {
+	if p.quorumDelay > 0 {
+		s.quorumDelays.Add(p.quorumDelay)
+		s.estimate = max(s.estimate*3/4, s.quorumDelays.Get(50))
+	}
+	s.estimate = min(max(s.estimate, p.minEstimate), maxExtension/2)
 }
 
 // countMissedPeriods is called when the others have reached nextPeriod of the current round. A validator that was cut off skips
@@ -128,7 +171,7 @@ func (c *Core) suspendExtension() bool {
 	if c.timing.contention.IsContended() {
 		return false
 	}
-	c.extension.suspendedUntil, c.current.period.hasUsedExtension = c.now.Monotonic+suspensionDuration, false
+	c.extension.suspendedUntil, c.current.period.minEstimate = c.now.Monotonic+suspensionDuration, 0
 	c.extension.clearEstimate()
 	return true
 }

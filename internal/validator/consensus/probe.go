@@ -104,7 +104,7 @@ func (c *Core) shortenTimers() {
 	extension.slowRoundTrip = 0
 	if c.hasReached(extension.nextClearanceAt) {
 		extension.nextClearanceAt = c.now.Monotonic + minClearanceInterval
-		p.quorumDelay, p.hasUsedExtension = 0, false
+		p.quorumDelay = 0
 		c.suspendExtension()
 	}
 	if roundTrip < p.roundTrip {

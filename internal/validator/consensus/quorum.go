@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -187,7 +186,7 @@ func (c *Core) adoptTimeoutQuorum(m *TimeoutQuorum) {
 	r := c.current
 	switch {
 	case m.IsPartial:
-		r.period.partialTimeoutAt = cmp.Or(r.period.partialTimeoutAt, c.now.Monotonic)
+		c.recordPartialTimeout()
 		if c.mayTimeOut(r) {
 			c.castTimeout()
 		}
@@ -195,6 +194,7 @@ func (c *Core) adoptTimeoutQuorum(m *TimeoutQuorum) {
 		if m.Period == r.period.Period {
 			// Every honest validator times out on a partial quorum, so this wait does not depend on anybody's timers.
 			c.recordQuorumDelay(r.period.partialTimeoutAt)
+			c.recordPartialTimeout()
 		}
 		c.enterPeriod(m.Period+1, m)
 	default:

@@ -48,9 +48,9 @@ type period struct {
 	quorumDelay time.Duration
 	// partialTimeoutAt is when 1/3 of stake was first proven to have timed out, or 0.
 	partialTimeoutAt time.Duration
-	// hasUsedExtension means that a quorum arrived during the extension.
-	hasUsedExtension bool
-	resendAt         time.Duration
+	// minEstimate is what this period alone shows the estimate to need, because it used or lacked an extension.
+	minEstimate time.Duration
+	resendAt    time.Duration
 	// resendCount counts the resends since the last new vote.
 	resendCount int
 	route       collectorRoute

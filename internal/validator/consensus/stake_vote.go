@@ -56,9 +56,7 @@ func (c *Core) advancePrepare(r *round) {
 	if !slices.Contains(r.retained, block) {
 		block.committee = quorum
 	}
-	if p := r.period; !p.timeout.isCast && c.hasReached(p.end) {
-		c.recordQuorumDelay(p.start)
-	}
+	c.recordSelectionDelay(quorum.Quorum.Step)
 	r.retainBlock(block)
 	r.period.prepare.block = block.hash
 	c.castVote(&r.period.prepare)
