@@ -85,7 +85,7 @@ func (c *Core) isLastVoteDue(p *period, choice *candidate) bool {
 	// The other proposers' executions take about as long as the one that delayed the first vote.
 	delay := min(max(p.firstVoteTime-p.start, 2*p.timers.step), p.timers.validation/2)
 	if slices.ContainsFunc(p.candidates[:slices.Index(p.candidates, choice)], func(better *candidate) bool { return better.block.validity == validityPending }) {
-		delay = p.timers.validation * 3 / 4
+		delay = p.timers.validation*3/4 + c.getLastStepDelay(p)/2
 	}
 	return c.pollTimer(p.firstVoteTime + delay + c.getLastStepDelay(p))
 }

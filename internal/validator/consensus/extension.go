@@ -78,7 +78,7 @@ func (c *Core) getExtension(p *period) time.Duration {
 
 // getLastStepDelay returns the further wait of the last committee step. A slow validator's proposal may be the best,
 // and arrive after the other steps.
-func (c *Core) getLastStepDelay(p *period) time.Duration { return c.getExtension(p) / 4 }
+func (c *Core) getLastStepDelay(p *period) time.Duration { return c.getExtension(p) / 2 }
 
 // recordSelectionDelay notes a committee quorum of step that came after the timers expired. The wait of the last step
 // is left out, because the extension would otherwise grow with each split.
