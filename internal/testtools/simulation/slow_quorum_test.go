@@ -57,7 +57,7 @@ func TestLedgerAdvancesWithSlowQuorum(t *testing.T) {
 	}
 }
 
-// A third of these rounds split the committee, and the slow validator measures shorter waits than the others.
+// Many of these rounds split the committee, and the slow validator measures shorter waits than the others.
 func TestExtensionsStayShortOnALinkWithJitter(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 150; seed++ {
@@ -65,6 +65,23 @@ func TestExtensionsStayShortOnALinkWithJitter(t *testing.T) {
 		scenario.SlowAt, scenario.HealAt, scenario.MaxHealthyGap = 10*time.Second, 10*time.Second, 45*time.Second
 		runScenario(t, scenario)
 	}
+}
+
+// The others cannot get the batches of the slow validator's proposals in time, and need its committee seats.
+func TestLastStepJoinsTheLeadingProposal(t *testing.T) {
+	t.Parallel()
+	var extraPeriodCount, blockCount int
+	for seed := uint64(1); seed <= 20; seed++ {
+		scenario := newSlowQuorumScenario(seed, 4, 1, Silent, Slowness{Delay: 2 * time.Second})
+		scenario.SetBehavior(WithholdData, 0)
+		scenario.HealthyRounds = 30
+		blocks := listBlocksAfter(runScenario(t, scenario), steadyTime+time.Minute)
+		extraPeriodCount, blockCount = extraPeriodCount+countExtraPeriods(blocks), blockCount+len(blocks)
+	}
+	if 20*extraPeriodCount > blockCount {
+		t.Errorf("%d of %d rounds needed a second period, expected at most 5%%", extraPeriodCount, blockCount)
+	}
+	t.Logf("%d of %d rounds needed a second period", extraPeriodCount, blockCount)
 }
 
 func TestLedgerResumesSoonAfterCongestionEnds(t *testing.T) {

@@ -85,7 +85,7 @@ func (c *Core) isLastVoteDue(p *period, choice *candidate) bool {
 	// The other proposers' executions take about as long as the one that delayed the first vote.
 	delay := min(max(p.firstVoteTime-p.start, 2*p.timers.step), p.timers.validation/2)
 	if slices.ContainsFunc(p.candidates[:slices.Index(p.candidates, choice)], func(better *candidate) bool { return better.block.validity == validityPending }) {
-		delay = p.timers.validation*3/4 + c.getLastStepDelay(p)/2
+		delay = p.timers.validation * 3 / 4
 	}
 	return c.pollTimer(p.firstVoteTime + delay + c.getLastStepDelay(p))
 }
@@ -93,6 +93,11 @@ func (c *Core) isLastVoteDue(p *period, choice *candidate) bool {
 // chooseCandidate returns the proposal to vote for, or nil. Step 0 waits for the best proposal; later
 // steps take the best validated one.
 func (c *Core) chooseCandidate(r *round, step uint8) *candidate {
+	if step == protocol.MaxCommitteeStep {
+		if leader := c.findLeadingCandidate(r); leader != nil && leader.block.validity == validityValid {
+			return leader
+		}
+	}
 	for _, candidate := range r.period.candidates {
 		block := candidate.block
 		switch {

@@ -80,6 +80,30 @@ func (c *Core) getExtension(p *period) time.Duration {
 // and arrive after the other steps.
 func (c *Core) getLastStepDelay(p *period) time.Duration { return c.getExtension(p) / 2 }
 
+// findLeadingCandidate returns the acceptable proposal with the most seats in the earlier steps of an extended period, or
+// nil. The last step prefers it, because the others may be unable to get the batches of a slow validator's better proposal.
+func (c *Core) findLeadingCandidate(r *round) (leader *candidate) {
+	p := r.period
+	if c.getExtension(p) == 0 || !c.hasReached(p.getStepStart(protocol.MaxCommitteeStep)) {
+		return nil
+	}
+	var leaderSeats uint32
+	for _, candidate := range p.candidates {
+		var seats uint32
+		for step := range protocol.MaxCommitteeStep {
+			for _, t := range p.steps[step].tallies {
+				if t.block == candidate.block.hash {
+					seats = max(seats, t.seats)
+				}
+			}
+		}
+		if seats > leaderSeats && !c.isCandidateRejected(r, candidate) && r.isJustified(candidate.block) {
+			leader, leaderSeats = candidate, seats
+		}
+	}
+	return leader
+}
+
 // recordSelectionDelay notes a committee quorum of step that came after the timers expired. The wait of the last step
 // is left out, because the extension would otherwise grow with each split.
 func (c *Core) recordSelectionDelay(step uint8) {

@@ -66,6 +66,9 @@ func (c *Core) advanceSelection(r *round) {
 		}
 		c.verifyRunnersUp(r)
 		c.obtainBestProposals(r)
+		if leader := c.findLeadingCandidate(r); leader != nil {
+			c.obtainBlock(r, leader.block)
+		}
 	} else {
 		c.obtainBlock(r, r.ensureBlock(quorum.Block))
 	}
