@@ -7,4 +7,4 @@ Scripts: `storage-s3-damaged-object-not-rebuilt`.
 - **Cause.** Every such error counted as an outage.
 - **Fix.** An object counts as damaged if two reads of it fail, and after each another object is readable. A timeout never counts.
 - **Cost.** Two unlucky failures cause a needless comparison.
-- **Tests.** `TestObjectThatTheStoreCannotReadIsReplaced`.
+- **Tests.** `TestObjectThatTheStoreCannotReadIsReplaced`. The first fix failed the script when the damaged segment was the only one, so uploads now continue and supply the other object: `TestOnlySegmentThatTheStoreCannotReadIsReplaced`.

@@ -102,7 +102,8 @@ func (w *historyWorker) runStep(ctx context.Context) (hasWorked bool, err error)
 	}
 	if time.Now().After(w.locationTime) {
 		if w.runTask(ctx, &w.locations, func(ctx context.Context) (bool, error) { return true, w.checkLocation(ctx) }); w.locations.err != nil {
-			return false, w.locations.err
+			// An upload relies on no earlier segment, and its read-back tells a damaged first segment from an outage.
+			return w.runTask(ctx, &w.uploads, w.archiveSegment), w.locations.err
 		}
 	}
 	// A failing download takes long, so the replay that makes it unnecessary gets as much time as the other tasks have had.

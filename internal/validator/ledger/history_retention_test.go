@@ -391,3 +391,22 @@ func TestValidatorsThatFillOneArchiveFetchEachBlockAboutOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlySegmentThatTheStoreCannotReadIsReplaced(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newVariedHistory(t), newTestArchive()
+		f := h.openEmpty()
+		objects.connectValidator(f)
+		for height := 1; f.floor.getHeight() == 0; height++ {
+			f.catchUp(h.blocks[:height])
+			f.Archiver.localBlocks = max(uint64(height), ledgertest.EpochRounds+1) - ledgertest.EpochRounds
+			require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
+		}
+		f.catchUp(h.blocks)
+		f.useStore(&checksummingStore{Store: openTestStore(t, objects.disk, "a"), damagedSuffix: history.ObjectID{}.String()})
+		f.runHistoryFor(10*time.Second, newNetworkPeers(h.fixture))
+		_, err := f.GetBlock(1)
+		require.NoError(t, err)
+	})
+}
