@@ -99,10 +99,11 @@ async function checkResubmission(page: Page, devnet: Devnet): Promise<void> {
   const [, settledId] = /Transfer\s+2\/(\S+)/.exec(await page.innerText('#lookup-result')) ?? [];
   await submitLookup(page, firstPosition, expected);
 
-  // Only the marker shows an attempt that another connector holds.
+  // Only the marker shows an attempt that another connector holds, or that has expired.
   await page.route(`**/v1/transfers/2/${settledId}*`, (route) => route.fulfill({ status: 404, json: { code: 'not_found', height: 1 } }));
-  await submitLookup(page, uetr, `2/${settledId}Statuspending`);
+  await submitLookup(page, uetr, `2/${settledId}Statusunknown: this resubmission was announced`);
   await page.unrouteAll();
+  await waitForText(page, '#lookup-result', expected);
 
   // The payee may read only the attempt that settled.
   await page.route((url) => url.pathname.startsWith('/v1/transfers/2/') && !url.pathname.endsWith(`/${settledId}`), (route) => route.fulfill({ status: 403, json: { code: 'forbidden' } }));
@@ -212,6 +213,8 @@ async function checkSuspension(page: Page, devnet: Devnet): Promise<void> {
   await waitForText(page, '#firms', 'firm-3');
   await applyProposal(devnet, 'suspend_firm firm=3');
   await waitForText(page, '#firms', '(suspended) firm-3');
+  // Before protocol version 2, another operation can fill a page that lists no proposal.
+  await page.route('**/v1/governance/history*', (route) => route.fulfill({ json: { proposals: [], has_more: true } }));
   await applyProposal(devnet, 'resume_firm firm=3');
   await page.locator('#firms', { hasNotText: 'suspended' }).waitFor();
 }

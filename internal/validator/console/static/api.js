@@ -59,8 +59,11 @@ export const fetchDiagnosis = () => fetchJSON('/v1/diagnosis');
 /** @returns {Promise<Registry>} */
 export const fetchRegistry = () => fetchJSON('/v1/registry?allow_stale=true');
 
-/** @type {(height: number) => Promise<boolean>} */
-export const hasProposalAfter = async (height) => (await fetchJSON(`/v1/governance/history?from_height=${height + 1}&limit=1&allow_stale=true`)).proposals.length > 0;
+/** A page can be empty and still have more, before protocol version 2. @type {(height: number) => Promise<boolean>} */
+export async function mayHaveProposalAfter(height) {
+  const page = await fetchJSON(`/v1/governance/history?from_height=${height + 1}&limit=1&allow_stale=true`);
+  return page.proposals.length > 0 || page.has_more;
+}
 
 /** @returns {Promise<number>} */
 export const fetchEpochRounds = async () => (await fetchJSON('/v1/genesis')).parameters.epoch_rounds;

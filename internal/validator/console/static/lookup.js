@@ -45,7 +45,10 @@ async function formatMoney(amount, currency) {
 }
 
 /** @param {TransferRecord} record */
-const formatStatus = ({ status, result }) => (status === 'rejected' ? `rejected: ${result}` : status);
+function formatStatus({ status, result }) {
+  if (status === 'announced') return "unknown: this resubmission was announced, and has no position. It may still settle unless the message's deadline has passed, which only the connector can tell.";
+  return status === 'rejected' ? `rejected: ${result}` : status;
+}
 
 /** @param {TransferRecord} record */
 const formatPosition = ({ position }) => `block ${position?.height}, index ${position?.index}`;
@@ -99,7 +102,7 @@ async function findAnswer(query, status, firmCount, isPublic) {
   const [hasKeyMatch, hasRejection] = [matches.some((match) => match.isByKey), statuses.includes('rejected')];
   const scope = describeScope(search, isPublic, hasKeyMatch, hasRejection);
   if (errors.length > 0 || search.isStale || statuses.includes('pending')) return { groups, scope, height, refresh: 'each poll' };
-  return { groups, scope, height, refresh: hasKeyMatch && !hasRejection ? 'never' : 'each block' };
+  return { groups, scope, height, refresh: hasKeyMatch && !hasRejection && !statuses.includes('announced') ? 'never' : 'each block' };
 }
 
 /** @type {(groups: Field[][], scope: string) => void} */

@@ -1,6 +1,6 @@
 // Polls the API, and holds what the page shows. A value stays after a failed poll, and its age says that it is not current.
 import {
-  describeError, fetchDiagnosis, fetchEpochRounds, fetchLatencyTotals, fetchRegistry, fetchRounds, fetchSnapshot, fetchStatus, fetchVersions, hasCode, hasProposalAfter,
+  describeError, fetchDiagnosis, fetchEpochRounds, fetchLatencyTotals, fetchRegistry, fetchRounds, fetchSnapshot, fetchStatus, fetchVersions, hasCode, mayHaveProposalAfter,
 } from './api.js';
 
 /** @import { Diagnosis, EpochSnapshot, Registry, Round, Status, Versions } from './api.js' */
@@ -113,7 +113,7 @@ export class Model {
   async updateRegistry() {
     if (!this.diagnosis.isCurrent()) return;
     const known = this.registry.value;
-    await this.registry.update(async () => (known && !(await hasProposalAfter(known.height)) ? known : fetchRegistry()));
+    await this.registry.update(async () => (known && !(await mayHaveProposalAfter(known.height)) ? known : fetchRegistry()));
   }
 
   async updateSnapshot() {

@@ -97,11 +97,11 @@ export class Search {
     return latest && { ...origin, latest, earlierAttempts: attempts };
   }
 
-  /** A resubmission with a marker and no position is pending at some connector. @type {(firm: number, id: string) => Promise<TransferRecord | 'absent' | 'hidden'>} */
+  /** A resubmission with a marker and no position is pending at some connector, or has expired. @type {(firm: number, id: string) => Promise<TransferRecord | 'absent' | 'hidden'>} */
   async #readResubmission(firm, id) {
     const record = await this.#read(fetchTransfer(firm, id));
     if (record !== 'absent') return record;
     const marker = await this.#read(fetchTransfer(firm, await deriveMarkerId(this.#genesisHash, id)));
-    return typeof marker === 'object' ? { firm, id, status: 'pending' } : 'absent';
+    return typeof marker === 'object' ? { firm, id, status: 'announced' } : 'absent';
   }
 }
