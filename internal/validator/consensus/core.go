@@ -139,6 +139,8 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 		c.handleBlockBuilt(e.Block)
 	case BlockValidated:
 		c.handleBlockValidated(e)
+	case QuorumSilent:
+		c.current.period.isInterrupted = true
 	case BlockApplied:
 		if e.Block.Header.Height == c.current.number {
 			c.setHead(e.Block)

@@ -56,6 +56,11 @@ type BlockApplied struct {
 	Block *protocol.CertifiedBlock
 }
 
+// QuorumSilent reports that no packets arrive from stake that a quorum needs. The driver repeats it while that lasts, and
+// may drop it. It affects only timers.
+type QuorumSilent struct{}
+
+func (QuorumSilent) isEvent()    {}
 func (Tick) isEvent()            {}
 func (MessageReceived) isEvent() {}
 func (RecordSaved) isEvent()     {}

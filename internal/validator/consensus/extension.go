@@ -152,6 +152,9 @@ func (c *Core) recordPartialTimeout() {
 
 // addQuorumDelaySample is called when p ends.
 func (s *extensionState) addQuorumDelaySample(p *period) {
+	if p.isInterrupted {
+		return
+	}
 	if p.quorumDelay > 0 {
 		s.quorumDelays.Add(p.quorumDelay)
 		s.estimate = max(s.estimate*3/4, s.quorumDelays.Get(50))

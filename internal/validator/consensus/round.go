@@ -50,7 +50,9 @@ type period struct {
 	partialTimeoutAt time.Duration
 	// minEstimate is what this period alone shows the estimate to need, because it used or lacked an extension.
 	minEstimate time.Duration
-	resendAt    time.Duration
+	// isInterrupted means that the waits of the period include a partition or an outage, so they are no samples.
+	isInterrupted bool
+	resendAt      time.Duration
 	// resendCount counts the resends since the last new vote.
 	resendCount int
 	route       collectorRoute

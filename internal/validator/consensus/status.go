@@ -60,6 +60,8 @@ type Status struct {
 	Phase Phase `json:"phase"`
 	// Reason explains Phase in one sentence. It names no height, round or epoch, so it may be shown before MayShowHead.
 	Reason string `json:"reason"`
+	// ClockConflict is a sentence if the local clock makes the validator refuse the proposals of a third of stake, or else empty.
+	ClockConflict string `json:"clock_conflict,omitempty"`
 	// IsVoting is false for an observer, and until the restart procedure permits every vote.
 	IsVoting bool `json:"is_voting"`
 	// IsDiskEmpty reports that the validator lost its votes and has not recovered yet.
@@ -94,10 +96,19 @@ func (c *Core) GetStatus() Status {
 		Counters:        c.counters,
 	}
 	status.Phase, status.Reason = c.describePhase(status.Beacon)
+	status.ClockConflict = c.describeClockConflict()
 	if status.IsDiskEmpty {
 		status.Reason += "; the data directory began empty, so this validator neither votes nor answers status requests until the others certify a block"
 	}
 	return status
+}
+
+func (c *Core) describeClockConflict() string {
+	if c.clock.peerOrigin == 0 || c.clock.peerOrigin+protocol.Time(c.now.Monotonic.Milliseconds()) <= c.getLatestTimestamp() {
+		return ""
+	}
+	return fmt.Sprintf("The clocks of a third of stake are at least %d s ahead of this validator's, so it refuses their proposals. "+
+		"If this host's clock is slow, set it.", (c.clock.peerOrigin-c.clock.origin)/1000)
 }
 
 func (c *Core) getBeaconStatus() BeaconStatus {

@@ -23,6 +23,8 @@ const (
 	// stalledProbeSpacing bounds the probes a second, whatever the number of peers.
 	stalledProbeSpacing = 20 * time.Millisecond
 	stallLogInterval    = 30 * time.Second
+	// minOutageSilence tells an outage from a slow link. It covers two rounds of probes.
+	minOutageSilence = 2 * monitorInterval
 )
 
 func (n *node) getBlockAge() time.Duration {
@@ -47,7 +49,7 @@ func (n *node) probeSilentPeers(isNewStall bool) {
 // runMonitor keeps reachability current, and logs why the ledger is stalled, until ctx ends.
 func (n *node) runMonitor(ctx context.Context) error {
 	var lastLogTime time.Time
-	var unreachableStake uint64
+	var unreachableStake, totalStake uint64
 	resourceLogTimes := make(map[[2]string]time.Time)
 	lastProbeTime, wasStalled, hasQuorum := time.Now(), false, true
 	var unheard unheardDetector
@@ -71,6 +73,10 @@ func (n *node) runMonitor(ctx context.Context) error {
 			n.measureReachability(n.membership.Load(), &reachability)
 			n.isCutOff.Store(protocol.IsStakeQuorum(reachability.TotalStake-reachability.ReachableStake, reachability.TotalStake))
 			hasQuorum = protocol.IsStakeQuorum(reachability.ReachableStake, reachability.TotalStake)
+			totalStake = reachability.TotalStake
+		}
+		if !hasQuorum {
+			n.reportSilentQuorum(totalStake)
 		}
 		n.isUnheard.Store(unheard.update(time.Now(), n.ledger.Head().Header.Height, hasQuorum, isStalled))
 		if isStalled && time.Since(lastLogTime) > stallLogInterval {
@@ -79,6 +85,18 @@ func (n *node) runMonitor(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// reportSilentQuorum tells a running core about an outage, which it would otherwise measure as a slow quorum.
+func (n *node) reportSilentQuorum(totalStake uint64) {
+	silentStake := min(n.transport.GetSilentStake(minOutageSilence), totalStake)
+	if !n.isGateOpen.Load() || protocol.IsStakeQuorum(totalStake-silentStake, totalStake) {
+		return
+	}
+	select {
+	case n.events <- consensus.QuorumSilent{}:
+	default: // The next check repeats the event.
+	}
 }
 
 // Diagnose implements api.Backend.
@@ -116,6 +134,12 @@ func (n *node) Diagnose() client.Diagnosis {
 	if ids := n.transport.ListPeersWithUnknownKeys(); len(ids) > 0 {
 		diagnosis.Causes = append(diagnosis.Causes, fmt.Sprintf("Handshakes from the addresses of %d unreachable validators, such as validator %d, have transport keys that are unknown here. "+
 			"If they rotated their keys while this validator was down, add one of them to bootstrap_peers with its current key.", len(ids), ids[0]))
+	} else if count := n.transport.CountUnknownKeySources(); count > 0 && !protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
+		diagnosis.Causes = append(diagnosis.Causes, fmt.Sprintf("Handshakes from %d addresses have transport keys that are unknown here. "+
+			"If validators were added while this validator was down, add one of them to bootstrap_peers.", count))
+	}
+	if status.ClockConflict != "" {
+		diagnosis.Causes = append(diagnosis.Causes, status.ClockConflict)
 	}
 	if err := n.GetFreshness().Err; err != nil {
 		diagnosis.Causes = append(diagnosis.Causes, "This validator is not current: "+err.Error()+".")

@@ -87,3 +87,17 @@ func (t *Transport) ListPeersWithUnknownKeys() (ids []protocol.ValidatorID) {
 	}
 	return ids
 }
+
+// CountUnknownKeySources returns the number of addresses from which handshakes under an unknown key arrive. Those
+// packets are not authenticated.
+func (t *Transport) CountUnknownKeySources() (count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.readClock()
+	for _, receivedAt := range t.introductions.unknownKeySources {
+		if now-receivedAt < unknownKeyLifetime {
+			count++
+		}
+	}
+	return count
+}

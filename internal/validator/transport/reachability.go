@@ -157,3 +157,17 @@ func (t *Transport) GetUnreachableStake() (stake uint64) {
 	}
 	return stake
 }
+
+// GetSilentStake returns the stake of the unreachable peers from which no packet has arrived for silence. A peer
+// behind a slow link fails probes too, but its packets keep arriving.
+func (t *Transport) GetSilentStake(silence time.Duration) (stake uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.readClock()
+	for _, p := range t.ring {
+		if !p.isReachable() && now-p.lastHeard >= silence {
+			stake += p.stake
+		}
+	}
+	return stake
+}

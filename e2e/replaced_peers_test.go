@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func TestValidatorThatMissedTheReplacementOfItsPeersRejoins(t *testing.T) {
+	t.Parallel()
+	n := startDevnet(t, 4)
+	const replacedCount, failed, returning, firstAdded = 2, 2, 3, 4
+	returningURL := n.urls[returning]
+	n.stopUsingValidator(returning)
+	ports := reserveAddresses(t, 2*replacedCount)
+	var actions, configPaths, addedURLs []string
+	for id := range replacedCount {
+		name, peerAddress, apiAddress := fmt.Sprint("added-", id), ports.Addresses[id], ports.Addresses[replacedCount+id]
+		keyDirectory := keys.GetValidatorDirectory(n.getFirmDirectory(protocol.FirmID(id)), name)
+		n.run("keys validator --key-dir %s --network devnet --out %s.json", keyDirectory, name)
+		copyFiles(t, n.getKeyDirectory(id)+"/beacon-*.key", keyDirectory)
+		actions = append(actions, fmt.Sprintf("--action 'add_validator firm=%[1]d stake=%[2]d address=%[3]s file=%[4]s.json' --action 'remove_validator validator=%[1]d'",
+			id, n.genesis.Snapshot.Validators[id].Stake, peerAddress, name))
+		configPaths, addedURLs = append(configPaths, n.writeNodeConfig(name, n.genesisPath, keyDirectory, peerAddress, apiAddress)), append(addedURLs, "http://"+apiAddress)
+	}
+	height := n.govern("replacement", strings.Join(actions, " "), 0, 1, 2)
+	ports.Release()
+	for id, path := range configPaths {
+		n.startProcess(fmt.Sprint("added-", id), *binary, "node", "run", "--config", path)
+	}
+	n.urls = append(addedURLs, n.urls[failed])
+	n.waitForEpochs(height, 3)
+	for id := range failed + 1 {
+		n.killValidator(id)
+	}
+	height = n.getStatus(addedURLs[0]).Height
+
+	n.restartValidator(returning)
+	var violation error
+	require.WaitUntil(t, "the validator rejoins, or its diagnosis names bootstrap_peers", func() bool {
+		diagnosis, err := n.newReader(returningURL).GetDiagnosis(newContext(t))
+		if err != nil {
+			return false
+		}
+		if slices.ContainsFunc(diagnosis.Causes, func(cause string) bool { return strings.Contains(cause, "bootstrap_peers") }) {
+			violation = fmt.Errorf("77%% of stake runs, and the returning validator reaches none of it: %q", diagnosis.Causes)
+		}
+		return violation != nil || diagnosis.Round > height+3
+	})
+
+	n.killValidator(returning)
+	command := n.manifest.Validators[returning].Command
+	configPath := command[slices.Index(command, "--config")+1]
+	config := require.Value(node.ReadConfig(configPath))
+	registration := require.Value(inputfile.ReadPublicFile(n.getPath("added-0.json"), keys.ParseRegistration))
+	config.BootstrapPeers = []node.BootstrapPeer{{Validator: firstAdded, Address: ports.Addresses[0], TransportKey: registration.Keys.Transport}}
+	configPath = n.getPath("bootstrap.config.json")
+	require.NoError(t, node.WriteConfig(configPath, config))
+	n.startProcess("bootstrap", *binary, "node", "run", "--config", configPath)
+	n.waitForHeight(height+3, addedURLs[0], returningURL)
+	require.ExpectFailure(t, "consensus-replaced-peers-strand-validator", violation)
+}

@@ -1,0 +1,116 @@
+package node_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func TestRepeatedPartitionsExtendNoPeriod(t *testing.T) {
+	t.Parallel()
+	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(20 * time.Second) // No period is extended for 15 s after a start.
+		splitInHalves := func() { c.Isolate(1, 2) }
+		dropAllPackets := func() { c.Links.SetFilter(func(int, int, []byte) bool { return false }) }
+		for range 3 {
+			for index, fault := range []struct {
+				begin    func()
+				duration time.Duration
+			}{{splitInHalves, 25 * time.Second}, {splitInHalves, 25 * time.Second}, {dropAllPackets, 4 * time.Second}, {dropAllPackets, 4 * time.Second}} {
+				fault.begin()
+				time.Sleep(fault.duration)
+				height, healTime := c.GetStatus(0).Height, time.Now()
+				c.Isolate()
+				for ; c.GetStatus(0).Height == height; time.Sleep(5 * time.Millisecond) {
+					if time.Since(healTime) > 5*nodetest.RoundInterval {
+						t.Fatalf("no block came within 5 rounds after fault %d", index)
+					}
+				}
+			}
+		}
+	})
+}
+
+func hasCause(t *testing.T, c *nodetest.Cluster, id protocol.ValidatorID, text string) bool {
+	var diagnosis client.Diagnosis
+	require.NoError(t, c.Endpoints[id].Get(t.Context(), "/v1/diagnosis", nil, &diagnosis))
+	return slices.ContainsFunc(diagnosis.Causes, func(cause string) bool { return strings.Contains(cause, text) })
+}
+
+// restartWithSlowClock halts the ledger for 70 s, and ends the halt with validator 3, whose clock is 10 minutes slow.
+func restartWithSlowClock(c *nodetest.Cluster) {
+	c.Kill(2)
+	c.Kill(3)
+	c.Isolate()
+	time.Sleep(70 * time.Second)
+	c.Restart(3, func(_ protocol.ValidatorID, options *node.Options) {
+		options.WallClock = func() time.Time { return time.Now().Add(-10 * time.Minute) }
+	})
+	time.Sleep(30 * time.Second)
+}
+
+func TestDiagnosisNamesASlowClockThatRefusesProposals(t *testing.T) {
+	t.Parallel()
+	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const cause = "If this host's clock is slow"
+		restartWithSlowClock(c)
+		if isSlowNamed, isCorrectNamed := hasCause(t, c, 3, cause), hasCause(t, c, 0, cause); !isSlowNamed || isCorrectNamed {
+			t.Errorf("the slow clock is named: %t, and a correct one: %t; expected true and false", isSlowNamed, isCorrectNamed)
+		}
+		c.Restart(3, nil)
+		time.Sleep(30 * time.Second)
+		if hasCause(t, c, 3, cause) {
+			t.Error("the diagnosis names the clock after its correction")
+		}
+		nodetest.RequireSettled(t, c.StartLoad(nodetest.Load{Duration: 5 * time.Second, Interval: time.Second, Validators: []protocol.ValidatorID{0}})())
+	})
+}
+
+func TestLedgerTimeAdvancesWithASlowClockAfterALongHalt(t *testing.T) {
+	t.Parallel()
+	var violation error
+	nodetest.Run(t, 4, nil, func(_ *testing.T, c *nodetest.Cluster) {
+		restartWithSlowClock(c)
+		time.Sleep(time.Minute)
+		if age := time.Since(time.UnixMilli(int64(c.GetStatus(0).LedgerTime))); age > time.Minute {
+			violation = fmt.Errorf("ledger time is %v old with 77%% of stake connected, expected at most 1m", age)
+		}
+	})
+	require.ExpectFailure(t, "consensus-slow-clock-after-halt-stops-payments", violation)
+}
+
+func TestValidatorThatStartsAfterTheLaunchCompletesAQuorum(t *testing.T) {
+	t.Parallel()
+	var violation error
+	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
+		c.Kill(2)
+		c.Kill(3)
+		c.Isolate()
+		// This gives the directories of a "node init" that was run an hour before block 1.
+		config, initTime := *c.GetConfig(3), time.Now().Add(-time.Hour)
+		require.NoError(t, os.RemoveAll(config.DataDirectory))
+		require.NoError(t, node.InitBeforeLaunch(config, c.Secrets.Genesis, initTime, initTime))
+		time.Sleep(10 * time.Second)
+		c.Restart(3, nil)
+		if blockCount, _ := c.MeasureBlockGaps(0, time.Minute); blockCount == 0 {
+			violation = fmt.Errorf("no block was certified in %v with 77%% of stake connected", time.Minute)
+		}
+		c.Kill(3)
+		c.Isolate()
+		require.Value(node.AuthorizeRecovery(config, c.GetStatus(0).Height))
+		c.Restart(3, nil)
+		if blockCount, _ := c.MeasureBlockGaps(0, time.Minute); blockCount < 10 {
+			t.Errorf("%d blocks were certified after AuthorizeRecovery, expected at least 10", blockCount)
+		}
+	})
+	require.ExpectFailure(t, "consensus-late-launch-counts-as-empty", violation)
+}
