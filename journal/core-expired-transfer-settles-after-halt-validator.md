@@ -11,3 +11,11 @@ block and no other. No rule, in any protocol version, can bound the time between
 The script demanded the impossible, and its replacement checks that nothing calls the transfer expired or absent during the halt, and that it settles only in a block dated by its expiry.
 
 **Test.** `TestOldBlockIsPreparedIfItIsLocked`.
+
+**Independent review**, by a model reviewer that wrote neither script. Replacing the script was right. After the heal, 43% of stake reports the lock and 57% does not. Either validator
+of the 57% has under a third of stake, so it could be faulty and have completed a commit quorum with the 43%. Dropping the block could therefore fork the ledger. The earlier promise that
+"a transfer that expired during a long halt does not settle" is thus false for a prepared block, and stays a stated limit.
+
+The replacement was not as strict as it could be. It passed if the trigger was missed and nothing settled, it accepted `pending` for any reason, and it compared only the positions of settled answers.
+`core-expired-transfer-settles-after-halt-strict` treats a missed trigger as a setup error, requires a ledger time past the expiry with `pending` or `expired`, and compares the status too.
+`pending` is correct in the control, because `--id` may repeat an earlier signature with a later expiry. Both copies pass, with and without `--control`.
