@@ -150,7 +150,7 @@ func (t *connectionTable) wrapListener(listener *Listener) net.Listener {
 func (t *connectionTable) addConnection(accepted net.Conn, tlsConfig *tls.Config) *connection {
 	peer, _ := netip.ParseAddrPort(accepted.RemoteAddr().String()) // the zero address is not loopback
 	c, pool := &connection{table: t, socket: accepted, address: peer.Addr()}, t.public
-	c.plaintext = &meteredSocket{Conn: accepted, origin: c, streams: make(map[uint32]int)}
+	c.plaintext = &meteredSocket{Conn: accepted, origin: c, streams: make(map[uint32]openStream)}
 	if tlsConfig != nil {
 		c.tls = tls.Server(&handshakeSocket{accepted, c.plaintext}, tlsConfig)
 		c.plaintext.Conn = c.tls

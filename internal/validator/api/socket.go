@@ -38,15 +38,19 @@ type meteredSocket struct {
 	mutex sync.Mutex
 	// prefaceLength counts the received bytes of clientPreface, and is negative for HTTP/1.
 	prefaceLength int
-	// handlerCount and unparsedBytes are for HTTP/1. The latter is the memory of the input since the last handler.
+	// handlerCount is the number of running handlers. unparsedBytes is the memory of the HTTP/1 input since the last one.
 	handlerCount, unparsedBytes int
-	// streams has the request bytes that each open stream has received after its headers, and bodyBytes their sum.
-	streams   map[uint32]int
-	bodyBytes int
-	// unhandledCount is the number of header blocks so far that have reached no handler, which would have measured them.
+	// bodyBytes and trailerCount are the sums over streams.
+	streams                 map[uint32]openStream
+	bodyBytes, trailerCount int
+	// unhandledCount is the number of requests so far that have reached no handler, which would have measured their headers.
+	// It includes closed streams, because a handler may start after its stream is reset, and does not know the stream's ID.
 	unhandledCount int
 	chargedBytes   int
 }
+
+// openStream is what an HTTP/2 stream has received after its headers. No handler measures trailers.
+type openStream struct{ bodyBytes, trailerCount int }
 
 // handshakeSocket is the ciphertext of a connection. It charges the handshake for the life of the connection.
 type handshakeSocket struct {
@@ -122,16 +126,16 @@ func (s *meteredSocket) recordInput(data []byte) {
 }
 
 func (s *meteredSocket) recordReceivedFrame(frame frameHeader) {
-	_, isOpen := s.streams[frame.streamID]
+	stream, isOpen := s.streams[frame.streamID]
 	switch {
-	case frame.kind == frameHeaders:
-		// Trailers reach no handler either.
-		if !isOpen {
-			s.streams[frame.streamID] = 0
-		}
+	case frame.kind == frameHeaders && !isOpen:
+		s.streams[frame.streamID] = openStream{}
 		s.unhandledCount++
+	case frame.kind == frameHeaders:
+		s.streams[frame.streamID] = openStream{stream.bodyBytes, stream.trailerCount + 1}
+		s.trailerCount++
 	case frame.kind == frameData && isOpen:
-		s.streams[frame.streamID] += frame.length
+		s.streams[frame.streamID] = openStream{stream.bodyBytes + frame.length, stream.trailerCount}
 		s.bodyBytes += frame.length
 	case frame.kind == frameReset:
 		s.closeStream(frame.streamID)
@@ -145,7 +149,8 @@ func (s *meteredSocket) recordSentFrame(frame frameHeader) {
 }
 
 func (s *meteredSocket) closeStream(id uint32) {
-	s.bodyBytes -= s.streams[id]
+	s.bodyBytes -= s.streams[id].bodyBytes
+	s.trailerCount -= s.streams[id].trailerCount
 	delete(s.streams, id)
 }
 
@@ -162,7 +167,9 @@ func (s *meteredSocket) finishHandler() { s.updateCharge(func() { s.handlerCount
 func (s *meteredSocket) updateCharge(change func()) {
 	s.mutex.Lock()
 	change()
-	byteCount := s.unparsedBytes + len(s.streams)*openStreamBytes + min(s.unhandledCount, len(s.streams))*maxHTTP2HeaderBytes + bufferExpansion*min(s.bodyBytes, receiveWindowBytes)
+	// Only a stream without a running handler can have unmeasured headers.
+	unmeasuredCount := min(s.unhandledCount, max(len(s.streams)-s.handlerCount, 0)) + s.trailerCount
+	byteCount := s.unparsedBytes + len(s.streams)*openStreamBytes + unmeasuredCount*maxHTTP2HeaderBytes + bufferExpansion*min(s.bodyBytes, receiveWindowBytes)
 	difference := byteCount - s.chargedBytes
 	s.chargedBytes = byteCount
 	s.mutex.Unlock()
