@@ -40,11 +40,13 @@ func (p pingTrain) getTimestamp() instant       { return p.sentAt - 4 }
 func (p pingTrain) getPaddedTimestamp() instant { return p.sentAt - 5 }
 
 // trainDelays are the one-way delays of a train's pings to one peer. They include the offset between the clocks.
-// The highest stands for the train: unlike the lowest, it does not depend on whether jitter reorders packets.
+// The highest usually stands for the train: unlike the lowest, it does not depend on whether jitter reorders packets.
 type trainDelays struct {
 	lowest, highest time.Duration
 	count           int
 }
+
+func (d trainDelays) getSpread() time.Duration { return d.highest - d.lowest }
 
 // samplePeer is a recipient of the trains.
 type samplePeer struct {
@@ -189,7 +191,7 @@ func (s *linkSample) listMeasured(train int) []*samplePeer {
 // computeJitter returns the median spread of the first train's delays, which one faulty peer cannot set.
 func computeJitter(peers []*samplePeer) time.Duration {
 	return getQuantile(peers, 0.5, func(known *samplePeer) time.Duration {
-		return min(max(known.delays[beforePulse].highest-known.delays[beforePulse].lowest, 1), sampleTimeout)
+		return min(max(known.delays[beforePulse].getSpread(), 1), sampleTimeout)
 	})
 }
 
@@ -247,10 +249,40 @@ func computeLikelyPulseDelay(peers []*samplePeer) time.Duration {
 
 // estimatePulseDelay returns the likely delay that the pulse added, plus its margin of error.
 func (s *linkSample) estimatePulseDelay(peers []*samplePeer) time.Duration {
-	return computeLikelyPulseDelay(peers) + time.Duration(2*float64(s.getNoise())/math.Sqrt(float64(len(peers))))
+	return computeLikelyPulseDelay(peers) + s.computeMargin(peers)
+}
+
+// computeMargin returns the margin of error of computeLikelyPulseDelay.
+func (s *linkSample) computeMargin(peers []*samplePeer) time.Duration {
+	measurementCount := len(peers)
+	for _, known := range peers {
+		if known.hasSimilarSpreads() {
+			measurementCount++
+		}
+	}
+	return time.Duration(2 * float64(s.getNoise()) / math.Sqrt(float64(measurementCount)))
+}
+
+// inferJitter returns the jitter whose noise is the median deviation of the peers' pulse delays, up to maxPause.
+// In-order jitter shows only there, because the earlier packets to a peer delay all pings of a train alike.
+func (s *linkSample) inferJitter(peers []*samplePeer) time.Duration {
+	median := getQuantile(peers, 0.5, (*samplePeer).getPulseDelay)
+	deviation := getQuantile(peers, 0.5, func(known *samplePeer) time.Duration { return (known.getPulseDelay() - median).Abs() })
+	return min(min(deviation, maxPause)*time.Duration(s.pingCount), maxPause)
+}
+
+// hasSimilarSpreads means that the pulse shifted the train as a whole, so that its lowest delay is a second measurement.
+// Under in-order jitter, the pulse's packets also raise the lowest delay towards the highest.
+func (p *samplePeer) hasSimilarSpreads() bool {
+	before, after := p.delays[beforePulse].getSpread(), p.delays[afterPulse].getSpread()
+	return (after - before).Abs() < min(before, after)/3
 }
 
 // getPulseDelay returns the delay that the pulse added for this peer.
 func (p *samplePeer) getPulseDelay() time.Duration {
-	return p.delays[afterPulse].highest - p.delays[beforePulse].highest
+	before, after := p.delays[beforePulse], p.delays[afterPulse]
+	if p.hasSimilarSpreads() {
+		return (after.highest - before.highest + after.lowest - before.lowest) / 2
+	}
+	return after.highest - before.highest
 }

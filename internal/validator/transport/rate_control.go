@@ -24,6 +24,10 @@ const (
 	// A pulse that raises the rate by pulseGain is repeated at once. Otherwise the interval doubles within these limits.
 	pulseGain                          = 1.1
 	minPulseInterval, maxPulseInterval = 250 * time.Millisecond, 8 * time.Second
+	// An error of worstErrorMargins times the margin leaves the rate within maxOvershoot times the link's. That limits
+	// a pulse that is short for the noise: a higher rate would overflow the queue before the next sample ends.
+	worstErrorMargins = 3
+	maxOvershoot      = 1.15
 	// Unless a backlog has filled a pulse by then, one of filler follows between calibrationDelay and three times
 	// that after the start. The first backlog then finds the rate of a slow link, or several times the initial one.
 	calibrationDelay = 500 * time.Millisecond
@@ -184,12 +188,14 @@ func (t *Transport) evaluatePulse(answered []*samplePeer, now instant) {
 		}
 		control.hasShortQueue = true
 	} else {
+		sample.jitter = max(sample.jitter, sample.inferJitter(intact))
 		// A queue that held half of a pulse is long enough.
 		control.hasShortQueue = control.hasShortQueue && sample.estimatePulseDelay(intact) < basePulseTime/2
 		sendTime := after.sentAt - before.sentAt
 		duration := max(sendTime+sample.estimatePulseDelay(intact), time.Duration(float64(sendTime+getQuantile(intact, 0.75, (*samplePeer).getPulseDelay))/linkShare))
-		provedRate := float64(after.sentBytes-before.sentBytes) / duration.Seconds()
-		likelyRate := float64(after.sentBytes-before.sentBytes) / (sendTime + computeLikelyPulseDelay(intact)).Seconds()
+		byteCount, likelyDuration := float64(after.sentBytes-before.sentBytes), sendTime+computeLikelyPulseDelay(intact)
+		provedRate := min(byteCount/duration.Seconds(), maxOvershoot*byteCount/(likelyDuration+worstErrorMargins*sample.computeMargin(intact)).Seconds())
+		likelyRate := byteCount / likelyDuration.Seconds()
 		if newRate := int(min(provedRate, peakRateFactor*float64(oldRate))); newRate > oldRate {
 			control.rateBeforeRise = oldRate
 			t.pacer.setRate(newRate, now)

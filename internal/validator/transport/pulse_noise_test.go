@@ -1,0 +1,76 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// drawTrainDelays returns a train that waits for queueDelay, and then has reordering jitter.
+func drawTrainDelays(random *rand.Rand, queueDelay, jitter time.Duration) trainDelays {
+	delays := trainDelays{lowest: queueDelay + jitter, count: maxTrainPings}
+	for range maxTrainPings {
+		delay := queueDelay + time.Duration(random.Int64N(int64(jitter)))
+		delays.lowest, delays.highest = min(delays.lowest, delay), max(delays.highest, delay)
+	}
+	return delays
+}
+
+// evaluateDelays returns a sender at the initial rate after a pulse that the link carries in pulseTime, of which 1/8 is the send time.
+func evaluateDelays(sample linkSample, pulseTime time.Duration, delays [][2]trainDelays) *Transport {
+	sender := new(Transport)
+	sample.trains = []pingTrain{{}, {sentAt: pulseTime / 8, sentBytes: int(testLinkBytesPerSecond * pulseTime.Seconds())}}
+	for _, peerDelays := range delays {
+		sample.peers = append(sample.peers, &samplePeer{delays: peerDelays, hasPaddedPong: true})
+	}
+	sender.pacer, sender.rate.sample = NewPacer(0), sample
+	sender.evaluatePulse(sample.peers, time.Second)
+	return sender
+}
+
+func TestPulseErrorUnderReorderingJitter(t *testing.T) {
+	const pulseCount, jitter = 20_000, 300 * time.Millisecond
+	for _, pulseTime := range []time.Duration{20 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond} {
+		random, lowCount, highCount := rand.New(rand.NewPCG(1, 2)), 0, 0
+		for range pulseCount {
+			delays := make([][2]trainDelays, 4)
+			for index := range delays {
+				delays[index] = [2]trainDelays{drawTrainDelays(random, 0, jitter), drawTrainDelays(random, pulseTime*7/8, jitter)}
+			}
+			switch rate := evaluateDelays(linkSample{pingCount: maxTrainPings, jitter: jitter}, pulseTime, delays).pacer.bytesPerSecond; {
+			case rate < testLinkBytesPerSecond*85/100:
+				lowCount++
+			case rate > testLinkBytesPerSecond*115/100:
+				highCount++
+			}
+		}
+		t.Logf("of %d pulses of %v, %d proved under 85%% of the link and %d over 115%%", pulseCount, pulseTime, lowCount, highCount)
+		if highCount > pulseCount/2000 {
+			t.Errorf("expected at most %d over 115%%", pulseCount/2000)
+		}
+		// A shorter pulse is a step of the ramp, and the next one follows at once.
+		if pulseTime == 100*time.Millisecond && lowCount > pulseCount/20 {
+			t.Errorf("expected at most %d under 85%%", pulseCount/20)
+		}
+	}
+}
+
+func TestJitterFollowsTheDisagreementOfMostPeers(t *testing.T) {
+	const pingCount, spread = 20, 4 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		pulseDelaysMs  []time.Duration
+		expectedJitter time.Duration
+	}{
+		"in-order jitter":    {[]time.Duration{60, 75, 78, 85, 90, 95, 110}, pingCount * 10 * time.Millisecond},
+		"three faulty peers": {[]time.Duration{-900, 85, 85, 85, 85, 900, 1900}, spread},
+	} {
+		var delays [][2]trainDelays
+		for _, delayMs := range testCase.pulseDelaysMs {
+			delay := delayMs * time.Millisecond
+			delays = append(delays, [2]trainDelays{{lowest: -spread, count: pingCount}, {lowest: delay, highest: delay, count: pingCount}})
+		}
+		if jitter := evaluateDelays(linkSample{pingCount: pingCount, jitter: spread}, 100*time.Millisecond, delays).rate.sample.jitter; jitter != testCase.expectedJitter {
+			t.Errorf("%s: the jitter is %v, expected %v", name, jitter, testCase.expectedJitter)
+		}
+	}
+}
