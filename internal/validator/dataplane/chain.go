@@ -13,6 +13,8 @@ const (
 	recentBlockCount = 9
 	// A round is late once it has taken lateRoundCount round intervals, and at least minLateRound.
 	lateRoundCount, minLateRound = 2, 2 * time.Second
+	// maxDeferredLateRounds bounds the late rounds that a deferral waits for. A halt is one late round.
+	maxDeferredLateRounds = 3
 	// An elected batcher sends a heartbeat within this time, among up to 2,000 validators.
 	heartbeatTimeout = 2 * time.Second
 )
@@ -27,6 +29,8 @@ type chain struct {
 	roundInterval time.Duration
 	// lastBlockTime is when the head was applied, and lastLateTime when the latest late round ended.
 	lastBlockTime, lastLateTime time.Duration
+	// lateRoundEnds starts with lastLateTime.
+	lateRoundEnds [maxDeferredLateRounds]time.Duration
 	// drainEnd is as long after each late round as that took.
 	drainEnd        time.Duration
 	blockByteCounts percentile.Window[int]
@@ -44,6 +48,9 @@ func newChain(head BlockApplied, roundInterval, now time.Duration) chain {
 		head: head, roundInterval: roundInterval, lastBlockTime: now, lastLateTime: distantPast, heartbeatTime: distantPast,
 		blockByteCounts: percentile.NewWindow[int](recentBlockCount), proposers: [...]protocol.ValidatorID{head.Proposer, head.Proposer, head.Proposer},
 	}
+	for index := range c.lateRoundEnds {
+		c.lateRoundEnds[index] = distantPast
+	}
 	c.blockByteCounts.Add(0)
 	return c
 }
@@ -51,6 +58,8 @@ func newChain(head BlockApplied, roundInterval, now time.Duration) chain {
 func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int) {
 	if c.isRoundLate(now) {
 		c.drainEnd, c.lastLateTime = max(c.drainEnd, now+now-c.lastBlockTime), now
+		copy(c.lateRoundEnds[1:], c.lateRoundEnds[:])
+		c.lateRoundEnds[0] = now
 	}
 	c.head, c.lastBlockTime, c.proposers = block, now, [...]protocol.ValidatorID{block.Proposer, c.proposers[0], c.proposers[1]}
 	c.blockByteCounts.Add(byteCount)
@@ -69,6 +78,15 @@ func (c *chain) isRoundLate(now time.Duration) bool { return now-c.lastBlockTime
 
 // isRecovering reports a late round, or the time that its backlog may need.
 func (c *chain) isRecovering(now time.Duration) bool { return c.isRoundLate(now) || now < c.drainEnd }
+
+// getDeferralTime returns the time up to which deferrals age. It trails during a recovery, by a number of late rounds,
+// because a recovery does not end while every round is late.
+func (c *chain) getDeferralTime(now time.Duration) time.Duration {
+	if c.isRecovering(now) {
+		return c.lateRoundEnds[maxDeferredLateRounds-1]
+	}
+	return now
+}
 
 // isSteady reports that no round has been late for duration.
 func (c *chain) isSteady(now, duration time.Duration) bool {

@@ -13,7 +13,7 @@ import (
 const releaseSpeed, maxReleaseSpread = 6, 5 * time.Second
 
 // maxDeferral bounds what a false or lasting backlog costs a transaction, beyond the wait in its firm's own queues.
-// After a halt, it applies once as long again has passed.
+// After a halt, it applies once as long again has passed, or after maxDeferredLateRounds late rounds.
 const maxDeferral = 3 * time.Second
 
 // deferrals keeps the copies that clients' retries make during a halt or a backlog from being broadcast at the same time.

@@ -217,11 +217,7 @@ func (c *Core) maintainSending() {
 		c.queueSubmission(s)
 		c.counters.RetriedTransactions++
 	}
-	dueTime := c.now
-	if c.chain.isRecovering(c.now) {
-		dueTime = distantPast
-	}
-	for _, transaction := range c.deferred.release(c.computeReleaseRoom, dueTime) {
+	for _, transaction := range c.deferred.release(c.computeReleaseRoom, c.chain.getDeferralTime(c.now)) {
 		c.sendSubmission(c.submissions.find(transaction.Fingerprint))
 	}
 	for _, transaction := range c.queue.dropExpired(c.now - margin) {
