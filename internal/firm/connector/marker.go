@@ -13,8 +13,41 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// markerTimeout covers two of the longest gaps between blocks while a quorum is connected.
-const markerTimeout = 10 * time.Second
+const (
+	// minMarkerTimeout covers two of the longest gaps between blocks while a quorum is connected, at round intervals of up to 2 s.
+	minMarkerTimeout = 10 * time.Second
+	// markerTimeoutMargin is the time that late blocks may add to two round intervals.
+	markerTimeoutMargin = 6 * time.Second
+)
+
+// markerTimeoutCache lets the connector read the genesis once.
+type markerTimeoutCache struct {
+	reads singleflight.Group
+	// timeout is nil until a read has succeeded.
+	timeout atomic.Pointer[time.Duration]
+}
+
+// readMarkerTimeout returns the timeout for two consecutive markers at the network's round interval.
+func (p *payer) readMarkerTimeout() (time.Duration, error) {
+	cache := &p.markerTimeout
+	if timeout := cache.timeout.Load(); timeout != nil {
+		return *timeout, nil
+	}
+	_, err, _ := cache.reads.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(p.lifetime, minMarkerTimeout)
+		defer cancel()
+		genesis, err := p.ledger.GetGenesis(ctx)
+		if err == nil {
+			interval := time.Duration(genesis.Parameters.RoundIntervalMillis) * time.Millisecond
+			cache.timeout.Store(new(max(minMarkerTimeout, 2*interval+markerTimeoutMargin)))
+		}
+		return nil, err
+	})
+	if err != nil {
+		return 0, fmt.Errorf("read round_interval_ms: %w", err)
+	}
+	return *cache.timeout.Load(), nil
+}
 
 // NewMarkerTransfer returns a transfer without its ID that takes a position, and can move no money: it is between the
 // two last account numbers of firm, in ISO 4217's code for "no currency involved". Payment files use it too.
@@ -34,9 +67,9 @@ func IsMarker(transfer *protocol.Transfer) bool {
 // markersPerTransaction is within the limits of a transaction's transfers and bytes.
 const markersPerTransaction = 512
 
-// certifyMarkers succeeds once each of ids has a position. deadline is as in client.Client.SignWithDeadline.
-func (p *payer) certifyMarkers(ctx context.Context, ids []protocol.TransferID, deadline protocol.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
+// certifyMarkers succeeds once each of ids has a position within timeout. deadline is as in client.Client.SignWithDeadline.
+func (p *payer) certifyMarkers(ctx context.Context, ids []protocol.TransferID, timeout time.Duration, deadline protocol.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var transactions []*protocol.Transaction
 	for chunk := range slices.Chunk(ids, markersPerTransaction) {
@@ -72,12 +105,16 @@ type readBarrier struct {
 // waitForCurrentBlock makes later reads reflect every block that was certified before the call. A validator's own head
 // may be behind by any time, and no clock can show that. A new marker's position does.
 func (p *payer) waitForCurrentBlock(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
+	timeout, err := p.readMarkerTimeout()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for earlierCount := p.barrier.startCount.Load(); ; {
 		results := p.barrier.flights.DoChan("", func() (any, error) {
 			number := p.barrier.startCount.Add(1)
-			return number, p.certifyMarkers(p.lifetime, []protocol.TransferID{client.NewTransferID()}, 0)
+			return number, p.certifyMarkers(p.lifetime, []protocol.TransferID{client.NewTransferID()}, timeout, 0)
 		})
 		select {
 		case result := <-results:

@@ -88,6 +88,7 @@ type payer struct {
 	// openGroupCount counts the groups that are being sent.
 	openGroupCount atomic.Int64
 	barrier        readBarrier
+	markerTimeout  markerTimeoutCache
 
 	mutex sync.Mutex
 	open  map[protocol.TransferID]*payment

@@ -72,13 +72,17 @@ func (p *payer) commitResubmissions(ctx context.Context, admitted *admission) {
 // certifyResubmissionMarkers lets the markers expire with the wait for them. A later position would make the payments
 // pending after the answer that they were not sent.
 func (p *payer) certifyResubmissionMarkers(ctx context.Context, ids []protocol.TransferID) error {
+	timeout, err := p.readMarkerTimeout()
+	if err != nil {
+		return err
+	}
 	statusContext, cancel := context.WithTimeout(ctx, ledgerReadTimeout)
 	defer cancel()
 	status, err := p.ledger.GetStatus(statusContext)
 	if err != nil {
 		return err
 	}
-	return p.certifyMarkers(ctx, ids, max(protocol.Time(time.Now().UnixMilli()), status.LedgerTime)+protocol.Time(markerTimeout.Milliseconds()))
+	return p.certifyMarkers(ctx, ids, timeout, max(protocol.Time(time.Now().UnixMilli()), status.LedgerTime)+protocol.Time(timeout.Milliseconds()))
 }
 
 // confirmRejections must precede the read that reports a rejection for insufficient funds as a message's status.
