@@ -28,6 +28,9 @@ type Directory struct {
 	// putMutex guards hasRemovedTemporaryFiles.
 	putMutex                 sync.Mutex
 	hasRemovedTemporaryFiles bool
+	// unsyncedNames has, as keys, the objects whose last rename was followed by a failed sync. A later sync can succeed without
+	// such a name, so only another rename makes it durable.
+	unsyncedNames sync.Map
 }
 
 // NewDirectory returns the store at root. Its first upload removes the temporary files of writerName, so if two validators
@@ -82,10 +85,12 @@ func (d *Directory) moveTemporaryFile(temporaryPath, name string, replaces bool)
 	if err := d.fileSystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	// After a failure, a later sync can succeed without the name, so the next attempt must not find the object.
+	// The object stays after a failure: it may be the only copy, because validators free the blocks of an object that they have verified.
 	if err := d.syncName(path); err != nil {
-		return errors.Join(err, d.fileSystem.Remove(path))
+		d.unsyncedNames.Store(name, true)
+		return err
 	}
+	d.unsyncedNames.Delete(name)
 	return nil
 }
 
@@ -98,8 +103,14 @@ func (d *Directory) syncName(path string) (err error) {
 	return err
 }
 
-// Sync makes an object durable that a validator renamed just before it was killed.
-func (d *Directory) Sync(name string) error { return d.syncName(filepath.Join(d.root, name)) }
+// Sync makes an object durable that a validator renamed just before it was killed. It returns ErrDamaged if that takes
+// another upload.
+func (d *Directory) Sync(name string) error {
+	if _, isUnsynced := d.unsyncedNames.Load(name); isUnsynced {
+		return fmt.Errorf("%w: the directory sync after the upload of %s failed", ErrDamaged, name)
+	}
+	return d.syncName(filepath.Join(d.root, name))
+}
 
 func (d *Directory) writeTemporaryFile(path string, content io.Reader) error {
 	file, err := d.fileSystem.Create(path)

@@ -84,20 +84,26 @@ func (h *History) Verify(ctx context.Context, id ObjectID, source Source, verify
 // Ensure uploads an object unless the archive has a valid one, and then returns why, as uploadCause. Without err, the stored
 // object is durable and has passed Verify. It calls source up to three times for each block, and for a summary never.
 func (h *History) Ensure(ctx context.Context, id ObjectID, source Source, verifyCertificate CertificateVerifier) (uploadCause, err error) {
-	if err = h.Verify(ctx, id, source, verifyCertificate); archive.NeedsReplacement(err) {
+	verifyAndSync := func() error {
+		if err := h.Verify(ctx, id, source, verifyCertificate); err != nil {
+			return err
+		}
+		return h.Archive.Sync(ctx, id.String())
+	}
+	if err = verifyAndSync(); archive.NeedsReplacement(err) {
 		if id.Level == 0 && errors.Is(err, archive.ErrDamaged) {
 			if err := h.invalidateSummaries(ctx, id); err != nil {
 				return nil, err
 			}
 		}
 		if uploadCause, err = err, h.Upload(ctx, id, source, errors.Is(err, archive.ErrDamaged)); err == nil {
-			err = h.Verify(ctx, id, source, verifyCertificate)
+			err = verifyAndSync()
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return uploadCause, h.Archive.Sync(ctx, id.String())
+	return uploadCause, nil
 }
 
 // Upload stores an object. Unless replaces is set, it keeps an existing one.
