@@ -3,6 +3,7 @@ package paymentrun
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -17,6 +18,8 @@ const (
 	maxSearchedAccounts = 64
 	maxAccountEntries   = 200_000
 )
+
+var errStatementRead = errors.New("the read failed")
 
 // readDebitAccounts adds the debits of the file's debit accounts since genesis, and the rejections below endHeight. Those accounts
 // usually have a small part of the firm's movements, so this reaches further back than the feed. Nothing shows that the batch has
@@ -46,13 +49,20 @@ func (s *feedSearch) readDebitAccounts(ctx context.Context, endHeight uint64) er
 	return nil
 }
 
-// readStatement adds the debits among the first maxEntries of a statement.
+// readStatement adds the debits among the first maxEntries of a statement. A validator reports history that is unavailable after
+// the first page only by breaking the response, so a statement that no validator completes counts up to the break.
 func (s *feedSearch) readStatement(ctx context.Context, query client.StatementQuery, maxEntries int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	input, output := io.Pipe()
 	defer input.Close()
-	go func() { output.CloseWithError(s.run.reader.WriteStatement(ctx, query, client.MediaTypeJSON, output)) }()
+	go func() {
+		err := s.run.reader.WriteStatement(ctx, query, client.MediaTypeJSON, output)
+		if err != nil {
+			err = fmt.Errorf("%w: %w", errStatementRead, err)
+		}
+		output.CloseWithError(err)
+	}()
 	decoder := json.NewDecoder(input)
 	// The entries are the statement's only array.
 	for token := json.Token(nil); token != json.Delim('['); {
@@ -63,11 +73,12 @@ func (s *feedSearch) readStatement(ctx context.Context, query client.StatementQu
 	}
 	for range maxEntries {
 		if !decoder.More() {
-			_, err := decoder.Token() // More hides a read error
-			return err
+			return ctx.Err()
 		}
 		var movement client.Movement
-		if err := decoder.Decode(&movement); err != nil {
+		if err := decoder.Decode(&movement); errors.Is(err, errStatementRead) {
+			return ctx.Err()
+		} else if err != nil {
 			return err
 		}
 		s.addDebit(&movement)
