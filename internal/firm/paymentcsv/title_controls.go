@@ -16,6 +16,7 @@ const (
 	countLabels   = `count|anzahl|(?:number|no\.?|nb) of`
 	controlLabels = `(?:totals?|sum|summe|gesamt(?:summe|betrag)?|` + countLabels + `)\b`
 	countedNouns  = `(?:payment|row|record|transfer|transaction|item|line)s?\b`
+	monthNames    = `jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?`
 	// linkingWords can stand between a label and its number.
 	linkingWords = `amount|value|due|paid|payable|pay|net|gross|is|of|in|to|usd|eur|gbp|chf`
 )
@@ -25,11 +26,16 @@ var (
 	leadingLabelPattern = regexp.MustCompile(`(?i)^\W*(?:(?:grand|control|ctrl|batch|file|row|record|payment|transaction|item) )?` + controlLabels + `(.*)`)
 	// laterLabelPattern matches such a label elsewhere, if a colon, the end of its cell, an adjacent number or an amount makes it one.
 	laterLabelPattern = regexp.MustCompile(`(?i)\b` + controlLabels + `([\pL ()]*[:=].*|[\pL ()]*"?[,;\t|][\s",;|]*\d.*|` +
-		`(?:[^\pL\d]+(?:` + linkingWords + `|(?-i:[A-Z]{2,3})|` + countedNouns + `))*[^\pL\d]*\d.*|\D*\d[\d.,' ]*[.,]\d\d\b.*)`)
+		`(?:[^\pL\d]+(?:` + linkingWords + `|(?-i:[A-Z]{2,3})|` + countedNouns + `))*[^\pL\d]*\d.*|\D*\d[\d.,' ]*[.,]\d\d\b.*|` +
+		`[\pL ()]*(?:[$€£]|\b(?:usd|eur|gbp|chf)) ?\d.*)`)
+	// trailingLabelPattern matches a title that has only an amount and then its label, such as "3,600.00 total".
+	trailingLabelPattern = regexp.MustCompile(`(?i)^"?([$€£]?\d[\d.,' ]*[.,]\d\d(?: [a-z]{3})?) total[\s",;|]*$`)
 	// prosePattern matches the rest of a title that only starts like a control, such as "Total Rewards 2027 payroll".
-	prosePattern = regexp.MustCompile(`^[ -]+\pL[\pL -]*(?: 20\d\d [\pL -]+)?[\s",;|]*$`)
-	// nounAndYearPattern matches the rest of a title such as "Lump sum payments 2027".
-	nounAndYearPattern = regexp.MustCompile(`(?i)^ ` + countedNouns + ` 20\d\d[\s",;|]*$`)
+	prosePattern = regexp.MustCompile(`^[ -]+\pL[\pL -]*(?: 20\d\d [\pL -]+| (?i:` + monthNames + `) 20\d\d)?\.?[\s",;|]*$`)
+	// namePattern matches text that contains a label and a number, but is no control: a file name, a hexadecimal checksum,
+	// a year's lump sums, and the number in a company's name.
+	namePattern = regexp.MustCompile(`(?i)[\w-]+\.(?:csv|tsv|txt|xlsx?)\b|\bcheck[ _]?sum\W+(?:[\da-f]*\d[a-f]+\d[\da-f]*)\b|` +
+		`\blump[ -]sum(?: ` + countedNouns + `)? 20\d\d[\s",;|]*$| \d{1,3} (?:ltd|limited|llc|inc|plc|gmbh)\b`)
 	// otherNumberPattern matches numbers that are no control: a time of day, a month with its year, an integer after another label
 	// at the start of a cell, and a house number.
 	otherNumberPattern = regexp.MustCompile(`(?i)\b(?:20\d\d-\d\d-\d\dT)?\d\d?:\d\d(?::\d\d(?:\.\d+)?)?(?:Z|[+-]\d\d:?\d\d)?(?:$|[\s",;|])|\b(?:\d\d?/20\d\d|20\d\d[-/][01]\d)\b|` +
@@ -40,6 +46,8 @@ var (
 	groupedCountPattern  = regexp.MustCompile(`^\d{1,3}(?:[.,' ]\d{3})+$`)
 	// yearPattern matches the end of a text such as "Total for January 2027". A value follows punctuation or a currency code instead.
 	yearPattern = regexp.MustCompile(`\p{Ll} 20\d\d$`)
+	// yearLikeCountPattern matches the end of a text such as "number of payments 2048".
+	yearLikeCountPattern = regexp.MustCompile(`(?i)\b(?:` + countLabels + `)(?: ` + countedNouns + `)? 20\d\d$`)
 	// The patterns below apply to the text before or after one number.
 	countLabelPattern        = regexp.MustCompile(`(?i)\b(?:` + countLabels + `)\b`)
 	precedingNounPattern     = regexp.MustCompile(`(?i)\b` + countedNouns)
@@ -70,6 +78,7 @@ func findCurrency(text string) (code string) {
 
 // listControls returns the numbers that follow the label of a sum or a count, except dates and years.
 func (t title) listControls() (controls []titleControl, hasLabel bool) {
+	t.text = trailingLabelPattern.ReplaceAllString(namePattern.ReplaceAllString(t.text, " "), "Total: $1")
 	text := fullDatePattern.ReplaceAllStringFunc(t.normalizeText(), func(date string) string {
 		if len(listDateReadings(date, false, time.UTC)) > 0 {
 			return " "
@@ -79,7 +88,7 @@ func (t title) listControls() (controls []titleControl, hasLabel bool) {
 	text = otherNumberPattern.ReplaceAllString(text, " $1")
 	match := leadingLabelPattern.FindStringSubmatch(text)
 	if match == nil || prosePattern.MatchString(match[1]) {
-		if match = laterLabelPattern.FindStringSubmatch(text); match == nil || nounAndYearPattern.MatchString(match[1]) {
+		if match = laterLabelPattern.FindStringSubmatch(text); match == nil {
 			return nil, false
 		}
 	}
@@ -87,7 +96,8 @@ func (t title) listControls() (controls []titleControl, hasLabel bool) {
 	locations, consumedEnd := controlNumberPattern.FindAllStringIndex(match[1], -1), 0
 	for _, location := range locations {
 		start, end := restStart+location[0], restStart+location[1]
-		if len(locations) > 1 && yearPattern.MatchString(text[:end]) {
+		isCount := yearLikeCountPattern.MatchString(text[:end]) && !strings.HasPrefix(text[end:], ":")
+		if len(locations) > 1 && yearPattern.MatchString(text[:end]) && !isCount {
 			continue
 		}
 		before, after := text[consumedEnd:start], text[end:]

@@ -13,12 +13,14 @@ import (
 var (
 	// labeledDatePattern matches a date in any form, after a label that announces the day of payment.
 	labeledDatePattern = regexp.MustCompile(`(?i)\b(?:payment|pay|value|execution|settlement)[ -]?date[^\pL\d]+(.*[\pL\d])`)
+	// shortDueDatePattern captures a due date with a two-digit year. Other text after that label can be payment terms.
+	shortDueDatePattern = regexp.MustCompile(`(?i)\bdue[ -]?date[^\pL\d]+(\d\d?[-./ ](?:\d\d?|\pL+)[-./ ]\d\d)\b`)
 	// fullDatePattern matches a date with a four-digit year, which needs no label.
 	fullDatePattern = regexp.MustCompile(`\b(?:20\d\d[-./]\d\d?[-./]\d\d?|\d\d?[-./ ](?:\d\d?|\pL+)[-./ ]20\d\d|\pL+ \d\d?,? 20\d\d)\b`)
 	// ordinalPattern, septemberPattern and joinedDatePattern match forms that dateLayouts lack, such as 15th, Sept and 15FEB2027.
 	ordinalPattern    = regexp.MustCompile(`(?i)\b(\d\d?)(?:st|nd|rd|th)\b(?: of\b)?`)
 	septemberPattern  = regexp.MustCompile(`(?i)\bsept\b`)
-	joinedDatePattern = regexp.MustCompile(`(?i)\b(\d\d?)([a-z]{3})(\d{4})\b`)
+	joinedDatePattern = regexp.MustCompile(`(?i)\b(\d\d?)([a-z]{3})(\d{4}|\d\d)\b`)
 	// wordBoundaryPatterns match two words without a space: in camel case, before a number, and in known labels.
 	wordBoundaryPatterns = []*regexp.Regexp{
 		regexp.MustCompile(`(\p{Ll})(\p{Lu})`),
@@ -62,7 +64,11 @@ func (t title) checkDate(now time.Time) error {
 			return t.newFutureDateError(match[0])
 		}
 	}
-	for _, date := range fullDatePattern.FindAllString(text, -1) {
+	dates := fullDatePattern.FindAllString(text, -1)
+	if match := shortDueDatePattern.FindStringSubmatch(text); match != nil {
+		dates = append(dates, match[1])
+	}
+	for _, date := range dates {
 		if slices.ContainsFunc(listReadings(date), now.Before) {
 			return t.newFutureDateError(date)
 		}
