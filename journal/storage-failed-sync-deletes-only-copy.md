@@ -8,4 +8,4 @@ A model tester found it. In `storage-failed-sync-deletes-only-copy`, one validat
 
 **Cost.** One more upload. Only that process knows of the failure: after its restart, and at other validators, a later successful sync is trusted.
 
-**Test.** `TestFailedSyncKeepsTheObjectAndRequiresAnotherUpload`.
+**Tests.** `TestFailedSyncKeepsTheObjectAndRequiresAnotherUpload`; `TestObjectWhoseNameFailedItsSyncSurvivesAPowerLoss` covers the second upload.
