@@ -35,8 +35,9 @@ type Config struct {
 	// BeganEmpty applies the empty-disk rule, unless Record says that the validator has recovered.
 	BeganEmpty bool
 	// AwaitsLaunch means that an operator's claim, and no record, says that the validator has never voted. If the restart
-	// procedure finds a certified block, the claim is too late to be trusted, and the data directory counts as empty.
+	// procedure finds a certified block, the data directory counts as empty, unless ClaimTime precedes block 1.
 	AwaitsLaunch bool
+	ClaimTime    protocol.Time
 	// Nonce must be unpredictable and new at every start.
 	Nonce Nonce
 	// GetCryptography is called once for each epoch, from that of the head to the one after that of the
@@ -102,7 +103,7 @@ func New(config Config, now Instant) (*Core, error) {
 		getCryptography: config.GetCryptography,
 		getVersion:      config.GetVersion,
 		random:          rand.New(rand.NewPCG(binary.BigEndian.Uint64(config.Nonce[:]), binary.BigEndian.Uint64(config.Nonce[8:]))),
-		restart:         newRestartState(config.Nonce, config.BeganEmpty && !saved.HasRecovered, config.AwaitsLaunch),
+		restart:         newRestartState(config.Nonce, config.BeganEmpty && !saved.HasRecovered, config.AwaitsLaunch, config.ClaimTime),
 		recorder:        recorder{unrestored: saved},
 		timing:          newTiming(time.Duration(config.Parameters.RoundIntervalMillis) * time.Millisecond),
 		extension:       newExtensionState(),

@@ -22,6 +22,7 @@ type restartState struct {
 	nonce        Nonce
 	isDiskEmpty  bool
 	awaitsLaunch bool
+	claimTime    protocol.Time
 	isComplete   bool
 	// fence is the round-period in which the last reply was counted, so no counted reply exceeds it. A period
 	// that begins during the grace interval does not move it.
@@ -50,8 +51,8 @@ type replyTally struct {
 	stake, settledStake uint64
 }
 
-func newRestartState(nonce Nonce, isDiskEmpty, awaitsLaunch bool) restartState {
-	return restartState{nonce: nonce, isDiskEmpty: isDiskEmpty, awaitsLaunch: awaitsLaunch, replies: make(map[protocol.ValidatorID]statusReply)}
+func newRestartState(nonce Nonce, isDiskEmpty, awaitsLaunch bool, claimTime protocol.Time) restartState {
+	return restartState{nonce: nonce, isDiskEmpty: isDiskEmpty, awaitsLaunch: awaitsLaunch, claimTime: claimTime, replies: make(map[protocol.ValidatorID]statusReply)}
 }
 
 // MayShowHead reports whether clients may see the head, a balance or the absence of a transfer. Before
@@ -168,7 +169,9 @@ func (c *Core) advanceRestart() {
 	s := &c.restart
 	if !s.isComplete {
 		if s.awaitsLaunch && c.current.number > 1 {
-			s.isDiskEmpty, s.awaitsLaunch, c.recorder.isDirty = true, false, true
+			// A checkpoint skips block 1, so the claim cannot be compared with it.
+			isClaimTimely := c.head.Header.Height == 1 && s.claimTime < c.head.Header.Timestamp
+			s.isDiskEmpty, s.awaitsLaunch, c.recorder.isDirty = s.isDiskEmpty || !isClaimTimely, false, true
 		}
 		if s.tallyRound != c.current.number {
 			c.recountReplies()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -76,10 +77,22 @@ func InitBeforeLaunch(config Config, genesis *protocol.Genesis, launchDate, now 
 	} else if err != nil {
 		return fmt.Errorf("key_directory: %w", err)
 	}
-	if err := Init(config, genesis); err != nil {
+	if err = os.Chtimes(markerPath, now, now); err == nil {
+		err = Init(config, genesis)
+	}
+	if err != nil {
 		return errors.Join(err, os.Remove(markerPath))
 	}
 	return nil
+}
+
+// readInitTime returns when InitBeforeLaunch ran. A marker that cannot be read gives a time after every block.
+func readInitTime(config Config, network protocol.Network) (initTime protocol.Time, wasInitialized bool) {
+	marker, err := os.Stat(getInitMarkerPath(config, network))
+	if err != nil {
+		return math.MaxInt64, !errors.Is(err, fs.ErrNotExist)
+	}
+	return protocol.Time(marker.ModTime().UnixMilli()), true
 }
 
 // AuthorizeRecovery lets a stopped validator that lost its votes count toward the restart quorum again.

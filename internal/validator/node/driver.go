@@ -3,11 +3,8 @@ package node
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io/fs"
 	mathrand "math/rand/v2"
-	"os"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
@@ -33,7 +30,7 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 		return nil, err
 	}
 	votes := n.ledger.Votes.LoadVoteRecord()
-	_, markerErr := os.Stat(getInitMarkerPath(n.config, n.network))
+	initTime, wasInitialized := readInitTime(n.config, n.network)
 	config := consensus.Config{
 		Network:         n.network,
 		Parameters:      *n.parameters,
@@ -41,7 +38,8 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 		Record:          votes.Record,
 		Seed:            n.seeds.loadSeed(),
 		BeganEmpty:      votes.IsEmpty || len(votes.Record) > 0,
-		AwaitsLaunch:    len(votes.Record) == 0 && !errors.Is(markerErr, fs.ErrNotExist),
+		AwaitsLaunch:    len(votes.Record) == 0 && wasInitialized,
+		ClaimTime:       initTime,
 		GetCryptography: n.getCryptography,
 		GetVersion:      n.getVersion,
 	}

@@ -37,3 +37,24 @@ func TestHostThatIsInitializedAfterTheLaunchCountsAsEmpty(t *testing.T) {
 		}
 	})
 }
+
+func TestValidatorThatStartsAfterTheLaunchCompletesAQuorum(t *testing.T) {
+	t.Parallel()
+	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
+		c.Kill(2)
+		c.Kill(3)
+		c.Isolate()
+		// This gives the directories of a "node init" that was run an hour before block 1.
+		config, initTime := *c.GetConfig(3), time.Now().Add(-time.Hour)
+		require.NoError(t, os.RemoveAll(config.DataDirectory))
+		require.NoError(t, node.InitBeforeLaunch(config, c.Secrets.Genesis, initTime, initTime))
+		time.Sleep(10 * time.Second)
+		// The state outlasts a restart.
+		for range 2 {
+			c.Restart(3, nil)
+			if blockCount, _ := c.MeasureBlockGaps(0, time.Minute); blockCount < 10 {
+				t.Fatalf("%d blocks were certified with 77%% of stake connected, expected at least 10", blockCount)
+			}
+		}
+	})
+}

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -86,31 +85,4 @@ func TestLedgerTimeAdvancesWithASlowClockAfterALongHalt(t *testing.T) {
 		}
 	})
 	require.ExpectFailure(t, "consensus-slow-clock-after-halt-stops-payments", violation)
-}
-
-func TestValidatorThatStartsAfterTheLaunchCompletesAQuorum(t *testing.T) {
-	t.Parallel()
-	var violation error
-	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
-		c.Kill(2)
-		c.Kill(3)
-		c.Isolate()
-		// This gives the directories of a "node init" that was run an hour before block 1.
-		config, initTime := *c.GetConfig(3), time.Now().Add(-time.Hour)
-		require.NoError(t, os.RemoveAll(config.DataDirectory))
-		require.NoError(t, node.InitBeforeLaunch(config, c.Secrets.Genesis, initTime, initTime))
-		time.Sleep(10 * time.Second)
-		c.Restart(3, nil)
-		if blockCount, _ := c.MeasureBlockGaps(0, time.Minute); blockCount == 0 {
-			violation = fmt.Errorf("no block was certified in %v with 77%% of stake connected", time.Minute)
-		}
-		c.Kill(3)
-		c.Isolate()
-		require.Value(node.AuthorizeRecovery(config, c.GetStatus(0).Height))
-		c.Restart(3, nil)
-		if blockCount, _ := c.MeasureBlockGaps(0, time.Minute); blockCount < 10 {
-			t.Errorf("%d blocks were certified after AuthorizeRecovery, expected at least 10", blockCount)
-		}
-	})
-	require.ExpectFailure(t, "consensus-late-launch-counts-as-empty", violation)
 }
