@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
@@ -63,16 +64,21 @@ func parseRoutingTable(data []byte) (*routingTable, error) {
 	if err != nil || !strings.EqualFold(strings.ReplaceAll(strings.Join(header, ","), " ", ""), RoutingTableHeader) || len(header) != strings.Count(RoutingTableHeader, ",")+1 {
 		return nil, fmt.Errorf("the header is %.80q, expected %s", strings.Join(header, ","), RoutingTableHeader)
 	}
+	var truncationErr error
 	for {
 		fields, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return table, table.accounts.sortRows()
+			return table, cmp.Or(table.accounts.sortRows(), truncationErr)
 		} else if err != nil {
 			return nil, err
 		}
 		line, _ := reader.FieldPos(0)
 		if err := table.addRow(fields, line); err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		// The start of an account's number is the number of another account.
+		if reader.InputOffset() == int64(len(data)) && unicode.IsDigit(rune(data[len(data)-1])) {
+			truncationErr = fmt.Errorf("line %d: the file ends without a line break, so it may be cut off inside the account %s; if it is complete, end the line", line, fields[len(fields)-1])
 		}
 	}
 }

@@ -25,3 +25,14 @@ func TestInvalidRoutingTableNamesItsLine(t *testing.T) {
 		}
 	}
 }
+
+func TestRoutingTableThatMayEndInsideAnAccountIsRefused(t *testing.T) {
+	for account, isAmbiguous := range map[string]bool{
+		"F1-20": true, " f1-2": true, "F1-205\n": false, "F1-205\r": false, `"F1-205"`: false, "F1-0": true, "F1-205\n,,,": false,
+	} {
+		_, err := parseRoutingTable([]byte(testRoutingTable + "bic,ZZZZUS33,USD," + account))
+		if isAmbiguous != (err != nil) || isAmbiguous && !strings.Contains(err.Error(), "line 13: the file ends without a line break") {
+			t.Errorf("a table that ends with %q gives error %v, expected an ambiguity: %t", account, err, isAmbiguous)
+		}
+	}
+}
