@@ -10,4 +10,4 @@ Found by a model tester. Scripts: `connector-status-ignores-rejected-match`, `co
 
 **Cost.** A second read for each range of blocks.
 
-**Test.** `TestRejectedPaymentSharesItsReferencesToo`.
+**Tests.** `TestRejectedPaymentSharesItsReferencesToo`, `TestPayeeIsToldWhichReferencesItsStatusRequestLacks`.

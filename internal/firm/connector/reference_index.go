@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxIndexedMovements bounds the index to 32 MB, and the time to build it.
+	// maxIndexedMovements bounds the index to 36 MB, and the time to build it.
 	maxIndexedMovements = 1_000_000
 	// segmentsPerIndex sets the part of the index that is read, or dropped, at once.
 	segmentsPerIndex = 64
@@ -53,32 +53,47 @@ type indexSegment struct {
 }
 
 type indexEntry struct {
-	key protocol.TransferKey
-	// hashes is the result of hashReferences.
-	hashes [3]uint32
+	key    protocol.TransferKey
+	hashes referenceHashes
+}
+
+// referenceHashes has 0 for an absent identifier.
+type referenceHashes struct{ messageID, transactionID, endToEndID, instructionID uint32 }
+
+// mayMatch reports whether a payment with actual may share an identifier with the stated h, as in
+// ledgerPayment.sharesIdentifier, and contradict no other.
+func (h *referenceHashes) mayMatch(actual *referenceHashes) bool {
+	isSame := func(left, right uint32) bool { return left != 0 && left == right }
+	differs := func(left, right uint32) bool { return left != 0 && right != 0 && left != right }
+	isShared := isSame(h.transactionID, actual.transactionID) ||
+		h.transactionID == 0 && isSame(h.messageID, actual.messageID) && (isSame(h.endToEndID, actual.endToEndID) || h.endToEndID == 0 && isSame(h.instructionID, actual.instructionID))
+	return isShared && !differs(h.messageID, actual.messageID) && !differs(h.endToEndID, actual.endToEndID) && !differs(h.instructionID, actual.instructionID)
 }
 
 func newReferenceIndex(c *Connector) *referenceIndex {
 	return &referenceIndex{connector: c, maxMovementCount: maxIndexedMovements, seed: maphash.MakeSeed()}
 }
 
-// hashReferences returns a hash of each identifier that ledgerPayment.sharesIdentifier accepts, or 0 for an absent one.
-func (x *referenceIndex) hashReferences(references *iso20022.References) (hashes [3]uint32) {
-	messageID := references.GetMessageID()
-	for index, parts := range [][2]string{{"TxId", references.TransactionID}, {messageID, references.GetEndToEndID()}, {messageID, references.InstructionID}} {
-		if parts[0] != "" && parts[1] != "" {
-			hashes[index] = max(1, uint32(maphash.Comparable(x.seed, parts)))
+func (x *referenceIndex) hashReferences(references *iso20022.References) referenceHashes {
+	hashIdentifier := func(identifier string) uint32 {
+		if identifier == "" {
+			return 0
 		}
+		return max(1, uint32(maphash.String(x.seed, identifier)))
 	}
-	return hashes
+	return referenceHashes{
+		hashIdentifier(references.GetMessageID()), hashIdentifier(references.TransactionID), hashIdentifier(references.GetEndToEndID()), hashIdentifier(references.InstructionID),
+	}
 }
 
-// findKeys returns the payments of payers that may have the most specific of references.
+// findKeys returns the payments of payers that may match references.
 func (x *referenceIndex) findKeys(ctx context.Context, references *iso20022.References, payers []protocol.FirmID) (keys []protocol.TransferKey, _ error) {
 	hashes := x.hashReferences(references)
-	field := slices.IndexFunc(hashes[:], func(hash uint32) bool { return hash != 0 })
-	if field < 0 {
-		return nil, nil
+	if !hashes.mayMatch(&hashes) {
+		return nil, nil // The references identify no payment.
+	}
+	if references.UETR != "" && hashes.transactionID|hashes.endToEndID != 0 {
+		hashes.instructionID = 0 // It may be that of another leg.
 	}
 	if err := x.waitForHeight(ctx, x.connector.ledger.MinHeight()); err != nil {
 		return nil, err
@@ -87,7 +102,7 @@ func (x *referenceIndex) findKeys(ctx context.Context, references *iso20022.Refe
 	defer x.mutex.RUnlock()
 	for _, segment := range x.segments {
 		for index := range segment.entries {
-			if entry := &segment.entries[index]; entry.hashes[field] == hashes[field] && slices.Contains(payers, entry.key.Firm) {
+			if entry := &segment.entries[index]; hashes.mayMatch(&entry.hashes) && slices.Contains(payers, entry.key.Firm) {
 				if keys = append(keys, entry.key); len(keys) > maxCandidates {
 					return nil, errAmbiguous
 				}

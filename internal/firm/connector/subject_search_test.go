@@ -1,0 +1,49 @@
+package connector
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestOtherReferencesTellApartManyPaymentsWithOneTxID(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const count = maxCandidates + 1
+		payer, payee := f.newConnector(0), f.newConnector(1)
+		var transactions []string
+		for number := range count {
+			transactions = append(transactions, editMessage(buildTransaction(100+number, "1"), "<UETR>", "<TxId>T1</TxId><UETR>"))
+		}
+		payer.requireStatuses(buildCreditTransfer(transactions...), strings.TrimSuffix(strings.Repeat("ACSC, ", count), ", "))
+		payer.sendForPosition(buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", "2000000", 0), "AM04")
+		payer.sendForPosition(buildSharedReferenceMessage("A2", "AAAAUS33", "BBBBUS33", "5", 1), "ACSC")
+		for _, test := range [][3]string{
+			{sharedReference, "CH21", "PDNG CH21"},
+			{buildOriginalGroup("M1") + sharedReference, "CH21", "PDNG CH21"},
+			{buildOriginalGroup("A1") + sharedReference, "RJCT AM04", "PDNG AG09"},
+			{buildOriginalGroup("A2") + sharedReference, "ACSC", "ACSC"},
+			{buildOriginalGroup("M1") + "<OrgnlEndToEndId>E100</OrgnlEndToEndId>" + sharedReference, "ACSC", "ACSC"},
+		} {
+			payer.requireStatuses(buildPlainStatusRequest(test[0]), test[1])
+			payee.requireStatuses(buildReturn(fmt.Sprint("R", len(test[0])), test[0], "1"), test[2])
+		}
+		f.requireReceivedAmounts(100*count+500-200, 0)
+	})
+}
+
+func TestPayeeIsToldWhichReferencesItsStatusRequestLacks(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.newConnector(0).requireStatuses(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
+		time.Sleep(time.Second)
+		payee := f.newConnector(1)
+		references := formatOriginal(1, 1) + buildAgent("InstgAgt", "<BICFI>BBBBUS33</BICFI>") + buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>")
+		report := payee.requireResponse("/v1/iso20022", buildPlainStatusRequest(references), http.StatusOK, "PDNG", "AG09").Body.String()
+		const expected = "give ClrSysRef, or OrgnlUETR with OrgnlGrpInf"
+		if !strings.Contains(strings.ReplaceAll(report, "</AddtlInf><AddtlInf>", ""), expected) {
+			f.Errorf("the report lacks %q: %s", expected, report)
+		}
+		payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("M1")+references), "ACSC")
+	})
+}
