@@ -36,7 +36,7 @@ type content struct {
 	// document and its transaction are set if the payment was sent as an ISO 20022 message.
 	document    []byte
 	transaction *iso20022.Transaction
-	// originalErr is set by checkDeliveredMessage for a return that identifies its original, and misstates a part of it.
+	// originalErr is set by checkDeliveredMessage for a return that identifies its original, and may misstate a part of it.
 	originalErr error
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -27,15 +28,15 @@ type movement struct {
 }
 
 // readMovement fails only if a later attempt may read the content. Any other fault is the payer's or permanent, and
-// must not hold up the movements that follow.
-func (c *Connector) readMovement(ctx context.Context, source *client.Movement) (*movement, error) {
+// must not hold up the movements that follow. The movements of one page share outage.
+func (c *Connector) readMovement(ctx context.Context, source *client.Movement, outage *lookupOutage) (*movement, error) {
 	read, transfer := &movement{Movement: source}, source.Transfer
 	if transfer == nil {
 		return read, nil
 	}
 	payload, err := c.keyring.readContent(ctx, transfer)
 	if err == nil && payload.transaction != nil {
-		err = c.checkDeliveredMessage(ctx, transfer, payload)
+		err = c.checkDeliveredMessage(ctx, transfer, payload, outage)
 	}
 	if _, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable {
 		read.contentErr = err
@@ -63,7 +64,7 @@ func newUnreadableError(format string, arguments ...any) error {
 
 // checkDeliveredMessage returns an *unreadableError for a message that says something else than its transfer did.
 // Another firm wrote it. Otherwise it makes the document of payload one that has only what was parsed.
-func (c *Connector) checkDeliveredMessage(ctx context.Context, transfer *protocol.Transfer, payload *content) error {
+func (c *Connector) checkDeliveredMessage(ctx context.Context, transfer *protocol.Transfer, payload *content, outage *lookupOutage) error {
 	transaction := payload.transaction
 	if reason := transaction.CheckStored(); reason != nil {
 		return newUnreadableError("the message is invalid: %s", reason.Text)
@@ -77,23 +78,52 @@ func (c *Connector) checkDeliveredMessage(ctx context.Context, transfer *protoco
 	if isReturn := transaction.Kind() == iso20022.KindReturn; isReturn != (transfer.ReturnOf != nil) {
 		return newUnreadableError("the message is a %s, but the transfer has kind %s", transaction.Kind(), transfer.Kind)
 	} else if isReturn {
-		found, err := c.readOriginal(ctx, transfer)
-		if err != nil {
+		if err := c.checkStatedOriginal(ctx, transfer, payload, outage); err != nil {
 			return err
-		}
-		stated := &transaction.Original
-		hasKey := c.isAttemptOf(c.deriveMessageID(stated.References), found.key.ID)
-		difference := found.findStoredDifference(*stated)
-		if !hasKey && (difference != "" || stated.UETR != "" && stated.UETR != found.description.UETR || stated.UETR == "" && !found.sharesIdentifier(stated)) {
-			return newUnreadableError("the message names another original than the transfer")
-		}
-		// Released connectors settled such returns, so the message is kept.
-		if difference != "" && found.record.Transfer != nil {
-			payload.originalErr = fmt.Errorf("the message states another %s than its original has", difference)
 		}
 	}
 	if payload.document = transaction.ExtractDocument(); len(payload.document) > maxDeliveredBytes {
 		return newUnreadableError("the message takes %d bytes, expected at most %d", len(payload.document), maxDeliveredBytes)
+	}
+	return nil
+}
+
+// comparisonTimeout bounds the read of an original that a delivery does not depend on.
+const comparisonTimeout = 5 * time.Second
+
+var errOriginalNotCompared = errors.New("the message has the key of its original, but was not compared with it, because the validator cannot read that payment now")
+
+// lookupOutage is set once the read of an original has failed, so that a page waits for only one timeout.
+type lookupOutage struct{ atomic.Bool }
+
+// checkStatedOriginal is checkDeliveredMessage for what a return says about its original. The original may be in an
+// unreachable archive, which delays only a message that lacks its key.
+func (c *Connector) checkStatedOriginal(ctx context.Context, transfer *protocol.Transfer, payload *content, outage *lookupOutage) error {
+	stated := &payload.transaction.Original
+	if !c.isAttemptOf(c.deriveMessageID(stated.References), *transfer.ReturnOf) {
+		found, err := c.readOriginal(ctx, transfer)
+		if err != nil {
+			outage.Store(true)
+		} else if found.findStoredDifference(*stated) != "" || stated.UETR != "" && stated.UETR != found.description.UETR || stated.UETR == "" && !found.sharesIdentifier(stated) {
+			return newUnreadableError("the message names another original than the transfer")
+		}
+		return err
+	}
+	if outage.Load() {
+		payload.originalErr = errOriginalNotCompared
+		return nil
+	}
+	lookupContext, cancel := context.WithTimeout(ctx, comparisonTimeout)
+	defer cancel()
+	found, err := c.readOriginal(lookupContext, transfer)
+	if err != nil {
+		outage.Store(true)
+		payload.originalErr = errOriginalNotCompared
+		return ctx.Err()
+	}
+	// Released connectors settled such returns, so the message is kept.
+	if difference := found.findStoredDifference(*stated); difference != "" && found.record.Transfer != nil {
+		payload.originalErr = fmt.Errorf("the message states another %s than its original has", difference)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -30,7 +31,7 @@ type IncomingPayment struct {
 	IsEncrypted bool `json:"encrypted"`
 	// Message is the pacs.008 or pacs.004, if the payer sent one.
 	Message string `json:"message,omitzero"`
-	// DetailsError says why the reference gave neither Details nor Message. The credit is valid all the same.
+	// DetailsError says why the reference gave neither Details nor Message, or what in them is doubtful. The credit is valid all the same.
 	DetailsError string `json:"details_error,omitzero"`
 }
 
@@ -82,7 +83,7 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 const maxScanTime = 5 * time.Second
 
 func (c *Connector) selectMovements(ctx context.Context, call *call, source *client.FeedPage, limit int, isSelected func(*client.Movement) bool) (*feedPage, error) {
-	page := &feedPage{Checkpoint: source.Checkpoint}
+	page, outage := &feedPage{Checkpoint: source.Checkpoint}, new(lookupOutage)
 	for index := range source.Movements {
 		if !call.token.hasAccount(source.Movements[index].Account) || !isSelected(&source.Movements[index]) {
 			continue
@@ -91,13 +92,13 @@ func (c *Connector) selectMovements(ctx context.Context, call *call, source *cli
 			page.Next, page.HasMore = source.Movements[index-1].Next, true
 			break
 		}
-		selected, err := c.readMovement(ctx, &source.Movements[index])
+		selected, err := c.readMovement(ctx, &source.Movements[index], outage)
 		if err == nil {
 			err = call.reserveContent(&selected.content)
-		} else if ctx.Err() == nil {
+		} else if ctx.Err() == nil && !outage.Load() {
 			return nil, err
 		}
-		// A shorter page makes progress where a full one needs too much memory or time.
+		// A shorter page makes progress where a full one needs too much memory or time, or an unreadable original.
 		if err != nil {
 			if len(page.movements) == 0 {
 				return nil, err
@@ -155,6 +156,9 @@ func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client
 		entries[index], err = c.readEntry(ctx, page.movements[index])
 		return err
 	})
+	if readCount := slices.Index(entries, nil); readCount > 0 {
+		page.movements, page.Next, entries, err = page.movements[:readCount], page.movements[readCount-1].Next, entries[:readCount], nil
+	}
 	if err == nil {
 		err = c.numberEntries(call, page.movements, entries)
 	}

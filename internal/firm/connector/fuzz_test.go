@@ -57,7 +57,7 @@ func FuzzMessage(f *testing.F) {
 			}
 			decoded, err := decodeContent(in.plaintext)
 			require.NoError(t, err)
-			require.NoError(t, offline.checkDeliveredMessage(t.Context(), &in.transfer, decoded))
+			require.NoError(t, offline.checkDeliveredMessage(t.Context(), &in.transfer, decoded, new(lookupOutage)))
 			require.NoError(t, offline.correctAgents(&in.transfer, decoded))
 			if computeFingerprint(in.transfer, decoded) != in.fingerprint {
 				t.Fatalf("the fingerprint of %s differs from that of its source", decoded.document)

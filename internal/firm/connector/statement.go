@@ -183,8 +183,9 @@ func (c *Connector) writeEntryBatch(ctx context.Context, sources []*client.Movem
 		earlierCounts[index] = counter.addMovement(source)
 	}
 	var byteCount atomic.Int64
+	var outage lookupOutage
 	encodeEntry := func(index int) error {
-		read, err := c.readMovement(ctx, sources[index])
+		read, err := c.readMovement(ctx, sources[index], &outage)
 		if err != nil {
 			return err
 		}

@@ -153,12 +153,12 @@ func (c *Connector) readRejectedPage(call *call, query client.ListQuery) (_ *Rej
 	if err != nil {
 		return nil, 0, convertLedgerError(err)
 	}
-	response := &RejectedPage{Next: page.Next, HasMore: page.HasMore}
+	response, outage := &RejectedPage{Next: page.Next, HasMore: page.HasMore}, new(lookupOutage)
 	for index, record := range page.Transfers {
 		if record.Transfer == nil || IsMarker(record.Transfer) || !call.token.hasAccount(getControlledAccount(record.Transfer)) {
 			continue
 		}
-		rejected, err := c.readMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer})
+		rejected, err := c.readMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer}, outage)
 		if err == nil {
 			err = call.reserveContent(&rejected.content)
 		}
