@@ -1,0 +1,16 @@
+# Faulty stake delays an honest firm (open)
+
+**Found by** the data plane's simulator: the seeds of `TestSeedsOfOpenBugs`, which is expected to fail. [data-plane-simulation.md](data-plane-simulation.md) has the earlier attempts.
+
+| Attack, seeds | Cause, from the timelines |
+| --- | --- |
+| Selective shards: 47, 203, 51371, 210621 | A sender in the served half sees every echo, and lowers its parity. The other half repairs each batch, the quorum takes over 2 s, and the window takes that for a queue |
+| Echo only: 80833; private delivery: 80440, 208958 | Proposals list batches that most voters lack, so rounds are late or short, and the transfers are sent again |
+| Relisting: 80768 | Old batches are valid and within their senders' shares. They take the links, and honest senders keep only their own shares |
+
+**Tried.** A validator that had nine tenths of a broadcast's shards counted the stake that asked it for a repair. Above a fifth of stake within 8 s, its parity covered a third of the shards.
+Of 40 seeds with selective shards, 1 failed instead of 6. The four other seeds still failed.
+
+**Why it was not kept.** It works only at the simulator's size. A request goes to two validators, so among 2,000 one of them hears from about 8% of stake in 8 s, by calculation. Scaled to that sample,
+about 3% of stake could make every sender add half to its bytes, by asking for repairs. And receivers whose own links are full ask in the same way, so they would get more bytes.
+A fix needs a sample of the receivers' loss that is drawn by stake, which is a new message, and a way to tell withheld shards from a full link.
