@@ -9,13 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// OS is the operating system's file system. Its files are private to their owner.
+// OS is the operating system's file system. Its files are private to their owner, until InheritAccess.
 type OS struct{}
 
 type osFile struct{ *os.File }
 
 func openFile(path string, flags int) (File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	file, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -23,16 +23,41 @@ func openFile(path string, flags int) (File, error) {
 }
 
 // Create implements FS.
-func (OS) Create(path string) (File, error) { return openFile(path, os.O_CREATE|os.O_TRUNC) }
+func (OS) Create(path string) (File, error) { return openFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC) }
 
 // Open implements FS.
-func (OS) Open(path string) (File, error) { return openFile(path, 0) }
+func (OS) Open(path string) (File, error) { return openFile(path, os.O_RDWR) }
+
+// OpenReadOnly implements FS.
+func (OS) OpenReadOnly(path string) (File, error) { return openFile(path, os.O_RDONLY) }
 
 // Rename implements FS.
 func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
 // Remove implements FS.
 func (OS) Remove(path string) error { return os.Remove(path) }
+
+// RemoveEmptyDirectory implements FS.
+func (OS) RemoveEmptyDirectory(path string) error { return unix.Rmdir(path) }
+
+// InheritAccess implements FS.
+func (OS) InheritAccess(path, directory string) {
+	var source, target unix.Stat_t
+	if unix.Stat(directory, &source) != nil || unix.Stat(path, &target) != nil {
+		return
+	}
+	added := source.Mode & 0o044
+	if target.Mode&unix.S_IFMT == unix.S_IFDIR {
+		added = source.Mode & (0o077 | unix.S_ISGID | unix.S_ISVTX)
+	}
+	// The group's permissions must not go to another group.
+	if added&0o070 != 0 && target.Gid != source.Gid && unix.Chown(path, -1, int(source.Gid)) != nil {
+		added &^= 0o070
+	}
+	if added&^target.Mode != 0 {
+		_ = unix.Chmod(path, uint32((target.Mode|added)&^unix.S_IFMT)) //nolint:unconvert // Mode has 16 bits on macOS.
+	}
+}
 
 // MakeDirectory implements FS.
 func (OS) MakeDirectory(path string) error { return os.MkdirAll(path, 0o700) }

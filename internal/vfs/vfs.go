@@ -19,8 +19,15 @@ type FS interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// OpenReadOnly is Open for a file that is not written. It needs no write access.
+	OpenReadOnly(path string) (File, error)
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
+	// RemoveEmptyDirectory is Remove, but fails for anything else.
+	RemoveEmptyDirectory(path string) error
+	// InheritAccess gives path the group of directory, and adds its permissions: to a file only those to read. It has no effect on
+	// a file of another user, or on a file system without permissions.
+	InheritAccess(path, directory string)
 	// MakeDirectory creates a directory and its parents, unless it exists.
 	MakeDirectory(path string) error
 	// MakeSubdirectory is MakeDirectory, but fails if the parent does not exist.

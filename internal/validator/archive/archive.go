@@ -32,6 +32,8 @@ type Store interface {
 	Put(ctx context.Context, name string, content io.Reader, replaces bool) error
 	// ReadRange returns up to length bytes from offset on, or the last ones if offset is negative, or ErrMissing.
 	ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error)
+	// Sync makes sure that an object that reads find is durable. It returns ErrDamaged if that takes another upload.
+	Sync(ctx context.Context, name string) error
 	// String names the location, without any secret.
 	String() string
 }
@@ -171,11 +173,9 @@ func (a *Archive) callStore(parent context.Context, timeout time.Duration, call 
 	return nil, errTimeout
 }
 
-// Sync makes sure that an object that reads find is durable. Only a Directory can show one that is not.
-func (a *Archive) Sync(ctx context.Context, name string) (err error) {
-	if directory, isDirectory := a.store.(*Directory); isDirectory {
-		_, err = a.callStore(ctx, uploadStallTimeout, func(context.Context) ([]byte, error) { return nil, directory.Sync(path.Join(a.prefix, name)) })
-	}
+// Sync is Store.Sync with a timeout.
+func (a *Archive) Sync(ctx context.Context, name string) error {
+	_, err := a.callStore(ctx, uploadStallTimeout, func(ctx context.Context) ([]byte, error) { return nil, a.store.Sync(ctx, path.Join(a.prefix, name)) })
 	return err
 }
 

@@ -33,10 +33,10 @@ func TestFailedSyncKeepsTheObjectAndRequiresAnotherUpload(t *testing.T) {
 		if data, err := directory.ReadRange(t.Context(), "object", 0, 100); string(data) != "data" {
 			t.Errorf("replaces=%t: the object is %q with error %v, expected \"data\"", replaces, data, err)
 		}
-		if err := directory.Sync("object"); !errors.Is(err, ErrDamaged) {
+		if err := directory.Sync(t.Context(), "object"); !errors.Is(err, ErrDamaged) {
 			t.Errorf("replaces=%t: Sync before another upload gives error %v, expected ErrDamaged", replaces, err)
 		}
 		require.NoError(t, directory.Put(t.Context(), "object", strings.NewReader("data"), true))
-		require.NoError(t, directory.Sync("object"))
+		require.NoError(t, directory.Sync(t.Context(), "object"))
 	}
 }

@@ -56,10 +56,24 @@ func TestSyncOfAHungMountEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, recovery := memfs.New(), make(chan struct{})
 		defer close(recovery)
+		require.NoError(t, disk.MakeDirectory("/archive"))
 		disk.SetHook(func(string, string) error { <-recovery; return nil })
 		startTime := time.Now()
 		if err := New(NewDirectory(disk, "/archive", "a"), Key{1}, protocol.Network{}).Sync(t.Context(), "object"); !errors.Is(err, errTimeout) {
 			t.Errorf("the error after %v is %v, expected errTimeout", time.Since(startTime), err)
 		}
 	})
+}
+
+func TestObjectsAreAsAccessibleAsTheRoot(t *testing.T) {
+	for rootMode, objectMode := range map[fs.FileMode]fs.FileMode{0o700: 0o600, 0o770 | fs.ModeSetgid: 0o640, 0o755: 0o644} {
+		root := t.TempDir()
+		require.NoError(t, errors.Join(os.Mkdir(root+"/segments", 0o700), os.Chmod(root, rootMode)))
+		require.NoError(t, NewDirectory(vfs.OS{}, root, "a").Put(t.Context(), "segments/0/7", strings.NewReader("data"), false))
+		for name, expected := range map[string]fs.FileMode{"segments": fs.ModeDir | rootMode, "segments/0": fs.ModeDir | rootMode, "segments/0/7": objectMode} {
+			if mode := require.Value(os.Stat(filepath.Join(root, name))).Mode(); mode != expected {
+				t.Errorf("with root mode %v, %s has mode %v, expected %v", rootMode, name, mode, expected)
+			}
+		}
+	}
 }

@@ -121,6 +121,9 @@ func commitObject(replaces bool, send func(minio.PutObjectOptions) (minio.Upload
 	return err
 }
 
+// Sync implements Store. S3 shows only durable objects.
+func (*S3) Sync(context.Context, string) error { return nil }
+
 // ReadRange implements Store.
 func (s *S3) ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	var options minio.GetObjectOptions

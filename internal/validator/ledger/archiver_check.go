@@ -27,7 +27,7 @@ func (w *historyWorker) formatLocation(uploadID string) string {
 
 // checkLocation makes every segment unchecked unless the archive is the one in which they were checked. An archive is identified
 // by its name and the upload of its first segment, so one that was emptied or replaced differs, also after another validator has
-// begun to refill it. One that was restored from a backup lacks its last segment.
+// begun to refill it. One that was restored from a backup lacks its latest uploads.
 func (w *historyWorker) checkLocation(ctx context.Context) error {
 	if current := w.floor.getFloor(); current.height > 0 {
 		uploadID, err := w.ReadUploadID(ctx, history.ObjectID{})
@@ -39,7 +39,7 @@ func (w *historyWorker) checkLocation(ctx context.Context) error {
 		if location := w.formatLocation(uploadID); location != current.location {
 			err = w.uncheckSegments(location)
 		} else {
-			err = w.checkForLoss(ctx, w.GetSegment(current.height))
+			err = errors.Join(w.checkWitness(ctx), w.checkLastUpload(ctx))
 		}
 		if err != nil {
 			return err
@@ -48,6 +48,48 @@ func (w *historyWorker) checkLocation(ctx context.Context) error {
 	w.locationTime = time.Now().Add(locationCheckInterval)
 	w.isLocationChecked.Store(true)
 	return nil
+}
+
+// checkWitness makes every segment unchecked unless the archive has the same upload of floor.witness. Another upload may be that
+// of a validator that refills the archive.
+func (w *historyWorker) checkWitness(ctx context.Context) error {
+	current := w.floor.getFloor()
+	if current.witness.uploadID == "" {
+		return nil
+	}
+	id := history.ObjectID{Number: current.witness.number}
+	switch uploadID, err := w.ReadUploadID(ctx, id); {
+	case errors.Is(err, archive.ErrDamaged):
+		return w.checkForLoss(ctx, id)
+	case errors.Is(err, archive.ErrMissing) || err == nil && uploadID != current.witness.uploadID:
+		w.logger.Warn("the archive has lost or replaced an object, so all of its segments are checked", "object", id.String())
+		return w.uncheckSegments(current.location)
+	default:
+		return err
+	}
+}
+
+// checkLastUpload is checkForLoss for lastUpload, which differs from the witness during a refill and after a repair.
+func (w *historyWorker) checkLastUpload(ctx context.Context) error {
+	if w.lastUpload == nil || w.lastUpload.Number == w.floor.getFloor().witness.number {
+		return nil
+	}
+	return w.checkForLoss(ctx, *w.lastUpload)
+}
+
+// advanceWitness returns the current floor, with the highest of its witness and segment. It checks the old witness after it has
+// read the new one, so an archive that is restored at any time lacks one of them.
+func (w *historyWorker) advanceWitness(ctx context.Context, segment history.ObjectID) (floor, error) {
+	if current := w.floor.getFloor(); current.witness.uploadID != "" && current.witness.number >= segment.Number {
+		return *current, nil
+	}
+	uploadID, err := w.ReadUploadID(ctx, segment)
+	if err == nil {
+		err = w.checkWitness(ctx)
+	}
+	next := *w.floor.getFloor()
+	next.witness = segmentUpload{number: segment.Number, uploadID: uploadID}
+	return next, err
 }
 
 // checkForLoss makes every segment unchecked if the archive lacks an object that it had, because it may lack others too.
@@ -74,7 +116,7 @@ func (w *historyWorker) uncheckSegments(location string) error {
 	if strings.HasPrefix(next.location, w.formatLocation("")) {
 		w.suspected = all.RemoveRanges(next.unchecked.RemoveRanges(w.suspected...)...)
 	}
-	next.location, next.unchecked = location, all
+	next.location, next.unchecked, next.witness = location, all, segmentUpload{}
 	return w.floor.saveFloor(next)
 }
 
@@ -145,7 +187,10 @@ func (w *historyWorker) checkSegment(ctx context.Context, segment history.Object
 			return err
 		}
 	}
-	next := *w.floor.getFloor()
+	next, err := w.advanceWitness(ctx, segment)
+	if err != nil {
+		return err
+	}
 	next.unchecked, next.retained = next.unchecked.RemoveRanges(heights), next.retained.RemoveRanges(heights)
 	w.replay.needed = w.replay.needed.RemoveRanges(heights)
 	if len(next.unchecked) == 0 {
@@ -162,6 +207,9 @@ func (w *historyWorker) checkObject(ctx context.Context, id history.ObjectID, ha
 	w.mutex.Unlock()
 	hasLocalObject := w.localBlocks > 0 && w.local.CheckPresence(ctx, id) == nil
 	err := w.CheckPresence(ctx, id)
+	if err == nil {
+		err = w.Archive.Sync(ctx, id.String())
+	}
 	if archive.NeedsReplacement(err) || err == nil && (hasLocalObject || hasLoggedCopy || isRequested) {
 		err = w.rebuildObject(ctx, id)
 	}

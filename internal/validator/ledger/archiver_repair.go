@@ -19,6 +19,18 @@ func (w *historyWorker) ensureObject(ctx context.Context, id history.ObjectID, s
 	if err != nil {
 		return fmt.Errorf("store %s: %w", id, err)
 	}
+	w.countUpload(id, uploadCause)
+	if uploadCause != nil && id.Level == 0 {
+		if err := w.checkLastUpload(ctx); err != nil {
+			return err
+		}
+		w.lastUpload = &id
+	}
+	return nil
+}
+
+// countUpload takes a result of History.Ensure, and ends the request for the object's repair.
+func (w *historyWorker) countUpload(id history.ObjectID, uploadCause error) {
 	a := w.Archiver
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -30,7 +42,6 @@ func (w *historyWorker) ensureObject(ctx context.Context, id history.ObjectID, s
 		a.repairedCount++
 		w.logger.Warn("damaged history object replaced", "object", id.String(), "cause", uploadCause)
 	}
-	return nil
 }
 
 // useRepairSource calls use with a source of the blocks up to the floor.

@@ -107,10 +107,14 @@ func (f *fixture) useStore(store archive.Store) {
 	f.Archiver.useArchive(archive.New(store, archive.Key{1}, f.network), testLocalBlocks)
 }
 
+func (f *fixture) newWorker(peers HistoryPeers) *historyWorker {
+	return &historyWorker{Archiver: f.Archiver, History: f.Archiver.history, peers: peers, logger: slog.New(slog.DiscardHandler), scrubTime: time.Now().Add(time.Hour)}
+}
+
 // runHistorySteps does the work of RunHistory until none is left, or a step fails.
 func (f *fixture) runHistorySteps(peers HistoryPeers) error {
 	f.indexWriter.waitForWrite()
-	w := &historyWorker{Archiver: f.Archiver, History: f.Archiver.history, peers: peers, logger: slog.New(slog.DiscardHandler), scrubTime: time.Now().Add(time.Hour)}
+	w := f.newWorker(peers)
 	for {
 		if hasWorked, err := w.runStep(context.Background()); !hasWorked || err != nil {
 			return err

@@ -37,6 +37,8 @@ type historyWorker struct {
 	// skipped has the unchecked segments that have failed in the current pass, and failed those of any pass.
 	skipped, failed blocklog.HeightSet
 	replay          rowReplay
+	// lastUpload is the segment that this worker uploaded last, or nil.
+	lastUpload *history.ObjectID
 	// otherTasksDuration is the time of the last step without its replay.
 	otherTasksDuration time.Duration
 }
@@ -129,25 +131,26 @@ func (w *historyWorker) runStep(ctx context.Context) (hasWorked bool, err error)
 
 // archiveSegment raises the floor by one segment, once that is due and has been read back from the archive.
 func (w *historyWorker) archiveSegment(ctx context.Context) (hasWorked bool, _ error) {
-	next := *w.floor.getFloor()
-	if w.getArchivableHeight() <= next.height {
+	floorHeight := w.floor.getHeight()
+	if w.getArchivableHeight() <= floorHeight {
 		return false, nil
 	}
-	for _, id := range history.ListObjectsEndingWith(next.height / w.SegmentBlocks) {
+	segment := w.GetSegment(floorHeight + 1)
+	for _, id := range history.ListObjectsEndingWith(segment.Number) {
 		// checkSegment builds a summary once it has all of its segments.
-		if next.unchecked.OverlapsRange(w.getObjectHeights(id)) {
+		if w.floor.getFloor().unchecked.OverlapsRange(w.getObjectHeights(id)) {
 			break
 		}
 		if err := w.ensureObject(ctx, id, w.readLocalBlock); err != nil {
 			return false, err
 		}
 	}
-	if next.height == 0 {
-		uploadID, err := w.ReadUploadID(ctx, history.ObjectID{})
-		if err != nil {
-			return false, err
-		}
-		next.location = w.formatLocation(uploadID)
+	next, err := w.advanceWitness(ctx, segment)
+	if err != nil {
+		return false, err
+	}
+	if floorHeight == 0 {
+		next.location = w.formatLocation(next.witness.uploadID)
 	}
 	next.height += w.SegmentBlocks
 	return true, w.saveVerifiedFloor(next)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
@@ -32,6 +33,14 @@ type floor struct {
 	retained blocklog.HeightSet
 	// location identifies the archive. See historyWorker.checkLocation.
 	location string
+	// witness is the highest segment that was checked at location.
+	witness segmentUpload
+}
+
+// segmentUpload identifies one upload of a segment. The zero value is none.
+type segmentUpload struct {
+	number   uint64
+	uploadID string
 }
 
 func (f *floor) Code(c *codec.Coder) {
@@ -40,7 +49,13 @@ func (f *floor) Code(c *codec.Coder) {
 	if bounds.Code(c); c.IsDecoding() {
 		f.unchecked = f.unchecked.AddRange(bounds)
 	}
-	c.String("location", &f.location, maxLocationBytes)
+	// The witness is part of the string, so the format is that of commit 6024621, whose location then matches no archive.
+	text := fmt.Sprintf("%s#%d %s", f.location, f.witness.number, f.witness.uploadID)
+	c.String("location", &text, maxLocationBytes)
+	if end := strings.LastIndexByte(text, '#'); c.IsDecoding() && end >= 0 {
+		f.location = text[:end]
+		_, _ = fmt.Sscanf(text[end:], "#%d %s", &f.witness.number, &f.witness.uploadID) // Without a witness, uploadID stays empty.
+	}
 }
 
 // getReleasableHeight returns the height up to which the index needs no rows.

@@ -57,7 +57,7 @@ func (h *variedHistory) openArchived(objects *testArchive) *fixture {
 }
 
 func (a *testArchive) listSegments() []string {
-	return slices.DeleteFunc(a.disk.ListFiles("/"), func(path string) bool { return !strings.Contains(path, "segments") })
+	return slices.DeleteFunc(a.disk.ListFiles("/"), func(path string) bool { return !strings.Contains(path, "/segments/") })
 }
 
 func (a *testArchive) removeObjects(t *testing.T, paths ...string) {

@@ -168,6 +168,20 @@ func (f *FS) Open(path string) (vfs.File, error) {
 	return &file{fs: f, path: path, node: f.names[path]}, nil
 }
 
+// OpenReadOnly implements vfs.FS.
+func (f *FS) OpenReadOnly(path string) (vfs.File, error) { return f.Open(path) }
+
+// InheritAccess implements vfs.FS, which has no permissions here.
+func (f *FS) InheritAccess(_, _ string) {}
+
+// RemoveEmptyDirectory implements vfs.FS.
+func (f *FS) RemoveEmptyDirectory(path string) error {
+	if names, err := f.ListDirectory(path); err != nil || len(names) > 0 {
+		return &fs.PathError{Op: "remove", Path: path, Err: fs.ErrInvalid}
+	}
+	return f.Remove(path)
+}
+
 // Rename implements vfs.FS.
 func (f *FS) Rename(oldPath, newPath string) error {
 	return f.applyChange("rename", newPath, func() error {

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+)
+
+// failNextSync fails the next sync of a directory whose path ends with suffix.
+func (a *testArchive) failNextSync(suffix string) {
+	var hasFailed atomic.Bool
+	a.disk.SetHook(func(operation, path string) error {
+		if operation == "sync_directory" && strings.HasSuffix(path, suffix) && !hasFailed.Swap(true) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+// requireAllSegments fails unless the archive has each segment up to the floor of f.
+func (a *testArchive) requireAllSegments(t *testing.T, f *fixture, occasion string) {
+	t.Helper()
+	if segmentCount := uint64(len(a.listSegments())); segmentCount == 0 || segmentCount != f.floor.getHeight()/ledgertest.EpochRounds {
+		t.Errorf("%s: the archive has %d segments, with floor %d and missing height %d", occasion, segmentCount, f.floor.getHeight(), f.GetMissingHeight())
+	}
+}
+
+func TestFailedDirectorySyncIsKnownAfterARestartAndToSiblings(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newLongHistory(t)
+		for name, successor := range map[string]struct {
+			writerName string
+			openLedger func() *fixture
+		}{"a restart": {"first", h.openCopy}, "a sibling's sync": {"second", func() *fixture { return h.openSynced(0) }}} {
+			for _, suffix := range []string{"segments/000000", "segments"} {
+				objects, first := newTestArchive(), h.openCopy()
+				first.useStore(openTestStore(t, objects.disk, "first"))
+				objects.failNextSync(suffix)
+				if err := first.runHistorySteps(new(ledgerPeers)); !errors.Is(err, syscall.EIO) {
+					t.Fatalf("the error is %v, expected EIO", err)
+				}
+				f := successor.openLedger()
+				f.useStore(openTestStore(t, objects.disk, successor.writerName))
+				f.runHistoryFor(30*time.Second, newNetworkPeers(h.fixture))
+				objects.disk = objects.disk.Crash(nil)
+				objects.requireAllSegments(t, f, fmt.Sprintf("after a failed sync of %s, %s and a power loss", suffix, name))
+			}
+		}
+	})
+}
+
+func TestLaterUploadDoesNotHideThatTheArchiveWasRestored(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newLongHistory(t)
+		for name, upload := range map[string]func(*fixture, *testArchive){
+			"its own upload": func(f *fixture, _ *testArchive) {
+				f.catchUp(h.blocks)
+				f.indexWriter.waitForWrite()
+				require.NoError(t, getError(f.newWorker(newNetworkPeers()).archiveSegment(t.Context())))
+			},
+			"a sibling's upload of the last segment": func(f *fixture, _ *testArchive) {
+				segments := f.Archiver.history
+				require.NoError(t, segments.Upload(t.Context(), segments.GetSegment(f.floor.getHeight()), h.Archiver.readLocalBlock, false))
+			},
+			"a sync": func(f *fixture, objects *testArchive) {
+				h.importCheckpoint(f)
+				objects.connectValidator(f)
+			},
+		} {
+			// No later segment completes a summary, which would read the lost ones.
+			objects, f := newTestArchive(), h.openEmpty()
+			objects.connectValidator(f)
+			f.catchUp(h.blocks[:74])
+			require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
+			objects.removeObjects(t, objects.listSegments()[12:]...)
+			upload(f, objects)
+			f.runHistoryFor(30*time.Second, newNetworkPeers(h.fixture))
+			objects.requireAllSegments(t, f, "after "+name)
+		}
+	})
+}
+
+func TestArchiveThatIsRestoredDuringARefillIsNotReportedComplete(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		f := h.openSynced(0)
+		objects.connectValidator(f)
+		w := f.newWorker(newNetworkPeers(h.fixture))
+		checkSegment := func(number uint64) { require.NoError(t, w.checkSegment(t.Context(), history.ObjectID{Number: number})) }
+		require.NoError(t, w.checkLocation(t.Context()))
+		for _, number := range []uint64{0, w.GetSegment(f.floor.getHeight()).Number, 16} {
+			checkSegment(number)
+		}
+		objects.removeObjects(t, objects.listSegments()[1])
+		checkSegment(5)
+		f.runHistoryFor(30*time.Second, newNetworkPeers(h.fixture))
+		objects.requireAllSegments(t, f, "after the refill")
+	})
+}
+
+// readOnlyFS is a read-only mount.
+type readOnlyFS struct{ vfs.FS }
+
+func (readOnlyFS) Open(string) (vfs.File, error)   { return nil, syscall.EROFS }
+func (readOnlyFS) Create(string) (vfs.File, error) { return nil, syscall.EROFS }
+
+func TestReadOnlyArchiveServesItsHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newVariedHistory(t), newTestArchive()
+		h.openArchived(objects)
+		f := h.openCopy()
+		f.useStore(archive.NewDirectory(readOnlyFS{objects.disk}, archiveDirectory, "a"))
+		require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
+		objects.requireAllSegments(t, f, "on a read-only mount")
+		requireHistory(t, f, describeHistory(t, h.fixture), "on a read-only mount")
+	})
+}
