@@ -2,21 +2,17 @@ package e2e
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
-	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
-	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestValidatorThatMissedTheReplacementOfItsPeersRejoins(t *testing.T) {
 	t.Parallel()
 	n := startDevnet(t, 4)
-	const replacedCount, failed, returning, firstAdded = 2, 2, 3, 4
+	const replacedCount, failed, returning = 2, 2, 3
 	returningURL := n.urls[returning]
 	n.stopUsingValidator(returning)
 	ports := reserveAddresses(t, 2*replacedCount)
@@ -43,27 +39,5 @@ func TestValidatorThatMissedTheReplacementOfItsPeersRejoins(t *testing.T) {
 	height = n.getStatus(addedURLs[0]).Height
 
 	n.restartValidator(returning)
-	var violation error
-	require.WaitUntil(t, "the validator rejoins, or its diagnosis names bootstrap_peers", func() bool {
-		diagnosis, err := n.newReader(returningURL).GetDiagnosis(newContext(t))
-		if err != nil {
-			return false
-		}
-		if slices.ContainsFunc(diagnosis.Causes, func(cause string) bool { return strings.Contains(cause, "bootstrap_peers") }) {
-			violation = fmt.Errorf("77%% of stake runs, and the returning validator reaches none of it: %q", diagnosis.Causes)
-		}
-		return violation != nil || diagnosis.Round > height+3
-	})
-
-	n.killValidator(returning)
-	command := n.manifest.Validators[returning].Command
-	configPath := command[slices.Index(command, "--config")+1]
-	config := require.Value(node.ReadConfig(configPath))
-	registration := require.Value(inputfile.ReadPublicFile(n.getPath("added-0.json"), keys.ParseRegistration))
-	config.BootstrapPeers = []node.BootstrapPeer{{Validator: firstAdded, Address: ports.Addresses[0], TransportKey: registration.Keys.Transport}}
-	configPath = n.getPath("bootstrap.config.json")
-	require.NoError(t, node.WriteConfig(configPath, config))
-	n.startProcess("bootstrap", *binary, "node", "run", "--config", configPath)
 	n.waitForHeight(height+3, addedURLs[0], returningURL)
-	require.ExpectFailure(t, "consensus-replaced-peers-strand-validator", violation)
 }

@@ -1,4 +1,4 @@
-# A validator that missed the replacement of its peers cannot rejoin (open)
+# A validator that missed the replacement of its peers cannot rejoin
 
 Script: `consensus-replaced-peers-strand-validator`, by a model tester.
 
@@ -6,7 +6,17 @@ Script: `consensus-replaced-peers-strand-validator`, by a model tester.
 
 **Cause.** The transport accepts only keys that the local head lists or that a listed key has endorsed. Nothing endorses an added validator's key.
 
-**Not fixed.** It needs a new kind of endorsement, by the firm's key, and sessions that may only fetch blocks under an ID that the head does not list. That was not tried.
-The diagnosis of a validator without a reachable quorum now counts handshakes under unknown keys from any address, and names `bootstrap_peers`. One entry ends the halt.
+| Option | Why not |
+| --- | --- |
+| An endorsement by the firm's key | It does not cover a new firm, a rotated firm key, or validators that 6024621 added |
+| Fetching blocks and checkpoints from unknown keys | Requests would show them batch hashes, and they would share the congestion window and the pipeline |
 
-**Test.** `TestValidatorThatMissedTheReplacementOfItsPeersRejoins` requires the diagnosis and the remedy, and is expected to fail for the rejoining without it.
+**Fix.** A validator without recent blocks gives up to 8 unknown keys a session. A second fetcher, which serves nothing, asks them only for the handoffs and snapshots that checkpoint sync already verifies.
+The validators of a certified later snapshot become ordinary peers until the head reaches it. The head would list the same keys at that height, so no new party is trusted. No message changes, so the senders can run 6024621.
+This also covers rotations without an endorsement: those that 6024621 prepared, and those after lost keys.
+
+**Cost.** While a validator is stalled, anyone who knows the genesis hash and its transport key gets a handshake and pongs from it, and learns its release and epoch. Such senders share the limit of 200 MAC checks a second with introductions,
+hold at most 8 MiB of fragments, and can cause one certificate check for each request that they get. A flood of them delays the rejoining, because slots go to whoever comes next; a firewall or `bootstrap_peers` ends that.
+
+**Tests.** `TestValidatorThatMissedTheReplacementOfItsPeersRejoins`, `TestValidatorThatMissedRotationsWithoutEndorsementsRejoins`, `TestUnlistedPeerUsesOnlyItsOwnFetchHandler`, `TestUnlistedPeersAreBoundedAndTakeTurns`,
+`TestListedPeerLeavesASessionUnderItsUnlistedKey`.

@@ -15,6 +15,6 @@ Script: `core-rotation-strands-validator`, by a model tester.
 **Fix.** `keys validator` has each old key set sign the new one. Repeated initiations carry those endorsements, under the new transport key's MAC, so nobody can claim another's key. A validator without recent
 blocks accepts the key while its head lists the endorser as that validator's latest key, which could act as the validator anyway. If the old keys were lost, the diagnosis names the keys and `bootstrap_peers`.
 
-**Cost.** A new kind of key file and of handshake packet, which 6024621 ignores. A stranger can cause 200 key agreements a second, and with a flood can delay introductions. Rotations that 6024621 prepared have no endorsement.
+**Cost.** A new kind of key file and of handshake packet, which 6024621 ignores. A stranger can cause 200 key agreements a second, and with a flood can delay introductions. Rotations that 6024621 prepared have no endorsement; consensus-replaced-peers-strand-validator.md covers those.
 
 **Tests.** `TestValidatorThatMissedTwoRotationsRejoins`, `TestEndorsementsLeadBackThroughDeletedKeySets`.

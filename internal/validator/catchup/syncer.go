@@ -65,6 +65,11 @@ func NewSyncer(config SyncerConfig) *Syncer {
 	return s
 }
 
+// NewDownloadOnlySyncer returns a Syncer for FetchHandoff and FetchSnapshot. It serves nothing through fetcher, and must not be run.
+func NewDownloadOnlySyncer(network protocol.Network, fetcher *Fetcher) *Syncer {
+	return &Syncer{config: SyncerConfig{Network: network, Fetcher: fetcher}}
+}
+
 // RaiseTarget records that a verified quorum proves the block at height. The Syncer does not stop
 // asking until it is applied. hints are peers that probably hold it.
 func (s *Syncer) RaiseTarget(height uint64, hints ...protocol.ValidatorID) {

@@ -31,7 +31,7 @@ type checkpointDownload struct {
 }
 
 func newCheckpointDownload(n *node) *checkpointDownload {
-	return &checkpointDownload{node: n, walk: handoffWalk{node: n}}
+	return &checkpointDownload{node: n, walk: handoffWalk{node: n, syncer: n.syncer}}
 }
 
 // findManifest asks one peer for its head. It reports whether that is certified and commits to a later checkpoint than the known one,

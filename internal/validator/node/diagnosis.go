@@ -53,8 +53,10 @@ func (n *node) runMonitor(ctx context.Context) error {
 	resourceLogTimes := make(map[[2]string]time.Time)
 	lastProbeTime, wasStalled, hasQuorum := time.Now(), false, true
 	var unheard unheardDetector
+	defer n.transport.AcceptUnlistedPeers(false)
 	for sleep(ctx, stallCheckInterval) {
 		isStalled := n.isStalled()
+		n.transport.AcceptUnlistedPeers(isStalled)
 		isProbeDue := isStalled != wasStalled || time.Since(lastProbeTime) >= monitorInterval
 		if isProbeDue {
 			if isStalled {
@@ -133,10 +135,10 @@ func (n *node) Diagnose() client.Diagnosis {
 	}
 	if ids := n.transport.ListPeersWithUnknownKeys(); len(ids) > 0 {
 		diagnosis.Causes = append(diagnosis.Causes, fmt.Sprintf("Handshakes from the addresses of %d unreachable validators, such as validator %d, have transport keys that are unknown here. "+
-			"If they rotated their keys while this validator was down, add one of them to bootstrap_peers with its current key.", len(ids), ids[0]))
+			"If they rotated their keys while this validator was down and it does not rejoin, add one of them to bootstrap_peers with its current key.", len(ids), ids[0]))
 	} else if count := n.transport.CountUnknownKeySources(); count > 0 && !protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
 		diagnosis.Causes = append(diagnosis.Causes, fmt.Sprintf("Handshakes from %d addresses have transport keys that are unknown here. "+
-			"If validators were added while this validator was down, add one of them to bootstrap_peers.", count))
+			"This validator asks their senders to prove a later validator set. If validators were added while it was down and it does not rejoin, add one of them to bootstrap_peers.", count))
 	}
 	if status.ClockConflict != "" {
 		diagnosis.Causes = append(diagnosis.Causes, status.ClockConflict)

@@ -44,7 +44,7 @@ func (n *node) connectPeers(current *membership) {
 		peers = slices.Concat(peers, former)
 	}
 	n.fetcher.SetFirms(firms)
-	n.transport.SetPeers(slices.Concat(peers, n.listEndorsedPeers(current.registry)))
+	n.transport.SetPeers(slices.Concat(peers, n.listEndorsedPeers(current.registry), n.listCertifiedPeers()))
 }
 
 // runFormerPeers connects to the validators that have left while the history lacks blocks that the others do not deliver.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -11,14 +12,15 @@ import (
 // handoffWalk follows the changes of the snapshot, from the head's. It skips the epochs without a change: a stake
 // quorum that could forge a later header under its snapshot could forge the next handoff as well.
 type handoffWalk struct {
-	node *node
+	node   *node
+	syncer *catchup.Syncer
 	// set is certified for epoch.
 	epoch uint64
 	set   *verify.ValidatorSet
 }
 
-// verifyBlock checks the certificate of a block above the head.
-func (w *handoffWalk) verifyBlock(ctx context.Context, block *protocol.CertifiedBlock) (err error) {
+// advanceToHead starts the walk at the snapshot of the next block, unless it is further.
+func (w *handoffWalk) advanceToHead() (err error) {
 	n := w.node
 	if epoch := n.parameters.GetEpoch(n.ledger.Head().Header.Height + 1); w.set == nil || epoch > w.epoch {
 		if w.set, err = n.sets.getForEpoch(epoch); err != nil {
@@ -26,7 +28,15 @@ func (w *handoffWalk) verifyBlock(ctx context.Context, block *protocol.Certified
 		}
 		w.epoch = epoch
 	}
-	for block.Header.SnapshotHash != w.set.Hash() && w.epoch < n.parameters.GetEpoch(block.Header.Height) {
+	return nil
+}
+
+// verifyBlock checks the certificate of a block above the head.
+func (w *handoffWalk) verifyBlock(ctx context.Context, block *protocol.CertifiedBlock) error {
+	if err := w.advanceToHead(); err != nil {
+		return err
+	}
+	for block.Header.SnapshotHash != w.set.Hash() && w.epoch < w.node.parameters.GetEpoch(block.Header.Height) {
 		if err := w.followHandoff(ctx); err != nil {
 			return err
 		}
@@ -44,7 +54,7 @@ func (w *handoffWalk) verifyCertificate(block *protocol.CertifiedBlock) error {
 
 func (w *handoffWalk) followHandoff(ctx context.Context) error {
 	n := w.node
-	handoff, err := n.syncer.FetchHandoff(ctx, w.epoch, func(block *protocol.CertifiedBlock) error {
+	handoff, err := w.syncer.FetchHandoff(ctx, w.epoch, func(block *protocol.CertifiedBlock) error {
 		// An earlier block of the epoch would move the walk past the epoch of every header that exists yet.
 		height := block.Header.Height
 		if block.Header.NextSnapshotHash == block.Header.SnapshotHash || height != n.parameters.GetLastHeight(n.parameters.GetEpoch(height)) {
@@ -56,7 +66,7 @@ func (w *handoffWalk) followHandoff(ctx context.Context) error {
 		return fmt.Errorf("handoff from epoch %d: %w", w.epoch, err)
 	}
 	epoch := n.parameters.GetEpoch(handoff.Header.Height) + 1
-	snapshot, err := n.syncer.FetchSnapshot(ctx, epoch, handoff.Header.NextSnapshotHash)
+	snapshot, err := w.syncer.FetchSnapshot(ctx, epoch, handoff.Header.NextSnapshotHash)
 	if err != nil {
 		return err
 	}

@@ -65,8 +65,9 @@ type node struct {
 	core      *consensus.Core
 	// commitMutex orders the commits of consensus and catch-up, and their BlockApplied events.
 	commitMutex sync.Mutex
-	// endorsedKeys needs commitMutex.
-	endorsedKeys map[protocol.ValidatorID]endorsedKey
+	// endorsedKeys and certifiedPeers need commitMutex.
+	certifiedPeers certifiedPeers
+	endorsedKeys   map[protocol.ValidatorID]endorsedKey
 
 	keys       atomic.Pointer[keys.Directory]
 	membership atomic.Pointer[membership]
@@ -302,6 +303,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	tasks.Go(func() error { return n.runForkDetection(ctx) })
 	tasks.Go(func() error { return n.runMonitor(ctx) })
 	tasks.Go(func() error { return n.runIntroductions(ctx) })
+	tasks.Go(func() error { return n.runCertifiedPeers(ctx) })
 	tasks.Go(func() error { limitHeapGrowth(ctx); return nil })
 	tasks.Go(func() error { return n.metrics.resources.run(ctx) })
 	tasks.Go(func() error {

@@ -54,19 +54,27 @@ func (t *Transport) sendIntroduction(keys *keyPair, to netip.AddrPort) {
 	}
 }
 
-// receiveFromUnknownKey reports whether packet, which was decoded from received, is an authentic introduction.
+// receiveFromUnknownKey reports whether packet, which was decoded from received, is an authentic introduction,
+// or an unlisted peer's initiation.
 func (t *Transport) receiveFromUnknownKey(local *localKey, packet *handshakePacket, received Packet, now instant) bool {
 	s := &t.introductions
 	if s.unknownKeySources == nil || len(s.unknownKeySources) >= maxUnknownKeySources {
 		s.unknownKeySources = make(map[netip.AddrPort]instant)
 	}
 	s.unknownKeySources[received.Address] = now
-	if packet.kind != kindIntroduction || s.received == nil || !s.limiter.tryTakeToken(introductionLimit, now) {
+	slotIndex := -1
+	if packet.kind == kindInitiation && t.unlisted.isAccepting {
+		slotIndex = t.findUnlistedSlot(packet.senderKey, now)
+	}
+	if slotIndex < 0 && (packet.kind != kindIntroduction || s.received == nil) || !s.limiter.tryTakeToken(introductionLimit, now) {
 		return false
 	}
 	keys, length := new(peer).getKeyPair(local, packet.senderKey), len(received.Data)-macBytes
 	if keys.secret == nil || !hmac.Equal(keys.computeMAC(t.network, received.Data[:length]), received.Data[length:]) {
 		return false
+	}
+	if slotIndex >= 0 {
+		return t.receiveUnlistedInitiation(slotIndex, keys, packet, received.Address, now)
 	}
 	select {
 	case s.received <- Introduction{packet.senderKey, slices.Clone(packet.noiseMessage)}:

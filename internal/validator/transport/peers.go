@@ -60,6 +60,16 @@ func (p *peer) mayUseChannel(channel Channel) bool {
 	return !p.isFetchOnly || channel == Fetch || channel == controlChannel
 }
 
+func (t *Transport) findHandler(p *peer, channel Channel) Handler {
+	switch {
+	case !p.mayUseChannel(channel):
+		return nil
+	case p == t.unlisted.findByID(p.id):
+		return t.unlisted.handler
+	}
+	return t.handlers[channel]
+}
+
 func (p *peer) isReachable() bool { return p.current != nil && !p.hasFailedProbe }
 
 // isUnheard reports that no packet has arrived since a probe failed.
@@ -122,7 +132,7 @@ func (t *Transport) installSession(p *peer, established *session) {
 
 func (t *Transport) findPeer(id protocol.ValidatorID) *peer {
 	if int(id) >= len(t.peersByID) {
-		return nil
+		return t.unlisted.findByID(id)
 	}
 	return t.peersByID[id]
 }
@@ -198,11 +208,18 @@ func (t *Transport) rebuildPeers() {
 	}
 	for _, p := range oldRing {
 		if t.findPeer(p.id) == nil {
-			p.current, p.previous, p.pending = nil, nil, nil
-			t.dropPartialMessages(p, t.readClock()+1)
+			t.endSessions(p)
 		}
 	}
+	t.removeUnlistedPeers(func(p *peer) bool {
+		return t.peersByKey[p.keys[0]] != nil || slices.ContainsFunc(p.keyPairs, func(pair *keyPair) bool { return t.findLocalKey(pair.local.public[:]) == nil })
+	})
 	t.scheduleMaintenance(0)
+}
+
+func (t *Transport) endSessions(p *peer) {
+	p.current, p.previous, p.pending = nil, nil, nil
+	t.dropPartialMessages(p, t.readClock()+1)
 }
 
 // preferListedKeys moves the local keys that are in listed to the front, in that order, and reports

@@ -28,7 +28,7 @@ var maxQueueAges = [queueCount]time.Duration{
 // accept one. For Data, that limit is a second of sending, and at least the limit of Consensus.
 func (t *Transport) isQueueFull(channel Channel, queue *sendQueue) bool {
 	limit := [queueCount]int{Consensus: 32 << 20, Data: min(max(t.pacer.bytesPerSecond, 32<<20), 512<<20), Fetch: 8 << 20, controlChannel: 1 << 20}[channel]
-	if int(queue.queuedBytes) > max(limit/len(t.ring), minPeerQueueBytes) {
+	if int(queue.queuedBytes) > max(limit/max(len(t.ring), 1), minPeerQueueBytes) {
 		return true
 	}
 	return queue.isReady && queue.queuedBytes > 0 && t.readyBytes[channel] > limit

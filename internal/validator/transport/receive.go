@@ -155,7 +155,7 @@ func (t *Transport) receiveFrames(state *inbound, p *peer, id sessionID, plainte
 		stats.ReceivedBytes += uint64(len(message))
 		if channel == controlChannel {
 			t.receiveControl(p, message, now)
-		} else if handler := t.handlers[channel]; handler != nil && p.mayUseChannel(channel) {
+		} else if handler := t.findHandler(p, channel); handler != nil {
 			state.deliveries = append(state.deliveries, delivery{handler, p.id, message})
 		}
 	}

@@ -79,7 +79,7 @@ func (t *Transport) startLookups() (unresolved []lookup) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, p := range t.peersByStake {
-		if !p.address.IsValid() || !p.isReachable() {
+		if p.addressText != "" && (!p.address.IsValid() || !p.isReachable()) {
 			if _, err := netip.ParseAddrPort(p.addressText); err != nil {
 				unresolved = append(unresolved, lookup{p, p.addressText, p.lookupCount / lookupsPerAddress})
 				p.lookupCount++

@@ -50,7 +50,7 @@ type Handler = func(from protocol.ValidatorID, message []byte)
 // Peer is a validator's contact data.
 type Peer struct {
 	ID protocol.ValidatorID
-	// Address is a host:port.
+	// Address is a host:port, or empty for a peer that must initiate the handshake.
 	Address string
 	// Keys are the acceptable transport keys, preferred first.
 	Keys []protocol.PublicKey
@@ -124,6 +124,7 @@ type Transport struct {
 
 	outbound
 	maintenance
+	unlisted        unlistedPeers
 	survey          survey
 	reassemblyBytes int
 	stats           Stats

@@ -1,0 +1,69 @@
+package node_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// rotateWithoutEndorsement replaces the keys of validator id, and restarts it with only the new ones after the boundary.
+func (s *syncTest) rotateWithoutEndorsement(builder *ledgertest.Builder, id protocol.ValidatorID) {
+	directory, oldKey := s.GetConfig(id).KeyDirectory, s.Secrets.Validators[id].Public().Signing
+	oldPaths := require.Value(filepath.Glob(filepath.Join(directory, "validator-*.key")))
+	secret, file, err := keys.GenerateRegistration(rand.NewChaCha8([32]byte{byte(id), 0xff}), s.Secrets.Genesis.Parameters.NetworkName, oldKey)
+	require.NoError(s.t, err)
+	require.Value(keys.WriteValidator(directory, secret))
+	transaction := builder.BuildAdministration(protocol.FirmID(id), protocol.Action{
+		Type: protocol.ActionReplaceValidatorKeys, Validator: id, Keys: file.Keys, Rotation: file.FindRotation(oldKey),
+	})
+	require.NoError(s.t, transaction.Sign(s.Network, signature.NewSigner(s.Secrets.Firms[id].Administration)))
+	require.NoError(s.t, s.Endpoints[0].Submit(s.t.Context(), [][]byte{transaction.Encoded}, client.SubmitOptions{Wait: time.Minute}, func(outcome client.Outcome) {
+		if outcome.Status != client.StatusSettled {
+			s.t.Errorf("the rotation has outcome %+v, expected settled", outcome)
+		}
+	}))
+	height := s.GetStatus(0).Height
+	s.waitUntil("the boundary", func() bool { return s.GetStatus(id).Height > height+2*shortEpochRounds })
+	require.NoError(s.t, os.Remove(oldPaths[0]))
+	s.Restart(id, nil)
+	s.waitUntil("the restart", func() bool { return s.GetStatus(id).Height > 0 })
+}
+
+func TestValidatorThatMissedRotationsWithoutEndorsementsRejoins(t *testing.T) {
+	t.Parallel()
+	for _, minCheckpointLead := range []uint64{2 * shortEpochRounds, 1000} {
+		t.Run(fmt.Sprint("checkpoint lead ", minCheckpointLead), func(t *testing.T) {
+			const failed protocol.ValidatorID = 2
+			spec := devnet.NewSpec(4)
+			spec.Parameters.EpochRounds = shortEpochRounds
+			nodetest.RunSpec(t, spec, nil, func(t *testing.T, c *nodetest.Cluster) {
+				s, builder := newSyncTest(t, c), ledgertest.Builder{T: t, Secrets: c.Secrets, NetworkHash: c.Network}
+				builder.SetSeed(1)
+				s.Kill(syncingValidator)
+				for id := range failed {
+					s.rotateWithoutEndorsement(&builder, id)
+				}
+				s.Kill(failed)
+				height, startTime := s.GetStatus(0).Height, time.Now()
+				s.Restart(syncingValidator, func(_ protocol.ValidatorID, options *node.Options) { options.MinCheckpointLead = minCheckpointLead })
+				s.waitUntil("the ledger advances", func() bool { return s.GetStatus(syncingValidator).Height > height+1 })
+				if elapsed := time.Since(startTime); elapsed > time.Minute {
+					t.Errorf("the ledger advanced %v after the restart, expected at most 1m", elapsed)
+				}
+			})
+		})
+	}
+}
