@@ -11,7 +11,6 @@ After a restart it uses the head plus 55 s. If a third of stake is over a minute
 
 **Cost.** One failed period every 5 minutes while such a validator is needed, to renew the peers' clocks.
 
-**What no rule can fix.** A needed validator that starts over a minute slow, after a halt of over a minute, has no certified time to compare with. It sees exactly what a correct validator sees
-when the others start ahead, and ledger time must not move then. Blocks stay mostly empty until its clock is set or other stake returns.
+**Not covered.** A needed validator that starts over a minute slow, after a halt of over a minute: see consensus-slow-clock-after-halt-stops-payments.md.
 
 **Tests.** `TestQuorumMayNeedAValidatorWithASlowClock`, `TestVerySlowClocksOfMoreThanOneThirdRarelyFailAPeriod`.

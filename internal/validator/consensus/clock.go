@@ -92,13 +92,17 @@ func (c *Core) getLatestTimestamp() protocol.Time {
 }
 
 // getCertifiedOrigin returns a clock that certified blocks support. It does not follow the head, which each faulty
-// proposer could move by MaxClockSkew. The allowance at a restart covers a short halt.
+// proposer could move by MaxClockSkew. The allowance at a restart covers a short halt, and peers' reports a long one.
 func (c *Core) getCertifiedOrigin() protocol.Time {
-	origin := c.clock.restartOrigin + maxPeerLead - MaxClockSkew
+	return max(c.clock.restartOrigin+maxPeerLead-MaxClockSkew, c.getSampledOrigin(), c.elapsed.origin)
+}
+
+// getSampledOrigin returns the clock of recent certified blocks, or 0.
+func (c *Core) getSampledOrigin() protocol.Time {
 	if samples := &c.timing.clockOrigins; samples.Len() >= minSampleCount {
-		origin = max(origin, protocol.Time(samples.Get(60)))
+		return protocol.Time(samples.Get(60))
 	}
-	return origin
+	return 0
 }
 
 func (c *clock) addPeerTime(peer protocol.ValidatorID, peerTime protocol.Time, monotonic time.Duration) {

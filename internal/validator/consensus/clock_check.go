@@ -41,7 +41,7 @@ func (c *Core) recordStartClock(peer protocol.ValidatorID, peerTime protocol.Tim
 // isClockUnconfirmed reports whether the local time would move ledger time far, while enough stake could still dissent.
 func (c *Core) isClockUnconfirmed() bool {
 	check, epoch := &c.restart.clockCheck, c.current.epoch
-	if c.hasReached(check.end) || c.head.Header.Height == 0 || c.clock.origin-c.clock.ledgerOrigin <= maxPeerLead {
+	if c.hasReached(check.end) || c.head.Header.Height == 0 || c.clock.origin-max(c.clock.ledgerOrigin, c.elapsed.origin) <= maxPeerLead {
 		return false
 	}
 	confirmedStake := epoch.sumStake(check.confirmers)
@@ -60,7 +60,8 @@ func (c *Core) advanceStartCheck() {
 	check, epoch := &c.restart.clockCheck, c.current.epoch
 	if dissentDivisor*epoch.sumStake(check.dissenters) >= epoch.GetTotalStake() {
 		check.end = c.now.Monotonic
-		c.clock.origin, c.clock.wallStableAt = max(check.dissentOrigin, c.clock.ledgerOrigin), c.now.Monotonic
+		c.updateElapsedOrigin()
+		c.clock.origin, c.clock.wallStableAt = max(check.dissentOrigin, c.clock.ledgerOrigin, min(c.elapsed.origin, c.clock.origin)), c.now.Monotonic
 		c.now.Wall = c.clock.origin + protocol.Time(c.now.Monotonic.Milliseconds())
 		return
 	}

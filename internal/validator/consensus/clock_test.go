@@ -90,3 +90,20 @@ func TestProposalsThatAreNotCertifiedDoNotMoveTheClockOffset(t *testing.T) {
 		t.Errorf("ClockOffset is %v, expected 0", offset)
 	}
 }
+
+func TestBlockAheadOfTheLocalClockNeedsTheElapsedTimeOfAThirdOfStake(t *testing.T) {
+	const lead protocol.Time = 600_000
+	for reportCount, isPrepared := range map[int]bool{2: false, 3: true} {
+		f := newHaltedFixture(t)
+		for peer := 1; peer <= 6; peer++ {
+			reply := &consensus.StatusReply{RoundPeriod: f.getRoundPeriod(), Time: f.readClocks().Wall + lead}
+			if peer <= reportCount {
+				reply.ElapsedTime = reply.Time
+			}
+			f.receive(peer, reply)
+		}
+		f.applyBlock()
+		f.selectProposal(f.buildProposal(f.readClocks().Wall+lead), 0)
+		expectSent[*consensus.PrepareVote](f, isPrepared, "for a block with the time of those peers")
+	}
+}

@@ -71,6 +71,7 @@ type Core struct {
 	extension extensionState
 	prober    prober
 	clock     clock
+	elapsed   elapsedReports
 	leadCheck leadCheck
 	lag       lagState
 	buffer    messageBuffer

@@ -197,7 +197,7 @@ func FuzzMessage(f *testing.F) {
 		&consensus.TimeoutVote{RoundPeriod: roundPeriod, Validator: 1, LockRank: 1, Lock: lock}, timeout,
 		&consensus.Request{RoundPeriod: roundPeriod, Block: hash, NeedsBody: true}, &consensus.StatusRequest{},
 		&consensus.StatusReply{Timeout: timeout, Lock: lock}, &consensus.Evidence{First: prepare, Second: source.buildPrepareVote(1, protocol.Hash{})},
-		&consensus.SeedShares{Signatures: make([]protocol.BLSSignature, 2)}, &consensus.Seed{},
+		&consensus.SeedShares{Signatures: make([]protocol.BLSSignature, 2)}, &consensus.Seed{}, &consensus.StatusReply{ElapsedTime: 1},
 	} {
 		f.Add(consensus.EncodeMessage(message))
 	}

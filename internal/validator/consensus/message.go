@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -157,6 +158,8 @@ type StatusReply struct {
 	Commit  *CommitQuorum
 	Timeout *TimeoutQuorum
 	Lock    *PrepareQuorum
+	// ElapsedTime is a certified timestamp plus the monotonic time since. It is encoded only if it is not 0.
+	ElapsedTime protocol.Time
 }
 
 // Kind implements Message.
@@ -171,6 +174,11 @@ func (m *StatusReply) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Commit, (*CommitQuorum).Code)
 	codec.Optional(c, &m.Timeout, (*TimeoutQuorum).Code)
 	codec.Optional(c, &m.Lock, (*PrepareQuorum).Code)
+	if m.ElapsedTime != 0 || c.IsDecoding() && c.Remaining() > 0 {
+		if codec.Uint64(c, &m.ElapsedTime); m.ElapsedTime == 0 {
+			c.Fail(errors.New("StatusReply.ElapsedTime is encoded as 0, expected its omission"))
+		}
+	}
 }
 
 // SeedShares holds the signatures of the sender's firm's beacon shares, in ascending share order.

@@ -85,6 +85,7 @@ func (c *Core) handleStatusRequest(from protocol.ValidatorID, m *StatusRequest) 
 	}
 	if !s.isDiskEmpty && c.recorder.unrestored == nil {
 		c.sendStatus(from, m.Nonce)
+		c.sendElapsedTime(from)
 	}
 	// When all start together, the first request is still in flight, and a retry follows soon anyway.
 	if !s.isComplete && !m.IsReaction && !c.hasCountedReply(from) && s.requestInterval > minStatusInterval {
@@ -103,6 +104,9 @@ func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
 	}
 	c.leadCheck.addReply(from, m)
 	c.clock.addPeerTime(from, m.Time, c.now.Monotonic)
+	if m.ElapsedTime != 0 {
+		c.addElapsedReport(from, m.ElapsedTime)
+	}
 	if m.Commit != nil {
 		c.acceptCommitQuorum(from, m.Commit)
 	}

@@ -225,6 +225,7 @@ func (c *Core) startTimers(r *round) bool {
 		p.timers = c.timing.computeTimers(p.Period, p.roundTrip)
 		c.startPeriodTimer(p)
 		c.clock.updatePeerOrigin(r.epoch, c.now.Monotonic)
+		c.updateElapsedOrigin()
 	}
 	return p.hasTimers
 }

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,8 +8,10 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -45,13 +46,26 @@ func hasCause(t *testing.T, c *nodetest.Cluster, id protocol.ValidatorID, text s
 	return slices.ContainsFunc(diagnosis.Causes, func(cause string) bool { return strings.Contains(cause, text) })
 }
 
+// elapsedTimeFilter hides the reports that commit 6024621 does not send.
+type elapsedTimeFilter struct{ transport.Messenger }
+
+func (f elapsedTimeFilter) Handle(channel transport.Channel, handler transport.Handler) {
+	f.Messenger.Handle(channel, func(from protocol.ValidatorID, data []byte) {
+		message, _ := consensus.DecodeMessage(data)
+		if reply, isReply := message.(*consensus.StatusReply); channel != transport.Consensus || !isReply || reply.ElapsedTime == 0 {
+			handler(from, data)
+		}
+	})
+}
+
 // restartWithSlowClock halts the ledger for 70 s, and ends the halt with validator 3, whose clock is 10 minutes slow.
-func restartWithSlowClock(c *nodetest.Cluster) {
+func restartWithSlowClock(c *nodetest.Cluster, wrapTransport func(transport.Messenger) transport.Messenger) {
 	c.Kill(2)
 	c.Kill(3)
 	c.Isolate()
 	time.Sleep(70 * time.Second)
 	c.Restart(3, func(_ protocol.ValidatorID, options *node.Options) {
+		options.WrapTransport = wrapTransport
 		options.WallClock = func() time.Time { return time.Now().Add(-10 * time.Minute) }
 	})
 	time.Sleep(30 * time.Second)
@@ -61,7 +75,7 @@ func TestDiagnosisNamesASlowClockThatRefusesProposals(t *testing.T) {
 	t.Parallel()
 	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
 		const cause = "If this host's clock is slow"
-		restartWithSlowClock(c)
+		restartWithSlowClock(c, func(inner transport.Messenger) transport.Messenger { return elapsedTimeFilter{inner} })
 		if isSlowNamed, isCorrectNamed := hasCause(t, c, 3, cause), hasCause(t, c, 0, cause); !isSlowNamed || isCorrectNamed {
 			t.Errorf("the slow clock is named: %t, and a correct one: %t; expected true and false", isSlowNamed, isCorrectNamed)
 		}
@@ -76,13 +90,12 @@ func TestDiagnosisNamesASlowClockThatRefusesProposals(t *testing.T) {
 
 func TestLedgerTimeAdvancesWithASlowClockAfterALongHalt(t *testing.T) {
 	t.Parallel()
-	var violation error
-	nodetest.Run(t, 4, nil, func(_ *testing.T, c *nodetest.Cluster) {
-		restartWithSlowClock(c)
-		time.Sleep(time.Minute)
+	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
+		restartWithSlowClock(c, nil)
 		if age := time.Since(time.UnixMilli(int64(c.GetStatus(0).LedgerTime))); age > time.Minute {
-			violation = fmt.Errorf("ledger time is %v old with 77%% of stake connected, expected at most 1m", age)
+			t.Fatalf("ledger time is %v old with 77%% of stake connected, expected at most 1m", age)
 		}
+		load := nodetest.Load{Duration: 30 * time.Second, Interval: time.Second, Validators: []protocol.ValidatorID{0, 3}, Lifetimes: []time.Duration{time.Minute}}
+		nodetest.RequireSettled(t, c.StartLoad(load)())
 	})
-	require.ExpectFailure(t, "consensus-slow-clock-after-halt-stops-payments", violation)
 }

@@ -1,0 +1,87 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	longHaltDuration = 20 * time.Minute
+	longHaltEnd      = steadyTime + longHaltDuration
+)
+
+// newLongHaltScenario has 5 equal validators. Validator 4 stays down, and validator 3 ends the halt at longHaltEnd.
+func newLongHaltScenario(duration time.Duration, faults ...Fault) Scenario {
+	scenario := NewScenario(1, 5, WANLinks)
+	ids := scenario.ListValidators()
+	scenario.Stakes[0], scenario.HealAt = slices.Repeat([]uint64{1}, 5), longHaltEnd+duration
+	scenario.Faults = append(faults,
+		Fault{Kind: Crash, At: steadyTime, Duration: longHaltDuration, Targets: ids[3:4]},
+		Fault{Kind: Crash, At: steadyTime, Duration: longHaltDuration + duration, Targets: ids[4:]})
+	return scenario
+}
+
+// listBlocksAfterLongHalt returns the blocks from delay after the halt until shortly before the faults end.
+func listBlocksAfterLongHalt(t *testing.T, scenario Scenario, delay time.Duration) []BlockReport {
+	return slices.DeleteFunc(runScenario(t, scenario).Blocks, func(block BlockReport) bool {
+		return block.BuiltAt < longHaltEnd+delay || block.BuiltAt >= scenario.HealAt-15*time.Second
+	})
+}
+
+func skewClocksDuringHalt(offset time.Duration, targets ...protocol.ValidatorID) Fault {
+	return Fault{Kind: SkewClock, At: steadyTime + time.Second, Duration: 2 * time.Hour, Targets: targets, Offset: offset}
+}
+
+func TestNeededValidatorMayStartWithASlowClockAfterALongHalt(t *testing.T) {
+	t.Parallel()
+	for _, restartedCount := range []protocol.ValidatorID{0, 3} {
+		faults := []Fault{skewClocksDuringHalt(-10*time.Minute, 3)}
+		for id := range restartedCount {
+			faults = append(faults, Fault{Kind: Crash, At: longHaltEnd - time.Duration(id+1)*6*time.Minute, Duration: time.Second, Targets: []protocol.ValidatorID{id}})
+		}
+		blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(7*time.Minute, faults...), 0)
+		index := slices.IndexFunc(blocks, func(block BlockReport) bool { return getTimeError(block).Abs() < time.Second })
+		if index < 0 {
+			t.Fatalf("restartedCount=%d: none of %d blocks has the true time", restartedCount, len(blocks))
+		}
+		expectAtMost(t, "time to the first current block", blocks[index].BuiltAt-longHaltEnd, 20*time.Second)
+		expectAtMost(t, "longest gap", getMaxGap(blocks[index:]), 15*time.Second)
+		requireBatches(t, blocks[index:])
+	}
+}
+
+func restartAtEndOfHalt() Fault {
+	return Fault{Kind: Crash, At: steadyTime, Duration: longHaltDuration, Targets: []protocol.ValidatorID{0, 1, 2}}
+}
+
+// The peers of the needed validator are 10 minutes ahead: from a start, or from a jump that they follow after 5 minutes.
+func TestClocksOfUnderTwoThirdsThatAreAheadAfterALongHaltKeepLedgerTime(t *testing.T) {
+	t.Parallel()
+	skew := skewClocksDuringHalt(10*time.Minute, 0, 1, 2)
+	for _, faults := range [][]Fault{{skew}, {skew, restartAtEndOfHalt()}} {
+		blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(7*time.Minute, faults...), 0)
+		if len(blocks) == 0 {
+			t.Fatal("no block followed the halt")
+		}
+		for _, block := range blocks {
+			expectAtMost(t, "lead of ledger time", getTimeError(block), time.Minute)
+		}
+	}
+}
+
+// No validator runs during the halt. Each then has the same inputs as in the second case of the test above, with a halt
+// that is 10 minutes shorter, in which these blocks would be 10 minutes ahead.
+func TestLedgerTimeAdvancesWithASlowClockAfterAHaltWithoutValidators(t *testing.T) {
+	t.Parallel()
+	blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(7*time.Minute, skewClocksDuringHalt(-10*time.Minute, 3), restartAtEndOfHalt()), 6*time.Minute)
+	var violation error
+	if !slices.ContainsFunc(blocks, func(block BlockReport) bool { return getTimeError(block) > -time.Minute }) {
+		violation = fmt.Errorf("none of %d blocks from 6 minutes after the halt is within a minute of the true time", len(blocks))
+	}
+	require.ExpectFailure(t, "consensus-slow-clock-after-halt-stops-payments", violation)
+}
