@@ -42,8 +42,7 @@ type Store interface {
 type Key [32]byte
 
 const (
-	formatDirectory    = "v1"
-	maxConcurrentReads = 64
+	formatDirectory = "v1"
 	// A read may take readTimeout, plus its length at minReadBytesPerSecond.
 	readTimeout           = 3 * time.Second
 	minReadBytesPerSecond = 1 << 20
@@ -53,12 +52,10 @@ const (
 
 // Archive is a Store with a key. It is safe for concurrent use.
 type Archive struct {
-	store     Store
-	key       Key
-	prefix    string
-	readSlots chan struct{}
-	// lastTimeout is nil before the first one.
-	lastTimeout atomic.Pointer[time.Time]
+	store    Store
+	key      Key
+	prefix   string
+	limiters [readClassCount]readLimiter
 	// readableNames are the last two objects that were read, latest first.
 	readableNames atomic.Pointer[[2]string]
 
@@ -77,7 +74,9 @@ func New(store Store, key Key, network protocol.Network) *Archive {
 	fingerprint := network.Digest("archive-key", key[:])
 	a := &Archive{
 		store: store, key: key, prefix: path.Join(formatDirectory, fmt.Sprintf("%x-%x", network[:8], fingerprint[:8])),
-		readSlots: make(chan struct{}, maxConcurrentReads),
+	}
+	for class := range readClassCount {
+		a.limiters[class].slots = make(chan struct{}, class.GetMaxConcurrentReads())
 	}
 	a.readableNames.Store(new([2]string))
 	return a
@@ -140,7 +139,8 @@ func (a *Archive) attemptRead(ctx context.Context, name string, offset int64, le
 
 // callStore returns the result of call. timeout also holds for a store that ignores its context, such as a hung mount.
 func (a *Archive) callStore(parent context.Context, timeout time.Duration, call func(context.Context) ([]byte, error)) ([]byte, error) {
-	if last := a.lastTimeout.Load(); last != nil && time.Since(*last) < failurePause {
+	limiter := &a.limiters[GetReadClass(parent)]
+	if last := limiter.lastTimeout.Load(); last != nil && time.Since(*last) < failurePause {
 		return nil, errTimeout
 	}
 	ctx, cancel := context.WithTimeout(parent, timeout)
@@ -151,10 +151,10 @@ func (a *Archive) callStore(parent context.Context, timeout time.Duration, call 
 	}
 	results := make(chan result, 1)
 	select {
-	case a.readSlots <- struct{}{}:
+	case limiter.slots <- struct{}{}:
 		go func() {
 			data, err := call(ctx)
-			<-a.readSlots
+			<-limiter.slots
 			results <- result{data, err}
 		}()
 	case <-ctx.Done():
@@ -169,7 +169,7 @@ func (a *Archive) callStore(parent context.Context, timeout time.Duration, call 
 	if parent.Err() != nil {
 		return nil, parent.Err()
 	}
-	a.lastTimeout.Store(new(time.Now()))
+	limiter.lastTimeout.Store(new(time.Now()))
 	return nil, errTimeout
 }
 

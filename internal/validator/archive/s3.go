@@ -43,7 +43,7 @@ func NewS3(location, region string, secrets *credentials.Credentials) (*S3, erro
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = maxConcurrentReads
+	transport.MaxIdleConnsPerHost = ClientReads.GetMaxConcurrentReads() + PeerReads.GetMaxConcurrentReads()
 	client, err := minio.NewCore(parsed.Host, &minio.Options{
 		Creds: secrets, Secure: parsed.Scheme == "https", Transport: transport, Region: region, MaxRetries: s3MaxAttempts,
 	})

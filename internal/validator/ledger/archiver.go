@@ -42,6 +42,8 @@ type Archiver struct {
 	getRestartHeight func() uint64
 	// openScratchLedger opens that of a rowReplay.
 	openScratchLedger func() (*Ledger, error)
+	// listHandoffHeights is that of query.Reader.
+	listHandoffHeights func(startHeight, lastHeight uint64) ([]uint64, error)
 
 	// history is the archive, or local if none is configured.
 	history, local *history.History

@@ -30,13 +30,14 @@ type historyWorker struct {
 	peers  HistoryPeers
 	logger *slog.Logger
 
-	locations, replays, repairs, checks, releases, uploads, scrubs historyTask
+	locations, replays, repairs, checks, releases, uploads, handoffCopies, scrubs historyTask
 	// releasedFloor is the floor at the last release of the log.
 	releasedFloor                            *floor
 	nextReleaseTime, scrubTime, locationTime time.Time
 	// skipped has the unchecked segments that have failed in the current pass, and failed those of any pass.
 	skipped, failed blocklog.HeightSet
 	replay          rowReplay
+	handoffs        handoffQueue
 	// lastUpload is the segment that this worker uploaded last, or nil.
 	lastUpload *history.ObjectID
 	// otherTasksDuration is the time of the last step without its replay.
@@ -120,7 +121,7 @@ func (w *historyWorker) runStep(ctx context.Context) (hasWorked bool, err error)
 		attempt func(context.Context) (bool, error)
 	}{
 		{&w.repairs, w.serveRepairRequest}, {&w.checks, w.checkNextSegment},
-		{&w.uploads, w.archiveSegment}, {&w.releases, w.releaseLocalCopy}, {&w.scrubs, w.scrubIfDue},
+		{&w.uploads, w.archiveSegment}, {&w.handoffCopies, w.copyHandoffs}, {&w.releases, w.releaseLocalCopy}, {&w.scrubs, w.scrubIfDue},
 	} {
 		hasWorked = w.runTask(ctx, task.state, task.attempt) || hasWorked
 		err = errors.Join(err, task.state.err)
@@ -141,7 +142,9 @@ func (w *historyWorker) archiveSegment(ctx context.Context) (hasWorked bool, _ e
 		if w.floor.getFloor().unchecked.OverlapsRange(w.getObjectHeights(id)) {
 			break
 		}
-		if err := w.ensureObject(ctx, id, w.readLocalBlock); err != nil {
+		if err := w.ensureObject(ctx, id, w.readLocalBlock); w.isBlockLost(ctx, err) {
+			return true, w.deferSegment(segment, err)
+		} else if err != nil {
 			return false, err
 		}
 	}
@@ -154,6 +157,31 @@ func (w *historyWorker) archiveSegment(ctx context.Context) (hasWorked bool, _ e
 	}
 	next.height += w.SegmentBlocks
 	return true, w.saveVerifiedFloor(next)
+}
+
+// isBlockLost reports whether an upload has failed with err for some time, because the log lacks a block that no peer has either.
+func (w *historyWorker) isBlockLost(ctx context.Context, err error) bool {
+	var height uint64
+	if missing, isMissing := errors.AsType[*MissingBlockError](err); isMissing {
+		height = missing.Height
+	} else if damage, isDamaged := errors.AsType[*DamageError](err); isDamaged {
+		height = damage.Height
+	}
+	if height == 0 || w.uploads.retryInterval < maxHistoryRetryInterval {
+		return false
+	}
+	_, _, err = w.peers.FetchBlock(ctx, height)
+	return err != nil && ctx.Err() == nil
+}
+
+// deferSegment raises the floor over segment without storing it. It is then unchecked, and keeps its rows and its log.
+func (w *historyWorker) deferSegment(segment history.ObjectID, cause error) error {
+	w.logger.Error("no peer has a block, so later segments are archived first", "object", segment.String(), "error", cause)
+	lastHeight := w.getObjectHeights(segment).Last
+	if err := w.floor.raiseFloor(lastHeight, lastHeight); err != nil {
+		return err
+	}
+	return w.releaseRows()
 }
 
 // saveVerifiedFloor saves a floor that includes a further verified segment, and frees the rows that it no longer needs.

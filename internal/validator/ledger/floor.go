@@ -147,8 +147,8 @@ func (f *floorFile) saveFloor(next floor) (err error) {
 	return nil
 }
 
-// raiseFloor precedes the restart point of an import that has added the blocks above headHeight and up to height without their
-// rows. RunHistory then stores what the archive lacks.
+// raiseFloor adds the blocks up to height as unchecked, of which those above headHeight have no rows. RunHistory then stores what
+// the archive lacks. In an import, it precedes the restart point.
 func (f *floorFile) raiseFloor(headHeight, height uint64) error {
 	next := *f.getFloor()
 	if height <= next.height {

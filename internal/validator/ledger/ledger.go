@@ -67,6 +67,8 @@ type Ledger struct {
 	Evidence *EvidenceStore
 	Repairer *Repairer
 	Archiver *Archiver
+	// PeerReader serves other validators. It has its own limit of archive reads.
+	PeerReader *query.Reader
 
 	genesis     *protocol.Genesis
 	network     protocol.Network

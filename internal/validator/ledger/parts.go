@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
@@ -34,19 +35,20 @@ func (l *Ledger) connectParts(missingHeights HeightRange) {
 		openScratchLedger: l.openScratchLedger,
 	}
 	l.Archiver.openLocalHistory()
-	l.Reader = l.newReader()
+	l.Reader, l.PeerReader = l.newReader(archive.ClientReads), l.newReader(archive.PeerReads)
+	l.Archiver.listHandoffHeights = l.ListHandoffHeights
 }
 
-func (l *Ledger) newReader() *query.Reader {
+func (l *Ledger) newReader(class archive.ReadClass) *query.Reader {
 	return query.NewReader(query.Config{
-		Context: l.background, Genesis: l.genesis, Network: l.network, Hasher: &l.executor.Hasher,
+		Context: archive.WithReadClass(l.background, class), Genesis: l.genesis, Network: l.network, Hasher: &l.executor.Hasher,
 		Index: l.index, Blocks: l.blocks, Accumulator: l.accumulator, FeedPageTimeout: l.limits.feedPageTimeout,
 		GetHead: l.Head, GetView: l.getView, FindBalance: l.findBalance, FindRecentOutcomes: l.findRecentOutcomes,
 		GetFloor: func() query.Floor {
 			current := l.floor.getFloor()
 			return query.Floor{Height: current.height, Unchecked: current.unchecked, Retained: current.retained}
 		},
-		ListSegmentStores: l.Archiver.listSegmentStores, ReadLocalBlock: l.Archiver.readLocalBlock,
+		ListSegmentStores: l.Archiver.listSegmentStores, ReadLocalBlock: l.Archiver.readLocalBlock, FindHandoffCopy: l.Archiver.findHandoffCopy,
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/accumulator"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -71,7 +72,7 @@ func BenchmarkReceiptParts(b *testing.B) {
 	}
 	b.Run("snapshot_changes", func(b *testing.B) {
 		for b.Loop() {
-			f.Reader = f.newReader()
+			f.Reader = f.newReader(archive.ClientReads)
 			require.Value(f.ListSnapshotChanges(epochCount - 1))
 		}
 	})

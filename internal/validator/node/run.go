@@ -178,8 +178,8 @@ func openNode(ctx context.Context, config Config, options Options, use func(*nod
 	defer n.transport.Close()
 	n.fetcher = catchup.NewFetcher(n.messenger)
 	defer n.fetcher.Close()
-	n.fetcher.ServeHandoffs(store)
-	n.fetcher.ServeRows(store.ReadRowPart)
+	n.fetcher.ServeHandoffs(store.PeerReader)
+	n.fetcher.ServeRows(store.PeerReader.ReadRowPart)
 	n.fetcher.ServeCheckpoints(store.Checkpoints())
 	n.openDataPlane(n.fetcher)
 	defer n.pool.Close()
@@ -255,8 +255,8 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 		RoundInterval:   time.Duration(n.parameters.RoundIntervalMillis) * time.Millisecond,
 		GetHeight:       func() uint64 { return n.ledger.Head().Header.Height },
 		GetStoredHeight: n.ledger.GetStoredHeight,
-		ReadBlock:       n.ledger.GetBlock,
-		ReadBatch:       n.ledger.ReadBatch,
+		ReadBlock:       n.ledger.PeerReader.GetBlock,
+		ReadBatch:       n.ledger.PeerReader.ReadBatch,
 		GetLocalBatch:   func(hash protocol.Hash) []byte { return n.pool.ReadBatch(hash) },
 		VerifyBlock:     n.verifyDownloadedBlock,
 		ApplyBlock:      n.applyDownloadedBlock,

@@ -9,8 +9,12 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-// maxRequestedBlocks bounds the missing blocks that reads have moved to the front of the download.
-const maxRequestedBlocks = 8
+const (
+	// maxRequestedBlocks bounds the missing blocks that reads have moved to the front of the download.
+	maxRequestedBlocks = 8
+	// A failed download is slow, so reads move a block to the front once in a pass, or in requestRetryCalls of TakeHeights.
+	requestRetryCalls = 64
+)
 
 // HeightRange is the heights from First to Last. The zero value is empty.
 type HeightRange struct {
@@ -30,6 +34,10 @@ type MissingBlocks struct {
 	mutex     sync.Mutex
 	heights   HeightRange // includes all of them
 	requested []uint64
+
+	// Only TakeHeights uses these. takenHeight is the lowest height of the current pass.
+	takenHeight, callCount uint64
+	takenRequests          []uint64
 }
 
 // AddHeight adds a block that is above all earlier ones.
@@ -69,11 +77,8 @@ func (m *MissingBlocks) GetRange() HeightRange {
 	return m.heights
 }
 
-// TakeHeights returns the heights to restore next: those that reads have needed since the last
-// call, and the highest count others. It narrows GetRange, and is for one caller.
-func (m *MissingBlocks) TakeHeights(count int) ([]uint64, error) {
-	var highest []uint64
-	heights := m.GetRange()
+// listHighest returns the highest count missing blocks of heights, in descending order.
+func (m *MissingBlocks) listHighest(heights HeightRange, count int) (highest []uint64, _ error) {
 	for end := heights.Last; end >= max(heights.First, 1) && len(highest) < count; {
 		start := end - min(end-heights.First+1, index.ScanBlockRows)
 		rows, err := m.readBlockRows(start+1, end)
@@ -87,13 +92,38 @@ func (m *MissingBlocks) TakeHeights(count int) ([]uint64, error) {
 		}
 		end = start
 	}
+	return highest, nil
+}
+
+// TakeHeights returns the heights to restore next: those that reads have needed since the last call, and count others. It takes the
+// others in descending passes, so a block that no peer has holds up no lower one. It narrows GetRange, and is for one caller.
+func (m *MissingBlocks) TakeHeights(count int) ([]uint64, error) {
+	heights := m.GetRange()
+	highest, err := m.listHighest(heights, count)
+	if err != nil {
+		return nil, err
+	}
+	next := highest
+	if len(highest) > 0 && m.takenHeight > 0 && highest[0] >= m.takenHeight {
+		if next, err = m.listHighest(HeightRange{First: heights.First, Last: m.takenHeight - 1}, count); err != nil {
+			return nil, err
+		}
+	}
+	if m.callCount++; len(next) == 0 || m.callCount%requestRetryCalls == 0 {
+		m.takenRequests = nil
+	}
+	if len(next) == 0 {
+		next = highest
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	requested := slices.DeleteFunc(m.requested, func(height uint64) bool { return slices.Contains(highest, height) })
+	requested := slices.DeleteFunc(m.requested, func(height uint64) bool {
+		return slices.Contains(next, height) || slices.Contains(m.takenRequests, height)
+	})
 	if m.requested = nil; len(highest) == 0 {
 		m.heights = HeightRange{}
 		return nil, nil
 	}
-	m.heights.Last = highest[0]
-	return append(requested, highest...), nil
+	m.heights.Last, m.takenHeight, m.takenRequests = highest[0], next[len(next)-1], append(m.takenRequests, requested...)
+	return append(requested, next...), nil
 }

@@ -59,7 +59,7 @@ func readStoredBlock[Result any](ctx context.Context, h *History, height uint64,
 	return readObject(ctx, h, h.GetSegment(height), func(segment *object) (result Result, err error) {
 		// No part starts at this offset, because offsets are below 2^62.
 		key := cacheKey{id: segment.id, isPart: true, offset: 1<<63 | height}
-		loaded, err := loadOnce(h, key, func() (*directory, int, error) { return h.loadDirectory(ctx, segment, height) })
+		loaded, err := loadOnce(ctx, h, key, func() (*directory, int, error) { return h.loadDirectory(ctx, segment, height) })
 		if err != nil {
 			return result, err
 		}

@@ -43,12 +43,12 @@ type object struct {
 	id ObjectID
 }
 
-// loadOnce returns the cached value of key, or that of load. Concurrent callers share one call.
-func loadOnce[Value any](h *History, key cacheKey, load func() (value Value, byteCount int, err error)) (Value, error) {
+// loadOnce returns the cached value of key, or that of load. Concurrent callers of one archive.ReadClass share one call.
+func loadOnce[Value any](ctx context.Context, h *History, key cacheKey, load func() (value Value, byteCount int, err error)) (Value, error) {
 	if cached := h.cache.findValue(key); cached != nil {
 		return cached.(Value), nil
 	}
-	result, err, _ := h.loads.Do(fmt.Sprint(key), func() (any, error) {
+	result, err, _ := h.loads.Do(fmt.Sprint(archive.GetReadClass(ctx), key), func() (any, error) {
 		value, byteCount, err := load()
 		if err == nil {
 			h.cache.addValue(key, value, byteCount)
@@ -85,7 +85,7 @@ func (h *History) openObject(ctx context.Context, id ObjectID) (*object, error) 
 func readObject[Result any](ctx context.Context, h *History, id ObjectID, read func(*object) (Result, error)) (result Result, err error) {
 	for range 2 {
 		var opened *object
-		opened, err = loadOnce(h, cacheKey{id: id}, func() (*object, int, error) {
+		opened, err = loadOnce(ctx, h, cacheKey{id: id}, func() (*object, int, error) {
 			opened, err := h.openObject(ctx, id)
 			if err != nil {
 				return nil, 0, err
@@ -118,7 +118,7 @@ const (
 // readPart returns the plaintext of parts[partIndex]. check gets each part that enters the cache.
 func (h *History) readPart(ctx context.Context, source *object, parts []archive.Part, partIndex int, readAhead ReadAhead, check func(int, []byte) error) ([]byte, error) {
 	getKey := func(index int) cacheKey { return cacheKey{id: source.id, isPart: true, offset: parts[index].Offset} }
-	return loadOnce(h, getKey(partIndex), func() ([]byte, int, error) {
+	return loadOnce(ctx, h, getKey(partIndex), func() ([]byte, int, error) {
 		end := partIndex + 1
 		for end < len(parts) && parts[end].GetEnd()-parts[partIndex].GetEnd() <= uint64(readAhead) {
 			end++

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
@@ -20,10 +21,11 @@ import (
 )
 
 const (
-	// Beyond maxHistoryReads at once, a read of history segments fails, so that a slow archive holds bounded resources.
-	maxHistoryReads     = 256
-	historyReadTimeout  = 10 * time.Second
-	slowHistoryReadTime = 100 * time.Millisecond
+	// Beyond historyReadsPerRequest for each request that may be in flight, a read of history segments fails, so that a slow archive
+	// holds bounded resources.
+	historyReadsPerRequest = 4
+	historyReadTimeout     = 10 * time.Second
+	slowHistoryReadTime    = 100 * time.Millisecond
 	// parallelHistoryReads overlap the round trips of one page.
 	parallelHistoryReads = 16
 )
@@ -75,7 +77,8 @@ func (q *Reader) HandleSlowArchiveReads(handle func() (finish func())) {
 // readSegments returns the result of read, whose errors become ErrHistoryUnavailable.
 func readSegments[Result any](q *Reader, read func(context.Context, *history.History) (Result, error)) (result Result, err error) {
 	defer q.readCount.Add(-1)
-	if q.readCount.Add(1) > maxHistoryReads {
+	maxHistoryReads := historyReadsPerRequest * archive.GetReadClass(q.config.Context).GetMaxConcurrentReads()
+	if q.readCount.Add(1) > int64(maxHistoryReads) {
 		return result, fmt.Errorf("%w: %d reads wait for it", ErrHistoryUnavailable, maxHistoryReads)
 	}
 	ctx, cancel := context.WithTimeout(q.config.Context, historyReadTimeout)

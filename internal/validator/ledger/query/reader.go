@@ -27,7 +27,7 @@ type Floor struct {
 
 // Config is fixed for the life of a Reader.
 type Config struct {
-	// Context ends when the ledger closes.
+	// Context ends when the ledger closes, and has the archive.ReadClass of all reads.
 	Context     context.Context
 	Genesis     *protocol.Genesis
 	Network     protocol.Network
@@ -52,6 +52,8 @@ type Config struct {
 	ListSegmentStores func() []*history.History
 	// ReadLocalBlock reads a block that is retained or above the floor.
 	ReadLocalBlock history.Source
+	// FindHandoffCopy returns the block at height if it has a copy outside the log and the segments, and otherwise nil.
+	FindHandoffCopy func(height uint64) *protocol.CertifiedBlock
 }
 
 // Reader is safe for concurrent use. Values that it returns must not be modified.

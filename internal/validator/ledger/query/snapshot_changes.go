@@ -8,26 +8,47 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// ListSnapshotChanges returns the changes from the snapshot of genesis to that of epoch, in which a block is applied.
-// It reads one block row for each. Its errors are those of GetBlock.
-func (q *Reader) ListSnapshotChanges(epoch uint64) ([]*protocol.SnapshotChange, error) {
-	var changes []*protocol.SnapshotChange
-	for epoch >= protocol.ChangeDelayEpochs {
-		row, err := q.config.Index.ReadBlockRow(q.config.Genesis.Parameters.GetLastHeight(epoch - protocol.ChangeDelayEpochs))
+// ListHandoffHeights returns the blocks above startHeight and up to lastHeight after which the snapshot changes, in ascending order.
+// It reads one block row for each.
+func (q *Reader) ListHandoffHeights(startHeight, lastHeight uint64) (heights []uint64, _ error) {
+	parameters := &q.config.Genesis.Parameters
+	for epoch := parameters.GetEpoch(lastHeight + 1); epoch >= protocol.ChangeDelayEpochs; {
+		row, err := q.config.Index.ReadBlockRow(parameters.GetLastHeight(epoch - protocol.ChangeDelayEpochs))
 		if err != nil {
 			return nil, err
 		}
-		if row.NextSnapshotEpoch == 0 {
+		if epoch = row.NextSnapshotEpoch - 1; row.NextSnapshotEpoch == 0 || parameters.GetLastHeight(epoch) <= startHeight {
 			break
 		}
-		epoch = row.NextSnapshotEpoch - 1
-		change, err := q.loadSnapshotChange(epoch)
+		heights = append(heights, parameters.GetLastHeight(epoch))
+	}
+	slices.Reverse(heights)
+	return heights, nil
+}
+
+// readHandoff is GetBlock for a result of ListHandoffHeights.
+func (q *Reader) readHandoff(height uint64) (*protocol.CertifiedBlock, error) {
+	if block := q.config.FindHandoffCopy(height); block != nil {
+		return block, nil
+	}
+	return q.GetBlock(height)
+}
+
+// ListSnapshotChanges returns the changes from the snapshot of genesis to that of epoch, in which a block is applied.
+// Its errors are those of GetBlock.
+func (q *Reader) ListSnapshotChanges(epoch uint64) (changes []*protocol.SnapshotChange, _ error) {
+	parameters := &q.config.Genesis.Parameters
+	heights, err := q.ListHandoffHeights(0, parameters.GetFirstHeight(epoch)-1)
+	if err != nil {
+		return nil, err
+	}
+	for _, height := range heights {
+		change, err := q.loadSnapshotChange(parameters.GetEpoch(height))
 		if err != nil {
 			return nil, err
 		}
 		changes = append(changes, change)
 	}
-	slices.Reverse(changes)
 	return changes, nil
 }
 
@@ -37,7 +58,7 @@ func (q *Reader) loadSnapshotChange(epoch uint64) (*protocol.SnapshotChange, err
 	if cached, exists := q.snapshotChanges.Load(epoch); exists {
 		return cached.(*protocol.SnapshotChange), nil
 	}
-	block, err := q.GetBlock(q.config.Genesis.Parameters.GetLastHeight(epoch))
+	block, err := q.readHandoff(q.config.Genesis.Parameters.GetLastHeight(epoch))
 	if err != nil {
 		return nil, err
 	}
@@ -75,5 +96,5 @@ func (q *Reader) FindHandoff(epoch uint64) (*protocol.CertifiedBlock, error) {
 	if changeEpoch == 0 {
 		return nil, fmt.Errorf("a snapshot change after epoch %d: %w", epoch, ErrNotFound)
 	}
-	return q.GetBlock(parameters.GetLastHeight(changeEpoch - 1))
+	return q.readHandoff(parameters.GetLastHeight(changeEpoch - 1))
 }
