@@ -9,17 +9,23 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-var historySeedCount = flag.Int("history-seeds", 6, "the number of seeds of TestInterleavedFaultsLoseNoBlock")
+var (
+	historySeedCount = flag.Int("history-seeds", 6, "the number of seeds of each TestInterleaved test")
+	firstHistorySeed = flag.Int("first-history-seed", 0, "the first seed of each TestInterleaved test")
+)
 
 // networkPeers is a HistoryPeers that asks each of its ledgers.
 type networkPeers struct {
@@ -62,6 +68,8 @@ func (f *fixture) runHistoryFor(duration time.Duration, peers HistoryPeers) {
 type testArchive struct {
 	disk   *memfs.FS
 	isDown atomic.Bool
+	// backup is an earlier copy of disk, or nil.
+	backup *memfs.FS
 }
 
 func newTestArchive() *testArchive { return &testArchive{disk: memfs.New()} }
@@ -118,6 +126,10 @@ func (n *testNetwork) listOthers(v *testValidator, downIndex int) (others []*fix
 	return others
 }
 
+func (n *testNetwork) listUsers(objects *testArchive) []*testValidator {
+	return slices.DeleteFunc(slices.Clone(n.validators), func(v *testValidator) bool { return v.archive != objects })
+}
+
 func (n *testNetwork) catchUpValidator(v *testValidator) {
 	for height := int(v.Head().Header.Height) + 1; height <= n.height; height++ {
 		v.holds[height] = true
@@ -136,6 +148,11 @@ func (n *testNetwork) runValidator(v *testValidator, duration time.Duration, dow
 	require.Value(v.Repairer.TakeMissingBlocks(1))
 	v.runHistoryFor(duration, peers)
 	if v.GetMissingHeight() == 0 && (v.archive == nil || !v.archive.isDown.Load()) {
+		if segmentCount := v.floor.getHeight() / ledgertest.EpochRounds; v.archive != nil && segmentCount > 0 {
+			if segments := v.archive.listSegments(); uint64(len(segments)) < segmentCount || !strings.HasSuffix(segments[segmentCount-1], history.ObjectID{Number: segmentCount - 1}.String()) {
+				n.T.Fatalf("the history is reported complete at floor %+v, and the archive has %v", *v.floor.getFloor(), segments)
+			}
+		}
 		for height := range v.Head().Header.Height {
 			v.holds[height+1] = true
 		}
@@ -183,8 +200,7 @@ func (n *testNetwork) applyRandomEvent(v *testValidator, source *variedHistory) 
 		v.archive.isDown.Store(!v.archive.isDown.Load())
 		return fmt.Sprint("has an archive that is down: ", v.archive.isDown.Load())
 	case draw == 9 && v.archive != nil:
-		firm := slices.DeleteFunc(slices.Clone(n.validators), func(other *testValidator) bool { return other.archive != v.archive })
-		if !n.replaceHolds(make([]bool, networkHeight+1), firm...) {
+		if !n.replaceHolds(make([]bool, networkHeight+1), n.listUsers(v.archive)...) {
 			return "keeps its archive"
 		}
 		for _, path := range v.archive.disk.ListFiles("/") {
@@ -215,18 +231,53 @@ func (n *testNetwork) applyRandomEvent(v *testValidator, source *variedHistory) 
 	return "runs"
 }
 
-// Two validators share an archive, one has its own, and one has none.
-func TestInterleavedFaultsLoseNoBlock(t *testing.T) {
+// applyArchiveEvent returns what it did to objects.
+func (n *testNetwork) applyArchiveEvent(objects *testArchive, random *rand.Rand) string {
+	replaceDisk := func(disk *memfs.FS) {
+		objects.disk = disk
+		for _, v := range n.listUsers(objects) {
+			objects.connectValidator(v.fixture)
+		}
+	}
+	switch draw := random.IntN(12); {
+	case draw < 2:
+		objects.backup = objects.disk.Crash(nil)
+		return "is backed up"
+	case draw < 4 && objects.backup != nil && n.replaceHolds(make([]bool, networkHeight+1), n.listUsers(objects)...):
+		replaceDisk(objects.backup.Crash(nil))
+		return "is restored"
+	case draw == 4 || draw == 5:
+		objects.failNextSync([]string{"segments/000000", "segments"}[draw-4])
+		return "will fail a sync"
+	case draw == 6 || draw == 7:
+		replaceDisk(objects.disk.Crash(nil))
+		return "loses power"
+	}
+	return "is unchanged"
+}
+
+func TestInterleavedFaultsLoseNoBlock(t *testing.T) { runHistorySeeds(t, false) }
+
+func TestInterleavedFaultsWithArchiveRestoresAndPowerLossesLoseNoBlock(t *testing.T) {
+	runHistorySeeds(t, true)
+}
+
+func runHistorySeeds(t *testing.T, hasArchiveEvents bool) {
 	t.Parallel()
-	for seed := range *historySeedCount {
+	for seed := *firstHistorySeed; seed < *firstHistorySeed+*historySeedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runInterleavedFaults(t, rand.New(rand.NewPCG(uint64(seed), 28))) })
+			var archiveRandom *rand.Rand
+			if hasArchiveEvents {
+				archiveRandom = rand.New(rand.NewPCG(uint64(seed), 29))
+			}
+			synctest.Test(t, func(t *testing.T) { runInterleavedFaults(t, rand.New(rand.NewPCG(uint64(seed), 28)), archiveRandom) })
 		})
 	}
 }
 
-func runInterleavedFaults(t *testing.T, random *rand.Rand) {
+// Two validators share an archive, one has its own, and one has none. archiveRandom, unless nil, adds applyArchiveEvent.
+func runInterleavedFaults(t *testing.T, random, archiveRandom *rand.Rand) {
 	n, shared := &testNetwork{variedHistory: newLongHistory(t), random: random, height: 30}, newTestArchive()
 	for _, objects := range []*testArchive{shared, shared, newTestArchive(), nil} {
 		v := &testValidator{archive: objects, holds: make([]bool, networkHeight+1)}
@@ -244,6 +295,9 @@ func runInterleavedFaults(t *testing.T, random *rand.Rand) {
 			index := random.IntN(len(n.validators))
 			event := n.applyRandomEvent(n.validators[index], n.variedHistory)
 			t.Logf("height %d: validator %d %s; its floor is %+v", n.height, index, event, *n.validators[index].floor.getFloor())
+			if v := n.validators[index]; archiveRandom != nil && v.archive != nil {
+				t.Logf("its archive %s", n.applyArchiveEvent(v.archive, archiveRandom))
+			}
 		}
 		if n.height == networkHeight {
 			break
@@ -255,6 +309,7 @@ func runInterleavedFaults(t *testing.T, random *rand.Rand) {
 	for _, v := range n.validators {
 		if n.catchUpValidator(v); v.archive != nil {
 			v.archive.isDown.Store(false)
+			v.archive.disk.SetHook(nil)
 		}
 	}
 	for range 2 {
