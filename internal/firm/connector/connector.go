@@ -168,6 +168,7 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 	background.Go(func() { runPeriodically(ctx, auditFlushInterval, func(context.Context) { _ = c.auditLog.Flush() }) })
 	background.Go(func() { runPeriodically(ctx, monitorInterval, c.checkLedger) })
 	background.Go(func() { runPeriodically(ctx, reloadInterval, c.readBalances) })
+	background.Go(func() { c.references.runRefresh(ctx) })
 	background.Go(func() {
 		<-ctx.Done()
 		defer c.payer.stop()

@@ -43,6 +43,7 @@ func (c *Connector) readMovement(ctx context.Context, source *client.Movement, o
 	} else if err != nil {
 		return nil, err
 	} else if read.content = *payload; payload.transaction != nil {
+		c.references.observeTransaction(payload.transaction)
 		read.contentErr = cmp.Or(c.correctAgents(transfer, &read.content), payload.originalErr)
 	}
 	return read, nil

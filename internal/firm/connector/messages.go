@@ -228,6 +228,7 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 		}
 		if submitted.plaintext != nil {
 			submitted.origin = describeOrigin(transaction)
+			c.references.observeTransaction(transaction)
 		}
 		return nil
 	})

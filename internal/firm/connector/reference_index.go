@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -24,6 +25,11 @@ const (
 	indexWait = 5 * time.Second
 	// maxCandidates bounds the payments that one search reads.
 	maxCandidates = 64
+	// indexRefreshInterval is the shortest pause between two updates in the background. The pause is
+	// indexRefreshPauseFactor times the last update's duration, up to maxIndexRefreshPause.
+	indexRefreshInterval    = 10 * time.Second
+	indexRefreshPauseFactor = 20
+	maxIndexRefreshPause    = time.Hour
 )
 
 var (
@@ -32,12 +38,15 @@ var (
 )
 
 // referenceIndex finds the firm's latest settled and rejected payments by the references that do not decide their transfer IDs.
-// It is read from the ledger when a search needs it, so a firm that always states the UETR never pays for it.
+// It is read from the ledger when a search needs it, and in the background once the firm uses payments without a UETR.
 type referenceIndex struct {
 	connector        *Connector
 	maxMovementCount int
 	seed             maphash.Seed
 	updates          singleflight.Group
+	isRefreshed      atomic.Bool
+	// unfinished has the nonempty segments that failed updates have read, with the latest first. Only the update uses it.
+	unfinished []*indexSegment
 
 	mutex sync.RWMutex
 	// segments are consecutive, with the oldest first. Only the update changes them.
@@ -123,13 +132,49 @@ func (x *referenceIndex) waitForHeight(ctx context.Context, height uint64) error
 			return nil
 		}
 		select {
-		case result := <-x.updates.DoChan("", func() (any, error) { return nil, x.update(x.connector.payer.lifetime, x.connector.ledger.MinHeight()) }):
+		case result := <-x.startUpdate():
 			if result.Err != nil {
 				return result.Err
 			}
 		case <-ctx.Done():
 			return errIndexIncomplete
 		}
+	}
+}
+
+// startUpdate joins the update that is running, if there is one.
+func (x *referenceIndex) startUpdate() <-chan singleflight.Result {
+	return x.updates.DoChan("", func() (any, error) { return nil, x.update(x.connector.payer.lifetime, x.connector.ledger.MinHeight()) })
+}
+
+// observeTransaction enables runRefresh if a return or status request can need the index to find transaction by its key.
+func (x *referenceIndex) observeTransaction(transaction *iso20022.Transaction) {
+	if transaction.Kind() != iso20022.KindReturn && transaction.References.UETR == "" {
+		x.isRefreshed.Store(true)
+	}
+}
+
+// runRefresh indexes blocks before the validator archives them, so that a search does not depend on the archive.
+func (x *referenceIndex) runRefresh(ctx context.Context) {
+	for pause := indexRefreshInterval; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+		if !x.isRefreshed.Load() {
+			continue
+		}
+		startTime := time.Now()
+		select {
+		case <-ctx.Done():
+			return
+		case result := <-x.startUpdate():
+			if result.Err != nil && ctx.Err() == nil {
+				x.connector.config.Logger.Warn("updating the reference index failed", "error", result.Err)
+			}
+		}
+		pause = min(max(indexRefreshInterval, indexRefreshPauseFactor*time.Since(startTime)), maxIndexRefreshPause)
 	}
 }
 
@@ -140,11 +185,21 @@ func (x *referenceIndex) update(ctx context.Context, height uint64) error {
 		indexedHeight = segments[len(segments)-1].toHeight
 	}
 	var added []*indexSegment
+	unfinished := x.unfinished
 	segmentLength, movementCount := x.maxMovementCount/segmentsPerIndex+1, 0
 	for blockCount := uint64(1); height > indexedHeight && movementCount < x.maxMovementCount; {
 		blockCount = min(blockCount, height-indexedHeight)
+		if len(unfinished) > 0 {
+			next := unfinished[0]
+			if next.toHeight == height {
+				added, unfinished, height, movementCount = append(added, next), unfinished[1:], next.fromHeight-1, movementCount+next.movementCount
+				continue
+			}
+			blockCount = min(blockCount, height-next.toHeight)
+		}
 		segment, err := x.readSegment(ctx, height-blockCount+1, height, 4*segmentLength)
 		if err != nil {
+			x.unfinished = append(slices.DeleteFunc(added, func(read *indexSegment) bool { return read.movementCount == 0 }), unfinished...)
 			return err
 		}
 		if segment == nil {
@@ -156,6 +211,7 @@ func (x *referenceIndex) update(ctx context.Context, height uint64) error {
 			blockCount *= 2
 		}
 	}
+	x.unfinished = nil
 	if height > indexedHeight {
 		segments = nil
 	}
