@@ -21,10 +21,10 @@ type archiveOutage struct {
 }
 
 func (o *archiveOutage) interceptRequest(request *http.Request) error {
-	fromHeight, err := strconv.ParseUint(request.URL.Query().Get("from_height"), 10, 64)
-	if !strings.HasSuffix(request.URL.Path, "/feed") || err != nil {
+	if !strings.HasSuffix(request.URL.Path, "/feed") || !request.URL.Query().Has("from_height") {
 		return nil
 	}
+	fromHeight := require.Value(strconv.ParseUint(request.URL.Query().Get("from_height"), 10, 64))
 	if o.feedReadCount.Add(1); fromHeight <= o.floorHeight.Load() {
 		return fmt.Errorf("block %d is in an unreachable archive", fromHeight)
 	}

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -95,7 +96,7 @@ func (c *Connector) confirmRejections(ctx context.Context) error {
 
 // mayBeResubmitted reports whether p is the rejected attempt of a message that has resubmissions left.
 func (p *ledgerPayment) mayBeResubmitted() bool {
-	return p.record.Result == protocol.ResultInsufficientFunds && p.description.MessageID != "" && len(p.earlierAttempts) < maxResubmissions
+	return p.record.Result == protocol.ResultInsufficientFunds && (p.description.MessageID != "" || p.isUnreadable) && len(p.earlierAttempts) < maxResubmissions
 }
 
 // readLatestAttempt is readPayment for the first ID of a message that may have been resubmitted.
@@ -147,6 +148,8 @@ func (c *Connector) readMarker(ctx context.Context, key protocol.TransferKey) (*
 func (p *ledgerPayment) addEarlierAttempt(rejected *ledgerPayment) {
 	if p.record.Status == client.StatusPending {
 		p.record.Transfer, p.description = rejected.record.Transfer, rejected.description
+	} else if p.isUnreadable {
+		p.description = rejected.description // Its own has this attempt's ID as the UETR.
 	}
 	p.earlierAttempts = slices.Concat(rejected.earlierAttempts, []*ledgerPayment{rejected})
 }
@@ -154,6 +157,13 @@ func (p *ledgerPayment) addEarlierAttempt(rejected *ledgerPayment) {
 // readCurrentPayment is readPayment, but returns the latest attempt of the message of which key is any attempt.
 func (c *Connector) readCurrentPayment(ctx context.Context, caller *token, key protocol.TransferKey) (*ledgerPayment, error) {
 	found, err := c.readPayment(ctx, caller, key)
+	if found != nil && found.isUnreadable && found.record.Result == protocol.ResultInsufficientFunds {
+		// Only the message gives the first ID, from which the later attempts derive.
+		if marker, err := c.readMarker(ctx, key); marker != nil || err != nil {
+			return nil, cmp.Or(err, fmt.Errorf("payment %s is a resubmission, and this connector lacks the earlier encryption key that finds its later attempts", key.ID))
+		}
+		return c.readLatestAttempt(ctx, caller, key)
+	}
 	if found == nil || key.Firm != c.firm || found.description.MessageID == "" {
 		return found, err
 	}

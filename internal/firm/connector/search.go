@@ -29,6 +29,8 @@ type ledgerPayment struct {
 	sender, debtorAgent iso20022.Agent
 	// mayBeForwarded is set if the message names a creditor's agent beyond its receiver.
 	mayBeForwarded bool
+	// isUnreadable is set if the reference may have a message that this connector cannot decrypt.
+	isUnreadable bool
 }
 
 func formatPosition(position protocol.Position) string {
@@ -93,6 +95,7 @@ func (c *Connector) readPayment(ctx context.Context, caller *token, key protocol
 	if err != nil {
 		return nil, err
 	}
+	found.isUnreadable = payload.isUnreadable
 	if found.description = describeTransfer(transfer, payload); payload.transaction != nil {
 		transaction := payload.transaction
 		found.sender, found.debtorAgent = transaction.GetSender().Agent, transaction.GetDebtorAgent()
@@ -110,7 +113,7 @@ func (c *Connector) readPayment(ctx context.Context, caller *token, key protocol
 func (k *keyring) readContentOrNothing(ctx context.Context, transfer *protocol.Transfer) (*content, error) {
 	payload, err := k.readContent(ctx, transfer)
 	if _, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable {
-		return new(content), nil
+		return &content{isUnreadable: true}, nil
 	}
 	return payload, err
 }

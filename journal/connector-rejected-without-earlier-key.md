@@ -1,0 +1,13 @@
+# A connector without an earlier key reported a replaced rejection
+
+Found by a model tester. Script: `connector-rejected-without-earlier-key`.
+
+**Symptom.** A message got `AM04`, and settled as a resubmission. A connector that had only the firm's newer encryption key answered `GET /v1/payments/UETR` with `rejected`.
+
+**Cause.** A reference that could not be decrypted was taken for a JSON payment's, which has no later attempts.
+
+**Fix.** Such a rejection is followed to its latest attempt. If its marker shows that it is a resubmission itself, the first ID is unknown, and the answer is status 503.
+
+**Cost.** At such a connector, the status of a JSON payment with insufficient funds also waits for a marker.
+
+**Test.** `TestConnectorWithoutAnEarlierKeyReportsNoReplacedRejection`.
