@@ -2,6 +2,7 @@ package connector
 
 import (
 	"fmt"
+	"reflect"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
@@ -14,6 +15,22 @@ func getControlledAccount(transfer *protocol.Transfer) protocol.AccountID {
 		return transfer.Credit
 	}
 	return transfer.Debit
+}
+
+func newAuthenticationProblem() *client.Problem {
+	return newProblem(client.CodeUnauthenticated, "the request needs one header 'Authorization: Bearer SECRET', with a secret of the connector's token file")
+}
+
+// confirmToken fails if the call's token was revoked or changed since admitCall. It must follow each wait that precedes
+// a payment, or a read of later data.
+func (c *call) confirmToken() error {
+	switch current := c.findToken(); {
+	case current == nil:
+		return newAuthenticationProblem()
+	case current != c.token && !reflect.DeepEqual(current, c.token):
+		return newProblem(client.CodeUnavailable, "token %s has changed during the request; send it again", c.token.name)
+	}
+	return nil
 }
 
 func (t *token) checkRight(needed rights) *client.Problem {

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -37,7 +38,9 @@ type call struct {
 	request *http.Request
 	// token is nil on a public route.
 	token *token
-	query url.Values
+	// tokens is the connector's current table, for confirmToken.
+	tokens *atomic.Pointer[tokenTable]
+	query  url.Values
 	// parameterErr is the first fault that a getter found in the query.
 	parameterErr error
 	// resubmission is the parameter of that name, or 0.
@@ -120,7 +123,7 @@ func (c *call) readBodyAndWait(maxBytes int) (body []byte, wait time.Duration, e
 			body = body[:len(body)+count]
 		}
 		if errors.Is(err, io.EOF) && len(body) <= maxBytes {
-			return body, wait, nil
+			return body, wait, c.confirmToken()
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return nil, 0, newProblem(client.CodeUnavailable, "read the body: %v", err)
 		}
@@ -173,6 +176,9 @@ func (c *call) writeProblem(problem *client.Problem) {
 		// Rejections of open payments can free a part of the limit before the day ends.
 		problem.Status = http.StatusTooManyRequests
 		c.writer.Header().Set("Retry-After", "60")
+	}
+	if problem.Code == client.CodeUnauthenticated {
+		c.writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	problem.Title = http.StatusText(problem.Status)
 	c.writeJSON(problem.Status, client.MediaTypeProblem, problem)

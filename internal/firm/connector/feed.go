@@ -68,6 +68,9 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 		if err != nil {
 			return nil, convertLedgerError(err)
 		}
+		if err := call.confirmToken(); err != nil {
+			return nil, err
+		}
 		page, err := c.selectMovements(ctx, call, source, limit, isSelected)
 		if err != nil || len(page.movements) > 0 {
 			return page, err

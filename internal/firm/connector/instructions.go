@@ -83,7 +83,7 @@ func (c *Connector) admitInstructions(call *call, instructions []*instruction, s
 		}
 		return err
 	})
-	if err != nil {
+	if err = cmp.Or(err, call.confirmToken()); err != nil {
 		return err
 	}
 	if err = start(call.token, instructions); client.GetCode(err) != CodeDailyLimitExceeded {
@@ -96,7 +96,7 @@ func (c *Connector) admitInstructions(call *call, instructions []*instruction, s
 		}
 		return err
 	})
-	if err != nil {
+	if err = cmp.Or(err, call.confirmToken()); err != nil {
 		return err
 	}
 	return start(call.token, instructions)

@@ -62,7 +62,7 @@ func (c *Connector) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range append(listRoutes(), unknownRoute) {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			call := &call{writer: deadlineWriter{writer}, request: request, memory: reservation{budget: &c.budget, percent: requestPercent}}
+			call := &call{writer: deadlineWriter{writer}, request: request, tokens: &c.tokens, memory: reservation{budget: &c.budget, percent: requestPercent}}
 			defer call.memory.release()
 			err := c.admitCall(call, &route)
 			if err == nil {
@@ -88,9 +88,8 @@ func (c *Connector) admitCall(call *call, route *route) (err error) {
 	if route.rights == 0 {
 		return nil
 	}
-	if call.token = c.findToken(call.request); call.token == nil {
-		call.writer.Header().Set("WWW-Authenticate", "Bearer")
-		return newProblem(client.CodeUnauthenticated, "the request needs one header 'Authorization: Bearer SECRET', with a secret of the connector's token file")
+	if call.token = call.findToken(); call.token == nil {
+		return newAuthenticationProblem()
 	}
 	markAuthenticated(call.request.Context())
 	if problem := call.token.checkRight(route.rights); problem != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -292,9 +291,9 @@ func parseMoney(text string) (currency protocol.Currency, _ protocol.Amount, err
 	return currency, amount, err
 }
 
-// findToken returns nil unless request has exactly one Authorization header, with a listed secret.
-func (c *Connector) findToken(request *http.Request) *token {
-	values := request.Header["Authorization"]
+// findToken returns nil unless the request has exactly one Authorization header, with a listed secret.
+func (c *call) findToken() *token {
+	values := c.request.Header["Authorization"]
 	if len(values) != 1 {
 		return nil
 	}
