@@ -9,15 +9,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	// maxSearchedEntries bounds the movements and rejections that a search for a known earlier run holds in memory.
-	// Beyond it, the file is refused.
-	maxSearchedEntries = 2_000_000
-	// maxRecentEntries bounds each range of a search that has no evidence of an unrecorded run.
-	maxRecentEntries = 20_000
-	// firstRangeBlocks is the length of the first such range. Each further one is twice as long, up to a week of 2 s rounds in all.
-	firstRangeBlocks, maxRangeBlocks = 16, 1 << 17
-)
+// maxSearchedEntries bounds the movements and rejections that a search for a known earlier run holds in memory.
+// Beyond it, the file is refused.
+const maxSearchedEntries = 2_000_000
 
 // feedSearch collects the firm's debits, to find those of a batch that no lookup of the file's IDs reaches.
 type feedSearch struct {
@@ -33,8 +27,7 @@ type feedSearch struct {
 
 // findUnmatchedPayment returns a settled payment of the batch that belongs to no row, or nil. A row whose account or amount
 // was edited has another ID, so only the feed shows its earlier payment. If the ledger shows a run that record does not cover,
-// the search reads every block in which that run can have paid, or fails. Otherwise it reads recent blocks and the debit
-// accounts' statements, in case a run left neither a marker nor an unchanged row.
+// the search reads every block in which that run can have paid, or fails. Otherwise it is findUnmarkedPayment.
 func (r *Run) findUnmatchedPayment(ctx context.Context, record batchRecord) (*entry, error) {
 	search := feedSearch{
 		run: r, maxEntries: maxRecentEntries, matchedIDs: make(map[protocol.TransferID]bool),
@@ -59,15 +52,7 @@ func (r *Run) findUnmatchedPayment(ctx context.Context, record batchRecord) (*en
 	}
 	endHeight := r.reader.MinHeight() + 1
 	if !isRequired {
-		unreadEndHeight, err := search.readRangesBefore(ctx, endHeight)
-		if err == nil && unreadEndHeight > 1 && len(r.markers) == 0 && record.state == nil {
-			err = search.readDebitAccounts(ctx, unreadEndHeight)
-		}
-		if err != nil {
-			return nil, err
-		}
-		paid, _ := search.findPayment(0)
-		return paid, nil
+		return search.findUnmarkedPayment(ctx, endHeight, len(r.listUnrecordedLines(record)))
 	}
 	startHeight := uint64(1)
 	if !r.hasUnmarkedRun() {
@@ -103,19 +88,6 @@ func (s *feedSearch) findPayment(spareCounters int) (paid *entry, isComplete boo
 	}
 	debit := s.debits[found.ID]
 	return s.run.newEntry(found, protocol.ResultSettled, debit.position, debit.timestamp), isComplete
-}
-
-// readRangesBefore reads growing ranges of blocks backward from endHeight, until one exceeds maxEntries. It has read every
-// block from the returned height on.
-func (s *feedSearch) readRangesBefore(ctx context.Context, endHeight uint64) (uint64, error) {
-	for length := uint64(firstRangeBlocks); endHeight > 1 && length <= maxRangeBlocks; length *= 2 {
-		startHeight := endHeight - min(length, endHeight-1)
-		if isComplete, err := s.readRange(ctx, startHeight, endHeight); !isComplete {
-			return endHeight, err
-		}
-		endHeight = startHeight
-	}
-	return endHeight, nil
 }
 
 // readRange adds the debits and rejections from startHeight up to endHeight, excluded. It stops after maxEntries of either.
