@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"net/url"
 	"time"
 
@@ -57,15 +56,5 @@ type ReportQuery struct {
 func (c *Client) GetReport(ctx context.Context, query ReportQuery) (*Report, error) {
 	statement := StatementQuery{FromHeight: query.FromHeight, ToHeight: query.ToHeight, FromTime: query.FromTime, ToTime: query.ToTime}
 	_, values := statement.buildRequest()
-	var report *Report
-	request := read{client: c, path: fmt.Sprintf("/v1/firms/%d/report", query.Firm), query: values, mediaType: MediaTypeJSON, isStreamed: true}
-	request.consume = func(response *http.Response) error {
-		report = new(Report)
-		return decodeResponse(response, report)
-	}
-	if err := request.run(ctx); err != nil {
-		return nil, err
-	}
-	c.observeHeight(report.ToHeight)
-	return report, nil
+	return getStreamedJSON(ctx, c, fmt.Sprintf("/v1/firms/%d/report", query.Firm), values, func(report *Report) uint64 { return report.ToHeight })
 }

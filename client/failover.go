@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -86,7 +87,8 @@ type read struct {
 	body []byte
 	// consume reads the body of a successful response.
 	consume func(*http.Response) error
-	// timeout bounds an attempt: all of it, or only the wait for the header if isStreamed is set.
+	// timeout bounds an attempt: all of it, or only the wait for the header if isStreamed is set. streamIdleTimeout then bounds
+	// each wait for the body.
 	timeout    time.Duration
 	isStreamed bool
 }
@@ -128,7 +130,7 @@ func isFinalReadResult(err error, hasTriedAll bool) bool {
 }
 
 // attempt returns a *staleError for an answer that may not be current, unless acceptsStale is set.
-func (r *read) attempt(ctx context.Context, endpoint *Endpoint, acceptsStale bool) error {
+func (r *read) attempt(ctx context.Context, endpoint *Endpoint, acceptsStale bool) (err error) {
 	c := r.client
 	attemptContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -137,6 +139,9 @@ func (r *read) attempt(ctx context.Context, endpoint *Endpoint, acceptsStale boo
 	defer func() {
 		if errors.Is(context.Cause(attemptContext), context.DeadlineExceeded) {
 			r.timeout = min(2*r.timeout, 5*time.Minute) // a large response on a slow link must complete in the end
+			if err != nil && ctx.Err() == nil && GetCode(err) == "" {
+				err = fmt.Errorf("%s did not answer in time: %w", endpoint.URL, err)
+			}
 		}
 	}()
 	setUint(r.query, "min_height", c.MinHeight())
@@ -166,8 +171,25 @@ func (r *read) attempt(ctx context.Context, endpoint *Endpoint, acceptsStale boo
 	}
 	if r.isStreamed {
 		timer.Stop()
+		response.Body = &idleTimeoutBody{ReadCloser: response.Body, timer: timer, timeout: max(r.timeout, streamIdleTimeout)}
 	}
 	return r.consume(response)
+}
+
+// streamIdleTimeout exceeds the silence of a validator whose reads of its archive take their whole timeout of 10 s.
+const streamIdleTimeout = 30 * time.Second
+
+// idleTimeoutBody runs timer, which cancels the request, only while Read waits. So a slow consumer does not end the response.
+type idleTimeoutBody struct {
+	io.ReadCloser
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func (b *idleTimeoutBody) Read(buffer []byte) (int, error) {
+	b.timer.Reset(b.timeout)
+	defer b.timer.Stop()
+	return b.ReadCloser.Read(buffer)
 }
 
 func (r *read) send(ctx context.Context, endpoint *Endpoint) (*http.Response, error) {

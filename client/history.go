@@ -78,7 +78,7 @@ func (q *StatementQuery) buildRequest() (path string, query url.Values) {
 // GetStatement returns a whole statement in memory. WriteStatement suits one of any size.
 func (c *Client) GetStatement(ctx context.Context, statement StatementQuery) (*Statement, error) {
 	path, query := statement.buildRequest()
-	return getJSON(ctx, c, path, query, func(statement *Statement) uint64 { return statement.ToHeight })
+	return getStreamedJSON(ctx, c, path, query, func(statement *Statement) uint64 { return statement.ToHeight })
 }
 
 // WriteStatement copies a statement to output as MediaTypeJSON or MediaTypeCSV. If a response breaks, it continues with the

@@ -19,7 +19,7 @@ func (c *Client) LookUpTransfers(ctx context.Context, firm protocol.FirmID, ids 
 		return nil, err
 	}
 	var result *LookupResponse
-	request := read{client: c, path: fmt.Sprintf("/v1/firms/%d/lookup", firm), query: url.Values{}, body: body, mediaType: MediaTypeJSON}
+	request := read{client: c, path: fmt.Sprintf("/v1/firms/%d/lookup", firm), query: url.Values{}, body: body, mediaType: MediaTypeJSON, isStreamed: true}
 	request.consume = func(response *http.Response) error {
 		result = new(LookupResponse)
 		return decodeResponse(response, result)

@@ -16,14 +16,24 @@ const responseAllowance = time.Second
 
 // getJSON reads path with failover. getHeight, unless nil, returns the height that the response showed.
 func getJSON[T any](ctx context.Context, c *Client, path string, query url.Values, getHeight func(*T) uint64) (*T, error) {
-	if query == nil {
-		query = url.Values{}
+	return readJSON(ctx, read{client: c, path: path, query: query}, getHeight)
+}
+
+// getStreamedJSON is getJSON for a response that can take any time, because its length follows the ledger's history.
+func getStreamedJSON[T any](ctx context.Context, c *Client, path string, query url.Values, getHeight func(*T) uint64) (*T, error) {
+	return readJSON(ctx, read{client: c, path: path, query: query, isStreamed: true}, getHeight)
+}
+
+func readJSON[T any](ctx context.Context, request read, getHeight func(*T) uint64) (*T, error) {
+	if request.query == nil {
+		request.query = url.Values{}
 	}
+	c := request.client
 	var result *T
-	request := read{client: c, path: path, query: query, mediaType: MediaTypeJSON, consume: func(response *http.Response) error {
+	request.mediaType, request.consume = MediaTypeJSON, func(response *http.Response) error {
 		result = new(T)
 		return decodeResponse(response, result)
-	}}
+	}
 	err := request.run(ctx)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
 		c.observeHeight(problem.Height)
@@ -96,7 +106,7 @@ func (c *Client) GetTransfer(ctx context.Context, key protocol.TransferKey) (*Tr
 
 // GetReceipt returns the proof of a transfer's position and result. Package verify checks it.
 func (c *Client) GetReceipt(ctx context.Context, key protocol.TransferKey) (*protocol.Receipt, error) {
-	return getJSON(ctx, c, formatTransferPath(key)+"/receipt", nil, func(receipt *protocol.Receipt) uint64 {
+	return getStreamedJSON(ctx, c, formatTransferPath(key)+"/receipt", nil, func(receipt *protocol.Receipt) uint64 {
 		return receipt.Block.Header.Height
 	})
 }
@@ -147,7 +157,7 @@ func (c *Client) GetHandoffs(ctx context.Context, fromEpoch uint64, limit int) (
 	query := url.Values{}
 	setUint(query, "from_epoch", fromEpoch)
 	setUint(query, "limit", uint64(min(limit, MaxPageLength)))
-	page, err := getJSON[HandoffPage](ctx, c, "/v1/handoffs", query, nil)
+	page, err := getStreamedJSON[HandoffPage](ctx, c, "/v1/handoffs", query, nil)
 	if err != nil {
 		return nil, err
 	}

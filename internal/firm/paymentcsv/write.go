@@ -146,6 +146,11 @@ func (w *StatementWriter) WriteMovement(movement *wire.Movement) error {
 // Close writes the closing balance and flushes.
 func (w *StatementWriter) Close() error {
 	_ = w.writeBalance("closing_balance", w.summary.ToHeight, w.summary.ClosingBalance)
+	return w.Flush()
+}
+
+// Flush writes the buffered rows to the output.
+func (w *StatementWriter) Flush() error {
 	w.writer.Flush()
 	return w.writer.Error()
 }

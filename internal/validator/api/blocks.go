@@ -4,13 +4,18 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const defaultBlockPageLength = 100
+const (
+	defaultBlockPageLength = 100
+	// blockPageTimeout is the time in reads of blocks after which a validator with an archive ends a page of them.
+	blockPageTimeout = time.Second
+)
 
 func (s *Server) getGenesis(c *call) error { return c.writeJSON(http.StatusOK, &s.genesis) }
 
@@ -23,6 +28,23 @@ func (s *Server) readBlock(height uint64) (*wire.Block, error) {
 		Height: height, Hash: block.Header.Hash(s.network),
 		CertifiedHeader: protocol.CertifiedHeader{Header: block.Header, Certificate: block.Certificate},
 	}, nil
+}
+
+// blockPageReader reads the blocks of one page.
+type blockPageReader struct {
+	server   *Server
+	readTime time.Duration
+}
+
+func (r *blockPageReader) readBlock(height uint64) (*wire.Block, error) {
+	startTime := time.Now()
+	block, err := r.server.readBlock(height)
+	r.readTime += time.Since(startTime)
+	return block, err
+}
+
+func (r *blockPageReader) isOverdue() bool {
+	return r.readTime > blockPageTimeout && r.server.ledger.HasArchivedEntries()
 }
 
 // parseBlockHeight returns the height in the request's path, if that block exists.
@@ -65,8 +87,9 @@ func (s *Server) writeBlockPage(c *call, field string, emitBlock func(block *wir
 	last := min(from+limit-1, s.ledger.Head().Header.Height)
 	c.showsHead = last < from+limit-1
 	return c.writeJSONList(struct{}{}, field, func(emit func(any) error) error {
-		for height := from; height <= last; height++ {
-			block, err := s.readBlock(height)
+		reader := blockPageReader{server: s}
+		for height := from; height <= last && !reader.isOverdue(); height++ {
+			block, err := reader.readBlock(height)
 			if err != nil {
 				return err
 			}

@@ -149,6 +149,9 @@ func (b *reportBuilder) listFlows() {
 func (b *reportBuilder) emitAccounts(emit func(any) error) error {
 	registry := b.server.ledger.Head().Registry
 	for first := protocol.NewAccountID(b.summary.Firm, 0); ; {
+		if err := b.sendKeepalive(); err != nil {
+			return err
+		}
 		page, err := b.server.ledger.ListAccounts(registry, first, b.summary.ToHeight, wire.MaxPageLength)
 		if err != nil {
 			return err
@@ -167,9 +170,6 @@ func (b *reportBuilder) emitAccounts(emit func(any) error) error {
 			}
 		}
 		if err := b.finishPage(emittedCount/movementsPerRead + len(page.Accounts)/scannedRowsPerRead); err != nil || !page.HasMore {
-			return err
-		}
-		if err := b.sendKeepalive(); err != nil {
 			return err
 		}
 		first = page.Next

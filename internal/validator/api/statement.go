@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
 	"time"
@@ -43,7 +44,12 @@ func (s *Server) getStatement(c *call) error {
 	if format == "csv" || (format == "" && c.prefersMediaType(wire.MediaTypeCSV)) {
 		return c.writeStream(wire.MediaTypeCSV+"; charset=utf-8", func(output *stream) error {
 			writer := paymentcsv.NewStatementWriter(output, summary)
-			if err := s.visitMovements(c, query, page, writer.WriteMovement); err != nil {
+			if err := s.visitMovements(c, query, page, func(movement *wire.Movement) error {
+				if err := writer.WriteMovement(movement); err != nil || !output.isFlushDue() {
+					return err
+				}
+				return cmp.Or(writer.Flush(), output.flushIfDue())
+			}); err != nil {
 				return err
 			}
 			return writer.Close()

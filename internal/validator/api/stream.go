@@ -10,14 +10,34 @@ import (
 	"github.com/dovetail-clearing/dovetail/client/wire"
 )
 
-const streamBufferBytes = 32 << 10
+const (
+	streamBufferBytes = 32 << 10
+	// streamFlushInterval is the time after which a response that is still reading sends what it has, so that the client does not take
+	// a slow archive for a dead validator.
+	streamFlushInterval = 500 * time.Millisecond
+)
 
 // stream writes a response of any length in bounded memory. Its status is written with the first
-// full buffer, so an early error still becomes a problem response.
+// full buffer or flushIfDue, so an early error still becomes a problem response.
 type stream struct {
 	*bufio.Writer
 	call      *call
 	mediaType string
+	flushTime time.Time
+}
+
+func (s *stream) isFlushDue() bool { return time.Since(s.flushTime) >= streamFlushInterval }
+
+// flushIfDue sends the buffered bytes once streamFlushInterval has passed.
+func (s *stream) flushIfDue() error {
+	if !s.isFlushDue() {
+		return nil
+	}
+	s.flushTime = time.Now()
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	return s.call.runBlocking(s.call.flush)
 }
 
 // streamOutput is the unbuffered side of a stream.
@@ -74,7 +94,7 @@ func (c *call) releaseStream() {
 }
 
 func (c *call) newStream(mediaType string) *stream {
-	output := &stream{call: c, mediaType: mediaType}
+	output := &stream{call: c, mediaType: mediaType, flushTime: time.Now()}
 	output.Writer = bufio.NewWriterSize((*streamOutput)(output), streamBufferBytes)
 	return output
 }
@@ -109,7 +129,10 @@ func (c *call) writeJSONList(fields any, listName string, produceElements func(e
 		err = produceElements(func(element any) error {
 			_, _ = output.WriteString(separator)
 			separator = ","
-			return encoder.Encode(element)
+			if err := encoder.Encode(element); err != nil {
+				return err
+			}
+			return output.flushIfDue()
 		})
 		if err == nil {
 			_, err = output.WriteString("]}\n")

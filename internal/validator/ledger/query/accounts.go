@@ -31,7 +31,8 @@ type AccountPage struct {
 }
 
 // ListAccounts returns up to limit accounts of first's firm, from first on, with their balances after the block at
-// height. registry, which is that of an applied block, gives the accounts and their other fields.
+// height. registry, which is that of an applied block, gives the accounts and their other fields. A page that waits for
+// history segments may have fewer although more follow, but then at least one.
 func (q *Reader) ListAccounts(current *registry.Registry, first protocol.AccountID, height uint64, limit int) (*AccountPage, error) {
 	firm := current.GetFirm(first.Firm())
 	if firm == nil {
@@ -55,7 +56,11 @@ func (q *Reader) ListAccounts(current *registry.Registry, first protocol.Account
 	return readHistory(q, func(r *historyReader) (*AccountPage, error) {
 		filled := *page
 		filled.Accounts = slices.Clone(page.Accounts)
-		return &filled, r.fillBalances(filled.Accounts, end)
+		count, err := r.fillBalances(filled.Accounts, end)
+		if count < len(filled.Accounts) {
+			filled.Accounts, filled.Next, filled.HasMore = filled.Accounts[:count], filled.Accounts[count].ID, true
+		}
+		return &filled, err
 	})
 }
 

@@ -24,11 +24,6 @@ type feedRows struct {
 	err     error
 }
 
-// isPageOverdue reports whether a step that began at startTime should not read the history segment of cursor.
-func (r *historyReader) isPageOverdue(startTime time.Time, cursor Cursor) bool {
-	return cursor < r.floorCursor && r.config.FeedPageTimeout > 0 && time.Since(startTime) > r.config.FeedPageTimeout
-}
-
 func (r *historyReader) readFeed(firm protocol.FirmID, start Cursor, limit int) (*MovementPage, error) {
 	r.readAhead = history.SequentialAccess
 	found, isCutShort := r.findFeedRows(firm, start, limit)
@@ -38,19 +33,15 @@ func (r *historyReader) readFeed(firm protocol.FirmID, start Cursor, limit int) 
 	if isCutShort {
 		limit = len(found.cursors) - 1
 	}
-	page := r.startPage(found.cursors, max(start, r.GetEndCursor()), limit)
-	const stepMovements = 4 * parallelHistoryReads
-	for first, startTime := 0, time.Now(); first < len(page.Movements); first += stepMovements {
-		if first > 0 && r.isPageOverdue(startTime, found.cursors[first]) {
-			page.Movements, page.Next, page.HasMore = page.Movements[:first], found.cursors[first], true
-			break
-		}
-		if err := r.readEach(min(stepMovements, len(page.Movements)-first), found.cursors[first], func(r *historyReader, offset int) (err error) {
-			page.Movements[first+offset], err = r.buildMovement(found.cursors[first+offset], found.rows[first+offset])
-			return err
-		}); err != nil {
-			return nil, err
-		}
+	next := max(start, r.GetEndCursor())
+	if len(found.cursors) > limit {
+		next, found.cursors = found.cursors[limit], found.cursors[:limit]
+	}
+	page, err := r.readMovementPage(found.cursors, next, r.GetEndCursor(), func(r *historyReader, index int) (Movement, error) {
+		return r.buildMovement(found.cursors[index], found.rows[index])
+	})
+	if err != nil {
+		return nil, err
 	}
 	return &page, nil
 }

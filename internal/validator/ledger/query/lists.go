@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
@@ -52,17 +53,36 @@ func (r *historyReader) findIndexedStart() (Cursor, error) {
 	return r.reader.GetCursor(parameters.GetFirstHeight(uint64(epoch)))
 }
 
-// scanList returns up to limit+1 cursors of the rows from start to before end for which mayBeListed holds.
-func (r *historyReader) scanList(start, end Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (cursors []Cursor, err error) {
-	firstRow := (start + 1).GetRowNumber()
+// scanList is listPageCursors for the rows for which mayBeListed holds. Its page may be empty.
+func (r *historyReader) scanList(start, end Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (cursors []Cursor, next Cursor, _ error) {
 	r.readAhead = history.SequentialAccess
-	rows, err := r.readRows(firstRow, end.GetRowNumber())
-	for offset := 0; offset < len(rows) && len(cursors) <= limit; offset++ {
-		if mayBeListed(&rows[offset]) {
-			cursors = append(cursors, index.NewCursor(firstRow+uint64(offset), execution.SideDebit))
+	for firstRow, startTime := (start + 1).GetRowNumber(), time.Now(); firstRow < end.GetRowNumber(); {
+		endRow := end.GetRowNumber()
+		if firstRow < r.floorCursor.GetRowNumber() {
+			if _, err := r.findArchivedHeight(firstRow); err != nil {
+				return nil, 0, err
+			}
+			endRow = min(endRow, r.block.EndRow)
+		}
+		rows, err := r.readRows(firstRow, endRow)
+		if err != nil {
+			return nil, 0, err
+		}
+		for offset := range rows {
+			if !mayBeListed(&rows[offset]) {
+				continue
+			}
+			cursor := index.NewCursor(firstRow+uint64(offset), execution.SideDebit)
+			if len(cursors) == limit {
+				return cursors, cursor, nil
+			}
+			cursors = append(cursors, cursor)
+		}
+		if firstRow, next = endRow, index.NewCursor(endRow, execution.SideDebit); r.isPageOverdue(startTime, next) {
+			return cursors, next, nil
 		}
 	}
-	return cursors, err
+	return cursors, end, nil
 }
 
 func (q *Reader) readList(list protocol.AccountID, start Cursor, limit int, mayBeListed func(*execution.EntryRow) bool) (*EntryPage, error) {
@@ -75,32 +95,33 @@ func (r *historyReader) readList(list protocol.AccountID, start Cursor, limit in
 	if err != nil {
 		return nil, err
 	}
-	page := &EntryPage{Next: max(start, r.GetEndCursor()), Head: r.head}
+	page := &EntryPage{Head: r.head}
 	var cursors []Cursor
 	if start < indexedStart {
-		page.Next = min(indexedStart, index.NewCursor(start.GetRowNumber()+maxScannedRows, execution.SideDebit))
-		page.ScannedCount = int((page.Next - start).GetRowNumber())
-		cursors, err = r.scanList(start, page.Next, limit, mayBeListed)
+		end := min(indexedStart, index.NewCursor(start.GetRowNumber()+maxScannedRows, execution.SideDebit))
+		page.ScannedCount = int((end - start).GetRowNumber())
+		cursors, page.Next, err = r.scanList(start, end, limit, mayBeListed)
 	} else {
-		cursors, err = r.listCursors(list, start, r.GetEndCursor(), limit+1)
+		cursors, page.Next, err = r.listPageCursors(list, start, r.GetEndCursor(), limit)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if len(cursors) > limit {
-		page.Next, cursors = cursors[limit], cursors[:limit]
-	}
-	page.HasMore = page.Next < r.GetEndCursor()
 	entries := make([]*Entry, len(cursors))
-	if err := r.readEach(len(cursors), start, func(r *historyReader, index int) error {
+	count, err := r.readPageElements(len(cursors), func(index int) Cursor { return cursors[index] }, func(r *historyReader, index int) error {
 		row, err := r.readRow(cursors[index].GetRowNumber())
 		if err == nil {
 			entries[index], err = r.readEntry(row)
 		}
 		return err
-	}); err != nil {
+	})
+	if err != nil {
 		return nil, err
 	}
+	if count < len(cursors) {
+		page.Next, entries = cursors[count], entries[:count]
+	}
+	page.HasMore = page.Next < r.GetEndCursor()
 	page.Entries = slices.DeleteFunc(entries, func(entry *Entry) bool {
 		return entry.Operation != nil && entry.Operation.Kind != protocol.OperationGovernance
 	})

@@ -41,15 +41,6 @@ func (r *historyReader) buildMovement(cursor Cursor, row *execution.EntryRow) (M
 	return movement, nil
 }
 
-// startPage returns a page with an empty movement for each of the first limit cursors. next follows all of them.
-func (r *historyReader) startPage(cursors []Cursor, next Cursor, limit int) MovementPage {
-	page := MovementPage{Next: next, Head: r.head, Movements: make([]Movement, min(len(cursors), limit))}
-	if len(cursors) > limit {
-		page.Next, page.HasMore = cursors[limit], true
-	}
-	return page
-}
-
 func (r *historyReader) readMovement(cursor Cursor) (Movement, error) {
 	row, err := r.readRow(cursor.GetRowNumber())
 	if err != nil {
@@ -59,15 +50,11 @@ func (r *historyReader) readMovement(cursor Cursor) (Movement, error) {
 }
 
 func (r *historyReader) readAccountPage(account protocol.AccountID, start, end Cursor, limit int) (MovementPage, error) {
-	cursors, err := r.listCursors(account, start, end, limit+1)
+	cursors, next, err := r.listPageCursors(account, start, end, limit)
 	if err != nil {
 		return MovementPage{}, err
 	}
-	page := r.startPage(cursors, max(start, end), limit)
-	return page, r.readEach(len(page.Movements), start, func(r *historyReader, index int) (err error) {
-		page.Movements[index], err = r.readMovement(cursors[index])
-		return err
-	})
+	return r.readMovementPage(cursors, next, end, func(r *historyReader, index int) (Movement, error) { return r.readMovement(cursors[index]) })
 }
 
 // ReadStatement returns one page of a statement. An unknown account, or a ToHeight above the head, gives ErrNotFound.

@@ -6,15 +6,15 @@ import (
 
 func (r *historyReader) readBalanceBefore(account protocol.AccountID, accounts *protocol.AccountRange, end Cursor) (protocol.Amount, error) {
 	described := []Account{{ID: account, Balance: accounts.Balance}}
-	err := r.fillBalances(described, end)
+	_, err := r.fillBalances(described, end)
 	return described[0].Balance, err
 }
 
 // fillBalances replaces the initial balance of each of the ascending accounts by that before end. It needs the archive only if
-// end is below the floor.
-func (r *historyReader) fillBalances(accounts []Account, end Cursor) error {
+// end is below the floor, and then fills only the leading accounts, whose number it returns, once the page is overdue.
+func (r *historyReader) fillBalances(accounts []Account, end Cursor) (int, error) {
 	if end < r.floorCursor {
-		return r.readEach(len(accounts), end, func(r *historyReader, index int) error {
+		return r.readPageElements(len(accounts), func(int) Cursor { return end }, func(r *historyReader, index int) error {
 			// An account that has never moved needs no read of the archive.
 			if current, _, err := r.config.FindBalance(accounts[index].ID); err != nil || !current.Exists {
 				return err
@@ -38,7 +38,7 @@ func (r *historyReader) fillBalances(accounts []Account, end Cursor) error {
 			err = r.fillBalanceFromLater(&accounts[index], end)
 		}
 	}
-	return err
+	return len(accounts), err
 }
 
 func (r *historyReader) fillBalanceAfter(account *Account, cursor Cursor) error {

@@ -36,7 +36,7 @@ type Config struct {
 	Blocks      *blocklog.Log
 	Accumulator *accumulator.Tree
 
-	// FeedPageTimeout, unless 0, is the time after which a page of a feed starts no further reads of history segments.
+	// FeedPageTimeout, unless 0, is the time after which a page of a feed, statement or list starts no further reads of history segments.
 	FeedPageTimeout time.Duration
 
 	GetHead func() *execution.Head
