@@ -198,7 +198,7 @@ func (p *peer) hasSessionTimedOut(now instant, receiveDelay time.Duration) bool 
 	if p.current.lastHeard == 0 {
 		return now-p.current.createdAt > confirmationTimeout+2*receiveDelay
 	}
-	return now-p.probeDue > sessionTimeout
+	return now-max(p.probeDue, p.current.latePongAt) > sessionTimeout
 }
 
 // createInitiations reports false if budget does not allow it. The first attempt uses the preferred

@@ -43,10 +43,12 @@ type session struct {
 	localID, remoteID sessionID
 	sendCounter       uint32
 	// address is the peer's registered address, or the latest source address that answered a ping.
-	address          netip.AddrPort
-	addressCheck     addressCheck
-	createdAt        instant
-	lastHeard        instant
+	address      netip.AddrPort
+	addressCheck addressCheck
+	createdAt    instant
+	lastHeard    instant
+	// latePongAt is when a pong last arrived after maxRoundTrip.
+	latePongAt       instant
 	keys             *keyPair
 	announcement     string
 	sentAnnouncement string

@@ -187,6 +187,19 @@ func (t *Transport) receiveControl(p *peer, message []byte, now instant) {
 		t.checkReversePath(p, now)
 	case message[0] == controlPong && timestamp <= now && timestamp > now-maxRoundTrip:
 		t.receivePong(p, timestamp, arrival, now)
+	case message[0] == controlPong && timestamp <= now:
+		p.receiveLatePong(timestamp, now)
+	}
+}
+
+// receiveLatePong keeps the session that the ping of timestamp used. The peer stays unreachable, but a new session would be
+// no faster, and would lose the packets that are in flight.
+func (p *peer) receiveLatePong(timestamp, now instant) {
+	if p.current == nil || timestamp < p.current.createdAt {
+		return
+	}
+	if p.current.latePongAt = now; p.dialer != nil && !p.needsRekey {
+		p.dialer.initiations = nil
 	}
 }
 

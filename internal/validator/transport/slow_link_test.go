@@ -1,0 +1,35 @@
+package transport_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
+)
+
+func TestSessionLastsOnALinkWithALongRoundTrip(t *testing.T) {
+	for _, delay := range []time.Duration{6 * time.Second, 8 * time.Second, 15 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const messageCount = 200
+			network := transporttest.NewNetwork(transporttest.Conditions{Delay: delay})
+			first, second := startTransport(t, newConfig(network, 0, 0), newPeer(1, 1, 1)), startTransport(t, newConfig(network, 1, 1), newPeer(0, 0, 0))
+			atFirst, atSecond := recordMessages(first), recordMessages(second)
+			time.Sleep(10 * delay)
+			handshakeCount := first.GetStats().Handshakes
+			for range messageCount {
+				first.Send(transport.Consensus, 1, []byte("vote"))
+				second.Send(transport.Consensus, 0, []byte("vote"))
+				time.Sleep(time.Second)
+			}
+			time.Sleep(delay)
+			if count := first.GetStats().Handshakes - handshakeCount; count > 0 {
+				t.Errorf("delay=%v: %d further handshakes, expected none", delay, count)
+			}
+			if firstCount, secondCount := len(atFirst.listMessages()), len(atSecond.listMessages()); min(firstCount, secondCount) < messageCount {
+				t.Errorf("delay=%v: %d and %d messages arrived, expected %d each", delay, firstCount, secondCount, messageCount)
+			}
+		})
+	}
+}
