@@ -1,13 +1,18 @@
-# Open: a revoked access key reads the state of a validator that lost its disk
+# A revoked access key reads the state of a validator that lost its disk (partly open)
 
 Script: `api-revoked-key-reads-while-catching-up`. A model tester found it.
 
-**Symptom.** Until a validator with an empty or restored disk has applied a key's revocation again, that key reads `/metrics`, `/v1/diagnosis`, `/v1/versions` and `/v1/evidence`
-over TLS. No route with payments answers.
+**Symptom.** Until a validator with an empty or restored disk had applied a key's revocation again, that key read `/v1/diagnosis`, `/v1/versions` and `/v1/evidence`
+over TLS, and `/metrics` if it was of the validator's firm. No route with payments answered.
 
 **Cause.** Those routes are exempt from the read fence, because they explain why a validator does not catch up. The only registry that it has is the old one.
 
-**Why it is open.** Such a validator cannot tell a revoked key from a current one, so the only fix is to refuse every key. That would end remote monitoring and diagnosis for
-the whole of a sync or a recovery, for which `/metrics` is promised. That fix was not built. A list of monitoring keys in the configuration would allow both, and is a new feature.
+**Fix.** While the validator is catching up, they answer only the local listener and keys of its own firm. Every other key gets `catching_up`.
 
-**Test.** `TestKeyOfAnUnconfirmedRegistryReadsNothing`, expected to fail.
+**Cost.** Other firms cannot diagnose a validator that is catching up. One that does not yet know its own registration answers only locally.
+
+**What stays open.** A revoked key of the validator's own firm still reads the four routes until the validator has applied the revocation. That firm chooses when to wipe or restore the disk.
+The validator has no certified fact about a key before it has the state: a header commits to no single key, and the key directory has no access key. So it must either accept such a key, or end the firm's
+remote monitoring for the whole sync, for which `/metrics` is promised. Withholding fields does not help, because the reachability of peers is both what the key should not see and what the firm needs.
+
+**Tests.** `TestOnlyItsOwnFirmMonitorsAValidatorThatIsCatchingUp`. `TestKeyOfAnUnconfirmedRegistryReadsNothing` is expected to fail.

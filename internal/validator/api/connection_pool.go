@@ -18,6 +18,7 @@ type connectionOwner struct {
 // ownerUse is one owner's part of a pool.
 type ownerUse struct {
 	connections list.List // of *connection, oldest first
+	longPolls   list.List // of *longPoll, oldest first
 	heldBytes   int
 }
 
@@ -57,15 +58,19 @@ func (p *connectionPool) selectOldest(latest *connection) *connection {
 	return largest.Front().Value.(*connection)
 }
 
-// selectLargest returns the connection with the most memory, of the owner with the most.
-func (p *connectionPool) selectLargest() (victim *connection) {
-	var largest *ownerUse
+// findLargestOwner returns the owner with the most memory.
+func (p *connectionPool) findLargestOwner() (largest *ownerUse) {
 	for _, use := range p.owners {
 		if largest == nil || use.heldBytes > largest.heldBytes {
 			largest = use
 		}
 	}
-	for element := largest.connections.Front(); element != nil; element = element.Next() {
+	return largest
+}
+
+// selectLargest returns the connection with the most memory, of the owner with the most.
+func (p *connectionPool) selectLargest() (victim *connection) {
+	for element := p.findLargestOwner().connections.Front(); element != nil; element = element.Next() {
 		if c := element.Value.(*connection); victim == nil || c.heldBytes > victim.heldBytes {
 			victim = c
 		}

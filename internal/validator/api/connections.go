@@ -33,7 +33,7 @@ const (
 // The bounds on the memory that connections and their requests hold. The operator has none.
 const (
 	maxPublicMemoryBytes = 256 << 20
-	maxMemberMemoryBytes = 1 << 30
+	maxMemberMemoryBytes = 1280 << 20
 	maxHeaderBytes       = 16 << 10
 	// maxFrameBytes is the buffer that each HTTP/2 connection keeps for reading.
 	maxFrameBytes = 16 << 10
@@ -47,6 +47,9 @@ type connection struct {
 	// tls is nil on the listener without TLS.
 	tls     *tls.Conn
 	address netip.Addr
+	// lifetime ends when the server closes the connection.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	// operatorErr is nil for a connection without TLS that has operator access, and otherwise says why it has none.
 	operatorErr error
 
@@ -74,9 +77,12 @@ type connectionTable struct {
 	operatorUserIDs []int
 	openCounts      *prometheus.GaugeVec
 	closedCounts    *prometheus.CounterVec
+	// The budgets are separate, so that no flood uses up another's.
+	memberHandshakes, publicHandshakes, publicInput *cpuBudget
 
 	mutex                     sync.Mutex
 	public, members, operator *connectionPool
+	memberHosts               memberHosts
 }
 
 func readDescriptorLimit() (uint64, error) {
@@ -89,7 +95,8 @@ func readDescriptorLimit() (uint64, error) {
 
 func newConnectionTable(descriptorLimit uint64, logger *slog.Logger) *connectionTable {
 	t := &connectionTable{
-		logger: logger,
+		logger: logger, publicInput: newCPUBudget(publicInputCores),
+		memberHandshakes: newHandshakeBudget(memberHandshakeShare), publicHandshakes: newHandshakeBudget(publicHandshakeShare),
 		openCounts: prometheus.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "dovetail_api_connections",
 			Help: "Open API connections, by pool: public, member or operator.",
@@ -150,9 +157,11 @@ func (t *connectionTable) wrapListener(listener *Listener) net.Listener {
 func (t *connectionTable) addConnection(accepted net.Conn, tlsConfig *tls.Config) *connection {
 	peer, _ := netip.ParseAddrPort(accepted.RemoteAddr().String()) // the zero address is not loopback
 	c, pool := &connection{table: t, socket: accepted, address: peer.Addr()}, t.public
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.plaintext = &meteredSocket{Conn: accepted, origin: c, streams: make(map[uint32]openStream)}
 	if tlsConfig != nil {
-		c.tls = tls.Server(&handshakeSocket{accepted, c.plaintext}, tlsConfig)
+		c.plaintext.ciphertext = &ciphertextSocket{Conn: accepted, origin: c, budget: t.selectHandshakeBudget(c.address), answerDeadline: time.Now().Add(handshakeAnswerTimeout)}
+		c.tls = tls.Server(c.plaintext.ciphertext, tlsConfig)
 		c.plaintext.Conn = c.tls
 	} else if c.operatorErr = t.checkOperator(accepted); c.operatorErr == nil {
 		pool = t.operator
@@ -188,7 +197,9 @@ func (t *connectionTable) identifyConnection(c *connection) (firm protocol.FirmI
 		pool, owner = t.members, connectionOwner{firm: firm}
 	}
 	t.updateConnection(c, func() {
-		c.isMember.Store(isMember)
+		if c.isMember.Store(isMember); isMember {
+			t.memberHosts.addHost(firm, getHostPrefix(c.address))
+		}
 		t.removeConnection(c)
 		t.insertConnection(c, pool, owner)
 	})
@@ -247,6 +258,7 @@ func (t *connectionTable) removeConnection(c *connection) {
 }
 
 func (t *connectionTable) closeEvicted(pool *connectionPool, evicted *connection) {
+	evicted.endLifetime()
 	_ = evicted.socket.Close() // the descriptor is free after an error too
 	t.closedCounts.WithLabelValues(pool.name).Inc()
 	pool.warnings.Do(func() {

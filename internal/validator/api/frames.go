@@ -8,7 +8,7 @@ const (
 	frameHeaderBytes = 9
 
 	frameData, frameHeaders, frameReset = 0, 1, 3
-	flagEndStream                       = 1
+	flagEndStream, flagEndHeaders       = 1, 4
 )
 
 type frameHeader struct {

@@ -32,10 +32,16 @@ func (s *Server) updateGate(c *call) {
 }
 
 // checkGate returns c.gateErr if the route needs an open gate for this caller.
-func (c *call) checkGate(route *route) error {
+func (s *Server) checkGate(route *route, c *call) error {
 	// A registry that is behind may hold a revoked access key, or lack a new one.
-	needsCurrentRegistry := !route.isPublic && c.connection.tls != nil && (route.gate != gateNever || c.isPublic())
-	if route.gate == gateAlways || needsCurrentRegistry {
+	needsRegistry := !route.isPublic && c.connection.tls != nil
+	switch {
+	case c.gateErr == nil || route.gate != gateAlways && !needsRegistry:
+		return nil
+	case route.gate != gateNever || c.isPublic():
+		return c.gateErr
+	case wire.GetCode(c.gateErr) == wire.CodeCatchingUp && !s.isValidatorOwner(c):
+		// The registry may be of any age. Only the firm that must monitor the sync is trusted with that.
 		return c.gateErr
 	}
 	return nil

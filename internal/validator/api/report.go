@@ -15,8 +15,18 @@ import (
 // reportKeepaliveInterval is the time after which a report that is still reading sends white space.
 const reportKeepaliveInterval = 500 * time.Millisecond
 
-// openingBalanceBytes is the memory of one element of reportBuilder.openingBalances.
-const openingBalanceBytes = 48
+const (
+	// openingBalanceBytes is the memory of one element of reportBuilder.openingBalances or reportBuilder.otherMovedAccounts.
+	openingBalanceBytes       = 48
+	defaultMaxOpeningBalances = 1 << 18
+)
+
+// accountSet has one bit for each account, in words of consecutive accounts.
+type accountSet map[protocol.AccountID]uint64
+
+func (s accountSet) add(id protocol.AccountID) { s[id/64] |= 1 << (id % 64) }
+
+func (s accountSet) contains(id protocol.AccountID) bool { return s[id/64]&(1<<(id%64)) != 0 }
 
 // flowKey names a flow. The counterparty of funding and defunding is the firm of protocol.ExternalAccount.
 type flowKey struct {
@@ -30,9 +40,10 @@ type reportBuilder struct {
 	server  *Server
 	summary wire.ReportSummary
 	flows   map[flowKey]*wire.Flow
-	// openingBalances has each account with a movement in the range.
-	openingBalances map[protocol.AccountID]protocol.Amount
-	lastWriteTime   time.Time
+	// openingBalances has the first accounts with a movement in the range, and otherMovedAccounts the rest, whose balances are read again.
+	openingBalances    map[protocol.AccountID]protocol.Amount
+	otherMovedAccounts accountSet
+	lastWriteTime      time.Time
 }
 
 func (s *Server) getReport(c *call) error {
@@ -51,7 +62,8 @@ func (s *Server) getReport(c *call) error {
 	}
 	b := &reportBuilder{
 		call: c, server: s, flows: make(map[flowKey]*wire.Flow), openingBalances: make(map[protocol.AccountID]protocol.Amount), lastWriteTime: s.wallClock(),
-		summary: wire.ReportSummary{Firm: firm, FromHeight: blocks.FromHeight, ToHeight: blocks.ToHeight, Positions: []wire.NetPosition{}, Funding: []wire.Flow{}},
+		otherMovedAccounts: make(accountSet),
+		summary:            wire.ReportSummary{Firm: firm, FromHeight: blocks.FromHeight, ToHeight: blocks.ToHeight, Positions: []wire.NetPosition{}, Funding: []wire.Flow{}},
 	}
 	if err := b.sumMovements(); err != nil {
 		return err
@@ -92,7 +104,7 @@ func (b *reportBuilder) sumMovements() error {
 		if err != nil {
 			return err
 		}
-		b.holdPage(measureMovements(page.Movements) + openingBalanceBytes*len(b.openingBalances))
+		b.holdPage(measureMovements(page.Movements) + openingBalanceBytes*(len(b.openingBalances)+len(b.otherMovedAccounts)))
 		for index := range page.Movements {
 			if page.Movements[index].Position.Height > b.summary.ToHeight {
 				return nil
@@ -110,8 +122,12 @@ func (b *reportBuilder) sumMovements() error {
 }
 
 func (b *reportBuilder) addMovement(movement *ledger.Movement) {
-	if _, isKnown := b.openingBalances[movement.Account]; !isKnown {
+	switch _, isKnown := b.openingBalances[movement.Account]; {
+	case isKnown:
+	case len(b.openingBalances) < b.server.maxOpeningBalances:
 		b.openingBalances[movement.Account] = movement.Balance - movement.Amount
+	default:
+		b.otherMovedAccounts.add(movement.Account)
 	}
 	other := protocol.ExternalAccount
 	if transfer := movement.Transfer; transfer != nil {
@@ -145,6 +161,21 @@ func (b *reportBuilder) listFlows() {
 	}
 }
 
+// readOpeningAccounts returns a page of accounts as they were before the range, or nil if none is in otherMovedAccounts.
+func (b *reportBuilder) readOpeningAccounts(registry *ledger.Registry, accounts []ledger.Account) ([]ledger.Account, error) {
+	if !slices.ContainsFunc(accounts, func(account ledger.Account) bool { return b.otherMovedAccounts.contains(account.ID) }) {
+		return nil, nil
+	}
+	if err := b.sendKeepalive(); err != nil {
+		return nil, err
+	}
+	page, err := b.server.ledger.ListAccounts(registry, accounts[0].ID, b.summary.FromHeight-1, len(accounts))
+	if err != nil {
+		return nil, err
+	}
+	return page.Accounts, nil
+}
+
 // emitAccounts omits empty, unused accounts, so an account that is opened later does not change the report.
 func (b *reportBuilder) emitAccounts(emit func(any) error) error {
 	registry := b.server.ledger.Head().Registry
@@ -156,10 +187,16 @@ func (b *reportBuilder) emitAccounts(emit func(any) error) error {
 		if err != nil {
 			return err
 		}
+		openingAccounts, err := b.readOpeningAccounts(registry, page.Accounts)
+		if err != nil {
+			return err
+		}
 		emittedCount := 0
-		for _, account := range page.Accounts {
+		for index, account := range page.Accounts {
 			opening, hasMovement := b.openingBalances[account.ID]
-			if !hasMovement {
+			if b.otherMovedAccounts.contains(account.ID) {
+				opening = openingAccounts[index].Balance
+			} else if !hasMovement {
 				if opening = account.Balance; opening == 0 {
 					continue
 				}

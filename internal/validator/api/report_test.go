@@ -1,10 +1,13 @@
 package api
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
@@ -34,5 +37,63 @@ func TestReportOfManyEmptyAccountsIsCheapAndNeverSilent(t *testing.T) {
 	}
 	if count := strings.Count(actual.body, " "); count < accountCount/client.MaxPageLength-1 {
 		t.Errorf("the report has %d keepalives, expected one for each page of %d accounts", count, client.MaxPageLength)
+	}
+}
+
+func TestReportOfManyMovingAccountsFitsTheMemory(t *testing.T) {
+	const accountCount, firstNumber = 60_000, 1_000_000
+	f := newFixture(t)
+	first := protocol.NewAccountID(0, firstNumber)
+	action := protocol.Action{Type: protocol.ActionOpenAccounts, Account: first, Count: accountCount + 1, Currency: devnet.Currency}
+	operation := &protocol.Operation{ID: f.newID(), Kind: protocol.OperationAdministration, Payload: codec.Encode(&protocol.Administration{Actions: []protocol.Action{action}})}
+	f.commitBlock(f.signUnchecked(&protocol.Transaction{Expiry: farExpiry, Operation: operation}, f.secrets.Firms[0].Administration))
+	// Block 2 gives each third account a balance. In block 3, an amount passes through every account but the last.
+	var deposits, chain []protocol.Transfer
+	for index := range protocol.AccountID(accountCount) {
+		deposit, link := f.newTransfer(1), f.newTransfer(2)
+		if deposit.Credit, link.Credit = first+index, first+index; index%3 == 0 {
+			deposits = append(deposits, deposit)
+		}
+		if index > 0 {
+			link.Debit = first + index - 1
+		}
+		chain = append(chain, link)
+	}
+	for _, transfers := range [][]protocol.Transfer{deposits, chain} {
+		var transactions []*protocol.Transaction
+		for chunk := range slices.Chunk(transfers, 100) {
+			transactions = append(transactions, f.sign(farExpiry, chunk...))
+		}
+		f.commitBlock(transactions...)
+	}
+	f.server.limits.getFirmLimits(0).records.SetLimit(rate.Inf)
+	f.server.maxOpeningBalances = 1000
+	f.setMemoryLimits(accountCount * openingBalanceBytes)
+
+	var report client.Report
+	f.check(f.connectTLS(f.secrets.Firms[0].Access).Get(t.Context(), "/v1/firms/0/report?from_height=3", nil, &report))
+	accounts := slices.DeleteFunc(report.Accounts, func(account client.AccountBalances) bool { return account.ID < first })
+	expectEqual(t, "accounts", len(accounts), accountCount)
+	for index, actual := range accounts {
+		expected := client.AccountBalances{ID: first + protocol.AccountID(index), Currency: devnet.Currency}
+		if index%3 == 0 {
+			expected.OpeningBalance, expected.ClosingBalance = 1, 1
+		}
+		if index == accountCount-1 {
+			expected.ClosingBalance += 2
+		}
+		if actual != expected {
+			t.Fatalf("account is %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+func TestReportFromGenesisIsEqualWithOpeningBalancesThatAreReadAgain(t *testing.T) {
+	f := newFixture(t)
+	f.commitPayments(1, 3, nil)
+	expected := decodeReply[client.Report](f, f.get("/v1/firms/0/report")).Accounts
+	f.server.maxOpeningBalances = 0
+	if actual := decodeReply[client.Report](f, f.get("/v1/firms/0/report")).Accounts; !slices.Equal(actual, expected) {
+		t.Errorf("accounts are %+v, expected %+v", actual, expected)
 	}
 }

@@ -99,6 +99,19 @@ func (s *Server) buildMux() *http.ServeMux {
 	return mux
 }
 
+// maxTargetBytes bounds a request's path and query. The mux redirects outside any charge, with about 17 bytes for each of them.
+const maxTargetBytes = 1 << 10
+
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	var handler http.Handler = s.mux
+	if length := len(request.RequestURI); length > maxTargetBytes {
+		handler = s.wrapHandler(func(*call) error {
+			return newProblem(wire.CodeInvalidRequest, "the path and query have %d bytes, expected at most %d", length, maxTargetBytes)
+		})
+	}
+	handler.ServeHTTP(writer, request)
+}
+
 func (s *Server) wrapHandler(handle func(*call) error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !s.running.TryRLock() {
@@ -146,7 +159,7 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	defer requests.release(1)
 	defer c.releaseStream()
 	defer c.worker.release()
-	if err := c.checkGate(route); err != nil {
+	if err := s.checkGate(route, c); err != nil {
 		return err
 	}
 	if err := s.authenticateCaller(route, c); err != nil {
@@ -168,6 +181,10 @@ func (s *Server) admitRequest(route *route, c *call) (requests *quota, err error
 		// Health checks have their own quota and no rate, so that readers cannot take a validator out of a load balancer.
 		if requests = &limits.requests; route.isHealthCheck() {
 			requests = &limits.probes
+		} else if c.isMember && c.firmRefusal == nil {
+			if err := c.checkMemoryShare(); err != nil {
+				return err
+			}
 		}
 		if !requests.tryAcquire(1) {
 			return newProblem(wire.CodeRateLimited, "too many concurrent requests; the caller's limit is %d", requests.limit)

@@ -21,6 +21,8 @@ const (
 	// minHeightTimeout bounds the wait for min_height. Validators apply a block within about a second
 	// of each other; after that, another validator is the better choice.
 	minHeightTimeout = time.Second
+	// readHeaderTimeout covers the TLS handshake too.
+	readHeaderTimeout = 10 * time.Second
 	// ioTimeout bounds the reading of a request and the writing of each part of a response.
 	ioTimeout       = 30 * time.Second
 	shutdownTimeout = 2 * time.Second
@@ -62,6 +64,9 @@ type Server struct {
 	metricsHandler http.Handler
 	rejections     *prometheus.CounterVec
 
+	// maxOpeningBalances bounds reportBuilder.openingBalances.
+	maxOpeningBalances int
+
 	limits      *limitTable
 	waiters     *waiterTable
 	diagnosis   diagnosisCache
@@ -95,6 +100,8 @@ func New(config Config) (*Server, error) {
 		waiters:        newWaiterTable(config.Ledger),
 		submitWorkers:  newWorkerPool(submitQueueTimeout),
 		historyWorkers: newWorkerPool(historyQueueTimeout),
+
+		maxOpeningBalances: defaultMaxOpeningBalances,
 	}
 	config.Ledger.HandleSlowArchiveReads(s.historyWorkers.addWorker)
 	if s.wallClock == nil {
@@ -129,8 +136,8 @@ func (s *Server) Serve(ctx context.Context, listeners ...*Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	server := &http.Server{
-		Handler:           s.mux,
-		ReadHeaderTimeout: 10 * time.Second,
+		Handler:           http.HandlerFunc(s.serveRequest),
+		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       ioTimeout,
 		WriteTimeout:      maxWait + ioTimeout,
 		IdleTimeout:       2 * time.Minute,

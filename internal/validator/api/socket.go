@@ -2,12 +2,11 @@ package api
 
 import (
 	"bytes"
-	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"strings"
 	"sync"
+	"time"
 )
 
 // Estimates of the memory that net/http and crypto/tls hold for a client.
@@ -20,6 +19,8 @@ const (
 	maxHTTP1HeaderBytes, maxHTTP2HeaderBytes = 1280 << 10, 128 << 10
 	// openStreamBytes covers an HTTP/2 stream's goroutine and buffers, with up to smallHeaderBytes of headers.
 	openStreamBytes, smallHeaderBytes = 32 << 10, 8 << 10
+	// smallBlockBytes is the longest compressed header block that openStreamBytes covers, whatever it decodes to.
+	smallBlockBytes = 192
 	// receiveWindowBytes bounds the unread request bodies of an HTTP/2 connection.
 	receiveWindowBytes = 1 << 20
 	// bufferExpansion covers the buffers of earlier bodies, which net/http keeps for two garbage collections.
@@ -31,63 +32,63 @@ const (
 type meteredSocket struct {
 	net.Conn
 	origin *connection
-	// hasHandshake and input belong to the reader, and output to the writer.
-	hasHandshake  bool
+	// ciphertext is nil without TLS.
+	ciphertext *ciphertextSocket
+	// input and inputCost, the CPU time for the latest read, belong to the reader, and output to the writer.
 	input, output frameScanner
+	inputCost     time.Duration
 
 	mutex sync.Mutex
 	// prefaceLength counts the received bytes of clientPreface, and is negative for HTTP/1.
 	prefaceLength int
 	// handlerCount is the number of running handlers. unparsedBytes is the memory of the HTTP/1 input since the last one.
 	handlerCount, unparsedBytes int
-	// bodyBytes and trailerCount are the sums over streams.
-	streams                 map[uint32]openStream
-	bodyBytes, trailerCount int
+	// bodyBytes, trailerCount and largeBlockCount are the sums over streams.
+	streams                                  map[uint32]openStream
+	bodyBytes, trailerCount, largeBlockCount int
 	// unhandledCount is the number of requests so far that have reached no handler, which would have measured their headers.
 	// It includes closed streams, because a handler may start after its stream is reset, and does not know the stream's ID.
 	unhandledCount int
 	chargedBytes   int
+	// hasTakenResponse reports that the server has ended a stream since waitForMemory last timed out.
+	hasTakenResponse bool
 }
 
-// openStream is what an HTTP/2 stream has received after its headers. No handler measures trailers.
-type openStream struct{ bodyBytes, trailerCount int }
-
-// handshakeSocket is the ciphertext of a connection. It charges the handshake for the life of the connection.
-type handshakeSocket struct {
-	net.Conn
-	plaintext *meteredSocket
+// openStream is what an HTTP/2 stream has received. No handler measures trailers.
+type openStream struct {
+	bodyBytes, trailerCount int
+	// largeBlockCount is 1 if the request's headers may exceed smallBlockBytes.
+	largeBlockCount int
 }
 
-func (s *handshakeSocket) Read(buffer []byte) (int, error) {
-	count, err := s.Conn.Read(buffer)
-	if !s.plaintext.hasHandshake {
-		s.plaintext.origin.chargeMemory(handshakeExpansion * count)
-	}
-	return count, err
-}
-
-// runHandshake answers an HTTP request without TLS as net/http does.
-func (s *meteredSocket) runHandshake() error {
-	err := s.origin.tls.Handshake()
-	if cause, isRecordError := errors.AsType[tls.RecordHeaderError](err); isRecordError && cause.Conn != nil {
-		_, _ = io.WriteString(cause.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n") // the client is gone
-		_ = cause.Conn.Close()
-	}
-	if s.hasHandshake = err == nil; s.hasHandshake {
-		s.origin.table.identifyConnection(s.origin)
-	}
-	return err
+func (s *meteredSocket) needsHandshake() bool {
+	return s.ciphertext != nil && !s.ciphertext.hasHandshake.Load()
 }
 
 func (s *meteredSocket) Read(buffer []byte) (int, error) {
-	if s.origin.tls != nil && !s.hasHandshake {
-		if err := s.runHandshake(); err != nil {
+	if s.needsHandshake() {
+		if err := s.ciphertext.runHandshake(); err != nil {
 			return 0, err
 		}
 	}
 	count, err := s.Conn.Read(buffer)
+	if count > 0 && s.origin.isMember.Load() {
+		s.waitForMemory()
+	}
+	s.inputCost = 0
 	s.updateCharge(func() { s.recordInput(buffer[:count]) })
+	if err := s.origin.payForInput(s.inputCost); err != nil {
+		return 0, err
+	}
 	return count, err
+}
+
+func (s *meteredSocket) Close() error {
+	s.origin.endLifetime()
+	if s.needsHandshake() {
+		return s.origin.socket.Close() // only the reader may write until runHandshake returns
+	}
+	return s.Conn.Close()
 }
 
 func (s *meteredSocket) Write(data []byte) (int, error) {
@@ -120,30 +121,43 @@ func (s *meteredSocket) recordInput(data []byte) {
 	}
 	if s.isHTTP2() {
 		s.input.scanBytes(data, s.recordReceivedFrame)
-	} else if s.handlerCount == 0 {
+		return
+	}
+	s.inputCost += requestCost * time.Duration(bytes.Count(data, []byte("HTTP/1.")))
+	if s.handlerCount == 0 {
 		s.unparsedBytes = min(s.unparsedBytes+len(data)+headerFieldBytes*bytes.Count(data, []byte{'\n'}), maxHTTP1HeaderBytes)
 	}
 }
 
 func (s *meteredSocket) recordReceivedFrame(frame frameHeader) {
+	s.inputCost += frameCost
 	stream, isOpen := s.streams[frame.streamID]
 	switch {
 	case frame.kind == frameHeaders && !isOpen:
-		s.streams[frame.streamID] = openStream{}
+		if frame.length > smallBlockBytes || frame.flags&flagEndHeaders == 0 {
+			stream.largeBlockCount++
+			s.largeBlockCount++
+		}
 		s.unhandledCount++
+		s.inputCost += requestCost
 	case frame.kind == frameHeaders:
-		s.streams[frame.streamID] = openStream{stream.bodyBytes, stream.trailerCount + 1}
+		stream.trailerCount++
 		s.trailerCount++
 	case frame.kind == frameData && isOpen:
-		s.streams[frame.streamID] = openStream{stream.bodyBytes + frame.length, stream.trailerCount}
+		stream.bodyBytes += frame.length
 		s.bodyBytes += frame.length
 	case frame.kind == frameReset:
 		s.closeStream(frame.streamID)
+		return
+	default:
+		return
 	}
+	s.streams[frame.streamID] = stream
 }
 
 func (s *meteredSocket) recordSentFrame(frame frameHeader) {
 	if frame.endsStream() {
+		s.hasTakenResponse = true
 		s.closeStream(frame.streamID)
 	}
 }
@@ -151,6 +165,7 @@ func (s *meteredSocket) recordSentFrame(frame frameHeader) {
 func (s *meteredSocket) closeStream(id uint32) {
 	s.bodyBytes -= s.streams[id].bodyBytes
 	s.trailerCount -= s.streams[id].trailerCount
+	s.largeBlockCount -= s.streams[id].largeBlockCount
 	delete(s.streams, id)
 }
 
@@ -167,8 +182,8 @@ func (s *meteredSocket) finishHandler() { s.updateCharge(func() { s.handlerCount
 func (s *meteredSocket) updateCharge(change func()) {
 	s.mutex.Lock()
 	change()
-	// Only a stream without a running handler can have unmeasured headers.
-	unmeasuredCount := min(s.unhandledCount, max(len(s.streams)-s.handlerCount, 0)) + s.trailerCount
+	// Only a stream with a large header block and without a running handler can have unmeasured headers.
+	unmeasuredCount := min(s.unhandledCount, s.largeBlockCount, max(len(s.streams)-s.handlerCount, 0)) + s.trailerCount
 	byteCount := s.unparsedBytes + len(s.streams)*openStreamBytes + unmeasuredCount*maxHTTP2HeaderBytes + bufferExpansion*min(s.bodyBytes, receiveWindowBytes)
 	difference := byteCount - s.chargedBytes
 	s.chargedBytes = byteCount

@@ -125,7 +125,9 @@ func (b *submission) waitForOutcomes(wait time.Duration, report func(indexes []i
 	}
 	timer := time.NewTimer(wait)
 	defer timer.Stop()
-	for canContinue := true; canContinue; canContinue = b.receiveOutcomes(timer) {
+	interrupted, finish := b.startLongPoll()
+	defer finish()
+	for canContinue := true; canContinue; canContinue = b.receiveOutcomes(timer, interrupted) {
 		decided = decided[:0]
 		unreported = slices.DeleteFunc(unreported, func(index int) bool {
 			if isPending(b.outcomes[index]) {
@@ -143,10 +145,12 @@ func (b *submission) waitForOutcomes(wait time.Duration, report func(indexes []i
 
 // receiveOutcomes waits for a block that concerns the request and applies it. It returns false if the
 // request must end.
-func (b *submission) receiveOutcomes(timer *time.Timer) bool {
+func (b *submission) receiveOutcomes(timer *time.Timer, interrupted <-chan struct{}) bool {
 	select {
 	case <-b.subscription.wake:
 	case <-timer.C:
+		return false
+	case <-interrupted:
 		return false
 	case <-b.request.Context().Done():
 		return false

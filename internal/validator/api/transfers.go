@@ -130,15 +130,18 @@ func (s *Server) getReturnedAmount(c *call) error {
 	return c.writeJSON(http.StatusOK, &wire.ReturnedAmount{Amount: amount, Height: head.Header.Height})
 }
 
-// waitForPosition returns once key has a position, once the validator cannot deliver, or after wait.
+// waitForPosition returns once key has a position, once the validator cannot deliver, or after at most wait.
 func (s *Server) waitForPosition(c *call, key protocol.TransferKey, wait time.Duration) error {
 	subscription := s.waiters.subscribe([]waiter{{key: key}}, math.MaxInt64)
 	defer s.waiters.unsubscribe(subscription)
 	if _, _, err := s.readEntry(c, key); !errors.Is(err, ledger.ErrNotFound) {
 		return err
 	}
+	interrupted, finish := c.startLongPoll()
+	defer finish()
 	select {
 	case <-subscription.wake:
+	case <-interrupted:
 	case <-time.After(wait):
 	case <-c.request.Context().Done():
 	}

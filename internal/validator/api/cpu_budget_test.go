@@ -1,0 +1,111 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+)
+
+// occupyBudget keeps all other work of budget waiting until release is called.
+func occupyBudget(t *testing.T, budget *cpuBudget) (release func()) {
+	finish := require.Value(budget.startWork(t.Context(), workSource{}))
+	return func() { finish(0) }
+}
+
+func waitUntilQueued(t *testing.T, budget *cpuBudget, count int) {
+	t.Helper()
+	require.WaitUntil(t, "the budget's queue has the expected length", func() bool {
+		budget.worker.mutex.Lock()
+		defer budget.worker.mutex.Unlock()
+		return budget.worker.waiting.Len() == count
+	})
+}
+
+func TestHandshakesOfStrangersWaitForTheirOwnBudget(t *testing.T) {
+	f := newFixture(t)
+	established, budget := f.dialMember(0), f.server.connections.publicHandshakes
+	expectEqual(t, "status", exchange(established, statusRequest), http.StatusOK)
+	release := occupyBudget(t, budget)
+	errs := make(chan error)
+	go func() {
+		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+		stranger, err := tls.DialWithDialer(dialer, "tcp", strings.TrimPrefix(f.tlsURL, "https://"), &tls.Config{RootCAs: f.rootCAs})
+		if err == nil {
+			err = stranger.Close()
+		}
+		errs <- err
+	}()
+	waitUntilQueued(t, budget, 1)
+	defer occupyBudget(t, f.server.connections.publicInput)()
+	expectEqual(t, "status on an established connection", exchange(established, statusRequest), http.StatusOK)
+	expectEqual(t, "status on a new connection", exchange(f.dialMember(0), statusRequest), http.StatusOK)
+	release()
+	f.check(<-errs)
+}
+
+func TestInputOfStrangersWaitsForItsBudgetUntilTheServerStops(t *testing.T) {
+	f := newFixture(t)
+	budget := f.server.connections.publicInput
+	defer occupyBudget(t, budget)()
+	f.dialStalled(nil).startRequest(http.MethodGet, "/v1/status", "")
+	waitUntilQueued(t, budget, 1)
+	f.stop()
+	waitUntilQueued(t, budget, 0)
+}
+
+func TestBudgetBoundsAFloodAndServesAnotherHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost, duration, coreCount = time.Millisecond, 9 * time.Second, 0.25
+		budget := newCPUBudget(coreCount)
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var usedTime time.Duration
+		runWork := func(host string) bool {
+			finish, err := budget.startWork(ctx, workSource{host: netip.MustParsePrefix(host)})
+			if err == nil {
+				time.Sleep(cost)
+				usedTime += cost
+				finish(cost)
+			}
+			return err == nil
+		}
+		for range 1000 {
+			go func() {
+				for runWork("192.0.2.1/32") {
+				}
+			}()
+		}
+		time.Sleep(duration / 2)
+		if startTime := time.Now(); !runWork("192.0.2.2/32") || time.Since(startTime) > 3*cost/time.Duration(100*coreCount)*100 {
+			t.Errorf("another host waited %s, expected at most three pieces of work", time.Since(startTime))
+		}
+		time.Sleep(duration)
+		synctest.Wait()
+		expected := time.Duration(coreCount * float64(duration+time.Second))
+		if usedTime < expected*9/10 || usedTime > expected+cost {
+			t.Errorf("the work took %s, expected about %s", usedTime, expected)
+		}
+		expectEqual(t, "queues after the work", len(budget.queues), 0)
+	})
+}
+
+func TestOneFirmCannotDisplaceTheHostsOfAnother(t *testing.T) {
+	var hosts memberHosts
+	getHost := func(index int) netip.Prefix {
+		return getHostPrefix(netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)}))
+	}
+	hosts.addHost(0, getHost(0))
+	for index := range 4 * maxMemberHosts {
+		hosts.addHost(1, getHost(index/2))
+	}
+	expectEqual(t, "firms at the first host", hosts.firmCounts[getHost(0)], 1)
+	expectEqual(t, "hosts", len(hosts.firmCounts), maxMemberHosts+1)
+}
