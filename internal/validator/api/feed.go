@@ -19,8 +19,6 @@ const (
 	historyPageLength = 256
 	// progressInterval keeps an event stream alive while no block is certified.
 	progressInterval = 10 * time.Second
-	// cursorTimeout covers the next two blocks at the default round interval.
-	cursorTimeout    = 5 * time.Second
 	movementsPerRead = 10
 )
 
@@ -126,37 +124,6 @@ func (s *Server) getFeed(c *call) error {
 			return nil
 		})
 	}
-}
-
-// waitForCursor refuses a cursor beyond the end of the ledger, from which the feed would skip movements.
-// The cursor may be from a validator that is ahead, so only a block that was proposed after the request
-// arrived, and so cannot be the cursor's origin, makes the refusal final. A clock cannot show that alone. The
-// block must also be the second after the request, with this validator's vote, which a delayed one casts too late.
-func (s *Server) waitForCursor(c *call, cursor wire.Cursor) error {
-	arrivalHead := s.ledger.Head()
-	arrivalTime := protocol.Time(s.wallClock().UnixMilli())
-	ctx, cancel := context.WithTimeout(c.request.Context(), cursorTimeout)
-	defer cancel()
-	for head := arrivalHead; ; {
-		end, err := s.ledger.GetCursor(head.Header.Height + 1)
-		if err != nil || cursor <= wire.Cursor(end) {
-			return err
-		}
-		isLaterHead := head.Header.Height >= arrivalHead.Header.Height+2 && head.Header.Timestamp > arrivalTime
-		if isLaterHead && !s.backend.GetFreshness().IsBehind && s.hasOwnVote(head.Header.Height) {
-			return newProblem(wire.CodeUnknownCursor, "cursor %s is beyond the end of this ledger's feed at cursor %d; it may be from another network", cursor, end)
-		}
-		if head, err = s.ledger.WaitForHeight(ctx, head.Header.Height+1); err != nil {
-			return newProblem(wire.CodeBehindMinHeight, "cursor %s is beyond the end of this validator's feed at cursor %d", cursor, end)
-		}
-	}
-}
-
-// hasOwnVote reports whether this validator is a signer of the certificate at height.
-func (s *Server) hasOwnVote(height uint64) bool {
-	block, err := s.ledger.GetBlock(height)
-	self := s.readDiagnosis().Validator
-	return err == nil && self != nil && block.Certificate.Commit.Signers.Contains(*self)
 }
 
 // waitForNextBlock returns nil once a block follows height or ctx ends, unless the gate has closed meanwhile.

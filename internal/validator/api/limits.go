@@ -97,6 +97,7 @@ type callerLimits struct {
 	waiters          quota
 	// submitQueue and historyQueue belong to the server's worker pools.
 	submitQueue, historyQueue workQueue
+	cursors                   cursorArrivals
 	// reserves, of a public host, are for the operations of members that connect from it. The table's mutex guards the map.
 	reserves map[protocol.FirmID]*callerLimits
 }

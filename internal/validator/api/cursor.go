@@ -1,0 +1,88 @@
+package api
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// cursorTimeout covers the next two blocks at the default round interval. With longer rounds, a retry gets the final answer.
+	cursorTimeout = 5 * time.Second
+	// A caller's retries count from its first request with a cursor for cursorMemoryBlocks, and for up to maxRememberedCursors cursors.
+	cursorMemoryBlocks   = 4096
+	maxRememberedCursors = 256
+)
+
+// cursorArrival is the validator's height and clock when it got a cursor.
+type cursorArrival struct {
+	height uint64
+	time   protocol.Time
+}
+
+// cursorArrivals has the first arrival of each of a caller's cursors for which a wait has timed out.
+type cursorArrivals struct {
+	mutex    sync.Mutex
+	arrivals map[wire.Cursor]cursorArrival
+}
+
+// recordArrival returns the first arrival of cursor, which may be latest.
+func (a *cursorArrivals) recordArrival(cursor wire.Cursor, latest cursorArrival) cursorArrival {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	maps.DeleteFunc(a.arrivals, func(_ wire.Cursor, first cursorArrival) bool { return first.height+cursorMemoryBlocks < latest.height })
+	if first, isKnown := a.arrivals[cursor]; isKnown {
+		return first
+	}
+	if a.arrivals == nil {
+		a.arrivals = make(map[wire.Cursor]cursorArrival)
+	}
+	if len(a.arrivals) == maxRememberedCursors {
+		clear(a.arrivals)
+	}
+	a.arrivals[cursor] = latest
+	return latest
+}
+
+// waitForCursor refuses a cursor beyond the end of the ledger, from which the feed would skip movements.
+func (s *Server) waitForCursor(c *call, cursor wire.Cursor) error {
+	head := s.ledger.Head()
+	arrival := cursorArrival{head.Header.Height, protocol.Time(s.wallClock().UnixMilli())}
+	ctx, cancel := context.WithTimeout(c.request.Context(), cursorTimeout)
+	defer cancel()
+	for hasTimedOut := false; ; {
+		end, err := s.ledger.GetCursor(head.Header.Height + 1)
+		switch {
+		case err != nil || cursor <= wire.Cursor(end):
+			return err
+		case s.isProposedAfter(head, arrival):
+			return newProblem(wire.CodeUnknownCursor, "cursor %s is beyond the end of this ledger's feed at cursor %d; it may be from another network", cursor, end)
+		case hasTimedOut:
+			return newProblem(wire.CodeBehindMinHeight, "cursor %s is beyond the end of this validator's feed at cursor %d", cursor, end)
+		}
+		if next, err := s.ledger.WaitForHeight(ctx, head.Header.Height+1); err == nil {
+			head = next
+		} else {
+			hasTimedOut, arrival = true, c.limits.cursors.recordArrival(cursor, arrival)
+		}
+	}
+}
+
+// isProposedAfter reports whether head cannot be the origin of a cursor, which may be from a validator that is ahead. A clock cannot
+// show that alone. The block must also be the second after the arrival, with this validator's vote, which a delayed one casts too late.
+func (s *Server) isProposedAfter(head *ledger.Head, arrival cursorArrival) bool {
+	isLater := head.Header.Height >= arrival.height+2 && head.Header.Timestamp > arrival.time
+	return isLater && !s.backend.GetFreshness().IsBehind && s.hasOwnVote(head.Header.Height)
+}
+
+// hasOwnVote reports whether this validator is a signer of the certificate at height.
+func (s *Server) hasOwnVote(height uint64) bool {
+	block, err := s.ledger.GetBlock(height)
+	self := s.readDiagnosis().Validator
+	return err == nil && self != nil && block.Certificate.Commit.Signers.Contains(*self)
+}

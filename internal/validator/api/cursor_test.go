@@ -1,0 +1,22 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+)
+
+func TestRetryOfABadCursorIsRefusedForGoodWithLongRounds(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(config *Config) { config.WallClock = func() time.Time { return time.UnixMilli(int64(startTime)) } })
+	const path = "/v1/firms/1/feed?cursor=60"
+	f.expectProblem(f.get(path), client.CodeBehindMinHeight)
+	f.commitBlock()
+	f.commitBlock()
+	// Another caller may have that cursor from a validator that is ahead.
+	replies := make(chan reply)
+	go func() { replies <- f.request(f.connectTLS(f.secrets.Firms[1].Access), path, nil) }()
+	f.expectProblem(f.get(path), client.CodeUnknownCursor)
+	f.expectProblem(<-replies, client.CodeBehindMinHeight)
+}
