@@ -21,6 +21,8 @@ type ListenConfig struct {
 	TLSKeyFile         string
 	// Logger reports a failed reload of the two files. The default is slog.Default.
 	Logger *slog.Logger
+	// Previous, unless nil, is an earlier listener for the same files. Its certificate is served while they are invalid.
+	Previous *Listener
 }
 
 // Listener is a TCP listener and the access that it gives.
@@ -40,8 +42,7 @@ func Listen(config ListenConfig) (*Listener, error) {
 	var tlsConfig *tls.Config
 	var certificates *certificateLoader
 	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
-		certificates = &certificateLoader{config: config}
-		if err := certificates.load(); err != nil {
+		if certificates, err = obtainCertificateLoader(config); err != nil {
 			return nil, err
 		}
 		tlsConfig = &tls.Config{
@@ -95,6 +96,14 @@ type certificateLoader struct {
 	mutex       sync.Mutex
 	certificate *tls.Certificate
 	loadTime    time.Time
+}
+
+func obtainCertificateLoader(config ListenConfig) (*certificateLoader, error) {
+	if config.Previous != nil {
+		return config.Previous.certificates, nil
+	}
+	loader := &certificateLoader{config: config}
+	return loader, loader.load()
 }
 
 func (l *certificateLoader) load() error {

@@ -4,8 +4,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -29,6 +31,8 @@ type Options struct {
 	resources *resourceSampler
 	// syncHistory outlives it too.
 	syncHistory *syncHistory
+	// lastListener, of Config.APIAddress, has the certificate for a reopening during which its files are invalid.
+	lastListener *atomic.Pointer[api.Listener]
 }
 
 // BatchSource gives a proposer its batches.
@@ -48,7 +52,7 @@ func (o *Options) setDefaults(config *Config) {
 		o.WallClock = time.Now
 	}
 	if o.resources == nil {
-		o.resources, o.syncHistory = newResourceSampler(), new(syncHistory)
+		o.resources, o.syncHistory, o.lastListener = newResourceSampler(), new(syncHistory), new(atomic.Pointer[api.Listener])
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))

@@ -192,11 +192,15 @@ func openNode(ctx context.Context, config Config, options Options, use func(*nod
 
 // openListeners returns the listeners that it opened, also with an error.
 func (n *node) openListeners() ([]*api.Listener, error) {
-	listeners, err := listenAPI(n.config, n.logger)
-	if err == nil && n.options.WrapListener != nil {
+	listeners, err := listenAPI(n.config, n.logger, n.options.lastListener.Load())
+	if err != nil {
+		return listeners, err
+	}
+	n.options.lastListener.Store(listeners[0])
+	if n.options.WrapListener != nil {
 		listeners[0].Listener = n.options.WrapListener(listeners[0].Listener)
 	}
-	return listeners, err
+	return listeners, nil
 }
 
 func closeListeners(listeners []*api.Listener) {
@@ -206,8 +210,8 @@ func closeListeners(listeners []*api.Listener) {
 }
 
 // listenAPI returns the listeners that it opened, also with an error.
-func listenAPI(config Config, logger *slog.Logger) ([]*api.Listener, error) {
-	listener, err := api.Listen(api.ListenConfig{Address: config.APIAddress, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile, Logger: logger})
+func listenAPI(config Config, logger *slog.Logger, previous *api.Listener) ([]*api.Listener, error) {
+	listener, err := api.Listen(api.ListenConfig{Address: config.APIAddress, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile, Logger: logger, Previous: previous})
 	if err != nil {
 		return nil, fmt.Errorf("api_address: %w", err)
 	}
