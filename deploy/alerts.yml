@@ -96,11 +96,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} archives blocks more slowly than they arrive"
       - alert: DovetailHistoryObjectDamaged
-        expr: dovetail_history_damaged_objects > 0 and dovetail_history_unchecked_blocks == 0
+        expr: dovetail_history_damaged_objects > 0
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} damaged history objects that it has not rebuilt from peers"
+      - alert: DovetailHistoryIncomplete
+        expr: dovetail_history_unchecked_blocks > 0 and delta(dovetail_history_unchecked_blocks[30m]) >= 0
+        for: 45m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} makes no progress with {{ $value }} old blocks that it still has to find or fetch"
       - alert: DovetailEquivocation
         expr: increase(dovetail_equivocations_total[1h]) > 0
         labels: { severity: critical }

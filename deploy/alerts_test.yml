@@ -234,6 +234,9 @@ tests:
       - { series: 'dovetail_archive_backlog_blocks{instance="v0"}', values: 0+30x90 }
       - { series: 'dovetail_history_damaged_objects{instance="v0"}', values: 3x90 }
       - { series: 'dovetail_history_unchecked_blocks{instance="v0"}', values: 0x90 }
+      - { series: 'dovetail_history_unchecked_blocks{instance="v1"}', values: 0x10 9000-64x80 }
+      - { series: 'dovetail_history_unchecked_blocks{instance="v2"}', values: 64x90 }
+      - { series: 'dovetail_history_damaged_objects{instance="v2"}', values: 1x90 }
     alert_rule_test:
       - alertname: DovetailArchiveFailing
         eval_time: 20m
@@ -250,3 +253,10 @@ tests:
         exp_alerts:
           - exp_labels: { instance: v0, severity: warning }
             exp_annotations: { summary: "v0 has 3 damaged history objects that it has not rebuilt from peers" }
+          - exp_labels: { instance: v2, severity: warning }
+            exp_annotations: { summary: "v2 has 1 damaged history objects that it has not rebuilt from peers" }
+      - alertname: DovetailHistoryIncomplete
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { instance: v2, severity: warning }
+            exp_annotations: { summary: "v2 makes no progress with 64 old blocks that it still has to find or fetch" }

@@ -108,7 +108,7 @@ func (a *Archiver) useArchive(objects *archive.Archive, localBlocks uint64) {
 
 // listSegmentStores includes local while the archive may lack its segments.
 func (a *Archiver) listSegmentStores() []*history.History {
-	if a.localBlocks > 0 && len(a.floor.getFloor().unchecked) > 0 {
+	if a.localBlocks > 0 && (!a.isLocationChecked.Load() || len(a.floor.getFloor().unchecked) > 0) {
 		return []*history.History{a.history, a.local}
 	}
 	return []*history.History{a.history}

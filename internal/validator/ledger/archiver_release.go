@@ -69,6 +69,14 @@ func (a *Archiver) findLowestNeededAddress() (store.Address, error) {
 			lowest = getLowestAddress(lowest, row.Address)
 		}
 	}
+	// The floor may be at the certified checkpoint, and a peer that loads that starts from its block's record.
+	if floorHeight > 0 {
+		row, err := a.index.ReadBlockRow(floorHeight)
+		if err != nil {
+			return 0, err
+		}
+		lowest = getLowestAddress(lowest, row.Address)
+	}
 	return a.includeUncheckedBlocks(lowest)
 }
 

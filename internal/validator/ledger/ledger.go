@@ -84,6 +84,8 @@ type Ledger struct {
 	accumulator *accumulator.Tree
 	checkpoints *statesync.Store
 	allowances  atomic.Pointer[Allowances] // of a recent head
+	// unscannedHeight is the head's at Open until scrubLostFiles has ended, and then 0.
+	unscannedHeight atomic.Uint64
 	// isReplayDeferred does not change after Open.
 	isReplayDeferred bool
 	closeOnce        sync.Once
@@ -217,12 +219,14 @@ func (l *Ledger) GetMissingHeight() uint64 {
 	return max(l.blocks.Missing.GetRange().Last, l.floor.getFloor().unchecked.GetBounds().Last)
 }
 
-// GetUnverifiedHeight is GetMissingHeight, but at least the floor until the archive has been found to be the expected one.
-func (l *Ledger) GetUnverifiedHeight() uint64 {
+// GetUnverifiedHeight is GetMissingHeight, but includes damaged blocks, the log until its files have been found, and the floor until
+// the archive has been found to be the expected one.
+func (l *Ledger) GetUnverifiedHeight() (height uint64) {
 	if !l.Archiver.isLocationChecked.Load() {
-		return max(l.GetMissingHeight(), l.floor.getHeight())
+		height = l.floor.getHeight()
 	}
-	return l.GetMissingHeight()
+	// The scan lists its damage before it ends, so it is read first.
+	return max(height, l.unscannedHeight.Load(), l.blocks.Damaged.GetLastHeight(), l.GetMissingHeight())
 }
 
 // Statistics are gauges and counters for metrics. Counters start at Open.

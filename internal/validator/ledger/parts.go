@@ -63,9 +63,19 @@ func (l *Ledger) newStateChecker() *stateChecker {
 func (l *Ledger) startMaintenance() {
 	height, checker := l.head.Header.Height, l.newStateChecker()
 	scrubs := &scrubber{
-		lifecycle: l.lifecycle, heads: l.headTracker, floor: l.floor, blocks: l.blocks, checkpoints: l.checkpoints, bytesPerSecond: l.limits.scrubBytesPerSecond,
+		lifecycle: l.lifecycle, heads: l.headTracker, floor: l.floor, log: l.log, index: l.index, blocks: l.blocks,
+		checkpoints: l.checkpoints, bytesPerSecond: l.limits.scrubBytesPerSecond,
 	}
-	l.backgroundTasks.Go(func() { scrubs.runLogScrub(height) })
+	l.unscannedHeight.Store(height)
+	l.backgroundTasks.Go(func() {
+		for scrubs.scrubLostFiles(height) != nil {
+			if !l.sleep(time.Second) {
+				return
+			}
+		}
+		l.unscannedHeight.Store(0)
+		scrubs.runLogScrub(height)
+	})
 	l.backgroundTasks.Go(scrubs.runCheckpointScrub)
 	l.backgroundTasks.Go(checker.runBalanceScrub)
 	l.backgroundTasks.Go(checker.runIDScrub)

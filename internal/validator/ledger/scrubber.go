@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 )
 
 const (
@@ -12,6 +15,8 @@ const (
 	scrubInterval = 6 * time.Hour
 	// scrubBlockBytes is charged for each block besides its batches, to pace a log of empty blocks.
 	scrubBlockBytes = 32 << 10
+	// The batches of the blocksAfterLostFile that follow a lost file of the log may be in that file.
+	blocksAfterLostFile = 8
 )
 
 // scrubber reads the log and the checkpoints in the background, which finds wrong checksums in data that nobody else reads.
@@ -19,9 +24,39 @@ type scrubber struct {
 	lifecycle      *lifecycle
 	heads          *headTracker
 	floor          *floorFile
+	log            *store.Log
+	index          *index.Index
 	blocks         *blocklog.Log
 	checkpoints    *statesync.Store
 	bytesPerSecond int
+}
+
+// scrubLostFiles lists the damage of the blocks up to height whose file of the log is absent. It reads only the block table, so it
+// ends long before a pass of runLogScrub.
+func (s *scrubber) scrubLostFiles(height uint64) error {
+	hasSegment, err := s.log.ListSegments()
+	var lastScrubbedHeight uint64
+	for first := s.floor.getHeight() + 1; first <= height && err == nil; first += index.ScanBlockRows {
+		var rows []index.BlockRow
+		rows, err = s.index.ReadBlockRows(first, min(height, first+index.ScanBlockRows-1))
+		for offset := 0; offset < len(rows) && err == nil; offset++ {
+			rowHeight := first + uint64(offset)
+			if address := rows[offset].Address; address != 0 && !hasSegment(address) {
+				lastScrubbedHeight = rowHeight + blocksAfterLostFile
+			}
+			if rowHeight > lastScrubbedHeight {
+				continue
+			}
+			for s.blocks.Damaged.IsFull() {
+				if !s.lifecycle.sleep(time.Second) {
+					return ErrClosed
+				}
+			}
+			s.blocks.ScrubBlock(rowHeight)
+		}
+		err = cmp.Or(err, s.lifecycle.checkWritable())
+	}
+	return err
 }
 
 // runLogScrub checks the blocks from height downwards, and later the whole log again, so that damage is

@@ -126,3 +126,61 @@ func TestPeersAndClientsDoNotTakeEachOthersArchiveReads(t *testing.T) {
 		}
 	})
 }
+
+func TestUnreachableNewArchiveDoesNotHideLocalSegments(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		f := h.openSynced(0)
+		f.runHistoryFor(time.Minute, newNetworkPeers(h.fixture))
+		f.reopen()
+		objects.isDown.Store(true)
+		objects.connectValidator(f)
+		f.runHistoryFor(time.Minute, newNetworkPeers())
+		requireHistory(t, f, describeHistory(t, h.fixture), "before the archive answers")
+	})
+}
+
+func TestLostLogFileCountsAsMissingHistoryBeforeTheScrubReachesIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newVariedHistory(t)
+		f := h.openCopy()
+		f.removeAndReopen(f.disk.ListFiles(blocksPrefix)[0])
+		f.limits.scrubBytesPerSecond = 1
+		f.startMaintenance()
+		for range 2 {
+			if height := f.GetUnverifiedHeight(); height == 0 {
+				t.Fatal("the unverified height is 0 without the first file of the log")
+			}
+			synctest.Wait()
+		}
+		for damage := f.Repairer.ListDamage(); len(damage) > 0; damage = f.Repairer.ListDamage() {
+			block := h.blocks[damage[0].Height-1]
+			if damage[0].IsBlock() {
+				require.NoError(t, f.Repairer.RepairBlock(block.CertifiedBlock))
+			} else {
+				require.NoError(t, f.Repairer.RepairBatch(damage[0].Height, require.Value(h.ReadBatch(damage[0].Height, damage[0].Batch))))
+			}
+		}
+		if height := f.GetUnverifiedHeight(); height != 0 {
+			t.Errorf("the unverified height is %d after the repairs, expected 0", height)
+		}
+		requireHistory(t, f, describeHistory(t, h.fixture), "after the repairs")
+	})
+}
+
+// A peer that has loaded the checkpoint starts its consensus from that block.
+func TestBlockOfTheCertifiedCheckpointIsServedWhileTheArchiveIsDown(t *testing.T) {
+	t.Parallel()
+	h, objects := newLongHistory(t), newTestArchive()
+	f := h.openCopy()
+	objects.connectValidator(f)
+	require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
+	objects.isDown.Store(true)
+	objects.connectValidator(f)
+	height := f.checkpoints.GetCertified().Height
+	if _, err := f.GetBlock(height); err != nil || f.floor.getHeight() != height {
+		t.Errorf("block %d gives error %v with floor %d, expected none and the floor at that block", height, err, f.floor.getHeight())
+	}
+}

@@ -12,8 +12,13 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// minDownloadStallTimeout lets a download outlast one fetch that fails at every peer.
-const minDownloadStallTimeout = 30 * time.Second
+const (
+	// minDownloadStallTimeout lets a download outlast one fetch that fails at every peer.
+	minDownloadStallTimeout = 30 * time.Second
+	// After catchUpStallTimeout without a block, any checkpoint above the head is worth a download. Peers may have the blocks up to
+	// it only in archives that are down.
+	catchUpStallTimeout = 20 * time.Second
+)
 
 // checkpointDownload is a statesync.Remote over the validator's peers. It reads only the head of the node's ledger, which may be closed.
 type checkpointDownload struct {
@@ -22,6 +27,9 @@ type checkpointDownload struct {
 	startTime time.Time
 	// omitsState is fixed with the first manifest.
 	omitsState bool
+	// The head has been at stallHeight, and below the checkpoint of claimedHeight, since stallTime.
+	stallHeight, claimedHeight uint64
+	stallTime                  time.Time
 
 	mutex        sync.Mutex
 	manifest     statesync.Manifest
@@ -31,7 +39,28 @@ type checkpointDownload struct {
 }
 
 func newCheckpointDownload(n *node) *checkpointDownload {
-	return &checkpointDownload{node: n, walk: handoffWalk{node: n, syncer: n.syncer}}
+	return &checkpointDownload{node: n, stallTime: time.Now(), walk: handoffWalk{node: n, syncer: n.syncer}}
+}
+
+// trackCatchUp returns the highest height that peers have claimed since the head last advanced. Catch-up forgets a claim once the
+// next block is not served.
+func (d *checkpointDownload) trackCatchUp() (claimedHeight uint64) {
+	n := d.node
+	height := n.ledger.Head().Header.Height
+	if height != d.stallHeight || n.parameters.GetCheckpointHeight(d.claimedHeight) <= height {
+		d.stallHeight, d.stallTime, d.claimedHeight = height, time.Now(), 0
+	}
+	d.claimedHeight = max(d.claimedHeight, n.syncer.GetClaimedHeight())
+	return d.claimedHeight
+}
+
+// isCheckpointAhead reports whether a header at height commits to a checkpoint that is worth a download.
+func (d *checkpointDownload) isCheckpointAhead(height uint64) bool {
+	headHeight, minLead := d.node.ledger.Head().Header.Height, d.node.options.MinCheckpointLead
+	if headHeight == d.stallHeight && time.Since(d.stallTime) > catchUpStallTimeout {
+		minLead = 1
+	}
+	return d.node.parameters.GetCheckpointHeight(height) >= headHeight+minLead
 }
 
 // findManifest asks one peer for its head. It reports whether that is certified and commits to a later checkpoint than the known one,
@@ -43,7 +72,7 @@ func (d *checkpointDownload) findManifest(ctx context.Context) (isFound bool, _ 
 		return false, err
 	}
 	header, height := &block.Header, n.parameters.GetCheckpointHeight(block.Header.Height)
-	if !statesync.IsCheckpointCommitted(n.network, n.ledger.Genesis(), header) || !n.isCheckpointAhead(header.Height) || height <= d.GetManifest().Changes.Height {
+	if !statesync.IsCheckpointCommitted(n.network, n.ledger.Genesis(), header) || !d.isCheckpointAhead(header.Height) || height <= d.GetManifest().Changes.Height {
 		return false, nil
 	}
 	if err := d.walk.verifyBlock(ctx, block); err != nil {

@@ -58,8 +58,8 @@ func (o *Options) getDeferredReplayBlocks() uint64 {
 	return o.MinCheckpointLead
 }
 
-// runCheckpointSync returns a *checkpointFound once peers serve a certified checkpoint far above the head. Ordinary catch-up
-// runs until then.
+// runCheckpointSync returns a *checkpointFound once peers serve a certified checkpoint far above the head, or any above it
+// while catch-up is stalled. Ordinary catch-up runs until then.
 func (n *node) runCheckpointSync(parent context.Context) error {
 	ctx, history := parent, n.options.syncHistory
 	if history.hasDeferredReplay = n.ledger.IsReplayDeferred(); history.hasDeferredReplay {
@@ -69,7 +69,7 @@ func (n *node) runCheckpointSync(parent context.Context) error {
 	}
 	download := newCheckpointDownload(n)
 	for sleep(ctx, max(checkpointPollInterval, time.Until(history.nextSearchTime))) {
-		if n.fork.Load() != nil || !n.isCheckpointAhead(n.syncer.GetClaimedHeight()) {
+		if claimedHeight := download.trackCatchUp(); n.fork.Load() != nil || !download.isCheckpointAhead(claimedHeight) {
 			continue
 		}
 		isFound, err := download.findManifest(ctx)
@@ -82,11 +82,6 @@ func (n *node) runCheckpointSync(parent context.Context) error {
 		return nil
 	}
 	return errNoCheckpoint
-}
-
-// isCheckpointAhead reports whether a header at height commits to a checkpoint that is worth a download.
-func (n *node) isCheckpointAhead(height uint64) bool {
-	return n.parameters.GetCheckpointHeight(height) >= n.ledger.Head().Header.Height+n.options.MinCheckpointLead
 }
 
 // loadCheckpoint closes the ledger, and imports the checkpoint of download into the data directory. It runs after the

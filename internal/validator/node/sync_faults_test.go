@@ -10,8 +10,11 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestValidatorCatchesUpIfNoPeerDeliversTheChunks(t *testing.T) {
@@ -76,5 +79,23 @@ func TestSyncedValidatorReadsHistoryFromItsArchiveAndVotesWithoutIt(t *testing.T
 		if entries := require.Value(os.ReadDir(filepath.Join(config.DataDirectory, "history"))); len(entries) > 0 {
 			s.t.Errorf("history/ has %v, expected no local copy", entries)
 		}
+	})
+}
+
+// Peers have such blocks only in their archives, which may be down.
+func TestValidatorLoadsANearCheckpointIfNoPeerServesItsNextBlock(t *testing.T) {
+	runSyncTest(t, nil, func(s *syncTest) {
+		s.Kill(syncingValidator)
+		stopHeight := s.GetStatus(0).Height
+		s.waitUntil("later checkpoints", func() bool { return s.GetStatus(0).Height > stopHeight+4*shortEpochRounds })
+		s.Kill(2)
+		haltHeight := s.GetStatus(0).Height
+		s.withheldHistoryHeight.Store(stopHeight + 3)
+		s.Restart(syncingValidator, func(_ protocol.ValidatorID, options *node.Options) {
+			options.WrapTransport = func(inner transport.Messenger) transport.Messenger {
+				return &blockWithholder{Messenger: inner, test: s}
+			}
+		})
+		s.waitUntil("the ledger advances", func() bool { return s.GetStatus(0).Height > haltHeight+2 })
 	})
 }

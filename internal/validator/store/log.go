@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -164,6 +165,15 @@ func (l *Log) FindStart() (Address, error) {
 		return end, err
 	}
 	return newAddress(numbers[0], 0), err
+}
+
+// ListSegments returns a test of whether the file of an address existed at this call.
+func (l *Log) ListSegments() (hasSegment func(Address) bool, _ error) {
+	numbers, err := l.segments.listNumbers()
+	return func(address Address) bool {
+		_, exists := slices.BinarySearch(numbers, address.getSegment())
+		return exists
+	}, err
 }
 
 // ReleaseBefore removes the segments below that of address, except any that is being read or awaits a Sync. It releases the

@@ -58,6 +58,16 @@ func (d *DamageList) RemoveUpTo(height uint64) {
 	maps.DeleteFunc(d.objects, func(damage Damage, _ struct{}) bool { return damage.Height <= height })
 }
 
+// GetLastHeight returns the highest block with a listed object, or 0.
+func (d *DamageList) GetLastHeight() (height uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for damage := range d.objects {
+		height = max(height, damage.Height)
+	}
+	return height
+}
+
 // IsFull reports that further damage would not be listed.
 func (d *DamageList) IsFull() bool {
 	d.mutex.Lock()

@@ -14,7 +14,8 @@ import (
 // GetBlock returns a certified block, ErrNotFound, or an error for which IsBlockUnavailable holds. Height 0 has no block.
 func (q *Reader) GetBlock(height uint64) (*protocol.CertifiedBlock, error) {
 	return readHistory(q, func(r *historyReader) (*protocol.CertifiedBlock, error) {
-		if r.mayBeLogged(height) {
+		// The log keeps the record of the block at the floor.
+		if r.mayBeLogged(height) || height == r.floorHeight {
 			if block, err := q.GetLoggedBlock(height); err == nil || !r.isUpToFloor(height) {
 				return block, q.config.Blocks.Missing.RequestBlock(err)
 			}
