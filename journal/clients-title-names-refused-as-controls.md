@@ -7,6 +7,6 @@ A model tester found it in the fix of `clients-title-total-still-ignored`. In `c
 **Fix.** File names, hexadecimal checksums, a year's lump sums and the number before a company's legal form are no controls. Prose may end in a period, or in a month and year. A number after a count's label is a count.
 Totals after a currency or before their label, and due dates with a two-digit year, are checked too.
 
-**Cost.** The exceptions are a list. Another name with a label and an adjacent number, such as `TotalEnergies payroll 2027`, is still refused with its line; ignoring it would also ignore `TotalSalaries 2027`.
+**Cost.** The exceptions are a list; [a later fix](title-names-and-blocks.md) covers other names.
 
 **Test.** `TestNameOrYearInATitleIsNotTakenForAControl`.

@@ -120,7 +120,7 @@ func readHeader(lines *lineReader, options Options) (*layout, error) {
 			if paymentLine == 0 && countAccounts(cells) >= 2 {
 				paymentLine = lines.number
 			}
-			columns := &layout{delimiter: delimiter, titles: titles, headerLine: lines.number, header: cells}
+			columns := &layout{delimiter: delimiter, headerLine: lines.number, header: cells}
 			for _, cell := range cells {
 				columns.roles = append(columns.roles, rolesByName[normalizeName(cell)])
 			}
@@ -130,7 +130,8 @@ func readHeader(lines *lineReader, options Options) (*layout, error) {
 			if paymentLine != 0 {
 				return nil, fmt.Errorf("line %d has a payment, but is above the header on line %d", paymentLine, lines.number)
 			}
-			for _, line := range titles {
+			columns.titles = expandBlocks(titles, delimiter)
+			for _, line := range columns.titles {
 				if err := line.checkDate(options.Now); err != nil {
 					return nil, err
 				}

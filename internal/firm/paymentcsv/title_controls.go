@@ -14,9 +14,13 @@ import (
 
 const (
 	countLabels   = `count|anzahl|(?:number|no\.?|nb) of`
-	controlLabels = `(?:totals?|sum|summe|gesamt(?:summe|betrag)?|` + countLabels + `)\b`
+	controlLabels = `(?:totals?|totall?ing|sum|summe|gesamt(?:summe|betrag)?|` + countLabels + `)\b`
 	countedNouns  = `(?:payment|row|record|transfer|transaction|item|line)s?\b`
+	pluralNouns   = `(?:payment|row|record|transfer|transaction|item)s\b`
+	legalForms    = `ltd|limited|llc|inc|plc|gmbh`
 	monthNames    = `jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?`
+	// nonYearInteger excludes 2000 to 2099.
+	nonYearInteger = `\d{1,3}|(?:[13-9]\d|2[1-9])\d\d|\d{5,}`
 	// linkingWords can stand between a label and its number.
 	linkingWords = `amount|value|due|paid|payable|pay|net|gross|is|of|in|to|usd|eur|gbp|chf`
 )
@@ -27,15 +31,21 @@ var (
 	// laterLabelPattern matches such a label elsewhere, if a colon, the end of its cell, an adjacent number or an amount makes it one.
 	laterLabelPattern = regexp.MustCompile(`(?i)\b` + controlLabels + `([\pL ()]*[:=].*|[\pL ()]*"?[,;\t|][\s",;|]*\d.*|` +
 		`(?:[^\pL\d]+(?:` + linkingWords + `|(?-i:[A-Z]{2,3})|` + countedNouns + `))*[^\pL\d]*\d.*|\D*\d[\d.,' ]*[.,]\d\d\b.*|` +
+		` for (?:` + monthNames + `)(?: 20\d\d)? (?:\d{3}|(?:[13-9]\d|2[1-9])\d\d|\d{5,})\b.*|` +
 		`[\pL ()]*(?:[$€£]|\b(?:usd|eur|gbp|chf)) ?\d.*)`)
 	// trailingLabelPattern matches a title that has only an amount and then its label, such as "3,600.00 total".
 	trailingLabelPattern = regexp.MustCompile(`(?i)^"?([$€£]?\d[\d.,' ]*[.,]\d\d(?: [a-z]{3})?) total[\s",;|]*$`)
-	// prosePattern matches the rest of a title that only starts like a control, such as "Total Rewards 2027 payroll".
-	prosePattern = regexp.MustCompile(`^[ -]+\pL[\pL -]*(?: 20\d\d [\pL -]+| (?i:` + monthNames + `) 20\d\d)?\.?[\s",;|]*$`)
+	// unlabeledCountPatterns capture a count that only a noun marks: a cell such as "Payments: 3", and "3 payments" before a total.
+	unlabeledCountPatterns = []*regexp.Regexp{
+		regexp.MustCompile(`(?i)(^|[,;\t|][\s"]*)` + pluralNouns + ` ?[:=] ?(` + nonYearInteger + `)("?$|"?[,;\t|](?:\D|$))`),
+		regexp.MustCompile(`(?i)(^|[,;:\t|][\s"]*)(` + nonYearInteger + `) ` + pluralNouns + `(\W+(?:totals?|totall?ing|sum)\b)`),
+	}
+	// periodPattern matches the number of a quarter, week, run or fiscal year.
+	periodPattern = regexp.MustCompile(`(?i)\b(?:q[1-4]|h[12]|fy ?(?:20)?\d\d|(?:week|wk|period|run|quarter) \d\d?|20\d\d[-/][2-9]\d)($|[:;\t|")]|[., ](?:\D|$)| (?:20\d\d)\b)`)
 	// namePattern matches text that contains a label and a number, but is no control: a file name, a hexadecimal checksum,
 	// a year's lump sums, and the number in a company's name.
 	namePattern = regexp.MustCompile(`(?i)[\w-]+\.(?:csv|tsv|txt|xlsx?)\b|\bcheck[ _]?sum\W+(?:[\da-f]*\d[a-f]+\d[\da-f]*)\b|` +
-		`\blump[ -]sum(?: ` + countedNouns + `)? 20\d\d[\s",;|]*$| \d{1,3} (?:ltd|limited|llc|inc|plc|gmbh)\b`)
+		`\blump[ -]sum(?: ` + countedNouns + `)? 20\d\d[\s",;|]*$| \d{1,3} (?:` + legalForms + `)\b`)
 	// otherNumberPattern matches numbers that are no control: a time of day, a month with its year, an integer after another label
 	// at the start of a cell, and a house number.
 	otherNumberPattern = regexp.MustCompile(`(?i)\b(?:20\d\d-\d\d-\d\dT)?\d\d?:\d\d(?::\d\d(?:\.\d+)?)?(?:Z|[+-]\d\d:?\d\d)?(?:$|[\s",;|])|\b(?:\d\d?/20\d\d|20\d\d[-/][01]\d)\b|` +
@@ -46,8 +56,8 @@ var (
 	groupedCountPattern  = regexp.MustCompile(`^\d{1,3}(?:[.,' ]\d{3})+$`)
 	// yearPattern matches the end of a text such as "Total for January 2027". A value follows punctuation or a currency code instead.
 	yearPattern = regexp.MustCompile(`\p{Ll} 20\d\d$`)
-	// yearLikeCountPattern matches the end of a text such as "number of payments 2048".
-	yearLikeCountPattern = regexp.MustCompile(`(?i)\b(?:` + countLabels + `)(?: ` + countedNouns + `)? 20\d\d$`)
+	// yearLikeValuePattern matches the end of a text such as "number of payments 2048" or "total amount 2048".
+	yearLikeValuePattern = regexp.MustCompile(`(?i)\b(?:(?:` + countLabels + `)(?: ` + countedNouns + `)?|amount|value|is) 20\d\d$`)
 	// The patterns below apply to the text before or after one number.
 	countLabelPattern        = regexp.MustCompile(`(?i)\b(?:` + countLabels + `)\b`)
 	precedingNounPattern     = regexp.MustCompile(`(?i)\b` + countedNouns)
@@ -77,7 +87,7 @@ func findCurrency(text string) (code string) {
 }
 
 // listControls returns the numbers that follow the label of a sum or a count, except dates and years.
-func (t title) listControls() (controls []titleControl, hasLabel bool) {
+func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bool) {
 	t.text = trailingLabelPattern.ReplaceAllString(namePattern.ReplaceAllString(t.text, " "), "Total: $1")
 	text := fullDatePattern.ReplaceAllStringFunc(t.normalizeText(), func(date string) string {
 		if len(listDateReadings(date, false, time.UTC)) > 0 {
@@ -85,9 +95,15 @@ func (t title) listControls() (controls []titleControl, hasLabel bool) {
 		}
 		return date
 	})
-	text = otherNumberPattern.ReplaceAllString(text, " $1")
+	text = periodPattern.ReplaceAllString(otherNumberPattern.ReplaceAllString(text, " $1"), " $1")
+	for _, pattern := range unlabeledCountPatterns {
+		text = pattern.ReplaceAllString(text, "${1}Count: $2$3")
+	}
 	match := leadingLabelPattern.FindStringSubmatch(text)
-	if match == nil || prosePattern.MatchString(match[1]) {
+	if match != nil && isName(match[1], now) {
+		return nil, false
+	}
+	if match == nil || prosePattern.MatchString(match[1]) && !endsWithCurrency(match[1]) {
 		if match = laterLabelPattern.FindStringSubmatch(text); match == nil {
 			return nil, false
 		}
@@ -96,8 +112,8 @@ func (t title) listControls() (controls []titleControl, hasLabel bool) {
 	locations, consumedEnd := controlNumberPattern.FindAllStringIndex(match[1], -1), 0
 	for _, location := range locations {
 		start, end := restStart+location[0], restStart+location[1]
-		isCount := yearLikeCountPattern.MatchString(text[:end]) && !strings.HasPrefix(text[end:], ":")
-		if len(locations) > 1 && yearPattern.MatchString(text[:end]) && !isCount {
+		isValue := yearLikeValuePattern.MatchString(text[:end]) && !strings.HasPrefix(text[end:], ":")
+		if len(locations) > 1 && yearPattern.MatchString(text[:end]) && !isValue {
 			continue
 		}
 		before, after := text[consumedEnd:start], text[end:]
@@ -114,7 +130,7 @@ func (t title) listControls() (controls []titleControl, hasLabel bool) {
 
 // checkTitleControl refuses a title with the label of a sum or a count, unless the rows have each of its numbers.
 func (p *parser) checkTitleControl(line title, totals money.Totals) error {
-	controls, hasLabel := line.listControls()
+	controls, hasLabel := line.listControls(p.options.Now)
 	if hasLabel && len(controls) == 0 {
 		return LineErrors{{line.line, fmt.Sprintf(`the title %.60q looks like a control, but has no number; write it as "Total: 1314.50" or "Count: 2", or remove the line`, strings.TrimSpace(line.text))}}
 	}
@@ -127,7 +143,7 @@ func (p *parser) checkTitleControl(line title, totals money.Totals) error {
 			sums = append(sums, money.FormatMoney(total, currency))
 		}
 		slices.Sort(sums)
-		return LineErrors{{line.line, fmt.Sprintf(`the title states %.40q, but the file has %d rows, which add up to %s. A count needs a label such as "Count", and with several currencies each total names its own`,
+		return LineErrors{{line.line, fmt.Sprintf(`the title states %.40q, but the file has %d rows, which add up to %s. A count needs a label such as "Count", and with several currencies each total names its own. If the number is no control, reword or remove the line`,
 			strings.TrimSpace(control.number+" "+control.currency), len(p.rows), strings.Join(sums, " and "))}}
 	}
 	return nil

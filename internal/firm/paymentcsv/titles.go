@@ -10,13 +10,25 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
+const (
+	// paymentDateLabels announce the day of payment. The text after otherDateLabels, or after a cell's first word "date", can also be
+	// payment terms or a period.
+	paymentDateLabels = `(?:payment|pay|value|execution|settlement)[ -]?date|date of (?:payment|execution|settlement)`
+	otherDateLabels   = `(?:due|effective)[ -]?date|pay[ -]?day|(?:pay|payable|due) on`
+	// maxZoneOffset exceeds the time by which a timestamp's day can be ahead of this machine's.
+	maxZoneOffset = 26 * time.Hour
+)
+
 var (
-	// labeledDatePattern matches a date in any form, after a label that announces the day of payment.
-	labeledDatePattern = regexp.MustCompile(`(?i)\b(?:payment|pay|value|execution|settlement)[ -]?date[^\pL\d]+(.*[\pL\d])`)
-	// shortDueDatePattern captures a due date with a two-digit year. Other text after that label can be payment terms.
-	shortDueDatePattern = regexp.MustCompile(`(?i)\bdue[ -]?date[^\pL\d]+(\d\d?[-./ ](?:\d\d?|\pL+)[-./ ]\d\d)\b`)
+	// paymentDatePattern and otherDatePattern capture a date in any form after its label.
+	paymentDatePattern = regexp.MustCompile(`(?i)\b(?:` + paymentDateLabels + `)[^\pL\d]+(.*[\pL\d])`)
+	otherDatePattern   = regexp.MustCompile(`(?i)(?:\b(?:` + otherDateLabels + `)|(?:^|[,;\t|])\W*date)[^\pL\d]+(.*[\pL\d])`)
 	// fullDatePattern matches a date with a four-digit year, which needs no label.
-	fullDatePattern = regexp.MustCompile(`\b(?:20\d\d[-./]\d\d?[-./]\d\d?|\d\d?[-./ ](?:\d\d?|\pL+)[-./ ]20\d\d|\pL+ \d\d?,? 20\d\d)\b`)
+	fullDatePattern = regexp.MustCompile(`\b(?:20\d\d[-./]\d\d?[-./]\d\d?|\d\d?(?:[-./ ]|\. )(?:\d\d?(?:[-./ ]|\. )|\pL+(?:[-./ ]|[.,] ))20\d\d|\pL+\.? \d\d?,? 20\d\d)\b`)
+	// shortDatePattern matches a date with a two-digit year at the start of a text.
+	shortDatePattern = regexp.MustCompile(`^\d\d?[-./ ](?:\d\d?|\pL+)[-./ ]\d\d\b`)
+	// timestampPattern captures the day of a timestamp.
+	timestampPattern = regexp.MustCompile(`\b(20\d\d-\d\d-\d\d)T\d\d`)
 	// ordinalPattern, septemberPattern and joinedDatePattern match forms that dateLayouts lack, such as 15th, Sept and 15FEB2027.
 	ordinalPattern    = regexp.MustCompile(`(?i)\b(\d\d?)(?:st|nd|rd|th)\b(?: of\b)?`)
 	septemberPattern  = regexp.MustCompile(`(?i)\bsept\b`)
@@ -53,24 +65,30 @@ func (t title) normalizeText() string {
 func (t title) checkDate(now time.Time) error {
 	text := t.normalizeText()
 	listReadings := func(date string) []time.Time { return listDateReadings(date, true, now.Location()) }
-	if match := labeledDatePattern.FindStringSubmatch(text); match != nil {
+	for _, pattern := range []*regexp.Regexp{paymentDatePattern, otherDatePattern} {
+		match := pattern.FindStringSubmatch(text)
+		if match == nil {
+			continue
+		}
 		firstCell := strings.FieldsFunc(match[1], func(character rune) bool { return strings.ContainsRune(",;\t|\"(", character) })[0]
-		candidates := []string{match[1], strings.TrimSpace(firstCell), fullDatePattern.FindString(match[1])}
+		candidates := []string{match[1], strings.TrimSpace(firstCell), shortDatePattern.FindString(match[1]), fullDatePattern.FindString(match[1])}
 		index := slices.IndexFunc(candidates, func(candidate string) bool { return len(listReadings(candidate)) > 0 })
-		if index < 0 {
+		if index < 0 && pattern == paymentDatePattern {
 			return fmt.Errorf("line %d: %.60q states a payment date that cannot be read, but the rows would be paid now; write it as YYYY-MM-DD, or remove the line", t.line, match[0])
 		}
-		if slices.ContainsFunc(listReadings(candidates[index]), now.Before) {
+		if index >= 0 && slices.ContainsFunc(listReadings(candidates[index]), now.Before) {
 			return t.newFutureDateError(match[0])
 		}
 	}
-	dates := fullDatePattern.FindAllString(text, -1)
-	if match := shortDueDatePattern.FindStringSubmatch(text); match != nil {
-		dates = append(dates, match[1])
-	}
-	for _, date := range dates {
+	for _, date := range fullDatePattern.FindAllString(text, -1) {
 		if slices.ContainsFunc(listReadings(date), now.Before) {
 			return t.newFutureDateError(date)
+		}
+	}
+	// A timestamp without a label usually is that of the export, in any time zone.
+	for _, match := range timestampPattern.FindAllStringSubmatch(text, -1) {
+		if slices.ContainsFunc(listReadings(match[1]), now.Add(maxZoneOffset).Before) {
+			return t.newFutureDateError(match[1])
 		}
 	}
 	return nil

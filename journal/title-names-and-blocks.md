@@ -1,0 +1,13 @@
+# Titles: names were refused, and some totals and dates were ignored
+
+A model's reading found the first, and a model tester the others (`files-title-total-ignored`, `files-title-date-ignored`).
+
+**How it showed.** Of 68 valid titles, 23 were refused, such as `TotalEnergies payroll 2027` and `Total Quality Logistics, LLC`; 6024621 accepts 19 of those. Of 44 that contradict their file, 29 were ignored: `Date,15-Feb-28`, `3 payments, total 1314.50`, or `Company,Record count,Control total` above its values.
+
+**Cause.** After a leading label, only plain words counted as a name. Each line was read alone, and only from its label on. `Date` was no label, and dates with `Feb.` or a time had no pattern.
+
+**Fix.** A label that continues with other words is a name unless a number remains once periods and years are removed. A line of labels is joined with the values below it. `Payments: 3` and `3 payments, total` are counts. More labels and forms of dates are read.
+
+**Cost.** A whole total from 2000 up to next year, after two words and without a colon, currency or decimals, passes as a year. With one word (`TotalEnergies 2027`, like `TotalSalaries 2027`) the title is refused. So is a table of subtotals, and `Date: 05/01/27` while any reading of it is in the future.
+
+**Test.** `TestRealisticTitleIsAcceptedUnlessItContradictsTheRows`.
