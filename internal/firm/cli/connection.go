@@ -6,7 +6,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -143,8 +145,10 @@ func (c *Connection) BuildConfig() (config client.Config, err error) {
 	return config, nil
 }
 
-// BuildSigningConfig is BuildConfig for a client that signs with firm's key for role.
+// BuildSigningConfig is BuildConfig for a client that signs with firm's key for role. From then on, a write to a closed pipe
+// fails instead of killing the process, so that the command can still report what it has sent.
 func (c *Connection) BuildSigningConfig(firm protocol.FirmID, role protocol.KeyRole) (client.Config, error) {
+	signal.Ignore(syscall.SIGPIPE)
 	config, err := c.BuildConfig()
 	if err != nil {
 		return config, err
