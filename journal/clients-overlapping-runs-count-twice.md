@@ -4,8 +4,10 @@ A model tester found it. In `clients-overlapping-runs-count-twice`, the totals o
 
 **Cause.** A run took every result that it received as its own.
 
-**Fix.** A row that got `id_conflict` belongs to the other run. Without an encrypted reference both transfers are equal, so the row belongs to the run with the latest marker before it.
+**Fix.** A row that got `id_conflict` belongs to the other run. Without an encrypted reference both transfers are equal, but an entry's salt derives from the signature of the transaction that took the position. If another run may overlap, each run compares the salts with its own signatures. With UUIDs one always may, because any file can have them.
 
-**Cost.** One lookup at the end of a run. A rerun whose rows were all paid meanwhile by the interrupted run exits with 6, not 0.
+A first fix gave a row to the run with the latest marker before it. A model tester showed (`files-only-payer-reports-nothing-paid`) that a second run, interrupted after its marker, then made the only paying run exit with 6 and count nothing. In `files-appended-uuid-file-counts-twice`, two files with a common UUID did not see each other's markers.
 
-**Tests.** `TestOverlappingRunsCountEachPaymentOnce`.
+**Cost.** One lookup at the end of a run, and with UUIDs or after an overlap one proof for each transaction that has a row without an encrypted reference, or about ten where the other run took rows. A rerun whose rows were all paid meanwhile by the interrupted run exits with 6, not 0. Two runs that sign equal bytes, with one key and the same millisecond of expiry, both count them.
+
+**Tests.** `TestOverlappingRunsCountEachPaymentOnce`, `TestRowsBelongToTheRunWhoseTransactionPaidThem`, `TestRowOfTwoDifferentFilesOfUUIDsIsCountedOnce`.

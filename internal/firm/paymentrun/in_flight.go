@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
 )
 
 const ledgerPollInterval = 500 * time.Millisecond
@@ -50,6 +52,26 @@ func (r *Run) mayHaveRetryInFlight(last *entry) bool {
 	return last.isRejected() && (r.hasOpenRetryMarker(last.position.Height) || slices.ContainsFunc(r.openMarkers, func(m *marker) bool {
 		return m.HasRetries && m.certified.position.Height > last.position.Height
 	}))
+}
+
+// hasFinalRejection reports whether the run would report a row as rejected by an earlier run.
+func (r *Run) hasFinalRejection() bool {
+	return slices.ContainsFunc(r.slots, func(rowSlot slot) bool {
+		return rowSlot.last.isRejected() && !r.shouldSend(rowSlot) && !r.mayHaveRetryInFlight(rowSlot.last)
+	})
+}
+
+// waitForCurrentBlock makes later reads reflect every block that was certified before the call. A validator that has just been cut
+// off does not know that it is behind, so only the position of a new marker shows that.
+func (r *Run) waitForCurrentBlock(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.options.Client.Expiry+stallMargin)
+	defer cancel()
+	transfer := newMarkerTransfer(r.firm)
+	transfer.ID = client.NewTransferID()
+	if outcome, err := r.reader.Send(ctx, transfer); !outcome.HasPosition() && !isIgnoredCertification(err) {
+		return err
+	}
+	return nil
 }
 
 // isLastRunComplete reports whether the ledger or the record shows that no row of the batch's last marker can be in flight.

@@ -1,7 +1,6 @@
 package paymentrun
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -29,6 +28,8 @@ type lease struct {
 	renewalTime time.Time
 	// isShared reports that another run of the file has certified a marker since Prepare.
 	isShared bool
+	// earlierMarkerCount is the number of markers that Prepare found.
+	earlierMarkerCount int
 }
 
 func (r *Run) newLease(signer *client.Client) *lease {
@@ -44,7 +45,7 @@ func (r *Run) newLease(signer *client.Client) *lease {
 	if len(content.Days) > maxMarkerDays {
 		content.Days = nil
 	}
-	return &lease{run: r, signer: signer, content: content}
+	return &lease{run: r, signer: signer, content: content, earlierMarkerCount: len(r.markers)}
 }
 
 // renewIfDue leaves the next rows at least half of their expiry.
@@ -111,24 +112,4 @@ func (l *lease) canShare(other *marker) bool {
 	own := &l.content
 	return other.NameDigest == own.NameDigest && other.FileDigest == own.FileDigest && !l.run.mayHaveOtherReferences(other) &&
 		slices.Equal(other.Days, own.Days) && (own.HasRetries || !other.HasRetries)
-}
-
-// attributeRows keeps two overlapping runs from counting one payment twice. Without an encrypted reference their transfers are
-// equal, so a result belongs to the run with the latest marker before it.
-func (l *lease) attributeRows(ctx context.Context) {
-	r := l.run
-	if l.deadline == 0 {
-		return
-	}
-	_ = r.readLaterMarkers(ctx) // a run that cannot read the ledger counts every result that it received
-	for _, index := range r.unsent {
-		result := &r.Results[index]
-		if result.Position.Height == 0 || r.encrypter != nil && len(r.file.Rows[index].Transfer.Reference) > 0 {
-			continue
-		}
-		earlierCount, _ := slices.BinarySearchFunc(r.markers, result.Position.Height, func(m *marker, height uint64) int {
-			return cmp.Compare(m.certified.position.Height, height)
-		})
-		result.IsEarlier = result.IsEarlier || earlierCount == 0 || r.markers[earlierCount-1].RunID != l.content.RunID
-	}
 }

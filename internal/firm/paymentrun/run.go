@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -55,6 +56,9 @@ type Run struct {
 	slots []slot
 	// unsent has the indexes of the rows to send.
 	unsent []int
+	// signed has the transactions of Send.
+	signed      []signedRows
+	signedMutex sync.Mutex
 	// digest is as in runState. fileDigest and referenceDigest are as in marker.
 	digest, fileDigest, referenceDigest protocol.Hash
 	// idsDigest identifies a file without a batch name.
@@ -71,6 +75,8 @@ type Run struct {
 	ledgerTime time.Time
 	// endDeadline is the latest expiry of a run that Options.HasEarlierRunEnded declares ended, or the zero time.
 	endDeadline time.Time
+	// currentBlockErr is the failure of waitForCurrentBlock. With it, no rejection of an earlier run is final.
+	currentBlockErr error
 }
 
 // New returns a Run of file, which must be closed. It makes no request.
@@ -103,6 +109,7 @@ func New(file *paymentcsv.File, options Options) (r *Run, err error) {
 			options.Client.MinHeight = max(options.Client.MinHeight, state.Height)
 		}
 	}
+	options.Client.CertifyRejections = true // for the marker of waitForCurrentBlock
 	if r.reader, err = client.New(options.Client); err != nil {
 		return nil, err
 	}
@@ -117,13 +124,18 @@ func (r *Run) Prepare(ctx context.Context) (err error) {
 	if r.referenceDigest, err = r.computeReferenceDigest(); err != nil {
 		return err
 	}
-	for {
+	for hasWaitedForBlock := false; ; {
 		if r.ledgerTime, err = r.getLedgerTime(ctx); err != nil {
 			return err
 		}
 		deadline, err := r.reconcile(ctx)
 		if err != nil {
 			return err
+		}
+		if !r.options.IsDryRun && !hasWaitedForBlock && r.hasFinalRejection() {
+			if hasWaitedForBlock, r.currentBlockErr = true, r.waitForCurrentBlock(ctx); r.currentBlockErr == nil {
+				continue
+			}
 		}
 		if r.options.IsDryRun || r.ledgerTime.After(deadline) {
 			break
@@ -249,6 +261,10 @@ func (r *Run) initializeResults() {
 		case r.mayHaveRetryInFlight(last):
 			transfer.ID = paymentcsv.DeriveRetryID(last.transfer.ID)
 			*result = paymentcsv.Result{Status: client.StatusPending, Detail: ErrRetryInFlight.Error()}
+		case last.isRejected() && r.currentBlockErr != nil:
+			transfer.ID = paymentcsv.DeriveRetryID(last.transfer.ID)
+			*result = paymentcsv.Result{Status: client.StatusPending, Detail: fmt.Sprintf(
+				"the row was rejected with %s, but the validators cannot show that no retry has paid it since: %v", last.result, r.currentBlockErr)}
 		default:
 			transfer.ID, *result = last.transfer.ID, last.convertResult()
 			result.IsEarlier = true

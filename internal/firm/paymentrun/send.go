@@ -142,12 +142,16 @@ func (r *Run) sendChunk(ctx context.Context, signer *client.Client, deadline pro
 		}
 	}
 	var transactions []*protocol.Transaction
+	unsigned := indexes
 	for _, packed := range packTransfers(transfers) {
 		transaction, err := signer.SignWithDeadline(deadline, packed...)
 		if err != nil {
 			return err
 		}
-		transactions = append(transactions, transaction)
+		r.signedMutex.Lock()
+		r.signed = append(r.signed, signedRows{transaction.Signature, unsigned[:len(packed)]})
+		r.signedMutex.Unlock()
+		transactions, unsigned = append(transactions, transaction), unsigned[len(packed):]
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.options.Client.Expiry+stallMargin)
 	defer cancel()

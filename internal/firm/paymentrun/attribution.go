@@ -1,0 +1,74 @@
+package paymentrun
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// signedRows are the rows of one of this run's transactions.
+type signedRows struct {
+	signature protocol.Signature
+	indexes   []int
+}
+
+// attributeRows keeps two overlapping runs from counting one payment twice. Without an encrypted reference their transfers are
+// equal, but the salt of an entry derives from the signature of the transaction that took the position. A run that cannot read the
+// ledger counts every result that it received.
+func (l *lease) attributeRows(ctx context.Context) {
+	r := l.run
+	// A file with any other set of UUIDs, whose markers this run does not read, can have the same rows.
+	if r.file.HasDerivedIDs && !l.mayOverlap(ctx) {
+		return
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentLookups)
+	for _, signed := range r.signed {
+		group.Go(func() error { return r.attributeTransaction(ctx, signed) })
+	}
+	_ = group.Wait()
+}
+
+// mayOverlap reports whether the ledger shows another run of the batch that can have sent rows at the same time as this one.
+func (l *lease) mayOverlap(ctx context.Context) bool {
+	r := l.run
+	if len(r.signed) == 0 {
+		return false
+	}
+	_ = r.readLaterMarkers(ctx)
+	return r.mayHaveEarlierRows() || slices.ContainsFunc(r.markers[l.earlierMarkerCount:], func(m *marker) bool { return m.RunID != l.content.RunID })
+}
+
+// attributeTransaction sets IsEarlier for the rows of signed that another transaction took. They all precede those that it took itself.
+func (r *Run) attributeTransaction(ctx context.Context, signed signedRows) (readErr error) {
+	getPosition := func(offset int) protocol.Position { return r.Results[signed.indexes[offset]].Position }
+	var offsets []int
+	for offset, index := range signed.indexes {
+		isEncrypted := r.encrypter != nil && len(r.file.Rows[index].Transfer.Reference) > 0
+		if getPosition(offset).Height > 0 && !isEncrypted {
+			offsets = append(offsets, offset)
+		}
+	}
+	slices.SortFunc(offsets, func(left, right int) int {
+		return cmp.Or(cmp.Compare(getPosition(left).Height, getPosition(right).Height), cmp.Compare(getPosition(left).Index, getPosition(right).Index))
+	})
+	transaction := protocol.Transaction{Signature: signed.signature}
+	isOwn := func(rank int) bool {
+		key := protocol.TransferKey{Firm: r.firm, ID: r.file.Rows[signed.indexes[offsets[rank]]].Transfer.ID}
+		proven, err := retryWhileRateLimited(ctx, func() (*client.ProvenEntry, error) { return r.reader.GetProof(ctx, key) })
+		readErr = cmp.Or(readErr, err)
+		return err != nil || proven.Entry.Salt == transaction.DeriveEntrySalt(r.options.Client.Network, offsets[rank])
+	}
+	if len(offsets) > 0 && !isOwn(0) {
+		for _, offset := range offsets[:sort.Search(len(offsets), isOwn)] {
+			r.Results[signed.indexes[offset]].IsEarlier = true
+		}
+	}
+	return readErr
+}

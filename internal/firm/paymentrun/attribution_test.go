@@ -1,0 +1,65 @@
+package paymentrun
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+)
+
+func listEarlierFlags(results []paymentcsv.Result) (flags []bool) {
+	for _, result := range results {
+		flags = append(flags, result.IsEarlier)
+	}
+	return flags
+}
+
+func TestRowsBelongToTheRunWhoseTransactionPaidThem(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const text = testHeader + "F0-1,F0-7,USD,1\nF0-1,F0-7,USD,2\nF0-1,F0-7,USD,3\nF0-1,F0-7,USD,4\n"
+		first, second := newMachine(t, c), newMachine(t, c)
+		first.delays, second.delays = [][2]time.Duration{{}, {15 * time.Second, 0}}, [][2]time.Duration{{}, {time.Minute, 0}}
+		var runs sync.WaitGroup
+		defer runs.Wait()
+		runs.Go(func() {
+			time.Sleep(4 * time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+			defer cancel()
+			runs.Go(func() {
+				time.Sleep(4 * time.Second)
+				newMachine(t, c).send(readBatch(text).Rows[2].Transfer)
+			})
+			_, _ = second.payFile(ctx, "suppliers", text) // it is interrupted after its marker
+			time.Sleep(time.Minute)
+		})
+		actual, expected := listEarlierFlags(require.Value(first.payFile(t.Context(), "suppliers", text))), []bool{false, false, true, false}
+		if !slices.Equal(actual, expected) || second.submissionCount.Load() < 2 {
+			t.Errorf("IsEarlier is %v after %d submissions of the second run, expected %v after its marker and rows", actual, second.submissionCount.Load(), expected)
+		}
+	})
+}
+
+func TestRowOfTwoDifferentFilesOfUUIDsIsCountedOnce(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const row = "%032d,F0-1,F0-7,USD,100\n"
+		text, first := "id,"+testHeader+fmt.Sprintf(row, 1), newMachine(t, c)
+		first.delays = [][2]time.Duration{{}, {15 * time.Second, 0}}
+		var runs sync.WaitGroup
+		defer runs.Wait()
+		runs.Go(func() {
+			time.Sleep(4 * time.Second)
+			if flags := listEarlierFlags(require.Value(newMachine(t, c).payFile(t.Context(), "", text+fmt.Sprintf(row, 2)))); slices.Contains(flags, true) {
+				t.Errorf("the run that paid both rows has IsEarlier %v, expected false", flags)
+			}
+		})
+		if results := require.Value(first.payFile(t.Context(), "", text)); !results[0].IsEarlier {
+			t.Errorf("the delayed run has the result %+v, expected IsEarlier", results[0])
+		}
+	})
+}
