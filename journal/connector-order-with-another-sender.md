@@ -2,15 +2,41 @@
 
 Known from [connector-outcomes.md](connector-outcomes.md). `TestOrderHoldsIfAnotherSenderEmptiesTheAccount` shows it, and is expected to fail.
 
-**Symptom.** A request's payments from one account need several transactions, and the funds cover them all. If another sender empties the account while they are in flight, an earlier payment can be rejected
-although a later one has settled. Each outcome is true, and nothing is paid twice.
+**Symptom.** A request's payments from one account need several transactions, and the funds cover them all. That takes about 200 with customer data, or two of which one is a return or has a deadline.
+If another sender empties the account while they are in flight, an earlier payment can be rejected although a later one has settled. Each outcome is true, and nothing is paid twice.
 
-**Cause.** The ledger orders transfers only inside a transaction.
+**Cause.** The ledger orders transfers only inside a transaction of 64 KiB. Only a certified block shows that one transaction precedes another.
+
+## First attempt: one transaction in flight
+
+The connector sent each account's next transaction only after the outcome of the last. To need fewer rounds, it packed consecutive returns, and payments with one deadline, into one transaction. That order is exact.
+
+The figures are of one run each, with four real validators, 2 s rounds and a shared host. The requests ran together, each from its own funded account, and were repeated while pending.
+
+| Request | Now | One in flight |
+| --- | --- | --- |
+| 500 JSON payments with customer data | 0.6 s | 4.6 s |
+| 1,000 | 0.6 s | 8.2 s |
+| 10,000 | 2.7 s | 98 s |
+| 1,000, of which every 20th is a return | 2.6 s | 198 s, because a transaction has one kind of transfer |
+| 5,000 in a pacs.008 | 3.0 s | 102 s |
+| The same, with a deadline in 60 s | 3.0 s, all settled | **2,187 got the final `RJCT TM01`** |
+| 5,000 in a pacs.004 | 4.8 s | 462 still pending after 316 s |
+
+It was not kept. It rejects funded payments of a firm that has no other sender, which is worse than the bug. `TestLargeRequestsCompleteAtAnyLatency` also failed.
+
+## Second attempt: one request to one validator
+
+A test sent 40 transactions of 60 KB in order, in one request, to one of four validators in virtual time. In 11 of 20 such requests the positions were out of order, with no fault and no retry.
+
+## Other options
 
 | Option | Verdict |
 | --- | --- |
-| One transaction in each round | Exact. By calculation, 10,000 payments with customer data take 50 rounds, and 5,000 returns take 2.8 hours instead of seconds. Not built |
-| One request to one validator | A retry or a failover reorders its transactions |
+| One in flight only if the funds are short | This is the present rule. No margin suffices, because another sender can take any amount |
+| One in flight only for a few transactions | Slows every such request by a round for each, and leaves the bug in the larger ones |
+| An atomic group | It is one transaction too. Its only condition on others is that an ID has no position, and order needs the opposite |
+| Move the total to a reserve account, from which each transaction first takes its part | Exact in two rounds. But the connector's key cannot open an account, statements get entries that nobody ordered, and a crash leaves the money there |
 | A transaction names its predecessor | Exact and fast, but a new protocol version. Not built |
 
 ## A message with an unknown agent stays pending
