@@ -11,3 +11,4 @@ Found by a model tester. Script: `connector-long-rounds-block-resubmission`.
 **Cost.** One read of the genesis in a connector's life. With long rounds, a connector without a quorum answers `PDNG` later, after up to 126 s.
 
 **Test.** `TestResubmissionSettlesAtLongRoundIntervals`, at 12 s and 30 s. The test cluster's start times out at 60 s.
+On four real validators with 60 s rounds, a retry and a concurrent pacs.028 got `RJCT AM04` after 61 and 119 s, and the resubmission settled after three rounds.

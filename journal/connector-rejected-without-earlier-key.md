@@ -7,7 +7,10 @@ Found by a model tester. Script: `connector-rejected-without-earlier-key`.
 **Cause.** A reference that could not be decrypted was taken for a JSON payment's, which has no later attempts.
 
 **Fix.** Such a rejection is followed to its latest attempt. If its marker shows that it is a resubmission itself, the first ID is unknown, and the answer is status 503.
+The reference index also omitted such payments for good. It is now rebuilt when a key is added.
 
 **Cost.** At such a connector, the status of a JSON payment with insufficient funds also waits for a marker.
 
-**Test.** `TestConnectorWithoutAnEarlierKeyReportsNoReplacedRejection`.
+**Limit.** Until it has the key, a connector cannot compare or search the references of those payments, so it misses that one of them shares another's `TxId`.
+
+**Tests.** `TestConnectorWithoutAnEarlierKeyReportsNoReplacedRejection`, `TestIndexIsRebuiltOnceAnEarlierKeyArrives`.

@@ -42,6 +42,7 @@ type keyring struct {
 
 	mutex          sync.Mutex
 	opener         *envelope.Opener
+	loadedKeys     map[protocol.PublicKey]bool
 	publishedKeys  map[protocol.FirmID]protocol.PublicKey
 	firms          []protocol.FirmID
 	refreshTime    time.Time
@@ -57,7 +58,10 @@ type keyring struct {
 }
 
 func newKeyring(ledger *client.Client, config *Config) *keyring {
-	return &keyring{ledger: ledger, config: config, lifetime: context.Background(), sealersByPayee: make(map[protocol.FirmID]*envelope.Sealer)}
+	return &keyring{
+		ledger: ledger, config: config, lifetime: context.Background(),
+		loadedKeys: make(map[protocol.PublicKey]bool), sealersByPayee: make(map[protocol.FirmID]*envelope.Sealer),
+	}
 }
 
 func (k *keyring) loadPrivateKeys() error {
@@ -68,7 +72,17 @@ func (k *keyring) loadPrivateKeys() error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.opener = envelope.NewOpener(k.config.Client.Network, privateKeys)
+	for _, privateKey := range privateKeys {
+		k.loadedKeys[keys.GetEncryptionPublicKey(privateKey)] = true
+	}
 	return nil
+}
+
+// countLoadedKeys grows with each private key that the connector reads for the first time.
+func (k *keyring) countLoadedKeys() int {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return len(k.loadedKeys)
 }
 
 func (k *keyring) loadPublishedKeys(ctx context.Context) error {

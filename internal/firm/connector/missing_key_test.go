@@ -30,3 +30,17 @@ func TestConnectorWithoutAnEarlierKeyReportsNoReplacedRejection(t *testing.T) {
 		payer.requireResponse("/v1/payments/"+payer.deriveAttemptID(firstID, 1).String(), "", http.StatusServiceUnavailable, "earlier encryption key")
 	})
 }
+
+func TestIndexIsRebuiltOnceAnEarlierKeyArrives(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.newConnector(0).sendForPosition(buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", "5", 1), "ACSC")
+		f.publishKey(0, filepath.Join(f.getKeyDirectory(0), "2.pem"))
+		keyPath, backupPath := filepath.Join(f.getKeyDirectory(0), "1.pem"), filepath.Join(f.directory, "1.pem")
+		require.NoError(f, os.Rename(keyPath, backupPath))
+		payer, request := f.newConnector(0), buildPlainStatusRequest(buildOriginalGroup("A1")+sharedReference)
+		payer.requireStatuses(request, "PDNG AG09")
+		require.NoError(f, os.Rename(backupPath, keyPath))
+		payer.reloadFiles(f.Context())
+		payer.requireStatuses(request, "ACSC")
+	})
+}

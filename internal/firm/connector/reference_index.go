@@ -52,6 +52,10 @@ type referenceIndex struct {
 	// segments are consecutive, with the oldest first. Only the update changes them.
 	segments   []*indexSegment
 	isComplete bool
+	// keyCount is keyring.countLoadedKeys at the start of the last update.
+	keyCount int
+	// hasUnreadable is set if a payment was omitted that another key may decrypt.
+	hasUnreadable atomic.Bool
 }
 
 // indexSegment covers the blocks from fromHeight to toHeight.
@@ -104,11 +108,15 @@ func (x *referenceIndex) findKeys(ctx context.Context, references *iso20022.Refe
 	if references.UETR != "" && hashes.transactionID|hashes.endToEndID != 0 {
 		hashes.instructionID = 0 // It may be that of another leg.
 	}
-	if err := x.waitForHeight(ctx, x.connector.ledger.MinHeight()); err != nil {
+	height := x.connector.ledger.MinHeight()
+	if err := x.waitForHeight(ctx, height); err != nil {
 		return nil, err
 	}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
+	if height > 0 && !x.isComplete {
+		return nil, errIndexIncomplete // applyNewKeys has run since the wait.
+	}
 	for _, segment := range x.segments {
 		for index := range segment.entries {
 			if entry := &segment.entries[index]; hashes.mayMatch(&entry.hashes) && slices.Contains(payers, entry.key.Firm) {
@@ -126,7 +134,7 @@ func (x *referenceIndex) waitForHeight(ctx context.Context, height uint64) error
 	defer cancel()
 	for {
 		x.mutex.RLock()
-		isCurrent := height == 0 || x.isComplete && x.segments[len(x.segments)-1].toHeight >= height
+		isCurrent := height == 0 || x.isComplete && !x.needsRebuild(x.connector.keyring.countLoadedKeys()) && x.segments[len(x.segments)-1].toHeight >= height
 		x.mutex.RUnlock()
 		if isCurrent {
 			return nil
@@ -140,6 +148,22 @@ func (x *referenceIndex) waitForHeight(ctx context.Context, height uint64) error
 			return errIndexIncomplete
 		}
 	}
+}
+
+func (x *referenceIndex) needsRebuild(keyCount int) bool {
+	return x.hasUnreadable.Load() && keyCount > x.keyCount
+}
+
+// applyNewKeys empties the index if a new key may decrypt a payment that it has omitted.
+func (x *referenceIndex) applyNewKeys() {
+	keyCount := x.connector.keyring.countLoadedKeys()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.needsRebuild(keyCount) {
+		x.segments, x.unfinished, x.isComplete = nil, nil, false
+		x.hasUnreadable.Store(false)
+	}
+	x.keyCount = keyCount
 }
 
 // startUpdate joins the update that is running, if there is one.
@@ -180,6 +204,7 @@ func (x *referenceIndex) runRefresh(ctx context.Context) {
 
 // update reads the blocks from height backwards, until it reaches the index or has enough movements to replace it.
 func (x *referenceIndex) update(ctx context.Context, height uint64) error {
+	x.applyNewKeys()
 	segments, indexedHeight := slices.Clone(x.segments), uint64(0)
 	if len(segments) > 0 {
 		indexedHeight = segments[len(segments)-1].toHeight
@@ -264,7 +289,9 @@ func (x *referenceIndex) addEntries(ctx context.Context, segment *indexSegment, 
 	entries := make([]indexEntry, len(payments))
 	err := forEachIndex(len(payments), func(index int) error {
 		payload, err := x.connector.keyring.readContentOrNothing(ctx, payments[index].Transfer)
-		if err == nil && payload.transaction != nil {
+		if err == nil && payload.isUnreadable {
+			x.hasUnreadable.Store(true)
+		} else if err == nil && payload.transaction != nil {
 			entries[index].key, _ = getPaymentKey(payments[index])
 			entries[index].hashes = x.hashReferences(&payload.transaction.References)
 		}
