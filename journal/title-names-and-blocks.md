@@ -8,6 +8,8 @@ A model's reading found the first, and a model tester the others (`files-title-t
 
 **Fix.** A label that continues with other words is a name unless a number remains once periods and years are removed. A line of labels is joined with the values below it. `Payments: 3` and `3 payments, total` are counts. More labels and forms of dates are read.
 
-**Cost.** A whole total from 2000 up to next year, after two words and without a colon, currency or decimals, passes as a year. With one word (`TotalEnergies 2027`, like `TotalSalaries 2027`) the title is refused. So is a table of subtotals, and `Date: 05/01/27` while any reading of it is in the future.
+Three fixes by new patterns had each left other forms, so the last rule fails closed (`title_leftovers.go`). Any number but a year that shares a cell with a control word, or stands in the next cell or below it, must be the sum or the count. A short date in the next five years is refused after any text but a few labels, such as `Sort code`.
+
+**Cost.** A whole total from 2000 up to next year, after two words and without a colon, currency or decimals, passes as a year. With one word (`TotalEnergies 2027`, like `TotalSalaries 2027`) the title is refused. So is `Payroll for TotalEnergies site 12`, a table of subtotals, and `Date: 05/01/27` while any reading of it is in the future.
 
 **Test.** `TestRealisticTitleIsAcceptedUnlessItContradictsTheRows`.

@@ -13,7 +13,10 @@ var (
 	dateCellPattern = regexp.MustCompile(`(?i)^(?:requested )?(?:` + paymentDateLabels + `|` + otherDateLabels + `|date):?$`)
 	// numberCellPattern matches a cell that has only a number, with any currency.
 	numberCellPattern = regexp.MustCompile(`^(?:[A-Z]{3}|[$€£])? ?\d[\d.,' ]*(?:[A-Z]{3}|[$€£])?$`)
+	yearCellPattern   = regexp.MustCompile(`^20\d\d$`)
 )
+
+func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }
 
 func (t title) splitCells(delimiter rune) []string {
 	cells, _ := newReader(strings.NewReader(t.text), delimiter).Read() // a title need not be valid CSV
@@ -38,11 +41,10 @@ func expandBlocks(lines []title, delimiter rune) (expanded []title) {
 			joined = append(joined, pairs...)
 		}
 		// A line with a number can state a control itself.
-		if joined == nil || strings.ContainsAny(line.text, "0123456789") {
+		if joined == nil || hasDigit(line.text) {
 			expanded = append(expanded, line)
-		} else {
-			expanded = append(expanded, joined...)
 		}
+		expanded = append(expanded, joined...)
 	}
 	return expanded
 }
@@ -58,9 +60,11 @@ func joinCells(labels []string, line title, delimiter rune) (pairs []title) {
 		label, value := title{text: labels[index]}.normalizeText(), title{text: values[index]}.normalizeText()
 		pair := title{line.line, strings.TrimSuffix(label, ":") + ": " + value}
 		switch {
+		case hasDigit(label), index+1 < len(labels) && hasDigit(labels[index+1]): // its value is on its own line
+			continue
 		case dateCellPattern.MatchString(label):
-			hasValue = hasValue || strings.ContainsAny(value, "0123456789") || len(labels) > 1 && value != ""
-		case controlCellPattern.MatchString(label):
+			hasValue = hasValue || hasDigit(value) || len(labels) > 1 && value != ""
+		case controlCellPattern.MatchString(label), controlWordPattern.MatchString(label) && numberCellPattern.MatchString(value) && !yearCellPattern.MatchString(value):
 			hasValue = hasValue || numberCellPattern.MatchString(value) || strings.HasPrefix(value, "#") && len(labels) > 1
 			if !countLabelPattern.MatchString(label) && !precedingNounPattern.MatchString(label) {
 				pair.text += currency

@@ -105,10 +105,12 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 	}
 	if match == nil || prosePattern.MatchString(match[1]) && !endsWithCurrency(match[1]) {
 		if match = laterLabelPattern.FindStringSubmatch(text); match == nil {
-			return nil, false
+			controls = listLeftoverControls(text, now)
+			return controls, len(controls) > 0
 		}
 	}
 	restStart := len(text) - len(match[1])
+	leftovers := listLeftoverControls(text[:restStart], now)
 	locations, consumedEnd := controlNumberPattern.FindAllStringIndex(match[1], -1), 0
 	for _, location := range locations {
 		start, end := restStart+location[0], restStart+location[1]
@@ -125,7 +127,7 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 		control.mayBeCount = !control.mayBeSum || control.currency == "" && (len(controls) > 0 || precedingNounPattern.MatchString(before))
 		controls, consumedEnd = append(controls, control), end
 	}
-	return controls, true
+	return append(controls, leftovers...), true
 }
 
 // checkTitleControl refuses a title with the label of a sum or a count, unless the rows have each of its numbers.

@@ -2,7 +2,6 @@ package paymentcsv
 
 import (
 	"regexp"
-	"strconv"
 	"time"
 )
 
@@ -38,7 +37,7 @@ func isName(rest string, now time.Time) bool {
 	}
 	rest = nameYearPattern.ReplaceAllStringFunc(rest, func(text string) string {
 		match := nameYearPattern.FindStringSubmatch(text)
-		if year, _ := strconv.Atoi(match[2]); year > now.Year()+1 || labelWordPattern.MatchString(match[1]) { // the pattern has only digits
+		if !isPastOrNextYear(match[2], now) || labelWordPattern.MatchString(match[1]) {
 			return text
 		}
 		return " "

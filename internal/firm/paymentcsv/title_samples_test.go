@@ -6,6 +6,8 @@ func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 	const table = majorHeader + rowStart + "1234.50,a\n" + rowStart + "80.00,b\n"
 	for expected, titles := range map[string][]string{
 		"rows 123450 a;8000 b;": {
+			"Payment date,2027-01-05\nAccount,4711", "Total,1314.50\n4711,Acme", "TotalEnergies SE\n2027", "Sort code: 20-10-28", "Period 01/12/26 - 31/12/26",
+			"Our grand total this month comes to 1,314.50", "1314.50 is the total", "Acme 7,Total\nLondon,1314.50", "Version 1.2.28",
 			"TotalEnergies payroll 2027", "TotalEnergies SE supplier payments 2026", "TotalEnergies payroll 01/2027", "TotalEnergies payroll Q1 2027",
 			"TotalEnergies payroll week 2", "TotalEnergies payroll run 17", "TotalEnergies payroll - January 2027", "TotalEnergies, January 2027",
 			"TotalEnergies: payroll", "TotalEnergies Marketing UK Ltd,Payroll,January 2027", "Total Wine & More payroll January 2027", "Total Wine & More",
@@ -24,6 +26,7 @@ func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 			"No. of payments: 2", "Page 1 of 3", "Invoice No. 12 of 2026",
 		},
 		"can mean a future date": {
+			"Ausführung 15.02.27", "Salaries,15-Feb-27", "Release 20270215", "Execute 01/02/27",
 			"Date,15-Feb-28", "Date: 15/02/28", "Date: 20280215", "Date of payment: Feb. 15, 2028", "Date: 15 Feb, 2028", "Date: 15. February 2028",
 			"Date: 15. 2. 2028", "Due date: 2028-02-15T09:00:00Z", "Execute 2028-02-15T09:00:00Z", "Effective date: 2/15/28", "Pay on 15/02/28",
 			"Company,Payment date\nAcme,15/02/28", "Company,Date\nAcme,15/02/28",
@@ -32,6 +35,8 @@ func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 			"Date of payment: soon", "Company,Payment date\nAcme,next Friday",
 		},
 		"the title states": {
+			"Our total this month comes to 1400", "1400 in total", "USD 1400 total, count 2", "Payroll sum for the staff 1400", "Acme 7,Total\nLondon,1400",
+			"Company,Total of all salaries\nAcme,1400", "Acme,the total we owe - staff,1400", "3 rows in total",
 			"Company,Record count,Control total,\nAcme,3,1400.00,\n,,,", "Company,Record count,Control total\nAcme,3,1314.50",
 			"Batch,Date,Total\nP1,2020-01-05,1400.00", "Company,Payments,Total amount\nAcme,3,1314.50", "Company,Total\n,\nAcme,1400",
 			"Currency,Total\nEUR,1314.50", "Total\n1400.00", "Payroll total for January 1400", "Payroll total for January 2027 1400",

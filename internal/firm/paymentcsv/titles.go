@@ -85,6 +85,9 @@ func (t title) checkDate(now time.Time) error {
 			return t.newFutureDateError(date)
 		}
 	}
+	if date := findLeftoverDate(text, now); date != "" {
+		return t.newFutureDateError(date)
+	}
 	// A timestamp without a label usually is that of the export, in any time zone.
 	for _, match := range timestampPattern.FindAllStringSubmatch(text, -1) {
 		if slices.ContainsFunc(listReadings(match[1]), now.Add(maxZoneOffset).Before) {

@@ -1,0 +1,58 @@
+package paymentcsv
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// maxUnlabeledYears bounds the future dates that need no label. Later ones are more likely codes or versions.
+const maxUnlabeledYears = 5
+
+var (
+	controlWordPattern = regexp.MustCompile(`(?i)\b` + controlLabels)
+	// cellPattern matches a cell, with any commas inside its numbers, and any following cell that has only a number.
+	cellPattern = regexp.MustCompile(`(?:\d,\d|[^,;\t|])+(?:[,;\t|][\s",;|]*\d[\d.,']*"?(?:$|[,;\t|]))?`)
+	// unlabeledDatePattern matches a date with a two-digit year, or without separators.
+	unlabeledDatePattern = regexp.MustCompile(`\b(?:\d\d?[-./]\d\d?[-./]\d\d|\d\d?[-./ ]\pL{3,9}[-./ ]\d\d|20\d{6})\b`)
+	// explainedDatePattern matches the end of a text after which such a date is not the day of payment.
+	explainedDatePattern = regexp.MustCompile(`(?i)\b(?:sort ?code|account(?: no| number)?|version|(?:print|printed|created|generated|exported|report)(?: on| date)?)\W*$`)
+)
+
+func isPastOrNextYear(number string, now time.Time) bool {
+	year, err := strconv.Atoi(number)
+	return err == nil && year >= 2000 && year <= now.Year()+1
+}
+
+// listLeftoverControls returns every number but a year in the cells of text that have a control word. text has no label in a known
+// form, so each may be a sum or a count, and the file is refused unless the rows explain it.
+func listLeftoverControls(text string, now time.Time) (controls []titleControl) {
+	for _, cell := range cellPattern.FindAllString(text, -1) {
+		if !controlWordPattern.MatchString(cell) {
+			continue
+		}
+		for _, number := range controlNumberPattern.FindAllString(cell, -1) {
+			if !isPastOrNextYear(number, now) {
+				controls = append(controls, titleControl{number: number, mayBeCount: true, mayBeSum: true})
+			}
+		}
+	}
+	return controls
+}
+
+// findLeftoverDate returns a text that can mean a future date, whatever precedes it but explainedDatePattern, or "".
+func findLeftoverDate(text string, now time.Time) string {
+	for _, location := range unlabeledDatePattern.FindAllStringIndex(text, -1) {
+		date := text[location[0]:location[1]]
+		isFuture := func(reading time.Time) bool {
+			hasExpectedYear := strings.HasSuffix(date, reading.Format("06")) || date == reading.Format("20060102")
+			return hasExpectedYear && reading.After(now) && reading.Before(now.AddDate(maxUnlabeledYears, 0, 0))
+		}
+		if slices.ContainsFunc(listDateReadings(date, true, now.Location()), isFuture) && !explainedDatePattern.MatchString(text[:location[0]]) {
+			return date
+		}
+	}
+	return ""
+}
