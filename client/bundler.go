@@ -102,10 +102,11 @@ type bundleSize struct {
 	isClosed                 bool
 }
 
-// addPayments returns the length of the prefix of payments that fits. A settlement agent's transfer has its own transaction.
+// addPayments returns the length of the prefix of payments that fits. A settlement agent's transfer has its own transaction, and so
+// has one with a deadline.
 func (s *bundleSize) addPayments(payments []*payment) (count int) {
 	for _, next := range payments {
-		isPlain := next.transfer.Kind == protocol.TransferPlain
+		isPlain := next.transfer.Kind == protocol.TransferPlain && next.deadline == 0
 		if s.transferCount > 0 && (s.isClosed || !isPlain || s.transferCount == protocol.MaxTransactionTransfers || s.byteCount+next.byteCount > maxBundleBytes) {
 			break
 		}
@@ -154,7 +155,7 @@ func (b *bundler) submitBundle(ctx context.Context, sent *bundle) {
 			signed.signingTime = time.Now()
 		}
 	}
-	transaction, err := b.client.Sign(transfers...)
+	transaction, err := b.client.SignWithDeadline(sent.payments[0].deadline, transfers...)
 	if err != nil {
 		b.finishBundle(sent, func(_ int, unsigned *payment) {
 			unsigned.call.signerErr = err
@@ -170,7 +171,7 @@ func (b *bundler) submitBundle(ctx context.Context, sent *bundle) {
 		switch {
 		case outcome.Status == StatusRefused && (outcome.Code == CodeOtherTransferRefused || sent.isCancelled):
 			// After a cancellation, a refusal may only say that the bundle was not sent.
-		case s.hasExpiredEarly(outcome.TransferIndex, decided.signingTime):
+		case decided.deadline == 0 && s.hasExpiredEarly(outcome.TransferIndex, decided.signingTime):
 		case outcome.Code == CodeInvalidSignature:
 			// This says nothing about an earlier signature.
 			decided.abandon(outcome, &OutcomeError{Outcome: outcome})

@@ -77,6 +77,8 @@ type payment struct {
 	byteCount int
 	// signingTime is that of its first bundle.
 	signingTime time.Time
+	// deadline is that of Client.getRetryDeadline.
+	deadline protocol.Time
 	// mayBeAccepted reports that a validator may hold an earlier bundle with it.
 	mayBeAccepted, isFinished bool
 }
@@ -103,6 +105,7 @@ func (c *Client) newSendCall(transfers []protocol.Transfer, keepsOrder bool) *se
 			added.finish(Outcome{Status: StatusRefused, Code: ClassifyTransactionError(err), Detail: err.Error()})
 			continue
 		}
+		added.deadline = c.getRetryDeadline(added.getKey())
 		encoded = codec.Append(encoded[:0], &added.transfer)
 		// A cancelled call's transfer may be signed after the call has returned.
 		added.byteCount, added.transfer.Reference = len(encoded), slices.Clone(transfer.Reference)

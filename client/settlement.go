@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -69,7 +70,12 @@ func (c *Client) SignReturn(ctx context.Context, request Return) (*protocol.Tran
 
 // SendReturn is Send for a return.
 func (c *Client) SendReturn(ctx context.Context, request Return) (Outcome, error) {
-	return c.sendOne(ctx, request.ID, func() (*protocol.Transaction, error) { return c.SignReturn(ctx, request) })
+	return c.sendOne(ctx, request.ID, func(deadline protocol.Time) (*protocol.Transaction, error) {
+		if deadline != 0 {
+			request.Deadline = min(deadline, cmp.Or(request.Deadline, deadline))
+		}
+		return c.SignReturn(ctx, request)
+	})
 }
 
 // ApproveGroup returns this firm's approval, with which another firm of the group can settle it until its expiry.
@@ -77,7 +83,14 @@ func (c *Client) ApproveGroup(group *protocol.Group) (protocol.Approval, error) 
 	if err := c.checkSigner(); err != nil {
 		return protocol.Approval{}, err
 	}
-	return group.Approve(c.config.Network, c.config.Firm, c.config.Signer)
+	approval, err := group.Approve(c.config.Network, c.config.Firm, c.config.Signer)
+	if err == nil {
+		legs := slices.DeleteFunc(slices.Clone(group.Legs), func(leg protocol.Transfer) bool { return leg.Debit.Firm() != c.config.Firm })
+		c.recordExpiry(len(legs), func(index int) protocol.TransferKey {
+			return protocol.TransferKey{Firm: c.config.Firm, ID: legs[index].ID}
+		}, group.Expiry)
+	}
+	return approval, err
 }
 
 // SendGroup signs the group, submits it with the approvals of the other firms that it debits, and returns the outcome

@@ -33,20 +33,21 @@ func (e *OutcomeError) Error() string {
 
 // SendOperation is Send for an administration or governance operation.
 func (c *Client) SendOperation(ctx context.Context, operation protocol.Operation) (Outcome, error) {
-	return c.sendOne(ctx, operation.ID, func() (*protocol.Transaction, error) {
+	return c.sendOne(ctx, operation.ID, func(deadline protocol.Time) (*protocol.Transaction, error) {
 		transaction := &protocol.Transaction{Operation: &operation}
-		return transaction, c.signWithExpiry(transaction, c.computeExpiry(0))
+		return transaction, c.signWithExpiry(transaction, c.computeExpiry(deadline))
 	})
 }
 
-// sendOne submits the transaction of sign, whose only entry has id.
-func (c *Client) sendOne(ctx context.Context, id protocol.TransferID, sign func() (*protocol.Transaction, error)) (Outcome, error) {
+// sendOne submits the transaction of sign, whose only entry has id. deadline is as in SignWithDeadline.
+func (c *Client) sendOne(ctx context.Context, id protocol.TransferID, sign func(deadline protocol.Time) (*protocol.Transaction, error)) (Outcome, error) {
 	var outcome Outcome
 	var expiry protocol.Time
-	for startTime := time.Now(); ; {
-		transaction, err := sign()
+	key := protocol.TransferKey{Firm: c.config.Firm, ID: id}
+	for startTime, deadline := time.Now(), c.getRetryDeadline(key); ; {
+		transaction, err := sign(deadline)
 		if err != nil {
-			if err = c.wrapUnsentError(protocol.TransferKey{Firm: c.config.Firm, ID: id}, err); errors.Is(err, ErrOutcomeUnknown) {
+			if err = c.wrapUnsentError(key, err); errors.Is(err, ErrOutcomeUnknown) {
 				return Outcome{Firm: c.config.Firm, ID: id, Status: StatusPending}, err
 			}
 			return Outcome{}, err
@@ -117,7 +118,7 @@ func (c *Client) signWithExpiry(transaction *protocol.Transaction, expiry protoc
 	if err := transaction.Sign(c.config.Network, c.config.Signer); err != nil {
 		return err
 	}
-	c.recordTransaction(transaction)
+	c.recordExpiry(transaction.EntryCount(), transaction.EntryKey, expiry)
 	return nil
 }
 
@@ -377,6 +378,9 @@ func (s *submission) resolveReport(index int, report *Outcome) bool {
 	// The refusal depends on one validator's state at one height, so an accepted copy can still settle.
 	if !report.Code.IsRetryable() {
 		s.items[s.outcomes[index].TransactionIndex].addRefusal(index, report)
+		if report.Code != CodeOtherTransferRefused {
+			c.recordRefusal(key)
+		}
 	}
 	return false
 }

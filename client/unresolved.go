@@ -24,14 +24,16 @@ type unresolvedID struct {
 	// forgotten, because its retry must not be refused.
 	isUnknown   bool
 	hasPosition bool
+	// isRetryRefused reports that a validator has refused the ID while isUnknown was set.
+	isRetryRefused bool
 }
 
-// recordTransaction notes the transaction's expiry for each of its IDs.
-func (c *Client) recordTransaction(transaction *protocol.Transaction) {
+// recordExpiry notes that the client has signed the IDs at the indexes below count, which can settle until expiry.
+func (c *Client) recordExpiry(count int, getKey func(index int) protocol.TransferKey, expiry protocol.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for index := range transaction.EntryCount() {
-		c.updateUnresolved(transaction.EntryKey(index), transaction.Expiry, 0)
+	for index := range count {
+		c.updateUnresolved(getKey(index), expiry, 0)
 	}
 	if len(c.unresolved) > max(c.pruneAt, minPruneSize) {
 		cutoff, ledgerTime := protocol.Time(time.Now().Add(-pruneDelay).UnixMilli()), c.getLedgerTime()
@@ -59,6 +61,25 @@ func (c *Client) releaseAttempt(key protocol.TransferKey) {
 	}
 }
 
+// recordRefusal notes a refusal of key that another attempt could contradict. It requires c.mutex.
+func (c *Client) recordRefusal(key protocol.TransferKey) {
+	if id := c.unresolved[key]; id.isUnknown {
+		id.isRetryRefused = true
+		c.unresolved[key] = id
+	}
+}
+
+// getRetryDeadline returns the latest expiry that a call may sign for key, or 0. While validators refuse an ID with an unknown
+// outcome, only its expiry decides it, and each later expiry would postpone that.
+func (c *Client) getRetryDeadline(key protocol.TransferKey) protocol.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if id := c.unresolved[key]; id.isUnknown && id.isRetryRefused {
+		return id.latestExpiry
+	}
+	return 0
+}
+
 // recordPosition notes that key has a position. It requires c.mutex.
 func (c *Client) recordPosition(key protocol.TransferKey) {
 	if id := c.unresolved[key]; id.isUnknown {
@@ -79,7 +100,7 @@ func (c *Client) recordReturnedOutcome(outcome *Outcome) {
 	case id.isUnknown && (outcome.HasPosition() || outcome.Code == CodeIDConflict):
 		id.isUnknown, id.hasPosition = false, true
 	case id.isUnknown && outcome.Status == StatusExpired:
-		id.isUnknown = false
+		id.isUnknown, id.isRetryRefused = false, false
 	default:
 		return
 	}
