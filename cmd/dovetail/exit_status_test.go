@@ -64,7 +64,11 @@ func TestLostOutputIsNeitherSuccessNorNothingSent(t *testing.T) {
 func TestRefusedConnectionDoesNotDenyAnEarlierPayment(t *testing.T) {
 	t.Parallel()
 	f := newFixtureWithoutEncryption(t)
-	commandLines := []string{f.createGroup(), "transfer send --from F0-1 --to F1-1 --currency USD --amount 1 --id " + testTransferID}
+	f.writePaymentFile(minorHeader + "F0-1,F1-1,USD,5,\n")
+	commandLines := []string{
+		f.createGroup(), "transfer send --from F0-1 --to F1-1 --currency USD --amount 1 --id " + testTransferID,
+		"transfer return --firm 0 --id " + testTransferID + " " + testTransferID, sendJanuary,
+	}
 	for _, commandLine := range commandLines {
 		f.expect(commandLine, 0)
 	}

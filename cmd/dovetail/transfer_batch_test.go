@@ -106,7 +106,7 @@ func TestChangedFileIsPaidOnceAfterItsRecordIsLost(t *testing.T) {
 		f.check(os.RemoveAll(f.getPath("batches")))
 		f.writePaymentFile(minorHeader + "F0-1,F1-1,USD,1001,a\n")
 		f.expect(sendJanuary, 1, "nothing was sent", "--new-rows 1")
-		f.expect(sendJanuary+" --new-rows 1 --timeout 1s", 1, "may be in flight")
+		f.expect(sendJanuary+" --new-rows 1 --timeout 1s", exitOutcomeUnknown, "may be in flight")
 		f.deliverTransactions(inFlight)
 		f.expect(sendJanuary+" --new-rows 1", 1, "already paid")
 		f.expectPaid("a")

@@ -50,6 +50,9 @@ func (o *sendOptions) reportRefusal(command *cobra.Command, err error) error {
 			}
 		}
 	}
+	if _, isUnknown := errors.AsType[*paymentrun.UnknownStateError](err); isUnknown && !o.isDryRun {
+		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%s: %w; this run sent no row, but an earlier one may have, so %s", o.file, err, rerunAdvice)}
+	}
 	return fmt.Errorf("nothing was sent: %s: %w", o.file, err)
 }
 

@@ -503,6 +503,6 @@ func TestEditedRowWaitsForItsRetryInFlight(t *testing.T) {
 	f.interruptRun(sendJanuary + " --retry-rejected --expiry 1h")
 	f.expect(sendJanuary, exitOutcomeUnknown)
 	f.writePaymentFile(fmt.Sprintf(format, 1000))
-	f.expect(sendJanuary+" --new-rows 1 --timeout 2s", 1, "nothing was sent")
+	f.expect(sendJanuary+" --new-rows 1 --timeout 2s", exitOutcomeUnknown, "this run sent no row")
 	f.expectPaid()
 }

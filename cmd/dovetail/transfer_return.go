@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -43,7 +45,8 @@ func (o *sendOptions) sendReturn(command *cobra.Command, key protocol.TransferKe
 		return err
 	}
 	record, err := queryLedger(command, &o.connection, func(ledger *client.Client, ctx context.Context) (*client.TransferRecord, error) {
-		return ledger.GetTransfer(ctx, key)
+		record, err := ledger.GetTransfer(ctx, key)
+		return record, o.wrapOriginalError(err)
 	})
 	if err != nil {
 		return fmt.Errorf("read the original: %w", err)
@@ -63,7 +66,21 @@ func (o *sendOptions) sendReturn(command *cobra.Command, key protocol.TransferKe
 	}
 	return o.runSend(command, transfer.Debit.Firm(), &transfer, func(ctx context.Context, ledger *client.Client) (client.Outcome, error) {
 		return o.sendEncrypted(ctx, ledger, transfer, func(ctx context.Context, sent protocol.Transfer) (client.Outcome, error) {
-			return ledger.SendReturn(ctx, client.Return{ID: id, Original: key, Amount: sent.Amount, Reference: sent.Reference})
+			outcome, err := ledger.SendReturn(ctx, client.Return{ID: id, Original: key, Amount: sent.Amount, Reference: sent.Reference})
+			if outcome.Status == "" {
+				err = o.wrapOriginalError(err)
+			}
+			return outcome, err
 		})
 	})
+}
+
+// wrapOriginalError returns the error of reading a return's original. Unless it shows that the original cannot be returned, an earlier
+// run with --id may have paid.
+func (o *sendOptions) wrapOriginalError(err error) error {
+	code := client.GetCode(err)
+	if err == nil || o.id == "" || o.isDryRun || code == client.CodeNotFound || code == client.CodeForbidden || errors.Is(err, client.ErrNotReturnable) {
+		return err
+	}
+	return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; an earlier run may have paid, so repeat the command with --id %s", err, o.id)}
 }

@@ -134,7 +134,7 @@ func (r *Run) waitForLedgerTime(ctx context.Context, deadline time.Time) error {
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("wait for the rows of an earlier run to expire: %w", ctx.Err())
+			return &UnknownStateError{fmt.Errorf("wait for the rows of an earlier run to expire: %w", ctx.Err())}
 		case <-time.After(ledgerPollInterval):
 		}
 	}
@@ -144,7 +144,7 @@ func (r *Run) waitForLedgerTime(ctx context.Context, deadline time.Time) error {
 func (r *Run) getLedgerTime(ctx context.Context) (time.Time, error) {
 	status, err := r.reader.GetStatus(ctx)
 	if err != nil {
-		return time.Time{}, err
+		return time.Time{}, &UnknownStateError{err}
 	}
 	return time.UnixMilli(int64(status.LedgerTime)), nil
 }

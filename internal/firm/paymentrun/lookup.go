@@ -18,6 +18,12 @@ const (
 	concurrentReads   = 32
 )
 
+// UnknownStateError reports that a run could not learn which rows earlier runs have paid, or may still pay.
+type UnknownStateError struct{ error }
+
+// Unwrap returns the cause.
+func (e *UnknownStateError) Unwrap() error { return e.error }
+
 // entry is a transfer with a certified position. Its reference is decrypted, unless decryptionErr is set.
 type entry struct {
 	transfer      *protocol.Transfer
@@ -72,7 +78,7 @@ func (r *Run) lookUpEntries(ctx context.Context, ids []protocol.TransferID) ([]*
 		group.Go(func() error { return r.lookUpChunk(groupContext, ids[start:end], entries[start:end]) })
 	}
 	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("look up earlier payments: %w", err)
+		return nil, &UnknownStateError{fmt.Errorf("look up earlier payments: %w", err)}
 	}
 	return entries, nil
 }

@@ -1,0 +1,9 @@
+# A repeated return or file exited with 1 although an earlier run had paid
+
+- **Found by** a model tester, in `files-return-retry-exits-1`. A model's reading found the same in payment files.
+- **How it showed.** After exit status 5, the advised repetition found the validator still down, and exited with 1: "nothing was sent".
+- **Cause.** Both read the ledger before they send, and a failure of that read counted as invalid input.
+- **Fix.** With `--id`, a return exits with 5 unless the validator says that the original cannot be returned. A file exits with 5 if it cannot look up its rows, or is interrupted while it waits for an earlier run.
+- **Cost.** The first run of a file exits with 5 too if `--node` or its access key is wrong.
+- **Changed checks.** `TestEditedRowWaitsForItsRetryInFlight`, `TestChangedFileIsPaidOnceAfterItsRecordIsLost` and the promise check expected 1 for such a file.
+- **Test.** `TestRefusedConnectionDoesNotDenyAnEarlierPayment`.
