@@ -10,22 +10,27 @@ func TestOnlyAnUnambiguousLineGrantsAccess(t *testing.T) {
 	const accountList, limitList, label = "F0-10..F0-19,F0-20..F0-29", "EUR:5000000,GBP:5000000", "payroll-system-production"
 	named := "token app " + testToken + " rights=pay accounts=F0-1"
 	for text, expectsError := range map[string]bool{
-		"#" + testToken:                                   true,
-		"# " + testToken:                                  false,
-		strings.Repeat("#", 40):                           false,
-		strings.Repeat("-", 40):                           true,
-		testToken + " " + label:                           true,
-		"# See\nhttps://wiki.example.com/payroll":         true,
-		testToken + "\ndaily_limit=USD:5000000":           true,
-		"#" + named + ",\n" + accountList:                 true,
-		named + ",\n    " + accountList:                   true,
-		named + "\n," + accountList:                       true,
-		named + "\n  dayly_limit = USD:1":                 true,
-		named + " daily_limit=USD:100,\n" + limitList:     true,
-		named + " # of the\n    " + label:                 true,
-		"token app\n" + testToken:                         true,
-		"token app\n\n" + testToken + "\n" + label:        true,
-		"# token app\n  " + testToken + "\n  rights=read": true,
+		"#" + testToken:                                       true,
+		"# " + testToken:                                      false,
+		strings.Repeat("#", 40):                               false,
+		strings.Repeat("-", 40):                               true,
+		testToken + " " + label:                               true,
+		"# See\nhttps://wiki.example.com/payroll":             true,
+		testToken + "\ndaily_limit=USD:5000000":               true,
+		"#" + named + ",\n" + accountList:                     true,
+		named + ",\n    " + accountList:                       true,
+		named + "\n," + accountList:                           true,
+		named + "\n  dayly_limit = USD:1":                     true,
+		named + " daily_limit=USD:100,\n" + limitList:         true,
+		named + " # of the\n    " + label:                     true,
+		";" + testToken:                                       true,
+		"//" + testToken:                                      true,
+		"# Ask\npayments.team@example.com":                    true,
+		"# The old\n" + label + "\n/etc/dovetail/old_secrets": true,
+		named + " # of the\n" + label:                         true,
+		"token app\n" + testToken:                             true,
+		"token app\n\n" + testToken + "\n" + label:            true,
+		"# token app\n  " + testToken + "\n  rights=read":     true,
 	} {
 		table, err := (&Connector{config: Config{AuditDirectory: "audit"}}).parseTokens(otherToken + "\n" + text)
 		if delete(table, sha256.Sum256([]byte(otherToken))); len(table) != 0 {
@@ -41,5 +46,15 @@ func TestBareSecretMayFollowANamedToken(t *testing.T) {
 	table, err := new(Connector).parseTokens("token app " + testToken + " rights=pay accounts=F0-1\n# the administrator\n" + otherToken + " # since 2027\n")
 	if len(table) != 2 || err != nil {
 		t.Errorf("the file has %d tokens and error %v, expected 2", len(table), err)
+	}
+}
+
+func TestRandomSecretMayFollowAComment(t *testing.T) {
+	for _, text := range []string{
+		"KQ7XZ2MNB4VC5DFG6HJW3ERTYU", "6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa", "q/Zx+9Lm0Pw/aR3tYu7kVg==", "hW-x9_Lm0PwaR3tYu7kVgQz", "\n" + testToken, "\nq@Zx.9Lm0Pw(aR3tYu7kVg",
+	} {
+		if table, err := new(Connector).parseTokens("# payroll\n" + text); len(table) != 1 || err != nil {
+			t.Errorf("%q has %d tokens and error %v, expected 1", text, len(table), err)
+		}
 	}
 }

@@ -116,11 +116,15 @@ type tokenParser struct {
 	isPreviousNamed bool
 	// invalidLineNumber, unless 0, is that of an invalid named token, which each line up to the next named one may continue.
 	invalidLineNumber int
+	// followsComment is set if the previous line has a comment, or may continue one.
+	followsComment bool
 }
 
 func (p *tokenParser) addLine(number int, line string) (err error) {
 	fields := strings.Fields(line)
-	if start := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' }); start >= 0 {
+	start := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' })
+	mayContinueComment := p.followsComment && len(fields) == 1 && start < 0 && isText(fields[0])
+	if p.followsComment = start >= 0 || mayContinueComment; start >= 0 {
 		if p.hasOnlyLongWords && strings.Trim(fields[start], "#") != "" {
 			err = errors.New("a word that starts with # grants no access; put a space after # if it is a comment, and replace it if it is a secret")
 		}
@@ -132,7 +136,7 @@ func (p *tokenParser) addLine(number int, line string) (err error) {
 	case fields[0] == "token":
 		return p.addNamedToken(number, fields)
 	}
-	return errors.Join(err, p.addBareSecret(number, fields, !strings.HasPrefix(line, fields[0])))
+	return errors.Join(err, p.addBareSecret(number, fields, !strings.HasPrefix(line, fields[0]), mayContinueComment))
 }
 
 func (p *tokenParser) addNamedToken(number int, fields []string) error {
@@ -145,7 +149,7 @@ func (p *tokenParser) addNamedToken(number int, fields []string) error {
 	return p.addToken(number, fields[2], parsed)
 }
 
-func (p *tokenParser) addBareSecret(number int, fields []string, isIndented bool) (err error) {
+func (p *tokenParser) addBareSecret(number int, fields []string, isIndented, mayContinueComment bool) (err error) {
 	secret := fields[0]
 	isOption := optionPartPattern.MatchString(secret) || !p.hasOnlyLongWords && punctuatedWordPattern.MatchString(secret)
 	switch {
@@ -157,6 +161,10 @@ func (p *tokenParser) addBareSecret(number int, fields []string, isIndented bool
 		err = fmt.Errorf("it may continue line %d, expected a token and all its options on one line", p.invalidLineNumber)
 	case isIndented && p.isPreviousNamed:
 		err = errors.New("it is indented after a named token, expected a token and all its options on one line")
+	case foreignCommentPattern.MatchString(secret):
+		err = errors.New("it starts like a comment, expected # for a comment; replace it if it is a secret")
+	case mayContinueComment:
+		err = errors.New("it may continue the comment before it; start it with # if so, and put an empty line before it if it is a secret")
 	default:
 		hash := sha256.Sum256([]byte(secret))
 		p.isPreviousNamed = false
@@ -191,8 +199,23 @@ func countDistinctCharacters(text string) int {
 	return len(slices.Compact(slices.Sorted(slices.Values([]rune(text)))))
 }
 
+// isText reports whether word is more like an address, path or name than like random bits in hexadecimal, base32 or base64.
+func isText(word string) bool {
+	wordCount := 0
+	for part := range strings.FieldsFuncSeq(word, func(character rune) bool { return strings.ContainsRune("-_/", character) }) {
+		if dictionaryWordPattern.MatchString(part) {
+			wordCount++
+		}
+	}
+	return wordCount >= 2 || !encodedSecretPattern.MatchString(word)
+}
+
 var (
-	tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,21}$`)
+	encodedSecretPattern  = regexp.MustCompile(`^[A-Za-z0-9+/_-]+=*$`)
+	dictionaryWordPattern = regexp.MustCompile(`^[A-Za-z][a-z]{2,}$`)
+	// foreignCommentPattern matches the comment markers of other file formats.
+	foreignCommentPattern = regexp.MustCompile(`^(;|//|--|/\*|<!--)`)
+	tokenNamePattern      = regexp.MustCompile(`^[A-Za-z0-9._-]{1,21}$`)
 	// optionPartPattern matches an option, or a part of its list of accounts, limits or rights.
 	optionPartPattern = regexp.MustCompile(`(rights|accounts|_limit)=|(,|\.\.)F[0-9]+-[0-9]|F[0-9]+-[0-9]+(,|\.\.)|(^|,)[A-Z]{3}:[0-9]|(pay|return|read|fund|metrics),`)
 	// punctuatedWordPattern matches a misspelled option, a list or a URL, and no text in base64.
