@@ -8,9 +8,10 @@ Found by a model tester. Script: `connector-rejected-without-earlier-key`.
 
 **Fix.** Such a rejection is followed to its latest attempt. If its marker shows that it is a resubmission itself, the first ID is unknown, and the answer is status 503.
 The reference index also omitted such payments for good. It is now rebuilt when a key is added.
+A return or status request also matched such a payment whatever `MsgId` or `EndToEndId` it stated. An identifier that cannot be compared now gives `PDNG`.
 
 **Cost.** At such a connector, the status of a JSON payment with insufficient funds also waits for a marker.
 
-**Limit.** Until it has the key, a connector cannot compare or search the references of those payments, so it misses that one of them shares another's `TxId`.
+**Limit.** Until it has the key, a connector cannot compare the dates and agents of those payments or search their references, so it misses that one of them shares another's `TxId`.
 
-**Tests.** `TestConnectorWithoutAnEarlierKeyReportsNoReplacedRejection`, `TestIndexIsRebuiltOnceAnEarlierKeyArrives`.
+**Tests.** `TestConnectorWithoutAnEarlierKeyReportsNoReplacedRejection`, `TestIndexIsRebuiltOnceAnEarlierKeyArrives`, `TestReferenceThatCannotBeDecryptedIsNoMatch`.

@@ -91,7 +91,7 @@ func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction
 		return nil, iso20022.NewTemporaryReason(iso20022.ReasonMissingElement, "%v; give OrgnlUETR or OrgnlClrSysRef, and InstdAgt", errAmbiguous)
 	case err != nil:
 		reason := iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "look up the original: %v", err)
-		reason.IsOutage = true
+		reason.IsOutage = !errors.Is(err, errUnreadableSubject)
 		return nil, reason
 	// Only a unique reference shows that the routing table has changed, and not that another firm has the same TxId.
 	case len(candidates) == 1 && (isUnique(candidates[0]) || !lacksReceiver && (unlisted != nil || candidates[0].key.Firm == listedAccount.Firm())):

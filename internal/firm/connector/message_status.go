@@ -81,7 +81,7 @@ func (c *Connector) answerStatusRequest(ctx context.Context, call *call, request
 	switch {
 	case errors.Is(err, errAmbiguous) || len(matches) > 1:
 		status.Reason = iso20022.NewReason(iso20022.ReasonMissingElement, "%v; give OrgnlUETR or ClrSysRef", errAmbiguous)
-	case errors.Is(err, errIndexIncomplete):
+	case errors.Is(err, errIndexIncomplete) || errors.Is(err, errUnreadableSubject):
 		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", err))
 	case err != nil:
 		return answerDoubtful, err

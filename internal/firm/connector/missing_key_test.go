@@ -8,6 +8,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestConnectorWithoutAnEarlierKeyReportsNoReplacedRejection(t *testing.T) {
@@ -24,7 +25,7 @@ func TestConnectorWithoutAnEarlierKeyReportsNoReplacedRejection(t *testing.T) {
 		payer = f.newConnector(0)
 		payer.requireResponse("/v1/payments/"+formatUETR(1), "", http.StatusOK, `"status":"settled"`)
 		payer.requireResponse("/v1/payments/large", "", http.StatusOK, `"status":"rejected"`)
-		payer.requireStatuses(buildPlainStatusRequest(formatOriginal(1, 1)), "ACSC")
+		payer.requireStatuses(buildPlainStatusRequest("<OrgnlUETR>"+formatUETR(1)+"</OrgnlUETR>"), "ACSC")
 		firstID := payer.deriveTransferID(formatUETR(1))
 		payer.requireStatuses(buildPlainStatusRequest("<OrgnlTxId>"+formatShortID(firstID)+"</OrgnlTxId>"), "ACSC")
 		payer.requireResponse("/v1/payments/"+payer.deriveAttemptID(firstID, 1).String(), "", http.StatusServiceUnavailable, "earlier encryption key")
@@ -42,5 +43,26 @@ func TestIndexIsRebuiltOnceAnEarlierKeyArrives(t *testing.T) {
 		require.NoError(f, os.Rename(backupPath, keyPath))
 		payer.reloadFiles(f.Context())
 		payer.requireStatuses(request, "ACSC")
+	})
+}
+
+func TestReferenceThatCannotBeDecryptedIsNoMatch(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.newConnector(0).sendForPosition(buildSharedReferenceMessage("JAN", "AAAAUS33", "BBBBUS33", "5", 0), "ACSC")
+		position := f.newConnector(0).sendForPosition(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
+		for firm := range protocol.FirmID(2) {
+			f.publishKey(firm, filepath.Join(f.getKeyDirectory(firm), "2.pem"))
+			require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(firm), "1.pem")))
+		}
+		payer, payee := f.newConnector(0), f.newConnector(1)
+		for _, references := range []string{buildOriginalGroup("FEB") + sharedReference, formatOriginal(9, 1)} {
+			payer.requireStatuses(buildPlainStatusRequest(references), "PDNG NARR")
+			payee.requireStatuses(buildReturn("R1", references, "2"), "PDNG NARR")
+		}
+		clearingReference := "<OrgnlClrSysRef>" + position + "</OrgnlClrSysRef>"
+		payee.requireStatuses(buildReturn("R1", sharedReference+clearingReference, "2"), "PDNG NARR")
+		payee.requireStatuses(buildReturn("R1", clearingReference, "2"), "ACSC")
+		payee.requireStatuses(buildReturn("R2", buildOriginalGroup("M1")+"<OrgnlUETR>"+formatUETR(1)+"</OrgnlUETR>", "1"), "ACSC")
+		f.requireReceivedAmounts(700, 0)
 	})
 }

@@ -1,12 +1,14 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -130,6 +132,13 @@ func (p *ledgerPayment) getOutcome() outcome {
 	return convertRecord(p.record)
 }
 
+func (p *ledgerPayment) getFirstKey() protocol.TransferKey {
+	if len(p.earlierAttempts) > 0 {
+		return p.earlierAttempts[0].key
+	}
+	return p.key
+}
+
 // isForwarded reports whether the payment's sender pays for another debtor's agent.
 func (p *ledgerPayment) isForwarded() bool {
 	return p.sender != p.debtorAgent && !p.sender.Matches(p.debtorAgent)
@@ -248,11 +257,13 @@ func (c *Connector) findPayments(ctx context.Context, s *search) ([]*ledgerPayme
 	if err != nil {
 		return nil, err
 	}
-	// Several keys can lead to one latest attempt.
+	// Several keys can lead to one payment, which may have been resubmitted between their reads.
+	slices.Reverse(matches)
+	slices.SortStableFunc(matches, func(left, right *ledgerPayment) int { return len(right.earlierAttempts) - len(left.earlierAttempts) })
 	isSeen := make(map[protocol.TransferKey]bool)
 	matches = slices.DeleteFunc(matches, func(found *ledgerPayment) bool {
-		isRepeated := isSeen[found.key]
-		isSeen[found.key] = true
+		isRepeated := isSeen[found.getFirstKey()]
+		isSeen[found.getFirstKey()] = true
 		return isRepeated
 	})
 	if ofMessage := filterPayments(matches, func(found *ledgerPayment) bool { return !found.isOfOtherMessage(stated) }); len(ofMessage) > 0 {
@@ -297,6 +308,9 @@ func (c *Connector) readMatches(ctx context.Context, s *search, keys []protocol.
 			if isContradicted := found.findDifference(*s.stated) != ""; isContradicted && key.ID == derivedID {
 				s.conflict = found
 			} else if !isContradicted && (key.ID == derivedID || found.sharesIdentifier(s.stated)) {
+				if found.isUnreadable && c.needsContent(found, s.stated) {
+					return errUnreadableSubject
+				}
 				matches = append(matches, found)
 			}
 			return nil
@@ -304,6 +318,29 @@ func (c *Connector) readMatches(ctx context.Context, s *search, keys []protocol.
 	}
 	err := group.Wait()
 	return matches, err
+}
+
+var errUnreadableSubject = errors.New("this connector cannot decrypt the payment to compare its references; add the firm's earlier encryption keys, or state only its UETR or position")
+
+// needsContent reports whether stated has an identifier that only the reference of found can confirm.
+func (c *Connector) needsContent(found *ledgerPayment, stated *iso20022.Description) bool {
+	rest, hasKey := stated.References, c.isAttemptOf(c.deriveMessageID(stated.References), found.key.ID)
+	switch isReturn := stated.GetKind() == iso20022.KindReturn; {
+	case !hasKey:
+	case rest.UETR != "" && !isReturn:
+		rest.MessageID, rest.InstructionID = "", "" // They may be those of another leg.
+	case rest.TransactionID != "":
+		rest.TransactionID = ""
+	default:
+		return false // The key derives from the others.
+	}
+	if found.hasShortID(rest.TransactionID) {
+		rest.TransactionID = ""
+	}
+	if rest.MessageID == c.derivePaymentHeader(time.Time{}, formatPosition(found.record.Position)).MessageID {
+		rest.MessageID = ""
+	}
+	return cmp.Or(rest.GetMessageID(), rest.TransactionID, rest.GetEndToEndID(), rest.InstructionID) != ""
 }
 
 // findKeysAtPosition returns the key of the firm's movement at position, if its payer is one of payers.

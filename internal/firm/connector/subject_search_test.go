@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 )
 
 func TestOtherReferencesTellApartManyPaymentsWithOneTxID(t *testing.T) {
@@ -45,5 +48,22 @@ func TestPayeeIsToldWhichReferencesItsStatusRequestLacks(t *testing.T) {
 			f.Errorf("the report lacks %q: %s", expected, report)
 		}
 		payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("M1")+references), "ACSC")
+	})
+}
+
+func TestResubmissionDuringASearchIsNoSecondPayment(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, message := f.newConnector(0), buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", formatAmount(devnet.InitialBalance+100, usd), 0)
+		payer.requireStatuses(message, "RJCT AM04")
+		payer.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
+		var isResubmitted atomic.Bool
+		// The search reads the status between the lookups by key and those of the index.
+		asking := f.newInterceptedConnector(0, func(request *http.Request) error {
+			if request.URL.Path == "/v1/status" && !isResubmitted.Swap(true) {
+				payer.sendRequest("/v1/iso20022?resubmission=1", message)
+			}
+			return nil
+		})
+		asking.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("A1")+sharedReference), "ACSC")
 	})
 }
