@@ -257,10 +257,17 @@ func (b *bundler) cancelCall(call *sendCall, contextErr error) {
 // leaveBundle removes a cancelled call from a bundle. A bundle that no validator can hold ends, so that the call's payments are
 // refused and the others are signed again. Otherwise it continues for the others, and the call's outcomes are unknown.
 func (b *bundler) leaveBundle(shared *bundle, call *sendCall) {
-	c := b.client
+	c, s := b.client, shared.submission
+	if s == nil {
+		// The signer may block for any time, and the bundle is cancelled before it can be sent.
+		for _, member := range shared.payments {
+			if member.call == call && !member.isFinished {
+				member.abandon(newUnacceptedRefusal(call.cause), call.cause)
+			}
+		}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s := shared.submission
 	if s != nil && s.mayBeAccepted(&s.items[0]) && shared.waitingCount > 0 && !shared.isCancelled {
 		for _, member := range shared.payments {
 			if member.call == call && !member.isFinished {

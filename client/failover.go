@@ -35,6 +35,9 @@ func (c *Client) startFailover() *failover {
 
 func (f *failover) getEndpoint() *Endpoint { return &f.client.endpoints[f.index] }
 
+// isEndOfPass reports whether the current attempt completes a pass over the validators.
+func (f *failover) isEndOfPass() bool { return (f.attemptCount+1)%len(f.client.endpoints) == 0 }
+
 // hasTriedAll reports whether every validator has had an attempt, counting the current one.
 func (f *failover) hasTriedAll() bool { return f.attemptCount+1 >= len(f.client.endpoints) }
 
@@ -100,16 +103,20 @@ func (r *read) run(ctx context.Context) error {
 	r.timeout = c.config.AttemptTimeout + responseAllowance
 	var lastErr error
 	var latest *staleError
+	misconfiguredCount := 0 // of consecutive attempts
 	for attempts := c.startFailover(); ; {
 		err := r.attempt(ctx, attempts.getEndpoint(), false)
 		if stale, isStale := errors.AsType[*staleError](err); isStale && (latest == nil || stale.headAge < latest.headAge) {
 			latest = stale
 		}
 		isLastAttempt := attempts.attemptCount+1 == c.config.ReadAttempts
-		if latest != nil && !isFinalReadResult(err, false) && (attempts.hasTriedAll() || isLastAttempt) {
+		if latest != nil && !isFinalReadResult(err, false, false) && (attempts.isEndOfPass() || isLastAttempt) {
 			err, latest = r.attempt(ctx, latest.endpoint, true), nil
 		}
-		if isLastAttempt || isFinalReadResult(err, attempts.hasTriedAll()) {
+		if misconfiguredCount++; !isEndpointMisconfigured(err) {
+			misconfiguredCount = 0
+		}
+		if isLastAttempt || isFinalReadResult(err, attempts.hasTriedAll(), misconfiguredCount >= len(c.endpoints)) {
 			return err
 		}
 		if lastErr == nil || ctx.Err() == nil {
@@ -121,10 +128,13 @@ func (r *read) run(ctx context.Context) error {
 	}
 }
 
-func isFinalReadResult(err error, hasTriedAll bool) bool {
+func isFinalReadResult(err error, hasTriedAll, areAllMisconfigured bool) bool {
 	code := GetCode(err)
-	if isEndpointMisconfigured(err) || code == CodeUnknownCursor {
+	if code == CodeUnauthenticated || code == CodeUnknownCursor {
 		return hasTriedAll
+	}
+	if isEndpointMisconfigured(err) {
+		return areAllMisconfigured
 	}
 	return err == nil || (code != "" && !code.IsRetryable())
 }

@@ -17,6 +17,8 @@ const (
 // unresolvedID is what the client knows about an ID that it signed, and whose position no call has returned.
 type unresolvedID struct {
 	latestExpiry protocol.Time
+	// hasExpiry is false if a call returned ErrOutcomeUnknown after another had learned the position.
+	hasExpiry bool
 	// acceptedCount counts the attempts that a validator accepted or may have accepted. While it is
 	// above 0, a refusal by another validator proves nothing.
 	acceptedCount int
@@ -49,7 +51,7 @@ func (c *Client) recordExpiry(count int, getKey func(index int) protocol.Transfe
 // updateUnresolved requires c.mutex.
 func (c *Client) updateUnresolved(key protocol.TransferKey, expiry protocol.Time, acceptedDelta int) {
 	id := c.unresolved[key]
-	id.latestExpiry = max(id.latestExpiry, expiry)
+	id.latestExpiry, id.hasExpiry = max(id.latestExpiry, expiry), id.hasExpiry || acceptedDelta >= 0
 	id.acceptedCount = max(id.acceptedCount+acceptedDelta, 0)
 	c.unresolved[key] = id
 }
@@ -130,8 +132,8 @@ func (c *Client) wrapUnsentError(key protocol.TransferKey, err error) error {
 
 // hasExpired reports whether every transaction that the client signed for key expired before ledgerTime. It requires c.mutex.
 func (c *Client) hasExpired(key protocol.TransferKey, ledgerTime protocol.Time) bool {
-	id, isKnown := c.unresolved[key]
-	return isKnown && !id.hasPosition && ledgerTime > id.latestExpiry
+	id := c.unresolved[key]
+	return id.hasExpiry && !id.hasPosition && ledgerTime > id.latestExpiry
 }
 
 // mayBeAccepted reports whether an attempt for key may have reached a validator that accepted it. An ID

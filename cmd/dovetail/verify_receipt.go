@@ -127,6 +127,8 @@ func (v *receiptVerifier) verifyReceipt(command *cobra.Command, receipt *protoco
 	default:
 		return err
 	}
+	// A validator that lacks either block passes the request on to the next.
+	v.connection.MinHeight = max(v.connection.MinHeight, receipt.Block.Header.Height, v.chain.Height())
 	ledger, err := v.connection.NewClient()
 	if err != nil {
 		return err
@@ -148,7 +150,7 @@ func confirmBlock(ctx context.Context, ledger *client.Client, receipt *protocol.
 	header := &receipt.Block.Header
 	blocks, err := ledger.GetBlocks(ctx, header.Height, 1)
 	switch {
-	case err != nil:
+	case err != nil && client.GetCode(err) != client.CodeBehindMinHeight:
 		return fmt.Errorf("fetch block %d: %w", header.Height, err)
 	case len(blocks) == 0:
 		return fmt.Errorf("the validator does not have block %d, so it is behind or the receipt is forged", header.Height)

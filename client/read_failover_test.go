@@ -1,0 +1,65 @@
+package client_test
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+)
+
+func TestReadTriesTheOtherValidatorInEveryPass(t *testing.T) {
+	answerStale := func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(client.HeaderStale, "60000")
+		answerJSON(client.Status{Height: 1})(writer, request)
+	}
+	answerCurrent := answerJSON(client.Status{Height: 30})
+	for name, steps := range map[string][]step{
+		"a misconfigured standby": {answerProxyError, answerFromOtherNetwork, answerCurrent},
+		"a stale answer":          {answerProxyError, answerProxyError, answerStale, answerCurrent},
+	} {
+		s := &script{steps: steps}
+		status, err := s.newClient(t, 2).GetStatus(t.Context())
+		if lastIndex := len(steps) - 1; err != nil || status.Height != 30 || s.servers[lastIndex] == s.servers[lastIndex-1] {
+			t.Errorf("after %s, validators %v gave status %+v and error %v, expected height 30 from the next one", name, s.servers, status, err)
+		}
+	}
+}
+
+// blockedSigner takes an hour for each signature.
+type blockedSigner struct{ ed25519.PrivateKey }
+
+func (s blockedSigner) Sign(random io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
+	time.Sleep(time.Hour)
+	return s.PrivateKey.Sign(random, digest, options)
+}
+
+// forbiddenTransport fails its test at any request.
+type forbiddenTransport struct{ t *testing.T }
+
+func (f forbiddenTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	f.t.Errorf("the client requested %s, expected no request", request.URL)
+	return nil, io.ErrClosedPipe
+}
+
+func TestSendEndsWithItsContextWhileTheSignerBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := require.Value(client.New(client.Config{
+			URLs: []string{"http://0"}, HTTPClient: &http.Client{Transport: forbiddenTransport{t}}, Network: testNetwork,
+			Signer: blockedSigner{ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))},
+		}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		startTime := time.Now()
+		if outcome, err := ledger.Send(ctx, testTransfer); outcome.Status != client.StatusRefused || time.Since(startTime) > time.Second {
+			t.Errorf("Send returned %s and %v after %s, expected refused after 1s", outcome.Status, err, time.Since(startTime))
+		}
+		time.Sleep(2 * time.Hour)
+	})
+}

@@ -1,0 +1,16 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func TestUnknownOutcomeAfterAnotherCallsPositionIsNotExpired(t *testing.T) {
+	c, outcome := &Client{unresolved: make(map[protocol.TransferKey]unresolvedID)}, &Outcome{ID: protocol.TransferID{1}, Status: StatusPending}
+	c.updateUnresolved(outcome.Key(), 2000, 1)
+	c.recordPosition(outcome.Key())
+	if c.recordReturnedOutcome(outcome); c.hasExpired(outcome.Key(), 1000) {
+		t.Error("hasExpired is true at ledger time 1000, expected false for an expiry of 2000")
+	}
+}
