@@ -98,16 +98,18 @@ time past the expiry of every transaction that was signed for the ID.`,
 				return err
 			}
 			encryption.newReader(ctx, command, &connection, ledger, key.Firm).decrypt(record.Transfer)
-			returned := new(client.ReturnedAmount)
-			if record.Status == client.StatusSettled && record.Transfer != nil && !cli.IsJSON(command) {
-				// The record is final, and is shown also by a validator that cannot show its head.
-				if current, err := ledger.GetReturnedAmount(ctx, key); err == nil {
-					returned = current
+			// The record is final, and is shown also by a validator that cannot show its head.
+			var returnedText string
+			if record.Status == client.StatusSettled && record.Transfer != nil && record.Transfer.Kind.IsReturnable() && !cli.IsJSON(command) {
+				if returned, err := ledger.GetReturnedAmount(ctx, key); err != nil {
+					returnedText = fmt.Sprint("unknown: ", err)
+				} else if returned.Amount > 0 {
+					returnedText = formatMoney(returned.Amount, record.Transfer.Currency)
 				}
 			}
 			return cli.Print(command, record, func(output io.Writer) {
-				if writeTransferRecord(output, record); returned.Amount > 0 {
-					fmt.Fprintf(output, "returned   %s\n", formatMoney(returned.Amount, record.Transfer.Currency))
+				if writeTransferRecord(output, record); returnedText != "" {
+					fmt.Fprintf(output, "returned   %s\n", returnedText)
 				}
 			})
 		}),

@@ -256,6 +256,8 @@ func (o *sendOptions) sendEncrypted(ctx context.Context, ledger *client.Client, 
 	record, readErr := ledger.GetTransfer(ctx, key)
 	isUnused := client.GetCode(readErr) == client.CodeNotFound || readErr == nil && record.Position.Height == 0
 	switch {
+	case isUnused && outcome.Code == "" && (readErr == nil || errors.Is(err, remittance.ErrReadRegistry)):
+		readErr = err // an earlier run is pending here, or may be elsewhere
 	case isUnused && outcome.Code == "":
 		return outcome, err
 	case isUnused:

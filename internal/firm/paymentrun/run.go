@@ -163,7 +163,9 @@ func (r *Run) prepareEncryption(ctx context.Context) (err error) {
 	if r.options.IsPlaintext || !slices.ContainsFunc(r.unsent, func(index int) bool { return len(rows[index].Transfer.Reference) > 0 }) {
 		return nil
 	}
-	if r.encrypter, err = r.options.Keyring.NewEncrypter(ctx, r.reader, r.firm); err != nil {
+	if r.encrypter, err = r.options.Keyring.NewEncrypter(ctx, r.reader, r.firm); errors.Is(err, remittance.ErrReadRegistry) {
+		return &UnknownStateError{err}
+	} else if err != nil {
 		return err
 	}
 	var lineErrors paymentcsv.LineErrors

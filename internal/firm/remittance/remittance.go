@@ -15,6 +15,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// ErrReadRegistry reports a failure of the validators, and not of the input.
+var ErrReadRegistry = errors.New("read the published encryption keys")
+
 const plaintextAdvice = "or pass --plaintext-references, with which every firm can read the reference for ever"
 
 // MaxTextBytes bounds a reference before encryption.
@@ -82,7 +85,7 @@ func (k *Keyring) NewEncrypter(ctx context.Context, ledger *client.Client, payer
 	}
 	registry, err := ledger.GetRegistry(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("read the published encryption keys: %w", err)
+		return nil, fmt.Errorf("%w: %w", ErrReadRegistry, err)
 	}
 	e := &Encrypter{keyring: k, publishedKeys: make(map[protocol.FirmID]protocol.PublicKey), sealersByPayee: make(map[protocol.FirmID]*envelope.Sealer)}
 	for index := range registry.Firms {
