@@ -188,6 +188,9 @@ func (s *Step) RunFinalize() (*Report, error) {
 	if s.signerErr != nil && !protocol.IsStakeQuorum(result.ConfirmedStake, s.Ceremony.TotalStake) {
 		return nil, s.signerErr
 	}
+	if err := s.party.CheckConfirmation(transcript, result); err != nil {
+		return report, err
+	}
 	// The output comes first: a firm without valid shares still needs the genesis file.
 	if err := keys.EnsureJSON(s.OutputFile, content, keys.PublicMode); err != nil {
 		return nil, err

@@ -28,6 +28,7 @@ func (c *testCeremony) evaluateResult() *Result {
 func (c *testCeremony) runConfirmations(firms ...int) {
 	result := c.evaluateResult()
 	for _, firm := range firms {
+		require.NoError(c, c.parties[firm].CheckConfirmation(c.Transcript, result))
 		c.publish(c.parties[firm].BuildConfirmation(result))
 	}
 }
