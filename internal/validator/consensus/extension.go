@@ -61,17 +61,24 @@ func (s *extensionState) clearEstimate() {
 // computeExtension follows the measured quorum delays. Faulty stake can hide those by completing timeout quorums
 // early, and slow validation is not among them, so a few periods are long regardless.
 func (s *extensionState) computeExtension(period uint32, timers periodTimers) time.Duration {
-	extension := max(extensionFactor*(s.estimate-timers.stakeVote/2), 0)
+	return min(max(extensionFactor*(s.estimate-timers.stakeVote/2), 0)+computeFixedExtension(period), maxExtension)
+}
+
+func computeFixedExtension(period uint32) time.Duration {
 	if period >= firstLongPeriod && (bits.OnesCount32(period) == 1 || period%longPeriodSpacing == 0) {
-		extension += time.Duration(period) * longPeriodUnit
+		return time.Duration(period) * longPeriodUnit
 	}
-	return min(extension, maxExtension)
+	return 0
 }
 
 // getExtension returns the time by which the timeout vote of p follows p.end.
 func (c *Core) getExtension(p *period) time.Duration {
 	if !c.hasReached(c.extension.suspendedUntil) {
 		return 0
+	}
+	if p.isInterrupted {
+		// The outage may have lost proposals and committee votes, which nobody sends again.
+		return min(p.extension, computeFixedExtension(p.Period))
 	}
 	return p.extension
 }
