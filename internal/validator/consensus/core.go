@@ -142,7 +142,7 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	case BlockValidated:
 		c.handleBlockValidated(e)
 	case QuorumSilent:
-		c.current.period.isInterrupted = true
+		c.current.hadOutage, c.current.period.isInterrupted = true, true
 	case BlockApplied:
 		if e.Block.Header.Height == c.current.number {
 			c.setHead(e.Block)

@@ -25,5 +25,11 @@ func TestOutageEndsTheExtensionOfItsPeriod(t *testing.T) {
 			f.handle(consensus.QuorumSilent{})
 		}
 		expectSent[*consensus.TimeoutVote](f, hasOutage, "8 s into a period that follows slow ones")
+		for _, isInterrupted := range []bool{hasOutage, false} {
+			f.applyBlock()
+			f.takeActions()
+			f.wait(8 * time.Second)
+			expectSent[*consensus.TimeoutVote](f, isInterrupted, "8 s into a later round")
+		}
 	}
 }

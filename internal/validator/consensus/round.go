@@ -10,6 +10,9 @@ import (
 
 // round is the state of one round on one parent.
 type round struct {
+	// hadOutage means that QuorumSilent arrived in the round. Some validators may have begun the next one by then.
+	hadOutage bool
+
 	number     uint64
 	epoch      *epochState
 	parent     *protocol.Block
@@ -181,6 +184,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 		c.current = c.newRound(&head.Block, hash)
 	}
 	p := c.current.period
+	p.isInterrupted = previous != nil && previous.hadOutage
 	if previous != nil && !previous.isApplying && !p.hasTimers {
 		// Catch-up probably has the next block too, so a proposal now would be wasted.
 		p.start = max(p.start, c.now.Monotonic+c.timing.getMessageDelay())
