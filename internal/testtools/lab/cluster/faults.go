@@ -18,7 +18,8 @@ import (
 const (
 	// A second twin's disk is this many rounds old, so that the restart fence, which follows from that
 	// disk, ends before the round of the attack.
-	twinDiskAgeRounds = 4
+	twinDiskAgeRounds                  = 4
+	twinStartTimeout, twinPollInterval = 20 * time.Second, 20 * time.Millisecond
 	// proposerSearchRounds before a fault, the search for its proposer begins.
 	proposerSearchRounds = 2
 	// revealTimeoutRounds bounds the wait for a proposer that is down or in its restart procedure.
@@ -53,7 +54,13 @@ func (c *Cluster) ApplyFault(ctx context.Context, occurrence *scenario.Occurrenc
 	if err := c.beginFault(occurrence, targets, record.Effects); err != nil {
 		return err
 	}
-	if !clock.SleepUntil(ctx, occurrence.End) {
+	end := occurrence.End
+	if occurrence.Action == scenario.ActionTwins && len(c.plan.Hosts) == 1 {
+		// On a saturated host the second twins can take longer to start than the fault lasts.
+		c.waitForSecondTwin(ctx, before[counters.SecondTwinPackets])
+		end = max(end, clock.GetElapsed()+occurrence.Duration.Duration()/2)
+	}
+	if !clock.SleepUntil(ctx, end) {
 		return ctx.Err()
 	}
 	record.End = clock.GetMillis()
@@ -66,6 +73,17 @@ func (c *Cluster) ApplyFault(ctx context.Context, occurrence *scenario.Occurrenc
 	err := c.endFault(occurrence, targets)
 	c.config.Recorder.Record(func(chunk *history.Chunk) { chunk.Faults = append(chunk.Faults, record) })
 	return err
+}
+
+// waitForSecondTwin returns once over packetCount packets of second twins have arrived, or after twinStartTimeout.
+func (c *Cluster) waitForSecondTwin(ctx context.Context, packetCount uint64) {
+	ctx, cancel := context.WithTimeout(ctx, twinStartTimeout)
+	defer cancel()
+	for counters.Sum(c.counters)[counters.SecondTwinPackets] == packetCount {
+		if !history.Sleep(ctx, twinPollInterval) {
+			return
+		}
+	}
 }
 
 func (c *Cluster) getRoundInterval() time.Duration {
