@@ -63,6 +63,12 @@ func (p *Pacer) setPulse(byteCount int, factor float64, now instant) {
 	p.peak.SetLimitAt(toTime(now), rate.Limit(factor*float64(p.bytesPerSecond)))
 }
 
+// spendPeakBurst leaves only pacingQuantumBytes of the peak limiter's burst, which would by itself fill a short queue.
+func (p *Pacer) spendPeakBurst(now instant) {
+	p.updatedAt = now
+	p.peak.ReserveN(toTime(now), max(int(p.peak.TokensAt(toTime(now)))-pacingQuantumBytes, 0))
+}
+
 // getRefillTime returns when limiter holds tokens.
 func (p *Pacer) getRefillTime(limiter *rate.Limiter, tokens int) instant {
 	missing := float64(tokens) - limiter.TokensAt(toTime(p.updatedAt))

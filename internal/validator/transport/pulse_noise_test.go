@@ -74,3 +74,16 @@ func TestJitterFollowsTheDisagreementOfMostPeers(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowPulseStartsWithoutABurst(t *testing.T) {
+	const bytesPerSecond, now = 56_000_000, time.Second
+	sender := &Transport{outbound: outbound{pacer: NewPacer(bytesPerSecond)}}
+	sender.rate.hasShortQueue, sender.readyBytes[Data] = true, bytesPerSecond
+	sender.startSampleIfBusy(now)
+	for sender.pacer.GetReadyTime(Data, MaxDatagram) <= now {
+		sender.pacer.RecordPacket(MaxDatagram, now)
+	}
+	if pacer := &sender.pacer; pacer.pulseBytes == 0 || pacer.sentBytes > pacingQuantumBytes+MaxDatagram {
+		t.Errorf("a pulse of %d bytes starts with %d at once, expected at most %d", pacer.pulseBytes, pacer.sentBytes, pacingQuantumBytes+MaxDatagram)
+	}
+}

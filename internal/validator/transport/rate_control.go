@@ -118,6 +118,7 @@ func (t *Transport) startSampleIfBusy(now instant) {
 	pulseTime -= min(2*control.previousQueueDelay, pulseTime/2)
 	if control.hasShortQueue {
 		factor = slowPulseFactor
+		pacer.spendPeakBurst(now)
 	}
 	pacer.setPulse(pacer.computeBytes(pulseTime), factor, now)
 }
