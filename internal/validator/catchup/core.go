@@ -51,6 +51,8 @@ type Config struct {
 	GetBroadcastBytes func() int
 	// GetLinkRate, unless nil, returns the transport's estimate of the link's rate, in bytes a second.
 	GetLinkRate func() int
+	// GetSlowRoundTrip, unless nil, is transport.Transport.GetSlowRoundTrip.
+	GetSlowRoundTrip func() time.Duration
 }
 
 // Statistics are a Core's gauges and cumulative counters.

@@ -63,12 +63,16 @@ func (d *download) countSegments() int { return max((len(d.chunks)+segmentChunks
 
 func (d *download) getSentTime() Instant { return d.sentTimes[len(d.sentTimes)-1] }
 
-// getDeadline returns when the missing chunks count as lost. Arriving chunks extend it, up to double.
-func (d *download) getDeadline() Instant {
+// getDownloadDeadline returns when the missing chunks count as lost. Arriving chunks extend it, up to double.
+func (c *Core) getDownloadDeadline(d *download) Instant {
 	if d.state != downloadRequested {
 		return Never
 	}
 	timeout := d.source.getTimeout()
+	// maxTimeout keeps slow peers from holding a fetch, but no reply arrives within it if the local link is slow.
+	if c.config.GetSlowRoundTrip != nil {
+		timeout = max(timeout, c.config.GetSlowRoundTrip()*3/2)
+	}
 	return min(max(d.getSentTime()+timeout, d.lastChunkAt+timeout/8), d.getSentTime()+2*timeout)
 }
 

@@ -166,7 +166,7 @@ func (c *Core) scheduleFetch(f *fetch) {
 	}
 	for _, d := range f.downloads {
 		// A peer's timeout can have shrunk since its request.
-		dueAt = min(dueAt, max(d.getDeadline(), c.now+1))
+		dueAt = min(dueAt, max(c.getDownloadDeadline(d), c.now+1))
 	}
 	if dueAt < f.dueAt {
 		f.dueAt = dueAt
@@ -183,7 +183,7 @@ func (c *Core) expireFetchTimers() {
 		}
 		f.dueAt = Never
 		for _, d := range slices.Clone(f.downloads) {
-			if d.getDeadline() <= c.now {
+			if c.getDownloadDeadline(d) <= c.now {
 				c.expireRequest(d)
 			}
 		}

@@ -62,6 +62,7 @@ func NewFetcher(messenger transport.Messenger) *Fetcher {
 	f.core = NewCore(Config{
 		Host: host{f}, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), MaxReads: max(runtime.GOMAXPROCS(0)/coresPerRead, minReads),
 		GetBroadcastBytes: func() int { return messenger.GetQueuedBytes(transport.Data) }, GetLinkRate: messenger.GetSendRate,
+		GetSlowRoundTrip: messenger.GetSlowRoundTrip,
 	})
 	f.timer = time.AfterFunc(time.Hour, func() { f.handleEvent(TimerExpired{}) })
 	f.timer.Stop()

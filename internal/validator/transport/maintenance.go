@@ -121,6 +121,7 @@ func (t *Transport) runMaintenance(now instant) {
 		t.probeNextSilentPeer(now)
 		t.checkDuePaths(now)
 		t.checkQuorum(now)
+		t.slowRoundTrip.Store(int64(t.measureSlowRoundTrip(now)))
 		for _, p := range t.ring {
 			t.expirePeerState(p, now)
 		}

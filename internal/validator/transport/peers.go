@@ -23,6 +23,7 @@ type peer struct {
 	inboundBuckets             [queueCount]peerLimiter
 	lastHeard                  instant
 	roundTrip                  time.Duration
+	lastPong                   pongSample
 	partialMessages            []*partialMessage
 	reassemblyBytes            int
 	path                       path

@@ -33,3 +33,22 @@ func TestSessionLastsOnALinkWithALongRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowRoundTripNeedsAThirdOfStakeAndEndsWithTheDelay(t *testing.T) {
+	for peerStake, expected := range map[uint64]time.Duration{33: 0, 34: 6 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			network := transporttest.NewNetwork(transporttest.Conditions{Delay: 3 * time.Second})
+			peers := []transport.Peer{newPeer(0, 0, 0), newPeer(1, 1, 1)}
+			peers[0].Stake, peers[1].Stake = 100-peerStake, peerStake
+			local := startTransport(t, newConfig(network, 0, 0), peers...)
+			startTransport(t, newConfig(network, 1, 1), peers...)
+			if time.Sleep(time.Minute); local.GetSlowRoundTrip().Round(time.Second) != expected {
+				t.Errorf("peerStake=%d: GetSlowRoundTrip is %v, expected %v", peerStake, local.GetSlowRoundTrip(), expected)
+			}
+			network.SetConditions(wanConditions)
+			if time.Sleep(30 * time.Second); local.GetSlowRoundTrip() != 0 {
+				t.Errorf("peerStake=%d: GetSlowRoundTrip is %v on a fast link, expected 0", peerStake, local.GetSlowRoundTrip())
+			}
+		})
+	}
+}

@@ -198,6 +198,7 @@ func (p *peer) receiveLatePong(timestamp, now instant) {
 	if p.current == nil || timestamp < p.current.createdAt {
 		return
 	}
+	p.lastPong = pongSample{now - timestamp, now}
 	if p.current.latePongAt = now; p.dialer != nil && !p.needsRekey {
 		p.dialer.initiations = nil
 	}
@@ -206,6 +207,7 @@ func (p *peer) receiveLatePong(timestamp, now instant) {
 // receivePong takes the answer to the ping of timestamp, which reached p at arrival by p's clock.
 func (t *Transport) receivePong(p *peer, timestamp, arrival, now instant) {
 	p.recordRoundTrip(now - timestamp)
+	p.lastPong = pongSample{now - timestamp, now}
 	if p.current == nil {
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -90,6 +91,7 @@ type Messenger interface {
 	GetPacketCounts() PacketCounts
 	GetQueuedBytes(channel Channel) int
 	GetSendRate() int
+	GetSlowRoundTrip() time.Duration
 }
 
 // instant is a monotonic time, counted from Transport.clockOrigin. 0 means never.
@@ -108,6 +110,9 @@ type Transport struct {
 	goroutines   sync.WaitGroup
 	wakeSender   chan struct{}
 	wakeResolver chan struct{}
+
+	// slowRoundTrip is the time.Duration of GetSlowRoundTrip.
+	slowRoundTrip atomic.Int64
 
 	mutex     sync.Mutex
 	handlers  [ChannelCount]Handler
