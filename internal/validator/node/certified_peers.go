@@ -45,6 +45,7 @@ func (n *node) runCertifiedPeers(ctx context.Context) error {
 	fetcher.SetFirms(firms)
 	walk := handoffWalk{node: n, syncer: catchup.NewDownloadOnlySyncer(n.network, fetcher)}
 	for sleep(ctx, handoffPollInterval) {
+		n.refuseRetiredKeys()
 		for n.isStalled() && len(messenger.ListPeers()) > 0 {
 			if err := n.addCertifiedPeers(ctx, &walk); err != nil {
 				n.logger.Debug("no sender with an unknown key delivered a handoff", "error", err)
@@ -53,6 +54,16 @@ func (n *node) runCertifiedPeers(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// refuseRetiredKeys ends the sessions from which the holder of an old key would conclude that it misses no block.
+func (n *node) refuseRetiredKeys() {
+	for key := range n.transport.GetUnlistedAddresses() {
+		// The next poll repeats a failed lookup.
+		if isRetired, err := n.ledger.IsKeyRetired(key[:]); err == nil && isRetired {
+			n.transport.RefuseUnlistedKey(key)
+		}
+	}
 }
 
 // addCertifiedPeers advances walk by one handoff, and connects to the validators of its snapshot. One that has

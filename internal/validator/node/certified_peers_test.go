@@ -67,3 +67,30 @@ func TestValidatorThatMissedRotationsWithoutEndorsementsRejoins(t *testing.T) {
 		})
 	}
 }
+
+// A session would tell the removed validator that its peers hear it, and so that its head is the latest.
+func TestRemovedValidatorIsNotReadyDuringALaterHalt(t *testing.T) {
+	t.Parallel()
+	for _, missesRemoval := range []bool{false, true} {
+		const removed protocol.ValidatorID = 4
+		spec := devnet.NewSpec(5)
+		spec.Parameters.EpochRounds = shortEpochRounds
+		nodetest.RunSpec(t, spec, nil, func(t *testing.T, c *nodetest.Cluster) {
+			s := newSyncTest(t, c)
+			if missesRemoval {
+				s.Isolate(removed)
+			}
+			s.settleProposal(protocol.Proposal{Actions: []protocol.Action{{Type: protocol.ActionRemoveValidator, Validator: removed}}})
+			time.Sleep(5 * shortEpochRounds * nodetest.RoundInterval)
+			s.Kill(2)
+			s.Kill(3)
+			s.Isolate()
+			for range 100 {
+				time.Sleep(500 * time.Millisecond)
+				if !hasCause(t, c, removed, "This validator is not current") {
+					t.Fatalf("missesRemoval=%t: the removed validator counts as current", missesRemoval)
+				}
+			}
+		})
+	}
+}

@@ -39,6 +39,7 @@ func (n *node) connectPeers(current *membership) {
 	former := listFormerPeers(current.registry, peers)
 	for _, peer := range former {
 		firms.Former = append(firms.Former, peer.ID)
+		n.transport.RefuseUnlistedKey(peer.Keys[0])
 	}
 	if current.usesFormerPeers {
 		peers = slices.Concat(peers, former)

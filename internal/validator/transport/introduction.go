@@ -63,7 +63,7 @@ func (t *Transport) receiveFromUnknownKey(local *localKey, packet *handshakePack
 	}
 	s.unknownKeySources[received.Address] = now
 	slotIndex := -1
-	if packet.kind == kindInitiation && t.unlisted.isAccepting {
+	if packet.kind == kindInitiation && t.unlisted.isAccepting && !t.unlisted.refusedKeys[packet.senderKey] {
 		slotIndex = t.findUnlistedSlot(packet.senderKey, now)
 	}
 	if slotIndex < 0 && (packet.kind != kindIntroduction || s.received == nil) || !s.limiter.tryTakeToken(introductionLimit, now) {

@@ -23,6 +23,7 @@ const (
 type unlistedPeers struct {
 	isAccepting bool
 	handler     Handler
+	refusedKeys map[protocol.PublicKey]bool
 	slots       [MaxUnlistedPeers]unlistedSlot
 }
 
@@ -38,6 +39,17 @@ func (t *Transport) AcceptUnlistedPeers(isAccepting bool) {
 	defer t.mutex.Unlock()
 	t.unlisted.isAccepting = isAccepting
 	t.removeUnlistedPeers(func(*peer) bool { return !isAccepting })
+}
+
+// RefuseUnlistedKey excludes key from AcceptUnlistedPeers for good, and ends its session.
+func (t *Transport) RefuseUnlistedKey(key protocol.PublicKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.unlisted.refusedKeys == nil {
+		t.unlisted.refusedKeys = make(map[protocol.PublicKey]bool)
+	}
+	t.unlisted.refusedKeys[key] = true
+	t.removeUnlistedPeers(func(p *peer) bool { return p.keys[0] == key })
 }
 
 // GetUnlistedAddresses returns the address of each unlisted peer with a session, by its key.
