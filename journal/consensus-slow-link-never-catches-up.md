@@ -9,6 +9,6 @@ Script: `consensus-slow-link-never-catches-up`, by a model tester.
 **Fix.** The timeout is at least one and a half times the recent round trip to a third of stake. That includes an honest peer, so faulty ones can neither lengthen it nor keep it short.
 Each peer's own round trip would have let two faulty peers hold a fetch, and its part of the window, for as long as they chose.
 
-**Cost.** For up to 20 s after a congestion, a lost request is repeated later; a second peer is asked as before. An object that only slow peers with under a third of stake hold still cannot be fetched from them.
+**Cost.** For up to 20 s after a congestion, a lost request is repeated later; a second peer is asked as before. An object that only slow peers with under a third of stake hold still cannot be fetched from them, but a third of any connected quorum has voted for a certified block.
 
 **Tests.** `TestNeededValidatorCatchesUpOverASlowLink`, `TestSlowRoundTripNeedsAThirdOfStakeAndEndsWithTheDelay`.
