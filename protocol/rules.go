@@ -40,6 +40,8 @@ type Rules struct {
 	CommitsHistory bool
 	// DefaultAllowance bounds a firm's transfers until governance sets another, and OperationAllowance its operations.
 	DefaultAllowance, OperationAllowance Allowance
+	// StoresRefillAtChange makes a firm's new allowance apply from its block, instead of from the firm's last charge.
+	StoresRefillAtChange bool
 }
 
 // HasAllowances reports whether execution charges firms' allowances.
@@ -87,5 +89,26 @@ var rulesByVersion = []Rules{
 		CommitsHistory:                true,
 		DefaultAllowance:              Allowance{TransfersPerSecond: 8000, Burst: 10_000_000}, // the peak load, at a cost of 2 each
 		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
+	},
+	{
+		LastActionType:                ActionSetAllowance,
+		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: HighestBlockBatchCount},
+		ConsensusMessageFormat:        1,
+		RequiresKeyProofs:             true,
+		FirmWork:                      64,
+		SharedWork:                    1000,
+		ExemptsProposalsFromWorkLimit: true,
+		BoundsCommitteePeriod:         true,
+		AllowsFallbackSeed:            true,
+		CommitsCheckpoints:            true,
+		AllowsExtendedTransfers:       true,
+		FallbackSeedCoversAccumulator: true,
+		CommitsState:                  true,
+		MakesProposersBatchers:        true,
+		PrunesBatches:                 true,
+		CommitsHistory:                true,
+		DefaultAllowance:              Allowance{TransfersPerSecond: 8000, Burst: 10_000_000},
+		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
+		StoresRefillAtChange:          true,
 	},
 }

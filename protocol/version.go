@@ -18,6 +18,7 @@ var (
 	Version1 = Version{0}
 	Version2 = Version{1}
 	Version3 = Version{2}
+	Version4 = Version{3}
 )
 
 // ParseVersion returns the version with a decimal number, which this release need not support.

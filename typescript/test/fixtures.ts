@@ -52,6 +52,10 @@ interface Vectors {
   history_chain_digests: Vectors['chain_digests'];
   history_chain_cases: Vectors['chain_cases'];
   history_receipt_cases: Vectors['receipt_cases'];
+  version_4_chain: Vectors['chain'];
+  version_4_chain_digests: Vectors['chain_digests'];
+  version_4_chain_cases: Vectors['chain_cases'];
+  version_4_receipt_cases: Vectors['receipt_cases'];
 }
 
 // The path is relative to the compiled file in dist/test.

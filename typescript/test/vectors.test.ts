@@ -21,9 +21,12 @@ function encodeJson<T>(codec: Codec<T>, json: unknown): string {
   return bytesToHex(codec.encode(codec.parse(json, 'vector')));
 }
 
-const chain = [...vectors.chain, ...vectors.upgrade_chain, ...vectors.history_chain];
-const chainCases = [...vectors.chain_cases, ...vectors.upgrade_chain_cases, ...vectors.history_chain_cases];
-const receiptCases = [...vectors.receipt_cases, ...vectors.upgrade_receipt_cases, ...vectors.settlement_receipt_cases, ...vectors.history_receipt_cases];
+const chain = [...vectors.chain, ...vectors.upgrade_chain, ...vectors.history_chain, ...vectors.version_4_chain];
+const chainCases = [...vectors.chain_cases, ...vectors.upgrade_chain_cases, ...vectors.history_chain_cases, ...vectors.version_4_chain_cases];
+const receiptCases = [
+  ...vectors.receipt_cases, ...vectors.upgrade_receipt_cases, ...vectors.settlement_receipt_cases, ...vectors.history_receipt_cases,
+  ...vectors.version_4_receipt_cases,
+];
 
 /** heads[h] is the head at height h. */
 const heads = [createGenesisHead(network)];
@@ -35,6 +38,7 @@ test('every section of the vector file is nonempty and has a test', () => {
     'history_chain', 'history_chain_cases', 'history_chain_digests', 'history_receipt_cases', 'merkle', 'receipt_cases', 'seat_counts',
     'settlement_receipt_cases', 'settlement_transactions', 'sortition', 'transactions',
     'upgrade', 'upgrade_actions', 'upgrade_chain', 'upgrade_chain_cases', 'upgrade_chain_digests', 'upgrade_receipt_cases',
+    'version_4_chain', 'version_4_chain_cases', 'version_4_chain_digests', 'version_4_receipt_cases',
   ];
   assert.deepEqual(Object.keys(vectors).sort(), testedSections);
   for (const [name, section] of Object.entries(vectors)) assert(Object.keys(section as object).length > 0, `${name} is empty`);
@@ -162,12 +166,12 @@ test('sortition', () => {
 test('chain', async () => {
   const head = await verifyChain(network, chain);
   assert.equal(head.header.height, chain.length);
-  assert.equal(head.header.version, 3);
+  assert.equal(head.header.version, 4);
   assert.notEqual(head.validators.hash, network.genesisValidators.hash);
 });
 
 test('chain_digests', () => {
-  for (const vector of [...vectors.chain_digests, ...vectors.upgrade_chain_digests, ...vectors.history_chain_digests]) {
+  for (const vector of [...vectors.chain_digests, ...vectors.upgrade_chain_digests, ...vectors.history_chain_digests, ...vectors.version_4_chain_digests]) {
     const record = getElement(chain, vector.height - 1);
     const epoch = computeEpoch(network, vector.height);
     const accumulator = getElement(heads, epoch * network.parameters.epoch_rounds).header.seed_accumulator;

@@ -17,6 +17,13 @@ func NewHistoryLedger() *Ledger {
 	return ledger.Extend(16, 2000)
 }
 
+// NewVersion4Ledger returns the blocks of NewHistoryLedger and 4 more. Heights from 41 have protocol version 4.
+func NewVersion4Ledger() *Ledger {
+	ledger := NewHistoryLedger()
+	ledger.Schedule = ledger.Schedule.AddUpgrade(protocol.Upgrade{Version: protocol.Version4}, 8)
+	return ledger.Extend(4, 2000)
+}
+
 func (l *Ledger) listBlockHashes() (hashes []protocol.Hash) {
 	for index := range l.Records {
 		hashes = append(hashes, l.Records[index].Header.Hash(l.Network))

@@ -34,7 +34,8 @@ func encodeHex(message codec.Message) string { return hex.EncodeToString(codec.E
 
 // TestVectorsAreCurrent fails on any change to an encoding, digest or rule that the vectors cover.
 func TestVectorsAreCurrent(t *testing.T) {
-	actual := formatVectors(slices.Concat(buildVectors(NewSampleLedger()), buildUpgradeVectors(NewUpgradedLedger()), buildSettlementVectors(NewUpgradedLedger()), buildHistoryVectors(NewHistoryLedger())))
+	actual := formatVectors(slices.Concat(buildVectors(NewSampleLedger()), buildUpgradeVectors(NewUpgradedLedger()), buildSettlementVectors(NewUpgradedLedger()), buildHistoryVectors(NewHistoryLedger()),
+		buildVersion4Vectors(NewVersion4Ledger())))
 	if *shouldUpdate {
 		if err := os.WriteFile(vectorsPath, actual, 0o644); err != nil {
 			t.Fatal(err)
@@ -62,13 +63,17 @@ func TestPublishedCasesHaveTheirStatedOutcome(t *testing.T) {
 		HistoryChain        []verify.Record `json:"history_chain"`
 		HistoryChainCases   []ChainCase     `json:"history_chain_cases"`
 		HistoryReceiptCases []ReceiptCase   `json:"history_receipt_cases"`
+
+		Version4Chain        []verify.Record `json:"version_4_chain"`
+		Version4ChainCases   []ChainCase     `json:"version_4_chain_cases"`
+		Version4ReceiptCases []ReceiptCase   `json:"version_4_receipt_cases"`
 	}
 	if err := json.Unmarshal(require.Value(os.ReadFile(vectorsPath)), &vectors); err != nil || len(vectors.ChainCases) == 0 || len(vectors.ReceiptCases) == 0 {
 		t.Fatalf("no cases in %s: %v", vectorsPath, err)
 	}
-	vectors.Chain = slices.Concat(vectors.Chain, vectors.UpgradeChain, vectors.HistoryChain)
-	vectors.ChainCases = slices.Concat(vectors.ChainCases, vectors.UpgradeChainCases, vectors.HistoryChainCases)
-	vectors.ReceiptCases = slices.Concat(vectors.ReceiptCases, vectors.UpgradeReceiptCases, vectors.SettlementReceiptCases, vectors.HistoryReceiptCases)
+	vectors.Chain = slices.Concat(vectors.Chain, vectors.UpgradeChain, vectors.HistoryChain, vectors.Version4Chain)
+	vectors.ChainCases = slices.Concat(vectors.ChainCases, vectors.UpgradeChainCases, vectors.HistoryChainCases, vectors.Version4ChainCases)
+	vectors.ReceiptCases = slices.Concat(vectors.ReceiptCases, vectors.UpgradeReceiptCases, vectors.SettlementReceiptCases, vectors.HistoryReceiptCases, vectors.Version4ReceiptCases)
 	checkOutcome := func(name string, err error, expected verify.Cause) {
 		if verify.GetCause(err) != expected || (err == nil) != (expected == "") {
 			t.Errorf("%s: error is %v, expected cause %q", name, err, expected)
@@ -185,6 +190,21 @@ func buildHistoryVectors(ledger *Ledger) []section {
 		{"history_chain_digests", buildChainDigests(ledger, 25, 26)},
 		{"history_chain_cases", buildChainCases(ledger, historyCases)},
 		{"history_receipt_cases", buildHistoryReceiptCases(ledger)},
+	}
+}
+
+func buildVersion4Vectors(ledger *Ledger) []section {
+	cases := []blockCase{
+		{name: "version_4_inside_epoch", height: 40, cause: verify.ErrWrongVersion, needsParent: true, alterDraft: setVersion(protocol.Version4)},
+		{name: "version_3_after_version_4", height: 42, cause: verify.ErrWrongVersion, needsParent: true, alterDraft: setVersion(protocol.Version3)},
+		{name: "altered_history_root_in_version_4", height: 42, cause: verify.ErrWrongHistoryRoot, alterDraft: func(d *Draft) { d.Header.HistoryRoot[0] ^= 1 }},
+		{name: "fallback_seed_of_version_4", height: 41, alterDraft: setFallbackSeed(10)},
+	}
+	return []section{
+		{"version_4_chain", ledger.Records[38:]},
+		{"version_4_chain_digests", buildChainDigests(ledger, 41)},
+		{"version_4_chain_cases", buildChainCases(ledger, cases)},
+		{"version_4_receipt_cases", []ReceiptCase{{Name: "first_block_of_version_4", Receipt: ledger.BuildSmallReceipt(41, 1)}}},
 	}
 }
 

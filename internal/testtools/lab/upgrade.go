@@ -100,12 +100,12 @@ func (u *rollingUpgrade) checkReleaseRequest(validator int, release string) erro
 	return nil
 }
 
-// activateVersion returns once reader shows a block of the latest version.
+// activateVersion returns once reader shows a block of the next version.
 func (u *rollingUpgrade) activateVersion(ctx context.Context, reader *client.Client) (upgrade protocol.Upgrade, err error) {
 	err = pollUntil(ctx, func() error {
 		versions, err := reader.GetVersions(ctx)
 		if err == nil {
-			upgrade, err = governance.PlanUpgrade(versions, protocol.GetLatestVersion())
+			upgrade, err = governance.PlanUpgrade(versions, u.plan.Scenario.Upgrade.GetFirstVersion().Next())
 		}
 		return err
 	})

@@ -62,8 +62,8 @@ func New(s *scenario.Scenario, topology Topology) (*Plan, error) {
 	p.Schedule, p.Workload = s.BuildSchedule(p.Layout), workload.New(s, p.Layout)
 	seed := s.DeriveSeed("keys")
 	spec := devnet.Spec{ProtocolVersion: protocol.GetLatestVersion(), Seed: binary.BigEndian.Uint64(seed[:]) | 1, Parameters: protocol.NewParameters("lab"), Accounts: p.Workload.GetAccountRanges()}
-	if s.Upgrade != nil && !s.Upgrade.KeepsVersion {
-		spec.ProtocolVersion = spec.ProtocolVersion.Previous()
+	if s.Upgrade != nil {
+		spec.ProtocolVersion = s.Upgrade.GetFirstVersion()
 	}
 	spec.Parameters.EpochRounds, spec.Parameters.RoundIntervalMillis = uint32(s.Validators.EpochRounds), uint32(s.Validators.RoundInterval)
 	for index, validator := range p.Layout.Validators {

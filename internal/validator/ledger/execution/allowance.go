@@ -149,6 +149,8 @@ type allowanceMeter struct {
 	// isExhausted holds for the whole block.
 	isExhausted bool
 	cost        int
+	// isChanged reports that the bucket's counters are stored because the block changes its allowance.
+	isChanged bool
 	// prepaidCount further entries of lastTransaction are covered by its minimum cost.
 	lastTransaction *protocol.Transaction
 	prepaidCount    int
@@ -186,10 +188,24 @@ func (m *allowanceMeter) chargeEntry(entry *Entry) {
 	}
 }
 
-// storeAllowances writes the counters of the charged buckets, in ascending order.
+// markChangedAllowances makes the block store what each changed allowance has refilled at its previous rate.
+func (x *blockRun) markChangedAllowances() {
+	for firm := range protocol.FirmID(len(x.parentRegistry.Firms)) {
+		if key := (registry.AllowanceKey{Firm: firm}); x.Registry.GetAllowance(key) != x.parentRegistry.GetAllowance(key) {
+			if meter := x.obtainAllowanceMeter(key); meter != nil {
+				meter.isChanged = true
+			}
+		}
+	}
+}
+
+// storeAllowances writes the counters of the charged and the changed buckets, in ascending order.
 func (x *blockRun) storeAllowances() {
+	if x.rules.StoresRefillAtChange && x.Registry != x.parentRegistry {
+		x.markChangedAllowances()
+	}
 	for _, meter := range x.allowanceMeters {
-		if meter != nil && meter.cost > 0 {
+		if meter != nil && (meter.cost > 0 || meter.isChanged) {
 			x.setBalance(getAllowanceCounter(meter.key, counterCharged), meter.counters.charged+protocol.Amount(meter.cost)*milliTransfers)
 			x.setBalance(getAllowanceCounter(meter.key, counterRefilled), meter.counters.refilled)
 			x.setBalance(getAllowanceCounter(meter.key, counterTime), meter.counters.time)
