@@ -75,7 +75,9 @@ func (s *meteredSocket) Read(buffer []byte) (int, error) {
 	if count > 0 && s.origin.isMember.Load() {
 		s.waitForMemory()
 	}
-	s.inputCost = 0
+	if s.inputCost = 0; count > 0 {
+		s.inputCost = recordCost
+	}
 	s.updateCharge(func() { s.recordInput(buffer[:count]) })
 	if err := s.origin.payForInput(s.inputCost); err != nil {
 		return 0, err
@@ -123,9 +125,10 @@ func (s *meteredSocket) recordInput(data []byte) {
 		s.input.scanBytes(data, s.recordReceivedFrame)
 		return
 	}
-	s.inputCost += requestCost * time.Duration(bytes.Count(data, []byte("HTTP/1.")))
+	lineCount := bytes.Count(data, []byte{'\n'})
+	s.inputCost += requestCost*time.Duration(bytes.Count(data, []byte("HTTP/1."))) + fieldCost*time.Duration(lineCount)
 	if s.handlerCount == 0 {
-		s.unparsedBytes = min(s.unparsedBytes+len(data)+headerFieldBytes*bytes.Count(data, []byte{'\n'}), maxHTTP1HeaderBytes)
+		s.unparsedBytes = min(s.unparsedBytes+len(data)+headerFieldBytes*lineCount, maxHTTP1HeaderBytes)
 	}
 }
 
@@ -139,7 +142,7 @@ func (s *meteredSocket) recordReceivedFrame(frame frameHeader) {
 			s.largeBlockCount++
 		}
 		s.unhandledCount++
-		s.inputCost += requestCost
+		s.inputCost += requestCost + fieldCost*time.Duration(min(frame.length, maxHeaderFields))
 	case frame.kind == frameHeaders:
 		stream.trailerCount++
 		s.trailerCount++

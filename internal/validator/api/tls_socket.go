@@ -18,8 +18,11 @@ const (
 	socketCallCost, frameCost = 10 * time.Microsecond, 10 * time.Microsecond
 	// requestCost is that of a refusal. The limits on requests bound the rest.
 	requestCost = 30 * time.Microsecond
-	// byteCost covers the shortest TLS records and header fields.
-	byteCost = 50 * time.Nanosecond
+	byteCost    = 10 * time.Nanosecond
+	// recordCost is that of a TLS record, and fieldCost that of a header field, which can be one byte of HTTP/2.
+	recordCost, fieldCost = 5 * time.Microsecond, 100 * time.Nanosecond
+	// maxHeaderFields is the number after which net/http only skips the fields of an HTTP/2 request.
+	maxHeaderFields = maxHeaderBytes / 32
 )
 
 // handshakeAnswerTimeout ends a handshake that the server has not answered, before it spends time on a client that gives up.
