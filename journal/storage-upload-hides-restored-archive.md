@@ -1,6 +1,6 @@
 # An upload hid that an archive was restored from a backup
 
-- **Found by** a model's reading.
+- **Found by** a model's reading, and by a model tester in `storage-restored-archive-counts-as-complete`.
 - **How it showed.** The archive lost its latest segments. The next upload came before the next check, so the archive kept its gap while the missing height was 0. A sibling's refill and a sync had the same effect.
 - **Cause.** The check asked only whether the segment at the floor exists, and not at all while that was unchecked.
 - **Fix.** The floor has a witness: the number and salt of the highest checked segment. A new witness is read before the old one is checked, so a restore at any time removes one of them. The salt shows a sibling's

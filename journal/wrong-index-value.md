@@ -3,7 +3,12 @@
 - **Found by** a model's reading of the documents and the journal.
 - **How it showed.** A balance is served wrong for up to 6 hours, and a lost ID was without bound.
 - **Cause.** Only faulty memory or a bug writes such a value, and a read verifies only its checksum. Nothing compared old IDs.
-- **Fix.** Partial. A scrub now looks up every ID, so both have a bound. The window remains: checkpoints commit to streams, and not to a tree, so a read has no proof to verify. Reading the account's last row too would
-  not cover an archived account or an absent ID. Closing it needs an authenticated index, which is a new protocol version.
-- **Cost.** 2,000 lookups a second during a pass.
-- **Tests.** `TestScrubFindsAnIDThatTheIndexHasLost`. `TestWrongBalanceWithAValidChecksumIsNeverServed` is expected to fail.
+- **Fix.** Partial. A scrub looks up every ID. A read now compares two records that were written separately, and a difference rebuilds the index:
+  - A balance, with the row of the account's last posting. Without one above the floor, with the certified state, which a table of its pages makes searchable.
+  - An entry's row, with the key that found it, the block table, the row before and the transfer's bytes. It must have a posting exactly if it settled.
+- **Rejected.** A comparison with the block's certified hash of rows is exact, but needs all of its batches: 4 MB for each lookup at the peak load.
+- **What remains.** An absent record points to nothing, so proving `not_found` or a complete page takes a scan of all keys or an authenticated index, which is a new protocol version. Not compared at a read either: the
+  reason of a rejection, the result of an operation or an agent's transfer, returned amounts, the rows in pages, and an idle account's balance while the floor is above the last state. Rows are compared with a checkpoint within minutes.
+- **Cost.** In `BenchmarkRound`, three alternating runs: a balance takes 71 to 86 µs instead of 23 to 24, and an entry 60 to 75 µs instead of 45 to 51. The first read of an idle account after each state reads that
+  state's table, at 6 bytes for each account. The scrub does 2,000 lookups a second.
+- **Tests.** `TestWrongBalanceWithAValidChecksumIsNeverServed`, `TestWrongOutcomeWithAValidChecksumIsNeverServed`, `TestScrubFindsAnIDThatTheIndexHasLost`. `TestIDThatTheIndexHasLostIsNeverReportedAsUnused` is expected to fail.

@@ -108,6 +108,16 @@ func (l *Log) ReadData(entry *Entry) ([]byte, error) {
 	return data, nil
 }
 
+// ReadBytes fills data from offset on, and checks no digest. The stream is in Segments, and its chunks but the last have MaxChunkBytes.
+func (l *Log) ReadBytes(offset uint64, data []byte) (err error) {
+	for len(data) > 0 && err == nil {
+		length := min(uint64(len(data)), MaxChunkBytes-offset%MaxChunkBytes)
+		err = l.content.ReadChunk(offset, data[:length])
+		offset, data = offset+length, data[length:]
+	}
+	return err
+}
+
 // ReadChunks returns the content of the chunks from first to before end, or store.ErrDamaged. It refuses a range of
 // more than MaxRangeChunks or MaxChunkBytes before it reads any content.
 func (l *Log) ReadChunks(first, end uint64) (data []byte, err error) {

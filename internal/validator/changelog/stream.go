@@ -117,6 +117,9 @@ func (r *Reader) ReadChunk() ([]byte, error) {
 	return data, nil
 }
 
+// GetOffset returns the offset in the stream at which the next record starts.
+func (r *Reader) GetOffset() uint64 { return r.ByteCount - uint64(len(r.buffer)) }
+
 // ReadRecord decodes the next record into message, which may alias the reader's chunks. It reports false after the last.
 func (r *Reader) ReadRecord(message codec.Message) (exists bool, err error) {
 	record, err := r.ReadEncodedRecord()

@@ -44,6 +44,7 @@ func (l *Ledger) newReader(class archive.ReadClass) *query.Reader {
 		Context: archive.WithReadClass(l.background, class), Genesis: l.genesis, Network: l.network, Hasher: &l.executor.Hasher,
 		Index: l.index, Blocks: l.blocks, Accumulator: l.accumulator, FeedPageTimeout: l.limits.feedPageTimeout,
 		GetHead: l.Head, GetView: l.getView, FindBalance: l.findBalance, FindRecentOutcomes: l.findRecentOutcomes,
+		FindStateBalance: l.checkpoints.FindStateBalance, ReportDivergence: l.ReportDivergence,
 		GetFloor: func() query.Floor {
 			current := l.floor.getFloor()
 			return query.Floor{Height: current.height, Unchecked: current.unchecked, Retained: current.retained}

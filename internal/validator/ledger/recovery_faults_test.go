@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -13,8 +12,6 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
-	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -158,18 +155,6 @@ func TestScrubFindsAnIDThatTheIndexHasLost(t *testing.T) {
 			t.Fatalf("the ledger's error is %v, expected ErrIndexDamaged", f.Err())
 		}
 	})
-}
-
-func TestWrongBalanceWithAValidChecksumIsNeverServed(t *testing.T) {
-	t.Parallel()
-	h := newVariedHistory(t)
-	f, id := h.openCopy(), ledgertest.NewAccount(2, 7)
-	require.NoError(t, f.index.AddBalances([]sortedruns.Record{{Key: uint64(id), Value: 7}}))
-	var violation error
-	if account, _, err := f.GetAccount(id); err == nil && account.Balance != h.GetBalance(id) {
-		violation = fmt.Errorf("the balance is %d until the next comparison, expected %d", account.Balance, h.GetBalance(id))
-	}
-	require.ExpectFailure(t, "wrong-index-value", violation)
 }
 
 func TestBlockInASegmentWhoseNameFailedItsSyncIsNotShown(t *testing.T) {

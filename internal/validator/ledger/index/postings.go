@@ -122,6 +122,24 @@ func (v *View) ListCursors(key protocol.AccountID, start, end Cursor, limit int)
 	return cursors, nil
 }
 
+// FindLastMovement is FindLastCursors for one account, up to the view's end. It searches only blocks that changed the account's balance.
+func (v *View) FindLastMovement(account protocol.AccountID, start Cursor) (cursor Cursor, exists bool, _ error) {
+	layers, storedEnd := v.splitPostings()
+	hash := v.index.HashAccount(account)
+	for _, source := range layers {
+		if _, isChanged := source.balances.FindValue(hash, account); !isChanged {
+			continue
+		}
+		for _, posting := range slices.Backward(source.postings.Accounts) {
+			if posting.Key == uint64(account) {
+				return Cursor(posting.Value), Cursor(posting.Value) >= start, nil
+			}
+		}
+	}
+	value, exists, err := v.index.postings.FindLastValue(hash, uint64(storedEnd))
+	return Cursor(value), exists && Cursor(value) >= start, v.index.checkHistoryRead(start, err)
+}
+
 // FindLastCursors returns the last posting from start to before end of each of the ascending accounts that has one, or ErrReleased.
 func (v *View) FindLastCursors(accounts []protocol.AccountID, start, end Cursor) (map[protocol.AccountID]Cursor, error) {
 	cursors := make(map[protocol.AccountID]Cursor)

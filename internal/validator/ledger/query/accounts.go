@@ -10,16 +10,27 @@ import (
 )
 
 // GetAccount returns an account and the head at which it read. It returns the head with ErrNotFound too.
-func (q *Reader) GetAccount(id protocol.AccountID) (Account, *execution.Head, error) {
-	stored, head, err := q.config.FindBalance(id)
-	accounts := head.Registry.FindAccountRange(id)
-	if err != nil {
-		return Account{}, head, err
+func (q *Reader) GetAccount(id protocol.AccountID) (account Account, head *execution.Head, err error) {
+	for isExact := false; !isExact && err == nil; {
+		head = q.config.GetHead()
+		account, err = readHistory(q, func(r *historyReader) (Account, error) {
+			head = r.head
+			accounts := head.Registry.FindAccountRange(id)
+			if accounts == nil {
+				return Account{}, ErrNotFound
+			}
+			stored, err := r.FindBalance(id)
+			if isExact = r.IsExact(); err != nil || !isExact {
+				return Account{}, err
+			}
+			balance := stored.Resolve(accounts)
+			if err := r.verifyBalance(id, balance, accounts.Balance); err != nil {
+				return Account{}, err
+			}
+			return describeAccount(head.Registry, id, accounts, balance), nil
+		})
 	}
-	if accounts == nil {
-		return Account{}, head, ErrNotFound
-	}
-	return describeAccount(head.Registry, id, accounts, stored.Resolve(accounts)), head, nil
+	return account, head, err
 }
 
 // AccountPage is some accounts of one firm, in ascending order.

@@ -13,15 +13,16 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-func (r *historyReader) findEntryRow(key protocol.TransferKey) (*execution.EntryRow, error) {
+func (r *historyReader) findEntryRow(key protocol.TransferKey) (_ *execution.EntryRow, rowNumber uint64, _ error) {
 	rowNumber, exists, err := r.FindRow(key)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if !exists || key.Firm == execution.RetiredKeyFirm {
-		return nil, ErrNotFound
+		return nil, 0, ErrNotFound
 	}
-	return r.readRow(rowNumber)
+	row, err := r.readRow(rowNumber)
+	return row, rowNumber, err
 }
 
 // readContent decodes the transfer or operation of row into content.
@@ -57,11 +58,11 @@ func (q *Reader) GetLocalEntry(key protocol.TransferKey) (*Entry, *execution.Hea
 func (q *Reader) getEntry(key protocol.TransferKey, isLocalOnly bool) (entry *Entry, head *execution.Head, err error) {
 	entry, err = readHistory(q, func(r *historyReader) (*Entry, error) {
 		head, r.isLocalOnly = r.head, isLocalOnly
-		row, err := r.findEntryRow(key)
+		row, rowNumber, err := r.findEntryRow(key)
 		if err != nil {
 			return nil, err
 		}
-		return r.readEntry(row)
+		return r.readVerifiedEntry(key, rowNumber, row)
 	})
 	return entry, head, err
 }

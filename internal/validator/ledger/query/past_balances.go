@@ -52,15 +52,23 @@ func (r *historyReader) fillBalanceAfter(account *Account, cursor Cursor) error 
 // fillBalanceFromLater sets the balance before end from the account's next movement, or from its current balance if it has none.
 func (r *historyReader) fillBalanceFromLater(account *Account, end Cursor) error {
 	current, _, err := r.config.FindBalance(account.ID)
-	if err != nil || !current.Exists {
+	if err != nil {
 		return err
+	}
+	if !current.Exists {
+		return r.verifyIdleBalance(account.ID, account.Balance, account.Balance)
 	}
 	// This state includes every movement that the current balance does.
 	latest := *r
 	latest.View, latest.head = r.config.GetView()
 	cursors, err := latest.ListCursors(account.ID, end, latest.GetEndCursor(), 1)
-	if account.Balance = current.Amount; len(cursors) == 0 {
+	if err != nil {
 		return err
+	}
+	if len(cursors) == 0 {
+		initialBalance := account.Balance
+		account.Balance = current.Amount
+		return r.verifyIdleBalance(account.ID, current.Amount, initialBalance)
 	}
 	movement, err := latest.readMovement(cursors[0])
 	account.Balance = movement.Balance - movement.Amount

@@ -67,7 +67,7 @@ func (q *Reader) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, 
 }
 
 func (r *historyReader) buildEntryProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
-	target, err := r.findEntryRow(key)
+	target, _, err := r.findEntryRow(key)
 	if err != nil {
 		return nil, err
 	}

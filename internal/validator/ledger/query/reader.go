@@ -44,6 +44,10 @@ type Config struct {
 	GetView func() (*index.View, *execution.Head)
 	// FindBalance looks up an account or a counter, and returns the head at which that is exact.
 	FindBalance func(protocol.AccountID) (execution.StoredBalance, *execution.Head, error)
+	// FindStateBalance is that of statesync.Store.
+	FindStateBalance func(account protocol.AccountID, minRowCount, height uint64) (_ execution.StoredBalance, isKnown bool)
+	// ReportDivergence stops the ledger because its index is wrong, and returns the error for the caller.
+	ReportDivergence func(cause error) error
 	// FindRecentOutcomes returns the outcomes of the block at height if they are in memory, and otherwise nil.
 	FindRecentOutcomes func(height uint64) []execution.Outcome
 

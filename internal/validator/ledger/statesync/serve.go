@@ -113,17 +113,23 @@ func (s *Store) ReadChunks(stream Stream, first, end uint64) ([]byte, error) {
 	return data, s.reportDamage(stream, first, end, err)
 }
 
-// VisitBalances calls visit with each page of the last certified state up to height, and with the number of rows up to that state. It
-// leaves out the accounts below first, and ends with the first error, also if the state is removed meanwhile.
-func (s *Store) VisitBalances(height uint64, first protocol.AccountID, visit func(balances []Balance, rowCount uint64) error) error {
+// findCertifiedTable returns the last certified state up to height with its balances, or nil if there is none after genesis.
+func (s *Store) findCertifiedTable(height uint64) (*State, storedStream, error) {
 	current := s.getShared()
 	index := current.findState(min(height, current.certified.Height))
 	if index < 0 || current.States[index].Changes.Height == 0 {
-		return nil
+		return nil, storedStream{}, nil
 	}
 	state := &current.States[index]
 	stored, err := s.findStream(Stream{Kind: StreamBalances, Height: state.Changes.Height})
-	if err != nil {
+	return state, stored, err
+}
+
+// VisitBalances calls visit with each page of the last certified state up to height, and with the number of rows up to that state. It
+// leaves out the accounts below first, and ends with the first error, also if the state is removed meanwhile.
+func (s *Store) VisitBalances(height uint64, first protocol.AccountID, visit func(balances []Balance, rowCount uint64) error) error {
+	state, stored, err := s.findCertifiedTable(height)
+	if state == nil || err != nil {
 		return err
 	}
 	reader := stored.NewReader(changelog.Writer{Prefix: getFirstCheckpoint(s.genesis).Prefix}, state.Balances)

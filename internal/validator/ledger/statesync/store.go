@@ -74,6 +74,8 @@ type Store struct {
 	shared
 	tables map[uint64]*changelog.Log // the open ones, by height
 	damage map[Stream]chunkRange
+
+	lookup balanceLookup
 }
 
 // shared is the part of a Store that readers copy. Its slices are never modified.
