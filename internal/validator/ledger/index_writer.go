@@ -81,6 +81,9 @@ func (w *indexWriter) saveRestartPoint(view *index.View, state *restartPoint) er
 	// Close waits for this, so that the next Open replays less.
 	err := view.Save(context.WithoutCancel(w.lifecycle.background), func(files index.Files) error {
 		state.files = files
+		if err := w.directory.saveRunChecksums(); err != nil {
+			return err
+		}
 		return store.WriteSealedFile(w.directory.fileSystem, w.directory.getIndexPath(restartPointName), state)
 	})
 	if err == nil {

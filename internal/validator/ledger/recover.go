@@ -109,6 +109,9 @@ func (l *Ledger) openIndex(state *restartPoint) (err error) {
 		FileSystem: l.directory.fileSystem, Directory: l.directory.getPath(indexName), KeyDirectory: l.directory.getPath(idsName),
 		Network: l.network, Hasher: l.executor.Hasher, HotIDCount: l.limits.hotIDCount, ReportDamage: l.reportIndexDamage,
 	}, state.header.Height, l.floor.getHeight(), state.files)
+	if err == nil {
+		err = store.ClassifyReadError(l.directory.checkRunChecksums())
+	}
 	if errors.Is(err, store.ErrDamaged) {
 		return fmt.Errorf("%w: %w", ErrIndexDamaged, err)
 	}

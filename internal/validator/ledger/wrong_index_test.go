@@ -11,6 +11,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -119,4 +120,25 @@ func TestIDThatTheIndexHasLostIsNeverReportedAsUnused(t *testing.T) {
 		violation = fmt.Errorf("the settled transfer %s is not found until the next comparison", key.ID)
 	}
 	require.ExpectFailure(t, "wrong-index-value", violation)
+}
+
+func TestRunOfAnotherIndexIsNeverRead(t *testing.T) {
+	t.Parallel()
+	h := newVariedHistory(t)
+	expected, other := describeHistory(t, h.fixture), h.openEmpty()
+	other.catchUp(h.blocks)
+	other.indexWriter.waitForWrite()
+	require.NoError(t, errors.Join(h.Close(), other.Close()))
+	replacedCount := 0
+	for _, path := range h.disk.Crash(nil).ListFiles(h.directory.getIndexPath("postings-")) {
+		if content, err := vfs.ReadFile(other.disk, path); err == nil {
+			disk := h.disk.Crash(nil)
+			require.NoError(t, vfs.ReplaceFile(disk, path, content))
+			requireHistory(t, h.openDisk(disk), expected, "with another "+path)
+			replacedCount++
+		}
+	}
+	if replacedCount == 0 {
+		t.Error("the two indexes have no run with one name")
+	}
 }
