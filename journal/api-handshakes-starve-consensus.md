@@ -16,5 +16,5 @@
 
 - **Cost.** Handshakes of members have a quarter of the cores, and others an eighth, each at most one core.
 - **Remainder.** A member's first connection from a host since the start competes with strangers, and all of them do behind a load balancer that hides addresses.
-  Accepting and closing TCP connections is not paced. Neither are a member's refused requests.
+  Accepting and closing TCP connections is not paced.
 - **Tests.** `api/cpu_budget_test.go`.

@@ -9,6 +9,6 @@
   the largest one's oldest early. Above 88% their input is paused, because eight firms still lost 7 connections to refusals that were not yet written. Only a header block of over 192 bytes is
   charged as unmeasured: shorter ones held at most 21 KiB. The exception was a redirect of a long path, at 84 KiB, so a path and query now have at most 1 KiB.
 - **Rejected.** A guaranteed number of requests for each firm, plus a shared pool: three faulty firms would hold an honest one to about 128 requests.
-- **Result.** Four firms: no refusal and no eviction, at 876 MiB. Eight firms: no eviction, at 1,141 MiB, but on 2 cores of a busy host that validator fell up to 9 blocks behind.
+- **Result.** Four firms: no refusal and no eviction, at 876 MiB. Eight firms: no eviction, at up to 1,141 MiB.
 - **Cost.** 256 MiB more in the worst case. A wait can end before `wait_ms`.
 - **Tests.** `api/wait_sharing_test.go`.

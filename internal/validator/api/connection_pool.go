@@ -20,6 +20,8 @@ type ownerUse struct {
 	connections list.List // of *connection, oldest first
 	longPolls   list.List // of *longPoll, oldest first
 	heldBytes   int
+	// input is nil except for a firm.
+	input *cpuBudget
 }
 
 // connectionPool divides a number of connections, and the memory of their requests, among owners. Above a limit, the

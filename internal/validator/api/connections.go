@@ -55,6 +55,8 @@ type connection struct {
 
 	// isMember is set while the connection counts against a firm.
 	isMember atomic.Bool
+	// firmInput is that firm's ownerUse.input, or nil.
+	firmInput atomic.Pointer[cpuBudget]
 	// The table's mutex guards the rest. pool is nil once the connection is closed.
 	pool      *connectionPool
 	owner     connectionOwner
@@ -237,8 +239,11 @@ func (t *connectionTable) updateConnection(c *connection, change func()) {
 
 func (t *connectionTable) insertConnection(c *connection, pool *connectionPool, owner connectionOwner) {
 	if pool.owners[owner] == nil {
-		pool.owners[owner] = new(ownerUse)
+		if pool.owners[owner] = new(ownerUse); pool == t.members {
+			pool.owners[owner].input = newFirmInputBudget()
+		}
 	}
+	c.firmInput.Store(pool.owners[owner].input)
 	c.pool, c.owner, c.element = pool, owner, pool.owners[owner].connections.PushBack(c)
 	pool.count++
 	pool.addBytes(owner, c.heldBytes)

@@ -18,12 +18,14 @@ const (
 	memberHandshakeShare, publicHandshakeShare = 0.25, 0.125
 	// publicInputCores is the budget for what clients without a credential send after their handshake. It admits twice publicRate.
 	publicInputCores = 0.25
+	// firmInputConcurrency is the number of a firm's connections that get input in one pass through the scheduler's run queue.
+	firmInputConcurrency = 4
 	// maxMemberHosts is the number of source hosts that are remembered for each firm.
 	maxMemberHosts = 256
 )
 
-// cpuBudget paces the work that clients cause before any limit on requests applies. It runs one piece of work at a time, and
-// the waiting hosts get equal shares.
+// cpuBudget paces the work that clients cause before any limit on requests applies. It runs as many pieces of work at a time as
+// worker allows, and the waiting hosts get equal shares.
 type cpuBudget struct {
 	worker workerPool
 	// microseconds allows a burst of one second. It is negative while the work so far is not paid for.
@@ -51,6 +53,14 @@ func newCPUBudget(coreCount float64) *cpuBudget {
 
 func newHandshakeBudget(share float64) *cpuBudget {
 	return newCPUBudget(min(share*float64(runtime.GOMAXPROCS(0)), 1))
+}
+
+// newFirmInputBudget has no rate. Its work is a wait for the scheduler, which lasts as long as the validator is short of CPU time.
+func newFirmInputBudget() *cpuBudget {
+	budget := newCPUBudget(1)
+	budget.microseconds.SetLimit(rate.Inf)
+	budget.worker.freeCount = firmInputConcurrency
+	return budget
 }
 
 // addUsers changes the number of the source's pieces of work that wait or run, and returns its queue.

@@ -109,3 +109,21 @@ func TestOneFirmCannotDisplaceTheHostsOfAnother(t *testing.T) {
 	expectEqual(t, "firms at the first host", hosts.firmCounts[getHost(0)], 1)
 	expectEqual(t, "hosts", len(hosts.firmCounts), maxMemberHosts+1)
 }
+
+func TestRequestsOfOneFirmWaitForItsOwnTurns(t *testing.T) {
+	f := newFixture(t)
+	busy, table := f.dialMember(0), f.server.connections
+	expectEqual(t, "status", exchange(busy, statusRequest), http.StatusOK)
+	table.mutex.Lock()
+	budget := table.members.owners[connectionOwner{firm: 0}].input
+	table.mutex.Unlock()
+	for range firmInputConcurrency - 1 {
+		defer occupyBudget(t, budget)()
+	}
+	release, statuses := occupyBudget(t, budget), make(chan int)
+	go func() { statuses <- exchange(busy, statusRequest) }()
+	waitUntilQueued(t, budget, 1)
+	expectEqual(t, "status for another firm", exchange(f.dialMember(1), statusRequest), http.StatusOK)
+	release()
+	expectEqual(t, "status after the wait", <-statuses, http.StatusOK)
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"net"
 	"strings"
@@ -37,6 +38,8 @@ type meteredSocket struct {
 	// input and inputCost, the CPU time for the latest read, belong to the reader, and output to the writer.
 	input, output frameScanner
 	inputCost     time.Duration
+	// unyieldedCost is the reader's sum of inputCost since yieldForInput last yielded.
+	unyieldedCost time.Duration
 
 	mutex sync.Mutex
 	// prefaceLength counts the received bytes of clientPreface, and is negative for HTTP/1.
@@ -79,7 +82,7 @@ func (s *meteredSocket) Read(buffer []byte) (int, error) {
 		s.inputCost = recordCost
 	}
 	s.updateCharge(func() { s.recordInput(buffer[:count]) })
-	if err := s.origin.payForInput(s.inputCost); err != nil {
+	if err := cmp.Or(s.origin.payForInput(s.inputCost), s.yieldForInput(count)); err != nil {
 		return 0, err
 	}
 	return count, err

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -115,6 +116,28 @@ func (c *connection) payForInput(cost time.Duration) error {
 	finish, err := c.table.publicInput.startWork(c.lifetime, workSource{host: getHostPrefix(c.address)})
 	if err == nil {
 		finish(cost)
+	}
+	return err
+}
+
+// bodyByteCredit exempts the frames of large bodies from yieldForInput. They wait for a worker instead.
+const bodyByteCredit = 4 * time.Nanosecond
+
+// yieldForInput lets the runnable goroutines run before net/http gets a member's request, or as much of other input. Otherwise a firm's
+// thousands of requests would all be runnable at once, and each step of consensus would wait behind them.
+func (s *meteredSocket) yieldForInput(byteCount int) error {
+	budget := s.origin.firmInput.Load()
+	if budget == nil {
+		return nil
+	}
+	if s.unyieldedCost = max(s.unyieldedCost+s.inputCost-time.Duration(byteCount)*bodyByteCredit, 0); s.unyieldedCost < requestCost {
+		return nil
+	}
+	finish, err := budget.startWork(s.origin.lifetime, workSource{host: getHostPrefix(s.origin.address)})
+	if err == nil {
+		runtime.Gosched()
+		finish(s.unyieldedCost)
+		s.unyieldedCost = 0
 	}
 	return err
 }
