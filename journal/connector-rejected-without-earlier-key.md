@@ -12,6 +12,6 @@ A return or status request also matched such a payment whatever `MsgId` or `EndT
 
 **Cost.** At such a connector, the status of a JSON payment with insufficient funds also waits for a marker.
 
-**Limit.** Until it has the key, a connector cannot compare the dates and agents of those payments or search their references, so it misses that one of them shares another's `TxId`.
+**Limit.** Until it has the key, a connector cannot compare the dates and agents of those payments.
 
 **Tests.** `TestConnectorWithoutAnEarlierKeyReportsNoReplacedRejection`, `TestIndexIsRebuiltOnceAnEarlierKeyArrives`, `TestReferenceThatCannotBeDecryptedIsNoMatch`.

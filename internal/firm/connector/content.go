@@ -38,8 +38,8 @@ type content struct {
 	transaction *iso20022.Transaction
 	// originalErr is set by checkDeliveredMessage for a return that identifies its original, and may misstate a part of it.
 	originalErr error
-	// isUnreadable is set by keyring.readContentOrNothing.
-	isUnreadable bool
+	// isUnreadable is set by keyring.readContentOrNothing, and needsKey if another connector of the firm may read it.
+	isUnreadable, needsKey bool
 }
 
 func codeDetails(details *iso20022.Details) codec.Func {

@@ -66,3 +66,24 @@ func TestReferenceThatCannotBeDecryptedIsNoMatch(t *testing.T) {
 		f.requireReceivedAmounts(700, 0)
 	})
 }
+
+func TestUnreadablePaymentMayShareTheReferencesOfAReadableOne(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.writeFile("routing.csv", testRoutingTable+"bic,EEEEUS33,USD,F2-0\n")
+		f.newConnector(0).sendForPosition(buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", "5", 1), "ACSC")
+		for firm := range protocol.FirmID(2) {
+			f.publishKey(firm, filepath.Join(f.getKeyDirectory(firm), "2.pem"))
+			require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(firm), "1.pem")))
+		}
+		payer, payee := f.newConnector(0), f.newConnector(1)
+		payer.sendForPosition(buildSharedReferenceMessage("A2", "AAAAUS33", "BBBBUS33", "5", 2), "ACSC")
+		f.newConnector(2).sendForPosition(buildSharedReferenceMessage("B1", "EEEEUS33", "BBBBUS33", "5", 3), "ACSC")
+		payer.requireStatuses(buildPlainStatusRequest(sharedReference), "PDNG NARR")
+		payer.requireResponse("/v1/payments/T9", "", http.StatusNotFound)
+		payee.requireStatuses(buildReturn("R1", sharedReference, "2"), "PDNG NARR")
+		payee.requireStatuses(buildReturn("R1", sharedReference+"<OrgnlUETR>"+formatUETR(2)+"</OrgnlUETR>", "2"), "ACSC")
+		// Every payment of firm 2 is readable.
+		payee.requireStatuses(editMessage(buildReturn("R2", sharedReference, "1"), "AAAAUS33", "EEEEUS33"), "ACSC")
+		f.requireReceivedAmounts(1200, -400)
+	})
+}

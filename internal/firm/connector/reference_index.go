@@ -54,7 +54,7 @@ type referenceIndex struct {
 	isComplete bool
 	// keyCount is keyring.countLoadedKeys at the start of the last update.
 	keyCount int
-	// hasUnreadable is set if a payment was omitted that another key may decrypt.
+	// hasUnreadable is set once an entry has needsKey.
 	hasUnreadable atomic.Bool
 }
 
@@ -66,8 +66,10 @@ type indexSegment struct {
 }
 
 type indexEntry struct {
-	key    protocol.TransferKey
-	hashes referenceHashes
+	key protocol.TransferKey
+	// needsKey is set, and hashes empty, if the connector lacks the payment's encryption key.
+	needsKey bool
+	hashes   referenceHashes
 }
 
 // referenceHashes has 0 for an absent identifier.
@@ -99,34 +101,36 @@ func (x *referenceIndex) hashReferences(references *iso20022.References) referen
 	}
 }
 
-// findKeys returns the payments of payers that may match references.
-func (x *referenceIndex) findKeys(ctx context.Context, references *iso20022.References, payers []protocol.FirmID) (keys []protocol.TransferKey, _ error) {
+// findKeys returns the payments of payers that may match references, and the payers with a payment that needsKey.
+func (x *referenceIndex) findKeys(ctx context.Context, references *iso20022.References, payers []protocol.FirmID) (keys []protocol.TransferKey, unreadablePayers []protocol.FirmID, _ error) {
 	hashes := x.hashReferences(references)
 	if !hashes.mayMatch(&hashes) {
-		return nil, nil // The references identify no payment.
+		return nil, nil, nil // The references identify no payment.
 	}
 	if references.UETR != "" && hashes.transactionID|hashes.endToEndID != 0 {
 		hashes.instructionID = 0 // It may be that of another leg.
 	}
 	height := x.connector.ledger.MinHeight()
 	if err := x.waitForHeight(ctx, height); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if height > 0 && !x.isComplete {
-		return nil, errIndexIncomplete // applyNewKeys has run since the wait.
+		return nil, nil, errIndexIncomplete // applyNewKeys has run since the wait.
 	}
 	for _, segment := range x.segments {
 		for index := range segment.entries {
-			if entry := &segment.entries[index]; hashes.mayMatch(&entry.hashes) && slices.Contains(payers, entry.key.Firm) {
+			if entry := &segment.entries[index]; entry.needsKey && !slices.Contains(unreadablePayers, entry.key.Firm) {
+				unreadablePayers = append(unreadablePayers, entry.key.Firm)
+			} else if hashes.mayMatch(&entry.hashes) && slices.Contains(payers, entry.key.Firm) {
 				if keys = append(keys, entry.key); len(keys) > maxCandidates {
-					return nil, errAmbiguous
+					return nil, nil, errAmbiguous
 				}
 			}
 		}
 	}
-	return keys, nil
+	return keys, unreadablePayers, nil
 }
 
 func (x *referenceIndex) waitForHeight(ctx context.Context, height uint64) error {
@@ -154,7 +158,7 @@ func (x *referenceIndex) needsRebuild(keyCount int) bool {
 	return x.hasUnreadable.Load() && keyCount > x.keyCount
 }
 
-// applyNewKeys empties the index if a new key may decrypt a payment that it has omitted.
+// applyNewKeys empties the index if a new key may decrypt one of its payments.
 func (x *referenceIndex) applyNewKeys() {
 	keyCount := x.connector.keyring.countLoadedKeys()
 	x.mutex.Lock()
@@ -289,8 +293,9 @@ func (x *referenceIndex) addEntries(ctx context.Context, segment *indexSegment, 
 	entries := make([]indexEntry, len(payments))
 	err := forEachIndex(len(payments), func(index int) error {
 		payload, err := x.connector.keyring.readContentOrNothing(ctx, payments[index].Transfer)
-		if err == nil && payload.isUnreadable {
+		if err == nil && payload.needsKey {
 			x.hasUnreadable.Store(true)
+			entries[index].key, entries[index].needsKey = getPaymentKey(payments[index])
 		} else if err == nil && payload.transaction != nil {
 			entries[index].key, _ = getPaymentKey(payments[index])
 			entries[index].hashes = x.hashReferences(&payload.transaction.References)

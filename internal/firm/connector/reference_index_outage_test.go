@@ -81,8 +81,8 @@ func TestIndexKeepsWhatItReadBeforeAFailure(t *testing.T) {
 		for number := range paymentCount {
 			payer.requireResponse(fmt.Sprint("/v1/payments/T", number), "", http.StatusOK, formatUETR(number))
 		}
-		if entryCount := len(require.Value(payer.references.findKeys(f.Context(), &iso20022.References{TransactionID: "T0"}, []protocol.FirmID{0}))); entryCount != 1 {
-			f.Errorf("the index has %d entries for T0, expected 1", entryCount)
+		if keys, _, err := payer.references.findKeys(f.Context(), &iso20022.References{TransactionID: "T0"}, []protocol.FirmID{0}); len(keys) != 1 {
+			f.Errorf("the index has %d entries for T0 and error %v, expected 1", len(keys), err)
 		}
 	})
 }

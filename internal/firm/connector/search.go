@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -115,7 +116,7 @@ func (c *Connector) readPayment(ctx context.Context, caller *token, key protocol
 func (k *keyring) readContentOrNothing(ctx context.Context, transfer *protocol.Transfer) (*content, error) {
 	payload, err := k.readContent(ctx, transfer)
 	if _, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable {
-		return &content{isUnreadable: true}, nil
+		return &content{isUnreadable: true, needsKey: errors.Is(err, envelope.ErrUnknownKey)}, nil
 	}
 	return payload, err
 }
@@ -250,9 +251,15 @@ func (c *Connector) findPayments(ctx context.Context, s *search) ([]*ledgerPayme
 	if slices.ContainsFunc(matches, isAtPosition) {
 		matches = filterPayments(matches, isAtPosition)
 	} else if err == nil && !s.isComplete(matches) {
-		err = addMatches(func() ([]protocol.TransferKey, error) {
-			return c.references.findKeys(ctx, &stated.References, s.payers)
+		var unreadablePayers []protocol.FirmID
+		err = addMatches(func() (indexedKeys []protocol.TransferKey, err error) {
+			indexedKeys, unreadablePayers, err = c.references.findKeys(ctx, &stated.References, s.payers)
+			return indexedKeys, err
 		})
+		// A payment that the index could not decrypt may match too. Another firm's must not block this payer's returns.
+		if err == nil && slices.ContainsFunc(matches, func(found *ledgerPayment) bool { return slices.Contains(unreadablePayers, found.key.Firm) }) {
+			err = errUnreadableSubject
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -320,7 +327,7 @@ func (c *Connector) readMatches(ctx context.Context, s *search, keys []protocol.
 	return matches, err
 }
 
-var errUnreadableSubject = errors.New("this connector cannot decrypt the payment to compare its references; add the firm's earlier encryption keys, or state only its UETR or position")
+var errUnreadableSubject = errors.New("this connector cannot decrypt a payment that may have these references; add the firm's earlier encryption keys, or state only the UETR or position")
 
 // needsContent reports whether stated has an identifier that only the reference of found can confirm.
 func (c *Connector) needsContent(found *ledgerPayment, stated *iso20022.Description) bool {
