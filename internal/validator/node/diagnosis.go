@@ -154,7 +154,7 @@ func (n *node) Diagnose() client.Diagnosis {
 		if n.isStalled() && !status.IsDiskEmpty && (status.Phase == consensus.PhaseTimedOut || status.Phase == consensus.PhaseRestarting) &&
 			protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
 			diagnosis.Causes = append(diagnosis.Causes, "Enough stake is reachable, but too little of it votes. "+
-				"A validator with an empty data directory is reachable and does not vote; its own status says so.")
+				"A reachable validator may be slow, may still be catching up, or may have an empty data directory; only its own status says which.")
 		}
 		if height < n.initialStoredHeight || !isStarted && n.ledger.GetStatistics().DamagedCount > 0 {
 			diagnosis.Causes = append(diagnosis.Causes, "A stored block that the restart needs is damaged, and no peer has supplied it yet.")
