@@ -85,3 +85,13 @@ func TestLedgerTimeAdvancesWithASlowClockAfterAHaltWithoutValidators(t *testing.
 	}
 	require.ExpectFailure(t, "consensus-slow-clock-after-halt-stops-payments", violation)
 }
+
+func TestRoundsKeepTheirIntervalDuringTheStartCheck(t *testing.T) {
+	t.Parallel()
+	blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(time.Minute, restartAtEndOfHalt()), 0)
+	index := slices.IndexFunc(blocks, func(block BlockReport) bool { return getTimeError(block).Abs() < time.Second })
+	if index < 1 || index > 5 {
+		t.Fatalf("%d blocks precede the first with the true time, expected 1 to 5 in the 8 s of the start check", index)
+	}
+	expectAtMost(t, "time to the first current block", blocks[index].BuiltAt-longHaltEnd, 12*time.Second)
+}

@@ -78,6 +78,15 @@ func (c *Core) advanceStartCheck() {
 	c.send(epoch, &StatusRequest{Nonce: c.restart.nonce, IsReaction: true}, targets...)
 }
 
+// computePlaceholderStart returns the start of a round on parent in which the validator would propose a placeholder, or 0.
+// The schedule in such headers is from before the halt, so it would not space the rounds.
+func (c *Core) computePlaceholderStart(parent *protocol.Block) time.Duration {
+	if !c.restart.isComplete || !c.isClockUnconfirmed() || c.now.Wall-parent.Header.Timestamp <= maxPeerLead {
+		return 0
+	}
+	return min(c.now.Monotonic+c.timing.interval, c.restart.clockCheck.end)
+}
+
 // isPlaceholder reports whether block neither settles anything nor moves ledger time. A validator proposes such
 // blocks while its clock is unconfirmed.
 func (r *round) isPlaceholder(block *blockState) bool {

@@ -155,7 +155,7 @@ func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round
 	r.period = &period{
 		RoundPeriod: RoundPeriod{Round: r.number},
 		isMuted:     slices.Contains(c.nextParents, parentHash),
-		start:       c.timing.computeRoundStart(c.now, parent.Header.NextRoundTime),
+		start:       max(c.timing.computeRoundStart(c.now, parent.Header.NextRoundTime), c.computePlaceholderStart(parent)),
 	}
 	c.buffer.needsReplay = true
 	return r
