@@ -14,10 +14,10 @@ Script: `consensus-replaced-peers-strand-validator`, by a model tester.
 **Fix.** A validator without recent blocks gives up to 8 unknown keys a session. A second fetcher, which serves nothing, asks them only for the handoffs and snapshots that checkpoint sync already verifies.
 The validators of a certified later snapshot become ordinary peers until the head reaches it. The head would list the same keys at that height, so no new party is trusted. No message changes, so the senders can run 6024621.
 This also covers rotations without an endorsement: those that 6024621 prepared, and those after lost keys.
-The first version also answered removed validators, and one that had missed its removal then counted as current during a later halt. Their keys and retired ones are refused.
+Removed and retired keys are refused; see consensus-removed-validator-ready-during-halt.md.
 
 **Cost.** While a validator is stalled, anyone who knows the genesis hash and its transport key gets a handshake and pongs from it, and learns its release and epoch. Such senders share the limit of 200 MAC checks a second with introductions,
 hold at most 8 MiB of fragments, and can cause one certificate check for each request that they get. A flood of them delays the rejoining, because slots go to whoever comes next; a firewall or `bootstrap_peers` ends that.
 
 **Tests.** `TestValidatorThatMissedTheReplacementOfItsPeersRejoins`, `TestValidatorThatMissedRotationsWithoutEndorsementsRejoins`, `TestUnlistedPeerUsesOnlyItsOwnFetchHandler`, `TestUnlistedPeersAreBoundedAndTakeTurns`,
-`TestListedPeerLeavesASessionUnderItsUnlistedKey`, `TestRemovedValidatorIsNotReadyDuringALaterHalt`.
+`TestListedPeerLeavesASessionUnderItsUnlistedKey`.

@@ -1,0 +1,14 @@
+# A removed validator is ready during a later halt
+
+Script: `consensus-removed-validator-ready-during-halt`, by a model tester. It was a regression from the fix in consensus-replaced-peers-strand-validator.md.
+
+**How it showed.** A validator was cut off and removed. When the ledger later halted, it became ready, and showed old balances with a stale mark.
+
+**Cause.** The stalled validators gave its key a session and answered its pings, so it counted their stake as reachable.
+
+**Fix.** A key that the head has removed gets no session. A retired key is in the index, which the transport cannot read, so the node ends its first session within about a second and refuses it from then on.
+Any other unknown key is newer than the head, so its holder misses no block of this validator.
+
+**Cost.** A process that has only retired keys, and missed its own rotation, can count each stalled peer as reachable once, for about 3 s.
+
+**Test.** `TestRemovedValidatorIsNotReadyDuringALaterHalt`.
