@@ -5,4 +5,5 @@
 - **Cause.** The report kept 48 bytes for each such account's opening balance.
 - **Fix.** It keeps 262,144 of them. Each further account gets one bit, and its page is read a second time, at the start of the range.
 - **Cost.** Those second reads. The bits take 48 bytes for each run of 64 accounts with a movement, so the old limit now needs 1.4 billion opened accounts.
-- **Test.** `TestReportOfManyMovingAccountsFitsTheMemory`.
+- **Regression.** A model tester's `api-large-report-panics-with-archive` showed that a slow archive shortens the second page, and the handler panicked. That read now continues until the page is complete.
+- **Tests.** `TestReportOfManyMovingAccountsFitsTheMemory`, `TestOpeningBalancesAreCompleteFromShortPages`.

@@ -166,14 +166,28 @@ func (b *reportBuilder) readOpeningAccounts(registry *ledger.Registry, accounts 
 	if !slices.ContainsFunc(accounts, func(account ledger.Account) bool { return b.otherMovedAccounts.contains(account.ID) }) {
 		return nil, nil
 	}
-	if err := b.sendKeepalive(); err != nil {
-		return nil, err
+	return rereadAccounts(accounts, func(first protocol.AccountID, limit int) ([]ledger.Account, error) {
+		if err := b.sendKeepalive(); err != nil {
+			return nil, err
+		}
+		page, err := b.server.ledger.ListAccounts(registry, first, b.summary.FromHeight-1, limit)
+		if err != nil {
+			return nil, err
+		}
+		return page.Accounts, nil
+	})
+}
+
+// rereadAccounts returns what readPage has for each of accounts. A page that waits for the archive is shorter than limit, but not empty.
+func rereadAccounts(accounts []ledger.Account, readPage func(first protocol.AccountID, limit int) ([]ledger.Account, error)) (results []ledger.Account, _ error) {
+	for len(results) < len(accounts) {
+		page, err := readPage(accounts[len(results)].ID, len(accounts)-len(results))
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, page...)
 	}
-	page, err := b.server.ledger.ListAccounts(registry, accounts[0].ID, b.summary.FromHeight-1, len(accounts))
-	if err != nil {
-		return nil, err
-	}
-	return page.Accounts, nil
+	return results, nil
 }
 
 // emitAccounts omits empty, unused accounts, so an account that is opened later does not change the report.
