@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,7 +47,7 @@ const (
 	// A read may take readTimeout, plus its length at minReadBytesPerSecond.
 	readTimeout           = 3 * time.Second
 	minReadBytesPerSecond = 1 << 20
-	// After a timeout, reads fail at once for failurePause, so that they do not pile up.
+	// After a timeout, reads fail at once for failurePause, so that they do not pile up. MaintenanceReads have their own backoff.
 	failurePause = 2 * time.Second
 )
 
@@ -58,6 +59,8 @@ type Archive struct {
 	limiters [readClassCount]readLimiter
 	// readableNames are the last two objects that were read, latest first.
 	readableNames atomic.Pointer[[2]string]
+	// stalledNames has, as keys, the objects that readOrDiagnose has recently found not to answer.
+	stalledNames sync.Map
 
 	readCount, failedReadCount, readBytes, writtenBytes atomic.Uint64
 }
@@ -94,13 +97,7 @@ var errTimeout = errors.New("the archive does not answer in time")
 
 // readRange is Store.ReadRange with a timeout and counters.
 func (a *Archive) readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	data, err := a.attemptRead(ctx, name, offset, length)
-	// A store with its own checksums fails each read of a damaged object, while it serves the others.
-	if isRefusal(ctx, err) && a.canReadOtherObject(ctx, name) {
-		if data, err = a.attemptRead(ctx, name, offset, length); isRefusal(ctx, err) && a.canReadOtherObject(ctx, name) {
-			err = fmt.Errorf("%w: the store fails its reads, and not those of another object: %w", ErrDamaged, err)
-		}
-	}
+	data, err := a.readOrDiagnose(ctx, name, offset, length)
 	a.readCount.Add(1)
 	a.readBytes.Add(uint64(len(data)))
 	if err == nil {
@@ -115,22 +112,6 @@ func (a *Archive) readRange(ctx context.Context, name string, offset int64, leng
 	return nil, fmt.Errorf("read %s/%s: %w", a, name, err)
 }
 
-// isRefusal reports whether the store has answered a read with an error that does not say what is wrong with the object.
-func isRefusal(ctx context.Context, err error) bool {
-	return err != nil && !NeedsReplacement(err) && !errors.Is(err, errTimeout) && ctx.Err() == nil
-}
-
-// canReadOtherObject reads a byte of the latest readable object other than name.
-func (a *Archive) canReadOtherObject(ctx context.Context, name string) bool {
-	for _, other := range a.readableNames.Load() {
-		if other != name && other != "" {
-			_, err := a.attemptRead(ctx, other, -1, 1)
-			return err == nil
-		}
-	}
-	return false
-}
-
 func (a *Archive) attemptRead(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	return a.callStore(ctx, readTimeout+time.Duration(length)*time.Second/minReadBytesPerSecond, func(ctx context.Context) ([]byte, error) {
 		return a.store.ReadRange(ctx, path.Join(a.prefix, name), offset, length)
@@ -139,8 +120,9 @@ func (a *Archive) attemptRead(ctx context.Context, name string, offset int64, le
 
 // callStore returns the result of call. timeout also holds for a store that ignores its context, such as a hung mount.
 func (a *Archive) callStore(parent context.Context, timeout time.Duration, call func(context.Context) ([]byte, error)) ([]byte, error) {
-	limiter := &a.limiters[GetReadClass(parent)]
-	if last := limiter.lastTimeout.Load(); last != nil && time.Since(*last) < failurePause {
+	class := GetReadClass(parent)
+	limiter := &a.limiters[class]
+	if last := limiter.lastTimeout.Load(); class != MaintenanceReads && last != nil && time.Since(*last) < failurePause {
 		return nil, errTimeout
 	}
 	ctx, cancel := context.WithTimeout(parent, timeout)

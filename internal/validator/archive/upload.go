@@ -49,6 +49,7 @@ func (a *Archive) Upload(parent context.Context, name string, replaces bool, fil
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
+	defer a.stalledNames.Delete(name)
 	input, output := io.Pipe()
 	defer context.AfterFunc(ctx, func() { output.CloseWithError(context.Cause(ctx)) })()
 	sink := &uploader{archive: a, cipher: objectCipher, output: output, stallTimer: time.AfterFunc(uploadStallTimeout, func() { cancel(errTimeout) })}

@@ -1,9 +1,13 @@
 package ledger
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -128,5 +132,65 @@ func TestReadOnlyArchiveServesItsHistory(t *testing.T) {
 		require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
 		objects.requireAllSegments(t, f, "on a read-only mount")
 		requireHistory(t, f, describeHistory(t, h.fixture), "on a read-only mount")
+	})
+}
+
+// stallingStore never answers a read of one of lostNames, until that is replaced, or a read of over maxReadBytes.
+type stallingStore struct {
+	archive.Store
+	lostNames    sync.Map
+	maxReadBytes int
+	putCount     atomic.Int64
+}
+
+func (s *stallingStore) ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if _, isLost := s.lostNames.Load(name); isLost || length > s.maxReadBytes {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return s.Store.ReadRange(ctx, name, offset, length)
+}
+
+func (s *stallingStore) Put(ctx context.Context, name string, content io.Reader, replaces bool) error {
+	if s.putCount.Add(1); replaces {
+		defer s.lostNames.Delete(name)
+	}
+	return s.Store.Put(ctx, name, content, replaces)
+}
+
+func TestObjectsWhoseReadsTimeOutAreReplacedWhileOthersAreReadable(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newLongHistory(t)
+		for _, firstLost := range []int{0, 3} {
+			objects, f := newTestArchive(), h.openEmpty()
+			store := &stallingStore{Store: openTestStore(t, objects.disk, "a"), maxReadBytes: math.MaxInt}
+			f.useStore(store)
+			f.catchUp(h.blocks[:45])
+			require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
+			for _, path := range objects.listSegments()[firstLost:] {
+				store.lostNames.Store(strings.TrimPrefix(path, archiveDirectory+"/"), true)
+			}
+			f.catchUp(h.blocks)
+			f.runHistoryFor(3*time.Minute, newNetworkPeers(h.fixture))
+			if status := f.Archiver.GetHistoryStatus(); status.BacklogBlocks > 0 || status.UncheckedBlocks > 0 {
+				t.Fatalf("after the loss of the segments from %d on, the status is %+v, expected no backlog and no unchecked block", firstLost, status)
+			}
+			requireHistory(t, f, describeHistory(t, h.fixture), "after the replacements")
+		}
+	})
+}
+
+func TestSlowArchiveIsNotTakenForDamage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newVariedHistory(t), newTestArchive()
+		f, store := h.openArchived(objects), &stallingStore{Store: openTestStore(t, objects.disk, "a"), maxReadBytes: math.MaxInt}
+		f.useStore(store)
+		require.NoError(t, errors.Join(getError(f.GetBlock(1)), getError(f.GetBlock(9))))
+		store.maxReadBytes = 1
+		if f.runHistoryFor(5*time.Minute, newNetworkPeers(h.fixture)); store.putCount.Load() > 0 || f.GetMissingHeight() > 0 {
+			t.Errorf("%d objects were uploaded with missing height %d, expected none", store.putCount.Load(), f.GetMissingHeight())
+		}
 	})
 }
