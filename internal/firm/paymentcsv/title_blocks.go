@@ -11,34 +11,56 @@ var (
 	controlCellPattern = regexp.MustCompile(`(?i)^(?:(?:grand|control|ctrl|batch|file|payroll|net|gross|` + countedNouns + `) )*(?:` + controlLabels + `|` + pluralNouns +
 		`)(?: \(?(?:` + linkingWords + `|` + countedNouns + `|txs|count|sum|(?-i:[A-Z]{3}))\)?)*:?$`)
 	dateCellPattern = regexp.MustCompile(`(?i)^(?:requested )?(?:` + paymentDateLabels + `|` + otherDateLabels + `|date):?$`)
-	// numberCellPattern matches a cell that has only a number, with any currency.
-	numberCellPattern = regexp.MustCompile(`^(?:[A-Z]{3}|[$€£])? ?\d[\d.,' ]*(?:[A-Z]{3}|[$€£])?$`)
-	yearCellPattern   = regexp.MustCompile(`^20\d\d$`)
+	// amountCellPattern matches a cell that has only a number, with any sign, currency or counted noun.
+	amountCellPattern = regexp.MustCompile(`(?i)^[^\pL\d]*(?:\pL{1,3}[^\pL\d]*)?\d[\d.,' ]*[^\pL\d]*(?:\pL{1,3}|` + countedNouns + `)?[^\pL\d]*$`)
+	// yearCellPattern matches a year or a period.
+	yearCellPattern = regexp.MustCompile(`^(?:\pL+\d? ?)?20\d\d$`)
+	// columnGapPattern separates columns that are aligned with spaces.
+	columnGapPattern = regexp.MustCompile(`  +`)
 )
 
 func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }
 
+func hasSeveralCells(cells []string) bool {
+	return len(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return cell == "" })) > 1
+}
+
+// splitCells splits the line at delimiter, or at runs of spaces if that is a space.
 func (t title) splitCells(delimiter rune) []string {
-	cells, _ := newReader(strings.NewReader(t.text), delimiter).Read() // a title need not be valid CSV
+	if delimiter == ' ' {
+		return columnGapPattern.Split(strings.Trim(t.text, " \t\r\n,;|"), -1)
+	}
+	reader := newReader(strings.NewReader(t.text), delimiter)
+	reader.LazyQuotes = true
+	cells, _ := reader.Read() // a title need not be valid CSV
 	for index, cell := range cells {
 		cells[index] = strings.TrimSpace(cell)
 	}
 	return cells
 }
 
-// expandBlocks replaces each line of labels whose values are in the next lines, such as "Count,Total" above "2,1314.50", by a title
+// expandBlocks replaces each line of labels whose values are in the next line, such as "Count,Total" above "2,1314.50", by a title
 // "label: value" for each.
-func expandBlocks(lines []title, delimiter rune) (expanded []title) {
-	lines = slices.DeleteFunc(slices.Clone(lines), func(line title) bool { return strings.Trim(line.text, " \t\r\n\",;|") == "" })
+func expandBlocks(lines []title, tableDelimiter rune) (expanded []title) {
+	lines = slices.DeleteFunc(slices.Clone(lines), func(line title) bool { return len(strings.FieldsFunc(line.text, isSeparator)) == 0 })
 	for index, line := range lines {
-		labels := line.splitCells(delimiter)
-		var joined []title
-		for _, valueLine := range lines[index+1:] {
-			pairs := joinCells(labels, valueLine, delimiter)
-			if pairs == nil {
+		delimiter := tableDelimiter
+		for _, candidate := range string(tableDelimiter) + ",;\t| " {
+			if hasSeveralCells(line.splitCells(candidate)) {
+				delimiter = candidate
 				break
 			}
-			joined = append(joined, pairs...)
+		}
+		var joined []title
+		for _, valueLine := range lines[index+1:] {
+			pairs, hasCurrency := joinCells(line.splitCells(delimiter), valueLine, delimiter)
+			// Only a block with a line for each currency has several.
+			if joined != nil && !hasCurrency || pairs == nil {
+				break
+			}
+			if joined = append(joined, pairs...); !hasCurrency {
+				break
+			}
 		}
 		// A line with a number can state a control itself.
 		if joined == nil || hasDigit(line.text) {
@@ -50,7 +72,7 @@ func expandBlocks(lines []title, delimiter rune) (expanded []title) {
 }
 
 // joinCells returns a title for each of labels that names a control or a date, or nil if line has a value for none of them.
-func joinCells(labels []string, line title, delimiter rune) (pairs []title) {
+func joinCells(labels []string, line title, delimiter rune) (pairs []title, hasCurrency bool) {
 	values, hasValue := line.splitCells(delimiter), false
 	currency := ""
 	if index := slices.IndexFunc(values, func(value string) bool { return len(value) == 3 && findCurrency(value) == value }); index >= 0 {
@@ -59,13 +81,18 @@ func joinCells(labels []string, line title, delimiter rune) (pairs []title) {
 	for index := range min(len(labels), len(values)) {
 		label, value := title{text: labels[index]}.normalizeText(), title{text: values[index]}.normalizeText()
 		pair := title{line.line, strings.TrimSuffix(label, ":") + ": " + value}
+		// A label that is followed by its value has none in line.
+		next := strings.Join(labels[index+1:min(index+2, len(labels))], "")
+		isAmount := amountCellPattern.MatchString(value) && !yearCellPattern.MatchString(value)
 		switch {
-		case hasDigit(label), index+1 < len(labels) && hasDigit(labels[index+1]): // its value is on its own line
+		case hasDigit(label), amountCellPattern.MatchString(next):
 			continue
-		case dateCellPattern.MatchString(label):
-			hasValue = hasValue || hasDigit(value) || len(labels) > 1 && value != ""
-		case controlCellPattern.MatchString(label), controlWordPattern.MatchString(label) && numberCellPattern.MatchString(value) && !yearCellPattern.MatchString(value):
-			hasValue = hasValue || numberCellPattern.MatchString(value) || strings.HasPrefix(value, "#") && len(labels) > 1
+		case dateCellPattern.MatchString(label) && !hasDigit(next):
+			hasValue = hasValue || hasDigit(value) || (hasSeveralCells(labels) || strings.HasSuffix(label, ":")) && value != ""
+		case controlCellPattern.MatchString(label), controlWordPattern.MatchString(label) && isAmount:
+			// A noun such as "Payments" can be a value itself.
+			isStated := isAmount || hasSeveralCells(labels) && (hasDigit(value) || strings.HasPrefix(value, "#"))
+			hasValue = hasValue || isStated && controlWordPattern.MatchString(label)
 			if !countLabelPattern.MatchString(label) && !precedingNounPattern.MatchString(label) {
 				pair.text += currency
 			}
@@ -75,7 +102,7 @@ func joinCells(labels []string, line title, delimiter rune) (pairs []title) {
 		pairs = append(pairs, pair)
 	}
 	if !hasValue {
-		return nil
+		return nil, false
 	}
-	return pairs
+	return pairs, currency != ""
 }

@@ -95,7 +95,7 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 		}
 		return date
 	})
-	text = periodPattern.ReplaceAllString(otherNumberPattern.ReplaceAllString(text, " $1"), " $1")
+	text = periodPattern.ReplaceAllString(otherNumberPattern.ReplaceAllString(text, " $1"), "period$1")
 	for _, pattern := range unlabeledCountPatterns {
 		text = pattern.ReplaceAllString(text, "${1}Count: $2$3")
 	}
@@ -110,7 +110,8 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 		}
 	}
 	restStart := len(text) - len(match[1])
-	leftovers := listLeftoverControls(text[:restStart], now)
+	// The label explains its own cell, as in "Batch 17 total: 1314.50".
+	leftovers := listLeftoverControls(text[:strings.LastIndexAny(text[:restStart], ",;\t|")+1], now)
 	locations, consumedEnd := controlNumberPattern.FindAllStringIndex(match[1], -1), 0
 	for _, location := range locations {
 		start, end := restStart+location[0], restStart+location[1]

@@ -15,10 +15,16 @@ var (
 	controlWordPattern = regexp.MustCompile(`(?i)\b` + controlLabels)
 	// cellPattern matches a cell, with any commas inside its numbers, and any following cell that has only a number.
 	cellPattern = regexp.MustCompile(`(?:\d,\d|[^,;\t|])+(?:[,;\t|][\s",;|]*\d[\d.,']*"?(?:$|[,;\t|]))?`)
-	// unlabeledDatePattern matches a date with a two-digit year, or without separators.
-	unlabeledDatePattern = regexp.MustCompile(`\b(?:\d\d?[-./]\d\d?[-./]\d\d|\d\d?[-./ ]\pL{3,9}[-./ ]\d\d|20\d{6})\b`)
+	// unlabeledDatePattern matches a date with a two-digit year, or without separators. With hyphens and no month's name, it would
+	// match sort codes.
+	unlabeledDatePattern = regexp.MustCompile(`\b(?:\d\d?[./]\d\d?[./]\d\d|\d\d?[-./ ]\pL{3,9}[-./ ]\d\d|20\d{6})\b`)
 	// explainedDatePattern matches the end of a text after which such a date is not the day of payment.
-	explainedDatePattern = regexp.MustCompile(`(?i)\b(?:sort ?code|account(?: no| number)?|version|(?:print|printed|created|generated|exported|report)(?: on| date)?)\W*$`)
+	explainedDatePattern = regexp.MustCompile(`(?i)\b(?:sort ?code|account|no|number|id|ref|reference|version|period|year|ending|run date|` +
+		`(?:print|printed|created|generated|exported|report)(?: on| date)?)\b(?:[^\pL]|\bto\b)*$`)
+	// identifierPattern matches a number that names a part of a firm or of its payments.
+	identifierPattern = regexp.MustCompile(`(?i)\b(?:batch|department|dept|division|site|store|branch) \d+($|[^\d.,]|[.,]\D)`)
+	// labelAfterNumberPattern matches a cell that has only a number, before a last cell that has only a label.
+	labelAfterNumberPattern = regexp.MustCompile(`(?i)((?:^|[,;\t|])[^\pL]*\d)"?[,;\t|][\s"]*(` + controlLabels + `)[\s",;|]*$`)
 )
 
 func isPastOrNextYear(number string, now time.Time) bool {
@@ -29,6 +35,7 @@ func isPastOrNextYear(number string, now time.Time) bool {
 // listLeftoverControls returns every number but a year in the cells of text that have a control word. text has no label in a known
 // form, so each may be a sum or a count, and the file is refused unless the rows explain it.
 func listLeftoverControls(text string, now time.Time) (controls []titleControl) {
+	text = labelAfterNumberPattern.ReplaceAllString(identifierPattern.ReplaceAllString(text, " $1"), "$1 $2")
 	for _, cell := range cellPattern.FindAllString(text, -1) {
 		if !controlWordPattern.MatchString(cell) {
 			continue

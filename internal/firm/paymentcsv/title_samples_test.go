@@ -1,11 +1,20 @@
 package paymentcsv
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 	const table = majorHeader + rowStart + "1234.50,a\n" + rowStart + "80.00,b\n"
 	for expected, titles := range map[string][]string{
 		"rows 123450 a;8000 b;": {
+			"Batch 17 total: 1314.50", "Sort code,Account number\n20-10-28,12345678", "Barclays 20-10-28 12345678", "Customer no. 20281104",
+			"Type,Payments\nCompany ID,4711", "Company,Payment date\nAcme,2026-01-08\nCurrency,USD", "Week 53 totals", "Run date: 01/08/27", "Week ending 01/08/27",
+			"Tax year 06/04/26 - 05/04/27", "Department 40 totals", "Lump sum payments batch 17", "Company,Total\nAcme,1314.50\nAccount,4711", "Pay on receipt",
+			"Company,Total\nAcme,-1314.50", "Company   Count   Total\n-------   -----   -----\nAcme      2       1314.50", "Company;Total\nAcme;1314,50",
+			"Account,4711,Total,1314.50", "Payroll totals\nQ1 2027", "Payroll totals\nJan 2027", "Company,Count\nAcme,2 payments", "Company,Total\nAcme,\"US$1,314.50\"",
+			"Total: 1314.50\nAccount: 4711", "TotalEnergies SE\n92400 Courbevoie",
 			"Payment date,2027-01-05\nAccount,4711", "Total,1314.50\n4711,Acme", "TotalEnergies SE\n2027", "Sort code: 20-10-28", "Period 01/12/26 - 31/12/26",
 			"Our grand total this month comes to 1,314.50", "1314.50 is the total", "Acme 7,Total\nLondon,1314.50", "Version 1.2.28",
 			"TotalEnergies payroll 2027", "TotalEnergies SE supplier payments 2026", "TotalEnergies payroll 01/2027", "TotalEnergies payroll Q1 2027",
@@ -32,9 +41,14 @@ func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 			"Company,Payment date\nAcme,15/02/28", "Company,Date\nAcme,15/02/28",
 		},
 		"cannot be read": {
+			"Payment date:\nnext Friday", "Pay on 15 February",
 			"Date of payment: soon", "Company,Payment date\nAcme,next Friday",
 		},
 		"the title states": {
+			"Company,Total\nAcme,-1400.00", "Company,Total\nAcme,\"US$1,400.00\"", "Company,Total\nAcme,1400.00 DR", "Company,Count\nAcme,3 payments",
+			"Company,Total\n-------,-----\nAcme,1400.00", "Company   Count   Total\nAcme      3       1400.00", "Company,Total,Address 1\nAcme,1400.00,Main Street",
+			"Acme,1400.00,Total", "Total\n(1400.00)", "Total\n+1400.00", "Total\n¥1400", "Total\nFr. 1400.00", "Total\n1400.00 usd", "Company,Total\nAcme,=\"1400.00\"",
+			"Company;Total\nAcme;1400,00", "Currency,Total\nUSD,1314.50\nEUR,7.00", "Company,Total\nAcme,2050", "Batch 17 total: 1400.00", "Company,Total\nAcme,about 1400 dollars",
 			"Our total this month comes to 1400", "1400 in total", "USD 1400 total, count 2", "Payroll sum for the staff 1400", "Acme 7,Total\nLondon,1400",
 			"Company,Total of all salaries\nAcme,1400", "Acme,the total we owe - staff,1400", "3 rows in total",
 			"Company,Record count,Control total,\nAcme,3,1400.00,\n,,,", "Company,Record count,Control total\nAcme,3,1314.50",
@@ -50,7 +64,9 @@ func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 		},
 	} {
 		for _, title := range titles {
-			checkReadCases(t, []readCase{{title + "\n" + table, Options{}, expected}})
+			// A spreadsheet pads each line to the width of the table.
+			padded := strings.ReplaceAll(title+"\n", "\n", ",,,\r\n")
+			checkReadCases(t, []readCase{{title + "\n" + table, Options{}, expected}, {padded + table, Options{}, expected}})
 		}
 	}
 }

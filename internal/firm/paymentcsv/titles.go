@@ -27,6 +27,8 @@ var (
 	fullDatePattern = regexp.MustCompile(`\b(?:20\d\d[-./]\d\d?[-./]\d\d?|\d\d?(?:[-./ ]|\. )(?:\d\d?(?:[-./ ]|\. )|\pL+(?:[-./ ]|[.,] ))20\d\d|\pL+\.? \d\d?,? 20\d\d)\b`)
 	// shortDatePattern matches a date with a two-digit year at the start of a text.
 	shortDatePattern = regexp.MustCompile(`^\d\d?[-./ ](?:\d\d?|\pL+)[-./ ]\d\d\b`)
+	// yearlessDatePattern matches an order to pay on a day of a month.
+	yearlessDatePattern = regexp.MustCompile(`(?i)^pay(?:able)? on\W+(?:\d\d? )?(?:` + monthNames + `)\b`)
 	// timestampPattern captures the day of a timestamp.
 	timestampPattern = regexp.MustCompile(`\b(20\d\d-\d\d-\d\d)T\d\d`)
 	// ordinalPattern, septemberPattern and joinedDatePattern match forms that dateLayouts lack, such as 15th, Sept and 15FEB2027.
@@ -73,7 +75,7 @@ func (t title) checkDate(now time.Time) error {
 		firstCell := strings.FieldsFunc(match[1], func(character rune) bool { return strings.ContainsRune(",;\t|\"(", character) })[0]
 		candidates := []string{match[1], strings.TrimSpace(firstCell), shortDatePattern.FindString(match[1]), fullDatePattern.FindString(match[1])}
 		index := slices.IndexFunc(candidates, func(candidate string) bool { return len(listReadings(candidate)) > 0 })
-		if index < 0 && pattern == paymentDatePattern {
+		if index < 0 && (pattern == paymentDatePattern || yearlessDatePattern.MatchString(match[0])) {
 			return fmt.Errorf("line %d: %.60q states a payment date that cannot be read, but the rows would be paid now; write it as YYYY-MM-DD, or remove the line", t.line, match[0])
 		}
 		if index >= 0 && slices.ContainsFunc(listReadings(candidates[index]), now.Before) {
