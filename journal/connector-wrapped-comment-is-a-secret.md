@@ -6,10 +6,12 @@ Found by a model tester's reading.
 
 **Cause.** Any lone word of 22 characters is a bare secret.
 
-**Fix.** A line is invalid if it starts with `;`, `//`, `--`, `/*` or `<!--`. So is a lone word directly after a comment that is an email address, or has two lowercase words between marks such as `-`, `/` and `.`.
-A first version refused every character outside base64 there, and so a password manager's secrets. A model tester found that (`connector-released-files-stop-start`).
+**Fix.** A line is invalid if it starts with `;`, `//`, `--`, `/*` or `<!--`. So is a lone word directly after a comment that has a character outside base64, or two lowercase words between `-`, `_` or `/`.
 
-**Cost.** A secret that starts so must be replaced. One made of words needs an empty line between it and a comment.
+That also refuses a password manager's secret there (`connector-released-files-stop-start`). A narrower rule, for email addresses and words between some marks, accepted Windows paths
+(`connector-wrapped-windows-path-is-secret`). Model testers found both. The strict rule was restored, because its mistake is an error at the start, and the other's is access without limits.
+
+**Cost.** A secret that starts so must be replaced. One with symbols or words needs an empty line between it and a comment.
 
 **Limit.** A wrapped word that looks random, such as a commit's hash, cannot be told from a secret below its label, which released files have.
 

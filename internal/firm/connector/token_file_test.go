@@ -25,6 +25,8 @@ func TestOnlyAnUnambiguousLineGrantsAccess(t *testing.T) {
 		named + " # of the\n    " + label:                     true,
 		";" + testToken:                                       true,
 		"# Ask\n<JSmith2027.EU@B2B-Bank.de>":                  true,
+		"# See\n" + `\\fileserver\finance\tokens`:             true,
+		"# See\n" + `%ProgramData%\IT\TOKENS.TXT`:             true,
 		"//" + testToken:                                      true,
 		"# Ask\npayments.team@example.com":                    true,
 		"# The old\n" + label + "\n/etc/dovetail/old_secrets": true,
@@ -52,7 +54,7 @@ func TestBareSecretMayFollowANamedToken(t *testing.T) {
 
 func TestRandomSecretMayFollowAComment(t *testing.T) {
 	for _, text := range []string{
-		"KQ7XZ2MNB4VC5DFG6HJW3ERTYU", "6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa", "q/Zx+9Lm0Pw/aR3tYu7kVg==", "hW-x9_Lm0PwaR3tYu7kVgQz", "\n" + testToken, "q@Zx.9Lm0Pw(aR3tYu7kVg", "q7!Vx2$Lm9@Rt4%Zp8&Kw3*Hd6",
+		"KQ7XZ2MNB4VC5DFG6HJW3ERTYU", "6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa", "q/Zx+9Lm0Pw/aR3tYu7kVg==", "hW-x9_Lm0PwaR3tYu7kVgQz", "\n" + testToken, "\nq@Zx.9Lm0Pw(aR3tYu7kVg", "\nq7!Vx2$Lm9@Rt4%Zp8&Kw3*Hd6",
 	} {
 		if table, err := new(Connector).parseTokens("# payroll\n" + text); len(table) != 1 || err != nil {
 			t.Errorf("%q has %d tokens and error %v, expected 1", text, len(table), err)

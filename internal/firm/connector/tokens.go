@@ -199,19 +199,19 @@ func countDistinctCharacters(text string) int {
 	return len(slices.Compact(slices.Sorted(slices.Values([]rune(text)))))
 }
 
-// isText reports whether word is more like an address, path or name than like random characters.
+// isText reports whether word is more like an address, path or name than like random bits in hexadecimal, base32 or base64.
 func isText(word string) bool {
 	wordCount := 0
-	for part := range strings.FieldsFuncSeq(word, func(character rune) bool { return strings.ContainsRune("-_/.@()<>", character) }) {
+	for part := range strings.FieldsFuncSeq(word, func(character rune) bool { return strings.ContainsRune("-_/", character) }) {
 		if dictionaryWordPattern.MatchString(part) {
 			wordCount++
 		}
 	}
-	return wordCount >= 2 || emailPattern.MatchString(word)
+	return wordCount >= 2 || !encodedSecretPattern.MatchString(word)
 }
 
 var (
-	emailPattern          = regexp.MustCompile(`^[(<]?[\w.+-]+@[\w.-]+\.[A-Za-z]{2,}[>).]*$`)
+	encodedSecretPattern  = regexp.MustCompile(`^[A-Za-z0-9+/_-]+=*$`)
 	dictionaryWordPattern = regexp.MustCompile(`^[A-Za-z][a-z]{2,}$`)
 	// foreignCommentPattern matches the comment markers of other file formats.
 	foreignCommentPattern = regexp.MustCompile(`^(;|//|--|/\*|<!--)`)
