@@ -8,6 +8,8 @@ A model tester found it. In `clients-overlapping-runs-count-twice`, the totals o
 
 A first fix gave a row to the run with the latest marker before it. A model tester showed (`files-only-payer-reports-nothing-paid`) that a second run, interrupted after its marker, then made the only paying run exit with 6 and count nothing. In `files-appended-uuid-file-counts-twice`, two files with a common UUID did not see each other's markers.
 
-**Cost.** One lookup at the end of a run, and with UUIDs or after an overlap one proof for each transaction that has a row without an encrypted reference, or about ten where the other run took rows. A rerun whose rows were all paid meanwhile by the interrupted run exits with 6, not 0. Two runs that sign equal bytes, with one key and the same millisecond of expiry, both count them.
+Two runs that one block woke then signed equal bytes (`files-equal-transactions-count-twice`). The milliseconds of a run's expiries now follow from its marker's position.
 
-**Tests.** `TestOverlappingRunsCountEachPaymentOnce`, `TestRowsBelongToTheRunWhoseTransactionPaidThem`, `TestRowOfTwoDifferentFilesOfUUIDsIsCountedOnce`.
+**Cost.** One lookup at the end of a run, and with UUIDs or after an overlap one proof for each transaction that has a row without an encrypted reference, or about ten where the other run took rows. A rerun whose rows were all paid meanwhile by the interrupted run exits with 6, not 0. A row expires up to 1 s earlier. Two runs still both count a transaction if they sign equal rows within a second and their markers' positions give one remainder of 1,000, which markers that are under 1,000 entries apart in one block do not.
+
+**Tests.** `TestOverlappingRunsCountEachPaymentOnce`, `TestRowsBelongToTheRunWhoseTransactionPaidThem`, `TestRowOfTwoDifferentFilesOfUUIDsIsCountedOnce`, `TestRunsThatSignAtTheSameTimeCountEachPaymentOnce`.

@@ -4,13 +4,16 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func listEarlierFlags(results []paymentcsv.Result) (flags []bool) {
@@ -60,6 +63,29 @@ func TestRowOfTwoDifferentFilesOfUUIDsIsCountedOnce(t *testing.T) {
 		})
 		if results := require.Value(first.payFile(t.Context(), "", text)); !results[0].IsEarlier {
 			t.Errorf("the delayed run has the result %+v, expected IsEarlier", results[0])
+		}
+	})
+}
+
+func TestRunsThatSignAtTheSameTimeCountEachPaymentOnce(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		var rows []string
+		for number := range protocol.MaxTransactionTransfers + 1 {
+			rows = append(rows, fmt.Sprintf("%032d,F0-1,F0-7,USD,1\n", number+1))
+		}
+		var runs sync.WaitGroup
+		var countedRows atomic.Int64
+		for _, rowCount := range []int{len(rows) - 1, len(rows)} {
+			runs.Go(func() {
+				for _, result := range require.Value(newMachine(t, c).payFile(t.Context(), "", "id,"+testHeader+strings.Join(rows[:rowCount], ""))) {
+					if !result.IsEarlier {
+						countedRows.Add(1)
+					}
+				}
+			})
+		}
+		if runs.Wait(); countedRows.Load() != int64(len(rows)) {
+			t.Errorf("the runs count %d payments, expected %d", countedRows.Load(), len(rows))
 		}
 	})
 }

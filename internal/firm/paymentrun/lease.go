@@ -26,6 +26,9 @@ type lease struct {
 	// deadline is 0 while the run has no marker.
 	deadline    protocol.Time
 	renewalTime time.Time
+	// position is that of the run's latest marker, and ledgerLead the time by which the ledger was then ahead of the clock.
+	position   protocol.Position
+	ledgerLead time.Duration
 	// isShared reports that another run of the file has certified a marker since Prepare.
 	isShared bool
 	// earlierMarkerCount is the number of markers that Prepare found.
@@ -54,6 +57,18 @@ func (l *lease) renewIfDue(ctx context.Context) error {
 		return nil
 	}
 	return l.renew(ctx)
+}
+
+// computeRowExpiry returns the expiry of the next rows, or 0 without a marker. Its milliseconds follow from the marker's position,
+// so that two runs that sign equal rows at once get different signatures, by which attributeRows tells them apart.
+func (l *lease) computeRowExpiry() protocol.Time {
+	if l.deadline == 0 {
+		return 0
+	}
+	const maxModulus, heightStep = 1000, 101
+	modulus := protocol.Time(min(max(l.content.Expiry.Milliseconds()/10, 1), maxModulus))
+	expiry := min(l.deadline, protocol.Time(time.Now().Add(l.ledgerLead+l.content.Expiry).UnixMilli()))
+	return expiry - (expiry+protocol.Time(heightStep*l.position.Height)+protocol.Time(l.position.Index))%modulus
 }
 
 // renew returns once a new marker of the run is certified.
@@ -90,6 +105,7 @@ func (l *lease) renew(ctx context.Context) error {
 			return err
 		}
 		deadline := certified.getDeadline()
+		l.position, l.ledgerLead = certified.certified.position, max(0, time.Until(ledgerTime))
 		l.deadline, l.renewalTime = protocol.Time(deadline.UnixMilli()), time.Now().Add(deadline.Sub(ledgerTime)-l.content.Expiry/2)
 		return nil
 	}

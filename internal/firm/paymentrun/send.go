@@ -101,7 +101,7 @@ func (r *Run) sendRows(ctx context.Context, runLease *lease, lanes []*lane) (err
 		if err == nil && len(unsent) > 0 {
 			err = runLease.renewIfDue(ctx)
 		}
-		deadline := runLease.deadline
+		deadline := runLease.computeRowExpiry()
 		for _, l := range lanes {
 			for ; err == nil && len(unsent) > 0 && l.inFlightCount < l.window; l.inFlightCount++ {
 				chunk := r.takeChunk(&unsent)
