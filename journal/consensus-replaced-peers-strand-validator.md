@@ -16,6 +16,9 @@ The validators of a certified later snapshot become ordinary peers until the hea
 This also covers rotations without an endorsement: those that 6024621 prepared, and those after lost keys.
 Removed and retired keys are refused; see consensus-removed-validator-ready-during-halt.md.
 
+**The promise that unregistered peers get no reply** cannot hold beside the promise to resume. To a validator that lacks the blocks, a peer that they registered looks like a stranger, and
+a proof of the registration, a chain of snapshots, needs many datagrams with retransmission. So the promise now excludes a validator without recent blocks, and covers all of the ledger's data as before.
+
 **Cost.** While a validator is stalled, anyone who knows the genesis hash and its transport key gets a handshake and pongs from it, and learns its release and epoch. Such senders share the limit of 200 MAC checks a second with introductions,
 hold at most 8 MiB of fragments, and can cause one certificate check for each request that they get. A flood of them delays the rejoining, because slots go to whoever comes next; a firewall or `bootstrap_peers` ends that.
 
