@@ -10,7 +10,7 @@ A model's reading found the first, and a model tester the others (`files-title-t
 
 Three fixes by new patterns had each left other forms, so the last rule fails closed (`title_leftovers.go`). Any number but a year that shares a cell with a control word, or stands in the next cell or below it, must be the sum or the count. A short date in the next five years is refused after any text but a few labels, such as `Sort code`.
 
-A second model tester then found both directions again (`files-title-block-total-ignored`, `files-ordinary-title-refused`): blocks with a signed value, a rule line or aligned columns were ignored, and sort codes, `Batch 17 total` and key-value lines were refused. Any value with a digit below a label now counts, under any delimiter, but only in the next line unless each line names a currency. A date needs a label if it looks like a sort code.
+A second model tester then found both directions again (`files-title-block-total-ignored`, `files-ordinary-title-refused`): blocks with a signed value, a rule line or aligned columns were ignored, and sort codes, `Batch 17 total` and key-value lines were refused. Any value with a digit below a label now counts, under any delimiter, but only in the next line unless each line names a currency. A sort code is no date after its label or before an account number. The first version of those exceptions was too wide (`files-title-count-and-date-ignored`), so each now names what it exempts.
 
 **Cost.** A whole total from 2000 up to next year, after two words and without a colon, currency or decimals, passes as a year. With one word (`TotalEnergies 2027`, like `TotalSalaries 2027`) the title is refused. So is `Payroll for TotalEnergies London 12`, a table of subtotals, and `Date: 05/01/27` while any reading of it is in the future.
 

@@ -15,6 +15,8 @@ var (
 	amountCellPattern = regexp.MustCompile(`(?i)^[^\pL\d]*(?:\pL{1,3}[^\pL\d]*)?\d[\d.,' ]*[^\pL\d]*(?:\pL{1,3}|` + countedNouns + `)?[^\pL\d]*$`)
 	// yearCellPattern matches a year or a period.
 	yearCellPattern = regexp.MustCompile(`^(?:\pL+\d? ?)?20\d\d$`)
+	// keyCellPattern matches the label of an identifier or a period.
+	keyCellPattern = regexp.MustCompile(`(?i)\b(?:id|no|number|account|code|ref|reference|period|week|page|version|batch|run)\W*$`)
 	// columnGapPattern separates columns that are aligned with spaces.
 	columnGapPattern = regexp.MustCompile(`  +`)
 )
@@ -54,6 +56,9 @@ func expandBlocks(lines []title, tableDelimiter rune) (expanded []title) {
 		var joined []title
 		for _, valueLine := range lines[index+1:] {
 			pairs, hasCurrency := joinCells(line.splitCells(delimiter), valueLine, delimiter)
+			if pairs == nil && !hasDigit(valueLine.text) && findCurrency(valueLine.text) != "" { // a line of units
+				continue
+			}
 			// Only a block with a line for each currency has several.
 			if joined != nil && !hasCurrency || pairs == nil {
 				break
@@ -90,9 +95,10 @@ func joinCells(labels []string, line title, delimiter rune) (pairs []title, hasC
 		case dateCellPattern.MatchString(label) && !hasDigit(next):
 			hasValue = hasValue || hasDigit(value) || (hasSeveralCells(labels) || strings.HasSuffix(label, ":")) && value != ""
 		case controlCellPattern.MatchString(label), controlWordPattern.MatchString(label) && isAmount:
-			// A noun such as "Payments" can be a value itself.
 			isStated := isAmount || hasSeveralCells(labels) && (hasDigit(value) || strings.HasPrefix(value, "#"))
-			hasValue = hasValue || isStated && controlWordPattern.MatchString(label)
+			// In a list of keys and values, a noun such as "Payments" is a value itself.
+			hasOwnKey := index > 0 && keyCellPattern.MatchString(values[index-1])
+			hasValue = hasValue || isStated && (controlWordPattern.MatchString(label) || isAmount && !hasOwnKey)
 			if !countLabelPattern.MatchString(label) && !precedingNounPattern.MatchString(label) {
 				pair.text += currency
 			}

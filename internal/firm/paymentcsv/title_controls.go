@@ -110,8 +110,9 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 		}
 	}
 	restStart := len(text) - len(match[1])
-	// The label explains its own cell, as in "Batch 17 total: 1314.50".
-	leftovers := listLeftoverControls(text[:strings.LastIndexAny(text[:restStart], ",;\t|")+1], now)
+	// A number in the cell before the label belongs to another label, as in "Account,4711,Total,1314.50".
+	cellStart := strings.LastIndexAny(text[:restStart], ",;\t|") + 1
+	leftovers := slices.Concat(listLeftoverControls(text[:cellStart], now), listLeftoverControls(text[cellStart:restStart], now))
 	locations, consumedEnd := controlNumberPattern.FindAllStringIndex(match[1], -1), 0
 	for _, location := range locations {
 		start, end := restStart+location[0], restStart+location[1]

@@ -15,12 +15,13 @@ var (
 	controlWordPattern = regexp.MustCompile(`(?i)\b` + controlLabels)
 	// cellPattern matches a cell, with any commas inside its numbers, and any following cell that has only a number.
 	cellPattern = regexp.MustCompile(`(?:\d,\d|[^,;\t|])+(?:[,;\t|][\s",;|]*\d[\d.,']*"?(?:$|[,;\t|]))?`)
-	// unlabeledDatePattern matches a date with a two-digit year, or without separators. With hyphens and no month's name, it would
-	// match sort codes.
-	unlabeledDatePattern = regexp.MustCompile(`\b(?:\d\d?[./]\d\d?[./]\d\d|\d\d?[-./ ]\pL{3,9}[-./ ]\d\d|20\d{6})\b`)
+	// unlabeledDatePattern matches a date with a two-digit year, or without separators.
+	unlabeledDatePattern = regexp.MustCompile(`\b(?:\d\d?[-./]\d\d?[-./]\d\d|\d\d?[-./ ]\pL{3,9}[-./ ]\d\d|20\d{6})\b`)
 	// explainedDatePattern matches the end of a text after which such a date is not the day of payment.
 	explainedDatePattern = regexp.MustCompile(`(?i)\b(?:sort ?code|account|no|number|id|ref|reference|version|period|year|ending|run date|` +
-		`(?:print|printed|created|generated|exported|report)(?: on| date)?)\b(?:[^\pL]|\bto\b)*$`)
+		`(?:print|printed|created|generated|exported|report)(?: on| date)?)\b\W*(?:\d\d?[-./]\d\d?[-./]\d\d\W+(?:to )?)?$`)
+	// sortCodePattern matches the start of a text that has a sort code and an account number.
+	sortCodePattern = regexp.MustCompile(`^\d\d-\d\d-\d\d\D{1,20}\d{8}\b`)
 	// identifierPattern matches a number that names a part of a firm or of its payments.
 	identifierPattern = regexp.MustCompile(`(?i)\b(?:batch|department|dept|division|site|store|branch) \d+($|[^\d.,]|[.,]\D)`)
 	// labelAfterNumberPattern matches a cell that has only a number, before a last cell that has only a label.
@@ -57,7 +58,8 @@ func findLeftoverDate(text string, now time.Time) string {
 			hasExpectedYear := strings.HasSuffix(date, reading.Format("06")) || date == reading.Format("20060102")
 			return hasExpectedYear && reading.After(now) && reading.Before(now.AddDate(maxUnlabeledYears, 0, 0))
 		}
-		if slices.ContainsFunc(listDateReadings(date, true, now.Location()), isFuture) && !explainedDatePattern.MatchString(text[:location[0]]) {
+		if slices.ContainsFunc(listDateReadings(date, true, now.Location()), isFuture) && !explainedDatePattern.MatchString(text[:location[0]]) &&
+			!sortCodePattern.MatchString(text[location[0]:]) {
 			return date
 		}
 	}

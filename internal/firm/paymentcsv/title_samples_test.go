@@ -9,6 +9,7 @@ func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 	const table = majorHeader + rowStart + "1234.50,a\n" + rowStart + "80.00,b\n"
 	for expected, titles := range map[string][]string{
 		"rows 123450 a;8000 b;": {
+			"Company,Records\nAcme,2", "2 payments with a total of 1314.50", "Company,Total\n,USD\nAcme,1314.50", "Payroll 2027 total: 1314.50",
 			"Batch 17 total: 1314.50", "Sort code,Account number\n20-10-28,12345678", "Barclays 20-10-28 12345678", "Customer no. 20281104",
 			"Type,Payments\nCompany ID,4711", "Company,Payment date\nAcme,2026-01-08\nCurrency,USD", "Week 53 totals", "Run date: 01/08/27", "Week ending 01/08/27",
 			"Tax year 06/04/26 - 05/04/27", "Department 40 totals", "Lump sum payments batch 17", "Company,Total\nAcme,1314.50\nAccount,4711", "Pay on receipt",
@@ -35,6 +36,7 @@ func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 			"No. of payments: 2", "Page 1 of 3", "Invoice No. 12 of 2026",
 		},
 		"can mean a future date": {
+			"Salaries due 15-02-28", "Payroll no. 12, 15/02/28",
 			"Ausführung 15.02.27", "Salaries,15-Feb-27", "Release 20270215", "Execute 01/02/27",
 			"Date,15-Feb-28", "Date: 15/02/28", "Date: 20280215", "Date of payment: Feb. 15, 2028", "Date: 15 Feb, 2028", "Date: 15. February 2028",
 			"Date: 15. 2. 2028", "Due date: 2028-02-15T09:00:00Z", "Execute 2028-02-15T09:00:00Z", "Effective date: 2/15/28", "Pay on 15/02/28",
@@ -45,6 +47,8 @@ func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 			"Date of payment: soon", "Company,Payment date\nAcme,next Friday",
 		},
 		"the title states": {
+			"Company,Transactions,Amount\nAcme,3,1400.00", "Company,Records\nAcme,3", "USD 1400 total (2 payments)", "3 payments with a total of 1314.50",
+			"Company,Total\n,USD\nAcme,1400.00",
 			"Company,Total\nAcme,-1400.00", "Company,Total\nAcme,\"US$1,400.00\"", "Company,Total\nAcme,1400.00 DR", "Company,Count\nAcme,3 payments",
 			"Company,Total\n-------,-----\nAcme,1400.00", "Company   Count   Total\nAcme      3       1400.00", "Company,Total,Address 1\nAcme,1400.00,Main Street",
 			"Acme,1400.00,Total", "Total\n(1400.00)", "Total\n+1400.00", "Total\n¥1400", "Total\nFr. 1400.00", "Total\n1400.00 usd", "Company,Total\nAcme,=\"1400.00\"",
