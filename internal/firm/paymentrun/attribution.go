@@ -20,29 +20,29 @@ type signedRows struct {
 
 // attributeRows keeps two overlapping runs from counting one payment twice. Without an encrypted reference their transfers are
 // equal, but the salt of an entry derives from the signature of the transaction that took the position. A run that cannot read the
-// ledger counts every result that it received.
-func (l *lease) attributeRows(ctx context.Context) {
+// ledger counts every result that it received, and returns the cause.
+func (l *lease) attributeRows(ctx context.Context) error {
 	r := l.run
 	// A file with any other set of UUIDs, whose markers this run does not read, can have the same rows.
 	if r.file.HasDerivedIDs && !l.mayOverlap(ctx) {
-		return
+		return nil
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentLookups)
 	for _, signed := range r.signed {
 		group.Go(func() error { return r.attributeTransaction(ctx, signed) })
 	}
-	_ = group.Wait()
+	return group.Wait()
 }
 
-// mayOverlap reports whether the ledger shows another run of the batch that can have sent rows at the same time as this one.
+// mayOverlap reports whether another run of the batch can have sent rows at the same time as this one.
 func (l *lease) mayOverlap(ctx context.Context) bool {
 	r := l.run
 	if len(r.signed) == 0 {
 		return false
 	}
-	_ = r.readLaterMarkers(ctx)
-	return r.mayHaveEarlierRows() || slices.ContainsFunc(r.markers[l.earlierMarkerCount:], func(m *marker) bool { return m.RunID != l.content.RunID })
+	return r.readLaterMarkers(ctx) != nil || r.mayHaveEarlierRows() ||
+		slices.ContainsFunc(r.markers[l.earlierMarkerCount:], func(m *marker) bool { return m.RunID != l.content.RunID })
 }
 
 // attributeTransaction sets IsEarlier for the rows of signed that another transaction took. They all precede those that it took itself.

@@ -3,6 +3,8 @@ package paymentrun
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -86,6 +88,27 @@ func TestRunsThatSignAtTheSameTimeCountEachPaymentOnce(t *testing.T) {
 		}
 		if runs.Wait(); countedRows.Load() != int64(len(rows)) {
 			t.Errorf("the runs count %d payments, expected %d", countedRows.Load(), len(rows))
+		}
+	})
+}
+
+// proofBlocker fails each request for a proof.
+type proofBlocker struct{ http.RoundTripper }
+
+func (p proofBlocker) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(request.URL.Path, "/proof") {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return p.RoundTripper.RoundTrip(request)
+}
+
+func TestRunWithoutProofsSaysThatItsTotalIsUnconfirmed(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		var progress strings.Builder
+		m := newMachine(t, c)
+		m.options.Client.HTTPClient, m.options.Client.ReadAttempts, m.options.Progress = &http.Client{Transport: proofBlocker{m}}, 2, &progress
+		if m.expectError("", fmt.Sprintf("id,%s%032d,F0-1,F0-7,USD,1\n", testHeader, 1), ""); !strings.Contains(progress.String(), "total may include") {
+			t.Errorf("the run printed %q, expected that its total may include another run's payments", progress.String())
 		}
 	})
 }

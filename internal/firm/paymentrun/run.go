@@ -316,7 +316,9 @@ func (r *Run) Send(ctx context.Context) error {
 		}
 		_ = r.writeRunState(state) // without it, the next run of a changed file waits for this run's expiry
 	}
-	runLease.attributeRows(ctx)
+	if err := runLease.attributeRows(ctx); err != nil {
+		fmt.Fprintf(r.options.Progress, "If another run sent these rows at the same time, this run's total may include its payments: %v\n", err)
+	}
 	if err == nil && slices.ContainsFunc(r.Results, isPending) {
 		return ErrRetryInFlight
 	}
