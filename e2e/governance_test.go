@@ -136,11 +136,12 @@ func TestValidatorIsAddedMovedAndRemovedUnderLoad(t *testing.T) {
 	keyDirectory := keys.GetValidatorDirectory(n.getFirmDirectory(3), "4")
 	n.run("keys validator --key-dir %s --network devnet --out registration.json", keyDirectory)
 	copyFiles(t, keys.GetValidatorDirectory(n.getFirmDirectory(3), "3")+"/beacon-*.key", keyDirectory)
+	// Validator 3 refuses reads from the boundary on, which can precede the end of any later command.
+	n.urls = n.urls[:3]
 	n.govern("addition", fmt.Sprintf("--action 'add_validator firm=3 stake=600000 address=%s file=registration.json' --action 'remove_validator validator=3'", firstAddress), 0, 1, 2)
 	height := n.administer(3, "set-address --validator 4 --address %s", secondAddress).Position.Height
 
 	// It starts from an empty disk when it is already in the snapshot, at an address that genesis lacks.
-	n.urls = n.urls[:3]
 	n.waitForEpochs(height, 2)
 	ports.Release()
 	n.startProcess("added", *binary, "node", "run", "--config", n.writeNodeConfig("added", n.genesisPath, keyDirectory, secondAddress, apiAddress))
