@@ -14,4 +14,4 @@ A run whose validators all fail after its outcomes cannot learn the salts (`file
 
 **Cost.** One lookup at the end of a run, and with UUIDs or after an overlap one proof for each transaction that has a row without an encrypted reference, or about ten where the other run took rows. A rerun whose rows were all paid meanwhile by the interrupted run exits with 6, not 0. A row expires up to 1 s earlier. Two runs still both count a transaction if they sign equal rows within a second and their markers' positions give one remainder of 1,000, which markers that are under 1,000 entries apart in one block do not.
 
-**Tests.** `TestOverlappingRunsCountEachPaymentOnce`, `TestRowsBelongToTheRunWhoseTransactionPaidThem`, `TestRowOfTwoDifferentFilesOfUUIDsIsCountedOnce`, `TestRunsThatSignAtTheSameTimeCountEachPaymentOnce`, `TestRunWithoutProofsSaysThatItsTotalIsUnconfirmed`.
+**Tests.** `TestOverlappingRunsCountEachPaymentOnce`, `TestRowsBelongToTheRunWhoseTransactionPaidThem`, `TestRowOfTwoDifferentFilesOfUUIDsIsCountedOnce`, `TestRunsThatSignAtTheSameTimeCountEachPaymentOnce`, `TestRunWithoutProofsSaysThatItsTotalIsUnconfirmed`. `TestRunWithoutProofsDoesNotCountTheRowOfAnotherRun` is expected to fail.

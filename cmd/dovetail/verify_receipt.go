@@ -182,6 +182,9 @@ func (v *receiptVerifier) printVerification(command *cobra.Command, data []byte)
 	}
 	if err != nil {
 		report.Failure, err = classifyVerifyError(err)
+		if report.Failure.Cause == verify.ErrUnsupportedVersion {
+			return cmp.Or(err, cli.Printf(command, report, "The receipt was not verified, because this release lacks its protocol version."))
+		}
 		return cmp.Or(err, cli.Printf(command, report, "The receipt is NOT valid."))
 	}
 	entry, header := &receipt.Entry, &receipt.Block.Header

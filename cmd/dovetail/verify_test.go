@@ -10,6 +10,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/chaintest"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
@@ -123,6 +125,13 @@ func TestVerifyReceiptCommand(t *testing.T) {
 	f.requireText(f.runCommand(exitInvalidData, "receipt", f.getPath("genesis.json")), "malformed")
 	rejected := f.writeJSON("receipt.json", f.sample.BuildReceipt(2, chaintest.RejectedIndex))
 	f.requireText(f.runCommand(exitTransferNotSettled, "receipt", rejected, "--trust-retired-keys"), "The receipt is valid", "insufficient_funds")
+}
+
+func TestReceiptOfAnUnsupportedVersionGetsNoVerdict(t *testing.T) {
+	f := newVerifyFixture(t)
+	receipt := f.sample.BuildReceipt(14, 1)
+	receipt.Block.Header.Version = require.Value(protocol.ParseVersion("255"))
+	f.requireText(f.runCommand(1, "receipt", f.writeJSON("receipt.json", receipt), "--trust-retired-keys"), "The receipt was not verified", "unsupported_version")
 }
 
 func TestVerifyReceiptWithStateRejectsRetiredKeys(t *testing.T) {

@@ -112,3 +112,25 @@ func TestRunWithoutProofsSaysThatItsTotalIsUnconfirmed(t *testing.T) {
 		}
 	})
 }
+
+func TestRunWithoutProofsDoesNotCountTheRowOfAnotherRun(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(f *testing.T, c *nodetest.Cluster) {
+		const row = "%032d,F0-1,F0-7,USD,100\n"
+		text, first := "id,"+testHeader+fmt.Sprintf(row, 1), newMachine(f, c)
+		first.delays = [][2]time.Duration{{}, {15 * time.Second, 0}}
+		first.options.Client.HTTPClient, first.options.Client.ReadAttempts = &http.Client{Transport: proofBlocker{first}}, 2
+		var runs sync.WaitGroup
+		runs.Go(func() {
+			time.Sleep(4 * time.Second)
+			if require.Value(newMachine(f, c).payFile(f.Context(), "", text+fmt.Sprintf(row, 2)))[0].IsEarlier {
+				f.Error("the second run has IsEarlier, expected that it pays the row")
+			}
+		})
+		var violation error
+		if results := require.Value(first.payFile(f.Context(), "", text)); !results[0].IsEarlier {
+			violation = fmt.Errorf("the delayed run counts %+v, which the second run paid", results[0])
+		}
+		runs.Wait()
+		require.ExpectFailure(f, "files-failed-attribution-counts-twice", violation)
+	})
+}
