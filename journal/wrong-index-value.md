@@ -6,6 +6,8 @@
 - **Fix.** Partial. A scrub looks up every ID. A read now compares two records that were written separately, and a difference rebuilds the index:
   - A balance, with the row of the account's last posting. Without one above the floor, with the certified state, which a table of its pages makes searchable.
   - An entry's row, with the key that found it, the block table, the row before and the transfer's bytes. It must have a posting exactly if it settled.
+- **A regression**, found by a model tester (`storage-rejected-defunding-rebuilds-index`). A rejected defunding of `F65534-N`, the key of the agent's list of rejections, seemed to have a movement, so each read of it
+  rebuilt the index. No postings are now looked up under an impossible firm. Test: `TestRejectedDefundingOfAPostingKeyIsNoDivergence`.
 - **Rejected.** A comparison with the block's certified hash of rows is exact, but needs all of its batches: 4 MB for each lookup at the peak load.
 - **What remains.** An absent record points to nothing, so proving `not_found` or a complete page takes a scan of all keys or an authenticated index, which is a new protocol version. Not compared at a read either: the
   reason of a rejection, the result of an operation or an agent's transfer, returned amounts, the rows in pages, and an idle account's balance while the floor is above the last state. Rows are compared with a checkpoint within minutes.

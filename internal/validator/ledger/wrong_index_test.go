@@ -8,6 +8,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
@@ -140,5 +141,18 @@ func TestRunOfAnotherIndexIsNeverRead(t *testing.T) {
 	}
 	if replacedCount == 0 {
 		t.Error("the two indexes have no run with one name")
+	}
+}
+
+func TestRejectedDefundingOfAPostingKeyIsNoDivergence(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, smallLimits)
+	f.CommitTransactions(f.BuildGovernance(f.BuildAppointment(1000, 10_000)))
+	for _, account := range []protocol.AccountID{index.GetRejectionList(ledgertest.AgentFirm), index.GetFeedKey(ledgertest.AgentFirm), index.ProposalList} {
+		defunding := f.BuildFunding(account, -1)
+		f.RequireResult(protocol.ResultUnknownDebitAccount, defunding)
+		if _, _, err := f.GetEntry(defunding.EntryKey(0)); err != nil {
+			t.Fatalf("the rejected defunding of %s gives error %v", account, err)
+		}
 	}
 }

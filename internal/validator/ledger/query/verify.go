@@ -86,6 +86,10 @@ func (r *historyReader) isEntryConsistent(entry *Entry, rowNumber uint64, row *e
 	if entry.Transfer == nil {
 		return entry.Operation.ID == row.ID, nil
 	}
+	// The debit account of a funding or a rejected defunding can be the key of a feed or list, whose postings are no movements.
+	if entry.Transfer.Debit.Firm() >= protocol.MaxFirms {
+		return entry.Transfer.ID == row.ID && !row.HasMovement(execution.SideDebit), nil
+	}
 	cursor := index.NewCursor(rowNumber, execution.SideDebit)
 	postings, err := r.ListCursors(entry.Transfer.Debit, cursor, cursor+1, 1)
 	return entry.Transfer.ID == row.ID && row.HasMovement(execution.SideDebit) == (len(postings) > 0), err
