@@ -107,6 +107,9 @@ func (b *builder) buildSummary(ctx context.Context, id ObjectID) error {
 	var scanners []*tableScanner
 	for childIndex := range fanOut {
 		child, err := b.openObject(ctx, id.getChild(childIndex))
+		if err == nil {
+			err = b.checkLastHeader(ctx, child)
+		}
 		if err != nil {
 			return &ChildError{Child: id.getChild(childIndex), Cause: err}
 		}

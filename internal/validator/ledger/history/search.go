@@ -2,13 +2,13 @@ package history
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -20,8 +20,6 @@ type Range struct {
 	Start, End index.Cursor
 	// The cursors are in the blocks from FirstHeight to LastHeight. FloorHeight is the last archived block.
 	FirstHeight, LastHeight, FloorHeight uint64
-	// The objects of Unchecked may belong to another history.
-	Unchecked blocklog.HeightSet
 }
 
 // search finds the postings of one key.
@@ -29,14 +27,13 @@ type search struct {
 	*History
 	query
 	firstSegment, endSegment, segmentCount uint64
-	unchecked                              blocklog.HeightSet
 	cursors                                []index.Cursor
 }
 
 // ListCursors returns the first limit postings of key in cursors, or the last limit in descending order.
 func (h *History) ListCursors(ctx context.Context, key protocol.AccountID, cursors Range, limit int, isDescending bool) ([]index.Cursor, error) {
 	s := &search{
-		History: h, unchecked: cursors.Unchecked, query: query{key: uint64(key), start: uint64(cursors.Start), end: uint64(cursors.End), limit: limit, isDescending: isDescending},
+		History: h, query: query{key: uint64(key), start: uint64(cursors.Start), end: uint64(cursors.End), limit: limit, isDescending: isDescending},
 		firstSegment: h.GetSegment(cursors.FirstHeight).Number, endSegment: h.GetSegment(cursors.LastHeight).Number + 1, segmentCount: cursors.FloorHeight / h.SegmentBlocks,
 	}
 	err := s.visitChildren(ctx, ObjectID{Level: uint8(bits.Len64(s.segmentCount)/fanOutBits + 1)}, allChildren)
@@ -95,7 +92,10 @@ func (s *search) visitObjects(ctx context.Context, ids []ObjectID) error {
 // lookUpObject returns the cursors in a segment, or a summary's mask of the children that may have any.
 func (s *search) lookUpObject(ctx context.Context, id ObjectID) ([]uint64, error) {
 	if id.Level == 0 {
-		return s.readCheckedValues(ctx, id, s.query)
+		if id.Number >= s.segmentCount {
+			return nil, fmt.Errorf("the block table does not have the last block of %s yet", id)
+		}
+		return s.readValues(ctx, id, s.query)
 	}
 	// A summary exists only once all of its segments do, and saves nothing if the search covers one of its children.
 	first, end := id.GetSegmentRange()
@@ -103,25 +103,18 @@ func (s *search) lookUpObject(ctx context.Context, id ObjectID) ([]uint64, error
 	if end > s.segmentCount || max(first, s.firstSegment)>>childShift == (min(end, s.endSegment)-1)>>childShift {
 		return []uint64{allChildren}, nil
 	}
-	masks, err := s.readCheckedValues(ctx, id, query{key: s.key, end: math.MaxUint64, limit: 1})
+	masks, err := s.readValues(ctx, id, query{key: s.key, end: math.MaxUint64, limit: 1})
 	if archive.NeedsReplacement(err) {
 		return []uint64{allChildren}, nil
 	}
 	return masks, err
 }
 
-// readCheckedValues is readValues, after a comparison of the last block of an unchecked object with the block table.
-func (s *search) readCheckedValues(ctx context.Context, id ObjectID, q query) ([]uint64, error) {
-	if first, end := id.GetSegmentRange(); s.unchecked.OverlapsRange(blocklog.HeightRange{First: first*s.SegmentBlocks + 1, Last: end * s.SegmentBlocks}) {
-		if _, err := s.ReadManifest(ctx, end*s.SegmentBlocks); err != nil {
-			return nil, err
-		}
-	}
-	return s.readValues(ctx, id, q)
-}
-
 func (h *History) readValues(ctx context.Context, id ObjectID, q query) ([]uint64, error) {
 	return readObject(ctx, h, id, func(source *object) (values []uint64, err error) {
+		_, err = loadOnce(ctx, h, cacheKey{id: id, checkedUploadID: source.UploadID}, func() (bool, int, error) {
+			return true, len(source.UploadID), h.checkLastHeader(ctx, source)
+		})
 		for position := 0; position < len(source.tables) && err == nil; position++ {
 			tableIndex := position
 			if q.isDescending {

@@ -17,7 +17,24 @@ type CertificateVerifier func(*protocol.CertifiedBlock) error
 func (h *History) CheckPresence(ctx context.Context, id ObjectID) error {
 	stored, err := h.openObject(ctx, id)
 	if err == nil && id.Level == 0 {
-		_, _, err = h.loadDirectory(ctx, stored, (id.Number+1)*h.SegmentBlocks)
+		err = h.checkLastHeader(ctx, stored)
+	}
+	return err
+}
+
+// checkLastHeader compares the last header that stored covers with the block table. It precedes every read of an upload's tables,
+// which have no hash, because a validator on the other side of a fork can replace an object at any time. A summary has no header,
+// so its last segment is opened again: invalidateSummaries makes a summary of another history unreadable before that passes.
+func (h *History) checkLastHeader(ctx context.Context, stored *object) error {
+	_, end := stored.id.GetSegmentRange()
+	if stored.id.Level == 0 {
+		_, _, err := h.loadDirectory(ctx, stored, end*h.SegmentBlocks)
+		return err
+	}
+	lastSegment := ObjectID{Number: end - 1}
+	err := h.CheckPresence(ctx, lastSegment)
+	if archive.NeedsReplacement(err) {
+		h.RequestRepair(lastSegment)
 	}
 	return err
 }

@@ -249,7 +249,7 @@ func (r *historyReader) findLastArchivedCursor(account protocol.AccountID, end C
 
 // listSegmentCursors is History.ListCursors.
 func (r *historyReader) listSegmentCursors(key protocol.AccountID, searched cursorRange, limit int, isDescending bool) (_ []Cursor, err error) {
-	cursors := history.Range{Start: searched.start, End: searched.end, FloorHeight: r.floorHeight, Unchecked: r.floor.Unchecked}
+	cursors := history.Range{Start: searched.start, End: searched.end, FloorHeight: r.floorHeight}
 	if cursors.FirstHeight, err = r.findArchivedHeight(cursors.Start.GetRowNumber()); err != nil {
 		return nil, err
 	}
