@@ -60,13 +60,15 @@ func (w *historyWorker) useRepairSource(ctx context.Context, use func(context.Co
 // rebuildObject is ensureObject for an object up to the floor. If only its rows are not found, a replay derives them.
 func (w *historyWorker) rebuildObject(ctx context.Context, id history.ObjectID) error {
 	heights := w.getObjectHeights(id)
+	replayed := w.replay.findLedger(heights)
 	err := w.useRepairSource(ctx, func(ctx context.Context, source *repairSource) error {
-		source.replayed = w.replay.findLedger(heights)
+		source.replayed = replayed
 		return w.ensureObject(ctx, id, source.readBlock)
 	})
 	if errors.Is(err, errNoRows) {
 		w.replay.needed = w.replay.needed.AddRange(heights)
 	} else if err == nil && id.Level == 0 {
+		w.replay.hasDerivedRows = w.replay.hasDerivedRows || replayed != nil && w.replay.needed.OverlapsRange(heights)
 		w.replay.needed = w.replay.needed.RemoveRanges(heights)
 	}
 	return err

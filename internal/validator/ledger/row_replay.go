@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
+
+// Downloads of a needed segment take at most one part in rowDownloadShare of the time of a replay.
+const rowDownloadShare = 5
 
 // rowReplay derives the rows that no validator has, of blocks that one has. It executes the history from genesis in a scratch
 // ledger, which keeps only its latest blocks, and continues after a restart.
@@ -23,6 +27,10 @@ type rowReplay struct {
 	nextHeight uint64
 	// isRemoved means that the scratch ledger's directory does not exist.
 	isRemoved bool
+	// hasDerivedRows means that a needed segment was built from the open ledger.
+	hasDerivedRows bool
+	// downloadTime is when peers are next asked for a needed segment.
+	downloadTime time.Time
 }
 
 func (l *Ledger) openScratchLedger() (*Ledger, error) {
@@ -42,7 +50,7 @@ func (r *rowReplay) findLedger(heights HeightRange) *Ledger {
 func (r *rowReplay) closeLedger() {
 	if r.ledger != nil {
 		_ = r.ledger.Close() // Its next Open is a crash recovery.
-		r.ledger = nil
+		r.ledger, r.hasDerivedRows = nil, false
 	}
 }
 
@@ -71,10 +79,31 @@ func removeTree(fileSystem vfs.FS, path string) error {
 	return nil
 }
 
-// replaySegment executes the next segment, and stores it if it is unchecked. A replay starts once a segment is needed, and
-// continues to the last unchecked one, which probably lacks its rows too.
+// retryNeededDownload asks peers again for the lowest needed segment, if that is due, and reports whether it is stored. Its
+// rows may have been unavailable only for a moment.
+func (w *historyWorker) retryNeededDownload(ctx context.Context) bool {
+	r, startTime := &w.replay, time.Now()
+	if len(r.needed) == 0 || r.hasDerivedRows || startTime.Before(r.downloadTime) {
+		return false
+	}
+	if w.rebuildObject(ctx, w.GetSegment(r.needed[0].First)) == nil {
+		return true
+	}
+	r.downloadTime = startTime.Add(max(maxHistoryRetryInterval, rowDownloadShare*time.Since(startTime)))
+	return false
+}
+
+// replaySegment executes the next segment, and stores it if it is unchecked. A replay starts once a segment is needed, and ends if
+// peers deliver every needed one. Otherwise it continues to the last unchecked one, which probably lacks its rows too.
 func (w *historyWorker) replaySegment(ctx context.Context) (hasWorked bool, err error) {
 	r := &w.replay
+	if w.retryNeededDownload(ctx) {
+		return true, nil
+	}
+	if len(r.needed) == 0 && r.ledger != nil && !r.hasDerivedRows {
+		r.downloadTime = time.Time{}
+		return true, w.removeScratchLedger()
+	}
 	unchecked := w.floor.getFloor().unchecked
 	if len(r.needed) == 0 && (r.ledger == nil || r.nextHeight > unchecked.GetBounds().Last) {
 		if len(unchecked) > 0 {
