@@ -45,6 +45,8 @@ type fetch struct {
 	failures  []failure
 	// lastSibling is the sibling that was asked last, if any.
 	lastSibling *sibling
+	// askedRareSources are those of sourceTable.rareSources that selectSource has returned.
+	askedRareSources []*source
 
 	attemptCount, delayCount int
 	wasRefused               bool
@@ -54,6 +56,12 @@ type fetch struct {
 }
 
 func (f *fetch) isHistory() bool { return f.id == 0 }
+
+// isOfOldBlock reports whether f is a background download of a certified block, one of its batches or its rows.
+func (f *fetch) isOfOldBlock() bool {
+	kind := f.request.Kind
+	return f.request.Priority == PriorityBackground && (kind == KindCertifiedBlock || kind == KindCertifiedBatch || kind == KindRowPart)
+}
 
 func (f *fetch) mayAttempt() bool {
 	return f.request.MaxAttempts == 0 || f.attemptCount < f.request.MaxAttempts

@@ -29,6 +29,8 @@ const (
 	sampleSize       = 2
 	maxSampleDraws   = 32
 	maxRecentSources = 16
+	// An object of an old block is rare once rareObjectAttempts have failed. The last maxRareSources that delivered one are kept.
+	rareObjectAttempts, maxRareSources = 4, 4
 	// downloadsPerDuration is the number of concurrent downloads that doubles a peer's expected duration.
 	downloadsPerDuration = 4
 	// A hint with maxHintDownloads leaves further fetches to other peers.
@@ -138,6 +140,9 @@ type sourceTable struct {
 	sourcesByFlow map[flowID]*flowSources
 	peers         []protocol.ValidatorID
 	peersExpiry   Instant
+	// rareSources has the latest first. One peer usually has a block, its batches, its rows and the following blocks, so all
+	// flows share them, and a refusal removes none.
+	rareSources []*source
 }
 
 func newSourceTable() sourceTable {
@@ -171,6 +176,10 @@ func (c *Core) recordSuccess(complete *download) {
 	successful, l := complete.source, complete.lane
 	successful.recordDuration(complete.duration)
 	l.meanDuration += (min(complete.duration, maxTimeout) - l.meanDuration) / 16
+	if complete.fetch.isOfOldBlock() && complete.fetch.attemptCount > rareObjectAttempts {
+		others := slices.DeleteFunc(c.rareSources, func(other *source) bool { return other == successful })
+		c.rareSources = slices.Insert(others[:min(len(others), maxRareSources-1)], 0, successful)
+	}
 	known := c.getFlowSources(complete.fetch)
 	known.retryCredit = min(known.retryCredit+2, maxRetryCredit)
 	if l != c.siblingLane && !slices.Contains(known.recent, successful) {
@@ -240,12 +249,22 @@ func (c *Core) selectSource(f *fetch) *source {
 			return c.getSource(id)
 		}
 	}
+	drawCount := sampleSize
+	if f.isOfOldBlock() && f.attemptCount >= rareObjectAttempts {
+		for _, rare := range c.rareSources {
+			if _, isUsable := c.estimateCost(rare); isUsable && !slices.Contains(f.askedRareSources, rare) && considerPeer(rare.id) {
+				f.askedRareSources = append(f.askedRareSources, rare)
+				return rare
+			}
+		}
+		drawCount = 1 // The best of several is never the most distant peer.
+	}
 	hasUsable := false
 	for range min(sampleSize, len(known.recent)) {
 		hasUsable = considerPeer(known.recent[c.config.Random.IntN(len(known.recent))].id) || hasUsable
 	}
 	if !known.budget.isExhausted(c.now) || !f.wasRefused && !hasUsable {
-		c.drawPeers(sampleSize, considerPeer)
+		c.drawPeers(drawCount, considerPeer)
 		c.drawFormerPeer(f, considerPeer)
 	}
 	return choice.best
@@ -253,8 +272,7 @@ func (c *Core) selectSource(f *fetch) *source {
 
 // drawFormerPeer offers a random reachable validator that has left, if f is of an old block that a peer has refused.
 func (c *Core) drawFormerPeer(f *fetch, accept func(protocol.ValidatorID) bool) {
-	kind := f.request.Kind
-	if len(c.former) == 0 || !f.wasRefused || f.request.Priority != PriorityBackground || kind != KindCertifiedBlock && kind != KindCertifiedBatch && kind != KindRowPart {
+	if len(c.former) == 0 || !f.wasRefused || !f.isOfOldBlock() {
 		return
 	}
 	start := c.config.Random.IntN(len(c.former))
