@@ -114,6 +114,10 @@ func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledger
 	// the received one.
 	isRetry := stated.UETR != "" && transfer != nil && transfer.ReturnOf == nil && (isAddressed || !found.isForwarded())
 	switch {
+	case found.isUnreadable && stated.GetMessageID() != "" && !isToOtherFirm && !found.hasPosition(stated.ClearingReference):
+		// Only the payment's MsgId tells it from a received one that it forwards.
+		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", errUnreadableSubject))
+		return answerCertain
 	case isExact:
 	case isToOtherFirm:
 		applyOutcome(status, newFailure(CodeKeyInUse, "a payment to another firm than %d has this identification; send the original message again for a final status", counterparty))
@@ -173,7 +177,7 @@ func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, requ
 	// Without a message type, the request may be about the firm's return of the payment.
 	isUnique := stated.GetKind() != "" && (stated.UETR != "" && stated.GetKind() != iso20022.KindReturn || hasOtherDebtor) ||
 		found.hasShortID(stated.TransactionID) || found.hasPosition(stated.ClearingReference)
-	mayBeForwarded := found.mayBeForwarded && !isAddressed && !found.hasPosition(stated.ClearingReference) && (own != answerOfOtherMessage || !hasMessageIDs)
+	mayBeForwarded := (found.mayBeForwarded || found.isUnreadable) && !isAddressed && !found.hasPosition(stated.ClearingReference) && (own != answerOfOtherMessage || !hasMessageIDs)
 	if !isUnique || mayBeForwarded || found.isOfOtherMessage(stated) || !caller.hasAccount(found.record.Transfer.Credit) {
 		return nil, nil
 	}

@@ -87,3 +87,30 @@ func TestUnreadablePaymentMayShareTheReferencesOfAReadableOne(t *testing.T) {
 		f.requireReceivedAmounts(1200, -400)
 	})
 }
+
+func TestConnectorWithoutAnEarlierKeyDoesNotConfuseAReceivedPaymentWithTheForwardedOne(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.writeFile("routing.csv", testRoutingTable+"bic,EEEEUS33,USD,F2-0\n")
+		// Firm 1 receives both payments for firm 2. It forwards the first without funds, and has yet to forward the second.
+		for number := 1; number <= 2; number++ {
+			f.newConnector(0).requireStatuses(editMessage(buildCreditTransfer(buildTransaction(number, "5")), "M1", "IN", "BBBBUS33", "EEEEUS33", "<Dbtr>", buildAgent("InstdAgt", "<BICFI>BBBBUS33</BICFI>")+"<Dbtr>"), "ACSC")
+		}
+		complete := f.newConnector(1)
+		position := complete.sendForPosition(editMessage(buildCreditTransfer(buildTransaction(1, "2000000")), "M1", "OUT", "BBBBUS33", "EEEEUS33", "<Dbtr>", buildAgent("InstgAgt", "<BICFI>BBBBUS33</BICFI>")+"<Dbtr>"), "AM04")
+		f.publishKey(1, filepath.Join(f.getKeyDirectory(1), "2.pem"))
+		require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(1), "1.pem")))
+		incomplete := f.newConnector(1)
+		first, second := "<OrgnlUETR>"+formatUETR(1)+"</OrgnlUETR>", "<OrgnlUETR>"+formatUETR(2)+"</OrgnlUETR>"
+		for _, test := range []struct{ references, expectedWithKey, expectedWithoutKey string }{
+			{buildOriginalGroup("IN") + first, "ACSC", "PDNG NARR"},
+			{buildOriginalGroup("OUT") + first, "RJCT AM04", "PDNG NARR"},
+			{first, "RJCT AM04", "RJCT AM04"},
+			{buildOriginalGroup("OUT") + first + "<ClrSysRef>" + position + "</ClrSysRef>", "RJCT AM04", "RJCT AM04"},
+			{buildOriginalGroup("NOTPROVIDED") + second, "PDNG AG09", "PDNG AG09"},
+			{buildOriginalGroup("NOTPROVIDED") + second + buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>"), "ACSC", "ACSC"},
+		} {
+			complete.requireStatuses(buildPlainStatusRequest(test.references), test.expectedWithKey)
+			incomplete.requireStatuses(buildPlainStatusRequest(test.references), test.expectedWithoutKey)
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# A connector without an earlier key confused a received payment with the forwarded one
+
+Found by a model tester's reading, and reproduced in process.
+
+**Symptom.** An intermediary received a payment, and its onward payment with the same UETR got `AM04`. A pacs.028 with the received `MsgId` got `ACSC`, but `RJCT AM04` at a connector that lacked the firm's earlier encryption key.
+
+**Cause.** A payment that could not be decrypted had no `MsgId` and no agents, so it counted as the stated message's, and as not forwarded. The same held for a received payment, whose `ACSC` could answer for an onward one in flight.
+
+**Fix.** An unreadable own payment gives `PDNG` to a request with a `MsgId` and no position. An unreadable received payment may be forwarded, so the request must name its payer or position.
+
+**Cost.** At such a connector, those requests get `PDNG` for payments that were not forwarded too.
+
+**Test.** `TestConnectorWithoutAnEarlierKeyDoesNotConfuseAReceivedPaymentWithTheForwardedOne`.
