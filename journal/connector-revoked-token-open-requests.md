@@ -8,6 +8,8 @@ Found by a model tester. Script: `connector-revoked-token-open-requests`.
 
 **Fix.** It is looked up again after the body, before payments are accepted, and after each read of the feed. A changed token gets 503, because the request's checks used its earlier rules.
 
-**Cost.** Two more hashes of the secret for each payment request.
+A statement still streamed to its end, which a model's reading found. The token is now looked up before its status line and each chunk, and a change breaks the connection.
 
-**Test.** `TestChangeOfATokenAppliesToItsOpenRequests`.
+**Cost.** Two more hashes of the secret for each payment request, and one for each chunk of a statement. Bytes in socket buffers still arrive.
+
+**Tests.** `TestChangeOfATokenAppliesToItsOpenRequests`, `TestChangeOfATokenEndsItsStatement`.

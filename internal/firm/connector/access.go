@@ -33,6 +33,16 @@ func (c *call) confirmToken() error {
 	return nil
 }
 
+// authorizedWriter writes a streamed response until the call's token is revoked or changed.
+type authorizedWriter struct{ call *call }
+
+func (w authorizedWriter) Write(data []byte) (int, error) {
+	if err := w.call.confirmToken(); err != nil {
+		return 0, err
+	}
+	return w.call.writer.Write(data)
+}
+
 func (t *token) checkRight(needed rights) *client.Problem {
 	if t.rights&needed == 0 {
 		return newProblem(client.CodeForbidden, "token %s lacks the right %s", t.name, needed)

@@ -3,8 +3,10 @@ package connector
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,4 +67,57 @@ func TestChangeOfATokenAppliesToItsOpenRequests(t *testing.T) {
 			})
 		})
 	}
+}
+
+// observedRecorder calls afterWrite after each write of the body.
+type observedRecorder struct {
+	*httptest.ResponseRecorder
+	afterWrite func()
+}
+
+func (r observedRecorder) Write(data []byte) (int, error) {
+	defer r.afterWrite()
+	return r.ResponseRecorder.Write(data)
+}
+
+func TestChangeOfATokenEndsItsStatement(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const entryCount, target = 200, "/v1/iso20022/camt.053?account=F0-0"
+		var transactions []string
+		for number := range entryCount {
+			transactions = append(transactions, buildTransaction(number+1, "1"))
+		}
+		var beforeLedgerRequest atomic.Pointer[func()]
+		reader := f.newInterceptedConnector(0, func(request *http.Request) error {
+			if callback := beforeLedgerRequest.Load(); callback != nil && strings.Contains(request.URL.Path, "statement") {
+				(*callback)()
+			}
+			return nil
+		})
+		reader.requireResponse("/v1/iso20022", buildCreditTransfer(transactions...), http.StatusOK, "ACSC")
+		replaceTokens := func(text string) {
+			f.writeFile("token", text)
+			require.NoError(f, reader.loadTokens())
+		}
+		for tokenFile, expectsAbort := range map[string]bool{
+			otherToken: true,
+			"token vendor " + testToken + " rights=read accounts=F0-9\n": true,
+			testToken + "\n" + otherToken:                                false,
+		} {
+			replaceTokens(testToken)
+			response := observedRecorder{httptest.NewRecorder(), func() { replaceTokens(tokenFile) }}
+			var panicValue any
+			func() {
+				defer func() { panicValue = recover() }()
+				reader.handler.ServeHTTP(response, reader.newRequest(target, ""))
+			}()
+			actualCount := strings.Count(response.Body.String(), "<Ntry>")
+			if (panicValue == any(http.ErrAbortHandler)) != expectsAbort || (actualCount < entryCount) != expectsAbort || actualCount == 0 {
+				f.Errorf("with the token file %q, the statement has %d of %d entries and ends with %v, expected an abort: %t", tokenFile, actualCount, entryCount, panicValue, expectsAbort)
+			}
+		}
+		replaceTokens(testToken)
+		beforeLedgerRequest.Store(new(func() { replaceTokens(otherToken) }))
+		reader.requireResponse(target, "", http.StatusUnauthorized)
+	})
 }
