@@ -74,6 +74,7 @@ type Connector struct {
 	monitor  *monitor
 
 	tokens       atomic.Pointer[tokenTable]
+	tokenHistory tokenHistory
 	references   *referenceIndex
 	routingTable atomic.Pointer[routingTable]
 }

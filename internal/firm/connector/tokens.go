@@ -80,7 +80,9 @@ func (c *Connector) loadTokens() error {
 	if err != nil {
 		return fmt.Errorf("token file: %w", err)
 	}
-	table, err := c.parseTokens(strings.TrimPrefix(string(data), "\ufeff"))
+	text := strings.TrimPrefix(string(data), "\ufeff")
+	table, err := c.parseTokens(text)
+	err = errors.Join(err, c.tokenHistory.addFile(text, table))
 	if c.tokens.Store(&table); err == nil && len(table) == 0 {
 		err = errors.New("it has no token")
 	}
@@ -120,9 +122,14 @@ type tokenParser struct {
 	followsComment bool
 }
 
+// findComment returns the index of the field that starts a comment, or -1.
+func findComment(fields []string) int {
+	return slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' })
+}
+
 func (p *tokenParser) addLine(number int, line string) (err error) {
 	fields := strings.Fields(line)
-	start := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' })
+	start := findComment(fields)
 	mayContinueComment := p.followsComment && len(fields) == 1 && start < 0 && isText(fields[0])
 	if p.followsComment = start >= 0 || mayContinueComment; start >= 0 {
 		if p.hasOnlyLongWords && strings.Trim(fields[start], "#") != "" {
