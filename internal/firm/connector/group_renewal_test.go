@@ -26,7 +26,7 @@ func TestExpiredGroupIsNotRefusedWhileItsRenewalCanSettle(t *testing.T) {
 		time.Sleep(time.Second)
 		approver.requireResponse("/v1/groups", expired, http.StatusOK, `"settled"`)
 		time.Sleep(time.Minute)
-		approver.requireResponse("/v1/groups", abandoned, http.StatusUnprocessableEntity, "group_expired")
+		approver.requireResponse("/v1/groups", abandoned, http.StatusUnprocessableEntity, "group_expired", "a later expiry_ms can still settle")
 
 		// An approval is in no block, so only the process that gave it knows of it.
 		var violation error

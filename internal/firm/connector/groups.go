@@ -212,7 +212,8 @@ func (c *Connector) sendGroup(admitted *admittedGroup) []outcome {
 		case report.Code == client.CodeGroupConflict:
 			outcomes[index] = *newRefusal(report.Code, "the key of another leg was used with other content")
 		case report.Status == client.StatusExpired:
-			outcomes[index] = *newRefusal(CodeGroupExpired, "the legs have no position at height %d, whose ledger time is past expiry_ms", report.Height)
+			outcomes[index] = *newRefusal(CodeGroupExpired, "the legs have no position at height %d, whose ledger time is past expiry_ms; "+
+				"their keys are unused, so an approval with a later expiry_ms can still settle them", report.Height)
 		case report.Code == client.CodeInvalidSignature:
 			outcomes[index] = newUnsentFailure(report.Code, "%s", report.Detail)
 		default:
