@@ -2,17 +2,31 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestValidatorThatMissedTheReplacementOfItsPeersRejoins(t *testing.T) {
 	t.Parallel()
+	checkRejoinAfterPeerReplacement(t, false)
+}
+
+func TestValidatorThatNoAddedPeerContactsRejoinsByBootstrapPeers(t *testing.T) {
+	t.Parallel()
+	checkRejoinAfterPeerReplacement(t, true)
+}
+
+// With usesBootstrapPeer, the validator returns at an unregistered address, so that it gets no handshake from an added validator.
+func checkRejoinAfterPeerReplacement(t *testing.T, usesBootstrapPeer bool) {
 	n := startDevnet(t, 4)
-	const replacedCount, failed, returning = 2, 2, 3
+	const replacedCount, failed, returning, firstAdded = 2, 2, 3, 4
 	returningURL := n.urls[returning]
 	n.stopUsingValidator(returning)
 	ports := reserveAddresses(t, 2*replacedCount)
@@ -38,6 +52,17 @@ func TestValidatorThatMissedTheReplacementOfItsPeersRejoins(t *testing.T) {
 	}
 	height = n.getStatus(addedURLs[0]).Height
 
-	n.restartValidator(returning)
+	if usesBootstrapPeer {
+		command := n.manifest.Validators[returning].Command
+		config := require.Value(node.ReadConfig(command[slices.Index(command, "--config")+1]))
+		registration := require.Value(inputfile.ReadPublicFile(n.getPath("added-0.json"), keys.ParseRegistration))
+		config.PeerAddress = "127.0.0.1:0"
+		config.BootstrapPeers = []node.BootstrapPeer{{Validator: firstAdded, Address: ports.Addresses[0], TransportKey: registration.Keys.Transport}}
+		configPath := n.getPath("bootstrap.config.json")
+		require.NoError(t, node.WriteConfig(configPath, config))
+		n.startProcess("bootstrap", *binary, "node", "run", "--config", configPath)
+	} else {
+		n.restartValidator(returning)
+	}
 	n.waitForHeight(height+3, addedURLs[0], returningURL)
 }

@@ -168,6 +168,9 @@ const ALTERATIONS: { [Name in keyof typeof RULES]: Record<string, (history: Hist
     'results in another order': (history) => getLastFileRun(history).results.reverse(),
     'a result with another position': (history) => requireValue(getLastFileRun(history).results[0]?.position).index++,
     'a wrong exit status': (history) => (getLastFileRun(history).exitStatus = 5),
+    'an unknown state with results': (history) => Object.assign(getLastFileRun(history), { exitStatus: 5, errorOutput: 'this run sent no row' }),
+    'an unknown state that asks for --new-rows': (history) =>
+      Object.assign(requireValue(history.paymentFiles[0]?.runs[0]), { exitStatus: 5, results: [], errorOutput: 'confirm with --new-rows 1; this run sent no row' }),
   },
   governance: {
     'a settlement without a quorum': (history) => findOperation(history, 'settled').approvals.splice(0, 2),

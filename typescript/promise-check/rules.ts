@@ -287,7 +287,7 @@ function* checkFileRun({ firm }: PaymentFile, { rows, results, exitStatus, inter
     // Only unreachable validators and a signal are valid causes: the file is valid, and no row is new.
     if (results.length > 0 || !errorOutput.includes('nothing was sent') || errorOutput.includes('--new-rows')) yield `exit status 1 with ${errorOutput}`;
   } else if (exitStatus === 5 && errorOutput.includes('this run sent no row')) {
-    if (results.length > 0) yield `${results.length} results with ${errorOutput}`;
+    if (results.length > 0 || errorOutput.includes('--new-rows')) yield `${results.length} results with ${errorOutput}`;
   } else if (exitStatus !== interruption) {
     const settledStatus = results.every(({ run }) => run === 'earlier') ? 6 : 0;
     const expectedStatus = statuses.includes('pending') || statuses.includes('expired') ? 5 : statuses.every((status) => status === 'settled') ? settledStatus : 4;

@@ -19,13 +19,16 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// rotateWithoutEndorsement replaces the keys of validator id, and restarts it with only the new ones after the boundary.
-func (s *syncTest) rotateWithoutEndorsement(builder *ledgertest.Builder, id protocol.ValidatorID) {
+// rotateKeys replaces the keys of validator id, and restarts it with only the new ones after the boundary.
+func (s *syncTest) rotateKeys(builder *ledgertest.Builder, id protocol.ValidatorID, isEndorsed bool) protocol.ValidatorKeys {
 	directory, oldKey := s.GetConfig(id).KeyDirectory, s.Secrets.Validators[id].Public().Signing
 	oldPaths := require.Value(filepath.Glob(filepath.Join(directory, "validator-*.key")))
 	secret, file, err := keys.GenerateRegistration(rand.NewChaCha8([32]byte{byte(id), 0xff}), s.Secrets.Genesis.Parameters.NetworkName, oldKey)
 	require.NoError(s.t, err)
 	require.Value(keys.WriteValidator(directory, secret))
+	if isEndorsed {
+		require.Value(keys.WriteEndorsements(directory, file.Keys))
+	}
 	transaction := builder.BuildAdministration(protocol.FirmID(id), protocol.Action{
 		Type: protocol.ActionReplaceValidatorKeys, Validator: id, Keys: file.Keys, Rotation: file.FindRotation(oldKey),
 	})
@@ -40,6 +43,7 @@ func (s *syncTest) rotateWithoutEndorsement(builder *ledgertest.Builder, id prot
 	require.NoError(s.t, os.Remove(oldPaths[0]))
 	s.Restart(id, nil)
 	s.waitUntil("the restart", func() bool { return s.GetStatus(id).Height > 0 })
+	return file.Keys
 }
 
 func TestValidatorThatMissedRotationsWithoutEndorsementsRejoins(t *testing.T) {
@@ -54,7 +58,7 @@ func TestValidatorThatMissedRotationsWithoutEndorsementsRejoins(t *testing.T) {
 				builder.SetSeed(1)
 				s.Kill(syncingValidator)
 				for id := range failed {
-					s.rotateWithoutEndorsement(&builder, id)
+					s.rotateKeys(&builder, id, false)
 				}
 				s.Kill(failed)
 				height, startTime := s.GetStatus(0).Height, time.Now()
