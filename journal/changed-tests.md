@@ -38,3 +38,25 @@ The verdicts come from reading, except where a mutation is named. No old asserti
 | Stricter | client/{dispatcher,fallback}_test.go, transport/pacer_test.go (see [loosened-tests.md](loosened-tests.md)), ledger/crash_test.go, the promise check's `retry` rule |
 | Added cases | dataplane/deferral_test.go, the data plane's simulation tests, erasure, typescript/test/client.test.ts, the promise check's connector rules and its `checkpoint` workload |
 | Signatures and fixtures | api/{fixture,fuzz}_test.go, h2server, node/{directory,driver}_test.go, dataplane/{fixture,parts}_test.go, `TestSecondProcessOnDataDirectoryIsRefused`, the console's mocks. The API fixture now signs certificates with its own validator, and access_height_test.go covers the other case |
+
+## From a552e61 to 1a0abea
+
+A model reviewer that wrote none of these changes read them, and also the history since 6024621 of paymentrun/search_reach_test.go and deploy/alerts_test.yml.
+
+| Test | Verdict |
+| --- | --- |
+| e2e `TestValidatorThatMissedTheReplacementOfItsPeersRejoins` | Stricter, but it was the only test of a rejoining by `bootstrap_peers`, and of the diagnosis that names it. Restored by `TestValidatorThatNoAddedPeerContactsRejoinsByBootstrapPeers` and `TestDiagnosisNamesBootstrapPeersAndOneEntryLetsAValidatorRejoin`, which fail if the entry is ignored |
+| `TestValidatorThatMissedTwoRotationsRejoins` | Unchanged, but unlisted peers make endorsements unnecessary in it. Restored by `TestEndorsementsAloneLetAValidatorRejoin`, which fails if introductions are ignored |
+| Promise check: `checkFileRun` | Status 5 is right, but its case lacked the refusal of `--new-rows` that status 1 has. Restored, with two altered histories |
+| Two payment file tests expect status 5, not 1 | Right: status 1 says that nothing was sent, while an earlier run's rows are in flight |
+| `TestIncompleteStatementIsSearchedAndANewBatchNeedsConfirmation` | Right: the old one paid without confirmation although history was unreadable |
+| `TestValidatorIsAddedMovedAndRemovedUnderLoad` | Right: it read from a validator that may have left. The load and the assertions are unchanged |
+| The lab's `twins` fault | Its timing changed, but it only gets longer, if the twins start late. The checker's deadlines still come from the schedule |
+| `TestDiagnosisNamesASlowClockThatRefusesProposals` | Its assertions are unchanged. The filter keeps the trigger that the fix removed |
+| The lowered allowance, the slow clock after a halt, the wrong balance | Expected failures became assertions |
+| Scenarios, vectors, .ci/run, token files, history faults, `listSegments` | The same versions, seeds and limits, or added cases. `listSegments` leaves out the new markers. The simulators run at once with a Go timeout of 30 minutes instead of 10; their limits are in virtual time |
+| search_reach_test.go, alerts_test.yml | The first was only added. The second gained cases, and one summary now says `rate_limited`, as the mempool does |
+
+Each of the 15 tests with `require.ExpectFailure` was run, and showed the violation that its name and the README state. That call skips either way, so only their setup can fail a run.
+
+`TestUnmarkedBatchBeyondTheSearchIsNotPaidAgain` shows a regression: by its author's measurement, a552e61 found that payment after 21 s. The search's new time limit ends before it, and the row is paid twice.
