@@ -39,7 +39,7 @@ The verdicts come from reading, except where a mutation is named. No old asserti
 | Added cases | dataplane/deferral_test.go, the data plane's simulation tests, erasure, typescript/test/client.test.ts, the promise check's connector rules and its `checkpoint` workload |
 | Signatures and fixtures | api/{fixture,fuzz}_test.go, h2server, node/{directory,driver}_test.go, dataplane/{fixture,parts}_test.go, `TestSecondProcessOnDataDirectoryIsRefused`, the console's mocks. The API fixture now signs certificates with its own validator, and access_height_test.go covers the other case |
 
-## From a552e61 to 1a0abea
+## From a552e61 to 5fe9c33
 
 A model reviewer that wrote none of these changes read them, and also the history since 6024621 of paymentrun/search_reach_test.go and deploy/alerts_test.yml.
 
@@ -57,6 +57,6 @@ A model reviewer that wrote none of these changes read them, and also the histor
 | Scenarios, vectors, .ci/run, token files, history faults, `listSegments` | The same versions, seeds and limits, or added cases. `listSegments` leaves out the new markers. The simulators run at once with a Go timeout of 30 minutes instead of 10; their limits are in virtual time |
 | search_reach_test.go, alerts_test.yml | The first was only added. The second gained cases, and one summary now says `rate_limited`, as the mempool does |
 
-Each of the 15 tests with `require.ExpectFailure` was run, and showed the violation that its name and the README state. That call skips either way, so only their setup can fail a run.
+Each of the 14 tests with `require.ExpectFailure` was run, and showed the violation that its name and the README state. That call skips either way, so only their setup can fail a run.
 
 `TestUnmarkedBatchBeyondTheSearchIsNotPaidAgain` shows a regression: by its author's measurement, a552e61 found that payment after 21 s. The search's new time limit ends before it, and the row is paid twice.
