@@ -30,23 +30,26 @@ func checkRejoinAfterPeerReplacement(t *testing.T, usesBootstrapPeer bool) {
 	returningURL := n.urls[returning]
 	n.stopUsingValidator(returning)
 	ports := reserveAddresses(t, 2*replacedCount)
-	var actions, configPaths, addedURLs []string
+	var additions, replacements, configPaths, addedURLs []string
 	for id := range replacedCount {
 		name, peerAddress, apiAddress := fmt.Sprint("added-", id), ports.Addresses[id], ports.Addresses[replacedCount+id]
 		keyDirectory := keys.GetValidatorDirectory(n.getFirmDirectory(protocol.FirmID(id)), name)
 		n.run("keys validator --key-dir %s --network devnet --out %s.json", keyDirectory, name)
 		copyFiles(t, n.getKeyDirectory(id)+"/beacon-*.key", keyDirectory)
-		actions = append(actions, fmt.Sprintf("--action 'add_validator firm=%[1]d stake=%[2]d address=%[3]s file=%[4]s.json' --action 'remove_validator validator=%[1]d'",
-			id, n.genesis.Snapshot.Validators[id].Stake, peerAddress, name))
+		additions = append(additions, fmt.Sprintf("--action 'add_validator firm=%d stake=1 address=%s file=%s.json'", id, peerAddress, name))
+		replacements = append(replacements, fmt.Sprintf("--action 'set_stake validator=%d stake=%d' --action 'remove_validator validator=%d'",
+			firstAdded+id, n.genesis.Snapshot.Validators[id].Stake, id))
 		configPaths, addedURLs = append(configPaths, n.writeNodeConfig(name, n.genesisPath, keyDirectory, peerAddress, apiAddress)), append(addedURLs, "http://"+apiAddress)
 	}
-	height := n.govern("replacement", strings.Join(actions, " "), 0, 1, 2)
+	// The added validators get their stake once they vote, because the ledger halts if a third of stake is empty at a boundary.
+	height := n.govern("addition", strings.Join(additions, " "), 0, 1, 2)
 	ports.Release()
 	for id, path := range configPaths {
 		n.startProcess(fmt.Sprint("added-", id), *binary, "node", "run", "--config", path)
 	}
 	n.urls = append(addedURLs, n.urls[failed])
 	n.waitForEpochs(height, 3)
+	n.waitForEpochs(n.govern("replacement", strings.Join(replacements, " "), 0, 1, 2), 3)
 	for id := range failed + 1 {
 		n.killValidator(id)
 	}

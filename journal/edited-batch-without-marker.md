@@ -17,4 +17,6 @@ If no row has a position, the file looks like a new batch, and every first run s
 
 **Cost.** Resuming such a batch without its record reads the feed and waits for one expiry. The first run of a file without an `id` column takes up to 5 s more, or 15 s if recent blocks are archived, and needs `--new-rows` while history that it reaches is unavailable. In a slow archive, the time limit reaches less far than the limits on movements did.
 
+**Why the time limit stays.** A model reviewer advised removing it, or requiring `--new-rows` when it ends the search. Without it, a moderately busy account's archived statement delays every first run by up to an hour, by calculation. With the flag, every new batch of such a firm is refused. Neither closes the bug, which the limits on movements keep open.
+
 **Tests.** `TestEditedRowOfAnUnmarkedBatchIsFoundBehindManyPayments`, `TestUnmarkedBatchWhoseEveryRowIsEditedIsNotPaidAgain`, `TestOldRetryOfAnUnmarkedBatchIsFound`, `TestSearchOfSlowHistoryStartsAtTheHeadAndEndsInTime`, `TestIncompleteStatementIsSearchedAndANewBatchNeedsConfirmation`. `TestUnmarkedBatchInFlightIsNotPaidAgain` and `TestUnmarkedBatchBeyondTheSearchIsNotPaidAgain` are expected to fail.
