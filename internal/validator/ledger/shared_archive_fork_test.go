@@ -81,3 +81,17 @@ func TestSummaryIsNotBuiltFromASegmentOfAForkedSibling(t *testing.T) {
 		requireHistory(t, f, describeHistory(t, h.fixture), "after the replacement")
 	})
 }
+
+func TestSummaryOfAForkedSiblingIsNotReadAfterItsLastSegmentWasLost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		h.openForkedSibling(objects).runHistoryFor(time.Minute, newNetworkPeers())
+		objects.removeObjects(t, objects.listSegments()[15])
+		f := h.openSynced(0)
+		objects.connectValidator(f)
+		f.runHistoryFor(10*time.Second, newNetworkPeers(h.fixture))
+		requireNoWrongStatement(t, f, h.fixture)
+		requireHistory(t, f, describeHistory(t, h.fixture), "after the replacement")
+	})
+}

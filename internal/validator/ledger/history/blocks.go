@@ -3,8 +3,6 @@ package history
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
@@ -12,9 +10,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
-
-// errOtherHistory marks a segment of a history that was abandoned after a fork.
-var errOtherHistory = errors.New("it belongs to another history")
 
 // storedBlock is a directory that matches the block table, in its segment.
 type storedBlock struct {
@@ -36,7 +31,7 @@ func (h *History) loadDirectory(ctx context.Context, segment *object, height uin
 	}
 	loaded := new(directory)
 	if err = codec.Decode(data, loaded); err == nil && loaded.Header.Hash(h.Network) != row.Hash {
-		return nil, 0, fmt.Errorf("%w: %w", segment.NewDamageError("its block %d is not the certified one", height), errOtherHistory)
+		return nil, 0, segment.NewDamageError("its block %d is not the certified one: it belongs to another history", height)
 	}
 	if err != nil || loaded.Manifest.Hash(h.Network) != loaded.Header.ManifestHash ||
 		index.HashDigests(h.Network, loaded.digests) != row.RowsHash || !isConsecutive(loaded.batches, len(loaded.Manifest)) || !isConsecutive(loaded.chunks, len(loaded.digests)/digestBytes) {

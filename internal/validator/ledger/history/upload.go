@@ -39,19 +39,30 @@ func (h *History) checkLastHeader(ctx context.Context, stored *object) error {
 	return err
 }
 
-// invalidateSummaries precedes the replacement of a segment. If that belongs to another history, it replaces the summaries that end
+// invalidateSummaries precedes the upload of a segment. Unless the archive has one of this history, it replaces the summaries that end
 // with it by empty objects, which count as damaged. A summary has no hash, so it is of this history only because its last segment is.
 func (h *History) invalidateSummaries(ctx context.Context, segment ObjectID) error {
-	if err := h.CheckPresence(ctx, segment); err == nil || archive.NeedsReplacement(err) && !errors.Is(err, errOtherHistory) {
+	// The summaries are read first, so one that a sibling uploads meanwhile, after the segment, is kept.
+	var summaries []ObjectID
+	for _, id := range ListObjectsEndingWith(segment.Number)[1:] {
+		if err := h.CheckPresence(ctx, id); err == nil {
+			summaries = append(summaries, id)
+		} else if !archive.NeedsReplacement(err) {
+			return err
+		}
+	}
+	if len(summaries) == 0 {
 		return nil
-	} else if !errors.Is(err, errOtherHistory) {
+	}
+	if err := h.CheckPresence(ctx, segment); !archive.NeedsReplacement(err) {
 		return err
 	}
-	for _, id := range ListObjectsEndingWith(segment.Number)[1:] {
+	for _, id := range summaries {
 		if err := h.Archive.Upload(ctx, id.String(), true, func(archive.Sink) ([]byte, error) { return nil, nil }); err != nil {
 			return err
 		}
 		h.cache.removeObject(id)
+		h.RequestRepair(id)
 	}
 	return nil
 }
@@ -108,7 +119,7 @@ func (h *History) Ensure(ctx context.Context, id ObjectID, source Source, verify
 		return h.Archive.Sync(ctx, id.String())
 	}
 	if err = verifyAndSync(); archive.NeedsReplacement(err) {
-		if id.Level == 0 && errors.Is(err, archive.ErrDamaged) {
+		if id.Level == 0 {
 			if err := h.invalidateSummaries(ctx, id); err != nil {
 				return nil, err
 			}
