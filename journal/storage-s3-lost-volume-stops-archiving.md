@@ -4,5 +4,7 @@
 - **How it showed.** SeaweedFS lost data volumes. It stored and served new objects, and a read of an old one took over 3 s to fail. Nothing was replaced, and archiving stopped.
 - **Cause.** A timeout never counted as damage. It also started the pause in which every request fails, so the upload that followed each check never reached the store.
 - **Fix.** The worker's requests have no such pause. After a timeout it reads single bytes of that range, which a store that is only slow serves. If that fails too while another object is readable, the object is damaged.
-- **Cost.** 6 s for each such object. A client's timeout starts no repair, so the object is found by the check of the archive's identity, a summary or the scrub.
+- **A regression**, found by a model tester (`storage-two-timeouts-uncheck-archive`). Two lost requests replaced an intact segment 0, and made every segment unchecked. It now takes six in a row, or two within a minute of such a verdict.
+  Test: `TestFewLostRequestsAreNotTakenForDamage`.
+- **Cost.** 18 s for the first such object, and 6 s for each further one. A client's timeout starts no repair, so the object is found by the check of the archive's identity, a summary or the scrub.
 - **Tests.** `TestObjectsWhoseReadsTimeOutAreReplacedWhileOthersAreReadable`; `TestSlowArchiveIsNotTakenForDamage` guards the other side.

@@ -10,6 +10,10 @@ import (
 // stalledObjectLifetime is the time for which the reads of an object that has stalled fail at once. Its replacement takes several.
 const stalledObjectLifetime = time.Minute
 
+// stallProbeCount further requests must go unanswered before an object counts as stalled, because a network loses a few. One
+// suffices while another object has stalled.
+const stallProbeCount = 5
+
 // readOrDiagnose is attemptRead, but returns ErrDamaged for an object whose reads fail twice while another is readable. A store
 // with its own checksums refuses each read of a damaged object, and one that has lost a disk may not answer.
 func (a *Archive) readOrDiagnose(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
@@ -36,13 +40,22 @@ func newUnreadableError(cause error) error {
 	return fmt.Errorf("%w: the store fails its reads, and not those of another object: %w", ErrDamaged, cause)
 }
 
-// isRangeStalled reads a byte at each end of a range, which a store that is only slow serves in time.
+// isRangeStalled repeatedly reads a byte at each end of a range, which a store that is only slow serves in time.
 func (a *Archive) isRangeStalled(ctx context.Context, name string, offset int64, length int) bool {
-	_, err := a.attemptRead(ctx, name, offset, 1)
-	if err == nil && offset >= 0 {
-		_, err = a.attemptRead(ctx, name, offset+int64(length)-1, 1)
+	probeCount := stallProbeCount
+	for range a.stalledNames.Range {
+		probeCount = 1
 	}
-	return errors.Is(err, errTimeout) || isRefusal(ctx, err)
+	for range probeCount {
+		_, err := a.attemptRead(ctx, name, offset, 1)
+		if err == nil && offset >= 0 {
+			_, err = a.attemptRead(ctx, name, offset+int64(length)-1, 1)
+		}
+		if !errors.Is(err, errTimeout) && !isRefusal(ctx, err) {
+			return false
+		}
+	}
+	return true
 }
 
 // isRefusal reports whether the store has answered a read with an error that does not say what is wrong with the object.

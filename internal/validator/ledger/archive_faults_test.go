@@ -194,3 +194,33 @@ func TestSlowArchiveIsNotTakenForDamage(t *testing.T) {
 		}
 	})
 }
+
+func TestFewLostRequestsAreNotTakenForDamage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newVariedHistory(t), newTestArchive()
+		f := h.openArchived(objects)
+		store := &lossyStore{Store: openTestStore(t, objects.disk, "a")}
+		f.useStore(store)
+		require.NoError(t, errors.Join(getError(f.GetBlock(1)), getError(f.GetBlock(9))))
+		location := f.floor.getFloor().location
+		store.lossCount.Store(4)
+		if f.runHistoryFor(time.Minute, newNetworkPeers(h.fixture)); f.floor.getFloor().location != location || store.lossCount.Load() > 0 {
+			t.Errorf("the location is %s with %d losses left, expected %s and none", f.floor.getFloor().location, store.lossCount.Load(), location)
+		}
+	})
+}
+
+// lossyStore does not answer the next lossCount reads of segment 0.
+type lossyStore struct {
+	archive.Store
+	lossCount atomic.Int64
+}
+
+func (s *lossyStore) ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if strings.HasSuffix(name, history.ObjectID{}.String()) && s.lossCount.Add(-1) >= 0 {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return s.Store.ReadRange(ctx, name, offset, length)
+}
