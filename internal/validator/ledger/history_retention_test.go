@@ -17,6 +17,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -409,4 +410,17 @@ func TestOnlySegmentThatTheStoreCannotReadIsReplaced(t *testing.T) {
 		_, err := f.GetBlock(1)
 		require.NoError(t, err)
 	})
+}
+
+// Commit 6024621 drops the postings below the floor, and leaves the rows if the file system cannot punch holes.
+func TestRetainedBlocksWhosePostingsWereDroppedGiveNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	h := newLongHistory(t)
+	f := h.openSynced(70)
+	f.indexWriter.waitForWrite()
+	require.NoError(t, f.Close())
+	state := require.Value(f.directory.loadRestartPoint(f.genesis, false))
+	state.files.Postings = state.files.Postings[1:]
+	require.NoError(t, store.WriteSealedFile(f.disk, restartPointPath, state))
+	requireNoWrongStatement(t, h.openDisk(f.disk), h.fixture)
 }

@@ -3,6 +3,10 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"math"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
 )
 
 // keyProbeRows at each end of the key table include a row with a key, because a row without one follows that of its transfer.
@@ -10,7 +14,7 @@ const keyProbeRows = 4
 
 // checkIndexOrigin reports damage unless the index of the restart point was written with the directory's secret and floor. Their
 // files can be lost or restored separately, and the index would then lack balances, IDs or postings without a wrong checksum.
-func (l *Ledger) checkIndexOrigin() error {
+func (l *Ledger) checkIndexOrigin(postingRuns []sortedruns.RunInfo) error {
 	// The hashes of the IDs depend on the secret.
 	rowCount := min(keyProbeRows, l.view.RowCount)
 	if err := cmp.Or(l.view.CheckIDs(0, rowCount), l.view.CheckIDs(l.view.RowCount-rowCount, l.view.RowCount)); err != nil {
@@ -20,6 +24,35 @@ func (l *Ledger) checkIndexOrigin() error {
 	for _, heights := range current.retained.AddRange(HeightRange{First: current.height + 1, Last: l.view.Height}) {
 		if err := l.checkFirstRow(heights); err != nil {
 			return err
+		}
+	}
+	for _, heights := range current.retained {
+		if err := l.checkFirstPosting(heights, postingRuns); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkFirstPosting reports damage if a transfer or movement of heights precedes every run. Commit 6024621 drops the first runs
+// up to the floor, also those of retained blocks, and frees their rows only if the file system can punch holes.
+func (l *Ledger) checkFirstPosting(heights HeightRange, postingRuns []sortedruns.RunInfo) error {
+	lowestCursor := Cursor(math.MaxUint64)
+	for _, run := range postingRuns {
+		lowestCursor = min(lowestCursor, Cursor(run.MinValue))
+	}
+	first, firstErr := l.index.ReadBlockRow(heights.First)
+	last, lastErr := l.index.ReadBlockRow(heights.Last)
+	if err := cmp.Or(firstErr, lastErr); err != nil {
+		return err
+	}
+	for rowNumber := first.FirstRow; rowNumber < min(last.EndRow, lowestCursor.GetRowNumber()); rowNumber++ {
+		rows, err := l.index.ReadEntryRows(rowNumber, rowNumber+1)
+		if err != nil {
+			return err
+		}
+		if row := &rows[0]; row.HasMovement(execution.SideDebit) || row.HasMovement(execution.SideCredit) || row.IsRejectedTransfer() {
+			return l.ReportDivergence(fmt.Errorf("the index lacks the postings of the retained block %d", row.Height))
 		}
 	}
 	return nil

@@ -63,7 +63,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	if err := l.checkSnapshotFiles(); err != nil {
 		return err
 	}
-	if err := l.checkIndexOrigin(); err != nil {
+	if err := l.checkIndexOrigin(state.files.Postings); err != nil {
 		return err
 	}
 	progress := l.startRebuildLog(logger)
