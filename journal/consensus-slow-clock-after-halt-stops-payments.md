@@ -8,7 +8,7 @@ Script: `consensus-slow-clock-after-halt-stops-payments`, by a model tester.
 
 **Fix.** Its peers know. During a halt of over 30 s they answer each status request also with their elapsed time: the clock of their recent certified blocks, carried forward by the monotonic clock.
 The value that a third of stake reaches includes an honest one, and no wall clock raises it, so it counts like the validator's own samples. It gets no allowance, which a wrong third could collect at every halt.
-A validator reports what it has learned, so restarts one at a time during the halt lose nothing. The first version missed that those validators then took the slow clock's dissent at their start; the start check now uses the value too.
+A validator reports what it has learned, so restarts one at a time during the halt lose at most 2.5 s (consensus-early-restarts-lose-halt-length.md). The first version missed that those validators then took the slow clock's dissent at their start; the start check now uses the value too.
 
 | Option | Why not |
 | --- | --- |

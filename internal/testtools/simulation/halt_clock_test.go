@@ -95,3 +95,20 @@ func TestRoundsKeepTheirIntervalDuringTheStartCheck(t *testing.T) {
 	}
 	expectAtMost(t, "time to the first current block", blocks[index].BuiltAt-longHaltEnd, 12*time.Second)
 }
+
+func TestRestartsAtTheStartOfALongHaltKeepItsLength(t *testing.T) {
+	t.Parallel()
+	for _, spacing := range []time.Duration{2 * time.Second, 4 * time.Second, 8 * time.Second} {
+		faults := []Fault{skewClocksDuringHalt(-10*time.Minute, 3)}
+		for index := range 6 {
+			faults = append(faults, Fault{Kind: Crash, At: steadyTime + time.Duration(index+1)*spacing, Duration: 300 * time.Millisecond, Targets: []protocol.ValidatorID{protocol.ValidatorID(index % 3)}})
+		}
+		blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(time.Minute, faults...), 0)
+		index := slices.IndexFunc(blocks, func(block BlockReport) bool { return getTimeError(block).Abs() < 5*time.Second })
+		if index < 0 {
+			t.Fatalf("spacing=%v: none of %d blocks has the true time", spacing, len(blocks))
+		}
+		expectAtMost(t, "time to the first current block", blocks[index].BuiltAt-longHaltEnd, 20*time.Second)
+		requireBatches(t, blocks[index:])
+	}
+}

@@ -11,6 +11,9 @@ const (
 	// minReportedHalt is the age of the head, in milliseconds, from which a validator reports its elapsed time. The
 	// allowance of getCertifiedOrigin covers a shorter halt.
 	minReportedHalt protocol.Time = 30_000
+	// minHaltReportedAtRestart applies to the request of a restart, which would otherwise lose the halt's length so far. A loss
+	// of MaxClockSkew makes a validator with a slow clock refuse proposals.
+	minHaltReportedAtRestart = MaxClockSkew / 2
 	// elapsedUpdateInterval bounds the work that reports cause.
 	elapsedUpdateInterval = time.Second
 )
@@ -52,12 +55,22 @@ func (c *Core) updateElapsedOrigin() {
 }
 
 // sendElapsedTime follows a StatusReply during a halt. It is a reply of its own, because commit 6024621 discards one with ElapsedTime.
-func (c *Core) sendElapsedTime(peer protocol.ValidatorID) {
+func (c *Core) sendElapsedTime(peer protocol.ValidatorID, request *StatusRequest) {
 	if c.hasReached(c.elapsed.updatedAt + elapsedUpdateInterval) {
 		c.updateElapsedOrigin()
 	}
 	origin := min(c.clock.origin, max(c.clock.restartOrigin, cmp.Or(c.getSampledOrigin(), c.clock.ledgerOrigin), c.elapsed.origin))
-	if elapsedTime := origin + protocol.Time(c.now.Monotonic.Milliseconds()); elapsedTime >= c.head.Header.Timestamp+minReportedHalt {
+	if elapsedTime := origin + protocol.Time(c.now.Monotonic.Milliseconds()); elapsedTime >= c.head.Header.Timestamp+c.getMinReportedHalt(request) {
 		c.send(c.current.epoch, &StatusReply{RoundPeriod: c.current.period.RoundPeriod, IsRecovering: !c.MayShowHead(), Time: c.now.Wall, ElapsedTime: elapsedTime}, peer)
 	}
+}
+
+func (c *Core) getMinReportedHalt(request *StatusRequest) protocol.Time {
+	switch {
+	case request.IsReaction:
+		return minReportedHalt
+	case !c.MayShowHead():
+		return 0 // The local age of the head may lack the start of the halt, and successive restarts would each add such a loss.
+	}
+	return minHaltReportedAtRestart
 }

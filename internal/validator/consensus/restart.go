@@ -85,7 +85,7 @@ func (c *Core) handleStatusRequest(from protocol.ValidatorID, m *StatusRequest) 
 	}
 	if !s.isDiskEmpty && c.recorder.unrestored == nil {
 		c.sendStatus(from, m.Nonce)
-		c.sendElapsedTime(from)
+		c.sendElapsedTime(from, m)
 	}
 	// When all start together, the first request is still in flight, and a retry follows soon anyway.
 	if !s.isComplete && !m.IsReaction && !c.hasCountedReply(from) && s.requestInterval > minStatusInterval {
