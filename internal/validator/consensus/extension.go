@@ -41,6 +41,11 @@ type extensionState struct {
 	// slowRoundTrip is the highest probed round trip since the timers became long. Its end suspends the extension, but not
 	// before nextClearanceAt.
 	slowRoundTrip, nextClearanceAt time.Duration
+	// slowQuorumRoundTrip is the highest probed round trip of a quorum since the last block with a low estimate.
+	// Faulty stake can raise it, so it has its own limit on suspensions.
+	slowQuorumRoundTrip, nextQuorumClearanceAt time.Duration
+	// fastQuorumSince is when a quorum began to answer much sooner than slowQuorumRoundTrip, or 0.
+	fastQuorumSince time.Duration
 	// nextReturnAt has the time before which a validator's return suspends nothing.
 	nextReturnAt map[protocol.ValidatorID]time.Duration
 }

@@ -16,6 +16,8 @@ const (
 	reprobeInterval = 4 * time.Second
 	// A network with minSlowRoundTrip has recovered once a quorum answers minRoundTripImprovement times sooner.
 	minSlowRoundTrip, minRoundTripImprovement = 2 * time.Second, 4
+	// The replies of a minority vary more, so a quorum that needs it must answer minQuorumImprovement times sooner, in two probes.
+	minQuorumImprovement = 8
 	// minClearanceInterval keeps faulty stake that alternates its delays from suspending every extension.
 	minClearanceInterval = 5 * time.Minute
 )
@@ -28,6 +30,8 @@ type prober struct {
 	nextIndex int
 	// roundTrips has each peer's latest result. It is nil before the round's first probe.
 	roundTrips map[protocol.ValidatorID]time.Duration
+	// answeredProbeTimes has the time of sending for each element of roundTrips.
+	answeredProbeTimes map[protocol.ValidatorID]time.Duration
 	// unanswered has the recipients of the latest probe that have sent no reply since sentAt.
 	unanswered map[protocol.ValidatorID]bool
 	sentAt     time.Duration
@@ -84,6 +88,7 @@ func (c *Core) obtainProbeKey() uint64 {
 	p := &c.prober
 	if p.roundTrips == nil {
 		p.key, p.roundTrips = c.random.Uint64()|1, make(map[protocol.ValidatorID]time.Duration)
+		p.answeredProbeTimes = make(map[protocol.ValidatorID]time.Duration)
 	}
 	return p.key
 }
@@ -92,35 +97,86 @@ func (c *Core) obtainProbeKey() uint64 {
 // that the slow network may have lost.
 func (c *Core) shortenTimers() {
 	r, p, extension := c.current, c.current.period, &c.extension
+	c.recordQuorumRoundTrip()
 	if p.roundTrip < minSlowRoundTrip && extension.estimate < minSlowRoundTrip/2 {
 		extension.slowRoundTrip = 0
 		return
 	}
+	if c.pollQuorumRecovery() {
+		c.clearExtension(&extension.nextQuorumClearanceAt)
+	}
 	roundTrip := findHonestValue(r.epoch, c.prober.roundTrips)
 	extension.slowRoundTrip = max(extension.slowRoundTrip, roundTrip, p.roundTrip)
-	if extension.slowRoundTrip < minSlowRoundTrip || !c.isQuorumFasterThan(extension.slowRoundTrip/minRoundTripImprovement) {
+	if extension.slowRoundTrip < minSlowRoundTrip || !c.isQuorumFasterSince(extension.slowRoundTrip/minRoundTripImprovement, 0) {
 		return
 	}
 	extension.slowRoundTrip = 0
-	if c.hasReached(extension.nextClearanceAt) {
-		extension.nextClearanceAt = c.now.Monotonic + minClearanceInterval
-		p.quorumDelay = 0
-		c.suspendExtension()
-	}
+	c.clearExtension(&extension.nextClearanceAt)
 	if roundTrip < p.roundTrip {
 		p.roundTrip, p.timers, c.prober.previous = roundTrip, c.timing.computeTimers(p.Period, roundTrip), roundTrip
 		c.startPeriodTimer(p)
 	}
 }
 
-func (c *Core) isQuorumFasterThan(roundTrip time.Duration) bool {
+// clearExtension suspends the extension after a slow network has recovered, unless that is before nextClearanceAt.
+func (c *Core) clearExtension(nextClearanceAt *time.Duration) {
+	if c.hasReached(*nextClearanceAt) {
+		*nextClearanceAt, c.current.period.quorumDelay = c.now.Monotonic+minClearanceInterval, 0
+		c.suspendExtension()
+	}
+}
+
+// recordQuorumRoundTrip does not depend on the estimate, which may rise only after the last slow reply.
+func (c *Core) recordQuorumRoundTrip() {
+	s := &c.extension
+	roundTrip, hasQuorum := c.findQuorumRoundTrip()
+	s.slowQuorumRoundTrip = max(s.slowQuorumRoundTrip, roundTrip)
+	switch {
+	case !hasQuorum:
+	case s.slowQuorumRoundTrip < minSlowRoundTrip || roundTrip >= s.slowQuorumRoundTrip/minQuorumImprovement:
+		s.fastQuorumSince = 0
+	case s.fastQuorumSince == 0:
+		s.fastQuorumSince = c.now.Monotonic
+	}
+}
+
+// pollQuorumRecovery reports once that the slow link of a needed minority has recovered, which the round trip of 1/3 of stake does not show.
+func (c *Core) pollQuorumRecovery() bool {
+	s := &c.extension
+	if s.fastQuorumSince == 0 || !c.isQuorumFasterSince(s.slowQuorumRoundTrip/minQuorumImprovement, s.fastQuorumSince) {
+		return false
+	}
+	s.slowQuorumRoundTrip, s.fastQuorumSince = 0, 0
+	return true
+}
+
+// findQuorumRoundTrip returns the lowest round trip within which a quorum has answered.
+func (c *Core) findQuorumRoundTrip() (_ time.Duration, hasQuorum bool) {
+	epoch, roundTrips := c.current.epoch, c.prober.roundTrips
+	if epoch.self == nil {
+		return 0, false
+	}
+	stake := epoch.self.Stake
+	for _, id := range slices.SortedFunc(maps.Keys(roundTrips), func(a, b protocol.ValidatorID) int { return cmp.Compare(roundTrips[a], roundTrips[b]) }) {
+		if !epoch.isSelf(id) {
+			stake += epoch.getStake(id)
+		}
+		if epoch.isQuorum(stake) {
+			return roundTrips[id], true
+		}
+	}
+	return 0, false
+}
+
+// isQuorumFasterSince reports whether the latest replies of a quorum took less than roundTrip, and answer probes from startTime on.
+func (c *Core) isQuorumFasterSince(roundTrip, startTime time.Duration) bool {
 	epoch := c.current.epoch
 	if epoch.self == nil {
 		return false
 	}
 	stake := epoch.self.Stake
 	for id, peerRoundTrip := range c.prober.roundTrips {
-		if peerRoundTrip < roundTrip && !epoch.isSelf(id) {
+		if peerRoundTrip < roundTrip && c.prober.answeredProbeTimes[id] >= startTime && !epoch.isSelf(id) {
 			stake += epoch.getStake(id)
 		}
 	}
@@ -158,7 +214,7 @@ func (p *prober) addReply(from protocol.ValidatorID, nonce Nonce, now time.Durat
 	// A reply that no timer could cover shows a pause. It would also never become overdue.
 	if roundTrip := now - sentAt; roundTrip <= 2*maxProbedDelay {
 		delete(p.unanswered, from)
-		p.roundTrips[from] = roundTrip
+		p.roundTrips[from], p.answeredProbeTimes[from] = roundTrip, sentAt
 	}
 	return true
 }

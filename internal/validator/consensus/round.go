@@ -171,6 +171,10 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	// Only the certified block is a sample, so faulty proposers have their stake's share of the samples.
 	if previous != nil {
 		c.extension.addQuorumDelaySample(previous.period)
+		if c.extension.estimate < minSlowRoundTrip/2 {
+			// A later extension has another cause.
+			c.extension.slowQuorumRoundTrip, c.extension.fastQuorumSince = 0, 0
+		}
 		if commitPeriod := head.Certificate.CommitPeriod; commitPeriod > previous.period.Period {
 			c.countMissedPeriods(commitPeriod)
 		}
