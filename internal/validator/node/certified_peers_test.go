@@ -19,10 +19,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// rotateKeys replaces the keys of validator id, and restarts it with only the new ones after the boundary.
-func (s *syncTest) rotateKeys(builder *ledgertest.Builder, id protocol.ValidatorID, isEndorsed bool) protocol.ValidatorKeys {
+// settleRotation adds a key set to the directory of validator id, and settles the rotation at validator 0.
+func (s *syncTest) settleRotation(builder *ledgertest.Builder, id protocol.ValidatorID, isEndorsed bool) protocol.ValidatorKeys {
 	directory, oldKey := s.GetConfig(id).KeyDirectory, s.Secrets.Validators[id].Public().Signing
-	oldPaths := require.Value(filepath.Glob(filepath.Join(directory, "validator-*.key")))
 	secret, file, err := keys.GenerateRegistration(rand.NewChaCha8([32]byte{byte(id), 0xff}), s.Secrets.Genesis.Parameters.NetworkName, oldKey)
 	require.NoError(s.t, err)
 	require.Value(keys.WriteValidator(directory, secret))
@@ -38,12 +37,19 @@ func (s *syncTest) rotateKeys(builder *ledgertest.Builder, id protocol.Validator
 			s.t.Errorf("the rotation has outcome %+v, expected settled", outcome)
 		}
 	}))
+	return file.Keys
+}
+
+// rotateKeys replaces the keys of validator id, and restarts it with only the new ones after the boundary.
+func (s *syncTest) rotateKeys(builder *ledgertest.Builder, id protocol.ValidatorID, isEndorsed bool) protocol.ValidatorKeys {
+	oldPaths := require.Value(filepath.Glob(filepath.Join(s.GetConfig(id).KeyDirectory, "validator-*.key")))
+	newKeys := s.settleRotation(builder, id, isEndorsed)
 	height := s.GetStatus(0).Height
 	s.waitUntil("the boundary", func() bool { return s.GetStatus(id).Height > height+2*shortEpochRounds })
 	require.NoError(s.t, os.Remove(oldPaths[0]))
 	s.Restart(id, nil)
 	s.waitUntil("the restart", func() bool { return s.GetStatus(id).Height > 0 })
-	return file.Keys
+	return newKeys
 }
 
 func TestValidatorThatMissedRotationsWithoutEndorsementsRejoins(t *testing.T) {
@@ -70,6 +76,30 @@ func TestValidatorThatMissedRotationsWithoutEndorsementsRejoins(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRunningValidatorThatMissedItsOwnRotationRejoins(t *testing.T) {
+	t.Parallel()
+	const rotated protocol.ValidatorID = 3
+	spec := devnet.NewSpec(4)
+	spec.Parameters.EpochRounds = shortEpochRounds
+	nodetest.RunSpec(t, spec, nil, func(t *testing.T, c *nodetest.Cluster) {
+		s, builder := newSyncTest(t, c), ledgertest.Builder{T: t, Secrets: c.Secrets, NetworkHash: c.Network}
+		builder.SetSeed(1)
+		s.Isolate(rotated)
+		time.Sleep(2 * time.Second)
+		s.settleRotation(&builder, rotated, true)
+		rotationHeight := s.GetStatus(0).Height
+		s.waitUntil("the boundary", func() bool { return s.GetStatus(0).Height > rotationHeight+2*shortEpochRounds })
+		s.Kill(2)
+		time.Sleep(12 * time.Second)
+		height := s.GetStatus(0).Height
+		s.Isolate()
+		time.Sleep(30 * time.Second)
+		if actual := s.GetStatus(rotated).Height; actual <= height+1 {
+			t.Errorf("the rotated validator is at height %d 30 s after the partition, expected over %d", actual, height+1)
+		}
+	})
 }
 
 // A session would tell the removed validator that its peers hear it, and so that its head is the latest.

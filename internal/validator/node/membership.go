@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -109,8 +108,8 @@ func (n *node) updateMembership() error {
 		n.pool.SetValidators(set.Snapshot(), nil)
 	}
 	n.transport.SetIntroductions(buildIntroductions(directory))
-	if err := n.transport.SetKeys(transportKeys); err != nil {
-		return fmt.Errorf("key_directory %s: %w", n.config.KeyDirectory, err)
+	if err := n.setTransportKeys(transportKeys); err != nil {
+		return err
 	}
 	bootstrapPeers, err := n.listBootstrapPeers(head.Registry)
 	if err != nil {

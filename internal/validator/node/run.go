@@ -65,7 +65,8 @@ type node struct {
 	core      *consensus.Core
 	// commitMutex orders the commits of consensus and catch-up, and their BlockApplied events.
 	commitMutex sync.Mutex
-	// endorsedKeys and certifiedPeers need commitMutex.
+	// transportKeys, endorsedKeys and certifiedPeers need commitMutex.
+	transportKeys  [][32]byte
 	certifiedPeers certifiedPeers
 	endorsedKeys   map[protocol.ValidatorID]endorsedKey
 
@@ -306,6 +307,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	tasks.Go(func() error { return n.runHistory(ctx) })
 	tasks.Go(func() error { return n.runForkDetection(ctx) })
 	tasks.Go(func() error { return n.runMonitor(ctx) })
+	tasks.Go(func() error { return n.runKeyReload(ctx) })
 	tasks.Go(func() error { return n.runIntroductions(ctx) })
 	tasks.Go(func() error { return n.runCertifiedPeers(ctx) })
 	tasks.Go(func() error { limitHeapGrowth(ctx); return nil })

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const keyReloadInterval = 5 * time.Second
+
+// setTransportKeys replaces the transport's private keys. The caller holds commitMutex.
+func (n *node) setTransportKeys(transportKeys [][32]byte) error {
+	if err := n.transport.SetKeys(transportKeys); err != nil {
+		return fmt.Errorf("key_directory %s: %w", n.config.KeyDirectory, err)
+	}
+	n.transportKeys = transportKeys
+	return nil
+}
+
+// runKeyReload lets a validator without recent blocks connect to its peers if its own rotation is in the blocks that it lacks.
+func (n *node) runKeyReload(ctx context.Context) error {
+	for sleep(ctx, keyReloadInterval) {
+		if !n.isStalled() {
+			continue
+		}
+		if err := n.addTransportKeys(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addTransportKeys gives the transport the keys that are new in the key directory. It removes none, so every session continues.
+func (n *node) addTransportKeys() error {
+	n.commitMutex.Lock()
+	defer n.commitMutex.Unlock()
+	directory := n.reloadKeys()
+	var addedKeys [][32]byte
+	for _, secret := range directory.Validators {
+		if !slices.Contains(n.transportKeys, secret.Transport) {
+			addedKeys = append(addedKeys, secret.Transport)
+		}
+	}
+	if len(addedKeys) == 0 {
+		return nil
+	}
+	n.transport.SetIntroductions(buildIntroductions(directory))
+	return n.setTransportKeys(slices.Insert(n.transportKeys, 1, addedKeys...))
+}
