@@ -3,6 +3,7 @@ package catchup
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -279,5 +280,25 @@ func TestHistoryYieldsToTheBroadcastAndPendingBatchesDoNot(t *testing.T) {
 	}
 	if broadcastBytes = 0; s.runUntil(30*time.Second, isCaughtUp) == 30*time.Second {
 		t.Error("the validator did not catch up after the broadcast's backlog")
+	}
+}
+
+func TestLostRequestIsRepeatedSoonAfterTheRoundTripFalls(t *testing.T) {
+	s := newSimulation(editConfig(func(c *simulationConfig) { c.nodeCount = 3 }))
+	slowRoundTrip := 26 * time.Second
+	core := NewCore(Config{Host: s.nodes[0], Random: rand.New(rand.NewPCG(1, 1)), GetSlowRoundTrip: func() time.Duration { return slowRoundTrip }})
+	const healTime = 5 * time.Second
+	core.Handle(0, FetchRequested{1, Request{Kind: KindBatch, Key: []byte{1}, Hints: []protocol.ValidatorID{1}}})
+	for core.GetDeadline() < healTime {
+		core.Handle(core.GetDeadline(), TimerExpired{})
+	}
+	if count := core.GetStatistics().SentRequests; count != maxActiveDownloads {
+		t.Fatalf("%d requests within the slow round trip, expected %d", count, maxActiveDownloads)
+	}
+	for slowRoundTrip = 0; core.GetDeadline() < healTime+2*maxTimeout; {
+		core.Handle(core.GetDeadline(), TimerExpired{})
+	}
+	if core.GetStatistics().SentRequests == maxActiveDownloads {
+		t.Errorf("the request was not repeated within %s of the recovery", 2*maxTimeout)
 	}
 }

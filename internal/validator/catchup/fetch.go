@@ -173,8 +173,10 @@ func (c *Core) scheduleFetch(f *fetch) {
 		c.selectLane(f).enqueueFetch(f)
 	}
 	for _, d := range f.downloads {
-		// A peer's timeout can have shrunk since its request.
-		dueAt = min(dueAt, max(c.getDownloadDeadline(d), c.now+1))
+		// A peer's timeout can have shrunk since its request, and the slow round trip can fall before the deadline.
+		if deadline := c.getDownloadDeadline(d); deadline != Never {
+			dueAt = min(dueAt, max(deadline, c.now+1), c.now+maxTimeout)
+		}
 	}
 	if dueAt < f.dueAt {
 		f.dueAt = dueAt
