@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -49,6 +50,17 @@ func TestHandshakesOfStrangersWaitForTheirOwnBudget(t *testing.T) {
 	expectEqual(t, "status on a new connection", exchange(f.dialMember(0), statusRequest), http.StatusOK)
 	release()
 	f.check(<-errs)
+}
+
+func TestHandshakesContinueAfterARequestWithoutTLS(t *testing.T) {
+	f := newFixture(t)
+	plain := require.Value(net.Dial("tcp", strings.TrimPrefix(f.tlsURL, "https://")))
+	defer plain.Close()
+	require.Value(io.WriteString(plain, statusRequest))
+	if response := string(require.Value(io.ReadAll(plain))); !strings.HasPrefix(response, "HTTP/1.0 400") {
+		t.Errorf("the response is %q, expected status 400", response)
+	}
+	expectEqual(t, "status on a new connection", exchange(f.dialMember(0), statusRequest), http.StatusOK)
 }
 
 func TestInputOfStrangersWaitsForItsBudgetUntilTheServerStops(t *testing.T) {

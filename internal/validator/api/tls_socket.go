@@ -98,7 +98,8 @@ func (s *ciphertextSocket) runHandshake() error {
 	err := s.origin.tls.Handshake()
 	s.finishComputation()
 	if cause, isRecordError := errors.AsType[tls.RecordHeaderError](err); isRecordError && cause.Conn != nil {
-		_, _ = io.WriteString(cause.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n") // the client is gone
+		// Write would start a computation that no call here finishes.
+		_, _ = io.WriteString(s.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n") // the client is gone
 		_ = cause.Conn.Close()
 	}
 	if err == nil {
