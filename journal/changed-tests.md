@@ -59,4 +59,4 @@ A model reviewer that wrote none of these changes read them, and also the histor
 
 Each of the 14 tests with `require.ExpectFailure` was run, and showed the violation that its name and the README state. That call skips either way, so only their setup can fail a run.
 
-`TestUnmarkedBatchBeyondTheSearchIsNotPaidAgain` shows a regression: by its author's measurement, a552e61 found that payment after 21 s. The search's new time limit ends before it, and the row is paid twice.
+`TestUnmarkedBatchBeyondTheSearchIsNotPaidAgain` showed a regression: the search's time limit ended before a payment that a552e61 found. [That limit is removed](edited-batch-without-marker.md). The case now passes as `TestUnmarkedBatchInASlowArchiveIsNotPaidAgain`, which replaces the test of the time limit, and the expected failure exceeds the counted limits. `TestUnreadableStatementIsNoNegativeResult` replaces `TestIncompleteStatementIsSearchedAndANewBatchNeedsConfirmation`, which let `--new-rows` skip a broken connection. These three changes came after the review.

@@ -77,8 +77,9 @@ func newGroupKey(transfer *protocol.Transfer) groupKey {
 // FindBatchPayment returns one of the transfers that a file without an id column paid under the batch's name, or nil. byFirstID
 // has each transfer under the ID of its first attempt. It tries the counters up to the number of equal rows in f, plus twice that of
 // equal transfers, plus spareCounters. isComplete is false if that takes more than maxDerivedIDs, so that it tried fewer.
+// Apart from spareCounters, it also tries maxAttempts IDs for each counter, for a retry whose first attempt the caller does not know.
 func (f *File) FindBatchPayment(byFirstID map[protocol.TransferID]*protocol.Transfer, spareCounters int) (_ *protocol.Transfer, isComplete bool) {
-	const minSpareCounters, maxDerivedIDs = 8, 1 << 27
+	const minSpareCounters, maxAttempts, maxDerivedIDs = 8, 4, 1 << 27
 	counts := make(map[groupKey]int)
 	for _, transfer := range byFirstID {
 		counts[newGroupKey(transfer)] += 2
@@ -97,7 +98,11 @@ func (f *File) FindBatchPayment(byFirstID map[protocol.TransferID]*protocol.Tran
 		key := keys[index]
 		transfer := protocol.Transfer{Debit: key.debit, Credit: key.credit, Currency: key.currency, Amount: key.amount}
 		for counter := 0; counter < counts[key]+max(spareCounters, minSpareCounters) && found.Load() == nil; counter++ {
-			if paid := byFirstID[DeriveSlotID(f.BatchName, &transfer, counter)]; paid != nil {
+			id := DeriveSlotID(f.BatchName, &transfer, counter)
+			for attempt := 1; attempt < maxAttempts && counter < counts[key]+minSpareCounters && byFirstID[id] == nil; attempt++ {
+				id = DeriveRetryID(id)
+			}
+			if paid := byFirstID[id]; paid != nil {
 				found.Store(paid)
 			}
 		}

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// maxSearchedAccounts and maxAccountEntries, which they share, bound a search of statements.
+	// A search of statements reads maxSearchedAccounts accounts, which get equal parts of maxAccountEntries and maxAccountBlocks.
 	maxSearchedAccounts = 64
 	maxAccountEntries   = 200_000
+	maxAccountBlocks    = 2_000
 	// concurrentStatements leaves half of a validator's reads of its archive to others.
 	concurrentStatements = 8
 )
@@ -27,43 +28,48 @@ const (
 // reach further back than the feed.
 type accountSearch struct {
 	*feedSearch
-	// mutex guards debits and remainingCounts during readStatements.
+	// mutex guards debits during readStatements.
 	mutex sync.Mutex
-	// remainingCounts has the number of entries that each account may still add. An account without any is removed.
-	remainingCounts map[protocol.AccountID]int
+	// limits has the accounts that have not exceeded theirs.
+	limits map[protocol.AccountID]*readLimit
 }
 
 func (s *feedSearch) newAccountSearch() *accountSearch {
-	counts := make(map[protocol.AccountID]int)
-	for index := 0; index < len(s.run.file.Rows) && len(counts) < maxSearchedAccounts; index++ {
-		counts[s.run.file.Rows[index].Transfer.Debit] = 0
+	limits := make(map[protocol.AccountID]*readLimit)
+	for index := 0; index < len(s.run.file.Rows) && len(limits) < maxSearchedAccounts; index++ {
+		limits[s.run.file.Rows[index].Transfer.Debit] = nil
 	}
-	for account := range counts {
-		counts[account] = maxAccountEntries / len(counts)
+	for account := range limits {
+		limits[account] = &readLimit{remainingEntries: maxAccountEntries / len(limits), remainingBlocks: maxAccountBlocks / len(limits)}
 	}
-	return &accountSearch{feedSearch: s, remainingCounts: counts}
+	return &accountSearch{feedSearch: s, limits: limits}
 }
 
-// readStatements adds the accounts' debits from startHeight up to endHeight, excluded.
-func (s *accountSearch) readStatements(ctx context.Context, startHeight, endHeight uint64) error {
+// readStatements adds the accounts' debits from startHeight up to endHeight, excluded. It returns an error or nil for each account.
+func (s *accountSearch) readStatements(ctx context.Context, startHeight, endHeight uint64) []error {
 	var group errgroup.Group
 	group.SetLimit(concurrentStatements)
-	for _, account := range slices.Sorted(maps.Keys(s.remainingCounts)) {
+	errs := make([]error, len(s.limits))
+	for index, account := range slices.Sorted(maps.Keys(s.limits)) {
 		group.Go(func() error {
+			limit, initialLimit := s.limits[account], *s.limits[account]
 			_, err := retryWhileRateLimited(ctx, func() (any, error) {
-				return nil, s.readStatement(ctx, client.StatementQuery{Account: account, FromHeight: startHeight, ToHeight: endHeight - 1})
+				*limit = initialLimit // a retry reads the same entries again
+				return nil, s.readStatement(ctx, client.StatementQuery{Account: account, FromHeight: startHeight, ToHeight: endHeight - 1}, limit)
 			})
-			if err == nil || client.GetCode(err) == client.CodeNotFound {
-				return nil
+			if err != nil && client.GetCode(err) != client.CodeNotFound {
+				errs[index] = fmt.Errorf("read the statement of %s from height %d: %w", account, startHeight, err)
 			}
-			return fmt.Errorf("read the statement of %s from height %d: %w", account, startHeight, err)
+			return nil
 		})
 	}
-	return group.Wait()
+	_ = group.Wait() // errs has the errors
+	maps.DeleteFunc(s.limits, func(_ protocol.AccountID, limit *readLimit) bool { return limit.isExceeded })
+	return errs
 }
 
-// readStatement adds the debits of a statement, until its account has no remaining count.
-func (s *accountSearch) readStatement(ctx context.Context, query client.StatementQuery) error {
+// readStatement adds the debits of a statement, until it exceeds limit.
+func (s *accountSearch) readStatement(ctx context.Context, query client.StatementQuery, limit *readLimit) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	input, output := io.Pipe()
@@ -79,23 +85,14 @@ func (s *accountSearch) readStatement(ctx context.Context, query client.Statemen
 	}
 	for decoder.More() {
 		var movement client.Movement
-		if err := decoder.Decode(&movement); err != nil || !s.addEntry(query.Account, &movement) {
+		if err := decoder.Decode(&movement); err != nil || !limit.countEntry(movement.Position.Height) {
 			return err
 		}
+		s.mutex.Lock()
+		s.addDebit(&movement)
+		s.mutex.Unlock()
 	}
 	// More is false after a read error too.
 	_, err := decoder.Token()
 	return err
-}
-
-// addEntry reports whether account may add further entries.
-func (s *accountSearch) addEntry(account protocol.AccountID, movement *client.Movement) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.addDebit(movement)
-	if s.remainingCounts[account]--; s.remainingCounts[account] > 0 {
-		return true
-	}
-	delete(s.remainingCounts, account)
-	return false
 }

@@ -2,16 +2,18 @@ package paymentrun
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -31,19 +33,77 @@ func (s statementTruncator) RoundTrip(request *http.Request) (*http.Response, er
 	return response, err
 }
 
-func TestIncompleteStatementIsSearchedAndANewBatchNeedsConfirmation(t *testing.T) {
+// historyInterceptor calls intercept for each request whose path ends in pathSuffix. It forwards the request if both results are nil.
+type historyInterceptor struct {
+	http.RoundTripper
+	pathSuffix string
+	intercept  func(*http.Request) (*http.Response, error)
+}
+
+func (h historyInterceptor) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(request.URL.Path, h.pathSuffix) {
+		if response, err := h.intercept(request); response != nil || err != nil {
+			return response, err
+		}
+	}
+	return h.RoundTripper.RoundTrip(request)
+}
+
+func (m *machine) expectUnknownState(batchName, text string) {
+	m.t.Helper()
+	_, err := m.payFile(m.t.Context(), batchName, text)
+	if _, isUnknown := errors.AsType[*UnknownStateError](err); !isUnknown || strings.Contains(err.Error(), "--new-rows") {
+		m.t.Fatalf("the run has error %v, expected an UnknownStateError without --new-rows", err)
+	}
+}
+
+func TestUnreadableStatementIsNoNegativeResult(t *testing.T) {
 	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const edited = testHeader + "F0-4,F0-7,USD,200\n"
 		m := newMachine(t, c)
 		m.send(readBatch(testHeader + "F0-4,F0-7,USD,100\n").Rows[0].Transfer)
-		time.Sleep(40 * nodetest.RoundInterval)
+		time.Sleep(60 * nodetest.RoundInterval)
 		m.sendOtherPayments()
-		m.options.Client.HTTPClient = &http.Client{Transport: statementTruncator{m}}
-		m.options.Client.ReadAttempts = 3
-		m.expectError("suppliers", testHeader+"F0-4,F0-7,USD,200\nF0-1,F0-7,USD,300\n", "already paid")
-		m.expectError("new suppliers", testHeader+"F0-4,F0-7,USD,200\n", "confirm with --new-rows 1")
+		m.options.Client.HTTPClient, m.options.Client.ReadAttempts = &http.Client{Transport: statementTruncator{m}}, 3
+		for _, m.options.MaxNewRows = range []int{1, 0} {
+			m.expectUnknownState("suppliers", edited)
+		}
+		// Only the most recent range, which does not have the payment, is unavailable.
+		m.options.Client.HTTPClient = &http.Client{Transport: historyInterceptor{m, "/statement", func(request *http.Request) (*http.Response, error) {
+			if require.Value(strconv.Atoi(request.URL.Query().Get("to_height"))) < 60 {
+				return nil, nil
+			}
+			recorder := httptest.NewRecorder()
+			recorder.Header().Set("Content-Type", "application/problem+json")
+			recorder.WriteHeader(http.StatusServiceUnavailable)
+			fmt.Fprintf(recorder, `{"status":503,"code":%q}`, client.CodeUnavailable)
+			return recorder.Result(), nil
+		}}}
+		m.expectError("new suppliers", edited, "confirm with --new-rows 1")
 		m.options.MaxNewRows = 1
-		m.expectError("suppliers", testHeader+"F0-4,F0-7,USD,200\n", "already paid")
-		m.expectError("new suppliers", testHeader+"F0-4,F0-7,USD,200\n", "")
+		m.expectError("suppliers", edited, "already paid")
+		m.expectError("new suppliers", edited, "")
+	})
+}
+
+func TestStalledFeedIsNoNegativeResult(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const edited = testHeader + "F0-1,F0-7,USD,200\n"
+		m := newMachine(t, c)
+		m.send(readBatch(testHeader + "F0-1,F0-7,USD,100\n").Rows[0].Transfer)
+		var endTime time.Time
+		m.options.Client.HTTPClient = &http.Client{Transport: historyInterceptor{m, "/feed", func(request *http.Request) (*http.Response, error) {
+			select {
+			case <-request.Context().Done():
+				return nil, request.Context().Err()
+			case <-time.After(time.Until(endTime)):
+				return nil, nil
+			}
+		}}}
+		m.options.Client.ReadAttempts, endTime = 5, time.Now().Add(20*time.Second)
+		m.expectError("suppliers", edited, "already paid")
+		endTime = time.Now().Add(time.Hour)
+		m.expectUnknownState("suppliers", edited)
 	})
 }
 
@@ -76,48 +136,56 @@ func (s slowHistory) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-// runWithSlowHistory calls test once a firm with many payments has paid one row of an unmarked batch 250 blocks ago, and one of
-// another 20 blocks ago.
-func runWithSlowHistory(t *testing.T, test func(*testing.T, *machine)) {
+func TestUnmarkedBatchInASlowArchiveIsNotPaidAgain(t *testing.T) {
 	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
 		m := newMachine(t, c)
-		transfer := readBatch(testHeader + "F0-1,F0-7,USD,100\n").Rows[0].Transfer
-		m.send(transfer)
-		time.Sleep(230 * nodetest.RoundInterval)
-		transfer.Credit = protocol.NewAccountID(0, 8)
-		transfer.ID = paymentcsv.DeriveSlotID("recent", &transfer, 0)
-		m.send(transfer)
-		time.Sleep(20 * nodetest.RoundInterval)
+		m.send(readBatch(testHeader + "F0-1,F0-7,USD,100\n").Rows[0].Transfer)
+		time.Sleep(250 * nodetest.RoundInterval)
 		m.sendOtherPayments()
 		m.options.Client.HTTPClient = &http.Client{Transport: slowHistory{m, 80 * time.Millisecond}}
-		test(t, m)
-	})
-}
-
-func TestSearchOfSlowHistoryStartsAtTheHeadAndEndsInTime(t *testing.T) {
-	runWithSlowHistory(t, func(t *testing.T, m *machine) {
-		m.expectError("recent", testHeader+"F0-1,F0-8,USD,200\n", "already paid")
+		m.expectError("suppliers", testHeader+"F0-1,F0-7,USD,200\n", "already paid")
 		var progress strings.Builder
-		m.options.Progress, m.options.IsDryRun = &progress, true
-		run := require.Value(New(require.Value(paymentcsv.Read(strings.NewReader(formatInvoices(300)), paymentcsv.Options{BatchName: "new"})), m.options))
-		defer run.Close()
-		startTime := time.Now()
-		require.NoError(t, run.Prepare(t.Context()))
-		if elapsed := time.Since(startTime); elapsed > 6*time.Second || !strings.Contains(progress.String(), "complete only from height") {
-			t.Errorf("a new batch took %s and printed %q, expected at most 6s and the reach of the search", elapsed, progress.String())
+		m.options.Progress = &progress
+		if m.expectError("new", formatInvoices(300), ""); !strings.Contains(progress.String(), "complete only from height") {
+			t.Errorf("a new batch printed %q, expected the reach of the search", progress.String())
 		}
 	})
 }
 
-// An ID does not show its batch name, so only a read of every debit tells this file from a new batch.
+// An ID does not show its batch name, so only a read of every debit tells this file from a new batch. The file has
+// maxSearchedAccounts debit accounts, so that each has a small part of the limits.
 func TestUnmarkedBatchBeyondTheSearchIsNotPaidAgain(t *testing.T) {
-	runWithSlowHistory(t, func(t *testing.T, m *machine) {
-		_, _ = m.payFile(t.Context(), "suppliers", testHeader+"F0-1,F0-7,USD,200\n")
-		m.options.Client.HTTPClient = &http.Client{Transport: m}
-		var violation error
-		if count := m.countPayments(7); count > 1 {
-			violation = fmt.Errorf("the row was paid %d times", count)
-		}
-		require.ExpectFailure(t, "unmarked-batch-fully-edited", violation)
-	})
+	for name, counts := range map[string]struct{ blockCount, paymentsPerBlock int }{
+		"blocks":    {maxAccountBlocks/maxSearchedAccounts + 1, 1},
+		"movements": {1, maxAccountEntries/maxSearchedAccounts + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+				m, transfer := newMachine(t, c), readBatch(testHeader + "F0-1,F0-7,USD,100\n").Rows[0].Transfer
+				m.send(transfer)
+				time.Sleep(120 * nodetest.RoundInterval)
+				transfer.Credit, transfer.Amount = protocol.NewAccountID(0, 8), 1
+				for range counts.blockCount {
+					transfers := make([]protocol.Transfer, counts.paymentsPerBlock)
+					for index := range transfers {
+						transfer.ID = client.NewTransferID()
+						transfers[index] = transfer
+					}
+					m.send(transfers...)
+				}
+				m.sendOtherPayments()
+				edited := testHeader + "F0-1,F0-7,USD,200\n"
+				m.expectError("suppliers", edited, "already paid") // one account has the whole limits
+				for index := range maxSearchedAccounts - 1 {
+					edited += fmt.Sprintf("F0-%d,F0-8,USD,1\n", 500+index)
+				}
+				_, _ = m.payFile(t.Context(), "suppliers", edited)
+				var violation error
+				if count := m.countPayments(7); count > 1 {
+					violation = fmt.Errorf("the row was paid %d times", count)
+				}
+				require.ExpectFailure(t, "unmarked-batch-fully-edited", violation)
+			})
+		})
+	}
 }

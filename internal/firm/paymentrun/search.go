@@ -3,6 +3,7 @@ package paymentrun
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
@@ -63,7 +64,7 @@ func (r *Run) findUnmatchedPayment(ctx context.Context, record batchRecord) (*en
 	}
 	isComplete, err := search.readRange(ctx, startHeight, endHeight)
 	if err != nil {
-		return nil, err
+		return nil, &UnknownStateError{err}
 	}
 	// Only the other rows of the last version can hold further counters.
 	if paid, hasTriedAll := search.findPayment(earlierRowCount - knownCount); paid != nil || isComplete && hasTriedAll {
@@ -92,28 +93,30 @@ func (s *feedSearch) findPayment(spareCounters int) (paid *entry, isComplete boo
 
 // readRange adds the debits and rejections from startHeight up to endHeight, excluded. It stops after maxEntries of either.
 func (s *feedSearch) readRange(ctx context.Context, startHeight, endHeight uint64) (isComplete bool, err error) {
-	hasAllDebits, err := s.readPages(ctx, s.readDebits, startHeight, endHeight)
+	hasAllDebits, err := readPages(ctx, s.readDebits, startHeight, endHeight, s.newRangeLimit())
 	if err != nil {
 		return false, err
 	}
-	hasAllRejections, err := s.readPages(ctx, s.readRejections, startHeight, endHeight)
+	hasAllRejections, err := readPages(ctx, s.readRejections, startHeight, endHeight, s.newRangeLimit())
 	return hasAllDebits && hasAllRejections, err
 }
 
-// readPages is readRange for one list.
-func (s *feedSearch) readPages(ctx context.Context, readPage pageReader, startHeight, endHeight uint64) (isComplete bool, err error) {
-	query := client.ListQuery{FromHeight: startHeight}
-	for entryCount := 0; entryCount < s.maxEntries; {
-		count, next, err := readPage(ctx, query, endHeight)
+func (s *feedSearch) newRangeLimit() *readLimit {
+	return &readLimit{remainingEntries: s.maxEntries, remainingBlocks: math.MaxInt}
+}
+
+// readPages reads one list from startHeight up to endHeight, excluded, until it exceeds limit.
+func readPages(ctx context.Context, readPage pageReader, startHeight, endHeight uint64, limit *readLimit) (isComplete bool, err error) {
+	for query := (client.ListQuery{FromHeight: startHeight}); ; {
+		next, err := readPage(ctx, query, endHeight, limit)
 		if err != nil {
 			return false, fmt.Errorf("search the ledger from height %d for earlier payments: %w", startHeight, err)
 		}
 		if !next.HasMore {
-			return true, nil
+			return !limit.isExceeded, nil
 		}
-		entryCount, query = entryCount+count, client.ListQuery{Cursor: next.Next}
+		query = client.ListQuery{Cursor: next.Next}
 	}
-	return false, nil
 }
 
 func (s *feedSearch) addDebit(movement *client.Movement) {
@@ -122,35 +125,36 @@ func (s *feedSearch) addDebit(movement *client.Movement) {
 	}
 }
 
-// pageReader adds the entries of one page that precede endHeight. next.HasMore is false once it has reached that.
-type pageReader func(ctx context.Context, query client.ListQuery, endHeight uint64) (entryCount int, next client.Checkpoint, err error)
+// pageReader adds the entries of one page that precede endHeight. next.HasMore is false once it has reached that, or
+// has exceeded limit.
+type pageReader func(ctx context.Context, query client.ListQuery, endHeight uint64, limit *readLimit) (next client.Checkpoint, err error)
 
-func (s *feedSearch) readDebits(ctx context.Context, query client.ListQuery, endHeight uint64) (entryCount int, next client.Checkpoint, err error) {
+func (s *feedSearch) readDebits(ctx context.Context, query client.ListQuery, endHeight uint64, limit *readLimit) (next client.Checkpoint, err error) {
 	page, err := retryWhileRateLimited(ctx, func() (*client.FeedPage, error) {
 		return s.run.reader.GetFeed(ctx, client.FeedQuery{Firm: s.run.firm, Cursor: query.Cursor, FromHeight: query.FromHeight})
 	})
 	if err != nil {
-		return 0, next, err
+		return next, err
 	}
 	for _, movement := range page.Movements {
-		if movement.Position.Height >= endHeight {
-			return len(page.Movements), next, nil
+		if movement.Position.Height >= endHeight || !limit.countEntry(movement.Position.Height) {
+			return next, nil
 		}
 		s.addDebit(&movement)
 	}
-	return len(page.Movements), page.Checkpoint, nil
+	return page.Checkpoint, nil
 }
 
-func (s *feedSearch) readRejections(ctx context.Context, query client.ListQuery, endHeight uint64) (entryCount int, next client.Checkpoint, err error) {
+func (s *feedSearch) readRejections(ctx context.Context, query client.ListQuery, endHeight uint64, limit *readLimit) (next client.Checkpoint, err error) {
 	page, err := retryWhileRateLimited(ctx, func() (*client.RejectionPage, error) { return s.run.reader.ListRejections(ctx, s.run.firm, query) })
 	if err != nil {
-		return 0, next, err
+		return next, err
 	}
 	for _, rejected := range page.Transfers {
-		if rejected.Position.Height >= endHeight {
-			return len(page.Transfers), next, nil
+		if rejected.Position.Height >= endHeight || !limit.countEntry(rejected.Position.Height) {
+			return next, nil
 		}
 		s.rejectedIDs[paymentcsv.DeriveRetryID(rejected.ID)] = rejected.ID
 	}
-	return len(page.Transfers), page.Checkpoint, nil
+	return page.Checkpoint, nil
 }
