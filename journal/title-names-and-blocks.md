@@ -12,6 +12,8 @@ Three fixes by new patterns had each left other forms, so the last rule fails cl
 
 A second model tester then found both directions again (`files-title-block-total-ignored`, `files-ordinary-title-refused`): blocks with a signed value, a rule line or aligned columns were ignored, and sort codes, `Batch 17 total` and key-value lines were refused. Any value with a digit below a label now counts, under any delimiter, but only in the next line unless each line names a currency. A sort code is no date after its label or before an account number. The first version of those exceptions was too wide (`files-title-count-and-date-ignored`), so each now names what it exempts.
 
-**Cost.** A whole total from 2000 up to next year, after two words and without a colon, currency or decimals, passes as a year. With one word (`TotalEnergies 2027`, like `TotalSalaries 2027`) the title is refused. So is `Payroll for TotalEnergies London 12`, a table of subtotals, and `Date: 05/01/27` while any reading of it is in the future.
+A model tester found six more ignored forms and eight refused ones (`files-title-total-still-ignored`, `files-identifier-in-title-refused`). A number such as 2026 below `Total` or `Sum of amount` is now an amount, a currency may accompany a number before its label, and a description that ends in `run` is no key. An identifier before a label that has its own number, as in `Account 4711 total: 1314.50`, is not compared.
+
+**Cost.** `Batch 17 total` without a further number is refused, because 17 can be the total. `Type,Payments` above `Company,5` is read as keys and values, not as a count. A whole total from 2000 up to next year, after two words and without a colon, currency or decimals, passes as a year. With one word (`TotalEnergies 2027`, like `TotalSalaries 2027`) the title is refused. So is `Payroll for TotalEnergies London 12`, a table of subtotals, and `Date: 05/01/27` while any reading of it is in the future.
 
 **Test.** `TestRealisticTitleIsAcceptedUnlessItContradictsTheRows`.

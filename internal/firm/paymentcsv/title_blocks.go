@@ -15,8 +15,13 @@ var (
 	amountCellPattern = regexp.MustCompile(`(?i)^[^\pL\d]*(?:\pL{1,3}[^\pL\d]*)?\d[\d.,' ]*[^\pL\d]*(?:\pL{1,3}|` + countedNouns + `)?[^\pL\d]*$`)
 	// yearCellPattern matches a year or a period.
 	yearCellPattern = regexp.MustCompile(`^(?:\pL+\d? ?)?20\d\d$`)
-	// keyCellPattern matches the label of an identifier or a period.
-	keyCellPattern = regexp.MustCompile(`(?i)\b(?:id|no|number|account|code|ref|reference|period|week|page|version|batch|run)\W*$`)
+	// amountLabelPattern matches a label below which a number such as 2026 is no year.
+	amountLabelPattern = regexp.MustCompile(`(?i)^(?:(?:grand|control|ctrl|batch|file) )?(?:total|sum)(?::?$| (?:of )?\(?(?:amount|value|(?-i:[A-Z]{3})\)?:?$))`)
+	// compactDatePattern matches a date of the form YYYYMMDD.
+	compactDatePattern = regexp.MustCompile(`^20\d\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\d|3[01])$`)
+	// keyCellPattern matches the label of an identifier or a period. A word that can also end a description, such as "run", must be alone.
+	keyCellPattern = regexp.MustCompile(`(?i)(?:\b(?:id|no|number|code|ref|reference|period|week|page|version)|` +
+		`^(?:(?:debit|bank|payer|source|from) account|batch|run|` + ownerLabels + `))\W*$`)
 	// columnGapPattern separates columns that are aligned with spaces.
 	columnGapPattern = regexp.MustCompile(`  +`)
 )
@@ -88,7 +93,8 @@ func joinCells(labels []string, line title, delimiter rune) (pairs []title, hasC
 		pair := title{line.line, strings.TrimSuffix(label, ":") + ": " + value}
 		// A label that is followed by its value has none in line.
 		next := strings.Join(labels[index+1:min(index+2, len(labels))], "")
-		isAmount := amountCellPattern.MatchString(value) && !yearCellPattern.MatchString(value)
+		isAmount := amountCellPattern.MatchString(value) && (!yearCellPattern.MatchString(value) || amountLabelPattern.MatchString(label)) &&
+			(!compactDatePattern.MatchString(value) || controlWordPattern.MatchString(label))
 		switch {
 		case hasDigit(label), amountCellPattern.MatchString(next):
 			continue

@@ -19,6 +19,8 @@ const (
 	pluralNouns   = `(?:payment|row|record|transfer|transaction|item)s\b`
 	legalForms    = `ltd|limited|llc|inc|plc|gmbh`
 	monthNames    = `jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?`
+	// ownerLabels precede the number of the party that a file belongs to.
+	ownerLabels = `account|company|customer|client|cost cent(?:re|er)`
 	// nonYearInteger excludes 2000 to 2099.
 	nonYearInteger = `\d{1,3}|(?:[13-9]\d|2[1-9])\d\d|\d{5,}`
 	// linkingWords can stand between a label and its number.
@@ -40,6 +42,10 @@ var (
 		regexp.MustCompile(`(?i)(^|[,;\t|][\s"]*)` + pluralNouns + ` ?[:=] ?(` + nonYearInteger + `)("?$|"?[,;\t|](?:\D|$))`),
 		regexp.MustCompile(`(?i)(^|[,;:\t|][\s"]*)(` + nonYearInteger + `) ` + pluralNouns + `(\W+(?:totals?|totall?ing|sum)\b)`),
 	}
+	// identifiedTotalPattern captures a label that has its own number and follows an identifier, as in "Account 4711 total: 1314.50".
+	identifiedTotalPattern = regexp.MustCompile(`(?i)\b(?:` + ownerLabels + `|no\.?|number|id) \d+ ((?:total|sum)[:= ]+(?:[$€£]|(?-i:[A-Z]{3}) ?)?\d)`)
+	// batchTotalPattern captures the number of "Batch 3600 total", which can be the total if none follows.
+	batchTotalPattern = regexp.MustCompile(`(?i)\bbatch (\d+ (?:total|sum)(?:\W*$|\W+(?:` + countLabels + `|\d+ ` + countedNouns + `)))`)
 	// periodPattern matches the number of a quarter, week, run or fiscal year.
 	periodPattern = regexp.MustCompile(`(?i)\b(?:q[1-4]|h[12]|fy ?(?:20)?\d\d|(?:week|wk|period|run|quarter) \d\d?|20\d\d[-/][2-9]\d)($|[:;\t|")]|[., ](?:\D|$)| (?:20\d\d)\b)`)
 	// namePattern matches text that contains a label and a number, but is no control: a file name, a hexadecimal checksum,
@@ -96,6 +102,7 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 		return date
 	})
 	text = periodPattern.ReplaceAllString(otherNumberPattern.ReplaceAllString(text, " $1"), "period$1")
+	text = batchTotalPattern.ReplaceAllString(identifiedTotalPattern.ReplaceAllString(text, "$1"), "$1")
 	for _, pattern := range unlabeledCountPatterns {
 		text = pattern.ReplaceAllString(text, "${1}Count: $2$3")
 	}

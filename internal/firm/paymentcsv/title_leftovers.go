@@ -18,14 +18,17 @@ var (
 	// unlabeledDatePattern matches a date with a two-digit year, or without separators.
 	unlabeledDatePattern = regexp.MustCompile(`\b(?:\d\d?[-./]\d\d?[-./]\d\d|\d\d?[-./ ]\pL{3,9}[-./ ]\d\d|20\d{6})\b`)
 	// explainedDatePattern matches the end of a text after which such a date is not the day of payment.
-	explainedDatePattern = regexp.MustCompile(`(?i)\b(?:sort ?code|account|no|number|id|ref|reference|version|period|year|ending|run date|` +
+	explainedDatePattern = regexp.MustCompile(`(?i)\b(?:sort ?code|account|no|number|id|ref|reference|version|period(?: from)?|year|ending|run date|` +
 		`(?:print|printed|created|generated|exported|report)(?: on| date)?)\b\W*(?:\d\d?[-./]\d\d?[-./]\d\d\W+(?:to )?)?$`)
+	// invoiceNumberPattern matches an invoice's number that looks like a date without separators.
+	invoiceNumberPattern = regexp.MustCompile(`(?i)\binvoice[:# ]+20\d{6}\b`)
 	// sortCodePattern matches the start of a text that has a sort code and an account number.
 	sortCodePattern = regexp.MustCompile(`^\d\d-\d\d-\d\d\D{1,20}\d{8}\b`)
 	// identifierPattern matches a number that names a part of a firm or of its payments.
 	identifierPattern = regexp.MustCompile(`(?i)\b(?:batch|department|dept|division|site|store|branch) \d+($|[^\d.,]|[.,]\D)`)
-	// labelAfterNumberPattern matches a cell that has only a number, before a last cell that has only a label.
-	labelAfterNumberPattern = regexp.MustCompile(`(?i)((?:^|[,;\t|])[^\pL]*\d)"?[,;\t|][\s"]*(` + controlLabels + `)[\s",;|]*$`)
+	// labelAfterNumberPattern matches a cell that has only a number, before a last cell that has only a label. Each can have a currency.
+	labelAfterNumberPattern = regexp.MustCompile(`(?i)((?:^|[,;\t|])(?:"?(?-i:[A-Z]{3}))?[^\pL]*\d)(?: (?-i:[A-Z]{3}))?"?[,;\t|][\s"]*(` + controlLabels +
+		`)(?:[\s",;|(]+(?-i:[A-Z]{3})\)?)?[\s",;|]*$`)
 )
 
 func isPastOrNextYear(number string, now time.Time) bool {
@@ -52,6 +55,7 @@ func listLeftoverControls(text string, now time.Time) (controls []titleControl) 
 
 // findLeftoverDate returns a text that can mean a future date, whatever precedes it but explainedDatePattern, or "".
 func findLeftoverDate(text string, now time.Time) string {
+	text = invoiceNumberPattern.ReplaceAllString(text, "invoice")
 	for _, location := range unlabeledDatePattern.FindAllStringIndex(text, -1) {
 		date := text[location[0]:location[1]]
 		isFuture := func(reading time.Time) bool {
