@@ -151,6 +151,9 @@ func (c *Client) Close() {
 // MinHeight returns the greatest height that the client has seen. Every request carries it.
 func (c *Client) MinHeight() uint64 { return c.minHeight.Load() }
 
+// RaiseMinHeight makes later reads reflect at least the block at height, such as one that another client has seen.
+func (c *Client) RaiseMinHeight(height uint64) { c.observeHeight(height) }
+
 func (c *Client) observeHeight(height uint64) { storeMax(&c.minHeight, height) }
 
 func (c *Client) observeLedgerTime(ledgerTime protocol.Time) {

@@ -23,6 +23,10 @@ type signedRows struct {
 // ledger counts every result that it received, and returns the cause.
 func (l *lease) attributeRows(ctx context.Context) error {
 	r := l.run
+	// Other clients received the results. A validator that is behind them can lack the proofs, and another run's marker.
+	for index := range r.Results {
+		r.reader.RaiseMinHeight(r.Results[index].Position.Height)
+	}
 	// A file with any other set of UUIDs, whose markers this run does not read, can have the same rows.
 	if r.file.HasDerivedIDs && !l.mayOverlap(ctx) {
 		return nil

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -88,6 +90,39 @@ func TestRunsThatSignAtTheSameTimeCountEachPaymentOnce(t *testing.T) {
 		}
 		if runs.Wait(); countedRows.Load() != int64(len(rows)) {
 			t.Errorf("the runs count %d payments, expected %d", countedRows.Load(), len(rows))
+		}
+	})
+}
+
+func TestLaggingValidatorDoesNotHideAnOverlappingRun(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const text = testHeader + "F0-1,F0-7,USD,1\n"
+		first, second := newMachine(t, c), newMachine(t, c)
+		first.delays = [][2]time.Duration{{}, {15 * time.Second, 0}}
+		// Once laggingHeight is set, a validator at that height answers each lookup whose min_height allows it.
+		var laggingHeight atomic.Uint64
+		first.options.Client.HTTPClient = &http.Client{Transport: historyInterceptor{first, "/lookup", func(request *http.Request) (*http.Response, error) {
+			minHeight, _ := strconv.ParseUint(request.URL.Query().Get("min_height"), 10, 64) // 0 without the parameter
+			if height := laggingHeight.Load(); height == 0 || minHeight > height {
+				return nil, nil
+			}
+			recorder := httptest.NewRecorder()
+			fmt.Fprintf(recorder, `{"height":%d,"transfers":[]}`, laggingHeight.Load())
+			return recorder.Result(), nil
+		}}}
+		var runs sync.WaitGroup
+		defer runs.Wait()
+		runs.Go(func() {
+			time.Sleep(4 * time.Second)
+			run := require.Value(New(readBatch(text), second.options))
+			defer run.Close()
+			laggingHeight.Store(require.Value(run.reader.GetStatus(t.Context())).Height)
+			if require.Value(second.payFile(t.Context(), "suppliers", text))[0].IsEarlier {
+				t.Error("the second run has IsEarlier, expected that it pays the row")
+			}
+		})
+		if results := require.Value(first.payFile(t.Context(), "suppliers", text)); !results[0].IsEarlier {
+			t.Errorf("the delayed run has the result %+v, expected IsEarlier", results[0])
 		}
 	})
 }
