@@ -16,4 +16,4 @@ A model tester found six more ignored forms and eight refused ones (`files-title
 
 **Cost.** `Batch 17 total` without a further number is refused, because 17 can be the total. `Type,Payments` above `Company,5` is read as keys and values, not as a count. A whole total from 2000 up to next year, after two words and without a colon, currency or decimals, passes as a year. With one word (`TotalEnergies 2027`, like `TotalSalaries 2027`) the title is refused. So is `Payroll for TotalEnergies London 12`, a table of subtotals, and `Date: 05/01/27` while any reading of it is in the future.
 
-**Test.** `TestRealisticTitleIsAcceptedUnlessItContradictsTheRows`.
+**Test.** `TestRealisticTitleIsAcceptedUnlessItContradictsTheRows`. `TestTitleControlThatLooksLikeAnIdentifierOrYearIsCompared` is expected to fail (`title-control-read-as-identifier`): its titles differ from ordinary ones without a control only in the number, so no rule can refuse the first and accept the second.
