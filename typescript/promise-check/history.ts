@@ -52,6 +52,7 @@ export interface ResponseBody extends Outcome {
   progressEvents?: ProgressEvent[];
   next?: string;
   has_more?: boolean;
+  transfers?: { transfer: Transfer }[];
   entries?: Movement[];
   to_height?: number;
   opening_balance?: string;
@@ -87,6 +88,7 @@ export type Request =
   | { kind: 'blocks'; from: number; limit: number }
   /** `offset` counts the firm's movements that the reader received before `cursor`. */
   | { kind: 'feed'; firm: number; cursor: string; offset: number }
+  | { kind: 'rejections'; firm: number; cursor: string }
   | { kind: 'stream'; firm: number; lastEventId?: string }
   | { kind: 'statement'; account: string; fromHeight: number; toHeight?: number };
 

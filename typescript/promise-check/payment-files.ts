@@ -6,6 +6,7 @@ import { join } from 'node:path';
 import { text as readText } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { computeDigest, ZERO_HASH } from '../src/digest.js';
+import type { Transfer } from '../src/index.js';
 import { getBinaryPath, type Cluster } from './cluster.js';
 import { getTimeMs, type FileRow, type FileRun, type PaymentFile, type RowResult } from './history.js';
 import { Random } from './random.js';
@@ -44,6 +45,11 @@ export function listMarkerIds({ name, rows, runs }: PaymentFile): string[] {
     id.writeUInt8((id.readUInt8(8) & 0x3f) | 0x80, 8);
     return id.toString('hex', 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');
   });
+}
+
+/** Reports the marker that a run certifies before it reports an earlier rejection. Its ID is random. */
+export function isFreshnessMarker({ currency, amount, reference }: Transfer): boolean {
+  return currency === 'XXX' && amount === '1' && !reference;
 }
 
 /** Pays CSV files with `dovetail transfer send --file`. It interrupts the first runs of each, and repeats it until every row has a position. */

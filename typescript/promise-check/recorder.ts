@@ -39,7 +39,8 @@ function formatPath(request: UnaryRequest): string {
     case 'blocks':
       return `blocks?from=${request.from}&limit=${request.limit}`;
     case 'feed':
-      return `firms/${request.firm}/feed?cursor=${request.cursor}`;
+    case 'rejections':
+      return `firms/${request.firm}/${request.kind}?cursor=${request.cursor}`;
     case 'statement':
       return `accounts/${request.account}/statement?from_height=${request.fromHeight}${request.toHeight ? `&to_height=${request.toHeight}` : ''}`;
   }

@@ -126,6 +126,11 @@ const ALTERATIONS: { [Name in keyof typeof RULES]: Record<string, (history: Hist
   id_conflict: { 'a conflict for equal content': (history) => (findOutcome(history, 'settled').code = 'id_conflict') },
   authorization: {
     'an amount that nobody signed': (history) => (findEntry(history, 'settled').transfer.amount += '0'),
+    'more markers than runs of files': (history) => {
+      const runCount = history.paymentFiles.flatMap(({ runs }) => runs).length;
+      const entry = requireValue(history.entries.find(isFileEntry));
+      for (let count = 0; count < runCount; count++) history.entries.push({ ...entry, transfer: { ...entry.transfer, id: randomUUID(), currency: 'XXX', amount: '1', reference: '' } });
+    },
     'a settled transfer that was always refused': (history) => alterSubmissions(history, (exchange) => Object.assign(exchange, { httpStatus: 503, body: {} })),
     'a settled transfer with a wrong signature': (history) => alterSubmissions(history, ({ request }) => Object.assign(request, { isAuthorized: false })),
     'a settlement after the expiry': (history) => alterSubmissions(history, ({ request }) => Object.assign(request, { expiryMs: 1 })),

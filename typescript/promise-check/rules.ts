@@ -7,7 +7,7 @@ import { resultCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
 import { comparePositions, FLOODING_FIRM, formatKey, getFirm, getOwner, REVOCATION_ID, type AccessSteps, type Entry, type Exchange, type FileRow, type FileRun, type History, type OperationRecord, type Outcome, type PaymentFile, type Submission } from './history.js';
 import { formatEntry, formatMovement, formatTransfer, type Model } from './model.js';
-import { listMarkerIds } from './payment-files.js';
+import { isFreshnessMarker, listMarkerIds } from './payment-files.js';
 
 type Rule = (history: History, model: Model) => Iterable<string>;
 
@@ -179,6 +179,12 @@ function* checkAuthorization(history: History, model: Model): Iterable<string> {
   for (const file of history.paymentFiles) {
     const markers = listMarkerIds(file).flatMap((id) => model.getEntry(file.firm, id) ?? []);
     for (const { transfer } of markers) latestExpiries.set(formatKey(file.firm, formatTransfer(transfer)), file.runs.at(-1)?.expiryMs ?? 0);
+  }
+  // Each run of a file, except the first, accounts for one marker with a random ID.
+  const reruns = new Set(history.paymentFiles.flatMap(({ firm, runs }) => runs.slice(1).map(({ expiryMs }) => ({ firm, expiryMs }))).sort((left, right) => left.expiryMs - right.expiryMs));
+  for (const { firm, transfer, position } of model.orderedEntries.filter((entry) => isFreshnessMarker(entry.transfer))) {
+    const run = [...reruns].find((rerun) => rerun.firm === firm && model.getTimestamp(position.height) <= rerun.expiryMs);
+    if (run && reruns.delete(run)) latestExpiries.set(formatKey(firm, formatTransfer(transfer)), run.expiryMs);
   }
   for (const entry of history.entries) {
     const expiryMs = latestExpiries.get(formatKey(entry.firm, formatTransfer(entry.transfer))) ?? 0;

@@ -8,7 +8,7 @@ import { exhaustAllowance, runDuringFlood } from './flood.js';
 import { GovernanceClient } from './governance.js';
 import { FLOODING_FIRM, formatKey, getOwner, getTimeMs, REVOCATION_ID, type Block, type CheckpointSync, type Entry, type Exchange, type Fault, type History, type PaymentFile, type Submission } from './history.js';
 import { KeyRotator } from './key-rotation.js';
-import { FilePayer, listMarkerIds } from './payment-files.js';
+import { FilePayer, isFreshnessMarker, listMarkerIds } from './payment-files.js';
 import { Random } from './random.js';
 import { Recorder } from './recorder.js';
 import { SettlementClient } from './settlement.js';
@@ -56,11 +56,24 @@ async function readFeed(recorder: Recorder, validator: Validator, firm: number, 
   }
 }
 
+async function listFreshnessMarkerIds({ validators }: Cluster, recorder: Recorder, firm: number, height: number): Promise<string[]> {
+  const ids: string[] = [];
+  for (let cursor = '0', hasMore = true; hasMore; ) {
+    const { body } = await recorder.waitForResponse(validators, { kind: 'rejections', firm, cursor }, height);
+    ids.push(...(body.transfers ?? []).flatMap(({ transfer }) => (isFreshnessMarker(transfer) ? transfer.id : [])));
+    [cursor, hasMore] = [body.next ?? cursor, body.has_more ?? false];
+  }
+  return ids;
+}
+
 /** Looks up every ID that was ever signed. */
 async function readEntries(cluster: Cluster, recorder: Recorder, submissions: Submission[], files: PaymentFile[], height: number): Promise<Entry[]> {
   const fileTransfers = files.map(({ firm, dryRun, runs }) => ({ firm, transfers: [dryRun, ...runs].flatMap((run) => run?.results ?? []) }));
   const allKeys = [...submissions, ...fileTransfers].flatMap(({ firm, transfers }) => transfers.map((transfer) => ({ firm: getOwner(firm, transfer), id: transfer.id })));
   allKeys.push(...files.flatMap((file) => listMarkerIds(file).map((id) => ({ firm: file.firm, id }))));
+  for (const firm of new Set(files.map((file) => file.firm))) {
+    allKeys.push(...(await listFreshnessMarkerIds(cluster, recorder, firm, height)).map((id) => ({ firm, id })));
+  }
   const keys = new Map(allKeys.map((key) => [formatKey(key.firm, key.id), key]));
   const remainingKeys = keys.values();
   const entries: Entry[] = [];
