@@ -8,6 +8,8 @@ Found by a model tester's reading, and reproduced in process.
 
 **Fix.** An unreadable own payment gives `PDNG` to a request with a `MsgId` and no position. An unreadable received payment may be forwarded, so the request must name its payer or position.
 
+A model tester then showed (`connector-unreadable-forward-answers-for-received`) that a `TxId` equal to the UETR still made the unreadable payment an exact match. It no longer does.
+
 **Cost.** At such a connector, those requests get `PDNG` for payments that were not forwarded too.
 
-**Test.** `TestConnectorWithoutAnEarlierKeyDoesNotConfuseAReceivedPaymentWithTheForwardedOne`.
+**Tests.** `TestConnectorWithoutAnEarlierKeyDoesNotConfuseAReceivedPaymentWithTheForwardedOne`, `TestUnreadableForwardedPaymentDoesNotAnswerForTheReceivedOneByItsShortID`.

@@ -107,7 +107,7 @@ func (c *Connector) answerStatusRequest(ctx context.Context, call *call, request
 func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledgerPayment, status *iso20022.TransactionStatus) ownAnswer {
 	stated, transfer := &request.Original, found.record.Transfer
 	applyOutcome(status, found.getOutcome())
-	isExact := found.hasPosition(stated.ClearingReference) || found.hasShortID(stated.TransactionID) && !found.isForwarded()
+	isExact := found.hasPosition(stated.ClearingReference) || found.hasShortID(stated.TransactionID) && !found.isForwarded() && !found.isUnreadable
 	counterparty, isAddressed := c.findCounterparty(request)
 	isToOtherFirm := isAddressed && transfer != nil && transfer.Credit.Firm() != counterparty
 	// A retry may have another MsgId. But a later payment may reuse a TxId or RtrId, and a forwarded one has the UETR of

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
@@ -112,5 +113,25 @@ func TestConnectorWithoutAnEarlierKeyDoesNotConfuseAReceivedPaymentWithTheForwar
 			complete.requireStatuses(buildPlainStatusRequest(test.references), test.expectedWithKey)
 			incomplete.requireStatuses(buildPlainStatusRequest(test.references), test.expectedWithoutKey)
 		}
+	})
+}
+
+func TestUnreadableForwardedPaymentDoesNotAnswerForTheReceivedOneByItsShortID(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.writeFile("routing.csv", testRoutingTable+"bic,EEEEUS33,USD,F2-0\n")
+		shortID := strings.ReplaceAll(formatUETR(1), "-", "")
+		buildMessage := func(messageID, amount, agent string) string {
+			return editMessage(buildCreditTransfer(buildTransaction(1, amount)), "M1", messageID, "<UETR>", "<TxId>"+shortID+"</TxId><UETR>",
+				"BBBBUS33", "EEEEUS33", "<Dbtr>", buildAgent(agent, "<BICFI>BBBBUS33</BICFI>")+"<Dbtr>")
+		}
+		f.newConnector(0).requireStatuses(buildMessage("IN", "5", "InstdAgt"), "ACSC")
+		complete := f.newConnector(1)
+		complete.requireStatuses(buildMessage("OUT", "2000000", "InstgAgt"), "RJCT AM04")
+		f.publishKey(1, filepath.Join(f.getKeyDirectory(1), "2.pem"))
+		require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(1), "1.pem")))
+		request := buildPlainStatusRequest(buildOriginalGroup("IN") + "<OrgnlTxId>" + shortID + "</OrgnlTxId><OrgnlUETR>" + formatUETR(1) + "</OrgnlUETR>" +
+			buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>"))
+		complete.requireStatuses(request, "ACSC")
+		f.newConnector(1).requireStatuses(request, "PDNG NARR")
 	})
 }
