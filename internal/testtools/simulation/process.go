@@ -139,6 +139,9 @@ func (p *process) getSlowness() Slowness {
 	if p.now < p.SlowAt {
 		return Slowness{}
 	}
+	if p.RecoverAt > 0 && p.now >= p.RecoverAt {
+		return p.RecoveredValidators[p.id]
+	}
 	return p.SlowValidators[p.id]
 }
 

@@ -37,6 +37,9 @@ type Scenario struct {
 	// SlowValidators are slow from SlowAt on, also after HealAt.
 	SlowValidators map[protocol.ValidatorID]Slowness
 	SlowAt         time.Duration
+	// RecoveredValidators replaces SlowValidators from RecoverAt on, unless that is 0.
+	RecoveredValidators map[protocol.ValidatorID]Slowness
+	RecoverAt           time.Duration
 	// StartSpread is the time over which the validators first start.
 	StartSpread time.Duration
 	Faults      []Fault
