@@ -244,7 +244,8 @@ func TestSubmitSplitsAtTheRequestLimit(t *testing.T) {
 		transactions[index] = &protocol.Transaction{Transfers: []protocol.Transfer{transfer}, Encoded: []byte{1}}
 	}
 	outcomes, err := ledger.Submit(t.Context(), transactions, nil)
-	if err != nil || len(validators.bodies) != 2 || len(validators.bodies[1]) != 1 || outcomes[client.MaxRequestTransactions].Code != client.CodeForbidden {
+	// The requests are concurrent, so either can arrive first.
+	if err != nil || len(validators.bodies) != 2 || min(len(validators.bodies[0]), len(validators.bodies[1])) != 1 || outcomes[client.MaxRequestTransactions].Code != client.CodeForbidden {
 		t.Errorf("Submit made %d requests with error %v, expected 2 requests that are both refused", len(validators.bodies), err)
 	}
 }

@@ -60,3 +60,8 @@ A model reviewer that wrote none of these changes read them, and also the histor
 Each of the 14 tests with `require.ExpectFailure` was run, and showed the violation that its name and the README state. That call skips either way, so only their setup can fail a run.
 
 `TestUnmarkedBatchBeyondTheSearchIsNotPaidAgain` showed a regression: the search's time limit ended before a payment that a552e61 found. [That limit is removed](edited-batch-without-marker.md). The case now passes as `TestUnmarkedBatchInASlowArchiveIsNotPaidAgain`, which replaces the test of the time limit, and the expected failure exceeds the counted limits. `TestUnreadableStatementIsNoNegativeResult` replaces `TestIncompleteStatementIsSearchedAndANewBatchNeedsConfirmation`, which let `--new-rows` skip a broken connection. These three changes came after the review.
+
+A model tester checked the changes after a0349cb. The replacement test, which now adds its validators with a small stake, is as strict; its old setup could reach the documented halt. The promise check allows one marker with a random ID
+for each rerun. The search's tests are right, except that a truncated statement lost its case with `--new-rows`; files-lost-segment-blocks-new-batches.md restores it.
+
+`TestSubmitSplitsAtTheRequestLimit` failed once on a busy host, because it expected two concurrent requests in order. It now accepts either order.

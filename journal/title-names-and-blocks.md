@@ -17,3 +17,7 @@ A model tester found six more ignored forms and eight refused ones (`files-title
 **Cost.** `Batch 17 total` without a further number is refused, because 17 can be the total. `Type,Payments` above `Company,5` is read as keys and values, not as a count. A whole total from 2000 up to next year, after two words and without a colon, currency or decimals, passes as a year. With one word (`TotalEnergies 2027`, like `TotalSalaries 2027`) the title is refused. So is `Payroll for TotalEnergies London 12`, a table of subtotals, and `Date: 05/01/27` while any reading of it is in the future.
 
 **Test.** `TestRealisticTitleIsAcceptedUnlessItContradictsTheRows`. `TestTitleControlThatLooksLikeAnIdentifierOrYearIsCompared` is expected to fail (`title-control-read-as-identifier`): its titles differ from ordinary ones without a control only in the number, so no rule can refuse the first and accept the second.
+
+**Later finds** by a model tester. `3600.00,Grand total` and `Account 3600 total 2 payments` were ignored (`files-title-label-after-total-ignored`); both are now compared, and are samples of `TestRealisticTitleIsAcceptedUnlessItContradictsTheRows`.
+`files-key-value-title-refused` is open: `Type,Payments` above `Settlement account,4711`, and `Batch 17 total, count 2, sum 1314.50`, have the forms of titles whose number is a control, so they are refused, although 6024621 paid them.
+Accepting them would pay a cut file under the other reading. `TestTitleIdentifierThatLooksLikeAControlIsAccepted` is expected to fail.

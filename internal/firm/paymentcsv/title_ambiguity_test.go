@@ -23,3 +23,14 @@ func TestTitleControlThatLooksLikeAnIdentifierOrYearIsCompared(t *testing.T) {
 		})
 	}
 }
+
+// Each title has the form of one whose number is a control: "Description,Payments" above "Salary account,5", and "Batch 3600 total, count 2".
+func TestTitleIdentifierThatLooksLikeAControlIsAccepted(t *testing.T) {
+	for _, title := range []string{"Type,Payments\nSettlement account,4711", "Batch 17 total, count 1, sum 80.00"} {
+		t.Run(title, func(t *testing.T) {
+			options := Options{BatchName: "suppliers", Now: time.Date(2027, time.January, 9, 0, 0, 0, 0, time.UTC)}
+			_, violation := Read(strings.NewReader(title+"\n"+majorHeader+rowStart+"80.00,a\n"), options)
+			require.ExpectFailure(t, "files-key-value-title-refused", violation)
+		})
+	}
+}

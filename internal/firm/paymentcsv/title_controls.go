@@ -45,7 +45,7 @@ var (
 	// identifiedTotalPattern captures a label that has its own number and follows an identifier, as in "Account 4711 total: 1314.50".
 	identifiedTotalPattern = regexp.MustCompile(`(?i)\b(?:` + ownerLabels + `|no\.?|number|id) \d+ ((?:total|sum)[:= ]+(?:[$€£]|(?-i:[A-Z]{3}) ?)?\d)`)
 	// batchTotalPattern captures the number of "Batch 3600 total", which can be the total if none follows.
-	batchTotalPattern = regexp.MustCompile(`(?i)\bbatch (\d+ (?:total|sum)(?:\W*$|\W+(?:` + countLabels + `|\d+ ` + countedNouns + `)))`)
+	batchTotalPattern = regexp.MustCompile(`(?i)\b(?:batch|` + ownerLabels + `) (\d+ (?:total|sum)(?:\W*$|\W+(?:` + countLabels + `|\d+ ` + countedNouns + `)))`)
 	// periodPattern matches the number of a quarter, week, run or fiscal year.
 	periodPattern = regexp.MustCompile(`(?i)\b(?:q[1-4]|h[12]|fy ?(?:20)?\d\d|(?:week|wk|period|run|quarter) \d\d?|20\d\d[-/][2-9]\d)($|[:;\t|")]|[., ](?:\D|$)| (?:20\d\d)\b)`)
 	// namePattern matches text that contains a label and a number, but is no control: a file name, a hexadecimal checksum,
@@ -102,7 +102,7 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 		return date
 	})
 	text = periodPattern.ReplaceAllString(otherNumberPattern.ReplaceAllString(text, " $1"), "period$1")
-	text = batchTotalPattern.ReplaceAllString(identifiedTotalPattern.ReplaceAllString(text, "$1"), "$1")
+	text = identifiedTotalPattern.ReplaceAllString(batchTotalPattern.ReplaceAllString(text, "$1"), "$1")
 	for _, pattern := range unlabeledCountPatterns {
 		text = pattern.ReplaceAllString(text, "${1}Count: $2$3")
 	}

@@ -27,8 +27,8 @@ var (
 	// identifierPattern matches a number that names a part of a firm or of its payments.
 	identifierPattern = regexp.MustCompile(`(?i)\b(?:batch|department|dept|division|site|store|branch) \d+($|[^\d.,]|[.,]\D)`)
 	// labelAfterNumberPattern matches a cell that has only a number, before a last cell that has only a label. Each can have a currency.
-	labelAfterNumberPattern = regexp.MustCompile(`(?i)((?:^|[,;\t|])(?:"?(?-i:[A-Z]{3}))?[^\pL]*\d)(?: (?-i:[A-Z]{3}))?"?[,;\t|][\s"]*(` + controlLabels +
-		`)(?:[\s",;|(]+(?-i:[A-Z]{3})\)?)?[\s",;|]*$`)
+	labelAfterNumberPattern = regexp.MustCompile(`(?i)((?:^|[,;\t|])(?:"?(?-i:[A-Z]{3}))?[^\pL]*\d)(?: (?-i:[A-Z]{3}))?"?[,;\t|][\s"]*((?:(?:grand|control|batch|file) )?(?:` + controlLabels +
+		`)(?: amount| value)?)(?:[\s",;|(]+(?-i:[A-Z]{3})\)?)?[\s",;|]*$`)
 )
 
 func isPastOrNextYear(number string, now time.Time) bool {

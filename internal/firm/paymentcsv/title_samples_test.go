@@ -53,6 +53,7 @@ func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 			"Total USD\n2000", "Total\n2026", "Sum of amount_major\n2040", "Sum of amount_major\n2026", "USD 3600.00,Total", "3600.00 USD,Total", "3600.00,Total,USD",
 			"Batch 3600 total", "Batch 3600 total, count 2", "Description,Payments\nJanuary payroll run,5", "Description,Payments\nSalary account,5",
 			"Account 12345678 total: 1400.00", "Account 3600 total", "Account 3600 total, count 2", "Type,Payments\nSalary,5", "Total\n20260108",
+			"3600.00,Grand total", "3600.00,Total amount", "Account 3600 total 2 payments",
 			"Company,Transactions,Amount\nAcme,3,1400.00", "Company,Records\nAcme,3", "USD 1400 total (2 payments)", "3 payments with a total of 1314.50",
 			"Company,Total\n,USD\nAcme,1400.00",
 			"Company,Total\nAcme,-1400.00", "Company,Total\nAcme,\"US$1,400.00\"", "Company,Total\nAcme,1400.00 DR", "Company,Count\nAcme,3 payments",

@@ -53,11 +53,12 @@ func (s *accountSearch) readStatements(ctx context.Context, startHeight, endHeig
 	for index, account := range slices.Sorted(maps.Keys(s.limits)) {
 		group.Go(func() error {
 			limit, initialLimit := s.limits[account], *s.limits[account]
+			query := client.StatementQuery{Account: account, FromHeight: startHeight, ToHeight: endHeight - 1}
 			_, err := retryWhileRateLimited(ctx, func() (any, error) {
 				*limit = initialLimit // a retry reads the same entries again
-				return nil, s.readStatement(ctx, client.StatementQuery{Account: account, FromHeight: startHeight, ToHeight: endHeight - 1}, limit)
+				return nil, s.readStatement(ctx, query, limit)
 			})
-			if err != nil && client.GetCode(err) != client.CodeNotFound {
+			if err = s.classifyBreak(ctx, query, *limit, err); err != nil && client.GetCode(err) != client.CodeNotFound {
 				errs[index] = fmt.Errorf("read the statement of %s from height %d: %w", account, startHeight, err)
 			}
 			return nil
@@ -66,6 +67,18 @@ func (s *accountSearch) readStatements(ctx context.Context, startHeight, endHeig
 	_ = group.Wait() // errs has the errors
 	maps.DeleteFunc(s.limits, func(_ protocol.AccountID, limit *readLimit) bool { return limit.isExceeded })
 	return errs
+}
+
+// classifyBreak returns client.CodeUnavailable if the statement of query broke off at history that the validators cannot read, and
+// otherwise breakErr. After status 200 a validator can only abort, so it gives the code for a range that starts after the last entry.
+func (s *accountSearch) classifyBreak(ctx context.Context, query client.StatementQuery, limit readLimit, breakErr error) error {
+	for err := breakErr; err != nil && client.GetCode(err) == "" && limit.lastHeight >= query.FromHeight && limit.lastHeight < query.ToHeight; {
+		query.FromHeight = limit.lastHeight + 1
+		if err = s.readStatement(ctx, query, &limit); client.GetCode(err) == client.CodeUnavailable {
+			return err
+		}
+	}
+	return breakErr
 }
 
 // readStatement adds the debits of a statement, until it exceeds limit.

@@ -73,17 +73,49 @@ func TestUnreadableStatementIsNoNegativeResult(t *testing.T) {
 			if require.Value(strconv.Atoi(request.URL.Query().Get("to_height"))) < 60 {
 				return nil, nil
 			}
-			recorder := httptest.NewRecorder()
-			recorder.Header().Set("Content-Type", "application/problem+json")
-			recorder.WriteHeader(http.StatusServiceUnavailable)
-			fmt.Fprintf(recorder, `{"status":503,"code":%q}`, client.CodeUnavailable)
-			return recorder.Result(), nil
+			return newUnavailableResponse(), nil
 		}}}
 		m.expectError("new suppliers", edited, "confirm with --new-rows 1")
 		m.options.MaxNewRows = 1
 		m.expectError("suppliers", edited, "already paid")
 		m.expectError("new suppliers", edited, "")
 	})
+}
+
+// A validator that reaches an unreadable block after it has sent status 200 can only abort the response.
+func TestStatementThatBreaksOffAtUnavailableHistoryCanBeConfirmed(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const edited = testHeader + "F0-4,F0-7,USD,200\n"
+		m := newMachine(t, c)
+		m.send(readBatch(testHeader + "F0-4,F0-7,USD,100\n").Rows[0].Transfer)
+		time.Sleep(60 * nodetest.RoundInterval)
+		m.sendOtherPayments()
+		m.options.Client.ReadAttempts = 3
+		// The unreadable block follows the payment, in the earliest range.
+		var earliestToHeight string
+		m.options.Client.HTTPClient = &http.Client{Transport: historyInterceptor{m, "/statement", func(request *http.Request) (*http.Response, error) {
+			switch query := request.URL.Query(); {
+			case query.Get("from_height") == "1":
+				earliestToHeight = query.Get("to_height")
+				return statementTruncator{m}.RoundTrip(request)
+			case query.Get("to_height") == earliestToHeight:
+				return newUnavailableResponse(), nil
+			}
+			return nil, nil
+		}}}
+		m.expectError("new suppliers", edited, "confirm with --new-rows 1")
+		m.options.MaxNewRows = 1
+		m.expectError("suppliers", edited, "already paid")
+		m.expectError("new suppliers", edited, "")
+	})
+}
+
+func newUnavailableResponse() *http.Response {
+	recorder := httptest.NewRecorder()
+	recorder.Header().Set("Content-Type", "application/problem+json")
+	recorder.WriteHeader(http.StatusServiceUnavailable)
+	fmt.Fprintf(recorder, `{"status":503,"code":%q}`, client.CodeUnavailable)
+	return recorder.Result()
 }
 
 func TestStalledFeedIsNoNegativeResult(t *testing.T) {
