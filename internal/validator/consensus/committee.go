@@ -17,6 +17,8 @@ type committeeStep struct {
 	hasDrawn bool
 	votes    map[protocol.ValidatorID]*CommitteeVote
 	tallies  []*tally
+	// seatCount is the sum over tallies.
+	seatCount uint32
 	// deferred holds unverified votes, at most one of each member; see deferCommitteeVote.
 	deferred []*CommitteeVote
 	// isSplit means that a vote named another block than firstVote before the quorum.
@@ -69,7 +71,7 @@ func (c *Core) advanceCommitteeVotes(r *round, quorum *CommitteeQuorum) {
 		if p.steps[step].hasDrawn {
 			continue
 		}
-		if choice := c.chooseCandidate(r, step); choice != nil && (step < protocol.MaxCommitteeStep || c.isLastVoteDue(p, choice)) {
+		if choice := c.chooseCandidate(r, step); choice != nil && (step < protocol.MaxCommitteeStep || c.isLastVoteDue(r, choice)) {
 			c.castCommitteeVote(r, step, choice)
 			if p.Period > 0 && step == protocol.MaxCommitteeStep {
 				// A block is validated, so only the votes of the last committee are left to wait for.
@@ -81,13 +83,19 @@ func (c *Core) advanceCommitteeVotes(r *round, quorum *CommitteeQuorum) {
 
 // isLastVoteDue keeps the last step for the repair of a split. After a slow execution every step has started, and each
 // validator would otherwise vote in all of them at once, for the one block that it has executed. See journal/capacity.md.
-func (c *Core) isLastVoteDue(p *period, choice *candidate) bool {
+func (c *Core) isLastVoteDue(r *round, choice *candidate) bool {
+	p := r.period
 	// The other proposers' executions take about as long as the one that delayed the first vote.
 	delay := min(max(p.firstVoteTime-p.start, 2*p.timers.step), p.timers.validation/2)
 	if slices.ContainsFunc(p.candidates[:slices.Index(p.candidates, choice)], func(better *candidate) bool { return better.block.validity == validityPending }) {
 		delay = p.timers.validation * 3 / 4
 	}
-	return c.pollTimer(p.firstVoteTime + delay + c.getLastStepDelay(p))
+	dueAt := p.firstVoteTime + delay + c.getLastStepDelay(p)
+	if p.splitAt > 0 && choice == c.findLeadingCandidate(r) {
+		// The votes that the extension waited for have arrived. The remaining ones get an ordinary timeout.
+		dueAt = min(dueAt, max(p.firstVoteTime+delay, p.splitAt+p.timers.validation))
+	}
+	return c.pollTimer(dueAt)
 }
 
 // chooseCandidate returns the proposal to vote for, or nil. Step 0 waits for the best proposal; later
@@ -199,6 +207,9 @@ func (c *Core) countCommitteeVote(r *round, vote *CommitteeVote, seats Seats) {
 	t := step.tallies[index]
 	if t.seats >= c.parameters.CommitteeThreshold {
 		return
+	}
+	if step.seatCount += seats.Count; vote.Step == protocol.MaxCommitteeStep-1 && step.seatCount >= c.parameters.CommitteeThreshold {
+		p.splitAt = cmp.Or(p.splitAt, c.now.Monotonic)
 	}
 	t.votes = append(t.votes, vote.CommitteeSignature)
 	if t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold {

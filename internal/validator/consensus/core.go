@@ -82,6 +82,8 @@ type Core struct {
 	invalidSigners protocol.Bitmap
 	failureResetAt time.Duration
 	counters       Counters
+	// firstUnansweredProbeTimes has the time of the first probe to each peer since its latest message.
+	firstUnansweredProbeTimes map[protocol.ValidatorID]time.Duration
 
 	// now has the trusted time of clock as Wall.
 	now      Instant
@@ -111,6 +113,8 @@ func New(config Config, now Instant) (*Core, error) {
 		failures:        make(map[protocol.ValidatorID]int),
 		clock:           newClock(now),
 		now:             now,
+
+		firstUnansweredProbeTimes: make(map[protocol.ValidatorID]time.Duration),
 	}
 	// Validators begin at different peers, so that none gets every first probe.
 	c.prober.nextIndex = c.random.IntN(math.MaxUint16)
@@ -134,6 +138,7 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	case MessageReceived:
 		c.counters.ReceivedMessages[e.Message.Kind()]++
 		c.counters.ReceivedBytes[e.Message.Kind()] += uint64(e.Size)
+		delete(c.firstUnansweredProbeTimes, e.From)
 		c.handleMessage(e)
 	case RecordSaved:
 		c.handleRecordSaved(e)
@@ -214,6 +219,7 @@ func (c *Core) advance() {
 	c.advanceLeadCheck()
 	c.advanceSeed()
 	c.advanceSelection(c.current)
+	c.advanceExtension()
 	c.advanceStakeVotes()
 	c.advanceDecision()
 	c.advanceOverlap()

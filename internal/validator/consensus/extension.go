@@ -81,8 +81,8 @@ func (c *Core) getExtension(p *period) time.Duration {
 	if !c.hasReached(c.extension.suspendedUntil) {
 		return 0
 	}
-	if p.isInterrupted {
-		// The outage may have lost proposals and committee votes, which nobody sends again.
+	if p.isInterrupted || p.isCommitBlocked {
+		// The fixed extension stays, because faulty stake can cause either condition.
 		return min(p.extension, computeFixedExtension(p.Period))
 	}
 	return p.extension

@@ -193,6 +193,7 @@ func (c *Core) sendProbe(epoch *epochState, key uint64) []protocol.ValidatorID {
 	for range min(len(validators), maxProbedPeers) {
 		if id := validators[p.nextIndex%len(validators)].ID; !epoch.isSelf(id) {
 			targets = append(targets, id)
+			c.firstUnansweredProbeTimes[id] = cmp.Or(c.firstUnansweredProbeTimes[id], c.now.Monotonic)
 		}
 		p.nextIndex++
 	}

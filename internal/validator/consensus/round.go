@@ -55,7 +55,12 @@ type period struct {
 	minEstimate time.Duration
 	// isInterrupted means that the waits of the period include a partition or an outage, so they are no samples.
 	isInterrupted bool
-	resendAt      time.Duration
+	// isCommitBlocked means that the stake that is neither absent nor timed out is no quorum.
+	isCommitBlocked bool
+	// selectionResendAt and commitCheckAt are the timers of advanceExtension.
+	selectionResendAt, commitCheckAt time.Duration
+
+	resendAt time.Duration
 	// resendCount counts the resends since the last new vote.
 	resendCount int
 	route       collectorRoute
@@ -69,6 +74,8 @@ type period struct {
 	aggregators []protocol.ValidatorID
 	// firstVoteTime is when this validator first chose a block in a committee step, with or without seats, or 0.
 	firstVoteTime time.Duration
+	// splitAt is when the votes of the step before the last had the seats for a quorum, over all blocks, or 0.
+	splitAt time.Duration
 
 	prepare, commit, timeout           ownVote
 	prepares, commits, timeouts        votePool
