@@ -9,6 +9,6 @@ Script: `consensus-extension-outlasts-partition`, by a model tester. It was a re
 **Fix.** A period in which a quorum is silent loses the measured part of its extension. So does the first period of the next round, whose proposals overlap the end of this one: without that, the script still failed. The estimate stays, for a validator that is still slow. The fixed extension of periods 4, 8 and so on stays too, so
 a validator that is silent again and again still meets a period that is long enough.
 
-**Cost.** A slow quorum loses up to two periods to each outage. An outage under about 4 s is not detected, and a period that it spoils still lasts as long as those of the slow phase.
+**Cost.** A slow quorum loses up to two periods to each outage. For an outage under about 4 s, see consensus-extension-outlasts-short-partition.md.
 
 **Test.** `TestOutageEndsTheExtensionOfItsPeriod`.
