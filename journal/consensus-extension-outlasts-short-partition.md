@@ -24,6 +24,7 @@ In the simulator, 9 of 160 partition times gave no block in 14 s before, and non
 | 5 s for each execution | 0.8%, 1.4% | 5.6 s, 5.3 s |
 
 `TestLastStepJoinsTheLeadingProposal` has the first case, and is now at its limit of 5%: 22 of 442 rounds, against 16 of 448.
+The longest gap of `known-slow-quorum-halt` was 28 to 32 s in three runs on a busy host. Earlier runs had 14 to 40 s, the last two 20 s, and its limit is 45 s.
 
 **Limits, by reading.** A period still waits out its extension if its last step splits too while no needed validator times out. A validator that is short of CPU time resends nothing.
 
