@@ -36,15 +36,22 @@ function computeIdsDigest(rows: FileRow[]): Uint8Array {
   return digests.reduce((left: Uint8Array, right) => left.map((byte, index) => byte ^ right.readUInt8(index)), new Uint8Array(32));
 }
 
+function deriveId(tag: string, ...parts: (string | Uint8Array)[]): string {
+  const id = Buffer.from(computeDigest(ZERO_HASH, tag, ...parts), 'hex');
+  id.writeUInt8((id.readUInt8(6) & 0x0f) | 0x40, 6);
+  id.writeUInt8((id.readUInt8(8) & 0x3f) | 0x80, 8);
+  return id.toString('hex', 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');
+}
+
+/** The ID under which --retry-rejected pays the row that was rejected as `rejectedId`. */
+export function deriveRetryId(rejectedId: string): string {
+  return deriveId('payment-file-retry', rejectedId.replaceAll('-', ''));
+}
+
 /** The IDs of the markers that the runs of a file can have left. */
 export function listMarkerIds({ name, rows, runs }: PaymentFile): string[] {
   const [tag, scope] = rows[0]?.id === undefined ? ['payment-file-marker', Buffer.from(name)] : ['payment-file-ids-marker', computeIdsDigest(rows)];
-  return Array.from({ length: MAX_MARKERS_PER_RUN * runs.length }, (_, index) => {
-    const id = Buffer.from(computeDigest(ZERO_HASH, tag, index.toString(16).padStart(8, '0'), scope), 'hex');
-    id.writeUInt8((id.readUInt8(6) & 0x0f) | 0x40, 6);
-    id.writeUInt8((id.readUInt8(8) & 0x3f) | 0x80, 8);
-    return id.toString('hex', 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');
-  });
+  return Array.from({ length: MAX_MARKERS_PER_RUN * runs.length }, (_, index) => deriveId(tag, index.toString(16).padStart(8, '0'), scope));
 }
 
 /** Reports the marker that a run certifies before it reports an earlier rejection. Its ID is random. */

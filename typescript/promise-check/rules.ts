@@ -7,7 +7,7 @@ import { resultCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
 import { comparePositions, FLOODING_FIRM, formatKey, getFirm, getOwner, REVOCATION_ID, type AccessSteps, type Entry, type Exchange, type FileRow, type FileRun, type History, type OperationRecord, type Outcome, type PaymentFile, type Submission } from './history.js';
 import { formatEntry, formatMovement, formatTransfer, type Model } from './model.js';
-import { isFreshnessMarker, listMarkerIds } from './payment-files.js';
+import { deriveRetryId, isFreshnessMarker, listMarkerIds } from './payment-files.js';
 
 type Rule = (history: History, model: Model) => Iterable<string>;
 
@@ -287,7 +287,7 @@ function formatRow(row: FileRow): string {
 }
 
 /** Yields the differences between one run's output and the ledger. */
-function* checkFileRun({ firm }: PaymentFile, { rows, results, exitStatus, interruption, errorOutput }: FileRun, model: Model): Iterable<string> {
+export function* checkFileRun({ firm }: Pick<PaymentFile, 'firm'>, { rows, results, exitStatus, interruption, errorOutput }: FileRun, model: Pick<Model, 'getEntry'>): Iterable<string> {
   const statuses = results.map(({ status }) => status);
   if (exitStatus === 1) {
     // Only unreachable validators and a signal are valid causes: the file is valid, and no row is new.
@@ -305,7 +305,9 @@ function* checkFileRun({ firm }: PaymentFile, { rows, results, exitStatus, inter
     const { id, line, status, code = 'settled', position } = result;
     const row = rows[index];
     const entry = model.getEntry(firm, id);
-    const isOfRow = row && line === index + 2 && formatRow(row) === formatRow(result) && (row.id ?? id) === id;
+    // A run that cannot rule out a retry of a rejected row reports the retry's ID as pending.
+    const isPendingRetry = row?.id !== undefined && status === 'pending' && id === deriveRetryId(row.id) && (model.getEntry(firm, row.id)?.result ?? 'settled') !== 'settled';
+    const isOfRow = row && line === index + 2 && formatRow(row) === formatRow(result) && ((row.id ?? id) === id || isPendingRetry);
     const isOfLedger = position
       ? entry && formatEntry(entry) === formatEntry({ position, result: code, transfer: result }) && status === (code === 'settled' ? 'settled' : 'rejected')
       : status === 'pending' || status === 'expired';
