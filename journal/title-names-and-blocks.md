@@ -14,10 +14,24 @@ A second model tester then found both directions again (`files-title-block-total
 
 A model tester found six more ignored forms and eight refused ones (`files-title-total-still-ignored`, `files-identifier-in-title-refused`). A number such as 2026 below `Total` or `Sum of amount` is now an amount, a currency may accompany a number before its label, and a description that ends in `run` is no key. An identifier before a label that has its own number, as in `Account 4711 total: 1314.50`, is not compared.
 
-**Cost.** `Batch 17 total` without a further number is refused, because 17 can be the total. `Type,Payments` above `Company,5` is read as keys and values, not as a count. A whole total from 2000 up to next year, after two words and without a colon, currency or decimals, passes as a year. With one word (`TotalEnergies 2027`, like `TotalSalaries 2027`) the title is refused. So is `Payroll for TotalEnergies London 12`, a table of subtotals, and `Date: 05/01/27` while any reading of it is in the future.
+**Cost.** `TotalEnergies 2027` is refused, like `TotalSalaries 2027`. So is `Payroll for TotalEnergies London 12`, a table of subtotals, and `Date: 05/01/27` while any reading of it is in the future.
 
-**Test.** `TestRealisticTitleIsAcceptedUnlessItContradictsTheRows`. `TestTitleControlThatLooksLikeAnIdentifierOrYearIsCompared` is expected to fail (`title-control-read-as-identifier`): its titles differ from ordinary ones without a control only in the number, so no rule can refuse the first and accept the second.
+**Test.** `TestRealisticTitleIsAcceptedUnlessItContradictsTheRows`.
 
 **Later finds** by a model tester. `3600.00,Grand total` and `Account 3600 total 2 payments` were ignored (`files-title-label-after-total-ignored`); both are now compared, and are samples of `TestRealisticTitleIsAcceptedUnlessItContradictsTheRows`.
-`files-key-value-title-refused` is open: `Type,Payments` above `Settlement account,4711`, and `Batch 17 total, count 2, sum 1314.50`, have the forms of titles whose number is a control, so they are refused, although 6024621 paid them.
-Accepting them would pay a cut file under the other reading. `TestTitleIdentifierThatLooksLikeAControlIsAccepted` is expected to fail.
+
+## Numbers that can be read both ways
+
+A model's reading found `title-control-read-as-identifier`: a cut file was paid below `Payroll totals` above `2026`, or `Type,Payments` above `Company,5`. A model tester found its converse, `files-key-value-title-refused`: `Batch 17 total, count 2, sum 1314.50` refused a whole file.
+
+**Cause.** Each number was either compared or discarded by its line's form alone, and `--control-total` changed nothing. One form has both meanings, so every pattern that fixed one direction broke the other.
+
+**Fix.** The patterns now only grade a number, and `title_comparison.go` decides with all controls in view. A mismatch of a definite control is refused. An ambiguous one is refused unless another control confirms the rows, and the error names `--control-total`.
+A number that was discarded as a year or a batch's number is ambiguous if it exceeds the sum or count, because only then can it show lost rows. That keeps such titles working above any file of over 2,028 units. The patterns for `Account 4711 total: 1314.50`, `Batch 3600 total` and the owners' labels are gone.
+
+**Cost.** `Type,Payments` above `Company,4711`, and `Payments: 2027`, need another control, although 6024621 paid them. So does `Payroll totals` above `2027` for a sum below 2,027. `Batch 1000 total` is accepted above a larger sum.
+A year after a month, `for` or a capitalized name (`Total Rewards payout 2026`) stays a year: no reader would take it for a total.
+
+**Left as it is.** `Pay on invoice 20280215` names an invoice, and `Pay period from 15/02/28` a period, for which an advance is legitimate. Neither label announces the day of payment. Refusing short dates after `Period` would refuse `Period from 01/08/27` in January.
+
+**Tests.** `TestTitleControlThatLooksLikeAnIdentifierOrYearIsCompared`, `TestTitleIdentifierThatLooksLikeAControlIsAccepted`, `TestControlTotalDoesNotSettleADefiniteOrUncoveredTitle`.

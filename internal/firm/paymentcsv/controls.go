@@ -49,11 +49,6 @@ func (p *parser) checkControls() error {
 	for index := range p.rows {
 		totals.Add(&p.rows[index].Transfer)
 	}
-	for _, line := range p.titles {
-		if err := p.checkTitleControl(line, totals); err != nil {
-			return err
-		}
-	}
 	unconfirmed := maps.Clone(totals)
 	for _, control := range p.options.ControlTotals {
 		currencyText, amountText, hasCurrency := strings.Cut(control, "=")
@@ -72,6 +67,9 @@ func (p *parser) checkControls() error {
 			return LineErrors{{row.line, "the Total row: " + err.Error()}}
 		}
 		delete(unconfirmed, currency)
+	}
+	if err := p.checkTitleControls(totals, maps.Clone(unconfirmed)); err != nil {
+		return err
 	}
 	var lineErrors LineErrors
 	for currency := range unconfirmed {

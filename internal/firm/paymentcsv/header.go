@@ -141,7 +141,7 @@ func readHeader(lines *lineReader, options Options) (*layout, error) {
 			}
 			return columns, nil
 		}
-		titles = append(titles, title{lines.number, string(lines.text)})
+		titles = append(titles, title{line: lines.number, text: string(lines.text)})
 	}
 	return nil, fmt.Errorf("no header in the first %d lines; expected a CSV file with the columns debit_account, credit_account, currency, and amount_major or amount_minor", maxTitleLines+1)
 }

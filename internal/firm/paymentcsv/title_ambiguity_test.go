@@ -1,36 +1,52 @@
 package paymentcsv
 
-import (
-	"fmt"
-	"strings"
-	"testing"
-	"time"
+import "testing"
 
-	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+const (
+	smallTable = majorHeader + rowStart + "1234.50,a\n" + rowStart + "80.00,b\n"
+	smallRows  = "rows 123450 a;8000 b;"
 )
 
-// Each title has the form of one that states no control and must be accepted: "Type,Payments" above "Company,4711", and
-// "Payroll totals" above "2027".
 func TestTitleControlThatLooksLikeAnIdentifierOrYearIsCompared(t *testing.T) {
-	for _, title := range []string{"Type,Payments\nCompany,5", "Payroll totals\n2026"} {
-		t.Run(title, func(t *testing.T) {
-			var violation error
-			options := Options{BatchName: "suppliers", Now: time.Date(2027, time.January, 9, 0, 0, 0, 0, time.UTC)}
-			if _, err := Read(strings.NewReader(title+"\n"+majorHeader+rowStart+"80.00,a\n"), options); err == nil {
-				violation = fmt.Errorf("a file with 1 row of 80.00 USD is accepted below %q", title)
-			}
-			require.ExpectFailure(t, "title-control-read-as-identifier", violation)
+	for _, title := range []string{
+		"Type,Payments\nCompany,5", "Type,Payments\nCompany,4711", "Type,Payments\nSettlement account,4711", "File type,Payments\nCustomer,104711",
+		"Type,Payments\nDebit account,4711", "Type,Payments\nPay run,17", "Payments\n2027", "Payments: 2027", "Payroll totals\n2026", "Payroll totals\n2027", "Record count\n2026",
+		"Total staff salaries 2026", "Total salaries 2026, count 2", "2026 in total", "2026,Total", "Our total this month comes to 2026", "Payroll total 2027",
+		"Department 3600 total", "Batch 3600 total, count 2", "Account 17 total",
+	} {
+		text := title + "\n" + smallTable
+		checkReadCases(t, []readCase{
+			{text, Options{}, "pass --control-total"},
+			{text, Options{ControlTotals: []string{"1314.50"}}, smallRows},
+			{text, Options{ControlTotals: []string{"1400.00"}}, "expected 1400.00"},
+			{text + "Total,,USD,1314.50\n", Options{}, smallRows},
+			{title + "\nTotal: 1314.50\n" + smallTable, Options{}, smallRows},
 		})
 	}
 }
 
-// Each title has the form of one whose number is a control: "Description,Payments" above "Salary account,5", and "Batch 3600 total, count 2".
 func TestTitleIdentifierThatLooksLikeAControlIsAccepted(t *testing.T) {
-	for _, title := range []string{"Type,Payments\nSettlement account,4711", "Batch 17 total, count 1, sum 80.00"} {
-		t.Run(title, func(t *testing.T) {
-			options := Options{BatchName: "suppliers", Now: time.Date(2027, time.January, 9, 0, 0, 0, 0, time.UTC)}
-			_, violation := Read(strings.NewReader(title+"\n"+majorHeader+rowStart+"80.00,a\n"), options)
-			require.ExpectFailure(t, "files-key-value-title-refused", violation)
-		})
+	for _, title := range []string{
+		"Batch 17 total, count 2, sum 1314.50", "Batch 17 total: 2 payments, 1314.50 USD", "Batch 3600 total, count 2, sum 1314.50", "Batch 17 total",
+		"Account 4711 total,1314.50", "Account 4711 total amount: 1314.50", "Account 4711 count: 2", "Account F0-1 total: 1314.50",
+		"Type,Payments\nSettlement account,4711\nCount,2", "Total Rewards payout 2026", "Payroll totals for 2027",
+	} {
+		checkReadCases(t, []readCase{{title + "\n" + smallTable, Options{}, smallRows}})
 	}
+	// A year below the sum is not the total of a file that has lost rows.
+	for _, title := range []string{"Payroll totals\n2027", "Total staff salaries 2026", "2027 payroll totals"} {
+		checkReadCases(t, []readCase{{title + "\n" + majorHeader + rowStart + "9000.00,a\n", Options{}, "rows 900000 a;"}})
+	}
+}
+
+func TestControlTotalDoesNotSettleADefiniteOrUncoveredTitle(t *testing.T) {
+	total := Options{ControlTotals: []string{"1314.50"}}
+	for _, title := range []string{"Total: 3600", "Count: 3", "Total amount 2026", "3600.00,Total", "Company,Payments,Total\nAcme,3,1314.50", "3 rows in total"} {
+		checkReadCases(t, []readCase{{title + "\n" + smallTable, total, "the title states"}})
+	}
+	checkReadCases(t, []readCase{
+		{"Payroll totals\n2026\nfrom,to,currency,amount_minor\n" + rowStart + "131450\n", Options{}, "the title states"},
+		{"Batch 3600 total\n" + smallTable, Options{ControlCount: 2}, "the title states"},
+		{"Type,Payments\nCompany,5\nTotal: 1314.50 USD\n" + smallTable + "F0-2,F1-2,EUR,7.00,c\n", Options{}, "the title states"},
+	})
 }

@@ -19,18 +19,19 @@ var (
 	amountLabelPattern = regexp.MustCompile(`(?i)^(?:(?:grand|control|ctrl|batch|file) )?(?:total|sum)(?::?$| (?:of )?\(?(?:amount|value|(?-i:[A-Z]{3})\)?:?$))`)
 	// compactDatePattern matches a date of the form YYYYMMDD.
 	compactDatePattern = regexp.MustCompile(`^20\d\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\d|3[01])$`)
-	// keyCellPattern matches the label of an identifier or a period. A word that can also end a description, such as "run", must be alone.
-	keyCellPattern = regexp.MustCompile(`(?i)(?:\b(?:id|no|number|code|ref|reference|period|week|page|version)|` +
-		`^(?:(?:debit|bank|payer|source|from) account|batch|run|` + ownerLabels + `))\W*$`)
+	// keyCellPattern matches the label of an identifier or a period.
+	keyCellPattern = regexp.MustCompile(`(?i)\b(?:id|no|number|code|ref|reference|period|week|page|version)\W*$`)
 	// columnGapPattern separates columns that are aligned with spaces.
 	columnGapPattern = regexp.MustCompile(`  +`)
 )
 
 func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }
 
-func hasSeveralCells(cells []string) bool {
-	return len(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return cell == "" })) > 1
+func countFilledCells(cells []string) int {
+	return len(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return cell == "" }))
 }
+
+func hasSeveralCells(cells []string) bool { return countFilledCells(cells) > 1 }
 
 // splitCells splits the line at delimiter, or at runs of spaces if that is a space.
 func (t title) splitCells(delimiter rune) []string {
@@ -90,11 +91,17 @@ func joinCells(labels []string, line title, delimiter rune) (pairs []title, hasC
 	}
 	for index := range min(len(labels), len(values)) {
 		label, value := title{text: labels[index]}.normalizeText(), title{text: values[index]}.normalizeText()
-		pair := title{line.line, strings.TrimSuffix(label, ":") + ": " + value}
+		pair := title{line: line.line, text: strings.TrimSuffix(label, ":") + ": " + value}
+		isPeriod := yearCellPattern.MatchString(value) && !amountLabelPattern.MatchString(label)
+		switch {
+		case isPeriod && integerPattern.MatchString(value) && !hasProperName(label):
+			isPeriod, pair.certainty = false, probablyIdentifier
+		case !controlWordPattern.MatchString(label) && countFilledCells(labels) <= 2: // the lines can be keys and values
+			pair.certainty = ambiguous
+		}
 		// A label that is followed by its value has none in line.
 		next := strings.Join(labels[index+1:min(index+2, len(labels))], "")
-		isAmount := amountCellPattern.MatchString(value) && (!yearCellPattern.MatchString(value) || amountLabelPattern.MatchString(label)) &&
-			(!compactDatePattern.MatchString(value) || controlWordPattern.MatchString(label))
+		isAmount := amountCellPattern.MatchString(value) && !isPeriod && (!compactDatePattern.MatchString(value) || controlWordPattern.MatchString(label))
 		switch {
 		case hasDigit(label), amountCellPattern.MatchString(next):
 			continue

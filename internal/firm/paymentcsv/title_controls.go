@@ -1,10 +1,8 @@
 package paymentcsv
 
 import (
-	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,10 +17,6 @@ const (
 	pluralNouns   = `(?:payment|row|record|transfer|transaction|item)s\b`
 	legalForms    = `ltd|limited|llc|inc|plc|gmbh`
 	monthNames    = `jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?`
-	// ownerLabels precede the number of the party that a file belongs to.
-	ownerLabels = `account|company|customer|client|cost cent(?:re|er)`
-	// nonYearInteger excludes 2000 to 2099.
-	nonYearInteger = `\d{1,3}|(?:[13-9]\d|2[1-9])\d\d|\d{5,}`
 	// linkingWords can stand between a label and its number.
 	linkingWords = `amount|value|due|paid|payable|pay|net|gross|is|of|in|to|usd|eur|gbp|chf`
 )
@@ -39,13 +33,9 @@ var (
 	trailingLabelPattern = regexp.MustCompile(`(?i)^"?([$€£]?\d[\d.,' ]*[.,]\d\d(?: [a-z]{3})?) total[\s",;|]*$`)
 	// unlabeledCountPatterns capture a count that only a noun marks: a cell such as "Payments: 3", and "3 payments" before a total.
 	unlabeledCountPatterns = []*regexp.Regexp{
-		regexp.MustCompile(`(?i)(^|[,;\t|][\s"]*)` + pluralNouns + ` ?[:=] ?(` + nonYearInteger + `)("?$|"?[,;\t|](?:\D|$))`),
-		regexp.MustCompile(`(?i)(^|[,;:\t|][\s"]*)(` + nonYearInteger + `) ` + pluralNouns + `(\W+(?:totals?|totall?ing|sum)\b)`),
+		regexp.MustCompile(`(?i)(^|[,;\t|][\s"]*)` + pluralNouns + ` ?[:=] ?(\d+)("?$|"?[,;\t|](?:\D|$))`),
+		regexp.MustCompile(`(?i)(^|[,;:\t|][\s"]*)(\d+) ` + pluralNouns + `(\W+(?:totals?|totall?ing|sum)\b)`),
 	}
-	// identifiedTotalPattern captures a label that has its own number and follows an identifier, as in "Account 4711 total: 1314.50".
-	identifiedTotalPattern = regexp.MustCompile(`(?i)\b(?:` + ownerLabels + `|no\.?|number|id) \d+ ((?:total|sum)[:= ]+(?:[$€£]|(?-i:[A-Z]{3}) ?)?\d)`)
-	// batchTotalPattern captures the number of "Batch 3600 total", which can be the total if none follows.
-	batchTotalPattern = regexp.MustCompile(`(?i)\b(?:batch|` + ownerLabels + `) (\d+ (?:total|sum)(?:\W*$|\W+(?:` + countLabels + `|\d+ ` + countedNouns + `)))`)
 	// periodPattern matches the number of a quarter, week, run or fiscal year.
 	periodPattern = regexp.MustCompile(`(?i)\b(?:q[1-4]|h[12]|fy ?(?:20)?\d\d|(?:week|wk|period|run|quarter) \d\d?|20\d\d[-/][2-9]\d)($|[:;\t|")]|[., ](?:\D|$)| (?:20\d\d)\b)`)
 	// namePattern matches text that contains a label and a number, but is no control: a file name, a hexadecimal checksum,
@@ -59,6 +49,7 @@ var (
 		`\b\d+ (?:\pL+ )+(?:street|road|avenue|lane)\b`)
 	// controlNumberPattern matches a number with any grouping that an amount can have.
 	controlNumberPattern = regexp.MustCompile(`\d+(?:[.,']\d+| \d{3}\b)*`)
+	integerPattern       = regexp.MustCompile(`^\d+$`)
 	groupedCountPattern  = regexp.MustCompile(`^\d{1,3}(?:[.,' ]\d{3})+$`)
 	// yearPattern matches the end of a text such as "Total for January 2027". A value follows punctuation or a currency code instead.
 	yearPattern = regexp.MustCompile(`\p{Ll} 20\d\d$`)
@@ -78,6 +69,7 @@ type titleControl struct {
 	// currency is "" if the title names none for the number.
 	currency             string
 	mayBeCount, mayBeSum bool
+	certainty            certainty
 }
 
 // findCurrency returns the last currency code in text, or "".
@@ -92,7 +84,7 @@ func findCurrency(text string) (code string) {
 	return code
 }
 
-// listControls returns the numbers that follow the label of a sum or a count, except dates and years.
+// listControls returns the numbers that may be a sum or a count. hasLabel reports a label that needs one.
 func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bool) {
 	t.text = trailingLabelPattern.ReplaceAllString(namePattern.ReplaceAllString(t.text, " "), "Total: $1")
 	text := fullDatePattern.ReplaceAllStringFunc(t.normalizeText(), func(date string) string {
@@ -102,18 +94,16 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 		return date
 	})
 	text = periodPattern.ReplaceAllString(otherNumberPattern.ReplaceAllString(text, " $1"), "period$1")
-	text = identifiedTotalPattern.ReplaceAllString(batchTotalPattern.ReplaceAllString(text, "$1"), "$1")
 	for _, pattern := range unlabeledCountPatterns {
 		text = pattern.ReplaceAllString(text, "${1}Count: $2$3")
 	}
 	match := leadingLabelPattern.FindStringSubmatch(text)
 	if match != nil && isName(match[1], now) {
-		return nil, false
+		return listLeftoverControls(text, now), false
 	}
 	if match == nil || prosePattern.MatchString(match[1]) && !endsWithCurrency(match[1]) {
 		if match = laterLabelPattern.FindStringSubmatch(text); match == nil {
-			controls = listLeftoverControls(text, now)
-			return controls, len(controls) > 0
+			return listLeftoverControls(text, now), false
 		}
 	}
 	restStart := len(text) - len(match[1])
@@ -125,6 +115,9 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 		start, end := restStart+location[0], restStart+location[1]
 		isValue := yearLikeValuePattern.MatchString(text[:end]) && !strings.HasPrefix(text[end:], ":")
 		if len(locations) > 1 && yearPattern.MatchString(text[:end]) && !isValue {
+			if !periodPrefixPattern.MatchString(text[:start]) {
+				leftovers = append(leftovers, newUnlabeledControl(text[start:end], text[consumedEnd:start], probablyIdentifier))
+			}
 			continue
 		}
 		before, after := text[consumedEnd:start], text[end:]
@@ -134,48 +127,13 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 		}
 		control.mayBeSum = !countLabelPattern.MatchString(before) && !followingNounPattern.MatchString(after)
 		control.mayBeCount = !control.mayBeSum || control.currency == "" && (len(controls) > 0 || precedingNounPattern.MatchString(before))
+		if control.currency == "" && integerPattern.MatchString(control.number) {
+			control.certainty = t.certainty
+			if isPastOrNextYear(control.number, now) && !isValue {
+				control.certainty = max(t.certainty, ambiguous)
+			}
+		}
 		controls, consumedEnd = append(controls, control), end
 	}
 	return append(controls, leftovers...), true
-}
-
-// checkTitleControl refuses a title with the label of a sum or a count, unless the rows have each of its numbers.
-func (p *parser) checkTitleControl(line title, totals money.Totals) error {
-	controls, hasLabel := line.listControls(p.options.Now)
-	if hasLabel && len(controls) == 0 {
-		return LineErrors{{line.line, fmt.Sprintf(`the title %.60q looks like a control, but has no number; write it as "Total: 1314.50" or "Count: 2", or remove the line`, strings.TrimSpace(line.text))}}
-	}
-	for _, control := range controls {
-		if p.matchesControl(control, totals) {
-			continue
-		}
-		var sums []string
-		for currency, total := range totals {
-			sums = append(sums, money.FormatMoney(total, currency))
-		}
-		slices.Sort(sums)
-		return LineErrors{{line.line, fmt.Sprintf(`the title states %.40q, but the file has %d rows, which add up to %s. A count needs a label such as "Count", and with several currencies each total names its own. If the number is no control, reword or remove the line`,
-			strings.TrimSpace(control.number+" "+control.currency), len(p.rows), strings.Join(sums, " and "))}}
-	}
-	return nil
-}
-
-func (p *parser) matchesControl(control titleControl, totals money.Totals) bool {
-	if control.mayBeCount && p.isRowCount(control.number) {
-		return true
-	}
-	isSum := func(number string) bool {
-		_, err := p.compareTotal(totals, control.currency, number)
-		return err == nil
-	}
-	// A comma may also separate the cell of the sum from that of the count.
-	sum, count, _ := strings.Cut(control.number, ",")
-	return control.mayBeSum && (isSum(control.number) || p.delimiter == ',' && strings.Contains(sum, ".") && isSum(sum) && p.isRowCount(count))
-}
-
-func (p *parser) isRowCount(number string) bool {
-	if groupedCountPattern.MatchString(number) {
-		number = strings.Join(strings.FieldsFunc(number, isSeparator), "")
-	}
-	return number == strconv.Itoa(len(p.rows))
 }

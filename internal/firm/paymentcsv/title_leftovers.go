@@ -24,8 +24,10 @@ var (
 	invoiceNumberPattern = regexp.MustCompile(`(?i)\binvoice[:# ]+20\d{6}\b`)
 	// sortCodePattern matches the start of a text that has a sort code and an account number.
 	sortCodePattern = regexp.MustCompile(`^\d\d-\d\d-\d\d\D{1,20}\d{8}\b`)
-	// identifierPattern matches a number that names a part of a firm or of its payments.
-	identifierPattern = regexp.MustCompile(`(?i)\b(?:batch|department|dept|division|site|store|branch) \d+($|[^\d.,]|[.,]\D)`)
+	// identifierPrefixPattern matches the text before a number that names a part of a firm or of its payments.
+	identifierPrefixPattern = regexp.MustCompile(`(?i)\b(?:batch|department|dept|division|site|store|branch) $`)
+	// periodPrefixPattern matches the text before a year that can be nothing else.
+	periodPrefixPattern = regexp.MustCompile(`(?i)\b(?:` + monthNames + `|for|in|year|period)\W+$`)
 	// labelAfterNumberPattern matches a cell that has only a number, before a last cell that has only a label. Each can have a currency.
 	labelAfterNumberPattern = regexp.MustCompile(`(?i)((?:^|[,;\t|])(?:"?(?-i:[A-Z]{3}))?[^\pL]*\d)(?: (?-i:[A-Z]{3}))?"?[,;\t|][\s"]*((?:(?:grand|control|batch|file) )?(?:` + controlLabels +
 		`)(?: amount| value)?)(?:[\s",;|(]+(?-i:[A-Z]{3})\)?)?[\s",;|]*$`)
@@ -36,17 +38,32 @@ func isPastOrNextYear(number string, now time.Time) bool {
 	return err == nil && year >= 2000 && year <= now.Year()+1
 }
 
-// listLeftoverControls returns every number but a year in the cells of text that have a control word. text has no label in a known
-// form, so each may be a sum or a count, and the file is refused unless the rows explain it.
+// newUnlabeledControl returns a number that no label directly precedes. context has its control word.
+func newUnlabeledControl(number, context string, level certainty) titleControl {
+	isCount := countLabelPattern.MatchString(controlWordPattern.FindString(context))
+	return titleControl{number: number, mayBeCount: true, mayBeSum: !isCount, certainty: level}
+}
+
+// listLeftoverControls returns the numbers in the cells of text that have a control word. text has no label in a known form, so each
+// may be a sum or a count.
 func listLeftoverControls(text string, now time.Time) (controls []titleControl) {
-	text = labelAfterNumberPattern.ReplaceAllString(identifierPattern.ReplaceAllString(text, " $1"), "$1 $2")
-	for _, cell := range cellPattern.FindAllString(text, -1) {
+	for _, cell := range cellPattern.FindAllString(labelAfterNumberPattern.ReplaceAllString(text, "$1 $2"), -1) {
 		if !controlWordPattern.MatchString(cell) {
 			continue
 		}
-		for _, number := range controlNumberPattern.FindAllString(cell, -1) {
-			if !isPastOrNextYear(number, now) {
+		for _, location := range controlNumberPattern.FindAllStringIndex(cell, -1) {
+			before, number, after := cell[:location[0]], cell[location[0]:location[1]], cell[location[1]:]
+			switch {
+			case isPastOrNextYear(number, now):
+				if !periodPrefixPattern.MatchString(before) && !hasProperName(cell) {
+					controls = append(controls, newUnlabeledControl(number, cell, probablyIdentifier))
+				}
+			case !integerPattern.MatchString(number) || followingNounPattern.MatchString(after) && !identifierPrefixPattern.MatchString(before):
 				controls = append(controls, titleControl{number: number, mayBeCount: true, mayBeSum: true})
+			case !identifierPrefixPattern.MatchString(before):
+				controls = append(controls, newUnlabeledControl(number, cell, ambiguous))
+			case leadingLabelPattern.MatchString(after):
+				controls = append(controls, newUnlabeledControl(number, cell, probablyIdentifier))
 			}
 		}
 	}

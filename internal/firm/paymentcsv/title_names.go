@@ -14,6 +14,8 @@ var (
 	nextWordPattern  = regexp.MustCompile(`^[ -]+(\pL+)`)
 	labelWordPattern = regexp.MustCompile(`(?i)^(?:` + linkingWords + `|` + controlLabels + `)$`)
 	legalFormPattern = regexp.MustCompile(`(?i)\b(?:` + legalForms + `)\b`)
+	// properNamePattern captures the capitalized word after a control word.
+	properNamePattern = regexp.MustCompile(`\b(?i:` + controlLabels + `)[ -]+(\p{Lu}\pL+)`)
 	// nameYearPattern captures a year after two words, and the second of them.
 	nameYearPattern = regexp.MustCompile(`\pL[^\pL\d:=]+(\pL+) +(20\d\d)\b`)
 	// statedValuePattern matches a number, a spreadsheet's error, or a value that is missing after a colon.
@@ -23,6 +25,12 @@ var (
 func endsWithCurrency(text string) bool {
 	match := finalCurrencyPattern.FindStringSubmatch(text)
 	return match != nil && findCurrency(match[1]) != ""
+}
+
+// hasProperName reports whether a control word in text starts a name, such as "Total Rewards".
+func hasProperName(text string) bool {
+	match := properNamePattern.FindStringSubmatch(text)
+	return match != nil && !labelWordPattern.MatchString(match[1]) && !precedingNounPattern.MatchString(match[1])
 }
 
 // isName reports whether rest, which follows a title's leading label, makes that part of a name and states no value, as in

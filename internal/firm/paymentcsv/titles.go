@@ -48,6 +48,8 @@ var (
 type title struct {
 	line int
 	text string
+	// certainty applies to an integer that joinCells has paired with the label above it.
+	certainty certainty
 }
 
 // normalizeText replaces no-break spaces and typographic punctuation, separates joined words, and rewrites dates to forms that
