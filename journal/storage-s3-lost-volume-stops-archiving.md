@@ -6,5 +6,7 @@
 - **Fix.** The worker's requests have no such pause. After a timeout it reads single bytes of that range, which a store that is only slow serves. If that fails too while another object is readable, the object is damaged.
 - **A regression**, found by a model tester (`storage-two-timeouts-uncheck-archive`). Two lost requests replaced an intact segment 0, and made every segment unchecked. It now takes six in a row, or two within a minute of such a verdict.
   Test: `TestFewLostRequestsAreNotTakenForDamage`.
+- **A regression of that**, found when a model reran the script, which missed its 100 s also on an idle host. The minute was that of the object's entry, which its replacement removes, so each object took 18 s.
+  The time of the last verdict is now kept separately. Test: `TestReplacementOfAStalledObjectKeepsTheNextDiagnosisShort`.
 - **Cost.** 18 s for the first such object, and 6 s for each further one. A client's timeout starts no repair, so the object is found by the check of the archive's identity, a summary or the scrub.
 - **Tests.** `TestObjectsWhoseReadsTimeOutAreReplacedWhileOthersAreReadable`; `TestSlowArchiveIsNotTakenForDamage` guards the other side.

@@ -61,6 +61,8 @@ type Archive struct {
 	readableNames atomic.Pointer[[2]string]
 	// stalledNames has, as keys, the objects that readOrDiagnose has recently found not to answer.
 	stalledNames sync.Map
+	// lastStallTime is that of the latest such finding, or nil. It outlasts the object's replacement.
+	lastStallTime atomic.Pointer[time.Time]
 
 	readCount, failedReadCount, readBytes, writtenBytes atomic.Uint64
 }

@@ -11,7 +11,7 @@ import (
 const stalledObjectLifetime = time.Minute
 
 // stallProbeCount further requests must go unanswered before an object counts as stalled, because a network loses a few. One
-// suffices while another object has stalled.
+// suffices for stalledObjectLifetime after another object has stalled.
 const stallProbeCount = 5
 
 // readOrDiagnose is attemptRead, but returns ErrDamaged for an object whose reads fail twice while another is readable. A store
@@ -30,6 +30,7 @@ func (a *Archive) readOrDiagnose(ctx context.Context, name string, offset int64,
 		}
 	case errors.Is(err, errTimeout) && isMaintenance && a.canReadOtherObject(ctx, name) && a.isRangeStalled(ctx, name, offset, length) && a.canReadOtherObject(ctx, name):
 		a.stalledNames.Store(name, true)
+		a.lastStallTime.Store(new(time.Now()))
 		time.AfterFunc(stalledObjectLifetime, func() { a.stalledNames.Delete(name) })
 		err = newUnreadableError(err)
 	}
@@ -43,7 +44,7 @@ func newUnreadableError(cause error) error {
 // isRangeStalled repeatedly reads a byte at each end of a range, which a store that is only slow serves in time.
 func (a *Archive) isRangeStalled(ctx context.Context, name string, offset int64, length int) bool {
 	probeCount := stallProbeCount
-	for range a.stalledNames.Range {
+	if last := a.lastStallTime.Load(); last != nil && time.Since(*last) < stalledObjectLifetime {
 		probeCount = 1
 	}
 	for range probeCount {

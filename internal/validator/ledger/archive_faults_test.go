@@ -181,6 +181,24 @@ func TestObjectsWhoseReadsTimeOutAreReplacedWhileOthersAreReadable(t *testing.T)
 	})
 }
 
+func TestReplacementOfAStalledObjectKeepsTheNextDiagnosisShort(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newVariedHistory(t), newTestArchive()
+		f, store := h.openArchived(objects), &stallingStore{Store: openTestStore(t, objects.disk, "a"), maxReadBytes: math.MaxInt}
+		f.useStore(store)
+		require.NoError(t, getError(f.GetBlock(1)))
+		worker := f.newWorker(newNetworkPeers(h.fixture))
+		for index, expected := range []time.Duration{19 * time.Second, 7 * time.Second, 7 * time.Second} {
+			store.lostNames.Store(strings.TrimPrefix(objects.listSegments()[index+1], archiveDirectory+"/"), true)
+			startTime := time.Now()
+			if err := worker.rebuildObject(t.Context(), history.ObjectID{Number: uint64(index) + 1}); err != nil || time.Since(startTime) > expected {
+				t.Fatalf("replacement %d gives error %v after %v, expected none within %v", index, err, time.Since(startTime), expected)
+			}
+		}
+	})
+}
+
 func TestSlowArchiveIsNotTakenForDamage(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
