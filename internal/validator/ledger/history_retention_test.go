@@ -424,3 +424,51 @@ func TestRetainedBlocksWhosePostingsWereDroppedGiveNoWrongAnswer(t *testing.T) {
 	require.NoError(t, store.WriteSealedFile(f.disk, restartPointPath, state))
 	requireNoWrongStatement(t, h.openDisk(f.disk), h.fixture)
 }
+
+func TestRetainedProposalWhosePostingWasDroppedIsStillListed(t *testing.T) {
+	t.Parallel()
+	h := &variedHistory{fixture: newFixture(t, smallLimits)}
+	for height := 1; height <= 48; height++ {
+		var batches []*protocol.Batch
+		if height == 20 {
+			batches = append(batches, h.BuildBatch(h.BuildGovernance(h.BuildAppointment(1000, 10_000))))
+		}
+		h.blocks = append(h.blocks, h.commitBatches(batches...))
+	}
+	objects := newTestArchive()
+	archived := h.openCopy()
+	objects.connectValidator(archived)
+	require.NoError(t, archived.runHistorySteps(new(ledgerPeers)))
+	for _, dropsRuns := range []bool{false, true} {
+		f := h.openSynced(28)
+		f.indexWriter.waitForWrite()
+		require.NoError(t, f.Close())
+		state := require.Value(f.directory.loadRestartPoint(f.genesis, false))
+		if dropsRuns {
+			state.files.Postings = nil
+		}
+		require.NoError(t, store.WriteSealedFile(f.disk, restartPointPath, state))
+		f = h.openDisk(f.disk)
+		if !dropsRuns && len(f.floor.getFloor().retained) == 0 {
+			t.Fatal("an intact index has no retained blocks")
+		}
+		objects.connectValidator(f)
+		if page := require.Value(f.ListProposals(0, 10)); len(page.Entries) != 1 {
+			t.Errorf("dropsRuns %t: %d proposals are listed, expected 1", dropsRuns, len(page.Entries))
+		}
+	}
+}
+
+// Each opening draws its own limits.flushBlocks.
+func TestSyncBeforeTheFirstRestartPointKeepsOwnBlocks(t *testing.T) {
+	t.Parallel()
+	h := newLongHistory(t)
+	f := h.openEmpty()
+	f.limits = largeLimits
+	ownHeight := smallLimits.flushBlocks * 4 / 3
+	f.catchUp(h.blocks[:ownHeight])
+	h.importCheckpoint(f)
+	if actual, err := describeBlocks(f, ownHeight); err != nil || actual != require.Value(describeBlocks(h.fixture, ownHeight)) {
+		t.Errorf("the blocks up to %d give error %v or other answers than before the sync", ownHeight, err)
+	}
+}

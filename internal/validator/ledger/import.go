@@ -25,6 +25,10 @@ const (
 	importKeyFactor = 16 // also for balances
 )
 
+// A log without a restart point has fewer blocks than unsavedBlockFactor times limits.flushBlocks, unless the index was lost: two
+// intervals if the first write was interrupted, and another opening's interval can be a third longer.
+const unsavedBlockFactor = 3
+
 // ImportCheckpoint opens a data directory, moves its head to the checkpoint of remote, and closes it. After
 // statesync.ErrDownloadFailed the head is at its old height, or at an earlier checkpoint than that one.
 func ImportCheckpoint(ctx context.Context, fileSystem vfs.FS, path string, genesis *protocol.Genesis, logger *slog.Logger, remote statesync.Remote) error {
@@ -49,7 +53,7 @@ func importWithLimits(ctx context.Context, fileSystem vfs.FS, path string, genes
 // saveStoredBlocks moves the restart point to the last block of the log, unless that needs a rebuild's long replay. An import
 // starts at the restart point, and would leave the later blocks without their rows.
 func saveStoredBlocks(ctx context.Context, fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, logger *slog.Logger) error {
-	l, err := openWithLimits(fileSystem, path, genesis, limits, Options{Logger: logger, Context: ctx, DeferredReplayBlocks: limits.flushBlocks})
+	l, err := openWithLimits(fileSystem, path, genesis, limits, Options{Logger: logger, Context: ctx, DeferredReplayBlocks: unsavedBlockFactor * limits.flushBlocks})
 	if err != nil {
 		return err
 	}

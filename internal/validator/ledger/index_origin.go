@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // keyProbeRows at each end of the key table include a row with a key, because a row without one follows that of its transfer.
@@ -34,7 +35,7 @@ func (l *Ledger) checkIndexOrigin(postingRuns []sortedruns.RunInfo) error {
 	return nil
 }
 
-// checkFirstPosting reports damage if a transfer or movement of heights precedes every run. Commit 6024621 drops the first runs
+// checkFirstPosting reports damage if a row of heights that has a posting precedes every run. Commit 6024621 drops the first runs
 // up to the floor, also those of retained blocks, and frees their rows only if the file system can punch holes.
 func (l *Ledger) checkFirstPosting(heights HeightRange, postingRuns []sortedruns.RunInfo) error {
 	lowestCursor := Cursor(math.MaxUint64)
@@ -51,11 +52,20 @@ func (l *Ledger) checkFirstPosting(heights HeightRange, postingRuns []sortedruns
 		if err != nil {
 			return err
 		}
-		if row := &rows[0]; row.HasMovement(execution.SideDebit) || row.HasMovement(execution.SideCredit) || row.IsRejectedTransfer() {
+		if row := &rows[0]; l.mayHavePosting(row) {
 			return l.ReportDivergence(fmt.Errorf("the index lacks the postings of the retained block %d", row.Height))
 		}
 	}
 	return nil
+}
+
+// mayHavePosting also holds for a settled operation whose content is unreadable, because only that tells a proposal from the others.
+func (l *Ledger) mayHavePosting(row *execution.EntryRow) bool {
+	if row.Kind != execution.KindOperation || row.Result != protocol.ResultSettled {
+		return row.HasMovement(execution.SideDebit) || row.HasMovement(execution.SideCredit) || row.IsRejectedTransfer()
+	}
+	var operation protocol.Operation
+	return l.blocks.ReadContent(row, &operation) != nil || operation.Kind == protocol.OperationGovernance
 }
 
 // checkFirstRow reads the first entry row of heights, which fails its checksum if the index has freed it or never had it.
