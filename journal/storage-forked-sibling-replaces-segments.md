@@ -1,11 +1,14 @@
 # A sibling on the other side of a fork replaced checked segments
 
 - **Found by** a model's reading, and reproduced with two ledgers in one process.
-- **How it showed.** A statement had 10 of its 34 movements and a wrong closing balance. A summary that was built over one foreign segment omitted a movement.
-- **Cause.** Postings have no hash. Only a search of an unchecked object compared its last header with the block table, possibly from the cache, and the build of a summary never did.
-- **Fix.** That comparison precedes every search of an upload, once for each salt, and the scan of each child of a summary. A foreign object gives `unavailable`, and is rebuilt from peers.
-  The summaries that end with a missing or damaged segment are emptied before its upload, as for a foreign one, since nothing shows their history.
-- **What remains.** Each side replaces the other's segments while both run, because neither knows which history the members will choose. So the chosen blocks must survive at another firm.
-  A summary has no header, and counts as being of the history of its last segment. A foreign one passes if that segment was replaced without emptying it: by 6024621, or during the summary's upload.
-- **Cost.** The first search of a segment takes one more read, and that of a summary two. The build of a summary takes 16 or 32 more. The repair of every sixteenth segment rebuilds its summaries.
-- **Tests.** `TestCheckedObjectsThatAForkedSiblingReplacesAreNeverRead`, `TestSummaryIsNotBuiltFromASegmentOfAForkedSibling`, `TestSummaryOfAForkedSiblingIsNotReadAfterItsLastSegmentWasLost`.
+- **How it showed.** A statement had 10 of its 34 movements and a wrong closing balance, from a foreign segment or summary. A history that no other firm had was lost, because each side replaced the other's segments.
+- **Cause.** Postings have no hash, and both sides' objects have the same names.
+- **Fix.** The last header of a segment is compared with the block table before every search of an upload, once for each salt, and before a summary scans it.
+  - A summary has the hash of its last block in a part that its table of contents omits, so 6024621 still accepts it. One without that part is never read, and is replaced.
+  - A foreign segment is copied to `forks/` and read back before it is replaced. The other side restores that copy, and needs no peer.
+- **Tried first.** Emptying the summaries before their last segment was replaced. A foreign summary still passed if 6024621 replaced that segment, or during its own upload.
+- **Rejected.** Names with the hash. A validator that executes its archive again has no block table, so it cannot form them.
+- **What remains.** A sibling that runs 6024621 keeps no copy. While both sides run, they take turns with each name, and reads get `unavailable` meanwhile.
+- **Cost.** One more read for each comparison of an object, and for its first search. The build of a summary takes 16 more. After an upgrade each summary is built again, during the check of all segments that
+  follows it anyway. Until then a search reads the segments below it, so a statement over a long history is slow or `unavailable`.
+- **Tests.** `shared_archive_fork_test.go`.

@@ -77,6 +77,11 @@ type Object struct {
 
 // Open reads the table of contents of the object with name.
 func (a *Archive) Open(ctx context.Context, name string) (*Object, error) {
+	return a.OpenCopy(ctx, name, name)
+}
+
+// OpenCopy is Open for a result of Object.CopyTo. originalName is that of the upload, on which its key depends.
+func (a *Archive) OpenCopy(ctx context.Context, name, originalName string) (*Object, error) {
 	tail, err := a.readRange(ctx, name, -1, tailBytes)
 	if err != nil {
 		return nil, err
@@ -91,7 +96,7 @@ func (a *Archive) Open(ctx context.Context, name string) (*Object, error) {
 	if part.Code(codec.NewDecoder(footer[saltBytes:])); part.Length > maxContentsBytes || part.Offset >= 1<<62 {
 		return nil, object.NewDamageError("its footer names %d bytes at offset %d", part.Length, part.Offset)
 	}
-	if object.cipher, err = a.newCipher(name, footer[:saltBytes]); err != nil {
+	if object.cipher, err = a.newCipher(originalName, footer[:saltBytes]); err != nil {
 		return nil, err
 	}
 	if start := len(tail) - int(part.Length) - tagBytes; start >= 0 {
@@ -104,6 +109,9 @@ func (a *Archive) Open(ctx context.Context, name string) (*Object, error) {
 	}
 	return object, nil
 }
+
+// GetContentsOffset returns the end of the parts that precede the table of contents.
+func (o *Object) GetContentsOffset() uint64 { return o.contentsPart.Offset }
 
 // NewDamageError returns an ErrDamaged that names the object.
 func (o *Object) NewDamageError(format string, arguments ...any) error {

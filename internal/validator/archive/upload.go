@@ -21,45 +21,62 @@ var errPutEnded = errors.New("the store has ended the upload")
 
 // uploader is a Sink that encrypts.
 type uploader struct {
-	archive    *Archive
-	cipher     cipher.AEAD
-	output     io.Writer
-	stallTimer *time.Timer
-	offset     uint64
-	buffer     []byte
+	cipher cipher.AEAD
+	output io.Writer
+	offset uint64
+	buffer []byte
 }
 
 func (u *uploader) AddPart(plaintext []byte) (Part, error) {
 	part := Part{Offset: u.offset, Length: uint32(len(plaintext))}
 	u.offset, u.buffer = part.GetEnd(), u.cipher.Seal(u.buffer[:0], getNonce(part.Offset), plaintext, nil)
-	count, err := u.output.Write(u.buffer)
-	u.archive.writtenBytes.Add(uint64(count))
-	u.stallTimer.Reset(uploadStallTimeout)
+	_, err := u.output.Write(u.buffer)
 	return part, err
+}
+
+// progressWriter counts the bytes of an upload, and restarts its stallTimer after each write.
+type progressWriter struct {
+	archive    *Archive
+	output     io.Writer
+	stallTimer *time.Timer
+}
+
+func (w *progressWriter) Write(data []byte) (int, error) {
+	count, err := w.output.Write(data)
+	w.archive.writtenBytes.Add(uint64(count))
+	w.stallTimer.Reset(uploadStallTimeout)
+	return count, err
 }
 
 // Upload stores the parts that fill adds and the table of contents that it returns. Unless replaces is set, it keeps an
 // existing object. Success proves nothing about the stored bytes: only a comparer does.
-func (a *Archive) Upload(parent context.Context, name string, replaces bool, fill func(Sink) (contents []byte, err error)) error {
+func (a *Archive) Upload(ctx context.Context, name string, replaces bool, fill func(Sink) (contents []byte, err error)) error {
 	salt := make([]byte, saltBytes)
 	rand.Read(salt)
 	objectCipher, err := a.newCipher(name, salt)
 	if err != nil {
 		return err
 	}
+	return a.putBytes(ctx, name, replaces, func(output io.Writer) error {
+		return (&uploader{cipher: objectCipher, output: output}).writeObject(salt, fill)
+	})
+}
+
+// putBytes stores what fill writes, unless that fails.
+func (a *Archive) putBytes(parent context.Context, name string, replaces bool, fill func(io.Writer) error) (err error) {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	defer a.stalledNames.Delete(name)
 	input, output := io.Pipe()
 	defer context.AfterFunc(ctx, func() { output.CloseWithError(context.Cause(ctx)) })()
-	sink := &uploader{archive: a, cipher: objectCipher, output: output, stallTimer: time.AfterFunc(uploadStallTimeout, func() { cancel(errTimeout) })}
-	defer sink.stallTimer.Stop()
+	writer := &progressWriter{archive: a, output: output, stallTimer: time.AfterFunc(uploadStallTimeout, func() { cancel(errTimeout) })}
+	defer writer.stallTimer.Stop()
 	putResult := make(chan error, 1)
 	go func() {
 		putResult <- a.store.Put(ctx, path.Join(a.prefix, name), input, replaces)
 		input.CloseWithError(errPutEnded)
 	}()
-	fillErr := sink.writeObject(salt, fill)
+	fillErr := fill(writer)
 	if fillErr == nil {
 		output.Close()
 	} else {

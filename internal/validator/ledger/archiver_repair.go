@@ -38,6 +38,9 @@ func (w *historyWorker) countUpload(id history.ObjectID, uploadCause error) {
 	if uploadCause != nil {
 		a.uploadedCount++
 	}
+	if errors.Is(uploadCause, history.ErrUnboundSummary) {
+		return
+	}
 	if errors.Is(uploadCause, archive.ErrDamaged) || uploadCause != nil && (w.isChecked(id) || w.suspected.HasHeight(w.getObjectHeights(id).Last)) {
 		a.repairedCount++
 		w.logger.Warn("damaged history object replaced", "object", id.String(), "cause", uploadCause)

@@ -9,8 +9,11 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/vfs"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // openForkedSibling returns a validator of objects whose history has only empty blocks after height 10.
@@ -93,5 +96,62 @@ func TestSummaryOfAForkedSiblingIsNotReadAfterItsLastSegmentWasLost(t *testing.T
 		f.runHistoryFor(10*time.Second, newNetworkPeers(h.fixture))
 		requireNoWrongStatement(t, f, h.fixture)
 		requireHistory(t, f, describeHistory(t, h.fixture), "after the replacement")
+	})
+}
+
+func TestSummaryOfAForkedSiblingIsNotReadAboveIntactSegments(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects, siblingObjects := newLongHistory(t), newTestArchive(), newTestArchive()
+		f := h.openArchived(objects)
+		h.openForkedSibling(siblingObjects).runHistoryFor(time.Minute, newNetworkPeers())
+		path := f.Archiver.history.Archive.String() + "/" + history.ObjectID{Level: 1}.String()
+		require.NoError(t, vfs.ReplaceFile(objects.disk, path, require.Value(vfs.ReadFile(siblingObjects.disk, path))))
+		requireNoWrongStatement(t, f, h.fixture)
+		f.runHistoryFor(time.Minute, newNetworkPeers())
+		require.NoError(t, f.Archiver.history.Verify(t.Context(), history.ObjectID{Level: 1}, nil, nil))
+	})
+}
+
+func TestForkedSiblingsKeepEachOthersOnlyCopies(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		f, sibling := h.openArchived(objects), h.openForkedSibling(objects)
+		expected, siblingBlock := describeHistory(t, h.fixture), require.Value(sibling.GetBlock(24))
+		for range 2 {
+			sibling.runHistoryFor(time.Minute, newNetworkPeers())
+			if block, err := sibling.GetBlock(24); err != nil || block.Header != siblingBlock.Header || sibling.floor.getHeight() < 64 {
+				t.Fatalf("block 24 of the sibling gives error %v or another header with floor %d, expected its own and at least 64", err, sibling.floor.getHeight())
+			}
+			if f.runHistoryFor(time.Minute, newNetworkPeers()); f.GetMissingHeight() > 0 {
+				t.Fatalf("the status is %+v, expected no unchecked block", f.Archiver.GetHistoryStatus())
+			}
+			requireHistory(t, f, expected, "after the sibling's uploads")
+		}
+	})
+}
+
+// Commit 6024621 writes no hash after the pages, and compares only the pages and the table of contents.
+func TestSummaryWithoutAHashIsReplacedAndNotCountedAsDamage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		f, id := h.openArchived(objects), history.ObjectID{Level: 1}
+		segments := f.Archiver.history
+		stored := require.Value(segments.Archive.Open(t.Context(), id.String()))
+		// The table of contents starts with the number of directories, tables and pages, and then has the first page.
+		var page archive.Part
+		page.Code(codec.NewDecoder(stored.Contents[2+2+4:]))
+		require.NoError(t, segments.Archive.Upload(t.Context(), id.String(), true, func(sink archive.Sink) ([]byte, error) {
+			_, err := sink.AddPart(require.Value(stored.ReadPart(t.Context(), page)))
+			return stored.Contents, err
+		}))
+		requireHistory(t, f, describeHistory(t, h.fixture), "before the replacement")
+		f.runHistoryFor(time.Minute, newNetworkPeers())
+		require.NoError(t, segments.Verify(t.Context(), id, nil, nil))
+		if status := f.Archiver.GetHistoryStatus(); status.RepairedCount > 0 || status.DamagedCount > 0 || status.UncheckedBlocks > 0 {
+			t.Errorf("the status is %+v, expected no repair, damage or unchecked block", status)
+		}
 	})
 }

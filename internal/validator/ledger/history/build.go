@@ -141,7 +141,13 @@ func (b *builder) buildSummary(ctx context.Context, id ObjectID) error {
 		}
 		record = sortedruns.Record{Key: nextKey}
 	}
-	err := writer.finishPage()
+	if err := writer.finishPage(); err != nil {
+		return err
+	}
 	b.tables = []table{writer.table}
+	lastHash, err := b.readLastHash(id)
+	if err == nil {
+		_, err = b.sink.AddPart(lastHash[:])
+	}
 	return err
 }

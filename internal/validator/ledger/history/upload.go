@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -13,58 +14,13 @@ import (
 // CertificateVerifier checks the certificate of an applied block.
 type CertificateVerifier func(*protocol.CertifiedBlock) error
 
-// CheckPresence reads only the table of contents of an object, and of a segment the last header, which commits to the others.
+// CheckPresence reads only the table of contents of an object, and the last header or its hash, which commits to the others.
 func (h *History) CheckPresence(ctx context.Context, id ObjectID) error {
 	stored, err := h.openObject(ctx, id)
-	if err == nil && id.Level == 0 {
-		err = h.checkLastHeader(ctx, stored)
-	}
-	return err
-}
-
-// checkLastHeader compares the last header that stored covers with the block table. It precedes every read of an upload's tables,
-// which have no hash, because a validator on the other side of a fork can replace an object at any time. A summary has no header,
-// so its last segment is opened again: invalidateSummaries makes a summary of another history unreadable before that passes.
-func (h *History) checkLastHeader(ctx context.Context, stored *object) error {
-	_, end := stored.id.GetSegmentRange()
-	if stored.id.Level == 0 {
-		_, _, err := h.loadDirectory(ctx, stored, end*h.SegmentBlocks)
+	if err != nil {
 		return err
 	}
-	lastSegment := ObjectID{Number: end - 1}
-	err := h.CheckPresence(ctx, lastSegment)
-	if archive.NeedsReplacement(err) {
-		h.RequestRepair(lastSegment)
-	}
-	return err
-}
-
-// invalidateSummaries precedes the upload of a segment. Unless the archive has one of this history, it replaces the summaries that end
-// with it by empty objects, which count as damaged. A summary has no hash, so it is of this history only because its last segment is.
-func (h *History) invalidateSummaries(ctx context.Context, segment ObjectID) error {
-	// The summaries are read first, so one that a sibling uploads meanwhile, after the segment, is kept.
-	var summaries []ObjectID
-	for _, id := range ListObjectsEndingWith(segment.Number)[1:] {
-		if err := h.CheckPresence(ctx, id); err == nil {
-			summaries = append(summaries, id)
-		} else if !archive.NeedsReplacement(err) {
-			return err
-		}
-	}
-	if len(summaries) == 0 {
-		return nil
-	}
-	if err := h.CheckPresence(ctx, segment); !archive.NeedsReplacement(err) {
-		return err
-	}
-	for _, id := range summaries {
-		if err := h.Archive.Upload(ctx, id.String(), true, func(archive.Sink) ([]byte, error) { return nil, nil }); err != nil {
-			return err
-		}
-		h.cache.removeObject(id)
-		h.RequestRepair(id)
-	}
-	return nil
+	return h.checkLastHeader(ctx, stored)
 }
 
 // ReadUploadID returns a value that is different for each upload of an object.
@@ -81,6 +37,13 @@ func (h *History) ReadUploadID(ctx context.Context, id ObjectID) (string, error)
 func (h *History) Verify(ctx context.Context, id ObjectID, source Source, verifyCertificate CertificateVerifier) error {
 	stored, err := h.openObject(ctx, id)
 	if err != nil {
+		return err
+	}
+	checkHistory := h.checkSegmentHistory
+	if id.Level > 0 {
+		checkHistory = h.checkSummaryHash
+	}
+	if err := checkHistory(ctx, stored); err != nil {
 		return err
 	}
 	expected := &builder{History: h, sink: stored.NewComparer(ctx)}
@@ -118,13 +81,15 @@ func (h *History) Ensure(ctx context.Context, id ObjectID, source Source, verify
 		}
 		return h.Archive.Sync(ctx, id.String())
 	}
-	if err = verifyAndSync(); archive.NeedsReplacement(err) {
-		if id.Level == 0 {
-			if err := h.invalidateSummaries(ctx, id); err != nil {
-				return nil, err
-			}
+	err = verifyAndSync()
+	if foreign, isForeign := errors.AsType[*foreignSegmentError](err); isForeign {
+		if uploadCause, err = err, h.exchangeForeignSegment(ctx, foreign); err == nil {
+			err = verifyAndSync()
 		}
-		if uploadCause, err = err, h.Upload(ctx, id, source, errors.Is(err, archive.ErrDamaged)); err == nil {
+	}
+	if archive.NeedsReplacement(err) {
+		uploadCause = cmp.Or(uploadCause, err)
+		if err = h.Upload(ctx, id, source, errors.Is(uploadCause, archive.ErrDamaged)); err == nil {
 			err = verifyAndSync()
 		}
 	}
