@@ -1,18 +1,27 @@
-# Two beacon keys are final (open with a cheater)
+# Two beacon keys were final
 
 Script: `consensus-two-final-beacon-keys`, by a model tester.
 
 **How it showed.** Ten honest firms. Seven confirmed a result without a late deal, and the seventh confirmation was still in transit when the deal reached the others. They ran `finalize` again, and `status` exited with 0 for two hashes.
 
-**Cause.** `finalize` signed a second confirmation whatever could still become of the first.
+**Cause.** A quorum of confirmations was final, but a firm could confirm again. A first fix refused that while the first result could still reach a quorum. It believed every other firm's confirmation, so one cheater that confirmed both results defeated it.
 
-**Fix.** It refuses while the firms that confirmed the first result, and those that may have, are a quorum, and it names the latter. Among honest firms a late file only adds deals, so a firm that has confirmed a result
-with a further deal will never confirm the first. A result that a complaint has voided is replaced as before.
+| Option | Verdict |
+| --- | --- |
+| Never confirm twice | Safe, but one late deal or complaint can block every ceremony |
+| Always a further step, in which each firm commits once | Safe, but every launch needs another exchange, and existing scripts fail |
+| **That step only unless every dealer agrees at once** | Chosen |
 
-**Cost.** After a split, the firms that have not confirmed must run `finalize` first, or be named with `--absent`.
+**Fix.** A confirmation has a stage: first, replacement or commit. A firm signs one first confirmation and one commit, and keeps them in its own directory, because an exchange directory may lack them. A result is final with a quorum of
+commits, or with a quorum of first confirmations that includes every dealer that is not a proven cheater or declared absent. Two quorums of one stage share an honest firm. If a result is final by first confirmations,
+each of its dealers with another first confirmation is faulty. So a firm leaves its first result only once such dealers and the known faulty firms hold a third of stake, or a quorum has another first result.
+Until then, an undisputed result with a third of stake prevails, so that the other firms join it.
 
-**What remains.** A cheater that confirms both results, or voids one by a complaint, and shows different firms different files, can still make two results final. Only firms that never confirm twice exclude that.
-Then one cheater could block every ceremony, by giving its deal to half of the firms first, and victims of a late invalid deal could not replace the result. Both properties together need the further rounds of a
-consensus protocol, each a manual exchange of files; that was not built. The firms' comparison of the hash detects it before a start, and a governance proposal names one key.
+**Cost.**
 
-**Tests.** `TestDelayedConfirmationLeavesOneFinalResult`, `TestFirmsConfirmAgainOnceTheirFirstResultCannotBecomeFinal`. Expected to fail: `TestCheaterWithTwoConfirmationsLeavesOneFinalResult`.
+- If a dealer does not confirm, or confirms another result first, the firms run `finalize` once more. The script's first result is therefore no longer final, and it stops in its setup.
+- Excluding a silent dealer after most firms have confirmed needs `--absent`. Without that, its accusers cannot be told from cheaters that have shown it a final result.
+- Commits can split, where two results were final before. The firms must then start a new ceremony.
+- 6024621 ignores the files of the two new stages, and its `status` keeps the old rule.
+
+**Tests.** `TestCheaterWithTwoConfirmationsLeavesOneFinalResult`, `TestNoDeliveryOrderGivesTwoFinalResults`, `TestEverySplitEndsWithAFinalResult`, `TestFirmsCommitToOneResultWithoutEveryDealer`.

@@ -83,12 +83,12 @@ func newCeremonyCommands(kind ceremonyKind) []*cobra.Command {
 	answer, _ := newStep("answer", "Key generation, step 3: answer complaints about this firm's deal",
 		"Run it when the reviews have arrived. Without a complaint it writes nothing.", true, (*ceremony.Step).RunAnswer)
 	finalize, finalizeStep := newStep("finalize", "Key generation, step 4: store this firm's shares and write the "+kind.outputName+" file",
-		"Run it when the answers have arrived. It adds the shares to every key directory in --firm-dir, and\npublishes a confirmation. A firm that missed the earlier steps can run it too.", true, (*ceremony.Step).RunFinalize)
+		"Run it when the answers have arrived. It adds the shares to every key directory in --firm-dir, and\npublishes a confirmation. A firm that missed the earlier steps can run it too. Run it again if status asks for that.", true, (*ceremony.Step).RunFinalize)
 	finalize.Flags().StringVar(&finalizeStep.OutputFile, "out", "", kind.outputName+" `file` to create")
 	finalize.Example += " --out result.json"
 	cli.RequireFlags(finalize, "out")
 	status, statusStep := newStep("status", "Name absent and cheating firms, and show who confirmed the "+kind.outputName+" hash",
-		"The exit status is 0 only when firms with more than two thirds of stake have confirmed, and enough firms\nhave valid shares to sign seeds whichever firms are faulty.", false, (*ceremony.Step).RunStatus)
+		"The exit status is 0 only when firms with more than two thirds of stake have confirmed, enough firms have\nvalid shares to sign seeds whichever firms are faulty, and no other result can become final.", false, (*ceremony.Step).RunStatus)
 	for command, step := range map[*cobra.Command]*ceremonyStep{finalize: finalizeStep, status: statusStep} {
 		command.Flags().UintSliceVar(&step.AbsentFirms, "absent", nil, "`IDs` of firms that stopped taking part; with the faulty ones, they must hold under a third of stake")
 	}

@@ -2,7 +2,10 @@
 package ceremony
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/dkg"
@@ -26,6 +29,8 @@ type Step struct {
 
 	party          *dkg.Party
 	keyDirectories []string
+	// confirmationDirectory has the firm's own confirmations, which an exchange directory from another firm may lack.
+	confirmationDirectory string
 	// signerErr is the reason why party cannot sign, or nil.
 	signerErr error
 }
@@ -62,6 +67,7 @@ func (s *Step) LoadFirm(firmDirectory, administrationKeyFile string) (err error)
 	if s.keyDirectories, err = keys.ListValidatorDirectories(firmDirectory); err != nil {
 		return err
 	}
+	s.confirmationDirectory = filepath.Join(firmDirectory, "confirmations", s.Ceremony.Hash.String())
 	var validators []*keys.Validator
 	for _, path := range s.keyDirectories {
 		directory, err := keys.LoadDirectory(path)
@@ -175,10 +181,47 @@ func (s *Step) evaluateTranscript(transcript *dkg.Transcript) (result *dkg.Resul
 	return result, content, report, err
 }
 
-// RunFinalize confirms last, so a confirmation means that the firm's shares are on disk.
+// addOwnConfirmations adds the messages of confirmationDirectory to transcript.
+func (s *Step) addOwnConfirmations(transcript *dkg.Transcript) error {
+	if err := os.MkdirAll(s.confirmationDirectory, 0o700); err != nil {
+		return err
+	}
+	own, err := dkg.ReadTranscript(s.Ceremony, s.confirmationDirectory)
+	if err != nil {
+		return err
+	}
+	if len(own.Ignored) > 0 {
+		return fmt.Errorf("restore this firm's confirmation %s from an exchange directory: %s", own.Ignored[0].Path, own.Ignored[0].Cause)
+	}
+	transcript.Merge(own)
+	return nil
+}
+
+// publishConfirmation records the confirmation in confirmationDirectory before any other firm can see it.
+func (s *Step) publishConfirmation(transcript *dkg.Transcript, result *dkg.Result, stage dkg.Stage, notes []string) (*Report, error) {
+	message, err := s.party.BuildConfirmation(result, stage)
+	if err != nil {
+		return nil, err
+	}
+	if err := keys.EnsureJSON(filepath.Join(s.confirmationDirectory, message.GetFileName()), message, keys.SecretMode); err != nil {
+		return nil, err
+	}
+	transcript.Add(message)
+	_, _, report, err := s.evaluateTranscript(transcript)
+	if err != nil {
+		return report, err
+	}
+	report.Notes = notes
+	return s.publishMessage(message, report)
+}
+
+// RunFinalize confirms last, so a confirmation before dkg.StageCommit means that the firm's shares are on disk.
 func (s *Step) RunFinalize() (*Report, error) {
 	transcript, err := s.readTranscript()
 	if err != nil {
+		return nil, err
+	}
+	if err := s.addOwnConfirmations(transcript); err != nil {
 		return nil, err
 	}
 	result, content, report, err := s.evaluateTranscript(transcript)
@@ -188,7 +231,8 @@ func (s *Step) RunFinalize() (*Report, error) {
 	if s.signerErr != nil && !protocol.IsStakeQuorum(result.ConfirmedStake, s.Ceremony.TotalStake) {
 		return nil, s.signerErr
 	}
-	if err := s.party.CheckConfirmation(transcript, result); err != nil {
+	stage, err := s.party.SelectStage(transcript, result)
+	if err != nil {
 		return report, err
 	}
 	// The output comes first: a firm without valid shares still needs the genesis file.
@@ -196,6 +240,11 @@ func (s *Step) RunFinalize() (*Report, error) {
 		return nil, err
 	}
 	shares, err := s.party.ComputeShares(result)
+	if err != nil && result.IsPrepared && !result.IsFinal && s.signerErr == nil {
+		// No complaint changes a prepared result, and its quorum of commits may need this firm.
+		report, publishErr := s.publishConfirmation(transcript, result, dkg.StageCommit, nil)
+		return report, errors.Join(err, publishErr)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -209,17 +258,7 @@ func (s *Step) RunFinalize() (*Report, error) {
 		report.Notes = append(notes, "Published no confirmation: "+s.signerErr.Error())
 		return report, nil //nolint:nilerr // The recovery of shares needs no signature.
 	}
-	message, err := s.party.BuildConfirmation(result)
-	if err != nil {
-		return nil, err
-	}
-	transcript.Add(message)
-	_, _, report, err = s.evaluateTranscript(transcript)
-	if err != nil {
-		return report, err
-	}
-	report.Notes = notes
-	return s.publishMessage(message, report)
+	return s.publishConfirmation(transcript, result, stage, notes)
 }
 
 // RunStatus fails unless the result is final.
@@ -231,6 +270,10 @@ func (s *Step) RunStatus() (*Report, error) {
 	result, _, report, err := s.evaluateTranscript(transcript)
 	if err != nil || result.IsFinal {
 		return report, err
+	}
+	if result.IsPrepared {
+		return report, fmt.Errorf("the result is not final: not every dealer has confirmed it as its first result, so more than two thirds of stake "+
+			"must commit to it; firms %v must get the latest files, run finalize again and send its file", result.Uncommitted)
 	}
 	if protocol.IsStakeQuorum(result.ConfirmedStake, s.Ceremony.TotalStake) {
 		return report, fmt.Errorf("the result is not final: if firms %v have no valid shares, faulty firms could halt the ledger; "+

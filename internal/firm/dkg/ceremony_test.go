@@ -225,8 +225,9 @@ func TestLateMessagesDoNotChangeConfirmedResult(t *testing.T) {
 		first, _, err := c.Evaluate()
 		require.NoError(t, err)
 		for _, party := range c.parties[:confirmerCount] {
-			c.publish(party.BuildConfirmation(first))
+			c.publish(party.BuildConfirmation(first, StageFirst))
 		}
+		c.runConfirmations(c.listFirms()[:confirmerCount]...) // commits, if they are a quorum
 		c.publish(c.parties[4].Sign(Message{Review: &Review{Complaints: []protocol.Hash{c.getDealHash(5)}}}))
 		c.publishAlteredDeal(4, func(deal *Deal) { deal.Ciphertexts[0] = nil })
 		second, _, err := c.Evaluate()

@@ -1,6 +1,8 @@
 package dkg
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,8 +50,31 @@ func (t *Transcript) listLiars(index int, deal *sharing) (liars []protocol.FirmI
 	return liars
 }
 
-func (t *Transcript) hasConfirmed(index int, deals []protocol.Hash) bool {
-	return t.hasMessage(index, func(m *Message) bool { return m.Confirmation != nil && slices.Equal(m.Confirmation.Deals, deals) })
+// hasConfirmed reports whether the participant at index has confirmed deals at one of stages.
+func (t *Transcript) hasConfirmed(index int, deals []protocol.Hash, stages ...Stage) bool {
+	return t.hasMessage(index, func(m *Message) bool {
+		return m.Confirmation != nil && slices.Contains(stages, m.Confirmation.Stage) && slices.Equal(m.Confirmation.Deals, deals)
+	})
+}
+
+// hasConfirmedOther reports whether the participant at index has confirmed another result than deals at one of stages.
+func (t *Transcript) hasConfirmedOther(index int, deals []protocol.Hash, stages ...Stage) bool {
+	return t.hasMessage(index, func(m *Message) bool {
+		return m.Confirmation != nil && slices.Contains(stages, m.Confirmation.Stage) && !slices.Equal(m.Confirmation.Deals, deals)
+	})
+}
+
+func (t *Transcript) sumConfirmedStake(deals []protocol.Hash, stages ...Stage) (stake uint64) {
+	for index, participant := range t.Ceremony.Participants {
+		if t.hasConfirmed(index, deals, stages...) {
+			stake += participant.Stake
+		}
+	}
+	return stake
+}
+
+func (t *Transcript) hasQuorum(deals []protocol.Hash, stages ...Stage) bool {
+	return protocol.IsStakeQuorum(t.sumConfirmedStake(deals, stages...), t.Ceremony.TotalStake)
 }
 
 func (t *Transcript) hasAccepted(index int, deal protocol.Hash) bool {
@@ -58,7 +83,7 @@ func (t *Transcript) hasAccepted(index int, deal protocol.Hash) bool {
 
 // hasVerifiedShares reports whether the participant at index has stated that its shares of all deals are valid.
 func (t *Transcript) hasVerifiedShares(index int, deals []protocol.Hash) bool {
-	if t.hasConfirmed(index, deals) {
+	if t.hasConfirmed(index, deals, StageFirst, StageReplacement) {
 		return true
 	}
 	return !slices.ContainsFunc(deals, func(deal protocol.Hash) bool { return !t.hasAccepted(index, deal) })
@@ -101,7 +126,8 @@ func (t *Transcript) assessShareHolders(deals []*sharing) (unverified []protocol
 	return unverified, 3*(faultyStake+blockingStake) >= t.Ceremony.TotalStake
 }
 
-// listConfirmedResults returns each list of deals that more than two thirds of stake has confirmed.
+// listConfirmedResults returns each list of deals that at least a third of stake has confirmed, so at least one
+// honest firm. The most committed stake comes first, and then the most confirmed stake.
 func (t *Transcript) listConfirmedResults() (results [][]protocol.Hash) {
 	for _, messages := range t.messages {
 		for _, message := range messages {
@@ -109,41 +135,49 @@ func (t *Transcript) listConfirmedResults() (results [][]protocol.Hash) {
 				continue
 			}
 			deals := message.Confirmation.Deals
-			if slices.ContainsFunc(results, func(known []protocol.Hash) bool { return slices.Equal(known, deals) }) {
-				continue
-			}
-			var stake uint64
-			for index, participant := range t.Ceremony.Participants {
-				if t.hasConfirmed(index, deals) {
-					stake += participant.Stake
-				}
-			}
-			if protocol.IsStakeQuorum(stake, t.Ceremony.TotalStake) {
+			isKnown := slices.ContainsFunc(results, func(known []protocol.Hash) bool { return slices.Equal(known, deals) })
+			if !isKnown && 3*t.sumConfirmedStake(deals, allStages...) >= t.Ceremony.TotalStake {
 				results = append(results, deals)
 			}
 		}
 	}
+	slices.SortFunc(results, func(a, b []protocol.Hash) int {
+		return cmp.Or(cmp.Compare(t.sumConfirmedStake(b, StageCommit), t.sumConfirmedStake(a, StageCommit)),
+			cmp.Compare(t.sumConfirmedStake(b, allStages...), t.sumConfirmedStake(a, allStages...)),
+			slices.CompareFunc(a, b, func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) }))
+	})
 	return results
 }
 
-// findConfirmedDeals returns the deals that more than two thirds of stake has confirmed, or nil. A late
-// complaint that its dealer has not refuted voids the confirmations, unless the key is usable regardless.
-func (t *Transcript) findConfirmedDeals() (confirmed []*sharing, _ error) {
+// findConfirmedDeals returns the deals that the confirmations select, or nil. In order of precedence, those are decided, have
+// a quorum, or bind the firms that confirmed them first. A late complaint that its dealer has not refuted voids the
+// confirmations, unless they are a quorum and the key is usable regardless.
+func (t *Transcript) findConfirmedDeals() ([]*sharing, error) {
+	var decided, confirmed, binding [][]*sharing
 	for _, hashes := range t.listConfirmedResults() {
 		deals, err := t.resolveDeals(hashes)
+		if !t.hasQuorum(hashes, allStages...) {
+			if err == nil && !slices.ContainsFunc(deals, t.isDisputed) && t.checkAbandoned(hashes) != nil {
+				binding = append(binding, deals)
+			}
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
-		_, isUsable := t.assessShareHolders(deals)
-		if !isUsable && slices.ContainsFunc(deals, t.isDisputed) {
-			continue
+		if _, isUsable := t.assessShareHolders(deals); t.hasQuorum(hashes, StageCommit) || isUsable && t.isDecided(deals) {
+			decided = append(decided, deals)
+		} else if isUsable || !slices.ContainsFunc(deals, t.isDisputed) {
+			confirmed = append(confirmed, deals)
 		}
-		if confirmed != nil {
-			return nil, errors.New("more than two thirds of stake confirmed each of two different results; start a new ceremony")
-		}
-		confirmed = deals
 	}
-	return confirmed, nil
+	if len(decided) > 1 {
+		return nil, errors.New("more than two thirds of stake confirmed each of two different results; start a new ceremony")
+	}
+	if candidates := slices.Concat(decided, confirmed, binding); len(candidates) > 0 {
+		return candidates[0], nil
+	}
+	return nil, nil
 }
 
 func (t *Transcript) isDisputed(deal *sharing) bool {

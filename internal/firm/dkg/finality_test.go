@@ -28,8 +28,9 @@ func (c *testCeremony) evaluateResult() *Result {
 func (c *testCeremony) runConfirmations(firms ...int) {
 	result := c.evaluateResult()
 	for _, firm := range firms {
-		require.NoError(c, c.parties[firm].CheckConfirmation(c.Transcript, result))
-		c.publish(c.parties[firm].BuildConfirmation(result))
+		stage, err := c.parties[firm].SelectStage(c.Transcript, result)
+		require.NoError(c, err)
+		c.publish(c.parties[firm].BuildConfirmation(result, stage))
 	}
 }
 
@@ -62,6 +63,12 @@ func TestLateInvalidDealGivesNoFinalResultUntilItIsExcluded(t *testing.T) {
 				}
 
 				c.runReviewsAndAnswers(test.victims...)
+				// The victims may be lying about a result that is final for firm 0.
+				if refused := c.tryConfirmations(c.listFirms(0)...); !slices.Equal(refused, c.listFirms(append(test.victims, 0)...)) {
+					t.Fatalf("firms %v refuse a second result, expected those of the first", refused)
+				}
+				c.AbsentFirms = []protocol.FirmID{0}
+				c.runConfirmations(c.listFirms(0)...)
 				c.runConfirmations(c.listFirms(0)...)
 				result := c.evaluateResult()
 				if !result.IsFinal || result.Dealers[0] == 0 {

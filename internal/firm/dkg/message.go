@@ -66,9 +66,23 @@ func (a *Answer) code(c *codec.Coder) {
 	})
 }
 
+// Stage is the kind of a Confirmation. An honest firm signs at most one of StageFirst and one of StageCommit.
+type Stage string
+
+// Stages. The first two also state that the firm holds valid shares.
+const (
+	StageFirst       Stage = ""
+	StageReplacement Stage = "replacement"
+	StageCommit      Stage = "commit"
+)
+
+var allStages = []Stage{StageFirst, StageReplacement, StageCommit}
+
 // Confirmation names the deals from which a firm computed the key.
 type Confirmation struct {
 	Deals []protocol.Hash `json:"deals"` // in dealer order
+	// Stage is signed as part of the digest's tag.
+	Stage Stage `json:"stage,omitzero"`
 }
 
 func (f *Confirmation) code(c *codec.Coder) {
@@ -100,7 +114,11 @@ func (m *Message) Code(c *codec.Coder) {
 
 // Hash returns the digest that Signature covers, which also identifies the message.
 func (m *Message) Hash() protocol.Hash {
-	return protocol.Network(m.Ceremony).DigestMessage("ceremony-message", m)
+	tag := "ceremony-message"
+	if m.Confirmation != nil && m.Confirmation.Stage != StageFirst {
+		tag = "ceremony-" + string(m.Confirmation.Stage)
+	}
+	return protocol.Network(m.Ceremony).DigestMessage(tag, m)
 }
 
 var kindNames = []string{"deal", "review", "answer", "confirmation"}
@@ -129,6 +147,8 @@ func (c *Ceremony) ParseMessage(data []byte) (*Message, error) {
 	switch {
 	case len(message.listKinds()) != 1:
 		return nil, fmt.Errorf("message has the bodies %v, expected exactly one of %v", message.listKinds(), kindNames)
+	case message.Confirmation != nil && !slices.Contains(allStages, message.Confirmation.Stage):
+		return nil, fmt.Errorf("confirmation has stage %.32q, expected one of %q", message.Confirmation.Stage, allStages)
 	case message.Ceremony != c.Hash:
 		return nil, fmt.Errorf("message is for ceremony %s, expected %s", message.Ceremony, c.Hash)
 	case !isParticipant:

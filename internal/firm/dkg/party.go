@@ -178,9 +178,9 @@ func (p *Party) BuildAnswer(transcript *Transcript) (*Message, error) {
 	return p.Sign(Message{Answer: answer})
 }
 
-// BuildConfirmation returns the firm's confirmation of result.
-func (p *Party) BuildConfirmation(result *Result) (*Message, error) {
-	return p.Sign(Message{Confirmation: &Confirmation{Deals: listHashes(result.deals)}})
+// BuildConfirmation returns the firm's confirmation of result, at the stage from SelectStage.
+func (p *Party) BuildConfirmation(result *Result, stage Stage) (*Message, error) {
+	return p.Sign(Message{Confirmation: &Confirmation{Deals: listHashes(result.deals), Stage: stage}})
 }
 
 // ComputeShares returns the firm's shares of the key of result.

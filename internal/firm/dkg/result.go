@@ -48,8 +48,12 @@ type Result struct {
 	// Unverified are the firms that have neither accepted every deal nor confirmed, and are not known to
 	// be absent or cheating. They may lack valid shares.
 	Unverified []protocol.FirmID
-	// IsFinal is set once more than two thirds of stake has confirmed, and the key stays usable without
+	// IsPrepared is set once more than two thirds of stake has confirmed, and the key stays usable without
 	// the Unverified firms, whichever firms are faulty.
+	IsPrepared bool
+	// Uncommitted are the firms without a confirmation of this result at StageCommit.
+	Uncommitted []protocol.FirmID
+	// IsFinal is set once the result is prepared, and no other can be final in any transcript.
 	IsFinal bool
 
 	deals []*sharing
@@ -131,10 +135,13 @@ func (t *Transcript) combineDeals(deals []*sharing) (_ *Result, err error) {
 			result.Dealers = append(result.Dealers, participant.Firm)
 			dealtStake += participant.Stake
 		}
-		if t.hasConfirmed(index, hashes) {
+		if !t.hasConfirmed(index, hashes, StageCommit) {
+			result.Uncommitted = append(result.Uncommitted, participant.Firm)
+		}
+		if t.hasConfirmed(index, hashes, allStages...) {
 			result.Confirmers = append(result.Confirmers, participant.Firm)
 			result.ConfirmedStake += participant.Stake
-		} else if t.hasMessage(index, func(m *Message) bool { return m.Confirmation != nil }) {
+		} else if t.hasConfirmedOther(index, hashes, allStages...) {
 			result.Dissenters = append(result.Dissenters, participant.Firm)
 		}
 	}
@@ -143,7 +150,8 @@ func (t *Transcript) combineDeals(deals []*sharing) (_ *Result, err error) {
 	}
 	var isUsable bool
 	result.Unverified, isUsable = t.assessShareHolders(deals)
-	result.IsFinal = isUsable && protocol.IsStakeQuorum(result.ConfirmedStake, ceremony.TotalStake)
+	result.IsPrepared = isUsable && protocol.IsStakeQuorum(result.ConfirmedStake, ceremony.TotalStake)
+	result.IsFinal = result.IsPrepared && t.isDecided(deals)
 	result.Beacon.ShareFirms = ceremony.Allocation.ShareFirms
 	if result.Beacon.Commitments, err = sumCommitments(deals); err != nil {
 		return nil, err

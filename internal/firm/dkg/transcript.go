@@ -51,6 +51,13 @@ func (t *Transcript) Add(message *Message) {
 	}
 }
 
+// Merge inserts the messages of other, which is of the same ceremony.
+func (t *Transcript) Merge(other *Transcript) {
+	for index, messages := range other.messages {
+		maps.Copy(t.messages[index], messages)
+	}
+}
+
 // ReadTranscript reads the files in directory whose names have the form that WriteMessage gives them.
 func ReadTranscript(ceremony *Ceremony, directory string) (*Transcript, error) {
 	entries, err := inputfile.ListDirectory(directory)
@@ -84,11 +91,15 @@ func ReadTranscript(ceremony *Ceremony, directory string) (*Transcript, error) {
 	return transcript, nil
 }
 
-// WriteMessage adds message to directory and returns its path. The name includes a digest of the
-// signature, so copies of a directory merge without conflict, and nobody can take the name first.
+// GetFileName includes a digest of the signature, so copies of a directory merge without conflict, and nobody can take the name first.
+func (m *Message) GetFileName() string {
+	digest := protocol.Network{}.Digest("file-name", m.Signature[:])
+	return fmt.Sprintf("%s-%d-%x%s", m.listKinds()[0], m.Firm, digest[:8], messageFileSuffix)
+}
+
+// WriteMessage adds message to directory and returns its path.
 func WriteMessage(directory string, message *Message) (string, error) {
-	digest := protocol.Network{}.Digest("file-name", message.Signature[:])
-	path := filepath.Join(directory, fmt.Sprintf("%s-%d-%x%s", message.listKinds()[0], message.Firm, digest[:8], messageFileSuffix))
+	path := filepath.Join(directory, message.GetFileName())
 	return path, keys.EnsureJSON(path, message, keys.PublicMode)
 }
 
