@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/ed25519"
+	"errors"
 	"io"
 	"net/http"
 	"testing"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 func TestReadTriesTheOtherValidatorInEveryPass(t *testing.T) {
@@ -59,6 +62,26 @@ func TestSendEndsWithItsContextWhileTheSignerBlocks(t *testing.T) {
 		startTime := time.Now()
 		if outcome, err := ledger.Send(ctx, testTransfer); outcome.Status != client.StatusRefused || time.Since(startTime) > time.Second {
 			t.Errorf("Send returned %s and %v after %s, expected refused after 1s", outcome.Status, err, time.Since(startTime))
+		}
+		otherLeg := testTransfer
+		otherLeg.ID[0]++
+		for name, send := range map[string]func(context.Context) error{
+			"SendOperation": func(ctx context.Context) error {
+				payload := codec.Encode(&protocol.Administration{Actions: []protocol.Action{{Type: protocol.ActionSetAddress, Address: "127.0.0.1:7411"}}})
+				_, err := ledger.SendOperation(ctx, protocol.Operation{ID: client.NewTransferID(), Kind: protocol.OperationAdministration, Payload: payload})
+				return err
+			},
+			"SendGroup": func(ctx context.Context) error {
+				_, err := ledger.SendGroup(ctx, &protocol.Group{Legs: []protocol.Transfer{testTransfer, otherLeg}, Expiry: protocol.Time(time.Now().Add(time.Minute).UnixMilli())})
+				return err
+			},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			startTime := time.Now()
+			if err := send(ctx); err == nil || errors.Is(err, client.ErrOutcomeUnknown) || time.Since(startTime) != time.Second {
+				t.Errorf("%s returned %v after %s, expected a definite error after 1s", name, err, time.Since(startTime))
+			}
+			cancel()
 		}
 		time.Sleep(2 * time.Hour)
 	})

@@ -62,7 +62,7 @@ func (c *Client) SignReturn(ctx context.Context, request Return) (*protocol.Tran
 		Transfers:   []protocol.Transfer{protocol.NewReturn(request.ID, original, cmp.Or(request.Amount, original.Amount), request.Reference)},
 		Attachments: &protocol.Attachments{Originals: []protocol.OriginalProof{proof}},
 	}
-	if err := c.signWithExpiry(transaction, c.computeExpiry(request.Deadline)); err != nil {
+	if err := c.signWithExpiry(ctx, transaction, c.computeExpiry(request.Deadline)); err != nil {
 		return nil, err
 	}
 	return transaction, nil
@@ -101,7 +101,8 @@ func (c *Client) SendGroup(ctx context.Context, group *protocol.Group, approvals
 	if err != nil {
 		return nil, err
 	}
-	if err := c.signWithExpiry(transaction, group.Expiry); err != nil {
+	// Once ctx has ended, Submit sends nothing, and gives each leg its outcome.
+	if err := c.signWithExpiry(ctx, transaction, group.Expiry); err != nil && (ctx.Err() == nil || !errors.Is(err, ctx.Err())) {
 		return nil, c.wrapUnsentError(transaction.EntryKey(0), err)
 	}
 	outcomes, err := c.Submit(ctx, []*protocol.Transaction{transaction}, nil)

@@ -35,7 +35,7 @@ func (e *OutcomeError) Error() string {
 func (c *Client) SendOperation(ctx context.Context, operation protocol.Operation) (Outcome, error) {
 	return c.sendOne(ctx, operation.ID, func(deadline protocol.Time) (*protocol.Transaction, error) {
 		transaction := &protocol.Transaction{Operation: &operation}
-		return transaction, c.signWithExpiry(transaction, c.computeExpiry(deadline))
+		return transaction, c.signWithExpiry(ctx, transaction, c.computeExpiry(deadline))
 	})
 }
 
@@ -84,7 +84,7 @@ func (c *Client) Sign(transfers ...protocol.Transfer) (*protocol.Transaction, er
 // SignWithDeadline is Sign, but the transaction expires at deadline if that is earlier and not 0.
 func (c *Client) SignWithDeadline(deadline protocol.Time, transfers ...protocol.Transfer) (*protocol.Transaction, error) {
 	transaction := &protocol.Transaction{Transfers: transfers}
-	if err := c.signWithExpiry(transaction, c.computeExpiry(deadline)); err != nil {
+	if err := c.signWithExpiry(context.Background(), transaction, c.computeExpiry(deadline)); err != nil {
 		return nil, err
 	}
 	return transaction, nil
@@ -105,7 +105,7 @@ func (c *Client) computeExpiry(deadline protocol.Time) protocol.Time {
 	return expiry
 }
 
-func (c *Client) signWithExpiry(transaction *protocol.Transaction, expiry protocol.Time) error {
+func (c *Client) signWithExpiry(ctx context.Context, transaction *protocol.Transaction, expiry protocol.Time) error {
 	if err := c.checkSigner(); err != nil {
 		return err
 	}
@@ -115,7 +115,7 @@ func (c *Client) signWithExpiry(transaction *protocol.Transaction, expiry protoc
 			return fmt.Errorf("transfer %d: %w", index, errZeroID)
 		}
 	}
-	if err := transaction.Sign(c.config.Network, c.config.Signer); err != nil {
+	if err := transaction.Sign(c.config.Network, contextSigner{c.config.Signer, ctx}); err != nil {
 		return err
 	}
 	c.recordExpiry(transaction.EntryCount(), transaction.EntryKey, expiry)
