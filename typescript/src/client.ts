@@ -6,10 +6,19 @@ import { Transport, UntrustedServerError, type TlsOptions } from './transport.js
 
 const WAIT_MS = 10_000;
 const ATTEMPT_TIMEOUT_MS = WAIT_MS + 5_000;
+/** The limit of each wait for a receipt's body. It exceeds the silence of a validator whose reads of its archive take their whole timeout. */
+const STREAM_IDLE_TIMEOUT_MS = 30_000;
 const RETRY_DELAY_MS = 200;
 const PAGE_BLOCK_COUNT = 100;
 const RETRYABLE_CODES = new Set(['rate_limited', 'overloaded', 'catching_up', 'behind_min_height', 'unavailable']);
 const FINAL_CODES = new Set(['id_conflict', 'group_conflict']);
+
+interface RequestOptions {
+  /** Makes the request a POST. */
+  readonly body?: string;
+  /** The validator writes the response while it reads its archive, so only a silence times out. */
+  readonly isStreamed?: boolean;
+}
 
 const optionalText = defineOptional(defineString(65_535));
 const outcomeParser = defineOpenObject({
@@ -95,7 +104,7 @@ export class Client {
       return await this.#retryRequest(signal, async (origin) => {
         const wasQueued = mayBeQueued;
         mayBeQueued = true;
-        const response = await this.#sendRequest(origin, '/v1/transactions', { wait_ms: WAIT_MS }, signal, body).catch((error: unknown) => {
+        const response = await this.#sendRequest(origin, '/v1/transactions', { wait_ms: WAIT_MS }, signal, { body }).catch((error: unknown) => {
           if (error instanceof ApiError || error instanceof UntrustedServerError) mayBeQueued = wasQueued;
           throw error;
         });
@@ -125,7 +134,8 @@ export class Client {
 
   /** Returns an unverified receipt, for verifyReceipt. */
   async getReceipt(firm: number, transferId: string, signal: AbortSignal): Promise<unknown> {
-    const receipt = await this.#getJson(`${formatTransferPath(firm, transferId)}/receipt`, {}, signal);
+    const path = `${formatTransferPath(firm, transferId)}/receipt`;
+    const receipt = await this.#retryRequest(signal, (origin) => this.#sendRequest(origin, path, {}, signal, { isStreamed: true }));
     this.#observeHeight(receiptHeightParser.parse(receipt, 'response').block?.header.height);
     return receipt;
   }
@@ -198,17 +208,23 @@ export class Client {
     }
   }
 
-  async #sendRequest(origin: string | undefined, path: string, query: Record<string, number>, signal: AbortSignal, body?: string): Promise<unknown> {
+  async #sendRequest(origin: string | undefined, path: string, query: Record<string, number>, signal: AbortSignal, { body, isStreamed }: RequestOptions = {}): Promise<unknown> {
     const url = new URL(path, origin);
     const minHeight = Math.max(this.#minHeight, query['min_height'] ?? 0);
     for (const [name, value] of Object.entries({ ...query, min_height: minHeight })) url.searchParams.set(name, String(value));
     // On Node 20, AbortSignal.any lets the garbage collector remove an AbortSignal.timeout before it fires.
     const controller = new AbortController();
-    const abortRequest = (): void => controller.abort(signal.reason ?? new Error(`${url} timed out after ${ATTEMPT_TIMEOUT_MS} ms`));
-    const timer = setTimeout(abortRequest, ATTEMPT_TIMEOUT_MS);
+    const abortRequest = (): void => controller.abort(signal.reason ?? new Error(`${url} timed out after ${timeoutMs} ms`));
+    let timeoutMs = ATTEMPT_TIMEOUT_MS;
+    let timer = setTimeout(abortRequest, timeoutMs);
+    const restartTimer = (): void => {
+      clearTimeout(timer);
+      timeoutMs = STREAM_IDLE_TIMEOUT_MS;
+      timer = setTimeout(abortRequest, timeoutMs);
+    };
     signal.addEventListener('abort', abortRequest);
     try {
-      const { status, headers, json } = await this.#transport.sendRequest(url, controller.signal, body);
+      const { status, headers, json } = await this.#transport.sendRequest(url, controller.signal, body, isStreamed ? restartTimer : undefined);
       const genesisHash = headers['dovetail-genesis-hash'];
       if (genesisHash !== this.#network.genesisHash) {
         throw new Error(`${url.origin} has Dovetail-Genesis-Hash ${genesisHash}, expected ${this.#network.genesisHash}`);

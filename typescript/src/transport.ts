@@ -24,6 +24,14 @@ export interface JsonResponse {
   readonly json: unknown;
 }
 
+async function* reportProgress(chunks: AsyncIterable<Buffer>, onProgress?: () => void): AsyncGenerator<Buffer> {
+  onProgress?.();
+  for await (const chunk of chunks) {
+    onProgress?.();
+    yield chunk;
+  }
+}
+
 /** Sends requests over connections that it reuses. It follows no redirect. */
 export class Transport {
   readonly #httpsAgent: Agent;
@@ -33,15 +41,15 @@ export class Transport {
     this.#httpsAgent = new Agent({ ...credential, ca: rootCertificates, minVersion: 'TLSv1.3', keepAlive: true });
   }
 
-  /** Sends a GET, or a POST if there is a `body`. */
-  async sendRequest(url: URL, signal: AbortSignal, body?: string): Promise<JsonResponse> {
+  /** Sends a GET, or a POST if there is a `body`. It calls `onProgress` for the response's header, and for each chunk of its body. */
+  async sendRequest(url: URL, signal: AbortSignal, body?: string, onProgress?: () => void): Promise<JsonResponse> {
     const options = body === undefined ? { signal } : { signal, method: 'POST', headers: { 'Content-Type': 'application/json' } };
     const request = url.protocol === 'https:' ? createHttpsRequest(url, { ...options, agent: this.#httpsAgent }) : createHttpRequest(url, options);
     // An error after the response also ends its body, which reports it.
     request.on('error', () => undefined).end(body);
     try {
       const [response] = (await once(request, 'response')) as [IncomingMessage];
-      return { status: response.statusCode ?? 0, headers: response.headers, json: await readJson(response) };
+      return { status: response.statusCode ?? 0, headers: response.headers, json: await readJson(reportProgress(response, onProgress)) };
     } catch (cause) {
       if (request.socket instanceof TLSSocket && request.socket.authorizationError) {
         throw new UntrustedServerError(`the certificate of ${url.origin} is not trusted: ${String(cause)}`, { cause });

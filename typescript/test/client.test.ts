@@ -4,6 +4,7 @@ import { createServer, type ServerResponse } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { text } from 'node:stream/consumers';
 import { test, type TestContext } from 'node:test';
+import { setImmediate as yieldToEventLoop } from 'node:timers/promises';
 import { ZERO_HASH } from '../src/digest.js';
 import { Client } from '../src/index.js';
 import { getElement, network } from './fixtures.js';
@@ -85,4 +86,27 @@ test('concurrent calls each fail over to the next validator', async (context) =>
   const client = new Client(network, [first.url, second.url]);
   await Promise.all([client.submitTransaction(transaction, context.signal), client.submitTransaction(transaction, context.signal)]);
   assert.deepEqual([first.requests.length, second.requests.length], [2, 2]);
+});
+
+test('a receipt that arrives in chunks may take longer than one attempt', async (context) => {
+  const chunks = ['{"block":', '{"header":', '{"height":8', '}}}'];
+  let response: ServerResponse | undefined;
+  const { url, requests } = await startServer(context, (opened) => {
+    response = opened.writeHead(200, { 'Dovetail-Genesis-Hash': network.genesisHash });
+    response.write(chunks.shift());
+  });
+  // Each timer that the client starts shows that it has received a chunk. 20 s then pass before the next one.
+  context.mock.timers.enable({ apis: ['setTimeout'] });
+  const startTimer = context.mock.method(globalThis, 'setTimeout');
+  const controller = new AbortController();
+  const receipt = new Client(network, [url]).getReceipt(transferKey.firm, transferKey.id, controller.signal);
+  for (let timerCount = 3; chunks.length > 0; timerCount++) {
+    for (const deadline = Date.now() + 20_000; startTimer.mock.callCount() < timerCount && Date.now() < deadline; ) await yieldToEventLoop();
+    if (startTimer.mock.callCount() < timerCount) controller.abort();
+    context.mock.timers.tick(20_000);
+    response?.write(chunks.shift());
+  }
+  response?.end();
+  assert.deepEqual(await receipt, { block: { header: { height: 8 } } });
+  assert.equal(requests.length, 1);
 });
