@@ -73,21 +73,28 @@ func (f *operationFlags) sendNumberedOperation(command *cobra.Command, index uin
 	ctx, cancel := f.connection.NewContext(command)
 	defer cancel()
 	outcome, err := ledger.SendOperation(ctx, protocol.Operation{ID: id, Kind: kind, Payload: payload})
-	if errors.Is(err, client.ErrOutcomeUnknown) {
-		return fmt.Errorf("%w; run the command again with --id %s to get the result", err, f.id)
+	// An earlier run with --id may have sent the operation with a later expiry, or to a validator that accepted it.
+	mayBeSent := command.Flags().Changed("id") && !outcome.HasPosition() &&
+		(outcome.Status == client.StatusExpired || mayHideEarlierSubmission(&outcome) || ctx.Err() != nil)
+	if errors.Is(err, client.ErrOutcomeUnknown) || mayBeSent {
+		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; run the command again with --id %s to get the result", err, f.id)}
 	}
 	if !outcome.HasPosition() {
 		return err
 	}
-	return cmp.Or(printOperationOutcome(command, &outcome), err)
+	return cmp.Or(err, f.printOutcome(command, &outcome))
 }
 
 func (f *operationFlags) sendActions(command *cobra.Command, actions ...protocol.Action) error {
 	return f.sendOperation(command, protocol.OperationAdministration, codec.Encode(&protocol.Administration{Actions: actions}))
 }
 
-func printOperationOutcome(command *cobra.Command, outcome *client.Outcome) error {
-	return cli.Printf(command, outcome, "Operation %s: %s at height %d, index %d", outcome.ID, outcome.Result, outcome.Position.Height, outcome.Position.Index)
+func (f *operationFlags) printOutcome(command *cobra.Command, outcome *client.Outcome) error {
+	err := cli.Printf(command, outcome, "Operation %s: %s at height %d, index %d", outcome.ID, outcome.Result, outcome.Position.Height, outcome.Position.Index)
+	if err != nil {
+		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("write the outcome: %w; run the command again with --id %s to get it", err, f.id)}
+	}
+	return nil
 }
 
 // printEarlierOutcome answers a repeated command whose operation cannot be built again, because it has settled.
@@ -101,7 +108,7 @@ func (f *operationFlags) printEarlierOutcome(command *cobra.Command) error {
 	if record.Status != client.StatusSettled || record.Transfer != nil {
 		return fmt.Errorf("the change is in the registry already, but %s is not a settled operation", f.id)
 	}
-	return printOperationOutcome(command, &client.Outcome{Firm: record.Firm, ID: record.ID, Status: record.Status, Result: record.Result, Position: record.Position})
+	return f.printOutcome(command, &client.Outcome{Firm: record.Firm, ID: record.ID, Status: record.Status, Result: record.Result, Position: record.Position})
 }
 
 // findAppliedProposal returns the outcome of the operation with --id if it has applied proposal, and otherwise nil. The approvals

@@ -243,7 +243,7 @@ validators, stake and the beacon key apply from the second next epoch; 'dovetail
 			if outcome, err := flags.findAppliedProposal(command, &file.Proposal); err != nil {
 				return err
 			} else if outcome != nil {
-				return printOperationOutcome(command, outcome)
+				return flags.printOutcome(command, outcome)
 			}
 			if err := checkActivation(command, &flags.connection, file); err != nil {
 				return err

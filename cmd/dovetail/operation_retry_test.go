@@ -60,8 +60,11 @@ func TestClosingContinuesWithThePrintedID(t *testing.T) {
 		<-request.Context().Done()
 		return false
 	})
-	_, _, errorOutput := f.execute(ctx, closeAccounts)
+	status, _, errorOutput := f.execute(ctx, closeAccounts)
 	restore()
+	if status != exitOutcomeUnknown {
+		t.Errorf("the interrupted command has exit status %d, expected %d", status, exitOutcomeUnknown)
+	}
 	f.expect(closeAccounts+" "+regexp.MustCompile(`--id \S+`).FindString(errorOutput), 0)
 	f.expect("account get F0-619", 0, "closed")
 
@@ -76,4 +79,12 @@ func TestDryRunFailsForASuspendedFirm(t *testing.T) {
 	f.expect(f.proposeAction("suspension", "suspend_firm firm=1")+" --firm 0", 0)
 	f.writePaymentFile(minorHeader + "F1-1,F0-1,USD,5,\n")
 	f.expect(sendJanuary+" --dry-run", 1, "firm_suspended")
+}
+
+func TestRefusedOperationWithAnIDMayHaveSettledEarlier(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithoutEncryption(t)
+	const setAddress = "firm set-address --firm 0 --validator 0 --address 127.0.0.1:7411 --key DIR/firms/0/payment.pem"
+	f.expect(setAddress, 1, "unauthorized_key")
+	f.expect(setAddress+" --id "+testTransferID, exitOutcomeUnknown, "unauthorized_key", "--id "+testTransferID)
 }
