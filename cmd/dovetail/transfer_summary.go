@@ -19,19 +19,25 @@ import (
 type fileSummary struct {
 	RowCount int                           `json:"rows"`
 	Counts   map[client.TransferStatus]int `json:"counts"`
-	// PaidNowCount and PaidEarlierCount divide the settled rows.
-	PaidNowCount     int `json:"paid_by_this_run"`
-	PaidEarlierCount int `json:"paid_by_earlier_runs"`
+	// PaidNowCount, PaidEarlierCount and UnattributedCount divide the settled rows.
+	PaidNowCount      int `json:"paid_by_this_run"`
+	PaidEarlierCount  int `json:"paid_by_earlier_runs"`
+	UnattributedCount int `json:"paid_by_unknown_run,omitzero"`
 	// Totals has the sum of the rows that this run paid, or that a dry run would send, in minor units by currency.
 	Totals map[string]string `json:"totals"`
 	// EarlierTotals has the sum of the rows that earlier runs paid.
 	EarlierTotals map[string]string `json:"earlier_totals"`
+	// UnattributedTotals has the sum of the rows that this run or an overlapping one paid.
+	UnattributedTotals map[string]string `json:"unknown_run_totals,omitempty"`
 
-	totals, earlierTotals money.Totals
+	totals, earlierTotals, unattributedTotals money.Totals
 }
 
 func summarizeResults(rows []paymentcsv.Row, results []paymentcsv.Result) *fileSummary {
-	s := &fileSummary{RowCount: len(rows), Counts: make(map[client.TransferStatus]int), totals: make(money.Totals), earlierTotals: make(money.Totals)}
+	s := &fileSummary{
+		RowCount: len(rows), Counts: make(map[client.TransferStatus]int),
+		totals: make(money.Totals), earlierTotals: make(money.Totals), unattributedTotals: make(money.Totals),
+	}
 	for index := range results {
 		result, transfer := &results[index], &rows[index].Transfer
 		s.Counts[result.Status]++
@@ -39,6 +45,9 @@ func summarizeResults(rows []paymentcsv.Row, results []paymentcsv.Result) *fileS
 		case result.Status == client.StatusSettled && result.IsEarlier:
 			s.PaidEarlierCount++
 			s.earlierTotals.Add(transfer)
+		case result.Status == client.StatusSettled && result.IsRunUnknown:
+			s.UnattributedCount++
+			s.unattributedTotals.Add(transfer)
 		case result.Status == client.StatusSettled:
 			s.PaidNowCount++
 			s.totals.Add(transfer)
@@ -46,7 +55,7 @@ func summarizeResults(rows []paymentcsv.Row, results []paymentcsv.Result) *fileS
 			s.totals.Add(transfer)
 		}
 	}
-	s.Totals, s.EarlierTotals = formatTotals(s.totals), formatTotals(s.earlierTotals)
+	s.Totals, s.EarlierTotals, s.UnattributedTotals = formatTotals(s.totals), formatTotals(s.earlierTotals), formatTotals(s.unattributedTotals)
 	return s
 }
 
@@ -62,7 +71,9 @@ func (s *fileSummary) writeText(output io.Writer) {
 	var counts []string
 	for _, status := range slices.Sorted(maps.Keys(s.Counts)) {
 		text := fmt.Sprintf("%d %s", s.Counts[status], status)
-		if status == client.StatusSettled && s.PaidEarlierCount > 0 {
+		if status == client.StatusSettled && s.UnattributedCount > 0 {
+			text += fmt.Sprintf(" (%d by this run, %d by earlier runs, %d by this or another run)", s.PaidNowCount, s.PaidEarlierCount, s.UnattributedCount)
+		} else if status == client.StatusSettled && s.PaidEarlierCount > 0 {
 			text += fmt.Sprintf(" (%d by this run, %d by earlier runs)", s.PaidNowCount, s.PaidEarlierCount)
 		}
 		counts = append(counts, text)
@@ -70,6 +81,7 @@ func (s *fileSummary) writeText(output io.Writer) {
 	fmt.Fprintf(output, "%d rows: %s\n", s.RowCount, strings.Join(counts, ", "))
 	writeTotals(output, "total", s.totals)
 	writeTotals(output, "paid by earlier runs", s.earlierTotals)
+	writeTotals(output, "paid by this or another run", s.unattributedTotals)
 }
 
 func writeTotals(output io.Writer, label string, totals money.Totals) {
@@ -78,7 +90,7 @@ func writeTotals(output io.Writer, label string, totals money.Totals) {
 	}
 }
 
-// getExitError returns nil if every row is paid or valid, and this run has at least one of them.
+// getExitError returns nil if every row is paid or valid, and this run may have at least one of them.
 func (s *fileSummary) getExitError(sendErr error) error {
 	unpaidCount := s.RowCount - s.Counts[client.StatusSettled] - s.Counts[paymentcsv.StatusValid]
 	// Another run may have signed an expired row with a later expiry, so only its position is final.

@@ -26,13 +26,17 @@ type Result struct {
 	Detail   string            `json:"detail,omitzero"`
 	// IsEarlier is true if the row had Position before this run sent anything.
 	IsEarlier bool `json:"-"`
+	// IsRunUnknown is true if the validators failed before they showed which run's transaction took Position.
+	IsRunUnknown bool `json:"-"`
 }
 
-// formatRun returns the run that gave the row its position: "this", "earlier", or "" without a position.
+// formatRun returns the run that gave the row its position: "this", "earlier", "unknown", or "" without a position.
 func (r *Result) formatRun() string {
 	switch {
 	case r.IsEarlier:
 		return "earlier"
+	case r.IsRunUnknown:
+		return "unknown"
 	case r.Position.Height != 0:
 		return "this"
 	}

@@ -5,12 +5,16 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
+
+// attributionGracePeriod is the time for which an interrupted run still reads the proofs of its results.
+const attributionGracePeriod = 2 * time.Second
 
 // signedRows are the rows of one of this run's transactions.
 type signedRows struct {
@@ -20,9 +24,18 @@ type signedRows struct {
 
 // attributeRows keeps two overlapping runs from counting one payment twice. Without an encrypted reference their transfers are
 // equal, but the salt of an entry derives from the signature of the transaction that took the position. A run that cannot read the
-// ledger counts every result that it received, and returns the cause.
-func (l *lease) attributeRows(ctx context.Context) error {
+// proofs sets IsRunUnknown, and returns the cause.
+func (l *lease) attributeRows(runContext context.Context) error {
 	r := l.run
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(runContext))
+	defer cancel(nil)
+	defer context.AfterFunc(runContext, func() {
+		select {
+		case <-time.After(attributionGracePeriod):
+			cancel(context.Cause(runContext))
+		case <-ctx.Done():
+		}
+	})()
 	// Other clients received the results. A validator that is behind them can lack the proofs, and another run's marker.
 	for index := range r.Results {
 		r.reader.RaiseMinHeight(r.Results[index].Position.Height)
@@ -31,10 +44,10 @@ func (l *lease) attributeRows(ctx context.Context) error {
 	if r.file.HasDerivedIDs && !l.mayOverlap(ctx) {
 		return nil
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentLookups)
 	for _, signed := range r.signed {
-		group.Go(func() error { return r.attributeTransaction(ctx, signed) })
+		group.Go(func() error { return r.attributeTransaction(groupContext, signed) })
 	}
 	return group.Wait()
 }
@@ -69,9 +82,14 @@ func (r *Run) attributeTransaction(ctx context.Context, signed signedRows) (read
 		readErr = cmp.Or(readErr, err)
 		return err != nil || proven.Entry.Salt == transaction.DeriveEntrySalt(r.options.Client.Network, offsets[rank])
 	}
+	earlierCount := 0
 	if len(offsets) > 0 && !isOwn(0) {
-		for _, offset := range offsets[:sort.Search(len(offsets), isOwn)] {
-			r.Results[signed.indexes[offset]].IsEarlier = true
+		earlierCount = sort.Search(len(offsets), isOwn)
+	}
+	for rank, offset := range offsets {
+		// A row with id_conflict has IsEarlier already.
+		if result := &r.Results[signed.indexes[offset]]; !result.IsEarlier {
+			result.IsEarlier, result.IsRunUnknown = readErr == nil && rank < earlierCount, readErr != nil
 		}
 	}
 	return readErr

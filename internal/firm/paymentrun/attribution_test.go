@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
@@ -142,8 +143,8 @@ func TestRunWithoutProofsSaysThatItsTotalIsUnconfirmed(t *testing.T) {
 		var progress strings.Builder
 		m := newMachine(t, c)
 		m.options.Client.HTTPClient, m.options.Client.ReadAttempts, m.options.Progress = &http.Client{Transport: proofBlocker{m}}, 2, &progress
-		if m.expectError("", fmt.Sprintf("id,%s%032d,F0-1,F0-7,USD,1\n", testHeader, 1), ""); !strings.Contains(progress.String(), "total may include") {
-			t.Errorf("the run printed %q, expected that its total may include another run's payments", progress.String())
+		if m.expectError("", fmt.Sprintf("id,%s%032d,F0-1,F0-7,USD,1\n", testHeader, 1), ""); !strings.Contains(progress.String(), "their run is unknown") {
+			t.Errorf("the run printed %q, expected that the run of its rows is unknown", progress.String())
 		}
 	})
 }
@@ -161,11 +162,39 @@ func TestRunWithoutProofsDoesNotCountTheRowOfAnotherRun(t *testing.T) {
 				f.Error("the second run has IsEarlier, expected that it pays the row")
 			}
 		})
-		var violation error
-		if results := require.Value(first.payFile(f.Context(), "", text)); !results[0].IsEarlier {
-			violation = fmt.Errorf("the delayed run counts %+v, which the second run paid", results[0])
+		if result := require.Value(first.payFile(f.Context(), "", text))[0]; !result.IsRunUnknown || result.Status != client.StatusSettled {
+			f.Errorf("the delayed run has %+v, which the second run paid, expected a settled row with IsRunUnknown", result)
 		}
 		runs.Wait()
-		require.ExpectFailure(f, "files-failed-attribution-counts-twice", violation)
+	})
+}
+
+// proofInterrupter calls interrupt before each request for a proof.
+type proofInterrupter struct {
+	http.RoundTripper
+	interrupt func()
+}
+
+func (p proofInterrupter) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(request.URL.Path, "/proof") {
+		p.interrupt()
+		time.Sleep(100 * time.Millisecond)
+		if err := request.Context().Err(); err != nil {
+			return nil, err
+		}
+	}
+	return p.RoundTripper.RoundTrip(request)
+}
+
+func TestInterruptedRunStillAttributesItsRows(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		ctx, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		m := newMachine(t, c)
+		m.options.Client.HTTPClient = &http.Client{Transport: proofInterrupter{m, interrupt}}
+		result := require.Value(m.payFile(ctx, "", fmt.Sprintf("id,%s%032d,F0-1,F0-7,USD,1\n", testHeader, 1)))[0]
+		if ctx.Err() == nil || result.IsRunUnknown || result.IsEarlier {
+			t.Errorf("the run has %+v and context error %v, expected its own row after an interruption", result, ctx.Err())
+		}
 	})
 }
