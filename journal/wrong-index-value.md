@@ -9,6 +9,8 @@
 - **A regression**, found by a model tester (`storage-rejected-defunding-rebuilds-index`). A rejected defunding of `F65534-N`, the key of the agent's list of rejections, seemed to have a movement, so each read of it
   rebuilt the index. No postings are now looked up under an impossible firm. Test: `TestRejectedDefundingOfAPostingKeyIsNoDivergence`.
 - **Rejected.** A comparison with the block's certified hash of rows is exact, but needs all of its batches: 4 MB for each lookup at the peak load.
+  A second ID index does not help either: the key is wrong before both are written, or else each `not_found`, which is every new payment's check, takes twice the reads. Comparing the found key with the
+  hash that led to it could find a wrong key, but not a wrong hash, which is as likely. Neither was built.
 - **What remains.** An absent record points to nothing, so proving `not_found` or a complete page takes a scan of all keys or an authenticated index, which is a new protocol version. Not compared at a read either: the
   reason of a rejection, the result of an operation or an agent's transfer, returned amounts, the rows in pages, and an idle account's balance while the floor is above the last state. Rows are compared with a checkpoint within minutes.
 - **Cost.** In `BenchmarkRound`, three alternating runs: a balance takes 71 to 86 µs instead of 23 to 24, and an entry 60 to 75 µs instead of 45 to 51. The first read of an idle account after each state reads that

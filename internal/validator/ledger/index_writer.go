@@ -22,6 +22,8 @@ type indexWriter struct {
 	flushedView *index.View
 	logEndRead  chan struct{}
 	writes      sync.WaitGroup
+	// runChecksums are those of the latest restart point.
+	runChecksums runChecksums
 	// restartHeight is that of the durable restart point.
 	restartHeight atomic.Uint64
 }
@@ -81,7 +83,7 @@ func (w *indexWriter) saveRestartPoint(view *index.View, state *restartPoint) er
 	// Close waits for this, so that the next Open replays less.
 	err := view.Save(context.WithoutCancel(w.lifecycle.background), func(files index.Files) error {
 		state.files = files
-		if err := w.directory.saveRunChecksums(); err != nil {
+		if err := w.saveRunChecksums(files.ListRunNames()); err != nil {
 			return err
 		}
 		return store.WriteSealedFile(w.directory.fileSystem, w.directory.getIndexPath(restartPointName), state)

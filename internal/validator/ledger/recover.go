@@ -110,7 +110,7 @@ func (l *Ledger) openIndex(state *restartPoint) (err error) {
 		Network: l.network, Hasher: l.executor.Hasher, HotIDCount: l.limits.hotIDCount, ReportDamage: l.reportIndexDamage,
 	}, state.header.Height, l.floor.getHeight(), state.files)
 	if err == nil {
-		err = store.ClassifyReadError(l.directory.checkRunChecksums())
+		err = store.ClassifyReadError(l.indexWriter.checkRunChecksums(state.files.ListRunNames()))
 	}
 	if errors.Is(err, store.ErrDamaged) {
 		return fmt.Errorf("%w: %w", ErrIndexDamaged, err)

@@ -2,10 +2,8 @@ package ledger
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
-	"path/filepath"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
@@ -34,18 +32,25 @@ func (r *runChecksums) Code(c *codec.Coder) {
 	})
 }
 
-// computeRunChecksums covers each run in the directory. That of a run that is still being written is replaced before a restart point lists it.
-func (d *dataDirectory) computeRunChecksums() (runs runChecksums, _ error) {
-	names, err := d.fileSystem.ListDirectory(d.getPath(indexName))
-	for index := 0; index < len(names) && err == nil; index++ {
-		if extension := filepath.Ext(names[index]); extension == ".run" || extension == ".hashes" {
-			var end []byte
-			end, err = d.readRunEnd(names[index])
-			// A CRC of pages that end with their own CRC depends little on their content.
-			runs = append(runs, runChecksum{name: names[index], checksum: binary.BigEndian.Uint32(new(d.network.Digest("run", end))[:])})
+func (r runChecksums) findRun(name string) int {
+	return slices.IndexFunc(r, func(run runChecksum) bool { return run.name == name })
+}
+
+// addRunChecksums returns known, followed by the checksums of the other runs of names.
+func (d *dataDirectory) addRunChecksums(known runChecksums, names []string) (runChecksums, error) {
+	runs := slices.Clone(known)
+	for _, name := range names {
+		if known.findRun(name) >= 0 {
+			continue
 		}
+		end, err := d.readRunEnd(name)
+		if err != nil {
+			return nil, err
+		}
+		// A CRC of pages that end with their own CRC depends little on their content.
+		runs = append(runs, runChecksum{name: name, checksum: binary.BigEndian.Uint32(new(d.network.Digest("run", end))[:])})
 	}
-	return runs, err
+	return runs, nil
 }
 
 func (d *dataDirectory) readRunEnd(name string) ([]byte, error) {
@@ -65,28 +70,30 @@ func (d *dataDirectory) readRunEnd(name string) ([]byte, error) {
 	return data, nil
 }
 
-// saveRunChecksums precedes each restart point.
-func (d *dataDirectory) saveRunChecksums() error {
-	runs, err := d.computeRunChecksums()
-	if err != nil {
-		return err
+// saveRunChecksums precedes the restart point that lists names, and also covers the runs of the previous one. It reads each run once,
+// because another file can take its name.
+func (w *indexWriter) saveRunChecksums(names []string) error {
+	runs, err := w.directory.addRunChecksums(w.runChecksums, names)
+	if err == nil {
+		err = store.WriteSealedFile(w.directory.fileSystem, w.directory.getIndexPath(runChecksumsName), &runs)
 	}
-	return store.WriteSealedFile(d.fileSystem, d.getIndexPath(runChecksumsName), &runs)
+	w.runChecksums = slices.DeleteFunc(runs, func(run runChecksum) bool { return !slices.Contains(names, run.name) })
+	return err
 }
 
-// checkRunChecksums follows the removal of the unlisted runs. It accepts a run without a stored checksum.
-func (d *dataDirectory) checkRunChecksums() error {
-	var stored runChecksums
-	if err := store.ReadSealedFile(d.fileSystem, d.getIndexPath(runChecksumsName), &stored); errors.Is(err, store.ErrDamaged) {
-		return nil
-	} else if err != nil {
+// checkRunChecksums takes the runs of the restart point at Open. It accepts a run without a stored checksum.
+func (w *indexWriter) checkRunChecksums(names []string) (err error) {
+	if w.runChecksums, err = w.directory.addRunChecksums(nil, names); err != nil {
 		return err
 	}
-	runs, err := d.computeRunChecksums()
-	for _, run := range runs {
-		if err == nil && slices.ContainsFunc(stored, func(other runChecksum) bool { return other.name == run.name && other != run }) {
-			err = fmt.Errorf("%w: %s belongs to another index", store.ErrDamaged, d.getIndexPath(run.name))
+	var stored runChecksums
+	if err := store.ReadSealedFile(w.directory.fileSystem, w.directory.getIndexPath(runChecksumsName), &stored); err != nil {
+		return ignoreDamage(err)
+	}
+	for _, run := range w.runChecksums {
+		if index := stored.findRun(run.name); index >= 0 && stored[index] != run {
+			return fmt.Errorf("%w: %s belongs to another index", store.ErrDamaged, w.directory.getIndexPath(run.name))
 		}
 	}
-	return err
+	return nil
 }

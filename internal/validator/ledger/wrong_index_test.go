@@ -156,3 +156,20 @@ func TestRejectedDefundingOfAPostingKeyIsNoDivergence(t *testing.T) {
 		}
 	}
 }
+
+func TestRunThatIsReplacedWhileTheLedgerIsOpenGetsNoNewChecksum(t *testing.T) {
+	t.Parallel()
+	h := newVariedHistory(t)
+	f, other := h.openEmpty(), h.openEmpty()
+	// These are too few blocks for a merge of postings.
+	for _, ledger := range []*fixture{f, other} {
+		ledger.catchUp(h.blocks[:6])
+		ledger.indexWriter.waitForWrite()
+	}
+	path := f.disk.ListFiles(f.directory.getIndexPath("postings-"))[0]
+	require.NoError(t, vfs.ReplaceFile(f.disk, path, require.Value(vfs.ReadFile(other.disk, path))))
+	f.catchUp(h.blocks[:9])
+	f.reopen()
+	f.catchUp(h.blocks)
+	requireHistory(t, f, describeHistory(t, h.fixture), "with another "+path)
+}

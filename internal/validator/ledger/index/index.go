@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -57,6 +58,11 @@ func (f *Files) Code(c *codec.Coder) {
 	f.IDs.Code(c)
 	codec.List(c, "balance runs", &f.Balances, math.MaxUint16, (*sortedruns.RunInfo).Code)
 	codec.List(c, "posting runs", &f.Postings, math.MaxUint16, (*sortedruns.RunInfo).Code)
+}
+
+// ListRunNames returns the file name of each run of f.
+func (f *Files) ListRunNames() []string {
+	return slices.Concat(f.IDs.ListFileNames(), balanceRunOptions.ListFileNames(f.Balances), postingRunOptions.ListFileNames(f.Postings))
 }
 
 // Index is safe for concurrent use, with one caller that adds blocks and one Flush at a time.

@@ -121,7 +121,18 @@ func (x *Index) openRuns(infos []RunInfo) error {
 }
 
 func (x *Index) getPath(id uint64) string {
-	return filepath.Join(x.directory, fmt.Sprintf("%s%010d.hashes", filePrefix, id))
+	return filepath.Join(x.directory, formatFileName(id))
+}
+
+func formatFileName(id uint64) string { return fmt.Sprintf("%s%010d.hashes", filePrefix, id) }
+
+// ListFileNames returns the file name of each run of s.
+func (s *State) ListFileNames() []string {
+	names := timeRunOptions.ListFileNames(s.TimeRuns)
+	for _, info := range s.Runs {
+		names = append(names, formatFileName(info.ID))
+	}
+	return names
 }
 
 // newRun gives a hot run an empty filter, if the limit allows that once replaced are gone.

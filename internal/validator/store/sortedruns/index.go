@@ -77,7 +77,17 @@ func (x *Index) openRuns(runs []RunInfo) error {
 }
 
 func (x *Index) getPath(id uint64) string {
-	return filepath.Join(x.directory, fmt.Sprintf("%s-%010d.run", x.options.Name, id))
+	return filepath.Join(x.directory, x.options.formatFileName(id))
+}
+
+func (o Options) formatFileName(id uint64) string { return fmt.Sprintf("%s-%010d.run", o.Name, id) }
+
+// ListFileNames returns the file name of each of runs.
+func (o Options) ListFileNames(runs []RunInfo) (names []string) {
+	for _, info := range runs {
+		names = append(names, o.formatFileName(info.ID))
+	}
+	return names
 }
 
 // replaceRuns replaces the consecutive runs inputs by output, which may be nil, or appends output if there are none.
