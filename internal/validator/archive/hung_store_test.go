@@ -1,0 +1,58 @@
+package archive_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// hangingStore is empty. A read that starts while isHung is set returns only once released is closed.
+type hangingStore struct {
+	archive.Store
+	isHung   atomic.Bool
+	released chan struct{}
+}
+
+func (*hangingStore) String() string { return "mount" }
+
+func (s *hangingStore) ReadRange(context.Context, string, int64, int) ([]byte, error) {
+	if s.isHung.Load() {
+		<-s.released
+	}
+	return nil, archive.ErrMissing
+}
+
+// openAfterHang returns the error of a read that follows a hang of every maintenance slot.
+func openAfterHang(t *testing.T, releasesCalls bool) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &hangingStore{released: make(chan struct{})}
+		objects := archive.New(store, archive.Key{}, protocol.Network{})
+		store.isHung.Store(true)
+		for range archive.MaintenanceReads.GetMaxConcurrentReads() {
+			_, _ = objects.Open(t.Context(), objectName)
+		}
+		if store.isHung.Store(false); releasesCalls {
+			close(store.released)
+		} else {
+			defer close(store.released)
+		}
+		if _, err = objects.Open(t.Context(), objectName); errors.Is(err, archive.ErrMissing) {
+			err = nil
+		}
+	})
+	return err
+}
+
+func TestReadsResumeOnceAHungMountAnswers(t *testing.T) {
+	require.NoError(t, openAfterHang(t, true))
+}
+
+func TestReadsResumeOnceAHungMountIsReplaced(t *testing.T) {
+	require.ExpectFailure(t, "storage-replaced-mount-needs-restart", openAfterHang(t, false))
+}
