@@ -4,5 +4,6 @@
 - **How it showed.** After one change of stake, and with all archives unreachable, an empty validator had no height after 60 s.
 - **Cause.** A sync verifies each block after which the snapshot changed. Peers read those from their archives. Receipts need the same blocks.
 - **Fix.** Before it frees the log, the worker copies these blocks to `index/handoff-*`. After a sync or an upgrade it takes them from the archive. A copy is used only if it has the hash in the block table.
-- **Cost.** One small file for each change of the snapshot. A validator that has not read its archive since its own sync or upgrade lacks the copies.
-- **Test.** `TestHandoffsAreServedWhileTheArchiveIsDown`.
+  A model's reading then found that a validator that synced during the outage had no copies, and so gave no receipts. While its archive is unreachable, it now takes them from peers.
+- **Cost.** One small file for each change of the snapshot.
+- **Tests.** `TestHandoffsAreServedWhileTheArchiveIsDown`, `TestValidatorThatSyncsDuringAnArchiveOutageFetchesTheHandoffs`.

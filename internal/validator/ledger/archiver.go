@@ -42,6 +42,7 @@ type Archiver struct {
 	getRestartHeight func() uint64
 	// openScratchLedger opens that of a rowReplay.
 	openScratchLedger func() (*Ledger, error)
+	getEpoch          func(height uint64) uint64
 	// listHandoffHeights is that of query.Reader.
 	listHandoffHeights func(startHeight, lastHeight uint64) ([]uint64, error)
 

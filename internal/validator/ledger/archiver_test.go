@@ -59,6 +59,22 @@ func (p *ledgerPeers) FetchBlock(_ context.Context, height uint64) (block *proto
 	return block, batches, err
 }
 
+// FetchHandoff offers another block first.
+func (p *ledgerPeers) FetchHandoff(_ context.Context, epoch uint64, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, error) {
+	if p.peer == nil {
+		return nil, errNoPeer
+	}
+	block, err := p.peer.FindHandoff(epoch)
+	if err != nil {
+		return nil, err
+	}
+	altered := *block
+	if altered.Header.Timestamp++; verify(&altered) == nil {
+		panic("an altered handoff was accepted")
+	}
+	return block, verify(block)
+}
+
 // FetchRowPart offers a wrong part first.
 func (p *ledgerPeers) FetchRowPart(_ context.Context, height, partIndex uint64, verify func([]byte) error) error {
 	if p.peer == nil {

@@ -30,7 +30,7 @@ type historyWorker struct {
 	peers  HistoryPeers
 	logger *slog.Logger
 
-	locations, replays, repairs, checks, releases, uploads, handoffCopies, scrubs historyTask
+	locations, replays, repairs, checks, releases, uploads, handoffCopies, handoffFetches, scrubs historyTask
 	// releasedFloor is the floor at the last release of the log.
 	releasedFloor                            *floor
 	nextReleaseTime, scrubTime, locationTime time.Time
@@ -105,6 +105,7 @@ func (w *historyWorker) runStep(ctx context.Context) (hasWorked bool, err error)
 	}
 	if time.Now().After(w.locationTime) {
 		if w.runTask(ctx, &w.locations, func(ctx context.Context) (bool, error) { return true, w.checkLocation(ctx) }); w.locations.err != nil {
+			w.runTask(ctx, &w.handoffFetches, w.fetchHandoffs)
 			// An upload relies on no earlier segment, and its read-back tells a damaged first segment from an outage.
 			return w.runTask(ctx, &w.uploads, w.archiveSegment), w.locations.err
 		}

@@ -46,6 +46,15 @@ func (p networkPeers) FetchBlock(ctx context.Context, height uint64) (*protocol.
 	return nil, nil, errNoPeer
 }
 
+func (p networkPeers) FetchHandoff(ctx context.Context, epoch uint64, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, error) {
+	for _, f := range p.validators {
+		if block, err := (&ledgerPeers{peer: f.Ledger}).FetchHandoff(ctx, epoch, verify); err == nil {
+			return block, nil
+		}
+	}
+	return nil, errNoPeer
+}
+
 func (p networkPeers) FetchRowPart(ctx context.Context, height, partIndex uint64, verify func([]byte) error) error {
 	for _, f := range p.validators {
 		if (&ledgerPeers{peer: f.Ledger}).FetchRowPart(ctx, height, partIndex, verify) == nil {

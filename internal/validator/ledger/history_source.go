@@ -26,6 +26,8 @@ type HistoryPeers interface {
 	VerifyCertificate(block *protocol.CertifiedBlock) error
 	// FetchBlock returns the block at height, which has passed VerifyCertificate, and its batches.
 	FetchBlock(ctx context.Context, height uint64) (*protocol.CertifiedBlock, []*protocol.Batch, error)
+	// FetchHandoff returns a result of a peer's FindHandoff that verify accepts.
+	FetchHandoff(ctx context.Context, epoch uint64, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, error)
 	// FetchRowPart calls verify with the results of peers' ReadRowPart, until it accepts one.
 	FetchRowPart(ctx context.Context, height, partIndex uint64, verify func([]byte) error) error
 }

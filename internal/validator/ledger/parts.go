@@ -32,7 +32,7 @@ func (l *Ledger) connectParts(missingHeights HeightRange) {
 		network: l.network, segmentBlocks: l.genesis.Parameters.GetCheckpointInterval(),
 		log: l.log, blocks: l.blocks, batches: l.batches, index: l.index, checkpoints: l.checkpoints,
 		restoreMutex: &l.restoreMutex, commitMutex: &l.commitMutex, getRestartHeight: l.indexWriter.restartHeight.Load,
-		openScratchLedger: l.openScratchLedger,
+		openScratchLedger: l.openScratchLedger, getEpoch: l.genesis.Parameters.GetEpoch,
 	}
 	l.Archiver.openLocalHistory()
 	l.Reader, l.PeerReader = l.newReader(archive.ClientReads), l.newReader(archive.PeerReads)

@@ -8,6 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	scrubBlockBytes = 32 << 10
 	// The batches of the blocksAfterLostFile that follow a lost file of the log may be in that file.
 	blocksAfterLostFile = 8
+	// fileTailBytes exceed every record, so one that a truncation has cut starts within them.
+	fileTailBytes = 2 * protocol.MaxBatchBytes
 )
 
 // scrubber reads the log and the checkpoints in the background, which finds wrong checksums in data that nobody else reads.
@@ -31,18 +34,23 @@ type scrubber struct {
 	bytesPerSecond int
 }
 
-// scrubLostFiles lists the damage of the blocks up to height whose file of the log is absent. It reads only the block table, so it
-// ends long before a pass of runLogScrub.
+// scrubLostFiles lists the damage of the blocks up to height whose file of the log is absent or truncated. It reads only the block
+// table and the ends of the files, so it ends long before a pass of runLogScrub.
 func (s *scrubber) scrubLostFiles(height uint64) error {
-	hasSegment, err := s.log.ListSegments()
+	countRemainingBytes, err := s.log.ListSegments()
+	isInTail := func(address store.Address) bool { return countRemainingBytes(address) < fileTailBytes }
 	var lastScrubbedHeight uint64
+	var previousFile store.Address
 	for first := s.floor.getHeight() + 1; first <= height && err == nil; first += index.ScanBlockRows {
 		var rows []index.BlockRow
 		rows, err = s.index.ReadBlockRows(first, min(height, first+index.ScanBlockRows-1))
 		for offset := 0; offset < len(rows) && err == nil; offset++ {
-			rowHeight := first + uint64(offset)
-			if address := rows[offset].Address; address != 0 && !hasSegment(address) {
-				lastScrubbedHeight = rowHeight + blocksAfterLostFile
+			rowHeight, address := first+uint64(offset), rows[offset].Address
+			if address == 0 {
+				continue
+			}
+			if file := address >> blocklog.AddressOffsetBits; file != previousFile || isInTail(address) {
+				lastScrubbedHeight, previousFile = rowHeight+blocksAfterLostFile, file
 			}
 			if rowHeight > lastScrubbedHeight {
 				continue
@@ -52,7 +60,7 @@ func (s *scrubber) scrubLostFiles(height uint64) error {
 					return ErrClosed
 				}
 			}
-			s.blocks.ScrubBlock(rowHeight)
+			s.blocks.ScrubBatches(rowHeight, isInTail)
 		}
 		err = cmp.Or(err, s.lifecycle.checkWritable())
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"reflect"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -183,4 +184,44 @@ func TestBlockOfTheCertifiedCheckpointIsServedWhileTheArchiveIsDown(t *testing.T
 	if _, err := f.GetBlock(height); err != nil || f.floor.getHeight() != height {
 		t.Errorf("block %d gives error %v with floor %d, expected none and the floor at that block", height, err, f.floor.getHeight())
 	}
+}
+
+func TestTruncatedLogFileCountsAsMissingHistoryBeforeTheScrubReachesIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newVariedHistory(t)
+		paths := h.openCopy().disk.ListFiles(blocksPrefix)
+		for _, path := range paths[:len(paths)/2] {
+			for _, removedBytes := range []int{0, 1, getFileSize(t, h.disk, path) / 2} {
+				disk := h.disk.Crash(nil)
+				disk.Damage(path, func(content []byte) []byte { return content[:len(content)-removedBytes] })
+				f := h.openDisk(disk)
+				f.limits.scrubBytesPerSecond = 1
+				f.startMaintenance()
+				synctest.Wait()
+				if height := f.GetUnverifiedHeight(); (height > 0) != (removedBytes > 0) {
+					t.Errorf("the unverified height is %d without the last %d bytes of %s", height, removedBytes, path)
+				}
+				require.NoError(t, f.Close())
+			}
+		}
+	})
+}
+
+func TestValidatorThatSyncsDuringAnArchiveOutageFetchesTheHandoffs(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		peer, f := h.openArchived(objects), h.openSynced(0)
+		objects.isDown.Store(true)
+		peer.reopen()
+		objects.connectValidator(peer)
+		objects.connectValidator(f)
+		f.runHistoryFor(time.Minute, newNetworkPeers(peer))
+		lastEpoch := h.genesis.Parameters.GetEpoch(h.Head().Header.Height)
+		expected := require.Value(h.ListSnapshotChanges(lastEpoch))
+		if changes, err := f.ListSnapshotChanges(lastEpoch); err != nil || !reflect.DeepEqual(changes, expected) || len(expected) < 2 {
+			t.Errorf("%d changes of the snapshot with error %v, expected the peer's %d and at least 2", len(changes), err, len(expected))
+		}
+	})
 }

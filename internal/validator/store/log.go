@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -167,13 +166,20 @@ func (l *Log) FindStart() (Address, error) {
 	return newAddress(numbers[0], 0), err
 }
 
-// ListSegments returns a test of whether the file of an address existed at this call.
-func (l *Log) ListSegments() (hasSegment func(Address) bool, _ error) {
+// ListSegments returns a function that gives the bytes from an address to the end of its file at this call. That is at most 0 if
+// the file is absent or ends earlier.
+func (l *Log) ListSegments() (countRemainingBytes func(Address) int64, _ error) {
 	numbers, err := l.segments.listNumbers()
-	return func(address Address) bool {
-		_, exists := slices.BinarySearch(numbers, address.getSegment())
-		return exists
-	}, err
+	sizes := make(map[uint32]int64)
+	for index := 0; index < len(numbers) && err == nil; index++ {
+		if err = l.segments.useSegment(numbers[index], func(file vfs.File) (err error) {
+			sizes[numbers[index]], err = file.Size()
+			return ClassifyReadError(err)
+		}); errors.Is(err, ErrDamaged) {
+			err = nil
+		}
+	}
+	return func(address Address) int64 { return sizes[address.getSegment()] - address.getOffset() }, err
 }
 
 // ReleaseBefore removes the segments below that of address, except any that is being read or awaits a Sync. It releases the

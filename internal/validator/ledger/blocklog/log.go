@@ -130,13 +130,20 @@ func (l *Log) ParseBatchAt(hash protocol.Hash, address store.Address) (*protocol
 
 // ScrubBlock reads a block and its batches, which lists those that are damaged. It returns the bytes read.
 func (l *Log) ScrubBlock(height uint64) (byteCount int) {
+	return l.ScrubBatches(height, func(store.Address) bool { return true })
+}
+
+// ScrubBatches is ScrubBlock for the batches at the addresses for which isSelected holds.
+func (l *Log) ScrubBatches(height uint64, isSelected func(store.Address) bool) (byteCount int) {
 	record, err := l.ReadRecord(height)
 	if err != nil {
 		return 0
 	}
 	for index, hash := range record.Manifest {
-		encoded, _ := l.ReadBatchAt(height, hash, record.BatchAddresses[index])
-		byteCount += len(encoded)
+		if address := record.BatchAddresses[index]; isSelected(address) {
+			encoded, _ := l.ReadBatchAt(height, hash, address)
+			byteCount += len(encoded)
+		}
 	}
 	return byteCount
 }
