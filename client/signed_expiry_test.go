@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -81,5 +82,26 @@ func TestApprovedLegIsNotExpiredWhileItsApprovalIsValid(t *testing.T) {
 			t.Errorf("the approved leg has the record %+v and error %v, expected not_found", record, err)
 		}
 		require.Value(second.SendGroup(t.Context(), group, approval))
+	})
+}
+
+func TestRenewalDecidesEveryLegOfAnExpiredGroup(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		first, _ := newClusterClient(t, c, 0)
+		second, _ := newClusterClient(t, c, 1)
+		other := protocol.Transfer{ID: protocol.TransferID{2}, Debit: protocol.NewAccountID(1, 1), Credit: 1, Currency: testTransfer.Currency, Amount: 1}
+		expired := &protocol.Group{Expiry: protocol.Time(time.Now().Add(-time.Minute).UnixMilli()), Legs: []protocol.Transfer{other, testTransfer}}
+		renewal := &protocol.Group{Expiry: protocol.Time(time.Now().Add(time.Minute).UnixMilli()), Legs: expired.Legs}
+		expiredApproval, approval := require.Value(second.ApproveGroup(expired)), require.Value(first.ApproveGroup(renewal))
+		var sender sync.WaitGroup
+		defer sender.Wait()
+		sender.Go(func() {
+			time.Sleep(10 * time.Second)
+			require.Value(second.SendGroup(t.Context(), renewal, approval))
+		})
+		outcomes, err := first.SendGroup(t.Context(), expired, expiredApproval)
+		if err != nil || outcomes[0].Status != client.StatusSettled || outcomes[1].Status != client.StatusSettled {
+			t.Errorf("the group has outcomes %+v and error %v, expected that the renewal settles both legs", outcomes, err)
+		}
 	})
 }

@@ -356,7 +356,7 @@ func (s *submission) resolveReport(index int, report *Outcome) bool {
 		c.recordPosition(key)
 		return true
 	case report.Status == StatusExpired:
-		isExpired := c.hasExpired(key, report.LedgerTime)
+		isExpired := c.hasExpired(key, report.LedgerTime) && !s.hasValidRenewal(index, report.LedgerTime)
 		if isExpired {
 			c.releaseAttempt(key)
 		}
@@ -383,4 +383,16 @@ func (s *submission) resolveReport(index int, report *Outcome) bool {
 		}
 	}
 	return false
+}
+
+// hasValidRenewal reports whether the transfer at index is a leg of a group, and the client has signed any of its legs with an expiry
+// at or after ledgerTime. An approval records its expiry only for the firm's own legs, but settles all of them.
+func (s *submission) hasValidRenewal(index int, ledgerTime protocol.Time) bool {
+	transactionIndex := s.outcomes[index].TransactionIndex
+	if transfers := s.transactions[transactionIndex].Transfers; len(transfers) == 0 || transfers[0].Kind != protocol.TransferLeg {
+		return false
+	}
+	return slices.ContainsFunc(s.outcomes[s.offsets[transactionIndex]:s.offsets[transactionIndex+1]], func(leg Outcome) bool {
+		return s.client.unresolved[leg.Key()].latestExpiry >= ledgerTime
+	})
 }
