@@ -32,6 +32,8 @@ A number that was discarded as a year or a batch's number is ambiguous if it exc
 **Cost.** `Type,Payments` above `Company,4711`, and `Payments: 2027`, need another control, although 6024621 paid them. So does `Payroll totals` above `2027` for a sum below 2,027. `Batch 1000 total` is accepted above a larger sum.
 A year after a month, `for` or a capitalized name (`Total Rewards payout 2026`) stays a year: no reader would take it for a total.
 
+A model tester then showed that `3600.00,Net total`, `5,Record count` and `Payments,5` were ignored (`files-title-number-before-label-ignored`). A number now belongs to any following cell with a control word, unless that has its own. The number after a bare noun is ambiguous.
+
 **Left as it is.** `Pay on invoice 20280215` names an invoice, and `Pay period from 15/02/28` a period, for which an advance is legitimate. Neither label announces the day of payment. Refusing short dates after `Period` would refuse `Period from 01/08/27` in January.
 
 **Tests.** `TestTitleControlThatLooksLikeAnIdentifierOrYearIsCompared`, `TestTitleIdentifierThatLooksLikeAControlIsAccepted`, `TestControlTotalDoesNotSettleADefiniteOrUncoveredTitle`.

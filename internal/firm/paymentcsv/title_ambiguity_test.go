@@ -13,6 +13,7 @@ func TestTitleControlThatLooksLikeAnIdentifierOrYearIsCompared(t *testing.T) {
 		"Type,Payments\nDebit account,4711", "Type,Payments\nPay run,17", "Payments\n2027", "Payments: 2027", "Payroll totals\n2026", "Payroll totals\n2027", "Record count\n2026",
 		"Total staff salaries 2026", "Total salaries 2026, count 2", "2026 in total", "2026,Total", "Our total this month comes to 2026", "Payroll total 2027",
 		"Department 3600 total", "Batch 3600 total, count 2", "Account 17 total",
+		"5,Number of payments", "3600,Salary total,Acme", "Payments,5", "3600,Total Salaries", "Total Salaries\n2026", "Acme,Transactions,5", "Payments: 3600.00",
 	} {
 		text := title + "\n" + smallTable
 		checkReadCases(t, []readCase{
@@ -30,6 +31,8 @@ func TestTitleIdentifierThatLooksLikeAControlIsAccepted(t *testing.T) {
 		"Batch 17 total, count 2, sum 1314.50", "Batch 17 total: 2 payments, 1314.50 USD", "Batch 3600 total, count 2, sum 1314.50", "Batch 17 total",
 		"Account 4711 total,1314.50", "Account 4711 total amount: 1314.50", "Account 4711 count: 2", "Account F0-1 total: 1314.50",
 		"Type,Payments\nSettlement account,4711\nCount,2", "Total Rewards payout 2026", "Payroll totals for 2027",
+		"1314.50,Total:", "1314.50,Net total", "2,Record count", "Payments,2", "Payments,1314.50", "Payments,20260108", "Payments,08.01.26", "2027,Total Rewards Ltd",
+		"08.01.26,Payroll totals", "20260108,Payroll totals",
 	} {
 		checkReadCases(t, []readCase{{title + "\n" + smallTable, Options{}, smallRows}})
 	}
@@ -41,7 +44,7 @@ func TestTitleIdentifierThatLooksLikeAControlIsAccepted(t *testing.T) {
 
 func TestControlTotalDoesNotSettleADefiniteOrUncoveredTitle(t *testing.T) {
 	total := Options{ControlTotals: []string{"1314.50"}}
-	for _, title := range []string{"Total: 3600", "Count: 3", "Total amount 2026", "3600.00,Total", "Company,Payments,Total\nAcme,3,1314.50", "3 rows in total"} {
+	for _, title := range []string{"Total: 3600", "Count: 3", "Total amount 2026", "3600.00,Total", "Company,Payments,Total\nAcme,3,1314.50", "3 rows in total", "3600.00,Net total", "3600.00,Total due", "5,Record count"} {
 		checkReadCases(t, []readCase{{title + "\n" + smallTable, total, "the title states"}})
 	}
 	checkReadCases(t, []readCase{

@@ -93,8 +93,9 @@ func joinCells(labels []string, line title, delimiter rune) (pairs []title, hasC
 		label, value := title{text: labels[index]}.normalizeText(), title{text: values[index]}.normalizeText()
 		pair := title{line: line.line, text: strings.TrimSuffix(label, ":") + ": " + value}
 		isPeriod := yearCellPattern.MatchString(value) && !amountLabelPattern.MatchString(label)
+		isName := hasProperName(label) && len(strings.Fields(label)) > 2 // unlike "Total Salaries"
 		switch {
-		case isPeriod && integerPattern.MatchString(value) && !hasProperName(label):
+		case isPeriod && integerPattern.MatchString(value) && !isName:
 			isPeriod, pair.certainty = false, probablyIdentifier
 		case !controlWordPattern.MatchString(label) && countFilledCells(labels) <= 2: // the lines can be keys and values
 			pair.certainty = ambiguous

@@ -97,6 +97,7 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 	for _, pattern := range unlabeledCountPatterns {
 		text = pattern.ReplaceAllString(text, "${1}Count: $2$3")
 	}
+	text = joinNumberAndLabel(text)
 	match := leadingLabelPattern.FindStringSubmatch(text)
 	if match != nil && isName(match[1], now) {
 		return listLeftoverControls(text, now), false

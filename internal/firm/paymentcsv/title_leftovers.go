@@ -28,14 +28,28 @@ var (
 	identifierPrefixPattern = regexp.MustCompile(`(?i)\b(?:batch|department|dept|division|site|store|branch) $`)
 	// periodPrefixPattern matches the text before a year that can be nothing else.
 	periodPrefixPattern = regexp.MustCompile(`(?i)\b(?:` + monthNames + `|for|in|year|period)\W+$`)
-	// labelAfterNumberPattern matches a cell that has only a number, before a last cell that has only a label. Each can have a currency.
-	labelAfterNumberPattern = regexp.MustCompile(`(?i)((?:^|[,;\t|])(?:"?(?-i:[A-Z]{3}))?[^\pL]*\d)(?: (?-i:[A-Z]{3}))?"?[,;\t|][\s"]*((?:(?:grand|control|batch|file) )?(?:` + controlLabels +
-		`)(?: amount| value)?)(?:[\s",;|(]+(?-i:[A-Z]{3})\)?)?[\s",;|]*$`)
+	// labelAfterNumberPattern captures a cell that has only a number and any currency, and the next cell if it has a control word and no
+	// number follows.
+	labelAfterNumberPattern = regexp.MustCompile(`(?i)((?:^|[,;\t|])(?:"?(?-i:[A-Z]{3}))?[^\pL]*\d)(?: (?-i:[A-Z]{3}))?"?[,;\t|][\s"]*([^\d,;\t|]*\b` +
+		controlLabels + `[^\d,;\t|:]*)\D*$`)
+	// nounValuePattern captures the integer or the amount after a cell that has only a noun, as in "Payments,5".
+	nounValuePattern = regexp.MustCompile(`(?i)^[\s"]*` + pluralNouns + `[\s":=,;|]*[:=,;\t|][\s"]*(?:(\d{1,7})|(\d+(?:[,' ]\d{3})*\.\d\d|\d+(?:[.' ]\d{3})*,\d\d))[\s",;|]*$`)
 )
 
 func isPastOrNextYear(number string, now time.Time) bool {
 	year, err := strconv.Atoi(number)
 	return err == nil && year >= 2000 && year <= now.Year()+1
+}
+
+// joinNumberAndLabel makes one cell of a number and the label after it, unless the number is a date.
+func joinNumberAndLabel(text string) string {
+	match := labelAfterNumberPattern.FindStringSubmatch(text)
+	if match == nil || slices.ContainsFunc(unlabeledDatePattern.FindAllString(match[1], -1), func(date string) bool {
+		return strings.HasSuffix(match[1], date) && len(listDateReadings(date, true, time.UTC)) > 0
+	}) {
+		return text
+	}
+	return labelAfterNumberPattern.ReplaceAllString(text, "$1 $2")
 }
 
 // newUnlabeledControl returns a number that no label directly precedes. context has its control word.
@@ -44,10 +58,13 @@ func newUnlabeledControl(number, context string, level certainty) titleControl {
 	return titleControl{number: number, mayBeCount: true, mayBeSum: !isCount, certainty: level}
 }
 
-// listLeftoverControls returns the numbers in the cells of text that have a control word. text has no label in a known form, so each
-// may be a sum or a count.
+// listLeftoverControls returns the numbers in the cells of text that have a control word or only a noun. text has no label in a known
+// form, so each may be a sum or a count.
 func listLeftoverControls(text string, now time.Time) (controls []titleControl) {
-	for _, cell := range cellPattern.FindAllString(labelAfterNumberPattern.ReplaceAllString(text, "$1 $2"), -1) {
+	for _, cell := range cellPattern.FindAllString(text, -1) {
+		if match := nounValuePattern.FindStringSubmatch(cell); match != nil {
+			controls = append(controls, titleControl{number: match[1] + match[2], mayBeCount: match[1] != "", mayBeSum: match[2] != "", certainty: ambiguous})
+		}
 		if !controlWordPattern.MatchString(cell) {
 			continue
 		}
