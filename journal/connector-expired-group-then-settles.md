@@ -1,23 +1,26 @@
 # An expired group was refused while its renewal could settle
 
-Found by a model tester. Script: `connector-expired-group-then-settles`. Fixed at the connector that approved the renewal, and open at the firm's others and after a restart.
+Found by a model tester. Script: `connector-expired-group-then-settles`.
 
 **Symptom.** A firm approved a group again, with the same keys and a later expiry, and then repeated its first request. That got the final `refused` with `group_expired`, and later `settled`.
+Commit cd6a754 made it `pending` at the approving connector only. If the renewal settled during that wait, one response had a `refused` and a `settled` leg, which a model found by reading.
 
-**Cause.** A leg's content omits the expiry, and the client did not count an approval among the signatures of its ID.
+**Cause.** A leg's content omits the expiry, and an approval is in no block. So an expiry proves nothing about the legs.
 
-**Fix.** Since commit cd6a754 it does, so the answer is `pending` until the renewal has an outcome or expires.
+**Fix.** After an expiry, the connector certifies a marker under the ID of each of its firm's legs, and submits the group again. The ledger has then either the renewal, and the answer is its outcome, or the markers,
+and no approval can settle the group. A marker names the expiry, so every connector repeats `group_expired`, and the leg's account, so a token reads only its own.
 
-**Why the rest is open.** An approval is in no block, so another process sees the same ledger with and without it. The refusal's `detail`, the manual and `openapi.json` now say that it covers one `expiry_ms`, which is no fix.
-Only the first of these options was built:
+**Cost.** The refusal takes a round and a lookup, so it needs a `--node`. A group that was refused cannot be renewed with its keys: that gets 409, with the remedy. A late retry at another connector can cancel a renewal,
+which is then refused too. A second firm that sends the expired group gets 409 instead of 422. A connector of 6024621 writes no marker, and answers 409 for a group that has one.
+
+No design has a final refusal and also keys that can settle later. The others were:
 
 | Option | Verdict |
 | --- | --- |
-| The status `expired`, which says nothing about the keys | Tried and removed. It contradicts the released `openapi.json`, whose statuses are a closed list, so released callers would fail on every expired group. They would still read status 422 as final |
-| Look up the legs before the refusal | The refusal already rests on a certified height without them. The renewal takes its positions later |
+| The status `expired`, which says nothing about the keys | Tried and removed. It contradicts the released `openapi.json`, and released callers would still read status 422 as final |
 | Keep `refused` for a request whose legs settled after its expiry | The answer would never change, but it would deny a payment that has moved money |
-| Use up a leg's ID with a marker before the refusal | Final everywhere, but no expired group could be renewed with its keys, and a late retry would cancel a renewal |
-| Answer `pending` after the expiry | No expired group would ever have an outcome |
-| A marker before each approval and each group | Exact for earlier renewals, at a round for each. Released connectors write none |
+| Answer `pending` after the expiry | No expired group would have an outcome, and released callers would retry for ever |
+| A marker before each approval | Misses later renewals, and approvals by a command or a released connector |
 
-**Test.** `TestExpiredGroupIsNotRefusedWhileItsRenewalCanSettle`, whose last part is an expected failure.
+**Tests.** `TestRefusedGroupNeverSettles`, `TestExpiredGroupAndConcurrentRenewalAgree`, `TestRenewalSettlesEveryLegOfAWaitingRequest`, `TestExpiredGroupReleasesItsLimitAndKeepsItsAccount`
+and `TestExpiredGroupIsNotRefusedWhileItsRenewalCanSettle`.

@@ -14,6 +14,9 @@ func getControlledAccount(transfer *protocol.Transfer) protocol.AccountID {
 	if transfer.Kind == protocol.TransferFunding {
 		return transfer.Credit
 	}
+	if leg := decodeExpiredLeg(transfer); leg != nil {
+		return leg.Debit
+	}
 	return transfer.Debit
 }
 

@@ -200,25 +200,28 @@ func (c *Connector) sendGroup(admitted *admittedGroup) []outcome {
 	ctx, cancel := context.WithTimeout(c.payer.lifetime, c.config.Client.Expiry+expiryMargin)
 	defer cancel()
 	reports, err := c.ledger.SendGroup(ctx, admitted.Group, admitted.request.Approvals...)
-	if len(reports) == 0 || errors.Is(err, client.ErrOutcomeUnknown) {
+	if hasExpiredLeg(reports) && !errors.Is(err, client.ErrOutcomeUnknown) {
+		// A renewal can precede the markers, so only the next report is final.
+		if reports, err = nil, c.markExpiredLegs(ctx, admitted.Group); err == nil {
+			reports, err = c.ledger.SendGroup(ctx, admitted.Group, admitted.request.Approvals...)
+		}
+	}
+	if len(reports) == 0 || hasExpiredLeg(reports) || errors.Is(err, client.ErrOutcomeUnknown) {
 		return slices.Repeat([]outcome{newFailure(client.CodeUnavailable, "%v", err)}, len(admitted.Legs))
 	}
 	outcomes := make([]outcome, len(reports))
 	for index, report := range reports {
-		switch {
+		switch report.Code {
 		// The validator's detail has the outcome of the other payment, whose account the caller may lack.
-		case report.Code == client.CodeIDConflict:
+		case client.CodeIDConflict:
 			outcomes[index] = *newRefusal(report.Code, "the key was used with other content")
-		case report.Code == client.CodeGroupConflict:
+		case client.CodeGroupConflict:
 			outcomes[index] = *newRefusal(report.Code, "the key of another leg was used with other content")
-		case report.Status == client.StatusExpired:
-			outcomes[index] = *newRefusal(CodeGroupExpired, "the legs have no position at height %d, whose ledger time is past expiry_ms; "+
-				"their keys are unused, so an approval with a later expiry_ms can still settle them", report.Height)
-		case report.Code == client.CodeInvalidSignature:
+		case client.CodeInvalidSignature:
 			outcomes[index] = newUnsentFailure(report.Code, "%s", report.Detail)
 		default:
 			outcomes[index] = convertReport(&report)
 		}
 	}
-	return outcomes
+	return c.explainGroupConflict(ctx, admitted.Group, outcomes)
 }

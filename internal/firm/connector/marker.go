@@ -71,14 +71,19 @@ const markersPerTransaction = 512
 func (p *payer) certifyMarkers(ctx context.Context, ids []protocol.TransferID, timeout time.Duration, deadline protocol.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	markers := make([]protocol.Transfer, len(ids))
+	for index, id := range ids {
+		markers[index] = NewMarkerTransfer(p.config.Client.Firm)
+		markers[index].ID = id
+	}
+	return p.submitMarkers(ctx, markers, deadline)
+}
+
+// submitMarkers succeeds once the ID of each marker has a position, with any content.
+func (p *payer) submitMarkers(ctx context.Context, markers []protocol.Transfer, deadline protocol.Time) error {
 	var transactions []*protocol.Transaction
-	for chunk := range slices.Chunk(ids, markersPerTransaction) {
-		markers := make([]protocol.Transfer, len(chunk))
-		for index, id := range chunk {
-			markers[index] = NewMarkerTransfer(p.config.Client.Firm)
-			markers[index].ID = id
-		}
-		transaction, err := p.ledger.SignWithDeadline(deadline, markers...)
+	for chunk := range slices.Chunk(markers, markersPerTransaction) {
+		transaction, err := p.ledger.SignWithDeadline(deadline, chunk...)
 		if err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ const (
 	CodeResubmissionPending client.Code = "resubmission_pending"
 	// CodeUnknownKey reports a key that no JSON payment has, but a message has as its TxId or RtrId.
 	CodeUnknownKey client.Code = "unknown_key"
-	// CodeGroupExpired reports that a group can take no position with its expiry.
+	// CodeGroupExpired reports an expired group, for which markers have taken the IDs of this firm's legs.
 	CodeGroupExpired client.Code = "group_expired"
 	// CodeDailyLimitExceeded reports a request that its token's daily limit does not cover.
 	CodeDailyLimitExceeded client.Code = "daily_limit_exceeded"
@@ -65,6 +65,9 @@ func newUnsentFailure(code client.Code, format string, arguments ...any) outcome
 }
 
 func convertRecord(record *client.TransferRecord) outcome {
+	if record.Status == client.StatusRejected && decodeExpiredLeg(record.Transfer) != nil {
+		return newExpiryRefusal()
+	}
 	return outcome{status: record.Status, result: record.Result, position: record.Position}
 }
 
@@ -82,9 +85,6 @@ func convertReport(report *client.Outcome) outcome {
 }
 
 func (o *outcome) convertToAudit() auditlog.Outcome {
-	if o.code == CodeGroupExpired { // This firm may have approved the same legs with a later expiry.
-		return auditlog.Outcome{Status: client.StatusPending, Code: o.code, HasNoEffect: true}
-	}
 	return auditlog.Outcome{Status: o.status, Result: o.result, Position: o.position, Code: o.code, HasNoEffect: o.hasNoEffect}
 }
 
