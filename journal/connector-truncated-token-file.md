@@ -1,17 +1,16 @@
 # A token file that was cut inside its last line widened a token
 
-Found by a model's reading. Fixed for a token that the running connector has read before; open otherwise, as `connector-truncated-token-at-start`.
+Found by a model's reading. It was the known issue `connector-truncated-token-at-start`.
 
 **Symptom.** After an interrupted copy, or while the file was written in place, the last token lost its limits, or had `F0-20` instead of `F0-205`.
 
 **Cause.** The start of a line is often a valid line. Other cuts only narrow a token: those inside its rights, an amount, a list of currencies or the end of a range.
 
-**Fix.** The connector keeps each named token's latest line, by secret and by name. A last line without a line break or comment is invalid if it lacks one of that line's limits, or ends in the start of one of its accounts.
+**First attempt.** The connector compared the last line with that token's earlier version. That helped neither at a start nor for a new token, and was removed.
 
-**Cost.** Removing a limit from the last line needs a final line break; the error says so.
+**Fix.** A last line without a line break or comment is invalid if a longer line could deny what it permits: it can move money and lacks a limit, or it ends in a single account. The error asks for the line break.
 
-**Why the rest is open.** `token app SECRET rights=pay accounts=F0-1` is both an ordinary file and the start of one with a limit, so no reader can tell them apart without an earlier version.
-Requiring the line break would stop connectors whose complete files have none, which is common.
+**Cost.** Such a line is refused also if it is complete, so it needs an upgrade step. No rule can accept it: `token app SECRET rights=pay accounts=F0-1` is, byte for byte, the start of the same line with a limit.
+The rule refuses only such starts. A bare secret, a comment, a token with both limits and a reader of all accounts still need no line break.
 
-**Tests.** `TestTruncatedTokenFileGrantsNoMoreThanTheCompleteOne` cuts files at every byte. `TestTokenFileNeedsNoFinalLineBreak` has ordinary edits.
-`TestStartingConnectorRefusesATruncatedToken` is an expected failure.
+**Tests.** `TestTruncatedTokenFileGrantsNoMoreThanTheCompleteOne` cuts files at every byte, for a starting and a running connector. `TestOnlyAnAmbiguousTokenNeedsAFinalLineBreak`, `TestStartingConnectorRefusesATruncatedToken`.

@@ -124,14 +124,14 @@ func TestTokenFileIsReadAsTypedOrNamesItsFault(t *testing.T) {
 	offline := &Connector{config: Config{AuditDirectory: "audit"}}
 	named := "token app " + testToken + " rights=pay accounts=all"
 	for text, expectedCount := range map[string]int{
-		testToken + "\r\n" + otherToken + "\r\n":   2,
-		testToken + "\n" + testToken + "==":        2,
-		"key=" + testToken:                         1,
-		testToken + "\n" + testToken:               1,
-		"\t" + named + "  # payroll\r\n\r\n":       1,
-		"#" + named + "\n#" + otherToken:           0,
-		strings.Repeat("#", 40) + "\n" + named:     1,
-		named + " daily_limit=USD:1.50,JPY:100 \n": 1,
+		testToken + "\r\n" + otherToken + "\r\n":      2,
+		testToken + "\n" + testToken + "==":           2,
+		"key=" + testToken:                            1,
+		testToken + "\n" + testToken:                  1,
+		"\t" + named + "  # payroll\r\n\r\n":          1,
+		"#" + named + "\n#" + otherToken:              0,
+		strings.Repeat("#", 40) + "\n" + named + "\n": 1,
+		named + " daily_limit=USD:1.50,JPY:100 \n":    1,
 	} {
 		if table, err := offline.parseTokens(text); err != nil || len(table) != expectedCount {
 			t.Errorf("%q has %d tokens and error %v, expected %d", text, len(table), err, expectedCount)
@@ -158,7 +158,7 @@ func TestTokenFileIsReadAsTypedOrNamesItsFault(t *testing.T) {
 		strings.Replace(named, "=all", "=F0-9..F0-1", 1):           "ascending",
 		named + "\n" + strings.Replace(named, "p", "b", 1):         "same secret",
 	} {
-		table, err := offline.parseTokens(otherToken + "\n# a comment\n" + line)
+		table, err := offline.parseTokens(otherToken + "\n# a comment\n" + line + "\n")
 		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), testToken) || len(table) != 1 {
 			t.Errorf("%q leaves %d tokens with error %v, expected 1 and %q", line, len(table), err, expected)
 		}
@@ -232,7 +232,7 @@ func TestRefusalRevealsNothingAboutAnotherAccount(t *testing.T) {
 		}
 		// The original went from F0-0 to F1-0.
 		for _, options := range []string{"rights=pay,return accounts=F1-1", "rights=pay accounts=F1-0..F1-1"} {
-			f.writeFile("token", "token app "+testToken+" "+options)
+			f.writeFile("token", "token app "+testToken+" "+options+"\n")
 			limited := f.newConnector(1)
 			for _, request := range requests {
 				response := limited.sendRequest(request[0], request[1]).Body.String()

@@ -74,7 +74,6 @@ type Connector struct {
 	monitor  *monitor
 
 	tokens       atomic.Pointer[tokenTable]
-	tokenHistory tokenHistory
 	references   *referenceIndex
 	routingTable atomic.Pointer[routingTable]
 }

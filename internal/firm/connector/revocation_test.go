@@ -19,7 +19,7 @@ func TestChangeOfATokenAppliesToItsOpenRequests(t *testing.T) {
 		expectedStatus int
 	}{
 		"Revoked":   {otherToken, http.StatusUnauthorized},
-		"Narrowed":  {"token vendor " + testToken + " rights=pay,return,read accounts=F0-9", http.StatusServiceUnavailable},
+		"Narrowed":  {"token vendor " + testToken + " rights=pay,return,read accounts=F0-9\n", http.StatusServiceUnavailable},
 		"Unchanged": {testToken + "\n" + otherToken, http.StatusOK},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -52,7 +52,7 @@ func TestIntradayReportCoversTheDaySoFar(t *testing.T) {
 		}
 		payer.requireResponse("/v1/iso20022/camt.052?account=F0-5", "", http.StatusOK, "<FrDtTm>2027-01-01T00:00:00.000Z<")
 		payer.requireResponse("/v1/iso20022/camt.052?account=F1-0", "", http.StatusBadRequest)
-		f.writeFile("token", "token reader "+testToken+" rights=read accounts=F0-5")
+		f.writeFile("token", "token reader "+testToken+" rights=read accounts=F0-5\n")
 		f.newConnector(0).requireResponse("/v1/iso20022/camt.052?account=F0-0", "", http.StatusForbidden)
 	})
 }

@@ -2,7 +2,6 @@ package connector
 
 import (
 	"crypto/sha256"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,11 +39,10 @@ func TestTruncatedTokenFileGrantsNoMoreThanTheCompleteOne(t *testing.T) {
 		"rights=read accounts=F0-010",
 	} {
 		text := otherToken + "\r\ntoken app " + testToken + " " + options + "\r\n"
-		// The file of an earlier secret has the same restrictions.
-		for _, earlierText := range []string{text, strings.Replace(text, testToken, testToken+"-earlier", 1)} {
-			complete, loadTokens := require.Value(newTokenLoader(t)(text)), newTokenLoader(t)
-			require.Value(loadTokens(earlierText))
-			for length := range len(text) {
+		complete, runningLoader := require.Value(newTokenLoader(t)(text)), newTokenLoader(t)
+		require.Value(runningLoader(text))
+		for length := range len(text) {
+			for _, loadTokens := range []func(string) (*token, error){newTokenLoader(t), runningLoader} {
 				actual, _ := loadTokens(text[:length])
 				if actual == nil {
 					continue
@@ -58,47 +56,46 @@ func TestTruncatedTokenFileGrantsNoMoreThanTheCompleteOne(t *testing.T) {
 					t.Errorf("%q grants more than the line with %q", text[:length], options)
 				}
 			}
-			if actual, err := loadTokens(text); actual == nil || err != nil {
-				t.Errorf("the complete file with %q gives the token %v and the error %v", options, actual, err)
-			}
+		}
+		if actual, err := runningLoader(text); actual == nil || err != nil {
+			t.Errorf("the complete file with %q gives the token %v and the error %v", options, actual, err)
 		}
 	}
 }
 
-func TestTokenFileNeedsNoFinalLineBreak(t *testing.T) {
-	const named = "token app " + testToken
-	limited := named + " rights=pay accounts=F0-10 daily_limit=USD:5"
-	for _, versions := range [][]string{
-		{testToken, testToken},
-		{otherToken + "\n", otherToken + "\n" + named + " rights=pay accounts=F0-1"},
-		{limited, limited, limited + "00", named + " rights=pay,read accounts=all daily_limit=EUR:5"},
-		{limited, named + " rights=read accounts=F0-10", named + " rights=read accounts=F0-10,F0-2", named + " rights=read accounts=F0-3"},
-		{limited, named + " rights=pay accounts=F0-1\n", named + " rights=pay accounts=F0-1"},
-		{limited, named + " rights=pay accounts=F0-1 # without a limit"},
-		{named + " rights=pay accounts=all\n", strings.Replace(limited, testToken, otherToken, 1) + "\n" + named + " rights=pay accounts=all"},
+func TestOnlyAnAmbiguousTokenNeedsAFinalLineBreak(t *testing.T) {
+	const named, limits = "token app " + testToken, " payment_limit=USD:1 daily_limit=USD:5"
+	for text, isAmbiguous := range map[string]bool{
+		testToken: false,
+		named + " rights=pay accounts=F0-1\n" + otherToken:        false,
+		named + " rights=pay accounts=F0-1\r":                     false,
+		named + " rights=pay accounts=F0-1 # without a limit":     false,
+		named + " rights=pay accounts=F0-1" + limits:              false,
+		named + " rights=read,metrics accounts=all":               false,
+		named + " rights=read accounts=F0-1,F0-10..F0-19":         false,
+		named + " rights=read accounts=F0-1 ":                     false,
+		named + " accounts=F0-1 rights=read":                      false,
+		named + " rights=read accounts=F0-10..F0-19,F0-1":         true,
+		named + limits + " rights=pay accounts=F0-1":              true,
+		named + " rights=pay accounts=all":                        true,
+		named + " rights=fund accounts=all daily_limit=USD:5 ":    true,
+		named + " rights=return accounts=all payment_limit=USD:1": true,
 	} {
 		loadTokens := newTokenLoader(t)
-		for _, text := range versions {
-			if _, err := loadTokens(text); err != nil {
-				t.Errorf("%q of %q gives the error %v", text, versions, err)
-			}
+		actual, err := loadTokens(text)
+		if (actual == nil) != isAmbiguous || (err != nil) != isAmbiguous || err != nil && (!strings.Contains(err.Error(), "line break") || strings.Contains(err.Error(), testToken)) {
+			t.Errorf("%q gives the token %v and the error %v, expected an error that names the line break and no secret: %t", text, actual, err, isAmbiguous)
 		}
-	}
-	loadTokens := newTokenLoader(t)
-	require.Value(loadTokens(limited))
-	truncated := strings.TrimSuffix(limited, " daily_limit=USD:5")
-	if _, err := loadTokens(truncated); err == nil || !strings.Contains(err.Error(), "line break") || strings.Contains(err.Error(), testToken) {
-		t.Errorf("a line without its earlier limit gives the error %v, expected one that names the line break and no secret", err)
+		if actual, err := loadTokens(text + "\n"); actual == nil || err != nil {
+			t.Errorf("%q with a line break gives the token %v and the error %v", text, actual, err)
+		}
 	}
 }
 
-// Without an earlier version of the token, a line that has lost its limit equals a complete one.
 func TestStartingConnectorRefusesATruncatedToken(t *testing.T) {
 	complete := "token app " + testToken + " rights=pay accounts=F0-10 daily_limit=USD:5\n"
 	truncated, _, _ := strings.Cut(complete, " daily_limit")
-	var violation error
-	if actual, _ := newTokenLoader(t)(truncated); actual != nil {
-		violation = errors.New("a starting connector accepts a line that has lost its limit")
+	if actual, err := newTokenLoader(t)(truncated); actual != nil || err == nil {
+		t.Error("a starting connector accepts a line that has lost its limit")
 	}
-	require.ExpectFailure(t, "connector-truncated-token-at-start", violation)
 }

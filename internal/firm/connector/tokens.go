@@ -80,9 +80,7 @@ func (c *Connector) loadTokens() error {
 	if err != nil {
 		return fmt.Errorf("token file: %w", err)
 	}
-	text := strings.TrimPrefix(string(data), "\ufeff")
-	table, err := c.parseTokens(text)
-	err = errors.Join(err, c.tokenHistory.addFile(text, table))
+	table, err := c.parseTokens(strings.TrimPrefix(string(data), "\ufeff"))
 	if c.tokens.Store(&table); err == nil && len(table) == 0 {
 		err = errors.New("it has no token")
 	}
@@ -98,7 +96,7 @@ func isTooShort(secret string) bool { return len(secret) < minSecretLength }
 func (c *Connector) parseTokens(text string) (tokenTable, error) {
 	parser := tokenParser{connector: c, table: make(tokenTable), lineNumbers: make(map[string]int), hasOnlyLongWords: !slices.ContainsFunc(strings.Fields(text), isTooShort)}
 	var errs []error
-	for index, line := range strings.Split(text, "\n") {
+	for index, line := range strings.SplitAfter(text, "\n") {
 		if err := parser.addLine(index+1, line); err != nil {
 			errs = append(errs, fmt.Errorf("line %d: %w", index+1, err))
 		}
@@ -141,13 +139,16 @@ func (p *tokenParser) addLine(number int, line string) (err error) {
 	case len(fields) == 0:
 		return err
 	case fields[0] == "token":
-		return p.addNamedToken(number, fields)
+		return p.addNamedToken(number, fields, line, start < 0 && !strings.ContainsAny(line[len(line)-1:], "\r\n"))
 	}
 	return errors.Join(err, p.addBareSecret(number, fields, !strings.HasPrefix(line, fields[0]), mayContinueComment))
 }
 
-func (p *tokenParser) addNamedToken(number int, fields []string) error {
+func (p *tokenParser) addNamedToken(number int, fields []string, line string, isUnterminated bool) error {
 	parsed, err := p.connector.parseNamedToken(fields)
+	if err == nil && isUnterminated {
+		err = checkUnterminatedLine(line, parsed)
+	}
 	if err != nil {
 		p.previousSecret, p.isPreviousNamed, p.invalidLineNumber = "", false, number
 		return err

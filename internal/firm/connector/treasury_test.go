@@ -49,7 +49,7 @@ func TestAgentFundsOnceAndSeesItsLimit(t *testing.T) {
 			return fmt.Sprintf(`{"idempotency_key": %q, "kind": %q, "account": "F1-1", "currency": "USD", "amount": %q, "public_reference": "wire 7731"}`, key, kind, amount)
 		}
 		f.newConnector(0).requireResponse("/v1/fundings", buildFunding("a", "funding", "100"), http.StatusForbidden, "right fund")
-		f.writeFile("token", "token agent "+testToken+" rights=fund,read accounts=all")
+		f.writeFile("token", "token agent "+testToken+" rights=fund,read accounts=all\n")
 		funder := f.newConnector(0)
 		first := funder.requireResponse("/v1/fundings", buildFunding("a", "funding", "100"), http.StatusOK).Body.String()
 		f.newConnector(0).requireResponse("/v1/fundings", buildFunding("a", "funding", "100.00"), http.StatusOK, first)
