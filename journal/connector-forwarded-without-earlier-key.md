@@ -10,6 +10,10 @@ Found by a model tester's reading, and reproduced in process.
 
 A model tester then showed (`connector-unreadable-forward-answers-for-received`) that a `TxId` equal to the UETR still made the unreadable payment an exact match. It no longer does.
 
+Another model tester showed the reverse (`connector-unreadable-received-gets-own-rejection`). The own payment was readable, and its `AM04` answered for the received one's `MsgId`, which was taken for a retry's.
+An unreadable received payment that matches now makes that answer `PDNG`.
+
 **Cost.** At such a connector, those requests get `PDNG` for payments that were not forwarded too.
 
-**Tests.** `TestConnectorWithoutAnEarlierKeyDoesNotConfuseAReceivedPaymentWithTheForwardedOne`, `TestUnreadableForwardedPaymentDoesNotAnswerForTheReceivedOneByItsShortID`.
+**Tests.** `TestConnectorWithoutAnEarlierKeyDoesNotConfuseAReceivedPaymentWithTheForwardedOne`, `TestUnreadableForwardedPaymentDoesNotAnswerForTheReceivedOneByItsShortID`,
+`TestOwnPaymentDoesNotAnswerForAnUnreadableReceivedOne`.

@@ -163,13 +163,22 @@ func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, requ
 		incoming.payers = slices.DeleteFunc(incoming.payers, func(firm protocol.FirmID) bool { return firm == c.firm })
 	}
 	matches, err := c.findPayments(ctx, incoming)
-	if len(matches) != 1 || err != nil {
+	if err != nil {
 		return nil, err
 	}
-	found, actual := matches[0], &matches[0].description
-	if actual.MessageID == "" {
-		actual.MessageID = c.derivePaymentHeader(time.Time{}, formatPosition(found.record.Position)).MessageID
+	for _, found := range matches {
+		if found.description.MessageID == "" {
+			found.description.MessageID = c.derivePaymentHeader(time.Time{}, formatPosition(found.record.Position)).MessageID
+		}
+		// The stated MsgId is not that of the own payment, and may be in the reference of this one.
+		if own == answerOfOtherMessage && found.isUnreadable && found.isOfOtherMessage(stated) && caller.hasAccount(found.record.Transfer.Credit) {
+			return nil, errUnreadableSubject
+		}
 	}
+	if len(matches) != 1 {
+		return nil, nil
+	}
+	found, actual := matches[0], &matches[0].description
 	hasMessageIDs := stated.GetMessageID() != "" && actual.GetMessageID() != ""
 	// A MsgId, TxId or EndToEndId is unique only for one sender, so a payment of this firm may have it too.
 	debtorFirm, isDebtorKnown := c.routingTable.Load().findFirm(stated.DebtorAgent)

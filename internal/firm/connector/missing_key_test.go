@@ -135,3 +135,21 @@ func TestUnreadableForwardedPaymentDoesNotAnswerForTheReceivedOneByItsShortID(t 
 		f.newConnector(1).requireStatuses(request, "PDNG NARR")
 	})
 }
+
+func TestOwnPaymentDoesNotAnswerForAnUnreadableReceivedOne(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.newConnector(0).requireStatuses(editMessage(buildCreditTransfer(buildTransaction(1, "5")), "M1", "IN"), "ACSC")
+		f.publishKey(1, filepath.Join(f.getKeyDirectory(1), "2.pem"))
+		complete := f.newConnector(1)
+		sentBack := strings.NewReplacer("M1", "OUT", "AAAAUS33", "BBBBUS33", "BBBBUS33", "AAAAUS33").Replace(buildCreditTransfer(buildTransaction(1, "2000000")))
+		complete.requireStatuses(sentBack, "RJCT AM04")
+		require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(1), "1.pem")))
+		incomplete, uetr := f.newConnector(1), "<OrgnlUETR>"+formatUETR(1)+"</OrgnlUETR>"
+		for _, agent := range []string{"", buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>")} {
+			received := buildPlainStatusRequest(buildOriginalGroup("IN") + uetr + agent)
+			complete.requireStatuses(received, "ACSC")
+			incomplete.requireStatuses(received, "PDNG NARR")
+			incomplete.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("OUT")+uetr+agent), "RJCT AM04")
+		}
+	})
+}
