@@ -39,6 +39,9 @@ A test sent 40 transactions of 60 KB in order, in one request, to one of four va
 | Move the total to a reserve account, from which each transaction first takes its part | Exact in two rounds. But the connector's key cannot open an account, statements get entries that nobody ordered, and a crash leaves the money there |
 | A transaction names its predecessor | Exact and fast, but a new protocol version. Not built |
 
+No fix is left within the released protocol. A transfer's result depends only on its own transaction, its ID, its original and the accounts, so it cannot wait for another transaction. Two transactions that are
+in flight together can therefore take either order, and the other sender can come between them. A connector must keep one in flight, which is the first attempt, or accept that.
+
 ## A message with an unknown agent stays pending
 
 It has no final answer without a deadline, because another connector's routing table may list the agent. A certified rejection under its key would end it, but would also prevent the documented remedy of adding
