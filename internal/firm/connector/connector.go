@@ -73,6 +73,8 @@ type Connector struct {
 	auditLog *auditlog.Log
 	monitor  *monitor
 
+	fileTasks []*fileTask
+
 	tokens       atomic.Pointer[tokenTable]
 	references   *referenceIndex
 	routingTable atomic.Pointer[routingTable]
@@ -99,6 +101,9 @@ func New(config Config) (_ *Connector, err error) {
 	if err != nil {
 		c.ledger.Close()
 		return nil, err
+	}
+	for _, access := range []func() error{c.loadTokens, c.loadRoutingTable, c.keyring.loadPrivateKeys, c.auditLog.WriteSnapshot} {
+		c.fileTasks = append(c.fileTasks, &fileTask{access: access, logger: config.Logger})
 	}
 	c.payer = newPayer(c)
 	c.keyring.lifetime = c.payer.lifetime
@@ -161,7 +166,9 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
-	background.Go(func() { runPeriodically(ctx, reloadInterval, c.reloadFiles) })
+	for _, task := range c.fileTasks {
+		background.Go(func() { runPeriodically(ctx, reloadInterval, task.run) })
+	}
 	background.Go(func() { runPeriodically(ctx, keyRefreshInterval, c.refreshKeys) })
 	background.Go(func() { runPeriodically(ctx, monitorInterval, c.keyring.confirmKeys) })
 	// checkLedger reports a failure.
@@ -201,13 +208,26 @@ func runPeriodically(ctx context.Context, interval time.Duration, run func(conte
 	}
 }
 
-// reloadFiles keeps the previous content of a file that it fails to read. It waits for no validator, which would delay
-// the next revocation.
-func (c *Connector) reloadFiles(context.Context) {
-	err := errors.Join(c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys(), c.auditLog.WriteSnapshot())
-	if c.monitor.hasFileError.Store(err != nil); err != nil {
-		c.config.Logger.Warn("reload failed", "error", err)
+// fileTask reads or writes one file in each reloadInterval. A failed read keeps the file's previous content. A task waits
+// for no validator, other task or logger, which would delay the next revocation.
+type fileTask struct {
+	access              func() error
+	logger              *slog.Logger
+	hasError, isLogging atomic.Bool
+}
+
+func (t *fileTask) run(context.Context) {
+	err := t.access()
+	if t.hasError.Store(err != nil); err != nil && !t.isLogging.Swap(true) {
+		go func() {
+			defer t.isLogging.Store(false)
+			t.logger.Warn("reload failed", "error", err)
+		}()
 	}
+}
+
+func (c *Connector) hasFileError() bool {
+	return slices.ContainsFunc(c.fileTasks, func(task *fileTask) bool { return task.hasError.Load() })
 }
 
 func (c *Connector) refreshKeys(ctx context.Context) {

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"context"
 	"encoding/json"
 	"encoding/xml"
 	"fmt"
@@ -132,6 +133,12 @@ func (f *fixture) newConnectorWith(config client.Config, options ...func(*Config
 	created := require.Value(New(settings))
 	f.Cleanup(func() { _ = created.close() }) // A test may have closed it.
 	return &testConnector{Connector: created, t: f.T, handler: created.newHandler(), token: testToken}
+}
+
+func (c *testConnector) reloadFiles(ctx context.Context) {
+	for _, task := range c.fileTasks {
+		task.run(ctx)
+	}
 }
 
 // newRequest uses GET if body is empty.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -74,7 +75,9 @@ func (c *Connector) admitInstructions(call *call, instructions []*instruction, s
 	defer cancel()
 	if call.token.dailyLimits != nil && c.ledger.MinHeight() == 0 {
 		// Without a known height, the retry of an old payment would count against the limit.
-		_, _ = c.ledger.GetStatus(ctx)
+		if _, err := c.ledger.GetStatus(ctx); err != nil {
+			return fmt.Errorf("a daily_limit needs the ledger's height, which no validator has shown since the start: %w", err)
+		}
 	}
 	err := forEachInstruction(ctx, instructions, func(ctx context.Context, index int, in *instruction) error {
 		err := c.prepareInstruction(ctx, call, in)

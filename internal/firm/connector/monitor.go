@@ -48,8 +48,7 @@ type monitor struct {
 	thresholds            []balanceThreshold
 	balances              *prometheus.GaugeVec
 
-	health       atomic.Pointer[health]
-	hasFileError atomic.Bool
+	health atomic.Pointer[health]
 	// listener is set once the connector serves.
 	listener atomic.Pointer[api.Listener]
 }
@@ -201,7 +200,7 @@ func (c *Connector) registerMetrics() {
 	addFlag("ready", "1 if /readyz succeeds.", func() bool { return m.health.Load().cause == "" })
 	addFlag("validator_reachable", "1 if a validator of --node is reachable and ready.", func() bool { return m.health.Load().isValidatorReachable })
 	addFlag("upgrade_required", "1 if this release lacks the active or a scheduled protocol version.", func() bool { return !m.health.Load().nextVersion.IsSupported() })
-	addFlag("file_error", "1 if the token file, routing table, encryption keys or audit log had an error at the last reload.", m.hasFileError.Load)
+	addFlag("file_error", "1 if the token file, routing table, encryption keys or audit log had an error at the last reload.", c.hasFileError)
 	addGauge("memory_budget_ratio", "The reserved part of the memory budget.", func() float64 { return float64(c.budget.getUsedBytes()) / float64(c.budget.limit) })
 	addGauge("tls_certificate_expiry_timestamp_seconds", "When the listener's certificate chain expires, or +Inf without TLS.", func() float64 {
 		if listener := m.listener.Load(); listener != nil && listener.GetCertificate() != nil {

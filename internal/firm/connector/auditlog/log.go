@@ -29,6 +29,8 @@ const (
 	snapshotFormatVersion = 1
 	// maxSpareRecords keeps one slow write from holding its memory for ever.
 	maxSpareRecords = 8192
+	// maxWriteDuration is the time after which Err reports a write that has not returned.
+	maxWriteDuration = 10 * time.Second
 )
 
 // Events of a Record.
@@ -105,9 +107,12 @@ type Log struct {
 	spareRecords []Record
 	// writeErr is the result of the latest write.
 	writeErr error
+	// writeStartTime is zero unless a write is in progress.
+	writeStartTime time.Time
 
-	// writeMutex guards the fields below and each Batch that has left Log.batch. It is taken before mutex.
-	writeMutex sync.Mutex
+	// writeMutex guards the fields below and each Batch that has left Log.batch. It is taken before mutex. It is a channel,
+	// because testing/synctest does not advance time while a goroutine waits for a sync.Mutex.
+	writeMutex chan struct{}
 	file       vfs.File
 	fileDay    string
 	offset     int64
@@ -155,7 +160,12 @@ func parseRecord(line []byte) *Record {
 
 // NewStream returns a log that writes to output. Its totals start at zero.
 func NewStream(output io.Writer) *Log {
-	return &Log{stream: output, totals: newTotals(formatDay(time.Now())), batch: new(Batch)}
+	return &Log{stream: output, totals: newTotals(formatDay(time.Now())), batch: new(Batch), writeMutex: make(chan struct{}, 1)}
+}
+
+func (l *Log) lockWrites() (unlock func()) {
+	l.writeMutex <- struct{}{}
+	return func() { <-l.writeMutex }
 }
 
 // Open locks directory, and restores the totals of the current day.
@@ -313,8 +323,7 @@ func (l *Log) appendRecord(record *Record) {
 
 // Sync returns nil once batch is durable.
 func (l *Log) Sync(batch *Batch) error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
+	defer l.lockWrites()()
 	if !batch.isWritten {
 		l.mutex.Lock()
 		l.batch = new(Batch)
@@ -325,10 +334,13 @@ func (l *Log) Sync(batch *Batch) error {
 	return batch.err
 }
 
-// Err returns the error of the latest write.
+// Err returns the error of the latest write, or an error if the current one is blocked.
 func (l *Log) Err() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if !l.writeStartTime.IsZero() && time.Since(l.writeStartTime) > maxWriteDuration {
+		return fmt.Errorf("a write of the audit log has not returned within %s", maxWriteDuration)
+	}
 	return l.writeErr
 }
 
@@ -350,13 +362,16 @@ func (l *Log) writeBatch(batch *Batch, day string) {
 		return
 	}
 	l.isSnapshotCurrent = false
+	l.mutex.Lock()
+	l.writeStartTime = time.Now()
+	l.mutex.Unlock()
 	if batch.err = l.writeRecords(records, day); batch.err != nil {
 		batch.err = fmt.Errorf("write the audit log: %w", batch.err)
 	}
 	clear(records)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.writeErr = batch.err; cap(records) <= maxSpareRecords {
+	if l.writeErr, l.writeStartTime = batch.err, (time.Time{}); cap(records) <= maxSpareRecords {
 		l.spareRecords = records[:0]
 	}
 }
@@ -403,8 +418,7 @@ func (l *Log) WriteSnapshot() error {
 
 // takeSnapshot returns nil if there is nothing to save.
 func (l *Log) takeSnapshot() (*snapshot, error) {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
+	defer l.lockWrites()()
 	l.mutex.Lock()
 	batch, openCharges := l.batch, maps.Clone(l.totals.openCharges)
 	saved := &snapshot{FormatVersion: snapshotFormatVersion, Day: l.totals.day, Totals: l.totals.listAmounts()}
@@ -425,8 +439,7 @@ func (l *Log) Close() error { return errors.Join(l.WriteSnapshot(), l.CloseWitho
 
 // CloseWithoutSnapshot releases the directory, and leaves an error of CheckTotals for the next Open.
 func (l *Log) CloseWithoutSnapshot() error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
+	defer l.lockWrites()()
 	return l.closeFiles()
 }
 
