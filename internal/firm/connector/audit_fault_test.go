@@ -73,7 +73,7 @@ func TestRetryBeforeTheFirstKnownHeightCountsOnce(t *testing.T) {
 		}}}
 		restarted := f.newConnectorWith(config, func(config *Config) { config.AuditDirectory = filepath.Join(f.directory, "audit") })
 		restarted.requireResponse("/v1/payments?wait_ms=1000", payment, http.StatusServiceUnavailable)
-		isReachable.Store(true)
+		time.AfterFunc(5*time.Second, func() { isReachable.Store(true) })
 		restarted.requireResponse("/v1/payments", payment, http.StatusOK)
 		restarted.requireResponse("/v1/payments", buildPayment("next", "F1-1", "6"), http.StatusOK)
 	})

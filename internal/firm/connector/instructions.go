@@ -71,14 +71,14 @@ func (c *Connector) startInstructions(call *call, instructions []*instruction) (
 // admitInstructions is the only path from a request to a signature. It applies the call's token, and answers the instructions that must not be signed. start charges and
 // starts those without a payment, or none of them.
 func (c *Connector) admitInstructions(call *call, instructions []*instruction, start func(*token, []*instruction) error) error {
-	ctx, cancel := c.payer.newReadContext(call.request.Context(), len(instructions))
-	defer cancel()
+	// Without a known height, the retry of an old payment would count against the limit.
 	if call.token.dailyLimits != nil && c.ledger.MinHeight() == 0 {
-		// Without a known height, the retry of an old payment would count against the limit.
-		if _, err := c.ledger.GetStatus(ctx); err != nil {
+		if err := c.waitForFirstHeight(call); err != nil {
 			return fmt.Errorf("a daily_limit needs the ledger's height, which no validator has shown since the start: %w", err)
 		}
 	}
+	ctx, cancel := c.payer.newReadContext(call.request.Context(), len(instructions))
+	defer cancel()
 	err := forEachInstruction(ctx, instructions, func(ctx context.Context, index int, in *instruction) error {
 		err := c.prepareInstruction(ctx, call, in)
 		if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && len(instructions) > 1 {
@@ -103,6 +103,23 @@ func (c *Connector) admitInstructions(call *call, instructions []*instruction, s
 		return err
 	}
 	return start(call.token, instructions)
+}
+
+// waitForFirstHeight reads a validator's status, with retries for up to ledgerReadTimeout.
+func (c *Connector) waitForFirstHeight(call *call) error {
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	for {
+		_, err := c.ledger.GetStatus(ctx)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(time.Second):
+		}
+	}
 }
 
 // forEachInstruction calls visit concurrently, because it may read the ledger, and returns the first error.
