@@ -8,5 +8,7 @@
   Test: `TestFewLostRequestsAreNotTakenForDamage`.
 - **A regression of that**, found when a model reran the script, which missed its 100 s also on an idle host. The minute was that of the object's entry, which its replacement removes, so each object took 18 s.
   The time of the last verdict is now kept separately. Test: `TestReplacementOfAStalledObjectKeepsTheNextDiagnosisShort`.
+- **A second cause** showed in a later run, on a busy host. The next segment had been uploaded before the loss, so no object was readable and none was uploaded, for ever. If no other object is readable, the worker now uploads
+  and reads the object `probe`, which adds up to 3 s to each of its failed reads. Test: `TestObjectsWhoseReadsTimeOutAreReplacedIfTheNextSegmentIsAmongThem`.
 - **Cost.** 18 s for the first such object, and 6 s for each further one. A client's timeout starts no repair, so the object is found by the check of the archive's identity, a summary or the scrub.
 - **Tests.** `TestObjectsWhoseReadsTimeOutAreReplacedWhileOthersAreReadable`; `TestSlowArchiveIsNotTakenForDamage` guards the other side.

@@ -103,9 +103,7 @@ func (a *Archive) readRange(ctx context.Context, name string, offset int64, leng
 	a.readCount.Add(1)
 	a.readBytes.Add(uint64(len(data)))
 	if err == nil {
-		if names := a.readableNames.Load(); names[0] != name {
-			a.readableNames.Store(&[2]string{name, names[0]})
-		}
+		a.markReadable(name)
 		return data, nil
 	}
 	if !errors.Is(err, ErrMissing) && ctx.Err() == nil {

@@ -3,6 +3,8 @@ package archive_test
 import (
 	"context"
 	"errors"
+	"io"
+	"io/fs"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,7 +14,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// hangingStore is empty. A read that starts while isHung is set returns only once released is closed.
+// hangingStore is empty and read-only. A read that starts while isHung is set returns only once released is closed.
 type hangingStore struct {
 	archive.Store
 	isHung   atomic.Bool
@@ -20,6 +22,8 @@ type hangingStore struct {
 }
 
 func (*hangingStore) String() string { return "mount" }
+
+func (*hangingStore) Put(context.Context, string, io.Reader, bool) error { return fs.ErrPermission }
 
 func (s *hangingStore) ReadRange(context.Context, string, int64, int) ([]byte, error) {
 	if s.isHung.Load() {

@@ -14,6 +14,9 @@ const stalledObjectLifetime = time.Minute
 // suffices for stalledObjectLifetime after another object has stalled.
 const stallProbeCount = 5
 
+// probeName is an object without content.
+const probeName = "probe"
+
 // readOrDiagnose is attemptRead, but returns ErrDamaged for an object whose reads fail twice while another is readable. A store
 // with its own checksums refuses each read of a damaged object, and one that has lost a disk may not answer.
 func (a *Archive) readOrDiagnose(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
@@ -64,13 +67,35 @@ func isRefusal(ctx context.Context, err error) bool {
 	return err != nil && !NeedsReplacement(err) && !errors.Is(err, errTimeout) && ctx.Err() == nil
 }
 
-// canReadOtherObject reads a byte of the latest readable object other than name.
+// canReadOtherObject reads a byte of the latest readable object other than name. A store can lose all of its objects and still serve
+// new ones, so for MaintenanceReads it then uploads and reads probeName.
 func (a *Archive) canReadOtherObject(ctx context.Context, name string) bool {
 	for _, other := range a.readableNames.Load() {
 		if other != name && other != "" {
-			_, err := a.attemptRead(ctx, other, -1, 1)
-			return err == nil
+			if _, err := a.attemptRead(ctx, other, -1, 1); err == nil {
+				return true
+			}
+			break
 		}
 	}
-	return false
+	return GetReadClass(ctx) == MaintenanceReads && a.canReadNewObject(ctx)
+}
+
+func (a *Archive) canReadNewObject(ctx context.Context) bool {
+	uploadContext, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	err := a.Upload(uploadContext, probeName, true, func(Sink) ([]byte, error) { return nil, nil })
+	if err == nil {
+		_, err = a.attemptRead(ctx, probeName, -1, 1)
+	}
+	if err == nil {
+		a.markReadable(probeName)
+	}
+	return err == nil
+}
+
+func (a *Archive) markReadable(name string) {
+	if names := a.readableNames.Load(); names[0] != name {
+		a.readableNames.Store(&[2]string{name, names[0]})
+	}
 }

@@ -181,6 +181,28 @@ func TestObjectsWhoseReadsTimeOutAreReplacedWhileOthersAreReadable(t *testing.T)
 	})
 }
 
+// A sibling, or this validator before it saved its floor, has uploaded the next segment, so no upload gives a readable object.
+func TestObjectsWhoseReadsTimeOutAreReplacedIfTheNextSegmentIsAmongThem(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		f, store := h.openEmpty(), &stallingStore{Store: openTestStore(t, objects.disk, "a"), maxReadBytes: math.MaxInt}
+		f.useStore(store)
+		f.catchUp(h.blocks[:45])
+		require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
+		h.openArchived(objects)
+		for _, path := range objects.listSegments() {
+			store.lostNames.Store(strings.TrimPrefix(path, archiveDirectory+"/"), true)
+		}
+		f.catchUp(h.blocks)
+		f.runHistoryFor(5*time.Minute, newNetworkPeers(h.fixture))
+		if status := f.Archiver.GetHistoryStatus(); status.BacklogBlocks > 0 || status.UncheckedBlocks > 0 {
+			t.Fatalf("the status is %+v, expected no backlog and no unchecked block", status)
+		}
+		requireHistory(t, f, describeHistory(t, h.fixture), "after the replacements")
+	})
+}
+
 func TestReplacementOfAStalledObjectKeepsTheNextDiagnosisShort(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
