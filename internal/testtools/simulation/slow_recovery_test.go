@@ -37,3 +37,29 @@ func TestLedgerResumesAfterAPartialLinkRecovery(t *testing.T) {
 		runScenario(t, scenario)
 	}
 }
+
+// Both sides vote in every step during the partition, for different proposals.
+func TestLedgerResumesAfterASplitLastStep(t *testing.T) {
+	t.Parallel()
+	const partitionDuration = 40 * time.Second
+	for seed := uint64(1); seed <= recoverySeedCount; seed++ {
+		scenario := newRecoveryScenario(seed, Slowness{Sync: 5 * time.Second})
+		scenario.RecoverAt, scenario.MaxHealthyGap = scenario.HealAt-partitionDuration, 14*time.Second
+		scenario.Faults = []Fault{{Kind: Partition, At: scenario.RecoverAt, Duration: partitionDuration, Targets: []protocol.ValidatorID{0}, IsOneWay: seed%2 == 0}}
+		runScenario(t, scenario)
+	}
+}
+
+// The disk of validator 3 hangs, so it answers probes from an old round.
+func TestExtensionDoesNotWaitForAValidatorInAnOldRound(t *testing.T) {
+	t.Parallel()
+	const lossDuration = 10 * time.Second
+	for seed := uint64(1); seed <= recoverySeedCount; seed++ {
+		scenario := newRecoveryScenario(seed, Slowness{Sync: 5 * time.Second})
+		scenario.SetBehavior(Censor, 3) // Only honest validators must reach the final height.
+		scenario.SlowValidators[3] = Slowness{Sync: 10 * time.Hour}
+		scenario.RecoverAt, scenario.MaxHealthyGap = scenario.HealAt-lossDuration, 14*time.Second
+		scenario.Faults = []Fault{{Kind: DropMessages, At: scenario.RecoverAt, Duration: lossDuration, Targets: []protocol.ValidatorID{0}, Kinds: listMessageKinds()}}
+		runScenario(t, scenario)
+	}
+}

@@ -91,7 +91,10 @@ func (c *Core) isLastVoteDue(r *round, choice *candidate) bool {
 		delay = p.timers.validation * 3 / 4
 	}
 	dueAt := p.firstVoteTime + delay + c.getLastStepDelay(p)
-	if p.splitAt > 0 && choice == c.findLeadingCandidate(r) {
+	if leader := c.findLeadingCandidate(r); leader != nil && leader != choice {
+		// The leading proposal's body or batches may need a round trip on a slow link.
+		dueAt = max(dueAt, p.end-p.timers.step+c.getLastStepDelay(p))
+	} else if leader != nil && p.splitAt > 0 {
 		// The votes that the extension waited for have arrived. The remaining ones get an ordinary timeout.
 		dueAt = min(dueAt, max(p.firstVoteTime+delay, p.splitAt+p.timers.validation))
 	}

@@ -82,7 +82,7 @@ type Core struct {
 	invalidSigners protocol.Bitmap
 	failureResetAt time.Duration
 	counters       Counters
-	// firstUnansweredProbeTimes has the time of the first probe to each peer since its latest message.
+	// firstUnansweredProbeTimes has the time of the first probe to each peer since its latest message of a recent round.
 	firstUnansweredProbeTimes map[protocol.ValidatorID]time.Duration
 
 	// now has the trusted time of clock as Wall.
@@ -138,7 +138,7 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	case MessageReceived:
 		c.counters.ReceivedMessages[e.Message.Kind()]++
 		c.counters.ReceivedBytes[e.Message.Kind()] += uint64(e.Size)
-		delete(c.firstUnansweredProbeTimes, e.From)
+		c.recordPresence(e)
 		c.handleMessage(e)
 	case RecordSaved:
 		c.handleRecordSaved(e)

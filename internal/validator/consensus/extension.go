@@ -81,8 +81,8 @@ func (c *Core) getExtension(p *period) time.Duration {
 	if !c.hasReached(c.extension.suspendedUntil) {
 		return 0
 	}
-	if p.isInterrupted || p.isCommitBlocked {
-		// The fixed extension stays, because faulty stake can cause either condition.
+	if p.isInterrupted || p.isCommitBlocked || p.isMuted {
+		// The fixed extension stays, because faulty stake can cause each condition.
 		return min(p.extension, computeFixedExtension(p.Period))
 	}
 	return p.extension
@@ -92,11 +92,13 @@ func (c *Core) getExtension(p *period) time.Duration {
 // and arrive after the other steps.
 func (c *Core) getLastStepDelay(p *period) time.Duration { return c.getExtension(p) / 2 }
 
-// findLeadingCandidate returns the acceptable proposal with the most seats in the earlier steps of an extended period, or
+// findLeadingCandidate returns the acceptable proposal with the most seats in the earlier steps while quorums are slow, or
 // nil. The last step prefers it, because the others may be unable to get the batches of a slow validator's better proposal.
 func (c *Core) findLeadingCandidate(r *round) (leader *candidate) {
 	p := r.period
-	if c.getExtension(p) == 0 || !c.hasReached(p.getStepStart(protocol.MaxCommitteeStep)) {
+	// A slow validator's own timers can be so long that its period has no extension.
+	isQuorumSlow := c.getExtension(p) > 0 || c.extension.estimate >= minSlowRoundTrip/2
+	if !isQuorumSlow || !c.hasReached(p.getStepStart(protocol.MaxCommitteeStep)) {
 		return nil
 	}
 	var leaderSeats uint32

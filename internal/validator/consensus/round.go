@@ -55,7 +55,7 @@ type period struct {
 	minEstimate time.Duration
 	// isInterrupted means that the waits of the period include a partition or an outage, so they are no samples.
 	isInterrupted bool
-	// isCommitBlocked means that the stake that is neither absent nor timed out is no quorum.
+	// isCommitBlocked means that the stake that is neither absent nor timed out is no quorum, or that no committee quorum can form.
 	isCommitBlocked bool
 	// selectionResendAt and commitCheckAt are the timers of advanceExtension.
 	selectionResendAt, commitCheckAt time.Duration
@@ -74,7 +74,7 @@ type period struct {
 	aggregators []protocol.ValidatorID
 	// firstVoteTime is when this validator first chose a block in a committee step, with or without seats, or 0.
 	firstVoteTime time.Duration
-	// splitAt is when the votes of the step before the last had the seats for a quorum, over all blocks, or 0.
+	// splitAt is when the votes of the step before the last had the seats for a quorum over all blocks, or were complete, or 0.
 	splitAt time.Duration
 
 	prepare, commit, timeout           ownVote
