@@ -112,3 +112,17 @@ func TestReturnOfAbsentStakeEndsTheExtension(t *testing.T) {
 		}
 	}
 }
+
+// Validator 3 announces each start, and stops before it can vote.
+func TestCrashLoopDoesNotHaltASlowQuorum(t *testing.T) {
+	t.Parallel()
+	const restartInterval, loopDuration, maxGap = 3 * time.Second, 10 * time.Minute, 150 * time.Second
+	for seed := uint64(1); seed <= 10; seed++ {
+		scenario := newSlowQuorumScenario(seed, 4, 1, Honest, Slowness{Sync: 8 * time.Second})
+		scenario.HealAt, scenario.HealthyRounds = steadyTime+loopDuration, 1
+		for at := steadyTime; at < scenario.HealAt; at += restartInterval {
+			scenario.Faults = append(scenario.Faults, Fault{Kind: Crash, At: at, Duration: restartInterval - millisecond, Targets: []protocol.ValidatorID{3}})
+		}
+		expectAtMost(t, fmt.Sprint("the longest gap of seed ", seed), getMaxGap(runScenario(t, scenario).Blocks), maxGap)
+	}
+}

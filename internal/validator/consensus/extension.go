@@ -27,6 +27,8 @@ const (
 	suspensionDuration = 15 * time.Second
 	// minMissedPeriodCount is the number of consecutive periods after which a validator announces its return.
 	minMissedPeriodCount = 2
+	// Each return of a validator doubles the interval until its next one counts, unless it has made none for returnResetTime.
+	maxReturnDoublings, returnResetTime = 4, 10 * time.Minute
 )
 
 // extensionState decides how long a period continues after its timers have expired.
@@ -46,12 +48,20 @@ type extensionState struct {
 	slowQuorumRoundTrip, nextQuorumClearanceAt time.Duration
 	// fastQuorumSince is when a quorum began to answer much sooner than slowQuorumRoundTrip, or 0.
 	fastQuorumSince time.Duration
-	// nextReturnAt has the time before which a validator's return suspends nothing.
-	nextReturnAt map[protocol.ValidatorID]time.Duration
+	returns         map[protocol.ValidatorID]returnHistory
+}
+
+// returnHistory limits the suspensions that one validator causes.
+type returnHistory struct {
+	// nextAt is the time before which its return suspends nothing.
+	nextAt time.Duration
+	// count is the number of its recent returns, of which the latest was at countedAt.
+	count     int
+	countedAt time.Duration
 }
 
 func newExtensionState() extensionState {
-	s := extensionState{quorumDelays: percentile.NewWindow[time.Duration](quorumDelaySampleCount), nextReturnAt: make(map[protocol.ValidatorID]time.Duration)}
+	s := extensionState{quorumDelays: percentile.NewWindow[time.Duration](quorumDelaySampleCount), returns: make(map[protocol.ValidatorID]returnHistory)}
 	s.clearEstimate()
 	return s
 }
@@ -193,18 +203,27 @@ func (c *Core) countMissedPeriods(nextPeriod uint32) {
 }
 
 // handlePeerReturn suspends the extension, because a quorum may now form without slow or faulty stake. In the long
-// run a validator can do so for its stake's share of the time.
+// run a validator can do so for its stake's share of the time, and less often if it keeps returning, as in a crash loop.
 func (c *Core) handlePeerReturn(peer protocol.ValidatorID) {
 	s, epoch, p := &c.extension, c.current.epoch, c.current.period
-	stake := epoch.getStake(peer)
-	if stake == 0 || !c.hasReached(s.nextReturnAt[peer]) || !c.suspendExtension() {
+	stake, history := epoch.getStake(peer), s.returns[peer]
+	if stake == 0 || !c.hasReached(history.nextAt) || !c.suspendExtension() {
 		return
 	}
-	if p.Period < firstLongPeriod && p.extension == 0 {
-		return // An ordinary restart is not counted.
+	if history.count > 0 && c.hasReached(max(history.nextAt, history.countedAt)+returnResetTime) {
+		history.count = 0
 	}
-	const maxIntervalFactor = 1 << 16 // prevents an overflow
-	s.nextReturnAt[peer] = c.now.Monotonic + suspensionDuration*time.Duration(min(epoch.GetTotalStake()/stake, maxIntervalFactor))
+	// One start sends several requests.
+	if history.count == 0 || c.hasReached(history.countedAt+suspensionDuration) {
+		history.count, history.countedAt = history.count+1, c.now.Monotonic
+	}
+	// An ordinary restart does not delay the next return.
+	if p.Period >= firstLongPeriod || p.extension > 0 {
+		const maxIntervalFactor = 1 << 16 // prevents an overflow
+		interval := suspensionDuration * time.Duration(min(epoch.GetTotalStake()/stake, maxIntervalFactor))
+		history.nextAt = c.now.Monotonic + interval<<min(history.count-1, maxReturnDoublings)
+	}
+	s.returns[peer] = history
 }
 
 // suspendExtension reports false if the validator is short of CPU time. Its peers then miss periods because they are slow too.
