@@ -87,7 +87,8 @@ const (
 	ResourceAccountRanges = "account_ranges"
 )
 
-// Fork proves that two different blocks are certified at Height: the validator's own, and a peer's.
+// Fork has the lowest known Height at which two different blocks are certified. The proof is the validator's own block and a
+// peer's: at that height, or at a later one if the validator cannot read its block there.
 type Fork struct {
 	Height uint64 `json:"height"`
 	Local  Block  `json:"local"`

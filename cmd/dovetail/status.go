@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -87,8 +88,11 @@ func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Cli
 }
 
 func checkNoFork(node *client.Diagnosis) error {
-	if node == nil || node.Fork == nil {
+	if node == nil || node.State != "forked" {
 		return nil
+	}
+	if node.Fork == nil {
+		return &cli.ExitError{Status: exitConflict, Err: errors.New("the ledger has forked; no peer has served the block for a proof yet")}
 	}
 	return &cli.ExitError{Status: exitConflict, Err: fmt.Errorf("the ledger has forked at height %d; --json shows the proof", node.Fork.Height)}
 }

@@ -29,6 +29,9 @@ const (
 // intervals if the first write was interrupted, and another opening's interval can be a third longer.
 const unsavedBlockFactor = 3
 
+// ErrOtherHistory reports a certified checkpoint that does not continue the stored blocks.
+var ErrOtherHistory = errors.New("the checkpoint belongs to another history")
+
 // ImportCheckpoint opens a data directory, moves its head to the checkpoint of remote, and closes it. After
 // statesync.ErrDownloadFailed the head is at its old height, or at an earlier checkpoint than that one.
 func ImportCheckpoint(ctx context.Context, fileSystem vfs.FS, path string, genesis *protocol.Genesis, logger *slog.Logger, remote statesync.Remote) error {
@@ -43,7 +46,10 @@ func importWithLimits(ctx context.Context, fileSystem vfs.FS, path string, genes
 	l, err := openWithLimits(fileSystem, path, genesis, limits, Options{Logger: logger, importRemote: func(checkpoints *statesync.Store, target statesync.Index) error {
 		return checkpoints.ImportRemote(ctx, target, remote)
 	}})
-	if err != nil {
+	if errors.Is(err, changelog.ErrDiverged) {
+		// The rebuilds have ruled out damage.
+		return fmt.Errorf("%w: %w", ErrOtherHistory, err)
+	} else if err != nil {
 		return err
 	}
 	l.indexWriter.waitForWrite()
@@ -117,7 +123,7 @@ func (m *importer) findStoredBlock(height uint64, hash protocol.Hash) (*blocklog
 		return nil, 0, ignoreDamage(err)
 	}
 	if storedHash := record.Header.Hash(m.network); storedHash != hash {
-		return nil, 0, fmt.Errorf("the log has block %s, but the certified checkpoint has block %s", storedHash, hash)
+		return nil, 0, fmt.Errorf("%w: the log has block %s, but the certified checkpoint has block %s", ErrOtherHistory, storedHash, hash)
 	}
 	m.orphans.removeBatches(record)
 	m.scanStart, m.highestBatchAddress = max(m.scanStart, address), slices.Max(append([]store.Address{m.highestBatchAddress}, record.BatchAddresses...))

@@ -48,6 +48,8 @@ type syncHistory struct {
 	nextSearchTime time.Time
 	// hasDeferredReplay means that the last opening was without a replay.
 	hasDeferredReplay bool
+	// contradictedHeight is the stored height at which a certified checkpoint belonged to another history, or 0.
+	contradictedHeight uint64
 }
 
 // getDeferredReplayBlocks returns ledger.Options.DeferredReplayBlocks for the next opening.
@@ -69,7 +71,7 @@ func (n *node) runCheckpointSync(parent context.Context) error {
 	}
 	download := newCheckpointDownload(n)
 	for sleep(ctx, max(checkpointPollInterval, time.Until(history.nextSearchTime))) {
-		if claimedHeight := download.trackCatchUp(); n.fork.Load() != nil || !download.isCheckpointAhead(claimedHeight) {
+		if claimedHeight := download.trackCatchUp(); n.getForkHeight() > 0 || !download.isCheckpointAhead(claimedHeight) {
 			continue
 		}
 		isFound, err := download.findManifest(ctx)
@@ -95,6 +97,7 @@ func (n *node) loadCheckpoint(ctx context.Context, download *checkpointDownload)
 		}
 		return errReopen
 	}
+	storedHeight := n.ledger.GetStoredHeight()
 	n.pool.Close()
 	if err := n.ledger.Close(); err != nil {
 		return err
@@ -113,6 +116,10 @@ func (n *node) loadCheckpoint(ctx context.Context, download *checkpointDownload)
 	case errors.Is(err, statesync.ErrDownloadFailed):
 		n.logger.Warn("checkpoint download failed, and will continue later", "error", err)
 		n.options.syncHistory.nextSearchTime = time.Now().Add(catchUpTimeFactor * download.getStallDuration())
+	case errors.Is(err, ledger.ErrOtherHistory) && storedHeight > 0:
+		// No peer served a block to compare, as during an outage of their archives.
+		n.logger.Error("the ledger has forked", "max_height", storedHeight, "error", err)
+		n.options.syncHistory.contradictedHeight = storedHeight
 	case err != nil:
 		return fmt.Errorf("data_directory %s: %w", n.config.DataDirectory, err)
 	default:

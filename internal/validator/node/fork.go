@@ -26,6 +26,13 @@ const (
 	forkWitnessCount = 8
 )
 
+// forkReport is the lowest known difference between two histories.
+type forkReport struct {
+	client.Fork
+	// isExact means that the histories agree below Height.
+	isExact bool
+}
+
 // runForkDetection compares the local history with that of peers while the ledger is stalled, and after a
 // peer has served a block with another parent than the head. It returns once it has found the first
 // height at which two histories differ, or ctx ends.
@@ -36,7 +43,7 @@ func (n *node) runForkDetection(ctx context.Context) error {
 		} else if n.isStalled() {
 			n.detectFork(ctx, 1)
 		}
-		if fork := n.fork.Load(); fork != nil && fork.Local.Header.Parent == fork.Other.Header.Parent {
+		if fork := n.fork.Load(); fork != nil && fork.isExact {
 			break
 		}
 	}
@@ -84,10 +91,10 @@ func (n *node) hasOtherHistory(parent context.Context) bool {
 	return dissentMargin.Load() > 0
 }
 
-func (n *node) recordFork(fork *client.Fork) {
+func (n *node) recordFork(fork *forkReport) {
 	for known := n.fork.Load(); known == nil || fork.Height < known.Height; known = n.fork.Load() {
 		if n.fork.CompareAndSwap(known, fork) {
-			n.logger.Error("the ledger has forked", "height", fork.Height, "local_hash", fork.Local.Hash, "other_hash", fork.Other.Hash, "proof", fork)
+			n.logger.Error("the ledger has forked", "height", fork.Height, "is_first_height", fork.isExact, "local_hash", fork.Local.Hash, "other_hash", fork.Other.Hash, "proof", &fork.Fork)
 		}
 	}
 }
@@ -105,11 +112,11 @@ func (n *node) drawReachablePeers(count int) []protocol.ValidatorID {
 
 // searchFork bisects for the lowest height at which peer has another certified block, or returns nil.
 // It must reach the common parent: after it, the other history may have other validators. If peer agrees
-// on the head, it takes one request.
-func (n *node) searchFork(ctx context.Context, peer protocol.ValidatorID) (fork *client.Fork) {
+// on the head, it takes one request. It compares hashes, because a shared archive may have lost the local blocks.
+func (n *node) searchFork(ctx context.Context, peer protocol.ValidatorID) (fork *forkReport) {
 	lowest, highest := uint64(1), n.ledger.Head().Header.Height
 	for height := highest; lowest <= highest; height = lowest + (highest-lowest)/2 {
-		local, err := n.ledger.GetBlock(height)
+		localHash, err := n.ledger.GetBlockHash(height)
 		if err != nil {
 			break
 		}
@@ -121,14 +128,32 @@ func (n *node) searchFork(ctx context.Context, peer protocol.ValidatorID) (fork 
 			highest = height - 1
 		case err != nil:
 			return fork
-		case other.Header == local.Header:
+		case other.Header.Hash(n.network) == localHash:
 			lowest = height + 1
 		default:
 			highest = height - 1
 			if n.sets.verifyCertificate(other) == nil {
-				fork = &client.Fork{Height: height, Local: n.buildPublicBlock(local), Other: n.buildPublicBlock(other)}
+				fork = n.lowerFork(fork, other)
 			}
 		}
+	}
+	return fork
+}
+
+// lowerFork returns the report for other, a certified block that differs from the local one. If the local one is unreadable,
+// the proof stays that of higher, which may be nil.
+func (n *node) lowerFork(higher *forkReport, other *protocol.CertifiedBlock) *forkReport {
+	height, fork := other.Header.Height, &forkReport{isExact: true}
+	if local, err := n.ledger.GetBlock(height); err == nil {
+		fork.Local, fork.Other = n.buildPublicBlock(local), n.buildPublicBlock(other)
+	} else if higher != nil {
+		fork.Local, fork.Other = higher.Local, higher.Other
+	} else {
+		return nil
+	}
+	if fork.Height = height; height > 1 {
+		parentHash, err := n.ledger.GetBlockHash(height - 1)
+		fork.isExact = err == nil && parentHash == other.Header.Parent
 	}
 	return fork
 }
@@ -142,17 +167,31 @@ func (n *node) buildPublicBlock(block *protocol.CertifiedBlock) client.Block {
 
 // describeFork adds any fork to diagnosis, as its first cause.
 func (n *node) describeFork(diagnosis *client.Diagnosis) {
+	var cause string
 	if fork := n.fork.Load(); fork != nil {
-		diagnosis.Fork, diagnosis.State = fork, "forked"
-		cause := fmt.Sprintf("The ledger has FORKED at height %d: this validator has certified block %s, and a peer has certified block %s.", fork.Height, fork.Local.Hash, fork.Other.Hash)
-		diagnosis.Causes = append([]string{cause}, diagnosis.Causes...)
+		diagnosis.Fork = &fork.Fork
+		cause = fmt.Sprintf("The ledger has FORKED at height %d", fork.Height)
+		if !fork.isExact {
+			cause += " or below"
+		}
+		cause += fmt.Sprintf(": at height %d this validator has certified block %s, and a peer has certified block %s.", fork.Local.Height, fork.Local.Hash, fork.Other.Hash)
+	} else if height := n.getForkHeight(); height > 0 {
+		cause = fmt.Sprintf("The ledger has FORKED at height %d or below: a certified checkpoint does not continue this validator's blocks. "+
+			"The proof follows once a peer can read its blocks up to that height, which may need its archive.", height)
+	} else {
+		return
 	}
+	diagnosis.State = "forked"
+	diagnosis.Causes = append([]string{cause + " If the members keep this validator's history, restart it once no running validator has the other."}, diagnosis.Causes...)
 }
 
-// getForkHeight returns 0 if no fork is known.
+// getForkHeight returns the lowest height at which two histories are known to differ, or 0.
 func (n *node) getForkHeight() uint64 {
 	if fork := n.fork.Load(); fork != nil {
 		return fork.Height
+	}
+	if n.ledger.Head().Header.Height <= n.contradictedHeight {
+		return n.contradictedHeight
 	}
 	return 0
 }

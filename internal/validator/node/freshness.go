@@ -35,7 +35,7 @@ func (n *node) GetFreshness() api.Freshness {
 	lagBlocks := n.getLagBlocks()
 	freshness.IsBehind = lagBlocks > 0
 	switch {
-	case n.fork.Load() != nil:
+	case n.getForkHeight() > 0:
 		freshness.Err = errForked
 	case n.membership.Load().hasLeft:
 		freshness.Err = errNotRegistered

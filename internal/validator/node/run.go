@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
@@ -80,7 +79,9 @@ type node struct {
 	isUnheard atomic.Bool
 
 	hasSeenOtherParent atomic.Bool
-	fork               atomic.Pointer[client.Fork]
+	fork               atomic.Pointer[forkReport]
+	// contradictedHeight is that of syncHistory at the opening.
+	contradictedHeight uint64
 }
 
 // Run runs a validator until ctx ends, which is no error, or until it fails. If the data directory does
@@ -152,6 +153,7 @@ func openNode(ctx context.Context, config Config, options Options, use func(*nod
 		parameters:          &genesis.Parameters,
 		startTime:           time.Now(),
 		initialStoredHeight: store.GetStoredHeight(),
+		contradictedHeight:  options.syncHistory.contradictedHeight,
 		ledger:              store,
 		sets:                newValidatorSets(store),
 		candidates:          newCandidates(),

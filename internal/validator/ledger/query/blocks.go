@@ -126,6 +126,15 @@ func (q *Reader) GetCursor(height uint64) (Cursor, error) {
 	return index.NewCursor(parent.EndRow, execution.SideDebit), nil
 }
 
+// GetBlockHash returns the hash of the block at height, from 1 to the head's. It reads no archive.
+func (q *Reader) GetBlockHash(height uint64) (protocol.Hash, error) {
+	row, err := q.config.Index.ReadBlockRow(height)
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	return row.Hash, nil
+}
+
 // GetHeadBlock is GetBlock for the head.
 func (q *Reader) GetHeadBlock() (*protocol.CertifiedBlock, error) {
 	return q.GetBlock(q.config.GetHead().Header.Height)
