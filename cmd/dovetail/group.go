@@ -93,7 +93,7 @@ Legs are executed in order, so a leg can spend what an earlier one credits.`,
 	}
 	addGenesisFlags(command, &connection)
 	command.Flags().StringArrayVar(&legs, "leg", nil, "one `transfer`; repeat the flag for each")
-	command.Flags().DurationVar(&lifetime, "expiry", defaultGroupLifetime, "time after which the group can no longer settle")
+	command.Flags().DurationVar(&lifetime, "expiry", defaultGroupLifetime, "ledger time after which the group can no longer settle")
 	command.Flags().StringVar(&outputFile, "out", "", "new `file` for the group")
 	cli.RequireFlags(command, "leg", "out")
 	return command

@@ -137,7 +137,7 @@ func (o *sendOptions) addPaymentFlags(command *cobra.Command) {
 	flags.StringVar(&o.reference, "reference", "", "`text` for the payee, which every firm can read")
 	flags.StringVar(&o.id, "id", "", "`UUID` that makes a retry safe (default: a new one)")
 	flags.StringVar(&o.decimalSeparator, "decimal-separator", "", "`character` before the decimals, \".\" or \",\"; needed only for amounts such as 1,234")
-	flags.DurationVar(&o.expiry, "expiry", client.DefaultExpiry, "time after which a signed transfer can no longer settle")
+	flags.DurationVar(&o.expiry, "expiry", client.DefaultExpiry, "ledger time after which a signed transfer can no longer settle")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if o.decimalSeparator != "" && o.decimalSeparator != "." && o.decimalSeparator != "," {
 			return fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, o.decimalSeparator)
