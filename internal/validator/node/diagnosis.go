@@ -192,7 +192,8 @@ func (n *node) measureReachability(current *membership, diagnosis *client.Diagno
 		firm.Firm, firm.Name = validator.Firm, current.registry.Firms[validator.Firm].Name
 		firm.ValidatorCount++
 		diagnosis.TotalStake += validator.Stake
-		if (current.validator != nil && validator.ID == current.validator.ID) || n.transport.IsReachable(validator.ID) {
+		link := n.transport.GetPeerStatus(validator.ID)
+		if (current.validator != nil && validator.ID == current.validator.ID) || link.IsReachable && !link.AllowsOnlyFetch {
 			diagnosis.ReachableStake += validator.Stake
 		} else {
 			firm.UnreachableStake += validator.Stake

@@ -97,3 +97,36 @@ func TestMissingHistoryHeightOfAnEmptyValidatorIsNotZero(t *testing.T) {
 		s.requireCompleteValidator()
 	})
 }
+
+// The sessions of validators that ask it for history must not tell a removed validator that they would report new blocks.
+func TestRemovedValidatorIsNotReadyWhilePeersAskItForHistory(t *testing.T) {
+	t.Parallel()
+	const removed, noHolder protocol.ValidatorID = 4, 99
+	spec := devnet.NewSpec(5)
+	spec.Parameters.EpochRounds = shortEpochRounds
+	nodetest.RunSpec(t, spec, nil, func(t *testing.T, c *nodetest.Cluster) {
+		s := newSyncTest(t, c)
+		s.Isolate(removed)
+		s.settleProposal(protocol.Proposal{Actions: []protocol.Action{{Type: protocol.ActionRemoveValidator, Validator: removed}}})
+		time.Sleep(10 * shortEpochRounds * nodetest.RoundInterval)
+		for _, id := range []protocol.ValidatorID{2, 3} {
+			s.Restart(id, func(_ protocol.ValidatorID, options *node.Options) {
+				options.FS, options.MinCheckpointLead = memfs.New(), 2*shortEpochRounds
+				options.WrapTransport = func(inner transport.Messenger) transport.Messenger {
+					return &holderFilter{Messenger: inner, holder: noHolder, lastHeight: shortEpochRounds}
+				}
+			})
+			time.Sleep(time.Minute)
+			if s.GetStatus(id).Height == 0 || s.ReadMetric(id, missingHistoryMetric) == 0 {
+				t.Fatalf("validator %d has no head, or has all history", id)
+			}
+		}
+		s.Isolate()
+		for range 100 {
+			time.Sleep(500 * time.Millisecond)
+			if !hasCause(t, c, removed, "This validator is not current") {
+				t.Fatal("the removed validator counts as current")
+			}
+		}
+	})
+}

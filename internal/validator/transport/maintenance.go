@@ -124,6 +124,7 @@ func (t *Transport) runMaintenance(now instant) {
 		t.slowRoundTrip.Store(int64(t.measureSlowRoundTrip(now)))
 		for _, p := range t.ring {
 			t.expirePeerState(p, now)
+			t.announceFetchOnly(p, now)
 		}
 	}
 	t.nextMaintenance = t.nextBackground

@@ -31,7 +31,9 @@ type peer struct {
 	// pingedAt is when the latest probe sent a ping, and answeredAt when the peer last proved that it hears this validator.
 	pingedAt, answeredAt instant
 	probeDue             instant
-	probeCount           uint8
+	// fetchOnlyUntil is the end of the effect of the peer's latest controlFetchOnly.
+	fetchOnlyUntil instant
+	probeCount     uint8
 	// unansweredCount counts the Data messages for the peer since it was last heard, up to maxUnansweredMessages.
 	unansweredCount uint8
 	hasFailedProbe  bool
@@ -126,6 +128,7 @@ func (t *Transport) installSession(p *peer, established *session) {
 	p.current = established
 	p.needsRekey = false
 	p.markReachable(t.readClock())
+	t.announceFetchOnly(p, t.readClock())
 	for channel := range Channel(queueCount) {
 		t.markQueueReady(channel, p)
 	}

@@ -146,12 +146,13 @@ func (t *Transport) admitData(p *peer, now instant) bool {
 	return true
 }
 
-// GetUnreachableStake returns the stake of the peers that are not reachable.
+// GetUnreachableStake returns the stake of the peers that are not reachable, or allow only fetches.
 func (t *Transport) GetUnreachableStake() (stake uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	now := t.readClock()
 	for _, p := range t.ring {
-		if !p.isReachable() {
+		if !p.isReachable() || now < p.fetchOnlyUntil {
 			stake += p.stake
 		}
 	}

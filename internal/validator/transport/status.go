@@ -20,12 +20,18 @@ const (
 	controlPong = 2
 	// controlLimitPing is a ping whose sender has lost a padded probe.
 	controlLimitPing = 3
+	// controlFetchOnly tells a fetch-only peer, in each backgroundInterval, that it gets no other channel. Earlier releases ignore it.
+	controlFetchOnly = 4
 	controlBytes     = 1 + 8 + 8
+	// fetchOnlyLifetime outlasts several lost controlFetchOnly messages.
+	fetchOnlyLifetime = 10 * time.Second
 )
 
 // PeerStatus describes the link to one peer.
 type PeerStatus struct {
 	IsReachable bool
+	// AllowsOnlyFetch means that the peer lists this validator as fetch-only, so it would not report a new block.
+	AllowsOnlyFetch bool
 	// LastHeard is the time of the latest authenticated packet, or zero.
 	LastHeard time.Time
 	// RoundTrip is the smoothed round-trip time, or 0 if none was measured.
@@ -95,7 +101,7 @@ func (t *Transport) GetPeerStatus(id protocol.ValidatorID) PeerStatus {
 	if p == nil {
 		return PeerStatus{}
 	}
-	status := PeerStatus{IsReachable: p.isReachable(), RoundTrip: p.roundTrip}
+	status := PeerStatus{IsReachable: p.isReachable(), AllowsOnlyFetch: t.readClock() < p.fetchOnlyUntil, RoundTrip: p.roundTrip}
 	if p.current != nil {
 		status.Announcement = p.current.announcement
 	}
@@ -174,6 +180,12 @@ func (t *Transport) sendControl(p *peer, kind byte, timestamp, now instant) {
 	t.enqueueMessage(controlChannel, p, &outboundMessage{data: data, enqueuedAt: now})
 }
 
+func (t *Transport) announceFetchOnly(p *peer, now instant) {
+	if p.isFetchOnly && p.id < FirstUnlistedID && p.current != nil {
+		t.sendControl(p, controlFetchOnly, now, now)
+	}
+}
+
 func (t *Transport) receiveControl(p *peer, message []byte, now instant) {
 	if len(message) != controlBytes {
 		return
@@ -185,6 +197,8 @@ func (t *Transport) receiveControl(p *peer, message []byte, now instant) {
 	case message[0] == controlLimitPing:
 		t.sendControl(p, controlPong, timestamp, now)
 		t.checkReversePath(p, now)
+	case message[0] == controlFetchOnly:
+		p.fetchOnlyUntil = now + fetchOnlyLifetime
 	case message[0] == controlPong && timestamp <= now && timestamp > now-maxRoundTrip:
 		t.receivePong(p, timestamp, arrival, now)
 	case message[0] == controlPong && timestamp <= now:
