@@ -23,9 +23,10 @@ In the simulator, 9 of 160 partition times gave no block in 14 s before, and non
 | 3 s of jitter | 12.5%, 11.7% | 4.5 s, 4.3 s |
 | 5 s for each execution | 0.8%, 1.4% | 5.6 s, 5.3 s |
 
-`TestLastStepJoinsTheLeadingProposal` has the first case, and is now at its limit of 5%: 22 of 442 rounds, against 16 of 448.
+`TestLastStepJoinsTheLeadingProposal` has the first case, and was then at its limit of 5%: 22 of 442 rounds, against 16 of 448.
 The longest gap of `known-slow-quorum-halt` was 28 to 32 s in three runs on a busy host. Earlier runs had 14 to 40 s, the last two 20 s, and its limit is 45 s.
+That was variance: in runs side by side, the gap was 24 to 34 s before this fix and 15 to 34 s after it, 12 times each.
 
-**Limits, by reading.** A period still waits out its extension if its last step splits too while no needed validator times out. A validator that is short of CPU time resends nothing.
+**Limits, by reading.** A validator that is short of CPU time resends nothing. For a last step that splits too, see consensus-split-last-step-waits-out-extension.md.
 
 **Test.** `TestLedgerResumesAfterASlowDiskAndAShortPartition`.

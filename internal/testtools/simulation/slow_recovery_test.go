@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -62,4 +65,22 @@ func TestExtensionDoesNotWaitForAValidatorInAnOldRound(t *testing.T) {
 		scenario.Faults = []Fault{{Kind: DropMessages, At: scenario.RecoverAt, Duration: lossDuration, Targets: []protocol.ValidatorID{0}, Kinds: listMessageKinds()}}
 		runScenario(t, scenario)
 	}
+}
+
+// A third of the small validators have no seat in a step and send no vote, so their peers still expect seats from them.
+func TestLedgerResumesAfterANarrowSplitAmongSmallValidators(t *testing.T) {
+	t.Parallel()
+	const partitionDuration = 40 * time.Second
+	scenario := NewScenario(15, 24, WANLinks)
+	scenario.Stakes[0] = append([]uint64{27, 27, 26}, slices.Repeat([]uint64{1}, 21)...)
+	scenario.SetBehavior(Silent, 2)
+	scenario.SlowAt, scenario.SlowValidators = steadyTime, map[protocol.ValidatorID]Slowness{0: {Sync: 5 * time.Second}}
+	scenario.HealAt, scenario.HealthyRounds, scenario.HealthyTimeout = steadyTime+115*time.Second, 5, time.Hour
+	scenario.RecoverAt, scenario.MaxHealthyGap = scenario.HealAt-partitionDuration, 14*time.Second
+	scenario.Faults = []Fault{{Kind: Partition, At: scenario.RecoverAt, Duration: partitionDuration, Targets: []protocol.ValidatorID{0}}}
+	violation := Run(scenario).Violation
+	if !errors.Is(violation, ErrSlowResumption) {
+		require.NoError(t, violation)
+	}
+	require.ExpectFailure(t, "consensus-narrow-split-waits-out-extension", violation)
 }

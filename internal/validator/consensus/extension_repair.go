@@ -48,7 +48,10 @@ func (c *Core) hasSelectionFailed(r *round) bool {
 func (c *Core) canReachThreshold(r *round, step *committeeStep) bool {
 	var leaderSeats uint32
 	for _, t := range step.tallies {
-		leaderSeats = max(leaderSeats, t.seats)
+		// A block can have become too old since the votes.
+		if block := r.findBlock(t.block); block == nil || !c.isBlockRejected(r, block) {
+			leaderSeats = max(leaderSeats, t.seats)
+		}
 	}
 	return leaderSeats+c.estimatePendingSeats(r, step) >= c.parameters.CommitteeThreshold
 }
