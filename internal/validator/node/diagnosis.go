@@ -25,6 +25,9 @@ const (
 	stallLogInterval    = 30 * time.Second
 	// minOutageSilence tells an outage from a slow link. It covers two rounds of probes.
 	minOutageSilence = 2 * monitorInterval
+	// A stalled validator stays cut off for reconnectionDelay after its sessions return. A peer's fetch-only notice follows
+	// the handshake, and is repeated each second.
+	reconnectionDelay = 2 * time.Second
 )
 
 func (n *node) getBlockAge() time.Duration {
@@ -48,7 +51,8 @@ func (n *node) probeSilentPeers(isNewStall bool) {
 
 // runMonitor keeps reachability current, and logs why the ledger is stalled, until ctx ends.
 func (n *node) runMonitor(ctx context.Context) error {
-	var lastLogTime time.Time
+	var lastLogTime, lastCutOffTime time.Time
+	var isCutOff bool
 	var unreachableStake, totalStake uint64
 	resourceLogTimes := make(map[[2]string]time.Time)
 	lastProbeTime, wasStalled, hasQuorum := time.Now(), false, true
@@ -73,10 +77,14 @@ func (n *node) runMonitor(ctx context.Context) error {
 			// Unless the unreachable validators are a quorum, every new block has a signer that would report it.
 			var reachability client.Diagnosis
 			n.measureReachability(n.membership.Load(), &reachability)
-			n.isCutOff.Store(protocol.IsStakeQuorum(reachability.TotalStake-reachability.ReachableStake, reachability.TotalStake))
+			isCutOff = protocol.IsStakeQuorum(reachability.TotalStake-reachability.ReachableStake, reachability.TotalStake)
 			hasQuorum = protocol.IsStakeQuorum(reachability.ReachableStake, reachability.TotalStake)
 			totalStake = reachability.TotalStake
 		}
+		if isCutOff {
+			lastCutOffTime = time.Now()
+		}
+		n.isCutOff.Store(isCutOff || isStalled && time.Since(lastCutOffTime) < reconnectionDelay)
 		if !hasQuorum {
 			n.reportSilentQuorum(totalStake)
 		}
