@@ -7,3 +7,10 @@
   A longer wait was rejected: two rounds can exceed every client's timeout.
 - **Cost.** Up to 256 cursors in memory for each firm.
 - **Test.** `TestRetryOfABadCursorIsRefusedForGoodWithLongRounds`.
+
+## The final answer alternated with the retryable one
+
+- **Found by** a model tester, as a lead. It showed in a unit test. Four real validators gave one 503 and then ten times 422.
+- **Cause.** Each retry needed this validator's vote in the head's certificate, which has only a quorum's. A refusal within the first wait also recorded no arrival.
+- **Fix.** A refusal is recorded for its caller, whose retries need no further vote. A validator that has fallen behind still answers `behind_min_height`.
+- **Test.** `TestRefusedCursorStaysRefused`.

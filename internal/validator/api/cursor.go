@@ -23,26 +23,29 @@ const (
 type cursorArrival struct {
 	height uint64
 	time   protocol.Time
+	// isRefused means that a later block has proved the cursor unknown.
+	isRefused bool
 }
 
-// cursorArrivals has the first arrival of each of a caller's cursors for which a wait has timed out.
+// cursorArrivals has the first arrival of each of a caller's cursors for which a wait has timed out or ended in a refusal.
 type cursorArrivals struct {
 	mutex    sync.Mutex
 	arrivals map[wire.Cursor]cursorArrival
 }
 
-// recordArrival returns the first arrival of cursor, which may be latest.
+// recordArrival returns the first arrival of cursor, which may be latest. A refusal replaces it.
 func (a *cursorArrivals) recordArrival(cursor wire.Cursor, latest cursorArrival) cursorArrival {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	maps.DeleteFunc(a.arrivals, func(_ wire.Cursor, first cursorArrival) bool { return first.height+cursorMemoryBlocks < latest.height })
-	if first, isKnown := a.arrivals[cursor]; isKnown {
+	first, isKnown := a.arrivals[cursor]
+	if isKnown && !latest.isRefused {
 		return first
 	}
 	if a.arrivals == nil {
 		a.arrivals = make(map[wire.Cursor]cursorArrival)
 	}
-	if len(a.arrivals) == maxRememberedCursors {
+	if !isKnown && len(a.arrivals) == maxRememberedCursors {
 		clear(a.arrivals)
 	}
 	a.arrivals[cursor] = latest
@@ -52,7 +55,7 @@ func (a *cursorArrivals) recordArrival(cursor wire.Cursor, latest cursorArrival)
 // waitForCursor refuses a cursor beyond the end of the ledger, from which the feed would skip movements.
 func (s *Server) waitForCursor(c *call, cursor wire.Cursor) error {
 	head := s.ledger.Head()
-	arrival := cursorArrival{head.Header.Height, protocol.Time(s.wallClock().UnixMilli())}
+	arrival := cursorArrival{height: head.Header.Height, time: protocol.Time(s.wallClock().UnixMilli())}
 	ctx, cancel := context.WithTimeout(c.request.Context(), cursorTimeout)
 	defer cancel()
 	for hasTimedOut := false; ; {
@@ -61,6 +64,8 @@ func (s *Server) waitForCursor(c *call, cursor wire.Cursor) error {
 		case err != nil || cursor <= wire.Cursor(end):
 			return err
 		case s.isProposedAfter(head, arrival):
+			arrival.isRefused = true
+			c.limits.cursors.recordArrival(cursor, arrival)
 			return newProblem(wire.CodeUnknownCursor, "cursor %s is beyond the end of this ledger's feed at cursor %d; it may be from another network", cursor, end)
 		case hasTimedOut:
 			return newProblem(wire.CodeBehindMinHeight, "cursor %s is beyond the end of this validator's feed at cursor %d", cursor, end)
@@ -75,9 +80,10 @@ func (s *Server) waitForCursor(c *call, cursor wire.Cursor) error {
 
 // isProposedAfter reports whether head cannot be the origin of a cursor, which may be from a validator that is ahead. A clock cannot
 // show that alone. The block must also be the second after the arrival, with this validator's vote, which a delayed one casts too late.
+// One such block is enough for all retries.
 func (s *Server) isProposedAfter(head *ledger.Head, arrival cursorArrival) bool {
 	isLater := head.Header.Height >= arrival.height+2 && head.Header.Timestamp > arrival.time
-	return isLater && !s.backend.GetFreshness().IsBehind && s.hasOwnVote(head.Header.Height)
+	return isLater && !s.backend.GetFreshness().IsBehind && (arrival.isRefused || s.hasOwnVote(head.Header.Height))
 }
 
 // hasOwnVote reports whether this validator is a signer of the certificate at height.

@@ -20,3 +20,25 @@ func TestRetryOfABadCursorIsRefusedForGoodWithLongRounds(t *testing.T) {
 	f.expectProblem(f.get(path), client.CodeUnknownCursor)
 	f.expectProblem(<-replies, client.CodeBehindMinHeight)
 }
+
+func TestRefusedCursorStaysRefused(t *testing.T) {
+	t.Parallel()
+	arrivals := make(chan struct{}, 1)
+	f := newFixture(t, func(config *Config) {
+		config.WallClock = func() time.Time {
+			sendSignal(arrivals)
+			return time.UnixMilli(int64(startTime))
+		}
+	})
+	const path = "/v1/firms/1/feed?cursor=60"
+	replies := make(chan reply)
+	go func() { replies <- f.get(path) }()
+	<-arrivals
+	f.commitBlock()
+	f.commitBlock()
+	f.expectProblem(<-replies, client.CodeUnknownCursor)
+	// A certificate needs only two thirds of the votes.
+	f.lacksOwnVote = true
+	f.commitBlock()
+	f.expectProblem(f.get(path), client.CodeUnknownCursor)
+}
