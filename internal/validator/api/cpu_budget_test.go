@@ -63,6 +63,24 @@ func TestHandshakesContinueAfterARequestWithoutTLS(t *testing.T) {
 	expectEqual(t, "status on a new connection", exchange(f.dialMember(0), statusRequest), http.StatusOK)
 }
 
+// net/http reads again after a failed handshake, which would also release the worker.
+func TestReplyToARequestWithoutTLSHoldsNoHandshakeWorker(t *testing.T) {
+	f := newFixture(t)
+	listener := require.Value(Listen(f.writeServerCertificate()))
+	defer listener.Close()
+	plain := require.Value(net.Dial("tcp", listener.Addr().String()))
+	defer plain.Close()
+	require.Value(io.WriteString(plain, statusRequest))
+	accepted := require.Value(f.server.connections.wrapListener(listener).Accept()).(*meteredSocket)
+	defer accepted.Close()
+	if _, err := accepted.Read(make([]byte, 1)); err == nil {
+		t.Fatal("the handshake succeeded")
+	}
+	if accepted.ciphertext.finishWork != nil {
+		t.Error("the connection holds the handshake worker after its reply")
+	}
+}
+
 func TestInputOfStrangersWaitsForItsBudgetUntilTheServerStops(t *testing.T) {
 	f := newFixture(t)
 	budget := f.server.connections.publicInput
