@@ -25,3 +25,32 @@
 - **Tests.** `TestPulseErrorUnderReorderingJitter`: of 20,000 pulses of 20 ms, 439 proved over 115% of the link, and now none. Of those of 100 ms, 1,865 proved under 85%, and now 598; those over 105% fell only from 198 to about 150.
   `TestJitterFollowsTheDisagreementOfMostPeers` covers the second cause.
 - **Open.** The error is smaller, not gone: passing runs came as close as 22.1 MB/s to a limit of 22, and 149 ms to one of 150. `TestOneNoisyPulseDoesNotRaiseTheRateAboveTheLink` is still expected to fail.
+
+## Behind a short queue
+
+Found by a model's reading of rate traces. Behind a queue of 1 to 10 ms, the rate swung between 35% and 274% of the link.
+
+| Cause | Fix |
+| --- | --- |
+| The queue drains between two bursts, so the padded pings could pass it although the pulse had overflowed it | A pulse ends with a burst's last packet, also if its backlog runs out |
+| An overflow at 1.4 times the rate lowered a rate that the link carried | The next pulse leaves at the rate itself, and only its overflow counts |
+| A burst of 128 KiB overflowed the queue at any rate. With only the first two fixes, a link of 100 MB/s with 1 ms stayed at 10 | Bursts of 32 KiB and no filler, once a pulse has overflowed |
+
+On eight links of 12 to 100 MB/s, the rate then settled at 84 to 100%. `TestSendingRateBehindAShortQueue` failed 8 of 9 cases before, and none of 225 after.
+The cost is up to four times as many wake-ups of a sender that is at its rate behind such a queue. It was not measured on a real link.
+
+## A noisy pulse ended the ramp
+
+Under in-order jitter, one pulse that gained under 10% delayed the next by a whole sample of 0.75 s. A pulse whose likely rate is 10% above the proved one is now repeated once at once.
+The case of 250 Mbit/s failed 1 of 456 runs before, 5 of 957 with only the changes for short queues, and 0 of 926 with this one. `TestInconclusivePulseIsRepeatedOnce` covers it.
+
+## Attempts at one pulse that is too high
+
+The expected failure's pulse equals an exact one on a link of 33 MB/s, so only a wider margin can refuse it.
+
+| Attempt | Result |
+| --- | --- |
+| No overshoot after three margins | That test passes, but 13,944 of 20,000 pulses of 100 ms prove under 85%; the limit is 1,000 |
+| At most 130% after six margins | That test passes, but 19,914 pulses of 50 ms prove under 85% instead of 13,962, and a larger error still overshoots |
+
+Both also fail `TestNextPulseUndoesARiseAboveTheLink`, which needs the same pulse to overshoot. Neither was kept. Raising the rate only once two pulses agree would halve the speed of each ramp; it was not built.

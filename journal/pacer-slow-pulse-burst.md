@@ -14,6 +14,6 @@ pulses therefore overflowed from a rate of about 55, which the link carries well
 
 **Cost.** Behind a short queue, the first slow pulse raises the rate to 54 MB/s instead of 62, and a second one follows.
 
-**Open.** There the rate can still rise to twice the link's: a pulse counts as carried if its one padded ping passes the full queue. That needs a count of lost packets from the receivers. See pacer-noisy-pulse.md.
+The rate could still rise to twice the link's there; see pacer-noisy-pulse.md.
 
 **Test.** `TestSlowPulseStartsWithoutABurst`.

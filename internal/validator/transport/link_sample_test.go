@@ -49,6 +49,17 @@ func TestNextPulseUndoesARiseAboveTheLink(t *testing.T) {
 	}
 }
 
+func TestInconclusivePulseIsRepeatedOnce(t *testing.T) {
+	sender := new(Transport)
+	sender.pacer = NewPacer(24_000_000)
+	for index, expectsRepeat := range []bool{true, false} {
+		// The pulse proves under 110% of the rate, and then only what the first has proved.
+		if applyPulse(sender, -15*time.Millisecond); (sender.rate.pulseDue == time.Second) != expectsRepeat {
+			t.Errorf("after pulse %d at 1 s, the next is due at %v; expected a repeat at once: %t", index, sender.rate.pulseDue, expectsRepeat)
+		}
+	}
+}
+
 func TestOneNoisyPulseDoesNotRaiseTheRateAboveTheLink(t *testing.T) {
 	sender := new(Transport)
 	sender.pacer = NewPacer(20_000_000)

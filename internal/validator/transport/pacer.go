@@ -63,10 +63,10 @@ func (p *Pacer) setPulse(byteCount int, factor float64, now instant) {
 	p.peak.SetLimitAt(toTime(now), rate.Limit(factor*float64(p.bytesPerSecond)))
 }
 
-// spendPeakBurst leaves only pacingQuantumBytes of the peak limiter's burst, which would by itself fill a short queue.
-func (p *Pacer) spendPeakBurst(now instant) {
+// spendPeakBurst leaves only keptBytes of the peak limiter's burst, which would by itself fill a short queue.
+func (p *Pacer) spendPeakBurst(keptBytes int, now instant) {
 	p.updatedAt = now
-	p.peak.ReserveN(toTime(now), max(int(p.peak.TokensAt(toTime(now)))-pacingQuantumBytes, 0))
+	p.peak.ReserveN(toTime(now), max(int(p.peak.TokensAt(toTime(now)))-keptBytes, 0))
 }
 
 // getRefillTime returns when limiter holds tokens.

@@ -18,9 +18,11 @@ const (
 	// up to maxPulseTime, and less behind a queue.
 	minPulseBacklog             = 20 * time.Millisecond
 	basePulseTime, maxPulseTime = 40 * time.Millisecond, 120 * time.Millisecond
-	// A pulse leaves at the peak rate. Once one has overflowed a short queue, they leave at slowPulseFactor times the rate,
-	// and one that still overflows it divides the rate by that.
+	// A pulse leaves at the peak rate. Once one has overflowed a short queue, they leave at slowPulseFactor times the rate.
+	// If one still overflows it, the next leave at the rate itself, and each overflow divides the rate by slowPulseFactor.
 	slowPulseFactor = 1.4
+	// shortQueueQuantumBytes then replaces pacingQuantumBytes, which could overflow that queue at any rate.
+	shortQueueQuantumBytes = 32 << 10
 	// A pulse that raises the rate by pulseGain is repeated at once. Otherwise the interval doubles within these limits.
 	pulseGain                          = 1.1
 	minPulseInterval, maxPulseInterval = 250 * time.Millisecond, 8 * time.Second
@@ -55,6 +57,8 @@ type rateControl struct {
 	pulseDue                      instant
 	pulseInterval                 time.Duration
 	hasShortQueue, replacesOldest bool
+	// hasSlowOverflow means that the latest pulse overflowed the queue, although hasShortQueue had slowed it.
+	hasSlowOverflow bool
 	// rateBeforeRise is the rate before the latest pulse if that raised it, and otherwise 0.
 	rateBeforeRise int
 	// calibrationDue is 0 once a whole pulse has been sent.
@@ -71,8 +75,8 @@ func (t *Transport) advanceRateControl(now instant) {
 	switch trains := control.sample.trains; {
 	case control.isFixed:
 	case pacer.pulseBytes > 0:
-		if pacer.sentBytes-trains[0].sentBytes >= pacer.pulseBytes || t.getBacklogBytes() == 0 {
-			if t.getBacklogBytes() > 0 {
+		if t.isPulseComplete(now) || t.getBacklogBytes() == 0 {
+			if pacer.sentBytes-trains[0].sentBytes >= pacer.pulseBytes && t.getBacklogBytes() > 0 {
 				control.calibrationDue = 0
 			}
 			pacer.setPulse(0, peakRateFactor, now)
@@ -86,6 +90,23 @@ func (t *Transport) advanceRateControl(now instant) {
 	case now-control.previous.sentAt >= sampleIntervalPerPing*time.Duration(max(control.sample.pingCount, minTrainPings)) && pacer.GetReadyTime(Data, 0) <= now:
 		t.startSampleIfBusy(now)
 	}
+}
+
+// isPulseComplete ends a pulse with a burst's last packet. A short queue drains between two bursts, so at any other
+// time the padded pings could pass a queue that the pulse has overflowed.
+func (t *Transport) isPulseComplete(now instant) bool {
+	pacer := &t.pacer
+	excessBytes := pacer.sentBytes - t.rate.sample.trains[beforePulse].sentBytes - pacer.pulseBytes
+	isLastBurst := excessBytes >= 0 || t.getBacklogBytes() < t.rate.getQuantumBytes()
+	return excessBytes >= pacingQuantumBytes || isLastBurst && pacer.GetReadyTime(Data, MaxDatagram) > now
+}
+
+// getQuantumBytes returns the least that the sender waits for.
+func (c *rateControl) getQuantumBytes() int {
+	if c.hasShortQueue {
+		return shortQueueQuantumBytes
+	}
+	return pacingQuantumBytes
 }
 
 func (t *Transport) startSampleIfBusy(now instant) {
@@ -117,8 +138,10 @@ func (t *Transport) startSampleIfBusy(now instant) {
 	}
 	pulseTime -= min(2*control.previousQueueDelay, pulseTime/2)
 	if control.hasShortQueue {
-		factor = slowPulseFactor
-		pacer.spendPeakBurst(now)
+		if factor = slowPulseFactor; control.hasSlowOverflow {
+			factor = 1
+		}
+		pacer.spendPeakBurst(shortQueueQuantumBytes, now)
 	}
 	pacer.setPulse(pacer.computeBytes(pulseTime), factor, now)
 }
@@ -181,14 +204,18 @@ func (t *Transport) evaluatePulse(answered []*samplePeer, now instant) {
 	intact := slices.DeleteFunc(slices.Clone(answered), func(known *samplePeer) bool {
 		return !known.hasPaddedPong || 2*known.delays[afterPulse].count < known.delays[beforePulse].count
 	})
-	rateBeforeRise := control.rateBeforeRise
+	rateBeforeRise, likelyRate := control.rateBeforeRise, 0.0
 	if control.rateBeforeRise = 0; 2*len(intact) <= len(answered) {
-		if control.hasShortQueue {
+		if control.hasSlowOverflow {
 			t.pacer.setRate(max(int(float64(oldRate)/slowPulseFactor), minSendBytesPerSecond), now)
+		}
+		if control.hasShortQueue {
 			control.pulseInterval = 0
 		}
-		control.hasShortQueue = true
+		control.hasShortQueue, control.hasSlowOverflow = true, control.hasShortQueue
+		control.calibrationDue = 0 // Filler is not paced, so it would only overflow the queue again.
 	} else {
+		control.hasSlowOverflow = false
 		sample.jitter = max(sample.jitter, sample.inferJitter(intact))
 		// A queue that held half of a pulse is long enough.
 		control.hasShortQueue = control.hasShortQueue && sample.estimatePulseDelay(intact) < basePulseTime/2
@@ -196,7 +223,7 @@ func (t *Transport) evaluatePulse(answered []*samplePeer, now instant) {
 		duration := max(sendTime+sample.estimatePulseDelay(intact), time.Duration(float64(sendTime+getQuantile(intact, 0.75, (*samplePeer).getPulseDelay))/linkShare))
 		byteCount, likelyDuration := float64(after.sentBytes-before.sentBytes), sendTime+computeLikelyPulseDelay(intact)
 		provedRate := min(byteCount/duration.Seconds(), maxOvershoot*byteCount/(likelyDuration+worstErrorMargins*sample.computeMargin(intact)).Seconds())
-		likelyRate := byteCount / likelyDuration.Seconds()
+		likelyRate = byteCount / likelyDuration.Seconds()
 		if newRate := int(min(provedRate, peakRateFactor*float64(oldRate))); newRate > oldRate {
 			control.rateBeforeRise = oldRate
 			t.pacer.setRate(newRate, now)
@@ -205,6 +232,8 @@ func (t *Transport) evaluatePulse(answered []*samplePeer, now instant) {
 			t.pacer.setRate(min(oldRate, max(int(likelyRate), rateBeforeRise)), now)
 		}
 	}
+	// One noisy pulse must not end a series of rises while its likely rate is still well above the proved one.
+	isInconclusive := control.pulseInterval == 0 && likelyRate >= pulseGain*float64(t.pacer.bytesPerSecond)
 	if float64(t.pacer.bytesPerSecond) >= pulseGain*float64(oldRate) {
 		control.pulseInterval = 0
 	} else {
@@ -219,5 +248,7 @@ func (t *Transport) evaluatePulse(answered []*samplePeer, now instant) {
 			sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known == replaced })
 		}
 	}
-	control.pulseDue = now + control.pulseInterval
+	if control.pulseDue = now; !isInconclusive {
+		control.pulseDue += control.pulseInterval
+	}
 }

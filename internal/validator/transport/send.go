@@ -84,7 +84,7 @@ func (t *Transport) buildPackets(packets []Packet) (count int, due instant) {
 		channel := order[index]
 		if t.pacer.GetReadyTime(channel, MaxDatagram) > now {
 			t.advanceRateControl(now)
-			return count, min(t.nextMaintenance, t.pacer.GetReadyTime(channel, pacingQuantumBytes))
+			return count, min(t.nextMaintenance, t.pacer.GetReadyTime(channel, t.rate.getQuantumBytes()))
 		}
 		if t.buildNextPacket(channel, &packets[count], now) {
 			recordPacket()
