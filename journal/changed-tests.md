@@ -65,3 +65,18 @@ A model tester checked the changes after a0349cb. The replacement test, which no
 for each rerun. The search's tests are right, except that a truncated statement lost its case with `--new-rows`; files-lost-segment-blocks-new-batches.md restores it.
 
 `TestSubmitSplitsAtTheRequestLimit` failed once on a busy host, because it expected two concurrent requests in order. It now accepts either order.
+
+## After 29761ff
+
+Model testers that wrote none of these changes judged them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestSubmitSplitsAtTheRequestLimit` | The old assertion was wrong: `Submit` promises the order of outcomes, not of requests. Each of four mutations of the limit fails it in 100 of 100 runs |
+| Promise check: [a pending retry](promise-check-pending-retry.md) | The old rule was wrong, and each condition of the exception is tested |
+| Title samples that moved from accepted to refused without a control | Four had to move, because they have the form of a cut file's control. Moving `Payments: 2027` and `Payments` above `2027` was a loosening |
+| The scripts `files-key-value-title-refused` and `files-identifier-in-title-refused` | They are wrong for six titles such as `Type,Payments` above `Company,4711`, which have the form of a count. Each refusal names the value, and `--control-total` settles it |
+| `TestRunWithoutProofsDoesNotCountTheRowOfAnotherRun` | As strict. Without proofs, a run cannot know that a row is an earlier run's |
+| `TestExpiredGroupIsNotRefusedWhileItsRenewalCanSettle` | Its expected failure demanded one remedy. The new tests are stricter |
+| `TestTokenFileNeedsNoFinalLineBreak`, replaced | The old assertion was not wrong: it guarded a compatibility that the fix gives up, with an upgrade step. Added line breaks in access_test.go hid a change for a repeated secret |
+| The archive's `hangingStore` and the test peers | Only new methods |
