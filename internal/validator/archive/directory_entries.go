@@ -87,7 +87,10 @@ func (d *Directory) makeDirectory(ctx context.Context, name string) error {
 			if isUnsynced {
 				_ = d.fileSystem.RemoveEmptyDirectory(path) // It is not empty if a release without markers has used it.
 			}
-			return d.fileSystem.MakeSubdirectory(path)
+			err := d.fileSystem.MakeSubdirectory(path)
+			// After a kill before this call, the marker makes another user replace the directory.
+			d.fileSystem.InheritAccess(path, d.root)
+			return err
 		})
 	}
 	d.fileSystem.InheritAccess(filepath.Join(d.root, name), d.root)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -76,4 +77,42 @@ func TestObjectsAreAsAccessibleAsTheRoot(t *testing.T) {
 			}
 		}
 	}
+}
+
+// userFS can change the access only of the directories that it has created. If isKilled is set, its goroutine ends at the first attempt.
+type userFS struct {
+	vfs.OS
+	ownedPaths map[string]bool
+	isKilled   bool
+}
+
+func (f userFS) MakeSubdirectory(path string) error {
+	_, err := os.Stat(path)
+	f.ownedPaths[path] = errors.Is(err, fs.ErrNotExist)
+	return f.OS.MakeSubdirectory(path)
+}
+
+func (f userFS) InheritAccess(path, directory string) {
+	if f.ownedPaths[path] {
+		if f.isKilled {
+			runtime.Goexit()
+		}
+		f.OS.InheritAccess(path, directory)
+	}
+}
+
+func TestAnotherUserReplacesASubdirectoryThatAKillLeftPrivate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root := t.TempDir()
+		require.NoError(t, os.Chmod(root, 0o770))
+		go func() {
+			err := NewDirectory(userFS{ownedPaths: map[string]bool{}, isKilled: true}, root, "a").Put(t.Context(), "segments/7", strings.NewReader("data"), false)
+			t.Errorf("the upload returned %v, expected the kill", err)
+		}()
+		synctest.Wait()
+		require.NoError(t, NewDirectory(userFS{ownedPaths: map[string]bool{}}, root, "b").Put(t.Context(), "segments/7", strings.NewReader("data"), false))
+		if mode := require.Value(os.Stat(root + "/segments")).Mode().Perm(); mode != 0o770 {
+			t.Errorf("the subdirectory has mode %v, expected that of the root", mode)
+		}
+	})
 }
