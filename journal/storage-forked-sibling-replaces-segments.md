@@ -6,9 +6,11 @@
 - **Fix.** The last header of a segment is compared with the block table before every search of an upload, once for each salt, and before a summary scans it.
   - A summary has the hash of its last block in a part that its table of contents omits, so 6024621 still accepts it. One without that part is never read, and is replaced.
   - A foreign segment is copied to `forks/` and read back before it is replaced. The other side restores that copy, and needs no peer.
+  - A model tester saw two ways around that copy. A segment that seems damaged is now opened again, because the other side may have replaced it during the comparison. A foreign one whose copy fails with a read error stays.
+  - The fork procedure backs up each side's archive too.
 - **Tried first.** Emptying the summaries before their last segment was replaced. A foreign summary still passed if 6024621 replaced that segment, or during its own upload.
 - **Rejected.** Names with the hash. A validator that executes its archive again has no block table, so it cannot form them.
-- **What remains.** A sibling that runs 6024621 keeps no copy. While both sides run, they take turns with each name, and reads get `unavailable` meanwhile.
+- **What remains.** A sibling that runs 6024621 keeps no copy. Nor does any validator of a segment whose last header is unreadable, or that the other side uploads during its own upload. While both sides run, they take turns with each name, and reads get `unavailable` meanwhile.
 - **Cost.** One more read for each comparison of an object, and for its first search. The build of a summary takes 16 more. After an upgrade each summary is built again, during the check of all segments that
   follows it anyway. Until then a search reads the segments below it, so a statement over a long history is slow or `unavailable`.
 - **Tests.** `shared_archive_fork_test.go`.

@@ -7,3 +7,5 @@
   A model's reading then found that a validator that synced during the outage had no copies, and so gave no receipts. While its archive is unreachable, it now takes them from peers.
 - **Cost.** One small file for each change of the snapshot.
 - **Tests.** `TestHandoffsAreServedWhileTheArchiveIsDown`, `TestValidatorThatSyncsDuringAnArchiveOutageFetchesTheHandoffs`.
+- **Second find.** A model tester showed that the handoffs came from peers only while the validator's own archive was down. Otherwise they waited for their whole segment, and so for a peer's archive.
+  Every step now fetches those that the archive has not given. Test: `TestValidatorFetchesTheHandoffsWhileOnlyThePeersArchivesAreDown`.

@@ -54,6 +54,7 @@ type Archiver struct {
 	isLocationChecked atomic.Bool
 	// suspected has the unchecked blocks that the archive had before it lost objects. Only RunHistory uses it.
 	suspected blocklog.HeightSet
+	unbound   unboundQueue
 
 	mutex                        sync.Mutex
 	requests                     []history.ObjectID
@@ -79,6 +80,7 @@ type HistoryStatus struct {
 func (a *Archiver) newHistory(objects *archive.Archive, requestRepair func(history.ObjectID)) *history.History {
 	return &history.History{Config: history.Config{
 		Archive: objects, Network: a.network, SegmentBlocks: a.segmentBlocks, ReadBlockRow: a.index.ReadBlockRow, RequestRepair: requestRepair,
+		ReportUnboundSummary: a.unbound.addSummary,
 	}}
 }
 

@@ -38,7 +38,7 @@ func (w *historyWorker) copyHandoffs(ctx context.Context) (hasWorked bool, _ err
 	return w.drainHandoffs(ctx, func(height uint64) bool { return w.isChecked(w.GetSegment(height)) }, w.readArchivedHandoff)
 }
 
-// fetchHandoffs replaces copyHandoffs while the archive is unreachable.
+// fetchHandoffs takes from peers the handoffs that copyHandoffs has left, because their segments are unchecked or unreadable.
 func (w *historyWorker) fetchHandoffs(ctx context.Context) (hasWorked bool, _ error) {
 	return w.drainHandoffs(ctx, func(uint64) bool { return true }, w.fetchHandoff)
 }

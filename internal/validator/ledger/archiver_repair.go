@@ -13,8 +13,19 @@ import (
 // ensureObject is History.Ensure with counters. It asks for the repair of a child that fails a summary.
 func (w *historyWorker) ensureObject(ctx context.Context, id history.ObjectID, source history.Source) error {
 	uploadCause, err := w.Ensure(ctx, id, source, w.peers.VerifyCertificate)
-	if child, isChildError := errors.AsType[*history.ChildError](err); isChildError && archive.NeedsReplacement(child.Cause) {
+	child, isChildError := errors.AsType[*history.ChildError](err)
+	hasUnboundChild := isChildError && errors.Is(child.Cause, history.ErrUnboundSummary)
+	if hasUnboundChild {
+		w.unbound.addSummary(child.Child)
+	} else if isChildError && archive.NeedsReplacement(child.Cause) {
 		w.requestRepair(child.Child)
+	}
+	if err != nil && id.Level > 0 && (!isChildError || hasUnboundChild) {
+		// Searches do not need a summary of commit 6024621, and a validator with read-only access cannot replace it.
+		if presenceErr := w.CheckPresence(ctx, id); errors.Is(presenceErr, history.ErrUnboundSummary) || presenceErr == nil && hasUnboundChild {
+			w.unbound.addSummary(id)
+			err = nil
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("store %s: %w", id, err)

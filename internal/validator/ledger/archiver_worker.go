@@ -30,10 +30,10 @@ type historyWorker struct {
 	peers  HistoryPeers
 	logger *slog.Logger
 
-	locations, replays, repairs, checks, releases, uploads, handoffCopies, handoffFetches, scrubs historyTask
+	locations, replays, repairs, checks, releases, uploads, handoffCopies, handoffFetches, summaries, scrubs historyTask
 	// releasedFloor is the floor at the last release of the log.
-	releasedFloor                            *floor
-	nextReleaseTime, scrubTime, locationTime time.Time
+	releasedFloor                                              *floor
+	nextReleaseTime, scrubTime, locationTime, unboundRetryTime time.Time
 	// skipped has the unchecked segments that have failed in the current pass, and failed those of any pass.
 	skipped, failed blocklog.HeightSet
 	replay          rowReplay
@@ -122,10 +122,14 @@ func (w *historyWorker) runStep(ctx context.Context) (hasWorked bool, err error)
 		attempt func(context.Context) (bool, error)
 	}{
 		{&w.repairs, w.serveRepairRequest}, {&w.checks, w.checkNextSegment},
-		{&w.uploads, w.archiveSegment}, {&w.handoffCopies, w.copyHandoffs}, {&w.releases, w.releaseLocalCopy}, {&w.scrubs, w.scrubIfDue},
+		{&w.uploads, w.archiveSegment}, {&w.handoffCopies, w.copyHandoffs}, {&w.handoffFetches, w.fetchHandoffs},
+		{&w.releases, w.releaseLocalCopy}, {&w.summaries, w.replaceUnboundSummary}, {&w.scrubs, w.scrubIfDue},
 	} {
 		hasWorked = w.runTask(ctx, task.state, task.attempt) || hasWorked
-		err = errors.Join(err, task.state.err)
+		// A failure of the peers is none of the archive.
+		if task.state != &w.handoffFetches {
+			err = errors.Join(err, task.state.err)
+		}
 	}
 	w.otherTasksDuration = time.Since(startTime)
 	return hasWorked, err

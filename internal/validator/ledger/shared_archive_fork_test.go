@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // openForkedSibling returns a validator of objects whose history has only empty blocks after height 10.
@@ -139,19 +139,57 @@ func TestSummaryWithoutAHashIsReplacedAndNotCountedAsDamage(t *testing.T) {
 		h, objects := newLongHistory(t), newTestArchive()
 		f, id := h.openArchived(objects), history.ObjectID{Level: 1}
 		segments := f.Archiver.history
-		stored := require.Value(segments.Archive.Open(t.Context(), id.String()))
-		// The table of contents starts with the number of directories, tables and pages, and then has the first page.
-		var page archive.Part
-		page.Code(codec.NewDecoder(stored.Contents[2+2+4:]))
-		require.NoError(t, segments.Archive.Upload(t.Context(), id.String(), true, func(sink archive.Sink) ([]byte, error) {
-			_, err := sink.AddPart(require.Value(stored.ReadPart(t.Context(), page)))
-			return stored.Contents, err
-		}))
+		f.removeSummaryHash(id)
 		requireHistory(t, f, describeHistory(t, h.fixture), "before the replacement")
 		f.runHistoryFor(time.Minute, newNetworkPeers())
 		require.NoError(t, segments.Verify(t.Context(), id, nil, nil))
 		if status := f.Archiver.GetHistoryStatus(); status.RepairedCount > 0 || status.DamagedCount > 0 || status.UncheckedBlocks > 0 {
 			t.Errorf("the status is %+v, expected no repair, damage or unchecked block", status)
 		}
+	})
+}
+
+func TestSegmentThatAForkedSiblingUploadsDuringVerifyIsCopied(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects, id := newLongHistory(t), newTestArchive(), history.ObjectID{Number: 5}
+		f, sibling := h.openCopy(), h.openForkedSibling(objects)
+		objects.connectValidator(f)
+		require.NoError(t, f.Archiver.history.Upload(t.Context(), id, f.Archiver.readLocalBlock, false))
+		replaceSegment := sync.OnceFunc(func() {
+			require.NoError(t, sibling.Archiver.history.Upload(t.Context(), id, sibling.Archiver.readLocalBlock, true))
+		})
+		_, err := f.Archiver.history.Ensure(t.Context(), id, func(ctx context.Context, height uint64) (*history.Block, error) {
+			replaceSegment()
+			return f.Archiver.readLocalBlock(ctx, height)
+		}, nil)
+		require.NoError(t, err)
+		name := fmt.Sprintf("forks/%010d-%x", id.Number, require.Value(sibling.Archiver.index.ReadBlockRow(24)).Hash[:])
+		_, err = f.Archiver.history.Archive.OpenCopy(t.Context(), name, id.String())
+		require.NoError(t, err)
+	})
+}
+
+// unreadableStartStore fails each read of the first byte of an object, as a bad sector does.
+type unreadableStartStore struct{ archive.Store }
+
+func (s unreadableStartStore) ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if offset == 0 {
+		return nil, archive.ErrDamaged
+	}
+	return s.Store.ReadRange(ctx, name, offset, length)
+}
+
+func TestSegmentOfAForkedSiblingIsKeptIfItsCopyFails(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, objects, id := newLongHistory(t), newTestArchive(), history.ObjectID{Number: 5}
+		f, sibling := h.openCopy(), h.openForkedSibling(objects)
+		require.NoError(t, sibling.Archiver.history.Upload(t.Context(), id, sibling.Archiver.readLocalBlock, false))
+		f.useStore(unreadableStartStore{openTestStore(t, objects.disk, "a")})
+		if _, err := f.Archiver.history.Ensure(t.Context(), id, f.Archiver.readLocalBlock, nil); err == nil {
+			t.Error("Ensure succeeded, expected the error of the copy")
+		}
+		require.NoError(t, sibling.Archiver.history.Verify(t.Context(), id, sibling.Archiver.readLocalBlock, nil))
 	})
 }

@@ -218,10 +218,31 @@ func TestValidatorThatSyncsDuringAnArchiveOutageFetchesTheHandoffs(t *testing.T)
 		objects.connectValidator(peer)
 		objects.connectValidator(f)
 		f.runHistoryFor(time.Minute, newNetworkPeers(peer))
-		lastEpoch := h.genesis.Parameters.GetEpoch(h.Head().Header.Height)
-		expected := require.Value(h.ListSnapshotChanges(lastEpoch))
-		if changes, err := f.ListSnapshotChanges(lastEpoch); err != nil || !reflect.DeepEqual(changes, expected) || len(expected) < 2 {
-			t.Errorf("%d changes of the snapshot with error %v, expected the peer's %d and at least 2", len(changes), err, len(expected))
-		}
+		requireSnapshotChanges(t, f, h)
 	})
+}
+
+func TestValidatorFetchesTheHandoffsWhileOnlyThePeersArchivesAreDown(t *testing.T) {
+	t.Parallel()
+	for _, ownArchive := range []*testArchive{nil, newTestArchive()} {
+		synctest.Test(t, func(t *testing.T) {
+			h, peerArchive := newLongHistory(t), newTestArchive()
+			peer, f := h.openArchived(peerArchive), h.openSynced(0)
+			peerArchive.isDown.Store(true)
+			peer.reopen()
+			peerArchive.connectValidator(peer)
+			ownArchive.connectValidator(f)
+			f.runHistoryFor(time.Minute, newNetworkPeers(peer))
+			requireSnapshotChanges(t, f, h)
+		})
+	}
+}
+
+func requireSnapshotChanges(t *testing.T, f *fixture, h *variedHistory) {
+	t.Helper()
+	lastEpoch := h.genesis.Parameters.GetEpoch(h.Head().Header.Height)
+	expected := require.Value(h.ListSnapshotChanges(lastEpoch))
+	if changes, err := f.ListSnapshotChanges(lastEpoch); err != nil || !reflect.DeepEqual(changes, expected) || len(expected) < 2 {
+		t.Errorf("%d changes of the snapshot with error %v, expected the peer's %d and at least 2", len(changes), err, len(expected))
+	}
 }

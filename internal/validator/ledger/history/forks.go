@@ -87,6 +87,19 @@ func (h *History) checkSegmentHistory(ctx context.Context, segment *object) erro
 	return nil
 }
 
+// classifyDamage takes an archive.ErrDamaged of segment, and opens that again: the other side of a fork may have replaced it during
+// the reads. It returns damageErr unless the segment is foreign, or the archive is unreachable.
+func (h *History) classifyDamage(ctx context.Context, segment ObjectID, damageErr error) error {
+	stored, err := h.openObject(ctx, segment)
+	if err == nil {
+		err = h.checkSegmentHistory(ctx, stored)
+	}
+	if _, isForeign := errors.AsType[*foreignSegmentError](err); isForeign || err != nil && !archive.NeedsReplacement(err) {
+		return err
+	}
+	return damageErr
+}
+
 func formatForkName(segment ObjectID, lastHash protocol.Hash) string {
 	return fmt.Sprintf("forks/%010d-%x", segment.Number, lastHash[:])
 }
@@ -95,7 +108,9 @@ func formatForkName(segment ObjectID, lastHash protocol.Hash) string {
 // the other side has kept of this history's. If archive.NeedsReplacement holds for its error, the segment may be replaced.
 func (h *History) exchangeForeignSegment(ctx context.Context, foreign *foreignSegmentError) error {
 	id := foreign.segment.id
-	if err := foreign.segment.CopyTo(ctx, formatForkName(id, foreign.lastHash)); err != nil && !archive.NeedsReplacement(err) {
+	if err := foreign.segment.CopyTo(ctx, formatForkName(id, foreign.lastHash)); errors.Is(err, archive.ErrDamaged) {
+		return fmt.Errorf("%s belongs to another history and cannot be copied; delete it once the members have reconciled the fork: %s", id, err.Error())
+	} else if err != nil && !errors.Is(err, archive.ErrMissing) {
 		return err
 	}
 	own, err := h.Archive.OpenCopy(ctx, formatForkName(id, foreign.ownHash), id.String())

@@ -22,6 +22,8 @@ type Config struct {
 	ReadBlockRow func(height uint64) (*index.BlockRow, error)
 	// RequestRepair gets each object that a read finds missing or damaged.
 	RequestRepair func(ObjectID)
+	// ReportUnboundSummary replaces RequestRepair for ErrUnboundSummary.
+	ReportUnboundSummary func(ObjectID)
 }
 
 // History is the objects of one archive. It is safe for concurrent use. Values that it returns must not be modified.
@@ -100,7 +102,9 @@ func readObject[Result any](ctx context.Context, h *History, id ObjectID, read f
 		}
 		h.cache.removeObject(id)
 	}
-	if archive.NeedsReplacement(err) {
+	if errors.Is(err, ErrUnboundSummary) {
+		h.ReportUnboundSummary(id)
+	} else if archive.NeedsReplacement(err) {
 		h.RequestRepair(id)
 	}
 	return result, err

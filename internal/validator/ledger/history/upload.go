@@ -81,7 +81,9 @@ func (h *History) Ensure(ctx context.Context, id ObjectID, source Source, verify
 		}
 		return h.Archive.Sync(ctx, id.String())
 	}
-	err = verifyAndSync()
+	if err = verifyAndSync(); id.Level == 0 && errors.Is(err, archive.ErrDamaged) {
+		err = h.classifyDamage(ctx, id, err)
+	}
 	if foreign, isForeign := errors.AsType[*foreignSegmentError](err); isForeign {
 		if uploadCause, err = err, h.exchangeForeignSegment(ctx, foreign); err == nil {
 			err = verifyAndSync()
