@@ -12,7 +12,9 @@ Two runs that one block woke then signed equal bytes (`files-equal-transactions-
 
 A model's reading found that the last lookup of markers could go to a validator that was behind the run's results, miss the other run's marker, and so count its rows silently. That lookup and the proofs now require the height of the last result.
 
-A run whose validators all fail after its outcomes cannot learn the salts (`files-failed-attribution-counts-twice`). A first fix only warned. Now those rows have `run` `unknown`, and a sum of their own, so no two totals have one payment. The exit status stays 0: every row is settled, and a rerun would count none of them. An interrupted run reads proofs for 2 s more, or each of its rows would be unknown.
+A run whose validators all fail after its outcomes cannot learn the salts (`files-failed-attribution-counts-twice`). A first fix only warned. Now those rows have `run` `unknown`, and a sum of their own, so no two totals have one payment. The exit status stays 0: every row is settled, and a rerun would count none of them. An interrupted run still reads proofs, or each of its rows would be unknown.
+
+A model tester found that a fixed 2 s for that left most of 130,000 settled rows unknown on healthy validators (`files-interrupted-run-total-too-low`). The 2 s now restart at each proof. The whole wait is limited to 20 s, so that a supervisor's SIGKILL is unlikely to precede the results. Test: `TestInterruptedRunReadsProofsWhileTheyArrive`.
 
 **Cost.** One lookup at the end of a run, and with UUIDs or after an overlap one proof for each transaction that has a row without an encrypted reference, or about ten where the other run took rows. A rerun whose rows were all paid meanwhile by the interrupted run exits with 6, not 0. A row expires up to 1 s earlier. Two runs still both count a transaction if they sign equal rows within a second and their markers' positions give one remainder of 1,000, which markers that are under 1,000 entries apart in one block do not.
 

@@ -13,8 +13,12 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// attributionGracePeriod is the time for which an interrupted run still reads the proofs of its results.
-const attributionGracePeriod = 2 * time.Second
+const (
+	// attributionGracePeriod is the time for which an interrupted run waits for the next proof of its results.
+	attributionGracePeriod = 2 * time.Second
+	// maxAttributionDelay bounds the time by which those proofs delay the results of an interrupted run.
+	maxAttributionDelay = 20 * time.Second
+)
 
 // signedRows are the rows of one of this run's transactions.
 type signedRows struct {
@@ -29,12 +33,10 @@ func (l *lease) attributeRows(runContext context.Context) error {
 	r := l.run
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(runContext))
 	defer cancel(nil)
+	proofArrivals := make(chan struct{}, 1)
 	defer context.AfterFunc(runContext, func() {
-		select {
-		case <-time.After(attributionGracePeriod):
-			cancel(context.Cause(runContext))
-		case <-ctx.Done():
-		}
+		waitWhileProofsArrive(ctx, proofArrivals)
+		cancel(context.Cause(runContext))
 	})()
 	// Other clients received the results. A validator that is behind them can lack the proofs, and another run's marker.
 	for index := range r.Results {
@@ -47,9 +49,24 @@ func (l *lease) attributeRows(runContext context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentLookups)
 	for _, signed := range r.signed {
-		group.Go(func() error { return r.attributeTransaction(groupContext, signed) })
+		group.Go(func() error { return r.attributeTransaction(groupContext, signed, proofArrivals) })
 	}
 	return group.Wait()
+}
+
+// waitWhileProofsArrive returns when ctx ends, after attributionGracePeriod without an arrival, or after maxAttributionDelay.
+func waitWhileProofsArrive(ctx context.Context, proofArrivals <-chan struct{}) {
+	ctx, cancel := context.WithTimeout(ctx, maxAttributionDelay)
+	defer cancel()
+	for {
+		select {
+		case <-proofArrivals:
+		case <-time.After(attributionGracePeriod):
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // mayOverlap reports whether another run of the batch can have sent rows at the same time as this one.
@@ -63,7 +80,7 @@ func (l *lease) mayOverlap(ctx context.Context) bool {
 }
 
 // attributeTransaction sets IsEarlier for the rows of signed that another transaction took. They all precede those that it took itself.
-func (r *Run) attributeTransaction(ctx context.Context, signed signedRows) (readErr error) {
+func (r *Run) attributeTransaction(ctx context.Context, signed signedRows, proofArrivals chan<- struct{}) (readErr error) {
 	getPosition := func(offset int) protocol.Position { return r.Results[signed.indexes[offset]].Position }
 	var offsets []int
 	for offset, index := range signed.indexes {
@@ -80,6 +97,10 @@ func (r *Run) attributeTransaction(ctx context.Context, signed signedRows) (read
 		key := protocol.TransferKey{Firm: r.firm, ID: r.file.Rows[signed.indexes[offsets[rank]]].Transfer.ID}
 		proven, err := retryWhileRateLimited(ctx, func() (*client.ProvenEntry, error) { return r.reader.GetProof(ctx, key) })
 		readErr = cmp.Or(readErr, err)
+		select {
+		case proofArrivals <- struct{}{}:
+		default:
+		}
 		return err != nil || proven.Entry.Salt == transaction.DeriveEntrySalt(r.options.Client.Network, offsets[rank])
 	}
 	earlierCount := 0

@@ -169,16 +169,17 @@ func TestRunWithoutProofsDoesNotCountTheRowOfAnotherRun(t *testing.T) {
 	})
 }
 
-// proofInterrupter calls interrupt before each request for a proof.
+// proofInterrupter calls interrupt before each request for a proof, and sends the request after delay.
 type proofInterrupter struct {
 	http.RoundTripper
 	interrupt func()
+	delay     time.Duration
 }
 
 func (p proofInterrupter) RoundTrip(request *http.Request) (*http.Response, error) {
 	if strings.HasSuffix(request.URL.Path, "/proof") {
 		p.interrupt()
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(p.delay)
 		if err := request.Context().Err(); err != nil {
 			return nil, err
 		}
@@ -191,10 +192,33 @@ func TestInterruptedRunStillAttributesItsRows(t *testing.T) {
 		ctx, interrupt := context.WithCancel(t.Context())
 		defer interrupt()
 		m := newMachine(t, c)
-		m.options.Client.HTTPClient = &http.Client{Transport: proofInterrupter{m, interrupt}}
+		m.options.Client.HTTPClient = &http.Client{Transport: proofInterrupter{m, interrupt, 100 * time.Millisecond}}
 		result := require.Value(m.payFile(ctx, "", fmt.Sprintf("id,%s%032d,F0-1,F0-7,USD,1\n", testHeader, 1)))[0]
 		if ctx.Err() == nil || result.IsRunUnknown || result.IsEarlier {
 			t.Errorf("the run has %+v and context error %v, expected its own row after an interruption", result, ctx.Err())
 		}
 	})
+}
+
+func TestInterruptedRunReadsProofsWhileTheyArrive(t *testing.T) {
+	for delay, isUnknownExpected := range map[time.Duration]bool{attributionGracePeriod * 3 / 4: false, attributionGracePeriod * 5 / 4: true} {
+		nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+			ctx, interrupt := context.WithCancel(t.Context())
+			defer interrupt()
+			const row = "%032d,F0-1,F0-7,USD,100\n"
+			text, first := "id,"+testHeader+fmt.Sprintf(row, 1), newMachine(t, c)
+			first.delays = [][2]time.Duration{{}, {15 * time.Second, 0}}
+			first.options.Client.HTTPClient = &http.Client{Transport: proofInterrupter{first, interrupt, delay}}
+			// A row that another run paid takes two consecutive requests for a proof.
+			var runs sync.WaitGroup
+			defer runs.Wait()
+			runs.Go(func() {
+				time.Sleep(4 * time.Second)
+				require.Value(newMachine(t, c).payFile(t.Context(), "", text+fmt.Sprintf(row, 2)))
+			})
+			if result := require.Value(first.payFile(ctx, "", text))[0]; result.IsRunUnknown != isUnknownExpected || result.IsEarlier == isUnknownExpected {
+				t.Errorf("with a delay of %s the run has %+v, expected IsRunUnknown %t", delay, result, isUnknownExpected)
+			}
+		})
+	}
 }

@@ -317,7 +317,7 @@ func (r *Run) Send(ctx context.Context) error {
 		_ = r.writeRunState(state) // without it, the next run of a changed file waits for this run's expiry
 	}
 	if err := runLease.attributeRows(ctx); err != nil {
-		fmt.Fprintf(r.options.Progress, "The validators did not show which run sent some rows, so their run is unknown, and the total omits them: %v\n", err)
+		fmt.Fprintf(r.options.Progress, "The run ended before the validators showed which run sent some rows, so their run is unknown, and the total omits them: %v\n", err)
 	}
 	if err == nil && slices.ContainsFunc(r.Results, isPending) {
 		return ErrRetryInFlight
