@@ -37,3 +37,19 @@ A model tester then showed that `3600.00,Net total`, `5,Record count` and `Payme
 **Left as it is.** `Pay on invoice 20280215` names an invoice, and `Pay period from 15/02/28` a period, for which an advance is legitimate. Neither label announces the day of payment. Refusing short dates after `Period` would refuse `Period from 01/08/27` in January.
 
 **Tests.** `TestTitleControlThatLooksLikeAnIdentifierOrYearIsCompared`, `TestTitleIdentifierThatLooksLikeAControlIsAccepted`, `TestControlTotalDoesNotSettleADefiniteOrUncoveredTitle`.
+
+## Numbers before a label, and numbers with a key
+
+A model tester found all four.
+
+- `files-title-quoted-total-misread`: `Acme,"1,314.50",Net total` was read as 314.50, so the whole file was refused and a cut one paid. A cell could end at any comma. It no longer ends inside a quoted number, one between other delimiters, or at a possible thousands separator.
+- `files-title-total-before-period-ignored`: `3600.00,Total,December 2026` was ignored, because any later digit counted as the label's own number. Now only a number that the label would take does.
+- `files-title-keyed-number-refused`: `Account,4711,Totals in USD` was refused, because any cell with a control word was a label. Before a heading, name or note, a number with its own key is now no control unless it has two decimals, and one after other text is ambiguous.
+- `files-title-keyed-year-refused`: `Report,Payments` above `Year,2026` was read as a count. A year after `Year`, and four or more digits after `Account`, are values of those keys, unless the cell above is a plain label such as `Total`.
+
+**Cost.** `Fee,2.50,not included in total` needs another control. So does `4711,Payroll totals,December 2026`, as it did without the year. An unquoted `Acme,2,314.50,Total` is read as 2,314.50.
+
+**Left as it is.** `Payments: 2027`, and `Payments` above `2027`, still need another control. They are also the count of a file of 2,027 rows, so accepting them pays that file when it is cut (`TestTitleCountThatLooksLikeAYearShowsALostRow`).
+A wrong `5 payments`, `Account 4711 payments: 5` or `Batch 3600 net total` is still not compared.
+
+**Tests.** `TestTitleNumberBeforeItsLabelIsReadWhole`, `TestTitleNumberWithItsOwnKeyIsNoControl`. Every ambiguous title is also tested as a spreadsheet pads it.

@@ -1,11 +1,20 @@
 package paymentcsv
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
 
 const (
 	smallTable = majorHeader + rowStart + "1234.50,a\n" + rowStart + "80.00,b\n"
 	smallRows  = "rows 123450 a;8000 b;"
 )
+
+// listTitleVariants returns the lines of title as typed, and as a spreadsheet pads them to the width of the table.
+func listTitleVariants(title string) []string {
+	return []string{title + "\n", strings.ReplaceAll(title+"\n", "\n", ",,,\r\n")}
+}
 
 func TestTitleControlThatLooksLikeAnIdentifierOrYearIsCompared(t *testing.T) {
 	for _, title := range []string{
@@ -14,15 +23,19 @@ func TestTitleControlThatLooksLikeAnIdentifierOrYearIsCompared(t *testing.T) {
 		"Total staff salaries 2026", "Total salaries 2026, count 2", "2026 in total", "2026,Total", "Our total this month comes to 2026", "Payroll total 2027",
 		"Department 3600 total", "Batch 3600 total, count 2", "Account 17 total",
 		"5,Number of payments", "3600,Salary total,Acme", "Payments,5", "3600,Total Salaries", "Total Salaries\n2026", "Acme,Transactions,5", "Payments: 3600.00",
+		"Fee,2.50,not included in total", "Acme,3600.00,Total salaries", "Reference,3600.00,Payroll totals", "Q1,3600,Payroll totals", "Period 12/2026,3600,Payroll totals",
+		"Account,3600,Total", "Type,Payments\nAccount,5", "Period,Total\nYear,2026",
 	} {
-		text := title + "\n" + smallTable
-		checkReadCases(t, []readCase{
-			{text, Options{}, "pass --control-total"},
-			{text, Options{ControlTotals: []string{"1314.50"}}, smallRows},
-			{text, Options{ControlTotals: []string{"1400.00"}}, "expected 1400.00"},
-			{text + "Total,,USD,1314.50\n", Options{}, smallRows},
-			{title + "\nTotal: 1314.50\n" + smallTable, Options{}, smallRows},
-		})
+		for _, lines := range listTitleVariants(title) {
+			text := lines + smallTable
+			checkReadCases(t, []readCase{
+				{text, Options{}, "pass --control-total"},
+				{text, Options{ControlTotals: []string{"1314.50"}}, smallRows},
+				{text, Options{ControlTotals: []string{"1400.00"}}, "expected 1400.00"},
+				{text + "Total,,USD,1314.50\n", Options{}, smallRows},
+				{lines + "Total: 1314.50\n" + smallTable, Options{}, smallRows},
+			})
+		}
 	}
 }
 
@@ -52,4 +65,51 @@ func TestControlTotalDoesNotSettleADefiniteOrUncoveredTitle(t *testing.T) {
 		{"Batch 3600 total\n" + smallTable, Options{ControlCount: 2}, "the title states"},
 		{"Type,Payments\nCompany,5\nTotal: 1314.50 USD\n" + smallTable + "F0-2,F1-2,EUR,7.00,c\n", Options{}, "the title states"},
 	})
+}
+
+func TestTitleNumberBeforeItsLabelIsReadWhole(t *testing.T) {
+	for _, title := range []string{
+		`Acme,"1,314.50",Net total`, `Acme,"1,314.50",Total salaries`, `Acme,"$1,314.50",Total`, `Acme,"1,314.50 total"`, `Acme;1,314.50;Total`,
+		`Acme, 1,314.50 total`, `"1,314.50",Total,December 2026`, `Acme,"1,314.50",Total,Account 4711`, `1314.50,Total for December 2026`, `Acme,17,1314.50,Total`,
+		`Q1,1314.50,Total,December 2026`, `"US$1,314.50",Total salaries`, `Acme 1,314.50,Total salaries`,
+	} {
+		for _, lines := range listTitleVariants(title) {
+			checkReadCases(t, []readCase{
+				{lines + smallTable, Options{}, smallRows},
+				{lines + majorHeader + rowStart + "314.50,a\n", Options{}, "the title states"},
+			})
+		}
+	}
+	checkReadCases(t, []readCase{
+		{`"1,314.50 total",count 2` + "\n" + smallTable, Options{}, smallRows},
+		{`"1,314.50 total count: 1"` + "\n" + majorHeader + rowStart + "314.50,a\n", Options{}, "the title states"},
+		{"Acme;1314,50;Total\nAcme 1314,50;Total salaries\nfrom;to;currency;amount_major;reference\nF0-1;F1-1;USD;1314,50;a\n", Options{}, "rows 131450 a;"},
+		{"2,Record count,December 2026\n" + smallTable, Options{}, smallRows},
+		{"5,Record count,December 2026\n" + smallTable, Options{}, "the title states"},
+		{"3600.00,Total,Count,2\n" + smallTable, Options{}, "the title states"},
+	})
+}
+
+func TestTitleNumberWithItsOwnKeyIsNoControl(t *testing.T) {
+	for _, title := range []string{
+		"Customer no.,4711,TotalEnergies SE", "Sort code,20-00-00,Total Fitness Ltd", "Account,4711,Totals in USD", "Period,12,Payroll totals", "Version,1.2,Totals in USD",
+		"Account,4711,Total,USD,1314.50", "Acme,4711,Total: 1314.50", "Customer no.,4711,Total Rewards payout 2026", "4711,Total Fitness Ltd,December 2026",
+		"Report,Payments\nYear,2026", "Report,Payments\nTax year,2026", "Report,Transactions\nFiscal year,2026", "Company,TotalEnergies\nYear,2026",
+		"Report,Payroll totals\nYear,2026", "Report:,Transactions\nAccount:,12345678",
+	} {
+		for _, lines := range listTitleVariants(title) {
+			checkReadCases(t, []readCase{{lines + smallTable, Options{}, smallRows}})
+		}
+	}
+}
+
+func TestTitleCountThatLooksLikeAYearShowsALostRow(t *testing.T) {
+	var rows strings.Builder
+	for index := range 2026 {
+		fmt.Fprintf(&rows, "%s1.00,r%d\n", rowStart, index)
+	}
+	for _, title := range []string{"Payments: 2027\n", "Payments\n2027\n"} {
+		text := title + majorHeader + rows.String()
+		checkReadCases(t, []readCase{{text, Options{}, "the file has 2026 rows"}, {text + rowStart + "1.00,last\n", Options{}, "100 last;"}})
+	}
 }

@@ -20,7 +20,10 @@ var (
 	// compactDatePattern matches a date of the form YYYYMMDD.
 	compactDatePattern = regexp.MustCompile(`^20\d\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\d|3[01])$`)
 	// keyCellPattern matches the label of an identifier or a period.
-	keyCellPattern = regexp.MustCompile(`(?i)\b(?:id|no|number|code|ref|reference|period|week|page|version)\W*$`)
+	keyCellPattern = regexp.MustCompile(`(?i)\b(?:` + identifierKeys + `)\W*$`)
+	// keyedYearPattern and keyedAccountPattern match a key and its value, joined by a space.
+	keyedYearPattern    = regexp.MustCompile(`(?i)^` + yearKeys + `:? 20\d\d$`)
+	keyedAccountPattern = regexp.MustCompile(`(?i)^account:? \d{4,}$`)
 	// columnGapPattern separates columns that are aligned with spaces.
 	columnGapPattern = regexp.MustCompile(`  +`)
 )
@@ -103,8 +106,11 @@ func joinCells(labels []string, line title, delimiter rune) (pairs []title, hasC
 		// A label that is followed by its value has none in line.
 		next := strings.Join(labels[index+1:min(index+2, len(labels))], "")
 		isAmount := amountCellPattern.MatchString(value) && !isPeriod && (!compactDatePattern.MatchString(value) || controlWordPattern.MatchString(label))
+		keyAndValue := strings.Join(values[max(index-1, 0):index+1], " ")
+		isKeyed := keyedYearPattern.MatchString(keyAndValue) && !amountLabelPattern.MatchString(label) && !countLabelPattern.MatchString(label) ||
+			keyedAccountPattern.MatchString(keyAndValue) && !controlWordPattern.MatchString(label)
 		switch {
-		case hasDigit(label), amountCellPattern.MatchString(next):
+		case hasDigit(label), amountCellPattern.MatchString(next), isKeyed && !dateCellPattern.MatchString(label):
 			continue
 		case dateCellPattern.MatchString(label) && !hasDigit(next):
 			hasValue = hasValue || hasDigit(value) || (hasSeveralCells(labels) || strings.HasSuffix(label, ":")) && value != ""

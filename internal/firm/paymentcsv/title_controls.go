@@ -17,6 +17,9 @@ const (
 	pluralNouns   = `(?:payment|row|record|transfer|transaction|item)s\b`
 	legalForms    = `ltd|limited|llc|inc|plc|gmbh`
 	monthNames    = `jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?`
+	// identifierKeys and yearKeys name a number that is no control.
+	identifierKeys = `id|no|number|code|ref|reference|period|week|page|version`
+	yearKeys       = `(?:(?:tax|fiscal|financial|calendar|payroll) )?year`
 	// linkingWords can stand between a label and its number.
 	linkingWords = `amount|value|due|paid|payable|pay|net|gross|is|of|in|to|usd|eur|gbp|chf`
 )
@@ -97,7 +100,13 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 	for _, pattern := range unlabeledCountPatterns {
 		text = pattern.ReplaceAllString(text, "${1}Count: $2$3")
 	}
-	text = joinNumberAndLabel(text)
+	text, ambiguousControls := joinNumbersAndLabels(text, t.normalizeText(), now)
+	controls, hasLabel = t.listTextControls(text, now)
+	return append(controls, ambiguousControls...), hasLabel
+}
+
+// listTextControls is listControls for text, which is the title without its dates and other known numbers.
+func (t title) listTextControls(text string, now time.Time) (controls []titleControl, hasLabel bool) {
 	match := leadingLabelPattern.FindStringSubmatch(text)
 	if match != nil && isName(match[1], now) {
 		return listLeftoverControls(text, now), false
@@ -109,7 +118,7 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 	}
 	restStart := len(text) - len(match[1])
 	// A number in the cell before the label belongs to another label, as in "Account,4711,Total,1314.50".
-	cellStart := strings.LastIndexAny(text[:restStart], ",;\t|") + 1
+	cellStart := findCellStart(text[:restStart])
 	leftovers := slices.Concat(listLeftoverControls(text[:cellStart], now), listLeftoverControls(text[cellStart:restStart], now))
 	locations, consumedEnd := controlNumberPattern.FindAllStringIndex(match[1], -1), 0
 	for _, location := range locations {

@@ -13,8 +13,14 @@ const maxUnlabeledYears = 5
 
 var (
 	controlWordPattern = regexp.MustCompile(`(?i)\b` + controlLabels)
-	// cellPattern matches a cell, with any commas inside its numbers, and any following cell that has only a number.
-	cellPattern = regexp.MustCompile(`(?:\d,\d|[^,;\t|])+(?:[,;\t|][\s",;|]*\d[\d.,']*"?(?:$|[,;\t|]))?`)
+	// cellPattern captures a cell, with any commas inside its numbers, and matches any following cell that has only a number.
+	cellPattern = regexp.MustCompile(`((?:\d,\d|[^,;\t|])+)(?:[,;\t|][\s",;|]*\d[\d.,']*"?(?:$|[,;\t|]))?`)
+	// delimitedNumberPattern matches the text before a comma inside a number whose cell is quoted or has another delimiter.
+	delimitedNumberPattern = regexp.MustCompile(`[";\t|][^\pL\d,]*(?:[A-Z]{3} ?)?\d(?:[\d.,' ]*\d)?$`)
+	digitCommaPattern      = regexp.MustCompile(`^,\d`)
+	// finalGroupPattern and thousandsGroupPattern match the text before and from a comma that can separate thousands.
+	finalGroupPattern     = regexp.MustCompile(`(?:^|[^\pL\d.])\d{1,3}$`)
+	thousandsGroupPattern = regexp.MustCompile(`^,\d{3}\b`)
 	// unlabeledDatePattern matches a date with a two-digit year, or without separators.
 	unlabeledDatePattern = regexp.MustCompile(`\b(?:\d\d?[-./]\d\d?[-./]\d\d|\d\d?[-./ ]\pL{3,9}[-./ ]\d\d|20\d{6})\b`)
 	// explainedDatePattern matches the end of a text after which such a date is not the day of payment.
@@ -28,10 +34,6 @@ var (
 	identifierPrefixPattern = regexp.MustCompile(`(?i)\b(?:batch|department|dept|division|site|store|branch) $`)
 	// periodPrefixPattern matches the text before a year that can be nothing else.
 	periodPrefixPattern = regexp.MustCompile(`(?i)\b(?:` + monthNames + `|for|in|year|period)\W+$`)
-	// labelAfterNumberPattern captures a cell that has only a number and any currency, and the next cell if it has a control word and no
-	// number follows.
-	labelAfterNumberPattern = regexp.MustCompile(`(?i)((?:^|[,;\t|])(?:"?(?-i:[A-Z]{3}))?[^\pL]*\d)(?: (?-i:[A-Z]{3}))?"?[,;\t|][\s"]*([^\d,;\t|]*\b` +
-		controlLabels + `[^\d,;\t|:]*)\D*$`)
 	// nounValuePattern captures the integer or the amount after a cell that has only a noun, as in "Payments,5".
 	nounValuePattern = regexp.MustCompile(`(?i)^[\s"]*` + pluralNouns + `[\s":=,;|]*[:=,;\t|][\s"]*(?:(\d{1,7})|(\d+(?:[,' ]\d{3})*\.\d\d|\d+(?:[.' ]\d{3})*,\d\d))[\s",;|]*$`)
 )
@@ -41,15 +43,35 @@ func isPastOrNextYear(number string, now time.Time) bool {
 	return err == nil && year >= 2000 && year <= now.Year()+1
 }
 
-// joinNumberAndLabel makes one cell of a number and the label after it, unless the number is a date.
-func joinNumberAndLabel(text string) string {
-	match := labelAfterNumberPattern.FindStringSubmatch(text)
-	if match == nil || slices.ContainsFunc(unlabeledDatePattern.FindAllString(match[1], -1), func(date string) bool {
-		return strings.HasSuffix(match[1], date) && len(listDateReadings(date, true, time.UTC)) > 0
-	}) {
-		return text
+// isNumberComma reports whether text has a comma at index that separates the digits of one number, not two cells.
+func isNumberComma(text string, index int) bool {
+	before, after := text[:index], text[index:]
+	return digitCommaPattern.MatchString(after) && delimitedNumberPattern.MatchString(before) ||
+		thousandsGroupPattern.MatchString(after) && finalGroupPattern.MatchString(before)
+}
+
+// findCellStart returns the index at which the last cell of text starts.
+func findCellStart(text string) int {
+	index := strings.LastIndexAny(text, ",;\t|")
+	for index >= 0 && isNumberComma(text, index) {
+		index = strings.LastIndexAny(text[:index], ",;\t|")
 	}
-	return labelAfterNumberPattern.ReplaceAllString(text, "$1 $2")
+	return index + 1
+}
+
+// listCells returns the matches of cellPattern, none of which ends inside a number.
+func listCells(text string) (cells []string) {
+	for {
+		location := cellPattern.FindStringSubmatchIndex(text)
+		if location == nil {
+			return cells
+		}
+		end := location[1]
+		if isNumberComma(text, end-1) {
+			end = location[3]
+		}
+		cells, text = append(cells, text[location[0]:end]), text[end:]
+	}
 }
 
 // newUnlabeledControl returns a number that no label directly precedes. context has its control word.
@@ -61,7 +83,7 @@ func newUnlabeledControl(number, context string, level certainty) titleControl {
 // listLeftoverControls returns the numbers in the cells of text that have a control word or only a noun. text has no label in a known
 // form, so each may be a sum or a count.
 func listLeftoverControls(text string, now time.Time) (controls []titleControl) {
-	for _, cell := range cellPattern.FindAllString(text, -1) {
+	for _, cell := range listCells(text) {
 		if match := nounValuePattern.FindStringSubmatch(cell); match != nil {
 			controls = append(controls, titleControl{number: match[1] + match[2], mayBeCount: match[1] != "", mayBeSum: match[2] != "", certainty: ambiguous})
 		}

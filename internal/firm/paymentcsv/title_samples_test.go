@@ -1,9 +1,6 @@
 package paymentcsv
 
-import (
-	"strings"
-	"testing"
-)
+import "testing"
 
 func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 	const table = majorHeader + rowStart + "1234.50,a\n" + rowStart + "80.00,b\n"
@@ -75,9 +72,9 @@ func TestRealisticTitleIsAcceptedUnlessItContradictsTheRows(t *testing.T) {
 		},
 	} {
 		for _, title := range titles {
-			// A spreadsheet pads each line to the width of the table.
-			padded := strings.ReplaceAll(title+"\n", "\n", ",,,\r\n")
-			checkReadCases(t, []readCase{{title + "\n" + table, Options{}, expected}, {padded + table, Options{}, expected}})
+			for _, lines := range listTitleVariants(title) {
+				checkReadCases(t, []readCase{{lines + table, Options{}, expected}})
+			}
 		}
 	}
 }
