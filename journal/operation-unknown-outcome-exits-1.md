@@ -6,3 +6,6 @@
 - **Fix.** The status is 5, as for a transfer: for an unknown outcome, an outcome that cannot be written, and with `--id` for an expiry or refusal that an earlier run's submission can contradict.
 - **Cost.** A script that expects exactly 1 must accept 5.
 - **Tests.** `TestClosingContinuesWithThePrintedID`, `TestRefusedOperationWithAnIDMayHaveSettledEarlier`.
+
+A model tester then found that the advised rerun exited with 1 if a read before the submission failed (`files-operation-retry-exits-1`). With `--id`, every operation's command now exits with 5 for a failed read.
+After a settled rotation of the access key, that rerun gets `unauthenticated` with the old key, and the first result with the new one. The error now says to pass a current `--access-key`. Test: `TestFailedReadOfARepeatedOperationLeavesItsOutcomeUnknown`.

@@ -39,6 +39,7 @@ type operationFlags struct {
 	id         protocol.TransferID
 }
 
+// addFlags requires that command has its RunE.
 func (f *operationFlags) addFlags(command *cobra.Command) {
 	f.connection.Timeout = registryCommandTimeout
 	f.connection.AddFlags(command)
@@ -47,6 +48,28 @@ func (f *operationFlags) addFlags(command *cobra.Command) {
 	f.id = client.NewTransferID()
 	addTextFlag(command, "id", &f.id, "operation `UUID`; the same ID returns the first result (default: random)")
 	cli.RequireFlags(command, "firm")
+	f.wrapQueryErrors(command)
+}
+
+// wrapQueryErrors makes command exit with the status of an unknown outcome if a read fails and an earlier run with --id may have sent
+// the operation.
+func (f *operationFlags) wrapQueryErrors(command *cobra.Command) {
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		err := run(command, arguments)
+		if _, isQueryError := errors.AsType[queryError](err); isQueryError && command.Flags().Changed("id") {
+			return f.newUnknownOutcomeError(err)
+		}
+		return err
+	}
+}
+
+func (f *operationFlags) newUnknownOutcomeError(err error) error {
+	advice := ""
+	if client.GetCode(err) == client.CodeUnauthenticated {
+		advice = ", and with a current --access-key if the operation revokes this one"
+	}
+	return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; run the command again with --id %s to get the result%s", err, f.id, advice)}
 }
 
 func addTextFlag(command *cobra.Command, name string, value encoding.TextUnmarshaler, usage string) {
@@ -77,7 +100,7 @@ func (f *operationFlags) sendNumberedOperation(command *cobra.Command, index uin
 	mayBeSent := command.Flags().Changed("id") && !outcome.HasPosition() &&
 		(outcome.Status == client.StatusExpired || mayHideEarlierSubmission(&outcome) || ctx.Err() != nil)
 	if errors.Is(err, client.ErrOutcomeUnknown) || mayBeSent {
-		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; run the command again with --id %s to get the result", err, f.id)}
+		return f.newUnknownOutcomeError(err)
 	}
 	if !outcome.HasPosition() {
 		return err
@@ -102,8 +125,11 @@ func (f *operationFlags) printEarlierOutcome(command *cobra.Command) error {
 	record, err := queryLedger(command, &f.connection, func(ledger *client.Client, ctx context.Context) (*client.TransferRecord, error) {
 		return ledger.GetTransfer(ctx, protocol.TransferKey{Firm: protocol.FirmID(f.firm), ID: f.id})
 	})
+	if client.GetCode(err) == client.CodeNotFound {
+		return fmt.Errorf("the change is in the registry already, but not by operation %s", f.id)
+	}
 	if err != nil {
-		return fmt.Errorf("the change is in the registry already, but not by operation %s: %w", f.id, err)
+		return fmt.Errorf("the change is in the registry already; read operation %s: %w", f.id, err)
 	}
 	if record.Status != client.StatusSettled || record.Transfer != nil {
 		return fmt.Errorf("the change is in the registry already, but %s is not a settled operation", f.id)
@@ -158,7 +184,6 @@ func queryRules(command *cobra.Command, connection *cli.Connection) (*protocol.R
 // newAdministrationCommand completes command with the flags and the submission of buildActions' result.
 func newAdministrationCommand(command *cobra.Command, buildActions func(flags *operationFlags) ([]protocol.Action, error)) *cobra.Command {
 	var flags operationFlags
-	flags.addFlags(command)
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		actions, err := buildActions(&flags)
@@ -167,6 +192,7 @@ func newAdministrationCommand(command *cobra.Command, buildActions func(flags *o
 		}
 		return flags.sendActions(command, actions...)
 	}
+	flags.addFlags(command)
 	return command
 }
 

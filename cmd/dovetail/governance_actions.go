@@ -38,6 +38,11 @@ const actionSyntax = `Each --action is one of the following. Amounts are in mino
 // registryCommandTimeout is the default of --timeout for governance and administration.
 const registryCommandTimeout = time.Minute
 
+// queryError is the error of a query of queryLedger.
+type queryError struct{ error }
+
+func (e queryError) Unwrap() error { return e.error }
+
 // queryLedger runs query, which may be a method expression of client.Client, within --timeout.
 func queryLedger[T any](command *cobra.Command, connection *cli.Connection, query func(*client.Client, context.Context) (*T, error)) (*T, error) {
 	ledger, err := connection.NewClient()
@@ -47,7 +52,11 @@ func queryLedger[T any](command *cobra.Command, connection *cli.Connection, quer
 	defer ledger.Close()
 	ctx, cancel := connection.NewContext(command)
 	defer cancel()
-	return query(ledger, ctx)
+	result, err := query(ledger, ctx)
+	if err != nil {
+		return nil, queryError{err}
+	}
+	return result, nil
 }
 
 // draftFlags describe changes to a network's current registry.

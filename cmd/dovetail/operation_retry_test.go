@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -87,4 +89,24 @@ func TestRefusedOperationWithAnIDMayHaveSettledEarlier(t *testing.T) {
 	const setAddress = "firm set-address --firm 0 --validator 0 --address 127.0.0.1:7411 --key DIR/firms/0/payment.pem"
 	f.expect(setAddress, 1, "unauthorized_key")
 	f.expect(setAddress+" --id "+testTransferID, exitOutcomeUnknown, "unauthorized_key", "--id "+testTransferID)
+}
+
+func TestFailedReadOfARepeatedOperationLeavesItsOutcomeUnknown(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithoutEncryption(t)
+	submit := f.proposeAction("first", "fund account=F0-1 currency=USD amount=5")
+	f.runOffline("keys init --firm-dir DIR/new --validators 1")
+	defer f.startProxy(func(writer http.ResponseWriter, _ *http.Request, _ []*protocol.Transaction) bool {
+		writer.Header().Set("Content-Type", "application/problem+json")
+		writer.WriteHeader(http.StatusUnauthorized)
+		fmt.Fprintf(writer, `{"status":401,"code":%q,"detail":"the access key is not registered"}`, client.CodeUnauthenticated)
+		return false
+	})()
+	for _, commandLine := range []string{
+		submit, "firm close-accounts --firm 0 --first 500 --count 10",
+		"firm rotate-key --firm 0 --role access --old DIR/firms/0/access.pem --new DIR/new/access.pem",
+	} {
+		f.expect(commandLine, 1)
+		f.expect(commandLine+" --id "+testTransferID, exitOutcomeUnknown, "--id "+testTransferID, "--access-key")
+	}
 }
