@@ -66,3 +66,21 @@ func TestSlowClockDoesNotMakeACursorUnknown(t *testing.T) {
 	}
 	f.expectProblem(<-replies, client.CodeBehindMinHeight)
 }
+
+// The caller selects min_height, so waiting for it would not restrict a revoked key.
+func TestSubmissionIsAuthenticatedAtMostTwoBlocksBelowMinHeight(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	key := f.secrets.Firms[0].Access
+	member := f.connectTLS(key)
+	submit := func(query string) reply {
+		return f.request(member, submitPath+query, strings.NewReader(encodeBody(f.sign(farExpiry, f.newTransfer(1)))))
+	}
+	expectEqual(t, "status without min_height", submit("").status, http.StatusAccepted)
+	expectEqual(t, "status two blocks below min_height", submit("?min_height=2").status, http.StatusAccepted)
+	f.expectProblem(submit("?min_height=3"), client.CodeBehindMinHeight)
+	f.expectProblem(f.request(member, "/v1/accounts/F0-1?min_height=1", nil), client.CodeBehindMinHeight)
+	f.commitBlock(f.signRevocation(protocol.RoleAccess, key))
+	f.expectProblem(submit("?min_height=1"), client.CodeUnauthenticated)
+	expectEqual(t, "queued transaction count", len(f.takeQueue(0)), 2)
+}
