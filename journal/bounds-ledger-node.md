@@ -36,7 +36,7 @@ The lists below were made by reading. Sizes are for the block limits of version 
 | Running executions | **Fixed:** 2. Proposals that all waited for one withheld batch ran at once on its arrival, at up to 380 MB each. A slot is never held across a network wait |
 | Validations that wait for a batch | They end with their height, and delay no other |
 | Block limits: batch count and bytes | An invalid block for every validator alike. `collectBatches` stops loading at the limit |
-| Entries of a block | **Fixed.** The 160 MiB of version 2 held 3.7 million transfers of 45 bytes, an estimated 1.9 GB in one execution. The limit is now 1,048,576 at that size, and a proposer trims its manifest to it. Two running and two kept executions of that size still take 3.4 GiB; see faulty-members-exceed-memory.md |
+| Entries of a block | **Fixed.** The 160 MiB of version 2 held 3.7 million transfers of 45 bytes, an estimated 1.9 GB in one execution. The limit is now 1,048,576 at that size, or 524,288 from version 4, and a proposer trims its manifest to it. Two running and two kept executions still take 3.4 or 2 GiB; see faulty-members-exceed-memory.md |
 | Row fields: 24-bit index, 16-bit batch index and content length | A block holds at most 3.4 million entries and 3,072 batches, and a transaction 64 KiB |
 | Operation work, keys, account ranges, firms, validators | The operation is rejected with `limit_exceeded`, below the checkpoint's decoding limits. The time that many firms add together is a rule of the protocol (F3) |
 | Memtables, two generations | The older leaves only after its runs exist. A prefetch older than both is repeated |

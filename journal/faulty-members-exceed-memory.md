@@ -1,25 +1,38 @@
-# The memory bounds add up to more than 4 GiB (open)
+# The memory bounds add up to more than 4 GiB (reduced, still open)
 
 - **Found by** a model's reading. It is a sum of bounds, and was not shown on real processes.
 - **Cause.** Each bound was compared with the documented 4 GiB by itself, and an execution's was underestimated. One of 1,048,000 transfers of 200 bytes measured 940 MiB:
-  495 for its decoded batches, and 445 for its result. `EstimateBytes` gave 905.
+  495 for its decoded batches, and 445 for its result. `EstimateBytes` gave 905. A transfer without a reference measured 323 bytes in a pending batch, and 446 in the result.
 
-| Bound | MiB |
+| Change | Effect |
 | --- | --- |
-| Two running and two kept executions, each of 160 MiB and 1,048,576 entries of 704 bytes | 3,456 |
-| The API's pools | 1,536 |
-| The garbage collector's 30% | 1,497 |
-| Sum | 6,489 |
+| Protocol version 4 halves a block's entries, to 524,288 by default | An execution takes 512 MiB instead of 864 |
+| `Require` counts entries as well as bytes | A faulty manifest made a validator pull and decode 3.7 million entries, 1.1 GiB, before execution refused it |
+| The garbage collector's headroom falls from 30% to 10% near 4 GiB | A live heap of up to 3.6 GiB fits |
+| The data plane knows the entry limit | The proposer cut its manifest in arrival order, so one sender of small transfers could delay all others, and the censorship rule took the cut block for one with room. A lower limit would have made both easier to reach |
 
-The sum omits the validator's own proposal, a downloaded block, a parent that its child keeps reachable, other uncertified batches, and the caches.
+| Bound, in MiB | Before | Version 4 |
+| --- | --- | --- |
+| Two running and two kept executions | 3,456 | 2,048 |
+| The API's pools | 1,536 | 1,536 |
+| **Heap of these, with the collector's headroom** | 6,489 | 3,942 |
+| The validator's own proposal | 864 | 512 |
+| Uncertified batches, as the data plane charges them after large blocks | 640 | 640 |
+| **Heap of all** | 8,444 | 6,156 |
+
+Executions share batches with each other and with the uncertified ones, so the sums overstate. They omit a downloaded block, a parent that its child keeps reachable, pulled batches and the caches.
 
 | Option | Why not |
 | --- | --- |
-| One running and one kept execution | Overlapping rounds need a block and its child at once. Those two and the API's pools are already 4,243 MiB |
-| Smaller API pools | The members' pool is what four firms' documented limits need, and four executions alone are 4,493 MiB |
-| Both | Fits the sum only without the omitted parts, and a large proposal would delay every other validation. Not built |
-| A lower limit on a block's entries | Fixes the cause, but changes which blocks are valid, so it needs a protocol version. Not built |
+| 262,144 entries | Five executions, the pools and the uncertified batches are still 3,856 MiB live, or 4,241 with 10%. The default limits would no longer carry the 250,000/s of capacity.md |
+| One running and one kept execution | Overlapping rounds need a block and its child at once |
+| Smaller API pools | The members' pool is what four firms' documented limits need |
+| One budget for the API, executions and batches | It would meet the bound, but lets faulty proposers cause refusals of honest firms' requests. Not built |
 
-**Remedy.** `set_block_limits` with 16 MiB allows 372,827 entries, so the same sum is 3,382 MiB. Such a block holds about four rounds of 4,000 transfers/s of 500 bytes.
+**Cost.** A default block carries at most 262,000 transfers/s, so a backlog at 250,000/s clears slowly. `capacity-4-files` was not measured again. An overdrawn firm reaches each
+allowance stage after half as many entries. A live heap of 3 to 4 GiB is collected up to three times as often.
 
-**Test.** `TestExecutionsAtTheBlockLimitFitTheDocumentedMemory` is expected to fail.
+**Remedy.** `set_block_limits` with 16 MiB allows 372,827 entries and 64 MiB of uncertified batches, so the heap of all is about 3,800 MiB. Such a block holds about four rounds of 4,000 transfers/s of 500 bytes.
+
+**Tests.** `TestExecutionsAtTheBlockLimitFitTheDocumentedMemory`, `TestEntryLimitIsHalvedFromTheFirstHeightOfVersion4`, `TestRequireRejectsAManifestAboveTheEntryLimit` and `TestSendersShareTheEntryLimitOfABlock`.
+`TestExecutionsWithOwnProposalAndUncertifiedBatchesFitTheDocumentedMemory` is expected to fail.

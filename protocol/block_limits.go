@@ -27,12 +27,12 @@ func (l *BlockLimits) Code(c *codec.Coder) {
 	codec.Uint32(c, &l.BatchCount)
 }
 
-// GetMaxEntries returns the limit on the transfers and operations in a block's batches. An entry takes about 500
+// GetMaxEntries returns the limit on the transfers and operations in a block's batches under rules. An entry takes about 700
 // bytes of memory in an execution and as few as 45 in a batch, so Bytes alone would let one proposal take gigabytes.
 // No block of version 1 can reach the limit.
-func (l BlockLimits) GetMaxEntries() int {
-	const bytesPerEntry, lowestLimit = 160, 1 << 20
-	return max(int(l.Bytes/bytesPerEntry), lowestLimit)
+func (l BlockLimits) GetMaxEntries(rules *Rules) int {
+	const baseBytes = 160 << 20
+	return max(int(l.Bytes)/(baseBytes/rules.BaseEntryLimit), rules.BaseEntryLimit)
 }
 
 // Validate checks the range of each limit.

@@ -10,6 +10,8 @@ type Rules struct {
 	ConsensusMessageFormat uint8
 	// DefaultBlockLimits apply until governance sets others.
 	DefaultBlockLimits BlockLimits
+	// BaseEntryLimit bounds a block's entries if BlockLimits.Bytes is at most 160 MiB. Above that, the limit grows in proportion.
+	BaseEntryLimit int
 	// RequiresKeyProofs rejects add_key and rotate_validator_keys, which can register a key of another firm.
 	RequiresKeyProofs bool
 	// In one block, a firm's operations may use FirmWork units, and its stake's share of SharedWork.
@@ -52,12 +54,14 @@ var rulesByVersion = []Rules{
 	{
 		LastActionType:         ActionResumeFirm,
 		DefaultBlockLimits:     BlockLimits{Bytes: MaxBlockBytes, BatchCount: MaxManifestBatches},
+		BaseEntryLimit:         1 << 20,
 		ConsensusMessageFormat: 1,
 		FirmWork:               1000,
 	},
 	{
 		LastActionType:                ActionSetAllowance,
 		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: 2048}, // 2 s of 150,000 transfers/s of 500 bytes
+		BaseEntryLimit:                1 << 20,
 		ConsensusMessageFormat:        1,
 		RequiresKeyProofs:             true,
 		FirmWork:                      64,
@@ -73,6 +77,7 @@ var rulesByVersion = []Rules{
 	{
 		LastActionType:                ActionSetAllowance,
 		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: HighestBlockBatchCount},
+		BaseEntryLimit:                1 << 20,
 		ConsensusMessageFormat:        1,
 		RequiresKeyProofs:             true,
 		FirmWork:                      64,
@@ -93,6 +98,7 @@ var rulesByVersion = []Rules{
 	{
 		LastActionType:                ActionSetAllowance,
 		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: HighestBlockBatchCount},
+		BaseEntryLimit:                1 << 19, // 2 s of 250,000 transfers/s
 		ConsensusMessageFormat:        1,
 		RequiresKeyProofs:             true,
 		FirmWork:                      64,

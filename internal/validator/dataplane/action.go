@@ -66,9 +66,10 @@ type CancelFetch struct{ Hash protocol.Hash }
 
 // BatchResolved reports that the ledger holds a required batch, or else why it never will.
 type BatchResolved struct {
-	Hash      protocol.Hash
-	ByteCount int
-	Err       error
+	Hash       protocol.Hash
+	ByteCount  int
+	EntryCount int
+	Err        error
 }
 
 // CheckBatches asks which batches have no new transfer. BatchesChecked answers it.

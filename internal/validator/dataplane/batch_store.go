@@ -20,8 +20,8 @@ const (
 
 // heldBatch describes a valid batch whose bytes the ledger holds.
 type heldBatch struct {
-	hash              protocol.Hash
-	byteCount, charge int
+	hash                          protocol.Hash
+	byteCount, entryCount, charge int
 	// sender is nil unless the batch came by a broadcast, this validator's included.
 	sender *peer
 	// generation is nil for a batch without a new transfer, which is not proposed.
@@ -95,7 +95,7 @@ func (s *batchStore) removeCertified(manifest protocol.Manifest) []*heldBatch {
 // insert records a batch that find lacks.
 func (s *batchStore) insert(batch *Batch, sender *peer, hasNewTransfer bool) *heldBatch {
 	held := &heldBatch{
-		hash: batch.Hash, byteCount: batch.ByteCount, charge: max(computeCharge(batch.ByteCount), entryCharge*len(batch.Entries)),
+		hash: batch.Hash, byteCount: batch.ByteCount, entryCount: len(batch.Entries), charge: max(computeCharge(batch.ByteCount), entryCharge*len(batch.Entries)),
 		sender: sender, arrivalHeight: s.chain.head.Height, arrivalTime: s.now,
 	}
 	s.held, s.byHash[held.hash], s.byPrefix[GetHashPrefix(held.hash)] = append(s.held, held), held, held

@@ -130,7 +130,7 @@ type BlockApplied struct {
 }
 
 // BlockLimits bound the batches of one manifest.
-type BlockLimits struct{ ByteCount, BatchCount int }
+type BlockLimits struct{ ByteCount, BatchCount, EntryCount int }
 
 // ValidatorsChanged sets the snapshot of the current epoch. A node that is no member only receives.
 type ValidatorsChanged struct {

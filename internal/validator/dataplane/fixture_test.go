@@ -24,7 +24,7 @@ const (
 
 var (
 	testNetwork = protocol.Network{1}
-	testLimits  = dataplane.BlockLimits{ByteCount: 32 << 20, BatchCount: 1024}
+	testLimits  = dataplane.BlockLimits{ByteCount: 32 << 20, BatchCount: 1024, EntryCount: 1 << 19}
 	signingKeys = deriveKeys()
 )
 

@@ -29,7 +29,7 @@ func TestBroadcastPausesWhileALateRoundHasEnoughBatches(t *testing.T) {
 	// countSentBatches submits during a late round, while this validator holds heldBytes.
 	countSentBatches := func(heldBytes int) uint64 {
 		f := newFixture(t)
-		limits := dataplane.BlockLimits{ByteCount: 256 << 20, BatchCount: 1024}
+		limits := dataplane.BlockLimits{ByteCount: 256 << 20, BatchCount: 1024, EntryCount: 1 << 19}
 		held := describeBatch([]byte{1})
 		held.ByteCount = heldBytes
 		f.handleEvent(dataplane.BlockApplied{Height: 1, NextLimits: limits})

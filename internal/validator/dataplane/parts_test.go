@@ -17,7 +17,7 @@ const testRoundInterval = 2 * time.Second
 // newTestEnvironment has validators of equal stake, firmSize in each firm. This validator is 0, and the last one
 // is the batcher.
 func newTestEnvironment(validatorCount, firmSize int) *environment {
-	head := BlockApplied{Proposer: protocol.ValidatorID(validatorCount - 1), NextLimits: BlockLimits{ByteCount: 160 << 20, BatchCount: 2048}}
+	head := BlockApplied{Proposer: protocol.ValidatorID(validatorCount - 1), NextLimits: BlockLimits{ByteCount: 160 << 20, BatchCount: 2048, EntryCount: 1 << 19}}
 	e := &environment{chain: newChain(head, testRoundInterval, 0), random: rand.New(rand.NewPCG(1, 2)), cpuShortage: cpuShortage{contention: contention.NewMeter()}}
 	snapshot := new(protocol.Snapshot)
 	for index := range validatorCount {

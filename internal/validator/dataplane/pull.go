@@ -46,10 +46,10 @@ func (t *pulls) release(hash protocol.Hash) {
 	}
 }
 
-// resolve ends the pull of hash, if there is one.
-func (t *pulls) resolve(hash protocol.Hash, byteCount int, err error) {
-	if p := t.byHash[hash]; p != nil {
-		t.emit(BatchResolved{Hash: hash, ByteCount: byteCount, Err: err})
+// resolve ends the pull of result.Hash, if there is one.
+func (t *pulls) resolve(result BatchResolved) {
+	if p := t.byHash[result.Hash]; p != nil {
+		t.emit(result)
 		t.close(p)
 	}
 }

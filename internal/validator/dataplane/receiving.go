@@ -18,7 +18,7 @@ func (c *Core) handleValidatedBatch(event BatchValidated) {
 	case p != nil && event.Err == nil:
 		c.insertBatch(event.Batch, nil, event.HasNewTransfer, never)
 	case p != nil:
-		c.pulls.resolve(p.hash, 0, event.Err)
+		c.pulls.resolve(BatchResolved{Hash: p.hash, Err: event.Err})
 	case event.Err != nil:
 		c.reception.finishAssembly(a, stateFailed)
 		if isSenderFault(event.Err) {
@@ -42,7 +42,7 @@ func (c *Core) handleValidatedBatch(event BatchValidated) {
 
 // insertBatch records a batch that the ledger has just stored. Unless listableTime is never, it is listed on trust from then.
 func (c *Core) insertBatch(batch *Batch, sender *peer, hasNewTransfer bool, listableTime time.Duration) {
-	c.pulls.resolve(batch.Hash, batch.ByteCount, nil)
+	c.pulls.resolve(BatchResolved{Hash: batch.Hash, ByteCount: batch.ByteCount, EntryCount: len(batch.Entries)})
 	c.reception.releaseBatch(GetHashPrefix(batch.Hash))
 	held := c.store.find(batch.Hash)
 	if held == nil {
@@ -81,7 +81,7 @@ func (c *Core) insertBatch(batch *Batch, sender *peer, hasNewTransfer bool, list
 
 func (c *Core) handleAppliedBlock(block BlockApplied) {
 	for _, hash := range block.Manifest {
-		c.pulls.resolve(hash, 0, nil)
+		c.pulls.resolve(BatchResolved{Hash: hash})
 		c.reception.releaseBatch(GetHashPrefix(hash))
 		c.window.releaseBatch(GetHashPrefix(hash))
 	}

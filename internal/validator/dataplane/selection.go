@@ -15,6 +15,9 @@ const minOverdueAge = 1500 * time.Millisecond
 // manifest. That is 10 MB, and a larger one misses the committee's step.
 const maxManifestCopies = 320_000
 
+// maxBatchEntries bounds the entries of a batch, each of which takes at least 45 bytes.
+const maxBatchEntries = protocol.MaxBatchBytes / 45
+
 // computeProposalLimits returns the limits that an honest proposer keeps.
 func (c *Core) computeProposalLimits() BlockLimits {
 	limits := c.chain.head.NextLimits
@@ -39,12 +42,18 @@ func (c *Core) SelectBatches(now time.Duration, ancestors ...protocol.Manifest) 
 	var queue fairqueue.Queue[*peer, *heldBatch]
 	items := make([]fairqueue.Item[*heldBatch], len(candidates))
 	for index, held := range candidates {
-		items[index] = fairqueue.Item[*heldBatch]{Value: held, Cost: max(held.byteCount, min(limits.ByteCount/limits.BatchCount, maxBatchBytes))}
+		// The cost is the batch's largest fraction of a limit, in bytes.
+		cost := max(held.byteCount, held.entryCount*limits.ByteCount/limits.EntryCount, min(limits.ByteCount/limits.BatchCount, maxBatchBytes))
+		items[index] = fairqueue.Item[*heldBatch]{Value: held, Cost: cost}
 		queue.Push(held.sender, c.shares.computeWeight(held.sender), &items[index])
 	}
-	remainingBytes := limits.ByteCount
-	for count := 0; count < limits.BatchCount && !queue.IsEmpty() && queue.Peek().Value.byteCount <= remainingBytes; count++ {
-		remainingBytes -= queue.Pop().Value.byteCount
+	remainingBytes, remainingEntries := limits.ByteCount, limits.EntryCount
+	for count := 0; count < limits.BatchCount && !queue.IsEmpty(); count++ {
+		next := queue.Peek().Value
+		if remainingBytes, remainingEntries = remainingBytes-next.byteCount, remainingEntries-next.entryCount; remainingBytes < 0 || remainingEntries < 0 {
+			break
+		}
+		queue.Pop()
 	}
 	for index, held := range candidates {
 		if !items[index].IsQueued() {
@@ -74,11 +83,11 @@ func (c *Core) ListOverdueBatches(arrivalTime time.Duration, manifest protocol.M
 
 // isBlockFull reports that manifest may lack room for a batch. An honest proposer stops at the first that does not fit.
 func (c *Core) isBlockFull(manifest protocol.Manifest) bool {
-	limits, byteCount := c.computeProposalLimits(), 0
+	limits, byteCount, entryCount := c.computeProposalLimits(), 0, 0
 	for _, hash := range manifest {
 		if held := c.store.find(hash); held != nil {
-			byteCount += held.byteCount
+			byteCount, entryCount = byteCount+held.byteCount, entryCount+held.entryCount
 		}
 	}
-	return len(manifest) >= limits.BatchCount || byteCount+protocol.MaxBatchBytes > limits.ByteCount
+	return len(manifest) >= limits.BatchCount || byteCount+protocol.MaxBatchBytes > limits.ByteCount || entryCount+maxBatchEntries > limits.EntryCount
 }

@@ -27,7 +27,7 @@ func (l *Ledger) HasNewTransfer(hash protocol.Hash, timestamp protocol.Time) boo
 
 // TrimManifest returns the longest prefix of manifest that is within the entry limit of the block at height.
 func (l *Ledger) TrimManifest(height uint64, manifest protocol.Manifest) protocol.Manifest {
-	return l.batches.TrimManifest(manifest, l.GetBlockLimits(height))
+	return l.batches.TrimManifest(manifest, l.GetMaxEntries(height))
 }
 
 func (l *Ledger) prefetchState(batch *execution.Batch) error {

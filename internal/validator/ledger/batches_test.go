@@ -126,7 +126,7 @@ func TestVoteRecordOfManyBlocksLoadsOneBlockIntoMemory(t *testing.T) {
 func TestManifestAboveTheEntryLimitIsInvalidAndTrimmed(t *testing.T) {
 	f := newFixture(t, largeLimits)
 	limits := f.GetBlockLimits(1)
-	if version1Limits := protocol.Version1.Rules().DefaultBlockLimits; int(version1Limits.Bytes)/execution.TransferFixedBytes > version1Limits.GetMaxEntries() {
+	if version1Limits := protocol.Version1.Rules().DefaultBlockLimits; int(version1Limits.Bytes)/execution.TransferFixedBytes > version1Limits.GetMaxEntries(protocol.Version1.Rules()) {
 		t.Error("a block of version 1 can reach the entry limit")
 	}
 	// The batches share their entries, because only the count matters.
@@ -137,7 +137,7 @@ func TestManifestAboveTheEntryLimitIsInvalidAndTrimmed(t *testing.T) {
 		CheckWritable: f.checkWritable,
 	})
 	var manifest protocol.Manifest
-	for index := range limits.GetMaxEntries()/len(entries) + 1 {
+	for index := range f.GetMaxEntries(1)/len(entries) + 1 {
 		hash := protocol.Hash{byte(index), byte(index >> 8), 1}
 		require.NoError(t, f.batches.AddBatch(&protocol.Batch{Hash: hash}))
 		manifest = append(manifest, hash)
@@ -146,7 +146,7 @@ func TestManifestAboveTheEntryLimitIsInvalidAndTrimmed(t *testing.T) {
 		t.Errorf("execution gives error %v, expected ErrInvalidBlock", err)
 	}
 	trimmed := f.TrimManifest(1, manifest)
-	if _, err := f.batches.CollectBatches(trimmed, limits); err != nil || len(trimmed) != len(manifest)-1 {
+	if _, err := f.batches.CollectBatches(trimmed, limits, f.GetMaxEntries(1)); err != nil || len(trimmed) != len(manifest)-1 {
 		t.Errorf("%d batches remain and give error %v, expected %d valid ones", len(trimmed), err, len(manifest)-1)
 	}
 }

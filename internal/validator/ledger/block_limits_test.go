@@ -34,6 +34,29 @@ func TestBlockLimitsRiseWithVersion2(t *testing.T) {
 	f.requireBatchLimit(int(after.BatchCount))
 }
 
+func TestEntryLimitIsHalvedFromTheFirstHeightOfVersion4(t *testing.T) {
+	f := newFixtureOfVersion(t, protocol.Version3, largeLimits)
+	f.RequireResult(protocol.ResultSettled, f.BuildDescribedProposal(f.DescribeUpgrade(protocol.Version4), 5))
+	for height, expected := range map[uint64]int{2 * ledgertest.EpochRounds: 1 << 20, 2*ledgertest.EpochRounds + 1: 1 << 19} {
+		if actual := f.GetMaxEntries(height); actual != expected {
+			t.Errorf("the proposer's entry limit at height %d is %d, expected %d", height, actual, expected)
+		}
+	}
+	for f.Head().Header.Height <= 2*ledgertest.EpochRounds {
+		height := f.Head().Header.Height + 1
+		if _, actual := f.getChildLimits(nil); actual != f.GetMaxEntries(height) {
+			t.Errorf("the entry limit of execution at height %d is %d, expected the proposer's %d", height, actual, f.GetMaxEntries(height))
+		}
+		f.CommitUntil(height)
+	}
+	highest := protocol.BlockLimits{Bytes: protocol.HighestBlockBytes}
+	for version, bytesPerEntry := range map[protocol.Version]int{protocol.Version2: 160, protocol.Version3: 160, protocol.Version4: 320} {
+		if actual, expected := highest.GetMaxEntries(version.Rules()), protocol.HighestBlockBytes/bytesPerEntry; actual != expected {
+			t.Errorf("the highest entry limit of version %s is %d, expected %d", version, actual, expected)
+		}
+	}
+}
+
 func TestBlockLimitsChangeFromSecondNextEpoch(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	for _, invalid := range []protocol.Action{

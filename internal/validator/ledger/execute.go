@@ -10,7 +10,8 @@ import (
 // head's execution or descends from the head; otherwise the error is ErrStaleExecution. The other errors
 // are *MissingBatchesError, ErrInvalidBlock, protocol.ErrUnsupportedVersion and storage failures.
 func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest protocol.Manifest) (*Execution, error) {
-	batches, err := l.batches.CollectBatches(manifest, l.getChildLimits(parent))
+	limits, maxEntries := l.getChildLimits(parent)
+	batches, err := l.batches.CollectBatches(manifest, limits, maxEntries)
 	if err != nil {
 		return nil, err
 	}
@@ -55,12 +56,20 @@ func (l *Ledger) GetBlockLimits(height uint64) protocol.BlockLimits {
 	return l.Head().Registry.GetBlockLimits(l.genesis.Parameters.GetEpoch(height))
 }
 
+// GetMaxEntries returns the entry limit of the block at height, which is above the head by at most an epoch.
+func (l *Ledger) GetMaxEntries(height uint64) int {
+	return l.Head().Registry.GetMaxEntries(l.genesis.Parameters.GetEpoch(height))
+}
+
 // getChildLimits returns the limits of a child of parent, or of the head if parent is nil.
-func (l *Ledger) getChildLimits(parent *Execution) protocol.BlockLimits {
-	if parent == nil {
-		return l.GetBlockLimits(l.Head().Header.Height + 1)
+func (l *Ledger) getChildLimits(parent *Execution) (limits protocol.BlockLimits, maxEntries int) {
+	head := l.Head()
+	parentRegistry, parentHeight := head.Registry, head.Header.Height
+	if parent != nil {
+		parentRegistry, parentHeight = parent.Registry, parent.Height
 	}
-	return parent.Registry.GetBlockLimits(l.genesis.Parameters.GetEpoch(parent.Height + 1))
+	epoch := l.genesis.Parameters.GetEpoch(parentHeight + 1)
+	return parentRegistry.GetBlockLimits(epoch), parentRegistry.GetMaxEntries(epoch)
 }
 
 // GetAgentTotal returns how much of its daily limit the settlement agent of currency has used for kind, on the head's UTC day.

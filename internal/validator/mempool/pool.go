@@ -173,7 +173,10 @@ func (p *Pool) describeBlock(block *protocol.Block) dataplane.BlockApplied {
 	return dataplane.BlockApplied{
 		Height: block.Header.Height, Timestamp: block.Header.Timestamp, Proposer: block.Header.Proposer, Manifest: block.Manifest,
 		AllowsElectedBatchers: !p.config.Ledger.Head().Registry.Version.Rules().MakesProposersBatchers,
-		NextLimits:            dataplane.BlockLimits{ByteCount: int(min(next.Bytes, second.Bytes)), BatchCount: int(min(next.BatchCount, second.BatchCount))},
+		NextLimits: dataplane.BlockLimits{
+			ByteCount: int(min(next.Bytes, second.Bytes)), BatchCount: int(min(next.BatchCount, second.BatchCount)),
+			EntryCount: min(p.config.Ledger.GetMaxEntries(block.Header.Height+1), p.config.Ledger.GetMaxEntries(block.Header.Height+2)),
+		},
 	}
 }
 

@@ -49,13 +49,14 @@ func (p *Pool) Require(ctx context.Context, block *protocol.Block, holders []pro
 	added := &waiter{results: make(chan dataplane.BatchResolved, len(block.Manifest)), isMissing: make(map[protocol.Hash]bool)}
 	defer p.removeWaiter(added)
 	remainingBytes := int(p.config.Ledger.GetBlockLimits(block.Header.Height).Bytes)
+	remainingEntries := p.config.Ledger.GetMaxEntries(block.Header.Height)
 	for range p.addWaiter(added, block.Manifest, holders) {
 		select {
 		case result := <-added.results:
 			if result.Err != nil {
 				return result.Err
 			}
-			if remainingBytes -= result.ByteCount; remainingBytes < 0 {
+			if remainingBytes, remainingEntries = remainingBytes-result.ByteCount, remainingEntries-result.EntryCount; remainingBytes < 0 || remainingEntries < 0 {
 				return fmt.Errorf("%w: the manifest's batches exceed the block limit", dataplane.ErrInvalidBatch)
 			}
 		case <-ctx.Done():

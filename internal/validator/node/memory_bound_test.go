@@ -9,19 +9,29 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-func TestExecutionsAtTheBlockLimitFitTheDocumentedMemory(t *testing.T) {
+// checkHeapBound sums the API's pools, executionCount executions at the block limit, and otherBytes.
+func checkHeapBound(t *testing.T, executionCount, otherBytes int) (violation error) {
 	// apiBytes is the sum of the pools in docs/api.md.
 	const documentedBytes, apiBytes = 4 << 30, (1280 + 256) << 20
-	var violation error
 	inspectNode(t, Options{}, func(n *node, network *devnet.Network) {
 		batch := require.Value(protocol.ParseBatch(n.network, protocol.EncodeBatch([][]byte{signPayment(t, n, network, 1).Encoded})))
 		require.NoError(t, n.ledger.AddBatch(batch))
 		execution := require.Value(n.ledger.Execute(nil, n.ledger.Head().Header.Timestamp+1, protocol.Manifest{batch.Hash}))
 		entryBytes, limits := execution.EstimateBytes()-len(batch.Encoded), n.ledger.GetBlockLimits(execution.Height)
-		liveBytes := apiBytes + (maxRunningExecutions+minKeptExecutions)*(int(limits.Bytes)+limits.GetMaxEntries()*entryBytes)
+		liveBytes := apiBytes + otherBytes + executionCount*(int(limits.Bytes)+n.ledger.GetMaxEntries(execution.Height)*entryBytes)
 		if heapBytes := liveBytes / 100 * (100 + computeGCPercent(uint64(liveBytes))); heapBytes > documentedBytes {
 			violation = fmt.Errorf("the bounds allow a heap of %d MiB, expected at most %d", heapBytes>>20, documentedBytes>>20)
 		}
 	})
-	require.ExpectFailure(t, "faulty-members-exceed-memory", violation)
+	return violation
+}
+
+func TestExecutionsAtTheBlockLimitFitTheDocumentedMemory(t *testing.T) {
+	require.NoError(t, checkHeapBound(t, maxRunningExecutions+minKeptExecutions, 0))
+}
+
+func TestExecutionsWithOwnProposalAndUncertifiedBatchesFitTheDocumentedMemory(t *testing.T) {
+	// After large blocks, a receiver accepts uncertified batches of four times the block limit.
+	uncertifiedBytes := 4 * int(protocol.GetLatestVersion().Rules().DefaultBlockLimits.Bytes)
+	require.ExpectFailure(t, "faulty-members-exceed-memory", checkHeapBound(t, maxRunningExecutions+minKeptExecutions+1, uncertifiedBytes))
 }

@@ -14,7 +14,7 @@ import (
 // recentBlockCount blocks' batches are served by hash and need no download if a block lists them again.
 const recentBlockCount = 16
 
-var blockLimits = dataplane.BlockLimits{ByteCount: 160 << 20, BatchCount: 2048}
+var blockLimits = dataplane.BlockLimits{ByteCount: 160 << 20, BatchCount: 2048, EntryCount: 1 << 19}
 
 // batch is shared by all validators. Only the code between two steps changes it.
 type batch struct {

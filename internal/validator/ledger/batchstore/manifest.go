@@ -18,9 +18,9 @@ func (e *MissingBatchesError) Error() string {
 	return fmt.Sprintf("%d batches are missing, the first is %s", len(e.Hashes), e.Hashes[0])
 }
 
-// TrimManifest returns the longest prefix of manifest that is within the entry limit of limits.
-func (s *Store) TrimManifest(manifest protocol.Manifest, limits protocol.BlockLimits) protocol.Manifest {
-	remainingCount := limits.GetMaxEntries()
+// TrimManifest returns the longest prefix of manifest that has at most maxEntries entries.
+func (s *Store) TrimManifest(manifest protocol.Manifest, maxEntries int) protocol.Manifest {
+	remainingCount := maxEntries
 	for index, hash := range manifest {
 		entryCount := protocol.MaxBatchBytes / execution.OperationFixedBytes // bounds a batch that is only on disk
 		if pending := s.table.findBatch(hash).pending; pending != nil {
@@ -34,8 +34,8 @@ func (s *Store) TrimManifest(manifest protocol.Manifest, limits protocol.BlockLi
 }
 
 // CollectBatches returns the batches of manifest, a *MissingBatchesError, or execution.ErrInvalidBlock if it repeats a batch or
-// exceeds limits.
-func (s *Store) CollectBatches(manifest protocol.Manifest, limits protocol.BlockLimits) ([]*execution.Batch, error) {
+// exceeds limits or maxEntries.
+func (s *Store) CollectBatches(manifest protocol.Manifest, limits protocol.BlockLimits, maxEntries int) ([]*execution.Batch, error) {
 	if len(manifest) > int(limits.BatchCount) {
 		return nil, fmt.Errorf("%w: manifest has %d batches, above the limit of %d", execution.ErrInvalidBlock, len(manifest), limits.BatchCount)
 	}
@@ -56,8 +56,8 @@ func (s *Store) CollectBatches(manifest protocol.Manifest, limits protocol.Block
 			missing = append(missing, hash)
 			continue
 		}
-		if entryCount += len(batch.Entries); entryCount > limits.GetMaxEntries() {
-			return nil, fmt.Errorf("%w: batches exceed the limit of %d entries", execution.ErrInvalidBlock, limits.GetMaxEntries())
+		if entryCount += len(batch.Entries); entryCount > maxEntries {
+			return nil, fmt.Errorf("%w: batches exceed the limit of %d entries", execution.ErrInvalidBlock, maxEntries)
 		}
 		if byteCount += len(batch.Encoded); byteCount > int(limits.Bytes) {
 			return nil, fmt.Errorf("%w: batches exceed the limit of %d bytes", execution.ErrInvalidBlock, limits.Bytes)

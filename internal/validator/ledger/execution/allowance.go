@@ -80,10 +80,10 @@ type allowanceCounters struct{ charged, refilled, time protocol.Amount }
 func (e *Executor) loadAllowance(key registry.AllowanceKey, registry *registry.Registry, height uint64, timestamp protocol.Time,
 	readCounter func(protocol.AccountID) protocol.Amount,
 ) (AllowanceState, allowanceCounters) {
-	limits := registry.GetBlockLimits(e.parameters.GetEpoch(height))
+	epoch := e.parameters.GetEpoch(height)
 	state := AllowanceState{
 		Allowance: registry.GetAllowance(key), time: timestamp,
-		blockEntryCount: int64(min(limits.GetMaxEntries(), int(limits.Bytes)/TransferFixedBytes)),
+		blockEntryCount: int64(min(registry.GetMaxEntries(epoch), int(registry.GetBlockLimits(epoch).Bytes)/TransferFixedBytes)),
 	}
 	counters := allowanceCounters{charged: readCounter(getAllowanceCounter(key, counterCharged)), time: protocol.Amount(timestamp)}
 	if counters.charged > 0 {

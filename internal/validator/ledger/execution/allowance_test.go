@@ -39,7 +39,7 @@ func TestDefaultsLetOneFirmSendThePeakAndTheCapacityScenarios(t *testing.T) {
 		if transferCount := load.rate * load.seconds; transferCount > int(rules.DefaultAllowance.Burst) {
 			t.Errorf("%s has %d transfers, above the burst of %d", name, transferCount, rules.DefaultAllowance.Burst)
 		}
-		if limits := rules.DefaultBlockLimits; 2*load.rate*load.transferBytes > int(limits.Bytes) || 2*load.rate > limits.GetMaxEntries() {
+		if limits := rules.DefaultBlockLimits; 2*load.rate*load.transferBytes > int(limits.Bytes) || 2*load.rate > limits.GetMaxEntries(rules) {
 			t.Errorf("a round of %s exceeds the block limits %+v", name, limits)
 		}
 	}

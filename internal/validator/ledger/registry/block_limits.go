@@ -32,6 +32,11 @@ func (r *Registry) GetBlockLimits(epoch uint64) protocol.BlockLimits {
 	return r.Schedule.GetVersion(epoch).Rules().DefaultBlockLimits
 }
 
+// GetMaxEntries returns the limit on a block's entries in epoch. It is final when GetBlockLimits is.
+func (r *Registry) GetMaxEntries(epoch uint64) int {
+	return r.GetBlockLimits(epoch).GetMaxEntries(r.Schedule.GetVersion(epoch).Rules())
+}
+
 func (d *draft) setBlockLimits(action *protocol.Action) protocol.Result {
 	if action.BlockLimits.Validate() != nil {
 		return protocol.ResultInvalidAction
