@@ -18,7 +18,7 @@ const (
 func (s *Server) updateGate(c *call) {
 	c.gateErr, c.staleMillis = nil, 0
 	if !s.backend.MayShowHead() {
-		c.gateErr = newProblem(wire.CodeCatchingUp, "this validator has not caught up since it started; /v1/diagnosis has details, on its listener without TLS (operator_address)")
+		c.gateErr = newProblem(wire.CodeCatchingUp, "this validator has not caught up since it started; /v1/diagnosis has details")
 		return
 	}
 	freshness := s.backend.GetFreshness()
@@ -40,8 +40,8 @@ func (s *Server) checkGate(route *route, c *call) error {
 		return nil
 	case route.gate != gateNever || c.isPublic():
 		return c.gateErr
-	case wire.GetCode(c.gateErr) == wire.CodeCatchingUp:
-		// The registry may be of any age, so only the listener without TLS shows why.
+	case wire.GetCode(c.gateErr) == wire.CodeCatchingUp && !s.isValidatorOwner(c):
+		// The registry may be of any age. Only the firm that must monitor the sync is trusted with that.
 		return c.gateErr
 	}
 	return nil

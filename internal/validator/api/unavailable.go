@@ -12,23 +12,32 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // Unavailable stands in for a Server while the validator has no open ledger.
 type Unavailable struct {
 	GetDetail func() string
 	Metrics   http.Handler
-	// Registry assigns connections to their pools. It may lack revocations, so it grants no access.
-	Registry *ledger.Registry
+	// Over TLS, Metrics needs an access key of the firm of Validator in Registry. Validator is nil for an observer.
+	Registry  *ledger.Registry
+	Validator *protocol.Validator
 }
 
-func mayReadMetrics(request *http.Request) bool {
+func (u *Unavailable) mayReadMetrics(request *http.Request) bool {
 	origin := getConnection(request)
-	return origin.tls == nil && (&call{request: request, connection: origin}).checkOrigin(&route{path: metricsPath}) == nil
+	if (&call{request: request, connection: origin}).checkOrigin(&route{path: metricsPath}) != nil {
+		return false
+	}
+	if origin.tls == nil {
+		return true
+	}
+	firm, isMember := findAccessFirm(origin.tls, u.Registry)
+	return isMember && u.Validator != nil && firm == u.Validator.Firm
 }
 
-// Serve answers /healthz and, without TLS, /metrics until ctx ends. It gives every other request the code unavailable with the
-// result of GetDetail. It closes listeners.
+// Serve answers /healthz and /metrics until ctx ends, and gives every other request the code unavailable with the result
+// of GetDetail. It closes listeners.
 func (u *Unavailable) Serve(ctx context.Context, listeners ...*Listener) {
 	server := &http.Server{
 		ReadTimeout: time.Second, WriteTimeout: time.Second, ErrorLog: log.New(io.Discard, "", 0),
@@ -38,7 +47,7 @@ func (u *Unavailable) Serve(ctx context.Context, listeners ...*Listener) {
 				_ = json.NewEncoder(writer).Encode(wire.Health{Status: "ok"}) // the client is gone
 				return
 			}
-			if request.URL.Path == metricsPath && mayReadMetrics(request) {
+			if request.URL.Path == metricsPath && u.mayReadMetrics(request) {
 				u.Metrics.ServeHTTP(writer, request)
 				return
 			}

@@ -10,15 +10,16 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-func TestOnlyALocalUserReadsMetricsWithoutALedger(t *testing.T) {
+func TestOnlyTheOwnerReadsMetricsWithoutALedger(t *testing.T) {
 	f := newFixture(t)
 	secure, plain := require.Value(Listen(f.writeServerCertificate())), require.Value(Listen(ListenConfig{Address: "127.0.0.1:0"}))
 	f.tlsURL = "https://" + secure.Addr().String()
 	unavailable := &Unavailable{
 		GetDetail: func() string { return "loading" }, Metrics: promhttp.Handler(),
-		Registry: f.ledger.Head().Registry,
+		Registry: f.ledger.Head().Registry, Validator: &protocol.Validator{Firm: 1},
 	}
 	var server sync.WaitGroup
 	defer server.Wait()
@@ -26,10 +27,12 @@ func TestOnlyALocalUserReadsMetricsWithoutALedger(t *testing.T) {
 	defer cancel()
 	server.Go(func() { unavailable.Serve(ctx, secure, plain) })
 	local := &client.Endpoint{URL: "http://" + plain.Addr().String(), HTTPClient: http.DefaultClient}
-	expectEqual(t, "status", f.request(local, metricsPath, nil).status, http.StatusOK)
-	expectEqual(t, "status of another route", f.request(local, "/v1/status", nil).status, http.StatusServiceUnavailable)
-	expectEqual(t, "status for a web page", f.request(local, metricsPath, nil, "Origin", "https://example.org").status, http.StatusServiceUnavailable)
-	for _, other := range []*client.Endpoint{f.connectTLS(nil), f.connectTLS(f.secrets.Firms[0].Access), f.connectTLS(f.secrets.Firms[1].Access), f.connectTLS(f.secrets.Firms[1].Payment)} {
+	for _, owner := range []*client.Endpoint{local, f.connectTLS(f.secrets.Firms[1].Access)} {
+		expectEqual(t, "status", f.request(owner, metricsPath, nil).status, http.StatusOK)
+		expectEqual(t, "status of another route", f.request(owner, "/v1/status", nil).status, http.StatusServiceUnavailable)
+		expectEqual(t, "status for a web page", f.request(owner, metricsPath, nil, "Origin", "https://example.org").status, http.StatusServiceUnavailable)
+	}
+	for _, other := range []*client.Endpoint{f.connectTLS(nil), f.connectTLS(f.secrets.Firms[0].Access), f.connectTLS(f.secrets.Firms[1].Payment)} {
 		expectEqual(t, "status for another caller", f.request(other, metricsPath, nil).status, http.StatusServiceUnavailable)
 	}
 }
