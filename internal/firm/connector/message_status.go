@@ -62,7 +62,7 @@ type ownAnswer uint8
 
 const (
 	answerDoubtful ownAnswer = iota
-	// answerOfOtherMessage is from a payment of another message than the request names.
+	// answerOfOtherMessage is from a payment of another message than the request names, or of none.
 	answerOfOtherMessage
 	answerCertain
 	// answerResubmitted is answerCertain for a pending resubmission, which the next block normally decides.
@@ -107,9 +107,10 @@ func (c *Connector) answerStatusRequest(ctx context.Context, call *call, request
 func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledgerPayment, status *iso20022.TransactionStatus) ownAnswer {
 	stated, transfer := &request.Original, found.record.Transfer
 	applyOutcome(status, found.getOutcome())
-	isExact := found.hasPosition(stated.ClearingReference) || found.hasShortID(stated.TransactionID) && !found.isForwarded() && !found.isUnreadable
 	counterparty, isAddressed := c.findCounterparty(request)
 	isToOtherFirm := isAddressed && transfer != nil && transfer.Credit.Firm() != counterparty
+	// A short ID may be a UETR, which another firm's payment can have too.
+	isExact := found.hasPosition(stated.ClearingReference) || found.hasShortID(stated.TransactionID) && !found.isForwarded() && !found.isUnreadable && !isToOtherFirm
 	// A retry may have another MsgId. But a later payment may reuse a TxId or RtrId, and a forwarded one has the UETR of
 	// the received one.
 	isRetry := stated.UETR != "" && transfer != nil && transfer.ReturnOf == nil && (isAddressed || !found.isForwarded())
@@ -132,6 +133,10 @@ func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledger
 	}
 	if found.getOutcome().code == CodeResubmissionPending {
 		return answerResubmitted
+	}
+	// A transfer without a MsgId contradicts none, but a received payment may have the stated one.
+	if transfer != nil && stated.GetMessageID() != "" && found.description.GetMessageID() == "" && !found.hasPosition(stated.ClearingReference) {
+		return answerOfOtherMessage
 	}
 	return answerCertain
 }
@@ -170,8 +175,8 @@ func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, requ
 		if found.description.MessageID == "" {
 			found.description.MessageID = c.derivePaymentHeader(time.Time{}, formatPosition(found.record.Position)).MessageID
 		}
-		// The stated MsgId is not that of the own payment, and may be in the reference of this one.
-		if own == answerOfOtherMessage && found.isUnreadable && found.isOfOtherMessage(stated) && caller.hasAccount(found.record.Transfer.Credit) {
+		// No own payment has answered with certainty, and the stated MsgId may be in the reference of this one.
+		if found.isUnreadable && found.isOfOtherMessage(stated) && caller.hasAccount(found.record.Transfer.Credit) {
 			return nil, errUnreadableSubject
 		}
 	}
@@ -183,9 +188,10 @@ func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, requ
 	// A MsgId, TxId or EndToEndId is unique only for one sender, so a payment of this firm may have it too.
 	debtorFirm, isDebtorKnown := c.routingTable.Load().findFirm(stated.DebtorAgent)
 	hasOtherDebtor := stated.DebtorAgent.Matches(actual.DebtorAgent) && (!isDebtorKnown || debtorFirm != c.firm)
-	// Without a message type, the request may be about the firm's return of the payment.
+	// Without a message type, the request may be about the firm's return of the payment, whose RtrId may repeat the UETR.
+	isUETR := found.record.Transfer.ReturnOf == nil && iso20022.IsUETR(found.key.ID.String())
 	isUnique := stated.GetKind() != "" && (stated.UETR != "" && stated.GetKind() != iso20022.KindReturn || hasOtherDebtor) ||
-		found.hasShortID(stated.TransactionID) || found.hasPosition(stated.ClearingReference)
+		found.hasShortID(stated.TransactionID) && (stated.GetKind() != "" || !isUETR) || found.hasPosition(stated.ClearingReference)
 	mayBeForwarded := (found.mayBeForwarded || found.isUnreadable) && !isAddressed && !found.hasPosition(stated.ClearingReference) && (own != answerOfOtherMessage || !hasMessageIDs)
 	if !isUnique || mayBeForwarded || found.isOfOtherMessage(stated) || !caller.hasAccount(found.record.Transfer.Credit) {
 		return nil, nil

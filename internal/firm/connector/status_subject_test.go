@@ -1,0 +1,67 @@
+package connector
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+)
+
+func TestOwnTransferWithoutAMessageDoesNotAnswerForAReceivedMessage(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payee, payer := f.newConnector(1), f.newConnector(0)
+		payee.requireResponse("/v1/groups", payer.buildApprovedGroup(formatUETR(1), -5*time.Second), http.StatusUnprocessableEntity, "group_expired")
+		payee.requireResponse("/v1/payments", editMessage(buildPayment(formatUETR(2), "F0-0", "2000000"), "F0-1", "F1-1"), http.StatusUnprocessableEntity)
+		for number, ownStatus := range map[int]string{1: "RJCT NARR", 2: "RJCT AM04"} {
+			uetr := "<OrgnlUETR>" + formatUETR(number) + "</OrgnlUETR>"
+			payee.requireStatuses(buildPlainStatusRequest(uetr), ownStatus)
+			// An approval of the leg may still be open at payer.
+			f.newConnector(0).sendForPosition(editMessage(buildCreditTransfer(buildTransaction(number, "5")), "M1", "IN"), "ACSC")
+			payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("IN")+uetr), "ACSC")
+			payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("IN")+uetr+buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>")), "ACSC")
+			payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("OTHER")+uetr), ownStatus)
+		}
+	})
+}
+
+func TestPositionOfAnUnreadableReceivedPaymentIsNoConflict(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		position := f.newConnector(0).sendForPosition(editMessage(buildCreditTransfer(buildTransaction(1, "5")), "M1", "IN"), "ACSC")
+		f.publishKey(1, filepath.Join(f.getKeyDirectory(1), "2.pem"))
+		complete := f.newConnector(1)
+		complete.requireStatuses(strings.NewReplacer("M1", "OUT", "AAAAUS33", "BBBBUS33", "BBBBUS33", "AAAAUS33").Replace(buildCreditTransfer(buildTransaction(1, "5"))), "ACSC")
+		require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(1), "1.pem")))
+		request := buildPlainStatusRequest(buildOriginalGroup("IN") + "<OrgnlUETR>" + formatUETR(1) + "</OrgnlUETR><ClrSysRef>" + position + "</ClrSysRef>")
+		complete.requireStatuses(request, "ACSC")
+		f.newConnector(1).requireResponse("/v1/iso20022", request, http.StatusOK, "PDNG", "earlier encryption keys")
+	})
+}
+
+func TestShortIDGivesNoFinalStatusToARequestForAnotherFirm(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, shortID := f.newConnector(0), strings.ReplaceAll(formatUETR(1), "-", "")
+		payer.requireStatuses(editMessage(buildCreditTransfer(buildTransaction(1, "5")), "<UETR>", "<TxId>"+shortID+"</TxId><UETR>"), "ACSC")
+		references := "<OrgnlTxId>" + shortID + "</OrgnlTxId><OrgnlUETR>" + formatUETR(1) + "</OrgnlUETR>"
+		payer.requireStatuses(buildPlainStatusRequest(references+buildAgent("InstdAgt", "<BICFI>BBBBUS33</BICFI>")), "ACSC")
+		payer.requireStatuses(buildPlainStatusRequest(references+buildAgent("InstdAgt", "<BICFI>DDDDUS33</BICFI>")), "PDNG NARR")
+	})
+}
+
+func TestOriginalDoesNotAnswerForAReturnWhoseIDIsItsUETR(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		shortID := strings.ReplaceAll(formatUETR(1), "-", "")
+		f.newConnector(0).sendForPosition(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
+		complete := f.newConnector(1)
+		complete.requireStatuses(buildReturn(shortID, formatOriginal(1, 1), "7"), "RJCT AM09")
+		reference, payer := "<OrgnlTxId>"+shortID+"</OrgnlTxId>", buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>")
+		complete.requireStatuses(buildPlainStatusRequest(reference+payer), "RJCT AM09")
+		f.publishKey(1, filepath.Join(f.getKeyDirectory(1), "2.pem"))
+		require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(1), "1.pem")))
+		f.newConnector(1).requireStatuses(buildPlainStatusRequest(reference+payer), "PDNG AG09")
+		complete.requireStatuses(buildPlainStatusRequest(reference+"<OrgnlUETR>"+formatUETR(1)+"</OrgnlUETR>"+payer), "PDNG AG09")
+	})
+}
