@@ -14,3 +14,5 @@ Found by a model's reading. It was the known issue `connector-truncated-token-at
 The rule refuses only such starts. A bare secret, a comment, a token with both limits and a reader of all accounts still need no line break.
 
 **Tests.** `TestTruncatedTokenFileGrantsNoMoreThanTheCompleteOne` cuts files at every byte, for a starting and a running connector. `TestOnlyAnAmbiguousTokenNeedsAFinalLineBreak`, `TestStartingConnectorRefusesATruncatedToken`.
+
+A model tester noticed that a refused last line left an earlier line with the same secret active, because the refusal preceded the check for repeats. It now disables both (`TestSecretRepeatedOnAnUnterminatedLineGrantsNoAccess`).

@@ -61,3 +61,10 @@ func TestRandomSecretMayFollowAComment(t *testing.T) {
 		}
 	}
 }
+
+func TestSecretRepeatedOnAnUnterminatedLineGrantsNoAccess(t *testing.T) {
+	table, err := new(Connector).parseTokens(testToken + "\ntoken app " + testToken + " rights=pay accounts=F0-1")
+	if len(table) != 0 || err == nil {
+		t.Errorf("the file has %d tokens and error %v, expected no token and an error", len(table), err)
+	}
+}

@@ -147,7 +147,10 @@ func (p *tokenParser) addLine(number int, line string) (err error) {
 func (p *tokenParser) addNamedToken(number int, fields []string, line string, isUnterminated bool) error {
 	parsed, err := p.connector.parseNamedToken(fields)
 	if err == nil && isUnterminated {
-		err = checkUnterminatedLine(line, parsed)
+		if err = checkUnterminatedLine(line, parsed); err != nil {
+			// An earlier line with the same secret is as invalid as it is before a complete line.
+			delete(p.table, sha256.Sum256([]byte(fields[2])))
+		}
 	}
 	if err != nil {
 		p.previousSecret, p.isPreviousNamed, p.invalidLineNumber = "", false, number
