@@ -24,3 +24,5 @@ No design has a final refusal and also keys that can settle later. The others we
 
 **Tests.** `TestRefusedGroupNeverSettles`, `TestExpiredGroupAndConcurrentRenewalAgree`, `TestRenewalSettlesEveryLegOfAWaitingRequest`, `TestExpiredGroupReleasesItsLimitAndKeepsItsAccount`
 and `TestExpiredGroupIsNotRefusedWhileItsRenewalCanSettle`.
+
+A model tester noticed that the retry of an expired group got 429 once the daily limit was used up: its marker has other content, so it was no earlier attempt. The connector now repeats the refusal from the marker, without signing, at the cost of one lookup (`TestRetryOfAnExpiredGroupNeedsNoDailyLimit`).

@@ -53,9 +53,32 @@ func (c *Connector) markExpiredLegs(ctx context.Context, group *protocol.Group) 
 	return c.payer.submitMarkers(ctx, markers, 0)
 }
 
+func (c *Connector) findFirstOwnLeg(group *protocol.Group) int {
+	return slices.IndexFunc(group.Legs, func(leg protocol.Transfer) bool { return leg.Debit.Firm() == c.firm })
+}
+
+// answerExpiredRetry repeats the refusal of a group whose expiry has a marker, which needs no signature and none of a
+// daily limit. For any other group, it returns limitErr.
+func (c *Connector) answerExpiredRetry(call *call, admitted *admittedGroup, limitErr error) error {
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	record, err := c.payer.lookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: admitted.Legs[c.findFirstOwnLeg(admitted.Group)].ID})
+	if err != nil {
+		return convertLedgerError(err)
+	}
+	if record == nil || record.Status == client.StatusPending {
+		return limitErr
+	}
+	if marker := decodeExpiredLeg(record.Transfer); marker == nil || marker.Expiry != admitted.Expiry {
+		return limitErr
+	}
+	call.writeGroupResponse(admitted, slices.Repeat([]outcome{newExpiryRefusal()}, len(admitted.Legs)))
+	return nil
+}
+
 // explainGroupConflict replaces outcomes if the conflict of this firm's first leg is with a marker of markExpiredLegs.
 func (c *Connector) explainGroupConflict(ctx context.Context, group *protocol.Group, outcomes []outcome) []outcome {
-	index := slices.IndexFunc(group.Legs, func(leg protocol.Transfer) bool { return leg.Debit.Firm() == c.firm })
+	index := c.findFirstOwnLeg(group)
 	if outcomes[index].code != client.CodeIDConflict {
 		return outcomes
 	}

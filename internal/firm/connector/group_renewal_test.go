@@ -109,3 +109,14 @@ func TestExpiredGroupReleasesItsLimitAndKeepsItsAccount(t *testing.T) {
 		f.newConnector(0).requireResponse("/v1/payments/"+key, "", http.StatusForbidden)
 	})
 }
+
+func TestRetryOfAnExpiredGroupNeedsNoDailyLimit(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		counterparty, limited := f.newConnector(1), f.newAuditedConnector("rights=pay accounts=F0-1 daily_limit=USD:11")
+		expired := counterparty.buildApprovedGroup("deal", -5*time.Second)
+		refusal := limited.requireResponse("/v1/groups", expired, http.StatusUnprocessableEntity, "group_expired").Body.String()
+		limited.requireResponse("/v1/groups", counterparty.buildApprovedGroup("next", time.Minute), http.StatusOK)
+		limited.requireResponse("/v1/groups", expired, http.StatusUnprocessableEntity, refusal)
+		limited.requireResponse("/v1/groups", counterparty.buildApprovedGroup("third", time.Minute), http.StatusTooManyRequests)
+	})
+}

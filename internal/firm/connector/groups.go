@@ -153,7 +153,9 @@ func (c *Connector) postGroupApproval(call *call) error {
 
 func (c *Connector) postGroup(call *call) error {
 	admitted, err := c.admitGroup(call, true)
-	if err != nil {
+	if client.GetCode(err) == CodeDailyLimitExceeded {
+		return c.answerExpiredRetry(call, admitted, err)
+	} else if err != nil {
 		return err
 	}
 	// Like a payment, the group outlives its request.
@@ -178,7 +180,11 @@ func (c *Connector) postGroup(call *call) error {
 			close(legs[index].done)
 		}
 	}()
-	outcomes := call.waitForOutcomes(legs, admitted.wait)
+	call.writeGroupResponse(admitted, call.waitForOutcomes(legs, admitted.wait))
+	return nil
+}
+
+func (c *call) writeGroupResponse(admitted *admittedGroup, outcomes []outcome) {
 	response := GroupResponse{Status: outcomes[0].status}
 	for index, result := range outcomes {
 		if response.Status == client.StatusPending {
@@ -186,8 +192,7 @@ func (c *Connector) postGroup(call *call) error {
 		}
 		response.Legs = append(response.Legs, newPaymentResponse(admitted.request.Legs[index].IdempotencyKey, admitted.Legs[index].ID, result))
 	}
-	call.writeJSON(outcomes[0].getHTTPStatus(), client.MediaTypeJSON, response)
-	return nil
+	c.writeJSON(outcomes[0].getHTTPStatus(), client.MediaTypeJSON, response)
 }
 
 func (c *Connector) finishGroup(admitted *admittedGroup, outcomes []outcome) {
