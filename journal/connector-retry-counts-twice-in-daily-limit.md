@@ -14,3 +14,5 @@ Found by a model tester. Script: `connector-retry-counts-twice-in-daily-limit`.
 from a ledger with higher heights, as after a fork's repair, new payments would pass for retries and escape the limit. Counting too much is the safe error.
 
 **Test.** `TestRetryBeforeTheFirstKnownHeightCountsOnce`.
+
+A model tester noticed that the wait for the first height took 15 s despite `wait_ms=0`. It now follows `wait_ms`, with at least 2 s for one read (`TestRetryBeforeTheFirstKnownHeightCountsOnce`).

@@ -11,3 +11,5 @@ Found by a model tester. Script: `connector-stalled-audit-log-blocks-revocation`
 **Cost.** A connector whose disk takes that long leaves the load balancer meanwhile.
 
 **Tests.** `TestBlockedAuditLogDelaysNoRevocationAndEndsReadiness`, `TestBlockedLoggerDelaysNoRevocation`.
+
+A model tester noticed that a blocked standard error froze `/readyz`, because the readiness check logged synchronously. It and the key refresh now log through a queue, which drops calls beyond 256 and is not drained at exit (`TestBlockedLoggerDoesNotFreezeReadiness`).

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -18,6 +19,19 @@ type blockingWriter chan struct{}
 func (w blockingWriter) Write(data []byte) (int, error) {
 	<-w
 	return len(data), nil
+}
+
+// blockingHandler holds no mutex while it blocks, which would stop virtual time.
+type blockingHandler struct {
+	slog.Handler
+	output blockingWriter
+}
+
+func (blockingHandler) Enabled(context.Context, slog.Level) bool { return true }
+
+func (h blockingHandler) Handle(context.Context, slog.Record) error {
+	<-h.output
+	return nil
 }
 
 func TestBlockedAuditLogDelaysNoRevocationAndEndsReadiness(t *testing.T) {
@@ -57,6 +71,27 @@ func TestBlockedLoggerDelaysNoRevocation(t *testing.T) {
 	})
 }
 
+func TestBlockedLoggerDoesNotFreezeReadiness(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var isDown atomic.Bool
+		output, config := make(blockingWriter), f.buildClientConfig(0, 0)
+		config.HTTPClient = &http.Client{Transport: interceptor{config.HTTPClient.Transport, func(*http.Request) error {
+			if isDown.Load() {
+				return errors.New("the validator is down")
+			}
+			return nil
+		}}}
+		payer := f.newConnectorWith(config, func(config *Config) { config.Logger = slog.New(blockingHandler{slog.DiscardHandler, output}) })
+		defer payer.startServing()()
+		defer close(output)
+		for _, expectedStatus := range []int{http.StatusOK, http.StatusServiceUnavailable, http.StatusOK} {
+			isDown.Store(expectedStatus != http.StatusOK)
+			time.Sleep(2*monitorInterval + monitorTimeout)
+			payer.requireResponse("/readyz", "", expectedStatus)
+		}
+	})
+}
+
 func TestRetryBeforeTheFirstKnownHeightCountsOnce(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const payment = `{"idempotency_key": "key", "debit_account": "F0-1", "credit_account": "F1-1", "currency": "USD", "amount": "4"}`
@@ -72,6 +107,11 @@ func TestRetryBeforeTheFirstKnownHeightCountsOnce(t *testing.T) {
 			return nil
 		}}}
 		restarted := f.newConnectorWith(config, func(config *Config) { config.AuditDirectory = filepath.Join(f.directory, "audit") })
+		startTime := time.Now()
+		restarted.requireResponse("/v1/payments?wait_ms=0", payment, http.StatusServiceUnavailable)
+		if elapsed := time.Since(startTime); elapsed > 2*time.Second {
+			f.Errorf("a request with wait_ms=0 took %s, expected at most 2s", elapsed)
+		}
 		restarted.requireResponse("/v1/payments?wait_ms=1000", payment, http.StatusServiceUnavailable)
 		time.AfterFunc(5*time.Second, func() { isReachable.Store(true) })
 		restarted.requireResponse("/v1/payments", payment, http.StatusOK)

@@ -72,6 +72,7 @@ type Connector struct {
 	budget   memoryBudget
 	auditLog *auditlog.Log
 	monitor  *monitor
+	logQueue logQueue
 
 	fileTasks []*fileTask
 
@@ -232,6 +233,6 @@ func (c *Connector) hasFileError() bool {
 
 func (c *Connector) refreshKeys(ctx context.Context) {
 	if err := c.keyring.refresh(ctx); err != nil && ctx.Err() == nil {
-		c.config.Logger.Warn("reading the encryption keys failed", "error", err)
+		c.logQueue.addCall(func() { c.config.Logger.Warn("reading the encryption keys failed", "error", err) })
 	}
 }

@@ -105,9 +105,12 @@ func (c *Connector) admitInstructions(call *call, instructions []*instruction, s
 	return start(call.token, instructions)
 }
 
-// waitForFirstHeight reads a validator's status, with retries for up to ledgerReadTimeout.
+// minFirstHeightWait lets a request with wait_ms=0 read the status of a reachable validator.
+const minFirstHeightWait = 2 * time.Second
+
+// waitForFirstHeight reads a validator's status, with retries for the call's wait_ms, from minFirstHeightWait to ledgerReadTimeout.
 func (c *Connector) waitForFirstHeight(call *call) error {
-	ctx, cancel := call.newContext(ledgerReadTimeout)
+	ctx, cancel := call.newContext(min(max(call.parseWait(defaultPaymentWait), minFirstHeightWait), ledgerReadTimeout))
 	defer cancel()
 	for {
 		_, err := c.ledger.GetStatus(ctx)

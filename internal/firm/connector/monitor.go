@@ -128,12 +128,14 @@ func (c *Connector) checkLedger(ctx context.Context) {
 	}
 	m.health.Store(current)
 	if current.cause != previous.cause && current.cause != "" {
-		c.config.Logger.Warn("not ready", "cause", current.cause, "error", err)
+		c.logQueue.addCall(func() { c.config.Logger.Warn("not ready", "cause", current.cause, "error", err) })
 	} else if current.cause != previous.cause {
-		c.config.Logger.Info("ready")
+		c.logQueue.addCall(func() { c.config.Logger.Info("ready") })
 	}
 	if current.nextVersion != previous.nextVersion && !current.nextVersion.IsSupported() {
-		c.config.Logger.Error("upgrade required: this release lacks a protocol version that governance has scheduled", "version", current.nextVersion)
+		c.logQueue.addCall(func() {
+			c.config.Logger.Error("upgrade required: this release lacks a protocol version that governance has scheduled", "version", current.nextVersion)
+		})
 	}
 }
 

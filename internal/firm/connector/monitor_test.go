@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
@@ -43,6 +44,7 @@ func TestUnsupportedVersionWarnsBeforeItIsActive(t *testing.T) {
 		payer.checkLedger(f.Context())
 		payer.requireResponse("/readyz", "", http.StatusOK)
 		payer.requireResponse("/metrics", "", http.StatusOK, "dovetail_connector_upgrade_required 1")
+		synctest.Wait()
 		if !strings.Contains(log.String(), "upgrade required") {
 			f.Errorf("the log has no warning: %s", &log)
 		}
