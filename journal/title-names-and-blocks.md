@@ -50,6 +50,19 @@ A model tester found all four.
 **Cost.** `Fee,2.50,not included in total` needs another control. So does `4711,Payroll totals,December 2026`, as it did without the year. An unquoted `Acme,2,314.50,Total` is read as 2,314.50.
 
 **Left as it is.** `Payments: 2027`, and `Payments` above `2027`, still need another control. They are also the count of a file of 2,027 rows, so accepting them pays that file when it is cut (`TestTitleCountThatLooksLikeAYearShowsALostRow`).
-A wrong `5 payments`, `Account 4711 payments: 5` or `Batch 3600 net total` is still not compared.
 
 **Tests.** `TestTitleNumberBeforeItsLabelIsReadWhole`, `TestTitleNumberWithItsOwnKeyIsNoControl`. Every ambiguous title is also tested as a spreadsheet pads it.
+
+## Counts beside a noun, and subtotals
+
+A model tester found that a cut file was paid below `5 payments`, `Supplier payments: 5`, `Account 4711 payments: 5`, `Subtotal: 3600.00` or `Batch 3600 net total`.
+
+**Cause.** A noun marked a count only alone in its cell or before a total. `Subtotal` was no label, and a batch's number was compared only directly before the label.
+
+**Fix.** `title_nouns.go` reads these numbers as ambiguous controls. They can describe a part of the file, so their match confirms nothing: a file cut after its first subtotal is still refused. `Batch 3600 net total` is read like `Batch 3600 total`.
+
+**Cost.** A title with the counts or sums of several parts needs a total or count of the whole. So do `1099 payments` and `Supplier payments,4711`.
+
+**Open** (`title-count-read-as-name`). `January payroll 5 payments`, `Supplier payments 5`, `Supplier payments (5)` and `5 contractor payments` have the forms of `Studio 54 payments`, of a numbered run, of a copy's name and of `1099 contractor payments`, so comparing them refuses ordinary titles. `Supplier payments` above `5` is not compared either. A year beside such a noun stays a year.
+
+**Tests.** `title_nouns_test.go`.

@@ -122,6 +122,8 @@ func joinCells(labels []string, line title, delimiter rune) (pairs []title, hasC
 			if !countLabelPattern.MatchString(label) && !precedingNounPattern.MatchString(label) {
 				pair.text += currency
 			}
+		case subtotalPattern.MatchString(label) && isAmount:
+			hasValue, pair.text = true, pair.text+currency
 		default:
 			continue
 		}

@@ -39,6 +39,7 @@ func (p *parser) checkTitleControls(totals, unconfirmed money.Totals) error {
 		}
 		for _, control := range controls {
 			switch currency, isSum := p.matchSum(control, totals); {
+			case isSum && control.mayBePartial:
 			case isSum:
 				delete(unconfirmed, currency)
 			case control.mayBeCount && p.isRowCount(control.number):
@@ -51,7 +52,7 @@ func (p *parser) checkTitleControls(totals, unconfirmed money.Totals) error {
 	for _, control := range mismatches {
 		advice := `A count needs a label such as "Count", and with several currencies each total names its own. If the number is no control, reword or remove the line`
 		if control.certainty != definite {
-			isConfirmed := len(unconfirmed) == 0 || isCountConfirmed && !control.mayBeSum
+			isConfirmed := len(unconfirmed) == 0 || isCountConfirmed && (!control.mayBeSum || control.mayBePartial && control.mayBeCount)
 			if isConfirmed || control.certainty == probablyIdentifier && !p.exceedsRows(control.titleControl, totals) {
 				continue
 			}

@@ -73,6 +73,8 @@ type titleControl struct {
 	currency             string
 	mayBeCount, mayBeSum bool
 	certainty            certainty
+	// mayBePartial marks a number that can describe a part of the file, so that its match confirms nothing.
+	mayBePartial bool
 }
 
 // findCurrency returns the last currency code in text, or "".
@@ -89,14 +91,28 @@ func findCurrency(text string) (code string) {
 
 // listControls returns the numbers that may be a sum or a count. hasLabel reports a label that needs one.
 func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bool) {
-	t.text = trailingLabelPattern.ReplaceAllString(namePattern.ReplaceAllString(t.text, " "), "Total: $1")
+	controls, hasLabel = t.listLabeledControls(now)
+	if hasLabel && len(controls) == 0 {
+		return nil, true
+	}
+	return append(controls, t.listPartialControls(now)...), hasLabel
+}
+
+// removeKnownNumbers returns the normalized text without its dates, periods and other numbers that are no control.
+func (t title) removeKnownNumbers() string {
 	text := fullDatePattern.ReplaceAllStringFunc(t.normalizeText(), func(date string) string {
 		if len(listDateReadings(date, false, time.UTC)) > 0 {
 			return " "
 		}
 		return date
 	})
-	text = periodPattern.ReplaceAllString(otherNumberPattern.ReplaceAllString(text, " $1"), "period$1")
+	return periodPattern.ReplaceAllString(otherNumberPattern.ReplaceAllString(text, " $1"), "period$1")
+}
+
+// listLabeledControls is listControls without listPartialControls.
+func (t title) listLabeledControls(now time.Time) (controls []titleControl, hasLabel bool) {
+	t.text = trailingLabelPattern.ReplaceAllString(namePattern.ReplaceAllString(t.text, " "), "Total: $1")
+	text := t.removeKnownNumbers()
 	for _, pattern := range unlabeledCountPatterns {
 		text = pattern.ReplaceAllString(text, "${1}Count: $2$3")
 	}
@@ -105,7 +121,7 @@ func (t title) listControls(now time.Time) (controls []titleControl, hasLabel bo
 	return append(controls, ambiguousControls...), hasLabel
 }
 
-// listTextControls is listControls for text, which is the title without its dates and other known numbers.
+// listTextControls is listLabeledControls for text, which is the title without its dates and other known numbers.
 func (t title) listTextControls(text string, now time.Time) (controls []titleControl, hasLabel bool) {
 	match := leadingLabelPattern.FindStringSubmatch(text)
 	if match != nil && isName(match[1], now) {

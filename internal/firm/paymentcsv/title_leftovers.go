@@ -32,6 +32,7 @@ var (
 	sortCodePattern = regexp.MustCompile(`^\d\d-\d\d-\d\d\D{1,20}\d{8}\b`)
 	// identifierPrefixPattern matches the text before a number that names a part of a firm or of its payments.
 	identifierPrefixPattern = regexp.MustCompile(`(?i)\b(?:batch|department|dept|division|site|store|branch) $`)
+	netOrGrossPattern       = regexp.MustCompile(`(?i)^ (?:net|gross)\b`)
 	// periodPrefixPattern matches the text before a year that can be nothing else.
 	periodPrefixPattern = regexp.MustCompile(`(?i)\b(?:` + monthNames + `|for|in|year|period)\W+$`)
 	// nounValuePattern captures the integer or the amount after a cell that has only a noun, as in "Payments,5".
@@ -101,7 +102,7 @@ func listLeftoverControls(text string, now time.Time) (controls []titleControl) 
 				controls = append(controls, titleControl{number: number, mayBeCount: true, mayBeSum: true})
 			case !identifierPrefixPattern.MatchString(before):
 				controls = append(controls, newUnlabeledControl(number, cell, ambiguous))
-			case leadingLabelPattern.MatchString(after):
+			case leadingLabelPattern.MatchString(netOrGrossPattern.ReplaceAllString(after, "")):
 				controls = append(controls, newUnlabeledControl(number, cell, probablyIdentifier))
 			}
 		}
