@@ -7,10 +7,14 @@
   - A summary has the hash of its last block in a part that its table of contents omits, so 6024621 still accepts it. One without that part is never read, and is replaced.
   - A foreign segment is copied to `forks/` and read back before it is replaced. The other side restores that copy, and needs no peer.
   - A model tester saw two ways around that copy. A segment that seems damaged is now opened again, because the other side may have replaced it during the comparison. A foreign one whose copy fails with a read error stays.
+  - If the last header is damaged, earlier ones decide, at doubling distances. The repair of a damaged segment checks the stored one again before it writes its table of contents, and is abandoned if that is foreign.
   - The fork procedure backs up each side's archive too.
 - **Tried first.** Emptying the summaries before their last segment was replaced. A foreign summary still passed if 6024621 replaced that segment, or during its own upload.
 - **Rejected.** Names with the hash. A validator that executes its archive again has no block table, so it cannot form them.
-- **What remains.** A sibling that runs 6024621 keeps no copy. Nor does any validator of a segment whose last header is unreadable, or that the other side uploads during its own upload. While both sides run, they take turns with each name, and reads get `unavailable` meanwhile.
-- **Cost.** One more read for each comparison of an object, and for its first search. The build of a summary takes 16 more. After an upgrade each summary is built again, during the check of all segments that
+- **What remains.** A sibling that runs 6024621 keeps no copy. While both sides run, they take turns with each name, and reads get `unavailable` meanwhile.
+- **Open: `storage-forked-segment-replaced-without-copy`.** The two checks above narrow these cases, and do not close them.
+  - Damage hides the history: the table of contents is unreadable, the reads stall, or no header after the fork is readable at those distances. Such a segment looks like a damaged one of the validator's own, which it must replace.
+  - Both sides repair one damaged segment, and the other commits between the last check and the own commit, or that check takes over 2 s. Closing that needs a compare-and-swap, which a directory lacks.
+- **Cost.** Two more reads for the repair of a damaged segment, a few more if its last header is damaged, and up to 2 s if they stall. One more read for each comparison of an object, and for its first search. The build of a summary takes 16 more. After an upgrade each summary is built again, during the check of all segments that
   follows it anyway. Until then a search reads the segments below it, so a statement over a long history is slow or `unavailable`.
-- **Tests.** `shared_archive_fork_test.go`.
+- **Tests.** `shared_archive_fork_test.go`, `shared_archive_damage_test.go`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -13,17 +14,26 @@ import (
 
 // Validators on both sides of a fork can share an archive, and their objects have the same names.
 
+// foreignCheckTimeout bounds the time for which refuseForeignSegment holds up an upload.
+const foreignCheckTimeout = 2 * time.Second
+
 // ErrUnboundSummary comes with archive.ErrDamaged for a summary that does not name its history, as commit 6024621 writes it.
 var ErrUnboundSummary = errors.New("the summary lacks the hash of its last block")
 
 // foreignSegmentError is the archive.ErrDamaged of an authentic segment of another history.
 type foreignSegmentError struct {
 	error
-	segment           *object
-	lastHash, ownHash protocol.Hash
+	segment *object
+	// headerHash is that of the last header, or of an earlier one if that is damaged.
+	headerHash protocol.Hash
 }
 
 func (e *foreignSegmentError) Unwrap() error { return e.error }
+
+func isForeignSegment(err error) bool {
+	_, isForeign := errors.AsType[*foreignSegmentError](err)
+	return isForeign
+}
 
 // readLastHash returns the certified hash of the last block that an object covers.
 func (h *History) readLastHash(id ObjectID) (protocol.Hash, error) {
@@ -69,35 +79,63 @@ func (h *History) checkSummaryHash(ctx context.Context, summary *object) error {
 
 // checkSegmentHistory returns a *foreignSegmentError if the last header of segment is not the certified one.
 func (h *History) checkSegmentHistory(ctx context.Context, segment *object) error {
-	ownHash, err := h.readLastHash(segment.id)
+	return h.checkHeaderHistory(ctx, segment, (segment.id.Number+1)*h.SegmentBlocks)
+}
+
+// checkHeaderHistory returns a *foreignSegmentError if the header at height in segment is not the certified one.
+func (h *History) checkHeaderHistory(ctx context.Context, segment *object, height uint64) error {
+	row, err := h.ReadBlockRow(height)
 	if err != nil {
 		return err
 	}
-	data, err := segment.ReadPart(ctx, segment.directories[len(segment.directories)-1])
+	data, err := segment.ReadPart(ctx, segment.directories[h.getBlockIndex(height)])
 	if err != nil {
 		return err
 	}
-	var last directory
-	if codec.Decode(data, &last) != nil {
-		return segment.NewDamageError("its last block is malformed")
+	var stored directory
+	if codec.Decode(data, &stored) != nil {
+		return segment.NewDamageError("its block %d is malformed", height)
 	}
-	if lastHash := last.Header.Hash(h.Network); lastHash != ownHash {
-		return &foreignSegmentError{error: segment.NewDamageError("it belongs to another history"), segment: segment, lastHash: lastHash, ownHash: ownHash}
+	if headerHash := stored.Header.Hash(h.Network); headerHash != row.Hash {
+		return &foreignSegmentError{error: segment.NewDamageError("it belongs to another history"), segment: segment, headerHash: headerHash}
 	}
 	return nil
+}
+
+// checkStoredHistory opens segment, and returns the result of checkHeaderHistory for the first undamaged header at a distance of
+// 0, 1, 3, 7 and so on from the last.
+func (h *History) checkStoredHistory(ctx context.Context, segment ObjectID) error {
+	stored, err := h.openObject(ctx, segment)
+	if err != nil {
+		return err
+	}
+	for distance := uint64(0); distance < h.SegmentBlocks; distance = 2*distance + 1 {
+		err = h.checkHeaderHistory(ctx, stored, (segment.Number+1)*h.SegmentBlocks-distance)
+		if isForeignSegment(err) || !errors.Is(err, archive.ErrDamaged) {
+			break
+		}
+	}
+	return err
 }
 
 // classifyDamage takes an archive.ErrDamaged of segment, and opens that again: the other side of a fork may have replaced it during
 // the reads. It returns damageErr unless the segment is foreign, or the archive is unreachable.
 func (h *History) classifyDamage(ctx context.Context, segment ObjectID, damageErr error) error {
-	stored, err := h.openObject(ctx, segment)
-	if err == nil {
-		err = h.checkSegmentHistory(ctx, stored)
-	}
-	if _, isForeign := errors.AsType[*foreignSegmentError](err); isForeign || err != nil && !archive.NeedsReplacement(err) {
+	if err := h.checkStoredHistory(ctx, segment); isForeignSegment(err) || err != nil && !archive.NeedsReplacement(err) {
 		return err
 	}
 	return damageErr
+}
+
+// refuseForeignSegment returns a *foreignSegmentError if the other side of a fork has replaced a damaged segment. It ignores any
+// other error, because a damaged segment can fail its reads in any way.
+func (h *History) refuseForeignSegment(ctx context.Context, segment ObjectID) error {
+	ctx, cancel := context.WithTimeout(ctx, foreignCheckTimeout)
+	defer cancel()
+	if err := h.checkStoredHistory(ctx, segment); isForeignSegment(err) {
+		return err
+	}
+	return nil
 }
 
 func formatForkName(segment ObjectID, lastHash protocol.Hash) string {
@@ -108,12 +146,16 @@ func formatForkName(segment ObjectID, lastHash protocol.Hash) string {
 // the other side has kept of this history's. If archive.NeedsReplacement holds for its error, the segment may be replaced.
 func (h *History) exchangeForeignSegment(ctx context.Context, foreign *foreignSegmentError) error {
 	id := foreign.segment.id
-	if err := foreign.segment.CopyTo(ctx, formatForkName(id, foreign.lastHash)); errors.Is(err, archive.ErrDamaged) {
+	if err := foreign.segment.CopyTo(ctx, formatForkName(id, foreign.headerHash)); errors.Is(err, archive.ErrDamaged) {
 		return fmt.Errorf("%s belongs to another history and cannot be copied; delete it once the members have reconciled the fork: %s", id, err.Error())
 	} else if err != nil && !errors.Is(err, archive.ErrMissing) {
 		return err
 	}
-	own, err := h.Archive.OpenCopy(ctx, formatForkName(id, foreign.ownHash), id.String())
+	ownHash, err := h.readLastHash(id)
+	if err != nil {
+		return err
+	}
+	own, err := h.Archive.OpenCopy(ctx, formatForkName(id, ownHash), id.String())
 	if err != nil {
 		return err
 	}

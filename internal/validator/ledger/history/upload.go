@@ -91,7 +91,8 @@ func (h *History) Ensure(ctx context.Context, id ObjectID, source Source, verify
 	}
 	if archive.NeedsReplacement(err) {
 		uploadCause = cmp.Or(uploadCause, err)
-		if err = h.Upload(ctx, id, source, errors.Is(uploadCause, archive.ErrDamaged)); err == nil {
+		replaces := errors.Is(uploadCause, archive.ErrDamaged)
+		if err = h.uploadObject(ctx, id, source, replaces, replaces && id.Level == 0 && !isForeignSegment(uploadCause)); err == nil {
 			err = verifyAndSync()
 		}
 	}
@@ -103,6 +104,11 @@ func (h *History) Ensure(ctx context.Context, id ObjectID, source Source, verify
 
 // Upload stores an object. Unless replaces is set, it keeps an existing one.
 func (h *History) Upload(ctx context.Context, id ObjectID, source Source, replaces bool) error {
+	return h.uploadObject(ctx, id, source, replaces, false)
+}
+
+// uploadObject is Upload. If keepsForeignSegment is set, it calls refuseForeignSegment before it writes the table of contents.
+func (h *History) uploadObject(ctx context.Context, id ObjectID, source Source, replaces, keepsForeignSegment bool) error {
 	defer h.cache.removeObject(id)
 	return h.Archive.Upload(ctx, id.String(), replaces, func(sink archive.Sink) ([]byte, error) {
 		b := &builder{History: h, sink: sink}
@@ -115,6 +121,11 @@ func (h *History) Upload(ctx context.Context, id ObjectID, source Source, replac
 				return nil, err
 			}
 			b.certificates = append(b.certificates, part)
+		}
+		if keepsForeignSegment {
+			if err := h.refuseForeignSegment(ctx, id); err != nil {
+				return nil, err
+			}
 		}
 		return codec.Encode(&b.contents), nil
 	})
