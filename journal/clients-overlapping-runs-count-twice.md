@@ -14,7 +14,9 @@ A model's reading found that the last lookup of markers could go to a validator 
 
 A run whose validators all fail after its outcomes cannot learn the salts (`files-failed-attribution-counts-twice`). A first fix only warned. Now those rows have `run` `unknown`, and a sum of their own, so no two totals have one payment. The exit status stays 0: every row is settled, and a rerun would count none of them. An interrupted run still reads proofs, or each of its rows would be unknown.
 
-A model tester found that a fixed 2 s for that left most of 130,000 settled rows unknown on healthy validators (`files-interrupted-run-total-too-low`). The 2 s now restart at each proof. The whole wait is limited to 20 s, so that a supervisor's SIGKILL is unlikely to precede the results. Test: `TestInterruptedRunReadsProofsWhileTheyArrive`.
+A model tester found that a fixed 2 s for that left most of 130,000 settled rows unknown on healthy validators (`files-interrupted-run-total-too-low`). The 2 s now restart at each proof. Test: `TestInterruptedRunReadsProofsWhileTheyArrive`.
+
+A model tester then found that a limit of 20 s for the whole wait lost the results to the SIGKILL of `docker stop`, which comes after 10 s (`files-interrupted-run-loses-results`). The limit is 5 s. The cost is more `unknown` rows in a very large interrupted run. Test: `TestArrivingProofsLeaveTimeToWriteTheResults`.
 
 **Cost.** One lookup at the end of a run, and with UUIDs or after an overlap one proof for each transaction that has a row without an encrypted reference, or about ten where the other run took rows. A rerun whose rows were all paid meanwhile by the interrupted run exits with 6, not 0. A row expires up to 1 s earlier. Two runs still both count a transaction if they sign equal rows within a second and their markers' positions give one remainder of 1,000, which markers that are under 1,000 entries apart in one block do not.
 

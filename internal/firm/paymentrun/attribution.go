@@ -16,8 +16,9 @@ import (
 const (
 	// attributionGracePeriod is the time for which an interrupted run waits for the next proof of its results.
 	attributionGracePeriod = 2 * time.Second
-	// maxAttributionDelay bounds the time by which those proofs delay the results of an interrupted run.
-	maxAttributionDelay = 20 * time.Second
+	// maxAttributionDelay bounds the time by which those proofs delay the results of an interrupted run. It leaves time to write them
+	// before the SIGKILL that a container runtime sends 10 s after SIGTERM.
+	maxAttributionDelay = 5 * time.Second
 )
 
 // signedRows are the rows of one of this run's transactions.

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -221,4 +222,28 @@ func TestInterruptedRunReadsProofsWhileTheyArrive(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A container runtime sends SIGKILL 10 s after SIGTERM by default, and the results must be written before that.
+func TestArrivingProofsLeaveTimeToWriteTheResults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		proofArrivals, start := make(chan struct{}, 1), time.Now()
+		go func() {
+			for {
+				select {
+				case <-t.Context().Done():
+					return
+				case <-time.After(100 * time.Millisecond):
+					select {
+					case proofArrivals <- struct{}{}:
+					default:
+					}
+				}
+			}
+		}()
+		waitWhileProofsArrive(t.Context(), proofArrivals)
+		if delay := time.Since(start); delay > 5*time.Second {
+			t.Errorf("the proofs delayed the results by %s, expected at most 5s", delay)
+		}
+	})
 }
