@@ -66,3 +66,14 @@ A model tester found that a cut file was paid below `5 payments`, `Supplier paym
 **Open** (`title-count-read-as-name`). `January payroll 5 payments`, `Supplier payments 5`, `Supplier payments (5)` and `5 contractor payments` have the forms of `Studio 54 payments`, of a numbered run, of a copy's name and of `1099 contractor payments`, so comparing them refuses ordinary titles. `Supplier payments` above `5` is not compared either. A year beside such a noun stays a year.
 
 **Tests.** `title_nouns_test.go`.
+
+## Cells between a total and its label
+
+A model tester found both.
+
+- `files-title-total-after-period-ignored`: a cut file was paid below `Acme,Total for December 2026,USD 1814.00` or `1814.00,USD,Total`, because no pattern passed a year and a currency, or a currency's cell. `title_separated_totals.go` reads both forms.
+- `files-title-adjacent-numbers-refused`: `Payments,2,1814.00,Total salaries` was read as the number `2,1814.00`. A comma that cannot separate thousands, or that follows the number of a period, now separates two cells.
+
+**Cost.** `Payments,2,814.00,Total` needs another control above 2 rows of 814.00. It also states 2,814.00, so accepting it alone can pay a cut file.
+
+**Test.** `TestTitleTotalBesideAPeriodCurrencyOrKeyedNumberIsCompared`.

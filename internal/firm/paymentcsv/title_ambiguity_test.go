@@ -113,3 +113,29 @@ func TestTitleCountThatLooksLikeAYearShowsALostRow(t *testing.T) {
 		checkReadCases(t, []readCase{{text, Options{}, "the file has 2026 rows"}, {text + rowStart + "1.00,last\n", Options{}, "100 last;"}})
 	}
 }
+
+func TestTitleTotalBesideAPeriodCurrencyOrKeyedNumberIsCompared(t *testing.T) {
+	const cutTable = majorHeader + rowStart + "814.00,a\n"
+	for _, title := range []string{
+		`Acme,Total for December 2026,"$1,814.00"`, "Acme,Total for December 2026,USD 1814.00,Account 4711", "Acme,Total Q4 2026,$1814", "Period,12,Total for December 2026,USD,1814.00",
+		"1814.00,USD,Total", "Acme 1,814.00,USD,Total", `"$1,814.00",USD,Total`, `Acme,"1,814.00",USD,Net total`, "Branch,17,Total salaries Dec 2026,USD 1814.00",
+		"Payments,2,1814.00,Total salaries", "Year,2026,1814.00,Total salaries", "Account,4711,1814.00,Total Dec 2026",
+	} {
+		for _, lines := range listTitleVariants(title) {
+			checkReadCases(t, []readCase{
+				{lines + cutTable + rowStart + "1000.00,b\n", Options{}, "rows 81400 a;100000 b;"},
+				{lines + cutTable, Options{}, "the title states"},
+			})
+		}
+	}
+	checkReadCases(t, []readCase{
+		{"Period,12,814.00,Total\n" + cutTable, Options{}, "rows 81400 a;"},
+		{"Payments,1,814.00,Total\n" + cutTable, Options{}, "pass --control-total"},
+		{"Payments,1,814.00,Total\n" + cutTable, Options{ControlTotals: []string{"814.00"}}, "rows 81400 a;"},
+		{"Payments,2,814.00,Total\n" + cutTable, Options{ControlTotals: []string{"814.00"}}, "the title states"},
+		{"Period,12,914.00,Total\n" + cutTable, Options{}, "the title states"},
+		{"Fee,2.50,USD,Total,814.00\n" + cutTable, Options{}, "rows 81400 a;"},
+		{"Acme,Total Rewards 2026,USD,4711\n" + cutTable, Options{}, "rows 81400 a;"},
+		{"Acme,Total for May 2026,USD 814.00\n7.00,EUR,Total\n" + cutTable + "F0-2,F1-2,EUR,7.00,c\n", Options{}, "rows 81400 a;700 c;"},
+	})
+}

@@ -45,6 +45,9 @@ func (p *parser) checkTitleControls(totals, unconfirmed money.Totals) error {
 			case control.mayBeCount && p.isRowCount(control.number):
 				isCountConfirmed = isCountConfirmed || control.certainty == definite
 			default:
+				if p.mayBeCountAndSum(control, totals) {
+					control.certainty = max(control.certainty, ambiguous)
+				}
 				mismatches = append(mismatches, mismatch{control, line.line})
 			}
 		}
@@ -80,6 +83,16 @@ func (p *parser) matchSum(control titleControl, totals money.Totals) (_ protocol
 	}
 	currency, err := p.compareTotal(totals, control.currency, number)
 	return currency, control.mayBeSum && err == nil
+}
+
+// mayBeCountAndSum reports whether a number such as 2,814.00 can also be two cells, with the row count and the sum.
+func (p *parser) mayBeCountAndSum(control titleControl, totals money.Totals) bool {
+	count, sum, _ := strings.Cut(control.number, ",")
+	if p.delimiter != ',' || !strings.Contains(sum, ".") || !p.isRowCount(count) {
+		return false
+	}
+	_, err := p.compareTotal(totals, control.currency, sum)
+	return err == nil
 }
 
 // exceedsRows reports whether the integer of control is, in major units, above the sum in each currency or, if it cannot be a sum, above the row count.

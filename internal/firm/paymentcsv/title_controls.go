@@ -112,13 +112,14 @@ func (t title) removeKnownNumbers() string {
 // listLabeledControls is listControls without listPartialControls.
 func (t title) listLabeledControls(now time.Time) (controls []titleControl, hasLabel bool) {
 	t.text = trailingLabelPattern.ReplaceAllString(namePattern.ReplaceAllString(t.text, " "), "Total: $1")
-	text := t.removeKnownNumbers()
+	text := separateAdjacentNumbers(t.removeKnownNumbers())
+	separatedTotals := listSeparatedTotals(text)
 	for _, pattern := range unlabeledCountPatterns {
 		text = pattern.ReplaceAllString(text, "${1}Count: $2$3")
 	}
 	text, ambiguousControls := joinNumbersAndLabels(text, t.normalizeText(), now)
 	controls, hasLabel = t.listTextControls(text, now)
-	return append(controls, ambiguousControls...), hasLabel
+	return slices.Concat(controls, ambiguousControls, separatedTotals), hasLabel
 }
 
 // listTextControls is listLabeledControls for text, which is the title without its dates and other known numbers.
