@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
@@ -34,4 +35,11 @@ func TestFirmsCommitToOneResultWithoutEveryDealer(t *testing.T) {
 	s.requireFailure("has confirmed another result", "genesis finalize --members members.json --firm-dir 0 --exchange early --out early.json")
 	runStep("finalize --out genesis.json", 0, 1, 2)
 	s.run(status)
+
+	// A dangling link prevents the directory's creation, as a read-only --firm-dir does for any user but root.
+	require.NoError(t, os.Symlink("missing/confirmations", s.getPath("3/confirmations")))
+	s.requireFailure("confirmations", "genesis finalize --members members.json --firm-dir 3 --exchange exchange --out genesis.json")
+	if paths := require.Value(filepath.Glob(s.getPath("3/validators/*/beacon-*"))); len(paths) == 0 {
+		t.Error("finalize stored no shares, although only its confirmation cannot be written")
+	}
 }

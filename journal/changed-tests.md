@@ -80,3 +80,8 @@ Model testers that wrote none of these changes judged them.
 | `TestExpiredGroupIsNotRefusedWhileItsRenewalCanSettle` | Its expected failure demanded one remedy. The new tests are stricter |
 | `TestTokenFileNeedsNoFinalLineBreak`, replaced | The old assertion was not wrong: it guarded a compatibility that the fix gives up, with an upgrade step. Added line breaks in access_test.go hid a change for a repeated secret |
 | The archive's `hangingStore` and the test peers | Only new methods |
+| dkg: `TestCheaterWithTwoConfirmationsLeavesOneFinalResult`, `TestDelayedConfirmation...` | The first is stricter. The second rightly drops a finality that no promise gives, and still asserts the refusal |
+| dkg: `TestLateInvalidDeal...`, `TestLateMessagesDoNotChange...`, `TestEverySplitEndsWithAFinalResult` | The first needs `--absent`, which is a documented cost. The second no longer covers a quorum of first confirmations alone. The third is broader than the test that it replaces, but checks neither which result wins nor `--absent` |
+| The script `consensus-two-final-beacon-keys` | Wrong: its setup needs the first confirmations of 7 of 9 dealers to be final. Its replacement fails on 6024621, and also requires a final result and share recovery |
+| The script `core-expired-transfer-settles-after-halt`, replaced again | The replacement is right, and fails on 6024621. It reads only three texts, and no payment file, group or ISO 20022 message |
+| node/fork_test.go | Its setup moved; the assertions are the same |

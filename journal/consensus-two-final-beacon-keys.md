@@ -22,6 +22,9 @@ Until then, an undisputed result with a third of stake prevails, so that the oth
 - If a dealer does not confirm, or confirms another result first, the firms run `finalize` once more. The script's first result is therefore no longer final, and it stops in its setup.
 - Excluding a silent dealer after most firms have confirmed needs `--absent`. Without that, its accusers cannot be told from cheaters that have shown it a final result.
 - Commits can split, where two results were final before. The firms must then start a new ceremony.
+- For a ceremony that 6024621 completed without every dealer's confirmation, `status` now exits with 1. Its key stays in use, and shares can be recovered.
 - 6024621 ignores the files of the two new stages, and its `status` keeps the old rule.
+
+**A regression,** found by a model tester: `finalize` created `confirmations/` first, so it recovered no shares into a read-only `--firm-dir` with writable key directories. It now creates it only when it confirms, after it has stored them.
 
 **Tests.** `TestCheaterWithTwoConfirmationsLeavesOneFinalResult`, `TestNoDeliveryOrderGivesTwoFinalResults`, `TestEverySplitEndsWithAFinalResult`, `TestFirmsCommitToOneResultWithoutEveryDealer`.

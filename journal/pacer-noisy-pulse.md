@@ -39,6 +39,9 @@ Found by a model's reading of rate traces. Behind a queue of 1 to 10 ms, the rat
 On eight links of 12 to 100 MB/s, the rate then settled at 84 to 100%. `TestSendingRateBehindAShortQueue` failed 8 of 9 cases before, and none of 225 after.
 The cost is up to four times as many wake-ups of a sender that is at its rate behind such a queue. It was not measured on a real link.
 
+**Open.** A model tester ran real validators behind a proxy with 100 Mbit/s and a queue of 62 kB (`consensus-rate-stays-above-short-queue`). In 3 of 9 attempts the rate stayed at 153 to 736% of the link, and in 1 of 7 before this fix.
+By reading, only a pulse lowers the rate there, and an overestimate removes the backlog that starts one. No test shows it yet.
+
 ## A noisy pulse ended the ramp
 
 Under in-order jitter, one pulse that gained under 10% delayed the next by a whole sample of 0.75 s. A pulse whose likely rate is 10% above the proved one is now repeated once at once.

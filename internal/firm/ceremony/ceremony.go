@@ -4,6 +4,7 @@ package ceremony
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -183,10 +184,10 @@ func (s *Step) evaluateTranscript(transcript *dkg.Transcript) (result *dkg.Resul
 
 // addOwnConfirmations adds the messages of confirmationDirectory to transcript.
 func (s *Step) addOwnConfirmations(transcript *dkg.Transcript) error {
-	if err := os.MkdirAll(s.confirmationDirectory, 0o700); err != nil {
-		return err
-	}
 	own, err := dkg.ReadTranscript(s.Ceremony, s.confirmationDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -201,6 +202,9 @@ func (s *Step) addOwnConfirmations(transcript *dkg.Transcript) error {
 func (s *Step) publishConfirmation(transcript *dkg.Transcript, result *dkg.Result, stage dkg.Stage, notes []string) (*Report, error) {
 	message, err := s.party.BuildConfirmation(result, stage)
 	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(s.confirmationDirectory, 0o700); err != nil {
 		return nil, err
 	}
 	if err := keys.EnsureJSON(filepath.Join(s.confirmationDirectory, message.GetFileName()), message, keys.SecretMode); err != nil {
