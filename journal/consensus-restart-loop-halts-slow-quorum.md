@@ -12,3 +12,17 @@ Script: `consensus-restart-loop-halts-slow-quorum`, by a model tester.
 The first returns still count, so the first block took 179 s, against 69 s with that validator down. The next took 77 s, as without the loop.
 
 **Test.** `TestCrashLoopDoesNotHaltASlowQuorum`.
+
+## The backoff also ignored a validator that had voted
+
+Script: `consensus-ignored-return-delays-resumption`, by a model tester. A regression of 615de40.
+
+**How it showed.** After a validator's second outage within minutes, 74% of stake was healthy but certified no block for 63 s.
+
+**Cause.** Every start doubled the interval, also an ordinary one, and only ten minutes without a start reset it.
+
+**Fix.** A validator's commit vote in a certificate from periods 0 to 3 resets its doublings. The limit by its share of stake stays.
+
+**Cost.** Faulty stake that signs each block can repeat its first few suspensions in each round of a slow quorum. Within a round the interval still doubles, and a late, empty block resets nothing.
+
+**Test.** `TestCommitVoteResetsTheBackoffOfReturns`.

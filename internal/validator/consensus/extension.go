@@ -28,6 +28,7 @@ const (
 	// minMissedPeriodCount is the number of consecutive periods after which a validator announces its return.
 	minMissedPeriodCount = 2
 	// Each return of a validator doubles the interval until its next one counts, unless it has made none for returnResetTime.
+	// See also resetReturnBackoff.
 	maxReturnDoublings, returnResetTime = 4, 10 * time.Minute
 )
 
@@ -53,8 +54,8 @@ type extensionState struct {
 
 // returnHistory limits the suspensions that one validator causes.
 type returnHistory struct {
-	// nextAt is the time before which its return suspends nothing.
-	nextAt time.Duration
+	// nextAt is the time before which its return suspends nothing. minNextAt is that time without the doublings.
+	nextAt, minNextAt time.Duration
 	// count is the number of its recent returns, of which the latest was at countedAt.
 	count     int
 	countedAt time.Duration
@@ -221,9 +222,23 @@ func (c *Core) handlePeerReturn(peer protocol.ValidatorID) {
 	if p.Period >= firstLongPeriod || p.extension > 0 {
 		const maxIntervalFactor = 1 << 16 // prevents an overflow
 		interval := suspensionDuration * time.Duration(min(epoch.GetTotalStake()/stake, maxIntervalFactor))
+		history.minNextAt = c.now.Monotonic + interval
 		history.nextAt = c.now.Monotonic + interval<<min(history.count-1, maxReturnDoublings)
 	}
 	s.returns[peer] = history
+}
+
+// resetReturnBackoff removes the doublings of the validators whose commit votes are in certificate, because their returns
+// did not halt the quorum. A late period does not count: faulty stake could otherwise keep every block empty.
+func (s *extensionState) resetReturnBackoff(certificate *protocol.Certificate) {
+	if certificate.CommitPeriod >= firstLongPeriod {
+		return
+	}
+	for peer, history := range s.returns {
+		if certificate.Commit.Signers.Contains(peer) {
+			s.returns[peer] = returnHistory{nextAt: history.minNextAt, minNextAt: history.minNextAt}
+		}
+	}
 }
 
 // suspendExtension reports false if the validator is short of CPU time. Its peers then miss periods because they are slow too.

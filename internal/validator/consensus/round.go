@@ -178,6 +178,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	// Only the certified block is a sample, so faulty proposers have their stake's share of the samples.
 	if previous != nil {
 		c.extension.addQuorumDelaySample(previous.period)
+		c.extension.resetReturnBackoff(&head.Certificate)
 		if c.extension.estimate < minSlowRoundTrip/2 {
 			// A later extension has another cause.
 			c.extension.slowQuorumRoundTrip, c.extension.fastQuorumSince = 0, 0
