@@ -40,7 +40,7 @@ On eight links of 12 to 100 MB/s, the rate then settled at 84 to 100%. `TestSend
 The cost is up to four times as many wake-ups of a sender that is at its rate behind such a queue. It was not measured on a real link.
 
 **Open.** A model tester ran real validators behind a proxy with 100 Mbit/s and a queue of 62 kB (`consensus-rate-stays-above-short-queue`). In 3 of 9 attempts the rate stayed at 153 to 736% of the link, and in 1 of 7 before this fix.
-By reading, only a pulse lowers the rate there, and an overestimate removes the backlog that starts one. No test shows it yet.
+By reading, only a pulse lowers the rate there, and an overestimate removes the backlog that starts one. `TestOverestimatedRateFallsBehindAShortQueue` is expected to fail; it produces the overestimate by slowing the link. No fix was tried.
 
 ## A noisy pulse ended the ramp
 
