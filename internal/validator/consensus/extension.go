@@ -54,11 +54,16 @@ type extensionState struct {
 
 // returnHistory limits the suspensions that one validator causes.
 type returnHistory struct {
-	// nextAt is the time before which its return suspends nothing. minNextAt is that time without the doublings.
-	nextAt, minNextAt time.Duration
-	// count is the number of its recent returns, of which the latest was at countedAt.
+	// interval follows from its share of stake, and began with the suspension at suspendedAt. It is 0 after an ordinary restart.
+	suspendedAt, interval time.Duration
+	// count is the number of its recent returns, including ignored ones, of which the latest was at countedAt.
 	count     int
 	countedAt time.Duration
+}
+
+// computeNextAt returns the time before which a return suspends nothing.
+func (h returnHistory) computeNextAt() time.Duration {
+	return h.suspendedAt + h.interval<<min(max(h.count-1, 0), maxReturnDoublings)
 }
 
 func newExtensionState() extensionState {
@@ -208,22 +213,25 @@ func (c *Core) countMissedPeriods(nextPeriod uint32) {
 func (c *Core) handlePeerReturn(peer protocol.ValidatorID) {
 	s, epoch, p := &c.extension, c.current.epoch, c.current.period
 	stake, history := epoch.getStake(peer), s.returns[peer]
-	if stake == 0 || !c.hasReached(history.nextAt) || !c.suspendExtension() {
+	nextAt := history.computeNextAt()
+	isAllowed := c.hasReached(nextAt)
+	if stake == 0 || isAllowed && !c.suspendExtension() {
 		return
 	}
-	if history.count > 0 && c.hasReached(max(history.nextAt, history.countedAt)+returnResetTime) {
+	if history.count > 0 && c.hasReached(max(nextAt, history.countedAt)+returnResetTime) {
 		history.count = 0
 	}
 	// One start sends several requests.
 	if history.count == 0 || c.hasReached(history.countedAt+suspensionDuration) {
 		history.count, history.countedAt = history.count+1, c.now.Monotonic
 	}
-	// An ordinary restart does not delay the next return.
-	if p.Period >= firstLongPeriod || p.extension > 0 {
-		const maxIntervalFactor = 1 << 16 // prevents an overflow
-		interval := suspensionDuration * time.Duration(min(epoch.GetTotalStake()/stake, maxIntervalFactor))
-		history.minNextAt = c.now.Monotonic + interval
-		history.nextAt = c.now.Monotonic + interval<<min(history.count-1, maxReturnDoublings)
+	if isAllowed {
+		history.suspendedAt, history.interval = c.now.Monotonic, 0
+		// An ordinary restart does not delay the next return.
+		if p.Period >= firstLongPeriod || p.extension > 0 {
+			const maxIntervalFactor = 1 << 16 // prevents an overflow
+			history.interval = suspensionDuration * time.Duration(min(epoch.GetTotalStake()/stake, maxIntervalFactor))
+		}
 	}
 	s.returns[peer] = history
 }
@@ -236,7 +244,8 @@ func (s *extensionState) resetReturnBackoff(certificate *protocol.Certificate) {
 	}
 	for peer, history := range s.returns {
 		if certificate.Commit.Signers.Contains(peer) {
-			s.returns[peer] = returnHistory{nextAt: history.minNextAt, minNextAt: history.minNextAt}
+			history.count = 0
+			s.returns[peer] = history
 		}
 	}
 }

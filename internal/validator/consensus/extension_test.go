@@ -68,3 +68,21 @@ func (f *fixture) applySlowBlocks() {
 	}
 	f.takeActions()
 }
+
+func TestIgnoredReturnsDoubleTheInterval(t *testing.T) {
+	for _, isCrashLoop := range []bool{false, true} {
+		f := newVotingFixture(t, 9)
+		f.wait(20 * time.Second)
+		f.applySlowBlocks()
+		f.receive(1, &consensus.StatusRequest{})
+		for range 8 {
+			if f.wait(15 * time.Second); isCrashLoop {
+				f.receive(1, &consensus.StatusRequest{})
+			}
+		}
+		f.applySlowBlocks()
+		f.receive(1, &consensus.StatusRequest{})
+		f.wait(8 * time.Second)
+		expectSent[*consensus.TimeoutVote](f, !isCrashLoop, "8 s after a return that follows the undoubled interval")
+	}
+}
