@@ -63,8 +63,6 @@ A model tester found that a cut file was paid below `5 payments`, `Supplier paym
 
 **Cost.** A title with the counts or sums of several parts needs a total or count of the whole. So do `1099 payments` and `Supplier payments,4711`.
 
-**Open** (`title-count-read-as-name`). `January payroll 5 payments`, `Supplier payments 5`, `Supplier payments (5)` and `5 contractor payments` have the forms of `Studio 54 payments`, of a numbered run, of a copy's name and of `1099 contractor payments`, so comparing them refuses ordinary titles. `Supplier payments` above `5` is not compared either. A year beside such a noun stays a year.
-
 **Tests.** `title_nouns_test.go`.
 
 ## Cells between a total and its label
@@ -77,3 +75,22 @@ A model tester found both.
 **Cost.** `Payments,2,814.00,Total` needs another control above 2 rows of 814.00. It also states 2,814.00, so accepting it alone can pay a cut file.
 
 **Test.** `TestTitleTotalBesideAPeriodCurrencyOrKeyedNumberIsCompared`.
+
+## Counts without a separator
+
+A model's reading found `title-count-read-as-name`: a cut file was paid below `January payroll 5 payments`, `Supplier payments 5`, `Supplier payments (5)`, `5 contractor payments`, or `Supplier payments` above `5`. A model tester's lead added `Pay period,1814,Total salaries`.
+
+**Cause.** Those numbers were taken for parts of names. Any integer after `Period` was that period's.
+
+**Fix.** `title_adjacent_counts.go` grades them as probable identifiers: they refuse a file only if they exceed its count or sum and no other control confirms it, and their match confirms nothing. The rules only add numbers, so no refused file is now paid.
+A number stays with the word before it, unless that word takes none, like `payroll` or `Ltd`. Years, dates, durations and the tax forms 940, 941 and 1099 are exempt. A period of three or more digits without a year or a recent date is compared with the sum.
+
+**Comparison** with e99ed1a: 1,215 strings from the tests and the testers' scripts, 1,691 generated titles with an identifier, name or date, and 94 with a control, each plain and padded, above four tables.
+No refusal became a payment, and `--control-total` resolves every new refusal. Of the old titles, only the five above changed. Of the 1,691, 27 changed: a bare number or an amount in one of those forms.
+
+**Cost.** `Supplier payments 17` or `Payroll 17 payments` needs another control above fewer than 17 rows, and `Pay period,2701,Total salaries` above a sum below 2,701.
+
+**Open** (`title-count-read-as-name`, `TestTitleCountWithTheFormOfANameShowsALostRow`). `Acme 5 payments`, `5 Freelancer Payments`, `5 January payments`, and `Company,Supplier payments` above `Acme,5`, differ from `Studio 54 payments`, `7 Eleven Payments`, a date, and `Report,Supplier payments` above `Branch,5` only in what their words mean.
+The words that take a number (`Vendor`, `Flat`, `Project`, any firm's name) are an open set, so a rule for these forms refuses ordinary titles. `Account,1814,Total salaries` stays an account's number for the same reason.
+
+**Tests.** `TestTitleCountWithoutASeparatorShowsALostRow`, `TestTitleSumWithoutASeparatorOrAfterAPeriodKeyShowsALostRow`, `TestTitleNameWithANumberBesideANounIsNoControl`.

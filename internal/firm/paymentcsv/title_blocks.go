@@ -80,6 +80,9 @@ func expandBlocks(lines []title, tableDelimiter rune) (expanded []title) {
 		if joined == nil || hasDigit(line.text) {
 			expanded = append(expanded, line)
 		}
+		if joined == nil && index+1 < len(lines) {
+			joined = joinNounAndNumber(line, lines[index+1])
+		}
 		expanded = append(expanded, joined...)
 	}
 	return expanded

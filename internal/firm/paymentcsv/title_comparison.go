@@ -95,10 +95,10 @@ func (p *parser) mayBeCountAndSum(control titleControl, totals money.Totals) boo
 	return err == nil
 }
 
-// exceedsRows reports whether the integer of control is, in major units, above the sum in each currency or, if it cannot be a sum, above the row count.
+// exceedsRows reports whether the number of control is, in major units, above the sum in each currency or, if it is probably no sum, above the row count.
 func (p *parser) exceedsRows(control titleControl, totals money.Totals) bool {
-	if !control.mayBeSum {
-		count, err := strconv.Atoi(control.number)
+	if !control.mayBeSum || control.isProbablyCount {
+		count, err := strconv.Atoi(removeCountSeparators(control.number))
 		return err == nil && count > len(p.rows)
 	}
 	for currency, total := range totals {
@@ -110,8 +110,12 @@ func (p *parser) exceedsRows(control titleControl, totals money.Totals) bool {
 }
 
 func (p *parser) isRowCount(number string) bool {
+	return removeCountSeparators(number) == strconv.Itoa(len(p.rows))
+}
+
+func removeCountSeparators(number string) string {
 	if groupedCountPattern.MatchString(number) {
-		number = strings.Join(strings.FieldsFunc(number, isSeparator), "")
+		return strings.Join(strings.FieldsFunc(number, isSeparator), "")
 	}
-	return number == strconv.Itoa(len(p.rows))
+	return number
 }

@@ -75,6 +75,8 @@ type titleControl struct {
 	certainty            certainty
 	// mayBePartial marks a number that can describe a part of the file, so that its match confirms nothing.
 	mayBePartial bool
+	// isProbablyCount marks a number that may be the sum, but shows lost rows as soon as it exceeds the row count.
+	isProbablyCount bool
 }
 
 // findCurrency returns the last currency code in text, or "".

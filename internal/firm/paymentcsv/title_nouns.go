@@ -6,13 +6,18 @@ import (
 	"time"
 )
 
-// countDigits matches a positive integer of at most seven digits, with any thousands separators.
-const countDigits = `[1-9]\d{0,2}(?:[.,' ]\d{3}){1,2}|[1-9]\d{0,6}`
+const (
+	// countDigits matches a positive integer of at most seven digits, with any thousands separators.
+	countDigits = `[1-9]\d{0,2}(?:[.,' ]\d{3}){1,2}|[1-9]\d{0,6}`
+	// countStart and countedNounEnd match the text before a count and after its noun.
+	countStart     = `^|[,;\t|(]|\D:|: |(?:\D|20\d\d) [-–—] |\b(?:20\d\d|contains|containing|includes|has|with) `
+	countedNounEnd = `(?:\s*(?:$|[^\pL\d\s:=])| (?:to|for|from|in|of|on|due)\b)`
+)
 
 var (
 	// countBeforeNounPattern captures the count of "5 payments". After a plain word, as in "Week 5 payments", the number belongs to that word.
-	countBeforeNounPattern = regexp.MustCompile(`(?i)(?:^|[,;\t|(]|\D:|: |(?:\D|20\d\d) [-–—] |\b(?:20\d\d|contains|containing|includes|has|with) )[\s"]*(` + countDigits +
-		`) (?:(?:supplier|salary|payroll|credit|bank|outgoing|sepa|bacs|ach) )?` + pluralNouns + `(?:\s*(?:$|[^\pL\d\s:=])| (?:to|for|from|in|of|on|due)\b)`)
+	countBeforeNounPattern = regexp.MustCompile(`(?i)(?:` + countStart + `)[\s"]*(` + countDigits +
+		`) (?:(?:supplier|salary|payroll|credit|bank|outgoing|sepa|bacs|ach) )?` + pluralNouns + countedNounEnd)
 	// valueAfterNounPattern captures the text before the number of "Supplier payments: 5", any code that ends it, the amount or the integer,
 	// and any following code.
 	valueAfterNounPattern = regexp.MustCompile(`(?i)([^,;\t|]*\b` + pluralNouns + `(?: (?:in (?:this )?(?:file|batch|run)|made|sent|exported|included|due|for (?:` + monthNames + `)(?: 20\d\d)?))?` +
@@ -30,7 +35,7 @@ var (
 // listPartialControls returns the numbers that only a noun or "Subtotal" marks. Each can describe the whole file or a part of it.
 func (t title) listPartialControls(now time.Time) []titleControl {
 	t.text = ordinalPattern.ReplaceAllString(t.text, "nth")
-	controls := listNounControls(t.removeKnownNumbers())
+	controls := append(listNounControls(t.removeKnownNumbers()), t.listAdjacentControls()...)
 	if subtotalPattern.MatchString(t.text) {
 		t.text = subtotalPattern.ReplaceAllString(t.text, "total")
 		subtotals, _ := t.listLabeledControls(now)

@@ -72,8 +72,49 @@ func TestTitlePeriodOrIdentifierBesideANounIsNoControl(t *testing.T) {
 }
 
 func TestTitleCountWithoutASeparatorShowsALostRow(t *testing.T) {
+	for _, format := range []string{
+		"January payroll %s payments", "Supplier payments %s", "Supplier payments (%s)", "Supplier payments\n%s", "%s contractor payments",
+		"%s CONTRACTOR PAYMENTS", "Acme,%s freelancer payments,London", "Acme Ltd. %s payments", "Supplier payments - %s", "Supplier payments January 2027 (%s)",
+		"Week 2 %s payments", "Batch of %s payments", "%s payments January 2027",
+	} {
+		checkPossibleControl(t, format, "2", "5")
+		checkReadCases(t, []readCase{{fmt.Sprintf(format, "5") + "\n" + smallTable, Options{ControlCount: 2}, smallRows}})
+	}
+	checkPossibleControl(t, `"Supplier payments %s"`, "2", "1,002")
+	checkPossibleControl(t, "Payroll January %s payments", "2", "40")
+}
+
+func TestTitleSumWithoutASeparatorOrAfterAPeriodKeyShowsALostRow(t *testing.T) {
+	for _, format := range []string{"Supplier payments %s", "Supplier payments (USD %s)", "Supplier payments $%s", "Supplier payments\n%s"} {
+		checkPossibleControl(t, format, "1314.50", "1814.00")
+	}
+	for _, title := range []string{"Pay period,1814,Total salaries", "Week,1814,Total Wages", "Pay period;1814;Total net pay", "Supplier payments 1814"} {
+		checkReadCases(t, []readCase{
+			{title + "\n" + smallTable + rowStart + "499.50,c\n", Options{}, smallRows},
+			{title + "\n" + smallTable, Options{}, "pass --control-total"},
+			{title + "\n" + smallTable, Options{ControlTotals: []string{"1314.50"}}, smallRows},
+		})
+	}
+}
+
+func TestTitleNameWithANumberBesideANounIsNoControl(t *testing.T) {
+	for _, title := range []string{
+		"Studio 54 payments", "7 Eleven payments", "24 hour fitness payments", "30 day payments", "4 weekly payments", "January 15 payments", "Payroll 2027 payments",
+		"Payroll run 17 payments", "Invoice 10234 payments", `"$1,500 bonus payments"`, "30 rejected payments", "Supplier payments 1", "Supplier payments (2)",
+		"Supplier payments 2027", "Supplier payments (1099)", "Supplier payments 260108", "Supplier payments 0108", "Supplier payments 2027.01", "Supplier payments 8 January",
+		"Supplier payments #17", "Supplier payments week 53", "supplier_payments_17", "Supplier payments\n2027", "Rejected payments\n30", "Rejected payments 30",
+		"Max rows 5000", "Acme Payments (800) 555-0100", "Pay period,12,Total salaries", "Pay period,2026,Total salaries", "Week,202653,Total salaries",
+		"Pay period,261231,Total salaries", "Pay period,2701,Payroll totals", "Pay period,2701,TotalEnergies SE", "Account,4711,Total salaries",
+	} {
+		for _, lines := range listTitleVariants(title) {
+			checkReadCases(t, []readCase{{lines + smallTable, Options{}, smallRows}})
+		}
+	}
+}
+
+func TestTitleCountWithTheFormOfANameShowsALostRow(t *testing.T) {
 	var violation error
-	for _, title := range []string{"January payroll 5 payments", "Supplier payments 5", "Supplier payments (5)", "Supplier payments\n5", "5 contractor payments"} {
+	for _, title := range []string{"Acme 5 payments", "5 Freelancer Payments", "5 January payments", "Company,Supplier payments\nAcme,5"} {
 		if _, err := Read(strings.NewReader(title+"\n"+smallTable), Options{BatchName: "run"}); err == nil {
 			violation = errors.Join(violation, fmt.Errorf("2 rows are accepted below the title %q", title))
 		}

@@ -18,6 +18,9 @@ var (
 	minorUnitsPattern = regexp.MustCompile(`[.,]\d\d$`)
 	// headingPattern matches a control word that heads a report, and labels no single number.
 	headingPattern = regexp.MustCompile(`(?i)\btotals\b`)
+	// longPeriodPattern captures an integer of three or more digits in the cell after the key of a period.
+	longPeriodPattern  = regexp.MustCompile(`(?i)\b(?:period|week|year)[.:# ]*"?[,;\t|][\s"]*([1-9]\d{2,})`)
+	paymentKindPattern = regexp.MustCompile(`(?i)\b(?:` + paymentKinds + `)\b`)
 )
 
 // joinNumbersAndLabels makes one cell of each number and the label after it, unless the number is a date or has its own key in
@@ -45,6 +48,10 @@ func joinNumbersAndLabels(text, original string, now time.Time) (_ string, ambig
 		}
 		switch {
 		case !isPlainLabel && isIdentifier:
+			isName := legalFormPattern.MatchString(label) || hasProperName(label) && !paymentKindPattern.MatchString(label)
+			if !isName && !headingPattern.MatchString(label) && isImplausiblePeriod(digits, original, now) {
+				ambiguousControls = append(ambiguousControls, newUnlabeledControl(digits, label, probablyIdentifier))
+			}
 		case !isPlainLabel && isAfterCell:
 			for _, control := range listLeftoverControls(number+" "+label, now) {
 				control.certainty = max(control.certainty, ambiguous)
@@ -57,6 +64,17 @@ func joinNumbersAndLabels(text, original string, now time.Time) (_ string, ambig
 		}
 	}
 	return text, ambiguousControls
+}
+
+// isImplausiblePeriod reports whether digits follows the key of a period in text, but is too long for the number of one and has no year or recent date,
+// as in "Pay period,1814,Total salaries".
+func isImplausiblePeriod(digits, text string, now time.Time) bool {
+	hasYear := len(digits) >= 4 && len(digits) != 5 && (isPastOrNextYear(digits[:4], now) || isPastOrNextYear(digits[len(digits)-4:], now))
+	isShortDate := slices.ContainsFunc([]string{"060102", "020106", "010206"}, func(layout string) bool {
+		date, err := time.Parse(layout, digits)
+		return err == nil && date.After(now.AddDate(-1, 0, 0)) && date.Before(now.AddDate(1, 0, 0))
+	})
+	return !hasYear && !isShortDate && slices.ContainsFunc(longPeriodPattern.FindAllStringSubmatch(text, -1), func(match []string) bool { return match[1] == digits })
 }
 
 func endsWithDate(text string) bool {
