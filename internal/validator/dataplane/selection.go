@@ -36,31 +36,92 @@ func (c *Core) HasMissedBatches(now time.Duration) bool { return now < c.subscri
 
 // SelectBatches returns the manifest for a proposal, in arrival order. ancestors are the manifests
 // of the proposal's ancestors that may not be applied. If the batches exceed the block limits, their
-// senders share the block by weight.
+// senders' firms share the block by weight.
 func (c *Core) SelectBatches(now time.Duration, ancestors ...protocol.Manifest) (manifest protocol.Manifest) {
 	candidates, limits := c.listCandidates(now, ancestors), c.computeProposalLimits()
-	var queue fairqueue.Queue[*peer, *heldBatch]
-	items := make([]fairqueue.Item[*heldBatch], len(candidates))
-	for index, held := range candidates {
-		// The cost is the batch's largest fraction of a limit, in bytes.
-		cost := max(held.byteCount, held.entryCount*limits.ByteCount/limits.EntryCount, min(limits.ByteCount/limits.BatchCount, maxBatchBytes))
-		items[index] = fairqueue.Item[*heldBatch]{Value: held, Cost: cost}
-		queue.Push(held.sender, c.shares.computeWeight(held.sender), &items[index])
-	}
-	remainingBytes, remainingEntries := limits.ByteCount, limits.EntryCount
-	for count := 0; count < limits.BatchCount && !queue.IsEmpty(); count++ {
-		next := queue.Peek().Value
-		if remainingBytes, remainingEntries = remainingBytes-next.byteCount, remainingEntries-next.entryCount; remainingBytes < 0 || remainingEntries < 0 {
+	isSelected := make(map[*heldBatch]bool)
+	var total blockUsage
+	for _, held := range c.sortByPriority(candidates, limits) {
+		if total = total.addBatch(held); !total.isWithinShare(limits, 1) {
 			break
 		}
-		queue.Pop()
+		isSelected[held] = true
 	}
-	for index, held := range candidates {
-		if !items[index].IsQueued() {
+	for _, held := range candidates {
+		if isSelected[held] {
 			manifest = append(manifest, held.hash)
 		}
 	}
 	return manifest
+}
+
+// blockUsage sums what batches take of each block limit.
+type blockUsage struct{ byteCount, entryCount, batchCount int }
+
+func (u blockUsage) addBatch(held *heldBatch) blockUsage {
+	return blockUsage{byteCount: u.byteCount + held.byteCount, entryCount: u.entryCount + held.entryCount, batchCount: u.batchCount + 1}
+}
+
+// isWithinShare reports whether u is at most share, from 0 to 1, of each of limits.
+func (u blockUsage) isWithinShare(limits BlockLimits, share float64) bool {
+	return float64(u.byteCount) <= share*float64(limits.ByteCount) && float64(u.entryCount) <= share*float64(limits.EntryCount) &&
+		float64(u.batchCount) <= share*float64(limits.BatchCount)
+}
+
+// blockFlow identifies the batches that share one weight in a block: those of a firm, or of one sender.
+type blockFlow struct {
+	firm   *firm
+	sender *peer
+}
+
+// sortByPriority returns candidates in the order in which they enter a block with limits.
+func (c *Core) sortByPriority(candidates []*heldBatch, limits BlockLimits) []*heldBatch {
+	// The cost is the batch's largest fraction of a limit, in bytes.
+	computeCost := func(held *heldBatch) int {
+		return max(held.byteCount, held.entryCount*limits.ByteCount/limits.EntryCount, min(limits.ByteCount/limits.BatchCount, maxBatchBytes))
+	}
+	getSenderFlow := func(sender *peer) (blockFlow, float64) {
+		return blockFlow{sender: sender}, c.shares.computeWeight(sender)
+	}
+	getFirmFlow := func(sender *peer) (blockFlow, float64) {
+		// A batcher carries other firms' transactions.
+		if sender == nil || c.chain.isBatcher(c.now, sender.id) {
+			return getSenderFlow(sender)
+		}
+		return blockFlow{firm: sender.firm}, c.getFirmWeight(sender.firm.id)
+	}
+	// The first sort orders the batches within each firm.
+	sorted := sortFairly(sortFairly(candidates, computeCost, getSenderFlow), computeCost, getFirmFlow)
+
+	// A fair queue serves one batch of every flow first, whatever its weight, and those alone can fill the block. So the
+	// batches within their firm's weight of the block precede all others.
+	var withinShare, aboveShare []*heldBatch
+	firmUsages := make(map[*firm]blockUsage)
+	for _, held := range sorted {
+		if sender := held.sender; sender != nil {
+			firmUsages[sender.firm] = firmUsages[sender.firm].addBatch(held)
+			if firmUsages[sender.firm].isWithinShare(limits, c.getFirmWeight(sender.firm.id)) {
+				withinShare = append(withinShare, held)
+				continue
+			}
+		}
+		aboveShare = append(aboveShare, held)
+	}
+	return append(withinShare, aboveShare...)
+}
+
+// sortFairly returns batches in the order of a fair queue. getFlow returns a sender's flow and its weight.
+func sortFairly(batches []*heldBatch, computeCost func(*heldBatch) int, getFlow func(*peer) (blockFlow, float64)) []*heldBatch {
+	var queue fairqueue.Queue[blockFlow, *heldBatch]
+	for _, held := range batches {
+		flow, weight := getFlow(held.sender)
+		queue.Push(flow, weight, &fairqueue.Item[*heldBatch]{Value: held, Cost: computeCost(held)})
+	}
+	sorted := make([]*heldBatch, len(batches))
+	for index := range sorted {
+		sorted[index] = queue.Pop().Value
+	}
+	return sorted
 }
 
 // ListOverdueBatches supports the censorship rule for a new block of period 0 that arrived at arrivalTime, and whose

@@ -3,6 +3,8 @@ package dataplane
 import (
 	"slices"
 	"testing"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestProposalListsFewerBatchesAmongMoreValidators(t *testing.T) {
@@ -20,6 +22,80 @@ func TestProposalListsFewerBatchesAmongMoreValidators(t *testing.T) {
 		// The censorship rule must accept what an honest proposer omits.
 		if isFull := c.isBlockFull(manifest); isFull != (expected <= heldCount) {
 			t.Errorf("among %d validators isBlockFull is %t", validatorCount, isFull)
+		}
+	}
+}
+
+// newCoreWithFirms gives firm i validatorCounts[i] validators, which divide stakes[i]. The last validator is the batcher.
+func newCoreWithFirms(validatorCounts []int, stakes []uint64) *Core {
+	snapshot := new(protocol.Snapshot)
+	for firmID, count := range validatorCounts {
+		for range count {
+			id := protocol.ValidatorID(len(snapshot.Validators))
+			snapshot.Validators = append(snapshot.Validators, protocol.Validator{ID: id, Firm: protocol.FirmID(firmID), Stake: stakes[firmID] / uint64(count)})
+		}
+	}
+	c := newTestCore(len(snapshot.Validators), 1)
+	c.Handle(0, ValidatorsChanged{Snapshot: snapshot, IsMember: true})
+	return c
+}
+
+// holdBacklog stores batchCount batches of maxBatchBytes and entryCount entries for each of senders.
+func (c *Core) holdBacklog(senders []*peer, batchCount, entryCount int) {
+	for range batchCount {
+		for _, sender := range senders {
+			held := c.holdTestBatch(sender.id)
+			held.byteCount, held.entryCount = maxBatchBytes, entryCount
+		}
+	}
+}
+
+func (c *Core) countBatchesBySender(manifest protocol.Manifest) map[protocol.ValidatorID]int {
+	counts := make(map[protocol.ValidatorID]int)
+	for _, hash := range manifest {
+		counts[c.store.find(hash).sender.id]++
+	}
+	return counts
+}
+
+func TestFirmHasItsWeightOfABlockAmongManySenders(t *testing.T) {
+	const otherCount = 400
+	networks := map[string]*Core{
+		"one other firm": newCoreWithFirms([]int{1, otherCount, 1}, []uint64{4000, 4000, 1}),
+		"many firms":     newCoreWithFirms(slices.Repeat([]int{1}, otherCount+2), append([]uint64{4000}, slices.Repeat([]uint64{10}, otherCount+1)...)),
+	}
+	for name, c := range networks {
+		c.holdBacklog(c.current[1:otherCount+1], 2, maxBatchBytes/45)
+		c.holdBacklog(c.current[:1], 200, maxBatchBytes/45)
+		for capacity, limits := range map[int]BlockLimits{
+			180: {ByteCount: 160 << 20, BatchCount: 2048, EntryCount: 1 << 19},
+			128: {ByteCount: 16 << 20, BatchCount: 2048, EntryCount: 1 << 19},
+			160: {ByteCount: 160 << 20, BatchCount: 160, EntryCount: 1 << 22},
+		} {
+			c.chain.head.NextLimits = limits
+			manifest := c.SelectBatches(c.now)
+			actual, expected := c.countBatchesBySender(manifest)[0], int(c.self.firm.weight*float64(capacity))
+			if len(manifest) != capacity || actual < expected || actual > capacity/2+1 {
+				t.Errorf("%s: firm 0 has %d of %d batches, expected from %d to half of %d", name, actual, len(manifest), expected, capacity)
+			}
+		}
+	}
+}
+
+// The weight of firm 2 is less than one batch of the block.
+func TestFullBlockListsSendersWithoutABacklog(t *testing.T) {
+	const floodCount, idleFirmCount = 400, 200
+	c := newCoreWithFirms(append([]int{2, floodCount}, slices.Repeat([]int{1}, idleFirmCount)...), append([]uint64{4000, 4000}, slices.Repeat([]uint64{1}, idleFirmCount)...))
+	c.chain.head.NextLimits.ByteCount = 16 << 20
+	sibling, smallFirmSender, batcher := c.current[1], c.current[floodCount+2], c.current[len(c.current)-1]
+	c.holdBacklog(c.current[:1], 200, 1)
+	c.holdBacklog(c.current[2:floodCount+2], 2, 1)
+	c.holdBacklog([]*peer{sibling, smallFirmSender}, 1, 1)
+	c.holdBacklog([]*peer{batcher}, 10, 1)
+	counts := c.countBatchesBySender(c.SelectBatches(c.now))
+	for sender, expected := range map[*peer]int{sibling: 1, smallFirmSender: 1, batcher: 10} {
+		if counts[sender.id] != expected {
+			t.Errorf("the manifest has %d batches of validator %d, expected %d", counts[sender.id], sender.id, expected)
 		}
 	}
 }
