@@ -17,22 +17,26 @@
 | The API's pools | 1,536 | 1,536 |
 | **Heap of these, with the collector's headroom** | 6,489 | 3,942 |
 | The validator's own proposal | 864 | 512 |
-| Uncertified batches, as the data plane charges them after large blocks | 640 | 640 |
-| **Heap of all** | 8,444 | 6,156 |
+| Uncertified batches after large blocks | 2,066 | 2,066 |
+| **Heap of all** | 10,299 | 8,010 |
+
+The first sum had 640 for the uncertified batches, and a heap of 6,156. A second reading found two omissions. Past 640, a receiver still accepts the firms within their shares, which is about 320 more.
+And the charge is the larger of a batch's bytes and 256 for each entry, while its memory is its bytes plus about 295 for each entry: 2.15 times the charge for transfers of 256 bytes.
 
 Executions share batches with each other and with the uncertified ones, so the sums overstate. They omit a downloaded block, a parent that its child keeps reachable, pulled batches and the caches.
 
 | Option | Why not |
 | --- | --- |
-| 262,144 entries | Five executions, the pools and the uncertified batches are still 3,856 MiB live, or 4,241 with 10%. The default limits would no longer carry the 250,000/s of capacity.md |
+| 262,144 entries | Five executions, the pools and the uncertified batches are still over 5,000 MiB live. The default limits would no longer carry the 250,000/s of capacity.md |
 | One running and one kept execution | Overlapping rounds need a block and its child at once |
+| Charge a batch its whole memory | It would halve the transfers that honest senders may have uncertified, to less than two blocks at 250,000/s, and the sum stays above 4 GiB |
 | Smaller API pools | The members' pool is what four firms' documented limits need |
 | One budget for the API, executions and batches | It would meet the bound, but lets faulty proposers cause refusals of honest firms' requests. Not built |
 
 **Cost.** A default block carries at most 262,000 transfers/s, so a backlog at 250,000/s clears slowly. `capacity-4-files` was not measured again. An overdrawn firm reaches each
 allowance stage after half as many entries. A live heap of 3 to 4 GiB is collected up to three times as often.
 
-**Remedy.** `set_block_limits` with 16 MiB allows 372,827 entries and 64 MiB of uncertified batches, so the heap of all is about 3,800 MiB. Such a block holds about four rounds of 4,000 transfers/s of 500 bytes.
+**Remedy.** `set_block_limits` with 16 MiB allows 372,827 entries and about 200 MiB of uncertified batches, so the heap of all is about 4,000 MiB. Such a block holds about four rounds of 4,000 transfers/s of 500 bytes.
 
 **Tests.** `TestExecutionsAtTheBlockLimitFitTheDocumentedMemory`, `TestEntryLimitIsHalvedFromTheFirstHeightOfVersion4`, `TestRequireRejectsAManifestAboveTheEntryLimit` and `TestSendersShareTheEntryLimitOfABlock`.
 `TestExecutionsWithOwnProposalAndUncertifiedBatchesFitTheDocumentedMemory` is expected to fail.

@@ -31,7 +31,9 @@ func TestExecutionsAtTheBlockLimitFitTheDocumentedMemory(t *testing.T) {
 }
 
 func TestExecutionsWithOwnProposalAndUncertifiedBatchesFitTheDocumentedMemory(t *testing.T) {
-	// After large blocks, a receiver accepts uncertified batches of four times the block limit.
-	uncertifiedBytes := 4 * int(protocol.GetLatestVersion().Rules().DefaultBlockLimits.Bytes)
+	// After large blocks, a receiver accepts uncertified batches of four times the block limit, and about half as much again
+	// from the firms within their shares. A transfer of chargedBytes takes the most memory for its charge.
+	const chargedBytes, decodedBytes = 256, 295
+	uncertifiedBytes := 6 * int(protocol.GetLatestVersion().Rules().DefaultBlockLimits.Bytes) / chargedBytes * (chargedBytes + decodedBytes)
 	require.ExpectFailure(t, "faulty-members-exceed-memory", checkHeapBound(t, maxRunningExecutions+minKeptExecutions+1, uncertifiedBytes))
 }
