@@ -26,3 +26,5 @@ No design has a final refusal and also keys that can settle later. The others we
 and `TestExpiredGroupIsNotRefusedWhileItsRenewalCanSettle`.
 
 A model tester noticed that the retry of an expired group got 429 once the daily limit was used up: its marker has other content, so it was no earlier attempt. The connector now repeats the refusal from the marker, without signing, at the cost of one lookup (`TestRetryOfAnExpiredGroupNeedsNoDailyLimit`).
+A model's reading found the same with 403, after the token's `payment_limit` or `accounts` had changed, and separate processes confirmed it. That retry gets the refusal too. It must have the marker's key, expiry
+and debit account, so a token learns nothing about a group that it cannot state. A group that gets 403 takes one more lookup (`TestRetryOfAnExpiredGroupKeepsItsOutcomeAfterATokenChange`).

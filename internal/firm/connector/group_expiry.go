@@ -57,20 +57,21 @@ func (c *Connector) findFirstOwnLeg(group *protocol.Group) int {
 	return slices.IndexFunc(group.Legs, func(leg protocol.Transfer) bool { return leg.Debit.Firm() == c.firm })
 }
 
-// answerExpiredRetry repeats the refusal of a group whose expiry has a marker, which needs no signature and none of a
-// daily limit. For any other group, it returns limitErr.
-func (c *Connector) answerExpiredRetry(call *call, admitted *admittedGroup, limitErr error) error {
+// answerExpiredRetry repeats the refusal of a group whose expiry and debit account have a marker. That needs no
+// signature, so the token's limits and accounts do not apply. For any other group, it returns denial.
+func (c *Connector) answerExpiredRetry(call *call, admitted *admittedGroup, denial error) error {
 	ctx, cancel := call.newContext(ledgerReadTimeout)
 	defer cancel()
-	record, err := c.payer.lookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: admitted.Legs[c.findFirstOwnLeg(admitted.Group)].ID})
+	leg := &admitted.Legs[c.findFirstOwnLeg(admitted.Group)]
+	record, err := c.payer.lookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: leg.ID})
 	if err != nil {
 		return convertLedgerError(err)
 	}
 	if record == nil || record.Status == client.StatusPending {
-		return limitErr
+		return denial
 	}
-	if marker := decodeExpiredLeg(record.Transfer); marker == nil || marker.Expiry != admitted.Expiry {
-		return limitErr
+	if marker := decodeExpiredLeg(record.Transfer); marker == nil || *marker != (expiredLeg{Expiry: admitted.Expiry, Debit: leg.Debit}) {
+		return denial
 	}
 	call.writeGroupResponse(admitted, slices.Repeat([]outcome{newExpiryRefusal()}, len(admitted.Legs)))
 	return nil

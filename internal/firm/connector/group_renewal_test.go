@@ -120,3 +120,20 @@ func TestRetryOfAnExpiredGroupNeedsNoDailyLimit(t *testing.T) {
 		limited.requireResponse("/v1/groups", counterparty.buildApprovedGroup("third", time.Minute), http.StatusTooManyRequests)
 	})
 }
+
+func TestRetryOfAnExpiredGroupKeepsItsOutcomeAfterATokenChange(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		counterparty, limited := f.newConnector(1), f.newAuditedConnector("rights=pay accounts=F0-1 payment_limit=USD:11")
+		expired := counterparty.buildApprovedGroup("deal", -5*time.Second)
+		refusal := limited.requireResponse("/v1/groups", expired, http.StatusUnprocessableEntity, "group_expired").Body.String()
+		for _, options := range []string{"accounts=F0-1 payment_limit=USD:5", "accounts=F0-1 payment_limit=EUR:11", "accounts=F0-2"} {
+			f.writeFile("token", "token app "+testToken+" rights=pay "+options+"\n")
+			limited.reloadFiles(f.Context())
+			limited.requireResponse("/v1/groups", expired, http.StatusUnprocessableEntity, refusal)
+			// Another debit account, expiry or key is no retry.
+			limited.requireResponse("/v1/groups", strings.ReplaceAll(expired, `"F0-1"`, `"F0-3"`), http.StatusForbidden)
+			limited.requireResponse("/v1/groups", counterparty.buildApprovedGroup("deal", time.Minute), http.StatusForbidden)
+			limited.requireResponse("/v1/groups", counterparty.buildApprovedGroup("next", -5*time.Second), http.StatusForbidden)
+		}
+	})
+}

@@ -153,7 +153,7 @@ func (c *Connector) postGroupApproval(call *call) error {
 
 func (c *Connector) postGroup(call *call) error {
 	admitted, err := c.admitGroup(call, true)
-	if client.GetCode(err) == CodeDailyLimitExceeded {
+	if code := client.GetCode(err); code == CodeDailyLimitExceeded || code == client.CodeForbidden {
 		return c.answerExpiredRetry(call, admitted, err)
 	} else if err != nil {
 		return err
