@@ -108,6 +108,8 @@ func (c *Connector) readPayment(ctx context.Context, caller *token, key protocol
 			}
 		}
 		found.mayBeForwarded = transaction.GetReceiver().IsExplicit && !transaction.GetCreditorAgent().Matches(transaction.GetReceiver().Agent)
+	} else if found.isUnreadable && transfer.ReturnOf != nil {
+		found.description.TransactionID = "" // The generated RtrId would contradict that of the message.
 	}
 	return found, nil
 }
@@ -336,6 +338,8 @@ func (c *Connector) needsContent(found *ledgerPayment, stated *iso20022.Descript
 	case !hasKey:
 	case rest.UETR != "" && !isReturn:
 		rest.MessageID, rest.InstructionID = "", "" // They may be those of another leg.
+	case rest.UETR != "" && rest.TransactionID != "":
+		return true // The key of a return with a RtrId does not derive from the UETR.
 	case rest.TransactionID != "":
 		rest.TransactionID = ""
 	default:
