@@ -177,15 +177,15 @@ func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client
 	return nil
 }
 
-// deriveHeader gives a generated message the same header at every connector and on every read.
-func (c *Connector) deriveHeader(creationTime time.Time, subject ...any) iso20022.Header {
-	digest := c.config.Client.Network.Digest("connector-message", fmt.Appendln(nil, c.firm, subject))
+// deriveHeader gives a message that is generated for firm the same header at every connector and on every read.
+func (c *Connector) deriveHeader(firm protocol.FirmID, creationTime time.Time, subject ...any) iso20022.Header {
+	digest := c.config.Client.Network.Digest("connector-message", fmt.Appendln(nil, firm, subject))
 	return iso20022.Header{MessageID: digest.String()[:iso20022.MaxIDLength], CreationTime: creationTime}
 }
 
 // derivePaymentHeader returns the header of the message that is generated for the payment at position.
-func (c *Connector) derivePaymentHeader(creationTime time.Time, position string) iso20022.Header {
-	return c.deriveHeader(creationTime, "payment", position)
+func (c *Connector) derivePaymentHeader(payee protocol.FirmID, creationTime time.Time, position string) iso20022.Header {
+	return c.deriveHeader(payee, creationTime, "payment", position)
 }
 
 func (c *Connector) getIncomingMessage(call *call) error {
@@ -194,7 +194,7 @@ func (c *Connector) getIncomingMessage(call *call) error {
 			return credits[0].document
 		}
 		entry := entries[0]
-		return iso20022.EncodePayment(c.derivePaymentHeader(entry.Time, entry.Position), entry)
+		return iso20022.EncodePayment(c.derivePaymentHeader(c.firm, entry.Time, entry.Position), entry)
 	})
 }
 
@@ -205,6 +205,6 @@ func (c *Connector) getNotification(call *call) error {
 		for index, notified := range movements {
 			cursors[index] = notified.Next
 		}
-		return iso20022.EncodeNotification(c.deriveHeader(entries[len(entries)-1].Time, "notification", cursors), entries)
+		return iso20022.EncodeNotification(c.deriveHeader(c.firm, entries[len(entries)-1].Time, "notification", cursors), entries)
 	})
 }

@@ -114,11 +114,17 @@ func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledger
 	// A retry may have another MsgId. But a later payment may reuse a TxId or RtrId, and a forwarded one has the UETR of
 	// the received one.
 	isRetry := stated.UETR != "" && transfer != nil && transfer.ReturnOf == nil && (isAddressed || !found.isForwarded())
+	// A transfer without a message has only the MsgId that its payee's connector generates. Any other may be that of a
+	// payment to this firm with the same ID, which has yet to settle.
+	lacksStatedMessage := transfer != nil && found.description.MessageID == "" && stated.GetMessageID() != "" && !found.hasPosition(stated.ClearingReference) &&
+		stated.MessageID != c.derivePaymentHeader(transfer.Credit.Firm(), time.Time{}, formatPosition(found.record.Position)).MessageID
 	switch {
 	case found.isUnreadable && stated.GetMessageID() != "" && !isToOtherFirm && !found.hasPosition(stated.ClearingReference):
 		// Only the payment's MsgId tells it from a received one that it forwards.
 		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", errUnreadableSubject))
 		return answerCertain
+	case lacksStatedMessage && !isToOtherFirm:
+		applyOutcome(status, newFailure(CodeKeyInUse, "a transfer of this firm without a message has this identification; for its status, give ClrSysRef, or NONREF as OrgnlMsgId"))
 	case isExact:
 	case isToOtherFirm:
 		applyOutcome(status, newFailure(CodeKeyInUse, "a payment to another firm than %d has this identification; send the original message again for a final status", counterparty))
@@ -173,7 +179,7 @@ func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, requ
 	}
 	for _, found := range matches {
 		if found.description.MessageID == "" {
-			found.description.MessageID = c.derivePaymentHeader(time.Time{}, formatPosition(found.record.Position)).MessageID
+			found.description.MessageID = c.derivePaymentHeader(c.firm, time.Time{}, formatPosition(found.record.Position)).MessageID
 		}
 		// No own payment has answered with certainty, and the stated MsgId may be in the reference of this one.
 		if found.isUnreadable && found.isOfOtherMessage(stated) && caller.hasAccount(found.record.Transfer.Credit) {

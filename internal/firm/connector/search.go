@@ -348,7 +348,7 @@ func (c *Connector) needsContent(found *ledgerPayment, stated *iso20022.Descript
 	if found.hasShortID(rest.TransactionID) {
 		rest.TransactionID = ""
 	}
-	if rest.MessageID == c.derivePaymentHeader(time.Time{}, formatPosition(found.record.Position)).MessageID {
+	if rest.MessageID == c.derivePaymentHeader(c.firm, time.Time{}, formatPosition(found.record.Position)).MessageID {
 		rest.MessageID = ""
 	}
 	return cmp.Or(rest.GetMessageID(), rest.TransactionID, rest.GetEndToEndID(), rest.InstructionID) != ""

@@ -1,9 +1,11 @@
 package connector
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -19,12 +21,56 @@ func TestOwnTransferWithoutAMessageDoesNotAnswerForAReceivedMessage(t *testing.T
 		for number, ownStatus := range map[int]string{1: "RJCT NARR", 2: "RJCT AM04"} {
 			uetr := "<OrgnlUETR>" + formatUETR(number) + "</OrgnlUETR>"
 			payee.requireStatuses(buildPlainStatusRequest(uetr), ownStatus)
+			payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("IN")+uetr), "PDNG NARR")
 			// An approval of the leg may still be open at payer.
 			f.newConnector(0).sendForPosition(editMessage(buildCreditTransfer(buildTransaction(number, "5")), "M1", "IN"), "ACSC")
 			payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("IN")+uetr), "ACSC")
 			payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("IN")+uetr+buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>")), "ACSC")
-			payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("OTHER")+uetr), ownStatus)
+			payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("OTHER")+uetr), "PDNG NARR")
 		}
+	})
+}
+
+func TestJSONPaymentMatchesOnlyTheMessageIDOfItsGeneratedMessage(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer := f.newConnector(0)
+		position := decodeJSON[PaymentResponse](payer.requireResponse("/v1/payments", buildPayment(formatUETR(1), "F1-0", "5"), http.StatusOK)).Position
+		time.Sleep(time.Second)
+		generated := f.newConnector(1).requireResponse("/v1/iso20022/incoming", "", http.StatusOK).Body.String()
+		uetr, shortID := "<OrgnlUETR>"+formatUETR(1)+"</OrgnlUETR>", "<OrgnlTxId>"+strings.ReplaceAll(formatUETR(1), "-", "")+"</OrgnlTxId>"
+		for references, expected := range map[string]string{
+			uetr:                                "ACSC",
+			buildOriginalGroup("NONREF") + uetr: "ACSC",
+			buildOriginalGroup(regexp.MustCompile(`<MsgId>(\w+)<`).FindStringSubmatch(generated)[1]) + uetr: "ACSC",
+			buildOriginalGroup("IN") + uetr + "<ClrSysRef>" + formatPosition(position) + "</ClrSysRef>":     "ACSC",
+			buildOriginalGroup("IN") + uetr + buildAgent("InstdAgt", "<BICFI>BBBBUS33</BICFI>"):             "PDNG NARR",
+			buildOriginalGroup("IN") + shortID + uetr:                                                       "PDNG NARR",
+		} {
+			payer.requireStatuses(buildPlainStatusRequest(references), expected)
+		}
+		// A message with a placeholder as its MsgId is known by the identifier of its envelope.
+		payer.requireStatuses(editMessage(buildCreditTransfer(buildTransaction(2, "5")), "M1", "NONREF"), "ACSC")
+		payer.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("HEADER")+formatOriginal(2, 2)), "ACSC")
+	})
+}
+
+// Until the received payment settles, its MsgId cannot be told from that of a retry of the own message.
+func TestOwnMessageDoesNotAnswerForALaterReceivedOneWithItsUETR(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payee := f.newConnector(1)
+		payee.requireStatuses(strings.NewReplacer("M1", "OUT", "AAAAUS33", "BBBBUS33", "BBBBUS33", "AAAAUS33").Replace(buildCreditTransfer(buildTransaction(1, "2000000"))), "RJCT AM04")
+		request := buildPlainStatusRequest(buildOriginalGroup("IN") + formatOriginal(1, 1))
+		debtorAgent := "<OrgnlTxRef>" + buildAgent("DbtrAgt", "<BICFI>AAAAUS33</BICFI>") + "</OrgnlTxRef>"
+		payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("IN")+formatOriginal(1, 1)+debtorAgent), "AM05")
+		report := payee.requireResponse("/v1/iso20022", request, http.StatusOK).Body.String()
+		f.newConnector(0).sendForPosition(editMessage(buildCreditTransfer(buildTransaction(1, "5")), "M1", "IN"), "ACSC")
+		payee.requireStatuses(request, "ACSC")
+		payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("IN")+formatOriginal(1, 1)+debtorAgent), "ACSC")
+		var violation error
+		if strings.Contains(report, "RJCT") {
+			violation = fmt.Errorf("message IN has settled after the final status %s", report)
+		}
+		require.ExpectFailure(f, "connector-reused-uetr-gets-own-status", violation)
 	})
 }
 
