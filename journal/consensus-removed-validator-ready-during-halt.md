@@ -16,4 +16,4 @@ Any other unknown key is newer than the head, so its holder misses no block of t
 **A second path**, found by a model's reading. Validators that lack history connect to those that have left. If they held a third of stake, one that had missed its removal counted them as reachable, and answered as current.
 They now send it a fetch-only notice with each new session and every second, and it does not count their stake. This is a new control message, which 6024621 ignores, so a removed validator on that release still counts them.
 The notice follows the handshake, and the test caught that window in 5 of 20 runs. So a stalled validator now counts as current only 2 s after its sessions return.
-Test: `TestRemovedValidatorIsNotReadyWhilePeersAskItForHistory`.
+Tests: `TestRemovedValidatorIsNotReadyWhilePeersAskItForHistory`, and `TestStalledValidatorWaitsForFetchOnlyNoticesBeforeItIsCurrent` for the delay, without which it fails in 20 of 20 runs.

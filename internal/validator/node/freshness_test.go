@@ -100,3 +100,26 @@ func TestDiagnosisShowsNoHeightAfterTheDiskIsLost(t *testing.T) {
 		}
 	})
 }
+
+// A peer's fetch-only notice follows its handshake, and is repeated after a second if it is lost.
+func TestStalledValidatorWaitsForFetchOnlyNoticesBeforeItIsCurrent(t *testing.T) {
+	t.Parallel()
+	const minDelay, maxDelay = 1500 * time.Millisecond, 2500 * time.Millisecond
+	nodetest.RunWithMessenger(t, 4, 0, func(t *testing.T, c *nodetest.Cluster, messenger transport.Messenger) {
+		isCurrent := func() bool {
+			return c.Endpoints[0].Get(t.Context(), "/v1/accounts/F0-1", nil, new(client.Account)) == nil
+		}
+		c.Links.SetFilter(func(int, int, []byte) bool { return false })
+		if time.Sleep(20 * time.Second); isCurrent() {
+			t.Fatal("validator 0 is current without any peer")
+		}
+
+		c.Isolate(0, 1) // 57% of stake, so the ledger stays halted
+		require.WaitUntil(t, "validator 0 reaches validator 1", func() bool { return messenger.(*transport.Transport).GetPeerStatus(1).IsReachable })
+		sessionTime := time.Now()
+		require.WaitUntil(t, "validator 0 is current", isCurrent)
+		if delay := time.Since(sessionTime); delay < minDelay || delay > maxDelay {
+			t.Errorf("validator 0 is current %v after its session returned, expected %v to %v", delay, minDelay, maxDelay)
+		}
+	})
+}
