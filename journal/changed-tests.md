@@ -81,7 +81,26 @@ Model testers that wrote none of these changes judged them.
 | `TestTokenFileNeedsNoFinalLineBreak`, replaced | The old assertion was not wrong: it guarded a compatibility that the fix gives up, with an upgrade step. Added line breaks in access_test.go hid a change for a repeated secret |
 | The archive's `hangingStore` and the test peers | Only new methods |
 | dkg: `TestCheaterWithTwoConfirmationsLeavesOneFinalResult`, `TestDelayedConfirmation...` | The first is stricter. The second rightly drops a finality that no promise gives, and still asserts the refusal |
-| dkg: `TestLateInvalidDeal...`, `TestLateMessagesDoNotChange...`, `TestEverySplitEndsWithAFinalResult` | The first needs `--absent`, which is a documented cost. The second no longer covers a quorum of first confirmations alone. The third is broader than the test that it replaces, but checks neither which result wins nor `--absent` |
+| dkg: `TestLateInvalidDeal...`, `TestLateMessagesDoNotChange...`, `TestEverySplitEndsWithAFinalResult` | The first needs `--absent`, which is a documented cost. The second no longer covers a quorum of first confirmations alone. The third is broader than the test that it replaces, but checks neither which result wins nor `--absent`. All three are restored below |
 | The script `consensus-two-final-beacon-keys` | Wrong: its setup needs the first confirmations of 7 of 9 dealers to be final. Its replacement fails on 6024621, and also requires a final result and share recovery |
 | The script `core-expired-transfer-settles-after-halt`, replaced again | The replacement is right, and fails on 6024621. It reads only three texts, and no payment file, group or ISO 20022 message |
 | node/fork_test.go | Its setup moved; the assertions are the same |
+
+## The key generation tests of 4fd843b and 3ddf43e
+
+No existing test changed. dkg/precedence_test.go restores the lost coverage, and each test below was seen to fail under the mutations in its row.
+
+| Test | Restores | Fails if |
+| --- | --- | --- |
+| `TestQuorumOfFirstConfirmationsKeepsItsResultAndIsNotFinal` | A quorum of first confirmations alone | Any quorum is final, as in 6024621; a late complaint voids a usable result; one commit decides |
+| `TestSplitEndsWithTheResultThatMayBeFinalElsewhere` | Which result wins | A third of stake binds nobody; an abandoned result still binds; a firm without a deal counts as a dissenting dealer; a firm signs two first confirmations |
+| `TestAbsentFirmsReleaseFirstConfirmationsOnlyAtAThirdOfStake` | The effect of `--absent` on a split | Absent firms do not count as faulty; any absent firm releases the others |
+| `TestProvenInvalidDealIsExcludedWithoutAbsentFirms` | Finishing without `--absent`, once the dealer has answered. A silent dealer still needs it | An invalid answer proves no fault; cheaters do not count as faulty |
+| `TestFirmLeavesItsFirstResultOnceAQuorumHasAnother` | | A quorum of other first confirmations releases no firm |
+| `TestCheaterWithTwoConfirmationsLeavesOneFinalResult`, `TestNoDeliveryOrderGivesTwoFinalResults` | | Any quorum is final; one commit decides |
+| `TestDelayedConfirmationLeavesOneFinalResult`, `TestLateInvalidDeal...` | | A first confirmation does not bind its firm |
+| `TestEverySplitEndsWithAFinalResult`, `TestLateMessagesDoNotChange...` | | No firm commits |
+| `TestFirmCommitsToOneResult`, `TestStageIsSigned` | | A firm may commit twice; the digest omits the stage |
+| e2e `TestFirmsCommitToOneResultWithoutEveryDealer` | | Any quorum is final; `finalize` ignores the firm's own confirmations; ceremony.go is that before 3ddf43e |
+
+Of 17 mutations of the dkg package, 7 failed none of its earlier tests of finality. One of them let a firm sign two first confirmations, on which safety rests. Each now fails a test.
