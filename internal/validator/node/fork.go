@@ -140,12 +140,14 @@ func (n *node) searchFork(ctx context.Context, peer protocol.ValidatorID) (fork 
 	return fork
 }
 
-// lowerFork returns the report for other, a certified block that differs from the local one. If the local one is unreadable,
-// the proof stays that of higher, which may be nil.
+// lowerFork returns the report for other, a certified block whose hash differs from that in the block table. If the local block is
+// unreadable, the proof stays that of higher, which may be nil. If it equals other, the table is wrong, and the result is higher.
 func (n *node) lowerFork(higher *forkReport, other *protocol.CertifiedBlock) *forkReport {
 	height, fork := other.Header.Height, &forkReport{isExact: true}
 	if local, err := n.ledger.GetBlock(height); err == nil {
-		fork.Local, fork.Other = n.buildPublicBlock(local), n.buildPublicBlock(other)
+		if fork.Local, fork.Other = n.buildPublicBlock(local), n.buildPublicBlock(other); fork.Local.Hash == fork.Other.Hash {
+			return higher
+		}
 	} else if higher != nil {
 		fork.Local, fork.Other = higher.Local, higher.Other
 	} else {

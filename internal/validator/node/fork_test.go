@@ -14,6 +14,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -152,6 +153,27 @@ func TestForkHeightIsExactIfTheLocalBlocksAreUnreadable(t *testing.T) {
 		}
 		if actual := c.ReadMetric(intact, "dovetail_fork_height"); actual != float64(forkHeight) {
 			t.Errorf("the fork height is %v, expected %d", actual, forkHeight)
+		}
+	})
+}
+
+func TestWrongHashInTheBlockTableIsNoFork(t *testing.T) {
+	t.Parallel()
+	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(5 * time.Second)
+		c.Kill(2)
+		c.Kill(3)
+		time.Sleep(5 * time.Second)
+		file := require.Value(vfs.OS{}.Open(filepath.Join(c.GetConfig(0).DataDirectory, "index", "blocks")))
+		defer file.Close()
+		// The row starts with the block's hash, and Write gives it a valid checksum.
+		blocks, row, headIndex := store.Table{File: file, RowBytes: 128}, make([]byte, 128), c.GetStatus(0).Height-1
+		require.NoError(t, blocks.Read(headIndex, row))
+		row[0] ^= 1
+		require.NoError(t, blocks.Write(headIndex, row))
+		time.Sleep(time.Minute)
+		if height := c.ReadMetric(0, "dovetail_fork_height"); height != 0 {
+			t.Errorf("the fork height is %v, expected 0", height)
 		}
 	})
 }
