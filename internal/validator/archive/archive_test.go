@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -191,6 +192,18 @@ func TestInvalidConfigNamesItsKey(t *testing.T) {
 			if err == nil || !strings.HasPrefix(err.Error(), expected) || strings.Contains(err.Error(), "password") {
 				t.Errorf("%+v gives error %v, expected one that starts with %q", config, err, expected)
 			}
+		}
+	}
+}
+
+// The lengths surround a multiple of the 4 MiB that one request reads.
+func TestCopyDamagedKeepsEveryByte(t *testing.T) {
+	for _, byteCount := range []int{1, 4 << 20, 4<<20 + 1} {
+		objects, data := openArchive(t, archivetest.NewConfig(t), "a"), bytes.Repeat([]byte{7}, byteCount)
+		require.NoError(t, objects.PutBytes(t.Context(), objectName, data))
+		require.NoError(t, objects.CopyDamaged(t.Context(), objectName, "forks/"))
+		if actual := require.Value(objects.ReadBytes(t.Context(), fmt.Sprintf("forks/%x", sha256.Sum256(data)), 2*byteCount)); !bytes.Equal(actual, data) {
+			t.Errorf("the copy has %d bytes or other ones, expected the object's %d", len(actual), byteCount)
 		}
 	}
 }

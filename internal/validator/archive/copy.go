@@ -12,11 +12,68 @@ import (
 // CopyTo stores the encrypted bytes of o under name, in place of any object there, and reads them back. Without an error the copy
 // is durable. NeedsReplacement holds only for an error of o itself.
 func (o *Object) CopyTo(ctx context.Context, name string) error {
-	a, written, stored := o.archive, sha256.New(), sha256.New()
-	if err := a.putBytes(ctx, name, true, func(output io.Writer) error { return o.writeBytes(ctx, o.name, io.MultiWriter(written, output)) }); err != nil {
+	return o.archive.copyBytes(ctx, o.name, name, o.writeBytes)
+}
+
+// UploadCopy is Upload of the object with originalName, but stores it durably under name, in place of any object there.
+func (a *Archive) UploadCopy(ctx context.Context, name, originalName string, fill func(Sink) ([]byte, error)) (*Object, error) {
+	if err := a.uploadAs(ctx, name, originalName, true, fill); err != nil {
+		return nil, err
+	}
+	if err := a.Sync(ctx, name); err != nil {
+		return nil, err
+	}
+	return a.OpenCopy(ctx, name, originalName)
+}
+
+// CopyIf is CopyTo without the verification. It calls check after the last byte, and stores nothing if that fails.
+func (o *Object) CopyIf(ctx context.Context, name string, check func() error) error {
+	return o.archive.putBytes(ctx, name, true, func(output io.Writer) error {
+		if err := o.writeBytes(ctx, o.name, output); err != nil {
+			return err
+		}
+		return check()
+	})
+}
+
+// CopyDamaged is CopyTo for an object that need not open. The copy's name is prefix and the SHA-256 of the bytes, so repeated calls
+// take no further space. An empty object is not copied.
+func (a *Archive) CopyDamaged(ctx context.Context, name, prefix string) error {
+	digest := sha256.New()
+	if byteCount, err := a.writeAllBytes(ctx, name, digest); err != nil || byteCount == 0 {
 		return err
 	}
-	err := o.writeBytes(ctx, name, stored)
+	expected := digest.Sum(nil)
+	return a.copyBytes(ctx, name, prefix+hex.EncodeToString(expected), func(ctx context.Context, name string, output io.Writer) error {
+		actual := sha256.New()
+		_, err := a.writeAllBytes(ctx, name, io.MultiWriter(actual, output))
+		if err == nil && !bytes.Equal(actual.Sum(nil), expected) {
+			return fmt.Errorf("%s/%s has changed during its copy", a, name)
+		}
+		return err
+	})
+}
+
+// writeAllBytes writes the object with name to output, whatever its content.
+func (a *Archive) writeAllBytes(ctx context.Context, name string, output io.Writer) (byteCount int64, _ error) {
+	for {
+		data, err := a.readRange(ctx, name, byteCount, compareStepBytes)
+		if err == nil {
+			_, err = output.Write(data)
+		}
+		if byteCount += int64(len(data)); err != nil || len(data) < compareStepBytes {
+			return byteCount, err
+		}
+	}
+}
+
+// copyBytes stores under name what writeBytes gives for sourceName, and compares that with what it gives for name.
+func (a *Archive) copyBytes(ctx context.Context, sourceName, name string, writeBytes func(ctx context.Context, name string, output io.Writer) error) error {
+	written, stored := sha256.New(), sha256.New()
+	if err := a.putBytes(ctx, name, true, func(output io.Writer) error { return writeBytes(ctx, sourceName, io.MultiWriter(written, output)) }); err != nil {
+		return err
+	}
+	err := writeBytes(ctx, name, stored)
 	if err == nil && !bytes.Equal(written.Sum(nil), stored.Sum(nil)) {
 		err = ErrDamaged
 	}

@@ -107,6 +107,7 @@ func (a *Archiver) OpenArchive(config *archive.Config) error {
 
 func (a *Archiver) useArchive(objects *archive.Archive, localBlocks uint64) {
 	a.history, a.localBlocks = a.newHistory(objects, a.requestRepair), localBlocks
+	a.history.IsShared = true
 }
 
 // listSegmentStores includes local while the archive may lack its segments.

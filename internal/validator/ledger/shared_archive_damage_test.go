@@ -63,6 +63,23 @@ func (s *forkedSegment) checkForkCopy(height uint64, expected []byte) error {
 	return err
 }
 
+func (s *forkedSegment) readDamagedCopies() (copies [][]byte) {
+	for _, path := range s.objects.disk.ListFiles(s.own.Archiver.history.Archive.String() + "/forks") {
+		if strings.Contains(path, "-damaged-") {
+			copies = append(copies, require.Value(vfs.ReadFile(s.objects.disk, path)))
+		}
+	}
+	return copies
+}
+
+// restoreSiblingSegment returns an error unless the sibling gets its segment back from the archive alone. Each call of its source
+// needs the stored segment, as after the release of the local copy.
+func (s *forkedSegment) restoreSiblingSegment() error {
+	segments := s.sibling.Archiver.newHistory(s.sibling.Archiver.history.Archive, func(history.ObjectID) {})
+	_, err := s.sibling.Archiver.history.Ensure(s.t.Context(), s.id, segments.ReadWholeBlock, nil)
+	return err
+}
+
 // observedStore calls its non-nil callbacks for each read, and for each Put of a name outside forks/.
 type observedStore struct {
 	archive.Store
@@ -117,34 +134,110 @@ func TestForkedSegmentWithADamagedFooterIsCopied(t *testing.T) {
 		data[len(data)-1] ^= 1
 		s.writeSegment(data)
 		s.requireOwnSegment()
-		require.ExpectFailure(t, "storage-forked-segment-replaced-without-copy", s.checkForkCopy(24, data))
+		if copies := s.readDamagedCopies(); len(copies) != 1 || !bytes.Equal(copies[0], data) {
+			t.Errorf("forks/ has %d damaged copies, expected one with the bytes of the sibling's segment", len(copies))
+		}
 	})
 }
 
-// checkConcurrentRepair lets the sibling replace a damaged segment at the start or end of the own upload, and checks the copy.
-func checkConcurrentRepair(t *testing.T, isAtEnd bool) error {
-	s := newForkedSegment(t)
-	data := s.uploadSegment(s.sibling)
-	s.writeSegment([]byte("damaged"))
-	store := observedStore{Store: openTestStore(t, s.objects.disk, "a")}
-	if replaceSegment := func() { s.writeSegment(data) }; isAtEnd {
-		store.onPutEnd = replaceSegment
-	} else {
-		store.onPutStart = replaceSegment
+func TestOnlyDistinctSegmentsOfAnUnknownHistoryAreCopied(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newForkedSegment(t)
+		for range 3 {
+			data := s.uploadSegment(s.own)
+			data[0] ^= 1
+			for _, damaged := range [][]byte{data, nil, []byte("damaged")} {
+				s.writeSegment(damaged)
+				s.requireOwnSegment()
+			}
+		}
+		if paths := s.objects.disk.ListFiles(s.own.Archiver.history.Archive.String() + "/forks"); len(paths) != 2 {
+			t.Errorf("forks/ has %v, expected one copy of the repair and one of the 7 damaged bytes", paths)
+		}
+	})
+}
+
+func TestRepairWithoutAnArchiveKeepsNoCopy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, id := newLongHistory(t).openCopy(), history.ObjectID{Number: 5}
+		segments := f.Archiver.history
+		require.NoError(t, f.disk.MakeDirectory(f.directory.getPath(historyName)))
+		require.NoError(t, segments.Upload(t.Context(), id, f.Archiver.readLocalBlock, false))
+		require.NoError(t, vfs.ReplaceFile(f.disk, segments.Archive.String()+"/"+id.String(), []byte("damaged")))
+		_ = require.Value(segments.Ensure(t.Context(), id, f.Archiver.readLocalBlock, nil))
+		if paths := f.disk.ListFiles(segments.Archive.String()); len(paths) != 1 {
+			t.Errorf("history/ has %v, expected only the segment", paths)
+		}
+	})
+}
+
+// unreadableUploadStore fails the reads of each object whose content is that of an upload, until that is replaced.
+type unreadableUploadStore struct {
+	archive.Store
+	content []byte
+}
+
+func (s unreadableUploadStore) ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if data, err := s.Store.ReadRange(ctx, name, 0, len(s.content)); err == nil && bytes.Equal(data, s.content) {
+		return nil, archive.ErrDamaged
 	}
-	s.own.useStore(store)
-	s.requireOwnSegment()
-	return s.checkForkCopy(24, data)
+	return s.Store.ReadRange(ctx, name, offset, length)
+}
+
+func TestForkedSegmentThatTheStoreCannotReadIsKept(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newForkedSegment(t)
+		s.own.useStore(unreadableUploadStore{Store: openTestStore(t, s.objects.disk, "a"), content: s.uploadSegment(s.sibling)})
+		s.requireOwnSegment()
+		require.ExpectFailure(t, "storage-forked-segment-replaced-without-copy", s.restoreSiblingSegment())
+	})
 }
 
 func TestSegmentThatAForkedSiblingUploadsDuringARepairIsCopied(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { require.NoError(t, checkConcurrentRepair(t, false)) })
+	synctest.Test(t, func(t *testing.T) {
+		s := newForkedSegment(t)
+		data := s.uploadSegment(s.sibling)
+		s.writeSegment([]byte("damaged"))
+		s.own.useStore(observedStore{Store: openTestStore(t, s.objects.disk, "a"), onPutStart: func() { s.writeSegment(data) }})
+		s.requireOwnSegment()
+		require.NoError(t, s.checkForkCopy(24, data))
+	})
 }
 
 func TestSegmentThatAForkedSiblingUploadsAtTheEndOfARepairIsCopied(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		require.ExpectFailure(t, "storage-forked-segment-replaced-without-copy", checkConcurrentRepair(t, true))
+		s := newForkedSegment(t)
+		s.uploadSegment(s.sibling)
+		s.writeSegment([]byte("damaged"))
+		var data []byte
+		s.own.useStore(observedStore{Store: openTestStore(t, s.objects.disk, "a"), onPutEnd: func() {
+			_ = require.Value(s.sibling.Archiver.history.Ensure(t.Context(), s.id, s.sibling.Archiver.readLocalBlock, nil))
+			data = require.Value(vfs.ReadFile(s.objects.disk, s.path))
+		}})
+		s.requireOwnSegment()
+		s.objects.disk = s.objects.disk.Crash(nil)
+		s.objects.connectValidator(s.sibling)
+		require.NoError(t, s.checkForkCopy(24, data))
+		require.NoError(t, s.restoreSiblingSegment())
+	})
+}
+
+// The store ignores the condition of the first upload, as an S3 service without conditional writes does.
+func TestForkedSegmentSurvivesAConcurrentFirstUploadWithoutACondition(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newForkedSegment(t)
+		store := openTestStore(t, s.objects.disk, "a")
+		s.own.useStore(&faultyStore{Store: store, put: func(ctx context.Context, name string, content io.Reader, _ bool) error {
+			_ = require.Value(s.sibling.Archiver.history.Ensure(ctx, s.id, s.sibling.Archiver.readLocalBlock, nil))
+			return store.Put(ctx, name, content, true)
+		}})
+		s.requireOwnSegment()
+		require.ExpectFailure(t, "storage-forked-segment-replaced-without-copy", s.restoreSiblingSegment())
 	})
 }

@@ -18,6 +18,8 @@ type Config struct {
 	Archive       *archive.Archive
 	Network       protocol.Network
 	SegmentBlocks uint64
+	// IsShared means that other validators may write to Archive.
+	IsShared bool
 	// ReadBlockRow returns certified values.
 	ReadBlockRow func(height uint64) (*index.BlockRow, error)
 	// RequestRepair gets each object that a read finds missing or damaged.
