@@ -68,3 +68,18 @@ func TestSecretRepeatedOnAnUnterminatedLineGrantsNoAccess(t *testing.T) {
 		t.Errorf("the file has %d tokens and error %v, expected no token and an error", len(table), err)
 	}
 }
+
+func TestSecretOnAnInvalidLineGrantsNoAccessOnAnother(t *testing.T) {
+	for _, invalid := range []string{
+		"token app SECRET rights=pay accounts=F0-1 payment_limit=100", "token app SECRET rights=pay accounts=F0-1 payment_li", "token app SECRET",
+		"token SECRET rights=pay accounts=F0-1", "Token app SECRET rights=pay accounts=F0-1", "SECRET accounts=F0-1", "token app\nSECRET",
+	} {
+		const valid, unrelated = "token old SECRET rights=pay accounts=all\n", "token other " + otherToken + " rights=read accounts=all\n"
+		for _, text := range []string{"SECRET\n" + unrelated + "\ntoken broken\n" + invalid, invalid + "\n" + valid + unrelated} {
+			table, err := new(Connector).parseTokens(strings.ReplaceAll(text, "SECRET", testToken))
+			if len(table) != 1 || table[sha256.Sum256([]byte(otherToken))] == nil || err == nil {
+				t.Errorf("%q has %d tokens and error %v, expected only the unrelated token and an error", text, len(table), err)
+			}
+		}
+	}
+}

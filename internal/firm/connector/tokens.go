@@ -101,6 +101,9 @@ func (c *Connector) parseTokens(text string) (tokenTable, error) {
 			errs = append(errs, fmt.Errorf("line %d: %w", index+1, err))
 		}
 	}
+	for _, word := range parser.invalidWords {
+		delete(parser.table, sha256.Sum256([]byte(word)))
+	}
 	return parser.table, errors.Join(errs...)
 }
 
@@ -118,6 +121,8 @@ type tokenParser struct {
 	invalidLineNumber int
 	// followsComment is set if the previous line has a comment, or may continue one.
 	followsComment bool
+	// invalidWords has the words of invalid lines. Such a line may restrict a secret that another line has too.
+	invalidWords []string
 }
 
 // findComment returns the index of the field that starts a comment, or -1.
@@ -147,12 +152,10 @@ func (p *tokenParser) addLine(number int, line string) (err error) {
 func (p *tokenParser) addNamedToken(number int, fields []string, line string, isUnterminated bool) error {
 	parsed, err := p.connector.parseNamedToken(fields)
 	if err == nil && isUnterminated {
-		if err = checkUnterminatedLine(line, parsed); err != nil {
-			// An earlier line with the same secret is as invalid as it is before a complete line.
-			delete(p.table, sha256.Sum256([]byte(fields[2])))
-		}
+		err = checkUnterminatedLine(line, parsed)
 	}
 	if err != nil {
+		p.invalidWords = append(p.invalidWords, fields...)
 		p.previousSecret, p.isPreviousNamed, p.invalidLineNumber = "", false, number
 		return err
 	}
@@ -181,6 +184,7 @@ func (p *tokenParser) addBareSecret(number int, fields []string, isIndented, may
 		p.isPreviousNamed = false
 		return p.addToken(number, secret, &token{name: fmt.Sprintf("sha256:%x", hash[:4]), rights: bareSecretRights})
 	}
+	p.invalidWords = append(p.invalidWords, fields...)
 	// The line may have the rest of the previous token's restrictions.
 	if p.isPreviousNamed || isOption {
 		delete(p.table, sha256.Sum256([]byte(p.previousSecret)))
