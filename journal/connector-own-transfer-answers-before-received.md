@@ -4,17 +4,19 @@ Found by a model's reading of [an earlier fix](connector-expired-leg-answers-for
 Fixed for an own transfer without a message, and open for an own message.
 
 **Symptom.** A firm's JSON payment or group leg had a UUID that another firm then used as the UETR of message `IN`. A pacs.028 for `IN` got the own transfer's `RJCT` or `ACSC`
-before that payment existed, and the received payment's `ACSC` afterwards.
+before that payment existed, and the received payment's `ACSC` afterwards. A model tester showed that a settled payment with the `MsgId` `NONREF` got the `RJCT` of a JSON refund with its UETR as the key
+(script: `connector-own-transfer-answers-for-nonref-message`).
 
-**Cause.** A transfer without a message matched every `OrgnlMsgId`, and its status stayed if no received payment was found.
+**Cause.** A transfer without a message matched every `OrgnlMsgId`, and its status stayed if no received payment was found. With a placeholder, the received payments were not searched.
 
-**Fix.** It matches only the `MsgId` that the payee's connector generates for it, a placeholder, or any with its position. Otherwise the answer is `PDNG`, with the references to use.
-A received JSON payment already had that rule.
+**Fix.** Without its position, it matches only the `MsgId` and `TxId` that the payee's connector generates for it, and no `DbtrAgt` of another firm. Otherwise the answer is that of a received payment,
+or `PDNG` with the references to use. A first version let a placeholder match, which left the tester's case.
 
-**Cost.** A program that asks about its JSON payment with an invented `OrgnlMsgId` must omit it or use `NONREF`.
+**Cost.** A program that asks about its JSON payment with an invented or placeholder `OrgnlMsgId` must omit it or state the position.
+So must one that asks with a placeholder about a payment that its connector cannot decrypt.
 
 **Why the rest is open.** If the own payment is a message that the firm did not forward, another `MsgId` with its UETR may be that of a retry, which the ledger does not record.
-The same request and ledger then have two right answers. It takes one UETR for two unrelated payments, which the standard forbids.
+The same request and ledger then have two right answers. If both messages have the same `MsgId`, such as `NONREF`, the own one answers afterwards too. It takes one UETR for two unrelated payments, which the standard forbids.
 
 | Option | Verdict |
 | --- | --- |
@@ -24,5 +26,5 @@ The same request and ledger then have two right answers. It takes one UETR for t
 
 With the payer's `DbtrAgt` in `OrgnlTxRef`, the own message does not match.
 
-**Tests.** `TestJSONPaymentMatchesOnlyTheMessageIDOfItsGeneratedMessage`, `TestOwnTransferWithoutAMessageDoesNotAnswerForAReceivedMessage`.
+**Tests.** `TestJSONPaymentMatchesOnlyTheMessageIDOfItsGeneratedMessage`, `TestOwnTransferWithoutAMessageDoesNotAnswerForAReceivedMessage`, `TestJSONRefundDoesNotAnswerForAReceivedMessageWithAPlaceholderID`.
 `TestOwnMessageDoesNotAnswerForALaterReceivedOneWithItsUETR` is an expected failure.

@@ -7,7 +7,7 @@ That happened for every `RtrId`, and for settled and rejected returns. A connect
 
 **Cause.** Such a return was described like one without a message, with its transfer ID as the `RtrId`, which contradicted the stated one.
 
-**Fix.** An unreadable return has no known `RtrId`. The key alone gives its status. With a `MsgId` or UETR, which only its message can confirm, the answer is `PDNG` and names the missing key.
+**Fix.** An unreadable return has no known `RtrId`. Its position gives its status. With a `MsgId` or UETR, which only its message can confirm, the answer is `PDNG` and names the missing key.
 
 **Cost.** None.
 

@@ -114,24 +114,21 @@ func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledger
 	// A retry may have another MsgId. But a later payment may reuse a TxId or RtrId, and a forwarded one has the UETR of
 	// the received one.
 	isRetry := stated.UETR != "" && transfer != nil && transfer.ReturnOf == nil && (isAddressed || !found.isForwarded())
-	// A transfer without a message has only the MsgId that its payee's connector generates. Any other may be that of a
-	// payment to this firm with the same ID, which has yet to settle.
-	lacksStatedMessage := transfer != nil && found.description.MessageID == "" && stated.GetMessageID() != "" && !found.hasPosition(stated.ClearingReference) &&
-		stated.MessageID != c.derivePaymentHeader(transfer.Credit.Firm(), time.Time{}, formatPosition(found.record.Position)).MessageID
+	lacksStatedMessage := c.lacksStatedMessage(found, stated)
 	switch {
-	case found.isUnreadable && stated.GetMessageID() != "" && !isToOtherFirm && !found.hasPosition(stated.ClearingReference):
+	case found.isUnreadable && stated.MessageID != "" && !isToOtherFirm && !found.hasPosition(stated.ClearingReference):
 		// Only the payment's MsgId tells it from a received one that it forwards.
 		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", errUnreadableSubject))
 		return answerCertain
 	case lacksStatedMessage && !isToOtherFirm:
-		applyOutcome(status, newFailure(CodeKeyInUse, "a transfer of this firm without a message has this identification; for its status, give ClrSysRef, or NONREF as OrgnlMsgId"))
+		applyOutcome(status, newFailure(CodeKeyInUse, "a transfer of this firm without a message has this identification; for its status, give ClrSysRef, or only OrgnlUETR"))
 	case isExact:
 	case isToOtherFirm:
 		applyOutcome(status, newFailure(CodeKeyInUse, "a payment to another firm than %d has this identification; send the original message again for a final status", counterparty))
 	case found.isOfOtherMessage(stated) && !isRetry:
 		applyOutcome(status, newFailure(CodeKeyInUse, "message %s has a transaction with this identification; send the original message again for a final status", found.description.MessageID))
 	}
-	if found.isOfOtherMessage(stated) {
+	if found.isOfOtherMessage(stated) || lacksStatedMessage && !isToOtherFirm {
 		return answerOfOtherMessage
 	}
 	if isToOtherFirm || isAddressed && transfer == nil {
@@ -145,6 +142,19 @@ func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledger
 		return answerOfOtherMessage
 	}
 	return answerCertain
+}
+
+// lacksStatedMessage reports whether own is a transfer without a message, and stated has a reference that the message
+// generated for its payee lacks. The subject may then be a payment to this firm with the same ID, settled or not.
+func (c *Connector) lacksStatedMessage(own *ledgerPayment, stated *iso20022.Description) bool {
+	if own.record.Transfer == nil || own.record.Status == client.StatusPending || own.isUnreadable || own.description.MessageID != "" || own.hasPosition(stated.ClearingReference) {
+		return false
+	}
+	generated := c.derivePaymentHeader(own.record.Transfer.Credit.Firm(), time.Time{}, formatPosition(own.record.Position))
+	debtorFirm, isDebtorKnown := c.routingTable.Load().findFirm(stated.DebtorAgent)
+	// A placeholder counts too, because a received message may have it as its MsgId.
+	return stated.MessageID != "" && stated.MessageID != generated.MessageID ||
+		stated.TransactionID != "" && !own.hasShortID(stated.TransactionID) || isDebtorKnown && debtorFirm != c.firm
 }
 
 // findCounterparty returns the other firm that request is addressed to, or comes from.

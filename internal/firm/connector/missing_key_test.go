@@ -159,19 +159,19 @@ func TestUnreadableReturnDoesNotContradictItsReturnID(t *testing.T) {
 		f.newConnector(0).sendForPosition(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
 		shortID, complete := strings.ReplaceAll(formatUETR(1), "-", ""), f.newConnector(1)
 		complete.requireStatuses(buildReturn(shortID, formatOriginal(1, 1), "7"), "RJCT AM09")
-		complete.requireStatuses(buildReturn("R1", formatOriginal(1, 1), "2"), "ACSC")
+		position := "<ClrSysRef>" + complete.sendForPosition(buildReturn("R1", formatOriginal(1, 1), "2"), "ACSC") + "</ClrSysRef>"
 		f.publishKey(1, filepath.Join(f.getKeyDirectory(1), "2.pem"))
 		require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(1), "1.pem")))
 		incomplete := f.newConnector(1)
-		for returnID, expected := range map[string]string{shortID: "RJCT AM09", "R1": "ACSC"} {
-			buildRequest := func(messageID, rest string) string {
-				return buildPlainStatusRequest(editMessage(buildOriginalGroup(messageID), "pacs.008.001.09", "pacs.004.001.10") + "<OrgnlTxId>" + returnID + "</OrgnlTxId>" + rest)
-			}
-			incomplete.requireStatuses(buildRequest("NONREF", ""), expected)
-			// Only the return's message can confirm a MsgId or UETR.
-			for _, request := range []string{buildRequest("M1", ""), buildRequest("NONREF", "<OrgnlUETR>"+formatUETR(2)+"</OrgnlUETR>")} {
-				incomplete.requireResponse("/v1/iso20022", request, http.StatusOK, "PDNG", "cannot decrypt")
-			}
+		buildRequest := func(messageID, returnID, rest string) string {
+			return buildPlainStatusRequest(editMessage(buildOriginalGroup(messageID), "pacs.008.001.09", "pacs.004.001.10") + "<OrgnlTxId>" + returnID + "</OrgnlTxId>" + rest)
+		}
+		incomplete.requireStatuses(buildRequest("NONREF", "R1", position), "ACSC")
+		// Only the return's message can confirm a MsgId or UETR.
+		for _, request := range []string{
+			buildRequest("M1", shortID, ""), buildRequest("M1", "R1", ""), buildRequest("NONREF", "R1", "<OrgnlUETR>"+formatUETR(2)+"</OrgnlUETR>"+position),
+		} {
+			incomplete.requireResponse("/v1/iso20022", request, http.StatusOK, "PDNG", "cannot decrypt")
 		}
 	})
 }

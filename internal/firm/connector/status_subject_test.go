@@ -39,8 +39,12 @@ func TestJSONPaymentMatchesOnlyTheMessageIDOfItsGeneratedMessage(t *testing.T) {
 		generated := f.newConnector(1).requireResponse("/v1/iso20022/incoming", "", http.StatusOK).Body.String()
 		uetr, shortID := "<OrgnlUETR>"+formatUETR(1)+"</OrgnlUETR>", "<OrgnlTxId>"+strings.ReplaceAll(formatUETR(1), "-", "")+"</OrgnlTxId>"
 		for references, expected := range map[string]string{
-			uetr:                                "ACSC",
-			buildOriginalGroup("NONREF") + uetr: "ACSC",
+			uetr:           "ACSC",
+			shortID + uetr: "ACSC",
+			uetr + "<OrgnlTxRef>" + buildAgent("DbtrAgt", "<BICFI>AAAAUS33</BICFI>") + "</OrgnlTxRef>": "ACSC",
+			uetr + "<OrgnlTxRef>" + buildAgent("DbtrAgt", "<BICFI>BBBBUS33</BICFI>") + "</OrgnlTxRef>": "PDNG NARR",
+			sharedReference + uetr:              "PDNG NARR",
+			buildOriginalGroup("NONREF") + uetr: "PDNG NARR",
 			buildOriginalGroup(regexp.MustCompile(`<MsgId>(\w+)<`).FindStringSubmatch(generated)[1]) + uetr: "ACSC",
 			buildOriginalGroup("IN") + uetr + "<ClrSysRef>" + formatPosition(position) + "</ClrSysRef>":     "ACSC",
 			buildOriginalGroup("IN") + uetr + buildAgent("InstdAgt", "<BICFI>BBBBUS33</BICFI>"):             "PDNG NARR",
@@ -51,6 +55,21 @@ func TestJSONPaymentMatchesOnlyTheMessageIDOfItsGeneratedMessage(t *testing.T) {
 		// A message with a placeholder as its MsgId is known by the identifier of its envelope.
 		payer.requireStatuses(editMessage(buildCreditTransfer(buildTransaction(2, "5")), "M1", "NONREF"), "ACSC")
 		payer.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("HEADER")+formatOriginal(2, 2)), "ACSC")
+	})
+}
+
+func TestJSONRefundDoesNotAnswerForAReceivedMessageWithAPlaceholderID(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.newConnector(0).sendForPosition(editMessage(buildCreditTransfer(buildTransaction(1, "5")), "M1", "NONREF"), "ACSC")
+		payee, uetr := f.newConnector(1), "<OrgnlUETR>"+formatUETR(1)+"</OrgnlUETR>"
+		request := buildPlainStatusRequest(buildOriginalGroup("NONREF") + uetr + buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>"))
+		payee.requireStatuses(request, "ACSC")
+		payee.requireResponse("/v1/payments", editMessage(buildPayment(formatUETR(1), "F0-0", "2000000"), "F0-1", "F1-1"), http.StatusUnprocessableEntity)
+		payee.requireStatuses(request, "ACSC")
+		payee.requireStatuses(buildPlainStatusRequest(uetr), "RJCT AM04")
+		f.publishKey(1, filepath.Join(f.getKeyDirectory(1), "2.pem"))
+		require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(1), "1.pem")))
+		f.newConnector(1).requireStatuses(request, "PDNG NARR")
 	})
 }
 
