@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,5 +86,42 @@ func TestSendEndsWithItsContextWhileTheSignerBlocks(t *testing.T) {
 			cancel()
 		}
 		time.Sleep(2 * time.Hour)
+	})
+}
+
+// proofTransport answers each request for a proof with proven, and is forbiddenTransport otherwise.
+type proofTransport struct {
+	forbiddenTransport
+	proven client.ProvenEntry
+}
+
+func (p proofTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !strings.HasSuffix(request.URL.Path, "/proof") {
+		return p.forbiddenTransport.RoundTrip(request)
+	}
+	recorder := httptest.NewRecorder()
+	answerJSON(p.proven)(recorder, request)
+	return recorder.Result(), nil
+}
+
+func TestSendReturnEndsWithItsContextWhileTheSignerBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leaf := protocol.HashEntry(testNetwork, protocol.Hash{}, protocol.HashTransfer(testNetwork, 0, &testTransfer), protocol.ResultSettled)
+		proven := client.ProvenEntry{
+			Header: protocol.Header{Height: 1, EntryCount: 1, EntriesRoot: leaf},
+			Entry:  protocol.EntryProof{Transfer: testTransfer, Position: protocol.Position{Height: 1}, Result: protocol.ResultSettled},
+		}
+		ledger := require.Value(client.New(client.Config{
+			URLs: []string{"http://0"}, HTTPClient: &http.Client{Transport: proofTransport{forbiddenTransport{t}, proven}}, Network: testNetwork,
+			Signer: blockedSigner{ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))},
+		}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		startTime := time.Now()
+		_, err := ledger.SendReturn(ctx, client.Return{ID: client.NewTransferID(), Original: protocol.TransferKey{ID: testTransfer.ID}})
+		if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrOutcomeUnknown) || time.Since(startTime) != time.Second {
+			t.Errorf("SendReturn returned %v after %s, expected a definite timeout after 1s", err, time.Since(startTime))
+		}
+		time.Sleep(2 * time.Hour) // the late signature must not be sent
 	})
 }

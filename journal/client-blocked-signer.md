@@ -5,4 +5,4 @@
 - **Cause.** A cancelled call waited for the end of its bundle.
 - **Fix.** A call leaves a bundle that is not signed yet at once. That bundle is never sent. `SignReturn`, `SendReturn`, `SendGroup` and `SendOperation` wait for the signer on another goroutine, and discard a late signature. `Sign` and `ApproveGroup` take no context.
 - **Cost.** None.
-- **Test.** `TestSendEndsWithItsContextWhileTheSignerBlocks`.
+- **Test.** `TestSendEndsWithItsContextWhileTheSignerBlocks`, `TestSendReturnEndsWithItsContextWhileTheSignerBlocks`.
