@@ -9,3 +9,6 @@
 
 A model tester then found that the advised rerun exited with 1 if a read before the submission failed (`files-operation-retry-exits-1`). With `--id`, every operation's command now exits with 5 for a failed read.
 After a settled rotation of the access key, that rerun gets `unauthenticated` with the old key, and the first result with the new one. The error now says to pass a current `--access-key`. Test: `TestFailedReadOfARepeatedOperationLeavesItsOutcomeUnknown`.
+
+A model tester then found that the rerun of an activation exited with 1 during a halt, for too little ready stake, while the first run's operation was pending and later settled (`files-activation-retry-exits-1`).
+With an `--id` that has no result, `governance submit` now exits with 5 if its check of readiness or approvals fails. The cost is that a first run with its own `--id` gets 5 for those too. Test: `TestProposalThatTheLedgersStateRefusesMayBePendingUnderItsID`.

@@ -138,14 +138,16 @@ func (f *operationFlags) printEarlierOutcome(command *cobra.Command) error {
 }
 
 // findAppliedProposal returns the outcome of the operation with --id if it has applied proposal, and otherwise nil. The approvals
-// that are valid may have changed since, so sending it again could have other content.
-func (f *operationFlags) findAppliedProposal(command *cobra.Command, proposal *protocol.Proposal) (*client.Outcome, error) {
+// that are valid may have changed since, so sending it again could have other content. mayBePending reports that an earlier run's
+// operation with --id can still apply it.
+func (f *operationFlags) findAppliedProposal(command *cobra.Command, proposal *protocol.Proposal) (outcome *client.Outcome, mayBePending bool, err error) {
 	if !command.Flags().Changed("id") {
-		return nil, nil
+		return nil, false, nil
 	}
-	return queryLedger(command, &f.connection, func(ledger *client.Client, ctx context.Context) (*client.Outcome, error) {
+	outcome, err = queryLedger(command, &f.connection, func(ledger *client.Client, ctx context.Context) (*client.Outcome, error) {
 		key := protocol.TransferKey{Firm: protocol.FirmID(f.firm), ID: f.id}
 		record, err := ledger.GetTransfer(ctx, key)
+		mayBePending = err != nil || record.Status != client.StatusSettled && record.Status != client.StatusRejected
 		if code := client.GetCode(err); code == client.CodeNotFound || code == client.CodeForbidden || err == nil && record.Status != client.StatusSettled {
 			return nil, nil
 		} else if err != nil {
@@ -167,6 +169,7 @@ func (f *operationFlags) findAppliedProposal(command *cobra.Command, proposal *p
 			query = client.ListQuery{Cursor: page.Next}
 		}
 	})
+	return outcome, mayBePending, err
 }
 
 // queryRules returns the rules of the next block.

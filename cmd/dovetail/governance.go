@@ -224,6 +224,22 @@ func tallyApprovals(command *cobra.Command, connection *cli.Connection, file *go
 	})
 }
 
+// checkProposal returns the tally of the approvals at paths, and fails unless the ledger's current state allows the submission of file.
+func checkProposal(command *cobra.Command, connection *cli.Connection, file *governance.ProposalFile, paths []string) (*governance.Tally, error) {
+	if err := checkActivation(command, connection, file); err != nil {
+		return nil, err
+	}
+	tally, err := tallyApprovals(command, connection, file, paths)
+	if err != nil {
+		return nil, err
+	}
+	writeIgnoredFiles(command.ErrOrStderr(), tally.Ignored)
+	if !protocol.IsStakeQuorum(tally.ApprovedStake, tally.TotalStake) {
+		return nil, fmt.Errorf("the %d valid approvals have stake %d of %d, expected more than two thirds", len(tally.Approvals), tally.ApprovedStake, tally.TotalStake)
+	}
+	return tally, nil
+}
+
 func newSubmitProposalCommand() *cobra.Command {
 	var flags operationFlags
 	command := &cobra.Command{
@@ -240,21 +256,17 @@ validators, stake and the beacon key apply from the second next epoch; 'dovetail
 			if err != nil {
 				return err
 			}
-			if outcome, err := flags.findAppliedProposal(command, &file.Proposal); err != nil {
+			outcome, mayBePending, err := flags.findAppliedProposal(command, &file.Proposal)
+			if err != nil {
 				return err
 			} else if outcome != nil {
 				return flags.printOutcome(command, outcome)
 			}
-			if err := checkActivation(command, &flags.connection, file); err != nil {
+			tally, err := checkProposal(command, &flags.connection, file, arguments[1:])
+			if _, isQueryError := errors.AsType[queryError](err); err != nil && mayBePending && !isQueryError {
+				return flags.newUnknownOutcomeError(fmt.Errorf("this run sent nothing, but an earlier one may have: %w", err))
+			} else if err != nil {
 				return err
-			}
-			tally, err := tallyApprovals(command, &flags.connection, file, arguments[1:])
-			if err != nil {
-				return err
-			}
-			writeIgnoredFiles(command.ErrOrStderr(), tally.Ignored)
-			if !protocol.IsStakeQuorum(tally.ApprovedStake, tally.TotalStake) {
-				return fmt.Errorf("the %d valid approvals have stake %d of %d, expected more than two thirds", len(tally.Approvals), tally.ApprovedStake, tally.TotalStake)
 			}
 			return flags.sendOperation(command, protocol.OperationGovernance, codec.Encode(&protocol.Governance{Proposal: file.Proposal, Approvals: tally.Approvals}))
 		},

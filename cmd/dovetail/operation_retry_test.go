@@ -110,3 +110,15 @@ func TestFailedReadOfARepeatedOperationLeavesItsOutcomeUnknown(t *testing.T) {
 		f.expect(commandLine+" --id "+testTransferID, exitOutcomeUnknown, "--id "+testTransferID, "--access-key")
 	}
 }
+
+func TestProposalThatTheLedgersStateRefusesMayBePendingUnderItsID(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithoutEncryption(t)
+	const otherID = "00000000-0000-4000-8000-0000000000aa"
+	f.expect(f.proposeAction("first", "fund account=F0-1 currency=USD amount=5")+" --id "+otherID, 0)
+	f.proposeAction("second", "fund account=F0-1 currency=USD amount=6")
+	const submit, cause = "governance submit DIR/second DIR/first.0 --firm 1", "expected more than two thirds"
+	f.expect(submit, 1, cause)
+	f.expect(submit+" --id "+testTransferID, exitOutcomeUnknown, cause, "--id "+testTransferID)
+	f.expect(submit+" --id "+otherID, 1, cause)
+}
