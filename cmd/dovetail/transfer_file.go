@@ -132,6 +132,9 @@ func (o *sendOptions) sendFile(command *cobra.Command) error {
 		output = resultsFile
 	}
 	if !o.isDryRun {
+		secondSignal, release := cli.CatchSecondSignal()
+		defer release()
+		run.ProofCancellation = secondSignal
 		results, sendErr = run.Results, run.Send(ctx)
 	}
 	if cli.IsJSON(command) {

@@ -37,6 +37,26 @@ func Execute(root *cobra.Command) int {
 	return ExecuteContext(ctx, root)
 }
 
+// CatchSecondSignal closes secondSignal at the second SIGINT or SIGTERM from now, which then does not end the process. After that signal
+// or release, signals have their effect of Execute again.
+func CatchSecondSignal() (secondSignal <-chan struct{}, release func()) {
+	signals, caught := make(chan os.Signal, 2), make(chan struct{})
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	ctx, release := context.WithCancel(context.Background())
+	go func() {
+		defer signal.Stop(signals)
+		for range cap(signals) {
+			select {
+			case <-signals:
+			case <-ctx.Done():
+				return
+			}
+		}
+		close(caught)
+	}()
+	return caught, release
+}
+
 // ExecuteContext is Execute without signal handling.
 func ExecuteContext(ctx context.Context, root *cobra.Command) int {
 	root.SilenceErrors, root.SilenceUsage = true, true

@@ -39,6 +39,13 @@ func (l *lease) attributeRows(runContext context.Context) error {
 		waitWhileProofsArrive(ctx, proofArrivals)
 		cancel(context.Cause(runContext))
 	})()
+	go func() {
+		select {
+		case <-r.ProofCancellation:
+			cancel(context.Cause(runContext))
+		case <-ctx.Done():
+		}
+	}()
 	// Other clients received the results. A validator that is behind them can lack the proofs, and another run's marker.
 	for index := range r.Results {
 		r.reader.RaiseMinHeight(r.Results[index].Position.Height)

@@ -2,6 +2,7 @@ package paymentrun
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -197,6 +198,20 @@ func TestInterruptedRunStillAttributesItsRows(t *testing.T) {
 		result := require.Value(m.payFile(ctx, "", fmt.Sprintf("id,%s%032d,F0-1,F0-7,USD,1\n", testHeader, 1)))[0]
 		if ctx.Err() == nil || result.IsRunUnknown || result.IsEarlier {
 			t.Errorf("the run has %+v and context error %v, expected its own row after an interruption", result, ctx.Err())
+		}
+	})
+}
+
+func TestProofCancellationLeavesTheRunOfASettledRowUnknown(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		m, cancellation := newMachine(t, c), make(chan struct{})
+		m.options.Client.HTTPClient = &http.Client{Transport: proofInterrupter{m, sync.OnceFunc(func() { close(cancellation) }), 100 * time.Millisecond}}
+		file := require.Value(paymentcsv.Read(strings.NewReader(fmt.Sprintf("id,%s%032d,F0-1,F0-7,USD,1\n", testHeader, 1)), paymentcsv.Options{}))
+		run := require.Value(New(file, m.options))
+		defer run.Close()
+		run.ProofCancellation = cancellation
+		if err := errors.Join(run.Prepare(t.Context()), run.Send(t.Context())); err != nil || run.Results[0].Status != client.StatusSettled || !run.Results[0].IsRunUnknown {
+			t.Errorf("the run has %+v and error %v, expected a settled row with IsRunUnknown", run.Results[0], err)
 		}
 	})
 }

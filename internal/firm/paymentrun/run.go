@@ -43,6 +43,8 @@ type Options struct {
 
 // Run is one execution of a payment file.
 type Run struct {
+	// ProofCancellation, once closed, ends Send's wait for the proofs that show which run paid a row. It may be nil.
+	ProofCancellation <-chan struct{}
 	// Results is parallel to the file's rows. After Prepare, the rows to send are pending.
 	Results []paymentcsv.Result
 
