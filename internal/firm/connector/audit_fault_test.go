@@ -92,6 +92,24 @@ func TestBlockedLoggerDoesNotFreezeReadiness(t *testing.T) {
 	})
 }
 
+func TestBlockedLoggerDoesNotStopTheIndexRefresh(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var outage archiveOutage
+		outage.floorHeight.Store(1)
+		output, config := make(blockingWriter), f.buildClientConfig(0, 0)
+		config.HTTPClient = &http.Client{Transport: interceptor{config.HTTPClient.Transport, outage.interceptRequest}}
+		payer := f.newConnectorWith(config, func(config *Config) { config.Logger = slog.New(blockingHandler{slog.DiscardHandler, output}) })
+		defer payer.startServing()()
+		defer close(output)
+		payer.sendForPosition(buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", "5", 0), "ACSC")
+		time.Sleep(2 * indexRefreshInterval)
+		readCount := outage.feedReadCount.Load()
+		if time.Sleep(2 * indexRefreshInterval); readCount == 0 || outage.feedReadCount.Load() == readCount {
+			f.Errorf("the index made %d reads and then stopped, expected another update after the failed one", readCount)
+		}
+	})
+}
+
 func TestRetryBeforeTheFirstKnownHeightCountsOnce(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const payment = `{"idempotency_key": "key", "debit_account": "F0-1", "credit_account": "F1-1", "currency": "USD", "amount": "4"}`

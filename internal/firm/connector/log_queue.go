@@ -5,7 +5,7 @@ import "sync"
 // maxQueuedLogCalls bounds the memory of a logQueue whose logger is blocked.
 const maxQueuedLogCalls = 256
 
-// logQueue runs calls of a logger in order, in another goroutine, so that a blocked output delays no periodic task.
+// logQueue runs calls of a logger in order, in another goroutine, so that a blocked output delays no task or response.
 type logQueue struct {
 	mutex sync.Mutex
 	calls []func()

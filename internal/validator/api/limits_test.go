@@ -1,12 +1,16 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
+	"io"
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -86,6 +90,25 @@ func TestRenewedCertificateIsLoadedOnceBothFilesMatch(t *testing.T) {
 	}
 	expectEqual(t, "original is served while the key is old", isOriginalAfterRename(renewed.TLSCertificateFile, loader.config.TLSCertificateFile), true)
 	expectEqual(t, "original is served after the renewal", isOriginalAfterRename(renewed.TLSKeyFile, loader.config.TLSKeyFile), false)
+}
+
+func TestBlockedLoggerDelaysNoHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t}
+		loader := &certificateLoader{config: f.writeServerCertificate()}
+		// A write to the pipe blocks until it is read.
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		loader.config.Logger = slog.New(slog.NewTextHandler(writer, nil))
+		f.check(loader.load())
+		f.check(os.Remove(loader.config.TLSKeyFile))
+		for range 2 {
+			time.Sleep(certificateReloadInterval)
+			expectEqual(t, "a certificate is served", require.Value(loader.getCertificate(nil)) != nil, true)
+		}
+		line := require.Value(bufio.NewReader(reader).ReadString('\n'))
+		expectEqual(t, "the failure is logged", strings.Contains(line, "keeping the previous TLS certificate"), true)
+	})
 }
 
 func TestPlainURLForATLSPortSuggestsHTTPS(t *testing.T) {
