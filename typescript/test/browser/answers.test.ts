@@ -134,6 +134,14 @@ async function checkMessageKeys(page: Page, devnet: Devnet): Promise<void> {
   await waitForText(page, '#lookup-scope', /Not searched: the TxId of a message with a UETR.*EndToEndId/);
 }
 
+async function checkExpiredGroup(page: Page, devnet: Devnet): Promise<void> {
+  const buildLeg = (key: string, debit: string): object => ({ idempotency_key: key, debit_account: debit, credit_account: 'F1-1', currency: 'USD', amount: '11.00' });
+  const group = { expiry_ms: START_TIME_MS - 60_000, legs: [buildLeg('deal-a', 'F3-1'), buildLeg('deal-b', 'F3-2')] };
+  await postUntilFinal(devnet, 3, '/v1/groups', JSON.stringify(group), /"group_expired"/);
+  await submitLookup(page, 'deal-b', /Statusrefused: group_expired.*Kindmarker.*Debit accountF3-2$/);
+  assert.doesNotMatch(await page.innerText('#lookup-scope'), /later attempt/);
+}
+
 async function checkLaterPayment(page: Page, devnet: Devnet): Promise<void> {
   await submitLookup(page, 'later', 'Not found');
   await sendPayment(devnet, 'later');
@@ -258,6 +266,7 @@ test("the console's answers", { timeout: 900_000 }, async (context) => {
     await runPageTest('shows the latest attempt of a resubmitted message', checkResubmission);
     await runPageTest("shows the latest attempt of a payment file's row", checkRetriedRow);
     await runPageTest('finds a TxId and an RtrId, and says what it has not searched', checkMessageKeys);
+    await runPageTest('shows the leg of an expired group as the connector does', checkExpiredGroup);
     await runPageTest('repeats a lookup that has found nothing', checkLaterPayment);
     await runPageTest('says that it has read a key as a position', checkKeyThatIsAPosition);
     await runPageTest('fades a pending lookup after 3 s without an answer', checkPendingLookupFades);

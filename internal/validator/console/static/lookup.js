@@ -13,6 +13,9 @@ import { Search } from './search.js';
 /** The first bytes of an encrypted reference, and its least length. */
 const ENVELOPE_PREFIX = '\xff\x01';
 const MIN_ENVELOPE_BYTES = 166;
+/** The reference of a marker under the ID of an expired group's leg, as expiredLeg of package connector. */
+const EXPIRED_LEG_PATTERN = /^\{"group_expiry_ms":\d+,"debit_account":"(F\d+-\d+)"\}$/;
+const MAX_ACCOUNT_NUMBER = 2 ** 48 - 1;
 
 /** @type {(round: Round) => Field[]} */
 function describeBlock(round) {
@@ -44,8 +47,20 @@ async function formatMoney(amount, currency) {
   return `${digits.slice(0, digits.length - exponent)}${fraction} ${currency} (${amount} minor units)`;
 }
 
+/** As IsMarker of package connector. @param {TransferRecord} record */
+function isMarker({ firm, transfer }) {
+  return transfer?.currency === 'XXX' && transfer.debit_account === `F${firm}-${MAX_ACCOUNT_NUMBER}` && transfer.credit_account === `F${firm}-${MAX_ACCOUNT_NUMBER - 1}`;
+}
+
+/** Returns the debit account of the expired group's leg that `record` marks, or undefined. @param {TransferRecord} record */
+function findExpiredLegAccount(record) {
+  return record.status === 'rejected' && isMarker(record) ? EXPIRED_LEG_PATTERN.exec(atob(record.transfer?.reference ?? ''))?.[1] : undefined;
+}
+
 /** @param {TransferRecord} record */
-function formatStatus({ status, result }) {
+function formatStatus(record) {
+  const { status, result } = record;
+  if (findExpiredLegAccount(record)) return 'refused: group_expired. Another attempt needs new keys.';
   if (status === 'announced') return "unknown: this resubmission was announced, and has no position. It may still settle unless the message's deadline has passed, which only the connector can tell.";
   return status === 'rejected' ? `rejected: ${result}` : status;
 }
@@ -61,7 +76,10 @@ async function describeTransfer(record, earlierAttempts) {
   if (position) fields.push(['Position', formatPosition(record)]);
   if (timeMs) fields.push(['Time', new Date(timeMs).toISOString()]);
   for (const attempt of earlierAttempts) fields.push(['Earlier attempt', `${firm}/${attempt.id} at ${formatPosition(attempt)}, ${formatStatus(attempt)}`]);
-  if (transfer) {
+  if (isMarker(record)) {
+    const legAccount = findExpiredLegAccount(record);
+    fields.push(['Kind', 'marker, which moves no money'], legAccount ? ['Debit account', legAccount] : ['Reference', describeReference(transfer?.reference ?? '')]);
+  } else if (transfer) {
     fields.push(
       ['Kind', transfer.kind ?? 'payment'], ['Debit account', transfer.debit_account], ['Credit account', transfer.credit_account],
       ['Amount', await formatMoney(transfer.amount, transfer.currency)], ['Reference', describeReference(transfer.reference ?? '')],
@@ -98,7 +116,7 @@ async function findAnswer(query, status, firmCount, isPublic) {
   const groups = await Promise.all(matches.map(describeMatch));
   if (errors.length > 0) groups.push([['Error', describeError(errors[0])]]);
   if (groups.length === 0) groups.push([['Not found', query]]);
-  const statuses = matches.map((match) => ('latest' in match ? match.latest.status : undefined));
+  const statuses = matches.map((match) => ('latest' in match && !findExpiredLegAccount(match.latest) ? match.latest.status : undefined));
   const [hasKeyMatch, hasRejection] = [matches.some((match) => match.isByKey), statuses.includes('rejected')];
   const scope = describeScope(search, isPublic, hasKeyMatch, hasRejection);
   if (errors.length > 0 || search.isStale || statuses.includes('pending')) return { groups, scope, height, refresh: 'each poll' };
