@@ -5,7 +5,7 @@ Fixed for an own transfer without a message, and open for an own message.
 
 **Symptom.** A firm's JSON payment or group leg had a UUID that another firm then used as the UETR of message `IN`. A pacs.028 for `IN` got the own transfer's `RJCT` or `ACSC`
 before that payment existed, and the received payment's `ACSC` afterwards. A model tester showed that a settled payment with the `MsgId` `NONREF` got the `RJCT` of a JSON refund with its UETR as the key
-(script: `connector-own-transfer-answers-for-nonref-message`).
+(script: `connector-own-transfer-answers-for-nonref-message`). A token that may not see the received payment kept the own status too (`connector-restricted-token-gets-own-rejection`).
 
 **Cause.** A transfer without a message matched every `OrgnlMsgId`, and its status stayed if no received payment was found. With a placeholder, the received payments were not searched.
 
@@ -16,7 +16,7 @@ or `PDNG` with the references to use. A first version let a placeholder match, w
 So must one that asks with a placeholder about a payment that its connector cannot decrypt.
 
 **Why the rest is open.** If the own payment is a message that the firm did not forward, another `MsgId` with its UETR may be that of a retry, which the ledger does not record.
-The same request and ledger then have two right answers. If both messages have the same `MsgId`, such as `NONREF`, the own one answers afterwards too. It takes one UETR for two unrelated payments, which the standard forbids.
+The same request and ledger then have two right answers. If both messages have the same `MsgId`, such as `NONREF`, or the token may not see the received one, the own one answers afterwards too. It takes one UETR for two unrelated payments, which the standard forbids.
 
 | Option | Verdict |
 | --- | --- |
