@@ -1,9 +1,11 @@
 package consensus_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -85,4 +87,35 @@ func TestIgnoredReturnsDoubleTheInterval(t *testing.T) {
 		f.wait(8 * time.Second)
 		expectSent[*consensus.TimeoutVote](f, !isCrashLoop, "8 s after a return that follows the undoubled interval")
 	}
+}
+
+// Validator 1 starts failedStartCount times, is down for 3 minutes, and then keeps running. Its fence allows only a timeout vote.
+func TestReturnAfterACrashLoopEndsTheExtension(t *testing.T) {
+	hasTimedOut := func(failedStartCount int) bool {
+		f := newVotingFixture(t, 9)
+		f.wait(20 * time.Second)
+		f.applySlowBlocks()
+		for range failedStartCount {
+			f.receive(1, &consensus.StatusRequest{})
+			f.wait(15 * time.Second)
+		}
+		f.wait(3 * time.Minute)
+		f.applySlowBlocks()
+		f.receive(1, &consensus.StatusRequest{})
+		for range 12 {
+			// Every validator answers, so none counts as absent.
+			f.replyFrom(1, 9, consensus.StatusReply{RoundPeriod: f.getRoundPeriod()})
+			f.receive(1, f.buildTimeoutVote(1, nil))
+			f.wait(time.Second)
+		}
+		return len(listSent[*consensus.TimeoutVote](f)) > 0
+	}
+	if !hasTimedOut(1) {
+		t.Fatal("the period is still extended 12 s after a return that follows one failed start")
+	}
+	var violation error
+	if !hasTimedOut(3) {
+		violation = errors.New("the period is still extended 12 s after a return that follows three failed starts")
+	}
+	require.ExpectFailure(t, "consensus-failed-starts-delay-resumption", violation)
 }
