@@ -100,13 +100,19 @@ func (c *Core) startDownload(f *fetch, from *source, l *lane, requestType messag
 	c.sendRequest(d)
 }
 
+// releaseRetry takes d out of flowSources.retryCount.
+func (c *Core) releaseRetry(d *download) {
+	if d.isRetry {
+		d.isRetry = false
+		c.getFlowSources(d.fetch).retryCount--
+	}
+}
+
 func (c *Core) removeDownload(d *download) {
 	d.setAwaitedCount(0)
 	d.state, d.chunks = downloadRemoved, nil
 	d.source.downloadCount--
-	if d.isRetry {
-		c.getFlowSources(d.fetch).retryCount--
-	}
+	c.releaseRetry(d)
 	delete(c.downloads, d.id)
 	d.fetch.downloads = slices.DeleteFunc(d.fetch.downloads, func(other *download) bool { return other == d })
 }
@@ -162,6 +168,7 @@ func (c *Core) expireRequest(d *download) {
 	}
 	d.setAwaitedCount(0)
 	d.state = downloadSilent
+	c.releaseRetry(d)
 	c.recordFailure(d.fetch, d.source.id)
 }
 

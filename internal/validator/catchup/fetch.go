@@ -67,6 +67,10 @@ func (f *fetch) mayAttempt() bool {
 	return f.request.MaxAttempts == 0 || f.attemptCount < f.request.MaxAttempts
 }
 
+func (f *fetch) hasActiveDownload() bool {
+	return slices.ContainsFunc(f.downloads, func(d *download) bool { return d.state != downloadSilent })
+}
+
 func (f *fetch) isDownloadingFrom(peer protocol.ValidatorID) bool {
 	return slices.ContainsFunc(f.downloads, func(d *download) bool { return d.source.id == peer && d.state != downloadSilent })
 }
@@ -161,8 +165,7 @@ func (c *Core) scheduleFetch(f *fetch) {
 	if f.hasEnded || f.checked != nil {
 		return
 	}
-	isActive := slices.ContainsFunc(f.downloads, func(d *download) bool { return d.state != downloadSilent })
-	if !isActive && !f.mayAttempt() {
+	if !f.hasActiveDownload() && !f.mayAttempt() {
 		c.failFetch(f)
 		return
 	}
@@ -228,7 +231,7 @@ func (c *Core) startAttempt(f *fetch, l *lane) {
 		c.startDownload(f, remote, l, typeRequest)
 	} else {
 		// This counts as an attempt, so that a bounded fetch ends even if no peer may be asked.
-		if len(f.downloads) == 0 {
+		if !f.hasActiveDownload() {
 			f.attemptCount++
 		}
 		f.delayCount = max(f.delayCount, immediateAttempts)

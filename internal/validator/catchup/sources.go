@@ -131,6 +131,7 @@ type flowSources struct {
 	peerBudgets map[protocol.ValidatorID]refusalBudget
 	// retryCount counts the downloads of fetches that were refused before. A budget learns of them only by their
 	// refusal, so they are bounded by maxHintDownloads plus retryCredit, which a success raises and such a refusal lowers.
+	// A download leaves the count when it becomes silent, because only a further attempt removes it.
 	retryCount, retryCredit int
 }
 
