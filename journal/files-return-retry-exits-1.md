@@ -7,3 +7,7 @@
 - **Cost.** The first run of a file exits with 5 too if `--node` or its access key is wrong.
 - **Changed checks.** `TestEditedRowWaitsForItsRetryInFlight`, `TestChangedFileIsPaidOnceAfterItsRecordIsLost` and the promise check expected 1 for such a file.
 - **Test.** `TestRefusedConnectionDoesNotDenyAnEarlierPayment`.
+
+A model tester then found that the repetition still exited with 1 at a validator that had just been cut off, and lacked the original (`files-return-retry-exits-1-at-lagging-validator`).
+`not_found`, `forbidden` and `pending` hold only at one validator's height, so with `--id` they now give 5 too. A marker would prove the height, but the command learns from the original which firm signs.
+The cost is that a first run with `--id` and a mistyped original gets 5; its message names that cause. Test: `TestLaggingValidatorDoesNotDenyAnEarlierReturn`.

@@ -82,3 +82,38 @@ func TestRefusedConnectionDoesNotDenyAnEarlierPayment(t *testing.T) {
 		f.expect(commandLine, exitOutcomeUnknown, string(client.CodeUnauthenticated))
 	}
 }
+
+func TestLaggingValidatorDoesNotDenyAnEarlierReturn(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithoutEncryption(t)
+	const sendReturn, idFlag = "transfer return --firm 0 --amount 1 " + testTransferID, " --id 00000000-0000-4000-8000-0000000000aa"
+	f.expect("transfer send --from F0-1 --to F1-1 --currency USD --amount 5 --id "+testTransferID, 0)
+	f.expect(sendReturn+idFlag, 0)
+	for _, testCase := range []struct {
+		pathSuffix, expectedText string
+		httpStatus               int
+		response                 any
+	}{
+		{testTransferID, "not_found", http.StatusNotFound, client.Problem{Code: client.CodeNotFound}},
+		{testTransferID, "forbidden", http.StatusForbidden, client.Problem{Code: client.CodeForbidden}},
+		{testTransferID, "pending", http.StatusOK, client.TransferRecord{Status: client.StatusPending}},
+		{"/proof", "not_found", http.StatusNotFound, client.Problem{Code: client.CodeNotFound}},
+	} {
+		stopProxy := f.startProxy(func(writer http.ResponseWriter, request *http.Request, _ []*protocol.Transaction) bool {
+			if !strings.HasSuffix(request.URL.Path, testCase.pathSuffix) {
+				return true
+			}
+			if testCase.httpStatus != http.StatusOK {
+				writer.Header().Set("Content-Type", client.MediaTypeProblem)
+			}
+			writer.WriteHeader(testCase.httpStatus)
+			_ = json.NewEncoder(writer).Encode(testCase.response)
+			return false
+		})
+		f.expect(sendReturn+idFlag, exitOutcomeUnknown, testCase.expectedText, idFlag)
+		f.expect(sendReturn, 1, testCase.expectedText)
+		stopProxy()
+	}
+	// A final result is the same at every validator.
+	f.expect("transfer return --firm 1 --id "+testTransferID+strings.TrimPrefix(idFlag, " --id"), 1, "cannot be returned")
+}

@@ -46,6 +46,9 @@ func (o *sendOptions) sendReturn(command *cobra.Command, key protocol.TransferKe
 	}
 	record, err := queryLedger(command, &o.connection, func(ledger *client.Client, ctx context.Context) (*client.TransferRecord, error) {
 		record, err := ledger.GetTransfer(ctx, key)
+		if err == nil && record.Status == client.StatusPending {
+			err = fmt.Errorf("%s of firm %d is pending", key.ID, key.Firm)
+		}
 		return record, o.wrapOriginalError(err)
 	})
 	if err != nil {
@@ -76,11 +79,13 @@ func (o *sendOptions) sendReturn(command *cobra.Command, key protocol.TransferKe
 }
 
 // wrapOriginalError returns the error of reading a return's original. Unless it shows that the original cannot be returned, an earlier
-// run with --id may have paid.
+// run with --id may have paid. An original that is absent or pending does not show that, because the validator may lag.
 func (o *sendOptions) wrapOriginalError(err error) error {
-	code := client.GetCode(err)
-	if err == nil || o.id == "" || o.isDryRun || code == client.CodeNotFound || code == client.CodeForbidden || errors.Is(err, client.ErrNotReturnable) {
+	if err == nil || o.id == "" || o.isDryRun || errors.Is(err, client.ErrNotReturnable) {
 		return err
+	}
+	if code := client.GetCode(err); code == client.CodeNotFound || code == client.CodeForbidden {
+		err = fmt.Errorf("%w; either the original's ID or --firm is wrong, or the original has not settled at this validator", err)
 	}
 	return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; an earlier run may have paid, so repeat the command with --id %s", err, o.id)}
 }
