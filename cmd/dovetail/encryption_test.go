@@ -3,10 +3,12 @@ package main
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"net/http"
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -101,4 +103,49 @@ func TestUnreadableKeyStopsOnlyPaymentsThatNeedIt(t *testing.T) {
 	f.writeEqualPayments("a")
 	f.expect(sendJanuary, 1, "nothing was sent", "broken.pem")
 	f.expect(sendJanuary+" --plaintext-references", 0)
+}
+
+func TestValidatorThatLacksAPublishedKeyDoesNotDenyAnEarlierPayment(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithoutEncryption(t)
+	f.publishEncryptionKey(0, "1.pem")
+	oldRegistry, err := f.client.GetRegistry(t.Context())
+	f.check(err)
+	f.publishEncryptionKey(1, "1.pem")
+	first := f.expect(sendWithReference, 0)
+	for _, acceptsSubmissions := range []bool{true, false} {
+		// Reads lag until a submission has reached the ledger.
+		var isCurrent atomic.Bool
+		stopProxy := f.startProxy(func(writer http.ResponseWriter, request *http.Request, transactions []*protocol.Transaction) bool {
+			if len(transactions) > 0 && acceptsSubmissions {
+				isCurrent.Store(true)
+			}
+			switch {
+			case isCurrent.Load():
+				return true
+			case len(transactions) > 0:
+				writeProblem(writer, http.StatusUnauthorized, client.CodeUnauthenticated)
+			case strings.HasSuffix(request.URL.Path, referenceID):
+				writeProblem(writer, http.StatusNotFound, client.CodeNotFound)
+			case strings.HasSuffix(request.URL.Path, "/registry"):
+				_ = json.NewEncoder(writer).Encode(oldRegistry)
+			default:
+				return true
+			}
+			return false
+		})
+		if acceptsSubmissions {
+			f.expect(sendWithReference, 0, first)
+		} else {
+			f.expect(sendWithReference, exitOutcomeUnknown, "firm 1 has published no key", "--id "+referenceID)
+		}
+		stopProxy()
+	}
+	f.expectPaid("secret-1")
+}
+
+func writeProblem(writer http.ResponseWriter, httpStatus int, code client.Code) {
+	writer.Header().Set("Content-Type", client.MediaTypeProblem)
+	writer.WriteHeader(httpStatus)
+	_ = json.NewEncoder(writer).Encode(client.Problem{Code: code})
 }

@@ -244,7 +244,7 @@ func (o *sendOptions) sendEncrypted(ctx context.Context, ledger *client.Client, 
 	}
 	sent := transfer
 	if !o.isPlaintext {
-		err = keyring.EncryptOnce(ctx, ledger, &sent)
+		err = o.encryptReference(ctx, ledger, keyring, &sent)
 	}
 	if err == nil {
 		if outcome, err = send(ctx, sent); outcome.Code != client.CodeIDConflict {
@@ -276,6 +276,20 @@ func (o *sendOptions) sendEncrypted(ctx context.Context, ledger *client.Client, 
 		return outcome, &client.OutcomeError{Outcome: outcome}
 	}
 	return outcome, nil
+}
+
+// encryptReference is Keyring.EncryptOnce. A lagging validator can lack a key that an earlier run with --id has used, so a marker
+// must confirm that the key is unpublished.
+func (o *sendOptions) encryptReference(ctx context.Context, ledger *client.Client, keyring *remittance.Keyring, transfer *protocol.Transfer) error {
+	err := keyring.EncryptOnce(ctx, ledger, transfer)
+	if _, isUnpublished := errors.AsType[remittance.UnpublishedKeyError](err); !isUnpublished || o.id == "" {
+		return err
+	}
+	if markerErr := paymentrun.CertifyMarker(ctx, ledger, transfer.Debit.Firm()); markerErr != nil {
+		// markerErr is not wrapped, because its outcome is not that of transfer.
+		return fmt.Errorf("%w: %w; the validator may lag, and the check of its height failed: %s", remittance.ErrReadRegistry, err, markerErr.Error())
+	}
+	return keyring.EncryptOnce(ctx, ledger, transfer)
 }
 
 func describeOutcome(outcome *client.Outcome) string {

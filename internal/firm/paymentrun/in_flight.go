@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const ledgerPollInterval = 500 * time.Millisecond
@@ -66,9 +67,14 @@ func (r *Run) hasFinalRejection() bool {
 func (r *Run) waitForCurrentBlock(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.options.Client.Expiry+stallMargin)
 	defer cancel()
-	transfer := newMarkerTransfer(r.firm)
+	return CertifyMarker(ctx, r.reader, r.firm)
+}
+
+// CertifyMarker sends a new marker of firm, so that later reads of ledger are at or above its height. It needs client.Config.CertifyRejections.
+func CertifyMarker(ctx context.Context, ledger *client.Client, firm protocol.FirmID) error {
+	transfer := newMarkerTransfer(firm)
 	transfer.ID = client.NewTransferID()
-	if outcome, err := r.reader.Send(ctx, transfer); !outcome.HasPosition() && !isIgnoredCertification(err) {
+	if outcome, err := ledger.Send(ctx, transfer); !outcome.HasPosition() && !isIgnoredCertification(err) {
 		return err
 	}
 	return nil
