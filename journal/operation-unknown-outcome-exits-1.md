@@ -12,3 +12,9 @@ After a settled rotation of the access key, that rerun gets `unauthenticated` wi
 
 A model tester then found that the rerun of an activation exited with 1 during a halt, for too little ready stake, while the first run's operation was pending and later settled (`files-activation-retry-exits-1`).
 With an `--id` that has no result, `governance submit` now exits with 5 if its check of readiness or approvals fails. The cost is that a first run with its own `--id` gets 5 for those too. Test: `TestProposalThatTheLedgersStateRefusesMayBePendingUnderItsID`.
+
+That fix made the rerun exit with 5 for ever if the ID was never sent and another firm had applied the proposal (`files-proposal-retry-never-ends`, by a model tester). The command now reads the registry and then the ID,
+and exits with 1 if the ID is absent although the proposal's sequence number is used or it has expired. Test: `TestProposalThatCanNoLongerApplyIsNotPendingUnderItsID`.
+
+The same tester found that a rerun with a further approval exited with 1 and `id_conflict` if the first operation settled while it waited (`files-proposal-retry-conflicts`). It looked for the applied proposal only before it sent,
+and now does so after a conflict too. Test: `TestProposalThatAnEarlierRunAppliesDuringItsRetryIsSettled`.

@@ -145,9 +145,18 @@ func (f *operationFlags) findAppliedProposal(command *cobra.Command, proposal *p
 		return nil, false, nil
 	}
 	outcome, err = queryLedger(command, &f.connection, func(ledger *client.Client, ctx context.Context) (*client.Outcome, error) {
+		// The ID is read at or above the registry's height, so its operation cannot have used a sequence number unnoticed.
+		registry, err := ledger.GetRegistry(ctx)
+		if err != nil {
+			return nil, err
+		}
 		key := protocol.TransferKey{Firm: protocol.FirmID(f.firm), ID: f.id}
 		record, err := ledger.GetTransfer(ctx, key)
-		mayBePending = err != nil || record.Status != client.StatusSettled && record.Status != client.StatusRejected
+		if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Code == client.CodeNotFound {
+			mayBePending = registry.GovernanceSequence <= proposal.Sequence && problem.LedgerTime <= proposal.Expiry
+		} else {
+			mayBePending = err != nil || record.Status != client.StatusSettled && record.Status != client.StatusRejected
+		}
 		if code := client.GetCode(err); code == client.CodeNotFound || code == client.CodeForbidden || err == nil && record.Status != client.StatusSettled {
 			return nil, nil
 		} else if err != nil {

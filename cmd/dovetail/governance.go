@@ -240,6 +240,24 @@ func checkProposal(command *cobra.Command, connection *cli.Connection, file *gov
 	return tally, nil
 }
 
+// sendGovernance is sendOperation, but accepts a conflict with an earlier run's operation that applies the proposal with other approvals.
+func (f *operationFlags) sendGovernance(command *cobra.Command, payload *protocol.Governance) error {
+	sendErr := f.sendOperation(command, protocol.OperationGovernance, codec.Encode(payload))
+	if refusal, isDefinite := errors.AsType[*client.OutcomeError](sendErr); !isDefinite || refusal.Outcome.Code != client.CodeIDConflict {
+		return sendErr
+	}
+	outcome, mayBePending, err := f.findAppliedProposal(command, &payload.Proposal)
+	switch {
+	case err != nil:
+		return err
+	case outcome != nil:
+		return f.printOutcome(command, outcome)
+	case mayBePending:
+		return f.newUnknownOutcomeError(fmt.Errorf("an earlier run may have applied the proposal: %w", sendErr))
+	}
+	return sendErr
+}
+
 func newSubmitProposalCommand() *cobra.Command {
 	var flags operationFlags
 	command := &cobra.Command{
@@ -268,7 +286,7 @@ validators, stake and the beacon key apply from the second next epoch; 'dovetail
 			} else if err != nil {
 				return err
 			}
-			return flags.sendOperation(command, protocol.OperationGovernance, codec.Encode(&protocol.Governance{Proposal: file.Proposal, Approvals: tally.Approvals}))
+			return flags.sendGovernance(command, &protocol.Governance{Proposal: file.Proposal, Approvals: tally.Approvals})
 		},
 	}
 	flags.addFlags(command)

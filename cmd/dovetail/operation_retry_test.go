@@ -2,13 +2,16 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
@@ -121,4 +124,65 @@ func TestProposalThatTheLedgersStateRefusesMayBePendingUnderItsID(t *testing.T) 
 	f.expect(submit, 1, cause)
 	f.expect(submit+" --id "+testTransferID, exitOutcomeUnknown, cause, "--id "+testTransferID)
 	f.expect(submit+" --id "+otherID, 1, cause)
+}
+
+func TestProposalThatCanNoLongerApplyIsNotPendingUnderItsID(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithoutEncryption(t)
+	const flags, cause = " DIR/applied.0 --firm 1 --id " + testTransferID, "expected more than two thirds"
+	f.proposeAction("voided", "fund account=F0-1 currency=USD amount=6")
+	submit := f.proposeAction("applied", "fund account=F0-1 currency=USD amount=5")
+	f.expect("governance submit DIR/voided"+flags, exitOutcomeUnknown, cause)
+	f.expect(submit, 0)
+	f.expect("governance submit DIR/voided"+flags, 1, cause)
+
+	f.expect("governance propose --out DIR/expiring --action fundSPACEaccount=F0-1SPACEcurrency=USDSPACEamount=7", 0)
+	f.expect("governance submit DIR/expiring"+flags, exitOutcomeUnknown, cause)
+	defer f.startProxy(func(writer http.ResponseWriter, request *http.Request, _ []*protocol.Transaction) bool {
+		if !strings.HasSuffix(request.URL.Path, testTransferID) {
+			return true
+		}
+		writer.Header().Set("Content-Type", client.MediaTypeProblem)
+		writer.WriteHeader(http.StatusNotFound)
+		_ = json.NewEncoder(writer).Encode(client.Problem{Code: client.CodeNotFound, LedgerTime: protocol.Time(time.Now().AddDate(0, 1, 0).UnixMilli())})
+		return false
+	})()
+	f.expect("governance submit DIR/expiring"+flags, 1, cause)
+}
+
+func TestProposalThatAnEarlierRunAppliesDuringItsRetryIsSettled(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithoutEncryption(t)
+	submit := f.proposeAction("first", "fund account=F0-1 currency=USD amount=5") + " --id " + testTransferID
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	submissions := make(chan []*protocol.Transaction, 1)
+	restore := f.startProxy(func(_ http.ResponseWriter, request *http.Request, transactions []*protocol.Transaction) bool {
+		if len(transactions) == 0 {
+			return true
+		}
+		select {
+		case submissions <- transactions:
+		default:
+		}
+		interrupt()
+		<-request.Context().Done()
+		return false
+	})
+	if status, _, errorOutput := f.execute(ctx, submit); status != exitOutcomeUnknown || len(submissions) == 0 {
+		t.Fatalf("the interrupted command has exit status %d, expected %d after a submission: %s", status, exitOutcomeUnknown, errorOutput)
+	}
+	restore()
+	// An approval by another key gives the retry other content.
+	f.runOffline("keys init --firm-dir DIR/new --validators 1")
+	f.expect("firm add-key --firm 0 --role administration --new DIR/new/administration.pem", 0)
+	f.runOffline("governance sign DIR/first --devnet DIR --firm 0 --key DIR/new/administration.pem --out DIR/first.new")
+	deliverFirst := sync.OnceFunc(func() { f.deliverTransactions(<-submissions) })
+	defer f.startProxy(func(_ http.ResponseWriter, _ *http.Request, transactions []*protocol.Transaction) bool {
+		if len(transactions) > 0 {
+			deliverFirst()
+		}
+		return true
+	})()
+	f.expect(strings.Replace(submit, "first.0", "first.new", 1), 0, "settled")
 }
