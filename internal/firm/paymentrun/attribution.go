@@ -16,9 +16,12 @@ import (
 const (
 	// attributionGracePeriod is the time for which an interrupted run waits for the next proof of its results.
 	attributionGracePeriod = 2 * time.Second
-	// maxAttributionDelay bounds the time by which those proofs delay the results of an interrupted run. It leaves time to write them
-	// before the SIGKILL that a container runtime sends 10 s after SIGTERM.
+	// maxAttributionDelay bounds the time by which those proofs delay the results of an interrupted run.
 	maxAttributionDelay = 5 * time.Second
+	// The delay also leaves resultWriteDuration for each row within shutdownTimeout, because a container runtime sends SIGKILL 10 s
+	// after SIGTERM. resultWriteDuration is that of JSON with two descriptive columns on four busy cores.
+	shutdownTimeout     = 8 * time.Second
+	resultWriteDuration = 1600 * time.Nanosecond
 )
 
 // signedRows are the rows of one of this run's transactions.
@@ -36,7 +39,7 @@ func (l *lease) attributeRows(runContext context.Context) error {
 	defer cancel(nil)
 	proofArrivals := make(chan struct{}, 1)
 	defer context.AfterFunc(runContext, func() {
-		waitWhileProofsArrive(ctx, proofArrivals)
+		waitWhileProofsArrive(ctx, proofArrivals, len(r.Results))
 		cancel(context.Cause(runContext))
 	})()
 	go func() {
@@ -62,9 +65,10 @@ func (l *lease) attributeRows(runContext context.Context) error {
 	return group.Wait()
 }
 
-// waitWhileProofsArrive returns when ctx ends, after attributionGracePeriod without an arrival, or after maxAttributionDelay.
-func waitWhileProofsArrive(ctx context.Context, proofArrivals <-chan struct{}) {
-	ctx, cancel := context.WithTimeout(ctx, maxAttributionDelay)
+// waitWhileProofsArrive returns when ctx ends, after attributionGracePeriod without an arrival, after maxAttributionDelay,
+// or when the rest of shutdownTimeout is needed to write rowCount results.
+func waitWhileProofsArrive(ctx context.Context, proofArrivals <-chan struct{}, rowCount int) {
+	ctx, cancel := context.WithTimeout(ctx, min(maxAttributionDelay, shutdownTimeout-time.Duration(rowCount)*resultWriteDuration))
 	defer cancel()
 	for {
 		select {

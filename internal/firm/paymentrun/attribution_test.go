@@ -242,7 +242,7 @@ func TestInterruptedRunReadsProofsWhileTheyArrive(t *testing.T) {
 // A container runtime sends SIGKILL 10 s after SIGTERM by default, and the results must be written before that.
 func TestArrivingProofsLeaveTimeToWriteTheResults(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		proofArrivals, start := make(chan struct{}, 1), time.Now()
+		proofArrivals := make(chan struct{}, 1)
 		go func() {
 			for {
 				select {
@@ -256,9 +256,12 @@ func TestArrivingProofsLeaveTimeToWriteTheResults(t *testing.T) {
 				}
 			}
 		}()
-		waitWhileProofsArrive(t.Context(), proofArrivals)
-		if delay := time.Since(start); delay > 5*time.Second {
-			t.Errorf("the proofs delayed the results by %s, expected at most 5s", delay)
+		for rowCount, expectedDelay := range map[int]time.Duration{1: 5 * time.Second, 1_000_000: 5 * time.Second, 2_500_000: 4 * time.Second, paymentcsv.MaxRows: 0} {
+			start := time.Now()
+			waitWhileProofsArrive(t.Context(), proofArrivals, rowCount)
+			if delay := time.Since(start); delay != expectedDelay {
+				t.Errorf("the proofs delayed %d results by %s, expected %s", rowCount, delay, expectedDelay)
+			}
 		}
 	})
 }
