@@ -19,7 +19,8 @@ A model tester found that a fixed 2 s for that left most of 130,000 settled rows
 A model tester then found that a limit of 20 s for the whole wait lost the results to the SIGKILL of `docker stop`, which comes after 10 s (`files-interrupted-run-loses-results`). The limit is 5 s. The cost is more `unknown` rows in a very large interrupted run. Test: `TestArrivingProofsLeaveTimeToWriteTheResults`.
 
 A model tester then found that 5,000,000 rows took another 7.7 s to write on four busy cores (`files-interrupted-large-run-loses-results`). The limit now falls with the row count, from 5 s at 1.9 million to 0 at 5 million.
-The cost is again more `unknown` rows. A slower host or output still needs a longer stop timeout. The same test covers it.
+The cost is again more `unknown` rows. The same test covers it. On 24 shared cores the script then passed once, after 9.7 s, and failed once without the change. On four cores of an overloaded host it still failed twice:
+writing began within 2 s of the signal, but its 1.1 GB take about 14 s of CPU time, and the process got less than one core. No choice of the wait helps there, so such a host needs a longer stop timeout.
 
 **Cost.** One lookup at the end of a run, and with UUIDs or after an overlap one proof for each transaction that has a row without an encrypted reference, or about ten where the other run took rows. A rerun whose rows were all paid meanwhile by the interrupted run exits with 6, not 0. A row expires up to 1 s earlier. Two runs still both count a transaction if they sign equal rows within a second and their markers' positions give one remainder of 1,000, which markers that are under 1,000 entries apart in one block do not.
 
