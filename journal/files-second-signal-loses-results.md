@@ -5,4 +5,4 @@
 - **Cause.** `cli.Execute` restores the default effect of both signals after the first.
 - **Fix.** While a run sends rows and writes results, the second signal only ends the wait for proofs. Rows without one have `run` `unknown`.
 - **Cost.** A run that is blocked otherwise, as on its output, needs a third signal.
-- **Tests.** `TestSecondSignalDuringTheWaitForProofsKeepsTheResults`, `TestProofCancellationLeavesTheRunOfASettledRowUnknown`.
+- **Tests.** `TestSecondSignalDuringTheWaitForProofsKeepsTheResults`, `TestSecondSignalEndsTheWaitForProofs`, `TestLaterSignalEndsARunThatIsBlockedOnItsOutput`, `TestProofCancellationLeavesTheRunOfASettledRowUnknown`.
