@@ -94,3 +94,22 @@ No refusal became a payment, and `--control-total` resolves every new refusal. O
 The words that take a number (`Vendor`, `Flat`, `Project`, any firm's name) are an open set, so a rule for these forms refuses ordinary titles. `Account,1814,Total salaries` stays an account's number for the same reason.
 
 **Tests.** `TestTitleCountWithoutASeparatorShowsALostRow`, `TestTitleSumWithoutASeparatorOrAfterAPeriodKeyShowsALostRow`, `TestTitleNameWithANumberBesideANounIsNoControl`.
+
+## A count beside a sum, and commas between cells
+
+A model tester found both.
+
+**How it showed.** A cut file was paid below `Supplier payments,5,3600.00`, `Payments: 5 Amount: 3600.00`, `# 5 payments` or `5 rows exported`. A whole file was refused below `Total for December 2026,3600.00` or `Total,3600.00,120 payments`, even with `--control-total`.
+
+**Cause.** A number after a noun had to end its cell, and the text around a count came from short lists. Two cells were read as one number.
+
+**Fix.** `title_value_lists.go` grades the amount in a list of values after a noun as a probable identifier, and more text may surround a count. `title_joined_cells.go` accepts the sum beside a year or the row count where the comma cannot be inside a number. If only some reading of the commas matches, `--control-total` decides.
+A day, an identifier or the row count between a label and its amount is ambiguous. `Total: 3,600` can be a sum. `Header rows: 1`, `Max rows: 5000` and `(< 10000.00 USD)` are no controls.
+
+**Comparison** with b260c2c: 3,866 titles from the tests, the testers' scripts and a generator, plain and padded, above six tables. A refusal became a payment only where the title states the exact sum, or is one of those three settings.
+
+**Cost.** `Supplier payments: 17 (draft)` needs another control above fewer than 17 rows. `Batch,17,120 payments`, `Payroll,Jan 8,120 payments` and `Supplier payments 3,600` still need one: each is also the title of a cut file of 17,120, 8,120 or 3,600 rows.
+
+**Open** (`title-count-read-as-name`). `5 payments awaiting release`, `Supplier payments,5,3600` and `Supplier payments,London,3600.00` have the forms of `50 records per page`, of two identifiers and of `Supplier payments,Balance,50000.00`.
+
+**Tests.** `title_value_lists_test.go`, `title_joined_cells_test.go`.

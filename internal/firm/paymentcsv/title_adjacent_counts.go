@@ -16,15 +16,19 @@ const (
 	// paymentQualifiers can stand between a count and its noun in any letter case.
 	paymentQualifiers = paymentKinds + `|supplier|vendor|contractor|employee|staff|customer|invoice|rent|credit|bank|wire|outgoing|domestic|international|approved|sepa|bacs|ach`
 	// qualifiedNoun captures the words between a count and its noun. Other capitalized words form a name, as in "7 Eleven payments".
-	qualifiedNoun = ` ((?:(?:` + paymentQualifiers + `|(?-i:\p{Ll}[\p{Ll}-]+)) ){0,3})` + pluralNouns + `(?:` + countedNounEnd + `| (?:` + monthNames + `|20\d\d)\b)`
+	qualifiedNoun = ` ((?:(?:` + paymentQualifiers + `|(?-i:\p{Ll}[\p{Ll}-]+)) ){0,3})` + pluralNouns + `(?:` + countedNounEnd + `| (?:` + monthNames + `|20\d\d|` + countSuffixes + `)\b)`
+	// countSuffixes can follow the noun of a count, unlike the "per" of "50 records per page".
+	countSuffixes = `exported|sent|made|paid|included|listed|processed|approved|submitted|generated|created|selected|found|dated|worth|as (?:of|at)|below`
+	// countPrefixes match a comment's marker, or an identifier and a dash, before a count.
+	countPrefixes = `^[\s"]*(?:#+|//|\*+|-+|=+) |\b(?:batch|run|file|account|id|no|ref)[.:]? #?\d+ [-–—] `
 )
 
 var (
 	// qualifiedCountPattern captures the count of "5 contractor payments", and that of "January payroll 5 payments" or "Week 2 5 payments".
-	qualifiedCountPattern = regexp.MustCompile(`(?i)(?:` + countStart + `|\pL [/*] |\b(?:(?:` + paymentKinds + `|` + legalForms + `|` + monthNames + `|` + pluralNouns +
+	qualifiedCountPattern = regexp.MustCompile(`(?i)(?:` + countStart + `|` + countPrefixes + `|\pL [/*] |\b(?:(?:` + paymentKinds + `|` + legalForms + `|` + monthNames + `|` + pluralNouns +
 		`|(?:file|batch|run|list) of|exported|sent|approved|q[1-4]|(?:week|period|run|batch) \d+)\.?|20\d\d\)) )[\s"]*(` + shortCountDigits + `)` + qualifiedNoun)
 	// numberAfterNounPattern captures, with any currency, a number after a noun that is in parentheses or ends its cell.
-	numberAfterNounPattern = regexp.MustCompile(`(?i)\b` + pluralNouns + `(?:(?: for)?(?: (?:` + monthNames + `|20\d\d|week \d\d?|period))* *` +
+	numberAfterNounPattern = regexp.MustCompile(`(?i)\b` + pluralNouns + `(?:(?: for| [-–—]|:)?(?: (?:` + monthNames + `|20\d\d|week \d\d?|period))* *` +
 		`[(\[]([^\pL()\[\]]+|(?-i:[A-Z]{3})[^\pL()\[\]]+|[^\pL()\[\]]+(?-i:[A-Z]{3}))[)\]] *(?:$|[^\d -]|- )|` +
 		`(?: [-–—])? +((?:(?-i:[A-Z]{3}) ?)?[$€£]?\d+(?:[.,']\d+)*(?: (?-i:[A-Z]{3}))?)[\s"]*(?:$|[,;\t|](?:\D|$)|[;\t|]))`)
 	shortCountPattern = regexp.MustCompile(`^(?:` + shortCountDigits + `)$`)
@@ -64,7 +68,7 @@ func (t title) listAdjacentControls() (controls []titleControl) {
 		before := text[max(match[0]-maxLabelBytes, 0):match[0]]
 		label := before[findCellStart(before):]
 		value := amountWithUnitPattern.FindStringSubmatch(text[max(match[2], match[4]):max(match[3], match[5])])
-		if value == nil || excludedRowsPattern.MatchString(label) || limitPattern.MatchString(label) {
+		if value == nil || strings.ContainsAny(value[1], "<>≤≥") || excludedRowsPattern.MatchString(label) || limitPattern.MatchString(label) {
 			continue
 		}
 		number, unit := value[2], strings.TrimSpace(value[1]+value[3])
@@ -75,6 +79,7 @@ func (t title) listAdjacentControls() (controls []titleControl) {
 			controls = append(controls, titleControl{number: number, currency: findCurrency(label + " " + unit), mayBeSum: true})
 		}
 	}
+	controls = append(controls, listControlsInValueLists(text)...)
 	for index := range controls {
 		controls[index].certainty = probablyIdentifier
 	}

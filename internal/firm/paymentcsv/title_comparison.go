@@ -44,8 +44,10 @@ func (p *parser) checkTitleControls(totals, unconfirmed money.Totals) error {
 				delete(unconfirmed, currency)
 			case control.mayBeCount && p.isRowCount(control.number):
 				isCountConfirmed = isCountConfirmed || control.certainty == definite
+			case p.isSumBesideCountOrYear(control, totals):
 			default:
-				if p.mayBeCountAndSum(control, totals) {
+				mayBeCountBesideSum := len(controls) > 1 && p.isRowCount(control.number)
+				if mayBeCountBesideSum || p.mayBeCountAndSum(control, totals) {
 					control.certainty = max(control.certainty, ambiguous)
 				}
 				mismatches = append(mismatches, mismatch{control, line.line})
@@ -54,12 +56,18 @@ func (p *parser) checkTitleControls(totals, unconfirmed money.Totals) error {
 	}
 	for _, control := range mismatches {
 		advice := `A count needs a label such as "Count", and with several currencies each total names its own. If the number is no control, reword or remove the line`
-		if control.certainty != definite {
+		if control.certainty != definite || p.hasMatchingReading(control.titleControl, totals) {
 			isConfirmed := len(unconfirmed) == 0 || isCountConfirmed && (!control.mayBeSum || control.mayBePartial && control.mayBeCount)
+			if control.certainty == definite { // only a total from outside the file overrides a label
+				isConfirmed = len(p.options.ControlTotals) > 0
+			}
 			if isConfirmed || control.certainty == probablyIdentifier && !p.exceedsRows(control.titleControl, totals) {
 				continue
 			}
-			advice = "The number can be a total or a count, so the file may have lost rows. If it is a year or an identifier, pass --control-total with the total of the file's source, or remove the line"
+			advice = "The number can be a total or a count, so the file may have lost rows. If it is a year, an identifier or a limit, pass --control-total with the total of the file's source, or remove the line"
+			if p.delimiter == ',' && strings.Contains(control.number, ",") {
+				advice = "A comma can be part of one number or separate two cells, and the file may have lost rows. To confirm them, pass --control-total with the total of the file's source, or remove the line"
+			}
 		}
 		var sums []string
 		for currency, total := range totals {
@@ -82,6 +90,10 @@ func (p *parser) matchSum(control titleControl, totals money.Totals) (_ protocol
 		}
 	}
 	currency, err := p.compareTotal(totals, control.currency, number)
+	// 3,600 can also be 3.6, but a file that has lost rows cannot match the higher reading. Its sum can match a count.
+	if err != nil && !control.mayBeCount {
+		currency, err = p.compareTotal(totals, control.currency, removeCountSeparators(number))
+	}
 	return currency, control.mayBeSum && err == nil
 }
 
@@ -102,7 +114,11 @@ func (p *parser) exceedsRows(control titleControl, totals money.Totals) bool {
 		return err == nil && count > len(p.rows)
 	}
 	for currency, total := range totals {
-		if amount, err := money.ParseAmount(control.number, currency, money.AmountFormat{IsMajor: true}); err != nil || total.Cmp(big.NewInt(int64(amount))) >= 0 {
+		amount, err := money.ParseAmount(control.number, currency, money.AmountFormat{IsMajor: true})
+		if err != nil {
+			amount, err = money.ParseAmount(removeCountSeparators(control.number), currency, money.AmountFormat{IsMajor: true})
+		}
+		if err != nil || total.Cmp(big.NewInt(int64(amount))) >= 0 {
 			return false
 		}
 	}

@@ -62,6 +62,7 @@ var (
 	countLabelPattern        = regexp.MustCompile(`(?i)\b(?:` + countLabels + `)\b`)
 	precedingNounPattern     = regexp.MustCompile(`(?i)\b` + countedNouns)
 	followingNounPattern     = regexp.MustCompile(`(?i)^ ` + countedNouns + `(?:[^:]|$)`)
+	amountAfterLabelPattern  = regexp.MustCompile(`^[\s",;:|]+(?:[A-Z]{3}[\s",;|]*)?[$€£]?\d`)
 	currencyPattern          = regexp.MustCompile(`\b[A-Za-z]{3}\b|[€£]`)
 	followingCurrencyPattern = regexp.MustCompile(`^[\s",;|(]*(?:[A-Za-z]{3}\b|[€£])`)
 )
@@ -77,6 +78,8 @@ type titleControl struct {
 	mayBePartial bool
 	// isProbablyCount marks a number that may be the sum, but shows lost rows as soon as it exceeds the row count.
 	isProbablyCount bool
+	// mayStartWithIdentifier marks a number after a month or a key, as in "Total for January 8,900.00".
+	mayStartWithIdentifier bool
 }
 
 // findCurrency returns the last currency code in text, or "".
@@ -154,6 +157,7 @@ func (t title) listTextControls(text string, now time.Time) (controls []titleCon
 		if suffix := followingCurrencyPattern.FindString(after); control.currency == "" && findCurrency(suffix) != "" {
 			control.currency, end = findCurrency(suffix), end+len(suffix)
 		}
+		control.mayStartWithIdentifier = numberedWordPattern.MatchString(before)
 		control.mayBeSum = !countLabelPattern.MatchString(before) && !followingNounPattern.MatchString(after)
 		control.mayBeCount = !control.mayBeSum || control.currency == "" && (len(controls) > 0 || precedingNounPattern.MatchString(before))
 		if control.currency == "" && integerPattern.MatchString(control.number) {
@@ -161,6 +165,11 @@ func (t title) listTextControls(text string, now time.Time) (controls []titleCon
 			if isPastOrNextYear(control.number, now) && !isValue {
 				control.certainty = max(t.certainty, ambiguous)
 			}
+		}
+		// In "Total for January 8: 900.00", the label ends in a day or an identifier.
+		label := before + control.number
+		if amountAfterLabelPattern.MatchString(after) && (dayOfMonthPattern.MatchString(label) || numberedLabelPattern.MatchString(label)) {
+			control.certainty = max(control.certainty, ambiguous)
 		}
 		controls, consumedEnd = append(controls, control), end
 	}

@@ -3,6 +3,7 @@ package paymentcsv
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -27,6 +28,8 @@ var (
 	accountKeyPattern    = regexp.MustCompile(`(?i)\baccount\W+\d{4,}$`)
 	// excludedRowsPattern matches the label of payments that are not in the file.
 	excludedRowsPattern = regexp.MustCompile(`(?i)\b(?:failed|rejected|skipped|excluded|cancell?ed|held|previous)\b`)
+	// rowSettingPattern matches the whole label of an export's setting.
+	rowSettingPattern = regexp.MustCompile(`(?i)^\W*(?:header|max\.?|maximum) (?:rows|records)\W*$`)
 	// compactMonthPattern matches a month of the form YYYYMM.
 	compactMonthPattern = regexp.MustCompile(`^20\d\d(?:0[1-9]|1[0-2])$`)
 	subtotalPattern     = regexp.MustCompile(`(?i)\bsubtotal\b`)
@@ -63,8 +66,10 @@ func listNounControls(text string) (controls []titleControl) {
 	}
 	for _, match := range valueAfterNounPattern.FindAllStringSubmatch(text, -1) {
 		label, code, amount, integer, suffix := match[1], match[2], match[3], match[4], match[5]
-		if findCurrency(code) == code && !excludedRowsPattern.MatchString(label) {
-			controls = append(controls, titleControl{number: amount + integer, currency: findCurrency(label + suffix), mayBeCount: integer != "", mayBeSum: true})
+		if findCurrency(code) == code && !excludedRowsPattern.MatchString(label) && !rowSettingPattern.MatchString(label) {
+			hasUnit := code != "" || findCurrency(suffix) != "" || strings.TrimRight(label, "$€£") != label
+			mayBeCount := integer != "" && (!hasUnit || integerPattern.MatchString(integer))
+			controls = append(controls, titleControl{number: amount + integer, currency: findCurrency(label + suffix), mayBeCount: mayBeCount, mayBeSum: true})
 		}
 	}
 	return controls
