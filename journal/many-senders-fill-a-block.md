@@ -14,7 +14,10 @@
 | Also reserve the weight of idle firms for the busy ones | The same |
 | A random first tag for each flow | It is fair on average, but a small firm without a backlog would miss blocks that list it now |
 
+**A regression.** A model tester showed that the first fix starved a small firm: in a 1 MiB block, four large firms' parts left 88 kB, so its batch of 130 kB entered no block, and 260 transfers expired.
+The firms whose first batch exceeds their weight now pool their weights, and the pool holds at least one batch, so the others lose at most one batch of a block.
+
 **Cost.** A proposer sorts its candidates twice. When more firms have a backlog than a block has batches, what the reserved parts leave goes one batch to a firm, oldest first.
 The recovery of 1,000 validators, whose proposals are full, was not measured again.
 
-**Tests.** `TestFirmHasItsWeightOfABlockAmongManySenders` and `TestFullBlockListsSendersWithoutABacklog`.
+**Tests.** `TestFirmHasItsWeightOfABlockAmongManySenders`, `TestFullBlockListsABatchAboveItsFirmsWeight` and `TestFullBlockListsSendersWithoutABacklog`.

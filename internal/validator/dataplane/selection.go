@@ -95,19 +95,35 @@ func (c *Core) sortByPriority(candidates []*heldBatch, limits BlockLimits) []*he
 
 	// A fair queue serves one batch of every flow first, whatever its weight, and those alone can fill the block. So the
 	// batches within their firm's weight of the block precede all others.
-	var withinShare, aboveShare []*heldBatch
 	firmUsages := make(map[*firm]blockUsage)
+	var withinShare, pooled []*heldBatch
+	var pooledWeight float64
 	for _, held := range sorted {
-		if sender := held.sender; sender != nil {
-			firmUsages[sender.firm] = firmUsages[sender.firm].addBatch(held)
-			if firmUsages[sender.firm].isWithinShare(limits, c.getFirmWeight(sender.firm.id)) {
-				withinShare = append(withinShare, held)
-				continue
-			}
+		if held.sender == nil {
+			continue
 		}
-		aboveShare = append(aboveShare, held)
+		usage, weight := firmUsages[held.sender.firm].addBatch(held), c.getFirmWeight(held.sender.firm.id)
+		firmUsages[held.sender.firm] = usage
+		if usage.isWithinShare(limits, weight) {
+			withinShare = append(withinShare, held)
+		} else if usage.batchCount == 1 {
+			pooled, pooledWeight = append(pooled, held), pooledWeight+weight
+		}
 	}
-	return append(withinShare, aboveShare...)
+	// The firms whose first batch exceeds their weight share the sum of their weights, and at least one batch. Otherwise the
+	// other firms' parts could exclude them from every block.
+	var pooledUsage blockUsage
+	for index, held := range pooled {
+		if pooledUsage = pooledUsage.addBatch(held); index > 0 && !pooledUsage.isWithinShare(limits, pooledWeight) {
+			pooled = pooled[:index]
+			break
+		}
+	}
+	reserved, isReserved := slices.Concat(pooled, withinShare), make(map[*heldBatch]bool)
+	for _, held := range reserved {
+		isReserved[held] = true
+	}
+	return append(reserved, slices.DeleteFunc(sorted, func(held *heldBatch) bool { return isReserved[held] })...)
 }
 
 // sortFairly returns batches in the order of a fair queue. getFlow returns a sender's flow and its weight.

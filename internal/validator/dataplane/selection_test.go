@@ -99,3 +99,27 @@ func TestFullBlockListsSendersWithoutABacklog(t *testing.T) {
 		}
 	}
 }
+
+// The other firms' parts of the block leave less than one batch.
+func TestFullBlockListsABatchAboveItsFirmsWeight(t *testing.T) {
+	c := newCoreWithFirms(slices.Repeat([]int{1}, 6), []uint64{1000, 1000, 1000, 1000, 10, 1})
+	c.chain.head.NextLimits.ByteCount = 1 << 20
+	largeFirmSenders, smallFirmSender := c.current[:4], c.current[4]
+	for range 10 {
+		for _, sender := range largeFirmSenders {
+			c.holdTestBatch(sender.id).byteCount = 115_000
+		}
+	}
+	c.holdBacklog([]*peer{smallFirmSender}, 2, 1)
+	counts := c.countBatchesBySender(c.SelectBatches(c.now))
+	if counts[smallFirmSender.id] != 1 {
+		t.Errorf("the manifest has %d batches of the small firm, expected 1", counts[smallFirmSender.id])
+	}
+	largeFirmCount := 0
+	for _, sender := range largeFirmSenders {
+		largeFirmCount += counts[sender.id]
+	}
+	if largeFirmCount != 7 {
+		t.Errorf("the manifest has %d batches of the large firms, expected 7", largeFirmCount)
+	}
+}
