@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each scenario ran six times on an otherwise idle 32-core host, alternating between 6024621 and the fixed code, with the scenario's own seed. Every run certified every transfer, and had no violation.
+Each scenario ran six times on an otherwise idle 32-core host, alternating between 6024621 and the fixed code, with the scenario's own seed. Every run of this table certified every transfer, and had no violation.
 docs/performance.md has the main measures; these are the others, in the order of the runs.
 
 | Scenario | Fixed commit | Measure | 6024621 | Fixed |
@@ -11,6 +11,13 @@ docs/performance.md has the main measures; these are the others, in the order of
 | | | Largest process, MiB | 541, 595, 584 | 569, 624, 568 |
 | `partition-64` | 2249383 | p50, s | 22, 16, 13 | 30, 34, 26 |
 | | | Bytes written for each payload byte | 1.71, 1.71, 1.72 | 1.98, 1.94, 2.17 |
+| `capacity-4` | b260c2c | Cores for each validator | 3.73, 3.30, 3.36 | 3.29, 3.41, 3.27 |
+| | | Largest process, MiB | 1,642, 1,492, 1,522 | 1,597, 1,633, 1,464 |
+| `repeated-partitions-131` | e99ed1a | First drain, s | 78, 51, 42 | 34, 26, 31 |
+| | | Largest process, MiB | 517, 405, 380 | 302, 264, 263 |
+
+`short-of-cpu-200` ran in the same way on 5 cores, against e99ed1a. The third run of 6024621 collapsed, with 2,693 transfers unresolved. The host took 14 s of CPU time from that run, and 0.1 s from each other one,
+so the fixed code did not face the same shortage there. It received 1.93 bytes for each payload byte, and 6024621 2.4 to 2.9.
 
 Without a fault, and after a halt whose clients stay with their own validators, no cost is measurable.
 
