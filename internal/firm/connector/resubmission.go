@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -179,11 +180,16 @@ func (t *submittedTransaction) hasEarlierRejection() bool {
 	return t.result.result == protocol.ResultInsufficientFunds && (!t.hasOpenedPayment || t.result.hasNoEffect)
 }
 
-// applyLatestAttempts replaces each earlier rejection for insufficient funds with the outcome of the latest attempt.
+// isExpiredResubmission reports whether the transaction has a rejected attempt, and its deadline excludes another.
+func (t *submittedTransaction) isExpiredResubmission() bool {
+	return t.markerID != protocol.TransferID{} && t.result.status == client.StatusRefused && t.result.reason == iso20022.ReasonDeadlinePassed
+}
+
+// applyLatestAttempts replaces each earlier rejection for insufficient funds, and each expired resubmission, with the outcome of the latest attempt.
 func (c *Connector) applyLatestAttempts(ctx context.Context, paid *submission) {
 	var rejected []*submittedTransaction
 	for index := range paid.transactions {
-		if submitted := &paid.transactions[index]; submitted.hasEarlierRejection() {
+		if submitted := &paid.transactions[index]; submitted.hasEarlierRejection() || submitted.isExpiredResubmission() {
 			rejected = append(rejected, submitted)
 		}
 	}

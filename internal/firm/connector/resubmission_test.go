@@ -97,3 +97,18 @@ func TestStatusRequestWaitsForAResubmissionInFlight(t *testing.T) {
 		other.requireStatuses(buildStatusRequest("pacs.008.001.09", time.Now(), formatOriginal(1, 1)), "ACSC")
 	})
 }
+
+func TestResubmissionAfterTheDeadlineGetsTheLastRejection(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, expiry := f.newConnector(0), "<XpryDtTm>"+time.Now().Add(30*time.Second).UTC().Format(time.RFC3339)+"</XpryDtTm>"
+		buildMessage := func(number int) string {
+			return editMessage(buildCreditTransfer(buildTransaction(number, "2000000")), "<NbOfTxs>", expiry+"<NbOfTxs>")
+		}
+		position := payer.sendForPosition(buildMessage(1), "AM04")
+		time.Sleep(40 * time.Second)
+		for _, target := range []string{"/v1/iso20022", "/v1/iso20022?resubmission=1", "/v1/iso20022?resubmission=2"} {
+			payer.requireResponse(target, buildMessage(1), http.StatusOK, "RJCT", "AM04", "<ClrSysRef>"+position+"<")
+			payer.requireStatusesAt(target, buildMessage(2), "RJCT TM01")
+		}
+	})
+}
