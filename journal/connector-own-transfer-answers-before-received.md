@@ -10,10 +10,9 @@ before that payment existed, and the received payment's `ACSC` afterwards. A mod
 **Cause.** A transfer without a message matched every `OrgnlMsgId`, and its status stayed if no received payment was found. With a placeholder, the received payments were not searched.
 
 **Fix.** Without its position, it matches only the `MsgId` and `TxId` that the payee's connector generates for it, and no `DbtrAgt` of another firm. Otherwise the answer is that of a received payment,
-or `PDNG` with the references to use. A first version let a placeholder match, which left the tester's case.
+or `PDNG` with the references to use. Placeholders have [their own rule](connector-placeholder-names-wrong-payment.md).
 
-**Cost.** A program that asks about its JSON payment with an invented or placeholder `OrgnlMsgId` must omit it or state the position.
-So must one that asks with a placeholder about a payment that its connector cannot decrypt.
+**Cost.** A program that asks about its JSON payment with an invented `OrgnlMsgId` must omit it or state the position.
 
 **Why the rest is open.** If the own payment is a message that the firm did not forward, another `MsgId` with its UETR may be that of a retry, which the ledger does not record.
 The same request and ledger then have two right answers. If both messages have the same `MsgId`, such as `NONREF`, or the token may not see the received one, the own one answers afterwards too. It takes one UETR for two unrelated payments, which the standard forbids.

@@ -64,6 +64,8 @@ const (
 	answerDoubtful ownAnswer = iota
 	// answerOfOtherMessage is from a payment of another message than the request names, or of none.
 	answerOfOtherMessage
+	// answerWithoutMessage is from a transfer without a message, for which lacksStatedMessage is true.
+	answerWithoutMessage
 	answerCertain
 	// answerResubmitted is answerCertain for a pending resubmission, which the next block normally decides.
 	answerResubmitted
@@ -114,21 +116,22 @@ func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledger
 	// A retry may have another MsgId. But a later payment may reuse a TxId or RtrId, and a forwarded one has the UETR of
 	// the received one.
 	isRetry := stated.UETR != "" && transfer != nil && transfer.ReturnOf == nil && (isAddressed || !found.isForwarded())
-	lacksStatedMessage := c.lacksStatedMessage(found, stated)
 	switch {
-	case found.isUnreadable && stated.MessageID != "" && !isToOtherFirm && !found.hasPosition(stated.ClearingReference):
-		// Only the payment's MsgId tells it from a received one that it forwards.
+	case found.isUnreadable && (stated.GetMessageID() != "" || c.mayNameReceivedPayment(found, stated)) && !isToOtherFirm && !found.hasPosition(stated.ClearingReference):
+		// Only the payment's message tells it from a received one that it forwards.
 		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", errUnreadableSubject))
 		return answerCertain
-	case lacksStatedMessage && !isToOtherFirm:
-		applyOutcome(status, newFailure(CodeKeyInUse, "a transfer of this firm without a message has this identification; for its status, give ClrSysRef, or only OrgnlUETR"))
+	case c.lacksStatedMessage(found, stated) && !isToOtherFirm:
+		applyOutcome(status, newFailure(CodeKeyInUse, "a transfer of this firm without a message has this identification; for its status, give only OrgnlTxId %s. "+
+			"For a received payment, give ClrSysRef, or OrgnlGrpInf with the payer's DbtrAgt", formatShortID(found.key.ID)))
+		return answerWithoutMessage
 	case isExact:
 	case isToOtherFirm:
 		applyOutcome(status, newFailure(CodeKeyInUse, "a payment to another firm than %d has this identification; send the original message again for a final status", counterparty))
 	case found.isOfOtherMessage(stated) && !isRetry:
 		applyOutcome(status, newFailure(CodeKeyInUse, "message %s has a transaction with this identification; send the original message again for a final status", found.description.MessageID))
 	}
-	if found.isOfOtherMessage(stated) || lacksStatedMessage && !isToOtherFirm {
+	if found.isOfOtherMessage(stated) {
 		return answerOfOtherMessage
 	}
 	if isToOtherFirm || isAddressed && transfer == nil {
@@ -151,10 +154,19 @@ func (c *Connector) lacksStatedMessage(own *ledgerPayment, stated *iso20022.Desc
 		return false
 	}
 	generated := c.derivePaymentHeader(own.record.Transfer.Credit.Firm(), time.Time{}, formatPosition(own.record.Position))
-	debtorFirm, isDebtorKnown := c.routingTable.Load().findFirm(stated.DebtorAgent)
-	// A placeholder counts too, because a received message may have it as its MsgId.
-	return stated.MessageID != "" && stated.MessageID != generated.MessageID ||
-		stated.TransactionID != "" && !own.hasShortID(stated.TransactionID) || isDebtorKnown && debtorFirm != c.firm
+	return stated.GetMessageID() != "" && stated.MessageID != generated.MessageID ||
+		stated.GetTransactionID() != "" && !own.hasShortID(stated.TransactionID) || c.mayNameReceivedPayment(own, stated)
+}
+
+// mayNameReceivedPayment reports whether the DbtrAgt or a placeholder of stated keeps own, whose message is absent or
+// unreadable, from answering. A placeholder identifies no payment, and a received message with the UETR of own may have
+// it. So it is ignored only if DbtrAgt is of this firm, or the ID of own is not the UETR of a credit transfer.
+func (c *Connector) mayNameReceivedPayment(own *ledgerPayment, stated *iso20022.Description) bool {
+	if debtorFirm, isKnown := c.routingTable.Load().findFirm(stated.DebtorAgent); isKnown {
+		return debtorFirm != c.firm
+	}
+	hasPlaceholder := iso20022.IsPlaceholder(stated.MessageID) || iso20022.IsPlaceholder(stated.TransactionID)
+	return hasPlaceholder && stated.GetKind() != iso20022.KindReturn && iso20022.IsUETR(own.key.ID.String())
 }
 
 // findCounterparty returns the other firm that request is addressed to, or comes from.
@@ -208,8 +220,11 @@ func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, requ
 	isUETR := found.record.Transfer.ReturnOf == nil && iso20022.IsUETR(found.key.ID.String())
 	isUnique := stated.GetKind() != "" && (stated.UETR != "" && stated.GetKind() != iso20022.KindReturn || hasOtherDebtor) ||
 		found.hasShortID(stated.TransactionID) && (stated.GetKind() != "" || !isUETR) || found.hasPosition(stated.ClearingReference)
-	mayBeForwarded := (found.mayBeForwarded || found.isUnreadable) && !isAddressed && !found.hasPosition(stated.ClearingReference) && (own != answerOfOtherMessage || !hasMessageIDs)
-	if !isUnique || mayBeForwarded || found.isOfOtherMessage(stated) || !caller.hasAccount(found.record.Transfer.Credit) {
+	mayBeForwarded := (found.mayBeForwarded || found.isUnreadable) && !isAddressed && !found.hasPosition(stated.ClearingReference) && (own == answerDoubtful || !hasMessageIDs)
+	// An own transfer with the same ID is the possible subject of a request that has only placeholders besides that ID.
+	hasTransactionID := stated.GetTransactionID() != "" && stated.TransactionID == actual.TransactionID && !found.hasShortID(stated.TransactionID)
+	mayBeOwn := own == answerWithoutMessage && stated.GetMessageID() == "" && !hasTransactionID && !hasOtherDebtor && (!isDebtorKnown || debtorFirm == c.firm)
+	if !isUnique || mayBeForwarded || mayBeOwn || found.isOfOtherMessage(stated) || !caller.hasAccount(found.record.Transfer.Credit) {
 		return nil, nil
 	}
 	return found, nil

@@ -65,7 +65,9 @@ func TestJSONRefundDoesNotAnswerForAReceivedMessageWithAPlaceholderID(t *testing
 		request := buildPlainStatusRequest(buildOriginalGroup("NONREF") + uetr + buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>"))
 		payee.requireStatuses(request, "ACSC")
 		payee.requireResponse("/v1/payments", editMessage(buildPayment(formatUETR(1), "F0-0", "2000000"), "F0-1", "F1-1"), http.StatusUnprocessableEntity)
-		payee.requireStatuses(request, "ACSC")
+		// The request now fits the refund too.
+		payee.requireStatuses(request, "PDNG NARR")
+		payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("NONREF")+uetr+buildDebtorReference("AAAAUS33")), "ACSC")
 		payee.requireStatuses(buildPlainStatusRequest(uetr), "RJCT AM04")
 		f.publishKey(1, filepath.Join(f.getKeyDirectory(1), "2.pem"))
 		require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(1), "1.pem")))

@@ -41,6 +41,9 @@ func (r *References) PredatesUETR() bool {
 // GetMessageID returns MessageID, unless that is a placeholder.
 func (r *References) GetMessageID() string { return omitPlaceholder(r.MessageID) }
 
+// GetTransactionID returns TransactionID, unless that is a placeholder.
+func (r *References) GetTransactionID() string { return omitPlaceholder(r.TransactionID) }
+
 // GetEndToEndID returns EndToEndID, unless that is a placeholder.
 func (r *References) GetEndToEndID() string { return omitPlaceholder(r.EndToEndID) }
 
