@@ -14,13 +14,13 @@
 - **What remains.** A sibling that runs 6024621 keeps no copy. While both sides run, they take turns with each name, and reads get `unavailable` meanwhile.
 - **Second fix.** Those checks only narrowed two cases: damage that hides the history, and a repair that the other side commits between the last check and the own commit.
   - A damaged segment whose last header is not proved to be of this history is copied byte for byte, and read back. The copy is named by its SHA-256, so retries take no more space.
-  - A directory has no compare-and-swap, so the validator that can be overwritten protects itself: each replacement is stored in `forks/` first, and copied from there. The existing restoration finds it.
-  - Rejected: storing that copy after the commit, which a kill can omit.
-- **Open: `storage-forked-segment-replaced-without-copy`.** Two cases remain, each with a test that is expected to fail.
+  - Tried and undone: storing each replacement in `forks/` first, because it [stopped ordinary repairs](storage-concurrent-repairs-never-finish.md). Rejected: storing that copy after the commit, which a kill can omit.
+- **Open: `storage-forked-segment-replaced-without-copy`.** Three cases remain, each with a test that is expected to fail.
+  - Both sides repair one damaged segment, and the other commits between the last check and the own commit, or that check takes over 2 s. A directory has no compare-and-swap.
   - Read errors hide the history, and prevent the copy. Keeping such a segment would stop archiving after every ordinary bad sector or lost volume.
   - Both sides upload a missing segment at once, and the store does not create it atomically: an S3 service without conditional writes, or a directory between its check and its rename.
     A copy of each first upload would close that, and double every archive.
 - **Cost.** Two more reads for the repair of a damaged segment, a few more if its last header is damaged, and up to 2 s if they stall. One more read for each comparison of an object, and for its first search. The build of a summary takes 16 more. After an upgrade each summary is built again, during the check of all segments that
   follows it anyway. Until then a search reads the segments below it, so a statement over a long history is slow or `unavailable`.
-  A repair in an archive writes and reads the segment once more, and leaves one or two copies until the operator deletes `forks/`. So an archive whose objects are all unreadable doubles; a missing object gets no copy.
+  If damage hides a segment's history, its repair in an archive reads it three more times and writes it once more, and leaves a copy until the operator deletes `forks/`. A missing object gets no copy.
 - **Tests.** `shared_archive_fork_test.go`, `shared_archive_damage_test.go`.

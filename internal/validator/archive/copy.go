@@ -15,27 +15,6 @@ func (o *Object) CopyTo(ctx context.Context, name string) error {
 	return o.archive.copyBytes(ctx, o.name, name, o.writeBytes)
 }
 
-// UploadCopy is Upload of the object with originalName, but stores it durably under name, in place of any object there.
-func (a *Archive) UploadCopy(ctx context.Context, name, originalName string, fill func(Sink) ([]byte, error)) (*Object, error) {
-	if err := a.uploadAs(ctx, name, originalName, true, fill); err != nil {
-		return nil, err
-	}
-	if err := a.Sync(ctx, name); err != nil {
-		return nil, err
-	}
-	return a.OpenCopy(ctx, name, originalName)
-}
-
-// CopyIf is CopyTo without the verification. It calls check after the last byte, and stores nothing if that fails.
-func (o *Object) CopyIf(ctx context.Context, name string, check func() error) error {
-	return o.archive.putBytes(ctx, name, true, func(output io.Writer) error {
-		if err := o.writeBytes(ctx, o.name, output); err != nil {
-			return err
-		}
-		return check()
-	})
-}
-
 // CopyDamaged is CopyTo for an object that need not open. The copy's name is prefix and the SHA-256 of the bytes, so repeated calls
 // take no further space. An empty object is not copied.
 func (a *Archive) CopyDamaged(ctx context.Context, name, prefix string) error {

@@ -51,14 +51,9 @@ func (w *progressWriter) Write(data []byte) (int, error) {
 // Upload stores the parts that fill adds and the table of contents that it returns. Unless replaces is set, it keeps an
 // existing object. Success proves nothing about the stored bytes: only a comparer does.
 func (a *Archive) Upload(ctx context.Context, name string, replaces bool, fill func(Sink) (contents []byte, err error)) error {
-	return a.uploadAs(ctx, name, name, replaces, fill)
-}
-
-// uploadAs is Upload with the key of an object with originalName.
-func (a *Archive) uploadAs(ctx context.Context, name, originalName string, replaces bool, fill func(Sink) ([]byte, error)) error {
 	salt := make([]byte, saltBytes)
 	rand.Read(salt)
-	objectCipher, err := a.newCipher(originalName, salt)
+	objectCipher, err := a.newCipher(name, salt)
 	if err != nil {
 		return err
 	}

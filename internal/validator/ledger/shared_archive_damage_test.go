@@ -152,8 +152,40 @@ func TestOnlyDistinctSegmentsOfAnUnknownHistoryAreCopied(t *testing.T) {
 				s.requireOwnSegment()
 			}
 		}
-		if paths := s.objects.disk.ListFiles(s.own.Archiver.history.Archive.String() + "/forks"); len(paths) != 2 {
-			t.Errorf("forks/ has %v, expected one copy of the repair and one of the 7 damaged bytes", paths)
+		if paths := s.objects.disk.ListFiles(s.own.Archiver.history.Archive.String() + "/forks"); len(paths) != 1 {
+			t.Errorf("forks/ has %v, expected one copy of the 7 damaged bytes", paths)
+		}
+	})
+}
+
+// Before each read of the own repair, a sibling of the same history runs its repair up to the replacement of the segment.
+func TestUnfinishedRepairOfASiblingDoesNotAbortARepair(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newLongHistory(t)
+		s := &forkedSegment{t: t, objects: newTestArchive(), own: h.openCopy(), sibling: h.openCopy(), id: history.ObjectID{Number: 5}}
+		s.objects.connectValidator(s.own)
+		s.path = s.own.Archiver.history.Archive.String() + "/" + s.id.String()
+		data := s.uploadSegment(s.own)
+		data = data[:len(data)-100]
+		s.writeSegment(data)
+		store, siblingRepairCount := openTestStore(t, s.objects.disk, "b"), 0
+		s.sibling.useStore(&faultyStore{Store: store, put: func(ctx context.Context, name string, content io.Reader, replaces bool) error {
+			if strings.Contains(name, "/forks/") {
+				return store.Put(ctx, name, content, replaces)
+			}
+			siblingRepairCount++
+			return errors.New("the upload has not ended")
+		}})
+		s.own.useStore(observedStore{Store: openTestStore(t, s.objects.disk, "a"), onRead: func(int64) {
+			if bytes.Equal(require.Value(vfs.ReadFile(s.objects.disk, s.path)), data) {
+				_, _ = s.sibling.Archiver.history.Ensure(t.Context(), s.id, s.sibling.Archiver.readLocalBlock, nil) // Its last Put fails.
+			}
+		}})
+		_, err := s.own.Archiver.history.Ensure(t.Context(), s.id, s.own.Archiver.readLocalBlock, nil)
+		require.NoError(t, err)
+		if copies := s.readDamagedCopies(); siblingRepairCount == 0 || len(copies) != 1 || !bytes.Equal(copies[0], data) {
+			t.Errorf("forks/ has %d damaged copies after %d repairs of the sibling, expected the damaged bytes once, and a repair", len(copies), siblingRepairCount)
 		}
 	})
 }
@@ -222,8 +254,7 @@ func TestSegmentThatAForkedSiblingUploadsAtTheEndOfARepairIsCopied(t *testing.T)
 		s.requireOwnSegment()
 		s.objects.disk = s.objects.disk.Crash(nil)
 		s.objects.connectValidator(s.sibling)
-		require.NoError(t, s.checkForkCopy(24, data))
-		require.NoError(t, s.restoreSiblingSegment())
+		require.ExpectFailure(t, "storage-forked-segment-replaced-without-copy", errors.Join(s.checkForkCopy(24, data), s.restoreSiblingSegment()))
 	})
 }
 

@@ -163,28 +163,6 @@ func (h *History) exchangeForeignSegment(ctx context.Context, foreign *foreignSe
 	return own.CopyTo(ctx, id.String())
 }
 
-// replaceSharedSegment replaces a segment with that of source. A store has no compare-and-swap, so a repair on the other side of a
-// fork can overwrite the result without having seen it. The new bytes are therefore stored in forks/ first, where
-// exchangeForeignSegment finds them. isCopied means that exchangeForeignSegment has kept the old ones.
-func (h *History) replaceSharedSegment(ctx context.Context, segment ObjectID, source Source, isCopied bool) error {
-	ownHash, err := h.readLastHash(segment)
-	if err != nil {
-		return err
-	}
-	own, err := h.Archive.UploadCopy(ctx, formatForkName(segment, ownHash), segment.String(), h.newObjectWriter(ctx, segment, source))
-	if err != nil {
-		return err
-	}
-	defer h.cache.removeObject(segment)
-	if isCopied {
-		return own.CopyTo(ctx, segment.String())
-	}
-	if err := h.copyUnidentifiedSegment(ctx, segment); err != nil {
-		return err
-	}
-	return own.CopyIf(ctx, segment.String(), func() error { return h.refuseForeignSegment(ctx, segment) })
-}
-
 // copyUnidentifiedSegment keeps the bytes of a damaged segment, unless its last header proves that it belongs to this history, or
 // the store cannot read them.
 func (h *History) copyUnidentifiedSegment(ctx context.Context, segment ObjectID) error {

@@ -92,12 +92,13 @@ func (h *History) Ensure(ctx context.Context, id ObjectID, source Source, verify
 	if archive.NeedsReplacement(err) {
 		uploadCause = cmp.Or(uploadCause, err)
 		replaces := errors.Is(uploadCause, archive.ErrDamaged)
-		if replaces && id.Level == 0 && h.IsShared {
-			err = h.replaceSharedSegment(ctx, id, source, isForeignSegment(uploadCause))
-		} else {
-			err = h.Upload(ctx, id, source, replaces)
+		isSegmentRepair := replaces && id.Level == 0 && !isForeignSegment(uploadCause)
+		if isSegmentRepair && h.IsShared {
+			if err := h.copyUnidentifiedSegment(ctx, id); err != nil {
+				return nil, err
+			}
 		}
-		if err == nil {
+		if err = h.uploadObject(ctx, id, source, replaces, isSegmentRepair); err == nil {
 			err = verifyAndSync()
 		}
 	}
@@ -109,13 +110,13 @@ func (h *History) Ensure(ctx context.Context, id ObjectID, source Source, verify
 
 // Upload stores an object. Unless replaces is set, it keeps an existing one.
 func (h *History) Upload(ctx context.Context, id ObjectID, source Source, replaces bool) error {
-	defer h.cache.removeObject(id)
-	return h.Archive.Upload(ctx, id.String(), replaces, h.newObjectWriter(ctx, id, source))
+	return h.uploadObject(ctx, id, source, replaces, false)
 }
 
-// newObjectWriter returns a function that adds the parts of an object to sink, and returns its table of contents.
-func (h *History) newObjectWriter(ctx context.Context, id ObjectID, source Source) func(sink archive.Sink) ([]byte, error) {
-	return func(sink archive.Sink) ([]byte, error) {
+// uploadObject is Upload. If keepsForeignSegment is set, it calls refuseForeignSegment before it writes the table of contents.
+func (h *History) uploadObject(ctx context.Context, id ObjectID, source Source, replaces, keepsForeignSegment bool) error {
+	defer h.cache.removeObject(id)
+	return h.Archive.Upload(ctx, id.String(), replaces, func(sink archive.Sink) ([]byte, error) {
 		b := &builder{History: h, sink: sink}
 		if err := b.buildObject(ctx, id, source); err != nil {
 			return nil, err
@@ -127,6 +128,11 @@ func (h *History) newObjectWriter(ctx context.Context, id ObjectID, source Sourc
 			}
 			b.certificates = append(b.certificates, part)
 		}
+		if keepsForeignSegment {
+			if err := h.refuseForeignSegment(ctx, id); err != nil {
+				return nil, err
+			}
+		}
 		return codec.Encode(&b.contents), nil
-	}
+	})
 }
