@@ -239,6 +239,33 @@ func TestInterruptedRunReadsProofsWhileTheyArrive(t *testing.T) {
 	}
 }
 
+// Every proof arrives within attributionGracePeriod, but three rounds of concurrentLookups proofs outlast maxAttributionDelay.
+func TestInterruptedRunCountsAllOfItsPayments(t *testing.T) {
+	var violation error
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		ctx, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		m, text := newMachine(t, c), []byte("id,"+testHeader)
+		m.options.Client.HTTPClient = &http.Client{Transport: proofInterrupter{m, interrupt, attributionGracePeriod * 9 / 10}}
+		for index := range 2*concurrentLookups*protocol.MaxTransactionTransfers + 1 {
+			text = fmt.Appendf(text, "%032d,F0-1,F0-7,USD,1\n", index+1)
+		}
+		results, unknownCount := require.Value(m.payFile(ctx, "", string(text))), 0
+		for _, result := range results {
+			if result.Status != client.StatusSettled || result.IsEarlier {
+				t.Fatalf("the only run has %+v, expected a settled row that is not earlier", result)
+			}
+			if result.IsRunUnknown {
+				unknownCount++
+			}
+		}
+		if unknownCount > 0 {
+			violation = fmt.Errorf("%d of the only run's %d payments have IsRunUnknown, although no request failed", unknownCount, len(results))
+		}
+	})
+	require.ExpectFailure(t, "files-interrupted-run-total-too-low", violation)
+}
+
 // A container runtime sends SIGKILL 10 s after SIGTERM by default, and the results must be written before that.
 func TestArrivingProofsLeaveTimeToWriteTheResults(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
