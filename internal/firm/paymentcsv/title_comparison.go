@@ -91,10 +91,16 @@ func (p *parser) matchSum(control titleControl, totals money.Totals) (_ protocol
 	}
 	currency, err := p.compareTotal(totals, control.currency, number)
 	// 3,600 can also be 3.6, but a file that has lost rows cannot match the higher reading. Its sum can match a count.
-	if err != nil && !control.mayBeCount {
+	if err != nil && !control.mayBeCount && p.amountFormat.IsMajor && p.amountFormat.DecimalSeparator == "" && hasUnderThreeDecimals(currency) {
 		currency, err = p.compareTotal(totals, control.currency, removeCountSeparators(number))
 	}
 	return currency, control.mayBeSum && err == nil
+}
+
+// hasUnderThreeDecimals reports whether a separator before three digits can only be a thousands separator in an amount of currency.
+func hasUnderThreeDecimals(currency protocol.Currency) bool {
+	exponent, isKnown := money.GetExponent(currency)
+	return isKnown && exponent < 3
 }
 
 // mayBeCountAndSum reports whether a number such as 2,814.00 can also be two cells, with the row count and the sum.
@@ -115,7 +121,7 @@ func (p *parser) exceedsRows(control titleControl, totals money.Totals) bool {
 	}
 	for currency, total := range totals {
 		amount, err := money.ParseAmount(control.number, currency, money.AmountFormat{IsMajor: true})
-		if err != nil {
+		if err != nil && hasUnderThreeDecimals(currency) {
 			amount, err = money.ParseAmount(removeCountSeparators(control.number), currency, money.AmountFormat{IsMajor: true})
 		}
 		if err != nil || total.Cmp(big.NewInt(int64(amount))) >= 0 {

@@ -1,8 +1,12 @@
 package paymentcsv
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 const equalRow = rowStart + "30.00,a\n"
@@ -44,4 +48,31 @@ func TestAmbiguousTitleIsResolvedByAControlTotal(t *testing.T) {
 	}
 	const text = "Total for January 8,900.00\n" + majorHeader + rowStart + "900.00,a\n"
 	checkReadCases(t, []readCase{{text, Options{}, "pass --control-total"}, {text, Options{ControlTotals: []string{"900.00"}}, "rows 90000 a;"}})
+}
+
+func TestTitleTotalDoesNotMatchAThousandfoldSum(t *testing.T) {
+	const (
+		dinarTable = majorHeader + "F0-1,F1-1,KWD,125000,a\n"
+		minorTable = "from,to,currency,amount_minor,reference\n" + rowStart + "3600,a\n"
+	)
+	checkReadCases(t, []readCase{
+		{"Total: KWD 125.000\n" + dinarTable, Options{}, "the title states"},
+		{"Total: KWD 125.000\n" + dinarTable, Options{DecimalSeparator: "."}, "the title states"},
+		{"Total: USD 3.600\n" + wholeTable, Options{DecimalSeparator: "."}, "the title states"},
+		{`"Total: $3,600"` + "\n" + minorTable, Options{}, "the title states"},
+		{"Supplier payments KWD 125.000\n" + majorHeader + "F0-1,F1-1,KWD,125,a\n", Options{}, "rows 125000 a;"},
+	})
+}
+
+func TestWholeFileIsReadBelowATitleWithOtherNumbers(t *testing.T) {
+	var violation error
+	for _, title := range []string{
+		"Balance before payments,,USD,50000.00", "YTD payments,USD,43200.00,", "GL account for payments: 6100 (Salaries)", `"Payments: 3,600 (USD)"`,
+		"Total for 31 December,3600.00",
+	} {
+		if _, err := Read(strings.NewReader(title+"\n"+wholeTable), Options{BatchName: "run"}); err != nil {
+			violation = errors.Join(violation, fmt.Errorf("the whole file is refused below the title %q: %w", title, err))
+		}
+	}
+	require.ExpectFailure(t, "title-number-refuses-whole-file", violation)
 }

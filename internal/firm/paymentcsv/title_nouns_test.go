@@ -116,7 +116,7 @@ func TestTitleCountWithTheFormOfANameShowsALostRow(t *testing.T) {
 	var violation error
 	for _, title := range []string{
 		"Acme 5 payments", "5 Freelancer Payments", "5 January payments", "Company,Supplier payments\nAcme,5", "5 payments awaiting release", "Supplier payments,5,3600",
-		"Supplier payments,London,3600.00",
+		"Supplier payments,London,3600.00", "Supplier payments DEC 2026,120,3600.00", "Supplier payments Q4,3600.00", "Payments: 120 / Amount: 3600.00",
 	} {
 		if _, err := Read(strings.NewReader(title+"\n"+smallTable), Options{BatchName: "run"}); err == nil {
 			violation = errors.Join(violation, fmt.Errorf("2 rows are accepted below the title %q", title))
