@@ -31,6 +31,16 @@ func (n *node) listCertifiedPeers() []transport.Peer {
 	return n.certifiedPeers.peers
 }
 
+// updateUnlistedAdmission admits unlisted peers during a stall, and keeps their sessions for twice the stall time after it.
+// A block from the socket buffer ends a stall without any peer, and a peer takes 20 s to replace a session that was ended.
+func (n *node) updateUnlistedAdmission(isStalled bool, lastStalledTime time.Time) {
+	if !isStalled && time.Since(lastStalledTime) < 2*n.getStallTime() {
+		n.transport.RefuseUnlistedInitiations()
+	} else {
+		n.transport.AcceptUnlistedPeers(isStalled)
+	}
+}
+
 // runCertifiedPeers lets a validator without recent blocks connect to validators that the blocks which it lacks have
 // registered. It asks the unlisted peers, which runMonitor admits, only for handoffs and snapshots, through a fetcher of
 // their own that serves nothing.

@@ -51,7 +51,7 @@ func (n *node) probeSilentPeers(isNewStall bool) {
 
 // runMonitor keeps reachability current, and logs why the ledger is stalled, until ctx ends.
 func (n *node) runMonitor(ctx context.Context) error {
-	var lastLogTime, lastCutOffTime time.Time
+	var lastLogTime, lastCutOffTime, lastStalledTime time.Time
 	var isCutOff bool
 	var unreachableStake, totalStake uint64
 	resourceLogTimes := make(map[[2]string]time.Time)
@@ -60,7 +60,10 @@ func (n *node) runMonitor(ctx context.Context) error {
 	defer n.transport.AcceptUnlistedPeers(false)
 	for sleep(ctx, stallCheckInterval) {
 		isStalled := n.isStalled()
-		n.transport.AcceptUnlistedPeers(isStalled)
+		if isStalled {
+			lastStalledTime = time.Now()
+		}
+		n.updateUnlistedAdmission(isStalled, lastStalledTime)
 		isProbeDue := isStalled != wasStalled || time.Since(lastProbeTime) >= monitorInterval
 		if isProbeDue {
 			if isStalled {

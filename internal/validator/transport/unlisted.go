@@ -41,6 +41,13 @@ func (t *Transport) AcceptUnlistedPeers(isAccepting bool) {
 	t.removeUnlistedPeers(func(*peer) bool { return !isAccepting })
 }
 
+// RefuseUnlistedInitiations is AcceptUnlistedPeers(false) that keeps the existing sessions.
+func (t *Transport) RefuseUnlistedInitiations() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.unlisted.isAccepting = false
+}
+
 // RefuseUnlistedKey excludes key from AcceptUnlistedPeers for good, and ends its session.
 func (t *Transport) RefuseUnlistedKey(key protocol.PublicKey) {
 	t.mutex.Lock()

@@ -81,3 +81,20 @@ func TestListedPeerLeavesASessionUnderItsUnlistedKey(t *testing.T) {
 		requireExchange(t, receiver, sender, 0, 1, time.Second)
 	})
 }
+
+func TestRefusingUnlistedInitiationsKeepsOnlyExistingSessions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(wanConditions)
+		receiver := startTransport(t, newConfig(network, 0, 0))
+		receiver.AcceptUnlistedPeers(true)
+		startTransport(t, newConfig(network, 1, 1), newPeer(0, 0, 0))
+		time.Sleep(3 * time.Second)
+		receiver.RefuseUnlistedInitiations()
+		startTransport(t, newConfig(network, 2, 2), newPeer(0, 0, 0))
+		time.Sleep(3 * time.Second)
+		addresses := receiver.GetUnlistedAddresses()
+		if len(addresses) != 1 || addresses[newPeer(1, 1, 1).Keys[0]] != transporttest.GetAddress(1) {
+			t.Errorf("the unlisted sessions are %v, expected only that of sender 1", addresses)
+		}
+	})
+}
