@@ -38,6 +38,7 @@ func TestLedgerAdvancesWithSlowQuorum(t *testing.T) {
 		"very slow link":         {7, 1, Silent, Slowness{Delay: 10 * time.Second}, 5 * time.Minute},
 		"one disk":               {4, 1, Silent, Slowness{Sync: 2500 * millisecond}, 45 * time.Second},
 		"several disks":          {16, 6, Silent, Slowness{Sync: 5 * time.Second}, 90 * time.Second},
+		"very slow disk":         {4, 1, Silent, Slowness{Sync: 35 * time.Second}, 4 * time.Minute},
 		"one CPU":                {7, 1, Silent, Slowness{Execution: 5 * time.Second}, 3 * time.Minute},
 		"every CPU":              {16, 16, Honest, Slowness{Execution: 5 * time.Second}, 3 * time.Minute},
 		"link and false timeout": {7, 1, Stall, Slowness{Delay: 2 * time.Second}, 3 * time.Minute},
