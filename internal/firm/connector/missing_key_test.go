@@ -166,6 +166,10 @@ func TestUnreadableReturnDoesNotContradictItsReturnID(t *testing.T) {
 		buildRequest := func(messageID, returnID, rest string) string {
 			return buildPlainStatusRequest(editMessage(buildOriginalGroup(messageID), "pacs.008.001.09", "pacs.004.001.10") + "<OrgnlTxId>" + returnID + "</OrgnlTxId>" + rest)
 		}
+		for returnID, expected := range map[string]string{shortID: "RJCT AM09", "R1": "ACSC"} {
+			incomplete.requireStatuses(buildRequest("NONREF", returnID, ""), expected)
+			incomplete.requireResponse("/v1/iso20022", buildRequest("NONREF", returnID, "<OrgnlUETR>"+formatUETR(2)+"</OrgnlUETR>"), http.StatusOK, "PDNG", "cannot decrypt")
+		}
 		incomplete.requireStatuses(buildRequest("NONREF", "R1", position), "ACSC")
 		// Only the return's message can confirm a MsgId or UETR.
 		for _, request := range []string{
