@@ -315,7 +315,7 @@ func (c *Connector) explainConflict(ctx context.Context, kind iso20022.Kind, sub
 func (c *Connector) resolveRepetition(ctx context.Context, repeated, first *submittedTransaction) {
 	detail := fmt.Sprintf("transaction %d of this message has the same identification", repeated.firstIndex+1)
 	switch {
-	case repeated.refusal != nil && (repeated.fingerprint != first.fingerprint || repeated.result == *repeated.refusal):
+	case repeated.refusal != nil && (repeated.fingerprint != first.fingerprint || repeated.isRefused() && !repeated.isExpiredResubmission()):
 	case repeated.fingerprint == first.fingerprint:
 		repeated.result = *newRefusal(client.CodeIDConflict, "%s", detail)
 	default:

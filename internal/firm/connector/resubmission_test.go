@@ -112,3 +112,15 @@ func TestResubmissionAfterTheDeadlineGetsTheLastRejection(t *testing.T) {
 		}
 	})
 }
+
+func TestResubmissionAfterTheDeadlineKeepsTheStatusOfADuplicate(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, expiry := f.newConnector(0), "<XpryDtTm>"+time.Now().Add(30*time.Second).UTC().Format(time.RFC3339)+"</XpryDtTm>"
+		message := editMessage(buildCreditTransfer(buildTransaction(1, "2000000"), buildTransaction(1, "2000000")), "<NbOfTxs>", expiry+"<NbOfTxs>")
+		payer.requireStatuses(message, "RJCT AM04, RJCT AM05")
+		time.Sleep(40 * time.Second)
+		for _, target := range []string{"/v1/iso20022", "/v1/iso20022?resubmission=1", "/v1/iso20022?resubmission=2"} {
+			payer.requireStatusesAt(target, message, "RJCT AM04, RJCT AM05")
+		}
+	})
+}
