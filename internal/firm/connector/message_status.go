@@ -223,7 +223,15 @@ func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, requ
 	mayBeForwarded := (found.mayBeForwarded || found.isUnreadable) && !isAddressed && !found.hasPosition(stated.ClearingReference) && (own == answerDoubtful || !hasMessageIDs)
 	// An own transfer with the same ID is the possible subject of a request that has only placeholders besides that ID.
 	hasTransactionID := stated.GetTransactionID() != "" && stated.TransactionID == actual.TransactionID && !found.hasShortID(stated.TransactionID)
-	mayBeOwn := own == answerWithoutMessage && stated.GetMessageID() == "" && !hasTransactionID && !hasOtherDebtor && (!isDebtorKnown || debtorFirm == c.firm)
+	mayBeOwn := own == answerWithoutMessage && !hasMessageIDs && !hasTransactionID && !hasOtherDebtor && (!isDebtorKnown || debtorFirm == c.firm)
+	// A received placeholder confirms no MsgId, which may be that of an own payment in flight with the same UETR.
+	hasUnconfirmedMessageID := stated.GetMessageID() != "" && !hasMessageIDs && !hasTransactionID && !hasOtherDebtor
+	// A DbtrAgt of this firm fits a received return, or a payment whose message has such a DbtrAgt.
+	actualFirm, isActualKnown := c.routingTable.Load().findFirm(actual.DebtorAgent)
+	hasUnconfirmedDebtor := isDebtorKnown && debtorFirm == c.firm && !stated.DebtorAgent.Matches(actual.DebtorAgent) && (!isActualKnown || actualFirm != c.firm)
+	if (hasUnconfirmedMessageID || hasUnconfirmedDebtor) && found.record.Transfer.ReturnOf == nil && !found.hasPosition(stated.ClearingReference) {
+		return nil, nil
+	}
 	if !isUnique || mayBeForwarded || mayBeOwn || found.isOfOtherMessage(stated) || !caller.hasAccount(found.record.Transfer.Credit) {
 		return nil, nil
 	}

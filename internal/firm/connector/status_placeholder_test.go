@@ -73,3 +73,31 @@ func TestUnreadableRefundDoesNotAnswerForThePayersDebtorAgent(t *testing.T) {
 		incomplete.requireStatuses(buildPlainStatusRequest(uetr), "RJCT AM04")
 	})
 }
+
+func TestOwnDebtorAgentDoesNotMatchAReceivedJSONPayment(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.newConnector(0).requireResponse("/v1/payments", buildPayment(formatUETR(1), "F1-0", "5"), http.StatusOK)
+		time.Sleep(time.Second) // The payee's validator may execute the block later than the payer's.
+		payee := f.newConnector(1)
+		references := buildOriginalGroup("NONREF") + "<OrgnlUETR>" + formatUETR(1) + "</OrgnlUETR>" + buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>")
+		payee.requireStatuses(buildPlainStatusRequest(references), "ACSC")
+		payee.requireStatuses(buildPlainStatusRequest(references+buildDebtorReference("AAAAUS33")), "ACSC")
+		request := buildPlainStatusRequest(references + buildDebtorReference("BBBBUS33"))
+		payee.requireStatuses(request, "PDNG AG09")
+		sendRejectedRefund(payee, formatUETR(1))
+		payee.requireStatuses(request, "RJCT AM04")
+	})
+}
+
+func TestOtherMessageIDDoesNotMatchAReceivedPlaceholder(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		position := f.newConnector(0).sendForPosition(editMessage(buildCreditTransfer(buildTransaction(1, "5")), "M1", "NONREF"), "ACSC")
+		payee, payerAgent := f.newConnector(1), buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>")
+		references := buildOriginalGroup("REFUND-1") + "<OrgnlUETR>" + formatUETR(1) + "</OrgnlUETR>"
+		payee.requireStatuses(buildPlainStatusRequest(references+payerAgent), "PDNG AG09")
+		sendRejectedRefund(payee, formatUETR(1))
+		payee.requireStatuses(buildPlainStatusRequest(references+payerAgent), "PDNG NARR")
+		payee.requireStatuses(buildPlainStatusRequest(references+payerAgent+buildDebtorReference("AAAAUS33")), "ACSC")
+		payee.requireStatuses(buildPlainStatusRequest(references+"<ClrSysRef>"+position+"</ClrSysRef>"), "ACSC")
+	})
+}
