@@ -278,16 +278,15 @@ func (o *sendOptions) sendEncrypted(ctx context.Context, ledger *client.Client, 
 	return outcome, nil
 }
 
-// encryptReference is Keyring.EncryptOnce. A lagging validator can lack a key that an earlier run with --id has used, so a marker
-// must confirm that the key is unpublished.
+// encryptReference is Keyring.EncryptOnce. A lagging validator can lack the transfer of an earlier run with --id, and the keys
+// that it used, so a marker must precede a final error.
 func (o *sendOptions) encryptReference(ctx context.Context, ledger *client.Client, keyring *remittance.Keyring, transfer *protocol.Transfer) error {
 	err := keyring.EncryptOnce(ctx, ledger, transfer)
-	if _, isUnpublished := errors.AsType[remittance.UnpublishedKeyError](err); !isUnpublished || o.id == "" {
+	if err == nil || errors.Is(err, remittance.ErrReadRegistry) || o.id == "" {
 		return err
 	}
 	if markerErr := paymentrun.CertifyMarker(ctx, ledger, transfer.Debit.Firm()); markerErr != nil {
-		// markerErr is not wrapped, because its outcome is not that of transfer.
-		return fmt.Errorf("%w: %w; the validator may lag, and the check of its height failed: %s", remittance.ErrReadRegistry, err, markerErr.Error())
+		return fmt.Errorf("%w: %w", remittance.ErrReadRegistry, paymentrun.WrapUnconfirmedError(err, markerErr))
 	}
 	return keyring.EncryptOnce(ctx, ledger, transfer)
 }

@@ -80,6 +80,12 @@ func CertifyMarker(ctx context.Context, ledger *client.Client, firm protocol.Fir
 	return nil
 }
 
+// WrapUnconfirmedError adds markerErr, the failure of CertifyMarker, to err, which may hold only at a lagging validator.
+// markerErr is not wrapped, because its outcome is not that of a payment.
+func WrapUnconfirmedError(err, markerErr error) error {
+	return fmt.Errorf("%w; the validator may lag, and the check of its height failed: %s", err, markerErr.Error())
+}
+
 // isLastRunComplete reports whether the ledger or the record shows that no row of the batch's last marker can be in flight.
 func (r *Run) isLastRunComplete() bool {
 	last, state := r.getLastMarker(), r.previousState

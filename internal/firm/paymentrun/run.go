@@ -77,7 +77,7 @@ type Run struct {
 	ledgerTime time.Time
 	// endDeadline is the latest expiry of a run that Options.HasEarlierRunEnded declares ended, or the zero time.
 	endDeadline time.Time
-	// currentBlockErr is the failure of waitForCurrentBlock. With it, no rejection of an earlier run is final.
+	// currentBlockErr is the failure of waitForCurrentBlock. With it, no rejection of an earlier run and no encryption error is final.
 	currentBlockErr error
 }
 
@@ -134,12 +134,26 @@ func (r *Run) Prepare(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		if !r.options.IsDryRun && !hasWaitedForBlock && r.hasFinalRejection() {
+		isReconciled := r.options.IsDryRun || r.ledgerTime.After(deadline)
+		var encryptionErr error
+		if isReconciled {
+			encryptionErr = r.prepareEncryption(ctx)
+		}
+		if errors.Is(encryptionErr, remittance.ErrReadRegistry) {
+			return &UnknownStateError{encryptionErr}
+		}
+		// A lagging validator can lack the payments of an earlier run, and the encryption keys that it used.
+		if !r.options.IsDryRun && !hasWaitedForBlock && (encryptionErr != nil || r.hasFinalRejection()) {
 			if hasWaitedForBlock, r.currentBlockErr = true, r.waitForCurrentBlock(ctx); r.currentBlockErr == nil {
 				continue
 			}
 		}
-		if r.options.IsDryRun || r.ledgerTime.After(deadline) {
+		if encryptionErr != nil && r.currentBlockErr != nil {
+			return &UnknownStateError{WrapUnconfirmedError(encryptionErr, r.currentBlockErr)}
+		} else if encryptionErr != nil {
+			return encryptionErr
+		}
+		if isReconciled {
 			break
 		}
 		if err := r.waitForLedgerTime(ctx, deadline); err != nil {
@@ -147,8 +161,8 @@ func (r *Run) Prepare(ctx context.Context) (err error) {
 		}
 	}
 	r.initializeResults()
-	if err := r.prepareEncryption(ctx); err != nil || r.options.IsDryRun || r.recordName == "" {
-		return err
+	if r.options.IsDryRun || r.recordName == "" {
+		return nil
 	}
 	if err := createDirectory(r.options.RecordDirectory); err != nil {
 		return fmt.Errorf("--batch-dir: %w", err)
@@ -159,19 +173,23 @@ func (r *Run) Prepare(ctx context.Context) (err error) {
 // hasRowsToSend reports whether Prepare found a row without a final result.
 func (r *Run) hasRowsToSend() bool { return len(r.unsent) > 0 }
 
-// prepareEncryption returns paymentcsv.LineErrors for the unsent rows whose reference cannot be encrypted.
+// prepareEncryption sets encrypter from slots. It returns paymentcsv.LineErrors for the rows to send whose reference cannot be encrypted.
 func (r *Run) prepareEncryption(ctx context.Context) (err error) {
 	rows := r.file.Rows
-	if r.options.IsPlaintext || !slices.ContainsFunc(r.unsent, func(index int) bool { return len(rows[index].Transfer.Reference) > 0 }) {
+	var indexes []int
+	for index, rowSlot := range r.slots {
+		if r.shouldSend(rowSlot) && len(rows[index].Transfer.Reference) > 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	if r.encrypter = nil; r.options.IsPlaintext || len(indexes) == 0 {
 		return nil
 	}
-	if r.encrypter, err = r.options.Keyring.NewEncrypter(ctx, r.reader, r.firm); errors.Is(err, remittance.ErrReadRegistry) {
-		return &UnknownStateError{err}
-	} else if err != nil {
+	if r.encrypter, err = r.options.Keyring.NewEncrypter(ctx, r.reader, r.firm); err != nil {
 		return err
 	}
 	var lineErrors paymentcsv.LineErrors
-	for _, index := range r.unsent {
+	for _, index := range indexes {
 		if err := r.encrypter.Prepare(&rows[index].Transfer); err != nil {
 			lineErrors = append(lineErrors, paymentcsv.LineError{Line: rows[index].Line, Message: err.Error()})
 		}

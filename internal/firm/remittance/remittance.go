@@ -18,9 +18,6 @@ import (
 // ErrReadRegistry reports a failure of the validators, and not of the input.
 var ErrReadRegistry = errors.New("read the published encryption keys")
 
-// UnpublishedKeyError reports that the registry, at the height of the validator that answered, has no encryption key of a firm.
-type UnpublishedKeyError struct{ error }
-
 const plaintextAdvice = "or pass --plaintext-references, with which every firm can read the reference for ever"
 
 // MaxTextBytes bounds a reference before encryption.
@@ -107,9 +104,9 @@ func (e *Encrypter) getPublishedKey(firm protocol.FirmID) (protocol.PublicKey, e
 	key, isMember := e.publishedKeys[firm]
 	switch {
 	case !isMember:
-		return key, UnpublishedKeyError{fmt.Errorf("firm %d is not a member", firm)}
+		return key, fmt.Errorf("firm %d is not a member", firm)
 	case key == protocol.PublicKey{}:
-		return key, UnpublishedKeyError{fmt.Errorf("no_encryption_key: firm %d has published no key to encrypt the reference to. It needs 'dovetail firm set-encryption-key'; omit the reference, %s", firm, plaintextAdvice)}
+		return key, fmt.Errorf("no_encryption_key: firm %d has published no key to encrypt the reference to. It needs 'dovetail firm set-encryption-key'; omit the reference, %s", firm, plaintextAdvice)
 	}
 	return key, nil
 }
