@@ -104,3 +104,17 @@ No existing test changed. dkg/precedence_test.go restores the lost coverage, and
 | e2e `TestFirmsCommitToOneResultWithoutEveryDealer` | | Any quorum is final; `finalize` ignores the firm's own confirmations; ceremony.go is that before 3ddf43e |
 
 Of 17 mutations of the dkg package, 7 failed none of its earlier tests of finality. One of them let a firm sign two first confirmations, on which safety rests. Each now fails a test.
+
+## Changes after e99ed1a
+
+A model tester who wrote none of these changes reviewed each, mostly with mutations.
+
+| Test or script | Verdict |
+| --- | --- |
+| `TestUnsupportedVersionWarnsBeforeItIsActive`, `TestRetryBeforeTheFirstKnownHeightCountsOnce` | As strict, and stricter. The second checks neither the 2 s minimum nor the 15 s cap of the wait |
+| `TestOwnTransferWithoutAMessageDoesNotAnswerForAReceivedMessage`, `TestJSONRefundDoesNotAnswerForAReceivedMessageWithAPlaceholderID` | The old expectations were wrong: one demanded a final status for a `MsgId` that no payment had, the other for a request that fits two payments |
+| `TestJSONPaymentMatchesOnlyTheMessageIDOfItsGeneratedMessage` | The old `ACSC` for `NONREF` was not wrong. The fix gives it up, with an upgrade step |
+| `TestUnreadableReturnDoesNotContradictItsReturnID` | 23e03a8 weakened it, and d583164 restored its assertions |
+| `TestArrivingProofsLeaveTimeToWriteTheResults`, the title tests and the archive's fork tests | Stricter. 6552e6e, which undid half of 08d1fdc, made one an expected failure again |
+| The process test of a second signal | It passed without the fix, so 01d477a added two that do not |
+| The scripts `files-title-adjacent-numbers-refused` and `files-title-correct-control-refused` | They still fail for four titles, such as `Payments,2,814.00,Total`, each of which is ambiguous as text. `--control-total` settles them |
