@@ -4,7 +4,9 @@
 - **Symptom.** Below `Total: KWD 125.000`, rows with fils in `amount_major` paid 125,000 KWD with exit status 0.
 - **Cause.** To accept `Total: 3,600`, `matchSum` compared the number again without its separators, whatever the unit, the currency and `--decimal-separator`.
 - **Fix.** That reading applies only in major units, without the flag, and to a currency with under three decimals.
-- **Test.** `TestTitleTotalDoesNotMatchAThousandfoldSum`.
+- **A regression.** The first fix also dropped that reading where a number is tested for exceeding the sum, and a model tester got cut KWD files paid. There the higher reading is the safe one, so that part was undone.
+  A whole file below `Supplier payments KWD 125.000` therefore needs `--decimal-separator`, which its test case now passes.
+- **Tests.** `TestTitleTotalDoesNotMatchAThousandfoldSum` and `TestUnlabelledTitleSumShowsALostRowWithThreeDecimals`.
 
 ## Still open
 

@@ -121,7 +121,7 @@ func (p *parser) exceedsRows(control titleControl, totals money.Totals) bool {
 	}
 	for currency, total := range totals {
 		amount, err := money.ParseAmount(control.number, currency, money.AmountFormat{IsMajor: true})
-		if err != nil && hasUnderThreeDecimals(currency) {
+		if err != nil {
 			amount, err = money.ParseAmount(removeCountSeparators(control.number), currency, money.AmountFormat{IsMajor: true})
 		}
 		if err != nil || total.Cmp(big.NewInt(int64(amount))) >= 0 {

@@ -60,7 +60,7 @@ func TestTitleTotalDoesNotMatchAThousandfoldSum(t *testing.T) {
 		{"Total: KWD 125.000\n" + dinarTable, Options{DecimalSeparator: "."}, "the title states"},
 		{"Total: USD 3.600\n" + wholeTable, Options{DecimalSeparator: "."}, "the title states"},
 		{`"Total: $3,600"` + "\n" + minorTable, Options{}, "the title states"},
-		{"Supplier payments KWD 125.000\n" + majorHeader + "F0-1,F1-1,KWD,125,a\n", Options{}, "rows 125000 a;"},
+		{"Supplier payments KWD 125.000\n" + majorHeader + "F0-1,F1-1,KWD,125,a\n", Options{DecimalSeparator: "."}, "rows 125000 a;"},
 	})
 }
 
@@ -75,4 +75,13 @@ func TestWholeFileIsReadBelowATitleWithOtherNumbers(t *testing.T) {
 		}
 	}
 	require.ExpectFailure(t, "title-number-refuses-whole-file", violation)
+}
+
+func TestUnlabelledTitleSumShowsALostRowWithThreeDecimals(t *testing.T) {
+	const dinarRow = "F0-1,F1-1,KWD,100,a\n"
+	checkReadCases(t, []readCase{
+		{`"Supplier payments KWD 3,600"` + "\n" + majorHeader + dinarRow, Options{DecimalSeparator: "."}, "the title states"},
+		{"Supplier payments KWD 125.000\n" + majorHeader + dinarRow, Options{DecimalSeparator: "."}, "the title states"},
+		{`"Supplier payments USD 3,600"` + "\n" + cutTable + dinarRow, Options{}, "the title states"},
+	})
 }
