@@ -13,3 +13,6 @@ The next block took 9 to 11 s in the script's trials.
 **Cost.** At most 8 unlisted peers get pongs for 8 more round intervals, or 8 s, after a stall.
 
 **Tests.** `TestBufferedBlockDoesNotDelayTheRejoinAfterMissedRotations` took 26 s without the fix in 5 of 5 runs, and takes at most 11 s with it. `TestRefusingUnlistedInitiationsKeepsOnlyExistingSessions`.
+
+**Still open.** A model tester showed that a restart just after the return loses those sessions too, with the same delay. No fix was tried; one would make a peer initiate sooner than `sessionTimeout`.
+`TestRestartDoesNotDelayTheRejoinAfterMissedRotations` is expected to fail as `consensus-restart-after-missed-rotations-rejoins-late`.

@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"bytes"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
@@ -19,6 +21,26 @@ import (
 // peers have got sessions under their new keys.
 func TestBufferedBlockDoesNotDelayTheRejoinAfterMissedRotations(t *testing.T) {
 	t.Parallel()
+	err := checkRejoinAfterMissedRotations(t, func(s *syncTest, pushBufferedPackets func()) {
+		pausedHeight := s.GetStatus(syncingValidator).Height
+		pushBufferedPackets()
+		s.waitUntil("a buffered block is applied", func() bool { return s.GetStatus(syncingValidator).Height > pausedHeight })
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRestartDoesNotDelayTheRejoinAfterMissedRotations(t *testing.T) {
+	t.Parallel()
+	violation := checkRejoinAfterMissedRotations(t, func(s *syncTest, _ func()) { s.Restart(syncingValidator, nil) })
+	require.ExpectFailure(t, "consensus-restart-after-missed-rotations-rejoins-late", violation)
+}
+
+// checkRejoinAfterMissedRotations calls resume once the peers have sessions under their new keys with a validator that the
+// quorum needs. It returns an error if the next block is late.
+func checkRejoinAfterMissedRotations(t *testing.T, resume func(s *syncTest, pushBufferedPackets func())) (violation error) {
+	t.Helper()
 	const failed protocol.ValidatorID = 2
 	const maxRejoinTime = 9 * nodetest.RoundInterval
 	spec := devnet.NewSpec(4)
@@ -48,7 +70,7 @@ func TestBufferedBlockDoesNotDelayTheRejoinAfterMissedRotations(t *testing.T) {
 		}
 		s.Links.SetFilter(func(from, to int, _ []byte) bool { return max(from, to) < int(failed) })
 		time.Sleep(nodetest.RoundInterval)
-		pausedHeight, haltHeight := s.GetStatus(syncingValidator).Height, s.GetStatus(0).Height
+		haltHeight := s.GetStatus(0).Height
 
 		var hasResponded [failed]atomic.Bool
 		s.Links.SetFilter(func(from, to int, data []byte) bool {
@@ -59,14 +81,16 @@ func TestBufferedBlockDoesNotDelayTheRejoinAfterMissedRotations(t *testing.T) {
 		})
 		s.waitUntil("both peers have a session", func() bool { return hasResponded[0].Load() && hasResponded[1].Load() })
 		startTime := time.Now()
-		for _, packet := range bufferedPackets {
-			packet.ArrivalTime = startTime
-			socket.(interface{ Push(transport.Packet) }).Push(packet)
-		}
-		s.waitUntil("a buffered block is applied", func() bool { return s.GetStatus(syncingValidator).Height > pausedHeight })
+		resume(s, func() {
+			for _, packet := range bufferedPackets {
+				packet.ArrivalTime = startTime
+				socket.(interface{ Push(transport.Packet) }).Push(packet)
+			}
+		})
 		s.waitUntil("the ledger advances", func() bool { return s.GetStatus(0).Height > haltHeight })
 		if elapsed := time.Since(startTime); elapsed > maxRejoinTime {
-			t.Errorf("the ledger advanced %v after the pause, expected at most %v", elapsed, maxRejoinTime)
+			violation = fmt.Errorf("the ledger advanced %v after the pause, expected at most %v", elapsed, maxRejoinTime)
 		}
 	})
+	return violation
 }
