@@ -23,3 +23,9 @@ Without a fault, and after a halt whose clients stay with their own validators, 
 
 In `partition-64`, whose clients retry at arbitrary validators, the drain is 26 s longer and the gap 1.8 s longer, by the medians. The likely cause is the window through which
 [copies now leave after a halt](collapse-under-cpu-shortage.md), which prevents the collapse of `repeated-partitions-131`. The fixes were not measured apart, so that is not established.
+
+## Unpaired runs
+
+The runs of docs/performance.md under "A shortage of CPU time" are of 5d13c78, except the two with unresolved transfers: that on 4 cores is of e99ed1a, and that on 3 of a552e61 or earlier.
+The host's speed decides them. In the slow phase of the first, d6fd23a left 7,305 transfers unresolved on 4 cores, and `thousand-one-host` had a p99 of 84 s.
+The schedules of `recovery-1000` and `minority-faults-1000` ran with only `validators.count` and the name changed.
