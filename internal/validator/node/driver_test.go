@@ -86,6 +86,12 @@ func checkBuildChangesNoOutput(t *testing.T) {
 		captureOutputs := func() string {
 			diagnosis := n.Diagnose()
 			diagnosis.Validator = nil
+			for index, resource := range diagnosis.Resources {
+				// Other processes move the disk's free space.
+				if strings.HasPrefix(resource.Name, "disk_") {
+					diagnosis.Resources[index].Remaining = 0
+				}
+			}
 			outputs := fmt.Sprintf("%+v\n%d messages\n%s", diagnosis, messenger.messageCount.Load(), &log)
 			families, err := n.metrics.getGatherer(n.metrics.registry).Gather()
 			require.NoError(t, err)
