@@ -19,6 +19,7 @@ var (
 	Version2 = Version{1}
 	Version3 = Version{2}
 	Version4 = Version{3}
+	Version5 = Version{4}
 )
 
 // ParseVersion returns the version with a decimal number, which this release need not support.
