@@ -17,6 +17,7 @@ const RULES_BY_VERSION: readonly Rules[] = [
   { version: 2, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: false, commitsHistory: false },
   { version: 3, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true },
   { version: 4, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true },
+  { version: 5, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true },
 ];
 
 /** The JSON form of a header omits version 1. */
