@@ -86,8 +86,10 @@ func (f *connectorFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-	f.listen.Logger, config.AuditOutput = config.Logger, command.ErrOrStderr()
+	// A payment waits for its audit record, so those bypass the queue.
+	config.AuditOutput = command.ErrOrStderr()
+	config.LogOutput = cli.QueueErrorOutput(command)
+	f.listen.Logger = slog.New(slog.NewTextHandler(config.LogOutput, nil))
 	if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(connector.GCPercent)
 		debug.SetMemoryLimit(connector.MemoryLimit)

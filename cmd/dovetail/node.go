@@ -86,7 +86,7 @@ func newNodeRunCommand() *cobra.Command {
 	return attachNodeConfig(command, func(config node.Config) error {
 		// A closed terminal or log socket must not stop a validator. Without SIGPIPE, a log write only fails.
 		signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
-		return node.Run(command.Context(), config, node.Options{})
+		return node.Run(command.Context(), config, node.Options{LogOutput: cli.QueueErrorOutput(command)})
 	})
 }
 

@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/dovetail-clearing/dovetail/internal/logqueue"
 )
 
 const jsonFlag = "json"
@@ -68,6 +70,9 @@ func ExecuteContext(ctx context.Context, root *cobra.Command) int {
 	output := &checkedWriter{output: root.OutOrStdout()}
 	root.SetOut(output)
 	command, err := root.ExecuteContextC(ctx)
+	if queue, isQueued := root.ErrOrStderr().(*logqueue.Writer); isQueued {
+		defer queue.Flush()
+	}
 	if err == nil {
 		err = output.getError()
 	}
@@ -83,6 +88,13 @@ func ExecuteContext(ctx context.Context, root *cobra.Command) int {
 		return exitErr.Status
 	}
 	return 1
+}
+
+// QueueErrorOutput puts a queue before standard error, so that a blocked reader delays neither a server nor its exit.
+func QueueErrorOutput(command *cobra.Command) *logqueue.Writer {
+	queue := logqueue.New(command.ErrOrStderr())
+	command.Root().SetErr(queue)
+	return queue
 }
 
 // checkedWriter keeps the first error of standard output, so that no command exits with 0 after losing a part of its result.

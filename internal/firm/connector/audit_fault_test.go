@@ -1,15 +1,14 @@
 package connector
 
 import (
-	"context"
 	"errors"
-	"log/slog"
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/logqueue"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
@@ -19,19 +18,6 @@ type blockingWriter chan struct{}
 func (w blockingWriter) Write(data []byte) (int, error) {
 	<-w
 	return len(data), nil
-}
-
-// blockingHandler holds no mutex while it blocks, which would stop virtual time.
-type blockingHandler struct {
-	slog.Handler
-	output blockingWriter
-}
-
-func (blockingHandler) Enabled(context.Context, slog.Level) bool { return true }
-
-func (h blockingHandler) Handle(context.Context, slog.Record) error {
-	<-h.output
-	return nil
 }
 
 func TestBlockedAuditLogDelaysNoRevocationAndEndsReadiness(t *testing.T) {
@@ -56,9 +42,7 @@ func TestBlockedAuditLogDelaysNoRevocationAndEndsReadiness(t *testing.T) {
 func TestBlockedLoggerDelaysNoRevocation(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		output := make(blockingWriter)
-		payer := f.newConnectorWith(f.buildClientConfig(0, 0), func(config *Config) {
-			config.Logger = slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelWarn}))
-		})
+		payer := f.newConnectorWith(f.buildClientConfig(0, 0), func(config *Config) { config.LogOutput = logqueue.New(output) })
 		defer payer.startServing()()
 		defer close(output)
 		f.writeFile("token", testToken+"\ninvalid\n")
@@ -81,7 +65,7 @@ func TestBlockedLoggerDoesNotFreezeReadiness(t *testing.T) {
 			}
 			return nil
 		}}}
-		payer := f.newConnectorWith(config, func(config *Config) { config.Logger = slog.New(blockingHandler{slog.DiscardHandler, output}) })
+		payer := f.newConnectorWith(config, func(config *Config) { config.LogOutput = logqueue.New(output) })
 		defer payer.startServing()()
 		defer close(output)
 		for _, expectedStatus := range []int{http.StatusOK, http.StatusServiceUnavailable, http.StatusOK} {
@@ -98,7 +82,7 @@ func TestBlockedLoggerDoesNotStopTheIndexRefresh(t *testing.T) {
 		outage.floorHeight.Store(1)
 		output, config := make(blockingWriter), f.buildClientConfig(0, 0)
 		config.HTTPClient = &http.Client{Transport: interceptor{config.HTTPClient.Transport, outage.interceptRequest}}
-		payer := f.newConnectorWith(config, func(config *Config) { config.Logger = slog.New(blockingHandler{slog.DiscardHandler, output}) })
+		payer := f.newConnectorWith(config, func(config *Config) { config.LogOutput = logqueue.New(output) })
 		defer payer.startServing()()
 		defer close(output)
 		payer.sendForPosition(buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", "5", 0), "ACSC")

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -28,7 +27,7 @@ func serveWithoutLedger(t *testing.T, limit int) string {
 	require.NoError(t, os.WriteFile(tokenFile, []byte(testToken), keys.SecretMode))
 	unreachable := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }}}
 	served := require.Value(New(Config{
-		Client: client.Config{URLs: []string{"http://127.0.0.1"}, HTTPClient: unreachable}, TokenFile: tokenFile, EncryptionKeyDirectory: directory, Logger: slog.New(slog.DiscardHandler),
+		Client: client.Config{URLs: []string{"http://127.0.0.1"}, HTTPClient: unreachable}, TokenFile: tokenFile, EncryptionKeyDirectory: directory,
 	}))
 	served.budget.limit = limit
 	listener := require.Value(Listen(api.ListenConfig{Address: "127.0.0.1:0"}))

@@ -24,6 +24,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
 	"github.com/dovetail-clearing/dovetail/internal/firm/h2server"
+	"github.com/dovetail-clearing/dovetail/internal/logqueue"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -57,7 +58,8 @@ type Config struct {
 	AuditOutput    io.Writer
 	// LowBalances has the accounts whose balances are metrics, each in the form F3-1=USD:1000.50 with its alert threshold.
 	LowBalances []string
-	Logger      *slog.Logger
+	// LogOutput gets the log as text. It is optional.
+	LogOutput *logqueue.Writer
 }
 
 // Connector serves one firm's systems.
@@ -72,7 +74,7 @@ type Connector struct {
 	budget   memoryBudget
 	auditLog *auditlog.Log
 	monitor  *monitor
-	logQueue logQueue
+	logger   *slog.Logger
 
 	fileTasks []*fileTask
 
@@ -83,11 +85,12 @@ type Connector struct {
 
 // New reads the files of config, and locks its audit directory until Serve returns.
 func New(config Config) (_ *Connector, err error) {
-	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.LogOutput = cmp.Or(config.LogOutput, logqueue.New(io.Discard))
 	config.Client.Expiry = cmp.Or(config.Client.Expiry, client.DefaultExpiry)
 	// A refusal by one validator would not be final, because another connector may hold the same payment.
 	config.Client.CertifyRejections = true
 	c := &Connector{config: config, firm: config.Client.Firm, metrics: prometheus.NewRegistry(), budget: memoryBudget{limit: budgetBytes}}
+	c.logger = slog.New(slog.NewTextHandler(config.LogOutput, nil))
 	if c.ledger, err = client.New(config.Client); err != nil {
 		return nil, err
 	}
@@ -104,7 +107,7 @@ func New(config Config) (_ *Connector, err error) {
 		return nil, err
 	}
 	for _, access := range []func() error{c.loadTokens, c.loadRoutingTable, c.keyring.loadPrivateKeys, c.auditLog.WriteSnapshot} {
-		c.fileTasks = append(c.fileTasks, &fileTask{access: access, logger: config.Logger})
+		c.fileTasks = append(c.fileTasks, &fileTask{access: access, logger: c.logger})
 	}
 	c.payer = newPayer(c)
 	c.keyring.lifetime = c.payer.lifetime
@@ -158,9 +161,9 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 		ReadTimeout: ioTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ConnState: c.budget.trackConnection, ConnContext: c.budget.addConnectionToContext,
 		BaseContext: func(net.Listener) context.Context { return c.payer.lifetime },
-		ErrorLog:    slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug),
+		ErrorLog:    slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
 	}
-	streams := &h2server.Server{GetBudget: c.budget.getStreamBudget, BaseContext: c.payer.lifetime, MaxStreams: maxConnectionStreams, IOTimeout: ioTimeout, Logger: c.config.Logger}
+	streams := &h2server.Server{GetBudget: c.budget.getStreamBudget, BaseContext: c.payer.lifetime, MaxStreams: maxConnectionStreams, IOTimeout: ioTimeout, Logger: c.logger}
 	streams.Attach(server)
 	c.monitor.listener.Store(listener)
 	ctx, cancel := context.WithCancel(ctx)
@@ -210,20 +213,18 @@ func runPeriodically(ctx context.Context, interval time.Duration, run func(conte
 }
 
 // fileTask reads or writes one file in each reloadInterval. A failed read keeps the file's previous content. A task waits
-// for no validator, other task or logger, which would delay the next revocation.
+// for no validator or other task, which would delay the next revocation.
 type fileTask struct {
-	access              func() error
-	logger              *slog.Logger
-	hasError, isLogging atomic.Bool
+	access   func() error
+	logger   *slog.Logger
+	hasError atomic.Bool
 }
 
 func (t *fileTask) run(context.Context) {
 	err := t.access()
-	if t.hasError.Store(err != nil); err != nil && !t.isLogging.Swap(true) {
-		go func() {
-			defer t.isLogging.Store(false)
-			t.logger.Warn("reload failed", "error", err)
-		}()
+	t.hasError.Store(err != nil)
+	if err != nil {
+		t.logger.Warn("reload failed", "error", err)
 	}
 }
 
@@ -233,6 +234,6 @@ func (c *Connector) hasFileError() bool {
 
 func (c *Connector) refreshKeys(ctx context.Context) {
 	if err := c.keyring.refresh(ctx); err != nil && ctx.Err() == nil {
-		c.logQueue.addCall(func() { c.config.Logger.Warn("reading the encryption keys failed", "error", err) })
+		c.logger.Warn("reading the encryption keys failed", "error", err)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"encoding/xml"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -125,7 +124,7 @@ func (f *fixture) newConnector(firm protocol.FirmID) *testConnector {
 func (f *fixture) newConnectorWith(config client.Config, options ...func(*Config)) *testConnector {
 	settings := Config{
 		Client: config, TokenFile: filepath.Join(f.directory, "token"), EncryptionKeyDirectory: f.getKeyDirectory(config.Firm),
-		RoutingTableFile: filepath.Join(f.directory, "routing.csv"), Logger: slog.New(slog.DiscardHandler),
+		RoutingTableFile: filepath.Join(f.directory, "routing.csv"),
 	}
 	for _, apply := range options {
 		apply(&settings)

@@ -128,14 +128,12 @@ func (c *Connector) checkLedger(ctx context.Context) {
 	}
 	m.health.Store(current)
 	if current.cause != previous.cause && current.cause != "" {
-		c.logQueue.addCall(func() { c.config.Logger.Warn("not ready", "cause", current.cause, "error", err) })
+		c.logger.Warn("not ready", "cause", current.cause, "error", err)
 	} else if current.cause != previous.cause {
-		c.logQueue.addCall(func() { c.config.Logger.Info("ready") })
+		c.logger.Info("ready")
 	}
 	if current.nextVersion != previous.nextVersion && !current.nextVersion.IsSupported() {
-		c.logQueue.addCall(func() {
-			c.config.Logger.Error("upgrade required: this release lacks a protocol version that governance has scheduled", "version", current.nextVersion)
-		})
+		c.logger.Error("upgrade required: this release lacks a protocol version that governance has scheduled", "version", current.nextVersion)
 	}
 }
 
@@ -211,6 +209,8 @@ func (c *Connector) registerMetrics() {
 		return math.Inf(1)
 	})
 	addGauge("max_daily_limit_ratio", "The largest part of a daily_limit that a token has used.", c.computeDailyLimitRatio)
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "dovetail_connector_dropped_log_lines_total", Help: "Log lines that standard error did not take in time."},
+		func() float64 { return float64(c.config.LogOutput.CountDroppedLines()) })
 	c.refusals = factory.NewCounterVec(prometheus.CounterOpts{Name: "dovetail_connector_problems_total", Help: "Requests that got a problem, by its code."}, []string{"code"})
 	labels := []string{"account", "currency"}
 	m.balances = factory.NewGaugeVec(prometheus.GaugeOpts{Name: "dovetail_connector_balance", Help: "The balance of an account of --low-balance, in major units."}, labels)

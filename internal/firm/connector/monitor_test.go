@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
-	"log/slog"
 	"net/http"
 	"os"
 	"regexp"
@@ -13,6 +12,7 @@ import (
 	"testing/synctest"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/logqueue"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -40,7 +40,7 @@ func TestUnsupportedVersionWarnsBeforeItIsActive(t *testing.T) {
 		transport := &versionsTransport{config.HTTPClient.Transport, client.Versions{Active: latest, Pending: pending}}
 		config.HTTPClient = &http.Client{Transport: transport}
 		var log bytes.Buffer
-		payer := f.newConnectorWith(config, func(config *Config) { config.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
+		payer := f.newConnectorWith(config, func(config *Config) { config.LogOutput = logqueue.New(&log) })
 		payer.checkLedger(f.Context())
 		payer.requireResponse("/readyz", "", http.StatusOK)
 		payer.requireResponse("/metrics", "", http.StatusOK, "dovetail_connector_upgrade_required 1")

@@ -199,7 +199,7 @@ func (x *referenceIndex) runRefresh(ctx context.Context) {
 			return
 		case result := <-x.startUpdate():
 			if result.Err != nil && ctx.Err() == nil {
-				x.connector.logQueue.addCall(func() { x.connector.config.Logger.Warn("updating the reference index failed", "error", result.Err) })
+				x.connector.logger.Warn("updating the reference index failed", "error", result.Err)
 			}
 		}
 		pause = min(max(indexRefreshInterval, indexRefreshPauseFactor*time.Since(startTime)), maxIndexRefreshPause)

@@ -87,7 +87,7 @@ func (c *Connector) writeStatement(call *call, query client.StatementQuery, isIn
 	}
 	header := c.deriveHeader(c.firm, statement.ToTime, subject, summary.Account, summary.FromHeight, summary.ToHeight, query.FromTime.UnixNano(), query.ToTime.UnixNano())
 	if err := c.writeEntries(ctx, decoder, iso20022.NewStatementWriter(authorizedWriter{call}, header, statement)); err != nil {
-		c.logQueue.addCall(func() { c.config.Logger.Warn("statement is incomplete", "account", query.Account, "error", err) })
+		c.logger.Warn("statement is incomplete", "account", query.Account, "error", err)
 		panic(http.ErrAbortHandler) // A broken connection tells the caller, which has had status 200.
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/logqueue"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
@@ -99,7 +100,7 @@ func TestBlockedLoggerDelaysNoHandshake(t *testing.T) {
 		// A write to the pipe blocks until it is read.
 		reader, writer := io.Pipe()
 		defer reader.Close()
-		loader.config.Logger = slog.New(slog.NewTextHandler(writer, nil))
+		loader.config.Logger = slog.New(slog.NewTextHandler(logqueue.New(writer), nil))
 		f.check(loader.load())
 		f.check(os.Remove(loader.config.TLSKeyFile))
 		for range 2 {

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
@@ -20,7 +19,7 @@ type ListenConfig struct {
 	Address            string
 	TLSCertificateFile string
 	TLSKeyFile         string
-	// Logger reports a failed reload of the two files. The default is slog.Default.
+	// Logger reports a failed reload of the two files, and must not block. The default is slog.Default.
 	Logger *slog.Logger
 	// Previous, unless nil, is an earlier listener for the same files. Its certificate is served while they are invalid.
 	Previous *Listener
@@ -93,8 +92,6 @@ const certificateReloadInterval = 10 * time.Second
 // certificateLoader lets an operator renew the certificate without restarting the validator.
 type certificateLoader struct {
 	config ListenConfig
-	// isLogging is set while a goroutine logs a failed reload, so that a blocked output delays no handshake.
-	isLogging atomic.Bool
 
 	mutex       sync.Mutex
 	certificate *tls.Certificate
@@ -126,11 +123,8 @@ func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certifica
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if time.Since(l.loadTime) >= certificateReloadInterval {
-		if err := l.load(); err != nil && !l.isLogging.Swap(true) {
-			go func() {
-				defer l.isLogging.Store(false)
-				cmp.Or(l.config.Logger, slog.Default()).Warn("keeping the previous TLS certificate", "error", err)
-			}()
+		if err := l.load(); err != nil {
+			cmp.Or(l.config.Logger, slog.Default()).Warn("keeping the previous TLS certificate", "error", err)
 		}
 	}
 	return l.certificate, nil

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/logqueue"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -16,8 +17,11 @@ import (
 // Options replace a validator's devices. The zero value is a production
 // validator; the lab sets the fields to shape links, inject disk faults and build faulty validators.
 type Options struct {
-	FS            vfs.FS
-	WallClock     func() time.Time
+	FS        vfs.FS
+	WallClock func() time.Time
+	// LogOutput gets the lines of the default Logger. Its own default is a queue before standard error.
+	LogOutput *logqueue.Writer
+	// Logger must not block, because the validator's loops call it.
 	Logger        *slog.Logger
 	WrapSocket    func(transport.Socket) transport.Socket
 	WrapTransport func(transport.Messenger) transport.Messenger
@@ -54,7 +58,10 @@ func (o *Options) setDefaults(config *Config) {
 	if o.resources == nil {
 		o.resources, o.syncHistory, o.lastListener = newResourceSampler(), new(syncHistory), new(atomic.Pointer[api.Listener])
 	}
+	if o.LogOutput == nil {
+		o.LogOutput = logqueue.New(os.Stderr)
+	}
 	if o.Logger == nil {
-		o.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
+		o.Logger = slog.New(slog.NewJSONHandler(o.LogOutput, &slog.HandlerOptions{Level: config.LogLevel}))
 	}
 }

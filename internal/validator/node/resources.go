@@ -114,6 +114,7 @@ func (n *node) logLowResources(logTimes map[[2]string]time.Time) {
 }
 
 func (c stateCollector) collectResources(sink metricSink) {
+	sink.addCounter("dropped_log_lines", "Log lines that standard error did not take in time.", c.node.options.LogOutput.CountDroppedLines())
 	for _, resource := range c.node.listResources() {
 		labels := []string{"resource", "subject", resource.Name, resource.Subject}
 		// Current counts of these could show that a block is being built. The process_ and dovetail_disk_ metrics have them.

@@ -88,6 +88,7 @@ type node struct {
 // not exist, the validator starts in the empty state.
 func Run(ctx context.Context, config Config, options Options) error {
 	options.setDefaults(&config)
+	defer options.LogOutput.Flush()
 	var divergedHead protocol.Hash
 	for isFirstStart := true; isFirstStart || ctx.Err() == nil; isFirstStart = false {
 		needsReopening := false

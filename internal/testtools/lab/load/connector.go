@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -136,6 +135,6 @@ func (d *Driver) newConnector(firm int, directory string) (*firmConnector, *conn
 	}
 	ingress, fallbacks := d.selectLibraryValidators(firm)
 	config.URLs, config.FallbackURLs = recorder.registerURLs(ingress), recorder.registerURLs(fallbacks)
-	server, err := connector.New(connector.Config{Client: config, TokenFile: tokenPath, EncryptionKeyDirectory: directory, Logger: slog.New(slog.DiscardHandler)})
+	server, err := connector.New(connector.Config{Client: config, TokenFile: tokenPath, EncryptionKeyDirectory: directory})
 	return caller, server, err
 }
