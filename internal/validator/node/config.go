@@ -18,6 +18,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
+	"github.com/dovetail-clearing/dovetail/internal/validator/site"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -56,6 +57,8 @@ type Config struct {
 	// BootstrapPeers are contacted in addition to the registry's validators. A validator with an empty
 	// disk needs them only if the genesis validators have all changed address or keys.
 	BootstrapPeers []BootstrapPeer `json:"bootstrap_peers,omitempty"`
+	// Site names the LAN that this validator shares with others of its firm, or is empty.
+	Site string `json:"site,omitempty"`
 	// SendBytesPerSecond fixes the sustained sending rate on the peer network; 0 lets it follow the link.
 	SendBytesPerSecond int `json:"send_bytes_per_second,omitzero"`
 	// FirmRequestsPerSecond is api.Config.FirmRate; 0 selects the default.
@@ -204,6 +207,9 @@ func (c *Config) validate() error {
 				return fmt.Errorf("%s: %w", field.key, err)
 			}
 		}
+	}
+	if err := site.CheckName(c.Site); err != nil {
+		return fmt.Errorf("site: %w", err)
 	}
 	if rate := int64(c.SendBytesPerSecond); rate != 0 && (rate < minSendBytesPerSecond || rate > maxSendBytesPerSecond) {
 		return fmt.Errorf("send_bytes_per_second: is %d, expected %d to %d", rate, minSendBytesPerSecond, int64(maxSendBytesPerSecond))

@@ -47,6 +47,8 @@ var invalidConfigs = []struct{ text, expectedPrefix string }{
 	{addField(`"tls_key_file": "x"`), "tls_certificate_file: is required"},
 	{addField(`"tls_certificate_file": "x"`), "tls_key_file: is required"},
 	{addField(`"log_level": "verbose"`), "log_level: "},
+	{addField(`"site": "London 1"`), `site: is "London 1"`},
+	{addField(`"site": "` + strings.Repeat("a", 33) + `"`), "site: "},
 	{addField(`"send_bytes_per_second": 200`), "send_bytes_per_second: is 200"},
 	{addField(`"firm_requests_per_second": -1`), "firm_requests_per_second: is -1"},
 	{addField(`"send_bytes_per_second": -1`), "send_bytes_per_second: is -1"},
