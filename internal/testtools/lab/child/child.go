@@ -44,9 +44,9 @@ type Spec struct {
 	FirstTwinRoundPeriods     byzantine.RoundPeriods
 	CounterFile               string
 	CounterCount, CounterSlot int
-	// FirmLinkFile has a shaper.FirmLink for each of FirmCount firms.
-	FirmLinkFile string
-	FirmCount    int
+	// FirmLinkFile has a shaper.SharedLink for each of FirmCount firms, and SiteLinkFile for each of SiteCount sites.
+	FirmLinkFile, SiteLinkFile string
+	FirmCount, SiteCount       int
 	// ReportsRoles adds what the validator's broadcasts reveal to its output, and ReportsPeerRoles what
 	// those of its peers do.
 	ReportsRoles, ReportsPeerRoles bool
@@ -169,11 +169,15 @@ func newEnvironment(spec *Spec) (*environment, error) {
 		return nil, err
 	}
 	e := &environment{counters: &sets[spec.CounterSlot], profiler: profiler{prefix: spec.ProfilePrefix}}
-	firmLinks, err := counters.Map[shaper.FirmLink](spec.FirmLinkFile, spec.FirmCount)
+	firmLinks, err := counters.Map[shaper.SharedLink](spec.FirmLinkFile, spec.FirmCount)
 	if err != nil {
 		return nil, err
 	}
-	e.shaper = shaper.New(spec.Shaper, e.counters, &firmLinks[spec.Shaper.Firms[spec.Shaper.Index]])
+	siteLinks, err := counters.Map[shaper.SharedLink](spec.SiteLinkFile, spec.SiteCount)
+	if err != nil {
+		return nil, err
+	}
+	e.shaper = shaper.New(spec.Shaper, e.counters, &siteLinks[spec.Shaper.Sites[spec.Shaper.Index]], &firmLinks[spec.Shaper.Firms[spec.Shaper.Index]])
 	if spec.ReportsRoles {
 		e.tap = newRoleTap(spec)
 	}

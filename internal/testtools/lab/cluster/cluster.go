@@ -133,6 +133,8 @@ func (c *Cluster) getCounterFile() string { return filepath.Join(c.config.Direct
 
 func (c *Cluster) getFirmLinkFile() string { return filepath.Join(c.config.Directory, "firm-links") }
 
+func (c *Cluster) getSiteLinkFile() string { return filepath.Join(c.config.Directory, "site-links") }
+
 func (m *member) initialize() error {
 	c, config := m.cluster, m.buildNodeConfig()
 	if err := c.plan.WriteKeyDirectory(config.KeyDirectory, m.validator); err != nil {

@@ -65,8 +65,8 @@ func (c *Cluster) ApplyFault(ctx context.Context, occurrence *scenario.Occurrenc
 	}
 	record.End = clock.GetMillis()
 	after := counters.Sum(c.counters)
-	for counter := counters.FirstFaultCounter; int(counter) < len(after); counter++ {
-		if after[counter] > before[counter] {
+	for counter := range counters.Counter(len(after)) {
+		if counter.IsFaultEffect() && after[counter] > before[counter] {
 			record.Effects[counter.String()] = after[counter] - before[counter]
 		}
 	}

@@ -104,6 +104,7 @@ func (m *member) buildSpec(control child.Control) child.Spec {
 		FirstTwinRoundPeriods: c.members[m.slot].getSignedPositions(),
 		CounterFile:           c.getCounterFile(), CounterCount: len(c.counters), CounterSlot: m.slot,
 		FirmLinkFile: c.getFirmLinkFile(), FirmCount: len(layout.FirmValidators),
+		SiteLinkFile: c.getSiteLinkFile(), SiteCount: len(layout.SiteValidators),
 		ReportsRoles: c.plan.Schedule.HasAction(scenario.ActionPauseRoles), ReportsPeerRoles: len(c.plan.Hosts) > 1,
 		ProfilePrefix: filepath.Join(c.config.LogDirectory, m.name+"-"),
 		Shaper: shaper.Config{
@@ -114,6 +115,7 @@ func (m *member) buildSpec(control child.Control) child.Spec {
 	for _, peer := range layout.Validators {
 		spec.Shaper.Delays = append(spec.Shaper.Delays, layout.RegionDelays[layout.Validators[m.validator].Region][peer.Region])
 		spec.Shaper.Firms = append(spec.Shaper.Firms, peer.Firm)
+		spec.Shaper.Sites = append(spec.Shaper.Sites, peer.Site)
 	}
 	if c.plan.Schedule.HasAction(scenario.ActionPowerLoss) {
 		spec.UndoDirectory = m.getPath("undo")

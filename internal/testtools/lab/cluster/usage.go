@@ -86,8 +86,10 @@ func (c *Cluster) MeasureUsage(ctx context.Context) {
 		last = c.measureMembers()
 	}
 	lastCounts := counters.Sum(c.counters)
-	for counter := range counters.FirstFaultCounter {
-		usage.Packets[counter.String()] = lastCounts[counter] - firstCounts[counter]
+	for counter := range counters.Counter(len(lastCounts)) {
+		if !counter.IsFaultEffect() {
+			usage.Packets[counter.String()] = lastCounts[counter] - firstCounts[counter]
+		}
 	}
 	for index := range last {
 		// A process that exits by itself takes its accounting with it.

@@ -14,7 +14,7 @@ import (
 // Counter identifies one count.
 type Counter int
 
-// Counters. Those from FirstFaultCounter on show that a fault took effect.
+// Counters. An upgrade's previous release maps the same file, so new counters go at the end, and Set keeps its size.
 const (
 	ReceivedBytes Counter = iota
 	ReceivedPackets
@@ -43,16 +43,21 @@ const (
 	FloodMessages
 	FloodBatches
 	CensoredItems
+	// SiteReceivedBytes are those of ReceivedBytes that came from outside the validator's site.
+	SiteReceivedBytes
+	SiteLinkDroppedPackets
 	count
-
-	FirstFaultCounter = PartitionedPackets
 )
+
+// IsFaultEffect reports whether the counter shows that a fault took effect.
+func (c Counter) IsFaultEffect() bool { return c >= PartitionedPackets && c <= CensoredItems }
 
 var names = [count]string{
 	"received_bytes", "received_packets", "sent_bytes", "sent_packets", "lost_packets", "queue_dropped_packets", "firm_link_dropped_packets",
 	"partitioned_packets", "degraded_packets", "oversized_packets", "second_twin_packets", "second_twin_votes", "unsynced_bytes_dropped", "unsynced_directory_changes_dropped",
 	"failed_writes", "skewed_clock_reads", "conflicting_proposals", "conflicting_committee_votes", "conflicting_stake_votes",
 	"withheld_bodies", "late_priorities", "invalid_blocks", "invalid_votes", "dropped_relays", "flood_messages", "flood_batches", "censored_items",
+	"site_received_bytes", "site_link_dropped_packets",
 }
 
 func (c Counter) String() string { return names[c] }

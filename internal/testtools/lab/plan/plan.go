@@ -81,21 +81,16 @@ func New(s *scenario.Scenario, topology Topology) (*Plan, error) {
 	return p, p.planStakeChanges()
 }
 
-// assignHosts puts validator i on host i modulo the host count. A firm's link is state in shared memory,
-// so with such links each whole firm goes to the host that has the fewest validators so far.
+// assignHosts gives each group of colocated validators to the host that has the fewest validators so far, because
+// a shared link is state in shared memory. Without such groups, validator i is on host i modulo the host count.
 func (p *Plan) assignHosts() error {
+	groups := p.Scenario.ListColocatedGroups(p.Layout)
+	if len(p.Hosts) > len(groups) {
+		return fmt.Errorf("there are %d hosts, expected at most %d: one host runs all validators of a site, and with network.firm_bandwidth_mbit_s all of a firm", len(p.Hosts), len(groups))
+	}
 	p.hostIndexes = make([]int, len(p.Layout.Validators))
-	if p.Scenario.Network.FirmBandwidthMbit == 0 {
-		for validator := range p.hostIndexes {
-			p.hostIndexes[validator] = validator % len(p.Hosts)
-		}
-		return nil
-	}
-	if firmCount := len(p.Layout.FirmValidators); len(p.Hosts) > firmCount {
-		return fmt.Errorf("there are %d hosts, expected at most validators.firm_count (%d): with network.firm_bandwidth_mbit_s, one host runs all validators of a firm", len(p.Hosts), firmCount)
-	}
 	validatorCounts := make([]int, len(p.Hosts))
-	for _, validators := range p.Layout.FirmValidators {
+	for _, validators := range groups {
 		hostIndex := slices.Index(validatorCounts, slices.Min(validatorCounts))
 		validatorCounts[hostIndex] += len(validators)
 		for _, validator := range validators {
@@ -103,6 +98,14 @@ func (p *Plan) assignHosts() error {
 		}
 	}
 	return nil
+}
+
+// GetSiteName returns the site in the configuration of validator, which is empty in a scenario without sites.
+func (p *Plan) GetSiteName(validator int) string {
+	if p.Scenario.Validators.SitesPerFirm == 0 {
+		return ""
+	}
+	return fmt.Sprint("site-", p.Layout.Validators[validator].Site)
 }
 
 // GetHostIndex returns the host that runs validator.

@@ -24,3 +24,26 @@ func TestFirmWithASharedLinkIsOnOneHost(t *testing.T) {
 		t.Errorf("error is %v with more hosts than firms, expected one that names firm_bandwidth_mbit_s", err)
 	}
 }
+
+func TestSiteIsInOneFirmRegionAndHost(t *testing.T) {
+	s, err := scenario.Read("../../../../scenarios/sites-96.json")
+	require.NoError(t, err)
+	s.Validators.Count = 100
+	p, err := New(s, Topology{Hosts: slices.Repeat([]string{"alpha"}, 5), BasePort: 10000})
+	require.NoError(t, err)
+	if siteCount := len(p.Layout.SiteValidators); siteCount != 12 {
+		t.Fatalf("there are %d sites, expected 12", siteCount)
+	}
+	for site, members := range p.Layout.SiteValidators {
+		first := p.Layout.Validators[members[0]]
+		for _, member := range members {
+			validator := p.Layout.Validators[member]
+			if validator.Site != site || validator.Firm != first.Firm || validator.Region != first.Region || p.GetHostIndex(member) != p.GetHostIndex(members[0]) {
+				t.Errorf("site %d has %+v on host %d, and %+v on host %d", site, first, p.GetHostIndex(members[0]), validator, p.GetHostIndex(member))
+			}
+		}
+		if len(members) < 8 || len(members) > 9 {
+			t.Errorf("site %d has %d members, expected 8 or 9", site, len(members))
+		}
+	}
+}

@@ -166,12 +166,14 @@ type Votes struct {
 
 // Resources is what one validator consumed in the measured window.
 type Resources struct {
-	CPUCoresMean          float64   `json:"cpu_cores_mean"`
-	CPUCoresMax           float64   `json:"cpu_cores_max"`
-	ResidentMiBMax        float64   `json:"rss_mib_max"`
-	ReceivedPerPayload    float64   `json:"received_bytes_per_payload_byte"`
-	WrittenPerPayload     float64   `json:"written_bytes_per_payload_byte"`
-	MeanResidentMiBSeries []float64 `json:"rss_mib_mean_every_5_s"`
+	CPUCoresMean       float64 `json:"cpu_cores_mean"`
+	CPUCoresMax        float64 `json:"cpu_cores_max"`
+	ResidentMiBMax     float64 `json:"rss_mib_max"`
+	ReceivedPerPayload float64 `json:"received_bytes_per_payload_byte"`
+	// SiteReceivedPerPayload is what enters the mean site from outside. Without sites, it equals ReceivedPerPayload.
+	SiteReceivedPerPayload float64   `json:"site_received_bytes_per_payload_byte"`
+	WrittenPerPayload      float64   `json:"written_bytes_per_payload_byte"`
+	MeanResidentMiBSeries  []float64 `json:"rss_mib_mean_every_5_s"`
 }
 
 // builder holds what the parts of a report share.
@@ -237,8 +239,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 	fmt.Fprintf(output, "rounds     %d, mean interval %s, max %s, longest gap between blocks with transfers %s, %.1f%% with an extra period, by committee step %v, %d with split votes\n",
 		r.Rounds.Count, formatMillis(r.Rounds.MeanInterval), formatMillis(r.Rounds.MaxInterval), formatMillis(r.Rounds.MaxTransferGap), r.Rounds.ExtraPeriodPercent, r.Rounds.CountByStep, r.Rounds.SplitVoteCount)
-	fmt.Fprintf(output, "validator  %.3f cores, %.0f MiB, %.2f bytes received and %.2f written per payload byte\n",
-		r.Validator.CPUCoresMean, r.Validator.ResidentMiBMax, r.Validator.ReceivedPerPayload, r.Validator.WrittenPerPayload)
+	fmt.Fprintf(output, "validator  %.3f cores, %.0f MiB, %.2f bytes received and %.2f written per payload byte; %.2f enter a site\n",
+		r.Validator.CPUCoresMean, r.Validator.ResidentMiBMax, r.Validator.ReceivedPerPayload, r.Validator.WrittenPerPayload, r.Validator.SiteReceivedPerPayload)
 	fmt.Fprintf(output, "host       %.0f%% CPU; the lab used %.2f cores, and its p99 send delay was %s\n", r.HostCPUPercent, r.LabCPUCores, formatMillis(r.LabSendDelay.P99))
 	for _, phase := range r.LoadPhases {
 		if len(r.LoadPhases) > 1 || phase.Burst != nil {

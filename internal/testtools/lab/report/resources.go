@@ -38,6 +38,8 @@ func (b *builder) addResources() {
 	}
 	if payloadBytes := validatorCount * b.payloadBytes; payloadBytes > 0 {
 		resources.ReceivedPerPayload = roundToDigits(float64(r.Packets[counters.ReceivedBytes.String()])/payloadBytes, 3)
+		sitesPerValidator := float64(len(b.Plan.Layout.SiteValidators)) / float64(len(b.Plan.Layout.Validators))
+		resources.SiteReceivedPerPayload = roundToDigits(float64(r.Packets[counters.SiteReceivedBytes.String()])/(sitesPerValidator*payloadBytes), 3)
 		resources.WrittenPerPayload = roundToDigits(writtenBytes/payloadBytes, 3)
 	}
 	r.NodeCounters, r.NodeMeans = b.Metrics, make(map[string]float64)

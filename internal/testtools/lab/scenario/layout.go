@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -13,12 +14,16 @@ type Validator struct {
 	Firm   int
 	Stake  uint64
 	Region int
+	// Site is an index into Layout.SiteValidators.
+	Site int
 }
 
 // Layout is the network that a scenario's seed gives. A validator's index is also its ID.
 type Layout struct {
 	Validators     []Validator
 	FirmValidators [][]int
+	// SiteValidators has the members of each site. Without sites_per_firm, each validator is a site of one.
+	SiteValidators [][]int
 	TotalStake     uint64
 	RegionDelays   [][]time.Duration
 	// Gateways holds, for each firm, the validators that take its transfers first. It is nil under
@@ -43,14 +48,38 @@ func (s *Scenario) BuildLayout() *Layout {
 			layout.TotalStake += stake
 		}
 	}
-	if s.Network.FirmBandwidthMbit > 0 {
-		for index, validator := range layout.Validators {
-			layout.Validators[index].Region = layout.Validators[layout.FirmValidators[validator.Firm][0]].Region
+	layout.assignSites(s.Validators.SitesPerFirm)
+	for _, group := range s.ListColocatedGroups(layout) {
+		for _, validator := range group {
+			layout.Validators[validator].Region = layout.Validators[group[0]].Region
 		}
 	}
 	layout.RegionDelays = s.drawRegionDelays()
 	layout.Gateways = s.drawGateways(layout)
 	return layout
+}
+
+// assignSites splits each firm evenly into sitesPerFirm sites, or into sites of one if that is 0 or exceeds its size.
+func (l *Layout) assignSites(sitesPerFirm int) {
+	for _, validators := range l.FirmValidators {
+		siteCount := min(cmp.Or(sitesPerFirm, len(validators)), len(validators))
+		for site := range siteCount {
+			members := validators[site*len(validators)/siteCount : (site+1)*len(validators)/siteCount]
+			for _, validator := range members {
+				l.Validators[validator].Site = len(l.SiteValidators)
+			}
+			l.SiteValidators = append(l.SiteValidators, members)
+		}
+	}
+}
+
+// ListColocatedGroups returns the groups of validators that share a region and a host: the firms if they
+// have links of their own, and otherwise the sites.
+func (s *Scenario) ListColocatedGroups(layout *Layout) [][]int {
+	if s.Network.FirmBandwidthMbit > 0 {
+		return layout.FirmValidators
+	}
+	return layout.SiteValidators
 }
 
 func normalizeWeights(weights []float64) []float64 {

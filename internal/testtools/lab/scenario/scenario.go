@@ -67,7 +67,8 @@ type Validators struct {
 	NodeStakeSigma float64 `json:"node_stake_sigma"`
 	EpochRounds    int     `json:"epoch_rounds"`
 	RoundInterval  Millis  `json:"round_interval_ms"`
-	CPUCores       int     `json:"cpu_cores,omitzero"` // 0 is no limit
+	SitesPerFirm   int     `json:"sites_per_firm,omitzero"` // 0 is no sites
+	CPUCores       int     `json:"cpu_cores,omitzero"`      // 0 is no limit
 	// ArchiveLocalBlocks, unless 0, gives the validators of a firm on one host a shared archive with that local_blocks.
 	ArchiveLocalBlocks int `json:"archive_local_blocks,omitzero"`
 }
@@ -81,6 +82,18 @@ type Network struct {
 	LossPercent       float64  `json:"loss_percent"`
 	BandwidthMbit     float64  `json:"bandwidth_mbit_s"`               // 0 is no cap
 	FirmBandwidthMbit float64  `json:"firm_bandwidth_mbit_s,omitzero"` // 0 is no cap
+	SiteBandwidthMbit float64  `json:"site_bandwidth_mbit_s,omitzero"` // 0 is no cap
+	Queue             *Millis  `json:"queue_ms,omitzero"`
+}
+
+const defaultQueueDelay = 200 * time.Millisecond
+
+// GetQueueDelay returns the length of the tail-drop queue in front of every bandwidth cap.
+func (n *Network) GetQueueDelay() time.Duration {
+	if n.Queue == nil {
+		return defaultQueueDelay
+	}
+	return n.Queue.Duration()
 }
 
 // Phase is a period of constant offered load.

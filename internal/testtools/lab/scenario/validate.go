@@ -20,6 +20,8 @@ const (
 	minUndisturbedSeconds = 6
 	maxPacketBytes        = 65_535
 	minArchiveLocalBlocks = 16
+	// minQueueMillis exceeds the 1 ms by which the shaper may pass a packet early.
+	minQueueMillis = 2
 )
 
 func checkRange[T ~int | ~float64](field string, value, low, high T) error {
@@ -55,6 +57,7 @@ func (s *Scenario) Validate() error {
 		checkRange("validators.node_stake_sigma", validators.NodeStakeSigma, 0, 5),
 		checkRange("validators.epoch_rounds", validators.EpochRounds, 4, 1_000_000),
 		checkRange("validators.round_interval_ms", validators.RoundInterval, 50, maxMillis),
+		checkRange("validators.sites_per_firm", validators.SitesPerFirm, 0, MaxValidators),
 		checkRange("validators.cpu_cores", validators.CPUCores, 0, maxCores),
 		checkRange("validators.archive_local_blocks", cmp.Or(validators.ArchiveLocalBlocks, minArchiveLocalBlocks), minArchiveLocalBlocks, 1_000_000),
 		checkRange("network.region_count", network.RegionCount, 1, 256),
@@ -63,6 +66,7 @@ func (s *Scenario) Validate() error {
 		checkRange("network.loss_percent", network.LossPercent, 0, 100),
 		checkRange("network.bandwidth_mbit_s", network.BandwidthMbit, 0, maxBandwidth),
 		checkRange("network.firm_bandwidth_mbit_s", network.FirmBandwidthMbit, 0, maxBandwidth),
+		checkRange("network.site_bandwidth_mbit_s", network.SiteBandwidthMbit, 0, maxBandwidth),
 		checkRange("length of load.phases", len(load.Phases), 1, 1000),
 		checkInterval("load.transfer_bytes", load.TransferBytes, 1, protocol.MaxReferenceBytes+128),
 		checkRange("load.transfers_per_signature", load.TransfersPerSignature, 1, protocol.MaxTransactionTransfers),
@@ -80,6 +84,12 @@ func (s *Scenario) Validate() error {
 		checkRange("load.overdraft_percent", load.OverdraftPercent, 0, 100),
 		checkRange("load.invalid_percent", load.InvalidPercent, 0, 100),
 		checkRange("load.settlements_per_s", load.SettlementsPerSecond, 0, 1000),
+	}
+	if network.Queue != nil {
+		errs = append(errs, checkRange("network.queue_ms", *network.Queue, minQueueMillis, maxMillis))
+	}
+	if network.SiteBandwidthMbit > 0 && validators.SitesPerFirm == 0 {
+		errs = append(errs, errors.New("network.site_bandwidth_mbit_s needs validators.sites_per_firm"))
 	}
 	if len(load.TransferBytes) == 2 {
 		errs = append(errs, checkRange("load.transfers_per_signature times load.transfer_bytes[1]",

@@ -6,6 +6,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
 )
 
+// siteDelay is the one-way delay between two validators of a site.
+const siteDelay = 300 * time.Microsecond
+
 // Rule is one network fault in force.
 type Rule struct {
 	Action scenario.Action // ActionPartition, ActionDegradeNetwork or ActionTwins
@@ -48,10 +51,18 @@ func buildMembership(members []int, count int) []bool {
 	return isMember
 }
 
+// buildLink returns the link to peer without any fault.
+func (c *Config) buildLink(peer int) link {
+	if peer != c.Index && c.Sites[peer] == c.Sites[c.Index] {
+		return link{delay: siteDelay}
+	}
+	return link{delay: c.Delays[peer], jitter: c.Network.Jitter.Duration(), lossRate: c.Network.LossPercent / 100}
+}
+
 func buildConditions(config *Config, rules []Rule) *conditions {
 	result := &conditions{links: make([]link, len(config.Delays)), byteTime: computeByteTime(config.Network.BandwidthMbit)}
-	for peer, delay := range config.Delays {
-		result.links[peer] = link{delay: delay, jitter: config.Network.Jitter.Duration(), lossRate: config.Network.LossPercent / 100}
+	for peer := range result.links {
+		result.links[peer] = config.buildLink(peer)
 	}
 	for _, rule := range rules {
 		isTarget := buildMembership(rule.Targets, len(result.links))

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// maxQueueDelay is the depth of the tail-drop queue in front of a bandwidth cap.
-	maxQueueDelay = 200 * time.Millisecond
 	// maxHeldPackets bounds the memory of each queue. It holds 750 ms of full packets at 1 Gbit/s.
 	maxHeldPackets = 1 << 16
 	maxFreeBuffers = 2048
@@ -20,8 +18,8 @@ type heldPacket struct {
 	dueTime time.Duration
 	address netip.AddrPort
 	data    []byte
-	// awaitsFirmLink is set if the packet enters the firm's link at dueTime.
-	awaitsFirmLink bool
+	// remainingHops, unless empty, makes the packet enter the next shared link at dueTime.
+	remainingHops hopSet
 }
 
 // packetHeap is a binary min-heap on dueTime. Unlike container/heap, it allocates nothing per packet.
@@ -62,12 +60,16 @@ func (h *packetHeap) pop() heldPacket {
 func (h packetHeap) hasDuePacket(now time.Duration) bool { return len(h) > 0 && h[0].dueTime <= now }
 
 // bandwidthCap is one direction of a validator's access link.
-type bandwidthCap struct{ busyUntil time.Duration }
+type bandwidthCap struct {
+	busyUntil time.Duration
+	// maxQueueDelay is the length of the tail-drop queue in front of the cap.
+	maxQueueDelay time.Duration
+}
 
 // admit returns the time at which a packet that arrives at now has passed, or false if the queue is full.
 // The times increase strictly, so a packetHeap keeps the packets in order.
 func (c *bandwidthCap) admit(now time.Duration, size int, byteTime float64) (time.Duration, bool) {
-	if byteTime > 0 && c.busyUntil-now > maxQueueDelay {
+	if byteTime > 0 && c.busyUntil-now > c.maxQueueDelay {
 		return 0, false
 	}
 	c.busyUntil = max(c.busyUntil, now) + max(1, time.Duration(float64(size)*byteTime))

@@ -5,7 +5,6 @@ package shaper
 import (
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,21 +31,22 @@ type Config struct {
 	IsSecondTwin bool
 	// BasePort is the peer port of validator 0. Validator i has BasePort+i, and its second twin has
 	// BasePort+len(Delays)+i, so a port identifies a process.
-	BasePort int
-	Delays   []time.Duration // one-way, by peer
-	Firms    []int           // by peer
-	Network  scenario.Network
-	Seed     [32]byte
+	BasePort     int
+	Delays       []time.Duration // one-way, by peer
+	Firms, Sites []int           // by peer
+	Network      scenario.Network
+	Seed         [32]byte
 }
 
 // Shaper is a transport.Socket once Wrap has been called.
 type Shaper struct {
 	transport.Socket
-	config     Config
-	counters   *counters.Set
-	firmLink   *FirmLink
-	conditions atomic.Pointer[conditions]
-	origin     time.Time
+	config   Config
+	counters *counters.Set
+	// ingressHops and egressHops are in the order in which a packet passes them.
+	ingressHops, egressHops []sharedHop
+	conditions              atomic.Pointer[conditions]
+	origin                  time.Time
 	// lookahead is the longest wait during which the socket is not watched.
 	lookahead time.Duration
 
@@ -68,13 +68,19 @@ type Shaper struct {
 }
 
 // New returns a Shaper with no rules.
-func New(config Config, set *counters.Set, firmLink *FirmLink) *Shaper {
+func New(config Config, set *counters.Set, siteLink, firmLink *SharedLink) *Shaper {
 	s := &Shaper{
-		config: config, counters: set, firmLink: firmLink, origin: time.Now(),
-		lookahead: min(slices.Min(config.Delays)+config.Network.Jitter.Duration()/jitterLookaheadDivisor, maxSleep),
-		random:    rand.New(rand.NewChaCha8(config.Seed)), readBatch: make([]transport.Packet, readBatchPackets),
+		config: config, counters: set, origin: time.Now(), lookahead: maxSleep,
+		ingressCap: bandwidthCap{maxQueueDelay: config.Network.GetQueueDelay()}, egressCap: bandwidthCap{maxQueueDelay: config.Network.GetQueueDelay()},
+		random: rand.New(rand.NewChaCha8(config.Seed)), readBatch: make([]transport.Packet, readBatchPackets),
 		lastDueTimes: make([]time.Duration, len(config.Delays)),
 	}
+	for peer := range config.Delays {
+		link := config.buildLink(peer)
+		s.lookahead = min(s.lookahead, link.delay+link.jitter/jitterLookaheadDivisor)
+	}
+	s.addSharedLink(siteLink, config.Network.SiteBandwidthMbit, config.Sites, counters.SiteLinkDroppedPackets)
+	s.addSharedLink(firmLink, config.Network.FirmBandwidthMbit, config.Firms, counters.FirmLinkDroppedPackets)
 	for index := range s.readBatch {
 		s.readBatch[index].Data = s.receiveBuffers.get()
 	}
@@ -109,8 +115,8 @@ func (s *Shaper) Read(packets []transport.Packet) (int, error) {
 	now := time.Since(s.origin)
 	for s.inFlight.hasDuePacket(now) {
 		packet, isAdmitted := s.inFlight.pop(), false
-		if packet.awaitsFirmLink {
-			s.passFirmLink(&s.firmLink.ingress, now, packet, &s.inFlight, &s.receiveBuffers)
+		if packet.remainingHops != 0 {
+			s.passNextHop(s.ingressHops, now, packet, &s.inFlight, &s.receiveBuffers)
 			continue
 		}
 		if len(s.ingressQueue) < maxHeldPackets {
@@ -123,15 +129,19 @@ func (s *Shaper) Read(packets []transport.Packet) (int, error) {
 			s.receiveBuffers.put(packet.data)
 		}
 	}
-	count, byteCount := 0, 0
+	count, byteCount, siteByteCount := 0, 0, 0
 	for ; count < len(packets) && s.ingressQueue.hasDuePacket(now); count++ {
 		packet := s.ingressQueue.pop()
 		packets[count] = transport.Packet{Address: packet.address, Data: append(packets[count].Data[:0], packet.data...), ArrivalTime: s.origin.Add(packet.dueTime)}
 		byteCount += len(packet.data)
+		if peer := int(packet.address.Port()) - s.config.BasePort; s.config.Sites[peer] != s.config.Sites[s.config.Index] {
+			siteByteCount += len(packet.data)
+		}
 		s.receiveBuffers.put(packet.data)
 	}
 	s.counters.Add(counters.ReceivedPackets, count)
 	s.counters.Add(counters.ReceivedBytes, byteCount)
+	s.counters.Add(counters.SiteReceivedBytes, siteByteCount)
 	return count, nil
 }
 
@@ -169,7 +179,7 @@ func (s *Shaper) holdPacket(current *conditions, packet *transport.Packet) {
 		dueTime = max(dueTime, s.lastDueTimes[peer]+1)
 		s.lastDueTimes[peer] = dueTime
 	}
-	s.inFlight.push(heldPacket{dueTime: dueTime, address: netip.AddrPortFrom(packet.Address.Addr(), uint16(s.config.BasePort+peer)), data: packet.Data, awaitsFirmLink: s.config.crossesFirmLink(peer)})
+	s.inFlight.push(heldPacket{dueTime: dueTime, address: netip.AddrPortFrom(packet.Address.Addr(), uint16(s.config.BasePort+peer)), data: packet.Data, remainingHops: s.selectHops(s.ingressHops, peer)})
 	packet.Data = s.receiveBuffers.get()
 }
 
@@ -204,16 +214,16 @@ func (s *Shaper) Write(packets []transport.Packet) error {
 		if current.links[peer].reachesSecondTwin {
 			packet.Address = netip.AddrPortFrom(packet.Address.Addr(), packet.Address.Port()+uint16(len(current.links)))
 		}
-		crossesFirmLink := s.config.crossesFirmLink(peer)
+		hops := s.selectHops(s.egressHops, peer)
 		switch {
 		case !isAdmitted || len(s.egressQueue) >= maxHeldPackets:
 			s.counters.Add(counters.QueueDroppedPackets, 1)
 		case current.links[peer].dropsSent:
 			s.counters.Add(counters.PartitionedPackets, 1)
-		case len(s.egressQueue) == 0 && dueTime <= now+sendAhead && !crossesFirmLink:
+		case len(s.egressQueue) == 0 && dueTime <= now+sendAhead && hops == 0:
 			s.writeBatch = append(s.writeBatch, packet)
 		default:
-			s.egressQueue.push(heldPacket{dueTime: dueTime, address: packet.Address, data: append(s.sendBuffers.get(), packet.Data...), awaitsFirmLink: crossesFirmLink})
+			s.egressQueue.push(heldPacket{dueTime: dueTime, address: packet.Address, data: append(s.sendBuffers.get(), packet.Data...), remainingHops: hops})
 		}
 	}
 	s.counters.Add(counters.SentPackets, len(packets))
@@ -233,8 +243,8 @@ func (s *Shaper) drainEgressQueue() {
 func (s *Shaper) flushWriteBatch(now time.Duration) error {
 	unqueuedCount := len(s.writeBatch)
 	for s.egressQueue.hasDuePacket(now + sendAhead) {
-		if packet := s.egressQueue.pop(); packet.awaitsFirmLink {
-			s.passFirmLink(&s.firmLink.egress, now, packet, &s.egressQueue, &s.sendBuffers)
+		if packet := s.egressQueue.pop(); packet.remainingHops != 0 {
+			s.passNextHop(s.egressHops, now, packet, &s.egressQueue, &s.sendBuffers)
 		} else {
 			s.writeBatch = append(s.writeBatch, transport.Packet{Address: packet.address, Data: packet.data})
 		}

@@ -69,11 +69,15 @@ func (s *testSocket) Sleep(duration time.Duration) error {
 func (s *testSocket) Wait(deadline time.Time) error { return s.Sleep(time.Until(deadline)) }
 
 func newTestNetwork(conditions scenario.Network, rules ...Rule) *testNetwork {
+	return newTestNetworkWithSites([]int{0, 1, 2, 3}, conditions, rules...)
+}
+
+func newTestNetworkWithSites(sites []int, conditions scenario.Network, rules ...Rule) *testNetwork {
 	network := &testNetwork{queues: make(map[uint16][]transport.Packet)}
-	firms, firmLinks := []int{0, 0, 1, 2}, make([]FirmLink, 3)
+	firms, firmLinks, siteLinks := []int{0, 0, 1, 2}, make([]SharedLink, 3), make([]SharedLink, validatorCount)
 	for index := range 2 * validatorCount {
-		config := Config{Index: index % validatorCount, IsSecondTwin: index >= validatorCount, BasePort: basePort, Delays: slices.Repeat([]time.Duration{linkDelay}, validatorCount), Firms: firms, Network: conditions}
-		shaper := New(config, new(counters.Set), &firmLinks[firms[config.Index]])
+		config := Config{Index: index % validatorCount, IsSecondTwin: index >= validatorCount, BasePort: basePort, Delays: slices.Repeat([]time.Duration{linkDelay}, validatorCount), Firms: firms, Sites: sites, Network: conditions}
+		shaper := New(config, new(counters.Set), &siteLinks[sites[config.Index]], &firmLinks[firms[config.Index]])
 		shaper.Wrap(&testSocket{network: network, address: getAddress(index)})
 		shaper.SetRules(rules)
 		network.shapers = append(network.shapers, shaper)
@@ -137,7 +141,7 @@ func TestBandwidthCapQueuesAndDropsInEachDirection(t *testing.T) {
 			network := newTestNetwork(scenario.Network{}, Rule{Action: scenario.ActionDegradeNetwork, Targets: []int{cappedValidator}, Override: scenario.LinkOverride{BandwidthMbit: new(10.0)}})
 			network.send(0, 1, 1000)
 			deliveries := network.receive(1)
-			if last := deliveries[len(deliveries)-1].delay; math.Abs(float64(len(deliveries)-200)) > 2 || (last-linkDelay-maxQueueDelay).Abs() > 3*time.Millisecond {
+			if last := deliveries[len(deliveries)-1].delay; math.Abs(float64(len(deliveries)-200)) > 2 || (last-linkDelay-200*time.Millisecond).Abs() > 3*time.Millisecond {
 				t.Errorf("cap at validator %d: %d packets arrived, the last after %v", cappedValidator, len(deliveries), last)
 			}
 		})
@@ -175,6 +179,44 @@ func TestFirmLinkIsSharedAndSparesTrafficInsideTheFirm(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Validators 0 and 1 are one site. At 10 Mbit/s, each millisecond of a queue holds one packet.
+func TestQueueLengthAppliesToEveryCap(t *testing.T) {
+	for name, conditions := range map[string]scenario.Network{
+		"validator": {BandwidthMbit: 10}, "site": {SiteBandwidthMbit: 10}, "firm": {FirmBandwidthMbit: 10},
+		"site behind a faster firm": {SiteBandwidthMbit: 10, FirmBandwidthMbit: 100}, "firm behind a faster site": {SiteBandwidthMbit: 10000, FirmBandwidthMbit: 10},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			conditions.Queue = new(scenario.Millis(20))
+			network := newTestNetworkWithSites([]int{0, 0, 1, 2}, conditions)
+			network.send(0, 2, 100)
+			if count := len(network.receive(2)); count < 19 || count > 22 {
+				t.Errorf("%s: %d packets arrived, expected about 20", name, count)
+			}
+		})
+	}
+}
+
+func TestSiteSharesOneLinkAndHasALocalNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetworkWithSites([]int{0, 0, 1, 2}, scenario.Network{SiteBandwidthMbit: 10, Jitter: 100, LossPercent: 10, Reorder: true})
+		network.send(0, 1, 1000)
+		if deliveries := network.receive(1); len(deliveries) != 1000 || deliveries[999].delay > siteDelay+time.Microsecond {
+			t.Errorf("%d of 1000 packets arrived inside the site, the last after %v", len(deliveries), deliveries[len(deliveries)-1].delay)
+		}
+		network.send(0, 2, 150)
+		network.send(1, 2, 150)
+		count := len(network.receive(2))
+		if count < 165 || count > 195 {
+			t.Errorf("%d packets left the site, expected about 180: its queue of 200, less the loss", count)
+		}
+		for validator, expected := range map[int]int{1: 0, 2: 1250 * count} {
+			if actual := network.shapers[validator].counters[counters.SiteReceivedBytes].Load(); actual != uint64(expected) {
+				t.Errorf("validator %d counts %d bytes from other sites, expected %d", validator, actual, expected)
+			}
+		}
+	})
 }
 
 func TestOversizedPacketsAreDroppedOnTheTargetsLinks(t *testing.T) {
@@ -232,7 +274,7 @@ func (s *endlessSocket) Read(packets []transport.Packet) (int, error) {
 }
 
 func BenchmarkReadTwelvePackets(b *testing.B) {
-	shaper := New(Config{BasePort: basePort, Delays: make([]time.Duration, validatorCount), Network: scenario.Network{Jitter: 0.3, Reorder: true, LossPercent: 1}}, new(counters.Set), nil)
+	shaper := New(Config{BasePort: basePort, Delays: make([]time.Duration, validatorCount), Sites: []int{0, 1, 2, 3}, Network: scenario.Network{Jitter: 0.3, Reorder: true, LossPercent: 1}}, new(counters.Set), nil, nil)
 	shaper.Wrap(new(endlessSocket))
 	packets := transport.NewPackets(64)
 	for b.Loop() {
