@@ -93,7 +93,7 @@ func (m *member) buildNodeConfig() node.Config {
 	return node.Config{
 		GenesisFile: c.getGenesisFile(), KeyDirectory: c.members[m.slot].getPath("keys"), DataDirectory: m.getDataDirectory(),
 		PeerAddress: c.plan.FormatAddress(peerHost, portIndex), APIAddress: c.plan.FormatAddress(apiHost, portIndex), LogLevel: c.config.LogLevel,
-		Archive: m.buildArchiveConfig(),
+		Archive: m.buildArchiveConfig(), Site: c.plan.GetSiteName(m.validator),
 	}
 }
 
