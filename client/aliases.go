@@ -122,6 +122,7 @@ const (
 	PreferResults            = wire.PreferResults
 	ResourceAccountRanges    = wire.ResourceAccountRanges
 	ResourceAgentLimit       = wire.ResourceAgentLimit
+	ResourceSocketBuffer     = wire.ResourceSocketBuffer
 	ResourceAllowance        = wire.ResourceAllowance
 	ResourceCertificate      = wire.ResourceCertificate
 	ResourceDescriptors      = wire.ResourceDescriptors

@@ -79,6 +79,7 @@ const (
 	ResourceDisk          = "disk_bytes"
 	ResourceInodes        = "disk_inodes"
 	ResourceDescriptors   = "file_descriptors"
+	ResourceSocketBuffer  = "socket_buffer_bytes"
 	ResourceAllowance     = "allowance_transfers"
 	ResourceAgentLimit    = "agent_daily_minor_units"
 	ResourceValidatorIDs  = "validator_ids"

@@ -115,6 +115,8 @@ func describeResource(resource client.Resource) string {
 		return fmt.Sprintf("the TLS certificate expired %.1f days ago", -days)
 	case resource.Name == client.ResourceCertificate:
 		return fmt.Sprintf("the TLS certificate expires in %.1f days", days)
+	case resource.Name == client.ResourceSocketBuffer:
+		return fmt.Sprintf("the peer socket's %s buffer has %d of %d bytes; raise net.core.rmem_max and net.core.wmem_max", resource.Subject, resource.Remaining, resource.Capacity)
 	case resource.Name == client.ResourceDisk:
 		return fmt.Sprintf("the disk has %.1f of %.1f GB free", float64(resource.Remaining)/1e9, float64(resource.Capacity)/1e9)
 	}

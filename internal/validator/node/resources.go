@@ -10,6 +10,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -49,7 +50,14 @@ func (n *node) listResources() (resources []client.Resource) {
 	if info, err := os.Stat("/proc/self/fd"); err == nil && info.Size() > 0 && unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {
 		resources = append(resources, newResource(client.ResourceDescriptors, "", int64(limit.Cur)-info.Size(), int64(limit.Cur)))
 	}
+	resources = append(resources, newBufferResource("receive", n.bufferSizes.ReceiveBytes), newBufferResource("send", n.bufferSizes.SendBytes))
 	return append(resources, n.listLedgerResources()...)
+}
+
+func newBufferResource(direction string, byteCount int) client.Resource {
+	return client.Resource{
+		Name: client.ResourceSocketBuffer, Subject: direction, Remaining: int64(byteCount), Capacity: transport.MinBufferBytes, IsLow: byteCount < transport.MinBufferBytes,
+	}
 }
 
 func (n *node) listLedgerResources() []client.Resource {

@@ -39,6 +39,7 @@ type node struct {
 	ledger      *ledger.Ledger
 	apiListener *api.Listener
 	transport   *transport.Transport
+	bufferSizes transport.BufferSizes
 	messenger   transport.Messenger
 	pool        *mempool.Pool
 	batchSource BatchSource
@@ -233,10 +234,12 @@ func listenAPI(config Config, logger *slog.Logger, previous *api.Listener) ([]*a
 }
 
 func (n *node) openTransport() error {
-	socket, err := transport.ListenUDP(n.config.PeerAddress)
+	hostSocket, err := transport.ListenUDP(n.config.PeerAddress)
 	if err != nil {
 		return fmt.Errorf("peer_address: %w", err)
 	}
+	n.bufferSizes = hostSocket.GetBufferSizes()
+	var socket transport.Socket = hostSocket
 	if n.options.WrapSocket != nil {
 		socket = n.options.WrapSocket(socket)
 	}

@@ -57,7 +57,7 @@ type readFunc = func() ([]Packet, error)
 func openReader(b *testing.B, strategy string) (readFunc, netip.AddrPort) {
 	packets := NewPackets(batchPackets)
 	if strategy == "net.UDPConn" {
-		conn, err := listenBuffered("127.0.0.1:0")
+		conn, _, err := listenBuffered("127.0.0.1:0")
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // MaxDatagram is the largest UDP payload that a Transport sends or accepts.
@@ -48,6 +50,19 @@ type Socket interface {
 	Close() error
 }
 
+// MinBufferBytes is the least size of each BufferSizes field that carries the peak load. Linux doubles a requested size for its
+// own bookkeeping, so this takes net.core.rmem_max and net.core.wmem_max of 4 MiB.
+const MinBufferBytes = 8 << 20
+
+// BufferSizes are those that the system has granted to a socket.
+type BufferSizes struct{ ReceiveBytes, SendBytes int }
+
+// HostSocket is a Socket of the operating system.
+type HostSocket interface {
+	Socket
+	GetBufferSizes() BufferSizes
+}
+
 // NewPackets returns count packets with buffers for Socket.Read.
 func NewPackets(count int) []Packet {
 	packets := make([]Packet, count)
@@ -58,19 +73,34 @@ func NewPackets(count int) []Packet {
 	return packets
 }
 
-func listenBuffered(address string) (*net.UDPConn, error) {
+func listenBuffered(address string) (conn *net.UDPConn, sizes BufferSizes, _ error) {
 	resolved, err := net.ResolveUDPAddr("udp", address)
 	if err != nil {
-		return nil, err
+		return nil, sizes, err
 	}
-	conn, err := net.ListenUDP("udp", resolved)
+	if conn, err = net.ListenUDP("udp", resolved); err != nil {
+		return nil, sizes, err
+	}
+	if err = errors.Join(conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)); err == nil {
+		sizes, err = readBufferSizes(conn)
+	}
 	if err != nil {
-		return nil, err
+		return nil, sizes, errors.Join(err, conn.Close())
 	}
-	if err := errors.Join(conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)); err != nil {
-		return nil, errors.Join(err, conn.Close())
+	return conn, sizes, nil
+}
+
+func readBufferSizes(conn *net.UDPConn) (sizes BufferSizes, _ error) {
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return sizes, err
 	}
-	return conn, nil
+	var receiveErr, sendErr error
+	err = rawConn.Control(func(descriptor uintptr) {
+		sizes.ReceiveBytes, receiveErr = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF)
+		sizes.SendBytes, sendErr = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF)
+	})
+	return sizes, errors.Join(err, receiveErr, sendErr)
 }
 
 func unmapAddress(address netip.AddrPort) netip.AddrPort {

@@ -38,10 +38,12 @@ type udpSocket struct {
 	localAddress    netip.AddrPort
 	reads           readVector
 	writes          writeVector
+	bufferSizes     BufferSizes
+	neighbors       neighborFilter
 }
 
 // ListenUDP binds a Socket to address, a host:port. An empty host accepts IPv4 and IPv6.
-func ListenUDP(address string) (Socket, error) {
+func ListenUDP(address string) (HostSocket, error) {
 	socket := &udpSocket{descriptor: -1, timerDescriptor: -1}
 	if err := socket.open(address); err != nil {
 		_ = socket.Close()
@@ -52,11 +54,12 @@ func ListenUDP(address string) (Socket, error) {
 
 // open lets package net choose the address family and bind, then keeps only a duplicate descriptor.
 func (s *udpSocket) open(address string) error {
-	conn, err := listenBuffered(address)
+	conn, bufferSizes, err := listenBuffered(address)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
+	s.bufferSizes = bufferSizes
 	s.localAddress = unmapAddress(conn.LocalAddr().(*net.UDPAddr).AddrPort())
 	rawConn, err := conn.SyscallConn()
 	if err != nil {
@@ -99,6 +102,8 @@ func (s *udpSocket) disableFragmentation() error {
 }
 
 func (s *udpSocket) LocalAddress() netip.AddrPort { return s.localAddress }
+
+func (s *udpSocket) GetBufferSizes() BufferSizes { return s.bufferSizes }
 
 func (s *udpSocket) Close() (err error) {
 	s.closeMutex.Lock()

@@ -13,16 +13,17 @@ import (
 // portableSocket serves development on other systems. It wakes a goroutine for every packet.
 type portableSocket struct {
 	*PacketQueue
-	conn *net.UDPConn
+	conn        *net.UDPConn
+	bufferSizes BufferSizes
 }
 
 // ListenUDP binds a Socket to address, a host:port. An empty host accepts IPv4 and IPv6.
-func ListenUDP(address string) (Socket, error) {
-	conn, err := listenBuffered(address)
+func ListenUDP(address string) (HostSocket, error) {
+	conn, bufferSizes, err := listenBuffered(address)
 	if err != nil {
 		return nil, fmt.Errorf("open peer socket on %q: %w", address, err)
 	}
-	socket := &portableSocket{PacketQueue: NewPacketQueue(), conn: conn}
+	socket := &portableSocket{PacketQueue: NewPacketQueue(), conn: conn, bufferSizes: bufferSizes}
 	go socket.receivePackets()
 	return socket, nil
 }
@@ -52,5 +53,7 @@ func (s *portableSocket) Write(packets []Packet) (lastErr error) {
 func (s *portableSocket) LocalAddress() netip.AddrPort {
 	return unmapAddress(s.conn.LocalAddr().(*net.UDPAddr).AddrPort())
 }
+
+func (s *portableSocket) GetBufferSizes() BufferSizes { return s.bufferSizes }
 
 func (s *portableSocket) Close() error { return errors.Join(s.PacketQueue.Close(), s.conn.Close()) }

@@ -44,7 +44,11 @@ func countSegments(packets []Packet) int {
 	return len(packets)
 }
 
-func (s *udpSocket) Write(packets []Packet) (lastErr error) {
+func (s *udpSocket) Write(packets []Packet) error {
+	return s.writePackets(s.dropUnresolvedPackets(packets))
+}
+
+func (s *udpSocket) writePackets(packets []Packet) (lastErr error) {
 	for len(packets) > 0 {
 		count := min(len(packets), batchPackets)
 		sentCount, failedCount, err := s.writeMessages(packets[:count])
@@ -60,7 +64,7 @@ func (s *udpSocket) Write(packets []Packet) (lastErr error) {
 		default:
 			// The kernel refuses to segment packets above the route's MTU, and on some devices.
 			for index := range failed {
-				lastErr = cmp.Or(s.Write(failed[index:][:1]), lastErr)
+				lastErr = cmp.Or(s.writePackets(failed[index:][:1]), lastErr)
 			}
 		}
 	}
