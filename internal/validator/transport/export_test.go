@@ -18,5 +18,5 @@ func (t *Transport) AdvanceCounterToRekey(id protocol.ValidatorID) {
 func (t *Transport) FixSendRate() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.rate.isFixed = true
+	t.scheduler.isFixed = true
 }

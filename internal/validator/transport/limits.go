@@ -33,10 +33,10 @@ func (f *frame) isRateLimited() bool {
 // inboundLimits count the messages and fragments from one peer. A consensus message can cost a
 // signature check, and an honest peer sends only a few in a round.
 var inboundLimits = [queueCount]rateLimit{
-	Consensus:      {perSecond: 300, burst: 1000},
-	Data:           {perSecond: 20_000, burst: 10_000},
-	Fetch:          {perSecond: 20_000, burst: 10_000},
-	controlChannel: {perSecond: 200, burst: 100},
+	Consensus: {perSecond: 300, burst: 1000},
+	Data:      {perSecond: 20_000, burst: 10_000},
+	Fetch:     {perSecond: 20_000, burst: 10_000},
+	Control:   {perSecond: 200, burst: 100},
 }
 
 var (

@@ -2,9 +2,10 @@ package transport
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
@@ -50,8 +51,8 @@ func (d trainDelays) getSpread() time.Duration { return d.highest - d.lowest }
 
 // samplePeer is a recipient of the trains.
 type samplePeer struct {
-	session *session
-	peer    *peer
+	id      protocol.ValidatorID
+	session any
 	// base is the delay without a queue, unless baseAt is 0.
 	base   time.Duration
 	baseAt instant
@@ -74,35 +75,43 @@ type linkSample struct {
 func (s *linkSample) getNoise() time.Duration { return s.jitter / time.Duration(s.pingCount) }
 
 // drawSamplePeers keeps the peers that still have their sessions, and adds random ones.
-func (t *Transport) drawSamplePeers() {
-	s := &t.rate.sample
-	s.peers = slices.DeleteFunc(s.peers, func(known *samplePeer) bool { return known.peer.current != known.session || !known.peer.isReachable() })
-	for draw := 0; draw < 4*samplePeerCount && len(s.peers) < min(samplePeerCount, len(t.ring)); draw++ {
-		p := t.drawPeer(len(t.ring) > samplePeerCount && draw < 2*samplePeerCount)
-		if p.isReachable() && !slices.ContainsFunc(s.peers, func(known *samplePeer) bool { return known.peer == p }) {
-			s.peers = append(s.peers, &samplePeer{session: p.current, peer: p})
+func (c *RateControl) drawSamplePeers() {
+	s := &c.sample
+	s.peers = slices.DeleteFunc(s.peers, func(known *samplePeer) bool { return c.prober.GetSession(known.id) != known.session })
+	for draw := 0; draw < 4*samplePeerCount && len(s.peers) < min(samplePeerCount, len(c.peers)); draw++ {
+		id := c.drawPeer(len(c.peers) > samplePeerCount && draw < 2*samplePeerCount)
+		if session := c.prober.GetSession(id); session != nil && s.findPeer(id) == nil {
+			s.peers = append(s.peers, &samplePeer{id: id, session: session})
 		}
 	}
+}
+
+// findPeer returns nil unless id is in the sample.
+func (s *linkSample) findPeer(id protocol.ValidatorID) *samplePeer {
+	if index := slices.IndexFunc(s.peers, func(known *samplePeer) bool { return known.id == id }); index >= 0 {
+		return s.peers[index]
+	}
+	return nil
 }
 
 // drawPeer draws by stake if isWeighted, because faulty stake can have most of the validators. A few peers may hold nearly
 // all stake, so a sample that is still short needs even draws.
-func (t *Transport) drawPeer(isWeighted bool) *peer {
+func (c *RateControl) drawPeer(isWeighted bool) protocol.ValidatorID {
 	if isWeighted {
-		remaining := t.totalWeight * rand.Float64()
-		for _, p := range t.ring {
-			if remaining -= p.getWeight(); remaining < 0 {
-				return p
+		remaining := c.totalWeight * c.random.Float64()
+		for _, candidate := range c.peers {
+			if remaining -= candidate.Weight; remaining < 0 {
+				return candidate.ID
 			}
 		}
 	}
-	return t.ring[rand.IntN(len(t.ring))]
+	return c.peers[c.random.IntN(len(c.peers))].ID
 }
 
 // startSample measures with a noise of about targetNoise.
-func (t *Transport) startSample(targetNoise time.Duration, now instant) {
-	s := &t.rate.sample
-	t.drawSamplePeers()
+func (c *RateControl) startSample(targetNoise time.Duration, now instant) {
+	s := &c.sample
+	c.drawSamplePeers()
 	for _, known := range s.peers {
 		known.delays, known.hasPaddedPong = [2]trainDelays{}, false
 	}
@@ -110,57 +119,53 @@ func (t *Transport) startSample(targetNoise time.Duration, now instant) {
 		s.pingCount = min(max(int(s.jitter/targetNoise), minTrainPings), s.pingCount)
 	}
 	s.jitter -= s.jitter / 32
-	t.sendTrain(now)
+	c.sendTrain(now)
 }
 
-// sendFillerPulse sends about byteCount to the sample's peers, and then the train afterPulse. The filler is a
-// fragment of a message without fragments, which every receiver discards.
-func (t *Transport) sendFillerPulse(byteCount int, now instant) {
-	const fillerBytes = reducedDatagram - packetOverheadBytes
-	s, sentBytes := &t.rate.sample, 0
+// sendFillerPulse sends about byteCount of padding to the sample's peers, and then the train afterPulse.
+func (c *RateControl) sendFillerPulse(byteCount int, now instant) {
+	s, sentBytes := &c.sample, 0
 	for _, known := range s.peers {
 		for range byteCount / MinPathMTU / len(s.peers) {
-			packet := appendFrameHeader(make([]byte, dataHeaderBytes, reducedDatagram), Data, fragmentFlag, fillerBytes)
-			if !known.session.isExhausted() {
-				t.enqueuePacket(Packet{Address: known.session.address, Data: t.sealFrames(known.peer, packet[:len(packet)+fillerBytes])})
-				sentBytes += MinPathMTU
-			}
+			c.prober.SendPadding(known.id, reducedDatagram)
+			sentBytes += MinPathMTU
 		}
 	}
-	t.sendTrain(now)
+	c.sendTrain(now)
 	s.trains[afterPulse].sentBytes += sentBytes
 }
 
-func (t *Transport) sendTrain(now instant) {
-	s := &t.rate.sample
-	train := pingTrain{sentAt: now, sentBytes: t.pacer.sentBytes}
+func (c *RateControl) sendTrain(now instant) {
+	s := &c.sample
+	train := pingTrain{sentAt: now, sentBytes: c.pacer.sentBytes}
 	if len(s.trains) > 0 {
 		train.sentAt = max(now, s.trains[beforePulse].sentAt+2)
 	}
 	s.trains = append(s.trains, train)
 	for index := range s.pingCount {
 		for _, known := range s.peers {
-			switch p := known.peer; {
-			case p.current != known.session:
+			switch {
+			case c.prober.GetSession(known.id) != known.session:
 			case index == 0 && len(s.trains) > afterPulse:
-				t.sendPing(p, p.current.address, controlPing, train.getPaddedTimestamp(), reducedDatagram)
+				c.prober.SendPing(known.id, train.getPaddedTimestamp(), reducedDatagram)
 			default:
-				t.sendPing(p, p.current.address, controlPing, train.getTimestamp(), 0)
+				c.prober.SendPing(known.id, train.getTimestamp(), 0)
 			}
 		}
 	}
 }
 
-// recordPong takes the answer of p to the ping of timestamp, which arrived at arrival by p's clock.
-func (s *linkSample) recordPong(p *peer, timestamp, arrival, now instant) {
-	index := slices.IndexFunc(s.peers, func(known *samplePeer) bool { return known.peer == p })
+// RecordPong takes the answer of id to the ping of timestamp, which arrived at arrival by the clock of id.
+func (c *RateControl) RecordPong(id protocol.ValidatorID, timestamp, arrival, now instant) {
+	s := &c.sample
+	known := s.findPeer(id)
 	trainIndex := slices.IndexFunc(s.trains, func(train pingTrain) bool {
 		return timestamp == train.getTimestamp() || timestamp == train.getPaddedTimestamp()
 	})
-	if index < 0 || trainIndex < 0 {
+	if known == nil || trainIndex < 0 {
 		return
 	}
-	known, delay := s.peers[index], arrival-timestamp
+	delay := arrival - timestamp
 	switch delays := &known.delays[trainIndex]; delays.count {
 	case s.pingCount:
 		return

@@ -25,9 +25,9 @@ func TestSampleWaitsForEveryPeersPongsAfterAPulse(t *testing.T) {
 const testLinkBytesPerSecond = 25_000_000
 
 // applyPulse evaluates a pulse that the link carries in 100 ms, and that four peers measure with delayError under 300 ms of jitter.
-func applyPulse(sender *Transport, delayError time.Duration) {
+func applyPulse(sender *RateControl, delayError time.Duration) {
 	const pulseTime, sendTime = 100 * time.Millisecond, 15 * time.Millisecond
-	sample := &sender.rate.sample
+	sample := &sender.sample
 	*sample = linkSample{trains: []pingTrain{{}, {sentAt: sendTime, sentBytes: testLinkBytesPerSecond / 10}}, pingCount: maxTrainPings, jitter: 300 * time.Millisecond}
 	for range 4 {
 		after := trainDelays{highest: pulseTime - sendTime + delayError, count: maxTrainPings}
@@ -37,7 +37,7 @@ func applyPulse(sender *Transport, delayError time.Duration) {
 }
 
 func TestNextPulseUndoesARiseAboveTheLink(t *testing.T) {
-	sender := new(Transport)
+	sender := new(RateControl)
 	sender.pacer = NewPacer(20_000_000)
 	applyPulse(sender, -25*time.Millisecond)
 	applyPulse(sender, 0)
@@ -50,18 +50,18 @@ func TestNextPulseUndoesARiseAboveTheLink(t *testing.T) {
 }
 
 func TestInconclusivePulseIsRepeatedOnce(t *testing.T) {
-	sender := new(Transport)
+	sender := new(RateControl)
 	sender.pacer = NewPacer(24_000_000)
 	for index, expectsRepeat := range []bool{true, false} {
 		// The pulse proves under 110% of the rate, and then only what the first has proved.
-		if applyPulse(sender, -15*time.Millisecond); (sender.rate.pulseDue == time.Second) != expectsRepeat {
-			t.Errorf("after pulse %d at 1 s, the next is due at %v; expected a repeat at once: %t", index, sender.rate.pulseDue, expectsRepeat)
+		if applyPulse(sender, -15*time.Millisecond); (sender.pulseDue == time.Second) != expectsRepeat {
+			t.Errorf("after pulse %d at 1 s, the next is due at %v; expected a repeat at once: %t", index, sender.pulseDue, expectsRepeat)
 		}
 	}
 }
 
 func TestOneNoisyPulseDoesNotRaiseTheRateAboveTheLink(t *testing.T) {
-	sender := new(Transport)
+	sender := new(RateControl)
 	sender.pacer = NewPacer(20_000_000)
 	var violation error
 	if applyPulse(sender, -25*time.Millisecond); sender.pacer.bytesPerSecond > testLinkBytesPerSecond {

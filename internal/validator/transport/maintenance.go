@@ -159,7 +159,7 @@ func (t *Transport) expirePeerState(p *peer, now instant) {
 	t.dropPartialMessages(p, now-reassemblyTimeout)
 	if p.current == nil {
 		for channel := range Channel(queueCount) {
-			t.dropExpiredMessages(channel, &p.queues[channel], now)
+			t.scheduler.dropExpiredMessages(channel, &p.queues[channel], now)
 		}
 	} else if p.current.sentAnnouncement != t.announcement {
 		p.needsRekey = true
@@ -189,7 +189,7 @@ func (t *Transport) continueHandshake(p *peer, budget *int, now instant) {
 				t.sendIntroduction(sent.keys, p.address)
 			}
 		}
-		d.sentAt, d.isUrgent = now, p.current == nil && p.hasQueuedMessages()
+		d.sentAt, d.isUrgent = now, p.current == nil && p.queues.hasMessages()
 		d.attemptCount++
 	}
 	t.scheduleMaintenance(roundUpMaintenance(t.getHandshakeDue(p)))

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -21,7 +19,7 @@ func newStakedSender(t *testing.T, peerCount int) *manualTransport {
 	for id := 1; id < len(peers); id++ {
 		connectPair(t, sender, newManualTransport(t, id, peers[:1]), peers[id].ID)
 	}
-	sender.survey.due, sender.rate.isFixed = sender.readClock()+time.Hour, true // No ping is among the packets.
+	sender.survey.due, sender.scheduler.isFixed = sender.readClock()+time.Hour, true // No ping is among the packets.
 	return sender
 }
 
@@ -72,15 +70,15 @@ func TestDataForOnePeerOvertakesALongBroadcast(t *testing.T) {
 	sender.Send(Data, 3, shard)
 	sender.Send(Data, 100, shard)
 	sender.expectRecipients(t, 3, 4, 100, 2, 100, 5, 6)
-	if count := len(sender.takeRecipients(2 * longBroadcastPeers)); count != longBroadcastPeers+13 || sender.readyBytes[Data] != 0 {
-		t.Errorf("%d more packets left and %d bytes remain, expected %d and 0", count, sender.readyBytes[Data], longBroadcastPeers+13)
+	if count := len(sender.takeRecipients(2 * longBroadcastPeers)); count != longBroadcastPeers+13 || sender.GetQueuedBytes(Data) != 0 {
+		t.Errorf("%d more packets left and %d bytes remain, expected %d and 0", count, sender.GetQueuedBytes(Data), longBroadcastPeers+13)
 	}
 }
 
 func TestBulkDataLeavesTheBurstToConsensus(t *testing.T) {
 	const now = time.Hour
 	pacer := NewPacer(23_000_000)
-	pacer.peak = rate.NewLimiter(1, 1<<30) // The peak rate only spreads a burst.
+	pacer.peak = tokenBucket{rate: 1, burst: 1 << 30, tokens: 1 << 30} // The peak rate only spreads a burst.
 	sendBurst := func(channel Channel) (byteCount int) {
 		for ; pacer.GetReadyTime(channel, MaxDatagram) <= now; byteCount += MaxDatagram {
 			pacer.RecordPacket(MaxDatagram, now)

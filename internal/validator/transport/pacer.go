@@ -3,8 +3,6 @@ package transport
 import (
 	"cmp"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -24,23 +22,37 @@ const (
 	packetHeaderBytes = 48
 )
 
+// tokenBucket counts bytes, and may be overdrawn. It replaces rate.Limiter, whose mutex and time.Time arithmetic took
+// most of a packet's scheduling time.
+type tokenBucket struct{ rate, burst, tokens float64 }
+
+func (b *tokenBucket) refill(elapsed time.Duration) {
+	b.tokens = min(b.tokens+float64(elapsed)*1e-9*b.rate, b.burst)
+}
+
+// getRefillTime returns the time until the bucket holds tokens, which is negative if it holds more.
+func (b *tokenBucket) getRefillTime(tokens int) time.Duration {
+	return time.Duration((float64(tokens) - b.tokens) / b.rate * float64(time.Second))
+}
+
 // Pacer keeps a sender below a sustained rate and a peak rate. Its times count from any fixed origin.
 type Pacer struct {
 	bytesPerSecond  int
-	peak, sustained *rate.Limiter
-	// updatedAt is the time of the limiters' latest change.
+	peak, sustained tokenBucket
+	// updatedAt is the time of the buckets' tokens.
 	updatedAt instant
 	// sentBytes is cumulative, and includes packetHeaderBytes for each packet.
 	sentBytes int
-	// Data and Fetch may overdraw the sustained limiter by pulseBytes, and send nothing before pausedUntil.
+	// Data and Fetch may overdraw the sustained bucket by pulseBytes, and send nothing before pausedUntil.
 	pulseBytes  int
 	pausedUntil instant
 }
 
 // NewPacer returns a Pacer for Config.SendBytesPerSecond.
 func NewPacer(bytesPerSecond int) Pacer {
-	p := Pacer{peak: rate.NewLimiter(1, minBulkBurstBytes), sustained: rate.NewLimiter(1, minBulkBurstBytes)}
+	var p Pacer
 	p.setRate(cmp.Or(bytesPerSecond, initialSendBytesPerSecond), 0)
+	p.peak.tokens, p.sustained.tokens = minBulkBurstBytes, minBulkBurstBytes
 	return p
 }
 
@@ -49,30 +61,32 @@ func (p *Pacer) computeBytes(duration time.Duration) int {
 	return int(duration.Seconds() * float64(p.bytesPerSecond))
 }
 
-func (p *Pacer) setRate(bytesPerSecond int, now instant) {
-	p.bytesPerSecond, p.updatedAt = bytesPerSecond, now
-	for limiter, factor := range map[*rate.Limiter]int{p.sustained: 1, p.peak: peakRateFactor} {
-		limiter.SetLimitAt(toTime(now), rate.Limit(factor*bytesPerSecond))
-		limiter.SetBurstAt(toTime(now), max(p.computeBytes(bulkBurstTime), minBulkBurstBytes))
+func (p *Pacer) refillBuckets(now instant) {
+	if now > p.updatedAt {
+		p.peak.refill(now - p.updatedAt)
+		p.sustained.refill(now - p.updatedAt)
+		p.updatedAt = now
 	}
+}
+
+func (p *Pacer) setRate(bytesPerSecond int, now instant) {
+	p.refillBuckets(now)
+	p.bytesPerSecond = bytesPerSecond
+	rate, burst := float64(bytesPerSecond), float64(max(p.computeBytes(bulkBurstTime), minBulkBurstBytes))
+	p.sustained = tokenBucket{rate: rate, burst: burst, tokens: min(p.sustained.tokens, burst)}
+	p.peak = tokenBucket{rate: peakRateFactor * rate, burst: burst, tokens: min(p.peak.tokens, burst)}
 }
 
 // setPulse lets byteCount leave early, at factor times the rate.
 func (p *Pacer) setPulse(byteCount int, factor float64, now instant) {
-	p.pulseBytes, p.updatedAt = byteCount, now
-	p.peak.SetLimitAt(toTime(now), rate.Limit(factor*float64(p.bytesPerSecond)))
+	p.refillBuckets(now)
+	p.pulseBytes, p.peak.rate = byteCount, factor*float64(p.bytesPerSecond)
 }
 
-// spendPeakBurst leaves only keptBytes of the peak limiter's burst, which would by itself fill a short queue.
+// spendPeakBurst leaves only keptBytes of the peak bucket's burst, which would by itself fill a short queue.
 func (p *Pacer) spendPeakBurst(keptBytes int, now instant) {
-	p.updatedAt = now
-	p.peak.ReserveN(toTime(now), max(int(p.peak.TokensAt(toTime(now)))-keptBytes, 0))
-}
-
-// getRefillTime returns when limiter holds tokens.
-func (p *Pacer) getRefillTime(limiter *rate.Limiter, tokens int) instant {
-	missing := float64(tokens) - limiter.TokensAt(toTime(p.updatedAt))
-	return p.updatedAt + time.Duration(missing/float64(limiter.Limit())*float64(time.Second))
+	p.refillBuckets(now)
+	p.peak.tokens = min(p.peak.tokens, float64(keptBytes))
 }
 
 // GetReadyTime returns when channel may send length bytes.
@@ -81,12 +95,14 @@ func (p *Pacer) GetReadyTime(channel Channel, length int) instant {
 	if channel != Data && channel != Fetch {
 		overdraft, earliest = p.computeBytes(consensusBurstTime), 0
 	}
-	return max(earliest, p.getRefillTime(p.peak, length), p.getRefillTime(p.sustained, length-overdraft))
+	return max(earliest, p.updatedAt+max(p.peak.getRefillTime(length), p.sustained.getRefillTime(length-overdraft)))
 }
 
 // RecordPacket counts a packet with a UDP payload of length bytes.
 func (p *Pacer) RecordPacket(length int, now instant) {
-	p.sentBytes, p.updatedAt = p.sentBytes+length+packetHeaderBytes, now
-	p.peak.ReserveN(toTime(now), length+packetHeaderBytes)
-	p.sustained.ReserveN(toTime(now), length+packetHeaderBytes)
+	p.refillBuckets(now)
+	byteCount := length + packetHeaderBytes
+	p.sentBytes += byteCount
+	p.peak.tokens -= float64(byteCount)
+	p.sustained.tokens -= float64(byteCount)
 }

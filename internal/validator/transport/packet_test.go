@@ -51,7 +51,7 @@ func listTestPeers(count int) (peers []Peer) {
 }
 
 func (m *manualTransport) deliverPackets(receiver *manualTransport) {
-	m.pacer = NewPacer(0)
+	m.scheduler.pacer = NewPacer(0)
 	count, _ := m.buildPackets(m.packets)
 	for _, packet := range m.packets[:count] {
 		packet.Address, packet.ArrivalTime = m.address, time.Now()
@@ -198,7 +198,7 @@ func FuzzReceiveFrames(f *testing.F) {
 		fragments = append(appendFrameHeader(fragments, Data, fragmentFlag, MaxPayload), newFragment(1, index, 2).data...)
 	}
 	f.Add(fragments)
-	f.Add(appendControl(appendFrameHeader(nil, controlChannel, 0, controlBytes), controlPong, 1, 1))
+	f.Add(appendControl(appendFrameHeader(nil, Control, 0, controlBytes), controlPong, 1, 1))
 	f.Fuzz(func(t *testing.T, plaintext []byte) {
 		receiver := newManualTransport(t, 0, peers)
 		receiver.Handle(Data, func(protocol.ValidatorID, []byte) {})

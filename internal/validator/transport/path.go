@@ -77,8 +77,7 @@ func (t *Transport) confirmFullPath(p *peer, now instant) {
 func (t *Transport) dropStartedMessages(p *peer) {
 	for channel := range Channel(queueCount) {
 		if queue := &p.queues[channel]; queue.nextFragment > 0 {
-			t.removeFirstMessage(channel, queue)
-			t.channelStats[channel].QueueDrops++
+			t.scheduler.dropFirstMessage(channel, queue)
 		}
 	}
 }
@@ -169,6 +168,6 @@ func (t *Transport) sendPing(p *peer, address netip.AddrPort, kind byte, timesta
 		return
 	}
 	packet := make([]byte, dataHeaderBytes, max(datagramBytes, dataHeaderBytes+frameHeaderBytes+controlBytes+tagBytes))
-	packet = appendControl(appendFrameHeader(packet, controlChannel, 0, controlBytes), kind, timestamp, 0)
+	packet = appendControl(appendFrameHeader(packet, Control, 0, controlBytes), kind, timestamp, 0)
 	t.enqueuePacket(Packet{Address: address, Data: t.sealFrames(p, padPacket(packet, datagramBytes))})
 }

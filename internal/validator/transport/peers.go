@@ -19,7 +19,7 @@ type peer struct {
 	// current sends and receives. previous only receives. pending is a responder's session, which
 	// becomes current with its first packet, so a replayed initiation cannot replace current.
 	current, previous, pending *session
-	queues                     [queueCount]sendQueue
+	queues                     PeerQueues
 	inboundBuckets             [queueCount]peerLimiter
 	lastHeard                  instant
 	roundTrip                  time.Duration
@@ -56,11 +56,22 @@ type peer struct {
 	handshakeBucket, replayBucket  peerLimiter
 }
 
-// compareStakes orders peers by descending stake.
-func compareStakes(a, b *peer) int { return cmp.Compare(b.stake, a.stake) }
+// GetQueues implements Recipient.
+func (p *peer) GetQueues() *PeerQueues { return &p.queues }
+
+// GetStake implements Recipient.
+func (p *peer) GetStake() uint64 { return p.stake }
+
+// GetMaxDatagram implements Recipient.
+func (p *peer) GetMaxDatagram() int {
+	if p.current == nil || p.current.isExhausted() {
+		return 0
+	}
+	return p.path.getMaxDatagram()
+}
 
 func (p *peer) mayUseChannel(channel Channel) bool {
-	return !p.isFetchOnly || channel == Fetch || channel == controlChannel
+	return !p.isFetchOnly || channel == Fetch || channel == Control
 }
 
 func (t *Transport) findHandler(p *peer, channel Channel) Handler {
@@ -130,7 +141,7 @@ func (t *Transport) installSession(p *peer, established *session) {
 	p.markReachable(t.readClock())
 	t.announceFetchOnly(p, t.readClock())
 	for channel := range Channel(queueCount) {
-		t.markQueueReady(channel, p)
+		t.scheduler.markQueueReady(channel, p, &p.queues[channel])
 	}
 }
 
@@ -206,10 +217,11 @@ func (t *Transport) rebuildPeers() {
 	ringStart = min(ringStart, len(ring))
 	t.peersByID, t.ring = peersByID, slices.Concat(ring[ringStart:], ring[:ringStart])
 	t.peersByStake = slices.SortedStableFunc(slices.Values(t.ring), compareStakes)
-	t.totalWeight = 0
-	for _, p := range t.ring {
-		t.totalWeight += p.getWeight()
+	weightedPeers := make([]WeightedPeer, len(t.ring))
+	for index, p := range t.ring {
+		weightedPeers[index] = WeightedPeer{ID: p.id, Weight: p.getWeight()}
 	}
+	t.scheduler.SetPeers(weightedPeers)
 	for _, p := range oldRing {
 		if t.findPeer(p.id) == nil {
 			t.endSessions(p)

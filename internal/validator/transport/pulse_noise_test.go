@@ -17,13 +17,13 @@ func drawTrainDelays(random *rand.Rand, queueDelay, jitter time.Duration) trainD
 }
 
 // evaluateDelays returns a sender at the initial rate after a pulse that the link carries in pulseTime, of which 1/8 is the send time.
-func evaluateDelays(sample linkSample, pulseTime time.Duration, delays [][2]trainDelays) *Transport {
-	sender := new(Transport)
+func evaluateDelays(sample linkSample, pulseTime time.Duration, delays [][2]trainDelays) *RateControl {
+	sender := new(RateControl)
 	sample.trains = []pingTrain{{}, {sentAt: pulseTime / 8, sentBytes: int(testLinkBytesPerSecond * pulseTime.Seconds())}}
 	for _, peerDelays := range delays {
 		sample.peers = append(sample.peers, &samplePeer{delays: peerDelays, hasPaddedPong: true})
 	}
-	sender.pacer, sender.rate.sample = NewPacer(0), sample
+	sender.pacer, sender.sample = NewPacer(0), sample
 	sender.evaluatePulse(sample.peers, time.Second)
 	return sender
 }
@@ -69,7 +69,7 @@ func TestJitterFollowsTheDisagreementOfMostPeers(t *testing.T) {
 			delay := delayMs * time.Millisecond
 			delays = append(delays, [2]trainDelays{{lowest: -spread, count: pingCount}, {lowest: delay, highest: delay, count: pingCount}})
 		}
-		if jitter := evaluateDelays(linkSample{pingCount: pingCount, jitter: spread}, 100*time.Millisecond, delays).rate.sample.jitter; jitter != testCase.expectedJitter {
+		if jitter := evaluateDelays(linkSample{pingCount: pingCount, jitter: spread}, 100*time.Millisecond, delays).sample.jitter; jitter != testCase.expectedJitter {
 			t.Errorf("%s: the jitter is %v, expected %v", name, jitter, testCase.expectedJitter)
 		}
 	}
@@ -77,9 +77,8 @@ func TestJitterFollowsTheDisagreementOfMostPeers(t *testing.T) {
 
 func TestSlowPulseStartsWithoutABurst(t *testing.T) {
 	const bytesPerSecond, now = 56_000_000, time.Second
-	sender := &Transport{outbound: outbound{pacer: NewPacer(bytesPerSecond)}}
-	sender.rate.hasShortQueue, sender.readyBytes[Data] = true, bytesPerSecond
-	sender.startSampleIfBusy(now)
+	sender := &RateControl{pacer: NewPacer(bytesPerSecond), hasShortQueue: true}
+	sender.startSampleIfBusy(bytesPerSecond, now)
 	for sender.pacer.GetReadyTime(Data, MaxDatagram) <= now {
 		sender.pacer.RecordPacket(MaxDatagram, now)
 	}

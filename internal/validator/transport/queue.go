@@ -12,26 +12,13 @@ const (
 	// A peer with no session keeps its newest messages, up to maxWaitingBytes on each channel.
 	maxWaitingBytes = 16 << 10
 	// messageCostBytes is charged for each queued message, so that small ones are bounded too.
-	messageCostBytes   = 128
-	maxFinishedPackets = 4096
-	// Above longBroadcastPeers ready peers, a turn on the Data channel is over 8 ms away at 200 Mbit/s.
-	longBroadcastPeers = 128
+	messageCostBytes = 128
 )
 
 // maxQueueAges are how long a message may wait for a session or for the pacer. Bulk data that waited
 // longer has been requested again.
 var maxQueueAges = [queueCount]time.Duration{
-	Consensus: 2 * time.Second, Data: 500 * time.Millisecond, Fetch: time.Second, controlChannel: 2 * time.Second,
-}
-
-// isQueueFull reports whether queue must refuse a message. Above the limit of a channel, only empty queues
-// accept one. For Data, that limit is a second of sending, and at least the limit of Consensus.
-func (t *Transport) isQueueFull(channel Channel, queue *sendQueue) bool {
-	limit := [queueCount]int{Consensus: 32 << 20, Data: min(max(t.pacer.bytesPerSecond, 32<<20), 512<<20), Fetch: 8 << 20, controlChannel: 1 << 20}[channel]
-	if int(queue.queuedBytes) > max(limit/max(len(t.ring), 1), minPeerQueueBytes) {
-		return true
-	}
-	return queue.isReady && queue.queuedBytes > 0 && t.readyBytes[channel] > limit
+	Consensus: 2 * time.Second, Data: 500 * time.Millisecond, Fetch: time.Second, Control: 2 * time.Second,
 }
 
 // fifo is a queue that reuses its storage while it is small.
@@ -67,142 +54,119 @@ func (f *fifo[T]) popItem() T {
 	return item
 }
 
-// outboundMessage is shared by the queues of all its recipients.
-type outboundMessage struct {
-	data       []byte
-	enqueuedAt instant
+// OutboundMessage is shared by the queues of all its recipients.
+type OutboundMessage struct {
+	Data []byte
+	// Body is the decoded message of a simulator, whose Data has only a length.
+	Body       any
+	EnqueuedAt instant
 	messageID  uint32
 	// referenceCount counts the queues, and the call that is filling them.
 	referenceCount int32
+	isPooled       bool
 }
 
 // packetMessages recycles the messages of about one packet, which are almost all of the traffic.
-var packetMessages = sync.Pool{New: func() any { return &outboundMessage{data: make([]byte, 0, MaxPayload)} }}
+var packetMessages = sync.Pool{New: func() any { return &OutboundMessage{Data: make([]byte, 0, MaxPayload)} }}
 
-func isPacketSized(data []byte) bool { return len(data) > MaxPayload/2 && len(data) <= MaxPayload }
+// copyMessage returns a copy of data with one reference.
+func copyMessage(data []byte, messageID uint32, now instant) *OutboundMessage {
+	var message *OutboundMessage
+	isPooled := len(data) > MaxPayload/2 && len(data) <= MaxPayload
+	if isPooled {
+		message = packetMessages.Get().(*OutboundMessage)
+	} else {
+		message = new(OutboundMessage)
+	}
+	*message = OutboundMessage{Data: append(message.Data[:0], data...), EnqueuedAt: now, messageID: messageID, referenceCount: 1, isPooled: isPooled}
+	return message
+}
 
 // releaseReference ignores nil.
-func (m *outboundMessage) releaseReference() {
+func (m *OutboundMessage) releaseReference() {
 	if m == nil {
 		return
 	}
-	if m.referenceCount--; m.referenceCount == 0 && isPacketSized(m.data) {
+	if m.referenceCount--; m.referenceCount == 0 && m.isPooled {
 		packetMessages.Put(m)
 	}
 }
 
-func (m *outboundMessage) getCost() int32 { return int32(len(m.data) + messageCostBytes) }
+func (m *OutboundMessage) getCost() int32 { return int32(len(m.Data) + messageCostBytes) }
 
 // sendQueue holds one channel's messages for one peer.
 type sendQueue struct {
-	fifo[*outboundMessage]
+	fifo[*OutboundMessage]
 	queuedBytes int32
 	// nextFragment is the index of the first message's next fragment.
 	nextFragment uint8
-	// isReady means that the peer is in outbound.readyPeers and queuedBytes in outbound.readyBytes.
+	// isReady means that the peer is in Scheduler.readyPeers and queuedBytes in Scheduler.readyBytes.
 	isReady bool
-	// isDirect means that the peer is in outbound.directPeers.
+	// isDirect means that the peer is in Scheduler.directPeers.
 	isDirect bool
 }
 
-// outbound is guarded by Transport.mutex.
-type outbound struct {
-	// readyPeers are served in round-robin order, so that a long queue delays only its own peer.
-	readyPeers    [queueCount]fifo[*peer]
-	readyBytes    [queueCount]int
-	packets       fifo[Packet]
-	pacer         Pacer
-	rate          rateControl
-	nextMessageID uint32
-	sendNonce     nonce
-	// directPeers got a Data message of their own during a long broadcast. They stay in readyPeers, and
-	// also get every other Data packet, so that forwards and shard assignments do not wait for a relayed shard.
-	directPeers  fifo[*peer]
-	isDirectTurn bool
-	// turnPackets counts the packets of the first of each channel's readyPeers in its current turn.
-	turnPackets [queueCount]int
-	// dataLeadBytes is what Data has sent more than Fetch, within one datagram either way.
-	dataLeadBytes int
+// PeerQueues holds one peer's messages, by channel. The zero value is empty.
+type PeerQueues [queueCount]sendQueue
+
+func (q *PeerQueues) hasMessages() bool {
+	for channel := range q {
+		if q[channel].getLength() > 0 {
+			return true
+		}
+	}
+	return false
 }
 
-// newMessage returns a copy with one reference, or nil if data exceeds MaxMessage.
-func (t *Transport) newMessage(data []byte) *outboundMessage {
-	if len(data) > MaxMessage {
-		t.logger.Error("message exceeds transport.MaxMessage", "length", len(data), "limit", MaxMessage)
-		return nil
+// isQueueFull reports whether queue must refuse a message. Above the limit of a channel, only empty queues
+// accept one. For Data, that limit is a second of sending, and at least the limit of Consensus.
+func (s *Scheduler) isQueueFull(channel Channel, queue *sendQueue) bool {
+	if queue.queuedBytes == 0 {
+		return false
 	}
-	t.nextMessageID++
-	t.survey.lastMessageAt = t.readClock()
-	var message *outboundMessage
-	if isPacketSized(data) {
-		message = packetMessages.Get().(*outboundMessage)
-	} else {
-		message = new(outboundMessage)
+	limit := [queueCount]int{Consensus: 32 << 20, Data: min(max(s.GetRate(), 32<<20), 512<<20), Fetch: 8 << 20, Control: 1 << 20}[channel]
+	if queue.queuedBytes > minPeerQueueBytes && int(queue.queuedBytes) > limit/max(len(s.peers), 1) {
+		return true
 	}
-	*message = outboundMessage{data: append(message.data[:0], data...), enqueuedAt: t.survey.lastMessageAt, messageID: t.nextMessageID, referenceCount: 1}
-	return message
+	return queue.isReady && s.readyBytes[channel] > limit
 }
 
-// enqueuePacket queues a finished handshake or ping, ahead of every channel.
-func (t *Transport) enqueuePacket(packet Packet) {
-	if t.packets.getLength() < maxFinishedPackets {
-		t.packets.pushItem(packet)
-		signalWake(t.wakeSender)
-	}
-}
-
-func (t *Transport) enqueueMessage(channel Channel, p *peer, message *outboundMessage) {
-	if !p.mayUseChannel(channel) {
-		return
-	}
-	queue := &p.queues[channel]
-	if message == nil || t.isQueueFull(channel, queue) {
-		t.channelStats[channel].QueueDrops++
-		return
-	}
-	if channel == Data && !t.admitData(p, message.enqueuedAt) {
-		return
+// Enqueue queues message for recipient, and reports whether it did. A nil message counts as dropped.
+func (s *Scheduler) Enqueue(channel Channel, recipient Recipient, message *OutboundMessage) bool {
+	queue := &recipient.GetQueues()[channel]
+	if message == nil || s.isQueueFull(channel, queue) {
+		s.stats[channel].QueueDrops++
+		return false
 	}
 	message.referenceCount++
 	queue.pushItem(message)
 	queue.queuedBytes += message.getCost()
 	if queue.isReady {
-		t.readyBytes[channel] += int(message.getCost())
+		s.readyBytes[channel] += int(message.getCost())
 	}
-	if p.current != nil {
-		t.markQueueReady(channel, p)
-		return
+	if recipient.GetMaxDatagram() > 0 {
+		s.markQueueReady(channel, recipient, queue)
+		return true
 	}
 	for queue.queuedBytes > maxWaitingBytes && queue.getLength() > 1 {
-		t.removeFirstMessage(channel, queue)
-		t.channelStats[channel].QueueDrops++
+		s.dropFirstMessage(channel, queue)
 	}
-	t.expediteHandshake(p)
+	return true
 }
 
-func (t *Transport) markQueueReady(channel Channel, p *peer) {
-	queue := &p.queues[channel]
+func (s *Scheduler) markQueueReady(channel Channel, recipient Recipient, queue *sendQueue) {
 	if queue.isReady || queue.getLength() == 0 {
 		return
 	}
 	queue.isReady = true
-	t.readyBytes[channel] += int(queue.queuedBytes)
-	t.readyPeers[channel].pushItem(p)
-	if t.readyPeers[channel].getLength() == 1 {
-		signalWake(t.wakeSender)
+	s.readyBytes[channel] += int(queue.queuedBytes)
+	s.readyPeers[channel].pushItem(recipient)
+	if s.readyPeers[channel].getLength() == 1 {
+		s.driver.WakeSender()
 	}
 }
 
-// expediteData adds p to directPeers if its Data queue would otherwise wait for a long broadcast.
-func (t *Transport) expediteData(p *peer) {
-	queue := &p.queues[Data]
-	if !queue.isDirect && queue.getLength() > 0 && p.current != nil && t.readyPeers[Data].getLength() > longBroadcastPeers {
-		queue.isDirect = true
-		t.directPeers.pushItem(p)
-	}
-}
-
-func (t *Transport) removeFirstMessage(channel Channel, queue *sendQueue) {
+func (s *Scheduler) removeFirstMessage(channel Channel, queue *sendQueue) {
 	const maxIdleCapacity = 4 * bulkTurnPackets
 	message := queue.popItem()
 	cost := message.getCost()
@@ -210,25 +174,20 @@ func (t *Transport) removeFirstMessage(channel Channel, queue *sendQueue) {
 	queue.queuedBytes -= cost
 	queue.nextFragment = 0
 	if queue.isReady {
-		t.readyBytes[channel] -= int(cost)
+		s.readyBytes[channel] -= int(cost)
 	}
 	if queue.getLength() == 0 && cap(queue.items) > maxIdleCapacity {
 		queue.items = nil
 	}
 }
 
-func (t *Transport) dropExpiredMessages(channel Channel, queue *sendQueue, now instant) {
-	for queue.getLength() > 0 && queue.nextFragment == 0 && now-queue.peekItem().enqueuedAt > maxQueueAges[channel] {
-		t.removeFirstMessage(channel, queue)
-		t.channelStats[channel].QueueDrops++
-	}
+func (s *Scheduler) dropFirstMessage(channel Channel, queue *sendQueue) {
+	s.removeFirstMessage(channel, queue)
+	s.stats[channel].QueueDrops++
 }
 
-func (p *peer) hasQueuedMessages() bool {
-	for channel := range p.queues {
-		if p.queues[channel].getLength() > 0 {
-			return true
-		}
+func (s *Scheduler) dropExpiredMessages(channel Channel, queue *sendQueue, now instant) {
+	for queue.getLength() > 0 && queue.nextFragment == 0 && now-queue.peekItem().EnqueuedAt > maxQueueAges[channel] {
+		s.dropFirstMessage(channel, queue)
 	}
-	return false
 }

@@ -2,8 +2,12 @@ package transport
 
 import (
 	"cmp"
+	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
@@ -38,14 +42,42 @@ const (
 	maxPause      = 250 * time.Millisecond
 )
 
-// rateControl keeps the Pacer's rate just under the outbound link's capacity, so that a backlog waits in this
+// Prober sends the packets with which a RateControl measures the link. They precede every channel, and the pacer
+// counts but does not delay them.
+type Prober interface {
+	// GetSession returns a comparable value that changes when the clock of id may have, or nil if id is unreachable.
+	GetSession(id protocol.ValidatorID) any
+	// SendPing pads its datagram to datagramBytes. RateControl.RecordPong takes the answer.
+	SendPing(id protocol.ValidatorID, timestamp instant, datagramBytes int)
+	// SendPadding sends a datagram of datagramBytes that id discards.
+	SendPadding(id protocol.ValidatorID, datagramBytes int)
+	// IsActive reports whether messages were sent recently.
+	IsActive(now instant) bool
+}
+
+// WeightedPeer is a possible recipient of pings, which is drawn in proportion to Weight.
+type WeightedPeer struct {
+	ID     protocol.ValidatorID
+	Weight float64
+}
+
+// RateControl keeps the Pacer's rate just under the outbound link's capacity, so that a backlog waits in this
 // validator, where consensus messages overtake it. The rate survives idle time. See journal/pacing.md.
 //
 // The rate rises only by a pulse: a backlog's first bytes leave early, between two ping trains, and the
 // trains' distance on arrival shows how fast the link carried them. A pulse is bounded in bytes, so it cannot
 // overflow the link however late the answers come. The next pulse can undo a rise. Otherwise the rate falls only if a pause
 // removes the queue that it caused.
-type rateControl struct {
+//
+// It has no socket, clock or lock.
+type RateControl struct {
+	prober      Prober
+	random      *rand.Rand
+	logger      *slog.Logger
+	pacer       Pacer
+	peers       []WeightedPeer
+	totalWeight float64
+
 	isFixed bool
 	sample  linkSample
 	// previous marks the start of the latest interval, and previousQueueDelay is its measurement, if any.
@@ -65,80 +97,98 @@ type rateControl struct {
 	calibrationDue instant
 }
 
-func (t *Transport) getBacklogBytes() int {
-	return t.readyBytes[Consensus] + t.readyBytes[Data] + t.readyBytes[Fetch]
+// NewRateControl returns a RateControl without peers. fixedRate is Config.SendBytesPerSecond.
+func NewRateControl(prober Prober, fixedRate int, random *rand.Rand, logger *slog.Logger, now instant) RateControl {
+	return RateControl{
+		prober: prober, random: random, logger: logger, pacer: NewPacer(fixedRate), isFixed: fixedRate != 0,
+		calibrationDue: now + calibrationDelay + time.Duration(random.Int64N(int64(2*calibrationDelay))),
+	}
 }
 
-// advanceRateControl sends no ping while the link is far from busy.
-func (t *Transport) advanceRateControl(now instant) {
-	control, pacer := &t.rate, &t.pacer
-	switch trains := control.sample.trains; {
-	case control.isFixed:
+// SetPeers replaces the peers, and retains the slice.
+func (c *RateControl) SetPeers(peers []WeightedPeer) {
+	c.peers, c.totalWeight = peers, 0
+	for _, candidate := range peers {
+		c.totalWeight += candidate.Weight
+	}
+}
+
+// GetRate returns the sustained sending rate, in bytes a second.
+func (c *RateControl) GetRate() int { return c.pacer.bytesPerSecond }
+
+// RecordPacket counts a sent packet with a UDP payload of length bytes.
+func (c *RateControl) RecordPacket(length int, now instant) { c.pacer.RecordPacket(length, now) }
+
+// advanceSampling starts or ends a sample, while backlogBytes wait for the pacer. It sends no ping while the link is far from busy.
+func (c *RateControl) advanceSampling(backlogBytes int, now instant) {
+	pacer := &c.pacer
+	switch trains := c.sample.trains; {
+	case c.isFixed:
 	case pacer.pulseBytes > 0:
-		if t.isPulseComplete(now) || t.getBacklogBytes() == 0 {
-			if pacer.sentBytes-trains[0].sentBytes >= pacer.pulseBytes && t.getBacklogBytes() > 0 {
-				control.calibrationDue = 0
+		if c.isPulseComplete(backlogBytes, now) || backlogBytes == 0 {
+			if pacer.sentBytes-trains[0].sentBytes >= pacer.pulseBytes && backlogBytes > 0 {
+				c.calibrationDue = 0
 			}
 			pacer.setPulse(0, peakRateFactor, now)
-			t.sendTrain(now)
+			c.sendTrain(now)
 		}
 	case len(trains) > 0:
 		// The first test spares each packet the second.
-		if now-control.sample.lastPongAt >= minSampleSilence && now >= control.sample.getEndTime() {
-			t.finishSample(now)
+		if now-c.sample.lastPongAt >= minSampleSilence && now >= c.sample.getEndTime() {
+			c.finishSample(now)
 		}
-	case now-control.previous.sentAt >= sampleIntervalPerPing*time.Duration(max(control.sample.pingCount, minTrainPings)) && pacer.GetReadyTime(Data, 0) <= now:
-		t.startSampleIfBusy(now)
+	case now-c.previous.sentAt >= sampleIntervalPerPing*time.Duration(max(c.sample.pingCount, minTrainPings)) && pacer.GetReadyTime(Data, 0) <= now:
+		c.startSampleIfBusy(backlogBytes, now)
 	}
 }
 
 // isPulseComplete ends a pulse with a burst's last packet. A short queue drains between two bursts, so at any other
 // time the padded pings could pass a queue that the pulse has overflowed.
-func (t *Transport) isPulseComplete(now instant) bool {
-	pacer := &t.pacer
-	excessBytes := pacer.sentBytes - t.rate.sample.trains[beforePulse].sentBytes - pacer.pulseBytes
-	isLastBurst := excessBytes >= 0 || t.getBacklogBytes() < t.rate.getQuantumBytes()
+func (c *RateControl) isPulseComplete(backlogBytes int, now instant) bool {
+	pacer := &c.pacer
+	excessBytes := pacer.sentBytes - c.sample.trains[beforePulse].sentBytes - pacer.pulseBytes
+	isLastBurst := excessBytes >= 0 || backlogBytes < c.getQuantumBytes()
 	return excessBytes >= pacingQuantumBytes || isLastBurst && pacer.GetReadyTime(Data, MaxDatagram) > now
 }
 
 // getQuantumBytes returns the least that the sender waits for.
-func (c *rateControl) getQuantumBytes() int {
+func (c *RateControl) getQuantumBytes() int {
 	if c.hasShortQueue {
 		return shortQueueQuantumBytes
 	}
 	return pacingQuantumBytes
 }
 
-func (t *Transport) startSampleIfBusy(now instant) {
-	control, pacer := &t.rate, &t.pacer
-	usedRate := float64(pacer.sentBytes-control.previous.sentBytes) / (now - control.previous.sentAt).Seconds()
-	isBusy := usedRate > busyShare*float64(min(pacer.bytesPerSecond, initialSendBytesPerSecond)) && now-control.previous.sentAt > maxPulseTime
-	isPulseDue := now >= control.pulseDue && t.getBacklogBytes() > pacer.computeBytes(minPulseBacklog)
-	if control.calibrationDue != 0 && now >= control.calibrationDue && !isPulseDue && now-t.survey.lastMessageAt < surveyLifetime {
-		if t.startSample(pulseJitterPerPing, now); 2*len(control.sample.peers) > min(samplePeerCount, len(t.ring)) {
-			control.calibrationDue = 0
-			t.sendFillerPulse(pacer.computeBytes(maxPulseTime), now)
+func (c *RateControl) startSampleIfBusy(backlogBytes int, now instant) {
+	pacer := &c.pacer
+	usedRate := float64(pacer.sentBytes-c.previous.sentBytes) / (now - c.previous.sentAt).Seconds()
+	isBusy := usedRate > busyShare*float64(min(pacer.bytesPerSecond, initialSendBytesPerSecond)) && now-c.previous.sentAt > maxPulseTime
+	isPulseDue := now >= c.pulseDue && backlogBytes > pacer.computeBytes(minPulseBacklog)
+	if c.calibrationDue != 0 && now >= c.calibrationDue && !isPulseDue && c.prober.IsActive(now) {
+		if c.startSample(pulseJitterPerPing, now); 2*len(c.sample.peers) > min(samplePeerCount, len(c.peers)) {
+			c.calibrationDue = 0
+			c.sendFillerPulse(pacer.computeBytes(maxPulseTime), now)
 		}
 		return
 	}
-	if !isBusy && !isPulseDue && control.undrainedRate == 0 {
-		if now-control.previous.sentAt > maxPause {
-			control.previous, control.previousQueueDelay = pingTrain{sentAt: now, sentBytes: pacer.sentBytes}, 0
+	if !isBusy && !isPulseDue && c.undrainedRate == 0 {
+		if now-c.previous.sentAt > maxPause {
+			c.previous, c.previousQueueDelay = pingTrain{sentAt: now, sentBytes: pacer.sentBytes}, 0
 		}
 		return
 	}
 	if !isPulseDue {
-		t.startSample(jitterPerPing, now)
+		c.startSample(jitterPerPing, now)
 		return
 	}
-	t.startSample(pulseJitterPerPing, now)
-	pulseTime, factor := min(basePulseTime+3*control.sample.jitter/2, maxPulseTime), float64(peakRateFactor)
-	if control.sample.jitter == 0 {
+	c.startSample(pulseJitterPerPing, now)
+	pulseTime, factor := min(basePulseTime+3*c.sample.jitter/2, maxPulseTime), float64(peakRateFactor)
+	if c.sample.jitter == 0 {
 		pulseTime = maxPulseTime
 	}
-	pulseTime -= min(2*control.previousQueueDelay, pulseTime/2)
-	if control.hasShortQueue {
-		if factor = slowPulseFactor; control.hasSlowOverflow {
+	pulseTime -= min(2*c.previousQueueDelay, pulseTime/2)
+	if c.hasShortQueue {
+		if factor = slowPulseFactor; c.hasSlowOverflow {
 			factor = 1
 		}
 		pacer.spendPeakBurst(shortQueueQuantumBytes, now)
@@ -146,11 +196,11 @@ func (t *Transport) startSampleIfBusy(now instant) {
 	pacer.setPulse(pacer.computeBytes(pulseTime), factor, now)
 }
 
-func (t *Transport) finishSample(now instant) {
-	control, sample := &t.rate, &t.rate.sample
+func (c *RateControl) finishSample(now instant) {
+	sample := &c.sample
 	answered := sample.listMeasured(beforePulse)
-	queueDelay, undrainedRate := time.Duration(0), control.undrainedRate
-	control.undrainedRate = 0
+	queueDelay, undrainedRate := time.Duration(0), c.undrainedRate
+	c.undrainedRate = 0
 	if len(answered) > 0 {
 		sample.jitter = max(sample.jitter, computeJitter(answered))
 		queueDelay = measureQueueDelay(answered, now)
@@ -162,28 +212,28 @@ func (t *Transport) finishSample(now instant) {
 			known.base += queueDelay
 		}
 		queueDelay = 0
-		t.pacer.setRate(undrainedRate, now)
+		c.pacer.setRate(undrainedRate, now)
 	case isQueued:
-		t.drainQueue(queueDelay, now)
+		c.drainQueue(queueDelay, now)
 	case len(sample.trains) > afterPulse && len(answered) > 0:
-		t.evaluatePulse(answered, now)
+		c.evaluatePulse(answered, now)
 	}
 	if len(answered) > 0 {
 		sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known.delays[beforePulse].count == 0 })
 	}
-	t.logger.Debug("sampled the outbound link", "rate", t.pacer.bytesPerSecond, "queue_delay", queueDelay, "jitter", sample.jitter, "has_pulse", len(sample.trains) > afterPulse, "peers", len(answered))
-	control.previous, control.previousQueueDelay, sample.trains = sample.trains[0], queueDelay, sample.trains[:0]
+	c.logger.Debug("sampled the outbound link", "rate", c.pacer.bytesPerSecond, "queue_delay", queueDelay, "jitter", sample.jitter, "has_pulse", len(sample.trains) > afterPulse, "peers", len(answered))
+	c.previous, c.previousQueueDelay, sample.trains = sample.trains[0], queueDelay, sample.trains[:0]
 }
 
 // drainQueue lowers the rate to what the link carried in the last interval, by at most half, and pauses for
 // the queue that has grown by now.
-func (t *Transport) drainQueue(queueDelay time.Duration, now instant) {
-	control, pacer, train := &t.rate, &t.pacer, t.rate.sample.trains[0]
-	interval, growth := train.sentAt-control.previous.sentAt, max(queueDelay-control.previousQueueDelay, 0)
-	carriedRate := int(linkShare * float64(train.sentBytes-control.previous.sentBytes) / (interval + growth).Seconds())
+func (c *RateControl) drainQueue(queueDelay time.Duration, now instant) {
+	pacer, train := &c.pacer, c.sample.trains[0]
+	interval, growth := train.sentAt-c.previous.sentAt, max(queueDelay-c.previousQueueDelay, 0)
+	carriedRate := int(linkShare * float64(train.sentBytes-c.previous.sentBytes) / (interval + growth).Seconds())
 	// A sender that is not busy shares the queue with others, and a lower rate would only delay its own bursts.
 	minRate := min(pacer.bytesPerSecond, initialSendBytesPerSecond)
-	if float64(train.sentBytes-control.previous.sentBytes) > busyShare*float64(minRate)*interval.Seconds() {
+	if float64(train.sentBytes-c.previous.sentBytes) > busyShare*float64(minRate)*interval.Seconds() {
 		minRate = minSendBytesPerSecond
 	}
 	if queueDelay > maxPause/2 {
@@ -191,64 +241,64 @@ func (t *Transport) drainQueue(queueDelay time.Duration, now instant) {
 	}
 	pause := queueDelay + time.Duration(float64(growth)*float64(now-train.sentAt)/float64(interval))
 	// Jitter that keeps packets in order looks the same, and only a long train tells it from a queue.
-	control.sample.jitter = max(control.sample.jitter, min(queueDelay, maxPause))
-	control.undrainedRate, pacer.pausedUntil = pacer.bytesPerSecond, now+min(pause, maxPause)
-	control.pulseDue, control.pulseInterval = pacer.pausedUntil+minPulseInterval, minPulseInterval
+	c.sample.jitter = max(c.sample.jitter, min(queueDelay, maxPause))
+	c.undrainedRate, pacer.pausedUntil = pacer.bytesPerSecond, now+min(pause, maxPause)
+	c.pulseDue, c.pulseInterval = pacer.pausedUntil+minPulseInterval, minPulseInterval
 	pacer.setRate(max(min(carriedRate, pacer.bytesPerSecond), pacer.bytesPerSecond/2, minRate), now)
 }
 
 // evaluatePulse raises the rate to what the pulse has proved.
-func (t *Transport) evaluatePulse(answered []*samplePeer, now instant) {
-	control, sample, oldRate := &t.rate, &t.rate.sample, t.pacer.bytesPerSecond
+func (c *RateControl) evaluatePulse(answered []*samplePeer, now instant) {
+	sample, oldRate := &c.sample, c.pacer.bytesPerSecond
 	before, after := sample.trains[beforePulse], sample.trains[afterPulse]
 	intact := slices.DeleteFunc(slices.Clone(answered), func(known *samplePeer) bool {
 		return !known.hasPaddedPong || 2*known.delays[afterPulse].count < known.delays[beforePulse].count
 	})
-	rateBeforeRise, likelyRate := control.rateBeforeRise, 0.0
-	if control.rateBeforeRise = 0; 2*len(intact) <= len(answered) {
-		if control.hasSlowOverflow {
-			t.pacer.setRate(max(int(float64(oldRate)/slowPulseFactor), minSendBytesPerSecond), now)
+	rateBeforeRise, likelyRate := c.rateBeforeRise, 0.0
+	if c.rateBeforeRise = 0; 2*len(intact) <= len(answered) {
+		if c.hasSlowOverflow {
+			c.pacer.setRate(max(int(float64(oldRate)/slowPulseFactor), minSendBytesPerSecond), now)
 		}
-		if control.hasShortQueue {
-			control.pulseInterval = 0
+		if c.hasShortQueue {
+			c.pulseInterval = 0
 		}
-		control.hasShortQueue, control.hasSlowOverflow = true, control.hasShortQueue
-		control.calibrationDue = 0 // Filler is not paced, so it would only overflow the queue again.
+		c.hasShortQueue, c.hasSlowOverflow = true, c.hasShortQueue
+		c.calibrationDue = 0 // Filler is not paced, so it would only overflow the queue again.
 	} else {
-		control.hasSlowOverflow = false
+		c.hasSlowOverflow = false
 		sample.jitter = max(sample.jitter, sample.inferJitter(intact))
 		// A queue that held half of a pulse is long enough.
-		control.hasShortQueue = control.hasShortQueue && sample.estimatePulseDelay(intact) < basePulseTime/2
+		c.hasShortQueue = c.hasShortQueue && sample.estimatePulseDelay(intact) < basePulseTime/2
 		sendTime := after.sentAt - before.sentAt
 		duration := max(sendTime+sample.estimatePulseDelay(intact), time.Duration(float64(sendTime+getQuantile(intact, 0.75, (*samplePeer).getPulseDelay))/linkShare))
 		byteCount, likelyDuration := float64(after.sentBytes-before.sentBytes), sendTime+computeLikelyPulseDelay(intact)
 		provedRate := min(byteCount/duration.Seconds(), maxOvershoot*byteCount/(likelyDuration+worstErrorMargins*sample.computeMargin(intact)).Seconds())
 		likelyRate = byteCount / likelyDuration.Seconds()
 		if newRate := int(min(provedRate, peakRateFactor*float64(oldRate))); newRate > oldRate {
-			control.rateBeforeRise = oldRate
-			t.pacer.setRate(newRate, now)
+			c.rateBeforeRise = oldRate
+			c.pacer.setRate(newRate, now)
 		} else if rateBeforeRise > 0 && likelyRate < float64(oldRate) {
 			// The rise was an error of measurement, which a standing queue would show only a round trip later.
-			t.pacer.setRate(min(oldRate, max(int(likelyRate), rateBeforeRise)), now)
+			c.pacer.setRate(min(oldRate, max(int(likelyRate), rateBeforeRise)), now)
 		}
 	}
 	// One noisy pulse must not end a series of rises while its likely rate is still well above the proved one.
-	isInconclusive := control.pulseInterval == 0 && likelyRate >= pulseGain*float64(t.pacer.bytesPerSecond)
-	if float64(t.pacer.bytesPerSecond) >= pulseGain*float64(oldRate) {
-		control.pulseInterval = 0
+	isInconclusive := c.pulseInterval == 0 && likelyRate >= pulseGain*float64(c.pacer.bytesPerSecond)
+	if float64(c.pacer.bytesPerSecond) >= pulseGain*float64(oldRate) {
+		c.pulseInterval = 0
 	} else {
-		control.pulseInterval = min(max(2*control.pulseInterval, minPulseInterval), maxPulseInterval)
+		c.pulseInterval = min(max(2*c.pulseInterval, minPulseInterval), maxPulseInterval)
 		// The slowest peer is replaced, because the limit may be its own link.
 		// Every other time it is the oldest, because faulty peers would otherwise stay until they are the majority.
-		if control.replacesOldest = !control.replacesOldest; len(t.ring) > samplePeerCount {
+		if c.replacesOldest = !c.replacesOldest; len(c.peers) > samplePeerCount {
 			replaced := sample.peers[0]
-			if !control.replacesOldest && 2*len(intact) > len(answered) {
+			if !c.replacesOldest && 2*len(intact) > len(answered) {
 				replaced = slices.MaxFunc(intact, func(a, b *samplePeer) int { return cmp.Compare(a.getPulseDelay(), b.getPulseDelay()) })
 			}
 			sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known == replaced })
 		}
 	}
-	if control.pulseDue = now; !isInconclusive {
-		control.pulseDue += control.pulseInterval
+	if c.pulseDue = now; !isInconclusive {
+		c.pulseDue += c.pulseInterval
 	}
 }

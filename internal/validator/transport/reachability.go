@@ -83,7 +83,7 @@ func (t *Transport) startSurvey(count int, now instant) {
 	if count == 1 {
 		s.due += surveyInterval
 	}
-	spacing := t.totalWeight / float64(count)
+	spacing := t.scheduler.totalWeight / float64(count)
 	remaining := spacing * rand.Float64()
 	for _, p := range t.ring {
 		for remaining -= p.getWeight(); remaining < 0; remaining += spacing {
@@ -127,7 +127,7 @@ func (t *Transport) checkQuorum(now instant) {
 			unreachableWeight += p.getWeight()
 		}
 	}
-	if 3*unreachableWeight >= t.totalWeight {
+	if 3*unreachableWeight >= t.scheduler.totalWeight {
 		t.survey.quorumLostAt = now
 	}
 }

@@ -16,6 +16,11 @@ const socketErrorDelay = 100 * time.Millisecond
 // freshReceiveDelay. A validator that is short of CPU would otherwise see votes and fetched blocks ever later.
 const staleReceiveDelay, freshReceiveDelay = 2 * time.Second, 500 * time.Millisecond
 
+// IsDataStale reports whether to discard the Data of a packet that has waited receiveDelay. wasStale is the previous result.
+func IsDataStale(wasStale bool, receiveDelay time.Duration) bool {
+	return receiveDelay > staleReceiveDelay || wasStale && receiveDelay > freshReceiveDelay
+}
+
 // delivery is a message for a handler, which runs without Transport.mutex.
 type delivery struct {
 	handler Handler
@@ -52,7 +57,7 @@ func (t *Transport) receivePacket(state *inbound, packet Packet) {
 	t.mutex.Lock()
 	now := t.readClock()
 	t.lastReceive, t.receiveDelay = now, min(max(now-packet.ArrivalTime.Sub(t.clockOrigin), 0), maxRoundTrip)
-	state.isStale = t.receiveDelay > staleReceiveDelay || state.isStale && t.receiveDelay > freshReceiveDelay
+	state.isStale = IsDataStale(state.isStale, t.receiveDelay)
 	t.stats.ReceivedPackets++
 	t.stats.ReceivedBytes += uint64(len(packet.Data))
 	var isAccepted bool
@@ -87,13 +92,11 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 		}
 		return false
 	}
-	previousHighest := used.window.highest
 	plaintext, isAuthentic := used.openPacket(packet, &state.nonce)
 	if !isAuthentic || len(plaintext) == 0 {
 		return false
 	}
 	used.window.adaptSize(now)
-	t.packetCounts.recordPacket(used.window.highest-previousHighest, now-used.lastHeard, t.receiveDelay)
 	p.lastHeard, used.lastHeard, p.unansweredCount = now, now, 0
 	switch used {
 	case p.pending:
@@ -137,7 +140,7 @@ func (t *Transport) receiveFrames(state *inbound, p *peer, id sessionID, plainte
 		}
 		plaintext = rest
 		channel, message := received.channel, received.data
-		stats := &t.channelStats[channel]
+		stats := &t.scheduler.stats[channel]
 		if state.isStale && channel == Data {
 			stats.StaleDrops++
 			continue
@@ -153,7 +156,7 @@ func (t *Transport) receiveFrames(state *inbound, p *peer, id sessionID, plainte
 		}
 		stats.ReceivedMessages++
 		stats.ReceivedBytes += uint64(len(message))
-		if channel == controlChannel {
+		if channel == Control {
 			t.receiveControl(p, message, now)
 		} else if handler := t.findHandler(p, channel); handler != nil {
 			state.deliveries = append(state.deliveries, delivery{handler, p.id, message})

@@ -22,7 +22,7 @@ func TestStaleDataIsDiscardedUntilTheSocketIsDrained(t *testing.T) {
 		for _, channel := range []Channel{Consensus, Data, Fetch} {
 			sender.Send(channel, 1, []byte{1})
 		}
-		sender.pacer = NewPacer(0)
+		sender.scheduler.pacer = NewPacer(0)
 		count, _ := sender.buildPackets(sender.packets)
 		for _, packet := range sender.packets[:count] {
 			packet.Address, packet.ArrivalTime = sender.address, time.Now().Add(-step.delay)

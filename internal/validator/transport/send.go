@@ -5,19 +5,53 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
-	"slices"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
 	// writeErrorLogInterval spaces the log lines about packets that the host refuses.
 	writeErrorLogInterval = time.Minute
-	// ConsensusTurnPackets is a peer's turn on the Consensus channel. It holds a priority and a proposal, so
-	// that the first peers have both while the last have neither.
-	ConsensusTurnPackets = 4
-	// bulkTurnPackets is the turn on other channels. The socket sends consecutive packets for one peer as one.
-	bulkTurnPackets = 16
+	maxFinishedPackets    = 4096
 )
+
+// outbound is guarded by Transport.mutex.
+type outbound struct {
+	scheduler *Scheduler
+	// packets are finished, and precede those of scheduler.
+	packets       fifo[Packet]
+	nextMessageID uint32
+	sendNonce     nonce
+}
+
+// newMessage returns a copy with one reference, or nil if data exceeds MaxMessage.
+func (t *Transport) newMessage(data []byte) *OutboundMessage {
+	if len(data) > MaxMessage {
+		t.logger.Error("message exceeds transport.MaxMessage", "length", len(data), "limit", MaxMessage)
+		return nil
+	}
+	t.nextMessageID++
+	t.survey.lastMessageAt = t.readClock()
+	return copyMessage(data, t.nextMessageID, t.survey.lastMessageAt)
+}
+
+// enqueuePacket queues a finished handshake or ping, ahead of every channel.
+func (t *Transport) enqueuePacket(packet Packet) {
+	if t.packets.getLength() < maxFinishedPackets {
+		t.packets.pushItem(packet)
+		signalWake(t.wakeSender)
+	}
+}
+
+func (t *Transport) enqueueMessage(channel Channel, p *peer, message *OutboundMessage) {
+	if !p.mayUseChannel(channel) || channel == Data && message != nil && !t.admitData(p, message.EnqueuedAt) {
+		return
+	}
+	if t.scheduler.Enqueue(channel, p, message) && p.current == nil {
+		t.expediteHandshake(p)
+	}
+}
 
 func (t *Transport) runSender(ctx context.Context) {
 	packets := NewPackets(batchPackets)
@@ -61,10 +95,10 @@ func (t *Transport) buildPackets(packets []Packet) (count int, due instant) {
 	if now >= t.nextMaintenance {
 		t.runMaintenance(now)
 	}
-	t.advanceRateControl(now)
+	t.scheduler.AdvanceRateControl(now)
 	recordPacket := func() {
 		length := len(packets[count].Data)
-		t.pacer.RecordPacket(length, now)
+		t.scheduler.RecordPacket(length, now)
 		t.stats.SentPackets++
 		t.stats.SentBytes += uint64(length)
 		count++
@@ -75,91 +109,28 @@ func (t *Transport) buildPackets(packets []Packet) (count int, due instant) {
 		recordPacket()
 	}
 	for count < len(packets) {
-		order := t.getChannelOrder()
-		index := slices.IndexFunc(order[:], func(channel Channel) bool { return t.readyPeers[channel].getLength() > 0 })
-		if index < 0 {
-			t.advanceRateControl(now)
-			break
+		recipient, frames, readyTime := t.scheduler.TakePacket(now)
+		if recipient == nil {
+			return count, min(t.nextMaintenance, readyTime)
 		}
-		channel := order[index]
-		if t.pacer.GetReadyTime(channel, MaxDatagram) > now {
-			t.advanceRateControl(now)
-			return count, min(t.nextMaintenance, t.pacer.GetReadyTime(channel, t.rate.getQuantumBytes()))
-		}
-		if t.buildNextPacket(channel, &packets[count], now) {
-			recordPacket()
-		}
+		t.encodePacket(recipient.(*peer), frames, &packets[count], now)
+		recordPacket()
 	}
 	return count, t.nextMaintenance
 }
 
-// buildNextPacket serves the peer whose turn it is on channel, and reports whether it had anything to send.
-func (t *Transport) buildNextPacket(channel Channel, packet *Packet, now instant) (isBuilt bool) {
-	if channel == Data {
-		if t.isDirectTurn = !t.isDirectTurn && t.directPeers.getLength() > 0; t.isDirectTurn {
-			p := t.directPeers.popItem()
-			isBuilt, p.queues[Data].isDirect = t.buildDataPacket(p, packet, now), false
-			t.expediteData(p)
-			return isBuilt
-		}
-	}
-	isBuilt = t.buildDataPacket(t.readyPeers[channel].peekItem(), packet, now)
-	t.advanceTurn(channel)
-	return isBuilt
-}
-
-// advanceTurn counts a packet of the first ready peer of channel, and ends its turn if that is due.
-func (t *Transport) advanceTurn(channel Channel) {
-	p := t.readyPeers[channel].peekItem()
-	queue := &p.queues[channel]
-	hasMore := queue.getLength() > 0 && p.current != nil
-	turnLimit := bulkTurnPackets
-	if channel == Consensus {
-		turnLimit = ConsensusTurnPackets
-	}
-	if t.turnPackets[channel]++; hasMore && t.turnPackets[channel] < turnLimit {
-		return
-	}
-	t.turnPackets[channel] = 0
-	t.readyPeers[channel].popItem()
-	if hasMore {
-		t.readyPeers[channel].pushItem(p)
-	} else {
-		queue.isReady = false
-		t.readyBytes[channel] -= int(queue.queuedBytes)
-	}
-}
-
-// getChannelOrder returns the channels by priority. Data and Fetch take turns by bytes, because under
-// overload a round needs the batches of its proposal more than it needs new ones.
-func (t *Transport) getChannelOrder() [queueCount]Channel {
-	if t.dataLeadBytes > 0 {
-		return [queueCount]Channel{controlChannel, Consensus, Fetch, Data}
-	}
-	return [queueCount]Channel{controlChannel, Consensus, Data, Fetch}
-}
-
-// buildDataPacket coalesces whatever fits from all of p's queues, and reports whether there was any.
-func (t *Transport) buildDataPacket(p *peer, packet *Packet, now instant) bool {
-	if p.current != nil && p.current.isExhausted() {
-		p.current = nil
-	}
-	if p.current == nil {
-		return false
-	}
+func (t *Transport) encodePacket(p *peer, frames []OutboundFrame, packet *Packet, now instant) {
 	data := packet.Data[:dataHeaderBytes]
-	var frameBytes [queueCount]int
-	for _, channel := range t.getChannelOrder() {
-		length := len(data)
-		data = t.appendFrames(data, p, channel, now)
-		frameBytes[channel] = len(data) - length
-	}
-	t.dataLeadBytes = min(max(t.dataLeadBytes+frameBytes[Data]-frameBytes[Fetch], -MaxDatagram), MaxDatagram)
-	if len(data) == dataHeaderBytes {
-		return false
+	for _, next := range frames {
+		if next.FragmentCount == 0 {
+			data = appendFrameHeader(data, next.Channel, 0, len(next.Data))
+		} else {
+			data = appendFrameHeader(data, next.Channel, fragmentFlag, fragmentHeaderBytes+len(next.Data))
+			data = append(binary.BigEndian.AppendUint32(data, next.Message.messageID), next.fragmentIndex, next.FragmentCount)
+		}
+		data = append(data, next.Data...)
 	}
 	packet.Address, packet.Data = p.current.address, t.sealFrames(p, p.path.padForConfirmation(data, now))
-	return true
 }
 
 // sealFrames sets the packet flags and encrypts packet for p's current session.
@@ -177,35 +148,30 @@ func (t *Transport) sealFrames(p *peer, packet []byte) []byte {
 	return p.current.sealPacket(packet, &t.sendNonce)
 }
 
-func (t *Transport) appendFrames(packet []byte, p *peer, channel Channel, now instant) []byte {
-	queue, maxDatagram := &p.queues[channel], p.path.getMaxDatagram()
-	maxPayload := maxDatagram - packetOverheadBytes
-	maxFragment := maxPayload - fragmentHeaderBytes
-	for t.dropExpiredMessages(channel, queue, now); queue.getLength() > 0; {
-		message := queue.peekItem()
-		freeBytes := maxDatagram - tagBytes - frameHeaderBytes - len(packet)
-		if len(message.data) <= maxPayload {
-			if len(message.data) > freeBytes {
-				break
-			}
-			packet = append(appendFrameHeader(packet, channel, 0, len(message.data)), message.data...)
-		} else {
-			fragment := message.data[int(queue.nextFragment)*maxFragment:]
-			fragment = fragment[:min(len(fragment), maxFragment)]
-			if fragmentHeaderBytes+len(fragment) > freeBytes {
-				break
-			}
-			fragmentCount := uint8((len(message.data) + maxFragment - 1) / maxFragment)
-			packet = appendFrameHeader(packet, channel, fragmentFlag, fragmentHeaderBytes+len(fragment))
-			packet = append(binary.BigEndian.AppendUint32(packet, message.messageID), queue.nextFragment, fragmentCount)
-			packet = append(packet, fragment...)
-			if queue.nextFragment++; queue.nextFragment < fragmentCount {
-				break
-			}
-		}
-		t.channelStats[channel].SentMessages++
-		t.channelStats[channel].SentBytes += uint64(len(message.data))
-		t.removeFirstMessage(channel, queue)
+// linkDriver implements Driver. The Scheduler calls it under Transport.mutex.
+type linkDriver struct{ *Transport }
+
+func (d linkDriver) WakeSender() { signalWake(d.wakeSender) }
+
+func (d linkDriver) IsActive(now instant) bool { return now-d.survey.lastMessageAt < surveyLifetime }
+
+func (d linkDriver) GetSession(id protocol.ValidatorID) any {
+	if p := d.findPeer(id); p != nil && p.isReachable() {
+		return p.current
 	}
-	return packet
+	return nil
+}
+
+func (d linkDriver) SendPing(id protocol.ValidatorID, timestamp instant, datagramBytes int) {
+	p := d.findPeer(id)
+	d.sendPing(p, p.current.address, controlPing, timestamp, datagramBytes)
+}
+
+// SendPadding sends a fragment of a message without fragments, which every receiver discards.
+func (d linkDriver) SendPadding(id protocol.ValidatorID, datagramBytes int) {
+	if p := d.findPeer(id); !p.current.isExhausted() {
+		paddingBytes := datagramBytes - packetOverheadBytes
+		packet := appendFrameHeader(make([]byte, dataHeaderBytes, datagramBytes), Data, fragmentFlag, paddingBytes)
+		d.enqueuePacket(Packet{Address: p.current.address, Data: d.sealFrames(p, packet[:len(packet)+paddingBytes])})
+	}
 }

@@ -73,8 +73,8 @@ func (t *Transport) GetStats() Stats {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	stats := t.stats
-	stats.SendBytesPerSecond = t.pacer.bytesPerSecond
-	stats.Channels = [ChannelCount]ChannelStats(t.channelStats[:ChannelCount])
+	stats.SendBytesPerSecond = t.scheduler.GetRate()
+	stats.Channels = [ChannelCount]ChannelStats(t.scheduler.stats[:ChannelCount])
 	for _, p := range t.ring {
 		if p.current != nil {
 			stats.ConnectedPeers++
@@ -177,7 +177,7 @@ func appendControl(buffer []byte, kind byte, timestamp, arrival instant) []byte 
 // sendControl sends a ping, or the pong to the packet that is being received.
 func (t *Transport) sendControl(p *peer, kind byte, timestamp, now instant) {
 	data := appendControl(make([]byte, 0, controlBytes), kind, timestamp, now-t.receiveDelay)
-	t.enqueueMessage(controlChannel, p, &outboundMessage{data: data, enqueuedAt: now})
+	t.enqueueMessage(Control, p, &OutboundMessage{Data: data, EnqueuedAt: now})
 }
 
 func (t *Transport) announceFetchOnly(p *peer, now instant) {
@@ -234,5 +234,5 @@ func (t *Transport) receivePong(p *peer, timestamp, arrival, now instant) {
 		*check = addressCheck{}
 	}
 	t.receivePathPong(p, timestamp, now)
-	t.rate.sample.recordPong(p, timestamp, arrival, now)
+	t.scheduler.RecordPong(p.id, timestamp, arrival, now)
 }

@@ -4,6 +4,7 @@ package transport
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,11 +26,11 @@ const (
 	Consensus Channel = iota
 	Data
 	Fetch
-	// controlChannel carries pings, ahead of the others.
-	controlChannel
+	// Control carries pings, ahead of the others. Only a Scheduler accepts it.
+	Control
 )
 
-// ChannelCount is the number of exported channels.
+// ChannelCount is the number of channels that a Transport offers.
 const ChannelCount = 3
 
 const queueCount = ChannelCount + 1
@@ -88,7 +89,6 @@ type Messenger interface {
 	IsReachable(id protocol.ValidatorID) bool
 	GetPeerStatus(id protocol.ValidatorID) PeerStatus
 	Probe(id protocol.ValidatorID)
-	GetPacketCounts() PacketCounts
 	GetQueuedBytes(channel Channel) int
 	GetSendRate() int
 	GetSlowRoundTrip() time.Duration
@@ -125,7 +125,6 @@ type Transport struct {
 	ring []*peer
 	// peersByStake holds them by descending stake, and otherwise in ring order.
 	peersByStake []*peer
-	totalWeight  float64
 
 	outbound
 	maintenance
@@ -133,8 +132,6 @@ type Transport struct {
 	survey          survey
 	reassemblyBytes int
 	stats           Stats
-	packetCounts    PacketCounts
-	channelStats    [queueCount]ChannelStats
 }
 
 var _ Messenger = (*Transport)(nil)
@@ -175,9 +172,14 @@ func newStopped(config Config) (*Transport, error) {
 	if t.lookupHost == nil {
 		t.lookupHost = net.DefaultResolver.LookupNetIP
 	}
-	t.pacer, t.rate.isFixed = NewPacer(config.SendBytesPerSecond), config.SendBytesPerSecond != 0
-	t.rate.calibrationDue = t.readClock() + calibrationDelay + rand.N(2*calibrationDelay)
+	t.scheduler = NewScheduler(linkDriver{t}, config.SendBytesPerSecond, rand.New(rand.NewChaCha8(drawSeed())), t.logger, t.readClock())
 	return t, t.SetKeys(config.Keys)
+}
+
+// drawSeed returns an unpredictable seed, so that no peer knows which others are sampled.
+func drawSeed() (seed [32]byte) {
+	_, _ = cryptorand.Read(seed[:]) // Read never fails.
+	return seed
 }
 
 // Close stops the goroutines and closes the socket. No handler runs after it returns.
@@ -212,7 +214,7 @@ func (t *Transport) Multicast(channel Channel, to []protocol.ValidatorID, messag
 		if p := t.findPeer(id); p != nil {
 			t.enqueueMessage(channel, p, queued)
 			if channel == Data {
-				t.expediteData(p)
+				t.scheduler.ExpediteData(p)
 			}
 		}
 	}
@@ -228,25 +230,21 @@ func (t *Transport) Broadcast(channel Channel, message []byte) {
 	for _, p := range t.peersByStake {
 		t.enqueueMessage(channel, p, queued)
 	}
-	// The peers that an unfinished broadcast has served would otherwise come last in this one. Bulk data
-	// keeps its turns, because its overload must not starve the small validators.
-	if channel == Consensus {
-		t.readyPeers[channel].sortItems(compareStakes)
-	}
+	t.scheduler.FinishBroadcast(channel)
 }
 
 // GetQueuedBytes returns the size of the messages that wait on channel for peers with a session.
 func (t *Transport) GetQueuedBytes(channel Channel) int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.readyBytes[channel]
+	return t.scheduler.GetQueuedBytes(channel)
 }
 
 // GetSendRate returns the estimate of the outbound link's rate, in bytes a second, or Config.SendBytesPerSecond.
 func (t *Transport) GetSendRate() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.pacer.bytesPerSecond
+	return t.scheduler.GetRate()
 }
 
 // signalWake wakes the goroutine that receives from wake, without blocking.
