@@ -41,6 +41,9 @@ const (
 	ActionSetSettlementAgent    // Agent; governance
 	ActionRemoveSettlementAgent // Currency; governance
 	ActionSetAllowance          // Firm, Allowance; governance
+
+	// From protocol version 5.
+	ActionSetRoundInterval // RoundIntervalMillis; governance
 )
 
 var actionTypeNames = []string{
@@ -52,11 +55,12 @@ var actionTypeNames = []string{
 	"set_encryption_key",
 	"set_settlement_agent", "remove_settlement_agent",
 	"set_allowance",
+	"set_round_interval",
 }
 
 // NeedsGovernance reports whether the action belongs in a Proposal rather than an Administration.
 func (t ActionType) NeedsGovernance() bool {
-	return t >= ActionAdmitFirm && t <= ActionSetBlockLimits || t >= ActionSetSettlementAgent && t <= ActionSetAllowance
+	return t >= ActionAdmitFirm && t <= ActionSetBlockLimits || t >= ActionSetSettlementAgent && t <= ActionSetRoundInterval
 }
 
 func (t ActionType) String() string { return formatEnum(actionTypeNames, t) }
@@ -94,6 +98,8 @@ type Action struct {
 	EncryptionKey PublicKey        `json:"encryption_key,omitzero"`
 	Agent         *SettlementAgent `json:"agent,omitzero"`
 	Allowance     Allowance        `json:"allowance,omitzero"`
+
+	RoundIntervalMillis uint32 `json:"round_interval_ms,omitzero"`
 }
 
 // Code implements codec.Message.
@@ -164,6 +170,8 @@ func (a *Action) Code(c *codec.Coder) {
 	case ActionSetAllowance:
 		codec.Uint16(c, &a.Firm)
 		a.Allowance.Code(c)
+	case ActionSetRoundInterval:
+		codec.Uint32(c, &a.RoundIntervalMillis)
 	default:
 		c.Fail(fmt.Errorf("unknown action type %d", uint8(a.Type)))
 	}

@@ -38,6 +38,9 @@ type Header struct {
 	ProposedManifestHash Hash `json:"proposed_manifest_hash,omitzero"`
 	// HistoryRoot is the Merkle root of the hashes of the blocks from height 1 to the parent. From version 3.
 	HistoryRoot Hash `json:"history_root,omitzero"`
+	// RoundIntervalMillis is the interval that governance has set for this epoch, or 0 if that of genesis still applies.
+	// See Parameters.GetRoundInterval. From version 5.
+	RoundIntervalMillis uint32 `json:"round_interval_ms,omitzero"`
 }
 
 // GetProposedManifestHash returns the hash of the manifest that consensus votes on.
@@ -73,6 +76,9 @@ func (h *Header) Code(c *codec.Coder) {
 	}
 	if rules.CommitsHistory {
 		c.Fixed(h.HistoryRoot[:])
+	}
+	if rules.CommitsRoundInterval {
+		codec.Uint32(c, &h.RoundIntervalMillis)
 	}
 }
 

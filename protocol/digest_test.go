@@ -101,7 +101,7 @@ func TestRoundScheduleMakesUpAtMostFewRounds(t *testing.T) {
 	parameters := NewParameters("test")
 	parent := &Header{Height: 1, NextRoundTime: 100_000}
 	for timestamp, expected := range map[Time]Time{100_000: 102_000, 101_500: 102_000, 200_000: 196_000, 50_000: 54_000} {
-		if actual := parameters.ComputeNextRoundTime(parent, timestamp); actual != expected {
+		if actual := parameters.ComputeNextRoundTime(parent, &Header{Timestamp: timestamp}); actual != expected {
 			t.Errorf("timestamp %d: next round at %d, expected %d", timestamp, actual, expected)
 		}
 	}

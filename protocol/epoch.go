@@ -7,7 +7,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-// Parameters are the consensus constants that genesis fixes.
+// Parameters are the consensus constants that genesis fixes. RoundIntervalMillis is only the initial interval; see
+// GetRoundInterval.
 type Parameters struct {
 	NetworkName         string `json:"network_name"`
 	RoundIntervalMillis uint32 `json:"round_interval_ms"`
@@ -89,20 +90,6 @@ func (p *Parameters) GetCheckpointInterval() uint64 {
 func (p *Parameters) GetCheckpointHeight(height uint64) uint64 {
 	interval := p.GetCheckpointInterval()
 	return (max(height, interval+1) - interval - 1) / interval * interval
-}
-
-// maxScheduleLagRounds bounds the number of rounds made up after a stall.
-const maxScheduleLagRounds = 3
-
-// ComputeNextRoundTime returns Header.NextRoundTime for the child of parent with the given timestamp.
-// The schedule advances by one interval a block, so late rounds are made up, but it stays between
-// two intervals before timestamp and two intervals after it.
-func (p *Parameters) ComputeNextRoundTime(parent *Header, timestamp Time) Time {
-	interval := Time(p.RoundIntervalMillis)
-	if parent.Height == 0 {
-		return timestamp + interval
-	}
-	return interval + min(max(parent.NextRoundTime, timestamp-maxScheduleLagRounds*interval), timestamp+interval)
 }
 
 // ComputeSeedAccumulator returns Header.SeedAccumulator for the child of parent, whose proposer has

@@ -44,6 +44,8 @@ type Rules struct {
 	DefaultAllowance, OperationAllowance Allowance
 	// StoresRefillAtChange makes a firm's new allowance apply from its block, instead of from the firm's last charge.
 	StoresRefillAtChange bool
+	// CommitsRoundInterval gives a header its RoundIntervalMillis.
+	CommitsRoundInterval bool
 }
 
 // HasAllowances reports whether execution charges firms' allowances.
@@ -118,7 +120,7 @@ var rulesByVersion = []Rules{
 		StoresRefillAtChange:          true,
 	},
 	{
-		LastActionType:                ActionSetAllowance,
+		LastActionType:                ActionSetRoundInterval,
 		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: HighestBlockBatchCount},
 		BaseEntryLimit:                1 << 19, // 2 s of 250,000 transfers/s
 		ConsensusMessageFormat:        1,
@@ -138,5 +140,6 @@ var rulesByVersion = []Rules{
 		DefaultAllowance:              Allowance{TransfersPerSecond: 8000, Burst: 10_000_000},
 		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
 		StoresRefillAtChange:          true,
+		CommitsRoundInterval:          true,
 	},
 }

@@ -14,10 +14,11 @@ import (
 const MaxTimestamp protocol.Time = 253_402_300_799_999
 
 // FillHeader sets the fields of header that follow from parent: Height, Parent, NextRoundTime,
-// SeedAccumulator and SnapshotHash, and inside an epoch also Version, SeedSignature and NextSnapshotHash.
+// SeedAccumulator and SnapshotHash, and inside an epoch also Version, RoundIntervalMillis, SeedSignature and
+// NextSnapshotHash.
 //
 // The caller has set Timestamp, Proposer and ProposerProof. At the first height of an epoch it also sets
-// Version, SeedSignature and, except at height 1, NextSnapshotHash.
+// Version, RoundIntervalMillis, SeedSignature and, except at height 1, NextSnapshotHash.
 func FillHeader(network protocol.Network, parameters *protocol.Parameters, parent, header *protocol.Header) error {
 	result, err := sortition.ExtractResult(network, header.Proposer, header.ProposerProof)
 	if err != nil {
@@ -34,10 +35,10 @@ func FillHeader(network protocol.Network, parameters *protocol.Parameters, paren
 func inheritFields(network protocol.Network, parameters *protocol.Parameters, parent, header *protocol.Header) {
 	header.Height = parent.Height + 1
 	header.Parent = parent.Hash(network)
-	header.NextRoundTime = parameters.ComputeNextRoundTime(parent, header.Timestamp)
 	if !isFirstHeight(parameters, header.Height) {
-		header.SeedSignature = parent.SeedSignature
+		header.SeedSignature, header.RoundIntervalMillis = parent.SeedSignature, parent.RoundIntervalMillis
 	}
+	header.NextRoundTime = parameters.ComputeNextRoundTime(parent, header)
 	if parameters.GetEpoch(header.Height) == parameters.GetEpoch(parent.Height) {
 		header.SnapshotHash, header.NextSnapshotHash = parent.SnapshotHash, parent.NextSnapshotHash
 	} else {
@@ -53,7 +54,7 @@ func isFirstHeight(parameters *protocol.Parameters, height uint64) bool {
 // Genesis.BuildHeader. parentSet and set belong to the epochs of parent and header.
 //
 // Execution determines the rest: ManifestHash, EntryCount, EntriesRoot, StateHash, CheckpointHash, HistoryRoot, and
-// Version and NextSnapshotHash at the first height of an epoch.
+// Version, RoundIntervalMillis and NextSnapshotHash at the first height of an epoch.
 func CheckHeader(parameters *protocol.Parameters, parentSet, set *ValidatorSet, parent, header *protocol.Header) error {
 	if err := cmp.Or(checkHeight(header, parent.Height+1), checkVersion(parameters, parent, header)); err != nil {
 		return err
@@ -66,6 +67,10 @@ func CheckHeader(parameters *protocol.Parameters, parentSet, set *ValidatorSet, 
 		return ErrWrongParent.wrap("parent is %s, expected %s", header.Parent, expected.Parent)
 	case header.Timestamp <= parent.Timestamp || header.Timestamp > MaxTimestamp:
 		return ErrInvalidTimestamp.wrap("timestamp_ms is %d, expected %d to %d", header.Timestamp, parent.Timestamp+1, MaxTimestamp)
+	case header.RoundIntervalMillis != expected.RoundIntervalMillis:
+		return ErrInvalidRoundInterval.wrap("round_interval_ms is %d, but the epoch has %d", header.RoundIntervalMillis, expected.RoundIntervalMillis)
+	case header.RoundIntervalMillis != parent.RoundIntervalMillis && protocol.CheckRoundInterval(header.RoundIntervalMillis) != nil:
+		return ErrInvalidRoundInterval.wrap("%w", protocol.CheckRoundInterval(header.RoundIntervalMillis))
 	case header.NextRoundTime != expected.NextRoundTime:
 		return ErrInvalidTimestamp.wrap("next_round_time_ms is %d, expected %d", header.NextRoundTime, expected.NextRoundTime)
 	case header.SnapshotHash != expected.SnapshotHash:

@@ -28,6 +28,7 @@ const actionSyntax = `Each --action is one of the following. Amounts are in mino
   set_stake validator=ID stake=N
   set_beacon_key file=BEACON_KEY_FILE
   set_block_limits bytes=N batch_count=N
+  set_round_interval round_interval_ms=N
   set_allowance firm=ID transfers_per_s=N burst=N
   fund account=ID currency=XXX amount=N
   defund account=ID currency=XXX amount=N
@@ -156,6 +157,8 @@ func parseAction(text string) (action protocol.Action, path string, err error) {
 	case protocol.ActionSetBlockLimits:
 		fields.Parse("bytes", &action.BlockLimits.Bytes)
 		fields.Parse("batch_count", &action.BlockLimits.BatchCount)
+	case protocol.ActionSetRoundInterval:
+		fields.Parse("round_interval_ms", &action.RoundIntervalMillis)
 	case protocol.ActionFund, protocol.ActionDefund, protocol.ActionSetCreditLimit:
 		fields.Parse("account", &action.Account)
 		fields.Parse("currency", &action.Currency)

@@ -6,12 +6,14 @@ import { getRules, verifyVersionOrder } from './rules.js';
 import { recordParser, type ChainRecord, type Header } from './structures.js';
 
 const MAX_TIMESTAMP_MS = 253_402_300_799_999;
+const LOWEST_ROUND_INTERVAL_MS = 100;
+const HIGHEST_ROUND_INTERVAL_MS = 10_000;
 
 type SnapshotEnd = Pick<Header, 'height' | 'timestamp_ms' | 'snapshot_hash'>;
 
 /** The fields of a header that genesis also has. */
 export type TrustedHeader = SnapshotEnd &
-  Pick<Header, 'version' | 'next_round_time_ms' | 'seed_signature' | 'seed_accumulator' | 'next_snapshot_hash' | 'history_root'>;
+  Pick<Header, 'version' | 'next_round_time_ms' | 'seed_signature' | 'seed_accumulator' | 'next_snapshot_hash' | 'history_root' | 'round_interval_ms'>;
 
 /** The last verified block, or the genesis at height 0. */
 export interface ChainHead {
@@ -36,7 +38,7 @@ export function createGenesisHead({ genesisHash, genesisValidators }: Network): 
   return { blockHash: genesisHash, header, validators: genesisValidators, snapshotEnds: [], historyPeaks: [] };
 }
 
-/** Verifies the JSON value of the record after `head` by rules H1 to H12, and returns the new head. Throws VerificationError. */
+/** Verifies the JSON value of the record after `head` by rules H1 to H13, and returns the new head. Throws VerificationError. */
 export function verifyRecord(network: Network, head: ChainHead, json: unknown): ChainHead {
   return verifyAtHeight(head.header.height + 1, () => verifyParsedRecord(network, head, recordParser.parse(json, 'record')));
 }
@@ -62,7 +64,7 @@ function verifyParsedRecord(network: Network, head: ChainHead, record: ChainReco
   const validators = selectValidatorSet(network, head.validators, record.snapshot, expectedHash);
   if (parent.height > 0) verifyVersionOrder(parent, header, startsEpoch);
   checkRule(header.parent === head.blockHash, 'wrong_parent', `parent is ${header.parent}, expected ${head.blockHash}`);
-  verifyTimes(network, parent, header);
+  verifyTimes(network, parent, header, startsEpoch);
   checkRule(header.snapshot_hash === expectedHash, 'wrong_snapshot', `snapshot_hash is ${header.snapshot_hash}, expected ${expectedHash}`);
   checkRule(
     header.next_snapshot_hash === parent.next_snapshot_hash || (startsEpoch && header.height > 1),
@@ -97,14 +99,17 @@ function foldPeaks(network: Network, peaks: readonly string[]): string {
   return peaks.length === 0 ? ZERO_HASH : peaks.reduceRight((right, left) => computeDigest(network.genesisHash, 'node', left, right));
 }
 
-function verifyTimes(network: Network, parent: TrustedHeader, header: Header): void {
+function verifyTimes(network: Network, parent: TrustedHeader, header: Header, startsEpoch: boolean): void {
   const { timestamp_ms: timestamp, next_round_time_ms: nextRoundTime } = header;
   checkRule(
     timestamp > parent.timestamp_ms && timestamp <= MAX_TIMESTAMP_MS,
     'invalid_timestamp',
     `timestamp_ms ${timestamp} is not from ${parent.timestamp_ms + 1} to ${MAX_TIMESTAMP_MS}`,
   );
-  const interval = network.parameters.round_interval_ms;
+  const [parentInterval, headerInterval] = [parent.round_interval_ms ?? 0, header.round_interval_ms ?? 0];
+  const isInRange = headerInterval >= LOWEST_ROUND_INTERVAL_MS && headerInterval <= HIGHEST_ROUND_INTERVAL_MS;
+  checkRule(headerInterval === parentInterval || (startsEpoch && isInRange), 'invalid_round_interval', `round_interval_ms ${headerInterval} follows ${parentInterval}`);
+  const interval = headerInterval === 0 ? network.parameters.round_interval_ms : headerInterval;
   const roundTime = header.height === 1 ? timestamp : Math.min(Math.max(parent.next_round_time_ms, timestamp - 3 * interval), timestamp + interval);
   checkRule(nextRoundTime === roundTime + interval, 'invalid_timestamp', `next_round_time_ms is ${nextRoundTime}, expected ${roundTime + interval}`);
 }

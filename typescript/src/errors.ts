@@ -10,6 +10,7 @@ export type FailureCode =
   | 'wrong_accumulator'
   | 'invalid_snapshot'
   | 'invalid_timestamp'
+  | 'invalid_round_interval'
   | 'invalid_seed'
   | 'invalid_period'
   | 'invalid_step'

@@ -109,19 +109,22 @@ const version3HeaderFields = {
   proposed_manifest_hash: defineDefault(hash, ZERO_HASH),
   history_root: defineDefault(hash, ZERO_HASH),
 };
+const version5HeaderFields = { ...version3HeaderFields, round_interval_ms: defineDefault(u32, 0) };
 
 const version1HeaderCodec = defineStruct(version1HeaderFields);
 const version2HeaderCodec = defineStruct(version2HeaderFields);
 const version3HeaderCodec = defineStruct(version3HeaderFields);
+const version5HeaderCodec = defineStruct(version5HeaderFields);
 const versionParser = defineOpenObject({ version: defineOptional(defineInteger(1, 1, 0xff)) });
 
-export type Header = VersionedHeader & Parsed<typeof version1HeaderCodec> & Partial<Parsed<typeof version3HeaderCodec>>;
+export type Header = VersionedHeader & Parsed<typeof version1HeaderCodec> & Partial<Parsed<typeof version5HeaderCodec>>;
 
 /** Returns the codec of the fields that follow `version`. */
 function selectHeaderCodec(header: VersionedHeader): Codec<Header> {
   const { version } = getRules(header);
   if (version === 1) return version1HeaderCodec;
-  return version === 2 ? version2HeaderCodec : version3HeaderCodec;
+  if (version === 2) return version2HeaderCodec;
+  return version < 5 ? version3HeaderCodec : version5HeaderCodec;
 }
 
 export const headerCodec: Codec<Header> = {

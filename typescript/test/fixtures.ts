@@ -56,6 +56,11 @@ interface Vectors {
   version_4_chain_digests: Vectors['chain_digests'];
   version_4_chain_cases: Vectors['chain_cases'];
   version_4_receipt_cases: Vectors['receipt_cases'];
+  version_5_actions: Vectors['upgrade_actions'];
+  version_5_chain: Vectors['chain'];
+  version_5_chain_digests: Vectors['chain_digests'];
+  version_5_chain_cases: Vectors['chain_cases'];
+  version_5_receipt_cases: Vectors['receipt_cases'];
 }
 
 // The path is relative to the compiled file in dist/test.

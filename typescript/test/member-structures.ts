@@ -31,6 +31,7 @@ const actionTypes: Record<string, [number, Codec<unknown>]> = {
   set_settlement_agent: [22, defineStruct({ agent: defineStruct({ currency, firm: u16, public_key: defineBytes(32), max_amount: amount, daily_limit: amount }) })],
   remove_settlement_agent: [23, defineStruct({ currency })],
   set_allowance: [24, defineStruct({ firm: u16, allowance: defineStruct({ transfers_per_s: u32, burst: u32 }) })],
+  set_round_interval: [25, defineStruct({ round_interval_ms: u32 })],
 };
 
 export const action: Codec<Uint8Array> = {

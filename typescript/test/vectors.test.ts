@@ -21,11 +21,11 @@ function encodeJson<T>(codec: Codec<T>, json: unknown): string {
   return bytesToHex(codec.encode(codec.parse(json, 'vector')));
 }
 
-const chain = [...vectors.chain, ...vectors.upgrade_chain, ...vectors.history_chain, ...vectors.version_4_chain];
-const chainCases = [...vectors.chain_cases, ...vectors.upgrade_chain_cases, ...vectors.history_chain_cases, ...vectors.version_4_chain_cases];
+const chain = [...vectors.chain, ...vectors.upgrade_chain, ...vectors.history_chain, ...vectors.version_4_chain, ...vectors.version_5_chain];
+const chainCases = [...vectors.chain_cases, ...vectors.upgrade_chain_cases, ...vectors.history_chain_cases, ...vectors.version_4_chain_cases, ...vectors.version_5_chain_cases];
 const receiptCases = [
   ...vectors.receipt_cases, ...vectors.upgrade_receipt_cases, ...vectors.settlement_receipt_cases, ...vectors.history_receipt_cases,
-  ...vectors.version_4_receipt_cases,
+  ...vectors.version_4_receipt_cases, ...vectors.version_5_receipt_cases,
 ];
 
 /** heads[h] is the head at height h. */
@@ -39,6 +39,7 @@ test('every section of the vector file is nonempty and has a test', () => {
     'settlement_receipt_cases', 'settlement_transactions', 'sortition', 'transactions',
     'upgrade', 'upgrade_actions', 'upgrade_chain', 'upgrade_chain_cases', 'upgrade_chain_digests', 'upgrade_receipt_cases',
     'version_4_chain', 'version_4_chain_cases', 'version_4_chain_digests', 'version_4_receipt_cases',
+    'version_5_actions', 'version_5_chain', 'version_5_chain_cases', 'version_5_chain_digests', 'version_5_receipt_cases',
   ];
   assert.deepEqual(Object.keys(vectors).sort(), testedSections);
   for (const [name, section] of Object.entries(vectors)) assert(Object.keys(section as object).length > 0, `${name} is empty`);
@@ -64,7 +65,7 @@ test('genesis', () => {
 });
 
 test('upgrade_actions', () => {
-  for (const vector of vectors.upgrade_actions) assert.equal(encodeJson(action, vector.action), vector.encoded);
+  for (const vector of [...vectors.upgrade_actions, ...vectors.version_5_actions]) assert.equal(encodeJson(action, vector.action), vector.encoded);
 
   const addition = getElement(vectors.upgrade_actions, 0);
   const key = firmKey.parse(addition.action['key'], 'key');
@@ -166,12 +167,12 @@ test('sortition', () => {
 test('chain', async () => {
   const head = await verifyChain(network, chain);
   assert.equal(head.header.height, chain.length);
-  assert.equal(head.header.version, 4);
+  assert.equal(head.header.version, 5);
   assert.notEqual(head.validators.hash, network.genesisValidators.hash);
 });
 
 test('chain_digests', () => {
-  for (const vector of [...vectors.chain_digests, ...vectors.upgrade_chain_digests, ...vectors.history_chain_digests, ...vectors.version_4_chain_digests]) {
+  for (const vector of [...vectors.chain_digests, ...vectors.upgrade_chain_digests, ...vectors.history_chain_digests, ...vectors.version_4_chain_digests, ...vectors.version_5_chain_digests]) {
     const record = getElement(chain, vector.height - 1);
     const epoch = computeEpoch(network, vector.height);
     const accumulator = getElement(heads, epoch * network.parameters.epoch_rounds).header.seed_accumulator;
@@ -233,6 +234,7 @@ const requiredForgeries: Record<string, FailureCode> = {
   committee_after_commit: 'invalid_period',
   fallback_seed_in_version_1: 'invalid_seed',
   altered_history_root: 'wrong_history_root',
+  round_interval_changed_inside_epoch: 'invalid_round_interval',
   retired_keys_after_trusted_head: 'wrong_snapshot',
   retired_keys_with_forged_path: 'invalid_history_proof',
 };

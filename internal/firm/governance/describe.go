@@ -68,6 +68,8 @@ func describeAction(action *protocol.Action) string {
 		return fmt.Sprintf("Allow firm %d a sustained %d transfers a second, and a burst of %d", action.Firm, action.Allowance.TransfersPerSecond, action.Allowance.Burst)
 	case protocol.ActionSetBlockLimits:
 		return fmt.Sprintf("Limit a block to %d bytes in %d batches", action.BlockLimits.Bytes, action.BlockLimits.BatchCount)
+	case protocol.ActionSetRoundInterval:
+		return fmt.Sprintf("Start a round every %d ms", action.RoundIntervalMillis)
 	case protocol.ActionResumeFirm:
 		return fmt.Sprintf("Resume firm %d", action.Firm)
 	case protocol.ActionSetSettlementAgent:

@@ -134,6 +134,8 @@ func (d *Draft) apply(action *protocol.Action) error {
 		return cmp.Or(d.checkFirm(action.Firm), action.Allowance.Validate())
 	case protocol.ActionSetBlockLimits:
 		return action.BlockLimits.Validate()
+	case protocol.ActionSetRoundInterval:
+		return protocol.CheckRoundInterval(action.RoundIntervalMillis)
 	case protocol.ActionSuspendFirm, protocol.ActionResumeFirm:
 		return d.checkFirm(action.Firm)
 	}

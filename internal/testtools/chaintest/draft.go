@@ -36,13 +36,14 @@ func (l *Ledger) newDraftAfter(parent protocol.Header, gap protocol.Time) *Draft
 	epoch := draft.parameters.GetEpoch(height)
 	draft.Registry = l.GetRegistry(epoch)
 	draft.Header = protocol.Header{
-		Version:          l.Schedule.GetVersion(epoch),
-		Height:           height,
-		Timestamp:        max(draft.parent.Timestamp, firstTimestamp) + gap,
-		NextSnapshotHash: l.GetRegistry(epoch + 1).Snapshot.Hash(l.Network),
-		ManifestHash:     protocol.Manifest{protocol.HashBatch(l.Network, protocol.EncodeBatch([][]byte{l.BuildTransaction(height).Encoded}))}.Hash(l.Network),
-		EntryCount:       EntryCount,
-		StateHash:        l.Network.Digest("test-state", draft.parent.StateHash[:]),
+		Version:             l.Schedule.GetVersion(epoch),
+		Height:              height,
+		Timestamp:           max(draft.parent.Timestamp, firstTimestamp) + gap,
+		NextSnapshotHash:    l.GetRegistry(epoch + 1).Snapshot.Hash(l.Network),
+		ManifestHash:        protocol.Manifest{protocol.HashBatch(l.Network, protocol.EncodeBatch([][]byte{l.BuildTransaction(height).Encoded}))}.Hash(l.Network),
+		RoundIntervalMillis: l.RoundIntervalMillis,
+		EntryCount:          EntryCount,
+		StateHash:           l.Network.Digest("test-state", draft.parent.StateHash[:]),
 	}
 	draft.setVersionFields()
 	_, draft.Header.EntriesRoot = l.buildEntries(height)
@@ -58,6 +59,9 @@ func (l *Ledger) newDraftAfter(parent protocol.Header, gap protocol.Time) *Draft
 func (d *Draft) setVersionFields() {
 	header, rules, network := &d.Header, d.Header.Version.Rules(), d.ledger.Network
 	header.CheckpointHash, header.ProposedManifestHash, header.HistoryRoot = protocol.Hash{}, protocol.Hash{}, protocol.Hash{}
+	if !rules.CommitsRoundInterval {
+		header.RoundIntervalMillis = 0
+	}
 	if rules.CommitsCheckpoints {
 		header.CheckpointHash = network.Digest("test-checkpoint", binary.BigEndian.AppendUint64(nil, d.parameters.GetCheckpointHeight(header.Height)))
 	}

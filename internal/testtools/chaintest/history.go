@@ -24,6 +24,16 @@ func NewVersion4Ledger() *Ledger {
 	return ledger.Extend(4, 2000)
 }
 
+// NewVersion5Ledger returns the blocks of NewVersion4Ledger and 12 more. Heights from 45 have protocol version 5. The
+// round interval is 250 ms from height 49, and 2 s again from height 53.
+func NewVersion5Ledger() *Ledger {
+	ledger := NewVersion4Ledger()
+	ledger.Schedule.Activations = append(ledger.Schedule.Activations, protocol.Activation{Upgrade: protocol.Upgrade{Version: protocol.Version5}, Epoch: 11})
+	ledger.Extend(6, 2000).RoundIntervalMillis = 250
+	ledger.Extend(1, 2000).Extend(3, 250).RoundIntervalMillis = 2000
+	return ledger.Extend(1, 250).Extend(1, 2000)
+}
+
 func (l *Ledger) listBlockHashes() (hashes []protocol.Hash) {
 	for index := range l.Records {
 		hashes = append(hashes, l.Records[index].Header.Hash(l.Network))

@@ -23,8 +23,10 @@ type Ledger struct {
 	// Records[i] is the block at height i+1.
 	Records []verify.Record
 	// Schedule gives the version of each new block.
-	Schedule   protocol.VersionSchedule
-	registries []*Registry
+	Schedule protocol.VersionSchedule
+	// RoundIntervalMillis is that of the header that starts the next epoch.
+	RoundIntervalMillis uint32
+	registries          []*Registry
 }
 
 // NewLedger returns a ledger with no block. The first registry serves epochs 0 and 1, each later one the

@@ -269,7 +269,7 @@ func (p *process) buildBlock(request consensus.BuildBlock) *builtBlock {
 		ManifestHash:     block.Manifest.Hash(p.network),
 	}
 	p.corruptBlock(block, parent)
-	block.Header.NextRoundTime = p.Parameters.ComputeNextRoundTime(parent, block.Header.Timestamp)
+	block.Header.NextRoundTime = p.Parameters.ComputeNextRoundTime(parent, &block.Header)
 	p.registerBlock(block)
 	return block
 }

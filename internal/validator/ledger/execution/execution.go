@@ -29,6 +29,7 @@ type Execution struct {
 	EntriesRoot, StateHash         protocol.Hash
 	SnapshotHash, NextSnapshotHash protocol.Hash
 	CheckpointHash, HistoryRoot    protocol.Hash
+	RoundIntervalMillis            uint32
 	Registry                       *registry.Registry // after the block
 
 	manifestHash, proposedManifestHash protocol.Hash // as in the header
@@ -57,13 +58,14 @@ func (e *Execution) getChanges() BlockChanges {
 	return BlockChanges{Keys: &e.Keys, Balances: &e.Balances}
 }
 
-// FillHeader sets Version, Height, Timestamp, EntryCount, EntriesRoot, StateHash, CheckpointHash, HistoryRoot, and
-// the hashes of the manifests and snapshots.
+// FillHeader sets Version, Height, Timestamp, EntryCount, EntriesRoot, StateHash, CheckpointHash, HistoryRoot,
+// RoundIntervalMillis, and the hashes of the manifests and snapshots.
 func (e *Execution) FillHeader(header *protocol.Header) {
 	header.Version, header.Height, header.Timestamp, header.ManifestHash = e.Version, e.Height, e.Timestamp, e.manifestHash
 	header.EntryCount, header.EntriesRoot, header.StateHash = e.EntryCount, e.EntriesRoot, e.StateHash
 	header.SnapshotHash, header.NextSnapshotHash = e.SnapshotHash, e.NextSnapshotHash
 	header.CheckpointHash, header.ProposedManifestHash, header.HistoryRoot = e.CheckpointHash, e.proposedManifestHash, e.HistoryRoot
+	header.RoundIntervalMillis = e.RoundIntervalMillis
 }
 
 // CheckHeader returns ErrInvalidBlock if header differs in a field that FillHeader sets. The exception is
@@ -84,6 +86,7 @@ func (e *Execution) CheckHeader(header *protocol.Header) error {
 		{"next_snapshot_hash", header.NextSnapshotHash, e.NextSnapshotHash},
 		{"checkpoint_hash", header.CheckpointHash, e.CheckpointHash},
 		{"history_root", header.HistoryRoot, e.HistoryRoot},
+		{"round_interval_ms", header.RoundIntervalMillis, e.RoundIntervalMillis},
 	} {
 		if field.actual != field.expected {
 			return fmt.Errorf("%w: header %d has %s %v, but execution gives %v", ErrInvalidBlock, header.Height, field.name, field.actual, field.expected)

@@ -121,6 +121,7 @@ func (x *blockRun) attachParent(parent *Execution) error {
 	x.ParentStateHash, x.Height, x.Registry = stateHash, height+1, registry
 	x.SnapshotHash, x.NextSnapshotHash = registry.SnapshotHash, registry.NextSnapshotHash
 	x.Version, x.rules = registry.Version, registry.Version.Rules()
+	x.RoundIntervalMillis = registry.GetRoundIntervalMillis(x.parameters.GetEpoch(x.Height))
 	x.parentRegistry = registry
 	if x.rules.CommitsCheckpoints {
 		var err error

@@ -20,6 +20,10 @@ func BuildLimitChange(byteCount, batchCount uint32) protocol.Action {
 	return protocol.Action{Type: protocol.ActionSetBlockLimits, BlockLimits: protocol.BlockLimits{Bytes: byteCount, BatchCount: batchCount}}
 }
 
+func BuildIntervalChange(millis uint32) protocol.Action {
+	return protocol.Action{Type: protocol.ActionSetRoundInterval, RoundIntervalMillis: millis}
+}
+
 // MaxFirmWork is the work limit of protocol version 1.
 const MaxFirmWork = 1000
 

@@ -90,6 +90,7 @@ var actionFunctions = map[protocol.ActionType]func(*draft, *protocol.Action) pro
 	protocol.ActionSetSettlementAgent:    (*draft).setSettlementAgent,
 	protocol.ActionRemoveSettlementAgent: (*draft).removeSettlementAgent,
 	protocol.ActionSetAllowance:          (*draft).setAllowance,
+	protocol.ActionSetRoundInterval:      (*draft).setRoundInterval,
 }
 
 // applyActions returns the result of the first action that fails. The rules on the whole registry apply

@@ -9,16 +9,21 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-// Formats of a stored registry. Only the latest is written.
+// Formats of a stored registry. The first is only read.
 const (
 	firstRegistryFormat  = 1
-	latestRegistryFormat = 2
+	secondRegistryFormat = 2
+	latestRegistryFormat = 3 // adds the round interval
 )
 
-// Code implements codec.Message. Checkpoints hold this encoding, so a field of a later protocol version must be coded
-// only under a rule of r.Version.
+// Code implements codec.Message. Checkpoints hold this encoding, so a field of a later protocol version is coded only
+// once a block has set it. r.Version cannot decide that: a release that lacks a version still encodes the registry
+// that precedes its first block.
 func (r *Registry) Code(c *codec.Coder) {
-	format := uint8(latestRegistryFormat)
+	format := uint8(secondRegistryFormat)
+	if len(r.roundIntervalMillis) > 0 {
+		format = latestRegistryFormat
+	}
 	if codec.Uint8(c, &format); format < firstRegistryFormat || format > latestRegistryFormat {
 		c.Fail(&codec.VersionError{Format: "registry", Actual: format, Expected: latestRegistryFormat})
 	}
@@ -61,11 +66,15 @@ func (r *Registry) Code(c *codec.Coder) {
 	}
 	r.Version.Code(c)
 	r.Schedule.Code(c)
-	codec.List(c, "block limit changes", &r.blockLimitChanges, maxBlockLimitChanges, (*blockLimitChange).Code)
+	r.blockLimits.code(c, "block limit changes", (*protocol.BlockLimits).Code)
 	for index := range r.Firms {
 		codec.List(c, "closed accounts", &r.Firms[index].closedAccounts, MaxFirmAccountRanges, (*accountInterval).code)
 		c.Fixed(r.Firms[index].EncryptionKey[:])
 		r.Firms[index].allowance.Code(c)
 	}
 	codec.List(c, "settlement agents", &r.SettlementAgents, protocol.MaxSettlementAgents, (*protocol.SettlementAgent).Code)
+	if format == secondRegistryFormat {
+		return
+	}
+	r.roundIntervalMillis.code(c, "round interval changes", func(millis *uint32, c *codec.Coder) { codec.Uint32(c, millis) })
 }

@@ -7,12 +7,13 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// PendingChange is a difference between two consecutive snapshots, or of the block limits, that is not yet in force.
-// Type is add_validator, remove_validator, set_stake, rotate_validator_keys, set_beacon_key or set_block_limits.
+// PendingChange is a difference between two consecutive snapshots, or of a setting, that is not yet in force.
+// Type is add_validator, remove_validator, set_stake, rotate_validator_keys, set_beacon_key, set_block_limits or
+// set_round_interval.
 type PendingChange struct {
 	Epoch     uint64 // the first epoch with the change
 	Type      protocol.ActionType
-	Validator protocol.Validator // the record after the change, or before a removal; zero for a beacon key or block limits
+	Validator protocol.Validator // the record after the change, or before a removal; zero for a beacon key or a setting
 }
 
 // ListPendingChanges returns the changes that take effect after epoch, which must be the epoch of the
@@ -20,11 +21,8 @@ type PendingChange struct {
 func (r *Registry) ListPendingChanges(epoch uint64) []PendingChange {
 	changes := appendChanges(nil, epoch+1, r.Snapshot, r.NextSnapshot)
 	changes = appendChanges(changes, epoch+2, r.NextSnapshot, r.BuildSnapshot())
-	for _, change := range r.blockLimitChanges {
-		if change.firstEpoch > epoch {
-			changes = append(changes, PendingChange{Epoch: change.firstEpoch, Type: protocol.ActionSetBlockLimits})
-		}
-	}
+	changes = append(changes, r.blockLimits.listPending(epoch, protocol.ActionSetBlockLimits)...)
+	changes = append(changes, r.roundIntervalMillis.listPending(epoch, protocol.ActionSetRoundInterval)...)
 	slices.SortStableFunc(changes, func(a, b PendingChange) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	return changes
 }

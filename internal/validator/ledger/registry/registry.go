@@ -44,9 +44,10 @@ type Registry struct {
 	SettlementAgents   []protocol.SettlementAgent // in ascending currency order
 
 	// Version is the protocol version of the following block, which this release may not support.
-	Version           protocol.Version
-	Schedule          protocol.VersionSchedule
-	blockLimitChanges []blockLimitChange // in ascending epoch order
+	Version             protocol.Version
+	Schedule            protocol.VersionSchedule
+	blockLimits         delayedSetting[protocol.BlockLimits]
+	roundIntervalMillis delayedSetting[uint32]
 
 	// Snapshot is that of the epoch of the following block, and NextSnapshot that of the epoch after it.
 	// Equal consecutive snapshots share one pointer.
