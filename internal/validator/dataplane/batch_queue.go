@@ -21,6 +21,8 @@ const (
 	// The queue accepts what its rate sends in maxQueueWait, and at most maxQueuedBytes.
 	maxQueueWait, maxQueuedBytes = time.Second, 64 << 20
 	reservedQueueBytes           = maxQueuedBytes / 4
+	// maxOperationBytes of each firm may wait, which leave in about maxQueueWait.
+	maxOperationBytes = 1 << 20
 	// After a halt, the accepted backlog starts at haltLimitFactor times the actual one, and falls by
 	// haltLimitDecay of each byte that leaves. So the usual load is accepted while the backlog drains.
 	haltLimitFactor, haltLimitDecay = 2, 0.25
@@ -38,26 +40,29 @@ func (e *environment) computeBatchInterval() time.Duration {
 	return min(minBatchInterval+time.Duration(len(e.current))*batchIntervalPerValidator, e.chain.roundInterval/8)
 }
 
-// flowKey gives a firm's operations a flow of their own, so a flood from a stolen payment key cannot delay the key's
-// revocation. A forward counts for the forwarder's firm, because its signature is not yet checked.
+// flowKey counts a forward for the forwarder's firm, because its signature is not yet checked.
 type flowKey struct {
-	firm                     protocol.FirmID
-	isOperation, isForwarded bool
+	firm        protocol.FirmID
+	isForwarded bool
 }
 
-type queueItem = fairqueue.Item[QueuedTransaction]
+type (
+	queueItem        = fairqueue.Item[QueuedTransaction]
+	transactionQueue = fairqueue.Queue[flowKey, QueuedTransaction]
+)
 
 // batchQueue holds the transactions for this validator's next batches, once each, and serves the firms by weight.
 // Its size is bounded by admission for submissions, and by a deadline for forwards.
 type batchQueue struct {
 	*environment
-	queue fairqueue.Queue[flowKey, QueuedTransaction]
+	// operations get batches of their own, so a flood from a stolen payment key cannot delay the key's revocation.
+	queue, operations transactionQueue
 	// items also has the transactions of the batches that are being built, by fingerprint.
 	items          map[uint64]*queueItem
 	forwardedBytes int
 	// lost has the transactions of batches that are to be sent again, before any other.
-	lost        [][]QueuedTransaction
-	lastCutTime time.Duration
+	lost                              [][]QueuedTransaction
+	lastCutTime, lastOperationCutTime time.Duration
 
 	// byteLimit is the backlog that is accepted, of which haltLimit is due to a halt. backloggedWeight is the
 	// total weight of the flows that wait.
@@ -65,7 +70,7 @@ type batchQueue struct {
 }
 
 func newBatchQueue(e *environment) *batchQueue {
-	return &batchQueue{environment: e, items: make(map[uint64]*queueItem), lastCutTime: distantPast, byteLimit: maxQueuedBytes}
+	return &batchQueue{environment: e, items: make(map[uint64]*queueItem), lastCutTime: distantPast, lastOperationCutTime: distantPast, byteLimit: maxQueuedBytes}
 }
 
 func (q *batchQueue) isEmpty() bool { return q.queue.IsEmpty() && len(q.lost) == 0 }
@@ -84,7 +89,7 @@ func (q *batchQueue) hasTransaction(fingerprint uint64) bool { return q.items[fi
 func (q *batchQueue) pushSubmission(transaction *Transaction) {
 	q.removeTransaction(transaction.Fingerprint)
 	if !q.hasTransaction(transaction.Fingerprint) {
-		q.push(flowKey{firm: transaction.Firm, isOperation: transaction.IsOperation}, QueuedTransaction{Transaction: transaction, IsVerified: true})
+		q.push(flowKey{firm: transaction.Firm}, QueuedTransaction{Transaction: transaction, IsVerified: true})
 	}
 }
 
@@ -97,7 +102,14 @@ func (q *batchQueue) pushForward(transaction *Transaction, forwarder *peer) {
 func (q *batchQueue) push(key flowKey, queued QueuedTransaction) {
 	item := &queueItem{Value: queued, Cost: queued.ByteCount, EnqueueTime: q.now}
 	q.items[queued.Fingerprint] = item
-	q.queue.Push(key, q.getFirmWeight(key.firm), item)
+	q.selectQueue(queued).Push(key, q.getFirmWeight(key.firm), item)
+}
+
+func (q *batchQueue) selectQueue(queued QueuedTransaction) *transactionQueue {
+	if queued.IsOperation && queued.IsVerified {
+		return &q.operations
+	}
+	return &q.queue
 }
 
 func (q *batchQueue) pushLostBatch(transactions []QueuedTransaction) {
@@ -114,7 +126,7 @@ func (q *batchQueue) recordDeparture(item *queueItem) {
 // removeTransaction ignores a transaction that is absent or being built.
 func (q *batchQueue) removeTransaction(fingerprint uint64) {
 	if item := q.items[fingerprint]; item != nil && item.IsQueued() {
-		q.queue.Remove(item)
+		q.selectQueue(item.Value).Remove(item)
 		q.recordDeparture(item)
 		delete(q.items, fingerprint)
 	}
@@ -145,8 +157,26 @@ func (q *batchQueue) cutBatch(maxByteCount int) (transactions []QueuedTransactio
 		}
 		return transactions, byteCount
 	}
-	for !q.queue.IsEmpty() && (byteCount == 0 || byteCount+q.queue.Peek().Cost <= maxByteCount) {
-		item := q.queue.Pop()
+	return q.popBatch(&q.queue, maxByteCount)
+}
+
+// getOperationCutTime returns never if no operation waits.
+func (q *batchQueue) getOperationCutTime() time.Duration {
+	if q.operations.IsEmpty() {
+		return never
+	}
+	return q.lastOperationCutTime + q.computeBatchInterval()
+}
+
+// cutOperations is cutBatch for the operations.
+func (q *batchQueue) cutOperations() (transactions []QueuedTransaction, byteCount int) {
+	q.lastOperationCutTime = q.now
+	return q.popBatch(&q.operations, maxBatchBytes)
+}
+
+func (q *batchQueue) popBatch(source *transactionQueue, maxByteCount int) (transactions []QueuedTransaction, byteCount int) {
+	for !source.IsEmpty() && (byteCount == 0 || byteCount+source.Peek().Cost <= maxByteCount) {
+		item := source.Pop()
 		q.recordDeparture(item)
 		transactions, byteCount = append(transactions, item.Value), byteCount+item.Cost
 	}
@@ -221,6 +251,13 @@ func (q *batchQueue) checkAdmission(now time.Duration, key flowKey, cause error)
 		return nil
 	}
 	return &refusalError{cause: cause, firm: key.firm, waitingBytes: flow.GetTotalCost(), shareBytes: int(share)}
+}
+
+func (q *batchQueue) checkOperationAdmission(firm protocol.FirmID, cause error) error {
+	if byteCount := q.operations.GetFlow(flowKey{firm: firm}).GetTotalCost(); byteCount >= maxOperationBytes {
+		return &refusalError{cause: cause, firm: firm, waitingBytes: byteCount, shareBytes: maxOperationBytes}
+	}
+	return nil
 }
 
 func (q *batchQueue) isRefusing() bool {

@@ -47,7 +47,7 @@ func TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt(t *testing.T) 
 	if err := check(flowKey{firm: 1}); !errors.Is(err, ErrFirmQuota) {
 		t.Errorf("a backlog of 10 s gave %v, expected ErrFirmQuota", err)
 	}
-	if err := errors.Join(check(flowKey{firm: 2}), check(flowKey{firm: 1, isOperation: true})); err != nil {
+	if err := errors.Join(check(flowKey{firm: 2}), q.checkOperationAdmission(1, ErrFirmQuota)); err != nil {
 		t.Errorf("another flow was refused: %v", err)
 	}
 	if q.updateLimit(rate, true); check(flowKey{firm: 1}) != nil {

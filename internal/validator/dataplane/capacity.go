@@ -34,7 +34,7 @@ const (
 //
 // The estimate is the load, which every validator sees, times a gain that falls as the quorum delay of this
 // validator's batches rises above the base delay. All senders therefore reach nearly the same estimate with no
-// message between them. Only a queue lowers it, so it survives halts and idle periods.
+// message between them. Only a queue or a late round lowers it, so it survives idle periods.
 //
 // A slower path looks like a queue. So a queue takes the estimate no lower than the load that was last carried
 // without a backlog, the calm load, and the base delay and the loss are measured again at that load.
@@ -133,6 +133,11 @@ func (c *capacity) recordBlock() {
 func (c *capacity) getCalmDeliveryRatio() float64 { return c.calmDeliveryRatios.Get(50) }
 
 func (c *capacity) getFloor() float64 { return max(calmHeadroom*c.calmLoads.Get(50), minCapacity) }
+
+// restartAtFloor applies during a late round. Its backlog leaves all senders at once, before any has measured a queue.
+func (c *capacity) restartAtFloor() {
+	c.bytesPerSecond, c.congestionTime = min(c.bytesPerSecond, max(c.getFloor(), minSurgeLoad)), c.now
+}
 
 // isSurging reports a load that no recent block has shown to fit.
 func (c *capacity) isSurging() bool {

@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// recentBlockCount blocks give the recent block size, and the base delay.
+	// recentBlockCount blocks give the recent block size, round duration and base delay.
 	recentBlockCount = 9
 	// A round is late once it has taken lateRoundCount round intervals, and at least minLateRound.
 	lateRoundCount, minLateRound = 2, 2 * time.Second
+	// A block is overdue once its round has taken overdueMargin longer than the median of the recent ones.
+	overdueMargin = time.Second
 	// maxDeferredLateRounds bounds the late rounds that a deferral waits for. A halt is one late round.
 	maxDeferredLateRounds = 3
 	// An elected batcher sends a heartbeat within this time, among up to 2,000 validators.
@@ -34,6 +36,7 @@ type chain struct {
 	// drainEnd is as long after each late round as that took.
 	drainEnd        time.Duration
 	blockByteCounts percentile.Window[int]
+	roundDurations  percentile.Window[time.Duration]
 	// proposers starts with that of the head.
 	proposers [3]protocol.ValidatorID
 
@@ -48,6 +51,10 @@ func newChain(head BlockApplied, roundInterval, now time.Duration) chain {
 		head: head, roundInterval: roundInterval, lastBlockTime: now, lastLateTime: distantPast, heartbeatTime: distantPast,
 		blockByteCounts: percentile.NewWindow[int](recentBlockCount), proposers: [...]protocol.ValidatorID{head.Proposer, head.Proposer, head.Proposer},
 	}
+	c.roundDurations = percentile.NewWindow[time.Duration](recentBlockCount)
+	for range recentBlockCount {
+		c.roundDurations.Add(0)
+	}
 	for index := range c.lateRoundEnds {
 		c.lateRoundEnds[index] = distantPast
 	}
@@ -61,6 +68,7 @@ func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int
 		copy(c.lateRoundEnds[1:], c.lateRoundEnds[:])
 		c.lateRoundEnds[0] = now
 	}
+	c.roundDurations.Add(now - c.lastBlockTime)
 	c.head, c.lastBlockTime, c.proposers = block, now, [...]protocol.ValidatorID{block.Proposer, c.proposers[0], c.proposers[1]}
 	c.blockByteCounts.Add(byteCount)
 }
@@ -75,6 +83,12 @@ func (c *chain) getRoundLimit() time.Duration {
 }
 
 func (c *chain) isRoundLate(now time.Duration) bool { return now-c.lastBlockTime > c.getRoundLimit() }
+
+// isBlockOverdue reports that the votes need the links: nothing is then cut, sent again, forwarded or repaired in the
+// background, except operations. It follows a slow quorum, whose rounds must carry transactions too. See journal/late-rounds.md.
+func (c *chain) isBlockOverdue(now time.Duration) bool {
+	return now-c.lastBlockTime > max(c.roundDurations.Get(50), c.roundInterval)+overdueMargin
+}
 
 // isRecovering reports a late round, or the time that its backlog may need.
 func (c *chain) isRecovering(now time.Duration) bool { return c.isRoundLate(now) || now < c.drainEnd }

@@ -127,7 +127,7 @@ func (c *Core) handleTick(event Tick) {
 
 // GetDeadline returns when the next Tick is due.
 func (c *Core) GetDeadline() time.Duration {
-	return min(c.getMaintenanceTime(), c.forwarder.getFlushTime(), c.getCutTime())
+	return min(c.getMaintenanceTime(), c.forwarder.getFlushTime(), c.getCutTime(), c.getOperationCutTime())
 }
 
 func (c *Core) getMaintenanceTime() time.Duration {
@@ -140,6 +140,9 @@ func (c *Core) getMaintenanceTime() time.Duration {
 func (c *Core) maintainParts() {
 	c.maintenanceTime = c.now
 	c.shares.removeIdleSenders()
+	if c.chain.isBlockOverdue(c.now) {
+		c.capacity.restartAtFloor()
+	}
 	if c.isHalted() {
 		// The latest loss may be that of a partition, and would slow the drain after it.
 		c.reception.conditions.deliveryRatio = c.capacity.getCalmDeliveryRatio()
@@ -188,11 +191,15 @@ func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 	}
 }
 
-// startJob gives a worker what a proposal requires, or else this validator's own batch, which the window bounds,
-// or else another received batch. It reports false if there is none.
+// startJob gives a worker operations, or else what a proposal requires, or else this validator's own batch, which
+// the window bounds, or else another received batch. It reports false if there is none.
 func (c *Core) startJob() bool {
+	if c.getOperationCutTime() <= c.now {
+		c.startBuild(c.queue.cutOperations())
+		return true
+	}
 	if !c.validation.hasRequired() && c.getCutTime() <= c.now {
-		c.startBuild()
+		c.startBuild(c.cutBatch())
 		return true
 	}
 	job := c.validation.pop()

@@ -18,6 +18,7 @@ import (
 
 const (
 	validatorCount = 8
+	roundInterval  = 2 * time.Second
 	// The Core under test is validator 0.
 	batcherID, relayID = 1, 2
 )
@@ -54,11 +55,15 @@ type fixture struct {
 	sent         []dataplane.Send
 	// largestJobBytes sums the transactions of the largest BuildBatch.
 	largestJobBytes int
+
+	isHalted  bool
+	height    uint64
+	blockTime time.Duration
 }
 
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, Core: dataplane.New(dataplane.Config{
-		OpenCodeword: openCodeword, RoundInterval: 2 * time.Second, WorkerCount: 2, FirstSequence: 1,
+		OpenCodeword: openCodeword, RoundInterval: roundInterval, WorkerCount: 2, FirstSequence: 1,
 		CanTakePosition: func(*dataplane.Transaction) bool { return true },
 		Head:            dataplane.BlockApplied{NextLimits: testLimits}, Random: rand.New(rand.NewPCG(1, 2)),
 	}, 0)}
@@ -146,6 +151,13 @@ func (f *fixture) receiveShard(from protocol.ValidatorID, kind dataplane.Kind, s
 	f.receiveBytes(from, dataplane.AppendMessage(nil, &dataplane.ShardMessage{Kind: kind, Shard: shard}))
 }
 
+// applyBlock applies an empty block.
+func (f *fixture) applyBlock(proposer protocol.ValidatorID) {
+	f.height, f.blockTime = f.height+1, f.now
+	f.handleEvent(dataplane.BlockApplied{Height: f.height, Timestamp: protocol.Time(f.now.Milliseconds()), Proposer: proposer, NextLimits: testLimits})
+}
+
+// advanceTime applies a block of validator 0 in each round, unless f.isHalted.
 func (f *fixture) advanceTime(duration time.Duration) {
 	end := f.now + duration
 	for tickCount := 0; f.GetDeadline() <= end; tickCount++ {
@@ -153,6 +165,9 @@ func (f *fixture) advanceTime(duration time.Duration) {
 			f.t.Fatalf("the deadline stays at %v", f.GetDeadline())
 		}
 		f.now = max(f.now, f.GetDeadline())
+		if !f.isHalted && f.now-f.blockTime >= roundInterval {
+			f.applyBlock(0)
+		}
 		f.handleEvent(dataplane.Tick{})
 	}
 	f.now = end

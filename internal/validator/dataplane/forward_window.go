@@ -70,7 +70,7 @@ func (c *Core) mustForward() bool {
 // forwardQueued pauses during a late round, whose votes need the CPU time.
 func (c *Core) forwardQueued() {
 	c.hasUnforwardable = c.hasUnforwardable && !c.queue.isEmpty()
-	for !c.queue.isEmpty() && c.mustForward() && c.canSend() && !c.chain.isRoundLate(c.now) && c.forwarder.window.hasRoom() {
+	for !c.queue.isEmpty() && c.mustForward() && c.canSend() && !c.chain.isBlockOverdue(c.now) && c.forwarder.window.hasRoom() {
 		s, batcher := c.submissions.find(c.queue.peekTransaction().Fingerprint), c.forwarder.findAnyBatcher()
 		if c.hasUnforwardable = batcher == nil || s.forwardCount >= contendedForwardCount; c.hasUnforwardable {
 			return

@@ -11,6 +11,8 @@ import (
 
 func TestTransactionThatExpiresDuringAHaltLeavesTheQueue(t *testing.T) {
 	f := newFixture(t)
+	f.isHalted = true
+	f.isHalted = true
 	// No quorum acknowledges this one, so the window closes.
 	f.handleEvent(dataplane.TransactionSubmitted{Transaction: newTransaction(slices.Repeat([]byte{1}, 60_000))})
 	f.advanceTime(3 * time.Second)
@@ -25,26 +27,25 @@ func TestTransactionThatExpiresDuringAHaltLeavesTheQueue(t *testing.T) {
 	}
 }
 
-func TestBroadcastPausesWhileALateRoundHasEnoughBatches(t *testing.T) {
-	// countSentBatches submits during a late round, while this validator holds heldBytes.
-	countSentBatches := func(heldBytes int) uint64 {
-		f := newFixture(t)
-		limits := dataplane.BlockLimits{ByteCount: 256 << 20, BatchCount: 1024, EntryCount: 1 << 19}
-		held := describeBatch([]byte{1})
-		held.ByteCount = heldBytes
-		f.handleEvent(dataplane.BlockApplied{Height: 1, NextLimits: limits})
-		f.Handle(f.now, dataplane.BatchRequired{Hash: held.Hash})
-		for _, action := range f.Handle(f.now, dataplane.BatchFetched{Hash: held.Hash, Encoded: []byte{1}}) {
-			if job, isJob := action.(*dataplane.ValidateBatch); isJob {
-				f.handleEvent(dataplane.BatchValidated{Job: job, Batch: held, HasNewTransfer: true})
-			}
-		}
-		f.advanceTime(5 * time.Second)
-		f.handleEvent(dataplane.TransactionSubmitted{Transaction: newTransaction(slices.Repeat([]byte{2}, 60_000))})
-		f.advanceTime(time.Second)
-		return f.GetStatistics().SentBatches
+func TestLateRoundPausesTransfersAndNotOperations(t *testing.T) {
+	f := newFixture(t)
+	f.isHalted = true
+	f.applyBlock(batcherID)
+	f.applyBlock(batcherID)
+	f.advanceTime(3100 * time.Millisecond)
+	f.receiveShard(relayID, dataplane.KindRelayed, newCodeword(uint64(f.now.Microseconds())).GetShard(0))
+	f.handleEvent(dataplane.TransactionSubmitted{Transaction: newTransaction([]byte{1})})
+	f.handleEvent(dataplane.TransactionSubmitted{Transaction: newTransaction(slices.Repeat([]byte{2}, 60_000))})
+	if f.advanceTime(2 * time.Second); len(f.sent) > 0 {
+		t.Fatalf("a late round has the message %T, expected no batch, forward or repair", f.sent[0].Message)
 	}
-	if few, many := countSentBatches(1<<20), countSentBatches(64<<20); few != 1 || many != 0 {
-		t.Errorf("%d batches were sent behind 1 MiB and %d behind 64 MiB, expected 1 and 0", few, many)
+	operation := newTransaction([]byte{3})
+	operation.IsOperation = true
+	if f.handleEvent(dataplane.TransactionSubmitted{Transaction: operation}); f.largestJobBytes != operation.ByteCount {
+		t.Fatalf("the batch has %d bytes, expected only the operation's %d", f.largestJobBytes, operation.ByteCount)
+	}
+	f.applyBlock(batcherID)
+	if f.advanceTime(time.Second); f.largestJobBytes < 60_000 || f.GetStatistics().RepairRequests == 0 {
+		t.Errorf("after the block the largest batch has %d bytes, expected the transfers and a repair", f.largestJobBytes)
 	}
 }

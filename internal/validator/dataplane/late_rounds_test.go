@@ -21,3 +21,24 @@ func TestDeferralEndsWhileEveryRoundIsLate(t *testing.T) {
 		t.Errorf("the transaction is still deferred after %d late rounds", expectedRoundCount)
 	}
 }
+
+func TestRoundsOfASlowQuorumStopBeingLate(t *testing.T) {
+	const slowRound = 10 * time.Second
+	e := newTestEnvironment(4, 1)
+	for roundIndex := range recentBlockCount {
+		e.now += slowRound
+		if isLate, expected := e.chain.isBlockOverdue(e.now), roundIndex <= recentBlockCount/2; isLate != expected {
+			t.Errorf("isBlockOverdue is %t in slow round %d, expected %t", isLate, roundIndex, expected)
+		}
+		e.applyTestBlock(1)
+	}
+	if !e.chain.isBlockOverdue(e.now + slowRound + overdueMargin + 1) {
+		t.Error("a halt of the slow quorum is not late")
+	}
+}
+
+func TestCapacityRestartsAtTheFloorAfterALateRound(t *testing.T) {
+	c := newTestCore(8, 2)
+	c.runMaintenance(10*time.Second, true, nil)
+	requireNear(t, "the capacity", c.capacity.getRate(), minSurgeLoad)
+}

@@ -43,7 +43,7 @@ func (r *reception) requestRepair(a *assembly) {
 	if len(a.holders) == 0 || r.now < r.computeOverdueTime(a) {
 		return
 	}
-	if !a.isRequired && (r.now < max(r.computeOverdueTime(a), a.computeQuietTime())+r.computeQueueMargin() || r.limits.wasPenalized(a.sender)) {
+	if !a.isRequired && (r.now < max(r.computeOverdueTime(a), a.computeQuietTime())+r.computeQueueMargin() || r.limits.wasPenalized(a.sender) || r.chain.isBlockOverdue(r.now)) {
 		return
 	}
 	// A request and its reply take two of the base delay's three hops.

@@ -28,14 +28,17 @@ func (c *Core) CheckAdmission(now time.Duration, firm protocol.FirmID, isOperati
 	if c.chain.isRoundLate(now) || c.shares.hasForeignBacklog() {
 		cause = ErrOverloaded
 	}
+	if isOperation {
+		return c.queue.checkOperationAdmission(firm, cause)
+	}
 	// The queue and the deferrals share one limit, of which each firm has its weight's part of reservedQueueBytes.
-	if !isOperation && c.countUnsentBytes() >= maxQueuedBytes-reservedQueueBytes {
+	if c.countUnsentBytes() >= maxQueuedBytes-reservedQueueBytes {
 		byteCount, share := c.queue.getFirmByteCount(firm)+c.deferred.getFirmByteCount(firm), int(reservedQueueBytes*c.getFirmWeight(firm))
 		if byteCount >= share {
 			return &refusalError{cause: cause, firm: firm, waitingBytes: byteCount, shareBytes: share}
 		}
 	}
-	return c.queue.checkAdmission(now, flowKey{firm: firm, isOperation: isOperation}, cause)
+	return c.queue.checkAdmission(now, flowKey{firm: firm}, cause)
 }
 
 // CheckDelivery returns ErrCannotDeliver while this validator is behind an advancing ledger, or is not heard.
@@ -72,6 +75,10 @@ func (c *Core) IsPending(keyHash uint64) bool {
 
 func (c *Core) canSend() bool { return c.self != nil && !c.subscriptions.isLagging }
 
+func (c *Core) mayForward(s *submission) bool {
+	return c.canSend() && !s.IsOperation && !c.chain.isBlockOverdue(c.now)
+}
+
 func (c *Core) handleSubmission(transaction *Transaction) {
 	held := c.store.findTransaction(transaction.Entry)
 	if c.submissions.find(transaction.Fingerprint) != nil || held != nil && held.isCertified {
@@ -84,7 +91,7 @@ func (c *Core) handleSubmission(transaction *Transaction) {
 		return
 	}
 	batcher := c.forwarder.selectBatcher(s.ByteCount, c.isUsableBatcher)
-	if batcher != nil && c.canSend() && c.queue.isEmpty() && !c.isDraining(s.Firm) && !c.mustForward() {
+	if batcher != nil && c.mayForward(s) && c.queue.isEmpty() && !c.isDraining(s.Firm) && !c.mustForward() {
 		c.forwarder.forwardSubmission(s, batcher)
 	} else {
 		c.queueSubmission(s)
@@ -101,7 +108,7 @@ func (c *Core) isDraining(firm protocol.FirmID) bool {
 	return c.deferred.getFirmByteCount(firm) > 0 || c.shares.hasFirmBacklog(firm)
 }
 
-func (c *Core) isHalted() bool { return c.window.isSilent() || c.chain.isRoundLate(c.now) }
+func (c *Core) isHalted() bool { return c.window.isSilent() || c.chain.isBlockOverdue(c.now) }
 
 // queueSubmission defers a transaction that another validator owns during a halt or a backlog of its firm.
 func (c *Core) queueSubmission(s *submission) {
@@ -115,7 +122,7 @@ func (c *Core) queueSubmission(s *submission) {
 
 // sendSubmission forwards s to a substitute batcher, or else queues it.
 func (c *Core) sendSubmission(s *submission) {
-	if batcher := c.forwarder.selectSubstitute(s, c.countUnsentBytes()); batcher != nil && c.canSend() && !c.mustForward() {
+	if batcher := c.forwarder.selectSubstitute(s, c.countUnsentBytes()); batcher != nil && c.mayForward(s) && !c.mustForward() {
 		c.forwarder.forwardSubmission(s, batcher)
 	} else {
 		c.queue.pushSubmission(s.Transaction)
@@ -254,19 +261,22 @@ func (c *Core) getCutTime() time.Duration {
 	if !c.queue.hasForwards() && (c.queue.getByteCount() < maxBatchBytes || c.queue.hasBacklog()) {
 		cutTime = max(cutTime, c.turnTime)
 	}
-	if cutTime <= c.now && (c.limits.exceedsHeldShare(c.self, 1) || c.isDelayingRound()) {
+	if cutTime <= c.now && (c.limits.exceedsHeldShare(c.self, 1) || c.chain.isBlockOverdue(c.now)) {
 		return never
 	}
 	return cutTime
 }
 
-// isDelayingRound reports a late round with more batches than a timely one carries. Its voters pull those that they
-// lack, so more would take their links and lengthen the next proposal.
-func (c *Core) isDelayingRound() bool {
-	return c.chain.isRoundLate(c.now) && float64(c.limits.heldCharge) > c.capacity.getRate()*c.chain.getRoundLimit().Seconds()
+// getOperationCutTime ignores the rate and a late round, so that neither delays the revocation of a key.
+func (c *Core) getOperationCutTime() time.Duration {
+	if !c.canSend() || c.freeWorkerCount == 0 || c.window.isSilent() {
+		return never
+	}
+	return c.queue.getOperationCutTime()
 }
 
-func (c *Core) startBuild() {
+// cutBatch takes the transactions of the next batch from the queue.
+func (c *Core) cutBatch() (transactions []QueuedTransaction, byteCount int) {
 	if c.now-c.rateTime > busyMaintenanceInterval {
 		c.updateRate()
 	}
@@ -274,12 +284,16 @@ func (c *Core) startBuild() {
 	if c.queue.hasBacklog() || c.chain.isRecovering(c.now) && !c.queue.hasForwards() {
 		maxByteCount = min(max(int(c.window.getRate()*max(turnInterval, backlogBatchInterval).Seconds()), minBatchBytes), maxBatchBytes)
 	}
-	transactions, byteCount := c.queue.cutBatch(maxByteCount)
+	transactions, byteCount = c.queue.cutBatch(maxByteCount)
 	filledBytes := byteCount
 	if !c.queue.isEmpty() {
 		filledBytes = max(byteCount, maxByteCount) // The next transaction did not fit, and may be half of a batch.
 	}
 	c.turnTime = c.now + scaleDuration(turnInterval, 1-float64(filledBytes)/maxBatchBytes)
+	return transactions, byteCount
+}
+
+func (c *Core) startBuild(transactions []QueuedTransaction, byteCount int) {
 	report := Report{BaseDelay: c.capacity.getReport(), HasBacklog: c.queue.hasBacklog()}
 	report.HasFirmBacklog = report.HasBacklog && c.queue.getFirmByteCount(c.self.firm.id)+c.deferred.getFirmByteCount(c.self.firm.id) > 0
 	// The sequence follows the clock, so that it overtakes any number that another process used with this key.

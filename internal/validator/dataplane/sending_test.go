@@ -73,7 +73,7 @@ func TestSendersWaitForTheirTurnUnlessTheyCarryForwards(t *testing.T) {
 		}
 		c.freeWorkerCount = 1
 		c.queue.pushSubmission(newTestTransaction(1, 0, 500))
-		c.startBuild()
+		c.startBuild(c.cutBatch())
 		// One batch in each turn of each sender is half of what proposals can list.
 		expected := 2 * testRoundInterval * senderCount / time.Duration(c.computeProposalLimits().BatchCount)
 		if isForward {
@@ -110,7 +110,7 @@ func TestOnlyABatchWithRoomLeftUsesATurn(t *testing.T) {
 		for fingerprint := range transactionCount {
 			c.queue.pushSubmission(newTestTransaction(fingerprint+1, 0, maxBatchBytes/2+1))
 		}
-		if c.startBuild(); (c.turnTime > c.now) != usesTurn {
+		if c.startBuild(c.cutBatch()); (c.turnTime > c.now) != usesTurn {
 			t.Errorf("after a batch with 1 of %d large transactions, the next turn is in %s", transactionCount, c.turnTime-c.now)
 		}
 	}

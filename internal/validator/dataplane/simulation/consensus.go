@@ -90,7 +90,7 @@ func (s *simulator) advanceConsensus() {
 	case !s.isQuorum(s.sumStake((*node).isConnected)):
 		r.quorumTime = 0
 	case r.quorumTime != 0:
-		if s.now >= r.quorumTime+voteHopCount*s.getHopTime() {
+		if s.now >= r.quorumTime+voteHopCount*s.getHopTime()+s.VoteDelay {
 			s.certifyBlock()
 		}
 	case s.isQuorum(s.sumStake(func(n *node) bool { return n.isConnected() && n.candidate == r.proposal && n.isExecuted })):

@@ -189,3 +189,16 @@ func TestRetryCopiesAtEveryValidatorDrainAtTheRateOfTheCPUs(t *testing.T) {
 		t.Errorf("the drain took %v, expected at most %v", drainTime, halt.Duration*9/10)
 	}
 }
+
+func TestSlowQuorumCarriesTheLoad(t *testing.T) {
+	const roundCount = 12
+	scenario := newControlScenario(t)
+	// The usual round limit would leave the senders an eighth of each round, which is too little for this load.
+	scenario.VoteDelay, scenario.ClientTimeout = 24*time.Second, time.Hour
+	scenario.Phases[0] = Phase{Duration: roundCount * scenario.VoteDelay, Rate: 300}
+	scenario.Network.ValidatorMegabits = 8
+	result, end := Run(scenario), scenario.computeLoadEnd()
+	if p99, limit := result.ComputeP99(end-3*scenario.VoteDelay, end-2*scenario.VoteDelay, nil), scenario.VoteDelay*9/4; p99 > limit {
+		t.Errorf("the final p99 is %v, expected at most %v", p99, limit)
+	}
+}

@@ -186,7 +186,7 @@ func (s *simulator) checkDelivery(n *node) {
 var idleFields = strings.Fields(`
 	store.held store.byHash store.byPrefix limits.heldCharge limits.senders.elements.heldCharge
 	submissions.byFingerprint submissions.keyCounts submissions.entryCount forwarder.forwarded forwarder.outgoing forwarder.window.flightBytes
-	deferred.items deferred.queue.totalCost queue.items queue.forwardedBytes queue.lost queue.queue.totalCost window.flights window.byPrefix window.totalCharge
+	deferred.items deferred.queue.totalCost queue.items queue.forwardedBytes queue.lost queue.queue.totalCost queue.operations.totalCost window.flights window.byPrefix window.totalCharge
 	reception.assemblies reception.byID reception.unfinished reception.senders.elements.collectingBytes validation.required validation.queue.totalCost shares.senders availability.queries
 	pulls.byHash pulls.ordered subscriptions.unsubscribed subscriptions.isLagging subscriptions.isUnsubscribed`)
 

@@ -25,7 +25,7 @@ var controls = []struct {
 		"TestTenTimesPeakLoadIsRefusedAndLatencyRecovers", CheckBoundedQueues,
 	},
 	{
-		"fair_queue", "batch_queue.go", "q.queue.Push(key,", "q.queue.Push(flowKey{},",
+		"fair_queue", "batch_queue.go", ".Push(key,", ".Push(flowKey{},",
 		"TestBurstOfOneFirmDoesNotDelayOthers", CheckFairShare,
 	},
 	{

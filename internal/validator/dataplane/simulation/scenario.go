@@ -34,6 +34,9 @@ type Scenario struct {
 	// ReportsTimerDelay tells each Core how long a thread of its host waits for the CPU.
 	ReportsTimerDelay bool
 
+	// VoteDelay lengthens every round, as a quorum does that needs a slow validator.
+	VoteDelay time.Duration
+
 	Phases []Phase
 	// ClientTimeout is the time without an outcome after which a client also submits to another validator.
 	ClientTimeout time.Duration
