@@ -133,3 +133,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has under 10% of {{ $labels.resource }} left"
+      - alert: DovetailClockUnsynchronized
+        expr: dovetail_clock_synchronized == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no synchronized clock, so it cannot end a halt of all validators"

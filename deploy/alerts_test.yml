@@ -260,3 +260,14 @@ tests:
         exp_alerts:
           - exp_labels: { instance: v2, severity: warning }
             exp_annotations: { summary: "v2 makes no progress with 64 old blocks that it still has to find or fetch" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'dovetail_clock_synchronized{instance="v0"}', values: 0x20 }
+      - { series: 'dovetail_clock_synchronized{instance="v1"}', values: 0x2 1x18 }
+    alert_rule_test:
+      - alertname: DovetailClockUnsynchronized
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: v0, severity: warning }
+            exp_annotations: { summary: "v0 has no synchronized clock, so it cannot end a halt of all validators" }

@@ -34,9 +34,13 @@ func TestClockJumpsMoveNeitherLedgerTimeNorSchedule(t *testing.T) {
 	t.Parallel()
 	for _, share := range []float64{0.44, 0.7, 1.1} {
 		for _, offset := range []time.Duration{4 * time.Hour, 10 * time.Second, -10 * time.Second, -4 * time.Hour} {
-			blocks := listBlocksAfter(runScenario(t, newClockScenario(share, offset, steadyTime, 45*time.Second)), steadyTime)
-			expectTrueTime(t, blocks)
-			expectAtMost(t, "longest gap", getMaxGap(blocks), 3*time.Second)
+			for _, hasWrongTimeServer := range []bool{false, true} {
+				scenario := newClockScenario(share, offset, steadyTime, 45*time.Second)
+				scenario.Faults[0].HasWrongTimeServer = hasWrongTimeServer
+				blocks := listBlocksAfter(runScenario(t, scenario), steadyTime)
+				expectTrueTime(t, blocks)
+				expectAtMost(t, "longest gap", getMaxGap(blocks), 3*time.Second)
+			}
 		}
 	}
 }
@@ -55,7 +59,7 @@ func TestSlowClocksOfMoreThanOneThirdLeaveNoLongGap(t *testing.T) {
 	t.Parallel()
 	for _, offset := range []time.Duration{-10 * time.Second, -50 * time.Second} {
 		scenario := newClockScenario(0.44, offset, 0, 7*time.Minute)
-		scenario.StartSpread = time.Second
+		scenario.StartSpread, scenario.Faults[0].HasWrongTimeServer = time.Second, true
 		result := runScenario(t, scenario)
 		blocks := listBlocksAfter(result, steadyTime)
 		expectAtMost(t, "longest gap", getMaxGap(blocks), 7*time.Second)
@@ -86,7 +90,7 @@ func TestLedgerTimeFollowsLastingJumpOfAllClocks(t *testing.T) {
 	const offset = 4 * time.Hour
 	scenario := NewScenario(19, 4, WANLinks)
 	scenario.HealAt = steadyTime + 6*time.Minute
-	scenario.Faults = []Fault{{Kind: SkewClock, At: steadyTime, Duration: time.Hour, Targets: scenario.ListValidators(), Offset: offset}}
+	scenario.Faults = []Fault{{Kind: SkewClock, At: steadyTime, Duration: time.Hour, Targets: scenario.ListValidators(), Offset: offset, HasWrongTimeServer: true}}
 	result := runScenario(t, scenario)
 	if timeError := getTimeError(listBlocksAfter(result, scenario.HealAt-30*time.Second)[0]); (timeError - offset).Abs() > time.Second {
 		t.Errorf("ledger time is %v ahead, expected %v", timeError, offset)
@@ -100,7 +104,7 @@ func TestCorrectionOfSlowClockCountsDuringHalt(t *testing.T) {
 	scenario.Stakes[0], scenario.StartSpread, scenario.HealAt = []uint64{1, 1, 1, 1}, time.Second, steadyTime
 	scenario.SetBehavior(Silent, 3)
 	scenario.Faults = []Fault{
-		{Kind: SkewClock, Duration: time.Hour, Targets: []protocol.ValidatorID{0}, Offset: -10 * time.Minute},
+		{Kind: SkewClock, Duration: time.Hour, Targets: []protocol.ValidatorID{0}, Offset: -10 * time.Minute, HasWrongTimeServer: true},
 		{Kind: DropMessages, Duration: time.Hour, Targets: scenario.ListValidators(), Kinds: []consensus.Kind{consensus.KindPrepareVote}},
 	}
 	scenario.MaxHealthyGap, scenario.HealthyRounds = maxResumeTime, 10

@@ -1,12 +1,9 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 // All validators restart after a halt of an hour, and the clock of one in 10 is still at the start of the halt.
@@ -19,17 +16,13 @@ func TestTenthOfStakeCannotHoldLedgerTimeBack(t *testing.T) {
 		{Kind: Crash, At: steadyTime, Duration: time.Hour, Targets: ids},
 		{Kind: SkewClock, At: steadyTime + time.Second, Duration: 2 * time.Hour, Targets: ids[:1], Offset: -time.Hour},
 	}
-	var violation error
-	for _, block := range listBlocksAfter(runScenario(t, scenario), restartTime+time.Minute) {
-		if timeError := getTimeError(block); timeError < -time.Minute {
-			violation = fmt.Errorf("ledger time is %v behind, %v after the restart", -timeError, block.BuiltAt-restartTime)
-		}
-	}
-	require.ExpectFailure(t, "consensus-tenth-of-stake-holds-ledger-time", violation)
+	blocks := listBlocksAfter(runScenario(t, scenario), restartTime)
+	expectTrueTime(t, blocks)
+	expectAtMost(t, "time to the first block", blocks[0].BuiltAt-restartTime, maxResumeTime)
 }
 
 // 80% of stake restarts with clocks that are an hour ahead, and the only correct clock starts 20 s later.
-func TestCorrectClockThatStartsAfterTheStartCheckKeepsLedgerTime(t *testing.T) {
+func TestUnsynchronizedClocksOfAQuorumKeepLedgerTime(t *testing.T) {
 	t.Parallel()
 	scenario := NewScenario(1, 5, WANLinks)
 	scenario.Stakes[0], scenario.HealAt = slices.Repeat([]uint64{1}, 5), steadyTime+time.Minute
@@ -39,11 +32,5 @@ func TestCorrectClockThatStartsAfterTheStartCheckKeepsLedgerTime(t *testing.T) {
 		{Kind: Crash, At: steadyTime, Duration: 22 * time.Second, Targets: ids[4:]},
 		{Kind: SkewClock, At: steadyTime + time.Second, Duration: 30 * time.Second, Targets: ids[:4], Offset: time.Hour},
 	}
-	var violation error
-	for _, block := range runScenario(t, scenario).Blocks {
-		if timeError := getTimeError(block); timeError > time.Minute {
-			violation = fmt.Errorf("block %d is %v ahead", block.Block.Header.Height, timeError)
-		}
-	}
-	require.ExpectFailure(t, "core-start-ahead-moves-ledger-time", violation)
+	expectTrueTime(t, runScenario(t, scenario).Blocks)
 }

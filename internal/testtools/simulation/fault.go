@@ -46,7 +46,7 @@ func (s *simulator) injectFault(fault Fault) {
 			p.isPaused = true
 			s.schedule(fault.Duration, p.resume)
 		case SkewClock:
-			p.clockOffset = fault.Offset
+			p.clockOffset, p.hasWrongTimeServer = fault.Offset, fault.HasWrongTimeServer
 			s.checker.maxClockOffset = max(s.checker.maxClockOffset, fault.Offset)
 			s.schedule(fault.Duration, func() { p.clockOffset = 0 })
 		case Recover:

@@ -178,6 +178,8 @@ func (s *Scenario) drawFault(random *rand.Rand) Fault {
 	random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 	fault.Targets = slices.Clip(ids[:choose(random, 1, 1+random.IntN(len(ids)), (len(ids)+1)/2, len(ids))])
 	switch fault.Kind {
+	case SkewClock:
+		fault.HasWrongTimeServer = fault.Disk == CurrentDisk // A further draw would change every seed's scenario.
 	case CrashOnSend:
 		fault.Duration = drawDuration(random, choose(random, 20*millisecond, time.Second))
 		fault.Kinds = []consensus.Kind{choose(random, consensus.KindPriority, consensus.KindCommitteeVote, consensus.KindPrepareVote, consensus.KindCommitVote, consensus.KindTimeoutVote)}

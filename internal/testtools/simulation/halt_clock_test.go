@@ -1,12 +1,10 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -74,26 +72,13 @@ func TestClocksOfUnderTwoThirdsThatAreAheadAfterALongHaltKeepLedgerTime(t *testi
 	}
 }
 
-// No validator runs during the halt. Each then has the same inputs as in the second case of the test above, with a halt
-// that is 10 minutes shorter, in which these blocks would be 10 minutes ahead.
 func TestLedgerTimeAdvancesWithASlowClockAfterAHaltWithoutValidators(t *testing.T) {
 	t.Parallel()
-	blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(7*time.Minute, skewClocksDuringHalt(-10*time.Minute, 3), restartAtEndOfHalt()), 6*time.Minute)
-	var violation error
-	if !slices.ContainsFunc(blocks, func(block BlockReport) bool { return getTimeError(block) > -time.Minute }) {
-		violation = fmt.Errorf("none of %d blocks from 6 minutes after the halt is within a minute of the true time", len(blocks))
-	}
-	require.ExpectFailure(t, "consensus-slow-clock-after-halt-stops-payments", violation)
-}
-
-func TestRoundsKeepTheirIntervalDuringTheStartCheck(t *testing.T) {
-	t.Parallel()
-	blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(time.Minute, restartAtEndOfHalt()), 0)
-	index := slices.IndexFunc(blocks, func(block BlockReport) bool { return getTimeError(block).Abs() < time.Second })
-	if index < 1 || index > 5 {
-		t.Fatalf("%d blocks precede the first with the true time, expected 1 to 5 in the 8 s of the start check", index)
-	}
-	expectAtMost(t, "time to the first current block", blocks[index].BuiltAt-longHaltEnd, 12*time.Second)
+	blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(7*time.Minute, skewClocksDuringHalt(-10*time.Minute, 3), restartAtEndOfHalt()), 0)
+	expectTrueTime(t, blocks)
+	requireBatches(t, blocks)
+	expectAtMost(t, "time to the first block", blocks[0].BuiltAt-longHaltEnd, maxResumeTime)
+	expectAtMost(t, "longest gap", getMaxGap(blocks), maxResumeTime)
 }
 
 func TestRestartsAtTheStartOfALongHaltKeepItsLength(t *testing.T) {

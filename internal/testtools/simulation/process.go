@@ -54,12 +54,13 @@ type process struct {
 	// backups has every earlier state of disk.
 	backups []disk
 	// hasLostVotes is true from an old or empty disk until the validator has durably recovered.
-	hasLostVotes bool
-	isOutdated   bool
-	clockOffset  time.Duration
-	crashTrigger *Fault
-	isPaused     bool
-	deferred     []task
+	hasLostVotes       bool
+	isOutdated         bool
+	clockOffset        time.Duration
+	hasWrongTimeServer bool
+	crashTrigger       *Fault
+	isPaused           bool
+	deferred           []task
 	// generation counts starts and crashes, and cancels the work of an earlier start.
 	generation int
 
@@ -74,7 +75,11 @@ type process struct {
 }
 
 func (p *process) readClocks() consensus.Instant {
-	return consensus.Instant{Monotonic: p.now, Wall: startTime + protocol.Time((p.now + p.clockOffset).Milliseconds())}
+	return consensus.Instant{
+		Monotonic:      p.now,
+		Wall:           startTime + protocol.Time((p.now + p.clockOffset).Milliseconds()),
+		IsSynchronized: p.clockOffset == 0 || p.hasWrongTimeServer,
+	}
 }
 
 func (p *process) start() {

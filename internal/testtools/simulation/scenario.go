@@ -186,7 +186,9 @@ type Fault struct {
 	// IsOneWay makes a Partition drop only what the targets send.
 	IsOneWay bool
 	Offset   time.Duration
-	Reveal   Reveal
+	// HasWrongTimeServer makes the hosts of a SkewClock report their clocks as synchronized.
+	HasWrongTimeServer bool
+	Reveal             Reveal
 	// RevealsBody adds the block to a revealed prepare quorum.
 	RevealsBody bool
 }

@@ -91,7 +91,7 @@ func TestOnlyAWrongClockMovesTheVerifiedTime(t *testing.T) {
 			s.SlowValidators = map[protocol.ValidatorID]Slowness{0: {Delay: 15 * time.Second}}
 		},
 		"clock": func(s *Scenario) {
-			s.Faults = []Fault{{Kind: SkewClock, Duration: time.Hour, Targets: []protocol.ValidatorID{0}, Offset: 15 * time.Second}}
+			s.Faults = []Fault{{Kind: SkewClock, Duration: time.Hour, Targets: []protocol.ValidatorID{0}, Offset: 15 * time.Second, HasWrongTimeServer: true}}
 		},
 	} {
 		scenario := NewScenario(1, 7, WANLinks)

@@ -47,8 +47,6 @@ type BuildBlock struct {
 	// Parent is the head, or a child of the head that the driver has built or validated.
 	Parent     *protocol.Block
 	ParentHash protocol.Hash
-	// IsEmpty forbids batches, because Timestamp is not the present time.
-	IsEmpty bool
 	// The remaining fields go into the header.
 	Period         uint32
 	Timestamp      protocol.Time

@@ -1,6 +1,8 @@
 package consensus_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,19 +93,63 @@ func TestProposalsThatAreNotCertifiedDoNotMoveTheClockOffset(t *testing.T) {
 	}
 }
 
-func TestBlockAheadOfTheLocalClockNeedsTheElapsedTimeOfAThirdOfStake(t *testing.T) {
+// newUnconfirmedFixture has restarted on a host without synchronization, and no peer has reported a time.
+func newUnconfirmedFixture(t *testing.T) *fixture {
+	f := newFixture(t, 9)
+	f.isUnsynchronized = true
+	f.config.Head.Header.Timestamp = initialWall - haltMillis
+	f.start()
+	for peer := 1; peer < 9; peer++ {
+		f.receive(peer, &consensus.StatusReply{Nonce: testNonce, RoundPeriod: f.getRoundPeriod()})
+	}
+	f.applyBlock()
+	f.applyBlock()
+	f.takeActions()
+	return f
+}
+
+func TestUnconfirmedClockDatesNoBlockAndIsNotReported(t *testing.T) {
+	f := newUnconfirmedFixture(t)
+	f.hasNoSeats = false
+	f.selectProposal(f.buildProposal(f.readClocks().Wall), 0)
+	f.receive(1, &consensus.StatusRequest{IsReaction: true})
+	f.wait(time.Second)
+	expectSent[*consensus.PrepareVote](f, false, "with an unconfirmed clock")
+	if slices.ContainsFunc(f.actions, func(action consensus.Action) bool { _, isBuild := action.(consensus.BuildBlock); return isBuild }) {
+		t.Error("a block is built with an unconfirmed clock")
+	}
+	if reply := listSent[*consensus.StatusReply](f)[0]; reply.Time != 0 {
+		t.Errorf("StatusReply.Time is %d, expected 0", reply.Time)
+	}
+	if conflict := f.core.GetStatus().ClockConflict; !strings.Contains(conflict, "trust_clock") {
+		t.Errorf("ClockConflict is %q, expected it to name trust_clock", conflict)
+	}
+	f.isUnsynchronized, f.hasNoSeats = false, true
+	f.wait(500 * time.Millisecond)
+	expectSent[*consensus.PrepareVote](f, true, "after the synchronization")
+}
+
+func TestUnconfirmedClockTakesTheTimeOnWhichAThirdOfStakeAgrees(t *testing.T) {
 	const lead protocol.Time = 600_000
-	for reportCount, isPrepared := range map[int]bool{2: false, 3: true} {
-		f := newHaltedFixture(t)
-		for peer := 1; peer <= 6; peer++ {
-			reply := &consensus.StatusReply{RoundPeriod: f.getRoundPeriod(), Time: f.readClocks().Wall + lead}
-			if peer <= reportCount {
-				reply.ElapsedTime = reply.Time
-			}
-			f.receive(peer, reply)
+	for _, test := range []struct {
+		name       string
+		peerLeads  []protocol.Time
+		blockLead  protocol.Time
+		isPrepared bool
+	}{
+		{"two peers", []protocol.Time{lead, lead}, lead, false},
+		{"one peer and the local clock", []protocol.Time{0}, 0, true},
+		{"three peers", []protocol.Time{lead, lead, lead}, lead, true},
+		{"the local time", []protocol.Time{lead, lead, lead}, 0, false},
+		{"two earlier clocks", []protocol.Time{0, -lead, -lead}, -lead, false},
+		{"two later clocks", []protocol.Time{0, 0, 0, lead, lead}, lead, false},
+	} {
+		f := newUnconfirmedFixture(t)
+		for index, peerLead := range test.peerLeads {
+			f.receive(1+index, &consensus.StatusReply{RoundPeriod: f.getRoundPeriod(), Time: f.readClocks().Wall + peerLead})
 		}
-		f.applyBlock()
-		f.selectProposal(f.buildProposal(f.readClocks().Wall+lead), 0)
-		expectSent[*consensus.PrepareVote](f, isPrepared, "for a block with the time of those peers")
+		f.wait(500 * time.Millisecond)
+		f.selectProposal(f.buildProposal(f.readClocks().Wall+test.blockLead), 0)
+		expectSent[*consensus.PrepareVote](f, test.isPrepared, "with "+test.name)
 	}
 }

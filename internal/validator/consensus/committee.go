@@ -75,7 +75,7 @@ func (c *Core) advanceCommitteeVotes(r *round, quorum *CommitteeQuorum) {
 			c.castCommitteeVote(r, step, choice)
 			if p.Period > 0 && step == protocol.MaxCommitteeStep {
 				// A block is validated, so only the votes of the last committee are left to wait for.
-				p.end = min(p.end, c.now.Monotonic+2*p.timers.step)
+				p.end = min(p.end, c.now+2*p.timers.step)
 			}
 		}
 	}
@@ -126,7 +126,7 @@ func (c *Core) chooseCandidate(r *round, step uint8) *candidate {
 
 func (c *Core) castCommitteeVote(r *round, step uint8, choice *candidate) {
 	p := r.period
-	p.steps[step].hasDrawn, p.firstVoteTime = true, cmp.Or(p.firstVoteTime, c.now.Monotonic)
+	p.steps[step].hasDrawn, p.firstVoteTime = true, cmp.Or(p.firstVoteTime, c.now)
 	proof, seats := r.epoch.DrawSeats(r.buildDraw(sortition.RoleCommittee, p.Period, step))
 	if seats.Count == 0 {
 		return
@@ -212,7 +212,7 @@ func (c *Core) countCommitteeVote(r *round, vote *CommitteeVote, seats Seats) {
 		return
 	}
 	if step.seatCount += seats.Count; vote.Step == protocol.MaxCommitteeStep-1 && step.seatCount >= c.parameters.CommitteeThreshold {
-		p.splitAt = cmp.Or(p.splitAt, c.now.Monotonic)
+		p.splitAt = cmp.Or(p.splitAt, c.now)
 	}
 	t.votes = append(t.votes, vote.CommitteeSignature)
 	if t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold {

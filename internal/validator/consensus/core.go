@@ -64,18 +64,17 @@ type Core struct {
 	// nextParents has each parent on which the round after current has run.
 	nextParents []protocol.Hash
 
-	restart   restartState
-	recorder  recorder
-	seed      seedState
-	timing    timing
-	extension extensionState
-	prober    prober
-	clock     clock
-	elapsed   elapsedReports
-	leadCheck leadCheck
-	lag       lagState
-	buffer    messageBuffer
-	copies    []delayedCopy
+	restart     restartState
+	recorder    recorder
+	seed        seedState
+	timing      timing
+	extension   extensionState
+	prober      prober
+	clock       clock
+	clockProber clockProber
+	lag         lagState
+	buffer      messageBuffer
+	copies      []delayedCopy
 	// failures counts each peer's invalid messages, and invalidSigners has the senders of invalid stake
 	// votes, until failureResetAt.
 	failures       map[protocol.ValidatorID]int
@@ -85,8 +84,8 @@ type Core struct {
 	// firstUnansweredProbeTimes has the time of the first probe to each peer since its latest message of a recent round.
 	firstUnansweredProbeTimes map[protocol.ValidatorID]time.Duration
 
-	// now has the trusted time of clock as Wall.
-	now      Instant
+	// now is the monotonic time of the event that is being handled.
+	now      time.Duration
 	deadline time.Duration
 	actions  []Action
 }
@@ -108,11 +107,11 @@ func New(config Config, now Instant) (*Core, error) {
 		random:          rand.New(rand.NewPCG(binary.BigEndian.Uint64(config.Nonce[:]), binary.BigEndian.Uint64(config.Nonce[8:]))),
 		restart:         newRestartState(config.Nonce, config.BeganEmpty && !saved.HasRecovered, config.AwaitsLaunch, config.ClaimTime),
 		recorder:        recorder{unrestored: saved},
-		timing:          newTiming(time.Duration(config.Parameters.RoundIntervalMillis) * time.Millisecond),
+		timing:          newTiming(config.Parameters.GetRoundInterval(&config.Head.Header)),
 		extension:       newExtensionState(),
 		failures:        make(map[protocol.ValidatorID]int),
 		clock:           newClock(now),
-		now:             now,
+		now:             now.Monotonic,
 
 		firstUnansweredProbeTimes: make(map[protocol.ValidatorID]time.Duration),
 	}
@@ -133,7 +132,8 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	if c.deadline <= now.Monotonic {
 		c.timing.contention.RecordDelay(now.Monotonic - c.deadline)
 	}
-	c.now, c.actions = c.clock.update(now), c.actions[:0]
+	c.now, c.actions = now.Monotonic, c.actions[:0]
+	c.clock.addReading(now)
 	switch e := event.(type) {
 	case MessageReceived:
 		c.counters.ReceivedMessages[e.Message.Kind()]++
@@ -162,7 +162,7 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 }
 
 func (c *Core) handleMessage(e MessageReceived) {
-	if len(c.failures) > 0 && c.now.Monotonic >= c.failureResetAt {
+	if len(c.failures) > 0 && c.now >= c.failureResetAt {
 		clear(c.failures)
 		c.invalidSigners = nil
 	}
@@ -215,8 +215,7 @@ func (c *Core) handleMessage(e MessageReceived) {
 func (c *Core) advance() {
 	c.deadline = Never
 	c.advanceRestart()
-	c.advanceStartCheck()
-	c.advanceLeadCheck()
+	c.advanceClockProbe()
 	c.advanceSeed()
 	c.advanceSelection(c.current)
 	c.advanceExtension()
@@ -230,7 +229,7 @@ func (c *Core) advance() {
 	c.saveRecord()
 }
 
-func (c *Core) hasReached(moment time.Duration) bool { return c.now.Monotonic >= moment }
+func (c *Core) hasReached(moment time.Duration) bool { return c.now >= moment }
 
 // scheduleTick makes the rules run again at moment, unless that has passed.
 func (c *Core) scheduleTick(moment time.Duration) {
@@ -247,12 +246,12 @@ func (c *Core) pollTimer(moment time.Duration) (isDue bool) {
 
 // setTimer sets *timer to delay from now, and schedules a Tick.
 func (c *Core) setTimer(timer *time.Duration, delay time.Duration) {
-	*timer = c.now.Monotonic + delay
+	*timer = c.now + delay
 	c.deadline = min(c.deadline, *timer)
 }
 
 // repeatAdvance makes Handle apply the rules once more before it returns.
-func (c *Core) repeatAdvance() { c.deadline = c.now.Monotonic }
+func (c *Core) repeatAdvance() { c.deadline = c.now }
 
 func (c *Core) emit(action Action) { c.actions = append(c.actions, action) }
 
@@ -265,8 +264,8 @@ type delayedCopy struct {
 // scheduleCopies spaces the copies out, because the transport would coalesce simultaneous ones.
 func (c *Core) scheduleCopies(action Action) {
 	for index := 1; index < c.timing.getCopyCount(); index++ {
-		c.copies = append(c.copies, delayedCopy{c.now.Monotonic + time.Duration(index)*copySpacing, action})
-		c.deadline = min(c.deadline, c.now.Monotonic+copySpacing)
+		c.copies = append(c.copies, delayedCopy{c.now + time.Duration(index)*copySpacing, action})
+		c.deadline = min(c.deadline, c.now+copySpacing)
 	}
 }
 
@@ -323,7 +322,7 @@ func (c *Core) send(epoch *epochState, message Message, targets ...protocol.Vali
 // recordFailure notes that peer sent a message that no honest validator sends.
 func (c *Core) recordFailure(peer protocol.ValidatorID) {
 	if len(c.failures) == 0 {
-		c.failureResetAt = c.now.Monotonic + failureWindow
+		c.failureResetAt = c.now + failureWindow
 	}
 	c.counters.InvalidMessages++
 	c.failures[peer]++

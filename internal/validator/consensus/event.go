@@ -12,6 +12,8 @@ type Instant struct {
 	Monotonic time.Duration
 	// Wall may be wrong and may jump.
 	Wall protocol.Time
+	// IsSynchronized means that the host or its operator confirms Wall.
+	IsSynchronized bool
 }
 
 // Event is an input of Core.Handle. Events are passed by value.

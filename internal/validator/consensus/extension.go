@@ -146,13 +146,13 @@ func (c *Core) recordSelectionDelay(step uint8) {
 		waitStart += c.getLastStepDelay(p)
 	}
 	c.recordQuorumDelay(waitStart)
-	c.recordEarlyTimeout(c.now.Monotonic - waitStart)
+	c.recordEarlyTimeout(c.now - waitStart)
 }
 
 // recordQuorumDelay notes that the current period has a quorum for which it has waited since waitStart, unless that is 0.
 func (c *Core) recordQuorumDelay(waitStart time.Duration) {
 	if p := c.current.period; waitStart > 0 {
-		p.quorumDelay = max(p.quorumDelay, c.now.Monotonic-waitStart)
+		p.quorumDelay = max(p.quorumDelay, c.now-waitStart)
 		if c.getExtension(p) > 0 && !p.timeout.isCast && c.hasReached(p.end) {
 			p.minEstimate = max(p.minEstimate, p.quorumDelay)
 		}
@@ -173,10 +173,10 @@ func (c *Core) recordPartialTimeout() {
 	if p.partialTimeoutAt > 0 {
 		return
 	}
-	p.partialTimeoutAt = c.now.Monotonic
+	p.partialTimeoutAt = c.now
 	if c.hasReached(p.timeout.castAt + p.timers.stakeVote) {
 		// This only matches the extension of the others, so validators do not outbid each other.
-		c.recordEarlyTimeout((c.now.Monotonic-p.end)/extensionFactor + p.timers.stakeVote/2)
+		c.recordEarlyTimeout((c.now-p.end)/extensionFactor + p.timers.stakeVote/2)
 	}
 }
 
@@ -223,10 +223,10 @@ func (c *Core) handlePeerReturn(peer protocol.ValidatorID) {
 	}
 	// One start sends several requests.
 	if history.count == 0 || c.hasReached(history.countedAt+suspensionDuration) {
-		history.count, history.countedAt = history.count+1, c.now.Monotonic
+		history.count, history.countedAt = history.count+1, c.now
 	}
 	if isAllowed {
-		history.suspendedAt, history.interval = c.now.Monotonic, 0
+		history.suspendedAt, history.interval = c.now, 0
 		// An ordinary restart does not delay the next return.
 		if p.Period >= firstLongPeriod || p.extension > 0 {
 			const maxIntervalFactor = 1 << 16 // prevents an overflow
@@ -255,7 +255,7 @@ func (c *Core) suspendExtension() bool {
 	if c.timing.contention.IsContended() {
 		return false
 	}
-	c.extension.suspendedUntil, c.current.period.minEstimate = c.now.Monotonic+suspensionDuration, 0
+	c.extension.suspendedUntil, c.current.period.minEstimate = c.now+suspensionDuration, 0
 	c.extension.clearEstimate()
 	return true
 }

@@ -30,7 +30,7 @@ func (c *Core) advanceExtension() {
 	}
 	c.setTimer(&p.commitCheckAt, maxResendInterval)
 	if step := &p.steps[protocol.MaxCommitteeStep-1]; isSelecting && p.splitAt == 0 && step.hasDrawn && c.estimatePendingSeats(r, step) == 0 {
-		p.splitAt = c.now.Monotonic
+		p.splitAt = c.now
 		c.repeatAdvance()
 	}
 	p.isCommitBlocked = len(p.timeouts.first) > 0 && !r.epoch.isQuorum(c.sumPossibleCommitStake(r)) || isSelecting && c.hasSelectionFailed(r)

@@ -33,6 +33,8 @@ type fixture struct {
 	pairingCount int
 	// proofCount counts the verified sortition proofs.
 	proofCount int
+	// isUnsynchronized leaves the wall clock unconfirmed.
+	isUnsynchronized bool
 	// hasNoSeats hides every seat of validator 0.
 	hasNoSeats bool
 	// peerSeed is the seed signature that peers use, if it is not the head's.
@@ -101,7 +103,7 @@ func newVotingFixtureWithKeys(t testing.TB, keys []consensus.Cryptography) *fixt
 }
 
 func (f *fixture) readClocks() consensus.Instant {
-	return consensus.Instant{Monotonic: f.now, Wall: initialWall + protocol.Time(f.now.Milliseconds())}
+	return consensus.Instant{Monotonic: f.now, Wall: initialWall + protocol.Time(f.now.Milliseconds()), IsSynchronized: !f.isUnsynchronized}
 }
 
 func (f *fixture) start() {

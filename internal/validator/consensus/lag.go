@@ -61,8 +61,8 @@ func (c *Core) reportUnprovenHeight(peer protocol.ValidatorID, height uint64) {
 // chargeResponse reports whether peer's budget covers cost, and deducts it.
 func (c *Core) chargeResponse(peer protocol.ValidatorID, cost int) bool {
 	lag := &c.lag
-	if c.now.Monotonic >= lag.responseResetAt {
-		lag.responseResetAt, lag.responseCosts = c.now.Monotonic+time.Second, make(map[protocol.ValidatorID]int)
+	if c.now >= lag.responseResetAt {
+		lag.responseResetAt, lag.responseCosts = c.now+time.Second, make(map[protocol.ValidatorID]int)
 	}
 	if c.current.epoch.isSelf(peer) || lag.responseCosts[peer]+cost > responseBudget {
 		return false
@@ -77,8 +77,8 @@ func (c *Core) buildRequest(r *round) *Request {
 
 // inquirePeer asks a peer that seems to be ahead for its quorums.
 func (c *Core) inquirePeer(peer protocol.ValidatorID) {
-	if c.now.Monotonic >= c.lag.nextInquiryAt && !c.buffer.isReplaying {
-		c.lag.nextInquiryAt = c.now.Monotonic + c.timing.getResendInterval()/2
+	if c.now >= c.lag.nextInquiryAt && !c.buffer.isReplaying {
+		c.lag.nextInquiryAt = c.now + c.timing.getResendInterval()/2
 		c.send(c.current.epoch, c.buildRequest(c.current), peer)
 	}
 }
@@ -94,7 +94,7 @@ func (c *Core) probePeers() {
 // pullBlock requests block's body or committee quorum, first after initialDelay and then periodically.
 func (c *Core) pullBlock(r *round, block *blockState, initialDelay time.Duration, needsCommittee bool) {
 	if block.pullAt == 0 {
-		block.pullAt = c.now.Monotonic + initialDelay
+		block.pullAt = c.now + initialDelay
 	}
 	if !c.pollTimer(block.pullAt) {
 		return
@@ -168,7 +168,7 @@ func (c *Core) helpPeer(peer protocol.ValidatorID, roundPeriod RoundPeriod, lock
 
 func (c *Core) sendStatus(peer protocol.ValidatorID, nonce Nonce) {
 	r, head := c.current, c.head
-	reply := &StatusReply{Nonce: nonce, RoundPeriod: r.period.RoundPeriod, IsRecovering: !c.MayShowHead(), Time: c.now.Wall, Timeout: r.period.justification, Lock: r.lock}
+	reply := &StatusReply{Nonce: nonce, RoundPeriod: r.period.RoundPeriod, IsRecovering: !c.MayShowHead(), Time: c.clock.getReportedTime(), Timeout: r.period.justification, Lock: r.lock}
 	if head.Header.Height > 0 {
 		roundPeriod := RoundPeriod{head.Header.Height, head.Certificate.CommitPeriod}
 		reply.Commit = &CommitQuorum{BlockQuorum{roundPeriod, r.parentHash, head.Certificate.Commit}}

@@ -153,12 +153,12 @@ type StatusReply struct {
 	RoundPeriod
 	// IsRecovering reports that the sender's own disk may still be old.
 	IsRecovering bool
-	// Time is the sender's trusted time.
+	// Time is the sender's time, or 0 if nothing has confirmed its clock.
 	Time    protocol.Time
 	Commit  *CommitQuorum
 	Timeout *TimeoutQuorum
 	Lock    *PrepareQuorum
-	// ElapsedTime is a certified timestamp plus the monotonic time since. It is encoded only if it is not 0.
+	// ElapsedTime is ignored. Only the previous release sends it, and it is encoded only if it is not 0.
 	ElapsedTime protocol.Time
 }
 

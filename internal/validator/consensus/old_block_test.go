@@ -6,8 +6,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 )
 
-// An empty block that is 1 ms after its parent is always prepared, so these blocks are later than that.
-
 func TestOldEmptyBlockIsPreparedOnlyInThePeriodsThatNeedOne(t *testing.T) {
 	f := newHaltedFixture(t)
 	f.selectProposal(f.buildProposal(initialWall-70_000), 0)

@@ -44,9 +44,14 @@ type prober struct {
 // findHonestValue returns the highest value that validators with at least 1/3 of stake reach, or 0. Faulty
 // stake cannot raise it above the value of every honest validator.
 func findHonestValue[T ~int64](epoch *epochState, values map[protocol.ValidatorID]T) T {
+	return findValueOfStake(epoch, values, epoch.includesHonestStake)
+}
+
+// findValueOfStake returns the highest value that validators whose stake satisfies isEnough reach, or 0.
+func findValueOfStake[T ~int64](epoch *epochState, values map[protocol.ValidatorID]T, isEnough func(stake uint64) bool) T {
 	var stake uint64
 	for _, id := range slices.SortedFunc(maps.Keys(values), func(a, b protocol.ValidatorID) int { return cmp.Compare(values[b], values[a]) }) {
-		if stake += epoch.getStake(id); epoch.includesHonestStake(stake) {
+		if stake += epoch.getStake(id); isEnough(stake) {
 			return values[id]
 		}
 	}
@@ -58,12 +63,12 @@ func findHonestValue[T ~int64](epoch *epochState, values map[protocol.ValidatorI
 func (c *Core) restartProbe(epoch *epochState) time.Duration {
 	p, key := &c.prober, c.obtainProbeKey()
 	for id := range p.unanswered {
-		if c.now.Monotonic-p.sentAt >= p.roundTrips[id] {
+		if c.now-p.sentAt >= p.roundTrips[id] {
 			delete(p.roundTrips, id) // Its reply is overdue, so its earlier result says nothing about the present.
 		}
 	}
 	previous := p.previous
-	p.previous, p.sentAt, p.unanswered = findHonestValue(epoch, p.roundTrips), c.now.Monotonic, make(map[protocol.ValidatorID]bool)
+	p.previous, p.sentAt, p.unanswered = findHonestValue(epoch, p.roundTrips), c.now, make(map[protocol.ValidatorID]bool)
 	for _, id := range c.sendProbe(epoch, key) {
 		p.unanswered[id] = true
 	}
@@ -78,8 +83,8 @@ func (c *Core) advanceProbe() {
 		return
 	}
 	if c.pollTimer(max(c.prober.sentAt, c.prober.repeatedAt) + reprobeInterval) {
-		c.prober.repeatedAt = c.now.Monotonic
-		c.scheduleTick(c.now.Monotonic + reprobeInterval)
+		c.prober.repeatedAt = c.now
+		c.scheduleTick(c.now + reprobeInterval)
 		c.sendProbe(r.epoch, c.obtainProbeKey())
 	}
 }
@@ -121,7 +126,7 @@ func (c *Core) shortenTimers() {
 // clearExtension suspends the extension after a slow network has recovered, unless that is before nextClearanceAt.
 func (c *Core) clearExtension(nextClearanceAt *time.Duration) {
 	if c.hasReached(*nextClearanceAt) {
-		*nextClearanceAt, c.current.period.quorumDelay = c.now.Monotonic+minClearanceInterval, 0
+		*nextClearanceAt, c.current.period.quorumDelay = c.now+minClearanceInterval, 0
 		c.suspendExtension()
 	}
 }
@@ -136,7 +141,7 @@ func (c *Core) recordQuorumRoundTrip() {
 	case s.slowQuorumRoundTrip < minSlowRoundTrip || roundTrip >= s.slowQuorumRoundTrip/minQuorumImprovement:
 		s.fastQuorumSince = 0
 	case s.fastQuorumSince == 0:
-		s.fastQuorumSince = c.now.Monotonic
+		s.fastQuorumSince = c.now
 	}
 }
 
@@ -188,12 +193,12 @@ func (c *Core) sendProbe(epoch *epochState, key uint64) []protocol.ValidatorID {
 	p, validators := &c.prober, epoch.GetSnapshot().Validators
 	request := &StatusRequest{IsReaction: true}
 	binary.BigEndian.PutUint64(request.Nonce[:], key)
-	binary.BigEndian.PutUint64(request.Nonce[8:], uint64(c.now.Monotonic))
+	binary.BigEndian.PutUint64(request.Nonce[8:], uint64(c.now))
 	var targets []protocol.ValidatorID
 	for range min(len(validators), maxProbedPeers) {
 		if id := validators[p.nextIndex%len(validators)].ID; !epoch.isSelf(id) {
 			targets = append(targets, id)
-			c.firstUnansweredProbeTimes[id] = cmp.Or(c.firstUnansweredProbeTimes[id], c.now.Monotonic)
+			c.firstUnansweredProbeTimes[id] = cmp.Or(c.firstUnansweredProbeTimes[id], c.now)
 		}
 		p.nextIndex++
 	}

@@ -92,18 +92,13 @@ func (c *Core) advanceOwnProposal(r *round) {
 		if block := r.ensureBlock(r.lock.Block); block.body != nil {
 			c.propose(r, block)
 		}
-	case !own.isBuilding:
+	case !own.isBuilding && c.clock.isConfirmed():
 		own.isBuilding = true
-		timestamp, isEmpty := r.parent.Header.Timestamp+1, c.isClockUnconfirmed()
-		if !isEmpty {
-			timestamp = max(timestamp, c.getProposalTime())
-		}
 		c.emit(BuildBlock{
 			Parent:         r.parent,
 			ParentHash:     r.parentHash,
 			Period:         p.Period,
-			Timestamp:      timestamp,
-			IsEmpty:        isEmpty,
+			Timestamp:      max(r.parent.Header.Timestamp+1, c.clock.getTime()),
 			Proposer:       r.epoch.self.ID,
 			ProposerProof:  own.proof,
 			ProposerResult: own.seats.Result,
@@ -217,12 +212,12 @@ func (c *Core) addCandidate(r *round, message *Priority, seats Seats) *candidate
 	p.candidates = slices.Insert(p.candidates, index, added)
 	if len(p.candidates) == 1 {
 		// A backlog makes blocks slow to build and to validate, and another period would only start over.
-		p.end = max(p.end, c.now.Monotonic+p.timers.validation)
+		p.end = max(p.end, c.now+p.timers.validation)
 	}
 	// The local priority crosses no link, so it is a sample only for a validator that needs no peer.
 	isRepresentative := !r.epoch.isSelf(message.Proposer) || r.epoch.isQuorum(r.epoch.self.Stake)
 	if p.Period == 0 && added.rank < runnerUpRank && isRepresentative && !c.buffer.isReplaying {
-		c.timing.addPriorityDelay(c.now.Monotonic - p.start)
+		c.timing.addPriorityDelay(c.now - p.start)
 	}
 	return added
 }
@@ -243,10 +238,7 @@ func (c *Core) handleProposal(e MessageReceived, m *Proposal) {
 	}
 	if c.handleBody(e.From, &m.Body) && !c.buffer.isReplaying && m.Body.Lock == nil {
 		block := r.findBlock(m.Priority.Block)
-		if block == nil || block.body != &m.Body.Block || header.Period >= firstEmptyPeriod {
-			return
-		}
-		if !r.isPlaceholder(block) || header.Timestamp >= c.getEarliestTimestamp() {
+		if block != nil && block.body == &m.Body.Block && header.Period < firstEmptyPeriod {
 			block.arrivalTime = new(c.now)
 		}
 	}
@@ -330,10 +322,10 @@ func (c *Core) isBlockRejected(r *round, block *blockState) bool {
 		return true
 	}
 	// An empty block settles nothing, so no disagreement of clocks can stop the chain.
-	if r.period.Period < firstEmptyPeriod && header.Timestamp < c.getEarliestTimestamp() && !r.isPlaceholder(block) {
+	if r.period.Period < firstEmptyPeriod && c.clock.isTooEarly(header.Timestamp) {
 		return true
 	}
-	return header.Timestamp > max(c.getLatestTimestamp(), r.parent.Header.Timestamp+1)
+	return header.Timestamp > r.parent.Header.Timestamp+1 && c.clock.isTooLate(header.Timestamp)
 }
 
 // isCandidateRejected also requires a new block to name the seat that proposes it. Headers are unsigned,
@@ -427,7 +419,7 @@ func (c *Core) obtainBlock(r *round, block *blockState) {
 
 func (c *Core) validateBlock(r *round, block *blockState) {
 	if block.validity == validityUnknown {
-		block.validity, block.validationStart = validityPending, c.now.Monotonic
+		block.validity, block.validationStart = validityPending, c.now
 		c.emit(ValidateBlock{Hash: block.hash, Block: block.body, Parent: r.parent, Holders: slices.Clone(block.holders)})
 	}
 }

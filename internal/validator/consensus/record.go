@@ -99,7 +99,7 @@ func (c *Core) saveRecord() {
 	if !recorder.isDirty || recorder.isSaving || recorder.unrestored != nil {
 		return
 	}
-	recorder.isDirty, recorder.isSaving, recorder.saveStart = false, true, c.now.Monotonic
+	recorder.isDirty, recorder.isSaving, recorder.saveStart = false, true, c.now
 	recorder.savingVotes, recorder.unsavedVotes = recorder.unsavedVotes, nil
 	r, p := c.current, c.current.period
 	saved := record{
@@ -118,7 +118,7 @@ func (c *Core) saveRecord() {
 func (c *Core) handleRecordSaved(e RecordSaved) {
 	votes := c.recorder.savingVotes
 	c.recorder.isSaving, c.recorder.savingVotes = false, nil
-	c.timing.saveDurations.Add(c.now.Monotonic - c.recorder.saveStart)
+	c.timing.saveDurations.Add(c.now - c.recorder.saveStart)
 	r := c.current
 	for _, block := range r.retained {
 		if !slices.Contains(e.IncompleteManifests, block.body.Header.GetProposedManifestHash()) {

@@ -35,8 +35,7 @@ type restartState struct {
 	requestAt       time.Duration
 	requestInterval time.Duration
 	// graceEnd is 0 until the replies first form a quorum.
-	graceEnd   time.Duration
-	clockCheck startCheck
+	graceEnd time.Duration
 }
 
 type statusReply struct {
@@ -85,7 +84,6 @@ func (c *Core) handleStatusRequest(from protocol.ValidatorID, m *StatusRequest) 
 	}
 	if !s.isDiskEmpty && c.recorder.unrestored == nil {
 		c.sendStatus(from, m.Nonce)
-		c.sendElapsedTime(from, m)
 	}
 	// When all start together, the first request is still in flight, and a retry follows soon anyway.
 	if !s.isComplete && !m.IsReaction && !c.hasCountedReply(from) && s.requestInterval > minStatusInterval {
@@ -99,14 +97,10 @@ func (c *Core) hasCountedReply(peer protocol.ValidatorID) bool {
 }
 
 func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
-	if c.prober.addReply(from, m.Nonce, c.now.Monotonic) {
+	if c.prober.addReply(from, m.Nonce, c.now) {
 		c.shortenTimers()
 	}
-	c.leadCheck.addReply(from, m)
-	c.clock.addPeerTime(from, m.Time, c.now.Monotonic)
-	if m.ElapsedTime != 0 {
-		c.addElapsedReport(from, m.ElapsedTime)
-	}
+	c.recordPeerTime(from, m)
 	if m.Commit != nil {
 		c.acceptCommitQuorum(from, m.Commit)
 	}
@@ -117,9 +111,6 @@ func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
 		c.acceptTimeoutQuorum(from, m.Timeout)
 	}
 	s, r := &c.restart, c.current
-	if m.Nonce == s.nonce {
-		c.recordStartClock(from, m.Time)
-	}
 	if s.isComplete || m.Nonce != s.nonce || c.hasCountedReply(from) || r.epoch.isSelf(from) {
 		return
 	}
@@ -182,7 +173,6 @@ func (c *Core) advanceRestart() {
 		}
 		if c.pollReplyQuorum() {
 			s.isComplete, s.replies, s.tallies = true, nil, [2]replyTally{}
-			s.clockCheck.end = c.now.Monotonic + startCheckDuration
 			c.suspendExtension()
 		} else {
 			c.requestStatus()
@@ -204,8 +194,8 @@ func (c *Core) pollReplyQuorum() bool {
 		needsGrace = needsGrace || !tally.epoch.isQuorum(tally.settledStake) && tally.stake < tally.epoch.GetTotalStake()
 	}
 	if needsGrace && s.graceEnd == 0 {
-		s.graceEnd = c.now.Monotonic + restartGrace
-		s.requestAt = min(s.requestAt, c.now.Monotonic+restartGrace/2)
+		s.graceEnd = c.now + restartGrace
+		s.requestAt = min(s.requestAt, c.now+restartGrace/2)
 	}
 	return c.recorder.unrestored == nil && (!needsGrace || c.pollTimer(s.graceEnd))
 }

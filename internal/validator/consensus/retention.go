@@ -24,7 +24,7 @@ const (
 
 // LimitManifest returns the prefix of the selected batches that the requested block may list.
 func (b BuildBlock) LimitManifest(selected protocol.Manifest) protocol.Manifest {
-	if b.IsEmpty || b.Period >= firstEmptyPeriod {
+	if b.Period >= firstEmptyPeriod {
 		return nil
 	}
 	for period := uint32(firstReducedPeriod); period <= b.Period; period++ {

@@ -99,7 +99,7 @@ type blockState struct {
 	validationStart   time.Duration
 	omitsOverdueBatch bool
 	// arrivalTime is that of the block's first proposal, if that shows the proposer's clock.
-	arrivalTime *Instant
+	arrivalTime *time.Duration
 	// prepared is the highest PrepareQuorum seen for this block.
 	prepared  *PrepareQuorum
 	committee *CommitteeQuorum
@@ -162,7 +162,7 @@ func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round
 	r.period = &period{
 		RoundPeriod: RoundPeriod{Round: r.number},
 		isMuted:     slices.Contains(c.nextParents, parentHash),
-		start:       max(c.timing.computeRoundStart(c.now, parent.Header.NextRoundTime), c.computePlaceholderStart(parent)),
+		start:       c.clock.computeRoundStart(parent.Header.NextRoundTime, c.parameters.GetRoundInterval(&parent.Header)),
 	}
 	c.buffer.needsReplay = true
 	return r
@@ -171,10 +171,9 @@ func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round
 // setHead enters the round after head.
 func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	previous, hash := c.current, head.Header.Hash(c.network)
-	c.head, c.clock.ledgerOrigin = head, computeOrigin(head.Header.Timestamp, c.now.Monotonic)
-	if !c.restart.isComplete || head.Header.Height < c.restart.fence.Round {
-		c.clock.restartOrigin = c.clock.ledgerOrigin
-	}
+	c.head = head
+	c.timing.interval = c.parameters.GetRoundInterval(&head.Header)
+	c.clock.setHeadTimestamp(head.Header.Timestamp)
 	// Only the certified block is a sample, so faulty proposers have their stake's share of the samples.
 	if previous != nil {
 		c.extension.addQuorumDelaySample(previous.period)
@@ -187,7 +186,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 			c.countMissedPeriods(commitPeriod)
 		}
 		if block := previous.findBlock(hash); block != nil && block.arrivalTime != nil {
-			c.timing.addClockSample(*block.arrivalTime, head.Header.Timestamp, previous.parent.Header.Timestamp)
+			c.clock.addSample(head.Header.Timestamp, previous.parent.Header.Timestamp, *block.arrivalTime)
 		}
 	}
 	if c.next != nil && c.next.parentHash == hash {
@@ -199,7 +198,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	p.isInterrupted = previous != nil && previous.hadOutage
 	if previous != nil && !previous.isApplying && !p.hasTimers {
 		// Catch-up probably has the next block too, so a proposal now would be wasted.
-		p.start = max(p.start, c.now.Monotonic+c.timing.getMessageDelay())
+		p.start = max(p.start, c.now+c.timing.getMessageDelay())
 	}
 	if p.hasTimers {
 		c.startPeriodTimer(p)
@@ -221,7 +220,7 @@ func (c *Core) enterPeriod(number uint32, justification *TimeoutQuorum) {
 	r := c.current
 	c.extension.addQuorumDelaySample(r.period)
 	c.countMissedPeriods(number)
-	r.period = &period{RoundPeriod: RoundPeriod{r.number, number}, justification: justification, start: c.now.Monotonic}
+	r.period = &period{RoundPeriod: RoundPeriod{r.number, number}, justification: justification, start: c.now}
 	r.releaseBlocks()
 	c.buffer.needsReplay = true
 }
@@ -234,14 +233,13 @@ func (c *Core) startTimers(r *round) bool {
 	}
 	if !p.hasTimers && c.loadSeed(r) {
 		p.hasTimers = true
-		p.start = max(p.start, c.now.Monotonic)
+		p.start = max(p.start, c.now)
 		if p.Period > 0 && c.mayTimeOut(r) {
 			p.roundTrip = c.restartProbe(r.epoch)
 		}
 		p.timers = c.timing.computeTimers(p.Period, p.roundTrip)
 		c.startPeriodTimer(p)
-		c.clock.updatePeerOrigin(r.epoch, c.now.Monotonic)
-		c.updateElapsedOrigin()
+		c.clock.comparePeerClocks(r.epoch)
 	}
 	return p.hasTimers
 }
@@ -249,9 +247,9 @@ func (c *Core) startTimers(r *round) bool {
 // startPeriodTimer runs again when an overlapped round becomes current, because no stake vote was
 // possible before.
 func (c *Core) startPeriodTimer(p *period) {
-	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, max(p.start+time.Second, c.now.Monotonic)+p.timers.validation)
+	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, max(p.start+time.Second, c.now)+p.timers.validation)
 	p.extension = c.extension.computeExtension(p.Period, p.timers)
-	p.resendAt = max(p.getStepStart(1), c.now.Monotonic)
+	p.resendAt = max(p.getStepStart(1), c.now)
 }
 
 // extendPeriod gives the stake vote that follows a quorum its full time.

@@ -47,7 +47,7 @@ func (c *Core) openSeedCollector() {
 		epoch:     epoch,
 		signers:   signers,
 		// The delay lets the collectors apply the same block first.
-		sendAt:   c.now.Monotonic + c.timing.getMessageDelay()/2,
+		sendAt:   c.now + c.timing.getMessageDelay()/2,
 		fallback: c.deriveFallbackSeed(epoch),
 	}
 	c.seed.updateAbandonment()

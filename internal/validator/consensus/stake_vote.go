@@ -77,7 +77,7 @@ func (c *Core) castTimeout() {
 
 // castVote queues vote for signing after the next record is durable.
 func (c *Core) castVote(vote *ownVote) {
-	vote.isCast, vote.castAt = true, c.now.Monotonic
+	vote.isCast, vote.castAt = true, c.now
 	c.recorder.unsavedVotes = append(c.recorder.unsavedVotes, vote)
 	c.recorder.isDirty = true
 }

@@ -60,7 +60,7 @@ type Status struct {
 	Phase Phase `json:"phase"`
 	// Reason explains Phase in one sentence. It names no height, round or epoch, so it may be shown before MayShowHead.
 	Reason string `json:"reason"`
-	// ClockConflict is a sentence if the local clock makes the validator refuse the proposals of a third of stake, or else empty.
+	// ClockConflict is a sentence if the local clock makes the validator refuse new blocks, or else empty.
 	ClockConflict string `json:"clock_conflict,omitempty"`
 	// IsVoting is false for an observer, and until the restart procedure permits every vote.
 	IsVoting bool `json:"is_voting"`
@@ -90,25 +90,17 @@ func (c *Core) GetStatus() Status {
 		HasStatusQuorum: c.restart.isComplete,
 		ProvenHeight:    max(c.lag.provenHeight, c.head.Header.Height),
 		PriorityTimeout: c.timing.getPriorityTimeout(),
-		ClockOffset:     time.Duration(min(max(c.clock.getCorrection()+c.timing.getClockOffset(c.now), -1<<42), 1<<42)) * time.Millisecond,
-		ClockOrigin:     c.getVerifiedOrigin(),
+		ClockOffset:     c.clock.getWallOffset(),
+		ClockOrigin:     c.clock.getVerifiedOrigin(c.current.epoch),
 		Beacon:          c.getBeaconStatus(),
 		Counters:        c.counters,
 	}
 	status.Phase, status.Reason = c.describePhase(status.Beacon)
-	status.ClockConflict = c.describeClockConflict()
+	status.ClockConflict = c.clock.describeConflict()
 	if status.IsDiskEmpty {
 		status.Reason += "; the data directory began empty, so this validator neither votes nor answers status requests until the others certify a block"
 	}
 	return status
-}
-
-func (c *Core) describeClockConflict() string {
-	if c.clock.peerOrigin == 0 || c.clock.peerOrigin+protocol.Time(c.now.Monotonic.Milliseconds()) <= c.getLatestTimestamp() {
-		return ""
-	}
-	return fmt.Sprintf("The clocks of a third of stake are at least %d s ahead of this validator's, so it refuses their proposals. "+
-		"If this host's clock is slow, set it.", (c.clock.peerOrigin-c.clock.origin)/1000)
 }
 
 func (c *Core) getBeaconStatus() BeaconStatus {
@@ -125,7 +117,7 @@ func (c *Core) describePhase(seed BeaconStatus) (Phase, string) {
 		return PhaseCatchingUp, "later blocks are certified, and are not applied here yet"
 	case c.recorder.unrestored != nil:
 		return PhaseCatchingUp, "this validator has voted in a round beyond the end of its ledger"
-	case !c.restart.isComplete && c.now.Monotonic < c.restart.graceEnd:
+	case !c.restart.isComplete && c.now < c.restart.graceEnd:
 		return PhaseRestarting, fmt.Sprintf("the status replies reach a quorum only with validators that are also recovering, so the others get %v more to reply", restartGrace)
 	case !c.restart.isComplete:
 		percent := 100.0
@@ -149,7 +141,7 @@ func (c *Core) describePhase(seed BeaconStatus) (Phase, string) {
 		return PhaseCommitting, "the block is prepared, and needs commit votes from more than 2/3 of stake"
 	case len(p.quorums) > 0:
 		return PhasePreparing, "the committee has chosen a block, which needs prepare votes from more than 2/3 of stake"
-	case c.now.Monotonic < p.start:
+	case c.now < p.start:
 		return PhaseScheduled, "the round has not reached its start time"
 	}
 	return PhaseSelecting, fmt.Sprintf("no proposal has the votes of %d committee seats yet", c.parameters.CommitteeThreshold)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/percentile"
 	"github.com/dovetail-clearing/dovetail/internal/validator/contention"
-	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // journal/consensus-timers.md has the measurements behind these values.
@@ -21,18 +20,10 @@ const (
 	// jitterThreshold is the message delay above which small broadcasts are sent in several copies.
 	jitterThreshold = 180 * time.Millisecond
 	copySpacing     = 15 * time.Millisecond
-	// The wall clock is trusted if peers' timestamps arrive between these ages, in milliseconds.
-	minTimestampAge, maxTimestampAge = -30, 600
-	// typicalTimestampAge is assumed when the wall clock is not trusted.
-	typicalTimestampAge = 80
 )
 
 const (
-	// minSampleCount is the number of samples below which defaults apply.
-	minSampleCount   = 5
 	roundSampleCount = 64
-	// clockSampleCount rounds give faulty stake 60% of the samples with a probability of 0.1%.
-	clockSampleCount = 32
 	// minDelaySampleCount spans several rounds, because one disturbed round makes all of its priorities late.
 	minDelaySampleCount = 16
 	// saveSampleCount is small, because only the shortest sample counts: one stalled write lengthens no timer.
@@ -41,13 +32,11 @@ const (
 
 // timing derives every timer from measured arrival times.
 type timing struct {
+	// interval is the round interval at the head.
 	interval time.Duration
 	// priorityDelays are the arrival times of the best priorities, from the local start of their round.
 	priorityDelays percentile.Window[time.Duration]
-	// clockOrigins are certified blocks' timestamps minus the monotonic time of their proposal's arrival, in
-	// milliseconds. They do not involve the wall clock, so a jump of that clock shows at once.
-	clockOrigins percentile.Window[int64]
-	contention   contention.Meter
+	contention     contention.Meter
 	// saveDurations are the times from a SaveRecord to its RecordSaved.
 	saveDurations percentile.Window[time.Duration]
 }
@@ -63,7 +52,6 @@ func newTiming(interval time.Duration) timing {
 	return timing{
 		interval:       interval,
 		priorityDelays: percentile.NewWindow[time.Duration](roundSampleCount),
-		clockOrigins:   percentile.NewWindow[int64](clockSampleCount),
 		contention:     contention.NewMeter(),
 		saveDurations:  percentile.NewWindow[time.Duration](saveSampleCount),
 	}
@@ -135,35 +123,4 @@ func (t *timing) getCopyCount() int {
 		return 2
 	}
 	return 1
-}
-
-func (t *timing) addClockSample(now Instant, timestamp, parentTimestamp protocol.Time) {
-	// Such a timestamp only bounds the proposer's clock from above. Dropping it would leave just the
-	// samples of fast clocks whenever one of them has moved ledger time ahead.
-	if timestamp == parentTimestamp+1 {
-		timestamp = min(timestamp, now.Wall+protocol.Time(t.getClockOffset(now))-typicalTimestampAge)
-	}
-	t.clockOrigins.Add(int64(computeOrigin(timestamp, now.Monotonic)))
-}
-
-// getClockOffset returns the correction, in milliseconds, that aligns the wall clock with the proposers'.
-func (t *timing) getClockOffset(now Instant) int64 {
-	if t.clockOrigins.Len() < minSampleCount {
-		return 0
-	}
-	getAge := func(percent int) int64 {
-		return int64(now.Wall) - now.Monotonic.Milliseconds() - t.clockOrigins.Get(percent)
-	}
-	// Overruling the wall clock takes 60% of the samples.
-	if getAge(40) >= minTimestampAge && getAge(60) <= maxTimestampAge {
-		return 0
-	}
-	return typicalTimestampAge - getAge(50)
-}
-
-// computeRoundStart converts the shared schedule to monotonic time. The wait is at most one interval,
-// whatever the local clock or the parent's proposer claims.
-func (t *timing) computeRoundStart(now Instant, scheduled protocol.Time) time.Duration {
-	wait := int64(scheduled-now.Wall) - t.getClockOffset(now)
-	return now.Monotonic + time.Duration(min(max(wait, 0), t.interval.Milliseconds()))*time.Millisecond
 }

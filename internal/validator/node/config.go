@@ -61,6 +61,8 @@ type Config struct {
 	Site string `json:"site,omitempty"`
 	// SendBytesPerSecond fixes the sustained sending rate on the peer network; 0 lets it follow the link.
 	SendBytesPerSecond int `json:"send_bytes_per_second,omitzero"`
+	// TrustClock declares the wall clock synchronized, on a host whose kernel does not report that.
+	TrustClock bool `json:"trust_clock,omitzero"`
 	// FirmRequestsPerSecond is api.Config.FirmRate; 0 selects the default.
 	FirmRequestsPerSecond int        `json:"firm_requests_per_second,omitzero"`
 	LogLevel              slog.Level `json:"log_level,omitzero"`

@@ -51,7 +51,7 @@ func (n *node) probeSilentPeers(isNewStall bool) {
 
 // runMonitor keeps reachability current, and logs why the ledger is stalled, until ctx ends.
 func (n *node) runMonitor(ctx context.Context) error {
-	var lastLogTime, lastCutOffTime, lastStalledTime time.Time
+	var lastLogTime, lastCutOffTime, lastStalledTime, lastClockLogTime time.Time
 	var isCutOff bool
 	var unreachableStake, totalStake uint64
 	resourceLogTimes := make(map[[2]string]time.Time)
@@ -74,6 +74,7 @@ func (n *node) runMonitor(ctx context.Context) error {
 				n.clockOrigin.Store(int64(status.ClockOrigin))
 			}
 			n.logLowResources(resourceLogTimes)
+			n.logUnsynchronizedClock(&lastClockLogTime)
 		}
 		if stake := n.transport.GetUnreachableStake(); isProbeDue || stake != unreachableStake {
 			unreachableStake = stake

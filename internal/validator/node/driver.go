@@ -14,10 +14,6 @@ import (
 
 const maxQueuedEvents = 64
 
-func (n *node) readClocks() consensus.Instant {
-	return consensus.Instant{Monotonic: time.Since(n.startTime), Wall: protocol.Time(n.options.WallClock().UnixMilli())}
-}
-
 func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 	head := &protocol.CertifiedBlock{Block: protocol.Block{Header: n.ledger.Head().Header}}
 	if head.Header.Height > 0 {
@@ -44,7 +40,7 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 		GetVersion:      n.getVersion,
 	}
 	_, _ = rand.Read(config.Nonce[:]) // Read never fails.
-	return consensus.New(config, n.readClocks())
+	return consensus.New(config, n.newHostClock().readClocks())
 }
 
 func (n *node) receiveConsensusMessage(from protocol.ValidatorID, data []byte) {
@@ -74,6 +70,7 @@ func (n *node) runConsensus(ctx context.Context, core *consensus.Core) error {
 	defer timer.Stop()
 	var event consensus.Event = consensus.Tick{}
 	timerDeadline := time.Duration(-1)
+	clock := n.newHostClock()
 	for {
 		if err := n.ledger.Err(); err != nil {
 			return err
@@ -84,7 +81,7 @@ func (n *node) runConsensus(ctx context.Context, core *consensus.Core) error {
 			}
 		}
 		n.coreMutex.Lock()
-		actions := core.Handle(n.readClocks(), event)
+		actions := core.Handle(clock.readClocks(), event)
 		deadline, mayShowHead := core.GetDeadline(), core.MayShowHead()
 		n.core = core
 		n.coreMutex.Unlock()

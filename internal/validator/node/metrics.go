@@ -152,6 +152,7 @@ func (c stateCollector) collectConsensus(sink metricSink) {
 	counters := &status.Counters
 	sink.addFlag("voting", votingHelp, status.IsVoting)
 	sink.addGauge("priority_timeout_seconds", "Current wait for priorities.", status.PriorityTimeout.Seconds())
+	sink.addFlag("clock_synchronized", "1 if the kernel or the configuration confirms the wall clock.", c.node.options.IsClockSynchronized())
 	sink.addGauge("clock_offset_seconds", "Correction applied to the wall clock to follow peers.", status.ClockOffset.Seconds())
 	sink.addCounter("rounds", "Rounds decided, without catch-up.", counters.Rounds)
 	sink.addCounter("extra_period_rounds", "Rounds that needed a second period.", counters.ExtraPeriodRounds)

@@ -22,9 +22,11 @@ type Options struct {
 	// LogOutput gets the lines of the default Logger. Its own default is a queue before standard error.
 	LogOutput *logqueue.Writer
 	// Logger must not block, because the validator's loops call it.
-	Logger        *slog.Logger
-	WrapSocket    func(transport.Socket) transport.Socket
-	WrapTransport func(transport.Messenger) transport.Messenger
+	// IsClockSynchronized reports whether something confirms WallClock. It must be safe for concurrent use.
+	IsClockSynchronized func() bool
+	Logger              *slog.Logger
+	WrapSocket          func(transport.Socket) transport.Socket
+	WrapTransport       func(transport.Messenger) transport.Messenger
 	// MinCheckpointLead is the number of blocks by which a checkpoint must lead the head to be downloaded.
 	MinCheckpointLead uint64
 	// WrapListener applies to the listener of Config.APIAddress.
@@ -54,6 +56,10 @@ func (o *Options) setDefaults(config *Config) {
 	}
 	if o.WallClock == nil {
 		o.WallClock = time.Now
+	}
+	if o.IsClockSynchronized == nil {
+		trustsClock := config.trustsClock()
+		o.IsClockSynchronized = func() bool { return trustsClock || isKernelClockSynchronized() }
 	}
 	if o.resources == nil {
 		o.resources, o.syncHistory, o.lastListener = newResourceSampler(), new(syncHistory), new(atomic.Pointer[api.Listener])

@@ -3,15 +3,14 @@ package node_test
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
-	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
-	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -46,26 +45,14 @@ func hasCause(t *testing.T, c *nodetest.Cluster, id protocol.ValidatorID, text s
 	return slices.ContainsFunc(diagnosis.Causes, func(cause string) bool { return strings.Contains(cause, text) })
 }
 
-// elapsedTimeFilter hides the reports that commit 6024621 does not send.
-type elapsedTimeFilter struct{ transport.Messenger }
-
-func (f elapsedTimeFilter) Handle(channel transport.Channel, handler transport.Handler) {
-	f.Messenger.Handle(channel, func(from protocol.ValidatorID, data []byte) {
-		message, _ := consensus.DecodeMessage(data)
-		if reply, isReply := message.(*consensus.StatusReply); channel != transport.Consensus || !isReply || reply.ElapsedTime == 0 {
-			handler(from, data)
-		}
-	})
-}
-
 // restartWithSlowClock halts the ledger for 70 s, and ends the halt with validator 3, whose clock is 10 minutes slow.
-func restartWithSlowClock(c *nodetest.Cluster, wrapTransport func(transport.Messenger) transport.Messenger) {
+func restartWithSlowClock(c *nodetest.Cluster, isSynchronized bool) {
 	c.Kill(2)
 	c.Kill(3)
 	c.Isolate()
 	time.Sleep(70 * time.Second)
 	c.Restart(3, func(_ protocol.ValidatorID, options *node.Options) {
-		options.WrapTransport = wrapTransport
+		options.IsClockSynchronized = func() bool { return isSynchronized }
 		options.WallClock = func() time.Time { return time.Now().Add(-10 * time.Minute) }
 	})
 	time.Sleep(30 * time.Second)
@@ -75,7 +62,7 @@ func TestDiagnosisNamesASlowClockThatRefusesProposals(t *testing.T) {
 	t.Parallel()
 	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
 		const cause = "If this host's clock is slow"
-		restartWithSlowClock(c, func(inner transport.Messenger) transport.Messenger { return elapsedTimeFilter{inner} })
+		restartWithSlowClock(c, true)
 		if isSlowNamed, isCorrectNamed := hasCause(t, c, 3, cause), hasCause(t, c, 0, cause); !isSlowNamed || isCorrectNamed {
 			t.Errorf("the slow clock is named: %t, and a correct one: %t; expected true and false", isSlowNamed, isCorrectNamed)
 		}
@@ -91,11 +78,39 @@ func TestDiagnosisNamesASlowClockThatRefusesProposals(t *testing.T) {
 func TestLedgerTimeAdvancesWithASlowClockAfterALongHalt(t *testing.T) {
 	t.Parallel()
 	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
-		restartWithSlowClock(c, nil)
+		restartWithSlowClock(c, false)
 		if age := time.Since(time.UnixMilli(int64(c.GetStatus(0).LedgerTime))); age > time.Minute {
 			t.Fatalf("ledger time is %v old with 77%% of stake connected, expected at most 1m", age)
 		}
 		load := nodetest.Load{Duration: 30 * time.Second, Interval: time.Second, Validators: []protocol.ValidatorID{0, 3}, Lifetimes: []time.Duration{time.Minute}}
+		nodetest.RequireSettled(t, c.StartLoad(load)())
+	})
+}
+
+func TestNetworkWithoutSynchronizedClocksSurvivesRollingRestartsAndExplainsAFullOne(t *testing.T) {
+	t.Parallel()
+	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
+		var isSynchronized atomic.Bool
+		configure := func(_ protocol.ValidatorID, options *node.Options) { options.IsClockSynchronized = isSynchronized.Load }
+		load := nodetest.Load{Duration: 4 * time.Second, Interval: time.Second, Validators: c.ListValidators()}
+		for _, id := range c.ListValidators() {
+			c.Restart(id, configure)
+			time.Sleep(10 * time.Second)
+		}
+		nodetest.RequireSettled(t, c.StartLoad(load)())
+		for _, id := range c.ListValidators() {
+			c.Kill(id)
+		}
+		c.Isolate()
+		for _, id := range c.ListValidators() {
+			c.Restart(id, configure)
+		}
+		time.Sleep(10 * time.Second)
+		if !hasCause(t, c, 0, "trust_clock") {
+			t.Error("the diagnosis does not name the unconfirmed clock")
+		}
+		isSynchronized.Store(true)
+		time.Sleep(10 * time.Second)
 		nodetest.RequireSettled(t, c.StartLoad(load)())
 	})
 }

@@ -142,6 +142,7 @@ func runValidator() error {
 		}
 	}()
 	options := node.Options{FS: e.fs, WallClock: e.readWallClock, WrapSocket: e.shaper.Wrap}
+	options.IsClockSynchronized = func() bool { return e.clockOffset.Load() == 0 }
 	options.WrapTransport = func(messenger transport.Messenger) transport.Messenger {
 		messenger = newVoteRecorder(messenger, protocol.ValidatorID(spec.Shaper.Index), os.Stdout)
 		if e.attacker != nil {

@@ -1,0 +1,19 @@
+# A validator uses only a confirmed clock
+
+**Problem.** A process has no earlier reading that could show a wrong clock at its start. Five rules guessed from peers instead: a start check of 8 s, placeholder blocks,
+elapsed-time reports, an allowance at restarts and proposals dated by slower peers. Three faults remained, and in one no rule could help: with 60% of stake at time `t` and a needed
+20% at `t` minus 10 minutes, all just started, each validator has the same inputs whichever side is right.
+
+**Decision.** The kernel has the missing input. `adjtimex` reports an error bound of 16 s until a time service has corrected the clock, and again once the clock is set.
+`timedatectl` tests the same bound. An unconfirmed validator reports no time, dates no block, and takes the time of confirmed peers. The five rules are deleted.
+
+| Option | Result |
+| --- | --- |
+| Only the kernel or the operator confirms | A rolling upgrade on hosts whose kernel reports nothing halts at the first third of stake |
+| A third of stake confirms too | Rolling restarts work. But when 70% restarted with wrong clocks, the ledger waited 29 s for their correction, where it had resumed within 6 s |
+| **Also a tenth of stake, up to the local wall clock** | Chosen: within 6 s again. Two sources then agree that the time has been reached |
+| Continue from the head's timestamp when nothing is confirmed | Not built. It never halts, but after each cold start it would settle transfers that expired during the halt |
+| `STA_UNSYNC` in place of the error bound | Not built. systemd's source notes that a time service may leave it set |
+
+**Cost.** If under a tenth of stake has a confirmed clock after a restart, the ledger waits. A warning, an alert and the diagnosis say so from the first start on such a host.
+A wrong clock that the kernel or the operator confirms is repaired less than before: with 44% of stake 10 minutes slow from genesis, 70 of 120 simulated rounds needed a second period.
