@@ -35,7 +35,7 @@ func (o *outbound) markEchoed(index int) {
 // sendCodeword starts the broadcast of this validator's own batch.
 func (r *reception) sendCodeword(codeword Codeword, f *flight) {
 	header := codeword.GetShard(0).Header
-	relays, probes := r.relays.selectRelays(header.ShardCount, r.conditions.spread)
+	relays, probes := r.relays.selectRelays(header.ShardCount, r.conditions.spread, r.shares.hasAnyBacklog())
 	a := r.addAssembly(&header, Report{}, r.self, codeword)
 	a.state, a.outbound = stateComplete, &outbound{flight: f, firstRelays: relays, relays: slices.Clone(relays), probes: probes, attemptTime: r.now}
 	for index, relay := range relays {
@@ -124,7 +124,7 @@ func (r *reception) reassignShards(a *assembly) {
 	}
 	o.attemptTime = r.now
 	o.reassignmentCount++
-	relays, _ := r.relays.selectRelays(len(missing), r.conditions.spread)
+	relays, _ := r.relays.selectRelays(len(missing), r.conditions.spread, r.shares.hasAnyBacklog())
 	for offset, index := range missing {
 		o.relays[index] = relays[offset]
 		r.assignShard(a, KindReassigned, index, relays[offset])

@@ -106,7 +106,7 @@ func TestEchoCountsOnlyFromTheShardsRelayAndEndsNoSilence(t *testing.T) {
 		}
 	}
 	c.relays.recordEcho(relay)
-	if relays, _ := c.relays.selectRelays(20, 0); slices.Contains(relays, relay) {
+	if relays, _ := c.relays.selectRelays(20, 0, false); slices.Contains(relays, relay) {
 		t.Error("a relay that only echoes got shards")
 	}
 }
@@ -140,7 +140,7 @@ func TestFaultyRelaysCannotMakeTheOthersLookSilent(t *testing.T) {
 		}
 		c.relays.recordShard(honest, true)
 	}
-	relays, _ := c.relays.selectRelays(2*len(c.current), 0)
+	relays, _ := c.relays.selectRelays(2*len(c.current), 0, false)
 	for _, honest := range honestRelays {
 		if !slices.Contains(relays, honest) {
 			t.Fatalf("validator %d got no shard", honest.id)

@@ -1,6 +1,8 @@
 package dataplane
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -17,15 +19,20 @@ const (
 	// A validator relays up to relayShareFactor times an even share of a sender's shards. That bounds the
 	// amplification by a sender that assigns each shard many times.
 	relayShareFactor = 8
-	// A relay is avoided for avoidanceDuration once it has missed a share of its last deliverySampleCount shards
+	// A relay is degraded for degradationDuration once it has missed a share of its last deliverySampleCount shards
 	// that is toleratedMissRatio, and toleratedMissCount shards, above that of the other relays.
 	deliverySampleCount, toleratedMissCount, toleratedMissRatio = 32, 1.5, 0.2
-	avoidanceDuration                                           = 8 * time.Second
+	degradationDuration                                         = 8 * time.Second
+	// A degraded relay that delivers under minRelativeDelivery of what the others do counts as silent.
+	minRelativeDelivery = 0.5
+	// These shares of the relays that are not silent may be avoided. With a backlog the links are full, so a degraded
+	// relay's shards would overflow the others. journal/relay-avoidance.md has the measurements.
+	maxAvoidedShare, maxAvoidedShareWithBacklog = 0.34, 0.125
 )
 
-// relaySelector spreads this validator's shards evenly over the other healthy validators, in a private order. Its own
-// link already carries each shard once. A relay that works only at times, as one that is short of CPU does, is not
-// healthy: its loss would look like a full link to every sender.
+// relaySelector spreads this validator's shards evenly over the other validators, in a private order. Its own link
+// already carries each shard once. It avoids every silent relay, and a bounded share of the degraded ones, worst
+// first: their loss would look like a full link to every sender.
 type relaySelector struct {
 	*environment
 	subscriptions *subscriptions
@@ -53,8 +60,10 @@ type relayState struct {
 	hasMissedShard bool
 	// assignedCount and missedCount are decaying counts of this validator's shards.
 	assignedCount, missedCount float64
-	avoidanceEnd               time.Duration
+	degradedUntil              time.Duration
 }
+
+func (s *relayState) getMissRatio() float64 { return s.missedCount / max(s.assignedCount, 1) }
 
 // shuffle follows a change of the members.
 func (s *relaySelector) shuffle() {
@@ -98,28 +107,63 @@ func (s *relaySelector) recordDelivery(relay *peer, isEchoed bool) {
 		return
 	}
 	if state.missedCount++; state.missedCount > (s.missRatio+toleratedMissRatio)*state.assignedCount+toleratedMissCount {
-		state.avoidanceEnd = s.now + avoidanceDuration
+		state.degradedUntil = s.now + degradationDuration
 	}
 }
 
-// recordMissedShard reports whether relay is avoided, which it is if it has sent no shard at all since assignedTime.
+// recordMissedShard reports whether relay is degraded or silent. It is silent if it has sent no shard since assignedTime.
 func (s *relaySelector) recordMissedShard(relay *peer, assignedTime time.Duration) bool {
 	state := s.states.obtain(relay.id)
 	if max(state.lastShardTime, state.echoTime) > assignedTime {
-		return s.now < state.avoidanceEnd
+		return s.now < state.degradedUntil
 	}
 	state.hasMissedShard, s.classifiedTime = true, distantPast
 	return true
 }
 
-func (s *relaySelector) classifyRelays(spread time.Duration) {
-	healthyCount, assignedCount, missedCount := 0, 1.0, 0.0
+func (s *relaySelector) isSilent(state *relayState, spread time.Duration) bool {
+	if s.now < state.degradedUntil && 1-state.getMissRatio() < minRelativeDelivery*(1-s.missRatio) {
+		return true
+	}
+	return s.passCount-state.lastPassCount > 2*silentShardsPerValidator && s.now-state.lastShardTime > minSilence+spread
+}
+
+// avoidDegradedRelays marks the worst of the healthyCount healthy relays as unhealthy, and returns how many remain.
+func (s *relaySelector) avoidDegradedRelays(healthyCount int, hasBacklog bool) int {
+	getState := func(index int) *relayState { return s.states.obtain(s.order[index].id) }
+	var degraded []int
+	for index, isHealthy := range s.isHealthy {
+		if isHealthy && s.now < getState(index).degradedUntil {
+			degraded = append(degraded, index)
+		}
+	}
+	slices.SortFunc(degraded, func(a, b int) int { return cmp.Compare(getState(b).getMissRatio(), getState(a).getMissRatio()) })
+	share := maxAvoidedShare
+	if hasBacklog {
+		share = maxAvoidedShareWithBacklog
+	}
+	avoidedCount := min(len(degraded), int(share*float64(healthyCount)))
+	for _, index := range degraded[:avoidedCount] {
+		s.isHealthy[index] = false
+	}
+	return healthyCount - avoidedCount
+}
+
+func (s *relaySelector) classifyRelays(spread time.Duration, hasBacklog bool) {
+	healthyCount := 0
 	for index, relay := range s.order {
 		state := s.states.obtain(relay.id)
-		isSilent := s.passCount-state.lastPassCount > 2*silentShardsPerValidator && s.now-state.lastShardTime > minSilence+spread
-		s.isHealthy[index] = relay != s.self && !isSilent && !state.hasMissedShard && s.now >= state.avoidanceEnd && !s.subscriptions.hasLease(relay.id)
+		isSilent := s.isSilent(state, spread)
+		s.isHealthy[index] = relay != s.self && !isSilent && !state.hasMissedShard && !s.subscriptions.hasLease(relay.id)
 		if s.isHealthy[index] {
-			healthyCount, assignedCount, missedCount = healthyCount+1, assignedCount+state.assignedCount, missedCount+state.missedCount
+			healthyCount++
+		}
+	}
+	healthyCount = s.avoidDegradedRelays(healthyCount, hasBacklog)
+	assignedCount, missedCount := 1.0, 0.0
+	for index, relay := range s.order {
+		if state := s.states.obtain(relay.id); s.isHealthy[index] {
+			assignedCount, missedCount = assignedCount+state.assignedCount, missedCount+state.missedCount
 		}
 	}
 	s.missRatio = missedCount / assignedCount
@@ -135,9 +179,9 @@ func (s *relaySelector) classifyRelays(spread time.Duration) {
 
 // selectRelays returns count healthy relays, with repeats if there are fewer, and a few unhealthy ones to
 // probe. A probed relay that delivers looks healthy to every validator again.
-func (s *relaySelector) selectRelays(count int, spread time.Duration) (relays, probes []*peer) {
+func (s *relaySelector) selectRelays(count int, spread time.Duration, hasBacklog bool) (relays, probes []*peer) {
 	if s.now-s.classifiedTime >= busyMaintenanceInterval {
-		s.classifyRelays(spread)
+		s.classifyRelays(spread, hasBacklog)
 	}
 	shareInverse := min(s.healthyFirmCount, maxFirmShareInverse)
 	firmLimit, firmShardCounts := (count+shareInverse-1)/shareInverse, make(map[*firm]int)
