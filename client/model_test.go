@@ -102,6 +102,10 @@ func runModel(t *testing.T, validatorCount int, test func(*testing.T, *model)) {
 
 // runModelWithFallbacks gives the client ownCount validators of its firm, followed by fallbackCount of other firms.
 func runModelWithFallbacks(t *testing.T, ownCount, fallbackCount int, test func(*testing.T, *model)) {
+	runModelAtInterval(t, ownCount, fallbackCount, modelRoundInterval, test)
+}
+
+func runModelAtInterval(t *testing.T, ownCount, fallbackCount int, roundInterval time.Duration, test func(*testing.T, *model)) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &model{t: t, height: 1, positions: make(map[protocol.TransferID]protocol.Position)}
 		m.changed = sync.NewCond(&m.mutex)
@@ -116,7 +120,7 @@ func runModelWithFallbacks(t *testing.T, ownCount, fallbackCount int, test func(
 		go func() {
 			for t.Context().Err() == nil {
 				select {
-				case <-time.After(modelRoundInterval):
+				case <-time.After(roundInterval):
 					m.update(m.certifyBlock)
 				case <-t.Context().Done():
 				}

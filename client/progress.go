@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -83,22 +84,37 @@ func (b *blockClock) hasSkipped(sendTime, progressTime time.Time, inclusionAge t
 	return age >= inclusionAge && b.checkedBlockTime.Sub(progressTime) > blockSpread
 }
 
+// maxLagTime is the time after one validator has shown a block from which another one lags without it.
+const maxLagTime = blockSpread - checkInterval/2
+
 // ledgerHead has the latest heights that the firm's own validators showed, or that a fallback proved.
 type ledgerHead struct {
-	height, previousHeight uint64
-	// time is that at which a validator first showed height.
-	time time.Time
+	height uint64
+	// observations are in ascending order of height. Only the first can be older than maxLagTime at the last one's time.
+	observations []heightObservation
+}
+
+// heightObservation has the time at which a validator first showed a height.
+type heightObservation struct {
+	height uint64
+	time   time.Time
 }
 
 func (h *ledgerHead) observeHeight(height uint64, firstTime time.Time) {
-	if height > h.height {
-		h.previousHeight, h.height, h.time = h.height, height, firstTime
+	if height <= h.height {
+		return
+	}
+	h.height, h.observations = height, append(h.observations, heightObservation{height, firstTime})
+	for len(h.observations) > 1 && firstTime.Sub(h.observations[1].time) > maxLagTime {
+		h.observations = h.observations[1:]
 	}
 }
 
 // isAheadOf reports whether a validator that had height at probeTime lags.
 func (h *ledgerHead) isAheadOf(height uint64, probeTime time.Time) bool {
-	return height < h.previousHeight && probeTime.After(h.time) || height < h.height && probeTime.Sub(h.time) > blockSpread-checkInterval/2
+	return slices.ContainsFunc(h.observations, func(observation heightObservation) bool {
+		return height < observation.height && probeTime.Sub(observation.time) > maxLagTime
+	})
 }
 
 // checkValidators finds the late requests, assigns hedges and deferred items, and starts probes.

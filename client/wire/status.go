@@ -15,6 +15,8 @@ type Status struct {
 	StaleMillis int64 `json:"stale_ms,omitzero"`
 	// ProtocolVersion is that of the block at Height.
 	ProtocolVersion protocol.Version `json:"protocol_version"`
+	// RoundIntervalMillis is the scheduled time from that block to the next. It is 0 from a validator of a release without protocol version 5.
+	RoundIntervalMillis int64 `json:"round_interval_ms"`
 	// Node is shown only to members and the operator.
 	Node *Diagnosis `json:"node,omitempty"`
 }

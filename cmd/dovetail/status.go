@@ -67,6 +67,9 @@ func printStatus(ctx context.Context, command *cobra.Command, ledger *client.Cli
 			fmt.Fprintf(output, "network      %s (genesis hash %s)\n", status.NetworkName, status.Network)
 			fmt.Fprintf(output, "height       %d, in epoch %d\nblock hash   %s\n", status.Height, status.Epoch, status.BlockHash)
 			fmt.Fprintf(output, "ledger time  %s\n", wire.FormatTime(status.LedgerTime))
+			if status.RoundIntervalMillis > 0 {
+				fmt.Fprintf(output, "rounds       every %d ms\n", status.RoundIntervalMillis)
+			}
 			if status.Node != nil {
 				writeDiagnosis(output, status.Node)
 			}

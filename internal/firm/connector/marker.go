@@ -18,35 +18,50 @@ const (
 	minMarkerTimeout = 10 * time.Second
 	// markerTimeoutMargin is the time that late blocks may add to two round intervals.
 	markerTimeoutMargin = 6 * time.Second
+	// markerTimeoutLifetime is the age at which the round interval is read again, because governance can change it.
+	markerTimeoutLifetime = 10 * time.Second
+	maxRenewalWait        = 200 * time.Millisecond
 )
 
-// markerTimeoutCache lets the connector read the genesis once.
+// markerTimeoutCache lets the connector read the round interval once in markerTimeoutLifetime.
 type markerTimeoutCache struct {
 	reads singleflight.Group
-	// timeout is nil until a read has succeeded.
-	timeout atomic.Pointer[time.Duration]
+	// entry is nil until a read has succeeded.
+	entry atomic.Pointer[markerTimeoutEntry]
 }
 
-// readMarkerTimeout returns the timeout for two consecutive markers at the network's round interval.
+type markerTimeoutEntry struct {
+	timeout time.Duration
+	expiry  time.Time
+}
+
+// readMarkerTimeout returns the timeout for two consecutive markers at the network's round interval. It returns an
+// expired value if the renewal fails or takes over maxRenewalWait, so a frozen validator delays no marker for long.
 func (p *payer) readMarkerTimeout() (time.Duration, error) {
 	cache := &p.markerTimeout
-	if timeout := cache.timeout.Load(); timeout != nil {
-		return *timeout, nil
-	}
-	_, err, _ := cache.reads.Do("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(p.lifetime, minMarkerTimeout)
-		defer cancel()
-		genesis, err := p.ledger.GetGenesis(ctx)
-		if err == nil {
-			interval := time.Duration(genesis.Parameters.RoundIntervalMillis) * time.Millisecond
-			cache.timeout.Store(new(max(minMarkerTimeout, 2*interval+markerTimeoutMargin)))
+	if entry := cache.entry.Load(); entry != nil {
+		if time.Now().After(entry.expiry) {
+			select {
+			case <-cache.reads.DoChan("", p.renewMarkerTimeout):
+			case <-time.After(maxRenewalWait):
+			}
 		}
-		return nil, err
-	})
-	if err != nil {
+		return cache.entry.Load().timeout, nil
+	}
+	if _, err, _ := cache.reads.Do("", p.renewMarkerTimeout); err != nil {
 		return 0, fmt.Errorf("read round_interval_ms: %w", err)
 	}
-	return *cache.timeout.Load(), nil
+	return cache.entry.Load().timeout, nil
+}
+
+func (p *payer) renewMarkerTimeout() (any, error) {
+	ctx, cancel := context.WithTimeout(p.lifetime, minMarkerTimeout)
+	defer cancel()
+	interval, err := p.ledger.GetRoundInterval(ctx)
+	if err == nil {
+		p.markerTimeout.entry.Store(&markerTimeoutEntry{timeout: max(minMarkerTimeout, 2*interval+markerTimeoutMargin), expiry: time.Now().Add(markerTimeoutLifetime)})
+	}
+	return nil, err
 }
 
 // NewMarkerTransfer returns a transfer without its ID that takes a position, and can move no money: it is between the

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestResubmissionSettlesAtLongRoundIntervals(t *testing.T) {
@@ -30,4 +33,20 @@ func TestResubmissionSettlesAtLongRoundIntervals(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMarkerTimeoutFollowsTheRoundInterval(t *testing.T) {
+	spec := devnet.NewSpec(4)
+	spec.Parameters.EpochRounds = 4
+	runFixtureWithSpec(t, spec, func(f *fixture) {
+		payer := f.newConnector(0)
+		before := require.Value(payer.payer.readMarkerTimeout())
+		action := protocol.Action{Type: protocol.ActionSetRoundInterval, RoundIntervalMillis: 10_000}
+		proposal := nodetest.SignProposal(f.Secrets, protocol.Proposal{Actions: []protocol.Action{action}})
+		require.Value(f.newClient(0).Submit(f.Context(), []*protocol.Transaction{proposal}, nil))
+		time.Sleep(10 * nodetest.RoundInterval)
+		if after := require.Value(payer.payer.readMarkerTimeout()); before != minMarkerTimeout || after != 26*time.Second {
+			f.Errorf("timeouts are %v and %v, expected %v and 26s", before, after, minMarkerTimeout)
+		}
+	})
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// cursorTimeout covers the next two blocks at the default round interval. With longer rounds, a retry gets the final answer.
 	cursorTimeout = 5 * time.Second
+	// cursorLeadTime is the lead of another validator that short rounds must not turn into a refusal of its cursor.
+	cursorLeadTime = 2 * time.Second
 	// A caller's retries count from its first request with a cursor for cursorMemoryBlocks, and for up to maxRememberedCursors cursors.
 	cursorMemoryBlocks   = 4096
 	maxRememberedCursors = 256
@@ -79,10 +81,11 @@ func (s *Server) waitForCursor(c *call, cursor wire.Cursor) error {
 }
 
 // isProposedAfter reports whether head cannot be the origin of a cursor, which may be from a validator that is ahead. A clock cannot
-// show that alone. The block must also be the second after the arrival, with this validator's vote, which a delayed one casts too late.
-// One such block is enough for all retries.
+// show that alone. The block must also be at least the second after the arrival, with this validator's vote, which a delayed one casts
+// too late. One such block is enough for all retries.
 func (s *Server) isProposedAfter(head *ledger.Head, arrival cursorArrival) bool {
-	isLater := head.Header.Height >= arrival.height+2 && head.Header.Timestamp > arrival.time
+	minBlockCount := max(2, s.genesis.Parameters.CountRounds(&head.Header, cursorLeadTime))
+	isLater := head.Header.Height >= arrival.height+minBlockCount && head.Header.Timestamp > arrival.time
 	return isLater && !s.backend.GetFreshness().IsBehind && (arrival.isRefused || s.hasOwnVote(head.Header.Height))
 }
 

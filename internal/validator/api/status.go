@@ -54,6 +54,7 @@ func (s *Server) getStatus(c *call) error {
 		Network: s.network, NetworkName: s.genesis.Parameters.NetworkName,
 		Height: head.Header.Height, BlockHash: head.Hash, LedgerTime: head.Header.Timestamp,
 		Epoch: s.genesis.Parameters.GetEpoch(head.Header.Height), StaleMillis: c.staleMillis, ProtocolVersion: head.Header.Version,
+		RoundIntervalMillis: s.genesis.Parameters.GetRoundInterval(&head.Header).Milliseconds(),
 	}
 	if !c.isPublic() {
 		status.Node = new(s.readDiagnosis())
@@ -163,9 +164,14 @@ func (s *Server) listPendingChanges(head *ledger.Head) (changes []wire.PendingCh
 	parameters := &s.genesis.Parameters
 	for _, change := range head.Registry.ListPendingChanges(parameters.GetEpoch(head.Header.Height + 1)) {
 		description := change.Type.String()
-		if limits := head.Registry.GetBlockLimits(change.Epoch); change.Type == protocol.ActionSetBlockLimits {
+		switch change.Type {
+		case protocol.ActionSetBeaconKey:
+		case protocol.ActionSetBlockLimits:
+			limits := head.Registry.GetBlockLimits(change.Epoch)
 			description += fmt.Sprintf(": %d bytes in %d batches", limits.Bytes, limits.BatchCount)
-		} else if change.Type != protocol.ActionSetBeaconKey {
+		case protocol.ActionSetRoundInterval:
+			description += fmt.Sprintf(": %d ms", head.Registry.GetRoundIntervalMillis(change.Epoch))
+		default:
 			description += fmt.Sprintf(": validator %d of firm %d, stake %d", change.Validator.ID, change.Validator.Firm, change.Validator.Stake)
 		}
 		changes = append(changes, wire.PendingChange{

@@ -14,9 +14,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// maxSubmitLagBlocks is how far below min_height a validator may be and still accept transactions at
-// once. Acceptance shows nothing of the ledger, so waiting for min_height would only add latency.
-const maxSubmitLagBlocks = 2
+// A validator accepts transactions at once if it is below min_height by at most submitLagBlocks, or the rounds of
+// submitLagTime. Acceptance shows nothing of the ledger, so waiting for min_height would only add latency.
+const submitLagBlocks, submitLagTime = 2, 4 * time.Second
 
 // submission is the state of one POST /v1/transactions.
 type submission struct {
@@ -67,7 +67,8 @@ func (s *Server) submitTransactions(c *call) error {
 	if err := s.checkEntry(c, wait > 0); err != nil {
 		return err
 	}
-	if err := s.waitForHeight(c, max(c.minHeight, maxSubmitLagBlocks)-maxSubmitLagBlocks); err != nil {
+	maxLagBlocks := max(submitLagBlocks, s.genesis.Parameters.CountRounds(&s.ledger.Head().Header, submitLagTime))
+	if err := s.waitForHeight(c, max(c.minHeight, maxLagBlocks)-maxLagBlocks); err != nil {
 		return err
 	}
 	b := &submission{

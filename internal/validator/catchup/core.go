@@ -105,7 +105,7 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	case FetchCanceled:
 		c.endFetch(c.requestedFetches[event.Fetch])
 	case SyncStarted:
-		c.startPipeline(event.RoundInterval)
+		c.startPipeline()
 	case TargetRaised:
 		c.raiseTarget(event.Height, event.Hints)
 	case HeightClaimed:

@@ -1,8 +1,6 @@
 package catchup
 
 import (
-	"time"
-
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -45,7 +43,7 @@ type FetchRequested struct {
 type FetchCanceled struct{ Fetch FetchID }
 
 // SyncStarted allows VerifyBlock and ApplyBlock. Before it, targets and claims are only recorded.
-type SyncStarted struct{ RoundInterval time.Duration }
+type SyncStarted struct{}
 
 // TargetRaised reports that a verified quorum proves the block at Height. Hints probably hold it.
 type TargetRaised struct {

@@ -46,7 +46,6 @@ type blockDownload struct {
 // snapshot and parent come from the blocks before it.
 type pipeline struct {
 	isStarted, isPipelineChanged bool
-	roundInterval                time.Duration
 	pipelineDeadline             Instant
 	progressDue, pollDue         Instant
 	polledHeight                 uint64
@@ -73,8 +72,8 @@ func (c *Core) getDepthFactor() int {
 	return 1
 }
 
-func (c *Core) startPipeline(roundInterval time.Duration) {
-	c.isStarted, c.isPipelineChanged, c.roundInterval = true, true, roundInterval
+func (c *Core) startPipeline() {
+	c.isStarted, c.isPipelineChanged = true, true
 	c.pollDue, c.polledHeight = c.now+pollInterval, c.config.Host.GetHeight()
 }
 

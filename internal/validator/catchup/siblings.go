@@ -19,8 +19,9 @@ const (
 	siblingLifetime      = 2 * time.Second
 	// delegationPollInterval repeats a delegation, in case its typeAvailable was lost.
 	delegationPollInterval = time.Second
-	// A sibling is too slow if the next block has waited for it for half a round interval, while no batch was
+	// A sibling is too slow if the next block has waited for it for maxSiblingWait, while no batch was
 	// downloaded from another firm for remoteIdleTime. It is then left out for slowSiblingPenalty.
+	maxSiblingWait     = time.Second
 	remoteIdleTime     = 2 * time.Second
 	slowSiblingPenalty = 30 * time.Second
 )
@@ -124,7 +125,7 @@ func (c *Core) findOwner(hash protocol.Hash) (owner *sibling) {
 
 // excludeSlowSiblings keeps a sibling with a slow link or disk from holding back head, the next block.
 func (c *Core) excludeSlowSiblings(head *blockDownload) {
-	if c.now-c.headSince <= c.roundInterval/2 || c.now-c.remoteActiveAt <= remoteIdleTime {
+	if c.now-c.headSince <= maxSiblingWait || c.now-c.remoteActiveAt <= remoteIdleTime {
 		return
 	}
 	isExcluded := false

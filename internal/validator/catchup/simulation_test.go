@@ -126,7 +126,7 @@ func newSimulation(config simulationConfig) *simulation {
 	}
 	for _, n := range s.nodes {
 		n.handleEvent(FirmsChanged{Firms: firms, Self: n.id, Siblings: slices.DeleteFunc(n.ListPeers(), func(id protocol.ValidatorID) bool { return firms[id] != firms[n.id] })})
-		n.handleEvent(SyncStarted{simulatedRoundInterval})
+		n.handleEvent(SyncStarted{})
 	}
 	s.repeatTask(simulatedRoundInterval, s.certifyBlock)
 	return s

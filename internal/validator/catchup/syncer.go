@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -17,8 +16,6 @@ import (
 type SyncerConfig struct {
 	Network protocol.Network
 	Fetcher *Fetcher
-	// RoundInterval is the time between two blocks.
-	RoundInterval time.Duration
 	// GetHeight returns the height of the last applied block, without blocking.
 	GetHeight func() uint64
 	// GetStoredHeight returns the height that is advertised to peers. It exceeds GetHeight while a gap
@@ -93,7 +90,7 @@ func (s *Syncer) GetTarget() uint64 {
 // error of ApplyBlock. No VerifyBlock or ApplyBlock runs after it returns.
 func (s *Syncer) Run(ctx context.Context) error {
 	fetcher := s.config.Fetcher
-	fetcher.handleEvent(SyncStarted{s.config.RoundInterval})
+	fetcher.handleEvent(SyncStarted{})
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():

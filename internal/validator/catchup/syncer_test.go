@@ -67,7 +67,7 @@ func (c *chain) newReplica(height int) *replica {
 
 func (r *replica) newConfig(fetcher *Fetcher) SyncerConfig {
 	return SyncerConfig{
-		Network: testNetwork, Fetcher: fetcher, RoundInterval: 2 * time.Second, GetHeight: r.height.Load,
+		Network: testNetwork, Fetcher: fetcher, GetHeight: r.height.Load,
 		ReadBlock: func(height uint64) (*protocol.CertifiedBlock, error) {
 			if height == 0 || height > r.height.Load() {
 				return nil, fmt.Errorf("block %d is not stored", height)

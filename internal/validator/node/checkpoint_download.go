@@ -54,9 +54,17 @@ func (d *checkpointDownload) trackCatchUp() (claimedHeight uint64) {
 	return d.claimedHeight
 }
 
+// computeCheckpointLead returns the blocks by which a checkpoint must lead head. Shorter rounds keep the duration of
+// referenceLead, because a download grows with the whole history. So a validator need not lack more blocks than it has.
+func computeCheckpointLead(parameters *protocol.Parameters, head *protocol.Header, referenceLead uint64) uint64 {
+	scaledLead := parameters.CountRounds(head, time.Duration(referenceLead)*referenceRoundInterval)
+	return max(referenceLead, min(scaledLead, head.Height))
+}
+
 // isCheckpointAhead reports whether a header at height commits to a checkpoint that is worth a download.
 func (d *checkpointDownload) isCheckpointAhead(height uint64) bool {
-	headHeight, minLead := d.node.ledger.Head().Header.Height, d.node.options.MinCheckpointLead
+	head := &d.node.ledger.Head().Header
+	headHeight, minLead := head.Height, computeCheckpointLead(d.node.parameters, head, d.node.options.MinCheckpointLead)
 	if headHeight == d.stallHeight && time.Since(d.stallTime) > catchUpStallTimeout {
 		minLead = 1
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 )
 
-// maxCurrentLagBlocks is the lag up to which a validator that applies blocks counts as current.
-const maxCurrentLagBlocks = 5
+// A validator that applies blocks counts as current until its lag exceeds both limits.
+const maxCurrentLagBlocks, maxCurrentLagTime = 5, 10 * time.Second
 
 var (
 	errForked        = errors.New("a peer has certified another history")
@@ -39,12 +39,28 @@ func (n *node) GetFreshness() api.Freshness {
 		freshness.Err = errForked
 	case n.membership.Load().hasLeft:
 		freshness.Err = errNotRegistered
-	case lagBlocks > maxCurrentLagBlocks:
-		freshness.Err = fmt.Errorf("it is %d blocks behind, above the limit of %d", lagBlocks, maxCurrentLagBlocks)
+	case n.isFarBehind(lagBlocks):
+		freshness.Err = fmt.Errorf("it is %d blocks and over %v behind", lagBlocks, maxCurrentLagTime)
 	case n.isStalled() && n.isCutOff.Load():
 		freshness.Err = errCutOff
 	}
 	return freshness
+}
+
+// isFarBehind reports whether lagBlocks exceeds the limits. The schedule gives the time that those blocks span, and the
+// head's age does if rounds are slower than the interval.
+func (n *node) isFarBehind(lagBlocks uint64) bool {
+	if lagBlocks <= maxCurrentLagBlocks {
+		return false
+	}
+	header := &n.ledger.Head().Header
+	headAge := n.getConsortiumTime().Sub(time.UnixMilli(int64(header.Timestamp)))
+	return lagBlocks > n.parameters.CountRounds(header, maxCurrentLagTime) || headAge > maxCurrentLagTime
+}
+
+// getRoundInterval returns the current interval.
+func (n *node) getRoundInterval() time.Duration {
+	return n.parameters.GetRoundInterval(&n.ledger.Head().Header)
 }
 
 // CheckDelivery implements api.Backend.

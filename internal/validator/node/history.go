@@ -47,7 +47,7 @@ func (c stateCollector) collectHistory(sink metricSink) {
 func (c stateCollector) collectMissingHistory(sink metricSink, isReady bool) {
 	n := c.node
 	height := n.ledger.GetUnverifiedHeight()
-	if !isReady || n.getLagBlocks() > maxCurrentLagBlocks {
+	if !isReady || n.isFarBehind(n.getLagBlocks()) {
 		height = max(n.syncer.GetTarget(), n.ledger.Head().Header.Height+1)
 	}
 	sink.addGauge("missing_history_height", "Highest block that may still have to be fetched; 0 once the validator has caught up and has all history.", float64(height))

@@ -263,7 +263,6 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 	n.syncer = catchup.NewSyncer(catchup.SyncerConfig{
 		Network:         n.network,
 		Fetcher:         fetcher,
-		RoundInterval:   time.Duration(n.parameters.RoundIntervalMillis) * time.Millisecond,
 		GetHeight:       func() uint64 { return n.ledger.Head().Header.Height },
 		GetStoredHeight: n.ledger.GetStoredHeight,
 		ReadBlock:       n.ledger.PeerReader.GetBlock,

@@ -1,7 +1,7 @@
 // Reads from the validator that served the page. The types have the fields of openapi.json that the console uses.
 
 /** @typedef {{name: string, subject?: string, remaining: number, capacity: number, low: boolean}} Resource */
-/** @typedef {{network_name: string, genesis_hash: string, height: number, epoch: number, protocol_version: number, stale_ms?: number}} Status */
+/** @typedef {{network_name: string, genesis_hash: string, height: number, epoch: number, protocol_version: number, round_interval_ms: number, stale_ms?: number}} Status */
 /**
  * @typedef {{validator?: number, state: string, round?: number, period: number, lag_blocks: number, block_age_ms: number, advancing: boolean,
  *   beacon: {threshold: number, reachable_shares: number}, equivocators?: number[], resources?: Resource[], fork?: object,

@@ -17,7 +17,11 @@ function renderSummary(model) {
   /** @type {(fields: Field[], isCurrent: boolean) => HTMLElement[]} */
   const createTiles = (fields, isCurrent) =>
     fields.map((field) => Object.assign(createElement('div', ...createField(field)), { className: isCurrent ? 'panel' : 'panel stale' }));
-  const tiles = status ? createTiles([['Height', status.height], ['Epoch', status.epoch], ['Protocol version', status.protocol_version]], model.status.isCurrent()) : [];
+  const tiles = status
+    ? createTiles([
+      ['Height', status.height], ['Epoch', status.epoch], ['Protocol version', status.protocol_version], ['Round interval', `${status.round_interval_ms} ms`],
+    ], model.status.isCurrent())
+    : [];
   if (diagnosis) {
     tiles.push(...createTiles([
       ['Reachable stake', formatShare(diagnosis.reachable_stake, diagnosis.total_stake)], ['Pending at this validator', diagnosis.pending_transfers],

@@ -62,11 +62,11 @@ export class Model {
 
   getBlockAgeMs = () => Date.now() - this.#headTimeMs;
 
-  /** Returns the median time between the known blocks. */
+  /** Returns the median time between the known blocks, or the scheduled one if that is longer, as after governance has raised it. */
   getRoundIntervalMs() {
     const times = (this.rounds.value ?? []).map((round) => round.timestamp_ms);
     const intervals = times.slice(1).map((timeMs, index) => timeMs - (times[index] ?? 0)).sort((a, b) => a - b);
-    return Math.max(1, intervals[(intervals.length - 1) >> 1] ?? DEFAULT_ROUND_INTERVAL_MS);
+    return Math.max(intervals[(intervals.length - 1) >> 1] ?? 0, this.status.value?.round_interval_ms ?? DEFAULT_ROUND_INTERVAL_MS);
   }
 
   /** Returns the time without a block after which the last one no longer describes the present. It includes a poll interval. */

@@ -83,7 +83,7 @@ func (n *node) startProcess() {
 		}
 	}
 	n.handleCatchUpEvent(catchup.FirmsChanged{Firms: s.firmIDs, Self: n.ID, Siblings: siblings})
-	n.handleCatchUpEvent(catchup.SyncStarted{RoundInterval: roundInterval})
+	n.handleCatchUpEvent(catchup.SyncStarted{})
 	n.handleEvent(dataplane.ValidatorsChanged{Snapshot: s.snapshot, Self: n.ID, IsMember: true})
 }
 

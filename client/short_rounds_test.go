@@ -1,0 +1,38 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+)
+
+const shortRoundInterval = 250 * time.Millisecond
+
+func TestLagWithinBlockSpreadIsNoFailureAtShortRounds(t *testing.T) {
+	t.Parallel()
+	runModelAtInterval(t, 2, 0, shortRoundInterval, func(t *testing.T, m *model) {
+		m.update(func() { m.validators[0].lagBlocks = 3 })
+		m.sendLoad(100, 20*time.Second)
+		expectAtMost(t, "transfers at the other validator", m.validators[1].receivedCount, 0)
+	})
+}
+
+func TestClientLeavesFailedValidatorsAtShortRounds(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		fail       func(*modelValidator)
+		maxLatency time.Duration
+	}{
+		"frozen":  {func(v *modelValidator) { v.isFrozen = true }, 2500 * time.Millisecond},
+		"mute":    {func(v *modelValidator) { v.isMute = true }, 3 * time.Second},
+		"lagging": {func(v *modelValidator) { v.lagBlocks = 24 }, 3500 * time.Millisecond},
+		"cut off": {func(v *modelValidator) { v.isCutOff = true }, 3500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runModelAtInterval(t, 4, 0, shortRoundInterval, func(t *testing.T, m *model) {
+				m.schedule(10*time.Second, func() { test.fail(m.validators[0]) })
+				expectAtMost(t, "latency", m.sendLoad(100, 30*time.Second), test.maxLatency)
+				expectAtMost(t, "repeated transfers", m.receivedCount-3000, 300)
+			})
+		})
+	}
+}
