@@ -9,10 +9,11 @@ const shortRoundInterval = 250 * time.Millisecond
 
 func TestLagWithinBlockSpreadIsNoFailureAtShortRounds(t *testing.T) {
 	t.Parallel()
-	runModelAtInterval(t, 2, 0, shortRoundInterval, func(t *testing.T, m *model) {
-		m.update(func() { m.validators[0].lagBlocks = 3 })
+	runModelAtInterval(t, 3, 0, shortRoundInterval, func(t *testing.T, m *model) {
+		// The open probe of validator 2 makes the client probe validator 1 at each check.
+		m.schedule(2*time.Second, func() { m.validators[0].lagBlocks, m.validators[2].isFrozen = 3, true })
 		m.sendLoad(100, 20*time.Second)
-		expectAtMost(t, "transfers at the other validator", m.validators[1].receivedCount, 0)
+		expectAtMost(t, "transfers at validator 1", m.validators[1].receivedCount, 0)
 	})
 }
 

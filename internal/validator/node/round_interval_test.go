@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,33 +43,24 @@ func (s *syncTest) setRoundInterval(sequence uint64, interval time.Duration) {
 
 func TestRoundIntervalChangesUnderLoadWithoutALateBlock(t *testing.T) {
 	runShortEpochs(t, nil, func(s *syncTest) {
-		waitForPayments := s.StartLoad(nodetest.Load{Duration: 45 * time.Second, Interval: 100 * time.Millisecond, Validators: s.ListValidators()})
+		waitForPayments := s.StartLoad(nodetest.Load{Duration: 35 * time.Second, Interval: 190 * time.Millisecond, Validators: s.ListValidators()})
 		s.setRoundInterval(0, shortRoundInterval)
-		time.Sleep(10 * time.Second)
+		time.Sleep(4 * time.Second)
 		s.setRoundInterval(1, nodetest.RoundInterval)
 		nodetest.RequireSettled(s.t, waitForPayments())
 
 		chain := require.Value(verify.NewChain(s.Secrets.Genesis))
-		var gaps []time.Duration
 		var parent protocol.Header
 		for height := uint64(1); height <= s.GetStatus(0).Height; height++ {
 			block := s.GetBlock(0, height)
 			require.NoError(s.t, chain.Append(verify.Record{CertifiedHeader: block.CertifiedHeader}))
 			gap := time.Duration(block.Header.Timestamp-parent.Timestamp) * time.Millisecond
-			if height > shortEpochRounds && (block.Header.Period > 0 || gap > nodetest.RoundInterval+shortRoundInterval) {
-				s.t.Errorf("block %d has period %d, and follows its parent after %v", height, block.Header.Period, gap)
-			}
-			if parent.RoundIntervalMillis == uint32(shortRoundInterval.Milliseconds()) {
-				gaps = append(gaps, gap)
+			interval := s.Secrets.Genesis.Parameters.GetRoundInterval(&parent)
+			// The first two epochs precede the change, and make up the rounds of the start.
+			if height > 2*shortEpochRounds && (block.Header.Period > 0 || (gap-interval).Abs() > shortRoundInterval/2) {
+				s.t.Errorf("block %d has period %d and follows its parent after %v, expected period 0 and %v", height, block.Header.Period, gap, interval)
 			}
 			parent = block.Header
-		}
-		s.t.Log(gaps)
-		if maxGap := slices.Max(gaps); maxGap > time.Second {
-			s.t.Errorf("the longest short round takes %v, expected at most 1s", maxGap)
-		}
-		if blockCount, _ := s.MeasureBlockGaps(0, 5*nodetest.RoundInterval); blockCount != 5 {
-			s.t.Errorf("5 intervals after the change back have %d blocks, expected 5", blockCount)
 		}
 	})
 }
@@ -80,7 +70,11 @@ func TestEmptyValidatorLearnsTheRoundIntervalFromACheckpoint(t *testing.T) {
 		s.setRoundInterval(0, 500*time.Millisecond)
 		time.Sleep(12 * time.Second)
 		s.wipeDisk()
-		s.requireRejoin()
+		s.waitForMessage("checkpoint import started")
+		s.requireCompleteValidator()
+		if actual := s.GetStatus(syncingValidator).RoundIntervalMillis; actual != 500 {
+			s.t.Errorf("round_interval_ms is %d, expected 500", actual)
+		}
 	})
 }
 
