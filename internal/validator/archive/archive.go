@@ -95,7 +95,11 @@ func (a *Archive) GetStatistics() Statistics {
 	return Statistics{ReadCount: a.readCount.Load(), FailedReadCount: a.failedReadCount.Load(), ReadBytes: a.readBytes.Load(), WrittenBytes: a.writtenBytes.Load()}
 }
 
-var errTimeout = errors.New("the archive does not answer in time")
+var (
+	errTimeout = errors.New("the archive does not answer in time")
+	// errThrottled says nothing about the object, although a store may throttle only some names.
+	errThrottled = errors.New("the archive limits the request rate")
+)
 
 // readRange is Store.ReadRange with a timeout and counters.
 func (a *Archive) readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {

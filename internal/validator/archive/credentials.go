@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"sync"
 	"syscall"
 	"time"
 
@@ -21,14 +22,20 @@ const (
 	credentialProcessTimeout = 30 * time.Second
 	// Credentials without an expiration are kept for credentialLifetime.
 	credentialLifetime = time.Minute
+	// refreshRetryInterval follows a failed refresh of credentials that are still valid.
+	refreshRetryInterval = 10 * time.Second
 )
 
 // credentialsFile is a credentials.Provider for an AWS shared credentials file. The library's provider runs a credential_process
-// without a timeout, and splits it at every space.
+// without a timeout, splits it at every space, and discards valid credentials when their refresh fails.
 type credentialsFile struct {
-	credentials.Expiry
 	path           string
 	processTimeout time.Duration
+
+	mutex sync.Mutex
+	// issued is the latest result of the credential_process. From refreshTime on, a request starts the next in the background.
+	issued      credentials.Value
+	refreshTime time.Time
 }
 
 // readCredentials checks the file at path. It runs no credential_process, whose failure is an outage of the archive.
@@ -68,11 +75,44 @@ func (f *credentialsFile) Retrieve() (credentials.Value, error) {
 	return f.RetrieveWithCredContext(nil)
 }
 
+// IsExpired implements credentials.Provider. RetrieveWithCredContext has the cache.
+func (*credentialsFile) IsExpired() bool { return true }
+
 // RetrieveWithCredContext implements credentials.Provider. A process outlasts its request, so a slow one serves the next.
 func (f *credentialsFile) RetrieveWithCredContext(request *credentials.CredContext) (credentials.Value, error) {
+	if value, isValid := f.getIssuedValue(); isValid {
+		return value, nil
+	}
 	if request != nil && request.Context != nil && request.Context.Err() != nil {
 		return credentials.Value{}, request.Context.Err()
 	}
+	return f.loadValue()
+}
+
+// getIssuedValue starts a refresh if one is due.
+func (f *credentialsFile) getIssuedValue() (_ credentials.Value, isValid bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := time.Now()
+	isValid = now.Before(f.issued.Expiration)
+	if isValid && !now.Before(f.refreshTime) {
+		f.refreshTime = now.Add(f.processTimeout + refreshRetryInterval)
+		go f.refreshValue()
+	}
+	return f.issued, isValid
+}
+
+// refreshValue reports no error: if the failure lasts until the credentials expire, requests get it.
+func (f *credentialsFile) refreshValue() {
+	if _, err := f.loadValue(); err != nil {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.refreshTime = time.Now().Add(refreshRetryInterval)
+	}
+}
+
+// loadValue keeps the result of a credential_process, and schedules its refresh at four fifths of its lifetime.
+func (f *credentialsFile) loadValue() (credentials.Value, error) {
 	value, command, err := f.readProfile()
 	if err != nil || command == nil {
 		return value, err
@@ -83,7 +123,9 @@ func (f *credentialsFile) RetrieveWithCredContext(request *credentials.CredConte
 	if value.Expiration.IsZero() {
 		value.Expiration = time.Now().Add(credentialLifetime)
 	}
-	f.SetExpiration(value.Expiration, credentials.DefaultExpiryWindow)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.issued, f.refreshTime = value, value.Expiration.Add(-time.Until(value.Expiration)/5)
 	return value, nil
 }
 

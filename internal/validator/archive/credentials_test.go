@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
@@ -59,4 +61,41 @@ func TestBlockedCredentialProcessIsEndedAndRunAgain(t *testing.T) {
 	require.NoError(t, os.WriteFile(marker, nil, 0o600))
 	file.processTimeout = credentialProcessTimeout
 	require.Value(file.Retrieve())
+}
+
+func TestFailedRefreshKeepsValidCredentials(t *testing.T) {
+	directory := t.TempDir()
+	startsPath, outagePath := filepath.Join(directory, "starts"), filepath.Join(directory, "outage")
+	expiration := time.Now().Add(time.Hour).Format(time.RFC3339)
+	script := writeScript(t, "issuer", fmt.Sprintf(`printf x >>%q; [ ! -e %q ] || exit 1
+printf '{"AccessKeyId": "id", "SecretAccessKey": "%%s", "Expiration": %q}' "$(cat %[1]q)"`, startsPath, outagePath, expiration))
+	file := &credentialsFile{path: writeCredentialsFile(t, script), processTimeout: credentialProcessTimeout}
+	secrets := credentials.New(file)
+	readSecret := func() string { return require.Value(secrets.GetWithContext(nil)).SecretAccessKey }
+	swapRefreshTime := func(next time.Time) time.Time {
+		file.mutex.Lock()
+		defer file.mutex.Unlock()
+		previous := file.refreshTime
+		file.refreshTime = next
+		return previous
+	}
+	readSecret()
+	require.NoError(t, os.WriteFile(outagePath, nil, 0o600))
+	if refreshDelay := time.Until(swapRefreshTime(time.Now())); refreshDelay < 45*time.Minute || refreshDelay > 48*time.Minute {
+		t.Errorf("the refresh is due in %s, expected 48 minutes", refreshDelay)
+	}
+	require.WaitUntil(t, "the refresh has failed", func() bool {
+		if secret := readSecret(); secret != "x" {
+			t.Fatalf("the secret is %q, expected the first", secret)
+		}
+		file.mutex.Lock()
+		defer file.mutex.Unlock()
+		return time.Until(file.refreshTime) <= refreshRetryInterval
+	})
+	if starts := string(require.Value(os.ReadFile(startsPath))); starts != "xx" {
+		t.Errorf("the process started %d times, expected 2", len(starts))
+	}
+	require.NoError(t, os.Remove(outagePath))
+	swapRefreshTime(time.Now())
+	require.WaitUntil(t, "the retry has given new credentials", func() bool { return readSecret() == "xxx" })
 }

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -23,7 +22,6 @@ const (
 	// tailBytes are read at once from the end of an object, and usually include its table of contents.
 	tailBytes        = 64 << 10
 	maxContentsBytes = 64 << 20
-	compareStepBytes = 4 << 20
 )
 
 // Part locates some plaintext in an object. It depends only on the lengths of the earlier parts.
@@ -145,38 +143,4 @@ func (o *Object) ReadParts(ctx context.Context, parts []Part) (plaintexts [][]by
 		plaintexts[index], err = o.decryptPart(parts[index], data[min(uint64(len(data)), parts[index].Offset-start):])
 	}
 	return plaintexts, err
-}
-
-// comparer is a Sink that fails unless an object has the same parts.
-type comparer struct {
-	*Object
-	ctx    context.Context
-	offset uint64
-	buffer []byte // from offset on
-}
-
-// NewComparer returns a Sink that reads the object from its start, and gives ErrDamaged for a part that differs.
-func (o *Object) NewComparer(ctx context.Context) Sink { return &comparer{Object: o, ctx: ctx} }
-
-func (c *comparer) AddPart(expected []byte) (Part, error) {
-	part := Part{Offset: c.offset, Length: uint32(len(expected))}
-	if part.GetEnd() > c.contentsPart.Offset {
-		return part, c.NewDamageError("it ends before offset %d", part.GetEnd())
-	}
-	length := len(expected) + tagBytes
-	if len(c.buffer) < length {
-		var err error
-		if c.buffer, err = c.archive.readRange(c.ctx, c.name, int64(c.offset), min(max(length, compareStepBytes), int(c.contentsPart.Offset-c.offset))); err != nil {
-			return part, err
-		}
-	}
-	actual, err := c.decryptPart(part, c.buffer)
-	if err != nil {
-		return part, err
-	}
-	if !bytes.Equal(actual, expected) {
-		return part, c.NewDamageError("%d bytes at offset %d differ from the certified ones", part.Length, part.Offset)
-	}
-	c.offset, c.buffer = part.GetEnd(), c.buffer[length:]
-	return part, nil
 }

@@ -27,7 +27,9 @@ func startS3Server(t *testing.T, conditionalStatus int) (_ *S3, listRequests fun
 		case query.Has("uploads"):
 			fmt.Fprint(writer, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
 		case query.Has("partNumber"):
-			requests = append(requests, fmt.Sprint("part ", byteCount))
+			// Parts are concurrent, and precede every other listed request.
+			requests = append(requests, fmt.Sprint("part ", query.Get("partNumber"), " has ", byteCount))
+			slices.Sort(requests)
 			writer.Header().Set("ETag", `"1"`)
 		case request.Method == http.MethodDelete:
 			requests = append(requests, "abort")
@@ -49,14 +51,14 @@ func startS3Server(t *testing.T, conditionalStatus int) (_ *S3, listRequests fun
 }
 
 func TestConditionReachesTheRequestThatStoresAnObject(t *testing.T) {
-	fullPart := fmt.Sprint("part ", s3PartBytes)
+	fullPart := fmt.Sprint("part 1 has ", s3PartBytes)
 	for _, test := range []struct {
 		byteCount, conditionalStatus int
 		replaces                     bool
 		expected                     []string
 	}{
 		{5, http.StatusPreconditionFailed, false, []string{"refused"}},
-		{s3PartBytes + 5, http.StatusPreconditionFailed, false, []string{fullPart, "part 5", "refused", "abort"}},
+		{s3PartBytes + 5, http.StatusPreconditionFailed, false, []string{fullPart, "part 2 has 5", "refused", "abort"}},
 		{s3PartBytes, http.StatusPreconditionFailed, true, []string{fullPart, "stored"}},
 		// This service has no conditional writes.
 		{5, http.StatusNotImplemented, false, []string{"refused", "stored"}},

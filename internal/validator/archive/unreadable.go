@@ -64,7 +64,7 @@ func (a *Archive) isRangeStalled(ctx context.Context, name string, offset int64,
 
 // isRefusal reports whether the store has answered a read with an error that does not say what is wrong with the object.
 func isRefusal(ctx context.Context, err error) bool {
-	return err != nil && !NeedsReplacement(err) && !errors.Is(err, errTimeout) && ctx.Err() == nil
+	return err != nil && !NeedsReplacement(err) && !errors.Is(err, errTimeout) && !errors.Is(err, errThrottled) && ctx.Err() == nil
 }
 
 // canReadOtherObject reads a byte of the latest readable object other than name. A store can lose all of its objects and still serve
