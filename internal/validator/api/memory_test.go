@@ -133,9 +133,11 @@ func TestUnreadBodyAndLargeHeadersAreCharged(t *testing.T) {
 
 func TestUnfinishedHTTP1HeadersAreCharged(t *testing.T) {
 	f := newFixture(t)
-	f.setMemoryLimits(maxHTTP1HeaderBytes / 2)
+	// From Go 1.27, net/http itself refuses over 500 fields.
+	const fieldCount = 490
+	f.setMemoryLimits(fieldCount * headerFieldBytes)
 	connection := f.dialMember(0)
-	_, _ = io.WriteString(connection, "GET /v1/status HTTP/1.1\r\n"+strings.Repeat("a:\n", 4000))
+	_, _ = io.WriteString(connection, "GET /v1/status HTTP/1.1\r\n"+strings.Repeat("a:\n", fieldCount))
 	_, _ = io.Copy(io.Discard, connection) // until the eviction, or the timeout of the headers
 	require.WaitUntil(t, "the connection is evicted", func() bool {
 		return testutil.ToFloat64(f.server.connections.closedCounts.WithLabelValues("member")) == 1
