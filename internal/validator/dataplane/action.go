@@ -72,8 +72,11 @@ type BatchResolved struct {
 	Err        error
 }
 
-// CheckBatches asks which batches have no new transfer. BatchesChecked answers it.
-type CheckBatches struct{ Hashes []protocol.Hash }
+// CheckObsolete asks what the ledger has since decided. ObsoleteFound answers it.
+type CheckObsolete struct {
+	Batches      []protocol.Hash
+	Transactions []*Transaction
+}
 
 // DropBatch releases a batch in the ledger.
 type DropBatch struct{ Hash protocol.Hash }
@@ -91,6 +94,6 @@ func (*ValidateBatch) isAction()    {}
 func (FetchBatch) isAction()        {}
 func (CancelFetch) isAction()       {}
 func (BatchResolved) isAction()     {}
-func (CheckBatches) isAction()      {}
+func (CheckObsolete) isAction()     {}
 func (DropBatch) isAction()         {}
 func (ReportInvalidData) isAction() {}

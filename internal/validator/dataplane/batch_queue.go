@@ -37,7 +37,7 @@ var (
 )
 
 func (e *environment) computeBatchInterval() time.Duration {
-	return min(minBatchInterval+time.Duration(len(e.current))*batchIntervalPerValidator, e.chain.roundInterval/8)
+	return min(minBatchInterval+time.Duration(len(e.current))*batchIntervalPerValidator, e.chain.head.RoundInterval/8)
 }
 
 // flowKey counts a forward for the forwarder's firm, because its signature is not yet checked.

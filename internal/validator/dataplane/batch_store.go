@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -8,12 +9,8 @@ import (
 )
 
 const (
-	sweepInterval = time.Second
-	// Nearly every batch is certified within usualBlockCount blocks, so only older ones are looked up.
-	usualBlockCount = 2
-	// A batch is evicted once maxBatchBlocks have passed it over and maxBatchAge has passed. Time alone evicts
-	// nothing, so a halted ledger keeps its batches.
-	maxBatchBlocks, maxBatchAge = 32, time.Minute
+	// A certified batch counts as validated for certifiedMemory, because a validator that asks may not have applied its block.
+	certifiedMemory = 4 * time.Second
 	// entryCharge is the memory that a held entry takes in the ledger, however short its encoding is.
 	entryCharge = 256
 )
@@ -50,16 +47,16 @@ type batchStore struct {
 	byHash map[protocol.Hash]*heldBatch
 	// byPrefix has the latest of the batches that share a hash prefix.
 	byPrefix map[uint64]*heldBatch
-	// certifiedPrefixes has those of the head and of its parent.
-	certifiedPrefixes [2]map[uint64]bool
+	// certifiedTimes has the hash prefixes of the latest blocks.
+	certifiedTimes map[uint64]time.Duration
 	entryIndex
-
-	nextSweepTime time.Duration
-	isChecking    bool
 }
 
 func newBatchStore(e *environment, limits *senderLimits) *batchStore {
-	return &batchStore{environment: e, limits: limits, byHash: make(map[protocol.Hash]*heldBatch), byPrefix: make(map[uint64]*heldBatch)}
+	return &batchStore{
+		environment: e, limits: limits, byHash: make(map[protocol.Hash]*heldBatch), byPrefix: make(map[uint64]*heldBatch),
+		certifiedTimes: make(map[uint64]time.Duration),
+	}
 }
 
 func (s *batchStore) listHeld() []*heldBatch { return s.held }
@@ -77,18 +74,17 @@ func (s *batchStore) find(hash protocol.Hash) *heldBatch { return s.byHash[hash]
 
 func (s *batchStore) findPrefix(hashPrefix uint64) *heldBatch { return s.byPrefix[hashPrefix] }
 
-// hasValidated also covers the latest blocks, which a validator that asks may not have applied.
 func (s *batchStore) hasValidated(hashPrefix uint64) bool {
-	return s.byPrefix[hashPrefix] != nil || s.certifiedPrefixes[0][hashPrefix] || s.certifiedPrefixes[1][hashPrefix]
+	_, isCertified := s.certifiedTimes[hashPrefix]
+	return isCertified || s.byPrefix[hashPrefix] != nil
 }
 
 // removeCertified takes out the held batches of manifest, and returns them.
 func (s *batchStore) removeCertified(manifest protocol.Manifest) []*heldBatch {
-	prefixes := make(map[uint64]bool, len(manifest))
+	maps.DeleteFunc(s.certifiedTimes, func(_ uint64, certifiedTime time.Duration) bool { return s.now-certifiedTime > certifiedMemory })
 	for _, hash := range manifest {
-		prefixes[GetHashPrefix(hash)] = true
+		s.certifiedTimes[GetHashPrefix(hash)] = s.now
 	}
-	s.certifiedPrefixes = [...]map[uint64]bool{prefixes, s.certifiedPrefixes[0]}
 	return s.remove(manifest, true)
 }
 
@@ -134,32 +130,3 @@ func (s *batchStore) remove(hashes []protocol.Hash, isCertified bool) (removed [
 	s.dropEmptyGenerations(s.chain.head.Height)
 	return removed
 }
-
-// sweep returns the batches that will not be certified, and asks the ledger about those that may be obsolete.
-func (s *batchStore) sweep() (obsolete []protocol.Hash) {
-	if s.now < s.nextSweepTime || s.isChecking {
-		return nil
-	}
-	s.nextSweepTime = s.now + sweepInterval
-	var old []protocol.Hash
-	for _, held := range s.held {
-		blockLimit := uint64(maxBatchBlocks)
-		if held.broadcastTime > 0 {
-			// The others must have evicted it before this validator sends an equal one.
-			blockLimit += usualBlockCount
-		}
-		switch passedCount, age := s.chain.head.Height-held.arrivalHeight, s.now-held.arrivalTime; {
-		case !held.hasNewTransfer() && age >= sweepInterval, passedCount >= blockLimit && age >= maxBatchAge:
-			obsolete = append(obsolete, held.hash)
-		case passedCount > usualBlockCount:
-			old = append(old, held.hash)
-		}
-	}
-	if len(old) > 0 {
-		s.isChecking = true
-		s.emit(CheckBatches{Hashes: old})
-	}
-	return obsolete
-}
-
-func (s *batchStore) finishCheck() { s.isChecking = false }

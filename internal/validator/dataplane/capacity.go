@@ -24,7 +24,7 @@ const (
 	toleratedLoss = 0.03
 	// A queue leaves the capacity calmHeadroom above the calm load.
 	calmHeadroom = 1.5
-	// Each calm block restores recoveryShare of what the capacity lacks of the initial one.
+	// Each calm turn restores recoveryShare of what the capacity lacks of the initial one.
 	recoveryShare = 0.25
 
 	initialBaseDelay, maxBaseDelay = time.Second, 1500 * time.Millisecond
@@ -45,14 +45,14 @@ type capacity struct {
 	// validationWait is Core.computeValidationWait.
 	validationWait time.Duration
 
-	// These have a sample for each calm block.
+	// These have a sample for each calm turn.
 	calmLoads, calmDeliveryRatios percentile.Window[float64]
 	hasBacklog                    bool
 	deliveryRatio                 float64
 	congestionTime                time.Duration
 
-	// baseDelays has one sample for each block, so that faulty batchers' reports weigh by their stake. It is
-	// ownDelay if this validator has measured one since the previous block, and otherwise reportedDelay.
+	// baseDelays has one sample for each turn, so that faulty batchers' reports weigh by their stake. It is
+	// ownDelay if this validator has measured one since the previous turn, and otherwise reportedDelay.
 	baseDelays              percentile.Window[time.Duration]
 	ownDelay, reportedDelay time.Duration
 	latestDelay             time.Duration
@@ -114,7 +114,7 @@ func (c *capacity) recordValidation(shardBytes int) { c.validatedLoad.add(c.now,
 // recordReport takes the batcher's getReport.
 func (c *capacity) recordReport(baseDelay time.Duration) { c.reportedDelay = baseDelay }
 
-func (c *capacity) recordBlock() {
+func (c *capacity) recordTurn() {
 	if delay := c.ownDelay; delay > 0 {
 		c.baseDelays.Add(delay)
 	} else if c.reportedDelay > 0 {

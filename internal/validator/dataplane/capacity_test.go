@@ -13,7 +13,7 @@ func newCalmCapacity() *capacity {
 	for range recentBlockCount {
 		c.load = meter{perSecond: testCalmLoad, updateTime: c.now}
 		c.recordQuorumDelay(testBaseDelay, testCalmLoad)
-		c.recordBlock()
+		c.recordTurn()
 	}
 	c.update(true, 1, 0)
 	return c
@@ -35,7 +35,7 @@ func TestCapacitySurvivesIdleTimeAndStaysNearTheLink(t *testing.T) {
 	c.recordQuorumDelay(testBaseDelay, 50e6)
 	c.now += time.Hour
 	c.update(false, 1, 0)
-	c.recordBlock()
+	c.recordTurn()
 	c.recordQuorumDelay(testBaseDelay, 1000)
 	requireNear(t, "the rate after an idle hour", c.getRate(), 100e6)
 	c.setLinkRate(30e6)
@@ -54,7 +54,7 @@ func TestSlowerPathIsMeasuredAgainAtTheCalmLoad(t *testing.T) {
 	c := newCalmCapacity()
 	for blockCount := 0; c.getBaseDelay() != slowDelay; blockCount++ {
 		c.recordQuorumDelay(slowDelay, c.getRate()/2)
-		if c.recordBlock(); c.getRate() < testCalmLoad || blockCount > recentBlockCount {
+		if c.recordTurn(); c.getRate() < testCalmLoad || blockCount > recentBlockCount {
 			t.Fatalf("after %d blocks the rate is %.0f and the base delay %v", blockCount, c.getRate(), c.getBaseDelay())
 		}
 	}
@@ -71,7 +71,7 @@ func TestMinorityOfFalseReportsDoesNotMoveTheBaseDelay(t *testing.T) {
 			if c.recordReport(testBaseDelay); index%3 == 2 {
 				c.recordReport(falseDelay)
 			}
-			c.recordBlock()
+			c.recordTurn()
 		}
 		if c.getBaseDelay() != testBaseDelay {
 			t.Errorf("reports of %v gave a base delay of %v, expected %v", falseDelay, c.getBaseDelay(), testBaseDelay)

@@ -29,9 +29,6 @@ type Codeword interface {
 type Config struct {
 	// OpenCodeword returns nil unless sender signed the codeword of shard. It runs inside Handle.
 	OpenCodeword func(sender *protocol.Validator, shard *erasure.Shard) Codeword
-	// CanTakePosition reports false for a submission that the ledger has since decided. It runs inside Handle.
-	CanTakePosition func(*Transaction) bool
-	RoundInterval   time.Duration
 	// WorkerCount bounds the BuildBatch and ValidateBatch actions that await their event.
 	WorkerCount int
 	// FirstSequence is the clock at the core's start, in microseconds.
@@ -63,13 +60,14 @@ type Core struct {
 	pulls         *pulls
 	subscriptions *subscriptions
 
-	canTakePosition           func(*Transaction) bool
 	freeWorkerCount           int
 	nextSequence              uint64
 	maintenanceTime, rateTime time.Duration
 	// turnTime spaces this validator's batches by the number of senders; see turnPerValidator.
 	turnTime   time.Duration
 	isSampling bool
+	// nextSweepTime is never while a CheckObsolete awaits its event.
+	nextSweepTime time.Duration
 	// hasUnforwardable reports that the queue has a submission that has used up its forwards.
 	hasUnforwardable bool
 	// copiesEnd is in the future while the queues hold what was deferred in a halt.
@@ -78,11 +76,11 @@ type Core struct {
 
 // New returns a Core that spreads nothing until ValidatorsChanged.
 func New(config Config, now time.Duration) *Core {
-	e := &environment{now: now, chain: newChain(config.Head, config.RoundInterval, now), random: config.Random, cpuShortage: cpuShortage{contention: contention.NewMeter()}, clockOrigin: config.FirstSequence - uint64(now.Microseconds())}
+	e := &environment{now: now, chain: newChain(config.Head, now), random: config.Random, cpuShortage: cpuShortage{contention: contention.NewMeter()}, clockOrigin: config.FirstSequence - uint64(now.Microseconds())}
 	c := &Core{
 		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newDeferrals(),
 		validation: new(validationQueue), acknowledger: &acknowledger{environment: e}, availability: &availability{environment: e}, subscriptions: &subscriptions{environment: e},
-		canTakePosition: config.CanTakePosition, freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast,
+		freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast,
 	}
 	c.limits, c.relays = &senderLimits{environment: e}, &relaySelector{environment: e, subscriptions: c.subscriptions}
 	c.window, c.store = newWindow(e, c.capacity), newBatchStore(e, c.limits)
@@ -152,6 +150,7 @@ func (c *Core) maintainParts() {
 	c.pulls.maintain()
 	c.subscriptions.maintain()
 	c.maintainBatches()
+	c.startSweep()
 	c.maintainSending()
 }
 

@@ -58,6 +58,12 @@ func (d *deferrals) recordBatched(now time.Duration, fingerprint uint64) {
 	}
 }
 
+func (d *deferrals) removeTransaction(fingerprint uint64) {
+	if item := d.items[fingerprint]; item != nil {
+		d.removeItem(item)
+	}
+}
+
 func (d *deferrals) removeItem(item *fairqueue.Item[*Transaction]) {
 	d.queue.Remove(item)
 	delete(d.items, item.Value.Fingerprint)

@@ -96,8 +96,8 @@ type BatchFetched struct {
 	Encoded []byte
 }
 
-// BatchesChecked answers CheckBatches with the batches that have no new transfer.
-type BatchesChecked struct{ Obsolete []protocol.Hash }
+// ObsoleteFound answers CheckObsolete with the batches that have no new transfer, and the transactions that can take no position.
+type ObsoleteFound CheckObsolete
 
 // BatchRequired reports that a proposal or certified block lists a batch that the ledger lacks. It is
 // obtained whatever the limits, and BatchResolved follows. Each BatchRequired needs a BatchReleased.
@@ -122,9 +122,10 @@ type BlockApplied struct {
 	Timestamp protocol.Time
 	Proposer  protocol.ValidatorID
 	Manifest  protocol.Manifest
-	// AllowsElectedBatchers reports that the next block's protocol version admits validators that elect their batchers.
-	// They refuse the steady broadcasts of any other, so forwards go to an elected batcher while one is heard.
-	AllowsElectedBatchers bool
+	// RoundInterval is the scheduled time until the next round.
+	RoundInterval time.Duration
+	// HasTimedTurns reports that the block's protocol version measures the batcher's turn in time. Otherwise each block starts one.
+	HasTimedTurns bool
 	// NextLimits are those of the following block.
 	NextLimits BlockLimits
 }
@@ -148,7 +149,7 @@ func (e TransactionSubmitted) applyTo(c *Core) { c.handleSubmission(e.Transactio
 func (e BatchBuilt) applyTo(c *Core)           { c.handleBuiltBatch(e) }
 func (e BatchValidated) applyTo(c *Core)       { c.handleValidatedBatch(e) }
 func (e BatchFetched) applyTo(c *Core)         { c.pulls.recordFetch(e) }
-func (e BatchesChecked) applyTo(c *Core)       { c.handleCheckedBatches(e) }
+func (e ObsoleteFound) applyTo(c *Core)        { c.finishSweep(e) }
 func (e BatchRequired) applyTo(c *Core)        { c.pulls.require(e) }
 func (e BatchReleased) applyTo(c *Core)        { c.pulls.release(e.Hash) }
 func (e BlockProposed) applyTo(c *Core)        { c.handleProposedBlock(e) }

@@ -63,9 +63,8 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, Core: dataplane.New(dataplane.Config{
-		OpenCodeword: openCodeword, RoundInterval: roundInterval, WorkerCount: 2, FirstSequence: 1,
-		CanTakePosition: func(*dataplane.Transaction) bool { return true },
-		Head:            dataplane.BlockApplied{NextLimits: testLimits}, Random: rand.New(rand.NewPCG(1, 2)),
+		OpenCodeword: openCodeword, WorkerCount: 2, FirstSequence: 1,
+		Head: dataplane.BlockApplied{RoundInterval: roundInterval, NextLimits: testLimits}, Random: rand.New(rand.NewPCG(1, 2)),
 	}, 0)}
 	f.decoder.ParseTransaction = func(encoded []byte) (*dataplane.Transaction, error) { return newTransaction(encoded), nil }
 	snapshot := new(protocol.Snapshot)
@@ -124,8 +123,8 @@ func (f *fixture) handleEvent(event dataplane.Event) {
 			answers = append(answers, validateBatch(action))
 		case dataplane.FetchBatch:
 			answers = append(answers, dataplane.BatchFetched{Hash: action.Hash})
-		case dataplane.CheckBatches:
-			answers = append(answers, dataplane.BatchesChecked{})
+		case dataplane.CheckObsolete:
+			answers = append(answers, dataplane.ObsoleteFound{})
 		}
 	}
 	for _, answer := range answers {
@@ -154,7 +153,7 @@ func (f *fixture) receiveShard(from protocol.ValidatorID, kind dataplane.Kind, s
 // applyBlock applies an empty block.
 func (f *fixture) applyBlock(proposer protocol.ValidatorID) {
 	f.height, f.blockTime = f.height+1, f.now
-	f.handleEvent(dataplane.BlockApplied{Height: f.height, Timestamp: protocol.Time(f.now.Milliseconds()), Proposer: proposer, NextLimits: testLimits})
+	f.handleEvent(dataplane.BlockApplied{Height: f.height, Timestamp: protocol.Time(f.now.Milliseconds()), Proposer: proposer, RoundInterval: roundInterval, NextLimits: testLimits})
 }
 
 // advanceTime applies a block of validator 0 in each round, unless f.isHalted.

@@ -64,7 +64,7 @@ func (c *Core) mustForward() bool {
 	if c.hasUnforwardable || !c.usesForwardWindow() {
 		return false
 	}
-	return !c.chain.isBatcher(c.now, c.self.id) && !c.queue.hasForwards() && !c.queue.hasLostBatch()
+	return !c.chain.isBatcher(c.self.id) && !c.queue.hasForwards() && !c.queue.hasLostBatch()
 }
 
 // forwardQueued pauses during a late round, whose votes need the CPU time.
@@ -75,12 +75,8 @@ func (c *Core) forwardQueued() {
 		if c.hasUnforwardable = batcher == nil || s.forwardCount >= contendedForwardCount; c.hasUnforwardable {
 			return
 		}
-		// A batcher drops what can take no position, which would look like a missed deadline.
-		if c.queue.popTransaction(); c.canTakePosition(s.Transaction) {
-			s.wasRequeued = false
-			c.forwarder.forwardSubmission(s, batcher)
-		} else {
-			c.submissions.remove(s)
-		}
+		c.queue.popTransaction()
+		s.wasRequeued = false
+		c.forwarder.forwardSubmission(s, batcher)
 	}
 }

@@ -48,3 +48,19 @@ func TestValidatorThatIsShortOfCPUBroadcastsWhatEveryBatcherDrops(t *testing.T) 
 		t.Errorf("the transaction was forwarded %d times and its cut time is %v, expected %d times and a batch", count, c.getCutTime(), contendedForwardCount)
 	}
 }
+
+func TestSweepDropsAForwardThatTheLedgerHasDecided(t *testing.T) {
+	c := newTestCore(128, 1)
+	recordDelay := func() { c.recordTimerDelay(c.now, 20*time.Millisecond) }
+	c.runMaintenance(time.Second, false, recordDelay)
+	c.handleSubmission(newTestTransaction(1, 0, 500))
+	c.runMaintenance(2*sweepInterval, false, recordDelay)
+	for _, action := range c.actions {
+		if check, isCheck := action.(CheckObsolete); isCheck {
+			c.finishSweep(ObsoleteFound(check))
+		}
+	}
+	if c.runMaintenance(busyMaintenanceInterval, false, nil); c.FindSubmission(1) != nil || len(c.forwarder.forwarded) > 0 {
+		t.Error("the submission is still pending or forwarded")
+	}
+}

@@ -73,8 +73,7 @@ func (f *forwarder) selectBatcher(byteCount int, isUsable func(*peer) bool) *pee
 
 // fillsBatches reports a rate of submissions at which this validator batches them itself.
 func (f *forwarder) fillsBatches() bool {
-	// Validators that elect their batchers treat the steady broadcasts of any other as a flood.
-	return f.submitted.getRate(f.now) > f.computeMaxForwardRate() && !f.chain.hasElectedBatcher(f.now)
+	return f.submitted.getRate(f.now) > f.computeMaxForwardRate()
 }
 
 // findAnyBatcher starts again with the first once all have failed. It returns nil if this validator is next.
@@ -87,7 +86,7 @@ func (f *forwarder) findAnyBatcher() *peer {
 }
 
 func (f *forwarder) findBatcher(isUsable func(*peer) bool) *peer {
-	for _, id := range f.chain.listBatchers(f.now) {
+	for _, id := range f.chain.listBatchers() {
 		batcher := f.findPeer(id)
 		if batcher == f.self {
 			break
@@ -156,12 +155,11 @@ func (f *forwarder) flush(jitter time.Duration) {
 // takeOverdue returns the submissions that were forwarded before deadline and are in no batch. It adds the later
 // ones of the same batcher, so that one batch replaces them all. A miss during a late round does not count.
 func (f *forwarder) takeOverdue(deadline time.Duration) (overdue []*submission) {
-	f.failed = slices.DeleteFunc(f.failed, func(batcher *peer) bool { return !f.chain.isBatcher(f.now, batcher.id) })
+	f.failed = slices.DeleteFunc(f.failed, func(batcher *peer) bool { return !f.chain.isBatcher(batcher.id) })
 	f.window.adapt(f.forwarded, f.now, deadline)
 	f.forwarded = slices.DeleteFunc(f.forwarded, func(sent forward) bool {
 		if sent.isForwarded && sent.sendTime < deadline && !slices.Contains(f.failed, sent.batcher) {
 			f.failed = append(f.failed, sent.batcher)
-			f.chain.dismissBatcher(f.now, sent.batcher.id)
 		}
 		if sent.isForwarded && slices.Contains(f.failed, sent.batcher) {
 			if sent.isForwarded = false; !f.chain.isSteady(f.now, f.now-sent.sendTime) {

@@ -52,22 +52,3 @@ func TestForwardsShareDatagramsAndCopiesDoNot(t *testing.T) {
 		t.Errorf("the flushes sent %v datagrams, expected two flushes of two", counts)
 	}
 }
-
-func TestValidatorThatFillsBatchesForwardsOnlyToAnElectedBatcher(t *testing.T) {
-	const electedID = 5
-	f := newTestForwarder()
-	if batcher := f.selectBatcher(maxBatchBytes, isAnyPeer); batcher != nil {
-		t.Errorf("a full batch goes to validator %d", batcher.id)
-	}
-	if f.chain.recordHeartbeat(f.now, electedID); f.selectBatcher(1, isAnyPeer) != nil {
-		t.Error("a heartbeat counts in a protocol version without elections")
-	}
-	f.chain.head.AllowsElectedBatchers = true
-	f.chain.recordHeartbeat(f.now, electedID)
-	if f.chain.recordHeartbeat(f.now, electedID+1); f.selectBatcher(1, isAnyPeer) != f.findPeer(electedID) {
-		t.Error("the first elected batcher gets no forward")
-	}
-	if f.now += heartbeatTimeout; f.selectBatcher(1, isAnyPeer) != f.findPeer(2) {
-		t.Error("the proposer gets no forward after the heartbeats have ended")
-	}
-}

@@ -24,7 +24,7 @@ func FuzzHandleMessages(f *testing.F) {
 	acknowledgment := &dataplane.Acknowledgment{HashPrefixes: []uint64{codeword.HashPrefix}}
 	var records []byte
 	for _, message := range []dataplane.Message{
-		&dataplane.Probe{IsHeartbeat: true, HashPrefixes: acknowledgment.HashPrefixes},
+		&dataplane.Probe{HashPrefixes: acknowledgment.HashPrefixes},
 		&dataplane.ShardMessage{Kind: dataplane.KindAssigned, Shard: codeword.GetShard(0)},
 		&dataplane.ShardMessage{Kind: dataplane.KindRelayed, Shard: codeword.GetShard(1)},
 		&dataplane.RepairRequest{ID: codeword.ID, Indexes: erasure.IndexSet{0xff}},
@@ -50,7 +50,7 @@ func FuzzHandleMessages(f *testing.F) {
 		}
 		// Every transaction expires with the first block, and the last ones evict what no block lists.
 		for height := range uint64(40) {
-			core.handleEvent(dataplane.BlockApplied{Height: height + 1, Timestamp: newTransaction(nil).Expiry, Manifest: core.SelectBatches(core.now), NextLimits: testLimits})
+			core.handleEvent(dataplane.BlockApplied{Height: height + 1, Timestamp: newTransaction(nil).Expiry, Manifest: core.SelectBatches(core.now), RoundInterval: roundInterval, NextLimits: testLimits})
 			core.advanceTime(2 * time.Second)
 		}
 		if s := core.GetStatistics(); s.HeldBatchCount+s.SubmissionCount+s.QueuedBytes+s.FlightBytes+s.ValidationBytes != 0 {

@@ -28,7 +28,7 @@ func (f *fixture) denyQueries() {
 }
 
 func (f *fixture) applyEmptyBlock(height uint64) {
-	f.handleEvent(dataplane.BlockApplied{Height: height, Proposer: batcherID, NextLimits: testLimits})
+	f.handleEvent(dataplane.BlockApplied{Height: height, Proposer: batcherID, RoundInterval: roundInterval, NextLimits: testLimits})
 }
 
 func TestBatcherCannotWithholdASubmissionByRepeatingItsBatch(t *testing.T) {

@@ -3,7 +3,6 @@ package dataplane
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
@@ -14,8 +13,7 @@ import (
 // Kind is the first byte of a message. Its high four bits are the format version.
 type Kind uint8
 
-// The first four kinds are those of a ShardMessage. The gaps are messages between elected batchers and their
-// forwarders, which this package ignores.
+// The first four kinds are those of a ShardMessage. The gaps are retired values.
 const (
 	KindAssigned          Kind = 0x20 // sender to relay
 	KindRelayed           Kind = 0x21 // relay to everyone
@@ -59,12 +57,7 @@ type RepairRequest struct {
 type Forward struct{ Transactions []*Transaction }
 
 // Probe asks for an Acknowledgment of those of the sender's batches that the receiver holds.
-type Probe struct {
-	// HashPrefixes is nil if no answer is needed.
-	HashPrefixes []uint64
-	// IsHeartbeat reports that the sender is an elected batcher.
-	IsHeartbeat bool
-}
+type Probe struct{ HashPrefixes []uint64 }
 
 // Acknowledgment lists hash prefixes of the receiver's batches that the sender has validated.
 type Acknowledgment struct{ HashPrefixes []uint64 }
@@ -124,27 +117,11 @@ func (r *Report) Code(c *codec.Coder) {
 	}
 }
 
-// Code implements codec.Message. The first two fields hold an elected batcher's term, ticket and report.
+// Code implements codec.Message. Constant bytes precede the list, and a receiver ignores them.
 func (m *Probe) Code(c *codec.Coder) {
-	var term uint64
-	var reserved [len(protocol.VRFProof{}) + erasure.MetadataBytes]byte
-	var list *Acknowledgment
-	if !m.IsHeartbeat {
-		term = math.MaxUint64
-	}
-	if m.HashPrefixes != nil {
-		list = &Acknowledgment{m.HashPrefixes}
-	}
-	codec.Uint64(c, &term)
-	c.Fixed(reserved[:])
-	codec.Optional(c, &list, (*Acknowledgment).Code)
-	if !c.IsDecoding() {
-		return
-	}
-	m.IsHeartbeat = term != math.MaxUint64
-	if list != nil {
-		m.HashPrefixes = append([]uint64{}, list.HashPrefixes...)
-	}
+	padding := [94]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 93: 1}
+	c.Fixed(padding[:])
+	codeHashPrefixes(c, &m.HashPrefixes)
 }
 
 // TransactionParser turns a forwarded transaction, which it must copy to retain, into a Transaction. It

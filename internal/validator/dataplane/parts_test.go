@@ -17,8 +17,8 @@ const testRoundInterval = 2 * time.Second
 // newTestEnvironment has validators of equal stake, firmSize in each firm. This validator is 0, and the last one
 // is the batcher.
 func newTestEnvironment(validatorCount, firmSize int) *environment {
-	head := BlockApplied{Proposer: protocol.ValidatorID(validatorCount - 1), NextLimits: BlockLimits{ByteCount: 160 << 20, BatchCount: 2048, EntryCount: 1 << 19}}
-	e := &environment{chain: newChain(head, testRoundInterval, 0), random: rand.New(rand.NewPCG(1, 2)), cpuShortage: cpuShortage{contention: contention.NewMeter()}}
+	head := BlockApplied{Proposer: protocol.ValidatorID(validatorCount - 1), RoundInterval: testRoundInterval, NextLimits: BlockLimits{ByteCount: 160 << 20, BatchCount: 2048, EntryCount: 1 << 19}}
+	e := &environment{chain: newChain(head, 0), random: rand.New(rand.NewPCG(1, 2)), cpuShortage: cpuShortage{contention: contention.NewMeter()}}
 	snapshot := new(protocol.Snapshot)
 	for index := range validatorCount {
 		snapshot.Validators = append(snapshot.Validators, protocol.Validator{ID: protocol.ValidatorID(index), Firm: protocol.FirmID(index / firmSize), Stake: 100})
@@ -69,7 +69,7 @@ func newTestCore(validatorCount, firmSize int) *Core {
 	for _, p := range e.current {
 		snapshot.Validators = append(snapshot.Validators, *p.validator)
 	}
-	c := New(Config{RoundInterval: testRoundInterval, Head: e.chain.head, Random: e.random, OpenCodeword: openTestCodeword, CanTakePosition: func(*Transaction) bool { return true }}, 0)
+	c := New(Config{Head: e.chain.head, Random: e.random, OpenCodeword: openTestCodeword}, 0)
 	c.Handle(0, ValidatorsChanged{Snapshot: snapshot, IsMember: true})
 	return c
 }

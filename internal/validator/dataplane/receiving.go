@@ -92,15 +92,16 @@ func (c *Core) handleAppliedBlock(block BlockApplied) {
 		}
 		held.submissions, byteCount = nil, byteCount+held.byteCount
 	}
-	c.chain.appendBlock(c.now, block, byteCount)
-	c.capacity.recordBlock()
+	if c.chain.appendBlock(c.now, block, byteCount) {
+		c.capacity.recordTurn()
+	}
 	if !c.chain.isRecovering(c.now) {
 		c.availability.reopenVerdicts(c.store.listHeld())
 	}
 }
 
 func (c *Core) maintainBatches() {
-	obsolete := c.store.sweep()
+	var obsolete []protocol.Hash
 	// The others no longer hold the batches of the blocks that this validator has yet to apply.
 	isCurrent := c.subscriptions.lagBlockCount == 0
 	for _, held := range c.store.listHeld() {
@@ -111,7 +112,7 @@ func (c *Core) maintainBatches() {
 			c.availability.rejectBatch(held)
 		case c.reception.hasStuckBroadcast(held.sender):
 			c.availability.reopenVerdict(held, strictDenialWeight)
-		case c.availability.isDistrusted(held.sender) && c.chain.isBatcher(c.now, held.sender.id):
+		case c.availability.isDistrusted(held.sender) && c.chain.isBatcher(held.sender.id):
 			// Denials can cause distrust. Forwarders soon replace a batcher's refuted batch, but nobody does another's.
 			c.availability.reopenVerdict(held, suspectDenialWeight)
 		}
@@ -130,11 +131,6 @@ func (c *Core) maintainBatches() {
 	c.isSampling = isCurrent && c.availability.sample(c.store.listHeld())
 }
 
-func (c *Core) handleCheckedBatches(event BatchesChecked) {
-	c.store.finishCheck()
-	c.evictBatches(event.Obsolete)
-}
-
 func (c *Core) evictBatches(hashes []protocol.Hash) {
 	if len(hashes) == 0 {
 		return
@@ -149,11 +145,8 @@ func (c *Core) evictBatches(hashes []protocol.Hash) {
 
 // handleProbe needs no state of the broadcasts, so its answer also covers batches that were pulled.
 func (c *Core) handleProbe(sender *peer, probe *Probe) {
-	if probe.IsHeartbeat {
-		c.chain.recordHeartbeat(c.now, sender.id)
-	}
 	// Silence tells a validator whose broadcasts are refused to send its clients elsewhere.
-	if probe.HashPrefixes == nil || c.limits.wasPenalized(sender) {
+	if c.limits.wasPenalized(sender) {
 		return
 	}
 	c.shares.recordActivity(sender)

@@ -152,9 +152,7 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		return nil
 	}
 	if !r.limits.admitBatch(sender, shard.Length) || r.isOverrunning(sender) {
-		if from == sender || !r.chain.head.AllowsElectedBatchers {
-			r.limits.penalizeOverrun(sender)
-		}
+		r.limits.penalizeOverrun(sender)
 		r.counters.RefusedShards++
 		return nil
 	}
@@ -174,7 +172,7 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 	r.limits.addHeldCharge(sender, computeCharge(a.Length))
 	r.shares.recordBroadcast(sender, a.countShardBytes(), report)
 	a.senderRate = r.shares.getRate(sender)
-	if sender.id == r.chain.proposers[1] && report.BaseDelay > 0 {
+	if sender.id == r.chain.getBatcher() && report.BaseDelay > 0 {
 		r.capacity.recordReport(report.BaseDelay)
 	}
 	return a
@@ -183,10 +181,6 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 // mayBeReplay reports a relayed broadcast that is too old, or from before this validator's start. A relay could replay
 // a sender's broadcasts to a validator that has not seen them, and so get that sender penalized.
 func (r *reception) mayBeReplay(state *broadcastState, sequence uint64) bool {
-	// Validators that elect their batchers do not take their sequence numbers from the clock.
-	if r.chain.head.AllowsElectedBatchers {
-		return false
-	}
 	precedes := func(limit uint64, margin time.Duration) bool {
 		return limit-min(sequence, limit) > uint64(margin.Microseconds())
 	}
@@ -201,7 +195,7 @@ func (r *reception) isOverrunning(sender *peer) bool {
 	if float64(stuck.byteCount) <= 2*maxBatchBytes+rate*r.capacity.getTargetDelay().Seconds() || rate < stuck.peakRate/2 {
 		return false
 	}
-	return r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(r.now, sender.id)
+	return r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(sender.id)
 }
 
 // hasStuckBroadcast reports that a broadcast of sender has lacked shards for the target delay.
@@ -210,7 +204,7 @@ func (r *reception) hasStuckBroadcast(sender *peer) bool { return r.stuck[sender
 func (r *reception) addAssembly(header *erasure.Header, report Report, sender *peer, codeword Codeword) *assembly {
 	a := &assembly{Header: *header, report: report, sender: sender, codeword: codeword, startTime: r.now, lastRepairTime: distantPast}
 	// Any other validator could feign loss or jitter.
-	a.isSampled = sender == r.self || r.chain.isBatcher(r.now, sender.id)
+	a.isSampled = sender == r.self || r.chain.isBatcher(sender.id)
 	r.assemblies, r.byID[a.ID] = append(r.assemblies, a), a
 	return a
 }

@@ -115,14 +115,14 @@ func TestBatcherCanFeignOnlyTheLossOfFaultyRelays(t *testing.T) {
 	c, prefix := newTestCore(8, 2), uint64(0)
 	c.runMaintenance(10*time.Second, false, func() {
 		prefix++
-		c.receiveTestShards(c.chain.getBatcher(c.now), prefix, 1)
+		c.receiveTestShards(c.chain.getBatcher(), prefix, 1)
 		c.reception.releaseBatch(prefix)
 	})
 	requireNear(t, "the delivery ratio in percent", 100*c.reception.conditions.deliveryRatio, 100*minForeignDeliveryRatio)
 }
 
 func TestClockSequenceStartsAtFirstSequenceFromAnyOrigin(t *testing.T) {
-	c := New(Config{RoundInterval: testRoundInterval, FirstSequence: 5, Random: newTestEnvironment(1, 1).random}, time.Hour)
+	c := New(Config{Head: BlockApplied{RoundInterval: testRoundInterval}, FirstSequence: 5, Random: newTestEnvironment(1, 1).random}, time.Hour)
 	if c.Handle(time.Hour+time.Microsecond, Tick{}); c.getClockSequence() != 6 {
 		t.Errorf("the clock sequence is %d, expected 6", c.getClockSequence())
 	}

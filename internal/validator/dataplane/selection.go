@@ -85,7 +85,7 @@ func (c *Core) sortByPriority(candidates []*heldBatch, limits BlockLimits) []*he
 	}
 	getFirmFlow := func(sender *peer) (blockFlow, float64) {
 		// A batcher carries other firms' transactions.
-		if sender == nil || c.chain.isBatcher(c.now, sender.id) {
+		if sender == nil || c.chain.isBatcher(sender.id) {
 			return getSenderFlow(sender)
 		}
 		return blockFlow{firm: sender.firm}, c.getFirmWeight(sender.firm.id)

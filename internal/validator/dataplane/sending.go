@@ -84,7 +84,7 @@ func (c *Core) handleSubmission(transaction *Transaction) {
 	if c.submissions.find(transaction.Fingerprint) != nil || held != nil && held.isCertified {
 		return
 	}
-	s := c.submissions.add(transaction)
+	s := c.submissions.add(c.now, transaction)
 	c.counters.AcceptedTransactions++
 	if held != nil {
 		c.attachSubmission(s, held)
@@ -198,7 +198,7 @@ func (c *Core) handleProposedBlock(event BlockProposed) {
 
 // handleForward drops a duplicate, which is where the copies that clients' retries make end.
 func (c *Core) handleForward(sender *peer, forward *Forward) {
-	if !c.canSend() || !c.chain.isBatcher(c.now, c.self.id) {
+	if !c.canSend() || !c.chain.isBatcher(c.self.id) {
 		return
 	}
 	for _, transaction := range forward.Transactions {

@@ -173,7 +173,7 @@ func (s *shares) computeWeight(sender *peer) float64 {
 	switch {
 	case sender == nil:
 		return s.getEvenWeight()
-	case s.chain.isBatcher(s.now, sender.id):
+	case s.chain.isBatcher(sender.id):
 		return s.computeFirmPart(sender) + batcherWeight
 	}
 	return s.computeFirmPart(sender)

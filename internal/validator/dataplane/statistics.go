@@ -57,7 +57,7 @@ func (c *Core) GetStatistics() Statistics {
 		Capacity: c.capacity.getRate(), Load: c.capacity.getLoad(), OwnRate: c.window.getRate(),
 		QuorumDelay: c.capacity.latestDelay, BaseDelay: c.capacity.getBaseDelay(),
 		Spread: conditions.spread, DeliveryRatio: conditions.deliveryRatio,
-		HasBacklog: c.shares.hasAnyBacklog(), IsBatcher: c.self != nil && c.chain.getBatcher(c.now) == c.self.id,
+		HasBacklog: c.shares.hasAnyBacklog(), IsBatcher: c.self != nil && c.chain.getBatcher() == c.self.id,
 		IsUnsubscribed: c.subscriptions.isUnsubscribed, IsRefusing: c.queue.isRefusing(),
 	}
 	oldest := min(c.queue.queue.GetOldestTime(), c.now)

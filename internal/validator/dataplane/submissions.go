@@ -1,8 +1,11 @@
 package dataplane
 
+import "time"
+
 // submission is a transaction that this validator accepted. It is forwarded, in the batch queue, or in one held batch.
 type submission struct {
 	*Transaction
+	acceptTime             time.Duration
 	isForwarded, isBatched bool
 	forwardCount           uint8
 	// wasRequeued reports that a batch with it has failed, and wasRetaken that another has had it since.
@@ -27,8 +30,8 @@ func (t *submissions) hasKey(keyHash uint64) bool { return t.keyCounts[keyHash] 
 
 func (t *submissions) hasUnbatched() bool { return len(t.keyCounts) > 0 }
 
-func (t *submissions) add(transaction *Transaction) *submission {
-	s := &submission{Transaction: transaction}
+func (t *submissions) add(now time.Duration, transaction *Transaction) *submission {
+	s := &submission{Transaction: transaction, acceptTime: now}
 	t.byFingerprint[s.Fingerprint] = s
 	t.entryCount += 1 + len(s.FurtherKeyHashes)
 	t.setBatched(s, false)

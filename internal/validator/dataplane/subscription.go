@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// A validator lags from laggingBlockCount blocks and minLag behind, until it is currentBlockCount behind.
-	laggingBlockCount, currentBlockCount = 3, 1
-	minLag                               = 3 * time.Second
-	leaseDuration, leaseRenewalInterval  = 3 * time.Second, time.Second
+	// A validator lags from laggingBlockCount blocks and minLag behind, until it is a third of that behind.
+	laggingBlockCount                   = 3
+	minLag                              = 3 * time.Second
+	leaseDuration, leaseRenewalInterval = 3 * time.Second, time.Second
 )
 
 // subscriptions keeps shards from the validators that are far behind, which get the certified batches by catch-up.
@@ -39,10 +39,11 @@ func (s *subscriptions) hasLease(id protocol.ValidatorID) bool {
 }
 
 func (s *subscriptions) updateLag(blockCount uint64) {
-	threshold := max(laggingBlockCount, uint64(minLag/s.chain.roundInterval))
+	threshold := max(laggingBlockCount, uint64(minLag/s.chain.head.RoundInterval))
+	currentBlockCount := threshold / 3
 	s.lagBlockCount, s.isLagging = blockCount, blockCount >= threshold || s.isLagging && blockCount > currentBlockCount
 	if blockCount > currentBlockCount {
-		s.missedUntil = s.now + s.chain.roundInterval
+		s.missedUntil = s.now + s.chain.head.RoundInterval
 	}
 	switch {
 	case s.isUnsubscribed && blockCount <= 2*threshold:

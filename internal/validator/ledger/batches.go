@@ -9,6 +9,7 @@ import (
 type Batches interface {
 	AddBatch(batch *protocol.Batch) error
 	DropBatch(hash protocol.Hash)
+	StartBatchDrop(hash protocol.Hash) (finish func())
 	RetainBatches(height uint64, manifest protocol.Manifest) (isComplete bool)
 	HasBatch(hash protocol.Hash) bool
 	GetBatch(hash protocol.Hash) ([]byte, error)

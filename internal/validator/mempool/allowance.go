@@ -50,7 +50,7 @@ func (p *Pool) projectAllowance(allowances *ledger.Allowances, key ledger.Allowa
 // checkAdmission returns the refusal of a new transaction with key. It needs p.mutex.
 func (p *Pool) checkAdmission(allowances *ledger.Allowances, key ledger.AllowanceKey) error {
 	if state := p.projectAllowance(allowances, key); state.IsExhausted(ledger.StageSubmission) {
-		return &allowanceError{key: key, state: state, roundInterval: p.getRoundInterval()}
+		return &allowanceError{key: key, state: state, roundInterval: p.getRoundInterval(&p.config.Ledger.Head().Header)}
 	}
 	return p.core.CheckAdmission(p.readClock(), key.Firm, key.IsOperation)
 }

@@ -109,10 +109,7 @@ func New(config Config) *Pool {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Read never fails.
 	coreConfig := dataplane.Config{
-		CanTakePosition: func(transaction *dataplane.Transaction) bool {
-			return p.canTakePosition(transaction.Body, config.Ledger.HasEntry(transaction.Body.EntryKey(0)))
-		},
-		OpenCodeword: p.openCodeword, RoundInterval: p.getRoundInterval(), WorkerCount: cap(p.jobs),
+		OpenCodeword: p.openCodeword, WorkerCount: cap(p.jobs),
 		// No validator sends a batch each microsecond, so this keeps sequence numbers increasing across restarts.
 		FirstSequence: uint64(config.GetTime().UnixMicro()),
 		Head:          p.describeBlock(&protocol.Block{Header: config.Ledger.Head().Header}),
@@ -142,8 +139,8 @@ func (p *Pool) Close() {
 	p.goroutines.Wait()
 }
 
-func (p *Pool) getRoundInterval() time.Duration {
-	return time.Duration(p.config.Ledger.Genesis().Parameters.RoundIntervalMillis) * time.Millisecond
+func (p *Pool) getRoundInterval(header *protocol.Header) time.Duration {
+	return p.config.Ledger.Genesis().Parameters.GetRoundInterval(header)
 }
 
 func (p *Pool) readClock() time.Duration { return time.Since(p.startTime) }
@@ -172,7 +169,9 @@ func (p *Pool) describeBlock(block *protocol.Block) dataplane.BlockApplied {
 	next, second := p.config.Ledger.GetBlockLimits(block.Header.Height+1), p.config.Ledger.GetBlockLimits(block.Header.Height+2)
 	return dataplane.BlockApplied{
 		Height: block.Header.Height, Timestamp: block.Header.Timestamp, Proposer: block.Header.Proposer, Manifest: block.Manifest,
-		AllowsElectedBatchers: !p.config.Ledger.Head().Registry.Version.Rules().MakesProposersBatchers,
+		RoundInterval: p.getRoundInterval(&block.Header),
+		// Turns are timed in the versions whose round interval can change.
+		HasTimedTurns: p.config.Ledger.Head().Registry.Version.Rules().CommitsRoundInterval,
 		NextLimits: dataplane.BlockLimits{
 			ByteCount: int(min(next.Bytes, second.Bytes)), BatchCount: int(min(next.BatchCount, second.BatchCount)),
 			EntryCount: min(p.config.Ledger.GetMaxEntries(block.Header.Height+1), p.config.Ledger.GetMaxEntries(block.Header.Height+2)),
@@ -237,6 +236,7 @@ func (p *Pool) handleEvent(event dataplane.Event) {
 	}
 }
 
+// performAction needs p.mutex, so it does no disk I/O.
 func (p *Pool) performAction(action dataplane.Action) {
 	switch action := action.(type) {
 	case dataplane.Send:
@@ -252,15 +252,15 @@ func (p *Pool) performAction(action dataplane.Action) {
 		p.cancelFetch(action.Hash)
 	case dataplane.BatchResolved:
 		p.notifyWaiters(action)
-	case dataplane.CheckBatches:
-		p.goroutines.Go(func() {
-			p.postEvent(dataplane.BatchesChecked{Obsolete: slices.DeleteFunc(action.Hashes, p.hasNewTransfer)})
-		})
+	case dataplane.CheckObsolete:
+		p.goroutines.Go(func() { p.postEvent(p.findObsolete(action)) })
 	case dataplane.DropBatch:
-		// It precedes the build of an equal batch, which the eviction may cause.
-		p.config.Ledger.DropBatch(action.Hash)
+		// The drop precedes the build of an equal batch, which the eviction may cause. Only its disk I/O follows later.
+		p.goroutines.Go(p.config.Ledger.StartBatchDrop(action.Hash))
 	case dataplane.ReportInvalidData:
-		p.config.Logger.Warn("ignoring a validator while it sends invalid data", "validator", action.Validator, "error", action.Err)
+		p.goroutines.Go(func() {
+			p.config.Logger.Warn("ignoring a validator while it sends invalid data", "validator", action.Validator, "error", action.Err)
+		})
 	default:
 		panic(fmt.Sprintf("mempool: unknown action %T", action))
 	}

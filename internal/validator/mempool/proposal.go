@@ -10,8 +10,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// expiryHorizonRounds: a transfer that expires within these rounds may already have expired for the proposer.
-const expiryHorizonRounds = 3
+// A transfer that expires within expiryHorizonRounds, or within minExpiryHorizon, may already have expired for the proposer.
+const expiryHorizonRounds, minExpiryHorizon = 3, 6 * time.Second
 
 // SelectBatches is dataplane.Core.SelectBatches.
 func (p *Pool) SelectBatches(ancestors ...protocol.Manifest) protocol.Manifest {
@@ -38,7 +38,8 @@ func (p *Pool) OmitsOverdueBatch(block *protocol.Block, arrivalTime time.Time, a
 	p.handleEvent(dataplane.BlockProposed{ArrivalTime: arrivalTime.Sub(p.startTime), Manifests: append([]protocol.Manifest{block.Manifest}, ancestors...)})
 	overdue := p.core.ListOverdueBatches(arrivalTime.Sub(p.startTime), block.Manifest, ancestors...)
 	p.mutex.Unlock()
-	horizon := p.config.Ledger.Head().Header.Timestamp + protocol.Time((expiryHorizonRounds * p.getRoundInterval()).Milliseconds())
+	head := &p.config.Ledger.Head().Header
+	horizon := head.Timestamp + protocol.Time(max(expiryHorizonRounds*p.getRoundInterval(head), minExpiryHorizon).Milliseconds())
 	return slices.ContainsFunc(overdue, func(hash protocol.Hash) bool { return p.config.Ledger.HasNewTransfer(hash, horizon) })
 }
 

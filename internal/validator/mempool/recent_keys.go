@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
+
+// Counts of blocks in this file are for rounds of referenceInterval, and are multiplied for shorter ones.
+const referenceInterval = 2 * time.Second
 
 // recentRegistryCount blocks cover a sender's lag and the flight of its batch. A firm that revokes the key of its
 // pending transactions could otherwise get their honest sender penalized.
@@ -28,25 +32,30 @@ type suspicion struct {
 	transaction *protocol.Transaction
 }
 
-// recentRegistries are those after the latest blocks, newest first. The oldest may be nil.
-type recentRegistries [recentRegistryCount]*ledger.Registry
+// recentRegistries are those after the latest blocks, newest first.
+type recentRegistries []*ledger.Registry
 
 // errKeysUnknown refuses a batch without blaming its sender.
 var errKeysUnknown = errors.New("most of the batch is signed by keys that are not registered at the head")
+
+func (p *Pool) scaleBlockCount(head *ledger.Head, count uint64) uint64 {
+	return count * p.config.Ledger.Genesis().Parameters.CountRounds(&head.Header, referenceInterval)
+}
 
 // recordRegistry is called once for each head, and not concurrently.
 func (p *Pool) recordRegistry() {
 	head := p.config.Ledger.Head()
 	p.suspicions.Range(func(sender, value any) bool {
-		if earlier := value.(suspicion); head.Header.Height > earlier.height+maxSuspicionBlocks || head.Registry.IsAuthorized(earlier.transaction) {
+		if earlier := value.(suspicion); head.Header.Height > earlier.height+p.scaleBlockCount(head, maxSuspicionBlocks) || head.Registry.IsAuthorized(earlier.transaction) {
 			p.suspicions.Delete(sender)
 		}
 		return true
 	})
 	registries := recentRegistries{head.Registry}
 	if earlier := p.registries.Load(); earlier != nil {
-		copy(registries[1:], earlier[:])
+		registries = append(registries, *earlier...)
 	}
+	registries = registries[:min(len(registries), int(p.scaleBlockCount(head, recentRegistryCount)))]
 	p.registries.Store(&registries)
 }
 
@@ -55,7 +64,7 @@ func findUnauthorized(batch *protocol.Batch, registries ...*ledger.Registry) (la
 	byteCount := 0
 	for index := range batch.Transactions {
 		transaction := &batch.Transactions[index]
-		if !slices.ContainsFunc(registries, func(registry *ledger.Registry) bool { return registry != nil && registry.IsAuthorized(transaction) }) {
+		if !slices.ContainsFunc(registries, func(registry *ledger.Registry) bool { return registry.IsAuthorized(transaction) }) {
 			last, byteCount = transaction, byteCount+len(transaction.Encoded)
 		}
 	}
@@ -77,7 +86,7 @@ func (p *Pool) checkKeys(job *dataplane.ValidateBatch, batch *protocol.Batch) er
 	codeword, isBroadcast := job.Codeword.(*erasure.Codeword)
 	isRepeated := isBroadcast && !isBehind && p.recordSuspicion(codeword.Batcher, head, unauthorized)
 	switch {
-	case findUnauthorized(batch, slices.Compact(append([]*ledger.Registry{head.Registry}, p.registries.Load()[:]...))...) == nil:
+	case findUnauthorized(batch, slices.Compact(append([]*ledger.Registry{head.Registry}, *p.registries.Load()...))...) == nil:
 		return nil
 	case isRepeated:
 		return dataplane.ErrUnregisteredKeys
@@ -91,5 +100,5 @@ func (p *Pool) recordSuspicion(sender protocol.ValidatorID, head *ledger.Head, t
 	copied, _ := protocol.ParseTransaction(p.network, bytes.Clone(transaction.Encoded))
 	value, _ := p.suspicions.LoadOrStore(sender, suspicion{head.Header.Height, copied})
 	earlier := value.(suspicion)
-	return head.Header.Height >= earlier.height+minSuspicionBlocks && !head.Registry.IsAuthorized(earlier.transaction)
+	return head.Header.Height >= earlier.height+p.scaleBlockCount(head, minSuspicionBlocks) && !head.Registry.IsAuthorized(earlier.transaction)
 }

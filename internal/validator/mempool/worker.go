@@ -66,6 +66,15 @@ func (p *Pool) hasNewTransfer(hash protocol.Hash) bool {
 	return p.config.Ledger.HasNewTransfer(hash, p.config.Ledger.Head().Header.Timestamp+1)
 }
 
+func (p *Pool) findObsolete(check dataplane.CheckObsolete) dataplane.ObsoleteFound {
+	return dataplane.ObsoleteFound{
+		Batches: slices.DeleteFunc(check.Batches, p.hasNewTransfer),
+		Transactions: slices.DeleteFunc(check.Transactions, func(transaction *dataplane.Transaction) bool {
+			return p.canTakePosition(transaction.Body, p.config.Ledger.HasEntry(transaction.Body.EntryKey(0)))
+		}),
+	}
+}
+
 // canTakePosition takes whether the ID of the transaction's first entry is used.
 func (p *Pool) canTakePosition(transaction *protocol.Transaction, isFirstUsed bool) bool {
 	if head := p.config.Ledger.Head(); transaction.Expiry <= head.Header.Timestamp || !head.Registry.IsAuthorized(transaction) {

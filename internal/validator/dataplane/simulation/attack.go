@@ -33,7 +33,7 @@ const (
 	FaultFalseBacklog FaultKind = "false_backlog"
 	// FaultFalseAcknowledgments acknowledges each batch on its first shard, and claims to hold every batch.
 	FaultFalseAcknowledgments FaultKind = "false_acknowledgments"
-	// FaultFalseDenials claims to hold no batch, disputes its own batches, and poses as an elected batcher.
+	// FaultFalseDenials claims to hold no batch, and probes for its own batches.
 	FaultFalseDenials FaultKind = "false_denials"
 	// FaultWithhold relays, repairs, acknowledges and serves nothing.
 	FaultWithhold FaultKind = "withhold"
@@ -121,7 +121,7 @@ func (a *attack) runDueMoves() {
 			a.broadcastBatch(a.newSpamBatch(1, tinyTransferBytes))
 		}
 	case FaultFalseDenials:
-		a.sendData(nil, &dataplane.Probe{IsHeartbeat: true, HashPrefixes: slices.Clone(a.ownPrefixes[max(len(a.ownPrefixes)-100, 0):])}, nil)
+		a.sendData(nil, &dataplane.Probe{HashPrefixes: slices.Clone(a.ownPrefixes[max(len(a.ownPrefixes)-100, 0):])}, nil)
 	case FaultPrivateBatches:
 		for range privateBatchCount {
 			a.deliverPrivately(a.drawPeer())

@@ -61,9 +61,6 @@ func (s *simulator) reportViolation(check Check, format string, arguments ...any
 func (s *simulator) recordBroadcast(sender *node, b *batch) {
 	if !sender.isByzantine {
 		s.flights = append(slices.DeleteFunc(s.flights, func(f flight) bool { return f.batch == b }), flight{b, sender, sender.process})
-		if !sender.isElected() {
-			s.result.obtainSecond(s.now).UnelectedBytes += b.ByteCount
-		}
 		for _, t := range b.transfers {
 			if !t.isSpam {
 				s.result.BatchedBytes += t.ByteCount

@@ -23,7 +23,6 @@ const (
 	catchUpDelay      = time.Second
 	holderCount       = 4
 	batcherBlockCount = 3
-	heartbeatInterval = 500 * time.Millisecond
 )
 
 // round is the state of the height above the chain.
@@ -234,11 +233,10 @@ func (n *node) applyBlock(b *block) {
 }
 
 func (n *node) describeHead() dataplane.BlockApplied {
-	head := dataplane.BlockApplied{Height: n.GetHeight(), NextLimits: blockLimits, AllowsElectedBatchers: n.simulator.ElectionEnd > 0}
+	head := dataplane.BlockApplied{Height: n.GetHeight(), NextLimits: blockLimits, RoundInterval: roundInterval}
 	if head.Height > 0 {
 		b := n.simulator.chain[head.Height-1]
 		head.Timestamp, head.Proposer, head.Manifest = protocol.Time(b.proposedTime.Milliseconds()), b.proposer.ID, b.manifest
-		head.AllowsElectedBatchers = b.proposedTime < n.simulator.ElectionEnd
 	}
 	return head
 }
@@ -246,15 +244,4 @@ func (n *node) describeHead() dataplane.BlockApplied {
 // isBatcher reports whether n has proposed one of the blocks that make it a batcher.
 func (n *node) isBatcher() bool {
 	return n.proposedHeight != 0 && n.proposedHeight+batcherBlockCount > n.simulator.getHeight()
-}
-
-func (n *node) isElected() bool {
-	return n.ID == n.simulator.ElectedBatcher && n.now < n.simulator.ElectionEnd
-}
-
-// sendHeartbeat includes the validator's own Core, which then accepts forwards.
-func (n *node) sendHeartbeat() {
-	heartbeat := &dataplane.Probe{IsHeartbeat: true}
-	n.sendData(nil, heartbeat, nil)
-	n.receiveData(n, heartbeat)
 }

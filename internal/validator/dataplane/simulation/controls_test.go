@@ -127,51 +127,6 @@ func TestUnheardValidatorSendsItsClientsElsewhere(t *testing.T) {
 	requireUsualLatency(t, result, 4*time.Second, duration)
 }
 
-// newUpgradeScenario has an elected batcher until electionEnd.
-func newUpgradeScenario(t *testing.T, electionEnd time.Duration) Scenario {
-	scenario := newControlScenario(t)
-	scenario.ElectedBatcher, scenario.ElectionEnd = 6, electionEnd
-	return scenario
-}
-
-// Validators of the previous release treat the steady broadcasts of any other sender as a flood.
-func TestOnlyTheElectedBatcherBroadcastsUntilTheUpgradeEnds(t *testing.T) {
-	scenario := newUpgradeScenario(t, faultStart)
-	scenario.Phases[0].Duration = faultStart + 10*time.Second
-	result := runScenario(t, scenario)
-	for second := warmUpTime; second < scenario.computeLoadEnd(); second += time.Second {
-		byteCount := result.obtainSecond(second).UnelectedBytes
-		if second < faultStart && byteCount > maxBatchBytes || second > faultStart+roundInterval && byteCount == 0 {
-			t.Errorf("violation of %s: unelected validators broadcast %d bytes at %v", CheckNoFalseBlame, byteCount, second)
-		}
-	}
-	if p99 := result.ComputeP99(faultStart-roundInterval, faultStart+2*roundInterval, nil); p99 > result.ComputeP99(warmUpTime, faultStart-roundInterval, nil)+roundInterval {
-		t.Errorf("violation of %s: the p99 at the end of the elections is %v", CheckUsualLatency, p99)
-	}
-}
-
-func TestFailedOrFalseElectedBatcherDelaysNoFirm(t *testing.T) {
-	t.Parallel()
-	for _, fault := range []Fault{
-		{Kind: FaultKill, Validators: []protocol.ValidatorID{6}},
-		{Kind: FaultDropForwards, Validators: []protocol.ValidatorID{6}},
-		{Kind: FaultPrivateDelivery, Validators: []protocol.ValidatorID{6}},
-		// These send heartbeats, and take over when the elected batcher is paused.
-		{Kind: FaultFalseDenials, Validators: []protocol.ValidatorID{2, 3, 4, 5}},
-	} {
-		t.Run(string(fault.Kind), func(t *testing.T) {
-			scenario := newUpgradeScenario(t, time.Hour)
-			if fault.Duration = 14 * time.Second; fault.Kind == FaultFalseDenials {
-				scenario.ElectedBatcher, scenario.Faults = 17, []Fault{{Kind: FaultPause, Start: faultStart, Duration: 3 * time.Second, Validators: []protocol.ValidatorID{17}}}
-			}
-			result := runFault(t, scenario, fault)
-			if p99 := result.ComputeP99(faultStart, faultStart+fault.Duration, nil); p99 > result.UsualP99+maxAddedDelay {
-				t.Errorf("violation of %s: the p99 is %v, and the usual one %v", CheckNoSmallTarget, p99, result.UsualP99)
-			}
-		})
-	}
-}
-
 func TestRetryCopiesAtEveryValidatorDrainAtTheRateOfTheCPUs(t *testing.T) {
 	t.Parallel()
 	const second = time.Second

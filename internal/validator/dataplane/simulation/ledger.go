@@ -89,7 +89,7 @@ func (n *node) storeBatch(b *batch) *dataplane.Batch {
 	if !n.isRecent(b) {
 		n.pending[b] = true
 	}
-	if n.simulator.OmitsUnusedEntries && !n.isGateway && !n.isBatcher() && !n.isElected() {
+	if n.simulator.OmitsUnusedEntries && !n.isGateway && !n.isBatcher() {
 		return &dataplane.Batch{Hash: b.Hash, ByteCount: b.ByteCount}
 	}
 	return &b.Batch

@@ -71,8 +71,8 @@ func (n *node) startProcess() {
 	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetches: make(map[catchup.FetchID]dataplane.FetchBatch)}
 	n.workers = make([]thread, max(int(s.CoresPerHost)/s.ValidatorsPerHost, 1))
 	n.core = dataplane.New(dataplane.Config{
-		OpenCodeword: n.openCodeword, CanTakePosition: n.canTakePosition, RoundInterval: roundInterval,
-		WorkerCount: jobsPerWorker * len(n.workers), FirstSequence: uint64(n.now.Microseconds()) + 1,
+		OpenCodeword: n.openCodeword,
+		WorkerCount:  jobsPerWorker * len(n.workers), FirstSequence: uint64(n.now.Microseconds()) + 1,
 		Head: n.describeHead(), Random: n.random,
 	}, n.now)
 	n.catchUp = catchup.NewCore(catchup.Config{Host: n, Random: n.random, MaxReads: 2})
@@ -97,9 +97,6 @@ func (n *node) runTimeSlice(start time.Duration) {
 	n.readSocket()
 	n.runThreads()
 	n.followConsensus()
-	if n.isElected() && start%heartbeatInterval == 0 {
-		n.sendHeartbeat()
-	}
 	if n.attack != nil {
 		n.attack.runDueMoves()
 	}
@@ -154,9 +151,12 @@ func (n *node) performAction(action dataplane.Action) {
 		n.handleCatchUpEvent(catchup.FetchCanceled{Fetch: n.removeFetch(action.Hash)})
 	case dataplane.BatchResolved:
 		n.resolveBatch(action)
-	case dataplane.CheckBatches:
-		n.startThread(s.scaleCost(executeCost, len(action.Hashes)), func() {
-			n.handleEvent(dataplane.BatchesChecked{Obsolete: slices.DeleteFunc(action.Hashes, func(hash protocol.Hash) bool { return n.hasNewTransfer(s.batches[hash]) })})
+	case dataplane.CheckObsolete:
+		n.startThread(s.scaleCost(executeCost, len(action.Batches)+len(action.Transactions)), func() {
+			n.handleEvent(dataplane.ObsoleteFound{
+				Batches:      slices.DeleteFunc(action.Batches, func(hash protocol.Hash) bool { return n.hasNewTransfer(s.batches[hash]) }),
+				Transactions: slices.DeleteFunc(action.Transactions, n.canTakePosition),
+			})
 		})
 	case dataplane.DropBatch:
 		n.dropBatch(s.batches[action.Hash])

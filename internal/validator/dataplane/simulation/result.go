@@ -52,8 +52,6 @@ type Second struct {
 	Sender                                                      dataplane.Statistics
 	UnvalidatedBytes, WaitingBytes, SenderCount, LaggingCount   int
 	DroppedPacketCount, FetchedBatchCount, RetriedTransferCount int
-	// UnelectedBytes were broadcast by honest validators that were no elected batcher.
-	UnelectedBytes int
 	// BusyShare is the hosts' mean CPU use.
 	BusyShare float64
 }

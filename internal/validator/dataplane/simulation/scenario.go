@@ -45,10 +45,6 @@ type Scenario struct {
 	// UsesAnyValidator sends each attempt, the first included, to a random validator.
 	UsesAnyValidator bool
 	Faults           []Fault
-	// Blocks that are proposed before ElectionEnd allow elected batchers, as in a rolling upgrade. ElectedBatcher stands
-	// for one of the previous release: it sends heartbeats, and batches the forwards that they bring.
-	ElectionEnd    time.Duration
-	ElectedBatcher protocol.ValidatorID
 }
 
 // Network applies to every packet. A capacity of 0 megabits a second is unlimited.

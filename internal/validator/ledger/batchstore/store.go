@@ -63,8 +63,15 @@ func (s *Store) AddBatch(batch *protocol.Batch) error {
 
 // DropBatch ends a batch's pending state and frees its memory. A batch that RetainBatches or the vote record
 // lists stays available from the disk. The space of any other is released.
-func (s *Store) DropBatch(hash protocol.Hash) {
+func (s *Store) DropBatch(hash protocol.Hash) { s.StartBatchDrop(hash)() }
+
+// StartBatchDrop is the part of DropBatch that does no I/O. The caller calls finish for the rest, before Close.
+func (s *Store) StartBatchDrop(hash protocol.Hash) (finish func()) {
 	record, isRetained := s.table.dropPending(hash)
+	return func() { s.finishDrop(record, isRetained) }
+}
+
+func (s *Store) finishDrop(record *batchRecord, isRetained bool) {
 	switch {
 	case record == nil:
 	case !isRetained:
