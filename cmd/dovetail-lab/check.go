@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,16 +16,17 @@ import (
 )
 
 // reportFlags name the report files.
-type reportFlags struct{ jsonPath, htmlPath string }
+type reportFlags struct{ jsonPath, htmlPath, markdownPath string }
 
 func (f *reportFlags) register(command *cobra.Command) {
 	command.Flags().StringVar(&f.jsonPath, "report", "", "write the JSON report to this `file`")
 	command.Flags().StringVar(&f.htmlPath, "html", "", "write a self-contained HTML report to this `file`")
+	command.Flags().StringVar(&f.markdownPath, "markdown", "", "write all tables of the time breakdown to this `file`")
 }
 
 // createDirectories lets a wrong path fail before a run instead of after it.
 func (f *reportFlags) createDirectories() error {
-	return errors.Join(os.MkdirAll(filepath.Dir(f.jsonPath), 0o755), os.MkdirAll(filepath.Dir(f.htmlPath), 0o755))
+	return errors.Join(os.MkdirAll(filepath.Dir(f.jsonPath), 0o755), os.MkdirAll(filepath.Dir(f.htmlPath), 0o755), os.MkdirAll(filepath.Dir(f.markdownPath), 0o755))
 }
 
 func writeFile(path string, write func(io.Writer) error) error {
@@ -47,12 +47,7 @@ func (f *reportFlags) checkHistories(command *cobra.Command, paths []string) err
 		return err
 	}
 	result := report.Build(checked)
-	writeJSON := func(output io.Writer) error {
-		encoder := json.NewEncoder(output)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(result)
-	}
-	if err := errors.Join(cli.Print(command, result, result.WriteSummary), writeFile(f.jsonPath, writeJSON), writeFile(f.htmlPath, result.WriteHTML)); err != nil {
+	if err := errors.Join(cli.Print(command, result, result.WriteSummary), writeFile(f.jsonPath, result.WriteJSON), writeFile(f.htmlPath, result.WriteHTML), writeFile(f.markdownPath, result.WriteMarkdown)); err != nil {
 		return err
 	}
 	if len(result.Violations) > 0 {

@@ -20,7 +20,7 @@ func newRootCommand() *cobra.Command {
 		Example: `  # 16 validators, 200 transfers/s and one crash.
   dovetail-lab run scenarios/smoke.json --report report.json --html report.html`,
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newGenerateCommand(), newPlotCommand(), newValidatorsCommand(), newLoadCommand(), newCollectCommand(), newSendCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newGenerateCommand(), newPlotCommand(), newValidatorsCommand(), newLoadCommand(), newCollectCommand(), newSendCommand(), newQueueCommand())
 	return root
 }
 

@@ -38,9 +38,13 @@ const (
 	// readyHeight is past the rounds in which a first start may only time out.
 	readyHeight = 3
 	// signingLead lets the first transactions be signed before they are due.
-	signingLead      = 300 * time.Millisecond
-	auditTimeout     = 60 * time.Second
-	progressInterval = 10 * time.Second
+	signingLead  = 300 * time.Millisecond
+	auditTimeout = 60 * time.Second
+	// MaxAuditOverrun is the longest time for which a process that shares a run audits after Options.Drain.
+	MaxAuditOverrun = 15 * time.Second
+	// backupLookupDelay keeps the lookups for other hosts from delaying the load's last transfers.
+	backupLookupDelay = 3 * time.Second
+	progressInterval  = 10 * time.Second
 )
 
 // Options configure one lab process.
@@ -214,7 +218,7 @@ func (r *run) startValidators(ctx context.Context) (stop func(), err error) {
 	if r.LogDirectory == "" {
 		r.LogDirectory = filepath.Join(r.DataDirectory, "logs")
 	}
-	r.logf("starting %d of %d validators; the first API is %s", len(r.plan.ListValidators(r.HostIndex)), len(r.plan.Layout.Validators), r.plan.GetAPIURL(r.HostIndex))
+	r.logf("starting %d of %d validators; the first API is %s", len(r.plan.ListValidators(r.HostIndex)), len(r.plan.Layout.Validators), r.plan.GetAPIURL(r.plan.ListValidators(r.HostIndex)[0]))
 	r.cluster, err = cluster.Start(cluster.Config{
 		Plan: r.plan, HostIndex: r.HostIndex, Recorder: r.recorder, Directory: r.DataDirectory, IsFirstStart: r.isFirstStart(), HasExternalFaults: r.hasExternalFaults(),
 		LogDirectory: r.LogDirectory, LogLevel: r.LogLevel, ProfiledValidators: r.ProfiledValidators, MaxProcs: r.MaxProcs, PreviousExecutable: r.PreviousRelease,
@@ -292,12 +296,13 @@ func (r *run) execute(parent context.Context) {
 	if r.RunsValidators {
 		r.cluster.SetClock(r.clock)
 		background.Go(func() { r.cluster.MeasureUsage(ctx) })
+		background.Go(func() { r.cluster.RecordSamples(ctx) })
 		for _, validator := range r.listSampledValidators() {
 			background.Go(func() { r.sampleMetrics(ctx, validator) })
 		}
 	}
 	if !r.RunsLoad {
-		r.clock.SleepUntil(ctx, stopTime+auditTimeout/4)
+		r.clock.SleepUntil(ctx, stopTime+MaxAuditOverrun)
 		return
 	}
 	r.logf("the warm-up starts at %s; the load and the faults end %s later", r.StartTime.Format(time.TimeOnly), end)
@@ -309,8 +314,19 @@ func (r *run) execute(parent context.Context) {
 	defer cancelDrain()
 	r.applyFaults(drainContext)
 	r.clock.SleepUntil(ctx, end)
+	if len(r.plan.Hosts) > 1 && r.RunsValidators {
+		background.Go(func() {
+			if history.Sleep(ctx, min(backupLookupDelay, r.Drain/2)) {
+				r.driver.RecordOtherHostsPositions(ctx)
+			}
+		})
+	}
 	r.driver.Drain(drainContext)
-	auditContext, cancelAudit := context.WithTimeout(ctx, auditTimeout)
+	auditEnd := r.clock.GetElapsed() + auditTimeout
+	if isShared {
+		auditEnd = min(auditEnd, stopTime+MaxAuditOverrun)
+	}
+	auditContext, cancelAudit := context.WithDeadline(ctx, r.clock.GetTime(auditEnd))
 	defer cancelAudit()
 	r.logf("auditing")
 	r.driver.Audit(auditContext)

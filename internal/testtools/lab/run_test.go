@@ -196,17 +196,7 @@ func TestRoleAttackFirmLinksAndLibraryOnTwoHosts(t *testing.T) {
 	s.Validators.Count, s.Validators.FirmCount, s.Network.FirmBandwidthMbit, s.Load.Client = 8, 4, 50, scenario.ClientLibrary
 	shared, host := labtest.NewOptions(t), fmt.Sprintf("127.%d.%d.3", 1+rand.IntN(254), rand.IntN(256))
 	shared.Topology.Hosts, shared.StartTime, shared.Drain = []string{host, host}, time.Now().Add(5*time.Second), 15*time.Second
-	var group sync.WaitGroup
-	for hostIndex := range 2 {
-		options := shared
-		options.HostIndex = hostIndex
-		group.Go(func() {
-			if _, err := lab.Run(t.Context(), s, options); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	group.Wait()
+	runOnAllHosts(t, s, shared)
 	result := checkHistories(t, shared.HistoryDirectory)
 	requireEffects(t, result, "batcher_freezes")
 	if fault := result.Faults[0]; fault.StakeShare < 0.25 || fault.ValidatorCount < 2 {
@@ -240,4 +230,54 @@ func TestMetricsAreSampledEachSecond(t *testing.T) {
 	if len(seconds) < 2 || !wasDown {
 		t.Errorf("the file has samples of the seconds %v, and shows the kill: %t", seconds, wasDown)
 	}
+}
+
+// Each firm is on a host of its own. The validators of firm 0 are dead for the whole load.
+func TestClientsUseOtherHostsAndReplaySurvivesALostHistory(t *testing.T) {
+	t.Parallel()
+	for _, client := range []string{scenario.ClientLibrary, scenario.ClientConnector} {
+		t.Run(client, func(t *testing.T) {
+			t.Parallel()
+			s := labtest.NewScenario(t, 2, scenario.Fault{Duration: 7, Action: scenario.ActionKill, Target: selectFirms(0)})
+			s.Validators.Count, s.Validators.FirmCount, s.Validators.SitesPerFirm = 8, 4, 1
+			s.Load.Client, s.Load.Ingress, s.Load.DuplicatePercent, s.Load.ConflictPercent, s.Load.InvalidPercent = client, scenario.IngressGateway, 0, 0, 0
+			shared := labtest.NewOptions(t)
+			shared.Topology.Hosts, shared.StartTime, shared.Drain = labtest.NewLoopbackHosts(4), time.Now().Add(8*time.Second), 8*time.Second
+			runOnAllHosts(t, s, shared)
+			result := checkHistories(t, shared.HistoryDirectory)
+			if p99 := result.Firms[0].P99; p99 >= 5000 {
+				t.Errorf("the p99 of firm 0 is %v ms, so its transfers waited for its own validators", p99)
+			}
+			for _, phase := range result.TimeBreakdown.Phases {
+				if phase.Count == 0 || phase.P50 <= 0 {
+					t.Errorf("the time breakdown has the phase %+v", phase)
+				}
+			}
+			if user, sync := result.TimeBreakdown.Shares[history.MeasureUser], result.TimeBreakdown.Shares[history.MeasureSaveAndCommit]; user.Max == 0 || sync.Max == 0 {
+				t.Errorf("the time breakdown has the shares %+v and %+v", user, sync)
+			}
+			paths := require.Value(history.FindFiles(shared.HistoryDirectory))
+			checked := require.Value(checker.CheckFiles(paths[:3]))
+			for _, violation := range checked.Violations {
+				isExpected := violation.Promise == checker.PromiseResolved || violation.Promise == checker.PromiseCaughtUp || strings.Contains(violation.Detail, "host 3 is missing")
+				if !isExpected {
+					t.Errorf("without the history of host 3: %+v", violation)
+				}
+			}
+		})
+	}
+}
+
+func runOnAllHosts(t *testing.T, s *scenario.Scenario, shared lab.Options) {
+	var group sync.WaitGroup
+	for hostIndex := range shared.Topology.Hosts {
+		options := shared
+		options.HostIndex = hostIndex
+		group.Go(func() {
+			if _, err := lab.Run(t.Context(), s, options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
 }

@@ -237,6 +237,7 @@ func (n *node) observeVote(message consensus.Message) {
 }
 
 func (n *node) observePhase(phase string, blockTimestamp protocol.Time) {
+	n.options.OnPhase(phase, blockTimestamp)
 	n.metrics.phases.WithLabelValues(phase).Observe(n.options.WallClock().Sub(time.UnixMilli(int64(blockTimestamp))).Seconds())
 }
 

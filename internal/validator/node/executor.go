@@ -95,10 +95,11 @@ func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *p
 			return executed.execution, nil
 		}
 		startTime := time.Now()
-		if err := n.pool.Require(ctx, block, holders); err != nil {
+		err := n.pool.Require(ctx, block, holders)
+		executionTime := n.metrics.observeTask("obtain_batches", startTime)
+		if err != nil {
 			return nil, err
 		}
-		executionTime := n.metrics.observeTask("obtain_batches", startTime)
 		execution, err := n.executeInSlot(ctx, block)
 		if err == nil {
 			n.metrics.observeTask("execute", executionTime)
@@ -172,6 +173,7 @@ func (n *node) commitBlock(ctx context.Context, block *protocol.CertifiedBlock, 
 		return fmt.Errorf("commit block %d: %w", height, err)
 	}
 	n.metrics.observeTask("commit", startTime)
+	n.options.OnPhase("committed", block.Header.Timestamp)
 	n.pool.OnCommit(&block.Block)
 	n.candidates.releaseUpTo(height)
 	if err := n.updateMembership(); err != nil {

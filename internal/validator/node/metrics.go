@@ -21,12 +21,14 @@ type metrics struct {
 	tasks           *prometheus.HistogramVec
 	phases          *prometheus.HistogramVec
 	droppedMessages *prometheus.CounterVec
+	onTask          func(task string, duration time.Duration)
 }
 
 func newMetrics(n *node) *metrics {
 	m := &metrics{
 		registry:  prometheus.NewRegistry(),
 		resources: n.options.resources,
+		onTask:    n.options.OnTask,
 		tasks: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "dovetail_task_seconds", Help: "Duration of local work on a round's critical path.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
@@ -56,6 +58,7 @@ func (m *metrics) newHandler(source prometheus.Gatherer) http.Handler {
 func (m *metrics) observeTask(task string, startTime time.Time) time.Time {
 	now := time.Now()
 	m.tasks.WithLabelValues(task).Observe(now.Sub(startTime).Seconds())
+	m.onTask(task, now.Sub(startTime))
 	return now
 }
 

@@ -32,6 +32,10 @@ type Options struct {
 	// WrapListener applies to the listener of Config.APIAddress.
 	WrapListener    func(net.Listener) net.Listener
 	WrapBatchSource func(BatchSource) BatchSource
+	// OnTask and OnPhase get each observation of the task and phase metrics. OnPhase also gets the phase "committed"
+	// of every block, which includes those of catch-up. Both must be quick, and safe for concurrent use.
+	OnTask  func(task string, duration time.Duration)
+	OnPhase func(phase string, blockTimestamp protocol.Time)
 
 	// resources outlives a reopening of the data directory: a new sampler would serve the process's current values.
 	resources *resourceSampler
@@ -60,6 +64,12 @@ func (o *Options) setDefaults(config *Config) {
 	if o.IsClockSynchronized == nil {
 		trustsClock := config.trustsClock()
 		o.IsClockSynchronized = func() bool { return trustsClock || isKernelClockSynchronized() }
+	}
+	if o.OnTask == nil {
+		o.OnTask = func(string, time.Duration) {}
+	}
+	if o.OnPhase == nil {
+		o.OnPhase = func(string, protocol.Time) {}
 	}
 	if o.resources == nil {
 		o.resources, o.syncHistory, o.lastListener = newResourceSampler(), new(syncHistory), new(atomic.Pointer[api.Listener])

@@ -44,6 +44,8 @@ const (
 const (
 	// DrainLimit is the time after the load and the faults in which everything must resolve.
 	DrainLimit = 60 * time.Second
+	// maxClockSkewMillis is the greatest difference between two hosts' clocks that causes no false violation.
+	maxClockSkewMillis = 1000
 	// maxDetails bounds the violations listed for one promise.
 	maxDetails = 10
 )
@@ -71,7 +73,9 @@ type Transfer struct {
 	IsSent                 bool
 	lastStatus             history.Status
 	hasAttempt             bool
-	attempt                history.Exchange
+	// mayBeUnrecorded is set if the history of the host that sends the transfer ends early.
+	mayBeUnrecorded bool
+	attempt         history.Exchange
 }
 
 // Head is a height that a validator showed as its head, in a response that ended at Time.
@@ -111,6 +115,7 @@ type Checker struct {
 	SubmissionCounts, ReadCounts [history.StatusCount]int
 	Faults                       []history.Fault
 	Usages                       []history.Usage
+	Samples                      []history.Sample
 	Metrics                      map[string]float64
 
 	deadline         history.Millis
@@ -155,7 +160,7 @@ func (c *Checker) reportViolation(promise Promise, format string, arguments ...a
 // Add takes one chunk of host hostIndex.
 func (c *Checker) Add(hostIndex int, chunk *history.Chunk) {
 	for index := range chunk.Answers {
-		c.addAnswer(&chunk.Answers[index])
+		c.addAnswer(hostIndex, &chunk.Answers[index])
 	}
 	for index := range chunk.Reads {
 		c.addRead(&chunk.Reads[index])
@@ -181,7 +186,13 @@ func (c *Checker) Add(hostIndex int, chunk *history.Chunk) {
 	c.blocks, c.snapshots = append(c.blocks, chunk.Blocks...), append(c.snapshots, chunk.Snapshots...)
 	c.operations, c.evidence = append(c.operations, chunk.Operations...), append(c.evidence, chunk.Evidence...)
 	c.Faults, c.Usages = append(c.Faults, chunk.Faults...), append(c.Usages, chunk.Usages...)
+	c.Samples = append(c.Samples, chunk.Samples...)
 	c.isHostComplete[hostIndex] = c.isHostComplete[hostIndex] || chunk.IsComplete
+}
+
+// hasCompleteHistory reports whether the host that sends item recorded all that it did.
+func (c *Checker) hasCompleteHistory(item workload.Item) bool {
+	return c.isHostComplete[c.Plan.GetHostIndex(int(item.Validator))]
 }
 
 // Finish applies the rules that need the whole history.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/workload"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -40,7 +41,9 @@ type rebuiltBlock struct {
 	payments     []payment
 	root         protocol.Hash
 	unknownCount int
-	err          error
+	// lacksLeaf is set if only a lost history had what a connector signed. The payments are still known.
+	lacksLeaf bool
+	err       error
 }
 
 // checkEntries rebuilds each block from the positions and results that clients got, and compares its
@@ -66,7 +69,7 @@ func (c *Checker) checkEntries() {
 				c.reportViolation(PromiseRunCompleted, "rebuild block %d: %v", height, block.err)
 			case block.unknownCount > 0:
 				c.reportUnknownEntries(height, block.unknownCount)
-			case block.root != c.Chain[height].Header.EntriesRoot:
+			case !block.lacksLeaf && block.root != c.Chain[height].Header.EntriesRoot:
 				c.reportViolation(PromiseStablePosition, "the positions and results reported for block %d give root %s, but its header has %s", height, block.root, c.Chain[height].Header.EntriesRoot)
 			}
 			if isReplayExact = isReplayExact && block.err == nil && block.unknownCount == 0; isReplayExact {
@@ -144,6 +147,9 @@ func (c *Checker) rebuildBlock(builder *workload.Builder, references []entryRefe
 				c.Transfers[signed.Transfer].Bytes = signed.Bytes
 				leaves[index] = protocol.HashEntry(network, signed.Salt, signed.ContentHash, c.Transfers[signed.Transfer].Result)
 				continue
+			}
+			if c.Plan.Scenario.Load.Client == scenario.ClientConnector && item.SuitsConnector() && !c.hasCompleteHistory(item) {
+				block.lacksLeaf = true
 			}
 			if reference.source != source {
 				if transaction, block.err = builder.BuildTransaction(item); block.err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/workload"
 )
 
-func (c *Checker) addAnswer(answer *history.Answer) {
+func (c *Checker) addAnswer(hostIndex int, answer *history.Answer) {
 	if !c.isWellFormed(&answer.Exchange) {
 		return
 	}
@@ -30,9 +30,16 @@ func (c *Checker) addAnswer(answer *history.Answer) {
 		c.addAttempt(history.Attempt{Exchange: answer.Exchange, Transfer: answer.Transfer})
 	}
 	observeHeight := func(isHead bool) {
-		if !answer.IsLibraryResult {
-			c.observeHeight(&answer.Exchange, isHead)
+		if answer.IsLibraryResult {
+			return
 		}
+		exchange := answer.Exchange
+		if c.Plan.GetHostIndex(int(exchange.Validator)) != hostIndex {
+			// The validator's other responses have the times of its own host's clock.
+			exchange.Start -= maxClockSkewMillis
+			exchange.End += maxClockSkewMillis
+		}
+		c.observeHeight(&exchange, isHead)
 	}
 	switch answer.Status {
 	case history.StatusOK:
@@ -104,6 +111,7 @@ func (c *Checker) checkTransfers() {
 			}
 			if !hasPosition {
 				blockCount := sort.Search(len(c.Chain), func(height int) bool { return c.Chain[height].Header.Timestamp > expiry })
+				transfer.mayBeUnrecorded = !c.hasCompleteHistory(item)
 				c.unanswered.addUnanswered(transfer, uint32(max(blockCount-1, 0)))
 			}
 			if !transfer.IsCertified && !transfer.IsExpired {

@@ -18,7 +18,7 @@ type unansweredTransfers struct {
 
 // addUnanswered takes a valid transfer without a position. lastHeight is that of the last block before its expiry.
 func (u *unansweredTransfers) addUnanswered(transfer *Transfer, lastHeight uint32) {
-	if (transfer.IsSent || transfer.hasAttempt) && transfer.expiredHeight == 0 && transfer.absentHeight < lastHeight {
+	if (transfer.IsSent || transfer.hasAttempt || transfer.mayBeUnrecorded) && transfer.expiredHeight == 0 && transfer.absentHeight < lastHeight {
 		u.future = append(u.future, heightRange{first: transfer.absentHeight + 1, last: lastHeight})
 	}
 }

@@ -143,6 +143,9 @@ func runValidator() error {
 	}()
 	options := node.Options{FS: e.fs, WallClock: e.readWallClock, WrapSocket: e.shaper.Wrap}
 	options.IsClockSynchronized = func() bool { return e.clockOffset.Load() == 0 }
+	if err := attachTiming(&spec, e.fs, &options); err != nil {
+		return err
+	}
 	options.WrapTransport = func(messenger transport.Messenger) transport.Messenger {
 		messenger = newVoteRecorder(messenger, protocol.ValidatorID(spec.Shaper.Index), os.Stdout)
 		if e.attacker != nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/plan"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/roles"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/timing"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 )
 
@@ -56,6 +57,7 @@ type Cluster struct {
 	cores      coreSets
 	spawner    *spawner
 	counters   []counters.Set
+	timings    []timing.Record
 	members    []*member
 	clock      atomic.Pointer[history.Clock]
 	failure    chan error
@@ -86,7 +88,13 @@ func Start(config Config) (_ *Cluster, err error) {
 	if err := c.plan.Secrets.WriteGenesis(c.getGenesisFile()); err != nil {
 		return nil, err
 	}
+	if err := c.writeServerCertificate(); err != nil {
+		return nil, fmt.Errorf("write the API's certificate: %w", err)
+	}
 	if c.counters, err = counters.Map[counters.Set](c.getCounterFile(), len(validators)); err != nil {
+		return nil, err
+	}
+	if c.timings, err = child.MapTimings(c.getCounterFile(), len(validators)); err != nil {
 		return nil, err
 	}
 	if c.cores, err = divideCores(c.plan.Scenario.Validators.CPUCores); err != nil {
@@ -128,6 +136,17 @@ func runOnMembers(members []*member, action func(*member) error) error {
 }
 
 func (c *Cluster) getGenesisFile() string { return filepath.Join(c.config.Directory, "genesis.json") }
+
+func (c *Cluster) getCertificateFile() string { return filepath.Join(c.config.Directory, "api.pem") }
+
+// writeServerCertificate writes the certificate and its key into one file.
+func (c *Cluster) writeServerCertificate() error {
+	certificate, key, err := c.plan.BuildServerCertificate()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(c.getCertificateFile(), slices.Concat(certificate, key), 0o600)
+}
 
 func (c *Cluster) getCounterFile() string { return filepath.Join(c.config.Directory, "counters") }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -89,12 +90,21 @@ func (m *member) buildNodeConfig() node.Config {
 	if m.isSecondTwin {
 		portIndex += len(c.plan.Layout.Validators)
 	}
-	peerHost, apiHost := c.plan.GetBindHosts()
-	return node.Config{
+	peerHost, apiHost := c.plan.GetBindHosts(c.config.HostIndex)
+	config := node.Config{
 		GenesisFile: c.getGenesisFile(), KeyDirectory: c.members[m.slot].getPath("keys"), DataDirectory: m.getDataDirectory(),
 		PeerAddress: c.plan.FormatAddress(peerHost, portIndex), APIAddress: c.plan.FormatAddress(apiHost, portIndex), LogLevel: c.config.LogLevel,
 		Archive: m.buildArchiveConfig(), Site: c.plan.GetSiteName(m.validator),
 	}
+	switch {
+	case m.isSecondTwin:
+		// No client uses a second twin, and the first has this TCP port for other hosts.
+		config.APIAddress = net.JoinHostPort(apiHost, "0")
+	case c.plan.HasMemberAPI():
+		config.OperatorAddress, config.APIAddress = config.APIAddress, c.plan.FormatMemberAddress(peerHost, m.validator)
+		config.TLSCertificateFile, config.TLSKeyFile = c.getCertificateFile(), c.getCertificateFile()
+	}
+	return config
 }
 
 func (m *member) buildSpec(control child.Control) child.Spec {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,9 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-// ticksPerSecond is USER_HZ, which is 100 on every architecture that Go supports.
-const ticksPerSecond = 100
 
 // buildProcessAttributes gives a child its own process group, so that Ctrl-C reaches only the lab.
 func buildProcessAttributes() *syscall.SysProcAttr {
@@ -101,7 +99,13 @@ func readConsumption(pid int) consumption {
 		writtenBytes: findNumber(readText(directory+"/io"), "\nwrite_bytes:"),
 	}
 	if fields := readStatFields(directory + "/stat"); len(fields) > 12 {
-		reading.cpuSeconds = float64(findNumber(fields[11], "")+findNumber(fields[12], "")) / ticksPerSecond
+		reading.userSeconds = float64(findNumber(fields[11], "")) / ticksPerSecond
+		reading.kernelSeconds = float64(findNumber(fields[12], "")) / ticksPerSecond
+	}
+	threads, _ := os.ReadDir(directory + "/task") // fails only after an exit
+	for _, thread := range threads {
+		// The second field is the thread's wait on a run queue, in nanoseconds.
+		reading.runQueueSeconds += float64(findNumber(readText(directory+"/task/"+thread.Name()+"/schedstat"), " ")) / 1e9
 	}
 	return reading
 }
@@ -117,17 +121,30 @@ func isProcessStopped(pid int) bool {
 	return true
 }
 
-// readHostTicks returns the busy and the total time of cores.
-func readHostTicks(cores []int) (busy, total uint64) {
+func readHostTicks(cores []int) (ticks hostTicks) {
 	stat := readText("/proc/stat")
 	for _, core := range cores {
 		_, line, _ := strings.Cut(stat, fmt.Sprintf("\ncpu%d ", core))
 		var user, nice, system, idle, ioWait, interrupt, softInterrupt, steal uint64
 		_, _ = fmt.Sscan(line, &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &steal)
-		coreBusy := user + nice + system + interrupt + softInterrupt + steal
-		busy, total = busy+coreBusy, total+coreBusy+idle+ioWait
+		coreBusy := user + nice + system + interrupt + softInterrupt
+		ticks.busy += coreBusy
+		ticks.steal += steal
+		ticks.total += coreBusy + steal + idle + ioWait
 	}
-	return busy, total
+	return ticks
+}
+
+// readSocketDrops returns the number of UDP datagrams that found a receive buffer full, in this network namespace.
+func readSocketDrops() uint64 {
+	// One line has the names, and the next the values.
+	_, table, _ := strings.Cut(readText("/proc/net/snmp"), "\nUdp:")
+	names, values, _ := strings.Cut(table, "\nUdp:")
+	column := slices.Index(strings.Fields(names), "RcvbufErrors")
+	if column < 0 {
+		return 0
+	}
+	return findNumber(strings.Fields(values)[column], "")
 }
 
 func readAvailableMemory() uint64 {

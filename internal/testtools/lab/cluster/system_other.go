@@ -23,5 +23,6 @@ func setThreadCores([]int) error                   { return errors.ErrUnsupporte
 func setBatchScheduling(_, _ time.Duration)        {}
 func readConsumption(int) consumption              { return consumption{} }
 func isProcessStopped(int) bool                    { return true }
-func readHostTicks([]int) (busy, total uint64)     { return 0, 0 }
+func readHostTicks([]int) hostTicks                { return hostTicks{} }
+func readSocketDrops() uint64                      { return 0 }
 func readAvailableMemory() uint64                  { return math.MaxUint64 }

@@ -25,17 +25,24 @@ const (
 
 // consumption is the operating system's accounting of a process, or of a member's processes in turn.
 type consumption struct {
-	cpuSeconds                      float64
+	userSeconds, kernelSeconds float64
+	// runQueueSeconds is the time for which threads were runnable without a core.
+	runQueueSeconds                 float64
 	writtenBytes                    uint64
 	residentBytes, maxResidentBytes uint64
 }
+
+func (c consumption) getCPUSeconds() float64 { return c.userSeconds + c.kernelSeconds }
 
 func (m *member) measure() consumption {
 	total := m.consumed
 	total.residentBytes = 0
 	if m.process != nil && !m.process.isStopping {
 		current := readConsumption(m.process.command.Process.Pid)
-		total.cpuSeconds, total.writtenBytes = total.cpuSeconds+current.cpuSeconds, total.writtenBytes+current.writtenBytes
+		total.userSeconds += current.userSeconds
+		total.kernelSeconds += current.kernelSeconds
+		total.runQueueSeconds += current.runQueueSeconds
+		total.writtenBytes += current.writtenBytes
 		total.residentBytes, total.maxResidentBytes = current.residentBytes, max(total.maxResidentBytes, current.maxResidentBytes)
 	}
 	return total
@@ -71,7 +78,7 @@ func (c *Cluster) MeasureUsage(ctx context.Context) {
 	defer c.setProfiling(false)
 	usage := history.Usage{ValidatorCount: len(c.members), Seconds: (end - start).Seconds(), Packets: make(map[string]uint64)}
 	firstCounts, firstLab := counters.Sum(c.counters), readConsumption(os.Getpid())
-	firstBusy, firstTotal := readHostTicks(c.cores.all)
+	firstTicks := readHostTicks(c.cores.all)
 	first := c.measureMembers()
 	last := first
 	for sampleTime := start; sampleTime < end; {
@@ -93,14 +100,14 @@ func (c *Cluster) MeasureUsage(ctx context.Context) {
 	}
 	for index := range last {
 		// A process that exits by itself takes its accounting with it.
-		cpuSeconds := max(last[index].cpuSeconds-first[index].cpuSeconds, 0)
+		cpuSeconds := max(last[index].getCPUSeconds()-first[index].getCPUSeconds(), 0)
 		usage.CPUSeconds, usage.MaxCPUSeconds = usage.CPUSeconds+cpuSeconds, max(usage.MaxCPUSeconds, cpuSeconds)
 		usage.WrittenBytes += last[index].writtenBytes - min(first[index].writtenBytes, last[index].writtenBytes)
 		usage.MaxResidentBytes = max(usage.MaxResidentBytes, last[index].maxResidentBytes)
 	}
-	lastBusy, lastTotal := readHostTicks(c.cores.all)
-	usage.HostCPUPercent = 100 * float64(lastBusy-firstBusy) / float64(max(lastTotal-firstTotal, 1))
-	usage.LabCPUSeconds = readConsumption(os.Getpid()).cpuSeconds - firstLab.cpuSeconds
+	lastTicks := readHostTicks(c.cores.all)
+	usage.HostCPUPercent = 100 * float64(lastTicks.busy+lastTicks.steal-firstTicks.busy-firstTicks.steal) / float64(max(lastTicks.total-firstTicks.total, 1))
+	usage.LabCPUSeconds = readConsumption(os.Getpid()).getCPUSeconds() - firstLab.getCPUSeconds()
 	c.config.Recorder.Record(func(chunk *history.Chunk) { chunk.Usages = append(chunk.Usages, usage) })
 }
 

@@ -127,9 +127,15 @@ func Send(ctx context.Context, address string, hostIndex int, directories []stri
 	if err != nil {
 		return err
 	}
-	for name, path := range paths {
-		if err := putFile(ctx, base+"/files/"+url.PathEscape(name), path); err != nil {
-			return fmt.Errorf("send %s: %w", path, err)
+	// Histories go first, because ctx may end before all files are sent.
+	for _, sendsHistories := range []bool{true, false} {
+		for name, path := range paths {
+			if (filepath.Ext(name) == history.FileSuffix) != sendsHistories {
+				continue
+			}
+			if err := putFile(ctx, base+"/files/"+url.PathEscape(name), path); err != nil {
+				return fmt.Errorf("send %s: %w", path, err)
+			}
 		}
 	}
 	return putFile(ctx, base+"/end", os.DevNull)

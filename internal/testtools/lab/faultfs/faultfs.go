@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/counters"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -28,6 +29,8 @@ type directoryChange struct {
 // FS implements vfs.FS.
 type FS struct {
 	vfs.OS
+	// OnSync receives the duration of each sync of a file or a directory.
+	OnSync   func(time.Duration)
 	counters *counters.Set
 	// undoDirectory is empty if no undo log is kept.
 	undoDirectory string
@@ -44,7 +47,7 @@ type FS struct {
 // New returns an FS. If undoDirectory is not empty, it supports DropUnsyncedChanges; the directory must
 // be on the file system of the data, and its content is deleted.
 func New(undoDirectory string, set *counters.Set) (*FS, error) {
-	f := &FS{counters: set, undoDirectory: undoDirectory, inodes: make(map[uint64]*inode)}
+	f := &FS{OnSync: func(time.Duration) {}, counters: set, undoDirectory: undoDirectory, inodes: make(map[uint64]*inode)}
 	if undoDirectory == "" {
 		return f, nil
 	}
@@ -145,7 +148,7 @@ func (f *FS) SyncDirectory(path string) error {
 	f.powerMutex.RLock()
 	defer f.powerMutex.RUnlock()
 	sequence := f.getSequence()
-	if err := f.OS.SyncDirectory(path); err != nil {
+	if err := f.runSync(func() error { return f.OS.SyncDirectory(path) }); err != nil {
 		return err
 	}
 	f.mutex.Lock()
@@ -162,6 +165,13 @@ func (f *FS) SyncDirectory(path string) error {
 }
 
 // getSequence returns the number of the latest change. A sync covers only the changes before it began.
+func (f *FS) runSync(sync func() error) error {
+	startTime := time.Now()
+	err := sync()
+	f.OnSync(time.Since(startTime))
+	return err
+}
+
 func (f *FS) getSequence() uint64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

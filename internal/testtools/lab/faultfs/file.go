@@ -107,7 +107,7 @@ func (h *file) Sync() error {
 	h.fs.powerMutex.RLock()
 	defer h.fs.powerMutex.RUnlock()
 	sequence := h.fs.getSequence()
-	if err := runWithWakePreemption(h.File.Sync); err != nil || h.inode == nil {
+	if err := h.fs.runSync(func() error { return runWithWakePreemption(h.File.Sync) }); err != nil || h.inode == nil {
 		return err
 	}
 	h.fs.mutex.Lock()

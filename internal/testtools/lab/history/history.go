@@ -182,6 +182,7 @@ type Chunk struct {
 	Exits      []Exit
 	Faults     []Fault
 	Usages     []Usage
+	Samples    []Sample
 	// SignedTransfers may have several elements for one transfer.
 	SignedTransfers []SignedTransfer
 	// Attempts are those of connectors. They end with the response's header, and have no outcome.

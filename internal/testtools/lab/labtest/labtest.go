@@ -2,6 +2,8 @@
 package labtest
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 
@@ -34,6 +36,15 @@ func NewScenario(t testing.TB, duration scenario.Seconds, faults ...scenario.Fau
 		t.Fatal(err)
 	}
 	return s
+}
+
+// NewLoopbackHosts returns count random loopback addresses.
+func NewLoopbackHosts(count int) (hosts []string) {
+	prefix := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
+	for index := range count {
+		hosts = append(hosts, fmt.Sprint(prefix, 10+index))
+	}
+	return hosts
 }
 
 // NewOptions returns the options of a run on one host, in directories that end with the test.

@@ -126,7 +126,10 @@ func (d *Driver) newConnector(firm int, directory string) (*firmConnector, *conn
 	if err := errors.Join(keys.WriteEncryptionKey(filepath.Join(directory, "encryption.pem"), key), keys.CreateFile(tokenPath, []byte(caller.token), keys.SecretMode)); err != nil {
 		return nil, nil, err
 	}
-	ledgerClient := client.NewHTTPClient(nil)
+	ledgerClient, err := d.newFirmHTTPClient(firm)
+	if err != nil {
+		return nil, nil, err
+	}
 	recorder := &signatureRecorder{validatorTransport: d.newValidatorTransport(ledgerClient.Transport), caller: caller}
 	ledgerClient.Transport = recorder
 	config := client.Config{

@@ -37,7 +37,7 @@ type connectorTransfer struct {
 // usesConnector excludes a bad signature, which unsigned JSON cannot have, and the second of a conflicting pair,
 // which must reach a validator of its own.
 func (d *Driver) usesConnector(item workload.Item) bool {
-	return d.connectors != nil && item.Kind != workload.KindInvalid && !isSecondOfPair(item)
+	return d.connectors != nil && item.SuitsConnector()
 }
 
 // buildRemittance returns text that gives the encrypted transfer the size of the workload's.

@@ -1,5 +1,5 @@
-// Package load is the clients of one host: it submits the workload to that host's validators through the
-// public API, reads from them, and records every request and response.
+// Package load is the clients of one host: it submits that host's share of the workload through the
+// public API, reads from its validators, and records every request and response.
 package load
 
 import (

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,34 +25,47 @@ type library struct {
 	submissions, transfers sync.Map
 }
 
-// selectLibraryValidators returns this host's validators that the ingress mode gives firm, and two of
-// other firms. Those are validators that no fault targets, if this host has any.
+// selectLibraryValidators returns the validators that the ingress mode gives firm, with this host's first, and two
+// of other firms. Those are validators that no fault targets, on other hosts than ingress, if there are any.
 func (d *Driver) selectLibraryValidators(firm int) (ingress, fallbacks []int) {
-	layout, shuffled := d.plan.Layout, slices.Clone(d.validators)
-	d.plan.Scenario.NewRandom(fmt.Sprint("library ", firm)).Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-	var targeted []int
-	for _, validator := range shuffled {
-		switch {
-		case layout.Gateways == nil || slices.Contains(layout.Gateways[firm], validator):
+	layout := d.plan.Layout
+	var remoteIngress, others []int
+	for _, validator := range d.plan.Scenario.NewRandom(fmt.Sprint("library ", firm)).Perm(len(layout.Validators)) {
+		isGateway := layout.Gateways != nil && slices.Contains(layout.Gateways[firm], validator)
+		switch isLocal := d.plan.GetHostIndex(validator) == d.hostIndex; {
+		case isLocal && (isGateway || layout.Gateways == nil):
 			ingress = append(ingress, validator)
-		case layout.Validators[validator].Firm == firm:
-		case d.plan.Schedule.IsTargeted(validator):
-			targeted = append(targeted, validator)
-		default:
-			fallbacks = append(fallbacks, validator)
+		case isGateway:
+			remoteIngress = append(remoteIngress, validator)
+		case layout.Validators[validator].Firm != firm:
+			others = append(others, validator)
 		}
 	}
 	if len(ingress) == 0 {
 		// The firm's transactions start at other hosts, so its client stays idle.
 		return d.validators[:1], nil
 	}
-	fallbacks = append(fallbacks, targeted...)
-	return ingress, fallbacks[:min(len(fallbacks), fallbackCount)]
+	ingress = append(ingress, remoteIngress...)
+	getRank := func(validator int) int {
+		switch {
+		case d.plan.Schedule.IsTargeted(validator):
+			return 2
+		case slices.ContainsFunc(ingress, func(other int) bool { return d.plan.GetHostIndex(other) == d.plan.GetHostIndex(validator) }):
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(others, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return ingress, others[:min(len(others), fallbackCount)]
 }
 
 // newLibrary returns a client with the default configuration, whose HTTP exchanges are recorded.
 func (d *Driver) newLibrary(firm int) (_ *library, err error) {
-	l, httpClient := &library{driver: d}, client.NewHTTPClient(nil)
+	httpClient, err := d.newFirmHTTPClient(firm)
+	if err != nil {
+		return nil, err
+	}
+	l := &library{driver: d}
 	transport := &recordingTransport{validatorTransport: d.newValidatorTransport(httpClient.Transport), library: l}
 	httpClient.Transport = transport
 	ingress, fallbacks := d.selectLibraryValidators(firm)

@@ -29,3 +29,21 @@ func TestLibraryGetsItsGatewaysAndTwoUntargetedValidators(t *testing.T) {
 		}
 	}
 }
+
+func TestLibraryGetsGatewaysAndFallbacksOnOtherHosts(t *testing.T) {
+	s, err := scenario.Read("../../../../scenarios/sites-96.json")
+	require.NoError(t, err)
+	s.Faults = nil
+	p, err := plan.New(s, plan.Topology{Hosts: slices.Repeat([]string{"127.0.0.1"}, 12), BasePort: 10000})
+	require.NoError(t, err)
+	for firm, gateways := range p.Layout.Gateways {
+		hostIndex := p.GetHostIndex(gateways[1])
+		ingress, fallbacks := NewDriver(p, hostIndex, Options{}, new(history.Recorder)).selectLibraryValidators(firm)
+		if len(ingress) != 2 || p.GetHostIndex(ingress[0]) != hostIndex {
+			t.Errorf("firm %d gets %v on host %d, expected its gateways %v, with that host's first", firm, ingress, hostIndex, gateways)
+		}
+		if len(fallbacks) != 2 || p.GetHostIndex(fallbacks[0]) == hostIndex {
+			t.Errorf("firm %d gets the fallbacks %v on host %d", firm, fallbacks, hostIndex)
+		}
+	}
+}

@@ -23,6 +23,17 @@ type validatorTransport struct {
 	validators map[string]int // by base URL
 }
 
+// newFirmHTTPClient returns a client that has the access key of firm for the validators of other hosts.
+func (d *Driver) newFirmHTTPClient(firm int) (*http.Client, error) {
+	tlsConfig, err := d.plan.BuildClientTLSConfig(firm)
+	if err != nil {
+		return nil, err
+	}
+	httpClient := client.NewHTTPClient(tlsConfig)
+	httpClient.Transport.(*http.Transport).Proxy = nil // the hosts of a run reach each other directly
+	return httpClient, nil
+}
+
 func (d *Driver) newValidatorTransport(inner http.RoundTripper) validatorTransport {
 	return validatorTransport{driver: d, inner: inner, validators: make(map[string]int)}
 }
@@ -30,7 +41,7 @@ func (d *Driver) newValidatorTransport(inner http.RoundTripper) validatorTranspo
 // registerURLs returns the API URLs of validators. Call it before the first request.
 func (t *validatorTransport) registerURLs(validators []int) (urls []string) {
 	for _, validator := range validators {
-		url := t.driver.plan.GetAPIURL(validator)
+		url := t.driver.plan.GetClientURL(t.driver.hostIndex, validator)
 		t.validators[url], urls = validator, append(urls, url)
 	}
 	return urls

@@ -78,10 +78,6 @@ func (d *Driver) newSubmitters() []*submitter {
 	return submitters
 }
 
-func isSecondOfPair(item workload.Item) bool {
-	return item.Kind == workload.KindConflict && item.Validator == item.SecondValidator
-}
-
 // listLocalSubmissions returns the first attempts of item that go to this host.
 func (d *Driver) listLocalSubmissions(item workload.Item) (submissions []*submission) {
 	isResolved := len(d.isResolved) > 0
@@ -93,7 +89,7 @@ func (d *Driver) listLocalSubmissions(item workload.Item) (submissions []*submis
 	}
 	if d.plan.GetHostIndex(int(item.Validator)) == d.hostIndex {
 		// The second of a conflicting pair, like the copy of a duplicate, must reach a validator of its own.
-		submissions = append(submissions, &submission{item: item, validator: int(item.Validator), usesLibrary: d.libraries != nil && !isSecondOfPair(item)})
+		submissions = append(submissions, &submission{item: item, validator: int(item.Validator), usesLibrary: d.libraries != nil && !item.IsSecondOfPair()})
 	}
 	if item.Kind == workload.KindDuplicate && !d.usesConnector(item) && d.plan.GetHostIndex(int(item.SecondValidator)) == d.hostIndex {
 		submissions = append(submissions, &submission{item: item, validator: int(item.SecondValidator)})

@@ -121,19 +121,17 @@ func (p *Plan) ListValidators(hostIndex int) (validators []int) {
 	return validators
 }
 
-// GetBindHosts returns the local addresses of each host's peer sockets and APIs.
-func (p *Plan) GetBindHosts() (peerHost, apiHost string) {
-	for _, host := range p.Hosts {
-		if ip := net.ParseIP(host); ip == nil || !ip.IsLoopback() || host != p.Hosts[0] {
-			return "0.0.0.0", "127.0.0.1"
-		}
+// GetBindHosts returns the local addresses on host hostIndex of the sockets that other hosts use, and of the APIs without TLS.
+func (p *Plan) GetBindHosts(hostIndex int) (peerHost, apiHost string) {
+	if host := p.Hosts[hostIndex]; net.ParseIP(host).IsLoopback() {
+		return host, host
 	}
-	return p.Hosts[0], p.Hosts[0]
+	return "0.0.0.0", "127.0.0.1"
 }
 
 // GetAPIURL returns the URL of validator, which only its own host can reach.
 func (p *Plan) GetAPIURL(validator int) string {
-	_, apiHost := p.GetBindHosts()
+	_, apiHost := p.GetBindHosts(p.GetHostIndex(validator))
 	return "http://" + p.FormatAddress(apiHost, validator)
 }
 

@@ -46,6 +46,15 @@ func (s samples) getQuantile(quantile float64) float64 {
 	return roundToDigits(min(float64(s[int(math.Ceil(quantile*float64(len(s))))-1]), infinity), 1)
 }
 
+// getMean returns 0 if there is no sample.
+func (s samples) getMean() float64 {
+	sum := 0.0
+	for _, value := range s {
+		sum += float64(value)
+	}
+	return sum / float64(max(len(s), 1))
+}
+
 func (s samples) summarize() Quantiles {
 	return Quantiles{P50: s.getQuantile(0.5), P99: s.getQuantile(0.99), P999: s.getQuantile(0.999), Max: s.getQuantile(1)}
 }

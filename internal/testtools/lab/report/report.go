@@ -2,6 +2,7 @@
 package report
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"time"
@@ -27,6 +28,7 @@ type Report struct {
 	Rounds           Rounds                `json:"rounds"`
 	ResumeMillis     float64               `json:"resume_ms"`
 	Validator        Resources             `json:"validator"`
+	TimeBreakdown    TimeBreakdown         `json:"time_breakdown"`
 	HostCPUPercent   float64               `json:"host_cpu_percent"`
 	LabCPUCores      float64               `json:"lab_cpu_cores"`
 	LabSendDelay     Quantiles             `json:"lab_send_delay_ms"`
@@ -156,6 +158,7 @@ type Fault struct {
 	// LateBlockCount counts the blocks first seen from 1 s after the start to the end.
 	LateBlockCount int               `json:"blocks_after_first_second"`
 	Effects        map[string]uint64 `json:"effects"`
+	targets        []int
 }
 
 // Votes counts the signed messages recorded on the wire.
@@ -203,6 +206,7 @@ func Build(c *checker.Checker) *Report {
 	b.checkUpgradeInterval()
 	b.addLoadPhases()
 	b.addResources()
+	b.addTimeBreakdown()
 	return b.report
 }
 
@@ -223,9 +227,17 @@ func formatMillis(value float64) string {
 	return fmt.Sprintf("%.0f ms", value)
 }
 
-// WriteSummary writes the main figures as text.
+// WriteJSON writes the whole report.
+func (r *Report) WriteJSON(output io.Writer) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(r)
+}
+
+// WriteSummary writes the overview of the time breakdown, and then the main figures as text.
 func (r *Report) WriteSummary(output io.Writer) {
-	fmt.Fprintf(output, "%s, seed %d\n", r.Scenario, r.Seed)
+	r.TimeBreakdown.writeOverview(output)
+	fmt.Fprintf(output, "\n%s, seed %d\n", r.Scenario, r.Seed)
 	fmt.Fprintf(output, "transfers  %d offered, %d certified (%.0f/s), %d expired, %d unresolved\n",
 		r.Transfers.Offered, r.Transfers.Certified, r.CertifiedPerS, r.Transfers.Expired, r.Transfers.Unresolved)
 	fmt.Fprintf(output, "latency    p50 %s, p99 %s, p99.9 %s, p99.99 %s, max %s\n",

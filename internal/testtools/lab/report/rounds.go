@@ -95,7 +95,7 @@ func (b *builder) addFaults() {
 		if occurrence.Action == scenario.ActionPauseRoles {
 			targets, stakeShare = history.ListFrozenValidators(freezes), b.computePeakFrozenShare(freezes)
 		}
-		fault.StakeShare, fault.ValidatorCount = roundToDigits(stakeShare, 4), len(targets)
+		fault.StakeShare, fault.ValidatorCount, fault.targets = roundToDigits(stakeShare, 4), len(targets), targets
 		if occurrence.Action != scenario.ActionChangeStake {
 			fault.CatchUpMillis = b.computeCatchUp(targets, end)
 		}

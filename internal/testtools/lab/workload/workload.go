@@ -51,6 +51,14 @@ type Item struct {
 	Kind            Kind
 }
 
+// IsSecondOfPair reports whether the item is the later of two conflicting transactions.
+func (i Item) IsSecondOfPair() bool {
+	return i.Kind == KindConflict && i.Validator == i.SecondValidator
+}
+
+// SuitsConnector reports whether a connector signs the item in a scenario with connectors.
+func (i Item) SuitsConnector() bool { return i.Kind != KindInvalid && !i.IsSecondOfPair() }
+
 // Workload is the transactions of one scenario. It is safe for concurrent use.
 type Workload struct {
 	scenario       *scenario.Scenario
