@@ -25,7 +25,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks a scheduled protocol version, and stops within two epochs"
       - alert: DovetailValidatorLagging
-        expr: dovetail_lag_blocks > 5
+        expr: dovetail_lag_blocks > 5 and dovetail_lag_blocks * dovetail_round_interval_seconds > 10
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -90,7 +90,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use its archive, so its disk grows and reads of old history fail"
       - alert: DovetailArchiveBehind
-        expr: dovetail_archive_backlog_blocks > 1800 and delta(dovetail_archive_backlog_blocks[1h]) > 0
+        expr: dovetail_archive_backlog_blocks * dovetail_round_interval_seconds > 3600 and delta(dovetail_archive_backlog_blocks[1h]) > 0
         for: 15m
         labels: { severity: warning }
         annotations:

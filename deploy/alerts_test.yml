@@ -59,6 +59,9 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'dovetail_lag_blocks{instance="v0"}', values: 6x20 }
+      - { series: 'dovetail_round_interval_seconds{instance="v0"}', values: 2x20 }
+      - { series: 'dovetail_lag_blocks{instance="v1"}', values: 30x20 }
+      - { series: 'dovetail_round_interval_seconds{instance="v1"}', values: 0.25x20 }
     alert_rule_test:
       - alertname: DovetailValidatorLagging
         eval_time: 20m
@@ -232,6 +235,9 @@ tests:
     input_series:
       - { series: 'dovetail_archive_failing{instance="v0"}', values: 1x90 }
       - { series: 'dovetail_archive_backlog_blocks{instance="v0"}', values: 0+30x90 }
+      - { series: 'dovetail_round_interval_seconds{instance="v0"}', values: 2x90 }
+      - { series: 'dovetail_archive_backlog_blocks{instance="v1"}', values: 0+30x90 }
+      - { series: 'dovetail_round_interval_seconds{instance="v1"}', values: 0.25x90 }
       - { series: 'dovetail_history_damaged_objects{instance="v0"}', values: 3x90 }
       - { series: 'dovetail_history_unchecked_blocks{instance="v0"}', values: 0x90 }
       - { series: 'dovetail_history_unchecked_blocks{instance="v1"}', values: 0x10 9000-64x80 }

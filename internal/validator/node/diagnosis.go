@@ -35,7 +35,7 @@ func (n *node) getBlockAge() time.Duration {
 }
 
 func (n *node) getStallTime() time.Duration {
-	return max(minStallTime, stallRoundCount*time.Duration(n.parameters.RoundIntervalMillis)*time.Millisecond)
+	return max(minStallTime, stallRoundCount*n.getRoundInterval())
 }
 
 func (n *node) isStalled() bool { return n.getBlockAge() > n.getStallTime() }

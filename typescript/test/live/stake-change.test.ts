@@ -18,11 +18,13 @@ const VALIDATOR_COUNT = 4;
 // An odd epoch length covers the rounding in seed_height, which the test vectors do not.
 const EPOCH_ROUNDS = 5;
 const CHANGED_VALIDATOR = 3;
+const NEW_ROUND_INTERVAL_MS = 200;
 
-/** Changes a validator's stake with `dovetail governance`, and returns the operation's height. */
+/** Changes a validator's stake and the round interval with `dovetail governance`, and returns the operation's height. */
 async function changeStake(devnet: Devnet, stake: number): Promise<number> {
   const action = `set_stake validator=${CHANGED_VALIDATOR} stake=${stake}`;
-  await devnet.runCommand('governance', 'propose', '--timeout', '0', '--out', 'proposal.json', '--action', action);
+  const intervalAction = `set_round_interval round_interval_ms=${NEW_ROUND_INTERVAL_MS}`;
+  await devnet.runCommand('governance', 'propose', '--timeout', '0', '--out', 'proposal.json', '--action', action, '--action', intervalAction);
   const approvalFiles = Array.from({ length: VALIDATOR_COUNT }, (_, firm) => `approval-${firm}.json`);
   for (const [firm, file] of approvalFiles.entries()) {
     await devnet.runCommand('governance', 'sign', 'proposal.json', '--firm', String(firm), '--out', file);
@@ -79,6 +81,7 @@ test('a live cluster across a stake change', async (context) => {
   await context.test('the snapshot changes at the expected height, and the chain verifies to the head', async () => {
     assert.equal(headBeforeChange.validators.hash, network.genesisValidators.hash);
     const changedHead = await verifyChain(network, laterRecords.slice(0, 1), headBeforeChange);
+    assert.deepEqual([headBeforeChange.header.round_interval_ms, changedHead.header.round_interval_ms], [0, NEW_ROUND_INTERVAL_MS]);
     assert.notEqual(changedHead.validators.hash, network.genesisValidators.hash);
     assert.equal(changedHead.validators.getValidator(CHANGED_VALIDATOR).stake, newStake);
     assert.equal((await verifyChain(network, laterRecords.slice(1), changedHead)).blockHash, finalStatus.block_hash);
