@@ -44,6 +44,9 @@ type Rules struct {
 	DefaultAllowance, OperationAllowance Allowance
 	// StoresRefillAtChange makes a firm's new allowance apply from its block, instead of from the firm's last charge.
 	StoresRefillAtChange bool
+	// CommitsStateTable makes the state hash and checkpoints cover the rows of the state table. Without it they cover only its
+	// counters, as balances.
+	CommitsStateTable bool
 	// CommitsRoundInterval gives a header its RoundIntervalMillis.
 	CommitsRoundInterval bool
 }
@@ -141,5 +144,6 @@ var rulesByVersion = []Rules{
 		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
 		StoresRefillAtChange:          true,
 		CommitsRoundInterval:          true,
+		CommitsStateTable:             true,
 	},
 }

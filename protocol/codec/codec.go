@@ -214,6 +214,20 @@ func Bytes[T ~[]byte](c *Coder, field string, value *T, limit int) {
 	}
 }
 
+// ShortBytes is Bytes with a length of one byte. The value must have at most 255 bytes.
+func ShortBytes(c *Coder, value *[]byte) {
+	length := uint8(len(*value))
+	Uint8(c, &length)
+	switch {
+	case !c.decoding:
+		c.buffer = append(c.buffer, *value...)
+	case length == 0:
+		*value = nil
+	default:
+		*value = c.readBytes(int(length))
+	}
+}
+
 // String codes a length-prefixed string.
 func (c *Coder) String(field string, value *string, limit int) {
 	if length := c.codeLength(field, len(*value), limit); c.decoding {

@@ -79,7 +79,9 @@ type Reader struct {
 	readChunk func(index uint64) (*Entry, []byte, error)
 	// skippedTail is the part of the first chunk that precedes the first record.
 	skippedTail []byte
-	buffer      []byte
+	// endTail has the bytes after end that are still to be read.
+	endTail []byte
+	buffer  []byte
 }
 
 // ErrDiverged reports a stream that does not continue the start of a Reader, or does not lead to its end.
@@ -95,6 +97,13 @@ func (l *Log) NewReader(start Writer, end Prefix) *Reader {
 		data, err := l.ReadData(entry)
 		return entry, data, err
 	}}
+}
+
+// NewTailReader returns a reader of the records from start to end, including those in the tail of end.
+func (l *Log) NewTailReader(start Prefix, end Writer) *Reader {
+	reader := l.NewReader(Writer{Prefix: start}, end.Prefix)
+	reader.endTail = end.Tail
+	return reader
 }
 
 // ReadChunk returns the next chunk, or nil after the last.
@@ -143,6 +152,9 @@ func (r *Reader) ReadEncodedRecord() ([]byte, error) {
 			break
 		}
 		data, err := r.ReadChunk()
+		if err == nil && data == nil {
+			data, r.endTail = r.endTail, nil
+		}
 		if err == nil && data == nil && len(r.buffer) > 0 {
 			err = fmt.Errorf("%w: the stream ends after %d bytes of a record of %d", store.ErrDamaged, len(r.buffer), end)
 		}

@@ -96,6 +96,10 @@ func (t *headTracker) findBalance(account protocol.AccountID) (execution.StoredB
 	return readExactly(t, func(view *index.View, _ *Head) (execution.StoredBalance, error) { return view.FindBalance(account) })
 }
 
+func (t *headTracker) readCounter(counter execution.Counter) (protocol.Amount, *Head, error) {
+	return readExactly(t, func(view *index.View, _ *Head) (protocol.Amount, error) { return counter.ReadTotal(view) })
+}
+
 // findRecentOutcomes returns nil unless the outcomes of the block at height are in memory.
 func (t *headTracker) findRecentOutcomes(height uint64) []Outcome {
 	t.headMutex.Lock()

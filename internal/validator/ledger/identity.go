@@ -14,7 +14,7 @@ import (
 
 // StorageVersion is the version of the data directory that this release writes. It must increase with every
 // format that an earlier release would misread, or take for damage.
-const StorageVersion = 3
+const StorageVersion = 4
 
 // identity is written last when a data directory is created. Only a migration changes it.
 type identity struct {

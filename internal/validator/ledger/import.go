@@ -15,6 +15,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -85,6 +86,7 @@ type importer struct {
 	summaryHeight   uint64
 	indexedKeyCount uint64
 	balances        []sortedruns.Record
+	stateRows       []statetable.Row
 }
 
 // importCheckpoints moves the head to the highest certified checkpoint. It executes nothing.
@@ -201,19 +203,46 @@ func (m *importer) AddBalances(balances []statesync.Balance) error {
 	return m.Err()
 }
 
-// startBalanceWrite adds a run that is newer than those of all added blocks.
-func (m *importer) startBalanceWrite() {
+// startTableWrite runs write, which changes the runs, after the flush of all added blocks.
+func (m *importer) startTableWrite(write func() error) {
 	if m.indexWriter.flushedView != m.view {
 		m.startFlush()
 	}
+	m.indexWriter.startWrite(m.view, write)
+}
+
+func (m *importer) startBalanceWrite() {
 	balances := m.balances
 	m.balances = nil
-	m.indexWriter.startWrite(m.view, func() error { return m.index.AddBalances(balances) })
+	m.startTableWrite(func() error { return m.index.AddBalances(balances) })
+}
+
+func (m *importer) ClearStateTable() error {
+	m.stateRows = nil
+	m.startTableWrite(m.index.ClearStateTable)
+	return m.Err()
+}
+
+func (m *importer) AddStateRows(rows []statetable.Row) error {
+	m.progress.logProgress()
+	if m.stateRows = append(m.stateRows, rows...); uint64(len(m.stateRows)) >= m.limits.flushRows {
+		m.startStateRowWrite()
+	}
+	return m.Err()
+}
+
+func (m *importer) startStateRowWrite() {
+	rows := m.stateRows
+	m.stateRows = nil
+	m.startTableWrite(func() error { return m.index.AddStateRows(rows) })
 }
 
 func (m *importer) SetHead(header *protocol.Header, newRegistry *Registry, mustPersist bool) error {
 	if len(m.balances) > 0 {
 		m.startBalanceWrite()
+	}
+	if len(m.stateRows) > 0 {
+		m.startStateRowWrite()
 	}
 	if err := m.floor.raiseFloor(m.head.Header.Height, m.summaryHeight); err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -395,7 +396,7 @@ func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
 			return f.index.AddBalances([]sortedruns.Record{{Key: uint64(ledgertest.NewAccount(0, ledgertest.FullAccount)), Value: math.MaxInt32}})
 		},
 		"counter": func(f *fixture) error {
-			return f.index.AddBalances([]sortedruns.Record{{Key: uint64(execution.GetReturnCounter(protocol.Position{Height: 1}))}})
+			return f.index.AddStateRows([]statetable.Row{execution.GetReturnCounter(protocol.Position{Height: 1}).NewRow(0)})
 		},
 		"ID": func(f *fixture) error {
 			f.index.Secret[0]++

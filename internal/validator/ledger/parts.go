@@ -43,7 +43,7 @@ func (l *Ledger) newReader(class archive.ReadClass) *query.Reader {
 	return query.NewReader(query.Config{
 		Context: archive.WithReadClass(l.background, class), Genesis: l.genesis, Network: l.network, Hasher: &l.executor.Hasher,
 		Index: l.index, Blocks: l.blocks, Accumulator: l.accumulator, FeedPageTimeout: l.limits.feedPageTimeout,
-		GetHead: l.Head, GetView: l.getView, FindBalance: l.findBalance, FindRecentOutcomes: l.findRecentOutcomes,
+		GetHead: l.Head, GetView: l.getView, FindBalance: l.findBalance, ReadCounter: l.readCounter, FindRecentOutcomes: l.findRecentOutcomes,
 		FindStateBalance: l.checkpoints.FindStateBalance, ReportDivergence: l.ReportDivergence,
 		GetFloor: func() query.Floor {
 			current := l.floor.getFloor()

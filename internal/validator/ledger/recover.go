@@ -103,7 +103,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	return l.Archiver.releaseRows()
 }
 
-// openIndex opens the files of state, and gives an index of an earlier storage version its key table and ID runs.
+// openIndex opens the files of state, and migrates those of an earlier storage version.
 func (l *Ledger) openIndex(state *restartPoint) (err error) {
 	l.index, l.view, err = index.Open(index.Config{
 		FileSystem: l.directory.fileSystem, Directory: l.directory.getPath(indexName), KeyDirectory: l.directory.getPath(idsName),
@@ -115,17 +115,32 @@ func (l *Ledger) openIndex(state *restartPoint) (err error) {
 	if errors.Is(err, store.ErrDamaged) {
 		return fmt.Errorf("%w: %w", ErrIndexDamaged, err)
 	}
-	if l.indexWriter.flushedView = l.view; err == nil && state.isEarlier {
-		if err = l.view.FillKeyTable(); err == nil {
-			state.isEarlier = false
-			err = l.indexWriter.saveRestartPoint(l.view, state)
-		}
-	}
 	if err != nil {
+		return err
+	}
+	l.indexWriter.flushedView = l.view
+	if err := l.migrateIndex(state); err != nil {
 		return err
 	}
 	l.indexWriter.restartHeight.Store(state.header.Height)
 	return l.directory.removeIndexFiles(earlierRestartPointName)
+}
+
+// migrateIndex adds what the index of state lacks, and then replaces the restart point. Until then the earlier index stays whole.
+func (l *Ledger) migrateIndex(state *restartPoint) error {
+	if !state.lacksStateTable {
+		return nil
+	}
+	if state.isEarlier {
+		if err := l.view.FillKeyTable(); err != nil {
+			return err
+		}
+	}
+	if err := l.index.MigrateCounters(l.background, int(l.limits.flushRows)); err != nil {
+		return fmt.Errorf("move the counters to the state table: %w", err)
+	}
+	state.isEarlier, state.lacksStateTable = false, false
+	return l.indexWriter.saveRestartPoint(l.view, state)
 }
 
 func (l *Ledger) runMerges() {

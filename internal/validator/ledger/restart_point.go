@@ -13,6 +13,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -39,6 +40,8 @@ type restartPoint struct {
 	missingHeights      HeightRange
 	// isEarlier selects the format of earlierRestartPointName, which is only decoded.
 	isEarlier bool
+	// lacksStateTable reports the format of storage version 2 or 3, whose counters are among the balances. It is only decoded.
+	lacksStateTable bool
 }
 
 func (p *restartPoint) Code(c *codec.Coder) {
@@ -66,6 +69,11 @@ func (p *restartPoint) Code(c *codec.Coder) {
 	}
 	p.changes.Code(c)
 	p.missingHeights.Code(c)
+	if c.IsDecoding() && c.Remaining() == 0 {
+		p.lacksStateTable = true
+		return
+	}
+	codec.List(c, "state table runs", &p.files.StateTable, math.MaxUint16, (*statetable.RunInfo).Code)
 }
 
 func (d *dataDirectory) getIndexPath(name string) string {

@@ -9,6 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -88,43 +89,45 @@ func (c *stateChecker) checkStoredBlock(record *statesync.Record) error {
 	if err := view.CheckLookups(record.Height, firstRow, checkedRows); err != nil {
 		return err
 	}
-	for _, counter := range record.Counters {
-		if err := c.checkStoredCounter(counter); err != nil {
+	for _, row := range record.StateRows {
+		if err := c.checkStoredCounter(row); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// checkStoredCounter relies on a counter's only growing.
-func (c *stateChecker) checkStoredCounter(certified statesync.Balance) error {
-	stored, _, err := c.heads.findBalance(certified.Account)
-	if err == nil && stored.Amount < certified.Amount {
-		return c.lifecycle.ReportDivergence(fmt.Errorf("counter %d is %d, expected at least %d", uint64(certified.Account), stored.Amount, certified.Amount))
+// checkStoredCounter relies on a counter's only growing. It leaves other rows to checkStateTable.
+func (c *stateChecker) checkStoredCounter(certified statetable.Row) error {
+	if !execution.IsCounter(certified.Key) {
+		return nil
+	}
+	stored, _, err := c.heads.readCounter(execution.Counter(certified.Key))
+	if expected := execution.DecodeCounter(certified.Value); err == nil && stored < expected {
+		return c.lifecycle.ReportDivergence(fmt.Errorf("counter %s is %d, expected at least %d", certified.Key, stored, expected))
 	}
 	return err
 }
 
-// runBalanceScrub compares every stored balance with a certified state, so it also covers the accounts that no block uses.
+// runBalanceScrub compares every stored balance and row of the state table with a certified state, so it also covers those that no
+// block uses.
 func (c *stateChecker) runBalanceScrub() {
 	for pause := balanceScrubPause; c.lifecycle.sleep(pause); pause = scrubInterval {
 		// After an error, which is that of a state that was replaced, it continues in the next one.
 		for next := protocol.AccountID(0); c.checkStoredBalances(&next, time.Second) != nil && c.lifecycle.sleep(balanceScrubPause); {
+		}
+		for next := (statetable.Key{}); c.checkStateTable(&next, stateTableScrubPause) != nil && c.lifecycle.sleep(balanceScrubPause); {
 		}
 	}
 }
 
 // checkStoredBalances checks the accounts from next on, and advances next. It pauses after each page.
 func (c *stateChecker) checkStoredBalances(next *protocol.AccountID, pause time.Duration) error {
-	return c.checkpoints.VisitBalances(c.heads.Head().Header.Height, *next, func(balances []statesync.Balance, rowCount uint64) (err error) {
+	return c.checkpoints.VisitBalances(c.heads.Head().Header.Height, *next, func(balances []statesync.Balance, rowCount uint64) error {
 		view, _ := c.heads.getView()
 		for _, balance := range balances {
-			if *next = balance.Account; execution.IsCounter(balance.Account) {
-				err = c.checkStoredCounter(balance)
-			} else {
-				err = view.CheckBalance(balance.Account, balance.Amount, rowCount)
-			}
-			if err != nil {
+			*next = balance.Account
+			if err := view.CheckBalance(balance.Account, balance.Amount, rowCount); err != nil {
 				return err
 			}
 		}

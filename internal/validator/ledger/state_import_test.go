@@ -11,6 +11,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -26,6 +27,7 @@ func (h *variedHistory) completeFromPeer(t *testing.T, f *fixture, expected, occ
 	require.NoError(t, f.runHistorySteps(&ledgerPeers{peer: h.Ledger}))
 	requireHistory(t, f, expected, occasion)
 	require.NoError(t, f.newStateChecker().checkStoredBalances(new(protocol.AccountID), 0))
+	require.NoError(t, f.newStateChecker().checkStateTable(new(statetable.Key), 0))
 }
 
 func TestStateImportGivesTheExecutedLedger(t *testing.T) {
@@ -112,12 +114,26 @@ func TestWrongValueThatNoRecentBlockUsesIsFoundAndRepaired(t *testing.T) {
 	t.Parallel()
 	h := newLongHistory(t)
 	expected := describeHistory(t, h.fixture)
-	for _, account := range []protocol.AccountID{ledgertest.NewAccount(0, ledgertest.FullAccount), execution.GetReturnCounter(protocol.Position{Height: 1})} {
+	returned := execution.GetReturnCounter(protocol.Position{Height: 1})
+	setRow := func(row statetable.Row) func(*fixture) error {
+		return func(f *fixture) error { return f.index.AddStateRows([]statetable.Row{row}) }
+	}
+	for name, alterState := range map[string]func(*fixture) error{
+		"wrong balance": func(f *fixture) error {
+			return f.index.AddBalances([]sortedruns.Record{{Key: uint64(ledgertest.NewAccount(0, ledgertest.FullAccount)), Value: 7}})
+		},
+		"low counter":  setRow(returned.NewRow(7)),
+		"high counter": setRow(returned.NewRow(31)),
+		"lost row":     setRow(statetable.Row{Key: statetable.Key(returned)}),
+		"surplus row":  setRow(execution.GetReturnCounter(protocol.Position{Height: 2}).NewRow(7)),
+	} {
 		f := h.openEmpty()
 		h.importCheckpoint(f)
-		require.NoError(t, f.index.AddBalances([]sortedruns.Record{{Key: uint64(account), Value: 7}}))
-		if err := f.newStateChecker().checkStoredBalances(new(protocol.AccountID), 0); !errors.Is(err, ErrIndexDamaged) || !errors.Is(f.Err(), ErrIndexDamaged) {
-			t.Fatalf("a wrong value of %d gives error %v, expected ErrIndexDamaged", uint64(account), err)
+		require.NoError(t, alterState(f))
+		checker := f.newStateChecker()
+		err := errors.Join(checker.checkStoredBalances(new(protocol.AccountID), 0), checker.checkStateTable(new(statetable.Key), 0))
+		if !errors.Is(err, ErrIndexDamaged) || !errors.Is(f.Err(), ErrIndexDamaged) {
+			t.Fatalf("a %s gives error %v, expected ErrIndexDamaged", name, err)
 		}
 		f.reopen()
 		h.completeFromPeer(t, f, expected, "after the rebuild")

@@ -78,7 +78,7 @@ type allowanceCounters struct{ charged, refilled, time protocol.Amount }
 
 // loadAllowance returns a bucket at timestamp, for the block at height that follows registry.
 func (e *Executor) loadAllowance(key registry.AllowanceKey, registry *registry.Registry, height uint64, timestamp protocol.Time,
-	readCounter func(protocol.AccountID) protocol.Amount,
+	readCounter func(Counter) protocol.Amount,
 ) (AllowanceState, allowanceCounters) {
 	epoch := e.parameters.GetEpoch(height)
 	state := AllowanceState{
@@ -119,10 +119,10 @@ func (e *Executor) ReadAllowances(state State) (loaded *Allowances, err error) {
 	if !current.Version.IsSupported() || !current.Version.Rules().HasAllowances() {
 		return loaded, nil
 	}
-	readCounter := func(counter protocol.AccountID) protocol.Amount {
-		stored, readErr := state.FindBalance(counter)
+	readCounter := func(counter Counter) protocol.Amount {
+		total, readErr := counter.ReadTotal(state)
 		err = cmp.Or(err, readErr)
-		return stored.Resolve(&counterRange)
+		return total
 	}
 	for firm := range protocol.FirmID(len(current.Firms)) {
 		transfers, _ := e.loadAllowance(registry.AllowanceKey{Firm: firm}, current, header.Height+1, header.Timestamp, readCounter)
@@ -168,7 +168,6 @@ func (x *blockRun) obtainAllowanceMeter(key registry.AllowanceKey) *allowanceMet
 	if !x.rules.HasAllowances() || x.Registry.GetFirm(key.Firm) == nil {
 		return nil
 	}
-	x.movements.running.Wait() // the counters are in the table that it writes
 	state, counters := x.loadAllowance(key, x.parentRegistry, x.Height, x.Timestamp, x.readCounter)
 	x.allowanceMeters = append(x.allowanceMeters, make([]*allowanceMeter, 2*len(x.Registry.Firms)-len(x.allowanceMeters))...)
 	x.allowanceMeters[index] = &allowanceMeter{key: key, counters: counters, isExhausted: state.IsExhausted(StageExecution)}
@@ -206,9 +205,9 @@ func (x *blockRun) storeAllowances() {
 	}
 	for _, meter := range x.allowanceMeters {
 		if meter != nil && (meter.cost > 0 || meter.isChanged) {
-			x.setBalance(getAllowanceCounter(meter.key, counterCharged), meter.counters.charged+protocol.Amount(meter.cost)*milliTransfers)
-			x.setBalance(getAllowanceCounter(meter.key, counterRefilled), meter.counters.refilled)
-			x.setBalance(getAllowanceCounter(meter.key, counterTime), meter.counters.time)
+			x.setCounter(getAllowanceCounter(meter.key, counterCharged), meter.counters.charged+protocol.Amount(meter.cost)*milliTransfers)
+			x.setCounter(getAllowanceCounter(meter.key, counterRefilled), meter.counters.refilled)
+			x.setCounter(getAllowanceCounter(meter.key, counterTime), meter.counters.time)
 		}
 	}
 }

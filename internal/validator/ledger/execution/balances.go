@@ -6,7 +6,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// balanceWriter holds the balances and counters that a block has changed. It has its own allocation, so that it shares no
+// balanceWriter holds the balances that a block has changed. It has its own allocation, so that it shares no
 // cache line with the goroutine that claims IDs meanwhile.
 type balanceWriter struct {
 	hasher   Hasher
@@ -26,6 +26,7 @@ func (w *balanceWriter) getBalance(account protocol.AccountID, accounts *protoco
 const (
 	changeBalance = iota + 1
 	changeOperation
+	changeStateRows
 )
 
 const balanceChangeBytes = 17

@@ -1,54 +1,83 @@
 package execution
 
 import (
+	"encoding/binary"
+
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// A counter is a total that execution depends on. It is stored as the balance of an account of an impossible
-// firm, so the overlay, the balance runs and the state hash cover it. These IDs are consensus rules.
-const (
-	agentCounterBit  = 1 << 62
-	returnCounterBit = 1 << 63
-	// allowanceCounterBits cannot start an agent's counter, because no transfer kind is 0x20.
-	allowanceCounterBits = agentCounterBit | 0x20<<56
-)
+// Counter is the key of a row whose value is a total that only grows. Without a row the total is 0.
+type Counter statetable.Key
 
 // MillisPerDay is the period of a settlement agent's daily limit.
 const MillisPerDay = 24 * 60 * 60 * 1000
 
 // GetReturnCounter returns the counter of the settled returns of the transfer at position.
-func GetReturnCounter(position protocol.Position) protocol.AccountID {
-	return protocol.AccountID(returnCounterBit | position.Height<<24 | uint64(position.Index))
+func GetReturnCounter(position protocol.Position) Counter {
+	return Counter{Kind: stateReturned, High: position.Height, Low: uint64(position.Index)}
 }
 
 // getAgentCounter returns the counter of the settled transfers of kind in currency, on the UTC day of timestamp.
-func getAgentCounter(kind protocol.TransferKind, currency protocol.Currency, timestamp protocol.Time) protocol.AccountID {
-	return protocol.AccountID(agentCounterBit | uint64(kind)<<56 | uint64(currency[0])<<48 | uint64(currency[1])<<40 | uint64(currency[2])<<32 |
-		uint64(uint32(timestamp/MillisPerDay)))
+func getAgentCounter(kind protocol.TransferKind, currency protocol.Currency, timestamp protocol.Time) Counter {
+	high := binary.BigEndian.Uint32([]byte{byte(kind), currency[0], currency[1], currency[2]})
+	return Counter{Kind: stateAgentTotal, High: uint64(high), Low: uint64(uint32(timestamp / MillisPerDay))}
 }
 
 // The counters of one allowance bucket.
 const (
-	counterCharged protocol.AccountID = iota
+	counterCharged = iota
 	counterRefilled
 	counterTime
 )
 
-func getAllowanceCounter(key registry.AllowanceKey, field protocol.AccountID) protocol.AccountID {
-	counter := allowanceCounterBits | protocol.AccountID(key.Firm)<<16 | field
+func getAllowanceCounter(key registry.AllowanceKey, field uint64) Counter {
+	counter := Counter{Kind: stateAllowance, Firm: key.Firm, Low: field}
 	if key.IsOperation {
-		counter |= 1 << 8
+		counter.High = 1
 	}
 	return counter
 }
 
-// counterRange gives every counter the initial value 0.
-var counterRange protocol.AccountRange
-
-func (x *blockRun) readCounter(counter protocol.AccountID) protocol.Amount {
-	return x.readBalance(counter, &counterRange)
+// IsCounter reports whether key is that of a Counter.
+func IsCounter(key statetable.Key) bool {
+	return key.Kind == stateAgentTotal || key.Kind == stateAllowance || key.Kind == stateReturned
 }
 
-// IsCounter reports whether id is that of a counter rather than an account.
-func IsCounter(id protocol.AccountID) bool { return id&(agentCounterBit|returnCounterBit) != 0 }
+const counterBytes = 8
+
+// NewRow returns the row that gives c the value total.
+func (c Counter) NewRow(total protocol.Amount) statetable.Row {
+	return statetable.Row{Key: statetable.Key(c), Value: binary.BigEndian.AppendUint64(make([]byte, 0, counterBytes), uint64(total))}
+}
+
+// DecodeCounter returns the total of a counter whose row has value, which is empty if there is no row.
+func DecodeCounter(value []byte) protocol.Amount {
+	if len(value) != counterBytes {
+		return 0
+	}
+	return protocol.Amount(binary.BigEndian.Uint64(value))
+}
+
+// ReadTotal returns the value of c in table.
+func (c Counter) ReadTotal(table StateTable) (protocol.Amount, error) {
+	value, err := table.FindStateValue(statetable.Key(c))
+	return DecodeCounter(value), err
+}
+
+func (x *blockRun) readCounter(counter Counter) protocol.Amount {
+	return DecodeCounter(x.readStateValue(statetable.Key(counter)))
+}
+
+func (x *blockRun) setCounter(counter Counter, total protocol.Amount) {
+	x.StateChanges.SetRow(counter.NewRow(total))
+	if !x.rules.CommitsStateTable {
+		x.recordBalance(counter.EncodeAsAccount(), total)
+	}
+}
+
+// ReadAgentTotal returns the sum of the settled transfers of kind in currency, on the UTC day of state's head.
+func ReadAgentTotal(state State, kind protocol.TransferKind, currency protocol.Currency) (protocol.Amount, error) {
+	return getAgentCounter(kind, currency, state.GetHead().Header.Timestamp).ReadTotal(state)
+}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -44,6 +45,7 @@ type Execution struct {
 	Outcomes                           []Outcome
 	Keys                               KeyTable // to the index in rows
 	Balances                           BalanceTable
+	StateChanges                       *statetable.Changes
 }
 
 // executionBytesPerEntry is the memory of an entry in an Execution and in its decoded, prepared batch.
@@ -55,7 +57,7 @@ func (e *Execution) EstimateBytes() int {
 }
 
 func (e *Execution) getChanges() BlockChanges {
-	return BlockChanges{Keys: &e.Keys, Balances: &e.Balances}
+	return BlockChanges{Keys: &e.Keys, Balances: &e.Balances, State: e.StateChanges}
 }
 
 // FillHeader sets Version, Height, Timestamp, EntryCount, EntriesRoot, StateHash, CheckpointHash, HistoryRoot,

@@ -12,6 +12,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/hashtable"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -58,6 +59,7 @@ func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Ti
 	x := &blockRun{
 		Execution: &Execution{
 			Timestamp: timestamp, ProposedManifest: listHashes(encoded), Batches: encoded, proposedEntryCount: entryCount, proposedBytes: byteCount,
+			StateChanges: new(statetable.Changes),
 		},
 		Executor: e, scratch: e.takeScratch(entryCount), state: state, proposed: batches, batchEnds: make([]batchEnd, 1, len(batches)+1),
 	}
@@ -176,6 +178,7 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 	}
 	x.movements.drainQueue()
 	x.storeAllowances()
+	x.finishStateChanges()
 	x.Balances = x.balances
 	x.fillEntries(batches)
 	return x.err

@@ -9,6 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -17,6 +18,7 @@ type memoryState struct {
 	sync.Mutex
 	head        *execution.Head
 	balances    map[protocol.AccountID]execution.StoredBalance
+	stateRows   map[statetable.Key][]byte
 	keys        map[protocol.TransferKey]bool
 	blockHashes []protocol.Hash // from height 1
 	history     protocol.HistoryFrontier
@@ -26,6 +28,10 @@ func (s *memoryState) GetHead() *execution.Head { return s.head }
 
 func (s *memoryState) FindBalance(account protocol.AccountID) (execution.StoredBalance, error) {
 	return s.balances[account], nil
+}
+
+func (s *memoryState) FindStateValue(key statetable.Key) ([]byte, error) {
+	return s.stateRows[key], nil
 }
 
 func (s *memoryState) HasKey(_ uint64, key protocol.TransferKey) (bool, error) {
@@ -73,6 +79,7 @@ func newFixtureOfNetwork(t testing.TB, secrets *devnet.Network) *fixture {
 		state: &memoryState{
 			head:     &execution.Head{Header: genesis.BuildHeader(), Hash: protocol.Hash(genesis.Hash()), Registry: require.Value(registry.NewFromGenesis(genesis))},
 			balances: make(map[protocol.AccountID]execution.StoredBalance), keys: make(map[protocol.TransferKey]bool),
+			stateRows: make(map[statetable.Key][]byte),
 		},
 	}
 	f.Builder = ledgertest.NewBuilder(t, secrets, f)
@@ -119,6 +126,9 @@ func (f *fixture) commitBatches(batches ...*protocol.Batch) *execution.Execution
 	}
 	for _, entry := range executed.Balances.Entries {
 		f.state.balances[entry.Key] = execution.StoredBalance{Amount: entry.Value, Exists: true}
+	}
+	for _, row := range executed.StateChanges.ListRows() {
+		f.state.stateRows[row.Key] = row.Value
 	}
 	return executed
 }

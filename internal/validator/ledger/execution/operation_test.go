@@ -49,9 +49,7 @@ func checkRejections(t *testing.T, version protocol.Version) {
 	}
 	f.RequireBalance(ledgertest.NewAccount(1, 0), ledgertest.InitialBalance)
 	for account := range f.state.balances {
-		if !execution.IsCounter(account) {
-			t.Errorf("account %s has a movement, expected none", account)
-		}
+		t.Errorf("account %s has a movement, expected none", account)
 	}
 }
 
@@ -140,7 +138,7 @@ func FuzzOperation(f *testing.F) {
 			t.Fatal("execution changed the head's registry")
 		}
 		const allowanceCounterCount = 3
-		isChanged := executed.Registry != ledger.Head().Registry || len(executed.Balances.Entries) != allowanceCounterCount
+		isChanged := executed.Registry != ledger.Head().Registry || len(executed.Balances.Entries) > 0 || executed.StateChanges.CountRows() != allowanceCounterCount
 		if result := executed.Outcomes[0].Result; result != protocol.ResultSettled && isChanged {
 			t.Fatalf("an operation with result %s changed more state than its allowance", result)
 		}

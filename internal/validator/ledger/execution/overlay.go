@@ -4,13 +4,15 @@ import (
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/hashtable"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// BlockChanges are the IDs and balances of some blocks: those of an execution, or of a memtable.
+// BlockChanges are the IDs, balances and rows of the state table that one block set.
 type BlockChanges struct {
 	Keys     *KeyTable
 	Balances *BalanceTable
+	State    *statetable.Changes
 }
 
 // Overlay has the changes that follow some stored state, newest first.
@@ -39,6 +41,24 @@ func (o Overlay) FindBalance(hash uint64, account protocol.AccountID, stored Sto
 		}
 	}
 	return stored
+}
+
+// FindStateValue returns the value of key in the newest changes that have it. hash is key.Hash().
+func (o Overlay) FindStateValue(hash uint64, key statetable.Key) (value []byte, isChanged bool) {
+	for _, changes := range o {
+		if value, isChanged := changes.State.FindValue(hash, key); isChanged {
+			return value, true
+		}
+	}
+	return nil, false
+}
+
+// ListStateChanges returns those of each block, oldest first.
+func (o Overlay) ListStateChanges() (blocks []*statetable.Changes) {
+	for _, changes := range slices.Backward(o) {
+		blocks = append(blocks, changes.State)
+	}
+	return blocks
 }
 
 func (o Overlay) warmSlots(batch *Batch) {

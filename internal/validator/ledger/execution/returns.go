@@ -76,7 +76,7 @@ func (x *blockRun) executeReturn(entry *Entry, stored *EntryState, row *Row) pro
 	}
 	result := x.executeTransfer(transfer, stored, row)
 	if result == protocol.ResultSettled {
-		x.setBalance(counter, returned+transfer.Amount)
+		x.setCounter(counter, returned+transfer.Amount)
 	}
 	return result
 }

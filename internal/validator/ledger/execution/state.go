@@ -10,8 +10,8 @@ import (
 
 // State is the applied ledger at one head, as execution reads it.
 type State interface {
+	StateTable
 	GetHead() *Head
-	// FindBalance looks up an account or a counter.
 	FindBalance(account protocol.AccountID) (StoredBalance, error)
 	// HasKey reports whether key has a row. hash is Hasher.HashTransferKey(key).
 	HasKey(hash uint64, key protocol.TransferKey) (bool, error)
@@ -55,6 +55,13 @@ func (h *Hasher) HashAccount(account protocol.AccountID) uint64 {
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
 	value = (value ^ value>>27) * 0x94d049bb133111eb
 	return value ^ value>>31
+}
+
+// InvertAccountHash returns the account whose HashAccount is hash. The factors are the inverses of those there, modulo 2^64.
+func (h *Hasher) InvertAccountHash(hash uint64) protocol.AccountID {
+	value := (hash ^ hash>>31 ^ hash>>62) * 0x319642b2d24d8ec3
+	value = (value ^ value>>27 ^ value>>54) * 0x96de1b173f119089
+	return protocol.AccountID(value ^ value>>30 ^ value>>60 ^ h.accountKey)
 }
 
 // StoredBalance is the result of a lookup. An account that no entry has changed has no record.

@@ -33,7 +33,7 @@ func (x *blockRun) executeAgentTransfer(entry *Entry, stored *EntryState, entryR
 		return protocol.ResultBalanceOverflow
 	}
 	x.setBalance(account, balance+amount)
-	x.setBalance(counter, dailyTotal+transfer.Amount)
+	x.setCounter(counter, dailyTotal+transfer.Amount)
 	row := newAdjustmentRow(entryRow.Index, registry.Adjustment{Account: account, Amount: amount, Balance: balance + amount})
 	row.BatchIndex, row.Content = entryRow.BatchIndex, entryRow.Content
 	x.Rows = append(x.Rows, row)

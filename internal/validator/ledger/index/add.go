@@ -26,7 +26,7 @@ func GetRowKey(row *execution.EntryRow) protocol.TransferKey {
 }
 
 // AddBlock writes the rows of the block after v, without syncing them, and returns its view. It takes the Hash, Address
-// and NextSnapshotEpoch of row, and the Timestamp, Rows, Keys, Balances and Batches of executed.
+// and NextSnapshotEpoch of row, and the Timestamp, Rows, Keys, Balances, StateChanges and Batches of executed.
 func (v *View) AddBlock(row BlockRow, batchAddresses []store.Address, executed *execution.Execution) (*View, error) {
 	x, rows := v.index, executed.Rows
 	added := &layer{height: v.Height + 1, firstRow: v.RowCount, keys: executed.Keys, balances: executed.Balances}
@@ -54,9 +54,9 @@ func (v *View) AddBlock(row BlockRow, batchAddresses []store.Address, executed *
 	for _, batch := range executed.Batches {
 		next.ByteCount += uint64(len(batch.Encoded))
 	}
-	if len(added.keys.Entries) > 0 || len(added.balances.Entries) > 0 {
+	if len(added.keys.Entries) > 0 || len(added.balances.Entries) > 0 || executed.StateChanges.CountRows() > 0 {
 		next.layers = slices.Concat([]*layer{added}, next.layers)
-		next.overlay = slices.Concat(execution.Overlay{{Keys: &added.keys, Balances: &added.balances}}, next.overlay)
+		next.overlay = slices.Concat(execution.Overlay{{Keys: &added.keys, Balances: &added.balances, State: executed.StateChanges}}, next.overlay)
 	}
 	return next, nil
 }
@@ -88,7 +88,7 @@ func (v *View) AddSummary(row BlockRow, rowCount uint64) (*View, error) {
 	return &next, writeRows(&x.blocks, v.Height, 1, func(int) codec.Message { return &row })
 }
 
-// AddBalances stores the balances of distinct accounts or counters, in Key and Value, and overwrites balances. It is for an
+// AddBalances stores the balances of distinct accounts, in Key and Value, and overwrites balances. It is for an
 // import: no block may await a Flush, and no batch may have a prefetch.
 func (x *Index) AddBalances(balances []sortedruns.Record) error {
 	for index := range balances {

@@ -13,7 +13,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Flush writes the IDs, balances and postings of the blocks up to v to runs, so that later views need not keep them in memory.
+// Flush writes the IDs, balances, state rows and postings of the blocks up to v to runs, so that later views need not keep them in memory.
 func (v *View) Flush(ctx context.Context) error {
 	x := v.index
 	flushedHeight := x.flushedHeight.Load()
@@ -22,6 +22,7 @@ func (v *View) Flush(ctx context.Context) error {
 	x.previousFlushedHeight.Store(flushedHeight)
 	var parts errgroup.Group
 	parts.Go(func() error { return x.ids.Extend(ctx, v.RowCount) })
+	parts.Go(func() error { return x.flushStateChanges(v.overlay[:len(layers)]) })
 	parts.Go(func() error {
 		balances := make(chan []sortedruns.Record, 1)
 		go func() { balances <- listBalances(layers) }()
@@ -82,16 +83,17 @@ func (v *View) Save(ctx context.Context, saveFiles func(Files) error) error {
 		return err
 	}
 	x, files := v.index, Files{RowCount: v.RowCount, BatchRowCount: v.BatchRowCount}
-	var removeIDs, removeBalances, removePostings func() error
+	var removeIDs, removeBalances, removePostings, removeStateRuns func() error
 	files.IDs, removeIDs = x.ids.GetState()
 	files.Balances, removeBalances = x.balances.ListRuns()
 	files.Postings, removePostings = x.postings.ListRuns()
+	files.StateTable, removeStateRuns = x.stateRuns.ListRuns()
 	for _, step := range []func() error{
 		x.Keys.Sync, x.entries.File.Sync, x.batches.File.Sync, x.blocks.File.Sync,
 		// The names of the runs must be durable before their list.
 		func() error { return x.FileSystem.SyncDirectory(x.Directory) },
 		func() error { return saveFiles(files) },
-		removeIDs, removeBalances, removePostings,
+		removeIDs, removeBalances, removePostings, removeStateRuns,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -120,7 +122,7 @@ func (v *View) FillKeyTable() error {
 }
 
 func (x *Index) requestMerges() {
-	for _, requests := range []chan struct{}{x.idMerges, x.sortedRunMerges} {
+	for _, requests := range []chan struct{}{x.idMerges, x.sortedRunMerges, x.stateMerges} {
 		select {
 		case requests <- struct{}{}:
 		default:
@@ -131,7 +133,9 @@ func (x *Index) requestMerges() {
 // RunMerges merges runs until ctx ends or a merge fails. A merge of IDs can take hours, so it does not hold up the others.
 func (x *Index) RunMerges(ctx context.Context) error {
 	workers, ctx := errgroup.WithContext(ctx)
-	for requests, merge := range map[chan struct{}]func(context.Context) error{x.idMerges: x.MergeIDs, x.sortedRunMerges: x.mergeSortedRuns} {
+	for requests, merge := range map[chan struct{}]func(context.Context) error{
+		x.idMerges: x.MergeIDs, x.sortedRunMerges: x.mergeSortedRuns, x.stateMerges: x.stateRuns.Merge,
+	} {
 		workers.Go(func() (err error) {
 			for err == nil {
 				select {

@@ -1,5 +1,5 @@
-// Package index stores what execution derives from blocks: rows of blocks and entries, IDs, balances, and the postings of
-// feeds and statements. Readers use an immutable View, so they never wait for a commit, nor a commit for them.
+// Package index stores what execution derives from blocks: rows of blocks and entries, IDs, balances, the state table, and the
+// postings of feeds and statements. Readers use an immutable View, so they never wait for a commit, nor a commit for them.
 //
 // It has no write-ahead log. Its owner stores Files in a restart point, and adds the later blocks again after a restart.
 package index
@@ -20,6 +20,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/idindex"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/keytable"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -49,9 +50,10 @@ type Files struct {
 	RowCount, BatchRowCount uint64
 	IDs                     idindex.State
 	Balances, Postings      []sortedruns.RunInfo
+	StateTable              []statetable.RunInfo
 }
 
-// Code implements codec.Message.
+// Code implements codec.Message, without StateTable, which storage version 3 lacks.
 func (f *Files) Code(c *codec.Coder) {
 	codec.Uint64(c, &f.RowCount)
 	codec.Uint64(c, &f.BatchRowCount)
@@ -62,7 +64,8 @@ func (f *Files) Code(c *codec.Coder) {
 
 // ListRunNames returns the file name of each run of f.
 func (f *Files) ListRunNames() []string {
-	return slices.Concat(f.IDs.ListFileNames(), balanceRunOptions.ListFileNames(f.Balances), postingRunOptions.ListFileNames(f.Postings))
+	return slices.Concat(f.IDs.ListFileNames(), balanceRunOptions.ListFileNames(f.Balances), postingRunOptions.ListFileNames(f.Postings),
+		statetable.ListFileNames(f.StateTable))
 }
 
 // Index is safe for concurrent use, with one caller that adds blocks and one Flush at a time.
@@ -76,6 +79,7 @@ type Index struct {
 	blockMutex         sync.RWMutex
 	ids                *idindex.Index
 	balances, postings *sortedruns.Index
+	stateRuns          *statetable.Runs
 	balanceCache       balanceCache
 	closers            []io.Closer
 
@@ -84,14 +88,14 @@ type Index struct {
 	// previousFlushedHeight is that before the latest Flush. New views keep the blocks above it in memory.
 	previousFlushedHeight atomic.Uint64
 	// releasedCursor is the end of the postings that no reader needs.
-	releasedCursor            atomic.Uint64
-	idMerges, sortedRunMerges chan struct{}
+	releasedCursor                         atomic.Uint64
+	idMerges, sortedRunMerges, stateMerges chan struct{}
 }
 
 // Open opens files, which are those at height, and returns the view of that height. The blocks up to floorHeight may lack
 // their entry rows, batch rows and postings.
 func Open(config Config, height, floorHeight uint64, files Files) (*Index, *View, error) {
-	x := &Index{Config: config, idMerges: make(chan struct{}, 1), sortedRunMerges: make(chan struct{}, 1)}
+	x := &Index{Config: config, idMerges: make(chan struct{}, 1), sortedRunMerges: make(chan struct{}, 1), stateMerges: make(chan struct{}, 1)}
 	if err := x.openFiles(height, floorHeight, files); err != nil {
 		x.Close()
 		return nil, nil, err
@@ -142,6 +146,10 @@ func (x *Index) openFiles(height, floorHeight uint64, files Files) (err error) {
 		return err
 	}
 	x.closers = append(x.closers, x.postings)
+	if x.stateRuns, err = statetable.Open(x.FileSystem, x.Directory, files.StateTable); err != nil {
+		return err
+	}
+	x.closers = append(x.closers, x.stateRuns)
 	return x.checkLastRows(height, floorHeight, files)
 }
 

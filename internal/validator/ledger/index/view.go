@@ -17,7 +17,7 @@ type layer struct {
 	postings         Postings
 }
 
-// View is the index after the block at Height. It is immutable. A lookup of an ID or balance may show a later block, unless
+// View is the index after the block at Height. It is immutable. A lookup of an ID, balance or state row may show a later block, unless
 // IsExact holds afterwards.
 type View struct {
 	index                           *Index
@@ -107,7 +107,7 @@ func (x *Index) findStoredBalance(hash uint64) (balance execution.StoredBalance,
 	return balance, x.checkError(err)
 }
 
-// FindBalance looks up an account or a counter.
+// FindBalance looks up an account.
 func (v *View) FindBalance(account protocol.AccountID) (execution.StoredBalance, error) {
 	var balances [1]execution.StoredBalance
 	err := v.fillBalances([]protocol.AccountID{account}, []uint64{v.index.HashAccount(account)}, balances[:])

@@ -187,6 +187,5 @@ func (q *Reader) FindEntryKey(position protocol.Position) (protocol.TransferKey,
 
 // GetReturnedAmount returns the sum of the settled returns of the transfer at position, and the head at which it read.
 func (q *Reader) GetReturnedAmount(position protocol.Position) (protocol.Amount, *execution.Head, error) {
-	stored, head, err := q.config.FindBalance(execution.GetReturnCounter(position))
-	return stored.Amount, head, err
+	return q.config.ReadCounter(execution.GetReturnCounter(position))
 }

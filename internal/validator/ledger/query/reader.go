@@ -42,8 +42,10 @@ type Config struct {
 	GetHead func() *execution.Head
 	// GetView returns the head with its view of Index.
 	GetView func() (*index.View, *execution.Head)
-	// FindBalance looks up an account or a counter, and returns the head at which that is exact.
+	// FindBalance looks up an account, and returns the head at which that is exact.
 	FindBalance func(protocol.AccountID) (execution.StoredBalance, *execution.Head, error)
+	// ReadCounter is FindBalance for a counter.
+	ReadCounter func(execution.Counter) (protocol.Amount, *execution.Head, error)
 	// FindStateBalance is that of statesync.Store.
 	FindStateBalance func(account protocol.AccountID, minRowCount, height uint64) (_ execution.StoredBalance, isKnown bool)
 	// ReportDivergence stops the ledger because its index is wrong, and returns the error for the caller.

@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -58,7 +57,7 @@ func (s *Store) FindStateBalance(account protocol.AccountID, minRowCount, height
 	if !lookup.loadPage(stored.Log, lookup.pages[pageCount-1]) {
 		return balance, false
 	}
-	index, exists := slices.BinarySearchFunc(lookup.page.balances, account, func(listed Balance, account protocol.AccountID) int { return cmp.Compare(listed.Account, account) })
+	index, exists := slices.BinarySearchFunc(lookup.page.balances, account, compareAccount)
 	if exists {
 		balance = execution.StoredBalance{Amount: lookup.page.balances[index].Amount, Exists: true}
 	}
@@ -72,7 +71,7 @@ func (s *Store) listPages(stored storedStream, table changelog.Prefix) (pages []
 	}
 	for {
 		record, err := reader.ReadEncodedRecord()
-		if record == nil {
+		if len(record) == 0 {
 			return pages, err
 		}
 		// A page starts with its first account.

@@ -1,13 +1,13 @@
 package statesync
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -15,18 +15,8 @@ import (
 // balancesPerPage is the length of every page of a table but the last. It is a consensus rule.
 const balancesPerPage = 8192
 
-// tableHead is the first record of a state's table. The others are pages.
-type tableHead struct {
-	header   protocol.Header
-	registry *registry.Registry
-}
-
-func (h *tableHead) Code(c *codec.Coder) {
-	h.header.Code(c)
-	if c.IsDecoding() {
-		h.registry = new(registry.Registry)
-	}
-	h.registry.Code(c)
+func compareAccount(balance Balance, account protocol.AccountID) int {
+	return cmp.Compare(balance.Account, account)
 }
 
 // balancePage has ascending accounts. Each is encoded as a varint of its distance from the one before, and one of its amount.
@@ -71,7 +61,7 @@ func iterateSlice(balances []Balance) balanceIterator {
 	}
 }
 
-// iteratePages returns the remaining records of reader.
+// iteratePages returns the remaining records of reader, up to an empty one.
 func iteratePages(reader *changelog.Reader) balanceIterator {
 	var page balancePage
 	return func() ([]Balance, error) {

@@ -9,13 +9,14 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
-	"github.com/dovetail-clearing/dovetail/internal/validator/store"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 const (
-	// defaultMaxSortedBalances take 16 MiB, and as much while they are sorted.
+	// defaultMaxSortedBalances take 16 MiB, and as much while they are sorted. The changes of the state table may take 16 MiB too.
 	defaultMaxSortedBalances = 1 << 20
+	balanceBytes             = 16
 	// spillHeight names the temporary table of the sorted changes that exceed that. No state has this height.
 	spillHeight = math.MaxUint64
 )
@@ -30,6 +31,9 @@ type compaction struct {
 	runs     []balanceIterator
 	spillEnd changelog.Writer
 	unsorted []Balance
+	// rowRuns are the spilled changes of the state table, oldest first. unspilledRows follow them, one for each block.
+	rowRuns, unspilledRows []statetable.Iterator
+	unspilledBytes         int
 	// These are buffers.
 	scratch []Balance
 	rows    []execution.Row
@@ -39,18 +43,18 @@ type compaction struct {
 // writeState fills the streams of state from previous and the records between them, and adds it to the catalog.
 func (s *Store) writeState(ctx context.Context, previous, state *State) error {
 	c := &compaction{Store: s, height: state.Changes.Height, summaryEnd: changelog.Writer{Prefix: previous.Summaries}, keyEnd: changelog.Writer{Prefix: previous.Keys}}
-	readPrevious := iterateSlice(nil)
+	previousBalances, previousRows := iterateSlice(nil), statetable.IterateSlice(nil)
 	if previous.Changes.Height > 0 {
-		reader, err := s.readTable(previous, &c.head)
+		table, err := s.readTable(previous)
 		if err != nil {
 			return err
 		}
-		readPrevious = iteratePages(reader)
+		c.head, previousBalances, previousRows = table.head, table.readBalances, table.iterateStateRows()
 	}
 	for reader := s.changes.NewReader(changelog.Writer{Prefix: previous.Changes.Prefix}, state.Changes.Prefix); ; {
 		encoded, err := reader.ReadEncodedRecord()
 		if encoded != nil {
-			err = errors.Join(ctx.Err(), c.addRecord(encoded))
+			err = errors.Join(ctx.Err(), c.addRecord(ctx, encoded))
 		}
 		if err != nil {
 			return err
@@ -64,24 +68,16 @@ func (s *Store) writeState(ctx context.Context, previous, state *State) error {
 	if err != nil {
 		return err
 	}
-	tableEnd := changelog.Writer{Prefix: getFirstCheckpoint(s.genesis).Prefix}
-	if err := tableEnd.AppendRecord(table, c.height, &c.head, false); err != nil {
-		return err
-	}
-	merged := mergeBalances(readPrevious, mergeBalances(append(c.runs, iterateSlice(c.unsorted))...))
-	state.BalanceCount, err = writePages(table, &tableEnd, c.height, func() ([]Balance, error) {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		return merged()
-	})
-	if err == nil && len(c.runs) > 0 {
+	balances := mergeBalances(previousBalances, mergeBalances(append(c.runs, iterateSlice(c.unsorted))...))
+	rows := statetable.Merge(previousRows, statetable.Merge(append(c.rowRuns, c.unspilledRows...)...)).SkipTombstones()
+	state.Balances, state.BalanceCount, err = s.writeTable(ctx, table, &c.head, balances, rows)
+	if err == nil && c.spillEnd.ChunkCount > 0 {
 		err = s.removeTables(func(height uint64) bool { return height == spillHeight })
 	}
 	if err != nil {
 		return err
 	}
-	state.Summaries, state.Keys, state.Balances = c.summaryEnd.Prefix, c.keyEnd.Prefix, tableEnd.Prefix
+	state.Summaries, state.Keys = c.summaryEnd.Prefix, c.keyEnd.Prefix
 	return s.saveState(table, func(c *catalog) { c.States = append(c.States, *state) })
 }
 
@@ -95,22 +91,13 @@ func (s *Store) saveState(table *changelog.Log, edit func(*catalog)) error {
 	return s.updateCatalog(edit)
 }
 
-// readTable decodes the head of the stored table of state, and returns a reader of its pages.
-func (s *Store) readTable(state *State, head *tableHead) (*changelog.Reader, error) {
-	table, err := s.openTable(state.Changes.Height)
+// readTable returns a reader of the stored table of state.
+func (s *Store) readTable(state *State) (*tableReader, error) {
+	log, err := s.openTable(state.Changes.Height)
 	if err != nil {
 		return nil, err
 	}
-	reader := table.NewReader(changelog.Writer{Prefix: getFirstCheckpoint(s.genesis).Prefix}, state.Balances)
-	return reader, readTableHead(reader, head)
-}
-
-func readTableHead(reader *changelog.Reader, head *tableHead) error {
-	exists, err := reader.ReadRecord(head)
-	if err == nil && !exists {
-		return fmt.Errorf("%w: a table of balances is empty", store.ErrDamaged)
-	}
-	return err
+	return s.readStoredTable(log, state)
 }
 
 // decodeRows passes the rows at the position of decoder, which decodes encoded, to the keys and the balances. It hashes their
@@ -131,7 +118,7 @@ func (c *compaction) decodeRows(decoder *codec.Coder, encoded []byte, summary *S
 	summary.RowsHash = index.HashDigests(c.network, digests)
 }
 
-func (c *compaction) addRecord(encoded []byte) error {
+func (c *compaction) addRecord(ctx context.Context, encoded []byte) error {
 	var record Record
 	var summary Summary
 	c.keyData = c.keyData[:0]
@@ -155,7 +142,10 @@ func (c *compaction) addRecord(encoded []byte) error {
 	if record.Registry != nil {
 		c.head.registry = record.Registry
 	}
-	if c.unsorted = append(c.unsorted, record.Counters...); len(c.unsorted) < c.maxSortedBalances {
+	if err := c.addStateRows(ctx, record.StateRows); err != nil {
+		return err
+	}
+	if len(c.unsorted) < c.maxSortedBalances {
 		return nil
 	}
 	if c.unsorted, c.scratch = sortBalances(c.unsorted, c.scratch); len(c.unsorted) < c.maxSortedBalances/2 {
@@ -174,5 +164,32 @@ func (c *compaction) spillBalances() error {
 		return err
 	}
 	c.runs, c.unsorted = append(c.runs, iteratePages(spill.NewReader(changelog.Writer{Prefix: start}, c.spillEnd.Prefix))), c.unsorted[:0]
+	return nil
+}
+
+func (c *compaction) addStateRows(ctx context.Context, rows []statetable.Row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	// The copy keeps the rest of the record from being retained.
+	page := statetable.AppendRows(nil, rows)
+	c.unspilledBytes += len(page)
+	c.unspilledRows = append(c.unspilledRows, statetable.IteratePages(func() (unread []byte, _ error) {
+		unread, page = page, nil
+		return unread, nil
+	}))
+	if c.unspilledBytes < c.maxSortedBalances*balanceBytes {
+		return nil
+	}
+	spill, err := c.openTable(spillHeight)
+	if err != nil {
+		return err
+	}
+	start := changelog.Writer{Prefix: c.spillEnd.Prefix}
+	if _, err := writeRowPages(ctx, spill, &c.spillEnd, c.height, statetable.Merge(c.unspilledRows...)); err != nil {
+		return err
+	}
+	c.rowRuns = append(c.rowRuns, statetable.IteratePages(spill.NewReader(start, c.spillEnd.Prefix).ReadEncodedRecord))
+	c.unspilledRows, c.unspilledBytes = nil, 0
 	return nil
 }

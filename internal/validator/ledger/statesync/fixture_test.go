@@ -19,6 +19,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/keytable"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -33,7 +34,11 @@ var getTestGenesis = sync.OnceValue(func() *protocol.Genesis {
 })
 
 // testHistory generates blocks of settled transfers. Each block follows from its height alone.
-type testHistory struct{ blockTransfers, accountCount int }
+type testHistory struct {
+	blockTransfers, accountCount, blockStateRows int
+	// version5Height, unless 0, is that of the first block of version 5.
+	version5Height uint64
+}
 
 func (h testHistory) generateRows(height uint64) []execution.Row {
 	random := rand.New(rand.NewPCG(height, 1))
@@ -65,12 +70,14 @@ type testValidator struct {
 	height, rowCount, indexedRowCount  uint64
 	summaryCount, importedBalanceCount int
 	balances                           map[protocol.AccountID]protocol.Amount
+	stateRows                          map[statetable.Key]string
 }
 
 func openTestValidator(t testing.TB, disk vfs.FS, directory string) *testValidator {
 	genesis := getTestGenesis()
 	v := &testValidator{t: t, keyTable: require.Value(keytable.Open(disk, directory)), registry: require.Value(registry.NewFromGenesis(genesis))}
 	v.balances, v.stopCompactor = make(map[protocol.AccountID]protocol.Amount), func() {}
+	v.stateRows = make(map[statetable.Key]string)
 	v.Store = require.Value(Open(Config{FileSystem: disk, Directory: directory, Genesis: genesis, Network: genesis.Hash(), Keys: v.keyTable, End: NewLogEnd(genesis)}))
 	t.Cleanup(func() {
 		v.stopCompactor()
@@ -96,9 +103,12 @@ func (v *testValidator) applyBlocks(history testHistory, lastHeight uint64) (has
 	for v.height < lastHeight {
 		height := v.height + 1
 		hash := require.Value(v.GetCheckpointHash(v.t.Context(), height, v.registry.Schedule))
-		head := &execution.Head{Header: protocol.Header{Version: protocol.Version3, Height: height, CheckpointHash: hash}, Registry: v.registry}
-		executed := &execution.Execution{Version: protocol.Version3, Height: height, Rows: history.generateRows(height)}
-		require.NoError(v.t, errors.Join(v.SaveCertified(v.FindCertifiedCheckpoint(head)), v.AddRecord(&Record{Height: height, Rows: executed.Rows}, nil)))
+		head := &execution.Head{Header: protocol.Header{Version: history.getVersion(height), Height: height, CheckpointHash: hash}, Registry: v.registry}
+		executed := &execution.Execution{
+			Version: head.Header.Version, Height: height, Rows: history.generateRows(height), StateChanges: history.generateStateChanges(height),
+		}
+		record := &Record{Height: height, Rows: executed.Rows, StateRows: executed.StateChanges.ListRows()}
+		require.NoError(v.t, errors.Join(v.SaveCertified(v.FindCertifiedCheckpoint(head)), v.AddRecord(record, nil)))
 		v.ReserveAppend()
 		require.NoError(v.t, v.AppendBlock(head, v.registry, executed))
 		hashes = append(hashes, hash)
@@ -151,7 +161,7 @@ func (v *testValidator) IndexKeys(_ context.Context, endRow uint64) error {
 
 func (v *testValidator) AddRecord(record *Record, _ *execution.Execution) error {
 	v.setBalances(record.appendBalances(nil))
-	return v.addBlock(record.Height, len(record.Rows))
+	return errors.Join(v.AddStateRows(record.StateRows), v.addBlock(record.Height, len(record.Rows)))
 }
 
 func (v *testValidator) AddBalances(balances []Balance) error {

@@ -46,7 +46,7 @@ func newSampleRegistry() *registry.Registry {
 // FuzzRecordDecoders checks that the compactor's streaming decoder agrees with Record.Code, which an import uses.
 func FuzzRecordDecoders(f *testing.F) {
 	row := execution.Row{EntryRow: execution.EntryRow{Kind: execution.KindTransfer, Result: protocol.ResultSettled}, Accounts: [2]protocol.AccountID{1, 2}}
-	f.Add(codec.Encode(&Record{Height: 1, Rows: []execution.Row{row, {}}, Counters: []Balance{{Account: 3, Amount: 4}}, Header: new(protocol.Header)}))
+	f.Add(codec.Encode(&Record{Height: 1, Rows: []execution.Row{row, {}}, StateRows: decodeCounters([]Balance{{Account: 1 << 63, Amount: 2}}), Header: new(protocol.Header)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var record Record
 		var summary Summary

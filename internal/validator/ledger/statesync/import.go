@@ -12,6 +12,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -29,10 +30,13 @@ type Index interface {
 	AddSummary(summary *Summary) error
 	// IndexKeys tells that the key table has the rows before endRow. That may exceed the rows of the summaries.
 	IndexKeys(ctx context.Context, endRow uint64) error
-	// AddRecord adds a block with its rows. executed has its keys and balances.
+	// AddRecord adds a block with its rows. executed has its keys, balances and state changes.
 	AddRecord(record *Record, executed *execution.Execution) error
 	// AddBalances replaces earlier values, and does not retain balances.
 	AddBalances(balances []Balance) error
+	// ClearStateTable deletes every row of the state table. AddStateRows then adds a state's rows, in ascending order.
+	ClearStateTable() error
+	AddStateRows(rows []statetable.Row) error
 	// SetHead tells that the index is complete up to header, the last added block, where Store.GetLogEnd also is. newRegistry is
 	// nil if it is unchanged. With mustPersist the index writes a restart point.
 	SetHead(header *protocol.Header, newRegistry *registry.Registry, mustPersist bool) error
@@ -96,9 +100,9 @@ func (s *Store) ImportStored(ctx context.Context, index Index) error {
 func (s *Store) dropUntrustedStates() error {
 	count := s.findState(s.certified.Height) + 1
 	for ; count > 0 && s.States[count-1].Changes.Height > 0; count-- {
-		reader, err := s.readTable(&s.States[count-1], new(tableHead))
+		table, err := s.readTable(&s.States[count-1])
 		for data := []byte{}; err == nil && data != nil; {
-			data, err = reader.ReadChunk()
+			data, err = table.records.ReadChunk()
 		}
 		if err == nil {
 			break
@@ -203,9 +207,9 @@ func (m *importer) importState(ctx context.Context, state *State, rowsStart chan
 	if err != nil {
 		return err
 	}
-	var head tableHead
-	if err := m.importTable(ctx, table, state, &head); err != nil {
-		return fmt.Errorf("import the balances: %w", err)
+	head, err := m.importTable(ctx, table, state)
+	if err != nil {
+		return fmt.Errorf("import the balances and the state table: %w", err)
 	}
 	err = m.saveState(table, func(c *catalog) {
 		c.FirstChanges = rowsStart
@@ -260,19 +264,33 @@ func (m *importer) importKeys(ctx context.Context, state *State) error {
 	}
 }
 
-func (m *importer) importTable(ctx context.Context, table *changelog.Log, state *State, head *tableHead) error {
+func (m *importer) importTable(ctx context.Context, table *changelog.Log, state *State) (*tableHead, error) {
 	stream := Stream{Kind: StreamBalances, Height: state.Changes.Height}
 	download := m.startDownload(ctx, table, stream, changelog.Writer{Prefix: getFirstCheckpoint(m.genesis).Prefix}, state.Balances)
 	defer download.Close()
-	if err := readTableHead(download.Reader, head); err != nil {
-		return err
+	reader, err := newTableReader(download.Reader)
+	if err != nil {
+		return nil, err
 	}
-	for readPage := iteratePages(download.Reader); ; {
-		balances, err := readPage()
-		if len(balances) == 0 {
+	// The index may have rows that the skipped blocks deleted.
+	if err := m.index.ClearStateTable(); err != nil {
+		return nil, err
+	}
+	if err := visitPages(reader.readBalances, m.index.AddBalances); err != nil {
+		return nil, err
+	}
+	rows := reader.iterateStateRows()
+	return &reader.head, visitPages(func() ([]statetable.Row, error) { return rows.ReadRows(stateRowsPerPage) }, m.index.AddStateRows)
+}
+
+// visitPages calls visit with each result of readPage, up to an empty one or an error.
+func visitPages[Element any](readPage func() ([]Element, error), visit func([]Element) error) error {
+	for {
+		page, err := readPage()
+		if len(page) == 0 || err != nil {
 			return err
 		}
-		if err := m.index.AddBalances(balances); err != nil {
+		if err := visit(page); err != nil {
 			return err
 		}
 	}

@@ -125,28 +125,30 @@ func (s *Store) findCertifiedTable(height uint64) (*State, storedStream, error) 
 	return state, stored, err
 }
 
+// readCertifiedTable is findCertifiedTable with a reader of the table.
+func (s *Store) readCertifiedTable(height uint64) (*State, *tableReader, error) {
+	state, stored, err := s.findCertifiedTable(height)
+	if state == nil || err != nil {
+		return nil, nil, err
+	}
+	table, err := s.readStoredTable(stored.Log, state)
+	return state, table, err
+}
+
 // VisitBalances calls visit with each page of the last certified state up to height, and with the number of rows up to that state. It
 // leaves out the accounts below first, and ends with the first error, also if the state is removed meanwhile.
 func (s *Store) VisitBalances(height uint64, first protocol.AccountID, visit func(balances []Balance, rowCount uint64) error) error {
-	state, stored, err := s.findCertifiedTable(height)
+	state, table, err := s.readCertifiedTable(height)
 	if state == nil || err != nil {
 		return err
 	}
-	reader := stored.NewReader(changelog.Writer{Prefix: getFirstCheckpoint(s.genesis).Prefix}, state.Balances)
-	if _, err := reader.ReadEncodedRecord(); err != nil {
-		return err
-	}
-	for readPage := iteratePages(reader); ; {
-		balances, err := readPage()
-		if len(balances) == 0 {
-			return err
+	return visitPages(table.readBalances, func(balances []Balance) error {
+		skippedCount, _ := slices.BinarySearchFunc(balances, first, compareAccount)
+		if skippedCount == len(balances) {
+			return nil
 		}
-		if balances = slices.DeleteFunc(balances, func(balance Balance) bool { return balance.Account < first }); len(balances) > 0 {
-			if err := visit(balances, countKeys(state.Keys)); err != nil {
-				return err
-			}
-		}
-	}
+		return visit(balances[skippedCount:], countKeys(state.Keys))
+	})
 }
 
 // VisitSummaries calls visit with each stored summary up to lastHeight, in ascending order, until that fails.

@@ -31,7 +31,8 @@ type State struct {
 	PreviousHash protocol.Hash
 	// Summaries and Keys continue those of the previous state. Balances is a stream of this state alone.
 	Summaries, Keys, Balances changelog.Prefix
-	BalanceCount              uint64
+	// BalanceCount is the size of that stream. Each changeBytesPerBalance bytes of its state rows count as one balance.
+	BalanceCount uint64
 }
 
 func newGenesisState(genesis *protocol.Genesis) State {

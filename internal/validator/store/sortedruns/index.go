@@ -190,6 +190,24 @@ func (x *Index) Merge(ctx context.Context) error {
 	return nil
 }
 
+// VisitRecords calls visit for the records that a merge of all runs would keep, until that fails. It must not overlap a Merge.
+func (x *Index) VisitRecords(ctx context.Context, visit func(Record) error) error {
+	x.mutex.RLock()
+	runs := x.runs
+	x.mutex.RUnlock()
+	records, err := newMerger(runs, x.options.KeepsNewest)
+	for count := 0; err == nil; count++ {
+		record, exists, readErr := records.readNext()
+		if !exists || readErr != nil {
+			return readErr
+		}
+		if err = visit(record); err == nil && count%recordsPerContextCheck == 0 {
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
 // DropRunsBelow removes the oldest runs whose values are all below value. It must not overlap a Merge.
 func (x *Index) DropRunsBelow(value uint64) error {
 	x.mutex.RLock()

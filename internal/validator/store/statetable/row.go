@@ -1,0 +1,88 @@
+// Package statetable is an ordered map with deletion, for the state of execution other than balances. Changes holds one block's
+// rows in memory, and Runs holds those of all flushed blocks on disk. See journal/state-table.md.
+package statetable
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
+
+// Kind determines what the other fields of a key mean, and the type of its value.
+type Kind uint8
+
+// Key identifies a row. Keys are ordered by their fields, in this order.
+type Key struct {
+	Kind      Kind
+	Firm      protocol.FirmID
+	High, Low uint64
+}
+
+// Lengths in the encoding of a row.
+const (
+	keyBytes      = 19
+	MaxValueBytes = math.MaxUint8
+)
+
+// MaxKey is the highest key. No row has it, so it can end any range.
+var MaxKey = Key{Kind: math.MaxUint8, Firm: math.MaxUint16, High: math.MaxUint64, Low: math.MaxUint64}
+
+func (k Key) getPrefix() uint64 { return uint64(k.Kind)<<16 | uint64(k.Firm) }
+
+// Compare is cmp.Compare for keys.
+func (k Key) Compare(other Key) int {
+	if k.getPrefix() != other.getPrefix() {
+		return cmp.Compare(k.getPrefix(), other.getPrefix())
+	}
+	if k.High != other.High {
+		return cmp.Compare(k.High, other.High)
+	}
+	return cmp.Compare(k.Low, other.Low)
+}
+
+// Next returns the lowest key above k, which must not be MaxKey.
+func (k Key) Next() Key {
+	switch {
+	case k.Low < math.MaxUint64:
+		return Key{Kind: k.Kind, Firm: k.Firm, High: k.High, Low: k.Low + 1}
+	case k.High < math.MaxUint64:
+		return Key{Kind: k.Kind, Firm: k.Firm, High: k.High + 1}
+	case k.Firm < math.MaxUint16:
+		return Key{Kind: k.Kind, Firm: k.Firm + 1}
+	}
+	return Key{Kind: k.Kind + 1}
+}
+
+func (k Key) String() string { return fmt.Sprintf("(%d, %d, %#x, %#x)", k.Kind, k.Firm, k.High, k.Low) }
+
+// Range is the keys from Start to before End.
+type Range struct{ Start, End Key }
+
+// AllKeys is the range of every row.
+var AllKeys = Range{End: MaxKey}
+
+// Row is a key and its value, of at most MaxValueBytes. A row with an empty value is a tombstone: it records the key's deletion.
+type Row struct {
+	Key   Key
+	Value []byte
+}
+
+// IsTombstone reports whether the row records a deletion.
+func (r *Row) IsTombstone() bool { return len(r.Value) == 0 }
+
+// CountBytes returns the length of the encoding.
+func (r *Row) CountBytes() int { return keyBytes + 1 + len(r.Value) }
+
+// Code implements codec.Message. Headers commit to this encoding. A decoded value aliases the input.
+func (r *Row) Code(c *codec.Coder) {
+	codec.Uint8(c, &r.Key.Kind)
+	codec.Uint16(c, &r.Key.Firm)
+	codec.Uint64(c, &r.Key.High)
+	codec.Uint64(c, &r.Key.Low)
+	codec.ShortBytes(c, &r.Value)
+}
+
+func compareRowKey(row Row, key Key) int { return row.Key.Compare(key) }
