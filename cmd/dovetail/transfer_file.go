@@ -107,6 +107,7 @@ func (o *sendOptions) sendFile(command *cobra.Command) error {
 	if err != nil {
 		return o.reportRefusal(command, err)
 	}
+	writeFileTotals(command.ErrOrStderr(), o.file, file)
 	ctx, cancel := o.connection.NewContext(command)
 	defer cancel()
 	var run *paymentrun.Run

@@ -447,7 +447,7 @@ func TestRunThatPaysNothingSaysSo(t *testing.T) {
 	t.Parallel()
 	f := newPaymentFixture(t)
 	f.writeEqualPayments("salary")
-	f.expect(sendJanuary, 0, ",this,salary", "total: 10.00 USD")
+	f.expect(sendJanuary, 0, ",this,salary", "total: 10.00 USD", "has 1 rows, which add up to 10.00 USD (1000 minor units). No control confirms")
 	for _, flags := range []string{"", onOtherMachine, " --dry-run"} {
 		f.expect(sendJanuary+flags, exitAlreadyPaid, ",earlier,salary", "this run paid nothing")
 	}

@@ -85,9 +85,26 @@ func (s *fileSummary) writeText(output io.Writer) {
 }
 
 func writeTotals(output io.Writer, label string, totals money.Totals) {
-	for _, currency := range slices.SortedFunc(maps.Keys(totals), func(left, right protocol.Currency) int { return slices.Compare(left[:], right[:]) }) {
-		fmt.Fprintf(output, "%s: %s\n", label, money.FormatMoney(totals[currency], currency))
+	for _, amount := range formatAmounts(totals) {
+		fmt.Fprintf(output, "%s: %s\n", label, amount)
 	}
+}
+
+// formatAmounts returns totals in major units, ordered by currency.
+func formatAmounts(totals money.Totals) (amounts []string) {
+	for _, currency := range slices.SortedFunc(maps.Keys(totals), func(left, right protocol.Currency) int { return slices.Compare(left[:], right[:]) }) {
+		amounts = append(amounts, money.FormatMoney(totals[currency], currency))
+	}
+	return amounts
+}
+
+// writeFileTotals states what was read from path, and whether a control confirms it.
+func writeFileTotals(output io.Writer, path string, file *paymentcsv.File) {
+	control := "No control confirms that it is complete; see --control-count and --control-total"
+	if file.HasControl {
+		control = "Its controls match"
+	}
+	fmt.Fprintf(output, "%s has %d rows, which add up to %s. %s.\n", path, len(file.Rows), strings.Join(formatAmounts(file.Totals), " and "), control)
 }
 
 // getExitError returns nil if every row is paid or valid, and this run may have at least one of them.

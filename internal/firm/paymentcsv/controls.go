@@ -41,13 +41,9 @@ func (p *parser) addTotalRow(line int, cells []string) error {
 }
 
 // checkControls compares the rows with the stated count and totals, and then reports the ambiguities that no total rules out.
-func (p *parser) checkControls() error {
+func (p *parser) checkControls(totals money.Totals) error {
 	if count := p.options.ControlCount; count != 0 && count != len(p.rows) {
 		return fmt.Errorf("the file has %d rows, the last on line %d, but --control-count is %d", len(p.rows), p.rows[len(p.rows)-1].Line, count)
-	}
-	totals := make(money.Totals)
-	for index := range p.rows {
-		totals.Add(&p.rows[index].Transfer)
 	}
 	unconfirmed := maps.Clone(totals)
 	for _, control := range p.options.ControlTotals {
@@ -68,8 +64,11 @@ func (p *parser) checkControls() error {
 		}
 		delete(unconfirmed, currency)
 	}
-	if err := p.checkTitleControls(totals, maps.Clone(unconfirmed)); err != nil {
-		return err
+	p.hasControl = p.options.ControlCount != 0 || len(p.options.ControlTotals)+len(p.totalRows) > 0
+	for _, t := range p.titles {
+		if err := p.checkTitleControls(t, totals, unconfirmed); err != nil {
+			return LineErrors{{t.line, err.Error()}}
+		}
 	}
 	var lineErrors LineErrors
 	for currency := range unconfirmed {

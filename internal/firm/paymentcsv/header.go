@@ -1,7 +1,6 @@
 package paymentcsv
 
 import (
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/dovetail-clearing/dovetail/internal/money"
@@ -104,9 +104,9 @@ func countAccounts(cells []string) (count int) {
 	return count
 }
 
-// readHeader returns the layout of the first line that names both account columns, under any delimiter.
+// readHeader returns the layout of the first line that names both accounts, the currency and the amount, under any delimiter.
 func readHeader(lines *lineReader, options Options) (*layout, error) {
-	paymentLine := 0
+	missingErr := fmt.Errorf("no header in the first %d lines; expected a CSV file with the columns debit_account, credit_account, currency, and amount_major or amount_minor", maxTitleLines+1)
 	var titles []title
 	for lines.number <= maxTitleLines {
 		lines.rowBytes = 0
@@ -116,34 +116,46 @@ func readHeader(lines *lineReader, options Options) (*layout, error) {
 			return nil, err
 		}
 		for _, delimiter := range ",;\t|" {
-			cells, _ := newReader(bytes.NewReader(lines.text), delimiter).Read() // a title need not be valid CSV
-			if paymentLine == 0 && countAccounts(cells) >= 2 {
-				paymentLine = lines.number
-			}
-			columns := &layout{delimiter: delimiter, headerLine: lines.number, header: cells}
-			for _, cell := range cells {
+			columns := &layout{delimiter: delimiter, titles: titles, headerLine: lines.number, header: splitCells(string(lines.text), delimiter)}
+			for _, cell := range columns.header {
 				columns.roles = append(columns.roles, rolesByName[normalizeName(cell)])
 			}
 			if !slices.Contains(columns.roles, roleDebit) || !slices.Contains(columns.roles, roleCredit) {
 				continue
 			}
-			if paymentLine != 0 {
-				return nil, fmt.Errorf("line %d has a payment, but is above the header on line %d", paymentLine, lines.number)
+			err := columns.indexColumns(options.IgnoredColumns)
+			if err == nil {
+				return columns, columns.checkTitles(options.Now)
 			}
-			columns.titles = expandBlocks(titles, delimiter)
-			for _, line := range columns.titles {
-				if err := line.checkDate(options.Now); err != nil {
-					return nil, err
-				}
+			missingErr = fmt.Errorf("line %d: %w", lines.number, err)
+			// Without these the line may be a title, such as "From,2027-01-01,To,2027-01-31".
+			if slices.Contains(columns.roles, roleCurrency) && slices.Contains(columns.roles, roleAmount) {
+				return nil, missingErr
 			}
-			if err := columns.indexColumns(options.IgnoredColumns); err != nil {
-				return nil, fmt.Errorf("line %d: %w", lines.number, err)
-			}
-			return columns, nil
 		}
 		titles = append(titles, title{line: lines.number, text: string(lines.text)})
 	}
-	return nil, fmt.Errorf("no header in the first %d lines; expected a CSV file with the columns debit_account, credit_account, currency, and amount_major or amount_minor", maxTitleLines+1)
+	return nil, missingErr
+}
+
+// splitCells returns the cells of a line up to any syntax error, because a title need not be valid CSV.
+func splitCells(line string, delimiter rune) []string {
+	cells, _ := newReader(strings.NewReader(line), delimiter).Read()
+	return cells
+}
+
+// checkTitles refuses a future payment date, and a row that sorting has moved above the header.
+func (l *layout) checkTitles(now time.Time) error {
+	for _, t := range l.titles {
+		cells := splitCells(t.text, l.delimiter)
+		if countAccounts([]string{l.getCell(cells, roleDebit), l.getCell(cells, roleCredit)}) == 2 {
+			return fmt.Errorf("line %d has a payment, but is above the header on line %d", t.line, l.headerLine)
+		}
+		if err := t.checkDate(now); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *layout) indexColumns(ignoredColumns []string) error {

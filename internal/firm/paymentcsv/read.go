@@ -60,6 +60,8 @@ type Row struct {
 // File is a valid payment file. It has at least one row, and every row debits the same firm.
 type File struct {
 	Rows []Row
+	// Totals has the sum of Rows in each currency.
+	Totals money.Totals
 	// CopiedColumns names the columns that are not part of a transfer.
 	CopiedColumns []string
 	BatchName     string
@@ -70,7 +72,7 @@ type File struct {
 	HasDerivedIDs bool
 	// Days has every day that a row's payment date can mean, in ascending order, or is nil.
 	Days []Day
-	// HasControl is true if a control count, a control total or a Total row confirms that no row is lost.
+	// HasControl is true if a count or total of a flag, a title or a Total row confirms that no row is lost.
 	HasControl bool
 
 	hasMajorUnits bool
@@ -117,6 +119,7 @@ type parser struct {
 	rows       []Row
 	lineErrors LineErrors
 	totalRows  []totalRow
+	hasControl bool
 	// checkedDates has the latest valid date of each column.
 	checkedDates [maxColumns]string
 	// paymentDate is the latest valid payment date.
@@ -155,11 +158,14 @@ func Read(input io.Reader, options Options) (*File, error) {
 		return nil, fmt.Errorf("the file has no row below the header on line %d", columns.headerLine)
 	}
 	p.addCommentAmbiguities()
-	if err := p.checkControls(); err != nil {
+	totals := make(money.Totals)
+	for index := range p.rows {
+		totals.Add(&p.rows[index].Transfer)
+	}
+	if err := p.checkControls(totals); err != nil {
 		return nil, err
 	}
-	file := &File{Rows: p.rows, BatchName: options.BatchName, hasMajorUnits: p.amountFormat.IsMajor}
-	file.HasControl = options.ControlCount != 0 || len(options.ControlTotals)+len(p.totalRows) > 0
+	file := &File{Rows: p.rows, Totals: totals, HasControl: p.hasControl, BatchName: options.BatchName, hasMajorUnits: p.amountFormat.IsMajor}
 	file.HasDerivedIDs, file.Days = p.hasKeys.Load() || !columns.hasColumn(roleID), slices.Sorted(maps.Keys(p.days))
 	file.CopiedColumns = p.copyCells(p.header)
 	if !columns.hasColumn(roleID) {

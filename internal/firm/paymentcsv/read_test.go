@@ -127,7 +127,7 @@ func TestColumnsHaveAnEffectOrAreRefused(t *testing.T) {
 		{withColumn("Start", "31.01.2027"), Options{}, "31 January 2027"},
 		{withColumn("Contract end", "2030-01-31"), Options{IgnoredColumns: []string{"Contract end"}}, "rows 100 ;"},
 		{withColumn("Due (DD/MM/YY)", "31/01/27"), Options{}, "31 January 2027"},
-		{"Payment Date:,2027-01-31,,\n" + withColumn("Name", "Ann"), Options{}, "line 1: \"Payment Date:,2027-01-31\" can mean a future date"},
+		{"Payment Date:,2027-01-31,,\n" + withColumn("Name", "Ann"), Options{}, `line 1: the payment date "2027-01-31" can mean a future date`},
 		{"Payment Date:,2027-01-08,,\n" + withColumn("Name", "Ann"), Options{}, "rows 100 ;"},
 		{withColumn("Sort code", "20-03-45"), Options{}, "rows 100 ;"},
 	})
@@ -159,19 +159,6 @@ func TestColumnOfUnknownMeaningIsRefusedInAnyLanguage(t *testing.T) {
 		{withColumns("Due date", "end of month"), Options{}, "is not a date"},
 		{withColumns("Payment Date", "27-01-09"), Options{}, "9 January 2027"},
 	})
-}
-
-func TestTitleLinesStateTotalsAndDates(t *testing.T) {
-	const table = majorHeader + rowStart + "1000.50,a\n" + rowStart + "2.00,b\n"
-	for _, title := range []string{"Total: 1,002.50", `Total amount,"1,002.50 USD",,`, "Summe;1.002,50", "Total payments:,2", "Total Rewards 2027 payroll", "Created 8.1.2027 by F0"} {
-		checkReadCases(t, []readCase{{title + "\n" + table, Options{}, "rows 100050 a;200 b;"}})
-	}
-	for _, title := range []string{"Total: 1,009.50", "Total,,USD,1009.50,", "Total payments:,3", "Number of payments: 3"} {
-		checkReadCases(t, []readCase{{"Payroll\n" + title + "\n" + table, Options{}, "line 2: the title states"}})
-	}
-	for _, title := range []string{"Ausführungstag: 31.01.2027", "Pay on 2027-01-31 please", "Salaries,,31 January 2027,", "Due January 31, 2027"} {
-		checkReadCases(t, []readCase{{title + "\n" + table, Options{}, "can mean a future date"}})
-	}
 }
 
 func TestKeysIdentifyRowsOrAreRefused(t *testing.T) {

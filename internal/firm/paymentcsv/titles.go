@@ -4,103 +4,116 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/dovetail-clearing/dovetail/internal/money"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// The grammar of docs/payments.md, "Controls". A label starts a cell, and its value ends one. Any other title is text.
 const (
-	// paymentDateLabels announce the day of payment. The text after otherDateLabels, or after a cell's first word "date", can also be
-	// payment terms or a period.
-	paymentDateLabels = `(?:payment|pay|value|execution|settlement)[ -]?date|date of (?:payment|execution|settlement)`
-	otherDateLabels   = `(?:due|effective)[ -]?date|pay[ -]?day|(?:pay|payable|due) on`
-	// maxZoneOffset exceeds the time by which a timestamp's day can be ahead of this machine's.
-	maxZoneOffset = 26 * time.Hour
+	cellStart = `(?:^#?|[,;\t|]) *`
+	// cellEnd also accepts a remark in parentheses.
+	cellEnd = ` *(?:$|[,;\t|(])`
+	// valueSeparator lets the value be in a later cell.
+	valueSeparator = `[ :=,;\t|]+`
+	countLabel     = `(?i:(?:(?:control|row|record|payment) ?)?count|number of (?:rows|records|payments))`
+	totalLabel     = `(?i:(?:(?:control|grand|batch) ?)?(?:total|sum)(?: ?amount)?)`
+	dateLabel      = `(?i:(?:payment|pay|value|execution|settlement) ?date)`
+	groupedInteger = `\d{1,3}(?:[,.' ]\d{3})+`
 )
 
 var (
-	// paymentDatePattern and otherDatePattern capture a date in any form after its label.
-	paymentDatePattern = regexp.MustCompile(`(?i)\b(?:` + paymentDateLabels + `)[^\pL\d]+(.*[\pL\d])`)
-	otherDatePattern   = regexp.MustCompile(`(?i)(?:\b(?:` + otherDateLabels + `)|(?:^|[,;\t|])\W*date)[^\pL\d]+(.*[\pL\d])`)
-	// fullDatePattern matches a date with a four-digit year, which needs no label.
-	fullDatePattern = regexp.MustCompile(`\b(?:20\d\d[-./]\d\d?[-./]\d\d?|\d\d?(?:[-./ ]|\. )(?:\d\d?(?:[-./ ]|\. )|\pL+(?:[-./ ]|[.,] ))20\d\d|\pL+\.? \d\d?,? 20\d\d)\b`)
-	// shortDatePattern matches a date with a two-digit year at the start of a text.
-	shortDatePattern = regexp.MustCompile(`^\d\d?[-./ ](?:\d\d?|\pL+)[-./ ]\d\d\b`)
-	// yearlessDatePattern matches an order to pay on a day of a month.
-	yearlessDatePattern = regexp.MustCompile(`(?i)^pay(?:able)? on\W+(?:\d\d? )?(?:` + monthNames + `)\b`)
-	// timestampPattern captures the day of a timestamp.
-	timestampPattern = regexp.MustCompile(`\b(20\d\d-\d\d-\d\d)T\d\d`)
-	// ordinalPattern, septemberPattern and joinedDatePattern match forms that dateLayouts lack, such as 15th, Sept and 15FEB2027.
-	ordinalPattern    = regexp.MustCompile(`(?i)\b(\d\d?)(?:st|nd|rd|th)\b(?: of\b)?`)
-	septemberPattern  = regexp.MustCompile(`(?i)\bsept\b`)
-	joinedDatePattern = regexp.MustCompile(`(?i)\b(\d\d?)([a-z]{3})(\d{4}|\d\d)\b`)
-	// wordBoundaryPatterns match two words without a space: in camel case, before a number, and in known labels.
-	wordBoundaryPatterns = []*regexp.Regexp{
-		regexp.MustCompile(`(\p{Ll})(\p{Lu})`),
-		regexp.MustCompile(`(\pL{3})(\d)`),
-		regexp.MustCompile(`(?i)\b(grand|control|ctrl|batch|file|row|record|payment|transaction|item)(total|sum|count)\b`),
-		regexp.MustCompile(`(?i)\b(total)(amount|value|sum|count)\b`),
-	}
+	// countPattern captures the count.
+	countPattern = regexp.MustCompile(cellStart + countLabel + valueSeparator + `(` + groupedInteger + `|\d+)` + cellEnd)
+	// totalPattern captures the currency before the amount, the amount, and the currency after it.
+	totalPattern = regexp.MustCompile(cellStart + totalLabel + valueSeparator + `(?:\(?([A-Z]{3})\)?(?:` + valueSeparator + `)?)?(?:\p{Sc} ?)?` +
+		`(` + groupedInteger + `(?:[.,]\d+)?|\d+(?:[.,]\d+)?)(?: ?\p{Sc}| ?([A-Z]{3}))?` + cellEnd)
+	// datePattern captures the date, which may have a comma before its year.
+	datePattern           = regexp.MustCompile(cellStart + dateLabel + valueSeparator + `([^,;\t|(]+(?:, \d{4})?)`)
+	groupedIntegerPattern = regexp.MustCompile(`^` + groupedInteger + `$`)
+	numberInProsePattern  = regexp.MustCompile(`^\d,[\d.,]*\d +\pL`)
+	// dateWordPattern splits a date into numbers and month abbreviations, which covers 15th, Sept and 15FEB2027.
+	dateWordPattern = regexp.MustCompile(`(?i)\d+|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec`)
+
+	titleReplacer = strings.NewReplacer(`"`, "", "_", " ", "\u2019", "'")
 )
 
 // title is a line above the header.
 type title struct {
 	line int
 	text string
-	// certainty applies to an integer that joinCells has paired with the label above it.
-	certainty certainty
 }
 
-// normalizeText replaces no-break spaces and typographic punctuation, separates joined words, and rewrites dates to forms that
-// listDateReadings knows.
-func (t title) normalizeText() string {
-	text := strings.NewReplacer("\u2019", "'", "\u02bc", "'", "_", " ").Replace(norm.NFKC.String(strings.TrimSpace(t.text)))
-	text = septemberPattern.ReplaceAllString(ordinalPattern.ReplaceAllString(text, "$1"), "Sep")
-	text = joinedDatePattern.ReplaceAllString(text, "$1 $2 $3")
-	for _, pattern := range wordBoundaryPatterns {
-		text = pattern.ReplaceAllString(text, "$1 $2")
+// findValues returns the submatches of each match of pattern. Two matches may share the delimiter between their cells.
+func (t title) findValues(pattern *regexp.Regexp) (values [][]string) {
+	text := titleReplacer.Replace(norm.NFKC.String(t.text))
+	for {
+		location := pattern.FindStringIndex(text)
+		if location == nil {
+			return values
+		}
+		// The comma of "Total 1,000 employees" ends no cell.
+		if !numberInProsePattern.MatchString(text[location[1]-2:]) {
+			values = append(values, pattern.FindStringSubmatch(text)[1:])
+		}
+		text = text[location[1]:]
 	}
-	return text
 }
 
-// checkDate refuses a title with a future date, which may be the day of payment for the whole file, and one whose payment date
-// cannot be read.
+// checkDate refuses a title that states a future payment date.
 func (t title) checkDate(now time.Time) error {
-	text := t.normalizeText()
-	listReadings := func(date string) []time.Time { return listDateReadings(date, true, now.Location()) }
-	for _, pattern := range []*regexp.Regexp{paymentDatePattern, otherDatePattern} {
-		match := pattern.FindStringSubmatch(text)
-		if match == nil {
-			continue
+	for _, value := range t.findValues(datePattern) {
+		text := strings.TrimSpace(value[0])
+		readings := listDateReadings(text, true, now.Location())
+		if len(readings) == 0 {
+			readings = listDateReadings(strings.Join(dateWordPattern.FindAllString(text, -1), " "), true, now.Location())
 		}
-		firstCell := strings.FieldsFunc(match[1], func(character rune) bool { return strings.ContainsRune(",;\t|\"(", character) })[0]
-		candidates := []string{match[1], strings.TrimSpace(firstCell), shortDatePattern.FindString(match[1]), fullDatePattern.FindString(match[1])}
-		index := slices.IndexFunc(candidates, func(candidate string) bool { return len(listReadings(candidate)) > 0 })
-		if index < 0 && (pattern == paymentDatePattern || yearlessDatePattern.MatchString(match[0])) {
-			return fmt.Errorf("line %d: %.60q states a payment date that cannot be read, but the rows would be paid now; write it as YYYY-MM-DD, or remove the line", t.line, match[0])
-		}
-		if index >= 0 && slices.ContainsFunc(listReadings(candidates[index]), now.Before) {
-			return t.newFutureDateError(match[0])
-		}
-	}
-	for _, date := range fullDatePattern.FindAllString(text, -1) {
-		if slices.ContainsFunc(listReadings(date), now.Before) {
-			return t.newFutureDateError(date)
-		}
-	}
-	if date := findLeftoverDate(text, now); date != "" {
-		return t.newFutureDateError(date)
-	}
-	// A timestamp without a label usually is that of the export, in any time zone.
-	for _, match := range timestampPattern.FindAllStringSubmatch(text, -1) {
-		if slices.ContainsFunc(listReadings(match[1]), now.Add(maxZoneOffset).Before) {
-			return t.newFutureDateError(match[1])
+		if slices.ContainsFunc(readings, now.Before) {
+			return fmt.Errorf("line %d: the payment date %.40q can mean a future date, but the rows would be paid now; run the file when it is due, or write a past date as YYYY-MM-DD", t.line, text)
 		}
 	}
 	return nil
 }
 
-func (t title) newFutureDateError(text string) error {
-	return fmt.Errorf("line %d: %.60q can mean a future date, but the rows would be paid now; run the file when it is due, write a past date as YYYY-MM-DD, or remove the line", t.line, text)
+// checkTitleControls compares the counts and totals of a title with the rows, and removes from unconfirmed the currencies that it confirms.
+func (p *parser) checkTitleControls(t title, totals, unconfirmed money.Totals) error {
+	for _, value := range t.findValues(countPattern) {
+		if count, err := strconv.Atoi(removeGroupSeparators(value[0])); err != nil || count != len(p.rows) {
+			return fmt.Errorf("the title states the count %.40q, but the file has %d rows, the last on line %d", value[0], len(p.rows), p.rows[len(p.rows)-1].Line)
+		}
+		p.hasControl = true
+	}
+	for _, value := range t.findValues(totalPattern) {
+		currencyText, amountText := value[0]+value[2], value[1]
+		if currencyText != "" && !isKnownCurrency(currencyText) {
+			continue // as in "Total YTD: 43200.00"
+		}
+		currency, err := p.compareTotal(totals, currencyText, amountText)
+		// 3,600 can also be 3.6, but a file that has lost rows cannot match the higher reading.
+		if exponent, _ := money.GetExponent(currency); err != nil && exponent < 3 && groupedIntegerPattern.MatchString(amountText) {
+			currency, err = p.compareTotal(totals, currencyText, removeGroupSeparators(amountText))
+		}
+		if err != nil {
+			return fmt.Errorf("the title states the total %.40q: %w", amountText, err)
+		}
+		p.hasControl = true
+		delete(unconfirmed, currency)
+	}
+	return nil
+}
+
+func isKnownCurrency(text string) bool {
+	var currency protocol.Currency
+	_ = currency.UnmarshalText([]byte(text)) // The zero currency is not known.
+	_, isKnown := money.GetExponent(currency)
+	return isKnown
+}
+
+func removeGroupSeparators(number string) string {
+	return strings.Join(strings.FieldsFunc(number, isSeparator), "")
 }

@@ -1,50 +1,77 @@
 package paymentcsv
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
-func TestLabeledTitleIsHonoredOrRefused(t *testing.T) {
-	const table = majorHeader + rowStart + "1000.50,a\n" + rowStart + "2.00,b\n"
-	for expected, titles := range map[string][]string{
-		"rows 100050 a;200 b;": {
-			"Total: 1\u00a0002,50", "Total: 1\u202f002,50", "Total: 1\u2019002.50", "Total: 1002.50 (2 payments)", "Total;1002.50;Count;2", "Total,1002.50,2",
-			"Total for January 2027: 1002.50", "Payroll January, total: $1,002.50", "Total: 1002.50 as of 2020-01-31", "Total Rewards payroll", "Lump sum payments 2027",
-			"Payment date: February 15th, 2020", "Payment date: 15 Sept 2020", "Value date: 15FEB2020", "Payment date;2020-01-31;Currency;USD", "Account number: 7",
-		},
-		"the title states": {
-			"Total: 1\u00a0400,00", "Total: 1\u202f400,00", "Total: 1\u2019400.00", "Total: 1400.00 (2 payments)", "Total: 1002.50 (3 payments)", "Total;1002.50;Count;3",
-			"Payroll January, total: 1400.00", "Payroll;Total;1400", "Payroll total 1400.00", "Total for January 2027: 1400.00", "Total: USD 2027 (2 payments)", "Total 1400 dollars",
-		},
-		"has no number":          {"Total: #REF!", "Total,,,", "Count,Total"},
-		"can mean a future date": {"Payment date: February 15th, 2999", "Payment date: 15 Sept 2099", "Value date: 15FEB2099", "Due 1st of March 2099", "Pay date;31.01.68;Currency;USD"},
-		"cannot be read":         {"Payment date: 15 février 2099", "Payment date: next Friday"},
+// titleTestRows has 2 rows with a total of 1314.50 USD, and titleTestResult is what checkReadCases expects of them.
+const (
+	titleTestRows   = rowStart + "1234.50,a\n" + rowStart + "80.00,b\n"
+	titleTestResult = "rows 123450 a;8000 b;"
+)
+
+// listTitleVariants returns title as it is typed, and as spreadsheets save it.
+func listTitleVariants(title string) []string {
+	return []string{title + "\n", title + ",,,,\r\n,,,,\r\n", "Acme Ltd\n" + `"` + strings.ReplaceAll(title, `"`, `""`) + `",,` + "\n"}
+}
+
+func TestLabeledTitleIsAControl(t *testing.T) {
+	for _, title := range []string{
+		"Count: 2", "count=2", "Row count,2", "RecordCount 2", "# Number of payments: 2", "Count,2,1314.50", "Acme;Payment count;2;January",
+		"Total: 1314.50", "Total 1,314.50", "TOTAL:,1314.5", `Total amount,"1,314.50 USD"`, "Total,,USD,1314.50", "Grand total (USD): 1.314,50", "control_sum=1314.50",
+		"Total: USD 1\u00a0314,50", "Total: 1\u202f314,50", "Total: 1\u2019314.50", "Total: $1,314.50", "Total: 1314.50 (2 payments)", "Total;1314.50;Count;2",
+		"Total,1314.50,2", "Payroll January,Total: 1314.50", "Account,4711,Total,1314.50",
 	} {
-		for _, title := range titles {
-			checkReadCases(t, []readCase{{title + "\n" + table, Options{}, expected}})
+		for _, lines := range listTitleVariants(title) {
+			checkReadCases(t, []readCase{
+				{lines + majorHeader + titleTestRows, Options{}, titleTestResult},
+				{lines + majorHeader + rowStart + "1234.50,a\n", Options{}, "the title states"},
+			})
+			if file, err := Read(strings.NewReader(lines+majorHeader+titleTestRows), Options{BatchName: "test"}); err != nil || !file.HasControl {
+				t.Errorf("%q gives the error %v, expected a file with HasControl", lines, err)
+			}
 		}
 	}
 }
 
-func TestTotalDoesNotConfirmAnotherLastColumn(t *testing.T) {
-	total := Options{ControlTotals: []string{"12"}}
+func TestEveryControlOfATitleMustMatch(t *testing.T) {
+	const table, euros = majorHeader + titleTestRows, "F0-1,F1-1,EUR,3600,c\n"
 	checkReadCases(t, []readCase{
-		{"from,currency,amount_major,to\nF0-1,USD,12,F1-1", total, `may be cut off inside or before the column "to"`},
-		{majorHeader + rowStart + "12.00,invoice 22", total, `may be cut off inside or before the column "reference"`},
-		{"from,to,currency,amount_major\n" + rowStart + "12", total, "rows 1200 ;"},
-		{majorHeader + rowStart + "12.00,a\nTotal,,,12.00", Options{}, "rows 1200 a;"},
+		{"Total;1314.50;Count;3\n" + table, Options{}, `line 1: the title states the count "3", but the file has 2 rows`},
+		{"Count: 99999999999999999999\n" + table, Options{}, "the title states the count"},
+		{"Total: 1400\n" + table, Options{ControlTotals: []string{"1314.50"}}, "expected 1400.00 USD"},
+		{"Total: 1314.50 EUR\n" + table, Options{}, "no row in EUR"},
+		{"Total: 1314.50\n" + table + euros, Options{}, "several currencies"},
+		{"Total USD: 1314.50,Total EUR: 3.600\n" + table + euros, Options{}, "360000 c;"},
+		{"Total USD: 1314.50,Total EUR: 3.700\n" + table + euros, Options{}, "expected 3700.00 EUR"},
+		{"Total: 3.600\n" + majorHeader + "F0-1,F1-1,KWD,3600,c\n", Options{DecimalSeparator: "."}, "expected 3.600 KWD"},
 	})
 }
 
-func TestTitleTotalIsThatOfItsCurrency(t *testing.T) {
-	const dollars, euros = majorHeader + rowStart + "500.00,a\n", "F0-2,F1-2,EUR,7.00,b\n"
-	checkReadCases(t, []readCase{
-		{"Total USD: 500.00\nTotal EUR: 500.00\n" + dollars, Options{}, `line 2: the title states "500.00 EUR"`},
-		{"Total: 500.00 EUR\n" + dollars, Options{}, "the title states"},
-		{"EUR total: 500.00\n" + dollars, Options{}, "the title states"},
-		{"Total: €500.00\n" + dollars, Options{}, "the title states"},
-		{"Total: 1\n" + dollars, Options{}, "the title states"},
-		{"Count: 500\n" + dollars, Options{}, "the title states"},
-		{"Total: 500.00\n" + dollars + euros, Options{}, "the title states"},
-		{"Total: 500.00 USD, 7.00 EUR\n" + dollars + euros, Options{}, "rows 50000 a;700 b;"},
-		{"Total: USD 500.00 EUR 7.00, 2 rows\n" + dollars + euros, Options{}, "rows 50000 a;700 b;"},
-	})
+func TestAnyOtherTitleIsText(t *testing.T) {
+	for _, title := range []string{
+		"Payroll January 2027", "Studio 54 payments", "Acme 5 payments", "5 payments awaiting release", "Supplier payments Q4,3600.00", "Payments: 3",
+		"YTD payments,USD,43200.00", "Total for 31 December,3600.00", "Total YTD: 43200.00", "YTD total: 43200.00", "Subtotal: 80.00", "Account 4711 total",
+		"TotalEnergies payroll 2027", "Total Wine & More", "Total 2027 bonus payments", "Count Basie Center 2027", "Discount: 5", "Total: n/a", "Total 1,000 employees", "Checksum: 12345678",
+		"Company,Count,Total\nAcme,5,9000.00", "Payroll for 31 January 2099", "Due 2099-01-31", "Created 2099-01-09T01:00:00Z", "Payment date: next Friday",
+		"Payment date: 2020-01-05", "Next payment date: 2099-01-31", "From,2027-01-01,To,2027-01-31", "From,F0-1,To,F1-1,Currency,USD", `The "January run`, "sep=,",
+	} {
+		for _, lines := range listTitleVariants(title) {
+			checkReadCases(t, []readCase{{lines + majorHeader + titleTestRows, Options{}, titleTestResult}})
+			if file, err := Read(strings.NewReader(lines+majorHeader+titleTestRows), Options{BatchName: "test"}); err == nil && file.HasControl {
+				t.Errorf("%q is a control, expected text", lines)
+			}
+		}
+	}
+}
+
+func TestLabeledFuturePaymentDateIsRefused(t *testing.T) {
+	for _, title := range []string{
+		"Payment date: 2068-02-15", "PaymentDate,15.02.68", "Payment date: February 15th, 2068", "Pay date: 15 Sept 2068", "Acme,Value date: 15FEB2068,Page 1",
+	} {
+		for _, lines := range listTitleVariants(title) {
+			checkReadCases(t, []readCase{{lines + majorHeader + titleTestRows, Options{}, "can mean a future date"}})
+		}
+	}
 }
