@@ -24,12 +24,18 @@ func newAuthenticationProblem() *client.Problem {
 	return newProblem(client.CodeUnauthenticated, "the request needs one header 'Authorization: Bearer SECRET', with a secret of the connector's token file")
 }
 
-// confirmToken fails if the call's token was revoked or changed since admitCall. It must follow each wait that precedes
+func newTokenFileProblem() *client.Problem {
+	return newProblem(client.CodeUnavailable, "the token file has been unreadable for over %s, so it may have revoked any token", maxTokenFileOutage)
+}
+
+// confirmToken fails if the call's token was, or may have been, revoked or changed since admitCall. It must follow each wait that precedes
 // a payment, or a read of later data.
 func (c *call) confirmToken() error {
 	switch current := c.findToken(); {
 	case current == nil:
 		return newAuthenticationProblem()
+	case c.connector.isTokenFileUnreadable():
+		return newTokenFileProblem()
 	case current != c.token && !reflect.DeepEqual(current, c.token):
 		return newProblem(client.CodeUnavailable, "token %s has changed during the request; send it again", c.token.name)
 	}

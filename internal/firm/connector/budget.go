@@ -50,12 +50,14 @@ const (
 	xmlExpansion  = 32
 )
 
-// memoryBudget refuses the work that would take the connector's memory above limit.
+// memoryBudget refuses the work that would take the connector's memory above limit, or its callers' sockets above maxConnections.
 type memoryBudget struct {
-	limit int
+	limit, maxConnections int
 
 	mutex                 sync.Mutex
 	usedBytes, largeBytes int
+	// connectionCount counts the connections that hold memory and are not evicted.
+	connectionCount int
 	// connections has the budget of each socket that holds memory.
 	connections map[net.Conn]*connectionBudget
 	anonymous   anonymousConnections

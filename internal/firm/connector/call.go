@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -38,9 +37,9 @@ type call struct {
 	request *http.Request
 	// token is nil on a public route.
 	token *token
-	// tokens is the connector's current table, for confirmToken.
-	tokens *atomic.Pointer[tokenTable]
-	query  url.Values
+	// connector has the current tokens, for confirmToken.
+	connector *Connector
+	query     url.Values
 	// parameterErr is the first fault that a getter found in the query.
 	parameterErr error
 	// resubmission is the parameter of that name, or 0.

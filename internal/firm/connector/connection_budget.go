@@ -4,9 +4,12 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/h2server"
 )
@@ -17,10 +20,28 @@ const (
 	anonymousPercent = 5
 	// maxAnonymousBytes bounds one HTTP/2 connection without a token, with its streams.
 	maxAnonymousBytes = 2 << 20
+
+	// No caller's connection takes the descriptors of the connector's files, or of its connections to each validator.
+	fileDescriptors, descriptorsPerValidator = 64, 48
+	// minConnections is the least number of callers' connections with which a connector starts.
+	minConnections = 64
 )
 
+// computeMaxConnections returns the number of callers' connections that RLIMIT_NOFILE allows.
+func computeMaxConnections(validatorCount int) (int, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
+	descriptorLimit, reservedCount := int(min(limit.Cur, math.MaxInt32)), fileDescriptors+descriptorsPerValidator*validatorCount
+	if descriptorLimit < reservedCount+minConnections {
+		return 0, fmt.Errorf("RLIMIT_NOFILE is %d, expected at least %d with %d validators", descriptorLimit, reservedCount+minConnections, validatorCount)
+	}
+	return descriptorLimit - reservedCount, nil
+}
+
 // connectionBudget is the part of a memoryBudget that one connection and its HTTP/2 streams hold. Until a request of
-// the connection has shown a token, the connection is anonymous, and is closed when others need its memory.
+// the connection has shown a token, the connection is anonymous, and is closed when others need its memory or descriptor.
 type connectionBudget struct {
 	budget          *memoryBudget
 	socket          net.Conn
@@ -91,8 +112,18 @@ func (b *memoryBudget) reclaimMemory(addedBytes, percent int, requester *connect
 	return true
 }
 
+// reclaimDescriptor reports whether the new connection requester fits maxConnections. It closes an anonymous connection
+// if that makes it fit. It requires b.mutex.
+func (b *memoryBudget) reclaimDescriptor(requester *connectionBudget) bool {
+	if b.connectionCount >= b.maxConnections && b.anonymous.all.Len() > 0 {
+		b.anonymous.selectVictim(requester).evict()
+	}
+	return b.connectionCount < b.maxConnections
+}
+
 // evict requires budget.mutex.
 func (c *connectionBudget) evict() {
+	c.budget.connectionCount--
 	c.budget.anonymous.remove(c)
 	c.budget.usedBytes, c.isEvicted = c.budget.usedBytes-c.byteCount, true
 	socket := c.socket
@@ -129,6 +160,10 @@ func (c *connectionBudget) TryAcquire(byteCount int) bool {
 	if isAnonymous {
 		requester = c
 	}
+	if c.byteCount == 0 && !c.isEvicted && !b.reclaimDescriptor(c) {
+		c.addBytes(0)
+		return false
+	}
 	// reclaimMemory may evict c.
 	if c.isEvicted || isAnonymous && c.byteCount+byteCount > maxAnonymousBytes || !b.reclaimMemory(byteCount, connectionPercent, requester) || c.isEvicted {
 		c.addBytes(0)
@@ -151,9 +186,12 @@ func (c *connectionBudget) Release(byteCount int) {
 // addBytes forgets a connection that then holds no memory. It requires budget.mutex.
 func (c *connectionBudget) addBytes(byteCount int) {
 	b := c.budget
-	if c.byteCount += byteCount; !c.isEvicted {
+	if !c.isEvicted {
 		b.usedBytes += byteCount
+		// min gives 1 for a connection that holds memory.
+		b.connectionCount += min(c.byteCount+byteCount, 1) - min(c.byteCount, 1)
 	}
+	c.byteCount += byteCount
 	if c.element != nil {
 		b.anonymous.byteCount += byteCount
 	}

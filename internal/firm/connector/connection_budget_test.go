@@ -92,7 +92,7 @@ func (s *hostSocket) Close() error {
 
 func TestUnreadResponsesOfOneHostEvictOnlyItsOwnConnections(t *testing.T) {
 	const responseBytes = 32 << 10
-	budget, caller := &memoryBudget{limit: 16 << 20}, &hostSocket{host: 1}
+	budget, caller := &memoryBudget{limit: 16 << 20, maxConnections: 1000}, &hostSocket{host: 1}
 	budget.trackConnection(caller, http.StateNew)
 	for range 100 {
 		flooding, heldBytes := budget.getStreamBudget(&hostSocket{host: 2}), 0
@@ -104,4 +104,43 @@ func TestUnreadResponsesOfOneHostEvictOnlyItsOwnConnections(t *testing.T) {
 		}
 	}
 	require.NoError(t, (&reservation{budget: budget, percent: requestPercent}).resize(budget.limit/2))
+}
+
+func TestConnectionsStayWithinTheirDescriptors(t *testing.T) {
+	budget := &memoryBudget{limit: budgetBytes, maxConnections: 4}
+	var sockets []*hostSocket
+	connect := func(hasToken bool) *hostSocket {
+		socket := new(hostSocket)
+		ctx := budget.addConnectionToContext(t.Context(), socket)
+		budget.trackConnection(socket, http.StateNew)
+		if hasToken {
+			markAuthenticated(ctx)
+		}
+		sockets = append(sockets, socket)
+		return socket
+	}
+	caller := connect(true)
+	for range 10 {
+		connect(false)
+	}
+	openCount := 0
+	for _, socket := range sockets {
+		if socket.isClosed {
+			budget.trackConnection(socket, http.StateClosed)
+		} else {
+			openCount++
+		}
+	}
+	if openCount != budget.maxConnections || caller.isClosed {
+		t.Fatalf("%d connections are open, and the one with a token is closed: %t; expected 4 and false", openCount, caller.isClosed)
+	}
+	for index, isExpectedClosed := range []bool{false, false, false, true} {
+		if isClosed := connect(true).isClosed; isClosed != isExpectedClosed {
+			t.Fatalf("further connection %d with a token is closed: %t, expected %t", index, isClosed, isExpectedClosed)
+		}
+	}
+	budget.trackConnection(caller, http.StateClosed)
+	if connect(true).isClosed {
+		t.Error("a connection is closed although another has ended")
+	}
 }

@@ -33,6 +33,8 @@ import (
 const (
 	// reloadInterval is the period of reading the token file, the routing table and the private keys.
 	reloadInterval = 10 * time.Second
+	// maxTokenFileOutage tolerates one failed read of the token file.
+	maxTokenFileOutage = reloadInterval + reloadInterval/2
 	// auditFlushInterval bounds the delay of the audit records for which no payment waits.
 	auditFlushInterval = time.Second
 	ioTimeout          = 30 * time.Second
@@ -78,7 +80,10 @@ type Connector struct {
 
 	fileTasks []*fileTask
 
-	tokens       atomic.Pointer[tokenTable]
+	tokens atomic.Pointer[tokenTable]
+	// tokenReadStartTime is that of the first read of the token file since the last successful one, or nil.
+	tokenReadStartTime atomic.Pointer[time.Time]
+
 	references   *referenceIndex
 	routingTable atomic.Pointer[routingTable]
 }
@@ -91,6 +96,9 @@ func New(config Config) (_ *Connector, err error) {
 	config.Client.CertifyRejections = true
 	c := &Connector{config: config, firm: config.Client.Firm, metrics: prometheus.NewRegistry(), budget: memoryBudget{limit: budgetBytes}}
 	c.logger = slog.New(slog.NewTextHandler(config.LogOutput, nil))
+	if c.budget.maxConnections, err = computeMaxConnections(len(config.Client.URLs) + len(config.Client.FallbackURLs)); err != nil {
+		return nil, err
+	}
 	if c.ledger, err = client.New(config.Client); err != nil {
 		return nil, err
 	}

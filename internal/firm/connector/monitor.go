@@ -121,6 +121,8 @@ func (c *Connector) checkLedger(ctx context.Context) {
 		current.cause = fmt.Sprintf("the network runs protocol version %s, and this release supports up to %s; upgrade the connector", current.activeVersion, protocol.GetLatestVersion())
 	case err != nil:
 		current.cause = "no validator is reachable and ready"
+	case c.isTokenFileUnreadable():
+		current.cause = newTokenFileProblem().Detail
 	case auditErr != nil:
 		current.cause, err = "the audit log cannot be written", auditErr
 	case isPublished && !opener.HasKey(ownKey):

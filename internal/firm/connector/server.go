@@ -62,7 +62,7 @@ func (c *Connector) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range append(listRoutes(), unknownRoute) {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			call := &call{writer: deadlineWriter{writer}, request: request, tokens: &c.tokens, memory: reservation{budget: &c.budget, percent: requestPercent}}
+			call := &call{writer: deadlineWriter{writer}, request: request, connector: c, memory: reservation{budget: &c.budget, percent: requestPercent}}
 			defer call.memory.release()
 			err := c.admitCall(call, &route)
 			if err == nil {
@@ -92,6 +92,10 @@ func (c *Connector) admitCall(call *call, route *route) (err error) {
 		return newAuthenticationProblem()
 	}
 	markAuthenticated(call.request.Context())
+	// The metrics raise the alert about the file.
+	if route.rights != rightMetrics && c.isTokenFileUnreadable() {
+		return newTokenFileProblem()
+	}
 	if problem := call.token.checkRight(route.rights); problem != nil {
 		return problem
 	}

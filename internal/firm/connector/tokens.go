@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -76,10 +77,12 @@ func EnsureTokenFile(path string) error {
 
 // loadTokens applies the valid lines also if it fails, so that a mistake in one line delays no revocation in another.
 func (c *Connector) loadTokens() error {
+	c.tokenReadStartTime.CompareAndSwap(nil, new(time.Now()))
 	data, err := keys.ReadSecretFile(c.config.TokenFile)
 	if err != nil {
 		return fmt.Errorf("token file: %w", err)
 	}
+	defer c.tokenReadStartTime.Store(nil)
 	table, err := c.parseTokens(strings.TrimPrefix(string(data), "\ufeff"))
 	if c.tokens.Store(&table); err == nil && len(table) == 0 {
 		err = errors.New("it has no token")
@@ -88,6 +91,13 @@ func (c *Connector) loadTokens() error {
 		return fmt.Errorf("token file %s: %w", c.config.TokenFile, err)
 	}
 	return nil
+}
+
+// isTokenFileUnreadable reports whether reads of the token file have failed or blocked for over maxTokenFileOutage.
+// The file may then have revoked any token.
+func (c *Connector) isTokenFileUnreadable() bool {
+	startTime := c.tokenReadStartTime.Load()
+	return startTime != nil && time.Since(*startTime) > maxTokenFileOutage
 }
 
 func isTooShort(secret string) bool { return len(secret) < minSecretLength }
@@ -339,5 +349,5 @@ func (c *call) findToken() *token {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil
 	}
-	return (*c.tokens.Load())[sha256.Sum256([]byte(strings.TrimSpace(secret)))]
+	return (*c.connector.tokens.Load())[sha256.Sum256([]byte(strings.TrimSpace(secret)))]
 }
