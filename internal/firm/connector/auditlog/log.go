@@ -51,6 +51,8 @@ type Record struct {
 	Outcome
 	// IsReleased reports that the payment no longer counts against the daily total.
 	IsReleased bool `json:"released,omitzero"`
+	// OmittedCount counts the token's denials since its previous denied record that have no record.
+	OmittedCount int `json:"omitted,omitzero"`
 }
 
 // Key is equal for a token's payment and its retries.
@@ -103,6 +105,8 @@ type Log struct {
 	mutex  sync.Mutex
 	totals *totals
 	batch  *Batch
+	// denials is indexed by the token's name.
+	denials map[string]*tokenDenials
 	// spareRecords is the storage of the latest written batch, for the next one.
 	spareRecords []Record
 	// writeErr is the result of the latest write.
@@ -117,6 +121,8 @@ type Log struct {
 	fileDay    string
 	offset     int64
 	buffer     bytes.Buffer
+	// unfinishedLines has the lines from offset on that a failed write has begun in the file.
+	unfinishedLines []byte
 	// isSnapshotCurrent is false once there is a record that the snapshot lacks.
 	isSnapshotCurrent bool
 }
@@ -160,7 +166,9 @@ func parseRecord(line []byte) *Record {
 
 // NewStream returns a log that writes to output. Its totals start at zero.
 func NewStream(output io.Writer) *Log {
-	return &Log{stream: output, totals: newTotals(formatDay(time.Now())), batch: new(Batch), writeMutex: make(chan struct{}, 1)}
+	return &Log{
+		stream: output, totals: newTotals(formatDay(time.Now())), batch: new(Batch), denials: make(map[string]*tokenDenials), writeMutex: make(chan struct{}, 1),
+	}
 }
 
 func (l *Log) lockWrites() (unlock func()) {
@@ -286,13 +294,6 @@ func (l *Log) Finish(key Key, outcome Outcome) {
 	l.appendRecord(&record)
 }
 
-// Deny records a request that token may not make.
-func (l *Log) Deny(token string, problem *client.Problem) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.appendRecord(&Record{Time: l.advanceDay(), Event: EventDenied, Key: Key{Token: token}, Outcome: Outcome{Code: problem.Code, Detail: problem.Detail}})
-}
-
 // ListTotals returns the current day's totals, in any order.
 func (l *Log) ListTotals() []Total {
 	l.mutex.Lock()
@@ -350,12 +351,13 @@ func (l *Log) Flush() error {
 	if l.writeErr != nil {
 		l.appendRecord(&Record{Time: l.advanceDay(), Event: EventResumed, Outcome: Outcome{Detail: l.writeErr.Error()}})
 	}
+	l.appendPendingDenials(false)
 	batch := l.batch
 	l.mutex.Unlock()
 	return l.Sync(batch)
 }
 
-// writeBatch drops the records if it fails. The next write then starts at the same offset.
+// writeBatch drops the records that the file has not begun if it fails.
 func (l *Log) writeBatch(batch *Batch, day string) {
 	records := batch.records
 	if batch.records, batch.isWritten = nil, true; len(records) == 0 {
@@ -388,19 +390,48 @@ func (l *Log) writeRecords(records []Record, day string) error {
 		_, err := l.stream.Write(l.buffer.Bytes())
 		return err
 	}
+	// A reader of the file may have seen these bytes, so no others may replace them.
+	if len(l.unfinishedLines) > 0 {
+		if err := l.appendLines(l.unfinishedLines); err != nil {
+			return err
+		}
+		l.unfinishedLines = nil
+	}
 	if day != l.fileDay {
 		if err := l.openFile(day); err != nil {
 			return err
 		}
 	}
-	if _, err := l.file.WriteAt(l.buffer.Bytes(), l.offset); err != nil {
+	err := l.appendLines(l.buffer.Bytes())
+	if err != nil {
+		l.unfinishedLines = bytes.Clone(l.findBegunLines(l.buffer.Bytes()))
+	}
+	return err
+}
+
+// appendLines advances offset only once lines are durable.
+func (l *Log) appendLines(lines []byte) error {
+	if _, err := l.file.WriteAt(lines, l.offset); err != nil {
 		return err
 	}
 	if err := l.file.Sync(); err != nil {
 		return err
 	}
-	l.offset += int64(l.buffer.Len())
+	l.offset += int64(len(lines))
 	return nil
+}
+
+// findBegunLines returns those of lines of which a failed appendLines may have written a byte.
+func (l *Log) findBegunLines(lines []byte) []byte {
+	size, err := l.file.Size()
+	writtenCount := int(size - l.offset)
+	switch {
+	case err != nil || writtenCount >= len(lines):
+		return lines
+	case writtenCount <= 0:
+		return nil
+	}
+	return lines[:writtenCount+bytes.IndexByte(lines[writtenCount-1:], '\n')]
 }
 
 // WriteSnapshot makes every record durable, and saves the totals so that Open replays only later records.
@@ -435,7 +466,12 @@ func (l *Log) takeSnapshot() (*snapshot, error) {
 }
 
 // Close writes a snapshot, and releases the directory.
-func (l *Log) Close() error { return errors.Join(l.WriteSnapshot(), l.CloseWithoutSnapshot()) }
+func (l *Log) Close() error {
+	l.mutex.Lock()
+	l.appendPendingDenials(true)
+	l.mutex.Unlock()
+	return errors.Join(l.WriteSnapshot(), l.CloseWithoutSnapshot())
+}
 
 // CloseWithoutSnapshot releases the directory, and leaves an error of CheckTotals for the next Open.
 func (l *Log) CloseWithoutSnapshot() error {
