@@ -50,6 +50,7 @@ Every caller needs a bearer token of --token-file.`,
 	flags.StringVar(&options.config.EncryptionKeyDirectory, "encryption-keys", "", "`directory` with the firm's current and earlier encryption keys")
 	flags.StringVar(&options.config.RoutingTableFile, "routing-table", "", "CSV `file` that maps BICs, routing numbers and IBANs to accounts, for ISO 20022")
 	flags.StringVar(&options.config.AuditDirectory, "audit-dir", "", "`directory` of this connector's audit log, which a token's daily_limit requires (default: the log goes to standard error)")
+	flags.UintVar(&options.config.ConnectorCount, "connector-count", 0, "`number` of the firm's connectors, standbys included, which a token's daily_limit requires; each gets an equal share of it")
 	flags.StringArrayVar(&options.config.LowBalances, "low-balance", nil, "`ACCOUNT=CURRENCY:AMOUNT`, such as F3-1=USD:1000.50: export this account's balance and alert threshold as metrics; repeatable")
 	flags.StringVar(&options.listen.Address, "listen", "127.0.0.1:7500", "`host:port`; any but loopback requires --tls-certificate")
 	flags.StringVar(&options.listen.TLSCertificateFile, "tls-certificate", "", "PEM `file` with the listener's certificate chain")

@@ -104,7 +104,7 @@ func (t *token) checkInstruction(in *instruction) *client.Problem {
 }
 
 func (t *token) describeLimitError(cause *auditlog.LimitError) *client.Problem {
-	return newProblem(CodeDailyLimitExceeded, "the request needs %s %s, but token %s has used %s of its daily_limit of %s until 00:00 UTC",
+	return newProblem(CodeDailyLimitExceeded, "the request needs %s %s, but token %s has used %s of the %s that this connector has of its daily_limit until 00:00 UTC",
 		formatTotal(cause.Requested, cause.Currency), cause.Currency, t.name, formatTotal(cause.Total, cause.Currency), formatAmount(t.dailyLimits[cause.Currency], cause.Currency))
 }
 

@@ -23,7 +23,14 @@ var usd = protocol.Currency{'U', 'S', 'D'}
 // newAuditedConnector gives testToken the name app and options, and keeps the audit log in the fixture's directory.
 func (f *fixture) newAuditedConnector(options string) *testConnector {
 	f.writeFile("token", "token app "+testToken+" "+options+"\n"+otherToken)
-	return f.newConnectorWith(f.buildClientConfig(0, 0), func(config *Config) { config.AuditDirectory = filepath.Join(f.directory, "audit") })
+	return f.newConnectorWith(f.buildClientConfig(0, 0), f.withAuditDirectory("audit", 1))
+}
+
+// withAuditDirectory configures one of connectorCount connectors, with the audit directory name.
+func (f *fixture) withAuditDirectory(name string, connectorCount uint) func(*Config) {
+	return func(config *Config) {
+		config.AuditDirectory, config.ConnectorCount = filepath.Join(f.directory, name), connectorCount
+	}
 }
 
 func (c *testConnector) withToken(secret string) *testConnector {
@@ -120,8 +127,24 @@ func TestDailyLimitHoldsAcrossConcurrencyAndRestarts(t *testing.T) {
 	})
 }
 
+func TestConnectorsTogetherStayWithinADailyLimit(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.writeFile("token", "token app "+testToken+" rights=pay accounts=all daily_limit=USD:10.01\n")
+		for _, name := range []string{"primary", "standby"} {
+			payer := f.newConnectorWith(f.buildClientConfig(0, 0), f.withAuditDirectory(name, 2))
+			payer.requireResponse("/v1/payments", buildPayment(name, "F1-1", "5"), http.StatusOK)
+			payer.requireResponse("/v1/payments", buildPayment(name+" excess", "F1-1", "0.01"), http.StatusTooManyRequests, "5.00 that this connector has of its daily_limit")
+		}
+		config := Config{Client: f.buildClientConfig(0, 0), TokenFile: filepath.Join(f.directory, "token"), EncryptionKeyDirectory: f.getKeyDirectory(0)}
+		f.withAuditDirectory("uncounted", 0)(&config)
+		if _, err := New(config); err == nil || !strings.Contains(err.Error(), "--connector-count") {
+			f.Errorf("a daily limit without a connector count gives %v, expected a refusal", err)
+		}
+	})
+}
+
 func TestTokenFileIsReadAsTypedOrNamesItsFault(t *testing.T) {
-	offline := &Connector{config: Config{AuditDirectory: "audit"}}
+	offline := &Connector{config: Config{AuditDirectory: "audit", ConnectorCount: 1}}
 	named := "token app " + testToken + " rights=pay accounts=all"
 	for text, expectedCount := range map[string]int{
 		testToken + "\r\n" + otherToken + "\r\n":      2,

@@ -3,7 +3,6 @@ package connector
 import (
 	"errors"
 	"net/http"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -108,7 +107,7 @@ func TestRetryBeforeTheFirstKnownHeightCountsOnce(t *testing.T) {
 			}
 			return nil
 		}}}
-		restarted := f.newConnectorWith(config, func(config *Config) { config.AuditDirectory = filepath.Join(f.directory, "audit") })
+		restarted := f.newConnectorWith(config, f.withAuditDirectory("audit", 1))
 		startTime := time.Now()
 		restarted.requireResponse("/v1/payments?wait_ms=0", payment, http.StatusServiceUnavailable)
 		if elapsed := time.Since(startTime); elapsed > 2*time.Second {

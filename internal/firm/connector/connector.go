@@ -58,6 +58,8 @@ type Config struct {
 	// the log goes to AuditOutput, which is optional.
 	AuditDirectory string
 	AuditOutput    io.Writer
+	// ConnectorCount is the number of the firm's connectors that share each daily limit. If it is 0, no token can have one.
+	ConnectorCount uint
 	// LowBalances has the accounts whose balances are metrics, each in the form F3-1=USD:1000.50 with its alert threshold.
 	LowBalances []string
 	// LogOutput gets the log as text. It is optional.

@@ -15,7 +15,7 @@ func FuzzTokenFile(f *testing.F) {
 	secret := strings.Repeat("s", minSecretLength)
 	f.Add(secret + "\n#" + secret)
 	f.Add("# comment\r\ntoken app " + secret + " rights=pay,read accounts=F0-1,F0-10..F0-19 payment_limit=USD:10.50,EUR:1 daily_limit=USD:100 # note\n")
-	offline := &Connector{config: Config{AuditDirectory: "audit"}}
+	offline := &Connector{config: Config{AuditDirectory: "audit", ConnectorCount: 1}}
 	f.Fuzz(func(t *testing.T, text string) {
 		table, _ := offline.parseTokens(text)
 		for _, word := range slices.DeleteFunc(strings.Fields(text), isTooShort) {

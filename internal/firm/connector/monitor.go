@@ -210,7 +210,7 @@ func (c *Connector) registerMetrics() {
 		}
 		return math.Inf(1)
 	})
-	addGauge("max_daily_limit_ratio", "The largest part of a daily_limit that a token has used.", c.computeDailyLimitRatio)
+	addGauge("max_daily_limit_ratio", "The largest part of this connector's share of a daily_limit that a token has used.", c.computeDailyLimitRatio)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "dovetail_connector_dropped_log_lines_total", Help: "Log lines that standard error did not take in time."},
 		func() float64 { return float64(c.config.LogOutput.CountDroppedLines()) })
 	c.refusals = factory.NewCounterVec(prometheus.CounterOpts{Name: "dovetail_connector_problems_total", Help: "Requests that got a problem, by its code."}, []string{"code"})

@@ -35,7 +35,7 @@ func TestOnlyAnUnambiguousLineGrantsAccess(t *testing.T) {
 		"token app\n\n" + testToken + "\n" + label:            true,
 		"# token app\n  " + testToken + "\n  rights=read":     true,
 	} {
-		table, err := (&Connector{config: Config{AuditDirectory: "audit"}}).parseTokens(otherToken + "\n" + text)
+		table, err := (&Connector{config: Config{AuditDirectory: "audit", ConnectorCount: 1}}).parseTokens(otherToken + "\n" + text)
 		if delete(table, sha256.Sum256([]byte(otherToken))); len(table) != 0 {
 			t.Errorf("%q has %d tokens, expected none", text, len(table))
 		}

@@ -14,7 +14,7 @@ import (
 
 // newTokenLoader returns a function that replaces one connector's token file, and returns the token of testToken or nil.
 func newTokenLoader(t *testing.T) func(text string) (*token, error) {
-	loaded := &Connector{config: Config{AuditDirectory: "audit", TokenFile: filepath.Join(t.TempDir(), "token")}}
+	loaded := &Connector{config: Config{AuditDirectory: "audit", ConnectorCount: 1, TokenFile: filepath.Join(t.TempDir(), "token")}}
 	return func(text string) (*token, error) {
 		require.NoError(t, os.WriteFile(loaded.config.TokenFile, []byte(text), keys.SecretMode))
 		err := loaded.loadTokens()

@@ -56,7 +56,7 @@ type token struct {
 	rights rights
 	// accounts is nil for all accounts.
 	accounts []accountRange
-	// A token with limits of either kind pays only in the currencies that those list.
+	// A token with limits of either kind pays only in the currencies that those list. dailyLimits has this connector's share.
 	paymentLimits, dailyLimits limitsByCurrency
 }
 
@@ -270,6 +270,11 @@ func (c *Connector) parseNamedToken(fields []string) (*token, error) {
 		return nil, errors.New("the right metrics requires accounts=all, because the metrics have balances")
 	case parsed.dailyLimits != nil && c.config.AuditDirectory == "":
 		return nil, errors.New("daily_limit requires --audit-dir, which keeps the day's total across restarts")
+	case parsed.dailyLimits != nil && c.config.ConnectorCount == 0:
+		return nil, errors.New("daily_limit requires --connector-count, the number of the firm's connectors that share it, standbys included")
+	}
+	for currency, limit := range parsed.dailyLimits {
+		parsed.dailyLimits[currency] = protocol.Amount(uint64(limit) / uint64(c.config.ConnectorCount))
 	}
 	return parsed, nil
 }

@@ -149,6 +149,7 @@ func (c *Cluster) startConnector(executable string, firm protocol.FirmID, freeAd
 	command := []string{
 		executable, "connector", "--devnet", c.Directory, "--firm", fmt.Sprint(firm), "--listen", strings.TrimPrefix(url, "http://"),
 		"--node", strings.Join(slices.Concat(urls[ownIndex:], urls[:ownIndex]), ","), "--audit-dir", devnet.GetConnectorPath(c.Directory, firm, "audit"),
+		"--connector-count", "1",
 	}
 	process, err := StartProcess(command, devnet.GetConnectorPath(c.Directory, firm, "log"))
 	if err != nil {
