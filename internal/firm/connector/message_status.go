@@ -40,17 +40,47 @@ func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) 
 		}
 	}
 	return statuses, c.payer.forEachWithTimeout(ctx, len(statuses), func(ctx context.Context, index int) error {
-		if answers[index] == answerCertain || answers[index] == answerResubmitted {
-			return nil
-		}
-		incoming, err := c.findIncomingPayment(ctx, call.token, message.Transactions[index], answers[index])
-		if incoming != nil {
-			applyOutcome(&statuses[index], convertRecord(incoming.record))
-		} else if err != nil && !errors.Is(err, errAmbiguous) {
-			applyOutcome(&statuses[index], newFailure(client.CodeUnavailable, "search the incoming payments: %v", err))
+		if answers[index] != answerCertain && answers[index] != answerResubmitted {
+			c.applyIncomingPayments(ctx, call.token, message.Transactions[index], answers[index], &statuses[index])
 		}
 		return nil
 	})
+}
+
+// applyIncomingPayments completes a status from the firm's own payments, so that it is final only if exactly one own or
+// received payment matches request.
+func (c *Connector) applyIncomingPayments(ctx context.Context, caller *token, request *iso20022.Transaction, own ownAnswer, status *iso20022.TransactionStatus) {
+	if own != answerFinalIfUnique && caller.rights&rightRead == 0 {
+		return
+	}
+	matches, err := c.findIncomingMatches(ctx, request)
+	var incoming *ledgerPayment
+	if err == nil && own == answerFinalIfUnique {
+		err = c.checkNoneIsSubject(matches, &request.Original)
+	} else if err == nil {
+		incoming, err = c.selectIncomingPayment(caller, request, matches, own)
+	}
+	switch {
+	case incoming != nil:
+		applyOutcome(status, convertRecord(incoming.record))
+	case errors.Is(err, errAmbiguous) && own == answerFinalIfUnique:
+		*status = request.NewStatus()
+		status.Reason = iso20022.NewReason(iso20022.ReasonMissingElement, "a payment of this firm and a received one have these references; give OrgnlGrpInf, DbtrAgt or ClrSysRef")
+	case err != nil && !errors.Is(err, errAmbiguous):
+		applyOutcome(status, newFailure(client.CodeUnavailable, "search the incoming payments: %v", err))
+	}
+}
+
+// checkNoneIsSubject fails if stated may name one of received, whether or not the caller may see it.
+func (c *Connector) checkNoneIsSubject(received []*ledgerPayment, stated *iso20022.Description) error {
+	index := slices.IndexFunc(received, func(found *ledgerPayment) bool { return c.mayBeSubject(found, stated) })
+	switch {
+	case index < 0:
+		return nil
+	case received[index].isUnreadable && received[index].isOfOtherMessage(stated):
+		return errUnreadableSubject
+	}
+	return errAmbiguous
 }
 
 func hasInsufficientFunds(status iso20022.TransactionStatus) bool {
@@ -66,6 +96,8 @@ const (
 	answerOfOtherMessage
 	// answerWithoutMessage is from a transfer without a message, for which lacksStatedMessage is true.
 	answerWithoutMessage
+	// answerFinalIfUnique is a final status that holds only if no received payment matches too.
+	answerFinalIfUnique
 	answerCertain
 	// answerResubmitted is answerCertain for a pending resubmission, which the next block normally decides.
 	answerResubmitted
@@ -83,8 +115,15 @@ func (c *Connector) answerStatusRequest(ctx context.Context, call *call, request
 	switch {
 	case errors.Is(err, errAmbiguous) || len(matches) > 1:
 		status.Reason = iso20022.NewReason(iso20022.ReasonMissingElement, "%v; give OrgnlUETR or ClrSysRef", errAmbiguous)
+		if len(matches) > 1 && !matches[0].isOfOtherMessage(stated) {
+			return answerCertain, nil
+		}
 	case errors.Is(err, errIndexIncomplete) || errors.Is(err, errUnreadableSubject):
 		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", err))
+		// Only the index shows whether an own payment has the generated TxId of a received one.
+		if errors.Is(err, errIndexIncomplete) && stated.GetMessageID() == "" && !isPosition(stated.ClearingReference) {
+			return answerCertain, nil
+		}
 	case err != nil:
 		return answerDoubtful, err
 	case len(matches) == 1 && matches[0].record.Result == protocol.ResultInsufficientFunds && len(matches[0].earlierAttempts) < call.resubmission && !matches[0].isPastDeadline:
@@ -111,13 +150,10 @@ func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledger
 	applyOutcome(status, found.getOutcome())
 	counterparty, isAddressed := c.findCounterparty(request)
 	isToOtherFirm := isAddressed && transfer != nil && transfer.Credit.Firm() != counterparty
-	// A short ID may be a UETR, which another firm's payment can have too.
-	isExact := found.hasPosition(stated.ClearingReference) || found.hasShortID(stated.TransactionID) && !found.isForwarded() && !found.isUnreadable && !isToOtherFirm
-	// A retry may have another MsgId. But a later payment may reuse a TxId or RtrId, and a forwarded one has the UETR of
-	// the received one.
-	isRetry := stated.UETR != "" && transfer != nil && transfer.ReturnOf == nil && (isAddressed || !found.isForwarded())
+	hasPosition := found.hasPosition(stated.ClearingReference)
 	switch {
-	case found.isUnreadable && (stated.GetMessageID() != "" || c.mayNameReceivedPayment(found, stated)) && !isToOtherFirm && !found.hasPosition(stated.ClearingReference):
+	case hasPosition:
+	case found.isUnreadable && (stated.GetMessageID() != "" || c.mayNameReceivedPayment(found, stated)) && !isToOtherFirm:
 		// Only the payment's message tells it from a received one that it forwards.
 		applyOutcome(status, newFailure(client.CodeUnavailable, "%v", errUnreadableSubject))
 		return answerCertain
@@ -125,32 +161,48 @@ func (c *Connector) applyOwnPayment(request *iso20022.Transaction, found *ledger
 		applyOutcome(status, newFailure(CodeKeyInUse, "a transfer of this firm without a message has this identification; for its status, give only OrgnlTxId %s. "+
 			"For a received payment, give ClrSysRef, or OrgnlGrpInf with the payer's DbtrAgt", formatShortID(found.key.ID)))
 		return answerWithoutMessage
-	case isExact:
 	case isToOtherFirm:
 		applyOutcome(status, newFailure(CodeKeyInUse, "a payment to another firm than %d has this identification; send the original message again for a final status", counterparty))
-	case found.isOfOtherMessage(stated) && !isRetry:
-		applyOutcome(status, newFailure(CodeKeyInUse, "message %s has a transaction with this identification; send the original message again for a final status", found.description.MessageID))
-	}
-	if found.isOfOtherMessage(stated) {
+		if found.isOfOtherMessage(stated) {
+			return answerOfOtherMessage
+		}
+		return answerDoubtful
+	case c.mayNameOtherMessage(found, stated):
+		applyOutcome(status, newFailure(CodeKeyInUse, "message %s has a transaction with this identification; give that OrgnlMsgId, or send the original message again for a final status", found.description.MessageID))
 		return answerOfOtherMessage
-	}
-	if isToOtherFirm || isAddressed && transfer == nil {
+	case isAddressed && transfer == nil:
 		return answerDoubtful
 	}
-	if found.getOutcome().code == CodeResubmissionPending {
+	switch {
+	case found.getOutcome().code == CodeResubmissionPending:
 		return answerResubmitted
+	case hasPosition || status.Code == iso20022.StatusPending:
+		return answerCertain
 	}
-	// A transfer without a MsgId contradicts none, but a received payment may have the stated one.
-	if transfer != nil && stated.GetMessageID() != "" && found.description.GetMessageID() == "" && !found.hasPosition(stated.ClearingReference) {
-		return answerOfOtherMessage
+	return answerFinalIfUnique
+}
+
+// mayNameOtherMessage reports whether stated has another MsgId than the message of own. That may be a retry's, but also
+// that of a payment that has yet to reach the ledger: a later one with the same TxId or RtrId, or another firm's with the same UETR.
+func (c *Connector) mayNameOtherMessage(own *ledgerPayment, stated *iso20022.Description) bool {
+	switch {
+	case stated.MessageID == "" || own.description.MessageID == "" || stated.MessageID == own.description.MessageID:
+		return false
+	case own.description.GetKind() == iso20022.KindReturn:
+		return own.isOfOtherMessage(stated)
 	}
-	return answerCertain
+	return !c.isOwnAgent(stated.DebtorAgent) || stated.UETR == "" && own.isOfOtherMessage(stated)
+}
+
+func (c *Connector) isOwnAgent(agent iso20022.Agent) bool {
+	firm, isKnown := c.routingTable.Load().findFirm(agent)
+	return isKnown && firm == c.firm
 }
 
 // lacksStatedMessage reports whether own is a transfer without a message, and stated has a reference that the message
 // generated for its payee lacks. The subject may then be a payment to this firm with the same ID, settled or not.
 func (c *Connector) lacksStatedMessage(own *ledgerPayment, stated *iso20022.Description) bool {
-	if own.record.Transfer == nil || own.record.Status == client.StatusPending || own.isUnreadable || own.description.MessageID != "" || own.hasPosition(stated.ClearingReference) {
+	if own.record.Transfer == nil || own.record.Status == client.StatusPending || own.isUnreadable || own.description.MessageID != "" {
 		return false
 	}
 	generated := c.derivePaymentHeader(own.record.Transfer.Credit.Firm(), time.Time{}, formatPosition(own.record.Position))
@@ -180,15 +232,10 @@ func (c *Connector) findCounterparty(request *iso20022.Transaction) (_ protocol.
 	return 0, false
 }
 
-// findIncomingPayment returns the payment to this firm that request is about, or nil. The firm's own payment may be in
-// flight with the same references: by chance, or because it forwards the incoming one. So that must be ruled out.
-func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, request *iso20022.Transaction, own ownAnswer) (_ *ledgerPayment, err error) {
-	if caller.rights&rightRead == 0 {
-		return nil, nil
-	}
-	stated := &request.Original
+// findIncomingMatches is findPayments for the payments to this firm. One without a message gets its generated MsgId.
+func (c *Connector) findIncomingMatches(ctx context.Context, request *iso20022.Transaction) (_ []*ledgerPayment, err error) {
 	counterparty, isAddressed := c.findCounterparty(request)
-	incoming := &search{stated: stated, payers: []protocol.FirmID{counterparty}}
+	incoming := &search{stated: &request.Original, payers: []protocol.FirmID{counterparty}}
 	if !isAddressed {
 		if incoming.payers, err = c.keyring.listFirms(ctx); err != nil {
 			return nil, err
@@ -196,43 +243,65 @@ func (c *Connector) findIncomingPayment(ctx context.Context, caller *token, requ
 		incoming.payers = slices.DeleteFunc(incoming.payers, func(firm protocol.FirmID) bool { return firm == c.firm })
 	}
 	matches, err := c.findPayments(ctx, incoming)
-	if err != nil {
-		return nil, err
-	}
 	for _, found := range matches {
 		if found.description.MessageID == "" {
 			found.description.MessageID = c.derivePaymentHeader(c.firm, time.Time{}, formatPosition(found.record.Position)).MessageID
 		}
+	}
+	return matches, err
+}
+
+// mayBeSubject reports whether stated may name received, an element of findIncomingMatches.
+func (c *Connector) mayBeSubject(received *ledgerPayment, stated *iso20022.Description) bool {
+	actual := &received.description
+	switch {
+	case received.isOfOtherMessage(stated) && !received.isUnreadable:
+		return false
+	case received.record.Transfer.ReturnOf != nil || received.hasPosition(stated.ClearingReference):
+		return true
+	case c.isOwnAgent(stated.DebtorAgent):
+		if !stated.DebtorAgent.Matches(actual.DebtorAgent) && !c.isOwnAgent(actual.DebtorAgent) {
+			return false
+		}
+	case stated.DebtorAgent.Matches(actual.DebtorAgent):
+		return true
+	}
+	// A received placeholder confirms no MsgId, which may be that of an own payment with the same UETR.
+	return stated.GetMessageID() == "" || actual.GetMessageID() != "" || received.hasOwnTransactionID(stated)
+}
+
+// hasOwnTransactionID reports whether stated has the TxId of the payment's message, and that does not repeat its transfer ID.
+func (p *ledgerPayment) hasOwnTransactionID(stated *iso20022.Description) bool {
+	return stated.GetTransactionID() != "" && stated.TransactionID == p.description.TransactionID && !p.hasShortID(stated.TransactionID)
+}
+
+// selectIncomingPayment returns the element of matches that request is about, or nil. The firm's own payment may be in
+// flight with the same references: by chance, or because it forwards the incoming one. So that must be ruled out.
+func (c *Connector) selectIncomingPayment(caller *token, request *iso20022.Transaction, matches []*ledgerPayment, own ownAnswer) (*ledgerPayment, error) {
+	stated := &request.Original
+	for _, found := range matches {
 		// No own payment has answered with certainty, and the stated MsgId may be in the reference of this one.
 		if found.isUnreadable && found.isOfOtherMessage(stated) && caller.hasAccount(found.record.Transfer.Credit) {
 			return nil, errUnreadableSubject
 		}
 	}
-	if len(matches) != 1 {
+	if len(matches) != 1 || !c.mayBeSubject(matches[0], stated) || !caller.hasAccount(matches[0].record.Transfer.Credit) {
 		return nil, nil
 	}
 	found, actual := matches[0], &matches[0].description
+	_, isAddressed := c.findCounterparty(request)
 	hasMessageIDs := stated.GetMessageID() != "" && actual.GetMessageID() != ""
 	// A MsgId, TxId or EndToEndId is unique only for one sender, so a payment of this firm may have it too.
 	debtorFirm, isDebtorKnown := c.routingTable.Load().findFirm(stated.DebtorAgent)
-	hasOtherDebtor := stated.DebtorAgent.Matches(actual.DebtorAgent) && (!isDebtorKnown || debtorFirm != c.firm)
+	hasOtherDebtor := stated.DebtorAgent.Matches(actual.DebtorAgent) && !c.isOwnAgent(stated.DebtorAgent)
 	// Without a message type, the request may be about the firm's return of the payment, whose RtrId may repeat the UETR.
 	isUETR := found.record.Transfer.ReturnOf == nil && iso20022.IsUETR(found.key.ID.String())
 	isUnique := stated.GetKind() != "" && (stated.UETR != "" && stated.GetKind() != iso20022.KindReturn || hasOtherDebtor) ||
 		found.hasShortID(stated.TransactionID) && (stated.GetKind() != "" || !isUETR) || found.hasPosition(stated.ClearingReference)
 	mayBeForwarded := (found.mayBeForwarded || found.isUnreadable) && !isAddressed && !found.hasPosition(stated.ClearingReference) && (own == answerDoubtful || !hasMessageIDs)
 	// An own transfer with the same ID is the possible subject of a request that has only placeholders besides that ID.
-	hasTransactionID := stated.GetTransactionID() != "" && stated.TransactionID == actual.TransactionID && !found.hasShortID(stated.TransactionID)
-	mayBeOwn := own == answerWithoutMessage && !hasMessageIDs && !hasTransactionID && !hasOtherDebtor && (!isDebtorKnown || debtorFirm == c.firm)
-	// A received placeholder confirms no MsgId, which may be that of an own payment in flight with the same UETR.
-	hasUnconfirmedMessageID := stated.GetMessageID() != "" && !hasMessageIDs && !hasTransactionID && !hasOtherDebtor
-	// A DbtrAgt of this firm fits a received return, or a payment whose message has such a DbtrAgt.
-	actualFirm, isActualKnown := c.routingTable.Load().findFirm(actual.DebtorAgent)
-	hasUnconfirmedDebtor := isDebtorKnown && debtorFirm == c.firm && !stated.DebtorAgent.Matches(actual.DebtorAgent) && (!isActualKnown || actualFirm != c.firm)
-	if (hasUnconfirmedMessageID || hasUnconfirmedDebtor) && found.record.Transfer.ReturnOf == nil && !found.hasPosition(stated.ClearingReference) {
-		return nil, nil
-	}
-	if !isUnique || mayBeForwarded || mayBeOwn || found.isOfOtherMessage(stated) || !caller.hasAccount(found.record.Transfer.Credit) {
+	mayBeOwn := own != answerDoubtful && !hasMessageIDs && !found.hasOwnTransactionID(stated) && !hasOtherDebtor && (!isDebtorKnown || debtorFirm == c.firm)
+	if !isUnique || mayBeForwarded || mayBeOwn {
 		return nil, nil
 	}
 	return found, nil

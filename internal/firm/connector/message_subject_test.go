@@ -205,7 +205,7 @@ func TestReceivedPaymentDoesNotGetTheStatusOfTheForwardedOne(t *testing.T) {
 			formatOriginal(1, 1) + payer:                               "PDNG NARR",
 			buildOriginalGroup("IN") + formatOriginal(1, 1):            "PDNG NARR",
 			buildOriginalGroup("OUT") + formatOriginal(1, 1):           "ACSC",
-			buildOriginalGroup("RETRY") + formatOriginal(1, 1) + payee: "ACSC",
+			buildOriginalGroup("RETRY") + formatOriginal(1, 1) + payee: "PDNG NARR",
 		} {
 			intermediary.requireStatuses(buildPlainStatusRequest(content), expected)
 		}

@@ -105,7 +105,7 @@ func TestConnectorWithoutAnEarlierKeyDoesNotConfuseAReceivedPaymentWithTheForwar
 		for _, test := range []struct{ references, expectedWithKey, expectedWithoutKey string }{
 			{buildOriginalGroup("IN") + first, "ACSC", "PDNG NARR"},
 			{buildOriginalGroup("OUT") + first, "RJCT AM04", "PDNG NARR"},
-			{first, "RJCT AM04", "RJCT AM04"},
+			{first, "CH21", "CH21"},
 			{buildOriginalGroup("OUT") + first + "<ClrSysRef>" + position + "</ClrSysRef>", "RJCT AM04", "RJCT AM04"},
 			{buildOriginalGroup("NOTPROVIDED") + second, "PDNG AG09", "PDNG AG09"},
 			{buildOriginalGroup("NOTPROVIDED") + second + buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>"), "ACSC", "ACSC"},
@@ -149,7 +149,9 @@ func TestOwnPaymentDoesNotAnswerForAnUnreadableReceivedOne(t *testing.T) {
 			received := buildPlainStatusRequest(buildOriginalGroup("IN") + uetr + agent)
 			complete.requireStatuses(received, "ACSC")
 			incomplete.requireStatuses(received, "PDNG NARR")
-			incomplete.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("OUT")+uetr+agent), "RJCT AM04")
+			// The received message may have this MsgId too.
+			incomplete.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("OUT")+uetr+agent), "PDNG NARR")
+			incomplete.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("OUT")+uetr+agent+buildDebtorReference("BBBBUS33")), "RJCT AM04")
 		}
 	})
 }

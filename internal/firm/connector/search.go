@@ -142,11 +142,6 @@ func (p *ledgerPayment) getFirstKey() protocol.TransferKey {
 	return p.key
 }
 
-// isForwarded reports whether the payment's sender pays for another debtor's agent.
-func (p *ledgerPayment) isForwarded() bool {
-	return p.sender != p.debtorAgent && !p.sender.Matches(p.debtorAgent)
-}
-
 // hasShortID reports whether text is the transfer ID of one of the payment's attempts.
 func (p *ledgerPayment) hasShortID(text string) bool {
 	return text == formatShortID(p.key.ID) || slices.ContainsFunc(p.earlierAttempts, func(earlier *ledgerPayment) bool { return earlier.hasShortID(text) })
@@ -290,10 +285,8 @@ func (s *search) hasUETR() bool {
 // does not suffice even with its MsgId, because a payment with a UETR may have both.
 func (s *search) isComplete(matches []*ledgerPayment) bool {
 	stated := s.stated
-	isReturn := stated.GetKind() == iso20022.KindReturn
-	return s.hasUETR() || slices.ContainsFunc(matches, func(found *ledgerPayment) bool {
-		return found.hasShortID(stated.TransactionID) || isReturn && stated.TransactionID != "" && !found.isOfOtherMessage(stated)
-	})
+	hasReturnID := stated.GetKind() == iso20022.KindReturn && stated.TransactionID != ""
+	return s.hasUETR() || hasReturnID || slices.ContainsFunc(matches, func(found *ledgerPayment) bool { return found.hasShortID(stated.TransactionID) })
 }
 
 func (c *Connector) readMatches(ctx context.Context, s *search, keys []protocol.TransferKey, derivedID protocol.TransferID) (matches []*ledgerPayment, _ error) {

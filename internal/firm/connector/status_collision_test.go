@@ -1,14 +1,10 @@
 package connector
 
 import (
-	"fmt"
 	"net/http"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 func TestReturnDoesNotAnswerForAReceivedPaymentWhoseGeneratedIDIsItsReturnID(t *testing.T) {
@@ -25,11 +21,8 @@ func TestReturnDoesNotAnswerForAReceivedPaymentWhoseGeneratedIDIsItsReturnID(t *
 		group := buildOriginalGroup(findElement("MsgId"))
 		payee.requireStatuses(buildReturn(findElement("TxId"), group+reference, "7"), "RJCT AM09")
 		payee.requireStatuses(buildPlainStatusRequest(group+reference), "ACSC")
-		var violation error
-		if report := payee.requireResponse("/v1/iso20022", buildPlainStatusRequest(reference), http.StatusOK).Body.String(); strings.Contains(report, "RJCT") {
-			violation = fmt.Errorf("the status of the generated TxId changed from ACSC to %s", report)
-		}
-		require.ExpectFailure(f, "connector-return-id-hides-received-payment", violation)
+		payee.requireStatuses(buildPlainStatusRequest(reference), "CH21")
+		payee.requireStatuses(buildPlainStatusRequest(editMessage(buildOriginalGroup("M1"), "pacs.008.001.09", "pacs.004.001.10")+reference), "RJCT AM09")
 	})
 }
 

@@ -70,7 +70,7 @@ func TestUnreadableRefundDoesNotAnswerForThePayersDebtorAgent(t *testing.T) {
 		incomplete, uetr := f.newConnector(1), "<OrgnlUETR>"+formatUETR(1)+"</OrgnlUETR>"+buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>")
 		incomplete.requireResponse("/v1/iso20022", buildPlainStatusRequest(uetr+buildDebtorReference("AAAAUS33")), http.StatusOK, "PDNG", "cannot decrypt")
 		incomplete.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("NONREF")+uetr+buildDebtorReference("BBBBUS33")), "RJCT AM04")
-		incomplete.requireStatuses(buildPlainStatusRequest(uetr), "RJCT AM04")
+		incomplete.requireStatuses(buildPlainStatusRequest(uetr), "CH21")
 	})
 }
 

@@ -1,7 +1,6 @@
 package connector
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -52,9 +51,10 @@ func TestJSONPaymentMatchesOnlyTheMessageIDOfItsGeneratedMessage(t *testing.T) {
 		} {
 			payer.requireStatuses(buildPlainStatusRequest(references), expected)
 		}
-		// A message with a placeholder as its MsgId is known by the identifier of its envelope.
+		// A message with a placeholder as its MsgId is known by the identifier of its envelope, which the ledger lacks.
 		payer.requireStatuses(editMessage(buildCreditTransfer(buildTransaction(2, "5")), "M1", "NONREF"), "ACSC")
-		payer.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("HEADER")+formatOriginal(2, 2)), "ACSC")
+		payer.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("HEADER")+formatOriginal(2, 2)), "PDNG NARR")
+		payer.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("HEADER")+formatOriginal(2, 2)+buildDebtorReference("AAAAUS33")), "ACSC")
 	})
 }
 
@@ -68,14 +68,13 @@ func TestJSONRefundDoesNotAnswerForAReceivedMessageWithAPlaceholderID(t *testing
 		// The request now fits the refund too.
 		payee.requireStatuses(request, "PDNG NARR")
 		payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("NONREF")+uetr+buildDebtorReference("AAAAUS33")), "ACSC")
-		payee.requireStatuses(buildPlainStatusRequest(uetr), "RJCT AM04")
+		payee.requireStatuses(buildPlainStatusRequest(uetr), "CH21")
 		f.publishKey(1, filepath.Join(f.getKeyDirectory(1), "2.pem"))
 		require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(1), "1.pem")))
 		f.newConnector(1).requireStatuses(request, "PDNG NARR")
 	})
 }
 
-// Until the received payment settles, its MsgId cannot be told from that of a retry of the own message.
 func TestOwnMessageDoesNotAnswerForALaterReceivedOneWithItsUETR(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payee := f.newConnector(1)
@@ -83,15 +82,41 @@ func TestOwnMessageDoesNotAnswerForALaterReceivedOneWithItsUETR(t *testing.T) {
 		request := buildPlainStatusRequest(buildOriginalGroup("IN") + formatOriginal(1, 1))
 		debtorAgent := "<OrgnlTxRef>" + buildAgent("DbtrAgt", "<BICFI>AAAAUS33</BICFI>") + "</OrgnlTxRef>"
 		payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("IN")+formatOriginal(1, 1)+debtorAgent), "AM05")
-		report := payee.requireResponse("/v1/iso20022", request, http.StatusOK).Body.String()
+		payee.requireStatuses(request, "PDNG NARR")
+		payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("NONREF")+formatOriginal(1, 1)), "PDNG NARR")
+		payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("RETRY")+formatOriginal(1, 1)+buildDebtorReference("BBBBUS33")), "RJCT AM04")
 		f.newConnector(0).sendForPosition(editMessage(buildCreditTransfer(buildTransaction(1, "5")), "M1", "IN"), "ACSC")
 		payee.requireStatuses(request, "ACSC")
 		payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("IN")+formatOriginal(1, 1)+debtorAgent), "ACSC")
-		var violation error
-		if strings.Contains(report, "RJCT") {
-			violation = fmt.Errorf("message IN has settled after the final status %s", report)
+		payee.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("OUT")+formatOriginal(1, 1)), "RJCT AM04")
+		f.writeFile("token", paymentOnlyTokenLine)
+		f.newConnector(1).requireStatuses(request, "PDNG NARR")
+	})
+}
+
+// paymentOnlyTokenLine gives testToken no access to received payments.
+const paymentOnlyTokenLine = "token app " + testToken + " rights=pay accounts=all\n"
+
+func TestRequestThatFitsAnOwnAndAReceivedMessageGetsNoStatus(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		for number, messageID := range []string{"M1", "NONREF"} {
+			own := editMessage(buildCreditTransfer(buildTransaction(number, "2000000")), "M1", messageID)
+			position := f.newConnector(1).sendForPosition(strings.NewReplacer("AAAAUS33", "BBBBUS33", "BBBBUS33", "AAAAUS33").Replace(own), "AM04")
+			f.newConnector(0).sendForPosition(editMessage(buildCreditTransfer(buildTransaction(number, "5")), "M1", messageID), "ACSC")
+			payee, references := f.newConnector(1), buildOriginalGroup(messageID)+formatOriginal(number, number)
+			for content, expected := range map[string]string{
+				references:                     "CH21",
+				formatOriginal(number, number): "CH21",
+				references + buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>"): "CH21",
+				references + "<ClrSysRef>" + position + "</ClrSysRef>":         "RJCT AM04",
+				references + buildDebtorReference("BBBBUS33"):                  "RJCT AM04",
+				references + buildDebtorReference("AAAAUS33"):                  "ACSC",
+			} {
+				payee.requireStatuses(buildPlainStatusRequest(content), expected)
+			}
 		}
-		require.ExpectFailure(f, "connector-reused-uetr-gets-own-status", violation)
+		f.writeFile("token", paymentOnlyTokenLine)
+		f.newConnector(1).requireStatuses(buildPlainStatusRequest(buildOriginalGroup("M1")+formatOriginal(0, 0)), "CH21")
 	})
 }
 
@@ -125,7 +150,7 @@ func TestOriginalDoesNotAnswerForAReturnWhoseIDIsItsUETR(t *testing.T) {
 		complete := f.newConnector(1)
 		complete.requireStatuses(buildReturn(shortID, formatOriginal(1, 1), "7"), "RJCT AM09")
 		reference, payer := "<OrgnlTxId>"+shortID+"</OrgnlTxId>", buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>")
-		complete.requireStatuses(buildPlainStatusRequest(reference+payer), "RJCT AM09")
+		complete.requireStatuses(buildPlainStatusRequest(reference+payer), "CH21")
 		f.publishKey(1, filepath.Join(f.getKeyDirectory(1), "2.pem"))
 		require.NoError(f, os.Remove(filepath.Join(f.getKeyDirectory(1), "1.pem")))
 		f.newConnector(1).requireStatuses(buildPlainStatusRequest(reference+payer), "PDNG AG09")
