@@ -8,7 +8,7 @@ and iteration in deadline or queue order, for a million rows with bounded memory
 
 ## The design
 
-- **One ordered map.** A key is a kind, a firm and two 64-bit words. That fits a firm's transfer ID, a firm's (deadline, position), and an account's (priority, position).
+- **One ordered map.** A key is a kind, two firms and two 64-bit words. That fits a payer's transfer ID under its payee, a firm's (deadline, position), and an account's (priority, position).
 - **It follows the path of the balances:** a block's `Changes` in the overlay, a run at each restart point, rows in each change record, and pages at the end of a state's table.
   So the peer protocol, the `State` structure and its streams did not change.
 - **A run is an immutable B+ tree,** read through a cache of 1,024 pages. A page index in memory would grow with the returned totals, which are never deleted.
@@ -38,7 +38,7 @@ All on three cores of a shared 32-vCPU AMD EPYC virtual machine.
 | --- | --- |
 | `BenchmarkRound`, 100 blocks, `GOMAXPROCS=2`, four alternating runs: CPU time for a transfer | 6.5 to 7.2 µs before, and 5.5 to 7.1 µs after |
 | The same: execution of a block | 8.8 to 10.4 ms before, and 8.8 to 9.7 ms after |
-| `BenchmarkMillionRows`, 116 bytes each in three runs: writing them | 0.19 s |
+| `BenchmarkMillionRows`, with values of 96 bytes, in three runs: writing them | 0.19 s |
 | A lookup, with its leaf in the cache; without | 0.6 µs; 6.5 µs |
 | A listing of 1,000 rows | 0.2 ms |
 | `BenchmarkMigrateCounters`: 10 million balances in the page cache | 0.7 s |

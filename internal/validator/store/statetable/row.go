@@ -16,21 +16,23 @@ type Kind uint8
 
 // Key identifies a row. Keys are ordered by their fields, in this order.
 type Key struct {
-	Kind      Kind
-	Firm      protocol.FirmID
-	High, Low uint64
+	Kind               Kind
+	Firm, Counterparty protocol.FirmID
+	High, Low          uint64
 }
 
 // Lengths in the encoding of a row.
 const (
-	keyBytes      = 19
+	keyBytes      = 21
 	MaxValueBytes = math.MaxUint8
 )
 
 // MaxKey is the highest key. No row has it, so it can end any range.
-var MaxKey = Key{Kind: math.MaxUint8, Firm: math.MaxUint16, High: math.MaxUint64, Low: math.MaxUint64}
+var MaxKey = Key{Kind: math.MaxUint8, Firm: math.MaxUint16, Counterparty: math.MaxUint16, High: math.MaxUint64, Low: math.MaxUint64}
 
-func (k Key) getPrefix() uint64 { return uint64(k.Kind)<<16 | uint64(k.Firm) }
+func (k Key) getPrefix() uint64 {
+	return uint64(k.Kind)<<32 | uint64(k.Firm)<<16 | uint64(k.Counterparty)
+}
 
 // Compare is cmp.Compare for keys.
 func (k Key) Compare(other Key) int {
@@ -47,16 +49,20 @@ func (k Key) Compare(other Key) int {
 func (k Key) Next() Key {
 	switch {
 	case k.Low < math.MaxUint64:
-		return Key{Kind: k.Kind, Firm: k.Firm, High: k.High, Low: k.Low + 1}
+		return Key{Kind: k.Kind, Firm: k.Firm, Counterparty: k.Counterparty, High: k.High, Low: k.Low + 1}
 	case k.High < math.MaxUint64:
-		return Key{Kind: k.Kind, Firm: k.Firm, High: k.High + 1}
+		return Key{Kind: k.Kind, Firm: k.Firm, Counterparty: k.Counterparty, High: k.High + 1}
+	case k.Counterparty < math.MaxUint16:
+		return Key{Kind: k.Kind, Firm: k.Firm, Counterparty: k.Counterparty + 1}
 	case k.Firm < math.MaxUint16:
 		return Key{Kind: k.Kind, Firm: k.Firm + 1}
 	}
 	return Key{Kind: k.Kind + 1}
 }
 
-func (k Key) String() string { return fmt.Sprintf("(%d, %d, %#x, %#x)", k.Kind, k.Firm, k.High, k.Low) }
+func (k Key) String() string {
+	return fmt.Sprintf("(%d, %d, %d, %#x, %#x)", k.Kind, k.Firm, k.Counterparty, k.High, k.Low)
+}
 
 // Range is the keys from Start to before End.
 type Range struct{ Start, End Key }
@@ -80,6 +86,7 @@ func (r *Row) CountBytes() int { return keyBytes + 1 + len(r.Value) }
 func (r *Row) Code(c *codec.Coder) {
 	codec.Uint8(c, &r.Key.Kind)
 	codec.Uint16(c, &r.Key.Firm)
+	codec.Uint16(c, &r.Key.Counterparty)
 	codec.Uint64(c, &r.Key.High)
 	codec.Uint64(c, &r.Key.Low)
 	codec.ShortBytes(c, &r.Value)

@@ -44,7 +44,10 @@ func requireRows(t *testing.T, actual, expected []Row) {
 }
 
 func generateKey(random *rand.Rand) Key {
-	return Key{Kind: Kind(random.IntN(3)), Firm: protocol.FirmID(random.IntN(3)), High: -random.Uint64N(4), Low: random.Uint64N(100) - 50}
+	return Key{
+		Kind: Kind(random.IntN(3)), Firm: protocol.FirmID(random.IntN(3)), Counterparty: protocol.FirmID(random.IntN(2)),
+		High: -random.Uint64N(2), Low: random.Uint64N(100) - 50,
+	}
 }
 
 func generateRow(random *rand.Rand) Row {
@@ -99,9 +102,13 @@ func TestTableAnswersLikeAMap(t *testing.T) {
 }
 
 func TestNextKeyCarriesIntoEachField(t *testing.T) {
-	const top = math.MaxUint64
+	const top, topFirm = math.MaxUint64, math.MaxUint16
 	for key, expected := range map[Key]Key{
-		{1, 2, 3, 4}: {1, 2, 3, 5}, {1, 2, 3, top}: {1, 2, 4, 0}, {1, 2, top, top}: {1, 3, 0, 0}, {1, math.MaxUint16, top, top}: {2, 0, 0, 0},
+		{1, 2, 3, 4, 5}:                 {1, 2, 3, 4, 6},
+		{1, 2, 3, 4, top}:               {1, 2, 3, 5, 0},
+		{1, 2, 3, top, top}:             {1, 2, 4, 0, 0},
+		{1, 2, topFirm, top, top}:       {1, 3, 0, 0, 0},
+		{1, topFirm, topFirm, top, top}: {2, 0, 0, 0, 0},
 	} {
 		if next := key.Next(); next != expected || key.Compare(next) != -1 {
 			t.Errorf("the key after %s is %s, expected %s", key, next, expected)
