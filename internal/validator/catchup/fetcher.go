@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,11 @@ type Fetcher struct {
 	closed    chan struct{}
 	workers   sync.WaitGroup
 	lastFetch atomic.Uint64
+
+	// firmsMutex orders the FirmsChanged events, which combine firms and distant.
+	firmsMutex sync.Mutex
+	firms      FirmsChanged
+	distant    []protocol.ValidatorID
 
 	mutex      sync.Mutex
 	core       *Core
@@ -90,7 +96,26 @@ func (f *Fetcher) Serve(kind Kind, serve ServeFunc) {
 }
 
 // SetFirms tells which validators belong together.
-func (f *Fetcher) SetFirms(firms FirmsChanged) { f.handleEvent(firms) }
+func (f *Fetcher) SetFirms(firms FirmsChanged) {
+	f.firmsMutex.Lock()
+	defer f.firmsMutex.Unlock()
+	f.firms = firms
+	f.publishFirms()
+}
+
+// SetDistantValidators tells which validators of this firm are at another site, and therefore no siblings.
+func (f *Fetcher) SetDistantValidators(distant []protocol.ValidatorID) {
+	f.firmsMutex.Lock()
+	defer f.firmsMutex.Unlock()
+	f.distant = distant
+	f.publishFirms()
+}
+
+func (f *Fetcher) publishFirms() {
+	firms := f.firms
+	firms.Siblings = slices.DeleteFunc(slices.Clone(firms.Siblings), func(id protocol.ValidatorID) bool { return slices.Contains(f.distant, id) })
+	f.handleEvent(firms)
+}
 
 // GetStatistics returns the current gauges and counters.
 func (f *Fetcher) GetStatistics() Statistics {

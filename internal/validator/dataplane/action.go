@@ -15,11 +15,14 @@ type Send struct {
 	Message Message
 }
 
-// Broadcast sends Message on the Data channel to every peer that is not in Excluded, which is sorted.
-type Broadcast struct {
-	Message  Message
-	Excluded []protocol.ValidatorID
+// Multicast sends Message to some peers on the Data channel, in the order of To.
+type Multicast struct {
+	To      []protocol.ValidatorID
+	Message Message
 }
+
+// Broadcast sends Message to every peer on the Data channel.
+type Broadcast struct{ Message Message }
 
 // QueuedTransaction is a transaction for a batch of this validator.
 type QueuedTransaction struct {
@@ -88,6 +91,7 @@ type ReportInvalidData struct {
 }
 
 func (Send) isAction()              {}
+func (Multicast) isAction()         {}
 func (Broadcast) isAction()         {}
 func (*BuildBatch) isAction()       {}
 func (*ValidateBatch) isAction()    {}

@@ -27,8 +27,8 @@ type assembly struct {
 	// senderRate is the shard bytes a second that its sender broadcast at startTime.
 	senderRate float64
 
-	held, relayed erasure.IndexSet
-	// holders sent the held shards.
+	held, relayed, passed erasure.IndexSet
+	// holders relayed the held shards. A sibling that only passed one on would lack the same others as this validator.
 	holders []*peer
 	job     *ValidateBatch
 

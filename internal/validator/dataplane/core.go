@@ -53,6 +53,7 @@ type Core struct {
 	window        *window
 	reception     *reception
 	relays        *relaySelector
+	sites         *sites
 	validation    *validationQueue
 	acknowledger  *acknowledger
 	store         *batchStore
@@ -83,9 +84,10 @@ func New(config Config, now time.Duration) *Core {
 		freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast,
 	}
 	c.limits, c.relays = &senderLimits{environment: e}, &relaySelector{environment: e, subscriptions: c.subscriptions}
+	c.sites = newSites(e, c.subscriptions, c.relays)
 	c.window, c.store = newWindow(e, c.capacity), newBatchStore(e, c.limits)
 	c.reception = &reception{
-		environment: e, openCodeword: config.OpenCodeword, capacity: c.capacity, shares: c.shares, limits: c.limits, relays: c.relays,
+		environment: e, openCodeword: config.OpenCodeword, capacity: c.capacity, shares: c.shares, limits: c.limits, relays: c.relays, sites: c.sites,
 		subscriptions: c.subscriptions, validation: c.validation, store: c.store,
 		startTime: now, conditions: initialConditions, byID: make(map[erasure.ID]*assembly), unfinished: make(map[uint64]*assembly), stuck: make(map[*peer]stuckBroadcasts),
 	}
@@ -114,6 +116,7 @@ func (c *Core) Handle(now time.Duration, event Event) []Action {
 func (c *Core) handleValidators(event ValidatorsChanged) {
 	c.setSnapshot(event)
 	c.relays.shuffle()
+	c.sites.updatePeers()
 }
 
 func (c *Core) handleTick(event Tick) {
@@ -121,11 +124,12 @@ func (c *Core) handleTick(event Tick) {
 	if c.recordTimerDelay(c.now, event.Delay); c.now >= c.getMaintenanceTime() {
 		c.maintainParts()
 	}
+	c.sites.maintain()
 }
 
 // GetDeadline returns when the next Tick is due.
 func (c *Core) GetDeadline() time.Duration {
-	return min(c.getMaintenanceTime(), c.forwarder.getFlushTime(), c.getCutTime(), c.getOperationCutTime())
+	return min(c.getMaintenanceTime(), c.forwarder.getFlushTime(), c.getCutTime(), c.getOperationCutTime(), c.sites.getHeartbeatTime())
 }
 
 func (c *Core) getMaintenanceTime() time.Duration {
@@ -186,7 +190,11 @@ func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 	case *AvailabilityReply:
 		c.availability.recordReply(sender, message)
 	case *Unsubscribe:
-		c.subscriptions.recordLease(sender, message)
+		c.sites.handleUnsubscribe(sender, message)
+	case *Heartbeat:
+		c.sites.monitor.RecordHeartbeat(sender.id)
+	case *SuspectList:
+		c.sites.handleSuspectList(sender, message)
 	}
 }
 

@@ -108,7 +108,7 @@ func (f *fixture) handleEvent(event dataplane.Event) {
 		switch action := action.(type) {
 		case dataplane.Send:
 			f.sent = append(f.sent, action)
-		case dataplane.Broadcast:
+		case dataplane.Multicast:
 			if _, isShard := action.Message.(*dataplane.ShardMessage); isShard {
 				f.relayedCount++
 			}

@@ -44,6 +44,9 @@ type Message interface{ getKind() Kind }
 // ShardMessage carries one shard.
 type ShardMessage struct {
 	Kind Kind
+	Hop  Hop
+	// Relay is set with HopWithinSite.
+	Relay protocol.ValidatorID
 	erasure.Shard
 }
 
@@ -176,10 +179,10 @@ func codeMessage(c *codec.Coder, message Message, parse TransactionParser) {
 
 // AppendMessage appends the encoding of message to buffer.
 func AppendMessage(buffer []byte, message Message) []byte {
-	buffer = append(buffer, byte(message.getKind()))
 	if shard, isShard := message.(*ShardMessage); isShard {
-		return shard.AppendTo(buffer)
+		return shard.appendTo(buffer)
 	}
+	buffer = append(buffer, byte(message.getKind()))
 	return codec.Append(buffer, codec.Func(func(c *codec.Coder) { codeMessage(c, message, nil) }))
 }
 
@@ -197,9 +200,12 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	}
 	var message Message
 	switch kind := Kind(data[0]); kind {
-	case KindAssigned, KindRelayed, KindReassigned, KindRepaired:
-		d.shard.Kind = kind
-		return &d.shard, d.shard.Parse(data[1:])
+	case KindAssigned, KindRelayed, KindReassigned, KindRepaired, KindIntoSite, KindWithinSite:
+		return &d.shard, d.shard.parseFrom(data)
+	case KindHeartbeat:
+		message = new(Heartbeat)
+	case KindSuspectList:
+		message = new(SuspectList)
 	case KindRepairRequest:
 		message = new(RepairRequest)
 	case KindForward:

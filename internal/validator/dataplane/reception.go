@@ -37,6 +37,7 @@ type reception struct {
 	shares        *shares
 	limits        *senderLimits
 	relays        *relaySelector
+	sites         *sites
 	subscriptions *subscriptions
 	validation    *validationQueue
 	store         *batchStore
@@ -84,6 +85,10 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 		r.limits.recordInvalidShard(from)
 		return
 	}
+	relay := r.findRelay(from, message)
+	if relay == nil {
+		return
+	}
 	if from.id == shard.Batcher {
 		state := r.senders.obtain(from.id)
 		state.firstSequence = min(cmp.Or(state.firstSequence, shard.Sequence), shard.Sequence)
@@ -97,31 +102,60 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 		return
 	}
 	shouldRelay := isAssignment && a.state != stateReleased && !a.relayed.Has(shard.Index)
+	shouldPass := message.Hop == HopIntoSite && a.state != stateReleased && !a.passed.Has(shard.Index)
 	shouldStore := a.state == stateCollecting && !a.held.Has(shard.Index)
-	if shouldStore && !a.codeword.Add(shard) || shouldRelay && !shouldStore && !a.codeword.Verify(shard) {
+	if shouldStore && !a.codeword.Add(shard) || (shouldRelay || shouldPass) && !shouldStore && !a.codeword.Verify(shard) {
 		r.limits.recordInvalidShard(from)
+		r.sites.monitor.RecordInvalidShard(r.now, from.id)
 		return
 	}
 	if shouldRelay {
 		r.relayShard(a, message)
 	}
+	if shouldPass {
+		a.passed.Add(shard.Index)
+		r.sites.passShard(from, message)
+	}
 	if shouldStore {
-		a.held.Add(shard.Index)
-		if a.holders = append(a.holders, from); len(a.holders) == a.CountDataShards() {
-			a.state, a.job = stateValidating, &ValidateBatch{Codeword: a.codeword, HashPrefix: a.HashPrefix, assembly: a}
-			r.senders.obtain(a.sender.id).collectingBytes -= a.Length
-			r.validation.push(r.now, a.job, a.sender, r.shares.computeWeight(a.sender), a.Length)
-		}
+		r.storeShard(a, relay, shard.Index)
 	}
 	// A shard that was not needed is not verified: a relay that holds the batch could compute any of them.
 	if a.outbound != nil {
-		r.recordEcho(from, a, message)
+		r.recordEcho(relay, a, message)
 	} else if !isAssignment {
-		r.relays.recordShard(from, r.now <= r.computeOverdueTime(a))
+		r.relays.recordShard(relay, r.now <= r.computeOverdueTime(a))
 	}
-	if (a.outbound == nil || a.outbound.firstRelays[shard.Index] == from) && a.recordArrival(r.now, message) {
+	if (a.outbound == nil || a.outbound.firstRelays[shard.Index] == relay) && a.recordArrival(r.now, message) {
 		r.capacity.recordShard(shard.ComputeEncodedBytes())
+		if r.now <= a.firstQuartileTime+r.stretchTimeout(maxPassDelay)+r.computeQueueMargin() {
+			r.sites.recordTimelyShard(from, message.Hop)
+		}
 	}
+}
+
+// findRelay returns the validator that relayed or assigned message, or nil if from may not send it. A sibling's word
+// is enough, because a false one affects only this validator's choice of relays, and nobody's penalty.
+func (r *reception) findRelay(from *peer, message *ShardMessage) *peer {
+	if message.Hop != HopWithinSite {
+		return from
+	}
+	if !r.sites.isSibling(from) || message.Relay == r.self.id {
+		return nil
+	}
+	r.sites.monitor.RecordHeartbeat(from.id)
+	return r.findPeer(message.Relay)
+}
+
+// storeShard follows Codeword.Add.
+func (r *reception) storeShard(a *assembly, relay *peer, index int) {
+	a.held.Add(index)
+	a.holders = append(a.holders, relay)
+	if len(a.holders) < a.CountDataShards() {
+		return
+	}
+	a.state, a.job = stateValidating, &ValidateBatch{Codeword: a.codeword, HashPrefix: a.HashPrefix, assembly: a}
+	r.senders.obtain(a.sender.id).collectingBytes -= a.Length
+	r.validation.push(r.now, a.job, a.sender, r.shares.computeWeight(a.sender), a.Length)
 }
 
 // startAssembly returns nil if the broadcast is retired, wrongly signed or refused.
@@ -223,7 +257,7 @@ func (r *reception) broadcastShard(assignmentKind Kind, shard erasure.Shard) {
 	if assignmentKind == KindReassigned {
 		relayed.Kind = KindRepaired
 	}
-	r.emit(Broadcast{Message: relayed, Excluded: r.subscriptions.listUnsubscribed()})
+	r.sites.relayShard(relayed)
 }
 
 // expedite gives the broadcast of a required batch repair without delay, or the next free worker. It returns how long

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/site"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -12,7 +13,9 @@ const (
 	// A relay is silent once the others have relayed about this many shards for each validator, and at least
 	// minSilence and the spread have passed.
 	silentShardsPerValidator = 4
-	minSilence               = 300 * time.Millisecond
+	// A site of n validators needs an nth of silentPassCount, and at least minSilentPassCount.
+	silentPassCount, minSilentPassCount = 2 * silentShardsPerValidator, 2
+	minSilence                          = 300 * time.Millisecond
 	// maxFirmShareInverse caps one firm at an eighth of a broadcast's shards, given enough firms.
 	maxFirmShareInverse = 8
 	shardsPerProbe      = 24
@@ -23,6 +26,8 @@ const (
 	// that is toleratedMissRatio, and toleratedMissCount shards, above that of the other relays.
 	deliverySampleCount, toleratedMissCount, toleratedMissRatio = 32, 1.5, 0.2
 	degradationDuration                                         = 8 * time.Second
+	// A sibling's suspicion makes a relay silent at most once in suspicionInterval, because it may be false.
+	suspicionInterval = time.Minute
 	// A degraded relay that delivers under minRelativeDelivery of what the others do counts as silent.
 	minRelativeDelivery = 0.5
 	// These shares of the relays that are not silent may be avoided. With a backlog the links are full, so a degraded
@@ -36,6 +41,7 @@ const (
 type relaySelector struct {
 	*environment
 	subscriptions *subscriptions
+	router        *site.Router
 	states        table[protocol.ValidatorID, relayState]
 	// passCount rises whenever heardRelays has most of the stake, so faulty relays can at most triple its rate. It measures silence independently of load.
 	passCount   uint64
@@ -60,6 +66,7 @@ type relayState struct {
 	hasMissedShard bool
 	// assignedCount and missedCount are decaying counts of this validator's shards.
 	assignedCount, missedCount float64
+	nextSuspicionTime          time.Duration
 	degradedUntil              time.Duration
 }
 
@@ -88,6 +95,13 @@ func (s *relaySelector) recordShard(relay *peer, isInTime bool) {
 	}
 	if isInTime {
 		s.markHealthy(relay)
+	}
+}
+
+// recordSuspicion takes the word of a sibling of id. Among many validators, its own silence would show only after seconds.
+func (s *relaySelector) recordSuspicion(id protocol.ValidatorID) {
+	if state := s.states.obtain(id); s.now >= state.nextSuspicionTime {
+		state.hasMissedShard, state.nextSuspicionTime, s.classifiedTime = true, s.now+suspicionInterval, distantPast
 	}
 }
 
@@ -121,11 +135,38 @@ func (s *relaySelector) recordMissedShard(relay *peer, assignedTime time.Duratio
 	return true
 }
 
-func (s *relaySelector) isSilent(state *relayState, spread time.Duration) bool {
+// isSilentFor reports that the others have relayed for passCount passes since state's latest shard.
+func (s *relaySelector) isSilentFor(state *relayState, passCount uint64, spread time.Duration) bool {
+	return s.passCount-state.lastPassCount > passCount && s.now-state.lastShardTime > minSilence+spread
+}
+
+// hasStopped reports that the relay id has long sent no shard, whatever the spread.
+func (s *relaySelector) hasStopped(id protocol.ValidatorID) bool {
+	return s.isSilentFor(s.states.obtain(id), silentPassCount, maxSpread)
+}
+
+// listSilentSites returns the first member of each site that is silent as a whole. No sibling reports the loss of a
+// site, but its members together relay so often that it shows sooner than the loss of one.
+func (s *relaySelector) listSilentSites(spread time.Duration) map[protocol.ValidatorID]bool {
+	isSilent := make(map[protocol.ValidatorID]bool)
+	for _, relay := range s.order {
+		members := s.router.ListMembers(relay.id)
+		if len(members) < 2 || members[0] != relay.id {
+			continue
+		}
+		passCount := max(silentPassCount/uint64(len(members)), minSilentPassCount)
+		isSilent[relay.id] = !slices.ContainsFunc(members, func(id protocol.ValidatorID) bool { return !s.isSilentFor(s.states.obtain(id), passCount, spread) })
+	}
+	return isSilent
+}
+
+func (s *relaySelector) isSilent(relay *peer, silentSites map[protocol.ValidatorID]bool, spread time.Duration) bool {
+	state := s.states.obtain(relay.id)
 	if s.now < state.degradedUntil && 1-state.getMissRatio() < minRelativeDelivery*(1-s.missRatio) {
 		return true
 	}
-	return s.passCount-state.lastPassCount > 2*silentShardsPerValidator && s.now-state.lastShardTime > minSilence+spread
+	members := s.router.ListMembers(relay.id)
+	return s.isSilentFor(state, silentPassCount, spread) || len(members) > 1 && silentSites[members[0]]
 }
 
 // avoidDegradedRelays marks the worst of the healthyCount healthy relays as unhealthy, and returns how many remain.
@@ -150,10 +191,10 @@ func (s *relaySelector) avoidDegradedRelays(healthyCount int, hasBacklog bool) i
 }
 
 func (s *relaySelector) classifyRelays(spread time.Duration, hasBacklog bool) {
-	healthyCount := 0
+	healthyCount, silentSites := 0, s.listSilentSites(spread)
 	for index, relay := range s.order {
 		state := s.states.obtain(relay.id)
-		isSilent := s.isSilent(state, spread)
+		isSilent := s.isSilent(relay, silentSites, spread)
 		s.isHealthy[index] = relay != s.self && !isSilent && !state.hasMissedShard && !s.subscriptions.hasLease(relay.id)
 		if s.isHealthy[index] {
 			healthyCount++

@@ -17,12 +17,15 @@ type Counters struct {
 
 	// RefusedShards were of a sender that was over a limit, and ShedShards of one whose batches waited too long for a worker.
 	RefusedShards, ShedShards, InvalidShards, ReassignedShards, RepairRequests uint64
-	Unsubscriptions                                                            uint64
+	// PassedShards went to the siblings, and SuspectLists to every validator.
+	PassedShards, SuspectLists uint64
+	Unsubscriptions            uint64
 }
 
 // Statistics are the counters and the current state of a Core.
 type Statistics struct {
 	Counters
+	SiteStatistics
 
 	// HeldBatchCount and HeldBytes cover the validated batches that are in no certified block. UnlistedBytes are
 	// those that a proposal would omit.
@@ -50,7 +53,7 @@ type Statistics struct {
 func (c *Core) GetStatistics() Statistics {
 	conditions := &c.reception.conditions
 	statistics := Statistics{
-		Counters: c.counters, HeldBatchCount: len(c.store.listHeld()),
+		Counters: c.counters, SiteStatistics: c.sites.getStatistics(), HeldBatchCount: len(c.store.listHeld()),
 		SubmissionCount: len(c.submissions.byFingerprint), PendingTransferCount: c.submissions.entryCount,
 		QueuedBytes: c.countUnsentBytes(), ValidationBytes: c.validation.getByteCount(),
 		FlightBytes: c.window.totalCharge, WindowBytes: int(c.window.computeSize()),

@@ -31,8 +31,6 @@ type subscriptions struct {
 	leaseEnds    table[protocol.ValidatorID, time.Duration]
 }
 
-func (s *subscriptions) listUnsubscribed() []protocol.ValidatorID { return s.unsubscribed }
-
 func (s *subscriptions) hasLease(id protocol.ValidatorID) bool {
 	_, isListed := slices.BinarySearch(s.unsubscribed, id)
 	return isListed

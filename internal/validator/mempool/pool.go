@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -155,6 +154,9 @@ func (p *Pool) SetValidators(snapshot *protocol.Snapshot, identity *Identity) {
 	p.postEvent(event)
 }
 
+// SetSites sets this validator's site and its peers. A peer outside the snapshot gets shards only once it is listed here.
+func (p *Pool) SetSites(sites dataplane.SitesChanged) { p.postEvent(sites) }
+
 // OnCommit releases the batches of block. The caller calls it for every block, in order, after the ledger has
 // committed it; that includes the blocks of a catch-up.
 func (p *Pool) OnCommit(block *protocol.Block) {
@@ -243,7 +245,11 @@ func (p *Pool) performAction(action dataplane.Action) {
 		p.sendBuffer = dataplane.AppendMessage(p.sendBuffer[:0], action.Message)
 		p.config.Messenger.Send(transport.Data, action.To, p.sendBuffer)
 	case dataplane.Broadcast:
-		p.broadcastMessage(action)
+		p.sendBuffer = dataplane.AppendMessage(p.sendBuffer[:0], action.Message)
+		p.config.Messenger.Broadcast(transport.Data, p.sendBuffer)
+	case dataplane.Multicast:
+		p.sendBuffer = dataplane.AppendMessage(p.sendBuffer[:0], action.Message)
+		p.config.Messenger.Multicast(transport.Data, action.To, p.sendBuffer)
 	case *dataplane.BuildBatch, *dataplane.ValidateBatch:
 		p.jobs <- action
 	case dataplane.FetchBatch:
@@ -264,17 +270,4 @@ func (p *Pool) performAction(action dataplane.Action) {
 	default:
 		panic(fmt.Sprintf("mempool: unknown action %T", action))
 	}
-}
-
-func (p *Pool) broadcastMessage(action dataplane.Broadcast) {
-	p.sendBuffer = dataplane.AppendMessage(p.sendBuffer[:0], action.Message)
-	if len(action.Excluded) == 0 {
-		p.config.Messenger.Broadcast(transport.Data, p.sendBuffer)
-		return
-	}
-	recipients := slices.DeleteFunc(p.config.Messenger.ListPeers(), func(id protocol.ValidatorID) bool {
-		_, isExcluded := slices.BinarySearch(action.Excluded, id)
-		return isExcluded
-	})
-	p.config.Messenger.Multicast(transport.Data, recipients, p.sendBuffer)
 }

@@ -18,6 +18,12 @@ func (c stateCollector) collectDataPlane(sink metricSink) {
 	sink.addCounter("invalid_shards", "Shards that failed verification.", statistics.InvalidShards)
 	sink.addGauge("shard_delivery_ratio", "Share of shards that arrive without repair.", statistics.DeliveryRatio)
 
+	sink.addGauge("sites", "Sites of all validators, including those of one.", float64(statistics.SiteCount))
+	sink.addGauge("site_siblings", "Other validators of this firm that announce this validator's site.", float64(statistics.SiblingCount))
+	sink.addGauge("site_suspects", "Validators of this firm through which this one accepts no shards.", float64(len(statistics.Suspects)))
+	sink.addCounter("site_passed_shards", "Shards that this validator passed on to its siblings.", statistics.PassedShards)
+	sink.addCounter("site_suspect_lists", "Broadcasts of this validator's suspects.", statistics.SuspectLists)
+
 	sink.addFlag("dataplane_batcher", "1 if the other validators forward transactions to this one.", statistics.IsBatcher)
 	sink.addGauge("dataplane_spread_seconds", "Time from a broadcast's first to its last shard.", statistics.Spread.Seconds())
 	sink.addGauge("dataplane_load_bytes_per_second", "Shard bytes of all broadcasts.", statistics.Load)

@@ -92,7 +92,8 @@ func (n *node) runMonitor(ctx context.Context) error {
 		if !hasQuorum {
 			n.reportSilentQuorum(totalStake)
 		}
-		n.isUnheard.Store(unheard.update(time.Now(), n.ledger.Head().Header.Height, hasQuorum, isStalled))
+		headAge := n.getConsortiumTime().Sub(time.UnixMilli(int64(n.ledger.Head().Header.Timestamp)))
+		n.isUnheard.Store(unheard.update(time.Now(), headAge, hasQuorum, isStalled))
 		if isStalled && time.Since(lastLogTime) > stallLogInterval {
 			lastLogTime = time.Now()
 			n.logger.Warn("ledger is not advancing", "block_age", n.getBlockAge().Round(time.Millisecond).String(), "causes", n.Diagnose().Causes)

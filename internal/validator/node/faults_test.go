@@ -49,11 +49,15 @@ func (o *roleObserver) Send(channel transport.Channel, to protocol.ValidatorID, 
 	}
 }
 
-func (o *roleObserver) Broadcast(channel transport.Channel, data []byte) {
-	o.Messenger.Broadcast(channel, data)
+func (o *roleObserver) Multicast(channel transport.Channel, to []protocol.ValidatorID, data []byte) {
+	o.Messenger.Multicast(channel, to, data)
 	if channel == transport.Data && dataplane.Kind(data[0]) == dataplane.KindRelayed && time.Since(time.Unix(0, o.lastBatchTime.Load())) > time.Second {
 		o.reportRole("relay")
 	}
+}
+
+func (o *roleObserver) Broadcast(channel transport.Channel, data []byte) {
+	o.Messenger.Broadcast(channel, data)
 	if message, _ := consensus.DecodeMessage(data); channel == transport.Consensus {
 		if vote, isVote := message.(*consensus.CommitteeVote); isVote && vote.IsAggregator {
 			o.reportRole("aggregator")

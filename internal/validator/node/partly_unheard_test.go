@@ -30,6 +30,23 @@ func TestIdleValidatorThatHalfOfStakeHearsIsNotReady(t *testing.T) {
 	})
 }
 
+func TestValidatorThatNoQuorumHearsIsNotReadyWithinFourSeconds(t *testing.T) {
+	t.Parallel()
+	const unheard = 6
+	nodetest.Run(t, 7, nil, func(t *testing.T, c *nodetest.Cluster) {
+		// Each attempt starts at another point of the round.
+		for attempt := range 5 {
+			c.Links.SetFilter(func(from, to int, _ []byte) bool { return from != unheard || to > 2 })
+			time.Sleep(4 * time.Second)
+			if code := getReadinessCode(t, c, unheard); code != client.CodeUnavailable {
+				t.Errorf("/readyz has code %q in attempt %d, expected unavailable", code, attempt)
+			}
+			c.Isolate()
+			time.Sleep(3*nodetest.RoundInterval + 400*time.Millisecond)
+		}
+	})
+}
+
 func TestHaltAndItsEndMakeNoValidatorUnheard(t *testing.T) {
 	t.Parallel()
 	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {

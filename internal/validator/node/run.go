@@ -21,7 +21,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/release"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
@@ -244,7 +243,7 @@ func (n *node) openTransport() error {
 		socket = n.options.WrapSocket(socket)
 	}
 	config := transport.Config{Socket: socket, Network: n.network, SendBytesPerSecond: n.config.SendBytesPerSecond, Logger: n.logger}
-	config.Announcement = codec.Encode(new(release.GetAnnouncement()))
+	config.Announcement = release.EncodeHandshakePayload(n.config.Site)
 	for _, secret := range n.keys.Load().Validators {
 		config.Keys = append(config.Keys, secret.Transport)
 	}
@@ -315,6 +314,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	tasks.Go(func() error { return n.runKeyReload(ctx) })
 	tasks.Go(func() error { return n.runIntroductions(ctx) })
 	tasks.Go(func() error { return n.runCertifiedPeers(ctx) })
+	tasks.Go(func() error { n.runSites(ctx); return nil })
 	tasks.Go(func() error { limitHeapGrowth(ctx); return nil })
 	tasks.Go(func() error { return n.metrics.resources.run(ctx) })
 	tasks.Go(func() error {

@@ -2,30 +2,36 @@ package node
 
 import "time"
 
-// minUnheardDuration lets the transport find the peers that have returned, after a halt that was too short to count as a stall.
-const minUnheardDuration = 1500 * time.Millisecond
+const (
+	// unreachableLag is the least time from a peer's last answer to the transport's verdict: a survey and a probe.
+	unreachableLag = 2500 * time.Millisecond
+	// A block may instead end a halt, whose peers the transport has yet to find again. So the verdict waits for
+	// minConfirmation, and as long as the block took to follow the loss of the quorum, up to maxConfirmation.
+	minConfirmation, maxConfirmation = 500 * time.Millisecond, 3 * time.Second
+)
 
-// unheardDetector tells a validator that no quorum hears from a ledger that halts: blocks keep arriving.
+// unheardDetector tells a validator that no quorum hears from a ledger that halts: a block is proposed and certified
+// while no quorum answers.
 type unheardDetector struct {
-	// height is the head's at the previous update.
-	height uint64
-	// firstBlockTime is when the first block arrived without a reachable quorum, or zero.
-	firstBlockTime         time.Time
-	lacksQuorum, isUnheard bool
+	// quorumLossTime is when the transport began to reach no quorum, and verdictTime when the validator is unheard. Both may be zero.
+	quorumLossTime, verdictTime time.Time
 }
 
-// update reports whether the validator is unheard.
-func (d *unheardDetector) update(now time.Time, height uint64, hasQuorum, isStalled bool) bool {
-	switch {
-	case hasQuorum || isStalled:
+// update reports whether the validator is unheard. headAge is that of the head's timestamp.
+func (d *unheardDetector) update(now time.Time, headAge time.Duration, hasQuorum, isStalled bool) bool {
+	if hasQuorum {
 		*d = unheardDetector{}
-	case !d.lacksQuorum || height == d.height:
-		d.lacksQuorum = true
-	case d.firstBlockTime.IsZero():
-		d.firstBlockTime = now
-	case now.Sub(d.firstBlockTime) >= minUnheardDuration:
-		d.isUnheard = true
+		return false
 	}
-	d.height = height
-	return d.isUnheard
+	if d.quorumLossTime.IsZero() {
+		d.quorumLossTime = now
+	}
+	lossAge := now.Sub(d.quorumLossTime)
+	switch {
+	case isStalled:
+		d.verdictTime = time.Time{}
+	case d.verdictTime.IsZero() && headAge < lossAge+unreachableLag:
+		d.verdictTime = now.Add(min(minConfirmation+lossAge, maxConfirmation))
+	}
+	return !d.verdictTime.IsZero() && !now.Before(d.verdictTime)
 }

@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"sync"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/site"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -22,7 +23,7 @@ var nameSuffix string
 // GetName returns the module version that the go command derived from the tag or the commit.
 func GetName() string { return getModuleVersion() + nameSuffix }
 
-// Announcement is the payload of a validator's transport handshakes. It is only that validator's claim.
+// Announcement starts the payload of a validator's transport handshakes. It is only that validator's claim.
 type Announcement struct {
 	Name string
 	// LatestVersion is the highest protocol version that the release supports.
@@ -49,4 +50,20 @@ func ParseAnnouncement(data []byte) (Announcement, error) {
 		return Announcement{}, decoder.Err()
 	}
 	return announcement, protocol.CheckRelease(announcement.Name)
+}
+
+// EncodeHandshakePayload returns the running program's Announcement, and then siteName.
+func EncodeHandshakePayload(siteName string) []byte {
+	return codec.Append(codec.Encode(new(GetAnnouncement())), codec.Func(func(c *codec.Coder) { c.String("site", &siteName, site.MaxNameBytes) }))
+}
+
+// ParseSite returns the site in a handshake's payload. It returns no site if that is absent or invalid.
+func ParseSite(data []byte) (siteName string) {
+	decoder := codec.NewDecoder(data)
+	new(Announcement).Code(decoder)
+	decoder.String("site", &siteName, site.MaxNameBytes)
+	if decoder.Err() != nil || site.CheckName(siteName) != nil {
+		return ""
+	}
+	return siteName
 }

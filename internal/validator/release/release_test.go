@@ -21,3 +21,18 @@ func TestInvalidAnnouncementIsRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestSiteFollowsTheAnnouncement(t *testing.T) {
+	payload := EncodeHandshakePayload("london-1")
+	if announcement, err := ParseAnnouncement(payload); err != nil || announcement != GetAnnouncement() {
+		t.Errorf("announcement is %+v with error %v, expected %+v", announcement, err, GetAnnouncement())
+	}
+	for data, expected := range map[string]string{
+		string(payload): "london-1", string(payload) + "a later field": "london-1", string(payload[:len(payload)-1]): "",
+		string(codec.Encode(new(GetAnnouncement()))): "", string(EncodeHandshakePayload("\x1b[2J")): "", "": "",
+	} {
+		if actual := ParseSite([]byte(data)); actual != expected {
+			t.Errorf("the site of %q is %q, expected %q", data, actual, expected)
+		}
+	}
+}

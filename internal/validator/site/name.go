@@ -4,18 +4,18 @@ package site
 
 import (
 	"fmt"
-	"regexp"
+	"strings"
 )
 
 // MaxNameBytes keeps a name within the handshake's announcement.
 const MaxNameBytes = 32
 
-// Names have no uppercase letters, so that two spellings cannot divide a site.
-var namePattern = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9._-]{0,%d}$`, MaxNameBytes))
+// A name has no uppercase letters, so that two spellings cannot divide a site.
+const nameCharacters = "abcdefghijklmnopqrstuvwxyz0123456789._-"
 
 // CheckName returns an error unless name is a valid site name. The empty name selects no site.
 func CheckName(name string) error {
-	if !namePattern.MatchString(name) {
+	if len(name) > MaxNameBytes || strings.Trim(name, nameCharacters) != "" {
 		return fmt.Errorf(`is %.100q, expected at most %d of the characters a-z, 0-9, ".", "_" and "-"`, name, MaxNameBytes)
 	}
 	return nil

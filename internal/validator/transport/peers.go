@@ -23,6 +23,7 @@ type peer struct {
 	inboundBuckets             [queueCount]peerLimiter
 	lastHeard                  instant
 	roundTrip                  time.Duration
+	minRoundTrip               time.Duration
 	lastPong                   pongSample
 	partialMessages            []*partialMessage
 	reassemblyBytes            int
@@ -39,6 +40,10 @@ type peer struct {
 	hasFailedProbe  bool
 	needsRekey      bool
 	generation      uint8
+
+	// announcement is that of the latest session, if hasAnnounced.
+	announcement string
+	hasAnnounced bool
 
 	addressText string
 	// address is where initiations go. It is invalid until a host name resolves.
@@ -107,6 +112,7 @@ func (p *peer) markReachable(now instant) {
 func (p *peer) recordRoundTrip(sample time.Duration) {
 	smoothed := cmp.Or(p.roundTrip, sample)
 	p.roundTrip = smoothed + (sample-smoothed)/4
+	p.minRoundTrip = max(min(cmp.Or(p.minRoundTrip, sample), sample), 1)
 }
 
 func (p *peer) findSession(id sessionID) *session {
@@ -137,6 +143,7 @@ func (t *Transport) installSession(p *peer, established *session) {
 		p.previous = p.current
 	}
 	p.current = established
+	t.recordAnnouncement(p, established.announcement)
 	p.needsRekey = false
 	p.markReachable(t.readClock())
 	t.announceFetchOnly(p, t.readClock())
@@ -230,6 +237,7 @@ func (t *Transport) rebuildPeers() {
 	t.removeUnlistedPeers(func(p *peer) bool {
 		return t.peersByKey[p.keys[0]] != nil || slices.ContainsFunc(p.keyPairs, func(pair *keyPair) bool { return t.findLocalKey(pair.local.public[:]) == nil })
 	})
+	t.announcementRevision.Add(1)
 	t.scheduleMaintenance(0)
 }
 
@@ -280,7 +288,7 @@ func (t *Transport) updatePeer(p *peer, entry Peer) {
 // setPeerAddress keeps the current session, which works until the peer moves, and probes it.
 func (t *Transport) setPeerAddress(p *peer, address netip.AddrPort) {
 	if address = unmapAddress(address); address != p.address {
-		p.address, p.dialer = address, nil
+		p.address, p.dialer, p.minRoundTrip = address, nil, 0
 		t.startProbe(p, t.readClock())
 	}
 }

@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	// While messages are sent, one peer is drawn by stake and pinged in each surveyInterval. If the result
-	// contradicts its state, surveyPeerCount peers are. If over half of those that were reachable are silent, or over
-	// half of the others answer, and these are at least minSurveyChanges, every peer in that state is probed.
-	surveyInterval   = 500 * time.Millisecond
-	surveyPeerCount  = 12
-	minSurveyChanges = 3
+	// While messages are sent, surveyPeerCount peers are drawn by stake and pinged in each surveyInterval. If a result
+	// contradicts a peer's state, largeSurveyPeerCount are. Every reachable peer is probed once minSilentCount of one survey
+	// are silent, which is a third of a large one. Every other peer is once over half of those, and minAnsweredCount, answer.
+	surveyInterval                        = 500 * time.Millisecond
+	surveyPeerCount, largeSurveyPeerCount = 4, 12
+	minSilentCount, minAnsweredCount      = 4, 3
 	// surveyLifetime is how long after the latest message the surveys continue.
 	surveyLifetime = 10 * time.Second
 	// A survey's ping has one and a half round trips, plus surveyMargin.
@@ -53,16 +53,16 @@ func (t *Transport) advanceSurvey(now instant) instant {
 		return due
 	}
 	silentCount, answeredCount := len(s.reachable)-s.countAnswers(s.reachable), s.countAnswers(s.unreachable)
-	if silentCount >= minSurveyChanges && 2*silentCount > len(s.reachable) {
+	if silentCount >= minSilentCount {
 		t.sweepPeers(true, now)
 	}
-	if answeredCount >= minSurveyChanges && 2*answeredCount > len(s.unreachable) {
+	if answeredCount >= minAnsweredCount && 2*answeredCount > len(s.unreachable) {
 		t.sweepPeers(false, now)
 	}
-	if len(s.reachable)+len(s.unreachable) == 1 && silentCount+answeredCount == 1 {
-		t.startSurvey(surveyPeerCount, now)
+	if len(s.reachable)+len(s.unreachable) == surveyPeerCount && silentCount+answeredCount > 0 {
+		t.startSurvey(largeSurveyPeerCount, now)
 	} else {
-		t.startSurvey(1, now)
+		t.startSurvey(surveyPeerCount, now)
 	}
 	return s.due
 }
@@ -80,7 +80,7 @@ func (s *survey) countAnswers(peers []*peer) (count int) {
 func (t *Transport) startSurvey(count int, now instant) {
 	s := &t.survey
 	s.reachable, s.unreachable, s.startedAt, s.due = s.reachable[:0], s.unreachable[:0], now, now
-	if count == 1 {
+	if count == surveyPeerCount {
 		s.due += surveyInterval
 	}
 	spacing := t.scheduler.totalWeight / float64(count)

@@ -63,6 +63,18 @@ func TestVerdictOnAQuorumDoesNotSlowWithPeerCount(t *testing.T) {
 	}
 }
 
+func TestLossOfAQuorumIsNoticedWhileMostPeersAnswer(t *testing.T) {
+	const count = 200
+	synctest.Test(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(wanConditions)
+		hub, runUntil := newStar(t, network, count)
+		network.SetFilter(func(from, to int, _ []byte) bool { return from != 0 || to > count*2/5 })
+		if detectionTime := runUntil(func() bool { return 3*hub.GetUnreachableStake() > count }); detectionTime > 4*time.Second {
+			t.Errorf("detected in %s, expected at most 4 s", detectionTime)
+		}
+	})
+}
+
 func TestDataStopsForADeadMinorityOnly(t *testing.T) {
 	const peerCount = 9
 	for deadCount, expectsData := range map[int]bool{2: false, 4: true} {

@@ -112,7 +112,8 @@ type Transport struct {
 	wakeResolver chan struct{}
 
 	// slowRoundTrip is the time.Duration of GetSlowRoundTrip.
-	slowRoundTrip atomic.Int64
+	slowRoundTrip        atomic.Int64
+	announcementRevision atomic.Uint64
 
 	mutex     sync.Mutex
 	handlers  [ChannelCount]Handler
@@ -213,7 +214,7 @@ func (t *Transport) Multicast(channel Channel, to []protocol.ValidatorID, messag
 	for _, id := range to {
 		if p := t.findPeer(id); p != nil {
 			t.enqueueMessage(channel, p, queued)
-			if channel == Data {
+			if channel == Data && len(to) <= longBroadcastPeers {
 				t.scheduler.ExpediteData(p)
 			}
 		}

@@ -53,7 +53,7 @@ var controls = []struct {
 		"TestLatencyReturnsToBaselineWhileMostRelaysAreDown", CheckUsualLatency,
 	},
 	{
-		"unsubscription", "reception.go", ", Excluded: r.subscriptions.listUnsubscribed()", "",
+		"unsubscription", "sites.go", "case s.subscriptions.hasLease(id):", "case false:",
 		"TestLaggingValidatorSaysSoAndUnsubscribes", CheckLagShrinks,
 	},
 	{

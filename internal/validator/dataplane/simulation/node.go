@@ -140,7 +140,9 @@ func (n *node) performAction(action dataplane.Action) {
 	case dataplane.Send:
 		n.sendFiltered(s.nodes[action.To], action.Message, nil)
 	case dataplane.Broadcast:
-		n.sendFiltered(nil, action.Message, action.Excluded)
+		n.sendFiltered(nil, action.Message, nil)
+	case dataplane.Multicast:
+		n.sendFiltered(nil, action.Message, n.listOthersExcept(action.To))
 	case *dataplane.BuildBatch:
 		n.startJob(s.scaleCost(signatureCost+decodeCost, len(action.Transactions)), func() { n.handleEvent(n.buildBatch(action)) })
 	case *dataplane.ValidateBatch:
@@ -163,6 +165,19 @@ func (n *node) performAction(action dataplane.Action) {
 	case dataplane.ReportInvalidData:
 		n.accused = append(n.accused, s.nodes[action.Validator])
 	}
+}
+
+// listOthersExcept returns the sorted IDs of the other validators that are not in recipients.
+func (n *node) listOthersExcept(recipients []protocol.ValidatorID) (ids []protocol.ValidatorID) {
+	if len(recipients) == len(n.simulator.nodes)-1 {
+		return nil
+	}
+	for _, other := range n.simulator.nodes {
+		if other != n && !slices.Contains(recipients, other.ID) {
+			ids = append(ids, other.ID)
+		}
+	}
+	return ids
 }
 
 func (n *node) sendFiltered(to *node, message dataplane.Message, excluded []protocol.ValidatorID) {

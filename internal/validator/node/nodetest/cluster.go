@@ -47,6 +47,7 @@ type Cluster struct {
 	Endpoints []*client.Endpoint
 
 	t             *testing.T
+	sites         map[protocol.ValidatorID]string
 	configs       []node.Config
 	stopFunctions []func()
 	lastID        atomic.Uint64
@@ -73,6 +74,18 @@ func RunWithMessenger(t *testing.T, validatorCount int, senderID protocol.Valida
 
 // RunSpec is Run for the network of spec, which has the default round interval.
 func RunSpec(t *testing.T, spec devnet.Spec, configure func(protocol.ValidatorID, *node.Options), test func(*testing.T, *Cluster)) {
+	runCluster(t, spec, nil, configure, test)
+}
+
+// RunSites is RunSpec with the site setting of some validators.
+func RunSites(t *testing.T, spec devnet.Spec, sites map[protocol.ValidatorID]string, test func(*testing.T, *Cluster)) {
+	runCluster(t, spec, sites, nil, test)
+}
+
+func runCluster(
+	t *testing.T, spec devnet.Spec, sites map[protocol.ValidatorID]string,
+	configure func(protocol.ValidatorID, *node.Options), test func(*testing.T, *Cluster),
+) {
 	validatorCount := len(spec.Validators)
 	spec.Seed = 1
 	for index := range spec.Validators {
@@ -80,7 +93,7 @@ func RunSpec(t *testing.T, spec devnet.Spec, configure func(protocol.ValidatorID
 	}
 	secrets := require.Value(devnet.Generate(spec))
 	synctest.Test(t, func(t *testing.T) {
-		c := &Cluster{Secrets: secrets, Network: secrets.Genesis.Hash(), Links: transporttest.NewNetwork(wanConditions), t: t}
+		c := &Cluster{Secrets: secrets, Network: secrets.Genesis.Hash(), Links: transporttest.NewNetwork(wanConditions), t: t, sites: sites}
 		c.Endpoints, c.configs, c.stopFunctions = make([]*client.Endpoint, validatorCount), make([]node.Config, validatorCount), make([]func(), validatorCount)
 		for id := range protocol.ValidatorID(validatorCount) {
 			c.startValidator(id, configure)
@@ -99,7 +112,7 @@ func (c *Cluster) startValidator(id protocol.ValidatorID, configure func(protoco
 	directory := c.t.TempDir()
 	config := node.Config{
 		GenesisFile: filepath.Join(directory, "genesis.json"), KeyDirectory: filepath.Join(directory, "keys"), DataDirectory: filepath.Join(directory, "data"),
-		PeerAddress: "127.0.0.1:0", APIAddress: "127.0.0.1:0",
+		PeerAddress: "127.0.0.1:0", APIAddress: "127.0.0.1:0", Site: c.sites[id],
 	}
 	require.NoError(c.t, errors.Join(c.Secrets.WriteGenesis(config.GenesisFile), c.Secrets.WriteKeyDirectory(config.KeyDirectory, id), node.Init(config, c.Secrets.Genesis)))
 	c.configs[id] = config

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/validator/release"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	siteCheckInterval = 200 * time.Millisecond
+	// A sibling is remote once it has been reachable for remoteCheckCount checks, each with a ping, and no round trip
+	// was within maxSiteRoundTrip. The count lets a busy host answer one ping in time.
+	maxSiteRoundTrip, remoteCheckCount = 20 * time.Millisecond, 50
+)
+
+// siteTracker is the state of runSites.
+type siteTracker struct {
+	*node
+	// peers is as of revision and membership.
+	peers      []dataplane.SitePeer
+	revision   uint64
+	membership *membership
+	// slowCheckCounts has the siblings.
+	slowCheckCounts map[protocol.ValidatorID]int
+}
+
+// runSites gives the data plane and catch-up the sites that the peers announce, until ctx ends.
+func (n *node) runSites(ctx context.Context) {
+	tracker := &siteTracker{node: n}
+	for isRunning := true; isRunning; isRunning = sleep(ctx, siteCheckInterval) {
+		hasNewPeers := tracker.readAnnouncements()
+		if hasNewVerdict := tracker.measureSiblings(); hasNewPeers || hasNewVerdict {
+			tracker.publishSites()
+		}
+	}
+}
+
+// readAnnouncements reports whether the peers may have changed.
+func (t *siteTracker) readAnnouncements() bool {
+	revision, current := t.transport.GetAnnouncementRevision(), t.node.membership.Load()
+	if revision == t.revision && current == t.membership {
+		return false
+	}
+	t.revision, t.membership, t.peers = revision, current, nil
+	slowCheckCounts := make(map[protocol.ValidatorID]int)
+	for _, announced := range t.transport.ListAnnouncements() {
+		name := release.ParseSite([]byte(announced.Data))
+		t.peers = append(t.peers, dataplane.SitePeer{ID: announced.ID, Site: name, IsUnknown: !announced.IsKnown})
+		if name != "" && name == t.config.Site && t.isOfOwnFirm(announced.ID) {
+			slowCheckCounts[announced.ID] = t.slowCheckCounts[announced.ID]
+		}
+	}
+	t.slowCheckCounts = slowCheckCounts
+	return true
+}
+
+func (t *siteTracker) isOfOwnFirm(id protocol.ValidatorID) bool {
+	self, validators := t.membership.validator, t.membership.registry.Validators
+	return self != nil && int(id) < len(validators) && validators[id].Firm == self.Firm
+}
+
+// measureSiblings reports whether a sibling became remote or ceased to be.
+func (t *siteTracker) measureSiblings() (hasNewVerdict bool) {
+	for id, count := range t.slowCheckCounts {
+		roundTrip := t.transport.GetMinRoundTrip(id)
+		if roundTrip > 0 && roundTrip <= maxSiteRoundTrip {
+			hasNewVerdict = hasNewVerdict || count >= remoteCheckCount
+			t.slowCheckCounts[id] = 0
+			continue
+		}
+		if !t.transport.IsReachable(id) {
+			continue
+		}
+		t.transport.Probe(id)
+		t.slowCheckCounts[id]++
+		if count+1 == remoteCheckCount {
+			hasNewVerdict = true
+			t.logger.Warn("a validator with this site is not on this LAN; check the site setting of both",
+				"site", t.config.Site, "validator", id, "round_trip", roundTrip.String(), "max_round_trip", maxSiteRoundTrip.String())
+		}
+	}
+	return hasNewVerdict
+}
+
+func (t *siteTracker) publishSites() {
+	peers := slices.Clone(t.peers)
+	var distant []protocol.ValidatorID
+	for index, peer := range peers {
+		peers[index].IsRemote = t.slowCheckCounts[peer.ID] >= remoteCheckCount
+		if t.isOfOwnFirm(peer.ID) && (peer.Site != t.config.Site || peers[index].IsRemote) {
+			distant = append(distant, peer.ID)
+		}
+	}
+	t.pool.SetSites(dataplane.SitesChanged{Site: t.config.Site, Peers: peers})
+	t.fetcher.SetDistantValidators(distant)
+}

@@ -1,0 +1,58 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+func TestValidatorsFindTheirSiteAndItsFaults(t *testing.T) {
+	t.Parallel()
+	spec := devnet.NewSpec(8)
+	for index := range 4 {
+		spec.Validators[index].Firm, spec.Validators[index].Stake = 0, 200_000
+	}
+	// Validator 3 is at another site of the firm, and validator 4 is of another firm.
+	sites := map[protocol.ValidatorID]string{0: "london", 1: "london", 2: "london", 3: "leeds", 4: "london"}
+	nodetest.RunSites(t, spec, sites, func(t *testing.T, c *nodetest.Cluster) {
+		requireMetric := func(id protocol.ValidatorID, name string, expected float64) {
+			t.Helper()
+			if actual := c.ReadMetric(id, "dovetail_"+name); actual != expected {
+				t.Errorf("validator %d has %s %v, expected %v", id, name, actual, expected)
+			}
+		}
+		requireSettlement := func() {
+			t.Helper()
+			load := nodetest.Load{Duration: 3 * time.Second, Validators: []protocol.ValidatorID{0, 4}, TransferCount: 4, ReferenceBytes: 300}
+			if latency := nodetest.RequireSettled(t, c.StartLoad(load)()); latency > 2*nodetest.RoundInterval {
+				t.Errorf("a payment took %v, expected at most two rounds", latency)
+			}
+		}
+		requireMetric(0, "site_siblings", 2)
+		requireMetric(4, "site_siblings", 0)
+		requireMetric(7, "sites", 6)
+
+		// All links have a round trip of 50 ms, so the site is misconfigured.
+		time.Sleep(6 * time.Second)
+		requireMetric(0, "site_suspects", 2)
+		requireSettlement()
+
+		c.Links.SetConditions(transporttest.Conditions{Delay: time.Millisecond})
+		time.Sleep(time.Second)
+		requireMetric(0, "site_suspects", 0)
+		passedCount := c.ReadMetric(1, "dovetail_site_passed_shards_total")
+		requireSettlement()
+		if c.ReadMetric(1, "dovetail_site_passed_shards_total") == passedCount {
+			t.Error("validator 1 passed no shard on")
+		}
+
+		c.Kill(1)
+		time.Sleep(time.Second)
+		requireMetric(0, "site_suspects", 1)
+		requireSettlement()
+	})
+}

@@ -1,0 +1,53 @@
+package site
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// A suspect list costs a packet for each validator, so these intervals grow with their number.
+	minChangeInterval, changeIntervalPerValidator   = 250 * time.Millisecond, 2 * time.Millisecond
+	minRenewalInterval, renewalIntervalPerValidator = 2 * time.Second, 5 * time.Millisecond
+	listLifetimeRenewals, changeBurst               = 3, 3
+)
+
+func computeRenewalInterval(validatorCount int) time.Duration {
+	return max(minRenewalInterval, time.Duration(validatorCount)*renewalIntervalPerValidator)
+}
+
+// Publisher decides when this validator broadcasts its suspect list. A site without suspects sends none.
+type Publisher struct {
+	published   []protocol.ValidatorID
+	publishTime time.Duration
+	changes     *rate.Limiter
+}
+
+// ShouldPublish reports whether suspects is to be broadcast now, and then records that it was.
+func (p *Publisher) ShouldPublish(now time.Duration, suspects []protocol.ValidatorID, validatorCount int) bool {
+	limit := rate.Every(max(minChangeInterval, time.Duration(validatorCount)*changeIntervalPerValidator))
+	instant := time.Unix(0, int64(now))
+	if p.changes == nil {
+		p.changes = rate.NewLimiter(limit, changeBurst)
+	}
+	p.changes.SetLimitAt(instant, limit)
+	// A new suspect loses shards, and a former one only costs copies. So the latter leaves a token for the former.
+	neededTokens := 2.0
+	if slices.ContainsFunc(suspects, func(id protocol.ValidatorID) bool { return !slices.Contains(p.published, id) }) {
+		neededTokens = 1
+	}
+	isChangeDue := !slices.Equal(suspects, p.published) && p.changes.TokensAt(instant) >= neededTokens
+	isRenewalDue := len(p.published) > 0 && now-p.publishTime >= computeRenewalInterval(validatorCount)
+	if !isChangeDue && !isRenewalDue {
+		return false
+	}
+	if isChangeDue {
+		p.changes.AllowN(instant, 1)
+	}
+	p.published, p.publishTime = suspects, now
+	return true
+}
