@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -46,16 +45,18 @@ func (d *Driver) selectLibraryValidators(firm int) (ingress, fallbacks []int) {
 		return d.validators[:1], nil
 	}
 	ingress = append(ingress, remoteIngress...)
-	getRank := func(validator int) int {
+	var independent, colocated, targeted []int
+	for _, validator := range others {
 		switch {
 		case d.plan.Schedule.IsTargeted(validator):
-			return 2
+			targeted = append(targeted, validator)
 		case slices.ContainsFunc(ingress, func(other int) bool { return d.plan.GetHostIndex(other) == d.plan.GetHostIndex(validator) }):
-			return 1
+			colocated = append(colocated, validator)
+		default:
+			independent = append(independent, validator)
 		}
-		return 0
 	}
-	slices.SortStableFunc(others, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
+	others = slices.Concat(independent, colocated, targeted)
 	return ingress, others[:min(len(others), fallbackCount)]
 }
 

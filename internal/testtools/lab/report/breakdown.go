@@ -55,8 +55,9 @@ type TransferStages struct {
 func (b *builder) addTimeBreakdown() {
 	r, loadEnd := b.report, (b.end - b.start).Seconds()
 	timelines := b.buildValidatorTimelines()
-	if len(r.Faults) > 0 && r.Faults[0].StartSeconds >= minSettledSeconds {
-		r.TimeBreakdown.Interval = b.buildInterval(timelines, "Before the first fault", 0, min(r.Faults[0].StartSeconds, loadEnd))
+	// A fault also delays the transfers of the seconds before it.
+	if len(r.Faults) > 0 && r.Faults[0].StartSeconds-faultMarginBefore.Seconds() >= minSettledSeconds {
+		r.TimeBreakdown.Interval = b.buildInterval(timelines, "Before the first fault", 0, min(r.Faults[0].StartSeconds-faultMarginBefore.Seconds(), loadEnd))
 	} else {
 		r.TimeBreakdown.Interval = b.buildInterval(timelines, "The whole load", 0, loadEnd)
 	}

@@ -41,8 +41,8 @@ func TestTimeBreakdownBeforeAFault(t *testing.T) {
 	c := newOutageRun(t)
 	addSamples(c)
 	breakdown := Build(c).TimeBreakdown
-	if expected := (PhaseTimes{Phase: "applied", Count: 40, P50: 400, P90: 900, P99: 900, Max: 900}); breakdown.EndSeconds != 10 || breakdown.Phases[timing.PhaseApplied] != expected {
-		t.Errorf("until %v s, the phase is %+v, expected %+v until 10 s", breakdown.EndSeconds, breakdown.Phases[timing.PhaseApplied], expected)
+	if expected := (PhaseTimes{Phase: "applied", Count: 20, P50: 400, P90: 900, P99: 900, Max: 900}); breakdown.EndSeconds != 5 || breakdown.Phases[timing.PhaseApplied] != expected {
+		t.Errorf("until %v s, the phase is %+v, expected %+v until 5 s", breakdown.EndSeconds, breakdown.Phases[timing.PhaseApplied], expected)
 	}
 	shares := breakdown.Shares
 	if shares[history.MeasureUser].P50 != 10 || shares[history.MeasureHostSteal].P50 != 5 || shares[history.MeasureDiskSync].SlowestTenthP50 != 30 || shares[history.MeasureCount].P50 != 1000 {
@@ -56,8 +56,8 @@ func TestTimeBreakdownBeforeAFault(t *testing.T) {
 			t.Errorf("the stages are %+v, expected 300 ms to the certificate, and the total as their sum", stages)
 		}
 	}
-	if breakdown.Typical.Total > 700 || breakdown.SlowestPercent.Total < 4000 {
-		t.Errorf("the typical wait is %v ms and the slowest %v, expected half a round and the outage", breakdown.Typical.Total, breakdown.SlowestPercent.Total)
+	if breakdown.Typical.Total > 700 || breakdown.SlowestPercent.Total < 950 || breakdown.SlowestPercent.Total > 1000 {
+		t.Errorf("the typical wait is %v ms and the slowest %v, expected half a round and a round", breakdown.Typical.Total, breakdown.SlowestPercent.Total)
 	}
 }
 
@@ -72,7 +72,7 @@ func TestTimeBreakdownAfterAFaultCountsBlocksThatWereNeverApplied(t *testing.T) 
 	}
 	var markdown strings.Builder
 	require.NoError(t, result.WriteMarkdown(&markdown))
-	for _, expected := range []string{"| `applied` | 400 | 900 | 900 | 900 | 40 |", "## During fault 0 (pause): 10.0 to 14.0 s"} {
+	for _, expected := range []string{"| `applied` | 400 | 900 | 900 | 900 | 20 |", "## During fault 0 (pause): 10.0 to 14.0 s"} {
 		if !strings.Contains(markdown.String(), expected) {
 			t.Errorf("the tables lack %q:\n%s", expected, &markdown)
 		}
