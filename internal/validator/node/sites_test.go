@@ -50,6 +50,17 @@ func TestValidatorsFindTheirSiteAndItsFaults(t *testing.T) {
 			t.Error("validator 1 passed no shard on")
 		}
 
+		// Validators 2 and 3 miss some blocks. Only the former has siblings to get them from.
+		const siblingBytes = `fetch_received_bytes_total{source="own_firm"}`
+		c.Isolate(2, 3)
+		requireSettlement()
+		c.Isolate()
+		time.Sleep(2 * nodetest.RoundInterval)
+		requireMetric(3, siblingBytes, 0)
+		if c.ReadMetric(2, "dovetail_"+siblingBytes) == 0 {
+			t.Error("validator 2 fetched nothing from its siblings")
+		}
+
 		c.Kill(1)
 		time.Sleep(time.Second)
 		requireMetric(0, "site_suspects", 1)
