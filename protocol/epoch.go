@@ -22,7 +22,7 @@ type Parameters struct {
 func NewParameters(networkName string) Parameters {
 	return Parameters{
 		NetworkName:         networkName,
-		RoundIntervalMillis: 2000,
+		RoundIntervalMillis: uint32(DefaultRoundInterval.Milliseconds()),
 		EpochRounds:         1800,
 		ProposerSeats:       20,
 		CommitteeSeats:      100,

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// DefaultRoundInterval is that of new networks. A consensus rule on states depends on its value.
+const DefaultRoundInterval = 2 * time.Second
+
 // The range of set_round_interval. A change needs two epochs of rounds to take effect, so the upper bound also bounds
 // the time to correct a mistake.
 const (

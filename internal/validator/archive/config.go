@@ -13,7 +13,8 @@ import (
 
 // Limits of Config.LocalBlocks.
 const (
-	// DefaultLocalBlocks is 25 hours of 2 s rounds, so the statements of the previous day need no archive.
+	// DefaultLocalBlocks is 25 hours of 2 s rounds, so the statements of the previous day need no archive. At another
+	// interval, the default is as many blocks as span that time.
 	DefaultLocalBlocks = 45_000
 	minLocalBlocks     = 16
 )

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
@@ -29,6 +30,7 @@ type Archiver struct {
 	floor         *floorFile
 	directory     *dataDirectory
 	network       protocol.Network
+	parameters    *protocol.Parameters
 	segmentBlocks uint64
 	log           *store.Log
 	blocks        *blocklog.Log
@@ -42,7 +44,6 @@ type Archiver struct {
 	getRestartHeight func() uint64
 	// openScratchLedger opens that of a rowReplay.
 	openScratchLedger func() (*Ledger, error)
-	getEpoch          func(height uint64) uint64
 	// listHandoffHeights is that of query.Reader.
 	listHandoffHeights func(startHeight, lastHeight uint64) ([]uint64, error)
 
@@ -50,6 +51,8 @@ type Archiver struct {
 	history, local *history.History
 	// localBlocks is 0 without an archive.
 	localBlocks uint64
+	// scalesLocalBlocks makes localBlocks stand for the time that they span at the default round interval.
+	scalesLocalBlocks bool
 	// isLocationChecked means that RunHistory has compared the archive with floor.location.
 	isLocationChecked atomic.Bool
 	// suspected has the unchecked blocks that the archive had before it lost objects. Only RunHistory uses it.
@@ -102,6 +105,7 @@ func (a *Archiver) OpenArchive(config *archive.Config) error {
 	// The validators of a firm then reach a segment at different times, and most find it uploaded.
 	localBlocks := cmp.Or(config.LocalBlocks, archive.DefaultLocalBlocks)
 	a.useArchive(objects, localBlocks+rand.Uint64N(min(localBlocks, archive.DefaultLocalBlocks)/16))
+	a.scalesLocalBlocks = config.LocalBlocks == 0
 	return nil
 }
 
@@ -136,13 +140,21 @@ func (a *Archiver) requestRepair(id history.ObjectID) {
 	}
 }
 
+// countLocalBlocks returns the number of latest blocks that stay on the disk.
+func (a *Archiver) countLocalBlocks() uint64 {
+	if !a.scalesLocalBlocks {
+		return a.localBlocks
+	}
+	return a.parameters.CountRounds(&a.heads.Head().Header, time.Duration(a.localBlocks)*protocol.DefaultRoundInterval)
+}
+
 // getArchivableHeight returns the highest height that may leave the disk. A start and a rebuild execute no block up to it.
 func (a *Archiver) getArchivableHeight() uint64 {
 	if a.localBlocks == 0 {
 		return 0
 	}
 	headHeight, restartHeight := a.heads.Head().Header.Height, a.getRestartHeight()
-	height := min(headHeight-min(headHeight, a.localBlocks), restartHeight-min(restartHeight, 1), a.checkpoints.GetCertified().Height)
+	height := min(headHeight-min(headHeight, a.countLocalBlocks()), restartHeight-min(restartHeight, 1), a.checkpoints.GetCertified().Height)
 	return height - height%a.segmentBlocks
 }
 

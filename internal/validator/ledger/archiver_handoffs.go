@@ -104,7 +104,7 @@ func (w *historyWorker) fetchHandoff(ctx context.Context, height uint64) (*proto
 	if err != nil {
 		return nil, err
 	}
-	return w.peers.FetchHandoff(ctx, w.getEpoch(height), func(block *protocol.CertifiedBlock) error {
+	return w.peers.FetchHandoff(ctx, w.parameters.GetEpoch(height), func(block *protocol.CertifiedBlock) error {
 		if block.Header.Hash(w.network) != row.Hash || block.Manifest.Hash(w.network) != block.Header.ManifestHash {
 			return fmt.Errorf("the handoff is not the certified block %d", height)
 		}

@@ -29,12 +29,20 @@ func (l *Ledger) checkCheckpointError(err error) error {
 	return err
 }
 
-func (l *Ledger) startCompactor(maxDelay time.Duration) error {
+func (l *Ledger) startCompactor(isDelayed bool) error {
 	if err := l.checkpoints.PrepareStates(); err != nil {
 		return l.checkCheckpointError(fmt.Errorf("continue the change log: %w", err))
 	}
+	getMaxDelay := func() time.Duration {
+		if !isDelayed {
+			return 0
+		}
+		// A header needs a state one checkpoint interval after its checkpoint.
+		parameters := &l.genesis.Parameters
+		return time.Duration(parameters.GetCheckpointInterval()) * parameters.GetRoundInterval(&l.Head().Header) / 3
+	}
 	l.backgroundTasks.Go(func() {
-		if err := l.checkpoints.RunCompactor(l.background, maxDelay); l.background.Err() == nil {
+		if err := l.checkpoints.RunCompactor(l.background, getMaxDelay); l.background.Err() == nil {
 			_ = l.fail(l.checkCheckpointError(err))
 		}
 	})

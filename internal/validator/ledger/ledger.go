@@ -117,8 +117,8 @@ type Options struct {
 	// DeferredReplayBlocks, unless 0, is the number of blocks from which a rebuild is better served by a peer's checkpoint.
 	// See IsReplayDeferred.
 	DeferredReplayBlocks uint64
-	// MaxCompactionDelay bounds the random delay before the state of a checkpoint is written.
-	MaxCompactionDelay time.Duration
+	// DelaysCompaction adds a random delay before the state of a checkpoint is written.
+	DelaysCompaction bool
 
 	// importRemote, unless nil, follows the import of the stored checkpoints.
 	importRemote func(*statesync.Store, statesync.Index) error

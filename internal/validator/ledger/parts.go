@@ -32,7 +32,7 @@ func (l *Ledger) connectParts(missingHeights HeightRange) {
 		network: l.network, segmentBlocks: l.genesis.Parameters.GetCheckpointInterval(),
 		log: l.log, blocks: l.blocks, batches: l.batches, index: l.index, checkpoints: l.checkpoints,
 		restoreMutex: &l.restoreMutex, commitMutex: &l.commitMutex, getRestartHeight: l.indexWriter.restartHeight.Load,
-		openScratchLedger: l.openScratchLedger, getEpoch: l.genesis.Parameters.GetEpoch,
+		openScratchLedger: l.openScratchLedger, parameters: &l.genesis.Parameters,
 	}
 	l.Archiver.openLocalHistory()
 	l.Reader, l.PeerReader = l.newReader(archive.ClientReads), l.newReader(archive.PeerReads)
@@ -56,7 +56,7 @@ func (l *Ledger) newReader(class archive.ReadClass) *query.Reader {
 func (l *Ledger) newStateChecker() *stateChecker {
 	return &stateChecker{
 		lifecycle: l.lifecycle, heads: l.headTracker, index: l.index, checkpoints: l.checkpoints,
-		roundInterval: time.Duration(l.genesis.Parameters.RoundIntervalMillis) * time.Millisecond,
+		parameters: &l.genesis.Parameters,
 	}
 }
 

@@ -80,7 +80,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	if err := l.importCheckpoints(options, state.scanStart, progress); err != nil {
 		return err
 	}
-	if err := l.startCompactor(options.MaxCompactionDelay); err != nil {
+	if err := l.startCompactor(options.DelaysCompaction); err != nil {
 		return err
 	}
 	if err := l.loadRecentBatches(); err != nil {

@@ -3,9 +3,12 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -44,6 +47,20 @@ func TestExecutionRejectsAnotherRoundInterval(t *testing.T) {
 	header.RoundIntervalMillis = 250
 	if err := execution.CheckHeader(&header); !errors.Is(err, ErrInvalidBlock) {
 		t.Errorf("CheckHeader returns %v, expected ErrInvalidBlock", err)
+	}
+}
+
+func TestDefaultLocalBlocksSpan25HoursAtShortRounds(t *testing.T) {
+	keyFile := filepath.Join(t.TempDir(), "archive.key")
+	require.NoError(t, os.WriteFile(keyFile, bytes.Repeat([]byte("1"), 64), 0o600))
+	for configured, expected := range map[uint64]uint64{0: 25 * 3600 * 4, 1600: 1600} {
+		f := newFixture(t, smallLimits)
+		require.NoError(t, f.Archiver.OpenArchive(&archive.Config{Directory: archiveDirectory, KeyFile: keyFile, LocalBlocks: configured}))
+		f.RequireResult(protocol.ResultSettled, f.BuildGovernance(ledgertest.BuildIntervalChange(250)))
+		f.CommitUntil(2*ledgertest.EpochRounds + 1)
+		if actual := f.Archiver.countLocalBlocks(); actual < expected || actual > expected+expected/16 {
+			t.Errorf("local_blocks %d keeps %d blocks, expected %d and at most a sixteenth more", configured, actual, expected)
+		}
 	}
 }
 

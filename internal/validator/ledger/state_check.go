@@ -13,9 +13,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// maxCheckedRows covers a whole block at the peak load. Of a larger one a random range is checked, because a row's lookups
-// cost as much as its execution.
-const maxCheckedRows = 10_000
+// maxCheckedRowsPerSecond covers whole blocks at 4,000 transfers/s. Of a larger block a random range is checked, because
+// a row's lookups cost as much as its execution.
+const maxCheckedRowsPerSecond = 5000
 
 // balanceScrubPause precedes the first scrub of the balances, and each continuation.
 const balanceScrubPause = time.Minute
@@ -28,24 +28,27 @@ const (
 
 // stateChecker compares the index with certified checkpoints, and stops the ledger if they differ.
 type stateChecker struct {
-	lifecycle     *lifecycle
-	heads         *headTracker
-	index         *index.Index
-	checkpoints   *statesync.Store
-	roundInterval time.Duration
+	lifecycle   *lifecycle
+	heads       *headTracker
+	index       *index.Index
+	checkpoints *statesync.Store
+	parameters  *protocol.Parameters
+}
+
+func (c *stateChecker) getRoundInterval() time.Duration {
+	return c.parameters.GetRoundInterval(&c.heads.Head().Header)
 }
 
 // runStateChecks compares the index with each newly certified checkpoint. That finds wrong values with valid
 // checksums. It checks two blocks in a round's time, and nothing waits for it.
 func (c *stateChecker) runStateChecks(checked changelog.Checkpoint) {
-	pause := c.roundInterval / 2
-	for c.lifecycle.sleep(pause) {
+	for c.lifecycle.sleep(c.getRoundInterval() / 2) {
 		certified := c.checkpoints.FindCertifiedCheckpoint(c.heads.Head())
 		if certified.Height <= checked.Height {
 			continue
 		}
 		// A difference stops the ledger. Any other error is of a record that is released, or that the scrub will find.
-		_ = c.checkStoredState(checked, certified, pause)
+		_ = c.checkStoredState(checked, certified, c.getRoundInterval()/2)
 		checked = certified
 	}
 }
@@ -72,6 +75,7 @@ func (c *stateChecker) checkStoredBlock(record *statesync.Record) error {
 	if block.Hash != record.Hash || block.Timestamp != record.Timestamp || block.EndRow-block.FirstRow != uint64(len(record.Rows)) {
 		return c.lifecycle.ReportDivergence(fmt.Errorf("the row of block %d", record.Height))
 	}
+	maxCheckedRows := int(maxCheckedRowsPerSecond * c.getRoundInterval().Seconds())
 	skippedCount := rand.IntN(max(len(record.Rows)-maxCheckedRows, 0) + 1)
 	firstRow, checkedRows := block.FirstRow+uint64(skippedCount), record.Rows[skippedCount:min(len(record.Rows), skippedCount+maxCheckedRows)]
 	rows, err := c.index.ReadEntryRows(firstRow, firstRow+uint64(len(checkedRows)))

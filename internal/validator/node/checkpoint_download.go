@@ -57,7 +57,7 @@ func (d *checkpointDownload) trackCatchUp() (claimedHeight uint64) {
 // computeCheckpointLead returns the blocks by which a checkpoint must lead head. Shorter rounds keep the duration of
 // referenceLead, because a download grows with the whole history. So a validator need not lack more blocks than it has.
 func computeCheckpointLead(parameters *protocol.Parameters, head *protocol.Header, referenceLead uint64) uint64 {
-	scaledLead := parameters.CountRounds(head, time.Duration(referenceLead)*referenceRoundInterval)
+	scaledLead := parameters.CountRounds(head, time.Duration(referenceLead)*protocol.DefaultRoundInterval)
 	return max(referenceLead, min(scaledLead, head.Height))
 }
 

@@ -18,10 +18,9 @@ import (
 )
 
 const (
-	// defaultMinCheckpointLead is about 8 minutes of blocks at referenceRoundInterval. Fewer are cheaper to execute than a
+	// defaultMinCheckpointLead is about 8 minutes of blocks at the default interval. Fewer are cheaper to execute than a
 	// restart is, and leave no history to fetch.
 	defaultMinCheckpointLead = 256
-	referenceRoundInterval   = 2 * time.Second
 	checkpointPollInterval   = 500 * time.Millisecond
 	// After a download has failed, catch-up runs for catchUpTimeFactor times as long as that was stalled.
 	catchUpTimeFactor = 10

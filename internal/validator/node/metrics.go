@@ -138,7 +138,7 @@ func (c stateCollector) collectHealth(sink metricSink) {
 		sink.addGauge("height", "Height of the latest applied block.", float64(c.node.ledger.Head().Header.Height))
 	}
 	sink.addGauge("block_age_seconds", "Time since the latest block was applied.", float64(diagnosis.BlockAgeMillis)/1000)
-	sink.addGauge("round_interval_seconds", "Round interval of the network.", float64(c.node.parameters.RoundIntervalMillis)/1000)
+	sink.addGauge("round_interval_seconds", "Round interval of the network.", c.node.getRoundInterval().Seconds())
 	sink.addGauge("lag_blocks", "Certified blocks not yet applied.", float64(diagnosis.LagBlocks))
 	sink.addGauge("reachable_stake_ratio", "Share of stake that answers, this validator included.", float64(diagnosis.ReachableStake)/float64(diagnosis.TotalStake))
 	sink.addGauge("beacon_reachable_shares", "Beacon shares of firms with a reachable validator.", float64(diagnosis.Beacon.ReachableShares))

@@ -61,9 +61,9 @@ func (c *catalog) findBase(height uint64) int {
 
 // RunCompactor writes each state once the change log has reached it. It returns when ctx ends, or with the first error.
 //
-// Each state starts after a random time up to maxDelay, or as soon as it is awaited. Validators that share a disk would
+// Each state starts after a random time up to getMaxDelay(), or as soon as it is awaited. Validators that share a disk would
 // otherwise all sync their files at once, and delay their votes. See journal/one-host-efficiency.md.
-func (s *Store) RunCompactor(ctx context.Context, maxDelay time.Duration) (err error) {
+func (s *Store) RunCompactor(ctx context.Context, getMaxDelay func() time.Duration) (err error) {
 	defer func() { s.updateShared(func() { s.compactorErr = err }) }()
 	current := s.getShared()
 	last := *current.getLastState()
@@ -81,13 +81,14 @@ func (s *Store) RunCompactor(ctx context.Context, maxDelay time.Duration) (err e
 			return err
 		}
 		if last.isFollowedAt(next) {
-			state := State{
-				Changes: next, PreviousChanges: examined, PreviousHash: last.hash(s.network),
-				FromHeight: s.getNextFromHeight(&last, next.Height),
+			fromHeight, err := s.computeNextFromHeight(&last, next.Height)
+			if err != nil {
+				return fmt.Errorf("read the state at height %d: %w", last.Changes.Height, err)
 			}
+			state := State{Changes: next, PreviousChanges: examined, PreviousHash: last.hash(s.network), FromHeight: fromHeight}
 			s.raiseKnownHeight(state.FromHeight - 1)
 			select {
-			case <-time.After(rand.N(maxDelay + 1)):
+			case <-time.After(rand.N(getMaxDelay() + 1)):
 			case <-s.isAwaited:
 			case <-ctx.Done():
 				return ctx.Err()

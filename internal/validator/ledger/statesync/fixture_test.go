@@ -37,7 +37,8 @@ var getTestGenesis = sync.OnceValue(func() *protocol.Genesis {
 type testHistory struct {
 	blockTransfers, accountCount, blockStateRows int
 	// version5Height, unless 0, is that of the first block of version 5.
-	version5Height uint64
+	version5Height      uint64
+	roundIntervalMillis uint32
 }
 
 func (h testHistory) generateRows(height uint64) []execution.Row {
@@ -90,7 +91,7 @@ func (v *testValidator) startCompactor() *testValidator {
 	require.NoError(v.t, v.PrepareStates())
 	ctx, cancel := context.WithCancel(context.Background())
 	var compactor sync.WaitGroup
-	compactor.Go(func() { _ = v.RunCompactor(ctx, time.Hour) }) // GetCheckpointHash returns its error.
+	compactor.Go(func() { _ = v.RunCompactor(ctx, func() time.Duration { return time.Hour }) }) // GetCheckpointHash returns its error.
 	v.stopCompactor = func() {
 		cancel()
 		compactor.Wait()
@@ -104,6 +105,7 @@ func (v *testValidator) applyBlocks(history testHistory, lastHeight uint64) (has
 		height := v.height + 1
 		hash := require.Value(v.GetCheckpointHash(v.t.Context(), height, v.registry.Schedule))
 		head := &execution.Head{Header: protocol.Header{Version: history.getVersion(height), Height: height, CheckpointHash: hash}, Registry: v.registry}
+		head.Header.RoundIntervalMillis = history.roundIntervalMillis
 		executed := &execution.Execution{
 			Version: head.Header.Version, Height: height, Rows: history.generateRows(height), StateChanges: history.generateStateChanges(height),
 		}

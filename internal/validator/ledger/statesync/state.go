@@ -18,7 +18,7 @@ const (
 	// transfer pays for rewriting at most about 9 balances, however many there are.
 	changeBytesPerBalance = 8
 	// Headers commit to a state one block later for each balancesPerBlock balances of the one before. So validators have
-	// time to write a table of any size.
+	// time to write a table of any size. From version 5, shorter rounds than the default keep the duration of that delay.
 	balancesPerBlock = 1 << 20
 )
 
@@ -61,10 +61,21 @@ func (t *State) isFollowedAt(checkpoint changelog.Checkpoint) bool {
 	return checkpoint.Height > t.FromHeight && checkpoint.ByteCount-t.Changes.ByteCount >= t.BalanceCount*changeBytesPerBalance
 }
 
-// getNextFromHeight returns the FromHeight of the state at height, which follows previous.
-func (s *Store) getNextFromHeight(previous *State, height uint64) uint64 {
+// computeNextFromHeight returns the FromHeight of the state at height, which follows previous.
+func (s *Store) computeNextFromHeight(previous *State, height uint64) (uint64, error) {
+	if previous.Changes.Height == 0 {
+		return height, nil
+	}
+	table, err := s.readTable(previous)
+	if err != nil {
+		return 0, err
+	}
+	delayFactor := uint64(1)
+	if header := &table.head.header; header.Version.Rules().CommitsRoundInterval {
+		delayFactor = s.parameters.CountRounds(header, protocol.DefaultRoundInterval)
+	}
 	interval := s.parameters.GetCheckpointInterval()
-	return height + previous.BalanceCount/s.balancesPerBlock/interval*interval
+	return height + previous.BalanceCount*delayFactor/s.balancesPerBlock/interval*interval, nil
 }
 
 // Manifest is what the CheckpointHash of a header commits to. Without Rules.CommitsState, its State is zero.

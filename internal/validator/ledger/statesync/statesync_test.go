@@ -55,6 +55,21 @@ func TestSyncFromEveryCheckpointContinuesLikeExecution(t *testing.T) {
 	}
 }
 
+func TestStateDelayKeepsItsDurationAtShortRounds(t *testing.T) {
+	t.Parallel()
+	// 400 accounts give a delay of 4 blocks at the default interval.
+	for roundIntervalMillis, expected := range map[uint32]uint64{0: 4, 10_000: 4, 250: 32} {
+		history := testHistory{blockTransfers: 1000, accountCount: 400, version5Height: 1, roundIntervalMillis: roundIntervalMillis}
+		peer := startPeer(t, history, 52)
+		if state := peer.findHeadManifest().State; state.FromHeight-state.Changes.Height != expected {
+			t.Errorf("at round_interval_ms %d the state of height %d has FromHeight %d, expected a delay of %d", roundIntervalMillis, state.Changes.Height, state.FromHeight, expected)
+		}
+		v := newTestValidator(t, memfs.New())
+		require.NoError(t, v.ImportRemote(t.Context(), v, newTestRemote(peer)))
+		v.startCompactor().requireSameLedger(startPeer(t, history, 0), history, 88)
+	}
+}
+
 func TestSyncDownloadsEachKeyAndBalanceOnce(t *testing.T) {
 	t.Parallel()
 	history := testHistory{blockTransfers: 5000, accountCount: 20_000}
