@@ -369,7 +369,7 @@ func (r *run) applyFaults(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, occurrence := range r.plan.Schedule.Occurrences {
-		if occurrence.Action != scenario.ActionChangeStake {
+		if !occurrence.Action.IsProposal() {
 			group.Go(func() {
 				r.recordFaultError(&occurrence, r.cluster.ApplyFault(ctx, &occurrence, r.driver.FindProposer))
 				r.driver.WatchCatchUp(ctx, occurrence.Targets)
@@ -387,11 +387,11 @@ func (r *run) applyFaults(ctx context.Context) {
 		firstSequence++
 		group.Go(func() { r.driver.RunSettlements(ctx) })
 	}
-	for index, change := range r.plan.StakeChanges {
+	for index, change := range r.plan.Proposals {
 		if r.HostIndex != 0 || !r.clock.SleepUntil(ctx, change.Occurrence.Start) {
 			return
 		}
-		result, err := r.driver.SubmitProposal(ctx, protocol.Proposal{Sequence: firstSequence + uint64(index), Description: "change_stake", Actions: change.Actions})
+		result, err := r.driver.SubmitProposal(ctx, protocol.Proposal{Sequence: firstSequence + uint64(index), Description: string(change.Occurrence.Action), Actions: change.Actions})
 		if err == nil && result != protocol.ResultSettled {
 			err = fmt.Errorf("the proposal's result is %s", result)
 		}

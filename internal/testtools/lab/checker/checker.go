@@ -36,8 +36,9 @@ const (
 	PromiseNoExit            Promise = "no_unexpected_exit"
 	PromiseResolved          Promise = "transfers_resolve"
 	PromiseCaughtUp          Promise = "validators_catch_up"
-	PromiseRecovery          Promise = "latency_recovers"       // package report applies it
-	PromiseUpgradeInterval   Promise = "upgrade_keeps_interval" // package report applies it
+	PromiseRecovery          Promise = "latency_recovers"         // package report applies it
+	PromiseUpgradeInterval   Promise = "upgrade_keeps_interval"   // package report applies it
+	PromiseIntervalChange    Promise = "interval_changes_on_time" // package report applies it
 	PromiseRunCompleted      Promise = "run_completed"
 )
 

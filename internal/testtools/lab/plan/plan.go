@@ -40,8 +40,8 @@ type Plan struct {
 	Secrets  *devnet.Network
 	Genesis  *protocol.Genesis
 	Network  protocol.Network
-	// StakeChanges has one element for each change_stake occurrence, in order.
-	StakeChanges []StakeChange
+	// Proposals has one element for each change_stake or set_round_interval occurrence, in order.
+	Proposals []Proposal
 	// Agent is the settlement agent that the first proposal appoints, or nil without load.settlements_per_s.
 	Agent       *protocol.SettlementAgent
 	hostIndexes []int // by validator
@@ -78,7 +78,7 @@ func New(s *scenario.Scenario, topology Topology) (*Plan, error) {
 	if s.Load.SettlementsPerSecond > 0 {
 		p.Agent = p.Workload.BuildAgent(keys.GetPublicKey(p.Secrets.Firms[0].Payment), p.Schedule.End)
 	}
-	return p, p.planStakeChanges()
+	return p, p.planProposals()
 }
 
 // assignHosts gives each group of colocated validators to the host that has the fewest validators so far, because

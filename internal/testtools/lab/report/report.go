@@ -204,6 +204,7 @@ func Build(c *checker.Checker) *Report {
 	b.addFinalLatency()
 	b.addRounds()
 	b.checkUpgradeInterval()
+	b.checkIntervalChanges()
 	b.addLoadPhases()
 	b.addResources()
 	b.addTimeBreakdown()

@@ -96,7 +96,7 @@ func (b *builder) addFaults() {
 			targets, stakeShare = history.ListFrozenValidators(freezes), b.computePeakFrozenShare(freezes)
 		}
 		fault.StakeShare, fault.ValidatorCount, fault.targets = roundToDigits(stakeShare, 4), len(targets), targets
-		if occurrence.Action != scenario.ActionChangeStake {
+		if !occurrence.Action.IsProposal() {
 			fault.CatchUpMillis = b.computeCatchUp(targets, end)
 		}
 		all, firms, worstP99 := b.measureFirms(time.Duration(start)*time.Millisecond, time.Duration(end)*time.Millisecond)

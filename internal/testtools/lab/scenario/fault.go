@@ -21,9 +21,11 @@ const (
 	ActionByzantine      Action = "byzantine"
 	ActionTwins          Action = "twins"
 	ActionChangeStake    Action = "change_stake"
+
+	ActionSetRoundInterval Action = "set_round_interval"
 )
 
-// Actions lists every action but ActionUnmountArchive, which needs an archive.
+// Actions lists every action but ActionUnmountArchive, which needs an archive, and ActionSetRoundInterval, which needs time.
 var Actions = []Action{
 	ActionKill, ActionPowerLoss, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk, ActionCorruptDisk,
 	ActionDiskFull, ActionDegradeNetwork, ActionLimitCPU, ActionPauseRoles, ActionClockSkew, ActionByzantine, ActionTwins, ActionChangeStake,
@@ -31,6 +33,9 @@ var Actions = []Action{
 
 // IsDishonest reports whether the action makes its targets faulty validators.
 func (a Action) IsDishonest() bool { return a == ActionByzantine || a == ActionTwins }
+
+// IsProposal reports whether governance applies the action.
+func (a Action) IsProposal() bool { return a == ActionChangeStake || a == ActionSetRoundInterval }
 
 // Behavior is what the target of ActionByzantine does.
 type Behavior string
@@ -76,6 +81,10 @@ type Fault struct {
 	Factor   float64  `json:"factor,omitzero"`
 	Cores    int      `json:"cores,omitzero"`
 	Reaction Millis   `json:"reaction_ms,omitzero"`
+
+	RoundInterval Millis `json:"round_interval_ms,omitzero"`
+	// MaxLateness, unless 0, bounds the time by which a block exceeds the interval, from At to the end of the load.
+	MaxLateness Millis `json:"max_lateness_ms,omitzero"`
 }
 
 // LinkOverride holds the link properties that ActionDegradeNetwork replaces. Nil keeps the scenario's.

@@ -51,8 +51,8 @@ func (s *Scenario) validateUpgrade() error {
 	if s.Load.SettlementsPerSecond > 0 {
 		errs = append(errs, errors.New("upgrade cannot be combined with load.settlements_per_s, because both submit the first proposal"))
 	}
-	if slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action == ActionChangeStake }) {
-		errs = append(errs, fmt.Errorf("upgrade cannot be combined with action %s, because both submit the first proposal", ActionChangeStake))
+	if index := slices.IndexFunc(s.Faults, func(fault Fault) bool { return fault.Action.IsProposal() }); index >= 0 {
+		errs = append(errs, fmt.Errorf("upgrade cannot be combined with action %s, because both submit the first proposal", s.Faults[index].Action))
 	}
 	if s.Load.Client == ClientConnector {
 		errs = append(errs, fmt.Errorf("upgrade cannot be combined with load.client %q, whose encryption keys need the latest version", ClientConnector))

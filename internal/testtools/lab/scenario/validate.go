@@ -117,7 +117,7 @@ func (s *Scenario) validateFault(fault *Fault) error {
 	errs := []error{
 		checkRange("at_s", fault.At, 0, maxSeconds),
 		checkRange("duration_s", fault.Duration, 0, maxSeconds),
-		checkChoice("action", fault.Action, append(slices.Clip(Actions), ActionUnmountArchive)...),
+		checkChoice("action", fault.Action, append(slices.Clip(Actions), ActionUnmountArchive, ActionSetRoundInterval)...),
 		checkRange("repeat", fault.Repeat, 0, 10_000),
 		s.validateTarget(&fault.Target),
 	}
@@ -137,6 +137,8 @@ func (s *Scenario) validateFault(fault *Fault) error {
 		{"offset_ms", ActionClockSkew, fault.Offset != 0, true},
 		{"behavior", ActionByzantine, fault.Behavior != "", true},
 		{"factor", ActionChangeStake, fault.Factor != 0, true},
+		{"round_interval_ms", ActionSetRoundInterval, fault.RoundInterval != 0, true},
+		{"max_lateness_ms", ActionSetRoundInterval, fault.MaxLateness != 0, false},
 	} {
 		if extra.isSet && fault.Action != extra.action {
 			errs = append(errs, fmt.Errorf("%s is only for action %s", extra.field, extra.action))
@@ -169,7 +171,17 @@ func (s *Scenario) validateFault(fault *Fault) error {
 		errs = append(errs, checkChoice("behavior", fault.Behavior, Behaviors...))
 	}
 	if fault.Action == ActionChangeStake {
-		errs = append(errs, checkRange("factor", fault.Factor, 0.001, 100), checkRange("duration_s", fault.Duration, 0, 0))
+		errs = append(errs, checkRange("factor", fault.Factor, 0.001, 100))
+	}
+	if fault.Action == ActionSetRoundInterval {
+		errs = append(errs, checkRange("round_interval_ms", fault.RoundInterval, protocol.LowestRoundIntervalMillis, protocol.HighestRoundIntervalMillis),
+			checkRange("max_lateness_ms", fault.MaxLateness, 0, maxMillis))
+		if !fault.Target.All {
+			errs = append(errs, fmt.Errorf("action %s needs target.all", fault.Action))
+		}
+	}
+	if fault.Action.IsProposal() {
+		errs = append(errs, checkRange("duration_s", fault.Duration, 0, 0))
 	}
 	// These actions need their targets before the fault begins.
 	if fault.Target.Role == RoleProposer && (fault.Action.IsDishonest() || fault.Action == ActionRestoreOldDisk || fault.Action == ActionChangeStake) {

@@ -14,8 +14,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
-// StakeChange is the governance proposal of one change_stake occurrence.
-type StakeChange struct {
+// Proposal is the governance proposal of one change_stake or set_round_interval occurrence.
+type Proposal struct {
 	Occurrence *scenario.Occurrence
 	Actions    []protocol.Action
 
@@ -24,11 +24,15 @@ type StakeChange struct {
 	shares map[protocol.FirmID][]keys.Share
 }
 
-func (p *Plan) planStakeChanges() error {
+func (p *Plan) planProposals() error {
 	snapshot := protocol.Snapshot{Validators: slices.Clone(p.Genesis.Snapshot.Validators), Beacon: p.Genesis.Snapshot.Beacon}
 	random := rand.NewChaCha8(p.Scenario.DeriveSeed("beacon keys"))
 	for index := range p.Schedule.Occurrences {
-		change := StakeChange{Occurrence: &p.Schedule.Occurrences[index]}
+		change := Proposal{Occurrence: &p.Schedule.Occurrences[index]}
+		if change.Occurrence.Action == scenario.ActionSetRoundInterval {
+			change.Actions = []protocol.Action{{Type: protocol.ActionSetRoundInterval, RoundIntervalMillis: uint32(change.Occurrence.RoundInterval)}}
+			p.Proposals = append(p.Proposals, change)
+		}
 		if change.Occurrence.Action != scenario.ActionChangeStake || len(change.Occurrence.Targets) == 0 {
 			continue
 		}
@@ -45,7 +49,7 @@ func (p *Plan) planStakeChanges() error {
 			snapshot.Beacon, change.beacon, change.shares = beacon, &beacon, shares
 			change.Actions = append(change.Actions, protocol.Action{Type: protocol.ActionSetBeaconKey, Beacon: beacon})
 		}
-		p.StakeChanges = append(p.StakeChanges, change)
+		p.Proposals = append(p.Proposals, change)
 	}
 	return nil
 }
@@ -55,7 +59,7 @@ func (p *Plan) WriteKeyDirectory(directory string, validator int) error {
 	if err := p.Secrets.WriteKeyDirectory(directory, protocol.ValidatorID(validator)); err != nil {
 		return err
 	}
-	for _, change := range p.StakeChanges {
+	for _, change := range p.Proposals {
 		if shares := change.shares[protocol.FirmID(p.Layout.Validators[validator].Firm)]; len(shares) > 0 {
 			if _, err := keys.WriteShares(directory, change.beacon, shares); err != nil {
 				return err
@@ -70,7 +74,7 @@ func (p *Plan) SignSeed(beacon *protocol.BeaconKey, epoch uint64, accumulator pr
 	var signatures []bls.SignatureShare
 	for id, firm := range p.Secrets.Firms {
 		shares := firm.Shares
-		for _, change := range p.StakeChanges {
+		for _, change := range p.Proposals {
 			if change.beacon != nil && change.beacon.Commitments[0] == beacon.Commitments[0] {
 				shares = change.shares[protocol.FirmID(id)]
 			}
