@@ -126,10 +126,8 @@ func openNode(ctx context.Context, config Config, options Options, use func(*nod
 		return fmt.Errorf("key_directory: %w", err)
 	}
 	options.Logger.Info("opening data directory", "data_directory", config.DataDirectory)
-	// A header needs a state one checkpoint interval after its checkpoint.
-	checkpointTime := time.Duration(genesis.Parameters.GetCheckpointInterval()) * time.Duration(genesis.Parameters.RoundIntervalMillis) * time.Millisecond
 	store, err := ledger.OpenWithOptions(options.FS, config.DataDirectory, genesis, ledger.Options{
-		Logger: options.Logger, Context: ctx, DeferredReplayBlocks: options.getDeferredReplayBlocks(), MaxCompactionDelay: checkpointTime / 3,
+		Logger: options.Logger, Context: ctx, DeferredReplayBlocks: options.getDeferredReplayBlocks(), DelaysCompaction: true,
 	})
 	if errors.Is(err, ledger.ErrClosed) && ctx.Err() != nil {
 		return nil
