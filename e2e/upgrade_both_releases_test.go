@@ -166,12 +166,11 @@ func TestConnectorsOfBothReleasesPayOnce(t *testing.T) {
 var rowOutcomePattern = regexp.MustCompile(`"id":"[^"]*"|"status":"[^"]*"|"position":\{.*?\}`)
 
 // settleFile repeats a payment file with one release until every row has settled, and returns the IDs and positions.
-// Concurrent runs of a batch may refuse each other. The previous release cannot compare an encrypted reference,
-// so it refuses such a row, and this release then finishes the file.
+// Concurrent runs of a batch may refuse each other.
 func (b *bothReleases) settleFile(release int, flags string, isEncrypted bool) (outcomes string) {
 	waitUntil(b, func() error {
 		command := b.buildCommand("transfer send --devnet net --json %s", flags)
-		if release == 1 && !isEncrypted {
+		if !isEncrypted {
 			command.Args = append(command.Args, "--plaintext-references")
 		}
 		var errorOutput bytes.Buffer
@@ -179,9 +178,6 @@ func (b *bothReleases) settleFile(release int, flags string, isEncrypted bool) (
 		output, err := command.Output()
 		// Status 6 means that an earlier run has paid every row.
 		if status := command.ProcessState.ExitCode(); status != 0 && status != 6 {
-			if isEncrypted && strings.Contains(errorOutput.String(), "already paid") {
-				release = 1
-			}
 			return fmt.Errorf("release %d with %s: %w: %s", release, flags, err, &errorOutput)
 		}
 		outcomes = strings.Join(rowOutcomePattern.FindAllString(string(output), -1), " ")

@@ -16,7 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// A run of commit ec07d0b is interrupted with all rows in flight, and this release repeats it before they settle.
+// A run of the previous release is interrupted with all rows in flight, and this release repeats it before they settle.
 func TestBothReleasesPayAFileOnce(t *testing.T) {
 	if *previousReleaseDirectory == "" {
 		t.Skip("needs -previous-release")
@@ -57,10 +57,7 @@ func TestBothReleasesPayAFileOnce(t *testing.T) {
 					t.Fatalf("the rerun has error %v, expected 2 settled rows: %s", err, &output)
 				}
 				requireStatus(buildRun(*binary, ""), 6)
-				// The earlier release cannot compare an encrypted reference, so it may refuse the file.
-				if err := buildRun(earlier, "").Run(); err == nil {
-					t.Fatal("the earlier release paid rows of the paid file")
-				}
+				requireStatus(buildRun(earlier, ""), 6)
 				if balance := n.getBalance(n.urls[0], protocol.NewAccountID(1, 1)); balance != devnet.InitialBalance+paid {
 					t.Fatalf("the payee received %d, expected %d", balance-devnet.InitialBalance, paid)
 				}

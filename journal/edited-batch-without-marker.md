@@ -12,11 +12,25 @@ If no row has a position, the file looks like a new batch, and every first run s
 
 **Tried: confining the search by protocol version.** ec07d0b's validator supports only versions 1 and 2, but its command is an ordinary client. On a network whose genesis has version 3, it paid a batch with the public genesis file and with the members' one. Its transactions have the format of every other client, and its IDs are version 4 UUIDs like any UETR. So no genesis, version or format excludes it, and no validator can refuse it without refusing programs that must keep working. A firm's first marker excludes nothing either, because another machine may still run it.
 
-**Still open** (`unmarked-batch-fully-edited`), without the record and without an unchanged row that has a position:
+**What the search left open,** without the record and without an unchanged row that has a position:
 
 - The earlier rows are all in flight. No fix is possible: until one arrives, the ledger and the machine are in the same state as for a new batch, so whatever refuses this file refuses every first run. A wait does not help, because nothing limits when a suspended ec07d0b signs.
 - The payment is beyond the search. An ID is a digest of the name and the row, so testing a name takes one digest for each past debit, and no index or summary can replace that. At the API's 100,000 movements a second, that is minutes for each day of a large firm, before every first run. Refusing after a limit would refuse every new batch of such a firm.
 
-**Cost.** Resuming such a batch without its record reads the feed and waits for one expiry. The first run of a file without an `id` column has no bound on its time. With 1,936 archived blocks of one account in S3 at 20 ms and an empty cache, it took 16 s. The feed has no limit on blocks, as in 6024621, so a firm with sparse archived payments can wait longer. At protocol version 1, the list of rejections scans all firms' entries of the last 32,752 blocks. The run needs `--new-rows` while history that it reaches is unavailable.
+**Cost of the search.** Resuming such a batch without its record reads the feed and waits for one expiry. The first run of a file without an `id` column has no bound on its time. With 1,936 archived blocks of one account in S3 at 20 ms and an empty cache, it took 16 s. The feed has no limit on blocks, as in 6024621, so a firm with sparse archived payments can wait longer. At protocol version 1, the list of rejections scans all firms' entries of the last 32,752 blocks. The run needs `--new-rows` while history that it reaches is unavailable.
 
-**Tests.** `TestEditedRowOfAnUnmarkedBatchIsFoundBehindManyPayments`, `TestUnmarkedBatchWhoseEveryRowIsEditedIsNotPaidAgain`, `TestOldRetryOfAnUnmarkedBatchIsFound`, `TestUnmarkedBatchInASlowArchiveIsNotPaidAgain`, `TestStalledFeedIsNoNegativeResult`, `TestUnreadableStatementIsNoNegativeResult`. `TestUnmarkedBatchInFlightIsNotPaidAgain` and `TestUnmarkedBatchBeyondTheSearchIsNotPaidAgain` are expected to fail.
+## The search is replaced by a refusal
+
+Since no search can close those two cases, it is deleted. On a network whose block 1 has version 1 or 2, a file without `id` that has no marker, record or certified row is refused until
+`--unmarked-batches-closed` confirms that its batch is new. Its first marker keeps that declaration. A certified row still leads to a read of the whole feed, which is complete or refuses.
+
+| Other option | Why not |
+| --- | --- |
+| Refuse on every network | Also covers the old command on a later network, but every new user's first file would be refused because of a release that the network never had |
+| One declaration for each firm, in the ledger | Scripts need no new flag, but a person who later edits an old batch gets no refusal |
+| Read the version from the genesis file | The public copy lacks it |
+
+**Limit.** The command of ec07d0b is no longer supported, and nothing finds its batch on a network that began at version 3 or later. A first run reads one block, which may be archived; the flag skips that.
+The code that let this release run beside ec07d0b went too: rows without a marker through its validator, single lookups, and the connector's `PDNG` in place of `RJCT` before version 3.
+
+**Tests.** `TestUnmarkedBatchWhoseEveryRowIsEditedIsNotPaidAgain`, `TestFirstRunOnALaterNetworkReadsNoMovements`, `TestEditedRowOfAnUnmarkedBatchIsFoundBehindManyPayments`.

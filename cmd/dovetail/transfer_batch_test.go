@@ -2,13 +2,11 @@ package main
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
-	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // writePayroll pays 1.00 USD to each of employeeCount employees, whose number idFormat turns into an id.
@@ -145,20 +143,6 @@ func TestRejectionIsNotReportedWhileItsRetryMaySettle(t *testing.T) {
 	}
 	f.deliverTransactions(retry)
 	f.expect(sendJanuary, exitAlreadyPaid)
-}
-
-func TestFileIsPaidThroughAValidatorWithoutTheLookupRoute(t *testing.T) {
-	t.Parallel()
-	f := newPaymentFixture(t)
-	defer f.startProxy(func(_ http.ResponseWriter, request *http.Request, _ []*protocol.Transaction) bool {
-		request.URL.Path = strings.Replace(request.URL.Path, "/lookup", "/unknown", 1)
-		request.Header.Del("Prefer")
-		return true
-	})()
-	f.writeEqualPayments("a", "b")
-	f.expect(sendJanuary, 0)
-	f.expect(sendJanuary+onOtherMachine, exitAlreadyPaid)
-	f.expectPaid("a", "b")
 }
 
 func TestTypographicPunctuationIsTheSameBatchName(t *testing.T) {

@@ -99,6 +99,7 @@ runs had already paid every row of the file, so that this run paid nothing.`,
 	flags.StringVar(&options.runOptions.RecordDirectory, "batch-dir", "", "`directory` that records the IDs of each --batch (default: dovetail/batches in the user's configuration directory)")
 	flags.BoolVar(&options.runOptions.ShouldRetryRejected, "retry-rejected", false, "send the rows that an earlier run got rejected again, such as after insufficient_funds")
 	flags.BoolVar(&options.runOptions.HasEarlierRunEnded, "earlier-run-ended", false, "confirm that no process of an earlier release still runs this batch; the command then waits for --expiry")
+	flags.BoolVar(&options.runOptions.AreUnmarkedBatchesClosed, "unmarked-batches-closed", false, "on a network that began at protocol version 1 or 2, confirm that no release of that time ran this --batch")
 	flags.StringVar(&options.fileOptions.Encoding, "encoding", "utf-8", "`name` of the file's character encoding, such as windows-1252")
 	flags.StringArrayVar(&options.fileOptions.IgnoredColumns, "ignore-column", nil, "`name` of a column that has no effect on the payments; repeat it for others")
 	flags.IntVar(&options.fileOptions.ControlCount, "control-count", 0, "expected `number` of rows")
@@ -111,7 +112,7 @@ runs had already paid every row of the file, so that this run paid nothing.`,
 	for _, name := range []string{"from", "reference", "id"} {
 		command.MarkFlagsMutuallyExclusive(name, "file")
 	}
-	for _, name := range []string{"batch", "results", "new-rows", "batch-dir", "retry-rejected", "earlier-run-ended", "encoding", "ignore-column", "control-count", "control-total"} {
+	for _, name := range []string{"batch", "results", "new-rows", "batch-dir", "retry-rejected", "earlier-run-ended", "unmarked-batches-closed", "encoding", "ignore-column", "control-count", "control-total"} {
 		command.MarkFlagsMutuallyExclusive(name, "from")
 	}
 	return command
@@ -304,8 +305,6 @@ func mayHideEarlierSubmission(outcome *client.Outcome) bool {
 	return outcome.Code.IsRetryable() || slices.Contains([]client.Code{
 		client.CodeUnauthenticated, client.CodeForbidden, client.CodeWrongNetwork, client.CodeUnauthorizedKey, client.CodeInvalidSignature,
 		client.CodeUnsupportedVersion, client.CodeInvalidRequest, client.CodeUnknownRoute,
-		// Only a validator of commit ec07d0b, which ignores client.PreferCertification, refuses such a transfer.
-		client.CodeUnknownDebitAccount, client.CodeUnknownCreditAccount, client.CodeCurrencyMismatch,
 	}, outcome.Code)
 }
 

@@ -160,19 +160,15 @@ func TestUUIDKeyIsCaseInsensitive(t *testing.T) {
 	}
 }
 
-func TestDocumentThatAReleasedConnectorMayPayIsNoClientError(t *testing.T) {
-	for version, expectedStatus := range map[protocol.Version]int{protocol.Version2: http.StatusServiceUnavailable, protocol.GetLatestVersion(): http.StatusBadRequest} {
-		t.Run(version.String(), func(t *testing.T) {
-			spec := devnet.NewSpec(4)
-			spec.ProtocolVersion = version
-			runFixtureWithSpec(t, spec, func(f *fixture) {
-				var attributes strings.Builder
-				for index := range 65 {
-					fmt.Fprintf(&attributes, ` xmlns:n%d="urn:n"`, index)
-				}
-				message := editMessage(buildCreditTransfer(buildTransaction(1, "5")), "<Dbtr>", "<Dbtr"+attributes.String()+">")
-				f.newConnector(0).requireResponse("/v1/iso20022", message, expectedStatus, "65 attributes")
-			})
-		})
-	}
+func TestDocumentBeyondTheAttributeLimitIsAClientErrorAtProtocolVersion2(t *testing.T) {
+	spec := devnet.NewSpec(4)
+	spec.ProtocolVersion = protocol.Version2
+	runFixtureWithSpec(t, spec, func(f *fixture) {
+		var attributes strings.Builder
+		for index := range 65 {
+			fmt.Fprintf(&attributes, ` xmlns:n%d="urn:n"`, index)
+		}
+		message := editMessage(buildCreditTransfer(buildTransaction(1, "5")), "<Dbtr>", "<Dbtr"+attributes.String()+">")
+		f.newConnector(0).requireResponse("/v1/iso20022", message, http.StatusBadRequest, "65 attributes")
+	})
 }

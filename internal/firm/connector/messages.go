@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -42,36 +40,6 @@ func convertReason(reason *iso20022.Reason) *outcome {
 	return result
 }
 
-// newerRefusalCodes are those with which this release refuses some transactions that the connector of ec07d0b pays.
-var newerRefusalCodes = []iso20022.ReasonCode{
-	iso20022.ReasonInvalidFormat, iso20022.ReasonElementNotAllowed, iso20022.ReasonMissingElement, iso20022.ReasonInvalidDate,
-	iso20022.ReasonDeadlinePassed, iso20022.ReasonInvalidDebtorBank, iso20022.ReasonInvalidCreditorBank,
-}
-
-func (c *Connector) isVersion3Active(call *call) bool {
-	if c.monitor.health.Load().activeVersion.IsAfter(protocol.Version2) {
-		return true
-	}
-	ctx, cancel := call.newContext(ledgerReadTimeout)
-	defer cancel()
-	status, err := c.ledger.GetStatus(ctx)
-	return err == nil && status.ProtocolVersion.IsAfter(protocol.Version2)
-}
-
-// newReasonConverter returns convertReason for a message of kind. Until protocol version 3, the firm may run a connector
-// of ec07d0b that holds the same transaction, so a refusal that it lacks is not final.
-func (c *Connector) newReasonConverter(call *call, kind iso20022.Kind) func(*iso20022.Reason) *outcome {
-	isVersion3Active := sync.OnceValue(func() bool { return c.isVersion3Active(call) })
-	return func(reason *iso20022.Reason) *outcome {
-		result := convertReason(reason)
-		mayBePaid := kind != iso20022.KindInstitutionTransfer && !reason.IsInEveryRelease && slices.Contains(newerRefusalCodes, reason.Code)
-		if mayBePaid && !reason.IsTemporary && !isVersion3Active() {
-			result.status = client.StatusPending
-		}
-		return result
-	}
-}
-
 func applyOutcome(status *iso20022.TransactionStatus, result outcome) {
 	status.Code, status.Reason, status.Position = iso20022.StatusRejected, nil, formatPosition(result.position)
 	cause, text := string(result.code), result.detail
@@ -102,9 +70,7 @@ type messageFault struct {
 
 func (c *Connector) findMessageFault(message *iso20022.Message) *messageFault {
 	if message.Fault != nil {
-		reason := iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", message.Fault)
-		reason.IsInEveryRelease = !message.Envelope.IsAbsent()
-		return &messageFault{reason: reason, isProblem: true}
+		return &messageFault{reason: iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", message.Fault), isProblem: true}
 	}
 	if reason := message.Check(); reason != nil {
 		return &messageFault{reason: reason}
@@ -153,9 +119,7 @@ func (c *Connector) postMessage(call *call) error {
 		return err
 	}
 	message, err := iso20022.Parse(body)
-	if _, isNewer := errors.AsType[*iso20022.NewerLimitError](err); isNewer && !c.isVersion3Active(call) {
-		return newProblem(client.CodeUnavailable, "%v; before protocol version 3, a connector of an earlier release may pay this message, so correct it and keep its key", err)
-	} else if err != nil {
+	if err != nil {
 		return newProblem(client.CodeInvalidRequest, "%v", err)
 	}
 	report, fault := iso20022.NewStatusReport(message), c.findMessageFault(message)
@@ -176,8 +140,7 @@ func (c *Connector) postMessage(call *call) error {
 		if err := c.paySubmission(call, submission, wait); err != nil {
 			return err
 		}
-		// A fault that is final, but whose transactions are pending, is one that the connector of ec07d0b may pay.
-		if fault != nil && submission.isEntirelyRefused() && (fault.isProblem && fault.reason.IsTemporary || submission.transactions[0].result.status != client.StatusPending) {
+		if fault != nil && submission.isEntirelyRefused() {
 			return fault.writeResponse(call, report)
 		}
 		statuses = submission.listStatuses()
@@ -208,7 +171,6 @@ type submittedTransaction struct {
 
 func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault *messageFault) *submission {
 	converted := &submission{kind: message.Kind, isCopy: message.Envelope.IsCopy, hasFault: fault != nil, transactions: make([]submittedTransaction, len(message.Transactions))}
-	refuse := c.newReasonConverter(call, message.Kind)
 	_ = c.payer.forEachWithTimeout(call.request.Context(), len(message.Transactions), func(ctx context.Context, index int) error {
 		transaction, submitted := message.Transactions[index], &converted.transactions[index]
 		submitted.status, submitted.fingerprint = transaction.NewStatus(), transaction.ComputeDigest()
@@ -224,7 +186,7 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 			reason = c.completeInstruction(ctx, call.token, &submitted.instruction, message, transaction)
 		}
 		if reason != nil {
-			submitted.refusal = refuse(reason)
+			submitted.refusal = convertReason(reason)
 		}
 		if submitted.plaintext != nil {
 			submitted.origin = describeOrigin(transaction)
@@ -243,7 +205,7 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 		if first := &converted.transactions[submitted.firstIndex]; submitted.collidesWith(first) {
 			reason := newCollisionReason(message.Kind)
 			reason.IsTemporary = true // Either can settle in a message without the other.
-			first.refusal = refuse(reason)
+			first.refusal = convertReason(reason)
 			submitted.refusal = first.refusal
 		}
 	}

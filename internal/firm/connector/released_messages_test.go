@@ -82,23 +82,21 @@ func TestRetryOfAReleasedPaymentGetsItsFirstOutcome(t *testing.T) {
 	})
 }
 
-// A connector of ec07d0b may run until protocol version 3, and pays each of the messages that stay pending here.
-func TestNewRefusalIsNotFinalWhileAReleasedConnectorMayPay(t *testing.T) {
+func TestRefusalIsFinalAtProtocolVersion2(t *testing.T) {
 	spec := devnet.NewSpec(4)
 	spec.ProtocolVersion = protocol.Version2
 	runFixtureWithSpec(t, spec, func(f *fixture) {
 		payer := f.newConnector(0)
 		for index, test := range [][3]string{
-			{"CLRG", "COVE", "PDNG CH17"}, {"</RmtInf>", "</RmtInf><SplmtryData><Envlp><a/></Envlp></SplmtryData>", "PDNG CH17"},
-			{"<ChrgBr>", "<Unknown>1</Unknown><ChrgBr>", "PDNG FF01"}, {"<NbOfTxs>", "<Unknown>1</Unknown><NbOfTxs>", "PDNG FF01"},
-			{"<NbOfTxs>", "<XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm><NbOfTxs>", "PDNG TM01"}, {"<NbOfTxs>", "<XpryDtTm>2030-01-01T00:00:00</XpryDtTm><NbOfTxs>", "PDNG DT01"},
-			{`Ccy="USD"`, `Ccy="USD" Ccy="USD"`, "PDNG FF01"}, {"<Document", `<?xml version="1.0" encoding = "ISO-2022-JP"?><Document`, "PDNG FF01"},
+			{"CLRG", "COVE", "RJCT CH17"}, {"</RmtInf>", "</RmtInf><SplmtryData><Envlp><a/></Envlp></SplmtryData>", "RJCT CH17"},
+			{"<ChrgBr>", "<Unknown>1</Unknown><ChrgBr>", "RJCT FF01"}, {"<NbOfTxs>", "<Unknown>1</Unknown><NbOfTxs>", "group RJCT FF01"},
+			{"<NbOfTxs>", "<XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm><NbOfTxs>", "RJCT TM01"}, {"<NbOfTxs>", "<XpryDtTm>2030-01-01T00:00:00</XpryDtTm><NbOfTxs>", "RJCT DT01"},
 			{"<ChrgBr>SLEV</ChrgBr>", "", "RJCT FF01"}, {"SLEV", "NONE", "RJCT FF01"}, {">5<", ">0<", "RJCT AM01"}, {"<NbOfTxs>1", "<NbOfTxs>2", "group RJCT AM18"},
 		} {
 			payer.requireStatuses(editMessage(buildCreditTransfer(buildTransaction(index, "5")), test[0], test[1]), test[2])
 		}
 		placeholder := editMessage(buildTransactionWithoutUETR(1, "5"), "T1", "NOTPROVIDED")
-		payer.requireStatuses(buildCreditTransfer(placeholder), "PDNG CH21")
+		payer.requireStatuses(buildCreditTransfer(placeholder), "RJCT CH21")
 		f.requireReceivedAmounts(0, 0)
 	})
 }

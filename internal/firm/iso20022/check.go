@@ -111,7 +111,7 @@ func (c checker) checkElement(checked *element, definition *field, isHonored boo
 	}
 	text := checked.getText()
 	if err := checkText(checked.name, text); err != nil {
-		return &Reason{Code: ReasonInvalidFormat, Text: err.Error(), IsInEveryRelease: true}
+		return &Reason{Code: ReasonInvalidFormat, Text: err.Error()}
 	}
 	switch {
 	case c.isStored:
@@ -128,7 +128,7 @@ func (c checker) checkElement(checked *element, definition *field, isHonored boo
 func checkRequired(parent *element, paths ...string) *Reason {
 	for _, path := range paths {
 		if parent.findChild(strings.Split(path, "/")...) == nil {
-			return &Reason{Code: ReasonInvalidFormat, Text: parent.name + " lacks " + path, IsInEveryRelease: true}
+			return &Reason{Code: ReasonInvalidFormat, Text: parent.name + " lacks " + path}
 		}
 	}
 	return nil

@@ -42,9 +42,6 @@ var (
 	}
 )
 
-// IsAbsent reports whether the Document is the root element.
-func (e *Envelope) IsAbsent() bool { return e.root == nil }
-
 // findDocument returns the only Document at or below root.
 func (e *Envelope) findDocument(root *element) (*element, error) {
 	if root.name == "Document" {

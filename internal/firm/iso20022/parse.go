@@ -36,13 +36,6 @@ var (
 	byteOrderMark = []byte("\ufeff")
 )
 
-// NewerLimitError reports a document that the connector of ec07d0b may accept.
-type NewerLimitError struct{ error }
-
-func newLimitError(format string, arguments ...any) error {
-	return &NewerLimitError{fmt.Errorf(format, arguments...)}
-}
-
 // tree is a parsed document.
 type tree struct {
 	root *element
@@ -95,7 +88,7 @@ func parseTree(data []byte) (*tree, error) {
 func checkTagLengths(data []byte) error {
 	for part := range bytes.SplitSeq(data, []byte("<")) {
 		if len(part) > maxEqualsSigns && part[0] != '!' && bytes.Count(part, []byte("=")) > maxEqualsSigns {
-			return newLimitError("element %.40q has more than %d equals signs, expected at most %d attributes", part, maxEqualsSigns, maxAttributes)
+			return fmt.Errorf("element %.40q has more than %d equals signs, expected at most %d attributes", part, maxEqualsSigns, maxAttributes)
 		}
 	}
 	return nil
@@ -148,11 +141,11 @@ func (p *treeParser) openElement(token xml.StartElement) error {
 	case len(p.open) >= MaxDepth:
 		return fmt.Errorf("the document is more than %d elements deep", MaxDepth)
 	case len(token.Attr) > maxAttributes:
-		return newLimitError("element %.40s has %d attributes, expected at most %d", opened.name, len(token.Attr), maxAttributes)
+		return fmt.Errorf("element %.40s has %d attributes, expected at most %d", opened.name, len(token.Attr), maxAttributes)
 	case len(opened.namespace) > maxNamespaceBytes:
-		return newLimitError("the namespace of element %.40s has %d bytes, expected at most %d", opened.name, len(opened.namespace), maxNamespaceBytes)
+		return fmt.Errorf("the namespace of element %.40s has %d bytes, expected at most %d", opened.name, len(opened.namespace), maxNamespaceBytes)
 	case strings.Contains(opened.name, ":"):
-		return newLimitError("element name %.40q starts or ends with a colon", opened.name)
+		return fmt.Errorf("element name %.40q starts or ends with a colon", opened.name)
 	case len(p.open) > 0:
 		parent := p.open[len(p.open)-1]
 		parent.children = append(parent.children, opened)

@@ -46,8 +46,6 @@ type Reason struct {
 	IsTemporary bool
 	// IsOutage is set if the cause is a failed read of the ledger, and nothing in the transaction.
 	IsOutage bool
-	// IsInEveryRelease is set for a format error that the connector of ec07d0b refuses too.
-	IsInEveryRelease bool
 }
 
 // NewReason returns a reason with a formatted text.

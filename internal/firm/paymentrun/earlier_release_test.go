@@ -2,12 +2,15 @@ package paymentrun
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
@@ -68,14 +71,57 @@ func TestChangedFileIsRefusedWhileARunWithoutADeadlineMayBeAlive(t *testing.T) {
 	}
 }
 
+// A run without markers leaves no trace until a row arrives, and a row's ID does not show its batch name.
 func TestUnmarkedBatchWhoseEveryRowIsEditedIsNotPaidAgain(t *testing.T) {
+	spec := devnet.NewSpec(1)
+	spec.ProtocolVersion = protocol.Version2
+	nodetest.RunSpec(t, spec, nil, func(t *testing.T, c *nodetest.Cluster) {
+		const edited = testHeader + "F0-1,F0-7,USD,200\n"
+		m := newMachine(t, c)
+		m.options.MaxNewRows = 1
+		m.expectError("suppliers", edited, "--unmarked-batches-closed")
+		m.send(readBatch(testHeader + "F0-1,F0-7,USD,100\n").Rows[0].Transfer)
+		m.expectError("suppliers", edited, "--unmarked-batches-closed")
+		if count := m.countPayments(7); count != 1 {
+			t.Fatalf("the row was paid %d times, expected once", count)
+		}
+		m.expectError("keyed", "id,"+testHeader+"A,F0-1,F0-8,USD,100\n", "")
+		m.options.AreUnmarkedBatchesClosed = true
+		m.expectError("new suppliers", edited, "")
+		// The batch's marker keeps the declaration.
+		m.options.AreUnmarkedBatchesClosed = false
+		m.expectError("new suppliers", edited+"F0-1,F0-8,USD,300\n", "")
+	})
+}
+
+func TestFirstRunOnALaterNetworkReadsNoMovements(t *testing.T) {
 	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
 		m := newMachine(t, c)
-		m.send(readBatch(testHeader + "F0-1,F0-7,USD,100\n").Rows[0].Transfer)
-		time.Sleep(40 * nodetest.RoundInterval)
-		m.sendOtherPayments()
-		m.expectError("suppliers", testHeader+"F0-1,F0-7,USD,200\n", "already paid")
+		m.options.Client.ReadAttempts = 1
+		failRequest := func(*http.Request) (*http.Response, error) { return nil, errors.New("the history is unreachable") }
+		m.expectError("january", formatInvoices(100), "")
+		m.options.Client.HTTPClient = &http.Client{Transport: historyInterceptor{m, "/feed", failRequest}}
+		m.expectError("february", formatInvoices(100), "")
+		// The first block shows that the network is a later one.
+		m.options.Client.HTTPClient = &http.Client{Transport: historyInterceptor{m, "/blocks/1", failRequest}}
+		m.expectError("march", formatInvoices(100), "--unmarked-batches-closed")
 	})
+}
+
+// historyInterceptor calls intercept for each request whose path ends in pathSuffix. It forwards the request if both results are nil.
+type historyInterceptor struct {
+	http.RoundTripper
+	pathSuffix string
+	intercept  func(*http.Request) (*http.Response, error)
+}
+
+func (h historyInterceptor) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(request.URL.Path, h.pathSuffix) {
+		if response, err := h.intercept(request); response != nil || err != nil {
+			return response, err
+		}
+	}
+	return h.RoundTripper.RoundTrip(request)
 }
 
 func TestRecordWithAnotherRunsIDsCountsAsLost(t *testing.T) {

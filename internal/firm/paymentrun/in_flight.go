@@ -74,7 +74,7 @@ func (r *Run) waitForCurrentBlock(ctx context.Context) error {
 func CertifyMarker(ctx context.Context, ledger *client.Client, firm protocol.FirmID) error {
 	transfer := newMarkerTransfer(firm)
 	transfer.ID = client.NewTransferID()
-	if outcome, err := ledger.Send(ctx, transfer); !outcome.HasPosition() && !isIgnoredCertification(err) {
+	if outcome, err := ledger.Send(ctx, transfer); !outcome.HasPosition() {
 		return err
 	}
 	return nil
@@ -122,7 +122,7 @@ func (r *Run) getInFlightDeadline(record batchRecord) (deadline time.Time, err e
 		}
 	}
 	if isUnbounded && !r.options.HasEarlierRunEnded {
-		return deadline, fmt.Errorf("a run of batch %q by an earlier release, or through its validator, may still be sending another version of this file, and nothing limits when its rows expire. "+
+		return deadline, fmt.Errorf("a run of batch %q by an earlier release may still be sending another version of this file, and nothing limits when its rows expire. "+
 			"Make sure that its process has ended, and pass --earlier-run-ended, with its --expiry if that was longer", r.file.BatchName)
 	}
 	return getLaterTime(deadline, r.endDeadline), nil

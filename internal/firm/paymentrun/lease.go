@@ -53,18 +53,15 @@ func (r *Run) newLease(signer *client.Client) *lease {
 
 // renewIfDue leaves the next rows at least half of their expiry.
 func (l *lease) renewIfDue(ctx context.Context) error {
-	if l.deadline == 0 || time.Now().Before(l.renewalTime) {
+	if time.Now().Before(l.renewalTime) {
 		return nil
 	}
 	return l.renew(ctx)
 }
 
-// computeRowExpiry returns the expiry of the next rows, or 0 without a marker. Its milliseconds follow from the marker's position,
+// computeRowExpiry returns the expiry of the next rows. Its milliseconds follow from the marker's position,
 // so that two runs that sign equal rows at once get different signatures, by which attributeRows tells them apart.
 func (l *lease) computeRowExpiry() protocol.Time {
-	if l.deadline == 0 {
-		return 0
-	}
 	const maxModulus, heightStep = 1000, 101
 	modulus := protocol.Time(min(max(l.content.Expiry.Milliseconds()/10, 1), maxModulus))
 	expiry := min(l.deadline, protocol.Time(time.Now().Add(l.ledgerLead+l.content.Expiry).UnixMilli()))

@@ -85,9 +85,7 @@ func (r *Run) lookUpEntries(ctx context.Context, ids []protocol.TransferID) ([]*
 
 func (r *Run) lookUpChunk(ctx context.Context, ids []protocol.TransferID, entries []*entry) error {
 	response, err := retryWhileRateLimited(ctx, func() (*client.LookupResponse, error) { return r.reader.LookUpTransfers(ctx, r.firm, ids) })
-	if client.GetCode(err) == client.CodeUnknownRoute {
-		return r.lookUpSingly(ctx, ids, entries)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	records := response.Transfers
@@ -103,26 +101,6 @@ func (r *Run) lookUpChunk(ctx context.Context, ids []protocol.TransferID, entrie
 		return fmt.Errorf("the validator returned ID %s, expected the requested IDs in order", records[0].ID)
 	}
 	return nil
-}
-
-// lookUpSingly is lookUpChunk for a validator that is not upgraded to the lookup route yet.
-func (r *Run) lookUpSingly(ctx context.Context, ids []protocol.TransferID, entries []*entry) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentReads)
-	for index, id := range ids {
-		group.Go(func() error {
-			record, err := retryWhileRateLimited(ctx, func() (*client.TransferRecord, error) {
-				return r.reader.GetTransfer(ctx, protocol.TransferKey{Firm: r.firm, ID: id})
-			})
-			if client.GetCode(err) == client.CodeNotFound || err == nil && record.Position.Height == 0 {
-				return nil
-			} else if err == nil {
-				entries[index], err = r.convertRecord(record)
-			}
-			return err
-		})
-	}
-	return group.Wait()
 }
 
 func (r *Run) convertRecord(record *client.TransferRecord) (*entry, error) {

@@ -169,7 +169,7 @@ func (r *Run) hasUnrecordedVersion() bool {
 	return last != nil && !r.isUnchanged() && (state == nil || state.FileDigest != last.FileDigest || state.MarkerCount < len(r.markers))
 }
 
-// hasUnmarkedRun reports whether the ledger shows a run of the batch without a marker: one by commit ec07d0b, or through its validator.
+// hasUnmarkedRun reports whether the ledger shows a run of the batch without a marker: one by an earlier release, or through its validator.
 func (r *Run) hasUnmarkedRun() bool {
 	if len(r.markers) == 0 {
 		return r.hasCertifiedRow() || r.previousState != nil && !r.previousState.IsComplete && !r.previousState.HasDeadline

@@ -120,7 +120,7 @@ func (r *Run) writeRecord(hasMarker bool) error {
 	}
 	state := runState{
 		Digest: r.digest, FileDigest: r.fileDigest, MarkerCount: len(r.markers), StartTime: time.Now(), Expiry: r.options.Client.Expiry,
-		IDsDigest: hashRecordedIDs(text), HasDeadline: (hasMarker || !r.hasRowsToSend()) && !r.hasUnmarkedRecord(),
+		IDsDigest: hashRecordedIDs(text), HasDeadline: !r.hasUnmarkedRecord(),
 	}
 	if last := r.getLastMarker(); !hasMarker && last != nil && !r.hasUnrecordedVersion() {
 		state.FileDigest = last.FileDigest

@@ -36,6 +36,8 @@ type Options struct {
 	ShouldRetryRejected bool
 	// HasEarlierRunEnded is the user's statement that no process of an earlier release still runs the file or its batch.
 	HasEarlierRunEnded bool
+	// AreUnmarkedBatchesClosed is the user's statement that the file continues no batch that a release without markers has run.
+	AreUnmarkedBatchesClosed bool
 	// IsDryRun makes Prepare return without waiting or writing the record.
 	IsDryRun bool
 	Progress io.Writer
@@ -321,10 +323,10 @@ func (r *Run) Send(ctx context.Context) error {
 		err = r.sendMarkerAndRows(ctx, runLease, lanes)
 	case r.isChanged():
 		// The marker stops a suspended run of the earlier version, which may have a row that this file lacks.
-		if err := runLease.renew(ctx); err != nil && !isIgnoredCertification(err) {
+		if err := runLease.renew(ctx); err != nil {
 			return fmt.Errorf("%w: %w", ErrChangeNotRecorded, err)
 		}
-		_ = r.writeRecord(runLease.deadline != 0) // a lost record pays no row twice
+		_ = r.writeRecord(true) // a lost record pays no row twice
 	default:
 		_ = r.writeRecord(false) // every result is known, and a lost record pays no row twice
 	}
@@ -345,12 +347,6 @@ func (r *Run) Send(ctx context.Context) error {
 	return err
 }
 
-// isIgnoredCertification reports the refusal of a marker by a validator of commit ec07d0b, which ignores client.PreferCertification.
-func isIgnoredCertification(err error) bool {
-	refusal, isDefinite := errors.AsType[*client.OutcomeError](err)
-	return isDefinite && (refusal.Outcome.Code == client.CodeUnknownDebitAccount || refusal.Outcome.Code == client.CodeCurrencyMismatch)
-}
-
 func (r *Run) sendMarkerAndRows(ctx context.Context, runLease *lease, lanes []*lane) error {
 	err := runLease.renew(ctx)
 	var refusal client.Outcome
@@ -358,7 +354,6 @@ func (r *Run) sendMarkerAndRows(ctx context.Context, runLease *lease, lanes []*l
 		refusal = outcomeErr.Outcome
 	}
 	switch {
-	case isIgnoredCertification(err):
 	case refusal.Status == client.StatusRefused:
 		// The cause, such as a revoked key, applies to every row.
 		var rowErr error
@@ -369,7 +364,7 @@ func (r *Run) sendMarkerAndRows(ctx context.Context, runLease *lease, lanes []*l
 	case err != nil:
 		return err
 	}
-	if err := r.writeRecord(err == nil); err != nil {
+	if err := r.writeRecord(true); err != nil {
 		return err
 	}
 	return r.sendRows(ctx, runLease, lanes)

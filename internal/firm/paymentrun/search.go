@@ -3,7 +3,6 @@ package paymentrun
 import (
 	"context"
 	"fmt"
-	"math"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
@@ -28,15 +27,15 @@ type feedSearch struct {
 
 // findUnmatchedPayment returns a settled payment of the batch that belongs to no row, or nil. A row whose account or amount
 // was edited has another ID, so only the feed shows its earlier payment. If the ledger shows a run that record does not cover,
-// the search reads every block in which that run can have paid, or fails. Otherwise it is findUnmarkedPayment.
+// the search reads every block in which that run can have paid, or fails.
 func (r *Run) findUnmatchedPayment(ctx context.Context, record batchRecord) (*entry, error) {
-	search := feedSearch{
-		run: r, maxEntries: maxRecentEntries, matchedIDs: make(map[protocol.TransferID]bool),
-		debits: make(map[protocol.TransferID]*entry), rejectedIDs: make(map[protocol.TransferID]protocol.TransferID),
+	hasUnrecordedRun := r.hasUnrecordedVersion() && !r.hasEveryMarkedRow() || len(r.markers) == 0 && r.hasUnrecordedRow(record)
+	if !hasUnrecordedRun {
+		return nil, r.checkUnmarkedBatch(ctx, record)
 	}
-	isRequired := r.hasUnrecordedVersion() && !r.hasEveryMarkedRow() || len(r.markers) == 0 && r.hasUnrecordedRow(record)
-	if isRequired {
-		search.maxEntries = maxSearchedEntries
+	search := feedSearch{
+		run: r, maxEntries: maxSearchedEntries, matchedIDs: make(map[protocol.TransferID]bool),
+		debits: make(map[protocol.TransferID]*entry), rejectedIDs: make(map[protocol.TransferID]protocol.TransferID),
 	}
 	// knownCount counts the rows that the last version had too: the paid ones, and those that its runs got rejected.
 	earlierRowCount, knownCount, recentMarkers := len(r.file.Rows), 0, r.listRecentMarkers()
@@ -51,11 +50,7 @@ func (r *Run) findUnmatchedPayment(ctx context.Context, record batchRecord) (*en
 			search.maxEntries += 2 // a debit and a credit
 		}
 	}
-	endHeight := r.reader.MinHeight() + 1
-	if !isRequired {
-		return search.findUnmarkedPayment(ctx, endHeight, len(r.listUnrecordedLines(record)))
-	}
-	startHeight := uint64(1)
+	startHeight, endHeight := uint64(1), r.reader.MinHeight()+1
 	if !r.hasUnmarkedRun() {
 		startHeight = r.markers[0].certified.position.Height
 	}
@@ -93,27 +88,33 @@ func (s *feedSearch) findPayment(spareCounters int) (paid *entry, isComplete boo
 
 // readRange adds the debits and rejections from startHeight up to endHeight, excluded. It stops after maxEntries of either.
 func (s *feedSearch) readRange(ctx context.Context, startHeight, endHeight uint64) (isComplete bool, err error) {
-	hasAllDebits, err := readPages(ctx, s.readDebits, startHeight, endHeight, s.newRangeLimit())
+	hasAllDebits, err := readPages(ctx, s.readDebits, startHeight, endHeight, s.maxEntries)
 	if err != nil {
 		return false, err
 	}
-	hasAllRejections, err := readPages(ctx, s.readRejections, startHeight, endHeight, s.newRangeLimit())
+	hasAllRejections, err := readPages(ctx, s.readRejections, startHeight, endHeight, s.maxEntries)
 	return hasAllDebits && hasAllRejections, err
 }
 
-func (s *feedSearch) newRangeLimit() *readLimit {
-	return &readLimit{remainingEntries: s.maxEntries, remainingBlocks: math.MaxInt}
+// readLimit bounds the entries of one list.
+type readLimit struct{ remainingEntries int }
+
+// countEntry reports whether one more entry is within the limit.
+func (l *readLimit) countEntry() bool {
+	l.remainingEntries--
+	return l.remainingEntries >= 0
 }
 
-// readPages reads one list from startHeight up to endHeight, excluded, until it exceeds limit.
-func readPages(ctx context.Context, readPage pageReader, startHeight, endHeight uint64, limit *readLimit) (isComplete bool, err error) {
+// readPages reads one list from startHeight up to endHeight, excluded, until it exceeds maxEntries.
+func readPages(ctx context.Context, readPage pageReader, startHeight, endHeight uint64, maxEntries int) (isComplete bool, err error) {
+	limit := &readLimit{remainingEntries: maxEntries}
 	for query := (client.ListQuery{FromHeight: startHeight}); ; {
 		next, err := readPage(ctx, query, endHeight, limit)
 		if err != nil {
 			return false, fmt.Errorf("search the ledger from height %d for earlier payments: %w", startHeight, err)
 		}
 		if !next.HasMore {
-			return !limit.isExceeded, nil
+			return limit.remainingEntries >= 0, nil
 		}
 		query = client.ListQuery{Cursor: next.Next}
 	}
@@ -137,7 +138,7 @@ func (s *feedSearch) readDebits(ctx context.Context, query client.ListQuery, end
 		return next, err
 	}
 	for _, movement := range page.Movements {
-		if movement.Position.Height >= endHeight || !limit.countEntry(movement.Position.Height) {
+		if movement.Position.Height >= endHeight || !limit.countEntry() {
 			return next, nil
 		}
 		s.addDebit(&movement)
@@ -151,7 +152,7 @@ func (s *feedSearch) readRejections(ctx context.Context, query client.ListQuery,
 		return next, err
 	}
 	for _, rejected := range page.Transfers {
-		if rejected.Position.Height >= endHeight || !limit.countEntry(rejected.Position.Height) {
+		if rejected.Position.Height >= endHeight || !limit.countEntry() {
 			return next, nil
 		}
 		s.rejectedIDs[paymentcsv.DeriveRetryID(rejected.ID)] = rejected.ID
